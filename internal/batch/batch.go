@@ -1,0 +1,72 @@
+// Package batch reads Kafka's record batches (magic 2), which Driftlog stores and serves as
+// the client sent them. Only the base offset and the leader epoch are ever changed, and the
+// batch's own checksum covers neither.
+//
+//	0            8        12             16      17    21           23
+//	| base offset | length | leader epoch | magic | CRC | attributes | last offset delta |
+//	27                35              43            51               53              57      61
+//	| first timestamp | max timestamp | producer id | producer epoch | base sequence | count | records
+package batch
+
+import "encoding/binary"
+
+// HeaderBytes is the size of what precedes a batch's records.
+const HeaderBytes = 61
+
+// lengthEnd is where the bytes counted by the length field begin.
+const lengthEnd = 12
+
+// A Batch is exactly one record batch, at least HeaderBytes long.
+type Batch []byte
+
+func (b Batch) BaseOffset() int64    { return int64(binary.BigEndian.Uint64(b)) }
+func (b Batch) MaxTimestamp() int64  { return int64(binary.BigEndian.Uint64(b[35:])) }
+func (b Batch) ProducerID() int64    { return int64(binary.BigEndian.Uint64(b[43:])) }
+func (b Batch) ProducerEpoch() int16 { return int16(binary.BigEndian.Uint16(b[51:])) }
+func (b Batch) BaseSequence() int32  { return int32(binary.BigEndian.Uint32(b[53:])) }
+func (b Batch) Count() int32         { return int32(binary.BigEndian.Uint32(b[57:])) }
+func (b Batch) LeaderEpoch() int32   { return int32(binary.BigEndian.Uint32(b[lengthEnd:])) }
+
+// NextOffset is the offset after the batch's last.
+func (b Batch) NextOffset() int64 { return b.BaseOffset() + int64(b.Count()) }
+
+// Idempotent reports whether the batch carries a producer id and a sequence.
+func (b Batch) Idempotent() bool { return b.ProducerID() >= 0 }
+
+// Place gives the batch its position in a partition.
+func (b Batch) Place(baseOffset int64, leaderEpoch int32) {
+	binary.BigEndian.PutUint64(b, uint64(baseOffset))
+	binary.BigEndian.PutUint32(b[lengthEnd:], uint32(leaderEpoch))
+}
+
+// First returns the batch at the start of data, or nil if there is not a whole one.
+func First(data []byte) Batch {
+	if len(data) < HeaderBytes {
+		return nil
+	}
+	size := lengthEnd + int64(binary.BigEndian.Uint32(data[8:]))
+	if size < HeaderBytes || size > int64(len(data)) {
+		return nil
+	}
+	return data[:size:size]
+}
+
+// From skips the batches that end at or before offset.
+func From(data []byte, offset int64) []byte {
+	for b := First(data); b != nil && b.NextOffset() <= offset; b = First(data) {
+		data = data[len(b):]
+	}
+	return data
+}
+
+// Within returns the whole batches that fit in maxBytes.
+func Within(data []byte, maxBytes int) []byte {
+	if len(data) <= maxBytes {
+		return data
+	}
+	size := 0
+	for b := First(data); b != nil && size+len(b) <= maxBytes; b = First(data[size:]) {
+		size += len(b)
+	}
+	return data[:size]
+}

@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"errors"
+
+	"driftlog/internal/format"
+)
+
+// A Topic is a topic as of one catalog slot. It never changes; a later slot makes a new one.
+type Topic struct {
+	ID   format.TopicID
+	UUID [16]byte // what Kafka's protocol calls the topic id
+	Name string
+	// Lanes is the first lane of each partition.
+	Lanes []format.LaneID
+	// Overrides are the settings that were given, by their Kafka names.
+	Overrides map[string]string
+	// Settings are the overrides applied to the defaults.
+	Settings Settings
+}
+
+// Partitions is how many the topic has.
+func (t *Topic) Partitions() int32 { return int32(len(t.Lanes)) }
+
+// Reasons to refuse a change. They are wrapped in a message that is meant for the user.
+var (
+	ErrTopicExists   = errors.New("topic already exists")
+	ErrUnknownTopic  = errors.New("no such topic")
+	ErrBadName       = errors.New("illegal topic name")
+	ErrBadPartitions = errors.New("illegal number of partitions")
+	ErrBadSetting    = errors.New("illegal topic setting")
+)

@@ -1,0 +1,77 @@
+package kafka
+
+import (
+	"context"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+// A Backend is the rest of the node, as the protocol sees it. Methods that take a context may
+// wait for the store. An error that is not one of lane's or catalog's means that the store did
+// not answer in time, or that an object is damaged; the client may retry.
+type Backend interface {
+	Topics
+	Routes
+	Log
+}
+
+// Topics is the catalog. What a node knows of it may be behind, so a handler calls
+// RefreshTopics before it tells a client that a topic or partition does not exist.
+type Topics interface {
+	// TopicByName and TopicByUUID return nil if this node knows no such topic. They take no lock.
+	TopicByName(name string) *catalog.Topic
+	TopicByUUID(uuid [16]byte) *catalog.Topic
+	// AllTopics is in the order of their names.
+	AllTopics() []*catalog.Topic
+	// RefreshTopics returns once this node knows all that was in the catalog when it was called.
+	RefreshTopics(ctx context.Context) error
+
+	// These validate their arguments, and with dryRun do only that. They return once the
+	// change is in the store, and in force on the lanes or the context is nearly over.
+	CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error)
+	GrowTopic(ctx context.Context, id format.TopicID, partitions int32, dryRun bool) error
+	// ConfigureTopic calls edit on a copy of the newest overrides, again if it loses a race.
+	ConfigureTopic(ctx context.Context, id format.TopicID, edit func(overrides map[string]string), dryRun bool) error
+	DeleteTopic(ctx context.Context, id format.TopicID) error
+}
+
+// A Broker is a node as clients know it.
+type Broker struct {
+	ID   int32
+	Host string
+	Port int32
+	Zone string
+}
+
+// Routes says where clients should go. Its answers are hints: a wrong one costs a retry.
+type Routes interface {
+	ClusterID() string
+	// Self is this node. Any node can do a controller's work.
+	Self() Broker
+	// Brokers are the live nodes, in the order of their ids.
+	Brokers() []Broker
+	// Leader is the owner of a partition's lane. If no live one is known, only the epoch is set.
+	Leader(p format.Partition) (owner Broker, leaderEpoch int32, ok bool)
+	// Coordinator is the owner of a group's lane.
+	Coordinator(ctx context.Context, group string) (owner Broker, ok bool)
+	// AwaitOwners returns at once unless a lane is changing hands. Then it waits for the new
+	// owner, for under a second, which spares the client a wrong answer and a back-off.
+	AwaitOwners(ctx context.Context)
+}
+
+// Log is the partitions that this node serves.
+type Log interface {
+	// NewProducerID returns an id that was never given out before.
+	NewProducerID(ctx context.Context) (int64, error)
+	// Append does not block. Batches take effect in the order of the calls. The slice belongs
+	// to the lanes until each element's Waiter has been called.
+	Append(appends []lane.Append)
+	// Read fills in what is in memory, in order, up to maxBytes in all but at least one batch,
+	// and starts to load what is not. It waits only to confirm an ErrOutOfRange.
+	// The channel is closed when reading again might give more.
+	Read(ctx context.Context, reads []lane.Read, maxBytes int) (changed <-chan struct{})
+	// Lookup answers all the questions, sharing their round trips to the store.
+	Lookup(ctx context.Context, lookups []lane.Lookup)
+}

@@ -1,0 +1,94 @@
+package lane
+
+import (
+	"errors"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+)
+
+// Errors that a client may retry.
+var (
+	// ErrNotOwner means that this node does not own the lane, or has just lost it. An append
+	// that gets it may still have been stored; an idempotent retry finds out.
+	ErrNotOwner = errors.New("this node does not own the lane")
+	// ErrOvertaking refuses a batch whose predecessor has not been accepted yet.
+	ErrOvertaking = errors.New("an earlier batch of this producer is missing")
+	// ErrOldLeaderEpoch and ErrNewLeaderEpoch say that the client's leader epoch is not ours.
+	ErrOldLeaderEpoch = errors.New("the client's leader epoch is out of date")
+	ErrNewLeaderEpoch = errors.New("the client's leader epoch is ahead of this node's")
+)
+
+// Errors that no fault can cause.
+var (
+	// ErrOutOfOrder refuses a batch whose sequence can never be accepted.
+	ErrOutOfOrder = errors.New("sequence out of order")
+	// ErrDuplicate says that a batch is committed, too far back to know at which offset.
+	ErrDuplicate = errors.New("batch is already stored")
+	// ErrOldProducerEpoch refuses a batch from an epoch that its producer has left.
+	ErrOldProducerEpoch = errors.New("producer epoch is out of date")
+	// ErrOutOfRange refuses a read before a partition's start or after its end.
+	ErrOutOfRange = errors.New("offset out of range")
+)
+
+// AnyLeaderEpoch is what a client sends if it does not want its leader epoch checked.
+const AnyLeaderEpoch = -1
+
+// An Append is one batch on its way into a partition.
+type Append struct {
+	Partition format.Partition
+	// Batch has been validated. The lane borrows it until it calls Waiter.
+	Batch  batch.Batch
+	Waiter Waiter
+
+	// The outcome, set before Waiter is called.
+	Offset int64 // of the batch's first event
+	Start  int64 // of the partition
+	Err    error
+}
+
+// A Waiter is told once that something has its outcome. It is called with no lock held,
+// possibly before the call that registered it returns, and must not block.
+type Waiter interface{ Done() }
+
+// A Read asks for one partition's committed batches, from the one that holds Offset.
+type Read struct {
+	Partition   format.Partition
+	LeaderEpoch int32
+	Offset      int64
+	MaxBytes    int
+
+	// Batches is appended to, so that its array can be used again. Each element is one or
+	// more whole batches in shared memory that never changes.
+	Batches [][]byte
+	Bytes   int
+	// Start and End are the partition's first offset and the one after its last.
+	Start, End int64
+	// Loading says that the data at Offset is on its way from the store.
+	Loading bool
+	Err     error
+}
+
+// A Question is something to find out about a partition's offsets.
+type Question uint8
+
+const (
+	Earliest   Question = iota // the first offset
+	Latest                     // the offset after the last
+	AtTime                     // the first event whose timestamp is at least Lookup.Argument
+	NewestTime                 // the first event with the greatest timestamp
+	EndOfEpoch                 // where the leader epoch in Lookup.Argument ended
+)
+
+// A Lookup is a Question and its answer, which is never older than the Lookup.
+type Lookup struct {
+	Partition   format.Partition
+	LeaderEpoch int32
+	Question    Question
+	Argument    int64
+
+	Offset    int64 // -1 if there is no such event
+	Timestamp int64 // -1 unless the question was about time
+	Epoch     int32 // the leader epoch at Offset; for EndOfEpoch, the one that ended
+	Err       error
+}

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+)
+
+// An Attempt is one message to the store.
+type Attempt uint8
+
+const (
+	// Send is the request itself. For a Claim it is a put-if-absent.
+	Send Attempt = iota
+	// ReadBack gets [Call.ReadBackRange] of a Claim's key, to see whose object it is.
+	ReadBack
+)
+
+// An Answer is what came of one attempt.
+type Answer struct {
+	Err     error
+	Data    []byte
+	Objects []Object
+}
+
+// A Call says what the answers to a request's attempts mean. It is rule 2 of the lane protocol.
+//
+// A put-if-absent is won, lost or unknown. A 412 does not mean lost, because the object may be
+// our own retry or twin, so it is read back. A 409 or a timeout decides nothing, and neither does
+// a 404 on the read-back: the same bytes go to the same key until the store has decided.
+//
+// A Call has no clock. When to retry, and when to send a twin, is up to its driver: any number
+// of attempts may be under way at once.
+type Call struct {
+	Request
+	next Attempt
+}
+
+// Next is the attempt to make now.
+func (c *Call) Next() Attempt { return c.next }
+
+// ReadBackRange covers both the part of the body that identifies it and what the caller
+// wants to see of another's.
+func (c *Call) ReadBackRange() Range {
+	if c.Range == (Range{}) {
+		return Range{}
+	}
+	return Range{Length: max(c.Range.Length, int64(len(c.Body[0])))}
+}
+
+// Observe takes the answer to an attempt and reports whether it decides the request.
+func (c *Call) Observe(attempt Attempt, a Answer) (result Result, decided bool) {
+	switch {
+	case c.Op == Claim:
+		return c.observeClaim(attempt, a)
+	case c.Op == Get && errors.Is(a.Err, ErrNotFound):
+		return Result{}, true
+	case a.Err != nil:
+		return Result{}, false
+	}
+	return Result{Found: c.Op == Get, Data: a.Data, Objects: a.Objects}, true
+}
+
+func (c *Call) observeClaim(attempt Attempt, a Answer) (Result, bool) {
+	switch {
+	case attempt == Send && a.Err == nil:
+		return Result{Won: true}, true
+	case attempt == Send && errors.Is(a.Err, ErrExists):
+		c.next = ReadBack
+	case attempt == ReadBack && a.Err == nil && bytes.HasPrefix(a.Data, c.Body[0]):
+		return Result{Won: true}, true
+	case attempt == ReadBack && a.Err == nil:
+		return Result{Found: true, Data: a.Data}, true
+	case attempt == ReadBack && errors.Is(a.Err, ErrNotFound):
+		c.next = Send
+	}
+	return Result{}, false
+}

@@ -1,0 +1,132 @@
+// Package store is the only way to the object store.
+//
+// A [Bucket] makes single attempts, any of which may fail without saying whether it took effect.
+// A [Client] repeats attempts until a [Request] is decided, and is the only layer that retries.
+// What an answer decides is a pure function, [Call], so the simulator runs the same rule.
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// A Bucket is one object store, below a prefix. Each method makes exactly one attempt.
+// Any error other than ErrExists and ErrNotFound leaves the outcome unknown: the request may
+// have taken effect, or may still do so later.
+type Bucket interface {
+	// Put writes an object, replacing any other. The parts of the body are not modified.
+	Put(ctx context.Context, key string, body [][]byte) error
+	// PutIfAbsent writes an object unless the key is taken, in which case it returns ErrExists.
+	PutIfAbsent(ctx context.Context, key string, body [][]byte) error
+	// Get reads part of an object, or returns ErrNotFound. A range is cut at the object's end.
+	Get(ctx context.Context, key string, r Range) ([]byte, error)
+	// List returns, in key order, the first limit objects that have the prefix and sort after a key.
+	// It returns fewer only when there are no more.
+	List(ctx context.Context, prefix, after string, limit int) ([]Object, error)
+	// Delete removes up to MaxDeleteKeys objects. A missing object is not an error.
+	Delete(ctx context.Context, keys []string) error
+	// Time is the store's own clock as of its most recent answer, or zero before the first.
+	// It is never extrapolated with this machine's clock, and may be up to a second behind.
+	Time() time.Time
+}
+
+// MaxDeleteKeys and MaxListKeys are S3's limits for one request.
+const (
+	MaxDeleteKeys = 1000
+	MaxListKeys   = 1000
+)
+
+var (
+	// ErrExists is a 412: the key is taken, possibly by an earlier attempt of our own.
+	ErrExists = errors.New("object exists")
+	// ErrNotFound is a 404 for a key. A missing bucket is a different error.
+	ErrNotFound = errors.New("object not found")
+	// ErrThrottled is a 503 SlowDown.
+	ErrThrottled = errors.New("store asks to slow down")
+)
+
+// A Range is part of an object. The zero Range is all of it.
+type Range struct{ Offset, Length int64 }
+
+// An Object is one line of a listing.
+type Object struct {
+	Key      string
+	Size     int64
+	Modified time.Time // by the store's clock
+}
+
+// An Op is a kind of request.
+type Op uint8
+
+const (
+	// Get reads Range of Key into Result.Data, and sets Result.Found.
+	Get Op = iota
+	// Put writes Body to Key.
+	Put
+	// Claim puts Body at Key if absent, and decides Result.Won. See [Call].
+	Claim
+	// List lists up to Limit objects with the prefix Key, after After, into Result.Objects.
+	List
+	// Delete removes Keys.
+	Delete
+)
+
+// A Class ranks requests when the store throttles. Lower goes first.
+type Class uint8
+
+const (
+	Flush   Class = iota // segments, takeovers, the catalog, membership
+	Live                 // reads near the tail
+	Pack                 // packs, index pages, checkpoints
+	CatchUp              // reads of old data
+	Collect              // deleting what is dead
+)
+
+// A Request is something to have the store decide. Which fields count depends on Op.
+type Request struct {
+	Op    Op
+	Class Class
+	Key   string
+	// Body is in parts, so that nothing is copied to join them. It must never change.
+	// The first part of a Claim's body must hold its nonce: it is what a read-back compares.
+	Body [][]byte
+	// Range is what a Get reads, and what a lost Claim returns of the winner.
+	Range Range
+	After string
+	Limit int
+	Keys  []string
+}
+
+// A Result is the decision on a Request.
+type Result struct {
+	// Err is set if the request was given up undecided, because its context ended.
+	// It wraps the last error from the store. A write may yet land.
+	Err     error
+	Won     bool // the key holds this Claim's body
+	Found   bool
+	Data    []byte
+	Objects []Object
+}
+
+// A Client has the store decide requests, retrying for as long as the context lasts.
+//
+// Procedures that take a Client get their parallelism from Start and start no goroutines,
+// so the simulator can run them step by step from a seed.
+type Client interface {
+	// Start begins a request and returns at once.
+	Start(ctx context.Context, r Request) Pending
+	// Time is [Bucket.Time].
+	Time() time.Time
+}
+
+// A Pending is a request that has been started.
+type Pending interface {
+	// Wait blocks until the request is decided or given up. It may be called more than once.
+	Wait() Result
+}
+
+// Do starts a request and waits for it.
+func Do(ctx context.Context, c Client, r Request) Result {
+	return c.Start(ctx, r).Wait()
+}
