@@ -1,0 +1,43 @@
+# `make help` lists the targets. A target's text is the comment after its "##".
+
+STATICCHECK := honnef.co/go/tools/cmd/staticcheck@v0.8.2
+GOVULNCHECK := golang.org/x/vuln/cmd/govulncheck@v1.10.0
+
+# Every build tag in the tree, so that `make check` also reads the tests that `make test` leaves out.
+TAGS := $(shell scripts/build-tags)
+
+FUZZTIME ?= 10s
+
+.DEFAULT_GOAL := help
+
+.PHONY: help
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-18s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+
+.PHONY: build
+build: ## Build ./driftlog, one static binary
+	CGO_ENABLED=0 go build -o driftlog ./cmd/driftlog
+
+.PHONY: test
+test: ## Run the tests that need only Go
+	go test ./...
+
+.PHONY: race
+race: ## Run the same tests under the race detector (needs a C compiler)
+	go test -race ./...
+
+.PHONY: check
+check: ## Check formatting, vet, staticcheck and that go.mod is tidy
+	@unformatted=$$(git ls-files -z '*.go' | xargs -0 gofmt -l); \
+		[ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go vet -tags '$(TAGS)' ./...
+	go run $(STATICCHECK) -tags '$(TAGS)' ./...
+	go mod tidy -diff
+
+.PHONY: fuzz
+fuzz: ## Run every fuzz test for FUZZTIME (10s), several at once
+	scripts/fuzz $(FUZZTIME)
+
+.PHONY: vulncheck
+vulncheck: ## Look for known vulnerabilities in what the binary uses (needs the internet)
+	go run $(GOVULNCHECK) ./...

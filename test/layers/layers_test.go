@@ -1,0 +1,102 @@
+// Package layers keeps the imports between Driftlog's packages pointing one way.
+package layers
+
+import (
+	"go/build"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const (
+	internalDir    = "../../internal"
+	internalPrefix = "driftlog/internal/"
+)
+
+// layers lists the folders of internal/. Each may import only those after it. Tests may import anything.
+var layers = []string{
+	// Tools, which look at a cluster or a bucket from outside.
+	"chaos",
+	"verify",
+	"bench",
+	"localcluster",
+	"localstore",
+
+	// A node.
+	"console",
+	"node",
+	"kafka",
+	"cluster",
+	"group",
+	"catalog",
+	"lane",
+	"archive",
+	"store",
+	"format",
+	"batch",
+}
+
+// strangers lists imports that point down and would still blur the design.
+var strangers = map[string][]string{
+	"kafka": {"store"},
+	"bench": {"node", "kafka", "cluster", "group", "catalog", "lane", "archive"},
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for pkg, imports := range internalImports(t) {
+		from := layerOf(pkg)
+		if !slices.Contains(layers, from) {
+			t.Errorf("internal/%s has no place in the list of layers in this file", from)
+			continue
+		}
+		for _, imported := range imports {
+			to := layerOf(imported)
+			if slices.Index(layers, to) < slices.Index(layers, from) {
+				t.Errorf("internal/%s imports internal/%s, which is above it", pkg, imported)
+			}
+			if slices.Contains(strangers[from], to) {
+				t.Errorf("internal/%s imports internal/%s, of which it should know nothing", pkg, imported)
+			}
+		}
+	}
+}
+
+func layerOf(pkg string) string {
+	layer, _, _ := strings.Cut(pkg, "/")
+	return layer
+}
+
+// internalImports maps each package to those that it imports, all named by their paths within internal/.
+// It reads the files itself, instead of asking `go list`, so that the test cache sees them change.
+func internalImports(t *testing.T) map[string][]string {
+	t.Helper()
+	imports := map[string][]string{}
+	sources := os.DirFS(internalDir)
+	err := fs.WalkDir(sources, ".", func(dir string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		if entry.Name() == "testdata" {
+			return fs.SkipDir
+		}
+		if files, _ := fs.Glob(sources, path.Join(dir, "*.go")); len(files) == 0 {
+			return nil
+		}
+		pkg, err := build.ImportDir(filepath.Join(internalDir, dir), 0)
+		imports[dir] = nil
+		for _, imported := range pkg.Imports {
+			if name, ok := strings.CutPrefix(imported, internalPrefix); ok {
+				imports[dir] = append(imports[dir], name)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return imports
+}
