@@ -1,0 +1,193 @@
+package batch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
+)
+
+// A Codec says how a batch's records are compressed.
+type Codec uint8
+
+const (
+	Uncompressed Codec = iota
+	Gzip
+	Snappy
+	LZ4
+	Zstd
+)
+
+const (
+	// MaxInflatedBytes is the most that one batch's records may take once decompressed.
+	MaxInflatedBytes = 64 << 20
+	// usualInflatedBytes is more than stock clients put in a batch.
+	usualInflatedBytes = 8 << 20
+	inflateBufferBytes = 32 << 10
+)
+
+// A tier bounds the memory and the cores that decompression takes in the whole process. Every
+// batch starts in the usual tier. The few that outgrow it start again in the large one, one at
+// a time, so that bombs queue behind each other and not in front of honest batches.
+type tier struct {
+	maxBytes  int
+	turns     chan struct{}
+	inflaters sync.Pool
+}
+
+var (
+	usualTier = tier{maxBytes: usualInflatedBytes, turns: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	largeTier = tier{maxBytes: MaxInflatedBytes, turns: make(chan struct{}, 1)}
+)
+
+func eachCompressedRecord(b Batch, visit visitor) error {
+	err := usualTier.eachRecord(b, visit)
+	if errors.Is(err, ErrInflatesTooFar) {
+		return largeTier.eachRecord(b, visit)
+	}
+	return err
+}
+
+func (t *tier) eachRecord(b Batch, visit visitor) error {
+	t.turns <- struct{}{}
+	defer func() { <-t.turns }()
+
+	in, _ := t.inflaters.Get().(*inflater)
+	if in == nil {
+		in = &inflater{maxBytes: t.maxBytes}
+	}
+	defer t.inflaters.Put(in)
+	defer in.forget()
+
+	source, err := in.open(b.Codec(), b[HeaderBytes:])
+	if err != nil {
+		return inflateError(err)
+	}
+	reader := recordReader{source: source, buffer: in.buffer[:], maxBytes: int64(t.maxBytes)}
+	return reader.walk(b, visit)
+}
+
+func inflateError(err error) error {
+	for _, tooFar := range []error{ErrInflatesTooFar, zstd.ErrWindowSizeExceeded, zstd.ErrDecoderSizeExceeded} {
+		if errors.Is(err, tooFar) {
+			return ErrInflatesTooFar
+		}
+	}
+	return fmt.Errorf("%w: cannot decompress: %v", ErrInvalid, err)
+}
+
+// An inflater keeps the codecs' state from one batch to the next.
+type inflater struct {
+	maxBytes   int
+	compressed bytes.Reader
+	gzip       gzip.Reader
+	snappy     snappyReader
+	lz4        *lz4.Reader
+	zstd       *zstd.Decoder
+	buffer     [inflateBufferBytes]byte
+}
+
+func (in *inflater) open(codec Codec, data []byte) (_ io.Reader, err error) {
+	in.compressed.Reset(data)
+	switch codec {
+	case Gzip:
+		return &in.gzip, in.gzip.Reset(&in.compressed)
+	case Snappy:
+		in.snappy.reset(data, in.maxBytes)
+		return &in.snappy, nil
+	case LZ4:
+		if in.lz4 == nil {
+			in.lz4 = lz4.NewReader(nil)
+		}
+		in.lz4.Reset(&in.compressed)
+		return in.lz4, nil
+	case Zstd:
+		if in.zstd == nil {
+			in.zstd, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true),
+				zstd.WithDecoderMaxWindow(uint64(in.maxBytes)))
+			if err != nil {
+				return nil, err
+			}
+		}
+		return in.zstd, in.zstd.Reset(&in.compressed)
+	}
+	return nil, fmt.Errorf("codec %d is not known", codec)
+}
+
+// forget lets go of the batch, so that a pooled inflater does not keep it alive.
+func (in *inflater) forget() {
+	in.compressed.Reset(nil)
+	in.snappy.reset(nil, 0)
+}
+
+// Java's snappy library puts this and two version numbers before blocks that each start with
+// their length. Other clients send one bare block.
+const (
+	xerialMagic       = "\x82SNAPPY\x00"
+	xerialHeaderBytes = len(xerialMagic) + 8
+	// maxSnappyRatio is beyond the format's best: 3 bytes that stand for 64.
+	maxSnappyRatio = 22
+)
+
+// A snappyReader reads both framings, a block at a time.
+type snappyReader struct {
+	compressed []byte
+	framed     bool
+	maxBytes   int
+	block      []byte
+	unread     []byte // of block
+}
+
+func (r *snappyReader) reset(data []byte, maxBytes int) {
+	*r = snappyReader{compressed: data, maxBytes: maxBytes, block: r.block}
+	if len(data) >= xerialHeaderBytes && string(data[:len(xerialMagic)]) == xerialMagic {
+		r.compressed, r.framed = data[xerialHeaderBytes:], true
+	}
+}
+
+func (r *snappyReader) Read(p []byte) (int, error) {
+	for len(r.unread) == 0 {
+		if len(r.compressed) == 0 {
+			return 0, io.EOF
+		}
+		if err := r.nextBlock(); err != nil {
+			return 0, err
+		}
+	}
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
+
+func (r *snappyReader) nextBlock() error {
+	block, rest := r.compressed, []byte(nil)
+	if r.framed {
+		if len(block) < 4 || int64(binary.BigEndian.Uint32(block)) > int64(len(block)-4) {
+			return io.ErrUnexpectedEOF
+		}
+		end := 4 + int(binary.BigEndian.Uint32(block))
+		block, rest = block[4:end], block[end:]
+	}
+	size, err := snappy.DecodedLen(block)
+	switch {
+	case err != nil || size > maxSnappyRatio*len(block):
+		return snappy.ErrCorrupt
+	case size > r.maxBytes:
+		return ErrInflatesTooFar
+	}
+	// The strict decoder refuses S2's extensions, which other clients could not read back.
+	decoded, err := snappy.DecodeStrict(r.block[:cap(r.block)], block)
+	if err != nil {
+		return err
+	}
+	r.compressed, r.block, r.unread = rest, decoded, decoded
+	return nil
+}

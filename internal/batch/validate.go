@@ -1,0 +1,98 @@
+package batch
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+)
+
+// Reasons to refuse a batch. They are wrapped in a message that is meant for the user.
+var (
+	// ErrCorrupt means that the bytes are not those that the client made.
+	ErrCorrupt = errors.New("corrupt batch")
+	// ErrInvalid means that the client made something that breaks the format's rules.
+	ErrInvalid        = errors.New("invalid batch")
+	ErrOldFormat      = errors.New("only the record format of Kafka 0.11 and later (magic 2) is supported")
+	ErrTransactional  = errors.New("transactions are not supported")
+	ErrTooLarge       = errors.New("batch is larger than the topic's max.message.bytes")
+	ErrInflatesTooFar = fmt.Errorf("batch decompresses to more than %d bytes", MaxInflatedBytes)
+)
+
+const (
+	magicAt          = 16
+	checksumAt       = 17
+	attributesAt     = 21 // the checksum covers everything from here
+	lastDeltaAt      = 23
+	firstTimestampAt = 27
+	maxTimestampAt   = 35
+
+	codecMask         = 0x07
+	logAppendTimeFlag = 0x08
+	transactionalFlag = 0x10
+	controlFlag       = 0x20
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Codec is how the batch's records are compressed.
+func (b Batch) Codec() Codec { return Codec(b.attributes() & codecMask) }
+
+func (b Batch) attributes() uint16    { return binary.BigEndian.Uint16(b[attributesAt:]) }
+func (b Batch) firstTimestamp() int64 { return int64(binary.BigEndian.Uint64(b[firstTimestampAt:])) }
+func (b Batch) checksum() uint32      { return crc32.Checksum(b[attributesAt:], castagnoli) }
+
+// Validate checks that data is exactly one batch that every consumer can read, and that its
+// records take exactly the offsets that its header claims. It never waits unless the batch is
+// compressed.
+//
+// Lookups by time trust the header's max timestamp, and some clients (Sarama) do not fill it
+// in. So a wrong one is corrected in place, with the checksum, as Kafka does.
+func Validate(data []byte, maxBytes int) (Batch, error) {
+	if len(data) > magicAt && data[magicAt] != 2 {
+		return nil, ErrOldFormat
+	}
+	b := First(data)
+	switch {
+	case len(data) == 0 || b != nil && len(b) < len(data):
+		return nil, fmt.Errorf("%w: a request must hold exactly one for each partition", ErrInvalid)
+	case b == nil:
+		return nil, fmt.Errorf("%w: its length disagrees with its bytes", ErrCorrupt)
+	case len(b) > maxBytes:
+		return nil, fmt.Errorf("%w: %d > %d", ErrTooLarge, len(b), maxBytes)
+	case b.checksum() != binary.BigEndian.Uint32(b[checksumAt:]):
+		return nil, fmt.Errorf("%w: wrong checksum", ErrCorrupt)
+	}
+	if err := b.validateHeader(); err != nil {
+		return nil, err
+	}
+	newest := int64(math.MinInt64)
+	err := eachRecord(b, func(_ int32, timestamp int64) bool {
+		newest = max(newest, timestamp)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	if newest != b.MaxTimestamp() {
+		binary.BigEndian.PutUint64(b[maxTimestampAt:], uint64(newest))
+		binary.BigEndian.PutUint32(b[checksumAt:], b.checksum())
+	}
+	return b, nil
+}
+
+func (b Batch) validateHeader() error {
+	lastDelta := int32(binary.BigEndian.Uint32(b[lastDeltaAt:]))
+	switch {
+	case b.attributes()&(transactionalFlag|controlFlag) != 0:
+		return ErrTransactional
+	case b.attributes()&logAppendTimeFlag != 0:
+		return fmt.Errorf("%w: a producer may not set LogAppendTime", ErrInvalid)
+	case b.Count() < 1 || lastDelta != b.Count()-1:
+		return fmt.Errorf("%w: %d records, with a last offset delta of %d", ErrInvalid, b.Count(), lastDelta)
+	case b.ProducerID() < -1 || b.Idempotent() && (b.ProducerEpoch() < 0 || b.BaseSequence() < 0):
+		return fmt.Errorf("%w: a negative producer id, epoch or sequence", ErrInvalid)
+	}
+	return nil
+}
