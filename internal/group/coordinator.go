@@ -1,20 +1,25 @@
 package group
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"log/slog"
+	"slices"
+	"sync/atomic"
 	"time"
 
-	"driftlog/internal/catalog"
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"driftlog/internal/format"
 )
 
-// Topics is this node's view of the catalog, which may be behind but never goes back.
+const tickInterval = 50 * time.Millisecond
+
+// Topics is the catalog, with a way to catch up with it.
 type Topics interface {
-	TopicByName(name string) *catalog.Topic
-	TopicByUUID(uuid [16]byte) *catalog.Topic
-	TopicByID(id format.TopicID) *catalog.Topic
-	AllTopics() []*catalog.Topic
+	Catalog
+	// RefreshTopics returns once this node knows all that was in the catalog when it was called.
 	RefreshTopics(ctx context.Context) error
 }
 
@@ -26,16 +31,133 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// A Coordinator serves the shards whose lanes this node owns.
-type Coordinator struct{ config Config }
+// A Coordinator serves the shards whose lanes this node owns. Requests for any other get
+// NOT_COORDINATOR. No method waits, unless it takes a context, and requests take effect in
+// the order of the calls.
+type Coordinator struct {
+	config Config
+	shards [format.Shards]atomic.Pointer[openShard]
+}
 
-func NewCoordinator(config Config) *Coordinator { return &Coordinator{config: config} }
+// NewCoordinator returns one with no shard open.
+func NewCoordinator(config Config) *Coordinator {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	return &Coordinator{config: config}
+}
 
 // Run lets time pass for the open shards until ctx ends.
-func (c *Coordinator) Run(ctx context.Context) { <-ctx.Done() }
+func (c *Coordinator) Run(ctx context.Context) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for last := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			now := time.Now()
+			c.Tick(now.Sub(last))
+			last = now
+		}
+	}
+}
 
-// Open starts to serve a shard from its committed records. It keeps the map.
-func (c *Coordinator) Open(shard format.Shard, records map[string][]byte, chain Chain) {}
+// Tick is one turn of Run, for those who keep their own time.
+func (c *Coordinator) Tick(elapsed time.Duration) {
+	storeTime := c.config.StoreTime()
+	for i := range c.shards {
+		if shard := c.shards[i].Load(); shard != nil {
+			shard.tick(elapsed, storeTime)
+		}
+	}
+}
 
-// Close stops serving a shard.
-func (c *Coordinator) Close(shard format.Shard) {}
+// Open starts to serve a shard from its committed records, in place of any earlier term of it.
+// It keeps the map and does not modify the values. If a record cannot be read the shard stays
+// closed, for to serve it without would send its groups back to the start of their topics.
+func (c *Coordinator) Open(shard format.Shard, records map[string][]byte, chain Chain) {
+	var seed [32]byte
+	rand.Read(seed[:])
+	machine, err := NewMachine(shard, records, c.config.Topics, seed)
+	if err != nil {
+		c.config.Logger.Error("cannot serve the groups of a shard", "shard", shard, "err", err)
+		c.Close(shard)
+		return
+	}
+	c.replace(shard, newOpenShard(machine, chain))
+}
+
+// Close stops serving a shard. Every request that waits on it gets NOT_COORDINATOR.
+func (c *Coordinator) Close(shard format.Shard) { c.replace(shard, nil) }
+
+func (c *Coordinator) replace(shard format.Shard, next *openShard) {
+	if old := c.shards[shard].Swap(next); old != nil {
+		old.close()
+	}
+}
+
+// Topics is the catalog by which commits are named.
+func (c *Coordinator) Topics() Topics { return c.config.Topics }
+
+// Each of these hands a request to its group's shard. The request's type says what it does.
+
+func (c *Coordinator) Join(r JoinRequest) Pending[Joined]       { return ask[Joined](c, r.Group, r) }
+func (c *Coordinator) Sync(r SyncRequest) Pending[Synced]       { return ask[Synced](c, r.Group, r) }
+func (c *Coordinator) Leave(r LeaveRequest) Pending[[]error]    { return ask[[]error](c, r.Group, r) }
+func (c *Coordinator) Commit(r CommitRequest) Pending[[]error]  { return ask[[]error](c, r.Group, r) }
+func (c *Coordinator) Fetch(r FetchRequest) Pending[[]Commit]   { return ask[[]Commit](c, r.Group, r) }
+func (c *Coordinator) Delete(r DeleteRequest) Pending[struct{}] { return ask[struct{}](c, r.Group, r) }
+
+func (c *Coordinator) Heartbeat(r HeartbeatRequest) Pending[struct{}] {
+	return ask[struct{}](c, r.Group, r)
+}
+
+func (c *Coordinator) DeleteCommits(r DeleteCommitsRequest) Pending[[]error] {
+	return ask[[]error](c, r.Group, r)
+}
+
+func (c *Coordinator) Describe(r DescribeRequest) Pending[Description] {
+	return ask[Description](c, r.Group, r)
+}
+
+// List returns the groups of every open shard, by name.
+func (c *Coordinator) List(ctx context.Context) ([]Listing, error) {
+	var asked []Pending[[]Listing]
+	for i := range c.shards {
+		if shard := c.shards[i].Load(); shard != nil && shard.isOpen() {
+			asked = append(asked, Pending[[]Listing]{shard.handle(ListRequest{})})
+		}
+	}
+	var all []Listing
+	for _, pending := range asked {
+		listings, err := pending.Wait(ctx)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, listings...)
+	}
+	slices.SortFunc(all, func(a, b Listing) int { return cmp.Compare(a.Group, b.Group) })
+	return all, nil
+}
+
+func ask[Answer any](c *Coordinator, group string, request Request) Pending[Answer] {
+	if shard := c.shards[format.ShardOf(group)].Load(); shard != nil {
+		return Pending[Answer]{shard.handle(request)}
+	}
+	return Pending[Answer]{notCoordinator()}
+}
+
+// Pending is an answer to come. It may be waited for once, or abandoned.
+type Pending[Answer any] struct{ reply <-chan Reply }
+
+// Wait returns the answer, or a *kerr.Error. If ctx ends first the request may still take effect.
+func (p Pending[Answer]) Wait(ctx context.Context) (answer Answer, err error) {
+	select {
+	case <-ctx.Done():
+		return answer, kerr.CoordinatorNotAvailable
+	case reply := <-p.reply:
+		if reply.Err != nil {
+			return answer, reply.Err
+		}
+		return reply.Answer.(Answer), nil
+	}
+}

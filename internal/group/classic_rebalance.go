@@ -1,0 +1,177 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+)
+
+// rebalance makes every member join again, unless they are doing so already.
+func (c *classic) rebalance() {
+	if c.phase == joining {
+		return
+	}
+	for _, member := range sortedValues(c.members) {
+		c.refuseSync(member, kerr.RebalanceInProgress)
+		member.owesSync = false
+	}
+	c.enter(joining)
+}
+
+func (c *classic) enter(phase phase) {
+	var timeout time.Duration
+	for _, member := range c.members {
+		timeout = max(timeout, member.rebalanceTimeout)
+	}
+	c.phase, c.phaseDeadline = phase, c.after(timeout)
+}
+
+// settle ends every change to the group: it forms the next generation if that is due, and saves.
+func (c *classic) settle() {
+	if c.phase == joining && (c.allJoined() || c.passed(c.phaseDeadline)) {
+		c.formGeneration()
+	}
+	c.save()
+}
+
+func (c *classic) allJoined() bool {
+	if len(c.members) == 0 {
+		return true
+	}
+	if c.joined < len(c.members) || !c.passed(c.gatherUntil) {
+		return false
+	}
+	for _, offer := range c.offers {
+		if offer.awaited {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *classic) formGeneration() {
+	// A static member keeps its place until its session ends, even if it has not joined.
+	c.removeAll(func(member *classicMember) bool { return member.join == 0 && member.instance == "" })
+	if len(c.members) > 0 && c.joined == 0 {
+		c.enter(joining) // nobody could lead
+		return
+	}
+	c.generation++
+	c.gatherUntil = 0
+	if len(c.members) == 0 {
+		c.phase, c.protocol, c.leader = vacant, "", ""
+		return
+	}
+	members := sortedValues(c.members)
+	if leader := c.members[c.leader]; leader == nil || leader.join == 0 {
+		c.leader = members[slices.IndexFunc(members, func(m *classicMember) bool { return m.join != 0 })].id
+	}
+	c.protocol = c.electProtocol()
+	c.enter(syncing)
+	for _, member := range members {
+		if member.join != 0 {
+			c.machine.answer(member.join, c.joinedBy(member))
+			c.restartSession(member)
+			member.join, member.owesSync = 0, true
+		}
+	}
+	c.joined = 0
+}
+
+// electProtocol lets each member vote for its favourite of the protocols that all support.
+func (c *classic) electProtocol() string {
+	votes := map[string]int{}
+	for _, member := range c.members {
+		if i := slices.IndexFunc(member.protocols, c.allSupport); i >= 0 {
+			votes[member.protocols[i].Name]++
+		}
+	}
+	winner, most := "", 0
+	for _, name := range sortedKeys(votes) {
+		if votes[name] > most {
+			winner, most = name, votes[name]
+		}
+	}
+	return winner
+}
+
+// A SyncRequest asks for a member's assignment; the leader's brings everyone's.
+// Its answer is a Synced.
+type SyncRequest struct {
+	Group string
+	From  Identity
+	// These two are checked if they are not empty.
+	ProtocolType, Protocol string
+	Assignments            map[string][]byte // by member id
+}
+
+// Synced tells a member its assignment.
+type Synced struct {
+	ProtocolType, Protocol string
+	Assignment             []byte
+}
+
+func (r SyncRequest) apply(m *Machine, ticket Ticket) error {
+	c := m.classicGroup(r.Group)
+	member, err := c.currentMember(r.From)
+	switch {
+	case err != nil:
+		return err
+	case r.ProtocolType != "" && r.ProtocolType != c.protocolType, r.Protocol != "" && r.Protocol != c.protocol:
+		return kerr.InconsistentGroupProtocol
+	case c.phase == joining:
+		return kerr.RebalanceInProgress
+	}
+	assigns := c.phase == syncing && member.id == c.leader
+	if assigns && !c.hasRoomForAssignments(r.Assignments) {
+		c.rebalance()
+		c.settle()
+		return kerr.UnknownServerError // as Kafka says of a group too large to store
+	}
+	c.refuseSync(member, kerr.RebalanceInProgress)
+	member.sync, member.owesSync = ticket, false
+	if assigns {
+		c.assign(r.Assignments)
+	} else if c.phase == stable {
+		c.answerSync(member)
+	}
+	return nil
+}
+
+func (c *classic) hasRoomForAssignments(assignments map[string][]byte) bool {
+	growth := 0
+	for id, member := range c.members {
+		if len(assignments[id]) > maxMemberBytes {
+			return false
+		}
+		growth += len(assignments[id]) - len(member.assignment)
+	}
+	return c.hasRoom(growth)
+}
+
+func (c *classic) assign(assignments map[string][]byte) {
+	c.phase = stable
+	c.save()
+	for _, member := range sortedValues(c.members) {
+		member.assignment = assignments[member.id]
+		c.saveMember(member)
+		if member.sync != 0 {
+			c.answerSync(member)
+		}
+	}
+}
+
+func (c *classic) answerSync(member *classicMember) {
+	c.machine.answer(member.sync, Synced{c.protocolType, c.protocol, member.assignment})
+	member.sync = 0
+	c.restartSession(member)
+}
+
+func (c *classic) refuseSync(member *classicMember, err error) {
+	if member.sync != 0 {
+		c.machine.refuse(member.sync, err)
+		member.sync = 0
+		c.restartSession(member)
+	}
+}

@@ -1,0 +1,176 @@
+package group
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/format"
+)
+
+const (
+	sweepInterval = time.Minute
+	// commitRetention is how long an empty group keeps its commits. Kafka's 7 days would lose
+	// the place of a group whose events, kept for 14, are all still there.
+	commitRetention = 30 * 24 * time.Hour
+	// bareGroupRetention is how long a group with no members and no commits is still listed.
+	bareGroupRetention = 10 * time.Minute
+)
+
+// A Commit is a group's position in a partition. Topic ids are never used again, so a topic
+// does not inherit the commits of an earlier one with its name.
+type Commit struct {
+	Partition   format.Partition
+	Offset      int64
+	LeaderEpoch int32
+	Metadata    string
+}
+
+// A CommitRequest stores commits. Its answer is an []error, one for each.
+type CommitRequest struct {
+	Group   string
+	From    Identity
+	Commits []Commit
+}
+
+func (r CommitRequest) apply(m *Machine, ticket Ticket) error {
+	if anyTooLong(r.Group) { // Kafka lets old clients commit under the empty name
+		return kerr.InvalidGroupID
+	}
+	if m.groups[r.Group] == nil && r.From.Generation >= 0 {
+		return kerr.GroupIDNotFound
+	}
+	g := m.group(r.Group)
+	if r.From.Generation >= 0 || !g.membership.empty() {
+		if err := g.membership.admitCommit(r.From); err != nil {
+			return err
+		}
+	}
+	errs := make([]error, len(r.Commits))
+	for i, commit := range r.Commits {
+		errs[i] = g.commit(commit)
+	}
+	if slices.Contains(errs, nil) && g.membership.empty() {
+		g.noteUse()
+		g.save()
+	}
+	m.answer(ticket, errs)
+	return nil
+}
+
+func (g *group) commit(commit Commit) error {
+	if len(commit.Metadata) > maxMetadataBytes {
+		return kerr.OffsetMetadataTooLarge
+	}
+	key, value := commitKey(g.name, commit.Partition), encodeCommit(commit)
+	// An offset's encoding grows as it rises, which must not stop a group in a full shard.
+	old, replaces := g.commits[commit.Partition]
+	grows := !replaces || len(commit.Metadata) > len(old.Metadata)
+	if grows && !g.hasRoomFor(key, value) {
+		return kerr.InvalidCommitOffsetSize
+	}
+	g.commits[commit.Partition] = commit
+	g.machine.put(key, value)
+	return nil
+}
+
+// A FetchRequest reads commits. Its answer is a []Commit of those that exist: in the order of
+// Partitions, or with All in the order of topic ids and indexes.
+type FetchRequest struct {
+	Group      string
+	From       Identity
+	All        bool
+	Partitions []format.Partition
+}
+
+func (r FetchRequest) apply(m *Machine, ticket Ticket) error {
+	g := m.group(r.Group)
+	partitions := r.Partitions
+	if r.All {
+		partitions = slices.SortedFunc(maps.Keys(g.commits), format.Partition.Compare)
+	}
+	var commits []Commit
+	for _, p := range partitions {
+		if commit, ok := g.commits[p]; ok {
+			commits = append(commits, commit)
+		}
+	}
+	m.answer(ticket, commits)
+	return nil
+}
+
+// A DeleteCommitsRequest deletes commits in topics that no member subscribes to. Its answer is
+// an []error, one for each partition.
+type DeleteCommitsRequest struct {
+	Group      string
+	Partitions []format.Partition
+}
+
+func (r DeleteCommitsRequest) apply(m *Machine, ticket Ticket) error {
+	g, err := m.existingGroup(r.Group)
+	if err != nil {
+		return err
+	}
+	subscribed, err := g.membership.subscribedTopics()
+	if err != nil {
+		return err
+	}
+	errs := make([]error, len(r.Partitions))
+	for i, p := range r.Partitions {
+		if topic := m.topics.TopicByID(p.Topic); topic != nil && subscribed[topic.Name] {
+			errs[i] = kerr.GroupSubscribedToTopic
+		} else {
+			g.dropCommit(p)
+		}
+	}
+	m.answer(ticket, errs)
+	return nil
+}
+
+func (g *group) dropCommit(p format.Partition) {
+	delete(g.commits, p)
+	g.machine.put(commitKey(g.name, p), nil)
+}
+
+func (g *group) dropCommits(unwanted func(format.Partition) bool) {
+	var partitions []format.Partition
+	for p := range g.commits {
+		if unwanted(p) {
+			partitions = append(partitions, p)
+		}
+	}
+	slices.SortFunc(partitions, format.Partition.Compare)
+	for _, p := range partitions {
+		g.dropCommit(p)
+	}
+}
+
+// sweep drops the commits of deleted topics, and groups that have long been unused.
+func (m *Machine) sweep() {
+	// Ids only grow. One that is missing below an id that we know was deleted; one above may
+	// belong to a topic that this node has yet to hear of.
+	var newest format.TopicID
+	for _, topic := range m.topics.AllTopics() {
+		newest = max(newest, topic.ID)
+	}
+	inDeletedTopic := func(p format.Partition) bool {
+		return p.Topic < newest && m.topics.TopicByID(p.Topic) == nil
+	}
+	for _, g := range sortedValues(m.groups) {
+		g.dropCommits(inDeletedTopic)
+		g.save() // starts the idle time of a group that emptied while the store's time was unknown
+		if g.abandoned() {
+			g.drop()
+		}
+	}
+}
+
+func (g *group) abandoned() bool {
+	retention := commitRetention
+	if len(g.commits) == 0 {
+		retention = bareGroupRetention
+	}
+	return g.idleSince != 0 && g.machine.storeTime.Sub(time.Unix(g.idleSince, 0)) > retention
+}

@@ -1,0 +1,122 @@
+package group
+
+import (
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// An Identity is who a request says that it comes from.
+type Identity struct {
+	Member   string
+	Instance string // of a static member; otherwise empty
+	// Generation is the member's epoch under the consumer protocol, and NoGeneration from a
+	// client that is not a member.
+	Generation int32
+}
+
+// NoGeneration marks a request from outside the group.
+const NoGeneration = -1
+
+// A Client is where a member runs, for operators to see.
+type Client struct{ ID, Host string }
+
+// A group is what outlasts its members: the commits, and a generation that only rises.
+type group struct {
+	machine    *Machine
+	name       string
+	generation int32 // the consumer protocol calls it the group epoch
+	commits    map[format.Partition]Commit
+	membership membership
+	// idleSince is the store's time, in Unix seconds, of the last use of a group with no members.
+	// It is zero while there are members, or if that time was not known.
+	idleSince int64
+	wake      time.Duration // no deadline comes before this
+}
+
+// A membership is the part of a group that depends on its protocol.
+type membership interface {
+	// empty means that there is no member, and no record of one.
+	empty() bool
+	// tick acts on the deadlines that have passed. It must show the rest to group.passed.
+	tick()
+	admitCommit(from Identity) error
+	// subscribedTopics is the set of names, or an error if it cannot be told.
+	subscribedTopics() (map[string]bool, error)
+	listing() Listing
+
+	// encode writes its share of the group's record.
+	encode(e *format.Encoder)
+	// load reads one of its own records.
+	load(kind recordKind, member string, d *format.Decoder)
+}
+
+// group returns the group of that name. If it is new, it exists only once it is saved.
+func (m *Machine) group(name string) *group {
+	if g := m.groups[name]; g != nil {
+		return g
+	}
+	g := &group{machine: m, name: name, commits: map[format.Partition]Commit{}}
+	g.membership = newClassic(g)
+	return g
+}
+
+func validGroupName(name string) bool { return name != "" && !anyTooLong(name) }
+
+// save records the group's own fields, if they have changed.
+func (g *group) save() {
+	if !g.membership.empty() {
+		g.idleSince = 0
+	} else if g.idleSince == 0 {
+		g.noteUse()
+	}
+	g.machine.groups[g.name] = g
+	g.machine.put(groupKey(g.name), encodeGroup(g))
+}
+
+// noteUse restarts the time for which an empty group is kept. It is coarse, so that a client
+// that commits the same offsets again and again writes next to nothing.
+func (g *group) noteUse() {
+	g.idleSince = max(g.idleSince, g.machine.storeTime.Truncate(time.Minute).Unix())
+}
+
+// hasRoom says whether the shard can take so many more bytes, and the group itself if it is new.
+func (g *group) hasRoom(growth int) bool {
+	if g.machine.groups[g.name] == nil {
+		growth += len(g.name) + recordOverheadBytes
+	}
+	return g.machine.hasRoom(growth)
+}
+
+// hasRoomFor says whether the shard can take a record in place of the one with that key.
+func (g *group) hasRoomFor(key string, value []byte) bool {
+	return g.hasRoom(recordBytes(key, value) - recordBytes(key, g.machine.records[key]))
+}
+
+// after returns a deadline, and sees to it that the group gets a tick then.
+func (g *group) after(wait time.Duration) time.Duration {
+	deadline := g.machine.now + wait
+	g.wakeAt(deadline)
+	return deadline
+}
+
+// passed says whether a deadline has. If not, the group gets a tick when it does.
+func (g *group) passed(deadline time.Duration) bool {
+	if deadline <= g.machine.now {
+		return true
+	}
+	g.wakeAt(deadline)
+	return false
+}
+
+func (g *group) wakeAt(deadline time.Duration) {
+	g.wake = min(g.wake, deadline)
+	g.machine.wake = min(g.machine.wake, deadline)
+}
+
+// drop deletes an empty group with its commits.
+func (g *group) drop() {
+	g.dropCommits(func(format.Partition) bool { return true })
+	g.machine.put(groupKey(g.name), nil)
+	delete(g.machine.groups, g.name)
+}

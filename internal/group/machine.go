@@ -1,0 +1,225 @@
+// Package group coordinates consumer groups and keeps their commits.
+//
+// A [Machine] is one shard's groups as a pure state machine: requests and ticks in, records and
+// replies out. A [Coordinator] is its shell, which passes the records to the shard's [Chain].
+//
+// One rule makes it safe. The machine changes its state at once, ahead of the store, but a reply
+// leaves only when every record made up to that reply is committed and the shard is known to have
+// been ours after the request came. So a client never sees a commit, generation, member id or
+// assignment that a takeover could forget, nor a zombie's idea of the latest. The exception is a
+// heartbeat that tells nothing new: it is answered from memory.
+//
+// Everything but deadlines and waiting requests is in the records, so a takeover costs a group
+// no rebalance. Errors are Kafka's own, from package kerr.
+package group
+
+import (
+	"bytes"
+	"encoding/hex"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+)
+
+// Bounds on what clients can make a shard hold.
+const (
+	maxShardBytes       = 16 << 20 // of records, each counted with recordOverheadBytes
+	recordOverheadBytes = 64
+	maxMembers          = 10_000  // in a group, with those that were only offered an id
+	maxMemberBytes      = 1 << 20 // of one member's subscriptions, and of its assignment
+	maxNameBytes        = 1024    // of a group, member, instance, rack or protocol
+	maxMetadataBytes    = 4096    // of a commit, as in Kafka
+)
+
+const (
+	// maxTickGap is the most time that one tick may bring. A longer gap means that this process
+	// was paused, and members are not to blame for the heartbeats that it did not hear.
+	maxTickGap = 500 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// Catalog is this node's view of the topics, which may be behind but never goes back.
+// A lookup returns nil for a topic that is deleted or not known yet.
+type Catalog interface {
+	TopicByName(name string) *catalog.Topic
+	TopicByUUID(uuid [16]byte) *catalog.Topic
+	TopicByID(id format.TopicID) *catalog.Topic
+	AllTopics() []*catalog.Topic
+}
+
+// A Ticket pairs a reply with its request. It is never zero.
+type Ticket uint64
+
+// A Request is one of this package's request types. The machine may keep its slices.
+type Request interface {
+	// apply replies to the ticket, or keeps it for a later step, or returns why it refuses.
+	apply(m *Machine, ticket Ticket) error
+}
+
+// A Reply is an error, or the answer that the request's type names.
+type Reply struct {
+	Ticket Ticket
+	Answer any
+	Err    error
+}
+
+// Output is what one step asks of the shell. Steps go to the chain in their order.
+type Output struct {
+	// Records are to be written together.
+	Records []format.GroupRecord
+	// Held are to be sent once Records are written or, if there are none, after a Confirm.
+	Held []Reply
+	// Soft may be sent at once.
+	Soft []Reply
+}
+
+// A Machine is one shard for one owner's term. It is thrown away when its chain fails.
+type Machine struct {
+	shard  format.Shard
+	topics Catalog
+	random *rand.ChaCha8
+	groups map[string]*group
+
+	records map[string][]byte // as they will be once all output is committed
+	bytes   int
+
+	now       time.Duration // since the load, without pauses
+	wake      time.Duration // no group has a deadline before this
+	nextSweep time.Duration
+	storeTime time.Time // zero if unknown
+
+	out Output
+}
+
+// NewMachine loads a shard's committed records. It keeps the map. Member ids are drawn from
+// the seed, which must differ for each owner.
+func NewMachine(shard format.Shard, records map[string][]byte, topics Catalog, seed [32]byte) (*Machine, error) {
+	if records == nil {
+		records = map[string][]byte{}
+	}
+	m := &Machine{
+		shard: shard, topics: topics, random: rand.NewChaCha8(seed),
+		groups: map[string]*group{}, records: records, nextSweep: sweepInterval,
+	}
+	if err := m.load(); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// Handle takes a request. Its reply is in this step's output or a later one's.
+func (m *Machine) Handle(ticket Ticket, request Request) Output {
+	if err := request.apply(m, ticket); err != nil {
+		m.refuse(ticket, err)
+	}
+	return m.takeOutput()
+}
+
+// Tick lets time pass.
+func (m *Machine) Tick(elapsed time.Duration, storeTime time.Time) Output {
+	m.now += min(elapsed, maxTickGap)
+	m.storeTime = storeTime
+	if m.now >= m.wake {
+		m.wakeGroups()
+	}
+	if m.now >= m.nextSweep {
+		m.nextSweep = m.now + sweepInterval
+		m.sweep()
+	}
+	return m.takeOutput()
+}
+
+func (m *Machine) wakeGroups() {
+	m.wake = never
+	var due []string
+	for name, g := range m.groups {
+		if g.wake <= m.now {
+			due = append(due, name)
+		} else {
+			m.wake = min(m.wake, g.wake)
+		}
+	}
+	slices.Sort(due)
+	for _, name := range due {
+		g := m.groups[name]
+		g.wake = never
+		g.membership.tick()
+	}
+}
+
+func (m *Machine) takeOutput() Output {
+	out := m.out
+	m.out = Output{}
+	return out
+}
+
+func (m *Machine) answer(ticket Ticket, answer any) {
+	m.out.Held = append(m.out.Held, Reply{Ticket: ticket, Answer: answer})
+}
+
+func (m *Machine) refuse(ticket Ticket, err error) {
+	m.out.Held = append(m.out.Held, Reply{Ticket: ticket, Err: err})
+}
+
+// replySoftly is only for replies that would be harmless coming from a zombie.
+func (m *Machine) replySoftly(reply Reply) { m.out.Soft = append(m.out.Soft, reply) }
+
+// put makes a record, unless the key has that value already. An empty value deletes the key.
+func (m *Machine) put(key string, value []byte) {
+	old := m.records[key]
+	if bytes.Equal(old, value) {
+		return
+	}
+	m.bytes += recordBytes(key, value) - recordBytes(key, old)
+	if len(value) == 0 {
+		delete(m.records, key)
+	} else {
+		m.records[key] = value
+	}
+	m.out.Records = append(m.out.Records, format.GroupRecord{Shard: m.shard, Key: key, Value: value})
+}
+
+func recordBytes(key string, value []byte) int {
+	if len(value) == 0 {
+		return 0
+	}
+	return len(key) + len(value) + recordOverheadBytes
+}
+
+// hasRoom says whether the shard may grow by so many bytes. A full shard still takes whatever
+// does not grow it, so that the groups it has go on working.
+func (m *Machine) hasRoom(growth int) bool {
+	return growth <= 0 || m.bytes+growth <= maxShardBytes
+}
+
+// newMemberID starts with a name that an operator will recognise, as Kafka's do.
+func (m *Machine) newMemberID(name string) string {
+	var unique [16]byte
+	_, _ = m.random.Read(unique[:]) // never fails
+	suffix := "-" + hex.EncodeToString(unique[:])
+	if len(name)+len(suffix) > maxNameBytes {
+		name = "member"
+	}
+	return name + suffix
+}
+
+func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }
+
+// sortedValues is a snapshot in the order of the keys, so the map may change during the loop.
+func sortedValues[V any](m map[string]V) []V {
+	values := make([]V, 0, len(m))
+	for _, key := range sortedKeys(m) {
+		values = append(values, m[key])
+	}
+	return values
+}
+
+func anyTooLong(names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return len(name) > maxNameBytes })
+}

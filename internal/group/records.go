@@ -1,0 +1,204 @@
+package group
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// A recordKind is the first field of a key. The numbers are stored, and never change.
+//
+//	key                          value, after recordVersion
+//	1 group                      generation, idle since, protocol, that protocol's fields
+//	2 group, topic id, index     offset, leader epoch, metadata
+//	3 group, member              session timeout
+//	4 group, member              instance, client, timeouts, protocols, assignment
+//
+// Each commit and member has a record of its own, so that a change costs what it changes.
+// A group's own record sorts, and so loads, before its others.
+type recordKind uint8
+
+const (
+	groupRecord         recordKind = 1
+	commitRecord        recordKind = 2
+	offerRecord         recordKind = 3
+	classicMemberRecord recordKind = 4
+)
+
+// recordVersion is the newest that this build reads, and the one that it writes.
+const recordVersion = 1
+
+// The protocols, as a group's record names them.
+const (
+	classicProtocol = 1
+)
+
+func beginKey(kind recordKind, group string) *format.Encoder {
+	e := &format.Encoder{}
+	e.Uint(uint64(kind))
+	e.Text(group)
+	return e
+}
+
+func groupKey(group string) string { return string(beginKey(groupRecord, group).Buf) }
+
+func commitKey(group string, p format.Partition) string {
+	e := beginKey(commitRecord, group)
+	e.Partition(p)
+	return string(e.Buf)
+}
+
+func memberKey(kind recordKind, group, member string) string {
+	e := beginKey(kind, group)
+	e.Text(member)
+	return string(e.Buf)
+}
+
+func beginValue() *format.Encoder {
+	e := &format.Encoder{}
+	e.Uint(recordVersion)
+	return e
+}
+
+// load builds the groups from the records. Every deadline starts afresh.
+func (m *Machine) load() error {
+	for _, key := range sortedKeys(m.records) {
+		if err := m.loadRecord(key, m.records[key]); err != nil {
+			return fmt.Errorf("group shard %d, record %q: %w", m.shard, key, err)
+		}
+		m.bytes += recordBytes(key, m.records[key])
+	}
+	return nil
+}
+
+func (m *Machine) loadRecord(rawKey string, rawValue []byte) error {
+	key, value := format.NewDecoder([]byte(rawKey)), format.NewDecoder(rawValue)
+	if value.Uint() > recordVersion {
+		return format.ErrTooNew
+	}
+	kind, name := recordKind(key.UintUpTo(math.MaxUint8)), key.Text()
+	g := m.groups[name]
+	switch {
+	case kind == groupRecord:
+		g = m.group(name)
+		decodeGroup(value, g)
+		m.groups[name] = g
+	case g == nil:
+		key.Fail("no such group")
+	case kind == commitRecord:
+		p := key.Partition()
+		g.commits[p] = decodeCommit(value, p)
+	default:
+		g.membership.load(kind, key.Text(), value)
+	}
+	if err := key.Finish(); err != nil {
+		return err
+	}
+	return value.Finish()
+}
+
+func encodeGroup(g *group) []byte {
+	e := beginValue()
+	e.Uint(uint64(g.generation))
+	e.Uint(uint64(g.idleSince))
+	g.membership.encode(e)
+	return e.Buf
+}
+
+func decodeGroup(d *format.Decoder, g *group) {
+	g.generation, g.idleSince = d.Uint31(), d.Uint62()
+	switch protocol := d.Uint(); protocol {
+	case classicProtocol:
+		g.membership = decodeClassic(d, g)
+	default:
+		d.Fail("unknown protocol %d", protocol)
+	}
+}
+
+func encodeCommit(commit Commit) []byte {
+	e := beginValue()
+	e.Int(commit.Offset)
+	e.Int(int64(commit.LeaderEpoch))
+	e.Text(commit.Metadata)
+	return e.Buf
+}
+
+func decodeCommit(d *format.Decoder, p format.Partition) Commit {
+	return Commit{Partition: p, Offset: d.Int(), LeaderEpoch: int32(d.Int()), Metadata: d.Text()}
+}
+
+func (c *classic) encode(e *format.Encoder) {
+	e.Uint(classicProtocol)
+	e.Uint(uint64(c.phase))
+	e.Text(c.protocolType)
+	e.Text(c.protocol)
+	e.Text(c.leader)
+}
+
+func decodeClassic(d *format.Decoder, g *group) *classic {
+	c := newClassic(g)
+	c.phase = phase(d.UintUpTo(uint64(stable)))
+	c.protocolType, c.protocol, c.leader = d.Text(), d.Text(), d.Text()
+	return c
+}
+
+func (c *classic) load(kind recordKind, id string, d *format.Decoder) {
+	switch kind {
+	case offerRecord:
+		c.offers[id] = offer{deadline: c.after(decodeTimeout(d))}
+	case classicMemberRecord:
+		member := decodeClassicMember(d, id)
+		if c.members[id] != nil || c.instances[member.instance] != nil {
+			d.Fail("a second member with one name")
+		}
+		member.owesSync = c.phase == syncing
+		c.add(member)
+		c.phaseDeadline = max(c.phaseDeadline, c.after(member.rebalanceTimeout))
+	default:
+		d.Fail("kind %d in a classic group", kind)
+	}
+}
+
+func encodeOffer(sessionTimeout time.Duration) []byte {
+	e := beginValue()
+	encodeTimeout(e, sessionTimeout)
+	return e.Buf
+}
+
+func encodeClassicMember(member *classicMember) []byte {
+	e := beginValue()
+	e.Text(member.instance)
+	encodeClient(e, member.client)
+	encodeTimeout(e, member.sessionTimeout)
+	encodeTimeout(e, member.rebalanceTimeout)
+	format.EncodeList(e, member.protocols, func(e *format.Encoder, p Protocol) {
+		e.Text(p.Name)
+		e.Bytes(p.Metadata)
+	})
+	e.Bytes(member.assignment)
+	return e.Buf
+}
+
+func decodeClassicMember(d *format.Decoder, id string) *classicMember {
+	return &classicMember{
+		id: id, instance: d.Text(), client: decodeClient(d),
+		sessionTimeout: decodeTimeout(d), rebalanceTimeout: decodeTimeout(d),
+		protocols:  format.DecodeList(d, func(d *format.Decoder) Protocol { return Protocol{d.Text(), d.Bytes()} }),
+		assignment: d.Bytes(),
+	}
+}
+
+func encodeClient(e *format.Encoder, client Client) {
+	e.Text(client.ID)
+	e.Text(client.Host)
+}
+
+func decodeClient(d *format.Decoder) Client { return Client{d.Text(), d.Text()} }
+
+func encodeTimeout(e *format.Encoder, timeout time.Duration) { e.Uint(uint64(timeout.Milliseconds())) }
+
+func decodeTimeout(d *format.Decoder) time.Duration {
+	return time.Duration(d.Uint31()) * time.Millisecond
+}

@@ -1,0 +1,117 @@
+package group
+
+import (
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/format"
+)
+
+// An openShard joins a machine to its chain, for one owner's term.
+type openShard struct {
+	shard format.Shard
+	chain Chain
+
+	mu         sync.Mutex
+	machine    *Machine // nil once closed
+	lastTicket Ticket
+	waiting    map[Ticket]chan<- Reply
+	// The chain must get the steps in order, yet may call back before it returns, so it cannot be
+	// called under mu. Steps queue in outbox, and one goroutine at a time passes them on.
+	outbox   []Output
+	draining bool
+}
+
+func newOpenShard(machine *Machine, chain Chain) *openShard {
+	return &openShard{shard: machine.shard, chain: chain, machine: machine, waiting: map[Ticket]chan<- Reply{}}
+}
+
+func (s *openShard) handle(request Request) <-chan Reply {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.machine == nil {
+		return notCoordinator()
+	}
+	reply := make(chan Reply, 1)
+	s.lastTicket++
+	s.waiting[s.lastTicket] = reply
+	s.carryOut(s.machine.Handle(s.lastTicket, request))
+	return reply
+}
+
+func (s *openShard) tick(elapsed time.Duration, storeTime time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.machine != nil {
+		s.carryOut(s.machine.Tick(elapsed, storeTime))
+	}
+}
+
+// carryOut is called with mu held, and lets go of it around each call to the chain.
+func (s *openShard) carryOut(out Output) {
+	s.send(out.Soft)
+	if len(out.Records) > 0 || len(out.Held) > 0 {
+		s.outbox = append(s.outbox, out)
+	}
+	if s.draining {
+		return
+	}
+	s.draining = true
+	for len(s.outbox) > 0 {
+		next := s.outbox[0]
+		s.outbox[0], s.outbox = Output{}, s.outbox[1:]
+		s.mu.Unlock()
+		s.submit(next)
+		s.mu.Lock()
+	}
+	s.draining = false
+}
+
+func (s *openShard) submit(out Output) {
+	done := func(err error) {
+		if err != nil {
+			s.close() // the machine is ahead of the store, and cannot be wound back
+			return
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.send(out.Held)
+	}
+	if len(out.Records) > 0 {
+		s.chain.Write(out.Records, done)
+	} else {
+		s.chain.Confirm(s.shard, done)
+	}
+}
+
+func (s *openShard) send(replies []Reply) {
+	for _, reply := range replies {
+		if waiter, ok := s.waiting[reply.Ticket]; ok { // unless close has answered it
+			waiter <- reply
+			delete(s.waiting, reply.Ticket)
+		}
+	}
+}
+
+func (s *openShard) isOpen() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.machine != nil
+}
+
+func (s *openShard) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, waiter := range s.waiting {
+		waiter <- Reply{Err: kerr.NotCoordinator}
+	}
+	s.machine, s.waiting, s.outbox = nil, nil, nil
+}
+
+func notCoordinator() <-chan Reply {
+	reply := make(chan Reply, 1)
+	reply <- Reply{Err: kerr.NotCoordinator}
+	return reply
+}
