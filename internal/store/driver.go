@@ -1,0 +1,159 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// DriverOptions tune a Driver. The zero value is what a node uses, without metrics.
+type DriverOptions struct {
+	Twins   TwinPolicy
+	Metrics prometheus.Registerer
+}
+
+// A Driver is the real Client: the shell that gives a [Call] its attempts. The decisions are
+// made by pure types: a resender says when to send a twin, and a scheduler whose turn it is.
+// A Driver runs nothing while it has no requests, and needs no closing.
+type Driver struct {
+	bucket  Bucket
+	metrics metrics
+
+	mu             sync.Mutex
+	clock          awakeClock
+	resender       resender
+	silences       [directions]silence
+	lingeringBytes int64
+}
+
+// NewDriver returns a Client for bucket.
+func NewDriver(bucket Bucket, opts DriverOptions) *Driver {
+	d := &Driver{bucket: bucket, clock: awakeClock{wall: time.Now()}, resender: resender{policy: opts.Twins}}
+	d.metrics = newMetrics(opts.Metrics, d)
+	return d
+}
+
+// Go begins a request and returns at once. It calls done exactly once, on another goroutine.
+func (d *Driver) Go(ctx context.Context, r Request, done func(Result)) {
+	go func() { done(newFlight(d, r).run(ctx)) }()
+}
+
+// Start implements [Client].
+func (d *Driver) Start(ctx context.Context, r Request) Pending {
+	p := &pending{decided: make(chan struct{})}
+	d.Go(ctx, r, func(result Result) {
+		p.result = result
+		close(p.decided)
+	})
+	return p
+}
+
+type pending struct {
+	decided chan struct{}
+	result  Result
+}
+
+func (p *pending) Wait() Result {
+	<-p.decided
+	return p.result
+}
+
+// Time implements [Client].
+func (d *Driver) Time() time.Time { return d.bucket.Time() }
+
+// Health is cheap enough to ask on every tick.
+func (d *Driver) Health() (h Health) {
+	d.locked(func(instant) {
+		for dir := range directions {
+			if l := &d.resender.latencies[dir]; l.bands[0].count > 0 {
+				h.Latency = max(h.Latency, l.bands[0].high)
+			}
+			h.Silence = max(h.Silence, d.silences[dir].length(d.clock))
+		}
+	})
+	if h.Latency == 0 {
+		h.Latency = assumedLatency
+	}
+	if h.Silence < minSilence {
+		h.Silence = 0
+	}
+	return h
+}
+
+// locked runs f with the Driver's state and the time.
+func (d *Driver) locked(f func(now instant)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f(d.clock.read(time.Now()))
+}
+
+func (d *Driver) now() (now instant) {
+	d.locked(func(t instant) { now = t })
+	return now
+}
+
+// exchange makes one attempt, and learns from it even if its request has been decided meanwhile.
+func (d *Driver) exchange(ctx context.Context, r Request, sent instant) Answer {
+	answer := ask(ctx, d.bucket, r)
+	var took time.Duration
+	d.locked(func(now instant) {
+		took = now - sent
+		switch {
+		case decisive(answer.Err):
+			d.resender.answered(now, unanswered{direction: directionOf(r.Op), size: sizeOf(r), sent: sent})
+			if r.Class == Flush {
+				d.silences[directionOf(r.Op)].answered(d.clock)
+			}
+		case errors.Is(answer.Err, ErrThrottled):
+			d.resender.throttled(now)
+		}
+	})
+	d.metrics.count(r, answer, took)
+	return answer
+}
+
+func ask(ctx context.Context, b Bucket, r Request) (a Answer) {
+	switch r.Op {
+	case Get:
+		a.Data, a.Err = b.Get(ctx, r.Key, r.Range)
+	case Put:
+		a.Err = b.Put(ctx, r.Key, r.Body)
+	case Claim:
+		a.Err = b.PutIfAbsent(ctx, r.Key, r.Body)
+	case List:
+		a.Objects, a.Err = b.List(ctx, r.Key, r.After, r.Limit)
+	case Delete:
+		a.Err = b.Delete(ctx, r.Keys)
+	}
+	return a
+}
+
+// decisive reports whether the store has said what it holds.
+func decisive(err error) bool {
+	return err == nil || errors.Is(err, ErrExists) || errors.Is(err, ErrNotFound)
+}
+
+// sizeOf is about how many bytes an attempt at r moves.
+func sizeOf(r Request) int64 {
+	const bytesPerKey = 256 // in a listing, or in a request to delete
+	switch {
+	case r.Op == Get && r.Range.Length == 0:
+		return unknownSize
+	case r.Op == Get:
+		return r.Range.Length
+	case r.Op == List:
+		return int64(min(r.Limit, MaxListKeys)) * bytesPerKey
+	}
+	return bodyBytes(r.Body) + int64(len(r.Keys))*bytesPerKey
+}
+
+// distrustConnections is for when nothing is answered. A broken path can leave connections that
+// look open and lead nowhere, and each idle one would swallow a scout.
+func (d *Driver) distrustConnections() {
+	if pool, ok := d.bucket.(interface{ closeIdleConnections() }); ok {
+		pool.closeIdleConnections()
+	}
+}

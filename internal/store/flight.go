@@ -1,0 +1,243 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// A request has at most this many attempts under way. To make room for another, the second
+	// oldest is dropped: the oldest stays, in case the store is merely slow.
+	maxAttempts = 4
+	// Even the oldest is dropped in the end.
+	maxAttemptAge         = 2 * time.Minute
+	slowestBytesPerSecond = 100e3
+
+	// After its first failure a request is retried at once. The longest wait bounds how long the
+	// end of an outage goes unnoticed.
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = 200 * time.Millisecond
+
+	// Attempts that outlive their request get this long to finish, since cancelling one closes
+	// its connection. They hold their bodies meanwhile, so there is a limit to them all.
+	lingerTime        = 3 * time.Second
+	maxLingeringBytes = 32 << 20
+	// connectionBytes is what a lingering attempt is charged beyond its body.
+	connectionBytes = 128 << 10
+)
+
+var errNoAnswer = errors.New("the store has not answered")
+
+// A flight is one request on its way to a decision. One goroutine runs it, and one more runs
+// each of its attempts.
+type flight struct {
+	driver   *Driver
+	call     Call
+	attempts []*attempt // under way, oldest first
+	answers  chan *attempt
+	over     chan struct{}
+
+	// awaited is the newest attempt of the kind that the Call wants. While it is nil, the next
+	// one is sent at retryAt.
+	awaited  *attempt
+	retryAt  instant
+	failures int
+	timeouts int
+	lastErr  error
+}
+
+type attempt struct {
+	kind   Attempt
+	op     Op
+	size   int64
+	sent   instant
+	ended  context.Context // done once it is answered or cancelled
+	cancel context.CancelFunc
+	answer Answer
+}
+
+func newFlight(d *Driver, r Request) *flight {
+	return &flight{
+		driver:  d,
+		call:    Call{Request: r},
+		answers: make(chan *attempt),
+		over:    make(chan struct{}),
+		lastErr: errNoAnswer,
+	}
+}
+
+func (f *flight) run(ctx context.Context) Result {
+	if d := f.driver; f.call.Class == Flush {
+		s := &d.silences[directionOf(f.call.Op)]
+		d.locked(func(instant) { s.begin(d.clock) })
+		defer d.locked(func(instant) { s.end(d.clock) })
+	}
+	defer close(f.over)
+	timer := time.NewTimer(pollInterval)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		timer.Reset(f.step())
+		select {
+		case a := <-f.answers:
+			if result, decided := f.observe(a); decided {
+				f.letLinger()
+				return result
+			}
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	for _, a := range f.attempts {
+		a.cancel()
+	}
+	return Result{Err: fmt.Errorf("%v %s: %w (%w)", f.call.Op, f.call.Key, f.lastErr, ctx.Err())}
+}
+
+// step sends what is due, and returns how long to wait for an answer before the next step.
+func (f *flight) step() time.Duration {
+	var (
+		now, dueAt instant
+		why        reason
+		due, pair  bool
+	)
+	f.driver.locked(func(t instant) {
+		r := &f.driver.resender
+		if now = t; f.awaited == nil {
+			dueAt, due = f.retryAt, now >= f.retryAt
+			pair = due && r.twinsAtOnce(now) && f.mayTwin() && f.call.Op == Claim && f.call.Next() == Send
+			return
+		}
+		dueAt = r.dueAt(f.unanswered())
+		why, due = r.resend(now, f.unanswered())
+	})
+	switch {
+	case due:
+		f.send(now, why)
+		if pair {
+			f.launch(now, Send, twin)
+		}
+		return f.step()
+	case dueAt > now:
+		return min(dueAt-now, pollInterval)
+	}
+	return pollInterval
+}
+
+func (f *flight) unanswered() unanswered {
+	a := f.awaited
+	return unanswered{direction: directionOf(a.op), size: a.size, sent: a.sent, mayTwin: f.mayTwin(), timeouts: f.timeouts}
+}
+
+func (f *flight) mayTwin() bool {
+	return f.call.Class <= Live && f.call.Op != Delete || f.call.Class == CatchUp && f.call.Op == Get
+}
+
+func (f *flight) send(now instant, why reason) {
+	if why == timeout {
+		f.timeouts++
+	}
+	if why == scout && now-f.attempts[0].sent >= minTimeout {
+		f.driver.distrustConnections()
+	}
+	// A late put may have been applied, and then its twin only learns that the key is taken.
+	// A read-back beside the twin saves the round trip that would follow.
+	if why != needed && f.call.Op == Claim && f.call.Next() == Send {
+		f.launch(now, ReadBack, why)
+	}
+	f.awaited = f.launch(now, f.call.Next(), why)
+}
+
+func (f *flight) launch(now instant, kind Attempt, why reason) *attempt {
+	f.makeRoom(now)
+	r := f.call.Request
+	if kind == ReadBack {
+		r = Request{Op: Get, Class: r.Class, Key: r.Key, Range: f.call.ReadBackRange()}
+	}
+	if why != needed {
+		f.driver.metrics.twins.WithLabelValues(r.Op.String(), r.Class.String(), why.String()).Inc()
+	}
+	// Not the caller's context, which usually ends with the decision: see letLinger.
+	ctx, cancel := context.WithCancel(context.Background())
+	a := &attempt{kind: kind, op: r.Op, size: sizeOf(r), sent: now, ended: ctx, cancel: cancel}
+	f.attempts = append(f.attempts, a)
+	go func() {
+		a.answer = f.driver.exchange(ctx, r, now)
+		cancel()
+		select {
+		case f.answers <- a:
+		case <-f.over:
+		}
+	}()
+	return a
+}
+
+func (f *flight) makeRoom(now instant) {
+	if len(f.attempts) < maxAttempts {
+		return
+	}
+	dropped := f.attempts[1]
+	if oldest := f.attempts[0]; now-oldest.sent > maxAttemptAge+transferTime(oldest.size, slowestBytesPerSecond) {
+		dropped = oldest
+	}
+	dropped.cancel()
+	f.forget(dropped)
+}
+
+func (f *flight) forget(a *attempt) {
+	f.attempts = slices.DeleteFunc(f.attempts, func(other *attempt) bool { return other == a })
+}
+
+func (f *flight) observe(a *attempt) (Result, bool) {
+	f.forget(a)
+	wanted := f.call.Next()
+	if result, decided := f.call.Observe(a.kind, a.answer); decided {
+		return result, true
+	}
+	if err := a.answer.Err; !decisive(err) && !errors.Is(err, context.Canceled) {
+		f.lastErr = err
+	}
+	switch next := f.call.Next(); {
+	case next == ReadBack && wanted == Send:
+		f.awaited, f.retryAt = nil, 0
+	case a == f.awaited || next != wanted:
+		f.awaited, f.retryAt = nil, f.driver.now()+backoff(f.failures)
+		f.failures++
+	}
+	return Result{}, false
+}
+
+// backoff is the wait after a failure that had so many before it.
+func backoff(failures int) time.Duration {
+	if failures == 0 {
+		return 0
+	}
+	const maxDoublings = 8
+	longest := min(minBackoff<<min(failures-1, maxDoublings), maxBackoff)
+	return longest/2 + rand.N(longest/2)
+}
+
+// letLinger leaves the attempts that lost to finish by themselves, if there is room for them.
+func (f *flight) letLinger() {
+	d := f.driver
+	for _, a := range f.attempts {
+		charge, room := max(a.size, 0)+connectionBytes, false
+		d.locked(func(instant) {
+			if room = d.lingeringBytes+charge <= maxLingeringBytes; room {
+				d.lingeringBytes += charge
+			}
+		})
+		if !room {
+			a.cancel()
+			continue
+		}
+		deadline := time.AfterFunc(lingerTime, a.cancel)
+		context.AfterFunc(a.ended, func() {
+			deadline.Stop()
+			d.locked(func(instant) { d.lingeringBytes -= charge })
+		})
+	}
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+func (o Op) String() string { return [...]string{"get", "put", "claim", "list", "delete"}[o] }
+
+func (c Class) String() string {
+	return [...]string{"flush", "live", "pack", "catchup", "collect"}[c]
+}
+
+func (r reason) String() string { return [...]string{"needed", "late", "timeout", "scout"}[r] }
+
+// metrics count attempts, not requests: they are what the store bills.
+type metrics struct {
+	requests *prometheus.CounterVec
+	bytes    *prometheus.CounterVec
+	twins    *prometheus.CounterVec
+	seconds  *prometheus.HistogramVec
+}
+
+func newMetrics(registerer prometheus.Registerer, d *Driver) metrics {
+	factory := promauto.With(registerer)
+	counter := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "driftlog_store_silence_seconds",
+		Help: "For how long flushes have had no decisive answer from the store.",
+	}, func() float64 { return d.Health().Silence.Seconds() })
+	return metrics{
+		requests: counter("driftlog_store_requests_total",
+			"Requests sent to the store, retries and twins included.", "op", "class", "outcome"),
+		bytes: counter("driftlog_store_bytes_total",
+			"Bytes of objects sent to the store or received from it.", "op", "class"),
+		twins: counter("driftlog_store_twins_total",
+			"Requests sent again while an earlier attempt was unanswered.", "op", "class", "reason"),
+		seconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "driftlog_store_request_seconds",
+			Help:    "How long the store took to give a decisive answer.",
+			Buckets: []float64{.005, .01, .025, .05, .075, .1, .125, .15, .2, .3, .5, 1, 2, 5, 15},
+		}, []string{"op", "class"}),
+	}
+}
+
+func (m metrics) count(r Request, a Answer, took time.Duration) {
+	op, class := r.Op.String(), r.Class.String()
+	m.requests.WithLabelValues(op, class, outcomeOf(a.Err)).Inc()
+	if decisive(a.Err) {
+		m.bytes.WithLabelValues(op, class).Add(float64(bodyBytes(r.Body) + int64(len(a.Data))))
+		m.seconds.WithLabelValues(op, class).Observe(took.Seconds())
+	}
+}
+
+func outcomeOf(err error) string {
+	switch {
+	case err == nil:
+		return "ok"
+	case errors.Is(err, ErrExists):
+		return "exists"
+	case errors.Is(err, ErrNotFound):
+		return "not_found"
+	case errors.Is(err, ErrThrottled):
+		return "throttled"
+	case errors.Is(err, context.Canceled):
+		return "abandoned"
+	}
+	return "error"
+}

@@ -1,0 +1,200 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+const (
+	probePrefix = "probe/"
+	// A store that lists in any other order shows five keys sorted once in 120 times.
+	probeKeys   = 5
+	probeRacers = 3
+	// A store that leaves one round of the proof undecided for this long is unreachable.
+	proofRoundTimeout = 15 * time.Second
+	// Tidying up after a failed proof must not keep its verdict waiting.
+	proofTidyTimeout = time.Second
+)
+
+// Prove checks, in three round trips, that the store honours put-if-absent, reads what was
+// written and lists in key order. It removes what it writes.
+//
+// If the error is an ErrMisconfigured, the node must not run. Any other means that the store
+// cannot be reached for now.
+func Prove(ctx context.Context, bucket Bucket) error {
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	p := proof{
+		witness: &witness{Bucket: bucket, refuse: refuse, winners: map[string][][]byte{}},
+		dir:     probePrefix + strings.ToLower(rand.Text()) + "/",
+	}
+	// No twins: one that landed after the last round would be left behind.
+	p.client = NewDriver(p.witness, DriverOptions{Twins: TwinsNone})
+	for i := range probeKeys {
+		p.keys = append(p.keys, p.dir+strconv.Itoa(i))
+	}
+
+	err := p.race(ctx)
+	if err == nil {
+		err = p.inspect(ctx)
+	}
+	if err != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, proofTidyTimeout)
+		defer cancel()
+	}
+	_, tidyErr := p.round(ctx, []Request{{Op: Delete, Keys: p.keys}})
+	if err == nil {
+		err = tidyErr
+	}
+	return err
+}
+
+type proof struct {
+	witness *witness
+	client  Client
+	dir     string
+	keys    []string // sorted
+}
+
+// round has the store decide all the requests at once.
+func (p *proof) round(ctx context.Context, requests []Request) ([]Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, proofRoundTimeout)
+	defer cancel()
+	var started []Pending
+	for _, r := range requests {
+		started = append(started, p.client.Start(ctx, r))
+	}
+	var results []Result
+	for _, pending := range started {
+		result := pending.Wait()
+		if cause := context.Cause(ctx); errors.Is(cause, ErrMisconfigured) {
+			return nil, cause
+		}
+		if result.Err != nil {
+			return nil, fmt.Errorf("cannot reach the store: %w", result.Err)
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+func probeClaim(key string) Request {
+	e := format.Begin(format.KindProbe, 0)
+	e.Text(rand.Text())
+	return Request{Op: Claim, Key: key, Body: [][]byte{e.Object()}}
+}
+
+func (p *proof) race(ctx context.Context) error {
+	var claims []Request
+	for _, key := range slices.Backward(p.keys) {
+		for range probeRacers {
+			claims = append(claims, probeClaim(key))
+		}
+	}
+	_, err := p.round(ctx, claims)
+	return err
+}
+
+// inspect reads what the race left, and claims a key that is certainly taken.
+func (p *proof) inspect(ctx context.Context) error {
+	taken := p.keys[0]
+	results, err := p.round(ctx, []Request{
+		{Op: Get, Key: taken},
+		{Op: List, Key: p.dir, Limit: MaxListKeys},
+		{Op: List, Key: p.dir, After: p.keys[0], Limit: 1},
+		probeClaim(taken),
+	})
+	if err != nil {
+		return err
+	}
+	read, all, second := results[0], results[1], results[2]
+	switch {
+	case p.witness.mostWinners() > 1:
+		return misconfigured("it let two puts with If-None-Match: * win one key, which would lose events: " +
+			"use a store with atomic conditional writes")
+	case !read.Found || !p.witness.mayHold(taken, read.Data):
+		return misconfigured("it did not return an object just written: use a strongly consistent store")
+	case !listsExactly(all.Objects, p.keys) || !listsExactly(second.Objects, p.keys[1:2]):
+		return misconfigured("it did not list the objects just written in key order: " +
+			"use a strongly consistent store with sorted listings (not an S3 directory bucket)")
+	}
+	return nil
+}
+
+func listsExactly(objects []Object, keys []string) bool {
+	return slices.EqualFunc(objects, keys, func(o Object, key string) bool { return o.Key == key })
+}
+
+// A witness sees the proof's attempts one by one. Faults can hide the winner of a key, but only
+// an unsafe store can show two. It also ends the proof at the first sign of a wrong setting,
+// which the Driver would go on retrying.
+type witness struct {
+	Bucket
+	refuse context.CancelCauseFunc
+
+	mu      sync.Mutex
+	winners map[string][][]byte
+}
+
+// PutIfAbsent passes a 412 off as success, which saves the round trip of a read-back.
+func (w *witness) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	err := w.Bucket.PutIfAbsent(ctx, key, body)
+	if errors.Is(err, ErrExists) {
+		return nil
+	}
+	if err == nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.winners[key] = append(w.winners[key], body[0])
+	}
+	return w.watch(err)
+}
+
+func (w *witness) Get(ctx context.Context, key string, r Range) ([]byte, error) {
+	data, err := w.Bucket.Get(ctx, key, r)
+	return data, w.watch(err)
+}
+
+func (w *witness) List(ctx context.Context, prefix, after string, limit int) ([]Object, error) {
+	objects, err := w.Bucket.List(ctx, prefix, after, limit)
+	return objects, w.watch(err)
+}
+
+func (w *witness) Delete(ctx context.Context, keys []string) error {
+	return w.watch(w.Bucket.Delete(ctx, keys))
+}
+
+func (w *witness) watch(err error) error {
+	if errors.Is(err, ErrMisconfigured) {
+		w.refuse(err)
+	}
+	return err
+}
+
+func (w *witness) mostWinners() (most int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, winners := range w.winners {
+		most = max(most, len(winners))
+	}
+	return most
+}
+
+// mayHold reports whether data is the winner's, as far as a winner is known.
+func (w *witness) mayHold(key string, data []byte) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	winners := w.winners[key]
+	return len(winners) == 0 || bytes.Equal(winners[0], data)
+}

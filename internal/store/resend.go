@@ -1,0 +1,135 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A TwinPolicy says when a request gets a twin: a second attempt beside one that has not failed.
+// Only the Flush and Live classes, and gets for catching up, ever do.
+type TwinPolicy uint8
+
+const (
+	TwinsLate   TwinPolicy = iota // when the first is slower than the store usually is
+	TwinsNone                     // only when the first has timed out
+	TwinsAlways                   // as TwinsLate, and every Claim starts as two
+)
+
+var twinPolicyNames = []string{"late", "none", "always"}
+
+func (p TwinPolicy) String() string { return twinPolicyNames[p] }
+
+// Set and Type make a *TwinPolicy a flag's value.
+func (p *TwinPolicy) Set(name string) error {
+	i := slices.Index(twinPolicyNames, name)
+	if i < 0 {
+		return fmt.Errorf("%q is not late, none or always", name)
+	}
+	*p = TwinPolicy(i)
+	return nil
+}
+
+func (p *TwinPolicy) Type() string { return "late|none|always" }
+
+const (
+	// An attempt is late at this percentage of the 90th percentile: 159 ms on a 30-150 ms store.
+	latePercent = 115
+	// Below minLate, lateness is more often this machine's scheduler than the store.
+	minLate = 25 * time.Millisecond
+
+	// Each answer earns a tenth of a twin. The savings cover a full window of flushes.
+	twinsPerAnswer = 0.1
+	maxSavedTwins  = 64
+	// No twins are sent for this long after a 503.
+	twinHoliday = time.Second
+
+	// An attempt times out at this many times the 90th percentile, within bounds.
+	timeoutFactor      = 4
+	minTimeout         = time.Second
+	maxTimeoutDoubling = 5
+	// While nothing is answered, one attempt goes out this often; large ones less often.
+	scoutInterval       = 100 * time.Millisecond
+	maxScoutInterval    = time.Second
+	scoutBytesPerSecond = 10e6
+)
+
+// A reason is why an attempt is sent.
+type reason uint8
+
+const (
+	needed  reason = iota // it is the first, or the last one was answered
+	twin                  // the last one is late
+	timeout               // the last one is presumed lost
+	scout                 // nothing is being answered, and this one looks for the end of that
+)
+
+// A resender decides when a request that has no answer is worth another attempt. It is pure.
+//
+// An attempt is overtaken once one that was sent after it has been answered. Then the store works
+// and this attempt is unlucky, so another is likely to help. Until then the store may be slow or
+// down, and resending everything would only bury it: all waiting requests share one trickle of
+// scouts. The first scout to be answered overtakes them all, which ends an outage of any length
+// within a few round trips.
+type resender struct {
+	policy     TwinPolicy
+	latencies  [directions]latencies
+	overtaken  [directions]instant // attempts sent before this are
+	nextScout  [directions]instant
+	spentTwins float64
+	twinsFrom  instant
+}
+
+// An unanswered is a request's newest attempt.
+type unanswered struct {
+	direction direction
+	size      int64
+	sent      instant
+	mayTwin   bool
+	timeouts  int // of the request so far
+}
+
+func (r *resender) answered(now instant, a unanswered) {
+	r.latencies[a.direction].add(a.size, now-a.sent)
+	r.overtaken[a.direction] = max(r.overtaken[a.direction], a.sent)
+	r.spentTwins = max(0, r.spentTwins-twinsPerAnswer)
+}
+
+func (r *resender) throttled(now instant) { r.twinsFrom = now + twinHoliday }
+
+func (r *resender) twinsAtOnce(now instant) bool {
+	return r.policy == TwinsAlways && now >= r.twinsFrom
+}
+
+func (r *resender) timeoutAt(a unanswered) instant {
+	usual := r.latencies[a.direction].high(a.size)
+	return a.sent + max(minTimeout, timeoutFactor*usual)<<min(a.timeouts, maxTimeoutDoubling)
+}
+
+// dueAt is the earliest that a is worth another attempt.
+func (r *resender) dueAt(a unanswered) instant {
+	if !a.mayTwin || r.policy == TwinsNone {
+		return r.timeoutAt(a)
+	}
+	late := max(minLate, r.latencies[a.direction].high(a.size)*latePercent/100)
+	return min(max(a.sent+late, r.twinsFrom), r.timeoutAt(a))
+}
+
+// resend reports whether to send another attempt now, and charges it to its budget.
+func (r *resender) resend(now instant, a unanswered) (reason, bool) {
+	overtaken := a.sent < r.overtaken[a.direction]
+	switch {
+	case now < r.dueAt(a):
+		return 0, false
+	case overtaken && now >= r.timeoutAt(a):
+		return timeout, true
+	case overtaken && r.spentTwins+1 <= maxSavedTwins:
+		r.spentTwins++
+		return twin, true
+	case !overtaken && now >= r.nextScout[a.direction]:
+		gap := min(max(scoutInterval, transferTime(a.size, scoutBytesPerSecond)), maxScoutInterval)
+		r.nextScout[a.direction] = now + gap
+		return scout, true
+	}
+	return 0, false
+}

@@ -1,0 +1,252 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/logging"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+const (
+	defaultRegion = "us-east-1"
+	// How long the credential chain may take. Its last link, a cloud machine's metadata service,
+	// hangs where there is none, and whoever names an endpoint is seldom on such a machine.
+	amazonCredentialsTimeout   = 15 * time.Second
+	endpointCredentialsTimeout = 2 * time.Second
+	// maxGetBytes bounds what a Content-Length can make us allocate.
+	maxGetBytes = 1 << 30
+)
+
+// An s3Bucket is a prefix of a bucket on S3, or on a service that speaks its API.
+type s3Bucket struct {
+	api       *s3.Client
+	transport *s3Transport
+	name      string
+	prefix    string
+}
+
+func openS3(ctx context.Context, name, prefix, endpoint string) (Bucket, error) {
+	cfg, err := loadAWSConfig(ctx, endpoint)
+	if err != nil {
+		return nil, err
+	}
+	transport := newS3Transport(cfg.HTTPClient)
+	api := s3.NewFromConfig(cfg, func(o *s3.Options) {
+		o.HTTPClient = transport
+		o.Logger = logging.Nop{}
+		// The SDK's retry would turn a won put into a 412 behind the back of Call.
+		o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0
+		// 100-continue costs a round trip, and objects carry checksums of their own.
+		o.ContinueHeaderThresholdBytes = -1
+		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+		if endpoint != "" {
+			o.BaseEndpoint, o.UsePathStyle = &endpoint, true
+		}
+	})
+	return &s3Bucket{api: api, transport: transport, name: name, prefix: prefix}, nil
+}
+
+// loadAWSConfig finds the region and credentials in the usual places. An endpoint for which there
+// are no credentials gets unsigned requests, and may say for itself that it wants some.
+func loadAWSConfig(ctx context.Context, endpoint string) (aws.Config, error) {
+	timeout, metadataService := amazonCredentialsTimeout, imds.ClientDefaultEnableState
+	if endpoint != "" {
+		u, err := url.Parse(endpoint)
+		if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+			return aws.Config{}, misconfigured("%q is no endpoint: pass --s3-endpoint http://HOST:PORT", endpoint)
+		}
+		timeout = endpointCredentialsTimeout
+		if u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback() {
+			metadataService = imds.ClientDisabled
+		}
+	}
+	cfg, err := config.LoadDefaultConfig(ctx,
+		config.WithEC2IMDSClientEnableState(metadataService), config.WithLogger(logging.Nop{}))
+	if err != nil {
+		return cfg, misconfigured("%v: check the AWS_ variables and ~/.aws/config", err)
+	}
+	cfg.Region = cmp.Or(cfg.Region, defaultRegion)
+
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if _, err := cfg.Credentials.Retrieve(ctx); err != nil {
+		if endpoint == "" {
+			return cfg, misconfigured("no credentials (%v): set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", err)
+		}
+		cfg.Credentials = aws.AnonymousCredentials{}
+	}
+	return cfg, nil
+}
+
+func (b *s3Bucket) key(key string) *string { return aws.String(b.prefix + key) }
+
+func (b *s3Bucket) Put(ctx context.Context, key string, body [][]byte) error {
+	return b.put(ctx, key, body, nil)
+}
+
+func (b *s3Bucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	return b.put(ctx, key, body, aws.String("*"))
+}
+
+// put hands the body to the transport, past the SDK, which would hash it and hide its parts.
+func (b *s3Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMatch *string) error {
+	_, err := b.api.PutObject(withBody(ctx, body), &s3.PutObjectInput{
+		Bucket:        &b.name,
+		Key:           b.key(key),
+		ContentLength: aws.Int64(bodyBytes(body)),
+		IfNoneMatch:   ifNoneMatch,
+	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	return b.explain(err)
+}
+
+func (b *s3Bucket) Get(ctx context.Context, key string, r Range) ([]byte, error) {
+	out, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(key), Range: rangeHeader(r)})
+	if httpStatus(err) == http.StatusRequestedRangeNotSatisfiable {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, b.explain(err)
+	}
+	defer out.Body.Close()
+	data, err := readBody(out.Body, out.ContentLength)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", key, err)
+	}
+	if out.ContentRange == nil { // HTTP lets a server ignore the range
+		start, end := r.within(int64(len(data)))
+		data = data[start:end]
+	}
+	return data, nil
+}
+
+func rangeHeader(r Range) *string {
+	switch {
+	case r == Range{}:
+		return nil
+	case r.Length == 0:
+		return aws.String(fmt.Sprintf("bytes=%d-", r.Offset))
+	}
+	return aws.String(fmt.Sprintf("bytes=%d-%d", r.Offset, r.Offset+r.Length-1))
+}
+
+func readBody(body io.Reader, length *int64) ([]byte, error) {
+	if length == nil || *length < 0 {
+		return io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(body), maxGetBytes))
+	}
+	if *length > maxGetBytes {
+		return nil, fmt.Errorf("%d bytes are too many for one get", *length)
+	}
+	data := make([]byte, *length)
+	_, err := io.ReadFull(body, data)
+	return data, err
+}
+
+// List follows continuation tokens, because S3 may cut a page short.
+func (b *s3Bucket) List(ctx context.Context, prefix, after string, limit int) ([]Object, error) {
+	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.key(prefix)}
+	if after != "" {
+		in.StartAfter = b.key(after)
+	}
+	var objects []Object
+	for len(objects) < limit {
+		in.MaxKeys = aws.Int32(int32(min(limit-len(objects), MaxListKeys)))
+		page, err := b.api.ListObjectsV2(ctx, &in)
+		if err != nil {
+			return nil, b.explain(err)
+		}
+		for _, o := range page.Contents {
+			key := strings.TrimPrefix(aws.ToString(o.Key), b.prefix)
+			objects = append(objects, Object{Key: key, Size: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified)})
+		}
+		if page.IsTruncated == nil || (*page.IsTruncated && page.NextContinuationToken == nil) {
+			return nil, fmt.Errorf("the listing of %s is incomplete", prefix)
+		}
+		if !*page.IsTruncated {
+			break
+		}
+		in.ContinuationToken = page.NextContinuationToken
+	}
+	return objects[:min(len(objects), max(limit, 0))], nil
+}
+
+func (b *s3Bucket) Delete(ctx context.Context, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	doomed := types.Delete{Quiet: aws.Bool(true)}
+	for _, key := range keys {
+		doomed.Objects = append(doomed.Objects, types.ObjectIdentifier{Key: b.key(key)})
+	}
+	// This call must have a checksum, and many services know only Content-MD5.
+	out, err := b.api.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: &doomed},
+		s3.WithAPIOptions(smithyhttp.AddContentChecksumMiddleware))
+	if err != nil {
+		return b.explain(err)
+	}
+	for _, e := range out.Errors {
+		if code := aws.ToString(e.Code); code != "NoSuchKey" {
+			return b.explain(&smithy.GenericAPIError{Code: code, Message: "deleting " + aws.ToString(e.Key)})
+		}
+	}
+	return nil
+}
+
+func (b *s3Bucket) Time() time.Time { return b.transport.storeTime() }
+
+func (b *s3Bucket) closeIdleConnections() { b.transport.http.CloseIdleConnections() }
+
+// explain turns the SDK's error into one of ours. Whatever it does not know, a 409 or a 404
+// that does not say NoSuchKey included, leaves the outcome unknown.
+func (b *s3Bucket) explain(err error) error {
+	var refusal smithy.APIError
+	if !errors.As(err, &refusal) {
+		return err
+	}
+	switch code, status := refusal.ErrorCode(), httpStatus(err); {
+	case status == http.StatusPreconditionFailed:
+		return ErrExists
+	case code == "NoSuchKey":
+		return ErrNotFound
+	case code == "SlowDown" || status == http.StatusTooManyRequests:
+		return ErrThrottled
+	case code == "NoSuchBucket" || code == "InvalidBucketName":
+		return misconfigured("there is no bucket %q: create it, or correct --store", b.name)
+	case code == "AuthorizationHeaderMalformed" || status == http.StatusMovedPermanently:
+		return misconfigured("bucket %q is not in region %s: set AWS_REGION to its region", b.name, b.api.Options().Region)
+	case code == "RequestTimeTooSkewed":
+		return misconfigured("this machine's clock is too far from the store's to sign requests: set the clock")
+	case code == "AccessDenied" || code == "ExpiredToken" || code == "InvalidToken" ||
+		status == http.StatusForbidden || status == http.StatusUnauthorized:
+		return misconfigured("it answers %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
+			"and that they may put, get, list and delete in bucket %q", code, b.name)
+	case status == http.StatusNotImplemented:
+		return misconfigured("it lacks a call that Driftlog needs (%s): use a store with conditional writes", refusal.ErrorMessage())
+	}
+	return err
+}
+
+// httpStatus is that of the answer which caused err, or zero.
+func httpStatus(err error) int {
+	var answered *smithyhttp.ResponseError
+	if errors.As(err, &answered) && answered.Response != nil && answered.Response.Response != nil {
+		return answered.HTTPStatusCode()
+	}
+	return 0
+}
