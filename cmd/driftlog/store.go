@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"driftlog/internal/localstore"
+)
+
+func init() { commands = append(commands, storeCommand) }
+
+const storeHelp = `Run the local store: a stand-in for S3 that is slow, and fails on request.
+
+Any S3 client can use it with path-style requests and any credentials. A client is known by its
+access key id. Counters and faults are under /_admin/, for one client or all:
+
+  curl localhost:9000/_admin/stats
+  curl -X PUT 'localhost:9000/_admin/faults?client=node-1' -d '{"outage": "hang"}'
+  curl -X PUT localhost:9000/_admin/faults -d '{"tail_share": 0.01, "tail_delay": "500ms..2s"}'
+  curl -X DELETE localhost:9000/_admin/faults`
+
+func storeCommand() *cobra.Command {
+	config := localstore.Config{Latency: localstore.DefaultLatency}
+	var listen string
+	var inMemory bool
+	cmd := &cobra.Command{
+		Use:   "store",
+		Short: "Run the local store, a stand-in for S3",
+		Long:  storeHelp,
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if inMemory == (config.Dir != "") {
+				return errors.New("say where objects go: either --dir DIR or --in-memory")
+			}
+			return runStore(cmd, listen, config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&listen, "listen", "127.0.0.1:9000", "the address to serve on")
+	flags.StringVar(&config.Dir, "dir", "", "keep objects in this directory")
+	flags.BoolVar(&inMemory, "in-memory", false, "keep objects in memory, for benchmarks")
+	flags.Var(&config.Latency, "latency", "the time that a request takes")
+	flags.StringSliceVar(&config.Buckets, "bucket", []string{localstore.DefaultBucket}, "buckets that exist from the start")
+	flags.BoolVar(&config.StrictBuckets, "strict-buckets", false, "answer NoSuchBucket, rather than make a bucket on first use")
+	flags.StringVar(&config.AccessKey, "access-key", "", "refuse access key ids that do not begin with this")
+	flags.DurationVar(&config.ClockSkew, "clock-skew", 0, "run the store's clock this far ahead")
+	flags.Uint64Var(&config.Seed, "seed", 1, "the seed of latencies and faults")
+	addStoreFaultFlags(flags, &config.Faults)
+	return cmd
+}
+
+func addStoreFaultFlags(flags *pflag.FlagSet, f *localstore.Faults) {
+	f.TailDelay = localstore.Span{Min: 500 * time.Millisecond, Max: 2 * time.Second}
+	f.LateWriteDelay = localstore.Span{Min: time.Second, Max: 20 * time.Second}
+	flags.Float64Var(&f.TransferMBps, "transfer-mbps", 0, "add the time that a body takes at this many MB/s")
+	flags.Float64Var(&f.TailShare, "tail-share", 0, "the share of requests, from 0 to 1, that take --tail-delay longer")
+	flags.Var(&f.TailDelay, "tail-delay", "see --tail-share")
+	flags.Float64Var(&f.RateLimit, "rate-limit", 0, "answer 503 SlowDown beyond this many requests a second")
+	flags.Float64Var(&f.ConflictShare, "conflict-share", 0, "the share of conditional writes that get 409")
+	flags.Float64Var(&f.ErrorBeforeShare, "error-before-share", 0, "the share that get 500, and are not applied")
+	flags.Float64Var(&f.ErrorAfterShare, "error-after-share", 0, "the share that are applied, and get 500")
+	flags.Float64Var(&f.LostAnswerShare, "lost-answer-share", 0, "the share that are applied, and have their connection reset")
+	flags.Float64Var(&f.SilentShare, "silent-share", 0, "the share that are applied, and never answered")
+	flags.Float64Var(&f.LateWriteShare, "late-write-share", 0, "the share of writes that fail, and land --late-write-delay later")
+	flags.Var(&f.LateWriteDelay, "late-write-delay", "see --late-write-share")
+	flags.StringVar((*string)(&f.Outage), "outage", "", `start out of reach: "hang" or "reset"`)
+}
+
+func runStore(cmd *cobra.Command, listen string, config localstore.Config) error {
+	server, err := localstore.New(config)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", listen)
+	if err != nil {
+		return errors.Join(fmt.Errorf("%w; choose another address with --listen", err), server.Close())
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "The local store is at http://%s, with %d objects and a latency of %s.\n",
+		listener.Addr(), server.Stats().Objects, config.Latency)
+	return errors.Join(server.Serve(cmd.Context(), listener), server.Close())
+}
