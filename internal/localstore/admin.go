@@ -71,6 +71,9 @@ type Admin struct {
 	Endpoint string // such as "http://127.0.0.1:9000"
 }
 
+// ReadyURL answers a GET with 200 as soon as the store serves, whatever its faults.
+func (a Admin) ReadyURL() string { return a.Endpoint + adminPath + "faults" }
+
 func (a Admin) Stats(ctx context.Context) (stats Stats, err error) {
 	err = a.call(ctx, http.MethodGet, "stats", nil, &stats)
 	return stats, err

@@ -1,0 +1,74 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"sync"
+	"syscall"
+)
+
+// Free ports are drawn from below the range that kernels give to outgoing connections, or one of
+// those could take a node's port while the node is down.
+const (
+	lowestFreePort = 10_000
+	freePortPairs  = 11_000
+	maxPortDraws   = 1000
+)
+
+// ErrPortInUse is returned for a port that the caller asked for.
+var ErrPortInUse = errors.New("another program is listening there")
+
+// ports hands out even ports, and holds the odd one above each as a lock: clusters in other
+// processes then leave the even port alone, even while nothing listens on it.
+type ports struct {
+	mu    sync.Mutex
+	locks []net.Listener
+}
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+// address returns the loopback address of port, or of a free one if port is 0.
+func (p *ports) address(port int) (string, error) {
+	if port != 0 {
+		return loopback(port), checkFree(port)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var err error
+	for range maxPortDraws {
+		port = lowestFreePort + 2*rand.IntN(freePortPairs)
+		var lock net.Listener
+		if lock, err = net.Listen("tcp", loopback(port+1)); err != nil {
+			continue
+		}
+		if err = checkFree(port); err == nil {
+			p.locks = append(p.locks, lock)
+			return loopback(port), nil
+		}
+		lock.Close()
+	}
+	return "", fmt.Errorf("found no free port: %v", err)
+}
+
+func checkFree(port int) error {
+	listener, err := net.Listen("tcp", loopback(port))
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("cannot use %s: %w", loopback(port), ErrPortInUse)
+	}
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+func (p *ports) release() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, lock := range p.locks {
+		lock.Close()
+	}
+	p.locks = nil
+}
