@@ -39,10 +39,9 @@ type classic struct {
 	protocol     string
 	leader       string
 
-	members   map[string]*classicMember
-	instances map[string]*classicMember // the static members
-	offers    map[string]offer          // ids that were given out and have not been used yet
-	support   map[string]int            // how many members know each protocol
+	roster[classicMember]
+	offers  map[string]offer // ids that were given out and have not been used yet
+	support map[string]int   // how many members know each protocol
 
 	joined        int           // members with a waiting join
 	phaseDeadline time.Duration // for members to join, or to sync
@@ -79,7 +78,7 @@ type Protocol struct {
 
 func newClassic(g *group) *classic {
 	return &classic{
-		group: g, members: map[string]*classicMember{}, instances: map[string]*classicMember{},
+		group: g, roster: newRoster[classicMember](),
 		offers: map[string]offer{}, support: map[string]int{},
 	}
 }
@@ -100,21 +99,6 @@ func (c *classic) listing() Listing {
 	return Listing{Group: c.name, Type: "classic", ProtocolType: c.protocolType, State: c.phase.String()}
 }
 
-// member finds who sent a request, of whatever generation.
-func (c *classic) member(from Identity) (*classicMember, error) {
-	member := c.members[from.Member]
-	if from.Instance != "" {
-		member = c.instances[from.Instance]
-	}
-	switch {
-	case member == nil:
-		return nil, kerr.UnknownMemberID
-	case member.id != from.Member:
-		return nil, kerr.FencedInstanceID
-	}
-	return member, nil
-}
-
 // currentMember finds who sent a request, and restarts its session if it is of this generation.
 func (c *classic) currentMember(from Identity) (*classicMember, error) {
 	member, err := c.member(from)
@@ -132,7 +116,9 @@ func (c *classic) restartSession(member *classicMember) {
 	member.sessionDeadline = c.after(member.sessionTimeout)
 }
 
-func (c *classic) admitCommit(from Identity) error {
+func (c *classic) admitFetch(Identity) error { return nil }
+
+func (c *classic) admitCommit(from Identity, _ []Commit) error {
 	if _, err := c.currentMember(from); err != nil {
 		return err
 	}
@@ -173,10 +159,7 @@ func (c *classic) describeMembers() []MemberDescription {
 }
 
 func (c *classic) add(member *classicMember) {
-	c.members[member.id] = member
-	if member.instance != "" {
-		c.instances[member.instance] = member
-	}
+	c.enrol(member.id, member.instance, member)
 	c.countSupport(member, +1)
 	c.restartSession(member)
 }
@@ -186,8 +169,7 @@ func (c *classic) detach(member *classicMember, err error) {
 	c.refuseJoin(member, err)
 	c.refuseSync(member, err)
 	c.countSupport(member, -1)
-	delete(c.members, member.id)
-	delete(c.instances, member.instance)
+	c.strike(member.id, member.instance)
 }
 
 // remove takes a member out for good. The caller rebalances.
@@ -290,7 +272,7 @@ func (c *classic) leave(who Identity) error {
 		c.withdrawOffer(who.Member)
 		return nil
 	}
-	if static := c.instances[who.Instance]; static != nil && who.Member == "" {
+	if static := c.static(who.Instance); static != nil && who.Member == "" {
 		who.Member = static.id
 	}
 	member, err := c.member(who)

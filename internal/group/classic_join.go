@@ -102,7 +102,7 @@ func (c *classic) join(r JoinRequest, ticket Ticket) error {
 		return c.joinNew(r, r.From.Member, ticket)
 	case r.From.Member != "":
 		return c.joinAgain(r, ticket)
-	case c.instances[r.From.Instance] != nil:
+	case c.static(r.From.Instance) != nil:
 		return c.joinRestarted(r, ticket)
 	case len(c.members)+len(c.offers) >= maxMembers:
 		return kerr.GroupMaxSizeReached
@@ -167,7 +167,7 @@ func (c *classic) joinAgain(r JoinRequest, ticket Ticket) error {
 // joinRestarted gives a static member a new id, which fences its former self. In a stable
 // group it keeps its assignment, and nobody else notices.
 func (c *classic) joinRestarted(r JoinRequest, ticket Ticket) error {
-	old, oldLeader := c.instances[r.From.Instance], c.leader
+	old, oldLeader := c.static(r.From.Instance), c.leader
 	member := r.asMember(c.machine.newMemberID(r.From.Instance))
 	if err := c.replace(old, member, kerr.FencedInstanceID); err != nil {
 		return err

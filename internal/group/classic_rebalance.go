@@ -87,13 +87,7 @@ func (c *classic) electProtocol() string {
 			votes[member.protocols[i].Name]++
 		}
 	}
-	winner, most := "", 0
-	for _, name := range sortedKeys(votes) {
-		if votes[name] > most {
-			winner, most = name, votes[name]
-		}
-	}
-	return winner
+	return mostVoted(votes, "")
 }
 
 // A SyncRequest asks for a member's assignment; the leader's brings everyone's.

@@ -44,7 +44,7 @@ func (r CommitRequest) apply(m *Machine, ticket Ticket) error {
 	}
 	g := m.group(r.Group)
 	if r.From.Generation >= 0 || !g.membership.empty() {
-		if err := g.membership.admitCommit(r.From); err != nil {
+		if err := g.membership.admitCommit(r.From, r.Commits); err != nil {
 			return err
 		}
 	}
@@ -87,6 +87,9 @@ type FetchRequest struct {
 
 func (r FetchRequest) apply(m *Machine, ticket Ticket) error {
 	g := m.group(r.Group)
+	if err := g.membership.admitFetch(r.From); err != nil {
+		return err
+	}
 	partitions := r.Partitions
 	if r.All {
 		partitions = slices.SortedFunc(maps.Keys(g.commits), format.Partition.Compare)
@@ -149,15 +152,8 @@ func (g *group) dropCommits(unwanted func(format.Partition) bool) {
 
 // sweep drops the commits of deleted topics, and groups that have long been unused.
 func (m *Machine) sweep() {
-	// Ids only grow. One that is missing below an id that we know was deleted; one above may
-	// belong to a topic that this node has yet to hear of.
-	var newest format.TopicID
-	for _, topic := range m.topics.AllTopics() {
-		newest = max(newest, topic.ID)
-	}
-	inDeletedTopic := func(p format.Partition) bool {
-		return p.Topic < newest && m.topics.TopicByID(p.Topic) == nil
-	}
+	m.noteNewestTopic()
+	inDeletedTopic := func(p format.Partition) bool { return m.knownDeleted(p.Topic) }
 	for _, g := range sortedValues(m.groups) {
 		g.dropCommits(inDeletedTopic)
 		g.save() // starts the idle time of a group that emptied while the store's time was unknown

@@ -29,6 +29,8 @@ type Config struct {
 	// StoreTime is the store's clock, or the zero time while that is not known.
 	StoreTime func() time.Time
 	Logger    *slog.Logger
+	// Seed makes member ids repeatable, for a simulator. It is called for each Open. Leave it nil.
+	Seed func() [32]byte
 }
 
 // A Coordinator serves the shards whose lanes this node owns. Requests for any other get
@@ -42,7 +44,15 @@ type Coordinator struct {
 // NewCoordinator returns one with no shard open.
 func NewCoordinator(config Config) *Coordinator {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Seed == nil {
+		config.Seed = randomSeed
+	}
 	return &Coordinator{config: config}
+}
+
+func randomSeed() (seed [32]byte) {
+	rand.Read(seed[:])
+	return seed
 }
 
 // Run lets time pass for the open shards until ctx ends.
@@ -75,9 +85,7 @@ func (c *Coordinator) Tick(elapsed time.Duration) {
 // It keeps the map and does not modify the values. If a record cannot be read the shard stays
 // closed, for to serve it without would send its groups back to the start of their topics.
 func (c *Coordinator) Open(shard format.Shard, records map[string][]byte, chain Chain) {
-	var seed [32]byte
-	rand.Read(seed[:])
-	machine, err := NewMachine(shard, records, c.config.Topics, seed)
+	machine, err := NewMachine(shard, records, c.config.Topics, c.config.Seed())
 	if err != nil {
 		c.config.Logger.Error("cannot serve the groups of a shard", "shard", shard, "err", err)
 		c.Close(shard)
@@ -119,6 +127,14 @@ func (c *Coordinator) Describe(r DescribeRequest) Pending[Description] {
 	return ask[Description](c, r.Group, r)
 }
 
+func (c *Coordinator) ConsumerHeartbeat(r ConsumerHeartbeatRequest) Pending[Standing] {
+	return ask[Standing](c, r.Group, r)
+}
+
+func (c *Coordinator) ConsumerDescribe(r ConsumerDescribeRequest) Pending[ConsumerDescription] {
+	return ask[ConsumerDescription](c, r.Group, r)
+}
+
 // List returns the groups of every open shard, by name.
 func (c *Coordinator) List(ctx context.Context) ([]Listing, error) {
 	var asked []Pending[[]Listing]
@@ -149,15 +165,22 @@ func ask[Answer any](c *Coordinator, group string, request Request) Pending[Answ
 // Pending is an answer to come. It may be waited for once, or abandoned.
 type Pending[Answer any] struct{ reply <-chan Reply }
 
+// Ready says whether Wait would return at once.
+func (p Pending[Answer]) Ready() bool { return len(p.reply) > 0 }
+
 // Wait returns the answer, or a *kerr.Error. If ctx ends first the request may still take effect.
 func (p Pending[Answer]) Wait(ctx context.Context) (answer Answer, err error) {
+	var reply Reply
 	select {
+	case reply = <-p.reply:
 	case <-ctx.Done():
-		return answer, kerr.CoordinatorNotAvailable
-	case reply := <-p.reply:
-		if reply.Err != nil {
-			return answer, reply.Err
+		if !p.Ready() {
+			return answer, kerr.CoordinatorNotAvailable
 		}
-		return reply.Answer.(Answer), nil
+		reply = <-p.reply
 	}
+	if reply.Err != nil {
+		return answer, reply.Err
+	}
+	return reply.Answer.(Answer), nil
 }

@@ -3,6 +3,8 @@ package group
 import (
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"driftlog/internal/format"
 )
 
@@ -17,6 +19,59 @@ type Identity struct {
 
 // NoGeneration marks a request from outside the group.
 const NoGeneration = -1
+
+// A roster is a group's members, under either protocol.
+type roster[Member any] struct {
+	members   map[string]*Member
+	instances map[string]string // the member id of each static member
+}
+
+func newRoster[Member any]() roster[Member] {
+	return roster[Member]{members: map[string]*Member{}, instances: map[string]string{}}
+}
+
+// member finds who sent a request, of whatever generation.
+func (r roster[Member]) member(from Identity) (*Member, error) {
+	id, static := r.instances[from.Instance]
+	switch {
+	case static && id != from.Member:
+		return nil, kerr.FencedInstanceID
+	case r.members[from.Member] == nil, from.Instance != "" && !static:
+		return nil, kerr.UnknownMemberID
+	}
+	return r.members[from.Member], nil
+}
+
+// static returns the member that is this instance, or nil.
+func (r roster[Member]) static(instance string) *Member {
+	if id, ok := r.instances[instance]; ok {
+		return r.members[id]
+	}
+	return nil
+}
+
+func (r roster[Member]) enrol(id, instance string, member *Member) {
+	r.members[id] = member
+	if instance != "" {
+		r.instances[instance] = id
+	}
+}
+
+func (r roster[Member]) strike(id, instance string) {
+	delete(r.members, id)
+	delete(r.instances, instance)
+}
+
+// mostVoted breaks ties by name.
+func mostVoted(votes map[string]int, otherwise string) string {
+	winner, most := otherwise, 0
+	for _, name := range sortedKeys(votes) {
+		if votes[name] > most {
+			winner, most = name, votes[name]
+		}
+	}
+	return winner
+}
 
 // A Client is where a member runs, for operators to see.
 type Client struct{ ID, Host string }
@@ -40,7 +95,8 @@ type membership interface {
 	empty() bool
 	// tick acts on the deadlines that have passed. It must show the rest to group.passed.
 	tick()
-	admitCommit(from Identity) error
+	admitCommit(from Identity, commits []Commit) error
+	admitFetch(from Identity) error
 	// subscribedTopics is the set of names, or an error if it cannot be told.
 	subscribedTopics() (map[string]bool, error)
 	listing() Listing
@@ -77,7 +133,11 @@ func (g *group) save() {
 // noteUse restarts the time for which an empty group is kept. It is coarse, so that a client
 // that commits the same offsets again and again writes next to nothing.
 func (g *group) noteUse() {
-	g.idleSince = max(g.idleSince, g.machine.storeTime.Truncate(time.Minute).Unix())
+	if now := g.machine.storeTime; now.Unix() > 0 {
+		g.idleSince = max(g.idleSince, now.Truncate(time.Minute).Unix())
+	} else {
+		g.idleSince = 0
+	}
 }
 
 // hasRoom says whether the shard can take so many more bytes, and the group itself if it is new.

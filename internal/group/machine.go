@@ -85,6 +85,8 @@ type Machine struct {
 	topics Catalog
 	random *rand.ChaCha8
 	groups map[string]*group
+	// newestTopic is the highest id that has been seen in the catalog.
+	newestTopic format.TopicID
 
 	records map[string][]byte // as they will be once all output is committed
 	bytes   int
@@ -196,6 +198,18 @@ func recordBytes(key string, value []byte) int {
 // does not grow it, so that the groups it has go on working.
 func (m *Machine) hasRoom(growth int) bool {
 	return growth <= 0 || m.bytes+growth <= maxShardBytes
+}
+
+func (m *Machine) noteNewestTopic() {
+	for _, topic := range m.topics.AllTopics() {
+		m.newestTopic = max(m.newestTopic, topic.ID)
+	}
+}
+
+// knownDeleted tells a deleted topic from one that this node has yet to hear of. Ids only grow,
+// so the catalog has been past every id up to the newest.
+func (m *Machine) knownDeleted(id format.TopicID) bool {
+	return id <= m.newestTopic && m.topics.TopicByID(id) == nil
 }
 
 // newMemberID starts with a name that an operator will recognise, as Kafka's do.

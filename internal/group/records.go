@@ -15,16 +15,18 @@ import (
 //	2 group, topic id, index     offset, leader epoch, metadata
 //	3 group, member              session timeout
 //	4 group, member              instance, client, timeouts, protocols, assignment
+//	5 group, member              instance, rack, client, timeout, subscription, epochs, assignments
 //
 // Each commit and member has a record of its own, so that a change costs what it changes.
 // A group's own record sorts, and so loads, before its others.
 type recordKind uint8
 
 const (
-	groupRecord         recordKind = 1
-	commitRecord        recordKind = 2
-	offerRecord         recordKind = 3
-	classicMemberRecord recordKind = 4
+	groupRecord          recordKind = 1
+	commitRecord         recordKind = 2
+	offerRecord          recordKind = 3
+	classicMemberRecord  recordKind = 4
+	consumerMemberRecord recordKind = 5
 )
 
 // recordVersion is the newest that this build reads, and the one that it writes.
@@ -32,7 +34,8 @@ const recordVersion = 1
 
 // The protocols, as a group's record names them.
 const (
-	classicProtocol = 1
+	classicProtocol  = 1
+	consumerProtocol = 2
 )
 
 func beginKey(kind recordKind, group string) *format.Encoder {
@@ -112,6 +115,8 @@ func decodeGroup(d *format.Decoder, g *group) {
 	switch protocol := d.Uint(); protocol {
 	case classicProtocol:
 		g.membership = decodeClassic(d, g)
+	case consumerProtocol:
+		g.membership = decodeConsumer(d, g)
 	default:
 		d.Fail("unknown protocol %d", protocol)
 	}
@@ -150,7 +155,7 @@ func (c *classic) load(kind recordKind, id string, d *format.Decoder) {
 		c.offers[id] = offer{deadline: c.after(decodeTimeout(d))}
 	case classicMemberRecord:
 		member := decodeClassicMember(d, id)
-		if c.members[id] != nil || c.instances[member.instance] != nil {
+		if c.members[id] != nil || c.static(member.instance) != nil {
 			d.Fail("a second member with one name")
 		}
 		member.owesSync = c.phase == syncing

@@ -1,0 +1,172 @@
+package group
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/format"
+)
+
+func TestACommitIsNeitherAcknowledgedNorShownUntilItIsStored(t *testing.T) {
+	r := newRig(t)
+	commit := Commit{Partition: payments(2), Offset: 1 << 40, LeaderEpoch: 7, Metadata: "note"}
+	committing := r.Commit(CommitRequest{testGroup, outsider, []Commit{commit}})
+	fetching := r.fetch()
+	wantWaiting(r, committing)
+	wantWaiting(r, fetching)
+
+	wantEqual(r, answer(r, committing), []error{nil})
+	r.takeOver()
+	wantEqual(r, answer(r, r.fetch()), []Commit{commit})
+}
+
+func TestPipelinedCommitsKeepTheirOrder(t *testing.T) {
+	r := newRig(t)
+	for _, offset := range []int64{5, 9, 5, 3} {
+		r.commit(outsider, payments(0), offset)
+	}
+	r.chain.finishAll()
+	r.takeOver()
+	wantEqual(r, answer(r, r.fetch())[0].Offset, 3)
+}
+
+func TestARepeatedCommitWritesNothingButStillWaitsForTheFirst(t *testing.T) {
+	r := newRig(t)
+	r.commit(outsider, payments(0), 5)
+	wantWaiting(r, r.commit(outsider, payments(0), 5))
+	wantEqual(r, len(r.chain.calls[1].records), 0)
+}
+
+func TestAZombieGivesNoAnswerThatCouldBeStale(t *testing.T) {
+	r := newRig(t)
+	answer(r, r.commit(outsider, payments(0), 5))
+	zombie, sealed := r.takeOver()
+	leader, _ := r.stablePair("", "")
+
+	fetching := zombie.Fetch(FetchRequest{Group: testGroup, From: outsider, All: true})
+	repeating := zombie.Commit(CommitRequest{testGroup, outsider, []Commit{{Partition: payments(0), Offset: 5}}})
+	unknown := zombie.Heartbeat(HeartbeatRequest{testGroup, leader})
+	sealed.finishAll()
+	wantRefusal(r, fetching, kerr.NotCoordinator)
+	wantRefusal(r, repeating, kerr.NotCoordinator)
+	wantRefusal(r, unknown, kerr.NotCoordinator)
+}
+
+func TestClosingAShardAnswersEveryoneWhoWaits(t *testing.T) {
+	r := newRig(t)
+	joining, fetching := r.join(Identity{}), r.fetch()
+	r.Close(testShard)
+	wantRefusal(r, joining, kerr.NotCoordinator)
+	wantRefusal(r, fetching, kerr.NotCoordinator)
+	wantRefusal(r, r.fetch(), kerr.NotCoordinator)
+}
+
+// hastyChain calls back before it returns, after doing something else to the coordinator.
+type hastyChain struct{ meanwhile func() }
+
+func (c hastyChain) Confirm(_ format.Shard, done func(error)) { done(nil) }
+
+func (c hastyChain) Write(_ []format.GroupRecord, done func(error)) {
+	c.meanwhile()
+	done(nil)
+}
+
+func TestAChainMayCallBackBeforeItReturns(t *testing.T) {
+	r := newRig(t)
+	var fetching Pending[[]Commit]
+	r.Open(testShard, nil, hastyChain{func() { fetching = r.fetch() }})
+	answer(r, r.commit(outsider, payments(0), 1))
+	wantEqual(r, len(answer(r, fetching)), 1)
+
+	r.Open(testShard, nil, hastyChain{func() { r.Close(testShard) }})
+	wantRefusal(r, r.commit(outsider, payments(0), 1), kerr.NotCoordinator)
+}
+
+func TestAShardWithADamagedRecordIsNotServed(t *testing.T) {
+	r := newRig(t)
+	answer(r, r.commit(outsider, payments(0), 5))
+	r.stored[commitKey(testGroup, payments(0))] = []byte{recordVersion}
+	r.takeOver()
+	wantRefusal(r, r.fetch(), kerr.NotCoordinator)
+}
+
+func TestAFullShardTakesOnlyCommitsThatDoNotGrowIt(t *testing.T) {
+	r := newRig(t)
+	largest := strings.Repeat("x", maxMetadataBytes)
+	commits := []Commit{{Partition: payments(0), Metadata: largest + "x"}}
+	for i := range int32(maxShardBytes / maxMetadataBytes) {
+		commits = append(commits, Commit{Partition: payments(i), Metadata: largest})
+	}
+	errs := answer(r, r.Commit(CommitRequest{testGroup, outsider, commits}))
+	wantEqual(r, []error{errs[0], errs[1], errs[len(errs)-1]}, []error{kerr.OffsetMetadataTooLarge, nil, kerr.InvalidCommitOffsetSize})
+
+	r.takeOver()
+	commits[1].Offset = 1 << 50
+	errs = answer(r, r.Commit(CommitRequest{testGroup, outsider, []Commit{commits[1], commits[len(commits)-1]}}))
+	wantEqual(r, errs, []error{nil, kerr.InvalidCommitOffsetSize})
+}
+
+func TestCommitsGoWithADeletedTopicButNotWithOneThatIsNotKnownYet(t *testing.T) {
+	r := newRig(t)
+	notKnownYet := format.Partition{Topic: 3}
+	r.commit(outsider, payments(0), 5)
+	r.commit(outsider, notKnownYet, 6)
+	r.topics.delete("payments")
+	r.topics.create("payments", 6)
+	r.pass(sweepInterval)
+	r.takeOver()
+	wantEqual(r, answer(r, r.fetch()), []Commit{{Partition: notKnownYet, Offset: 6}})
+}
+
+func TestAGroupIsDroppedOnlyAfterAMonthOfKnownIdleness(t *testing.T) {
+	r := newRig(t)
+	sweepAfter := func(d time.Duration) int {
+		r.storeTime = r.storeTime.Add(d)
+		r.takeOver()
+		r.pass(sweepInterval)
+		return len(r.listings())
+	}
+	answer(r, r.commit(outsider, payments(0), 5)) // before the store's time is known
+	wantEqual(r, sweepAfter(2*commitRetention), 1)
+	wantEqual(r, sweepAfter(commitRetention-time.Hour), 1)
+	answer(r, r.commit(outsider, payments(0), 5))
+	wantEqual(r, sweepAfter(commitRetention-time.Hour), 1)
+	wantEqual(r, sweepAfter(2*time.Hour), 0)
+	wantEqual(r, len(r.stored), 0)
+}
+
+func TestAGroupWithMembersIsNeverDropped(t *testing.T) {
+	r := newRig(t)
+	leader, follower := r.stablePair("", "")
+	answer(r, r.commit(leader, payments(0), 5))
+	r.storeTime = r.storeTime.Add(2 * commitRetention)
+	r.passWithHeartbeats(2*sweepInterval, leader, follower)
+	wantEqual(r, len(answer(r, r.fetch())), 1)
+}
+
+func TestOnlyAnEmptyGroupCanBeDeleted(t *testing.T) {
+	r := newRig(t)
+	wantRefusal(r, r.Delete(DeleteRequest{testGroup}), kerr.GroupIDNotFound)
+	leader, follower := r.stablePair("", "")
+	r.commit(leader, payments(0), 5)
+	wantRefusal(r, r.Delete(DeleteRequest{testGroup}), kerr.NonEmptyGroup)
+
+	r.Leave(LeaveRequest{testGroup, []Identity{leader, follower}})
+	answer(r, r.Delete(DeleteRequest{testGroup}))
+	wantEqual(r, len(r.stored), 0)
+}
+
+func TestCommitsCanBeDeletedOnlyInTopicsThatNobodyReads(t *testing.T) {
+	r := newRig(t)
+	refunds := format.Partition{Topic: r.topics.create("refunds", 1).ID}
+	leader, _ := r.stablePair("", "")
+	r.commit(leader, payments(0), 5)
+	r.commit(leader, refunds, 6)
+
+	errs := answer(r, r.DeleteCommits(DeleteCommitsRequest{testGroup, []format.Partition{payments(0), refunds}}))
+	wantEqual(r, errs, []error{kerr.GroupSubscribedToTopic, nil})
+	wantEqual(r, answer(r, r.fetch()), []Commit{{Partition: payments(0), Offset: 5}})
+}

@@ -1,0 +1,209 @@
+package group
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+)
+
+// Member epochs with a meaning of their own.
+const (
+	JoinEpoch  = 0
+	LeaveEpoch = -1
+	AwayEpoch  = -2 // a static member leaves, and its partitions wait for it
+)
+
+// A ConsumerHeartbeatRequest is all that a member sends under the consumer protocol.
+// Its answer is a Standing.
+type ConsumerHeartbeatRequest struct {
+	Group  string
+	From   Identity
+	Client Client
+
+	// Each of these is nil, or zero, if it is as in the last request.
+	Rack             string
+	RebalanceTimeout time.Duration
+	Topics           []string
+	Pattern          *string // RE2, for whole names; empty for none
+	Assignor         string
+	Owned            *Assignment
+}
+
+// Standing tells a member its epoch, and its assignment if that may be news.
+type Standing struct {
+	Member     string
+	Epoch      int32
+	Assignment *Assignment
+}
+
+func (r ConsumerHeartbeatRequest) apply(m *Machine, ticket Ticket) error {
+	if err := r.validate(); err != nil {
+		return err
+	}
+	g := m.group(r.Group)
+	c, ok := g.membership.(*consumer)
+	if !ok {
+		if !g.membership.empty() {
+			return kerr.GroupIDNotFound // as Kafka says when it does not migrate live groups
+		}
+		c = newConsumer(g)
+	}
+	if r.From.Generation == JoinEpoch {
+		return c.join(r, ticket)
+	}
+	member, err := c.member(r.From)
+	if err != nil {
+		return err
+	}
+	if r.From.Generation < JoinEpoch {
+		c.leave(member, r.From.Generation, ticket)
+		return nil
+	}
+	return c.heartbeat(member, r, ticket)
+}
+
+func (r ConsumerHeartbeatRequest) validate() error {
+	epoch := r.From.Generation
+	switch {
+	case !validGroupName(r.Group), anyTooLong(r.From.Member, r.From.Instance, r.Rack),
+		epoch < AwayEpoch,
+		epoch == AwayEpoch && r.From.Instance == "",
+		epoch != JoinEpoch && r.From.Member == "",
+		epoch == JoinEpoch && (!r.complete() || len(*r.Owned) > 0):
+		return kerr.InvalidRequest
+	case r.Assignor != "" && assignors[r.Assignor] == nil:
+		return kerr.UnsupportedAssignor
+	}
+	return nil
+}
+
+// complete says that the request leaves nothing out, as after a join or an error.
+func (r ConsumerHeartbeatRequest) complete() bool {
+	return r.RebalanceTimeout > 0 && (r.Topics != nil || r.Pattern != nil) && r.Owned != nil
+}
+
+// join admits a new member, one that was fenced, or a static one that has restarted. The last
+// two take over their former selves' places.
+func (c *consumer) join(r ConsumerHeartbeatRequest, ticket Ticket) error {
+	former, err := c.formerSelf(r.From)
+	if err != nil {
+		return err
+	}
+	member := &consumerMember{id: r.From.Member, instance: r.From.Instance}
+	if member.id == "" { // version 0 leaves it to the coordinator
+		member.id = c.machine.newMemberID(r.Client.ID)
+	}
+	if former != nil {
+		member.target, member.assigned = former.target, former.assigned
+	}
+	if err := c.update(member, r); err != nil {
+		return err
+	}
+	c.membership = c // an empty group may change its protocol
+	if former != nil {
+		c.remove(former)
+	}
+	c.add(member)
+	if former == nil || !former.subscription.equal(member.subscription) {
+		c.retarget()
+	}
+	c.advance(member, r, ticket)
+	return nil
+}
+
+// formerSelf is the member whose place a join takes, or nil if it needs a new one.
+func (c *consumer) formerSelf(from Identity) (*consumerMember, error) {
+	same, static := c.members[from.Member], c.static(from.Instance)
+	switch {
+	case same != nil && same.instance != from.Instance:
+		return nil, kerr.FencedInstanceID
+	case same == nil && static != nil && static.epoch != AwayEpoch:
+		return nil, kerr.UnreleasedInstanceID
+	case same == nil && static == nil && len(c.members) >= maxMembers:
+		return nil, kerr.GroupMaxSizeReached
+	}
+	return cmp.Or(same, static), nil
+}
+
+func (c *consumer) leave(member *consumerMember, epoch int32, ticket Ticket) {
+	if epoch == AwayEpoch {
+		member.epoch = AwayEpoch
+		c.hold(member, member.assigned, nil)
+		c.saveMember(member)
+	} else {
+		c.remove(member)
+		c.retarget()
+	}
+	c.machine.answer(ticket, Standing{Member: member.id, Epoch: epoch})
+}
+
+func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest, ticket Ticket) error {
+	if !member.mayHaveEpoch(r.From.Generation) {
+		return kerr.FencedMemberEpoch
+	}
+	// A client that missed its new epoch may go on, if it owns nothing that is now another's.
+	if r.From.Generation != member.epoch &&
+		(r.Owned == nil || len(r.Owned.without(member.assigned).without(member.revoking)) > 0) {
+		return kerr.FencedMemberEpoch
+	}
+	member.sessionDeadline = c.after(consumerSessionTimeout)
+	if r.routine() && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
+		c.machine.replySoftly(Reply{Ticket: ticket, Answer: Standing{Member: member.id, Epoch: member.epoch}})
+		return nil
+	}
+	before := member.subscription
+	if err := c.update(member, r); err != nil {
+		return err
+	}
+	if !before.equal(member.subscription) {
+		c.retarget()
+	}
+	c.advance(member, r, ticket)
+	return nil
+}
+
+// routine says that the request has nothing for update to do.
+func (r ConsumerHeartbeatRequest) routine() bool {
+	return r.Rack == "" && r.RebalanceTimeout <= 0 && r.Topics == nil && r.Pattern == nil && r.Assignor == ""
+}
+
+// update copies what the request says of a member. It changes nothing if it returns an error.
+func (c *consumer) update(member *consumerMember, r ConsumerHeartbeatRequest) (err error) {
+	updated := *member
+	updated.client, updated.rack = r.Client, cmp.Or(r.Rack, member.rack)
+	if r.RebalanceTimeout > 0 {
+		updated.rebalanceTimeout = r.RebalanceTimeout
+	}
+	if updated.subscription, err = member.subscription.updatedBy(r); err != nil {
+		return err
+	}
+	if !c.hasRoomFor(memberKey(consumerMemberRecord, c.name, member.id), encodeConsumerMember(&updated)) {
+		return kerr.GroupMaxSizeReached
+	}
+	*member = updated
+	return nil
+}
+
+// advance reconciles a member and replies.
+func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, ticket Ticket) {
+	assigned := member.assigned
+	c.reconcile(member, r.Owned)
+	newEpoch := member.epoch != r.From.Generation
+	if newEpoch {
+		member.previousEpoch = r.From.Generation
+	}
+	c.saveMember(member)
+
+	standing := Standing{Member: member.id, Epoch: member.epoch}
+	if newEpoch || r.complete() || !member.informed || !slices.Equal(assigned, member.assigned) {
+		standing.Assignment = new(member.assigned)
+		member.informed = true
+	}
+	if standing.Assignment == nil && len(c.machine.out.Records) == 0 {
+		c.machine.replySoftly(Reply{Ticket: ticket, Answer: standing})
+	} else {
+		c.machine.answer(ticket, standing)
+	}
+}

@@ -1,0 +1,90 @@
+package group
+
+import "driftlog/internal/format"
+
+// maxStoredPartitions stops a damaged record from making an assignor loop for minutes.
+const maxStoredPartitions = 1 << 20
+
+func (c *consumer) encode(e *format.Encoder) {
+	e.Uint(consumerProtocol)
+	format.EncodeList(e, sortedKeys(c.topics), func(e *format.Encoder, name string) {
+		topic := c.topics[name]
+		e.Text(name)
+		e.Uint(uint64(topic.id))
+		e.Raw(topic.uuid[:])
+		e.Uint(uint64(topic.partitions))
+	})
+}
+
+func decodeConsumer(d *format.Decoder, g *group) *consumer {
+	c := newConsumer(g)
+	c.topics = map[string]topicShape{}
+	for range d.Len() {
+		name := d.Text()
+		c.topics[name] = topicShape{format.TopicID(d.Uint31()), decodeUUID(d), int32(d.UintUpTo(maxStoredPartitions))}
+	}
+	return c
+}
+
+func (c *consumer) load(kind recordKind, id string, d *format.Decoder) {
+	if kind != consumerMemberRecord {
+		d.Fail("kind %d in a consumer group", kind)
+	}
+	member := decodeConsumerMember(d, id)
+	if member.assignor != "" && assignors[member.assignor] == nil {
+		d.Fail("unknown assignor %q", member.assignor)
+	}
+	c.add(member)
+	c.wakeAt(c.nextTopicCheck)
+}
+
+func encodeConsumerMember(member *consumerMember) []byte {
+	e := beginValue()
+	e.Text(member.instance)
+	e.Text(member.rack)
+	encodeClient(e, member.client)
+	encodeTimeout(e, member.rebalanceTimeout)
+	format.EncodeList(e, member.names, (*format.Encoder).Text)
+	e.Text(member.pattern)
+	e.Text(member.assignor)
+	e.Int(int64(member.epoch))
+	e.Int(int64(member.previousEpoch))
+	encodeAssignment(e, member.target)
+	encodeAssignment(e, member.assigned)
+	encodeAssignment(e, member.revoking)
+	return e.Buf
+}
+
+func decodeConsumerMember(d *format.Decoder, id string) *consumerMember {
+	return &consumerMember{
+		id: id, instance: d.Text(), rack: d.Text(), client: decodeClient(d), rebalanceTimeout: decodeTimeout(d),
+		subscription: subscription{
+			names: format.DecodeList(d, (*format.Decoder).Text), pattern: d.Text(), assignor: d.Text(),
+		},
+		epoch: int32(d.Int()), previousEpoch: int32(d.Int()),
+		target: decodeAssignment(d), assigned: decodeAssignment(d), revoking: decodeAssignment(d),
+	}
+}
+
+func encodeAssignment(e *format.Encoder, a Assignment) {
+	format.EncodeList(e, a.ByTopic(), func(e *format.Encoder, topic TopicIndexes) {
+		e.Raw(topic.Topic[:])
+		format.EncodeList(e, topic.Indexes, func(e *format.Encoder, index int32) { e.Uint(uint64(index)) })
+	})
+}
+
+func decodeAssignment(d *format.Decoder) Assignment {
+	var partitions []TopicPartition
+	for range d.Len() {
+		topic := decodeUUID(d)
+		for _, index := range format.DecodeList(d, (*format.Decoder).Uint31) {
+			partitions = append(partitions, TopicPartition{topic, index})
+		}
+	}
+	return NewAssignment(partitions)
+}
+
+func decodeUUID(d *format.Decoder) (uuid [16]byte) {
+	copy(uuid[:], d.Raw(len(uuid)))
+	return uuid
+}

@@ -1,0 +1,131 @@
+package group
+
+import (
+	"cmp"
+	"maps"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/format"
+)
+
+const (
+	maxPatternBytes = 4096
+	// maxPatternSteps bounds a pattern's compiled size, which repeats such as x{1000} multiply.
+	maxPatternSteps = 10_000
+)
+
+// A subscription is all that a member has to say about its target.
+type subscription struct {
+	names    []string // sorted
+	pattern  string
+	assignor string
+}
+
+func (s subscription) equal(t subscription) bool {
+	return slices.Equal(s.names, t.names) && s.pattern == t.pattern && s.assignor == t.assignor
+}
+
+func (s subscription) updatedBy(r ConsumerHeartbeatRequest) (subscription, error) {
+	s.assignor = cmp.Or(r.Assignor, s.assignor)
+	if r.Topics != nil {
+		s.names = sortedSet(r.Topics)
+	}
+	size := 0
+	for _, name := range s.names {
+		size += len(name)
+	}
+	if size > maxMemberBytes {
+		return s, kerr.InvalidRequest
+	}
+	if r.Pattern != nil && *r.Pattern != s.pattern {
+		if s.pattern = *r.Pattern; compilePattern(s.pattern) == nil {
+			return s, kerr.InvalidRegularExpression
+		}
+	}
+	return s, nil
+}
+
+func sortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+
+// compilePattern returns nil if the pattern is wrong or too large.
+func compilePattern(pattern string) *regexp.Regexp {
+	if len(pattern) > maxPatternBytes {
+		return nil
+	}
+	parsed, err := syntax.Parse(pattern, syntax.Perl)
+	if err != nil {
+		return nil
+	}
+	if program, err := syntax.Compile(parsed.Simplify()); err != nil || len(program.Inst) > maxPatternSteps {
+		return nil
+	}
+	whole, _ := regexp.Compile("^(?:" + pattern + ")$")
+	return whole
+}
+
+// topicNames are the names that a subscription covers, sorted. Some may have no topic.
+func (c *consumer) topicNames(s subscription) []string {
+	if s.pattern == "" {
+		return s.names
+	}
+	matched, known := c.matches[s.pattern]
+	if !known {
+		matched = c.match(s.pattern)
+		c.matches[s.pattern] = matched
+	}
+	return sortedSet(slices.Concat(s.names, matched))
+}
+
+func (c *consumer) match(pattern string) []string {
+	names := sortedKeys(c.topics) // which this node's catalog may not have reached yet
+	for _, topic := range c.machine.topics.AllTopics() {
+		names = append(names, topic.Name)
+	}
+	compiled := compilePattern(pattern)
+	return slices.DeleteFunc(names, func(name string) bool { return compiled == nil || !compiled.MatchString(name) })
+}
+
+// A topicShape is what assigning needs to know of a topic.
+type topicShape struct {
+	id         format.TopicID
+	uuid       [16]byte
+	partitions int32
+}
+
+// checkTopics brings the subscribed topics up to date, and says whether they changed.
+func (c *consumer) checkTopics() bool {
+	c.nextTopicCheck = c.after(topicCheckInterval)
+	c.machine.noteNewestTopic()
+	if c.matchedAt != c.machine.newestTopic || len(c.matches) > len(c.members) {
+		clear(c.matches)
+		c.matchedAt = c.machine.newestTopic
+	}
+	names, _ := c.subscribedTopics()
+	topics := map[string]topicShape{}
+	for name := range names {
+		if shape := c.newestShape(name); shape.id != 0 {
+			topics[name] = shape
+		}
+	}
+	changed := !maps.Equal(topics, c.topics)
+	c.topics = topics
+	return changed
+}
+
+// newestShape is zero if there is no such topic. The last owner may have known more of the
+// catalog than this node does yet, and members must not lose partitions for that.
+func (c *consumer) newestShape(name string) topicShape {
+	shape := c.topics[name]
+	if c.machine.knownDeleted(shape.id) {
+		shape = topicShape{}
+	}
+	topic := c.machine.topics.TopicByName(name)
+	if topic != nil && (topic.ID > shape.id || topic.ID == shape.id && topic.Partitions() > shape.partitions) {
+		return topicShape{topic.ID, topic.UUID, topic.Partitions()}
+	}
+	return shape
+}
