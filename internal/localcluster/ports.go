@@ -7,7 +7,6 @@ import (
 	"net"
 	"strconv"
 	"sync"
-	"syscall"
 )
 
 // Free ports are drawn from below the range that kernels give to outgoing connections, or one of
@@ -53,15 +52,15 @@ func (p *ports) address(port int) (string, error) {
 	return "", fmt.Errorf("found no free port: %v", err)
 }
 
+// checkFree dials rather than listens: a child that is being forked meanwhile would keep a copy of
+// the listener, and so the port, for a moment after Close.
 func checkFree(port int) error {
-	listener, err := net.Listen("tcp", loopback(port))
-	if errors.Is(err, syscall.EADDRINUSE) {
-		return fmt.Errorf("cannot use %s: %w", loopback(port), ErrPortInUse)
-	}
+	conn, err := net.DialTimeout("tcp", loopback(port), probeTimeout)
 	if err != nil {
-		return err
+		return nil
 	}
-	return listener.Close()
+	conn.Close()
+	return fmt.Errorf("cannot use %s: %w", loopback(port), ErrPortInUse)
 }
 
 func (p *ports) release() {
