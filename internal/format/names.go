@@ -2,6 +2,7 @@ package format
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"hash/fnv"
 	"math"
@@ -12,6 +13,9 @@ type LaneID int32
 
 // An Epoch is one owner's term on a lane, from 0.
 type Epoch int32
+
+// NoEpoch is the epoch of a lane that has never been opened.
+const NoEpoch Epoch = -1
 
 // A Slot is a position in an epoch, from 0.
 type Slot int64
@@ -65,6 +69,12 @@ func (n NodeID) String() string { return fmt.Sprintf("%016x", uint64(n)) }
 // A Nonce makes a claim's bytes differ from anyone else's, so that reading it back tells who won.
 type Nonce [16]byte
 
+// NewNonce draws one at random.
+func NewNonce() (n Nonce) {
+	rand.Read(n[:])
+	return n
+}
+
 // A GroupRecord sets or deletes one key in a shard. The lane keeps the last value of each key;
 // package group gives them their meaning.
 type GroupRecord struct {
@@ -83,12 +93,16 @@ func (e *Encoder) Partition(p Partition) {
 	e.Uint(uint64(p.Index))
 }
 
-func (e *Encoder) Lane(l LaneID) { e.Uint(uint64(l)) }
-func (e *Encoder) Shard(s Shard) { e.Uint(uint64(s)) }
+func (e *Encoder) Lane(l LaneID)   { e.Uint(uint64(l)) }
+func (e *Encoder) Topic(t TopicID) { e.Uint(uint64(t)) }
+func (e *Encoder) Node(n NodeID)   { e.Uint(uint64(n)) }
+func (e *Encoder) Shard(s Shard)   { e.Uint(uint64(s)) }
 
 func (d *Decoder) Epoch() Epoch         { return Epoch(d.UintUpTo(math.MaxInt32 - 1)) }
 func (d *Decoder) Position() Position   { return Position{d.Epoch(), Slot(d.Uint62())} }
-func (d *Decoder) Partition() Partition { return Partition{TopicID(d.Uint31()), d.Uint31()} }
+func (d *Decoder) Partition() Partition { return Partition{d.Topic(), d.Uint31()} }
 func (d *Decoder) Lane() LaneID         { return LaneID(d.Uint31()) }
+func (d *Decoder) Topic() TopicID       { return TopicID(d.Uint31()) }
+func (d *Decoder) Node() NodeID         { return NodeID(d.Uint()) }
 func (d *Decoder) Shard() Shard         { return Shard(d.UintUpTo(Shards - 1)) }
 func (d *Decoder) Nonce() Nonce         { return Nonce(d.Raw(len(Nonce{}))) }

@@ -1,0 +1,241 @@
+package format
+
+import (
+	"maps"
+	"math"
+	"slices"
+)
+
+// A Checkpoint is a lane's committed state before the slot Next.
+//
+// Producer tables can be a hundred megabytes, too much to copy at one instant. Each is copied
+// at its own moment, at or after Next, and folding a segment into a table that already has it
+// changes nothing. Those that do not fit here are in Parts more objects, which are written first.
+type Checkpoint struct {
+	Lane         LaneID
+	Next         Position
+	Owner        NodeID
+	Nonce        Nonce
+	ClockMillis  int64
+	CatalogSlots int64
+	Partitions   []PartitionState
+	Shards       []ShardState
+	Parts        int32
+	Producers    []ProducerTable
+}
+
+// A PartitionState is what a lane knows of one partition, apart from its producers.
+type PartitionState struct {
+	Partition Partition
+	// Start is the first offset that can be read, and End the one after the last.
+	Start, End int64
+	// PlacedIn is the lane's epoch in which the partition was created.
+	PlacedIn Epoch
+	// Epochs says where the most recent leader epochs that have events began.
+	Epochs []EpochStart
+	// Runs are those that are still read from their segments, in order and with no gaps.
+	Runs []StoredRun
+}
+
+// An EpochStart is the first offset of a leader epoch.
+type EpochStart struct {
+	LeaderEpoch int32
+	Offset      int64
+}
+
+// A StoredRun is a committed run, and where to find it.
+type StoredRun struct {
+	Base, End    int64
+	MaxTimestamp int64
+	Segment      Position
+	// From and Bytes are its place in the segment's body.
+	From, Bytes int32
+}
+
+// A ShardState is the last value of each key in a shard.
+type ShardState struct {
+	Shard   Shard
+	Records map[string][]byte
+}
+
+// A ProducerTable is the idempotent producers of one partition.
+type ProducerTable struct {
+	Partition Partition
+	// ForgottenBelow is above the id of every producer that was dropped for being idle.
+	ForgottenBelow uint64
+	Producers      []Producer
+}
+
+// RetryWindow is how many batches an idempotent client may have in flight to one partition.
+const RetryWindow = 5
+
+// A Producer is one producer's last batches in one partition. There are twenty million at full
+// size, so it is laid out to fill 64 bytes.
+type Producer struct {
+	ID     int64
+	Offset int64 // of the newest batch
+	// Counts are the batches' sizes, newest first, then zeros.
+	Counts [RetryWindow]int32
+	// Back is how far before Offset each of the older batches starts.
+	Back         [RetryWindow - 1]uint32
+	NextSequence int32
+	SeenSeconds  uint32 // on the lane's clock
+	Epoch        int16
+	// Overflowed says that this epoch had batches before those in Counts.
+	Overflowed bool
+}
+
+func (c *Checkpoint) Encode() []byte {
+	e := Begin(KindCheckpoint, 0)
+	e.Lane(c.Lane)
+	e.Position(c.Next)
+	e.Node(c.Owner)
+	e.Raw(c.Nonce[:])
+	e.Uint(uint64(c.ClockMillis))
+	e.Uint(uint64(c.CatalogSlots))
+	EncodeList(e, c.Partitions, (*Encoder).partitionState)
+	EncodeList(e, c.Shards, (*Encoder).shardState)
+	e.Uint(uint64(c.Parts))
+	EncodeList(e, c.Producers, (*Encoder).producerTable)
+	return e.Object()
+}
+
+func DecodeCheckpoint(object []byte) (*Checkpoint, error) {
+	d, err := Unwrap(object, KindCheckpoint)
+	if err != nil {
+		return nil, err
+	}
+	c := &Checkpoint{
+		Lane:         d.Lane(),
+		Next:         d.Position(),
+		Owner:        d.Node(),
+		Nonce:        d.Nonce(),
+		ClockMillis:  d.Uint62(),
+		CatalogSlots: d.Uint62(),
+		Partitions:   DecodeList(d, (*Decoder).partitionState),
+		Shards:       DecodeList(d, (*Decoder).shardState),
+		Parts:        d.Uint31(),
+		Producers:    DecodeList(d, (*Decoder).producerTable),
+	}
+	return c, d.Finish()
+}
+
+// A CheckpointPart is some of a checkpoint's producer tables.
+type CheckpointPart struct {
+	Lane      LaneID
+	Next      Position
+	Number    int32
+	Producers []ProducerTable
+}
+
+func (p *CheckpointPart) Encode() []byte {
+	e := Begin(KindCheckpointPart, 0)
+	e.Lane(p.Lane)
+	e.Position(p.Next)
+	e.Uint(uint64(p.Number))
+	EncodeList(e, p.Producers, (*Encoder).producerTable)
+	return e.Object()
+}
+
+func DecodeCheckpointPart(object []byte) (*CheckpointPart, error) {
+	d, err := Unwrap(object, KindCheckpointPart)
+	if err != nil {
+		return nil, err
+	}
+	p := &CheckpointPart{d.Lane(), d.Position(), d.Uint31(), DecodeList(d, (*Decoder).producerTable)}
+	return p, d.Finish()
+}
+
+func (e *Encoder) partitionState(p PartitionState) {
+	e.Partition(p.Partition)
+	e.Uint(uint64(p.Start))
+	e.Uint(uint64(p.End))
+	e.Uint(uint64(p.PlacedIn))
+	EncodeList(e, p.Epochs, func(e *Encoder, s EpochStart) {
+		e.Uint(uint64(s.LeaderEpoch))
+		e.Uint(uint64(s.Offset))
+	})
+	EncodeList(e, p.Runs, (*Encoder).storedRun)
+}
+
+func (d *Decoder) partitionState() PartitionState {
+	return PartitionState{
+		Partition: d.Partition(),
+		Start:     d.Uint62(),
+		End:       d.Uint62(),
+		PlacedIn:  d.Epoch(),
+		Epochs:    DecodeList(d, func(d *Decoder) EpochStart { return EpochStart{d.Uint31(), d.Uint62()} }),
+		Runs:      DecodeList(d, (*Decoder).storedRun),
+	}
+}
+
+func (e *Encoder) storedRun(r StoredRun) {
+	e.Uint(uint64(r.Base))
+	e.Uint(uint64(r.End - r.Base))
+	e.Int(r.MaxTimestamp)
+	e.Position(r.Segment)
+	e.Uint(uint64(r.From))
+	e.Uint(uint64(r.Bytes))
+}
+
+func (d *Decoder) storedRun() StoredRun {
+	base := d.Uint62()
+	return StoredRun{base, base + d.Uint62(), d.Int(), d.Position(), d.Uint31(), d.Uint31()}
+}
+
+func (e *Encoder) shardState(s ShardState) {
+	e.Shard(s.Shard)
+	EncodeList(e, slices.Sorted(maps.Keys(s.Records)), func(e *Encoder, key string) {
+		e.Text(key)
+		e.Bytes(s.Records[key])
+	})
+}
+
+func (d *Decoder) shardState() ShardState {
+	s := ShardState{Shard: d.Shard(), Records: map[string][]byte{}}
+	for n := d.Len(); n > 0 && d.Err() == nil; n-- {
+		key := d.Text()
+		s.Records[key] = d.Bytes()
+	}
+	return s
+}
+
+func (e *Encoder) producerTable(t ProducerTable) {
+	e.Partition(t.Partition)
+	e.Uint(t.ForgottenBelow)
+	EncodeList(e, t.Producers, (*Encoder).producer)
+}
+
+func (d *Decoder) producerTable() ProducerTable {
+	return ProducerTable{d.Partition(), d.Uint(), DecodeList(d, (*Decoder).producer)}
+}
+
+func (e *Encoder) producer(p Producer) {
+	e.Uint(uint64(p.ID))
+	e.Uint(uint64(p.Offset))
+	for _, count := range p.Counts {
+		e.Uint(uint64(count))
+	}
+	for _, back := range p.Back {
+		e.Uint(uint64(back))
+	}
+	e.Uint(uint64(p.NextSequence))
+	e.Uint(uint64(p.SeenSeconds))
+	e.Uint(uint64(p.Epoch))
+	e.Bool(p.Overflowed)
+}
+
+func (d *Decoder) producer() Producer {
+	p := Producer{ID: int64(d.UintUpTo(math.MaxInt64)), Offset: d.Uint62()}
+	for i := range p.Counts {
+		p.Counts[i] = d.Uint31()
+	}
+	for i := range p.Back {
+		p.Back[i] = uint32(d.UintUpTo(math.MaxUint32))
+	}
+	p.NextSequence = d.Uint31()
+	p.SeenSeconds = uint32(d.UintUpTo(math.MaxUint32))
+	p.Epoch = int16(d.UintUpTo(math.MaxInt16))
+	p.Overflowed = d.Bool()
+	return p
+}

@@ -1,0 +1,107 @@
+package format
+
+import (
+	"fmt"
+	"math"
+	"strings"
+)
+
+// The bucket, below the store's prefix. Numbers are padded so that keys sort as they do.
+//
+//	cluster                                  the cluster's id and its peers' key   kept forever
+//	catalog/SLOT                             topics                                kept forever
+//	ids/~BLOCK                               claims on producer ids                kept forever
+//	brokers/ID                               which address a broker id belongs to  kept forever
+//	members/NODE, knock                      who is alive                          only hints
+//	epochs/LANE/EPOCH                        open records                          kept forever
+//	segments/LANE/EPOCH/SLOT                 segments and seals                    closing seals are kept forever
+//	checkpoints/LANE/~EPOCH/~SLOT            checkpoints
+//	checkpoint-parts/LANE/EPOCH/SLOT/PART    their producer tables, if large
+//
+// A ~ marks a number that is counted down from its maximum, so that a listing of one key finds
+// the newest, however many there are. S3 throttles by prefix, and each lane has its own.
+const (
+	ClusterKey     = "cluster"
+	KnockKey       = "knock"
+	CatalogPrefix  = "catalog/"
+	IDBlocksPrefix = "ids/"
+	BrokersPrefix  = "brokers/"
+	MembersPrefix  = "members/"
+)
+
+func CatalogKey(slot int64) string { return fmt.Sprintf("%s%012d", CatalogPrefix, slot) }
+func IDBlockKey(block int64) string {
+	return fmt.Sprintf("%s%019d", IDBlocksPrefix, math.MaxInt64-block)
+}
+func BrokerKey(id int32) string    { return fmt.Sprintf("%s%010d", BrokersPrefix, id) }
+func MemberKey(node NodeID) string { return MembersPrefix + node.String() }
+
+func OpensPrefix(lane LaneID) string           { return fmt.Sprintf("epochs/%05d/", lane) }
+func SlotsPrefix(lane LaneID) string           { return fmt.Sprintf("segments/%05d/", lane) }
+func CheckpointsPrefix(lane LaneID) string     { return fmt.Sprintf("checkpoints/%05d/", lane) }
+func CheckpointPartsPrefix(lane LaneID) string { return fmt.Sprintf("checkpoint-parts/%05d/", lane) }
+
+func OpenKey(lane LaneID, epoch Epoch) string {
+	return fmt.Sprintf("%s%010d", OpensPrefix(lane), epoch)
+}
+
+// SlotKey is where a segment or a seal goes. That they share a key is what makes a seal stop an owner.
+func SlotKey(lane LaneID, at Position) string { return SlotsPrefix(lane) + at.key() }
+
+// CheckpointKey is for the state in which next is the first slot not yet folded.
+func CheckpointKey(lane LaneID, next Position) string {
+	return CheckpointsPrefix(lane) + next.inverse().key()
+}
+
+func CheckpointPartKey(lane LaneID, next Position, part int) string {
+	return fmt.Sprintf("%s%s/%05d", CheckpointPartsPrefix(lane), next.key(), part)
+}
+
+func (p Position) key() string { return fmt.Sprintf("%010d/%019d", p.Epoch, p.Slot) }
+
+func (p Position) inverse() Position {
+	return Position{math.MaxInt32 - p.Epoch, math.MaxInt64 - p.Slot}
+}
+
+// ParseSlotKey is the inverse of SlotKey.
+func ParseSlotKey(lane LaneID, key string) (Position, error) {
+	return parsePosition(key, SlotsPrefix(lane))
+}
+
+// ParseCheckpointKey is the inverse of CheckpointKey.
+func ParseCheckpointKey(lane LaneID, key string) (Position, error) {
+	p, err := parsePosition(key, CheckpointsPrefix(lane))
+	return p.inverse(), err
+}
+
+// ParseCheckpointPartKey returns the position of the checkpoint that a part belongs to.
+func ParseCheckpointPartKey(lane LaneID, key string) (Position, error) {
+	return parsePosition(key, CheckpointPartsPrefix(lane))
+}
+
+func parsePosition(key, prefix string) (p Position, err error) {
+	_, err = fmt.Sscanf(strings.TrimPrefix(key, prefix), "%d/%d", &p.Epoch, &p.Slot)
+	if err != nil || p.Epoch < 0 || p.Slot < 0 {
+		return Position{}, strayKey(key)
+	}
+	return p, nil
+}
+
+// ParseIDBlockKey is the inverse of IDBlockKey.
+func ParseIDBlockKey(key string) (block int64, err error) {
+	if _, err := fmt.Sscanf(key, IDBlocksPrefix+"%d", &block); err != nil || block < 0 {
+		return 0, strayKey(key)
+	}
+	return math.MaxInt64 - block, nil
+}
+
+// ParseMemberKey is the inverse of MemberKey.
+func ParseMemberKey(key string) (NodeID, error) {
+	var id uint64
+	if _, err := fmt.Sscanf(key, MembersPrefix+"%x", &id); err != nil {
+		return 0, strayKey(key)
+	}
+	return NodeID(id), nil
+}
+
+func strayKey(key string) error { return InObject(key, Damaged("not a key that Driftlog writes")) }

@@ -1,0 +1,174 @@
+package format
+
+import "math"
+
+// A Segment is the header of one flush: everything that it changes in its lane. The body holds
+// the runs' batches, back to back in the order of Runs:
+//
+//	| envelope | header | run 0: batch batch ... | run 1: batch ... | ...
+//
+// Offsets, producer sequences and data are in one object, so they commit together.
+type Segment struct {
+	Lane LaneID
+	At   Position
+	// Nonce is that of the epoch's open record.
+	Nonce Nonce
+	// ClockMillis is the lane's own clock, which runs only while it has an owner that is awake.
+	// Producers idle since before ForgetMillis may be forgotten.
+	ClockMillis, ForgetMillis int64
+
+	Runs   []Run
+	Groups []GroupRecord
+	// Placement takes effect after the runs and the group records.
+	Placement Placement
+}
+
+// A Run is the batches that a segment adds to one partition.
+type Run struct {
+	Partition    Partition
+	Base         int64 // the first offset
+	Count        int64 // of events
+	MaxTimestamp int64
+	Bytes        int32
+	Checksum     uint32
+	Sequences    []Sequence // one for each idempotent batch, in order
+}
+
+// A Sequence says who sent a batch, which is what recognises its retry.
+type Sequence struct {
+	Producer     int64
+	Epoch        int16
+	First, Count int32
+	Offset       int64 // of the batch; stored relative to the run's Base
+}
+
+// A Placement is what the catalog's slots, up to CatalogSlots, mean for one lane. A lane takes
+// each catalog slot exactly once. The zero Placement changes nothing.
+type Placement struct {
+	CatalogSlots int64
+	Partitions   []Partition // new and empty
+	Shards       []Shard     // likewise
+	Dropped      []TopicID
+}
+
+// Head encodes the segment's envelope and header.
+func (s *Segment) Head() []byte {
+	const bytesPerRun, bytesPerSequence = 32, 12
+	hint := 128
+	for _, run := range s.Runs {
+		hint += bytesPerRun + bytesPerSequence*len(run.Sequences)
+	}
+	e := Begin(KindSegment, hint)
+	e.Lane(s.Lane)
+	e.Position(s.At)
+	e.Raw(s.Nonce[:])
+	e.Uint(uint64(s.ClockMillis))
+	e.Uint(uint64(s.ForgetMillis))
+	EncodeList(e, s.Runs, (*Encoder).run)
+	EncodeList(e, s.Groups, (*Encoder).groupRecord)
+	e.placement(s.Placement)
+	return e.Object()
+}
+
+// DecodeSegment reads a segment's head. The body may be missing.
+func DecodeSegment(object []byte) (*Segment, error) {
+	d, err := Unwrap(object, KindSegment)
+	if err != nil {
+		return nil, err
+	}
+	s := &Segment{
+		Lane:         d.Lane(),
+		At:           d.Position(),
+		Nonce:        d.Nonce(),
+		ClockMillis:  d.Uint62(),
+		ForgetMillis: d.Uint62(),
+		Runs:         DecodeList(d, (*Decoder).run),
+		Groups:       DecodeList(d, (*Decoder).groupRecord),
+		Placement:    d.placement(),
+	}
+	return s, d.Finish()
+}
+
+// SegmentBody checks a whole segment, which must be the one for the given slot, and returns its body.
+func SegmentBody(object []byte, lane LaneID, at Position) ([]byte, error) {
+	s, err := DecodeSegment(object)
+	if err != nil {
+		return nil, err
+	}
+	if s.Lane != lane || s.At != at {
+		return nil, Damaged("holds lane %d's segment %v", s.Lane, s.At)
+	}
+	_, headBytes, _ := Peek(object)
+	rest := object[headBytes:]
+	for _, run := range s.Runs {
+		if int(run.Bytes) > len(rest) || Checksum(rest[:run.Bytes]) != run.Checksum {
+			return nil, Damaged("wrong checksum for offsets %d to %d of partition %v", run.Base, run.Base+run.Count-1, run.Partition)
+		}
+		rest = rest[run.Bytes:]
+	}
+	if len(rest) > 0 {
+		return nil, Damaged("%d bytes after the last run", len(rest))
+	}
+	return object[headBytes:], nil
+}
+
+func (e *Encoder) run(r Run) {
+	e.Partition(r.Partition)
+	e.Uint(uint64(r.Base))
+	e.Uint(uint64(r.Count))
+	e.Int(r.MaxTimestamp)
+	e.Uint(uint64(r.Bytes))
+	e.Checksum(r.Checksum)
+	EncodeList(e, r.Sequences, func(e *Encoder, s Sequence) {
+		e.Uint(uint64(s.Producer))
+		e.Uint(uint64(s.Epoch))
+		e.Uint(uint64(s.First))
+		e.Uint(uint64(s.Count))
+		e.Uint(uint64(s.Offset - r.Base))
+	})
+}
+
+func (d *Decoder) run() Run {
+	r := Run{
+		Partition:    d.Partition(),
+		Base:         d.Uint62(),
+		Count:        d.Uint62(),
+		MaxTimestamp: d.Int(),
+		Bytes:        d.Uint31(),
+		Checksum:     d.Checksum(),
+	}
+	r.Sequences = DecodeList(d, func(d *Decoder) Sequence {
+		return Sequence{
+			Producer: int64(d.UintUpTo(math.MaxInt64)),
+			Epoch:    int16(d.UintUpTo(math.MaxInt16)),
+			First:    d.Uint31(),
+			Count:    d.Uint31(),
+			Offset:   r.Base + d.Uint62(),
+		}
+	})
+	return r
+}
+
+func (e *Encoder) groupRecord(r GroupRecord) {
+	e.Shard(r.Shard)
+	e.Text(r.Key)
+	e.Bytes(r.Value)
+}
+
+func (d *Decoder) groupRecord() GroupRecord { return GroupRecord{d.Shard(), d.Text(), d.Bytes()} }
+
+func (e *Encoder) placement(p Placement) {
+	e.Uint(uint64(p.CatalogSlots))
+	EncodeList(e, p.Partitions, (*Encoder).Partition)
+	EncodeList(e, p.Shards, (*Encoder).Shard)
+	EncodeList(e, p.Dropped, (*Encoder).Topic)
+}
+
+func (d *Decoder) placement() Placement {
+	return Placement{
+		CatalogSlots: d.Uint62(),
+		Partitions:   DecodeList(d, (*Decoder).Partition),
+		Shards:       DecodeList(d, (*Decoder).Shard),
+		Dropped:      DecodeList(d, (*Decoder).Topic),
+	}
+}

@@ -1,0 +1,163 @@
+package lane
+
+import (
+	"slices"
+
+	"driftlog/internal/format"
+)
+
+// maxDoubts bounds the memory of [Owner.doubt]. Forgetting one costs its producer another retry.
+const maxDoubts = 1 << 16
+
+// A cursor is how far a partition has run ahead of the committed state.
+type cursor struct {
+	committed *partition
+	end       int64
+	drafted   []*Append
+	// producers are those that have a batch that is not committed yet.
+	producers map[int64]uncommitted
+}
+
+type uncommitted struct {
+	format.Producer
+	slot format.Slot // of its newest batch
+}
+
+type doubt struct {
+	partition format.Partition
+	producer  int64
+}
+
+// Append gives a batch the next offsets of its partition, unless it is a retry or out of order.
+func (o *Owner) Append(a *Append) {
+	c := o.cursor(a.Partition)
+	if c == nil {
+		o.answer(Outcome{append: a, err: ErrNotOwner})
+		return
+	}
+	a.Start = c.committed.Start
+	if a.Batch.Idempotent() && !o.admit(c, a) {
+		return
+	}
+	a.Offset = c.end
+	c.end += int64(a.Batch.Count())
+	if len(c.drafted) == 0 {
+		o.draft.cursors = append(o.draft.cursors, c)
+	}
+	c.drafted = append(c.drafted, a)
+	o.draft.bytes += len(a.Batch)
+	o.draft.wait(Outcome{append: a})
+}
+
+// cursor returns nil if the partition takes no appends here.
+func (o *Owner) cursor(p format.Partition) *cursor {
+	if o.phase != owning || o.dropped[p.Topic] {
+		return nil
+	}
+	c := o.cursors[p]
+	if c == nil {
+		committed := o.state.partitions[p]
+		if committed == nil {
+			return nil
+		}
+		c = &cursor{committed: committed, end: committed.End, producers: map[int64]uncommitted{}}
+		o.cursors[p] = c
+	}
+	return c
+}
+
+// admit reports whether an idempotent batch is its producer's next. If not, it sees to the answer.
+func (o *Owner) admit(c *cursor, a *Append) bool {
+	sequence := sequenceOf(a.Batch, c.end)
+	ahead, isAhead := c.producers[sequence.Producer]
+	last := &ahead.Producer
+	if !isAhead {
+		last = c.committed.producers.find(sequence.Producer)
+	}
+	verdict, original := c.committed.producers.judge(last, sequence)
+	// With an earlier owner, a batch can be missing because it was sent there. Calling that out
+	// of order would make the client start a new epoch, and send stored batches again as new.
+	inherited := c.committed.PlacedIn != o.state.Next.Epoch
+	if verdict == unknownPast && !(inherited && o.doubt(a.Partition, sequence)) {
+		verdict = inOrder
+	}
+
+	switch verdict {
+	case inOrder:
+		c.producers[sequence.Producer] = uncommitted{after(last, sequence), o.draft.at.Slot}
+		return true
+	case retry:
+		a.Offset = original
+		if original < c.committed.End {
+			o.answer(Outcome{append: a})
+		} else {
+			o.waitForSlot(ahead.slot, Outcome{append: a})
+		}
+	case early, unknownPast:
+		if inherited || last == nil || last.Epoch != sequence.Epoch {
+			o.answer(Outcome{append: a, err: ErrOvertaking})
+		} else {
+			o.refuseForGood(a, ErrOutOfOrder)
+		}
+	case oldRetry:
+		o.refuseForGood(a, ErrDuplicate)
+	case overlapping:
+		o.refuseForGood(a, ErrOutOfOrder)
+	case oldEpoch:
+		o.refuseForGood(a, ErrOldProducerEpoch)
+	}
+	return false
+}
+
+// doubt reports whether to refuse, for now, the first batch seen from a producer that may have
+// been forgotten. Its predecessor could be waiting at an earlier owner. Clients retry from their
+// oldest unanswered batch, so the lowest sequence, when it comes a second time, has none.
+func (o *Owner) doubt(p format.Partition, s format.Sequence) bool {
+	key := doubt{p, s.Producer}
+	lowest, seen := o.doubted[key]
+	if seen && lowest == s.First {
+		delete(o.doubted, key)
+		return false
+	}
+	if len(o.doubted) >= maxDoubts {
+		clear(o.doubted)
+	}
+	if !seen || s.First < lowest {
+		o.doubted[key] = s.First
+	}
+	return true
+}
+
+// refuseForGood gives an error that the client will not retry, but only once the state that it
+// rests on is committed and confirmed: a zombie's producers are out of date.
+func (o *Owner) refuseForGood(a *Append, err error) {
+	o.draft.wait(Outcome{append: a, err: err})
+}
+
+func (o *Owner) waitForSlot(slot format.Slot, outcome Outcome) {
+	if slot == o.draft.at.Slot {
+		o.draft.wait(outcome)
+		return
+	}
+	f := o.flights[slot-o.state.Next.Slot]
+	f.waiters = append(f.waiters, outcome)
+}
+
+// retireCursors forgets what a commit has made the state's business.
+func (o *Owner) retireCursors(segment *format.Segment) {
+	for _, run := range segment.Runs {
+		producers := o.cursors[run.Partition].producers
+		for _, s := range run.Sequences {
+			if producers[s.Producer].Offset == s.Offset {
+				delete(producers, s.Producer)
+			}
+		}
+	}
+	if dropped := segment.Placement.Dropped; len(dropped) > 0 {
+		for p := range o.cursors {
+			if slices.Contains(dropped, p.Topic) {
+				delete(o.cursors, p)
+			}
+		}
+	}
+}

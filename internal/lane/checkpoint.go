@@ -1,0 +1,168 @@
+package lane
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+const (
+	// producersPerPart keeps a part to a few megabytes.
+	producersPerPart = 1 << 17
+	// maxPartsInFlight bounds the memory that writing or loading a checkpoint takes.
+	maxPartsInFlight = 8
+)
+
+// errCollected means that an object was deleted while it was being read.
+var errCollected = errors.New("is missing")
+
+// WriteCheckpoint stores a lane's committed state, and returns the position that it is for.
+// The state is read only under the lock, and for no longer than one producer table takes to copy.
+// It must not be called twice at one position.
+func WriteCheckpoint(ctx context.Context, client store.Client, lock sync.Locker, state *State) (format.Position, error) {
+	lock.Lock()
+	root := state.checkpoint()
+	lock.Unlock()
+
+	put := func(key string, object []byte) store.Pending {
+		return client.Start(ctx, store.Request{Op: store.Put, Class: store.Pack, Key: key, Body: [][]byte{object}})
+	}
+	var parts []store.Pending
+	entries := 0
+	for _, p := range root.Partitions {
+		lock.Lock()
+		if current := state.partitions[p.Partition]; current != nil {
+			root.Producers = append(root.Producers, current.producers.snapshot(p.Partition))
+			entries += len(current.producers.entries)
+		}
+		lock.Unlock()
+		if entries >= producersPerPart {
+			if len(parts) >= maxPartsInFlight {
+				parts[len(parts)-maxPartsInFlight].Wait()
+			}
+			part := format.CheckpointPart{Lane: root.Lane, Next: root.Next, Number: root.Parts, Producers: root.Producers}
+			parts = append(parts, put(format.CheckpointPartKey(root.Lane, root.Next, len(parts)), part.Encode()))
+			root.Parts, root.Producers, entries = root.Parts+1, nil, 0
+		}
+	}
+	for _, part := range parts {
+		if err := part.Wait().Err; err != nil {
+			return root.Next, err
+		}
+	}
+	return root.Next, put(format.CheckpointKey(root.Lane, root.Next), root.Encode()).Wait().Err
+}
+
+// checkpoint is all but the producers. It shares the partitions' slices, whose elements never change.
+func (s *State) checkpoint() *format.Checkpoint {
+	c := &format.Checkpoint{
+		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.nonce, ClockMillis: s.clockMillis, CatalogSlots: s.CatalogSlots,
+	}
+	for _, p := range s.order {
+		c.Partitions = append(c.Partitions, s.partitions[p].PartitionState)
+	}
+	for _, shard := range s.Shards() {
+		c.Shards = append(c.Shards, format.ShardState{Shard: shard, Records: s.Records(shard)})
+	}
+	return c
+}
+
+// NewestCheckpoint finds a lane's newest checkpoint with a listing of one key. If there is none
+// it returns the position of a lane that was never opened.
+func NewestCheckpoint(ctx context.Context, client store.Client, lane format.LaneID) (format.Position, error) {
+	result := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.CheckpointsPrefix(lane), Limit: 1})
+	if result.Err != nil || len(result.Objects) == 0 {
+		return format.Position{Epoch: format.NoEpoch}, result.Err
+	}
+	return format.ParseCheckpointKey(lane, result.Objects[0].Key)
+}
+
+// loadNewest returns the state in the newest checkpoint, following it if it is collected meanwhile.
+func loadNewest(ctx context.Context, client store.Client, lane format.LaneID) (*State, error) {
+	var tried format.Position
+	var failure error
+	for {
+		next, err := NewestCheckpoint(ctx, client, lane)
+		switch {
+		case err != nil:
+			return nil, err
+		case next.Epoch == format.NoEpoch:
+			return NewState(lane), nil
+		case failure != nil && next == tried:
+			return nil, failure
+		}
+		state, err := LoadCheckpoint(ctx, client, lane, next)
+		if !errors.Is(err, errCollected) {
+			return state, err
+		}
+		tried, failure = next, err
+	}
+}
+
+// LoadCheckpoint returns the state in one checkpoint.
+func LoadCheckpoint(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (*State, error) {
+	get := func(key string) store.Pending {
+		return client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: key})
+	}
+	key := format.CheckpointKey(lane, next)
+	root, err := decodeResult(get(key).Wait(), format.DecodeCheckpoint)
+	if err == nil && (root.Lane != lane || root.Next != next) {
+		err = format.Damaged("is lane %d's checkpoint at %v", root.Lane, root.Next)
+	}
+	if err != nil {
+		return nil, format.InObject(key, err)
+	}
+	state := restore(root)
+	var parts []store.Pending
+	for number := range int(root.Parts) {
+		for len(parts) < min(maxPartsInFlight, int(root.Parts)-number) {
+			parts = append(parts, get(format.CheckpointPartKey(lane, next, number+len(parts))))
+		}
+		part, err := decodeResult(parts[0].Wait(), format.DecodeCheckpointPart)
+		if err == nil && (part.Lane != lane || part.Next != next || int(part.Number) != number) {
+			err = format.Damaged("is part %d of lane %d's checkpoint at %v", part.Number, part.Lane, part.Next)
+		}
+		if err != nil {
+			return nil, format.InObject(format.CheckpointPartKey(lane, next, number), err)
+		}
+		state.restoreProducers(part.Producers)
+		parts = slices.Delete(parts, 0, 1)
+	}
+	return state, nil
+}
+
+func decodeResult[T any](result store.Result, decode func([]byte) (T, error)) (decoded T, err error) {
+	switch {
+	case result.Err != nil:
+		return decoded, result.Err
+	case !result.Found:
+		return decoded, errCollected
+	}
+	return decode(result.Data)
+}
+
+func restore(c *format.Checkpoint) *State {
+	s := NewState(c.Lane)
+	s.Next, s.Owner, s.nonce, s.clockMillis, s.CatalogSlots = c.Next, c.Owner, c.Nonce, c.ClockMillis, c.CatalogSlots
+	for _, p := range c.Partitions {
+		s.partitions[p.Partition] = &partition{PartitionState: p}
+	}
+	s.sortPartitions()
+	for _, shard := range c.Shards {
+		s.shards[shard.Shard] = shard.Records
+	}
+	s.restoreProducers(c.Producers)
+	return s
+}
+
+func (s *State) restoreProducers(tables []format.ProducerTable) {
+	for _, table := range tables {
+		if p := s.partitions[table.Partition]; p != nil {
+			p.producers = restoreProducers(table)
+		}
+	}
+}

@@ -1,0 +1,324 @@
+package lane
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+const (
+	// headGuessBytes is how much of a slot is read in the hope that its header fits.
+	headGuessBytes = 64 << 10
+	// Slots are read firstProbes at a time and sealed firstSeals at a time, then twice as many
+	// after each round that does not reach the end. A live owner fills about 13 in a round.
+	firstProbes, firstSeals, maxLead = 4, 8, 256
+	// maxOffered bounds the headers kept while the slots before them are being read.
+	maxOffered = 1024
+)
+
+// ErrOvertaken means that a takeover found the lane further on than its follower knew: another
+// node has opened the next epoch, or the slots that it sealed had been collected.
+var ErrOvertaken = errors.New("the lane has moved on")
+
+// A Follower folds a lane that it does not own, from the store and from the owner's offers, and
+// can take it over. It is a sequential procedure: one method at a time.
+type Follower struct {
+	client store.Client
+	lane   format.LaneID
+	state  *State // nil until a checkpoint is loaded
+	// ahead is what is known of slots from state.Next on.
+	ahead map[format.Position]slot
+	// offered is the slot after the newest that an owner has said is committed.
+	offered format.Position
+}
+
+// A slot holds a segment or a seal.
+type slot struct {
+	segment *format.Segment
+	// vouched marks a seal that its owner says is the closing seal.
+	vouched bool
+}
+
+func (s slot) sealed() bool { return s.segment == nil }
+
+// Progress is what one CatchUp saw.
+type Progress struct {
+	// Advanced says that a slot was filled, or an epoch opened, since the last look.
+	Advanced bool
+	// Ownerless says that the lane was never opened, or that its owner is stopped by a seal.
+	Ownerless bool
+}
+
+func NewFollower(client store.Client, lane format.LaneID) *Follower {
+	return &Follower{client: client, lane: lane, ahead: map[format.Position]slot{}, offered: format.Position{Epoch: format.NoEpoch}}
+}
+
+// State is the fold so far, or nil before the first CatchUp.
+func (f *Follower) State() *State { return f.state }
+
+// Behind reports whether the follower needs CatchUp before offers are of use.
+func (f *Follower) Behind() bool { return f.state == nil || f.state.Next.Before(f.offered) }
+
+// HandedOver reports whether the owner has released the lane at the slot that the follower has reached.
+func (f *Follower) HandedOver() bool { return f.state != nil && f.ahead[f.state.Next].vouched }
+
+// Offer takes the head of a committed segment, or [End.Seal], from the owner. It saves a read.
+func (f *Follower) Offer(object []byte) error {
+	at, s, err := f.decodeSlot(object)
+	if err != nil || f.state != nil && at.Before(f.state.Next) {
+		return err
+	}
+	s.vouched = s.sealed()
+	if len(f.ahead) < maxOffered || s.vouched {
+		f.ahead[at] = s
+	}
+	if !s.sealed() {
+		at.Slot++
+	}
+	if f.offered.Before(at) {
+		f.offered = at
+	}
+	if f.state == nil {
+		return nil
+	}
+	return f.fold(nil)
+}
+
+// CatchUp reads forward until it finds an empty slot or a seal. It writes nothing.
+//
+// An empty slot may have been collected. CatchUp rechecks the checkpoint when it has evidence
+// of that, and TakeOver always does.
+func (f *Follower) CatchUp(ctx context.Context) (progress Progress, err error) {
+	if f.state == nil {
+		if err := f.reload(ctx); err != nil {
+			return progress, err
+		}
+	}
+	for lead := firstProbes; ; lead = min(2*lead, maxLead) {
+		from, known := f.state.Next, len(f.ahead)
+		open, err := f.read(ctx, lead)
+		if err != nil {
+			return progress, err
+		}
+		progress.Advanced = progress.Advanced || len(f.ahead) > known
+		if err := f.fold(open); err != nil {
+			return progress, err
+		}
+		next := f.state.Next
+		_, sealed := f.ahead[next]
+		switch {
+		case next.Epoch != from.Epoch:
+			progress.Advanced, lead = true, firstProbes
+		case next.Slot >= from.Slot+format.Slot(lead):
+			// Every slot read was full.
+		case open != nil || f.Behind():
+			if err := f.skipCollected(ctx); err != nil {
+				return progress, err
+			}
+			progress.Advanced = true
+		default:
+			progress.Ownerless = sealed || next.Epoch == format.NoEpoch
+			return progress, nil
+		}
+	}
+}
+
+// read looks at the next slots, and for the next epoch's open record.
+//
+// Reads that run side by side may see the store at different times, and so miss a slot that an
+// open record counts. Once there is one, its epoch is complete, so they are read again.
+func (f *Follower) read(ctx context.Context, lead int) (*format.Open, error) {
+	key := format.OpenKey(f.lane, f.state.Next.Epoch+1)
+	pending := f.client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: key})
+	if err := f.visit(ctx, lead, f.probeRequest, false); err != nil {
+		return nil, err
+	}
+	open, err := decodeResult(pending.Wait(), format.DecodeOpen)
+	if errors.Is(err, errCollected) {
+		return nil, nil
+	} else if err != nil {
+		return nil, format.InObject(key, err)
+	}
+	return &open, f.visit(ctx, min(lead, int(open.ClosingSeal-f.state.Next.Slot)), f.probeRequest, false)
+}
+
+// TakeOver ends the epoch that the follower has reached and opens the next one for this node.
+// It is safe at any time, whatever the owner is doing. On success the state is the caller's and
+// the follower is spent.
+func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce format.Nonce) (*State, error) {
+	if f.state == nil {
+		if _, err := f.CatchUp(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if f.state.Next.Epoch != format.NoEpoch {
+		if err := f.seal(ctx); err != nil {
+			return nil, err
+		}
+	}
+	open := format.Open{Lane: f.lane, Epoch: f.state.Next.Epoch + 1, ClosingSeal: f.state.Next.Slot, Owner: self, Nonce: nonce}
+	key := format.OpenKey(f.lane, open.Epoch)
+	result := store.Do(ctx, f.client, store.Request{Op: store.Claim, Class: store.Flush, Key: key, Body: [][]byte{open.Encode()}})
+	if result.Err != nil {
+		return nil, result.Err
+	}
+	if !result.Won {
+		winner, err := format.DecodeOpen(result.Data)
+		if err != nil {
+			return nil, format.InObject(key, err)
+		}
+		return nil, errors.Join(ErrOvertaken, f.fold(&winner))
+	}
+	state := f.state
+	f.state = nil
+	return state, state.Open(open)
+}
+
+// seal fills empty slots until an unbroken run of segments ends in a seal, and folds that run.
+func (f *Follower) seal(ctx context.Context) error {
+	for lead := firstSeals; ; lead = min(2*lead, maxLead) {
+		if _, sealed := f.ahead[f.state.Next]; sealed {
+			break
+		}
+		if err := f.visit(ctx, lead, f.sealRequest, true); err != nil {
+			return err
+		}
+		if err := f.fold(nil); err != nil {
+			return err
+		}
+	}
+	if f.HandedOver() {
+		return nil
+	}
+	// Rule 3. If we were paused, the slot may have held a segment that has since been collected.
+	newest, err := NewestCheckpoint(ctx, f.client, f.lane)
+	if err == nil && f.state.Next.Before(newest) {
+		f.state = nil
+		return ErrOvertaken
+	}
+	return err
+}
+
+func (f *Follower) probeRequest(at format.Position) store.Request {
+	return store.Request{Op: store.Get, Class: store.Flush, Key: format.SlotKey(f.lane, at), Range: store.Range{Length: headGuessBytes}}
+}
+
+func (f *Follower) sealRequest(at format.Position) store.Request {
+	r := f.probeRequest(at)
+	r.Op, r.Body = store.Claim, [][]byte{format.Seal{Lane: f.lane, At: at}.Encode()}
+	return r
+}
+
+// visit sends a request, side by side, for each of the next slots that is not known, and notes what they hold.
+func (f *Follower) visit(ctx context.Context, slots int, request func(format.Position) store.Request, stopAtSeal bool) error {
+	if f.state.Next.Epoch == format.NoEpoch {
+		return nil
+	}
+	var positions []format.Position
+	var pending []store.Pending
+	for at := f.state.Next; at.Slot < f.state.Next.Slot+format.Slot(slots); at.Slot++ {
+		if _, known := f.ahead[at]; !known {
+			positions, pending = append(positions, at), append(pending, f.client.Start(ctx, request(at)))
+		}
+	}
+	for i, at := range positions {
+		if err := f.note(ctx, at, pending[i].Wait()); err != nil {
+			return format.InObject(format.SlotKey(f.lane, at), err)
+		}
+		if stopAtSeal && f.ahead[at].sealed() {
+			break
+		}
+	}
+	return nil
+}
+
+func (f *Follower) note(ctx context.Context, at format.Position, result store.Result) error {
+	if _, headBytes, err := format.Peek(result.Data); err == nil && headBytes > len(result.Data) {
+		whole := f.probeRequest(at)
+		whole.Range.Length = int64(headBytes)
+		result = store.Do(ctx, f.client, whole)
+	}
+	switch {
+	case result.Won:
+		f.ahead[at] = slot{}
+	case result.Found:
+		found, s, err := f.decodeSlot(result.Data)
+		if err != nil {
+			return err
+		} else if found != at {
+			return format.Damaged("belongs in slot %v", found)
+		}
+		f.ahead[at] = s
+	}
+	return result.Err
+}
+
+func (f *Follower) decodeSlot(object []byte) (format.Position, slot, error) {
+	if kind, _, _ := format.Peek(object); kind == format.KindSeal {
+		seal, err := format.DecodeSeal(object)
+		if err == nil && seal.Lane != f.lane {
+			err = format.Damaged("is a seal of lane %d", seal.Lane)
+		}
+		return seal.At, slot{}, err
+	}
+	segment, err := format.DecodeSegment(object)
+	if err != nil {
+		return format.Position{}, slot{}, err
+	}
+	return segment.At, slot{segment: segment}, nil
+}
+
+// fold applies the unbroken run of segments that is known, and then the next epoch's open
+// record, if there is one and the run reaches its closing seal.
+func (f *Follower) fold(open *format.Open) error {
+	for open == nil || f.state.Next.Slot < open.ClosingSeal {
+		at := f.state.Next
+		s := f.ahead[at]
+		if s.sealed() { // or not known
+			return nil
+		}
+		delete(f.ahead, at)
+		if err := f.state.Apply(s.segment); err != nil {
+			f.state = nil
+			return format.InObject(format.SlotKey(f.lane, at), err)
+		}
+	}
+	if err := f.state.Open(*open); err != nil {
+		return format.InObject(format.OpenKey(f.lane, f.state.Next.Epoch+1), err)
+	}
+	f.dropPassed()
+	return nil
+}
+
+// skipCollected is for when the next slot is known to be committed, and yet holds no segment.
+func (f *Follower) skipCollected(ctx context.Context) error {
+	stuck := f.state.Next
+	if err := f.reload(ctx); err != nil {
+		return err
+	}
+	if !stuck.Before(f.state.Next) {
+		return format.InObject(format.SlotKey(f.lane, stuck), fmt.Errorf("%w: missing, and no checkpoint is past it", format.ErrDamaged))
+	}
+	return nil
+}
+
+func (f *Follower) reload(ctx context.Context) error {
+	state, err := loadNewest(ctx, f.client, f.lane)
+	if err != nil {
+		return err
+	}
+	f.state = state
+	f.dropPassed()
+	return nil
+}
+
+func (f *Follower) dropPassed() {
+	for at := range f.ahead {
+		if at.Before(f.state.Next) {
+			delete(f.ahead, at)
+		}
+	}
+}

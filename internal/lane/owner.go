@@ -1,0 +1,362 @@
+package lane
+
+import (
+	"fmt"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// Limits are an owner's bounds and intervals.
+type Limits struct {
+	// FlushInterval is the least time between two segments, unless one is full.
+	FlushInterval time.Duration
+	// Window is how many slots may be undecided or waiting for an earlier one.
+	Window int
+	// SegmentBytes is the size at which a segment is cut without waiting.
+	SegmentBytes int
+	// ProducerExpiry is how long a producer is remembered after its last append.
+	ProducerExpiry time.Duration
+}
+
+// DefaultLimits keep a node's flushes under 44 a second, which leaves room for its other
+// puts in a budget of 50.
+var DefaultLimits = Limits{
+	FlushInterval:  23 * time.Millisecond,
+	Window:         64,
+	SegmentBytes:   8 << 20,
+	ProducerExpiry: time.Hour,
+}
+
+const (
+	// pulseInterval is how often a pulsing owner writes, even with nothing to say.
+	pulseInterval = 100 * time.Millisecond
+	// idleProbeInterval is how often an idle owner looks for a seal in its next slot.
+	idleProbeInterval = time.Second
+	// maxClockStep is the most that one segment advances the lane's clock, so that neither a
+	// pause nor a jump of this node's clock can make producers look idle.
+	maxClockStep = 10 * time.Second
+	// Never is the deadline of an owner that waits only for the store.
+	Never = time.Duration(1<<63 - 1)
+)
+
+// An Owner is one epoch of a lane, as a pure state machine. Its methods are events; what should
+// happen as a result collects in [Effects]. Times are readings of any clock that does not go back,
+// and only ever decide when to write, never what is committed.
+type Owner struct {
+	state   *State // committed
+	limits  Limits
+	cursors map[format.Partition]*cursor
+	draft   *draft    // the segment being filled
+	flights []*flight // those cut and not yet committed, in slot order
+	effects Effects
+
+	// catalogSlots and dropped run ahead of the state, by the placements not yet committed.
+	catalogSlots int64
+	dropped      map[format.TopicID]bool
+	doubted      map[doubt]int32
+
+	phase              phase
+	pulsing            bool
+	clockMillis        int64
+	lastCut, lastProbe time.Duration
+}
+
+type phase uint8
+
+const (
+	owning    phase = iota
+	releasing       // takes nothing new, and will seal its own next slot
+	sealing         // the seal is in flight
+	ended
+)
+
+// A flight is a slot for which a put has begun.
+type flight struct {
+	at       format.Position
+	segment  *format.Segment // nil for the owner's own seal
+	head     []byte
+	body     []byte
+	waiters  []Outcome
+	decision *store.Result
+}
+
+// Effects are what an Owner asks of its driver, in the order of the fields.
+type Effects struct {
+	// Requests go to the store, and each one's result comes back to [Owner.Decided].
+	Requests []Request
+	// Commits have been folded into the state, in this order.
+	Commits []Commit
+	// Outcomes are to be delivered in this order.
+	Outcomes []Outcome
+	// End is set once, when the epoch is over for this owner.
+	End *End
+}
+
+// A Request is a put of a slot, or a probe of the next one.
+type Request struct {
+	store.Request
+	slot format.Slot
+	// confirms is how many waiters of the slot's draft had come before a probe began.
+	confirms int
+}
+
+// A Commit is a segment that is now part of the lane for good.
+type Commit struct {
+	Segment    *format.Segment
+	Head, Body []byte
+}
+
+// An End says how an epoch ended.
+type End struct {
+	// Seal is set after a release that went well. The owner then knows that it is the closing
+	// seal, and a successor that is offered it need not recheck the checkpoint.
+	Seal []byte
+}
+
+// An Outcome is the answer to an Append, a Write or a Confirm.
+type Outcome struct {
+	append *Append
+	done   func(error)
+	err    error
+}
+
+// Deliver tells whoever is waiting.
+func (o Outcome) Deliver() {
+	if o.append == nil {
+		o.done(o.err)
+		return
+	}
+	o.append.Err = o.err
+	o.append.Waiter.Done()
+}
+
+// NewOwner takes the state that [Follower.TakeOver] returned.
+func NewOwner(state *State, limits Limits, now time.Duration) *Owner {
+	return &Owner{
+		state:        state,
+		limits:       limits,
+		cursors:      map[format.Partition]*cursor{},
+		draft:        &draft{at: state.Next},
+		catalogSlots: state.CatalogSlots,
+		dropped:      map[format.TopicID]bool{},
+		doubted:      map[doubt]int32{},
+		clockMillis:  state.clockMillis,
+		lastCut:      now - pulseInterval,
+		lastProbe:    now - limits.FlushInterval,
+	}
+}
+
+// State is the committed state. It changes with the next event.
+func (o *Owner) State() *State { return o.state }
+
+// Ended reports whether the epoch is over for this owner.
+func (o *Owner) Ended() bool { return o.phase == ended }
+
+// Effects returns what has collected since it was last called.
+func (o *Owner) Effects() Effects {
+	effects := o.effects
+	o.effects = Effects{}
+	return effects
+}
+
+// SetFlushInterval changes the limit, for a node that shares its puts among several lanes.
+func (o *Owner) SetFlushInterval(interval time.Duration) { o.limits.FlushInterval = interval }
+
+// Pulse makes the owner keep the chain advancing, to show nodes that cannot hear it that it lives.
+func (o *Owner) Pulse(on bool) { o.pulsing = on }
+
+// Write commits records of one shard, all or none.
+func (o *Owner) Write(records []format.GroupRecord, done func(error)) {
+	if len(records) > 0 && o.state.shards[records[0].Shard] == nil || o.phase != owning {
+		o.answer(Outcome{done: done, err: ErrNotOwner})
+		return
+	}
+	o.draft.groups = append(o.draft.groups, records...)
+	o.draft.wait(Outcome{done: done})
+}
+
+// Confirm calls done once the store has shown that the lane was still ours at some moment after
+// this call: a segment cut later is committed, or a probe begun later found the next slot empty.
+// Until then, what is in memory may be a zombie's.
+func (o *Owner) Confirm(done func(error)) {
+	if o.phase != owning {
+		o.answer(Outcome{done: done, err: ErrNotOwner})
+		return
+	}
+	o.draft.wait(Outcome{done: done})
+}
+
+// CatalogSlots is how far the catalog has been placed, including what is not yet committed.
+func (o *Owner) CatalogSlots() int64 { return o.catalogSlots }
+
+// Place takes what the catalog's slots from [Owner.CatalogSlots] on mean for this lane.
+func (o *Owner) Place(p format.Placement) {
+	if o.phase != owning || p.CatalogSlots <= o.catalogSlots {
+		return
+	}
+	o.catalogSlots = p.CatalogSlots
+	for _, topic := range p.Dropped {
+		o.dropped[topic] = true
+	}
+	draft := &o.draft.placement
+	draft.CatalogSlots = p.CatalogSlots
+	draft.Partitions = append(draft.Partitions, p.Partitions...)
+	draft.Shards = append(draft.Shards, p.Shards...)
+	draft.Dropped = append(draft.Dropped, p.Dropped...)
+}
+
+// Release ends the epoch in good order: what was accepted is flushed, and the next slot sealed.
+func (o *Owner) Release() {
+	if o.phase == owning {
+		o.phase = releasing
+	}
+}
+
+// Abandon ends the epoch at once. Puts in flight may still land, and a successor may count them.
+func (o *Owner) Abandon() { o.end(End{}) }
+
+// Deadline is when Tick next has something to do.
+func (o *Owner) Deadline() time.Duration { return min(o.nextCut(), o.nextProbe()) }
+
+// Tick cuts a segment or probes the next slot, if either is due.
+func (o *Owner) Tick(now time.Duration) {
+	for now >= o.nextCut() {
+		if o.phase == releasing && o.draft.empty() {
+			o.sealOwnSlot()
+		} else {
+			o.cut(now)
+		}
+	}
+	if now >= o.nextProbe() {
+		o.probe(now)
+	}
+}
+
+func (o *Owner) nextCut() time.Duration {
+	switch {
+	case o.phase >= sealing || len(o.flights) >= o.limits.Window:
+		return Never
+	case o.phase == releasing || o.draft.bytes >= o.limits.SegmentBytes:
+		return o.lastCut
+	case o.draft.changesLane():
+		return o.lastCut + o.limits.FlushInterval
+	case o.pulsing:
+		return o.lastCut + max(pulseInterval, o.limits.FlushInterval)
+	}
+	return Never
+}
+
+// nextProbe is never while a put is in flight or about to be: a probe of the slot after it
+// would not see a seal that beats that put.
+func (o *Owner) nextProbe() time.Duration {
+	switch {
+	case o.phase != owning || len(o.flights) > 0 || o.draft.changesLane():
+		return Never
+	case o.draft.probed < o.draft.arrived:
+		return o.lastProbe + o.limits.FlushInterval
+	}
+	return max(o.lastCut, o.lastProbe) + idleProbeInterval
+}
+
+func (o *Owner) cut(now time.Duration) {
+	o.clockMillis += min(now-o.lastCut, maxClockStep).Milliseconds()
+	o.lastCut = now
+	segment, body := o.draft.assemble(o.state)
+	segment.ClockMillis = o.clockMillis
+	segment.ForgetMillis = max(0, o.clockMillis-o.limits.ProducerExpiry.Milliseconds())
+	o.launch(&flight{segment: segment, head: segment.Head(), body: body})
+}
+
+func (o *Owner) sealOwnSlot() {
+	o.phase = sealing
+	o.launch(&flight{head: format.Seal{Lane: o.state.Lane, At: o.draft.at}.Encode()})
+}
+
+// launch gives the draft's slot its content, for good: whatever the store answers, no other
+// bytes are ever put there by this owner.
+func (o *Owner) launch(f *flight) {
+	f.at, f.waiters = o.draft.at, o.draft.waiters
+	o.flights = append(o.flights, f)
+	o.draft = o.draft.successor()
+	o.request(f.at, store.Request{Op: store.Claim, Body: [][]byte{f.head, f.body}}, 0)
+}
+
+func (o *Owner) probe(now time.Duration) {
+	o.lastProbe = now
+	o.draft.probed = o.draft.arrived
+	o.request(o.draft.at, store.Request{Op: store.Get}, o.draft.probed)
+}
+
+func (o *Owner) request(at format.Position, r store.Request, confirms int) {
+	r.Class, r.Key, r.Range = store.Flush, format.SlotKey(o.state.Lane, at), store.Range{Length: format.EnvelopeBytes}
+	o.effects.Requests = append(o.effects.Requests, Request{Request: r, slot: at.Slot, confirms: confirms})
+}
+
+// Decided takes the result of a request. It is rule 1: a segment is committed only when it and
+// every earlier slot are known to hold this owner's segments.
+func (o *Owner) Decided(r Request, result store.Result) {
+	switch {
+	case o.phase == ended:
+		return
+	case result.Err != nil:
+		o.Abandon()
+		return
+	case r.Op == store.Get:
+		o.probed(r, result.Found)
+		return
+	}
+	o.flights[r.slot-o.state.Next.Slot].decision = &result
+	for len(o.flights) > 0 && o.flights[0].decision != nil {
+		switch f := o.flights[0]; {
+		case !f.decision.Won:
+			o.Abandon()
+		case f.segment == nil:
+			o.end(End{Seal: f.head})
+		default:
+			o.flights[0], o.flights = nil, o.flights[1:]
+			o.commit(f)
+		}
+	}
+}
+
+func (o *Owner) probed(r Request, sealed bool) {
+	switch {
+	case r.slot != o.draft.at.Slot:
+		// The slot has been cut since, and its put decides.
+	case sealed:
+		o.Abandon()
+	default:
+		o.effects.Outcomes = append(o.effects.Outcomes, o.draft.confirm(r.confirms)...)
+	}
+}
+
+func (o *Owner) commit(f *flight) {
+	if err := o.state.Apply(f.segment); err != nil {
+		panic(fmt.Sprintf("lane %d: own segment %v does not fold: %v", o.state.Lane, f.at, err))
+	}
+	o.retireCursors(f.segment)
+	o.effects.Commits = append(o.effects.Commits, Commit{Segment: f.segment, Head: f.head, Body: f.body})
+	o.effects.Outcomes = append(o.effects.Outcomes, f.waiters...)
+}
+
+func (o *Owner) end(end End) {
+	if o.phase == ended {
+		return
+	}
+	refuse := func(waiters []Outcome) {
+		for _, w := range waiters {
+			w.err = ErrNotOwner
+			o.answer(w)
+		}
+	}
+	for _, f := range o.flights {
+		refuse(f.waiters)
+	}
+	refuse(o.draft.waiters)
+	o.phase, o.flights, o.draft, o.cursors = ended, nil, &draft{}, nil
+	o.effects.End = &end
+}
+
+func (o *Owner) answer(outcome Outcome) { o.effects.Outcomes = append(o.effects.Outcomes, outcome) }

@@ -1,0 +1,189 @@
+// Package lane keeps one ordered chain of segments in the store, with one owner at a time.
+//
+// It promises that an append is acknowledged, and shown to readers, only once its segment and
+// every earlier one are in the store, and that every later owner starts from a state that has it.
+// Four rules make that so, without a clock:
+//
+//  1. Acknowledge in slot order ([Owner.Decided]).
+//  2. Read a slot back after a 412 ([store.Call]).
+//  3. Recheck the checkpoint after sealing ([Follower.TakeOver]).
+//  4. Keep closing seals and open records forever.
+//
+// A zombie cannot acknowledge because a successor exists only after a seal fills the first slot
+// that the zombie had not. Its put there can never win, and by rule 1 nothing after it counts.
+//
+// [State] and [Owner] are pure. [Follower] and the chores are sequential procedures over a
+// [store.Client]. [Lane] and [Tail] are the shell, with the locks, goroutines and timers.
+package lane
+
+import (
+	"maps"
+	"slices"
+
+	"driftlog/internal/format"
+)
+
+// maxEpochStarts bounds a partition's history of leader epochs.
+const maxEpochStarts = 32
+
+// A State is the fold of a lane's committed segments. Owners, standbys, the simulator and
+// verify all build it with Open and Apply.
+type State struct {
+	Lane format.LaneID
+	// Next is the first slot that has not been folded.
+	Next         format.Position
+	Owner        format.NodeID
+	CatalogSlots int64
+
+	nonce       format.Nonce
+	clockMillis int64
+	partitions  map[format.Partition]*partition
+	order       []format.Partition // the keys of partitions, sorted
+	shards      map[format.Shard]map[string][]byte
+}
+
+type partition struct {
+	format.PartitionState
+	producers producers
+}
+
+// NewState is the state of a lane that has never been opened.
+func NewState(lane format.LaneID) *State {
+	return &State{
+		Lane:       lane,
+		Next:       format.Position{Epoch: format.NoEpoch},
+		partitions: map[format.Partition]*partition{},
+		shards:     map[format.Shard]map[string][]byte{},
+	}
+}
+
+// Partitions returns the lane's partitions in order. The caller must not change the slice.
+func (s *State) Partitions() []format.Partition { return s.order }
+
+// Partition returns a partition's state, or nil if it is not on this lane. The caller must not change it.
+func (s *State) Partition(p format.Partition) *format.PartitionState {
+	if part := s.partitions[p]; part != nil {
+		return &part.PartitionState
+	}
+	return nil
+}
+
+// Shards returns the lane's shards in order.
+func (s *State) Shards() []format.Shard { return slices.Sorted(maps.Keys(s.shards)) }
+
+// Records returns a copy of a shard's records.
+func (s *State) Records(shard format.Shard) map[string][]byte { return maps.Clone(s.shards[shard]) }
+
+// LeaderEpoch is what Kafka's protocol calls the current term of a partition's owner.
+func (s *State) LeaderEpoch(format.Partition) int32 { return int32(s.Next.Epoch) }
+
+// Open starts the next epoch. Every segment before its closing seal must have been applied.
+func (s *State) Open(o format.Open) error {
+	if o.Lane != s.Lane || o.Epoch != s.Next.Epoch+1 || o.ClosingSeal != s.Next.Slot {
+		return format.Damaged("opens epoch %d of lane %d after slot %d, but lane %d is at %v",
+			o.Epoch, o.Lane, o.ClosingSeal, s.Lane, s.Next)
+	}
+	s.Next, s.Owner, s.nonce = format.Position{Epoch: o.Epoch}, o.Owner, o.Nonce
+	return nil
+}
+
+// Apply folds the segment in the next slot. After an error the state must not be used.
+func (s *State) Apply(segment *format.Segment) error {
+	if segment.Lane != s.Lane || segment.At != s.Next || segment.Nonce != s.nonce {
+		return format.Damaged("is not the owner's segment for slot %v of lane %d", s.Next, s.Lane)
+	}
+	s.clockMillis = segment.ClockMillis
+	var from int32
+	for i := range segment.Runs {
+		if err := s.applyRun(&segment.Runs[i], from); err != nil {
+			return err
+		}
+		from += segment.Runs[i].Bytes
+	}
+	for _, record := range segment.Groups {
+		if err := s.applyGroupRecord(record); err != nil {
+			return err
+		}
+	}
+	if err := s.place(segment.Placement); err != nil {
+		return err
+	}
+	s.forgetIdleProducers(segment.ForgetMillis)
+	s.Next.Slot++
+	return nil
+}
+
+func (s *State) applyRun(run *format.Run, from int32) error {
+	p := s.partitions[run.Partition]
+	if p == nil {
+		return format.Damaged("appends to partition %v, which is not on the lane", run.Partition)
+	}
+	if run.Base != p.End || run.Count == 0 {
+		return format.Damaged("has %d events at offset %d of partition %v, which ends at %d", run.Count, run.Base, run.Partition, p.End)
+	}
+	if epoch, n := s.LeaderEpoch(run.Partition), len(p.Epochs); n == 0 || p.Epochs[n-1].LeaderEpoch != epoch {
+		p.Epochs = append(p.Epochs[max(0, n+1-maxEpochStarts):], format.EpochStart{LeaderEpoch: epoch, Offset: run.Base})
+	}
+	p.End += run.Count
+	p.Runs = append(p.Runs, format.StoredRun{
+		Base: run.Base, End: p.End, MaxTimestamp: run.MaxTimestamp, Segment: s.Next, From: from, Bytes: run.Bytes,
+	})
+	for _, sequence := range run.Sequences {
+		p.producers.record(sequence, seconds(s.clockMillis))
+	}
+	return nil
+}
+
+func (s *State) applyGroupRecord(r format.GroupRecord) error {
+	records := s.shards[r.Shard]
+	switch {
+	case records == nil:
+		return format.Damaged("writes to shard %d, which is not on the lane", r.Shard)
+	case len(r.Value) == 0:
+		delete(records, r.Key)
+	default:
+		records[r.Key] = r.Value
+	}
+	return nil
+}
+
+func (s *State) place(placement format.Placement) error {
+	if placement.CatalogSlots == 0 {
+		return nil
+	}
+	if placement.CatalogSlots <= s.CatalogSlots {
+		return format.Damaged("repeats the catalog up to slot %d", placement.CatalogSlots)
+	}
+	s.CatalogSlots = placement.CatalogSlots
+	for _, p := range placement.Partitions {
+		if s.partitions[p] != nil {
+			return format.Damaged("places partition %v a second time", p)
+		}
+		s.partitions[p] = &partition{PartitionState: format.PartitionState{Partition: p, PlacedIn: s.Next.Epoch}}
+	}
+	for _, shard := range placement.Shards {
+		if s.shards[shard] != nil {
+			return format.Damaged("places shard %d a second time", shard)
+		}
+		s.shards[shard] = map[string][]byte{}
+	}
+	maps.DeleteFunc(s.partitions, func(p format.Partition, _ *partition) bool {
+		return slices.Contains(placement.Dropped, p.Topic)
+	})
+	s.sortPartitions()
+	return nil
+}
+
+func (s *State) sortPartitions() {
+	s.order = slices.SortedFunc(maps.Keys(s.partitions), format.Partition.Compare)
+}
+
+// forgetIdleProducers visits one partition a segment, so that no commit waits for them all.
+func (s *State) forgetIdleProducers(beforeMillis int64) {
+	if len(s.order) > 0 {
+		turn := s.order[int(s.Next.Slot)%len(s.order)]
+		s.partitions[turn].producers.forget(seconds(beforeMillis), seconds(s.clockMillis))
+	}
+}
+
+func seconds(millis int64) uint32 { return uint32(millis / 1000) }
