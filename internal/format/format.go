@@ -48,6 +48,7 @@ const (
 	KindProbe          Kind = 11
 	KindPack           Kind = 12
 	KindIndexPage      Kind = 13
+	KindKnock          Kind = 14
 )
 
 var (

@@ -11,6 +11,9 @@ import (
 // A LaneID numbers a lane, from 0.
 type LaneID int32
 
+// MaxLanes is how many lanes there can be.
+const MaxLanes = 1 << 14
+
 // An Epoch is one owner's term on a lane, from 0.
 type Epoch int32
 
@@ -101,7 +104,7 @@ func (e *Encoder) Shard(s Shard)   { e.Uint(uint64(s)) }
 func (d *Decoder) Epoch() Epoch         { return Epoch(d.UintUpTo(math.MaxInt32 - 1)) }
 func (d *Decoder) Position() Position   { return Position{d.Epoch(), Slot(d.Uint62())} }
 func (d *Decoder) Partition() Partition { return Partition{d.Topic(), d.Uint31()} }
-func (d *Decoder) Lane() LaneID         { return LaneID(d.Uint31()) }
+func (d *Decoder) Lane() LaneID         { return LaneID(d.UintUpTo(MaxLanes)) }
 func (d *Decoder) Topic() TopicID       { return TopicID(d.Uint31()) }
 func (d *Decoder) Node() NodeID         { return NodeID(d.Uint()) }
 func (d *Decoder) Shard() Shard         { return Shard(d.UintUpTo(Shards - 1)) }

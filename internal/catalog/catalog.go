@@ -1,0 +1,142 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+const (
+	// maxReadAhead bounds the slots that are read side by side.
+	maxReadAhead = 256
+	// maxChangesPerSlot keeps a slot small.
+	maxChangesPerSlot = 256
+	// roundTimeout bounds one round of reads or writes. Those who share it have their own deadlines.
+	roundTimeout = 30 * time.Second
+)
+
+// A Catalog is one node's copy, and its way to extend the chain.
+type Catalog struct {
+	client  store.Client
+	nodes   func() int
+	changed func()
+
+	snapshot atomic.Pointer[Snapshot]
+	mu       sync.Mutex // held to replace the snapshot
+
+	refreshes rounds[struct{}]
+	changes   rounds[Plan]
+}
+
+// New returns an empty copy. It asks nodes how many there are, to open a lane for each, and
+// calls changed whenever it has a newer snapshot.
+func New(client store.Client, nodes func() int, changed func()) *Catalog {
+	c := &Catalog{client: client, nodes: nodes, changed: changed}
+	c.snapshot.Store(&Snapshot{})
+	c.refreshes.run = func(ctx context.Context, waiting []struct{}) []error {
+		return slices.Repeat([]error{c.readToEnd(ctx)}, len(waiting))
+	}
+	c.changes.run, c.changes.limit = c.commit, maxChangesPerSlot
+	return c
+}
+
+// Snapshot is the newest that this node has.
+func (c *Catalog) Snapshot() *Snapshot { return c.snapshot.Load() }
+
+// Refresh returns once the snapshot has every slot that was in the store when it was called.
+func (c *Catalog) Refresh(ctx context.Context) error { return c.refreshes.join(ctx, struct{}{}) }
+
+// Change commits a plan, or returns its refusal of the newest catalog. A nil plan only makes
+// sure that there are lanes. If the context ends first, the change may still be made.
+func (c *Catalog) Change(ctx context.Context, plan Plan) error { return c.changes.join(ctx, plan) }
+
+// Check returns what Change would, and changes nothing.
+func (c *Catalog) Check(ctx context.Context, plan Plan) error {
+	if err := c.Refresh(ctx); err != nil {
+		return err
+	}
+	_, refusals := c.Snapshot().propose([]Plan{plan}, c.nodes(), format.Nonce{})
+	return refusals[0]
+}
+
+// commit claims the next slot for the plans. Winning it shows that they saw the newest catalog;
+// if there is nothing to write, a refresh has to.
+func (c *Catalog) commit(ctx context.Context, plans []Plan) []error {
+	for fresh := false; ; fresh = true {
+		base := c.Snapshot()
+		slot, refusals := base.propose(plans, c.nodes(), format.NewNonce())
+		worthWriting := len(slot.Changes) > 0 || slices.Contains(refusals, nil) && int(slot.Lanes) > base.Lanes()
+		if !worthWriting && fresh {
+			return refusals
+		}
+		if worthWriting {
+			claim := store.Request{Op: store.Claim, Class: store.Flush, Key: format.CatalogKey(slot.Slot), Body: [][]byte{slot.Encode()}}
+			if store.Do(ctx, c.client, claim).Won {
+				if err := c.advance(base, slot); err != nil {
+					panic("catalog: own slot does not fold: " + err.Error())
+				}
+				return refusals
+			}
+		}
+		if err := c.readToEnd(ctx); err != nil {
+			return slices.Repeat([]error{err}, len(plans))
+		}
+	}
+}
+
+// readToEnd reads forward, twice as far each time, until it finds an empty slot.
+func (c *Catalog) readToEnd(ctx context.Context) error {
+	for width := 1; ; width = min(2*width, maxReadAhead) {
+		base := c.Snapshot()
+		slots, err := ReadSlots(ctx, c.client, base.Slots(), width)
+		if err == nil && len(slots) > 0 {
+			err = c.advance(base, slots...)
+		}
+		if err != nil || len(slots) < width {
+			return err
+		}
+	}
+}
+
+// ReadSlots reads up to count slots side by side, and stops at the first that is empty.
+func ReadSlots(ctx context.Context, client store.Client, from int64, count int) ([]*format.CatalogSlot, error) {
+	var pending []store.Pending
+	for i := range int64(count) {
+		pending = append(pending, client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.CatalogKey(from + i)}))
+	}
+	var slots []*format.CatalogSlot
+	for i, p := range pending {
+		result := p.Wait()
+		if result.Err != nil || !result.Found {
+			return slots, result.Err
+		}
+		slot, err := format.DecodeCatalogSlot(result.Data)
+		if err != nil {
+			return slots, format.InObject(format.CatalogKey(from+int64(i)), err)
+		}
+		slots = append(slots, slot)
+	}
+	return slots, nil
+}
+
+func (c *Catalog) advance(base *Snapshot, slots ...*format.CatalogSlot) error {
+	next, err := base.With(slots...)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	newer := next.Slots() > c.Snapshot().Slots()
+	if newer {
+		c.snapshot.Store(next)
+	}
+	c.mu.Unlock()
+	if newer {
+		c.changed()
+	}
+	return nil
+}

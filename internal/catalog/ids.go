@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// idsPerBlock keeps a node to one claim in several minutes at 200 new producers a second, and
+// ids roughly in the order of their age.
+const idsPerBlock = 1 << 16
+
+// ProducerIDs hands out ids from blocks that it claims in the store. Claims are never deleted,
+// so no id is given out twice, whatever happens to the node.
+type ProducerIDs struct {
+	client    store.Client
+	next, end int64 // used only in a round
+	rounds    rounds[*int64]
+}
+
+func NewProducerIDs(client store.Client) *ProducerIDs {
+	p := &ProducerIDs{client: client}
+	p.rounds.run, p.rounds.limit = p.handOut, idsPerBlock
+	return p
+}
+
+// New returns an id that was never given out before.
+func (p *ProducerIDs) New(ctx context.Context) (int64, error) {
+	id := new(int64)
+	if err := p.rounds.join(ctx, id); err != nil {
+		return -1, err
+	}
+	return *id, nil
+}
+
+func (p *ProducerIDs) handOut(ctx context.Context, ids []*int64) []error {
+	if p.end-p.next < int64(len(ids)) {
+		block, err := claimBlock(ctx, p.client)
+		if err != nil {
+			return slices.Repeat([]error{err}, len(ids))
+		}
+		p.next, p.end = block*idsPerBlock, (block+1)*idsPerBlock
+	}
+	for _, id := range ids {
+		*id = p.next
+		p.next++
+	}
+	return make([]error, len(ids))
+}
+
+// claimBlock takes a block after the newest. Nodes that lose spread out, so that many can start at once.
+func claimBlock(ctx context.Context, client store.Client) (block int64, err error) {
+	newest := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.IDBlocksPrefix, Limit: 1})
+	if newest.Err != nil {
+		return 0, newest.Err
+	}
+	if len(newest.Objects) > 0 {
+		if block, err = format.ParseIDBlockKey(newest.Objects[0].Key); err != nil {
+			return 0, err
+		}
+	}
+	for spread := int64(1); ; spread = min(4*spread, 256) {
+		nonce := format.NewNonce()
+		block += 1 + int64(nonce[0])%spread
+		claim := store.Request{Op: store.Claim, Class: store.Flush, Key: format.IDBlockKey(block), Body: [][]byte{format.EncodeIDBlock(nonce)}}
+		if result := store.Do(ctx, client, claim); result.Won || result.Err != nil {
+			return block, result.Err
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+
+	"driftlog/internal/format"
+)
+
+// MaxPartitions bounds the partitions of all topics together, which every node keeps in memory.
+const MaxPartitions = 200_000
+
+// ErrNameInUse means that a topic of that name was deleted, and some lane may not know yet. That
+// lane's owner would put events that are meant for the new topic into the old one.
+var ErrNameInUse = errors.New("a deleted topic of that name is still being dropped")
+
+// A Plan makes a change for the catalog as it stands, or refuses. It is called again if another
+// node takes the slot first.
+type Plan func(s *Snapshot, lanes int) (format.TopicChange, error)
+
+var legalName = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
+
+// Create plans a new topic. Every lane has committed the catalog's first placedSlots.
+func Create(name string, uuid [16]byte, partitions int32, overrides map[string]string, placedSlots int64) Plan {
+	return func(s *Snapshot, lanes int) (format.TopicChange, error) {
+		change := format.TopicChange{Action: format.CreateTopic, Topic: s.lastID + 1, UUID: uuid, Name: name, Overrides: overrides}
+		switch {
+		case !legalName.MatchString(name) || name == "." || name == "..":
+			return change, fmt.Errorf("%w: use 1 to 249 letters, digits, '.', '_' and '-'", ErrBadName)
+		case s.byName[name] != nil:
+			return change, fmt.Errorf("%w: %q", ErrTopicExists, name)
+		}
+		if _, err := ParseSettings(overrides); err != nil {
+			return change, err
+		}
+		if err := s.spread(&change, partitions, lanes); err != nil {
+			return change, err
+		}
+		if s.deletedBy[name] > placedSlots {
+			return change, ErrNameInUse
+		}
+		return change, nil
+	}
+}
+
+// Grow plans more partitions for a topic, up to a total.
+func Grow(id format.TopicID, partitions int32) Plan {
+	return changeOf(id, format.GrowTopic, func(s *Snapshot, t *Topic, change *format.TopicChange, lanes int) error {
+		change.FirstIndex = t.Partitions()
+		return s.spread(change, partitions, lanes)
+	})
+}
+
+// Configure plans new settings for a topic, by editing a copy of its overrides.
+func Configure(id format.TopicID, edit func(overrides map[string]string)) Plan {
+	return changeOf(id, format.ConfigureTopic, func(_ *Snapshot, t *Topic, change *format.TopicChange, _ int) error {
+		change.Overrides = cloneMap(t.Overrides)
+		edit(change.Overrides)
+		_, err := ParseSettings(change.Overrides)
+		return err
+	})
+}
+
+// Delete plans the end of a topic.
+func Delete(id format.TopicID) Plan {
+	return changeOf(id, format.DeleteTopic, func(*Snapshot, *Topic, *format.TopicChange, int) error { return nil })
+}
+
+func changeOf(id format.TopicID, action format.TopicAction, fill func(*Snapshot, *Topic, *format.TopicChange, int) error) Plan {
+	return func(s *Snapshot, lanes int) (format.TopicChange, error) {
+		change := format.TopicChange{Action: action, Topic: id}
+		if s.byID[id] == nil {
+			return change, ErrUnknownTopic
+		}
+		err := fill(s, s.byID[id], &change, lanes)
+		return change, err
+	}
+}
+
+// spread deals a topic's new partitions, up to a total, over the lanes.
+func (s *Snapshot) spread(change *format.TopicChange, total int32, lanes int) error {
+	added := int(total) - int(change.FirstIndex)
+	switch {
+	case added <= 0:
+		return fmt.Errorf("%w: %d is not more than %d", ErrBadPartitions, total, change.FirstIndex)
+	case s.partitions+added > MaxPartitions:
+		return fmt.Errorf("%w: all topics together may have %d", ErrBadPartitions, MaxPartitions)
+	}
+	change.Lanes = deal(added, s.placed, lanes)
+	return nil
+}
+
+func deal(count, first, lanes int) []format.LaneID {
+	dealt := make([]format.LaneID, count)
+	for i := range dealt {
+		dealt[i] = format.LaneID((first + i) % lanes)
+	}
+	return dealt
+}
+
+// propose makes the next slot from the plans that are accepted, and says why each other is not.
+// It opens lanes until there is one for each node.
+func (s *Snapshot) propose(plans []Plan, nodes int, nonce format.Nonce) (*format.CatalogSlot, []error) {
+	lanes := min(max(s.Lanes(), nodes, 1), format.MaxLanes)
+	slot := &format.CatalogSlot{Slot: s.Slots(), Nonce: nonce, Lanes: int32(lanes)}
+	if slot.Slot == 0 {
+		slot.Shards = deal(format.Shards, 0, lanes)
+	}
+	scratch, refusals := s.clone(), make([]error, len(plans))
+	for i, plan := range plans {
+		if plan == nil {
+			continue
+		}
+		change, err := plan(scratch, lanes)
+		if refusals[i] = err; err != nil {
+			continue
+		}
+		if err := scratch.applyChange(change); err != nil {
+			panic(fmt.Sprintf("catalog: a planned change does not fold: %v", err))
+		}
+		slot.Changes = append(slot.Changes, change)
+	}
+	return slot, refusals
+}

@@ -1,0 +1,178 @@
+// Package catalog keeps the topics, their settings, and the first lane of each partition and shard.
+//
+// The catalog is one chain of slots that any node extends by put-if-absent. Slots are never
+// deleted, so a slot that is empty is the end, and what a node knows is always a prefix of the truth.
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"driftlog/internal/format"
+)
+
+// A Snapshot is the fold of the catalog's first slots. It never changes. The zero value is the
+// empty catalog.
+type Snapshot struct {
+	slots  []*format.CatalogSlot
+	byID   map[format.TopicID]*Topic
+	byName map[string]*Topic
+	byUUID map[[16]byte]*Topic
+	// deletedBy has, for each name whose last topic was deleted, the length of the catalog just after.
+	deletedBy map[string]int64
+	lastID    format.TopicID
+	// placed counts the partitions ever made, so that each topic starts on the lane after the last.
+	placed int
+	// partitions counts those that exist.
+	partitions int
+}
+
+// Slots is the catalog's length.
+func (s *Snapshot) Slots() int64 { return int64(len(s.slots)) }
+
+// Lanes is how many lanes there are.
+func (s *Snapshot) Lanes() int {
+	if len(s.slots) == 0 {
+		return 0
+	}
+	return int(s.slots[len(s.slots)-1].Lanes)
+}
+
+// These return nil if there is no such topic.
+
+func (s *Snapshot) TopicByID(id format.TopicID) *Topic { return s.byID[id] }
+func (s *Snapshot) TopicByName(name string) *Topic     { return s.byName[name] }
+func (s *Snapshot) TopicByUUID(uuid [16]byte) *Topic   { return s.byUUID[uuid] }
+
+// Deleted reports whether a topic is known to be gone, rather than not known yet.
+func (s *Snapshot) Deleted(id format.TopicID) bool { return id <= s.lastID && s.byID[id] == nil }
+
+// Topics is in the order of their names.
+func (s *Snapshot) Topics() []*Topic {
+	return slices.SortedFunc(maps.Values(s.byID), func(a, b *Topic) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// FirstLane is where a partition was first placed.
+func (s *Snapshot) FirstLane(p format.Partition) (format.LaneID, bool) {
+	if t := s.byID[p.Topic]; t != nil && p.Index >= 0 && p.Index < t.Partitions() {
+		return t.Lanes[p.Index], true
+	}
+	return 0, false
+}
+
+// FirstLaneOfShard is where a shard was first placed. None is until the catalog has a slot.
+func (s *Snapshot) FirstLaneOfShard(shard format.Shard) (format.LaneID, bool) {
+	if len(s.slots) == 0 {
+		return 0, false
+	}
+	return s.slots[0].Shards[shard], true
+}
+
+// Placement is what the slots from a given one on mean for a lane.
+func (s *Snapshot) Placement(lane format.LaneID, from int64) format.Placement {
+	p := format.Placement{CatalogSlots: s.Slots()}
+	for _, slot := range s.slots[min(from, s.Slots()):] {
+		for shard, first := range slot.Shards {
+			if first == lane {
+				p.Shards = append(p.Shards, format.Shard(shard))
+			}
+		}
+		for _, change := range slot.Changes {
+			if change.Action == format.DeleteTopic {
+				p.Dropped = append(p.Dropped, change.Topic)
+			}
+			for i, first := range change.Lanes {
+				if first == lane && !s.Deleted(change.Topic) {
+					p.Partitions = append(p.Partitions, format.Partition{Topic: change.Topic, Index: change.FirstIndex + int32(i)})
+				}
+			}
+		}
+	}
+	return p
+}
+
+// With returns the snapshot after more slots.
+func (s *Snapshot) With(slots ...*format.CatalogSlot) (*Snapshot, error) {
+	next := s.clone()
+	for _, slot := range slots {
+		if err := next.applySlot(slot); err != nil {
+			return nil, format.InObject(format.CatalogKey(next.Slots()), err)
+		}
+	}
+	return next, nil
+}
+
+func (s *Snapshot) clone() *Snapshot {
+	next := *s
+	next.slots = slices.Clip(s.slots)
+	next.byID, next.byName, next.byUUID = cloneMap(s.byID), cloneMap(s.byName), cloneMap(s.byUUID)
+	next.deletedBy = cloneMap(s.deletedBy)
+	return &next
+}
+
+// cloneMap is maps.Clone, but never nil.
+func cloneMap[K comparable, V any](m map[K]V) map[K]V {
+	clone := make(map[K]V, len(m))
+	maps.Copy(clone, m)
+	return clone
+}
+
+func (s *Snapshot) applySlot(slot *format.CatalogSlot) error {
+	wantShards := 0
+	if len(s.slots) == 0 {
+		wantShards = format.Shards
+	}
+	onNoLane := func(lane format.LaneID) bool { return int32(lane) >= slot.Lanes }
+	if slot.Slot != s.Slots() || int(slot.Lanes) < s.Lanes() || len(slot.Shards) != wantShards || slices.ContainsFunc(slot.Shards, onNoLane) {
+		return format.Damaged("does not follow the slots before it")
+	}
+	for _, change := range slot.Changes {
+		if slices.ContainsFunc(change.Lanes, onNoLane) {
+			return format.Damaged("places topic %d on a lane that does not exist", change.Topic)
+		}
+		if err := s.applyChange(change); err != nil {
+			return err
+		}
+	}
+	s.slots = append(s.slots, slot)
+	return nil
+}
+
+func (s *Snapshot) applyChange(c format.TopicChange) error {
+	var t Topic
+	switch old := s.byID[c.Topic]; {
+	case c.Action == format.CreateTopic && c.Topic > s.lastID && s.byName[c.Name] == nil:
+		t = Topic{ID: c.Topic, UUID: c.UUID, Name: c.Name}
+		s.lastID = c.Topic
+		delete(s.deletedBy, c.Name)
+	case c.Action != format.CreateTopic && old != nil:
+		t = *old
+	default:
+		return format.Damaged("makes an impossible change to topic %d", c.Topic)
+	}
+	if len(c.Lanes) > 0 && c.FirstIndex != t.Partitions() {
+		return format.Damaged("adds partition %d to topic %d, which has %d", c.FirstIndex, c.Topic, t.Partitions())
+	}
+	t.Lanes = append(slices.Clip(t.Lanes), c.Lanes...)
+	s.placed += len(c.Lanes)
+	s.partitions += len(c.Lanes)
+
+	switch c.Action {
+	case format.CreateTopic, format.ConfigureTopic:
+		settings, err := ParseSettings(c.Overrides)
+		if err != nil {
+			return format.Damaged("%v", err)
+		}
+		t.Overrides, t.Settings = c.Overrides, settings
+	case format.DeleteTopic:
+		delete(s.byID, t.ID)
+		delete(s.byName, t.Name)
+		delete(s.byUUID, t.UUID)
+		s.deletedBy[t.Name] = s.Slots() + 1
+		s.partitions -= len(t.Lanes)
+		return nil
+	}
+	s.byID[t.ID], s.byName[t.Name], s.byUUID[t.UUID] = &t, &t, &t
+	return nil
+}

@@ -1,0 +1,96 @@
+package format
+
+import (
+	"maps"
+	"slices"
+)
+
+// A CatalogSlot is one link of the catalog: the changes that one node made at once.
+type CatalogSlot struct {
+	Slot  int64
+	Nonce Nonce
+	// Lanes is how many lanes there are from now on. It never falls.
+	Lanes int32
+	// Shards is the first lane of each shard. It is in slot 0, and only there.
+	Shards  []LaneID
+	Changes []TopicChange
+}
+
+// A TopicAction says what a TopicChange does. The numbers are stored.
+type TopicAction uint8
+
+const (
+	CreateTopic    TopicAction = 0 // uses every field
+	GrowTopic      TopicAction = 1 // adds partitions on Lanes
+	ConfigureTopic TopicAction = 2 // replaces Overrides
+	DeleteTopic    TopicAction = 3
+)
+
+// A TopicChange is one change to one topic.
+type TopicChange struct {
+	Action TopicAction
+	Topic  TopicID
+	UUID   [16]byte
+	Name   string
+	// Lanes are the first lanes of new partitions, whose indexes begin at FirstIndex.
+	FirstIndex int32
+	Lanes      []LaneID
+	Overrides  map[string]string
+}
+
+func (s *CatalogSlot) Encode() []byte {
+	e := Begin(KindCatalog, 0)
+	e.Uint(uint64(s.Slot))
+	e.Raw(s.Nonce[:])
+	e.Uint(uint64(s.Lanes))
+	EncodeList(e, s.Shards, (*Encoder).Lane)
+	EncodeList(e, s.Changes, (*Encoder).topicChange)
+	return e.Object()
+}
+
+func DecodeCatalogSlot(object []byte) (*CatalogSlot, error) {
+	d, err := Unwrap(object, KindCatalog)
+	if err != nil {
+		return nil, err
+	}
+	s := &CatalogSlot{d.Uint62(), d.Nonce(), int32(d.Lane()), DecodeList(d, (*Decoder).Lane), DecodeList(d, (*Decoder).topicChange)}
+	return s, d.Finish()
+}
+
+func (e *Encoder) topicChange(c TopicChange) {
+	e.Uint(uint64(c.Action))
+	e.Topic(c.Topic)
+	e.Raw(c.UUID[:])
+	e.Text(c.Name)
+	e.Uint(uint64(c.FirstIndex))
+	EncodeList(e, c.Lanes, (*Encoder).Lane)
+	EncodeList(e, slices.Sorted(maps.Keys(c.Overrides)), func(e *Encoder, name string) {
+		e.Text(name)
+		e.Text(c.Overrides[name])
+	})
+}
+
+func (d *Decoder) topicChange() TopicChange {
+	c := TopicChange{
+		Action:     TopicAction(d.UintUpTo(uint64(DeleteTopic))),
+		Topic:      d.Topic(),
+		UUID:       d.Nonce(),
+		Name:       d.Text(),
+		FirstIndex: d.Uint31(),
+		Lanes:      DecodeList(d, (*Decoder).Lane),
+		Overrides:  map[string]string{},
+	}
+	for n := d.Len(); n > 0 && d.Err() == nil; n-- {
+		name := d.Text()
+		c.Overrides[name] = d.Text()
+	}
+	return c
+}
+
+// EncodeIDBlock is the claim on one block of producer ids. Only its key is ever looked at,
+// except by the node that reads it back.
+func EncodeIDBlock(nonce Nonce) []byte {
+	e := Begin(KindIDBlock, 0)
+	e.Raw(nonce[:])
+	return e.Object()
+}

@@ -1,0 +1,151 @@
+package format
+
+// A Cluster is written once, by whichever node first finds the bucket empty.
+type Cluster struct {
+	ID Nonce
+	// PeerSecret is what nodes prove to each other. Whoever can read the bucket is a peer.
+	PeerSecret [32]byte
+}
+
+func (c Cluster) Encode() []byte {
+	e := Begin(KindCluster, 0)
+	e.Raw(c.ID[:])
+	e.Raw(c.PeerSecret[:])
+	return e.Object()
+}
+
+func DecodeCluster(object []byte) (Cluster, error) {
+	d, err := Unwrap(object, KindCluster)
+	if err != nil {
+		return Cluster{}, err
+	}
+	c := Cluster{d.Nonce(), [32]byte(d.Raw(32))}
+	return c, d.Finish()
+}
+
+// EncodeBroker is the claim of an advertised address on a broker id. It has no nonce, because
+// every process at that address is meant to read it back as its own.
+func EncodeBroker(address string) []byte {
+	e := Begin(KindBroker, 0)
+	e.Text(address)
+	return e.Object()
+}
+
+// EncodeKnock is what a node writes to make the others look at the members. Only that it differs matters.
+func EncodeKnock(nonce Nonce) []byte {
+	e := Begin(KindKnock, 0)
+	e.Raw(nonce[:])
+	return e.Object()
+}
+
+// A Condition says whether a node can take lanes. The numbers are stored.
+type Condition uint8
+
+const (
+	Starting  Condition = 0
+	Ready     Condition = 1
+	Storeless Condition = 2 // the store does not answer it
+	Yielding  Condition = 3 // it is cut off from nodes that are better placed
+	Leaving   Condition = 4
+)
+
+func (c Condition) String() string {
+	return [...]string{"starting", "ready", "storeless", "yielding", "leaving"}[c]
+}
+
+// A Member is a node's statement about itself. Only that node makes new versions of it; others
+// pass on the newest. All of it is a hint: nothing that is acknowledged depends on it.
+type Member struct {
+	ID      NodeID
+	Version uint64
+
+	Broker      int32
+	Host        string
+	Port        int32
+	Zone        string
+	PeerAddress string
+
+	Condition Condition
+	// Hears are the nodes from which it has had a message lately, in order.
+	Hears        []NodeID
+	CatalogSlots int64
+	// Claims are the lanes that it owns, and Warm those that it has followed to their end, in order.
+	Claims []Claim
+	Warm   []LaneID
+}
+
+// A Claim says that a node owns a lane.
+type Claim struct {
+	Lane      LaneID
+	Epoch     Epoch
+	Standby   NodeID
+	Releasing bool
+	// CatalogSlots is how much of the catalog the lane has committed.
+	CatalogSlots int64
+}
+
+// A Heartbeat is a Member as it is kept in the store, for nodes that cannot hear it.
+type Heartbeat struct {
+	Member *Member
+	// Beat rises with every write.
+	Beat uint64
+	// Serving says that clients have reached the node lately.
+	Serving bool
+}
+
+func (h Heartbeat) Encode() []byte {
+	e := Begin(KindMember, 0)
+	e.Member(h.Member)
+	e.Uint(h.Beat)
+	e.Bool(h.Serving)
+	return e.Object()
+}
+
+func DecodeHeartbeat(object []byte) (Heartbeat, error) {
+	d, err := Unwrap(object, KindMember)
+	if err != nil {
+		return Heartbeat{}, err
+	}
+	h := Heartbeat{d.Member(), d.Uint(), d.Bool()}
+	return h, d.Finish()
+}
+
+func (e *Encoder) Member(m *Member) {
+	e.Node(m.ID)
+	e.Uint(m.Version)
+	e.Uint(uint64(m.Broker))
+	e.Text(m.Host)
+	e.Uint(uint64(m.Port))
+	e.Text(m.Zone)
+	e.Text(m.PeerAddress)
+	e.Uint(uint64(m.Condition))
+	EncodeList(e, m.Hears, (*Encoder).Node)
+	e.Uint(uint64(m.CatalogSlots))
+	EncodeList(e, m.Claims, func(e *Encoder, c Claim) {
+		e.Lane(c.Lane)
+		e.Uint(uint64(c.Epoch))
+		e.Node(c.Standby)
+		e.Bool(c.Releasing)
+		e.Uint(uint64(c.CatalogSlots))
+	})
+	EncodeList(e, m.Warm, (*Encoder).Lane)
+}
+
+func (d *Decoder) Member() *Member {
+	return &Member{
+		ID:           d.Node(),
+		Version:      d.Uint(),
+		Broker:       d.Uint31(),
+		Host:         d.Text(),
+		Port:         d.Uint31(),
+		Zone:         d.Text(),
+		PeerAddress:  d.Text(),
+		Condition:    Condition(d.UintUpTo(uint64(Leaving))),
+		Hears:        DecodeList(d, (*Decoder).Node),
+		CatalogSlots: d.Uint62(),
+		Claims: DecodeList(d, func(d *Decoder) Claim {
+			return Claim{d.Lane(), d.Epoch(), d.Node(), d.Bool(), d.Uint62()}
+		}),
+		Warm: DecodeList(d, (*Decoder).Lane),
+	}
+}

@@ -1,0 +1,188 @@
+package lane
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// Config is what the lanes of a node share.
+type Config struct {
+	Store  *store.Driver
+	Tail   *Tail
+	Limits Limits
+	Logger *slog.Logger
+}
+
+// An Observer hears what happens on a lane: in order, one call at a time, with no lock held.
+// It must not block.
+type Observer interface {
+	Committed(*Lane, Commit)
+	Ended(*Lane, End)
+}
+
+// A Lane is the shell around an [Owner]: it gives it a lock, a timer and the store. It lasts for
+// one epoch. Callers step the core on their own goroutines, so an append waits in no queue.
+type Lane struct {
+	ID    format.LaneID
+	Epoch format.Epoch
+
+	config   Config
+	observer Observer
+	ctx      context.Context // ends with the epoch
+	cancel   context.CancelFunc
+	began    time.Time
+
+	mu       sync.RWMutex
+	owner    *Owner
+	timer    *time.Timer
+	deadline time.Duration // that the timer is set for
+	// undelivered are effects that wait for whoever is delivering, so that they stay in order.
+	undelivered []Effects
+	delivering  bool
+}
+
+// New takes the state that [Follower.TakeOver] returned. The lane does nothing until Start.
+func New(config Config, state *State, observer Observer) *Lane {
+	l := &Lane{ID: state.Lane, Epoch: state.Next.Epoch, config: config, observer: observer, began: time.Now(), deadline: Never}
+	l.config.Logger = config.Logger.With("lane", l.ID, "epoch", l.Epoch)
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.owner = NewOwner(state, config.Limits, 0)
+	l.timer = time.AfterFunc(Never, func() { l.step(func(*Owner) { l.deadline = Never }) })
+	return l
+}
+
+// Start begins the lane's probes and chores.
+func (l *Lane) Start() {
+	l.step(func(*Owner) {})
+	go l.runChores()
+}
+
+// Done is closed when the epoch is over for this node.
+func (l *Lane) Done() <-chan struct{} { return l.ctx.Done() }
+
+// Append is [Owner.Append] for each element.
+func (l *Lane) Append(appends []Append) {
+	l.step(func(o *Owner) {
+		for i := range appends {
+			o.Append(&appends[i])
+		}
+	})
+}
+
+// Write is [Owner.Write].
+func (l *Lane) Write(records []format.GroupRecord, done func(error)) {
+	l.step(func(o *Owner) { o.Write(records, done) })
+}
+
+// Confirm is [Owner.Confirm], for a shard.
+func (l *Lane) Confirm(_ format.Shard, done func(error)) {
+	l.step(func(o *Owner) { o.Confirm(done) })
+}
+
+// Place brings the lane up to date with the catalog, given what its slots from some point on mean.
+func (l *Lane) Place(since func(lane format.LaneID, slot int64) format.Placement) {
+	l.step(func(o *Owner) { o.Place(since(l.ID, o.CatalogSlots())) })
+}
+
+// Pace sets [Owner.SetFlushInterval] and [Owner.Pulse].
+func (l *Lane) Pace(flushInterval time.Duration, pulse bool) {
+	l.step(func(o *Owner) {
+		o.SetFlushInterval(flushInterval)
+		o.Pulse(pulse)
+	})
+}
+
+// Release is [Owner.Release].
+func (l *Lane) Release() { l.step((*Owner).Release) }
+
+// Abandon is [Owner.Abandon].
+func (l *Lane) Abandon() { l.step((*Owner).Abandon) }
+
+// Inspect shows the committed state to f, which must be quick and keep nothing of it.
+func (l *Lane) Inspect(f func(*State)) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	f(l.owner.State())
+}
+
+// step gives the core one event, and carries out what follows from it.
+func (l *Lane) step(event func(*Owner)) {
+	l.mu.Lock()
+	event(l.owner)
+	now := time.Since(l.began)
+	l.owner.Tick(now)
+	if deadline := l.owner.Deadline(); deadline < l.deadline {
+		l.deadline = deadline
+		l.timer.Reset(deadline - now)
+	}
+	effects := l.owner.Effects()
+	for _, c := range effects.Commits {
+		l.config.Tail.keep(segmentID{l.ID, c.Segment.At}, c.Body)
+	}
+	if len(effects.Commits)+len(effects.Outcomes) > 0 || effects.End != nil {
+		l.undelivered = append(l.undelivered, effects)
+	}
+	deliver := len(l.undelivered) > 0 && !l.delivering
+	l.delivering = l.delivering || deliver
+	l.mu.Unlock()
+
+	for _, r := range effects.Requests {
+		l.config.Store.Go(l.ctx, r.Request, func(result store.Result) {
+			l.step(func(o *Owner) { o.Decided(r, result) })
+		})
+	}
+	if deliver {
+		l.deliverAll()
+	}
+}
+
+func (l *Lane) deliverAll() {
+	for {
+		l.mu.Lock()
+		queue := l.undelivered
+		l.undelivered, l.delivering = nil, len(queue) > 0
+		l.mu.Unlock()
+		if len(queue) == 0 {
+			return
+		}
+		for _, effects := range queue {
+			l.deliver(effects)
+		}
+	}
+}
+
+// deliver acknowledges before it wakes readers, who would compete for the same cores.
+func (l *Lane) deliver(effects Effects) {
+	readable := false
+	for _, c := range effects.Commits {
+		l.observer.Committed(l, c)
+		readable = readable || len(c.Segment.Runs)+len(c.Segment.Placement.Dropped) > 0
+	}
+	if effects.End != nil {
+		l.cancel()
+		l.observer.Ended(l, *effects.End)
+	}
+	for _, outcome := range effects.Outcomes {
+		outcome.Deliver()
+	}
+	if readable || effects.End != nil {
+		l.config.Tail.Changed.Raise()
+	}
+}
+
+// confirm waits for [Owner.Confirm].
+func (l *Lane) confirm(ctx context.Context) error {
+	confirmed := make(chan error, 1)
+	l.step(func(o *Owner) { o.Confirm(func(err error) { confirmed <- err }) })
+	select {
+	case err := <-confirmed:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
