@@ -21,12 +21,15 @@ type Plan func(s *Snapshot, lanes int) (format.TopicChange, error)
 
 var legalName = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
 
+// IsLegalName reports whether a topic could have this name.
+func IsLegalName(name string) bool { return legalName.MatchString(name) && name != "." && name != ".." }
+
 // Create plans a new topic. Every lane has committed the catalog's first placedSlots.
 func Create(name string, uuid [16]byte, partitions int32, overrides map[string]string, placedSlots int64) Plan {
 	return func(s *Snapshot, lanes int) (format.TopicChange, error) {
 		change := format.TopicChange{Action: format.CreateTopic, Topic: s.lastID + 1, UUID: uuid, Name: name, Overrides: overrides}
 		switch {
-		case !legalName.MatchString(name) || name == "." || name == "..":
+		case !IsLegalName(name):
 			return change, fmt.Errorf("%w: use 1 to 249 letters, digits, '.', '_' and '-'", ErrBadName)
 		case s.byName[name] != nil:
 			return change, fmt.Errorf("%w: %q", ErrTopicExists, name)

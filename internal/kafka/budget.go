@@ -1,0 +1,115 @@
+package kafka
+
+import (
+	"container/list"
+	"fmt"
+	"sync"
+)
+
+// A budget is a number of bytes to share. Nobody waits for a budget while holding bytes of it
+// that only they can return, so it cannot deadlock.
+//
+// Waiters are served from the two ends of the queue in turn. The front's turns mean that none
+// starves; the back's, that a newcomer does not sit out a crowd of stalled clients.
+type budget struct {
+	capacity int
+
+	mu        sync.Mutex
+	used      int
+	waiters   list.List // of *budgetWaiter
+	backsTurn bool
+}
+
+type budgetWaiter struct {
+	bytes   int
+	granted chan struct{}
+}
+
+// tryTake takes bytes unless that means waiting, or passing someone who waits.
+func (b *budget) tryTake(bytes int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waiters.Len() > 0 || b.used+bytes > b.capacity {
+		return false
+	}
+	b.used += bytes
+	return true
+}
+
+// take waits for bytes. It takes nothing, and reports false, if giveUp is closed first.
+func (b *budget) take(bytes int, giveUp <-chan struct{}) bool {
+	if b.tryTake(bytes) {
+		return true
+	}
+	if bytes > b.capacity {
+		return false
+	}
+	waiter := &budgetWaiter{bytes, make(chan struct{})}
+	b.mu.Lock()
+	place := b.waiters.PushBack(waiter)
+	b.grantLocked()
+	b.mu.Unlock()
+
+	select {
+	case <-waiter.granted:
+		return true
+	case <-giveUp:
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	select {
+	case <-waiter.granted:
+		b.used -= bytes
+	default:
+		b.waiters.Remove(place)
+	}
+	b.grantLocked()
+	return false
+}
+
+// overdraw accounts for bytes that are allocated already. It reports whether the budget is
+// still within a quarter of its capacity.
+func (b *budget) overdraw(bytes int) (tolerable bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.used += bytes
+	return b.used <= b.capacity+b.capacity/4
+}
+
+func (b *budget) give(bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.used -= bytes; b.used < 0 {
+		panic(fmt.Sprintf("kafka: %d more bytes were given back than were taken", -b.used))
+	}
+	b.grantLocked()
+}
+
+func (b *budget) grantLocked() {
+	for b.waiters.Len() > 0 {
+		place := b.waiters.Front()
+		if b.backsTurn {
+			place = b.waiters.Back()
+		}
+		waiter := place.Value.(*budgetWaiter)
+		if b.used+waiter.bytes > b.capacity {
+			return
+		}
+		b.used += waiter.bytes
+		b.waiters.Remove(place)
+		b.backsTurn = !b.backsTurn
+		close(waiter.granted)
+	}
+}
+
+func (b *budget) inUse() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used
+}
+
+func (b *budget) waiting() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.waiters.Len()
+}

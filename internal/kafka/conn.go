@@ -1,0 +1,140 @@
+package kafka
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+// A conn is one client's connection. It has at most one reader and one writer at a time, and
+// neither while it is idle.
+type conn struct {
+	server *Server
+	socket socket
+	host   string // the client's
+
+	// ending is closed once no more requests will be started.
+	ending chan struct{}
+	// hurry asks a long poll to answer now, since its memory is needed.
+	hurry chan struct{}
+	// reading and writing measure the pace of a client that keeps us waiting.
+	reading, writing pace
+
+	// The reader's own.
+	inbox    inbox
+	clientID string
+
+	// The writer's own: what has been taken from calls and not yet sent.
+	outbox [][]byte
+
+	// session belongs to the fetch that is first in the queue, and otherwise to whoever holds mu
+	// and sees no call in the queue.
+	session *fetchSession
+
+	mu sync.Mutex
+	// first to last are the calls that are not yet fully written, in the order of arrival.
+	first, last *call
+	places      int       // that those calls take, of maxPlaces
+	shortened   sync.Cond // the queue, or else the connection is closed
+	hasWriter   bool
+	lastCall    instant
+	finishing   bool // the connection closes when the queue is empty
+	closed      bool
+}
+
+func newConn(s *Server, remote net.Addr) *conn {
+	c := &conn{
+		server:   s,
+		host:     remote.String(),
+		ending:   make(chan struct{}),
+		hurry:    make(chan struct{}, 1),
+		lastCall: s.now(),
+	}
+	if host, _, err := net.SplitHostPort(c.host); err == nil {
+		c.host = host
+	}
+	c.shortened.L = &c.mu
+	return c
+}
+
+// finish starts no more requests, and closes the connection once those in flight are answered.
+func (c *conn) finish() {
+	c.mu.Lock()
+	c.finishLocked()
+	idle := c.first == nil
+	c.mu.Unlock()
+	if idle {
+		c.close()
+	}
+}
+
+func (c *conn) finishLocked() {
+	if !c.finishing {
+		c.finishing = true
+		close(c.ending)
+		c.shortened.Broadcast()
+	}
+}
+
+// close closes the connection at once. Calls in flight run on, and their replies are discarded.
+func (c *conn) close() {
+	c.mu.Lock()
+	wasClosed := c.closed
+	c.closed = true
+	c.finishLocked()
+	c.endSessionIfOverLocked()
+	c.mu.Unlock()
+	if !wasClosed {
+		c.socket.close()
+		c.server.forget(c)
+	}
+}
+
+// drop closes the connection of a client that costs too much.
+func (c *conn) drop(reason string) {
+	c.server.metrics.dropped.WithLabelValues(reason).Inc()
+	c.server.warn("closing a client's connection", "client", c.host, "reason", reason)
+	c.close()
+}
+
+// refuse ends the connection for a request that Kafka's protocol has no way to answer.
+func (c *conn) refuse(err error) {
+	c.server.metrics.dropped.WithLabelValues("bad request").Inc()
+	c.server.warn("closing a client's connection", "client", c.host, "reason", err)
+	c.finish()
+}
+
+func (c *conn) endSessionIfOverLocked() {
+	if c.closed && c.first == nil {
+		c.endSession()
+	}
+}
+
+// A pace is how long a client has kept a transfer waiting. Only a whole stride counts as
+// progress, so that a trickle cannot hold memory for ever.
+type pace struct {
+	since atomic.Int64 // an instant, or 0 if there is no such transfer
+	moved int
+}
+
+const strideBytes = 32 << 10
+
+func (p *pace) begin(now instant) {
+	p.since.Store(int64(now))
+	p.moved = 0
+}
+
+func (p *pace) advance(bytes int, now instant) {
+	if p.moved += bytes; p.moved >= strideBytes {
+		p.begin(now)
+	}
+}
+
+func (p *pace) end() { p.since.Store(0) }
+
+func (p *pace) stalledFor(now instant) instant {
+	if since := instant(p.since.Load()); since != 0 {
+		return now - since
+	}
+	return 0
+}

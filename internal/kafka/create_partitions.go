@@ -1,0 +1,27 @@
+// CreatePartitions, v0 to v3. An assignment is accepted and ignored.
+
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func (s *Server) createPartitions(ctx context.Context, req *kmsg.CreatePartitionsRequest) kmsg.Response {
+	resp := kmsg.NewPtrCreatePartitionsResponse()
+	finder := s.newTopicFinder(ctx)
+	repeated := repeats(req.Topics, func(t kmsg.CreatePartitionsRequestTopic) string { return t.Topic })
+	for _, asked := range req.Topics {
+		topic, err := finder.newest(topicRef{name: asked.Topic})
+		if repeated[asked.Topic] {
+			err = errRepeated
+		} else if err == nil {
+			err = s.backend.GrowTopic(ctx, topic.ID, asked.Count, req.ValidateOnly)
+		}
+		outcome := kmsg.CreatePartitionsResponseTopic{Topic: asked.Topic}
+		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
+		resp.Topics = append(resp.Topics, outcome)
+	}
+	return resp
+}

@@ -1,0 +1,258 @@
+// Fetch, v4 to v18. Earlier versions cannot carry the record format that is stored.
+//
+// A fetch reads only when every earlier reply on its connection has been sent, so a connection
+// keeps at most one reply's worth of the lanes' memory alive. There are no transactions, so both
+// isolation levels see the same.
+
+package kafka
+
+import (
+	"errors"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+const (
+	fetchStorageErrorVersion = 6
+	fetchHintsVersion        = 16
+
+	// maxFetchBytes bounds a reply, which a slow reader may make us copy.
+	maxFetchBytes = 16 << 20
+	maxFetchWait  = time.Minute
+	// loadWait is how long a fetch that has nothing yet waits for data that is on its way from
+	// the store, even if the client asked for less. It is under the shortest usual request timeout.
+	loadWait = 750 * time.Millisecond
+
+	// fetchPartitionBytes is what a partition takes in a request or a session, and in the reply.
+	fetchPartitionBytes = 384
+)
+
+// A partition that is forgotten takes only four bytes of a request, but it also costs little.
+func fetchCost(frameBytes int) int {
+	return goroutineBytes + frameBytes*fetchPartitionBytes/minFetchPartitionBytes
+}
+
+// A fetch is a Fetch request on its way to a reply.
+type fetch struct {
+	fetchRequest
+	server *Server
+	call   *call
+
+	partitions []*fetchPartition // to read, in order: the request's, or its session's
+	reads      []lane.Read       // one for each partition that exists
+	brokers    hintedBrokers
+}
+
+// A fetchPartition is what a client wants of one partition, and what it has been told.
+type fetchPartition struct {
+	fetchKey
+	fetchPosition
+	// toldStart and toldEnd are what the session's client last heard, or -1.
+	toldStart, toldEnd int64
+	spare              [][]byte // the last read's array, emptied
+
+	// The outcome of the fetch at hand.
+	read *lane.Read
+	code int16
+	hint leaderHint
+}
+
+type fetchKey struct {
+	topic topicRef
+	index int32
+}
+
+type fetchPosition struct {
+	leaderEpoch int32
+	offset      int64
+	maxBytes    int32
+}
+
+func (s *Server) startFetch(c *call, body []byte) error {
+	f := &fetch{server: s, call: c}
+	if err := f.decode(body, c.version, c.flexible()); err != nil {
+		return err
+	}
+	c.lowerCharge(goroutineBytes + f.footprint())
+	c.freeFrame()
+	f.maxBytes = min(f.maxBytes, maxFetchBytes, s.atClientsPace.capacity/4)
+	f.minBytes = min(f.minBytes, f.maxBytes)
+	go f.run()
+	return nil
+}
+
+func (f *fetch) run() {
+	c := f.call
+	c.awaitTurn()
+	session, incremental, code := c.conn.joinSession(f)
+	if code == 0 {
+		f.findPartitions()
+		f.poll()
+		f.judge()
+	}
+	f.encodeReply(code, session, incremental)
+	for _, p := range f.partitions {
+		p.forgetOutcome()
+	}
+	c.answer()
+}
+
+func (f *fetch) findPartitions() {
+	ctx, cancel := f.server.storeContext()
+	defer cancel()
+	finder := f.server.newTopicFinder(ctx)
+	f.reads = make([]lane.Read, 0, len(f.partitions))
+	for _, p := range f.partitions {
+		var partition format.Partition
+		if partition, p.code = finder.partition(p.topic, p.index); p.code == 0 {
+			f.reads = append(f.reads, lane.Read{
+				Partition: partition, LeaderEpoch: p.leaderEpoch, Offset: p.offset,
+				MaxBytes: int(max(p.maxBytes, 0)), Batches: p.spare,
+			})
+			p.read = &f.reads[len(f.reads)-1]
+		}
+	}
+}
+
+// poll reads until there is something worth an answer, or the time is up.
+func (f *fetch) poll() {
+	awaitedOwners, lastChance := false, false
+	for {
+		changed, found := f.readAll()
+		switch patience := f.patience(found); {
+		case found.misdirected && !awaitedOwners:
+			// If a lane is changing hands, the answer is either this node or a useful hint.
+			awaitedOwners = true
+			f.awaitOwners()
+		case lastChance || patience <= 0:
+			return
+		default:
+			f.dropBatches()
+			lastChance = !f.await(changed, patience)
+		}
+	}
+}
+
+// findings sum up one reading of all the partitions.
+type findings struct {
+	bytes                        int
+	failed, misdirected, loading bool
+}
+
+func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
+	ctx, cancel := f.server.storeContext()
+	defer cancel()
+	f.dropBatches()
+	changed = f.server.backend.Read(ctx, f.reads, f.maxBytes)
+	found.failed = len(f.reads) < len(f.partitions)
+	for i := range f.reads {
+		read := &f.reads[i]
+		found.bytes += read.Bytes
+		found.loading = found.loading || read.Loading
+		found.failed = found.failed || read.Err != nil
+		found.misdirected = found.misdirected || misdirected(read.Err)
+	}
+	return changed, found
+}
+
+func misdirected(err error) bool {
+	return err != nil && (errors.Is(err, lane.ErrNotOwner) || errors.Is(err, lane.ErrOldLeaderEpoch))
+}
+
+func (f *fetch) dropBatches() {
+	for i := range f.reads {
+		read := &f.reads[i]
+		clear(read.Batches)
+		read.Batches, read.Bytes, read.Loading, read.Err = read.Batches[:0], 0, false, nil
+	}
+}
+
+// patience is how much longer the fetch should wait for more than it has found.
+func (f *fetch) patience(found findings) time.Duration {
+	waited := f.server.now() - f.call.arrived
+	switch {
+	case found.failed:
+		return 0
+	case found.bytes == 0 && found.loading:
+		return max(f.maxWait, loadWait) - waited
+	case found.bytes >= f.minBytes || f.isBehind():
+		return 0
+	}
+	return f.maxWait - waited
+}
+
+// isBehind reports whether a read stopped short of its partition's end. Waiting cannot add to it.
+func (f *fetch) isBehind() bool {
+	for i := range f.reads {
+		if read := &f.reads[i]; read.Bytes > 0 && len(read.Batches) > 0 {
+			last := read.Batches[len(read.Batches)-1]
+			if len(batch.From(last, read.End-1)) == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// await reports false if the fetch must be answered now, though it has time left.
+func (f *fetch) await(changed <-chan struct{}, patience time.Duration) bool {
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case <-changed:
+		return true
+	case <-timer.C:
+	case <-f.call.conn.ending:
+	case <-f.call.conn.hurry:
+	}
+	return false
+}
+
+func (f *fetch) awaitOwners() {
+	ctx, cancel := f.server.storeContext()
+	defer cancel()
+	f.dropBatches()
+	f.server.backend.AwaitOwners(ctx)
+}
+
+// judge turns the reads' errors into codes and hints.
+func (f *fetch) judge() {
+	for _, p := range f.partitions {
+		if p.read == nil || p.read.Err == nil {
+			continue
+		}
+		err := p.read.Err
+		p.code = partitionCode(err)
+		if misdirected(err) && f.call.version >= fetchHintsVersion {
+			p.hint = f.brokers.hint(f.server.backend, p.read.Partition)
+		}
+		if errors.Is(err, format.ErrDamaged) {
+			f.server.warn("cannot serve a fetch", "partition", p.read.Partition, "offset", p.offset, "err", err)
+			if f.call.version >= fetchStorageErrorVersion {
+				p.code = kerr.KafkaStorageError.Code
+			}
+		}
+	}
+}
+
+// outcome is what to tell the client. After an error it is no offsets and no batches.
+func (p *fetchPartition) outcome() (start, end int64, batches [][]byte) {
+	if p.code != 0 {
+		return -1, -1, nil
+	}
+	return p.read.Start, p.read.End, p.read.Batches
+}
+
+func (p *fetchPartition) forgetOutcome() {
+	const maxSparePieces = 4
+	if p.spare = nil; p.read != nil && cap(p.read.Batches) <= maxSparePieces {
+		clear(p.read.Batches)
+		p.spare = p.read.Batches[:0]
+	}
+	p.read, p.code, p.hint = nil, 0, leaderHint{}
+}

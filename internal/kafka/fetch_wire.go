@@ -1,0 +1,185 @@
+package kafka
+
+import (
+	"slices"
+	"time"
+
+	"driftlog/internal/lane"
+)
+
+const (
+	fetchSessionVersion    = 7
+	fetchTopicIDVersion    = 13
+	minFetchPartitionBytes = 16
+)
+
+// A fetchRequest is the part of a Fetch request that concerns a consumer.
+type fetchRequest struct {
+	maxWait                 time.Duration
+	minBytes, maxBytes      int
+	sessionID, sessionEpoch int32
+	wanted                  []fetchPartition
+	forgotten               []fetchKey
+}
+
+func (r *fetchRequest) decode(body []byte, version int16, flexible bool) error {
+	d := decoder{rest: body, flexible: flexible}
+	if version <= 14 {
+		d.int32() // replica id
+	}
+	r.maxWait = min(time.Duration(d.int32())*time.Millisecond, maxFetchWait)
+	r.minBytes, r.maxBytes = int(d.int32()), int(max(d.int32(), 0))
+	d.take(1) // isolation level
+	r.sessionEpoch = noSessionEpoch
+	if version >= fetchSessionVersion {
+		r.sessionID, r.sessionEpoch = d.int32(), d.int32()
+	}
+	decodeFetchTopics(&d, version, minFetchPartitionBytes, func(topic topicRef, partitions int) {
+		r.wanted = slices.Grow(r.wanted, partitions)
+		for range partitions {
+			key := fetchKey{topic, d.int32()}
+			r.wanted = append(r.wanted, fetchPartition{fetchKey: key, fetchPosition: decodeFetchPosition(&d, version)})
+		}
+	})
+	if version >= fetchSessionVersion {
+		decodeFetchTopics(&d, version, 4, func(topic topicRef, partitions int) {
+			r.forgotten = slices.Grow(r.forgotten, partitions)
+			for range partitions {
+				r.forgotten = append(r.forgotten, fetchKey{topic, d.int32()})
+			}
+		})
+	}
+	if version >= 11 {
+		d.text() // the client's rack
+	}
+	d.skipTags()
+	return d.err()
+}
+
+func decodeFetchTopics(d *decoder, version int16, minPartitionBytes int, decode func(topic topicRef, partitions int)) {
+	const minTopicBytes = 2
+	for range d.count(minTopicBytes) {
+		topic := d.topic(version >= fetchTopicIDVersion, "")
+		decode(topic, d.count(minPartitionBytes))
+		d.skipTags()
+	}
+}
+
+func decodeFetchPosition(d *decoder, version int16) fetchPosition {
+	position := fetchPosition{leaderEpoch: lane.AnyLeaderEpoch}
+	if version >= 9 {
+		position.leaderEpoch = d.int32()
+	}
+	position.offset = d.int64()
+	if version >= 12 {
+		d.int32() // a replica's last fetched epoch
+	}
+	if version >= 5 {
+		d.int64() // a replica's log start
+	}
+	position.maxBytes = d.int32()
+	d.skipTags()
+	return position
+}
+
+func (r *fetchRequest) footprint() (bytes int) {
+	const keyBytes = 48
+	for i := range r.wanted {
+		bytes += fetchPartitionBytes + len(r.wanted[i].topic.name)
+	}
+	for _, key := range r.forgotten {
+		bytes += keyBytes + len(key.topic.name)
+	}
+	return bytes
+}
+
+// A fetchEncoder writes a reply whose batches stay where they are, in the lanes' memory.
+type fetchEncoder struct {
+	encoder
+	version int16
+	splices []splice
+}
+
+// A splice is batches that belong at a position in what is encoded.
+type splice struct {
+	at      int
+	batches [][]byte
+}
+
+func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool) {
+	const usualPartitionReplyBytes = 48
+	told := f.partitions
+	if session != nil {
+		told = session.tell(incremental)
+	}
+	e := fetchEncoder{encoder: f.call.beginReply(), version: f.call.version, splices: make([]splice, 0, len(told))}
+	e.buf = slices.Grow(e.buf, (len(told)+1)*usualPartitionReplyBytes)
+	e.int32(0) // throttle time
+	if e.version >= fetchSessionVersion {
+		e.int16(code)
+		e.int32(session.idOrNone())
+	}
+	runs := runsOfOneTopic(told)
+	e.length(len(runs))
+	for _, run := range runs {
+		e.topic(run[0].topic)
+		e.length(len(run))
+		for _, p := range run {
+			e.partition(p)
+		}
+		e.noTags()
+	}
+	e.brokersTag(f.brokers)
+	e.end(f.call)
+}
+
+// runsOfOneTopic keeps the order, so a topic may come more than once, as it does from Kafka.
+func runsOfOneTopic(partitions []*fetchPartition) (runs [][]*fetchPartition) {
+	for len(partitions) > 0 {
+		n := 1
+		for n < len(partitions) && partitions[n].topic == partitions[0].topic {
+			n++
+		}
+		runs, partitions = append(runs, partitions[:n]), partitions[n:]
+	}
+	return runs
+}
+
+func (e *fetchEncoder) partition(p *fetchPartition) {
+	start, end, batches := p.outcome()
+	e.int32(p.index)
+	e.int16(p.code)
+	e.int64(end) // high watermark
+	e.int64(end) // last stable offset
+	if e.version >= 5 {
+		e.int64(start)
+	}
+	e.length(0) // aborted transactions
+	if e.version >= 11 {
+		e.int32(-1) // preferred read replica
+	}
+	e.length(totalBytes(batches))
+	if len(batches) > 0 {
+		e.splices = append(e.splices, splice{len(e.buf), batches})
+	}
+	e.hintTag(1, p.hint)
+}
+
+func (e *fetchEncoder) end(c *call) {
+	const pieceBytes = 24
+	sharedBytes, pieces := 0, 0
+	for _, s := range e.splices {
+		sharedBytes, pieces = sharedBytes+totalBytes(s.batches), pieces+1+len(s.batches)
+	}
+	c.endReply(e.buf, sharedBytes)
+	c.raiseCharge(callBytes + cap(e.buf) + pieces*pieceBytes)
+	if pieces == 0 {
+		return
+	}
+	c.pieces = make([][]byte, 0, pieces+1)
+	from := 0
+	for _, s := range e.splices {
+		c.pieces, from = append(append(c.pieces, e.buf[from:s.at]), s.batches...), s.at
+	}
+	c.pieces = append(c.pieces, e.buf[from:])
+}

@@ -1,0 +1,58 @@
+package kafka
+
+import (
+	"slices"
+
+	"driftlog/internal/format"
+)
+
+// A reply that turns a client away from a partition can name the partition's owner, and list
+// the owner's address (KIP-951). The client then goes straight there, with no back-off and no
+// Metadata request. It ignores a hint whose leader epoch is not newer than its own.
+
+type leaderHint struct {
+	known           bool
+	id, leaderEpoch int32
+}
+
+// hintedBrokers are those that a reply's hints name.
+type hintedBrokers []Broker
+
+func (h *hintedBrokers) hint(routes Routes, p format.Partition) leaderHint {
+	owner, leaderEpoch, ok := routes.Leader(p)
+	if ok && !slices.Contains(*h, owner) {
+		*h = append(*h, owner)
+	}
+	return leaderHint{ok, owner.ID, leaderEpoch}
+}
+
+// hintTag ends a partition's part of a reply.
+func (e *encoder) hintTag(tag int, hint leaderHint) {
+	if !hint.known {
+		e.noTags()
+		return
+	}
+	value := encoder{flexible: true}
+	value.int32(hint.id)
+	value.int32(hint.leaderEpoch)
+	value.noTags()
+	e.onlyTag(tag, value.buf)
+}
+
+// brokersTag ends a reply.
+func (e *encoder) brokersTag(brokers hintedBrokers) {
+	if len(brokers) == 0 {
+		e.noTags()
+		return
+	}
+	value := encoder{flexible: true}
+	value.length(len(brokers))
+	for _, broker := range brokers {
+		value.int32(broker.ID)
+		value.text(broker.Host)
+		value.int32(broker.Port)
+		value.nullableText(broker.Zone)
+		value.noTags()
+	}
+	e.onlyTag(0, value.buf)
+}

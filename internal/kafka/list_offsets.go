@@ -1,0 +1,66 @@
+// ListOffsets, v1 to v11. v0 lists the boundaries of Kafka's files, which we do not have.
+
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/lane"
+)
+
+// Timestamps with a meaning of their own. We answer as a Kafka without tiered storage does: the
+// whole log is local, and none of it is tiered or waiting to be.
+const (
+	latestTimestamp        = -1
+	earliestTimestamp      = -2
+	maxTimestamp           = -3
+	earliestLocalTimestamp = -4
+	latestTieredTimestamp  = -5
+	pendingUploadTimestamp = -6
+)
+
+var specialQuestions = map[int64]lane.Question{
+	latestTimestamp:        lane.Latest,
+	earliestTimestamp:      lane.Earliest,
+	maxTimestamp:           lane.NewestTime,
+	earliestLocalTimestamp: lane.Earliest,
+}
+
+func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) kmsg.Response {
+	resp := &kmsg.ListOffsetsResponse{Topics: make([]kmsg.ListOffsetsResponseTopic, len(req.Topics))}
+	questions := lookups{finder: s.newTopicFinder(ctx)}
+	for i, topic := range req.Topics {
+		partitions := make([]kmsg.ListOffsetsResponseTopicPartition, len(topic.Partitions))
+		resp.Topics[i] = kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: partitions}
+		for j, asked := range topic.Partitions {
+			questions.askOffset(topic.Topic, asked, func(answer lane.Lookup, code int16) {
+				partitions[j] = kmsg.ListOffsetsResponseTopicPartition{
+					Partition: asked.Partition, ErrorCode: code,
+					Offset: answer.Offset, Timestamp: answer.Timestamp, LeaderEpoch: answer.Epoch,
+				}
+			})
+		}
+	}
+	questions.answerAll(ctx)
+	return resp
+}
+
+func (l *lookups) askOffset(topic string, asked kmsg.ListOffsetsRequestTopicPartition, answer func(lane.Lookup, int16)) {
+	lookup := lane.Lookup{LeaderEpoch: asked.CurrentLeaderEpoch}
+	switch question, special := specialQuestions[asked.Timestamp]; {
+	case special:
+		lookup.Question = question
+		l.ask(topic, asked.Partition, lookup, answer)
+	case asked.Timestamp >= 0:
+		lookup.Question, lookup.Argument = lane.AtTime, asked.Timestamp
+		l.ask(topic, asked.Partition, lookup, answer)
+	case asked.Timestamp == latestTieredTimestamp || asked.Timestamp == pendingUploadTimestamp:
+		_, code := l.finder.partition(topicRef{name: topic}, asked.Partition)
+		answer(noAnswer, code)
+	default:
+		answer(noAnswer, kerr.UnsupportedVersion.Code)
+	}
+}

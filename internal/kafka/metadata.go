@@ -1,0 +1,156 @@
+// Metadata, v0 to v13. Topics are never created by being asked about. A partition's only replica
+// is its lane's owner.
+
+package kafka
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+)
+
+// listingRefreshTimeout is short because a list of all topics is still of use when it is stale:
+// clients that ask for nothing else must find the other nodes while this one has no store.
+const listingRefreshTimeout = 500 * time.Millisecond
+
+func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.Response {
+	var topics []foundTopic
+	if req.Topics == nil || req.Version == 0 && len(req.Topics) == 0 {
+		topics = s.findAllTopics(ctx)
+	} else {
+		refs := make([]topicRef, len(req.Topics))
+		for i, topic := range req.Topics {
+			refs[i] = nameOrID(topic.Topic, topic.TopicID)
+		}
+		topics = s.findTopics(ctx, refs)
+	}
+	s.backend.AwaitOwners(ctx)
+
+	resp := kmsg.NewPtrMetadataResponse()
+	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
+	routes := s.newRouteView()
+	for _, found := range topics {
+		resp.Topics = append(resp.Topics, routes.topicMetadata(found))
+	}
+	for _, broker := range routes.brokers {
+		resp.Brokers = append(resp.Brokers,
+			kmsg.MetadataResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: broker.rack()})
+	}
+	return resp
+}
+
+func nameOrID(name *string, id [16]byte) topicRef {
+	if name == nil || id != [16]byte{} {
+		return topicRef{id: id, byID: true}
+	}
+	return topicRef{name: *name}
+}
+
+// A foundTopic has a topic, or else a code.
+type foundTopic struct {
+	ref   topicRef
+	topic *catalog.Topic
+	code  int16
+}
+
+func (s *Server) refreshIfPossible(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, listingRefreshTimeout)
+	defer cancel()
+	_ = s.backend.RefreshTopics(ctx) // what is known already will do
+}
+
+func (s *Server) findAllTopics(ctx context.Context) (found []foundTopic) {
+	s.refreshIfPossible(ctx)
+	for _, topic := range s.backend.AllTopics() {
+		found = append(found, foundTopic{ref: topicRef{name: topic.Name}, topic: topic})
+	}
+	return found
+}
+
+// findTopics skips repeats, with which a small request could ask for a huge reply.
+func (s *Server) findTopics(ctx context.Context, refs []topicRef) (found []foundTopic) {
+	finder := s.newTopicFinder(ctx)
+	seen := make(map[topicRef]bool)
+	for _, ref := range refs {
+		if seen[ref] {
+			continue
+		}
+		seen[ref] = true
+		topic, code := finder.topic(ref)
+		switch {
+		case topic == nil && !ref.byID && !catalog.IsLegalName(ref.name):
+			code = kerr.InvalidTopicException.Code
+		case code == codeRetry:
+			code = kerr.LeaderNotAvailable.Code
+		}
+		found = append(found, foundTopic{ref, topic, code})
+	}
+	return found
+}
+
+// A routeView lists every node that it has named as a leader, even one that came or went while
+// a reply was being made. Clients reject a reply that does not.
+type routeView struct {
+	routes  Routes
+	brokers []Broker
+	// replicas holds each listed node's id as a replica list, which its partitions share.
+	replicas map[int32][]int32
+}
+
+func (s *Server) newRouteView() *routeView {
+	v := &routeView{routes: s.backend, replicas: make(map[int32][]int32)}
+	for _, broker := range append(slices.Clip(s.backend.Brokers()), s.backend.Self()) {
+		v.list(broker)
+	}
+	return v
+}
+
+func (v *routeView) list(broker Broker) (replicas []int32) {
+	if replicas = v.replicas[broker.ID]; replicas == nil {
+		replicas = []int32{broker.ID}
+		v.replicas[broker.ID], v.brokers = replicas, append(v.brokers, broker)
+	}
+	return replicas
+}
+
+func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataResponseTopicPartition {
+	owner, leaderEpoch, ok := v.routes.Leader(format.Partition{Topic: topic.ID, Index: index})
+	p := kmsg.MetadataResponseTopicPartition{Partition: index, Leader: -1, LeaderEpoch: leaderEpoch}
+	if !ok {
+		p.ErrorCode = kerr.LeaderNotAvailable.Code
+		return p
+	}
+	replicas := v.list(owner)
+	p.Leader, p.Replicas, p.ISR = owner.ID, replicas, replicas
+	return p
+}
+
+func (v *routeView) topicMetadata(found foundTopic) kmsg.MetadataResponseTopic {
+	t := kmsg.NewMetadataResponseTopic()
+	if found.topic == nil {
+		t.ErrorCode, t.TopicID = found.code, found.ref.id
+		if !found.ref.byID {
+			t.Topic = &found.ref.name
+		}
+		return t
+	}
+	t.Topic, t.TopicID = &found.topic.Name, found.topic.UUID
+	t.Partitions = make([]kmsg.MetadataResponseTopicPartition, found.topic.Partitions())
+	for index := range found.topic.Partitions() {
+		t.Partitions[index] = v.partition(found.topic, index)
+	}
+	return t
+}
+
+func (b Broker) rack() *string {
+	if b.Zone == "" {
+		return nil
+	}
+	return &b.Zone
+}

@@ -1,0 +1,351 @@
+// Produce, v0 to v13. Versions before 3 are advertised, as Kafka does, because librdkafka will
+// not compress without them; the old record formats that they carry are refused.
+//
+// acks=1 waits for the store just as acks=all does.
+
+package kafka
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+const (
+	produceHintsVersion   = 10
+	produceTopicIDVersion = 13
+	produceZstdVersion    = 7
+
+	// produceEntryBytes is what each topic and each partition of a request takes, with its reply.
+	produceEntryBytes = 256
+	// foreseenEntries are covered by a request's cost. Any more are charged once they are seen.
+	foreseenEntries   = 4
+	maxProduceEntries = 1 << 15
+)
+
+var (
+	errBadAcks        = refusal{kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all"}
+	errZstdTooEarly   = refusal{kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later"}
+	errTooManyEntries = errors.New("too many topics and partitions")
+)
+
+func produceCost(frameBytes int) int {
+	return callBytes + bufferBytes(frameBytes) + foreseenEntries*produceEntryBytes
+}
+
+// A produce is a Produce request. It lives until the lanes have returned all its batches, which
+// may be long after its call was answered with a timeout.
+type produce struct {
+	conn    *conn
+	call    *call // guarded by conn.mu once the lanes have the batches; nil once answered
+	frame   *buffer
+	charged int
+
+	acks          int16
+	transactional bool
+	topics        []produceTopic
+	partitions    []producePartition
+	appends       []lane.Append
+	undecided     atomic.Int32 // how many of them
+	brokers       hintedBrokers
+	// lastTopicName outlives the request, since the next one probably has the same.
+	lastTopicName string
+}
+
+type produceTopic struct {
+	ref        topicRef
+	partitions int // how many of the produce's are this topic's
+}
+
+type producePartition struct {
+	produce *produce
+	index   int32
+	records []byte
+
+	refused error        // before it reached a lane
+	append  *lane.Append // otherwise; its outcome may be read once decided is set
+	decided atomic.Bool
+	hint    leaderHint
+}
+
+var producePool = sync.Pool{New: func() any { return new(produce) }}
+
+// produceAtOnce starts a call, unless it needs to wait for anything or is at fault as a whole.
+func (s *Server) produceAtOnce(c *call) (started bool) {
+	body, err := c.readHeader()
+	if err != nil {
+		return false
+	}
+	p := producePool.Get().(*produce)
+	if p.decode(c, body) != nil || p.mayWait(s) || !c.conn.enqueue(c) {
+		p.recycle()
+		return false
+	}
+	p.submit(c, &topicFinder{server: s, refreshed: true})
+	return true
+}
+
+func (s *Server) startProduce(c *call, body []byte) error {
+	p := producePool.Get().(*produce)
+	if err := p.decode(c, body); err != nil {
+		p.recycle()
+		return err
+	}
+	finder := topicFinder{server: s, refreshed: true}
+	if p.mayWait(s) {
+		ctx, cancel := s.storeContext()
+		defer cancel()
+		finder = topicFinder{server: s, ctx: ctx}
+	}
+	p.submit(c, &finder)
+	return nil
+}
+
+func (p *produce) decode(c *call, body []byte) error {
+	const minTopicBytes, minPartitionBytes = 2, 6
+	d := decoder{rest: body, flexible: c.flexible()}
+	p.transactional = c.version >= 3 && len(d.nullableText()) > 0
+	p.acks = d.int16()
+	d.int32() // the timeout, which is for replication
+	for range d.count(minTopicBytes) {
+		topic := produceTopic{ref: d.topic(c.version >= produceTopicIDVersion, p.lastTopicName)}
+		topic.partitions = d.count(minPartitionBytes)
+		if p.entries()+1+topic.partitions > maxProduceEntries {
+			return errTooManyEntries
+		}
+		p.topics, p.lastTopicName = append(p.topics, topic), topic.ref.name
+		p.partitions = slices.Grow(p.partitions, topic.partitions)
+		for range topic.partitions {
+			p.partitions = append(p.partitions, producePartition{produce: p, index: d.int32(), records: d.bytes()})
+			d.skipTags()
+		}
+		d.skipTags()
+	}
+	d.skipTags()
+	return d.err()
+}
+
+func (p *produce) entries() int { return len(p.topics) + len(p.partitions) }
+
+// eachTopic yields the request's topics, each with its partitions.
+func (p *produce) eachTopic(yield func(topicRef, []producePartition) bool) {
+	rest := p.partitions
+	for _, topic := range p.topics {
+		if !yield(topic.ref, rest[:topic.partitions]) {
+			return
+		}
+		rest = rest[topic.partitions:]
+	}
+}
+
+// mayWait reports whether the request needs the catalog refreshed, or a turn to decompress.
+func (p *produce) mayWait(s *Server) bool {
+	for ref, partitions := range p.eachTopic {
+		topic := s.cachedTopic(ref)
+		for i := range partitions {
+			b := batch.First(partitions[i].records)
+			if !hasPartition(topic, partitions[i].index) || b != nil && b.Codec() != batch.Uncompressed {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// submit gives the lanes every batch that is fit for them.
+func (p *produce) submit(c *call, finder *topicFinder) {
+	p.appends = slices.Grow(p.appends, len(p.partitions))
+	for ref, partitions := range p.eachTopic {
+		for i := range partitions {
+			partition := &partitions[i]
+			if topic, code := finder.topicWith(ref, partition.index); topic == nil {
+				partition.refused = topicError(code)
+			} else {
+				partition.refused = p.accept(partition, topic, c.version)
+			}
+		}
+	}
+	// The frame and its charge pass to p, since the lanes may keep it for longer than the call lasts.
+	c.raiseCharge(c.charged + (p.entries()-foreseenEntries)*produceEntryBytes)
+	p.conn, p.call = c.conn, c
+	p.frame, p.charged = c.frame, cap(c.frame.bytes)
+	c.frame, c.charged = nil, c.charged-p.charged
+
+	p.undecided.Store(int32(len(p.appends)) + 1) // the one keeps p ours until Append returns
+	p.conn.mu.Lock()
+	c.produce = p
+	p.conn.mu.Unlock()
+	if len(p.appends) > 0 {
+		p.conn.server.backend.Append(p.appends)
+	}
+	p.countDown()
+}
+
+func (p *produce) accept(partition *producePartition, topic *catalog.Topic, version int16) error {
+	switch {
+	case p.acks < -1 || p.acks > 1:
+		return errBadAcks
+	case p.transactional:
+		return batch.ErrTransactional
+	}
+	valid, err := batch.Validate(partition.records, topic.Settings.MaxBatchBytes)
+	if err != nil {
+		return err
+	}
+	if valid.Codec() == batch.Zstd && version < produceZstdVersion {
+		return errZstdTooEarly
+	}
+	p.appends = append(p.appends, lane.Append{
+		Partition: format.Partition{Topic: topic.ID, Index: partition.index},
+		Batch:     valid,
+		Waiter:    partition,
+	})
+	partition.append = &p.appends[len(p.appends)-1]
+	return nil
+}
+
+// Done is how a lane says that the partition's append has its outcome.
+func (partition *producePartition) Done() {
+	partition.decided.Store(true)
+	partition.produce.countDown()
+}
+
+func (p *produce) countDown() {
+	if p.undecided.Add(-1) > 0 {
+		return
+	}
+	for i := range p.appends {
+		if errors.Is(p.appends[i].Err, lane.ErrNotOwner) {
+			go p.redirect()
+			return
+		}
+	}
+	p.conn.mu.Lock()
+	p.unlockAndFinish()
+}
+
+// redirect waits out a hand-over, so that the client's retry goes to the right node at once.
+func (p *produce) redirect() {
+	s := p.conn.server
+	ctx, cancel := s.storeContext()
+	defer cancel()
+	s.backend.AwaitOwners(ctx)
+
+	var brokers hintedBrokers
+	hints := make([]leaderHint, len(p.partitions))
+	for i := range p.partitions {
+		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) {
+			hints[i] = brokers.hint(s.backend, a.Partition)
+		}
+	}
+	p.conn.mu.Lock()
+	if p.call != nil && p.call.version >= produceHintsVersion {
+		p.brokers = brokers
+		for i, hint := range hints {
+			p.partitions[i].hint = hint
+		}
+	}
+	p.unlockAndFinish()
+}
+
+func (p *produce) unlockAndFinish() {
+	conn := p.conn
+	if p.call != nil {
+		p.answerLocked()
+	}
+	conn.unlockAndWrite()
+	p.frame.free()
+	conn.server.memory.give(p.charged)
+	p.recycle()
+}
+
+// answerLocked answers with the outcomes so far. The sweep calls it if the lanes take too long.
+func (p *produce) answerLocked() {
+	c, s := p.call, p.conn.server
+	failed := false
+	for i := range p.partitions {
+		if _, _, err := p.partitions[i].outcome(); err != nil {
+			failed = true
+			s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(partitionCode(err)).Message).Inc()
+		}
+	}
+	if !failed {
+		s.metrics.ackSeconds.Observe((s.now() - c.arrived).Seconds())
+	}
+	if p.acks != 0 {
+		p.encodeReply(c)
+	} else if failed {
+		// A closed connection is all that can tell such a producer to look for the owner again.
+		p.conn.finishLocked()
+	}
+	c.answered, c.produce, p.call = true, nil, nil
+}
+
+func (partition *producePartition) outcome() (offset, start int64, err error) {
+	switch a := partition.append; {
+	case a == nil:
+		return -1, -1, partition.refused
+	case !partition.decided.Load():
+		return -1, -1, errStoreSilent
+	case a.Err != nil:
+		return -1, -1, a.Err
+	default:
+		return a.Offset, a.Start, nil
+	}
+}
+
+func (p *produce) encodeReply(c *call) {
+	e := c.beginReply()
+	e.length(len(p.topics))
+	for ref, partitions := range p.eachTopic {
+		e.topic(ref)
+		e.length(len(partitions))
+		for i := range partitions {
+			partitions[i].encodeReply(&e, c.version)
+		}
+		e.noTags()
+	}
+	if c.version >= 1 {
+		e.int32(0) // throttle time
+	}
+	e.brokersTag(p.brokers)
+	c.endReply(e.buf, 0)
+}
+
+func (partition *producePartition) encodeReply(e *encoder, version int16) {
+	offset, start, err := partition.outcome()
+	e.int32(partition.index)
+	e.int16(partitionCode(err))
+	e.int64(offset)
+	if version >= 2 {
+		e.int64(-1) // log append time: events keep their producer's
+	}
+	if version >= 5 {
+		e.int64(start)
+	}
+	if version >= 8 {
+		e.length(0) // errors of single records
+		e.nullableText(messageOf(err))
+	}
+	e.hintTag(0, partition.hint)
+}
+
+func (p *produce) recycle() {
+	const maxPooledEntries, maxPooledNameBytes = 1024, 256
+	if p.entries() > maxPooledEntries || len(p.lastTopicName) > maxPooledNameBytes {
+		return
+	}
+	clear(p.topics)
+	clear(p.partitions)
+	clear(p.appends)
+	*p = produce{topics: p.topics[:0], partitions: p.partitions[:0], appends: p.appends[:0], lastTopicName: p.lastTopicName}
+	producePool.Put(p)
+}

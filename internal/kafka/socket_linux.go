@@ -1,0 +1,126 @@
+package kafka
+
+import (
+	"io"
+	"net"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// A polledSocket is a non-blocking descriptor that a poller watches. Its events are edges: each
+// says that something has changed since the last, and is not repeated.
+type polledSocket struct {
+	poller             *poller
+	readable, writable chan struct{} // each holds a token for an edge that was not yet acted on
+	drained            bool          // the last read emptied the socket; the reader's own
+
+	// fdMu is held, shared, across calls that never wait, so that the descriptor's number
+	// cannot pass to another file in the middle of one.
+	fdMu sync.RWMutex
+	fd   int // -1 once closed
+
+	mu     sync.Mutex
+	parked *conn
+	hungUp bool // the end of the stream is there to read, and will bring no edge of its own
+}
+
+// maxWritePieces is the kernel's IOV_MAX.
+const maxWritePieces = 1024
+
+func (s *polledSocket) notify(events uint32) {
+	const broken = unix.EPOLLERR | unix.EPOLLHUP
+	if events&(unix.EPOLLOUT|broken) != 0 {
+		signal(s.writable)
+	}
+	if events&(unix.EPOLLIN|unix.EPOLLRDHUP|broken) == 0 {
+		return
+	}
+	s.mu.Lock()
+	parked := s.parked
+	s.parked, s.hungUp = nil, s.hungUp || events&(unix.EPOLLRDHUP|broken) != 0
+	if parked == nil {
+		signal(s.readable)
+	}
+	s.mu.Unlock()
+	if parked != nil {
+		parked.serveReady()
+	}
+}
+
+func (s *polledSocket) park(c *conn) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	select {
+	case <-s.readable:
+		return false
+	default:
+	}
+	if !s.drained || s.hungUp {
+		return false
+	}
+	s.parked = c
+	return true
+}
+
+func (s *polledSocket) readNow(p []byte) (int, error) {
+	s.fdMu.RLock()
+	defer s.fdMu.RUnlock()
+	if s.fd < 0 {
+		return 0, net.ErrClosed
+	}
+	n, err := unix.Read(s.fd, p)
+	s.drained = n < len(p)
+	switch {
+	case err == unix.EAGAIN:
+		return 0, nil
+	case err != nil:
+		return 0, err
+	case n == 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+func (s *polledSocket) read(p []byte) (int, error) {
+	for {
+		if n, err := s.readNow(p); n > 0 || err != nil {
+			return n, err
+		}
+		<-s.readable
+	}
+}
+
+func (s *polledSocket) writeNow(pieces [][]byte) (sent int, err error) {
+	s.fdMu.RLock()
+	defer s.fdMu.RUnlock()
+	if s.fd < 0 {
+		return 0, net.ErrClosed
+	}
+	for len(pieces) > 0 {
+		some := pieces[:min(len(pieces), maxWritePieces)]
+		n, err := unix.Writev(s.fd, some)
+		if err == unix.EAGAIN {
+			break
+		} else if err != nil {
+			return sent, err
+		}
+		if sent += n; n < totalBytes(some) {
+			break
+		}
+		pieces = pieces[len(some):]
+	}
+	return sent, nil
+}
+
+func (s *polledSocket) awaitRoom(stop <-chan struct{}) bool { return await(s.writable, stop) }
+
+func (s *polledSocket) close() {
+	s.fdMu.Lock()
+	s.poller.forget(s.fd)
+	unix.Close(s.fd)
+	s.fd = -1
+	s.fdMu.Unlock()
+	signal(s.readable)
+	signal(s.writable)
+}

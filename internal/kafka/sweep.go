@@ -1,0 +1,73 @@
+package kafka
+
+import "time"
+
+// The sweep enforces every connection's deadlines, which spares each request a timer.
+const (
+	sweepInterval = time.Second
+	// stallTimeout is how long a client may take over one stride of a request or a reply.
+	stallTimeout = 30 * time.Second
+
+	// While anyone waits for memory, clients that sit on it get much less time.
+	pressedSweepInterval = 100 * time.Millisecond
+	pressedStallTimeout  = 400 * time.Millisecond
+	// Then, too, replies may not pile up behind a long wait, such as a JoinGroup's.
+	pressedPileTimeout = 10 * time.Second
+	pilePlaces         = 4 * placesOfOtherCall
+)
+
+func (s *Server) sweepUntilShutdown() {
+	ticker := time.NewTicker(pressedSweepInterval)
+	defer ticker.Stop()
+	var swept instant
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now, shortOfMemory := s.now(), s.memory.waiting() > 0
+		pressed := shortOfMemory || s.atClientsPace.waiting() > 0
+		if pressed || now-swept >= sweepInterval {
+			swept = now
+			for _, c := range s.allConns() {
+				c.sweep(now, pressed, shortOfMemory)
+			}
+		}
+	}
+}
+
+func (c *conn) sweep(now instant, pressed, shortOfMemory bool) {
+	c.mu.Lock()
+	idle := c.first == nil && now-c.lastCall > c.server.config.IdleTimeout
+	piled := c.first != nil && now-c.first.arrived > pressedPileTimeout && c.places > pilePlaces
+	if c.first != nil {
+		c.lastCall = now
+	}
+	for next := c.first; next != nil && now-next.arrived > storeTimeout; next = next.next {
+		if next.produce != nil {
+			next.produce.answerLocked()
+		}
+	}
+	c.unlockAndWrite()
+
+	stalled := max(c.reading.stalledFor(now), c.writing.stalledFor(now))
+	switch {
+	case idle:
+		c.close()
+	case stalled > stallTimeout || pressed && stalled > pressedStallTimeout:
+		c.drop("stalled")
+	case shortOfMemory && piled:
+		c.drop("replies piled up")
+	case shortOfMemory:
+		signal(c.hurry)
+	}
+}
+
+// signal leaves a token in a channel that has room for one.
+func signal(tokens chan<- struct{}) {
+	select {
+	case tokens <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,90 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+)
+
+// A topicRef is a topic as a request names it.
+type topicRef struct {
+	name string
+	id   [16]byte
+	byID bool
+}
+
+// cachedTopic does not wait, and so its nil proves nothing.
+func (s *Server) cachedTopic(ref topicRef) *catalog.Topic {
+	if ref.byID {
+		return s.backend.TopicByUUID(ref.id)
+	}
+	return s.backend.TopicByName(ref.name)
+}
+
+func hasPartition(topic *catalog.Topic, index int32) bool {
+	return topic != nil && index >= 0 && index < topic.Partitions()
+}
+
+// A topicFinder finds one request's topics. It says that one does not exist only after it has
+// read the catalog, which it does at most once.
+type topicFinder struct {
+	server     *Server
+	ctx        context.Context
+	refreshed  bool
+	refreshErr error
+}
+
+func (s *Server) newTopicFinder(ctx context.Context) *topicFinder {
+	return &topicFinder{server: s, ctx: ctx}
+}
+
+func (f *topicFinder) refresh() error {
+	if !f.refreshed {
+		f.refreshed, f.refreshErr = true, f.server.backend.RefreshTopics(f.ctx)
+	}
+	return f.refreshErr
+}
+
+// topic returns a topic or else an error code, which is codeRetry if the store did not answer.
+func (f *topicFinder) topic(ref topicRef) (*catalog.Topic, int16) { return f.topicWith(ref, 0) }
+
+// partition is like topic.
+func (f *topicFinder) partition(ref topicRef, index int32) (format.Partition, int16) {
+	topic, code := f.topicWith(ref, index)
+	if topic == nil {
+		return format.Partition{}, code
+	}
+	return format.Partition{Topic: topic.ID, Index: index}, 0
+}
+
+func (f *topicFinder) topicWith(ref topicRef, index int32) (*catalog.Topic, int16) {
+	topic := f.server.cachedTopic(ref)
+	if !hasPartition(topic, index) && !f.refreshed {
+		f.refresh()
+		topic = f.server.cachedTopic(ref)
+	}
+	switch {
+	case hasPartition(topic, index):
+		return topic, 0
+	case f.refreshErr != nil:
+		return nil, codeRetry
+	case topic == nil && ref.byID:
+		return nil, kerr.UnknownTopicID.Code
+	}
+	return nil, kerr.UnknownTopicOrPartition.Code
+}
+
+// newest is for an administrator, who must see what was just done through another node.
+func (f *topicFinder) newest(ref topicRef) (*catalog.Topic, error) {
+	if err := f.refresh(); err != nil {
+		return nil, err
+	}
+	topic, code := f.topic(ref)
+	if topic == nil {
+		return nil, topicError(code)
+	}
+	return topic, nil
+}

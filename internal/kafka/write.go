@@ -1,0 +1,177 @@
+package kafka
+
+import (
+	"bytes"
+	"context"
+	"time"
+)
+
+const (
+	// burstWindow is how close two requests must arrive to be expected in the same segment.
+	burstWindow = 2 * time.Millisecond
+	// maxPinTime is how long a reply that the client is slow to take may keep the lanes'
+	// segments alive. Then the rest of it is copied, at the expense of the server's budget.
+	maxPinTime = time.Second
+	// keptOutboxPieces is the most that an idle connection keeps room for.
+	keptOutboxPieces = 8
+)
+
+// unlockAndWrite releases mu, and sends the replies whose turn has come. Lanes acknowledge
+// through it, so it never waits: what the socket cannot take is left to a goroutine.
+func (c *conn) unlockAndWrite() {
+	if c.hasWriter || c.first == nil || !c.first.answered {
+		c.mu.Unlock()
+		return
+	}
+	c.hasWriter = true
+	next := c.first.next
+	inBurst := next != nil && !next.answered && next.arrived-c.first.arrived < burstWindow
+	c.mu.Unlock()
+	if inBurst {
+		// By the time that a goroutine runs, the burst is answered and one write carries it all.
+		go c.write(0)
+	} else {
+		c.write(0)
+	}
+}
+
+// write is the connection's writer until no reply is ready. The first sent calls are done with.
+func (c *conn) write(sent int) {
+	for {
+		taken, shares := c.turnOver(sent)
+		if taken == 0 {
+			return
+		}
+		if c.sendNow(); len(c.outbox) > 0 {
+			go func() {
+				c.sendSlowly(shares)
+				c.write(taken)
+			}()
+			return
+		}
+		sent = taken
+	}
+}
+
+// turnOver releases the calls that have been sent, and puts the next replies in the outbox. If
+// it takes none, the caller is no longer the writer.
+func (c *conn) turnOver(sent int) (taken int, sharesLaneMemory bool) {
+	c.mu.Lock()
+	for range sent {
+		done := c.first
+		c.first, c.places = done.next, c.places-done.api.places()
+		done.release()
+	}
+	for next := c.first; next != nil && next.answered; next = next.next {
+		taken++
+		if next.pieces != nil {
+			c.outbox, next.pieces = append(c.outbox, next.pieces...), nil
+			sharesLaneMemory = true
+		} else if len(next.encoded) > 0 {
+			c.outbox = append(c.outbox, next.encoded)
+		}
+	}
+	if c.first == nil {
+		c.last = nil
+	}
+	c.hasWriter = taken > 0
+	c.shortened.Broadcast()
+	c.endSessionIfOverLocked()
+	finished := c.finishing && c.first == nil
+	c.mu.Unlock()
+	if finished {
+		c.close()
+	}
+	return taken, sharesLaneMemory
+}
+
+// sendNow sends what the socket takes without waiting, and returns how much that was.
+func (c *conn) sendNow() int {
+	n, err := c.socket.writeNow(c.outbox)
+	if err != nil {
+		c.abandonOutbox()
+		return 0
+	}
+	c.server.metrics.bytesOut.Add(float64(n))
+	whole, left := 0, n
+	for ; whole < len(c.outbox) && left >= len(c.outbox[whole]); whole++ {
+		left -= len(c.outbox[whole])
+	}
+	if whole == len(c.outbox) {
+		c.emptyOutbox()
+	} else {
+		clear(c.outbox[:whole])
+		c.outbox = c.outbox[whole:]
+		c.outbox[0] = c.outbox[0][left:]
+	}
+	return n
+}
+
+func (c *conn) emptyOutbox() {
+	clear(c.outbox)
+	if c.outbox = c.outbox[:0]; cap(c.outbox) > keptOutboxPieces {
+		c.outbox = nil
+	}
+}
+
+func (c *conn) abandonOutbox() {
+	c.emptyOutbox()
+	c.close()
+}
+
+// sendSlowly empties the outbox at the client's pace. The sweep ends a wait that is too long.
+func (c *conn) sendSlowly(sharesLaneMemory bool) {
+	s := c.server
+	c.writing.begin(s.now())
+	defer c.writing.end()
+	if !sharesLaneMemory {
+		c.sendUntil(nil)
+		return
+	}
+	pinned, unpin := context.WithTimeout(s.ctx, maxPinTime)
+	defer unpin()
+	if c.sendUntil(pinned.Done()); len(c.outbox) > 0 {
+		c.sendCopy()
+	}
+}
+
+func (c *conn) sendUntil(stop <-chan struct{}) {
+	for len(c.outbox) > 0 && c.socket.awaitRoom(stop) {
+		c.writing.advance(c.sendNow(), c.server.now())
+	}
+}
+
+func (c *conn) sendCopy() {
+	s := c.server
+	size := totalBytes(c.outbox)
+	patience, cancel := context.WithTimeout(s.ctx, maxPinTime)
+	defer cancel()
+	for _, b := range []*budget{s.atClientsPace, s.memory} {
+		if !b.take(size, patience.Done()) {
+			c.emptyOutbox()
+			c.drop("no memory for a slow reader")
+			return
+		}
+		defer b.give(size)
+	}
+	rest := bytes.Join(c.outbox, nil)
+	c.emptyOutbox()
+	c.outbox = append(c.outbox, rest)
+	c.sendUntil(nil)
+}
+
+// awaitTurn returns once every earlier reply on the connection has been sent or discarded.
+func (c *call) awaitTurn() {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	for c.conn.first != c {
+		c.conn.shortened.Wait()
+	}
+}
+
+func totalBytes(pieces [][]byte) (total int) {
+	for _, piece := range pieces {
+		total += len(piece)
+	}
+	return total
+}
