@@ -213,6 +213,10 @@ func (s *storm) commitOrFetch(c *stormClient, checkCommitter func(*group)) {
 
 func (s *storm) actClassic(c *stormClient) {
 	switch {
+	case c.Generation > 0 && s.random.IntN(3) == 0: // also on its way to join again, as real clients do
+		s.commitOrFetch(c, func(stored *group) {
+			s.require(c.Generation == stored.generation, "generation %d committed in %d", c.Generation, stored.generation)
+		})
 	case c.needsJoin:
 		request := joinRequest(c.Identity)
 		request.TakesOffer, request.CanSkipAssignment = true, true
@@ -229,12 +233,8 @@ func (s *storm) actClassic(c *stormClient) {
 			s.require(string(synced.Assignment) == fmt.Sprint(c.Generation), "an assignment from another generation")
 			c.needsSync = nil
 		})
-	case s.random.IntN(2) == 0:
-		await(s, c, s.coordinator().Heartbeat(HeartbeatRequest{testGroup, c.Identity}), func(struct{}) {})
 	default:
-		s.commitOrFetch(c, func(stored *group) {
-			s.require(c.Generation == stored.generation, "generation %d committed in %d", c.Generation, stored.generation)
-		})
+		await(s, c, s.coordinator().Heartbeat(HeartbeatRequest{testGroup, c.Identity}), func(struct{}) {})
 	}
 }
 
