@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/bench"
+)
+
+// clientPatience is how long a command retries before it gives up on the cluster.
+const clientPatience = 30 * time.Second
+
+// clientFlags are the flags of every command that is a Kafka client.
+type clientFlags struct {
+	brokers []string
+	json    bool
+}
+
+func addClientFlags(cmd *cobra.Command) *clientFlags {
+	f := &clientFlags{}
+	cmd.PersistentFlags().StringSliceVarP(&f.brokers, "brokers", "b", []string{"127.0.0.1:9092"}, "the Kafka address of any node")
+	cmd.PersistentFlags().BoolVar(&f.json, "json", false, "print JSON")
+	return f
+}
+
+// connect returns a client that has reached the cluster, so that a wrong address fails at once.
+func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Client, error) {
+	all := append(bench.RecommendedOptions(),
+		kgo.SeedBrokers(f.brokers...),
+		kgo.ClientID("driftlog"),
+		// One command may need several round trips to a slow store, and is in no hurry.
+		kgo.RequestTimeoutOverhead(10*time.Second),
+		kgo.RetryTimeout(clientPatience))
+	client, err := kgo.NewClient(append(all, options...)...)
+	if err != nil {
+		return nil, err
+	}
+	if err := client.Ping(ctx); err != nil {
+		client.Close()
+		if network := new(net.OpError); errors.As(err, &network) {
+			err = network.Err
+		}
+		return nil, fmt.Errorf(`no cluster answers at %s (%w); start one with "driftlog dev", or name one with --brokers`,
+			strings.Join(f.brokers, ","), err)
+	}
+	return client, nil
+}
+
+// An adminCall is one run of a command that asks the cluster something and prints the answer.
+type adminCall struct {
+	*kadm.Client
+	out  io.Writer
+	json bool
+}
+
+// admin makes a command's RunE.
+func (f *clientFlags) admin(run func(ctx context.Context, a adminCall, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		client, err := f.connect(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return run(cmd.Context(), adminCall{kadm.NewClient(client), cmd.OutOrStdout(), f.json}, args)
+	}
+}
+
+// print writes the value if JSON was asked for, and otherwise the text, with its tabs aligned.
+func (a adminCall) print(value any, text func(w io.Writer)) error {
+	if a.json {
+		return json.NewEncoder(a.out).Encode(value)
+	}
+	table := tabwriter.NewWriter(a.out, 0, 0, 2, ' ', 0)
+	text(table)
+	return table.Flush()
+}
+
+// done reports a change in one sentence, or as the value.
+func (a adminCall) done(value map[string]any, format string, args ...any) error {
+	return a.print(value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
+}
+
+// needArgs is cobra's check on the number of arguments, with an error that shows the usage.
+func needArgs(check cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if check(cmd, args) != nil {
+			return fmt.Errorf("usage: %s; see \"%s --help\"", cmd.UseLine(), cmd.CommandPath())
+		}
+		return nil
+	}
+}
+
+// withSubcommands makes a mistyped subcommand an error, where cobra would print help and exit 0.
+func withSubcommands(parent *cobra.Command, children ...*cobra.Command) *cobra.Command {
+	parent.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 {
+			return fmt.Errorf("unknown command %q; see \"%s --help\"", args[0], cmd.CommandPath())
+		}
+		return cmd.Help()
+	}
+	parent.AddCommand(children...)
+	return parent
+}
+
+// topicError says what to try next. The message is the cluster's own, if it sent one.
+func topicError(topic string, err error, message string) error {
+	switch {
+	case errors.Is(err, kerr.UnknownTopicOrPartition), errors.Is(err, kerr.UnknownTopicID):
+		return fmt.Errorf(`there is no topic %q; see "driftlog topic list", or make it with "driftlog topic create %s"`, topic, topic)
+	case errors.Is(err, kerr.TopicAlreadyExists):
+		return fmt.Errorf(`topic %q exists already; see "driftlog topic describe %s"`, topic, topic)
+	case message != "":
+		return fmt.Errorf("topic %q: %s", topic, message)
+	}
+	return fmt.Errorf("topic %q: %w", topic, err)
+}
+
+// findTopic describes a topic, and checks that it has the partitions.
+func findTopic(ctx context.Context, admin *kadm.Client, topic string, partitions ...int32) (kadm.TopicDetail, error) {
+	topics, err := admin.ListTopicsWithInternal(ctx, topic)
+	if err == nil {
+		err = topics[topic].Err
+	}
+	if err != nil {
+		return kadm.TopicDetail{}, topicError(topic, err, "")
+	}
+	detail := topics[topic]
+	for _, partition := range partitions {
+		if _, ok := detail.Partitions[partition]; !ok {
+			return detail, fmt.Errorf(`topic %q has partitions 0 to %d, and no %d; see "driftlog topic add-partitions --help"`,
+				topic, len(detail.Partitions)-1, partition)
+		}
+	}
+	return detail, nil
+}

@@ -1,0 +1,220 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+)
+
+func init() { commands = append(commands, groupCommand) }
+
+func groupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "group", Short: "List, describe, move and delete consumer groups"}
+	f := addClientFlags(cmd)
+	return withSubcommands(cmd, groupListCommand(f), groupDescribeCommand(f), groupSeekCommand(f), groupDeleteCommand(f))
+}
+
+func groupError(group string, err error) error {
+	switch {
+	case errors.Is(err, kerr.GroupIDNotFound):
+		return fmt.Errorf(`there is no group %q; see "driftlog group list"`, group)
+	case errors.Is(err, kerr.NonEmptyGroup), errors.Is(err, kerr.UnknownMemberID), errors.Is(err, kerr.RebalanceInProgress):
+		return fmt.Errorf(`group %q has members, which must stop first; see "driftlog group describe %s"`, group, group)
+	}
+	return fmt.Errorf("group %q: %w", group, err)
+}
+
+// fetchCommits finds none for a group that does not exist yet.
+func fetchCommits(ctx context.Context, admin *kadm.Client, group string) (kadm.OffsetResponses, error) {
+	commits, err := admin.FetchOffsets(ctx, group)
+	if err != nil && !errors.Is(err, kerr.GroupIDNotFound) {
+		return nil, groupError(group, err)
+	}
+	return commits, nil
+}
+
+func groupListCommand(f *clientFlags) *cobra.Command {
+	type row struct {
+		Group       string `json:"group"`
+		State       string `json:"state"`
+		Coordinator int32  `json:"coordinator"`
+	}
+	return &cobra.Command{
+		Use:     "list",
+		Aliases: []string{"ls"},
+		Short:   "List groups",
+		Args:    needArgs(cobra.NoArgs),
+		RunE: f.admin(func(ctx context.Context, a adminCall, _ []string) error {
+			groups, err := a.ListGroups(ctx)
+			if err != nil {
+				return err
+			}
+			rows := []row{}
+			for _, g := range groups.Sorted() {
+				rows = append(rows, row{g.Group, g.State, g.Coordinator})
+			}
+			return a.print(rows, func(w io.Writer) {
+				fmt.Fprintln(w, "GROUP\tSTATE\tCOORDINATOR")
+				for _, r := range rows {
+					fmt.Fprintf(w, "%s\t%s\t%d\n", r.Group, r.State, r.Coordinator)
+				}
+			})
+		}),
+	}
+}
+
+type groupDescription struct {
+	Group       string         `json:"group"`
+	State       string         `json:"state"`
+	Coordinator int32          `json:"coordinator"`
+	Balancer    string         `json:"balancer"`
+	Members     int            `json:"members"`
+	Lag         int64          `json:"lag"`
+	Partitions  []partitionLag `json:"partitions"`
+}
+
+// A partitionLag has -1 for a number that is not known.
+type partitionLag struct {
+	Topic     string `json:"topic"`
+	Partition int32  `json:"partition"`
+	Committed int64  `json:"committed"`
+	End       int64  `json:"end"`
+	Lag       int64  `json:"lag"`
+	Member    string `json:"member,omitempty"`
+	Host      string `json:"host,omitempty"`
+}
+
+func groupDescribeCommand(f *clientFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "describe GROUP",
+		Short: "Show a group's members, commits and lag",
+		Args:  needArgs(cobra.ExactArgs(1)),
+		RunE: f.admin(func(ctx context.Context, a adminCall, args []string) error {
+			d, err := describeGroup(ctx, a.Client, args[0])
+			if err != nil {
+				return groupError(args[0], err)
+			}
+			return a.print(d, d.print)
+		}),
+	}
+}
+
+func describeGroup(ctx context.Context, admin *kadm.Client, group string) (groupDescription, error) {
+	lags, err := admin.Lag(ctx, group)
+	g := lags[group]
+	if err := cmp.Or(err, g.Error()); err != nil {
+		return groupDescription{}, err
+	}
+	if g.State == "Dead" { // how older versions of the protocol say it
+		return groupDescription{}, kerr.GroupIDNotFound
+	}
+	d := groupDescription{group, g.State, g.Coordinator.NodeID, g.Protocol, len(g.Members), g.Lag.Total(), []partitionLag{}}
+	for _, l := range g.Lag.Sorted() {
+		p := partitionLag{Topic: l.Topic, Partition: l.Partition, Committed: l.Commit.At, End: l.End.Offset, Lag: l.Lag}
+		if l.Member != nil {
+			p.Member, p.Host = l.Member.MemberID, l.Member.ClientHost
+		}
+		d.Partitions = append(d.Partitions, p)
+	}
+	return d, nil
+}
+
+func (d groupDescription) print(w io.Writer) {
+	known := func(n int64) string {
+		if n < 0 {
+			return "-"
+		}
+		return strconv.FormatInt(n, 10)
+	}
+	fmt.Fprintf(w, "GROUP\t%s\nSTATE\t%s\nCOORDINATOR\t%d\nBALANCER\t%s\nMEMBERS\t%d\nLAG\t%d\n",
+		d.Group, d.State, d.Coordinator, cmp.Or(d.Balancer, "-"), d.Members, d.Lag)
+	fmt.Fprintln(w, "\nTOPIC\tPARTITION\tCOMMITTED\tEND\tLAG\tMEMBER\tHOST")
+	for _, p := range d.Partitions {
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", p.Topic, p.Partition,
+			known(p.Committed), known(p.End), known(p.Lag), cmp.Or(p.Member, "-"), cmp.Or(p.Host, "-"))
+	}
+}
+
+func groupSeekCommand(f *clientFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "seek GROUP --to POSITION",
+		Aliases: []string{"reset"},
+		Short:   "Move the commits of a group that has no members",
+		Long:    "Move the commits of a group that has no members.\n\n" + positionHelp,
+		Example: "  driftlog group seek ledger --to @-1h --dry-run",
+		Args:    needArgs(cobra.ExactArgs(1)),
+	}
+	var to position
+	cmd.Flags().Var(&to, "to", "where the group is to resume")
+	topics := cmd.Flags().StringSliceP("topics", "t", nil, "these topics, rather than all in which the group has commits")
+	partitions := cmd.Flags().Int32SliceP("partitions", "p", nil, "only these partitions")
+	dryRun := cmd.Flags().Bool("dry-run", false, "show the new commits and change nothing")
+	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, args []string) error {
+		group := args[0]
+		places, err := planSeek(ctx, a.Client, group, to, *topics, *partitions)
+		if err != nil {
+			return err
+		}
+		if *dryRun {
+			return a.printPlaces("WOULD RESUME AT", places)
+		}
+		responses, err := a.CommitOffsets(ctx, group, offsetsOf(places))
+		if err := cmp.Or(err, responses.Error()); err != nil {
+			return groupError(group, err)
+		}
+		return a.printPlaces("RESUMES AT", places)
+	})
+	return cmd
+}
+
+func planSeek(ctx context.Context, admin *kadm.Client, group string, to position, topics []string, partitions []int32) ([]place, error) {
+	if to.text == "" {
+		return nil, errors.New(`say where with --to; see "driftlog group seek --help"`)
+	}
+	if len(topics) == 0 {
+		commits, err := fetchCommits(ctx, admin, group)
+		if err != nil {
+			return nil, err
+		}
+		if topics = slices.Sorted(maps.Keys(commits)); len(topics) == 0 {
+			return nil, fmt.Errorf(`group %q has no commits; see "driftlog group list", or name its topics with --topics`, group)
+		}
+	}
+	var all []place
+	for _, topic := range topics {
+		places, err := to.resolve(ctx, admin, topic, partitions)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, places...)
+	}
+	return all, nil
+}
+
+func groupDeleteCommand(f *clientFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "delete GROUP...",
+		Short: "Delete groups that have no members, and their commits",
+		Args:  needArgs(cobra.MinimumNArgs(1)),
+		RunE: f.admin(func(ctx context.Context, a adminCall, groups []string) error {
+			for _, group := range groups {
+				if _, err := a.DeleteGroup(ctx, group); err != nil {
+					return groupError(group, err)
+				}
+				if err := a.done(map[string]any{"group": group, "deleted": true}, "Deleted group %s.", group); err != nil {
+					return err
+				}
+			}
+			return nil
+		}),
+	}
+}

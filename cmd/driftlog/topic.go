@@ -1,0 +1,299 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func init() { commands = append(commands, topicCommand) }
+
+func topicCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "topic", Short: "Create, list, describe, change and delete topics"}
+	f := addClientFlags(cmd)
+	return withSubcommands(cmd, topicCreateCommand(f), topicListCommand(f), topicDescribeCommand(f),
+		topicDeleteCommand(f), topicAddPartitionsCommand(f), topicAlterCommand(f), topicTrimCommand(f))
+}
+
+func topicCreateCommand(f *clientFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "create TOPIC...",
+		Short:   "Create topics",
+		Example: "  driftlog topic create payments -p 512 -c retention.ms=86400000",
+		Args:    needArgs(cobra.MinimumNArgs(1)),
+	}
+	partitions := cmd.Flags().Int32P("partitions", "p", 1, "the number of partitions")
+	replicas := cmd.Flags().Int16P("replicas", "r", -1, "the replication factor, which Driftlog ignores")
+	settings := cmd.Flags().StringArrayP("config", "c", nil, "a setting as NAME=VALUE (repeatable)")
+	ifNotExists := cmd.Flags().Bool("if-not-exists", false, "do not fail if a topic exists already")
+	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, topics []string) error {
+		config, err := parseTopicSettings(*settings)
+		if err != nil {
+			return err
+		}
+		for _, topic := range topics {
+			response, err := a.CreateTopic(ctx, *partitions, *replicas, config, topic)
+			switch {
+			case *ifNotExists && errors.Is(err, kerr.TopicAlreadyExists):
+				err = a.done(map[string]any{"topic": topic, "created": false}, "Topic %s exists already.", topic)
+			case err != nil:
+				err = topicError(topic, err, response.ErrMessage)
+			default:
+				err = a.done(map[string]any{"topic": topic, "created": true}, "Created topic %s.", topic)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return cmd
+}
+
+func parseTopicSettings(settings []string) (map[string]*string, error) {
+	config := map[string]*string{}
+	for _, setting := range settings {
+		name, value, ok := strings.Cut(setting, "=")
+		if !ok {
+			return nil, fmt.Errorf("setting %q: want NAME=VALUE, such as retention.ms=86400000", setting)
+		}
+		config[name] = &value
+	}
+	return config, nil
+}
+
+func topicListCommand(f *clientFlags) *cobra.Command {
+	type row struct {
+		Topic      string `json:"topic"`
+		Partitions int    `json:"partitions"`
+	}
+	return &cobra.Command{
+		Use:     "list",
+		Aliases: []string{"ls"},
+		Short:   "List topics",
+		Args:    needArgs(cobra.NoArgs),
+		RunE: f.admin(func(ctx context.Context, a adminCall, _ []string) error {
+			topics, err := a.ListTopics(ctx)
+			if err != nil {
+				return err
+			}
+			rows := []row{}
+			for _, topic := range topics.Sorted() {
+				rows = append(rows, row{topic.Topic, len(topic.Partitions)})
+			}
+			return a.print(rows, func(w io.Writer) {
+				fmt.Fprintln(w, "TOPIC\tPARTITIONS")
+				for _, r := range rows {
+					fmt.Fprintf(w, "%s\t%d\n", r.Topic, r.Partitions)
+				}
+			})
+		}),
+	}
+}
+
+type topicDescription struct {
+	Topic      string                 `json:"topic"`
+	Settings   []settingDescription   `json:"settings"`
+	Partitions []partitionDescription `json:"partitions"`
+}
+
+type settingDescription struct {
+	Name    string `json:"name"`
+	Value   string `json:"value"`
+	Default bool   `json:"default"`
+}
+
+type partitionDescription struct {
+	Partition   int32 `json:"partition"`
+	Leader      int32 `json:"leader"`
+	LeaderEpoch int32 `json:"leader_epoch"`
+	Start       int64 `json:"start"`
+	End         int64 `json:"end"`
+}
+
+func topicDescribeCommand(f *clientFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "describe TOPIC",
+		Short: "Show a topic's settings, and each partition's leader and offsets",
+		Args:  needArgs(cobra.ExactArgs(1)),
+		RunE: f.admin(func(ctx context.Context, a adminCall, args []string) error {
+			d, err := describeTopic(ctx, a.Client, args[0])
+			if err != nil {
+				return err
+			}
+			return a.print(d, d.print)
+		}),
+	}
+}
+
+func describeTopic(ctx context.Context, admin *kadm.Client, topic string) (d topicDescription, err error) {
+	detail, err := findTopic(ctx, admin, topic)
+	if err != nil {
+		return d, err
+	}
+	places, err := new(position).resolve(ctx, admin, topic, nil)
+	if err != nil {
+		return d, err
+	}
+	configs, err := admin.DescribeTopicConfigs(ctx, topic)
+	config, _ := configs.On(topic, nil)
+	if err := cmp.Or(err, config.Err); err != nil {
+		return d, topicError(topic, err, config.ErrMessage)
+	}
+	d.Topic = topic
+	for _, c := range config.Configs {
+		d.Settings = append(d.Settings, settingDescription{c.Key, c.MaybeValue(), c.Source != kmsg.ConfigSourceDynamicTopicConfig})
+	}
+	slices.SortFunc(d.Settings, func(a, b settingDescription) int { return strings.Compare(a.Name, b.Name) })
+	for _, p := range places {
+		leader := detail.Partitions[p.Partition]
+		d.Partitions = append(d.Partitions, partitionDescription{p.Partition, leader.Leader, leader.LeaderEpoch, p.start, p.end})
+	}
+	return d, nil
+}
+
+func (d topicDescription) print(w io.Writer) {
+	fmt.Fprintln(w, "SETTING\tVALUE")
+	for _, s := range d.Settings {
+		if s.Default {
+			s.Value += " (default)"
+		}
+		fmt.Fprintf(w, "%s\t%s\n", s.Name, s.Value)
+	}
+	fmt.Fprintln(w, "\nPARTITION\tLEADER\tEPOCH\tSTART\tEND")
+	for _, p := range d.Partitions {
+		fmt.Fprintf(w, "%d\t%d\t%d\t%d\t%d\n", p.Partition, p.Leader, p.LeaderEpoch, p.Start, p.End)
+	}
+}
+
+func topicDeleteCommand(f *clientFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "delete TOPIC...",
+		Short: "Delete topics and all their events",
+		Args:  needArgs(cobra.MinimumNArgs(1)),
+		RunE: f.admin(func(ctx context.Context, a adminCall, topics []string) error {
+			for _, topic := range topics {
+				if response, err := a.DeleteTopic(ctx, topic); err != nil {
+					return topicError(topic, err, response.ErrMessage)
+				}
+				if err := a.done(map[string]any{"topic": topic, "deleted": true}, "Deleted topic %s.", topic); err != nil {
+					return err
+				}
+			}
+			return nil
+		}),
+	}
+}
+
+func topicAddPartitionsCommand(f *clientFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add-partitions TOPIC --num N",
+		Short: "Add partitions, which changes the partition that a key goes to",
+		Args:  needArgs(cobra.ExactArgs(1)),
+	}
+	count := cmd.Flags().IntP("num", "n", 0, "how many to add")
+	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, args []string) error {
+		topic := args[0]
+		if *count < 1 {
+			return fmt.Errorf(`say how many: "driftlog topic add-partitions %s --num 4"`, topic)
+		}
+		detail, err := findTopic(ctx, a.Client, topic)
+		if err != nil {
+			return err
+		}
+		total := len(detail.Partitions) + *count
+		responses, err := a.UpdatePartitions(ctx, total, topic)
+		if err := cmp.Or(err, responses[topic].Err); err != nil {
+			return topicError(topic, err, responses[topic].ErrMessage)
+		}
+		return a.done(map[string]any{"topic": topic, "partitions": total}, "Topic %s has %d partitions.", topic, total)
+	})
+	return cmd
+}
+
+func topicAlterCommand(f *clientFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "alter-config TOPIC",
+		Aliases: []string{"alter"},
+		Short:   "Change a topic's settings",
+		Example: "  driftlog topic alter-config payments --set retention.ms=3600000 --delete retention.bytes",
+		Args:    needArgs(cobra.ExactArgs(1)),
+	}
+	settings := cmd.Flags().StringArrayP("set", "s", nil, "a setting as NAME=VALUE (repeatable)")
+	deletes := cmd.Flags().StringArrayP("delete", "d", nil, "a setting to return to its default (repeatable)")
+	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, args []string) error {
+		topic := args[0]
+		config, err := parseTopicSettings(*settings)
+		if err != nil {
+			return err
+		}
+		var changes []kadm.AlterConfig
+		for _, name := range slices.Sorted(maps.Keys(config)) {
+			changes = append(changes, kadm.AlterConfig{Op: kadm.SetConfig, Name: name, Value: config[name]})
+		}
+		for _, name := range *deletes {
+			changes = append(changes, kadm.AlterConfig{Op: kadm.DeleteConfig, Name: name})
+		}
+		if len(changes) == 0 {
+			return fmt.Errorf(`say what to change with --set or --delete; "driftlog topic describe %s" lists the settings`, topic)
+		}
+		responses, err := a.AlterTopicConfigs(ctx, changes, topic)
+		response, _ := responses.On(topic, nil)
+		if err := cmp.Or(err, response.Err); err != nil {
+			return topicError(topic, err, response.ErrMessage)
+		}
+		return a.done(map[string]any{"topic": topic, "altered": true}, "Changed the settings of topic %s.", topic)
+	})
+	return cmd
+}
+
+func topicTrimCommand(f *clientFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "trim TOPIC --offset POSITION",
+		Aliases: []string{"trim-prefix"},
+		Short:   "Delete the events before a position",
+		Long:    "Delete the events before a position, for good.\n\n" + positionHelp,
+		Example: "  driftlog topic trim payments --offset @-24h --dry-run",
+		Args:    needArgs(cobra.ExactArgs(1)),
+	}
+	var before position
+	cmd.Flags().VarP(&before, "offset", "o", "the first position to keep")
+	partitions := cmd.Flags().Int32SliceP("partitions", "p", nil, "trim only these partitions")
+	dryRun := cmd.Flags().Bool("dry-run", false, "show the new start offsets and delete nothing")
+	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, args []string) error {
+		topic := args[0]
+		if before.text == "" {
+			return errors.New(`say what to keep with --offset; see "driftlog topic trim --help"`)
+		}
+		places, err := before.resolve(ctx, a.Client, topic, *partitions)
+		if err != nil {
+			return err
+		}
+		for _, p := range places {
+			// A mistyped offset must not empty the partition.
+			if before.offset > p.end {
+				return fmt.Errorf("partition %d ends at offset %d; choose others with --partitions, or delete everything with --offset end",
+					p.Partition, p.end)
+			}
+		}
+		if *dryRun {
+			return a.printPlaces("WOULD START AT", places)
+		}
+		responses, err := a.DeleteRecords(ctx, offsetsOf(places))
+		if err := cmp.Or(err, responses.Error()); err != nil {
+			return topicError(topic, err, "")
+		}
+		return a.printPlaces("START", places)
+	})
+	return cmd
+}

@@ -1,0 +1,39 @@
+package bench
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// RecommendedOptions are the franz-go settings to use with Driftlog. A lane is taken over in about
+// a second, but a stock client waits 20 s for a silent node, 5 s between metadata requests and
+// up to 5 s between retries.
+func RecommendedOptions() []kgo.Opt {
+	return []kgo.Opt{
+		// A produce request is given up after the sum of these two; most others after the overhead.
+		kgo.ProduceRequestTimeout(500 * time.Millisecond),
+		kgo.RequestTimeoutOverhead(750 * time.Millisecond),
+		kgo.DialTimeout(time.Second),
+		kgo.MetadataMinAge(100 * time.Millisecond),
+		kgo.RetryBackoffFn(quickBackoff),
+		kgo.FetchMaxWait(500 * time.Millisecond),
+		// One segment can hold more of a hot partition than the stock 1 MiB.
+		kgo.FetchMaxPartitionBytes(8 << 20),
+	}
+}
+
+// quickBackoff is 25 to 50 ms at first and never over 250 ms.
+func quickBackoff(failures int) time.Duration {
+	limit := time.Duration(min(max(failures, 1), 5)) * 50 * time.Millisecond
+	return limit/2 + rand.N(limit/2)
+}
+
+func (r *run) newClient(options ...kgo.Opt) (*kgo.Client, error) {
+	all := []kgo.Opt{kgo.SeedBrokers(r.Brokers...), kgo.DisableClientMetrics()}
+	if !r.StockClients {
+		all = append(all, RecommendedOptions()...)
+	}
+	return kgo.NewClient(append(all, options...)...)
+}

@@ -1,0 +1,19 @@
+# What a workload gets for each field that it leaves out.
+partitions: 512
+topic_config:
+  retention.ms: 10000 # a store in memory fills fast
+warmup: 5s
+duration: 30s
+producers: 64
+linger: 10ms
+event_bytes: 1000
+keys: 1000000
+zipf_exponent: 0.99
+groups: 2
+members: 2
+max_r: 155ms
+cluster:
+  nodes: 4
+  cores: 2
+  memory: 2GiB
+  store_flags: --latency 30ms..150ms

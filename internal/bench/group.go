@@ -1,0 +1,188 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// A group is one consumer group, which reads the whole topic and commits as it goes.
+type group struct {
+	index   int
+	name    string
+	live    bool
+	members []*member
+
+	started  time.Duration
+	read     atomic.Int64
+	caughtUp time.Duration // when a late group first had nothing left to read; 0 until then
+	replayed int64         // what it had read by then
+}
+
+// A member is one client of a group. Rebalances wait for its polls, so position needs no lock.
+type member struct {
+	run      *run
+	group    *group
+	number   int // among all groups' members
+	client   *kgo.Client
+	assigned atomic.Int32
+	// position is the next offset in each partition. Only a new assignment may go back.
+	position map[int32]int64
+
+	events    []fingerprint
+	latencies []time.Duration
+}
+
+func (r *run) startGroup(g *group) error {
+	for i := range r.Members {
+		m := &member{run: r, group: g, number: g.index*r.Members + i, position: map[int32]int64{}}
+		client, err := r.newClient(
+			kgo.ConsumerGroup(g.name),
+			kgo.ConsumeTopics(r.topic),
+			kgo.BlockRebalanceOnPoll(),
+			kgo.OnPartitionsAssigned(m.gain),
+			kgo.OnPartitionsRevoked(m.handOver),
+			kgo.OnPartitionsLost(m.lose),
+		)
+		if err != nil {
+			return err
+		}
+		m.client = client
+		g.members = append(g.members, m)
+		r.polling.Go(m.poll)
+	}
+	return nil
+}
+
+// settled reports whether every partition is assigned and every member has its share.
+func (g *group) settled(partitions int32) bool {
+	var total int32
+	for _, m := range g.members {
+		if m.assigned.Load() < partitions/int32(len(g.members)) {
+			return false
+		}
+		total += m.assigned.Load()
+	}
+	return total == partitions
+}
+
+func (m *member) gain(_ context.Context, _ *kgo.Client, partitions map[string][]int32) {
+	m.assigned.Add(int32(len(partitions[m.run.topic])))
+}
+
+func (m *member) handOver(ctx context.Context, client *kgo.Client, partitions map[string][]int32) {
+	// A commit that fails only means that the next member reads some events again.
+	_ = client.CommitUncommittedOffsets(ctx)
+	m.lose(ctx, client, partitions)
+}
+
+func (m *member) lose(_ context.Context, _ *kgo.Client, partitions map[string][]int32) {
+	for _, partition := range partitions[m.run.topic] {
+		delete(m.position, partition)
+		m.assigned.Add(-1)
+	}
+}
+
+func (m *member) poll() {
+	defer m.client.CloseAllowingRebalance()
+	for {
+		fetches := m.client.PollFetches(m.run.pollCtx)
+		if m.run.pollCtx.Err() != nil {
+			return
+		}
+		now := m.run.now()
+		fetches.EachError(m.noteError)
+		fetches.EachPartition(func(p kgo.FetchTopicPartition) {
+			if len(p.Records) > 0 {
+				m.check(p.Records, now)
+			}
+		})
+		m.client.AllowRebalance()
+	}
+}
+
+func (m *member) noteError(_ string, partition int32, err error) {
+	if loss := new(kgo.ErrDataLoss); errors.As(err, &loss) {
+		m.run.ledger.wrongf("partition %d: group %d: %v", partition, m.group.index, err)
+		return
+	}
+	m.run.clientErrors.add("read", err)
+}
+
+func (m *member) check(records []*kgo.Record, now time.Duration) {
+	r, partition := m.run, records[0].Partition
+	position, known := m.position[partition]
+	m.events = m.events[:0]
+	for _, record := range records {
+		if known && record.Offset < position {
+			r.ledger.wrongf("partition %d: group %d went back from offset %d to %d without a rebalance",
+				partition, m.group.index, position, record.Offset)
+		}
+		position, known = record.Offset+1, true
+		m.events = append(m.events, fingerprintOf(record))
+	}
+	m.position[partition] = position
+
+	repeats := r.ledger.read(m.group.index, records, m.events)
+	r.repeats.Add(int64(repeats))
+	m.group.read.Add(int64(len(records) - repeats))
+	if m.group.live {
+		m.recordLatencies(records[repeats:], now)
+	}
+}
+
+func (m *member) recordLatencies(records []*kgo.Record, now time.Duration) {
+	m.latencies = m.latencies[:0]
+	for _, record := range records {
+		if due := stampOf(record.Value).due; m.run.measures(due) {
+			m.latencies = append(m.latencies, now-due)
+		}
+	}
+	m.run.dueToRead.record(m.number, m.latencies...)
+}
+
+// joinLiveGroups returns once the groups' first rebalances are over.
+func (r *run) joinLiveGroups(ctx context.Context) error {
+	live := r.groups[:r.Groups]
+	for _, g := range live {
+		if err := r.startGroup(g); err != nil {
+			return err
+		}
+	}
+	for _, g := range live {
+		for !g.settled(r.Partitions) {
+			if !sleep(ctx, pollInterval) {
+				return fmt.Errorf("group %s was never given all its partitions: %w", g.name, ctx.Err())
+			}
+		}
+	}
+	return nil
+}
+
+// tendLateGroups starts those that are due, and notes when each has caught up.
+func (r *run) tendLateGroups(loadOver bool) error {
+	for i, g := range r.groups[r.Groups:] {
+		at := r.LateGroups[i]
+		switch {
+		case g.members == nil && (loadOver || at < r.Duration && r.now() >= r.Warmup+at):
+			g.started = r.now()
+			if err := r.startGroup(g); err != nil {
+				return err
+			}
+		case g.members != nil && g.caughtUp == 0:
+			// Under load a group that is level with the others still has the newest events to read.
+			var slack int64
+			if !loadOver {
+				slack = int64(r.rateAt(r.now()) * pollInterval.Seconds())
+			}
+			if r.ledger.unread(g.index) <= slack {
+				g.caughtUp, g.replayed = r.now(), g.read.Load()
+			}
+		}
+	}
+	return nil
+}

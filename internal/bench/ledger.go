@@ -1,0 +1,208 @@
+package bench
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+const (
+	// maxWrongAnswers is how many are described. All are counted.
+	maxWrongAnswers = 20
+	// pageOffsets is how many offsets a partition's record grows by.
+	pageOffsets = 4096
+
+	acknowledged fingerprint = 1
+)
+
+// A ledger checks the cluster's answers against each other, for 8 bytes an event.
+//
+// A group may read an event before its producer hears the ack, so neither is the reference:
+// the first to see an offset writes its fingerprint, and every later witness must agree.
+type ledger struct {
+	partitions []partitionLedger
+	producers  int
+
+	mu sync.Mutex
+	// unanswered are the appends that failed after being sent. Each may be in the log, once.
+	unanswered map[fingerprint]bool
+	wrong      WrongAnswers
+}
+
+type partitionLedger struct {
+	mu    sync.Mutex
+	pages map[int64]*[pageOffsets]fingerprint
+
+	acks     int64
+	ackedEnd int64 // one past the highest acknowledged offset
+	lastAck  time.Duration
+
+	next         []int64  // by group: the first offset that it has not read
+	readEnd      int64    // the highest of next
+	lastSequence []uint32 // by producer, as of readEnd
+}
+
+// WrongAnswers are the broken promises that a run saw.
+type WrongAnswers struct {
+	Count int64    `json:"count"`
+	First []string `json:"first,omitempty"`
+}
+
+func newLedger(partitions int32, producers, groups int) *ledger {
+	l := &ledger{
+		partitions: make([]partitionLedger, partitions),
+		producers:  producers,
+		unanswered: map[fingerprint]bool{},
+	}
+	for i := range l.partitions {
+		p := &l.partitions[i]
+		p.pages = map[int64]*[pageOffsets]fingerprint{}
+		p.next = make([]int64, groups)
+		p.lastSequence = make([]uint32, producers)
+	}
+	return l
+}
+
+func (p *partitionLedger) at(offset int64) *fingerprint {
+	page := p.pages[offset/pageOffsets]
+	if page == nil {
+		page = new([pageOffsets]fingerprint)
+		p.pages[offset/pageOffsets] = page
+	}
+	return &page[offset%pageOffsets]
+}
+
+// witness reports whether the entry agrees with an event, writing it down if it is the first.
+func witness(entry *fingerprint, event fingerprint) bool {
+	if *entry == 0 {
+		*entry = event
+	}
+	return *entry&^acknowledged == event
+}
+
+func (l *ledger) wrongf(format string, args ...any) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.wrong.Count++; len(l.wrong.First) < maxWrongAnswers {
+		l.wrong.First = append(l.wrong.First, fmt.Sprintf(format, args...))
+	}
+}
+
+// ack records an acknowledgement. It returns how long the partition had gone without one while
+// this append was waiting, which is a stall however quiet the partition is.
+func (l *ledger) ack(r *kgo.Record, event fingerprint, due, now time.Duration) (gap time.Duration) {
+	if r.Offset < 0 {
+		l.wrongf("partition %d: an append was acknowledged with offset %d", r.Partition, r.Offset)
+		return 0
+	}
+	p := &l.partitions[r.Partition]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	entry := p.at(r.Offset)
+	if *entry&acknowledged != 0 {
+		l.wrongf("partition %d: offset %d was acknowledged twice", r.Partition, r.Offset)
+	} else if !witness(entry, event) {
+		l.wrongf("partition %d: offset %d was read as one event and acknowledged for another", r.Partition, r.Offset)
+	}
+	*entry |= acknowledged
+	p.acks++
+	p.ackedEnd = max(p.ackedEnd, r.Offset+1)
+	gap = now - max(due, p.lastAck)
+	p.lastAck = max(p.lastAck, now)
+	return gap
+}
+
+// fail records an append that was sent and not acknowledged.
+func (l *ledger) fail(event fingerprint) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unanswered[event] = true
+}
+
+// read checks records that a group received from one partition, and returns how many of them,
+// from the first, it had received before.
+func (l *ledger) read(group int, records []*kgo.Record, events []fingerprint) (repeats int) {
+	partition := records[0].Partition
+	p := &l.partitions[partition]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, r := range records {
+		if next := p.next[group]; r.Offset < next {
+			repeats++
+		} else if r.Offset > next {
+			l.wrongf("partition %d: group %d skipped from offset %d to %d (lost, or expired before it was read)",
+				partition, group, next, r.Offset)
+		}
+		p.next[group] = max(p.next[group], r.Offset+1)
+		if !witness(p.at(r.Offset), events[i]) {
+			l.wrongf("partition %d: group %d read another event at offset %d than was acknowledged or read there",
+				partition, group, r.Offset)
+		}
+		// Only the foremost group checks the order: the others are checked to read the same.
+		if r.Offset >= p.readEnd {
+			p.readEnd = r.Offset + 1
+			l.checkOrder(p, r)
+		}
+	}
+	return repeats
+}
+
+func (l *ledger) checkOrder(p *partitionLedger, r *kgo.Record) {
+	s := stampOf(r.Value)
+	if s.sequence == 0 || int(s.producer) >= l.producers {
+		l.wrongf("partition %d: offset %d holds something that no producer sent", r.Partition, r.Offset)
+		return
+	}
+	if last := p.lastSequence[s.producer]; s.sequence <= last {
+		l.wrongf("partition %d: offset %d holds producer %d's event %d after its event %d (stored twice, or out of order)",
+			r.Partition, r.Offset, s.producer, s.sequence, last)
+	}
+	p.lastSequence[s.producer] = s.sequence
+}
+
+// unread is how many offsets a group has yet to read before the last acknowledged ones.
+func (l *ledger) unread(group int) (events int64) {
+	for i := range l.partitions {
+		p := &l.partitions[i]
+		p.mu.Lock()
+		events += max(0, p.ackedEnd-p.next[group])
+		p.mu.Unlock()
+	}
+	return events
+}
+
+// audit makes the checks that must wait until every producer and group has stopped.
+func (l *ledger) audit() WrongAnswers {
+	sentUnanswered, neverAcked := int64(len(l.unanswered)), int64(0)
+	for i := range l.partitions {
+		p := &l.partitions[i]
+		neverAcked += max(0, p.ackedEnd-p.acks)
+		for group, next := range p.next {
+			if next < p.ackedEnd {
+				l.wrongf("partition %d: group %d never received the acknowledged offsets %d to %d", i, group, next, p.ackedEnd-1)
+			}
+		}
+		l.auditUnacknowledged(i)
+	}
+	if neverAcked > sentUnanswered {
+		l.wrongf("offsets are not dense: %d were never acknowledged, but only %d appends went unanswered", neverAcked, sentUnanswered)
+	}
+	return l.wrong
+}
+
+func (l *ledger) auditUnacknowledged(partition int) {
+	for number, page := range l.partitions[partition].pages {
+		for i, entry := range page {
+			if entry == 0 || entry&acknowledged != 0 {
+				continue
+			}
+			if !l.unanswered[entry] {
+				l.wrongf("partition %d: offset %d was read, but is neither an acknowledged append nor a failed one",
+					partition, number*pageOffsets+int64(i))
+			}
+			delete(l.unanswered, entry)
+		}
+	}
+}

@@ -1,0 +1,170 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxBufferedBytes bounds what all producers together hold for a cluster that has stalled.
+	// An event that does not fit is a failed append: waiting for room would close the loop.
+	maxBufferedBytes = 2 << 30
+	// connectsAtOnce spares the cluster a storm of connections that no workload asked for.
+	connectsAtOnce = 256
+	// spareFiles are left for groups, meters and the store.
+	spareFiles = 1000
+	// tightIdleTimeout is how soon unused connections close when open files are short.
+	tightIdleTimeout = 4 * time.Second
+)
+
+// A producer is one idempotent client with its own Poisson stream of events.
+type producer struct {
+	run      *run
+	index    int
+	client   *kgo.Client
+	bits     *rand.PCG
+	random   *rand.Rand
+	sequence uint32
+}
+
+// An appendCall is an event on its way. They are pooled, buffers and callback included.
+type appendCall struct {
+	record   kgo.Record
+	producer *producer
+	due      time.Duration
+	event    fingerprint
+	promise  func(*kgo.Record, error)
+}
+
+var appendCalls sync.Pool
+
+// connectProducers has each producer append one event, so that it has its metadata and producer
+// id before the clock starts.
+func (r *run) connectProducers(ctx context.Context, brokers int) error {
+	options := []kgo.Opt{
+		kgo.DefaultProduceTopic(r.topic),
+		kgo.ProducerLinger(r.Linger),
+		kgo.ProducerBatchCompression(kgo.NoCompression()),
+		kgo.RecordPartitioner(kgo.StickyKeyPartitioner(nil)),
+		kgo.MaxBufferedRecords(max(1, maxBufferedBytes/r.EventBytes/r.Producers)),
+		kgo.UnknownTopicRetries(-1),
+	}
+	tight, err := filesAreTight(r.Producers, brokers)
+	if err != nil {
+		return err
+	}
+	if tight {
+		options = append(options, kgo.ConnIdleTimeout(tightIdleTimeout))
+	}
+	connecting, connectCtx := errgroup.WithContext(ctx)
+	connecting.SetLimit(connectsAtOnce)
+	for index := range r.Producers {
+		client, err := r.newClient(options...)
+		if err != nil {
+			return err
+		}
+		bits := rand.NewPCG(rand.Uint64(), rand.Uint64())
+		p := &producer{run: r, index: index, client: client, bits: bits, random: rand.New(bits)}
+		r.producers = append(r.producers, p)
+		connecting.Go(func() error {
+			p.send(beforeLoad)
+			return client.Flush(connectCtx)
+		})
+	}
+	if err := connecting.Wait(); err != nil {
+		return fmt.Errorf("the producers' first appends got no answer: %w", err)
+	}
+	if tight {
+		r.logf("waiting for idle connections to close, to stay within the limit on open files")
+		sleep(ctx, 2*tightIdleTimeout)
+	}
+	return nil
+}
+
+// filesAreTight reports whether producers must let go of their connections for metadata, of which
+// franz-go opens about two beside the one to each broker for appends.
+func filesAreTight(producers, brokers int) (bool, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return false, err
+	}
+	if needed := uint64(producers*max(brokers, 3) + spareFiles); needed > limit.Cur {
+		return false, fmt.Errorf("%d producers and %d brokers need %d open files, and the limit is %d; try --set producers=N",
+			producers, brokers, needed, limit.Cur)
+	}
+	return uint64(producers*(brokers+3)+spareFiles) > limit.Cur, nil
+}
+
+// generate sends each event when it is due. If it falls behind it skips nothing.
+func (p *producer) generate(ctx context.Context) {
+	r := p.run
+	for due := p.after(0); due < r.end(); due = p.after(due) {
+		now := r.now()
+		if due > now {
+			sleep(ctx, due-now)
+			now = r.now()
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if r.measures(due) {
+			r.lateness.record(p.index, now-due)
+		}
+		p.send(due)
+	}
+}
+
+func (p *producer) after(due time.Duration) time.Duration {
+	rate := p.run.rateAt(due) / float64(p.run.Producers)
+	return due + time.Duration(p.random.ExpFloat64()/rate*float64(time.Second))
+}
+
+func (p *producer) send(due time.Duration) {
+	call, _ := appendCalls.Get().(*appendCall)
+	if call == nil || len(call.record.Value) != p.run.EventBytes {
+		call = &appendCall{record: kgo.Record{Value: make([]byte, p.run.EventBytes)}}
+		call.promise = call.finish
+	}
+	key := strconv.AppendInt(call.record.Key[:0], int64(p.run.keys.draw(p.random)), 10)
+	call.record = kgo.Record{Key: key, Value: call.record.Value}
+	p.sequence++
+	stamp{uint32(p.index), p.sequence, due}.fill(call.record.Value, p.bits)
+	call.producer, call.due, call.event = p, due, fingerprintOf(&call.record)
+	p.run.waiting.Add(1)
+	p.client.TryProduce(context.Background(), &call.record, call.promise)
+}
+
+func (c *appendCall) finish(record *kgo.Record, err error) {
+	r, latency := c.producer.run, forever
+	if err == nil {
+		now := r.now()
+		latency = now - c.due
+		r.acked.Add(1)
+		if gap := r.ledger.ack(record, c.event, c.due, now); r.measures(c.due) {
+			r.noteAckGap(gap)
+		}
+	} else {
+		r.failed.Add(1)
+		r.clientErrors.add("append", err)
+		if !errors.Is(err, kgo.ErrMaxBuffered) {
+			r.ledger.fail(c.event)
+		}
+	}
+	if r.measures(c.due) {
+		r.ack.record(c.producer.index, latency)
+	}
+	c.producer = nil
+	if err == nil { // a failed record may still be in a request that is being written
+		appendCalls.Put(c)
+	}
+	r.waiting.Add(-1)
+}

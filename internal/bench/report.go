@@ -1,0 +1,233 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+const (
+	gigabyte        = 1e9
+	secondsPerMonth = 30 * 24 * 3600
+	// maxOwnLateness is the p99 of the generator's lateness beyond which a run is suspect.
+	maxOwnLateness = 20 * time.Millisecond
+)
+
+// dollarsPerMillion are S3 Standard's prices by op. Deletes are free.
+var dollarsPerMillion = map[string]float64{"put": 5, "claim": 5, "list": 5, "get": 0.40}
+
+// A Report is the outcome of a run. Rates and latencies are of the measured window; the checks,
+// the failures and the peak of memory cover the warm-up as well.
+type Report struct {
+	Workload          string `json:"workload"`
+	Brokers           int    `json:"brokers"`
+	CreateTopicMillis Figure `json:"create_topic_ms"`
+
+	DuePerSecond   float64 `json:"due_per_s"`
+	AckedPerSecond float64 `json:"acked_per_s"`
+	ReadPerSecond  float64 `json:"read_per_s"`
+
+	Ack                 Percentiles `json:"ack"`
+	AckedWithin1s       float64     `json:"acked_within_1s"`
+	AckedWithin2s       float64     `json:"acked_within_2s"`
+	LongestAckGapMillis Figure      `json:"longest_ack_gap_ms"`
+	DueToRead           Percentiles `json:"due_to_read"`
+	Replays             []Replay    `json:"replays,omitempty"`
+
+	R    *Unit `json:"r,omitempty"`
+	Cost *Cost `json:"cost,omitempty"`
+
+	// Lateness is from when an event was due until the generator handed it to its client.
+	// It is part of every latency above.
+	Lateness   Percentiles `json:"generator_lateness"`
+	BenchCores float64     `json:"bench_cores"`
+
+	Acked        int64            `json:"acked"`
+	Failed       int64            `json:"failed"`
+	Checked      int64            `json:"reads_checked"`
+	Repeats      int64            `json:"reads_repeated"` // after rebalances, which is allowed
+	ClientErrors map[string]int64 `json:"client_errors,omitempty"`
+	Wrong        WrongAnswers     `json:"wrong_answers"`
+}
+
+// A Unit is R, and the run's latencies in it.
+type Unit struct {
+	BarePut      Percentiles `json:"bare_put"`
+	PutBytes     int64       `json:"put_bytes"`
+	Millis       Figure      `json:"ms"` // the bare put's p99, or the workload's max_r
+	AckP99       Figure      `json:"ack_p99"`
+	DueToReadP99 Figure      `json:"due_to_read_p99"`
+}
+
+// A Replay is how a late group caught up.
+type Replay struct {
+	Seconds            float64 `json:"s"` // joining included
+	MegabytesPerSecond float64 `json:"mb_per_s"`
+}
+
+// Cost is what the nodes used. Each figure per core-second or per GB is charged all their CPU.
+type Cost struct {
+	Nodes                    []NodeCost `json:"nodes"`
+	Cores                    float64    `json:"cores"`
+	EventsPerCoreSecond      float64    `json:"events_per_core_s"`
+	CoreSecondsPerGBAppended float64    `json:"core_s_per_gb_appended"`
+	CoreSecondsPerGBRead     float64    `json:"core_s_per_gb_read"`
+	DollarsPerMonth          float64    `json:"dollars_per_month"` // for store requests
+}
+
+// A NodeCost is one node's part.
+type NodeCost struct {
+	Cores             float64            `json:"cores"`
+	PeakResidentMiB   float64            `json:"peak_resident_mib"`
+	RequestsPerSecond map[string]float64 `json:"store_requests_per_s,omitempty"`
+}
+
+func (r *run) fill(report *Report) {
+	first, last := r.usage.firstTotals, r.usage.lastTotals
+	seconds := (last.at - first.at).Seconds()
+	report.Ack = r.ack.percentiles()
+	report.DuePerSecond = float64(report.Ack.Count) / r.Duration.Seconds()
+	report.AckedPerSecond = ratio(float64(last.acked-first.acked), seconds)
+	report.ReadPerSecond = ratio(float64(last.read-first.read), seconds)
+	report.AckedWithin1s = r.ack.shareWithin(time.Second)
+	report.AckedWithin2s = r.ack.shareWithin(2 * time.Second)
+	report.LongestAckGapMillis = millis(time.Duration(r.longestAckGap.Load()))
+	report.DueToRead = r.dueToRead.percentiles()
+	report.Replays = r.replays()
+	report.R = r.unit(report)
+	report.Cost = r.cost(report, seconds)
+	report.Lateness = r.lateness.percentiles()
+	report.BenchCores = ratio(last.ownCPU-first.ownCPU, seconds)
+	report.Acked, report.Failed, report.Repeats = r.acked.Load(), r.failed.Load(), r.repeats.Load()
+	report.Checked = r.totals().read + report.Repeats
+	report.ClientErrors = r.clientErrors.counts
+	report.Wrong = r.ledger.audit()
+}
+
+func (r *run) replays() (replays []Replay) {
+	for _, g := range r.groups[r.Groups:] {
+		seconds := max(0, g.caughtUp-g.started).Seconds()
+		replays = append(replays, Replay{seconds, ratio(float64(g.replayed)*float64(r.EventBytes)/1e6, seconds)})
+	}
+	return replays
+}
+
+func (r *run) unit(report *Report) *Unit {
+	puts := r.barePuts.percentiles()
+	if puts.P99 == 0 {
+		return nil
+	}
+	unit := puts.P99
+	if r.MaxR > 0 {
+		unit = min(unit, millis(r.MaxR))
+	}
+	return &Unit{puts, r.barePutBytes.Load(), unit, report.Ack.P99 / unit, report.DueToRead.P99 / unit}
+}
+
+func (r *run) cost(report *Report, seconds float64) *Cost {
+	if len(r.Meters) == 0 {
+		return nil
+	}
+	cost := &Cost{}
+	for i, last := range r.usage.last {
+		first := r.usage.first[i]
+		node := NodeCost{
+			Cores:             ratio(last.CPUSeconds-first.CPUSeconds, seconds),
+			PeakResidentMiB:   r.usage.peakResident[i] / (1 << 20),
+			RequestsPerSecond: map[string]float64{},
+		}
+		for op, count := range last.StoreRequests {
+			node.RequestsPerSecond[op] = ratio(count-first.StoreRequests[op], seconds)
+			cost.DollarsPerMonth += node.RequestsPerSecond[op] * secondsPerMonth * dollarsPerMillion[op] / 1e6
+		}
+		cost.Nodes = append(cost.Nodes, node)
+		cost.Cores += node.Cores
+	}
+	eventGB := float64(r.EventBytes) / gigabyte
+	cost.EventsPerCoreSecond = ratio(report.AckedPerSecond, cost.Cores)
+	cost.CoreSecondsPerGBAppended = ratio(cost.Cores, report.AckedPerSecond*eventGB)
+	cost.CoreSecondsPerGBRead = ratio(cost.Cores, report.ReadPerSecond*eventGB)
+	return cost
+}
+
+// Err is nil unless the cluster gave a wrong answer.
+func (r *Report) Err() error {
+	if r.Wrong.Count == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d wrong answers; the first: %s", r.Wrong.Count, r.Wrong.First[0])
+}
+
+// Print writes the report for a person. Its last line is [Report.Summary].
+func (r *Report) Print(w io.Writer) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	row := func(name, format string, args ...any) { fmt.Fprintf(table, name+"\t"+format+"\n", args...) }
+	row("create topic", "%.0f ms", r.CreateTopicMillis)
+	row("events/s", "%.0f due, %.0f acked, %.0f read", r.DuePerSecond, r.AckedPerSecond, r.ReadPerSecond)
+	row("ack", "%v", r.Ack)
+	row("", "%.3f%% within 1 s, %.3f%% within 2 s; longest gap on a partition %.0f ms",
+		100*r.AckedWithin1s, 100*r.AckedWithin2s, r.LongestAckGapMillis)
+	if r.DueToRead.Count > 0 {
+		row("due to read", "%v", r.DueToRead)
+	}
+	for _, replay := range r.Replays {
+		row("late group", "caught up in %.1f s, at %.0f MB/s", replay.Seconds, replay.MegabytesPerSecond)
+	}
+	if r.R != nil {
+		row("bare put", "%v (%d of %d KB); R = %.1f ms", r.R.BarePut, r.R.BarePut.Count, r.R.PutBytes/1000, r.R.Millis)
+	}
+	if r.Cost != nil {
+		r.Cost.print(row)
+	}
+	row("generator", "late by %v; the bench used %.1f cores", r.Lateness, r.BenchCores)
+	row("checked", "%d acks and %d reads (%d repeated after rebalances)", r.Acked, r.Checked, r.Repeats)
+	for _, message := range slices.Sorted(maps.Keys(r.ClientErrors)) {
+		row("error", "%d x %s", r.ClientErrors[message], message)
+	}
+	for _, wrong := range r.Wrong.First {
+		row("WRONG", "%s", wrong)
+	}
+	table.Flush()
+	fmt.Fprintln(w, r.Summary())
+}
+
+func (c *Cost) print(row func(name, format string, args ...any)) {
+	for i, node := range c.Nodes {
+		var requests strings.Builder
+		for _, op := range slices.Sorted(maps.Keys(node.RequestsPerSecond)) {
+			fmt.Fprintf(&requests, ", %.1f %s/s", node.RequestsPerSecond[op], op)
+		}
+		row(fmt.Sprint("node ", i), "%.2f cores, peak %.0f MiB%s", node.Cores, node.PeakResidentMiB, &requests)
+	}
+	row("node CPU", "%.2f cores: %.0f events per core-second; %.2f core-seconds per GB appended, or %.2f per GB read",
+		c.Cores, c.EventsPerCoreSecond, c.CoreSecondsPerGBAppended, c.CoreSecondsPerGBRead)
+	if c.DollarsPerMonth > 0 {
+		row("store requests", "$%.0f a month at S3's prices", c.DollarsPerMonth)
+	}
+}
+
+// Summary is the run in one line.
+func (r *Report) Summary() string {
+	ack := fmt.Sprintf("ack p99 %.1f ms", r.Ack.P99)
+	read := fmt.Sprintf("due-to-read p99 %.1f ms", r.DueToRead.P99)
+	if r.R != nil {
+		ack += fmt.Sprintf(" = %.2f R", r.R.AckP99)
+		read += fmt.Sprintf(" = %.2f R", r.R.DueToReadP99)
+	}
+	parts := []string{fmt.Sprintf("%s: %.0f events/s", r.Workload, r.AckedPerSecond), ack}
+	if r.DueToRead.Count > 0 {
+		parts = append(parts, read)
+	}
+	if r.Cost != nil {
+		parts = append(parts, fmt.Sprintf("%.0f events per core-second", r.Cost.EventsPerCoreSecond))
+	}
+	parts = append(parts, fmt.Sprintf("%d failed, %d wrong", r.Failed, r.Wrong.Count))
+	if r.Lateness.P99 > millis(maxOwnLateness) {
+		parts = append(parts, fmt.Sprintf("BENCH OVERLOADED (its own p99 lateness is %.0f ms)", r.Lateness.P99))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,288 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	setupTimeout   = 2 * time.Minute
+	cleanUpTimeout = 10 * time.Second
+	// drainPatience is how long nothing may move, once the load is over, before what is still
+	// unacknowledged has failed and what is still unread is missing.
+	drainPatience = 30 * time.Second
+	pollInterval  = 100 * time.Millisecond
+	// beforeLoad is the due time of the events that are sent while setting up.
+	beforeLoad = time.Duration(-1)
+	// maxErrorKinds bounds the distinct messages in a report.
+	maxErrorKinds = 10
+)
+
+// A Target is the cluster to measure. Only Brokers is required.
+type Target struct {
+	Brokers []string
+	Meters  []Meter // one for each node
+	Store   Store   // the nodes' store, to measure R
+	// Disturb runs beside the measured window, from its start, and its context ends with it.
+	Disturb func(context.Context) error
+	// Progress gets a line a second.
+	Progress io.Writer
+}
+
+type run struct {
+	Workload
+	Target
+	topic string
+	start atomic.Pointer[time.Time]
+	keys  zipf
+
+	producers   []*producer
+	groups      []*group // the live ones first
+	polling     sync.WaitGroup
+	pollCtx     context.Context
+	stopPolling context.CancelFunc
+
+	ledger *ledger
+	usage  *usageLog
+	// These count from the first event. The histograms hold only the measured window.
+	waiting, acked, failed, repeats    atomic.Int64
+	ack, dueToRead, lateness, barePuts histogram
+	longestAckGap, barePutBytes        atomic.Int64
+	clientErrors                       errorCounts
+}
+
+// Run makes a topic, puts the workload on it, and deletes it. An error means that there is no
+// measurement: wrong answers and failed appends are in the report.
+func Run(ctx context.Context, w Workload, target Target) (*Report, error) {
+	r := newRun(w, target)
+	client, err := kgo.NewClient(kgo.SeedBrokers(r.Brokers...))
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	admin := kadm.NewClient(client)
+	brokers, err := admin.ListBrokers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Workload: w.Name, Brokers: len(brokers)}
+	if report.CreateTopicMillis, err = r.createTopic(ctx, admin); err != nil {
+		return nil, err
+	}
+	defer r.cleanUp(ctx, admin)
+
+	err = r.drive(ctx, len(brokers))
+	r.stopClients()
+	if err != nil {
+		return nil, err
+	}
+	r.fill(report)
+	return report, nil
+}
+
+func newRun(w Workload, target Target) *run {
+	r := &run{
+		Workload: w,
+		Target:   target,
+		topic:    fmt.Sprintf("bench-%08x", rand.Uint32()),
+		keys:     newZipf(w.Keys, w.ZipfExponent),
+		usage:    newUsageLog(target.Meters),
+	}
+	r.startClock()
+	r.pollCtx, r.stopPolling = context.WithCancel(context.Background())
+	for i := range w.Groups + len(w.LateGroups) {
+		r.groups = append(r.groups, &group{index: i, name: fmt.Sprintf("%s-%d", r.topic, i), live: i < w.Groups})
+	}
+	r.ledger = newLedger(w.Partitions, w.Producers, len(r.groups))
+	return r
+}
+
+func (r *run) startClock() { r.start.Store(new(time.Now())) }
+
+func (r *run) now() time.Duration { return time.Since(*r.start.Load()) }
+
+func (r *run) createTopic(ctx context.Context, admin *kadm.Client) (Figure, error) {
+	config := map[string]*string{}
+	for name, value := range r.TopicConfig {
+		config[name] = &value
+	}
+	const defaultReplicas = -1
+	began := time.Now()
+	if _, err := admin.CreateTopic(ctx, r.Partitions, defaultReplicas, config, r.topic); err != nil {
+		return 0, fmt.Errorf("creating topic %s: %w", r.topic, err)
+	}
+	return millis(time.Since(began)), nil
+}
+
+func (r *run) drive(ctx context.Context, brokers int) error {
+	r.logf("%s: connecting %d producers and %d groups to %d brokers", r.Name, r.Producers, r.Groups, brokers)
+	setupCtx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	if err := r.usage.sample(setupCtx); err != nil {
+		return err
+	}
+	if err := r.joinLiveGroups(setupCtx); err != nil {
+		return err
+	}
+	if err := r.connectProducers(setupCtx, brokers); err != nil {
+		return err
+	}
+	if err := r.load(ctx, brokers); err != nil {
+		return err
+	}
+	return r.drain(ctx)
+}
+
+// load runs the warm-up and the measured window.
+func (r *run) load(ctx context.Context, brokers int) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	r.startClock()
+	window, cancel := context.WithTimeout(ctx, r.end())
+	defer cancel()
+	for _, p := range r.producers {
+		tasks.Go(func() error { p.generate(ctx); return nil })
+	}
+	tasks.Go(func() error { r.meter(ctx); return nil })
+	tasks.Go(func() error { r.showProgress(window); return nil })
+	tasks.Go(func() (err error) {
+		for err == nil && sleep(window, pollInterval) {
+			err = r.tendLateGroups(false)
+		}
+		return err
+	})
+	if r.Store != nil {
+		tasks.Go(func() error { r.measureR(window, brokers); return nil })
+	}
+	if r.Disturb != nil {
+		tasks.Go(func() error {
+			if !sleep(window, r.Warmup) {
+				return nil
+			}
+			return r.Disturb(window)
+		})
+	}
+	return tasks.Wait()
+}
+
+// drain waits for the last acks, and for every group to read them, as long as anything moves.
+func (r *run) drain(ctx context.Context) error {
+	left, movedAt, shownAt := int64(-1), r.now(), r.now()
+	for {
+		waiting, unread := r.waiting.Load(), int64(0)
+		for _, g := range r.groups {
+			unread += r.ledger.unread(g.index)
+		}
+		if err := errors.Join(ctx.Err(), r.tendLateGroups(true)); err != nil {
+			return err
+		}
+		if waiting+unread != left {
+			left, movedAt = waiting+unread, r.now()
+		}
+		if waiting+unread == 0 || r.now()-movedAt > drainPatience {
+			return nil
+		}
+		if r.now()-shownAt >= time.Second {
+			shownAt = r.now()
+			r.logf("draining: %d appends unanswered, %d events unread", waiting, unread)
+		}
+		sleep(ctx, pollInterval)
+	}
+}
+
+// stopClients returns once every append has its outcome and no member is checking a read.
+func (r *run) stopClients() {
+	r.stopPolling()
+	var closing errgroup.Group
+	closing.SetLimit(connectsAtOnce)
+	for _, p := range r.producers {
+		closing.Go(func() error { p.client.Close(); return nil })
+	}
+	_ = closing.Wait()
+	r.polling.Wait()
+	for r.waiting.Load() > 0 { // a closed client fails its appends in the background
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (r *run) cleanUp(ctx context.Context, admin *kadm.Client) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
+	defer cancel()
+	if _, err := admin.DeleteTopic(ctx, r.topic); err != nil {
+		r.logf("topic %s is left behind: %v", r.topic, err)
+	}
+	var names []string
+	for _, g := range r.groups {
+		names = append(names, g.name)
+	}
+	_, _ = admin.DeleteGroups(ctx, names...) // an empty group that stays costs next to nothing
+}
+
+func (r *run) showProgress(ctx context.Context) {
+	last := r.totals()
+	for sleep(ctx, time.Second) {
+		now := r.totals()
+		seconds := (now.at - last.at).Seconds()
+		phase := "warming up"
+		if r.measures(last.at) {
+			phase = fmt.Sprintf("ack p99 so far %.0f ms", r.ack.percentiles().P99)
+		}
+		r.logf("%3.0f of %.0f s  acked %7.0f/s  read %8.0f/s  waiting %6d  failed %d  %s",
+			now.at.Seconds(), r.end().Seconds(), float64(now.acked-last.acked)/seconds,
+			float64(now.read-last.read)/seconds, r.waiting.Load(), r.failed.Load(), phase)
+		last = now
+	}
+}
+
+func (r *run) logf(format string, args ...any) {
+	if r.Progress != nil {
+		fmt.Fprintf(r.Progress, format+"\n", args...)
+	}
+}
+
+func (r *run) noteAckGap(gap time.Duration) {
+	for {
+		longest := r.longestAckGap.Load()
+		if int64(gap) <= longest || r.longestAckGap.CompareAndSwap(longest, int64(gap)) {
+			return
+		}
+	}
+}
+
+// sleep reports whether the time passed before the context ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// errorCounts counts the errors that clients returned, by message.
+type errorCounts struct {
+	mu     sync.Mutex
+	counts map[string]int64
+}
+
+func (e *errorCounts) add(doing string, err error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.counts == nil {
+		e.counts = map[string]int64{}
+	}
+	message := doing + ": " + err.Error()
+	if e.counts[message] == 0 && len(e.counts) >= maxErrorKinds {
+		message = "others"
+	}
+	e.counts[message]++
+}

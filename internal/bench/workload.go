@@ -1,0 +1,167 @@
+// Package bench puts a load on any cluster that speaks Kafka's protocol, times it, and checks
+// every answer.
+//
+// The load is open loop: events fall due at random whatever the cluster does, and each is timed
+// from when it was due, so a stall cannot hide by slowing the load. A failed append counts as
+// infinitely late. Every event that a group reads is compared with what was acknowledged.
+//
+// What Kafka's protocol cannot tell comes through two small interfaces, [Meter] and [Store].
+package bench
+
+import (
+	"bytes"
+	"embed"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// A Workload is a load and the cluster that it is meant for. docs/benchmarks.md lists the fields.
+type Workload struct {
+	Name  string `yaml:"-"`
+	About string `yaml:"about"`
+
+	Partitions  int32             `yaml:"partitions"`
+	TopicConfig map[string]string `yaml:"topic_config"`
+
+	Rate     float64       `yaml:"rate"` // events a second, over all producers
+	Burst    Burst         `yaml:"burst"`
+	Warmup   time.Duration `yaml:"warmup"`
+	Duration time.Duration `yaml:"duration"` // of the measured window, which follows the warm-up
+
+	Producers    int           `yaml:"producers"`
+	Linger       time.Duration `yaml:"linger"`
+	EventBytes   int           `yaml:"event_bytes"`
+	Keys         int           `yaml:"keys"`
+	ZipfExponent float64       `yaml:"zipf_exponent"`
+	StockClients bool          `yaml:"stock_clients"` // leave out RecommendedOptions
+
+	Groups  int `yaml:"groups"` // that read live
+	Members int `yaml:"members"`
+	// LateGroups each start this long into the measured window, and replay from the beginning.
+	// Those that are due after its end start when the load does end.
+	LateGroups []time.Duration `yaml:"late_groups"`
+
+	// MaxR caps R, so that neither a busy machine nor an injected tail flatters a figure given in R.
+	MaxR time.Duration `yaml:"max_r"`
+
+	Cluster Cluster `yaml:"cluster"`
+}
+
+// A Burst replaces the rate for part of the measured window.
+type Burst struct {
+	Rate float64       `yaml:"rate"`
+	At   time.Duration `yaml:"at"`
+	For  time.Duration `yaml:"for"`
+}
+
+// A Cluster is for whoever starts one for the workload. [Run] does not look at it.
+type Cluster struct {
+	Nodes         int           `yaml:"nodes"`
+	Cores         int           `yaml:"cores"` // a node; 0 leaves nodes unpinned
+	Memory        string        `yaml:"memory"`
+	NodeFlags     string        `yaml:"node_flags"`
+	StoreFlags    string        `yaml:"store_flags"`
+	KillBusiestAt time.Duration `yaml:"kill_busiest_at"` // into the measured window; 0 for never
+}
+
+//go:embed defaults.yaml workloads/*.yaml
+var builtIn embed.FS
+
+// WorkloadNames lists the workloads that are built in.
+func WorkloadNames() []string {
+	files, _ := fs.Glob(builtIn, "workloads/*.yaml") // fails only on a bad pattern
+	for i, file := range files {
+		files[i] = workloadName(file)
+	}
+	return files
+}
+
+func workloadName(file string) string {
+	return strings.TrimSuffix(filepath.Base(file), filepath.Ext(file))
+}
+
+// LoadWorkload reads a built-in workload or a file, and then applies overrides such as
+// "rate=1000" and "cluster.nodes=2".
+func LoadWorkload(nameOrFile string, overrides ...string) (Workload, error) {
+	text, err := builtIn.ReadFile("workloads/" + nameOrFile + ".yaml")
+	if err != nil {
+		text, err = os.ReadFile(nameOrFile)
+	}
+	if err != nil {
+		return Workload{}, fmt.Errorf("workload %q is neither a readable file nor one of: %s",
+			nameOrFile, strings.Join(WorkloadNames(), ", "))
+	}
+	defaults, _ := builtIn.ReadFile("defaults.yaml")
+	w := Workload{Name: workloadName(nameOrFile)}
+	if err := errors.Join(w.merge(defaults), w.merge(text)); err != nil {
+		return Workload{}, fmt.Errorf("workload %s: %w", nameOrFile, err)
+	}
+	for _, override := range overrides {
+		if err := w.override(override); err != nil {
+			return Workload{}, fmt.Errorf("%s: %w", override, err)
+		}
+	}
+	if err := w.validate(); err != nil {
+		return Workload{}, fmt.Errorf("workload %s: %w", nameOrFile, err)
+	}
+	return w, nil
+}
+
+func (w *Workload) merge(text []byte) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	err := decoder.Decode(w)
+	var fields *yaml.TypeError
+	switch {
+	case errors.As(err, &fields):
+		return fmt.Errorf("%s; docs/benchmarks.md lists the fields", strings.Join(fields.Errors, "; "))
+	case errors.Is(err, io.EOF):
+		return nil
+	}
+	return err
+}
+
+func (w *Workload) override(setting string) error {
+	field, value, ok := strings.Cut(setting, "=")
+	if !ok {
+		return errors.New("want FIELD=VALUE, such as rate=1000")
+	}
+	// Only the first dot nests: the names in topic_config have dots of their own.
+	return w.merge([]byte(strings.Replace(field, ".", ":\n  ", 1) + ": " + value))
+}
+
+func (w *Workload) validate() error {
+	switch {
+	case w.Partitions < 1 || w.Producers < 1 || w.Keys < 1 || w.Members < 1:
+		return errors.New("partitions, producers, keys and members must each be at least 1")
+	case w.Rate <= 0 || w.Duration <= 0 || w.Burst.For > 0 && w.Burst.Rate <= 0:
+		return errors.New("rate, duration and a burst's rate must be above 0")
+	case w.Warmup < 0 || w.Groups < 0:
+		return errors.New("warmup and groups cannot be negative")
+	case w.EventBytes < stampBytes:
+		return fmt.Errorf("event_bytes must be at least %d", stampBytes)
+	case w.Members > int(w.Partitions):
+		return errors.New("a group cannot use more members than there are partitions")
+	}
+	return nil
+}
+
+// end is when the load stops. Like every time in a run, it counts from the start of the warm-up.
+func (w *Workload) end() time.Duration { return w.Warmup + w.Duration }
+
+func (w *Workload) measures(due time.Duration) bool { return due >= w.Warmup }
+
+func (w *Workload) rateAt(t time.Duration) float64 {
+	if start := w.Warmup + w.Burst.At; t >= start && t < start+w.Burst.For {
+		return w.Burst.Rate
+	}
+	return w.Rate
+}

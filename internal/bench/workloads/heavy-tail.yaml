@@ -1,0 +1,4 @@
+about: One store request in a hundred takes 0.5 to 2 s. The target is ack p99 within 2.5 R of the plain store.
+rate: 50000
+producers: 200
+duration: 60s

@@ -1,0 +1,5 @@
+about: The heavy tail, and 90 MB/s a request. The target is ack p99 under 500 ms.
+rate: 150000
+producers: 200
+duration: 60s
+max_r: 0s
