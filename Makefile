@@ -41,3 +41,22 @@ fuzz: ## Run every fuzz test for FUZZTIME (10s), several at once
 .PHONY: vulncheck
 vulncheck: ## Look for known vulnerabilities in what the binary uses (needs the internet)
 	go run $(GOVULNCHECK) ./...
+
+WORKLOAD ?= smoke
+ROUNDS ?= 2
+KAFKA_LIBS := .cache/kafka-server
+BENCHMARK = go run ./test/benchmark --workload '$(WORKLOAD)' $(addprefix --set ,$(SET)) \
+	--node-binary '$(NODE_BINARY)' --node-flags '$(NODE_FLAGS)' $(BENCH_FLAGS)
+
+.PHONY: bench
+bench: build ## Start a cluster and run WORKLOAD on it (docs/benchmarks.md)
+	@$(BENCHMARK)
+
+.PHONY: bench-kafka
+bench-kafka: build $(KAFKA_LIBS) ## Run WORKLOAD on Apache Kafka and on Driftlog in turn (needs Java 17 and Maven)
+	@$(BENCHMARK) --kafka-libs $(KAFKA_LIBS) --rounds $(ROUNDS)
+
+$(KAFKA_LIBS): test/benchmark/kafka/pom.xml
+	rm -rf $@ $@.partial
+	mvn --batch-mode --quiet --file $< dependency:copy-dependencies -DoutputDirectory=$(abspath $@.partial)
+	mv $@.partial $@

@@ -16,4 +16,3 @@ cluster:
   nodes: 4
   cores: 2
   memory: 2GiB
-  store_flags: --latency 30ms..150ms

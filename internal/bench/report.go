@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -162,8 +163,11 @@ func (r *Report) Err() error {
 	return fmt.Errorf("%d wrong answers; the first: %s", r.Wrong.Count, r.Wrong.First[0])
 }
 
-// Print writes the report for a person. Its last line is [Report.Summary].
-func (r *Report) Print(w io.Writer) {
+// Write writes the report as one line of JSON, or for a person, ending in [Report.Summary].
+func (r *Report) Write(w io.Writer, asJSON bool) error {
+	if asJSON {
+		return json.NewEncoder(w).Encode(r)
+	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	row := func(name, format string, args ...any) { fmt.Fprintf(table, name+"\t"+format+"\n", args...) }
 	row("create topic", "%.0f ms", r.CreateTopicMillis)
@@ -191,8 +195,8 @@ func (r *Report) Print(w io.Writer) {
 	for _, wrong := range r.Wrong.First {
 		row("WRONG", "%s", wrong)
 	}
-	table.Flush()
-	fmt.Fprintln(w, r.Summary())
+	fmt.Fprintln(table, r.Summary())
+	return table.Flush()
 }
 
 func (c *Cost) print(row func(name, format string, args ...any)) {

@@ -68,7 +68,7 @@ type Cluster struct {
 	Cores         int           `yaml:"cores"` // a node; 0 leaves nodes unpinned
 	Memory        string        `yaml:"memory"`
 	NodeFlags     string        `yaml:"node_flags"`
-	StoreFlags    string        `yaml:"store_flags"`
+	StoreFlags    string        `yaml:"store_flags"`     // of "driftlog store", whose latency is 30 to 150 ms otherwise
 	KillBusiestAt time.Duration `yaml:"kill_busiest_at"` // into the measured window; 0 for never
 }
 

@@ -3,3 +3,4 @@ rate: 150000
 producers: 200
 duration: 60s
 max_r: 0s
+cluster: {store_flags: --tail-share 0.01 --tail-delay 500ms..2s --transfer-mbps 90}

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"driftlog/internal/bench"
+	"driftlog/internal/localcluster"
+	"driftlog/internal/localstore"
+	"driftlog/internal/store"
+)
+
+func (r *rig) runDriftlog(ctx context.Context, w bench.Workload) (*bench.Report, error) {
+	dir, err := r.newLogDir(w.Name)
+	if err != nil {
+		return nil, err
+	}
+	shape := w.Cluster
+	node := localcluster.Options{
+		Binary: r.nodeBinary,
+		Flags:  strings.Fields(fmt.Sprint("--memory ", shape.Memory, " ", shape.NodeFlags, " ", r.nodeFlags)),
+	}
+	if shape.Cores > 0 {
+		node.Env = []string{fmt.Sprint("GOMAXPROCS=", shape.Cores)} // also where they cannot be pinned
+	}
+	cluster, err := localcluster.Start(ctx, localcluster.Config{
+		Binary: r.binary, Dir: dir, Node: node,
+		InMemory: true, Latency: localstore.DefaultLatency,
+		Store: localcluster.Options{Flags: strings.Fields(shape.StoreFlags), CPUs: r.cores.others},
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Stop() // how a cluster stops is no part of the measurement
+
+	var target bench.Target
+	var nodes nodeSet
+	for _, cores := range r.cores.nodes {
+		node, err := cluster.NewNode()
+		if err != nil {
+			return nil, err
+		}
+		node.CPUs = cores
+		nodes = append(nodes, &node.Process)
+		target.Brokers = append(target.Brokers, node.KafkaAddr)
+		target.Meters = append(target.Meters, bench.MetricsMeter(node.HTTPAddr))
+		fmt.Fprintf(os.Stderr, "%s: Kafka on %s, http://%s\n", node.Name, node.KafkaAddr, node.HTTPAddr)
+	}
+	if err := localcluster.StartNodes(ctx, cluster.Nodes()...); err != nil {
+		return nil, err
+	}
+	if err := awaitBrokers(ctx, target.Brokers, nodes); err != nil {
+		return nil, err
+	}
+	if target.Store, err = openStore(ctx, cluster); err != nil {
+		return nil, err
+	}
+	return r.measure(ctx, w, target, nodes)
+}
+
+func openStore(ctx context.Context, cluster *localcluster.Cluster) (store.Bucket, error) {
+	for _, entry := range cluster.Environment("bench") {
+		if name, value, _ := strings.Cut(entry, "="); strings.HasPrefix(name, "AWS_") {
+			os.Setenv(name, value) // the S3 client takes credentials from nowhere else
+		}
+	}
+	return store.Open(ctx, cluster.StoreURL, store.OpenOptions{S3Endpoint: cluster.StoreEndpoint})
+}

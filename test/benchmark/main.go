@@ -1,0 +1,92 @@
+// Benchmark starts a cluster of the shape that a workload describes, on this machine, and runs the
+// workload on it. It is what "make bench" and "make bench-kafka" run: see docs/benchmarks.md.
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/pflag"
+
+	"driftlog/internal/bench"
+)
+
+// A rig is the machine and the programs that clusters are made of.
+type rig struct {
+	binary, nodeBinary, nodeFlags string
+	kafkaLibs, kafkaDir           string
+	logDir                        string
+	json                          bool
+	cores                         corePlan
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "benchmark:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context) error {
+	var r rig
+	name := pflag.String("workload", "smoke", "a workload's name, or a file")
+	overrides := pflag.StringArray("set", nil, "change a field of the workload, as FIELD=VALUE")
+	rounds := pflag.Int("rounds", 2, "how often each side of a comparison runs")
+	pflag.StringVar(&r.binary, "binary", "./driftlog", "the program that runs the store and the nodes")
+	pflag.StringVar(&r.nodeBinary, "node-binary", "", "another program for the nodes, such as an old commit's")
+	pflag.StringVar(&r.nodeFlags, "node-flags", "", "flags for every node, after the workload's")
+	pflag.StringVar(&r.kafkaLibs, "kafka-libs", "", "compare with the Apache Kafka whose jars are in this folder")
+	pflag.StringVar(&r.kafkaDir, "kafka-dir", "/dev/shm", "where Kafka keeps its logs: a tmpfs")
+	pflag.StringVar(&r.logDir, "log-dir", ".cache/bench", "where each run leaves a folder with its processes' output")
+	pflag.BoolVar(&r.json, "json", false, "print each report as a line of JSON")
+	pflag.Parse()
+
+	w, err := bench.LoadWorkload(*name, *overrides...)
+	if err != nil {
+		return err
+	}
+	if r.cores, err = reserveCores(w.Cluster); err != nil {
+		return err
+	}
+	bench.SpareTheCollector()
+	if r.kafkaLibs != "" {
+		return r.compare(ctx, w, *rounds)
+	}
+	_, err = r.runDriftlog(ctx, w)
+	return err
+}
+
+// newLogDir makes the folder for one run's output.
+func (r *rig) newLogDir(name string) (string, error) {
+	if err := os.MkdirAll(r.logDir, 0o755); err != nil {
+		return "", err
+	}
+	dir, err := os.MkdirTemp(r.logDir, name+"-")
+	fmt.Fprintln(os.Stderr, "logs are in", dir)
+	return dir, err
+}
+
+// measure runs the workload on nodes that are up, and prints the report.
+func (r *rig) measure(ctx context.Context, w bench.Workload, target bench.Target, nodes nodeSet) (*bench.Report, error) {
+	target.Progress = os.Stderr
+	var killed int
+	if at := w.Cluster.KillBusiestAt; at > 0 {
+		target.Disturb = func(window context.Context) (err error) {
+			killed, err = nodes.killBusiest(window, at)
+			return err
+		}
+	}
+	report, err := bench.Run(ctx, w, target)
+	crash := nodes.crashed(killed)
+	if err != nil {
+		return nil, cmp.Or(crash, err)
+	}
+	return report, cmp.Or(report.Write(os.Stdout, r.json), crash, report.Err())
+}
