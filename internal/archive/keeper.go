@@ -1,0 +1,223 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+const (
+	// maxReleasePacks bounds the packs that one round of trims may free.
+	maxReleasePacks = 256
+	// sweepKeys is how many packs one step of a sweep looks at.
+	sweepKeys = 256
+	// headGuessBytes is enough for the head of most packs.
+	headGuessBytes = 16 << 10
+)
+
+// A Keeper retires the packs of one lane.
+//
+// There is one rule. A pack is dead if its notice can no longer come, and no root points at it
+// from the released offset on. That covers packs that have expired, been merged, or lost their
+// topic, and those that a crash or a zombie never announced. A pack that is dead in one committed
+// History is dead in all later ones, so a Keeper that has lost its lane still does no harm.
+type Keeper struct {
+	Index
+	Lane  format.LaneID
+	Epoch format.Epoch
+}
+
+// A Log is what retention needs to know about a partition, besides its root.
+type Log struct {
+	Partition     format.Partition
+	Start         int64
+	UnpackedBytes int64
+	Retention     Retention
+}
+
+// Expire returns the trims that retention calls for, and those that catch up with the logs'
+// starts. Once they are committed, the freed packs can be given to [Keeper.Bury].
+//
+// The store's clock as last seen is never ahead of the truth, so nothing goes early.
+func (k Keeper) Expire(ctx context.Context, h *History, logs []Log) (trims []format.Trim, freed []format.PackID, err error) {
+	now := k.Client.Time().UnixMilli()
+	var packs map[format.PackID]bool
+	err = k.run(ctx, store.Collect, func(w *walk) {
+		trims, packs = nil, map[format.PackID]bool{}
+		for _, log := range logs {
+			root := h.Root(log.Partition)
+			if root == nil {
+				continue
+			}
+			trim := format.Trim{Partition: log.Partition, Start: max(w.startByAge(root, log, now), w.startBySize(root, log))}
+			trim.Released = w.release(root, trim.Start, packs)
+			if trim.Start > log.Start || trim.Released > root.Released {
+				trims = append(trims, trim)
+			}
+		}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return trims, slices.SortedFunc(maps.Keys(packs), format.PackID.Compare), nil
+}
+
+// startByAge passes the sections that have been kept for long enough.
+func (w *walk) startByAge(root *format.Root, log Log, now int64) int64 {
+	start := log.Start
+	if log.Retention.Millis < 0 {
+		return start
+	}
+	w.visit(root, start, func(ref format.Ref) step {
+		switch {
+		case now-ref.Stamp >= log.Retention.Millis:
+			start = ref.End
+			return pass
+		case ref.Level > format.SectionLevel:
+			return enter
+		}
+		return stop
+	})
+	return start
+}
+
+// startBySize passes chunks for as long as what follows them is still enough.
+func (w *walk) startBySize(root *format.Root, log Log) int64 {
+	if log.Retention.Bytes < 0 {
+		return log.Start
+	}
+	keep := log.Retention.Bytes - log.UnpackedBytes
+	for refs := root.Refs; ; {
+		last := len(refs) - 1
+		for ; last >= 0 && keep > refs[last].Bytes; last-- {
+			keep -= refs[last].Bytes
+		}
+		switch {
+		case last < 0 || refs[last].End <= log.Start:
+			return log.Start
+		case keep <= 0:
+			return refs[last].End
+		case refs[last].Level == format.ChunkLevel:
+			return max(log.Start, refs[last].Base)
+		}
+		refs, _ = w.children(root.Partition, refs[last])
+	}
+}
+
+// release passes the sections that end by start, and adds their packs to packs while there is room.
+func (w *walk) release(root *format.Root, start int64, packs map[format.PackID]bool) (released int64) {
+	released = root.Released
+	w.visit(root, released, func(ref format.Ref) step {
+		switch {
+		case max(ref.Base, released) >= start:
+			return stop
+		case ref.Level > format.SectionLevel:
+			return enter
+		case ref.End > start || !packs[ref.Pack] && len(packs) == maxReleasePacks:
+			return stop
+		}
+		released, packs[ref.Pack] = ref.End, true
+		return pass
+	})
+	return released
+}
+
+// Sweep lists some packs and buries the dead ones. It starts after a key, and returns the key to
+// start after next time, which is empty once it has seen them all.
+func (k Keeper) Sweep(ctx context.Context, committed *History, afterKey string) (nextKey string, buried int, err error) {
+	listed := store.Do(ctx, k.Client, store.Request{
+		Op: store.List, Class: store.Collect, Key: format.PacksPrefix(k.Lane), After: afterKey, Limit: sweepKeys,
+	})
+	if listed.Err != nil {
+		return afterKey, 0, listed.Err
+	}
+	var packs []format.PackID
+	for _, object := range listed.Objects {
+		if id, ok := format.ParsePackKey(object.Key); ok {
+			packs = append(packs, id)
+		}
+	}
+	if len(listed.Objects) == sweepKeys {
+		nextKey = listed.Objects[sweepKeys-1].Key
+	}
+	buried, err = k.Bury(ctx, committed, packs)
+	return nextKey, buried, err
+}
+
+// Bury deletes those of the suspects that are dead. One whose head is damaged is left alone and
+// reported. If Bury never runs, a sweep does its work.
+func (k Keeper) Bury(ctx context.Context, committed *History, suspects []format.PackID) (buried int, err error) {
+	suspects = slices.DeleteFunc(slices.Clone(suspects), func(id format.PackID) bool { return !k.decided(committed, id) })
+	packs, damage := k.readHeads(ctx, suspects)
+	var dead []string
+	err = k.run(ctx, store.Collect, func(w *walk) {
+		dead = nil
+		for _, pack := range packs {
+			if !w.needs(committed, pack) {
+				dead = append(dead, pack.ID.Key())
+			}
+		}
+	})
+	if err == nil && len(dead) > 0 {
+		err = store.Do(ctx, k.Client, store.Request{Op: store.Delete, Class: store.Collect, Keys: dead}).Err
+	}
+	if err != nil {
+		return 0, err
+	}
+	return len(dead), damage
+}
+
+// decided reports whether h has seen a pack's notice, if there will ever be one. Packs that came
+// with a moved partition are for their own lane to decide.
+func (k Keeper) decided(h *History, id format.PackID) bool {
+	return id.Lane == k.Lane && (id.Epoch < k.Epoch || id.Compare(h.next) < 0)
+}
+
+// needs reports whether an index points at one of a pack's sections, or may do so.
+func (w *walk) needs(h *History, pack *format.Pack) bool {
+	return slices.ContainsFunc(pack.Sections, func(s format.Section) bool {
+		root, last := h.Root(s.Partition), s.Refs[len(s.Refs)-1].End-1
+		if root == nil || last < root.Released {
+			return false
+		}
+		found, done := w.sections(root, last, 1)
+		return !done || len(found) > 0 && found[0].Pack == pack.ID
+	})
+}
+
+// readHeads returns the heads of those packs that exist and can be read.
+func (k Keeper) readHeads(ctx context.Context, ids []format.PackID) (packs []*format.Pack, failures error) {
+	get := func(id format.PackID, length int) store.Pending {
+		return k.Client.Start(ctx, getRequest(format.Ref{Pack: id, Length: int64(length)}, store.Collect))
+	}
+	gets := make([]store.Pending, len(ids))
+	for i, id := range ids {
+		gets[i] = get(id, headGuessBytes)
+	}
+	for i, id := range ids {
+		if _, headBytes, err := format.Peek(gets[i].Wait().Data); err == nil && headBytes > headGuessBytes {
+			gets[i] = get(id, headBytes)
+		}
+	}
+	for i, id := range ids {
+		got := gets[i].Wait()
+		if !got.Found {
+			failures = errors.Join(failures, got.Err)
+			continue
+		}
+		pack, err := format.DecodePack(got.Data)
+		if err == nil && pack.ID != id {
+			err = format.Damaged("calls itself %s", pack.ID.Key())
+		}
+		if err != nil {
+			failures = errors.Join(failures, format.InObject(id.Key(), err))
+			continue
+		}
+		packs = append(packs, pack)
+	}
+	return packs, failures
+}

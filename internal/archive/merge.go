@@ -1,0 +1,140 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// A quiet lane writes a tiny pack twice a minute, 40,000 of them in 14 days. So the newest small
+// packs are merged, eight at a time, and the results again, while their refs are still in the roots.
+const (
+	mergeFanIn = 8
+	// maxMerges makes the largest merged pack 512 of the smallest: about three hours.
+	maxMerges = 3
+	// maxMergeBytes bounds the memory of a merge.
+	maxMergeBytes = 32 << 20
+	// A merged pack expires with its newest event. It spans at most this fraction of its
+	// retention, so its oldest outstays by 2%.
+	mergeSpansPerRetention = 64
+	maxMergeSpan           = 6 * time.Hour
+)
+
+// A source is what one pack contributes to a merge.
+type source struct {
+	format.Ref // any one of its sections', with Bytes for them all
+	partitions []format.Partition
+}
+
+// Merge copies some of the newest small packs into one, if there are enough of them. Once the
+// notice is committed, the sources can be given to [Keeper.Bury]. Usually there are none.
+func (p *Packer) Merge(ctx context.Context, h *History, retention func(format.Partition) Retention) (notice format.PackNotice, sources []format.PackID, err error) {
+	for _, class := range groupBy(h.Roots(), func(r *format.Root) Retention { return retention(r.Partition) }) {
+		chosen := chooseSources(newestSections(class, p.next.Lane), retention(class[0].Partition))
+		if len(chosen) == 0 {
+			continue
+		}
+		runs, err := p.readSources(ctx, chosen)
+		if err != nil {
+			return notice, nil, err
+		}
+		var stamp int64
+		var merges uint8
+		for _, s := range chosen {
+			sources, stamp, merges = append(sources, s.Pack), max(stamp, s.Stamp), max(merges, s.Merges+1)
+		}
+		notice, put := p.start(ctx, h, runs, stamp, merges)
+		return notice, sources, put.Wait().Err
+	}
+	return notice, nil, nil
+}
+
+// newestSections returns, oldest first, the packs whose sections end the roots. Merging any
+// number of the last ones replaces a suffix of each root.
+func newestSections(roots []*format.Root, lane format.LaneID) []source {
+	var entries []format.PackEntry
+	for _, root := range roots {
+		for i, ref := range slices.Backward(root.Refs) {
+			if ref.Level != format.SectionLevel || ref.Pack.Lane != lane {
+				break
+			}
+			entries = append(entries, format.PackEntry{Partition: root.Partition, Ref: ref})
+			if i > 0 && root.Refs[i-1].End != ref.Base {
+				break // a section has no gaps
+			}
+		}
+	}
+	var sources []source
+	for _, pack := range groupBy(entries, func(e format.PackEntry) format.PackID { return e.Ref.Pack }) {
+		s := source{Ref: pack[0].Ref}
+		s.Bytes = 0
+		for _, entry := range pack {
+			s.Bytes, s.partitions = s.Bytes+entry.Ref.Bytes, append(s.partitions, entry.Partition)
+		}
+		sources = append(sources, s)
+	}
+	slices.SortFunc(sources, func(a, b source) int { return a.Pack.Compare(b.Pack) })
+	return sources
+}
+
+// chooseSources returns the shortest suffix that has mergeFanIn packs merged equally often, and
+// none merged more often.
+func chooseSources(sources []source, retention Retention) []source {
+	span := maxMergeSpan.Milliseconds()
+	if retention.Millis >= 0 {
+		span = min(span, retention.Millis/mergeSpansPerRetention)
+	}
+	var bytes int64
+	var merges uint8
+	alike := 0
+	for i, s := range slices.Backward(sources) {
+		if s.Merges > merges {
+			merges, alike = s.Merges, 0
+		}
+		if s.Merges == merges {
+			alike++
+		}
+		bytes += s.Bytes
+		if merges == maxMerges || bytes > maxMergeBytes || sources[len(sources)-1].Stamp-s.Stamp > span {
+			break
+		}
+		if alike == mergeFanIn {
+			return sources[i:]
+		}
+	}
+	return nil
+}
+
+// readSources returns the sources' chunks, checked. A small pack is read whole; one that is
+// large because of partitions that are not being merged is read in two steps.
+func (p *Packer) readSources(ctx context.Context, sources []source) (runs []Run, err error) {
+	var gets []store.Pending
+	for _, s := range sources {
+		front := s.Ref
+		front.Length += s.Bytes
+		gets = append(gets, p.client.Start(ctx, getRequest(front, store.Pack)))
+	}
+	for i, s := range sources {
+		got := gets[i].Wait()
+		head, err := openPiece(s.Ref, cut(got, 0, s.Length))
+		if err != nil {
+			return nil, err
+		}
+		for _, partition := range s.partitions {
+			for _, chunk := range head.of(partition) {
+				data := cut(got, chunk.At, chunk.Length)
+				if int64(len(data.Data)) < chunk.Length {
+					data = store.Do(ctx, p.client, getRequest(chunk, store.Pack))
+				}
+				if err := check(chunk, data); err != nil {
+					return nil, err
+				}
+				runs = append(runs, Run{partition, data.Data})
+			}
+		}
+	}
+	return runs, nil
+}

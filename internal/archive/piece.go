@@ -1,0 +1,146 @@
+package archive
+
+import (
+	"container/list"
+	"errors"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// ErrMissing means that the index points at a pack that is not in the store. That is damage,
+// unless the index has changed since.
+var ErrMissing = errors.New("missing")
+
+// A place identifies the bytes that a ref points at.
+type place struct {
+	pack format.PackID
+	at   int64
+}
+
+func placeOf(ref format.Ref) place { return place{ref.Pack, ref.At} }
+
+func getRequest(ref format.Ref, class store.Class) store.Request {
+	return store.Request{Op: store.Get, Class: class, Key: ref.Pack.Key(), Range: store.Range{Offset: ref.At, Length: ref.Length}}
+}
+
+// cut narrows the result of a get to part of its data.
+func cut(got store.Result, at, length int64) store.Result {
+	size := int64(len(got.Data))
+	got.Data = got.Data[min(at, size):min(at+length, size)]
+	return got
+}
+
+// check returns an error unless a get brought what ref points at.
+func check(ref format.Ref, got store.Result) error {
+	switch {
+	case got.Err != nil:
+		return got.Err
+	case !got.Found:
+		return format.InObject(ref.Pack.Key(), ErrMissing)
+	}
+	return ref.Check(got.Data)
+}
+
+// A piece is what a ref points at, checked and decoded: a page, a pack's head, or a chunk.
+type piece struct {
+	sections []format.Section // in partition order; a page has one
+	batches  []byte
+}
+
+func openPiece(ref format.Ref, got store.Result) (*piece, error) {
+	if err := check(ref, got); err != nil {
+		return nil, err
+	}
+	switch ref.Level {
+	case format.ChunkLevel:
+		return &piece{batches: got.Data}, nil
+	case format.SectionLevel:
+		pack, err := format.DecodePack(got.Data)
+		if err != nil {
+			return nil, format.InObject(ref.Pack.Key(), err)
+		}
+		return &piece{sections: pack.Sections}, nil
+	}
+	page, err := format.DecodePage(got.Data)
+	if err != nil {
+		return nil, format.InObject(ref.Pack.Key(), err)
+	}
+	return &piece{sections: []format.Section{page}}, nil
+}
+
+// from returns the sections of partition p and later ones.
+func (c *piece) from(p format.Partition) []format.Section {
+	i, _ := slices.BinarySearchFunc(c.sections, p, func(s format.Section, p format.Partition) int { return s.Partition.Compare(p) })
+	return c.sections[i:]
+}
+
+// of returns the refs of one partition.
+func (c *piece) of(p format.Partition) []format.Ref {
+	if sections := c.from(p); len(sections) > 0 && sections[0].Partition == p {
+		return sections[0].Refs
+	}
+	return nil
+}
+
+// entryBytes is roughly what it takes to keep track of something in a cache.
+const entryBytes = 256
+
+func (c *piece) memoryBytes() int64 {
+	size := entryBytes + len(c.sections)*int(unsafe.Sizeof(format.Section{}))
+	for _, s := range c.sections {
+		size += cap(s.Refs) * int(unsafe.Sizeof(format.Ref{}))
+	}
+	return int64(size)
+}
+
+// IndexCacheBytes is the most memory that a node needs to give its IndexCache: about 500 heads
+// of full packs, or 3,000 pages.
+const IndexCacheBytes = 32 << 20
+
+// An IndexCache holds the pages and heads that a node used last. It is safe for concurrent use,
+// and what it evicts depends only on the order of the calls.
+type IndexCache struct {
+	mu        sync.Mutex
+	roomBytes int64
+	byPlace   map[place]*list.Element
+	byUse     list.List // of cachedPiece, the least recently used first
+}
+
+type cachedPiece struct {
+	place
+	*piece
+}
+
+func NewIndexCache(maxBytes int64) *IndexCache {
+	return &IndexCache{roomBytes: maxBytes, byPlace: map[place]*list.Element{}}
+}
+
+func (c *IndexCache) get(at place) *piece {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	element := c.byPlace[at]
+	if element == nil {
+		return nil
+	}
+	c.byUse.MoveToBack(element)
+	return element.Value.(cachedPiece).piece
+}
+
+func (c *IndexCache) add(at place, p *piece) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byPlace[at] != nil {
+		return
+	}
+	c.byPlace[at] = c.byUse.PushBack(cachedPiece{at, p})
+	c.roomBytes -= p.memoryBytes()
+	for c.roomBytes < 0 && c.byUse.Len() > 1 {
+		oldest := c.byUse.Remove(c.byUse.Front()).(cachedPiece)
+		delete(c.byPlace, oldest.place)
+		c.roomBytes += oldest.memoryBytes()
+	}
+}

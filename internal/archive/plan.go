@@ -1,0 +1,319 @@
+package archive
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// A pack holds only a few hundred kilobytes of an average partition, so a replay is cheap only
+// if neighbouring partitions are read by one get. They would drift apart if each were read at
+// its own pace. So a replay reads ahead pack by pack, oldest first, and each get takes along
+// every neighbour whose cursor has reached that pack. Each replay has a share of the memory, so
+// a slow consumer holds up only itself.
+const (
+	// maxGetBytes takes a tenth of a second on one connection to S3.
+	maxGetBytes = 8 << 20
+	// getsPerShare is how many gets a replay can have under way even when memory is short.
+	getsPerShare = 3
+	// maxAheadBytes is how far one partition is read ahead: 400 MB/s at 150 ms a get.
+	maxAheadBytes = 64 << 20
+	// headsAhead is how many packs' heads are read before their chunks are wanted.
+	headsAhead = 16
+	// A get may bridge chunks that nobody wants, up to this fraction of those that somebody does.
+	wantedPerWasted = 8
+	// maxUnfed is how long a partition with nothing to read waits for those that are further behind.
+	maxUnfed = 2 * time.Second
+	// patience is how long a get waits for a neighbour whose replay is out of memory. Members of
+	// one group stay together that way, and a slow group is left behind.
+	patience = 200 * time.Millisecond
+)
+
+// A replay is one consumer's way through one lane's packs.
+type replay struct {
+	cursors   map[format.Partition]*cursor
+	heldBytes int64
+	fetches   int
+	lastRead  time.Time
+	wake      func()
+	// heldUpSince is set while its gets are being cut short by another replay.
+	heldUpSince time.Time
+}
+
+// A cursor is a replay's place in one partition.
+type cursor struct {
+	replay    *replay
+	partition format.Partition
+	root      *format.Root
+	named     int // by which fetch last
+
+	// blocks are pinned, and hold the offsets from offset up to frontier.
+	blocks           []*block
+	offset, frontier int64
+	heldBytes        int64
+	fedAt            time.Time
+
+	// chunks are the rest of the section at the frontier, if it is known, and head is its pack's.
+	chunks []format.Ref
+	head   *piece
+	// err is why that section cannot be found.
+	err        error
+	failedWith *format.Root
+}
+
+// failure is why there is nothing to read at the cursor's offset, if waiting will not help.
+func (c *cursor) failure() error {
+	if len(c.blocks) > 0 {
+		return c.blocks[0].err
+	}
+	return c.err
+}
+
+// hold moves a cursor's frontier past a block.
+func (r *Reader) hold(c *cursor, b *block, now time.Time) {
+	r.blocks.pin(b)
+	c.blocks, c.frontier, c.fedAt = append(c.blocks, b), b.ref.End, now
+	c.chunks = after(c.chunks, c.frontier)
+	c.heldBytes += costOf(b.ref)
+	c.replay.heldBytes += costOf(b.ref)
+	if b.loading() {
+		b.waiting = append(b.waiting, c.replay)
+	} else if len(c.blocks) == 1 {
+		r.wake(c.replay)
+	}
+}
+
+func (r *Reader) letGo(c *cursor, b *block) {
+	r.blocks.unpin(b)
+	c.heldBytes -= costOf(b.ref)
+	c.replay.heldBytes -= costOf(b.ref)
+}
+
+// rewind gives up what a cursor has read ahead.
+func (r *Reader) rewind(c *cursor) { r.shorten(c, 0) }
+
+func (r *Reader) shorten(c *cursor, keep int) {
+	for _, b := range c.blocks[keep:] {
+		r.letGo(c, b)
+	}
+	c.blocks = slices.Delete(c.blocks, keep, len(c.blocks))
+	c.frontier, c.chunks, c.head, c.err = c.offset, nil, nil, nil
+	if keep > 0 {
+		c.frontier = c.blocks[keep-1].ref.End
+	}
+}
+
+// shareBytes is the memory up to which a replay starts gets. The last one may take it a third over.
+func (r *Reader) shareBytes() int64 {
+	return r.blocks.maxBytes * getsPerShare / (getsPerShare + 1) / int64(max(2, len(r.replays)))
+}
+
+func (r *Reader) getBytes() int64 { return min(maxGetBytes, r.shareBytes()/getsPerShare) }
+
+// plan reads ahead until a replay has its share, or has to wait.
+func (r *Reader) plan(p *replay, now time.Time) {
+	if slices.Contains(r.starved, p) {
+		return
+	}
+	for p.heldBytes <= r.shareBytes() {
+		c := r.neediest(p, now)
+		if c == nil || !r.feed(c, len(r.starved) == 0, now) {
+			return
+		}
+	}
+}
+
+// feedStarved gives one get to each replay that waits for memory, in turn.
+func (r *Reader) feedStarved(now time.Time) {
+	for len(r.starved) > 0 {
+		p := r.starved[0]
+		if c := r.neediest(p, now); c != nil && !r.feed(c, true, now) && p.heldUpSince.IsZero() {
+			return
+		}
+		r.starved = r.starved[1:]
+		r.plan(p, now)
+	}
+}
+
+// neediest returns the cursor to read ahead for next, among those whose next chunk is known.
+func (r *Reader) neediest(p *replay, now time.Time) (best *cursor) {
+	unfedSince := func(c *cursor) time.Time {
+		if len(c.blocks) == 0 && now.Sub(c.fedAt) > maxUnfed {
+			return c.fedAt
+		}
+		return now
+	}
+	for _, c := range p.cursors {
+		if c.heldBytes > maxAheadBytes-maxGetBytes || !r.locate(c) {
+			continue
+		}
+		if best == nil || cmp.Or(
+			unfedSince(c).Compare(unfedSince(best)),
+			cmp.Compare(c.chunks[0].Stamp, best.chunks[0].Stamp),
+			c.chunks[0].Pack.Compare(best.chunks[0].Pack),
+			cmp.Compare(c.chunks[0].At, best.chunks[0].At),
+		) < 0 {
+			best = c
+		}
+	}
+	return best
+}
+
+// locate finds the chunk at a cursor's frontier, or starts to load what that takes.
+func (r *Reader) locate(c *cursor) bool {
+	if len(c.chunks) > 0 || c.err != nil || c.frontier >= c.root.End() {
+		return len(c.chunks) > 0
+	}
+	w := walk{cache: r.index.Cache}
+	sections, _ := w.sections(c.root, c.frontier, headsAhead)
+	if len(sections) == 0 && len(w.missing) == 0 {
+		return r.fail(c, cmp.Or(w.err, format.Damaged("partition %v has no pack for offset %d", c.partition, c.frontier)))
+	}
+	for i, section := range sections {
+		if i > 0 {
+			w.open(section)
+			continue
+		}
+		w.err = nil // one further on is reported when the cursor gets there
+		if c.head = w.open(section); c.head != nil {
+			chunks, _ := w.children(c.partition, section)
+			c.chunks = after(chunks, c.frontier)
+		}
+	}
+	err := w.err
+	for _, ref := range w.missing {
+		if failure := r.loadPiece(c.replay, ref); len(sections) == 0 || ref == sections[0] {
+			err = failure
+		}
+	}
+	if err != nil {
+		return r.fail(c, err)
+	}
+	return len(c.chunks) > 0
+}
+
+func (r *Reader) fail(c *cursor, err error) bool {
+	if c.err = err; len(c.blocks) == 0 {
+		r.wake(c.replay)
+	}
+	return false
+}
+
+// feed moves a cursor's frontier on, with a get unless its next chunk is in memory already.
+// It reports false if the replay has to wait.
+func (r *Reader) feed(c *cursor, itsTurn bool, now time.Time) bool {
+	p := c.replay
+	if b := r.blocks.byPlace[placeOf(c.chunks[0])]; b != nil {
+		r.hold(c, b, now)
+		return true
+	}
+	get := r.coalesce(c)
+	switch {
+	case !get.heldUp:
+		p.heldUpSince = time.Time{}
+	case p.heldUpSince.IsZero():
+		p.heldUpSince = now
+		return false
+	case now.Sub(p.heldUpSince) < patience:
+		return false
+	}
+	if !itsTurn || !r.makeRoom(get.bytes, p) {
+		if p.heldUpSince = (time.Time{}); !slices.Contains(r.starved, p) {
+			r.starved = append(r.starved, p)
+		}
+		return false
+	}
+	r.loadChunks(get.chunks)
+	for i, chunk := range get.chunks {
+		for _, taker := range get.takers[i] {
+			r.hold(taker, r.blocks.byPlace[placeOf(chunk)], now)
+		}
+	}
+	return true
+}
+
+// A plannedGet is chunks of one pack, in order, and the cursors that will hold each.
+type plannedGet struct {
+	chunks []format.Ref
+	takers [][]*cursor
+	bytes  int64
+	// heldUp says that it is small because the replay of the next neighbour is out of memory.
+	heldUp bool
+}
+
+// coalesce extends a get from a cursor's next chunk through its neighbours' sections.
+func (r *Reader) coalesce(first *cursor) (get plannedGet) {
+	start, wasted, limit := first.chunks[0].At, int64(0), r.getBytes()
+	for _, section := range first.head.from(first.partition) {
+		var takers []*cursor
+		for _, chunk := range section.Refs {
+			if chunk.At < start {
+				continue
+			}
+			if len(get.chunks) > 0 && chunk.At+chunk.Length-start > limit {
+				return get
+			}
+			joining, full := r.arrivedAt(section.Partition, chunk, first.replay)
+			takers = append(slices.Clip(takers), joining...)
+			if r.blocks.has(chunk) {
+				takers, full = nil, false
+			}
+			if len(takers) > 0 {
+				get.chunks, get.takers = append(get.chunks, chunk), append(get.takers, takers)
+				get.bytes += costOf(chunk)
+			} else if wasted += chunk.Length; wasted > get.bytes/wantedPerWasted {
+				get.heldUp = full && get.bytes < limit/4
+				return get
+			}
+		}
+	}
+	return get
+}
+
+// arrivedAt returns the cursors whose frontier is in a chunk and that have room for it, and
+// whether there is one whose replay has none.
+func (r *Reader) arrivedAt(partition format.Partition, chunk format.Ref, planning *replay) (cursors []*cursor, full bool) {
+	for _, c := range r.cursors[partition] {
+		switch {
+		case c.frontier < chunk.Base || c.frontier >= chunk.End || c.heldBytes > maxAheadBytes:
+		case c.replay != planning && c.replay.heldBytes > r.shareBytes():
+			full = true
+		default:
+			cursors = append(cursors, c)
+		}
+	}
+	return cursors, full
+}
+
+// makeRoom takes memory back from replays that got more than their share before others came.
+func (r *Reader) makeRoom(bytes int64, asking *replay) bool {
+	allowed := r.shareBytes() + r.getBytes()
+	for _, p := range r.replays {
+		for p != asking && p.heldBytes > allowed && !r.blocks.hasRoom(bytes) {
+			if !r.dropNewestPack(p) {
+				break
+			}
+		}
+	}
+	return r.blocks.hasRoom(bytes)
+}
+
+// dropNewestPack gives up what a replay would have read last, for all its cursors alike so that
+// they stay together. It spares each cursor's first block, so that the replay still advances.
+func (r *Reader) dropNewestPack(p *replay) (dropped bool) {
+	var newest format.PackID
+	for _, c := range p.cursors {
+		if n := len(c.blocks); n > 1 && c.blocks[n-1].ref.Pack.Compare(newest) > 0 {
+			newest = c.blocks[n-1].ref.Pack
+		}
+	}
+	for _, c := range p.cursors {
+		if n := len(c.blocks); n > 1 && c.blocks[n-1].ref.Pack == newest {
+			r.shorten(c, n-1)
+			dropped = true
+		}
+	}
+	return dropped
+}

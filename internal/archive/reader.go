@@ -1,0 +1,319 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+const (
+	// maxIdle is how long a replay keeps its memory after its last read.
+	maxIdle = 5 * time.Second
+	// tickInterval is how often waiting and idle replays are looked at.
+	tickInterval = 100 * time.Millisecond
+	// failureMemory is how long a page or a head that could not be read is not asked for again.
+	failureMemory = time.Second
+)
+
+// A ReplayID tells apart the sequences of fetches that share a Reader.
+type ReplayID struct {
+	Lane     format.LaneID
+	Consumer uint64
+}
+
+// A Read asks for one partition's packed batches, from the one that holds Offset, which must be
+// before the root's end.
+type Read struct {
+	Root     *format.Root
+	Offset   int64
+	MaxBytes int
+
+	// Batches is appended to. Each element is whole batches, in memory that never changes.
+	// With no batches and no error, the data is on its way or the fetch was full.
+	Batches [][]byte
+	Bytes   int
+	Err     error
+}
+
+// A Fetch is all that one consumer wants from one lane's packs for now.
+type Fetch struct {
+	Replay ReplayID
+	Reads  []Read
+	// MaxBytes is for all the reads. With AtLeastOne, the first batch may exceed any limit.
+	MaxBytes   int
+	AtLeastOne bool
+	// Wake is called once, with no lock held, when fetching again might give more.
+	Wake func()
+}
+
+// A Reader serves a node's reads of packs, within a memory budget of its own. It never blocks
+// its caller. plan.go decides what to load.
+type Reader struct {
+	ctx   context.Context
+	index Index
+
+	mu       sync.Mutex
+	blocks   blocks
+	replays  map[ReplayID]*replay
+	cursors  map[format.Partition][]*cursor
+	starved  []*replay // those that wait for memory, in the order in which they get it
+	pieces   map[place]*pieceLoad
+	ticking  bool
+	wakes    []func() // to call once the lock is released
+	counters ReaderStats
+}
+
+// A pieceLoad is a page or a head that is on its way, or has just failed.
+type pieceLoad struct {
+	waiting []*replay
+	err     error
+}
+
+// ReaderStats are a Reader's metrics.
+type ReaderStats struct {
+	Gets, ReadBytes, DeliveredBytes int64 // since it was made
+	MemoryBytes                     int64
+	Replays                         int
+}
+
+// NewReader returns a Reader whose loads end with ctx.
+func NewReader(ctx context.Context, index Index, memoryBytes int64) *Reader {
+	return &Reader{
+		ctx:     ctx,
+		index:   index,
+		blocks:  blocks{maxBytes: memoryBytes, byPlace: map[place]*block{}},
+		replays: map[ReplayID]*replay{},
+		cursors: map[format.Partition][]*cursor{},
+		pieces:  map[place]*pieceLoad{},
+	}
+}
+
+// Index is the one that the Reader uses, for others to share its cache.
+func (r *Reader) Index() Index { return r.index }
+
+func (r *Reader) Stats() ReaderStats {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	stats := r.counters
+	stats.MemoryBytes, stats.Replays = r.blocks.usedBytes, len(r.replays)
+	return stats
+}
+
+// Read fills in what is in memory, in order, and starts to load what comes next.
+func (r *Reader) Read(f Fetch) {
+	r.mu.Lock()
+	defer r.unlock()
+	now := time.Now()
+	p := r.replay(f.Replay)
+	p.lastRead, p.wake = now, f.Wake
+	r.follow(p, f.Reads, now)
+	r.plan(p, now)
+	r.feedStarved(now)
+	for i := range f.Reads {
+		read := &f.Reads[i]
+		r.serve(p.cursors[read.Root.Partition], read, min(read.MaxBytes, f.MaxBytes), f.AtLeastOne)
+		f.MaxBytes -= read.Bytes
+		f.AtLeastOne = f.AtLeastOne && read.Bytes == 0
+		r.counters.DeliveredBytes += int64(read.Bytes)
+	}
+}
+
+func (r *Reader) unlock() {
+	wakes := r.wakes
+	r.wakes = nil
+	r.mu.Unlock()
+	for _, wake := range wakes {
+		wake()
+	}
+}
+
+func (r *Reader) wake(p *replay) {
+	if p.wake != nil {
+		r.wakes, p.wake = append(r.wakes, p.wake), nil
+	}
+}
+
+func (r *Reader) replay(id ReplayID) *replay {
+	if r.replays[id] == nil {
+		r.replays[id] = &replay{cursors: map[format.Partition]*cursor{}}
+	}
+	if !r.ticking {
+		r.ticking = true
+		time.AfterFunc(tickInterval, r.tick)
+	}
+	return r.replays[id]
+}
+
+// tick runs only while there are replays.
+func (r *Reader) tick() {
+	r.mu.Lock()
+	defer r.unlock()
+	now := time.Now()
+	for id, p := range r.replays {
+		if now.Sub(p.lastRead) > maxIdle || r.ctx.Err() != nil {
+			r.follow(p, nil, now)
+			delete(r.replays, id)
+			r.wake(p)
+		} else if !p.heldUpSince.IsZero() {
+			r.plan(p, now)
+		}
+	}
+	r.feedStarved(now)
+	if r.ticking = len(r.replays) > 0; r.ticking {
+		time.AfterFunc(tickInterval, r.tick)
+	}
+}
+
+// follow moves a replay's cursors to where its consumer now is, and drops those that it has left.
+func (r *Reader) follow(p *replay, reads []Read, now time.Time) {
+	p.fetches++
+	for i := range reads {
+		read := &reads[i]
+		c := p.cursors[read.Root.Partition]
+		if c == nil {
+			c = &cursor{replay: p, partition: read.Root.Partition, fedAt: now}
+			p.cursors[c.partition], r.cursors[c.partition] = c, append(r.cursors[c.partition], c)
+		}
+		c.named, c.offset = p.fetches, read.Offset
+		if c.root != read.Root {
+			c.root, c.err = read.Root, nil
+		}
+		for len(c.blocks) > 0 && c.blocks[0].ref.End <= c.offset {
+			r.letGo(c, c.blocks[0])
+			c.blocks[0], c.blocks = nil, c.blocks[1:]
+		}
+		if len(c.blocks) == 0 && c.frontier != c.offset || len(c.blocks) > 0 && c.offset < c.blocks[0].ref.Base {
+			r.rewind(c)
+		}
+	}
+	for partition, c := range p.cursors {
+		if c.named != p.fetches {
+			r.rewind(c)
+			delete(p.cursors, partition)
+			r.cursors[partition] = slices.DeleteFunc(r.cursors[partition], func(other *cursor) bool { return other == c })
+			if len(r.cursors[partition]) == 0 {
+				delete(r.cursors, partition)
+			}
+		}
+	}
+}
+
+// serve hands out what a cursor has ready. Blocks stay pinned until a later fetch has passed
+// them, because until then the response may still be holding their memory.
+func (r *Reader) serve(c *cursor, read *Read, maxBytes int, atLeastOne bool) {
+	if read.Offset != c.offset {
+		return // the fetch names this partition twice
+	}
+	if err := c.failure(); err != nil {
+		// The pack may have been merged into another since it was asked for, so a failure counts
+		// only if it comes again from the same root.
+		if c.failedWith == c.root {
+			read.Err = err
+		} else {
+			r.wake(c.replay)
+		}
+		c.failedWith = c.root
+		r.rewind(c)
+		return
+	}
+	for _, b := range c.blocks {
+		rest := batch.From(b.batches, read.Offset)
+		some := batch.Within(rest, max(0, maxBytes-read.Bytes))
+		if len(some) == 0 && read.Bytes == 0 && atLeastOne {
+			some = batch.First(rest)
+		}
+		if len(some) > 0 {
+			read.Batches, read.Bytes = append(read.Batches, some), read.Bytes+len(some)
+		}
+		if len(some) == 0 || len(some) < len(rest) {
+			return
+		}
+	}
+}
+
+// loadPiece gets a page or a head, once for all who want it, and returns its failure if it has one.
+func (r *Reader) loadPiece(p *replay, ref format.Ref) error {
+	at := placeOf(ref)
+	load := r.pieces[at]
+	if load == nil {
+		load = &pieceLoad{}
+		r.pieces[at] = load
+		get := r.get(ref)
+		go func() {
+			piece, err := openPiece(ref, get.Wait())
+			r.pieceLoaded(at, piece, err)
+		}()
+	}
+	if load.err == nil && !slices.Contains(load.waiting, p) {
+		load.waiting = append(load.waiting, p)
+	}
+	return load.err
+}
+
+func (r *Reader) pieceLoaded(at place, piece *piece, err error) {
+	r.mu.Lock()
+	defer r.unlock()
+	load := r.pieces[at]
+	if load.err = err; err == nil {
+		r.index.Cache.add(at, piece)
+		delete(r.pieces, at)
+	} else {
+		time.AfterFunc(failureMemory, func() {
+			r.mu.Lock()
+			defer r.unlock()
+			delete(r.pieces, at)
+		})
+	}
+	for _, p := range load.waiting {
+		r.plan(p, time.Now())
+	}
+}
+
+// loadChunks gets chunks of one pack, in order, with one request.
+func (r *Reader) loadChunks(chunks []format.Ref) {
+	span, last := chunks[0], chunks[len(chunks)-1]
+	span.Length = last.At + last.Length - span.At
+	loading := make([]*block, len(chunks))
+	for i, chunk := range chunks {
+		loading[i] = r.blocks.add(chunk)
+	}
+	get := r.get(span)
+	go func() {
+		got, loaded := get.Wait(), make([]block, len(chunks))
+		for i, chunk := range chunks {
+			part := cut(got, chunk.At-span.At, chunk.Length)
+			if loaded[i].err = check(chunk, part); loaded[i].err == nil {
+				// A copy, or the slowest partition's block would keep the whole span alive.
+				loaded[i].batches = bytes.Clone(part.Data)
+			}
+		}
+		r.chunksLoaded(loading, loaded)
+	}()
+}
+
+func (r *Reader) chunksLoaded(loading []*block, loaded []block) {
+	r.mu.Lock()
+	defer r.unlock()
+	for i, b := range loading {
+		if b.batches, b.err = loaded[i].batches, loaded[i].err; b.err != nil {
+			r.blocks.forget(b)
+		}
+		r.blocks.unpin(b)
+		for _, p := range b.waiting {
+			r.wake(p)
+		}
+		b.waiting = nil
+	}
+}
+
+func (r *Reader) get(ref format.Ref) store.Pending {
+	r.counters.Gets++
+	r.counters.ReadBytes += ref.Length
+	return r.index.Client.Start(r.ctx, getRequest(ref, store.CatchUp))
+}

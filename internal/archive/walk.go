@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"context"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// A walk goes through indexes as far as it can without waiting, and notes the pieces that it
+// lacked. Its driver loads those together and walks again. So one piece of code serves the
+// Reader, which must not block, and procedures, which may not start goroutines; and walking a
+// thousand partitions takes no more round trips than walking one.
+//
+// Whatever a method returns with done == false is incomplete.
+type walk struct {
+	cache *IndexCache
+	// loaded keeps what was loaded for this walk, so that it ends however small the cache is.
+	loaded  map[place]*piece
+	missing []format.Ref
+	err     error
+}
+
+// open returns what ref points at, or nil.
+func (w *walk) open(ref format.Ref) *piece {
+	p := w.loaded[placeOf(ref)]
+	if p == nil {
+		p = w.cache.get(placeOf(ref))
+	}
+	if p == nil {
+		w.missing = append(w.missing, ref)
+	} else if w.loaded != nil {
+		w.loaded[placeOf(ref)] = p
+	}
+	return p
+}
+
+// children returns the refs below ref.
+func (w *walk) children(p format.Partition, ref format.Ref) (refs []format.Ref, done bool) {
+	piece := w.open(ref)
+	if piece == nil {
+		return nil, false
+	}
+	refs = piece.of(p)
+	if len(refs) == 0 || refs[0].Level != ref.Level-1 || refs[0].Base != ref.Base || refs[len(refs)-1].End != ref.End {
+		w.err = format.InObject(ref.Pack.Key(), format.Damaged("does not hold offsets %d to %d of partition %v", ref.Base, ref.End-1, p))
+		return nil, false
+	}
+	return refs, true
+}
+
+// A step is what a visitor wants done with a ref.
+type step uint8
+
+const (
+	pass  step = iota // go on to the next ref
+	enter             // visit its children first
+	stop              // end the visit
+	wait              // end the visit, which lacks a piece
+)
+
+// visit shows a visitor, in offset order, the refs that hold offset or later ones.
+func (w *walk) visit(root *format.Root, offset int64, visitor func(format.Ref) step) (done bool) {
+	return root == nil || w.visitRefs(root.Partition, root.Refs, max(offset, root.Released), visitor) != wait
+}
+
+func (w *walk) visitRefs(p format.Partition, refs []format.Ref, offset int64, visitor func(format.Ref) step) step {
+	for _, ref := range after(refs, offset) {
+		next := visitor(ref)
+		if next == enter {
+			children, done := w.children(p, ref)
+			if !done {
+				return wait
+			}
+			next = w.visitRefs(p, children, offset, visitor)
+		}
+		if next != pass {
+			return next
+		}
+	}
+	return pass
+}
+
+// sections returns up to limit sections, from the one that holds offset.
+func (w *walk) sections(root *format.Root, offset int64, limit int) (sections []format.Ref, done bool) {
+	done = w.visit(root, offset, func(ref format.Ref) step {
+		if ref.Level > format.SectionLevel {
+			return enter
+		}
+		if sections = append(sections, ref); len(sections) == limit {
+			return stop
+		}
+		return pass
+	})
+	return sections, done
+}
+
+// An Index reads the indexes of any lane, for procedures that can wait for the store.
+type Index struct {
+	Client store.Client
+	Cache  *IndexCache
+}
+
+// run repeats a walk until it lacks nothing. Each repeat costs one round trip.
+func (x Index) run(ctx context.Context, class store.Class, attempt func(*walk)) error {
+	w := &walk{cache: x.Cache, loaded: map[place]*piece{}}
+	for attempt(w); w.err == nil && len(w.missing) > 0; attempt(w) {
+		wanted := groupBy(w.missing, placeOf)
+		w.missing = nil
+		gets := make([]store.Pending, len(wanted))
+		for i, refs := range wanted {
+			gets[i] = x.Client.Start(ctx, getRequest(refs[0], class))
+		}
+		for i, refs := range wanted {
+			p, err := openPiece(refs[0], gets[i].Wait())
+			if err != nil {
+				return err
+			}
+			w.loaded[placeOf(refs[0])] = p
+			if refs[0].Level != format.ChunkLevel {
+				x.Cache.add(placeOf(refs[0]), p)
+			}
+		}
+	}
+	return w.err
+}

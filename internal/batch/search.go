@@ -1,0 +1,47 @@
+package batch
+
+import "math"
+
+// An Event is what a search by time finds.
+type Event struct {
+	Offset, Timestamp int64
+	LeaderEpoch       int32
+}
+
+// Search finds, in valid batches, the first event from an offset on whose timestamp is at least
+// the given one. It may wait for its turn to decompress.
+func Search(data []byte, from, timestamp int64) (event Event, found bool) {
+	for b := First(data); b != nil && !found; b = First(data) {
+		data = data[len(b):]
+		if b.NextOffset() <= from || b.MaxTimestamp() < timestamp {
+			continue
+		}
+		_ = eachRecord(b, func(index int32, at int64) bool { // a valid batch cannot fail
+			event = Event{b.BaseOffset() + int64(index), at, b.LeaderEpoch()}
+			found = event.Offset >= from && at >= timestamp
+			return !found
+		})
+	}
+	return event, found
+}
+
+// MaxTimestampFrom is the greatest timestamp from an offset on, or math.MinInt64 if there are no
+// such events. It opens only a batch that the offset cuts in two.
+func MaxTimestampFrom(data []byte, from int64) int64 {
+	greatest := int64(math.MinInt64)
+	data = From(data, from)
+	for b := First(data); b != nil; b = First(data) {
+		data = data[len(b):]
+		if b.BaseOffset() >= from {
+			greatest = max(greatest, b.MaxTimestamp())
+			continue
+		}
+		_ = eachRecord(b, func(index int32, at int64) bool {
+			if b.BaseOffset()+int64(index) >= from {
+				greatest = max(greatest, at)
+			}
+			return true
+		})
+	}
+	return greatest
+}

@@ -1,0 +1,189 @@
+package format
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+)
+
+// A PackID names a pack. Only the owner of an epoch writes that epoch's packs, and it numbers
+// them in the order in which it announces them, so a zombie's pack never replaces another's.
+type PackID struct {
+	Lane   LaneID
+	Epoch  Epoch
+	Number int64
+}
+
+// packPrefixes is how many prefixes a lane's packs are spread over. S3 throttles by prefix, and
+// a replay reads neighbouring packs at once.
+const packPrefixes = 16
+
+// PacksPrefix begins the key of every pack of a lane.
+func PacksPrefix(lane LaneID) string { return fmt.Sprintf("packs/%05d/", lane) }
+
+// Key is packs/LANE/SPREAD/EPOCH-NUMBER.
+func (id PackID) Key() string {
+	return fmt.Sprintf("%s%x/%010d-%012d", PacksPrefix(id.Lane), id.Number%packPrefixes, id.Epoch, id.Number)
+}
+
+// ParsePackKey is the inverse of [PackID.Key].
+func ParsePackKey(key string) (id PackID, ok bool) {
+	var spread int
+	_, err := fmt.Sscanf(strings.ReplaceAll(key, "/", " "), "packs %d %x %d-%d", &id.Lane, &spread, &id.Epoch, &id.Number)
+	return id, err == nil && id.Key() == key
+}
+
+// Compare orders the packs of one lane by age.
+func (id PackID) Compare(other PackID) int {
+	return cmp.Or(cmp.Compare(id.Lane, other.Lane), cmp.Compare(id.Epoch, other.Epoch), cmp.Compare(id.Number, other.Number))
+}
+
+func (e *Encoder) PackID(id PackID) {
+	e.Lane(id.Lane)
+	e.Uint(uint64(id.Epoch))
+	e.Uint(uint64(id.Number))
+}
+
+func (d *Decoder) PackID() PackID { return PackID{d.Lane(), d.Epoch(), d.Uint62()} }
+
+// A Pack is the header of a pack:
+//
+//	+------+-----------------------+-----------+-----+------+------+
+//	| head | section               | section   | ... | page | page |
+//	|      | chunk | chunk | chunk | chunk     |     |      |      |
+//	+------+-----------------------+-----------+-----+------+------+
+//
+// A section is one partition's consecutive batches, and the sections are in partition order.
+// A chunk is the least that can be read alone: whole batches, under one checksum, which unlike
+// a batch's own covers the base offsets. The head lists the chunks.
+//
+// Index pages ride at the end of the pack whose section filled them. They cost no objects of
+// their own, and need no collection of their own: see [Ref].
+type Pack struct {
+	ID PackID
+	// Stamp is a time, in milliseconds by the store's clock, before which every event in the
+	// pack had been appended.
+	Stamp    int64
+	Sections []Section
+}
+
+// A Section is consecutive refs of one partition: chunks in a pack's head, and sections or
+// pages in a page.
+type Section struct {
+	Partition Partition
+	Refs      []Ref
+}
+
+// Head encodes the pack's head. Of each chunk it keeps the offsets, length, checksum and
+// timestamp; the rest follows from its place.
+func (p *Pack) Head() []byte {
+	e := Begin(KindPack, 64*len(p.Sections))
+	e.PackID(p.ID)
+	e.Int(p.Stamp)
+	EncodeList(e, p.Sections, func(e *Encoder, s Section) {
+		e.Partition(s.Partition)
+		e.Uint(uint64(s.Refs[0].Base))
+		EncodeList(e, s.Refs, func(e *Encoder, chunk Ref) {
+			e.Uint(uint64(chunk.End - chunk.Base))
+			e.Uint(uint64(chunk.Length))
+			e.Checksum(chunk.Checksum)
+			e.Int(chunk.MaxTimestamp)
+		})
+	})
+	return e.Object()
+}
+
+// DecodePack reads a pack's head. The body may be missing.
+func DecodePack(object []byte) (*Pack, error) {
+	d, err := Unwrap(object, KindPack)
+	if err != nil {
+		return nil, err
+	}
+	_, headBytes, _ := Peek(object)
+	p := &Pack{ID: d.PackID(), Stamp: d.Int()}
+	chunk := Ref{Level: ChunkLevel, Pack: p.ID, Stamp: p.Stamp, Length: int64(headBytes)}
+	p.Sections = DecodeList(d, func(d *Decoder) Section {
+		partition := d.Partition()
+		chunk.End = d.Uint62()
+		return Section{partition, DecodeList(d, func(d *Decoder) Ref {
+			chunk = d.chunkAfter(chunk)
+			return chunk
+		})}
+	})
+	for i, s := range p.Sections {
+		if len(s.Refs) == 0 || i > 0 && p.Sections[i-1].Partition.Compare(s.Partition) >= 0 {
+			d.Fail("the section of %v is empty or out of order", s.Partition)
+		}
+	}
+	return p, d.Finish()
+}
+
+func (d *Decoder) chunkAfter(before Ref) Ref {
+	chunk := before
+	chunk.Base, chunk.At = before.End, before.At+before.Length
+	chunk.End = chunk.Base + d.Uint62()
+	chunk.Length = int64(d.Uint31())
+	chunk.Bytes = chunk.Length
+	chunk.Checksum = d.Checksum()
+	chunk.MaxTimestamp = d.Int()
+	if chunk.End <= chunk.Base || chunk.End > math.MaxInt64/2 || chunk.Length == 0 {
+		d.Fail("a chunk of %d bytes holds offsets %d to %d", chunk.Length, chunk.Base, chunk.End)
+	}
+	return chunk
+}
+
+// A PackNotice is a record in a segment: it commits a pack that is already in the store.
+type PackNotice struct {
+	Pack    PackID
+	Entries []PackEntry
+}
+
+// A PackEntry becomes the newest ref of a partition's root, in place of any that it overlaps.
+// It is the partition's section, or a page that ends with that section.
+type PackEntry struct {
+	Partition Partition
+	Ref       Ref
+}
+
+func (e *Encoder) PackNotice(n PackNotice) {
+	e.PackID(n.Pack)
+	var before Ref
+	EncodeList(e, n.Entries, func(e *Encoder, entry PackEntry) {
+		e.Partition(entry.Partition)
+		e.ref(entry.Ref, before)
+		before = entry.Ref
+	})
+}
+
+func (d *Decoder) PackNotice() PackNotice {
+	var before Ref
+	return PackNotice{d.PackID(), DecodeList(d, func(d *Decoder) PackEntry {
+		entry := PackEntry{d.Partition(), d.ref(before)}
+		before = entry.Ref
+		return entry
+	})}
+}
+
+// A Trim is a record in a segment that gives up a partition's oldest events. Neither of its
+// marks ever moves back.
+type Trim struct {
+	Partition Partition
+	// Start is the first offset that clients may read.
+	Start int64
+	// Released is the first offset that keeps its pack alive. It follows Start, in steps small
+	// enough that the owner can delete what each one frees.
+	Released int64
+}
+
+func (e *Encoder) Trim(t Trim) {
+	e.Partition(t.Partition)
+	e.Uint(uint64(t.Start))
+	e.Uint(uint64(t.Released))
+}
+
+func (d *Decoder) Trim() Trim {
+	t := Trim{Partition: d.Partition(), Start: d.Uint62()}
+	t.Released = int64(d.UintUpTo(uint64(t.Start)))
+	return t
+}
