@@ -111,10 +111,11 @@ func (r *Reader) Read(f Fetch) {
 	defer r.unlock()
 	now := time.Now()
 	p := r.replay(f.Replay)
-	p.lastRead, p.wake = now, f.Wake
+	p.lastRead, p.wake = now, nil
 	r.follow(p, f.Reads, now)
 	r.plan(p, now)
 	r.feedStarved(now)
+	p.wake = f.Wake
 	for i := range f.Reads {
 		read := &f.Reads[i]
 		r.serve(p.cursors[read.Root.Partition], read, min(read.MaxBytes, f.MaxBytes), f.AtLeastOne)
@@ -222,8 +223,9 @@ func (r *Reader) serve(c *cursor, read *Read, maxBytes int, atLeastOne bool) {
 		r.rewind(c)
 		return
 	}
+	offset := read.Offset
 	for _, b := range c.blocks {
-		rest := batch.From(b.batches, read.Offset)
+		rest := batch.From(b.batches, offset)
 		some := batch.Within(rest, max(0, maxBytes-read.Bytes))
 		if len(some) == 0 && read.Bytes == 0 && atLeastOne {
 			some = batch.First(rest)
@@ -234,6 +236,7 @@ func (r *Reader) serve(c *cursor, read *Read, maxBytes int, atLeastOne bool) {
 		if len(some) == 0 || len(some) < len(rest) {
 			return
 		}
+		offset = b.ref.End // the next block overlaps this one if there was a merge in between
 	}
 }
 

@@ -79,9 +79,13 @@ func (t *s3Transport) noteDate(header string) {
 	if err != nil {
 		return
 	}
-	newest := t.dateSeconds.Load()
-	if age := newest - date.Unix(); age < 0 || age > maxAnswerAgeSeconds {
-		t.dateSeconds.CompareAndSwap(newest, date.Unix())
+	// Retention counts on the time never being older than an answer that has been seen.
+	for {
+		newest := t.dateSeconds.Load()
+		age := newest - date.Unix()
+		if age >= 0 && age <= maxAnswerAgeSeconds || t.dateSeconds.CompareAndSwap(newest, date.Unix()) {
+			return
+		}
 	}
 }
 

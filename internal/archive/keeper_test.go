@@ -1,0 +1,168 @@
+package archive
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+func TestTopicsWithDifferentRetentionDoNotShareAPack(t *testing.T) {
+	l := newTestLane(t)
+	l.retention[2] = Retention{Millis: 10_000, Bytes: -1}
+	for topic := range format.TopicID(3) {
+		l.append(format.Partition{Topic: topic + 1}, 10, 0)
+	}
+	l.must(l.pack(PackBytes))
+	if keys := l.store.keys(); len(keys) != 2 {
+		t.Fatalf("packs: %v", keys)
+	}
+}
+
+func TestABacklogIsPackedInParallelAndInOrder(t *testing.T) {
+	l := newTestLane(t)
+	for i := range 3000 {
+		l.append(part(i%2), 1000, 0)
+	}
+	l.must(l.pack(10_000)) // enough packs to fill pages, too
+	if packs := l.checkReadable(); l.store.requests[store.Put] != len(packs) || len(packs) < 2*fanOut {
+		t.Fatalf("%d packs from %d puts", len(packs), l.store.requests[store.Put])
+	}
+}
+
+func TestNothingExpiresEarlyWhateverTheTimestamps(t *testing.T) {
+	l := newTestLane(t)
+	l.retention[1] = Retention{Millis: 10_000, Bytes: -1}
+	l.append(part(0), 10, 0, math.MaxInt64/2)
+	l.must(l.pack(PackBytes))
+	// The append may have been at the very end of the second that the store's clock showed.
+	l.store.now = l.store.now.Add(10 * time.Second)
+	if l.must(l.expire()); l.starts[part(0)] != 0 {
+		t.Fatal("expired early")
+	}
+	l.store.now = l.store.now.Add(time.Second)
+	if l.must(l.expire()); l.starts[part(0)] != 2 || len(l.store.keys()) > 0 {
+		t.Fatalf("starts at %d, with %v left", l.starts[part(0)], l.store.keys())
+	}
+}
+
+func TestRetentionBySizeKeepsAtLeastTheLimitAndLittleMore(t *testing.T) {
+	l := newTestLane(t)
+	for range 4000 {
+		l.append(part(0), 1000, 0)
+	}
+	batchBytes := int64(len(l.unpacked[0].Batches))
+	l.must(l.pack(2 << 20))
+	for _, limit := range []int64{5 << 20, 3 << 20, 1 << 20, 1, 0} {
+		l.retention[1] = Retention{Millis: -1, Bytes: limit}
+		l.must(l.expire())
+		kept := (l.ends[part(0)] - l.starts[part(0)]) * batchBytes
+		if kept < min(limit, 4000*batchBytes) || kept > limit+chunkBytes+batchBytes {
+			t.Fatalf("kept %d bytes with a limit of %d", kept, limit)
+		}
+		l.checkReadable()
+	}
+}
+
+func TestAQuietLaneDoesNotPileUpPacks(t *testing.T) {
+	l := newTestLane(t)
+	const interval, days = 25 * time.Second, 2
+	l.retention[1] = Retention{Millis: (14 * 24 * time.Hour).Milliseconds(), Bytes: -1}
+	rounds := int(days * 24 * time.Hour / interval)
+	for i := range rounds {
+		l.append(part(i%3), 100, 0)
+		l.must(errors.Join(l.pack(PackBytes), l.merge()))
+		l.store.now = l.store.now.Add(interval)
+	}
+	packs := l.checkReadable()
+	t.Logf("%d packs became %d, for %v", rounds, len(packs), l.store.requests)
+	if len(l.store.keys()) != len(packs) || len(packs) > 40 {
+		t.Fatalf("%d objects for %d packs", len(l.store.keys()), len(packs))
+	}
+}
+
+func TestASweepSparesAPackThatIsAboutToBeAnnounced(t *testing.T) {
+	l := newTestLane(t)
+	l.append(part(0), 10, 0)
+	notices, err := l.packer.Pack(t.Context(), &l.history, l.unpacked, l.retentionOf, PackBytes)
+	l.must(errors.Join(err, l.sweep()))
+	l.commit(notices...)
+	l.checkReadable()
+}
+
+func TestASweepReportsADamagedPackAndLeavesIt(t *testing.T) {
+	l := newTestLane(t)
+	key := format.PackID{}.Key()
+	l.must(l.store.Put(t.Context(), key, [][]byte{[]byte("rubbish")}))
+	l.takeOver(1)
+	if err := l.sweep(); !errors.Is(err, format.ErrDamaged) || !strings.Contains(err.Error(), key) || len(l.store.keys()) != 1 {
+		t.Fatalf("got %v, and left %v", err, l.store.keys())
+	}
+}
+
+// Owners crash after any number of requests. Each comes back later as a zombie, which packs,
+// merges, expires and sweeps by the state that it last knew, but can commit nothing.
+func TestCrashesAndZombiesLoseNothingAndLeakNothing(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Logf("seed %d", seed)
+		random, l := rand.New(rand.NewPCG(seed, 0)), newTestLane(t)
+		l.retention[1] = Retention{Millis: (4 * time.Hour).Milliseconds(), Bytes: -1}
+		l.retention[2] = Retention{Millis: 10_000, Bytes: -1}
+		l.retention[3] = Retention{Millis: -1, Bytes: 20_000}
+		var zombies []testLane
+		for epoch := format.Epoch(1); epoch < 60; epoch++ {
+			for l.store.survives = random.IntN(400); l.store.survives > 0; {
+				l.work(random)
+			}
+			l.store.survives = -1
+			zombie := *l
+			zombie.history, zombie.unpacked = *l.history.Snapshot(), slices.Clone(l.unpacked)
+			zombies = append(zombies, zombie)
+			l.takeOver(epoch)
+			zombies[random.IntN(len(zombies))].haunt()
+			if epoch%10 == 0 {
+				l.checkReadable()
+			}
+		}
+		l.must(errors.Join(l.expire(), l.sweep()))
+		if needed := slices.Sorted(maps.Keys(l.checkReadable())); !slices.Equal(needed, l.store.keys()) {
+			t.Fatalf("the store has %d packs, and %d are needed", len(l.store.keys()), len(needed))
+		}
+	}
+}
+
+func (l *testLane) work(random *rand.Rand) {
+	for range 1 + random.IntN(4) {
+		l.append(format.Partition{Topic: format.TopicID(1 + random.IntN(3)), Index: random.Int32N(2)}, 100, 0)
+	}
+	l.store.now = l.store.now.Add(20 * time.Second)
+	err := l.pack(PackBytes)
+	if random.IntN(3) == 0 {
+		err = errors.Join(err, l.merge())
+	}
+	if random.IntN(10) == 0 {
+		err = errors.Join(err, l.expire())
+	}
+	if random.IntN(100) == 0 {
+		p := format.Partition{Topic: 1}
+		l.starts[p] = max(l.starts[p], l.history.Root(p).End()-random.Int64N(50))
+	}
+	if !errors.Is(err, errCrashed) {
+		l.must(err)
+	}
+}
+
+// haunt ignores errors, since what a zombie looks for may be long gone.
+func (l *testLane) haunt() {
+	ctx := l.Context()
+	_, _ = l.packer.Pack(ctx, &l.history, l.unpacked, l.retentionOf, PackBytes)
+	_, _, _ = l.packer.Merge(ctx, &l.history, l.retentionOf)
+	_ = l.sweep()
+}
