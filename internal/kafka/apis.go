@@ -33,6 +33,16 @@ func servedAPIs() []api {
 		{kmsg.IncrementalAlterConfigs, 0, 1, admin((*Server).incrementalAlterConfigs)},
 
 		{kmsg.FindCoordinator, 0, 6, concurrent((*Server).findCoordinator)},
+		{kmsg.JoinGroup, 0, 9, inOrder((*Server).joinGroup)},
+		{kmsg.SyncGroup, 0, 5, inOrder((*Server).syncGroup)},
+		{kmsg.Heartbeat, 0, 4, inOrder((*Server).heartbeat)},
+		{kmsg.LeaveGroup, 0, 5, concurrent((*Server).leaveGroup)},
+		{kmsg.OffsetCommit, 0, 10, inOrder((*Server).offsetCommit)},
+		{kmsg.OffsetFetch, 0, 10, concurrent((*Server).offsetFetch)},
+		{kmsg.OffsetDelete, 0, 0, concurrent((*Server).offsetDelete)},
+		{kmsg.ListGroups, 0, 5, concurrent((*Server).listGroups)},
+		{kmsg.DescribeGroups, 0, 6, concurrent((*Server).describeGroups)},
+		{kmsg.DeleteGroups, 0, 3, concurrent((*Server).deleteGroups)},
 	}
 }
 

@@ -23,6 +23,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
+
+	"driftlog/internal/group"
 )
 
 // Config tunes a Server. Its zero value works.
@@ -35,8 +37,11 @@ type Config struct {
 	MaxConnections int
 	// IdleTimeout closes a connection that has nothing in flight. The default is Kafka's.
 	IdleTimeout time.Duration
-	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	// Groups serves consumer groups. Close its shards before Shutdown, which otherwise waits for
+	// their rebalances. The default coordinates none.
+	Groups  *group.Coordinator
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 const (
@@ -86,6 +91,7 @@ func NewServer(backend Backend, config Config) *Server {
 	config.MaxConnections = cmp.Or(config.MaxConnections, connectionsWithinFileLimit())
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Groups = cmp.Or(config.Groups, group.NewCoordinator(group.Config{}))
 
 	sessionBytes := int(config.MemoryBytes / 16)
 	inFlightBytes := int(config.MemoryBytes) - sessionBytes

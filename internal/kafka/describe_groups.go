@@ -1,0 +1,43 @@
+// DescribeGroups, v0 to v6. It is for classic groups.
+
+package kafka
+
+import (
+	"context"
+	"errors"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/group"
+)
+
+// deadGroupIsErrorVersion is the first in which a missing group is more than a state.
+const deadGroupIsErrorVersion = 6
+
+func (s *Server) describeGroups(ctx context.Context, req *kmsg.DescribeGroupsRequest) kmsg.Response {
+	resp := kmsg.NewPtrDescribeGroupsResponse()
+	askAboutEach(ctx, req.Groups, func(name string) group.Pending[group.Description] {
+		return s.config.Groups.Describe(group.DescribeRequest{Group: name})
+	}, func(name string, description group.Description, err error) {
+		outcome := kmsg.DescribeGroupsResponseGroup{
+			Group: name, State: description.State, ProtocolType: description.ProtocolType, Protocol: description.Protocol,
+			ErrorCode: groupCode(err), AuthorizedOperations: groupOperations(req.IncludeAuthorizedOperations),
+		}
+		if errors.Is(err, kerr.GroupIDNotFound) {
+			outcome.State, outcome.ErrorMessage = "Dead", new("Group "+name+" not found.")
+			if req.Version < deadGroupIsErrorVersion {
+				outcome.ErrorCode = 0
+			}
+		}
+		for _, member := range description.Members {
+			outcome.Members = append(outcome.Members, kmsg.DescribeGroupsResponseGroupMember{
+				MemberID: member.ID, InstanceID: nullIfEmpty(member.Instance),
+				ClientID: member.Client.ID, ClientHost: member.Client.Host,
+				ProtocolMetadata: member.Metadata, MemberAssignment: member.Assignment,
+			})
+		}
+		resp.Groups = append(resp.Groups, outcome)
+	})
+	return resp
+}

@@ -1,0 +1,108 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/group"
+)
+
+// groupCode is for the outcome of a request to the coordinator. Any other fault, such as a
+// store that does not answer, makes the client find the coordinator again and retry.
+func groupCode(err error) int16 {
+	if err == nil {
+		return 0
+	}
+	if known, ok := errors.AsType[*kerr.Error](err); ok {
+		return known.Code
+	}
+	return kerr.CoordinatorNotAvailable.Code
+}
+
+// groupTopicCode turns what a topicFinder says into a code for a group's request.
+func groupTopicCode(code int16) int16 {
+	if code == codeRetry {
+		return kerr.CoordinatorNotAvailable.Code
+	}
+	return code
+}
+
+// replyWhenStored answers a call that waits for nothing but the store.
+func replyWhenStored[Answer any](s *Server, c *call, pending group.Pending[Answer], respond func(Answer, error) kmsg.Response) {
+	if pending.Ready() { // as heartbeats are
+		c.reply(respond(pending.Wait(s.ctx)))
+		return
+	}
+	c.raiseCharge(c.charged + goroutineBytes)
+	go func() {
+		ctx, cancel := s.storeContext()
+		defer cancel()
+		c.reply(respond(pending.Wait(ctx)))
+	}()
+}
+
+// replyAfterRebalance answers a call that waits for other members, for as long as they may take.
+// The coordinator keeps one such call for each member, which bounds their memory.
+func replyAfterRebalance[Answer any](s *Server, c *call, pending group.Pending[Answer], respond func(Answer, error) kmsg.Response) {
+	go func() { c.reply(respond(pending.Wait(s.ctx))) }()
+}
+
+// askAboutEach asks about each named group once, so that they share a round trip to the store.
+func askAboutEach[Answer any](ctx context.Context, names []string,
+	ask func(name string) group.Pending[Answer], take func(name string, answer Answer, err error)) {
+	names = withoutRepeats(names, func(name string) string { return name })
+	pending := make([]group.Pending[Answer], len(names))
+	for i, name := range names {
+		pending[i] = ask(name)
+	}
+	for i, name := range names {
+		answer, err := pending[i].Wait(ctx)
+		take(name, answer, err)
+	}
+}
+
+// withoutRepeats keeps a small request from asking for one large answer many times over.
+func withoutRepeats[T any, Key comparable](items []T, key func(T) Key) []T {
+	seen := make(map[Key]bool, len(items))
+	return slices.DeleteFunc(items, func(item T) bool {
+		repeat := seen[key(item)]
+		seen[key(item)] = true
+		return repeat
+	})
+}
+
+func identity(member string, instance *string, generation int32) group.Identity {
+	return group.Identity{Member: member, Instance: orEmpty(instance), Generation: generation}
+}
+
+// client has the slash with which Java prints an address, and which tools expect.
+func (c *call) client() group.Client { return group.Client{ID: c.clientID, Host: "/" + c.conn.host} }
+
+// groupOperations is what a client may do to a group, if it asked to know.
+func groupOperations(asked bool) int32 {
+	if !asked {
+		return -1 << 31
+	}
+	return 1<<kmsg.ACLOperationRead | 1<<kmsg.ACLOperationDelete | 1<<kmsg.ACLOperationDescribe
+}
+
+func fromMillis(millis int32) time.Duration { return time.Duration(millis) * time.Millisecond }
+
+func orEmpty(text *string) string {
+	if text == nil {
+		return ""
+	}
+	return *text
+}
+
+func nullIfEmpty(text string) *string {
+	if text == "" {
+		return nil
+	}
+	return &text
+}

@@ -1,0 +1,34 @@
+// ListGroups, v0 to v5. A node lists the groups that it coordinates; clients ask every node.
+
+package kafka
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) kmsg.Response {
+	s.backend.AwaitOwners(ctx)
+	listings, err := s.config.Groups.List(ctx)
+	if err != nil {
+		// Clients retry a listing on this code, and not on NOT_COORDINATOR.
+		return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}
+	}
+	resp := kmsg.NewPtrListGroupsResponse()
+	for _, listing := range listings {
+		if passesFilter(req.StatesFilter, listing.State) && passesFilter(req.TypesFilter, listing.Type) {
+			resp.Groups = append(resp.Groups, kmsg.ListGroupsResponseGroup{
+				Group: listing.Group, ProtocolType: listing.ProtocolType, GroupState: listing.State, GroupType: listing.Type,
+			})
+		}
+	}
+	return resp
+}
+
+func passesFilter(filter []string, value string) bool {
+	return len(filter) == 0 || slices.ContainsFunc(filter, func(wanted string) bool { return strings.EqualFold(wanted, value) })
+}

@@ -1,0 +1,40 @@
+// OffsetDelete, v0.
+
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/group"
+)
+
+func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest) kmsg.Response {
+	finder := s.newTopicFinder(ctx)
+	if err := finder.refresh(); err != nil {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}
+	}
+	deletion := group.DeleteCommitsRequest{Group: req.Group}
+	resp := kmsg.NewPtrOffsetDeleteResponse()
+	var codes []*int16 // of each of deletion.Partitions
+	for _, topic := range req.Topics {
+		outcomes := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
+		for i, asked := range topic.Partitions {
+			p, code := finder.partition(topicRef{name: topic.Topic}, asked.Partition)
+			outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, code
+			if code == 0 {
+				codes, deletion.Partitions = append(codes, &outcomes[i].ErrorCode), append(deletion.Partitions, p)
+			}
+		}
+		resp.Topics = append(resp.Topics, kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic, Partitions: outcomes})
+	}
+	errs, err := s.config.Groups.DeleteCommits(deletion).Wait(ctx)
+	if err != nil {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}
+	}
+	for i, err := range errs {
+		*codes[i] = groupCode(err)
+	}
+	return resp
+}
