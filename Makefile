@@ -8,6 +8,9 @@ TAGS := $(shell scripts/build-tags)
 
 FUZZTIME ?= 10s
 
+# Tests that each start a cluster spend most of their time waiting, so even two cores can take a few.
+CLUSTERS_AT_ONCE ?= $(shell echo $$((2 + $$(getconf _NPROCESSORS_ONLN) / 3)))
+
 .DEFAULT_GOAL := help
 
 .PHONY: help
@@ -33,6 +36,7 @@ check: ## Check formatting, vet, staticcheck and that go.mod is tidy
 	go vet -tags '$(TAGS)' ./...
 	go run $(STATICCHECK) -tags '$(TAGS)' ./...
 	go mod tidy -diff
+	cd test/clients/drivers/go && go vet . && go run $(STATICCHECK) . && go mod tidy -diff
 
 .PHONY: fuzz
 fuzz: ## Run every fuzz test for FUZZTIME (10s), several at once
@@ -60,3 +64,11 @@ $(KAFKA_LIBS): test/benchmark/kafka/pom.xml
 	rm -rf $@ $@.partial
 	mvn --batch-mode --quiet --file $< dependency:copy-dependencies -DoutputDirectory=$(abspath $@.partial)
 	mv $@.partial $@
+
+.PHONY: spec
+spec: ## Model-check the lane protocol and moves (needs spin and a C compiler)
+	spec/run
+
+.PHONY: test-clients
+test-clients: ## Run other people's Kafka clients against a cluster (needs Java 17, Maven, Python, Node.js, kcat)
+	go test -tags clients -count 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 40m ./test/clients

@@ -1,0 +1,139 @@
+// Package clients runs other people's Kafka clients as child processes, all behind one contract, so that
+// a test or a fault run can treat them alike. README.md has the contract, and drivers/ the programs.
+//
+// It works only inside a checkout of the repository, and fetches the clients into .cache/clients there.
+package clients
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+)
+
+// Settings are a client's own, by Java's names unless the client has others.
+type Settings map[string]string
+
+// A Client is one Kafka client library, and what it is able to do.
+type Client struct {
+	Name       string
+	Idempotent bool
+	Codecs     []string // values of "compression.type"
+	// Cooperative makes a consumer rebalance cooperatively. It is nil if the driver cannot.
+	Cooperative Settings
+	// Static says that the driver takes "group.instance.id".
+	Static bool
+
+	folder  string                    // of its installation, which is also a target of drivers/Makefile
+	command func(dir string) []string // given that folder's path
+}
+
+var allCodecs = []string{"gzip", "snappy", "lz4", "zstd"}
+
+// The clients that Driftlog's figures are published for.
+var (
+	Java       = java("4.4.0")
+	Librdkafka = Client{
+		Name: "confluent-kafka", Idempotent: true, Codecs: allCodecs, Static: true,
+		Cooperative: Settings{"partition.assignment.strategy": "cooperative-sticky"},
+		folder:      "python", command: python("drive_confluent_kafka.py"),
+	}
+	FranzGo = Client{
+		Name: "franz-go", Idempotent: true, Codecs: allCodecs, Static: true, Cooperative: Settings{},
+		folder: "go", command: golang("franz-go"),
+	}
+)
+
+// All returns every client that has a driver.
+func All() []Client {
+	oldest := java("2.0.1")
+	oldest.Codecs, oldest.Cooperative, oldest.Static = []string{"gzip", "snappy", "lz4"}, nil, false
+	return []Client{
+		Java, Librdkafka, FranzGo, java("3.9.2"), java("2.8.2"), oldest,
+		{Name: "sarama", Idempotent: true, Codecs: allCodecs, folder: "go", command: golang("sarama")},
+		{Name: "kafka-go", Codecs: allCodecs, folder: "go", command: golang("kafka-go")},
+		{Name: "kafka-python", Idempotent: true, Codecs: allCodecs, folder: "python", command: python("drive_kafka_python.py")},
+		{Name: "aiokafka", Idempotent: true, Codecs: allCodecs, folder: "python", command: python("drive_aiokafka.py")},
+		{Name: "kafkajs", Idempotent: true, Codecs: []string{"gzip"}, folder: "node", command: node},
+	}
+}
+
+func java(version string) Client {
+	return Client{
+		Name: "java-" + version, Idempotent: true, Codecs: allCodecs, Static: true,
+		Cooperative: Settings{"partition.assignment.strategy": "org.apache.kafka.clients.consumer.CooperativeStickyAssignor"},
+		folder:      "java-" + version, command: func(dir string) []string { return jvm(dir, "Driver") },
+	}
+}
+
+// jvm keeps Java small, since many run at once.
+func jvm(dir, mainClass string) []string {
+	return []string{
+		"java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1",
+		"-Dorg.slf4j.simpleLogger.showDateTime=true", "-classpath", dir + ":" + dir + "/*", mainClass,
+	}
+}
+
+func python(script string) func(string) []string {
+	return func(dir string) []string { return []string{dir + "/bin/python", dir + "/" + script} }
+}
+
+func golang(library string) func(string) []string {
+	return func(dir string) []string { return []string{dir + "/driver", library} }
+}
+
+func node(dir string) []string { return []string{"node", dir + "/driver.js"} }
+
+// Install fetches the client and builds its driver, unless that is done. Starting a driver does
+// the same, so this is for callers that want the wait behind them.
+func (c Client) Install() error {
+	_, err := install(c.folder)
+	return err
+}
+
+// KafkaTool returns a command that runs one of Apache Kafka's own tools, such as "TopicCommand".
+func KafkaTool(ctx context.Context, class string, args ...string) (*exec.Cmd, error) {
+	dir, err := install("tools-4.4.0")
+	if err != nil {
+		return nil, err
+	}
+	command := append(jvm(dir, "org.apache.kafka.tools."+class), args...)
+	return exec.CommandContext(ctx, command[0], command[1:]...), nil
+}
+
+// installations holds a func() (string, error) for each folder, which runs once.
+var installations sync.Map
+
+// install brings a folder of .cache/clients up to date, and returns its path.
+func install(folder string) (string, error) {
+	once, _ := installations.LoadOrStore(folder, sync.OnceValues(func() (string, error) {
+		root, err := repositoryRoot()
+		if err != nil {
+			return "", err
+		}
+		out := filepath.Join(root, ".cache", "clients")
+		dir := filepath.Join(out, folder)
+		build := exec.Command("make", "--silent", "OUT="+out, filepath.Join(dir, "ready"))
+		build.Dir = filepath.Join(root, "test", "clients", "drivers")
+		if output, err := build.CombinedOutput(); err != nil {
+			return "", fmt.Errorf("install %s: %w\n%s", folder, err, output)
+		}
+		return dir, nil
+	}))
+	return once.(func() (string, error))()
+}
+
+func repositoryRoot() (string, error) {
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	root := filepath.Dir(strings.TrimSpace(string(goMod)))
+	if err == nil {
+		_, err = os.Stat(filepath.Join(root, "test", "clients", "drivers"))
+	}
+	if err != nil {
+		return "", fmt.Errorf("other people's clients can be run only inside a checkout of Driftlog: %w", err)
+	}
+	return root, nil
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+var franzCodecs = map[string]kgo.CompressionCodec{
+	"gzip": kgo.GzipCompression(), "snappy": kgo.SnappyCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
+}
+
+func newFranzClient(j job, options ...kgo.Opt) (*kgo.Client, error) {
+	options = append(options, kgo.SeedBrokers(j.brokers...), kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, nil)))
+	if codec, ok := franzCodecs[j.settings["compression.type"]]; ok {
+		options = append(options, kgo.ProducerBatchCompression(codec))
+	}
+	if id, ok := j.settings["group.instance.id"]; ok {
+		options = append(options, kgo.InstanceID(id))
+	}
+	return kgo.NewClient(options...)
+}
+
+func produceWithFranz(j job) error {
+	client, err := newFranzClient(j, kgo.DefaultProduceTopic(j.topic))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	for key, value := range input() {
+		client.Produce(context.Background(), kgo.KeySliceRecord(key, value), func(r *kgo.Record, err error) {
+			reportDelivery(r.Key, r.Partition, r.Offset, err)
+		})
+	}
+	return client.Flush(context.Background())
+}
+
+func consumeWithFranz(j job) error {
+	reportAs := func(kind string) func(context.Context, *kgo.Client, map[string][]int32) {
+		return func(_ context.Context, _ *kgo.Client, changed map[string][]int32) {
+			report(kind, fields{"partitions": changed[j.topic]})
+		}
+	}
+	client, err := newFranzClient(j, kgo.ConsumeTopics(j.topic), kgo.ConsumerGroup(j.settings["group.id"]),
+		kgo.AutoCommitCallback(reportFranzCommit), kgo.BlockRebalanceOnPoll(),
+		kgo.OnPartitionsAssigned(reportAs("assigned")), kgo.OnPartitionsLost(reportAs("revoked")),
+		kgo.OnPartitionsRevoked(func(ctx context.Context, client *kgo.Client, changed map[string][]int32) {
+			// Setting this callback replaces the one that commits.
+			client.CommitOffsetsSync(ctx, client.UncommittedOffsets(), reportFranzCommit)
+			reportAs("revoked")(ctx, client, changed)
+		}))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	for ctx := whileInputIsOpen(); ctx.Err() == nil; client.AllowRebalance() {
+		fetches := client.PollFetches(ctx)
+		fetches.EachRecord(func(r *kgo.Record) { reportEvent(r.Key, r.Value, r.Partition, r.Offset) })
+		if err := fetches.Err(); err != nil && ctx.Err() == nil {
+			report("error", fields{"error": err.Error()})
+		}
+	}
+	return nil
+}
+
+func reportFranzCommit(_ *kgo.Client, request *kmsg.OffsetCommitRequest, response *kmsg.OffsetCommitResponse, err error) {
+	if err != nil || len(response.Topics) == 0 {
+		return
+	}
+	offsets := map[int32]int64{}
+	for _, asked := range request.Topics[0].Partitions {
+		offsets[asked.Partition] = asked.Offset
+	}
+	for _, answer := range response.Topics[0].Partitions {
+		if answer.ErrorCode == 0 {
+			report("commit", fields{"partition": answer.Partition, "offset": offsets[answer.Partition]})
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"cmp"
+	"log"
+	"sync"
+	"time"
+
+	"github.com/IBM/sarama"
+)
+
+const rejoinPause = 100 * time.Millisecond
+
+func saramaConfig(j job) (*sarama.Config, error) {
+	sarama.Logger = log.Default()
+	config := sarama.NewConfig()
+	config.Producer.Return.Successes = true
+	config.Consumer.Offsets.Initial = sarama.OffsetOldest
+	// Sarama refuses to be idempotent without the other two.
+	config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1
+	return config, config.Producer.Compression.UnmarshalText([]byte(cmp.Or(j.settings["compression.type"], "none")))
+}
+
+func produceWithSarama(j job) error {
+	config, err := saramaConfig(j)
+	if err != nil {
+		return err
+	}
+	producer, err := sarama.NewAsyncProducer(j.brokers, config)
+	if err != nil {
+		return err
+	}
+	var reporters sync.WaitGroup
+	reporters.Go(func() {
+		for m := range producer.Successes() {
+			reportDelivery(m.Key.(sarama.ByteEncoder), m.Partition, m.Offset, nil)
+		}
+	})
+	reporters.Go(func() {
+		for failure := range producer.Errors() {
+			reportDelivery(failure.Msg.Key.(sarama.ByteEncoder), 0, 0, failure.Err)
+		}
+	})
+	for key, value := range input() {
+		producer.Input() <- &sarama.ProducerMessage{Topic: j.topic, Key: sarama.ByteEncoder(key), Value: sarama.ByteEncoder(value)}
+	}
+	producer.AsyncClose()
+	reporters.Wait()
+	return nil
+}
+
+func consumeWithSarama(j job) error {
+	config, err := saramaConfig(j)
+	if err != nil {
+		return err
+	}
+	group, err := sarama.NewConsumerGroup(j.brokers, j.settings["group.id"], config)
+	if err != nil {
+		return err
+	}
+	// Consume returns at every rebalance, and when a broker is lost. Calling it again is the application's job.
+	for ctx := whileInputIsOpen(); ctx.Err() == nil; {
+		if err := group.Consume(ctx, []string{j.topic}, saramaMember{j.topic}); err != nil {
+			log.Print(err)
+			time.Sleep(rejoinPause)
+		}
+	}
+	return group.Close()
+}
+
+type saramaMember struct{ topic string }
+
+func (m saramaMember) Setup(session sarama.ConsumerGroupSession) error {
+	report("assigned", fields{"partitions": session.Claims()[m.topic]})
+	return nil
+}
+
+func (m saramaMember) Cleanup(session sarama.ConsumerGroupSession) error {
+	report("revoked", fields{"partitions": session.Claims()[m.topic]})
+	return nil
+}
+
+func (saramaMember) ConsumeClaim(session sarama.ConsumerGroupSession, claim sarama.ConsumerGroupClaim) error {
+	for m := range claim.Messages() {
+		reportEvent(m.Key, m.Value, m.Partition, m.Offset)
+		session.MarkMessage(m, "")
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+//go:build clients
+
+package clients
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/localcluster"
+	"driftlog/internal/localstore"
+)
+
+var otherBrokers = flag.String("brokers", "", "test the tests: run them against these brokers, such as Apache Kafka's")
+
+const (
+	// patience ends a test that would hang. It is well beyond every client's default timeouts.
+	patience     = 4 * time.Minute
+	pollInterval = 50 * time.Millisecond
+	nodes        = 3
+	logTailBytes = 3 << 10
+)
+
+// driftlog is the program under test.
+var driftlog string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "driftlog-clients")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(dir)
+	driftlog = filepath.Join(dir, "driftlog")
+	if output, err := exec.Command("go", "build", "-o", driftlog, "driftlog/cmd/driftlog").CombinedOutput(); err != nil {
+		log.Panicf("build driftlog: %v\n%s", err, output)
+	}
+	m.Run()
+}
+
+// A rig is one test's cluster and topic, and an admin client that sees them from outside.
+type rig struct {
+	*testing.T
+	ctx     context.Context
+	cluster *localcluster.Cluster
+	brokers []string
+	admin   *kadm.Client
+	// name is the topic's and the group's.
+	name       string
+	partitions int
+	drivers    []*recorder
+}
+
+var rigCount atomic.Int32
+
+// newRig starts nodes on a store as slow as the cloud's, and creates a topic.
+func newRig(t *testing.T, partitions int) *rig {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	r := &rig{T: t, ctx: ctx, partitions: partitions, name: fmt.Sprintf("payments-%d-%d", os.Getpid(), rigCount.Add(1))}
+	if r.brokers = strings.Split(*otherBrokers, ","); *otherBrokers == "" {
+		r.startCluster()
+	}
+	r.admin = kadm.NewClient(r.connect(kgo.MetadataMinAge(pollInterval)))
+	_, err := r.admin.CreateTopic(ctx, int32(partitions), -1, nil, r.name)
+	r.must(err)
+	r.waitFor("every partition to have a leader", func() bool {
+		ends, err := r.admin.ListEndOffsets(ctx, r.name)
+		return err == nil && ends.Error() == nil && len(ends[r.name]) == partitions
+	})
+	return r
+}
+
+func (r *rig) startCluster() {
+	var err error
+	r.cluster, err = localcluster.Start(r.ctx, localcluster.Config{
+		Binary: driftlog, Dir: r.TempDir(), Nodes: nodes, InMemory: true,
+		Latency: localstore.Span{Min: 30 * time.Millisecond, Max: 150 * time.Millisecond},
+	})
+	r.must(err)
+	r.brokers = r.cluster.Brokers()
+	r.Cleanup(func() {
+		if err := r.cluster.Stop(); err != nil {
+			r.Error(err)
+		}
+		for _, node := range r.cluster.Nodes() {
+			r.logIfFailed(node.Name, node.LogTail())
+		}
+	})
+}
+
+func (r *rig) connect(options ...kgo.Opt) *kgo.Client {
+	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(r.brokers...))...)
+	r.must(err)
+	r.Cleanup(client.Close)
+	return client
+}
+
+func (r *rig) logIfFailed(name, log string) {
+	if r.Failed() {
+		r.Logf("the end of the log of %s:\n%s", name, log[max(0, len(log)-logTailBytes):])
+	}
+}
+
+func (r *rig) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+// waitFor gives up early if a driver has died, since nothing that a test waits for survives that.
+func (r *rig) waitFor(what string, condition func() bool) {
+	r.Helper()
+	for ; !condition(); time.Sleep(pollInterval) {
+		if r.ctx.Err() != nil {
+			r.Fatalf("gave up waiting for %s", what)
+		}
+		for _, driver := range r.drivers {
+			if driver.died() {
+				r.Fatalf("%s ended by itself while waiting for %s: %v", driver.name, what, driver.Driver.Stop())
+			}
+		}
+	}
+}
+
+func (r *rig) wantMatch(text, pattern string) {
+	r.Helper()
+	if !regexp.MustCompile(pattern).MatchString(text) {
+		r.Errorf("nothing matches %q in:\n%s", pattern, text)
+	}
+}
+
+// committedToEnd reports whether the group has committed every event of the topic.
+func (r *rig) committedToEnd() bool {
+	ends, endsErr := r.admin.ListEndOffsets(r.ctx, r.name)
+	commits, commitsErr := r.admin.FetchOffsets(r.ctx, r.name)
+	if endsErr != nil || commitsErr != nil || ends.Error() != nil || len(ends[r.name]) != r.partitions {
+		return false
+	}
+	for partition, end := range ends[r.name] {
+		if commit, _ := commits.Lookup(r.name, partition); commit.At != end.Offset && end.Offset > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// forEachClient runs a test for every client that is able to take it.
+func forEachClient(t *testing.T, able func(Client) bool, test func(*testing.T, Client)) {
+	t.Parallel()
+	for _, client := range All() {
+		if !able(client) {
+			continue
+		}
+		t.Run(client.Name, func(t *testing.T) {
+			if err := client.Install(); err != nil {
+				t.Fatal(err)
+			}
+			test(t, client)
+		})
+	}
+}
+
+func anyClient(Client) bool { return true }
