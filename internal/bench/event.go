@@ -3,6 +3,7 @@ package bench
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"sort"
 	"time"
@@ -20,13 +21,12 @@ type stamp struct {
 
 const stampBytes = 16
 
-func (s stamp) fill(value []byte, random *rand.PCG) {
-	rest := value[stampBytes:]
-	for ; len(rest) >= 8; rest = rest[8:] {
-		binary.LittleEndian.PutUint64(rest, random.Uint64())
-	}
-	for i := range rest {
-		rest[i] = byte(random.Uint64())
+func (s stamp) fill(value []byte, seed uint64) {
+	for at := stampBytes; at < len(value); at += 8 {
+		// This is wyrand, whose state stays in a register: rand's generators cost a core at 600 MB/s.
+		seed += 0xa0761d6478bd642f
+		high, low := bits.Mul64(seed, seed^0xe7037ed1a0b428db)
+		binary.LittleEndian.PutUint64(value[min(at, len(value)-8):], high^low)
 	}
 	binary.LittleEndian.PutUint32(value, s.producer)
 	binary.LittleEndian.PutUint32(value[4:], s.sequence)

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +17,7 @@ type script struct {
 // event is the same bytes whenever it is asked for with the same producer and sequence.
 func event(producer, sequence uint32) kgo.Record {
 	value := make([]byte, 64)
-	stamp{producer: producer, sequence: sequence}.fill(value, rand.NewPCG(uint64(producer), uint64(sequence)))
+	stamp{producer: producer, sequence: sequence}.fill(value, 0)
 	return kgo.Record{Key: []byte("key"), Value: value}
 }
 

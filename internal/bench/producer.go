@@ -20,6 +20,8 @@ const (
 	maxBufferedBytes = 2 << 30
 	// connectsAtOnce spares the cluster a storm of connections that no workload asked for.
 	connectsAtOnce = 256
+	// napsPerLinger bounds how often a busy producer wakes. What that makes late is counted.
+	napsPerLinger = 20
 	// spareFiles are left for groups, meters and the store.
 	spareFiles = 1000
 	// tightIdleTimeout is how soon unused connections close when open files are short.
@@ -31,7 +33,6 @@ type producer struct {
 	run      *run
 	index    int
 	client   *kgo.Client
-	bits     *rand.PCG
 	random   *rand.Rand
 	sequence uint32
 }
@@ -72,8 +73,7 @@ func (r *run) connectProducers(ctx context.Context, brokers int) error {
 		if err != nil {
 			return err
 		}
-		bits := rand.NewPCG(rand.Uint64(), rand.Uint64())
-		p := &producer{run: r, index: index, client: client, bits: bits, random: rand.New(bits)}
+		p := &producer{run: r, index: index, client: client, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 		r.producers = append(r.producers, p)
 		connecting.Go(func() error {
 			p.send(beforeLoad)
@@ -109,9 +109,9 @@ func (p *producer) generate(ctx context.Context) {
 	r := p.run
 	for due := p.after(0); due < r.end(); due = p.after(due) {
 		now := r.now()
-		if due > now {
-			sleep(ctx, due-now)
-			now = r.now()
+		for ; now < due && ctx.Err() == nil; now = r.now() {
+			// Not sleep(ctx, ...): every producer would queue on the lock of the context's channel.
+			time.Sleep(min(max(due-now, r.Linger/napsPerLinger), time.Second))
 		}
 		if ctx.Err() != nil {
 			return
@@ -137,7 +137,7 @@ func (p *producer) send(due time.Duration) {
 	key := strconv.AppendInt(call.record.Key[:0], int64(p.run.keys.draw(p.random)), 10)
 	call.record = kgo.Record{Key: key, Value: call.record.Value}
 	p.sequence++
-	stamp{uint32(p.index), p.sequence, due}.fill(call.record.Value, p.bits)
+	stamp{uint32(p.index), p.sequence, due}.fill(call.record.Value, p.random.Uint64())
 	call.producer, call.due, call.event = p, due, fingerprintOf(&call.record)
 	p.run.waiting.Add(1)
 	p.client.TryProduce(context.Background(), &call.record, call.promise)

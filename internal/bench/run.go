@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -146,6 +147,7 @@ func (r *run) drive(ctx context.Context, brokers int) error {
 // load runs the warm-up and the measured window.
 func (r *run) load(ctx context.Context, brokers int) error {
 	tasks, ctx := errgroup.WithContext(ctx)
+	runtime.GC() // so that the next one is as far off as it can be
 	r.startClock()
 	window, cancel := context.WithTimeout(ctx, r.end())
 	defer cancel()

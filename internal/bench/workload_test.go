@@ -80,7 +80,7 @@ func TestValuesDoNotCompress(t *testing.T) {
 	packer, _ := flate.NewWriter(&packed, flate.BestCompression)
 	value, random := make([]byte, 1001), rand.NewPCG(1, 2)
 	for sequence := range uint32(100) {
-		stamp{sequence: sequence}.fill(value, random)
+		stamp{sequence: sequence}.fill(value, random.Uint64())
 		packer.Write(value)
 	}
 	packer.Close()
