@@ -17,7 +17,7 @@ const (
 // A payload is an immutable run of bytes: whole blocks, then a short tail on the heap.
 //
 // Blocks lie outside Go's heap and are reused. On the heap, gigabytes of objects would let as much
-// garbage pile up before a collection, and every put would pay for faulting in fresh pages.
+// garbage pile up before a collection, and the store would take twice the memory that it holds.
 type payload struct {
 	blocks [][]byte
 	tail   []byte
@@ -123,7 +123,6 @@ func (p *blockPool) take() ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("map more memory: %w", err)
 		}
-		preferHugePages(slab)
 		for end := slabBytes; end > 0; end -= blockBytes {
 			p.free = append(p.free, slab[end-blockBytes:end:end])
 		}
