@@ -1,0 +1,145 @@
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/store"
+)
+
+// Config is what a Cluster needs from its node.
+type Config struct {
+	// Self has the node's ID, broker id and addresses.
+	Self       format.Member
+	PeerSecret [32]byte
+	Listener   net.Listener
+	Store      *store.Driver
+	Logger     *slog.Logger
+	// Local is asked at every tick.
+	Local func() Local
+	// Offered takes what a lane's owner sends to its standby. It must not block.
+	Offered func(lane format.LaneID, object []byte)
+}
+
+// A Cluster is the shell around a [Core]: its clock, its connections and its part of the store.
+type Cluster struct {
+	// Changed is raised when there is a new View.
+	Changed lane.Signal
+
+	config Config
+	mesh   *mesh
+	began  time.Time
+	view   atomic.Pointer[View]
+
+	mu   sync.Mutex
+	core *Core
+
+	// Each of these belongs to one of the roster's tasks.
+	beats     uint64
+	lastKnock []byte
+}
+
+func New(config Config) (*Cluster, error) {
+	secured, err := peerTLS(config.PeerSecret)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{config: config, began: time.Now(), core: NewCore(config.Self, 0)}
+	c.view.Store(c.core.View())
+	c.mesh = &mesh{
+		self:         config.Self.ID,
+		tls:          secured,
+		connected:    func(peer format.NodeID) { c.Update(func(core *Core) { core.Connected(peer) }) },
+		disconnected: func(peer format.NodeID) { c.Update(func(core *Core) { core.Disconnected(peer) }) },
+		received:     c.received,
+		wires:        map[format.NodeID][]*wire{},
+		dialling:     map[format.NodeID]bool{},
+	}
+	return c, nil
+}
+
+// View is the newest. It takes no lock.
+func (c *Cluster) View() *View { return c.view.Load() }
+
+// Run takes part in the cluster until the context ends.
+func (c *Cluster) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { c.mesh.accept(ctx, c.config.Listener) })
+	tasks.Go(func() { c.keepTime(ctx) })
+	tasks.Go(func() {
+		c.listen(ctx)
+		c.repeat(ctx, knockInterval, knockInterval, c.listen)
+	})
+	// Of two nodes that write and then list, at least one finds the other.
+	c.beat(ctx)
+	c.list(ctx)
+	tasks.Go(func() { c.repeat(ctx, quietInterval, alertBeatInterval, c.beat) })
+	tasks.Go(func() { c.repeat(ctx, quietInterval, alertListInterval, c.list) })
+	tasks.Go(func() { c.repeat(ctx, lane.Never, alertBeatInterval, c.readUnreachable) })
+	tasks.Go(func() { c.repeat(ctx, lane.Never, 0, c.knock) })
+}
+
+// Forget deletes this node's heartbeat, so that new nodes do not look for it.
+func (c *Cluster) Forget(ctx context.Context) {
+	key := format.MemberKey(c.config.Self.ID)
+	store.Do(ctx, c.config.Store, store.Request{Op: store.Delete, Class: store.Flush, Key: key, Keys: []string{key}})
+}
+
+// Update gives the core an event. The View reflects it when Update returns.
+func (c *Cluster) Update(event func(*Core)) {
+	c.step(func(core *Core) []Envelope {
+		event(core)
+		return core.Settle()
+	})
+}
+
+// Offer sends a lane's standby something for [lane.Follower.Offer].
+func (c *Cluster) Offer(id format.LaneID, object []byte) {
+	if standby := c.View().Lane(id).Duty.Standby; standby != 0 {
+		c.mesh.send(Envelope{To: standby, Message: Message{Lane: id, Offer: object}})
+	}
+}
+
+func (c *Cluster) received(from format.NodeID, m Message) {
+	if len(m.Offer) > 0 {
+		c.config.Offered(m.Lane, m.Offer)
+		return
+	}
+	c.Update(func(core *Core) { core.Received(from, m) })
+}
+
+func (c *Cluster) keepTime(ctx context.Context) {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for {
+		local := c.config.Local()
+		c.step(func(core *Core) []Envelope { return core.Tick(time.Since(c.began), local) })
+		c.mesh.keep(ctx, c.View().Dial)
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// step queues messages under the lock, so that they leave in order.
+func (c *Cluster) step(advance func(*Core) []Envelope) {
+	c.mu.Lock()
+	for _, envelope := range advance(c.core) {
+		c.mesh.send(envelope)
+	}
+	view := c.core.View()
+	old := c.view.Swap(view)
+	c.mu.Unlock()
+	if old != view {
+		c.Changed.Raise()
+	}
+}

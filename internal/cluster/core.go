@@ -1,0 +1,382 @@
+// Package cluster works out who is alive and who should own which lane.
+//
+// All of it is a hint for speed. A wrong answer costs a takeover that was not needed, or a wait
+// for one that is; it can never cost an acknowledged event, because the store decides who owns a lane.
+//
+// Each node keeps links to a few others, and floods a statement about itself ([format.Member])
+// when that changes. A node is reachable if a path of links that work both ways leads to it, so
+// a cut between two nodes changes nothing while a third hears both. Whoever is next in line for
+// a lane whose owner is not reachable watches the chain, and takes over only if it stalls. An
+// owner that may be watched keeps the chain moving. So a takeover needs two witnesses, the
+// network and the store.
+//
+// [Core] is pure, and [Heir] is a sequential procedure. [Cluster] is the shell.
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+const (
+	// TickInterval is how often the core expects Tick.
+	TickInterval = 25 * time.Millisecond
+	pingInterval = 100 * time.Millisecond
+	// linkSilence is how long a peer may be quiet before it is no longer heard.
+	linkSilence = 400 * time.Millisecond
+	// A gap between ticks of more than hiccup is our own stall, not the peers' silence. After
+	// one of more than longPause they may have stopped expecting us.
+	hiccup, longPause = 200 * time.Millisecond, 2 * time.Second
+	// alertPeriod is how long a node stays alert after the last sign that the cluster is split.
+	alertPeriod = 5 * time.Second
+	// joinWait is how long a new node tries to reach listed members before it acts alone.
+	joinWait = 500 * time.Millisecond
+	// forgetAfter is how long an unreachable member is remembered after the last sign of it.
+	forgetAfter = 30 * time.Second
+	// resyncAfter is how long two neighbours may disagree before one sends all that it knows.
+	resyncAfter = time.Second
+	// minStorelessSilence is the least silence from the store that a node tells others about.
+	minStorelessSilence = 700 * time.Millisecond
+	// replanInterval bounds how late the passing of time alone changes the view.
+	replanInterval = 100 * time.Millisecond
+)
+
+// Local is what a node knows about itself, from outside this package.
+type Local struct {
+	Store        store.Health
+	CatalogSlots int64
+	Lanes        int
+	Serving      bool
+}
+
+// A Core is one node's picture of the cluster, as a pure state machine. Events change it, and
+// take effect at the next Tick or Settle, which returns messages to send and may replace the View.
+type Core struct {
+	now   time.Duration
+	local Local
+	self  format.Member // as it will next be stated
+	// members includes this node, as last stated.
+	members map[format.NodeID]*member
+	links   map[format.NodeID]*link
+	lanes   []laneRecord
+	claims  map[format.LaneID]*format.Claim
+	warm    map[format.LaneID]bool
+
+	listed, leaving bool
+	listedAt        time.Duration
+	alertUntil      time.Duration
+	knock           knock
+
+	outbox             []Envelope
+	dirty              bool
+	lastPing, lastPlan time.Duration
+	view               *View
+}
+
+type member struct {
+	*format.Member
+	reachable bool
+	// since is when reachable last changed, and seen the last sign of the member from anywhere.
+	since, seen time.Duration
+	// met says that it has been reachable since this node was last out of touch, and so will
+	// have noticed losing us.
+	met bool
+	// hungUp says that its connection closed, rather than fell silent.
+	hungUp bool
+
+	// The rest is from its heartbeats in the store, read while it is not reachable.
+	beat    uint64
+	beats   int // how many different ones
+	beatAt  time.Duration
+	serving bool
+}
+
+type link struct {
+	heardAt time.Duration
+	// agreedAt is when the peer's digest last matched ours, or we last sent it everything.
+	agreedAt time.Duration
+}
+
+// A laneRecord is the newest epoch of a lane that this node has heard of.
+type laneRecord struct {
+	format.Claim
+	owner format.NodeID
+	// stated says that the owner has claimed the epoch itself. Otherwise we read it in the store.
+	stated bool
+	// ownedAt is when the lane last had an owner that clients could be sent to.
+	ownedAt time.Duration
+}
+
+// NewCore starts a node's picture from its own ID and addresses.
+func NewCore(self format.Member, now time.Duration) *Core {
+	c := &Core{
+		now:     now,
+		self:    self,
+		members: map[format.NodeID]*member{self.ID: {Member: &self}},
+		links:   map[format.NodeID]*link{},
+		claims:  map[format.LaneID]*format.Claim{},
+		warm:    map[format.LaneID]bool{},
+		dirty:   true,
+	}
+	c.Settle()
+	return c
+}
+
+// View is the picture as of the last Tick or Settle.
+func (c *Core) View() *View { return c.view }
+
+// Received takes a message from a peer.
+func (c *Core) Received(from format.NodeID, m Message) {
+	l := c.links[from]
+	if l == nil {
+		l = &link{}
+		c.links[from], c.dirty = l, true
+		c.sendEverything(from)
+	}
+	l.heardAt = c.now
+	var news []*format.Member
+	for _, statement := range m.Members {
+		if c.learn(statement) {
+			news = append(news, statement)
+		}
+	}
+	c.flood(news, from)
+	switch {
+	case len(m.Members) > 0:
+	case m.Digest == c.view.digest:
+		l.agreedAt = c.now
+	case c.now-l.agreedAt > resyncAfter:
+		c.sendEverything(from)
+	}
+}
+
+// Connected says that there is now a way to send to a peer.
+func (c *Core) Connected(peer format.NodeID) {
+	c.send(peer, Message{Members: []*format.Member{c.stated()}})
+}
+
+// Disconnected says that the last connection to a peer has closed.
+func (c *Core) Disconnected(peer format.NodeID) {
+	if c.links[peer] == nil {
+		return
+	}
+	delete(c.links, peer)
+	c.dirty = true
+	if m := c.members[peer]; m != nil {
+		m.hungUp = true
+	}
+}
+
+// Observed takes an open record that was read in the store.
+func (c *Core) Observed(lane format.LaneID, epoch format.Epoch, owner format.NodeID) {
+	if r := c.lane(lane); epoch > r.Epoch {
+		r.Claim = format.Claim{Lane: lane, Epoch: epoch, CatalogSlots: r.CatalogSlots}
+		r.owner, r.stated, c.dirty = owner, false, true
+	}
+}
+
+// Own says that this node has opened an epoch.
+func (c *Core) Own(lane format.LaneID, epoch format.Epoch, catalogSlots int64) {
+	c.claims[lane] = &format.Claim{Lane: lane, Epoch: epoch, CatalogSlots: catalogSlots}
+	c.SetWarm(lane, false)
+	c.dirty = true
+}
+
+// Placed says how much of the catalog one of this node's lanes has committed.
+func (c *Core) Placed(lane format.LaneID, catalogSlots int64) {
+	if claim := c.claims[lane]; claim != nil {
+		claim.CatalogSlots, c.dirty = catalogSlots, true
+	}
+}
+
+// Disown says that this node's epoch of a lane is over.
+func (c *Core) Disown(lane format.LaneID) {
+	delete(c.claims, lane)
+	c.dirty = true
+}
+
+// SetWarm says whether this node has followed a lane to its end.
+func (c *Core) SetWarm(lane format.LaneID, warm bool) {
+	c.dirty = c.dirty || c.warm[lane] != warm
+	if warm {
+		c.warm[lane] = true
+	} else {
+		delete(c.warm, lane)
+	}
+}
+
+// Leave makes this node release its lanes and take no more.
+func (c *Core) Leave() { c.leaving, c.dirty = true, true }
+
+// Tick lets time pass.
+func (c *Core) Tick(now time.Duration, local Local) []Envelope {
+	gap := now - c.now
+	c.now = now
+	c.dirty = c.dirty || now-c.lastPlan >= replanInterval || local.CatalogSlots != c.local.CatalogSlots
+	c.local = local
+	c.dirty = c.dirty || c.storeless() != (c.self.Condition == format.Storeless)
+	if gap > longPause || c.storeless() {
+		c.loseTouch()
+	}
+	for _, peer := range sortedKeys(c.links) {
+		switch l := c.links[peer]; {
+		case gap > hiccup:
+			l.heardAt += gap
+		case now-l.heardAt > linkSilence:
+			delete(c.links, peer)
+			c.dirty = true
+		}
+	}
+	if now-c.lastPing >= pingInterval {
+		c.lastPing = now
+		c.send(Everyone, Message{Digest: c.view.digest})
+	}
+	return c.Settle()
+}
+
+// Settle acts on the events so far, without waiting for a Tick.
+func (c *Core) Settle() []Envelope {
+	if c.dirty {
+		c.dirty, c.lastPlan = false, c.now
+		c.lane(format.LaneID(c.local.Lanes - 1))
+		c.restate()
+		c.findReachable()
+		c.decide()
+		c.restate()
+		c.view = c.plan()
+	}
+	outbox := c.outbox
+	c.outbox = nil
+	return outbox
+}
+
+func (c *Core) stated() *format.Member { return c.members[c.self.ID].Member }
+
+// restate makes and floods a new version of this node's statement, if it has changed.
+func (c *Core) restate() {
+	next := c.self
+	next.Hears, next.Warm, next.CatalogSlots = sortedKeys(c.links), sortedKeys(c.warm), c.local.CatalogSlots
+	for _, lane := range sortedKeys(c.claims) {
+		next.Claims = append(next.Claims, *c.claims[lane])
+	}
+	last := c.stated()
+	if next.Condition == last.Condition && next.CatalogSlots == last.CatalogSlots &&
+		slices.Equal(next.Hears, last.Hears) && slices.Equal(next.Claims, last.Claims) && slices.Equal(next.Warm, last.Warm) {
+		return
+	}
+	next.Version = last.Version + 1
+	c.members[next.ID].Member = &next
+	c.noteClaims(&next)
+	c.flood([]*format.Member{&next}, next.ID)
+}
+
+// learn keeps another node's statement, and reports whether it was news.
+func (c *Core) learn(statement *format.Member) bool {
+	m := c.members[statement.ID]
+	switch {
+	case statement.ID == c.self.ID || m != nil && statement.Version <= m.Version:
+		return false
+	case m == nil:
+		m = &member{since: c.now}
+		c.members[statement.ID] = m
+	}
+	m.Member, m.seen, c.dirty = statement, c.now, true
+	c.noteClaims(statement)
+	return true
+}
+
+func (c *Core) noteClaims(statement *format.Member) {
+	for _, claim := range statement.Claims {
+		if r := c.lane(claim.Lane); claim.Epoch >= r.Epoch {
+			claim.CatalogSlots = max(claim.CatalogSlots, r.CatalogSlots)
+			r.Claim, r.owner, r.stated = claim, statement.ID, true
+		}
+	}
+}
+
+// lane returns a lane's record, making records for it and all before it if need be.
+func (c *Core) lane(id format.LaneID) *laneRecord {
+	for len(c.lanes) <= int(id) {
+		c.lanes = append(c.lanes, laneRecord{Claim: format.Claim{Lane: format.LaneID(len(c.lanes)), Epoch: format.NoEpoch}, ownedAt: c.now})
+	}
+	if id < 0 {
+		return nil
+	}
+	return &c.lanes[id]
+}
+
+// findReachable walks from this node along the links that both ends report.
+func (c *Core) findReachable() {
+	reached := map[format.NodeID]bool{c.self.ID: true}
+	for queue := []*format.Member{c.stated()}; len(queue) > 0; queue = queue[1:] {
+		for _, id := range queue[0].Hears {
+			if m := c.members[id]; m != nil && !reached[id] && slices.Contains(m.Hears, queue[0].ID) {
+				reached[id], queue = true, append(queue, m.Member)
+			}
+		}
+	}
+	for id, m := range c.members {
+		if m.reachable != reached[id] {
+			m.reachable, m.since, m.beats = reached[id], c.now, 0
+			if !m.reachable && m.Condition != format.Leaving {
+				c.raiseAlert()
+			}
+		}
+		switch {
+		case m.reachable:
+			m.met, m.seen = true, c.now
+			m.hungUp = m.hungUp && c.links[id] == nil
+		case c.now-m.seen > forgetAfter:
+			delete(c.members, id)
+		}
+	}
+}
+
+// loseTouch is for when others may have given this node up, and so stopped proving to it that they live.
+func (c *Core) loseTouch() {
+	for _, m := range c.members {
+		m.met = false
+	}
+	c.knock = knock{}
+	c.raiseAlert()
+}
+
+func (c *Core) raiseAlert() { c.alertUntil = c.now + c.scaled(alertPeriod) }
+
+// scaled stretches a wait for something to happen through the store, if the store is slow.
+func (c *Core) scaled(wait time.Duration) time.Duration {
+	const usualLatency, roundTrips = 150 * time.Millisecond, 4
+	return wait + roundTrips*max(0, c.local.Store.Latency-usualLatency)
+}
+
+func (c *Core) storeless() bool { return c.local.Store.Silence > c.scaled(minStorelessSilence) }
+
+func (c *Core) sendEverything(to format.NodeID) {
+	c.links[to].agreedAt = c.now
+	var all []*format.Member
+	for _, id := range sortedKeys(c.members) {
+		if m := c.members[id]; m.reachable {
+			all = append(all, m.Member)
+		}
+	}
+	c.send(to, Message{Members: all})
+}
+
+func (c *Core) flood(news []*format.Member, from format.NodeID) {
+	if len(news) == 0 {
+		return
+	}
+	for _, peer := range sortedKeys(c.links) {
+		if peer != from {
+			c.send(peer, Message{Members: news})
+		}
+	}
+}
+
+func (c *Core) send(to format.NodeID, m Message) { c.outbox = append(c.outbox, Envelope{to, m}) }
+
+func sortedKeys[K ~int32 | ~uint64, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }

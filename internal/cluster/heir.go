@@ -1,0 +1,78 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+// watchInterval is the least time between two looks at a watched chain.
+const watchInterval = 100 * time.Millisecond
+
+// An Heir carries out a node's duty on a lane that it does not own. It is a sequential procedure.
+type Heir struct {
+	*lane.Follower
+	self  format.NodeID
+	now   func() time.Duration
+	nonce func() format.Nonce
+
+	watching bool
+	// quietSince is about when the end of the chain was first seen where it is now.
+	quietSince time.Duration
+}
+
+func NewHeir(follower *lane.Follower, self format.NodeID, now func() time.Duration, nonce func() format.Nonce) *Heir {
+	return &Heir{Follower: follower, self: self, now: now, nonce: nonce}
+}
+
+// Step does what a duty asks for now, given the store's usual latency. If that wins the lane, it
+// returns the state. Otherwise it wants to be called again at the time that it returns, or
+// sooner if the duty changes or there has been an offer.
+func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won *lane.State, again time.Duration, err error) {
+	h.watching = h.watching && duty.Role == Watch && duty.Patience > 0
+	switch state := h.State(); {
+	case h.HandedOver():
+		return h.takeOver(ctx)
+	case duty.Role == Take && state != nil && state.Next.Epoch == duty.Epoch:
+		return h.takeOver(ctx)
+	case duty.Role == Follow && !h.Behind() && state.Next.Epoch >= duty.Epoch:
+		return nil, lane.Never, nil
+	}
+
+	began := h.now()
+	progress, err := h.CatchUp(ctx)
+	ended := h.now()
+	switch {
+	case err != nil:
+		h.watching = false
+		return nil, ended, err
+	case duty.Role != Watch:
+		return nil, began + watchInterval, nil
+	case progress.Ownerless:
+		return h.takeOver(ctx)
+	case progress.Advanced || !h.watching || h.State().Next.Epoch != duty.Epoch:
+		h.watching, h.quietSince = duty.Patience > 0, max(began, ended-latency)
+		return nil, began + watchInterval, nil
+	}
+	// A store that is slow for us may be as slow for the owner.
+	stalledAt := h.quietSince + max(duty.Patience, 2*latency, 2*(ended-began))
+	if began >= stalledAt {
+		return h.takeOver(ctx)
+	}
+	if stalledAt < ended+latency {
+		return nil, stalledAt, nil // rather than be in the middle of a look that cannot decide
+	}
+	return nil, began + watchInterval, nil
+}
+
+func (h *Heir) takeOver(ctx context.Context) (*lane.State, time.Duration, error) {
+	h.watching = false
+	state, err := h.TakeOver(ctx, h.self, h.nonce())
+	if errors.Is(err, lane.ErrOvertaken) {
+		err = nil
+	}
+	return state, h.now(), err
+}

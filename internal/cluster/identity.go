@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// peerProtocol names this version of the messages, so that nodes which differ do not connect.
+const peerProtocol = "driftlog/1"
+
+// Found returns the cluster's record, writing it if this is the first node.
+func Found(ctx context.Context, client store.Client) (format.Cluster, error) {
+	ours := format.Cluster{ID: format.NewNonce()}
+	rand.Read(ours.PeerSecret[:])
+	result := store.Do(ctx, client, store.Request{Op: store.Claim, Class: store.Flush, Key: format.ClusterKey, Body: [][]byte{ours.Encode()}})
+	if result.Won || result.Err != nil {
+		return ours, result.Err
+	}
+	theirs, err := format.DecodeCluster(result.Data)
+	return theirs, format.InObject(format.ClusterKey, err)
+}
+
+// ClaimBrokerID returns the broker id of an advertised address. Clients take an id to mean one
+// address for good, so it starts from a hash, and the store settles collisions.
+func ClaimBrokerID(ctx context.Context, client store.Client, address string) (int32, error) {
+	for attempt, ids := 0, uint32(10_000); ; attempt++ {
+		// Ids are short until many addresses have been used.
+		if attempt%2 == 0 && attempt > 0 && ids < 1_000_000_000 {
+			ids *= 10
+		}
+		id := int32(format.Checksum(fmt.Appendf(nil, "%d %s", attempt, address)) % ids)
+		claim := store.Request{Op: store.Claim, Class: store.Flush, Key: format.BrokerKey(id), Body: [][]byte{format.EncodeBroker(address)}}
+		if result := store.Do(ctx, client, claim); result.Won || result.Err != nil {
+			return id, result.Err
+		}
+	}
+}
+
+// peerTLS is for both ends of a link. Every node derives the same key from the secret in the
+// bucket, and accepts only a peer that holds it too. Names and dates play no part.
+func peerTLS(secret [32]byte) (*tls.Config, error) {
+	key := ed25519.NewKeyFromSeed(secret[:])
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+		NextProtos:             []string{peerProtocol},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // VerifyConnection does it instead
+		VerifyConnection: func(s tls.ConnectionState) error {
+			if len(s.PeerCertificates) == 0 || !key.Public().(ed25519.PublicKey).Equal(s.PeerCertificates[0].PublicKey) {
+				return errors.New("the peer belongs to another cluster")
+			}
+			return nil
+		},
+	}, nil
+}

@@ -1,0 +1,248 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// This file is who should own what. Every node works it out from the same statements, and acts
+// only on its own part, so none plans for the others.
+
+const (
+	// settleTime is how long a node must have been reachable to be handed a lane that has an owner.
+	settleTime = time.Second
+	// A watched chain has stalled after this long without a new slot. An owner whose connection
+	// is closed hears of it when we do; one that is cut off in silence may notice a ping later.
+	shortPatience, longPatience = 300 * time.Millisecond, 550 * time.Millisecond
+	// giveUpSilence is how long the store may be silent before a node gives up its lanes, and
+	// so refuses the appends that wait on them.
+	giveUpSilence = 3 * time.Second
+)
+
+// A Role is what a node should do about a lane.
+type Role uint8
+
+const (
+	Ignore  Role = iota
+	Follow       // be the standby
+	Watch        // take over if the chain stalls
+	Take         // the owner has said that it is gone
+	Keep         // own it
+	Release      // hand it to the standby
+	Abandon      // stop at once
+)
+
+func (r Role) String() string {
+	return [...]string{"ignore", "follow", "watch", "take", "keep", "release", "abandon"}[r]
+}
+
+// A Duty is a Role, and what goes with it.
+type Duty struct {
+	Role Role
+	// Epoch is the one that the role is about.
+	Epoch format.Epoch
+	// Patience is how long a watched chain must stall. Zero means that a stall proves nothing yet.
+	Patience time.Duration
+	// Standby is to be sent the headers of a lane that this node owns.
+	Standby format.NodeID
+}
+
+// decide sets this node's condition, and what it will do with the lanes that it owns.
+func (c *Core) decide() {
+	c.self.Condition = c.condition()
+	for _, lane := range sortedKeys(c.claims) {
+		claim := c.claims[lane]
+		if !claim.Releasing && !c.canStandBy(claim.Standby) {
+			claim.Standby = c.chooseStandby()
+		}
+		claim.Releasing = claim.Releasing || c.self.Condition == format.Leaving || c.self.Condition == format.Yielding
+	}
+	if receiver := c.receiver(); receiver != nil && c.canStandBy(receiver.ID) {
+		c.handOver(receiver)
+	}
+}
+
+func (c *Core) condition() format.Condition {
+	joined := c.listed && (len(c.members) == 1 || len(c.neighbours()) > 0 || c.now-c.listedAt > joinWait)
+	switch {
+	case c.leaving:
+		return format.Leaving
+	case c.self.Condition == format.Starting && !joined:
+		return format.Starting
+	case c.storeless():
+		return format.Storeless
+	case c.outranked():
+		return format.Yielding
+	}
+	return format.Ready
+}
+
+// neighbours are the members with which a link works both ways.
+func (c *Core) neighbours() (neighbours []*member) {
+	for _, id := range sortedKeys(c.links) {
+		if m := c.members[id]; m != nil && slices.Contains(m.Hears, c.self.ID) {
+			neighbours = append(neighbours, m)
+		}
+	}
+	return neighbours
+}
+
+func (c *Core) canStandBy(id format.NodeID) bool {
+	return slices.ContainsFunc(c.neighbours(), func(m *member) bool { return m.ID == id && m.Condition == format.Ready })
+}
+
+// able are the members that can take a lane, in the order of their ids.
+func (c *Core) able() (able []*member) {
+	for _, id := range sortedKeys(c.members) {
+		if m := c.members[id]; m.reachable && m.Condition == format.Ready {
+			able = append(able, m)
+		}
+	}
+	return able
+}
+
+// chooseStandby prefers the neighbour with the least to do, then the next after us by id, so
+// that nodes which choose at the same moment choose differently.
+func (c *Core) chooseStandby() format.NodeID {
+	load := map[format.NodeID]int{}
+	for _, r := range c.lanes {
+		if own := c.claims[r.Lane]; own != nil {
+			r.Standby = own.Standby
+		}
+		load[r.owner]++
+		load[r.Standby]++
+	}
+	candidates := slices.DeleteFunc(c.neighbours(), func(m *member) bool { return m.Condition != format.Ready })
+	if len(candidates) == 0 {
+		return 0
+	}
+	return slices.MinFunc(candidates, func(a, b *member) int {
+		return cmp.Or(cmp.Compare(load[a.ID], load[b.ID]), cmp.Compare(a.ID-c.self.ID, b.ID-c.self.ID))
+	}).ID
+}
+
+// receiver is the node to which this one should give a lane, or nil. The fullest node pairs with
+// the emptiest, the second fullest with the second emptiest, and so on. A lane moves only across
+// a difference of two, so it never moves back.
+func (c *Core) receiver() *member {
+	if len(c.claims) < 2 || c.self.Condition != format.Ready {
+		return nil
+	}
+	ranked := slices.DeleteFunc(c.able(), func(m *member) bool { return c.now-m.since < settleTime })
+	owned := c.lanesOwned()
+	slices.SortStableFunc(ranked, func(a, b *member) int { return cmp.Compare(owned[b.ID], owned[a.ID]) })
+	rank := slices.IndexFunc(ranked, func(m *member) bool { return m.ID == c.self.ID })
+	if rank < 0 {
+		return nil
+	}
+	if partner := ranked[len(ranked)-1-rank]; owned[c.self.ID]-owned[partner.ID] >= 2 {
+		return partner
+	}
+	return nil
+}
+
+// lanesOwned counts a lane that is on its way to a standby as already there.
+func (c *Core) lanesOwned() map[format.NodeID]int {
+	owned := map[format.NodeID]int{}
+	for i := range c.lanes {
+		if r := &c.lanes[i]; c.held(r) && !r.Releasing {
+			owned[r.owner]++
+		} else {
+			owned[r.Standby]++
+		}
+	}
+	return owned
+}
+
+// handOver makes the receiver the standby of one lane, and releases that once it is warm.
+func (c *Core) handOver(receiver *member) {
+	var chosen *format.Claim
+	for _, lane := range sortedKeys(c.claims) {
+		claim := c.claims[lane]
+		if claim.Releasing {
+			return
+		}
+		if chosen == nil || chosen.Standby != receiver.ID {
+			chosen = claim
+		}
+	}
+	chosen.Releasing = chosen.Standby == receiver.ID && slices.Contains(receiver.Warm, chosen.Lane)
+	chosen.Standby = receiver.ID
+}
+
+// claimed reports whether a lane's owner, by its newest statement, still has it.
+func (c *Core) claimed(r *laneRecord) bool {
+	owner := c.members[r.owner]
+	return owner != nil && slices.ContainsFunc(owner.Claims, func(claim format.Claim) bool {
+		return claim.Lane == r.Lane && claim.Epoch == r.Epoch
+	})
+}
+
+// held reports whether a lane's owner is beyond suspicion.
+func (c *Core) held(r *laneRecord) bool {
+	return c.claimed(r) && c.members[r.owner].reachable && c.members[r.owner].Condition != format.Storeless
+}
+
+// heirs names, for each lane that is not held, who is next in line: its standby if that is able,
+// and otherwise the able node with the fewest lanes.
+func (c *Core) heirs() map[format.LaneID]format.NodeID {
+	heirs := map[format.LaneID]format.NodeID{}
+	able, owned := c.able(), c.lanesOwned()
+	for i := range c.lanes {
+		r := &c.lanes[i]
+		switch {
+		case c.held(r) || len(able) == 0:
+		case slices.ContainsFunc(able, func(m *member) bool { return m.ID == r.Standby }):
+			heirs[r.Lane] = r.Standby
+		default:
+			heir := slices.MinFunc(able, func(a, b *member) int {
+				return cmp.Or(cmp.Compare(owned[a.ID], owned[b.ID]), cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)))
+			})
+			heirs[r.Lane] = heir.ID
+			owned[heir.ID]++
+		}
+	}
+	return heirs
+}
+
+func (c *Core) duty(r *laneRecord, heir format.NodeID) Duty {
+	if claim := c.claims[r.Lane]; claim != nil {
+		return c.ownersDuty(r, claim)
+	}
+	owner := c.members[r.owner]
+	switch {
+	case heir != c.self.ID && r.Standby == c.self.ID && !c.leaving:
+		return Duty{Role: Follow, Epoch: r.Epoch}
+	case heir != c.self.ID:
+		return Duty{}
+	case r.stated && owner != nil && !c.claimed(r):
+		return Duty{Role: Take, Epoch: r.Epoch}
+	case !c.expectsUs(owner):
+		return Duty{Role: Watch, Epoch: r.Epoch}
+	case owner != nil && (owner.hungUp || owner.reachable && r.stated):
+		return Duty{Role: Watch, Epoch: r.Epoch, Patience: shortPatience}
+	}
+	return Duty{Role: Watch, Epoch: r.Epoch, Patience: longPatience}
+}
+
+func (c *Core) ownersDuty(r *laneRecord, claim *format.Claim) Duty {
+	duty := Duty{Role: Keep, Epoch: claim.Epoch, Standby: claim.Standby}
+	switch {
+	case r.Epoch > claim.Epoch || c.local.Store.Silence > c.scaled(giveUpSilence):
+		duty.Role = Abandon
+	case claim.Releasing:
+		duty.Role = Release
+	}
+	return duty
+}
+
+// mix is a hash of two numbers that every node agrees on.
+func mix[A, B ~uint64 | ~int32](a A, b B) uint64 {
+	x := uint64(a) ^ (uint64(b)+1)*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

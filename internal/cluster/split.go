@@ -1,0 +1,112 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// This file is what nodes learn of each other through the store, when the network fails them.
+//
+// A quiet cluster hardly uses the store for this: it must cost a few dollars a month. A node
+// that loses a member goes on alert: it writes its heartbeat often, reads those of the members
+// that it cannot reach, and pulses on its lanes. The member that it lost, if alive, has lost it
+// too and does the same, and each one's heartbeats keep the other alert.
+//
+// That leaves a node that the owner does not know to expect: a new one, or one that was paused
+// for long. It knocks, by rewriting one object that every node reads once a second, and gives
+// the owners time to notice before it believes a stalled chain.
+
+const (
+	// knockWait is how long a live owner may take to read a knock and pulse.
+	knockWait = 1500 * time.Millisecond
+	// beatsToProveLife is how many different heartbeats show a member to be alive. One that
+	// has just died can show two: its last, and one that was in flight.
+	beatsToProveLife = 3
+	// beatLife is how long a heartbeat counts for.
+	beatLife = 2 * time.Second
+)
+
+type knock struct {
+	wanted, landed bool
+	at             time.Duration
+}
+
+// Listed says that the members in the store have been listed, and their heartbeats given to ReadHeartbeat.
+func (c *Core) Listed() {
+	if !c.listed {
+		c.listed, c.listedAt, c.dirty = true, c.now, true
+	}
+}
+
+// ReadHeartbeat takes another node's heartbeat from the store.
+func (c *Core) ReadHeartbeat(h format.Heartbeat) {
+	c.learn(h.Member)
+	m := c.members[h.Member.ID]
+	if m.reachable || h.Beat == m.beat && m.beats > 0 {
+		return
+	}
+	if h.Beat != m.beat {
+		m.seen = c.now
+	}
+	m.beat, m.beatAt, m.serving = h.Beat, c.now, h.Serving
+	if m.beats++; m.beats > 1 {
+		c.raiseAlert()
+	}
+	c.dirty = true
+}
+
+// Knocked says that some node has knocked.
+func (c *Core) Knocked() {
+	c.raiseAlert()
+	c.dirty = true
+}
+
+// KnockLanded says that the knock which the View asked for is in the store.
+func (c *Core) KnockLanded() {
+	if c.knock.wanted && !c.knock.landed {
+		c.knock.landed, c.knock.at, c.dirty = true, c.now, true
+	}
+}
+
+// beating reports whether a member is alive beyond our reach.
+func (c *Core) beating(m *member) bool {
+	return !m.reachable && m.beats >= beatsToProveLife && c.now-m.beatAt < c.scaled(beatLife)
+}
+
+// expectsUs reports whether a lane's owner, if it lives, knows that it may be watched.
+func (c *Core) expectsUs(owner *member) bool {
+	if c.knock.landed && c.now-c.knock.at > c.scaled(knockWait) {
+		return true
+	}
+	return owner != nil && (owner.met || c.replaced(owner))
+}
+
+// replaced reports whether another process now has a member's address.
+func (c *Core) replaced(old *member) bool {
+	for _, m := range c.members {
+		if m.reachable && m != old && m.Broker == old.Broker {
+			return true
+		}
+	}
+	return false
+}
+
+// outranked reports whether this node is cut off from all others while one of them is better
+// placed: it has peers, or it has clients and we have none. Equals keep what they own.
+func (c *Core) outranked() bool {
+	if len(c.neighbours()) > 0 {
+		return false
+	}
+	for _, m := range c.members {
+		if !c.beating(m) || m.Condition != format.Ready {
+			continue
+		}
+		hasPeers := slices.ContainsFunc(m.Hears, func(id format.NodeID) bool { return id != c.self.ID })
+		if hasPeers || m.serving && !c.local.Serving {
+			return true
+		}
+	}
+	return false
+}

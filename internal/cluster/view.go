@@ -1,0 +1,142 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+const (
+	// linksWanted is how many peers a node picks. Others pick it too, so it has about half as
+	// many again, whatever the cluster's size.
+	linksWanted = 6
+	// strangersDialled bounds the unreachable members that are tried at once.
+	strangersDialled = 8
+	// changeOfHands is how long after losing its owner a lane is expected to get a new one.
+	changeOfHands = 2 * time.Second
+)
+
+// A View is what follows from a node's picture of the cluster. It never changes.
+type View struct {
+	Self *format.Member
+	// Brokers are the nodes that clients may be sent to, by broker id.
+	Brokers []*format.Member
+	// Members are all that this node knows of and can reach, by id. Unreachable are the rest.
+	Members, Unreachable []*format.Member
+	Lanes                []Route
+	// Able counts the nodes that can take a lane.
+	Able int
+	// CatalogSlots is the longest catalog that any node has seen.
+	CatalogSlots int64
+	// Changing says that some lane is changing hands just now.
+	Changing bool
+
+	// Alert says that the cluster may be split: see split.go. Knock asks for one to be written.
+	Alert, Knock bool
+	// Dial are the peers to keep a connection to.
+	Dial []*format.Member
+
+	digest uint64
+}
+
+// A Route is where one lane is.
+type Route struct {
+	// Owner is nil if clients have nowhere to go for now.
+	Owner *format.Member
+	Epoch format.Epoch
+	// CatalogSlots is how much of the catalog the lane is known to have committed.
+	CatalogSlots int64
+	Duty         Duty
+}
+
+// Lane returns a lane's route, even if the lane is not known.
+func (v *View) Lane(id format.LaneID) Route {
+	if int(id) < len(v.Lanes) {
+		return v.Lanes[id]
+	}
+	return Route{Epoch: format.NoEpoch}
+}
+
+// PlacedSlots is how much of the catalog each of the first so many lanes has committed.
+func (v *View) PlacedSlots(lanes int) int64 {
+	placed := int64(1<<63 - 1)
+	for id := range format.LaneID(lanes) {
+		placed = min(placed, v.Lane(id).CatalogSlots)
+	}
+	return placed
+}
+
+func (c *Core) plan() *View {
+	v := &View{Self: c.stated(), Able: len(c.able())}
+	c.planLanes(v)
+	for _, id := range sortedKeys(c.members) {
+		m := c.members[id]
+		v.CatalogSlots = max(v.CatalogSlots, m.CatalogSlots)
+		if m.reachable {
+			v.Members = append(v.Members, m.Member)
+			v.digest ^= mix(m.ID, m.Version)
+		} else {
+			v.Unreachable = append(v.Unreachable, m.Member)
+		}
+		if c.alive(m) && m.Condition != format.Leaving && (m.reachable || m.Condition == format.Ready) {
+			v.Brokers = append(v.Brokers, m.Member)
+		}
+	}
+	if len(v.Brokers) == 0 {
+		v.Brokers = append(v.Brokers, v.Self)
+	}
+	slices.SortStableFunc(v.Brokers, func(a, b *format.Member) int { return cmp.Compare(a.Broker, b.Broker) })
+	v.Brokers = slices.CompactFunc(v.Brokers, func(a, b *format.Member) bool { return a.Broker == b.Broker })
+	v.Alert, v.Knock, v.Dial = c.now < c.alertUntil, c.knock.wanted && !c.knock.landed, c.peersToDial(v)
+	return v
+}
+
+func (c *Core) alive(m *member) bool { return m.reachable || c.beating(m) }
+
+func (c *Core) planLanes(v *View) {
+	heirs := c.heirs()
+	watchingStranger := false
+	for i := range c.lanes {
+		r := &c.lanes[i]
+		route := Route{Epoch: r.Epoch, CatalogSlots: r.CatalogSlots, Duty: c.duty(r, heirs[r.Lane])}
+		owner := c.members[r.owner]
+		if c.claimed(r) && c.alive(owner) && owner.Condition == format.Ready && !r.Releasing {
+			route.Owner, r.ownedAt = owner.Member, c.now
+		} else if c.now-r.ownedAt < changeOfHands {
+			v.Changing = true
+		}
+		if route.Duty.Role == Watch && r.Epoch != format.NoEpoch {
+			c.raiseAlert()
+			watchingStranger = watchingStranger || owner == nil || !owner.met
+		}
+		v.Lanes = append(v.Lanes, route)
+	}
+	if c.knock.wanted = watchingStranger; !watchingStranger {
+		c.knock = knock{}
+	}
+}
+
+// peersToDial are a few reachable members, picked by a hash that both ends share, those that a
+// lane ties this node to, and members that are out of reach, in case that mends a split.
+func (c *Core) peersToDial(v *View) []*format.Member {
+	pick := func(from []*format.Member, count int) []*format.Member {
+		from = slices.DeleteFunc(slices.Clone(from), func(m *format.Member) bool { return m.ID == c.self.ID })
+		slices.SortFunc(from, func(a, b *format.Member) int {
+			return cmp.Compare(mix(a.ID^c.self.ID, int32(0)), mix(b.ID^c.self.ID, int32(0)))
+		})
+		return from[:min(count, len(from))]
+	}
+	strangers := slices.DeleteFunc(slices.Clone(v.Unreachable), func(m *format.Member) bool { return m.Condition == format.Leaving })
+	dial := append(pick(v.Members, linksWanted), pick(strangers, strangersDialled)...)
+	for _, claim := range v.Self.Claims {
+		if standby := c.members[claim.Standby]; standby != nil {
+			dial = append(dial, standby.Member)
+		}
+	}
+	if receiver := c.receiver(); receiver != nil {
+		dial = append(dial, receiver.Member)
+	}
+	return dial
+}
