@@ -89,13 +89,8 @@ func (l *Lane) Place(since func(lane format.LaneID, slot int64) format.Placement
 	l.step(func(o *Owner) { o.Place(since(l.ID, o.CatalogSlots())) })
 }
 
-// Pace sets [Owner.SetFlushInterval] and [Owner.Pulse].
-func (l *Lane) Pace(flushInterval time.Duration, pulse bool) {
-	l.step(func(o *Owner) {
-		o.SetFlushInterval(flushInterval)
-		o.Pulse(pulse)
-	})
-}
+// Pulse is [Owner.Pulse].
+func (l *Lane) Pulse(on bool) { l.step(func(o *Owner) { o.Pulse(on) }) }
 
 // Release is [Owner.Release].
 func (l *Lane) Release() { l.step((*Owner).Release) }

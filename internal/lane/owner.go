@@ -161,9 +161,6 @@ func (o *Owner) Effects() Effects {
 	return effects
 }
 
-// SetFlushInterval changes the limit, for a node that shares its puts among several lanes.
-func (o *Owner) SetFlushInterval(interval time.Duration) { o.limits.FlushInterval = interval }
-
 // Pulse makes the owner keep the chain advancing, to show nodes that cannot hear it that it lives.
 func (o *Owner) Pulse(on bool) { o.pulsing = on }
 

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"driftlog/internal/lane"
+	"driftlog/internal/node"
+)
+
+func init() { commands = append(commands, nodeCommand) }
+
+func nodeCommand() *cobra.Command {
+	config := node.Config{Limits: lane.DefaultLimits, MemoryBytes: 2 << 30}
+	var logLevel slog.Level
+	var logJSON bool
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node",
+		Long: `Run one node. Nodes that are given the same --store find each other through it, and
+need nothing else: no id, no seed list, no disk. Credentials come from the usual AWS chain.`,
+		Example: "  driftlog node --store s3://my-bucket/driftlog --listen 0.0.0.0:9092 --http 0.0.0.0:8080",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			options := &slog.HandlerOptions{Level: logLevel}
+			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+			if logJSON {
+				config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+			}
+			if config.MemoryBytes >= node.MinMemoryBytes {
+				debug.SetMemoryLimit(config.HeapBytes())
+			}
+			return node.Run(cmd.Context(), config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&config.Store, "store", "", "s3://BUCKET/PREFIX or file:///DIR")
+	flags.StringVar(&config.S3Endpoint, "s3-endpoint", "", "an S3 service other than Amazon's, as http://HOST:PORT")
+	flags.StringVar(&config.Listen, "listen", "127.0.0.1:9092", "where to serve Kafka's protocol")
+	flags.StringVar(&config.Advertise, "advertise", "", "what clients are told, if not --listen")
+	flags.StringVar(&config.PeerListen, "peer-listen", "", "where to serve other nodes (default: a free port on --listen's host)")
+	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "what other nodes are told, if not --peer-listen")
+	flags.StringVar(&config.HTTP, "http", "", "where to serve /healthz, /readyz and /metrics (default: nowhere)")
+	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "resident memory stays under this")
+	flags.StringVar(&config.Zone, "zone", "", "this node's availability zone, which clients see as its rack")
+	flags.DurationVar(&config.Limits.FlushInterval, "flush-interval", config.Limits.FlushInterval, "the time between a lane's puts: shorter acknowledges sooner and costs more")
+	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: late, none or always")
+	flags.DurationVar(&config.Limits.ProducerExpiry, "producer-expiry", config.Limits.ProducerExpiry, "how long an idle producer's retries are recognised")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.BoolVar(&logJSON, "log-json", false, "log one JSON object a line")
+	flags.BoolVar(&config.Profiling, "pprof", false, "serve Go's profiles under /debug/pprof/")
+	return cmd
+}
+
+// A byteSize is a flag such as 512MiB or 2GB.
+type byteSize int64
+
+func (b *byteSize) String() string { return humanize.IBytes(uint64(*b)) }
+func (b *byteSize) Type() string   { return "size" }
+
+func (b *byteSize) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	if err != nil || n >= 1<<62 {
+		return fmt.Errorf("want a size such as 512MiB or 2GiB")
+	}
+	*b = byteSize(n)
+	return nil
+}

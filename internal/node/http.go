@@ -1,0 +1,74 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// unreadySilence is how long the store may be silent before /readyz fails. It is longer than
+// what peers are told, because a load balancer is slow to change its mind again.
+const unreadySilence = 2 * time.Second
+
+// serveHTTP starts before the store is reached, so that /readyz can say that it is not.
+func (n *Node) serveHTTP() (stop func()) {
+	if n.listeners.http == nil {
+		return func() {}
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET /readyz", n.readyz)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	if n.config.Profiling {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	go server.Serve(n.listeners.http)
+	return func() { server.Close() }
+}
+
+func (n *Node) readyz(w http.ResponseWriter, _ *http.Request) {
+	switch health := n.store.Health(); {
+	case !n.serving.Load():
+		http.Error(w, "starting or stopping", http.StatusServiceUnavailable)
+	case health.Silence > max(unreadySilence, 2*health.Latency):
+		http.Error(w, fmt.Sprintf("the store has not answered for %v", health.Silence.Round(time.Second)), http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(w, "ready")
+	}
+}
+
+type metrics struct {
+	takeovers *prometheus.CounterVec
+}
+
+func newMetrics(n *Node) (*prometheus.Registry, metrics) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(registry)
+	gauge := func(name, help string, value func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if !n.serving.Load() {
+				return 0
+			}
+			return float64(value())
+		})
+	}
+	gauge("driftlog_lanes_owned", "Lanes that this node owns.", func() int { return len(*n.owned.Load()) })
+	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
+	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Members) })
+	return registry, metrics{
+		takeovers: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "driftlog_takeovers_total",
+			Help: "Lanes taken over, by this node's role at the time: watch if the owner was lost, follow or take if it gave the lane up.",
+		}, []string{"role"}),
+	}
+}

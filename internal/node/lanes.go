@@ -1,0 +1,206 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+const (
+	// maxQueuedOffers is several seconds of a busy lane. Those dropped are read from the store.
+	maxQueuedOffers = 256
+	// stepTimeout bounds one catch-up or takeover, so that a duty that has changed is noticed.
+	stepTimeout = time.Minute
+	// failureDelay is the pause after a lane could not be followed, as when an object is damaged.
+	failureDelay = time.Second
+)
+
+// tendLanes runs a goroutine for each lane on which this node has a duty.
+func (n *Node) tendLanes(ctx context.Context) {
+	var tenders sync.WaitGroup
+	defer tenders.Wait()
+	n.await(ctx, func(v *cluster.View) bool {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		for i, route := range v.Lanes {
+			if id := format.LaneID(i); route.Duty.Role != cluster.Ignore && n.offers[id] == nil {
+				offers := make(chan []byte, maxQueuedOffers)
+				n.offers[id] = offers
+				tenders.Go(func() { n.tend(ctx, id, offers) })
+			}
+		}
+		return false
+	})
+}
+
+func (n *Node) offered(id format.LaneID, object []byte) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	select {
+	case n.offers[id] <- object:
+	default:
+	}
+}
+
+// tend follows a lane, owns it if that falls to this node, and so on until it has no duty there.
+func (n *Node) tend(ctx context.Context, id format.LaneID, offers <-chan []byte) {
+	for state := n.follow(ctx, id, offers); state != nil; state = n.follow(ctx, id, offers) {
+		n.own(ctx, state)
+	}
+	n.cluster.Update(func(c *cluster.Core) { c.SetWarm(id, false) })
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.offers, id)
+}
+
+// follow returns the lane's state if it takes the lane over, and nil if its duty ends.
+func (n *Node) follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *lane.State {
+	heir := cluster.NewHeir(lane.NewFollower(n.store, id), n.self.ID, n.now, format.NewNonce)
+	var duty cluster.Duty
+	var again time.Duration
+	for ctx.Err() == nil {
+		changed := n.cluster.Changed.Next()
+		was := duty
+		if duty = n.cluster.View().Lane(id).Duty; duty.Role == cluster.Ignore {
+			return nil
+		}
+		for len(offers) > 0 {
+			n.takeOffer(heir, <-offers)
+		}
+		if duty != was || n.now() >= again || heir.HandedOver() || again == lane.Never && heir.Behind() {
+			var won *lane.State
+			if won, again = n.step(ctx, id, heir, duty); won != nil {
+				return won
+			}
+			continue
+		}
+		select {
+		case object := <-offers:
+			n.takeOffer(heir, object)
+		case <-changed:
+		case <-time.After(again - n.now()):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (n *Node) takeOffer(heir *cluster.Heir, object []byte) {
+	if err := heir.Offer(object); err != nil {
+		n.logger.Error("cannot fold what a lane's owner sent", "err", err)
+	}
+}
+
+// step is [cluster.Heir.Step], with what it learns passed on to the cluster.
+func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, duty cluster.Duty) (*lane.State, time.Duration) {
+	stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	won, again, err := heir.Step(stepCtx, duty, n.store.Health().Latency)
+	if won != nil {
+		n.metrics.takeovers.WithLabelValues(duty.Role.String()).Inc()
+		n.logger.Info("lane taken", "lane", id, "epoch", won.Next.Epoch, "as", duty.Role.String())
+		return won, 0
+	}
+	n.cluster.Update(func(c *cluster.Core) {
+		c.SetWarm(id, !heir.Behind())
+		if state := heir.State(); state != nil {
+			c.Observed(id, state.Next.Epoch, state.Owner)
+		}
+	})
+	if err != nil && ctx.Err() == nil {
+		n.logger.Error("cannot follow a lane", "lane", id, "err", err)
+		select {
+		case <-time.After(failureDelay):
+		case <-ctx.Done():
+		}
+	}
+	return nil, again
+}
+
+// own serves a lane for one epoch, and passes on to it what the cluster wants.
+func (n *Node) own(ctx context.Context, state *lane.State) {
+	term := &term{node: n, over: make(chan struct{})}
+	catalogSlots := state.CatalogSlots
+	l := lane.New(lane.Config{Store: n.store, Tail: n.tail, Limits: n.config.Limits, Logger: n.logger}, state, term)
+	term.openShards(l, state.Shards())
+	n.setOwned(l.ID, l)
+	n.cluster.Update(func(c *cluster.Core) { c.Own(l.ID, l.Epoch, catalogSlots) })
+	l.Place(n.catalog.Snapshot().Placement)
+	l.Start()
+	defer context.AfterFunc(ctx, l.Abandon)()
+
+	for pulsing := false; ; {
+		changed := n.cluster.Changed.Next()
+		view := n.cluster.View()
+		if view.Alert != pulsing {
+			pulsing = view.Alert
+			l.Pulse(pulsing)
+		}
+		switch view.Lane(l.ID).Duty.Role {
+		case cluster.Release:
+			l.Release()
+		case cluster.Abandon:
+			l.Abandon()
+		}
+		select {
+		case <-changed:
+		case <-term.over:
+			return
+		}
+	}
+}
+
+// setOwned adds a lane, or with nil removes it.
+func (n *Node) setOwned(id format.LaneID, l *lane.Lane) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	owned := maps.Clone(*n.owned.Load())
+	if owned[id] = l; l == nil {
+		delete(owned, id)
+	}
+	n.owned.Store(&owned)
+}
+
+// A term is this node's side of one epoch. It implements [lane.Observer].
+type term struct {
+	node   *Node
+	shards []format.Shard
+	over   chan struct{}
+}
+
+func (t *term) Committed(l *lane.Lane, c lane.Commit) {
+	t.node.cluster.Offer(l.ID, c.Head)
+	if placement := c.Segment.Placement; placement.CatalogSlots > 0 {
+		t.openShards(l, placement.Shards)
+		t.node.cluster.Update(func(c *cluster.Core) { c.Placed(l.ID, placement.CatalogSlots) })
+	}
+}
+
+func (t *term) Ended(l *lane.Lane, end lane.End) {
+	if end.Seal != nil {
+		t.node.cluster.Offer(l.ID, end.Seal)
+		t.node.logger.Info("lane released", "lane", l.ID, "epoch", l.Epoch)
+	} else {
+		t.node.logger.Warn("lane lost", "lane", l.ID, "epoch", l.Epoch)
+	}
+	t.node.setOwned(l.ID, nil)
+	t.node.cluster.Update(func(c *cluster.Core) { c.Disown(l.ID) })
+	for _, shard := range t.shards {
+		t.node.groups.Close(shard)
+	}
+	close(t.over)
+}
+
+func (t *term) openShards(l *lane.Lane, shards []format.Shard) {
+	for _, shard := range shards {
+		var records map[string][]byte
+		l.Inspect(func(s *lane.State) { records = s.Records(shard) })
+		t.node.groups.Open(shard, records, l)
+	}
+	t.shards = append(t.shards, shards...)
+}

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+	"driftlog/internal/kafka"
+)
+
+// ownerWait is short of the one-second request timeout that clients are advised to use.
+const ownerWait = 700 * time.Millisecond
+
+func broker(m *format.Member) kafka.Broker {
+	return kafka.Broker{ID: m.Broker, Host: m.Host, Port: m.Port, Zone: m.Zone}
+}
+
+func (n *Node) ClusterID() string  { return n.clusterID }
+func (n *Node) Self() kafka.Broker { return broker(&n.self) }
+
+func (n *Node) Brokers() []kafka.Broker {
+	n.noteClient()
+	var brokers []kafka.Broker
+	for _, m := range n.cluster.View().Brokers {
+		brokers = append(brokers, broker(m))
+	}
+	return brokers
+}
+
+func (n *Node) Leader(p format.Partition) (kafka.Broker, int32, bool) {
+	id, placed := n.catalog.Snapshot().FirstLane(p)
+	route := n.cluster.View().Lane(id)
+	if !placed || route.Owner == nil {
+		return kafka.Broker{}, int32(route.Epoch), false
+	}
+	return broker(route.Owner), int32(route.Epoch), true
+}
+
+func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, bool) {
+	// A group may come before any topic, and so before any lane.
+	if n.catalog.Snapshot().Slots() == 0 && n.change(ctx, nil, false) != nil {
+		return kafka.Broker{}, false
+	}
+	id, placed := n.catalog.Snapshot().FirstLaneOfShard(format.ShardOf(group))
+	if owner := n.cluster.View().Lane(id).Owner; placed && owner != nil {
+		return broker(owner), true
+	}
+	return kafka.Broker{}, false
+}
+
+func (n *Node) AwaitOwners(ctx context.Context) {
+	if n.cluster.View().Changing {
+		ctx, cancel := context.WithTimeout(ctx, ownerWait)
+		defer cancel()
+		n.await(ctx, func(v *cluster.View) bool { return !v.Changing || v.Able == 0 })
+	}
+}

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+)
+
+const (
+	// catalogPollInterval is for when no peer says that the catalog has grown.
+	catalogPollInterval = 5 * time.Second
+	// placementWait bounds how long a change waits to be in force, if a lane has no owner.
+	placementWait = 10 * time.Second
+	// replyMargin is left of a caller's time, to tell it that the change is made.
+	replyMargin = 200 * time.Millisecond
+)
+
+func (n *Node) TopicByName(name string) *catalog.Topic { return n.catalog.Snapshot().TopicByName(name) }
+func (n *Node) TopicByUUID(id [16]byte) *catalog.Topic { return n.catalog.Snapshot().TopicByUUID(id) }
+func (n *Node) AllTopics() []*catalog.Topic            { return n.catalog.Snapshot().Topics() }
+
+func (n *Node) TopicByID(id format.TopicID) *catalog.Topic { return n.catalog.Snapshot().TopicByID(id) }
+
+func (n *Node) RefreshTopics(ctx context.Context) error { return n.catalog.Refresh(ctx) }
+
+func (n *Node) CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error) {
+	uuid := format.NewNonce()
+	for {
+		placed := n.cluster.View().PlacedSlots(n.catalog.Snapshot().Lanes())
+		err := n.change(ctx, catalog.Create(name, uuid, partitions, overrides, placed), dryRun)
+		switch {
+		case errors.Is(err, catalog.ErrNameInUse) && ctx.Err() == nil:
+			n.awaitPlacement(ctx)
+		case err != nil:
+			return nil, err
+		default:
+			return n.created(name, uuid, partitions, overrides)
+		}
+	}
+}
+
+// created describes a new topic, even after a dry run or if it has been deleted already.
+func (n *Node) created(name string, uuid [16]byte, partitions int32, overrides map[string]string) (*catalog.Topic, error) {
+	if topic := n.TopicByUUID(uuid); topic != nil {
+		return topic, nil
+	}
+	settings, err := catalog.ParseSettings(overrides)
+	return &catalog.Topic{Name: name, Lanes: make([]format.LaneID, partitions), Overrides: overrides, Settings: settings}, err
+}
+
+func (n *Node) GrowTopic(ctx context.Context, id format.TopicID, partitions int32, dryRun bool) error {
+	return n.change(ctx, catalog.Grow(id, partitions), dryRun)
+}
+
+func (n *Node) ConfigureTopic(ctx context.Context, id format.TopicID, edit func(map[string]string), dryRun bool) error {
+	return n.change(ctx, catalog.Configure(id, edit), dryRun)
+}
+
+func (n *Node) DeleteTopic(ctx context.Context, id format.TopicID) error {
+	return n.change(ctx, catalog.Delete(id), false)
+}
+
+func (n *Node) change(ctx context.Context, plan catalog.Plan, dryRun bool) error {
+	if dryRun {
+		return n.catalog.Check(ctx, plan)
+	}
+	err := n.catalog.Change(ctx, plan)
+	if err == nil {
+		n.awaitPlacement(ctx)
+	}
+	return err
+}
+
+// awaitPlacement waits, within reason, until every lane has committed the catalog as it is now.
+func (n *Node) awaitPlacement(ctx context.Context) {
+	wait := placementWait
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)-replyMargin)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	snapshot := n.catalog.Snapshot()
+	n.await(ctx, func(v *cluster.View) bool { return v.PlacedSlots(snapshot.Lanes()) >= snapshot.Slots() })
+}
+
+// followCatalog reads the catalog when a peer has seen more of it, and now and then regardless.
+func (n *Node) followCatalog(ctx context.Context) {
+	for ctx.Err() == nil {
+		poll, cancel := context.WithTimeout(ctx, catalogPollInterval)
+		n.await(poll, func(v *cluster.View) bool { return v.CatalogSlots > n.catalog.Snapshot().Slots() })
+		if err := n.catalog.Refresh(ctx); err != nil && ctx.Err() == nil {
+			n.logger.Error("cannot read the catalog", "err", err)
+			<-poll.Done()
+		}
+		cancel()
+	}
+}
+
+func (n *Node) placeOnLanes() {
+	for _, l := range *n.owned.Load() {
+		l.Place(n.catalog.Snapshot().Placement)
+	}
+}
