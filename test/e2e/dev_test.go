@@ -1,0 +1,118 @@
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// A dev is a running "driftlog dev", as seen from its terminal.
+type dev struct {
+	*exec.Cmd
+	t       *testing.T
+	lines   *bufio.Scanner
+	welcome string
+}
+
+func startDev(ctx context.Context, t *testing.T, dir string) *dev {
+	d := &dev{t: t, Cmd: exec.CommandContext(ctx, binary, "dev", "--nodes=2", "--port=0", "--dir", dir, "--latency", quickStore.String())}
+	out, err := d.StdoutPipe()
+	must(t, err)
+	d.Stderr, d.lines = d.Stdout, bufio.NewScanner(out)
+	must(t, d.Start())
+	d.welcome = d.readUntil("Ctrl-C")
+	return d
+}
+
+func (d *dev) readUntil(text string) (said string) {
+	d.t.Helper()
+	for !strings.Contains(said, text) {
+		if !d.lines.Scan() {
+			d.t.Fatalf("dev ended without saying %q:\n%s", text, said)
+		}
+		said += d.lines.Text() + "\n"
+	}
+	return said
+}
+
+// printed returns what the pattern's group matches, at each place in the welcome.
+func (d *dev) printed(pattern string) (found []string) {
+	d.t.Helper()
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(d.welcome, -1) {
+		found = append(found, match[1])
+	}
+	if len(found) == 0 {
+		d.t.Fatalf("nothing matches %s in:\n%s", pattern, d.welcome)
+	}
+	return found
+}
+
+func (d *dev) brokers() []string { return d.printed(`connect to (\S+)`) }
+
+func (d *dev) childrenAreGone() error {
+	for _, address := range d.printed(`http://([0-9.:]+)`) {
+		if conn, err := net.Dial("tcp", address); err == nil {
+			conn.Close()
+			return fmt.Errorf("a child still listens on %s", address)
+		}
+	}
+	return nil
+}
+
+func (d *dev) interrupt() {
+	d.t.Helper()
+	must(d.t, d.Process.Signal(os.Interrupt))
+	d.readUntil("Stopped")
+	must(d.t, d.Wait())
+	must(d.t, d.childrenAreGone())
+}
+
+func TestDevStopsOnCtrlCAndStartsAgainWithItsData(t *testing.T) {
+	ctx, dir := begin(t), t.TempDir()
+	first := startDev(ctx, t, dir)
+	payments := createTopic(ctx, t, first.brokers(), "payments", 8)
+	payments.produce(ctx, first.brokers(), 80)
+	first.interrupt()
+
+	second := startDev(ctx, t, dir)
+	payments.audit(ctx, second.brokers())
+	second.interrupt()
+}
+
+func TestWhatDevSuggestsWorksAndADeadNodeComesBack(t *testing.T) {
+	ctx := begin(t)
+	d := startDev(ctx, t, t.TempDir())
+	for _, command := range d.printed(`(?m)^  (.*(?:topic create|produce) .*)$`) {
+		if said, err := exec.CommandContext(ctx, "sh", "-c", command).CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", command, err, said)
+		}
+	}
+	pid, err := strconv.Atoi(d.printed(`node-1 +pid (\d+)`)[0])
+	must(t, err)
+	must(t, syscall.Kill(pid, syscall.SIGKILL))
+	d.readUntil("node-1 ended")
+
+	consumer := connect(t, d.brokers()) // its only seed is the node that was killed
+	consumer.AddConsumeTopics("payments")
+	if events := receive(ctx, t, consumer); string(events[0].Value) != "hello" {
+		t.Fatalf("read %q", events[0].Value)
+	}
+	d.interrupt()
+}
+
+func TestDevSaysWhatToDoAboutAPortInUse(t *testing.T) {
+	ctx := begin(t)
+	squatter, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer squatter.Close()
+	port := fmt.Sprint(squatter.Addr().(*net.TCPAddr).Port)
+	wantOneLineAndExit1(t, exec.CommandContext(ctx, binary, "dev", "--port", port, "--dir", t.TempDir()), "--port")
+}
