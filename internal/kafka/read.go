@@ -180,11 +180,8 @@ func (s *Server) count(p preamble) {
 	s.metrics.bytesIn.Add(float64(sizeBytes + p.frameBytes))
 }
 
+// awaitInbox holds no memory of the budget's, so only the idle timeout limits it.
 func (c *conn) awaitInbox(bytes int) (err error) {
-	if len(c.inbox.unread) >= bytes {
-		return nil
-	}
-	// The inbox is not charged, so only the idle timeout limits this wait.
 	for len(c.inbox.unread) < bytes && err == nil {
 		err = c.inbox.fill(c.socket.read)
 	}

@@ -1,0 +1,279 @@
+package kafka
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+const fakeLeaderEpoch = 3
+
+var otherBroker = Broker{ID: 2, Host: "other", Port: 9092, Zone: "b"}
+
+// A fakeBackend is one node that keeps its topics in memory. Tests steer it through change.
+type fakeBackend struct {
+	mu      sync.Mutex
+	self    Broker
+	topics  map[string]*catalog.Topic
+	lastID  format.TopicID
+	logs    map[format.Partition][][]byte
+	changed chan struct{}
+
+	unseen    map[string]bool // topics that only RefreshTopics reveals
+	storeDown bool
+	faults    map[format.Partition]error
+	loading   map[format.Partition]bool
+	moved     map[format.Partition]bool // to otherBroker, by the time that AwaitOwners returns
+	settled   bool                      // AwaitOwners has been called
+	holding   bool                      // appends wait in held
+	held      []*lane.Append
+}
+
+func newFakeBackend() *fakeBackend {
+	return &fakeBackend{
+		self: Broker{ID: 1, Host: "self", Port: 9092}, topics: map[string]*catalog.Topic{},
+		logs: map[format.Partition][][]byte{}, changed: make(chan struct{}), unseen: map[string]bool{},
+		faults: map[format.Partition]error{}, loading: map[format.Partition]bool{}, moved: map[format.Partition]bool{},
+	}
+}
+
+// change runs edit under the lock, and wakes the readers.
+func (b *fakeBackend) change(edit func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	edit()
+	close(b.changed)
+	b.changed = make(chan struct{})
+}
+
+func (b *fakeBackend) AllTopics() []*catalog.Topic {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	seen := slices.DeleteFunc(slices.Collect(maps.Values(b.topics)), func(t *catalog.Topic) bool { return b.unseen[t.Name] })
+	slices.SortFunc(seen, func(x, y *catalog.Topic) int { return strings.Compare(x.Name, y.Name) })
+	return seen
+}
+
+func (b *fakeBackend) TopicByName(name string) *catalog.Topic {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.unseen[name] {
+		return nil
+	}
+	return b.topics[name]
+}
+
+func (b *fakeBackend) TopicByUUID(uuid [16]byte) *catalog.Topic {
+	return b.TopicByName(strings.TrimRight(string(uuid[:]), "\x00"))
+}
+
+func fakeUUID(name string) (uuid [16]byte) {
+	copy(uuid[:], name)
+	return uuid
+}
+
+// roundTrip waits as a request to the store would.
+func (b *fakeBackend) roundTrip(ctx context.Context) error {
+	for {
+		b.mu.Lock()
+		down, changed := b.storeDown, b.changed
+		b.mu.Unlock()
+		if !down || !await(changed, ctx.Done()) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (b *fakeBackend) RefreshTopics(ctx context.Context) error {
+	err := b.roundTrip(ctx)
+	if err == nil {
+		b.change(func() { clear(b.unseen) })
+	}
+	return err
+}
+
+func (b *fakeBackend) CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error) {
+	switch err := b.RefreshTopics(ctx); {
+	case err != nil:
+		return nil, err
+	case !catalog.IsLegalName(name):
+		return nil, catalog.ErrBadName
+	case b.TopicByName(name) != nil:
+		return nil, catalog.ErrTopicExists
+	case partitions < 1 || partitions > 10_000:
+		return nil, catalog.ErrBadPartitions
+	}
+	topic := &catalog.Topic{Name: name, UUID: fakeUUID(name), Lanes: make([]format.LaneID, partitions), Overrides: overrides}
+	b.change(func() { b.lastID++; topic.ID = b.lastID })
+	return topic, b.store(topic, dryRun)
+}
+
+func (b *fakeBackend) store(topic *catalog.Topic, dryRun bool) (err error) {
+	if topic.Settings, err = catalog.ParseSettings(topic.Overrides); err == nil && !dryRun {
+		b.change(func() { b.topics[topic.Name] = topic })
+	}
+	return err
+}
+
+func (b *fakeBackend) copyOf(id format.TopicID) *catalog.Topic {
+	for _, topic := range b.AllTopics() {
+		if topic.ID == id {
+			return new(*topic)
+		}
+	}
+	return nil
+}
+
+func (b *fakeBackend) GrowTopic(_ context.Context, id format.TopicID, partitions int32, dryRun bool) error {
+	topic := b.copyOf(id)
+	if topic == nil || partitions <= topic.Partitions() || partitions > 10_000 {
+		return catalog.ErrBadPartitions
+	}
+	topic.Lanes = make([]format.LaneID, partitions)
+	return b.store(topic, dryRun)
+}
+
+func (b *fakeBackend) ConfigureTopic(_ context.Context, id format.TopicID, edit func(map[string]string), dryRun bool) error {
+	topic := b.copyOf(id)
+	if topic == nil {
+		return catalog.ErrUnknownTopic
+	}
+	topic.Overrides = maps.Collect(maps.All(topic.Overrides))
+	edit(topic.Overrides)
+	return b.store(topic, dryRun)
+}
+
+func (b *fakeBackend) DeleteTopic(_ context.Context, id format.TopicID) error {
+	b.change(func() { maps.DeleteFunc(b.topics, func(_ string, t *catalog.Topic) bool { return t.ID == id }) })
+	return nil
+}
+
+func (b *fakeBackend) ClusterID() string                                  { return "fake" }
+func (b *fakeBackend) Self() Broker                                       { return b.self }
+func (b *fakeBackend) Brokers() []Broker                                  { return []Broker{b.self} }
+func (b *fakeBackend) Coordinator(context.Context, string) (Broker, bool) { return b.self, true }
+
+func (b *fakeBackend) AwaitOwners(context.Context) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.settled = true
+}
+
+func (b *fakeBackend) Leader(p format.Partition) (Broker, int32, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.moved[p] {
+		return otherBroker, fakeLeaderEpoch + 1, b.settled
+	}
+	return b.self, fakeLeaderEpoch, true
+}
+
+func (b *fakeBackend) NewProducerID(ctx context.Context) (int64, error) { return 7, b.roundTrip(ctx) }
+
+func (b *fakeBackend) Append(appends []lane.Append) {
+	b.mu.Lock()
+	for i := range appends {
+		b.held = append(b.held, &appends[i])
+	}
+	holding := b.holding
+	b.mu.Unlock()
+	if !holding {
+		b.commit(func(*lane.Append) bool { return true })
+	}
+}
+
+func (b *fakeBackend) heldAppends() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.held)
+}
+
+func (b *fakeBackend) stopHolding() {
+	b.change(func() { b.holding = false })
+	b.commit(func(*lane.Append) bool { return true })
+}
+
+// commit decides the held appends that are chosen.
+func (b *fakeBackend) commit(chosen func(*lane.Append) bool) {
+	var decided []*lane.Append
+	b.change(func() {
+		b.held = slices.DeleteFunc(b.held, func(a *lane.Append) bool {
+			if !chosen(a) {
+				return false
+			}
+			if a.Err = b.faultOf(a.Partition); a.Err == nil {
+				a.Offset = b.end(a.Partition)
+				stored := batch.Batch(bytes.Clone(a.Batch))
+				stored.Place(a.Offset, fakeLeaderEpoch)
+				b.logs[a.Partition] = append(b.logs[a.Partition], stored)
+			}
+			decided = append(decided, a)
+			return true
+		})
+	})
+	for _, a := range decided {
+		a.Waiter.Done()
+	}
+}
+
+func (b *fakeBackend) faultOf(p format.Partition) error {
+	if b.moved[p] {
+		return lane.ErrNotOwner
+	}
+	return b.faults[p]
+}
+
+func (b *fakeBackend) end(p format.Partition) int64 {
+	if log := b.logs[p]; len(log) > 0 {
+		return batch.Batch(log[len(log)-1]).NextOffset()
+	}
+	return 0
+}
+
+func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	total := 0
+	for i := range reads {
+		read := &reads[i]
+		read.End, read.Err, read.Loading = b.end(read.Partition), b.faultOf(read.Partition), b.loading[read.Partition]
+		if read.Err == nil && (read.Offset < 0 || read.Offset > read.End) {
+			read.Err = lane.ErrOutOfRange
+		}
+		for _, stored := range b.logs[read.Partition] {
+			fits := total == 0 || total+len(stored) <= maxBytes && read.Bytes+len(stored) <= read.MaxBytes
+			if read.Err != nil || read.Loading || !fits {
+				break
+			}
+			if batch.Batch(stored).NextOffset() > read.Offset {
+				read.Batches, read.Bytes, total = append(read.Batches, stored), read.Bytes+len(stored), total+len(stored)
+			}
+		}
+	}
+	return b.changed
+}
+
+func (b *fakeBackend) Lookup(ctx context.Context, lookups []lane.Lookup) {
+	err := b.roundTrip(ctx)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i := range lookups {
+		l := &lookups[i]
+		if l.Err = err; err == nil {
+			l.Err = b.faultOf(l.Partition)
+		}
+		// The answer shows what was asked.
+		l.Offset, l.Timestamp, l.Epoch = int64(l.Question), l.Argument, fakeLeaderEpoch
+		if l.Question == lane.Latest || l.Question == lane.EndOfEpoch {
+			l.Offset = b.end(l.Partition)
+		}
+	}
+}
