@@ -99,8 +99,9 @@ func (f *fortnight) seek(t testing.TB, random *rand.Rand, packs int64) (trips in
 	for _, search := range []Search{{Root: root, Timestamp: want.MaxTimestamp}, {Root: root, Start: want.End - 1}} {
 		f.trips = 0
 		searches := []Search{search}
-		if err := (Index{f, NewIndexCache(IndexCacheBytes)}).Search(t.Context(), searches); err != nil || searches[0].Event.Offset != want.End-1 {
-			t.Fatalf("found %+v, %v; want offset %d", searches[0].Event, err, want.End-1)
+		Index{f, NewIndexCache(IndexCacheBytes)}.Search(t.Context(), searches)
+		if got := searches[0]; got.Err != nil || got.Event.Offset != want.End-1 {
+			t.Fatalf("found %+v, %v; want offset %d", got.Event, got.Err, want.End-1)
 		}
 		trips = max(trips, f.trips)
 	}

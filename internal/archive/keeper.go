@@ -42,7 +42,8 @@ type Log struct {
 // Expire returns the trims that retention calls for, and those that catch up with the logs'
 // starts. Once they are committed, the freed packs can be given to [Keeper.Bury].
 //
-// The store's clock as last seen is never ahead of the truth, so nothing goes early.
+// The store's clock as last seen is never ahead of the truth, so nothing goes early. A partition
+// whose index cannot be read is trimmed less than it might be, so the trims hold even with an error.
 func (k Keeper) Expire(ctx context.Context, h *History, logs []Log) (trims []format.Trim, freed []format.PackID, err error) {
 	now := k.Client.Time().UnixMilli()
 	var packs map[format.PackID]bool
@@ -60,10 +61,7 @@ func (k Keeper) Expire(ctx context.Context, h *History, logs []Log) (trims []for
 			}
 		}
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return trims, slices.SortedFunc(maps.Keys(packs), format.PackID.Compare), nil
+	return trims, slices.SortedFunc(maps.Keys(packs), format.PackID.Compare), err
 }
 
 // startByAge passes the sections that have been kept for long enough.
@@ -148,8 +146,8 @@ func (k Keeper) Sweep(ctx context.Context, committed *History, afterKey string) 
 	return nextKey, buried, err
 }
 
-// Bury deletes those of the suspects that are dead. One whose head is damaged is left alone and
-// reported. If Bury never runs, a sweep does its work.
+// Bury deletes those of the suspects that are dead. One whose head or index is damaged is left alone
+// and reported. If Bury never runs, a sweep does its work.
 func (k Keeper) Bury(ctx context.Context, committed *History, suspects []format.PackID) (buried int, err error) {
 	suspects = slices.DeleteFunc(slices.Clone(suspects), func(id format.PackID) bool { return !k.decided(committed, id) })
 	packs, damage := k.readHeads(ctx, suspects)
@@ -162,13 +160,12 @@ func (k Keeper) Bury(ctx context.Context, committed *History, suspects []format.
 			}
 		}
 	})
-	if err == nil && len(dead) > 0 {
-		err = store.Do(ctx, k.Client, store.Request{Op: store.Delete, Class: store.Collect, Keys: dead}).Err
+	if len(dead) > 0 {
+		if err := store.Do(ctx, k.Client, store.Request{Op: store.Delete, Class: store.Collect, Keys: dead}).Err; err != nil {
+			return 0, err
+		}
 	}
-	if err != nil {
-		return 0, err
-	}
-	return len(dead), damage
+	return len(dead), errors.Join(damage, err)
 }
 
 // decided reports whether h has seen a pack's notice, if there will ever be one. Packs that came

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"container/list"
-	"errors"
 	"slices"
 	"sync"
 	"unsafe"
@@ -13,7 +12,7 @@ import (
 
 // ErrMissing means that the index points at a pack that is not in the store. That is damage,
 // unless the index has changed since.
-var ErrMissing = errors.New("missing")
+var ErrMissing = format.Damaged("missing")
 
 // A place identifies the bytes that a ref points at.
 type place struct {
@@ -49,6 +48,7 @@ func check(ref format.Ref, got store.Result) error {
 type piece struct {
 	sections []format.Section // in partition order; a page has one
 	batches  []byte
+	err      error // if it could not be read
 }
 
 func openPiece(ref format.Ref, got store.Result) (*piece, error) {

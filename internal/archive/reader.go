@@ -48,7 +48,7 @@ type Fetch struct {
 	// MaxBytes is for all the reads. With AtLeastOne, the first batch may exceed any limit.
 	MaxBytes   int
 	AtLeastOne bool
-	// Wake is called once, with no lock held, when fetching again might give more.
+	// Wake is called once, with no lock held, when a fetch that got nothing is worth repeating.
 	Wake func()
 }
 
@@ -122,6 +122,9 @@ func (r *Reader) Read(f Fetch) {
 		f.MaxBytes -= read.Bytes
 		f.AtLeastOne = f.AtLeastOne && read.Bytes == 0
 		r.counters.DeliveredBytes += int64(read.Bytes)
+		if read.Bytes > 0 {
+			p.wake = nil
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"math"
+	"slices"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
@@ -23,26 +24,24 @@ type Search struct {
 
 	Event batch.Event
 	Found bool
+	Err   error
 }
 
 // Search answers searches, sharing their round trips.
-func (x Index) Search(ctx context.Context, searches []Search) error {
-	for len(searches) > 0 {
-		some := searches[:min(len(searches), maxSearchesAtOnce)]
-		searches = searches[len(some):]
+func (x Index) Search(ctx context.Context, searches []Search) {
+	for some := range slices.Chunk(searches, maxSearchesAtOnce) {
 		// A client is waiting for a few small reads, so they do not queue behind replays.
-		err := x.run(ctx, store.Live, func(w *walk) {
+		_ = x.run(ctx, store.Live, func(w *walk) {
 			for i := range some {
-				if s := &some[i]; !s.Found && (!s.Greatest || w.raise(s)) {
-					w.search(s)
+				if s := &some[i]; !s.Found && s.Err == nil {
+					if !s.Greatest || w.raise(s) {
+						w.search(s)
+					}
+					s.Err, w.err = w.err, nil // one partition's damage does not fail the others
 				}
 			}
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return nil
 }
 
 // search goes straight down, unless the events that drew it into a ref are all before Start.

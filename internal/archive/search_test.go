@@ -32,14 +32,14 @@ func TestSearchesAgreeWithReadingEveryEvent(t *testing.T) {
 		}
 	}
 	asked := slices.Clone(searches)
-	l.must(l.keeper.Search(t.Context(), searches))
+	l.keeper.Search(t.Context(), searches)
 	for i, s := range asked {
 		if s.Greatest {
 			s.Timestamp = slices.Max(timestamps[s.Start:])
 		}
 		skipped := slices.IndexFunc(timestamps[s.Start:], func(at int64) bool { return at >= s.Timestamp })
 		got, want := searches[i], s.Start+int64(skipped)
-		if got.Found != (skipped >= 0) || got.Found && (got.Event.Offset != want || got.Event.Timestamp != timestamps[want]) {
+		if got.Err != nil || got.Found != (skipped >= 0) || got.Found && (got.Event.Offset != want || got.Event.Timestamp != timestamps[want]) {
 			t.Fatalf("%+v: got %+v, want offset %d", s, got, want)
 		}
 	}

@@ -27,9 +27,13 @@ func (w *walk) open(ref format.Ref) *piece {
 	if p == nil {
 		p = w.cache.get(placeOf(ref))
 	}
-	if p == nil {
+	switch {
+	case p == nil:
 		w.missing = append(w.missing, ref)
-	} else if w.loaded != nil {
+	case p.err != nil:
+		w.err = p.err
+		return nil
+	case w.loaded != nil:
 		w.loaded[placeOf(ref)] = p
 	}
 	return p
@@ -101,12 +105,13 @@ type Index struct {
 	Cache  *IndexCache
 }
 
-// run repeats a walk until it lacks nothing. Each repeat costs one round trip.
+// run repeats a walk until it lacks nothing, at one round trip a repeat. An error means that
+// parts of the last attempt were cut short by something that could not be read.
 func (x Index) run(ctx context.Context, class store.Class, attempt func(*walk)) error {
 	w := &walk{cache: x.Cache, loaded: map[place]*piece{}}
-	for attempt(w); w.err == nil && len(w.missing) > 0; attempt(w) {
+	for attempt(w); len(w.missing) > 0; attempt(w) {
 		wanted := groupBy(w.missing, placeOf)
-		w.missing = nil
+		w.missing, w.err = nil, nil
 		gets := make([]store.Pending, len(wanted))
 		for i, refs := range wanted {
 			gets[i] = x.Client.Start(ctx, getRequest(refs[0], class))
@@ -114,12 +119,11 @@ func (x Index) run(ctx context.Context, class store.Class, attempt func(*walk)) 
 		for i, refs := range wanted {
 			p, err := openPiece(refs[0], gets[i].Wait())
 			if err != nil {
-				return err
-			}
-			w.loaded[placeOf(refs[0])] = p
-			if refs[0].Level != format.ChunkLevel {
+				p = &piece{err: err}
+			} else if refs[0].Level != format.ChunkLevel {
 				x.Cache.add(placeOf(refs[0]), p)
 			}
+			w.loaded[placeOf(refs[0])] = p
 		}
 	}
 	return w.err

@@ -20,6 +20,8 @@ type Checkpoint struct {
 	CatalogSlots int64
 	Partitions   []PartitionState
 	Shards       []ShardState
+	History      History
+	SweptTo      string
 	Parts        int32
 	Producers    []ProducerTable
 }
@@ -33,7 +35,7 @@ type PartitionState struct {
 	PlacedIn Epoch
 	// Epochs says where the most recent leader epochs that have events began.
 	Epochs []EpochStart
-	// Runs are those that are still read from their segments, in order and with no gaps.
+	// Runs are those that are not in a pack yet, in order and with no gaps.
 	Runs []StoredRun
 }
 
@@ -95,6 +97,8 @@ func (c *Checkpoint) Encode() []byte {
 	e.Uint(uint64(c.CatalogSlots))
 	EncodeList(e, c.Partitions, (*Encoder).partitionState)
 	EncodeList(e, c.Shards, (*Encoder).shardState)
+	e.History(c.History)
+	e.Text(c.SweptTo)
 	e.Uint(uint64(c.Parts))
 	EncodeList(e, c.Producers, (*Encoder).producerTable)
 	return e.Object()
@@ -114,6 +118,8 @@ func DecodeCheckpoint(object []byte) (*Checkpoint, error) {
 		CatalogSlots: d.Uint62(),
 		Partitions:   DecodeList(d, (*Decoder).partitionState),
 		Shards:       DecodeList(d, (*Decoder).shardState),
+		History:      d.History(),
+		SweptTo:      d.Text(),
 		Parts:        d.Uint31(),
 		Producers:    DecodeList(d, (*Decoder).producerTable),
 	}

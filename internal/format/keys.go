@@ -17,6 +17,7 @@ import (
 //	segments/LANE/EPOCH/SLOT                 segments and seals                    closing seals are kept forever
 //	checkpoints/LANE/~EPOCH/~SLOT            checkpoints
 //	checkpoint-parts/LANE/EPOCH/SLOT/PART    their producer tables, if large
+//	packs/LANE/SPREAD/EPOCH-NUMBER           packs, with the index pages in them
 //
 // A ~ marks a number that is counted down from its maximum, so that a listing of one key finds
 // the newest, however many there are. S3 throttles by prefix, and each lane has its own.
@@ -43,6 +44,11 @@ func CheckpointPartsPrefix(lane LaneID) string { return fmt.Sprintf("checkpoint-
 
 func OpenKey(lane LaneID, epoch Epoch) string {
 	return fmt.Sprintf("%s%010d", OpensPrefix(lane), epoch)
+}
+
+// EpochSlotsPrefix begins the key of every slot of one epoch.
+func EpochSlotsPrefix(lane LaneID, epoch Epoch) string {
+	return fmt.Sprintf("%s%010d/", SlotsPrefix(lane), epoch)
 }
 
 // SlotKey is where a segment or a seal goes. That they share a key is what makes a seal stop an owner.

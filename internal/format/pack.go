@@ -133,7 +133,28 @@ func (d *Decoder) chunkAfter(before Ref) Ref {
 	return chunk
 }
 
-// A PackNotice is a record in a segment: it commits a pack that is already in the store.
+// Upkeep is the records in a segment that move events into packs, and give them up.
+type Upkeep struct {
+	Packs []PackNotice
+	Trims []Trim
+	// SweptTo, if Swept, is the key after which the sweep for dead packs goes on. A sweep of a
+	// large lane takes hours, and would never end if each owner began again.
+	Swept   bool
+	SweptTo string
+}
+
+func (e *Encoder) upkeep(u Upkeep) {
+	EncodeList(e, u.Packs, (*Encoder).PackNotice)
+	EncodeList(e, u.Trims, (*Encoder).Trim)
+	e.Bool(u.Swept)
+	e.Text(u.SweptTo)
+}
+
+func (d *Decoder) upkeep() Upkeep {
+	return Upkeep{DecodeList(d, (*Decoder).PackNotice), DecodeList(d, (*Decoder).Trim), d.Bool(), d.Text()}
+}
+
+// A PackNotice commits a pack that is already in the store.
 type PackNotice struct {
 	Pack    PackID
 	Entries []PackEntry
@@ -165,7 +186,7 @@ func (d *Decoder) PackNotice() PackNotice {
 	})}
 }
 
-// A Trim is a record in a segment that gives up a partition's oldest events. Neither of its
+// A Trim gives up a partition's oldest events. Neither of its
 // marks ever moves back.
 type Trim struct {
 	Partition Partition

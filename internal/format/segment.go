@@ -19,7 +19,8 @@ type Segment struct {
 
 	Runs   []Run
 	Groups []GroupRecord
-	// Placement takes effect after the runs and the group records.
+	Upkeep Upkeep
+	// Placement takes effect after all the rest.
 	Placement Placement
 }
 
@@ -66,6 +67,7 @@ func (s *Segment) Head() []byte {
 	e.Uint(uint64(s.ForgetMillis))
 	EncodeList(e, s.Runs, (*Encoder).run)
 	EncodeList(e, s.Groups, (*Encoder).groupRecord)
+	e.upkeep(s.Upkeep)
 	e.placement(s.Placement)
 	return e.Object()
 }
@@ -84,6 +86,7 @@ func DecodeSegment(object []byte) (*Segment, error) {
 		ForgetMillis: d.Uint62(),
 		Runs:         DecodeList(d, (*Decoder).run),
 		Groups:       DecodeList(d, (*Decoder).groupRecord),
+		Upkeep:       d.upkeep(),
 		Placement:    d.placement(),
 	}
 	return s, d.Finish()

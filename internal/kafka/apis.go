@@ -27,6 +27,7 @@ func servedAPIs() []api {
 
 		{kmsg.CreateTopics, 0, 7, admin((*Server).createTopics)},
 		{kmsg.DeleteTopics, 0, 6, admin((*Server).deleteTopics)},
+		{kmsg.DeleteRecords, 0, 2, admin((*Server).deleteRecords)},
 		{kmsg.CreatePartitions, 0, 3, admin((*Server).createPartitions)},
 		{kmsg.DescribeConfigs, 0, 4, concurrent((*Server).describeConfigs)},
 		{kmsg.AlterConfigs, 0, 2, admin((*Server).alterConfigs)},

@@ -74,4 +74,6 @@ type Log interface {
 	Read(ctx context.Context, reads []lane.Read, maxBytes int) (changed <-chan struct{})
 	// Lookup answers all the questions, sharing their round trips to the store.
 	Lookup(ctx context.Context, lookups []lane.Lookup)
+	// DeleteRecords returns once the partitions' new starts are in the store.
+	DeleteRecords(ctx context.Context, deletions []lane.Deletion)
 }

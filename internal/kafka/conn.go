@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 // A conn is one client's connection. It has at most one reader and one writer at a time, and
 // neither while it is idle.
 type conn struct {
+	id     uint64 // tells its fetches from others'
 	server *Server
 	socket socket
 	host   string // the client's
@@ -44,6 +46,7 @@ type conn struct {
 
 func newConn(s *Server, remote net.Addr) *conn {
 	c := &conn{
+		id:       rand.Uint64(),
 		server:   s,
 		host:     remote.String(),
 		ending:   make(chan struct{}),

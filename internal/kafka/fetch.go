@@ -112,7 +112,7 @@ func (f *fetch) findPartitions() {
 		if partition, p.code = finder.partition(p.topic, p.index); p.code == 0 {
 			f.reads = append(f.reads, lane.Read{
 				Partition: partition, LeaderEpoch: p.leaderEpoch, Offset: p.offset,
-				MaxBytes: int(max(p.maxBytes, 0)), Batches: p.spare,
+				MaxBytes: int(max(p.maxBytes, 0)), Consumer: f.call.conn.id, Batches: p.spare,
 			})
 			p.read = &f.reads[len(f.reads)-1]
 		}

@@ -30,6 +30,10 @@ type doubt struct {
 
 // Append gives a batch the next offsets of its partition, unless it is a retry or out of order.
 func (o *Owner) Append(a *Append) {
+	if o.throttled && o.phase != ended {
+		o.parked = append(o.parked, a)
+		return
+	}
 	c := o.cursor(a.Partition)
 	if c == nil {
 		o.answer(Outcome{append: a, err: ErrNotOwner})
@@ -47,6 +51,19 @@ func (o *Owner) Append(a *Append) {
 	c.drafted = append(c.drafted, a)
 	o.draft.bytes += len(a.Batch)
 	o.draft.wait(Outcome{append: a})
+}
+
+// Throttle makes appends wait, in order and unanswered, until it is switched off. It is for when
+// packing has fallen behind. Their memory is their callers', whose own bound slows the clients.
+func (o *Owner) Throttle(on bool) {
+	if o.throttled = on; on {
+		return
+	}
+	parked := o.parked
+	o.parked = nil
+	for _, a := range parked {
+		o.Append(a)
+	}
 }
 
 // cursor returns nil if the partition takes no appends here.

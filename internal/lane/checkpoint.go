@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -20,10 +21,16 @@ const (
 // errCollected means that an object was deleted while it was being read.
 var errCollected = errors.New("is missing")
 
-// WriteCheckpoint stores a lane's committed state, and returns the position that it is for.
+// A StoredCheckpoint is the position that a checkpoint is for, and how many parts it has.
+type StoredCheckpoint struct {
+	Next  format.Position
+	Parts int
+}
+
+// WriteCheckpoint stores a lane's committed state.
 // The state is read only under the lock, and for no longer than one producer table takes to copy.
 // It must not be called twice at one position.
-func WriteCheckpoint(ctx context.Context, client store.Client, lock sync.Locker, state *State) (format.Position, error) {
+func WriteCheckpoint(ctx context.Context, client store.Client, lock sync.Locker, state *State) (StoredCheckpoint, error) {
 	lock.Lock()
 	root := state.checkpoint()
 	lock.Unlock()
@@ -51,16 +58,17 @@ func WriteCheckpoint(ctx context.Context, client store.Client, lock sync.Locker,
 	}
 	for _, part := range parts {
 		if err := part.Wait().Err; err != nil {
-			return root.Next, err
+			return StoredCheckpoint{}, err
 		}
 	}
-	return root.Next, put(format.CheckpointKey(root.Lane, root.Next), root.Encode()).Wait().Err
+	return StoredCheckpoint{root.Next, len(parts)}, put(format.CheckpointKey(root.Lane, root.Next), root.Encode()).Wait().Err
 }
 
 // checkpoint is all but the producers. It shares the partitions' slices, whose elements never change.
 func (s *State) checkpoint() *format.Checkpoint {
 	c := &format.Checkpoint{
 		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.nonce, ClockMillis: s.clockMillis, CatalogSlots: s.CatalogSlots,
+		History: s.history.Save(), SweptTo: s.sweptTo,
 	}
 	for _, p := range s.order {
 		c.Partitions = append(c.Partitions, s.partitions[p].PartitionState)
@@ -150,7 +158,9 @@ func restore(c *format.Checkpoint) *State {
 	s.Next, s.Owner, s.nonce, s.clockMillis, s.CatalogSlots = c.Next, c.Owner, c.Nonce, c.ClockMillis, c.CatalogSlots
 	for _, p := range c.Partitions {
 		s.partitions[p.Partition] = &partition{PartitionState: p}
+		s.unpackedBytes += bytesOf(p.Runs)
 	}
+	s.history, s.sweptTo = archive.Restore(c.History), c.SweptTo
 	s.sortPartitions()
 	for _, shard := range c.Shards {
 		s.shards[shard.Shard] = shard.Records

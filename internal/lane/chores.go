@@ -1,34 +1,212 @@
 package lane
 
 import (
-	"time"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
-// checkpointInterval bounds how many slots a node must read to open a lane that it was not following.
-const checkpointInterval = 10 * time.Second
+// maxBodiesLoading bounds the segments that a new owner reads back at once, to pack them.
+const maxBodiesLoading = 128
 
-// runChores does the owner's background work until the epoch ends.
-func (l *Lane) runChores() {
-	ticker := time.NewTicker(checkpointInterval)
-	defer ticker.Stop()
-	checkpointed := format.Position{Epoch: format.NoEpoch}
-	for {
-		select {
-		case <-l.ctx.Done():
-			return
-		case <-ticker.C:
+// Topics is the catalog, as retention sees it.
+type Topics interface {
+	// Retention sets no limits for a topic that is not known.
+	Retention(format.TopicID) archive.Retention
+	// Refresh returns once Retention knows every change made before the call.
+	Refresh(context.Context) error
+}
+
+// A Host is the owner that chores work for: a [Lane], or the simulator.
+type Host struct {
+	Index  archive.Index
+	Topics Topics
+	// State is the owner's, and is only read under Lock.
+	State *State
+	Lock  sync.Locker
+	// Commit waits for [Owner.Keep].
+	Commit func(context.Context, format.Upkeep) error
+	// Body returns a committed segment's body if it is in memory, and Loaded puts one there.
+	Body   func(format.Position) []byte
+	Loaded func(format.Position, []byte)
+}
+
+// Chores are an owner's background work, for one epoch. Each is a sequential procedure that may
+// fail or stop for good at any step, and none has a clock: when to run them is up to the host.
+// They are in three groups, which may run side by side, each doing one thing at a time:
+//
+//	Pack, Merge          write packs
+//	Checkpoint, Collect  retire segments
+//	Expire, Sweep        retire packs, and whatever crashes and zombies have left behind
+//
+// Whatever changes the lane is committed like an append, so a zombie's chores are fenced. Whatever
+// is deleted is dead in a committed state, and so in every later one.
+type Chores struct {
+	host   Host
+	client store.Client
+	lane   format.LaneID
+	epoch  format.Epoch
+	packer *archive.Packer
+	keeper archive.Keeper
+
+	// checkpoints are the last two that this owner wrote, the older first.
+	checkpoints []StoredCheckpoint
+	// collected is in this epoch once all the earlier ones' segments are gone. Those before it are, too.
+	collected format.Position
+}
+
+func NewChores(host Host) *Chores {
+	host.Lock.Lock()
+	lane, epoch := host.State.Lane, host.State.Next.Epoch
+	host.Lock.Unlock()
+	return &Chores{
+		host: host, client: host.Index.Client, lane: lane, epoch: epoch,
+		packer:    archive.NewPacker(host.Index.Client, lane, epoch),
+		keeper:    archive.Keeper{Index: host.Index, Lane: lane, Epoch: epoch},
+		collected: format.Position{Epoch: format.NoEpoch},
+	}
+}
+
+// A snapshot is what chores need of the committed state, at one instant.
+type snapshot struct {
+	partitions []format.PartitionState
+	history    *archive.History
+	retentions map[format.TopicID]archive.Retention
+}
+
+func (c *Chores) inspect(f func(*State)) {
+	c.host.Lock.Lock()
+	defer c.host.Lock.Unlock()
+	f(c.host.State)
+}
+
+func (c *Chores) snapshot() (s snapshot) {
+	c.inspect(func(state *State) {
+		s.history = state.history.Snapshot()
+		for _, p := range state.order {
+			s.partitions = append(s.partitions, state.partitions[p].PartitionState)
 		}
-		var state *State
-		l.Inspect(func(s *State) {
-			if checkpointed.Before(s.Next) {
-				state = s
-			}
-		})
-		if state != nil {
-			// It fails only when the epoch ends.
-			checkpointed, _ = WriteCheckpoint(l.ctx, l.config.Store, l.mu.RLocker(), state)
+	})
+	s.retentions = map[format.TopicID]archive.Retention{}
+	for _, p := range s.partitions {
+		s.retentions[p.Partition.Topic] = c.host.Topics.Retention(p.Partition.Topic)
+	}
+	return s
+}
+
+func (s snapshot) retention(p format.Partition) archive.Retention { return s.retentions[p.Topic] }
+
+// An unpackedRun is a run and its partition.
+type unpackedRun struct {
+	partition format.Partition
+	*format.StoredRun
+}
+
+// Pack moves the oldest runs, up to about maxBytes, into packs of about packBytes.
+func (c *Chores) Pack(ctx context.Context, packBytes, maxBytes int64) (packs int, err error) {
+	s := c.snapshot()
+	bySegment := map[format.Position][]unpackedRun{}
+	for _, p := range s.partitions {
+		for i := range p.Runs {
+			bySegment[p.Runs[i].Segment] = append(bySegment[p.Runs[i].Segment], unpackedRun{p.Partition, &p.Runs[i]})
 		}
 	}
+	segments := slices.SortedFunc(maps.Keys(bySegment), format.Position.Compare)
+	for i := 0; i < len(segments); i++ {
+		for _, run := range bySegment[segments[i]] {
+			maxBytes -= int64(run.Bytes)
+		}
+		if maxBytes <= 0 {
+			segments = segments[:i+1]
+		}
+	}
+	bodies, err := c.bodies(ctx, segments)
+	if err != nil || len(segments) == 0 {
+		return 0, err
+	}
+	var runs []archive.Run
+	for i, at := range segments {
+		for _, run := range bySegment[at] {
+			runs = append(runs, archive.Run{Partition: run.partition, Batches: batchesIn(bodies[i], run.StoredRun)})
+		}
+	}
+	notices, err := c.packer.Pack(ctx, s.history, runs, s.retention, packBytes)
+	if err != nil {
+		return 0, err
+	}
+	return len(notices), c.host.Commit(ctx, format.Upkeep{Packs: notices})
+}
+
+// bodies reads back those that are not in memory, which an earlier owner wrote.
+func (c *Chores) bodies(ctx context.Context, segments []format.Position) ([][]byte, error) {
+	bodies, gets, started := make([][]byte, len(segments)), make([]store.Pending, len(segments)), 0
+	for i, at := range segments {
+		for ; started < min(len(segments), i+maxBodiesLoading); started++ {
+			if bodies[started] = c.host.Body(segments[started]); bodies[started] == nil {
+				gets[started] = c.client.Start(ctx, segmentID{c.lane, segments[started]}.request(store.Pack))
+			}
+		}
+		if gets[i] == nil {
+			continue
+		}
+		body, err := segmentID{c.lane, at}.bodyIn(gets[i].Wait())
+		if err != nil {
+			return nil, err
+		}
+		c.host.Loaded(at, body)
+		bodies[i] = body
+	}
+	return bodies, nil
+}
+
+// Merge joins small packs for as long as there are enough of them.
+func (c *Chores) Merge(ctx context.Context) (deleted int, err error) {
+	for {
+		s := c.snapshot()
+		notice, sources, err := c.packer.Merge(ctx, s.history, s.retention)
+		if err != nil || len(sources) == 0 {
+			return deleted, err
+		}
+		buried, err := c.commitAndBury(ctx, format.Upkeep{Packs: []format.PackNotice{notice}}, sources)
+		if deleted += buried; err != nil {
+			return deleted, err
+		}
+	}
+}
+
+// Expire applies retention, and deletes some of the packs that it and DeleteRecords have freed.
+func (c *Chores) Expire(ctx context.Context) (deleted int, err error) {
+	s := c.snapshot()
+	logs := make([]archive.Log, len(s.partitions))
+	for i, p := range s.partitions {
+		logs[i] = archive.Log{Partition: p.Partition, Start: p.Start, UnpackedBytes: bytesOf(p.Runs), Retention: s.retention(p.Partition)}
+	}
+	trims, freed, damage := c.keeper.Expire(ctx, s.history, logs)
+	if len(trims) == 0 {
+		return 0, damage
+	}
+	// Retention may have been raised through another node, and this one not have heard.
+	if err := c.host.Topics.Refresh(ctx); err != nil {
+		return 0, err
+	}
+	for topic, retention := range s.retentions {
+		if c.host.Topics.Retention(topic) != retention {
+			return 0, nil
+		}
+	}
+	deleted, err = c.commitAndBury(ctx, format.Upkeep{Trims: trims}, freed)
+	return deleted, errors.Join(damage, err)
+}
+
+func (c *Chores) commitAndBury(ctx context.Context, upkeep format.Upkeep, suspects []format.PackID) (deleted int, err error) {
+	if err := c.host.Commit(ctx, upkeep); err != nil {
+		return 0, err
+	}
+	return c.keeper.Bury(ctx, c.snapshot().history, suspects)
 }

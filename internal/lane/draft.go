@@ -14,6 +14,7 @@ type draft struct {
 	bytes     int
 	groups    []format.GroupRecord
 	placement format.Placement
+	upkeep    *format.Upkeep
 
 	// waiters are answered when the slot is committed, or sooner by a probe if they came
 	// before the draft changed anything.
@@ -32,7 +33,7 @@ func (d *draft) successor() *draft {
 }
 
 func (d *draft) changesLane() bool {
-	return len(d.cursors) > 0 || len(d.groups) > 0 || d.placement.CatalogSlots > 0
+	return len(d.cursors) > 0 || len(d.groups) > 0 || d.placement.CatalogSlots > 0 || d.upkeep != nil
 }
 
 func (d *draft) empty() bool { return !d.changesLane() && len(d.waiters) == 0 }
@@ -55,6 +56,9 @@ func (d *draft) assemble(state *State) (*format.Segment, []byte) {
 	segment := &format.Segment{
 		Lane: state.Lane, At: d.at, Nonce: state.nonce,
 		Runs: make([]format.Run, 0, len(d.cursors)), Groups: d.groups, Placement: d.placement,
+	}
+	if d.upkeep != nil {
+		segment.Upkeep = *d.upkeep
 	}
 	slices.SortFunc(d.cursors, func(a, b *cursor) int { return a.committed.Partition.Compare(b.committed.Partition) })
 	body := make([]byte, 0, d.bytes)

@@ -6,16 +6,20 @@ import (
 	"sync"
 	"time"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
 
 // Config is what the lanes of a node share.
 type Config struct {
-	Store  *store.Driver
-	Tail   *Tail
-	Limits Limits
-	Logger *slog.Logger
+	Store   *store.Driver
+	Tail    *Tail
+	Cold    *archive.Reader
+	Topics  Topics
+	Metrics *Metrics
+	Limits  Limits
+	Logger  *slog.Logger
 }
 
 // An Observer hears what happens on a lane: in order, one call at a time, with no lock held.
@@ -36,6 +40,8 @@ type Lane struct {
 	ctx      context.Context // ends with the epoch
 	cancel   context.CancelFunc
 	began    time.Time
+	// packDue and topicDropped wake the chores.
+	packDue, topicDropped chan struct{}
 
 	mu       sync.RWMutex
 	owner    *Owner
@@ -51,6 +57,7 @@ func New(config Config, state *State, observer Observer) *Lane {
 	l := &Lane{ID: state.Lane, Epoch: state.Next.Epoch, config: config, observer: observer, began: time.Now(), deadline: Never}
 	l.config.Logger = config.Logger.With("lane", l.ID, "epoch", l.Epoch)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.packDue, l.topicDropped = make(chan struct{}, 1), make(chan struct{}, 1)
 	l.owner = NewOwner(state, config.Limits, 0)
 	l.timer = time.AfterFunc(Never, func() { l.step(func(*Owner) { l.deadline = Never }) })
 	return l
@@ -58,8 +65,12 @@ func New(config Config, state *State, observer Observer) *Lane {
 
 // Start begins the lane's probes and chores.
 func (l *Lane) Start() {
-	l.step(func(*Owner) {})
-	go l.runChores()
+	l.step(func(o *Owner) {
+		if !o.Ended() {
+			l.config.Tail.begin(l.ID, l.Epoch, o.state.OldestUnpacked())
+		}
+	})
+	l.startChores()
 }
 
 // Done is closed when the epoch is over for this node.
@@ -68,6 +79,7 @@ func (l *Lane) Done() <-chan struct{} { return l.ctx.Done() }
 // Append is [Owner.Append] for each element.
 func (l *Lane) Append(appends []Append) {
 	l.step(func(o *Owner) {
+		l.throttle(o)
 		for i := range appends {
 			o.Append(&appends[i])
 		}
@@ -116,9 +128,7 @@ func (l *Lane) step(event func(*Owner)) {
 		l.timer.Reset(deadline - now)
 	}
 	effects := l.owner.Effects()
-	for _, c := range effects.Commits {
-		l.config.Tail.keep(segmentID{l.ID, c.Segment.At}, c.Body)
-	}
+	l.keepInTail(effects)
 	if len(effects.Commits)+len(effects.Outcomes) > 0 || effects.End != nil {
 		l.undelivered = append(l.undelivered, effects)
 	}
@@ -133,6 +143,26 @@ func (l *Lane) step(event func(*Owner)) {
 	}
 	if deliver {
 		l.deliverAll()
+	}
+}
+
+// keepInTail runs under the lock, so that no reader sees a run before its body.
+func (l *Lane) keepInTail(effects Effects) {
+	tail := l.config.Tail
+	for _, c := range effects.Commits {
+		tail.keep(segmentID{l.ID, c.Segment.At}, c.Body)
+		if len(c.Segment.Upkeep.Packs)+len(c.Segment.Upkeep.Trims)+len(c.Segment.Placement.Dropped) > 0 {
+			tail.needFrom(l.ID, l.owner.state.OldestUnpacked())
+		}
+		if len(c.Segment.Placement.Dropped) > 0 {
+			nudge(l.topicDropped)
+		}
+	}
+	if len(effects.Commits) > 0 && tail.wantsPack(l.owner.state.unpackedBytes) {
+		nudge(l.packDue)
+	}
+	if effects.End != nil {
+		tail.needNone(l.ID, l.Epoch)
 	}
 }
 
@@ -171,11 +201,18 @@ func (l *Lane) deliver(effects Effects) {
 }
 
 // confirm waits for [Owner.Confirm].
-func (l *Lane) confirm(ctx context.Context) error {
-	confirmed := make(chan error, 1)
-	l.step(func(o *Owner) { o.Confirm(func(err error) { confirmed <- err }) })
+func (l *Lane) confirm(ctx context.Context) error { return l.await(ctx, (*Owner).Confirm) }
+
+// commit waits for [Owner.Keep].
+func (l *Lane) commit(ctx context.Context, upkeep format.Upkeep) error {
+	return l.await(ctx, func(o *Owner, done func(error)) { o.Keep(upkeep, done) })
+}
+
+func (l *Lane) await(ctx context.Context, event func(o *Owner, done func(error))) error {
+	answered := make(chan error, 1)
+	l.step(func(o *Owner) { event(o, func(err error) { answered <- err }) })
 	select {
-	case err := <-confirmed:
+	case err := <-answered:
 		return err
 	case <-ctx.Done():
 		return ctx.Err()

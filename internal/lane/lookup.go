@@ -1,58 +1,78 @@
 package lane
 
 import (
+	"cmp"
 	"context"
-	"math"
 
-	"golang.org/x/sync/errgroup"
-
-	"driftlog/internal/batch"
 	"driftlog/internal/format"
 )
-
-// maxLookupsAtOnce bounds the lookups by time of one request, each of which reads data.
-const maxLookupsAtOnce = 64
 
 // Lookup answers questions about this lane's partitions, after one confirmation for all.
 func (l *Lane) Lookup(ctx context.Context, lookups []*Lookup) {
 	confirmation := l.confirm(ctx)
-	var byTime errgroup.Group
-	byTime.SetLimit(maxLookupsAtOnce)
+	var byTime []*Lookup
 	for _, q := range lookups {
 		q.Offset, q.Timestamp, q.Epoch = -1, -1, -1
-		p, current, err := l.partition(q.Partition, q.LeaderEpoch)
+		p, err := l.partition(q.Partition, q.LeaderEpoch)
 		if q.Err = confirmation; q.Err == nil {
 			q.Err = err
 		}
 		switch {
 		case q.Err != nil:
 		case q.Question == Earliest:
-			q.Offset, q.Epoch = p.Start, epochAt(&p, current, p.Start)
+			q.Offset, q.Epoch = p.Start, epochAt(&p.PartitionState, p.leaderEpoch, p.Start)
 		case q.Question == Latest:
-			q.Offset, q.Epoch = p.End, current
+			q.Offset, q.Epoch = p.End, p.leaderEpoch
 		case q.Question == EndOfEpoch:
-			q.Offset, q.Epoch = endOfEpoch(&p, current, q.Argument)
+			q.Offset, q.Epoch = endOfEpoch(&p.PartitionState, p.leaderEpoch, q.Argument)
 		default:
-			byTime.Go(func() error {
-				if q.Err = l.seekTime(ctx, &p, q); q.Offset >= 0 {
-					q.Epoch = epochAt(&p, current, q.Offset)
-				}
-				return nil
-			})
+			byTime = append(byTime, q)
 		}
 	}
-	_ = byTime.Wait() // each lookup has its own error
+	l.seekTimes(ctx, byTime)
 }
 
-// partition returns a copy that stays valid without the lock.
-func (l *Lane) partition(partition format.Partition, leaderEpoch int32) (_ format.PartitionState, current int32, _ error) {
+// DeleteRecords moves partitions' starts forward, and returns once that is committed.
+func (l *Lane) DeleteRecords(ctx context.Context, deletions []*Deletion) {
+	failure := l.confirm(ctx)
+	var upkeep format.Upkeep
+	for _, d := range deletions {
+		p, err := l.partition(d.Partition, AnyLeaderEpoch)
+		switch d.Start = max(p.Start, d.Before); {
+		case err != nil:
+			d.Err = err
+		case d.Before == AllEvents:
+			d.Start = p.End
+		case d.Before < 0 || d.Before > p.End:
+			d.Err = ErrOutOfRange
+		}
+		if d.Err == nil && d.Start > p.Start {
+			upkeep.Trims = append(upkeep.Trims, format.Trim{Partition: d.Partition, Start: d.Start})
+		}
+	}
+	if failure == nil && len(upkeep.Trims) > 0 {
+		failure = l.commit(ctx, upkeep)
+	}
+	for _, d := range deletions {
+		d.Err = cmp.Or(failure, d.Err)
+	}
+}
+
+// A partitionView is a copy of a partition's state that stays valid without the lock.
+type partitionView struct {
+	format.PartitionState
+	root        *format.Root
+	leaderEpoch int32
+}
+
+func (l *Lane) partition(partition format.Partition, leaderEpoch int32) (partitionView, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	p, err := l.owner.serve(partition, leaderEpoch)
 	if err != nil {
-		return format.PartitionState{}, 0, err
+		return partitionView{}, err
 	}
-	return *p, l.owner.state.LeaderEpoch(partition), nil
+	return partitionView{*p, l.owner.state.history.Root(partition), l.owner.state.LeaderEpoch(partition)}, nil
 }
 
 // epochAt is the leader epoch in which an offset was or will be written, or -1 if that is too long ago.
@@ -81,31 +101,4 @@ func endOfEpoch(p *format.PartitionState, current int32, asked int64) (offset in
 		}
 	}
 	return p.End, int32(asked)
-}
-
-func (l *Lane) seekTime(ctx context.Context, p *format.PartitionState, q *Lookup) error {
-	timestamp := q.Argument
-	if q.Question == NewestTime {
-		timestamp = math.MinInt64
-		for _, run := range p.Runs {
-			timestamp = max(timestamp, run.MaxTimestamp)
-		}
-	}
-	for i := range p.Runs {
-		if p.Runs[i].MaxTimestamp < timestamp {
-			continue
-		}
-		data, err := l.config.Tail.await(ctx, l.ID, &p.Runs[i])
-		if err != nil {
-			return err
-		}
-		for b := batch.First(data); b != nil; b = batch.First(data) {
-			if offset, at, found := batch.FirstAtOrAfter(b, timestamp); found {
-				q.Offset, q.Timestamp = offset, at
-				return nil
-			}
-			data = data[len(b):]
-		}
-	}
-	return nil
 }

@@ -57,6 +57,13 @@ type Owner struct {
 	dropped      map[format.TopicID]bool
 	doubted      map[doubt]int32
 
+	// packed are runs that packs have replaced in the state. Live readers are served from them
+	// for as long as their segments are in memory.
+	packed map[format.Partition][]format.StoredRun
+	// parked are the appends that came while throttled, in order.
+	parked    []*Append
+	throttled bool
+
 	phase              phase
 	pulsing            bool
 	clockMillis        int64
@@ -142,6 +149,7 @@ func NewOwner(state *State, limits Limits, now time.Duration) *Owner {
 		catalogSlots: state.CatalogSlots,
 		dropped:      map[format.TopicID]bool{},
 		doubted:      map[doubt]int32{},
+		packed:       map[format.Partition][]format.StoredRun{},
 		clockMillis:  state.clockMillis,
 		lastCut:      now - pulseInterval,
 		lastProbe:    now - limits.FlushInterval,
@@ -330,6 +338,7 @@ func (o *Owner) probed(r Request, sealed bool) {
 }
 
 func (o *Owner) commit(f *flight) {
+	o.rememberPacked(f.segment)
 	if err := o.state.Apply(f.segment); err != nil {
 		panic(fmt.Sprintf("lane %d: own segment %v does not fold: %v", o.state.Lane, f.at, err))
 	}
@@ -353,6 +362,7 @@ func (o *Owner) end(end End) {
 	}
 	refuse(o.draft.waiters)
 	o.phase, o.flights, o.draft, o.cursors = ended, nil, &draft{}, nil
+	o.Throttle(false) // which refuses what is parked
 	o.effects.End = &end
 }
 

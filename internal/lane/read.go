@@ -4,6 +4,7 @@ import (
 	"context"
 	"sort"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 )
@@ -27,7 +28,7 @@ func (l *Lane) Read(ctx context.Context, r *Read, maxBytes int, atLeastOne bool)
 func (l *Lane) read(r *Read, maxBytes int, atLeastOne bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	r.Bytes, r.Loading = 0, false
+	r.Bytes, r.Loading, r.root = 0, false, nil
 	p, err := l.owner.serve(r.Partition, r.LeaderEpoch)
 	if r.Err = err; err != nil {
 		return
@@ -35,6 +36,9 @@ func (l *Lane) read(r *Read, maxBytes int, atLeastOne bool) {
 	r.Start, r.End = p.Start, p.End
 	if r.Offset < p.Start || r.Offset > p.End {
 		r.Err = ErrOutOfRange
+		return
+	}
+	if root := l.owner.state.history.Root(r.Partition); r.Offset < root.End() && !l.readPacked(r, root, maxBytes, atLeastOne) {
 		return
 	}
 	runs := runsFrom(p.Runs, r.Offset)
@@ -49,6 +53,43 @@ func (l *Lane) read(r *Read, maxBytes int, atLeastOne bool) {
 		if !r.take(batch.From(data, r.Offset), maxBytes, atLeastOne) {
 			return
 		}
+	}
+}
+
+// readPacked serves what is in a pack and also still in memory, and reports whether it gave it all.
+func (l *Lane) readPacked(r *Read, root *format.Root, maxBytes int, atLeastOne bool) bool {
+	next := r.Offset
+	for _, run := range runsFrom(l.owner.packed[r.Partition], r.Offset) {
+		data := l.config.Tail.batches(l.ID, &run)
+		if data == nil || run.Base > next {
+			break
+		}
+		if !r.take(batch.From(data, r.Offset), maxBytes, atLeastOne) {
+			return false
+		}
+		next = run.End
+	}
+	if next == r.Offset {
+		r.root = root
+	}
+	return next == root.End()
+}
+
+// ReadCold fills in, up to maxBytes in all, one consumer's reads for which [Read.Cold] holds.
+// They come together because neighbouring partitions share their gets.
+func (l *Lane) ReadCold(reads []*Read, maxBytes int, atLeastOne bool) {
+	fetch := archive.Fetch{
+		Replay:   archive.ReplayID{Lane: l.ID, Consumer: reads[0].Consumer},
+		Reads:    make([]archive.Read, len(reads)),
+		MaxBytes: maxBytes, AtLeastOne: atLeastOne, Wake: l.config.Tail.Changed.Raise,
+	}
+	for i, r := range reads {
+		fetch.Reads[i] = archive.Read{Root: r.root, Offset: r.Offset, MaxBytes: r.MaxBytes, Batches: r.Batches}
+	}
+	l.config.Cold.Read(fetch)
+	for i, cold := range fetch.Reads {
+		r := reads[i]
+		r.Batches, r.Bytes, r.Err, r.Loading = cold.Batches, cold.Bytes, cold.Err, cold.Bytes == 0 && cold.Err == nil
 	}
 }
 

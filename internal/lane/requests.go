@@ -57,6 +57,8 @@ type Read struct {
 	LeaderEpoch int32
 	Offset      int64
 	MaxBytes    int
+	// Consumer is the same in all the reads that come over one connection.
+	Consumer uint64
 
 	// Batches is appended to, so that its array can be used again. Each element is one or
 	// more whole batches in shared memory that never changes.
@@ -67,7 +69,25 @@ type Read struct {
 	// Loading says that the data at Offset is on its way from the store.
 	Loading bool
 	Err     error
+
+	// root is set by [Lane.Read] if the data at Offset is only in a pack.
+	root *format.Root
 }
+
+// Cold reports whether [Lane.Read] has left r for [Lane.ReadCold].
+func (r *Read) Cold() bool { return r.root != nil }
+
+// A Deletion gives up a partition's events before an offset.
+type Deletion struct {
+	Partition format.Partition
+	Before    int64 // or AllEvents
+
+	Start int64 // of the partition, afterwards
+	Err   error
+}
+
+// AllEvents stands for a partition's end.
+const AllEvents = -1
 
 // A Question is something to find out about a partition's offsets.
 type Question uint8

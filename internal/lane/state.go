@@ -7,12 +7,12 @@
 //  1. Acknowledge in slot order ([Owner.Decided]).
 //  2. Read a slot back after a 412 ([store.Call]).
 //  3. Recheck the checkpoint after sealing ([Follower.TakeOver]).
-//  4. Keep closing seals and open records forever.
+//  4. Keep closing seals and open records forever ([Chores.Collect]).
 //
 // A zombie cannot acknowledge because a successor exists only after a seal fills the first slot
 // that the zombie had not. Its put there can never win, and by rule 1 nothing after it counts.
 //
-// [State] and [Owner] are pure. [Follower] and the chores are sequential procedures over a
+// [State] and [Owner] are pure. [Follower] and [Chores] are sequential procedures over a
 // [store.Client]. [Lane] and [Tail] are the shell, with the locks, goroutines and timers.
 package lane
 
@@ -20,6 +20,7 @@ import (
 	"maps"
 	"slices"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/format"
 )
 
@@ -40,6 +41,10 @@ type State struct {
 	partitions  map[format.Partition]*partition
 	order       []format.Partition // the keys of partitions, sorted
 	shards      map[format.Shard]map[string][]byte
+
+	history       archive.History
+	unpackedBytes int64
+	sweptTo       string
 }
 
 type partition struct {
@@ -105,6 +110,9 @@ func (s *State) Apply(segment *format.Segment) error {
 			return err
 		}
 	}
+	if err := s.applyUpkeep(segment.Upkeep); err != nil {
+		return err
+	}
 	if err := s.place(segment.Placement); err != nil {
 		return err
 	}
@@ -128,6 +136,7 @@ func (s *State) applyRun(run *format.Run, from int32) error {
 	p.Runs = append(p.Runs, format.StoredRun{
 		Base: run.Base, End: p.End, MaxTimestamp: run.MaxTimestamp, Segment: s.Next, From: from, Bytes: run.Bytes,
 	})
+	s.unpackedBytes += int64(run.Bytes)
 	for _, sequence := range run.Sequences {
 		p.producers.record(sequence, seconds(s.clockMillis))
 	}
@@ -167,9 +176,13 @@ func (s *State) place(placement format.Placement) error {
 		}
 		s.shards[shard] = map[string][]byte{}
 	}
-	maps.DeleteFunc(s.partitions, func(p format.Partition, _ *partition) bool {
-		return slices.Contains(placement.Dropped, p.Topic)
-	})
+	for name, p := range s.partitions {
+		if slices.Contains(placement.Dropped, name.Topic) {
+			s.dropRuns(p, p.End)
+			s.history.Drop(name)
+			delete(s.partitions, name)
+		}
+	}
 	s.sortPartitions()
 	return nil
 }

@@ -3,9 +3,11 @@ package lane
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -22,6 +24,9 @@ const (
 // A Tail is the bodies of a node's most recent segments, which serve live reads. All its lanes
 // share one. A body that is not here, because an earlier owner wrote it or newer ones have
 // pushed it out, is loaded from the store.
+//
+// Bodies that are not in a pack yet are never pushed out, so packing reads nothing back. If they
+// alone fill the Tail, appends wait.
 type Tail struct {
 	// Changed is raised when a read may give more than it did.
 	Changed Signal
@@ -34,6 +39,9 @@ type Tail struct {
 	bodies map[segmentID][]byte
 	order  []segmentID // oldest first
 	bytes  int64
+	// needs are those of the lanes that the node owns, and neededBytes their sum.
+	needs       map[format.LaneID]*need
+	neededBytes int64
 	// loads has nil for those under way, and the error of those that failed.
 	loads map[segmentID]error
 }
@@ -43,8 +51,28 @@ type segmentID struct {
 	at   format.Position
 }
 
+func (id segmentID) request(class store.Class) store.Request {
+	return store.Request{Op: store.Get, Class: class, Key: format.SlotKey(id.lane, id.at)}
+}
+
+// bodyIn checks the result of the segment's request.
+func (id segmentID) bodyIn(result store.Result) ([]byte, error) {
+	body, err := decodeResult(result, func(object []byte) ([]byte, error) { return format.SegmentBody(object, id.lane, id.at) })
+	return body, format.InObject(format.SlotKey(id.lane, id.at), err)
+}
+
+// A need is the bodies that one lane has yet to pack: all from a position on.
+type need struct {
+	epoch format.Epoch
+	from  format.Position
+	bytes int64
+}
+
 func NewTail(driver *store.Driver, maxBytes int64, logger *slog.Logger) *Tail {
-	return &Tail{store: driver, logger: logger, maxBytes: maxBytes, bodies: map[segmentID][]byte{}, loads: map[segmentID]error{}}
+	return &Tail{
+		store: driver, logger: logger, maxBytes: maxBytes,
+		bodies: map[segmentID][]byte{}, needs: map[format.LaneID]*need{}, loads: map[segmentID]error{},
+	}
 }
 
 // keep must be given only committed segments: a slot past a closing seal may hold garbage.
@@ -56,18 +84,114 @@ func (t *Tail) keep(id segmentID, body []byte) {
 	}
 	t.bodies[id], t.order = body, append(t.order, id)
 	t.bytes += int64(len(body))
-	for t.bytes > t.maxBytes && len(t.order) > 1 {
-		t.bytes -= int64(len(t.bodies[t.order[0]]))
-		delete(t.bodies, t.order[0])
-		t.order = t.order[1:]
+	if n := t.neededBy(id); n != nil {
+		n.bytes += int64(len(body))
+		t.neededBytes += int64(len(body))
 	}
+	t.evict()
+}
+
+func (t *Tail) neededBy(id segmentID) *need {
+	if n := t.needs[id.lane]; n != nil && !id.at.Before(n.from) {
+		return n
+	}
+	return nil
+}
+
+// evict drops the oldest bodies that are not needed, but never the newest: someone waits for it.
+func (t *Tail) evict() {
+	for i := 0; t.bytes > max(t.maxBytes, t.neededBytes) && i < len(t.order)-1; {
+		if id := t.order[i]; t.neededBy(id) != nil {
+			i++
+		} else {
+			t.bytes -= int64(len(t.bodies[id]))
+			delete(t.bodies, id)
+			t.order = slices.Delete(t.order, i, i+1)
+		}
+	}
+}
+
+// begin, needFrom and needNone follow an owner's oldest unpacked segment through its epoch.
+func (t *Tail) begin(lane format.LaneID, epoch format.Epoch, from format.Position) {
+	t.changeNeeds(func() { t.needs[lane] = &need{epoch: epoch, from: from} })
+}
+
+func (t *Tail) needFrom(lane format.LaneID, from format.Position) {
+	t.changeNeeds(func() {
+		if n := t.needs[lane]; n != nil && n.from.Before(from) {
+			n.from = from
+		}
+	})
+}
+
+func (t *Tail) needNone(lane format.LaneID, epoch format.Epoch) {
+	t.changeNeeds(func() {
+		if n := t.needs[lane]; n != nil && n.epoch == epoch {
+			delete(t.needs, lane)
+		}
+	})
+}
+
+func (t *Tail) changeNeeds(change func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change()
+	t.neededBytes = 0
+	for _, n := range t.needs {
+		n.bytes = 0
+	}
+	for _, id := range t.order {
+		if n := t.neededBy(id); n != nil {
+			n.bytes += int64(len(t.bodies[id]))
+			t.neededBytes += int64(len(t.bodies[id]))
+		}
+	}
+	t.evict()
+}
+
+// packBytes leaves room for a pack that is being written, the next, and some that is packed.
+func (t *Tail) packBytes() int64 { return min(archive.PackBytes, t.maxBytes/3) }
+
+// wantsPack reports whether a lane with so much unpacked should pack now: it has enough, or the
+// lanes together are running out of room and it has no less than the average.
+func (t *Tail) wantsPack(unpackedBytes int64) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return unpackedBytes >= t.packBytes() || t.neededBytes > t.maxBytes*2/3 && t.isAboveAverage(unpackedBytes)
+}
+
+// overflowing reports whether a lane's appends must wait for packing. Quiet lanes carry on.
+func (t *Tail) overflowing(lane format.LaneID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	n := t.needs[lane]
+	return t.neededBytes > t.maxBytes && n != nil && t.isAboveAverage(n.bytes)
+}
+
+func (t *Tail) isAboveAverage(bytes int64) bool {
+	return bytes*int64(len(t.needs)) >= min(t.neededBytes, t.maxBytes)
+}
+
+// UnpackedBytes is how much of the Tail is waiting to be packed.
+func (t *Tail) UnpackedBytes() int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.neededBytes
+}
+
+// body returns nil if it is not in memory.
+func (t *Tail) body(id segmentID) []byte {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.bodies[id]
 }
 
 // batches returns a run's bytes, or nil if they are not in memory.
 func (t *Tail) batches(lane format.LaneID, run *format.StoredRun) []byte {
-	t.mu.RLock()
-	body := t.bodies[segmentID{lane, run.Segment}]
-	t.mu.RUnlock()
+	return batchesIn(t.body(segmentID{lane, run.Segment}), run)
+}
+
+func batchesIn(body []byte, run *format.StoredRun) []byte {
 	if body == nil {
 		return nil
 	}
@@ -83,13 +207,10 @@ func (t *Tail) load(id segmentID) error {
 	}
 	t.loads[id] = nil
 	ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
-	key := format.SlotKey(id.lane, id.at)
-	t.store.Go(ctx, store.Request{Op: store.Get, Class: store.Live, Key: key}, func(result store.Result) {
+	t.store.Go(ctx, id.request(store.Live), func(result store.Result) {
 		cancel()
-		body, err := decodeResult(result, func(object []byte) ([]byte, error) {
-			return format.SegmentBody(object, id.lane, id.at)
-		})
-		t.loaded(id, body, format.InObject(key, err))
+		body, err := id.bodyIn(result)
+		t.loaded(id, body, err)
 	})
 	return nil
 }
@@ -106,10 +227,13 @@ func (t *Tail) loaded(id segmentID, body []byte, err error) {
 		forget()
 		return
 	}
-	t.logger.Error("cannot read a segment", "err", err)
 	t.mu.Lock()
 	t.loads[id] = err
+	needed := t.neededBy(id) != nil
 	t.mu.Unlock()
+	if needed { // or else it was packed and collected meanwhile, and its readers have moved on
+		t.logger.Error("cannot read a segment", "err", err)
+	}
 	t.Changed.Raise()
 	time.AfterFunc(failureMemory, forget)
 }

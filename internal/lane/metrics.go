@@ -1,0 +1,37 @@
+package lane
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"driftlog/internal/archive"
+)
+
+// Metrics count a node's packing, collection and reads of old data.
+type Metrics struct {
+	packs, throttles  prometheus.Counter
+	deleted, failures *prometheus.CounterVec
+}
+
+// NewMetrics takes a nil registerer if they are not to be shown.
+func NewMetrics(registerer prometheus.Registerer, tail *Tail, cold *archive.Reader) *Metrics {
+	with := promauto.With(registerer)
+	counter := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: "driftlog_" + name + "_total", Help: help}
+	}
+	gauge := func(name, help string, value func() int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "driftlog_" + name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("unpacked_bytes", "Bytes in the tail that wait to be packed.", tail.UnpackedBytes)
+	gauge("cold_memory_bytes", "Memory that holds data read from packs.", func() int64 { return cold.Stats().MemoryBytes })
+	gauge("cold_replays", "Consumers that are reading packs, once for each lane.", func() int64 { return int64(cold.Stats().Replays) })
+	with.NewCounterFunc(counter("cold_gets", "Gets for consumers of packs."), func() float64 { return float64(cold.Stats().Gets) })
+	with.NewCounterFunc(counter("cold_read_bytes", "Bytes that those gets asked for."), func() float64 { return float64(cold.Stats().ReadBytes) })
+	with.NewCounterFunc(counter("cold_delivered_bytes", "Bytes given to consumers of packs."), func() float64 { return float64(cold.Stats().DeliveredBytes) })
+	return &Metrics{
+		packs:     with.NewCounter(counter("packs", "Packs written from segments.")),
+		throttles: with.NewCounter(counter("pack_throttles", "Times that appends had to wait for packing.")),
+		deleted:   with.NewCounterVec(counter("chore_deleted_objects", "Objects deleted, by chore."), []string{"chore"}),
+		failures:  with.NewCounterVec(counter("chore_failures", "Chores that failed, which means a missing or damaged object."), []string{"chore"}),
+	}
+}

@@ -1,0 +1,146 @@
+package lane
+
+import (
+	"errors"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+const (
+	// settleTime is how long a new owner leaves the store to its clients before it packs and
+	// checkpoints what it inherited. It is short, so that owners that come and go still do so.
+	settleTime = 2 * time.Second
+	// maxUnpackedAge is when a quiet lane packs. With expiryInterval it lets a retention.ms of
+	// 10 s take effect within 45.
+	maxUnpackedAge = 25 * time.Second
+	// checkpointInterval bounds how many slots a node must read to open a lane that it was not following.
+	checkpointInterval = 10 * time.Second
+	expiryInterval     = 5 * time.Second
+	// Sweeps come soon after a takeover or the loss of a topic, and then ever more rarely.
+	minSweepInterval, maxSweepInterval = 15 * time.Second, time.Hour
+	// packLookInterval is how often a lane is looked at that has not asked to be packed, and so
+	// how soon a pack that failed is tried again.
+	packLookInterval = time.Second
+	// throttleInterval is how often a throttled lane asks if other lanes have made room.
+	throttleInterval = 50 * time.Millisecond
+)
+
+// startChores runs each group of [Chores] on a goroutine, until the epoch ends.
+func (l *Lane) startChores() {
+	tail := l.config.Tail
+	chores := NewChores(Host{
+		Index: l.config.Cold.Index(), Topics: l.config.Topics,
+		State: l.owner.State(), Lock: l.mu.RLocker(), Commit: l.commit,
+		Body:   func(at format.Position) []byte { return tail.body(segmentID{l.ID, at}) },
+		Loaded: func(at format.Position, body []byte) { tail.keep(segmentID{l.ID, at}, body) },
+	})
+	go l.writePacks(chores)
+	go l.retireSegments(chores)
+	go l.retirePacks(chores)
+}
+
+func (l *Lane) writePacks(chores *Chores) {
+	tail, due := l.config.Tail, time.Now().Add(settleTime)
+	var oldest format.Position
+	if l.Inspect(func(s *State) { oldest = s.OldestUnpacked() }); oldest.Epoch == l.Epoch {
+		due = time.Now().Add(maxUnpackedAge)
+	}
+	for l.sleep(packLookInterval, l.packDue) {
+		var unpackedBytes int64
+		if l.Inspect(func(s *State) { unpackedBytes = s.unpackedBytes }); unpackedBytes == 0 {
+			due = time.Now().Add(maxUnpackedAge)
+			continue
+		}
+		began := time.Now()
+		if began.Before(due) && !tail.wantsPack(unpackedBytes) {
+			continue
+		}
+		packs, err := chores.Pack(l.ctx, tail.packBytes(), tail.maxBytes*2/3)
+		if l.report("pack", 0, err); err != nil {
+			l.sleep(packLookInterval, nil)
+			continue
+		}
+		due = began.Add(maxUnpackedAge)
+		l.config.Metrics.packs.Add(float64(packs))
+		deleted, err := chores.Merge(l.ctx)
+		l.report("merge", deleted, err)
+	}
+}
+
+func (l *Lane) retireSegments(chores *Chores) {
+	for wait := 2 * settleTime; l.sleep(wait, nil); wait = checkpointInterval {
+		l.report("checkpoint", 0, chores.Checkpoint(l.ctx))
+		deleted, err := chores.Collect(l.ctx)
+		l.report("collect", deleted, err)
+	}
+}
+
+func (l *Lane) retirePacks(chores *Chores) {
+	sweepInterval, sweepDue := minSweepInterval, time.Now().Add(minSweepInterval)
+	for busy := false; l.ctx.Err() == nil && (busy || l.sleep(expiryInterval, nil)); {
+		deleted, err := chores.Expire(l.ctx)
+		l.report("expire", deleted, err)
+		busy = deleted > 1 && err == nil
+		select {
+		case <-l.topicDropped:
+			sweepInterval, sweepDue = minSweepInterval, time.Now()
+		default:
+		}
+		if time.Now().Before(sweepDue) {
+			continue
+		}
+		deleted, done, err := chores.Sweep(l.ctx)
+		l.report("sweep", deleted, err)
+		if done {
+			sweepInterval, sweepDue = min(2*sweepInterval, maxSweepInterval), time.Now().Add(sweepInterval)
+		} else if deleted > 0 && err == nil {
+			busy = true
+		} else {
+			sweepDue = time.Now().Add(minSweepInterval)
+		}
+	}
+}
+
+// throttle holds appends back while the tail is full of unpacked bodies. It runs under the lock.
+func (l *Lane) throttle(o *Owner) {
+	overflowing := l.config.Tail.overflowing(l.ID) && !o.Ended()
+	if overflowing && !o.throttled {
+		l.config.Metrics.throttles.Inc()
+		go l.awaitRoom()
+		o.Throttle(true)
+	}
+}
+
+func (l *Lane) awaitRoom() {
+	for l.config.Tail.overflowing(l.ID) && l.sleep(throttleInterval, nil) {
+	}
+	l.step(func(o *Owner) { o.Throttle(false) })
+}
+
+// sleep reports false if the epoch has ended.
+func (l *Lane) sleep(d time.Duration, wake <-chan struct{}) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-l.ctx.Done():
+	case <-timer.C:
+	case <-wake:
+	}
+	return l.ctx.Err() == nil
+}
+
+func nudge(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+func (l *Lane) report(chore string, deleted int, err error) {
+	l.config.Metrics.deleted.WithLabelValues(chore).Add(float64(deleted))
+	if err != nil && l.ctx.Err() == nil && !errors.Is(err, ErrNotOwner) {
+		l.config.Metrics.failures.WithLabelValues(chore).Inc()
+		l.config.Logger.Error("a chore failed, and will be tried again", "chore", chore, "err", err)
+	}
+}

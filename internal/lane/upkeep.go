@@ -1,0 +1,129 @@
+package lane
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/format"
+)
+
+// packedSlots is for how long an owner remembers where packed runs were in their segments:
+// at least 45 seconds, by when a busy lane's bodies have left the tail.
+const packedSlots = 2048
+
+// History is the way to the lane's packs. The caller must not change it.
+func (s *State) History() *archive.History { return &s.history }
+
+// OldestUnpacked is the first slot whose body may be the only copy of some event.
+func (s *State) OldestUnpacked() format.Position {
+	oldest := s.Next
+	for _, p := range s.partitions {
+		if len(p.Runs) > 0 && p.Runs[0].Segment.Before(oldest) {
+			oldest = p.Runs[0].Segment
+		}
+	}
+	return oldest
+}
+
+// applyUpkeep skips partitions that are gone: chores work from a state that is a moment old.
+func (s *State) applyUpkeep(u format.Upkeep) error {
+	for _, notice := range u.Packs {
+		if err := s.applyPack(notice); err != nil {
+			return err
+		}
+	}
+	for _, trim := range u.Trims {
+		p := s.partitions[trim.Partition]
+		if p == nil {
+			continue
+		}
+		if trim.Start > p.End {
+			return format.Damaged("trims partition %v to %d, past its end at %d", trim.Partition, trim.Start, p.End)
+		}
+		p.Start = max(p.Start, trim.Start)
+		s.dropRuns(p, p.Start)
+		s.history.Release(trim.Partition, trim.Released)
+	}
+	if u.Swept {
+		s.sweptTo = u.SweptTo
+	}
+	return nil
+}
+
+func (s *State) applyPack(notice format.PackNotice) error {
+	for _, entry := range notice.Entries {
+		p := s.partitions[entry.Partition]
+		if p == nil {
+			continue
+		}
+		packed := s.history.Root(entry.Partition).End()
+		if ref := entry.Ref; ref.Base > max(packed, p.Start) || ref.End > p.End || ref.End < packed && ref.End > p.Start {
+			return format.Damaged("packs offsets %d to %d of partition %v, which is packed up to %d of %d",
+				ref.Base, ref.End-1, entry.Partition, packed, p.End)
+		}
+		s.dropRuns(p, entry.Ref.End)
+	}
+	s.history.AddPack(notice, func(p format.Partition) bool { return s.partitions[p] != nil })
+	return nil
+}
+
+// dropRuns forgets the runs that end by an offset.
+func (s *State) dropRuns(p *partition, offset int64) {
+	kept := runsFrom(p.Runs, offset)
+	if dropped := p.Runs[:len(p.Runs)-len(kept)]; len(dropped) > 0 {
+		s.unpackedBytes -= bytesOf(dropped)
+		p.Runs = append([]format.StoredRun(nil), kept...) // so that the old array can be freed
+	}
+}
+
+func bytesOf(runs []format.StoredRun) (bytes int64) {
+	for i := range runs {
+		bytes += int64(runs[i].Bytes)
+	}
+	return bytes
+}
+
+// Keep commits upkeep. It writes a segment even if there are no records.
+func (o *Owner) Keep(u format.Upkeep, done func(error)) {
+	if o.phase != owning {
+		o.answer(Outcome{done: done, err: ErrNotOwner})
+		return
+	}
+	if o.draft.upkeep == nil {
+		o.draft.upkeep = &format.Upkeep{}
+	}
+	draft := o.draft.upkeep
+	draft.Packs, draft.Trims = append(draft.Packs, u.Packs...), append(draft.Trims, u.Trims...)
+	if u.Swept {
+		draft.Swept, draft.SweptTo = true, u.SweptTo
+	}
+	o.draft.wait(Outcome{done: done})
+}
+
+// rememberPacked keeps the runs that a segment's notices are about to take out of the state.
+func (o *Owner) rememberPacked(segment *format.Segment) {
+	if len(segment.Upkeep.Packs) == 0 {
+		return
+	}
+	ends := map[format.Partition]int64{}
+	for _, notice := range segment.Upkeep.Packs {
+		for _, entry := range notice.Entries {
+			ends[entry.Partition] = entry.Ref.End
+		}
+	}
+	for partition, end := range ends {
+		if p := o.state.partitions[partition]; p != nil {
+			o.packed[partition] = slices.Concat(o.packed[partition], p.Runs[:len(p.Runs)-len(runsFrom(p.Runs, end))])
+		}
+	}
+	horizon := format.Position{Epoch: segment.At.Epoch, Slot: segment.At.Slot - packedSlots}
+	if horizon.Slot < 0 {
+		return // those of the epoch before are recent too
+	}
+	for partition, runs := range o.packed {
+		o.packed[partition] = runs[sort.Search(len(runs), func(i int) bool { return horizon.Before(runs[i].Segment) }):]
+	}
+	maps.DeleteFunc(o.packed, func(_ format.Partition, runs []format.StoredRun) bool { return len(runs) == 0 })
+}
