@@ -55,9 +55,10 @@ type cursor struct {
 	heldBytes        int64
 	fedAt            time.Time
 
-	// chunks are the rest of the section at the frontier, if it is known, and head is its pack's.
-	chunks []format.Ref
-	head   *piece
+	// section is the one at the frontier. Once its pack's head is known, chunks are the rest of it.
+	section format.Ref
+	chunks  []format.Ref
+	head    *piece
 	// err is why that section cannot be found.
 	err        error
 	failedWith *format.Root
@@ -99,7 +100,7 @@ func (r *Reader) shorten(c *cursor, keep int) {
 		r.letGo(c, b)
 	}
 	c.blocks = slices.Delete(c.blocks, keep, len(c.blocks))
-	c.frontier, c.chunks, c.head, c.err = c.offset, nil, nil, nil
+	c.frontier, c.section, c.chunks, c.head, c.err = c.offset, format.Ref{}, nil, nil, nil
 	if keep > 0 {
 		c.frontier = c.blocks[keep-1].ref.End
 	}
@@ -137,7 +138,8 @@ func (r *Reader) feedStarved(now time.Time) {
 	}
 }
 
-// neediest returns the cursor to read ahead for next, among those whose next chunk is known.
+// neediest returns the cursor to read ahead for next. It returns nil while that one waits for its
+// pack's head: others that went first would leave their neighbours behind.
 func (r *Reader) neediest(p *replay, now time.Time) (best *cursor) {
 	unfedSince := func(c *cursor) time.Time {
 		if len(c.blocks) == 0 && now.Sub(c.fedAt) > maxUnfed {
@@ -151,54 +153,57 @@ func (r *Reader) neediest(p *replay, now time.Time) (best *cursor) {
 		}
 		if best == nil || cmp.Or(
 			unfedSince(c).Compare(unfedSince(best)),
-			cmp.Compare(c.chunks[0].Stamp, best.chunks[0].Stamp),
-			c.chunks[0].Pack.Compare(best.chunks[0].Pack),
-			cmp.Compare(c.chunks[0].At, best.chunks[0].At),
+			cmp.Compare(c.section.Stamp, best.section.Stamp),
+			c.section.Pack.Compare(best.section.Pack),
+			c.partition.Compare(best.partition),
 		) < 0 {
 			best = c
 		}
 	}
+	if best == nil || len(best.chunks) == 0 {
+		return nil
+	}
 	return best
 }
 
-// locate finds the chunk at a cursor's frontier, or starts to load what that takes.
+// locate reports whether the section at a cursor's frontier is known. It finds that section's
+// chunks too, or starts to load what either takes, and the heads of the next sections.
 func (r *Reader) locate(c *cursor) bool {
 	if len(c.chunks) > 0 || c.err != nil || c.frontier >= c.root.End() {
 		return len(c.chunks) > 0
 	}
 	w := walk{cache: r.index.Cache}
 	sections, _ := w.sections(c.root, c.frontier, headsAhead)
-	if len(sections) == 0 && len(w.missing) == 0 {
-		return r.fail(c, cmp.Or(w.err, format.Damaged("partition %v has no pack for offset %d", c.partition, c.frontier)))
-	}
-	for i, section := range sections {
-		if i > 0 {
-			w.open(section)
-			continue
+	if len(sections) == 0 {
+		if len(w.missing) > 0 {
+			r.fail(c, r.loadPiece(c.replay, w.missing[0]))
+		} else {
+			r.fail(c, cmp.Or(w.err, format.Damaged("partition %v has no pack for offset %d", c.partition, c.frontier)))
 		}
-		w.err = nil // one further on is reported when the cursor gets there
-		if c.head = w.open(section); c.head != nil {
-			chunks, _ := w.children(c.partition, section)
-			c.chunks = after(chunks, c.frontier)
-		}
+		return false
 	}
-	err := w.err
+	c.section, w.err = sections[0], nil // trouble further on is reported when the cursor gets there
+	for _, section := range sections[1:] {
+		w.open(section)
+	}
 	for _, ref := range w.missing {
-		if failure := r.loadPiece(c.replay, ref); len(sections) == 0 || ref == sections[0] {
-			err = failure
-		}
+		_ = r.loadPiece(c.replay, ref)
 	}
-	if err != nil {
-		return r.fail(c, err)
+	if c.head = w.open(c.section); c.head == nil {
+		r.fail(c, r.loadPiece(c.replay, c.section))
+	} else {
+		chunks, _ := w.children(c.partition, c.section)
+		c.chunks = after(chunks, c.frontier)
+		r.fail(c, w.err)
 	}
-	return len(c.chunks) > 0
+	return c.err == nil
 }
 
-func (r *Reader) fail(c *cursor, err error) bool {
-	if c.err = err; len(c.blocks) == 0 {
+// fail does nothing without an error.
+func (r *Reader) fail(c *cursor, err error) {
+	if c.err = err; err != nil && len(c.blocks) == 0 {
 		r.wake(c.replay)
 	}
-	return false
 }
 
 // feed moves a cursor's frontier on, with a get unless its next chunk is in memory already.

@@ -150,19 +150,3 @@ func eachRecord(b Batch, visit visitor) error {
 	reader := recordReader{window: b[HeaderBytes:], maxBytes: math.MaxInt64}
 	return reader.walk(b, visit)
 }
-
-// FirstAtOrAfter finds the first event in a valid batch whose timestamp is at least the given
-// one. It may wait for its turn to decompress.
-func FirstAtOrAfter(b Batch, timestamp int64) (offset, eventTimestamp int64, found bool) {
-	if b.MaxTimestamp() < timestamp {
-		return 0, 0, false
-	}
-	err := eachRecord(b, func(index int32, at int64) bool {
-		offset, eventTimestamp, found = b.BaseOffset()+int64(index), at, at >= timestamp
-		return !found
-	})
-	if err != nil || !found {
-		return 0, 0, false
-	}
-	return offset, eventTimestamp, true
-}

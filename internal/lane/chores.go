@@ -19,8 +19,8 @@ const maxBodiesLoading = 128
 type Topics interface {
 	// Retention sets no limits for a topic that is not known.
 	Retention(format.TopicID) archive.Retention
-	// Refresh returns once Retention knows every change made before the call.
-	Refresh(context.Context) error
+	// RefreshTopics returns once Retention knows every change made before the call.
+	RefreshTopics(context.Context) error
 }
 
 // A Host is the owner that chores work for: a [Lane], or the simulator.
@@ -192,7 +192,7 @@ func (c *Chores) Expire(ctx context.Context) (deleted int, err error) {
 		return 0, damage
 	}
 	// Retention may have been raised through another node, and this one not have heard.
-	if err := c.host.Topics.Refresh(ctx); err != nil {
+	if err := c.host.Topics.RefreshTopics(ctx); err != nil {
 		return 0, err
 	}
 	for topic, retention := range s.retentions {

@@ -77,7 +77,7 @@ func (l *Lane) readPacked(r *Read, root *format.Root, maxBytes int, atLeastOne b
 
 // ReadCold fills in, up to maxBytes in all, one consumer's reads for which [Read.Cold] holds.
 // They come together because neighbouring partitions share their gets.
-func (l *Lane) ReadCold(reads []*Read, maxBytes int, atLeastOne bool) {
+func (l *Lane) ReadCold(reads []*Read, maxBytes int, atLeastOne bool) (bytes int) {
 	fetch := archive.Fetch{
 		Replay:   archive.ReplayID{Lane: l.ID, Consumer: reads[0].Consumer},
 		Reads:    make([]archive.Read, len(reads)),
@@ -90,7 +90,9 @@ func (l *Lane) ReadCold(reads []*Read, maxBytes int, atLeastOne bool) {
 	for i, cold := range fetch.Reads {
 		r := reads[i]
 		r.Batches, r.Bytes, r.Err, r.Loading = cold.Batches, cold.Bytes, cold.Err, cold.Bytes == 0 && cold.Err == nil
+		bytes += r.Bytes
 	}
+	return bytes
 }
 
 // take adds as many of the batches as fit, and reports whether all did.

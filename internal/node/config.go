@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
@@ -51,15 +52,18 @@ type memory struct {
 	// heap is where Go's collector starts to work harder. The rest is the program's code, and
 	// slack for the collector being late.
 	heap int64
-	// tail and inFlight are parts of the heap. What they leave is for segments on their way to
-	// the store, producer tables, connections, and garbage.
-	tail, inFlight int64
+	// The others are parts of the heap. What they leave is for segments on their way to the
+	// store, producer tables, connections, and garbage.
+	tail, inFlight, cold, index int64
 }
 
 func (c Config) memory() memory {
 	const programBytes = 40 << 20
 	heap := (c.MemoryBytes - programBytes) * 9 / 10
-	return memory{heap: heap, tail: heap * 45 / 100, inFlight: heap * 12 / 100}
+	return memory{
+		heap: heap, tail: heap * 42 / 100, inFlight: heap * 12 / 100,
+		cold: heap * 15 / 100, index: min(heap*3/100, archive.IndexCacheBytes),
+	}
 }
 
 // HeapBytes is the limit to give Go's runtime, so that the process stays within MemoryBytes.

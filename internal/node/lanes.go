@@ -126,7 +126,7 @@ func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, d
 func (n *Node) own(ctx context.Context, state *lane.State) {
 	term := &term{node: n, over: make(chan struct{})}
 	catalogSlots := state.CatalogSlots
-	l := lane.New(lane.Config{Store: n.store, Tail: n.tail, Limits: n.config.Limits, Logger: n.logger}, state, term)
+	l := lane.New(n.lanes, state, term)
 	term.openShards(l, state.Shards())
 	n.setOwned(l.ID, l)
 	n.cluster.Update(func(c *cluster.Core) { c.Own(l.ID, l.Epoch, catalogSlots) })

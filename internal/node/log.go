@@ -37,34 +37,53 @@ func (n *Node) Append(appends []lane.Append) {
 	}
 }
 
+// Read serves what is live before what is only in packs.
 func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
 	n.noteClient()
-	changed := n.tail.Changed.Next()
+	changed := n.lanes.Tail.Changed.Next()
 	total := 0
+	cold := map[*lane.Lane][]*lane.Read{}
 	for i := range reads {
 		r := &reads[i]
-		if l := n.laneOf(r.Partition); l != nil {
-			l.Read(ctx, r, maxBytes-total, total == 0)
-			total += r.Bytes
-		} else {
+		l := n.laneOf(r.Partition)
+		if l == nil {
 			r.Err = lane.ErrNotOwner
+			continue
 		}
+		l.Read(ctx, r, maxBytes-total, total == 0)
+		if total += r.Bytes; r.Cold() {
+			cold[l] = append(cold[l], r)
+		}
+	}
+	for l, reads := range cold { // in random order, so that each lane gets its turn
+		total += l.ReadCold(reads, maxBytes-total, total == 0)
 	}
 	return changed
 }
 
 func (n *Node) Lookup(ctx context.Context, lookups []lane.Lookup) {
-	byLane := map[*lane.Lane][]*lane.Lookup{}
-	for i := range lookups {
-		if l := n.laneOf(lookups[i].Partition); l != nil {
-			byLane[l] = append(byLane[l], &lookups[i])
+	onLanes(ctx, n, lookups, (*lane.Lane).Lookup, func(q *lane.Lookup) (format.Partition, *error) { return q.Partition, &q.Err })
+}
+
+func (n *Node) DeleteRecords(ctx context.Context, deletions []lane.Deletion) {
+	onLanes(ctx, n, deletions, (*lane.Lane).DeleteRecords, func(d *lane.Deletion) (format.Partition, *error) { return d.Partition, &d.Err })
+}
+
+// onLanes has each lane answer its share of some requests, side by side.
+func onLanes[R any](ctx context.Context, n *Node, requests []R,
+	answer func(*lane.Lane, context.Context, []*R), fields func(*R) (format.Partition, *error)) {
+	byLane := map[*lane.Lane][]*R{}
+	for i := range requests {
+		partition, err := fields(&requests[i])
+		if l := n.laneOf(partition); l != nil {
+			byLane[l] = append(byLane[l], &requests[i])
 		} else {
-			lookups[i].Err = lane.ErrNotOwner
+			*err = lane.ErrNotOwner
 		}
 	}
 	var lanes sync.WaitGroup
-	for l, questions := range byLane {
-		lanes.Go(func() { l.Lookup(ctx, questions) })
+	for l, share := range byLane {
+		lanes.Go(func() { answer(l, ctx, share) })
 	}
 	lanes.Wait()
 }

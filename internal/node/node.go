@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
@@ -51,7 +52,7 @@ type Node struct {
 	catalog     *catalog.Catalog
 	producerIDs *catalog.ProducerIDs
 	cluster     *cluster.Cluster
-	tail        *lane.Tail
+	lanes       lane.Config // what they share
 	groups      *group.Coordinator
 
 	// owned is the lanes that this node serves. It is replaced, never changed.
@@ -122,7 +123,7 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 func (n *Node) assemble(ctx context.Context) error {
 	n.catalog = catalog.New(n.store, n.ableNodes, n.placeOnLanes)
 	n.producerIDs = catalog.NewProducerIDs(n.store)
-	n.tail = lane.NewTail(n.store, n.config.memory().tail, n.logger)
+	n.lanes = n.laneConfig(ctx)
 	n.groups = group.NewCoordinator(group.Config{Topics: n, StoreTime: n.store.Time, Logger: n.logger})
 
 	var record format.Cluster
@@ -152,6 +153,16 @@ func (n *Node) assemble(ctx context.Context) error {
 		Store: n.store, Logger: n.logger, Local: n.local, Offered: n.offered,
 	})
 	return err
+}
+
+func (n *Node) laneConfig(ctx context.Context) lane.Config {
+	memory := n.config.memory()
+	tail := lane.NewTail(n.store, memory.tail, n.logger)
+	cold := archive.NewReader(ctx, archive.Index{Client: n.store, Cache: archive.NewIndexCache(memory.index)}, memory.cold)
+	return lane.Config{
+		Store: n.store, Tail: tail, Cold: cold, Topics: n,
+		Metrics: lane.NewMetrics(n.registry, tail, cold), Limits: n.config.Limits, Logger: n.logger,
+	}
 }
 
 // serve runs the node until stop ends, and then takes it out of the cluster.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
@@ -104,4 +105,13 @@ func (n *Node) placeOnLanes() {
 	for _, l := range *n.owned.Load() {
 		l.Place(n.catalog.Snapshot().Placement)
 	}
+}
+
+// Retention implements [lane.Topics].
+func (n *Node) Retention(id format.TopicID) archive.Retention {
+	topic := n.catalog.Snapshot().TopicByID(id)
+	if topic == nil {
+		return archive.Retention{Millis: catalog.Unlimited, Bytes: catalog.Unlimited}
+	}
+	return archive.Retention{Millis: topic.Settings.RetentionMillis, Bytes: topic.Settings.RetentionBytes}
 }
