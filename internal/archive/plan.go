@@ -250,8 +250,9 @@ type plannedGet struct {
 
 // coalesce extends a get from a cursor's next chunk through its neighbours' sections.
 func (r *Reader) coalesce(first *cursor) (get plannedGet) {
-	start, wasted, limit := first.chunks[0].At, int64(0), r.getBytes()
-	for _, section := range first.head.from(first.partition) {
+	wasted, limit := int64(0), r.getBytes()
+	sections, start := r.reachBack(first, limit/2)
+	for _, section := range sections {
 		var takers []*cursor
 		for _, chunk := range section.Refs {
 			if chunk.At < start {
@@ -275,6 +276,25 @@ func (r *Reader) coalesce(first *cursor) (get plannedGet) {
 		}
 	}
 	return get
+}
+
+// reachBack returns where a get is to start, and the sections from there on. It takes in the
+// neighbours just before a cursor: if they are another replay's, they would be left a get each.
+func (r *Reader) reachBack(c *cursor, maxBytes int64) (sections []format.Section, start int64) {
+	all := c.head.sections
+	first, start := len(all)-len(c.head.from(c.partition)), c.chunks[0].At
+	for ; first > 0 && start == all[first].Refs[0].At; first-- {
+		chunks := all[first-1].Refs
+		i := slices.IndexFunc(chunks, func(chunk format.Ref) bool {
+			takers, _ := r.arrivedAt(all[first-1].Partition, chunk, c.replay)
+			return len(takers) > 0
+		})
+		if i < 0 || c.chunks[0].At-chunks[i].At > maxBytes || slices.ContainsFunc(chunks[i:], r.blocks.has) {
+			break
+		}
+		start = chunks[i].At
+	}
+	return all[first:], start
 }
 
 // arrivedAt returns the cursors whose frontier is in a chunk and that have room for it, and
