@@ -158,7 +158,7 @@ func TestAWrongMaxTimestampIsCorrected(t *testing.T) {
 	}
 }
 
-func TestFirstAtOrAfterGoesByOffsetNotByTime(t *testing.T) {
+func TestSearchGoesByOffsetNotByTime(t *testing.T) {
 	const first = batchtest.FirstTimestamp
 	for name, pack := range packings {
 		b := batchtest.Seal(pack(batchtest.Draft(varied()...)))
@@ -166,11 +166,11 @@ func TestFirstAtOrAfterGoesByOffsetNotByTime(t *testing.T) {
 		for _, c := range []struct{ asked, offset, at int64 }{
 			{first - 5, 100, first}, {first + 1, 101, first + 30}, {first + 40, 103, first + 40},
 		} {
-			if offset, at, found := batch.FirstAtOrAfter(b, c.asked); !found || offset != c.offset || at != c.at {
-				t.Errorf("%s: at %d got offset %d at %d (%v), want %+v", name, c.asked, offset, at, found, c)
+			if e, found := batch.Search(b, 0, c.asked); !found || e.Offset != c.offset || e.Timestamp != c.at {
+				t.Errorf("%s: at %d got offset %d at %d (%v), want %+v", name, c.asked, e.Offset, e.Timestamp, found, c)
 			}
 		}
-		if _, _, found := batch.FirstAtOrAfter(b, first+41); found {
+		if _, found := batch.Search(b, 0, first+41); found {
 			t.Errorf("%s: found an event after the newest", name)
 		}
 	}
@@ -191,7 +191,7 @@ func FuzzValidate(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, at, found := batch.FirstAtOrAfter(b, b.MaxTimestamp()); !found || at != b.MaxTimestamp() {
+		if e, found := batch.Search(b, 0, b.MaxTimestamp()); !found || e.Timestamp != b.MaxTimestamp() {
 			t.Fatalf("no event has the max timestamp")
 		}
 		if b.Codec() == batch.Uncompressed {

@@ -261,6 +261,14 @@ func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) <
 	return b.changed
 }
 
+// DeleteRecords deletes nothing. Its answer shows what was asked.
+func (b *fakeBackend) DeleteRecords(ctx context.Context, deletions []lane.Deletion) {
+	err := b.roundTrip(ctx)
+	for i := range deletions {
+		deletions[i].Start, deletions[i].Err = deletions[i].Before, err
+	}
+}
+
 func (b *fakeBackend) Lookup(ctx context.Context, lookups []lane.Lookup) {
 	err := b.roundTrip(ctx)
 	b.mu.Lock()
