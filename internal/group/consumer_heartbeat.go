@@ -69,7 +69,6 @@ func (r ConsumerHeartbeatRequest) validate() error {
 	switch {
 	case !validGroupName(r.Group), anyTooLong(r.From.Member, r.From.Instance, r.Rack),
 		epoch < AwayEpoch,
-		epoch == AwayEpoch && r.From.Instance == "",
 		epoch != JoinEpoch && r.From.Member == "",
 		epoch == JoinEpoch && (!r.complete() || len(*r.Owned) > 0):
 		return kerr.InvalidRequest
@@ -127,8 +126,10 @@ func (c *consumer) formerSelf(from Identity) (*consumerMember, error) {
 	return cmp.Or(same, static), nil
 }
 
+// leave does not insist, as Kafka does, that a static member name its instance: some releases
+// of franz-go leave it out, and could then not come back until their session had ended.
 func (c *consumer) leave(member *consumerMember, epoch int32, ticket Ticket) {
-	if epoch == AwayEpoch {
+	if epoch == AwayEpoch && member.instance != "" {
 		member.epoch = AwayEpoch
 		c.hold(member, member.assigned, nil)
 		c.saveMember(member)

@@ -147,8 +147,7 @@ func TestAStaticMembersPartitionsWaitForIt(t *testing.T) {
 	wantRefusal(r, restarted.send(), kerr.UnreleasedInstanceID)
 
 	before := b.Identity
-	b.Generation = AwayEpoch
-	b.beat()
+	answer(r, r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: Identity{Member: "b", Generation: AwayEpoch}}))
 	r.takeOver()
 	wantEqual(r, a.beat(), 3)
 	wantRefusal(r, r.commit(before, payments(0), 1), kerr.StaleMemberEpoch)

@@ -44,6 +44,8 @@ func servedAPIs() []api {
 		{kmsg.ListGroups, 0, 5, concurrent((*Server).listGroups)},
 		{kmsg.DescribeGroups, 0, 6, concurrent((*Server).describeGroups)},
 		{kmsg.DeleteGroups, 0, 3, concurrent((*Server).deleteGroups)},
+		{kmsg.ConsumerGroupHeartbeat, 0, 1, inOrder((*Server).consumerGroupHeartbeat)},
+		{kmsg.ConsumerGroupDescribe, 0, 1, concurrent((*Server).consumerGroupDescribe)},
 	}
 }
 

@@ -20,6 +20,9 @@ func newFranzClient(j job, options ...kgo.Opt) (*kgo.Client, error) {
 	if id, ok := j.settings["group.instance.id"]; ok {
 		options = append(options, kgo.InstanceID(id))
 	}
+	if j.settings["group.protocol"] == "consumer" {
+		options = append(options, kgo.ServerSideBalancer())
+	}
 	return kgo.NewClient(options...)
 }
 

@@ -1,0 +1,48 @@
+// ConsumerGroupDescribe, v0 to v1. A client that is told that a group is not found here goes on
+// to DescribeGroups.
+
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/group"
+)
+
+const consumerMemberType = 1 // as opposed to a classic member, which a group here never mixes in
+
+func (s *Server) consumerGroupDescribe(ctx context.Context, req *kmsg.ConsumerGroupDescribeRequest) kmsg.Response {
+	resp := kmsg.NewPtrConsumerGroupDescribeResponse()
+	askAboutEach(ctx, req.Groups, func(name string) group.Pending[group.ConsumerDescription] {
+		return s.config.Groups.ConsumerDescribe(group.ConsumerDescribeRequest{Group: name})
+	}, func(name string, description group.ConsumerDescription, err error) {
+		outcome := kmsg.ConsumerGroupDescribeResponseGroup{
+			ErrorCode: groupCode(err), ErrorMessage: nullIfEmpty(messageOf(err)),
+			Group: name, State: description.State, Epoch: description.Epoch, AssignmentEpoch: description.Epoch,
+			AssignorName: description.Assignor, AuthorizedOperations: groupOperations(req.IncludeAuthorizedOperations),
+		}
+		for _, member := range description.Members {
+			outcome.Members = append(outcome.Members, kmsg.ConsumerGroupDescribeResponseGroupMember{
+				MemberID: member.Member, InstanceID: nullIfEmpty(member.Instance), RackID: nullIfEmpty(member.Rack),
+				MemberEpoch: member.Generation, MemberType: consumerMemberType,
+				ClientID: member.Client.ID, ClientHost: member.Client.Host,
+				SubscribedTopics: member.Topics, SubscribedTopicRegex: nullIfEmpty(member.Pattern),
+				Assignment: s.describeAssignment(member.Assigned), TargetAssignment: s.describeAssignment(member.Target),
+			})
+		}
+		resp.Groups = append(resp.Groups, outcome)
+	})
+	return resp
+}
+
+func (s *Server) describeAssignment(assignment group.Assignment) (described kmsg.Assignment) {
+	for _, assigned := range assignment.ByTopic() {
+		if topic := s.backend.TopicByUUID(assigned.Topic); topic != nil {
+			described.TopicPartitions = append(described.TopicPartitions,
+				kmsg.AssignmentTopicPartition{TopicID: topic.UUID, Topic: topic.Name, Partitions: assigned.Indexes})
+		}
+	}
+	return described
+}

@@ -1,0 +1,50 @@
+// ConsumerGroupHeartbeat, v0 to v1: the consumer protocol of KIP-848.
+
+package kafka
+
+import (
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/group"
+)
+
+func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbeatRequest) {
+	beat := group.ConsumerHeartbeatRequest{
+		Group:            req.Group,
+		From:             identity(req.MemberID, req.InstanceID, req.MemberEpoch),
+		Client:           c.client(),
+		Rack:             orEmpty(req.RackID),
+		RebalanceTimeout: fromMillis(req.RebalanceTimeoutMillis),
+		Topics:           req.SubscribedTopicNames,
+		Pattern:          req.SubscribedTopicRegex,
+		Assignor:         orEmpty(req.ServerAssignor),
+	}
+	if req.Topics != nil {
+		var owned []group.TopicPartition
+		for _, topic := range req.Topics {
+			for _, index := range topic.Partitions {
+				owned = append(owned, group.TopicPartition{Topic: topic.TopicID, Index: index})
+			}
+		}
+		beat.Owned = new(group.NewAssignment(owned))
+	}
+	replyWhenStored(s, c, s.config.Groups.ConsumerHeartbeat(beat), standingResponse)
+}
+
+func standingResponse(standing group.Standing, err error) kmsg.Response {
+	if err != nil {
+		return &kmsg.ConsumerGroupHeartbeatResponse{ErrorCode: groupCode(err), ErrorMessage: new(messageOf(err))}
+	}
+	resp := &kmsg.ConsumerGroupHeartbeatResponse{
+		MemberID: &standing.Member, MemberEpoch: standing.Epoch,
+		HeartbeatIntervalMillis: int32(group.ConsumerHeartbeatInterval.Milliseconds()),
+	}
+	if standing.Assignment != nil {
+		resp.Assignment = &kmsg.ConsumerGroupHeartbeatResponseAssignment{}
+		for _, topic := range standing.Assignment.ByTopic() {
+			resp.Assignment.Topics = append(resp.Assignment.Topics,
+				kmsg.ConsumerGroupHeartbeatResponseAssignmentTopic{TopicID: topic.Topic, Partitions: topic.Indexes})
+		}
+	}
+	return resp
+}
