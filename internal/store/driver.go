@@ -21,24 +21,69 @@ type DriverOptions struct {
 type Driver struct {
 	bucket  Bucket
 	metrics metrics
+	places  [classes]chan struct{} // semaphores of maxRequests
 
 	mu             sync.Mutex
 	clock          awakeClock
 	resender       resender
+	scheduler      scheduler[*flight]
+	releaseTimer   *time.Timer
 	silences       [directions]silence
 	lingeringBytes int64
 }
 
 // NewDriver returns a Client for bucket.
 func NewDriver(bucket Bucket, opts DriverOptions) *Driver {
-	d := &Driver{bucket: bucket, clock: awakeClock{wall: time.Now()}, resender: resender{policy: opts.Twins}}
+	d := &Driver{
+		bucket:    bucket,
+		clock:     awakeClock{wall: time.Now()},
+		resender:  resender{policy: opts.Twins},
+		scheduler: scheduler[*flight]{pacer: newPacer()},
+	}
+	for c, limit := range maxRequests {
+		d.places[c] = make(chan struct{}, limit)
+	}
 	d.metrics = newMetrics(opts.Metrics, d)
 	return d
 }
 
 // Go begins a request and returns at once. It calls done exactly once, on another goroutine.
 func (d *Driver) Go(ctx context.Context, r Request, done func(Result)) {
-	go func() { done(newFlight(d, r).run(ctx)) }()
+	go func() { done(d.decide(ctx, r)) }()
+}
+
+func (d *Driver) decide(ctx context.Context, r Request) Result {
+	f := newFlight(d, r)
+	if r.Class == Flush {
+		s := &d.silences[directionOf(r.Op)]
+		d.locked(func(instant) { s.begin(d.clock) })
+		defer d.locked(func(instant) { s.end(d.clock) })
+		return f.run(ctx)
+	}
+	select {
+	case d.places[r.Class] <- struct{}{}:
+		defer func() { <-d.places[r.Class] }()
+		return f.run(ctx)
+	case <-ctx.Done():
+		return f.giveUp(ctx)
+	}
+}
+
+// release gives the flights their turns, and sees that it is called again while any wait.
+// The lock is held.
+func (d *Driver) release(now instant) {
+	for _, f := range d.scheduler.release(now) {
+		f.turn <- struct{}{}
+	}
+	if d.scheduler.idle() || d.releaseTimer != nil {
+		return
+	}
+	d.releaseTimer = time.AfterFunc(min(max(d.scheduler.pacer.wait(), time.Millisecond), pollInterval), func() {
+		d.locked(func(now instant) {
+			d.releaseTimer = nil
+			d.release(now)
+		})
+	})
 }
 
 // Start implements [Client].
@@ -101,14 +146,17 @@ func (d *Driver) exchange(ctx context.Context, r Request, sent instant) Answer {
 	var took time.Duration
 	d.locked(func(now instant) {
 		took = now - sent
+		d.scheduler.pacer.advance(now)
 		switch {
 		case decisive(answer.Err):
-			d.resender.answered(now, unanswered{direction: directionOf(r.Op), size: sizeOf(r), sent: sent})
+			d.resender.answered(now, unanswered{op: r.Op, size: sizeOf(r), sent: sent})
+			d.scheduler.pacer.observe(sent, false)
 			if r.Class == Flush {
 				d.silences[directionOf(r.Op)].answered(d.clock)
 			}
 		case errors.Is(answer.Err, ErrThrottled):
 			d.resender.throttled(now)
+			d.scheduler.pacer.observe(sent, true)
 		}
 	})
 	d.metrics.count(r, answer, took)

@@ -40,6 +40,9 @@ type flight struct {
 	attempts []*attempt // under way, oldest first
 	answers  chan *attempt
 	over     chan struct{}
+	// A paced class's flight is queued with the scheduler before it sends, until it gets its turn.
+	queued bool
+	turn   chan struct{}
 
 	// awaited is the newest attempt of the kind that the Call wants. While it is nil, the next
 	// one is sent at retryAt.
@@ -66,17 +69,13 @@ func newFlight(d *Driver, r Request) *flight {
 		call:    Call{Request: r},
 		answers: make(chan *attempt),
 		over:    make(chan struct{}),
+		turn:    make(chan struct{}, 1),
 		lastErr: errNoAnswer,
 	}
 }
 
 func (f *flight) run(ctx context.Context) Result {
-	if d := f.driver; f.call.Class == Flush {
-		s := &d.silences[directionOf(f.call.Op)]
-		d.locked(func(instant) { s.begin(d.clock) })
-		defer d.locked(func(instant) { s.end(d.clock) })
-	}
-	defer close(f.over)
+	defer f.leave()
 	timer := time.NewTimer(pollInterval)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -87,53 +86,91 @@ func (f *flight) run(ctx context.Context) Result {
 				f.letLinger()
 				return result
 			}
+		case <-f.turn:
+			f.queued = false
+			f.send(f.driver.now(), needed)
 		case <-timer.C:
 		case <-ctx.Done():
 		}
 	}
+	return f.giveUp(ctx)
+}
+
+func (f *flight) giveUp(ctx context.Context) Result {
 	for _, a := range f.attempts {
 		a.cancel()
 	}
 	return Result{Err: fmt.Errorf("%v %s: %w (%w)", f.call.Op, f.call.Key, f.lastErr, ctx.Err())}
 }
 
+func (f *flight) leave() {
+	close(f.over)
+	if f.queued {
+		f.driver.locked(func(instant) { f.driver.scheduler.withdraw(f.call.Class, f) })
+	}
+}
+
 // step sends what is due, and returns how long to wait for an answer before the next step.
 func (f *flight) step() time.Duration {
-	var (
-		now, dueAt instant
-		why        reason
-		due, pair  bool
-	)
-	f.driver.locked(func(t instant) {
-		r := &f.driver.resender
-		if now = t; f.awaited == nil {
-			dueAt, due = f.retryAt, now >= f.retryAt
-			pair = due && r.twinsAtOnce(now) && f.mayTwin() && f.call.Op == Claim && f.call.Next() == Send
-			return
+	switch {
+	case f.queued:
+		return time.Hour
+	case f.awaited == nil:
+		return f.sendNext()
+	}
+	return f.resend()
+}
+
+func (f *flight) sendNext() time.Duration {
+	d := f.driver
+	var now instant
+	var paired bool
+	d.locked(func(t instant) { now, paired = t, d.resender.twinsAtOnce(t) })
+	switch {
+	case now < f.retryAt:
+		return min(f.retryAt-now, pollInterval)
+	case f.call.Class.paced():
+		f.queued = true
+		d.locked(func(now instant) {
+			d.scheduler.enqueue(f.call.Class, f)
+			d.release(now)
+		})
+	default:
+		f.send(now, needed)
+		if paired && f.putsIfAbsent() {
+			f.launch(now, Send, twin)
 		}
-		dueAt = r.dueAt(f.unanswered())
-		why, due = r.resend(now, f.unanswered())
+	}
+	return f.step()
+}
+
+// resend does not queue for a turn, since the first attempt had one, but it is charged for it.
+func (f *flight) resend() time.Duration {
+	d := f.driver
+	var now, dueAt instant
+	var why reason
+	var due bool
+	d.locked(func(t instant) {
+		now, dueAt = t, d.resender.dueAt(f.unanswered())
+		if why, due = d.resender.resend(now, f.unanswered()); due && f.call.Class.paced() {
+			d.scheduler.pacer.take()
+		}
 	})
 	switch {
 	case due:
 		f.send(now, why)
-		if pair {
-			f.launch(now, Send, twin)
-		}
 		return f.step()
-	case dueAt > now:
+	case now < dueAt:
 		return min(dueAt-now, pollInterval)
 	}
 	return pollInterval
 }
 
+func (f *flight) putsIfAbsent() bool { return f.call.Op == Claim && f.call.Next() == Send }
+
 func (f *flight) unanswered() unanswered {
 	a := f.awaited
-	return unanswered{direction: directionOf(a.op), size: a.size, sent: a.sent, mayTwin: f.mayTwin(), timeouts: f.timeouts}
-}
-
-func (f *flight) mayTwin() bool {
-	return f.call.Class <= Live && f.call.Op != Delete || f.call.Class == CatchUp && f.call.Op == Get
+	return unanswered{op: a.op, class: f.call.Class, size: a.size, sent: a.sent, timeouts: f.timeouts}
 }
 
 func (f *flight) send(now instant, why reason) {
@@ -145,7 +182,7 @@ func (f *flight) send(now instant, why reason) {
 	}
 	// A late put may have been applied, and then its twin only learns that the key is taken.
 	// A read-back beside the twin saves the round trip that would follow.
-	if why != needed && f.call.Op == Claim && f.call.Next() == Send {
+	if why != needed && f.putsIfAbsent() {
 		f.launch(now, ReadBack, why)
 	}
 	f.awaited = f.launch(now, f.call.Next(), why)

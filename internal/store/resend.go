@@ -82,16 +82,27 @@ type resender struct {
 
 // An unanswered is a request's newest attempt.
 type unanswered struct {
-	direction direction
-	size      int64
-	sent      instant
-	mayTwin   bool
-	timeouts  int // of the request so far
+	op       Op
+	class    Class
+	size     int64
+	sent     instant
+	timeouts int // of the request so far
+}
+
+// twinBudget is how much of the savings a may spend. Catching up leaves half to flushes.
+func (a unanswered) twinBudget() float64 {
+	switch {
+	case !a.class.paced() && a.op != Delete:
+		return maxSavedTwins
+	case a.class == CatchUp && a.op == Get:
+		return maxSavedTwins / 2
+	}
+	return 0
 }
 
 func (r *resender) answered(now instant, a unanswered) {
-	r.latencies[a.direction].add(a.size, now-a.sent)
-	r.overtaken[a.direction] = max(r.overtaken[a.direction], a.sent)
+	r.latencies[directionOf(a.op)].add(a.size, now-a.sent)
+	r.overtaken[directionOf(a.op)] = max(r.overtaken[directionOf(a.op)], a.sent)
 	r.spentTwins = max(0, r.spentTwins-twinsPerAnswer)
 }
 
@@ -102,33 +113,33 @@ func (r *resender) twinsAtOnce(now instant) bool {
 }
 
 func (r *resender) timeoutAt(a unanswered) instant {
-	usual := r.latencies[a.direction].high(a.size)
+	usual := r.latencies[directionOf(a.op)].high(a.size)
 	return a.sent + max(minTimeout, timeoutFactor*usual)<<min(a.timeouts, maxTimeoutDoubling)
 }
 
 // dueAt is the earliest that a is worth another attempt.
 func (r *resender) dueAt(a unanswered) instant {
-	if !a.mayTwin || r.policy == TwinsNone {
+	if a.twinBudget() == 0 || r.policy == TwinsNone {
 		return r.timeoutAt(a)
 	}
-	late := max(minLate, r.latencies[a.direction].high(a.size)*latePercent/100)
+	late := max(minLate, r.latencies[directionOf(a.op)].high(a.size)*latePercent/100)
 	return min(max(a.sent+late, r.twinsFrom), r.timeoutAt(a))
 }
 
 // resend reports whether to send another attempt now, and charges it to its budget.
 func (r *resender) resend(now instant, a unanswered) (reason, bool) {
-	overtaken := a.sent < r.overtaken[a.direction]
+	overtaken := a.sent < r.overtaken[directionOf(a.op)]
 	switch {
 	case now < r.dueAt(a):
 		return 0, false
 	case overtaken && now >= r.timeoutAt(a):
 		return timeout, true
-	case overtaken && r.spentTwins+1 <= maxSavedTwins:
+	case overtaken && r.spentTwins+1 <= a.twinBudget():
 		r.spentTwins++
 		return twin, true
-	case !overtaken && now >= r.nextScout[a.direction]:
+	case !overtaken && now >= r.nextScout[directionOf(a.op)]:
 		gap := min(max(scoutInterval, transferTime(a.size, scoutBytesPerSecond)), maxScoutInterval)
-		r.nextScout[a.direction] = now + gap
+		r.nextScout[directionOf(a.op)] = now + gap
 		return scout, true
 	}
 	return 0, false
