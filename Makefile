@@ -72,3 +72,19 @@ spec: ## Model-check the lane protocol and moves (needs spin and a C compiler)
 .PHONY: test-clients
 test-clients: ## Run other people's Kafka clients against a cluster (needs Java 17, Maven, Python, Node.js, kcat)
 	go test -tags clients -count 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 40m ./test/clients
+
+VERSITYGW_VERSION := v1.8.0
+VERSITYGW := $(CURDIR)/.cache/versitygw-$(VERSITYGW_VERSION)/versitygw
+
+$(VERSITYGW):
+	GOBIN=$(@D) go install github.com/versity/versitygw/cmd/versitygw@$(VERSITYGW_VERSION)
+
+.PHONY: test-versitygw
+test-versitygw: $(VERSITYGW) ## Run the tests named for versitygw, an S3 server that we did not write
+	VERSITYGW=$(VERSITYGW) go test -tags versitygw -count=1 -run Versitygw ./internal/store/ ./test/...
+
+.PHONY: bench-store
+bench-store: ## Measure the store client: CPU, outages, twins and priorities (about 15 minutes)
+	go test ./internal/store/ -run '^$$' -bench 'S3'
+	go test ./internal/store/ -run '^$$' -bench 'Recovery' -benchtime 10x
+	go test ./internal/store/ -run '^$$' -bench 'Twins|Storm' -benchtime 1500x -timeout 30m

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -175,11 +176,11 @@ func (b *s3Bucket) List(ctx context.Context, prefix, after string, limit int) ([
 			key := strings.TrimPrefix(aws.ToString(o.Key), b.prefix)
 			objects = append(objects, Object{Key: key, Size: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified)})
 		}
-		if page.IsTruncated == nil || (*page.IsTruncated && page.NextContinuationToken == nil) {
-			return nil, fmt.Errorf("the listing of %s is incomplete", prefix)
-		}
-		if !*page.IsTruncated {
+		if len(objects) >= limit || page.IsTruncated != nil && !*page.IsTruncated {
 			break
+		}
+		if token := aws.ToString(page.NextContinuationToken); token == "" || token == aws.ToString(in.ContinuationToken) {
+			return nil, fmt.Errorf("the listing of %s is incomplete", prefix)
 		}
 		in.ContinuationToken = page.NextContinuationToken
 	}
@@ -212,6 +213,9 @@ func (b *s3Bucket) Time() time.Time { return b.transport.storeTime() }
 
 func (b *s3Bucket) closeIdleConnections() { b.transport.http.CloseIdleConnections() }
 
+// credentialCodes blame the credentials without a 403. The last is versitygw's.
+var credentialCodes = []string{"AccessDenied", "ExpiredToken", "InvalidToken", "XAdminUserNotFound"}
+
 // explain turns the SDK's error into one of ours. Whatever it does not know, a 409 or a 404
 // that does not say NoSuchKey included, leaves the outcome unknown.
 func (b *s3Bucket) explain(err error) error {
@@ -232,8 +236,7 @@ func (b *s3Bucket) explain(err error) error {
 		return misconfigured("bucket %q is not in region %s: set AWS_REGION to its region", b.name, b.api.Options().Region)
 	case code == "RequestTimeTooSkewed":
 		return misconfigured("this machine's clock is too far from the store's to sign requests: set the clock")
-	case code == "AccessDenied" || code == "ExpiredToken" || code == "InvalidToken" ||
-		status == http.StatusForbidden || status == http.StatusUnauthorized:
+	case status == http.StatusForbidden || status == http.StatusUnauthorized || slices.Contains(credentialCodes, code):
 		return misconfigured("it answers %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
 			"and that they may put, get, list and delete in bucket %q", code, b.name)
 	case status == http.StatusNotImplemented:

@@ -2,11 +2,11 @@ package store
 
 import (
 	"math/rand/v2"
+	"testing"
 	"time"
 )
 
 // A storm is nodes that flush and catch up against one token bucket, in simulated milliseconds.
-// Its nodes always have more to catch up on.
 type storm struct {
 	random *rand.Rand
 	now    instant
@@ -23,7 +23,6 @@ type stormNode struct {
 	scheduler scheduler[Class]
 	nextFlush instant
 	answers   map[instant][]stormAnswer
-	served    int
 }
 
 type stormAnswer struct {
@@ -72,7 +71,7 @@ func (s *storm) step(n *stormNode, backlogged []Class) {
 	}
 	for _, a := range n.answers[s.now] {
 		n.scheduler.pacer.observe(a.sent, a.throttled)
-		if a.throttled && a.class == Flush && s.limit > 0 {
+		if a.throttled && a.class == Flush && s.randomLoss < 1 {
 			s.send(n, Flush)
 		}
 	}
@@ -86,9 +85,6 @@ func (s *storm) send(n *stormNode, c Class) {
 	} else {
 		s.tokens--
 		s.served[c]++
-		if c != Flush {
-			n.served++
-		}
 	}
 	due := s.now + time.Duration(30+s.random.IntN(120))*time.Millisecond
 	n.answers[due] = append(n.answers[due], stormAnswer{c, s.now, throttled})
@@ -98,4 +94,65 @@ func (s *storm) flushesRefused() float64 { return float64(s.refused[Flush]) / fl
 
 func (s *storm) leftoverUsed(d time.Duration) float64 {
 	return float64(s.served[CatchUp]) / (s.limit*d.Seconds() - float64(s.served[Flush]))
+}
+
+func TestCatchUpTakesWhatIsLeftAndFlushesAreSeldomRefused(t *testing.T) {
+	for _, c := range []struct {
+		nodes int
+		limit float64
+	}{{1, 100}, {3, 170}, {3, 500}, {8, 1500}} {
+		s := newStorm(1, c.nodes, c.limit)
+		s.run(time.Minute, CatchUp)
+		if refused, used := s.flushesRefused(), s.leftoverUsed(time.Minute); refused > 0.004 || used < 0.8 {
+			t.Errorf("%+v: %.2f%% of flushes were refused, and %.0f%% of the rest was used", c, 100*refused, 100*used)
+		}
+	}
+}
+
+func TestNoClassStarvesWhenFlushesAloneReachTheLimit(t *testing.T) {
+	s := newStorm(1, 3, 135)
+	s.run(time.Minute, Pack, CatchUp, Collect)
+	if pack, catchUp, collect := s.served[Pack], s.served[CatchUp], s.served[Collect]; pack < catchUp || catchUp < collect || collect == 0 {
+		t.Errorf("served %v", s.served)
+	}
+}
+
+func TestThePaceRisesOnceAThrottleIsLifted(t *testing.T) {
+	s := newStorm(1, 1, 60)
+	s.run(time.Minute, CatchUp)
+	s.limit = 1000
+	s.run(time.Minute, CatchUp)
+	s.run(time.Minute, CatchUp)
+	if used := s.leftoverUsed(time.Minute); used < 0.7 {
+		t.Errorf("%.0f%% is used", 100*used)
+	}
+}
+
+func TestThePaceReturnsSoonAfterASpellOf503s(t *testing.T) {
+	s := newStorm(1, 1, 300)
+	s.run(time.Minute, CatchUp)
+	s.randomLoss = 1
+	s.run(20*time.Second, CatchUp)
+	s.randomLoss = 0
+	s.run(8*time.Second, CatchUp)
+	s.run(10*time.Second, CatchUp)
+	if used := s.leftoverUsed(10 * time.Second); used < 0.5 {
+		t.Errorf("%.0f%% is used", 100*used)
+	}
+	s.run(time.Minute, CatchUp)
+	if refused := s.flushesRefused(); refused > 0.004 {
+		t.Errorf("the spell was taken for noise: %.2f%% of flushes are refused", 100*refused)
+	}
+}
+
+func TestRandom503sDoNotStopCatchUp(t *testing.T) {
+	for _, loss := range []float64{0.002, 0.01, 0.04} {
+		s := newStorm(1, 1, 1000)
+		s.randomLoss = loss
+		s.run(20 * time.Second)
+		s.run(time.Minute, CatchUp)
+		if perSecond := s.served[CatchUp] / 60; perSecond < 20 {
+			t.Errorf("with %v of all requests refused, catch-up gets %d a second", loss, perSecond)
+		}
+	}
 }
