@@ -1,0 +1,139 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+func newClient() store.Client { return store.NewDriver(store.NewMemory(), store.DriverOptions{}) }
+
+func open(client store.Client, nodes int) *Catalog {
+	return New(client, func() int { return nodes }, func() {})
+}
+
+func create(name string, partitions int32, placedSlots int64) Plan {
+	return Create(name, format.NewNonce(), partitions, nil, placedSlots)
+}
+
+func mustChange(t *testing.T, c *Catalog, plan Plan) {
+	t.Helper()
+	if err := c.Change(t.Context(), plan); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOfRacingNodesExactlyOneCreatesEachTopic(t *testing.T) {
+	const nodes, topics = 8, 20
+	client := newClient()
+	created := make(chan string, nodes*topics)
+	var racers sync.WaitGroup
+	for range nodes {
+		c := open(client, nodes)
+		for i := range topics {
+			racers.Go(func() {
+				name := fmt.Sprint("topic-", i)
+				if err := c.Change(t.Context(), create(name, 3, 0)); err == nil {
+					created <- name
+				} else if !errors.Is(err, ErrTopicExists) {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	racers.Wait()
+	fresh := open(client, 1)
+	if err := fresh.Refresh(t.Context()); err != nil || len(created) != topics || len(fresh.Snapshot().Topics()) != topics {
+		t.Fatalf("%d creations gave %d topics: %v", len(created), len(fresh.Snapshot().Topics()), err)
+	}
+}
+
+func TestEachPartitionAndShardIsPlacedOnOneLane(t *testing.T) {
+	c := open(newClient(), 3)
+	mustChange(t, c, create("payments", 10, 0))
+	mustChange(t, c, Grow(1, 12))
+	shards := 0
+	for lane := range format.LaneID(3) {
+		placement := c.Snapshot().Placement(lane, 0)
+		shards += len(placement.Shards)
+		for _, p := range placement.Partitions {
+			if first, _ := c.Snapshot().FirstLane(p); first != lane || len(placement.Partitions) != 4 {
+				t.Fatalf("lane %d got %v", lane, placement.Partitions)
+			}
+		}
+	}
+	if shards != format.Shards {
+		t.Fatalf("%d shards were placed", shards)
+	}
+}
+
+func TestADeletedNameIsFreeOnceEveryLaneKnows(t *testing.T) {
+	c := open(newClient(), 2)
+	mustChange(t, c, create("payments", 1, 0))
+	mustChange(t, c, Delete(1))
+	if err := c.Change(t.Context(), create("payments", 1, 1)); !errors.Is(err, ErrNameInUse) {
+		t.Fatal(err)
+	}
+	mustChange(t, c, create("payments", 1, 2))
+	if id := c.Snapshot().TopicByName("payments").ID; id != 2 {
+		t.Fatalf("the new topic has id %d", id)
+	}
+}
+
+func TestANodeThatIsBehindDoesNotRefuseWrongly(t *testing.T) {
+	client := newClient()
+	behind := open(client, 1)
+	mustChange(t, open(client, 1), create("payments", 1, 0))
+	mustChange(t, behind, Configure(1, func(overrides map[string]string) { overrides["retention.ms"] = "10000" }))
+	if got := behind.Snapshot().TopicByID(1).Settings.RetentionMillis; got != 10_000 {
+		t.Fatalf("retention is %d", got)
+	}
+}
+
+func TestIllegalChangesAreRefusedAndStoreNothing(t *testing.T) {
+	c := open(newClient(), 1)
+	mustChange(t, c, create("payments", 4, 0))
+	for _, test := range []struct {
+		plan Plan
+		want error
+	}{
+		{create("", 1, 0), ErrBadName},
+		{create("..", 1, 0), ErrBadName},
+		{create("a/b", 1, 0), ErrBadName},
+		{create("a\n", 1, 0), ErrBadName},
+		{create(strings.Repeat("a", 250), 1, 0), ErrBadName},
+		{create("a", 0, 0), ErrBadPartitions},
+		{create("a", 1<<31-1, 0), ErrBadPartitions},
+		{Grow(1, 4), ErrBadPartitions},
+		{Delete(2), ErrUnknownTopic},
+		{Create("a", format.NewNonce(), 1, map[string]string{"cleanup.policy": "compact"}, 0), ErrBadSetting},
+		{Create("a", format.NewNonce(), 1, map[string]string{"retention": "1"}, 0), ErrBadSetting},
+	} {
+		if err := c.Change(t.Context(), test.plan); !errors.Is(err, test.want) || c.Snapshot().Slots() != 1 {
+			t.Errorf("got %v, want %v", err, test.want)
+		}
+	}
+}
+
+func TestNoProducerIDIsGivenTwice(t *testing.T) {
+	client := newClient()
+	var seen sync.Map
+	var askers sync.WaitGroup
+	for range 16 {
+		ids := NewProducerIDs(client)
+		for range 50 {
+			askers.Go(func() {
+				id, err := ids.New(t.Context())
+				if _, twice := seen.LoadOrStore(id, true); err != nil || twice {
+					t.Errorf("id %d: %v", id, err)
+				}
+			})
+		}
+	}
+	askers.Wait()
+}

@@ -1,0 +1,254 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// A network is cores in virtual time. Its lanes go to whoever the cores say, with no store to
+// object, so a test sees what the cores would try.
+type network struct {
+	*testing.T
+	now       time.Duration
+	nodes     []*testNode
+	epochs    []format.Epoch
+	cuts      map[[2]format.NodeID]bool
+	takeovers int
+}
+
+type testNode struct {
+	*Core
+	id      format.NodeID
+	local   Local
+	stopped bool
+	beats   uint64
+}
+
+func newNetwork(t *testing.T, nodes int) *network {
+	n := &network{T: t, cuts: map[[2]format.NodeID]bool{}}
+	for range nodes {
+		n.add()
+	}
+	n.run(time.Second)
+	n.epochs = slices.Repeat([]format.Epoch{format.NoEpoch}, nodes)
+	n.run(3 * time.Second)
+	n.wantEvenlyOwned()
+	n.takeovers = 0
+	return n
+}
+
+func (n *network) add() *testNode {
+	id := format.NodeID(mix(uint64(len(n.nodes)), int32(1)))
+	node := &testNode{Core: NewCore(format.Member{ID: id, Broker: int32(len(n.nodes))}, n.now), id: id}
+	n.nodes = append(n.nodes, node)
+	n.readHeartbeats(node)
+	node.Listed()
+	return node
+}
+
+func (n *network) readHeartbeats(node *testNode) {
+	for _, other := range n.nodes {
+		if other != node {
+			node.ReadHeartbeat(format.Heartbeat{Member: other.View().Self, Beat: other.beats, Serving: other.local.Serving})
+		}
+	}
+}
+
+func (n *network) cut(a, b *testNode) {
+	n.cuts[[2]format.NodeID{a.id, b.id}], n.cuts[[2]format.NodeID{b.id, a.id}] = true, true
+}
+
+func (n *network) running() []*testNode {
+	return slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool { return node.stopped })
+}
+
+func (n *network) run(d time.Duration) {
+	for end := n.now + d; n.now < end; n.now += TickInterval {
+		for _, node := range n.running() {
+			node.local.Lanes = len(n.epochs)
+			node.local.Store.Latency = 150 * time.Millisecond
+			n.deliver(node, node.Tick(n.now, node.local))
+			if node.View().Alert && n.now%alertBeatInterval == 0 {
+				node.beats++
+				n.readHeartbeats(node)
+			}
+			node.KnockLanded()
+			n.act(node)
+		}
+	}
+}
+
+func (n *network) deliver(from *testNode, envelopes []Envelope) {
+	dials := func(a, b *testNode) bool {
+		return slices.ContainsFunc(a.View().Dial, func(m *format.Member) bool { return m.ID == b.id })
+	}
+	for _, to := range n.running() {
+		if to == from || n.cuts[[2]format.NodeID{from.id, to.id}] || len(envelopes) == 0 || !dials(from, to) && !dials(to, from) {
+			continue
+		}
+		for _, e := range envelopes {
+			if e.To == to.id || e.To == Everyone {
+				to.Received(from.id, e.Message)
+			}
+		}
+	}
+}
+
+// act stands in for the lanes. A watched chain stalls if no running node owns it and pulses.
+func (n *network) act(node *testNode) {
+	for i, route := range node.View().Lanes {
+		lane := format.LaneID(i)
+		owner := n.owner(lane)
+		switch duty := route.Duty; duty.Role {
+		case Follow:
+			node.SetWarm(lane, true)
+		case Release, Abandon:
+			node.Disown(lane)
+		case Watch, Take:
+			if owner != nil {
+				node.Observed(lane, n.epochs[lane], owner.id)
+			}
+			if owner == nil || duty.Epoch == n.epochs[lane] && duty.Patience > 0 && owner.local.Store.Silence > 0 {
+				n.epochs[lane]++
+				n.takeovers++
+				node.Own(lane, n.epochs[lane], 0)
+			}
+		}
+	}
+	n.deliver(node, node.Settle())
+}
+
+func (n *network) owner(lane format.LaneID) *testNode {
+	for _, node := range n.running() {
+		if claim := node.claims[lane]; claim != nil && claim.Epoch == n.epochs[lane] {
+			return node
+		}
+	}
+	return nil
+}
+
+// wantEvenlyOwned checks that the nodes, by default all that run, share the lanes and agree on it.
+func (n *network) wantEvenlyOwned(nodes ...*testNode) {
+	n.Helper()
+	if nodes == nil {
+		nodes = n.running()
+	}
+	owned := 0
+	for _, node := range nodes {
+		owned += len(node.claims)
+		if fair := len(n.epochs) / len(nodes); len(node.claims) < fair || len(node.claims) > fair+1 {
+			n.Fatalf("a node owns %d of %d lanes among %d", len(node.claims), len(n.epochs), len(nodes))
+		}
+		for i, route := range node.View().Lanes {
+			if route.Owner == nil || route.Owner.ID != n.owner(format.LaneID(i)).id {
+				n.Fatalf("a node sends lane %d's clients to %+v", i, route.Owner)
+			}
+		}
+	}
+	if owned != len(n.epochs) {
+		n.Fatalf("%d of %d lanes are owned", owned, len(n.epochs))
+	}
+}
+
+func (n *network) wantTakeovers(want int) {
+	n.Helper()
+	if n.takeovers != want {
+		n.Fatalf("%d takeovers, want %d", n.takeovers, want)
+	}
+}
+
+func TestTheStandbyInheritsAndANewNodeGetsTheLaneBack(t *testing.T) {
+	n := newNetwork(t, 3)
+	dead := n.nodes[0]
+	claim := dead.View().Self.Claims[0]
+	dead.stopped = true
+	n.run(time.Second)
+	if owner := n.owner(claim.Lane); owner == nil || owner.id != claim.Standby {
+		t.Fatalf("the lane went to %v", owner)
+	}
+	n.add()
+	n.run(3 * time.Second)
+	n.wantEvenlyOwned()
+	n.wantTakeovers(2)
+}
+
+func TestACutThatAThirdNodeBridgesChangesNothing(t *testing.T) {
+	for _, oneWay := range []bool{false, true} {
+		n := newNetwork(t, 3)
+		if n.cut(n.nodes[0], n.nodes[1]); oneWay {
+			delete(n.cuts, [2]format.NodeID{n.nodes[0].id, n.nodes[1].id})
+		}
+		n.run(time.Minute)
+		n.wantEvenlyOwned()
+		n.wantTakeovers(0)
+	}
+}
+
+func TestAnIsolatedNodeYieldsAndComesBack(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.cut(n.nodes[0], n.nodes[1])
+	n.cut(n.nodes[0], n.nodes[2])
+	n.run(time.Minute)
+	n.wantEvenlyOwned(n.nodes[1:]...)
+	clear(n.cuts)
+	n.run(3 * time.Second)
+	n.wantEvenlyOwned()
+	n.wantTakeovers(2)
+}
+
+func TestOfTwoNodesCutApartTheOneWithClientsGetsTheLanes(t *testing.T) {
+	n := newNetwork(t, 2)
+	n.nodes[0].local.Serving, n.nodes[1].local.Serving = true, true
+	n.cut(n.nodes[0], n.nodes[1])
+	n.run(time.Minute)
+	n.wantEvenlyOwned()
+	n.wantTakeovers(0)
+
+	n.nodes[1].local.Serving = false
+	n.run(3 * time.Second)
+	n.wantEvenlyOwned(n.nodes[0])
+}
+
+func TestTheLastNodeLeftTakesEverything(t *testing.T) {
+	n := newNetwork(t, 4)
+	for _, node := range n.nodes[1:] {
+		node.stopped = true
+	}
+	n.run(time.Minute)
+	n.wantEvenlyOwned()
+	n.wantTakeovers(3)
+}
+
+func TestANodeWithoutTheStoreLosesItsLane(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.nodes[0].local.Store = store.Health{Silence: time.Second}
+	n.run(time.Minute)
+	n.wantEvenlyOwned(n.nodes[1:]...)
+	n.wantTakeovers(1)
+}
+
+func TestLinksStayFewAsTheClusterGrows(t *testing.T) {
+	n := newNetwork(t, 30)
+	for _, node := range n.nodes {
+		if len(node.links) > 3*linksWanted {
+			t.Fatalf("a node has %d links", len(node.links))
+		}
+	}
+}
+
+func FuzzMessage(f *testing.F) {
+	f.Add(Message{Digest: 1, Members: []*format.Member{{ID: 2, Hears: []format.NodeID{1}, Claims: []format.Claim{{Lane: 1}}}}}.frame()[4:])
+	f.Add(Message{Lane: 1, Offer: []byte("head")}.frame()[4:])
+	f.Fuzz(func(_ *testing.T, body []byte) {
+		if m, err := decodeMessage(body); err == nil {
+			core := NewCore(format.Member{ID: 1}, 0)
+			core.Listed()
+			core.Received(2, m)
+			core.Tick(TickInterval, Local{})
+		}
+	})
+}

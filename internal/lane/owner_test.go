@@ -1,0 +1,347 @@
+package lane
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"testing"
+	"unsafe"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+func TestAcknowledgesInSlotOrder(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	first, firstPut := owner.event(0), owner.tick()
+	second, secondPut := owner.event(1), owner.tick()
+
+	owner.decide(secondPut)
+	s.wantError(second, errUnanswered)
+	s.wantEnd(owner, 0)
+
+	owner.decide(firstPut)
+	s.wantOffset(first, 0)
+	s.wantOffset(second, 1)
+}
+
+func TestASegmentPastASealIsNeverAcknowledged(t *testing.T) {
+	s := newStage(t)
+	zombie := s.found()
+	first, firstPut := zombie.event(0), zombie.tick()
+	second, secondPut := zombie.event(1), zombie.tick()
+	zombie.decide(secondPut)
+
+	successor := s.successor()
+	zombie.decide(firstPut)
+
+	s.wantError(first, ErrNotOwner)
+	s.wantError(second, ErrNotOwner)
+	s.wantEnd(successor, 0)
+}
+
+func TestAPutThatLandedUnheardIsOurs(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	event, put := owner.event(0), owner.tick()
+	owner.land(put)
+	owner.decide(put)
+	s.wantOffset(event, 0)
+}
+
+func TestARetryFindsItsOffsetOnTheSuccessor(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	owner.checkpoint()
+	owner.commit(1)
+	owner.event(2)
+	owner.land(owner.tick())
+
+	successor := s.successor()
+	for sequence := range int32(3) {
+		s.wantOffset(successor.event(sequence), int64(sequence))
+	}
+	s.wantOffset(successor.commit(3), 3)
+}
+
+func TestARetryWaitsForItsOriginal(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.event(0)
+	put := owner.tick()
+	retry := owner.event(0)
+	s.wantError(retry, errUnanswered)
+	owner.decide(put)
+	s.wantOffset(retry, 0)
+	s.wantEnd(owner, 1)
+}
+
+func TestABatchNeverOvertakesOneLostWithAnEarlierOwner(t *testing.T) {
+	s := newStage(t)
+	s.found().commit(0)
+	successor := s.successor()
+	s.wantError(successor.event(2), ErrOvertaking)
+	s.wantError(successor.send(8, 0, 1, 1), ErrOvertaking)
+	s.wantError(successor.send(7, 1, 1, 1), ErrOvertaking)
+	s.wantOffset(successor.commit(1), 1)
+	s.wantOffset(successor.commit(2), 2)
+}
+
+func TestWhatNoFaultCanCauseIsRefusedForGood(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	for sequence := range int32(format.RetryWindow + 1) {
+		owner.commit(sequence)
+	}
+	owner.send(8, 3, 0, 1)
+	gap, old, overlap, oldEpoch := owner.event(9), owner.event(0), owner.send(7, 0, 5, 2), owner.send(8, 2, 0, 1)
+	owner.flush()
+	s.wantError(gap, ErrOutOfOrder)
+	s.wantError(old, ErrDuplicate)
+	s.wantError(overlap, ErrOutOfOrder)
+	s.wantError(oldEpoch, ErrOldProducerEpoch)
+}
+
+func TestAZombieNeverSaysOutOfOrder(t *testing.T) {
+	s := newStage(t)
+	zombie := s.found()
+	zombie.commit(0)
+	s.successor().commit(1)
+	s.wantError(zombie.commit(2), ErrNotOwner)
+}
+
+func TestSequencesWrapAround(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.send(7, 0, 0, math.MaxInt32)
+	across := owner.send(7, 0, math.MaxInt32, 3)
+	owner.flush()
+	s.wantOffset(across, math.MaxInt32)
+	s.wantOffset(owner.send(7, 0, math.MaxInt32, 3), math.MaxInt32)
+	s.wantOffset(owner.commit(2), math.MaxInt32+3)
+}
+
+func forgetProducer7(owner *actor) {
+	owner.commit(0)
+	for sequence := int32(0); owner.State().partitions[payments].producers.find(7) != nil; sequence++ {
+		owner.now += maxClockStep
+		owner.send(8, 0, sequence, 1)
+		owner.flush()
+	}
+}
+
+func TestAForgottenProducerCarriesOn(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	forgetProducer7(owner)
+	if idle := owner.now; idle < DefaultLimits.ProducerExpiry {
+		t.Fatalf("forgotten after only %v", idle)
+	}
+	s.wantError(owner.commit(1), nil)
+	s.wantError(owner.send(9, 0, 1, 1), ErrOvertaking) // too young to have been forgotten
+}
+
+func TestAForgottenProducerKeepsItsOrderAcrossATakeover(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	forgetProducer7(owner)
+	owner.checkpoint()
+	successor := s.successor()
+	s.wantError(successor.event(2), ErrOvertaking)
+	s.wantError(successor.event(1), ErrOvertaking)
+	s.wantError(successor.event(2), ErrOvertaking)
+	s.wantError(successor.commit(1), nil)
+	s.wantError(successor.commit(2), nil)
+}
+
+func TestAPauseDoesNotMakeProducersIdle(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	owner.now += 100 * DefaultLimits.ProducerExpiry
+	owner.send(8, 0, 0, 1)
+	owner.flush()
+	s.wantOffset(owner.event(0), 0)
+}
+
+func TestAProducerCostsUnderAHundredBytes(t *testing.T) {
+	var table producers
+	for id := range int64(100_000) {
+		table.record(format.Sequence{Producer: id * 7919, Count: 1, Offset: id}, 0)
+		bytes := cap(table.entries)*int(unsafe.Sizeof(format.Producer{})) + 4*cap(table.index)
+		if id > 5000 && bytes > 100*len(table.entries) {
+			t.Fatalf("%d producers take %d bytes", len(table.entries), bytes)
+		}
+	}
+	for id := range int64(100_000) {
+		if p := table.find(id * 7919); p == nil || p.Offset != id {
+			t.Fatalf("producer %d is %+v", id, p)
+		}
+	}
+}
+
+func TestAZombieCannotConfirm(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	before := owner.confirm()
+	probe := owner.tick()
+	empty := owner.land(probe)
+
+	s.successor().commit(0)
+	after := owner.confirm()
+	owner.Decided(probe, empty)
+	owner.collect()
+	if *before != nil || *after != errUnanswered {
+		t.Fatalf("a probe that began between two questions gave %v and %v", *before, *after)
+	}
+	if owner.flush(); *after != ErrNotOwner {
+		t.Fatalf("a zombie's confirmation gave %v", *after)
+	}
+}
+
+func TestAPutBegunBeforeAQuestionDoesNotConfirmIt(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.event(0)
+	put := owner.tick()
+	owner.land(put)
+	s.successor().commit(1)
+
+	question := owner.confirm()
+	if owner.decide(put); *question != errUnanswered {
+		t.Fatalf("confirmed by an old put: %v", *question)
+	}
+}
+
+func TestADroppedTopicTakesNoMoreAppends(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	before := owner.event(0)
+	owner.Place(format.Placement{CatalogSlots: 2, Dropped: []format.TopicID{payments.Topic}})
+	s.wantError(owner.event(1), ErrNotOwner)
+	owner.flush()
+	s.wantOffset(before, 0)
+	if s.successor().State().Partition(payments) != nil {
+		t.Fatal("the partition is back after a takeover")
+	}
+}
+
+func TestASealInACollectedSlotIsNotTrusted(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	paused := NewFollower(s, 0)
+	_, err := paused.CatchUp(t.Context())
+	s.must(err)
+
+	collected := format.SlotKey(0, owner.State().Next)
+	owner.commit(0)
+	owner.checkpoint()
+	s.must(s.bucket.Delete(t.Context(), []string{collected}))
+
+	if _, err := s.tryTakeOver(paused); !errors.Is(err, ErrOvertaken) {
+		t.Fatalf("taking over from a collected slot gave %v", err)
+	}
+	s.wantEnd(s.takeOver(paused), 1)
+}
+
+func TestOnlyOneContenderWins(t *testing.T) {
+	s := newStage(t)
+	s.found().commit(0)
+	loser := NewFollower(s, 0)
+	s.before = func(r store.Request) {
+		if r.Op == store.Claim && r.Key == format.OpenKey(0, 1) {
+			s.before = nil
+			s.successor()
+		}
+	}
+	if _, err := s.tryTakeOver(loser); !errors.Is(err, ErrOvertaken) || loser.State().Next.Epoch != 1 {
+		t.Fatalf("the second contender got %v, at %v", err, loser.State().Next)
+	}
+}
+
+func TestATakeoverOutrunsALiveOwner(t *testing.T) {
+	s := newStage(t)
+	owner, follower := s.found(), NewFollower(s, 0)
+	_, err := follower.CatchUp(t.Context())
+	s.must(err)
+	acknowledged := int32(0)
+	var race func(store.Request)
+	race = func(r store.Request) {
+		s.before = nil
+		// The owner fills 20 slots while each round of seals is on its way.
+		for i := 0; i < 20 && r.Key == format.SlotKey(0, follower.State().Next) && !owner.Ended(); i++ {
+			if owner.commit(acknowledged).Err == nil {
+				acknowledged++
+			}
+		}
+		s.before = race
+	}
+	s.before = race
+	s.wantEnd(s.takeOver(follower), int64(acknowledged))
+}
+
+func TestAHandOverCostsTheStandbyOneRequest(t *testing.T) {
+	s := newStage(t)
+	owner, standby := s.found(), NewFollower(s, 0)
+	_, err := standby.CatchUp(t.Context())
+	s.must(err)
+	last := owner.event(0)
+	owner.Release()
+	s.wantError(owner.event(1), ErrNotOwner)
+	owner.flush()
+	owner.flush()
+	s.wantOffset(last, 0)
+
+	for _, object := range append(owner.heads, owner.end.Seal) {
+		s.must(standby.Offer(object))
+	}
+	requests := 0
+	s.before = func(store.Request) { requests++ }
+	if s.wantEnd(s.takeOver(standby), 1); requests != 1 {
+		t.Fatalf("took %d requests", requests)
+	}
+}
+
+func TestALargeCheckpointIsCopiedWhileTheLaneGoesOn(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	for id := range int64(producersPerPart) {
+		owner.send(100+id, 0, 0, 1)
+	}
+	owner.flush()
+	_, err := WriteCheckpoint(t.Context(), s, &busyLock{owner: owner}, owner.State())
+	s.must(err)
+
+	successor := s.successor()
+	s.wantOffset(successor.send(100, 0, 0, 1), 0)
+	s.wantOffset(successor.event(0), producersPerPart)
+	s.wantOffset(successor.event(1), producersPerPart+1)
+	s.wantOffset(successor.commit(2), producersPerPart+2)
+}
+
+// A busyLock commits an event whenever it is released.
+type busyLock struct {
+	owner    *actor
+	sequence int32
+}
+
+func (l *busyLock) Lock() {}
+
+func (l *busyLock) Unlock() {
+	l.owner.commit(l.sequence)
+	l.sequence++
+}
+
+func TestAMissingSegmentIsNamed(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	missing := format.SlotKey(0, owner.State().Next)
+	owner.commit(0)
+	s.successor()
+	s.must(s.bucket.Delete(t.Context(), []string{missing}))
+	if _, err := NewFollower(s, 0).CatchUp(t.Context()); !errors.Is(err, format.ErrDamaged) || !strings.Contains(err.Error(), missing) {
+		t.Fatalf("got %v, want damage to %s", err, missing)
+	}
+}

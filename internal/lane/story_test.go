@@ -1,0 +1,185 @@
+package lane
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+var payments = format.Partition{Topic: 1}
+
+// A stage is a store that decides each request on the spot, so that a test can tell a story one
+// step at a time. It implements store.Client.
+type stage struct {
+	*testing.T
+	bucket store.Bucket
+	nodes  format.NodeID
+	// before, if set, runs before each request: the place to pause its sender.
+	before func(store.Request)
+}
+
+type decided store.Result
+
+func (d decided) Wait() store.Result { return store.Result(d) }
+
+func newStage(t *testing.T) *stage { return &stage{T: t, bucket: store.NewMemory()} }
+
+func (s *stage) Time() time.Time { return s.bucket.Time() }
+
+func (s *stage) Start(ctx context.Context, r store.Request) store.Pending {
+	if s.before != nil {
+		s.before(r)
+	}
+	return decided(store.Do(ctx, store.NewDriver(s.bucket, store.DriverOptions{}), r))
+}
+
+func (s *stage) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+// found opens the lane's first epoch, with one partition and one shard.
+func (s *stage) found() *actor {
+	a := s.takeOver(NewFollower(s, 0))
+	a.Place(format.Placement{CatalogSlots: 1, Partitions: []format.Partition{payments}, Shards: []format.Shard{0}})
+	a.flush()
+	return a
+}
+
+func (s *stage) tryTakeOver(f *Follower) (*State, error) {
+	s.nodes++
+	return f.TakeOver(s.Context(), s.nodes, format.NewNonce())
+}
+
+func (s *stage) takeOver(f *Follower) *actor {
+	s.Helper()
+	state, err := s.tryTakeOver(f)
+	s.must(err)
+	return &actor{Owner: NewOwner(state, DefaultLimits, 0), stage: s}
+}
+
+func (s *stage) successor() *actor { return s.takeOver(NewFollower(s, 0)) }
+
+// An actor is an Owner whose requests reach the store only when the story says so.
+type actor struct {
+	*Owner
+	stage    *stage
+	now      time.Duration
+	requests []Request
+	heads    [][]byte
+	end      *End
+}
+
+func (a *actor) collect() {
+	effects := a.Effects()
+	a.requests = append(a.requests, effects.Requests...)
+	for _, c := range effects.Commits {
+		a.heads = append(a.heads, c.Head)
+	}
+	for _, outcome := range effects.Outcomes {
+		outcome.Deliver()
+	}
+	if effects.End != nil {
+		a.end = effects.End
+	}
+}
+
+// tick lets one flush interval pass, and returns the request that it caused, if any.
+func (a *actor) tick() (r Request) {
+	a.now += DefaultLimits.FlushInterval
+	a.Tick(a.now)
+	if a.collect(); len(a.requests) > 0 {
+		r, a.requests = a.requests[0], a.requests[1:]
+	}
+	return r
+}
+
+// land applies a request, without the owner hearing of it.
+func (a *actor) land(r Request) store.Result { return store.Do(a.stage.Context(), a.stage, r.Request) }
+
+func (a *actor) decide(r Request) {
+	a.Decided(r, a.land(r))
+	a.collect()
+}
+
+func (a *actor) flush() { a.decide(a.tick()) }
+
+func (a *actor) checkpoint() {
+	_, err := WriteCheckpoint(a.stage.Context(), a.stage, new(sync.Mutex), a.State())
+	a.stage.must(err)
+}
+
+// A sent is an append and what its client has heard.
+type sent struct {
+	Append
+	answered bool
+}
+
+func (s *sent) Done() { s.answered = true }
+
+var errUnanswered = errors.New("not answered")
+
+func (a *actor) send(producer int64, epoch int16, sequence, count int32) *sent {
+	b := make(batch.Batch, batch.HeaderBytes)
+	binary.BigEndian.PutUint32(b[8:], batch.HeaderBytes-12)
+	binary.BigEndian.PutUint64(b[43:], uint64(producer))
+	binary.BigEndian.PutUint16(b[51:], uint16(epoch))
+	binary.BigEndian.PutUint32(b[53:], uint32(sequence))
+	binary.BigEndian.PutUint32(b[57:], uint32(count))
+	s := &sent{}
+	s.Append = Append{Partition: payments, Batch: b, Waiter: s}
+	a.Append(&s.Append)
+	a.collect()
+	return s
+}
+
+// event sends producer 7's single event with the given sequence.
+func (a *actor) event(sequence int32) *sent { return a.send(7, 0, sequence, 1) }
+
+// commit sends an event and flushes it.
+func (a *actor) commit(sequence int32) *sent {
+	s := a.event(sequence)
+	a.flush()
+	return s
+}
+
+func (a *actor) confirm() *error {
+	outcome := errUnanswered
+	a.Confirm(func(err error) { outcome = err })
+	a.collect()
+	return &outcome
+}
+
+func (s *stage) wantOffset(got *sent, offset int64) {
+	s.Helper()
+	if s.wantError(got, nil); got.Offset != offset {
+		s.Fatalf("acknowledged at offset %d, want %d", got.Offset, offset)
+	}
+}
+
+func (s *stage) wantError(got *sent, want error) {
+	s.Helper()
+	err := got.Err
+	if !got.answered {
+		err = errUnanswered
+	}
+	if err != want {
+		s.Fatalf("the append's outcome is %v, want %v", err, want)
+	}
+}
+
+func (s *stage) wantEnd(a *actor, end int64) {
+	s.Helper()
+	if got := a.State().Partition(payments).End; got != end {
+		s.Fatalf("the partition ends at %d, want %d", got, end)
+	}
+}
