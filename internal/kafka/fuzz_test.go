@@ -21,6 +21,9 @@ func FuzzConnection(f *testing.F) {
 	}
 	for _, req := range []kmsg.Request{
 		produceRequest(13, "events", eventOf(10)), incremental(0, 0, map[int32]int64{0: 0, 9: 0}), metadataRequest(12, "events"),
+		commitRequest(9, "events", 1),
+		&kmsg.JoinGroupRequest{Version: 3, Group: ledger, SessionTimeoutMillis: 10_000, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}},
+		&kmsg.ConsumerGroupHeartbeatRequest{Version: 1, Group: ledger, MemberID: "a", RebalanceTimeoutMillis: 1, SubscribedTopicRegex: new("e.*"), Topics: []kmsg.ConsumerGroupHeartbeatRequestTopic{}},
 		&kmsg.DescribeConfigsRequest{Version: 4, Resources: []kmsg.DescribeConfigsRequestResource{{ResourceType: 2, ResourceName: "events"}}},
 		&kmsg.CreateTopicsRequest{Version: 7, Topics: []kmsg.CreateTopicsRequestTopic{{Topic: "new", NumPartitions: 1}}},
 	} {

@@ -28,6 +28,7 @@ type testServer struct {
 	*Server
 	t       testing.TB
 	fake    *fakeBackend
+	groups  *fakeGroups
 	address string
 	connect func() (net.Conn, error)
 }
@@ -43,11 +44,14 @@ func startServer(t testing.TB, config Config, listener net.Listener, connect fun
 		t.Fatal(err)
 	}
 	config.Logger = slog.New(slog.DiscardHandler)
-	s := &testServer{NewServer(fake, config), t, fake, listener.Addr().String(), connect}
+	groups := newFakeGroups(fake)
+	config.Groups = groups.Coordinator
+	s := &testServer{NewServer(fake, config), t, fake, groups, listener.Addr().String(), connect}
 	served := make(chan error)
 	go func() { served <- s.Serve(listener) }()
 	t.Cleanup(func() {
 		fake.stopHolding()
+		groups.closeAll()
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		defer cancel()
 		if err := s.Shutdown(ctx); err != nil {

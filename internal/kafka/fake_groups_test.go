@@ -1,0 +1,70 @@
+package kafka
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+	"driftlog/internal/group"
+)
+
+func (b *fakeBackend) TopicByID(id format.TopicID) *catalog.Topic { return b.copyOf(id) }
+
+// fakeGroups is a real coordinator of every shard, over a chain that commits at once.
+type fakeGroups struct {
+	*group.Coordinator
+	mu     sync.Mutex
+	stored [format.Shards]map[string][]byte
+	term   int
+}
+
+func newFakeGroups(topics group.Topics) *fakeGroups {
+	g := &fakeGroups{Coordinator: group.NewCoordinator(group.Config{Topics: topics, StoreTime: time.Now})}
+	for shard := range g.stored {
+		g.stored[shard] = map[string][]byte{}
+	}
+	g.takeOver()
+	return g
+}
+
+// takeOver forgets all but what is stored.
+func (g *fakeGroups) takeOver() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.term++
+	for shard, records := range g.stored {
+		g.Open(format.Shard(shard), maps.Clone(records), fakeChain{g, g.term})
+	}
+}
+
+func (g *fakeGroups) closeAll() {
+	for shard := range format.Shard(format.Shards) {
+		g.Close(shard)
+	}
+}
+
+type fakeChain struct {
+	groups *fakeGroups
+	term   int
+}
+
+func (c fakeChain) Confirm(_ format.Shard, done func(error)) { c.Write(nil, done) }
+
+func (c fakeChain) Write(records []format.GroupRecord, done func(error)) { done(c.store(records)) }
+
+func (c fakeChain) store(records []format.GroupRecord) error {
+	c.groups.mu.Lock()
+	defer c.groups.mu.Unlock()
+	if c.term != c.groups.term {
+		return context.Canceled
+	}
+	for _, record := range records {
+		if c.groups.stored[record.Shard][record.Key] = record.Value; len(record.Value) == 0 {
+			delete(c.groups.stored[record.Shard], record.Key)
+		}
+	}
+	return nil
+}
