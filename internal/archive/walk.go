@@ -128,3 +128,31 @@ func (x Index) run(ctx context.Context, class store.Class, attempt func(*walk)) 
 	}
 	return w.err
 }
+
+// EachSection shows a visitor every section that a root keeps alive, in order, for an audit.
+// In place of those below a page that is missing or wrong, it shows the page and an error.
+func (x Index) EachSection(ctx context.Context, root *format.Root, visitor func(format.Ref, error)) {
+	x.eachSection(ctx, root, root.Refs, visitor)
+}
+
+func (x Index) eachSection(ctx context.Context, root *format.Root, refs []format.Ref, visitor func(format.Ref, error)) {
+	refs = after(refs, root.Released)
+	children, failures := make([][]format.Ref, len(refs)), make([]error, len(refs))
+	_ = x.run(ctx, store.CatchUp, func(w *walk) { // each page has its own error
+		for i, ref := range refs {
+			if ref.Level > format.SectionLevel {
+				children[i], _ = w.children(root.Partition, ref)
+				failures[i], w.err = w.err, nil
+			}
+		}
+	})
+	for i, ref := range refs {
+		if children[i] == nil {
+			visitor(ref, failures[i])
+		} else if sum := summarize(children[i]); sum.Bytes != ref.Bytes || sum.MaxTimestamp != ref.MaxTimestamp || sum.Stamp != ref.Stamp {
+			visitor(ref, format.InObject(ref.Pack.Key(), format.Damaged("a page does not add up to its ref")))
+		} else {
+			x.eachSection(ctx, root, children[i], visitor)
+		}
+	}
+}

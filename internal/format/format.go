@@ -68,8 +68,17 @@ func InObject(key string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("object %s: %w", key, err)
+	return &ObjectError{key, err}
 }
+
+// An ObjectError is what [InObject] returns.
+type ObjectError struct {
+	Key string
+	Err error
+}
+
+func (e *ObjectError) Error() string { return fmt.Sprintf("object %s: %v", e.Key, e.Err) }
+func (e *ObjectError) Unwrap() error { return e.Err }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

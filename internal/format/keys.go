@@ -28,6 +28,7 @@ const (
 	IDBlocksPrefix = "ids/"
 	BrokersPrefix  = "brokers/"
 	MembersPrefix  = "members/"
+	EpochsPrefix   = "epochs/"
 )
 
 func CatalogKey(slot int64) string { return fmt.Sprintf("%s%012d", CatalogPrefix, slot) }
@@ -37,7 +38,7 @@ func IDBlockKey(block int64) string {
 func BrokerKey(id int32) string    { return fmt.Sprintf("%s%010d", BrokersPrefix, id) }
 func MemberKey(node NodeID) string { return MembersPrefix + node.String() }
 
-func OpensPrefix(lane LaneID) string           { return fmt.Sprintf("epochs/%05d/", lane) }
+func OpensPrefix(lane LaneID) string           { return fmt.Sprintf("%s%05d/", EpochsPrefix, lane) }
 func SlotsPrefix(lane LaneID) string           { return fmt.Sprintf("segments/%05d/", lane) }
 func CheckpointsPrefix(lane LaneID) string     { return fmt.Sprintf("checkpoints/%05d/", lane) }
 func CheckpointPartsPrefix(lane LaneID) string { return fmt.Sprintf("checkpoint-parts/%05d/", lane) }
@@ -67,6 +68,14 @@ func (p Position) key() string { return fmt.Sprintf("%010d/%019d", p.Epoch, p.Sl
 
 func (p Position) inverse() Position {
 	return Position{math.MaxInt32 - p.Epoch, math.MaxInt64 - p.Slot}
+}
+
+// ParseOpenKey is the inverse of OpenKey.
+func ParseOpenKey(key string) (lane LaneID, epoch Epoch, err error) {
+	if _, err := fmt.Sscanf(key, EpochsPrefix+"%d/%d", &lane, &epoch); err != nil || lane < 0 || epoch < 0 {
+		return 0, 0, strayKey(key)
+	}
+	return lane, epoch, nil
 }
 
 // ParseSlotKey is the inverse of SlotKey.

@@ -13,6 +13,9 @@ type Segment struct {
 	At   Position
 	// Nonce is that of the epoch's open record.
 	Nonce Nonce
+	// Committed is how many of the epoch's slots were committed when this one was cut. It lets an
+	// audit tell a segment that has gone missing from one that never landed.
+	Committed Slot
 	// ClockMillis is the lane's own clock, which runs only while it has an owner that is awake.
 	// Producers idle since before ForgetMillis may be forgotten.
 	ClockMillis, ForgetMillis int64
@@ -63,6 +66,7 @@ func (s *Segment) Head() []byte {
 	e.Lane(s.Lane)
 	e.Position(s.At)
 	e.Raw(s.Nonce[:])
+	e.Uint(uint64(s.Committed))
 	e.Uint(uint64(s.ClockMillis))
 	e.Uint(uint64(s.ForgetMillis))
 	EncodeList(e, s.Runs, (*Encoder).run)
@@ -82,6 +86,7 @@ func DecodeSegment(object []byte) (*Segment, error) {
 		Lane:         d.Lane(),
 		At:           d.Position(),
 		Nonce:        d.Nonce(),
+		Committed:    Slot(d.Uint62()),
 		ClockMillis:  d.Uint62(),
 		ForgetMillis: d.Uint62(),
 		Runs:         DecodeList(d, (*Decoder).run),

@@ -54,7 +54,7 @@ func (d *draft) confirm(n int) []Outcome {
 // assemble copies the clients' batches into a body, the only time that their bytes are copied.
 func (d *draft) assemble(state *State) (*format.Segment, []byte) {
 	segment := &format.Segment{
-		Lane: state.Lane, At: d.at, Nonce: state.nonce,
+		Lane: state.Lane, At: d.at, Nonce: state.nonce, Committed: state.Next.Slot,
 		Runs: make([]format.Run, 0, len(d.cursors)), Groups: d.groups, Placement: d.placement,
 	}
 	if d.upkeep != nil {

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"driftlog/internal/store"
+	"driftlog/internal/verify"
+)
+
+func init() { commands = append(commands, verifyCommand) }
+
+func verifyCommand() *cobra.Command {
+	var storeURL string
+	var options store.OpenOptions
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "verify",
+		Short: "Audit a bucket",
+		Long: `Read every object of a bucket that no node is using, and check each chain, checksum, index and
+offset range. Whatever is missing or damaged is named, with the offsets that it held, and the exit
+status is then 1. Nothing is written. Progress goes to standard error.`,
+		Example: "  driftlog verify --store s3://my-bucket/driftlog",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			client, err := reachStore(cmd.Context(), storeURL, options)
+			if err != nil {
+				return err
+			}
+			report, err := verify.Run(cmd.Context(), client, showProgress(cmd.ErrOrStderr()))
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+			} else {
+				err = report.WriteText(cmd.OutOrStdout())
+			}
+			if err == nil && len(report.Problems) > 0 {
+				err = errors.New("the bucket is damaged; restore the objects that are named")
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&storeURL, "store", "", "s3://BUCKET/PREFIX or file:///DIR")
+	cmd.Flags().StringVar(&options.S3Endpoint, "s3-endpoint", "", "an S3 service other than Amazon's, as http://HOST:PORT")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+// reachStore fails early, because a store.Client would wait for ever.
+func reachStore(ctx context.Context, storeURL string, options store.OpenOptions) (store.Client, error) {
+	const attempts, attemptTimeout = 3, 5 * time.Second
+	if storeURL == "" {
+		return nil, errors.New("no store: pass --store s3://BUCKET/PREFIX or --store file:///DIR")
+	}
+	bucket, err := store.Open(ctx, storeURL, options)
+	if err != nil {
+		return nil, err
+	}
+	for range attempts {
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		_, err = bucket.List(attempt, "", "", 1)
+		if cancel(); err == nil {
+			return store.NewDriver(bucket, store.DriverOptions{}), nil
+		}
+	}
+	return nil, fmt.Errorf("%w; check --store, --s3-endpoint and the credentials", err)
+}
+
+// showProgress prints a line for each lane, and then one a second.
+func showProgress(w io.Writer) func(verify.Progress) {
+	lane, shown := -1, time.Now()
+	return func(p verify.Progress) {
+		if p.Lanes > 0 && (p.Lane != lane || time.Since(shown) >= time.Second) {
+			lane, shown = p.Lane, time.Now()
+			fmt.Fprintf(w, "lane %d of %d: read %s of %s, %d problems so far\n",
+				p.Lane+1, p.Lanes, humanize.Bytes(uint64(p.LaneBytes)), humanize.Bytes(uint64(p.LaneTotalBytes)), p.Problems)
+		}
+	}
+}

@@ -1,0 +1,283 @@
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/store"
+)
+
+// A chain is the audit of one lane's open records, checkpoints and slots.
+type chain struct {
+	*audit
+	id    format.LaneID
+	opens map[format.Epoch]format.Open // those that are sound
+	slots map[format.Position]slot
+	// lastEpoch is the newest that any object speaks of, and committed the furthest that one proves.
+	lastEpoch format.Epoch
+	committed format.Position
+}
+
+// A slot is what was found at a position.
+type slot struct {
+	segment *format.Segment // nil for a seal, or if the head is damaged
+	err     error
+	// badRuns has where in the body each damaged run starts.
+	badRuns []int32
+}
+
+func (s slot) sealed() bool { return s.segment == nil && s.err == nil }
+
+func (a *audit) checkLane(id format.LaneID, opens []store.Object) {
+	checkpoints, parts := a.list(format.CheckpointsPrefix(id)), a.list(format.CheckpointPartsPrefix(id))
+	slots, packs := a.list(format.SlotsPrefix(id)), a.list(format.PacksPrefix(id))
+	a.progress = Progress{Lane: int(id), Lanes: a.report.Lanes}
+	for _, object := range slices.Concat(opens, checkpoints, parts, slots, packs) {
+		a.progress.LaneTotalBytes += object.Size
+	}
+	c := &chain{
+		audit: a, id: id, opens: map[format.Epoch]format.Open{}, slots: map[format.Position]slot{},
+		lastEpoch: format.NoEpoch, committed: format.Position{Epoch: format.NoEpoch},
+	}
+	problems := len(a.report.Problems)
+	c.readOpens(opens)
+	c.readSlots(slots)
+	a.checkEnvelopes(checkpoints, format.KindCheckpoint)
+	a.checkEnvelopes(parts, format.KindCheckpointPart)
+	older, newest := c.loadCheckpoints(checkpoints)
+	c.checkEpochs()
+	state := c.foldFrom(older, newest)
+	if state.CatalogSlots > a.catalog.Slots() {
+		a.problem(format.CatalogKey(a.catalog.Slots()), errMissing)
+	}
+	c.checkEvents(state, a.readPacks(packs))
+	if len(a.report.Problems) > problems && !slices.Equal(keysOf(slots), keysOf(a.list(format.SlotsPrefix(id)))) {
+		a.doubt("lane %d changed during the audit, so what seems missing may have been collected: stop the nodes first", id)
+	}
+}
+
+func keysOf(objects []store.Object) (keys []string) {
+	for _, object := range objects {
+		keys = append(keys, object.Key)
+	}
+	return keys
+}
+
+func (c *chain) proves(committed format.Position) {
+	if c.lastEpoch = max(c.lastEpoch, committed.Epoch); c.committed.Before(committed) {
+		c.committed = committed
+	}
+}
+
+func (c *chain) readOpens(objects []store.Object) {
+	for key, data := range c.read(objects) {
+		_, epoch, _ := format.ParseOpenKey(key)
+		c.proves(format.Position{Epoch: epoch})
+		open, err := format.DecodeOpen(data)
+		if err == nil && (open.Lane != c.id || open.Epoch != epoch) {
+			err = format.Damaged("opens epoch %d of lane %d", open.Epoch, open.Lane)
+		}
+		if c.problem(key, err); err == nil {
+			c.opens[epoch] = open
+		}
+	}
+}
+
+func (c *chain) readSlots(objects []store.Object) {
+	for key, data := range c.read(objects) {
+		at, stray := format.ParseSlotKey(c.id, key)
+		if stray != nil {
+			continue
+		}
+		s := c.decodeSlot(at, data)
+		c.slots[at] = s
+		c.problem(key, s.err)
+		if at.Slot = 0; s.segment != nil {
+			at.Slot = s.segment.Committed
+		}
+		c.proves(at)
+	}
+}
+
+func (c *chain) decodeSlot(at format.Position, object []byte) (s slot) {
+	kind, headBytes, _ := format.Peek(object)
+	if kind == format.KindSeal {
+		if !bytes.Equal(object, format.Seal{Lane: c.id, At: at}.Encode()) {
+			s.err = format.Damaged("not this slot's seal")
+		}
+		return s
+	}
+	segment, err := format.DecodeSegment(object)
+	if err != nil {
+		return slot{err: err}
+	}
+	s.segment = segment
+	_, s.err = format.SegmentBody(object, c.id, at)
+	var from int32
+	for _, run := range segment.Runs {
+		ref := format.Ref{
+			At: int64(headBytes) + int64(from), Length: int64(run.Bytes), Checksum: run.Checksum,
+			Base: run.Base, End: run.Base + run.Count, MaxTimestamp: run.MaxTimestamp,
+		}
+		if err := checkBatches(object, run.Partition, ref); err != nil {
+			s.err, s.badRuns = err, append(s.badRuns, from)
+		}
+		from += run.Bytes
+	}
+	return s
+}
+
+// loadCheckpoints returns the states in the two newest. Either is nil if it is not there or not sound.
+func (c *chain) loadCheckpoints(objects []store.Object) (older, newest *lane.State) {
+	var states []*lane.State
+	for _, object := range objects {
+		next, stray := format.ParseCheckpointKey(c.id, object.Key)
+		if stray != nil || len(states) == 2 {
+			continue
+		}
+		c.proves(next)
+		state, err := lane.LoadCheckpoint(c.ctx, c.client, c.id, next)
+		if failure, ok := errors.AsType[*format.ObjectError](err); ok {
+			c.problem(failure.Key, failure.Err)
+		}
+		states = append(states, state)
+	}
+	if len(states) < 2 {
+		// Nothing is collected until there are two, so the start of the chain stands in for the older.
+		states = append(states, make([]*lane.State, 1-len(states))...)
+		states = append(states, lane.NewState(c.id))
+		if _, there := c.slots[format.Position{}]; !there && states[0] != nil && states[0].Next != (format.Position{}) {
+			c.problem(format.CheckpointsPrefix(c.id), errors.New("one of the two checkpoints is missing, or else the lane's first segment"))
+			states[1] = nil
+		}
+	}
+	return states[1], states[0]
+}
+
+// checkEpochs is rule 4: every open record and every closing seal is kept for ever.
+func (c *chain) checkEpochs() {
+	for epoch := range c.lastEpoch + 1 {
+		open, sound := c.opens[epoch]
+		closing := format.Position{Epoch: epoch - 1, Slot: open.ClosingSeal}
+		switch s, there := c.slots[closing]; {
+		case !sound:
+			c.problem(format.OpenKey(c.id, epoch), errMissing)
+		case epoch > 0 && !there:
+			c.problem(format.SlotKey(c.id, closing), errors.New("missing: a closing seal, without which a zombie could write here"))
+		case epoch > 0 && !s.sealed():
+			c.problem(format.SlotKey(c.id, closing), format.Damaged("not the seal that the next epoch's open record names"))
+		}
+	}
+}
+
+// foldFrom folds from the older checkpoint to the newest, which must agree, and then on to the end.
+func (c *chain) foldFrom(older, newest *lane.State) *lane.State {
+	if older != nil && newest != nil && c.fold(older, newest.Next) && !sameState(older, newest) {
+		c.problem(format.CheckpointKey(c.id, newest.Next), format.Damaged("is not the fold of the segments before it"))
+	}
+	state := cmp.Or(newest, older, lane.NewState(c.id))
+	if c.fold(state, format.Position{Epoch: c.lastEpoch + 1}) {
+		c.checkEnd(state.Next)
+	} else {
+		c.attributeGaps(state)
+	}
+	return state
+}
+
+// fold goes up to a position, or to the end of the chain. It reports false if damage stopped it.
+func (c *chain) fold(state *lane.State, to format.Position) bool {
+	for state.Next.Before(to) {
+		at := state.Next
+		open, closed := c.opens[at.Epoch+1]
+		s, there := c.slots[at]
+		var key string
+		var err error
+		switch {
+		case closed && at.Slot >= open.ClosingSeal:
+			key, err = format.OpenKey(c.id, open.Epoch), state.Open(open)
+		case s.segment != nil:
+			key, err = format.SlotKey(c.id, at), state.Apply(s.segment)
+		case s.err != nil || !closed && at.Epoch < c.lastEpoch && (s.sealed() || at.Epoch == format.NoEpoch):
+			return false // at something that has been reported
+		case !at.Before(c.committed):
+			return true
+		case there:
+			key, err = format.SlotKey(c.id, at), format.Damaged("a seal where a committed segment belongs")
+		default:
+			key, err = format.SlotKey(c.id, at), errMissing
+		}
+		if c.problem(key, err); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// checkEnd notes an empty slot that has others after it, when nothing proves that it was committed.
+func (c *chain) checkEnd(next format.Position) {
+	if _, there := c.slots[next]; there {
+		return
+	}
+	for at := range c.slots {
+		if next.Before(at) {
+			c.doubt("%s is empty and later slots are not, as after a crash with puts in flight; nothing from there on shows as acknowledged", format.SlotKey(c.id, next))
+			return
+		}
+	}
+}
+
+// attributeGaps goes on where the fold could not. It names the rest of the missing segments, and
+// learns what offsets they held from the runs that follow them.
+func (c *chain) attributeGaps(state *lane.State) {
+	ends := map[format.Partition]int64{}
+	for _, p := range state.Partitions() {
+		ends[p] = state.Partition(p).End
+	}
+	var culprit string
+	for at, missing := state.Next, 0; missing < maxMissingNamed; {
+		open, closed := c.opens[at.Epoch+1]
+		s, there := c.slots[at]
+		switch {
+		case at.Epoch < c.lastEpoch && (at.Epoch == format.NoEpoch || closed && at.Slot >= open.ClosingSeal || !closed && s.segment == nil):
+			at = format.Position{Epoch: at.Epoch + 1}
+			continue
+		case s.segment != nil:
+			for _, run := range s.segment.Runs {
+				if end, known := ends[run.Partition]; known && culprit != "" {
+					c.lose(culprit, errMissing, run.Partition, end, run.Base)
+				}
+				ends[run.Partition] = run.Base + run.Count
+			}
+		case s.err == nil && !at.Before(c.committed):
+			return
+		default:
+			if culprit = format.SlotKey(c.id, at); !there {
+				missing++
+			}
+			c.problem(culprit, errMissing)
+		}
+		at.Slot++
+	}
+}
+
+// sameState leaves out producers, which a checkpoint copies at later moments.
+func sameState(a, b *lane.State) bool {
+	return a.Next == b.Next && a.CatalogSlots == b.CatalogSlots &&
+		fmt.Sprint(describe(a)) == fmt.Sprint(describe(b)) &&
+		slices.EqualFunc(a.Shards(), b.Shards(), func(s, t format.Shard) bool {
+			return s == t && maps.EqualFunc(a.Records(s), b.Records(t), bytes.Equal)
+		})
+}
+
+func describe(state *lane.State) (parts []any) {
+	for _, p := range state.Partitions() {
+		parts = append(parts, state.Partition(p), state.History().Root(p))
+	}
+	return parts
+}

@@ -1,0 +1,157 @@
+package verify
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math"
+	"slices"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/store"
+)
+
+// A pack is what is remembered of one that has been read. A lane may have a million.
+type pack struct {
+	// headErr says that nothing in it can be found.
+	headErr      error
+	headChecksum uint32
+	sections     []uint64 // the hash of each one's extent
+	badChunks    []extent
+	needed       bool
+}
+
+// An extent is some offsets of a partition.
+type extent struct {
+	partition format.Partition
+	base, end int64
+}
+
+var extentSeed = maphash.MakeSeed()
+
+func (e extent) hash() uint64 { return maphash.Comparable(extentSeed, e) }
+
+func (a *audit) readPacks(objects []store.Object) map[format.PackID]*pack {
+	packs := map[format.PackID]*pack{}
+	for key, data := range a.read(objects) {
+		if id, ours := format.ParsePackKey(key); ours {
+			packs[id] = a.checkPack(key, data)
+		}
+	}
+	return packs
+}
+
+// checkPack checks every byte: the head, the chunks, and the pages after them.
+func (a *audit) checkPack(key string, object []byte) *pack {
+	head, err := format.DecodePack(object)
+	if err == nil && head.ID.Key() != key {
+		err = format.Damaged("calls itself %s", head.ID.Key())
+	}
+	if a.problem(key, err); err != nil {
+		return &pack{headErr: err}
+	}
+	_, end, _ := format.Peek(object)
+	p := &pack{headChecksum: format.Checksum(object[:end])}
+	for _, section := range head.Sections {
+		chunks := section.Refs
+		p.sections = append(p.sections, extent{section.Partition, chunks[0].Base, chunks[len(chunks)-1].End}.hash())
+		for _, chunk := range chunks {
+			if err := checkBatches(object, section.Partition, chunk); err != nil {
+				a.problem(key, err)
+				p.badChunks = append(p.badChunks, extent{section.Partition, chunk.Base, chunk.End})
+			}
+			end += int(chunk.Length)
+		}
+	}
+	for pages := object[min(end, len(object)):]; len(pages) > 0; {
+		if _, err := format.DecodePage(pages); err != nil {
+			a.problem(key, err)
+			break
+		}
+		_, pageBytes, _ := format.Peek(pages)
+		pages = pages[pageBytes:]
+	}
+	return p
+}
+
+// checkBatches checks that the part of an object that ref points at holds what ref says.
+func checkBatches(object []byte, p format.Partition, ref format.Ref) error {
+	wrong := func(what string) error {
+		return format.Damaged("%s for offsets %d to %d of partition %v", what, ref.Base, ref.End-1, p)
+	}
+	if ref.At < 0 || ref.At+ref.Length > int64(len(object)) {
+		return wrong("cut short")
+	}
+	data := object[ref.At:][:ref.Length]
+	if format.Checksum(data) != ref.Checksum {
+		return wrong("wrong checksum")
+	}
+	next, greatest := ref.Base, int64(math.MinInt64)
+	for b := batch.First(data); b != nil && b.BaseOffset() == next; b = batch.First(data) {
+		data, next, greatest = data[len(b):], b.NextOffset(), max(greatest, b.MaxTimestamp())
+	}
+	if len(data) > 0 || next != ref.End || greatest != ref.MaxTimestamp {
+		return wrong("the wrong batches")
+	}
+	return nil
+}
+
+// checkEvents follows every partition from its start to its end: through packs, then segments.
+func (c *chain) checkEvents(state *lane.State, packs map[format.PackID]*pack) {
+	index := archive.Index{Client: c.client, Cache: archive.NewIndexCache(0)}
+	for _, name := range state.Partitions() {
+		p := state.Partition(name)
+		c.report.Partitions++
+		c.report.Events += p.End - p.Start
+		next := p.Start
+		follows := func(base, end int64) {
+			if base > next {
+				c.lose(format.CheckpointsPrefix(c.id), format.Damaged("leads to no object for some offsets"), name, next, base)
+			}
+			next = max(next, end)
+		}
+		if root := state.History().Root(name); root != nil {
+			index.EachSection(c.ctx, root, func(ref format.Ref, err error) {
+				follows(ref.Base, ref.End)
+				c.checkSection(p, ref, packs[ref.Pack], err)
+			})
+		}
+		for _, run := range p.Runs {
+			follows(run.Base, run.End)
+			if s := c.slots[run.Segment]; s.segment == nil || s.err != nil && (s.badRuns == nil || slices.Contains(s.badRuns, run.From)) {
+				c.lose(format.SlotKey(c.id, run.Segment), errMissing, name, max(run.Base, p.Start), run.End)
+			}
+		}
+		follows(p.End, p.End)
+	}
+	for _, p := range packs {
+		if !p.needed {
+			c.report.DeadPacks++
+		}
+	}
+}
+
+// checkSection is given a section, or else a page and why it cannot be read.
+func (c *chain) checkSection(p *format.PartitionState, ref format.Ref, found *pack, err error) {
+	lose := func(err error, base, end int64) { c.lose(ref.Pack.Key(), err, p.Partition, max(base, p.Start), end) }
+	if found == nil {
+		lose(errMissing, ref.Base, ref.End)
+		return
+	}
+	found.needed = true
+	err = cmp.Or(err, found.headErr)
+	if err == nil && (found.headChecksum != ref.Checksum || !slices.Contains(found.sections, extent{p.Partition, ref.Base, ref.End}.hash())) {
+		err = format.Damaged("not the pack that the index of partition %v describes", p.Partition)
+	}
+	if err != nil {
+		lose(err, ref.Base, ref.End)
+		return
+	}
+	for _, chunk := range found.badChunks {
+		if chunk.partition == p.Partition {
+			lose(format.ErrDamaged, chunk.base, chunk.end)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package verify
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"driftlog/internal/format"
+)
+
+// maxMissingNamed bounds the objects that are named for one gap in a chain.
+const maxMissingNamed = 100
+
+// A Report is what an audit found.
+type Report struct {
+	Lanes      int   `json:"lanes"`
+	Partitions int   `json:"partitions"`
+	Events     int64 `json:"events"` // retained
+	Objects    int   `json:"objects"`
+	Bytes      int64 `json:"bytes"`
+	// DeadPacks are those that nothing points at. A running node deletes them.
+	DeadPacks int       `json:"dead_packs"`
+	Problems  []Problem `json:"problems"`
+	// Doubts are what damage would explain, but so would a crash.
+	Doubts []string `json:"doubts"`
+}
+
+// A Problem is one missing or damaged object.
+type Problem struct {
+	Key    string `json:"key"`
+	Reason string `json:"reason"`
+	// Lost are the retained events that cannot be read because of it.
+	Lost []Offsets `json:"lost,omitempty"`
+}
+
+// Offsets are some events of one partition.
+type Offsets struct {
+	Topic     string `json:"topic"`
+	Partition int32  `json:"partition"`
+	First     int64  `json:"first"`
+	Last      int64  `json:"last"`
+}
+
+// problem records the first error that is found in an object. It does nothing for nil.
+func (a *audit) problem(key string, err error) {
+	if _, known := a.places[key]; err != nil && !known {
+		a.places[key] = len(a.report.Problems)
+		a.report.Problems = append(a.report.Problems, Problem{Key: key, Reason: strings.TrimPrefix(err.Error(), "object "+key+": ")})
+	}
+}
+
+// lose records a problem that costs a partition the offsets from base up to end, if there are any.
+func (a *audit) lose(key string, err error, p format.Partition, base, end int64) {
+	if a.problem(key, err); base >= end {
+		return
+	}
+	offsets := Offsets{Topic: fmt.Sprintf("#%d", p.Topic), Partition: p.Index, First: base, Last: end - 1}
+	if topic := a.catalog.TopicByID(p.Topic); topic != nil {
+		offsets.Topic = topic.Name
+	}
+	problem := &a.report.Problems[a.places[key]]
+	joins := slices.IndexFunc(problem.Lost, func(o Offsets) bool {
+		return o.Topic == offsets.Topic && o.Partition == p.Index && o.Last == base-1
+	})
+	if joins >= 0 {
+		problem.Lost[joins].Last = offsets.Last
+	} else {
+		problem.Lost = append(problem.Lost, offsets)
+	}
+}
+
+func (a *audit) doubt(text string, args ...any) {
+	a.report.Doubts = append(a.report.Doubts, fmt.Sprintf(text, args...))
+}
+
+// WriteText prints the report for a person.
+func (r *Report) WriteText(w io.Writer) error {
+	var text strings.Builder
+	for _, problem := range r.Problems {
+		fmt.Fprintf(&text, "%s: %s\n", problem.Key, problem.Reason)
+		for _, lost := range problem.Lost {
+			fmt.Fprintf(&text, "    lost: topic %s, partition %d, offsets %d to %d\n", lost.Topic, lost.Partition, lost.First, lost.Last)
+		}
+	}
+	for _, doubt := range r.Doubts {
+		fmt.Fprintf(&text, "note: %s\n", doubt)
+	}
+	fmt.Fprintf(&text, "%s events in %d partitions on %d lanes; read %s objects (%s), of which %d are dead packs; %d missing or damaged\n",
+		humanize.Comma(r.Events), r.Partitions, r.Lanes, humanize.Comma(int64(r.Objects)), humanize.Bytes(uint64(r.Bytes)), r.DeadPacks, len(r.Problems))
+	_, err := io.WriteString(w, text.String())
+	return err
+}

@@ -1,0 +1,144 @@
+// Package verify audits a bucket that no node is writing to.
+//
+// It reads every object, folds each lane's chain as a node would, and follows every partition's
+// index. It promises that if it finds no problem, each offset from a partition's start to its end
+// can be read and has the bytes that were written; and that otherwise it names each missing or
+// damaged object, with the offsets that it held as far as the rest of the bucket tells them.
+// It writes nothing.
+package verify
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// Reads under way are bounded both by number and by memory.
+const (
+	maxReads     = 64
+	maxReadBytes = 512 << 20
+)
+
+// ErrEmpty means that no cluster has ever used the store.
+var ErrEmpty = errors.New("there is no Driftlog cluster in this store")
+
+var errMissing = errors.New("missing")
+
+// Progress is how far an audit has come.
+type Progress struct {
+	// Lane is the one at hand, of Lanes. LaneBytes of its LaneTotalBytes have been read.
+	Lane, Lanes               int
+	LaneBytes, LaneTotalBytes int64
+	Problems                  int
+}
+
+// An audit is one run. Once the store has failed it, its reads yield nothing.
+type audit struct {
+	ctx      context.Context
+	client   store.Client
+	catalog  *catalog.Snapshot
+	report   Report
+	places   map[string]int // of the keys in report.Problems
+	progress Progress
+	notify   func(Progress)
+	err      error
+}
+
+// Run audits a bucket, calling notify after every object. Damage is in the report; an error
+// means that the audit could not be made.
+func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Report, error) {
+	a := &audit{ctx: ctx, client: client, catalog: &catalog.Snapshot{}, places: map[string]int{}, notify: notify}
+	a.report.Problems, a.report.Doubts = []Problem{}, []string{}
+	founding, slots := a.list(format.ClusterKey), a.list(format.CatalogPrefix)
+	if a.err == nil && len(founding)+len(slots) == 0 {
+		return nil, ErrEmpty
+	}
+	if len(founding) == 0 {
+		a.problem(format.ClusterKey, errMissing)
+	}
+	a.checkEnvelopes(founding, format.KindCluster)
+	a.checkEnvelopes(a.list(format.BrokersPrefix), format.KindBroker)
+	a.checkEnvelopes(a.list(format.IDBlocksPrefix), format.KindIDBlock)
+	a.checkCatalog(slots)
+
+	opens := map[format.LaneID][]store.Object{}
+	a.report.Lanes = a.catalog.Lanes()
+	for _, object := range a.list(format.EpochsPrefix) {
+		if id, _, err := format.ParseOpenKey(object.Key); err == nil {
+			opens[id], a.report.Lanes = append(opens[id], object), max(a.report.Lanes, int(id)+1)
+		}
+	}
+	for id := range format.LaneID(a.report.Lanes) {
+		a.checkLane(id, opens[id])
+	}
+	return &a.report, errors.Join(a.err, ctx.Err())
+}
+
+func (a *audit) checkEnvelopes(objects []store.Object, kind format.Kind) {
+	for key, data := range a.read(objects) {
+		_, err := format.Unwrap(data, kind)
+		a.problem(key, err)
+	}
+}
+
+// checkCatalog folds the slots up to the first that is missing or damaged, and checks the rest alone.
+func (a *audit) checkCatalog(objects []store.Object) {
+	var next int64
+	for key, data := range a.read(objects) {
+		for ; format.CatalogKey(next) < key && next < int64(len(objects))+maxMissingNamed; next++ {
+			a.problem(format.CatalogKey(next), errMissing)
+		}
+		slot, err := format.DecodeCatalogSlot(data)
+		if err == nil && a.catalog.Slots() == next {
+			var folded *catalog.Snapshot
+			if folded, err = a.catalog.With(slot); err == nil {
+				a.catalog = folded
+			}
+		}
+		a.problem(key, err)
+		next++
+	}
+}
+
+func (a *audit) list(prefix string) (objects []store.Object) {
+	for after := ""; a.err == nil; after = objects[len(objects)-1].Key {
+		page := store.Do(a.ctx, a.client, store.Request{Op: store.List, Class: store.CatchUp, Key: prefix, After: after, Limit: store.MaxListKeys})
+		if objects, a.err = append(objects, page.Objects...), page.Err; len(page.Objects) < store.MaxListKeys {
+			break
+		}
+	}
+	return objects
+}
+
+// read yields whole objects in order, reading ahead. It skips one that has gone since it was listed.
+func (a *audit) read(objects []store.Object) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		var gets []store.Pending
+		var aheadBytes int64
+		for i := 0; i < len(objects) && a.err == nil; i++ {
+			for i+len(gets) < len(objects) && len(gets) < maxReads && aheadBytes < maxReadBytes {
+				next := objects[i+len(gets)]
+				gets = append(gets, a.client.Start(a.ctx, store.Request{Op: store.Get, Class: store.CatchUp, Key: next.Key}))
+				aheadBytes += next.Size
+			}
+			got := gets[0].Wait()
+			gets, aheadBytes = slices.Delete(gets, 0, 1), aheadBytes-objects[i].Size
+			if a.err = got.Err; !got.Found {
+				continue
+			}
+			a.report.Objects++
+			a.report.Bytes += int64(len(got.Data))
+			a.progress.LaneBytes += int64(len(got.Data))
+			a.progress.Problems = len(a.report.Problems)
+			a.notify(a.progress)
+			if !yield(objects[i].Key, got.Data) {
+				return
+			}
+		}
+	}
+}
