@@ -2,7 +2,7 @@ package kafka
 
 import (
 	"context"
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -18,7 +18,10 @@ import (
 // a thread for each request costs more than serving it (journal/connections.md).
 type poller struct {
 	epoll int
-	alarm int // an eventfd that ends the wait at shutdown
+	// doorbell is a second epoll, which watches the first only while the poller is idle, and
+	// which the Go runtime watches in turn. To block in epoll_wait would hold a processor, and
+	// keep the runtime's monitor thread spinning.
+	doorbell *os.File
 
 	mu      sync.Mutex
 	sockets map[int32]*polledSocket
@@ -51,31 +54,35 @@ func (s *Server) socketsFor(listener net.Listener) (socketMaker, error) {
 	}, nil
 }
 
-func newPoller() (p *poller, err error) {
-	p = &poller{sockets: make(map[int32]*polledSocket)}
-	if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+func newPoller() (*poller, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	if p.alarm, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil {
-		unix.Close(p.epoll)
-		return nil, os.NewSyscallError("eventfd", err)
+	bell, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		unix.Close(epoll)
+		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	if err = p.watch(p.alarm, unix.EPOLLIN); err != nil {
+	// NewFile gives a descriptor to the runtime to wait on only if it is non-blocking.
+	err = errors.Join(unix.SetNonblock(bell, true), control(bell, unix.EPOLL_CTL_ADD, epoll, unix.EPOLLONESHOT))
+	p := &poller{epoll: epoll, doorbell: os.NewFile(uintptr(bell), "doorbell"), sockets: make(map[int32]*polledSocket)}
+	if err != nil {
 		p.close()
 		return nil, err
 	}
 	return p, nil
 }
 
-func (p *poller) watch(fd int, events uint32) error {
+func control(epoll, operation, fd int, events uint32) error {
 	event := unix.EpollEvent{Events: events, Fd: int32(fd)}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &event))
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(epoll, operation, fd, &event))
 }
 
 func (p *poller) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	unix.Close(p.alarm)
+	p.doorbell.Close()
 	unix.Close(p.epoll)
 	p.epoll = -1
 }
@@ -97,7 +104,7 @@ func (p *poller) adopt(conn *net.TCPConn) (socket, error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err := p.watch(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err != nil {
+	if err := control(p.epoll, unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err != nil {
 		unix.Close(fd)
 		return nil, err
 	}
@@ -119,35 +126,46 @@ func (p *poller) find(fd int32) *polledSocket {
 }
 
 func (p *poller) run(ctx context.Context) {
-	const forever = -1
-	rung := make(chan struct{})
-	context.AfterFunc(ctx, func() {
-		unix.Write(p.alarm, binary.NativeEndian.AppendUint64(nil, 1))
-		close(rung)
-	})
+	defer p.close()
+	context.AfterFunc(ctx, func() { p.doorbell.Close() })
 	events := make([]unix.EpollEvent, maxRoundEvents)
 	for ctx.Err() == nil {
-		ready := p.wait(events, 0)
-		if len(ready) == 0 {
-			ready = p.wait(events, forever)
-		}
 		began := time.Now()
+		ready := readyEvents(p.epoll, events)
 		for _, event := range ready {
-			// An event may be for a descriptor's last user; a socket takes a false alarm in its stride.
+			// An event may be meant for a descriptor's last user. A false alarm does no harm.
 			if s := p.find(event.Fd); s != nil {
 				s.notify(event.Events)
 			}
 		}
-		if len(ready) < len(events) {
+		if len(ready) == 0 {
+			if err := p.awaitDoorbell(events); err != nil && ctx.Err() == nil {
+				panic(fmt.Sprintf("kafka: cannot wait for clients: %v", err))
+			}
+		} else if len(ready) < len(events) {
 			time.Sleep(roundInterval - time.Since(began))
 		}
 	}
-	<-rung
-	p.close()
 }
 
-func (p *poller) wait(events []unix.EpollEvent, timeoutMillis int) []unix.EpollEvent {
-	n, err := unix.EpollWait(p.epoll, events, timeoutMillis)
+func (p *poller) awaitDoorbell(scratch []unix.EpollEvent) error {
+	raw, err := p.doorbell.SyscallConn()
+	if err != nil {
+		return err
+	}
+	armed := false
+	readErr := raw.Read(func(bell uintptr) (done bool) {
+		if !armed {
+			armed, err = true, control(int(bell), unix.EPOLL_CTL_MOD, p.epoll, unix.EPOLLIN|unix.EPOLLONESHOT)
+		}
+		return err != nil || len(readyEvents(int(bell), scratch)) > 0
+	})
+	return errors.Join(err, readErr)
+}
+
+// readyEvents does not wait.
+func readyEvents(epoll int, events []unix.EpollEvent) []unix.EpollEvent {
+	n, err := unix.EpollWait(epoll, events, 0)
 	if err != nil && err != unix.EINTR {
 		panic(fmt.Sprintf("kafka: epoll_wait: %v", err))
 	}
