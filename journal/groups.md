@@ -6,8 +6,8 @@ Figures are from a shared 32-core machine at a load of about 25. "On a cluster" 
 ## The problem
 
 A group's coordinator is a lane's owner, which may be replaced at any moment without knowing it. Kafka's classic
-coordinator shows a generation before it stores it, and stores a group only when it becomes stable or empty. With owners
-changing every few minutes, that repeats generations and makes groups rebalance.
+coordinator shows a generation before it stores it, and stores a group only when it becomes stable or empty. A takeover
+in mid-rebalance can then repeat a generation, and our owners change every few minutes.
 
 ## One rule, not a judgement for each reply
 
