@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -77,6 +78,11 @@ func (s *State) checkpoint() *format.Checkpoint {
 		c.Shards = append(c.Shards, format.ShardState{Shard: shard, Records: s.Records(shard)})
 	}
 	return c
+}
+
+// SameAs compares all but the producers, which a checkpoint copies at later moments.
+func (s *State) SameAs(other *State) bool {
+	return bytes.Equal(s.checkpoint().Encode(), other.checkpoint().Encode())
 }
 
 // NewestCheckpoint finds a lane's newest checkpoint with a listing of one key. If there is none

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 
 	"driftlog/internal/format"
@@ -178,7 +176,7 @@ func (c *chain) checkEpochs() {
 
 // foldFrom folds from the older checkpoint to the newest, which must agree, and then on to the end.
 func (c *chain) foldFrom(older, newest *lane.State) *lane.State {
-	if older != nil && newest != nil && c.fold(older, newest.Next) && !sameState(older, newest) {
+	if older != nil && newest != nil && c.fold(older, newest.Next) && !older.SameAs(newest) {
 		c.problem(format.CheckpointKey(c.id, newest.Next), format.Damaged("is not the fold of the segments before it"))
 	}
 	state := cmp.Or(newest, older, lane.NewState(c.id))
@@ -264,20 +262,4 @@ func (c *chain) attributeGaps(state *lane.State) {
 		}
 		at.Slot++
 	}
-}
-
-// sameState leaves out producers, which a checkpoint copies at later moments.
-func sameState(a, b *lane.State) bool {
-	return a.Next == b.Next && a.CatalogSlots == b.CatalogSlots &&
-		fmt.Sprint(describe(a)) == fmt.Sprint(describe(b)) &&
-		slices.EqualFunc(a.Shards(), b.Shards(), func(s, t format.Shard) bool {
-			return s == t && maps.EqualFunc(a.Records(s), b.Records(t), bytes.Equal)
-		})
-}
-
-func describe(state *lane.State) (parts []any) {
-	for _, p := range state.Partitions() {
-		parts = append(parts, state.Partition(p), state.History().Root(p))
-	}
-	return parts
 }

@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/localcluster"
+	"driftlog/internal/store"
+	"driftlog/internal/verify"
+)
+
+func TestPacksAreServedTrimmedAndAudited(t *testing.T) {
+	ctx, storeURL := begin(t), "file://"+t.TempDir()
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL})
+	bucket, err := store.Open(ctx, storeURL, store.OpenOptions{})
+	must(t, err)
+	tp := createTopic(ctx, t, cluster.Brokers(), "history", 2)
+	tp.produce(ctx, cluster.Brokers(), 200)
+
+	// A new owner packs what it inherits, and then collects the first epoch's segments.
+	replaceNodes(ctx, t, cluster, 1)
+	eventually(ctx, t, func() error {
+		if slots, _ := bucket.List(ctx, "segments/00000/0000000000/", "", 2); len(slots) > 1 {
+			return errors.New("more than the closing seal is left")
+		}
+		return nil
+	})
+	replaceNodes(ctx, t, cluster, 1)
+	tp.audit(ctx, cluster.Brokers())
+
+	var before kadm.Offsets
+	before.AddOffset(tp.name, 0, 40, -1)
+	before.AddOffset(tp.name, 1, 101, -1)
+	deleted, err := admin(t, cluster.Brokers()).DeleteRecords(ctx, before)
+	must(t, err)
+	if got := deleted[tp.name]; got[0].LowWatermark != 40 || !errors.Is(got[1].Err, kerr.OffsetOutOfRange) {
+		t.Fatalf("DeleteRecords gave %+v", got)
+	}
+
+	cluster.KillNodes()
+	if report, err := runVerify(ctx, t, storeURL); err != nil || report.Events != 160 {
+		t.Fatalf("%+v, %v", report, err)
+	}
+	packs, err := bucket.List(ctx, "packs/", "", 1)
+	must(t, err)
+	must(t, bucket.Delete(ctx, []string{packs[0].Key}))
+	report, err := runVerify(ctx, t, storeURL)
+	want := []verify.Offsets{{Topic: tp.name, Partition: 0, First: 40, Last: 99}, {Topic: tp.name, Partition: 1, First: 0, Last: 99}}
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 || !slices.Equal(report.Problems[0].Lost, want) {
+		t.Fatalf("%+v, %v", report, err)
+	}
+}
+
+func runVerify(ctx context.Context, t *testing.T, storeURL string) (report verify.Report, err error) {
+	said, err := exec.CommandContext(ctx, binary, "verify", "--json", "--store", storeURL).Output()
+	must(t, json.Unmarshal(said, &report))
+	return report, err
+}

@@ -1,0 +1,134 @@
+package history
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+	"driftlog/internal/verify"
+)
+
+// layBucket leaves a bucket with a bit of everything: three epochs, packs and index pages, and
+// segments before, between and after the checkpoints. Each batch has one event.
+func layBucket(r *rig) (partitions []format.Partition) {
+	partitions, o := r.topic(2, "retention.ms", "3600000"), r.takeOver()
+	for range 130 { // one pack each, which this retention is too short to merge
+		o.append(partitions[0], 10)
+		time.Sleep(27 * time.Second)
+	}
+	for range 2 {
+		o.Abandon()
+		o = r.takeOver()
+		for range 7 {
+			o.send(partitions[0], 10)
+			o.append(partitions[1], 10)
+			time.Sleep(3 * time.Second)
+		}
+	}
+	o.Release()
+	time.Sleep(time.Second)
+	return partitions
+}
+
+func TestVerifyPassesASoundBucketAndRefusesAnEmptyOne(t *testing.T) {
+	run(t, func(r *rig) {
+		layBucket(r)
+		if report := r.verify(); len(report.Problems)+len(report.Doubts) > 0 || report.Events != 130+4*7 || report.Objects != len(r.keys("")) {
+			r.Fatalf("%+v", report)
+		}
+		empty := store.NewDriver(store.NewMemory(), store.DriverOptions{})
+		if _, err := verify.Run(r.Context(), empty, nil); !errors.Is(err, verify.ErrEmpty) {
+			r.Fatal(err)
+		}
+	})
+}
+
+func TestVerifyNamesAnyObjectWithAChangedByteAndNoOther(t *testing.T) {
+	run(t, func(r *rig) {
+		layBucket(r)
+		for _, key := range r.sample() {
+			whole := r.object(key)
+			for _, at := range []int{0, 5, 15, len(whole) / 2, len(whole) - 1} {
+				r.replace(key, whole[:at], []byte{^whole[at]}, whole[at+1:])
+				r.wantOnly(key)
+			}
+			r.replace(key, whole[:len(whole)-1])
+			r.wantOnly(key)
+			r.replace(key, whole)
+		}
+	})
+}
+
+func TestVerifyNamesAMissingObjectAndTheOffsetsThatItHeld(t *testing.T) {
+	run(t, func(r *rig) {
+		layBucket(r)
+		slots := r.keys(format.SlotsPrefix(0))
+		inFlightTogether, ownSeal := slots[len(slots)-3:len(slots)-1], slots[len(slots)-1]
+		for _, key := range r.sample() {
+			whole := r.object(key)
+			r.must(r.bucket.Delete(r.Context(), []string{key}))
+			switch {
+			case key == ownSeal: // the next owner writes another
+			case slices.Contains(inFlightTogether, key): // nothing later shows that they ever landed
+				if report := r.verify(); len(report.Doubts) != 1 || !strings.Contains(report.Doubts[0], key) {
+					r.Errorf("without %s: %+v", key, report)
+				}
+			case strings.HasPrefix(key, format.CheckpointsPrefix(0)):
+				r.wantOnly(format.CheckpointsPrefix(0))
+			default:
+				if got, want := r.wantOnly(key).Lost, offsetsIn(whole); !slices.Equal(got, want) {
+					r.Errorf("%s held %v, not %v", key, want, got)
+				}
+			}
+			r.replace(key, whole)
+		}
+	})
+}
+
+// sample is every key, but of the packs only the first, the last, and that with the page.
+func (r *rig) sample() []string {
+	return slices.DeleteFunc(r.keys(""), func(key string) bool {
+		id, isPack := format.ParsePackKey(key)
+		return isPack && id.Epoch == 0 && id.Number != 0 && id.Number != 127
+	})
+}
+
+func offsetsIn(object []byte) (offsets []verify.Offsets) {
+	add := func(p format.Partition, base, end int64) {
+		offsets = append(offsets, verify.Offsets{Topic: "topic0", Partition: p.Index, First: base, Last: end - 1})
+	}
+	if segment, err := format.DecodeSegment(object); err == nil {
+		for _, run := range segment.Runs {
+			add(run.Partition, run.Base, run.Base+run.Count)
+		}
+	} else if pack, err := format.DecodePack(object); err == nil {
+		for _, section := range pack.Sections {
+			if pack.ID.Number == 127 {
+				section.Refs[0].Base = 0 // its page leads to all before it
+			}
+			add(section.Partition, section.Refs[0].Base, section.Refs[len(section.Refs)-1].End)
+		}
+	}
+	return offsets
+}
+
+func (r *rig) object(key string) []byte {
+	data, err := r.bucket.Get(r.Context(), key, store.Range{})
+	r.must(err)
+	return data
+}
+
+func (r *rig) replace(key string, parts ...[]byte) { r.must(r.bucket.Put(r.Context(), key, parts)) }
+
+func (r *rig) wantOnly(key string) verify.Problem {
+	r.Helper()
+	problems := r.verify().Problems
+	if len(problems) != 1 || problems[0].Key != key {
+		r.Fatalf("for %s, verify found %+v", key, problems)
+	}
+	return problems[0]
+}
