@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -29,6 +30,7 @@ type Driver struct {
 	scheduler      scheduler[*flight]
 	releaseTimer   *time.Timer
 	silences       [directions]silence
+	smallLatency   latencyBand // of reads and writes together
 	lingeringBytes int64
 }
 
@@ -112,16 +114,11 @@ func (d *Driver) Time() time.Time { return d.bucket.Time() }
 // Health is cheap enough to ask on every tick.
 func (d *Driver) Health() (h Health) {
 	d.locked(func(instant) {
+		h.Latency = cmp.Or(d.smallLatency.high, assumedLatency)
 		for dir := range directions {
-			if l := &d.resender.latencies[dir]; l.bands[0].count > 0 {
-				h.Latency = max(h.Latency, l.bands[0].high)
-			}
 			h.Silence = max(h.Silence, d.silences[dir].length(d.clock))
 		}
 	})
-	if h.Latency == 0 {
-		h.Latency = assumedLatency
-	}
 	if h.Silence < minSilence {
 		h.Silence = 0
 	}
@@ -146,21 +143,32 @@ func (d *Driver) exchange(ctx context.Context, r Request, sent instant) Answer {
 	var took time.Duration
 	d.locked(func(now instant) {
 		took = now - sent
-		d.scheduler.pacer.advance(now)
-		switch {
-		case decisive(answer.Err):
-			d.resender.answered(now, unanswered{op: r.Op, size: sizeOf(r), sent: sent})
-			d.scheduler.pacer.observe(sent, false)
-			if r.Class == Flush {
-				d.silences[directionOf(r.Op)].answered(d.clock)
-			}
-		case errors.Is(answer.Err, ErrThrottled):
-			d.resender.throttled(now)
-			d.scheduler.pacer.observe(sent, true)
-		}
+		d.learn(now, r, sent, answer.Err)
 	})
 	d.metrics.count(r, answer, took)
 	return answer
+}
+
+// learn is called with the lock held.
+func (d *Driver) learn(now instant, r Request, sent instant, err error) {
+	throttled := errors.Is(err, ErrThrottled)
+	if !throttled && !decisive(err) {
+		return
+	}
+	d.scheduler.pacer.advance(now)
+	d.scheduler.pacer.observe(sent, throttled)
+	if throttled {
+		d.resender.throttled(now)
+		return
+	}
+	size := sizeOf(r)
+	d.resender.answered(now, unanswered{op: r.Op, size: size, sent: sent})
+	if bandOf(size) == 0 {
+		d.smallLatency.add(now - sent)
+	}
+	if r.Class == Flush {
+		d.silences[directionOf(r.Op)].answered(d.clock)
+	}
 }
 
 func ask(ctx context.Context, b Bucket, r Request) (a Answer) {

@@ -165,6 +165,12 @@ func TestAStoreThatTurnsSlowIsNotBuriedInRetries(t *testing.T) {
 		if h := r.driver.Health(); h.Latency < 5*time.Second {
 			r.Errorf("health is %+v", h)
 		}
+		r.bucket.heal()
+		time.Sleep(10 * time.Second)
+		r.wantWon(r.flush(10)...)
+		if h := r.driver.Health(); h.Latency > 2*roundTrip {
+			r.Errorf("soon afterwards health is %+v", h)
+		}
 	})
 }
 
@@ -194,6 +200,18 @@ func TestAnOutageIsHeardAndSoonOver(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAClaimLongStuckOnAWorkingStoreIsStillRetriedEverySecond(t *testing.T) {
+	inRig(t, store.DriverOptions{}, func(r rig) {
+		r.bucket.stickKey("stuck")
+		stuck := r.driver.Start(r.Context(), claim("stuck"))
+		r.wantWon(r.flush(2000)...)
+		r.wantAttempts(store.Claim, 2000, 2060)
+		r.bucket.stickKey("")
+		r.flush(50)
+		r.wantWonWithin(0, stuck)
+	})
 }
 
 func TestSilenceSpansRequestsThatAreGivenUp(t *testing.T) {

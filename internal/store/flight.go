@@ -49,18 +49,19 @@ type flight struct {
 	awaited  *attempt
 	retryAt  instant
 	failures int
-	timeouts int
+	resent   [reasons]int
 	lastErr  error
 }
 
 type attempt struct {
-	kind   Attempt
-	op     Op
-	size   int64
-	sent   instant
-	ended  context.Context // done once it is answered or cancelled
-	cancel context.CancelFunc
-	answer Answer
+	kind     Attempt
+	op       Op
+	size     int64
+	sent     instant
+	previous instant
+	ended    context.Context // done once it is answered or cancelled
+	cancel   context.CancelFunc
+	answer   Answer
 }
 
 func newFlight(d *Driver, r Request) *flight {
@@ -170,13 +171,11 @@ func (f *flight) putsIfAbsent() bool { return f.call.Op == Claim && f.call.Next(
 
 func (f *flight) unanswered() unanswered {
 	a := f.awaited
-	return unanswered{op: a.op, class: f.call.Class, size: a.size, sent: a.sent, timeouts: f.timeouts}
+	return unanswered{op: a.op, class: f.call.Class, size: a.size, sent: a.sent, previous: a.previous, resent: f.resent}
 }
 
 func (f *flight) send(now instant, why reason) {
-	if why == timeout {
-		f.timeouts++
-	}
+	f.resent[why]++
 	if why == scout && now-f.attempts[0].sent >= minTimeout {
 		f.driver.distrustConnections()
 	}
@@ -185,7 +184,11 @@ func (f *flight) send(now instant, why reason) {
 	if why != needed && f.putsIfAbsent() {
 		f.launch(now, ReadBack, why)
 	}
-	f.awaited = f.launch(now, f.call.Next(), why)
+	next := f.launch(now, f.call.Next(), why)
+	if f.awaited != nil {
+		next.previous = f.awaited.sent
+	}
+	f.awaited = next
 }
 
 func (f *flight) launch(now instant, kind Attempt, why reason) *attempt {
@@ -252,7 +255,6 @@ func backoff(failures int) time.Duration {
 	if failures == 0 {
 		return 0
 	}
-	const maxDoublings = 8
 	longest := min(minBackoff<<min(failures-1, maxDoublings), maxBackoff)
 	return longest/2 + rand.N(longest/2)
 }

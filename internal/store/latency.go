@@ -12,6 +12,10 @@ const (
 	latencySamples = 64
 	// With fewer samples than this, the slowest so far says little about the next.
 	trustedSamples = 16
+	// So many answers in a row, each so many times quicker than usual, end a slow spell. Its
+	// samples are dropped, or a quiet node would go by them for a minute.
+	recoverySamples = 6
+	recoveryFactor  = 4
 	// assumedLatency stands in before the first answer.
 	assumedLatency = 250 * time.Millisecond
 	// assumedBytesPerSecond is about half of what S3 gives a connection.
@@ -27,8 +31,7 @@ const (
 type latencies struct{ bands [sizeBands]latencyBand }
 
 type latencyBand struct {
-	recent [latencySamples]time.Duration // a ring
-	count  int
+	recent []time.Duration // oldest first
 	high   time.Duration
 }
 
@@ -39,22 +42,30 @@ func bandOf(size int64) int {
 	return min(bits.Len64(uint64(size/smallBytes)), sizeBands-2)
 }
 
-func (l *latencies) add(size int64, took time.Duration) {
-	b := &l.bands[bandOf(size)]
-	b.recent[b.count%latencySamples] = took
-	b.count++
-	ring := b.recent
-	sorted := ring[:min(b.count, latencySamples)]
+func (l *latencies) add(size int64, took time.Duration) { l.bands[bandOf(size)].add(took) }
+
+func (b *latencyBand) add(took time.Duration) {
+	if len(b.recent) == latencySamples {
+		b.keepLast(latencySamples - 1)
+	}
+	b.recent = append(b.recent, took)
+	if n := len(b.recent); n > recoverySamples && slices.Max(b.recent[n-recoverySamples:]) < b.high/recoveryFactor {
+		b.keepLast(recoverySamples)
+	}
+	var scratch [latencySamples]time.Duration
+	sorted := append(scratch[:0], b.recent...)
 	slices.Sort(sorted)
 	b.high = sorted[len(sorted)*9/10]
 }
+
+func (b *latencyBand) keepLast(n int) { b.recent = slices.Delete(b.recent, 0, len(b.recent)-n) }
 
 // high is the 90th percentile for a size. A higher one would be set by the very tail that twins
 // are there to cut. Where samples are few it is a cautious guess.
 func (l *latencies) high(size int64) time.Duration {
 	b := &l.bands[bandOf(size)]
 	switch {
-	case b.count >= trustedSamples:
+	case len(b.recent) >= trustedSamples:
 		return b.high
 	case bandOf(size) == 0:
 		return max(b.high, assumedLatency)

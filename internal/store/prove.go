@@ -22,6 +22,8 @@ const (
 	probeRacers = 3
 	// A store that leaves one round of the proof undecided for this long is unreachable.
 	proofRoundTimeout = 15 * time.Second
+	// So is one that fails this many attempts in a row, as when nothing listens at the endpoint.
+	maxProofFailures = 4 * probeKeys * probeRacers
 	// Tidying up after a failed proof must not keep its verdict waiting.
 	proofTidyTimeout = time.Second
 )
@@ -32,10 +34,10 @@ const (
 // If the error is an ErrMisconfigured, the node must not run. Any other means that the store
 // cannot be reached for now.
 func Prove(ctx context.Context, bucket Bucket) error {
-	ctx, refuse := context.WithCancelCause(ctx)
-	defer refuse(nil)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	p := proof{
-		witness: &witness{Bucket: bucket, refuse: refuse, winners: map[string][][]byte{}},
+		witness: &witness{Bucket: bucket, stop: stop, winners: map[string][][]byte{}},
 		dir:     probePrefix + strings.ToLower(rand.Text()) + "/",
 	}
 	// No twins: one that landed after the last round would be left behind.
@@ -137,26 +139,27 @@ func listsExactly(objects []Object, keys []string) bool {
 }
 
 // A witness sees the proof's attempts one by one. Faults can hide the winner of a key, but only
-// an unsafe store can show two. It also ends the proof at the first sign of a wrong setting,
+// an unsafe store can show two. It also stops the proof at a wrong setting or a dead endpoint,
 // which the Driver would go on retrying.
 type witness struct {
 	Bucket
-	refuse context.CancelCauseFunc
+	stop context.CancelCauseFunc
 
-	mu      sync.Mutex
-	winners map[string][][]byte
+	mu       sync.Mutex
+	winners  map[string][][]byte
+	failures int // in a row
 }
 
 // PutIfAbsent passes a 412 off as success, which saves the round trip of a read-back.
 func (w *witness) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
 	err := w.Bucket.PutIfAbsent(ctx, key, body)
-	if errors.Is(err, ErrExists) {
-		return nil
-	}
 	if err == nil {
 		w.mu.Lock()
-		defer w.mu.Unlock()
 		w.winners[key] = append(w.winners[key], body[0])
+		w.mu.Unlock()
+	}
+	if errors.Is(err, ErrExists) {
+		err = nil
 	}
 	return w.watch(err)
 }
@@ -176,8 +179,13 @@ func (w *witness) Delete(ctx context.Context, keys []string) error {
 }
 
 func (w *witness) watch(err error) error {
-	if errors.Is(err, ErrMisconfigured) {
-		w.refuse(err)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.failures++; decisive(err) {
+		w.failures = 0
+	}
+	if errors.Is(err, ErrMisconfigured) || w.failures >= maxProofFailures {
+		w.stop(err)
 	}
 	return err
 }

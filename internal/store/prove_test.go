@@ -62,10 +62,13 @@ func TestTheProofNamesAWrongBucketOrKey(t *testing.T) {
 
 func TestAnUnreachableStoreIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newSlowBucket(time.Millisecond)
-		b.script(func(store.Op, int) fate { return hang })
-		if err := store.Prove(t.Context(), b); err == nil || errors.Is(err, store.ErrMisconfigured) {
-			t.Errorf("got %v", err)
+		for f, limit := range map[fate]time.Duration{hang: 20 * time.Second, {refusal: errInternal}: time.Second} {
+			b, start := newSlowBucket(roundTrip), time.Now()
+			b.script(func(store.Op, int) fate { return f })
+			err := store.Prove(t.Context(), b)
+			if took := time.Since(start); err == nil || errors.Is(err, store.ErrMisconfigured) || took > limit {
+				t.Errorf("got %v after %v", err, took)
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -44,10 +45,11 @@ const (
 	// No twins are sent for this long after a 503.
 	twinHoliday = time.Second
 
-	// An attempt times out at this many times the 90th percentile, within bounds.
-	timeoutFactor      = 4
-	minTimeout         = time.Second
-	maxTimeoutDoubling = 5
+	// An attempt times out at this many times the 90th percentile. That only sends another beside
+	// it, so it need not be generous. For work that can wait, it doubles each time.
+	timeoutFactor = 4
+	minTimeout    = time.Second
+	maxDoublings  = 5
 	// While nothing is answered, one attempt goes out this often; large ones less often.
 	scoutInterval       = 100 * time.Millisecond
 	maxScoutInterval    = time.Second
@@ -62,6 +64,7 @@ const (
 	twin                  // the last one is late
 	timeout               // the last one is presumed lost
 	scout                 // nothing is being answered, and this one looks for the end of that
+	reasons
 )
 
 // A resender decides when a request that has no answer is worth another attempt. It is pure.
@@ -82,11 +85,15 @@ type resender struct {
 
 // An unanswered is a request's newest attempt.
 type unanswered struct {
-	op       Op
-	class    Class
-	size     int64
-	sent     instant
-	timeouts int // of the request so far
+	op    Op
+	class Class
+	size  int64
+	sent  instant
+	// previous is when the attempt that this one backs up was sent, if any. That it has been
+	// overtaken is proof enough that the store works.
+	previous instant
+	// resent counts the request's attempts by their reason.
+	resent [reasons]int
 }
 
 // twinBudget is how much of the savings a may spend. Catching up leaves half to flushes.
@@ -114,7 +121,11 @@ func (r *resender) twinsAtOnce(now instant) bool {
 
 func (r *resender) timeoutAt(a unanswered) instant {
 	usual := r.latencies[directionOf(a.op)].high(a.size)
-	return a.sent + max(minTimeout, timeoutFactor*usual)<<min(a.timeouts, maxTimeoutDoubling)
+	wait := max(minTimeout, timeoutFactor*usual)
+	if a.class.paced() {
+		wait <<= min(a.resent[timeout], maxDoublings)
+	}
+	return a.sent + wait
 }
 
 // dueAt is the earliest that a is worth another attempt.
@@ -123,12 +134,14 @@ func (r *resender) dueAt(a unanswered) instant {
 		return r.timeoutAt(a)
 	}
 	late := max(minLate, r.latencies[directionOf(a.op)].high(a.size)*latePercent/100)
+	// After two twins, the request is more likely large or stuck than unlucky.
+	late <<= min(max(a.resent[twin]-1, 0), maxDoublings)
 	return min(max(a.sent+late, r.twinsFrom), r.timeoutAt(a))
 }
 
 // resend reports whether to send another attempt now, and charges it to its budget.
 func (r *resender) resend(now instant, a unanswered) (reason, bool) {
-	overtaken := a.sent < r.overtaken[directionOf(a.op)]
+	overtaken := cmp.Or(a.previous, a.sent) < r.overtaken[directionOf(a.op)]
 	switch {
 	case now < r.dueAt(a):
 		return 0, false

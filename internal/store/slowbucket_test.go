@@ -31,6 +31,7 @@ type slowBucket struct {
 	mu       sync.Mutex
 	fateOf   func(op store.Op, nth int) fate
 	attempts map[store.Op]int
+	stuckKey string
 	underWay int
 	peak     int
 }
@@ -60,6 +61,13 @@ func (b *slowBucket) first(op store.Op, fates ...fate) {
 
 func (b *slowBucket) heal() { b.first(store.Get) }
 
+// stickKey makes the attempts at one key hang.
+func (b *slowBucket) stickKey(key string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.stuckKey = key
+}
+
 func (b *slowBucket) count(op store.Op) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -73,9 +81,12 @@ func (b *slowBucket) load() (now, peak int) {
 	return b.underWay, b.peak
 }
 
-func (b *slowBucket) attempt(ctx context.Context, op store.Op, apply func() error) error {
+func (b *slowBucket) attempt(ctx context.Context, op store.Op, key string, apply func() error) error {
 	b.mu.Lock()
 	f := b.fateOf(op, b.attempts[op])
+	if key != "" && key == b.stuckKey {
+		f = hang
+	}
 	b.attempts[op]++
 	b.underWay++
 	b.peak = max(b.peak, b.underWay)
@@ -112,11 +123,11 @@ func sleep(ctx context.Context, d time.Duration) bool {
 }
 
 func (b *slowBucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
-	return b.attempt(ctx, store.Claim, func() error { return b.Memory.PutIfAbsent(ctx, key, body) })
+	return b.attempt(ctx, store.Claim, key, func() error { return b.Memory.PutIfAbsent(ctx, key, body) })
 }
 
 func (b *slowBucket) Get(ctx context.Context, key string, r store.Range) (data []byte, err error) {
-	err = b.attempt(ctx, store.Get, func() error {
+	err = b.attempt(ctx, store.Get, key, func() error {
 		data, err = b.Memory.Get(ctx, key, r)
 		return err
 	})
@@ -124,7 +135,7 @@ func (b *slowBucket) Get(ctx context.Context, key string, r store.Range) (data [
 }
 
 func (b *slowBucket) List(ctx context.Context, prefix, after string, limit int) (objects []store.Object, err error) {
-	err = b.attempt(ctx, store.List, func() error {
+	err = b.attempt(ctx, store.List, prefix, func() error {
 		objects, err = b.Memory.List(ctx, prefix, after, limit)
 		return err
 	})
@@ -132,5 +143,5 @@ func (b *slowBucket) List(ctx context.Context, prefix, after string, limit int) 
 }
 
 func (b *slowBucket) Delete(ctx context.Context, keys []string) error {
-	return b.attempt(ctx, store.Delete, func() error { return b.Memory.Delete(ctx, keys) })
+	return b.attempt(ctx, store.Delete, "", func() error { return b.Memory.Delete(ctx, keys) })
 }

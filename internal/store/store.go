@@ -3,6 +3,10 @@
 // A [Bucket] makes single attempts, any of which may fail without saying whether it took effect.
 // A [Client] repeats attempts until a [Request] is decided, and is the only layer that retries.
 // What an answer decides is a pure function, [Call], so the simulator runs the same rule.
+//
+// [Open] makes a Bucket, [Prove] checks that it is safe, and [Driver] is the real Client. It sends
+// twins of late attempts, and when the store throttles it paces the lower classes so that flushes
+// are not refused.
 package store
 
 import (
