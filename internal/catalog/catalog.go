@@ -23,7 +23,7 @@ const (
 // A Catalog is one node's copy, and its way to extend the chain.
 type Catalog struct {
 	client  store.Client
-	nodes   func() int
+	layout  func() Layout
 	changed func()
 
 	snapshot atomic.Pointer[Snapshot]
@@ -33,10 +33,10 @@ type Catalog struct {
 	changes   rounds[Plan]
 }
 
-// New returns an empty copy. It asks nodes how many there are, to open a lane for each, and
+// New returns an empty copy. It asks for the layout whenever it makes a change, and
 // calls changed whenever it has a newer snapshot.
-func New(client store.Client, nodes func() int, changed func()) *Catalog {
-	c := &Catalog{client: client, nodes: nodes, changed: changed}
+func New(client store.Client, layout func() Layout, changed func()) *Catalog {
+	c := &Catalog{client: client, layout: layout, changed: changed}
 	c.snapshot.Store(&Snapshot{})
 	c.refreshes.run = func(ctx context.Context, waiting []struct{}) []error {
 		return slices.Repeat([]error{c.readToEnd(ctx)}, len(waiting))
@@ -52,7 +52,7 @@ func (c *Catalog) Snapshot() *Snapshot { return c.snapshot.Load() }
 func (c *Catalog) Refresh(ctx context.Context) error { return c.refreshes.join(ctx, struct{}{}) }
 
 // Change commits a plan, or returns its refusal of the newest catalog. A nil plan only makes
-// sure that there are lanes. If the context ends first, the change may still be made.
+// sure that there is a lane for each node. If the context ends first, the change may still be made.
 func (c *Catalog) Change(ctx context.Context, plan Plan) error { return c.changes.join(ctx, plan) }
 
 // Check returns what Change would, and changes nothing.
@@ -60,7 +60,7 @@ func (c *Catalog) Check(ctx context.Context, plan Plan) error {
 	if err := c.Refresh(ctx); err != nil {
 		return err
 	}
-	_, refusals := c.Snapshot().propose([]Plan{plan}, c.nodes(), format.Nonce{})
+	_, refusals := c.Snapshot().propose([]Plan{plan}, c.layout(), format.Nonce{})
 	return refusals[0]
 }
 
@@ -69,7 +69,7 @@ func (c *Catalog) Check(ctx context.Context, plan Plan) error {
 func (c *Catalog) commit(ctx context.Context, plans []Plan) []error {
 	for fresh := false; ; fresh = true {
 		base := c.Snapshot()
-		slot, refusals := base.propose(plans, c.nodes(), format.NewNonce())
+		slot, refusals := base.propose(plans, c.layout(), format.NewNonce())
 		worthWriting := len(slot.Changes) > 0 || slices.Contains(refusals, nil) && int(slot.Lanes) > base.Lanes()
 		if !worthWriting && fresh {
 			return refusals

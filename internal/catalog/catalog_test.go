@@ -14,7 +14,7 @@ import (
 func newClient() store.Client { return store.NewDriver(store.NewMemory(), store.DriverOptions{}) }
 
 func open(client store.Client, nodes int) *Catalog {
-	return New(client, func() int { return nodes }, func() {})
+	return New(client, func() Layout { return Layout{Nodes: nodes} }, func() {})
 }
 
 func create(name string, partitions int32, placedSlots int64) Plan {
@@ -62,7 +62,7 @@ func TestEachPartitionAndShardIsPlacedOnOneLane(t *testing.T) {
 		placement := c.Snapshot().Placement(lane, 0)
 		shards += len(placement.Shards)
 		for _, p := range placement.Partitions {
-			if first, _ := c.Snapshot().FirstLane(p); first != lane || len(placement.Partitions) != 4 {
+			if c.Snapshot().TopicByID(p.Topic).Lanes[p.Index] != lane || len(placement.Partitions) != 4 {
 				t.Fatalf("lane %d got %v", lane, placement.Partitions)
 			}
 		}

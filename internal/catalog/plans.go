@@ -4,20 +4,28 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"driftlog/internal/format"
 )
 
 // MaxPartitions bounds the partitions of all topics together, which every node keeps in memory.
-const MaxPartitions = 200_000
+const MaxPartitions = 100_000
 
 // ErrNameInUse means that a topic of that name was deleted, and some lane may not know yet. That
 // lane's owner would put events that are meant for the new topic into the old one.
 var ErrNameInUse = errors.New("a deleted topic of that name is still being dropped")
 
+// A Layout is what the catalog needs to know of the cluster.
+type Layout struct {
+	Nodes int
+	// Spare lanes get no new partitions.
+	Spare []format.LaneID
+}
+
 // A Plan makes a change for the catalog as it stands, or refuses. It is called again if another
 // node takes the slot first.
-type Plan func(s *Snapshot, lanes int) (format.TopicChange, error)
+type Plan func(s *Snapshot, lanes []format.LaneID) (format.TopicChange, error)
 
 var legalName = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
 
@@ -26,7 +34,7 @@ func IsLegalName(name string) bool { return legalName.MatchString(name) && name 
 
 // Create plans a new topic. Every lane has committed the catalog's first placedSlots.
 func Create(name string, uuid [16]byte, partitions int32, overrides map[string]string, placedSlots int64) Plan {
-	return func(s *Snapshot, lanes int) (format.TopicChange, error) {
+	return func(s *Snapshot, lanes []format.LaneID) (format.TopicChange, error) {
 		change := format.TopicChange{Action: format.CreateTopic, Topic: s.lastID + 1, UUID: uuid, Name: name, Overrides: overrides}
 		switch {
 		case !IsLegalName(name):
@@ -49,7 +57,7 @@ func Create(name string, uuid [16]byte, partitions int32, overrides map[string]s
 
 // Grow plans more partitions for a topic, up to a total.
 func Grow(id format.TopicID, partitions int32) Plan {
-	return changeOf(id, format.GrowTopic, func(s *Snapshot, t *Topic, change *format.TopicChange, lanes int) error {
+	return changeOf(id, format.GrowTopic, func(s *Snapshot, t *Topic, change *format.TopicChange, lanes []format.LaneID) error {
 		change.FirstIndex = t.Partitions()
 		return s.spread(change, partitions, lanes)
 	})
@@ -57,7 +65,7 @@ func Grow(id format.TopicID, partitions int32) Plan {
 
 // Configure plans new settings for a topic, by editing a copy of its overrides.
 func Configure(id format.TopicID, edit func(overrides map[string]string)) Plan {
-	return changeOf(id, format.ConfigureTopic, func(_ *Snapshot, t *Topic, change *format.TopicChange, _ int) error {
+	return changeOf(id, format.ConfigureTopic, func(_ *Snapshot, t *Topic, change *format.TopicChange, _ []format.LaneID) error {
 		change.Overrides = cloneMap(t.Overrides)
 		edit(change.Overrides)
 		_, err := ParseSettings(change.Overrides)
@@ -67,11 +75,11 @@ func Configure(id format.TopicID, edit func(overrides map[string]string)) Plan {
 
 // Delete plans the end of a topic.
 func Delete(id format.TopicID) Plan {
-	return changeOf(id, format.DeleteTopic, func(*Snapshot, *Topic, *format.TopicChange, int) error { return nil })
+	return changeOf(id, format.DeleteTopic, func(*Snapshot, *Topic, *format.TopicChange, []format.LaneID) error { return nil })
 }
 
-func changeOf(id format.TopicID, action format.TopicAction, fill func(*Snapshot, *Topic, *format.TopicChange, int) error) Plan {
-	return func(s *Snapshot, lanes int) (format.TopicChange, error) {
+func changeOf(id format.TopicID, action format.TopicAction, fill func(*Snapshot, *Topic, *format.TopicChange, []format.LaneID) error) Plan {
+	return func(s *Snapshot, lanes []format.LaneID) (format.TopicChange, error) {
 		change := format.TopicChange{Action: action, Topic: id}
 		if s.byID[id] == nil {
 			return change, ErrUnknownTopic
@@ -82,7 +90,7 @@ func changeOf(id format.TopicID, action format.TopicAction, fill func(*Snapshot,
 }
 
 // spread deals a topic's new partitions, up to a total, over the lanes.
-func (s *Snapshot) spread(change *format.TopicChange, total int32, lanes int) error {
+func (s *Snapshot) spread(change *format.TopicChange, total int32, lanes []format.LaneID) error {
 	added := int(total) - int(change.FirstIndex)
 	switch {
 	case added <= 0:
@@ -94,19 +102,24 @@ func (s *Snapshot) spread(change *format.TopicChange, total int32, lanes int) er
 	return nil
 }
 
-func deal(count, first, lanes int) []format.LaneID {
+func deal(count, first int, lanes []format.LaneID) []format.LaneID {
 	dealt := make([]format.LaneID, count)
 	for i := range dealt {
-		dealt[i] = format.LaneID((first + i) % lanes)
+		dealt[i] = lanes[(first+i)%len(lanes)]
 	}
 	return dealt
 }
 
 // propose makes the next slot from the plans that are accepted, and says why each other is not.
 // It opens lanes until there is one for each node.
-func (s *Snapshot) propose(plans []Plan, nodes int, nonce format.Nonce) (*format.CatalogSlot, []error) {
-	lanes := min(max(s.Lanes(), nodes, 1), format.MaxLanes)
-	slot := &format.CatalogSlot{Slot: s.Slots(), Nonce: nonce, Lanes: int32(lanes)}
+func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce) (*format.CatalogSlot, []error) {
+	slot := &format.CatalogSlot{Slot: s.Slots(), Nonce: nonce, Lanes: int32(min(max(s.Lanes(), layout.Nodes, 1), format.MaxLanes))}
+	var lanes []format.LaneID
+	for lane := range format.LaneID(slot.Lanes) {
+		if !slices.Contains(layout.Spare, lane) || lane == format.LaneID(slot.Lanes-1) && lanes == nil {
+			lanes = append(lanes, lane)
+		}
+	}
 	if slot.Slot == 0 {
 		slot.Shards = deal(format.Shards, 0, lanes)
 	}

@@ -53,22 +53,6 @@ func (s *Snapshot) Topics() []*Topic {
 	return slices.SortedFunc(maps.Values(s.byID), func(a, b *Topic) int { return strings.Compare(a.Name, b.Name) })
 }
 
-// FirstLane is where a partition was first placed.
-func (s *Snapshot) FirstLane(p format.Partition) (format.LaneID, bool) {
-	if t := s.byID[p.Topic]; t != nil && p.Index >= 0 && p.Index < t.Partitions() {
-		return t.Lanes[p.Index], true
-	}
-	return 0, false
-}
-
-// FirstLaneOfShard is where a shard was first placed. None is until the catalog has a slot.
-func (s *Snapshot) FirstLaneOfShard(shard format.Shard) (format.LaneID, bool) {
-	if len(s.slots) == 0 {
-		return 0, false
-	}
-	return s.slots[0].Shards[shard], true
-}
-
 // Placement is what the slots from a given one on mean for a lane.
 func (s *Snapshot) Placement(lane format.LaneID, from int64) format.Placement {
 	p := format.Placement{CatalogSlots: s.Slots()}

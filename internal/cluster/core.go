@@ -70,9 +70,10 @@ type Core struct {
 	listedAt        time.Duration
 	alertUntil      time.Duration
 	knock           knock
+	balance         balance
 
 	outbox             []Envelope
-	dirty              bool
+	dirty, placesStale bool
 	lastPing, lastPlan time.Duration
 	view               *View
 }
@@ -107,9 +108,11 @@ type laneRecord struct {
 	owner format.NodeID
 	// stated says that the owner has claimed the epoch itself. Otherwise we read it in the store.
 	stated bool
-	// ownedAt is when the lane last had an owner that clients could be sent to.
-	ownedAt time.Duration
+	// settledAt is when clients could last be told where all that it holds is.
+	settledAt time.Duration
 }
+
+var unknownHoldings = &format.Holdings{AsOf: format.Position{Epoch: format.NoEpoch}}
 
 // NewCore starts a node's picture from its own ID and addresses.
 func NewCore(self format.Member, now time.Duration) *Core {
@@ -174,22 +177,41 @@ func (c *Core) Disconnected(peer format.NodeID) {
 // Observed takes an open record that was read in the store.
 func (c *Core) Observed(lane format.LaneID, epoch format.Epoch, owner format.NodeID) {
 	if r := c.lane(lane); epoch > r.Epoch {
-		r.Claim = format.Claim{Lane: lane, Epoch: epoch, CatalogSlots: r.CatalogSlots}
+		r.Claim = format.Claim{Lane: lane, Epoch: epoch, Load: r.Load, Holdings: r.Holdings}
 		r.owner, r.stated, c.dirty = owner, false, true
 	}
 }
 
-// Own says that this node has opened an epoch.
-func (c *Core) Own(lane format.LaneID, epoch format.Epoch, catalogSlots int64) {
-	c.claims[lane] = &format.Claim{Lane: lane, Epoch: epoch, CatalogSlots: catalogSlots}
+// Own says that this node has opened an epoch, in which the lane holds this so far.
+func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
+	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Load: c.lane(lane).Load, Holdings: holdings}
 	c.SetWarm(lane, false)
 	c.dirty = true
 }
 
-// Placed says how much of the catalog one of this node's lanes has committed.
-func (c *Core) Placed(lane format.LaneID, catalogSlots int64) {
+// Hold says that what one of this node's lanes holds has changed. Its load stays as a guess: while
+// both ends of a move state their old loads, the sum is right.
+func (c *Core) Hold(lane format.LaneID, holdings *format.Holdings) {
 	if claim := c.claims[lane]; claim != nil {
-		claim.CatalogSlots, c.dirty = catalogSlots, true
+		claim.Holdings, claim.Steady, c.dirty = holdings, false, true
+	}
+}
+
+// Measured takes [Meter.Roll]. A small change is not worth telling every node.
+func (c *Core) Measured(lane format.LaneID, load int64, steady bool) {
+	claim := c.claims[lane]
+	if claim == nil || !steady {
+		return
+	}
+	if change := max(load-claim.Load, claim.Load-load); !claim.Steady || change > max(claim.Load/20, minShedLoad/4) {
+		claim.Load, claim.Steady, c.dirty = load, true, true
+	}
+}
+
+// SetMoving says whether part of one of this node's lanes is frozen, to be released.
+func (c *Core) SetMoving(lane format.LaneID, moving bool) {
+	if claim := c.claims[lane]; claim != nil {
+		claim.Moving, c.dirty = moving, true
 	}
 }
 
@@ -292,7 +314,10 @@ func (c *Core) learn(statement *format.Member) bool {
 func (c *Core) noteClaims(statement *format.Member) {
 	for _, claim := range statement.Claims {
 		if r := c.lane(claim.Lane); claim.Epoch >= r.Epoch {
-			claim.CatalogSlots = max(claim.CatalogSlots, r.CatalogSlots)
+			if claim.Holdings.AsOf.Before(r.Holdings.AsOf) {
+				continue
+			}
+			c.placesStale = c.placesStale || claim.Holdings.AsOf != r.Holdings.AsOf
 			r.Claim, r.owner, r.stated = claim, statement.ID, true
 		}
 	}
@@ -301,7 +326,8 @@ func (c *Core) noteClaims(statement *format.Member) {
 // lane returns a lane's record, making records for it and all before it if need be.
 func (c *Core) lane(id format.LaneID) *laneRecord {
 	for len(c.lanes) <= int(id) {
-		c.lanes = append(c.lanes, laneRecord{Claim: format.Claim{Lane: format.LaneID(len(c.lanes)), Epoch: format.NoEpoch}, ownedAt: c.now})
+		claim := format.Claim{Lane: format.LaneID(len(c.lanes)), Epoch: format.NoEpoch, Holdings: unknownHoldings}
+		c.lanes = append(c.lanes, laneRecord{Claim: claim, settledAt: c.now})
 	}
 	if id < 0 {
 		return nil

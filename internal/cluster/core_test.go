@@ -115,7 +115,7 @@ func (n *network) act(node *testNode) {
 			if owner == nil || duty.Epoch == n.epochs[lane] && duty.Patience > 0 && owner.local.Store.Silence > 0 {
 				n.epochs[lane]++
 				n.takeovers++
-				node.Own(lane, n.epochs[lane], 0)
+				node.Own(lane, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[lane]}, Shards: 1 << lane})
 			}
 		}
 	}
@@ -241,7 +241,7 @@ func TestLinksStayFewAsTheClusterGrows(t *testing.T) {
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add(Message{Digest: 1, Members: []*format.Member{{ID: 2, Hears: []format.NodeID{1}, Claims: []format.Claim{{Lane: 1}}}}}.frame()[4:])
+	f.Add(Message{Digest: 1, Members: []*format.Member{{ID: 2, Hears: []format.NodeID{1}, Claims: []format.Claim{{Lane: 1, Holdings: &format.Holdings{}}}}}}.frame()[4:])
 	f.Add(Message{Lane: 1, Offer: []byte("head")}.frame()[4:])
 	f.Fuzz(func(_ *testing.T, body []byte) {
 		if m, err := decodeMessage(body); err == nil {

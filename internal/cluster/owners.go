@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/lane"
 )
 
 // This file is who should own what. Every node works it out from the same statements, and acts
 // only on its own part, so none plans for the others.
 
 const (
-	// settleTime is how long a node must have been reachable to be handed a lane that has an owner.
-	settleTime = time.Second
 	// A watched chain has stalled after this long without a new slot. An owner whose connection
 	// is closed hears of it when we do; one that is cut off in silence may notice a ping later.
 	shortPatience, longPatience = 300 * time.Millisecond, 550 * time.Millisecond
@@ -48,21 +47,20 @@ type Duty struct {
 	Patience time.Duration
 	// Standby is to be sent the headers of a lane that this node owns.
 	Standby format.NodeID
+	Shed    Shed
 }
 
 // decide sets this node's condition, and what it will do with the lanes that it owns.
 func (c *Core) decide() {
 	c.self.Condition = c.condition()
-	for _, lane := range sortedKeys(c.claims) {
-		claim := c.claims[lane]
+	for _, id := range sortedKeys(c.claims) {
+		claim := c.claims[id]
 		if !claim.Releasing && !c.canStandBy(claim.Standby) {
 			claim.Standby = c.chooseStandby()
 		}
 		claim.Releasing = claim.Releasing || c.self.Condition == format.Leaving || c.self.Condition == format.Yielding
 	}
-	if receiver := c.receiver(); receiver != nil && c.canStandBy(receiver.ID) {
-		c.handOver(receiver)
-	}
+	c.rebalance()
 }
 
 func (c *Core) condition() format.Condition {
@@ -124,55 +122,6 @@ func (c *Core) chooseStandby() format.NodeID {
 	}).ID
 }
 
-// receiver is the node to which this one should give a lane, or nil. The fullest node pairs with
-// the emptiest, the second fullest with the second emptiest, and so on. A lane moves only across
-// a difference of two, so it never moves back.
-func (c *Core) receiver() *member {
-	if len(c.claims) < 2 || c.self.Condition != format.Ready {
-		return nil
-	}
-	ranked := slices.DeleteFunc(c.able(), func(m *member) bool { return c.now-m.since < settleTime })
-	owned := c.lanesOwned()
-	slices.SortStableFunc(ranked, func(a, b *member) int { return cmp.Compare(owned[b.ID], owned[a.ID]) })
-	rank := slices.IndexFunc(ranked, func(m *member) bool { return m.ID == c.self.ID })
-	if rank < 0 {
-		return nil
-	}
-	if partner := ranked[len(ranked)-1-rank]; owned[c.self.ID]-owned[partner.ID] >= 2 {
-		return partner
-	}
-	return nil
-}
-
-// lanesOwned counts a lane that is on its way to a standby as already there.
-func (c *Core) lanesOwned() map[format.NodeID]int {
-	owned := map[format.NodeID]int{}
-	for i := range c.lanes {
-		if r := &c.lanes[i]; c.held(r) && !r.Releasing {
-			owned[r.owner]++
-		} else {
-			owned[r.Standby]++
-		}
-	}
-	return owned
-}
-
-// handOver makes the receiver the standby of one lane, and releases that once it is warm.
-func (c *Core) handOver(receiver *member) {
-	var chosen *format.Claim
-	for _, lane := range sortedKeys(c.claims) {
-		claim := c.claims[lane]
-		if claim.Releasing {
-			return
-		}
-		if chosen == nil || chosen.Standby != receiver.ID {
-			chosen = claim
-		}
-	}
-	chosen.Releasing = chosen.Standby == receiver.ID && slices.Contains(receiver.Warm, chosen.Lane)
-	chosen.Standby = receiver.ID
-}
-
 // claimed reports whether a lane's owner, by its newest statement, still has it.
 func (c *Core) claimed(r *laneRecord) bool {
 	owner := c.members[r.owner]
@@ -190,19 +139,18 @@ func (c *Core) held(r *laneRecord) bool {
 // and otherwise the able node with the fewest lanes.
 func (c *Core) heirs() map[format.LaneID]format.NodeID {
 	heirs := map[format.LaneID]format.NodeID{}
-	able, owned := c.able(), c.lanesOwned()
+	shares := c.shares()
 	for i := range c.lanes {
 		r := &c.lanes[i]
 		switch {
-		case c.held(r) || len(able) == 0:
-		case slices.ContainsFunc(able, func(m *member) bool { return m.ID == r.Standby }):
+		case c.held(r) || len(shares) == 0:
+		case slices.ContainsFunc(shares, func(s *share) bool { return s.ID == r.Standby }):
 			heirs[r.Lane] = r.Standby
 		default:
-			heir := slices.MinFunc(able, func(a, b *member) int {
-				return cmp.Or(cmp.Compare(owned[a.ID], owned[b.ID]), cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)))
+			heir := slices.MinFunc(shares, func(a, b *share) int {
+				return cmp.Or(cmp.Compare(a.lanes(), b.lanes()), cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)))
 			})
-			heirs[r.Lane] = heir.ID
-			owned[heir.ID]++
+			heirs[r.Lane], heir.busy = heir.ID, append(heir.busy, r)
 		}
 	}
 	return heirs
@@ -222,6 +170,8 @@ func (c *Core) duty(r *laneRecord, heir format.NodeID) Duty {
 		return Duty{Role: Take, Epoch: r.Epoch}
 	case !c.expectsUs(owner):
 		return Duty{Role: Watch, Epoch: r.Epoch}
+	case r.Holdings != unknownHoldings && r.Holdings.Empty():
+		return Duty{Role: Watch, Epoch: r.Epoch, Patience: longPatience + lane.EmptyPulseInterval}
 	case owner != nil && (owner.hungUp || owner.reachable && r.stated):
 		return Duty{Role: Watch, Epoch: r.Epoch, Patience: shortPatience}
 	}
@@ -230,6 +180,9 @@ func (c *Core) duty(r *laneRecord, heir format.NodeID) Duty {
 
 func (c *Core) ownersDuty(r *laneRecord, claim *format.Claim) Duty {
 	duty := Duty{Role: Keep, Epoch: claim.Epoch, Standby: claim.Standby}
+	if c.balance.from == r.Lane {
+		duty.Shed = c.balance.shed
+	}
 	switch {
 	case r.Epoch > claim.Epoch || c.local.Store.Silence > c.scaled(giveUpSilence):
 		duty.Role = Abandon

@@ -30,14 +30,18 @@ type View struct {
 	Able int
 	// CatalogSlots is the longest catalog that any node has seen.
 	CatalogSlots int64
-	// Changing says that some lane is changing hands just now.
+	// Changing says that some lane or partition is changing hands just now.
 	Changing bool
+	// Open asks for a new lane, and Spare are those that new topics should not use.
+	Open  bool
+	Spare []format.LaneID
 
 	// Alert says that the cluster may be split: see split.go. Knock asks for one to be written.
 	Alert, Knock bool
 	// Dial are the peers to keep a connection to.
 	Dial []*format.Member
 
+	places map[format.Partition]Place
 	digest uint64
 }
 
@@ -46,9 +50,15 @@ type Route struct {
 	// Owner is nil if clients have nowhere to go for now.
 	Owner *format.Member
 	Epoch format.Epoch
-	// CatalogSlots is how much of the catalog the lane is known to have committed.
-	CatalogSlots int64
-	Duty         Duty
+	// Holdings are the newest known, which may be from an earlier epoch.
+	Holdings *format.Holdings
+	Duty     Duty
+}
+
+// A Place is where a partition is.
+type Place struct {
+	Lane        format.LaneID
+	LeaderEpoch int32
 }
 
 // Lane returns a lane's route, even if the lane is not known.
@@ -56,20 +66,53 @@ func (v *View) Lane(id format.LaneID) Route {
 	if int(id) < len(v.Lanes) {
 		return v.Lanes[id]
 	}
-	return Route{Epoch: format.NoEpoch}
+	return Route{Epoch: format.NoEpoch, Holdings: unknownHoldings}
 }
 
 // PlacedSlots is how much of the catalog each of the first so many lanes has committed.
 func (v *View) PlacedSlots(lanes int) int64 {
 	placed := int64(1<<63 - 1)
 	for id := range format.LaneID(lanes) {
-		placed = min(placed, v.Lane(id).CatalogSlots)
+		placed = min(placed, v.Lane(id).Holdings.CatalogSlots)
 	}
 	return placed
 }
 
+// Partition says where a partition was last said to be. A leader epoch is only ever one that an
+// owner has stated, because a client that has seen too high a one ignores the truth.
+func (v *View) Partition(p format.Partition) (Place, bool) {
+	place, known := v.places[p]
+	return place, known
+}
+
+// Coordinator is the owner of a shard's lane, or nil.
+func (v *View) Coordinator(shard format.Shard) *format.Member {
+	for _, route := range v.Lanes {
+		if route.Owner != nil && route.Holdings.Shards&(1<<shard) != 0 {
+			return route.Owner
+		}
+	}
+	return nil
+}
+
+// Delivered reports whether a lane has no release that is still to be adopted.
+func (v *View) Delivered(id format.LaneID) bool {
+	outgoing := v.Lane(id).Holdings.Moves.Outgoing
+	return outgoing == nil || v.Lane(outgoing.Lane).Holdings.Moves.HasAdopted(format.LaneSlot{Lane: id, At: outgoing.At})
+}
+
+// Arrival is where to read a committed release that a lane has yet to adopt, if there is one.
+func (v *View) Arrival(to format.LaneID) (from format.LaneSlot, due bool) {
+	for i, route := range v.Lanes {
+		if outgoing := route.Holdings.Moves.Outgoing; outgoing != nil && outgoing.Lane == to && !v.Delivered(format.LaneID(i)) {
+			return format.LaneSlot{Lane: format.LaneID(i), At: outgoing.At}, true
+		}
+	}
+	return from, false
+}
+
 func (c *Core) plan() *View {
-	v := &View{Self: c.stated(), Able: len(c.able())}
+	v := &View{Self: c.stated(), Able: len(c.able()), Open: c.balance.open, Spare: c.spareLanes(), places: c.places()}
 	c.planLanes(v)
 	for _, id := range sortedKeys(c.members) {
 		m := c.members[id]
@@ -84,6 +127,7 @@ func (c *Core) plan() *View {
 			v.Brokers = append(v.Brokers, m.Member)
 		}
 	}
+	c.planChanges(v)
 	if len(v.Brokers) == 0 {
 		v.Brokers = append(v.Brokers, v.Self)
 	}
@@ -100,12 +144,10 @@ func (c *Core) planLanes(v *View) {
 	watchingStranger := false
 	for i := range c.lanes {
 		r := &c.lanes[i]
-		route := Route{Epoch: r.Epoch, CatalogSlots: r.CatalogSlots, Duty: c.duty(r, heirs[r.Lane])}
+		route := Route{Epoch: r.Epoch, Holdings: r.Holdings, Duty: c.duty(r, heirs[r.Lane])}
 		owner := c.members[r.owner]
 		if c.claimed(r) && c.alive(owner) && owner.Condition == format.Ready && !r.Releasing {
-			route.Owner, r.ownedAt = owner.Member, c.now
-		} else if c.now-r.ownedAt < changeOfHands {
-			v.Changing = true
+			route.Owner = owner.Member
 		}
 		if route.Duty.Role == Watch && r.Epoch != format.NoEpoch {
 			c.raiseAlert()
@@ -116,6 +158,36 @@ func (c *Core) planLanes(v *View) {
 	if c.knock.wanted = watchingStranger; !watchingStranger {
 		c.knock = knock{}
 	}
+}
+
+func (c *Core) planChanges(v *View) {
+	for i, route := range v.Lanes {
+		r := &c.lanes[i]
+		idle := route.Holdings.Empty() && route.Holdings.CatalogSlots == v.CatalogSlots && route.Holdings.Moves.Outgoing == nil
+		if idle || route.Owner != nil && !r.Moving && v.Delivered(r.Lane) && route.Holdings.CatalogSlots == v.CatalogSlots {
+			r.settledAt = c.now
+		} else if c.now-r.settledAt < changeOfHands {
+			v.Changing = true
+		}
+	}
+}
+
+// places is shared between views until some lane's holdings change. Of two lanes that are said
+// to hold a partition, the one with the lower leader epoch has released it.
+func (c *Core) places() map[format.Partition]Place {
+	if !c.placesStale && c.view != nil {
+		return c.view.places
+	}
+	c.placesStale = false
+	places := map[format.Partition]Place{}
+	for _, r := range c.lanes {
+		for _, p := range r.Holdings.Partitions {
+			if other, known := places[p.Partition]; !known || other.LeaderEpoch < p.LeaderEpoch {
+				places[p.Partition] = Place{r.Lane, p.LeaderEpoch}
+			}
+		}
+	}
+	return places
 }
 
 // peersToDial are a few reachable members, picked by a hash that both ends share, those that a
@@ -135,8 +207,8 @@ func (c *Core) peersToDial(v *View) []*format.Member {
 			dial = append(dial, standby.Member)
 		}
 	}
-	if receiver := c.receiver(); receiver != nil {
-		dial = append(dial, receiver.Member)
+	if c.balance.receiver != nil {
+		dial = append(dial, c.balance.receiver.Member)
 	}
 	return dial
 }

@@ -22,6 +22,8 @@ type Checkpoint struct {
 	Shards       []ShardState
 	History      History
 	SweptTo      string
+	Moves        Moves
+	Departures   []Departure
 	Parts        int32
 	Producers    []ProducerTable
 }
@@ -31,8 +33,10 @@ type PartitionState struct {
 	Partition Partition
 	// Start is the first offset that can be read, and End the one after the last.
 	Start, End int64
-	// PlacedIn is the lane's epoch in which the partition was created.
+	// PlacedIn is the lane's epoch in which the partition was created, or NoEpoch if it has moved.
 	PlacedIn Epoch
+	// EpochShift is its leader epoch less the lane's epoch.
+	EpochShift int32
 	// Epochs says where the most recent leader epochs that have events began.
 	Epochs []EpochStart
 	// Runs are those that are not in a pack yet, in order and with no gaps.
@@ -99,6 +103,8 @@ func (c *Checkpoint) Encode() []byte {
 	EncodeList(e, c.Shards, (*Encoder).shardState)
 	e.History(c.History)
 	e.Text(c.SweptTo)
+	e.moves(c.Moves)
+	EncodeList(e, c.Departures, (*Encoder).departure)
 	e.Uint(uint64(c.Parts))
 	EncodeList(e, c.Producers, (*Encoder).producerTable)
 	return e.Object()
@@ -120,6 +126,8 @@ func DecodeCheckpoint(object []byte) (*Checkpoint, error) {
 		Shards:       DecodeList(d, (*Decoder).shardState),
 		History:      d.History(),
 		SweptTo:      d.Text(),
+		Moves:        d.moves(),
+		Departures:   DecodeList(d, (*Decoder).departure),
 		Parts:        d.Uint31(),
 		Producers:    DecodeList(d, (*Decoder).producerTable),
 	}
@@ -156,7 +164,8 @@ func (e *Encoder) partitionState(p PartitionState) {
 	e.Partition(p.Partition)
 	e.Uint(uint64(p.Start))
 	e.Uint(uint64(p.End))
-	e.Uint(uint64(p.PlacedIn))
+	e.Uint(uint64(p.PlacedIn - NoEpoch))
+	e.Int(int64(p.EpochShift))
 	EncodeList(e, p.Epochs, func(e *Encoder, s EpochStart) {
 		e.Uint(uint64(s.LeaderEpoch))
 		e.Uint(uint64(s.Offset))
@@ -166,12 +175,13 @@ func (e *Encoder) partitionState(p PartitionState) {
 
 func (d *Decoder) partitionState() PartitionState {
 	return PartitionState{
-		Partition: d.Partition(),
-		Start:     d.Uint62(),
-		End:       d.Uint62(),
-		PlacedIn:  d.Epoch(),
-		Epochs:    DecodeList(d, func(d *Decoder) EpochStart { return EpochStart{d.Uint31(), d.Uint62()} }),
-		Runs:      DecodeList(d, (*Decoder).storedRun),
+		Partition:  d.Partition(),
+		Start:      d.Uint62(),
+		End:        d.Uint62(),
+		PlacedIn:   d.Epoch() + NoEpoch,
+		EpochShift: int32(d.Int()),
+		Epochs:     DecodeList(d, func(d *Decoder) EpochStart { return EpochStart{d.Uint31(), d.Uint62()} }),
+		Runs:       DecodeList(d, (*Decoder).storedRun),
 	}
 }
 

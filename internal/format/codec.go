@@ -139,3 +139,16 @@ func DecodeList[T any](d *Decoder, decode func(*Decoder) T) []T {
 	}
 	return items
 }
+
+func encodeOptional[T any](e *Encoder, item *T, encode func(*Encoder, *T)) {
+	if e.Bool(item != nil); item != nil {
+		encode(e, item)
+	}
+}
+
+func decodeOptional[T any](d *Decoder, decode func(*Decoder) *T) *T {
+	if !d.Bool() {
+		return nil
+	}
+	return decode(d)
+}

@@ -74,14 +74,20 @@ type Member struct {
 	Warm   []LaneID
 }
 
+// maxLoad keeps sums of loads from overflowing.
+const maxLoad = 1 << 40
+
 // A Claim says that a node owns a lane.
 type Claim struct {
 	Lane      LaneID
 	Epoch     Epoch
 	Standby   NodeID
 	Releasing bool
-	// CatalogSlots is how much of the catalog the lane has committed.
-	CatalogSlots int64
+	// Load is roughly the lane's bytes a second. Steady says that it was measured with the
+	// present holdings, and Moving that some of them are about to leave.
+	Load           int64
+	Steady, Moving bool
+	Holdings       *Holdings
 }
 
 // A Heartbeat is a Member as it is kept in the store, for nodes that cannot hear it.
@@ -126,7 +132,10 @@ func (e *Encoder) Member(m *Member) {
 		e.Uint(uint64(c.Epoch))
 		e.Node(c.Standby)
 		e.Bool(c.Releasing)
-		e.Uint(uint64(c.CatalogSlots))
+		e.Uint(uint64(c.Load))
+		e.Bool(c.Steady)
+		e.Bool(c.Moving)
+		e.holdings(c.Holdings)
 	})
 	EncodeList(e, m.Warm, (*Encoder).Lane)
 }
@@ -144,7 +153,7 @@ func (d *Decoder) Member() *Member {
 		Hears:        DecodeList(d, (*Decoder).Node),
 		CatalogSlots: d.Uint62(),
 		Claims: DecodeList(d, func(d *Decoder) Claim {
-			return Claim{d.Lane(), d.Epoch(), d.Node(), d.Bool(), d.Uint62()}
+			return Claim{d.Lane(), d.Epoch(), d.Node(), d.Bool(), int64(d.UintUpTo(maxLoad)), d.Bool(), d.Bool(), d.holdings()}
 		}),
 		Warm: DecodeList(d, (*Decoder).Lane),
 	}

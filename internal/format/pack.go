@@ -133,7 +133,8 @@ func (d *Decoder) chunkAfter(before Ref) Ref {
 	return chunk
 }
 
-// Upkeep is the records in a segment that move events into packs, and give them up.
+// Upkeep is the records in a segment that move events into packs and give them up, and that move
+// partitions and shards between lanes.
 type Upkeep struct {
 	Packs []PackNotice
 	Trims []Trim
@@ -141,6 +142,13 @@ type Upkeep struct {
 	// large lane takes hours, and would never end if each owner began again.
 	Swept   bool
 	SweptTo string
+
+	// The rest are for moves, and take effect in this order. LetGo releases the roots of departed
+	// partitions, and Finished names the outgoing release, once that has been adopted.
+	LetGo     []Trim
+	Finished  *LaneSlot
+	Release   *Release
+	Adoptions []Adoption
 }
 
 func (e *Encoder) upkeep(u Upkeep) {
@@ -148,10 +156,23 @@ func (e *Encoder) upkeep(u Upkeep) {
 	EncodeList(e, u.Trims, (*Encoder).Trim)
 	e.Bool(u.Swept)
 	e.Text(u.SweptTo)
+	EncodeList(e, u.LetGo, (*Encoder).Trim)
+	encodeOptional(e, u.Finished, (*Encoder).laneSlot)
+	encodeOptional(e, u.Release, (*Encoder).release)
+	EncodeList(e, u.Adoptions, (*Encoder).adoption)
 }
 
 func (d *Decoder) upkeep() Upkeep {
-	return Upkeep{DecodeList(d, (*Decoder).PackNotice), DecodeList(d, (*Decoder).Trim), d.Bool(), d.Text()}
+	return Upkeep{
+		Packs:     DecodeList(d, (*Decoder).PackNotice),
+		Trims:     DecodeList(d, (*Decoder).Trim),
+		Swept:     d.Bool(),
+		SweptTo:   d.Text(),
+		LetGo:     DecodeList(d, (*Decoder).Trim),
+		Finished:  decodeOptional(d, (*Decoder).laneSlot),
+		Release:   decodeOptional(d, (*Decoder).release),
+		Adoptions: DecodeList(d, (*Decoder).adoption),
+	}
 }
 
 // A PackNotice commits a pack that is already in the store.

@@ -68,7 +68,7 @@ func (o *Owner) Throttle(on bool) {
 
 // cursor returns nil if the partition takes no appends here.
 func (o *Owner) cursor(p format.Partition) *cursor {
-	if o.phase != owning || o.dropped[p.Topic] {
+	if o.phase != owning || o.dropped[p.Topic] || o.frozen[p] {
 		return nil
 	}
 	c := o.cursors[p]

@@ -69,7 +69,7 @@ func WriteCheckpoint(ctx context.Context, client store.Client, lock sync.Locker,
 func (s *State) checkpoint() *format.Checkpoint {
 	c := &format.Checkpoint{
 		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.nonce, ClockMillis: s.clockMillis, CatalogSlots: s.CatalogSlots,
-		History: s.history.Save(), SweptTo: s.sweptTo,
+		History: s.history.Save(), SweptTo: s.sweptTo, Moves: s.moves, Departures: s.Departures(),
 	}
 	for _, p := range s.order {
 		c.Partitions = append(c.Partitions, s.partitions[p].PartitionState)
@@ -166,7 +166,10 @@ func restore(c *format.Checkpoint) *State {
 		s.partitions[p.Partition] = &partition{PartitionState: p}
 		s.unpackedBytes += bytesOf(p.Runs)
 	}
-	s.history, s.sweptTo = archive.Restore(c.History), c.SweptTo
+	s.history, s.sweptTo, s.moves = archive.Restore(c.History), c.SweptTo, c.Moves
+	for _, d := range c.Departures {
+		s.departed[d.Partition] = d.To
+	}
 	s.sortPartitions()
 	for _, shard := range c.Shards {
 		s.shards[shard.Shard] = shard.Records

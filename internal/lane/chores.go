@@ -32,6 +32,8 @@ type Host struct {
 	Lock  sync.Locker
 	// Commit waits for [Owner.Keep].
 	Commit func(context.Context, format.Upkeep) error
+	// Freeze waits for [Owner.Freeze].
+	Freeze func(context.Context, Cargo) error
 	// Body returns a committed segment's body if it is in memory, and Loaded puts one there.
 	Body   func(format.Position) []byte
 	Loaded func(format.Position, []byte)
@@ -41,9 +43,9 @@ type Host struct {
 // fail or stop for good at any step, and none has a clock: when to run them is up to the host.
 // They are in three groups, which may run side by side, each doing one thing at a time:
 //
-//	Pack, Merge          write packs
-//	Checkpoint, Collect  retire segments
-//	Expire, Sweep        retire packs, and whatever crashes and zombies have left behind
+//	Pack, Merge, Release  write packs
+//	Checkpoint, Collect   retire segments
+//	Expire, LetGo, Sweep  retire packs, and whatever crashes and zombies have left behind
 //
 // Whatever changes the lane is committed like an append, so a zombie's chores are fenced. Whatever
 // is deleted is dead in a committed state, and so in every later one.
@@ -77,6 +79,7 @@ func NewChores(host Host) *Chores {
 type snapshot struct {
 	partitions []format.PartitionState
 	history    *archive.History
+	departed   []format.Departure
 	retentions map[format.TopicID]archive.Retention
 }
 
@@ -88,7 +91,7 @@ func (c *Chores) inspect(f func(*State)) {
 
 func (c *Chores) snapshot() (s snapshot) {
 	c.inspect(func(state *State) {
-		s.history = state.history.Snapshot()
+		s.history, s.departed = state.history.Snapshot(), state.Departures()
 		for _, p := range state.order {
 			s.partitions = append(s.partitions, state.partitions[p].PartitionState)
 		}
@@ -110,7 +113,15 @@ type unpackedRun struct {
 
 // Pack moves the oldest runs, up to about maxBytes, into packs of about packBytes.
 func (c *Chores) Pack(ctx context.Context, packBytes, maxBytes int64) (packs int, err error) {
-	s := c.snapshot()
+	notices, err := c.writePacks(ctx, c.snapshot(), packBytes, maxBytes)
+	if err != nil || len(notices) == 0 {
+		return 0, err
+	}
+	return len(notices), c.host.Commit(ctx, format.Upkeep{Packs: notices})
+}
+
+// writePacks stores the oldest runs of the snapshot's partitions, and returns the notices to commit.
+func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes int64) ([]format.PackNotice, error) {
 	bySegment := map[format.Position][]unpackedRun{}
 	for _, p := range s.partitions {
 		for i := range p.Runs {
@@ -128,7 +139,7 @@ func (c *Chores) Pack(ctx context.Context, packBytes, maxBytes int64) (packs int
 	}
 	bodies, err := c.bodies(ctx, segments)
 	if err != nil || len(segments) == 0 {
-		return 0, err
+		return nil, err
 	}
 	var runs []archive.Run
 	for i, at := range segments {
@@ -136,11 +147,7 @@ func (c *Chores) Pack(ctx context.Context, packBytes, maxBytes int64) (packs int
 			runs = append(runs, archive.Run{Partition: run.partition, Batches: batchesIn(bodies[i], run.StoredRun)})
 		}
 	}
-	notices, err := c.packer.Pack(ctx, s.history, runs, s.retention, packBytes)
-	if err != nil {
-		return 0, err
-	}
-	return len(notices), c.host.Commit(ctx, format.Upkeep{Packs: notices})
+	return c.packer.Pack(ctx, s.history, runs, s.retention, packBytes)
 }
 
 // bodies reads back those that are not in memory, which an earlier owner wrote.
@@ -169,6 +176,9 @@ func (c *Chores) bodies(ctx context.Context, segments []format.Position) ([][]by
 func (c *Chores) Merge(ctx context.Context) (deleted int, err error) {
 	for {
 		s := c.snapshot()
+		for _, p := range s.departed {
+			s.history.Drop(p.Partition)
+		}
 		notice, sources, err := c.packer.Merge(ctx, s.history, s.retention)
 		if err != nil || len(sources) == 0 {
 			return deleted, err

@@ -70,7 +70,12 @@ func (c *Chores) Collect(ctx context.Context) (deleted int, err error) {
 
 // horizon is the first slot that is still needed, given the older checkpoint.
 func (c *Chores) horizon(older format.Position) (horizon format.Position) {
-	c.inspect(func(s *State) { horizon = s.OldestUnpacked() })
+	c.inspect(func(s *State) {
+		horizon = s.OldestUnpacked()
+		if release := s.moves.Outgoing; release != nil && release.At.Before(horizon) {
+			horizon = release.At // which its destination has yet to read
+		}
+	})
 	if older.Before(horizon) {
 		return older
 	}

@@ -65,7 +65,7 @@ func (d *draft) assemble(state *State) (*format.Segment, []byte) {
 	sequences := make([]format.Sequence, 0, len(d.waiters))
 	for _, c := range d.cursors {
 		run := format.Run{Partition: c.committed.Partition, Base: c.drafted[0].Offset, MaxTimestamp: c.drafted[0].Batch.MaxTimestamp()}
-		from, firstSequence, leaderEpoch := len(body), len(sequences), state.LeaderEpoch(run.Partition)
+		from, firstSequence, leaderEpoch := len(body), len(sequences), int32(d.at.Epoch)+c.committed.EpochShift
 		for _, a := range c.drafted {
 			body = append(body, a.Batch...)
 			batch.Batch(body[len(body)-len(a.Batch):]).Place(a.Offset, leaderEpoch)

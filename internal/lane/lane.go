@@ -42,6 +42,9 @@ type Lane struct {
 	began    time.Time
 	// packDue and topicDropped wake the chores.
 	packDue, topicDropped chan struct{}
+	chores                *Chores
+	// packing has room for one: the chores that write packs take turns.
+	packing chan struct{}
 
 	mu       sync.RWMutex
 	owner    *Owner
@@ -58,6 +61,7 @@ func New(config Config, state *State, observer Observer) *Lane {
 	l.config.Logger = config.Logger.With("lane", l.ID, "epoch", l.Epoch)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.packDue, l.topicDropped = make(chan struct{}, 1), make(chan struct{}, 1)
+	l.packing = make(chan struct{}, 1)
 	l.owner = NewOwner(state, config.Limits, 0)
 	l.timer = time.AfterFunc(Never, func() { l.step(func(*Owner) { l.deadline = Never }) })
 	return l
@@ -91,9 +95,31 @@ func (l *Lane) Write(records []format.GroupRecord, done func(error)) {
 	l.step(func(o *Owner) { o.Write(records, done) })
 }
 
-// Confirm is [Owner.Confirm], for a shard.
-func (l *Lane) Confirm(_ format.Shard, done func(error)) {
-	l.step(func(o *Owner) { o.Confirm(done) })
+// Confirm is [Owner.ConfirmShard].
+func (l *Lane) Confirm(shard format.Shard, done func(error)) {
+	l.step(func(o *Owner) { o.ConfirmShard(shard, done) })
+}
+
+// Send is [Chores.Release], in its turn. It calls starting when that has come.
+func (l *Lane) Send(to format.LaneID, cargo Cargo, starting func()) (rest Cargo, err error) {
+	l.packing <- struct{}{}
+	defer func() { <-l.packing }()
+	starting()
+	return l.chores.Release(l.ctx, to, cargo)
+}
+
+// Adopt commits the adoption of a committed release.
+func (l *Lane) Adopt(from format.LaneSlot, catalog func() Catalog) error {
+	adoption, err := ReadRelease(l.ctx, l.config.Store, from, l.ID)
+	if err != nil {
+		return err
+	}
+	return l.await(l.ctx, func(o *Owner, done func(error)) { o.Adopt(adoption, catalog(), done) })
+}
+
+// Finish commits that the lane's outgoing release has been adopted.
+func (l *Lane) Finish(outgoing format.LaneSlot) error {
+	return l.commit(l.ctx, format.Upkeep{Finished: &outgoing})
 }
 
 // Place brings the lane up to date with the catalog, given what its slots from some point on mean.
@@ -186,7 +212,7 @@ func (l *Lane) deliver(effects Effects) {
 	readable := false
 	for _, c := range effects.Commits {
 		l.observer.Committed(l, c)
-		readable = readable || len(c.Segment.Runs)+len(c.Segment.Placement.Dropped) > 0
+		readable = readable || len(c.Segment.Runs) > 0 || c.Holdings != nil
 	}
 	if effects.End != nil {
 		l.cancel()

@@ -54,6 +54,10 @@ func (l *Lane) DeleteRecords(ctx context.Context, deletions []*Deletion) {
 		failure = l.commit(ctx, upkeep)
 	}
 	for _, d := range deletions {
+		// A trim has no effect on a partition that is moving.
+		if p, err := l.partition(d.Partition, AnyLeaderEpoch); d.Err == nil && (err != nil || p.Start < d.Start) {
+			d.Err = ErrNotOwner
+		}
 		d.Err = cmp.Or(failure, d.Err)
 	}
 }

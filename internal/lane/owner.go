@@ -34,6 +34,8 @@ const (
 	pulseInterval = 100 * time.Millisecond
 	// idleProbeInterval is how often an idle owner looks for a seal in its next slot.
 	idleProbeInterval = time.Second
+	// A lane that holds nothing, as many do after a cluster has shrunk, keeps no client waiting.
+	EmptyPulseInterval, emptyProbeInterval = time.Second, 10 * time.Second
 	// maxClockStep is the most that one segment advances the lane's clock, so that neither a
 	// pause nor a jump of this node's clock can make producers look idle.
 	maxClockStep = 10 * time.Second
@@ -60,6 +62,9 @@ type Owner struct {
 	// packed are runs that packs have replaced in the state. Live readers are served from them
 	// for as long as their segments are in memory.
 	packed map[format.Partition][]format.StoredRun
+	// frozen and frozenShards are about to be released.
+	frozen       map[format.Partition]bool
+	frozenShards []format.Shard
 	// parked are the appends that came while throttled, in order.
 	parked    []*Append
 	throttled bool
@@ -113,6 +118,8 @@ type Request struct {
 type Commit struct {
 	Segment    *format.Segment
 	Head, Body []byte
+	// Holdings is nil unless the segment has changed them.
+	Holdings *format.Holdings
 }
 
 // An End says how an epoch ended.
@@ -174,7 +181,7 @@ func (o *Owner) Pulse(on bool) { o.pulsing = on }
 
 // Write commits records of one shard, all or none.
 func (o *Owner) Write(records []format.GroupRecord, done func(error)) {
-	if len(records) > 0 && o.state.shards[records[0].Shard] == nil || o.phase != owning {
+	if len(records) > 0 && !o.holdsShard(records[0].Shard) || o.phase != owning {
 		o.answer(Outcome{done: done, err: ErrNotOwner})
 		return
 	}
@@ -191,6 +198,15 @@ func (o *Owner) Confirm(done func(error)) {
 		return
 	}
 	o.draft.wait(Outcome{done: done})
+}
+
+// ConfirmShard is Confirm, for a shard that may have been frozen or released.
+func (o *Owner) ConfirmShard(shard format.Shard, done func(error)) {
+	if !o.holdsShard(shard) {
+		o.answer(Outcome{done: done, err: ErrNotOwner})
+		return
+	}
+	o.Confirm(done)
 }
 
 // CatalogSlots is how far the catalog has been placed, including what is not yet committed.
@@ -247,6 +263,8 @@ func (o *Owner) nextCut() time.Duration {
 		return o.lastCut
 	case o.draft.changesLane():
 		return o.lastCut + o.limits.FlushInterval
+	case o.pulsing && o.state.empty():
+		return o.lastCut + EmptyPulseInterval
 	case o.pulsing:
 		return o.lastCut + max(pulseInterval, o.limits.FlushInterval)
 	}
@@ -261,6 +279,8 @@ func (o *Owner) nextProbe() time.Duration {
 		return Never
 	case o.draft.probed < o.draft.arrived:
 		return o.lastProbe + o.limits.FlushInterval
+	case o.state.empty():
+		return max(o.lastCut, o.lastProbe) + emptyProbeInterval
 	}
 	return max(o.lastCut, o.lastProbe) + idleProbeInterval
 }
@@ -343,7 +363,14 @@ func (o *Owner) commit(f *flight) {
 		panic(fmt.Sprintf("lane %d: own segment %v does not fold: %v", o.state.Lane, f.at, err))
 	}
 	o.retireCursors(f.segment)
-	o.effects.Commits = append(o.effects.Commits, Commit{Segment: f.segment, Head: f.head, Body: f.body})
+	if release := f.segment.Upkeep.Release; release != nil {
+		o.forgetReleased(release)
+	}
+	commit := Commit{Segment: f.segment, Head: f.head, Body: f.body}
+	if changesHoldings(f.segment) {
+		commit.Holdings = o.state.Holdings()
+	}
+	o.effects.Commits = append(o.effects.Commits, commit)
 	o.effects.Outcomes = append(o.effects.Outcomes, f.waiters...)
 }
 

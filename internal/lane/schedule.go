@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// checkpointInterval bounds how many slots a node must read to open a lane that it was not following.
 	checkpointInterval = 10 * time.Second
 	expiryInterval     = 5 * time.Second
+	// letGoInterval is how often a lane asks after the partitions that have left it.
+	letGoInterval = 30 * time.Second
 	// Sweeps come soon after a takeover or the loss of a topic, and then ever more rarely.
 	minSweepInterval, maxSweepInterval = 15 * time.Second, time.Hour
 	// packLookInterval is how often a lane is looked at that has not asked to be packed, and so
@@ -32,9 +35,13 @@ func (l *Lane) startChores() {
 	chores := NewChores(Host{
 		Index: l.config.Cold.Index(), Topics: l.config.Topics,
 		State: l.owner.State(), Lock: l.mu.RLocker(), Commit: l.commit,
+		Freeze: func(ctx context.Context, cargo Cargo) error {
+			return l.await(ctx, func(o *Owner, done func(error)) { o.Freeze(cargo, done) })
+		},
 		Body:   func(at format.Position) []byte { return tail.body(segmentID{l.ID, at}) },
 		Loaded: func(at format.Position, body []byte) { tail.keep(segmentID{l.ID, at}, body) },
 	})
+	l.chores = chores
 	go l.writePacks(chores)
 	go l.retireSegments(chores)
 	go l.retirePacks(chores)
@@ -56,16 +63,26 @@ func (l *Lane) writePacks(chores *Chores) {
 		if began.Before(due) && !tail.wantsPack(unpackedBytes) {
 			continue
 		}
-		packs, err := chores.Pack(l.ctx, tail.packBytes(), tail.maxBytes*2/3)
-		if l.report("pack", 0, err); err != nil {
+		if l.packAndMerge(chores) {
+			due = began.Add(maxUnpackedAge)
+		} else {
 			l.sleep(packLookInterval, nil)
-			continue
 		}
-		due = began.Add(maxUnpackedAge)
-		l.config.Metrics.packs.Add(float64(packs))
-		deleted, err := chores.Merge(l.ctx)
-		l.report("merge", deleted, err)
 	}
+}
+
+func (l *Lane) packAndMerge(chores *Chores) (packed bool) {
+	l.packing <- struct{}{}
+	defer func() { <-l.packing }()
+	tail := l.config.Tail
+	packs, err := chores.Pack(l.ctx, tail.packBytes(), tail.maxBytes*2/3)
+	if l.report("pack", 0, err); err != nil {
+		return false
+	}
+	l.config.Metrics.packs.Add(float64(packs))
+	deleted, err := chores.Merge(l.ctx)
+	l.report("merge", deleted, err)
+	return true
 }
 
 func (l *Lane) retireSegments(chores *Chores) {
@@ -78,10 +95,16 @@ func (l *Lane) retireSegments(chores *Chores) {
 
 func (l *Lane) retirePacks(chores *Chores) {
 	sweepInterval, sweepDue := minSweepInterval, time.Now().Add(minSweepInterval)
+	letGoDue := time.Now().Add(letGoInterval)
 	for busy := false; l.ctx.Err() == nil && (busy || l.sleep(expiryInterval, nil)); {
 		deleted, err := chores.Expire(l.ctx)
 		l.report("expire", deleted, err)
 		busy = deleted > 1 && err == nil
+		if time.Now().After(letGoDue) {
+			deleted, err := chores.LetGo(l.ctx)
+			l.report("let-go", deleted, err)
+			letGoDue = time.Now().Add(letGoInterval)
+		}
 		select {
 		case <-l.topicDropped:
 			sweepInterval, sweepDue = minSweepInterval, time.Now()

@@ -45,6 +45,9 @@ type State struct {
 	history       archive.History
 	unpackedBytes int64
 	sweptTo       string
+
+	moves    format.Moves
+	departed map[format.Partition]format.LaneID
 }
 
 type partition struct {
@@ -59,6 +62,7 @@ func NewState(lane format.LaneID) *State {
 		Next:       format.Position{Epoch: format.NoEpoch},
 		partitions: map[format.Partition]*partition{},
 		shards:     map[format.Shard]map[string][]byte{},
+		departed:   map[format.Partition]format.LaneID{},
 	}
 }
 
@@ -79,8 +83,11 @@ func (s *State) Shards() []format.Shard { return slices.Sorted(maps.Keys(s.shard
 // Records returns a copy of a shard's records.
 func (s *State) Records(shard format.Shard) map[string][]byte { return maps.Clone(s.shards[shard]) }
 
-// LeaderEpoch is what Kafka's protocol calls the current term of a partition's owner.
-func (s *State) LeaderEpoch(format.Partition) int32 { return int32(s.Next.Epoch) }
+// LeaderEpoch is what Kafka's protocol calls the current term of a partition's owner. It rises
+// with every takeover and every move. The partition must be on the lane.
+func (s *State) LeaderEpoch(p format.Partition) int32 {
+	return int32(s.Next.Epoch) + s.partitions[p].EpochShift
+}
 
 // Open starts the next epoch. Every segment before its closing seal must have been applied.
 func (s *State) Open(o format.Open) error {
@@ -111,6 +118,9 @@ func (s *State) Apply(segment *format.Segment) error {
 		}
 	}
 	if err := s.applyUpkeep(segment.Upkeep); err != nil {
+		return err
+	}
+	if err := s.applyMoves(segment.Upkeep); err != nil {
 		return err
 	}
 	if err := s.place(segment.Placement); err != nil {
@@ -181,6 +191,12 @@ func (s *State) place(placement format.Placement) error {
 			s.dropRuns(p, p.End)
 			s.history.Drop(name)
 			delete(s.partitions, name)
+		}
+	}
+	for name := range s.departed {
+		if slices.Contains(placement.Dropped, name.Topic) {
+			s.history.Drop(name)
+			delete(s.departed, name)
 		}
 	}
 	s.sortPartitions()

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -95,7 +96,14 @@ func (o *Owner) Keep(u format.Upkeep, done func(error)) {
 		o.draft.upkeep = &format.Upkeep{}
 	}
 	draft := o.draft.upkeep
-	draft.Packs, draft.Trims = append(draft.Packs, u.Packs...), append(draft.Trims, u.Trims...)
+	draft.Packs = append(draft.Packs, u.Packs...)
+	for _, trim := range u.Trims {
+		if !o.frozen[trim.Partition] { // or its release would carry a start that is out of date
+			draft.Trims = append(draft.Trims, trim)
+		}
+	}
+	draft.LetGo, draft.Adoptions = append(draft.LetGo, u.LetGo...), append(draft.Adoptions, u.Adoptions...)
+	draft.Finished, draft.Release = cmp.Or(u.Finished, draft.Finished), cmp.Or(u.Release, draft.Release)
 	if u.Swept {
 		draft.Swept, draft.SweptTo = true, u.SweptTo
 	}

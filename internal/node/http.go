@@ -48,6 +48,7 @@ func (n *Node) readyz(w http.ResponseWriter, _ *http.Request) {
 
 type metrics struct {
 	takeovers *prometheus.CounterVec
+	moves     prometheus.Counter
 }
 
 func newMetrics(n *Node) (*prometheus.Registry, metrics) {
@@ -66,6 +67,7 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
 	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Members) })
 	return registry, metrics{
+		moves: factory.NewCounter(prometheus.CounterOpts{Name: "driftlog_moved_partitions_total", Help: "Partitions that this node has released to other lanes."}),
 		takeovers: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "driftlog_takeovers_total",
 			Help: "Lanes taken over, by this node's role at the time: watch if the owner was lost, follow or take if it gave the lane up.",

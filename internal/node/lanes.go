@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"maps"
 	"sync"
 	"time"
 
@@ -16,7 +15,7 @@ const (
 	maxQueuedOffers = 256
 	// stepTimeout bounds one catch-up or takeover, so that a duty that has changed is noticed.
 	stepTimeout = time.Minute
-	// failureDelay is the pause after a lane could not be followed, as when an object is damaged.
+	// failureDelay is the pause after a lane could not be followed or moved, as when an object is damaged.
 	failureDelay = time.Second
 )
 
@@ -114,93 +113,7 @@ func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, d
 	})
 	if err != nil && ctx.Err() == nil {
 		n.logger.Error("cannot follow a lane", "lane", id, "err", err)
-		select {
-		case <-time.After(failureDelay):
-		case <-ctx.Done():
-		}
+		sleep(ctx, failureDelay)
 	}
 	return nil, again
-}
-
-// own serves a lane for one epoch, and passes on to it what the cluster wants.
-func (n *Node) own(ctx context.Context, state *lane.State) {
-	term := &term{node: n, over: make(chan struct{})}
-	catalogSlots := state.CatalogSlots
-	l := lane.New(n.lanes, state, term)
-	term.openShards(l, state.Shards())
-	n.setOwned(l.ID, l)
-	n.cluster.Update(func(c *cluster.Core) { c.Own(l.ID, l.Epoch, catalogSlots) })
-	l.Place(n.catalog.Snapshot().Placement)
-	l.Start()
-	defer context.AfterFunc(ctx, l.Abandon)()
-
-	for pulsing := false; ; {
-		changed := n.cluster.Changed.Next()
-		view := n.cluster.View()
-		if view.Alert != pulsing {
-			pulsing = view.Alert
-			l.Pulse(pulsing)
-		}
-		switch view.Lane(l.ID).Duty.Role {
-		case cluster.Release:
-			l.Release()
-		case cluster.Abandon:
-			l.Abandon()
-		}
-		select {
-		case <-changed:
-		case <-term.over:
-			return
-		}
-	}
-}
-
-// setOwned adds a lane, or with nil removes it.
-func (n *Node) setOwned(id format.LaneID, l *lane.Lane) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	owned := maps.Clone(*n.owned.Load())
-	if owned[id] = l; l == nil {
-		delete(owned, id)
-	}
-	n.owned.Store(&owned)
-}
-
-// A term is this node's side of one epoch. It implements [lane.Observer].
-type term struct {
-	node   *Node
-	shards []format.Shard
-	over   chan struct{}
-}
-
-func (t *term) Committed(l *lane.Lane, c lane.Commit) {
-	t.node.cluster.Offer(l.ID, c.Head)
-	if placement := c.Segment.Placement; placement.CatalogSlots > 0 {
-		t.openShards(l, placement.Shards)
-		t.node.cluster.Update(func(c *cluster.Core) { c.Placed(l.ID, placement.CatalogSlots) })
-	}
-}
-
-func (t *term) Ended(l *lane.Lane, end lane.End) {
-	if end.Seal != nil {
-		t.node.cluster.Offer(l.ID, end.Seal)
-		t.node.logger.Info("lane released", "lane", l.ID, "epoch", l.Epoch)
-	} else {
-		t.node.logger.Warn("lane lost", "lane", l.ID, "epoch", l.Epoch)
-	}
-	t.node.setOwned(l.ID, nil)
-	t.node.cluster.Update(func(c *cluster.Core) { c.Disown(l.ID) })
-	for _, shard := range t.shards {
-		t.node.groups.Close(shard)
-	}
-	close(t.over)
-}
-
-func (t *term) openShards(l *lane.Lane, shards []format.Shard) {
-	for _, shard := range shards {
-		var records map[string][]byte
-		l.Inspect(func(s *lane.State) { records = s.Records(shard) })
-		t.node.groups.Open(shard, records, l)
-	}
-	t.shards = append(t.shards, shards...)
 }

@@ -12,8 +12,8 @@ func (n *Node) NewProducerID(ctx context.Context) (int64, error) { return n.prod
 
 // laneOf returns nil unless this node owns the partition's lane.
 func (n *Node) laneOf(p format.Partition) *lane.Lane {
-	if id, placed := n.catalog.Snapshot().FirstLane(p); placed {
-		return (*n.owned.Load())[id]
+	if place, known := n.cluster.View().Partition(p); known {
+		return (*n.owned.Load())[place.Lane]
 	}
 	return nil
 }

@@ -112,16 +112,13 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 		if attempt%attemptsPerWarning == 0 {
 			n.logger.Warn("waiting for the store; if this lasts, check --store and --s3-endpoint", "err", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(proofRetryDelay):
-		}
+		sleep(ctx, proofRetryDelay)
 	}
 }
 
 // assemble reads what a node must know before it answers anyone, and makes its parts.
 func (n *Node) assemble(ctx context.Context) error {
-	n.catalog = catalog.New(n.store, n.ableNodes, n.placeOnLanes)
+	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
 	n.producerIDs = catalog.NewProducerIDs(n.store)
 	n.lanes = n.laneConfig(ctx)
 	n.groups = group.NewCoordinator(group.Config{Topics: n, StoreTime: n.store.Time, Logger: n.logger})
@@ -171,7 +168,7 @@ func (n *Node) serve(stop context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	for _, task := range []func(context.Context){n.cluster.Run, n.groups.Run, n.followCatalog, n.tendLanes, n.logChanges} {
+	for _, task := range []func(context.Context){n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges} {
 		tasks.Go(func() { task(ctx) })
 	}
 	n.await(stop, func(v *cluster.View) bool { return v.Self.Condition != format.Starting })
@@ -228,7 +225,10 @@ func (n *Node) await(ctx context.Context, satisfied func(*cluster.View) bool) bo
 
 func (n *Node) now() time.Duration { return time.Since(n.began) }
 
-func (n *Node) ableNodes() int { return n.cluster.View().Able }
+func (n *Node) layout() catalog.Layout {
+	view := n.cluster.View()
+	return catalog.Layout{Nodes: view.Able, Spare: view.Spare}
+}
 
 func (n *Node) local() cluster.Local {
 	if n.asked.Swap(false) {

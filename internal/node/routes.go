@@ -29,12 +29,15 @@ func (n *Node) Brokers() []kafka.Broker {
 }
 
 func (n *Node) Leader(p format.Partition) (kafka.Broker, int32, bool) {
-	id, placed := n.catalog.Snapshot().FirstLane(p)
-	route := n.cluster.View().Lane(id)
-	if !placed || route.Owner == nil {
-		return kafka.Broker{}, int32(route.Epoch), false
+	view := n.cluster.View()
+	place, known := view.Partition(p)
+	if !known {
+		return kafka.Broker{}, -1, false
 	}
-	return broker(route.Owner), int32(route.Epoch), true
+	if owner := view.Lane(place.Lane).Owner; owner != nil {
+		return broker(owner), place.LeaderEpoch, true
+	}
+	return kafka.Broker{}, place.LeaderEpoch, false
 }
 
 func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, bool) {
@@ -42,8 +45,7 @@ func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, boo
 	if n.catalog.Snapshot().Slots() == 0 && n.change(ctx, nil, false) != nil {
 		return kafka.Broker{}, false
 	}
-	id, placed := n.catalog.Snapshot().FirstLaneOfShard(format.ShardOf(group))
-	if owner := n.cluster.View().Lane(id).Owner; placed && owner != nil {
+	if owner := n.cluster.View().Coordinator(format.ShardOf(group)); owner != nil {
 		return broker(owner), true
 	}
 	return kafka.Broker{}, false

@@ -101,6 +101,16 @@ func (n *Node) followCatalog(ctx context.Context) {
 	}
 }
 
+// openLanes adds a lane whenever this node has none and the cluster has none to spare.
+func (n *Node) openLanes(ctx context.Context) {
+	for n.await(ctx, func(v *cluster.View) bool { return v.Open }) {
+		if err := n.catalog.Change(ctx, nil); err != nil && ctx.Err() == nil {
+			n.logger.Warn("cannot open a lane", "err", err)
+		}
+		sleep(ctx, failureDelay)
+	}
+}
+
 func (n *Node) placeOnLanes() {
 	for _, l := range *n.owned.Load() {
 		l.Place(n.catalog.Snapshot().Placement)

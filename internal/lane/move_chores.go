@@ -1,0 +1,159 @@
+package lane
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// maxParcelProducers keeps a release's header to about 12 MB.
+const maxParcelProducers = 1 << 19
+
+// ErrMoveUnfinished means that the lane's last release has not been adopted yet.
+var ErrMoveUnfinished = errors.New("the lane's last move is not finished")
+
+// Release sends another lane as much of the cargo as one record can carry, and returns the rest.
+// It writes a pack, so it belongs with Pack and Merge.
+func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo Cargo) (rest Cargo, err error) {
+	var unfinished bool
+	c.inspect(func(s *State) {
+		unfinished = s.moves.Outgoing != nil
+		cargo, rest = s.firstParcel(cargo)
+	})
+	switch {
+	case unfinished:
+		return rest, ErrMoveUnfinished
+	case cargo.Empty() || to == c.lane:
+		return Cargo{}, nil
+	}
+	if err := c.host.Freeze(ctx, cargo); err != nil {
+		return rest, err
+	}
+	upkeep, err := c.wrap(ctx, to, cargo)
+	if err != nil {
+		return rest, errors.Join(err, c.host.Freeze(ctx, Cargo{}))
+	}
+	return rest, c.host.Commit(ctx, upkeep)
+}
+
+// firstParcel leaves out what is not on the lane.
+func (s *State) firstParcel(cargo Cargo) (first, rest Cargo) {
+	producers := 0
+	for _, name := range cargo.Partitions {
+		p := s.partitions[name]
+		if p == nil {
+			continue
+		}
+		if producers += len(p.producers.entries); producers > maxParcelProducers && len(first.Partitions) > 0 {
+			rest.Partitions = append(rest.Partitions, name)
+		} else {
+			first.Partitions = append(first.Partitions, name)
+		}
+	}
+	first.Shards = slices.DeleteFunc(slices.Clone(cargo.Shards), func(shard format.Shard) bool { return s.shards[shard] == nil })
+	return first, rest
+}
+
+// wrap packs a frozen cargo's runs, and returns the packs' notices with the release that follows them.
+func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo Cargo) (format.Upkeep, error) {
+	s := c.snapshot()
+	s.partitions = slices.DeleteFunc(s.partitions, func(p format.PartitionState) bool { return !slices.Contains(cargo.Partitions, p.Partition) })
+	notices, err := c.writePacks(ctx, s, archive.PackBytes, 1<<62)
+	if err != nil {
+		return format.Upkeep{}, err
+	}
+	for _, notice := range notices {
+		s.history.AddPack(notice, func(format.Partition) bool { return true })
+	}
+	release := &format.Release{To: to}
+	for _, p := range s.partitions {
+		p.Runs = nil
+		c.inspect(func(state *State) {
+			if held := state.partitions[p.Partition]; held != nil {
+				release.Parcel.Partitions = append(release.Parcel.Partitions, format.MovedPartition{
+					State: p, LeaderEpoch: state.LeaderEpoch(p.Partition),
+					Root: s.history.Root(p.Partition), Producers: held.producers.snapshot(p.Partition),
+				})
+			}
+		})
+	}
+	for _, shard := range cargo.Shards {
+		c.inspect(func(state *State) {
+			release.Parcel.Shards = append(release.Parcel.Shards, format.ShardState{Shard: shard, Records: state.Records(shard)})
+		})
+	}
+	return format.Upkeep{Packs: notices, Release: release}, nil
+}
+
+// ReadRelease returns what a lane must adopt, given where another lane has committed a release to it.
+// Only the source's committed state may name that slot: one past a closing seal can hold anything.
+func ReadRelease(ctx context.Context, client store.Client, from format.LaneSlot, to format.LaneID) (format.Adoption, error) {
+	key := format.SlotKey(from.Lane, from.At)
+	segment, err := decodeResult(store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: key}), format.DecodeSegment)
+	if err == nil && (segment.Lane != from.Lane || segment.At != from.At || segment.Upkeep.Release == nil || segment.Upkeep.Release.To != to) {
+		err = format.Damaged("is not a release to lane %d", to)
+	}
+	if err != nil {
+		return format.Adoption{}, format.InObject(key, err)
+	}
+	return format.Adoption{From: from, Parcel: segment.Upkeep.Release.Parcel}, nil
+}
+
+// LetGo gives up the packs that departed partitions no longer need. It asks the newest checkpoint
+// of the lane that each went to, which has either the partition or, if that has moved on, a root
+// that it keeps in the same way. Both are committed, and never ahead of the truth.
+// It belongs with Expire and Sweep.
+func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
+	var history *archive.History
+	var departures []format.Departure
+	c.inspect(func(s *State) { history, departures = s.history.Snapshot(), s.Departures() })
+	went := map[format.LaneID][]format.Partition{}
+	for _, d := range departures {
+		if root := history.Root(d.Partition); root != nil && len(root.Refs) > 0 {
+			went[d.To] = append(went[d.To], d.Partition)
+		}
+	}
+	var logs []archive.Log
+	for _, to := range slices.Sorted(maps.Keys(went)) {
+		theirs, failure := newestHistory(ctx, c.client, to)
+		err = errors.Join(err, failure)
+		for _, p := range went[to] {
+			if root := theirs.Root(p); root != nil && root.Released > history.Root(p).Released {
+				logs = append(logs, archive.Log{Partition: p, Start: root.Released, Retention: archive.Retention{Millis: -1, Bytes: -1}})
+			}
+		}
+	}
+	if len(logs) == 0 {
+		return 0, err
+	}
+	// This is only to find the packs. If other lanes have deleted pages that lead to them, a sweep will.
+	_, freed, _ := c.keeper.Expire(ctx, history, logs)
+	var upkeep format.Upkeep
+	for _, log := range logs {
+		upkeep.LetGo = append(upkeep.LetGo, format.Trim{Partition: log.Partition, Start: log.Start, Released: log.Start})
+	}
+	deleted, failure := c.commitAndBury(ctx, upkeep, freed)
+	return deleted, errors.Join(err, failure)
+}
+
+// newestHistory is empty if the lane has no checkpoint, or has just replaced it.
+func newestHistory(ctx context.Context, client store.Client, lane format.LaneID) (history archive.History, err error) {
+	listing := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Collect, Key: format.CheckpointsPrefix(lane), Limit: 1})
+	if len(listing.Objects) == 0 {
+		return history, listing.Err
+	}
+	key := listing.Objects[0].Key
+	checkpoint, err := decodeResult(store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Collect, Key: key}), format.DecodeCheckpoint)
+	switch {
+	case errors.Is(err, errCollected):
+		return history, nil
+	case err != nil:
+		return history, format.InObject(key, err)
+	}
+	return archive.Restore(checkpoint.History), nil
+}
