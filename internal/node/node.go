@@ -61,6 +61,9 @@ type Node struct {
 	// offers has a queue for each lane on which this node has a duty.
 	offers map[format.LaneID]chan []byte
 
+	// shardTerms has the term in which each shard was last opened, until it is closed.
+	shardTerms [format.Shards]atomic.Pointer[term]
+
 	serving atomic.Bool // once the Kafka listener is
 	// asked is set by a client's request, and moved into askedAt at the next tick.
 	asked   atomic.Bool

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftlog/internal/cluster"
@@ -19,6 +20,8 @@ type term struct {
 	lane *lane.Lane
 	// shards has a bit for each that is open. Only the lane's calls touch it.
 	shards uint64
+	// spoilt asks for the lane to be released, because only a new epoch will open its shards afresh.
+	spoilt atomic.Bool
 	over   chan struct{}
 
 	mu    sync.Mutex
@@ -67,11 +70,11 @@ func (t *term) obey(ctx context.Context) {
 			pulsing = v.Alert
 			t.lane.Pulse(pulsing)
 		}
-		switch v.Lane(t.lane.ID).Duty.Role {
-		case cluster.Release:
-			t.lane.Release()
-		case cluster.Abandon:
+		switch role := v.Lane(t.lane.ID).Duty.Role; {
+		case role == cluster.Abandon:
 			t.lane.Abandon()
+		case role == cluster.Release || t.spoilt.Load():
+			t.lane.Release()
 		}
 		return false
 	})
@@ -119,7 +122,9 @@ func (t *term) release(ctx context.Context, to format.LaneID, cargo lane.Cargo) 
 	moving := func(on bool) { n.cluster.Update(func(c *cluster.Core) { c.SetMoving(id, on) }) }
 	rest, err := t.lane.Send(to, cargo, func() { moving(true) })
 	if moving(false); err != nil {
-		t.report(ctx, err)
+		if t.report(ctx, err); len(cargo.Shards) > 0 {
+			t.spoilt.Store(true) // a shard that has had a write refused stays closed
+		}
 		return lane.Cargo{}
 	}
 	moved := len(cargo.Partitions) - len(rest.Partitions)
@@ -170,8 +175,15 @@ func (t *term) openShards(shards uint64) {
 	for shard := range format.Shard(format.Shards) {
 		switch bit := uint64(1) << shard; {
 		case t.shards&^shards&bit != 0:
-			t.node.groups.Close(shard)
+			if t.node.shardTerms[shard].CompareAndSwap(t, nil) {
+				t.node.groups.Close(shard)
+			}
 		case shards&^t.shards&bit != 0:
+			if other := t.node.shardTerms[shard].Swap(t); other != nil {
+				// One of the two is a zombie. The other's next epoch will have the shard to itself.
+				other.spoilt.Store(true)
+				t.spoilt.Store(true)
+			}
 			var records map[string][]byte
 			t.lane.Inspect(func(s *lane.State) { records = s.Records(shard) })
 			t.node.groups.Open(shard, records, t.lane)

@@ -47,7 +47,7 @@ type rig struct {
 func run(t *testing.T, story func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{T: t, bucket: store.NewMemory(), acked: map[format.Partition]map[int64]batch.Batch{}}
-		r.catalog = catalog.New(r.client(), func() int { return 1 }, func() {})
+		r.catalog = catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})
 		r.must(r.bucket.Put(t.Context(), format.ClusterKey, [][]byte{format.Cluster{}.Encode()}))
 		defer func() {
 			for _, o := range r.owners {
@@ -220,7 +220,7 @@ type owner struct {
 }
 
 func (r *rig) takeOver() *owner {
-	o := &owner{rig: r, link: &link{Memory: r.bucket}, catalog: catalog.New(r.client(), func() int { return 1 }, func() {})}
+	o := &owner{rig: r, link: &link{Memory: r.bucket}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})}
 	driver, logger := store.NewDriver(o.link, store.DriverOptions{}), slog.New(slog.NewTextHandler(r.Output(), nil))
 	follower := lane.NewFollower(driver, 0)
 	state, err := follower.TakeOver(r.Context(), 1, format.NewNonce())

@@ -1,0 +1,99 @@
+package lane
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/format"
+)
+
+// A catalogOf is a catalog of some length, in which the topic may be deleted.
+type catalogOf struct {
+	slots   int64
+	deleted bool
+}
+
+func (c catalogOf) Slots() int64                { return c.slots }
+func (c catalogOf) Deleted(format.TopicID) bool { return c.deleted }
+
+func (catalogOf) Retention(format.TopicID) archive.Retention {
+	return archive.Retention{Millis: -1, Bytes: -1}
+}
+
+func (catalogOf) RefreshTopics(context.Context) error { return nil }
+
+// await flushes until an event has its outcome.
+func (a *actor) await(event func(done func(error))) error {
+	outcome := errUnanswered
+	event(func(err error) { outcome = err })
+	for a.collect(); outcome == errUnanswered; {
+		a.flush()
+	}
+	return outcome
+}
+
+// release moves the partition and its shard off the lane. Frozen runs once they are.
+func (a *actor) release(to format.LaneID, frozen func()) format.LaneSlot {
+	chores := NewChores(Host{
+		Index: archive.Index{Client: a.stage, Cache: archive.NewIndexCache(1 << 20)}, Topics: catalogOf{},
+		State: a.State(), Lock: new(sync.Mutex),
+		Commit: func(_ context.Context, u format.Upkeep) error {
+			return a.await(func(done func(error)) { a.Keep(u, done) })
+		},
+		Freeze: func(_ context.Context, cargo Cargo) error {
+			defer frozen()
+			return a.await(func(done func(error)) { a.Freeze(cargo, done) })
+		},
+		Body: func(format.Position) []byte { return nil }, Loaded: func(format.Position, []byte) {},
+	})
+	_, err := chores.Release(a.stage.Context(), to, Cargo{[]format.Partition{payments}, []format.Shard{0}})
+	a.stage.must(err)
+	return format.LaneSlot{Lane: a.State().Lane, At: a.State().moves.Outgoing.At}
+}
+
+func (a *actor) adopt(from format.LaneSlot, catalog catalogOf) {
+	adoption, err := ReadRelease(a.stage.Context(), a.stage, from, a.State().Lane)
+	a.stage.must(err)
+	a.stage.must(a.await(func(done func(error)) { a.Adopt(adoption, catalog, done) }))
+}
+
+func TestAMoveCarriesOffsetsProducersCommitsAndARisingEpoch(t *testing.T) {
+	s := newStage(t)
+	s.found().commit(0)
+	source, destination := s.successor(), s.takeOver(NewFollower(s, 1))
+	source.Write([]format.GroupRecord{{Key: "ledger", Value: []byte{1}}}, func(error) {})
+	last := source.event(1)
+	release := source.release(1, func() { s.wantError(source.event(2), ErrNotOwner) })
+	s.wantOffset(last, 1)
+	s.wantError(s.successor().event(2), ErrNotOwner)
+
+	destination.adopt(release, catalogOf{slots: 1})
+	destination.checkpoint()
+	destination = s.takeOver(NewFollower(s, 1))
+	s.wantOffset(destination.event(1), 1)
+	s.wantError(destination.event(3), ErrOvertaking)
+	s.wantOffset(destination.commit(2), 2)
+	state := destination.State()
+	if state.LeaderEpoch(payments) != 3 || state.History().Root(payments).End() != 2 || len(state.Records(0)) != 1 {
+		t.Fatalf("leader epoch %d, root %+v, records %v", state.LeaderEpoch(payments), state.History().Root(payments), state.Records(0))
+	}
+}
+
+func TestAReleaseIsAdoptedOnceEvenAfterThePartitionHasMovedOn(t *testing.T) {
+	s := newStage(t)
+	source, destination := s.found(), s.takeOver(NewFollower(s, 1))
+	release := source.release(1, func() {})
+	destination.adopt(release, catalogOf{slots: 1})
+	destination.release(2, func() {})
+	destination.adopt(release, catalogOf{slots: 1})
+	s.wantError(destination.event(0), ErrNotOwner)
+}
+
+func TestADeletedTopicIsNotAdopted(t *testing.T) {
+	s := newStage(t)
+	source, destination := s.found(), s.takeOver(NewFollower(s, 1))
+	destination.adopt(source.release(1, func() {}), catalogOf{slots: 2, deleted: true})
+	s.wantError(destination.event(0), ErrNotOwner)
+}
