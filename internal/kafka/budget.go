@@ -9,15 +9,15 @@ import (
 // A budget is a number of bytes to share. Nobody waits for a budget while holding bytes of it
 // that only they can return, so it cannot deadlock.
 //
-// Waiters are served from the two ends of the queue in turn. The front's turns mean that none
-// starves; the back's, that a newcomer does not sit out a crowd of stalled clients.
+// The two ends of the queue of waiters are served in turn, byte for byte. The front's turns mean
+// that none starves; the back's, that a newcomer does not sit out a crowd of stalled clients.
 type budget struct {
 	capacity int
 
-	mu        sync.Mutex
-	used      int
-	waiters   list.List // of *budgetWaiter
-	backsTurn bool
+	mu         sync.Mutex
+	used       int
+	waiters    list.List // of *budgetWaiter
+	owedToBack int       // how many more bytes the front has been granted
 }
 
 type budgetWaiter struct {
@@ -87,9 +87,9 @@ func (b *budget) give(bytes int) {
 
 func (b *budget) grantLocked() {
 	for b.waiters.Len() > 0 {
-		place := b.waiters.Front()
-		if b.backsTurn {
-			place = b.waiters.Back()
+		place, sign := b.waiters.Front(), 1
+		if b.owedToBack > 0 {
+			place, sign = b.waiters.Back(), -1
 		}
 		waiter := place.Value.(*budgetWaiter)
 		if b.used+waiter.bytes > b.capacity {
@@ -97,9 +97,10 @@ func (b *budget) grantLocked() {
 		}
 		b.used += waiter.bytes
 		b.waiters.Remove(place)
-		b.backsTurn = !b.backsTurn
+		b.owedToBack += sign * waiter.bytes
 		close(waiter.granted)
 	}
+	b.owedToBack = 0
 }
 
 func (b *budget) inUse() int {

@@ -25,12 +25,18 @@ func bufferClass(size int) (class, capacity int) {
 
 // bufferBytes is what a buffer of this size really takes.
 func bufferBytes(size int) int {
+	if size > maxPooledBytes {
+		return size
+	}
 	_, capacity := bufferClass(size)
 	return capacity
 }
 
 // newBuffer does not clear the bytes.
 func newBuffer(size int) *buffer {
+	if size > maxPooledBytes {
+		return &buffer{make([]byte, size)}
+	}
 	class, capacity := bufferClass(size)
 	b, pooled := bufferPools[class].Get().(*buffer)
 	if !pooled {
@@ -39,6 +45,10 @@ func newBuffer(size int) *buffer {
 	b.bytes = b.bytes[:size]
 	return b
 }
+
+// worthPooling reports whether a request made fair use of an array. Otherwise every pooled array
+// would grow to the largest that any request ever needed.
+func worthPooling[T any](array []T) bool { return cap(array) <= 2*len(array)+8 }
 
 func (b *buffer) free() {
 	if class, capacity := bufferClass(cap(b.bytes)); capacity <= maxPooledBytes {

@@ -23,8 +23,9 @@ type conn struct {
 	reading, writing pace
 
 	// The reader's own.
-	inbox    inbox
-	clientID string
+	inbox        inbox
+	clientID     string
+	largestFrame int // that the client has delivered
 
 	// The writer's own: what has been taken from calls and not yet sent.
 	outbox [][]byte

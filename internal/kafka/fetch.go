@@ -8,6 +8,8 @@ package kafka
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -32,7 +34,7 @@ const (
 	fetchPartitionBytes = 384
 )
 
-// A partition that is forgotten takes only four bytes of a request, but it also costs little.
+// fetchCost assumes a request full of wanted partitions, which cost the most for their bytes.
 func fetchCost(frameBytes int) int {
 	return goroutineBytes + frameBytes*fetchPartitionBytes/minFetchPartitionBytes
 }
@@ -46,7 +48,11 @@ type fetch struct {
 	partitions []*fetchPartition // to read, in order: the request's, or its session's
 	reads      []lane.Read       // one for each partition that exists
 	brokers    hintedBrokers
+	splices    []splice
 }
+
+// fetchPool keeps the arrays, since a consumer asks about the same partitions many times a second.
+var fetchPool = sync.Pool{New: func() any { return new(fetch) }}
 
 // A fetchPartition is what a client wants of one partition, and what it has been told.
 type fetchPartition struct {
@@ -54,7 +60,6 @@ type fetchPartition struct {
 	fetchPosition
 	// toldStart and toldEnd are what the session's client last heard, or -1.
 	toldStart, toldEnd int64
-	spare              [][]byte // the last read's array, emptied
 
 	// The outcome of the fetch at hand.
 	read *lane.Read
@@ -74,13 +79,16 @@ type fetchPosition struct {
 }
 
 func (s *Server) startFetch(c *call, body []byte) error {
-	f := &fetch{server: s, call: c}
+	f := fetchPool.Get().(*fetch)
+	f.server, f.call = s, c
 	if err := f.decode(body, c.version, c.flexible()); err != nil {
 		return err
 	}
-	c.lowerCharge(goroutineBytes + f.footprint())
+	held := goroutineBytes + f.footprint() + max(cap(f.reads)-len(f.wanted), 0)*fetchPartitionBytes // pooled arrays too
+	c.lowerCharge(held)
+	c.raiseCharge(held)
 	c.freeFrame()
-	f.maxBytes = min(f.maxBytes, maxFetchBytes, s.atClientsPace.capacity/4)
+	f.maxBytes = min(f.maxBytes, maxFetchBytes, s.onTrial.capacity/2)
 	f.minBytes = min(f.minBytes, f.maxBytes)
 	go f.run()
 	return nil
@@ -97,24 +105,37 @@ func (f *fetch) run() {
 	}
 	f.encodeReply(code, session, incremental)
 	for _, p := range f.partitions {
-		p.forgetOutcome()
+		p.read, p.code, p.hint = nil, 0, leaderHint{}
 	}
+	f.recycle()
 	c.answer()
+}
+
+func (f *fetch) recycle() {
+	if !worthPooling(f.reads) || cap(f.wanted) > 2*cap(f.reads) {
+		return
+	}
+	f.dropBatches()
+	clear(f.wanted)
+	clear(f.splices)
+	*f = fetch{fetchRequest: fetchRequest{wanted: f.wanted[:0]}, reads: f.reads[:0], splices: f.splices[:0]}
+	fetchPool.Put(f)
 }
 
 func (f *fetch) findPartitions() {
 	ctx, cancel := f.server.storeContext()
 	defer cancel()
 	finder := f.server.newTopicFinder(ctx)
-	f.reads = make([]lane.Read, 0, len(f.partitions))
+	f.reads = slices.Grow(f.reads, len(f.partitions))
 	for _, p := range f.partitions {
 		var partition format.Partition
 		if partition, p.code = finder.partition(p.topic, p.index); p.code == 0 {
-			f.reads = append(f.reads, lane.Read{
-				Partition: partition, LeaderEpoch: p.leaderEpoch, Offset: p.offset,
-				MaxBytes: int(max(p.maxBytes, 0)), Consumer: f.call.conn.id, Batches: p.spare,
-			})
+			f.reads = f.reads[:len(f.reads)+1]
 			p.read = &f.reads[len(f.reads)-1]
+			*p.read = lane.Read{
+				Partition: partition, LeaderEpoch: p.leaderEpoch, Offset: p.offset,
+				MaxBytes: int(max(p.maxBytes, 0)), Consumer: f.call.conn.id, Batches: p.read.Batches,
+			}
 		}
 	}
 }
@@ -246,13 +267,4 @@ func (p *fetchPartition) outcome() (start, end int64, batches [][]byte) {
 		return -1, -1, nil
 	}
 	return p.read.Start, p.read.End, p.read.Batches
-}
-
-func (p *fetchPartition) forgetOutcome() {
-	const maxSparePieces = 4
-	if p.spare = nil; p.read != nil && cap(p.read.Batches) <= maxSparePieces {
-		clear(p.read.Batches)
-		p.spare = p.read.Batches[:0]
-	}
-	p.read, p.code, p.hint = nil, 0, leaderHint{}
 }

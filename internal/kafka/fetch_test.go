@@ -216,3 +216,20 @@ func TestASlowReaderGetsACopyAndLetsGoOfTheLanesMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplyLargerThanTheSocketsBuffersArrivesWhole(t *testing.T) {
+	onBothSockets(t, Config{}, func(t *testing.T, s *testServer) {
+		c := s.dial()
+		for range 15 {
+			c.append(eventOf(1_000_000))
+		}
+		req, after := fetchRequestAt(18, 0), produceRequest(13, "events", nil, eventOf(10))
+		c.send(req)
+		c.send(after)
+		s.eventually("the rest of the reply is copied", func() bool { return s.onTrial.inUse() > 0 })
+		if got := c.fetched(req)[0].RecordBatches; !bytes.Equal(got, bytes.Join(s.fake.logs[events(0)], nil)) {
+			t.Errorf("fetched %d bytes that differ", len(got))
+		}
+		c.produced(after)
+	})
+}

@@ -112,7 +112,7 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 	if session != nil {
 		told = session.tell(incremental)
 	}
-	e := fetchEncoder{encoder: f.call.beginReply(), version: f.call.version, splices: make([]splice, 0, len(told))}
+	e := fetchEncoder{encoder: f.call.beginReply(), version: f.call.version, splices: f.splices}
 	e.buf = slices.Grow(e.buf, (len(told)+1)*usualPartitionReplyBytes)
 	e.int32(0) // throttle time
 	if e.version >= fetchSessionVersion {
@@ -131,6 +131,7 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 	}
 	e.brokersTag(f.brokers)
 	e.end(f.call)
+	f.splices = e.splices
 }
 
 // runsOfOneTopic keeps the order, so a topic may come more than once, as it does from Kafka.

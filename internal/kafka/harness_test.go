@@ -61,7 +61,7 @@ func startServer(t testing.TB, config Config, listener net.Listener, connect fun
 			t.Errorf("Serve: %v", err)
 		}
 		s.eventually("all memory is given back", func() bool {
-			return s.memory.inUse()+s.atClientsPace.inUse()+s.sessionMemory.inUse() == 0
+			return s.memory.inUse()+s.onTrust.inUse()+s.onTrial.inUse()+s.sessionMemory.inUse() == 0
 		})
 	})
 	return s

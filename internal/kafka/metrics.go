@@ -30,8 +30,7 @@ func newMetrics(registerer prometheus.Registerer, s *Server) *metrics {
 	}
 	gauge("driftlog_kafka_connections", "Open client connections.", s.connections)
 	gauge("driftlog_kafka_memory_bytes", "Memory charged for requests and replies in flight.", s.memory.inUse)
-	gauge("driftlog_kafka_paused_connections", "Connections that wait for memory before they are read.",
-		func() int { return s.memory.waiting() + s.atClientsPace.waiting() })
+	gauge("driftlog_kafka_paused_connections", "Connections that wait for memory before they are read.", s.paused)
 	return &metrics{
 		ackSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "driftlog_ack_seconds",

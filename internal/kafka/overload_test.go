@@ -88,6 +88,15 @@ func TestOverloadStopsReadingAndLosesNothing(t *testing.T) {
 	})
 }
 
+func TestAFrameLargerThanAnyShareOfMemoryIsReadAlone(t *testing.T) {
+	onBothSockets(t, Config{MemoryBytes: minMemoryBytes}, func(t *testing.T, s *testServer) {
+		c := s.dial()
+		for range 3 {
+			c.append(eventOf(1_000_000), eventOf(1_000_000), eventOf(1_000_000))
+		}
+	})
+}
+
 func TestAConnectionHasABoundedNumberOfRequestsInFlight(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.holding = true })
@@ -103,10 +112,11 @@ func TestThousandsOfStalledClientsDoNotStarveTheOthers(t *testing.T) {
 	const stalled, memoryBytes = 2000, 16 << 20
 	large := frameOf(produceRequest(13, "events", eventOf(1_000_000)), 1)
 	for name, sent := range map[string][]byte{
-		"announce a large frame": large[:100],
-		"send part of it":        large[:2*inboxBytes],
-		"never read":             frameOf(fetchRequestAt(18, 0), 1),
-		"poll for a minute":      frameOf(&kmsg.FetchRequest{Version: 18, MaxWaitMillis: 60_000, MinBytes: 1, MaxBytes: 1, SessionEpoch: -1}, 1),
+		"announce a large frame":  large[:100],
+		"send part of a huge one": frameOf(produceRequest(13, "events", eventOf(5_000_000)), 1)[:2*inboxBytes],
+		"send part of it":         large[:2*inboxBytes],
+		"never read":              frameOf(fetchRequestAt(18, 0), 1),
+		"poll for a minute":       frameOf(&kmsg.FetchRequest{Version: 18, MaxWaitMillis: 60_000, MinBytes: 1, MaxBytes: 1, SessionEpoch: -1}, 1),
 	} {
 		t.Run(name, func(t *testing.T) {
 			inVirtualTime(t, Config{MemoryBytes: memoryBytes}, func(t *testing.T, s *testServer) {
@@ -115,13 +125,16 @@ func TestThousandsOfStalledClientsDoNotStarveTheOthers(t *testing.T) {
 				for range stalled {
 					go s.dial().Write(sent)
 				}
-				for range 5 {
+				for range 3 {
 					time.Sleep(300 * time.Millisecond)
-					for _, size := range []int{1000, 1_000_000} {
+					for _, c := range []*rawClient{honest, s.dial()} {
 						began := time.Now()
-						honest.append(eventOf(size))
+						for range 10 {
+							c.append(eventOf(1000))
+							c.append(eventOf(1_000_000))
+						}
 						if waited := time.Since(began); waited > 2*time.Second || s.memory.inUse() > memoryBytes {
-							t.Fatalf("%d bytes waited %v, with %d in use", size, waited, s.memory.inUse())
+							t.Fatalf("20 requests waited %v, with %d bytes in use", waited, s.memory.inUse())
 						}
 					}
 				}
@@ -141,8 +154,8 @@ func TestAClientThatStallsOrIdlesIsDroppedInTheEnd(t *testing.T) {
 		polling.send(poll)
 
 		time.Sleep(stallTimeout + 2*sweepInterval)
-		if s.connections() != 2 || s.atClientsPace.inUse() != 0 {
-			t.Errorf("%d connections are left, with %d bytes", s.connections(), s.atClientsPace.inUse())
+		if s.connections() != 2 || s.onTrial.inUse() != 0 {
+			t.Errorf("%d connections are left, with %d bytes", s.connections(), s.onTrial.inUse())
 		}
 		idle.expectClosed()
 		polling.fetched(poll)

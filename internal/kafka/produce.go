@@ -339,8 +339,8 @@ func (partition *producePartition) encodeReply(e *encoder, version int16) {
 }
 
 func (p *produce) recycle() {
-	const maxPooledEntries, maxPooledNameBytes = 1024, 256
-	if p.entries() > maxPooledEntries || len(p.lastTopicName) > maxPooledNameBytes {
+	const maxPooledNameBytes = 256
+	if !worthPooling(p.topics) || !worthPooling(p.partitions) || len(p.lastTopicName) > maxPooledNameBytes {
 		return
 	}
 	clear(p.topics)

@@ -114,7 +114,7 @@ func (c *conn) readPreamble() (p preamble, err error) {
 	if p.api, err = c.server.apis.find(key, p.version); err != nil {
 		return p, badRequest{err}
 	}
-	if p.cost = p.api.handler.cost(p.frameBytes); p.cost > c.server.atClientsPace.capacity {
+	if p.cost = p.api.handler.cost(p.frameBytes); int64(p.cost) > c.server.config.MemoryBytes {
 		return p, badRequest{fmt.Errorf("a %s request of %d bytes is too large for this node's memory", p.api.key.Name(), p.frameBytes)}
 	}
 	return p, nil
@@ -131,7 +131,7 @@ func (c *conn) startAtOnce() bool {
 	if err != nil || len(unread) < sizeBytes+p.frameBytes || !c.server.memory.tryTake(p.cost) {
 		return false
 	}
-	next := c.newCall(p)
+	next := c.newCall(p, p.cost)
 	copy(next.frame.bytes, unread[sizeBytes:])
 	if !c.server.produceAtOnce(next) {
 		next.release()
@@ -191,16 +191,21 @@ func (c *conn) awaitInbox(bytes int) (err error) {
 // readCall waits for memory, which is the server's back-pressure, and reads the whole frame.
 func (c *conn) readCall(p preamble) (*call, error) {
 	s := c.server
+	// A request that is larger than a whole share takes the share, which keeps it the only one,
+	// and overdraws the rest once it has arrived. franz-go sends up to 100 MB after a stall, and
+	// would send the same again for ever if it were refused.
+	reserved := min(p.cost, s.onTrial.capacity)
 	if arrived := len(c.inbox.unread) >= sizeBytes+p.frameBytes; !arrived {
-		if !s.atClientsPace.take(p.cost, c.ending) {
+		share := c.shareFor(p)
+		if !share.take(reserved, c.ending) {
 			return nil, errFinishing
 		}
-		defer s.atClientsPace.give(p.cost)
+		defer share.give(reserved)
 	}
-	if !s.memory.take(p.cost, c.ending) {
+	if !s.memory.take(reserved, c.ending) {
 		return nil, errFinishing
 	}
-	next := c.newCall(p)
+	next := c.newCall(p, reserved)
 	copied := copy(next.frame.bytes, c.inbox.unread[sizeBytes:])
 	c.inbox.unread = c.inbox.unread[sizeBytes+copied:]
 	if copied < p.frameBytes {
@@ -208,9 +213,18 @@ func (c *conn) readCall(p preamble) (*call, error) {
 			next.release()
 			return nil, err
 		}
-		next.arrived = s.now()
+		next.arrived, c.largestFrame = s.now(), max(c.largestFrame, p.frameBytes)
 	}
+	next.raiseCharge(p.cost)
 	return next, nil
+}
+
+func (c *conn) shareFor(p preamble) *budget {
+	const trustedGrowth = 8
+	if trust := c.server.onTrust; p.frameBytes <= trustedGrowth*c.largestFrame && p.cost <= trust.capacity {
+		return trust
+	}
+	return c.server.onTrial
 }
 
 func (c *conn) readRest(missing []byte) error {
@@ -227,11 +241,11 @@ func (c *conn) readRest(missing []byte) error {
 	return nil
 }
 
-// newCall takes over the charge of p.cost.
-func (c *conn) newCall(p preamble) *call {
+// newCall takes over what has been charged for it.
+func (c *conn) newCall(p preamble, charged int) *call {
 	next := callPool.Get().(*call)
 	next.conn, next.api, next.version = c, p.api, p.version
-	next.frame, next.charged, next.arrived = newBuffer(p.frameBytes), p.cost, c.server.now()
+	next.frame, next.charged, next.arrived = newBuffer(p.frameBytes), charged, c.server.now()
 	return next
 }
 

@@ -29,8 +29,8 @@ import (
 
 // Config tunes a Server. Its zero value works.
 type Config struct {
-	// MemoryBytes bounds requests and replies in flight, and fetch sessions. A produce request
-	// may take up to two fifths of it. The default is 256 MiB.
+	// MemoryBytes bounds requests and replies in flight, and fetch sessions. A request that
+	// needs more than all of it is refused. The default is 256 MiB.
 	MemoryBytes int64
 	// MaxConnections is how many clients are served at once. The default is the process's
 	// open-file limit, less room for its connections to the store and to peers.
@@ -68,9 +68,12 @@ type Server struct {
 	warnings rate.Sometimes
 	started  time.Time
 
-	// memory is charged for everything in flight. What waits on a client, half read or half
-	// written, also needs a place in atClientsPace, so it can never take more than half.
-	memory, atClientsPace *budget
+	// memory is charged for everything in flight.
+	memory *budget
+	// What moves at a client's pace, half read or half written, also needs room in one of these,
+	// so stalled clients can never take more than half of memory. A frame is onTrust if its
+	// connection has delivered one like it before, and then does not queue with strangers.
+	onTrust, onTrial *budget
 	// sessionMemory is apart because a fetch session lasts as long as its connection.
 	sessionMemory *budget
 
@@ -101,7 +104,8 @@ func NewServer(backend Backend, config Config) *Server {
 		warnings:      rate.Sometimes{First: 10, Interval: warningInterval},
 		started:       time.Now(),
 		memory:        &budget{capacity: inFlightBytes},
-		atClientsPace: &budget{capacity: inFlightBytes / 2},
+		onTrust:       &budget{capacity: inFlightBytes / 4},
+		onTrial:       &budget{capacity: inFlightBytes / 4},
 		sessionMemory: &budget{capacity: sessionBytes},
 		conns:         make(map[*conn]struct{}),
 		emptied:       make(chan struct{}),
@@ -239,6 +243,9 @@ func (s *Server) allConns() []*conn {
 	defer s.mu.Unlock()
 	return slices.AppendSeq(make([]*conn, 0, len(s.conns)), maps.Keys(s.conns))
 }
+
+// paused is how many connections wait for memory.
+func (s *Server) paused() int { return s.memory.waiting() + s.onTrust.waiting() + s.onTrial.waiting() }
 
 // storeContext bounds a wait for the store.
 func (s *Server) storeContext() (context.Context, context.CancelFunc) {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,7 +14,9 @@ import (
 type polledSocket struct {
 	poller             *poller
 	readable, writable chan struct{} // each holds a token for an edge that was not yet acted on
-	drained            bool          // the last read emptied the socket; the reader's own
+	// wantsRoom is set once a write has had to wait. Until then, events need not touch writable.
+	wantsRoom atomic.Bool
+	drained   bool // the last read emptied the socket; the reader's own
 
 	// fdMu is held, shared, across calls that never wait, so that the descriptor's number
 	// cannot pass to another file in the middle of one.
@@ -30,7 +33,7 @@ const maxWritePieces = 1024
 
 func (s *polledSocket) notify(events uint32) {
 	const broken = unix.EPOLLERR | unix.EPOLLHUP
-	if events&(unix.EPOLLOUT|broken) != 0 {
+	if events&(unix.EPOLLOUT|broken) != 0 && s.wantsRoom.Load() {
 		signal(s.writable)
 	}
 	if events&(unix.EPOLLIN|unix.EPOLLRDHUP|broken) == 0 {
@@ -113,7 +116,10 @@ func (s *polledSocket) writeNow(pieces [][]byte) (sent int, err error) {
 	return sent, nil
 }
 
-func (s *polledSocket) awaitRoom(stop <-chan struct{}) bool { return await(s.writable, stop) }
+func (s *polledSocket) awaitRoom(stop <-chan struct{}) bool {
+	mayHaveMissedEdge := !s.wantsRoom.Swap(true)
+	return mayHaveMissedEdge || await(s.writable, stop)
+}
 
 func (s *polledSocket) close() {
 	s.fdMu.Lock()

@@ -27,7 +27,7 @@ func (s *Server) sweepUntilShutdown() {
 		case <-ticker.C:
 		}
 		now, shortOfMemory := s.now(), s.memory.waiting() > 0
-		pressed := shortOfMemory || s.atClientsPace.waiting() > 0
+		pressed := s.paused() > 0
 		if pressed || now-swept >= sweepInterval {
 			swept = now
 			for _, c := range s.allConns() {

@@ -35,6 +35,9 @@ type topicFinder struct {
 	ctx        context.Context
 	refreshed  bool
 	refreshErr error
+	// The last that was found, since a topic's partitions come in a row.
+	lastRef topicRef
+	last    *catalog.Topic
 }
 
 func (s *Server) newTopicFinder(ctx context.Context) *topicFinder {
@@ -43,7 +46,7 @@ func (s *Server) newTopicFinder(ctx context.Context) *topicFinder {
 
 func (f *topicFinder) refresh() error {
 	if !f.refreshed {
-		f.refreshed, f.refreshErr = true, f.server.backend.RefreshTopics(f.ctx)
+		f.refreshed, f.refreshErr, f.last = true, f.server.backend.RefreshTopics(f.ctx), nil
 	}
 	return f.refreshErr
 }
@@ -61,6 +64,9 @@ func (f *topicFinder) partition(ref topicRef, index int32) (format.Partition, in
 }
 
 func (f *topicFinder) topicWith(ref topicRef, index int32) (*catalog.Topic, int16) {
+	if ref == f.lastRef && hasPartition(f.last, index) {
+		return f.last, 0
+	}
 	topic := f.server.cachedTopic(ref)
 	if !hasPartition(topic, index) && !f.refreshed {
 		f.refresh()
@@ -68,6 +74,7 @@ func (f *topicFinder) topicWith(ref topicRef, index int32) (*catalog.Topic, int1
 	}
 	switch {
 	case hasPartition(topic, index):
+		f.lastRef, f.last = ref, topic
 		return topic, 0
 	case f.refreshErr != nil:
 		return nil, codeRetry

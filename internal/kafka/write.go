@@ -146,7 +146,7 @@ func (c *conn) sendCopy() {
 	size := totalBytes(c.outbox)
 	patience, cancel := context.WithTimeout(s.ctx, maxPinTime)
 	defer cancel()
-	for _, b := range []*budget{s.atClientsPace, s.memory} {
+	for _, b := range []*budget{s.onTrial, s.memory} {
 		if !b.take(size, patience.Done()) {
 			c.emptyOutbox()
 			c.drop("no memory for a slow reader")
