@@ -1,0 +1,42 @@
+# Producers' sequences
+
+## The problem
+
+An idempotent client treats OUT_OF_ORDER_SEQUENCE_NUMBER and UNKNOWN_PRODUCER_ID as a reason to start
+a new epoch, and then sends again, as new, batches that may be stored. So no fault may cause either.
+Yet a batch must never overtake its predecessor, which may be sitting in a paused node.
+
+## Which refusal
+
+The first design had a node remember each batch that it refused, and refuse its successors in the
+same way. That misses the predecessor that went to *another* node, and it is state to bound. It turned
+out not to be needed. An owner never refuses an append for a passing reason: overload makes clients
+wait, and losing the store ends the epoch. So a gap can come from a fault only if the partition has
+had another owner, or the producer is not known yet. In those cases the error is one that clients
+retry. Otherwise it is Kafka's, and even then it waits for a round trip, since a zombie's table is stale.
+
+The cost: on a partition that has changed hands, a client with a true gap, which takes a bug in the
+client, hears of it by its delivery timeout rather than at once.
+
+## Forgotten producers
+
+An entry is dropped after an hour. The first design let any id that is old enough start at any
+sequence. That has a hole: an old producer sends n to a paused owner and n+1 to its successor, which
+accepts n+1 and then has to drop or reorder n. On a partition that has had another owner, such a
+batch is now refused once. Clients retry from their oldest unanswered batch, so the lowest sequence,
+seen a second time, has no predecessor. The application sees one retry's delay and no error.
+
+"Old enough" is per partition: below the highest id ever forgotten there. The hour is on the lane's
+own clock, which a segment advances by at most ten seconds, so no pause or clock jump expires anyone early.
+
+## Memory
+
+Twenty million entries must fit in 100 bytes each, with the last five batches of each.
+
+| layout | bytes an entry |
+|---|---|
+| five (sequence, count, offset) triples in a Go map | over 130 (counted) |
+| counts, 32-bit distances back from the newest offset: 64 bytes, in a Go map | 83 to 167, with the map's load (counted) |
+| **the same in a slice, with an open-addressing index of 32-bit positions** | **70 to 91**; `TestAProducerCostsUnderAHundredBytes` checks every size |
+
+The slice has no pointers for the collector to follow, and a checkpoint copies it with one memmove.
