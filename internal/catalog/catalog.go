@@ -39,9 +39,9 @@ func New(client store.Client, layout func() Layout, changed func()) *Catalog {
 	c := &Catalog{client: client, layout: layout, changed: changed}
 	c.snapshot.Store(&Snapshot{})
 	c.refreshes.run = func(ctx context.Context, waiting []struct{}) []error {
-		return slices.Repeat([]error{c.readToEnd(ctx)}, len(waiting))
+		return slices.Repeat([]error{c.ReadToEnd(ctx)}, len(waiting))
 	}
-	c.changes.run, c.changes.limit = c.commit, maxChangesPerSlot
+	c.changes.run, c.changes.limit = c.Commit, maxChangesPerSlot
 	return c
 }
 
@@ -64,9 +64,9 @@ func (c *Catalog) Check(ctx context.Context, plan Plan) error {
 	return refusals[0]
 }
 
-// commit claims the next slot for the plans. Winning it shows that they saw the newest catalog;
-// if there is nothing to write, a refresh has to.
-func (c *Catalog) commit(ctx context.Context, plans []Plan) []error {
+// Commit is one round of Change, as a sequential procedure. It claims the next slot for the plans.
+// Winning it shows that they saw the newest catalog; if there is nothing to write, a refresh has to.
+func (c *Catalog) Commit(ctx context.Context, plans []Plan) []error {
 	for fresh := false; ; fresh = true {
 		base := c.Snapshot()
 		slot, refusals := base.propose(plans, c.layout(), format.NewNonce())
@@ -83,14 +83,14 @@ func (c *Catalog) commit(ctx context.Context, plans []Plan) []error {
 				return refusals
 			}
 		}
-		if err := c.readToEnd(ctx); err != nil {
+		if err := c.ReadToEnd(ctx); err != nil {
 			return slices.Repeat([]error{err}, len(plans))
 		}
 	}
 }
 
-// readToEnd reads forward, twice as far each time, until it finds an empty slot.
-func (c *Catalog) readToEnd(ctx context.Context) error {
+// ReadToEnd is one round of Refresh. It reads forward, twice as far each time, until it finds an empty slot.
+func (c *Catalog) ReadToEnd(ctx context.Context) error {
 	for width := 1; ; width = min(2*width, maxReadAhead) {
 		base := c.Snapshot()
 		slots, err := ReadSlots(ctx, c.client, base.Slots(), width)

@@ -39,10 +39,6 @@ type Cluster struct {
 
 	mu   sync.Mutex
 	core *Core
-
-	// Each of these belongs to one of the roster's tasks.
-	beats     uint64
-	lastKnock []byte
 }
 
 func New(config Config) (*Cluster, error) {
@@ -73,17 +69,34 @@ func (c *Cluster) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { c.mesh.accept(ctx, c.config.Listener) })
 	tasks.Go(func() { c.keepTime(ctx) })
+	roster := &Roster{
+		Client: c.config.Store, View: c.View, Update: c.Update, Logger: c.config.Logger,
+		Serving: func() bool { return c.config.Local().Serving },
+	}
 	tasks.Go(func() {
-		c.listen(ctx)
-		c.repeat(ctx, knockInterval, knockInterval, c.listen)
+		roster.Listener().Run(ctx)
+		c.repeat(ctx, roster.Listener())
 	})
-	// Of two nodes that write and then list, at least one finds the other.
-	c.beat(ctx)
-	c.list(ctx)
-	tasks.Go(func() { c.repeat(ctx, quietInterval, alertBeatInterval, c.beat) })
-	tasks.Go(func() { c.repeat(ctx, quietInterval, alertListInterval, c.list) })
-	tasks.Go(func() { c.repeat(ctx, lane.Never, alertBeatInterval, c.readUnreachable) })
-	tasks.Go(func() { c.repeat(ctx, lane.Never, 0, c.knock) })
+	for _, task := range roster.Join(ctx) {
+		tasks.Go(func() { c.repeat(ctx, task) })
+	}
+}
+
+// repeat runs a task until the context ends.
+func (c *Cluster) repeat(ctx context.Context, task Task) {
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	for last := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if task.Due(time.Since(last), c.View()) {
+			last = time.Now()
+			task.Run(ctx)
+		}
+	}
 }
 
 // Forget deletes this node's heartbeat, so that new nodes do not look for it.

@@ -3,10 +3,13 @@ package cluster
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/lane"
 	"driftlog/internal/store"
 )
 
@@ -26,27 +29,71 @@ const (
 	maxMembersListed = 3000
 )
 
+// A Roster is a node's dealings with the heartbeats, as sequential procedures.
+type Roster struct {
+	Client store.Client
+	// View and Update are those of the node's [Core]. Serving is [Local.Serving].
+	View    func() *View
+	Update  func(event func(*Core))
+	Serving func() bool
+	Logger  *slog.Logger
+
+	// Each of these belongs to one task.
+	beats     uint64
+	lastKnock []byte
+	// dead are the keys that list has found for clearDead.
+	dead atomic.Pointer[[]string]
+}
+
+// A Task is a procedure to repeat, at one of two intervals from start to start.
+type Task struct {
+	Run          func(context.Context)
+	Quiet, Alert time.Duration
+}
+
+// Due reports whether to run a task that last started so long ago.
+func (t Task) Due(since time.Duration, v *View) bool {
+	return since >= t.Quiet || since >= t.Alert && v.Alert
+}
+
+// Listener is the task to run from the node's start, beside Join.
+func (r *Roster) Listener() Task { return Task{r.listen, knockInterval, knockInterval} }
+
+// Join makes the node known, and returns the other tasks, which run side by side from then on.
+// Of two nodes that write and then list, at least one finds the other.
+func (r *Roster) Join(ctx context.Context) []Task {
+	r.beat(ctx)
+	r.list(ctx)
+	return []Task{
+		{r.beat, quietInterval, alertBeatInterval},
+		{r.list, quietInterval, alertListInterval},
+		{r.clearDead, quietInterval, quietInterval},
+		{r.readUnreachable, lane.Never, alertBeatInterval},
+		{r.knock, lane.Never, 0},
+	}
+}
+
 // beat writes this node's heartbeat. While the store is away the put stays outstanding, which
 // is how the node notices it come back.
-func (c *Cluster) beat(ctx context.Context) {
-	c.beats++
-	heartbeat := format.Heartbeat{Member: c.View().Self, Beat: c.beats, Serving: c.config.Local().Serving}
-	c.put(ctx, format.MemberKey(heartbeat.Member.ID), heartbeat.Encode())
+func (r *Roster) beat(ctx context.Context) {
+	r.beats++
+	heartbeat := format.Heartbeat{Member: r.View().Self, Beat: r.beats, Serving: r.Serving()}
+	r.put(ctx, format.MemberKey(heartbeat.Member.ID), heartbeat.Encode())
 }
 
-func (c *Cluster) put(ctx context.Context, key string, object []byte) bool {
-	return store.Do(ctx, c.config.Store, store.Request{Op: store.Put, Class: store.Flush, Key: key, Body: [][]byte{object}}).Err == nil
+func (r *Roster) put(ctx context.Context, key string, object []byte) bool {
+	return store.Do(ctx, r.Client, store.Request{Op: store.Put, Class: store.Flush, Key: key, Body: [][]byte{object}}).Err == nil
 }
 
-// list finds the members that this node has not heard of, and clears away the long dead.
-func (c *Cluster) list(ctx context.Context) {
-	listing := store.Do(ctx, c.config.Store, store.Request{Op: store.List, Class: store.Flush, Key: format.MembersPrefix, Limit: maxMembersListed})
+// list finds the members that this node has not heard of, and the long dead.
+func (r *Roster) list(ctx context.Context) {
+	listing := store.Do(ctx, r.Client, store.Request{Op: store.List, Class: store.Flush, Key: format.MembersPrefix, Limit: maxMembersListed})
 	if listing.Err != nil {
 		return
 	}
 	var strangers []format.NodeID
 	var dead []string
-	view, now := c.View(), c.config.Store.Time()
+	view, now := r.View(), r.Client.Time()
 	for _, object := range listing.Objects {
 		id, err := format.ParseMemberKey(object.Key)
 		switch age := now.Sub(object.Modified); {
@@ -57,29 +104,33 @@ func (c *Cluster) list(ctx context.Context) {
 			strangers = append(strangers, id)
 		}
 	}
-	c.readHeartbeats(ctx, strangers)
-	c.Update((*Core).Listed)
-	if len(dead) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, quietInterval)
-		forget := store.Request{Op: store.Delete, Class: store.Collect, Key: format.MembersPrefix, Keys: dead[:min(len(dead), store.MaxDeleteKeys)]}
-		c.config.Store.Go(ctx, forget, func(store.Result) { cancel() })
+	r.readHeartbeats(ctx, strangers)
+	r.Update((*Core).Listed)
+	r.dead.Store(&dead)
+}
+
+// clearDead is a task of its own because its class may wait for long when the store throttles.
+func (r *Roster) clearDead(ctx context.Context) {
+	if dead := r.dead.Swap(nil); dead != nil && len(*dead) > 0 {
+		keys := (*dead)[:min(len(*dead), store.MaxDeleteKeys)]
+		store.Do(ctx, r.Client, store.Request{Op: store.Delete, Class: store.Collect, Key: format.MembersPrefix, Keys: keys})
 	}
 }
 
-func (c *Cluster) readUnreachable(ctx context.Context) {
+func (r *Roster) readUnreachable(ctx context.Context) {
 	var ids []format.NodeID
-	for _, m := range c.View().Unreachable {
+	for _, m := range r.View().Unreachable {
 		if m.Condition != format.Leaving {
 			ids = append(ids, m.ID)
 		}
 	}
-	c.readHeartbeats(ctx, ids)
+	r.readHeartbeats(ctx, ids)
 }
 
-func (c *Cluster) readHeartbeats(ctx context.Context, ids []format.NodeID) {
+func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID) {
 	var pending []store.Pending
 	for _, id := range ids[:min(len(ids), maxHeartbeatsRead)] {
-		pending = append(pending, c.config.Store.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.MemberKey(id)}))
+		pending = append(pending, r.Client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.MemberKey(id)}))
 	}
 	for i, p := range pending {
 		result := p.Wait()
@@ -88,44 +139,27 @@ func (c *Cluster) readHeartbeats(ctx context.Context, ids []format.NodeID) {
 		}
 		heartbeat, err := format.DecodeHeartbeat(result.Data)
 		if err != nil {
-			c.config.Logger.Warn("cannot read a heartbeat", "err", format.InObject(format.MemberKey(ids[i]), err))
+			r.Logger.Warn("cannot read a heartbeat", "err", format.InObject(format.MemberKey(ids[i]), err))
 			continue
 		}
-		c.Update(func(core *Core) { core.ReadHeartbeat(heartbeat) })
+		r.Update(func(core *Core) { core.ReadHeartbeat(heartbeat) })
 	}
 }
 
 // listen looks for a knock. It is also what tells a node with no lanes that the store has gone.
-func (c *Cluster) listen(ctx context.Context) {
-	result := store.Do(ctx, c.config.Store, store.Request{Op: store.Get, Class: store.Flush, Key: format.KnockKey})
+func (r *Roster) listen(ctx context.Context) {
+	result := store.Do(ctx, r.Client, store.Request{Op: store.Get, Class: store.Flush, Key: format.KnockKey})
 	if result.Err != nil {
 		return
 	}
-	if c.lastKnock != nil && !bytes.Equal(result.Data, c.lastKnock) {
-		c.Update((*Core).Knocked)
+	if r.lastKnock != nil && !bytes.Equal(result.Data, r.lastKnock) {
+		r.Update((*Core).Knocked)
 	}
-	c.lastKnock = append([]byte{}, result.Data...)
+	r.lastKnock = append([]byte{}, result.Data...)
 }
 
-func (c *Cluster) knock(ctx context.Context) {
-	if c.View().Knock && c.put(ctx, format.KnockKey, format.EncodeKnock(format.NewNonce())) {
-		c.Update((*Core).KnockLanded)
-	}
-}
-
-// repeat runs a task until the context ends, at one of two intervals from start to start.
-func (c *Cluster) repeat(ctx context.Context, quiet, alert time.Duration, task func(context.Context)) {
-	ticker := time.NewTicker(pingInterval)
-	defer ticker.Stop()
-	for last := time.Now(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		if since := time.Since(last); since >= quiet || since >= alert && c.View().Alert {
-			last = time.Now()
-			task(ctx)
-		}
+func (r *Roster) knock(ctx context.Context) {
+	if r.View().Knock && r.put(ctx, format.KnockKey, format.EncodeKnock(format.NewNonce())) {
+		r.Update((*Core).KnockLanded)
 	}
 }
