@@ -144,6 +144,9 @@ func (c *Cluster) NewNode() (*Node, error) {
 	return n, nil
 }
 
+// FreeAddress returns a loopback address that is the caller's until Stop, such as for a proxy.
+func (c *Cluster) FreeAddress() (string, error) { return c.ports.address(0) }
+
 // Environment is for a program that uses the cluster's store. The local store knows it as client.
 func (c *Cluster) Environment(client string) []string {
 	if c.Store == nil {

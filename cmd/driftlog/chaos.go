@@ -1,0 +1,150 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"driftlog/internal/chaos"
+	"driftlog/internal/chaos/check"
+	"driftlog/internal/chaos/history"
+	"driftlog/internal/localstore"
+)
+
+func init() { commands = append(commands, chaosCommand) }
+
+func chaosCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "chaos",
+		Short: "Break a local cluster under load, and check every promise",
+		Long: `Start a local cluster, put it under load, and kill, pause and cut off its nodes and its store
+on a seeded schedule. Then audit it on fresh nodes, and check what the clients sent and got against
+each promise in docs/guarantees.md. It exits with 1 if one was broken, and then keeps the bucket.
+Ctrl-C ends the faults early, and goes on to the audit.`,
+		Example: "  driftlog chaos --duration 2m\n  driftlog chaos --seed 7 --duration 1h --clients java,librdkafka",
+		Args:    cobra.NoArgs,
+	}
+	load, cluster := addLoadFlags(cmd), addClusterFlags(cmd)
+	rest := cmd.Flags().Duration("rest", 500*time.Millisecond, "the average time between one episode of faults and the next")
+	cmd.PersistentFlags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := prepareLoad(cmd, load); err != nil {
+			return err
+		}
+		if err := chaos.Run(cmd.Context(), *load, *cluster, *rest, cmd.ErrOrStderr()); err != nil {
+			return err
+		}
+		if err := judge(cmd, filepath.Join(load.Dir, chaos.HistoryFile)); err != nil {
+			return fmt.Errorf("%w; the seed is %d, and the logs and the bucket are in %s", err, load.Seed, load.Dir)
+		}
+		return os.RemoveAll(filepath.Join(load.Dir, "store"))
+	}
+	cmd.AddCommand(chaosRecordCommand(), chaosAuditCommand(), chaosCheckCommand())
+	return cmd
+}
+
+func chaosRecordCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "record",
+		Short: "Run the load alone, on a cluster that something else breaks",
+		Long: `Run the load on a cluster that something else breaks, and check what can be without knowing
+the faults. They must be over by the end of --duration. Then replace the nodes, and run "driftlog chaos audit".`,
+		Args: cobra.NoArgs,
+	}
+	load, cluster := addLoadFlags(cmd), addOutsideFlags(cmd)
+	cmd.Flags().StringSliceVar(&cluster.HTTP, "metrics", nil, "the nodes' --http addresses in the order of --brokers, for takeovers and memory")
+	cmd.Flags().Var((*byteSize)(&cluster.MemoryBytes), "memory", "the nodes' --memory, to hold them to it")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := prepareLoad(cmd, load); err != nil {
+			return err
+		}
+		if err := chaos.Record(cmd.Context(), *load, *cluster); err != nil {
+			return err
+		}
+		return judge(cmd, filepath.Join(load.Dir, chaos.HistoryFile))
+	}
+	return cmd
+}
+
+func chaosAuditCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "audit HISTORY", Short: "Add what a cluster holds now to a history, and check that", Args: needArgs(cobra.ExactArgs(1))}
+	cluster := addOutsideFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := chaos.Audit(cmd.Context(), args[0], *cluster); err != nil {
+			return err
+		}
+		return judge(cmd, args[0])
+	}
+	return cmd
+}
+
+func chaosCheckCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "check HISTORY", Short: "Check a history again", Args: needArgs(cobra.ExactArgs(1)),
+		RunE: func(cmd *cobra.Command, args []string) error { return judge(cmd, args[0]) },
+	}
+}
+
+func addLoadFlags(cmd *cobra.Command) *chaos.Load {
+	load, flags := &chaos.Load{}, cmd.Flags()
+	flags.SortFlags = false
+	flags.DurationVar(&load.Duration, "duration", 10*time.Minute, "how long the faults go on")
+	flags.Uint64Var(&load.Seed, "seed", 0, "fixes the schedule (default: a new one)")
+	flags.Float64Var(&load.Rate, "rate", 1500, "events a second, on average")
+	flags.StringSliceVar(&load.Foreign, "clients", nil, "clients to run beside franz-go: java, librdkafka (needs a checkout)")
+	flags.StringVar(&load.Dir, "dir", "", "a new folder for the history and logs (default: a temporary one)")
+	return load
+}
+
+func addClusterFlags(cmd *cobra.Command) *chaos.Cluster {
+	cluster, flags := &chaos.Cluster{MemoryBytes: 256 << 20, Latency: localstore.DefaultLatency}, cmd.Flags()
+	flags.IntVar(&cluster.Nodes, "nodes", 5, "how many nodes run, as a rule")
+	flags.Var((*byteSize)(&cluster.MemoryBytes), "memory", "each node's --memory")
+	flags.Var(&cluster.Latency, "latency", "of the store; the time bounds are promised for the default")
+	flags.StringVar(&cluster.Binary, "binary", "", "the driftlog program to test (default: this one)")
+	flags.StringArrayVar(&cluster.NodeFlags, "node-flag", nil, "a flag for every node, as --node-flag=--log-level=debug (repeatable)")
+	return cluster
+}
+
+func addOutsideFlags(cmd *cobra.Command) *chaos.Outside {
+	cluster := &chaos.Outside{}
+	cmd.Flags().StringSliceVarP(&cluster.Brokers, "brokers", "b", []string{"127.0.0.1:9092"}, "the Kafka address of every node")
+	return cluster
+}
+
+// prepareLoad chooses the seed and the folder, if the flags did not, and says what they are.
+func prepareLoad(cmd *cobra.Command, load *chaos.Load) (err error) {
+	if load.Seed == 0 {
+		load.Seed = 1 + rand.Uint64N(1e9)
+	}
+	if load.Dir == "" {
+		if load.Dir, err = os.MkdirTemp("", "driftlog-chaos-"); err != nil {
+			return err
+		}
+	} else if used, _ := os.ReadDir(load.Dir); len(used) > 0 {
+		return fmt.Errorf("%s is not empty; give --dir a new folder", load.Dir)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "seed %d, history in %s\n", load.Seed, filepath.Join(load.Dir, chaos.HistoryFile))
+	return nil
+}
+
+func judge(cmd *cobra.Command, path string) error {
+	report, err := check.History(history.Entries(path))
+	if err != nil {
+		return err
+	}
+	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+	} else {
+		report.Write(cmd.OutOrStdout())
+	}
+	if broken := report.Broken(); len(broken) > 0 {
+		return fmt.Errorf("promises were broken: %q", broken)
+	}
+	return err
+}

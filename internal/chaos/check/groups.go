@@ -1,0 +1,134 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"driftlog/internal/chaos/history"
+)
+
+// noCommit is what OffsetFetch answers before a group's first commit.
+const noCommit = -1
+
+type groupKey struct {
+	group     string
+	partition int32
+}
+
+// A groupPartition is a group's progress in one partition of the main topic. Its committed offset
+// must behave as a register does.
+type groupPartition struct {
+	groupKey
+	// received is where the unbroken run of events that members got ends.
+	received int64
+	byOffset map[int64][]*commit
+	pending  map[int64]*commit // by request
+	// newest lists the acknowledged commits that were asked for after all those before them.
+	newest []*commit
+}
+
+// A commit that is not acknowledged may take effect at any later time, or never.
+type commit struct {
+	offset, conn   int64
+	asked, ackedAt time.Duration
+}
+
+// replacedBy says that a node must have applied w before the acknowledged commit later.
+func (w *commit) replacedBy(later *commit) bool {
+	return w.ackedAt < later.asked || w.ackedAt < forever && w.conn == later.conn && w.asked < later.asked
+}
+
+func (c *checker) groupPartition(e history.Entry) *groupPartition {
+	key := groupKey{e.Group, e.Partition}
+	if c.groups[key] == nil {
+		c.groups[key] = &groupPartition{
+			groupKey: key, byOffset: map[int64][]*commit{noCommit: {{offset: noCommit}}}, pending: map[int64]*commit{},
+		}
+	}
+	return c.groups[key]
+}
+
+func (g *groupPartition) take(c *checker, e history.Entry) {
+	switch e.Kind {
+	case history.Commit:
+		w := &commit{offset: e.Offset, conn: e.Conn, asked: e.At, ackedAt: forever}
+		g.pending[e.ID], g.byOffset[e.Offset] = w, append(g.byOffset[e.Offset], w)
+	case history.Committed:
+		if w := g.pending[e.ID]; w != nil {
+			w.ackedAt = e.At
+			delete(g.pending, e.ID)
+			if len(g.newest) == 0 || g.newest[len(g.newest)-1].asked < w.asked {
+				g.newest = append(g.newest, w)
+			}
+			c.checkAcknowledgedInOutage(e, w.asked)
+		}
+	case history.Resumed:
+		g.checkResumed(c, e)
+	}
+}
+
+func (g *groupPartition) checkResumed(c *checker, e history.Entry) {
+	candidates := g.byOffset[e.Offset]
+	if len(candidates) == 0 {
+		c.broken(CommitsKept, e.At, "%s%s has group %s at %d in partition %d, which nobody committed", e.Client, e.Node, g.group, e.Offset, g.partition)
+		return
+	}
+	n := sort.Search(len(g.newest), func(i int) bool { return g.newest[i].ackedAt >= e.Asked })
+	if n == 0 || slices.ContainsFunc(candidates, func(w *commit) bool { return !w.replacedBy(g.newest[n-1]) }) {
+		c.kept(CommitsKept)
+		return
+	}
+	c.broken(CommitsKept, e.At, "%s%s has group %s at %d in partition %d; a later commit of %d was acknowledged at %.3fs",
+		e.Client, e.Node, g.group, e.Offset, g.partition, g.newest[n-1].offset, g.newest[n-1].ackedAt.Seconds())
+}
+
+func (c *checker) assigned(e history.Entry) {
+	delete(c.readers, e.Client)
+	if strings.HasPrefix(e.Group, history.SteadyPrefix) {
+		c.expect(NoRebalance, !c.loaded, e.At, "group %s rebalanced, and no member came or went", e.Group)
+	}
+}
+
+// follow checks a read by a client that takes a partition's events in order.
+func (c *checker) follow(e history.Entry) {
+	p, end := c.partition(e), e.Offset+int64(len(e.Events))
+	if c.readers[e.Client] == nil {
+		c.readers[e.Client] = map[partitionKey]int64{}
+	}
+	due, started := c.readers[e.Client][p.partitionKey]
+	c.readers[e.Client][p.partitionKey] = end
+	switch {
+	case e.Topic == history.Brief && e.Offset > due:
+		c.checkStart(e, p, e.Offset)
+	case started || e.Group == "":
+		c.expect(NoReset, e.Offset == due, e.At, "%s was due to read %v@%d, and got %d", e.Client, p, due, e.Offset)
+	}
+	if e.Group != "" {
+		g := c.groupPartition(e)
+		c.expect(AtLeastOnce, e.Offset <= g.received, e.At, "group %s skipped %v@%d up to %d", e.Group, p, g.received, e.Offset)
+		g.received = max(g.received, end)
+	}
+}
+
+// checkGroups checks that each group that was given the time has received every acknowledged event.
+func (c *checker) checkGroups() {
+	keys := slices.SortedFunc(maps.Keys(c.partitions), compareKeys)
+	for _, group := range slices.SortedFunc(maps.Keys(c.drained), cmp.Compare) {
+		for _, key := range keys {
+			if key.topic != history.Main {
+				continue
+			}
+			g := c.groupPartition(history.Entry{Group: group, Partition: key.index})
+			cells := c.partitions[key].cells
+			missed := slices.ContainsFunc(cells[min(g.received, int64(len(cells))):], func(cell cell) bool {
+				sent := c.event(cell.event)
+				return sent != nil && sent.ackedAt > 0
+			})
+			c.expect(AtLeastOnce, !missed, c.report.Duration, "group %s got %v only up to %d of %d", group, key, g.received, len(cells))
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"driftlog/internal/chaos/history"
+)
+
+const (
+	readableBound = 2 * time.Second
+	refusalBound  = 5 * time.Second
+	stopBound     = 2 * time.Second
+	// resumeBound is not a published figure. It tells a partition that is stuck from one that is
+	// slow, and leaves room for several failures in a row and a stock client's timeouts.
+	resumeBound = 45 * time.Second
+)
+
+func (c *checker) checkAck(e history.Entry, sent *event) {
+	c.checkAcknowledgedInOutage(e, sent.sentAt)
+	wait := e.At - sent.sentAt
+	if e.Node != "" {
+		return // a probe, which may have been sent to a frozen node
+	}
+	c.report.LongestWait = max(c.report.LongestWait, wait)
+	if wait <= resumeBound {
+		c.kept(Resumes)
+		return
+	}
+	e.Asked = sent.sentAt
+	c.timed = append(c.timed, e)
+}
+
+// checkAcknowledgedInOutage sets an ack aside if its request was made in an outage that may still last.
+func (c *checker) checkAcknowledgedInOutage(e history.Entry, asked time.Duration) {
+	if slices.ContainsFunc(c.conditions.outages, func(f *fault) bool { return f.strikes(e.Node) && f.inner.from <= asked }) {
+		e.Kind, e.Asked = ackedInOutage, asked
+		c.timed = append(c.timed, e)
+	}
+}
+
+// ackedInOutage is a kind of the checker's own.
+const ackedInOutage history.Kind = "acked in an outage"
+
+func (c *checker) checkTimes() {
+	for _, e := range c.timed {
+		switch during := (span{e.Asked, e.At}); e.Kind {
+		case ackedInOutage:
+			c.expect(NoFalseAcks, !c.conditions.storeless(e.Node, during), e.At,
+				"%s%s got an ack for %s%s/%d, asked for and given while the store was out of reach", e.Client, e.Node, e.Group, e.Topic, e.Partition)
+		case history.Acked:
+			c.within(Resumes, span{c.conditions.boundedSince(during), e.At}, resumeBound, e, "the ack of event "+e.Event.String())
+		case history.Refused:
+			c.checkRefusal(e)
+		case history.Sampled:
+			if c.conditions.storeless(e.Node, span{e.Asked - refusalBound, e.At}) {
+				c.expect(Unready, e.Code != http.StatusOK, e.At, "%s is ready after %v without the store", e.Node, refusalBound)
+			}
+		case history.Readable:
+			c.checkReadable(e)
+		case history.Stopped:
+			c.checkStop(e)
+		}
+	}
+}
+
+func (c *checker) checkRefusal(e history.Entry) {
+	during := span{e.Asked, min(e.At, e.Asked+refusalBound)}
+	if !c.conditions.storeless(e.Node, during) || !c.conditions.running(e.Node, span{e.Asked, e.At}) {
+		return
+	}
+	c.kept(NoFalseAcks)
+	if e.Code == history.NoAnswer {
+		c.broken(Refuses, e.At, "%s, with no store, left an append unanswered: %s", e.Node, e.Text)
+		return
+	}
+	c.within(Refuses, span{e.Asked, e.At}, refusalBound, e, "refusing an append")
+}
+
+func (c *checker) checkReadable(e history.Entry) {
+	during := span{e.Asked, min(e.At, e.Asked+readableBound)}
+	if !c.conditions.singleFault(during) || !c.conditions.healthy(e.Node, during) {
+		c.report.Promises[ReadableInTime].Unbound++
+		return
+	}
+	c.report.SlowestReadable = max(c.report.SlowestReadable, e.At-e.Asked)
+	c.within(ReadableInTime, span{e.Asked, e.At}, readableBound, e, "reading "+partitionKey{e.Topic, e.Partition}.String())
+}
+
+func (c *checker) checkStop(e history.Entry) {
+	during := span{e.Asked, e.At}
+	switch {
+	case e.Text != "":
+		c.broken(StopsCleanly, e.At, "%s", e.Text)
+	case c.conditions.singleFault(during):
+		c.within(StopsCleanly, during, stopBound, e, "stopping")
+	default:
+		c.report.Promises[StopsCleanly].Unbound++
+	}
+}
+
+// within judges a time. What is late by less than the machine itself was is not held against the cluster.
+func (c *checker) within(p Promise, took span, bound time.Duration, e history.Entry, what string) {
+	late := took.to - took.from - bound
+	if late <= 0 {
+		c.kept(p)
+	} else if starved := c.conditions.starvation(took); late <= starved {
+		c.report.Promises[p].Starved++
+	} else {
+		c.broken(p, e.At, "%s%s: %s took %v, of which the machine explains %v. %s",
+			e.Client, e.Node, what, (late + bound).Round(time.Millisecond), starved.Round(time.Millisecond), e.Text)
+	}
+}

@@ -1,0 +1,109 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/chaos/history"
+)
+
+const (
+	churnTopic                   = "churn"
+	churnPartitions, churnEvents = 8, 200
+	churnRest                    = 3 * time.Second
+)
+
+// churn makes one topic again and again under the same name. Each life must start empty, be known
+// to every node at once, and hold only its own events.
+func (s *session) churn(ctx context.Context) {
+	admin := s.newClient(ctx, ownClientPrefix+"churn", dialDirectly, patiently)
+	defer admin.Close()
+	var id [16]byte
+	for life := 1; sleep(ctx, churnRest); life++ {
+		if s.idle.Load() {
+			continue
+		}
+		label, began := fmt.Sprintf("%s-%d", churnTopic, life), s.Now()
+		err := until(ctx, func() (err error) {
+			id, err = s.recreate(ctx, admin, id)
+			return err
+		})
+		if err != nil {
+			if s.Now()-began > patience {
+				s.Record(history.Entry{Kind: history.Stuck, Text: "making a topic again: " + err.Error()})
+			}
+			return
+		}
+		s.askAllAbout(ctx, label)
+		s.fillAndRead(ctx, label)
+	}
+}
+
+// recreate deletes by id, or a request that arrives late could delete the next life.
+func (s *session) recreate(ctx context.Context, admin *kgo.Client, old [16]byte) (id [16]byte, err error) {
+	name, timeout := s.nameOf(churnTopic), int32(probePatience.Milliseconds())
+	if old != [16]byte{} {
+		deletion := kmsg.DeleteTopicsRequest{Topics: []kmsg.DeleteTopicsRequestTopic{{TopicID: old}}, TimeoutMillis: timeout}
+		if _, err := deletion.RequestWith(ctx, admin); err != nil {
+			return old, err
+		}
+	}
+	creation := kmsg.CreateTopicsRequest{
+		Topics: []kmsg.CreateTopicsRequestTopic{{Topic: name, NumPartitions: churnPartitions, ReplicationFactor: -1}}, TimeoutMillis: timeout,
+	}
+	if _, err := creation.RequestWith(ctx, admin); err != nil {
+		return old, err
+	}
+	// Only the topic's id tells whether "it exists" meant an earlier attempt of ours, or the old life.
+	found, err := metadataRequest(name).RequestWith(ctx, admin)
+	if err != nil {
+		return old, err
+	} else if len(found.Topics) != 1 || found.Topics[0].ErrorCode != 0 || found.Topics[0].TopicID == old {
+		return old, errors.New("the name is not yet the new topic's")
+	}
+	return found.Topics[0].TopicID, nil
+}
+
+// askAllAbout waits for the answers, since the topic is soon unknown again in earnest.
+func (s *session) askAllAbout(ctx context.Context, label string) {
+	ctx, cancel := context.WithTimeout(ctx, churnRest)
+	defer cancel()
+	together(s.targets(), func(t target) {
+		asked := s.Now()
+		if _, err := s.leaders(ctx, t.direct, s.nameOf(churnTopic)); errors.Is(err, kerr.UnknownTopicOrPartition) {
+			s.Record(history.Entry{Kind: history.NoTopic, Node: t.name, Topic: label, Asked: asked})
+		}
+	})
+}
+
+// fillAndRead gives up in silence: a client that first heard of the old life may wait for that one forever.
+func (s *session) fillAndRead(ctx context.Context, label string) {
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	defer cancel()
+	events := s.newSeries()
+	read := history.Entry{Kind: history.Read, Client: events.name("churn"), Topic: label}
+	client := s.newClient(ctx, read.Client, dialDirectly, kgo.ConsumeTopics(s.nameOf(churnTopic)))
+	defer client.Close()
+	for i := range churnEvents {
+		id, record := events.next(label)
+		record.Topic, record.Partition = s.nameOf(churnTopic), int32(i%churnPartitions)
+		client.Produce(ctx, record, func(record *kgo.Record, err error) {
+			if err == nil {
+				s.acked(history.Entry{Topic: label, Partition: record.Partition, Offset: record.Offset, Event: id})
+			}
+		})
+	}
+	for unread := churnPartitions; unread > 0 && ctx.Err() == nil; {
+		s.poll(ctx, client, read, func(last *kgo.Record) {
+			if last.Offset+1 == churnEvents/churnPartitions {
+				unread--
+			}
+		})
+	}
+}

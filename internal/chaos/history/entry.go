@@ -1,0 +1,122 @@
+// Package history is the record of a fault run: what clients sent and got, and what was done to
+// the cluster meanwhile. It is all that the checker knows.
+//
+// A history file is one JSON object a line, compressed with zstd, in the order of their times.
+package history
+
+import (
+	"fmt"
+	"time"
+)
+
+// The topics of a run. Each life of the topic that is deleted and made again has a label of its own.
+const (
+	// Main keeps everything, and is audited to its last event.
+	Main = "main"
+	// Brief keeps events for BriefRetention.
+	Brief = "brief"
+
+	BriefRetention = 10 * time.Second
+)
+
+// SteadyPrefix opens the names of groups whose members never come or go.
+const SteadyPrefix = "steady"
+
+// NoAnswer is the Code of a request that timed out or lost its connection.
+const NoAnswer = -2
+
+// An EventID names an event, and determines all of its bytes.
+type EventID uint64
+
+// Torn stands for bytes that no producer made.
+const Torn EventID = 0
+
+// NewEventID names a producer's n-th event, from 0. Producers count from 1.
+func NewEventID(producer, n uint32) EventID { return EventID(producer)<<32 | EventID(n) }
+
+func (id EventID) Producer() uint32 { return uint32(id >> 32) }
+func (id EventID) Number() uint32   { return uint32(id) }
+func (id EventID) String() string   { return fmt.Sprintf("%d-%d", id.Producer(), id.Number()) }
+
+// A Kind says what an Entry tells, and so which of its fields are set.
+type Kind string
+
+// What clients did and saw. Node is set if a probe went straight to one.
+const (
+	Sent     Kind = "sent"     // Event was handed to a client, for Topic
+	Batched  Kind = "batched"  // Events went over the wire as one append
+	Acked    Kind = "acked"    // Event is at Offset
+	Refused  Kind = "refused"  // an append got Code
+	Read     Kind = "read"     // Events are at Offset and on; Client is set if it reads in order
+	Assigned Kind = "assigned" // Client was given partitions of Group, and may start elsewhere
+	Failed   Kind = "failed"   // Client gave its application the error in Text
+
+	Commit    Kind = "commit"    // request ID, on connection Conn, commits Offset for Group
+	Committed Kind = "committed" // request ID was acknowledged for Partition
+	Resumed   Kind = "resumed"   // OffsetFetch answered Offset
+
+	Latest     Kind = "latest"       // ListOffsets said that the partition ends at Offset
+	Earliest   Kind = "earliest"     // the partition was said to start at Offset
+	EpochEnd   Kind = "epoch-end"    // the leader epoch of the event at offset Value was said to end at Offset
+	OutOfRange Kind = "out-of-range" // a fetch at Offset was told so
+	NoTopic    Kind = "no-topic"     // Topic, which was made and not deleted, was called unknown
+	Readable   Kind = "readable"     // an event acknowledged at Asked was served by way of Node, unless Code is set
+)
+
+// What happened to the cluster, and how the run went.
+const (
+	Began    Kind = "began"    // at Wall, with topics named after Text; Value is the nodes' --memory, if known
+	Loaded   Kind = "loaded"   // every client is at work
+	Fault    Kind = "fault"    // ID, called Text, took Effect on Node (or on all) between Asked and At
+	Healed   Kind = "healed"   // fault ID ended between Asked and At
+	Sampled  Kind = "sampled"  // Node's /readyz gave Code, and Value bytes were resident
+	TookOver Kind = "takeover" // Node took Value lanes, in the role Text
+	Stopped  Kind = "stopped"  // Node ended on SIGTERM; Text is set unless with status 0
+	Exited   Kind = "exited"   // Node ended unasked
+	Starved  Kind = "starved"  // the machine held Text back for Value nanoseconds
+	Stuck    Kind = "stuck"    // Text did not finish, long after the last fault
+	Drained  Kind = "drained"  // Group has had time to read everything
+	Audited  Kind = "audited"  // as Read, by the audit
+	AuditEnd Kind = "audit"    // the audit found that the partition ends at Offset
+	Verified Kind = "verified" // "driftlog verify" ran; Text is its complaint, if any
+)
+
+// An Effect is what a fault does, as far as the promises' conditions care.
+type Effect string
+
+const (
+	Down         Effect = "down"
+	Frozen       Effect = "frozen"
+	Storeless    Effect = "storeless"     // no request reaches the store
+	StoreTrouble Effect = "store-trouble" // requests are slow or fail
+	PeerCut      Effect = "peer-cut"      // some nodes do not hear some others
+	ClientCut    Effect = "client-cut"    // only clients cannot reach the node
+	Isolated     Effect = "isolated"      // it reaches the store and nothing else
+	// Unknown is for a run whose faults come from outside. No time bound can be judged under it.
+	Unknown Effect = "unknown"
+)
+
+// An Entry is one line of a history. Times count from when the run began.
+type Entry struct {
+	Kind Kind `json:"kind"`
+	// At is just after the thing was seen, and Asked just before it was asked for.
+	At    time.Duration `json:"at"`
+	Asked time.Duration `json:"asked,omitempty"`
+
+	Client    string    `json:"client,omitempty"`
+	Node      string    `json:"node,omitempty"`
+	Group     string    `json:"group,omitempty"`
+	Topic     string    `json:"topic,omitempty"`
+	Partition int32     `json:"partition,omitempty"`
+	Offset    int64     `json:"offset,omitempty"`
+	Event     EventID   `json:"event,omitempty"`
+	Events    []EventID `json:"events,omitempty"`
+
+	ID     int64     `json:"id,omitempty"`
+	Conn   int64     `json:"conn,omitempty"`
+	Code   int16     `json:"code,omitempty"`
+	Value  int64     `json:"value,omitempty"`
+	Effect Effect    `json:"effect,omitempty"`
+	Text   string    `json:"text,omitempty"`
+	Wall   time.Time `json:"wall,omitzero"`
+}

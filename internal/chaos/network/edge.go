@@ -1,0 +1,55 @@
+package network
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"time"
+)
+
+const (
+	edgeDelay = 40 * time.Millisecond // each way
+	// Shares of an edge link's chunks.
+	lostAnswerShare, lateRequestShare = 0.02, 0.01
+	maxLateness                       = 8 * time.Second
+	// lateLinger gives a node the time to act on a late request before its connection ends.
+	lateLinger = 300 * time.Millisecond
+)
+
+// DialEdge connects over a bad link. A round trip takes 80 ms. Now and then the link breaks with
+// an answer on its way, or with a request on its way that then arrives seconds after its retries.
+func DialEdge(ctx context.Context, network, address string) (net.Conn, error) {
+	callee, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	client, caller := net.Pipe()
+	asked := false
+	forth := func(ctx context.Context, readAt time.Time) {
+		delay := edgeDelay
+		// The first request is spared, or clients would take the node for one that wants TLS.
+		if asked && rand.Float64() < lateRequestShare {
+			caller.Close()
+			delay = rand.N(maxLateness)
+		}
+		asked = true
+		sleepUntil(ctx, readAt.Add(delay))
+	}
+	answered := false
+	back := func(ctx context.Context, readAt time.Time) {
+		if answered && rand.Float64() < lostAnswerShare {
+			caller.Close()
+		}
+		answered = true
+		sleepUntil(ctx, readAt.Add(edgeDelay))
+	}
+	go relay(context.WithoutCancel(ctx), caller, lingering{callee}, forth, back)
+	return client, nil
+}
+
+type lingering struct{ net.Conn }
+
+func (l lingering) Close() error {
+	time.AfterFunc(lateLinger, func() { l.Conn.Close() })
+	return nil
+}

@@ -1,0 +1,60 @@
+package network
+
+import (
+	"io"
+	"net"
+	"os"
+	"testing"
+)
+
+// connect returns both ends of a connection from Clients to "node", through a proxy.
+func connect(t *testing.T, n *Network) (caller, callee net.Conn) {
+	t.Helper()
+	target := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer target.Close()
+	proxy := must(n.Listen(t.Context(), Proxy{
+		Party: "node", Address: "127.0.0.1:0", Target: target.Addr().String(), Caller: func(net.Conn) string { return Clients },
+	}))
+	defer proxy.Close()
+	caller = must(net.Dial("tcp", proxy.Addr().String()))
+	callee = must(target.Accept())
+	t.Cleanup(func() { caller.Close(); callee.Close() })
+	return caller, callee
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestAOneWayCutPassesTheOtherWayAndDeliversWhenHealed(t *testing.T) {
+	var n Network
+	caller, callee := connect(t, &n)
+	n.Cut(Blackhole, Path{Clients, "node"})
+	must(caller.Write([]byte("late")))
+	must(callee.Write([]byte("x")))
+	must(io.ReadFull(caller, make([]byte, 1)))
+	caller.Close()
+	n.Heal(Path{Clients, "node"})
+	if got := string(must(io.ReadAll(callee))); got != "late" {
+		t.Errorf("after the cut the node got %q", got)
+	}
+}
+
+func TestAResetEndsOpenConnections(t *testing.T) {
+	var n Network
+	caller, _ := connect(t, &n)
+	n.Cut(Reset, Path{"node", Clients})
+	if _, err := caller.Read(make([]byte, 1)); err == nil {
+		t.Error("the connection lives")
+	}
+}
+
+func TestTheDiallerIsFoundAmongProcesses(t *testing.T) {
+	_, callee := connect(t, new(Network))
+	if pid, err := DialledBy(callee, []int{os.Getppid(), os.Getpid()}); pid != os.Getpid() {
+		t.Errorf("got process %d (%v), want this one", pid, err)
+	}
+}

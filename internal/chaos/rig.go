@@ -1,0 +1,257 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"driftlog/internal/chaos/history"
+	"driftlog/internal/chaos/network"
+	"driftlog/internal/localcluster"
+	"driftlog/internal/localstore"
+)
+
+// A Cluster says what a rig runs.
+type Cluster struct {
+	Binary      string // by default, the program that is running
+	Nodes       int
+	MemoryBytes int64
+	NodeFlags   []string
+	Latency     localstore.Span
+	inMemory    bool
+}
+
+// A rig is a local cluster with a proxy in front of every port, and the means to break it.
+type rig struct {
+	*session
+	*localcluster.Cluster
+	config  Cluster
+	network network.Network
+	// life ends with the rig, or at the first thing that goes wrong with the rig itself.
+	life context.Context
+	fail context.CancelCauseFunc
+	// untapped leaves other people's clients unwatched, where only their speed matters.
+	untapped bool
+
+	mu      sync.Mutex
+	members []*member // those that run
+}
+
+// A member is a node of a rig.
+type member struct {
+	*localcluster.Node
+	kafkaProxy, peerProxy network.Proxy
+
+	// These are guarded by the rig's lock.
+	ready  bool
+	faults int
+	ending bool          // the rig has asked for its end
+	gone   chan struct{} // closed once its latest run is over and tidied away
+}
+
+func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *rig, err error) {
+	r = &rig{session: s, config: config}
+	r.life, r.fail = context.WithCancelCause(context.WithoutCancel(ctx))
+	s.targets = r.listTargets
+	flags := append([]string{"--memory", strconv.FormatInt(config.MemoryBytes, 10)}, config.NodeFlags...)
+	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
+		Binary: config.Binary, Dir: dir, Latency: config.Latency, InMemory: config.inMemory, Node: localcluster.Options{Flags: flags},
+	})
+	if err != nil {
+		return nil, err
+	}
+	go s.watchSelf(r.life)
+	go s.watchStore(r.life, r.StoreEndpoint+"/"+localstore.DefaultBucket, config.Latency.Max)
+	if r.add(config.Nodes); len(r.healthy()) < config.Nodes {
+		return nil, errors.Join(fmt.Errorf("the nodes did not start; their logs are in %s", r.LogDir()), r.close())
+	}
+	return r, nil
+}
+
+// close returns what went wrong with the rig itself.
+func (r *rig) close() error {
+	err := context.Cause(r.life)
+	together(r.running(), r.kill)
+	r.fail(nil)
+	return errors.Join(err, r.Stop())
+}
+
+// must is for what the rig needs in order to work, as opposed to what the cluster promises.
+func (r *rig) must(err error) bool {
+	if err != nil {
+		r.fail(err)
+	}
+	return err == nil
+}
+
+func (r *rig) locked(do func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	do()
+}
+
+func (r *rig) running() (all []*member) {
+	r.locked(func() { all = slices.Clone(r.members) })
+	return all
+}
+
+func (m *member) isHealthy() bool { return m.ready && m.faults == 0 && !m.ending }
+
+func (r *rig) healthy() (all []*member) {
+	r.locked(func() {
+		all = slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return !m.isHealthy() })
+	})
+	return all
+}
+
+func (m *member) target() target {
+	return target{name: m.Name, advertised: m.kafkaProxy.Address, direct: m.KafkaAddr, http: m.HTTPAddr}
+}
+
+func (r *rig) listTargets() (targets []target) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.members {
+		if t := m.target(); m.ready {
+			t.healthy = m.isHealthy()
+			targets = append(targets, t)
+		}
+	}
+	return targets
+}
+
+// add starts nodes at new addresses, all at once, and waits until they are ready.
+func (r *rig) add(count int) {
+	var added []*member
+	for range count {
+		node, nodeErr := r.NewNode()
+		kafka, kafkaErr := r.FreeAddress()
+		peer, peerErr := r.FreeAddress()
+		if !r.must(errors.Join(nodeErr, kafkaErr, peerErr)) {
+			return
+		}
+		node.Flags = append(node.Flags, "--advertise", kafka, "--peer-advertise", peer)
+		m := &member{Node: node, peerProxy: network.Proxy{Party: node.Name, Address: peer, Target: node.PeerAddr, Caller: r.callingNode}}
+		m.kafkaProxy = network.Proxy{
+			Party: node.Name, Address: kafka, Target: node.KafkaAddr, Wrap: r.tapForeign,
+			Caller: func(net.Conn) string { return network.Clients },
+		}
+		added = append(added, m)
+	}
+	together(added, r.start)
+}
+
+func (r *rig) tapForeign(conn net.Conn) net.Conn {
+	if r.untapped {
+		return conn
+	}
+	return r.tap(conn, "", isForeign)
+}
+
+func (r *rig) callingNode(conn net.Conn) string {
+	names, pids := map[int]string{}, []int(nil)
+	for _, m := range r.running() {
+		names[m.Pid()], pids = m.Name, append(pids, m.Pid())
+	}
+	pid, err := network.DialledBy(conn, pids)
+	r.must(err)
+	return names[pid]
+}
+
+// start starts a node that is down, and waits until it is ready.
+func (r *rig) start(m *member) {
+	kafka, kafkaErr := r.network.Listen(r.life, m.kafkaProxy)
+	peer, peerErr := r.network.Listen(r.life, m.peerProxy)
+	if !r.must(errors.Join(kafkaErr, peerErr)) || !r.must(m.Start()) {
+		return
+	}
+	life, end := context.WithCancel(r.life)
+	gone := make(chan struct{})
+	r.locked(func() { m.ready, m.ending, m.gone, r.members = false, false, gone, append(r.members, m) })
+	go r.watchNode(life, m.target())
+	go r.watchScheduling(life, m.Name, m.Pid())
+	go func() {
+		err := m.Wait()
+		end()
+		kafka.Close()
+		peer.Close()
+		r.ended(m, err)
+		close(gone)
+	}()
+	if err := m.WaitReady(r.life); err == nil {
+		r.locked(func() { m.ready = true })
+	} else if m.Running() {
+		r.Record(history.Entry{Kind: history.Stuck, Text: err.Error()})
+	}
+}
+
+func (r *rig) ended(m *member, err error) {
+	var asked bool
+	r.locked(func() {
+		asked, r.members = m.ending, slices.DeleteFunc(r.members, func(other *member) bool { return other == m })
+	})
+	if !asked {
+		r.Record(history.Entry{Kind: history.Exited, Node: m.Name, Text: fmt.Sprintf("%s exited: %v", m.Name, err)})
+		r.inflict("crash", history.Down, m, func() {})(func() {})
+	}
+}
+
+// end returns once the node's addresses are free.
+func (r *rig) end(m *member, signal func()) {
+	var gone chan struct{}
+	r.locked(func() { m.ending, gone = true, m.gone })
+	signal()
+	<-gone
+}
+
+func (r *rig) kill(m *member) { r.end(m, m.Kill) }
+
+func (r *rig) terminate(m *member) {
+	r.end(m, func() {
+		e := history.Entry{Kind: history.Stopped, Node: m.Name, Asked: r.Now()}
+		if err := m.Terminate(); err != nil {
+			e.Text = err.Error()
+		}
+		r.Record(e)
+	})
+}
+
+// inflict records a fault on one member, or on all if that is nil, and returns the way to end it.
+func (r *rig) inflict(name string, effect history.Effect, m *member, apply func()) (heal func(undo func())) {
+	e := history.Entry{Kind: history.Fault, ID: r.ids.Add(1), Text: name, Effect: effect, Asked: r.Now()}
+	count := func(int) {}
+	if m != nil {
+		e.Node, count = m.Name, func(n int) { r.locked(func() { m.faults += n }) }
+	}
+	count(+1)
+	apply()
+	r.Record(e)
+	return func(undo func()) {
+		e.Kind, e.Asked = history.Healed, r.Now()
+		undo()
+		r.Record(e)
+		count(-1)
+	}
+}
+
+// ownerOf returns the healthy node that is said to own a partition of the main topic, or nil.
+func (r *rig) ownerOf(partition int32) *member {
+	ctx, cancel := context.WithTimeout(r.life, time.Second)
+	defer cancel()
+	healthy := r.healthy()
+	if len(healthy) == 0 {
+		return nil
+	}
+	leaders, _ := r.leaders(ctx, healthy[0].KafkaAddr, r.nameOf(history.Main))
+	for _, m := range healthy {
+		if int(partition) < len(leaders) && m.kafkaProxy.Address == leaders[partition] {
+			return m
+		}
+	}
+	return nil
+}

@@ -1,0 +1,307 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"driftlog/internal/chaos/history"
+	"driftlog/internal/chaos/network"
+	"driftlog/internal/localstore"
+)
+
+const (
+	// A fault lasts between these, unless it has a reason not to.
+	shortest, longest = 1500 * time.Millisecond, 4 * time.Second
+	// pastRefusal is long enough to see the 5 s refusal and /readyz.
+	pastRefusal = 7 * time.Second
+	zombieSleep = 20 * time.Second
+	// ancientSleep outlasts packing, checkpoints and collection of all that the sleeper knew.
+	ancientSleep = 150 * time.Second
+	// Shares of episodes that meet an idle cluster, and that meet an unwell store.
+	idleShare, troubledShare = 0.1, 0.15
+	idleLead                 = 1500 * time.Millisecond
+	// struckEvents is how many of a writer's last acks are then read by way of every healthy node.
+	struckEvents = 2
+	// scheduleStream is a stream of draws that no producer has.
+	scheduleStream = 1 << 40
+)
+
+// An episode is one bit of trouble, from a sound cluster to a sound cluster. Pauses may run on
+// through later episodes.
+type episode struct {
+	name   string
+	copies int // in the deck
+	play   func(*turn)
+}
+
+// episodes are dealt from a shuffled deck, so that each comes up within about six minutes.
+var episodes = []episode{
+	{"kill and restart", 8, func(t *turn) { t.endure(t.sigkill(t.owner())) }},
+	{"terminate and restart", 5, func(t *turn) { t.endure(t.sigterm(t.owner())) }},
+	{"kill and replace", 3, (*turn).killAndReplace},
+	{"kill and restart at once", 2, func(t *turn) { t.sigkill(t.owner())() }},
+	{"kill the instant after an ack", 4, func(t *turn) { t.endure(t.strike(t.sigkill)) }},
+	{"freeze the instant after an ack", 4, func(t *turn) { t.endure(t.strike(t.sigstop)) }},
+	{"stutter", 2, (*turn).stutter},
+	{"zombie", 3, func(t *turn) { t.inBackground(zombieSleep, t.sigstop(t.owner())) }},
+	{"ancient zombie", 1, func(t *turn) { t.inBackground(ancientSleep, t.sigstop(t.owner())) }},
+	{"two zombies on one lane", 2, (*turn).twoZombies},
+	{"kill the successor", 2, (*turn).killTheSuccessor},
+	{"die with puts on their way", 2, (*turn).dieWithLatePuts},
+	{"grow and shrink", 2, (*turn).growAndShrink},
+	{"down to one node", 1, (*turn).downToOne},
+	{"replace all", 1, (*turn).replaceAll},
+	{"cut between nodes", 4, (*turn).cutPeers},
+	{"isolate", 2, func(t *turn) { t.endure(t.isolate(t.owner(), t.flavour())) }},
+	{"cut from clients", 1, (*turn).cutClients},
+	{"cut from the store", 3, func(t *turn) { t.outage(t.owner(), pastRefusal) }},
+	{"one node's store is unwell", 2, func(t *turn) { t.endure(t.troubleStore(t.owner())) }},
+	{storeOutage, 1, func(t *turn) { t.outage(nil, between(t.random, pastRefusal, zombieSleep)) }},
+	{storeRestart, 1, (*turn).restartStore},
+}
+
+// These episodes have the whole store to themselves.
+const storeOutage, storeRestart = "store outage", "store restart"
+
+// A turn is one playing of an episode, with draws of its own.
+type turn struct {
+	*schedule
+	random *rand.Rand
+}
+
+// A schedule plays episodes one after another. The seed fixes their order and their lengths. Which
+// node each one strikes also depends on who owns what by then.
+type schedule struct {
+	*rig
+	ctx        context.Context
+	background sync.WaitGroup
+	troubles   uint64 // how many there have been, so that each kind has its turn
+}
+
+// breakThings returns when ctx has ended, and every fault with it.
+func (r *rig) breakThings(ctx context.Context, rest time.Duration, progress io.Writer) {
+	s := &schedule{rig: r, ctx: ctx}
+	defer s.background.Wait()
+	for dealer := r.session.random(scheduleStream); ; {
+		for _, e := range shuffledDeck(dealer) {
+			if s.restoreSize(); !sleep(ctx, between(dealer, 0, 2*rest+1)) || r.life.Err() != nil {
+				return
+			}
+			fmt.Fprintf(progress, "%s %7.1fs %5d takeovers  %s\n", time.Now().Format(time.TimeOnly), r.Now().Seconds(), r.takeovers.Load(), e.name)
+			(&turn{s, rand.New(rand.NewPCG(dealer.Uint64(), 0))}).play(e)
+		}
+	}
+}
+
+func shuffledDeck(random *rand.Rand) (deck []episode) {
+	for _, e := range episodes {
+		deck = append(deck, slices.Repeat([]episode{e}, e.copies)...)
+	}
+	random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+	return deck
+}
+
+// restoreSize leaves every episode three healthy nodes or more, however many zombies there are.
+func (s *schedule) restoreSize() {
+	const least = 3
+	healthy := s.healthy()
+	s.add(max(least, s.config.Nodes-1) - len(healthy))
+	for _, m := range healthy[:max(0, len(healthy)-max(least, s.config.Nodes)-1)] {
+		s.sigterm(m)
+	}
+	if len(s.healthy()) < least {
+		s.must(fmt.Errorf("nodes do not stay up; their logs are in %s", s.LogDir()))
+	}
+}
+
+func (t *turn) play(e episode) {
+	switch draw := t.random.Float64(); {
+	case draw < idleShare:
+		t.idle.Store(true)
+		defer t.idle.Store(false)
+		sleep(t.ctx, idleLead)
+	case draw < idleShare+troubledShare && e.name != storeOutage && e.name != storeRestart:
+		// The trouble ends by itself, since a node that starts meanwhile may have to wait for that.
+		mend, length, over := t.troubleStore(nil), between(t.random, shortest, pastRefusal), make(chan struct{})
+		time.AfterFunc(length, func() {
+			mend()
+			close(over)
+		})
+		defer func() { <-over }()
+	}
+	e.play(t)
+}
+
+// endure waits a short while, and ends a fault.
+func (t *turn) endure(end func()) {
+	sleep(t.ctx, between(t.random, shortest, longest))
+	end()
+}
+
+// inBackground ends a fault after a long while, and lets the next episode begin after a short one.
+func (t *turn) inBackground(after time.Duration, end func()) {
+	t.background.Go(func() {
+		sleep(t.ctx, after)
+		end()
+	})
+	t.endure(func() {})
+}
+
+// owner returns a healthy node, and one that has something to lose if it can be found.
+func (t *turn) owner() *member { return t.awaitOwner(t.random.Int32N(mainPartitions)) }
+
+func (t *turn) awaitOwner(partition int32) *member {
+	for deadline := time.Now().Add(longest); time.Now().Before(deadline); time.Sleep(pulseInterval) {
+		if m := t.ownerOf(partition); m != nil {
+			return m
+		}
+	}
+	if len(t.healthy()) == 0 {
+		t.add(1)
+	}
+	return t.healthy()[0]
+}
+
+func (t *turn) flavour() network.Cut { return oneOf(t.random, network.Blackhole, network.Reset) }
+
+func (t *turn) killAndReplace() {
+	t.sigkill(t.owner())
+	t.endure(func() { t.add(1) })
+}
+
+// strike fails a writer as soon as it has acknowledged, and times how long its last events are out of reach.
+func (t *turn) strike(fault func(*member) func()) (end func()) {
+	m := t.owner()
+	ctx, cancel := context.WithTimeout(t.life, probePatience)
+	defer cancel()
+	acks := t.knock(ctx, m.target(), mainPartitions)
+	heal := fault(m)
+	for _, a := range acks[:min(len(acks), struckEvents)] {
+		for _, entry := range t.healthyTargets() {
+			t.probes.Go(func() { t.timeUntilReadable(entry, a) })
+		}
+	}
+	return func() {
+		sleep(t.ctx, time.Second) // so that it is never the writer's return that keeps the bound
+		heal()
+	}
+}
+
+// stutter pauses a node for about as long as others take to give up on it, so that it wakes in mid-takeover.
+func (t *turn) stutter() {
+	m := t.owner()
+	for range 4 {
+		resume := t.sigstop(m)
+		sleep(t.ctx, between(t.random, 200*time.Millisecond, shortest))
+		resume()
+		sleep(t.ctx, between(t.random, 10*time.Millisecond, 500*time.Millisecond))
+	}
+}
+
+func (t *turn) twoZombies() {
+	partition := t.random.Int32N(mainPartitions)
+	first := t.sigstop(t.awaitOwner(partition))
+	second := t.sigstop(t.awaitOwner(partition))
+	t.inBackground(between(t.random, longest, zombieSleep), func() {
+		first()
+		second()
+	})
+}
+
+// killTheSuccessor strikes a second node at about the time that it may be taking over from the first.
+func (t *turn) killTheSuccessor() {
+	first := t.sigkill(t.owner())
+	sleep(t.ctx, between(t.random, 0, 800*time.Millisecond))
+	second := oneOf(t.random, t.sigkill, t.sigstop)(oneOf(t.random, t.healthy()...))
+	t.endure(func() { together([]func(){first, second}, func(end func()) { end() }) })
+}
+
+// dieWithLatePuts has a node's last writes land after its successor has started, some after collection.
+func (t *turn) dieWithLatePuts() {
+	m := t.owner()
+	mend := t.spoilStore("late writes", m, localstore.Faults{LateWriteShare: 1, LateWriteDelay: span(0, oneOf(t.random, longest, ancientSleep))})
+	sleep(t.ctx, between(t.random, 50*time.Millisecond, 500*time.Millisecond))
+	restart := t.sigkill(m)
+	mend()
+	t.endure(restart)
+}
+
+func (t *turn) growAndShrink() {
+	const extra = 2
+	t.add(extra)
+	t.endure(func() { together(t.healthy()[:extra], func(m *member) { t.sigterm(m) }) })
+}
+
+func (t *turn) downToOne() {
+	healthy := t.healthy()
+	t.random.Shuffle(len(healthy), func(i, j int) { healthy[i], healthy[j] = healthy[j], healthy[i] })
+	down := oneOf(t.random, t.sigkill, t.sigterm)
+	together(healthy[1:], func(m *member) { down(m) })
+	sleep(t.ctx, pastRefusal)
+	t.add(len(healthy) - 1)
+}
+
+// replaceAll spares the zombies, which wake among strangers. One new node has an old address, as a
+// name in DNS would: clients other than franz-go's have no other way back.
+func (t *turn) replaceAll() {
+	healthy := t.healthy()
+	heal := t.inflict("loss of all nodes", history.Down, nil, func() { together(healthy, t.kill) })
+	t.endure(func() {
+		heal(func() {
+			together([]func(){func() { t.start(healthy[0]) }, func() { t.add(len(healthy) - 1) }}, func(start func()) { start() })
+		})
+	})
+}
+
+func (t *turn) cutPeers() {
+	name, paths := t.drawPeerCut(t.random)
+	t.endure(t.cut(name, history.PeerCut, nil, t.flavour(), paths))
+}
+
+// drawPeerCut needs three nodes or more.
+func (r *rig) drawPeerCut(random *rand.Rand) (name string, paths []network.Path) {
+	names := namesOf(r.running())
+	random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	side := 1 + random.IntN(len(names)-1)
+	switch random.IntN(3) {
+	case 0:
+		return "full cut", bothWays(names[:side], names[side:])
+	case 1:
+		return "one-way cut", oneWay(names[:side], names[side:])
+	default: // the last node hears all
+		side = min(side, len(names)-2)
+		return "partial cut", bothWays(names[:side], names[side:len(names)-1])
+	}
+}
+
+func (t *turn) cutClients() {
+	m := t.owner()
+	paths := bothWays([]string{m.Name}, []string{network.Clients})
+	t.endure(t.cut("cut from clients", history.ClientCut, m, t.flavour(), paths[t.random.IntN(2):]))
+}
+
+func (t *turn) outage(m *member, length time.Duration) {
+	name := storeOutage
+	if m != nil {
+		name = "cut from the store"
+	}
+	mend := t.spoilStore(name, m, localstore.Faults{Outage: oneOf(t.random, localstore.Hang, localstore.Reset)})
+	sleep(t.ctx, length)
+	mend()
+}
+
+func (t *turn) troubleStore(m *member) (mend func()) {
+	t.troubles++
+	trouble := storeTroubles[(t.troubles+t.seed)%uint64(len(storeTroubles))]
+	return t.spoilStore(trouble.name, m, trouble.faults)
+}
+
+func (t *turn) restartStore() {
+	heal := t.inflict(storeRestart, history.Storeless, nil, t.Store.Kill)
+	t.endure(func() { heal(func() { t.must(t.Store.Restart(t.life)) }) })
+}

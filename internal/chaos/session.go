@@ -1,0 +1,184 @@
+// Package chaos puts a cluster under load from real clients, breaks it on a seeded schedule, and
+// records what the clients sent and got. Package check then judges that record.
+//
+// The load (a session) speaks only Kafka, so it also runs against nodes on other machines. The
+// faults (a rig) need the nodes to be children of this process.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/bench"
+	"driftlog/internal/chaos/history"
+)
+
+const (
+	mainPartitions, briefPartitions = 48, 6
+
+	dialTimeout = time.Second
+	// retryPause is between attempts at something that must succeed in the end.
+	retryPause = 100 * time.Millisecond
+	// patience is how long anything may take once the faults are over. It outlasts a group's
+	// session timeout, which a crashed member may have to wait out.
+	patience = 2 * time.Minute
+)
+
+// A target is a node as clients and probes know it.
+type target struct {
+	name string
+	// advertised is where clients go. Probes go to direct, which no cut affects.
+	advertised, direct string
+	http               string // may be empty
+	healthy            bool
+}
+
+// A session is the clients of one run, and their history.
+type session struct {
+	*history.Recorder
+	seed    uint64
+	targets func() []target
+
+	ids       atomic.Int64 // of faults, connections and requests
+	producers atomic.Uint32
+	takeovers atomic.Int64
+	// idle stops all writing, so that faults also meet lanes with nothing in flight.
+	idle atomic.Bool
+	// sightings has the latest event that was read from each partition of the main topic.
+	sightings [mainPartitions]atomic.Pointer[kgo.Record]
+	// ends has, for the same, the offset after the last that was acknowledged.
+	ends [mainPartitions]highest
+	// probes are waited for before the history is closed.
+	probes sync.WaitGroup
+}
+
+// highest is a number that only rises.
+type highest struct{ atomic.Int64 }
+
+func (h *highest) raise(to int64) {
+	for was := h.Load(); was < to && !h.CompareAndSwap(was, to); was = h.Load() {
+	}
+}
+
+// nameOf gives a topic or group its name in the cluster, which other runs may be using too.
+func (s *session) nameOf(label string) string { return s.Began.Text + "." + label }
+func (s *session) labelOf(name string) string { return strings.TrimPrefix(name, s.Began.Text+".") }
+
+func (s *session) nodeAt(address string) string {
+	for _, t := range s.targets() {
+		if t.direct == address || t.advertised == address {
+			return t.name
+		}
+	}
+	return address
+}
+
+func (s *session) healthyTargets() []target {
+	return slices.DeleteFunc(s.targets(), func(t target) bool { return !t.healthy })
+}
+
+func (s *session) brokers() (addresses []string) {
+	for _, t := range s.targets() {
+		addresses = append(addresses, t.advertised)
+	}
+	return addresses
+}
+
+func (s *session) newSeries() *series {
+	return &series{recorder: s.Recorder, producer: s.producers.Add(1)}
+}
+
+// random gives each part of a run draws of its own, which the others' timing does not disturb.
+func (s *session) random(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(s.seed, stream)) }
+
+// bootstrap stands for the name in DNS that leads to whichever nodes exist at the time.
+const bootstrap = "bootstrap.invalid:9092"
+
+type dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+var dialDirectly dialer = new(net.Dialer).DialContext
+
+// newClient makes a franz-go client with the recommended settings. When life ends it is cut off
+// without a word, as by a crash.
+func (s *session) newClient(life context.Context, id string, dial dialer, options ...kgo.Opt) *kgo.Client {
+	tapped := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if brokers := s.brokers(); address == bootstrap && len(brokers) > 0 {
+			address = brokers[rand.N(len(brokers))]
+		}
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(life, func() { conn.Close() })
+		return s.tap(conn, address, isOwn), nil
+	}
+	client, err := kgo.NewClient(slices.Concat(bench.RecommendedOptions(), []kgo.Opt{
+		kgo.SeedBrokers(bootstrap), kgo.ClientID(id), kgo.Dialer(tapped), kgo.WithContext(life),
+		kgo.DisableClientMetrics(), kgo.RecordPartitioner(kgo.ManualPartitioner()),
+		// A proxy accepts a connection before it knows whether it can pass it on.
+		kgo.AlwaysRetryEOF(),
+	}, options)...)
+	if err != nil {
+		panic(err) // the options are all constants of this package
+	}
+	return client
+}
+
+// patiently is for clients that ask for things which take several round trips to the store.
+var patiently = kgo.RequestTimeoutOverhead(10 * time.Second)
+
+func (s *session) createTopics(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	admin := kadm.NewClient(s.newClient(ctx, ownClientPrefix+"admin", dialDirectly, patiently))
+	defer admin.Close()
+	_, err := admin.CreateTopic(ctx, mainPartitions, -1, nil, s.nameOf(history.Main))
+	if err == nil {
+		retention := map[string]*string{"retention.ms": new(strconv.FormatInt(history.BriefRetention.Milliseconds(), 10))}
+		_, err = admin.CreateTopic(ctx, briefPartitions, -1, retention, s.nameOf(history.Brief))
+	}
+	if errors.Is(err, kerr.TopicAlreadyExists) {
+		return fmt.Errorf("this cluster has the topics of %s already: choose another --seed", s.Began.Text)
+	}
+	return err
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// until tries something until it succeeds or ctx ends, and returns its last error.
+func until(ctx context.Context, try func() error) error {
+	for {
+		if err := try(); err == nil || !sleep(ctx, retryPause) {
+			return err
+		}
+	}
+}
+
+func between(random *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(random.Int64N(int64(most-least)))
+}
+
+func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
