@@ -88,3 +88,10 @@ bench-store: ## Measure the store client: CPU, outages, twins and priorities (ab
 	go test ./internal/store/ -run '^$$' -bench 'S3'
 	go test ./internal/store/ -run '^$$' -bench 'Recovery' -benchtime 10x
 	go test ./internal/store/ -run '^$$' -bench 'Twins|Storm' -benchtime 1500x -timeout 30m
+
+CHAOS_FLAGS ?= --clients java,librdkafka
+
+.PHONY: chaos
+chaos: build ## Break a cluster for ten minutes and check every promise (needs Linux, Java 17, Maven, Python)
+	rm -rf .cache/chaos
+	./driftlog chaos --dir .cache/chaos $(CHAOS_FLAGS)
