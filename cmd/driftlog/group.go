@@ -111,11 +111,12 @@ func groupDescribeCommand(f *clientFlags) *cobra.Command {
 func describeGroup(ctx context.Context, admin *kadm.Client, group string) (groupDescription, error) {
 	lags, err := admin.Lag(ctx, group)
 	g := lags[group]
-	if err := cmp.Or(err, g.Error()); err != nil {
+	if err := cmp.Or(err, g.Error()); err != nil || g.State == "Dead" {
+		// Each version of the protocol has its own way to say that there is no such group.
+		if listed, listErr := admin.ListGroups(ctx); err == nil || listErr == nil && listed[group].Group == "" {
+			err = kerr.GroupIDNotFound
+		}
 		return groupDescription{}, err
-	}
-	if g.State == "Dead" { // how older versions of the protocol say it
-		return groupDescription{}, kerr.GroupIDNotFound
 	}
 	d := groupDescription{group, g.State, g.Coordinator.NodeID, g.Protocol, len(g.Members), g.Lag.Total(), []partitionLag{}}
 	for _, l := range g.Lag.Sorted() {
