@@ -104,6 +104,9 @@ func (in *inflater) open(codec Codec, data []byte) (_ io.Reader, err error) {
 		in.snappy.reset(data, in.maxBytes)
 		return &in.snappy, nil
 	case LZ4:
+		if !isPortableLZ4(data) {
+			return nil, errors.New("not an LZ4 frame of independent blocks")
+		}
 		if in.lz4 == nil {
 			in.lz4 = lz4.NewReader(nil)
 		}
@@ -120,6 +123,12 @@ func (in *inflater) open(codec Codec, data []byte) (_ io.Reader, err error) {
 		return in.zstd, in.zstd.Reset(&in.compressed)
 	}
 	return nil, fmt.Errorf("codec %d is not known", codec)
+}
+
+// isPortableLZ4 reports whether data opens the only kind of frame that Java consumers can read.
+func isPortableLZ4(data []byte) bool {
+	const magic, independentBlocks = "\x04\x22\x4d\x18", 0x20
+	return len(data) > len(magic) && string(data[:len(magic)]) == magic && data[len(magic)]&independentBlocks != 0
 }
 
 // forget lets go of the batch, so that a pooled inflater does not keep it alive.
