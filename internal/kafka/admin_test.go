@@ -106,3 +106,20 @@ func TestSettingsAreChangedAndDescribed(t *testing.T) {
 		t.Errorf("%+v, %v", brokers, err)
 	}
 }
+
+func TestLogDirsGiveTheSizesOfTheNodesOwnPartitions(t *testing.T) {
+	s := startTCP(t)
+	s.fake.change(func() { s.fake.moved[events(1)] = true })
+	describe := func(topics ...kmsg.DescribeLogDirsRequestTopic) kmsg.DescribeLogDirsResponseDir {
+		return ask[*kmsg.DescribeLogDirsResponse](s.dial(), &kmsg.DescribeLogDirsRequest{Version: 4, Topics: topics}).Dirs[0]
+	}
+	if all := describe(); all.ErrorCode != 0 || len(all.Topics) != 1 || len(all.Topics[0].Partitions) != 3 {
+		t.Errorf("of all partitions: %+v", all)
+	}
+	some := describe(kmsg.DescribeLogDirsRequestTopic{Topic: "events", Partitions: []int32{99, 2, 1, 2}})
+	if got := some.Topics[0].Partitions; some.ErrorCode != 0 || len(got) != 1 || got[0].Partition != 2 || got[0].Size != fakePartitionBytes {
+		t.Errorf("of some partitions: %+v", some)
+	}
+	s.fake.change(func() { s.fake.faults[events(0)] = errors.New("the store is down") })
+	expectCode(t, "with a size unknown", describe().ErrorCode, kerr.KafkaStorageError)
+}

@@ -16,7 +16,7 @@ func servedAPIs() []api {
 	return []api{
 		{kmsg.Produce, 0, 13, handler{produceCost, (*Server).startProduce}},
 		{kmsg.Fetch, 4, 18, handler{fetchCost, (*Server).startFetch}},
-		{kmsg.ListOffsets, 1, 11, concurrent((*Server).listOffsets)},
+		{kmsg.ListOffsets, 1, 11, asHeartbeat(concurrent((*Server).listOffsets))},
 		{kmsg.OffsetForLeaderEpoch, 0, 4, concurrent((*Server).offsetForLeaderEpoch)},
 		{kmsg.InitProducerID, 0, 5, concurrent((*Server).initProducerID)},
 
@@ -24,6 +24,7 @@ func servedAPIs() []api {
 		{kmsg.Metadata, 0, 13, concurrent((*Server).metadata)},
 		{kmsg.DescribeCluster, 0, 2, concurrent((*Server).describeCluster)},
 		{kmsg.DescribeTopicPartitions, 0, 0, concurrent((*Server).describeTopicPartitions)},
+		{kmsg.DescribeLogDirs, 0, 4, concurrent((*Server).describeLogDirs)},
 
 		{kmsg.CreateTopics, 0, 7, admin((*Server).createTopics)},
 		{kmsg.DeleteTopics, 0, 6, admin((*Server).deleteTopics)},
@@ -39,7 +40,7 @@ func servedAPIs() []api {
 		{kmsg.Heartbeat, 0, 4, inOrder((*Server).heartbeat)},
 		{kmsg.LeaveGroup, 0, 5, concurrent((*Server).leaveGroup)},
 		{kmsg.OffsetCommit, 0, 10, inOrder((*Server).offsetCommit)},
-		{kmsg.OffsetFetch, 0, 10, concurrent((*Server).offsetFetch)},
+		{kmsg.OffsetFetch, 0, 10, asHeartbeat(concurrent((*Server).offsetFetch))},
 		{kmsg.OffsetDelete, 0, 0, concurrent((*Server).offsetDelete)},
 		{kmsg.ListGroups, 0, 5, concurrent((*Server).listGroups)},
 		{kmsg.DescribeGroups, 0, 6, concurrent((*Server).describeGroups)},

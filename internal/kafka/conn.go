@@ -30,6 +30,9 @@ type conn struct {
 	// The writer's own: what has been taken from calls and not yet sent.
 	outbox [][]byte
 
+	// lastHeartbeat is the last that the coordinator accepted, if any.
+	lastHeartbeat atomic.Pointer[acceptedHeartbeat]
+
 	// session belongs to the fetch that is first in the queue, and otherwise to whoever holds mu
 	// and sees no call in the queue.
 	session *fetchSession

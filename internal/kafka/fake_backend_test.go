@@ -269,6 +269,8 @@ func (b *fakeBackend) DeleteRecords(ctx context.Context, deletions []lane.Deleti
 	}
 }
 
+const fakePartitionBytes = 1 << 40
+
 func (b *fakeBackend) Lookup(ctx context.Context, lookups []lane.Lookup) {
 	err := b.roundTrip(ctx)
 	b.mu.Lock()
@@ -283,5 +285,6 @@ func (b *fakeBackend) Lookup(ctx context.Context, lookups []lane.Lookup) {
 		if l.Question == lane.Latest || l.Question == lane.EndOfEpoch {
 			l.Offset = b.end(l.Partition)
 		}
+		l.Bytes = fakePartitionBytes
 	}
 }

@@ -279,3 +279,27 @@ func TestASilentStoreIsNeverTakenForHavingNoCommits(t *testing.T) {
 		}
 	})
 }
+
+func TestQuestionsStandInForHeartbeatsButNotForEver(t *testing.T) {
+	const session = 10 * time.Second
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		go s.groups.Run(t.Context())
+		c := s.dial()
+		joined := ask[*kmsg.JoinGroupResponse](c, &kmsg.JoinGroupRequest{
+			Group: ledger, SessionTimeoutMillis: int32(session.Milliseconds()),
+			ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}},
+		})
+		ask[*kmsg.SyncGroupResponse](c, &kmsg.SyncGroupRequest{Group: ledger, MemberID: joined.MemberID, Generation: joined.Generation})
+		heartbeatAfterQuestions := func(lasting time.Duration) int16 {
+			for ; lasting > 0; lasting -= time.Second {
+				ask[*kmsg.ListOffsetsResponse](c, &kmsg.ListOffsetsRequest{Version: 1})
+				time.Sleep(time.Second)
+			}
+			beat := &kmsg.HeartbeatRequest{Group: ledger, MemberID: joined.MemberID, Generation: joined.Generation}
+			return ask[*kmsg.HeartbeatResponse](c, beat).ErrorCode
+		}
+		expectCode(t, "the first heartbeat", heartbeatAfterQuestions(0), nil)
+		expectCode(t, "a heartbeat three sessions late", heartbeatAfterQuestions(3*session), nil)
+		expectCode(t, "a heartbeat far too late", heartbeatAfterQuestions(maxHeartbeatDelay+2*session), kerr.UnknownMemberID)
+	})
+}

@@ -3,14 +3,41 @@
 package kafka
 
 import (
+	"time"
+
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/group"
 )
 
+// maxHeartbeatDelay is how long other requests may stand in for a member's heartbeats.
+const maxHeartbeatDelay = 5 * time.Minute
+
+type acceptedHeartbeat struct {
+	request group.HeartbeatRequest
+	at      instant
+}
+
 func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 	beat := group.HeartbeatRequest{Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation)}
 	replyWhenStored(s, c, s.config.Groups.Heartbeat(beat), func(_ struct{}, err error) kmsg.Response {
+		if err == nil {
+			c.conn.lastHeartbeat.Store(&acceptedHeartbeat{beat, s.now()})
+		}
 		return &kmsg.HeartbeatResponse{ErrorCode: groupCode(err)}
 	})
+}
+
+// asHeartbeat makes a request also keep alive the member that last sent a heartbeat on its connection.
+//
+// It is for questions that Kafka answers from memory, and we only after a round trip to the store.
+// Sarama asks them for one partition at a time, and its heartbeats wait in line behind them. With a
+// hundred partitions its session would end before it had begun to read, again and again.
+func asHeartbeat(h handler) handler {
+	return handler{h.cost, func(s *Server, c *call, body []byte) error {
+		if last := c.conn.lastHeartbeat.Load(); last != nil && s.now()-last.at < maxHeartbeatDelay {
+			s.config.Groups.Heartbeat(last.request) // the member gets any news from its next real one
+		}
+		return h.start(s, c, body)
+	}}
 }

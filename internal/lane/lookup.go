@@ -25,6 +25,8 @@ func (l *Lane) Lookup(ctx context.Context, lookups []*Lookup) {
 			q.Offset, q.Epoch = p.End, p.leaderEpoch
 		case q.Question == EndOfEpoch:
 			q.Offset, q.Epoch = endOfEpoch(&p.PartitionState, p.leaderEpoch, q.Argument)
+		case q.Question == Size:
+			q.Bytes = p.bytes()
 		default:
 			byTime = append(byTime, q)
 		}
@@ -77,6 +79,19 @@ func (l *Lane) partition(partition format.Partition, leaderEpoch int32) (partiti
 		return partitionView{}, err
 	}
 	return partitionView{*p, l.owner.state.history.Root(partition), l.owner.state.LeaderEpoch(partition)}, nil
+}
+
+// bytes errs on the high side, by what has expired within the first ref or run.
+func (p *partitionView) bytes() int64 {
+	total := bytesOf(p.Runs)
+	if p.root != nil {
+		for _, ref := range p.root.Refs {
+			if ref.End > p.Start {
+				total += ref.Bytes
+			}
+		}
+	}
+	return total
 }
 
 // epochAt is the leader epoch in which an offset was or will be written, or -1 if that is too long ago.

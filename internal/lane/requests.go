@@ -98,6 +98,7 @@ const (
 	AtTime                     // the first event whose timestamp is at least Lookup.Argument
 	NewestTime                 // the first event with the greatest timestamp
 	EndOfEpoch                 // where the leader epoch in Lookup.Argument ended
+	Size                       // how many bytes of batches are kept, in Lookup.Bytes
 )
 
 // A Lookup is a Question and its answer, which is never older than the Lookup.
@@ -110,5 +111,6 @@ type Lookup struct {
 	Offset    int64 // -1 if there is no such event
 	Timestamp int64 // -1 unless the question was about time
 	Epoch     int32 // the leader epoch at Offset; for EndOfEpoch, the one that ended
+	Bytes     int64
 	Err       error
 }
