@@ -9,7 +9,7 @@ TAGS := $(shell scripts/build-tags)
 FUZZTIME ?= 10s
 
 # Tests that each start a cluster spend most of their time waiting, so even two cores can take a few.
-CLUSTERS_AT_ONCE ?= $(shell echo $$((2 + $$(getconf _NPROCESSORS_ONLN) / 3)))
+CLUSTERS_AT_ONCE ?= $(shell echo $$((4 + $$(getconf _NPROCESSORS_ONLN) / 3)))
 
 .DEFAULT_GOAL := help
 

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
@@ -19,9 +20,18 @@ const (
 	eventsPerLoad  = 3000
 )
 
+// patienceWith allows for clients that ask about, or commit, one partition at a time. Each request takes a
+// round trip to the store, so with manyPartitions they need up to two minutes whenever they join a group.
+func patienceWith(client Client) time.Duration {
+	if slices.Contains([]string{"sarama", "aiokafka", "kafkajs"}, client.Name) {
+		return patience + 3*2*time.Minute // no test has them join more than three times
+	}
+	return patience
+}
+
 func TestGroupSharesATopicAndResumesFromItsCommits(t *testing.T) {
 	forEachClient(t, anyClient, func(t *testing.T, client Client) {
-		r := newRig(t, manyPartitions)
+		r := newRigWithin(t, manyPartitions, patienceWith(client))
 		first, second := r.startConsumer(client, nil), r.startConsumer(client, nil)
 		r.waitForEqualShares(first, second)
 		acks := r.produce(client, loadOf("early", eventsPerLoad), nil)
@@ -37,7 +47,7 @@ func TestGroupSharesATopicAndResumesFromItsCommits(t *testing.T) {
 func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
 	const eventsPerSecond, acksPerPhase = 300, 1500
 	forEachClient(t, anyClient, func(t *testing.T, client Client) {
-		r := newRig(t, manyPartitions)
+		r := newRigWithin(t, manyPartitions, patienceWith(client))
 		consumer, producer := r.startConsumer(client, nil), r.startProducer(client, nil)
 		r.waitForEqualShares(consumer)
 		stopSending := r.keepSending(producer, Load{Name: "steady", PerSecond: eventsPerSecond, ValueBytes: valueBytes})

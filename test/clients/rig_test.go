@@ -65,9 +65,11 @@ type rig struct {
 var rigCount atomic.Int32
 
 // newRig starts nodes on a store as slow as the cloud's, and creates a topic.
-func newRig(t *testing.T, partitions int) *rig {
+func newRig(t *testing.T, partitions int) *rig { return newRigWithin(t, partitions, patience) }
+
+func newRigWithin(t *testing.T, partitions int, limit time.Duration) *rig {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(cancel)
 	r := &rig{T: t, ctx: ctx, partitions: partitions, name: fmt.Sprintf("payments-%d-%d", os.Getpid(), rigCount.Add(1))}
 	if r.brokers = strings.Split(*otherBrokers, ","); *otherBrokers == "" {

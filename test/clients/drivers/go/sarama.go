@@ -11,19 +11,14 @@ import (
 
 const rejoinPause = 100 * time.Millisecond
 
-func saramaConfig(j job) (*sarama.Config, error) {
-	sarama.Logger = log.Default()
-	config := sarama.NewConfig()
-	config.Producer.Return.Successes = true
-	config.Consumer.Offsets.Initial = sarama.OffsetOldest
-	// Sarama refuses to be idempotent without the other two.
-	config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1
-	return config, config.Producer.Compression.UnmarshalText([]byte(cmp.Or(j.settings["compression.type"], "none")))
-}
+func init() { sarama.Logger = log.Default() }
 
 func produceWithSarama(j job) error {
-	config, err := saramaConfig(j)
-	if err != nil {
+	config := sarama.NewConfig()
+	config.Producer.Return.Successes = true
+	// Sarama refuses to be idempotent without the other two.
+	config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1
+	if err := config.Producer.Compression.UnmarshalText([]byte(cmp.Or(j.settings["compression.type"], "none"))); err != nil {
 		return err
 	}
 	producer, err := sarama.NewAsyncProducer(j.brokers, config)
@@ -50,10 +45,8 @@ func produceWithSarama(j job) error {
 }
 
 func consumeWithSarama(j job) error {
-	config, err := saramaConfig(j)
-	if err != nil {
-		return err
-	}
+	config := sarama.NewConfig()
+	config.Consumer.Offsets.Initial = sarama.OffsetOldest
 	group, err := sarama.NewConsumerGroup(j.brokers, j.settings["group.id"], config)
 	if err != nil {
 		return err

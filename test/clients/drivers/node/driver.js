@@ -24,6 +24,8 @@ function notingPartitioner(keysByPartition) {
   }
 }
 
+// When a leader changes, KafkaJS does not retry at a broker that has already answered for other
+// partitions, and reports success all the same. So we send again whatever its answer leaves out.
 async function send(producer, messages, keysByPartition) {
   keysByPartition.clear()
   const compression = settings['compression.type'] === 'gzip' ? CompressionTypes.GZIP : CompressionTypes.None
@@ -31,7 +33,10 @@ async function send(producer, messages, keysByPartition) {
     for (const { partition, baseOffset } of await producer.send({ topic, messages, compression })) {
       const keys = [...keysByPartition.get(partition)]
       keys.forEach((key, i) => report('ack', { key, partition, offset: Number(baseOffset) + i }))
+      keysByPartition.delete(partition)
     }
+    const leftOut = new Set([...keysByPartition.values()].flatMap(keys => [...keys]))
+    if (leftOut.size > 0) await send(producer, messages.filter(({ key }) => leftOut.has(key)), keysByPartition)
   } catch (error) {
     messages.forEach(({ key }) => report('error', { key, error: String(error) }))
   }
@@ -40,7 +45,12 @@ async function send(producer, messages, keysByPartition) {
 // KafkaJS has no queue of its own: each send carries what arrived during the one before.
 async function produce() {
   const keysByPartition = new Map()
-  const producer = kafka.producer({ idempotent: true, createPartitioner: notingPartitioner(keysByPartition) })
+  const producer = kafka.producer({
+    idempotent: true,
+    createPartitioner: notingPartitioner(keysByPartition),
+    // A retry that begins while another broker has yet to answer sends that one its events again, as new.
+    retry: { initialRetryTime: 5000 },
+  })
   await producer.connect()
   const queue = []
   let sent = Promise.resolve()
