@@ -43,6 +43,7 @@ type conn struct {
 	places      int       // that those calls take, of maxPlaces
 	shortened   sync.Cond // the queue, or else the connection is closed
 	hasWriter   bool
+	spacing     spacing
 	lastCall    instant
 	finishing   bool // the connection closes when the queue is empty
 	closed      bool

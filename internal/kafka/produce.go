@@ -277,8 +277,13 @@ func (p *produce) answerLocked() {
 			s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(partitionCode(err)).Message).Inc()
 		}
 	}
+	now := s.now()
+	sendAt := now
+	if !failed && p.acks != 0 {
+		sendAt = p.conn.spacing.release(p.ack(now))
+	}
 	if !failed {
-		s.metrics.ackSeconds.Observe((s.now() - c.arrived).Seconds())
+		s.metrics.ackSeconds.Observe((sendAt - c.arrived).Seconds())
 	}
 	if p.acks != 0 {
 		p.encodeReply(c)
@@ -286,7 +291,16 @@ func (p *produce) answerLocked() {
 		// A closed connection is all that can tell such a producer to look for the owner again.
 		p.conn.finishLocked()
 	}
-	c.answered, c.produce, p.call = true, nil, nil
+	c.produce, p.call = nil, nil
+	c.answered = sendAt == now || !s.held.hold(c, now, sendAt)
+}
+
+func (p *produce) ack(now instant) ack {
+	a := ack{arrived: p.call.arrived, committed: now, inFlight: p.conn.places, batches: len(p.appends)}
+	for i := range p.appends {
+		a.largestBatch = max(a.largestBatch, len(p.appends[i].Batch))
+	}
+	return a
 }
 
 func (partition *producePartition) outcome() (offset, start int64, err error) {

@@ -66,6 +66,7 @@ type Server struct {
 	apis     apiTable
 	metrics  *metrics
 	warnings rate.Sometimes
+	held     heldAcks
 	started  time.Time
 
 	// memory is charged for everything in flight.

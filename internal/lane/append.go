@@ -94,7 +94,8 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 	verdict, original := c.committed.producers.judge(last, sequence)
 	// With an earlier owner, a batch can be missing because it was sent there. Calling that out
 	// of order would make the client start a new epoch, and send stored batches again as new.
-	inherited := c.committed.PlacedIn != o.state.Next.Epoch
+	// So can one that was refused during a move that was then called off.
+	inherited := c.committed.PlacedIn != o.state.Next.Epoch || o.thawed
 	if verdict == unknownPast && !(inherited && o.doubt(a.Partition, sequence)) {
 		verdict = inOrder
 	}

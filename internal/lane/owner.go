@@ -65,6 +65,8 @@ type Owner struct {
 	// frozen and frozenShards are about to be released.
 	frozen       map[format.Partition]bool
 	frozenShards []format.Shard
+	// thawed says that some partition was frozen and then not released.
+	thawed bool
 	// parked are the appends that came while throttled, in order.
 	parked    []*Append
 	throttled bool

@@ -1,0 +1,105 @@
+package kafka
+
+import (
+	"sync"
+	"time"
+)
+
+// An idempotent client has at most four or five requests in flight. One commit often answers
+// several, the client sends as many within milliseconds, and then every new event waits most of a
+// round trip for a free place before its own begins. So acks to a client whose window is full are
+// spaced a round trip's share apart. An ack is held only for as long as it might have taken
+// anyway, and events wait a share of a round trip, not the whole. See journal/ack-spacing.md.
+const (
+	minWindow, maxWindow = 4, 5
+	// The gap is this many percent of a round trip over the window, and no ack is held past
+	// this many percent of a round trip.
+	gapPercent, latestPercent = 110, 145
+	// roundTripMemory is about how many acks the mean round trip is taken over.
+	roundTripMemory = 16
+	// fullRunLength is how many requests in a row, each with a batch near the largest yet, show
+	// that a client's batches are full.
+	fullRunLength = 3
+	// holdGrain lets many held acks share one timer.
+	holdGrain = 4 * time.Millisecond
+)
+
+// spacing is what one connection's acks have shown. It is pure.
+//
+// Fewer requests cost a client nothing only if each can carry all that has piled up. So one whose
+// batches are full, or that sends a single partition at a time, is never held.
+type spacing struct {
+	roundTrip    time.Duration // the mean, without holding
+	lastAck      instant
+	window       int // the most requests seen in flight
+	largestBatch int
+	fullRun      int
+	gathers      bool // has sent several partitions in one request
+}
+
+// An ack is a produce that has just been committed.
+type ack struct {
+	arrived, committed instant
+	// inFlight counts the connection's requests, with this one.
+	inFlight              int
+	batches, largestBatch int
+}
+
+// release returns when to send an ack.
+func (s *spacing) release(a ack) instant {
+	s.learn(a)
+	at := a.committed
+	if s.gathers && s.fullRun < fullRunLength && s.window >= minWindow && s.window <= maxWindow && a.inFlight >= s.window-1 {
+		gap := s.roundTrip * gapPercent / 100 / time.Duration(s.window)
+		at = max(at, min(s.lastAck+gap, a.arrived+s.roundTrip*latestPercent/100))
+	}
+	s.lastAck = max(s.lastAck, at)
+	return at
+}
+
+func (s *spacing) learn(a ack) {
+	if took := a.committed - a.arrived; s.roundTrip == 0 {
+		s.roundTrip = took
+	} else {
+		s.roundTrip += (min(took, 2*s.roundTrip) - s.roundTrip) / roundTripMemory
+	}
+	s.window, s.gathers = max(s.window, a.inFlight), s.gathers || a.batches > 1
+	s.largestBatch = max(s.largestBatch, a.largestBatch)
+	// A batch of one small event is as large as the largest too, and far from full.
+	const minFullBatchBytes = 8 << 10
+	if s.fullRun++; a.largestBatch < max(minFullBatchBytes, s.largestBatch*9/10) {
+		s.fullRun = 0
+	}
+}
+
+// heldAcks are encoded replies that wait for their time.
+type heldAcks struct {
+	mu  sync.Mutex
+	due map[instant][]*call
+}
+
+// hold reports false if the time is too near to wait for.
+func (h *heldAcks) hold(c *call, now, until instant) bool {
+	if until = until.Round(holdGrain); until-now < holdGrain/2 {
+		return false
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.due == nil {
+		h.due = map[instant][]*call{}
+	}
+	if h.due[until] = append(h.due[until], c); len(h.due[until]) == 1 {
+		time.AfterFunc(until-now, func() { h.send(until) })
+	}
+	return true
+}
+
+func (h *heldAcks) send(at instant) {
+	h.mu.Lock()
+	calls := h.due[at]
+	delete(h.due, at)
+	h.mu.Unlock()
+	for _, c := range calls {
+		c.answer()
+	}
+}
