@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"crypto/rand"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -15,8 +16,10 @@ import (
 // BenchmarkS3 measures the client's CPU, in the kernel too, with the store in another process.
 func BenchmarkS3(b *testing.B) {
 	d := store.NewDriver(open(b, localURL, startStoreProcess(b)), store.DriverOptions{Twins: store.TwinsNone})
+	data := make([]byte, 256<<20)
+	rand.Read(data) // untouched pages would all be the same one, and always in the cache
 	put := func(bytes, partBytes int) store.Request {
-		return store.Request{Op: store.Put, Key: "object", Body: slices.Collect(slices.Chunk(make([]byte, bytes), partBytes))}
+		return store.Request{Op: store.Put, Key: "object", Body: slices.Collect(slices.Chunk(data[:bytes], partBytes))}
 	}
 	get := func(bytes int64) store.Request {
 		return store.Request{Op: store.Get, Key: "object", Range: store.Range{Length: bytes}}

@@ -116,9 +116,10 @@ func (p *pacer) wait() time.Duration {
 	return time.Duration((p.minTokens() - p.tokens) / p.rate * float64(time.Second))
 }
 
-// take counts a request. One that was sent without an allowance is paid for by those after it.
+// take counts a request. One that was sent without an allowance is paid for by those after it,
+// but only so far that a long outage leaves no debt.
 func (p *pacer) take() {
-	p.tokens--
+	p.tokens = max(p.tokens-1, -calmBurst)
 	p.used += 1 / meterTime.Seconds()
 }
 
