@@ -110,6 +110,8 @@ type laneRecord struct {
 	stated bool
 	// settledAt is when clients could last be told where all that it holds is.
 	settledAt time.Duration
+	// heldAt is when its owner was last beyond suspicion.
+	heldAt time.Duration
 }
 
 var unknownHoldings = &format.Holdings{AsOf: format.Position{Epoch: format.NoEpoch}}
@@ -327,7 +329,7 @@ func (c *Core) noteClaims(statement *format.Member) {
 func (c *Core) lane(id format.LaneID) *laneRecord {
 	for len(c.lanes) <= int(id) {
 		claim := format.Claim{Lane: format.LaneID(len(c.lanes)), Epoch: format.NoEpoch, Holdings: unknownHoldings}
-		c.lanes = append(c.lanes, laneRecord{Claim: claim, settledAt: c.now})
+		c.lanes = append(c.lanes, laneRecord{Claim: claim, settledAt: c.now, heldAt: c.now})
 	}
 	if id < 0 {
 		return nil

@@ -231,6 +231,29 @@ func TestANodeWithoutTheStoreLosesItsLane(t *testing.T) {
 	n.wantTakeovers(1)
 }
 
+func TestALaneThatEachNodeLeavesToTheOtherIsRescued(t *testing.T) {
+	n := newNetwork(t, 3)
+	dead, a, b := n.nodes[0], n.nodes[1], n.nodes[2]
+	lane := dead.View().Self.Claims[0].Lane
+	dead.stopped = true
+	// As if the owner had changed its standby, and only one of them had heard.
+	a.lanes[lane].Standby, b.lanes[lane].Standby = b.id, a.id
+	n.run(5 * time.Second)
+	n.wantEvenlyOwned()
+}
+
+func TestTheLivingFindEachOtherAmongManyDead(t *testing.T) {
+	n := &network{T: t}
+	for range 5 * strangersDialled {
+		n.add().stopped = true
+	}
+	a, b := n.add(), n.add()
+	n.run(forgetAfter / 3)
+	if len(a.View().Members) != 2 || len(b.View().Members) != 2 {
+		t.Fatal("the two that run have not met")
+	}
+}
+
 func TestLinksStayFewAsTheClusterGrows(t *testing.T) {
 	n := newNetwork(t, 30)
 	for _, node := range n.nodes {

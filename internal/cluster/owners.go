@@ -156,6 +156,19 @@ func (c *Core) heirs() map[format.LaneID]format.NodeID {
 	return heirs
 }
 
+// rescues reports whether this node is to act as a lane's heir because no other has. Nodes may
+// know different things of a lane whose owner is gone, and each then leave it to another. So the
+// rescuer is chosen by nothing but who is able, on which they come to agree.
+func (c *Core) rescues(r *laneRecord) bool {
+	if c.held(r) {
+		r.heldAt = c.now
+	}
+	if c.now-r.heldAt < c.scaled(changeOfHands) || c.self.Condition != format.Ready {
+		return false
+	}
+	return !slices.ContainsFunc(c.able(), func(m *member) bool { return mix(m.ID, r.Lane) < mix(c.self.ID, r.Lane) })
+}
+
 func (c *Core) duty(r *laneRecord, heir format.NodeID) Duty {
 	if claim := c.claims[r.Lane]; claim != nil {
 		return c.ownersDuty(r, claim)

@@ -12,8 +12,9 @@ const (
 	// linksWanted is how many peers a node picks. Others pick it too, so it has about half as
 	// many again, whatever the cluster's size.
 	linksWanted = 6
-	// strangersDialled bounds the unreachable members that are tried at once.
-	strangersDialled = 8
+	// strangersDialled bounds the unreachable members that are tried at once. They take turns, or
+	// the dead could keep a node from ever trying the living.
+	strangersDialled, strangersTurn = 8, 500 * time.Millisecond
 	// changeOfHands is how long after losing its owner a lane is expected to get a new one.
 	changeOfHands = 2 * time.Second
 )
@@ -144,6 +145,9 @@ func (c *Core) planLanes(v *View) {
 	watchingStranger := false
 	for i := range c.lanes {
 		r := &c.lanes[i]
+		if c.rescues(r) {
+			heirs[r.Lane] = c.self.ID
+		}
 		route := Route{Epoch: r.Epoch, Holdings: r.Holdings, Duty: c.duty(r, heirs[r.Lane])}
 		owner := c.members[r.owner]
 		if c.claimed(r) && c.alive(owner) && owner.Condition == format.Ready && !r.Releasing {
@@ -193,15 +197,15 @@ func (c *Core) places() map[format.Partition]Place {
 // peersToDial are a few reachable members, picked by a hash that both ends share, those that a
 // lane ties this node to, and members that are out of reach, in case that mends a split.
 func (c *Core) peersToDial(v *View) []*format.Member {
-	pick := func(from []*format.Member, count int) []*format.Member {
+	pick := func(from []*format.Member, count int, turn uint64) []*format.Member {
 		from = slices.DeleteFunc(slices.Clone(from), func(m *format.Member) bool { return m.ID == c.self.ID })
 		slices.SortFunc(from, func(a, b *format.Member) int {
-			return cmp.Compare(mix(a.ID^c.self.ID, int32(0)), mix(b.ID^c.self.ID, int32(0)))
+			return cmp.Compare(mix(a.ID^c.self.ID, turn), mix(b.ID^c.self.ID, turn))
 		})
 		return from[:min(count, len(from))]
 	}
 	strangers := slices.DeleteFunc(slices.Clone(v.Unreachable), func(m *format.Member) bool { return m.Condition == format.Leaving })
-	dial := append(pick(v.Members, linksWanted), pick(strangers, strangersDialled)...)
+	dial := append(pick(v.Members, linksWanted, 0), pick(strangers, strangersDialled, uint64(c.now/strangersTurn))...)
 	for _, claim := range v.Self.Claims {
 		if standby := c.members[claim.Standby]; standby != nil {
 			dial = append(dial, standby.Member)

@@ -180,13 +180,14 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 // seal fills empty slots until an unbroken run of segments ends in a seal, and folds that run.
 func (f *Follower) seal(ctx context.Context) error {
 	for lead := firstSeals; ; lead = min(2*lead, maxLead) {
+		// A step that was cut short may have left segments that are known and not yet folded.
+		if err := f.fold(nil); err != nil {
+			return err
+		}
 		if _, sealed := f.ahead[f.state.Next]; sealed {
 			break
 		}
 		if err := f.visit(ctx, lead, f.sealRequest, true); err != nil {
-			return err
-		}
-		if err := f.fold(nil); err != nil {
 			return err
 		}
 	}

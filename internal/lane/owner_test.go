@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"context"
 	"errors"
 	"math"
 	"strings"
@@ -244,6 +245,26 @@ func TestASealInACollectedSlotIsNotTrusted(t *testing.T) {
 		t.Fatalf("taking over from a collected slot gave %v", err)
 	}
 	s.wantEnd(s.takeOver(paused), 1)
+}
+
+func TestATakeoverAfterAnInterruptedLookKeepsWhatThatLookRead(t *testing.T) {
+	s := newStage(t)
+	owner, follower := s.found(), NewFollower(s, 0)
+	_, err := follower.CatchUp(s.Context())
+	s.must(err)
+	s.wantOffset(owner.commit(0), 0)
+
+	ctx, interrupt := context.WithCancel(s.Context())
+	defer interrupt()
+	s.before = func(r store.Request) {
+		if r.Key == format.SlotKey(0, owner.State().Next) {
+			interrupt()
+		}
+	}
+	if _, err := follower.CatchUp(ctx); err == nil {
+		t.Fatal("the look was not interrupted")
+	}
+	s.wantEnd(s.takeOver(follower), 1)
 }
 
 func TestOnlyOneContenderWins(t *testing.T) {
