@@ -2,10 +2,13 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,7 +32,7 @@ Ctrl-C ends the faults early, and goes on to the audit.`,
 		Example: "  driftlog chaos --duration 2m\n  driftlog chaos --seed 7 --duration 1h --clients java,librdkafka",
 		Args:    cobra.NoArgs,
 	}
-	load, cluster := addLoadFlags(cmd), addClusterFlags(cmd)
+	load, cluster := addTimedLoadFlags(cmd), addClusterFlags(cmd, 256<<20)
 	rest := cmd.Flags().Duration("rest", 500*time.Millisecond, "the average time between one episode of faults and the next")
 	cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -44,7 +47,32 @@ Ctrl-C ends the faults early, and goes on to the audit.`,
 		}
 		return os.RemoveAll(filepath.Join(load.Dir, "store"))
 	}
-	cmd.AddCommand(chaosRecordCommand(), chaosAuditCommand(), chaosCheckCommand())
+	cmd.AddCommand(chaosFailoverCommand(), chaosRecordCommand(), chaosAuditCommand(), chaosCheckCommand())
+	return cmd
+}
+
+func chaosFailoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "failover",
+		Short: "Measure how long appends stall when a node fails",
+		Long: `Fail one node of a local cluster again and again under load, and report the longest gap in acks on
+any partition. Then count the takeovers that cuts between nodes, a slow store and busy cores cause.
+busy-cpu crowds every core that this command may use. docs/failover.md explains the report.`,
+		Example: "  driftlog chaos failover --only sigkill,pause --repeats 3",
+		Args:    cobra.NoArgs,
+	}
+	var benchmark chaos.Benchmark
+	load, cluster, flags := addLoadFlags(cmd, 10_000), addClusterFlags(cmd, 1<<30), cmd.Flags()
+	flags.IntVar(&benchmark.Repeats, "repeats", 10, "how many times to try each")
+	flags.StringSliceVar(&benchmark.Only, "only", nil, "some of "+strings.Join(chaos.TrialNames(), ", "))
+	flags.BoolVar(&benchmark.Stock, "stock", false, "run each client with its stock settings too")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := prepareLoad(cmd, load); err != nil {
+			return err
+		}
+		report, err := chaos.Failover(cmd.Context(), *load, *cluster, benchmark, cmd.ErrOrStderr())
+		return errors.Join(err, printChaosReport(cmd, report))
+	}
 	return cmd
 }
 
@@ -56,7 +84,7 @@ func chaosRecordCommand() *cobra.Command {
 the faults. They must be over by the end of --duration. Then replace the nodes, and run "driftlog chaos audit".`,
 		Args: cobra.NoArgs,
 	}
-	load, cluster := addLoadFlags(cmd), addOutsideFlags(cmd)
+	load, cluster := addTimedLoadFlags(cmd), addOutsideFlags(cmd)
 	cmd.Flags().StringSliceVar(&cluster.HTTP, "metrics", nil, "the nodes' --http addresses in the order of --brokers, for takeovers and memory")
 	cmd.Flags().Var((*byteSize)(&cluster.MemoryBytes), "memory", "the nodes' --memory, to hold them to it")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -90,19 +118,24 @@ func chaosCheckCommand() *cobra.Command {
 	}
 }
 
-func addLoadFlags(cmd *cobra.Command) *chaos.Load {
+func addTimedLoadFlags(cmd *cobra.Command) *chaos.Load {
+	load := addLoadFlags(cmd, 1500)
+	cmd.Flags().DurationVar(&load.Duration, "duration", 10*time.Minute, "how long the faults go on")
+	return load
+}
+
+func addLoadFlags(cmd *cobra.Command, rate float64) *chaos.Load {
 	load, flags := &chaos.Load{}, cmd.Flags()
 	flags.SortFlags = false
-	flags.DurationVar(&load.Duration, "duration", 10*time.Minute, "how long the faults go on")
 	flags.Uint64Var(&load.Seed, "seed", 0, "fixes the schedule (default: a new one)")
-	flags.Float64Var(&load.Rate, "rate", 1500, "events a second, on average")
+	flags.Float64Var(&load.Rate, "rate", rate, "events a second, on average")
 	flags.StringSliceVar(&load.Foreign, "clients", nil, "clients to run beside franz-go: java, librdkafka (needs a checkout)")
 	flags.StringVar(&load.Dir, "dir", "", "a new folder for the history and logs (default: a temporary one)")
 	return load
 }
 
-func addClusterFlags(cmd *cobra.Command) *chaos.Cluster {
-	cluster, flags := &chaos.Cluster{MemoryBytes: 256 << 20, Latency: localstore.DefaultLatency}, cmd.Flags()
+func addClusterFlags(cmd *cobra.Command, memoryBytes int64) *chaos.Cluster {
+	cluster, flags := &chaos.Cluster{MemoryBytes: memoryBytes, Latency: localstore.DefaultLatency}, cmd.Flags()
 	flags.IntVar(&cluster.Nodes, "nodes", 5, "how many nodes run, as a rule")
 	flags.Var((*byteSize)(&cluster.MemoryBytes), "memory", "each node's --memory")
 	flags.Var(&cluster.Latency, "latency", "of the store; the time bounds are promised for the default")
@@ -138,13 +171,17 @@ func judge(cmd *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
-		err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
-	} else {
-		report.Write(cmd.OutOrStdout())
-	}
+	err = printChaosReport(cmd, report)
 	if broken := report.Broken(); len(broken) > 0 {
 		return fmt.Errorf("promises were broken: %q", broken)
 	}
 	return err
+}
+
+func printChaosReport(cmd *cobra.Command, report interface{ Write(io.Writer) }) error {
+	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+	}
+	report.Write(cmd.OutOrStdout())
+	return nil
 }

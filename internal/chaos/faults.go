@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"driftlog/internal/chaos/history"
@@ -33,6 +34,30 @@ func (r *rig) isolate(m *member, cut network.Cut) (mend func()) {
 	others := append(namesOf(r.running()), network.Clients)
 	return r.cut("isolation", history.Isolated, m, cut, bothWays([]string{m.Name}, others))
 }
+
+// A peerCut is a shape of cut, between the nodes before some place in a list and those after it.
+type peerCut struct {
+	name  string
+	paths func(nodes []string, place int) []network.Path
+}
+
+var (
+	fullCut   = peerCut{"full cut", func(nodes []string, place int) []network.Path { return bothWays(nodes[:place], nodes[place:]) }}
+	oneWayCut = peerCut{"one-way cut", func(nodes []string, place int) []network.Path { return oneWay(nodes[:place], nodes[place:]) }}
+	// partialCut leaves the last node hearing all.
+	partialCut = peerCut{"partial cut", func(nodes []string, place int) []network.Path {
+		place = min(place, len(nodes)-2)
+		return bothWays(nodes[:place], nodes[place:len(nodes)-1])
+	}}
+)
+
+func (r *rig) cutPeers(shape peerCut, random *rand.Rand) (mend func()) {
+	nodes := namesOf(r.running())
+	random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return r.cut(shape.name, history.PeerCut, nil, anyCut(random), shape.paths(nodes, 1+random.IntN(len(nodes)-1)))
+}
+
+func anyCut(random *rand.Rand) network.Cut { return oneOf(random, network.Blackhole, network.Reset) }
 
 func namesOf(members []*member) (names []string) {
 	for _, m := range members {
@@ -73,8 +98,10 @@ type storeTrouble struct {
 	faults localstore.Faults
 }
 
+var slowStore = storeTrouble{"slow store", localstore.Faults{Delay: span(200*time.Millisecond, 600*time.Millisecond)}}
+
 var storeTroubles = []storeTrouble{
-	{"slow store", localstore.Faults{Delay: span(200*time.Millisecond, 600*time.Millisecond)}},
+	slowStore,
 	{"heavy tail", localstore.Faults{TailShare: 0.05, TailDelay: span(500*time.Millisecond, 4*time.Second), TransferMBps: 5}},
 	{"throttling", localstore.Faults{RateLimit: 60}},
 	{"store errors", localstore.Faults{ConflictShare: 0.15, ErrorBeforeShare: 0.15, ErrorAfterShare: 0.15}},

@@ -16,6 +16,8 @@ import (
 	"driftlog/internal/localstore"
 )
 
+const ownerPatience = 3 * time.Second
+
 // A Cluster says what a rig runs.
 type Cluster struct {
 	Binary      string // by default, the program that is running
@@ -23,7 +25,8 @@ type Cluster struct {
 	MemoryBytes int64
 	NodeFlags   []string
 	Latency     localstore.Span
-	inMemory    bool
+	// forSpeed keeps the store in memory, and leaves connections untapped.
+	forSpeed bool
 }
 
 // A rig is a local cluster with a proxy in front of every port, and the means to break it.
@@ -35,8 +38,6 @@ type rig struct {
 	// life ends with the rig, or at the first thing that goes wrong with the rig itself.
 	life context.Context
 	fail context.CancelCauseFunc
-	// untapped leaves other people's clients unwatched, where only their speed matters.
-	untapped bool
 
 	mu      sync.Mutex
 	members []*member // those that run
@@ -60,7 +61,7 @@ func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *r
 	s.targets = r.listTargets
 	flags := append([]string{"--memory", strconv.FormatInt(config.MemoryBytes, 10)}, config.NodeFlags...)
 	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: config.Binary, Dir: dir, Latency: config.Latency, InMemory: config.inMemory, Node: localcluster.Options{Flags: flags},
+		Binary: config.Binary, Dir: dir, Latency: config.Latency, InMemory: config.forSpeed, Node: localcluster.Options{Flags: flags},
 	})
 	if err != nil {
 		return nil, err
@@ -147,7 +148,7 @@ func (r *rig) add(count int) {
 }
 
 func (r *rig) tapForeign(conn net.Conn) net.Conn {
-	if r.untapped {
+	if r.config.forSpeed {
 		return conn
 	}
 	return r.tap(conn, "", isForeign)
@@ -254,4 +255,14 @@ func (r *rig) ownerOf(partition int32) *member {
 		}
 	}
 	return nil
+}
+
+// awaitOwner falls back on any healthy node, since faults may leave a partition with none for long.
+func (r *rig) awaitOwner(partition int32) *member {
+	for deadline := time.Now().Add(ownerPatience); time.Now().Before(deadline); time.Sleep(pulseInterval) {
+		if m := r.ownerOf(partition); m != nil {
+			return m
+		}
+	}
+	return r.healthy()[0]
 }

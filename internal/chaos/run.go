@@ -33,36 +33,44 @@ func beginSession(load Load, memoryBytes int64) (*session, error) {
 	return &session{Recorder: recorder, seed: load.Seed}, err
 }
 
-// Run starts a cluster in load.Dir, breaks it under load with about rest between episodes, audits
-// it on fresh nodes and verifies its bucket. If ctx ends, only the breaking is cut short. The error
-// is about the run itself; what the cluster did is in the history.
-func Run(ctx context.Context, load Load, cluster Cluster, rest time.Duration, progress io.Writer) (err error) {
+// withRig starts a history and a cluster in load.Dir, and ends both after use.
+func withRig(ctx context.Context, load Load, cluster Cluster, use func(*rig) error) error {
+	if cluster.Nodes < leastNodes {
+		return fmt.Errorf("some faults need %d nodes; give --nodes as many or more", leastNodes)
+	}
 	s, err := beginSession(load, cluster.MemoryBytes)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.Close()) }()
 	r, err := startRig(ctx, s, load.Dir, cluster)
-	if err != nil {
-		return err
+	if err == nil {
+		err = errors.Join(use(r), r.close())
 	}
-	defer func() { err = errors.Join(err, r.close()) }()
-	err = s.run(ctx, load, func(ctx context.Context) {
-		r.breakThings(ctx, rest, progress)
-		fmt.Fprintln(progress, "no more faults; waiting for the clients to finish")
+	return errors.Join(err, s.Close())
+}
+
+// Run starts a cluster, breaks it under load with about rest between episodes, audits it on fresh
+// nodes and verifies its bucket. If ctx ends, only the breaking is cut short. The error is about
+// the run itself; what the cluster did is in the history.
+func Run(ctx context.Context, load Load, cluster Cluster, rest time.Duration, progress io.Writer) error {
+	return withRig(ctx, load, cluster, func(r *rig) error {
+		err := r.run(ctx, load, func(ctx context.Context) {
+			r.breakThings(ctx, rest, progress)
+			fmt.Fprintln(progress, "no more faults; waiting for the clients to finish")
+		})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(progress, "killing every node, and auditing on fresh ones")
+		r.inflict(lossOfAll, history.Down, nil, func() { together(r.running(), r.kill) })(func() { r.add(cluster.Nodes) })
+		if len(r.healthy()) > 0 {
+			r.audit(r.life)
+		}
+		together(r.running(), r.kill)
+		fmt.Fprintln(progress, "verifying the bucket")
+		r.verify()
+		return nil
 	})
-	if err != nil {
-		return err
-	}
-	fmt.Fprintln(progress, "killing every node, and auditing on fresh ones")
-	r.inflict("loss of all nodes", history.Down, nil, func() { together(r.running(), r.kill) })(func() { r.add(cluster.Nodes) })
-	if len(r.healthy()) > 0 {
-		s.audit(r.life)
-	}
-	together(r.running(), r.kill)
-	fmt.Fprintln(progress, "verifying the bucket")
-	r.verify()
-	return nil
 }
 
 func (r *rig) verify() {

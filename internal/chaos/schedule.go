@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	leastNodes = 3
+	lossOfAll  = "loss of all nodes"
 	// A fault lasts between these, unless it has a reason not to.
 	shortest, longest = 1500 * time.Millisecond, 4 * time.Second
 	// pastRefusal is long enough to see the 5 s refusal and /readyz.
@@ -56,8 +58,8 @@ var episodes = []episode{
 	{"grow and shrink", 2, (*turn).growAndShrink},
 	{"down to one node", 1, (*turn).downToOne},
 	{"replace all", 1, (*turn).replaceAll},
-	{"cut between nodes", 4, (*turn).cutPeers},
-	{"isolate", 2, func(t *turn) { t.endure(t.isolate(t.owner(), t.flavour())) }},
+	{"cut between nodes", 4, func(t *turn) { t.endure(t.cutPeers(oneOf(t.random, fullCut, oneWayCut, partialCut), t.random)) }},
+	{"isolate", 2, func(t *turn) { t.endure(t.isolate(t.owner(), anyCut(t.random))) }},
 	{"cut from clients", 1, (*turn).cutClients},
 	{"cut from the store", 3, func(t *turn) { t.outage(t.owner(), pastRefusal) }},
 	{"one node's store is unwell", 2, func(t *turn) { t.endure(t.troubleStore(t.owner())) }},
@@ -106,15 +108,14 @@ func shuffledDeck(random *rand.Rand) (deck []episode) {
 	return deck
 }
 
-// restoreSize leaves every episode three healthy nodes or more, however many zombies there are.
+// restoreSize leaves every episode enough healthy nodes, however many zombies there are.
 func (s *schedule) restoreSize() {
-	const least = 3
 	healthy := s.healthy()
-	s.add(max(least, s.config.Nodes-1) - len(healthy))
-	for _, m := range healthy[:max(0, len(healthy)-max(least, s.config.Nodes)-1)] {
+	s.add(max(leastNodes, s.config.Nodes-1) - len(healthy))
+	for _, m := range healthy[:max(0, len(healthy)-max(leastNodes, s.config.Nodes)-1)] {
 		s.sigterm(m)
 	}
-	if len(s.healthy()) < least {
+	if len(s.healthy()) < leastNodes {
 		s.must(fmt.Errorf("nodes do not stay up; their logs are in %s", s.LogDir()))
 	}
 }
@@ -154,20 +155,6 @@ func (t *turn) inBackground(after time.Duration, end func()) {
 
 // owner returns a healthy node, and one that has something to lose if it can be found.
 func (t *turn) owner() *member { return t.awaitOwner(t.random.Int32N(mainPartitions)) }
-
-func (t *turn) awaitOwner(partition int32) *member {
-	for deadline := time.Now().Add(longest); time.Now().Before(deadline); time.Sleep(pulseInterval) {
-		if m := t.ownerOf(partition); m != nil {
-			return m
-		}
-	}
-	if len(t.healthy()) == 0 {
-		t.add(1)
-	}
-	return t.healthy()[0]
-}
-
-func (t *turn) flavour() network.Cut { return oneOf(t.random, network.Blackhole, network.Reset) }
 
 func (t *turn) killAndReplace() {
 	t.sigkill(t.owner())
@@ -250,7 +237,7 @@ func (t *turn) downToOne() {
 // name in DNS would: clients other than franz-go's have no other way back.
 func (t *turn) replaceAll() {
 	healthy := t.healthy()
-	heal := t.inflict("loss of all nodes", history.Down, nil, func() { together(healthy, t.kill) })
+	heal := t.inflict(lossOfAll, history.Down, nil, func() { together(healthy, t.kill) })
 	t.endure(func() {
 		heal(func() {
 			together([]func(){func() { t.start(healthy[0]) }, func() { t.add(len(healthy) - 1) }}, func(start func()) { start() })
@@ -258,31 +245,10 @@ func (t *turn) replaceAll() {
 	})
 }
 
-func (t *turn) cutPeers() {
-	name, paths := t.drawPeerCut(t.random)
-	t.endure(t.cut(name, history.PeerCut, nil, t.flavour(), paths))
-}
-
-// drawPeerCut needs three nodes or more.
-func (r *rig) drawPeerCut(random *rand.Rand) (name string, paths []network.Path) {
-	names := namesOf(r.running())
-	random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	side := 1 + random.IntN(len(names)-1)
-	switch random.IntN(3) {
-	case 0:
-		return "full cut", bothWays(names[:side], names[side:])
-	case 1:
-		return "one-way cut", oneWay(names[:side], names[side:])
-	default: // the last node hears all
-		side = min(side, len(names)-2)
-		return "partial cut", bothWays(names[:side], names[side:len(names)-1])
-	}
-}
-
 func (t *turn) cutClients() {
 	m := t.owner()
 	paths := bothWays([]string{m.Name}, []string{network.Clients})
-	t.endure(t.cut("cut from clients", history.ClientCut, m, t.flavour(), paths[t.random.IntN(2):]))
+	t.endure(t.cut("cut from clients", history.ClientCut, m, anyCut(t.random), paths[t.random.IntN(2):]))
 }
 
 func (t *turn) outage(m *member, length time.Duration) {

@@ -55,6 +55,7 @@ type session struct {
 	ids       atomic.Int64 // of faults, connections and requests
 	producers atomic.Uint32
 	takeovers atomic.Int64
+	starved   highest // the longest delay by the machine, in nanoseconds
 	// idle stops all writing, so that faults also meet lanes with nothing in flight.
 	idle atomic.Bool
 	// sightings has the latest event that was read from each partition of the main topic.

@@ -72,6 +72,7 @@ func request(ctx context.Context, method, url string) (status int, body string) 
 
 func (s *session) recordStarvation(victim string, since, lost time.Duration) {
 	if lost >= minStarvation {
+		s.starved.raise(int64(lost))
 		s.Record(history.Entry{Kind: history.Starved, Text: victim, Asked: since, Value: int64(lost)})
 	}
 }
