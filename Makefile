@@ -69,6 +69,18 @@ $(KAFKA_LIBS): test/benchmark/kafka/pom.xml
 spec: ## Model-check the lane protocol and moves (needs spin and a C compiler)
 	spec/run
 
+SEEDS ?= 10000
+SEED ?= 1
+
+.PHONY: sim
+sim: ## Simulate SEEDS (10000) clusters and their faults, from SEED on (docs/testing.md)
+	go test ./test/sim -count 1 -v -timeout 3h -seeds $(SEEDS) -first $(SEED)
+
+.PHONY: sim-trace
+sim-trace: ## Write all that happens in SEED to .cache/sim.trace
+	@mkdir -p .cache
+	go test ./test/sim -count 1 -run Promises -first $(SEED) -trace $(abspath .cache/sim.trace)
+
 .PHONY: test-clients
 test-clients: ## Run other people's Kafka clients against a cluster (needs Java 17, Maven, Python, Node.js, kcat)
 	go test -tags clients -count 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 40m ./test/clients

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/format"
+	"driftlog/internal/group"
+	"driftlog/internal/lane"
+	"driftlog/internal/verify"
+)
+
+// audit checks that the bucket alone, as it is at this instant, gives a new node the whole truth.
+// It changes nothing, so it can be made at any time.
+func (w *world) audit() (report *verify.Report, states []*lane.State) {
+	report, err := verify.Run(background, w.bucket, func(verify.Progress) {})
+	if err != nil || len(report.Problems) > 0 && w.truth.releases == 0 {
+		w.failf("damage: verify reports %+v, %v", report, err)
+	}
+	for id := range format.LaneID(w.truth.catalog.Lanes()) {
+		follower := lane.NewFollower(w.bucket, id)
+		if _, err := follower.CatchUp(background); err != nil {
+			w.failf("damage: lane %d cannot be opened: %v", id, err)
+		}
+		if found, want := follower.State().Next, w.truth.chain(id).next; found != want {
+			w.failf("lost events: the bucket leads to %v of lane %d, whose chain runs to %v", found, id, want)
+		}
+		states = append(states, follower.State())
+	}
+	states = w.finishMoves(states)
+	for _, p := range w.truth.partitions() {
+		w.auditPartition(p, states)
+	}
+	for _, c := range w.groups {
+		c.audit(states)
+	}
+	return report, states
+}
+
+// finishMoves adds a state of its own for each release that has not been adopted.
+func (w *world) finishMoves(states []*lane.State) []*lane.State {
+	for _, source := range states {
+		outgoing := source.Holdings().Moves.Outgoing
+		if outgoing == nil {
+			continue
+		}
+		from, to := format.LaneSlot{Lane: source.Lane, At: outgoing.At}, states[outgoing.Lane]
+		if to.Holdings().Moves.HasAdopted(from) {
+			continue
+		}
+		adoption, err := lane.ReadRelease(background, w.bucket, from, to.Lane)
+		if err != nil {
+			w.failf("lost events: a release cannot be read: %v", err)
+		}
+		limbo := lane.NewState(to.Lane)
+		upkeep := format.Upkeep{Adoptions: []format.Adoption{adoption}}
+		if err := limbo.Apply(&format.Segment{Lane: to.Lane, At: limbo.Next, Upkeep: upkeep}); err != nil {
+			w.failf("lost events: a release cannot be adopted: %v", err)
+		}
+		states = append(states, limbo)
+	}
+	return states
+}
+
+func (w *world) auditPartition(p format.Partition, states []*lane.State) {
+	l, holders := w.truth.log(p), 0
+	for _, state := range states {
+		if state.Partition(p) == nil {
+			continue
+		}
+		holders++
+		reader, next := readerOf(archive.Index{Client: w.bucket, Cache: archive.NewIndexCache(0)}, state, p), l.start
+		err := reader.read(l.start, l.end, func(data []byte, _ bool) { next = w.truth.shown(p, next, data) })
+		if err != nil || next != l.end || reader.state.Start != l.start || reader.state.End != l.end {
+			w.failf("lost events: %v holds offsets %d to %d, but the bucket has %d to %d and gives them up to %d: %v",
+				p, l.start, l.end, reader.state.Start, reader.state.End, next, err)
+		}
+	}
+	if holders > 1 || holders == 0 && l.end > 0 {
+		w.failf("lost events: %v is on %d lanes", p, holders)
+	}
+}
+
+func (c *committer) audit(states []*lane.State) {
+	shard := format.ShardOf(c.name)
+	var records map[string][]byte
+	for _, state := range states {
+		if held := state.Records(shard); held != nil {
+			records = held
+		}
+	}
+	machine := must(group.NewMachine(shard, records, nil, [32]byte{}))
+	c.check("the bucket", machine.Handle(1, c.fetchRequest()).Held[0].Answer.([]group.Commit), c.newest)
+}
+
+// garbage names something that the bucket should no longer hold, now that the clients have stopped.
+func (w *world) garbage() string {
+	for id := range format.LaneID(w.truth.catalog.Lanes()) {
+		if leftover := w.leftoverOfChain(id); leftover != "" {
+			return leftover
+		}
+	}
+	for _, p := range w.truth.partitions() {
+		l, settings := w.truth.log(p), w.truth.catalog.TopicByID(p.Topic).Settings
+		if settings.RetentionMillis >= 0 && l.start < l.end {
+			return fmt.Sprintf("%v keeps offsets %d to %d beyond %v", p, l.start, l.end, time.Duration(settings.RetentionMillis)*ms)
+		}
+	}
+	if report, _ := w.audit(); report.DeadPacks > 0 && w.truth.releases == 0 {
+		return fmt.Sprintf("%d packs are dead", report.DeadPacks)
+	}
+	return ""
+}
+
+func (w *world) leftoverOfChain(id format.LaneID) string {
+	checkpoints := w.bucket.under(format.CheckpointsPrefix(id))
+	if len(checkpoints) != 2 {
+		return fmt.Sprintf("lane %d has %d checkpoints", id, len(checkpoints))
+	}
+	c, older := w.truth.chain(id), must(format.ParseCheckpointKey(id, checkpoints[1].Key))
+	for _, slot := range w.bucket.under(format.SlotsPrefix(id)) {
+		if c.closingSeals[slot.Key] {
+			continue
+		}
+		if at := must(format.ParseSlotKey(id, slot.Key)); at.Epoch < c.next.Epoch || at.Before(older) {
+			return slot.Key + " is not collected"
+		}
+	}
+	return ""
+}

@@ -1,0 +1,107 @@
+package sim
+
+// A rarePath is something that a set of seeds has to reach, or it has not been tested.
+type rarePath int
+
+const (
+	acknowledged rarePath = iota
+	retryOfStoredBatch
+	overtakingRefused
+	lateRequest
+	latestAnswered
+	groupCommitted
+	ownPutReadBack
+	emptyReadBack
+	handOver
+	stalledChainTaken
+	checkpointPassedSeal
+	zombieFenced
+	zombieAsked
+	zombieChoreFailed
+	collectedSlotRefilled
+	nodeStoreless
+	nodeYields
+	packed
+	packsMerged
+	indexPageWritten
+	checkpointed
+	segmentsCollected
+	packsExpired
+	garbageSwept
+	choreRacedChore
+	packRead
+	collectedUnderReader
+	trimmedByAge
+	trimmedBySize
+	recordsDeleted
+	topicDeleted
+	nameStillInUse
+	laneOpened
+	loadShed
+	lanesMerged
+	moveReleased
+	moveAdopted
+	moveFinished
+	adoptionRepeated
+	partitionReturns
+	topicDeletedInTransit
+	packsLetGo
+	rarePaths
+)
+
+// PathNames describes the elements of a [Coverage].
+var PathNames = [rarePaths]string{
+	acknowledged:          "an append is acknowledged",
+	retryOfStoredBatch:    "a stored batch is sent again",
+	overtakingRefused:     "a batch would overtake an earlier one",
+	lateRequest:           "a request arrives after its client gave up",
+	latestAnswered:        "the latest offset is given",
+	groupCommitted:        "a group's commit is acknowledged",
+	ownPutReadBack:        "a 412 turns out to be our own put",
+	emptyReadBack:         "a 412 is followed by a 404",
+	handOver:              "a lane is handed over",
+	stalledChainTaken:     "a stalled chain is taken over",
+	checkpointPassedSeal:  "a seal is behind the newest checkpoint",
+	zombieFenced:          "a zombie's put loses to a seal",
+	zombieAsked:           "a zombie is asked for the latest",
+	zombieChoreFailed:     "a zombie's chore fails",
+	collectedSlotRefilled: "a collected slot is filled again",
+	nodeStoreless:         "a node finds itself without the store",
+	nodeYields:            "an isolated node yields",
+	packed:                "segments are packed",
+	packsMerged:           "packs are merged",
+	indexPageWritten:      "an index grows a page",
+	checkpointed:          "a checkpoint is due",
+	segmentsCollected:     "segments are collected",
+	packsExpired:          "packs expire",
+	garbageSwept:          "a sweep finds garbage",
+	choreRacedChore:       "an owner's chore misses what another has deleted",
+	packRead:              "a pack is read",
+	collectedUnderReader:  "an object is deleted under its reader",
+	trimmedByAge:          "retention.ms trims a partition",
+	trimmedBySize:         "retention.bytes trims a partition",
+	recordsDeleted:        "DeleteRecords trims a partition",
+	topicDeleted:          "a topic is deleted",
+	nameStillInUse:        "a deleted topic's name is not free yet",
+	laneOpened:            "a node with no lane opens one",
+	loadShed:              "the balancer sheds load",
+	lanesMerged:           "the balancer merges lanes",
+	moveReleased:          "a release is committed",
+	moveAdopted:           "an adoption is committed",
+	moveFinished:          "a move is finished",
+	adoptionRepeated:      "an adoption is made again",
+	partitionReturns:      "a partition returns to a lane",
+	topicDeletedInTransit: "a topic is deleted in the middle of a move",
+	packsLetGo:            "a departed partition's packs are deleted",
+}
+
+// Coverage is how often each path was reached.
+type Coverage [rarePaths]int
+
+// count returns whether the path was reached.
+func (w *world) count(path rarePath, reached bool) bool {
+	if reached {
+		w.reached[path]++
+	}
+	return reached
+}

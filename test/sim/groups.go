@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/group"
+	"driftlog/internal/lane"
+)
+
+// A committer is a group that commits its position in one partition, and reads it back.
+//
+// Every request commits a new value, so a value names its request. The position must behave as
+// one register: a fetch never gives a value that was replaced before the fetch came.
+type committer struct {
+	*world
+	name      string
+	partition format.Partition
+	route     *format.Member
+	// commits is by value. The first stands for having none.
+	commits []commit
+	// newest is the latest beginning of a commit that some client knows to be stored.
+	newest time.Duration
+}
+
+// A commit takes effect, if at all, between its arrival at a node and the node's answer.
+type commit struct{ began, ended time.Duration }
+
+func (w *world) startCommitter(p format.Partition) {
+	c := &committer{world: w, name: fmt.Sprintf("group-%d", w.IntN(1000)*10+len(w.groups)), partition: p, commits: []commit{{}}}
+	w.groups = append(w.groups, c)
+	w.every(4*w.scenario.appendGap, &w.loaded, func() {
+		if n := c.coordinator(); n != nil {
+			serve := oneOf(w, c.commit, c.fetch)
+			w.ask(n, func() { serve(n) })
+		}
+	})
+}
+
+// coordinator is often out of date.
+func (c *committer) coordinator() *node {
+	if n := c.anyNode(); n != nil && (c.reach(c.route) == nil || c.chance(0.3)) {
+		c.route = n.view().Coordinator(format.ShardOf(c.name))
+	}
+	return c.reach(c.route)
+}
+
+func answerOf[Answer any](n *node, pending group.Pending[Answer]) (Answer, error) {
+	n.waitFor(lane.Never, &n.answered, pending.Ready)
+	return pending.Wait(background)
+}
+
+var outsider = group.Identity{Generation: group.NoGeneration}
+
+func (c *committer) commit(n *node) {
+	value := int64(len(c.commits))
+	c.commits = append(c.commits, commit{c.now, lane.Never})
+	request := group.CommitRequest{Group: c.name, From: outsider, Commits: []group.Commit{{Partition: c.partition, Offset: value}}}
+	errs, err := answerOf(n, n.groups.Commit(request))
+	c.tracef("%v commits %d for %s: %v", n, value, c.name, err)
+	if c.count(groupCommitted, errors.Join(append(errs, err)...) == nil) {
+		c.known(value)
+	}
+}
+
+func (c *committer) known(value int64) {
+	c.commits[value].ended = min(c.commits[value].ended, c.now)
+	c.newest = max(c.newest, c.commits[value].began)
+}
+
+func (c *committer) fetchRequest() group.FetchRequest {
+	return group.FetchRequest{Group: c.name, From: outsider, Partitions: []format.Partition{c.partition}}
+}
+
+func (c *committer) fetch(n *node) {
+	newest := c.newest
+	if commits, err := answerOf(n, n.groups.Fetch(c.fetchRequest())); err == nil {
+		c.known(c.check(n.name, commits, newest))
+	}
+}
+
+func (c *committer) check(source string, commits []group.Commit, newest time.Duration) (value int64) {
+	if len(commits) > 0 {
+		value = commits[0].Offset
+	}
+	c.tracef("%s has the commit %d for %s", source, value, c.name)
+	if c.commits[value].ended < newest && !c.truth.catalog.Deleted(c.partition.Topic) {
+		replacer := slices.IndexFunc(c.commits, func(other commit) bool { return other.began == newest })
+		c.failf("lost commit: %s gives %s the commit %d, which %d had replaced", source, c.name, value, replacer)
+	}
+	return value
+}

@@ -1,0 +1,241 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/catalog"
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+	"driftlog/internal/group"
+)
+
+// These are the real node's.
+const (
+	rosterInterval      = 100 * time.Millisecond
+	catalogPollInterval = 5 * time.Second
+	handOverTimeout     = 1200 * time.Millisecond
+	servingWindow       = 2 * time.Second
+)
+
+// groupTickInterval is the longest that a group's machine does not take for a pause.
+const groupTickInterval = 500 * time.Millisecond
+
+var (
+	background = context.Background()
+	silent     = slog.New(slog.DiscardHandler)
+)
+
+// A node stands in for package node, and for the shell of package cluster.
+type node struct {
+	*process
+	id      format.NodeID
+	address address
+
+	store   *storeClient
+	index   archive.Index
+	catalog *catalog.Catalog
+	groups  *group.Coordinator
+	core    *cluster.Core // nil until the catalog has been read
+	// changed is raised when there is a new view, and answered when a lane has delivered outcomes.
+	changed, answered signal
+
+	wires    []*wire
+	redialAt map[format.NodeID]time.Duration
+	tenders  map[format.LaneID]*tender
+	terms    map[format.LaneID]*term
+	// shardTerms has the term in which each shard was last opened, until it is closed.
+	shardTerms [format.Shards]*term
+	askedAt    time.Duration
+	leaving    bool
+}
+
+// startNode starts a process at an address that has none running.
+func (w *world) startNode(at address) {
+	n := &node{
+		process: w.newProcess(fmt.Sprintf("node%d.%d", at, len(w.processes))),
+		id:      format.NodeID(max(1, w.Uint64())), address: at, askedAt: -servingWindow,
+		redialAt: map[format.NodeID]time.Duration{}, tenders: map[format.LaneID]*tender{}, terms: map[format.LaneID]*term{},
+	}
+	n.store = &storeClient{node: n}
+	n.index = archive.Index{Client: n.store, Cache: archive.NewIndexCache(oneOf[int64](w, 0, 1<<20))}
+	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
+	n.groups = group.NewCoordinator(group.Config{
+		Topics: n, StoreTime: n.store.Time, Logger: silent,
+		Seed: func() [32]byte { return [32]byte{byte(w.Uint32())} },
+	})
+	if int(at) == len(w.nodes) {
+		w.nodes = append(w.nodes, nil)
+	}
+	w.nodes[at] = n
+	w.tracef("%v starts as %v", n, n.id)
+	n.spawn(n.run)
+}
+
+func (n *node) run() {
+	if _, err := cluster.Found(background, n.store); err != nil {
+		n.failf("%v cannot found the cluster: %v", n, err)
+	}
+	n.refreshCatalog()
+	n.core = cluster.NewCore(format.Member{ID: n.id, Broker: n.address}, n.clock())
+	n.tick()
+	n.tickGroups()
+	n.spawn(n.followCatalog)
+	n.spawn(n.openLanes)
+
+	roster := &cluster.Roster{Client: n.store, View: n.view, Update: n.update, Serving: n.serving, Logger: silent}
+	n.spawn(func() {
+		roster.Listener().Run(background)
+		n.repeat(roster.Listener())
+	})
+	for _, task := range roster.Join(background) {
+		n.spawn(func() { n.repeat(task) })
+	}
+}
+
+func (n *node) repeat(task cluster.Task) {
+	for last := n.clock(); ; {
+		if n.wait(rosterInterval); task.Due(n.clock()-last, n.view()) {
+			last = n.clock()
+			task.Run(background)
+		}
+	}
+}
+
+func (n *node) awake() bool { return n.core != nil && !n.dead && !n.paused }
+
+// listening reports whether clients can connect.
+func (n *node) listening() bool {
+	return n.core != nil && !n.dead && n.view().Self.Condition != format.Starting
+}
+
+func (n *node) serving() bool       { return n.clock()-n.askedAt < servingWindow }
+func (n *node) view() *cluster.View { return n.core.View() }
+
+func (n *node) tick() {
+	snapshot := n.catalog.Snapshot()
+	local := cluster.Local{
+		Store: n.store.health(cluster.TickInterval), CatalogSlots: snapshot.Slots(), Lanes: snapshot.Lanes(), Serving: n.serving(),
+	}
+	old := n.view()
+	n.settled(old, n.core.Tick(n.clock(), local))
+	n.keepWires()
+	n.after(cluster.TickInterval, n.tick)
+}
+
+func (n *node) tickGroups() {
+	n.groups.Tick(groupTickInterval)
+	n.after(groupTickInterval, n.tickGroups)
+}
+
+func (n *node) update(event func(*cluster.Core)) {
+	old := n.view()
+	event(n.core)
+	n.settled(old, n.core.Settle())
+}
+
+func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
+	for _, envelope := range outbox {
+		n.send(envelope)
+	}
+	view := n.view()
+	if view == old {
+		return
+	}
+	if was, is := old.Self.Condition, view.Self.Condition; was != is {
+		n.tracef("%v is %v", n, is)
+		n.count(nodeStoreless, is == format.Storeless)
+		n.count(nodeYields, is == format.Yielding)
+	}
+	for i, route := range view.Lanes {
+		if id := format.LaneID(i); route.Duty != old.Lane(id).Duty {
+			n.tracef("%v has the duty %+v on lane %d", n, route.Duty, id)
+		}
+		if route.Duty.Role != cluster.Ignore {
+			n.tender(format.LaneID(i))
+		}
+	}
+	n.changed.raise()
+}
+
+func (n *node) received(from format.NodeID, m cluster.Message) {
+	if len(m.Offer) == 0 {
+		n.update(func(c *cluster.Core) { c.Received(from, m) })
+	} else if t := n.tenders[m.Lane]; t != nil {
+		t.offered(m.Offer)
+	}
+}
+
+// leave is SIGTERM.
+func (n *node) leave() {
+	n.tracef("FAULT %v leaves", n)
+	n.leaving = true
+	n.spawn(func() {
+		n.update((*cluster.Core).Leave)
+		n.waitFor(handOverTimeout, &n.changed, func() bool {
+			v := n.view()
+			return len(v.Self.Claims) == 0 && (!v.Changing || v.Able == 0)
+		})
+		n.after(0, func() { n.exit(true) })
+	})
+}
+
+// exit ends the process. Its connections are closed unless the machine has gone with it.
+func (n *node) exit(closesConnections bool) {
+	if n.dead {
+		return
+	}
+	n.tracef("FAULT %v exits; it closes its connections: %v", n, closesConnections)
+	if n.kill(); closesConnections {
+		for _, w := range n.wires {
+			w.transmit(w.far.close)
+		}
+	}
+}
+
+func (n *node) followCatalog() {
+	for {
+		n.waitFor(catalogPollInterval, &n.changed, func() bool { return n.view().CatalogSlots > n.catalog.Snapshot().Slots() })
+		n.refreshCatalog()
+	}
+}
+
+func (n *node) refreshCatalog() {
+	if err := n.catalog.ReadToEnd(background); err != nil {
+		n.failf("%v cannot read the catalog: %v", n, err)
+	}
+}
+
+func (n *node) layout() catalog.Layout {
+	return catalog.Layout{Nodes: n.view().Able, Spare: n.view().Spare}
+}
+
+func (n *node) placeOnLanes() {
+	for _, id := range slices.Sorted(maps.Keys(n.terms)) {
+		if t := n.terms[id]; t != nil {
+			t.place()
+		}
+	}
+}
+
+// The rest is the catalog, as lanes and groups see it.
+
+func (n *node) RefreshTopics(ctx context.Context) error { return n.catalog.ReadToEnd(ctx) }
+
+func (n *node) TopicByName(name string) *catalog.Topic { return n.catalog.Snapshot().TopicByName(name) }
+func (n *node) TopicByUUID(id [16]byte) *catalog.Topic { return n.catalog.Snapshot().TopicByUUID(id) }
+func (n *node) AllTopics() []*catalog.Topic            { return n.catalog.Snapshot().Topics() }
+
+func (n *node) TopicByID(id format.TopicID) *catalog.Topic { return n.catalog.Snapshot().TopicByID(id) }
+
+func (n *node) Retention(id format.TopicID) archive.Retention {
+	if topic := n.TopicByID(id); topic != nil {
+		return archive.Retention{Millis: topic.Settings.RetentionMillis, Bytes: topic.Settings.RetentionBytes}
+	}
+	return archive.Retention{Millis: catalog.Unlimited, Bytes: catalog.Unlimited}
+}

@@ -1,0 +1,239 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+const (
+	maxInFlight    = 5
+	maxUnacked     = 12
+	retryBackoff   = 100 * time.Millisecond
+	requestTimeout = time.Second
+	// Where lanes forget idle producers, a batch is given up well before they would.
+	deliveryTimeout, shortExpiry = 4 * time.Second, 8 * time.Second
+)
+
+// A producer is an idempotent client of one partition, as Java's is. It has up to five requests
+// in flight on each connection, so new batches may go to a new owner while older ones still wait
+// at the last. Retries go one at a time, the oldest first.
+type producer struct {
+	router
+	id int64
+	// topic is the name that it sends, which may come to mean another topic.
+	topic       string
+	unacked     []*sentBatch
+	last        *sentBatch
+	connections []*connection
+	gone        bool
+}
+
+type batchID struct {
+	producer int64
+	sequence int32
+}
+
+type sentBatch struct {
+	producer *producer
+	previous *sentBatch
+	bytes    batch.Batch
+	madeAt   time.Duration
+	// offset is where the truth has it, or -1.
+	offset int64
+
+	tries    int
+	inFlight bool
+	retryAt  time.Duration
+}
+
+func (b *sentBatch) stored() bool { return b.offset >= 0 }
+
+func (b *sentBatch) String() string {
+	return fmt.Sprintf("batch %d of producer %d", b.bytes.BaseSequence(), b.producer.id)
+}
+
+// A connection's requests arrive in order, even after the client has closed it.
+type connection struct {
+	node     *node
+	out      pipe
+	requests []*request // unanswered, as far as the client knows
+	closed   bool
+}
+
+type request struct {
+	lane.Append
+	connection *connection
+	batch      *sentBatch
+	answered   bool
+}
+
+func (w *world) startProducer(p format.Partition) {
+	pr := &producer{router: w.newRouter(p), id: int64(len(w.producers)), topic: w.truth.catalog.TopicByID(p.Topic).Name}
+	w.producers = append(w.producers, pr)
+	pr.produce()
+}
+
+// produce makes a burst of batches, and plans the next.
+func (p *producer) produce() {
+	if p.gone = p.gone || p.deleted() || p.strikes(dyingProducers, 0.01); p.gone || !p.loaded {
+		return
+	}
+	for range oneOf(p.world, 1, 1, 1, 2, 7) {
+		if len(p.unacked) < maxUnacked {
+			p.unacked = append(p.unacked, p.newBatch())
+		}
+	}
+	p.pump()
+	gap := p.between(0, 2*p.scenario.appendGap)
+	if p.scenario.has(forgetting) && p.chance(0.03) {
+		gap = p.between(shortExpiry, 2*shortExpiry)
+	}
+	p.after(gap, p.produce)
+}
+
+func (p *producer) newBatch() *sentBatch {
+	values := make([][]byte, 1+p.IntN(3))
+	for i := range values {
+		values[i] = fmt.Appendf(nil, "%x", p.Uint64())
+	}
+	draft := batchtest.Draft(batchtest.Events(values...)...)
+	draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = p.id, 0, 0
+	if p.last != nil {
+		draft.FirstSequence = p.last.bytes.BaseSequence() + p.last.bytes.Count()
+	}
+	p.last = &sentBatch{producer: p, previous: p.last, bytes: batchtest.Seal(draft), madeAt: p.now, offset: -1}
+	p.truth.sent[batchID{p.id, draft.FirstSequence}] = p.last
+	return p.last
+}
+
+func (b *sentBatch) expired() bool {
+	return b.producer.scenario.has(forgetting) && b.producer.now-b.madeAt > deliveryTimeout
+}
+
+// pump sends what it may.
+func (p *producer) pump() {
+	if p.gone = p.gone || p.deleted() || len(p.unacked) > 0 && p.unacked[0].expired(); p.gone {
+		return
+	}
+	for i, b := range p.unacked {
+		if b.inFlight {
+			continue
+		}
+		if b.tries > 0 && i > 0 || p.now < b.retryAt {
+			return
+		}
+		c := p.connect()
+		if c == nil {
+			p.retryLater(b)
+		}
+		if c == nil || len(c.requests) == maxInFlight {
+			return
+		}
+		p.send(c, b)
+	}
+}
+
+func (p *producer) retryLater(b *sentBatch) {
+	b.inFlight, b.retryAt = false, p.now+retryBackoff
+	p.refresh()
+	p.after(retryBackoff, p.pump)
+}
+
+// connect returns nil if there is no leader to talk to.
+func (p *producer) connect() *connection {
+	if p.chance(0.1) {
+		p.refresh() // as an error on some other partition would make it
+	}
+	n := p.leader()
+	if n == nil {
+		return nil
+	}
+	if i := slices.IndexFunc(p.connections, func(c *connection) bool { return c.node == n }); i >= 0 {
+		return p.connections[i]
+	}
+	p.connections = append(p.connections, &connection{node: n})
+	return p.connections[len(p.connections)-1]
+}
+
+func (p *producer) send(c *connection, b *sentBatch) {
+	r := &request{connection: c, batch: b}
+	b.tries, b.inFlight, c.requests = b.tries+1, true, append(c.requests, r)
+	c.out.send(p.world, p.clientDelay(), c.node.process, r.arrive)
+	p.after(requestTimeout, func() {
+		if slices.Contains(c.requests, r) {
+			p.disconnect(c)
+		}
+	})
+}
+
+func (p *producer) disconnect(c *connection) {
+	for _, r := range c.requests {
+		p.retryLater(r.batch)
+	}
+	c.closed, c.requests = true, nil
+	p.connections = slices.DeleteFunc(p.connections, func(other *connection) bool { return other == c })
+}
+
+// arrive is the node's side of a request.
+func (r *request) arrive() {
+	n, p := r.connection.node, r.batch.producer
+	n.askedAt = n.clock()
+	n.count(lateRequest, r.connection.closed)
+	r.Append = lane.Append{Partition: p.partition, Batch: r.batch.bytes, Waiter: r, Err: lane.ErrNotOwner}
+	topic := n.TopicByName(p.topic)
+	if topic == nil || topic.ID > p.partition.Topic || r.batch.expired() {
+		r.Done()
+		return
+	}
+	r.Partition.Topic = topic.ID
+	if t := n.termOf(r.Partition); t != nil {
+		n.count(retryOfStoredBatch, r.batch.stored() && !t.superseded())
+		t.step(func(o *lane.Owner) { o.Append(&r.Append) })
+	} else {
+		r.Done()
+	}
+}
+
+// Done judges the node's answer, whether or not it will reach the client.
+func (r *request) Done() {
+	n, b := r.connection.node, r.batch
+	n.tracef("%v answers %v: offset %d, error %v", n, b, r.Offset, r.Err)
+	n.count(overtakingRefused, r.Err == lane.ErrOvertaking)
+	switch {
+	case r.Err == nil && r.Offset != b.offset:
+		n.failf("false ack: %v acknowledges %v at offset %d of %v, but its durable offset is %d", n, b, r.Offset, r.Partition, b.offset)
+	case r.Err == nil:
+		n.truth.told(r.Partition, r.Start, r.Offset+int64(b.bytes.Count()))
+	case r.Err == lane.ErrDuplicate && !b.stored():
+		n.failf("false ack: %v calls %v a duplicate, but it is not stored", n, b)
+	}
+	n.world.after(n.clientDelay(), func() {
+		r.answered = true
+		b.producer.receive(r.connection)
+	})
+}
+
+// receive takes a connection's answers, which come in the order of its requests.
+func (p *producer) receive(c *connection) {
+	for len(c.requests) > 0 && c.requests[0].answered && !p.gone {
+		r := c.requests[0]
+		c.requests = c.requests[1:]
+		switch {
+		case r.Err == nil || r.Err == lane.ErrDuplicate:
+			p.count(acknowledged, true)
+			p.unacked = slices.DeleteFunc(p.unacked, func(b *sentBatch) bool { return b == r.batch })
+		case errors.Is(r.Err, lane.ErrNotOwner) || errors.Is(r.Err, lane.ErrOvertaking):
+			p.retryLater(r.batch)
+		default:
+			p.failf("forbidden error: %v refuses %v for good: %v", c.node, r.batch, r.Err)
+		}
+	}
+	p.pump()
+}

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/store"
+)
+
+// suspect picks a partition, and any node that takes itself for its owner. Clients with old
+// routes find zombies only by luck, so readers seek them out, paused or not.
+func (w *world) suspect() (p format.Partition, n *node) {
+	partitions := w.truth.partitions()
+	if len(partitions) == 0 {
+		return p, nil
+	}
+	p = oneOf(w, partitions...)
+	claimants := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.listening() || n.termOf(p) == nil })
+	if len(claimants) == 0 {
+		return p, nil
+	}
+	return p, oneOf(w, claimants...)
+}
+
+// askOwner runs a request on the term that has some partition, as far as its node knows.
+func (w *world) askOwner(serve func(*term, format.Partition)) {
+	if p, n := w.suspect(); n != nil {
+		w.ask(n, func() {
+			if t := n.termOf(p); t != nil {
+				serve(t, p)
+			}
+		})
+	}
+}
+
+// fresh returns a partition's state for an answer that claims to be the latest, or nil for an
+// error. It must not be behind anything that any client had been told when the question came.
+func (t *term) fresh(p format.Partition) *format.PartitionState {
+	l := t.truth.log(p)
+	start, end := l.toldStart, l.toldEnd
+	t.count(zombieAsked, t.superseded())
+	if t.call((*lane.Owner).Confirm) != nil || t.owner.Ended() || t.state().Partition(p) == nil {
+		return nil
+	}
+	state := t.state().Partition(p)
+	t.tracef("%v says that %v holds offsets %d to %d", t.node, p, state.Start, state.End)
+	if state.Start < start || state.End < end {
+		t.failf("stale answer: %v says that %v holds offsets %d to %d, after others said %d to %d", t.node, p, state.Start, state.End, start, end)
+	}
+	t.truth.told(p, state.Start, state.End)
+	t.truth.leads(p, t.state().LeaderEpoch(p), termID{t.lane, t.epoch})
+	return state
+}
+
+func (t *term) listOffsets(p format.Partition) { t.count(latestAnswered, t.fresh(p) != nil) }
+
+func (t *term) deleteRecords(p format.Partition) {
+	state := t.fresh(p)
+	if state == nil || state.Start == state.End {
+		return
+	}
+	l, start := t.truth.log(p), state.End-t.Int64N(state.End-state.Start)
+	l.deletable = max(l.deletable, start)
+	err := t.commit(t.ctx, format.Upkeep{Trims: []format.Trim{{Partition: p, Start: start}}})
+	// A trim has no effect on a partition that is moving.
+	if state := t.state().Partition(p); t.count(recordsDeleted, err == nil && state != nil && state.Start >= start) {
+		t.truth.told(p, start, start)
+	}
+}
+
+// fetch reads near the end of a partition, or anywhere in it. Like a real one it is not confirmed.
+func (t *term) fetch(p format.Partition) {
+	live := t.state().Partition(p)
+	if live == nil || live.Start == live.End {
+		return
+	}
+	state := *live
+	t.truth.told(p, state.Start, state.End)
+	offset := oneOf(t.world, state.End-1, state.Start+t.Int64N(state.End-state.Start))
+	reader := partitionReader{t.index, t.lane, state, t.state().History().Root(p), t.bodies}
+	err := reader.read(offset, offset+1, func(data []byte, inPack bool) {
+		t.count(packRead, inPack)
+		t.truth.shown(p, offset, data)
+	})
+	if err != nil && !t.count(collectedUnderReader, errors.Is(err, archive.ErrMissing)) {
+		t.failf("wrong read: %v cannot read offset %d of %v: %v", t.node, offset, p, err)
+	}
+}
+
+// A partitionReader reads the events that one state of a lane leads to.
+type partitionReader struct {
+	index  archive.Index
+	lane   format.LaneID
+	state  format.PartitionState
+	root   *format.Root
+	bodies map[format.Position][]byte // those that are in memory
+}
+
+// read shows, in order, the chunks and then the runs that hold some of the offsets from base up to end.
+func (r partitionReader) read(base, end int64, show func(data []byte, inPack bool)) (err error) {
+	if r.root != nil && base < r.root.End() {
+		r.index.EachSection(background, r.root, func(section format.Ref, failure error) {
+			if err == nil && section.End > base && section.Base < end {
+				if err = failure; err == nil {
+					err = r.readSection(section, base, end, show)
+				}
+			}
+		})
+	}
+	for _, run := range r.state.Runs {
+		if err == nil && run.End > base && run.Base < end {
+			err = r.readRun(run, show)
+		}
+	}
+	return err
+}
+
+func (r partitionReader) get(key string) ([]byte, error) {
+	got := store.Do(background, r.index.Client, store.Request{Op: store.Get, Class: store.CatchUp, Key: key})
+	if !got.Found {
+		return nil, format.InObject(key, archive.ErrMissing)
+	}
+	return got.Data, nil
+}
+
+func (r partitionReader) readSection(ref format.Ref, base, end int64, show func([]byte, bool)) error {
+	object, err := r.get(ref.Pack.Key())
+	if err != nil {
+		return err
+	}
+	for _, section := range must(format.DecodePack(object)).Sections {
+		if section.Partition != r.state.Partition {
+			continue
+		}
+		for _, chunk := range section.Refs {
+			if chunk.End > base && chunk.Base < end {
+				show(object[chunk.At:][:chunk.Length], true)
+			}
+		}
+		return nil
+	}
+	return fmt.Errorf("pack %s has nothing of the partition", ref.Pack.Key())
+}
+
+func (r partitionReader) readRun(run format.StoredRun, show func([]byte, bool)) error {
+	body := r.bodies[run.Segment]
+	if body == nil {
+		object, err := r.get(format.SlotKey(r.lane, run.Segment))
+		if kind, _, _ := format.Peek(object); kind == format.KindSeal {
+			return archive.ErrMissing // it was collected, and then sealed by a node that was behind
+		} else if err != nil {
+			return err
+		}
+		body = must(format.SegmentBody(object, r.lane, run.Segment))
+	}
+	show(body[run.From:][:run.Bytes], false)
+	return nil
+}
+
+func readerOf(index archive.Index, state *lane.State, p format.Partition) partitionReader {
+	return partitionReader{index: index, lane: state.Lane, state: *state.Partition(p), root: state.History().Root(p)}
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// This file is how requests find a lane, on both sides.
+
+// termOf returns nil unless the node owns the partition's lane.
+func (n *node) termOf(p format.Partition) *term {
+	if place, known := n.view().Partition(p); known {
+		return n.terms[place.Lane]
+	}
+	return nil
+}
+
+// leaderOf is the node's answer to Metadata. The leader is nil if it knows of none.
+func (n *node) leaderOf(p format.Partition) (leader *format.Member, leaderEpoch int32) {
+	if place, known := n.view().Partition(p); known {
+		return n.view().Lane(place.Lane).Owner, place.LeaderEpoch
+	}
+	return nil, -1
+}
+
+// A router is a client's idea of where a partition is, which is only as new as its last look.
+type router struct {
+	*world
+	partition   format.Partition
+	route       *format.Member
+	leaderEpoch int32
+}
+
+func (w *world) newRouter(p format.Partition) router { return router{world: w, partition: p} }
+
+func (r *router) deleted() bool { return r.truth.catalog.Deleted(r.partition.Topic) }
+
+// refresh asks any node, and like Java ignores an answer from an earlier leader epoch.
+func (r *router) refresh() {
+	if n := r.anyNode(); n != nil {
+		if leader, epoch := n.leaderOf(r.partition); leader != nil && epoch >= r.leaderEpoch {
+			r.route, r.leaderEpoch = leader, epoch
+		}
+	}
+}
+
+func (r *router) leader() *node { return r.reach(r.route) }
+
+// reach returns whichever node now listens at a member's address, or nil.
+func (w *world) reach(m *format.Member) *node {
+	if m == nil || !w.nodes[m.Broker].listening() {
+		return nil
+	}
+	return w.nodes[m.Broker]
+}
+
+// anyNode tries one address, and returns nil if there is no answer from it.
+func (w *world) anyNode() *node {
+	if n := oneOf(w, w.nodes...); n.listening() && !n.paused {
+		return n
+	}
+	return nil
+}
+
+// clientDelay is one way between a client and a node.
+func (w *world) clientDelay() time.Duration {
+	if w.strikes(badClientLinks, 0.02) {
+		return w.upTo(6 * time.Second)
+	}
+	return w.between(time.Millisecond, w.scenario.clientDelay)
+}
+
+// ask has a node serve a request as a task of its own, once it has arrived.
+func (w *world) ask(n *node, serve func()) {
+	w.schedule(w.clientDelay(), n.process, func() {
+		n.askedAt = n.clock()
+		n.spawn(serve)
+	})
+}

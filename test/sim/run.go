@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// Bounds on progress, in virtual time.
+const (
+	// recoveryBound starts when the last fault begins, which may last maxFaultLength.
+	recoveryBound = maxFaultLength + 15*time.Second
+	// A cluster is calm if no lane changes hands for calmPeriod, which must come within calmBound.
+	calmPeriod, calmBound = 4 * time.Second, 20 * time.Second
+	// garbageBound allows for the longest retention, and for a write that lands late.
+	garbageBound = 60 * time.Second
+	// readableBound is the promise: by then a live node serves what a failed one has acknowledged.
+	readableBound = 2 * time.Second
+	lookInterval  = 250 * time.Millisecond
+)
+
+// Run simulates one seed. It writes what happens to trace, unless that is nil.
+func Run(seed uint64, trace io.Writer) (reached Coverage, err error) {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), tracer: trace, faulty: true, loaded: true}
+	w.scenario, w.truth = w.drawScenario(), newTruth(w)
+	w.bucket = &bucket{world: w, objects: map[string]object{}}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("seed %d, at %v: %s\n\t%v", seed, w.now.Round(ms), asViolation(cause), w.scenario)
+			w.tracef("FAILED %v", err)
+		}
+		for _, p := range w.processes {
+			p.kill()
+		}
+		reached = w.reached
+	}()
+	w.tracef("seed %d: %v", seed, w.scenario)
+	w.play()
+	return reached, nil
+}
+
+func (w *world) play() {
+	w.size = w.scenario.nodes
+	for at := range address(w.size) {
+		w.startNode(at)
+	}
+	w.after(oneOf(w, 0, time.Second), w.startClients)
+	w.after(oneOf(w, 0, 3*time.Second), w.startFaults)
+	w.runFor(w.scenario.faultyFor)
+
+	w.tracef("no more faults begin")
+	w.faulty = false
+	faultsEnded := w.now
+	w.runUntil(recoveryBound, lookInterval, func() string { return w.unrecovered(faultsEnded) })
+	w.awaitCalm()
+	w.strikeOnce()
+
+	w.tracef("the clients stop")
+	w.loaded = false
+	w.runUntil(recoveryBound, lookInterval, func() string { return w.unrecovered(w.now) })
+	w.runUntil(garbageBound, 4*lookInterval, w.garbage)
+}
+
+// strikeOnce fails one node of a calm cluster, and holds the rest to the promised time.
+func (w *world) strikeOnce() {
+	survivors := w.runningNodes()
+	if len(survivors) < 2 || w.scenario.has(badClocks) {
+		return
+	}
+	i := w.IntN(len(survivors))
+	victim, partitions := survivors[i], w.truth.partitions()
+	survivors = slices.Delete(survivors, i, i+1)
+	oneOf(w, func() { w.crash(victim) }, func() { w.replaceGently(victim) }, func() { victim.pause(2 * readableBound) })()
+	w.runUntil(readableBound, readableBound/100, func() string {
+		partitions = slices.DeleteFunc(partitions, func(p format.Partition) bool {
+			return w.unrouted(p, survivors) == ""
+		})
+		if len(partitions) > 0 {
+			return fmt.Sprintf("%v cannot be read since %v failed", partitions[0], victim)
+		}
+		return ""
+	})
+}
+
+func (w *world) runningNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.dead })
+}
+
+func (w *world) startClients() {
+	gap := w.scenario.appendGap
+	w.every(700*ms, &w.loaded, w.administer)
+	w.every(300*ms, &w.loaded, w.hireClients)
+	w.every(gap, &w.loaded, func() { w.askOwner((*term).fetch) })
+	w.every(oneOf(w, 100*ms, 500*ms), &w.loaded, func() { w.askOwner((*term).listOffsets) })
+	if w.scenario.has(deletions) {
+		w.every(2*time.Second, &w.loaded, func() { w.askOwner((*term).deleteRecords) })
+	}
+}
+
+// unrecovered says what keeps the cluster from being whole, with all that was sent by some time acknowledged.
+func (w *world) unrecovered(sentBy time.Duration) string {
+	running := w.runningNodes()
+	if len(running) != w.size {
+		return "a node is down"
+	}
+	for _, n := range running {
+		if !n.awake() || n.view().Self.Condition != format.Ready || len(n.view().Members) != len(running) {
+			return fmt.Sprintf("%v is not ready, or does not reach all the others", n)
+		}
+	}
+	for id := range format.LaneID(w.truth.catalog.Lanes()) {
+		if lack := w.unowned(id, running); lack != "" {
+			return lack
+		}
+	}
+	for _, p := range w.truth.partitions() {
+		if lack := w.unrouted(p, running); lack != "" {
+			return lack
+		}
+	}
+	for _, p := range w.producers {
+		if !p.gone && !p.deleted() && len(p.unacked) > 0 && p.unacked[0].madeAt <= sentBy {
+			return fmt.Sprintf("%v is not acknowledged", p.unacked[0])
+		}
+	}
+	return ""
+}
+
+// unowned is empty if the lane has exactly one owner, and every node sends clients to it.
+func (w *world) unowned(id format.LaneID, running []*node) string {
+	for _, n := range running {
+		owner := w.reach(n.view().Lane(id).Owner)
+		if owner == nil || owner.terms[id] == nil || owner.terms[id].superseded() || n.terms[id] != nil && n != owner {
+			return fmt.Sprintf("%v does not know of a live owner of lane %d", n, id)
+		}
+	}
+	return ""
+}
+
+func (w *world) unrouted(p format.Partition, running []*node) string {
+	for _, n := range running {
+		member, _ := n.leaderOf(p)
+		if leader := w.reach(member); leader == nil || !leader.awake() || leader.leaving || leader.termOf(p) == nil || leader.termOf(p).state().Partition(p) == nil {
+			return fmt.Sprintf("%v does not know where %v is", n, p)
+		}
+	}
+	return ""
+}
+
+func (w *world) awaitCalm() {
+	epochs, since := -1, w.now
+	w.runUntil(calmBound+calmPeriod, lookInterval, func() string {
+		opened := len(w.bucket.under(format.EpochsPrefix))
+		if opened != epochs {
+			epochs, since = opened, w.now
+		}
+		if w.now-since < calmPeriod {
+			return "lanes still change hands"
+		}
+		return ""
+	})
+}

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds       = flag.Uint64("seeds", 24, "how many seeds to run")
+	firstSeed   = flag.Uint64("first", 1, "the first seed")
+	traceTo     = flag.String("trace", "", "write the first seed's trace to this file")
+	maxFailures = flag.Int64("failures", 5, "stop after so many seeds have failed")
+)
+
+const (
+	// seedsToReachAll is how many seeds must between them reach every rare path.
+	seedsToReachAll = 1000
+	// One seed in replayShare is run twice.
+	replayShare = 100
+	minReplays  = 3
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // a world is small, and makes garbage fast
+	m.Run()
+}
+
+// eachSeed runs seeds on every core, until they are done or too many have failed.
+func eachSeed(t *testing.T, count uint64, run func(seed uint64) error) {
+	var started atomic.Uint64
+	var failures atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := started.Add(1) - 1; i < count && failures.Load() < *maxFailures; i = started.Add(1) - 1 {
+				if err := run(*firstSeed + i); err != nil {
+					failures.Add(1)
+					t.Errorf("%v\n\tfor its trace: make sim-trace SEED=%d", err, *firstSeed+i)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestPromisesHoldThroughFaults(t *testing.T) {
+	if *traceTo != "" {
+		writeTrace(t)
+		return
+	}
+	var mu sync.Mutex
+	var times, inSeeds Coverage
+	eachSeed(t, *seeds, func(seed uint64) error {
+		reached, err := Run(seed, nil)
+		mu.Lock()
+		defer mu.Unlock()
+		for path, count := range reached {
+			times[path] += count
+			inSeeds[path] += min(1, count)
+		}
+		return err
+	})
+	if t.Failed() {
+		return
+	}
+	for path, name := range PathNames {
+		t.Logf("%9d times in %6d seeds: %s", times[path], inSeeds[path], name)
+		if times[path] == 0 && *seeds >= seedsToReachAll {
+			t.Errorf("no seed reached this path: %s", name)
+		}
+	}
+}
+
+func writeTrace(t *testing.T) {
+	file, err := os.Create(*traceTo)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	trace := bufio.NewWriter(file)
+	defer trace.Flush()
+	if _, err := Run(*firstSeed, trace); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOneSeedGivesOneTrace(t *testing.T) {
+	hashOfTrace := func(seed uint64) string {
+		hash := sha256.New()
+		_, _ = Run(seed, hash) // a failure is part of the trace
+		return string(hash.Sum(nil))
+	}
+	eachSeed(t, max(minReplays, *seeds/replayShare), func(seed uint64) error {
+		if first, second := hashOfTrace(seed), hashOfTrace(seed); first != second {
+			return fmt.Errorf("seed %d gave two traces: something depends on map order, a real clock or global randomness", seed)
+		}
+		return nil
+	})
+}

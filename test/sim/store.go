@@ -1,0 +1,233 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/store"
+)
+
+const (
+	// maxAttemptTimeout bounds the wait before an unanswered attempt is sent again.
+	maxAttemptTimeout = time.Second
+	// As in the real client, a shorter silence is only a request under way.
+	minSilence = 300 * time.Millisecond
+)
+
+var (
+	errConflict = errors.New("409")
+	errInternal = errors.New("500")
+)
+
+// A storeClient is one node's [store.Client]. [store.Call] says what answers mean, as in a real
+// node. When to retry and when to send a twin is chosen at random.
+type storeClient struct {
+	*node
+	time time.Time
+	// down counts the outages that it is in, of reads and of writes.
+	down     [2]int
+	silences [2]silence
+}
+
+// A silence is how long urgent reads, or writes, have gone without a decisive answer.
+type silence struct {
+	waiting int
+	length  time.Duration
+}
+
+const reads, writes = 0, 1
+
+func direction(op store.Op) int {
+	if op == store.Get || op == store.List {
+		return reads
+	}
+	return writes
+}
+
+func (c *storeClient) Time() time.Time { return c.time }
+
+// health is asked at every tick, which is what silences are measured in.
+func (c *storeClient) health(tick time.Duration) store.Health {
+	health := store.Health{Latency: c.scenario.latency.most}
+	for i := range c.silences {
+		s := &c.silences[i]
+		if s.length += tick; s.waiting == 0 {
+			s.length = 0
+		} else if s.length >= minSilence {
+			health.Silence = max(health.Silence, s.length)
+		}
+	}
+	return health
+}
+
+func (c *storeClient) Start(ctx context.Context, r store.Request) store.Pending {
+	p := &pending{process: c.process}
+	c.begin(ctx, r, func(result store.Result) {
+		p.result = &result
+		p.decided.raise()
+	})
+	return p
+}
+
+type pending struct {
+	process *process
+	result  *store.Result
+	decided signal
+}
+
+func (p *pending) Wait() store.Result {
+	p.process.waitFor(lane.Never, &p.decided, func() bool { return p.result != nil })
+	return *p.result
+}
+
+// A flight is a request on its way to a decision.
+type flight struct {
+	*storeClient
+	ctx    context.Context
+	call   store.Call
+	done   func(store.Result) // nil once it has been called
+	rounds int
+}
+
+func (c *storeClient) begin(ctx context.Context, r store.Request, done func(store.Result)) {
+	if r.Class == store.Flush {
+		c.silences[direction(r.Op)].waiting++
+	}
+	c.ambush(r)
+	f := &flight{storeClient: c, ctx: ctx, call: store.Call{Request: r}, done: done}
+	f.retryIn(0)
+}
+
+// retryIn replaces any retry that was planned.
+func (f *flight) retryIn(d time.Duration) {
+	f.rounds++
+	round := f.rounds
+	f.after(d, func() {
+		switch {
+		case f.done == nil || f.rounds != round:
+		case f.ctx.Err() != nil:
+			f.finish(store.Result{Err: f.ctx.Err()})
+		default:
+			f.send()
+			f.retryIn(f.patience())
+		}
+	})
+}
+
+func (f *flight) patience() time.Duration {
+	usual := f.scenario.latency.most
+	if f.scenario.has(twins) && f.rounds < 4 && f.chance(0.2) {
+		return f.between(0, usual)
+	}
+	return min(maxAttemptTimeout, usual*time.Duration(f.rounds)) + usual
+}
+
+func (f *flight) send() {
+	attempt, r := f.call.Next(), f.call.Request
+	if attempt == store.ReadBack {
+		r = store.Request{Op: store.Get, Key: r.Key, Range: f.call.ReadBackRange()}
+	}
+	if direction(r.Op) == writes && f.strikes(lateWrites, 0.02) {
+		f.world.after(f.faultLength(), func() { f.arrive(r) })
+		if f.chance(0.5) {
+			return // otherwise the late one is a duplicate
+		}
+	}
+	f.world.after(f.halfTrip(), func() {
+		if answer, answered := f.exchange(r); answered {
+			at := f.bucket.Time()
+			f.schedule(f.halfTrip(), f.process, func() { f.observe(attempt, answer, at) })
+		}
+	})
+}
+
+func (w *world) halfTrip() time.Duration {
+	if w.strikes(heavyTail, 0.01) {
+		return w.upTo(4 * time.Second)
+	}
+	return w.between(w.scenario.latency.least, w.scenario.latency.most) / 2
+}
+
+// exchange is the store's side of an attempt, with all that can go wrong there.
+func (c *storeClient) exchange(r store.Request) (answer store.Answer, answered bool) {
+	switch {
+	case c.down[direction(r.Op)] > 0:
+		return store.Answer{Err: errInternal}, c.chance(0.5)
+	case c.strikes(refusals, 0.05):
+		return store.Answer{Err: oneOf(c.world, store.ErrThrottled, errConflict, errInternal)}, true
+	case c.strikes(lostAnswers, 0.04):
+		c.arrive(r)
+		return store.Answer{Err: errInternal}, c.chance(0.5)
+	}
+	return c.arrive(r), true
+}
+
+func (c *storeClient) arrive(r store.Request) store.Answer {
+	answer := c.bucket.apply(r)
+	if c.tracer != nil {
+		c.tracef("%v %s: %s", c.process, describe(r), describeAnswer(answer))
+	}
+	if r.Op == store.Delete && c.chance(c.scenario.auditChance) {
+		c.audit()
+	}
+	return answer
+}
+
+func describe(r store.Request) string {
+	if kind := kindOf(r); kind == format.KindSeal {
+		return "seal " + r.Key
+	}
+	return fmt.Sprintf("%v %s", r.Op, r.Key)
+}
+
+func describeAnswer(a store.Answer) string {
+	if a.Err != nil {
+		return a.Err.Error()
+	}
+	return fmt.Sprintf("ok, %d bytes, %d keys", len(a.Data), len(a.Objects))
+}
+
+// kindOf returns zero for a request that puts nothing.
+func kindOf(r store.Request) (kind format.Kind) {
+	if len(r.Body) > 0 {
+		kind, _, _ = format.Peek(r.Body[0])
+	}
+	return kind
+}
+
+func (f *flight) observe(attempt store.Attempt, answer store.Answer, at time.Time) {
+	decisive := answer.Err == nil || answer.Err == store.ErrExists || answer.Err == store.ErrNotFound
+	if decisive && at.After(f.time) {
+		f.time = at
+	}
+	if f.done == nil {
+		return
+	}
+	if decisive && f.call.Class == store.Flush {
+		f.silences[direction(f.call.Op)].length = 0
+	}
+	result, decided := f.call.Observe(attempt, answer)
+	f.count(ownPutReadBack, attempt == store.ReadBack && result.Won)
+	f.count(emptyReadBack, attempt == store.ReadBack && answer.Err == store.ErrNotFound)
+	switch {
+	case decided:
+		f.finish(result)
+	case decisive:
+		f.retryIn(0)
+	default:
+		f.retryIn(f.between(0, min(10*time.Millisecond*time.Duration(f.rounds), 200*time.Millisecond)))
+	}
+}
+
+func (f *flight) finish(result store.Result) {
+	if f.call.Class == store.Flush {
+		f.silences[direction(f.call.Op)].waiting--
+	}
+	done := f.done
+	f.done = nil
+	done(result)
+}

@@ -1,0 +1,304 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+// truth is what the log holds, as one who sees every put land and forgets nothing would say.
+//
+// A slot belongs to the first object that was ever put there. A lane is its unbroken run of
+// segments up to a seal, and then the next epoch's. Nothing that a node tells a client may be
+// ahead of this, or differ from it.
+type truth struct {
+	*world
+	catalog *catalog.Snapshot
+	// first is the first content of every slot and open record, even if that has been deleted.
+	first  map[string][]byte
+	chains map[format.LaneID]*chain
+	logs   map[format.Partition]*log
+	// settings has each retention that a topic has had, in order.
+	settings map[format.TopicID][]setting
+	// releases counts moves, which verify does not follow yet.
+	releases int
+	// sent is every batch that a producer has made.
+	sent map[batchID]*sentBatch
+}
+
+type chain struct {
+	next format.Position
+	// closingSeals has the key of each.
+	closingSeals map[string]bool
+}
+
+// A log is one partition.
+type log struct {
+	// lane is noLane before the partition is placed, and between a release and its adoption.
+	lane    format.LaneID
+	release format.LaneSlot
+
+	batches    []storedBatch
+	start, end int64
+	// toldStart and toldEnd are the greatest that any node has given away in an answer.
+	toldStart, toldEnd int64
+	// deletable is the furthest that DeleteRecords has been asked to go.
+	deletable int64
+	// leaders has the term that has each leader epoch.
+	leaders map[int32]termID
+}
+
+const noLane = -1
+
+type termID struct {
+	lane  format.LaneID
+	epoch format.Epoch
+}
+
+type storedBatch struct {
+	batch.Batch
+	at time.Duration
+	// bytesBefore is the size of all earlier batches.
+	bytesBefore int64
+}
+
+type setting struct {
+	catalog.Settings
+	until time.Duration
+}
+
+func newTruth(w *world) *truth {
+	return &truth{
+		world: w, catalog: &catalog.Snapshot{}, first: map[string][]byte{}, chains: map[format.LaneID]*chain{},
+		logs: map[format.Partition]*log{}, settings: map[format.TopicID][]setting{}, sent: map[batchID]*sentBatch{},
+	}
+}
+
+func (t *truth) chain(id format.LaneID) *chain {
+	if t.chains[id] == nil {
+		t.chains[id] = &chain{next: format.Position{Epoch: format.NoEpoch}, closingSeals: map[string]bool{}}
+	}
+	return t.chains[id]
+}
+
+func (t *truth) log(p format.Partition) *log {
+	if t.logs[p] == nil {
+		t.logs[p] = &log{lane: noLane, leaders: map[int32]termID{}}
+	}
+	return t.logs[p]
+}
+
+// from returns the batches that hold offset or later ones.
+func (l *log) from(offset int64) []storedBatch {
+	return l.batches[sort.Search(len(l.batches), func(i int) bool { return l.batches[i].NextOffset() > offset }):]
+}
+
+func (l *log) bytesFrom(offset int64) int64 {
+	rest := l.from(offset)
+	if len(rest) == 0 {
+		return 0
+	}
+	last := rest[len(rest)-1]
+	return last.bytesBefore + int64(len(last.Batch)) - rest[0].bytesBefore
+}
+
+// partitions returns those that exist, in order.
+func (t *truth) partitions() (all []format.Partition) {
+	for _, topic := range t.catalog.Topics() {
+		for index := range topic.Partitions() {
+			all = append(all, format.Partition{Topic: topic.ID, Index: index})
+		}
+	}
+	return all
+}
+
+func must[T any](decoded T, err error) T {
+	if err != nil {
+		panic(violation("an object does not decode: " + err.Error()))
+	}
+	return decoded
+}
+
+// landed is told of every put that takes effect.
+func (t *truth) landed(key string, object []byte) {
+	switch kind, _, _ := format.Peek(object); {
+	case kind == format.KindCatalog:
+		t.catalogGrew(must(format.DecodeCatalogSlot(object)))
+	case kind == format.KindOpen:
+		t.opened(must(format.DecodeOpen(object)))
+	case !strings.HasPrefix(key, "segments/"):
+	case t.first[key] != nil:
+		t.count(collectedSlotRefilled, true)
+	case kind == format.KindSeal:
+		t.first[key] = object
+	default:
+		t.first[key] = object
+		t.advance(must(format.DecodeSegment(object)).Lane)
+	}
+}
+
+func (t *truth) catalogGrew(slot *format.CatalogSlot) {
+	t.catalog = must(t.catalog.With(slot))
+	for _, change := range slot.Changes {
+		t.tracef("truth: catalog slot %d has action %d on topic %d %v %v", slot.Slot, change.Action, change.Topic, change.Lanes, change.Overrides)
+		history := t.settings[change.Topic]
+		if topic := t.catalog.TopicByID(change.Topic); topic != nil {
+			if len(history) > 0 {
+				history[len(history)-1].until = t.now
+			}
+			t.settings[topic.ID] = append(history, setting{topic.Settings, lane.Never})
+		}
+	}
+}
+
+func (t *truth) opened(open format.Open) {
+	c := t.chain(open.Lane)
+	if open.Epoch != c.next.Epoch+1 || open.ClosingSeal != c.next.Slot {
+		t.failf("lost events: epoch %d of lane %d follows slot %d, but the chain runs to %v", open.Epoch, open.Lane, open.ClosingSeal, c.next)
+	}
+	if open.Epoch > 0 {
+		c.closingSeals[format.SlotKey(open.Lane, c.next)] = true
+	}
+	c.next = format.Position{Epoch: open.Epoch}
+	t.advance(open.Lane)
+}
+
+func (t *truth) advance(id format.LaneID) {
+	for c := t.chain(id); ; c.next.Slot++ {
+		object := t.first[format.SlotKey(id, c.next)]
+		kind, headBytes, _ := format.Peek(object)
+		if kind != format.KindSegment {
+			return
+		}
+		t.fold(must(format.DecodeSegment(object)), object[headBytes:])
+	}
+}
+
+func (t *truth) fold(segment *format.Segment, body []byte) {
+	for _, run := range segment.Runs {
+		for data := body[:run.Bytes]; len(data) > 0; data = data[len(batch.First(data)):] {
+			t.append(run.Partition, batch.First(data), termID{segment.Lane, segment.At.Epoch})
+		}
+		body = body[run.Bytes:]
+	}
+	for _, trim := range segment.Upkeep.Trims {
+		if t.log(trim.Partition).lane == segment.Lane {
+			t.trim(trim.Partition, trim.Start)
+		}
+	}
+	for _, notice := range segment.Upkeep.Packs {
+		t.count(indexPageWritten, slices.ContainsFunc(notice.Entries, func(e format.PackEntry) bool { return e.Ref.Level > format.SectionLevel }))
+	}
+	t.move(segment)
+	for _, p := range segment.Placement.Partitions {
+		t.log(p).lane = segment.Lane
+	}
+}
+
+// move takes a partition off its lane at a release, and onto another at the first adoption of that.
+func (t *truth) move(segment *format.Segment) {
+	if release := segment.Upkeep.Release; release != nil {
+		t.releases++
+		for _, moved := range release.Parcel.Partitions {
+			t.tracef("truth: lane %d releases %v at %v", segment.Lane, moved.State.Partition, segment.At)
+			l := t.log(moved.State.Partition)
+			l.lane, l.release = noLane, format.LaneSlot{Lane: segment.Lane, At: segment.At}
+		}
+	}
+	for _, adoption := range segment.Upkeep.Adoptions {
+		for _, moved := range adoption.Parcel.Partitions {
+			if l := t.log(moved.State.Partition); l.lane == noLane && l.release == adoption.From {
+				t.tracef("truth: lane %d adopts %v at %v", segment.Lane, moved.State.Partition, segment.At)
+				l.lane = segment.Lane
+			}
+		}
+	}
+}
+
+// append holds the log to its promises: dense offsets, and each batch whole, once and in order.
+func (t *truth) append(p format.Partition, b batch.Batch, by termID) {
+	const placedBytes = 16 // the part of a batch that a node may change
+	l, sent := t.log(p), t.sent[batchID{b.ProducerID(), b.BaseSequence()}]
+	t.tracef("truth: %v is at offset %d of %v, by %v", sent, b.BaseOffset(), p, by)
+	switch {
+	case sent == nil || !bytes.Equal(b[placedBytes:], sent.bytes[placedBytes:]):
+		t.failf("torn: offset %d of %v holds what nobody sent", b.BaseOffset(), p)
+	case sent.producer.partition != p:
+		t.failf("misplaced: %v, meant for %v, is in %v", sent, sent.producer.partition, p)
+	case l.lane != by.lane:
+		t.failf("two owners: lane %d appends to %v, which is on lane %d", by.lane, p, l.lane)
+	case b.BaseOffset() != l.end:
+		t.failf("offsets not dense: %v ends at %d, and is given a batch at %d", p, l.end, b.BaseOffset())
+	case sent.stored():
+		t.failf("duplicate: %v is at offsets %d and %d of %v", sent, sent.offset, l.end, p)
+	case sent.previous != nil && !sent.previous.stored():
+		t.failf("reordered: %v is stored before %v", sent, sent.previous)
+	case len(l.batches) > 0 && b.LeaderEpoch() < l.batches[len(l.batches)-1].LeaderEpoch():
+		t.failf("leader epoch falls: to %d at offset %d of %v", b.LeaderEpoch(), l.end, p)
+	}
+	t.leads(p, b.LeaderEpoch(), by)
+	sent.offset = l.end
+	l.batches, l.end = append(l.batches, storedBatch{b, t.now, l.bytesFrom(0)}), b.NextOffset()
+}
+
+// leads checks that a leader epoch is never that of two terms.
+func (t *truth) leads(p format.Partition, leaderEpoch int32, by termID) {
+	leaders := t.log(p).leaders
+	if other, known := leaders[leaderEpoch]; known && other != by {
+		t.failf("leader epoch shared: %d of %v belongs to %v and to %v", leaderEpoch, p, other, by)
+	}
+	leaders[leaderEpoch] = by
+}
+
+// trim checks that DeleteRecords, or some retention while it was in force, lets the events go.
+func (t *truth) trim(p format.Partition, start int64) {
+	l := t.log(p)
+	if start <= l.start {
+		return
+	}
+	t.tracef("truth: %v starts at %d", p, start)
+	if l.start = start; start <= l.deletable {
+		return
+	}
+	newest := l.from(start - 1)[0]
+	for _, s := range t.settings[p.Topic] {
+		age := min(s.until, t.now) - newest.at
+		if t.count(trimmedByAge, s.RetentionMillis >= 0 && age.Milliseconds() >= s.RetentionMillis) ||
+			t.count(trimmedBySize, s.RetentionBytes >= 0 && l.bytesFrom(start) >= s.RetentionBytes) {
+			return
+		}
+	}
+	t.failf("deleted early: %v is trimmed to %d, past an event that is %v old, under %v", p, start, t.now-newest.at, t.settings[p.Topic])
+}
+
+// shown checks batches that a node or an audit has read from an offset, and returns the next.
+func (t *truth) shown(p format.Partition, offset int64, data []byte) (next int64) {
+	l := t.log(p)
+	data = batch.From(data, offset)
+	for _, stored := range l.from(offset) {
+		if !bytes.HasPrefix(data, stored.Batch) {
+			break
+		}
+		data, offset = data[len(stored.Batch):], stored.NextOffset()
+	}
+	if len(data) > 0 {
+		t.failf("wrong read: what is shown at offset %d of %v is not what is durable there", offset, p)
+	}
+	return offset
+}
+
+// told checks that the bounds in an answer are durable, and notes that clients may know of them.
+func (t *truth) told(p format.Partition, start, end int64) {
+	l := t.log(p)
+	if start > l.start || end > l.end {
+		t.failf("not durable: %v is said to hold offsets %d to %d, but holds %d to %d", p, start, end, l.start, l.end)
+	}
+	l.toldStart, l.toldEnd = max(l.toldStart, start), max(l.toldEnd, end)
+}
