@@ -1,0 +1,63 @@
+# Keeping the bench out of its own figures
+
+The target for the swarm is 1.25 R, about 190 ms, of which 167 ms is the design. A load generator that is 20 ms late
+for one event in a hundred uses up the whole margin. So the bench times itself: the delay from when an event is due until
+its client has it. All figures here are from a 32-core virtual machine that other work kept at a load of 15 to 60, so
+small differences mean nothing.
+
+## Checking 1.8 million reads a second
+
+A group can read an event before its producer hears the ack, so "compare reads with acks" has no fixed order. Instead
+whoever first sees an offset writes a 62-bit hash there, and every later witness, ack or read, must agree. That is 8 bytes an
+event and no history to sort afterwards. Only the foremost group checks producers' order, since the others are checked to
+read the same. In a profile of `kestrel-rate` (against one Kafka broker) hashing took 1.7% of the bench's CPU, and recording acks
+1.7%. Making the random bytes took 6.3%, with `rand.PCG`, and sleeping on a shared context 5.8%; both were replaced. The rest
+is franz-go and the kernel.
+
+## The garbage collector
+
+The guess was that checking would be the bottleneck. It was the collector. 4,000 franz-go clients held 0.8 GB of small
+objects at 128 partitions. One collection marked them for 90 ms, and with one such in 12 s the p99 of lateness was 42 ms.
+
+| policy | workload | lateness p99 |
+|---|---|---|
+| `GOGC=400` | `swarm` on one Kafka broker, 128 partitions | 52 ms |
+| **`GOGC=1000`, and a collection just before the load** | `swarm` on Driftlog | **3.8 ms** |
+| | `fan-out`, seven runs | 13 to 85 ms, median 21 |
+| | `kestrel-rate`, three runs | 24, 120, 219 ms |
+| no collection until 24 GiB | `fan-out` / `kestrel-rate` | 206 ms / 7,348 ms |
+| `GOGC=2000` | `fan-out`, three runs | 13, 24, 1,174 ms |
+| forced collections at 11 times the live heap | `fan-out`, four runs | 15 to 43 ms |
+| | `kestrel-rate`, one run | 17 ms |
+
+Not collecting was the obvious cure and by far the worst, presumably because every allocation then touches fresh pages. Forcing
+collections could not be told from the noise, and is more code. Still open: `fan-out` allocates 2.8 GB/s, mostly fetch buffers that
+franz-go cannot pool, so it spends 45 ms of every 1.3 s collecting. Readers in a process of their own would keep that from producers.
+
+## 4,000 producers in 20,000 files
+
+Four nodes need 16,000 connections for appends, and franz-go opens about two more a client for metadata and its producer id.
+Sharing clients would have made the swarm's requests larger, which is the very thing that it tests. So each producer
+appends once, all wait for a 4 s idle timeout to close everything, and the load reopens only what it needs.
+
+## First figures
+
+`make bench WORKLOAD=... SET=duration=...`, with no failed append and no wrong answer in any. The first row is of commit 6417c57.
+The others were taken before packing ran in the node.
+
+| workload | s | ack p99 | in R | due-to-read p99 | node CPU | bench cores | lateness p99 |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 30 | 256 ms | 1.68 | 265 ms | 53,300 events per core-s | 2.1 | 5 ms |
+| `swarm` | 20 | 175 ms | 1.16 | 194 ms | 31,100 | 7.6 | 4 ms |
+| `fan-out` | 10 | 259 ms | 1.67 | 276 ms | 40,600 | 9.4 | 20 ms |
+| `kestrel-rate` | 10 | 610 ms (264 ms in the best of three) | 3.94 | 714 ms | 157,200 | 9.1 | 219 ms |
+| `heavy-tail` | 10 | 288 ms | 1.85 | 298 ms | 40,800 | 3.7 | 2 ms |
+| `like-s3` | 10 | 622 ms | | 663 ms | 98,100 | 5.4 | 4 ms |
+| `burst` | 20 | 99.1% within 1 s, gap 1,173 ms | | | | 3.9 | 6 ms |
+| `cpu-requests` | 10 | | | | 37,600 | 7.6 | 7 ms |
+| `cpu-batches` | 10 | | | | 2.6 core-s per GB appended | 0.9 | 6 ms |
+| `cpu-reads` | 10 | | | | 1.24 core-s per GB read | 2.6 | 2 ms |
+
+`make bench-kafka WORKLOAD=baseline ROUNDS=1`: Kafka 11,500 events per core-second and ack p99 1,739 ms (579 ms in a quieter
+run). With `SET='rate=2000 duration=10s'`: Kafka's ack p50 / p99 21 / 88 ms, Driftlog's 131 / 182 ms. Kafka's settings were
+chosen by reasoning and have not been swept.
