@@ -23,7 +23,7 @@ objects at 128 partitions. One collection marked them for 90 ms, and with one su
 |---|---|---|
 | `GOGC=400` | `swarm` on one Kafka broker, 128 partitions | 52 ms |
 | **`GOGC=1000`, and a collection just before the load** | `swarm` on Driftlog | **3.8 ms** |
-| | `fan-out`, seven runs | 13 to 85 ms, median 21 |
+| | `fan-out`, six runs | 13 to 85 ms, median 25 |
 | | `kestrel-rate`, three runs | 24, 120, 219 ms |
 | no collection until 24 GiB | `fan-out` / `kestrel-rate` | 206 ms / 7,348 ms |
 | `GOGC=2000` | `fan-out`, three runs | 13, 24, 1,174 ms |
