@@ -85,6 +85,10 @@ sim-trace: ## Write all that happens in SEED to .cache/sim.trace
 test-clients: ## Run other people's Kafka clients against a cluster (needs Java 17, Maven, Python, Node.js, kcat)
 	go test -tags clients -count 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 40m ./test/clients
 
+.PHONY: test-zombies
+test-zombies: ## Pause an owner at every step of packing, retention and collection
+	go test -count 1 -run ZombieAtAnyStep ./test/history -stride 1
+
 VERSITYGW_VERSION := v1.8.0
 VERSITYGW := $(CURDIR)/.cache/versitygw-$(VERSITYGW_VERSION)/versitygw
 
@@ -107,3 +111,8 @@ CHAOS_FLAGS ?= --clients java,librdkafka
 chaos: build ## Break a cluster for ten minutes and check every promise (needs Linux, Java 17, Maven, Python)
 	rm -rf .cache/chaos
 	./driftlog chaos --dir .cache/chaos $(CHAOS_FLAGS)
+
+.PHONY: bench-archive
+bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes and 10 GB)
+	go test ./internal/archive/ -run '^$$' -bench Fortnight
+	go test ./internal/archive/ -run '^$$' -bench Replay -benchtime 1x -cpu 2

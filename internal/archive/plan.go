@@ -26,9 +26,13 @@ const (
 	wantedPerWasted = 8
 	// maxUnfed is how long a partition with nothing to read waits for those that are further behind.
 	maxUnfed = 2 * time.Second
-	// patience is how long a get waits for a neighbour whose replay is out of memory. Members of
-	// one group stay together that way, and a slow group is left behind.
-	patience = 200 * time.Millisecond
+	// The members of a group often have interleaved partitions, and share gets only while they
+	// are in the same pack. So a replay waits for a fellow that is up to maxLagPacks behind or out
+	// of memory, but for no longer than patience in each pack. One with fewer than
+	// minCursorsToWait partitions has too little to gain.
+	maxLagPacks      = 8
+	patience         = time.Second
+	minCursorsToWait = 8
 )
 
 // A replay is one consumer's way through one lane's packs.
@@ -38,7 +42,9 @@ type replay struct {
 	fetches   int
 	lastRead  time.Time
 	wake      func()
-	// heldUpSince is set while its gets are being cut short by another replay.
+	// heldUp says that it waits for a fellow, as it has done in the pack heldUpIn since heldUpSince.
+	heldUp      bool
+	heldUpIn    format.PackID
 	heldUpSince time.Time
 }
 
@@ -130,7 +136,7 @@ func (r *Reader) plan(p *replay, now time.Time) {
 func (r *Reader) feedStarved(now time.Time) {
 	for len(r.starved) > 0 {
 		p := r.starved[0]
-		if c := r.neediest(p, now); c != nil && !r.feed(c, true, now) && p.heldUpSince.IsZero() {
+		if c := r.neediest(p, now); c != nil && !r.feed(c, true, now) && !p.heldUp {
 			return
 		}
 		r.starved = r.starved[1:]
@@ -215,17 +221,14 @@ func (r *Reader) feed(c *cursor, itsTurn bool, now time.Time) bool {
 		return true
 	}
 	get := r.coalesce(c)
-	switch {
-	case !get.heldUp:
-		p.heldUpSince = time.Time{}
-	case p.heldUpSince.IsZero():
-		p.heldUpSince = now
-		return false
-	case now.Sub(p.heldUpSince) < patience:
+	if get.lacksFellow && (p.heldUpIn != c.section.Pack || p.heldUpSince.IsZero()) {
+		p.heldUpIn, p.heldUpSince = c.section.Pack, now
+	}
+	if p.heldUp = get.lacksFellow && now.Sub(p.heldUpSince) < patience; p.heldUp {
 		return false
 	}
 	if !itsTurn || !r.makeRoom(get.bytes, p) {
-		if p.heldUpSince = (time.Time{}); !slices.Contains(r.starved, p) {
+		if !slices.Contains(r.starved, p) {
 			r.starved = append(r.starved, p)
 		}
 		return false
@@ -244,8 +247,8 @@ type plannedGet struct {
 	chunks []format.Ref
 	takers [][]*cursor
 	bytes  int64
-	// heldUp says that it is small because the replay of the next neighbour is out of memory.
-	heldUp bool
+	// lacksFellow says that it is small for want of a neighbour that is worth waiting for.
+	lacksFellow bool
 }
 
 // coalesce extends a get from a cursor's next chunk through its neighbours' sections.
@@ -261,16 +264,15 @@ func (r *Reader) coalesce(first *cursor) (get plannedGet) {
 			if len(get.chunks) > 0 && chunk.At+chunk.Length-start > limit {
 				return get
 			}
-			joining, full := r.arrivedAt(section.Partition, chunk, first.replay)
-			takers = append(slices.Clip(takers), joining...)
+			takers = append(slices.Clip(takers), r.arrivedAt(section.Partition, chunk, first.replay)...)
 			if r.blocks.has(chunk) {
-				takers, full = nil, false
+				takers = nil
 			}
 			if len(takers) > 0 {
 				get.chunks, get.takers = append(get.chunks, chunk), append(get.takers, takers)
 				get.bytes += costOf(chunk)
 			} else if wasted += chunk.Length; wasted > get.bytes/wantedPerWasted {
-				get.heldUp = full && get.bytes < limit/4
+				get.lacksFellow = get.bytes < limit/4 && !r.blocks.has(chunk) && r.expectsFellow(section, first)
 				return get
 			}
 		}
@@ -286,8 +288,7 @@ func (r *Reader) reachBack(c *cursor, maxBytes int64) (sections []format.Section
 	for ; first > 0 && start == all[first].Refs[0].At; first-- {
 		chunks := all[first-1].Refs
 		i := slices.IndexFunc(chunks, func(chunk format.Ref) bool {
-			takers, _ := r.arrivedAt(all[first-1].Partition, chunk, c.replay)
-			return len(takers) > 0
+			return len(r.arrivedAt(all[first-1].Partition, chunk, c.replay)) > 0
 		})
 		if i < 0 || c.chunks[0].At-chunks[i].At > maxBytes || slices.ContainsFunc(chunks[i:], r.blocks.has) {
 			break
@@ -297,19 +298,24 @@ func (r *Reader) reachBack(c *cursor, maxBytes int64) (sections []format.Section
 	return all[first:], start
 }
 
-// arrivedAt returns the cursors whose frontier is in a chunk and that have room for it, and
-// whether there is one whose replay has none.
-func (r *Reader) arrivedAt(partition format.Partition, chunk format.Ref, planning *replay) (cursors []*cursor, full bool) {
+// arrivedAt returns the cursors whose frontier is in a chunk, and that have room for it.
+func (r *Reader) arrivedAt(partition format.Partition, chunk format.Ref, planning *replay) (cursors []*cursor) {
 	for _, c := range r.cursors[partition] {
-		switch {
-		case c.frontier < chunk.Base || c.frontier >= chunk.End || c.heldBytes > maxAheadBytes:
-		case c.replay != planning && c.replay.heldBytes > r.shareBytes():
-			full = true
-		default:
+		hasRoom := c.heldBytes <= maxAheadBytes && (c.replay == planning || c.replay.heldBytes <= r.shareBytes())
+		if hasRoom && chunk.Base <= c.frontier && c.frontier < chunk.End {
 			cursors = append(cursors, c)
 		}
 	}
-	return cursors, full
+	return cursors
+}
+
+// expectsFellow reports whether a section will soon be wanted by a replay that looks like another
+// member of the waiting cursor's group, in that it does not read that cursor's partition.
+func (r *Reader) expectsFellow(section format.Section, waiting *cursor) bool {
+	base, end := section.Refs[0].Base, section.Refs[len(section.Refs)-1].End
+	return len(waiting.replay.cursors) >= minCursorsToWait && slices.ContainsFunc(r.cursors[section.Partition], func(c *cursor) bool {
+		return c.replay.cursors[waiting.partition] == nil && c.frontier < end && base-c.frontier <= maxLagPacks*(end-base)
+	})
 }
 
 // makeRoom takes memory back from replays that got more than their share before others came.

@@ -164,7 +164,7 @@ func (r *Reader) tick() {
 			r.follow(p, nil, now)
 			delete(r.replays, id)
 			r.wake(p)
-		} else if !p.heldUpSince.IsZero() {
+		} else if p.heldUp {
 			r.plan(p, now)
 		}
 	}

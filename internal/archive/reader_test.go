@@ -20,6 +20,8 @@ type consumer struct {
 	offsets []int64 // by partition index; negative for those that it does not read
 	// pause is how long it takes over a gigabyte.
 	pause time.Duration
+	// late is how long after the others it starts.
+	late time.Duration
 	// each is called after every fetch.
 	each func()
 }
@@ -47,7 +49,7 @@ func all(int) bool { return true }
 func (l *testLane) replay(r *Reader, c *consumer) error {
 	for {
 		woken := make(chan struct{})
-		f := Fetch{Replay: ReplayID{Consumer: c.id}, MaxBytes: 50 << 20, AtLeastOne: true, Wake: func() { close(woken) }}
+		f := Fetch{Replay: ReplayID{Consumer: c.id}, MaxBytes: 16 << 20, AtLeastOne: true, Wake: func() { close(woken) }}
 		for i, offset := range c.offsets {
 			if root := l.history.Root(part(i)); offset >= 0 && offset < root.End() {
 				f.Reads = append(f.Reads, Read{Root: root, Offset: offset, MaxBytes: 1 << 20})
@@ -82,6 +84,7 @@ func (l *testLane) replayAll(r *Reader, consumers ...*consumer) []time.Duration 
 	var group sync.WaitGroup
 	for i, c := range consumers {
 		group.Go(func() {
+			time.Sleep(c.late)
 			if err := l.replay(r, c); err != nil {
 				l.Error(err)
 			}
@@ -127,6 +130,14 @@ var replayCases = []replayCase{
 		}
 		return members
 	}, 600, 1.2},
+	{"four such members that start apart", func(l *testLane) (members []*consumer) {
+		for member := range 4 {
+			members = append(members, l.consumerAt(0, func(i int) bool { return i%4 == member }))
+			members[member].late = time.Duration(member) * 100 * time.Millisecond
+			members[member].pause = time.Duration(5+member) * time.Second
+		}
+		return members
+	}, 1700, 1.2}, // most of so short a replay is the first ones reading alone
 	{"three groups at one place", func(l *testLane) []*consumer {
 		return []*consumer{l.consumerAt(0, all), l.consumerAt(0, all), l.consumerAt(0, all)}
 	}, 300, 0.4},

@@ -99,7 +99,7 @@ func (l *Lane) retirePacks(chores *Chores) {
 	for busy := false; l.ctx.Err() == nil && (busy || l.sleep(expiryInterval, nil)); {
 		deleted, err := chores.Expire(l.ctx)
 		l.report("expire", deleted, err)
-		busy = deleted > 1 && err == nil
+		busy = deleted > 1 && err == nil // there may be more than one round could free
 		if time.Now().After(letGoDue) {
 			deleted, err := chores.LetGo(l.ctx)
 			l.report("let-go", deleted, err)
