@@ -1,5 +1,6 @@
 /*
  * Moves: one partition travels between lanes while owners change and its topic is deleted.
+ * The steps are those of internal/lane/move.go: release, adopt, finish.
  *
  * lane.pml shows that a lane is one sequence of records, of which a zombie's never become part. So
  * here a lane is its committed state, and the records that its owner has in flight.
@@ -9,96 +10,102 @@
  */
 
 #define LANES  3
-#define MOVES  4 /* the catalog's first placement is move 1 */
+#define MOVES  3
 #define EVENTS 2
 #define WINDOW 2 /* records in flight in a lane */
 #define NONE   255
 
-#define FIRST_PLACEMENT 1
-#define FIRST_LANE      0
+/* ---- The catalog ---- */
+
+/* Its first slot creates the topic, on FIRST_LANE, and its second deletes it. */
+#define CREATED    1
+#define DELETED    2
+#define FIRST_LANE 0
+
+byte catalog_slots = CREATED;
+bool name_free; /* the deletion is complete */
+
+/* ---- Releases ---- */
+
+/*
+ * Releases are numbered from 1, in the order of their commits. That stands for their positions in
+ * their lanes, which are only ever compared within one lane.
+ */
+typedef Release { byte from; byte to; byte offset }
+Release releases[MOVES + 1];
+byte released; /* how many */
+
+inline announce(source, record) {
+	released++;
+	releases[released].from = source;
+	releases[released].to = record.number;
+	releases[released].offset = record.offset
+}
 
 /* ---- A lane's state, a fold over its records ---- */
 
-mtype = { APPEND, RELEASE, ADOPT, DROP };
+mtype = { PLACE, APPEND, RELEASE, ADOPT, ADOPT_NOTHING, FINISH };
 
 typedef Record {
 	mtype kind;
-	byte move;        /* RELEASE, ADOPT */
-	byte offset;      /* APPEND: the event's. RELEASE, ADOPT: the partition's next. */
-	byte destination  /* RELEASE */
+	byte number; /* PLACE: catalog slots. RELEASE: the destination. ADOPT, ADOPT_NOTHING: the release. */
+	byte offset  /* APPEND: the event's. RELEASE: the partition's next. */
 }
 
 typedef LaneState {
 	bool holds;
-	bool dropped;
-	byte highest_move;
 	byte next_offset;
-	byte released_to = NONE /* by the last release, unless the partition has come back */
-}
-
-#ifdef WITHOUT_MOVE_NUMBERS
-#define is_repeat(state, record) state.holds
-#else
-#define is_repeat(state, record) (record.move <= state.highest_move)
-#endif
-
-/* A drop is remembered forever, even by a lane that never held the partition. */
-#ifdef WITHOUT_LASTING_DROPS
-#define accepts(state, record) (!is_repeat(state, record))
-#else
-#define accepts(state, record) (!is_repeat(state, record) && !state.dropped)
-#endif
-
-inline fold(state, record) {
-	if
-	:: record.kind == APPEND -> state.next_offset++
-	:: record.kind == RELEASE ->
-		state.holds = false;
-		state.next_offset = 0;
-		state.highest_move = record.move;
-		state.released_to = record.destination
-	:: record.kind == ADOPT && accepts(state, record) ->
-		state.holds = true;
-		state.next_offset = record.offset;
-		state.highest_move = record.move;
-		state.released_to = NONE
-	:: record.kind == DROP ->
-		state.holds = false;
-		state.next_offset = 0;
-		state.dropped = true
-	:: else
-	fi
+	byte placed;        /* how many catalog slots it has taken */
+	byte outgoing;      /* its unfinished release, or 0 */
+	byte adopted[LANES] /* the last release that it took from each lane */
 }
 
 LaneState committed[LANES];
 
-/* ---- What any node may have learnt, and act on at any later time ---- */
+#define has_adopted(state, release) (state.adopted[releases[release].from] >= release)
 
-/* The catalog's first placement and every committed release, by move number. */
-byte destination_of[MOVES + 1] = NONE;
-byte offset_of[MOVES + 1];
-byte last_move = FIRST_PLACEMENT;
+#ifdef WITHOUT_IGNORING_REPEATS
+#define is_repeat(state, release) state.holds
+#else
+#define is_repeat(state, release) has_adopted(state, release)
+#endif
 
-bool deleted;   /* in the catalog */
-bool name_free; /* the deletion is complete */
+inline let_go(state) {
+	state.holds = false;
+	state.next_offset = 0
+}
 
-inline announce(record) {
-	destination_of[record.move] = record.destination;
-	offset_of[record.move] = record.offset;
-	last_move = record.move
+inline fold(state, record) {
+	if
+	:: record.kind == PLACE && record.number == CREATED -> state.placed = CREATED; state.holds = state.holds || lane == FIRST_LANE
+	:: record.kind == PLACE && record.number == DELETED -> state.placed = DELETED; let_go(state)
+	:: record.kind == APPEND -> state.next_offset++
+	:: record.kind == RELEASE -> state.outgoing = released; let_go(state)
+	:: record.kind == FINISH -> state.outgoing = 0
+	:: record.kind == ADOPT && !is_repeat(state, record.number) ->
+		state.adopted[releases[record.number].from] = record.number;
+		state.holds = true;
+		state.next_offset = releases[record.number].offset
+	:: record.kind == ADOPT_NOTHING && !is_repeat(state, record.number) ->
+		state.adopted[releases[record.number].from] = record.number
+	:: else
+	fi
 }
 
 /* ---- The promises ---- */
 
 byte events; /* acknowledged, in any lane */
 
-#define holders (committed[0].holds + committed[1].holds + committed[2].holds)
-#define adoptable (committed[destination_of[last_move]].highest_move < last_move)
+#define holders    (committed[0].holds + committed[1].holds + committed[2].holds)
+#define in_transit (released > 0 && !has_adopted(committed[releases[released].to], released))
+
+/* Whoever owns the lanes can tell from their states what remains to be done. */
+#define on_its_way (committed[FIRST_LANE].placed == 0 || in_transit && committed[releases[released].from].outgoing == released)
 
 inline check_promises() {
 	assert(holders <= 1);
-	assert(!name_free || holders == 0);           /* nothing is resurrected */
-	assert(deleted || holders == 1 || adoptable)  /* nor stranded: a half-done move can be finished */
+	assert(!name_free || holders == 0);                            /* nothing is resurrected */
+	assert(catalog_slots == DELETED || holders == 1 || on_its_way) /* nor stranded */
 }
 
 inline acknowledge(record) {
@@ -108,125 +115,151 @@ inline acknowledge(record) {
 
 /* ---- A lane ---- */
 
-inline set(target, k, m, o, d) {
-	target.kind = k;
-	target.move = m;
-	target.offset = o;
-	target.destination = d
+/*
+ * While one lane's window is full, the others wait. That only shortens the search: no other lane can
+ * see a cut, or take back what allowed it, so a cut may as well come just before its lane's next commit.
+ */
+byte full_lane = NONE;
+
+inline clear(record) {
+	record.kind = 0;
+	record.number = 0;
+	record.offset = 0
 }
 
-inline cut(k, m, o, d) {
-	set(flight[in_flight], k, m, o, d);
-	fold(ahead, flight[in_flight]);
-	in_flight++
+inline cut(k, n, o) {
+	flight[in_flight].offset = o; /* first, for it may count the records in flight */
+	flight[in_flight].kind = k;
+	flight[in_flight].number = n;
+	in_flight++;
+	full_lane = (in_flight == WINDOW -> lane : NONE)
 }
 
 inline commit() {
-	fold(committed[lane], flight[0]);
 	if
 	:: flight[0].kind == APPEND -> acknowledge(flight[0])
-	:: flight[0].kind == RELEASE -> announce(flight[0])
+	:: flight[0].kind == RELEASE ->
+#ifndef WITHOUT_COMMITTED_RELEASES
+		announce(lane, flight[0]);
+#endif
+		frozen_at = NONE
 	:: else
 	fi;
+	fold(committed[lane], flight[0]);
 	check_promises();
 #ifdef WITNESS_RETURN
-	assert(!(lane == FIRST_LANE && flight[0].kind == APPEND && last_move == MOVES && events == EVENTS));
+	assert(!(lane == FIRST_LANE && flight[0].kind == APPEND && released > 0 && events == EVENTS));
 #endif
 	flight[0].kind = flight[1].kind;
-	flight[0].move = flight[1].move;
+	flight[0].number = flight[1].number;
 	flight[0].offset = flight[1].offset;
-	flight[0].destination = flight[1].destination;
-	set(flight[1], 0, 0, 0, 0);
-	in_flight--
+	clear(flight[1]);
+	in_flight--;
+	full_lane = NONE
 }
 
 /* The chain is sealed. What was in flight, and whatever the zombie cuts later, is garbage. */
 inline take_over() {
-	set(flight[0], 0, 0, 0, 0);
-	set(flight[1], 0, 0, 0, 0);
+	clear(flight[0]);
+	clear(flight[1]);
 	in_flight = 0;
-	ahead.holds = committed[lane].holds;
-	ahead.dropped = committed[lane].dropped;
-	ahead.highest_move = committed[lane].highest_move;
-	ahead.next_offset = committed[lane].next_offset;
-	ahead.released_to = committed[lane].released_to
+	full_lane = NONE;
+	frozen_at = NONE;
+	placing = committed[lane].placed
 }
 
-inline release(to) {
-	cut(RELEASE, ahead.highest_move + 1, ahead.next_offset, to);
+#define has_turn        (full_lane == NONE || full_lane == lane)
+#define has_room        (full_lane == NONE)
+#define flying(k)       ((flight[0].kind == k) + (flight[1].kind == k))
+#define drafted_offset  (committed[lane].next_offset + flying(APPEND))
+
+/* A partition is frozen from before its release is drawn up until that is committed. */
+#ifdef WITHOUT_FREEZING
+#define takes_appends (committed[lane].holds && placing != DELETED)
+#else
+#define takes_appends (committed[lane].holds && placing != DELETED && frozen_at == NONE)
+#endif
+
+#define may_freeze  (committed[lane].holds && committed[lane].outgoing == 0 && frozen_at == NONE && !flying(APPEND) && released < MOVES)
+
+/* The topic may have been dropped since the freeze. The release still carries the partition. */
+#define may_release (has_room && frozen_at != NONE && !flying(RELEASE) && released < MOVES)
+
+inline release(destination) {
+	cut(RELEASE, destination, frozen_at);
 #ifdef WITHOUT_COMMITTED_RELEASES
-	announce(flight[in_flight - 1])
+	announce(lane, flight[in_flight - 1])
 #endif
 }
 
-/* Anyone may ask for any move to be finished, however old, and however often. */
+/* An owner's copy of the catalog may be of any age, but it adopts only if that is not behind its lane's. */
+#ifdef WITHOUT_CATALOG_CHECK
+#define may_believe_topic_exists true
+#else
+#define may_believe_topic_exists (placing != DELETED)
+#endif
+
+/* An owner may hear of any release, however old, and however often. */
 inline adopt() {
-	select(asked : FIRST_PLACEMENT .. MOVES);
+	select(heard : 1 .. MOVES);
 	if
-	:: destination_of[asked] == lane -> cut(ADOPT, asked, offset_of[asked], 0)
+	:: heard <= released && releases[heard].to == lane ->
+		if
+		:: may_believe_topic_exists -> cut(ADOPT, heard, 0)
+		:: catalog_slots == DELETED -> cut(ADOPT_NOTHING, heard, 0)
+		fi
 	:: else
 	fi;
-	asked = 0
+	heard = 0
 }
 
-#define has_room (in_flight < WINDOW)
+#define unfinished (committed[lane].outgoing)
 
-/* An owner stops taking appends when it cuts a release, not when that commits. */
-#ifdef WITHOUT_REFUSAL_AT_RELEASE
-#define takes_appends committed[lane].holds
+#ifdef WITHOUT_WAITING_FOR_ADOPTION
+#define may_finish (unfinished != 0)
 #else
-#define takes_appends ahead.holds
+#define may_finish (unfinished != 0 && has_adopted(committed[releases[unfinished].to], unfinished))
 #endif
 
-#define may_release (has_room && ahead.holds && ahead.highest_move < MOVES)
-
-/* An owner's copy of the catalog may be of any age, so nothing but DROP waits for `deleted`. */
 proctype Lane(byte lane) {
-	LaneState ahead; /* the committed state, and then the records in flight */
 	Record flight[WINDOW];
 	byte in_flight;
-	byte asked;
+	byte placing;          /* catalog slots taken, with those in flight: each is taken once */
+	byte frozen_at = NONE; /* the next offset, for the release that is being drawn up */
+	byte heard;
 
 	do
-	:: d_step { has_room && takes_appends && ahead.next_offset < EVENTS -> cut(APPEND, 0, ahead.next_offset, 0) }
+	:: d_step { has_room && placing < catalog_slots -> placing = catalog_slots; cut(PLACE, placing, 0) }
+	:: d_step { has_room && placing == 0 -> placing = CREATED; cut(PLACE, placing, 0) }
+	:: d_step { has_room && takes_appends && drafted_offset < EVENTS -> cut(APPEND, 0, drafted_offset) }
+	:: d_step { has_turn && may_freeze -> frozen_at = committed[lane].next_offset }
 	:: d_step { may_release -> release((lane + 1) % LANES) }
 	:: d_step { may_release -> release((lane + 2) % LANES) }
 	:: atomic { has_room -> adopt() }
-	:: d_step { has_room && deleted && !ahead.dropped -> cut(DROP, 0, 0, 0) }
-	:: d_step { in_flight > 0 -> commit() }
-	:: d_step { in_flight > 0 -> take_over() }
+	:: d_step { has_room && may_finish && !flying(FINISH) -> cut(FINISH, 0, 0) }
+	:: d_step { has_turn && in_flight > 0 -> commit() }
+	:: d_step { has_turn && (in_flight > 0 || frozen_at != NONE) -> take_over() }
 	od
 }
 
 /* ---- Deleting the topic ---- */
 
 /*
- * The name is free once the drop is committed in the first lane, and in every lane that a dropped
- * lane's last release names. Waiting only for the lanes that have held the partition is not enough:
- * the destination of a half-done move has not held it yet.
+ * The name is free once every lane has committed the drop. Waiting only for those that hold the
+ * partition is not enough: the destination of a half-done move does not hold it yet.
  */
-active proctype Deletion() {
-	byte lane = FIRST_LANE;
-	byte visited;
-
-	deleted = true;
-#ifdef WITHOUT_FOLLOWING_RELEASES
-	for (lane : 0 .. LANES - 1) {
-		committed[lane].dropped || committed[lane].highest_move == 0
-	}
+#ifdef WITHOUT_WAITING_FOR_EVERY_LANE
+#define is_clear(l) (committed[l].placed > 0 && !committed[l].holds)
 #else
-	do
-	:: d_step {
-		lane != NONE && !(visited & (1 << lane)) && committed[lane].dropped ->
-		visited = visited | (1 << lane);
-		lane = committed[lane].released_to
-	}
-	:: lane == NONE || (visited & (1 << lane)) -> break
-	od;
+#define is_clear(l) (committed[l].placed == DELETED)
 #endif
+
+active proctype Deletion() {
+	catalog_slots = DELETED;
 	atomic {
+		is_clear(0) && is_clear(1) && is_clear(2) ->
 #ifdef WITNESS_DELETED_MID_MOVE
-		assert(!(last_move > FIRST_PLACEMENT && adoptable));
+		assert(!in_transit);
 #endif
 		name_free = true;
 		check_promises()
@@ -235,7 +268,6 @@ active proctype Deletion() {
 
 init {
 	atomic {
-		destination_of[FIRST_PLACEMENT] = FIRST_LANE;
 		run Lane(0);
 		run Lane(1);
 		run Lane(2)
