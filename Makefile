@@ -83,7 +83,8 @@ sim-trace: ## Write all that happens in SEED to .cache/sim.trace
 
 .PHONY: test-clients
 test-clients: ## Run other people's Kafka clients against a cluster (needs Java 17, Maven, Python, Node.js, kcat)
-	go test -tags clients -count 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 40m ./test/clients
+	@mkdir -p .cache/clients
+	go test -tags clients -count 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 40m -artifacts -outputdir $(abspath .cache/clients) ./test/clients
 
 .PHONY: test-zombies
 test-zombies: ## Pause an owner at every step of packing, retention and collection

@@ -111,8 +111,13 @@ func (r *rig) connect(options ...kgo.Opt) *kgo.Client {
 }
 
 func (r *rig) logIfFailed(name, log string) {
-	if r.Failed() {
-		r.Logf("the end of the log of %s:\n%s", name, log[max(0, len(log)-logTailBytes):])
+	if !r.Failed() {
+		return
+	}
+	r.Logf("the end of the log of %s:\n%s", name, log[max(0, len(log)-logTailBytes):])
+	// With -artifacts, go test keeps the whole of it.
+	if err := os.WriteFile(filepath.Join(r.ArtifactDir(), name+".log"), []byte(log), 0o644); err != nil {
+		r.Error(err)
 	}
 }
 

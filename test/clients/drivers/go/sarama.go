@@ -25,22 +25,24 @@ func produceWithSarama(j job) error {
 	if err != nil {
 		return err
 	}
-	var reporters sync.WaitGroup
-	reporters.Go(func() {
-		for m := range producer.Successes() {
-			reportDelivery(m.Key.(sarama.ByteEncoder), m.Partition, m.Offset, nil)
+	// The producer is never closed, since that would fail the events that it is retrying.
+	var undecided sync.WaitGroup
+	go func() {
+		for {
+			select {
+			case m := <-producer.Successes():
+				reportDelivery(m.Key.(sarama.ByteEncoder), m.Partition, m.Offset, nil)
+			case failure := <-producer.Errors():
+				reportDelivery(failure.Msg.Key.(sarama.ByteEncoder), 0, 0, failure.Err)
+			}
+			undecided.Done()
 		}
-	})
-	reporters.Go(func() {
-		for failure := range producer.Errors() {
-			reportDelivery(failure.Msg.Key.(sarama.ByteEncoder), 0, 0, failure.Err)
-		}
-	})
+	}()
 	for key, value := range input() {
+		undecided.Add(1)
 		producer.Input() <- &sarama.ProducerMessage{Topic: j.topic, Key: sarama.ByteEncoder(key), Value: sarama.ByteEncoder(value)}
 	}
-	producer.AsyncClose()
-	reporters.Wait()
+	undecided.Wait()
 	return nil
 }
 
