@@ -20,6 +20,11 @@ type chain struct {
 	// lastEpoch is the newest that any object speaks of, and committed the furthest that one proves.
 	lastEpoch format.Epoch
 	committed format.Position
+	listed    []store.Object // the slots
+
+	// state is as far as the fold got, and whole says that that is the end.
+	state *lane.State
+	whole bool
 }
 
 // A slot is what was found at a position.
@@ -32,7 +37,7 @@ type slot struct {
 
 func (s slot) sealed() bool { return s.segment == nil && s.err == nil }
 
-func (a *audit) checkLane(id format.LaneID, opens []store.Object) {
+func (a *audit) checkLane(id format.LaneID, opens []store.Object) *chain {
 	checkpoints, parts := a.list(format.CheckpointsPrefix(id)), a.list(format.CheckpointPartsPrefix(id))
 	slots, packs := a.list(format.SlotsPrefix(id)), a.list(format.PacksPrefix(id))
 	a.progress = Progress{Lane: int(id), Lanes: a.report.Lanes}
@@ -41,30 +46,23 @@ func (a *audit) checkLane(id format.LaneID, opens []store.Object) {
 	}
 	c := &chain{
 		audit: a, id: id, opens: map[format.Epoch]format.Open{}, slots: map[format.Position]slot{},
-		lastEpoch: format.NoEpoch, committed: format.Position{Epoch: format.NoEpoch},
+		listed: slots, lastEpoch: format.NoEpoch, committed: format.Position{Epoch: format.NoEpoch},
 	}
-	problems := len(a.report.Problems)
 	c.readOpens(opens)
 	c.readSlots(slots)
 	a.checkEnvelopes(checkpoints, format.KindCheckpoint)
 	a.checkEnvelopes(parts, format.KindCheckpointPart)
 	older, newest := c.loadCheckpoints(checkpoints)
 	c.checkEpochs()
-	state := c.foldFrom(older, newest)
-	if state.CatalogSlots > a.catalog.Slots() {
+	if c.foldFrom(older, newest); c.state.CatalogSlots > a.catalog.Slots() {
 		a.problem(format.CatalogKey(a.catalog.Slots()), errMissing)
 	}
-	c.checkEvents(state, a.readPacks(packs))
-	if len(a.report.Problems) > problems && !slices.Equal(keysOf(slots), keysOf(a.list(format.SlotsPrefix(id)))) {
-		a.doubt("lane %d changed during the audit, so what seems missing may have been collected: stop the nodes first", id)
-	}
+	a.readPacks(packs)
+	return c
 }
 
-func keysOf(objects []store.Object) (keys []string) {
-	for _, object := range objects {
-		keys = append(keys, object.Key)
-	}
-	return keys
+func (c *chain) hasMoved() bool {
+	return !slices.EqualFunc(c.listed, c.list(format.SlotsPrefix(c.id)), func(a, b store.Object) bool { return a.Key == b.Key })
 }
 
 func (c *chain) proves(committed format.Position) {
@@ -175,17 +173,16 @@ func (c *chain) checkEpochs() {
 }
 
 // foldFrom folds from the older checkpoint to the newest, which must agree, and then on to the end.
-func (c *chain) foldFrom(older, newest *lane.State) *lane.State {
+func (c *chain) foldFrom(older, newest *lane.State) {
 	if older != nil && newest != nil && c.fold(older, newest.Next) && !older.SameAs(newest) {
 		c.problem(format.CheckpointKey(c.id, newest.Next), format.Damaged("is not the fold of the segments before it"))
 	}
-	state := cmp.Or(newest, older, lane.NewState(c.id))
-	if c.fold(state, format.Position{Epoch: c.lastEpoch + 1}) {
-		c.checkEnd(state.Next)
+	c.state = cmp.Or(newest, older, lane.NewState(c.id))
+	if c.whole = c.fold(c.state, format.Position{Epoch: c.lastEpoch + 1}); c.whole {
+		c.checkEnd(c.state.Next)
 	} else {
-		c.attributeGaps(state)
+		c.attributeGaps(c.state)
 	}
-	return state
 }
 
 // fold goes up to a position, or to the end of the chain. It reports false if damage stopped it.

@@ -9,7 +9,6 @@ import (
 	"driftlog/internal/archive"
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
 	"driftlog/internal/store"
 )
 
@@ -33,14 +32,12 @@ var extentSeed = maphash.MakeSeed()
 
 func (e extent) hash() uint64 { return maphash.Comparable(extentSeed, e) }
 
-func (a *audit) readPacks(objects []store.Object) map[format.PackID]*pack {
-	packs := map[format.PackID]*pack{}
+func (a *audit) readPacks(objects []store.Object) {
 	for key, data := range a.read(objects) {
 		if id, ours := format.ParsePackKey(key); ours {
-			packs[id] = a.checkPack(key, data)
+			a.packs[id] = a.checkPack(key, data)
 		}
 	}
-	return packs
 }
 
 // checkPack checks every byte: the head, the chunks, and the pages after them.
@@ -98,38 +95,42 @@ func checkBatches(object []byte, p format.Partition, ref format.Ref) error {
 	return nil
 }
 
-// checkEvents follows every partition from its start to its end: through packs, then segments.
-func (c *chain) checkEvents(state *lane.State, packs map[format.PackID]*pack) {
-	index := archive.Index{Client: c.client, Cache: archive.NewIndexCache(0)}
-	for _, name := range state.Partitions() {
-		p := state.Partition(name)
-		c.report.Partitions++
-		c.report.Events += p.End - p.Start
-		next := p.Start
-		follows := func(base, end int64) {
-			if base > next {
-				c.lose(format.CheckpointsPrefix(c.id), format.Damaged("leads to no object for some offsets"), name, next, base)
-			}
-			next = max(next, end)
+// checkEvents follows a partition from its start to its end: through packs, then segments.
+func (c *chain) checkEvents(p *format.PartitionState, root *format.Root) {
+	c.report.Partitions++
+	c.report.Events += p.End - p.Start
+	next := p.Start
+	follows := func(base, end int64) {
+		if base > next {
+			c.lose(format.CheckpointsPrefix(c.id), format.Damaged("leads to no object for some offsets"), p.Partition, next, base)
 		}
-		if root := state.History().Root(name); root != nil {
-			index.EachSection(c.ctx, root, func(ref format.Ref, err error) {
-				follows(ref.Base, ref.End)
-				c.checkSection(p, ref, packs[ref.Pack], err)
-			})
-		}
-		for _, run := range p.Runs {
-			follows(run.Base, run.End)
-			if s := c.slots[run.Segment]; s.segment == nil || s.err != nil && (s.badRuns == nil || slices.Contains(s.badRuns, run.From)) {
-				c.lose(format.SlotKey(c.id, run.Segment), errMissing, name, max(run.Base, p.Start), run.End)
-			}
-		}
-		follows(p.End, p.End)
+		next = max(next, end)
 	}
-	for _, p := range packs {
-		if !p.needed {
-			c.report.DeadPacks++
+	c.eachSection(root, func(ref format.Ref, err error) {
+		follows(ref.Base, ref.End)
+		c.checkSection(p, ref, c.packs[ref.Pack], err)
+	})
+	for _, run := range p.Runs {
+		follows(run.Base, run.End)
+		if s := c.slots[run.Segment]; s.segment == nil || s.err != nil && (s.badRuns == nil || slices.Contains(s.badRuns, run.From)) {
+			c.lose(format.SlotKey(c.id, run.Segment), errMissing, p.Partition, max(run.Base, p.Start), run.End)
 		}
+	}
+	follows(p.End, p.End)
+}
+
+// spare notes the packs that a root keeps alive, although no client reads through it.
+func (c *chain) spare(root *format.Root) {
+	c.eachSection(root, func(ref format.Ref, _ error) {
+		if found := c.packs[ref.Pack]; found != nil && ref.Pack.Lane == c.id {
+			found.needed = true
+		}
+	})
+}
+
+func (a *audit) eachSection(root *format.Root, visitor func(format.Ref, error)) {
+	if root != nil {
+		archive.Index{Client: a.client, Cache: archive.NewIndexCache(0)}.EachSection(a.ctx, root, visitor)
 	}
 }
 

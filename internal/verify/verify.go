@@ -42,6 +42,7 @@ type audit struct {
 	ctx      context.Context
 	client   store.Client
 	catalog  *catalog.Snapshot
+	packs    map[format.PackID]*pack // of every lane, since partitions move
 	report   Report
 	places   map[string]int // of the keys in report.Problems
 	progress Progress
@@ -52,7 +53,7 @@ type audit struct {
 // Run audits a bucket, calling notify after every object. Damage is in the report; an error
 // means that the audit could not be made.
 func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Report, error) {
-	a := &audit{ctx: ctx, client: client, catalog: &catalog.Snapshot{}, places: map[string]int{}, notify: notify}
+	a := &audit{ctx: ctx, client: client, catalog: &catalog.Snapshot{}, packs: map[format.PackID]*pack{}, places: map[string]int{}, notify: notify}
 	a.report.Problems, a.report.Doubts = []Problem{}, []string{}
 	founding, slots := a.list(format.ClusterKey), a.list(format.CatalogPrefix)
 	if a.err == nil && len(founding)+len(slots) == 0 {
@@ -73,8 +74,13 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 			opens[id], a.report.Lanes = append(opens[id], object), max(a.report.Lanes, int(id)+1)
 		}
 	}
-	for id := range format.LaneID(a.report.Lanes) {
-		a.checkLane(id, opens[id])
+	chains := make([]*chain, a.report.Lanes)
+	for id := range format.LaneID(len(chains)) {
+		chains[id] = a.checkLane(id, opens[id])
+	}
+	a.checkHoldings(chains)
+	if len(a.report.Problems) > 0 && slices.ContainsFunc(chains, (*chain).hasMoved) {
+		a.doubt("the bucket changed during the audit, so what seems missing may have been collected: stop the nodes first")
 	}
 	return &a.report, errors.Join(a.err, ctx.Err())
 }

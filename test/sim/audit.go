@@ -15,7 +15,7 @@ import (
 // It changes nothing, so it can be made at any time.
 func (w *world) audit() (report *verify.Report, states []*lane.State) {
 	report, err := verify.Run(background, w.bucket, func(verify.Progress) {})
-	if err != nil || len(report.Problems) > 0 && w.truth.releases == 0 {
+	if err != nil || len(report.Problems) > 0 {
 		w.failf("damage: verify reports %+v, %v", report, err)
 	}
 	for id := range format.LaneID(w.truth.catalog.Lanes()) {
@@ -107,7 +107,7 @@ func (w *world) garbage() string {
 			return fmt.Sprintf("%v keeps offsets %d to %d beyond %v", p, l.start, l.end, time.Duration(settings.RetentionMillis)*ms)
 		}
 	}
-	if report, _ := w.audit(); report.DeadPacks > 0 && w.truth.releases == 0 {
+	if report, _ := w.audit(); report.DeadPacks > 0 {
 		return fmt.Sprintf("%d packs are dead", report.DeadPacks)
 	}
 	return ""

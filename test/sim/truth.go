@@ -27,8 +27,6 @@ type truth struct {
 	logs   map[format.Partition]*log
 	// settings has each retention that a topic has had, in order.
 	settings map[format.TopicID][]setting
-	// releases counts moves, which verify does not follow yet.
-	releases int
 	// sent is every batch that a producer has made.
 	sent map[batchID]*sentBatch
 }
@@ -205,7 +203,6 @@ func (t *truth) fold(segment *format.Segment, body []byte) {
 // move takes a partition off its lane at a release, and onto another at the first adoption of that.
 func (t *truth) move(segment *format.Segment) {
 	if release := segment.Upkeep.Release; release != nil {
-		t.releases++
 		for _, moved := range release.Parcel.Partitions {
 			t.tracef("truth: lane %d releases %v at %v", segment.Lane, moved.State.Partition, segment.At)
 			l := t.log(moved.State.Partition)

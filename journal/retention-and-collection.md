@@ -1,0 +1,68 @@
+# Deleting things while zombies are about
+
+## The problem
+
+Packs, segments and checkpoints must go when they are dead, and never before, while an owner may crash at any step, wake an hour
+later with its requests still in flight, or have the wrong time. And an idle cluster must not pay for the looking.
+
+## One rule for packs
+
+A pack is dead if its notice can no longer come, and no root points at it from the released offset on (`archive.Keeper`). The test
+is made by reading the pack's head and looking its sections up. Expiry, DeleteRecords, merges, deleted topics, crashes and zombies
+all come down to it, and dead in one committed state is dead in every later one, so a zombie's deletes are harmless.
+
+Considered, and dropped before they were built:
+
+- **A list of live packs in the lane's state.** 676,000 entries a lane at 14 days, or a second tree to hold them.
+- **A count of committed packs for each epoch**, to know orphans by name. It needs no gets, but takes a late duplicate of a pack
+  that has expired for a live one, for ever.
+- **A committed list of doomed packs**, so that deletes survive a crash. The sweep is needed for zombies anyway, and does this too.
+
+A trim has two marks. `Start` moves at once. `Released` follows, 256 packs at a time, because pages below it may be gone and the
+walk that finds the freed packs needs them.
+
+A sweep lists 256 packs a step. Its place is committed in the chain: at 676,000 packs a pass takes 11 hours, and owners change
+every few minutes. Sweeps come 15 s after a takeover, at once after a topic is deleted, and then at doubling intervals up to an hour.
+
+## Time
+
+A pack is stamped with the store's last `Date` plus its grain of one second, read after its segments were answered. That is never
+before the appends, however long the node is then paused. Expiry compares with the last `Date` seen, which is never ahead. Both
+errors make events stay longer. Before a trim, the owner reads the catalog again, in case retention was raised through another node.
+
+With `retention.ms=10000`, an event stays for 10 to about 45 s: up to 26 until it is packed, 11, and 5 until the next look.
+
+## Segments
+
+An owner deletes its own segments by name, behind the older checkpoint and the oldest unpacked run, and lists only for what earlier
+epochs left. A lane that falls idle would keep everything between its two checkpoints for ever, a deleted topic's events among them.
+So it writes one empty segment and checkpoints again. An idle lane then holds its packs, two checkpoints, that segment, and an open
+record and a closing seal for each epoch.
+
+Three idle nodes with a topic of 512 partitions (`driftlog dev`, and the store's counters over 142 s that began two minutes after
+the start) made 42 puts, 54 listings and 918 gets: **$15.50 a month**. The chores' part falls to four listings an hour a lane.
+
+## Evidence
+
+`make test-zombies` pauses an owner at each of 306 steps, just before or after a put, listing or delete takes effect. A successor
+packs and collects all that it knew, then its requests land. Every acknowledged event must be readable, `verify` must pass, and the
+bucket must end up holding exactly the objects above. `make test` runs every eleventh step. Each of these edits is caught:
+
+| edit | caught by, among others |
+|---|---|
+| delete closing seals | `TestAZombieAtAnyStepLosesNothingAndLeaksNothing` |
+| collect behind the older checkpoint, packed or not | the same |
+| judge a pack whose notice may still come | `TestASweepSparesAPackThatIsAboutToBeAnnounced` |
+| stamp without the second of grain | `TestNothingExpiresEarlyWhateverTheTimestamps` |
+
+## What verify can and cannot know
+
+An empty slot with full ones after it is what a crash leaves, and also what a lost segment leaves. So each segment says how many
+slots were committed when it was cut. That settles all but the last flight of the newest epoch, a tenth of a second or so; a hole
+there is a note and not an error. If the very last segment is lost and nothing follows it, nothing shows that it existed.
+
+## Limits
+
+A pack goes when all its sections have. If topics with the same retention share packs and one is deleted, shortened or trimmed, its
+events cannot be read from then on, but their bytes stay until the others' expire; with unlimited retention, that is for ever.
+Rewriting such packs is not built.
