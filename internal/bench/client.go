@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -18,6 +19,9 @@ func RecommendedOptions() []kgo.Opt {
 		kgo.DialTimeout(time.Second),
 		kgo.MetadataMinAge(100 * time.Millisecond),
 		kgo.RetryBackoffFn(quickBackoff),
+		// The stock 20 would now be used up in 4 s, and a member whose heartbeat gives up makes
+		// its group rebalance. Time limits retries instead: the session timeout, or 30 s.
+		kgo.RequestRetries(math.MaxInt32),
 		kgo.FetchMaxWait(500 * time.Millisecond),
 		// One segment can hold more of a hot partition than the stock 1 MiB.
 		kgo.FetchMaxPartitionBytes(8 << 20),

@@ -115,19 +115,21 @@ func (s *session) poll(life context.Context, client *kgo.Client, read history.En
 		if len(p.Records) > 0 && progress != nil {
 			progress(p.Records[len(p.Records)-1])
 		}
-		if life.Err() == nil && isAlarming(p.Err) {
-			s.Record(history.Entry{Kind: history.Failed, Client: read.Client, Text: fmt.Sprintf("%s/%d: %v", read.Topic, p.Partition, p.Err)})
+		if kind := kindOfError(p.Err); kind != "" && life.Err() == nil {
+			s.Record(history.Entry{Kind: kind, Client: read.Client, Group: read.Group, Text: fmt.Sprintf("%s/%d: %v", read.Topic, p.Partition, p.Err)})
 		}
 	})
 }
 
-// isAlarming leaves out what franz-go reports and then repairs: a group session that it lost, and
-// errors of the network or retriable ones that outlasted a round of its retries.
-func isAlarming(err error) bool {
-	if _, lostSession := errors.AsType[*kgo.ErrGroupSession](err); lostSession {
-		return false
+// kindOfError returns "" for errors of the network and retriable ones, which franz-go reports
+// after a round of retries and then goes on retrying.
+func kindOfError(err error) history.Kind {
+	if _, dropped := errors.AsType[*kgo.ErrGroupSession](err); dropped {
+		return history.Dropped
 	}
 	code, fromBroker := errors.AsType[*kerr.Error](err)
-	_, dataLoss := errors.AsType[*kgo.ErrDataLoss](err)
-	return dataLoss || fromBroker && (!code.Retriable || code == kerr.CorruptMessage)
+	if _, dataLoss := errors.AsType[*kgo.ErrDataLoss](err); dataLoss || fromBroker && (!code.Retriable || code == kerr.CorruptMessage) {
+		return history.Failed
+	}
+	return ""
 }

@@ -12,12 +12,7 @@ import (
 	"driftlog/test/clients"
 )
 
-const (
-	foreignRate = 100
-	// foreignMetadataAge is short because these clients know only the addresses that they started
-	// with and those that they have heard of since.
-	foreignMetadataAge = "1000"
-)
+const foreignRate = 100
 
 // A foreignClient is someone else's, run as a child process.
 type foreignClient struct {
@@ -68,7 +63,7 @@ func (s *session) startForeign(p *phases, load Load) error {
 			return err
 		}
 		context.AfterFunc(p.life, func() { log.Close() })
-		config := clients.Config{Brokers: s.brokers(), Topic: s.nameOf(history.Main), Log: log}
+		config := clients.Config{Brokers: s.seeds(), Topic: s.nameOf(history.Main), Log: log}
 		if err := s.startForeignProducer(p, client, config); err != nil {
 			return err
 		}
@@ -109,7 +104,7 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, config c
 // startForeignConsumer keeps the stock settings.
 func (s *session) startForeignConsumer(p *phases, client foreignClient, config clients.Config) error {
 	g := p.newGroup(client.group())
-	config.Settings = clients.Settings{"client.id": client.Name, "metadata.max.age.ms": foreignMetadataAge}
+	config.Settings = clients.Settings{"client.id": client.Name}
 	config.OnReport = func(r clients.Report) {
 		e := history.Entry{Client: client.Name + "-consumer", Group: g.label, Topic: history.Main, Partition: r.Partition, Offset: r.Offset}
 		switch r.Kind {

@@ -68,6 +68,7 @@ func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *r
 	}
 	go s.watchSelf(r.life)
 	go s.watchStore(r.life, r.StoreEndpoint+"/"+localstore.DefaultBucket, config.Latency.Max)
+	r.must(r.openFrontDoor())
 	if r.add(config.Nodes); len(r.healthy()) < config.Nodes {
 		return nil, errors.Join(fmt.Errorf("the nodes did not start; their logs are in %s", r.LogDir()), r.close())
 	}
@@ -119,7 +120,9 @@ func (r *rig) listTargets() (targets []target) {
 	defer r.mu.Unlock()
 	for _, m := range r.members {
 		if t := m.target(); m.ready {
-			t.healthy = m.isHealthy()
+			if t.healthy = m.isHealthy(); !t.healthy {
+				t.direct = t.advertised // a cut holds for probes too
+			}
 			targets = append(targets, t)
 		}
 	}
@@ -137,14 +140,26 @@ func (r *rig) add(count int) {
 			return
 		}
 		node.Flags = append(node.Flags, "--advertise", kafka, "--peer-advertise", peer)
-		m := &member{Node: node, peerProxy: network.Proxy{Party: node.Name, Address: peer, Target: node.PeerAddr, Caller: r.callingNode}}
-		m.kafkaProxy = network.Proxy{
-			Party: node.Name, Address: kafka, Target: node.KafkaAddr, Wrap: r.tapForeign,
-			Caller: func(net.Conn) string { return network.Clients },
-		}
+		m := &member{Node: node, peerProxy: network.Proxy{Party: node.Name, Address: peer, Target: always(node.PeerAddr), Caller: r.callingNode}}
+		m.kafkaProxy = network.Proxy{Party: node.Name, Address: kafka, Target: always(node.KafkaAddr), Caller: someClient, Wrap: r.tapForeign}
 		added = append(added, m)
 	}
 	together(added, r.start)
+}
+
+func always(address string) func() string { return func() string { return address } }
+func someClient(net.Conn) string          { return network.Clients }
+
+// openFrontDoor stands for a load balancer, by which clients find the cluster when every node that they knew is gone.
+func (r *rig) openFrontDoor() (err error) {
+	if r.frontDoor, err = r.FreeAddress(); err != nil {
+		return err
+	}
+	door, err := r.network.Listen(r.life, network.Proxy{Party: "front door", Address: r.frontDoor, Target: r.anyBroker, Caller: someClient})
+	if err == nil {
+		context.AfterFunc(r.life, func() { door.Close() })
+	}
+	return err
 }
 
 func (r *rig) tapForeign(conn net.Conn) net.Conn {

@@ -59,7 +59,9 @@ var episodes = []episode{
 	{"down to one node", 1, (*turn).downToOne},
 	{"replace all", 1, (*turn).replaceAll},
 	{"cut between nodes", 4, func(t *turn) { t.endure(t.cutPeers(oneOf(t.random, fullCut, oneWayCut, partialCut), t.random)) }},
-	{"isolate", 2, func(t *turn) { t.endure(t.isolate(t.owner(), anyCut(t.random))) }},
+	{"isolate the instant after an ack", 2, func(t *turn) {
+		t.endure(t.strike(func(m *member) func() { return t.isolate(m, anyCut(t.random)) }))
+	}},
 	{"cut from clients", 1, (*turn).cutClients},
 	{"cut from the store", 3, func(t *turn) { t.outage(t.owner(), pastRefusal) }},
 	{"one node's store is unwell", 2, func(t *turn) { t.endure(t.troubleStore(t.owner())) }},
@@ -233,16 +235,11 @@ func (t *turn) downToOne() {
 	t.add(len(healthy) - 1)
 }
 
-// replaceAll spares the zombies, which wake among strangers. One new node has an old address, as a
-// name in DNS would: clients other than franz-go's have no other way back.
+// replaceAll spares the zombies, which wake among strangers.
 func (t *turn) replaceAll() {
 	healthy := t.healthy()
 	heal := t.inflict(lossOfAll, history.Down, nil, func() { together(healthy, t.kill) })
-	t.endure(func() {
-		heal(func() {
-			together([]func(){func() { t.start(healthy[0]) }, func() { t.add(len(healthy) - 1) }}, func(start func()) { start() })
-		})
-	})
+	t.endure(func() { heal(func() { t.add(len(healthy)) }) })
 }
 
 func (t *turn) cutClients() {

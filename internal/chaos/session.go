@@ -40,7 +40,7 @@ const (
 // A target is a node as clients and probes know it.
 type target struct {
 	name string
-	// advertised is where clients go. Probes go to direct, which no cut affects.
+	// advertised is where clients go. Probes go to direct, which may spare them a proxy.
 	advertised, direct string
 	http               string // may be empty
 	healthy            bool
@@ -51,6 +51,8 @@ type session struct {
 	*history.Recorder
 	seed    uint64
 	targets func() []target
+	// frontDoor, if set, is an address that leads to any node.
+	frontDoor string
 
 	ids       atomic.Int64 // of faults, connections and requests
 	producers atomic.Uint32
@@ -98,15 +100,28 @@ func (s *session) brokers() (addresses []string) {
 	return addresses
 }
 
+// anyBroker returns "" while there is no node.
+func (s *session) anyBroker() string {
+	if brokers := s.brokers(); len(brokers) > 0 {
+		return brokers[rand.N(len(brokers))]
+	}
+	return ""
+}
+
+// seeds are the addresses that a client starts with.
+func (s *session) seeds() []string {
+	if s.frontDoor != "" {
+		return []string{s.frontDoor}
+	}
+	return s.brokers()
+}
+
 func (s *session) newSeries() *series {
 	return &series{recorder: s.Recorder, producer: s.producers.Add(1)}
 }
 
 // random gives each part of a run draws of its own, which the others' timing does not disturb.
 func (s *session) random(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(s.seed, stream)) }
-
-// bootstrap stands for the name in DNS that leads to whichever nodes exist at the time.
-const bootstrap = "bootstrap.invalid:9092"
 
 type dialer func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -116,20 +131,16 @@ var dialDirectly dialer = new(net.Dialer).DialContext
 // without a word, as by a crash.
 func (s *session) newClient(life context.Context, id string, dial dialer, options ...kgo.Opt) *kgo.Client {
 	tapped := func(ctx context.Context, network, address string) (net.Conn, error) {
-		if brokers := s.brokers(); address == bootstrap && len(brokers) > 0 {
-			address = brokers[rand.N(len(brokers))]
-		}
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		context.AfterFunc(life, func() { conn.Close() })
-		return s.tap(conn, address, isOwn), nil
+		return s.tap(mortal{conn, context.AfterFunc(life, func() { conn.Close() })}, address, isOwn), nil
 	}
 	client, err := kgo.NewClient(slices.Concat(bench.RecommendedOptions(), []kgo.Opt{
-		kgo.SeedBrokers(bootstrap), kgo.ClientID(id), kgo.Dialer(tapped), kgo.WithContext(life),
+		kgo.SeedBrokers(s.seeds()...), kgo.ClientID(id), kgo.Dialer(tapped), kgo.WithContext(life),
 		kgo.DisableClientMetrics(), kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		// A proxy accepts a connection before it knows whether it can pass it on.
 		kgo.AlwaysRetryEOF(),
@@ -138,6 +149,17 @@ func (s *session) newClient(life context.Context, id string, dial dialer, option
 		panic(err) // the options are all constants of this package
 	}
 	return client
+}
+
+// A mortal connection is closed when its client's life ends, and is then not kept in memory until that.
+type mortal struct {
+	net.Conn
+	forget func() bool
+}
+
+func (m mortal) Close() error {
+	m.forget()
+	return m.Conn.Close()
 }
 
 // patiently is for clients that ask for things which take several round trips to the store.

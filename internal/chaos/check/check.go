@@ -23,6 +23,7 @@ type checker struct {
 	readers    map[string]map[partitionKey]int64 // where each is due to read next
 	groups     map[groupKey]*groupPartition
 	drained    map[string]bool
+	lastDrop   map[string]history.Entry // by group
 
 	loaded      bool
 	memoryBytes int64
@@ -35,7 +36,8 @@ type checker struct {
 func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 	c := &checker{
 		report: newReport(), producers: map[uint32][]event{}, partitions: map[partitionKey]*partition{},
-		readers: map[string]map[partitionKey]int64{}, groups: map[groupKey]*groupPartition{}, drained: map[string]bool{},
+		readers: map[string]map[partitionKey]int64{}, groups: map[groupKey]*groupPartition{},
+		drained: map[string]bool{}, lastDrop: map[string]history.Entry{},
 	}
 	for e, err := range entries {
 		if err != nil {
@@ -83,6 +85,8 @@ func (c *checker) takeNews(e history.Entry) {
 		c.memoryBytes, c.report.Name, c.report.Began = e.Value, e.Text, e.Wall
 	case history.Loaded:
 		c.loaded = true
+	case history.Dropped:
+		c.lastDrop[e.Group] = e
 	case history.Drained:
 		c.drained[e.Group] = true
 	case history.Fault:

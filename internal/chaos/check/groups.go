@@ -89,7 +89,9 @@ func (g *groupPartition) checkResumed(c *checker, e history.Entry) {
 func (c *checker) assigned(e history.Entry) {
 	delete(c.readers, e.Client)
 	if strings.HasPrefix(e.Group, history.SteadyPrefix) {
-		c.expect(NoRebalance, !c.loaded, e.At, "group %s rebalanced, and no member came or went", e.Group)
+		drop := c.lastDrop[e.Group]
+		c.expect(NoRebalance, !c.loaded, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",
+			e.Group, drop.At.Seconds(), cmp.Or(drop.Text, "none"))
 	}
 }
 

@@ -83,8 +83,9 @@ func (n *Network) hold(path Path) hold {
 
 // A Proxy stands at the address that a party advertises.
 type Proxy struct {
-	Party           string
-	Address, Target string
+	Party, Address string
+	// Target says where a new connection goes.
+	Target func() string
 	// Caller names the party that dialled a connection.
 	Caller func(net.Conn) string
 	// Wrap, if set, can watch the connection to the target.
@@ -122,7 +123,7 @@ func (n *Network) serve(ctx context.Context, caller net.Conn, proxy Proxy) {
 			cancel()
 		}
 	}()
-	callee, err := new(net.Dialer).DialContext(ctx, "tcp", proxy.Target)
+	callee, err := new(net.Dialer).DialContext(ctx, "tcp", proxy.Target())
 	if err != nil {
 		return
 	}

@@ -13,7 +13,7 @@ func connect(t *testing.T, n *Network) (caller, callee net.Conn) {
 	target := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer target.Close()
 	proxy := must(n.Listen(t.Context(), Proxy{
-		Party: "node", Address: "127.0.0.1:0", Target: target.Addr().String(), Caller: func(net.Conn) string { return Clients },
+		Party: "node", Address: "127.0.0.1:0", Target: target.Addr().String, Caller: func(net.Conn) string { return Clients },
 	}))
 	defer proxy.Close()
 	caller = must(net.Dial("tcp", proxy.Addr().String()))
