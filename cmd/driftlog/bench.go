@@ -69,6 +69,9 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 	}
 	w.StockClients = w.StockClients || f.stockClients
 	target := bench.Target{Brokers: f.brokers, Meters: f.meters(), Progress: cmd.ErrOrStderr()}
+	if target.Security, err = f.security.options(); err != nil {
+		return err
+	}
 	if f.storeURL != "" {
 		if target.Store, err = store.Open(ctx, f.storeURL, f.storeOptions); err != nil {
 			return err

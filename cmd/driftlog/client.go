@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -24,31 +25,40 @@ const clientPatience = 30 * time.Second
 
 // clientFlags are the flags of every command that is a Kafka client.
 type clientFlags struct {
-	brokers []string
-	json    bool
+	brokers  []string
+	json     bool
+	security securityFlags
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
 	f := &clientFlags{}
 	cmd.PersistentFlags().StringSliceVarP(&f.brokers, "brokers", "b", []string{"127.0.0.1:9092"}, "the Kafka address of any node")
 	cmd.PersistentFlags().BoolVar(&f.json, "json", false, "print JSON")
+	f.security.add(cmd.PersistentFlags())
 	return f
 }
 
 // connect returns a client that has reached the cluster, so that a wrong address fails at once.
 func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Client, error) {
+	security, err := f.security.options()
+	if err != nil {
+		return nil, err
+	}
 	all := append(bench.RecommendedOptions(),
 		kgo.SeedBrokers(f.brokers...),
 		kgo.ClientID("driftlog"),
 		// One command may need several round trips to a slow store, and is in no hurry.
 		kgo.RequestTimeoutOverhead(10*time.Second),
 		kgo.RetryTimeout(clientPatience))
-	client, err := kgo.NewClient(append(all, options...)...)
+	client, err := kgo.NewClient(slices.Concat(all, security, options)...)
 	if err != nil {
 		return nil, err
 	}
 	if err := client.Ping(ctx); err != nil {
 		client.Close()
+		if advice := refusalAdvice(err); advice != nil {
+			return nil, advice
+		}
 		if network := new(net.OpError); errors.As(err, &network) {
 			err = network.Err
 		}

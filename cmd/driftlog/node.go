@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/lane"
 	"driftlog/internal/node"
 )
@@ -51,10 +54,36 @@ need nothing else: no id, no seed list, no disk. Credentials come from the usual
 	flags.DurationVar(&config.Limits.FlushInterval, "flush-interval", config.Limits.FlushInterval, "the time between a lane's puts: shorter acknowledges sooner and costs more")
 	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: late, none or always")
 	flags.DurationVar(&config.Limits.ProducerExpiry, "producer-expiry", config.Limits.ProducerExpiry, "how long an idle producer's retries are recognised")
+	addSecurityFlags(flags, &config.Security)
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.BoolVar(&logJSON, "log-json", false, "log one JSON object a line")
 	flags.BoolVar(&config.Profiling, "pprof", false, "serve Go's profiles under /debug/pprof/")
 	return cmd
+}
+
+func addSecurityFlags(flags *pflag.FlagSet, s *node.Security) {
+	flags.StringVar(&s.TLS.Cert, "tls-cert", "", "serve Kafka's protocol over TLS with this PEM certificate, reloaded when it changes")
+	flags.StringVar(&s.TLS.Key, "tls-key", "", "the certificate's key")
+	flags.StringVar(&s.TLS.ClientCA, "tls-client-ca", "", "authenticate clients by certificates from these CAs, and enforce ACLs")
+	flags.BoolVar(&s.HTTPTLS, "http-tls", false, "serve --http over TLS too")
+	flags.Func("sasl", "authenticate clients by password, and enforce ACLs: any of the `mechanisms` scram-sha-512,scram-sha-256,plain", func(list string) error {
+		for name := range strings.SplitSeq(list, ",") {
+			mechanism, err := auth.ParseMechanism(strings.TrimSpace(name))
+			if err != nil {
+				return err
+			}
+			s.Mechanisms = append(s.Mechanisms, mechanism)
+		}
+		return nil
+	})
+	flags.Func("super-users", "`users` whom no ACL limits, as 'admin;CN=ops,O=Kestrel'", func(list string) error {
+		for name := range strings.SplitSeq(list, ";") {
+			if name = strings.TrimSpace(name); name != "" {
+				s.SuperUsers = append(s.SuperUsers, name)
+			}
+		}
+		return nil
+	})
 }
 
 // A byteSize is a flag such as 512MiB or 2GB.

@@ -36,6 +36,7 @@ func quickBackoff(failures int) time.Duration {
 
 func (r *run) newClient(options ...kgo.Opt) (*kgo.Client, error) {
 	all := []kgo.Opt{kgo.SeedBrokers(r.Brokers...), kgo.DisableClientMetrics()}
+	all = append(all, r.Security...)
 	if !r.StockClients {
 		all = append(all, RecommendedOptions()...)
 	}

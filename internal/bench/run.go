@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,9 +32,10 @@ const (
 
 // A Target is the cluster to measure. Only Brokers is required.
 type Target struct {
-	Brokers []string
-	Meters  []Meter // one for each node
-	Store   Store   // the nodes' store, to measure R
+	Brokers  []string
+	Security []kgo.Opt // TLS and SASL, for every client
+	Meters   []Meter   // one for each node
+	Store    Store     // the nodes' store, to measure R
 	// Disturb runs beside the measured window, from its start, and its context ends with it.
 	Disturb func(context.Context) error
 	// Progress gets a line a second.
@@ -66,7 +68,7 @@ type run struct {
 // measurement: wrong answers and failed appends are in the report.
 func Run(ctx context.Context, w Workload, target Target) (*Report, error) {
 	r := newRun(w, target)
-	client, err := kgo.NewClient(kgo.SeedBrokers(r.Brokers...))
+	client, err := kgo.NewClient(append(slices.Clip(r.Security), kgo.SeedBrokers(r.Brokers...))...)
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ type Layout struct {
 
 // A Plan makes a change for the catalog as it stands, or refuses. It is called again if another
 // node takes the slot first.
-type Plan func(s *Snapshot, lanes []format.LaneID) (format.TopicChange, error)
+type Plan func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error)
 
 var legalName = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
 
@@ -34,8 +34,8 @@ func IsLegalName(name string) bool { return legalName.MatchString(name) && name 
 
 // Create plans a new topic. Every lane has committed the catalog's first placedSlots.
 func Create(name string, uuid [16]byte, partitions int32, overrides map[string]string, placedSlots int64) Plan {
-	return func(s *Snapshot, lanes []format.LaneID) (format.TopicChange, error) {
-		change := format.TopicChange{Action: format.CreateTopic, Topic: s.lastID + 1, UUID: uuid, Name: name, Overrides: overrides}
+	return func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
+		change := format.CatalogChange{Action: format.CreateTopic, Topic: s.lastID + 1, UUID: uuid, Name: name, Overrides: overrides}
 		switch {
 		case !IsLegalName(name):
 			return change, fmt.Errorf("%w: use 1 to 249 letters, digits, '.', '_' and '-'", ErrBadName)
@@ -57,7 +57,7 @@ func Create(name string, uuid [16]byte, partitions int32, overrides map[string]s
 
 // Grow plans more partitions for a topic, up to a total.
 func Grow(id format.TopicID, partitions int32) Plan {
-	return changeOf(id, format.GrowTopic, func(s *Snapshot, t *Topic, change *format.TopicChange, lanes []format.LaneID) error {
+	return changeOf(id, format.GrowTopic, func(s *Snapshot, t *Topic, change *format.CatalogChange, lanes []format.LaneID) error {
 		change.FirstIndex = t.Partitions()
 		return s.spread(change, partitions, lanes)
 	})
@@ -65,7 +65,7 @@ func Grow(id format.TopicID, partitions int32) Plan {
 
 // Configure plans new settings for a topic, by editing a copy of its overrides.
 func Configure(id format.TopicID, edit func(overrides map[string]string)) Plan {
-	return changeOf(id, format.ConfigureTopic, func(_ *Snapshot, t *Topic, change *format.TopicChange, _ []format.LaneID) error {
+	return changeOf(id, format.ConfigureTopic, func(_ *Snapshot, t *Topic, change *format.CatalogChange, _ []format.LaneID) error {
 		change.Overrides = cloneMap(t.Overrides)
 		edit(change.Overrides)
 		_, err := ParseSettings(change.Overrides)
@@ -75,12 +75,12 @@ func Configure(id format.TopicID, edit func(overrides map[string]string)) Plan {
 
 // Delete plans the end of a topic.
 func Delete(id format.TopicID) Plan {
-	return changeOf(id, format.DeleteTopic, func(*Snapshot, *Topic, *format.TopicChange, []format.LaneID) error { return nil })
+	return changeOf(id, format.DeleteTopic, func(*Snapshot, *Topic, *format.CatalogChange, []format.LaneID) error { return nil })
 }
 
-func changeOf(id format.TopicID, action format.TopicAction, fill func(*Snapshot, *Topic, *format.TopicChange, []format.LaneID) error) Plan {
-	return func(s *Snapshot, lanes []format.LaneID) (format.TopicChange, error) {
-		change := format.TopicChange{Action: action, Topic: id}
+func changeOf(id format.TopicID, action format.CatalogAction, fill func(*Snapshot, *Topic, *format.CatalogChange, []format.LaneID) error) Plan {
+	return func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
+		change := format.CatalogChange{Action: action, Topic: id}
 		if s.byID[id] == nil {
 			return change, ErrUnknownTopic
 		}
@@ -90,7 +90,7 @@ func changeOf(id format.TopicID, action format.TopicAction, fill func(*Snapshot,
 }
 
 // spread deals a topic's new partitions, up to a total, over the lanes.
-func (s *Snapshot) spread(change *format.TopicChange, total int32, lanes []format.LaneID) error {
+func (s *Snapshot) spread(change *format.CatalogChange, total int32, lanes []format.LaneID) error {
 	added := int(total) - int(change.FirstIndex)
 	switch {
 	case added <= 0:

@@ -1,4 +1,5 @@
-// Package catalog keeps the topics, their settings, and the first lane of each partition and shard.
+// Package catalog keeps the topics, their settings, the first lane of each partition and shard,
+// and the users and ACLs.
 //
 // The catalog is one chain of slots that any node extends by put-if-absent. Slots are never
 // deleted, so a slot that is empty is the end, and what a node knows is always a prefix of the truth.
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/format"
 )
 
@@ -26,6 +28,7 @@ type Snapshot struct {
 	placed int
 	// partitions counts those that exist.
 	partitions int
+	policy     *auth.Policy
 }
 
 // Slots is the catalog's length.
@@ -123,7 +126,17 @@ func (s *Snapshot) applySlot(slot *format.CatalogSlot) error {
 	return nil
 }
 
-func (s *Snapshot) applyChange(c format.TopicChange) error {
+func (s *Snapshot) applyChange(c format.CatalogChange) (err error) {
+	if c.Action != format.ChangeAccess {
+		return s.changeTopic(c)
+	}
+	if s.policy, err = s.Policy().With(c.Access); err != nil {
+		return format.Damaged("%v", err)
+	}
+	return nil
+}
+
+func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 	var t Topic
 	switch old := s.byID[c.Topic]; {
 	case c.Action == format.CreateTopic && c.Topic > s.lastID && s.byName[c.Name] == nil:

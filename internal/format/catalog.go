@@ -13,22 +13,23 @@ type CatalogSlot struct {
 	Lanes int32
 	// Shards is the first lane of each shard. It is in slot 0, and only there.
 	Shards  []LaneID
-	Changes []TopicChange
+	Changes []CatalogChange
 }
 
-// A TopicAction says what a TopicChange does. The numbers are stored.
-type TopicAction uint8
+// A CatalogAction says what a CatalogChange does. The numbers are stored.
+type CatalogAction uint8
 
 const (
-	CreateTopic    TopicAction = 0 // uses every field
-	GrowTopic      TopicAction = 1 // adds partitions on Lanes
-	ConfigureTopic TopicAction = 2 // replaces Overrides
-	DeleteTopic    TopicAction = 3
+	CreateTopic    CatalogAction = 0 // uses every field of a topic
+	GrowTopic      CatalogAction = 1 // adds partitions on Lanes
+	ConfigureTopic CatalogAction = 2 // replaces Overrides
+	DeleteTopic    CatalogAction = 3
+	ChangeAccess   CatalogAction = 4 // uses only Access
 )
 
-// A TopicChange is one change to one topic.
-type TopicChange struct {
-	Action TopicAction
+// A CatalogChange is one change to one topic, or to the users and ACLs.
+type CatalogChange struct {
+	Action CatalogAction
 	Topic  TopicID
 	UUID   [16]byte
 	Name   string
@@ -36,6 +37,7 @@ type TopicChange struct {
 	FirstIndex int32
 	Lanes      []LaneID
 	Overrides  map[string]string
+	Access     AccessChange
 }
 
 func (s *CatalogSlot) Encode() []byte {
@@ -44,7 +46,7 @@ func (s *CatalogSlot) Encode() []byte {
 	e.Raw(s.Nonce[:])
 	e.Uint(uint64(s.Lanes))
 	EncodeList(e, s.Shards, (*Encoder).Lane)
-	EncodeList(e, s.Changes, (*Encoder).topicChange)
+	EncodeList(e, s.Changes, (*Encoder).catalogChange)
 	return e.Object()
 }
 
@@ -53,12 +55,16 @@ func DecodeCatalogSlot(object []byte) (*CatalogSlot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &CatalogSlot{d.Uint62(), d.Nonce(), int32(d.Lane()), DecodeList(d, (*Decoder).Lane), DecodeList(d, (*Decoder).topicChange)}
+	s := &CatalogSlot{d.Uint62(), d.Nonce(), int32(d.Lane()), DecodeList(d, (*Decoder).Lane), DecodeList(d, (*Decoder).catalogChange)}
 	return s, d.Finish()
 }
 
-func (e *Encoder) topicChange(c TopicChange) {
+func (e *Encoder) catalogChange(c CatalogChange) {
 	e.Uint(uint64(c.Action))
+	if c.Action == ChangeAccess {
+		e.accessChange(c.Access)
+		return
+	}
 	e.Topic(c.Topic)
 	e.Raw(c.UUID[:])
 	e.Text(c.Name)
@@ -70,9 +76,13 @@ func (e *Encoder) topicChange(c TopicChange) {
 	})
 }
 
-func (d *Decoder) topicChange() TopicChange {
-	c := TopicChange{
-		Action:     TopicAction(d.UintUpTo(uint64(DeleteTopic))),
+func (d *Decoder) catalogChange() CatalogChange {
+	action := CatalogAction(d.UintUpTo(uint64(ChangeAccess)))
+	if action == ChangeAccess {
+		return CatalogChange{Action: action, Access: d.accessChange()}
+	}
+	c := CatalogChange{
+		Action:     action,
 		Topic:      d.Topic(),
 		UUID:       d.Nonce(),
 		Name:       d.Text(),

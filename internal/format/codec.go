@@ -59,6 +59,9 @@ func (d *Decoder) Fail(format string, args ...any) {
 // Err is the first error so far.
 func (d *Decoder) Err() error { return d.err }
 
+// More reports whether input is left.
+func (d *Decoder) More() bool { return len(d.rest) > 0 }
+
 // Finish returns the first error, or an error if input is left over.
 func (d *Decoder) Finish() error {
 	if len(d.rest) > 0 {

@@ -54,7 +54,11 @@ var samples = []sample{
 		Shards: []ShardState{{Shard: 1, Records: map[string][]byte{"a": {1}, "b": {2}}}},
 	}, (*Checkpoint).Encode, DecodeCheckpoint),
 	sampleOf(&CheckpointPart{1, Position{2, 3}, 4, sampleTables}, (*CheckpointPart).Encode, DecodeCheckpointPart),
-	sampleOf(&CatalogSlot{Slot: 1, Lanes: 3, Shards: []LaneID{2}, Changes: []TopicChange{
+	sampleOf(&CatalogSlot{Slot: 1, Lanes: 3, Shards: []LaneID{2}, Changes: []CatalogChange{
+		{Action: ChangeAccess, Access: AccessChange{
+			Stored:  []Credential{{"ledger", 1, 4096, []byte("salt"), []byte("stored"), []byte("server")}},
+			Granted: []ACL{{"User:ledger", "*", 2, 3, "payments", 3, 3}},
+		}},
 		{Action: GrowTopic, Topic: 1, Name: "payments", FirstIndex: 2, Lanes: []LaneID{1}, Overrides: map[string]string{"a": "b"}},
 	}}, (*CatalogSlot).Encode, DecodeCatalogSlot),
 	sampleOf(Cluster{Nonce{1}, [32]byte{2}}, Cluster.Encode, DecodeCluster),

@@ -21,6 +21,8 @@ type ConsumerHeartbeatRequest struct {
 	Group  string
 	From   Identity
 	Client Client
+	// MaySee limits the topics that a pattern matches, unless it is nil.
+	MaySee func(topic string) bool
 
 	// Each of these is nil, or zero, if it is as in the last request.
 	Rack             string
@@ -150,7 +152,8 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 		return kerr.FencedMemberEpoch
 	}
 	member.sessionDeadline = c.after(consumerSessionTimeout)
-	if r.routine() && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
+	sameSight := member.pattern == "" || member.subscription.equal(c.screen(member.subscription, r.MaySee))
+	if r.routine() && sameSight && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
 		c.machine.replySoftly(Reply{Ticket: ticket, Answer: Standing{Member: member.id, Epoch: member.epoch}})
 		return nil
 	}
@@ -180,6 +183,7 @@ func (c *consumer) update(member *consumerMember, r ConsumerHeartbeatRequest) (e
 	if updated.subscription, err = member.subscription.updatedBy(r); err != nil {
 		return err
 	}
+	updated.subscription = c.screen(updated.subscription, r.MaySee)
 	if !c.hasRoomFor(memberKey(consumerMemberRecord, c.name, member.id), encodeConsumerMember(&updated)) {
 		return kerr.GroupMaxSizeReached
 	}

@@ -52,11 +52,14 @@ func encodeConsumerMember(member *consumerMember) []byte {
 	encodeAssignment(e, member.target)
 	encodeAssignment(e, member.assigned)
 	encodeAssignment(e, member.revoking)
+	if member.screened {
+		format.EncodeList(e, member.visible, (*format.Encoder).Text)
+	}
 	return e.Buf
 }
 
 func decodeConsumerMember(d *format.Decoder, id string) *consumerMember {
-	return &consumerMember{
+	member := &consumerMember{
 		id: id, instance: d.Text(), rack: d.Text(), client: decodeClient(d), rebalanceTimeout: decodeTimeout(d),
 		subscription: subscription{
 			names: format.DecodeList(d, (*format.Decoder).Text), pattern: d.Text(), assignor: d.Text(),
@@ -64,6 +67,10 @@ func decodeConsumerMember(d *format.Decoder, id string) *consumerMember {
 		epoch: int32(d.Int()), previousEpoch: int32(d.Int()),
 		target: decodeAssignment(d), assigned: decodeAssignment(d), revoking: decodeAssignment(d),
 	}
+	if member.screened = d.More(); member.screened {
+		member.visible = format.DecodeList(d, (*format.Decoder).Text)
+	}
+	return member
 }
 
 func encodeAssignment(e *format.Encoder, a Assignment) {

@@ -23,10 +23,15 @@ type subscription struct {
 	names    []string // sorted
 	pattern  string
 	assignor string
+	// If screened, the pattern covers only the visible names: those of its matches that the
+	// member could describe at its last heartbeat.
+	screened bool
+	visible  []string
 }
 
 func (s subscription) equal(t subscription) bool {
-	return slices.Equal(s.names, t.names) && s.pattern == t.pattern && s.assignor == t.assignor
+	return slices.Equal(s.names, t.names) && s.pattern == t.pattern && s.assignor == t.assignor &&
+		s.screened == t.screened && slices.Equal(s.visible, t.visible)
 }
 
 func (s subscription) updatedBy(r ConsumerHeartbeatRequest) (subscription, error) {
@@ -69,15 +74,30 @@ func compilePattern(pattern string) *regexp.Regexp {
 
 // topicNames are the names that a subscription covers, sorted. Some may have no topic.
 func (c *consumer) topicNames(s subscription) []string {
-	if s.pattern == "" {
+	switch {
+	case s.pattern == "":
 		return s.names
+	case s.screened:
+		return sortedSet(slices.Concat(s.names, s.visible))
 	}
-	matched, known := c.matches[s.pattern]
+	return sortedSet(slices.Concat(s.names, c.matched(s.pattern)))
+}
+
+// screen narrows a pattern to what its member may see now.
+func (c *consumer) screen(s subscription, maySee func(topic string) bool) subscription {
+	if s.screened, s.visible = s.pattern != "" && maySee != nil, nil; s.screened {
+		s.visible = slices.DeleteFunc(sortedSet(c.matched(s.pattern)), func(name string) bool { return !maySee(name) })
+	}
+	return s
+}
+
+func (c *consumer) matched(pattern string) []string {
+	matched, known := c.matches[pattern]
 	if !known {
-		matched = c.match(s.pattern)
-		c.matches[s.pattern] = matched
+		matched = c.match(pattern)
+		c.matches[pattern] = matched
 	}
-	return sortedSet(slices.Concat(s.names, matched))
+	return matched
 }
 
 func (c *consumer) match(pattern string) []string {

@@ -165,6 +165,13 @@ func ask[Answer any](c *Coordinator, group string, request Request) Pending[Answ
 // Pending is an answer to come. It may be waited for once, or abandoned.
 type Pending[Answer any] struct{ reply <-chan Reply }
 
+// Refused is an answer that the coordinator was never asked for.
+func Refused[Answer any](err *kerr.Error) Pending[Answer] {
+	reply := make(chan Reply, 1)
+	reply <- Reply{Err: err}
+	return Pending[Answer]{reply}
+}
+
 // Ready says whether Wait would return at once.
 func (p Pending[Answer]) Ready() bool { return len(p.reply) > 0 }
 

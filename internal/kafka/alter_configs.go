@@ -6,11 +6,13 @@ import (
 	"context"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
 )
 
 func (s *Server) alterConfigs(ctx context.Context, req *kmsg.AlterConfigsRequest) kmsg.Response {
 	resp := kmsg.NewPtrAlterConfigsResponse()
-	finder := s.newTopicFinder(ctx)
+	finder := s.newTopicFinder(ctx, auth.AlterConfigs)
 	for _, asked := range req.Resources {
 		err := s.configure(finder, resourceKey{asked.ResourceType, asked.ResourceName}, req.ValidateOnly, func(overrides map[string]string) {
 			clear(overrides)

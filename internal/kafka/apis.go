@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
 )
 
 // servedAPIs is all that is advertised, and all that is answered.
@@ -33,6 +35,14 @@ func servedAPIs() []api {
 		{kmsg.DescribeConfigs, 0, 4, concurrent((*Server).describeConfigs)},
 		{kmsg.AlterConfigs, 0, 2, admin((*Server).alterConfigs)},
 		{kmsg.IncrementalAlterConfigs, 0, 1, admin((*Server).incrementalAlterConfigs)},
+
+		{kmsg.SASLHandshake, 0, 1, loggingIn((*Server).saslHandshake)},
+		{kmsg.SASLAuthenticate, 0, 2, loggingIn((*Server).saslAuthenticate)},
+		{kmsg.DescribeUserSCRAMCredentials, 0, 0, aboutUsers(auth.Describe)},
+		{kmsg.AlterUserSCRAMCredentials, 0, 0, aboutUsers(auth.Alter)},
+		{kmsg.DescribeACLs, 1, 3, aboutACLs(auth.Describe)},
+		{kmsg.CreateACLs, 1, 3, aboutACLs(auth.Alter)},
+		{kmsg.DeleteACLs, 1, 3, aboutACLs(auth.Alter)},
 
 		{kmsg.FindCoordinator, 0, 6, concurrent((*Server).findCoordinator)},
 		{kmsg.JoinGroup, 0, 9, inOrder((*Server).joinGroup)},
@@ -149,7 +159,7 @@ func withTimeout[Request kmsg.Request](timeout func(kmsg.Request) time.Duration,
 	return decoding(func(s *Server, c *call, req Request) {
 		c.lowerCharge(goroutineBytes + workingRatio*footprint(reflect.ValueOf(req)))
 		go func() {
-			ctx, cancel := context.WithTimeout(s.ctx, timeout(req))
+			ctx, cancel := context.WithTimeout(c.conn.ctx, timeout(req))
 			defer cancel()
 			c.reply(handle(s, ctx, req))
 		}()

@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
@@ -15,6 +16,7 @@ type Backend interface {
 	Topics
 	Routes
 	Log
+	auth.Keeper
 }
 
 // Topics is the catalog. What a node knows of it may be behind, so a handler calls

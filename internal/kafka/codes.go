@@ -92,8 +92,11 @@ func (r refusal) Error() string { return r.message }
 
 // topicError turns what a topicFinder says into an error for adminOutcome.
 func topicError(code int16) error {
-	if code == codeRetry {
+	switch code {
+	case codeRetry:
 		return errStoreSilent
+	case codeTopicDenied:
+		return errTopicDenied
 	}
 	return refusal{code, catalog.ErrUnknownTopic.Error()}
 }

@@ -1,10 +1,14 @@
 package kafka
 
 import (
+	"context"
+	"crypto/tls"
 	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"driftlog/internal/auth"
 )
 
 // A conn is one client's connection. It has at most one reader and one writer at a time, and
@@ -15,6 +19,12 @@ type conn struct {
 	socket socket
 	host   string // the client's
 
+	ctx      context.Context // the server's, with the way back to caller
+	tls      *tls.Conn       // nil without TLS
+	accepted instant
+	// caller is nil until the client has proved who it is.
+	caller atomic.Pointer[auth.Session]
+
 	// ending is closed once no more requests will be started.
 	ending chan struct{}
 	// hurry asks a long poll to answer now, since its memory is needed.
@@ -24,6 +34,7 @@ type conn struct {
 
 	// The reader's own.
 	inbox        inbox
+	login        login
 	clientID     string
 	largestFrame int // that the client has delivered
 
@@ -49,11 +60,12 @@ type conn struct {
 	closed      bool
 }
 
-func newConn(s *Server, remote net.Addr) *conn {
+func newConn(s *Server, accepted net.Conn) *conn {
 	c := &conn{
 		id:       rand.Uint64(),
 		server:   s,
-		host:     remote.String(),
+		host:     accepted.RemoteAddr().String(),
+		accepted: s.now(),
 		ending:   make(chan struct{}),
 		hurry:    make(chan struct{}, 1),
 		lastCall: s.now(),
@@ -61,8 +73,18 @@ func newConn(s *Server, remote net.Addr) *conn {
 	if host, _, err := net.SplitHostPort(c.host); err == nil {
 		c.host = host
 	}
+	c.tls, _ = accepted.(*tls.Conn)
+	c.ctx = context.WithValue(s.ctx, connKey{}, c)
+	if s.config.Guard == nil {
+		c.caller.Store(auth.Unrestricted)
+	}
 	c.shortened.L = &c.mu
 	return c
+}
+
+// storeContext bounds a wait for the store.
+func (c *conn) storeContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(c.ctx, storeTimeout)
 }
 
 // finish starts no more requests, and closes the connection once those in flight are answered.

@@ -5,9 +5,12 @@ package kafka
 
 import (
 	"context"
+	"slices"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/group"
 )
 
@@ -16,12 +19,15 @@ const consumerMemberType = 1 // as opposed to a classic member, which a group he
 func (s *Server) consumerGroupDescribe(ctx context.Context, req *kmsg.ConsumerGroupDescribeRequest) kmsg.Response {
 	resp := kmsg.NewPtrConsumerGroupDescribeResponse()
 	askAboutEach(ctx, req.Groups, func(name string) group.Pending[group.ConsumerDescription] {
-		return s.config.Groups.ConsumerDescribe(group.ConsumerDescribeRequest{Group: name})
+		return ifAllowed(callerOf(ctx), auth.Describe, name, s.config.Groups.ConsumerDescribe, group.ConsumerDescribeRequest{Group: name})
 	}, func(name string, description group.ConsumerDescription, err error) {
+		if s.namesHiddenTopic(callerOf(ctx), description) {
+			description, err = group.ConsumerDescription{}, kerr.TopicAuthorizationFailed
+		}
 		outcome := kmsg.ConsumerGroupDescribeResponseGroup{
 			ErrorCode: groupCode(err), ErrorMessage: nullIfEmpty(messageOf(err)),
 			Group: name, State: description.State, Epoch: description.Epoch, AssignmentEpoch: description.Epoch,
-			AssignorName: description.Assignor, AuthorizedOperations: groupOperations(req.IncludeAuthorizedOperations),
+			AssignorName: description.Assignor, AuthorizedOperations: authorizedOperations(ctx, req.IncludeAuthorizedOperations, auth.Group(name)),
 		}
 		for _, member := range description.Members {
 			outcome.Members = append(outcome.Members, kmsg.ConsumerGroupDescribeResponseGroupMember{
@@ -35,6 +41,21 @@ func (s *Server) consumerGroupDescribe(ctx context.Context, req *kmsg.ConsumerGr
 		resp.Groups = append(resp.Groups, outcome)
 	})
 	return resp
+}
+
+func (s *Server) namesHiddenTopic(caller *auth.Session, description group.ConsumerDescription) bool {
+	for _, member := range description.Members {
+		names := slices.Clone(member.Topics)
+		for _, assignment := range []group.Assignment{member.Assigned, member.Target} {
+			for _, topic := range s.describeAssignment(assignment).TopicPartitions {
+				names = append(names, topic.Topic)
+			}
+		}
+		if !mayDescribeAll(caller, names) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Server) describeAssignment(assignment group.Assignment) (described kmsg.Assignment) {

@@ -3,8 +3,12 @@
 package kafka
 
 import (
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/group"
 )
 
@@ -28,7 +32,19 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 		}
 		beat.Owned = new(group.NewAssignment(owned))
 	}
-	replyWhenStored(s, c, s.config.Groups.ConsumerHeartbeat(beat), standingResponse)
+	caller := c.caller()
+	if caller != auth.Unrestricted {
+		beat.MaySee = func(topic string) bool { return caller.Allows(auth.Describe, auth.Topic(topic)) }
+	}
+	if caller.Allows(auth.Read, auth.Group(req.Group)) && !mayDescribeAll(caller, beat.Topics) {
+		c.reply(standingResponse(group.Standing{}, kerr.TopicAuthorizationFailed))
+		return
+	}
+	replyWhenStored(s, c, ifAllowed(caller, auth.Read, req.Group, s.config.Groups.ConsumerHeartbeat, beat), standingResponse)
+}
+
+func mayDescribeAll(caller *auth.Session, topics []string) bool {
+	return !slices.ContainsFunc(topics, func(name string) bool { return !caller.Allows(auth.Describe, auth.Topic(name)) })
 }
 
 func standingResponse(standing group.Standing, err error) kmsg.Response {

@@ -6,11 +6,13 @@ import (
 	"context"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
 )
 
 func (s *Server) createPartitions(ctx context.Context, req *kmsg.CreatePartitionsRequest) kmsg.Response {
 	resp := kmsg.NewPtrCreatePartitionsResponse()
-	finder := s.newTopicFinder(ctx)
+	finder := s.newTopicFinder(ctx, auth.Alter)
 	repeated := repeats(req.Topics, func(t kmsg.CreatePartitionsRequestTopic) string { return t.Topic })
 	for _, asked := range req.Topics {
 		topic, err := finder.newest(topicRef{name: asked.Topic})

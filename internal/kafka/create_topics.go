@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 )
 
@@ -47,6 +48,10 @@ func (s *Server) createTopics(ctx context.Context, req *kmsg.CreateTopicsRequest
 }
 
 func (s *Server) createTopic(ctx context.Context, asked kmsg.CreateTopicsRequestTopic, dryRun bool, outcome *kmsg.CreateTopicsResponseTopic) error {
+	caller := callerOf(ctx)
+	if !caller.Allows(auth.Create, auth.Cluster) && !caller.Allows(auth.Create, auth.Topic(asked.Topic)) {
+		return errTopicDenied
+	}
 	partitions := asked.NumPartitions
 	if len(asked.ReplicaAssignment) > 0 {
 		partitions = int32(len(asked.ReplicaAssignment))

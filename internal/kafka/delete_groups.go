@@ -7,13 +7,14 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/group"
 )
 
 func (s *Server) deleteGroups(ctx context.Context, req *kmsg.DeleteGroupsRequest) kmsg.Response {
 	resp := kmsg.NewPtrDeleteGroupsResponse()
 	askAboutEach(ctx, req.Groups, func(name string) group.Pending[struct{}] {
-		return s.config.Groups.Delete(group.DeleteRequest{Group: name})
+		return ifAllowed(callerOf(ctx), auth.Delete, name, s.config.Groups.Delete, group.DeleteRequest{Group: name})
 	}, func(name string, _ struct{}, err error) {
 		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: groupCode(err)})
 	})

@@ -7,12 +7,13 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/lane"
 )
 
 func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsRequest) kmsg.Response {
 	resp := &kmsg.DeleteRecordsResponse{Topics: make([]kmsg.DeleteRecordsResponseTopic, len(req.Topics))}
-	finder := s.newTopicFinder(ctx)
+	finder := s.newTopicFinder(ctx, auth.Delete)
 	var deletions []lane.Deletion
 	var answers []*kmsg.DeleteRecordsResponseTopicPartition
 	for i, topic := range req.Topics {

@@ -6,6 +6,8 @@ import (
 	"context"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
 )
 
 func (s *Server) deleteTopics(ctx context.Context, req *kmsg.DeleteTopicsRequest) kmsg.Response {
@@ -13,7 +15,7 @@ func (s *Server) deleteTopics(ctx context.Context, req *kmsg.DeleteTopicsRequest
 		req.Topics = append(req.Topics, kmsg.DeleteTopicsRequestTopic{Topic: &name})
 	}
 	resp := kmsg.NewPtrDeleteTopicsResponse()
-	finder := s.newTopicFinder(ctx)
+	finder := s.newTopicFinder(ctx, auth.Delete)
 	for _, asked := range req.Topics {
 		outcome := kmsg.DeleteTopicsResponseTopic{Topic: asked.Topic, TopicID: asked.TopicID}
 		topic, err := finder.newest(nameOrID(asked.Topic, asked.TopicID))

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 )
 
@@ -33,7 +34,7 @@ type resourceKey struct {
 
 func (s *Server) describeConfigs(ctx context.Context, req *kmsg.DescribeConfigsRequest) kmsg.Response {
 	resp := kmsg.NewPtrDescribeConfigsResponse()
-	finder := s.newTopicFinder(ctx)
+	finder := s.newTopicFinder(ctx, auth.DescribeConfigs)
 	seen := make(map[resourceKey]bool)
 	for _, asked := range req.Resources {
 		key := resourceKey{asked.ResourceType, asked.ResourceName}
@@ -63,6 +64,9 @@ func settingsOf(key resourceKey, finder *topicFinder) ([]describedSetting, error
 		}
 		return describeSettings(catalog.KnownSettings, topic.Overrides), nil
 	case kmsg.ConfigResourceTypeBroker:
+		if !finder.caller.Allows(auth.DescribeConfigs, auth.Cluster) {
+			return nil, errClusterDenied
+		}
 		if key.name == "" { // the defaults that were set for all brokers at run time
 			return nil, nil
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/group"
 )
 
@@ -18,11 +19,11 @@ const deadGroupIsErrorVersion = 6
 func (s *Server) describeGroups(ctx context.Context, req *kmsg.DescribeGroupsRequest) kmsg.Response {
 	resp := kmsg.NewPtrDescribeGroupsResponse()
 	askAboutEach(ctx, req.Groups, func(name string) group.Pending[group.Description] {
-		return s.config.Groups.Describe(group.DescribeRequest{Group: name})
+		return ifAllowed(callerOf(ctx), auth.Describe, name, s.config.Groups.Describe, group.DescribeRequest{Group: name})
 	}, func(name string, description group.Description, err error) {
 		outcome := kmsg.DescribeGroupsResponseGroup{
 			Group: name, State: description.State, ProtocolType: description.ProtocolType, Protocol: description.Protocol,
-			ErrorCode: groupCode(err), AuthorizedOperations: groupOperations(req.IncludeAuthorizedOperations),
+			ErrorCode: groupCode(err), AuthorizedOperations: authorizedOperations(ctx, req.IncludeAuthorizedOperations, auth.Group(name)),
 		}
 		if errors.Is(err, kerr.GroupIDNotFound) {
 			outcome.State, outcome.ErrorMessage = "Dead", new("Group "+name+" not found.")

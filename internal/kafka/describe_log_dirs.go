@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
@@ -17,9 +18,13 @@ import (
 const logDirName = "/store"
 
 func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsRequest) kmsg.Response {
+	if !callerOf(ctx).Allows(auth.Describe, auth.Cluster) {
+		return &kmsg.DescribeLogDirsResponse{ErrorCode: errClusterDenied.code}
+	}
 	dir := kmsg.NewDescribeLogDirsResponseDir()
 	dir.Dir = logDirName
-	questions := lookups{finder: s.newTopicFinder(ctx)}
+	questions := lookups{finder: s.newTopicFinder(ctx, auth.Describe)}
+	questions.finder.caller = auth.Unrestricted // as in Kafka, describing the cluster covers every topic's size
 	size := lane.Lookup{Question: lane.Size, LeaderEpoch: lane.AnyLeaderEpoch}
 	wanted := askedPartitions(req)
 	for _, topic := range s.backend.AllTopics() {

@@ -29,6 +29,7 @@ func (s *Server) describeTopicPartitions(ctx context.Context, req *kmsg.Describe
 		}
 		if room > 0 {
 			page := routes.describePartitions(found, first, room)
+			page.AuthorizedOperations = found.operations(ctx, true)
 			resp.Topics = append(resp.Topics, page)
 			room, first = room-int32(len(page.Partitions)), first+int32(len(page.Partitions))
 			if !hasPartition(found.topic, first) {

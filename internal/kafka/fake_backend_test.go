@@ -2,12 +2,15 @@ package kafka
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
@@ -26,6 +29,7 @@ type fakeBackend struct {
 	lastID  format.TopicID
 	logs    map[format.Partition][][]byte
 	changed chan struct{}
+	policy  atomic.Pointer[auth.Policy]
 
 	unseen    map[string]bool // topics that only RefreshTopics reveals
 	storeDown bool
@@ -43,6 +47,18 @@ func newFakeBackend() *fakeBackend {
 		logs: map[format.Partition][][]byte{}, changed: make(chan struct{}), unseen: map[string]bool{},
 		faults: map[format.Partition]error{}, loading: map[format.Partition]bool{}, moved: map[format.Partition]bool{},
 	}
+}
+
+func (b *fakeBackend) Policy() *auth.Policy { return cmp.Or(b.policy.Load(), auth.EmptyPolicy) }
+
+func (b *fakeBackend) ChangePolicy(_ context.Context, plan func(*auth.Policy) format.AccessChange) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	next, err := b.Policy().With(plan(b.Policy()))
+	if err == nil {
+		b.policy.Store(next)
+	}
+	return err
 }
 
 // change runs edit under the lock, and wakes the readers.

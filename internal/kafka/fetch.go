@@ -14,6 +14,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
@@ -102,6 +103,7 @@ func (f *fetch) run() {
 		f.findPartitions()
 		f.poll()
 		f.judge()
+		f.withholdRevoked()
 	}
 	f.encodeReply(code, session, incremental)
 	for _, p := range f.partitions {
@@ -123,9 +125,9 @@ func (f *fetch) recycle() {
 }
 
 func (f *fetch) findPartitions() {
-	ctx, cancel := f.server.storeContext()
+	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()
-	finder := f.server.newTopicFinder(ctx)
+	finder := f.server.newTopicFinder(ctx, auth.Read)
 	f.reads = slices.Grow(f.reads, len(f.partitions))
 	for _, p := range f.partitions {
 		var partition format.Partition
@@ -166,7 +168,7 @@ type findings struct {
 }
 
 func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
-	ctx, cancel := f.server.storeContext()
+	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()
 	f.dropBatches()
 	changed = f.server.backend.Read(ctx, f.reads, f.maxBytes)
@@ -235,7 +237,7 @@ func (f *fetch) await(changed <-chan struct{}, patience time.Duration) bool {
 }
 
 func (f *fetch) awaitOwners() {
-	ctx, cancel := f.server.storeContext()
+	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()
 	f.dropBatches()
 	f.server.backend.AwaitOwners(ctx)
@@ -257,6 +259,19 @@ func (f *fetch) judge() {
 			if f.call.version >= fetchStorageErrorVersion {
 				p.code = kerr.KafkaStorageError.Code
 			}
+		}
+	}
+}
+
+// withholdRevoked asks again, since a long poll can outlast the client's right to read.
+func (f *fetch) withholdRevoked() {
+	if f.server.config.Guard == nil {
+		return
+	}
+	finder := f.call.conn.cachedTopicFinder(auth.Read)
+	for _, p := range f.partitions {
+		if _, code := finder.partition(p.topic, p.index); code == codeTopicDenied {
+			p.code, p.hint = code, leaderHint{}
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/batch"
 )
 
@@ -36,7 +37,9 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 	c := kmsg.FindCoordinatorResponseCoordinator{Key: key, NodeID: -1, Port: -1}
 	switch kind {
 	case groupCoordinator:
-		if owner, ok := s.backend.Coordinator(ctx, key); ok {
+		if !callerOf(ctx).Allows(auth.Describe, auth.Group(key)) {
+			c.ErrorCode = codeGroupDenied
+		} else if owner, ok := s.backend.Coordinator(ctx, key); ok {
 			c.NodeID, c.Host, c.Port = owner.ID, owner.Host, owner.Port
 		} else {
 			c.ErrorCode = kerr.CoordinatorNotAvailable.Code

@@ -40,7 +40,7 @@ func replyWhenStored[Answer any](s *Server, c *call, pending group.Pending[Answe
 	}
 	c.raiseCharge(c.charged + goroutineBytes)
 	go func() {
-		ctx, cancel := s.storeContext()
+		ctx, cancel := c.conn.storeContext()
 		defer cancel()
 		c.reply(respond(pending.Wait(ctx)))
 	}()
@@ -82,14 +82,6 @@ func identity(member string, instance *string, generation int32) group.Identity 
 
 // client has the slash with which Java prints an address, and which tools expect.
 func (c *call) client() group.Client { return group.Client{ID: c.clientID, Host: "/" + c.conn.host} }
-
-// groupOperations is what a client may do to a group, if it asked to know.
-func groupOperations(asked bool) int32 {
-	if !asked {
-		return -1 << 31
-	}
-	return 1<<kmsg.ACLOperationRead | 1<<kmsg.ACLOperationDelete | 1<<kmsg.ACLOperationDescribe
-}
 
 func fromMillis(millis int32) time.Duration { return time.Duration(millis) * time.Millisecond }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/group"
 )
 
@@ -20,7 +21,8 @@ type acceptedHeartbeat struct {
 
 func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 	beat := group.HeartbeatRequest{Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation)}
-	replyWhenStored(s, c, s.config.Groups.Heartbeat(beat), func(_ struct{}, err error) kmsg.Response {
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, s.config.Groups.Heartbeat, beat)
+	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {
 		if err == nil {
 			c.conn.lastHeartbeat.Store(&acceptedHeartbeat{beat, s.now()})
 		}
@@ -36,7 +38,8 @@ func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 func asHeartbeat(h handler) handler {
 	return handler{h.cost, func(s *Server, c *call, body []byte) error {
 		if last := c.conn.lastHeartbeat.Load(); last != nil && s.now()-last.at < maxHeartbeatDelay {
-			s.config.Groups.Heartbeat(last.request) // the member gets any news from its next real one
+			// The member gets any news from its next real one.
+			ifAllowed(c.caller(), auth.Read, last.request.Group, s.config.Groups.Heartbeat, last.request)
 		}
 		return h.start(s, c, body)
 	}}

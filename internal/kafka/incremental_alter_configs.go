@@ -10,6 +10,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
 )
 
 type settingChange = kmsg.IncrementalAlterConfigsRequestResourceConfig
@@ -23,7 +25,7 @@ var listSettings = map[string]string{
 
 func (s *Server) incrementalAlterConfigs(ctx context.Context, req *kmsg.IncrementalAlterConfigsRequest) kmsg.Response {
 	resp := kmsg.NewPtrIncrementalAlterConfigsResponse()
-	finder := s.newTopicFinder(ctx)
+	finder := s.newTopicFinder(ctx, auth.AlterConfigs)
 	for _, asked := range req.Resources {
 		err := checkChanges(asked.Configs)
 		if err == nil {

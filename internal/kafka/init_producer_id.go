@@ -7,6 +7,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
 )
 
 // codeNoTransactions is the one refusal that every client's transactional producer gives up on.
@@ -18,6 +20,10 @@ func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDReq
 	// Some clients send an empty id for none.
 	if req.TransactionalID != nil && *req.TransactionalID != "" {
 		resp.ErrorCode = codeNoTransactions
+		return resp
+	}
+	if caller := callerOf(ctx); !caller.Allows(auth.IdempotentWrite, auth.Cluster) && !caller.AllowsSome(auth.Write, kmsg.ACLResourceTypeTopic) {
+		resp.ErrorCode = errClusterDenied.code
 		return resp
 	}
 	id, err := s.backend.NewProducerID(ctx)

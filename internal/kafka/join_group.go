@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/group"
 )
 
@@ -32,7 +33,8 @@ func (s *Server) joinGroup(c *call, req *kmsg.JoinGroupRequest) {
 		join.Protocols = append(join.Protocols, group.Protocol{Name: protocol.Name, Metadata: bytes.Clone(protocol.Metadata)})
 	}
 	member := req.MemberID
-	replyAfterRebalance(s, c, s.config.Groups.Join(join), func(joined group.Joined, err error) kmsg.Response {
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, s.config.Groups.Join, join)
+	replyAfterRebalance(s, c, pending, func(joined group.Joined, err error) kmsg.Response {
 		switch {
 		case err != nil:
 			return &kmsg.JoinGroupResponse{ErrorCode: groupCode(err), Generation: group.NoGeneration, MemberID: member}

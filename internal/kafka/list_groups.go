@@ -9,6 +9,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
 )
 
 func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) kmsg.Response {
@@ -19,8 +21,10 @@ func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) km
 		return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}
 	}
 	resp := kmsg.NewPtrListGroupsResponse()
+	caller := callerOf(ctx)
 	for _, listing := range listings {
-		if passesFilter(req.StatesFilter, listing.State) && passesFilter(req.TypesFilter, listing.Type) {
+		visible := caller.Allows(auth.Describe, auth.Cluster) || caller.Allows(auth.Describe, auth.Group(listing.Group))
+		if visible && passesFilter(req.StatesFilter, listing.State) && passesFilter(req.TypesFilter, listing.Type) {
 			resp.Groups = append(resp.Groups, kmsg.ListGroupsResponseGroup{
 				Group: listing.Group, ProtocolType: listing.ProtocolType, GroupState: listing.State, GroupType: listing.Type,
 			})

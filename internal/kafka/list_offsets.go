@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/lane"
 )
 
@@ -31,7 +32,7 @@ var specialQuestions = map[int64]lane.Question{
 
 func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) kmsg.Response {
 	resp := &kmsg.ListOffsetsResponse{Topics: make([]kmsg.ListOffsetsResponseTopic, len(req.Topics))}
-	questions := lookups{finder: s.newTopicFinder(ctx)}
+	questions := lookups{finder: s.newTopicFinder(ctx, auth.Describe)}
 	for i, topic := range req.Topics {
 		partitions := make([]kmsg.ListOffsetsResponseTopicPartition, len(topic.Partitions))
 		resp.Topics[i] = kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: partitions}

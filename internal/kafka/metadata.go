@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 )
@@ -36,8 +37,11 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
 	routes := s.newRouteView()
 	for _, found := range topics {
-		resp.Topics = append(resp.Topics, routes.topicMetadata(found))
+		topic := routes.topicMetadata(found)
+		topic.AuthorizedOperations = found.operations(ctx, req.IncludeTopicAuthorizedOperations)
+		resp.Topics = append(resp.Topics, topic)
 	}
+	resp.AuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
 	for _, broker := range routes.brokers {
 		resp.Brokers = append(resp.Brokers,
 			kmsg.MetadataResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: broker.rack()})
@@ -59,6 +63,13 @@ type foundTopic struct {
 	code  int16
 }
 
+func (f foundTopic) operations(ctx context.Context, asked bool) int32 {
+	if f.topic == nil {
+		return operationsOmitted
+	}
+	return authorizedOperations(ctx, asked, auth.Topic(f.topic.Name))
+}
+
 func (s *Server) refreshIfPossible(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, listingRefreshTimeout)
 	defer cancel()
@@ -67,15 +78,18 @@ func (s *Server) refreshIfPossible(ctx context.Context) {
 
 func (s *Server) findAllTopics(ctx context.Context) (found []foundTopic) {
 	s.refreshIfPossible(ctx)
+	caller := callerOf(ctx)
 	for _, topic := range s.backend.AllTopics() {
-		found = append(found, foundTopic{ref: topicRef{name: topic.Name}, topic: topic})
+		if caller.Allows(auth.Describe, auth.Topic(topic.Name)) {
+			found = append(found, foundTopic{ref: topicRef{name: topic.Name}, topic: topic})
+		}
 	}
 	return found
 }
 
 // findTopics skips repeats, with which a small request could ask for a huge reply.
 func (s *Server) findTopics(ctx context.Context, refs []topicRef) (found []foundTopic) {
-	finder := s.newTopicFinder(ctx)
+	finder := s.newTopicFinder(ctx, auth.Describe)
 	seen := make(map[topicRef]bool)
 	for _, ref := range refs {
 		if seen[ref] {

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/group"
 )
 
@@ -21,9 +22,9 @@ const (
 // offsetCommit holds the connection back while it looks for an unknown topic, so that a later
 // commit cannot overtake it.
 func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
-	ctx, cancel := s.storeContext()
+	ctx, cancel := c.conn.storeContext()
 	defer cancel()
-	finder := s.newTopicFinder(ctx)
+	finder := s.newTopicFinder(ctx, auth.Read)
 
 	commit := group.CommitRequest{Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation)}
 	resp := kmsg.NewPtrOffsetCommitResponse()
@@ -46,7 +47,8 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 
 	c.raiseCharge(c.charged + footprint(reflect.ValueOf(req))) // for the response and the records
 	version := req.Version
-	replyWhenStored(s, c, s.config.Groups.Commit(commit), func(errs []error, err error) kmsg.Response {
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, s.config.Groups.Commit, commit)
+	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
 		if errors.Is(err, kerr.GroupIDNotFound) && version < groupNotFoundVersion {
 			err = kerr.IllegalGeneration
 		}

@@ -7,11 +7,12 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/group"
 )
 
 func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest) kmsg.Response {
-	finder := s.newTopicFinder(ctx)
+	finder := s.newTopicFinder(ctx, auth.Read)
 	if err := finder.refresh(); err != nil {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}
 	}
@@ -29,7 +30,7 @@ func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest
 		}
 		resp.Topics = append(resp.Topics, kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic, Partitions: outcomes})
 	}
-	errs, err := s.config.Groups.DeleteCommits(deletion).Wait(ctx)
+	errs, err := ifAllowed(callerOf(ctx), auth.Delete, req.Group, s.config.Groups.DeleteCommits, deletion).Wait(ctx)
 	if err != nil {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}
 	}

@@ -3,12 +3,14 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 )
@@ -37,18 +39,19 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 // deleted and made again. It asks the coordinator meanwhile, and again only if a name has moved.
 func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID bool) []kmsg.OffsetFetchResponseGroup {
 	groups = withoutRepeats(groups, func(g askedGroup) string { return g.Group })
+	caller := callerOf(ctx)
 	requests := make([]group.FetchRequest, len(groups))
 	pending := make([]group.Pending[[]group.Commit], len(groups))
 	for i, asked := range groups {
 		requests[i] = s.commitsRequest(asked, byID)
-		pending[i] = s.config.Groups.Fetch(requests[i])
+		pending[i] = ifAllowed(caller, auth.Describe, asked.Group, s.config.Groups.Fetch, requests[i])
 	}
 	refreshErr := s.backend.RefreshTopics(ctx)
 
 	outcomes := make([]kmsg.OffsetFetchResponseGroup, len(groups))
 	for i, asked := range groups {
 		if again := s.commitsRequest(asked, byID); !slices.Equal(again.Partitions, requests[i].Partitions) {
-			pending[i] = s.config.Groups.Fetch(again)
+			pending[i] = ifAllowed(caller, auth.Describe, asked.Group, s.config.Groups.Fetch, again)
 		}
 		commits, err := pending[i].Wait(ctx)
 		if err == nil {
@@ -56,9 +59,9 @@ func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID boo
 		}
 		outcomes[i] = kmsg.OffsetFetchResponseGroup{Group: asked.Group, ErrorCode: groupCode(err)}
 		if err == nil && asked.Topics == nil {
-			outcomes[i].Topics = s.allCommits(commits)
+			outcomes[i].Topics = s.allCommits(caller, commits)
 		} else if err == nil {
-			outcomes[i].Topics = s.askedCommits(asked, byID, commits)
+			outcomes[i].Topics = s.askedCommits(caller, asked, byID, commits)
 		}
 	}
 	return outcomes
@@ -78,11 +81,11 @@ func (s *Server) commitsRequest(asked askedGroup, byID bool) group.FetchRequest 
 	return fetch
 }
 
-// allCommits leaves out those in deleted topics.
-func (s *Server) allCommits(commits []group.Commit) (topics []fetchedTopic) {
+// allCommits leaves out those in topics that are deleted, or hidden from the client.
+func (s *Server) allCommits(caller *auth.Session, commits []group.Commit) (topics []fetchedTopic) {
 	for _, commit := range commits {
 		topic := s.config.Groups.Topics().TopicByID(commit.Partition.Topic)
-		if topic == nil {
+		if topic == nil || !caller.Allows(auth.Describe, auth.Topic(topic.Name)) {
 			continue
 		}
 		if len(topics) == 0 || topics[len(topics)-1].TopicID != topic.UUID {
@@ -95,18 +98,22 @@ func (s *Server) allCommits(commits []group.Commit) (topics []fetchedTopic) {
 }
 
 // askedCommits gives an unknown name no commits and no error, as Kafka does.
-func (s *Server) askedCommits(asked askedGroup, byID bool, commits []group.Commit) (topics []fetchedTopic) {
+func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool, commits []group.Commit) (topics []fetchedTopic) {
 	found := make(map[format.Partition]group.Commit, len(commits))
 	for _, commit := range commits {
 		found[commit.Partition] = commit
 	}
 	told := map[format.Partition]bool{} // see withoutRepeats
 	for _, t := range asked.Topics {
-		topic := s.cachedTopic(topicRef{t.Topic, t.TopicID, byID})
+		ref := topicRef{t.Topic, t.TopicID, byID}
+		topic := s.cachedTopic(ref)
+		denied := denies(caller, auth.Describe, ref, topic)
 		outcome := fetchedTopic{Topic: t.Topic, TopicID: t.TopicID}
 		for _, index := range t.Partitions {
 			fetched := fetchedCommit(index, noCommit)
-			if topic != nil {
+			if denied {
+				fetched.ErrorCode = codeTopicDenied
+			} else if topic != nil {
 				p := format.Partition{Topic: topic.ID, Index: index}
 				if told[p] {
 					continue
@@ -153,7 +160,7 @@ func singleGroupResponse(req *kmsg.OffsetFetchRequest, fetched kmsg.OffsetFetchR
 	for _, topic := range fetched.Topics {
 		outcome := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
 		for _, p := range topic.Partitions {
-			p.ErrorCode = fetched.ErrorCode
+			p.ErrorCode = cmp.Or(fetched.ErrorCode, p.ErrorCode)
 			outcome.Partitions = append(outcome.Partitions, kmsg.OffsetFetchResponseTopicPartition(p))
 		}
 		resp.Topics = append(resp.Topics, outcome)

@@ -8,12 +8,13 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/lane"
 )
 
 func (s *Server) offsetForLeaderEpoch(ctx context.Context, req *kmsg.OffsetForLeaderEpochRequest) kmsg.Response {
 	resp := &kmsg.OffsetForLeaderEpochResponse{Topics: make([]kmsg.OffsetForLeaderEpochResponseTopic, len(req.Topics))}
-	questions := lookups{finder: s.newTopicFinder(ctx)}
+	questions := lookups{finder: s.newTopicFinder(ctx, auth.Describe)}
 	for i, topic := range req.Topics {
 		partitions := make([]kmsg.OffsetForLeaderEpochResponseTopicPartition, len(topic.Partitions))
 		resp.Topics[i] = kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic, Partitions: partitions}

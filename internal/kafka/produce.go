@@ -13,6 +13,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
@@ -89,7 +90,8 @@ func (s *Server) produceAtOnce(c *call) (started bool) {
 		p.recycle()
 		return false
 	}
-	p.submit(c, &topicFinder{server: s, refreshed: true})
+	finder := c.conn.cachedTopicFinder(auth.Write)
+	p.submit(c, &finder)
 	return true
 }
 
@@ -99,11 +101,11 @@ func (s *Server) startProduce(c *call, body []byte) error {
 		p.recycle()
 		return err
 	}
-	finder := topicFinder{server: s, refreshed: true}
+	finder := c.conn.cachedTopicFinder(auth.Write)
 	if p.mayWait(s) {
-		ctx, cancel := s.storeContext()
+		ctx, cancel := c.conn.storeContext()
 		defer cancel()
-		finder = topicFinder{server: s, ctx: ctx}
+		finder.ctx, finder.refreshed = ctx, false
 	}
 	p.submit(c, &finder)
 	return nil
@@ -235,7 +237,7 @@ func (p *produce) countDown() {
 // redirect waits out a hand-over, so that the client's retry goes to the right node at once.
 func (p *produce) redirect() {
 	s := p.conn.server
-	ctx, cancel := s.storeContext()
+	ctx, cancel := p.conn.storeContext()
 	defer cancel()
 	s.backend.AwaitOwners(ctx)
 

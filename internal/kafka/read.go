@@ -61,6 +61,8 @@ func (c *conn) serve() {
 	var err error
 	for err == nil {
 		switch {
+		case len(c.inbox.unread) > 0 && c.login.bare:
+			err = c.stepBareLogin()
 		case len(c.inbox.unread) > 0:
 			err = c.startNext()
 		case c.park():
@@ -116,6 +118,9 @@ func (c *conn) readPreamble() (p preamble, err error) {
 	}
 	if p.cost = p.api.handler.cost(p.frameBytes); int64(p.cost) > c.server.config.MemoryBytes {
 		return p, badRequest{fmt.Errorf("a %s request of %d bytes is too large for this node's memory", p.api.key.Name(), p.frameBytes)}
+	}
+	if c.caller.Load() == nil {
+		return p, c.screenStranger(p)
 	}
 	return p, nil
 }

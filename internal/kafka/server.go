@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/group"
 )
 
@@ -39,7 +40,9 @@ type Config struct {
 	IdleTimeout time.Duration
 	// Groups serves consumer groups. Close its shards before Shutdown, which otherwise waits for
 	// their rebalances. The default coordinates none.
-	Groups  *group.Coordinator
+	Groups *group.Coordinator
+	// Guard authenticates clients. Without one, anyone may do anything.
+	Guard   *auth.Guard
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -167,7 +170,7 @@ func (s *Server) admit(accepted net.Conn, sockets socketMaker) {
 		accepted.Close()
 		return
 	}
-	c := newConn(s, accepted.RemoteAddr())
+	c := newConn(s, accepted)
 	var err error
 	if c.socket, err = sockets(accepted); err != nil {
 		s.warn("cannot accept a client", "err", err)
@@ -247,11 +250,6 @@ func (s *Server) allConns() []*conn {
 
 // paused is how many connections wait for memory.
 func (s *Server) paused() int { return s.memory.waiting() + s.onTrust.waiting() + s.onTrial.waiting() }
-
-// storeContext bounds a wait for the store.
-func (s *Server) storeContext() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(s.ctx, storeTimeout)
-}
 
 // An instant is the time since the server started. It is never 0, which stands for none.
 type instant = time.Duration

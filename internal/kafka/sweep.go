@@ -32,6 +32,7 @@ func (s *Server) sweepUntilShutdown() {
 			swept = now
 			for _, c := range s.allConns() {
 				c.sweep(now, pressed, shortOfMemory)
+				c.sweepSession(now)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/group"
 )
 
@@ -19,7 +20,8 @@ func (s *Server) syncGroup(c *call, req *kmsg.SyncGroupRequest) {
 	for _, assigned := range req.GroupAssignment {
 		sync.Assignments[assigned.MemberID] = bytes.Clone(assigned.MemberAssignment) // as in joinGroup
 	}
-	replyAfterRebalance(s, c, s.config.Groups.Sync(sync), func(synced group.Synced, err error) kmsg.Response {
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, s.config.Groups.Sync, sync)
+	replyAfterRebalance(s, c, pending, func(synced group.Synced, err error) kmsg.Response {
 		return &kmsg.SyncGroupResponse{
 			ErrorCode: groupCode(err), MemberAssignment: synced.Assignment,
 			ProtocolType: nullIfEmpty(synced.ProtocolType), Protocol: nullIfEmpty(synced.Protocol),

@@ -5,6 +5,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 )
@@ -29,10 +30,13 @@ func hasPartition(topic *catalog.Topic, index int32) bool {
 }
 
 // A topicFinder finds one request's topics. It says that one does not exist only after it has
-// read the catalog, which it does at most once.
+// read the catalog, which it does at most once. A client that may not do what it
+// needs to a name is told so, whether or not there is such a topic.
 type topicFinder struct {
 	server     *Server
 	ctx        context.Context
+	caller     *auth.Session
+	needs      auth.Operation
 	refreshed  bool
 	refreshErr error
 	// The last that was found, since a topic's partitions come in a row.
@@ -40,8 +44,21 @@ type topicFinder struct {
 	last    *catalog.Topic
 }
 
-func (s *Server) newTopicFinder(ctx context.Context) *topicFinder {
-	return &topicFinder{server: s, ctx: ctx}
+func (s *Server) newTopicFinder(ctx context.Context, needs auth.Operation) *topicFinder {
+	return &topicFinder{server: s, ctx: ctx, caller: callerOf(ctx), needs: needs}
+}
+
+// cachedTopicFinder never waits.
+func (c *conn) cachedTopicFinder(needs auth.Operation) topicFinder {
+	return topicFinder{server: c.server, caller: c.caller.Load(), needs: needs, refreshed: true}
+}
+
+// denies cannot speak for an id that no topic has.
+func denies(caller *auth.Session, op auth.Operation, ref topicRef, topic *catalog.Topic) bool {
+	if topic != nil {
+		return !caller.Allows(op, auth.Topic(topic.Name))
+	}
+	return !ref.byID && !caller.Allows(op, auth.Topic(ref.name))
 }
 
 func (f *topicFinder) refresh() error {
@@ -68,11 +85,13 @@ func (f *topicFinder) topicWith(ref topicRef, index int32) (*catalog.Topic, int1
 		return f.last, 0
 	}
 	topic := f.server.cachedTopic(ref)
-	if !hasPartition(topic, index) && !f.refreshed {
+	if !hasPartition(topic, index) && !f.refreshed && !denies(f.caller, f.needs, ref, topic) {
 		f.refresh()
 		topic = f.server.cachedTopic(ref)
 	}
 	switch {
+	case denies(f.caller, f.needs, ref, topic):
+		return nil, codeTopicDenied
 	case hasPartition(topic, index):
 		f.lastRef, f.last = ref, topic
 		return topic, 0

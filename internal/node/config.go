@@ -32,6 +32,7 @@ type Config struct {
 	MemoryBytes int64
 	Limits      lane.Limits
 	Twins       store.TwinPolicy
+	Security    Security
 	Logger      *slog.Logger
 }
 

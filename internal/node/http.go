@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -10,11 +11,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"driftlog/internal/auth"
 )
 
 // unreadySilence is how long the store may be silent before /readyz fails. It is longer than
 // what peers are told, because a load balancer is slow to change its mind again.
 const unreadySilence = 2 * time.Second
+
+// maxHeaderBytes is ample for a browser, and little for a stranger to make us hold.
+const maxHeaderBytes = 16 << 10
 
 // serveHTTP starts before the store is reached, so that /readyz can say that it is not.
 func (n *Node) serveHTTP() (stop func()) {
@@ -24,13 +30,14 @@ func (n *Node) serveHTTP() (stop func()) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("GET /readyz", n.readyz)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", n.guard.Require(auth.Describe, auth.Cluster, promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{})))
 	if n.config.Profiling {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+			mux.Handle("/debug/pprof/"+path, n.guard.Require(auth.Alter, auth.Cluster, handler))
+		}
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes}
+	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug) // strangers' failed handshakes
 	go server.Serve(n.listeners.http)
 	return func() { server.Close() }
 }

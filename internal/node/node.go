@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
@@ -47,6 +48,8 @@ type Node struct {
 	listeners listeners
 	self      format.Member
 	clusterID string
+	secret    [32]byte
+	guard     *auth.Guard // nil if authentication is off
 
 	store       *store.Driver
 	catalog     *catalog.Catalog
@@ -90,6 +93,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.self.ID = format.NodeID(max(1, rand.Uint64()))
 	n.store = store.NewDriver(bucket, store.DriverOptions{Twins: config.Twins, Metrics: n.registry})
+	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
+	if err := n.secure(ctx); err != nil {
+		return err
+	}
 	defer n.serveHTTP()()
 
 	if err = n.prove(ctx, bucket); err == nil {
@@ -121,7 +128,6 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 
 // assemble reads what a node must know before it answers anyone, and makes its parts.
 func (n *Node) assemble(ctx context.Context) error {
-	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
 	n.producerIDs = catalog.NewProducerIDs(n.store)
 	n.lanes = n.laneConfig(ctx)
 	n.groups = group.NewCoordinator(group.Config{Topics: n, StoreTime: n.store.Time, Logger: n.logger})
@@ -147,7 +153,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.clusterID = base64.RawURLEncoding.EncodeToString(record.ID[:])
+	n.clusterID, n.secret = base64.RawURLEncoding.EncodeToString(record.ID[:]), record.PeerSecret
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: record.PeerSecret, Listener: n.listeners.peer,
 		Store: n.store, Logger: n.logger, Local: n.local, Offered: n.offered,
@@ -177,7 +183,7 @@ func (n *Node) serve(stop context.Context) error {
 	n.await(stop, func(v *cluster.View) bool { return v.Self.Condition != format.Starting })
 
 	server := kafka.NewServer(n, kafka.Config{
-		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Logger: n.logger, Metrics: n.registry,
+		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Guard: n.guard, Logger: n.logger, Metrics: n.registry,
 	})
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(n.listeners.kafka) }()

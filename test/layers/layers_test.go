@@ -33,6 +33,7 @@ var layers = []string{
 	"cluster",
 	"group",
 	"catalog",
+	"auth",
 	"lane",
 	"archive",
 	"store",

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/catalog"
+	"driftlog/internal/store"
+)
+
+const bucketHelp = `
+
+With --store, it works on the bucket itself and needs no node and no login: that is how to make
+the first user, or to get back in. Nodes then see a change within five seconds.`
+
+// accessFlags are those of the commands for users and ACLs.
+type accessFlags struct {
+	*clientFlags
+	storeURL     string
+	storeOptions store.OpenOptions
+}
+
+func addAccessFlags(cmd *cobra.Command) *accessFlags {
+	f := &accessFlags{clientFlags: addClientFlags(cmd)}
+	cmd.PersistentFlags().StringVar(&f.storeURL, "store", "", "work on this bucket, and not through a node")
+	cmd.PersistentFlags().StringVar(&f.storeOptions.S3Endpoint, "s3-endpoint", "", "the store's endpoint, if it is not Amazon's")
+	return f
+}
+
+func (f *accessFlags) printer(cmd *cobra.Command) adminCall {
+	return adminCall{out: cmd.OutOrStdout(), json: f.json}
+}
+
+// administer sends a request about users or ACLs to a node, or answers it as a node would.
+func administer[Response kmsg.Response](ctx context.Context, f *accessFlags, req kmsg.Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, clientPatience)
+	defer cancel()
+	send := f.sendToNode
+	if f.storeURL != "" {
+		send = f.applyToStore
+	}
+	resp, err := send(ctx, req)
+	typed, _ := resp.(Response)
+	return typed, err
+}
+
+func (f *accessFlags) sendToNode(ctx context.Context, req kmsg.Request) (kmsg.Response, error) {
+	client, err := f.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return client.Request(ctx, req)
+}
+
+func (f *accessFlags) applyToStore(ctx context.Context, req kmsg.Request) (kmsg.Response, error) {
+	bucket, err := store.Open(ctx, f.storeURL, f.storeOptions)
+	if err == nil {
+		err = store.Prove(ctx, bucket)
+	}
+	if err != nil {
+		return nil, err
+	}
+	noNodes := func() catalog.Layout { return catalog.Layout{} }
+	return auth.Administer(ctx, catalog.New(store.NewDriver(bucket, store.DriverOptions{}), noNodes, func() {}), req), nil
+}
+
+// errorOf prefers the cluster's own words.
+func errorOf(code int16, message *string) error {
+	if code == 0 || message == nil {
+		return kerr.ErrorForCode(code)
+	}
+	return fmt.Errorf("%s (%s)", *message, kerr.TypedErrorForCode(code).Message)
+}

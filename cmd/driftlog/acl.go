@@ -1,0 +1,209 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+)
+
+func init() { commands = append(commands, aclCommand) }
+
+func aclCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "acl",
+		Short: "Allow, deny, list and remove access",
+		Long:  "Manage Kafka ACLs. With authentication on, what no ACL allows is denied, and a denial wins." + bucketHelp,
+		Example: `  driftlog acl allow checkout --topic payments --operation write
+  driftlog acl allow ledger --topic payments --group ledger --operation read
+  driftlog acl deny '*' --topic audit. --prefixed --operation delete
+  driftlog acl remove ledger --topic payments`,
+	}
+	f := addAccessFlags(cmd)
+	return withSubcommands(cmd, aclAddCommand(f, "allow", "Allow a user to do something", kmsg.ACLPermissionTypeAllow),
+		aclAddCommand(f, "deny", "Deny a user something, whatever other ACLs allow", kmsg.ACLPermissionTypeDeny),
+		aclListCommand(f), aclRemoveCommand(f))
+}
+
+// aclFlags name ACLs. To list and remove, whatever is left out matches anything.
+type aclFlags struct {
+	topics, groups, operations []string
+	cluster, prefixed          bool
+	host                       string
+}
+
+func addACLFlags(cmd *cobra.Command) *aclFlags {
+	f, flags := &aclFlags{}, cmd.Flags()
+	flags.StringSliceVar(&f.topics, "topic", nil, "topics' names, or * for all")
+	flags.StringArrayVar(&f.groups, "group", nil, "a group's name, or * for all (repeatable)")
+	flags.BoolVar(&f.cluster, "cluster", false, "the cluster itself: users, ACLs, metrics")
+	flags.BoolVar(&f.prefixed, "prefixed", false, "the names of topics and groups are prefixes")
+	flags.StringSliceVar(&f.operations, "operation", nil, "read, write, create, delete, alter, describe, describe-configs, alter-configs or all")
+	flags.StringVar(&f.host, "host", "", "the client's IP address (default: any)")
+	return f
+}
+
+type aclFilter = kmsg.DeleteACLsRequestFilter
+
+func (f *aclFlags) resources() (resources []aclFilter) {
+	add := func(r auth.Resource, prefixed bool) {
+		pattern := kmsg.ACLResourcePatternTypeLiteral
+		if prefixed {
+			pattern = kmsg.ACLResourcePatternTypePrefixed
+		}
+		resources = append(resources, aclFilter{ResourceType: r.Type, ResourceName: &r.Name, ResourcePatternType: pattern})
+	}
+	for _, name := range f.topics {
+		add(auth.Topic(name), f.prefixed)
+	}
+	for _, name := range f.groups {
+		add(auth.Group(name), f.prefixed)
+	}
+	if f.cluster {
+		add(auth.Cluster, false)
+	}
+	return resources
+}
+
+// filters has one for each resource and operation, for the user in args if there is one.
+func (f *aclFlags) filters(args []string) (filters []aclFilter, err error) {
+	resources, operations := f.resources(), f.operations
+	if resources == nil {
+		resources = []aclFilter{{ResourceType: kmsg.ACLResourceTypeAny, ResourcePatternType: kmsg.ACLResourcePatternTypeAny}}
+	}
+	if operations == nil {
+		operations = []string{"any"}
+	}
+	for _, filter := range resources {
+		if filter.PermissionType = kmsg.ACLPermissionTypeAny; len(args) > 0 {
+			filter.Principal = new(auth.Principal(args[0]))
+		}
+		if f.host != "" {
+			filter.Host = &f.host
+		}
+		for _, name := range operations {
+			if filter.Operation, err = kmsg.ParseACLOperation(name); err != nil {
+				return nil, fmt.Errorf("--operation: %q is not one; see --help", name)
+			}
+			filters = append(filters, filter)
+		}
+	}
+	return filters, nil
+}
+
+func aclAddCommand(f *accessFlags, name, short string, permission kmsg.ACLPermissionType) *cobra.Command {
+	cmd := &cobra.Command{Use: name + " USER", Short: short, Args: needArgs(cobra.ExactArgs(1))}
+	named := addACLFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		filters, err := named.filters(args)
+		if err != nil || named.resources() == nil || named.operations == nil {
+			return cmp.Or(err, errors.New("give --operation, and --topic, --group or --cluster"))
+		}
+		req, rows := kmsg.NewPtrCreateACLsRequest(), []aclRow{}
+		for _, filter := range filters {
+			c := kmsg.CreateACLsRequestCreation{
+				ResourceType: filter.ResourceType, ResourceName: *filter.ResourceName, ResourcePatternType: filter.ResourcePatternType,
+				Principal: *filter.Principal, Host: cmp.Or(named.host, auth.Wildcard), Operation: filter.Operation, PermissionType: permission,
+			}
+			req.Creations = append(req.Creations, c)
+			rows = append(rows, aclRow{c.Principal, c.Host, permission, c.Operation, c.ResourceType, c.ResourcePatternType, c.ResourceName})
+		}
+		resp, err := administer[*kmsg.CreateACLsResponse](cmd.Context(), f, req)
+		for i := 0; err == nil && i < len(resp.Results); i++ {
+			err = errorOf(resp.Results[i].ErrorCode, resp.Results[i].ErrorMessage)
+		}
+		if err != nil {
+			return err
+		}
+		return printACLs(f.printer(cmd), rows)
+	}
+	return cmd
+}
+
+func aclListCommand(f *accessFlags) *cobra.Command {
+	cmd := &cobra.Command{Use: "list [USER]", Aliases: []string{"ls"}, Short: "List ACLs", Args: needArgs(cobra.MaximumNArgs(1))}
+	named := addACLFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		filters, err := named.filters(args)
+		if err != nil {
+			return err
+		}
+		rows := []aclRow{}
+		for _, filter := range filters {
+			resp, err := administer[*kmsg.DescribeACLsResponse](cmd.Context(), f, &kmsg.DescribeACLsRequest{
+				ResourceType: filter.ResourceType, ResourceName: filter.ResourceName, ResourcePatternType: filter.ResourcePatternType,
+				Principal: filter.Principal, Host: filter.Host, Operation: filter.Operation, PermissionType: filter.PermissionType,
+			})
+			if err == nil {
+				err = errorOf(resp.ErrorCode, resp.ErrorMessage)
+			}
+			if err != nil {
+				return err
+			}
+			for _, r := range resp.Resources {
+				for _, a := range r.ACLs {
+					rows = append(rows, aclRow{a.Principal, a.Host, a.PermissionType, a.Operation, r.ResourceType, r.ResourcePatternType, r.ResourceName})
+				}
+			}
+		}
+		return printACLs(f.printer(cmd), rows)
+	}
+	return cmd
+}
+
+func aclRemoveCommand(f *accessFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove USER",
+		Short: `Remove the ACLs that "list" shows with the same arguments, denials too`,
+		Args:  needArgs(cobra.ExactArgs(1)),
+	}
+	named := addACLFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		filters, err := named.filters(args)
+		if err != nil {
+			return err
+		}
+		resp, err := administer[*kmsg.DeleteACLsResponse](cmd.Context(), f, &kmsg.DeleteACLsRequest{Filters: filters})
+		if err != nil {
+			return err
+		}
+		var rows []aclRow
+		for _, result := range resp.Results {
+			if err := errorOf(result.ErrorCode, result.ErrorMessage); err != nil {
+				return err
+			}
+			for _, a := range result.MatchingACLs {
+				rows = append(rows, aclRow{a.Principal, a.Host, a.PermissionType, a.Operation, a.ResourceType, a.ResourcePatternType, a.ResourceName})
+			}
+		}
+		if rows == nil {
+			return errors.New(`no ACL matches; see "driftlog acl list"`)
+		}
+		return printACLs(f.printer(cmd), rows)
+	}
+	return cmd
+}
+
+type aclRow struct {
+	Principal  string                      `json:"principal"`
+	Host       string                      `json:"host"`
+	Permission kmsg.ACLPermissionType      `json:"permission"`
+	Operation  kmsg.ACLOperation           `json:"operation"`
+	Resource   kmsg.ACLResourceType        `json:"resource"`
+	Pattern    kmsg.ACLResourcePatternType `json:"pattern"`
+	Name       string                      `json:"name"`
+}
+
+func printACLs(a adminCall, rows []aclRow) error {
+	return a.print(rows, func(w io.Writer) {
+		fmt.Fprintln(w, "PRINCIPAL\tHOST\tPERMISSION\tOPERATION\tRESOURCE\tPATTERN\tNAME")
+		for _, r := range rows {
+			fmt.Fprintf(w, "%s\t%s\t%v\t%v\t%v\t%v\t%s\n", r.Principal, r.Host, r.Permission, r.Operation, r.Resource, r.Pattern, r.Name)
+		}
+	})
+}

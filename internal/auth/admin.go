@@ -1,0 +1,86 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/format"
+)
+
+// These bound what every node keeps in memory.
+const maxCredentials, maxACLs = 200_000, 200_000
+
+// A Keeper holds the policy.
+type Keeper interface {
+	// ChangePolicy commits what plan makes of the newest policy, and calls it again if it loses a
+	// race. If the context ends first, plan may still be called and the change still be made.
+	ChangePolicy(ctx context.Context, plan func(*Policy) format.AccessChange) error
+}
+
+// A Refusal is an error that knows its code in Kafka's protocol.
+type Refusal struct {
+	Code   *kerr.Error
+	Reason string
+}
+
+func (r Refusal) Error() string { return r.Reason }
+
+// outcome takes any other error to mean that the store did not answer.
+func outcome(err error) (code int16, message *string) {
+	if err == nil {
+		return 0, nil
+	}
+	if refusal, ok := errors.AsType[Refusal](err); ok {
+		return refusal.Code.Code, &refusal.Reason
+	}
+	return kerr.RequestTimedOut.Code, new(err.Error())
+}
+
+// Administer answers one of Kafka's requests about users or ACLs, from a client that may make it.
+// A node does this for its clients, and the command line for someone who holds the bucket.
+func Administer(ctx context.Context, keeper Keeper, req kmsg.Request) kmsg.Response {
+	var last atomic.Value
+	err := keeper.ChangePolicy(ctx, func(p *Policy) format.AccessChange {
+		d := draft{policy: p}
+		last.Store(d.answer(req))
+		return d.change
+	})
+	if err != nil {
+		return Refuse(req, err)
+	}
+	return last.Load().(kmsg.Response)
+}
+
+// Refuse answers every part of such a request with one error.
+func Refuse(req kmsg.Request, err error) kmsg.Response {
+	d := draft{policy: EmptyPolicy, refusal: err}
+	return d.answer(req)
+}
+
+// A draft is the change that one request makes to one policy.
+type draft struct {
+	policy  *Policy
+	refusal error
+	change  format.AccessChange
+}
+
+func (d *draft) answer(req kmsg.Request) kmsg.Response {
+	switch req := req.(type) {
+	case *kmsg.CreateACLsRequest:
+		return d.createACLs(req)
+	case *kmsg.DescribeACLsRequest:
+		return d.describeACLs(req)
+	case *kmsg.DeleteACLsRequest:
+		return d.deleteACLs(req)
+	case *kmsg.AlterUserSCRAMCredentialsRequest:
+		return d.alterUsers(req)
+	case *kmsg.DescribeUserSCRAMCredentialsRequest:
+		return d.describeUsers(req)
+	}
+	panic(fmt.Sprintf("auth: %T is not about users or ACLs", req))
+}

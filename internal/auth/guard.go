@@ -1,0 +1,155 @@
+package auth
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/xdg-go/scram"
+	"golang.org/x/sync/semaphore"
+
+	"driftlog/internal/format"
+)
+
+const (
+	// coresPerHasher leaves most of a node to its clients while strangers guess passwords.
+	coresPerHasher = 4
+	// failureDelay is how long any wrong password takes, whatever was done to check it.
+	failureDelay = 100 * time.Millisecond
+	// maxKnownPasswords bounds those that can be checked again without hashing.
+	maxKnownPasswords = 1 << 16
+)
+
+// ErrLoginFailed is all that a client learns, whether its name, password or message was wrong.
+var ErrLoginFailed = errors.New("authentication failed: wrong user name or password")
+
+// Config is how a Guard authenticates.
+type Config struct {
+	// Policy returns the newest that the node has. It is called for every request.
+	Policy func() *Policy
+	// Mechanisms are the SASL mechanisms on offer. With none, only certificates count.
+	Mechanisms []string
+	// SuperUsers may do anything, whatever the ACLs say.
+	SuperUsers []string
+	// Secret is the same on every node, so that all of them make up the same salt for an unknown user.
+	Secret func() []byte
+}
+
+// A Guard admits clients. A nil one means that authentication is off.
+type Guard struct {
+	config     Config
+	superUsers map[string]bool
+	hashers    *semaphore.Weighted
+
+	knownKey string
+	mu       sync.Mutex
+	// known has a keyed digest of each right password that has been seen, with its credential.
+	known map[string]bool
+}
+
+func NewGuard(config Config) *Guard {
+	g := &Guard{
+		config: config, superUsers: map[string]bool{}, knownKey: rand.Text(), known: map[string]bool{},
+		hashers: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/coresPerHasher))),
+	}
+	for _, name := range config.SuperUsers {
+		g.superUsers[Principal(name)] = true
+	}
+	return g
+}
+
+// Mechanisms are the SASL mechanisms on offer.
+func (g *Guard) Mechanisms() []string {
+	if g == nil {
+		return nil
+	}
+	return g.config.Mechanisms
+}
+
+// ByCertificate returns nil unless the handshake verified a client's certificate. As in Kafka,
+// the principal is the certificate's whole subject.
+func (g *Guard) ByCertificate(state *tls.ConnectionState, host string) *Session {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return nil
+	}
+	certificate := state.VerifiedChains[0][0]
+	subject := certificate.Subject.String()
+	if subject == "" {
+		return nil
+	}
+	s := g.newSession(subject, host)
+	s.expires = certificate.NotAfter
+	return s
+}
+
+// ByPassword checks a password against the user's SCRAM credentials. It returns ErrLoginFailed,
+// or the context's error if there was no turn to hash in time.
+func (g *Guard) ByPassword(ctx context.Context, user, password, host string) (*Session, error) {
+	delay := time.NewTimer(failureDelay)
+	defer delay.Stop()
+	policy := g.config.Policy()
+	credentials := policy.credentialsOf(user)
+	for _, credential := range credentials {
+		if g.knows(credential, password) {
+			return g.sessionFor(credential, host), nil
+		}
+	}
+	if err := g.hashers.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	session := g.hashAndCompare(policy, credentials, password, host)
+	g.hashers.Release(1)
+	if session == nil {
+		<-delay.C
+		return nil, ErrLoginFailed
+	}
+	return session, nil
+}
+
+func (g *Guard) hashAndCompare(policy *Policy, credentials []format.Credential, password, host string) *Session {
+	for _, credential := range credentials {
+		// Clients that share a password queue together, and only the first needs to hash it.
+		if g.knows(credential, password) || fits(credential, password) {
+			g.learn(credential, password)
+			return g.sessionFor(credential, host)
+		}
+	}
+	if first, found := policy.credentials.Min(); found && credentials == nil {
+		for _, credential := range policy.credentialsOf(first.User) {
+			fits(credential, "") // an unknown user costs what a known one does
+		}
+	}
+	return nil
+}
+
+func fits(c format.Credential, password string) bool {
+	salted, err := saltPassword(c.Mechanism, password, c.Salt, c.Iterations)
+	storedKey, _ := keysOf(c.Mechanism, salted)
+	return err == nil && hmac.Equal(storedKey, c.StoredKey)
+}
+
+func (g *Guard) digest(c format.Credential, password string) string {
+	return string(sign(scram.SHA256, sign(scram.SHA256, c.StoredKey, g.knownKey), password))
+}
+
+func (g *Guard) knows(c format.Credential, password string) bool {
+	digest := g.digest(c, password)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.known[digest]
+}
+
+func (g *Guard) learn(c format.Credential, password string) {
+	digest := g.digest(c, password)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.known) == maxKnownPasswords {
+		clear(g.known)
+	}
+	g.known[digest] = true
+}

@@ -1,0 +1,90 @@
+// Package auth says who a client is and what it may do, by Kafka's rules.
+//
+// A [Policy] is the users and ACLs: a pure fold over records in the catalog. A [Guard] turns a
+// password or a certificate into a [Session], whose answers always follow the newest policy that
+// its node has. What no ACL allows is denied. No error from this package quotes what a client
+// sent to log in, or shows whether a user exists.
+package auth
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/tidwall/btree"
+
+	"driftlog/internal/format"
+)
+
+// A Policy never changes. Its trees share nodes with those of the policy before it, so that
+// a change costs the same however many users there are.
+type Policy struct {
+	credentials *btree.BTreeG[format.Credential]
+	acls        *btree.BTreeG[format.ACL]
+}
+
+// EmptyPolicy has no users and allows nothing.
+var EmptyPolicy = &Policy{
+	credentials: btree.NewBTreeG(func(a, b format.Credential) bool {
+		return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Mechanism, b.Mechanism)) < 0
+	}),
+	acls: btree.NewBTreeG(func(a, b format.ACL) bool {
+		return cmp.Or(cmp.Compare(a.Principal, b.Principal), cmp.Compare(a.Resource, b.Resource),
+			cmp.Compare(a.Pattern, b.Pattern), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Host, b.Host),
+			cmp.Compare(a.Operation, b.Operation), cmp.Compare(a.Permission, b.Permission)) < 0
+	}),
+}
+
+// With returns the policy after a change. It refuses one that [Administer] would not have made.
+func (p *Policy) With(change format.AccessChange) (*Policy, error) {
+	next := &Policy{p.credentials.Copy(), p.acls.Copy()}
+	for _, credential := range change.Forgotten {
+		next.credentials.Delete(credential)
+	}
+	for _, credential := range change.Stored {
+		if err := checkCredential(credential); err != nil {
+			return nil, err
+		}
+		next.credentials.Set(credential)
+	}
+	for _, acl := range change.Revoked {
+		next.acls.Delete(acl)
+	}
+	for _, acl := range change.Granted {
+		if err := checkACL(acl); err != nil {
+			return nil, err
+		}
+		next.acls.Set(acl)
+	}
+	return next, nil
+}
+
+func (p *Policy) credential(user string, mechanism int8) (format.Credential, bool) {
+	return p.credentials.Get(format.Credential{User: user, Mechanism: mechanism})
+}
+
+func (p *Policy) credentialsOf(user string) (found []format.Credential) {
+	for _, mechanism := range []int8{SHA256, SHA512} {
+		if credential, ok := p.credential(user, mechanism); ok {
+			found = append(found, credential)
+		}
+	}
+	return found
+}
+
+// aclsOf yields those that bear on a client and a type of resource, and looks at no other principal's.
+func (p *Policy) aclsOf(principal, host string, resource ResourceType) iter.Seq[format.ACL] {
+	return func(yield func(format.ACL) bool) {
+		wanted := true
+		for _, principal := range []string{principal, everyUser} {
+			p.acls.Ascend(format.ACL{Principal: principal, Resource: resource}, func(acl format.ACL) bool {
+				if !wanted || acl.Principal != principal || acl.Resource != resource {
+					return false
+				}
+				if acl.Host == host || acl.Host == Wildcard {
+					wanted = yield(acl)
+				}
+				return wanted
+			})
+		}
+	}
+}

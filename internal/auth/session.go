@@ -1,0 +1,117 @@
+package auth
+
+import (
+	"bytes"
+	"strings"
+	"sync"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// A session remembers this many verdicts, on names as long as a topic's.
+const maxVerdicts, maxVerdictNameBytes = 64, 249
+
+// A Session is a client that has proved who it is. A nil one has not, and may do nothing.
+type Session struct {
+	guard           *Guard
+	principal, host string
+	super           bool
+	// The proof was a credential, or else a certificate that expires.
+	credential *format.Credential
+	expires    time.Time
+
+	mu sync.Mutex
+	// The rest is what follows from policy, and is forgotten when the node has a newer one.
+	policy   *Policy
+	revoked  bool // for good
+	verdicts map[Resource]Operations
+}
+
+// Unrestricted is every client's session while authentication is off.
+var Unrestricted = &Session{principal: userPrefix + "ANONYMOUS"}
+
+func (g *Guard) newSession(name, host string) *Session {
+	principal := userPrefix + name
+	return &Session{guard: g, principal: principal, host: host, super: g.superUsers[principal]}
+}
+
+func (g *Guard) sessionFor(credential format.Credential, host string) *Session {
+	s := g.newSession(credential.User, host)
+	s.credential = &credential
+	return s
+}
+
+func (s *Session) Principal() string { return s.principal }
+
+// Allows reports whether the newest policy lets the client do this.
+func (s *Session) Allows(op Operation, r Resource) bool {
+	return s == Unrestricted || s.operations(r).Has(op)
+}
+
+// Operations is all that the client may do to a resource.
+func (s *Session) Operations(r Resource) Operations { return s.operations(r) & meaningful[r.Type] }
+
+// AllowsSome reports whether the client may do this to any resource of a type.
+func (s *Session) AllowsSome(op Operation, resource ResourceType) bool {
+	if s == nil || s == Unrestricted {
+		return s != nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.catchUp() && (s.super || s.policy.allowsSome(s.principal, s.host, op, resource))
+}
+
+// Ended reports whether the client's password has been deleted or replaced, or its certificate has expired.
+func (s *Session) Ended(now time.Time) bool {
+	if s == Unrestricted {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.catchUp() || s.credential == nil && now.After(s.expires)
+}
+
+func (s *Session) operations(r Resource) Operations {
+	switch s {
+	case nil:
+		return 0
+	case Unrestricted:
+		return everyOperation
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case !s.catchUp():
+		return 0
+	case s.super:
+		return everyOperation
+	}
+	verdict, known := s.verdicts[r]
+	if !known {
+		verdict = s.policy.operations(s.principal, s.host, r)
+		s.remember(r, verdict)
+	}
+	return verdict
+}
+
+func (s *Session) remember(r Resource, verdict Operations) {
+	if s.verdicts == nil || len(s.verdicts) == maxVerdicts {
+		s.verdicts = map[Resource]Operations{}
+	}
+	if len(r.Name) <= maxVerdictNameBytes {
+		s.verdicts[Resource{r.Type, strings.Clone(r.Name)}] = verdict
+	}
+}
+
+// catchUp moves on to the newest policy, and reports whether the session still stands.
+func (s *Session) catchUp() bool {
+	if newest := s.guard.config.Policy(); newest != s.policy {
+		s.policy, s.verdicts = newest, nil
+		if s.credential != nil {
+			stored, _ := newest.credential(s.credential.User, s.credential.Mechanism)
+			s.revoked = s.revoked || !bytes.Equal(stored.StoredKey, s.credential.StoredKey)
+		}
+	}
+	return !s.revoked
+}

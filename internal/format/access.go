@@ -1,0 +1,84 @@
+package format
+
+import (
+	"math"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// An AccessChange is one change to the users and the ACLs, which takes effect in the order of its fields.
+type AccessChange struct {
+	// Forgotten uses only User and Mechanism.
+	Forgotten, Stored []Credential
+	Revoked, Granted  []ACL
+}
+
+// A Credential is what SCRAM (RFC 5802) has a server keep of a password. It is not enough to
+// log in with, but guesses at the password can be checked against it.
+type Credential struct {
+	User                       string
+	Mechanism                  int8 // Kafka's number
+	Iterations                 int32
+	Salt, StoredKey, ServerKey []byte
+}
+
+// An ACL is Kafka's, and is stored with Kafka's numbers.
+type ACL struct {
+	Principal, Host string
+	Resource        kmsg.ACLResourceType
+	Pattern         kmsg.ACLResourcePatternType
+	Name            string
+	Operation       kmsg.ACLOperation
+	Permission      kmsg.ACLPermissionType
+}
+
+// Empty reports whether the change changes nothing.
+func (c AccessChange) Empty() bool {
+	return len(c.Forgotten)+len(c.Stored)+len(c.Revoked)+len(c.Granted) == 0
+}
+
+func (e *Encoder) accessChange(c AccessChange) {
+	EncodeList(e, c.Forgotten, (*Encoder).credential)
+	EncodeList(e, c.Stored, (*Encoder).credential)
+	EncodeList(e, c.Revoked, (*Encoder).acl)
+	EncodeList(e, c.Granted, (*Encoder).acl)
+}
+
+func (d *Decoder) accessChange() AccessChange {
+	return AccessChange{
+		DecodeList(d, (*Decoder).credential), DecodeList(d, (*Decoder).credential),
+		DecodeList(d, (*Decoder).acl), DecodeList(d, (*Decoder).acl),
+	}
+}
+
+func (e *Encoder) credential(c Credential) {
+	e.Text(c.User)
+	e.Uint(uint64(c.Mechanism))
+	e.Uint(uint64(c.Iterations))
+	e.Bytes(c.Salt)
+	e.Bytes(c.StoredKey)
+	e.Bytes(c.ServerKey)
+}
+
+func (d *Decoder) credential() Credential {
+	return Credential{d.Text(), d.kafkaNumber(), d.Uint31(), d.Bytes(), d.Bytes(), d.Bytes()}
+}
+
+func (e *Encoder) acl(a ACL) {
+	e.Text(a.Principal)
+	e.Text(a.Host)
+	e.Uint(uint64(a.Resource))
+	e.Uint(uint64(a.Pattern))
+	e.Text(a.Name)
+	e.Uint(uint64(a.Operation))
+	e.Uint(uint64(a.Permission))
+}
+
+func (d *Decoder) acl() ACL {
+	return ACL{
+		d.Text(), d.Text(), kmsg.ACLResourceType(d.kafkaNumber()), kmsg.ACLResourcePatternType(d.kafkaNumber()),
+		d.Text(), kmsg.ACLOperation(d.kafkaNumber()), kmsg.ACLPermissionType(d.kafkaNumber()),
+	}
+}
+
+func (d *Decoder) kafkaNumber() int8 { return int8(d.UintUpTo(math.MaxInt8)) }

@@ -1,0 +1,81 @@
+// Who may do what. Each handler asks for the operations that Kafka's does, before it looks
+// whether a topic or a group exists.
+//
+// Also DescribeAcls, CreateAcls and DeleteAcls, v1 to v3, and DescribeUserScramCredentials and
+// AlterUserScramCredentials, v0.
+
+package kafka
+
+import (
+	"context"
+	"math"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/group"
+)
+
+var (
+	codeTopicDenied = kerr.TopicAuthorizationFailed.Code
+	codeGroupDenied = kerr.GroupAuthorizationFailed.Code
+
+	errTopicDenied   = refusal{codeTopicDenied, "no ACL allows this on the topic"}
+	errClusterDenied = refusal{kerr.ClusterAuthorizationFailed.Code, "no ACL allows this on the cluster"}
+)
+
+const operationsOmitted = math.MinInt32
+
+type connKey struct{}
+
+// callerOf is the session of the client whose request a context serves.
+func callerOf(ctx context.Context) *auth.Session {
+	return ctx.Value(connKey{}).(*conn).caller.Load()
+}
+
+func (c *call) caller() *auth.Session { return c.conn.caller.Load() }
+
+// ifAllowed asks the coordinator about a group only if the client may do this to it.
+func ifAllowed[Request, Answer any](caller *auth.Session, op auth.Operation, name string,
+	ask func(Request) group.Pending[Answer], req Request) group.Pending[Answer] {
+	if !caller.Allows(op, auth.Group(name)) {
+		return group.Refused[Answer](kerr.GroupAuthorizationFailed)
+	}
+	return ask(req)
+}
+
+// authorizedOperations is what the client may do to a resource, if it asked and may know.
+func authorizedOperations(ctx context.Context, asked bool, resource auth.Resource) int32 {
+	if !asked {
+		return operationsOmitted
+	}
+	if operations := callerOf(ctx).Operations(resource); operations.Has(auth.Describe) {
+		return int32(operations)
+	}
+	return 0
+}
+
+// aboutUsers works with authentication off too, so that users can be made before it is turned on.
+func aboutUsers(op auth.Operation) handler {
+	return admin(func(s *Server, ctx context.Context, req kmsg.Request) kmsg.Response {
+		return s.administer(ctx, op, req)
+	})
+}
+
+// aboutACLs refuses with authentication off, lest anyone think that an ACL is in force.
+func aboutACLs(op auth.Operation) handler {
+	return admin(func(s *Server, ctx context.Context, req kmsg.Request) kmsg.Response {
+		if s.config.Guard == nil {
+			return auth.Refuse(req, auth.Refusal{Code: kerr.SecurityDisabled, Reason: "authentication is off on this node, so ACLs have no effect"})
+		}
+		return s.administer(ctx, op, req)
+	})
+}
+
+func (s *Server) administer(ctx context.Context, op auth.Operation, req kmsg.Request) kmsg.Response {
+	if !callerOf(ctx).Allows(op, auth.Cluster) {
+		return auth.Refuse(req, auth.Refusal{Code: kerr.ClusterAuthorizationFailed, Reason: errClusterDenied.message})
+	}
+	return auth.Administer(ctx, s.backend, req)
+}

@@ -1,0 +1,152 @@
+// SaslHandshake, v0 and v1, and SaslAuthenticate, v0 to v2. After a v0 handshake the exchange is
+// in bare frames, with no header and no way to tell of an error.
+//
+// A session has no lifetime to renew (KIP-368): the sweep ends it when its password is gone.
+
+package kafka
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+)
+
+const (
+	// A stranger is a client that has not yet proved who it is. Its frames fit the inbox.
+	maxStrangerFrameBytes = inboxBytes / 2
+	// loginTimeout is from the accept, and so covers the TLS handshake too.
+	loginTimeout = 10 * time.Second
+)
+
+var errOutOfTurn = errors.New("a SASL request out of turn")
+
+// A login is how far a connection has come with SASL. It is the reader's own.
+type login struct {
+	begun bool
+	bare  bool
+	step  auth.Login // nil unless the exchange is under way
+}
+
+// screenStranger decides whether to read a frame from a connection that has no session.
+func (c *conn) screenStranger(p preamble) error {
+	if c.tls != nil && !c.login.begun {
+		if session := c.server.config.Guard.ByCertificate(new(c.tls.ConnectionState()), c.host); session != nil {
+			c.caller.Store(session)
+			return nil
+		}
+	}
+	switch key := p.api.key; {
+	case key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate:
+		return badRequest{fmt.Errorf("%s before authentication; is the client set up for SASL?", key.Name())}
+	case p.frameBytes > maxStrangerFrameBytes:
+		return badRequest{fmt.Errorf("a frame of %d bytes before authentication", p.frameBytes)}
+	}
+	return nil
+}
+
+// loggingIn is inOrder for a stranger, who must not hold the server's memory while it waits.
+func loggingIn[Request kmsg.Request](handle func(*Server, *call, Request)) handler {
+	return decoding(func(s *Server, c *call, req Request) {
+		c.lowerCharge(callBytes)
+		handle(s, c, req)
+	})
+}
+
+func (s *Server) saslHandshake(c *call, req *kmsg.SASLHandshakeRequest) {
+	conn, resp := c.conn, &kmsg.SASLHandshakeResponse{SupportedMechanisms: s.config.Guard.Mechanisms()}
+	switch step := s.config.Guard.BeginLogin(req.Mechanism, conn.host); {
+	case conn.login.begun:
+		resp.ErrorCode = kerr.IllegalSaslState.Code
+	case step == nil:
+		resp.ErrorCode = kerr.UnsupportedSaslMechanism.Code
+	default:
+		conn.login = login{begun: true, bare: req.Version == 0, step: step}
+		conn.caller.Store(nil) // as in Kafka, SASL counts and a certificate then does not
+	}
+	c.reply(resp)
+}
+
+func (s *Server) saslAuthenticate(c *call, req *kmsg.SASLAuthenticateRequest) {
+	conn, resp := c.conn, kmsg.NewPtrSASLAuthenticateResponse()
+	var err error
+	switch resp.SASLAuthBytes, err = conn.stepLogin(req.SASLAuthBytes); {
+	case errors.Is(err, errOutOfTurn):
+		resp.ErrorCode, resp.ErrorMessage = kerr.IllegalSaslState.Code, new(err.Error())
+	case errors.Is(err, auth.ErrLoginFailed):
+		resp.ErrorCode, resp.ErrorMessage = kerr.SaslAuthenticationFailed.Code, new(err.Error())
+	case err != nil:
+		// Clients give up on any error code here, but try again after a closed connection.
+		conn.drop("too many logins")
+	}
+	c.reply(resp)
+	if err != nil && conn.caller.Load() == nil {
+		conn.finish()
+	}
+}
+
+// stepLogin holds the connection back, so that no request is read before the outcome is known.
+func (c *conn) stepLogin(message []byte) ([]byte, error) {
+	s := c.server
+	if c.login.step == nil {
+		return nil, errOutOfTurn
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, c.accepted+loginTimeout-s.now())
+	defer cancel()
+	reply, session, err := c.login.step(ctx, message)
+	if session != nil || err != nil {
+		c.login = login{begun: true}
+		c.caller.Store(session)
+	}
+	if errors.Is(err, auth.ErrLoginFailed) {
+		// The name is left out, since people type passwords into it.
+		s.metrics.dropped.WithLabelValues("authentication failed").Inc()
+		s.warn("a client failed to authenticate", "client", c.host)
+	}
+	return reply, err
+}
+
+// stepBareLogin reads and answers one bare frame.
+func (c *conn) stepBareLogin() error {
+	if err := c.awaitInbox(sizeBytes); err != nil {
+		return err
+	}
+	d := decoder{rest: c.inbox.unread}
+	size := int(d.int32())
+	if size < 0 || size > maxStrangerFrameBytes {
+		return badRequest{errors.New("a SASL message is too large")}
+	}
+	if err := c.awaitInbox(sizeBytes + size); err != nil {
+		return err
+	}
+	message := bytes.Clone(c.inbox.unread[sizeBytes:][:size])
+	c.inbox.unread = c.inbox.unread[sizeBytes+size:]
+	reply, err := c.stepLogin(message)
+	if err != nil {
+		return err
+	}
+	next := c.newCall(preamble{api: c.server.apis[kmsg.SASLAuthenticate]}, 0)
+	if !c.enqueue(next) {
+		next.release()
+		return errFinishing
+	}
+	next.endReply(append(make([]byte, sizeBytes), reply...), 0)
+	next.answer()
+	return nil
+}
+
+// sweepSession ends the connection of a client that is too slow to log in, or whose session is over.
+func (c *conn) sweepSession(now instant) {
+	switch session := c.caller.Load(); {
+	case session == nil && now-c.accepted > loginTimeout:
+		c.drop("not authenticated in time")
+	case session != nil && session.Ended(c.server.started.Add(now)):
+		c.drop("credential revoked or expired")
+	}
+}
