@@ -23,6 +23,8 @@ type term struct {
 	// spoilt asks for the lane to be released, because only a new epoch will open its shards afresh.
 	spoilt atomic.Bool
 	over   chan struct{}
+	// head is the newest committed segment's.
+	head atomic.Pointer[[]byte]
 
 	mu    sync.Mutex
 	meter *cluster.Meter
@@ -64,13 +66,20 @@ func (n *Node) setOwned(id format.LaneID, l *lane.Lane) {
 }
 
 func (t *term) obey(ctx context.Context) {
-	pulsing := false
+	var pulsing bool
+	var standby format.NodeID
 	t.node.await(ctx, func(v *cluster.View) bool {
 		if v.Alert != pulsing {
 			pulsing = v.Alert
 			t.lane.Pulse(pulsing)
 		}
-		switch role := v.Lane(t.lane.ID).Duty.Role; {
+		duty := v.Lane(t.lane.ID).Duty
+		// A standby that has been away learns only from an offer that it is behind, and a quiet lane makes none.
+		if head := t.head.Load(); duty.Standby != standby && head != nil {
+			t.node.cluster.Offer(t.lane.ID, *head)
+		}
+		standby = duty.Standby
+		switch role := duty.Role; {
 		case role == cluster.Abandon:
 			t.lane.Abandon()
 		case role == cluster.Release || t.spoilt.Load():
@@ -151,6 +160,7 @@ func (t *term) report(ctx context.Context, err error) {
 }
 
 func (t *term) Committed(l *lane.Lane, c lane.Commit) {
+	t.head.Store(&c.Head)
 	t.node.cluster.Offer(l.ID, c.Head)
 	if c.Holdings != nil {
 		t.hold(c.Holdings)
