@@ -36,8 +36,11 @@ func (w *world) startFaults() {
 	}
 }
 
+// faultLength draws how long a fault that begins now will last.
 func (w *world) faultLength() time.Duration {
-	return oneOf(w, w.upTo(maxFaultLength), w.between(0, maxFaultLength))
+	length := oneOf(w, w.upTo(maxFaultLength), w.between(0, maxFaultLength))
+	w.faultsOverAt = max(w.faultsOverAt, w.now+length)
+	return length
 }
 
 // lasting applies a fault now, and takes it back later.
@@ -154,9 +157,11 @@ func (n *node) ambush(r store.Request) {
 
 func (n *node) waylay(delay time.Duration) {
 	n.world.after(delay, func() {
-		if n.chance(0.25) {
+		switch {
+		case !n.faulty:
+		case n.chance(0.25):
 			n.crash(n)
-		} else {
+		default:
 			n.pause(n.faultLength())
 		}
 	})

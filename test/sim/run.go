@@ -12,8 +12,8 @@ import (
 
 // Bounds on progress, in virtual time.
 const (
-	// recoveryBound starts when the last fault begins, which may last maxFaultLength.
-	recoveryBound = maxFaultLength + 15*time.Second
+	// recoveryBound starts when the last fault ends. A crashed node may take half of it to be replaced.
+	recoveryBound = maxFaultLength
 	// A cluster is calm if no lane changes hands for calmPeriod, which must come within calmBound.
 	calmPeriod, calmBound = 4 * time.Second, 20 * time.Second
 	// garbageBound allows for the longest retention, and for a write that lands late.
@@ -54,14 +54,14 @@ func (w *world) play() {
 
 	w.tracef("no more faults begin")
 	w.faulty = false
-	faultsEnded := w.now
-	w.runUntil(recoveryBound, lookInterval, func() string { return w.unrecovered(faultsEnded) })
+	w.runFor(max(0, w.faultsOverAt-w.now))
+	w.awaitRecovery()
 	w.awaitCalm()
 	w.strikeOnce()
 
 	w.tracef("the clients stop")
 	w.loaded = false
-	w.runUntil(recoveryBound, lookInterval, func() string { return w.unrecovered(w.now) })
+	w.awaitRecovery()
 	w.runUntil(garbageBound, 4*lookInterval, w.garbage)
 }
 
@@ -99,6 +99,11 @@ func (w *world) startClients() {
 	if w.scenario.has(deletions) {
 		w.every(2*time.Second, &w.loaded, func() { w.askOwner((*term).deleteRecords) })
 	}
+}
+
+func (w *world) awaitRecovery() {
+	began := w.now
+	w.runUntil(recoveryBound, lookInterval, func() string { return w.unrecovered(began) })
 }
 
 // unrecovered says what keeps the cluster from being whole, with all that was sent by some time acknowledged.

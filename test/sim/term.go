@@ -22,6 +22,8 @@ type term struct {
 	deadline    time.Duration // that the timer is set for
 	undelivered []lane.Effects
 	bodies      map[format.Position][]byte
+	head        []byte // of the newest committed segment
+	standby     format.NodeID
 	shards      uint64 // a bit for each that is open
 	// spoilt asks for the lane to be released, because only a new epoch opens its shards afresh.
 	spoilt bool
@@ -56,6 +58,10 @@ func (tender *tender) own(state *lane.State) {
 }
 
 func (t *term) obey(v *cluster.View) {
+	if standby := v.Lane(t.lane).Duty.Standby; standby != t.standby {
+		t.standby = standby
+		t.offer(t.head)
+	}
 	t.step(func(o *lane.Owner) {
 		o.Pulse(v.Alert)
 		switch role := v.Lane(t.lane).Duty.Role; {
@@ -140,6 +146,7 @@ func (t *term) deliver(effects lane.Effects) {
 
 func (t *term) committed(c lane.Commit) {
 	t.bodies[c.Segment.At] = c.Body
+	t.head = c.Head
 	t.offer(c.Head)
 	if c.Holdings != nil {
 		t.hold(c.Holdings)
@@ -153,9 +160,7 @@ func (t *term) committed(c lane.Commit) {
 func (t *term) ended(end lane.End) {
 	t.tracef("%v no longer owns lane %d", t.node, t.lane)
 	t.cancel()
-	if end.Seal != nil {
-		t.offer(end.Seal)
-	}
+	t.offer(end.Seal)
 	delete(t.terms, t.lane)
 	t.openShards(0)
 	t.update(func(c *cluster.Core) { c.Disown(t.lane) })
@@ -163,7 +168,7 @@ func (t *term) ended(end lane.End) {
 }
 
 func (t *term) offer(object []byte) {
-	if standby := t.view().Lane(t.lane).Duty.Standby; standby != 0 {
+	if standby := t.view().Lane(t.lane).Duty.Standby; standby != 0 && object != nil {
 		t.send(cluster.Envelope{To: standby, Message: cluster.Message{Lane: t.lane, Offer: object}})
 	}
 }

@@ -40,8 +40,9 @@ type world struct {
 	producers []*producer
 	groups    []*committer
 
-	// faulty is true until the faults end for good, and loaded until the clients stop.
+	// faulty is true for as long as faults may begin, and loaded until the clients stop.
 	faulty, loaded bool
+	faultsOverAt   time.Duration
 }
 
 // An address is a machine, and the broker id of every node that runs there.
