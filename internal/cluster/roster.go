@@ -16,8 +16,9 @@ import (
 // The roster is the members' heartbeats in the store. These intervals set what an idle node
 // costs: a put and a list every ten seconds and a get every second come to $3.70 a month.
 const (
-	quietInterval     = 10 * time.Second
-	alertBeatInterval = 500 * time.Millisecond
+	quietInterval = 10 * time.Second
+	// An isolated owner yields after beatsToProveLife of these, and its last events must be readable within 2 s.
+	alertBeatInterval = 200 * time.Millisecond
 	alertListInterval = 2 * time.Second
 	knockInterval     = time.Second
 	// A heartbeat that is older than staleAfter by the store's clock is not read, and one older
