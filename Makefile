@@ -117,3 +117,9 @@ chaos: build ## Break a cluster for ten minutes and check every promise (needs L
 bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes and 10 GB)
 	go test ./internal/archive/ -run '^$$' -bench Fortnight
 	go test ./internal/archive/ -run '^$$' -bench Replay -benchtime 1x -cpu 2
+
+FAILOVER_FLAGS ?= --clients java,librdkafka --stock
+
+.PHONY: failover
+failover: build ## Measure how long appends stall when a node fails (docs/failover.md; about half an hour)
+	./driftlog chaos failover $(FAILOVER_FLAGS)

@@ -21,6 +21,9 @@ const (
 	sideRate        = 20 * mainPartitions
 	meterValueBytes = 1000
 	meterInterval   = 5 * time.Millisecond
+	// metadataPoll has franz-go know a frozen node's successor before its appends time out. Asked
+	// only then, its question may queue behind their retries at that same node, for many seconds.
+	metadataPoll = 500 * time.Millisecond
 )
 
 var meterValue = bytes.Repeat([]byte("x"), meterValueBytes)
@@ -146,7 +149,7 @@ func (r *rig) franzSender(ctx context.Context, m *meter, recommended bool) (send
 		kgo.MaxBufferedRecords(math.MaxInt32),
 	}
 	if recommended {
-		options = append(options, bench.RecommendedOptions()...)
+		options = append(append(options, bench.RecommendedOptions()...), kgo.MetadataMaxAge(metadataPoll))
 	}
 	client, err := kgo.NewClient(options...)
 	if err != nil {

@@ -17,7 +17,7 @@ const foreignRate = 100
 // A foreignClient is someone else's, run as a child process.
 type foreignClient struct {
 	clients.Client
-	// recommended are a producer's settings in docs/failover.md.
+	// recommended are a producer's settings, which docs/failover.md explains.
 	recommended clients.Settings
 }
 
@@ -31,6 +31,7 @@ var foreignClients = map[string]foreignClient{
 		"reconnect.backoff.max.ms":               "500",
 	}},
 	"librdkafka": {clients.Librdkafka, clients.Settings{
+		"linger.ms":                               "400",
 		"socket.timeout.ms":                       "1000",
 		"socket.connection.setup.timeout.ms":      "1000",
 		"topic.metadata.refresh.interval.ms":      "250",
