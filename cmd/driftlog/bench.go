@@ -3,7 +3,10 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"io"
+	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,11 +25,12 @@ a workload. These are built in:
 
 type benchFlags struct {
 	*clientFlags
-	workload, storeURL string
-	overrides, metrics []string
-	pids               []int
-	stockClients       bool
-	storeOptions       store.OpenOptions
+	workload, storeURL    string
+	overrides, metrics    []string
+	pids                  []int
+	stockClients          bool
+	share, start, outcome string
+	storeOptions          store.OpenOptions
 }
 
 func benchCommand() *cobra.Command {
@@ -48,6 +52,10 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&f.storeOptions.S3Endpoint, "s3-endpoint", "", "the store's endpoint, if it is not Amazon's")
 	flags.StringSliceVar(&f.metrics, "metrics", nil, "the nodes' --http addresses, for their CPU, memory and store requests")
 	flags.IntSliceVar(&f.pids, "pids", nil, "other brokers' process ids on this machine, for their CPU and memory")
+	flags.StringVar(&f.share, "share", "", "be one of many processes, as INDEX/COUNT from 0; needs --start and --outcome")
+	flags.StringVar(&f.start, "start", "", "when all shares start the load, such as 2030-01-02T15:04:05Z")
+	flags.StringVar(&f.outcome, "outcome", "", "the file for what this share saw, for \"driftlog bench merge\"")
+	cmd.AddCommand(benchMergeCommand())
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return f.run(cmd) }
 	return cmd
 }
@@ -71,6 +79,13 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 	target := bench.Target{Brokers: f.brokers, Meters: f.meters(), Progress: cmd.ErrOrStderr()}
 	if target.Security, err = f.security.options(); err != nil {
 		return err
+	}
+	if f.share != "" {
+		var outcome *os.File
+		if target.Share, outcome, err = f.openShare(); err != nil {
+			return err
+		}
+		defer outcome.Close()
 	}
 	if f.storeURL != "" {
 		if target.Store, err = store.Open(ctx, f.storeURL, f.storeOptions); err != nil {
@@ -99,4 +114,45 @@ func (f *benchFlags) meters() (meters []bench.Meter) {
 		meters = append(meters, bench.ProcessMeter(pid))
 	}
 	return meters
+}
+
+func (f *benchFlags) openShare() (share bench.Share, outcome *os.File, err error) {
+	if _, err := fmt.Sscanf(f.share, "%d/%d", &share.Index, &share.Of); err != nil || share.Index < 0 || share.Index >= share.Of {
+		return share, nil, fmt.Errorf("--share %s: want INDEX/COUNT, such as 0/4 to 3/4", f.share)
+	}
+	if share.Start, err = time.Parse(time.RFC3339, f.start); err != nil {
+		return share, nil, fmt.Errorf("--start: want a time that leaves all shares room to connect: %w", err)
+	}
+	if outcome, err = os.Create(f.outcome); err != nil {
+		return share, nil, fmt.Errorf("--outcome: %w", err)
+	}
+	share.Outcome = outcome
+	return share, outcome, nil
+}
+
+func benchMergeCommand() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "merge OUTCOME...",
+		Short: "Join the shares of a run from many machines, and check every group's reads against all acks",
+		Args:  needArgs(cobra.MinimumNArgs(1)),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			var files []io.Reader
+			for _, path := range paths {
+				file, err := os.Open(path)
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				files = append(files, file)
+			}
+			report, err := bench.Merge(files)
+			if err != nil {
+				return err
+			}
+			return cmp.Or(report.Write(cmd.OutOrStdout(), asJSON), report.Err())
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as one line of JSON")
+	return cmd
 }

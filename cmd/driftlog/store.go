@@ -22,18 +22,25 @@ access key id. Counters and faults are under /_admin/, for one client or all:
   curl localhost:9000/_admin/stats
   curl -X PUT 'localhost:9000/_admin/faults?client=node-1' -d '{"outage": "hang"}'
   curl -X PUT localhost:9000/_admin/faults -d '{"tail_share": 0.01, "tail_delay": "500ms..2s"}'
-  curl -X DELETE localhost:9000/_admin/faults`
+  curl -X DELETE localhost:9000/_admin/faults
+
+For more than one machine can carry, run a store on each of several, and beside every client one
+with --parts, which holds nothing and sends each key to its part.`
 
 func storeCommand() *cobra.Command {
 	config := localstore.Config{Latency: localstore.DefaultLatency}
 	var listen string
 	var inMemory bool
+	var parts []string
 	cmd := &cobra.Command{
 		Use:   "store",
 		Short: "Run the local store, a stand-in for S3",
 		Long:  storeHelp,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if len(parts) > 0 {
+				return runStoreRouter(cmd, listen, parts)
+			}
 			if inMemory == (config.Dir != "") {
 				return errors.New("say where objects go: either --dir DIR or --in-memory")
 			}
@@ -45,6 +52,7 @@ func storeCommand() *cobra.Command {
 	flags.StringVar(&listen, "listen", "127.0.0.1:9000", "the address to serve on")
 	flags.StringVar(&config.Dir, "dir", "", "keep objects in this directory")
 	flags.BoolVar(&inMemory, "in-memory", false, "keep objects in memory, for benchmarks")
+	flags.StringSliceVar(&parts, "parts", nil, "keep nothing, and spread keys over the stores at these endpoints")
 	flags.Var(&config.Latency, "latency", "the time that a request takes")
 	flags.StringSliceVar(&config.Buckets, "bucket", []string{localstore.DefaultBucket}, "buckets that exist from the start")
 	flags.BoolVar(&config.StrictBuckets, "strict-buckets", false, "answer NoSuchBucket, rather than make a bucket on first use")
@@ -84,4 +92,17 @@ func runStore(cmd *cobra.Command, listen string, config localstore.Config) error
 	fmt.Fprintf(cmd.OutOrStdout(), "The local store is at http://%s, with %d objects and a latency of %s.\n",
 		listener.Addr(), server.Stats().Objects, config.Latency)
 	return errors.Join(server.Serve(cmd.Context(), listener), server.Close())
+}
+
+func runStoreRouter(cmd *cobra.Command, listen string, parts []string) error {
+	router, err := localstore.NewRouter(parts)
+	if err != nil {
+		return fmt.Errorf("--parts: %w", err)
+	}
+	listener, err := net.Listen("tcp", listen)
+	if err != nil {
+		return fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "The local store is at http://%s, in %d parts.\n", listener.Addr(), len(parts))
+	return router.Serve(cmd.Context(), listener)
 }

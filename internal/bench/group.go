@@ -10,6 +10,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
+// unknownLag is that of a member that has yet to read one of its partitions.
+const unknownLag = 1 << 40
+
 // A group is one consumer group, which reads the whole topic and commits as it goes.
 type group struct {
 	index   int
@@ -32,6 +35,9 @@ type member struct {
 	assigned atomic.Int32
 	// position is the next offset in each partition. Only a new assignment may go back.
 	position map[int32]int64
+	// behind is how far each was from its end at the last fetch, and lag their sum.
+	behind map[int32]int64
+	lag    atomic.Int64
 
 	events    []fingerprint
 	latencies []time.Duration
@@ -39,7 +45,11 @@ type member struct {
 
 func (r *run) startGroup(g *group) error {
 	for i := range r.Members {
-		m := &member{run: r, group: g, number: g.index*r.Members + i, position: map[int32]int64{}}
+		m := &member{run: r, group: g, number: g.index*r.Members + i, position: map[int32]int64{}, behind: map[int32]int64{}}
+		if !r.Share.has(m.number) {
+			continue
+		}
+		m.lag.Store(unknownLag)
 		client, err := r.newClient(
 			kgo.ConsumerGroup(g.name),
 			kgo.ConsumeTopics(r.topic),
@@ -83,6 +93,7 @@ func (m *member) handOver(ctx context.Context, client *kgo.Client, partitions ma
 func (m *member) lose(_ context.Context, _ *kgo.Client, partitions map[string][]int32) {
 	for _, partition := range partitions[m.run.topic] {
 		delete(m.position, partition)
+		delete(m.behind, partition)
 		m.assigned.Add(-1)
 	}
 }
@@ -99,15 +110,42 @@ func (m *member) poll() {
 		fetches.EachPartition(func(p kgo.FetchTopicPartition) {
 			if len(p.Records) > 0 {
 				m.check(p.Records, now)
+				m.behind[p.Partition] = p.HighWatermark - m.position[p.Partition]
 			}
 		})
+		m.noteLag()
 		m.client.AllowRebalance()
 	}
 }
 
+func (m *member) noteLag() {
+	var lag int64
+	for _, behind := range m.behind {
+		lag += behind
+	}
+	if len(m.behind) == 0 || len(m.behind) < int(m.assigned.Load()) {
+		lag = unknownLag
+	}
+	m.lag.Store(lag)
+}
+
+// unread is how many events a group has yet to read. A share knows only what its own members are told.
+func (r *run) unread(g *group) (events int64) {
+	if l, whole := r.checker.(*ledger); whole {
+		return l.unread(g.index)
+	}
+	if g.live {
+		return 0 // see shareQuiet
+	}
+	for _, m := range g.members {
+		events += m.lag.Load()
+	}
+	return events
+}
+
 func (m *member) noteError(_ string, partition int32, err error) {
 	if loss := new(kgo.ErrDataLoss); errors.As(err, &loss) {
-		m.run.ledger.wrongf("partition %d: group %d: %v", partition, m.group.index, err)
+		m.run.checker.wrongf("partition %d: group %d: %v", partition, m.group.index, err)
 		return
 	}
 	m.run.clientErrors.add("read", err)
@@ -119,7 +157,7 @@ func (m *member) check(records []*kgo.Record, now time.Duration) {
 	m.events = m.events[:0]
 	for _, record := range records {
 		if known && record.Offset < position {
-			r.ledger.wrongf("partition %d: group %d went back from offset %d to %d without a rebalance",
+			r.checker.wrongf("partition %d: group %d went back from offset %d to %d without a rebalance",
 				partition, m.group.index, position, record.Offset)
 		}
 		position, known = record.Offset+1, true
@@ -127,7 +165,7 @@ func (m *member) check(records []*kgo.Record, now time.Duration) {
 	}
 	m.position[partition] = position
 
-	repeats := r.ledger.read(m.group.index, records, m.events)
+	repeats := r.checker.read(m.group.index, records, m.events)
 	r.repeats.Add(int64(repeats))
 	m.group.read.Add(int64(len(records) - repeats))
 	if m.group.live {
@@ -145,7 +183,8 @@ func (m *member) recordLatencies(records []*kgo.Record, now time.Duration) {
 	m.run.dueToRead.record(m.number, m.latencies...)
 }
 
-// joinLiveGroups returns once the groups' first rebalances are over.
+// joinLiveGroups returns once the groups' first rebalances are over. A share cannot tell, and
+// leaves that to the wait for its start.
 func (r *run) joinLiveGroups(ctx context.Context) error {
 	live := r.groups[:r.Groups]
 	for _, g := range live {
@@ -154,7 +193,7 @@ func (r *run) joinLiveGroups(ctx context.Context) error {
 		}
 	}
 	for _, g := range live {
-		for !g.settled(r.Partitions) {
+		for r.Share.whole() && !g.settled(r.Partitions) {
 			if !sleep(ctx, pollInterval) {
 				return fmt.Errorf("group %s was never given all its partitions: %w", g.name, ctx.Err())
 			}
@@ -168,18 +207,18 @@ func (r *run) tendLateGroups(loadOver bool) error {
 	for i, g := range r.groups[r.Groups:] {
 		at := r.LateGroups[i]
 		switch {
-		case g.members == nil && (loadOver || at < r.Duration && r.now() >= r.Warmup+at):
+		case g.started == 0 && (loadOver || at < r.Duration && r.now() >= r.Warmup+at):
 			g.started = r.now()
 			if err := r.startGroup(g); err != nil {
 				return err
 			}
-		case g.members != nil && g.caughtUp == 0:
+		case g.started != 0 && g.caughtUp == 0:
 			// Under load a group that is level with the others still has the newest events to read.
 			var slack int64
 			if !loadOver {
-				slack = int64(r.rateAt(r.now()) * pollInterval.Seconds())
+				slack = int64(r.rateAt(r.now()) * pollInterval.Seconds() / float64(max(1, r.Share.Of)))
 			}
-			if r.ledger.unread(g.index) <= slack {
+			if r.unread(g) <= slack {
 				g.caughtUp, g.replayed = r.now(), g.read.Load()
 			}
 		}

@@ -39,6 +39,12 @@ func (h *histogram) record(client int, latencies ...time.Duration) {
 	}
 }
 
+// add must not be called while anything else is.
+func (h *histogram) add(other *hdrhistogram.Histogram) {
+	h.record(0)
+	h[0].micros.Merge(other)
+}
+
 func (h *histogram) merged() *hdrhistogram.Histogram {
 	all := newMicros()
 	for i := range h {

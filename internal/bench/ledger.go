@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"fmt"
 	"sync"
 	"time"
 
@@ -9,8 +8,6 @@ import (
 )
 
 const (
-	// maxWrongAnswers is how many are described. All are counted.
-	maxWrongAnswers = 20
 	// pageOffsets is how many offsets a partition's record grows by.
 	pageOffsets = 4096
 
@@ -22,13 +19,8 @@ const (
 // A group may read an event before its producer hears the ack, so neither is the reference:
 // the first to see an offset writes its fingerprint, and every later witness must agree.
 type ledger struct {
+	verdicts
 	partitions []partitionLedger
-	producers  int
-
-	mu sync.Mutex
-	// unanswered are the appends that failed after being sent. Each may be in the log, once.
-	unanswered map[fingerprint]bool
-	wrong      WrongAnswers
 }
 
 type partitionLedger struct {
@@ -39,28 +31,16 @@ type partitionLedger struct {
 	ackedEnd int64 // one past the highest acknowledged offset
 	lastAck  time.Duration
 
-	next         []int64  // by group: the first offset that it has not read
-	readEnd      int64    // the highest of next
-	lastSequence []uint32 // by producer, as of readEnd
-}
-
-// WrongAnswers are the broken promises that a run saw.
-type WrongAnswers struct {
-	Count int64    `json:"count"`
-	First []string `json:"first,omitempty"`
+	next  []int64 // by group: the first offset that it has not read
+	order order
 }
 
 func newLedger(partitions int32, producers, groups int) *ledger {
-	l := &ledger{
-		partitions: make([]partitionLedger, partitions),
-		producers:  producers,
-		unanswered: map[fingerprint]bool{},
-	}
+	l := &ledger{verdicts: newVerdicts(producers), partitions: make([]partitionLedger, partitions)}
 	for i := range l.partitions {
 		p := &l.partitions[i]
 		p.pages = map[int64]*[pageOffsets]fingerprint{}
 		p.next = make([]int64, groups)
-		p.lastSequence = make([]uint32, producers)
 	}
 	return l
 }
@@ -82,16 +62,6 @@ func witness(entry *fingerprint, event fingerprint) bool {
 	return *entry&^acknowledged == event
 }
 
-func (l *ledger) wrongf(format string, args ...any) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.wrong.Count++; len(l.wrong.First) < maxWrongAnswers {
-		l.wrong.First = append(l.wrong.First, fmt.Sprintf(format, args...))
-	}
-}
-
-// ack records an acknowledgement. It returns how long the partition had gone without one while
-// this append was waiting, which is a stall however quiet the partition is.
 func (l *ledger) ack(r *kgo.Record, event fingerprint, due, now time.Duration) (gap time.Duration) {
 	if r.Offset < 0 {
 		l.wrongf("partition %d: an append was acknowledged with offset %d", r.Partition, r.Offset)
@@ -114,15 +84,6 @@ func (l *ledger) ack(r *kgo.Record, event fingerprint, due, now time.Duration) (
 	return gap
 }
 
-// fail records an append that was sent and not acknowledged.
-func (l *ledger) fail(event fingerprint) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.unanswered[event] = true
-}
-
-// read checks records that a group received from one partition, and returns how many of them,
-// from the first, it had received before.
 func (l *ledger) read(group int, records []*kgo.Record, events []fingerprint) (repeats int) {
 	partition := records[0].Partition
 	p := &l.partitions[partition]
@@ -140,26 +101,9 @@ func (l *ledger) read(group int, records []*kgo.Record, events []fingerprint) (r
 			l.wrongf("partition %d: group %d read another event at offset %d than was acknowledged or read there",
 				partition, group, r.Offset)
 		}
-		// Only the foremost group checks the order: the others are checked to read the same.
-		if r.Offset >= p.readEnd {
-			p.readEnd = r.Offset + 1
-			l.checkOrder(p, r)
-		}
+		p.order.check(&l.verdicts, r)
 	}
 	return repeats
-}
-
-func (l *ledger) checkOrder(p *partitionLedger, r *kgo.Record) {
-	s := stampOf(r.Value)
-	if s.sequence == 0 || int(s.producer) >= l.producers {
-		l.wrongf("partition %d: offset %d holds something that no producer sent", r.Partition, r.Offset)
-		return
-	}
-	if last := p.lastSequence[s.producer]; s.sequence <= last {
-		l.wrongf("partition %d: offset %d holds producer %d's event %d after its event %d (stored twice, or out of order)",
-			r.Partition, r.Offset, s.producer, s.sequence, last)
-	}
-	p.lastSequence[s.producer] = s.sequence
 }
 
 // unread is how many offsets a group has yet to read before the last acknowledged ones.
@@ -173,7 +117,6 @@ func (l *ledger) unread(group int) (events int64) {
 	return events
 }
 
-// audit makes the checks that must wait until every producer and group has stopped.
 func (l *ledger) audit() WrongAnswers {
 	sentUnanswered, neverAcked := int64(len(l.unanswered)), int64(0)
 	for i := range l.partitions {

@@ -93,24 +93,38 @@ type totals struct {
 	ownCPU      float64
 }
 
-func (r *run) totals() totals {
-	t := totals{at: r.now(), acked: r.acked.Load()}
+func (r *run) eventsRead() (events int64) {
 	for _, g := range r.groups {
-		t.read += g.read.Load()
+		events += g.read.Load()
 	}
+	return events
+}
+
+func (r *run) totals() totals {
+	t := totals{at: r.now(), acked: r.acked.Load(), read: r.eventsRead()}
 	if own, err := ProcessMeter(os.Getpid()).Read(context.Background()); err == nil {
 		t.ownCPU = own.CPUSeconds
 	}
 	return t
 }
 
-// A usageLog follows the nodes through a run. A node that dies keeps its last reading.
+// plus adds the counts of a node's earlier lives.
+func (u Usage) plus(earlier Usage) Usage {
+	u.CPUSeconds, u.Segments = u.CPUSeconds+earlier.CPUSeconds, u.Segments+earlier.Segments
+	for op, count := range earlier.StoreRequests {
+		u.StoreRequests[op] += count
+	}
+	return u
+}
+
+// A usageLog follows the nodes through a run. A node that dies keeps its last reading, and one that
+// restarts counts on from it.
 type usageLog struct {
 	meters []Meter
 
-	mu           sync.Mutex
-	latest       []Usage
-	peakResident []float64
+	mu              sync.Mutex
+	latest, earlier []Usage
+	peakResident    []float64
 	// The two latest samples give the rate of segments.
 	sampledAt, previousAt      time.Time
 	segments, previousSegments float64
@@ -121,7 +135,8 @@ type usageLog struct {
 }
 
 func newUsageLog(meters []Meter) *usageLog {
-	return &usageLog{meters: meters, latest: make([]Usage, len(meters)), peakResident: make([]float64, len(meters))}
+	n := len(meters)
+	return &usageLog{meters: meters, latest: make([]Usage, n), earlier: make([]Usage, n), peakResident: make([]float64, n)}
 }
 
 func (u *usageLog) sample(ctx context.Context) error {
@@ -138,9 +153,11 @@ func (u *usageLog) sample(ctx context.Context) error {
 	defer u.mu.Unlock()
 	u.previousAt, u.previousSegments, u.sampledAt, u.segments = u.sampledAt, u.segments, time.Now(), 0
 	for i, usage := range readings {
-		// A count that went back is of a node that restarted, and cannot be subtracted from.
-		if errs[i] == nil && usage.CPUSeconds >= u.latest[i].CPUSeconds {
-			u.latest[i] = usage
+		if errs[i] == nil {
+			if usage.CPUSeconds+u.earlier[i].CPUSeconds < u.latest[i].CPUSeconds {
+				u.earlier[i] = u.latest[i]
+			}
+			u.latest[i] = usage.plus(u.earlier[i])
 			u.peakResident[i] = max(u.peakResident[i], usage.ResidentBytes)
 		}
 		u.segments += u.latest[i].Segments

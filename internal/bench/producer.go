@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -32,9 +33,15 @@ const (
 type producer struct {
 	run      *run
 	index    int
-	client   *kgo.Client
+	client   appender
 	random   *rand.Rand
 	sequence uint32
+}
+
+// An appender is a franz-go client or a [lightProducer].
+type appender interface {
+	TryProduce(context.Context, *kgo.Record, func(*kgo.Record, error))
+	Close()
 }
 
 // An appendCall is an event on its way. They are pooled, buffers and callback included.
@@ -51,15 +58,64 @@ var appendCalls sync.Pool
 // connectProducers has each producer append one event, so that it has its metadata and producer
 // id before the clock starts.
 func (r *run) connectProducers(ctx context.Context, brokers int) error {
+	var real, light []int
+	for index := range r.Producers {
+		if r.Share.has(index) && r.isLight(index) {
+			light = append(light, index)
+		} else if r.Share.has(index) {
+			real = append(real, index)
+		}
+	}
+	if err := r.connectLight(ctx, light); err != nil {
+		return err
+	}
+	return r.connectReal(ctx, real, brokers)
+}
+
+func (r *run) newProducer(index int, client appender) *producer {
+	p := &producer{run: r, index: index, client: client, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	r.producers = append(r.producers, p)
+	return p
+}
+
+func (r *run) connectLight(ctx context.Context, indexes []int) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	client, err := r.newClient()
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(r.pollCtx, client.Close)
+	routes, err := newRoutes(ctx, client, r.topic, r.Partitions)
+	if err != nil {
+		return err
+	}
+	r.polling.Go(func() { routes.keepFresh(r.pollCtx) })
+	for sharing := range slices.Chunk(indexes, r.Light.PerConnection) {
+		shared := newLightClient(routes)
+		for _, index := range sharing {
+			light, err := shared.newProducer(ctx)
+			if err != nil {
+				shared.Close()
+				return err
+			}
+			r.newProducer(index, light).send(beforeLoad)
+		}
+	}
+	return nil
+}
+
+func (r *run) connectReal(ctx context.Context, indexes []int, brokers int) error {
 	options := []kgo.Opt{
 		kgo.DefaultProduceTopic(r.topic),
 		kgo.ProducerLinger(r.Linger),
 		kgo.ProducerBatchCompression(kgo.NoCompression()),
 		kgo.RecordPartitioner(kgo.StickyKeyPartitioner(nil)),
-		kgo.MaxBufferedRecords(max(1, maxBufferedBytes/r.EventBytes/r.Producers)),
+		kgo.MaxBufferedRecords(max(1, maxBufferedBytes/r.EventBytes/max(1, len(indexes)))),
 		kgo.UnknownTopicRetries(-1),
 	}
-	tight, err := filesAreTight(r.Producers, brokers)
+	tight, err := filesAreTight(len(indexes), brokers)
 	if err != nil {
 		return err
 	}
@@ -68,13 +124,12 @@ func (r *run) connectProducers(ctx context.Context, brokers int) error {
 	}
 	connecting, connectCtx := errgroup.WithContext(ctx)
 	connecting.SetLimit(connectsAtOnce)
-	for index := range r.Producers {
+	for _, index := range indexes {
 		client, err := r.newClient(options...)
 		if err != nil {
 			return err
 		}
-		p := &producer{run: r, index: index, client: client, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
-		r.producers = append(r.producers, p)
+		p := r.newProducer(index, client)
 		connecting.Go(func() error {
 			p.send(beforeLoad)
 			return client.Flush(connectCtx)
@@ -149,18 +204,21 @@ func (c *appendCall) finish(record *kgo.Record, err error) {
 		now := r.now()
 		latency = now - c.due
 		r.acked.Add(1)
-		if gap := r.ledger.ack(record, c.event, c.due, now); r.measures(c.due) {
+		if gap := r.checker.ack(record, c.event, c.due, now); r.measures(c.due) {
 			r.noteAckGap(gap)
 		}
 	} else {
 		r.failed.Add(1)
 		r.clientErrors.add("append", err)
 		if !errors.Is(err, kgo.ErrMaxBuffered) {
-			r.ledger.fail(c.event)
+			r.checker.fail(c.event)
 		}
 	}
 	if r.measures(c.due) {
 		r.ack.record(c.producer.index, latency)
+		if r.Light.Producers > 0 && !r.isLight(c.producer.index) {
+			r.realAck.record(c.producer.index, latency)
+		}
 	}
 	c.producer = nil
 	if err == nil { // a failed record may still be in a request that is being written

@@ -32,15 +32,18 @@ type Report struct {
 	AckedPerSecond float64 `json:"acked_per_s"`
 	ReadPerSecond  float64 `json:"read_per_s"`
 
-	Ack                 Percentiles `json:"ack"`
+	Ack Percentiles `json:"ack"`
+	// RealAck is the franz-go clients' part of Ack, if there are light producers too.
+	RealAck             Percentiles `json:"real_ack,omitzero"`
 	AckedWithin1s       float64     `json:"acked_within_1s"`
 	AckedWithin2s       float64     `json:"acked_within_2s"`
 	LongestAckGapMillis Figure      `json:"longest_ack_gap_ms"`
 	DueToRead           Percentiles `json:"due_to_read"`
 	Replays             []Replay    `json:"replays,omitempty"`
 
-	R    *Unit `json:"r,omitempty"`
-	Cost *Cost `json:"cost,omitempty"`
+	BarePutBytes int64 `json:"bare_put_bytes,omitempty"`
+	R            *Unit `json:"r,omitempty"`
+	Cost         *Cost `json:"cost,omitempty"`
 
 	// Lateness is from when an event was due until the generator handed it to its client.
 	// It is part of every latency above.
@@ -58,7 +61,6 @@ type Report struct {
 // A Unit is R, and the run's latencies in it.
 type Unit struct {
 	BarePut      Percentiles `json:"bare_put"`
-	PutBytes     int64       `json:"put_bytes"`
 	Millis       Figure      `json:"ms"` // the bare put's p99, or the workload's max_r
 	AckP99       Figure      `json:"ack_p99"`
 	DueToReadP99 Figure      `json:"due_to_read_p99"`
@@ -67,7 +69,12 @@ type Unit struct {
 // A Replay is how a late group caught up.
 type Replay struct {
 	Seconds            float64 `json:"s"` // joining included
+	Megabytes          float64 `json:"mb"`
 	MegabytesPerSecond float64 `json:"mb_per_s"`
+}
+
+func newReplay(seconds, megabytes float64) Replay {
+	return Replay{seconds, megabytes, ratio(megabytes, seconds)}
 }
 
 // Cost is what the nodes used. Each figure per core-second or per GB is charged all their CPU.
@@ -87,68 +94,84 @@ type NodeCost struct {
 	RequestsPerSecond map[string]float64 `json:"store_requests_per_s,omitempty"`
 }
 
-func (r *run) fill(report *Report) {
-	first, last := r.usage.firstTotals, r.usage.lastTotals
-	seconds := (last.at - first.at).Seconds()
-	report.Ack = r.ack.percentiles()
-	report.DuePerSecond = float64(report.Ack.Count) / r.Duration.Seconds()
-	report.AckedPerSecond = ratio(float64(last.acked-first.acked), seconds)
-	report.ReadPerSecond = ratio(float64(last.read-first.read), seconds)
-	report.AckedWithin1s = r.ack.shareWithin(time.Second)
-	report.AckedWithin2s = r.ack.shareWithin(2 * time.Second)
-	report.LongestAckGapMillis = millis(time.Duration(r.longestAckGap.Load()))
-	report.DueToRead = r.dueToRead.percentiles()
-	report.Replays = r.replays()
-	report.R = r.unit(report)
-	report.Cost = r.cost(report, seconds)
-	report.Lateness = r.lateness.percentiles()
-	report.BenchCores = ratio(last.ownCPU-first.ownCPU, seconds)
-	report.Acked, report.Failed, report.Repeats = r.acked.Load(), r.failed.Load(), r.repeats.Load()
-	report.Checked = r.totals().read + report.Repeats
-	report.ClientErrors = r.clientErrors.counts
-	report.Wrong = r.ledger.audit()
+// latencies are of the measured window.
+type latencies struct{ ack, realAck, dueToRead, lateness, barePuts histogram }
+
+func (l *latencies) all() []*histogram {
+	return []*histogram{&l.ack, &l.realAck, &l.dueToRead, &l.lateness, &l.barePuts}
 }
 
-func (r *run) replays() (replays []Replay) {
-	for _, g := range r.groups[r.Groups:] {
-		seconds := max(0, g.caughtUp-g.started).Seconds()
-		replays = append(replays, Replay{seconds, ratio(float64(g.replayed)*float64(r.EventBytes)/1e6, seconds)})
-	}
-	return replays
+func (l *latencies) fill(report *Report, w Workload) {
+	report.Ack, report.RealAck = l.ack.percentiles(), l.realAck.percentiles()
+	report.DuePerSecond = float64(report.Ack.Count) / w.Duration.Seconds()
+	report.AckedWithin1s, report.AckedWithin2s = l.ack.shareWithin(time.Second), l.ack.shareWithin(2*time.Second)
+	report.DueToRead, report.Lateness = l.dueToRead.percentiles(), l.lateness.percentiles()
+	report.R = l.unit(report, w.MaxR)
 }
 
-func (r *run) unit(report *Report) *Unit {
-	puts := r.barePuts.percentiles()
+func (l *latencies) unit(report *Report, maxR time.Duration) *Unit {
+	puts := l.barePuts.percentiles()
 	if puts.P99 == 0 {
 		return nil
 	}
 	unit := puts.P99
-	if r.MaxR > 0 {
-		unit = min(unit, millis(r.MaxR))
+	if maxR > 0 {
+		unit = min(unit, millis(maxR))
 	}
-	return &Unit{puts, r.barePutBytes.Load(), unit, report.Ack.P99 / unit, report.DueToRead.P99 / unit}
+	return &Unit{puts, unit, report.Ack.P99 / unit, report.DueToRead.P99 / unit}
 }
 
-func (r *run) cost(report *Report, seconds float64) *Cost {
-	if len(r.Meters) == 0 {
-		return nil
+func (r *run) fill(report *Report) {
+	first, last := r.usage.firstTotals, r.usage.lastTotals
+	seconds := (last.at - first.at).Seconds()
+	r.latencies.fill(report, r.Workload)
+	report.AckedPerSecond = ratio(float64(last.acked-first.acked), seconds)
+	report.ReadPerSecond = ratio(float64(last.read-first.read), seconds)
+	report.LongestAckGapMillis = millis(time.Duration(r.longestAckGap.Load()))
+	report.Replays, report.BarePutBytes = r.replays(), r.barePutBytes.Load()
+	report.Cost = costOf(r.usage.nodeCosts(seconds), report, r.Workload)
+	report.BenchCores = ratio(last.ownCPU-first.ownCPU, seconds)
+	report.Acked, report.Failed, report.Repeats = r.acked.Load(), r.failed.Load(), r.repeats.Load()
+	report.Checked = r.eventsRead() + report.Repeats
+	report.ClientErrors = r.clientErrors.counts
+	report.Wrong = r.checker.audit()
+}
+
+func (r *run) replays() (replays []Replay) {
+	for _, g := range r.groups[r.Groups:] {
+		replays = append(replays, newReplay(max(0, g.caughtUp-g.started).Seconds(), float64(g.replayed)*float64(r.EventBytes)/1e6))
 	}
-	cost := &Cost{}
-	for i, last := range r.usage.last {
-		first := r.usage.first[i]
+	return replays
+}
+
+func (u *usageLog) nodeCosts(seconds float64) (nodes []NodeCost) {
+	for i, last := range u.last {
+		first := u.first[i]
 		node := NodeCost{
 			Cores:             ratio(last.CPUSeconds-first.CPUSeconds, seconds),
-			PeakResidentMiB:   r.usage.peakResident[i] / (1 << 20),
+			PeakResidentMiB:   u.peakResident[i] / (1 << 20),
 			RequestsPerSecond: map[string]float64{},
 		}
 		for op, count := range last.StoreRequests {
 			node.RequestsPerSecond[op] = ratio(count-first.StoreRequests[op], seconds)
-			cost.DollarsPerMonth += node.RequestsPerSecond[op] * secondsPerMonth * dollarsPerMillion[op] / 1e6
 		}
-		cost.Nodes = append(cost.Nodes, node)
-		cost.Cores += node.Cores
+		nodes = append(nodes, node)
 	}
-	eventGB := float64(r.EventBytes) / gigabyte
+	return nodes
+}
+
+func costOf(nodes []NodeCost, report *Report, w Workload) *Cost {
+	if len(nodes) == 0 {
+		return nil
+	}
+	cost := &Cost{Nodes: nodes}
+	for _, node := range nodes {
+		cost.Cores += node.Cores
+		for op, perSecond := range node.RequestsPerSecond {
+			cost.DollarsPerMonth += perSecond * secondsPerMonth * dollarsPerMillion[op] / 1e6
+		}
+	}
+	eventGB := float64(w.EventBytes) / gigabyte
 	cost.EventsPerCoreSecond = ratio(report.AckedPerSecond, cost.Cores)
 	cost.CoreSecondsPerGBAppended = ratio(cost.Cores, report.AckedPerSecond*eventGB)
 	cost.CoreSecondsPerGBRead = ratio(cost.Cores, report.ReadPerSecond*eventGB)
@@ -175,6 +198,9 @@ func (r *Report) Write(w io.Writer, asJSON bool) error {
 	row("ack", "%v", r.Ack)
 	row("", "%.3f%% within 1 s, %.3f%% within 2 s; longest gap on a partition %.0f ms",
 		100*r.AckedWithin1s, 100*r.AckedWithin2s, r.LongestAckGapMillis)
+	if r.RealAck.Count > 0 {
+		row("franz-go's acks", "%v", r.RealAck)
+	}
 	if r.DueToRead.Count > 0 {
 		row("due to read", "%v", r.DueToRead)
 	}
@@ -182,7 +208,7 @@ func (r *Report) Write(w io.Writer, asJSON bool) error {
 		row("late group", "caught up in %.1f s, at %.0f MB/s", replay.Seconds, replay.MegabytesPerSecond)
 	}
 	if r.R != nil {
-		row("bare put", "%v (%d of %d KB); R = %.1f ms", r.R.BarePut, r.R.BarePut.Count, r.R.PutBytes/1000, r.R.Millis)
+		row("bare put", "%v (%d of %d KB); R = %.1f ms", r.R.BarePut, r.R.BarePut.Count, r.BarePutBytes/1000, r.R.Millis)
 	}
 	if r.Cost != nil {
 		r.Cost.print(row)

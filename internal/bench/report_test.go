@@ -32,9 +32,9 @@ func TestAFailedAppendIsInfinitelyLate(t *testing.T) {
 }
 
 func TestASlowStoreDoesNotFlatterAFigureInR(t *testing.T) {
-	r := &run{Workload: Workload{MaxR: 155 * time.Millisecond}}
-	r.barePuts.record(0, time.Second)
-	if unit := r.unit(&Report{Ack: Percentiles{P99: 310}}); unit.AckP99 != 2 {
+	var l latencies
+	l.barePuts.record(0, time.Second)
+	if unit := l.unit(&Report{Ack: Percentiles{P99: 310}}, 155*time.Millisecond); unit.AckP99 != 2 {
 		t.Errorf("got %+v", unit)
 	}
 }
@@ -59,7 +59,7 @@ driftlog_store_requests_total{op="get",class="live",outcome="ok"} %d
 	r.usage.sample(t.Context())
 	r.usage.last = r.usage.latest
 
-	cost := r.cost(&Report{AckedPerSecond: 100_000}, 10)
+	cost := costOf(r.usage.nodeCosts(10), &Report{AckedPerSecond: 100_000}, r.Workload)
 	const dollars = (10*5 + 100*0.40) * secondsPerMonth / 1e6
 	if cost.EventsPerCoreSecond != 200_000 || math.Abs(cost.CoreSecondsPerGBAppended-5) > 1e-9 ||
 		math.Abs(cost.DollarsPerMonth-dollars) > 1e-9 {

@@ -23,7 +23,10 @@ const (
 	// drainPatience is how long nothing may move, once the load is over, before what is still
 	// unacknowledged has failed and what is still unread is missing.
 	drainPatience = 30 * time.Second
-	pollInterval  = 100 * time.Millisecond
+	// shareQuiet is how long a share's members must get nothing before it trusts that the other
+	// shares have had their last acks.
+	shareQuiet   = 10 * time.Second
+	pollInterval = 100 * time.Millisecond
 	// beforeLoad is the due time of the events that are sent while setting up.
 	beforeLoad = time.Duration(-1)
 	// maxErrorKinds bounds the distinct messages in a report.
@@ -40,6 +43,7 @@ type Target struct {
 	Disturb func(context.Context) error
 	// Progress gets a line a second.
 	Progress io.Writer
+	Share    Share
 }
 
 type run struct {
@@ -55,16 +59,16 @@ type run struct {
 	pollCtx     context.Context
 	stopPolling context.CancelFunc
 
-	ledger *ledger
-	usage  *usageLog
-	// These count from the first event. The histograms hold only the measured window.
-	waiting, acked, failed, repeats    atomic.Int64
-	ack, dueToRead, lateness, barePuts histogram
-	longestAckGap, barePutBytes        atomic.Int64
-	clientErrors                       errorCounts
+	checker checker
+	usage   *usageLog
+	latencies
+	// These count from the first event.
+	waiting, acked, failed, repeats atomic.Int64
+	longestAckGap, barePutBytes     atomic.Int64
+	clientErrors                    errorCounts
 }
 
-// Run makes a topic, puts the workload on it, and deletes it. An error means that there is no
+// Run makes a topic, puts the workload on it, and deletes it, unless the run is a share. An error means that there is no
 // measurement: wrong answers and failed appends are in the report.
 func Run(ctx context.Context, w Workload, target Target) (*Report, error) {
 	r := newRun(w, target)
@@ -82,15 +86,19 @@ func Run(ctx context.Context, w Workload, target Target) (*Report, error) {
 	if report.CreateTopicMillis, err = r.createTopic(ctx, admin); err != nil {
 		return nil, err
 	}
-	defer r.cleanUp(ctx, admin)
+	if r.Share.whole() {
+		defer r.cleanUp(ctx, admin)
+	}
 
 	err = r.drive(ctx, len(brokers))
 	r.stopClients()
 	if err != nil {
 		return nil, err
 	}
-	r.fill(report)
-	return report, nil
+	if r.fill(report); r.Share.whole() {
+		return report, nil
+	}
+	return report, r.writeOutcome(report)
 }
 
 func newRun(w Workload, target Target) *run {
@@ -101,12 +109,16 @@ func newRun(w Workload, target Target) *run {
 		keys:     newZipf(w.Keys, w.ZipfExponent),
 		usage:    newUsageLog(target.Meters),
 	}
+	if r.Share.whole() {
+		r.checker = newLedger(w.Partitions, w.Producers, w.Groups+len(w.LateGroups))
+	} else {
+		r.checker, r.topic = newTally(w.Partitions, w.Producers), fmt.Sprintf("bench-%08x", r.Share.Start.Unix())
+	}
 	r.startClock()
 	r.pollCtx, r.stopPolling = context.WithCancel(context.Background())
 	for i := range w.Groups + len(w.LateGroups) {
 		r.groups = append(r.groups, &group{index: i, name: fmt.Sprintf("%s-%d", r.topic, i), live: i < w.Groups})
 	}
-	r.ledger = newLedger(w.Partitions, w.Producers, len(r.groups))
 	return r
 }
 
@@ -115,6 +127,9 @@ func (r *run) startClock() { r.start.Store(new(time.Now())) }
 func (r *run) now() time.Duration { return time.Since(*r.start.Load()) }
 
 func (r *run) createTopic(ctx context.Context, admin *kadm.Client) (Figure, error) {
+	if !r.Share.has(0) {
+		return 0, r.awaitTopic(ctx, admin)
+	}
 	config := map[string]*string{}
 	for name, value := range r.TopicConfig {
 		config[name] = &value
@@ -125,6 +140,17 @@ func (r *run) createTopic(ctx context.Context, admin *kadm.Client) (Figure, erro
 		return 0, fmt.Errorf("creating topic %s: %w", r.topic, err)
 	}
 	return millis(time.Since(began)), nil
+}
+
+func (r *run) awaitTopic(ctx context.Context, admin *kadm.Client) error {
+	ctx, cancel := context.WithDeadline(ctx, r.Share.Start)
+	defer cancel()
+	for sleep(ctx, time.Second) {
+		if topics, err := admin.ListTopics(ctx); err == nil && topics.Has(r.topic) {
+			return nil
+		}
+	}
+	return fmt.Errorf("share 0 did not create topic %s before the start: %w", r.topic, ctx.Err())
 }
 
 func (r *run) drive(ctx context.Context, brokers int) error {
@@ -150,6 +176,12 @@ func (r *run) drive(ctx context.Context, brokers int) error {
 func (r *run) load(ctx context.Context, brokers int) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	runtime.GC() // so that the next one is as far off as it can be
+	if !r.Share.whole() {
+		if late := time.Since(r.Share.Start); late > 0 {
+			return fmt.Errorf("this share was ready %v after the start; give a later one", late.Round(time.Millisecond))
+		}
+		sleep(ctx, time.Until(r.Share.Start))
+	}
 	r.startClock()
 	window, cancel := context.WithTimeout(ctx, r.end())
 	defer cancel()
@@ -180,19 +212,21 @@ func (r *run) load(ctx context.Context, brokers int) error {
 
 // drain waits for the last acks, and for every group to read them, as long as anything moves.
 func (r *run) drain(ctx context.Context) error {
-	left, movedAt, shownAt := int64(-1), r.now(), r.now()
+	var last [2]int64
+	movedAt, shownAt := r.now(), r.now()
 	for {
 		waiting, unread := r.waiting.Load(), int64(0)
 		for _, g := range r.groups {
-			unread += r.ledger.unread(g.index)
+			unread += r.unread(g)
 		}
 		if err := errors.Join(ctx.Err(), r.tendLateGroups(true)); err != nil {
 			return err
 		}
-		if waiting+unread != left {
-			left, movedAt = waiting+unread, r.now()
+		if now := [2]int64{waiting, r.eventsRead()}; now != last {
+			last, movedAt = now, r.now()
 		}
-		if waiting+unread == 0 || r.now()-movedAt > drainPatience {
+		still := r.now() - movedAt
+		if waiting+unread == 0 && (r.Share.whole() || still > shareQuiet) || still > drainPatience {
 			return nil
 		}
 		if r.now()-shownAt >= time.Second {

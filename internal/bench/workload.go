@@ -37,6 +37,7 @@ type Workload struct {
 	Duration time.Duration `yaml:"duration"` // of the measured window, which follows the warm-up
 
 	Producers    int           `yaml:"producers"`
+	Light        Light         `yaml:"light"`
 	Linger       time.Duration `yaml:"linger"`
 	EventBytes   int           `yaml:"event_bytes"`
 	Keys         int           `yaml:"keys"`
@@ -60,6 +61,12 @@ type Burst struct {
 	Rate float64       `yaml:"rate"`
 	At   time.Duration `yaml:"at"`
 	For  time.Duration `yaml:"for"`
+}
+
+// Light says how many of the producers are not franz-go clients but light ones. They have no linger.
+type Light struct {
+	Producers     int `yaml:"producers"`
+	PerConnection int `yaml:"per_connection"` // how many share their connections
 }
 
 // A Cluster is for whoever starts one for the workload. [Run] does not look at it.
@@ -146,6 +153,8 @@ func (w *Workload) validate() error {
 		return errors.New("rate, duration and a burst's rate must be above 0")
 	case w.Warmup < 0 || w.Groups < 0:
 		return errors.New("warmup and groups cannot be negative")
+	case w.Light.Producers < 0 || w.Light.Producers > w.Producers || w.Light.PerConnection < 1:
+		return errors.New("light.producers must be from 0 to producers, and light.per_connection at least 1")
 	case w.EventBytes < stampBytes:
 		return fmt.Errorf("event_bytes must be at least %d", stampBytes)
 	case w.Members > int(w.Partitions):
@@ -156,6 +165,8 @@ func (w *Workload) validate() error {
 
 // end is when the load stops. Like every time in a run, it counts from the start of the warm-up.
 func (w *Workload) end() time.Duration { return w.Warmup + w.Duration }
+
+func (w *Workload) isLight(producer int) bool { return producer >= w.Producers-w.Light.Producers }
 
 func (w *Workload) measures(due time.Duration) bool { return due >= w.Warmup }
 

@@ -52,35 +52,38 @@ func (s *Server) listObjects(req *request) (*answer, error) {
 }
 
 func describePage(req *request, found page) listResult {
-	query := req.query
 	key := func(name string) string { return strings.TrimPrefix(name, req.name()) }
+	result := listResult{IsTruncated: found.truncated}
+	for _, o := range found.objects {
+		result.Contents = append(result.Contents, listedObject{key(o.name), o.modified().Format(listingTime), o.etag(), "STANDARD", o.size})
+	}
+	for _, prefix := range found.prefixes {
+		result.CommonPrefixes = append(result.CommonPrefixes, listedPrefix{key(prefix)})
+	}
+	result.describe(req, key(found.last))
+	return result
+}
+
+// describe completes a result that has its entries, of which this is the last.
+func (l *listResult) describe(req *request, last string) {
+	query := req.query
 	encode := func(text string) string { return text }
 	if query.Get("encoding-type") == "url" {
 		encode = func(text string) string { return strings.ReplaceAll(url.QueryEscape(text), "%2F", "/") }
 	}
-	result := listResult{
-		Namespace:         s3Namespace,
-		Name:              req.bucket,
-		Prefix:            encode(query.Get("prefix")),
-		Delimiter:         encode(query.Get("delimiter")),
-		EncodingType:      query.Get("encoding-type"),
-		StartAfter:        encode(query.Get("start-after")),
-		Marker:            encode(query.Get("marker")),
-		ContinuationToken: query.Get("continuation-token"),
-		KeyCount:          len(found.objects) + len(found.prefixes),
-		IsTruncated:       found.truncated,
+	l.Namespace, l.Name, l.KeyCount = s3Namespace, req.bucket, len(l.Contents)+len(l.CommonPrefixes)
+	l.Prefix, l.Delimiter = encode(query.Get("prefix")), encode(query.Get("delimiter"))
+	l.StartAfter, l.Marker = encode(query.Get("start-after")), encode(query.Get("marker"))
+	l.EncodingType, l.ContinuationToken = query.Get("encoding-type"), query.Get("continuation-token")
+	for i, o := range l.Contents {
+		l.Contents[i].Key = encode(o.Key)
 	}
-	for _, o := range found.objects {
-		result.Contents = append(result.Contents,
-			listedObject{encode(key(o.name)), o.modified().Format(listingTime), o.etag(), "STANDARD", o.size})
+	for i, p := range l.CommonPrefixes {
+		l.CommonPrefixes[i].Prefix = encode(p.Prefix)
 	}
-	for _, prefix := range found.prefixes {
-		result.CommonPrefixes = append(result.CommonPrefixes, listedPrefix{encode(key(prefix))})
+	if l.IsTruncated && query.Has("list-type") {
+		l.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(last))
+	} else if l.IsTruncated {
+		l.NextMarker = encode(last)
 	}
-	if found.truncated && query.Has("list-type") {
-		result.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(key(found.last)))
-	} else if found.truncated {
-		result.NextMarker = encode(key(found.last))
-	}
-	return result
 }

@@ -94,7 +94,11 @@ func (s *Server) Close() error {
 
 // Serve serves listener until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	web := &http.Server{Handler: s}
+	return serve(ctx, listener, s)
+}
+
+func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	web := &http.Server{Handler: handler}
 	defer context.AfterFunc(ctx, func() { web.Close() })()
 	if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -28,6 +28,16 @@ func TestLocalStoreConforms(t *testing.T) {
 	conformS3(t, localstore.DefaultBucket, endpoint)
 }
 
+func TestALocalStoreInSeveralPartsConforms(t *testing.T) {
+	parts := make([]string, 3)
+	for i := range parts {
+		_, parts[i] = serve(t, localstore.Config{})
+	}
+	router, err := localstore.NewRouter(parts)
+	must(t, err)
+	conformS3(t, localstore.DefaultBucket, serveHandler(t, router))
+}
+
 func conformS3(t *testing.T, bucket, endpoint string) {
 	prefixes := 0
 	conform(t, func(t *testing.T) store.Bucket {

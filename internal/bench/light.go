@@ -1,0 +1,250 @@
+package bench
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+const (
+	// maxInFlight is Kafka's limit for an idempotent client: requests on a connection, and so
+	// batches of a partition.
+	maxInFlight = 5
+	// lightTimeout is for dialling, and for an answer. It is about what RecommendedOptions give franz-go.
+	lightTimeout = time.Second
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A lightClient carries a few light producers over one connection to each broker.
+//
+// A franz-go client holds about half a megabyte for a topic of 512 partitions, and 40,000 do not
+// fit. This one keeps only what is unacknowledged, and still does all that an idempotent client
+// must: it numbers batches, keeps five requests in flight, and retries in order, for ever, wherever
+// hints and metadata point. It is for producers that are slow: each event is a batch of its own.
+//
+// One goroutine has all of its state. Others send it functions.
+type lightClient struct {
+	routes *routes
+	inbox  chan func()
+	closed chan struct{}
+
+	queues map[int32]*queue // of the partitions that have something unacknowledged
+	links  map[string]*link // by address
+}
+
+// A lightProducer is a producer id and its sequences.
+type lightProducer struct {
+	*lightClient
+	id        int64
+	epoch     int16
+	sequences []int32 // by partition
+}
+
+// A lightBatch is one event, encoded once, so that every retry sends the same bytes.
+type lightBatch struct {
+	record  *kgo.Record
+	promise func(*kgo.Record, error)
+	encoded []byte
+}
+
+// A queue is one partition's unacknowledged batches, oldest first.
+type queue struct {
+	batches []*lightBatch
+	// The first sent of them have been sent, all on one link, and inFlight of those await an answer.
+	sent, inFlight int
+	link           *link
+	// failing holds the queue back from its first failure, through its last answer and a pause.
+	failing  bool
+	failures int
+}
+
+func newLightClient(routes *routes) *lightClient {
+	const inboxLength = 64
+	c := &lightClient{
+		routes: routes, inbox: make(chan func(), inboxLength), closed: make(chan struct{}),
+		queues: map[int32]*queue{}, links: map[string]*link{},
+	}
+	go c.run()
+	return c
+}
+
+func (c *lightClient) run() {
+	for c.links != nil {
+		(<-c.inbox)()
+		c.send()
+	}
+	close(c.closed)
+}
+
+// do reports false if the client is closed.
+func (c *lightClient) do(step func()) bool {
+	select {
+	case c.inbox <- step:
+		return true
+	case <-c.closed:
+		return false
+	}
+}
+
+// Close fails what is unacknowledged. It must not be called while any TryProduce is.
+func (c *lightClient) Close() {
+	c.do(func() {
+		for _, l := range c.links {
+			l.hangUp()
+		}
+		for _, q := range c.queues {
+			for _, b := range q.batches {
+				b.promise(b.record, kgo.ErrClientClosed)
+			}
+		}
+		c.links, c.queues = nil, nil
+	})
+	<-c.closed
+}
+
+func (c *lightClient) newProducer(ctx context.Context) (*lightProducer, error) {
+	response, err := kmsg.NewPtrInitProducerIDRequest().RequestWith(ctx, c.routes.client)
+	if err == nil {
+		err = kerr.ErrorForCode(response.ErrorCode)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("asking for a producer id: %w", err)
+	}
+	return &lightProducer{c, response.ProducerID, response.ProducerEpoch, make([]int32, len(c.routes.leaders))}, nil
+}
+
+// TryProduce is as franz-go's. Only one goroutine may call it.
+func (p *lightProducer) TryProduce(_ context.Context, record *kgo.Record, promise func(*kgo.Record, error)) {
+	partition := p.routes.partitionOf(record)
+	record.Partition = partition
+	b := &lightBatch{record, promise, p.encode(record)}
+	p.sequences[partition]++
+	p.do(func() {
+		if p.queues[partition] == nil {
+			p.queues[partition] = &queue{}
+		}
+		p.queues[partition].batches = append(p.queues[partition].batches, b)
+	})
+}
+
+func (p *lightProducer) encode(record *kgo.Record) []byte {
+	const overheadBytes, lengthAt, lengthEnd, checksumAt, checksumEnd = 96, 8, 12, 17, 21
+	event := kmsg.Record{Key: record.Key, Value: record.Value}
+	scratch := event.AppendTo(make([]byte, 0, overheadBytes+len(record.Key)+len(record.Value)))
+	event.Length = int32(len(scratch) - 1) // a length of 0 took one byte
+	now := time.Now().UnixMilli()
+	batch := kmsg.RecordBatch{
+		PartitionLeaderEpoch: -1, Magic: 2, FirstTimestamp: now, MaxTimestamp: now,
+		ProducerID: p.id, ProducerEpoch: p.epoch, FirstSequence: p.sequences[record.Partition],
+		NumRecords: 1, Records: event.AppendTo(scratch[:0]),
+	}
+	encoded := batch.AppendTo(make([]byte, 0, cap(scratch)))
+	binary.BigEndian.PutUint32(encoded[lengthAt:], uint32(len(encoded)-lengthEnd))
+	binary.BigEndian.PutUint32(encoded[checksumAt:], crc32.Checksum(encoded[checksumEnd:], castagnoli))
+	return encoded
+}
+
+// send makes requests for as long as there are batches to send and room for them.
+func (c *lightClient) send() {
+	for {
+		requests := map[*link][]*lightBatch{}
+		for partition, q := range c.queues {
+			if l := c.linkFor(partition, q); l != nil {
+				requests[l] = append(requests[l], q.batches[q.sent])
+				q.link, q.sent, q.inFlight = l, q.sent+1, q.inFlight+1
+			}
+		}
+		if len(requests) == 0 {
+			return
+		}
+		for l, batches := range requests {
+			l.send(c.routes.topic, batches)
+		}
+	}
+}
+
+// linkFor is where a queue's next batch may go now, or nil.
+func (c *lightClient) linkFor(partition int32, q *queue) *link {
+	if q.failing || q.sent == len(q.batches) {
+		return nil
+	}
+	address := c.routes.leader(partition)
+	if c.links[address] == nil {
+		c.links[address] = c.dial(address)
+	}
+	l := c.links[address]
+	if q.inFlight > 0 && q.link != l {
+		return nil // or it could overtake them
+	}
+	if q.link = l; l.conn == nil || len(l.requests) == maxInFlight {
+		return nil
+	}
+	return l
+}
+
+// answered takes the answer to a link's oldest request.
+func (c *lightClient) answered(l *link, response *kmsg.ProduceResponse) {
+	batches := l.takeOldest()
+	for _, topic := range response.Topics {
+		for _, p := range topic.Partitions {
+			if i := slices.IndexFunc(batches, func(b *lightBatch) bool { return b.record.Partition == p.Partition }); i >= 0 {
+				c.routes.takeHint(p, response.Brokers)
+				batches[i].record.Offset = p.BaseOffset
+				c.settle(batches[i], kerr.ErrorForCode(p.ErrorCode))
+				batches = slices.Delete(batches, i, i+1)
+			}
+		}
+	}
+	for _, b := range batches {
+		c.settle(b, errors.New("the answer left out a partition"))
+	}
+}
+
+// broke fails all that was sent on a link, or was waiting for it to connect.
+func (c *lightClient) broke(l *link) {
+	delete(c.links, l.address)
+	l.hangUp()
+	for _, b := range slices.Concat(l.requests...) {
+		c.settle(b, kerr.NetworkException)
+	}
+	for _, q := range c.queues {
+		if q.link == l && !q.failing {
+			c.retryLater(q)
+		}
+	}
+}
+
+func (c *lightClient) settle(b *lightBatch, err error) {
+	partition := b.record.Partition
+	q := c.queues[partition]
+	q.inFlight--
+	// After an earlier batch was refused, Kafka calls its successors out of order.
+	if kerr.IsRetriable(err) || q.failing && errors.Is(err, kerr.OutOfOrderSequenceNumber) {
+		q.failing = true
+	} else {
+		q.batches = slices.DeleteFunc(q.batches, func(other *lightBatch) bool { return other == b })
+		q.sent, q.failures = q.sent-1, 0
+		b.promise(b.record, err)
+	}
+	switch {
+	case len(q.batches) == 0:
+		delete(c.queues, partition)
+	case q.failing && q.inFlight == 0:
+		c.retryLater(q)
+	}
+}
+
+func (c *lightClient) retryLater(q *queue) {
+	q.failing, q.sent, q.failures = true, 0, q.failures+1
+	c.routes.askAgain()
+	time.AfterFunc(quickBackoff(q.failures), func() { c.do(func() { q.failing = false }) })
+}

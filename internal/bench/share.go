@@ -1,0 +1,132 @@
+package bench
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// A Share is one process's part in a run from many machines. The shares never talk to each other:
+// each is told the same workload and start time, and [Merge] joins what they leave behind.
+// The zero Share is a whole run.
+type Share struct {
+	Index, Of int
+	// Start is when the warm-up begins. Latencies to a read are as good as the machines' clocks agree.
+	Start time.Time
+	// Outcome is where the share writes what it saw.
+	Outcome io.Writer
+}
+
+func (s Share) whole() bool { return s.Of == 0 }
+
+// has reports whether a producer or a member, by its number in the whole run, falls to this share.
+func (s Share) has(number int) bool { return s.whole() || number%s.Of == s.Index }
+
+// An outcome is one share's file.
+type outcome struct {
+	Index, Of  int
+	Topic      string
+	Workload   Workload
+	Report     *Report
+	Histograms []*hdrhistogram.Snapshot // in the order of [latencies.all]
+	Histories  []history                // by partition
+}
+
+func (r *run) writeOutcome(report *Report) error {
+	o := outcome{r.Share.Index, r.Share.Of, r.topic, r.Workload, report, nil, r.checker.(*tally).histories()}
+	for _, h := range r.latencies.all() {
+		o.Histograms = append(o.Histograms, h.merged().Export())
+	}
+	packed := gzip.NewWriter(r.Share.Outcome)
+	return errors.Join(gob.NewEncoder(packed).Encode(o), packed.Close())
+}
+
+func readOutcome(file io.Reader) (o outcome, err error) {
+	packed, err := gzip.NewReader(file)
+	if err == nil {
+		err = gob.NewDecoder(packed).Decode(&o)
+	}
+	return o, err
+}
+
+// Merge makes one report of every share's outcome, and checks each group's reads against all acks.
+func Merge(files []io.Reader) (*Report, error) {
+	outcomes := make([]outcome, len(files))
+	for i, file := range files {
+		var err error
+		if outcomes[i], err = readOutcome(file); err != nil {
+			return nil, fmt.Errorf("outcome %d is not what a share writes: %w", i+1, err)
+		}
+	}
+	slices.SortFunc(outcomes, func(a, b outcome) int { return a.Index - b.Index })
+	for i, o := range outcomes {
+		if o.Index != i || o.Of != len(outcomes) || o.Topic != outcomes[0].Topic {
+			return nil, fmt.Errorf("want each of one run's %d shares once, and got %d outcomes", o.Of, len(outcomes))
+		}
+	}
+	return merge(outcomes), nil
+}
+
+func merge(outcomes []outcome) *Report {
+	w, first := outcomes[0].Workload, outcomes[0].Report
+	report := &Report{
+		Workload: w.Name, Brokers: first.Brokers, CreateTopicMillis: first.CreateTopicMillis,
+		Replays: make([]Replay, len(w.LateGroups)), ClientErrors: map[string]int64{},
+	}
+	var joined latencies
+	var nodes []NodeCost
+	verdicts := newVerdicts(w.Producers)
+	for _, o := range outcomes {
+		report.add(o.Report)
+		verdicts.add(o.Report.Wrong)
+		for i, h := range joined.all() {
+			h.add(hdrhistogram.Import(o.Histograms[i]))
+		}
+		if o.Report.Cost != nil {
+			nodes = append(nodes, o.Report.Cost.Nodes...)
+		}
+	}
+	joined.fill(report, w)
+	report.Cost = costOf(nodes, report, w)
+	auditOutcomes(&verdicts, outcomes, report.Failed)
+	report.Wrong = verdicts.wrong
+	return report
+}
+
+// add takes what of a share's report can be summed.
+func (r *Report) add(share *Report) {
+	r.AckedPerSecond += share.AckedPerSecond
+	r.ReadPerSecond += share.ReadPerSecond
+	r.BenchCores += share.BenchCores
+	r.Acked, r.Failed = r.Acked+share.Acked, r.Failed+share.Failed
+	r.Checked, r.Repeats = r.Checked+share.Checked, r.Repeats+share.Repeats
+	r.LongestAckGapMillis = max(r.LongestAckGapMillis, share.LongestAckGapMillis)
+	r.BarePutBytes = max(r.BarePutBytes, share.BarePutBytes)
+	for message, count := range share.ClientErrors {
+		r.ClientErrors[message] += count
+	}
+	for i, replay := range share.Replays {
+		r.Replays[i] = newReplay(max(r.Replays[i].Seconds, replay.Seconds), r.Replays[i].Megabytes+replay.Megabytes)
+	}
+}
+
+func auditOutcomes(v *verdicts, outcomes []outcome, failed int64) {
+	w := outcomes[0].Workload
+	var neverAcked int64
+	for partition := range int(w.Partitions) {
+		var shares []history
+		for _, o := range outcomes {
+			shares = append(shares, o.Histories[partition])
+		}
+		neverAcked += auditTallies(v, partition, w.Groups+len(w.LateGroups), shares)
+	}
+	if neverAcked > failed {
+		v.wrongf("%d events were read that were never acknowledged, but only %d appends failed", neverAcked, failed)
+	}
+}

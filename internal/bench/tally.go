@@ -1,0 +1,167 @@
+package bench
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// blockOffsets is how many offsets share one sum.
+const blockOffsets = 1 << 14
+
+// A tally is the checker of a run that is one share of many. An event's ack and its reads are then
+// on different machines, and a ledger of 360 million is too much to bring together. So each
+// event becomes a term that depends on its offset and all its bytes, and terms are summed by block.
+// Over all shares, each group's sum must be that of the acks: see [auditTallies].
+type tally struct {
+	verdicts
+	partitions []partitionTally
+}
+
+type partitionTally struct {
+	mu      sync.Mutex
+	acks    map[int64]*ackSum // by block
+	lastAck time.Duration
+	reads   map[int][]stretch // by group
+	next    map[int]int64     // by group: above all that it has read here
+	order   order
+}
+
+// An ackSum is the acks that a share had for one block.
+type ackSum struct {
+	Count int64
+	Sum   uint32
+}
+
+// A stretch is a run of offsets in one block, which a group read without a break.
+type stretch struct {
+	From, To int64
+	Sum      uint32
+	// Terms are kept if it starts inside its block, where it may repeat some of another stretch.
+	Terms []uint32
+}
+
+// A history is all that a share saw of one partition.
+type history struct {
+	Acks  map[int64]*ackSum
+	Reads map[int][]stretch
+}
+
+func term(offset int64, event fingerprint) uint32 {
+	high, low := bits.Mul64(uint64(event)^0xa0761d6478bd642f, uint64(offset)^0xe7037ed1a0b428db)
+	return uint32(high ^ low>>32)
+}
+
+func newTally(partitions int32, producers int) *tally {
+	t := &tally{verdicts: newVerdicts(producers), partitions: make([]partitionTally, partitions)}
+	for i := range t.partitions {
+		p := &t.partitions[i]
+		p.acks, p.reads, p.next = map[int64]*ackSum{}, map[int][]stretch{}, map[int]int64{}
+	}
+	return t
+}
+
+func (t *tally) ack(r *kgo.Record, event fingerprint, due, now time.Duration) (gap time.Duration) {
+	p := &t.partitions[r.Partition]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	sum := p.acks[r.Offset/blockOffsets]
+	if sum == nil {
+		sum = &ackSum{}
+		p.acks[r.Offset/blockOffsets] = sum
+	}
+	sum.Count, sum.Sum = sum.Count+1, sum.Sum+term(r.Offset, event)
+	gap, p.lastAck = now-max(due, p.lastAck), max(p.lastAck, now)
+	return gap
+}
+
+func (t *tally) read(group int, records []*kgo.Record, events []fingerprint) (repeats int) {
+	p := &t.partitions[records[0].Partition]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	stretches, next := p.reads[group], p.next[group]
+	for i, r := range records {
+		if len(stretches) == 0 || stretches[len(stretches)-1].To != r.Offset || r.Offset%blockOffsets == 0 {
+			stretches = append(stretches, stretch{From: r.Offset})
+		}
+		stretches[len(stretches)-1].add(r.Offset, term(r.Offset, events[i]))
+		if r.Offset < next {
+			repeats++
+		}
+		next = max(next, r.Offset+1)
+		p.order.check(&t.verdicts, r)
+	}
+	p.reads[group], p.next[group] = stretches, next
+	return repeats
+}
+
+func (s *stretch) add(offset int64, term uint32) {
+	s.To, s.Sum = offset+1, s.Sum+term
+	if s.From%blockOffsets != 0 {
+		s.Terms = append(s.Terms, term)
+	}
+}
+
+func (t *tally) histories() (all []history) {
+	for i := range t.partitions {
+		all = append(all, history{t.partitions[i].acks, t.partitions[i].reads})
+	}
+	return all
+}
+
+// auditTallies checks one partition over all shares. An append that failed may be in the log, and
+// its block's sums then cannot agree: it returns how many such events the groups read.
+func auditTallies(v *verdicts, partition, groups int, shares []history) (neverAcked int64) {
+	acks := map[int64]ackSum{}
+	for _, h := range shares {
+		for block, sum := range h.Acks {
+			acks[block] = ackSum{acks[block].Count + sum.Count, acks[block].Sum + sum.Sum}
+		}
+	}
+	for group := range groups {
+		var stretches []stretch
+		for _, h := range shares {
+			stretches = append(stretches, h.Reads[group]...)
+		}
+		reads, extra := joinStretches(v, partition, group, stretches), int64(0)
+		for _, block := range slices.Sorted(maps.Keys(acks)) {
+			acked, read := acks[block], reads[block]
+			if read.Count < acked.Count || read.Count == acked.Count && read.Sum != acked.Sum {
+				v.wrongf("partition %d: the %d events that group %d read from offset %d on are not the %d acknowledged there",
+					partition, read.Count, group, block*blockOffsets, acked.Count)
+			}
+		}
+		for block, read := range reads {
+			extra += max(0, read.Count-acks[block].Count)
+		}
+		neverAcked = max(neverAcked, extra)
+	}
+	return neverAcked
+}
+
+// joinStretches sums what a group read by block, counting each offset once.
+func joinStretches(v *verdicts, partition, group int, stretches []stretch) map[int64]ackSum {
+	slices.SortFunc(stretches, func(a, b stretch) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(b.To, a.To)) })
+	sums, next := map[int64]ackSum{}, int64(0)
+	for _, s := range stretches {
+		if s.From > next {
+			v.wrongf("partition %d: group %d skipped from offset %d to %d (lost, or expired before it was read)",
+				partition, group, next, s.From)
+			next = s.From
+		}
+		if s.To <= next {
+			continue
+		}
+		for _, repeated := range s.Terms[:next-s.From] {
+			s.Sum -= repeated
+		}
+		block := s.From / blockOffsets
+		sums[block], next = ackSum{sums[block].Count + s.To - next, sums[block].Sum + s.Sum}, s.To
+	}
+	return sums
+}
