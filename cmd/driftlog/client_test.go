@@ -192,7 +192,7 @@ func errorsSayWhatToTry(s shell) {
 }
 
 func benchChecksEveryEvent(s shell) {
-	out := s.run("bench --json --set warmup=100ms --set duration=500ms --set members=1 --set late_groups=[1s] --set topic_config.retention.ms=600000")
+	out := s.run("bench --json --set light.producers=4 --set light.per_connection=2 --set warmup=100ms --set duration=500ms --set members=1 --set late_groups=[1s] --set topic_config.retention.ms=600000")
 	var report bench.Report
 	if err := json.Unmarshal([]byte(out), &report); err != nil {
 		s.t.Fatal(err)

@@ -21,6 +21,8 @@ type checker interface {
 	// read checks records that a group received from one partition, and returns how many of them,
 	// from the first, it had received before.
 	read(group int, records []*kgo.Record, events []fingerprint) (repeats int)
+	// leftUncommitted says that a group may go on to read again the last that it read of a partition.
+	leftUncommitted(group int, partition int32)
 	wrongf(format string, args ...any)
 	// audit makes the checks that must wait until every producer and group has stopped.
 	audit() WrongAnswers

@@ -86,11 +86,23 @@ func (m *member) gain(_ context.Context, _ *kgo.Client, partitions map[string][]
 
 func (m *member) handOver(ctx context.Context, client *kgo.Client, partitions map[string][]int32) {
 	// A commit that fails only means that the next member reads some events again.
-	_ = client.CommitUncommittedOffsets(ctx)
-	m.lose(ctx, client, partitions)
+	if client.CommitUncommittedOffsets(ctx) == nil {
+		m.forget(partitions)
+	} else {
+		m.lose(ctx, client, partitions)
+	}
 }
 
 func (m *member) lose(_ context.Context, _ *kgo.Client, partitions map[string][]int32) {
+	for _, partition := range partitions[m.run.topic] {
+		if m.run.pollCtx.Err() == nil { // or else there is nothing left to read
+			m.run.checker.leftUncommitted(m.group.index, partition)
+		}
+	}
+	m.forget(partitions)
+}
+
+func (m *member) forget(partitions map[string][]int32) {
 	for _, partition := range partitions[m.run.topic] {
 		delete(m.position, partition)
 		delete(m.behind, partition)

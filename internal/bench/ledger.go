@@ -106,6 +106,9 @@ func (l *ledger) read(group int, records []*kgo.Record, events []fingerprint) (r
 	return repeats
 }
 
+// leftUncommitted is no news to a ledger, which sees every read.
+func (l *ledger) leftUncommitted(int, int32) {}
+
 // unread is how many offsets a group has yet to read before the last acknowledged ones.
 func (l *ledger) unread(group int) (events int64) {
 	for i := range l.partitions {

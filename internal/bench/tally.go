@@ -29,6 +29,7 @@ type partitionTally struct {
 	lastAck time.Duration
 	reads   map[int][]stretch // by group
 	next    map[int]int64     // by group: above all that it has read here
+	terms   map[int][]uint32  // by group: those of its last stretch
 	order   order
 }
 
@@ -42,7 +43,7 @@ type ackSum struct {
 type stretch struct {
 	From, To int64
 	Sum      uint32
-	// Terms are kept if it starts inside its block, where it may repeat some of another stretch.
+	// Terms are written out only if another stretch may repeat the end of this one.
 	Terms []uint32
 }
 
@@ -61,7 +62,7 @@ func newTally(partitions int32, producers int) *tally {
 	t := &tally{verdicts: newVerdicts(producers), partitions: make([]partitionTally, partitions)}
 	for i := range t.partitions {
 		p := &t.partitions[i]
-		p.acks, p.reads, p.next = map[int64]*ackSum{}, map[int][]stretch{}, map[int]int64{}
+		p.acks, p.reads, p.next, p.terms = map[int64]*ackSum{}, map[int][]stretch{}, map[int]int64{}, map[int][]uint32{}
 	}
 	return t
 }
@@ -84,26 +85,29 @@ func (t *tally) read(group int, records []*kgo.Record, events []fingerprint) (re
 	p := &t.partitions[records[0].Partition]
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	stretches, next := p.reads[group], p.next[group]
+	stretches, next, terms := p.reads[group], p.next[group], p.terms[group]
 	for i, r := range records {
 		if len(stretches) == 0 || stretches[len(stretches)-1].To != r.Offset || r.Offset%blockOffsets == 0 {
-			stretches = append(stretches, stretch{From: r.Offset})
+			stretches, terms = append(stretches, stretch{From: r.Offset}), terms[:0]
 		}
-		stretches[len(stretches)-1].add(r.Offset, term(r.Offset, events[i]))
+		s, newest := &stretches[len(stretches)-1], term(r.Offset, events[i])
+		s.To, s.Sum, terms = r.Offset+1, s.Sum+newest, append(terms, newest)
 		if r.Offset < next {
 			repeats++
 		}
 		next = max(next, r.Offset+1)
 		p.order.check(&t.verdicts, r)
 	}
-	p.reads[group], p.next[group] = stretches, next
+	p.reads[group], p.next[group], p.terms[group] = stretches, next, terms
 	return repeats
 }
 
-func (s *stretch) add(offset int64, term uint32) {
-	s.To, s.Sum = offset+1, s.Sum+term
-	if s.From%blockOffsets != 0 {
-		s.Terms = append(s.Terms, term)
+func (t *tally) leftUncommitted(group int, partition int32) {
+	p := &t.partitions[partition]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if stretches := p.reads[group]; len(stretches) > 0 {
+		stretches[len(stretches)-1].Terms = slices.Clone(p.terms[group])
 	}
 }
 
@@ -147,21 +151,27 @@ func auditTallies(v *verdicts, partition, groups int, shares []history) (neverAc
 // joinStretches sums what a group read by block, counting each offset once.
 func joinStretches(v *verdicts, partition, group int, stretches []stretch) map[int64]ackSum {
 	slices.SortFunc(stretches, func(a, b stretch) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(b.To, a.To)) })
-	sums, next := map[int64]ackSum{}, int64(0)
+	sums := map[int64]ackSum{}
+	var last stretch
 	for _, s := range stretches {
-		if s.From > next {
-			v.wrongf("partition %d: group %d skipped from offset %d to %d (lost, or expired before it was read)",
-				partition, group, next, s.From)
-			next = s.From
-		}
-		if s.To <= next {
+		repeated := last.To - s.From
+		switch {
+		case s.To <= last.To:
 			continue
+		case repeated < 0:
+			v.wrongf("partition %d: group %d skipped from offset %d to %d (lost, or expired before it was read)",
+				partition, group, last.To, s.From)
+			repeated = 0
+		case repeated > 0 && int64(len(last.Terms)) != last.To-last.From:
+			v.wrongf("partition %d: group %d went back from offset %d, which it had committed, to %d", partition, group, last.To, s.From)
+			repeated = 0
 		}
-		for _, repeated := range s.Terms[:next-s.From] {
-			s.Sum -= repeated
+		sum := sums[s.From/blockOffsets]
+		sum.Count, sum.Sum = sum.Count+s.To-s.From-repeated, sum.Sum+s.Sum
+		for _, term := range last.Terms[int64(len(last.Terms))-repeated:] {
+			sum.Sum -= term
 		}
-		block := s.From / blockOffsets
-		sums[block], next = ackSum{sums[block].Count + s.To - next, sums[block].Sum + s.Sum}, s.To
+		sums[s.From/blockOffsets], last = sum, s
 	}
 	return sums
 }

@@ -30,6 +30,12 @@ func (s shares) reads(share int, from, to int64) {
 	}
 }
 
+// drops reads, and then loses the partition without a commit.
+func (s shares) drops(share int, from, to int64) {
+	s.reads(share, from, to)
+	s[share].leftUncommitted(0, 0)
+}
+
 func (s shares) serves(share int, r *kgo.Record) {
 	s[share].read(0, []*kgo.Record{r}, []fingerprint{fingerprintOf(r)})
 }
@@ -43,8 +49,9 @@ func TestSharesTogetherTellRightAnswersFromWrong(t *testing.T) {
 	}{
 		{"one member reads all", "", func(s shares) { s.reads(0, 0, tallied) }},
 		{"a member hands over", "", func(s shares) { s.reads(0, 0, 70); s.reads(1, 70, tallied) }},
-		{"its successor reads some again", "", func(s shares) { s.reads(0, 0, blockOffsets+70); s.reads(1, 50, tallied) }},
-		{"and so does the next", "", func(s shares) { s.reads(0, 0, 70); s.reads(1, 50, 90); s.reads(0, 60, tallied) }},
+		{"its successor reads some again", "", func(s shares) { s.drops(0, 0, blockOffsets+70); s.reads(1, 50, tallied) }},
+		{"and so does the next", "", func(s shares) { s.drops(0, 0, 70); s.drops(1, 50, 90); s.reads(0, 60, tallied) }},
+		{"a commit is forgotten", "went back", func(s shares) { s.reads(0, 0, 70); s.reads(1, 50, tallied) }},
 		{"its successor skips one", "skipped", func(s shares) { s.reads(0, 0, 70); s.reads(1, 71, tallied) }},
 		{"the last is never read", "are not the", func(s shares) { s.reads(0, 0, tallied-1) }},
 		{"one bit differs", "are not the", func(s shares) { s.reads(0, 0, 70); s.serves(0, damaged); s.reads(0, 71, tallied) }},
