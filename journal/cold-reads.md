@@ -29,7 +29,7 @@ The first two are from `go test ./internal/archive -run ReplaysShare -v`. The th
 start together and only have to be kept so. Real ones start some 100 ms apart, because each first asks for its offsets, and then
 run at the same speed a pack apart for ever. The test's members had started in the same instant. Now a replay whose get would be
 small waits, for at most a second a pack, for a neighbour that is up to eight packs behind and does not read its partitions.
-Groups that overlap never wait for each other, and nor does a reader of a few partitions.
+Consumers whose partitions overlap never wait for each other, and nor does a reader of a few partitions.
 
 That run is `make bench WORKLOAD=baseline SET='rate=50000 duration=60s cluster.nodes=1 cluster.memory=1GiB groups=0 linger=0s
 producers=500 members=4 topic_config.retention.ms=600000 late_groups=[60s]'`, with the node's `driftlog_cold_*` metrics: 3.2 GB
@@ -41,7 +41,15 @@ through 133 MiB of memory on two cores, on a machine with a load of 30 to 50. It
 `go test ./internal/archive -run '^$' -bench Replay -benchtime 1x -cpu 2`: 24 packs of 170 Zipf partitions in one-event batches,
 320 MiB of memory, 30 to 150 ms a get, and no network or Kafka. Consumers take 1 s over a GB, unless the row says otherwise.
 
-REPLAY_TABLE
+| who reads | gets per GB | read per delivered | MB/s |
+|---|---|---|---|
+| one consumer, every partition | 134 | 1.00 | 567 |
+| the same, with every other partition a pack ahead | 159 | 1.00 | 634 |
+| four members with interleaved partitions | 153 | 1.00 | 1,172 |
+| the same, starting apart and taking 5 to 8 s over a GB | 298 | 1.02 | 305 |
+| three groups at one place | 45 | 0.33 | 1,933 |
+| twelve groups at twelve places, taking 1 to 45 s over a GB | 204 | 0.91 | their own pace |
+| one consumer, one small partition | 3,423 | 1.01 | 35 |
 
 A single small partition costs a get a pack, since the alternative is to read the others.
 

@@ -44,7 +44,7 @@ the start) made 42 puts, 54 listings and 918 gets: **$15.50 a month**. The chore
 
 ## Evidence
 
-`make test-zombies` pauses an owner at each of 306 steps, just before or after a put, listing or delete takes effect. A successor
+`make test-zombies` pauses an owner at each of some 300 steps, just before or after a put, listing or delete takes effect. A successor
 packs and collects all that it knew, then its requests land. Every acknowledged event must be readable, `verify` must pass, and the
 bucket must end up holding exactly the objects above. `make test` runs every eleventh step. Each of these edits is caught:
 
