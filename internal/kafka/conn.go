@@ -51,8 +51,9 @@ type conn struct {
 	mu sync.Mutex
 	// first to last are the calls that are not yet fully written, in the order of arrival.
 	first, last *call
-	places      int       // that those calls take, of maxPlaces
-	shortened   sync.Cond // the queue, or else the connection is closed
+	places      int                   // that those calls take, of maxPlaces
+	shortened   sync.Cond             // the queue, or else the connection is closed
+	holds       []*context.CancelFunc // see awaitOwners
 	hasWriter   bool
 	spacing     spacing
 	lastCall    instant

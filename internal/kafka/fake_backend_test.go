@@ -36,6 +36,7 @@ type fakeBackend struct {
 	faults    map[format.Partition]error
 	loading   map[format.Partition]bool
 	moved     map[format.Partition]bool // to otherBroker, by the time that AwaitOwners returns
+	stuck     chan error                // if set, AwaitOwners waits for its context, and says why that ended
 	settled   bool                      // AwaitOwners has been called
 	holding   bool                      // appends wait in held
 	held      []*lane.Append
@@ -177,10 +178,15 @@ func (b *fakeBackend) Self() Broker                                       { retu
 func (b *fakeBackend) Brokers() []Broker                                  { return []Broker{b.self} }
 func (b *fakeBackend) Coordinator(context.Context, string) (Broker, bool) { return b.self, true }
 
-func (b *fakeBackend) AwaitOwners(context.Context) {
+func (b *fakeBackend) AwaitOwners(ctx context.Context) {
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.settled = true
+	stuck := b.stuck
+	b.settled = stuck == nil
+	b.mu.Unlock()
+	if stuck != nil {
+		<-ctx.Done()
+		stuck <- ctx.Err()
+	}
 }
 
 func (b *fakeBackend) Leader(p format.Partition) (Broker, int32, bool) {

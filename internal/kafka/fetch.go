@@ -148,7 +148,7 @@ func (f *fetch) poll() {
 	for {
 		changed, found := f.readAll()
 		switch patience := f.patience(found); {
-		case found.misdirected && !awaitedOwners:
+		case found.misdirected && !found.served && !awaitedOwners:
 			// If a lane is changing hands, the answer is either this node or a useful hint.
 			awaitedOwners = true
 			f.awaitOwners()
@@ -165,6 +165,8 @@ func (f *fetch) poll() {
 type findings struct {
 	bytes                        int
 	failed, misdirected, loading bool
+	// served says that some partition is this node's, and should not wait for the others.
+	served bool
 }
 
 func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
@@ -177,7 +179,7 @@ func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
 		read := &f.reads[i]
 		found.bytes += read.Bytes
 		found.loading = found.loading || read.Loading
-		found.failed = found.failed || read.Err != nil
+		found.failed, found.served = found.failed || read.Err != nil, found.served || read.Err == nil
 		found.misdirected = found.misdirected || misdirected(read.Err)
 	}
 	return changed, found
@@ -240,7 +242,7 @@ func (f *fetch) awaitOwners() {
 	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()
 	f.dropBatches()
-	f.server.backend.AwaitOwners(ctx)
+	awaitOwners(ctx)
 }
 
 // judge turns the reads' errors into codes and hints.

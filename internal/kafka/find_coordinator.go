@@ -19,7 +19,7 @@ const (
 )
 
 func (s *Server) findCoordinator(ctx context.Context, req *kmsg.FindCoordinatorRequest) kmsg.Response {
-	s.backend.AwaitOwners(ctx)
+	awaitOwners(ctx)
 	if req.Version < manyKeysVersion {
 		c := s.coordinatorOf(ctx, req.CoordinatorType, req.CoordinatorKey)
 		return &kmsg.FindCoordinatorResponse{

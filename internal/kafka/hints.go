@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"context"
 	"slices"
 
 	"driftlog/internal/format"
@@ -55,4 +56,35 @@ func (e *encoder) brokersTag(brokers hintedBrokers) {
 		value.noTags()
 	}
 	e.onlyTag(0, value.buf)
+}
+
+// awaitOwners holds a reply while a lane or partition changes hands, so that it can say where to
+// go. Replies leave in order, so it gives way as soon as a later one is ready: Java and librdkafka
+// ask for metadata on the connections that they append on, and a move affects few partitions.
+func awaitOwners(ctx context.Context) {
+	c := ctx.Value(connKey{}).(*conn)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.mu.Lock()
+	c.holds = append(c.holds, &cancel)
+	c.endHoldsIfBlockingLocked()
+	c.mu.Unlock()
+
+	c.server.backend.AwaitOwners(ctx)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.holds = slices.DeleteFunc(c.holds, func(hold *context.CancelFunc) bool { return hold == &cancel })
+}
+
+func (c *conn) endHoldsIfBlockingLocked() {
+	waiting := false
+	for call := c.first; call != nil && len(c.holds) > 0; call = call.next {
+		if waiting = waiting || !call.answered; waiting && call.answered {
+			for _, cancel := range c.holds {
+				(*cancel)()
+			}
+			c.holds = nil
+		}
+	}
 }

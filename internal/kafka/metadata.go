@@ -31,7 +31,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 		}
 		topics = s.findTopics(ctx, refs)
 	}
-	s.backend.AwaitOwners(ctx)
+	awaitOwners(ctx)
 
 	resp := kmsg.NewPtrMetadataResponse()
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID

@@ -235,17 +235,23 @@ func (p *produce) countDown() {
 }
 
 // redirect waits out a hand-over, so that the client's retry goes to the right node at once.
+// It holds back no ack for that.
 func (p *produce) redirect() {
 	s := p.conn.server
 	ctx, cancel := p.conn.storeContext()
 	defer cancel()
-	s.backend.AwaitOwners(ctx)
+	if !slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.Err == nil }) {
+		awaitOwners(ctx)
+	}
 
 	var brokers hintedBrokers
 	hints := make([]leaderHint, len(p.partitions))
 	for i := range p.partitions {
 		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) {
-			hints[i] = brokers.hint(s.backend, a.Partition)
+			// A partition that is about to move is still said to be here.
+			if hint := brokers.hint(s.backend, a.Partition); hint.id != s.backend.Self().ID {
+				hints[i] = hint
+			}
 		}
 	}
 	p.conn.mu.Lock()

@@ -19,6 +19,7 @@ const (
 // unlockAndWrite releases mu, and sends the replies whose turn has come. Lanes acknowledge
 // through it, so it never waits: what the socket cannot take is left to a goroutine.
 func (c *conn) unlockAndWrite() {
+	c.endHoldsIfBlockingLocked()
 	if c.hasWriter || c.first == nil || !c.first.answered {
 		c.mu.Unlock()
 		return
