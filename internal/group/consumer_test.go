@@ -18,6 +18,7 @@ type reader struct {
 	Identity
 	owned   Assignment
 	pattern *string // instead of the name "payments"
+	maySee  func(string) bool
 }
 
 func (r *rig) newReader(id string) *reader { return &reader{r: r, Identity: Identity{Member: id}} }
@@ -26,6 +27,7 @@ func (r *rig) newReader(id string) *reader { return &reader{r: r, Identity: Iden
 func (c *reader) request() ConsumerHeartbeatRequest {
 	request := ConsumerHeartbeatRequest{
 		Group: testGroup, From: c.Identity, RebalanceTimeout: rebalanceTimeout, Pattern: c.pattern, Owned: new(c.owned),
+		MaySee: c.maySee,
 	}
 	if c.pattern == nil {
 		request.Topics = []string{"payments"}
@@ -176,6 +178,27 @@ func TestAPatternFollowsTopicsAsTheyComeAndGo(t *testing.T) {
 	r.topics.delete("payouts")
 	r.pass(topicCheckInterval)
 	wantEqual(r, a.beat(), 6)
+}
+
+func TestAPatternCoversOnlyWhatItsMemberMaySee(t *testing.T) {
+	r := newRig(t)
+	r.topics.create("payouts", 2)
+	visible := []string{"payouts"}
+	a := r.newReader("a")
+	a.pattern, a.maySee = new("pay.*"), func(topic string) bool { return slices.Contains(visible, topic) }
+	wantEqual(r, a.beat(), 2)
+
+	r.takeOver()
+	r.pass(topicCheckInterval)
+	wantEqual(r, r.newReader("b").beat(), 6) // the new owner shares none of them with a
+	a.beat()
+
+	r.topics.create("payroll", 1)
+	r.pass(topicCheckInterval)
+	wantEqual(r, a.beat(), 2)
+	visible = append(visible, "payroll")
+	a.accept(answer(r, r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: a.Identity, MaySee: a.maySee})))
+	wantEqual(r, len(a.owned), 3)
 }
 
 func TestANewOwnerWhoseCatalogIsBehindRevokesNothing(t *testing.T) {

@@ -40,6 +40,7 @@ func servedAPIs() []api {
 		{kmsg.SASLAuthenticate, 0, 2, loggingIn((*Server).saslAuthenticate)},
 		{kmsg.DescribeUserSCRAMCredentials, 0, 0, aboutUsers(auth.Describe)},
 		{kmsg.AlterUserSCRAMCredentials, 0, 0, aboutUsers(auth.Alter)},
+		{kmsg.DescribeClientQuotas, 0, 1, concurrent((*Server).describeClientQuotas)},
 		{kmsg.DescribeACLs, 1, 3, aboutACLs(auth.Describe)},
 		{kmsg.CreateACLs, 1, 3, aboutACLs(auth.Alter)},
 		{kmsg.DeleteACLs, 1, 3, aboutACLs(auth.Alter)},

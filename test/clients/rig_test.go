@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -60,6 +61,8 @@ type rig struct {
 	name       string
 	partitions int
 	drivers    []*recorder
+	nodeFlags  []string
+	security   []kgo.Opt // for the admin client
 }
 
 var rigCount atomic.Int32
@@ -67,11 +70,14 @@ var rigCount atomic.Int32
 // newRig starts nodes on a store as slow as the cloud's, and creates a topic.
 func newRig(t *testing.T, partitions int) *rig { return newRigWithin(t, partitions, patience) }
 
-func newRigWithin(t *testing.T, partitions int, limit time.Duration) *rig {
+func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...func(*rig)) *rig {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(cancel)
 	r := &rig{T: t, ctx: ctx, partitions: partitions, name: fmt.Sprintf("payments-%d-%d", os.Getpid(), rigCount.Add(1))}
+	for _, option := range options {
+		option(r)
+	}
 	if r.brokers = strings.Split(*otherBrokers, ","); *otherBrokers == "" {
 		r.startCluster()
 	}
@@ -88,7 +94,7 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration) *rig {
 func (r *rig) startCluster() {
 	var err error
 	r.cluster, err = localcluster.Start(r.ctx, localcluster.Config{
-		Binary: driftlog, Dir: r.TempDir(), Nodes: nodes, InMemory: true,
+		Binary: driftlog, Dir: r.TempDir(), Nodes: nodes, InMemory: true, Node: localcluster.Options{Flags: r.nodeFlags},
 		Latency: localstore.Span{Min: 30 * time.Millisecond, Max: 150 * time.Millisecond},
 	})
 	r.must(err)
@@ -104,7 +110,7 @@ func (r *rig) startCluster() {
 }
 
 func (r *rig) connect(options ...kgo.Opt) *kgo.Client {
-	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(r.brokers...))...)
+	client, err := kgo.NewClient(slices.Concat(options, r.security, []kgo.Opt{kgo.SeedBrokers(r.brokers...)})...)
 	r.must(err)
 	r.Cleanup(client.Close)
 	return client
