@@ -20,8 +20,9 @@ type Heir struct {
 	nonce func() format.Nonce
 
 	watching bool
-	// quietSince is about when the end of the chain was first seen where it is now.
-	quietSince time.Duration
+	// quietSince is about when the end of the chain was first seen where it is now. If it is
+	// still there at stalledAt, the owner is taken for dead.
+	quietSince, stalledAt time.Duration
 }
 
 func NewHeir(follower *lane.Follower, self format.NodeID, now func() time.Duration, nonce func() format.Nonce) *Heir {
@@ -40,6 +41,13 @@ func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won 
 		return h.takeOver(ctx)
 	case duty.Role == Follow && !h.Behind() && state.Next.Epoch >= duty.Epoch:
 		return nil, lane.Never, nil
+	case h.watching && state != nil && state.Next.Epoch == duty.Epoch && h.now() >= h.stalledAt:
+		// The last look is the seal itself, which loses to an owner that has moved on.
+		h.watching = false
+		if sealed, err := h.SealNext(ctx); !sealed {
+			return nil, h.now(), err
+		}
+		return h.takeOver(ctx)
 	}
 
 	began := h.now()
@@ -55,15 +63,11 @@ func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won 
 		return h.takeOver(ctx)
 	case progress.Advanced || !h.watching || h.State().Next.Epoch != duty.Epoch:
 		h.watching, h.quietSince = duty.Patience > 0, max(began, ended-latency)
-		return nil, began + watchInterval, nil
 	}
 	// A store that is slow for us may be as slow for the owner.
-	stalledAt := h.quietSince + max(duty.Patience, 2*latency, 2*(ended-began))
-	if began >= stalledAt {
-		return h.takeOver(ctx)
-	}
-	if stalledAt < ended+latency {
-		return nil, stalledAt, nil // rather than be in the middle of a look that cannot decide
+	h.stalledAt = h.quietSince + max(duty.Patience, 2*latency, 2*(ended-began))
+	if h.watching && h.stalledAt < ended+latency {
+		return nil, h.stalledAt, nil // rather than be in the middle of a look by then
 	}
 	return nil, began + watchInterval, nil
 }

@@ -177,6 +177,16 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 	return state, state.Open(open)
 }
 
+// SealNext seals only the slot that CatchUp has reached, and reports whether the owner is now
+// stopped. It does an owner that has filled that slot no harm.
+func (f *Follower) SealNext(ctx context.Context) (sealed bool, err error) {
+	if err := errors.Join(f.visit(ctx, 1, f.sealRequest, true), f.fold(nil)); err != nil {
+		return false, err
+	}
+	_, sealed = f.ahead[f.state.Next]
+	return sealed, nil
+}
+
 // seal fills empty slots until an unbroken run of segments ends in a seal, and folds that run.
 func (f *Follower) seal(ctx context.Context) error {
 	for lead := firstSeals; ; lead = min(2*lead, maxLead) {
