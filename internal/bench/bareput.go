@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"driftlog/internal/store"
 )
 
 // A Store is the object store that the nodes use. Each call makes one attempt.
 type Store interface {
 	Put(ctx context.Context, key string, body [][]byte) error
+	List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error)
 	Delete(ctx context.Context, keys []string) error
 }
 

@@ -20,6 +20,9 @@ type group struct {
 	live    bool
 	members []*member
 
+	due, lag     time.Duration // when one that is not live starts, and how far behind it keeps
+	longestStall atomic.Int64
+
 	started  time.Duration
 	read     atomic.Int64
 	caughtUp time.Duration // when a late group first had nothing left to read; 0 until then
@@ -113,7 +116,7 @@ func (m *member) forget(partitions map[string][]int32) {
 func (m *member) poll() {
 	defer m.client.CloseAllowingRebalance()
 	for {
-		fetches := m.client.PollFetches(m.run.pollCtx)
+		fetches := m.fetch()
 		if m.run.pollCtx.Err() != nil {
 			return
 		}
@@ -128,6 +131,20 @@ func (m *member) poll() {
 		m.noteLag()
 		m.client.AllowRebalance()
 	}
+}
+
+func (m *member) fetch() kgo.Fetches {
+	r, g := m.run, m.group
+	if g.lag == 0 {
+		return m.client.PollFetches(r.pollCtx)
+	}
+	m.keepBehind()
+	asked := r.now()
+	fetches := m.client.PollRecords(r.pollCtx, paceEvents)
+	if len(m.position) > 0 && asked < r.end() {
+		noteLongest(&g.longestStall, min(r.now(), r.end())-asked)
+	}
+	return fetches
 }
 
 func (m *member) noteLag() {
@@ -190,6 +207,8 @@ func (m *member) recordLatencies(records []*kgo.Record, now time.Duration) {
 	for _, record := range records {
 		if due := stampOf(record.Value).due; m.run.measures(due) {
 			m.latencies = append(m.latencies, now-due)
+		} else if m.run.isQuiet(due) {
+			m.run.quietDueToRead.record(m.number, now-due)
 		}
 	}
 	m.run.dueToRead.record(m.number, m.latencies...)
@@ -214,12 +233,13 @@ func (r *run) joinLiveGroups(ctx context.Context) error {
 	return nil
 }
 
-// tendLateGroups starts those that are due, and notes when each has caught up.
+func (r *run) lateGroups() []*group { return r.groups[r.Groups:][:len(r.LateGroups)] }
+
+// tendLateGroups starts the late and lagging groups that are due, and notes when each has caught up.
 func (r *run) tendLateGroups(loadOver bool) error {
-	for i, g := range r.groups[r.Groups:] {
-		at := r.LateGroups[i]
+	for _, g := range r.groups[r.Groups:] {
 		switch {
-		case g.started == 0 && (loadOver || at < r.Duration && r.now() >= r.Warmup+at):
+		case g.started == 0 && (loadOver || g.due < r.end() && r.now() >= g.due):
 			g.started = r.now()
 			if err := r.startGroup(g); err != nil {
 				return err

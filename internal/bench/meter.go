@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
@@ -30,6 +31,37 @@ type Usage struct {
 	ResidentBytes float64
 	StoreRequests map[string]float64 // by op
 	Segments      float64            // the puts that flushes won
+	counts        [counters]float64
+}
+
+// A counter is one of a node's counts that tell of catch-up.
+type counter int
+
+const (
+	coldGets counter = iota
+	coldReadBytes
+	coldDeliveredBytes
+	// Each request to the store is one of these three.
+	refusedRequests
+	catchUpRequests
+	otherRequests
+	counters
+)
+
+var counterOfMetric = map[string]counter{
+	"driftlog_cold_gets_total":            coldGets,
+	"driftlog_cold_read_bytes_total":      coldReadBytes,
+	"driftlog_cold_delivered_bytes_total": coldDeliveredBytes,
+}
+
+func counterOfRequest(labels map[string]string) counter {
+	switch {
+	case labels["outcome"] == "throttled":
+		return refusedRequests
+	case labels["class"] == "catchup":
+		return catchUpRequests
+	}
+	return otherRequests
 }
 
 // A ProcessMeter reads CPU and memory of the process with this id, on this machine.
@@ -66,7 +98,16 @@ func (address MetricsMeter) Read(ctx context.Context) (Usage, error) {
 	if err != nil {
 		return Usage{}, fmt.Errorf("%s: %w", url, err)
 	}
+	return usageIn(families), nil
+}
+
+func usageIn(families map[string]*dto.MetricFamily) Usage {
 	usage := Usage{StoreRequests: map[string]float64{}}
+	for name, c := range counterOfMetric {
+		for _, metric := range families[name].GetMetric() {
+			usage.counts[c] = metric.GetCounter().GetValue()
+		}
+	}
 	for _, metric := range families["process_cpu_seconds_total"].GetMetric() {
 		usage.CPUSeconds = metric.GetCounter().GetValue()
 	}
@@ -79,11 +120,12 @@ func (address MetricsMeter) Read(ctx context.Context) (Usage, error) {
 			labels[label.GetName()] = label.GetValue()
 		}
 		usage.StoreRequests[labels["op"]] += metric.GetCounter().GetValue()
+		usage.counts[counterOfRequest(labels)] += metric.GetCounter().GetValue()
 		if labels["op"] == "claim" && labels["class"] == "flush" && labels["outcome"] == "ok" {
 			usage.Segments += metric.GetCounter().GetValue()
 		}
 	}
-	return usage, nil
+	return usage
 }
 
 // totals are the run's counts at one moment.
@@ -111,6 +153,9 @@ func (r *run) totals() totals {
 // plus adds the counts of a node's earlier lives.
 func (u Usage) plus(earlier Usage) Usage {
 	u.CPUSeconds, u.Segments = u.CPUSeconds+earlier.CPUSeconds, u.Segments+earlier.Segments
+	for c, count := range earlier.counts {
+		u.counts[c] += count
+	}
 	for op, count := range earlier.StoreRequests {
 		u.StoreRequests[op] += count
 	}

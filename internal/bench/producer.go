@@ -205,7 +205,7 @@ func (c *appendCall) finish(record *kgo.Record, err error) {
 		latency = now - c.due
 		r.acked.Add(1)
 		if gap := r.checker.ack(record, c.event, c.due, now); r.measures(c.due) {
-			r.noteAckGap(gap)
+			noteLongest(&r.longestAckGap, gap)
 		}
 	} else {
 		r.failed.Add(1)
@@ -219,6 +219,8 @@ func (c *appendCall) finish(record *kgo.Record, err error) {
 		if r.Light.Producers > 0 && !r.isLight(c.producer.index) {
 			r.realAck.record(c.producer.index, latency)
 		}
+	} else if r.isQuiet(c.due) {
+		r.quietAck.record(c.producer.index, latency)
 	}
 	c.producer = nil
 	if err == nil { // a failed record may still be in a request that is being written

@@ -41,6 +41,12 @@ type Report struct {
 	DueToRead           Percentiles `json:"due_to_read"`
 	Replays             []Replay    `json:"replays,omitempty"`
 
+	Quiet    *Quiet    `json:"quiet,omitempty"`
+	Laggers  []Lagger  `json:"lagging_groups,omitempty"`
+	Cold     *Cold     `json:"cold,omitempty"`
+	Throttle *Throttle `json:"throttle,omitempty"`
+	Bucket   *Bucket   `json:"bucket,omitempty"`
+
 	BarePutBytes int64 `json:"bare_put_bytes,omitempty"`
 	R            *Unit `json:"r,omitempty"`
 	Cost         *Cost `json:"cost,omitempty"`
@@ -94,11 +100,11 @@ type NodeCost struct {
 	RequestsPerSecond map[string]float64 `json:"store_requests_per_s,omitempty"`
 }
 
-// latencies are of the measured window.
-type latencies struct{ ack, realAck, dueToRead, lateness, barePuts histogram }
+// latencies are of the measured window, or of the quiet time before it.
+type latencies struct{ ack, realAck, dueToRead, lateness, barePuts, quietAck, quietDueToRead histogram }
 
 func (l *latencies) all() []*histogram {
-	return []*histogram{&l.ack, &l.realAck, &l.dueToRead, &l.lateness, &l.barePuts}
+	return []*histogram{&l.ack, &l.realAck, &l.dueToRead, &l.lateness, &l.barePuts, &l.quietAck, &l.quietDueToRead}
 }
 
 func (l *latencies) fill(report *Report, w Workload) {
@@ -106,7 +112,7 @@ func (l *latencies) fill(report *Report, w Workload) {
 	report.DuePerSecond = float64(report.Ack.Count) / w.Duration.Seconds()
 	report.AckedWithin1s, report.AckedWithin2s = l.ack.shareWithin(time.Second), l.ack.shareWithin(2*time.Second)
 	report.DueToRead, report.Lateness = l.dueToRead.percentiles(), l.lateness.percentiles()
-	report.R = l.unit(report, w.MaxR)
+	report.R, report.Quiet = l.unit(report, w.MaxR), l.quiet(report)
 }
 
 func (l *latencies) unit(report *Report, maxR time.Duration) *Unit {
@@ -129,6 +135,7 @@ func (r *run) fill(report *Report) {
 	report.ReadPerSecond = ratio(float64(last.read-first.read), seconds)
 	report.LongestAckGapMillis = millis(time.Duration(r.longestAckGap.Load()))
 	report.Replays, report.BarePutBytes = r.replays(), r.barePutBytes.Load()
+	report.Laggers, report.Cold, report.Throttle = r.laggers(), r.usage.cold(), r.usage.throttle(r.Cluster.Throttle, seconds)
 	report.Cost = costOf(r.usage.nodeCosts(seconds), report, r.Workload)
 	report.BenchCores = ratio(last.ownCPU-first.ownCPU, seconds)
 	report.Acked, report.Failed, report.Repeats = r.acked.Load(), r.failed.Load(), r.repeats.Load()
@@ -138,7 +145,7 @@ func (r *run) fill(report *Report) {
 }
 
 func (r *run) replays() (replays []Replay) {
-	for _, g := range r.groups[r.Groups:] {
+	for _, g := range r.lateGroups() {
 		replays = append(replays, newReplay(max(0, g.caughtUp-g.started).Seconds(), float64(g.replayed)*float64(r.EventBytes)/1e6))
 	}
 	return replays
@@ -204,8 +211,9 @@ func (r *Report) Write(w io.Writer, asJSON bool) error {
 	if r.DueToRead.Count > 0 {
 		row("due to read", "%v", r.DueToRead)
 	}
-	for _, replay := range r.Replays {
-		row("late group", "caught up in %.1f s, at %.0f MB/s", replay.Seconds, replay.MegabytesPerSecond)
+	r.printCatchUp(row)
+	if r.Bucket != nil {
+		r.Bucket.print(row)
 	}
 	if r.R != nil {
 		row("bare put", "%v (%d of %d KB); R = %.1f ms", r.R.BarePut, r.R.BarePut.Count, r.BarePutBytes/1000, r.R.Millis)
@@ -247,6 +255,10 @@ func (r *Report) Summary() string {
 	if r.R != nil {
 		ack += fmt.Sprintf(" = %.2f R", r.R.AckP99)
 		read += fmt.Sprintf(" = %.2f R", r.R.DueToReadP99)
+	}
+	if r.Quiet != nil {
+		ack += fmt.Sprintf(" = %.2f x quiet", r.Quiet.AckP99By)
+		read += fmt.Sprintf(" = %.2f x quiet", r.Quiet.DueToReadP99By)
 	}
 	parts := []string{fmt.Sprintf("%s: %.0f events/s", r.Workload, r.AckedPerSecond), ack}
 	if r.DueToRead.Count > 0 {

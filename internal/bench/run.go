@@ -54,7 +54,7 @@ type run struct {
 	keys  zipf
 
 	producers   []*producer
-	groups      []*group // the live ones first
+	groups      []*group // the live ones, the late ones, and then those that lag
 	polling     sync.WaitGroup
 	pollCtx     context.Context
 	stopPolling context.CancelFunc
@@ -90,7 +90,7 @@ func Run(ctx context.Context, w Workload, target Target) (*Report, error) {
 		defer r.cleanUp(ctx, admin)
 	}
 
-	err = r.drive(ctx, len(brokers))
+	err = r.drive(ctx, admin, report)
 	r.stopClients()
 	if err != nil {
 		return nil, err
@@ -110,14 +110,20 @@ func newRun(w Workload, target Target) *run {
 		usage:    newUsageLog(target.Meters),
 	}
 	if r.Share.whole() {
-		r.checker = newLedger(w.Partitions, w.Producers, w.Groups+len(w.LateGroups))
+		r.checker = newLedger(w.Partitions, w.Producers, w.allGroups())
 	} else {
 		r.checker, r.topic = newTally(w.Partitions, w.Producers), fmt.Sprintf("bench-%08x", r.Share.Start.Unix())
 	}
 	r.startClock()
 	r.pollCtx, r.stopPolling = context.WithCancel(context.Background())
-	for i := range w.Groups + len(w.LateGroups) {
+	for i := range w.allGroups() {
 		r.groups = append(r.groups, &group{index: i, name: fmt.Sprintf("%s-%d", r.topic, i), live: i < w.Groups})
+	}
+	for i, g := range r.lateGroups() {
+		g.due = w.Warmup + w.LateGroups[i]
+	}
+	for i, g := range r.groups[w.Groups+len(w.LateGroups):] {
+		g.due, g.lag = max(w.Warmup, w.LaggingGroups[i]), w.LaggingGroups[i]
 	}
 	return r
 }
@@ -153,7 +159,8 @@ func (r *run) awaitTopic(ctx context.Context, admin *kadm.Client) error {
 	return fmt.Errorf("share 0 did not create topic %s before the start: %w", r.topic, ctx.Err())
 }
 
-func (r *run) drive(ctx context.Context, brokers int) error {
+func (r *run) drive(ctx context.Context, admin *kadm.Client, report *Report) (err error) {
+	brokers := report.Brokers
 	r.logf("%s: connecting %d producers and %d groups to %d brokers", r.Name, r.Producers, r.Groups, brokers)
 	setupCtx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
@@ -169,7 +176,14 @@ func (r *run) drive(ctx context.Context, brokers int) error {
 	if err := r.load(ctx, brokers); err != nil {
 		return err
 	}
-	return r.drain(ctx)
+	if r.ListBucket && r.Store != nil {
+		if report.Bucket, err = r.measureBucket(ctx, admin); err != nil {
+			return err
+		}
+	}
+	err = r.drain(ctx)
+	_ = r.usage.sample(ctx) // a workload may kill a node
+	return err
 }
 
 // load runs the warm-up and the measured window.
@@ -196,7 +210,7 @@ func (r *run) load(ctx context.Context, brokers int) error {
 		}
 		return err
 	})
-	if r.Store != nil {
+	if r.Store != nil && r.Cluster.Throttle == 0 { // or bare puts would take what is being shared out
 		tasks.Go(func() error { r.measureR(window, brokers); return nil })
 	}
 	if r.Disturb != nil {
@@ -287,10 +301,10 @@ func (r *run) logf(format string, args ...any) {
 	}
 }
 
-func (r *run) noteAckGap(gap time.Duration) {
+func noteLongest(longest *atomic.Int64, d time.Duration) {
 	for {
-		longest := r.longestAckGap.Load()
-		if int64(gap) <= longest || r.longestAckGap.CompareAndSwap(longest, int64(gap)) {
+		old := longest.Load()
+		if int64(d) <= old || longest.CompareAndSwap(old, int64(d)) {
 			return
 		}
 	}

@@ -77,7 +77,8 @@ func merge(outcomes []outcome) *Report {
 	w, first := outcomes[0].Workload, outcomes[0].Report
 	report := &Report{
 		Workload: w.Name, Brokers: first.Brokers, CreateTopicMillis: first.CreateTopicMillis,
-		Replays: make([]Replay, len(w.LateGroups)), ClientErrors: map[string]int64{},
+		Replays: make([]Replay, len(w.LateGroups)), Laggers: make([]Lagger, len(w.LaggingGroups)),
+		ClientErrors: map[string]int64{},
 	}
 	var joined latencies
 	var nodes []NodeCost
@@ -111,6 +112,9 @@ func (r *Report) add(share *Report) {
 	for message, count := range share.ClientErrors {
 		r.ClientErrors[message] += count
 	}
+	for i, lagger := range share.Laggers {
+		r.Laggers[i] = Lagger{lagger.LagSeconds, max(r.Laggers[i].LongestStallMillis, lagger.LongestStallMillis)}
+	}
 	for i, replay := range share.Replays {
 		r.Replays[i] = newReplay(max(r.Replays[i].Seconds, replay.Seconds), r.Replays[i].Megabytes+replay.Megabytes)
 	}
@@ -124,7 +128,7 @@ func auditOutcomes(v *verdicts, outcomes []outcome, failed int64) {
 		for _, o := range outcomes {
 			shares = append(shares, o.Histories[partition])
 		}
-		neverAcked += auditTallies(v, partition, w.Groups+len(w.LateGroups), shares)
+		neverAcked += auditTallies(v, partition, w.allGroups(), shares)
 	}
 	if neverAcked > failed {
 		v.wrongf("%d events were read that were never acknowledged, but only %d appends failed", neverAcked, failed)

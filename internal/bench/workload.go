@@ -17,6 +17,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,6 +36,8 @@ type Workload struct {
 	Burst    Burst         `yaml:"burst"`
 	Warmup   time.Duration `yaml:"warmup"`
 	Duration time.Duration `yaml:"duration"` // of the measured window, which follows the warm-up
+	// Quiet is how much of the warm-up's end is timed apart, to compare the window with.
+	Quiet time.Duration `yaml:"quiet"`
 
 	Producers    int           `yaml:"producers"`
 	Light        Light         `yaml:"light"`
@@ -49,6 +52,11 @@ type Workload struct {
 	// LateGroups each start this long into the measured window, and replay from the beginning.
 	// Those that are due after its end start when the load does end.
 	LateGroups []time.Duration `yaml:"late_groups"`
+	// LaggingGroups each keep this far behind the load. None starts before the measured window.
+	LaggingGroups []time.Duration `yaml:"lagging_groups"`
+
+	// ListBucket asks for a [Bucket] in the report. The topic should be the only one in it.
+	ListBucket bool `yaml:"list_bucket"`
 
 	// MaxR caps R, so that neither a busy machine nor an injected tail flatters a figure given in R.
 	MaxR time.Duration `yaml:"max_r"`
@@ -69,13 +77,14 @@ type Light struct {
 	PerConnection int `yaml:"per_connection"` // how many share their connections
 }
 
-// A Cluster is for whoever starts one for the workload. [Run] does not look at it.
+// A Cluster is for whoever starts one for the workload. [Run] looks only at its Throttle.
 type Cluster struct {
 	Nodes         int           `yaml:"nodes"`
 	Cores         int           `yaml:"cores"` // a node; 0 leaves nodes unpinned
 	Memory        string        `yaml:"memory"`
 	NodeFlags     string        `yaml:"node_flags"`
 	StoreFlags    string        `yaml:"store_flags"`     // of "driftlog store", whose latency is 30 to 150 ms otherwise
+	Throttle      float64       `yaml:"throttle"`        // the requests a second that the store takes in all; 0 for any number
 	KillBusiestAt time.Duration `yaml:"kill_busiest_at"` // into the measured window; 0 for never
 }
 
@@ -153,6 +162,8 @@ func (w *Workload) validate() error {
 		return errors.New("rate, duration and a burst's rate must be above 0")
 	case w.Warmup < 0 || w.Groups < 0:
 		return errors.New("warmup and groups cannot be negative")
+	case w.Quiet > w.Warmup || slices.ContainsFunc(w.LaggingGroups, func(lag time.Duration) bool { return lag <= 0 }):
+		return errors.New("quiet must fit in the warmup, and lagging_groups be above 0")
 	case w.Light.Producers < 0 || w.Light.Producers > w.Producers || w.Light.PerConnection < 1:
 		return errors.New("light.producers must be from 0 to producers, and light.per_connection at least 1")
 	case w.EventBytes < stampBytes:
@@ -169,6 +180,10 @@ func (w *Workload) end() time.Duration { return w.Warmup + w.Duration }
 func (w *Workload) isLight(producer int) bool { return producer >= w.Producers-w.Light.Producers }
 
 func (w *Workload) measures(due time.Duration) bool { return due >= w.Warmup }
+
+func (w *Workload) isQuiet(due time.Duration) bool { return due >= w.Warmup-w.Quiet && due < w.Warmup }
+
+func (w *Workload) allGroups() int { return w.Groups + len(w.LateGroups) + len(w.LaggingGroups) }
 
 func (w *Workload) rateAt(t time.Duration) float64 {
 	if start := w.Warmup + w.Burst.At; t >= start && t < start+w.Burst.For {

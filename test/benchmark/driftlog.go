@@ -28,7 +28,7 @@ func (r *rig) runDriftlog(ctx context.Context, w bench.Workload) (*bench.Report,
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
 		Binary: r.binary, Dir: dir, Node: node,
 		InMemory: true, Latency: localstore.DefaultLatency,
-		Store: localcluster.Options{Flags: strings.Fields(shape.StoreFlags), CPUs: r.cores.others},
+		Store: localcluster.Options{Flags: strings.Fields(fmt.Sprint("--rate-limit ", shape.Throttle, " ", shape.StoreFlags)), CPUs: r.cores.others},
 	})
 	if err != nil {
 		return nil, err
