@@ -81,7 +81,7 @@ func (s *session) auditEvents(ctx context.Context) error {
 func (s *session) auditCommits(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	groups := append([]string{history.SteadyPrefix, crashingGroup, laggardGroup}, clerks...)
+	groups := append([]string{history.SteadyPrefix, serverSideGroup, crashingGroup, laggardGroup}, clerks...)
 	for _, client := range foreignClients {
 		groups = append(groups, client.group())
 	}

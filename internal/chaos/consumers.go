@@ -16,6 +16,8 @@ import (
 
 const (
 	crashingGroup, laggardGroup = "crashing", "laggard"
+	// serverSideGroup uses the consumer protocol of KIP-848.
+	serverSideGroup = history.SteadyPrefix + "-server-side"
 
 	membersPerGroup = 2
 	commitInterval  = 500 * time.Millisecond
@@ -56,6 +58,8 @@ func (s *session) startReaders(p *phases) {
 		})
 		p.readers.Go(func() { s.crashAndResume(p, crashing, 0, short) })
 	}
+	serverSide := p.newGroup(serverSideGroup)
+	p.readers.Go(func() { s.consume(p.life, serverSide, kgo.ServerSideBalancer()) })
 	p.readers.Go(func() { s.crashAndResume(p, laggard, laggardRest, short) })
 	p.readers.Go(func() {
 		s.follow(p.life, history.Brief, nil, kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()))

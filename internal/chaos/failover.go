@@ -164,7 +164,7 @@ func (t *trials) measure(f failure) Stalls {
 		if !sleep(t.ctx, settle+between(t.random, 0, time.Second)) {
 			break
 		}
-		victim := t.awaitOwner(t.random.Int32N(mainPartitions))
+		victim := t.awaitOwner(history.Main, t.random.Int32N(mainPartitions))
 		leaders, err := t.leaders(t.life, victim.KafkaAddr, t.nameOf(history.Main))
 		if !t.must(err) {
 			break

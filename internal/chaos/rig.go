@@ -255,15 +255,15 @@ func (r *rig) inflict(name string, effect history.Effect, m *member, apply func(
 	}
 }
 
-// ownerOf returns the healthy node that is said to own a partition of the main topic, or nil.
-func (r *rig) ownerOf(partition int32) *member {
+// ownerOf returns the healthy node that is said to own a partition, or nil.
+func (r *rig) ownerOf(topic string, partition int32) *member {
 	ctx, cancel := context.WithTimeout(r.life, time.Second)
 	defer cancel()
 	healthy := r.healthy()
 	if len(healthy) == 0 {
 		return nil
 	}
-	leaders, _ := r.leaders(ctx, healthy[0].KafkaAddr, r.nameOf(history.Main))
+	leaders, _ := r.leaders(ctx, healthy[0].KafkaAddr, r.nameOf(topic))
 	for _, m := range healthy {
 		if int(partition) < len(leaders) && m.kafkaProxy.Address == leaders[partition] {
 			return m
@@ -273,11 +273,14 @@ func (r *rig) ownerOf(partition int32) *member {
 }
 
 // awaitOwner falls back on any healthy node, since faults may leave a partition with none for long.
-func (r *rig) awaitOwner(partition int32) *member {
+func (r *rig) awaitOwner(topic string, partition int32) *member {
 	for deadline := time.Now().Add(ownerPatience); time.Now().Before(deadline); time.Sleep(pulseInterval) {
-		if m := r.ownerOf(partition); m != nil {
+		if m := r.ownerOf(topic, partition); m != nil {
 			return m
 		}
+	}
+	if len(r.healthy()) == 0 {
+		r.add(1) // all have crashed
 	}
 	return r.healthy()[0]
 }

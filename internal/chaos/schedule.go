@@ -65,6 +65,7 @@ var episodes = []episode{
 	{"cut from clients", 1, (*turn).cutClients},
 	{"cut from the store", 3, func(t *turn) { t.outage(t.owner(), pastRefusal) }},
 	{"one node's store is unwell", 2, func(t *turn) { t.endure(t.troubleStore(t.owner())) }},
+	{"overload", 1, (*turn).overload},
 	{storeOutage, 1, func(t *turn) { t.outage(nil, between(t.random, pastRefusal, zombieSleep)) }},
 	{storeRestart, 1, (*turn).restartStore},
 }
@@ -156,7 +157,7 @@ func (t *turn) inBackground(after time.Duration, end func()) {
 }
 
 // owner returns a healthy node, and one that has something to lose if it can be found.
-func (t *turn) owner() *member { return t.awaitOwner(t.random.Int32N(mainPartitions)) }
+func (t *turn) owner() *member { return t.awaitOwner(history.Main, t.random.Int32N(mainPartitions)) }
 
 func (t *turn) killAndReplace() {
 	t.sigkill(t.owner())
@@ -194,8 +195,8 @@ func (t *turn) stutter() {
 
 func (t *turn) twoZombies() {
 	partition := t.random.Int32N(mainPartitions)
-	first := t.sigstop(t.awaitOwner(partition))
-	second := t.sigstop(t.awaitOwner(partition))
+	first := t.sigstop(t.awaitOwner(history.Main, partition))
+	second := t.sigstop(t.awaitOwner(history.Main, partition))
 	t.inBackground(between(t.random, longest, zombieSleep), func() {
 		first()
 		second()

@@ -170,15 +170,20 @@ func (s *session) createTopics(ctx context.Context) error {
 	defer cancel()
 	admin := kadm.NewClient(s.newClient(ctx, ownClientPrefix+"admin", dialDirectly, patiently))
 	defer admin.Close()
-	_, err := admin.CreateTopic(ctx, mainPartitions, -1, nil, s.nameOf(history.Main))
-	if err == nil {
-		retention := map[string]*string{"retention.ms": new(strconv.FormatInt(history.BriefRetention.Milliseconds(), 10))}
-		_, err = admin.CreateTopic(ctx, briefPartitions, -1, retention, s.nameOf(history.Brief))
+	brief := map[string]*string{"retention.ms": new(strconv.FormatInt(history.BriefRetention.Milliseconds(), 10))}
+	for _, topic := range []struct {
+		label      string
+		partitions int32
+		settings   map[string]*string
+	}{{history.Main, mainPartitions, nil}, {history.Brief, briefPartitions, brief}, {floodTopic, 1, brief}} {
+		_, err := admin.CreateTopic(ctx, topic.partitions, -1, topic.settings, s.nameOf(topic.label))
+		if errors.Is(err, kerr.TopicAlreadyExists) {
+			return fmt.Errorf("this cluster has the topics of %s already: choose another --seed", s.Began.Text)
+		} else if err != nil {
+			return fmt.Errorf("create a topic by way of %v: %w", s.seeds(), err)
+		}
 	}
-	if errors.Is(err, kerr.TopicAlreadyExists) {
-		return fmt.Errorf("this cluster has the topics of %s already: choose another --seed", s.Began.Text)
-	}
-	return err
+	return nil
 }
 
 // sleep returns false if ctx ends first.

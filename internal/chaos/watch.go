@@ -24,10 +24,9 @@ const (
 	pulseInterval = 10 * time.Millisecond
 )
 
-// watchNode samples a node's readiness, memory and takeovers until ctx ends, which for a node that
-// is started again it must.
+// watchNode samples a node's readiness, memory and takeovers until ctx ends.
 func (s *session) watchNode(ctx context.Context, t target) {
-	counted := map[string]float64{}
+	counted := map[history.Kind]int64{}
 	for ; ctx.Err() == nil; sleep(ctx, sampleInterval) {
 		e := history.Entry{Kind: history.Sampled, Node: t.name, Asked: s.Now()}
 		status, _ := request(ctx, http.MethodGet, "http://"+t.http+"/readyz")
@@ -36,20 +35,35 @@ func (s *session) watchNode(ctx context.Context, t target) {
 		}
 		_, text := request(ctx, http.MethodGet, "http://"+t.http+"/metrics")
 		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, _ := parser.TextToMetricFamilies(strings.NewReader(text)) // a node may die in mid-answer
+		families, err := parser.TextToMetricFamilies(strings.NewReader(text))
+		if err != nil || len(families) == 0 {
+			continue // and keep the counts, or they would be counted again
+		}
 		for _, metric := range families["process_resident_memory_bytes"].GetMetric() {
 			e.Value = int64(metric.GetGauge().GetValue())
 		}
 		e.Code = int16(status)
 		s.Record(e)
-		for _, metric := range families["driftlog_takeovers_total"].GetMetric() {
-			role, count := metric.GetLabel()[0].GetValue(), metric.GetCounter().GetValue()
-			if count > counted[role] {
-				s.Record(history.Entry{Kind: history.TookOver, Node: t.name, Text: role, Value: int64(count - counted[role])})
-				s.takeovers.Add(int64(count - counted[role]))
+		for kind, name := range counters {
+			var total int64
+			for _, metric := range families[name].GetMetric() {
+				total += int64(metric.GetCounter().GetValue())
 			}
-			counted[role] = count
+			if total > counted[kind] {
+				s.recordCount(kind, t.name, total-counted[kind])
+			}
+			counted[kind] = total
 		}
+	}
+}
+
+// counters are the metrics whose rises are recorded. What a node counts in its last moments is missed.
+var counters = map[history.Kind]string{history.TookOver: "driftlog_takeovers_total", history.Moved: "driftlog_moved_partitions_total"}
+
+func (s *session) recordCount(kind history.Kind, node string, rise int64) {
+	s.Record(history.Entry{Kind: kind, Node: node, Value: rise})
+	if kind == history.TookOver {
+		s.takeovers.Add(rise)
 	}
 }
 
@@ -66,7 +80,10 @@ func request(ctx context.Context, method, url string) (status int, body string) 
 		return 0, ""
 	}
 	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body)
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, ""
+	}
 	return response.StatusCode, string(text)
 }
 
@@ -90,7 +107,7 @@ func (s *session) watchStore(ctx context.Context, bucketURL string, latency time
 	for ; ctx.Err() == nil; sleep(ctx, pulseInterval) {
 		before := s.Now()
 		request(ctx, http.MethodPut, bucketURL+"/pulse")
-		s.recordStarvation("the store", before, s.Now()-before-latency)
+		s.recordStarvation(history.TheStore, before, s.Now()-before-latency)
 	}
 }
 

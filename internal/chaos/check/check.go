@@ -96,6 +96,8 @@ func (c *checker) takeNews(e history.Entry) {
 		c.conditions.take(e)
 	case history.TookOver:
 		c.report.Takeovers += e.Value
+	case history.Moved:
+		c.report.Moves += e.Value
 	case history.Readable, history.Stopped:
 		c.timed = append(c.timed, e)
 	case history.Sampled:

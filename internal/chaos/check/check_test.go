@@ -181,6 +181,10 @@ var violations = []struct {
 		h.add(history.Entry{Kind: history.Starved, Asked: s(3), At: s(3.2), Value: int64(s(0.2))})
 	}},
 	{"a refusal is late", Refuses, func(h story) { h["refused"].At = s(26.5) }},
+	{"a refusal is late, and the outage is blamed on the machine", Refuses, func(h story) {
+		h["refused"].At = s(26.5)
+		h.add(history.Entry{Kind: history.Starved, Asked: s(22), At: s(23), Value: int64(s(1)), Text: history.TheStore})
+	}},
 	{"a refusal waits for the outage to end", Refuses, func(h story) { h["refused"].At = s(31) }},
 	{"an append goes unanswered", Refuses, func(h story) { h["refused"].Code = history.NoAnswer }},
 	{"a node without a store is ready", Unready, func(h story) { h["sampled"].Code = http.StatusOK }},

@@ -31,6 +31,11 @@ type fault struct {
 
 func (f *fault) strikes(node string) bool { return f.node == "" || f.node == node }
 
+// spoilsWholeStore says that a slow put is this fault's doing, and not the machine's.
+func (f *fault) spoilsWholeStore() bool {
+	return f.node == "" && (f.effect == history.Storeless || f.effect == history.StoreTrouble)
+}
+
 // unbounded says that no time is promised while the fault lasts: the store itself is unwell, no
 // node is left, or clients are cut off in a way that no node can see.
 func (f *fault) unbounded() bool {
@@ -125,7 +130,7 @@ func (c *conditions) boundedSince(during span) time.Duration {
 func (c *conditions) starvation(during span) (longest time.Duration) {
 	byVictim := map[string]time.Duration{}
 	for _, e := range c.starved {
-		if (span{e.Asked, e.At}).overlaps(during) {
+		if held := (span{e.Asked, e.At}); held.overlaps(during) && !(e.Text == history.TheStore && c.any(held, (*fault).spoilsWholeStore)) {
 			byVictim[e.Text] += time.Duration(e.Value)
 			longest = max(longest, byVictim[e.Text])
 		}

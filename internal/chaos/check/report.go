@@ -66,7 +66,7 @@ type Report struct {
 
 	Sent, Acked, Read int64
 	Faults            map[string]int
-	Takeovers         int64
+	Takeovers, Moves  int64
 	// Audited says that the history has an audit, without which a loss can go unseen.
 	Audited, SawExpiry           bool
 	LongestWait, SlowestReadable time.Duration
@@ -95,8 +95,8 @@ func (r *Report) Write(w io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(r.Faults)) {
 		faults = append(faults, fmt.Sprintf("%d %s", r.Faults[name], name))
 	}
-	fmt.Fprintf(w, "%s: %v, %d events sent, %d acknowledged, %d read, %d takeovers\n",
-		r.Name, r.Duration.Round(time.Second), r.Sent, r.Acked, r.Read, r.Takeovers)
+	fmt.Fprintf(w, "%s: %v, %d events sent, %d acknowledged, %d read, %d takeovers, %d moves\n",
+		r.Name, r.Duration.Round(time.Second), r.Sent, r.Acked, r.Read, r.Takeovers, r.Moves)
 	fmt.Fprintf(w, "faults: %s\n", strings.Join(faults, ", "))
 	fmt.Fprintf(w, "longest wait for an ack %v, slowest to be readable %v, most memory %d MiB, expiry seen: %v\n\n",
 		r.LongestWait.Round(time.Millisecond), r.SlowestReadable.Round(time.Millisecond), r.PeakResidentBytes>>20, r.SawExpiry)

@@ -89,15 +89,11 @@ func (c *checker) checkReadable(e history.Entry) {
 }
 
 func (c *checker) checkStop(e history.Entry) {
-	during := span{e.Asked, e.At}
-	switch {
-	case e.Text != "":
+	if e.Text != "" {
 		c.broken(StopsCleanly, e.At, "%s", e.Text)
-	case c.conditions.singleFault(during):
-		c.within(StopsCleanly, during, stopBound, e, "stopping")
-	default:
-		c.report.Promises[StopsCleanly].Unbound++
+		return
 	}
+	c.within(StopsCleanly, span{e.Asked, e.At}, stopBound, e, "stopping")
 }
 
 // within judges a time. What is late by less than the machine itself was is not held against the cluster.

@@ -22,6 +22,9 @@ const (
 // SteadyPrefix opens the names of groups whose members never come or go.
 const SteadyPrefix = "steady"
 
+// TheStore is the Text of a Starved entry about a put that took too long.
+const TheStore = "the store"
+
 // NoAnswer is the Code of a request that timed out or lost its connection.
 const NoAnswer = -2
 
@@ -71,7 +74,8 @@ const (
 	Fault    Kind = "fault"    // ID, called Text, took Effect on Node (or on all) between Asked and At
 	Healed   Kind = "healed"   // fault ID ended between Asked and At
 	Sampled  Kind = "sampled"  // Node's /readyz gave Code, and Value bytes were resident
-	TookOver Kind = "takeover" // Node took Value lanes, in the role Text
+	TookOver Kind = "takeover" // Node took Value lanes
+	Moved    Kind = "moved"    // Node moved Value partitions between lanes
 	Stopped  Kind = "stopped"  // Node ended on SIGTERM; Text is set unless with status 0
 	Exited   Kind = "exited"   // Node ended unasked
 	Starved  Kind = "starved"  // the machine held Text back for Value nanoseconds
