@@ -159,6 +159,11 @@ var violations = []struct {
 	}},
 	{"a steady group rebalances", NoRebalance, func(h story) { h["assigned"].At = s(3) }},
 
+	{"a member gives up when one node dies", NoRebalance, func(h story) {
+		h["assigned"].At = s(3)
+		h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady"})
+	}},
+
 	{"a zombie lists an old end", Fresh, func(h story) { h["latest"].Offset = 2 }},
 	{"an epoch ends short", Fresh, func(h story) { h["epoch end"].Offset = 2 }},
 	{"an epoch is unknown", Fresh, func(h story) { h["epoch end"].Offset = -1 }},
@@ -224,6 +229,10 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 		"a commit is fetched as the next is made":   func(h story) { h["resumed"].Asked, h["resumed"].Offset = s(5.25), 1 },
 		"an end is asked for before the last ack":   func(h story) { h["latest"].Asked, h["latest"].Offset = s(2.15), 2 },
 		"an ack from before an outage arrives late": func(h story) { h["ack c"].At = s(22) },
+		"a member gives up when all nodes die": func(h story) {
+			h["assigned"].At, h["kill"].Node = s(3), ""
+			h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady"})
+		},
 		"a frozen node does not refuse": func(h story) {
 			h["refused"].At = s(29)
 			h.add(history.Entry{Kind: history.Fault, Asked: s(22), At: s(22), ID: 3, Node: "n2", Effect: history.Frozen})

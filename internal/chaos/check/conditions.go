@@ -116,6 +116,14 @@ func (c *conditions) healthy(node string, during span) bool {
 	return !c.any(span{during.from - recovery, during.to}, func(f *fault) bool { return f.node == node })
 }
 
+// noWayToCoordinator says that a member may have had every connection refused: no node was left, or
+// its coordinator was cut off from clients alone. franz-go then joins anew, as it would with Kafka.
+func (c *conditions) noWayToCoordinator(at time.Duration) bool {
+	return at > 0 && c.any(span{at - recovery, at}, func(f *fault) bool {
+		return f.effect == history.Down && f.node == "" || f.effect == history.ClientCut || f.effect == history.Unknown
+	})
+}
+
 // boundedSince returns the start of the last stretch of a span that is free of unbounded faults.
 func (c *conditions) boundedSince(during span) time.Duration {
 	for _, f := range c.faults {

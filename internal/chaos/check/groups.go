@@ -11,8 +11,12 @@ import (
 	"driftlog/internal/chaos/history"
 )
 
-// noCommit is what OffsetFetch answers before a group's first commit.
-const noCommit = -1
+const (
+	// noCommit is what OffsetFetch answers before a group's first commit.
+	noCommit = -1
+	// rejoinTime is how long after a member gave up its session a rebalance is put down to that.
+	rejoinTime = 10 * time.Second
+)
 
 type groupKey struct {
 	group     string
@@ -88,8 +92,12 @@ func (g *groupPartition) checkResumed(c *checker, e history.Entry) {
 
 func (c *checker) assigned(e history.Entry) {
 	delete(c.readers, e.Client)
-	if strings.HasPrefix(e.Group, history.SteadyPrefix) {
-		drop := c.lastDrop[e.Group]
+	drop := c.lastDrop[e.Group]
+	switch {
+	case !strings.HasPrefix(e.Group, history.SteadyPrefix):
+	case e.At-drop.At < rejoinTime && c.conditions.noWayToCoordinator(drop.At):
+		c.report.Promises[NoRebalance].Unbound++
+	default:
 		c.expect(NoRebalance, !c.loaded, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",
 			e.Group, drop.At.Seconds(), cmp.Or(drop.Text, "none"))
 	}
