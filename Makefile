@@ -65,6 +65,10 @@ $(KAFKA_LIBS): test/benchmark/kafka/pom.xml
 	mvn --batch-mode --quiet --file $< dependency:copy-dependencies -DoutputDirectory=$(abspath $@.partial)
 	mv $@.partial $@
 
+.PHONY: scale
+scale: build ## Measure growing, shrinking, many producers, connections and nodes, or only SCENARIO (docs/scaling.md)
+	@go run ./test/scale $(SCENARIO)
+
 .PHONY: spec
 spec: ## Model-check the lane protocol and moves (needs spin and a C compiler)
 	spec/run

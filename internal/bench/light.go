@@ -111,15 +111,16 @@ func (c *lightClient) Close() {
 	<-c.closed
 }
 
-func (c *lightClient) newProducer(ctx context.Context) (*lightProducer, error) {
-	response, err := kmsg.NewPtrInitProducerIDRequest().RequestWith(ctx, c.routes.client)
+func (p *lightProducer) askForID(ctx context.Context) error {
+	response, err := kmsg.NewPtrInitProducerIDRequest().RequestWith(ctx, p.routes.client)
 	if err == nil {
 		err = kerr.ErrorForCode(response.ErrorCode)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("asking for a producer id: %w", err)
+		return fmt.Errorf("asking for a producer id: %w", err)
 	}
-	return &lightProducer{c, response.ProducerID, response.ProducerEpoch, make([]int32, len(c.routes.leaders))}, nil
+	p.id, p.epoch = response.ProducerID, response.ProducerEpoch
+	return nil
 }
 
 // TryProduce is as franz-go's. Only one goroutine may call it.

@@ -92,18 +92,23 @@ func (r *run) connectLight(ctx context.Context, indexes []int) error {
 		return err
 	}
 	r.polling.Go(func() { routes.keepFresh(r.pollCtx) })
+	connecting, ctx := errgroup.WithContext(ctx)
+	connecting.SetLimit(connectsAtOnce)
 	for sharing := range slices.Chunk(indexes, r.Light.PerConnection) {
 		shared := newLightClient(routes)
 		for _, index := range sharing {
-			light, err := shared.newProducer(ctx)
-			if err != nil {
-				shared.Close()
-				return err
-			}
-			r.newProducer(index, light).send(beforeLoad)
+			light := &lightProducer{lightClient: shared, sequences: make([]int32, r.Partitions)}
+			p := r.newProducer(index, light)
+			connecting.Go(func() error {
+				if err := light.askForID(ctx); err != nil {
+					return err
+				}
+				p.send(beforeLoad)
+				return nil
+			})
 		}
 	}
-	return nil
+	return connecting.Wait()
 }
 
 func (r *run) connectReal(ctx context.Context, indexes []int, brokers int) error {

@@ -8,6 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
@@ -21,6 +24,7 @@ type Config struct {
 	Listener   net.Listener
 	Store      *store.Driver
 	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 	// Local is asked at every tick.
 	Local func() Local
 	// Offered takes what a lane's owner sends to its standby. It must not block.
@@ -54,8 +58,11 @@ func New(config Config) (*Cluster, error) {
 		connected:    func(peer format.NodeID) { c.Update(func(core *Core) { core.Connected(peer) }) },
 		disconnected: func(peer format.NodeID) { c.Update(func(core *Core) { core.Disconnected(peer) }) },
 		received:     c.received,
-		wires:        map[format.NodeID][]*wire{},
-		dialling:     map[format.NodeID]bool{},
+		sentBytes: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "driftlog_peer_sent_bytes_total", Help: "Bytes of messages to other nodes: pings, statements, and headers for standbys.",
+		}),
+		wires:    map[format.NodeID][]*wire{},
+		dialling: map[format.NodeID]bool{},
 	}
 	return c, nil
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"driftlog/internal/format"
 )
 
@@ -35,6 +37,7 @@ type mesh struct {
 	// These are called with no lock held.
 	connected, disconnected func(peer format.NodeID)
 	received                func(from format.NodeID, m Message)
+	sentBytes               prometheus.Counter
 
 	mu sync.Mutex
 	// wires has two for a peer if both ends dialled at once. Both ends send on the same one,
@@ -198,6 +201,7 @@ func (m *mesh) send(e Envelope) {
 		if e.To == peer || e.To == Everyone {
 			select {
 			case wires[0].queue <- frame:
+				m.sentBytes.Add(float64(len(frame)))
 			default:
 			}
 		}

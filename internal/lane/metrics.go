@@ -22,6 +22,7 @@ func NewMetrics(registerer prometheus.Registerer, tail *Tail, cold *archive.Read
 	gauge := func(name, help string, value func() int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "driftlog_" + name, Help: help}, func() float64 { return float64(value()) })
 	}
+	gauge("tail_bytes", "Bytes of recent segments that are in memory.", tail.Bytes)
 	gauge("unpacked_bytes", "Bytes in the tail that wait to be packed.", tail.UnpackedBytes)
 	gauge("cold_memory_bytes", "Memory that holds data read from packs.", func() int64 { return cold.Stats().MemoryBytes })
 	gauge("cold_replays", "Consumers that are reading packs, once for each lane.", func() int64 { return int64(cold.Stats().Replays) })

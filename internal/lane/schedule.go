@@ -75,7 +75,7 @@ func (l *Lane) packAndMerge(chores *Chores) (packed bool) {
 	l.packing <- struct{}{}
 	defer func() { <-l.packing }()
 	tail := l.config.Tail
-	packs, err := chores.Pack(l.ctx, tail.packBytes(), tail.maxBytes*2/3)
+	packs, err := chores.Pack(l.ctx, tail.packBytes(), tail.maxBytes.Load()*2/3)
 	if l.report("pack", 0, err); err != nil {
 		return false
 	}

@@ -77,6 +77,14 @@ func (s *State) Partition(p format.Partition) *format.PartitionState {
 	return nil
 }
 
+// ProducerEntries counts the (producer, partition) pairs that the lane remembers.
+func (s *State) ProducerEntries() (entries int) {
+	for _, p := range s.partitions {
+		entries += len(p.producers.entries)
+	}
+	return entries
+}
+
 // Shards returns the lane's shards in order.
 func (s *State) Shards() []format.Shard { return slices.Sorted(maps.Keys(s.shards)) }
 

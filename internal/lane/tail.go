@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftlog/internal/archive"
@@ -33,7 +34,7 @@ type Tail struct {
 
 	store    *store.Driver
 	logger   *slog.Logger
-	maxBytes int64
+	maxBytes atomic.Int64
 
 	mu     sync.RWMutex
 	bodies map[segmentID][]byte
@@ -69,10 +70,27 @@ type need struct {
 }
 
 func NewTail(driver *store.Driver, maxBytes int64, logger *slog.Logger) *Tail {
-	return &Tail{
-		store: driver, logger: logger, maxBytes: maxBytes,
+	t := &Tail{
+		store: driver, logger: logger,
 		bodies: map[segmentID][]byte{}, needs: map[format.LaneID]*need{}, loads: map[segmentID]error{},
 	}
+	t.Resize(maxBytes)
+	return t
+}
+
+// Resize changes how much the Tail may hold.
+func (t *Tail) Resize(maxBytes int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.maxBytes.Store(maxBytes)
+	t.evict()
+}
+
+// Bytes is how much it holds.
+func (t *Tail) Bytes() int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.bytes
 }
 
 // keep must be given only committed segments: a slot past a closing seal may hold garbage.
@@ -100,7 +118,7 @@ func (t *Tail) neededBy(id segmentID) *need {
 
 // evict drops the oldest bodies that are not needed, but never the newest: someone waits for it.
 func (t *Tail) evict() {
-	for i := 0; t.bytes > max(t.maxBytes, t.neededBytes) && i < len(t.order)-1; {
+	for i := 0; t.bytes > max(t.maxBytes.Load(), t.neededBytes) && i < len(t.order)-1; {
 		if id := t.order[i]; t.neededBy(id) != nil {
 			i++
 		} else {
@@ -150,14 +168,14 @@ func (t *Tail) changeNeeds(change func()) {
 }
 
 // packBytes leaves room for a pack that is being written, the next, and some that is packed.
-func (t *Tail) packBytes() int64 { return min(archive.PackBytes, t.maxBytes/3) }
+func (t *Tail) packBytes() int64 { return min(archive.PackBytes, t.maxBytes.Load()/3) }
 
 // wantsPack reports whether a lane with so much unpacked should pack now: it has enough, or the
 // lanes together are running out of room and it has no less than the average.
 func (t *Tail) wantsPack(unpackedBytes int64) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return unpackedBytes >= t.packBytes() || t.neededBytes > t.maxBytes*2/3 && t.isAboveAverage(unpackedBytes)
+	return unpackedBytes >= t.packBytes() || t.neededBytes > t.maxBytes.Load()*2/3 && t.isAboveAverage(unpackedBytes)
 }
 
 // overflowing reports whether a lane's appends must wait for packing. Quiet lanes carry on.
@@ -165,11 +183,11 @@ func (t *Tail) overflowing(lane format.LaneID) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	n := t.needs[lane]
-	return t.neededBytes > t.maxBytes && n != nil && t.isAboveAverage(n.bytes)
+	return t.neededBytes > t.maxBytes.Load() && n != nil && t.isAboveAverage(n.bytes)
 }
 
 func (t *Tail) isAboveAverage(bytes int64) bool {
-	return bytes*int64(len(t.needs)) >= min(t.neededBytes, t.maxBytes)
+	return bytes*int64(len(t.needs)) >= min(t.neededBytes, t.maxBytes.Load())
 }
 
 // UnpackedBytes is how much of the Tail is waiting to be packed.

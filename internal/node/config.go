@@ -54,7 +54,7 @@ type memory struct {
 	// slack for the collector being late.
 	heap int64
 	// The others are parts of the heap. What they leave is for segments on their way to the
-	// store, producer tables, connections, and garbage.
+	// store, producer tables, connections, and garbage. If those need more, the tail gives way.
 	tail, inFlight, cold, index int64
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/lane"
 )
 
 // unreadySilence is how long the store may be silent before /readyz fails. It is longer than
@@ -71,6 +72,7 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 		})
 	}
 	gauge("driftlog_lanes_owned", "Lanes that this node owns.", func() int { return len(*n.owned.Load()) })
+	gauge("driftlog_producer_entries", "Pairs of a producer and a partition in the lanes that this node owns.", n.producerEntries)
 	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
 	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Members) })
 	return registry, metrics{
@@ -80,4 +82,11 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 			Help: "Lanes taken over, by this node's role at the time: watch if the owner was lost, follow or take if it gave the lane up.",
 		}, []string{"role"}),
 	}
+}
+
+func (n *Node) producerEntries() (entries int) {
+	for _, l := range *n.owned.Load() {
+		l.Inspect(func(s *lane.State) { entries += s.ProducerEntries() })
+	}
+	return entries
 }

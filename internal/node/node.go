@@ -156,7 +156,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.clusterID, n.secret = base64.RawURLEncoding.EncodeToString(record.ID[:]), record.PeerSecret
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: record.PeerSecret, Listener: n.listeners.peer,
-		Store: n.store, Logger: n.logger, Local: n.local, Offered: n.offered,
+		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
 	})
 	return err
 }
@@ -177,7 +177,7 @@ func (n *Node) serve(stop context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	for _, task := range []func(context.Context){n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges} {
+	for _, task := range []func(context.Context){n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.yieldMemory} {
 		tasks.Go(func() { task(ctx) })
 	}
 	n.await(stop, func(v *cluster.View) bool { return v.Self.Condition != format.Starting })

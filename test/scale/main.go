@@ -1,0 +1,60 @@
+// Scale measures, with many processes on one machine, how a cluster follows its size and its load,
+// and what producers, connections and nodes cost. It is what "make scale" runs: see docs/scaling.md.
+//
+// It prints figures beside their targets, and fails only on a wrong answer or a crash.
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/pflag"
+)
+
+var scenarios = map[string]func(context.Context, *rig) error{
+	"grow":        growAndShrink,
+	"hot":         hotPartitions,
+	"churn":       constantChurn,
+	"pairs":       twentyMillionPairs,
+	"newcomers":   producersComeAndGo,
+	"connections": manyConnections,
+	"nodes":       manyNodes,
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "scale:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context) error {
+	var r rig
+	pflag.StringVar(&r.binary, "binary", "./driftlog", "the program that runs the store and the nodes")
+	pflag.StringVar(&r.logDir, "log-dir", ".cache/scale", "where each cluster leaves a folder with its processes' output")
+	pflag.IntSliceVar(&r.sizes, "sizes", []int{3, 30, 100, 300}, `the clusters that "nodes" tries`)
+	pflag.Parse()
+	names, all := pflag.Args(), slices.Sorted(maps.Keys(scenarios))
+	if len(names) == 0 {
+		names = all
+	}
+	for _, name := range names {
+		if scenarios[name] == nil {
+			return fmt.Errorf("no scenario %q; there are %v", name, all)
+		}
+		r.scenario = name
+		err := scenarios[name](ctx, &r)
+		if r.stop(); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	mebibyte                      = 1 << 20
+	residentSeries, entriesSeries = "process_resident_memory_bytes", "driftlog_producer_entries"
+)
+
+// twentyMillionPairs measures the baseline and a takeover, before and after 40,000 producers have
+// each appended to 512 partitions.
+func twentyMillionPairs(ctx context.Context, r *rig) error {
+	const nodes, producers, partitions, atOnce = 4, 40_000, 512, 128
+	if err := r.start(ctx, nodes, "--memory", "2GiB"); err != nil {
+		return err
+	}
+	if err := r.createTopic(ctx, partitions); err != nil {
+		return err
+	}
+	if err := r.benchQuietAndWithAKill(ctx); err != nil {
+		return err
+	}
+	began := time.Now()
+	filling, fillCtx := errgroup.WithContext(ctx)
+	filling.SetLimit(atOnce)
+	for range producers {
+		filling.Go(func() error { return r.produceAndExit(fillCtx, onePerPartition(partitions)) })
+	}
+	if err := filling.Wait(); err != nil {
+		return err
+	}
+	r.printf("%.0f entries after %.0f s", r.sum(entriesSeries), time.Since(began).Seconds())
+	return r.benchQuietAndWithAKill(ctx)
+}
+
+func (r *rig) benchQuietAndWithAKill(ctx context.Context) error {
+	victim := r.Nodes()[0]
+	for _, disturb := range []func(context.Context) error{nil, func(window context.Context) error {
+		sleep(window, 5*time.Second)
+		victim.Kill()
+		r.printf("killed a node")
+		return nil
+	}} {
+		report, err := r.bench(ctx, disturb, "rate=30000", "warmup=20s", "duration=30s", "topic_config.retention.ms=60000")
+		if err != nil {
+			return err
+		}
+		for i, node := range report.Cost.Nodes {
+			r.printf("  node %d: %.2f cores, peak %.0f MiB", i, node.Cores, node.PeakResidentMiB)
+		}
+	}
+	if err := victim.Restart(ctx); err != nil {
+		return err
+	}
+	took, err := await(ctx, patience, func() bool { return scrape(victim).sum("driftlog_lanes_owned") > 0 })
+	r.printf("its replacement had loaded a lane and taken it after %v", took)
+	return err
+}
+
+func (r *rig) produceAndExit(ctx context.Context, records []*kgo.Record) error {
+	client, err := r.newClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return client.ProduceSync(ctx, records...).FirstErr()
+}
+
+// producersComeAndGo has 200 new producers a second each append three events. Entries expire after
+// a minute and not an hour, and nodes are small, so that the level is soon reached.
+func producersComeAndGo(ctx context.Context, r *rig) error {
+	const nodes, partitions, perSecond, eventsEach, duration = 3, 64, 200, 3, 5 * time.Minute
+	if err := r.start(ctx, nodes, "--memory", "256MiB", "--producer-expiry", "1m"); err != nil {
+		return err
+	}
+	if err := r.createTopic(ctx, partitions); err != nil {
+		return err
+	}
+	loading, stop := context.WithTimeout(ctx, duration)
+	defer stop()
+	var producers sync.WaitGroup
+	defer producers.Wait()
+	var done, failed atomic.Int64
+	value := make([]byte, 4000)
+	produce := func() {
+		var records []*kgo.Record
+		for range eventsEach {
+			records = append(records, &kgo.Record{Partition: rand.Int32N(partitions), Value: value})
+		}
+		if done.Add(1); r.produceAndExit(ctx, records) != nil {
+			failed.Add(1)
+		}
+	}
+	producers.Go(func() { atRate(loading, perSecond, func() { producers.Go(produce) }) })
+	for sleep(loading, 29*time.Second) {
+		r.printf("%6d producers, %d failed: %6.0f entries; a node has %.0f MiB resident and %.0f heap objects", done.Load(), failed.Load(),
+			r.sum(entriesSeries), r.sum(residentSeries)/nodes/mebibyte, r.sum("go_memstats_heap_objects")/nodes)
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,200 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/bench"
+	"driftlog/internal/localcluster"
+	"driftlog/internal/localstore"
+)
+
+const (
+	// topic is for the scenarios that make their own load.
+	topic = "scale"
+	// patience bounds each wait for a cluster to form or to answer.
+	patience = 3 * time.Minute
+)
+
+// A rig is one cluster at a time, and a client of it that names its partitions itself.
+type rig struct {
+	binary, logDir, scenario string
+	sizes                    []int
+
+	*localcluster.Cluster
+	client *kgo.Client
+	admin  *kadm.Client
+}
+
+func (r *rig) start(ctx context.Context, nodes int, flags ...string) error {
+	if err := os.MkdirAll(r.logDir, 0o755); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(r.logDir, r.scenario+"-")
+	if err != nil {
+		return err
+	}
+	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
+		Binary: r.binary, Dir: dir, Nodes: nodes, InMemory: true, Latency: localstore.DefaultLatency,
+		Node: localcluster.Options{Flags: flags, Env: []string{"GOMAXPROCS=2"}},
+	})
+	if err != nil {
+		return err
+	}
+	if r.client, err = r.newClient(); err != nil {
+		return err
+	}
+	r.admin = kadm.NewClient(r.client)
+	_, err = await(ctx, patience, func() bool { return r.sum("driftlog_members") == float64(nodes*nodes) })
+	return err
+}
+
+func (r *rig) stop() {
+	if r.client != nil {
+		r.client.Close()
+	}
+	if r.Cluster != nil {
+		r.KillNodes()
+		_ = r.Stop() // how a cluster stops is no part of the measurement
+	}
+	r.Cluster, r.client = nil, nil
+}
+
+func (r *rig) newClient() (*kgo.Client, error) {
+	return kgo.NewClient(append(bench.RecommendedOptions(), kgo.SeedBrokers(r.Brokers()...), kgo.DisableClientMetrics(),
+		kgo.DefaultProduceTopic(topic), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.UnknownTopicRetries(-1),
+		kgo.ProducerBatchCompression(kgo.NoCompression()))...)
+}
+
+// createTopic returns once every partition has taken an event.
+func (r *rig) createTopic(ctx context.Context, partitions int) error {
+	patient, err := kgo.NewClient(kgo.SeedBrokers(r.Brokers()...))
+	if err != nil {
+		return err
+	}
+	defer patient.Close()
+	config := map[string]*string{"retention.ms": new("10000")} // the store is in memory
+	if _, err := kadm.NewClient(patient).CreateTopic(ctx, int32(partitions), -1, config, topic); err != nil {
+		return err
+	}
+	return r.client.ProduceSync(ctx, onePerPartition(partitions)...).FirstErr()
+}
+
+func onePerPartition(partitions int) (records []*kgo.Record) {
+	for partition := range int32(partitions) {
+		records = append(records, &kgo.Record{Partition: partition})
+	}
+	return records
+}
+
+// bench runs the baseline workload, with changes, and calls disturb as its measured window opens.
+func (r *rig) bench(ctx context.Context, disturb func(context.Context) error, changes ...string) (*bench.Report, error) {
+	w, err := bench.LoadWorkload("baseline", changes...)
+	if err != nil {
+		return nil, err
+	}
+	target := bench.Target{Brokers: r.Brokers(), Disturb: disturb}
+	for _, node := range r.Running() {
+		target.Meters = append(target.Meters, bench.MetricsMeter(node.HTTPAddr))
+	}
+	report, err := bench.Run(ctx, w, target)
+	if err != nil {
+		return nil, err
+	}
+	r.printf("%s; longest stall %.0f ms", report.Summary(), report.LongestAckGapMillis)
+	return report, report.Err()
+}
+
+func (r *rig) printf(format string, args ...any) { fmt.Printf(r.scenario+": "+format+"\n", args...) }
+
+// sum adds up, over the running nodes, every series that starts with some text.
+func (r *rig) sum(series string) (total float64) {
+	for _, node := range r.Running() {
+		total += scrape(node).sum(series)
+	}
+	return total
+}
+
+// metrics are a node's page of them.
+type metrics string
+
+// scrape finds nothing on a node that does not answer.
+func scrape(node *localcluster.Node) metrics {
+	response, err := http.Get("http://" + node.HTTPAddr + "/metrics")
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	page, _ := io.ReadAll(response.Body)
+	return metrics(page)
+}
+
+func (m metrics) sum(series string) (total float64) {
+	for line := range strings.Lines(string(m)) {
+		if strings.HasPrefix(line, series) {
+			value, _ := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndexByte(line, ' '):]), 64)
+			total += value
+		}
+	}
+	return total
+}
+
+// logged counts a message in every node's log. Unlike a metric, that outlives a restart.
+func (r *rig) logged(message string) (count int) {
+	for _, node := range r.Nodes() {
+		log, _ := os.ReadFile(node.LogPath)
+		count += bytes.Count(log, []byte(message))
+	}
+	return count
+}
+
+// leaders gives the address of each partition's owner, in a cluster with one topic.
+func (r *rig) leaders(ctx context.Context) (map[int32]string, error) {
+	metadata, err := r.admin.Metadata(ctx)
+	addresses, leaders := map[int32]string{}, map[int32]string{}
+	for _, broker := range metadata.Brokers {
+		addresses[broker.NodeID] = fmt.Sprintf("%s:%d", broker.Host, broker.Port)
+	}
+	metadata.Topics.EachPartition(func(p kadm.PartitionDetail) { leaders[p.Partition] = addresses[p.Leader] })
+	return leaders, err
+}
+
+// await returns how long a condition took to hold.
+func await(ctx context.Context, limit time.Duration, holds func() bool) (time.Duration, error) {
+	began := time.Now()
+	for !holds() {
+		if time.Since(began) > limit || !sleep(ctx, 100*time.Millisecond) {
+			return 0, cmp.Or(ctx.Err(), fmt.Errorf("gave up waiting after %v", limit))
+		}
+	}
+	return time.Since(began).Round(time.Millisecond), nil
+}
+
+// sleep reports whether the time passed before the context ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// atRate calls step so many times a second until the context ends. It skips none if it falls behind.
+func atRate(ctx context.Context, perSecond int, step func()) {
+	for began, done := time.Now(), 0; sleep(ctx, time.Millisecond); {
+		for ; float64(done) < time.Since(began).Seconds()*float64(perSecond); done++ {
+			step()
+		}
+	}
+}
