@@ -18,7 +18,7 @@ func open(client store.Client, nodes int) *Catalog {
 }
 
 func create(name string, partitions int32, placedSlots int64) Plan {
-	return Create(name, format.NewNonce(), partitions, nil, placedSlots)
+	return Create(name, format.NewNonce(), partitions, nil, func(int) int64 { return placedSlots })
 }
 
 func mustChange(t *testing.T, c *Catalog, plan Plan) {
@@ -85,6 +85,18 @@ func TestADeletedNameIsFreeOnceEveryLaneKnows(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsBehindWaitsForLanesThatItHadNotHeardOf(t *testing.T) {
+	client := newClient()
+	behind, c := open(client, 1), open(client, 2)
+	mustChange(t, c, create("payments", 2, 0))
+	mustChange(t, c, Delete(1))
+	placedOnLane := []int64{2, 1}
+	placedSlots := func(lanes int) int64 { return placedOnLane[lanes-1] }
+	if err := behind.Change(t.Context(), Create("payments", format.NewNonce(), 1, nil, placedSlots)); !errors.Is(err, ErrNameInUse) {
+		t.Fatal(err)
+	}
+}
+
 func TestANodeThatIsBehindDoesNotRefuseWrongly(t *testing.T) {
 	client := newClient()
 	behind := open(client, 1)
@@ -111,8 +123,8 @@ func TestIllegalChangesAreRefusedAndStoreNothing(t *testing.T) {
 		{create("a", 1<<31-1, 0), ErrBadPartitions},
 		{Grow(1, 4), ErrBadPartitions},
 		{Delete(2), ErrUnknownTopic},
-		{Create("a", format.NewNonce(), 1, map[string]string{"cleanup.policy": "compact"}, 0), ErrBadSetting},
-		{Create("a", format.NewNonce(), 1, map[string]string{"retention": "1"}, 0), ErrBadSetting},
+		{Create("a", format.NewNonce(), 1, map[string]string{"cleanup.policy": "compact"}, nil), ErrBadSetting},
+		{Create("a", format.NewNonce(), 1, map[string]string{"retention": "1"}, nil), ErrBadSetting},
 	} {
 		if err := c.Change(t.Context(), test.plan); !errors.Is(err, test.want) || c.Snapshot().Slots() != 1 {
 			t.Errorf("got %v, want %v", err, test.want)

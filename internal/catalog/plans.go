@@ -32,8 +32,9 @@ var legalName = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
 // IsLegalName reports whether a topic could have this name.
 func IsLegalName(name string) bool { return legalName.MatchString(name) && name != "." && name != ".." }
 
-// Create plans a new topic. Every lane has committed the catalog's first placedSlots.
-func Create(name string, uuid [16]byte, partitions int32, overrides map[string]string, placedSlots int64) Plan {
+// Create plans a new topic. placedSlots says how much of the catalog each of the first so many
+// lanes has committed. Only the plan can ask, because the caller's catalog may lack some lanes.
+func Create(name string, uuid [16]byte, partitions int32, overrides map[string]string, placedSlots func(lanes int) int64) Plan {
 	return func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
 		change := format.CatalogChange{Action: format.CreateTopic, Topic: s.lastID + 1, UUID: uuid, Name: name, Overrides: overrides}
 		switch {
@@ -48,7 +49,7 @@ func Create(name string, uuid [16]byte, partitions int32, overrides map[string]s
 		if err := s.spread(&change, partitions, lanes); err != nil {
 			return change, err
 		}
-		if s.deletedBy[name] > placedSlots {
+		if deletedBy, deleted := s.deletedBy[name]; deleted && deletedBy > placedSlots(s.Lanes()) {
 			return change, ErrNameInUse
 		}
 		return change, nil

@@ -34,9 +34,9 @@ func (a *actor) await(event func(done func(error))) error {
 	return outcome
 }
 
-// release moves the partition and its shard off the lane. Frozen runs once they are.
-func (a *actor) release(to format.LaneID, frozen func()) format.LaneSlot {
-	chores := NewChores(Host{
+// chores runs frozen after each freeze.
+func (a *actor) chores(frozen func()) *Chores {
+	return NewChores(Host{
 		Index: archive.Index{Client: a.stage, Cache: archive.NewIndexCache(1 << 20)}, Topics: catalogOf{},
 		State: a.State(), Lock: new(sync.Mutex),
 		Commit: func(_ context.Context, u format.Upkeep) error {
@@ -44,11 +44,19 @@ func (a *actor) release(to format.LaneID, frozen func()) format.LaneSlot {
 		},
 		Freeze: func(_ context.Context, cargo Cargo) error {
 			defer frozen()
-			return a.await(func(done func(error)) { a.Freeze(cargo, done) })
+			return a.freeze(cargo)
 		},
 		Body: func(format.Position) []byte { return nil }, Loaded: func(format.Position, []byte) {},
 	})
-	_, err := chores.Release(a.stage.Context(), to, Cargo{[]format.Partition{payments}, []format.Shard{0}})
+}
+
+func (a *actor) freeze(cargo Cargo) error {
+	return a.await(func(done func(error)) { a.Freeze(cargo, done) })
+}
+
+// release moves the partition and its shard off the lane. Frozen runs once they are.
+func (a *actor) release(to format.LaneID, frozen func()) format.LaneSlot {
+	_, err := a.chores(frozen).Release(a.stage.Context(), to, Cargo{[]format.Partition{payments}, []format.Shard{0}})
 	a.stage.must(err)
 	return format.LaneSlot{Lane: a.State().Lane, At: a.State().moves.Outgoing.At}
 }
@@ -96,4 +104,30 @@ func TestADeletedTopicIsNotAdopted(t *testing.T) {
 	source, destination := s.found(), s.takeOver(NewFollower(s, 1))
 	destination.adopt(source.release(1, func() {}), catalogOf{slots: 2, deleted: true})
 	s.wantError(destination.event(0), ErrNotOwner)
+}
+
+func TestAReleaseIsNotCollectedBeforeItIsAdopted(t *testing.T) {
+	s := newStage(t)
+	source, destination := s.found(), s.takeOver(NewFollower(s, 1))
+	s.wantOffset(source.commit(0), 0)
+	release, chores := source.release(1, func() {}), source.chores(func() {})
+	for range 3 {
+		s.must(chores.Checkpoint(t.Context()))
+		_, err := chores.Collect(t.Context())
+		s.must(err)
+	}
+	destination.adopt(release, catalogOf{slots: 1})
+	s.wantEnd(destination, 1)
+}
+
+func TestAMoveThatIsCalledOffPutsNoProducerOutOfOrder(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	s.wantOffset(owner.commit(0), 0)
+	s.must(owner.freeze(Cargo{Partitions: []format.Partition{payments}}))
+	s.wantError(owner.event(1), ErrNotOwner)
+	s.must(owner.freeze(Cargo{}))
+	next := owner.event(2)
+	s.wantOffset(owner.commit(1), 1)
+	s.wantError(next, ErrOvertaking)
 }

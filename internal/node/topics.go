@@ -31,8 +31,7 @@ func (n *Node) RefreshTopics(ctx context.Context) error { return n.catalog.Refre
 func (n *Node) CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error) {
 	uuid := format.NewNonce()
 	for {
-		placed := n.cluster.View().PlacedSlots(n.catalog.Snapshot().Lanes())
-		err := n.change(ctx, catalog.Create(name, uuid, partitions, overrides, placed), dryRun)
+		err := n.change(ctx, catalog.Create(name, uuid, partitions, overrides, n.cluster.View().PlacedSlots), dryRun)
 		switch {
 		case errors.Is(err, catalog.ErrNameInUse) && ctx.Err() == nil:
 			n.awaitPlacement(ctx)

@@ -81,7 +81,7 @@ func (r *rig) topic(count int32, settings ...string) (partitions []format.Partit
 	for i := 0; i < len(settings); i += 2 {
 		overrides[settings[i]] = settings[i+1]
 	}
-	r.change(catalog.Create(name, format.NewNonce(), count, overrides, math.MaxInt64))
+	r.change(catalog.Create(name, format.NewNonce(), count, overrides, nil))
 	for index := range count {
 		partitions = append(partitions, format.Partition{Topic: r.catalog.Snapshot().TopicByName(name).ID, Index: index})
 	}

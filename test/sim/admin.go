@@ -37,8 +37,7 @@ func (n *node) planChange(name string) catalog.Plan {
 	topic, retention := n.TopicByName(name), n.someRetention()
 	switch {
 	case topic == nil:
-		placed := n.view().PlacedSlots(n.catalog.Snapshot().Lanes())
-		return catalog.Create(name, n.nonce(), 1+n.Int32N(maxPartitionsOfTopic), retention, placed)
+		return catalog.Create(name, n.nonce(), 1+n.Int32N(maxPartitionsOfTopic), retention, n.view().PlacedSlots)
 	case n.count(topicDeleted, n.strikes(topicChurn, 0.15)):
 		return catalog.Delete(topic.ID)
 	case n.strikes(topicChurn, 0.2) && topic.Partitions() < maxPartitionsOfTopic:

@@ -107,8 +107,16 @@ func (w *world) garbage() string {
 			return fmt.Sprintf("%v keeps offsets %d to %d beyond %v", p, l.start, l.end, time.Duration(settings.RetentionMillis)*ms)
 		}
 	}
-	if report, _ := w.audit(); report.DeadPacks > 0 {
+	report, states := w.audit()
+	if report.DeadPacks > 0 {
 		return fmt.Sprintf("%d packs are dead", report.DeadPacks)
+	}
+	for _, state := range states {
+		for _, root := range state.History().Roots() {
+			if w.truth.catalog.Deleted(root.Partition.Topic) {
+				return fmt.Sprintf("lane %d keeps the packs of %v, which is deleted", state.Lane, root.Partition)
+			}
+		}
 	}
 	return ""
 }

@@ -39,6 +39,7 @@ const (
 	laneOpened
 	loadShed
 	lanesMerged
+	moveCalledOff
 	moveReleased
 	moveAdopted
 	moveFinished
@@ -86,6 +87,7 @@ var PathNames = [rarePaths]string{
 	laneOpened:            "a node with no lane opens one",
 	loadShed:              "the balancer sheds load",
 	lanesMerged:           "the balancer merges lanes",
+	moveCalledOff:         "a move is called off after its freeze",
 	moveReleased:          "a release is committed",
 	moveAdopted:           "an adoption is committed",
 	moveFinished:          "a move is finished",

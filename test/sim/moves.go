@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 
 // failureDelay is the real node's pause after a step of a move that has failed.
 const failureDelay = time.Second
+
+var errCalledOff = errors.New("called off")
 
 // An order is a cargo and where it is to go.
 type order struct {
@@ -64,11 +67,22 @@ func (t *term) release(o order) {
 		t.tracef("%v moves %+v from lane %d", t.node, o, t.lane)
 		t.update(func(c *cluster.Core) { c.SetMoving(t.lane, true) })
 		t.ambushMove()
-		_, err = t.chores.Release(t.ctx, o.to, o.cargo)
+		if t.count(moveCalledOff, t.strikes(whims, 0.05)) {
+			err = t.callOff(o.cargo)
+		} else {
+			_, err = t.chores.Release(t.ctx, o.to, o.cargo)
+		}
 		t.update(func(c *cluster.Core) { c.SetMoving(t.lane, false) })
 		t.spoilt = t.spoilt || err != nil && len(o.cargo.Shards) > 0
 	})
 	t.moveDone(moveReleased, err)
+}
+
+// callOff does what a release does when it cannot write its pack.
+func (t *term) callOff(cargo lane.Cargo) error {
+	frozen := t.freeze(t.ctx, cargo)
+	t.wait(t.between(0, t.scenario.latency.most))
+	return errors.Join(frozen, t.freeze(t.ctx, lane.Cargo{}), errCalledOff)
 }
 
 func (t *term) freeze(_ context.Context, cargo lane.Cargo) error {

@@ -41,7 +41,7 @@ func (w *world) askOwner(serve func(*term, format.Partition)) {
 // error. It must not be behind anything that any client had been told when the question came.
 func (t *term) fresh(p format.Partition) *format.PartitionState {
 	l := t.truth.log(p)
-	start, end := l.toldStart, l.toldEnd
+	start, end, oldEpoch := l.toldStart, l.toldEnd, l.toldLeaderEpoch
 	t.count(zombieAsked, t.superseded())
 	if t.call((*lane.Owner).Confirm) != nil || t.owner.Ended() || t.state().Partition(p) == nil {
 		return nil
@@ -52,7 +52,11 @@ func (t *term) fresh(p format.Partition) *format.PartitionState {
 		t.failf("stale answer: %v says that %v holds offsets %d to %d, after others said %d to %d", t.node, p, state.Start, state.End, start, end)
 	}
 	t.truth.told(p, state.Start, state.End)
-	t.truth.leads(p, t.state().LeaderEpoch(p), termID{t.lane, t.epoch})
+	leaderEpoch := t.state().LeaderEpoch(p)
+	if l.toldLeaderEpoch = max(l.toldLeaderEpoch, leaderEpoch); leaderEpoch < oldEpoch {
+		t.failf("leader epoch falls: %v gives %d for %v, after others gave %d", t.node, leaderEpoch, p, oldEpoch)
+	}
+	t.truth.leads(p, leaderEpoch, termID{t.lane, t.epoch})
 	return state
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -25,8 +26,7 @@ type truth struct {
 	first  map[string][]byte
 	chains map[format.LaneID]*chain
 	logs   map[format.Partition]*log
-	// settings has each retention that a topic has had, in order.
-	settings map[format.TopicID][]setting
+	topics map[format.TopicID]*topicHistory
 	// sent is every batch that a producer has made.
 	sent map[batchID]*sentBatch
 }
@@ -47,6 +47,7 @@ type log struct {
 	start, end int64
 	// toldStart and toldEnd are the greatest that any node has given away in an answer.
 	toldStart, toldEnd int64
+	toldLeaderEpoch    int32
 	// deletable is the furthest that DeleteRecords has been asked to go.
 	deletable int64
 	// leaders has the term that has each leader epoch.
@@ -67,6 +68,13 @@ type storedBatch struct {
 	bytesBefore int64
 }
 
+type topicHistory struct {
+	name       string
+	nameReused bool
+	// settings has each retention that the topic has had, in order.
+	settings []setting
+}
+
 type setting struct {
 	catalog.Settings
 	until time.Duration
@@ -75,7 +83,7 @@ type setting struct {
 func newTruth(w *world) *truth {
 	return &truth{
 		world: w, catalog: &catalog.Snapshot{}, first: map[string][]byte{}, chains: map[format.LaneID]*chain{},
-		logs: map[format.Partition]*log{}, settings: map[format.TopicID][]setting{}, sent: map[batchID]*sentBatch{},
+		logs: map[format.Partition]*log{}, topics: map[format.TopicID]*topicHistory{}, sent: map[batchID]*sentBatch{},
 	}
 }
 
@@ -146,14 +154,22 @@ func (t *truth) catalogGrew(slot *format.CatalogSlot) {
 	t.catalog = must(t.catalog.With(slot))
 	for _, change := range slot.Changes {
 		t.tracef("truth: catalog slot %d has action %d on topic %d %v %v", slot.Slot, change.Action, change.Topic, change.Lanes, change.Overrides)
-		history := t.settings[change.Topic]
-		if topic := t.catalog.TopicByID(change.Topic); topic != nil {
-			if len(history) > 0 {
-				history[len(history)-1].until = t.now
-			}
-			t.settings[topic.ID] = append(history, setting{topic.Settings, lane.Never})
+		switch change.Action {
+		case format.CreateTopic:
+			t.reuseName(change.Name)
+			t.topics[change.Topic] = &topicHistory{name: change.Name}
+			fallthrough
+		case format.ConfigureTopic:
+			t.topics[change.Topic].configure(must(catalog.ParseSettings(change.Overrides)), t.now)
 		}
 	}
+}
+
+func (h *topicHistory) configure(settings catalog.Settings, now time.Duration) {
+	if n := len(h.settings); n > 0 {
+		h.settings[n-1].until = now
+	}
+	h.settings = append(h.settings, setting{settings, lane.Never})
 }
 
 func (t *truth) opened(open format.Open) {
@@ -196,7 +212,30 @@ func (t *truth) fold(segment *format.Segment, body []byte) {
 	}
 	t.move(segment)
 	for _, p := range segment.Placement.Partitions {
-		t.log(p).lane = segment.Lane
+		t.arrive(p, segment.Lane)
+	}
+	for p, l := range t.logs {
+		if l.lane == segment.Lane && slices.Contains(segment.Placement.Dropped, p.Topic) {
+			l.lane, l.release = noLane, format.LaneSlot{Lane: noLane}
+		}
+	}
+}
+
+func (t *truth) arrive(p format.Partition, on format.LaneID) {
+	if t.log(p).lane = on; t.topics[p.Topic].nameReused {
+		t.failf("resurrected: %v comes to lane %d after another topic has taken its name", p, on)
+	}
+}
+
+// reuseName checks that no lane could put what is meant for a new topic into an earlier one.
+func (t *truth) reuseName(name string) {
+	for _, topic := range t.topics {
+		topic.nameReused = topic.nameReused || topic.name == name
+	}
+	for _, p := range slices.SortedFunc(maps.Keys(t.logs), format.Partition.Compare) {
+		if l := t.logs[p]; l.lane != noLane && t.topics[p.Topic].nameReused {
+			t.failf("resurrected: the name of %v is taken while lane %d still holds it", p, l.lane)
+		}
 	}
 }
 
@@ -213,7 +252,7 @@ func (t *truth) move(segment *format.Segment) {
 		for _, moved := range adoption.Parcel.Partitions {
 			if l := t.log(moved.State.Partition); l.lane == noLane && l.release == adoption.From {
 				t.tracef("truth: lane %d adopts %v at %v", segment.Lane, moved.State.Partition, segment.At)
-				l.lane = segment.Lane
+				t.arrive(moved.State.Partition, segment.Lane)
 			}
 		}
 	}
@@ -265,14 +304,14 @@ func (t *truth) trim(p format.Partition, start int64) {
 		return
 	}
 	newest := l.from(start - 1)[0]
-	for _, s := range t.settings[p.Topic] {
+	for _, s := range t.topics[p.Topic].settings {
 		age := min(s.until, t.now) - newest.at
 		if t.count(trimmedByAge, s.RetentionMillis >= 0 && age.Milliseconds() >= s.RetentionMillis) ||
 			t.count(trimmedBySize, s.RetentionBytes >= 0 && l.bytesFrom(start) >= s.RetentionBytes) {
 			return
 		}
 	}
-	t.failf("deleted early: %v is trimmed to %d, past an event that is %v old, under %v", p, start, t.now-newest.at, t.settings[p.Topic])
+	t.failf("deleted early: %v is trimmed to %d, past an event that is %v old, under %v", p, start, t.now-newest.at, t.topics[p.Topic].settings)
 }
 
 // shown checks batches that a node or an audit has read from an offset, and returns the next.
