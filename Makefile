@@ -85,6 +85,10 @@ sim-trace: ## Write all that happens in SEED to .cache/sim.trace
 	@mkdir -p .cache
 	go test ./test/sim -count 1 -run Promises -first $(SEED) -trace $(abspath .cache/sim.trace)
 
+.PHONY: mutants
+mutants: ## Break one rule at a time in the real code, and show which tests catch it
+	go test ./test/mutants -tags mutants -count 1 -v -timeout 3h
+
 .PHONY: test-clients
 test-clients: ## Run other people's Kafka clients against a cluster (needs Java 17, Maven, Python, Node.js, kcat)
 	@mkdir -p .cache/clients

@@ -1,0 +1,102 @@
+// Package mutants breaks the production code on purpose, one rule at a time, to show that the tests
+// notice. Nothing is written to the tree: each mutant is compiled through an overlay.
+package mutants
+
+// A mutant is one edit. Its text must occur exactly once in its file, below internal/.
+type mutant struct {
+	name, file string
+	text, with string
+}
+
+var mutants = []mutant{
+	{
+		name: "rule 1: acknowledge a slot before earlier ones", file: "lane/owner.go",
+		text: "for len(o.flights) > 0 && o.flights[0].decision != nil {",
+		with: `if f := o.flights[r.slot-o.state.Next.Slot]; result.Won {
+			o.effects.Outcomes, f.waiters = append(o.effects.Outcomes, f.waiters...), nil
+		}
+		for len(o.flights) > 0 && o.flights[0].decision != nil {`,
+	},
+	{
+		name: "rule 2: take a 412 for our own retry", file: "store/call.go",
+		text: "c.next = ReadBack",
+		with: "return Result{Won: true}, true",
+	},
+	{
+		name: "rule 3: trust a seal without rechecking the checkpoint", file: "lane/follower.go",
+		text: "f.state.Next.Before(newest)",
+		with: "f.state.Next.Before(newest) && false",
+	},
+	{
+		name: "rule 4: collect closing seals", file: "lane/collect.go",
+		text: "s.at.Slot == open.ClosingSeal",
+		with: "s.at.Slot == open.ClosingSeal && false",
+	},
+	{
+		name: "rule 4: collect ahead of the checkpoint", file: "lane/collect.go",
+		text: "if older.Before(horizon) {",
+		with: "if false {",
+	},
+	{
+		name: "rule 4: collect what is not packed", file: "lane/collect.go",
+		text: "horizon = s.OldestUnpacked()",
+		with: "horizon = s.Next",
+	},
+	{
+		name: "deduplication: store a retry again", file: "lane/producers.go",
+		text: "return retry, offsetOf(last, i)",
+		with: "return inOrder, int64(i)",
+	},
+	{
+		name: "deduplication: leave producers out of checkpoints", file: "lane/checkpoint.go",
+		text: "s.restoreProducers(c.Producers)",
+		with: "",
+	},
+	{
+		name: "order: let a batch overtake a producer's first", file: "lane/producers.go",
+		text: "case s.First == 0:",
+		with: "case s.First == 0 || last == nil:",
+	},
+	{
+		name: "fresh answers: answer from memory", file: "lane/owner.go",
+		text: "func (o *Owner) Confirm(done func(error)) {",
+		with: `func (o *Owner) Confirm(done func(error)) {
+			if o.phase == owning && len(o.flights) == 0 && o.draft.empty() {
+				o.answer(Outcome{done: done})
+				return
+			}`,
+	},
+	{
+		name: "fresh answers: count a probe that began before the question", file: "lane/owner.go",
+		text: "o.effects.Outcomes = append(o.effects.Outcomes, o.draft.confirm(r.confirms)...)",
+		with: `if !o.draft.changesLane() {
+			r.confirms = o.draft.arrived
+		}
+		o.effects.Outcomes = append(o.effects.Outcomes, o.draft.confirm(r.confirms)...)`,
+	},
+	{
+		name: "moves: adopt a release again", file: "lane/move.go",
+		text: "if s.moves.HasAdopted(a.From) {",
+		with: "if s.moves.HasAdopted(a.From) && len(a.Parcel.Partitions) > 0 && s.partitions[a.Parcel.Partitions[0].State.Partition] != nil {",
+	},
+	{
+		name: "moves: take appends while releasing", file: "lane/append.go",
+		text: " || o.frozen[p]",
+		with: "",
+	},
+	{
+		name: "moves: adopt a deleted topic", file: "lane/move.go",
+		text: "return catalog.Deleted(p.State.Partition.Topic)",
+		with: "return false",
+	},
+	{
+		name: "moves: collect a release that is not adopted", file: "lane/collect.go",
+		text: "release != nil && release.At.Before(horizon)",
+		with: "release != nil && false",
+	},
+	{
+		name: "retention: trust the store's clock to the millisecond", file: "archive/packer.go",
+		text: "now.Add(clockGrain)",
+		with: "now",
+	},
+}
