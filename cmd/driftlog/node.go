@@ -13,12 +13,13 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/lane"
 	"driftlog/internal/node"
+	"driftlog/internal/relay"
 )
 
 func init() { commands = append(commands, nodeCommand) }
 
 func nodeCommand() *cobra.Command {
-	config := node.Config{Limits: lane.DefaultLimits, MemoryBytes: 2 << 30}
+	config := node.Config{Limits: lane.DefaultLimits, MemoryBytes: 2 << 30, RelayAboveBytes: relay.DefaultBusyBytes}
 	var logLevel slog.Level
 	var logJSON bool
 	cmd := &cobra.Command{
@@ -50,7 +51,8 @@ need nothing else: no id, no seed list, no disk. Credentials come from the usual
 	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "what other nodes are told, if not --peer-listen")
 	flags.StringVar(&config.HTTP, "http", "", "where to serve /healthz, /readyz and /metrics (default: nowhere)")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "resident memory stays under this")
-	flags.StringVar(&config.Zone, "zone", "", "this node's availability zone, which clients see as its rack")
+	flags.StringVar(&config.Zone, "zone", "", "this node's availability zone, which clients see as its rack; readers that name a rack are served within it")
+	flags.Var((*byteSize)(&config.RelayAboveBytes), "relay-above", "bytes a second to readers above which a node that is busier than the rest hands some over; 0 for never")
 	flags.DurationVar(&config.Limits.FlushInterval, "flush-interval", config.Limits.FlushInterval, "the time between a lane's puts: shorter acknowledges sooner and costs more")
 	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: late, none or always")
 	flags.DurationVar(&config.Limits.ProducerExpiry, "producer-expiry", config.Limits.ProducerExpiry, "how long an idle producer's retries are recognised")

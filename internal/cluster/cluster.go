@@ -28,7 +28,8 @@ type Config struct {
 	// Local is asked at every tick.
 	Local func() Local
 	// Offered takes what a lane's owner sends to its standby. It must not block.
-	Offered func(lane format.LaneID, object []byte)
+	Offered  func(lane format.LaneID, object []byte)
+	Services map[Service]Handler
 }
 
 // A Cluster is the shell around a [Core]: its clock, its connections and its part of the store.
@@ -50,6 +51,9 @@ func New(config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	for service := range config.Services {
+		secured.NextProtos = append(secured.NextProtos, string(service))
+	}
 	c := &Cluster{config: config, began: time.Now(), core: NewCore(config.Self, 0)}
 	c.view.Store(c.core.View())
 	c.mesh = &mesh{
@@ -61,6 +65,7 @@ func New(config Config) (*Cluster, error) {
 		sentBytes: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "driftlog_peer_sent_bytes_total", Help: "Bytes of messages to other nodes: pings, statements, and headers for standbys.",
 		}),
+		services: config.Services,
 		wires:    map[format.NodeID][]*wire{},
 		dialling: map[format.NodeID]bool{},
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -264,10 +265,10 @@ func TestLinksStayFewAsTheClusterGrows(t *testing.T) {
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add(Message{Digest: 1, Members: []*format.Member{{ID: 2, Hears: []format.NodeID{1}, Claims: []format.Claim{{Lane: 1, Holdings: &format.Holdings{}}}}}}.frame()[4:])
-	f.Add(Message{Lane: 1, Offer: []byte("head")}.frame()[4:])
+	f.Add(Message{Digest: 1, Members: []*format.Member{{ID: 2, Hears: []format.NodeID{1}, Claims: []format.Claim{{Lane: 1, Holdings: &format.Holdings{}}}}}}.frame())
+	f.Add(Message{Lane: 1, Offer: []byte("head")}.frame())
 	f.Fuzz(func(_ *testing.T, body []byte) {
-		if m, err := decodeMessage(body); err == nil {
+		if m, err := readMessage(bytes.NewReader(body)); err == nil {
 			core := NewCore(format.Member{ID: 1}, 0)
 			core.Listed()
 			core.Received(2, m)

@@ -38,6 +38,7 @@ type mesh struct {
 	connected, disconnected func(peer format.NodeID)
 	received                func(from format.NodeID, m Message)
 	sentBytes               prometheus.Counter
+	services                map[Service]Handler
 
 	mu sync.Mutex
 	// wires has two for a peer if both ends dialled at once. Both ends send on the same one,
@@ -70,7 +71,7 @@ func (m *mesh) accept(ctx context.Context, listener net.Listener) {
 			peer, err := m.greet(secured)
 			<-handshakes
 			if err == nil {
-				m.serve(ctx, secured, peer, peer)
+				m.answer(ctx, secured, peer)
 			}
 			conn.Close()
 		}()
@@ -102,14 +103,9 @@ func (m *mesh) keep(ctx context.Context, wanted []*format.Member) {
 
 func (m *mesh) dial(ctx context.Context, peer *format.Member) {
 	began := time.Now()
-	dialer := net.Dialer{Timeout: handshakeTimeout}
-	if conn, err := dialer.DialContext(ctx, "tcp", peer.PeerAddress); err == nil {
-		secured := tls.Client(conn, m.tls)
-		// Another process may have the address by now, even this one.
-		if answered, err := m.greet(secured); err == nil && answered == peer.ID {
-			m.serve(ctx, secured, peer.ID, m.self)
-		}
-		conn.Close()
+	if conn, err := m.connect(ctx, peer, m.tls); err == nil {
+		m.serve(ctx, conn, peer.ID, m.self)
+		conn.NetConn().Close()
 	}
 	time.Sleep(redialInterval - time.Since(began))
 	m.mu.Lock()

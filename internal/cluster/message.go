@@ -29,35 +29,45 @@ type Envelope struct {
 	Message Message
 }
 
-// frame is a message with its length before it.
 func (m Message) frame() []byte {
-	e := &format.Encoder{Buf: make([]byte, 4, 32+len(m.Offer))}
-	e.Uint(m.Digest)
-	format.EncodeList(e, m.Members, (*format.Encoder).Member)
-	e.Lane(m.Lane)
-	e.Bytes(m.Offer)
-	binary.BigEndian.PutUint32(e.Buf, uint32(len(e.Buf)-4))
-	return e.Buf
+	return Frame(func(e *format.Encoder) {
+		e.Uint(m.Digest)
+		format.EncodeList(e, m.Members, (*format.Encoder).Member)
+		e.Lane(m.Lane)
+		e.Bytes(m.Offer)
+	})
 }
 
 func readMessage(r io.Reader) (Message, error) {
+	return ReadFrame(r, func(d *format.Decoder) Message {
+		return Message{d.Uint(), format.DecodeList(d, (*format.Decoder).Member), d.Lane(), d.Raw(d.Len())}
+	})
+}
+
+// Frame is whatever one node sends another at a time, with its length before it.
+func Frame(encode func(*format.Encoder)) []byte {
+	const lengthBytes, usualBytes = 4, 64
+	e := &format.Encoder{Buf: make([]byte, lengthBytes, usualBytes)}
+	encode(e)
+	binary.BigEndian.PutUint32(e.Buf, uint32(len(e.Buf)-lengthBytes))
+	return e.Buf
+}
+
+// ReadFrame reads and decodes what Frame made.
+func ReadFrame[T any](r io.Reader, decode func(*format.Decoder) T) (content T, err error) {
 	var length [4]byte
 	if _, err := io.ReadFull(r, length[:]); err != nil {
-		return Message{}, err
+		return content, err
 	}
 	size := binary.BigEndian.Uint32(length[:])
 	if size > maxFrameBytes {
-		return Message{}, format.Damaged("a message of %d bytes", size)
+		return content, format.Damaged("a message of %d bytes", size)
 	}
 	body := make([]byte, size)
 	if _, err := io.ReadFull(r, body); err != nil {
-		return Message{}, err
+		return content, err
 	}
-	return decodeMessage(body)
-}
-
-func decodeMessage(body []byte) (Message, error) {
 	d := format.NewDecoder(body)
-	m := Message{d.Uint(), format.DecodeList(d, (*format.Decoder).Member), d.Lane(), d.Raw(d.Len())}
-	return m, d.Finish()
+	content = decode(d)
+	return content, d.Finish()
 }

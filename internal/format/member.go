@@ -1,5 +1,10 @@
 package format
 
+import (
+	"cmp"
+	"slices"
+)
+
 // A Cluster is written once, by whichever node first finds the bucket empty.
 type Cluster struct {
 	ID Nonce
@@ -70,8 +75,34 @@ type Member struct {
 	Hears        []NodeID
 	CatalogSlots int64
 	// Claims are the lanes that it owns, and Warm those that it has followed to their end, in order.
-	Claims []Claim
-	Warm   []LaneID
+	Claims  []Claim
+	Warm    []LaneID
+	Reading Reading
+}
+
+// CompareID is for searching members that are in order.
+func CompareID(m *Member, id NodeID) int { return cmp.Compare(m.ID, id) }
+
+// A Reading is what a node says about its readers.
+type Reading struct {
+	// Sending is roughly its bytes a second to readers and relays.
+	Sending int64
+	// Relays are those that it has appointed for its partitions, in order.
+	Relays []Appointment
+}
+
+func (r Reading) Equal(other Reading) bool {
+	return r.Sending == other.Sending && slices.Equal(r.Relays, other.Relays)
+}
+
+// An Appointment lets a node serve a partition that it does not own.
+type Appointment struct {
+	Partition Partition
+	Relay     NodeID
+}
+
+func (a Appointment) Compare(b Appointment) int {
+	return cmp.Or(a.Partition.Compare(b.Partition), cmp.Compare(a.Relay, b.Relay))
 }
 
 // maxLoad keeps sums of loads from overflowing.
@@ -138,6 +169,11 @@ func (e *Encoder) Member(m *Member) {
 		e.holdings(c.Holdings)
 	})
 	EncodeList(e, m.Warm, (*Encoder).Lane)
+	e.Uint(uint64(m.Reading.Sending))
+	EncodeList(e, m.Reading.Relays, func(e *Encoder, a Appointment) {
+		e.Partition(a.Partition)
+		e.Node(a.Relay)
+	})
 }
 
 func (d *Decoder) Member() *Member {
@@ -156,5 +192,8 @@ func (d *Decoder) Member() *Member {
 			return Claim{d.Lane(), d.Epoch(), d.Node(), d.Bool(), int64(d.UintUpTo(maxLoad)), d.Bool(), d.Bool(), d.holdings()}
 		}),
 		Warm: DecodeList(d, (*Decoder).Lane),
+		Reading: Reading{int64(d.UintUpTo(maxLoad)), DecodeList(d, func(d *Decoder) Appointment {
+			return Appointment{d.Partition(), d.Node()}
+		})},
 	}
 }

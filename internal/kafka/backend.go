@@ -16,6 +16,7 @@ type Backend interface {
 	Topics
 	Routes
 	Log
+	Relaying
 	auth.Keeper
 }
 
@@ -61,6 +62,25 @@ type Routes interface {
 	// AwaitOwners returns at once unless a lane is changing hands. Then it waits for the new
 	// owner, for under a second, which spares the client a wrong answer and a back-off.
 	AwaitOwners(ctx context.Context)
+}
+
+// A Reader is a consumer, as its fetch describes it.
+type Reader struct {
+	// Steerable says that its version of Fetch can name a preferred read replica.
+	Steerable bool
+	Zone      string // its rack, if any
+}
+
+// Relaying says when a reader should use another node than a partition's owner (KIP-392).
+type Relaying interface {
+	// Relays are the nodes to which a partition's readers may be steered.
+	Relays(p format.Partition) []Broker
+	// Steer is asked before a read. If it names a relay, it has set the read's Start and End.
+	Steer(read *lane.Read) (relay int32, steered bool)
+	// SteeredFrom names the owner that sent the client here, for a read that this node has refused.
+	SteeredFrom(read *lane.Read) (owner int32, ok bool)
+	// Sent is told what a fetch was answered with.
+	Sent(reader Reader, reads []lane.Read)
 }
 
 // Log is the partitions that this node serves.

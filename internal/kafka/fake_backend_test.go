@@ -40,6 +40,8 @@ type fakeBackend struct {
 	settled   bool                      // AwaitOwners has been called
 	holding   bool                      // appends wait in held
 	held      []*lane.Append
+	relayed   map[format.Partition]bool // by otherBroker, for this node
+	relaying  map[format.Partition]bool // by this node, for otherBroker
 }
 
 func newFakeBackend() *fakeBackend {
@@ -310,3 +312,24 @@ func (b *fakeBackend) Lookup(ctx context.Context, lookups []lane.Lookup) {
 		l.Bytes = fakePartitionBytes
 	}
 }
+
+func (b *fakeBackend) Relays(p format.Partition) []Broker {
+	if _, steered := b.Steer(&lane.Read{Partition: p}); steered {
+		return []Broker{otherBroker}
+	}
+	return nil
+}
+
+func (b *fakeBackend) Steer(read *lane.Read) (int32, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return otherBroker.ID, b.relayed[read.Partition]
+}
+
+func (b *fakeBackend) SteeredFrom(read *lane.Read) (int32, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return otherBroker.ID, b.relaying[read.Partition]
+}
+
+func (b *fakeBackend) Sent(Reader, []lane.Read) {}

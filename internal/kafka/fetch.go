@@ -63,9 +63,10 @@ type fetchPartition struct {
 	toldStart, toldEnd int64
 
 	// The outcome of the fetch at hand.
-	read *lane.Read
-	code int16
-	hint leaderHint
+	read   *lane.Read
+	code   int16
+	hint   leaderHint
+	detour detour
 }
 
 type fetchKey struct {
@@ -104,10 +105,11 @@ func (f *fetch) run() {
 		f.poll()
 		f.judge()
 		f.withholdRevoked()
+		f.server.backend.Sent(f.reader, f.reads)
 	}
 	f.encodeReply(code, session, incremental)
 	for _, p := range f.partitions {
-		p.read, p.code, p.hint = nil, 0, leaderHint{}
+		p.read, p.code, p.hint, p.detour = nil, 0, leaderHint{}, detour{}
 	}
 	f.recycle()
 	c.answer()
@@ -138,6 +140,7 @@ func (f *fetch) findPartitions() {
 				Partition: partition, LeaderEpoch: p.leaderEpoch, Offset: p.offset,
 				MaxBytes: int(max(p.maxBytes, 0)), Consumer: f.call.conn.id, Batches: p.read.Batches,
 			}
+			f.steer(p)
 		}
 	}
 }
@@ -256,6 +259,9 @@ func (f *fetch) judge() {
 		if misdirected(err) && f.call.version >= fetchHintsVersion {
 			p.hint = f.brokers.hint(f.server.backend, p.read.Partition)
 		}
+		if misdirected(err) {
+			f.sendBack(p)
+		}
 		if errors.Is(err, format.ErrDamaged) {
 			f.server.warn("cannot serve a fetch", "partition", p.read.Partition, "offset", p.offset, "err", err)
 			if f.call.version >= fetchStorageErrorVersion {
@@ -273,7 +279,7 @@ func (f *fetch) withholdRevoked() {
 	finder := f.call.conn.cachedTopicFinder(auth.Read)
 	for _, p := range f.partitions {
 		if _, code := finder.partition(p.topic, p.index); code == codeTopicDenied {
-			p.code, p.hint = code, leaderHint{}
+			p.code, p.hint, p.detour = code, leaderHint{}, detour{}
 		}
 	}
 }
@@ -282,6 +288,8 @@ func (f *fetch) withholdRevoked() {
 func (p *fetchPartition) outcome() (start, end int64, batches [][]byte) {
 	if p.code != 0 {
 		return -1, -1, nil
+	} else if p.detour.taken {
+		return p.detour.start, p.detour.end, nil
 	}
 	return p.read.Start, p.read.End, p.read.Batches
 }

@@ -117,7 +117,7 @@ func (s *fetchSession) tell(incremental bool) []*fetchPartition {
 	served := 0
 	for i, p := range s.partitions {
 		start, end, batches := p.outcome()
-		if !incremental || p.code != 0 || len(batches) > 0 || start != p.toldStart || end != p.toldEnd {
+		if !incremental || p.code != 0 || p.detour.taken || len(batches) > 0 || start != p.toldStart || end != p.toldEnd {
 			told = append(told, p)
 		}
 		if p.toldStart, p.toldEnd = start, end; len(batches) > 0 {

@@ -9,8 +9,11 @@ import (
 
 const (
 	fetchSessionVersion    = 7
+	fetchSteeringVersion   = 11
 	fetchTopicIDVersion    = 13
 	minFetchPartitionBytes = 16
+	// maxZoneBytes bounds what a client can make the node remember.
+	maxZoneBytes = 255
 )
 
 // A fetchRequest is the part of a Fetch request that concerns a consumer.
@@ -18,6 +21,7 @@ type fetchRequest struct {
 	maxWait                 time.Duration
 	minBytes, maxBytes      int
 	sessionID, sessionEpoch int32
+	reader                  Reader
 	wanted                  []fetchPartition
 	forgotten               []fetchKey
 }
@@ -49,8 +53,9 @@ func (r *fetchRequest) decode(body []byte, version int16, flexible bool) error {
 			}
 		})
 	}
-	if version >= 11 {
-		d.text() // the client's rack
+	if version >= fetchSteeringVersion {
+		rack := d.text()
+		r.reader = Reader{Steerable: true, Zone: string(rack[:min(len(rack), maxZoneBytes)])}
 	}
 	d.skipTags()
 	return d.err()
@@ -156,8 +161,8 @@ func (e *fetchEncoder) partition(p *fetchPartition) {
 		e.int64(start)
 	}
 	e.length(0) // aborted transactions
-	if e.version >= 11 {
-		e.int32(-1) // preferred read replica
+	if e.version >= fetchSteeringVersion {
+		e.int32(p.detour.preferredReplica())
 	}
 	e.length(totalBytes(batches))
 	if len(batches) > 0 {

@@ -1,5 +1,6 @@
-// Metadata, v0 to v13. Topics are never created by being asked about. A partition's only replica
-// is its lane's owner.
+// Metadata, v0 to v13. Topics are never created by being asked about. A partition's replicas are
+// its lane's owner and its relays, since Java's client follows an owner only to a replica. All are
+// called in sync, so that no tool reports a partition as under-replicated.
 
 package kafka
 
@@ -111,7 +112,7 @@ func (s *Server) findTopics(ctx context.Context, refs []topicRef) (found []found
 // A routeView lists every node that it has named as a leader, even one that came or went while
 // a reply was being made. Clients reject a reply that does not.
 type routeView struct {
-	routes  Routes
+	routes  Backend
 	brokers []Broker
 	// replicas holds each listed node's id as a replica list, which its partitions share.
 	replicas map[int32][]int32
@@ -134,13 +135,19 @@ func (v *routeView) list(broker Broker) (replicas []int32) {
 }
 
 func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataResponseTopicPartition {
-	owner, leaderEpoch, ok := v.routes.Leader(format.Partition{Topic: topic.ID, Index: index})
+	partition := format.Partition{Topic: topic.ID, Index: index}
+	owner, leaderEpoch, ok := v.routes.Leader(partition)
 	p := kmsg.MetadataResponseTopicPartition{Partition: index, Leader: -1, LeaderEpoch: leaderEpoch}
 	if !ok {
 		p.ErrorCode = kerr.LeaderNotAvailable.Code
 		return p
 	}
 	replicas := v.list(owner)
+	for _, relay := range v.routes.Relays(partition) {
+		if !slices.Contains(replicas, relay.ID) {
+			replicas = slices.Concat(replicas, v.list(relay))
+		}
+	}
 	p.Leader, p.Replicas, p.ISR = owner.ID, replicas, replicas
 	return p
 }

@@ -28,7 +28,11 @@ func (l *Lane) Read(ctx context.Context, r *Read, maxBytes int, atLeastOne bool)
 func (l *Lane) read(r *Read, maxBytes int, atLeastOne bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	r.Bytes, r.Loading, r.root = 0, false, nil
+	l.readLocked(r, maxBytes, atLeastOne)
+}
+
+func (l *Lane) readLocked(r *Read, maxBytes int, atLeastOne bool) {
+	r.Reset()
 	p, err := l.owner.serve(r.Partition, r.LeaderEpoch)
 	if r.Err = err; err != nil {
 		return
@@ -50,7 +54,7 @@ func (l *Lane) read(r *Read, maxBytes int, atLeastOne bool) {
 			}
 			return
 		}
-		if !r.take(batch.From(data, r.Offset), maxBytes, atLeastOne) {
+		if !r.Take(batch.From(data, r.Offset), maxBytes, atLeastOne) {
 			return
 		}
 	}
@@ -64,7 +68,7 @@ func (l *Lane) readPacked(r *Read, root *format.Root, maxBytes int, atLeastOne b
 		if data == nil || run.Base > next {
 			break
 		}
-		if !r.take(batch.From(data, r.Offset), maxBytes, atLeastOne) {
+		if !r.Take(batch.From(data, r.Offset), maxBytes, atLeastOne) {
 			return false
 		}
 		next = run.End
@@ -75,18 +79,18 @@ func (l *Lane) readPacked(r *Read, root *format.Root, maxBytes int, atLeastOne b
 	return next == root.End()
 }
 
-// ReadCold fills in, up to maxBytes in all, one consumer's reads for which [Read.Cold] holds.
+// ReadCold fills in, up to maxBytes in all, one consumer's reads of a lane for which [Read.Cold] holds.
 // They come together because neighbouring partitions share their gets.
-func (l *Lane) ReadCold(reads []*Read, maxBytes int, atLeastOne bool) (bytes int) {
+func (c *Config) ReadCold(id format.LaneID, reads []*Read, maxBytes int, atLeastOne bool) (bytes int) {
 	fetch := archive.Fetch{
-		Replay:   archive.ReplayID{Lane: l.ID, Consumer: reads[0].Consumer},
+		Replay:   archive.ReplayID{Lane: id, Consumer: reads[0].Consumer},
 		Reads:    make([]archive.Read, len(reads)),
-		MaxBytes: maxBytes, AtLeastOne: atLeastOne, Wake: l.config.Tail.Changed.Raise,
+		MaxBytes: maxBytes, AtLeastOne: atLeastOne, Wake: c.Tail.Changed.Raise,
 	}
 	for i, r := range reads {
 		fetch.Reads[i] = archive.Read{Root: r.root, Offset: r.Offset, MaxBytes: r.MaxBytes, Batches: r.Batches}
 	}
-	l.config.Cold.Read(fetch)
+	c.Cold.Read(fetch)
 	for i, cold := range fetch.Reads {
 		r := reads[i]
 		r.Batches, r.Bytes, r.Err, r.Loading = cold.Batches, cold.Bytes, cold.Err, cold.Bytes == 0 && cold.Err == nil
@@ -95,8 +99,8 @@ func (l *Lane) ReadCold(reads []*Read, maxBytes int, atLeastOne bool) (bytes int
 	return bytes
 }
 
-// take adds as many of the batches as fit, and reports whether all did.
-func (r *Read) take(data []byte, maxBytes int, atLeastOne bool) bool {
+// Take adds as many of the batches as fit, and reports whether all did.
+func (r *Read) Take(data []byte, maxBytes int, atLeastOne bool) bool {
 	taken := batch.Within(data, maxBytes-r.Bytes)
 	if len(taken) == 0 && r.Bytes == 0 && atLeastOne {
 		taken = batch.First(data)

@@ -74,7 +74,13 @@ type Read struct {
 	root *format.Root
 }
 
-// Cold reports whether [Lane.Read] has left r for [Lane.ReadCold].
+// Reset forgets the outcome, but for batches that have been appended.
+func (r *Read) Reset() { r.Bytes, r.Loading, r.Err, r.root = 0, false, nil, nil }
+
+// LeaveToPacks makes r cold.
+func (r *Read) LeaveToPacks(root *format.Root) { r.root = root }
+
+// Cold reports whether r has been left for [Config.ReadCold].
 func (r *Read) Cold() bool { return r.root != nil }
 
 // A Deletion gives up a partition's events before an offset.

@@ -30,10 +30,12 @@ type Config struct {
 	Profiling   bool
 	Zone        string
 	MemoryBytes int64
-	Limits      lane.Limits
-	Twins       store.TwinPolicy
-	Security    Security
-	Logger      *slog.Logger
+	// RelayAboveBytes is the traffic a second to readers from which on the node looks for relays.
+	RelayAboveBytes int64
+	Limits          lane.Limits
+	Twins           store.TwinPolicy
+	Security        Security
+	Logger          *slog.Logger
 }
 
 func (c Config) validate() error {
@@ -55,7 +57,7 @@ type memory struct {
 	heap int64
 	// The others are parts of the heap. What they leave is for segments on their way to the
 	// store, producer tables, connections, and garbage. If those need more, the tail gives way.
-	tail, inFlight, cold, index int64
+	tail, inFlight, cold, index, relayed int64
 }
 
 func (c Config) memory() memory {
@@ -63,7 +65,7 @@ func (c Config) memory() memory {
 	heap := (c.MemoryBytes - programBytes) * 9 / 10
 	return memory{
 		heap: heap, tail: heap * 42 / 100, inFlight: heap * 12 / 100,
-		cold: heap * 15 / 100, index: min(heap*3/100, archive.IndexCacheBytes),
+		cold: heap * 15 / 100, index: min(heap*3/100, archive.IndexCacheBytes), relayed: heap * 10 / 100,
 	}
 }
 

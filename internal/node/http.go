@@ -57,6 +57,8 @@ func (n *Node) readyz(w http.ResponseWriter, _ *http.Request) {
 type metrics struct {
 	takeovers *prometheus.CounterVec
 	moves     prometheus.Counter
+
+	steered, sentBack, sentAsOwner, sentAsRelay prometheus.Counter
 }
 
 func newMetrics(n *Node) (*prometheus.Registry, metrics) {
@@ -75,7 +77,12 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 	gauge("driftlog_producer_entries", "Pairs of a producer and a partition in the lanes that this node owns.", n.producerEntries)
 	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
 	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Members) })
+	gauge("driftlog_relayed_partitions", "Partitions of other nodes that this one serves.", func() int { return n.relay.Copies() })
+	sent := factory.NewCounterVec(prometheus.CounterOpts{Name: "driftlog_read_bytes_total", Help: "Batches sent to readers, as the owner or as a relay."}, []string{"as"})
+	steered := factory.NewCounterVec(prometheus.CounterOpts{Name: "driftlog_steered_reads_total", Help: "Readers of a partition sent to a relay, or back to the owner."}, []string{"to"})
 	return registry, metrics{
+		sentAsOwner: sent.WithLabelValues("owner"), sentAsRelay: sent.WithLabelValues("relay"),
+		steered: steered.WithLabelValues("relay"), sentBack: steered.WithLabelValues("owner"),
 		moves: factory.NewCounter(prometheus.CounterOpts{Name: "driftlog_moved_partitions_total", Help: "Partitions that this node has released to other lanes."}),
 		takeovers: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "driftlog_takeovers_total",

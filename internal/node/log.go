@@ -42,21 +42,26 @@ func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan
 	n.noteClient()
 	changed := n.lanes.Tail.Changed.Next()
 	total := 0
-	cold := map[*lane.Lane][]*lane.Read{}
+	cold := map[format.LaneID][]*lane.Read{}
 	for i := range reads {
 		r := &reads[i]
-		l := n.laneOf(r.Partition)
-		if l == nil {
-			r.Err = lane.ErrNotOwner
-			continue
+		if l := n.laneOf(r.Partition); l != nil {
+			l.Read(ctx, r, maxBytes-total, total == 0)
+		} else {
+			n.relay.Read(r, maxBytes-total, total == 0)
 		}
-		l.Read(ctx, r, maxBytes-total, total == 0)
 		if total += r.Bytes; r.Cold() {
-			cold[l] = append(cold[l], r)
+			place, _ := n.cluster.View().Partition(r.Partition)
+			cold[place.Lane] = append(cold[place.Lane], r)
 		}
 	}
-	for l, reads := range cold { // in random order, so that each lane gets its turn
-		total += l.ReadCold(reads, maxBytes-total, total == 0)
+	for id, reads := range cold { // in random order, so that each lane gets its turn
+		total += n.lanes.ReadCold(id, reads, maxBytes-total, total == 0)
+		for _, r := range reads {
+			if r.Err != nil && n.laneOf(r.Partition) == nil {
+				r.Err = lane.ErrNotOwner // only the owner, with the newest root, can call a pack damaged
+			}
+		}
 	}
 	return changed
 }

@@ -25,6 +25,7 @@ import (
 	"driftlog/internal/group"
 	"driftlog/internal/kafka"
 	"driftlog/internal/lane"
+	"driftlog/internal/relay"
 	"driftlog/internal/store"
 )
 
@@ -57,6 +58,8 @@ type Node struct {
 	cluster     *cluster.Cluster
 	lanes       lane.Config // what they share
 	groups      *group.Coordinator
+	source      *relay.Source // feeds this node's relays
+	relay       *relay.Relay  // holds what it relays for others
 
 	// owned is the lanes that this node serves. It is replaced, never changed.
 	owned atomic.Pointer[map[format.LaneID]*lane.Lane]
@@ -130,6 +133,7 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 func (n *Node) assemble(ctx context.Context) error {
 	n.producerIDs = catalog.NewProducerIDs(n.store)
 	n.lanes = n.laneConfig(ctx)
+	n.assembleRelay()
 	n.groups = group.NewCoordinator(group.Config{Topics: n, StoreTime: n.store.Time, Logger: n.logger})
 
 	var record format.Cluster
@@ -157,6 +161,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: record.PeerSecret, Listener: n.listeners.peer,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
+		Services: map[cluster.Service]cluster.Handler{cluster.Feed: n.source.Serve},
 	})
 	return err
 }
@@ -177,7 +182,10 @@ func (n *Node) serve(stop context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	for _, task := range []func(context.Context){n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.yieldMemory} {
+	for _, task := range []func(context.Context){
+		n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.yieldMemory,
+		n.followAppointments, n.appointRelays,
+	} {
 		tasks.Go(func() { task(ctx) })
 	}
 	n.await(stop, func(v *cluster.View) bool { return v.Self.Condition != format.Starting })

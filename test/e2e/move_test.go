@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -15,21 +16,27 @@ func TestPartitionsMoveToNewNodesUnderLoad(t *testing.T) {
 	_, err := cluster.AddNodes(ctx, 1)
 	must(t, err)
 
-	client := admin(t, cluster.Brokers())
-	eventually(ctx, t, func() error {
-		topics, err := client.ListTopics(ctx, "payments")
-		leaders := map[int32]bool{}
-		for _, p := range topics["payments"].Partitions {
-			leaders[p.Leader] = true
-		}
-		if err != nil || len(leaders) < 2 || leaders[-1] {
-			return fmt.Errorf("the leaders are %v: %v", leaders, err)
-		}
-		return nil
-	})
+	waitForLeaders(ctx, t, cluster.Brokers(), "payments", 2)
 	traffic.waitForProgress(ctx)
 	cluster.KillNodes()
 	traffic.stop()
 	replaceNodes(ctx, t, cluster, 2)
 	traffic.audit(ctx, cluster.Brokers())
+}
+
+// waitForLeaders returns once a topic is spread over so many nodes.
+func waitForLeaders(ctx context.Context, t *testing.T, brokers []string, topic string, count int) {
+	t.Helper()
+	client := admin(t, brokers)
+	eventually(ctx, t, func() error {
+		topics, err := client.ListTopics(ctx, topic)
+		leaders := map[int32]bool{}
+		for _, p := range topics[topic].Partitions {
+			leaders[p.Leader] = true
+		}
+		if err != nil || len(leaders) < count || leaders[-1] {
+			return fmt.Errorf("the leaders are %v: %v", leaders, err)
+		}
+		return nil
+	})
 }

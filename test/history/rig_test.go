@@ -213,6 +213,7 @@ func (l *link) Delete(ctx context.Context, keys []string) error {
 // An owner is a fresh node that has taken the lane over.
 type owner struct {
 	*lane.Lane
+	config  lane.Config
 	rig     *rig
 	link    *link
 	tail    *lane.Tail
@@ -227,10 +228,11 @@ func (r *rig) takeOver() *owner {
 	r.must(err)
 	o.tail = lane.NewTail(driver, tailBytes, logger)
 	cold := archive.NewReader(r.Context(), archive.Index{Client: driver, Cache: archive.NewIndexCache(1 << 20)}, tailBytes)
-	o.Lane = lane.New(lane.Config{
+	o.config = lane.Config{
 		Store: driver, Tail: o.tail, Cold: cold, Topics: o,
 		Metrics: lane.NewMetrics(nil, o.tail, cold), Limits: lane.DefaultLimits, Logger: logger,
-	}, state, o)
+	}
+	o.Lane = lane.New(o.config, state, o)
 	r.owners = append(r.owners, o)
 	o.Start()
 	o.place()
@@ -312,7 +314,7 @@ func (o *owner) fetch(p format.Partition, offset int64, maxBytes int) (next int6
 		changed := o.tail.Changed.Next()
 		read := &lane.Read{Partition: p, LeaderEpoch: lane.AnyLeaderEpoch, Offset: offset, MaxBytes: maxBytes, Consumer: uint64(p.Topic)<<32 | uint64(p.Index)}
 		if o.Read(o.rig.Context(), read, maxBytes, true); read.Cold() {
-			o.ReadCold([]*lane.Read{read}, maxBytes, true)
+			o.config.ReadCold(o.ID, []*lane.Read{read}, maxBytes, true)
 		}
 		if read.Err != nil {
 			return offset, read.Err

@@ -1,0 +1,58 @@
+package cluster
+
+import (
+	"slices"
+
+	"driftlog/internal/format"
+)
+
+// SetReading takes what this node does about readers. A small change of traffic is not worth telling every node.
+func (c *Core) SetReading(reading format.Reading) {
+	stated := c.self.Reading
+	if change := max(reading.Sending-stated.Sending, stated.Sending-reading.Sending); change <= stated.Sending/8 {
+		reading.Sending = stated.Sending
+	}
+	c.self.Reading, c.dirty = reading, c.dirty || !reading.Equal(stated)
+}
+
+// Relays are the reachable nodes that a partition's owner has appointed.
+func (v *View) Relays(p format.Partition) (relays []*format.Member) {
+	owner := v.owner(p)
+	if owner == nil {
+		return nil
+	}
+	appointments := owner.Reading.Relays
+	first, _ := slices.BinarySearchFunc(appointments, format.Appointment{Partition: p}, format.Appointment.Compare)
+	for _, a := range appointments[first:] {
+		if a.Partition != p {
+			break
+		}
+		if i, found := slices.BinarySearchFunc(v.Members, a.Relay, format.CompareID); found {
+			relays = append(relays, v.Members[i])
+		}
+	}
+	return relays
+}
+
+// Relaying returns the owner of each partition that this node is to relay.
+func (v *View) Relaying() map[format.Partition]*format.Member {
+	if v.Self.Condition != format.Ready {
+		return nil
+	}
+	owners := map[format.Partition]*format.Member{}
+	for _, m := range v.Members {
+		for _, a := range m.Reading.Relays {
+			if a.Relay == v.Self.ID && v.owner(a.Partition) == m {
+				owners[a.Partition] = m
+			}
+		}
+	}
+	return owners
+}
+
+func (v *View) owner(p format.Partition) *format.Member {
+	if place, known := v.Partition(p); known {
+		return v.Lane(place.Lane).Owner
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package lane
+
+import (
+	"sort"
+
+	"driftlog/internal/format"
+)
+
+// An Extent is what another node needs to know of a partition to serve its readers.
+type Extent struct {
+	LeaderEpoch int32
+	// The events from Start up to End are committed. Those before ColdEnd are only in Root's packs.
+	Start, ColdEnd, End int64
+	Root                *format.Root
+}
+
+// Excerpt is Read for a relay. It gives only what is in memory: from any other offset, it moves
+// r.Offset on to the partition's end.
+func (l *Lane) Excerpt(r *Read, atLeastOne bool) Extent {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	p, err := l.owner.serve(r.Partition, r.LeaderEpoch)
+	if r.Err = err; err != nil {
+		return Extent{}
+	}
+	root := l.owner.state.history.Root(r.Partition)
+	extent := Extent{l.owner.state.LeaderEpoch(r.Partition), p.Start, root.End(), p.End, root}
+	packed := l.owner.packed[r.Partition]
+	if i := sort.Search(len(packed), func(i int) bool { return l.config.Tail.batches(l.ID, &packed[i]) != nil }); i < len(packed) {
+		extent.ColdEnd = min(extent.ColdEnd, packed[i].Base)
+	}
+	if r.Offset >= extent.ColdEnd {
+		l.readLocked(r, r.MaxBytes, atLeastOne)
+	}
+	if r.Offset < extent.ColdEnd || r.Err != nil || r.Loading || r.Cold() {
+		r.Reset()
+		r.Offset = p.End
+	}
+	return extent
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"net"
+
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+	"driftlog/internal/kafka"
+	"driftlog/internal/lane"
+	"driftlog/internal/relay"
+)
+
+func (n *Node) assembleRelay() {
+	changed := &n.lanes.Tail.Changed
+	n.source = relay.NewSource(n, changed, relay.NewSteering(n.config.RelayAboveBytes))
+	n.relay = relay.New(relay.Config{
+		MemoryBytes: n.config.memory().relayed, Changed: changed,
+		Dial: func(ctx context.Context, owner *format.Member) (net.Conn, error) {
+			return n.cluster.Call(ctx, owner, cluster.Feed)
+		},
+	})
+}
+
+// followAppointments makes this node a relay for whatever owners appoint it to.
+func (n *Node) followAppointments(ctx context.Context) {
+	n.await(ctx, func(v *cluster.View) bool {
+		n.relay.Follow(ctx, v)
+		return false
+	})
+}
+
+// appointRelays decides who serves the readers of this node's partitions, and tells the cluster.
+func (n *Node) appointRelays(ctx context.Context) {
+	for sleep(ctx, relay.RollInterval) {
+		view := n.cluster.View()
+		picture := relay.Picture{Self: view.Self, Holds: func(p format.Partition) bool { return n.laneOf(p) != nil }}
+		for _, m := range view.Members {
+			if m.ID != n.self.ID && m.Condition == format.Ready {
+				picture.Others = append(picture.Others, m)
+			}
+		}
+		reading := n.source.Roll(picture)
+		n.cluster.Update(func(c *cluster.Core) { c.SetReading(reading) })
+	}
+}
+
+// Excerpt implements [relay.Log].
+func (n *Node) Excerpt(r *lane.Read, atLeastOne bool) lane.Extent {
+	if l := n.laneOf(r.Partition); l != nil {
+		return l.Excerpt(r, atLeastOne)
+	}
+	r.Err = lane.ErrNotOwner
+	return lane.Extent{}
+}
+
+func (n *Node) Relays(p format.Partition) (brokers []kafka.Broker) {
+	for _, m := range n.cluster.View().Relays(p) {
+		brokers = append(brokers, broker(m))
+	}
+	return brokers
+}
+
+func (n *Node) Steer(read *lane.Read) (relay int32, steered bool) {
+	if relay, steered = n.source.Steer(read); steered {
+		n.metrics.steered.Inc()
+	}
+	return relay, steered
+}
+
+// SteeredFrom says nothing once a later leader epoch is known. The client then has a new leader to go to.
+func (n *Node) SteeredFrom(read *lane.Read) (owner int32, ok bool) {
+	place, _ := n.cluster.View().Partition(read.Partition)
+	if read.LeaderEpoch != lane.AnyLeaderEpoch && read.LeaderEpoch != place.LeaderEpoch {
+		return 0, false
+	}
+	if owner, ok = n.relay.SteeredFrom(read.Partition, place.LeaderEpoch); ok {
+		n.metrics.sentBack.Inc()
+	}
+	return owner, ok
+}
+
+func (n *Node) Sent(reader kafka.Reader, reads []lane.Read) {
+	var own, relayed int
+	for i := range reads {
+		switch read := &reads[i]; {
+		case read.Err != nil:
+		case n.relay.Sent(read):
+			relayed += read.Bytes
+		default:
+			if own += read.Bytes; reader.Steerable {
+				n.source.Sent(reader.Zone, read)
+			}
+		}
+	}
+	n.source.Count(own + relayed)
+	n.metrics.sentAsOwner.Add(float64(own))
+	n.metrics.sentAsRelay.Add(float64(relayed))
+}

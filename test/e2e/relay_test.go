@@ -1,0 +1,201 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/localcluster"
+)
+
+// A follower reads a topic from its start, checks that it misses nothing, and notes who serves it.
+type follower struct {
+	topic *topic
+
+	mu      sync.Mutex
+	log     map[int32][]*kgo.Record
+	servers map[int32]string // the address from which each partition last came
+}
+
+func (tp *topic) follow(ctx context.Context, brokers []string, options ...kgo.Opt) *follower {
+	f := &follower{topic: tp, log: map[int32][]*kgo.Record{}, servers: map[int32]string{}}
+	client := connect(tp.t, brokers, append(options, kgo.ConsumeTopics(tp.name), kgo.WithHooks(f),
+		kgo.RequestTimeoutOverhead(time.Second), kgo.ConsumeResetOffset(kgo.NoResetOffset().AtStart()))...)
+	inBackground(ctx, tp.t, func(ctx context.Context) {
+		fetches := client.PollFetches(ctx)
+		if err := fetches.Err(); err != nil && ctx.Err() == nil {
+			tp.t.Errorf("a reader was told: %v", err)
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for _, event := range fetches.Records() {
+			f.log[event.Partition] = append(f.log[event.Partition], event)
+		}
+	})
+	return f
+}
+
+// inBackground repeats a step until the test ends.
+func inBackground(ctx context.Context, t *testing.T, step func(context.Context)) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ctx.Err() == nil {
+			step(ctx)
+		}
+	})
+	t.Cleanup(func() { cancel(); running.Wait() })
+}
+
+func (f *follower) OnFetchBatchRead(from kgo.BrokerMetadata, _ string, partition int32, _ kgo.FetchBatchMetrics) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.servers[partition] = net.JoinHostPort(from.Host, fmt.Sprint(from.Port))
+}
+
+func (f *follower) servedBy() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Collect(maps.Values(f.servers))
+}
+
+// waitToBeServedBy returns once new events of every partition have come from one of the nodes.
+func (f *follower) waitToBeServedBy(ctx context.Context, nodes ...*localcluster.Node) {
+	f.topic.t.Helper()
+	f.mu.Lock()
+	clear(f.servers)
+	f.mu.Unlock()
+	eventually(ctx, f.topic.t, func() error {
+		servers := slices.DeleteFunc(f.servedBy(), func(server string) bool {
+			return !slices.ContainsFunc(nodes, func(n *localcluster.Node) bool { return n.KafkaAddr == server })
+		})
+		if len(servers) < int(f.topic.partitions) {
+			return fmt.Errorf("only %d partitions come from %s and its like", len(servers), nodes[0].Name)
+		}
+		return nil
+	})
+}
+
+// audit waits until it has read all that is acknowledged, each event once and at its offset.
+func (f *follower) audit(ctx context.Context) {
+	f.topic.t.Helper()
+	acked := f.topic.acknowledged()
+	eventually(ctx, f.topic.t, func() error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for _, sent := range acked {
+			if read := f.log[sent.Partition]; sent.Offset >= int64(len(read)) || describe(read[sent.Offset]) != describe(sent) {
+				return fmt.Errorf("%s is not among the %d events that were read", describe(sent), len(read))
+			}
+		}
+		return nil
+	})
+}
+
+// trickle keeps a few events a second going to each partition.
+func (tp *topic) trickle(ctx context.Context, brokers []string) {
+	p := tp.producer(brokers, kgo.RequestTimeoutOverhead(time.Second), kgo.ProduceRequestTimeout(time.Second))
+	inBackground(ctx, tp.t, func(ctx context.Context) {
+		for range max(tp.partitions, 16) {
+			p.send(ctx)
+		}
+		time.Sleep(2 * poll)
+	})
+}
+
+func addNodeIn(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, zone string) *localcluster.Node {
+	t.Helper()
+	node, err := cluster.NewNode()
+	must(t, err)
+	node.Flags = []string{"--zone", zone}
+	must(t, localcluster.StartNodes(ctx, node))
+	return node
+}
+
+// twoZones has a reader in zone b whose partitions are all owned in zone a.
+type twoZones struct {
+	*localcluster.Cluster
+	owner, relay *localcluster.Node
+	reader       *follower
+}
+
+func startTwoZones(ctx context.Context, t *testing.T, partitions int32) twoZones {
+	z := twoZones{Cluster: startCluster(ctx, t, localcluster.Config{InMemory: true})}
+	z.owner = addNodeIn(ctx, t, z.Cluster, "a")
+	payments := createTopic(ctx, t, z.Brokers(), "payments", partitions)
+	z.relay = addNodeIn(ctx, t, z.Cluster, "b")
+	payments.trickle(ctx, z.Brokers())
+	z.reader = payments.follow(ctx, z.Brokers(), kgo.Rack("b"))
+	z.reader.waitToBeServedBy(ctx, z.relay)
+	return z
+}
+
+func TestAReaderLeavesAFrozenRelayAndReturnsWhenItThaws(t *testing.T) {
+	ctx := begin(t)
+	z := startTwoZones(ctx, t, 4)
+	z.relay.Pause()
+	z.reader.waitToBeServedBy(ctx, z.owner)
+	z.relay.Resume()
+	z.reader.waitToBeServedBy(ctx, z.relay)
+	z.reader.audit(ctx)
+}
+
+func TestAReaderAtARelayOutlivesTheOwner(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(*localcluster.Process){"killed": (*localcluster.Process).Kill, "frozen": (*localcluster.Process).Pause} {
+		t.Run(name, func(t *testing.T) {
+			ctx := begin(t)
+			z := startTwoZones(ctx, t, 4)
+			addNodeIn(ctx, t, z.Cluster, "a")
+			fail(&z.owner.Process)
+			z.reader.topic.produce(ctx, []string{z.relay.KafkaAddr}, 40)
+			z.reader.audit(ctx)
+			z.reader.waitToBeServedBy(ctx, z.relay)
+		})
+	}
+}
+
+func TestAReaderStaysInItsZoneWhilePartitionsMove(t *testing.T) {
+	ctx := begin(t)
+	z := startTwoZones(ctx, t, 128)
+	waitForLeaders(ctx, t, z.Brokers(), "payments", 2)
+	readerInA := z.reader.topic.follow(ctx, z.Brokers(), kgo.Rack("a"))
+	readerInA.waitToBeServedBy(ctx, z.owner)
+	z.reader.waitToBeServedBy(ctx, z.relay)
+	readerInA.audit(ctx)
+	z.reader.audit(ctx)
+}
+
+func TestAHotPartitionsReadersSpreadWithoutNamingARack(t *testing.T) {
+	ctx := begin(t)
+	flags := []string{"--relay-above", "10KB"}
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true, Node: localcluster.Options{Flags: flags}})
+	hot := createTopic(ctx, t, cluster.Brokers(), "hot", 1)
+	hot.trickle(ctx, cluster.Brokers())
+	readers := make([]*follower, 12)
+	for i := range readers {
+		readers[i] = hot.follow(ctx, cluster.Brokers())
+	}
+	eventually(ctx, t, func() error {
+		served := map[string]int{}
+		for _, reader := range readers {
+			for _, server := range reader.servedBy() {
+				served[server]++
+			}
+		}
+		if len(served) < len(cluster.Nodes()) {
+			return fmt.Errorf("the readers are at %v", served)
+		}
+		return nil
+	})
+	for _, reader := range readers {
+		reader.audit(ctx)
+	}
+}
