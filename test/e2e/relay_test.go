@@ -155,7 +155,14 @@ func TestAReaderAtARelayOutlivesTheOwner(t *testing.T) {
 			z := startTwoZones(ctx, t, 4)
 			addNodeIn(ctx, t, z.Cluster, "a")
 			fail(&z.owner.Process)
-			z.reader.topic.produce(ctx, []string{z.relay.KafkaAddr}, 40)
+			// Some of what is acknowledged from now on may have been on its way already.
+			acked := len(z.reader.topic.acknowledged())
+			eventually(ctx, t, func() error {
+				if more := len(z.reader.topic.acknowledged()) - acked; more < 1000 {
+					return fmt.Errorf("only %d more events are acknowledged", more)
+				}
+				return nil
+			})
 			z.reader.audit(ctx)
 			z.reader.waitToBeServedBy(ctx, z.relay)
 		})
