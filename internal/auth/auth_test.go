@@ -2,6 +2,8 @@ package auth
 
 import (
 	"context"
+	"crypto/subtle"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"regexp"
@@ -124,6 +126,32 @@ func TestAnUnknownUserIsChallengedLikeAKnownOne(t *testing.T) {
 	known, unknown := challenge(r, "ann"), challenge(r, "bob")
 	if len(known) != len(unknown) || unknown != challenge(newRig(t), "bob") || unknown == challenge(r, "eve") {
 		t.Errorf("%q for a user, and %q for none", known, unknown)
+	}
+}
+
+func TestADoubledNonceIsForgivenButNotAWrongProofOrAReplay(t *testing.T) {
+	r := newRig(t)
+	stored, hash := r.policy.Load().credentialsOf("ann")[0], hashes[SHA256]
+	const bare = "n=ann,r=abc"
+	begin := func(password string) (step Login, final []byte) {
+		step = r.BeginLogin(ScramSHA256, host)
+		challenge, _, _ := step(t.Context(), []byte("n,,"+bare))
+		nonce, _, _ := strings.Cut(string(challenge[len("r="):]), ",")
+		signed := "c=biws,r=abc" + nonce
+		salted, _ := saltPassword(SHA256, password, stored.Salt, stored.Iterations)
+		proof := sign(hash, salted, "Client Key")
+		subtle.XORBytes(proof, proof, sign(hash, digestOf(hash, proof), bare+","+string(challenge)+","+signed))
+		return step, []byte(signed + ",p=" + base64.StdEncoding.EncodeToString(proof))
+	}
+	step, right := begin(password)
+	if _, session, err := step(t.Context(), right); session == nil {
+		t.Errorf("the right password: %v", err)
+	}
+	step, wrong := begin("guess")
+	again, _ := begin(password)
+	_, guessed, _ := step(t.Context(), wrong)
+	if _, replayed, _ := again(t.Context(), right); guessed != nil || replayed != nil {
+		t.Errorf("a guess got %v, and a replay %v", guessed, replayed)
 	}
 }
 

@@ -52,9 +52,13 @@ func saltPassword(mechanism int8, password string, salt []byte, iterations int32
 // keysOf derives what a server keeps (RFC 5802, section 3).
 func keysOf(mechanism int8, saltedPassword []byte) (storedKey, serverKey []byte) {
 	hash := hashes[mechanism]
-	stored := hash()
-	stored.Write(sign(hash, saltedPassword, "Client Key"))
-	return stored.Sum(nil), sign(hash, saltedPassword, "Server Key")
+	return digestOf(hash, sign(hash, saltedPassword, "Client Key")), sign(hash, saltedPassword, "Server Key")
+}
+
+func digestOf(hash scram.HashGeneratorFcn, data []byte) []byte {
+	h := hash()
+	h.Write(data)
+	return h.Sum(nil)
 }
 
 func sign(hash scram.HashGeneratorFcn, key []byte, message string) []byte {

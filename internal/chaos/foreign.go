@@ -76,7 +76,8 @@ func (s *session) startForeign(p *phases, load Load) error {
 }
 
 func (s *session) startForeignProducer(p *phases, client foreignClient, config clients.Config) error {
-	config.Settings = clients.Settings{"client.id": client.Name}
+	config.Settings = s.security.settings(client.Client)
+	config.Settings["client.id"] = client.Name
 	maps.Copy(config.Settings, client.recommended)
 	config.OnReport = func(r clients.Report) {
 		if r.Kind == clients.Ack {
@@ -105,7 +106,8 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, config c
 // startForeignConsumer keeps the stock settings.
 func (s *session) startForeignConsumer(p *phases, client foreignClient, config clients.Config) error {
 	g := p.newGroup(client.group())
-	config.Settings = clients.Settings{"client.id": client.Name}
+	config.Settings = s.security.settings(client.Client)
+	config.Settings["client.id"] = client.Name
 	config.OnReport = func(r clients.Report) {
 		e := history.Entry{Client: client.Name + "-consumer", Group: g.label, Topic: history.Main, Partition: r.Partition, Offset: r.Offset}
 		switch r.Kind {

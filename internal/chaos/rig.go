@@ -25,6 +25,8 @@ type Cluster struct {
 	MemoryBytes int64
 	NodeFlags   []string
 	Latency     localstore.Span
+	// Secure has every client and probe use TLS and SCRAM.
+	Secure bool
 	// forSpeed keeps the store in memory, and leaves connections untapped.
 	forSpeed bool
 }
@@ -60,6 +62,13 @@ func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *r
 	r.life, r.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	s.targets = r.listTargets
 	flags := append([]string{"--memory", strconv.FormatInt(config.MemoryBytes, 10)}, config.NodeFlags...)
+	if config.Secure {
+		var more []string
+		if s.security, more, err = newSecurity(dir); err != nil {
+			return nil, err
+		}
+		flags = append(flags, more...)
+	}
 	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: config.Binary, Dir: dir, Latency: config.Latency, InMemory: config.forSpeed, Node: localcluster.Options{Flags: flags},
 	})
@@ -69,6 +78,7 @@ func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *r
 	go s.watchSelf(r.life)
 	go s.watchStore(r.life, r.StoreEndpoint+"/"+localstore.DefaultBucket, config.Latency.Max)
 	r.must(r.openFrontDoor())
+	r.must(r.admitClients())
 	if r.add(config.Nodes); len(r.healthy()) < config.Nodes {
 		return nil, errors.Join(fmt.Errorf("the nodes did not start; their logs are in %s", r.LogDir()), r.close())
 	}
@@ -163,7 +173,7 @@ func (r *rig) openFrontDoor() (err error) {
 }
 
 func (r *rig) tapForeign(conn net.Conn) net.Conn {
-	if r.config.forSpeed {
+	if r.config.forSpeed || r.config.Secure { // a proxy cannot read TLS
 		return conn
 	}
 	return r.tap(conn, "", isForeign)

@@ -53,6 +53,7 @@ type session struct {
 	targets func() []target
 	// frontDoor, if set, is an address that leads to any node.
 	frontDoor string
+	security  *security
 
 	ids       atomic.Int64 // of faults, connections and requests
 	producers atomic.Uint32
@@ -137,14 +138,14 @@ func (s *session) newClient(life context.Context, id string, dial dialer, option
 		if err != nil {
 			return nil, err
 		}
-		return s.tap(mortal{conn, context.AfterFunc(life, func() { conn.Close() })}, address, isOwn), nil
+		return s.tap(s.security.encrypt(mortal{conn, context.AfterFunc(life, func() { conn.Close() })}), address, isOwn), nil
 	}
 	client, err := kgo.NewClient(slices.Concat(bench.RecommendedOptions(), []kgo.Opt{
 		kgo.SeedBrokers(s.seeds()...), kgo.ClientID(id), kgo.Dialer(tapped), kgo.WithContext(life),
 		kgo.DisableClientMetrics(), kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		// A proxy accepts a connection before it knows whether it can pass it on.
 		kgo.AlwaysRetryEOF(),
-	}, options)...)
+	}, s.security.options(), options)...)
 	if err != nil {
 		panic(err) // the options are all constants of this package
 	}

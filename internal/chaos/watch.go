@@ -33,7 +33,7 @@ func (s *session) watchNode(ctx context.Context, t target) {
 		if status == 0 {
 			continue
 		}
-		_, text := request(ctx, http.MethodGet, "http://"+t.http+"/metrics")
+		_, text := request(ctx, http.MethodGet, s.security.metricsURL(t.http))
 		parser := expfmt.NewTextParser(model.UTF8Validation)
 		families, err := parser.TextToMetricFamilies(strings.NewReader(text))
 		if err != nil || len(families) == 0 {

@@ -33,7 +33,10 @@ func (s *session) exchange(ctx context.Context, address string, answered func(km
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	tapped := s.tap(conn, address, isProbe)
+	tapped := s.tap(s.security.encrypt(conn), address, isProbe)
+	if err := s.security.logIn(ctx, tapped); err != nil {
+		return err
+	}
 	formatter := kmsg.NewRequestFormatter(kmsg.FormatterClientID(probeClientID))
 	for i, request := range requests {
 		if _, err := tapped.Write(formatter.AppendRequest(nil, request, int32(i))); err != nil {

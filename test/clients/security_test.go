@@ -93,6 +93,18 @@ func TestClientsUsePasswordsAndCertificates(t *testing.T) {
 	})
 }
 
+// Debian's kcat has a librdkafka whose SCRAM is not quite right.
+func TestKcatLogsIn(t *testing.T) {
+	s := newSecureRig(t)
+	s.users("--alter", "--entity-name", "ledger", "--add-config", "SCRAM-SHA-512=[password="+password+"]")
+	s.acls("--add", "--allow-principal", "User:ledger", "--operation", "Describe", "--topic", s.name)
+	args := []string{"-L"}
+	for name, value := range Librdkafka.WithPassword(s.ca.File, "SCRAM-SHA-512", "ledger", password) {
+		args = append(args, "-X", name+"="+value)
+	}
+	s.wantMatch(s.kcat("", args...), s.name)
+}
+
 func TestAclCommandAndConfigCommand(t *testing.T) {
 	s := newSecureRig(t)
 	s.wantMatch(s.users("--alter", "--entity-name", "ledger", "--add-config", "SCRAM-SHA-512=[password="+password+"]"), "Completed")

@@ -1,0 +1,123 @@
+package chaos
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/url"
+	"os/exec"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/auth/localca"
+	"driftlog/test/clients"
+)
+
+// secureUser is no super user, so that every request is held to the ACLs.
+const secureUser = "chaos"
+
+// security is what a run's clients need for TLS and SCRAM. With a nil one they use neither.
+type security struct {
+	ca       *localca.CA
+	password string
+}
+
+func newSecurity(dir string) (s *security, nodeFlags []string, err error) {
+	ca, err := localca.New(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	node, err := ca.Issue("node")
+	return &security{ca, rand.Text()}, []string{"--tls-cert", node.File, "--tls-key", node.File, "--sasl", auth.ScramSHA512}, err
+}
+
+// admitClients puts the user and its ACLs in the bucket, before any node starts.
+func (r *rig) admitClients() error {
+	if r.security == nil {
+		return nil
+	}
+	for _, args := range [][]string{
+		{"user", "set", secureUser, "--password-stdin"},
+		{"acl", "allow", secureUser, "--prefixed", "--topic", r.nameOf(""), "--group", r.nameOf(""), "--operation", "all"},
+		{"acl", "allow", secureUser, "--cluster", "--operation", "describe"},
+	} {
+		cmd := exec.CommandContext(r.life, r.Store.Binary, append(args, "--store", r.StoreURL, "--s3-endpoint", r.StoreEndpoint)...)
+		cmd.Env, cmd.Stdin = r.Environment("operator"), strings.NewReader(r.security.password)
+		if output, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("%v: %w: %s", args, err, output)
+		}
+	}
+	return nil
+}
+
+func (s *security) encrypt(conn net.Conn) net.Conn {
+	if s == nil {
+		return conn
+	}
+	config := s.ca.ClientConfig()
+	config.ServerName = "localhost"
+	return tls.Client(conn, config)
+}
+
+func (s *security) mechanism() sasl.Mechanism {
+	return scram.Auth{User: secureUser, Pass: s.password}.AsSha512Mechanism()
+}
+
+func (s *security) options() []kgo.Opt {
+	if s == nil {
+		return nil
+	}
+	return []kgo.Opt{kgo.SASL(s.mechanism())}
+}
+
+func (s *security) settings(client clients.Client) clients.Settings {
+	if s == nil {
+		return clients.Settings{}
+	}
+	return client.WithPassword(s.ca.File, auth.ScramSHA512, secureUser, s.password)
+}
+
+func (s *security) metricsURL(address string) string {
+	metrics := url.URL{Scheme: "http", Host: address, Path: "/metrics"}
+	if s != nil {
+		metrics.User = url.UserPassword(secureUser, s.password)
+	}
+	return metrics.String()
+}
+
+// logIn authenticates a probe's connection.
+func (s *security) logIn(ctx context.Context, conn net.Conn) error {
+	if s == nil {
+		return nil
+	}
+	talk, message, err := s.mechanism().Authenticate(ctx, "")
+	if err == nil {
+		_, err = roundTrip(conn, &kmsg.SASLHandshakeRequest{Version: 1, Mechanism: auth.ScramSHA512})
+	}
+	for done := false; err == nil && !done; {
+		var response kmsg.Response
+		if response, err = roundTrip(conn, &kmsg.SASLAuthenticateRequest{Version: 2, SASLAuthBytes: message}); err != nil {
+			return err
+		}
+		answer := response.(*kmsg.SASLAuthenticateResponse)
+		if err = kerr.ErrorForCode(answer.ErrorCode); err == nil {
+			done, message, err = talk.Challenge(answer.SASLAuthBytes)
+		}
+	}
+	return err
+}
+
+func roundTrip(conn net.Conn, request kmsg.Request) (kmsg.Response, error) {
+	if _, err := conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, request, 0)); err != nil {
+		return nil, err
+	}
+	return readResponse(conn, request)
+}
