@@ -172,11 +172,11 @@ func (r *rig) openFrontDoor() (err error) {
 	return err
 }
 
-func (r *rig) tapForeign(conn net.Conn) net.Conn {
-	if r.config.forSpeed || r.config.Secure { // a proxy cannot read TLS
-		return conn
+func (r *rig) tapForeign(caller, callee net.Conn) (net.Conn, net.Conn) {
+	if r.config.forSpeed {
+		return caller, callee
 	}
-	return r.tap(conn, "", isForeign)
+	return r.security.decrypt(caller), r.tap(r.security.encrypt(callee), "", isForeign)
 }
 
 func (r *rig) callingNode(conn net.Conn) string {

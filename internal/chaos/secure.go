@@ -27,6 +27,7 @@ const secureUser = "chaos"
 // security is what a run's clients need for TLS and SCRAM. With a nil one they use neither.
 type security struct {
 	ca       *localca.CA
+	node     localca.Issued
 	password string
 }
 
@@ -36,7 +37,7 @@ func newSecurity(dir string) (s *security, nodeFlags []string, err error) {
 		return nil, nil, err
 	}
 	node, err := ca.Issue("node")
-	return &security{ca, rand.Text()}, []string{"--tls-cert", node.File, "--tls-key", node.File, "--sasl", auth.ScramSHA512}, err
+	return &security{ca, node, rand.Text()}, []string{"--tls-cert", node.File, "--tls-key", node.File, "--sasl", auth.ScramSHA512}, err
 }
 
 // admitClients puts the user and its ACLs in the bucket, before any node starts.
@@ -65,6 +66,14 @@ func (s *security) encrypt(conn net.Conn) net.Conn {
 	config := s.ca.ClientConfig()
 	config.ServerName = "localhost"
 	return tls.Client(conn, config)
+}
+
+// decrypt lets a proxy pass for its node, since it must read what other people's clients commit.
+func (s *security) decrypt(conn net.Conn) net.Conn {
+	if s == nil {
+		return conn
+	}
+	return tls.Server(conn, &tls.Config{Certificates: []tls.Certificate{s.node.Certificate}})
 }
 
 func (s *security) mechanism() sasl.Mechanism {

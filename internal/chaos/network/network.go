@@ -88,8 +88,8 @@ type Proxy struct {
 	Target func() string
 	// Caller names the party that dialled a connection.
 	Caller func(net.Conn) string
-	// Wrap, if set, can watch the connection to the target.
-	Wrap func(net.Conn) net.Conn
+	// Wrap, if set, can watch or decrypt the connections to the caller and the target.
+	Wrap func(caller, callee net.Conn) (net.Conn, net.Conn)
 }
 
 // Listen serves a proxy until the listener is closed, after which callers are refused as they
@@ -127,8 +127,9 @@ func (n *Network) serve(ctx context.Context, caller net.Conn, proxy Proxy) {
 	if err != nil {
 		return
 	}
+	near := caller
 	if proxy.Wrap != nil {
-		callee = proxy.Wrap(callee)
+		near, callee = proxy.Wrap(caller, callee)
 	}
-	relay(ctx, caller, callee, n.hold(forth), n.hold(back))
+	relay(ctx, near, callee, n.hold(forth), n.hold(back))
 }
