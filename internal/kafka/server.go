@@ -15,6 +15,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -33,7 +34,7 @@ type Config struct {
 	// MemoryBytes bounds requests and replies in flight, and fetch sessions. A request that
 	// needs more than all of it is refused. The default is 256 MiB.
 	MemoryBytes int64
-	// MaxConnections is how many clients are served at once. The default is the process's
+	// MaxConnections is how many clients are served at once, and at most the process's
 	// open-file limit, less room for its connections to the store and to peers.
 	MaxConnections int
 	// IdleTimeout closes a connection that has nothing in flight. The default is Kafka's.
@@ -95,7 +96,7 @@ type Server struct {
 // NewServer returns a Server that runs until Shutdown.
 func NewServer(backend Backend, config Config) *Server {
 	config.MemoryBytes = max(cmp.Or(config.MemoryBytes, defaultMemoryBytes), minMemoryBytes)
-	config.MaxConnections = cmp.Or(config.MaxConnections, connectionsWithinFileLimit())
+	config.MaxConnections = min(cmp.Or(config.MaxConnections, math.MaxInt), connectionsWithinFileLimit())
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Groups = cmp.Or(config.Groups, group.NewCoordinator(group.Config{}))
@@ -166,7 +167,7 @@ func (s *Server) register(listener net.Listener) (socketMaker, error) {
 func (s *Server) admit(accepted net.Conn, sockets socketMaker) {
 	if s.connections() >= s.config.MaxConnections {
 		s.metrics.turnedAway.Inc()
-		s.warn("turning clients away: raise the open-file limit or add nodes", "connections", s.config.MaxConnections)
+		s.warn("turning clients away: add nodes, or raise the open-file limit or, with TLS, the memory", "connections", s.config.MaxConnections)
 		accepted.Close()
 		return
 	}

@@ -191,7 +191,8 @@ func (n *Node) serve(stop context.Context) error {
 	n.await(stop, func(v *cluster.View) bool { return v.Self.Condition != format.Starting })
 
 	server := kafka.NewServer(n, kafka.Config{
-		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Guard: n.guard, Logger: n.logger, Metrics: n.registry,
+		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Guard: n.guard, MaxConnections: n.config.maxConnections(),
+		Logger: n.logger, Metrics: n.registry,
 	})
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(n.listeners.kafka) }()

@@ -35,6 +35,15 @@ func (s Security) validate() error {
 	return nil
 }
 
+// maxConnections is 0 for no limit of ours. A TLS connection has a goroutine and buffers, even while idle.
+func (c Config) maxConnections() int {
+	const tlsConnectionBytes, heapPercent = 20 << 10, 20
+	if c.Security.TLS.Cert == "" {
+		return 0
+	}
+	return int(c.HeapBytes() * heapPercent / 100 / tlsConnectionBytes)
+}
+
 // secure puts TLS on the listeners and makes the guard, as far as the flags ask for them.
 func (n *Node) secure(ctx context.Context) error {
 	s, l := n.config.Security, &n.listeners
