@@ -45,7 +45,7 @@ func (r *run) laggers() (laggers []Lagger) {
 // keepBehind holds a lagging group to the events that were due its lag ago, while the load lasts.
 func (m *member) keepBehind() {
 	r, g := m.run, m.group
-	share := r.Rate / float64(max(1, r.Share.Of))
+	share := r.Rate / float64(r.sharesThatRead())
 	due := time.Duration(float64(g.read.Load()) / share * float64(time.Second))
 	sleep(r.pollCtx, min(due+g.lag, r.end())-r.now())
 }

@@ -49,7 +49,7 @@ type member struct {
 func (r *run) startGroup(g *group) error {
 	for i := range r.Members {
 		m := &member{run: r, group: g, number: g.index*r.Members + i, position: map[int32]int64{}, behind: map[int32]int64{}}
-		if !r.Share.has(m.number) {
+		if !r.hasMember(m.number) {
 			continue
 		}
 		m.lag.Store(unknownLag)
@@ -248,7 +248,7 @@ func (r *run) tendLateGroups(loadOver bool) error {
 			// Under load a group that is level with the others still has the newest events to read.
 			var slack int64
 			if !loadOver {
-				slack = int64(r.rateAt(r.now()) * pollInterval.Seconds() / float64(max(1, r.Share.Of)))
+				slack = int64(r.rateAt(r.now()) * pollInterval.Seconds() / float64(r.sharesThatRead()))
 			}
 			if r.unread(g) <= slack {
 				g.caughtUp, g.replayed = r.now(), g.read.Load()

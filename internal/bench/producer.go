@@ -60,9 +60,9 @@ var appendCalls sync.Pool
 func (r *run) connectProducers(ctx context.Context, brokers int) error {
 	var real, light []int
 	for index := range r.Producers {
-		if r.Share.has(index) && r.isLight(index) {
+		if r.hasProducer(index) && r.isLight(index) {
 			light = append(light, index)
-		} else if r.Share.has(index) {
+		} else if r.hasProducer(index) {
 			real = append(real, index)
 		}
 	}

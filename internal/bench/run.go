@@ -71,8 +71,11 @@ type run struct {
 // Run makes a topic, puts the workload on it, and deletes it, unless the run is a share. An error means that there is no
 // measurement: wrong answers and failed appends are in the report.
 func Run(ctx context.Context, w Workload, target Target) (*Report, error) {
+	if !target.Share.whole() && target.Share.Of <= w.ReadingShares {
+		return nil, fmt.Errorf("%d shares only read, which leaves none of %d to produce", w.ReadingShares, target.Share.Of)
+	}
 	r := newRun(w, target)
-	client, err := kgo.NewClient(append(slices.Clip(r.Security), kgo.SeedBrokers(r.Brokers...))...)
+	client, err := kgo.NewClient(append(slices.Clip(r.Security), kgo.SeedBrokers(r.Brokers...), kgo.MetadataMinAge(pollInterval))...)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +136,7 @@ func (r *run) startClock() { r.start.Store(new(time.Now())) }
 func (r *run) now() time.Duration { return time.Since(*r.start.Load()) }
 
 func (r *run) createTopic(ctx context.Context, admin *kadm.Client) (Figure, error) {
-	if !r.Share.has(0) {
+	if r.Share.Index > 0 {
 		return 0, r.awaitTopic(ctx, admin)
 	}
 	config := map[string]*string{}
@@ -151,7 +154,7 @@ func (r *run) createTopic(ctx context.Context, admin *kadm.Client) (Figure, erro
 func (r *run) awaitTopic(ctx context.Context, admin *kadm.Client) error {
 	ctx, cancel := context.WithDeadline(ctx, r.Share.Start)
 	defer cancel()
-	for sleep(ctx, time.Second) {
+	for sleep(ctx, time.Second/2) {
 		if topics, err := admin.ListTopics(ctx); err == nil && topics.Has(r.topic) {
 			return nil
 		}
@@ -240,7 +243,7 @@ func (r *run) drain(ctx context.Context) error {
 			last, movedAt = now, r.now()
 		}
 		still := r.now() - movedAt
-		if waiting+unread == 0 && (r.Share.whole() || still > shareQuiet) || still > drainPatience {
+		if waiting+unread == 0 && (r.Share.whole() || still > shareQuiet || r.onlyProduces()) || still > drainPatience {
 			return nil
 		}
 		if r.now()-shownAt >= time.Second {

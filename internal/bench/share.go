@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/gob"
 	"errors"
@@ -25,8 +26,23 @@ type Share struct {
 
 func (s Share) whole() bool { return s.Of == 0 }
 
-// has reports whether a producer or a member, by its number in the whole run, falls to this share.
-func (s Share) has(number int) bool { return s.whole() || number%s.Of == s.Index }
+// hasProducer and hasMember report whether a client, by its number in the whole run, falls to this share.
+func (r *run) hasProducer(number int) bool {
+	return r.Share.whole() || number%(r.Share.Of-r.ReadingShares) == r.Share.Index
+}
+
+func (r *run) hasMember(number int) bool {
+	return r.Share.whole() || r.Share.Of-1-number%r.sharesThatRead() == r.Share.Index
+}
+
+func (r *run) onlyProduces() bool { return r.Share.Index < r.Share.Of-r.sharesThatRead() }
+
+func (r *run) sharesThatRead() int {
+	if r.Share.whole() {
+		return 1
+	}
+	return cmp.Or(r.ReadingShares, r.Share.Of)
+}
 
 // An outcome is one share's file.
 type outcome struct {

@@ -49,6 +49,9 @@ type Workload struct {
 
 	Groups  int `yaml:"groups"` // that read live
 	Members int `yaml:"members"`
+	// ReadingShares is how many of a run's last shares have all the groups and no producer.
+	// With 0, every share has some of each.
+	ReadingShares int `yaml:"reading_shares"`
 	// LateGroups each start this long into the measured window, and replay from the beginning.
 	// Those that are due after its end start when the load does end.
 	LateGroups []time.Duration `yaml:"late_groups"`
@@ -160,8 +163,8 @@ func (w *Workload) validate() error {
 		return errors.New("partitions, producers, keys and members must each be at least 1")
 	case w.Rate <= 0 || w.Duration <= 0 || w.Burst.For > 0 && w.Burst.Rate <= 0:
 		return errors.New("rate, duration and a burst's rate must be above 0")
-	case w.Warmup < 0 || w.Groups < 0:
-		return errors.New("warmup and groups cannot be negative")
+	case w.Warmup < 0 || w.Groups < 0 || w.ReadingShares < 0:
+		return errors.New("warmup, groups and reading_shares cannot be negative")
 	case w.Quiet > w.Warmup || slices.ContainsFunc(w.LaggingGroups, func(lag time.Duration) bool { return lag <= 0 }):
 		return errors.New("quiet must fit in the warmup, and lagging_groups be above 0")
 	case w.Light.Producers < 0 || w.Light.Producers > w.Producers || w.Light.PerConnection < 1:

@@ -32,7 +32,7 @@ func (r *rig) compare(ctx context.Context, w bench.Workload, rounds int) error {
 		kafka, driftlog = append(kafka, theirs), append(driftlog, ours)
 	}
 	out := os.Stdout
-	if r.json {
+	if r.json || r.row {
 		out = os.Stderr
 	}
 	return printComparison(out, w.Name, kafka, driftlog)

@@ -20,7 +20,7 @@ type rig struct {
 	binary, nodeBinary, nodeFlags string
 	kafkaLibs, kafkaDir           string
 	logDir                        string
-	json                          bool
+	json, row                     bool
 	cores                         corePlan
 }
 
@@ -46,6 +46,7 @@ func run(ctx context.Context) error {
 	pflag.StringVar(&r.kafkaDir, "kafka-dir", "/dev/shm", "where Kafka keeps its logs: a tmpfs")
 	pflag.StringVar(&r.logDir, "log-dir", ".cache/bench", "where each run leaves a folder with its processes' output")
 	pflag.BoolVar(&r.json, "json", false, "print each report as a line of JSON")
+	pflag.BoolVar(&r.row, "row", false, "print each report as a row of a table")
 	pflag.Parse()
 
 	w, err := bench.LoadWorkload(*name, *overrides...)
@@ -83,10 +84,21 @@ func (r *rig) measure(ctx context.Context, w bench.Workload, target bench.Target
 			return err
 		}
 	}
-	report, err := bench.Run(ctx, w, target)
+	run := bench.Run
+	if w.ReadingShares > 0 {
+		run = r.runApart
+	}
+	report, err := run(ctx, w, target)
 	crash := nodes.crashed(killed)
 	if err != nil {
 		return nil, cmp.Or(crash, err)
 	}
-	return report, cmp.Or(report.Write(os.Stdout, r.json), crash, report.Err())
+	return report, cmp.Or(r.print(report), crash, report.Err())
+}
+
+func (r *rig) print(report *bench.Report) error {
+	if r.row {
+		return printRow(os.Stdout, report)
+	}
+	return report.Write(os.Stdout, r.json)
 }
