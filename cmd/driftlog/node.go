@@ -54,6 +54,8 @@ need nothing else: no id, no seed list, no disk. Credentials come from the usual
 	flags.StringVar(&config.Zone, "zone", "", "this node's availability zone, which clients see as its rack; readers that name a rack are served within it")
 	flags.Var((*byteSize)(&config.RelayAboveBytes), "relay-above", "bytes a second to readers above which a node that is busier than the rest hands some over; 0 for never")
 	flags.DurationVar(&config.Limits.FlushInterval, "flush-interval", config.Limits.FlushInterval, "the time between a lane's puts: shorter acknowledges sooner and costs more")
+	flags.IntVar(&config.Limits.Window, "flush-window", config.Limits.Window, "how many of a lane's puts may be in flight; leave it alone, except to experiment")
+	flags.IntVar(&config.Limits.SavedFlushes, "flush-savings", config.Limits.SavedFlushes, "how many flushes a quiet lane saves up, to make without waiting")
 	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: late, none or always")
 	flags.DurationVar(&config.Limits.ProducerExpiry, "producer-expiry", config.Limits.ProducerExpiry, "how long an idle producer's retries are recognised")
 	addSecurityFlags(flags, &config.Security)

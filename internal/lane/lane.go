@@ -19,6 +19,7 @@ type Config struct {
 	Topics  Topics
 	Metrics *Metrics
 	Limits  Limits
+	Budget  *Budget
 	Logger  *slog.Logger
 }
 
@@ -148,7 +149,10 @@ func (l *Lane) step(event func(*Owner)) {
 	l.mu.Lock()
 	event(l.owner)
 	now := time.Since(l.began)
-	l.owner.Tick(now)
+	slot := l.owner.draft.at.Slot
+	if l.owner.Tick(now); l.owner.draft.at.Slot > slot {
+		l.owner.Defer(now + l.config.Budget.spend(l.began.Add(now)))
+	}
 	if deadline := l.owner.Deadline(); deadline < l.deadline {
 		l.deadline = deadline
 		l.timer.Reset(deadline - now)

@@ -12,6 +12,9 @@ import (
 type Limits struct {
 	// FlushInterval is the least time between two segments, unless one is full.
 	FlushInterval time.Duration
+	// SavedFlushes is how many flushes a lane may save up while it is quiet, to make without
+	// waiting for the interval.
+	SavedFlushes int
 	// Window is how many slots may be undecided or waiting for an earlier one.
 	Window int
 	// SegmentBytes is the size at which a segment is cut without waiting.
@@ -75,6 +78,8 @@ type Owner struct {
 	pulsing            bool
 	clockMillis        int64
 	lastCut, lastProbe time.Duration
+	// nextFlush is when the interval allows another segment, and deferred when the node's budget does.
+	nextFlush, deferred time.Duration
 }
 
 type phase uint8
@@ -161,6 +166,7 @@ func NewOwner(state *State, limits Limits, now time.Duration) *Owner {
 		packed:       map[format.Partition][]format.StoredRun{},
 		clockMillis:  state.clockMillis,
 		lastCut:      now - pulseInterval,
+		nextFlush:    now,
 		lastProbe:    now - limits.FlushInterval,
 	}
 }
@@ -180,6 +186,9 @@ func (o *Owner) Effects() Effects {
 
 // Pulse makes the owner keep the chain advancing, to show nodes that cannot hear it that it lives.
 func (o *Owner) Pulse(on bool) { o.pulsing = on }
+
+// Defer puts off the next flush, unless its segment is full or the last.
+func (o *Owner) Defer(until time.Duration) { o.deferred = until }
 
 // Write commits records of one shard, all or none.
 func (o *Owner) Write(records []format.GroupRecord, done func(error)) {
@@ -264,7 +273,7 @@ func (o *Owner) nextCut() time.Duration {
 	case o.phase == releasing || o.draft.bytes >= o.limits.SegmentBytes:
 		return o.lastCut
 	case o.draft.changesLane():
-		return o.lastCut + o.limits.FlushInterval
+		return max(o.nextFlush, o.deferred)
 	case o.pulsing && o.state.empty():
 		return o.lastCut + EmptyPulseInterval
 	case o.pulsing:
@@ -289,7 +298,8 @@ func (o *Owner) nextProbe() time.Duration {
 
 func (o *Owner) cut(now time.Duration) {
 	o.clockMillis += min(now-o.lastCut, maxClockStep).Milliseconds()
-	o.lastCut = now
+	savings := time.Duration(o.limits.SavedFlushes) * o.limits.FlushInterval
+	o.lastCut, o.nextFlush = now, min(max(o.nextFlush, now-savings), now)+o.limits.FlushInterval
 	segment, body := o.draft.assemble(o.state)
 	segment.ClockMillis = o.clockMillis
 	segment.ForgetMillis = max(0, o.clockMillis-o.limits.ProducerExpiry.Milliseconds())

@@ -46,6 +46,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("--memory is too small: give at least %dMiB", MinMemoryBytes>>20)
 	case c.Limits.FlushInterval <= 0 || c.Limits.ProducerExpiry <= 0:
 		return errors.New("--flush-interval and --producer-expiry must be above zero")
+	case c.Limits.Window < 1 || c.Limits.Window > lane.DefaultLimits.Window || c.Limits.SavedFlushes < 0:
+		return fmt.Errorf("--flush-window must be from 1 to %d, and --flush-savings 0 or more", lane.DefaultLimits.Window)
 	}
 	return nil
 }

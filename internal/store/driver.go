@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +24,7 @@ type Driver struct {
 	bucket  Bucket
 	metrics metrics
 	places  [classes]chan struct{} // semaphores of maxRequests
+	billed  atomic.Int64
 
 	mu             sync.Mutex
 	clock          awakeClock
@@ -111,6 +113,9 @@ func (p *pending) Wait() Result {
 // Time implements [Client].
 func (d *Driver) Time() time.Time { return d.bucket.Time() }
 
+// Billed counts the attempts so far at puts and lists, which cost twelve times what a get does.
+func (d *Driver) Billed() int64 { return d.billed.Load() }
+
 // Health is cheap enough to ask on every tick.
 func (d *Driver) Health() (h Health) {
 	d.locked(func(instant) {
@@ -139,6 +144,9 @@ func (d *Driver) now() (now instant) {
 
 // exchange makes one attempt, and learns from it even if its request has been decided meanwhile.
 func (d *Driver) exchange(ctx context.Context, r Request, sent instant) Answer {
+	if r.Op != Get && r.Op != Delete {
+		d.billed.Add(1)
+	}
 	answer := ask(ctx, d.bucket, r)
 	var took time.Duration
 	d.locked(func(now instant) {
