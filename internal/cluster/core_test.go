@@ -201,6 +201,25 @@ func TestAnIsolatedNodeYieldsAndComesBack(t *testing.T) {
 	n.wantTakeovers(2)
 }
 
+func TestAnIsolatedNodeYieldsToItsStandbyAtTheFirstHeartbeatThatMissesIt(t *testing.T) {
+	for victim := range 4 {
+		n := newNetwork(t, 4)
+		isolated := n.nodes[victim]
+		claim := isolated.View().Self.Claims[0]
+		for _, other := range n.nodes {
+			n.cut(isolated, other)
+		}
+		n.run(linkSilence + 2*alertBeatInterval)
+		if condition := isolated.View().Self.Condition; condition != format.Yielding {
+			t.Fatalf("it is still %v", condition)
+		}
+		n.run(time.Second)
+		if owner := n.owner(claim.Lane); owner == nil || owner.id != claim.Standby {
+			t.Fatalf("lane %d did not go to its standby", claim.Lane)
+		}
+	}
+}
+
 func TestOfTwoNodesCutApartTheOneWithClientsGetsTheLanes(t *testing.T) {
 	n := newNetwork(t, 2)
 	n.nodes[0].local.Serving, n.nodes[1].local.Serving = true, true

@@ -56,7 +56,8 @@ func (c *Core) decide() {
 	for _, id := range sortedKeys(c.claims) {
 		claim := c.claims[id]
 		if !claim.Releasing && !c.canStandBy(claim.Standby) {
-			claim.Standby = c.chooseStandby()
+			// With nobody in reach it may be we who are cut off, and the old standby is the one that is warm.
+			claim.Standby = cmp.Or(c.chooseStandby(), claim.Standby)
 		}
 		claim.Releasing = claim.Releasing || c.self.Condition == format.Leaving || c.self.Condition == format.Yielding
 	}
@@ -113,7 +114,10 @@ func (c *Core) chooseStandby() format.NodeID {
 		load[r.owner]++
 		load[r.Standby]++
 	}
-	candidates := slices.DeleteFunc(c.neighbours(), func(m *member) bool { return m.Condition != format.Ready })
+	// When a node is cut off its links time out one by one, and the last of them are no better than the first.
+	candidates := slices.DeleteFunc(c.neighbours(), func(m *member) bool {
+		return m.Condition != format.Ready || c.now-c.links[m.ID].heardAt > linkSilence/2
+	})
 	if len(candidates) == 0 {
 		return 0
 	}

@@ -42,6 +42,7 @@ func (c *Core) Listed() {
 
 // ReadHeartbeat takes another node's heartbeat from the store.
 func (c *Core) ReadHeartbeat(h format.Heartbeat) {
+	heardUs := c.members[h.Member.ID] != nil && slices.Contains(c.members[h.Member.ID].Hears, c.self.ID)
 	c.learn(h.Member)
 	m := c.members[h.Member.ID]
 	if m.reachable || h.Beat == m.beat && m.beats > 0 {
@@ -51,6 +52,10 @@ func (c *Core) ReadHeartbeat(h format.Heartbeat) {
 		m.seen = c.now
 	}
 	m.beat, m.beatAt, m.serving = h.Beat, c.now, h.Serving
+	if heardUs && !slices.Contains(m.Hears, c.self.ID) {
+		// It has noticed losing us, so it outlived the link, and more beats would prove no more.
+		m.beats = beatsToProveLife
+	}
 	if m.beats++; m.beats > 1 {
 		c.raiseAlert()
 	}
