@@ -30,7 +30,7 @@ func (l *Lane) Excerpt(r *Read, atLeastOne bool) Extent {
 		extent.ColdEnd = min(extent.ColdEnd, packed[i].Base)
 	}
 	if r.Offset >= extent.ColdEnd {
-		l.readLocked(r, r.MaxBytes, atLeastOne)
+		l.readLocked(r, new(recentBodies), r.MaxBytes, atLeastOne)
 	}
 	if r.Offset < extent.ColdEnd || r.Err != nil || r.Loading || r.Cold() {
 		r.Reset()

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"slices"
 	"sort"
 
 	"driftlog/internal/archive"
@@ -9,29 +10,46 @@ import (
 	"driftlog/internal/format"
 )
 
-// readAheadRuns is how many of a partition's segments are loaded when the first is not in memory.
-const readAheadRuns = 32
+const (
+	// readAheadRuns is how many of a partition's segments are loaded when the first is not in memory.
+	readAheadRuns = 32
+	// readsPerLock bounds how long a fetch of many partitions keeps appends waiting.
+	readsPerLock = 64
+	// liveRuns is how far from a partition's end most readers are.
+	liveRuns = 4
+)
 
-// Read fills in r from memory, up to maxBytes. With atLeastOne, a first batch is given whatever
-// its size, or a reader could never get past it.
-func (l *Lane) Read(ctx context.Context, r *Read, maxBytes int, atLeastOne bool) {
-	l.read(r, min(maxBytes, r.MaxBytes), atLeastOne)
-	if r.Err != ErrOutOfRange {
-		return
+// Read fills in reads from memory, up to maxBytes in all. With atLeastOne, a first batch is given
+// whatever its size, or a reader could never get past it.
+func (l *Lane) Read(ctx context.Context, reads []Read, maxBytes int, atLeastOne bool) (bytes int) {
+	for some := range slices.Chunk(reads, readsPerLock) {
+		bytes += l.read(some, maxBytes-bytes, atLeastOne && bytes == 0)
 	}
-	// A zombie's end is behind the truth, and a reader told so would reset its position.
-	if r.Err = l.confirm(ctx); r.Err == nil {
-		l.read(r, min(maxBytes, r.MaxBytes), atLeastOne)
+	for i := range reads {
+		if reads[i].Err != ErrOutOfRange {
+			continue
+		}
+		// A zombie's end is behind the truth, and a reader told so would reset its position.
+		if reads[i].Err = l.confirm(ctx); reads[i].Err == nil {
+			bytes += l.read(reads[i:i+1], maxBytes-bytes, atLeastOne && bytes == 0)
+		}
 	}
+	return bytes
 }
 
-func (l *Lane) read(r *Read, maxBytes int, atLeastOne bool) {
+func (l *Lane) read(reads []Read, maxBytes int, atLeastOne bool) (bytes int) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	l.readLocked(r, maxBytes, atLeastOne)
+	var recent recentBodies
+	for i := range reads {
+		r := &reads[i]
+		l.readLocked(r, &recent, min(maxBytes-bytes, r.MaxBytes), atLeastOne && bytes == 0)
+		bytes += r.Bytes
+	}
+	return bytes
 }
 
-func (l *Lane) readLocked(r *Read, maxBytes int, atLeastOne bool) {
+func (l *Lane) readLocked(r *Read, recent *recentBodies, maxBytes int, atLeastOne bool) {
 	r.Reset()
 	p, err := l.owner.serve(r.Partition, r.LeaderEpoch)
 	if r.Err = err; err != nil {
@@ -40,24 +58,45 @@ func (l *Lane) readLocked(r *Read, maxBytes int, atLeastOne bool) {
 	r.Start, r.End = p.Start, p.End
 	if r.Offset < p.Start || r.Offset > p.End {
 		r.Err = ErrOutOfRange
-		return
 	}
-	if root := l.owner.state.history.Root(r.Partition); r.Offset < root.End() && !l.readPacked(r, root, maxBytes, atLeastOne) {
+	if r.Err != nil || r.Offset == p.End {
 		return
 	}
 	runs := runsFrom(p.Runs, r.Offset)
+	if len(runs) == 0 || r.Offset < runs[0].Base {
+		if root := l.owner.state.history.Root(r.Partition); r.Offset < root.End() && !l.readPacked(r, root, maxBytes, atLeastOne) {
+			return
+		}
+	}
 	for i := range runs {
-		data := l.config.Tail.batches(l.ID, &runs[i])
+		data := recent.batches(l, &runs[i])
 		if data == nil {
 			if err := l.loadAhead(runs[i:]); r.Bytes == 0 {
 				r.Loading, r.Err = err == nil, err
 			}
 			return
 		}
-		if !r.Take(batch.From(data, r.Offset), maxBytes, atLeastOne) {
+		if r.Offset > runs[i].Base { // or else the batches need not be fetched into the cache twice
+			data = batch.From(data, r.Offset)
+		}
+		if !r.Take(data, maxBytes, atLeastOne) {
 			return
 		}
 	}
+}
+
+// recentBodies spares the Tail its lock: a live reader wants the same few segments for all its partitions.
+type recentBodies [8]struct {
+	at   format.Position
+	body []byte
+}
+
+func (b *recentBodies) batches(l *Lane, run *format.StoredRun) []byte {
+	known := &b[int(run.Segment.Slot)%len(b)]
+	if known.body == nil || known.at != run.Segment {
+		known.at, known.body = run.Segment, l.config.Tail.body(segmentID{l.ID, run.Segment})
+	}
+	return batchesIn(known.body, run)
 }
 
 // readPacked serves what is in a pack and also still in memory, and reports whether it gave it all.
@@ -123,18 +162,21 @@ func (l *Lane) loadAhead(runs []format.StoredRun) error {
 
 // runsFrom drops the runs that end at or before offset.
 func runsFrom(runs []format.StoredRun, offset int64) []format.StoredRun {
+	if older := len(runs) - liveRuns; older > 0 && runs[older].Base <= offset {
+		runs = runs[older:]
+	}
 	return runs[sort.Search(len(runs), func(i int) bool { return runs[i].End > offset }):]
 }
 
 // serve returns a partition's committed state to a client that knows the given leader epoch.
 func (o *Owner) serve(partition format.Partition, leaderEpoch int32) (*format.PartitionState, error) {
-	p := o.state.Partition(partition)
+	p := o.state.partitions[partition]
 	if p == nil || o.Ended() {
 		return nil, ErrNotOwner
 	}
-	switch ours := o.state.LeaderEpoch(partition); {
+	switch ours := o.state.leaderEpoch(p); {
 	case leaderEpoch == AnyLeaderEpoch || leaderEpoch == ours:
-		return p, nil
+		return &p.PartitionState, nil
 	case leaderEpoch < ours:
 		return nil, ErrOldLeaderEpoch
 	}

@@ -93,9 +93,9 @@ func (s *State) Records(shard format.Shard) map[string][]byte { return maps.Clon
 
 // LeaderEpoch is what Kafka's protocol calls the current term of a partition's owner. It rises
 // with every takeover and every move. The partition must be on the lane.
-func (s *State) LeaderEpoch(p format.Partition) int32 {
-	return int32(s.Next.Epoch) + s.partitions[p].EpochShift
-}
+func (s *State) LeaderEpoch(p format.Partition) int32 { return s.leaderEpoch(s.partitions[p]) }
+
+func (s *State) leaderEpoch(p *partition) int32 { return int32(s.Next.Epoch) + p.EpochShift }
 
 // Open starts the next epoch. Every segment before its closing seal must have been applied.
 func (s *State) Open(o format.Open) error {

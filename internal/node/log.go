@@ -18,13 +18,18 @@ func (n *Node) laneOf(p format.Partition) *lane.Lane {
 	return nil
 }
 
+// firstLane is the laneOf the first of some partitions, and how many in a row have the same.
+func (n *Node) firstLane(partitions int, partition func(int) format.Partition) (l *lane.Lane, count int) {
+	for l, count = n.laneOf(partition(0)), 1; count < partitions && n.laneOf(partition(count)) == l; {
+		count++
+	}
+	return l, count
+}
+
 func (n *Node) Append(appends []lane.Append) {
 	n.noteClient()
 	for len(appends) > 0 {
-		l, count := n.laneOf(appends[0].Partition), 1
-		for count < len(appends) && n.laneOf(appends[count].Partition) == l {
-			count++
-		}
+		l, count := n.firstLane(len(appends), func(i int) format.Partition { return appends[i].Partition })
 		if l != nil {
 			l.Append(appends[:count])
 		} else {
@@ -41,16 +46,10 @@ func (n *Node) Append(appends []lane.Append) {
 func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
 	n.noteClient()
 	changed := n.lanes.Tail.Changed.Next()
-	total := 0
+	total := n.readLive(ctx, reads, maxBytes)
 	cold := map[format.LaneID][]*lane.Read{}
 	for i := range reads {
-		r := &reads[i]
-		if l := n.laneOf(r.Partition); l != nil {
-			l.Read(ctx, r, maxBytes-total, total == 0)
-		} else {
-			n.relay.Read(r, maxBytes-total, total == 0)
-		}
-		if total += r.Bytes; r.Cold() {
+		if r := &reads[i]; r.Cold() {
 			place, _ := n.cluster.View().Partition(r.Partition)
 			cold[place.Lane] = append(cold[place.Lane], r)
 		}
@@ -64,6 +63,22 @@ func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan
 		}
 	}
 	return changed
+}
+
+func (n *Node) readLive(ctx context.Context, reads []lane.Read, maxBytes int) (total int) {
+	for len(reads) > 0 {
+		l, count := n.firstLane(len(reads), func(i int) format.Partition { return reads[i].Partition })
+		if l != nil {
+			total += l.Read(ctx, reads[:count], maxBytes-total, total == 0)
+		} else {
+			for i := range count {
+				n.relay.Read(&reads[i], maxBytes-total, total == 0)
+				total += reads[i].Bytes
+			}
+		}
+		reads = reads[count:]
+	}
+	return total
 }
 
 func (n *Node) Lookup(ctx context.Context, lookups []lane.Lookup) {

@@ -82,10 +82,11 @@ func (n *Node) SteeredFrom(read *lane.Read) (owner int32, ok bool) {
 
 func (n *Node) Sent(reader kafka.Reader, reads []lane.Read) {
 	var own, relayed int
+	relaying := n.relay.Copies() > 0
 	for i := range reads {
 		switch read := &reads[i]; {
 		case read.Err != nil:
-		case n.relay.Sent(read):
+		case relaying && n.relay.Sent(read):
 			relayed += read.Bytes
 		default:
 			if own += read.Bytes; reader.Steerable {

@@ -57,7 +57,7 @@ func (s *Source) Count(bytes int) { s.sentBytes.Add(int64(bytes)) }
 
 // Sent is [Steering.Sent], if that could lead to anything.
 func (s *Source) Sent(zone string, read *lane.Read) {
-	if s.busy.Load() || zone != "" {
+	if zone != "" || s.busy.Load() && (read.Bytes > 0 || read.Cold()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.steering.Sent(s.now(), zone, read)

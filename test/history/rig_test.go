@@ -312,8 +312,9 @@ func (o *owner) start(p format.Partition) int64 { return o.lookup(p, lane.Earlie
 func (o *owner) fetch(p format.Partition, offset int64, maxBytes int) (next int64, err error) {
 	for {
 		changed := o.tail.Changed.Next()
-		read := &lane.Read{Partition: p, LeaderEpoch: lane.AnyLeaderEpoch, Offset: offset, MaxBytes: maxBytes, Consumer: uint64(p.Topic)<<32 | uint64(p.Index)}
-		if o.Read(o.rig.Context(), read, maxBytes, true); read.Cold() {
+		reads := []lane.Read{{Partition: p, LeaderEpoch: lane.AnyLeaderEpoch, Offset: offset, MaxBytes: maxBytes, Consumer: uint64(p.Topic)<<32 | uint64(p.Index)}}
+		read := &reads[0]
+		if o.Read(o.rig.Context(), reads, maxBytes, true); read.Cold() {
 			o.config.ReadCold(o.ID, []*lane.Read{read}, maxBytes, true)
 		}
 		if read.Err != nil {
