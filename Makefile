@@ -121,6 +121,11 @@ chaos: build ## Break a cluster for ten minutes and check every promise (needs L
 	rm -rf .cache/chaos
 	./driftlog chaos --dir .cache/chaos $(CHAOS_FLAGS)
 
+.PHONY: chaos-secure
+chaos-secure: build ## The same for two minutes, with TLS, SCRAM and ACLs
+	rm -rf .cache/chaos-secure
+	./driftlog chaos --secure --duration 2m --dir .cache/chaos-secure $(CHAOS_FLAGS)
+
 .PHONY: bench-archive
 bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes and 10 GB)
 	go test ./internal/archive/ -run '^$$' -bench Fortnight

@@ -39,7 +39,9 @@ member may see are stored in its record and refreshed by each heartbeat.
   sees it. That one form is checked by hand.
 - **`ConfigCommand --describe` for a user failed**, because it first asks for quotas. DescribeClientQuotas now answers with none.
 - **The first `driftlog chaos --secure` reported 96 commits that nobody made.** The fault was the tool's: its proxies learn what Java
-  commits by reading the wire, and could not read TLS. They now decrypt and encrypt again, and the check is as it was.
+  commits by reading the wire, and could not read TLS. They now decrypt and encrypt again, and the check is as it was. The second
+  reported eight failed appends: the tool's bad link broke in mid-login with `net.Pipe`'s own error, which no socket gives and franz-go
+  does not retry. It now breaks with EPIPE.
 
 ## What TLS costs
 
@@ -56,3 +58,9 @@ The first step is more than 43 ns a request explains, and the machine's load was
 Go's TLS needs a goroutine for each connection, so it loses the poller and the writes straight from segments. With 8,035 connections
 the node had 97 MB of heap and 69 MB of stacks, or 20 KB each. That would have broken `--memory`, so TLS now lowers the limit
 on connections. Feeding TLS from the poller is the next thing to try.
+
+## Under faults
+
+`driftlog chaos --secure --duration 90s --seed 11 --clients java,librdkafka`, after the two repairs to the tool: 162,056 events
+acknowledged through 76 takeovers, and all 25 promises kept. A probe must now log in before it can ask, so it cannot queue a request
+at a node that is already paused; the plain run is the harder test of zombies.

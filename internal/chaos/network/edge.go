@@ -2,8 +2,12 @@ package network
 
 import (
 	"context"
+	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
+	"os"
+	"syscall"
 	"time"
 )
 
@@ -44,7 +48,18 @@ func DialEdge(ctx context.Context, network, address string) (net.Conn, error) {
 		sleepUntil(ctx, readAt.Add(edgeDelay))
 	}
 	go relay(context.WithoutCancel(ctx), caller, lingering{callee}, forth, back)
-	return client, nil
+	return likeTCP{client}, nil
+}
+
+// likeTCP fails a write as a socket would. Clients retry after that, and not after a pipe's own error.
+type likeTCP struct{ net.Conn }
+
+func (c likeTCP) Write(bytes []byte) (int, error) {
+	n, err := c.Conn.Write(bytes)
+	if errors.Is(err, io.ErrClosedPipe) {
+		err = &net.OpError{Op: "write", Net: "tcp", Err: os.NewSyscallError("write", syscall.EPIPE)}
+	}
+	return n, err
 }
 
 type lingering struct{ net.Conn }
