@@ -22,7 +22,7 @@ const (
 	// settleTime is how long a node must have been reachable to be given any work that has an owner.
 	settleTime = time.Second
 	// These are how long each trouble must last.
-	openAfter, mergeAfter, shedAfter = 5 * time.Second, 1000 * time.Hour, 2 * time.Second
+	openAfter, mergeAfter, shedAfter = 5 * time.Second, time.Minute, 2 * time.Second
 	// Shedding starts when a lane is this many percent of the mean, or that many above its partner.
 	// It aims for the mean, so that it takes a real change of load to start it again.
 	shedAbovePercent, shedGapPercent = 125, 40

@@ -26,7 +26,7 @@ type Limits struct {
 // DefaultLimits keep a node's flushes under 44 a second, which leaves room for its other
 // puts in a budget of 50.
 var DefaultLimits = Limits{
-	FlushInterval:  250 * time.Millisecond,
+	FlushInterval:  23 * time.Millisecond,
 	Window:         64,
 	SegmentBytes:   8 << 20,
 	ProducerExpiry: time.Hour,

@@ -173,6 +173,7 @@ func (n *Node) laneConfig(ctx context.Context) lane.Config {
 	return lane.Config{
 		Store: n.store, Tail: tail, Cold: cold, Topics: n,
 		Metrics: lane.NewMetrics(n.registry, tail, cold), Limits: n.config.Limits, Logger: n.logger,
+		Budget: lane.NewBudget(n.config.Limits, n.config.Twins, n.store.Billed),
 	}
 }
 
@@ -244,8 +245,8 @@ func (n *Node) await(ctx context.Context, satisfied func(*cluster.View) bool) bo
 func (n *Node) now() time.Duration { return time.Since(n.began) }
 
 func (n *Node) layout() catalog.Layout {
-	const partitions = 512 // of every workload's one topic, so each has a lane to itself
-	return catalog.Layout{Nodes: partitions}
+	view := n.cluster.View()
+	return catalog.Layout{Nodes: view.Able, Spare: view.Spare}
 }
 
 func (n *Node) local() cluster.Local {
