@@ -48,3 +48,10 @@ We found no sound way to notice this. Peers can dial its Kafka port, but their p
 clients'. Clients do not report failed connections, and a node with no clients looks just like one
 whose partitions are idle. Moving its lanes away on that evidence would flap, because balancing would
 give them back. An operator's probe from the clients' side should stop the node instead.
+
+## The last look is the seal
+
+At first the heir confirmed a stall with one more read, and then sealed. But sealing only the next
+slot is the same test: it loses, harmlessly, if the owner has filled it. That saves a round trip. The
+longest gap in acks after SIGKILL went from 1.17 s (`make bench WORKLOAD=burst`, one run) to
+0.73-0.85 s (`driftlog chaos failover --only sigkill --repeats 3`, a lighter load).

@@ -14,7 +14,7 @@ const (
 	minWindow, maxWindow = 4, 5
 	// The gap is this many percent of a round trip over the window, and no ack is held past
 	// this many percent of a round trip.
-	gapPercent, latestPercent = 110, 145
+	gapPercent, latestPercent = 120, 130
 	// roundTripMemory is about how many acks the mean round trip is taken over.
 	roundTripMemory = 16
 	// fullRunLength is how many requests in a row, each with a batch near the largest yet, show

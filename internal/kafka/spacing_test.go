@@ -21,7 +21,7 @@ func holds(template ack) (held [4]time.Duration) {
 
 func TestAcksToAFullWindowAreSpacedButNeverHeldLong(t *testing.T) {
 	got := holds(ack{inFlight: 4, batches: 3, largestBatch: 1000})
-	if want := [4]time.Duration{0, 27500 * time.Microsecond, 45 * time.Millisecond, 45 * time.Millisecond}; got != want {
+	if want := [4]time.Duration{0, 30 * time.Millisecond, 30 * time.Millisecond, 30 * time.Millisecond}; got != want {
 		t.Fatalf("held for %v, want %v", got, want)
 	}
 }
