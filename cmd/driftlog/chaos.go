@@ -34,6 +34,7 @@ Ctrl-C ends the faults early, and goes on to the audit.`,
 	}
 	load, cluster := addTimedLoadFlags(cmd), addClusterFlags(cmd, 256<<20)
 	cmd.Flags().BoolVar(&cluster.Secure, "secure", false, "use TLS, SCRAM and ACLs for every client and probe")
+	cmd.Flags().IntVar(&cluster.Zones, "zones", 0, "deal the nodes into so many zones and put the readers in one, so that most reads go through relays")
 	rest := cmd.Flags().Duration("rest", 500*time.Millisecond, "the average time between one episode of faults and the next")
 	cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

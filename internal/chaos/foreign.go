@@ -108,6 +108,9 @@ func (s *session) startForeignConsumer(p *phases, client foreignClient, config c
 	g := p.newGroup(client.group())
 	config.Settings = s.security.settings(client.Client)
 	config.Settings["client.id"] = client.Name
+	if s.rack != "" {
+		config.Settings["client.rack"] = s.rack
+	}
 	config.OnReport = func(r clients.Report) {
 		e := history.Entry{Client: client.Name + "-consumer", Group: g.label, Topic: history.Main, Partition: r.Partition, Offset: r.Offset}
 		switch r.Kind {

@@ -24,7 +24,9 @@ type Cluster struct {
 	Nodes       int
 	MemoryBytes int64
 	NodeFlags   []string
-	Latency     localstore.Span
+	// Zones, if set, is how many the nodes are dealt into. Every reader is in the first.
+	Zones   int
+	Latency localstore.Span
 	// Secure has every client and probe use TLS and SCRAM.
 	Secure bool
 	// forSpeed keeps the store in memory, and leaves connections untapped.
@@ -61,6 +63,9 @@ func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *r
 	r = &rig{session: s, config: config}
 	r.life, r.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	s.targets = r.listTargets
+	if config.Zones > 0 {
+		s.rack = zoneName(0)
+	}
 	flags := append([]string{"--memory", strconv.FormatInt(config.MemoryBytes, 10)}, config.NodeFlags...)
 	if config.Secure {
 		var more []string
@@ -150,12 +155,17 @@ func (r *rig) add(count int) {
 			return
 		}
 		node.Flags = append(node.Flags, "--advertise", kafka, "--peer-advertise", peer)
+		if r.config.Zones > 0 {
+			node.Flags = append(node.Flags, "--zone", zoneName(len(r.Nodes())%r.config.Zones))
+		}
 		m := &member{Node: node, peerProxy: network.Proxy{Party: node.Name, Address: peer, Target: always(node.PeerAddr), Caller: r.callingNode}}
 		m.kafkaProxy = network.Proxy{Party: node.Name, Address: kafka, Target: always(node.KafkaAddr), Caller: someClient, Wrap: r.tapForeign}
 		added = append(added, m)
 	}
 	together(added, r.start)
 }
+
+func zoneName(number int) string { return fmt.Sprint("zone-", number) }
 
 func always(address string) func() string { return func() string { return address } }
 func someClient(net.Conn) string          { return network.Clients }

@@ -53,6 +53,7 @@ type session struct {
 	targets func() []target
 	// frontDoor, if set, is an address that leads to any node.
 	frontDoor string
+	rack      string // of every reader, if the nodes have zones
 	security  *security
 
 	ids       atomic.Int64 // of faults, connections and requests
@@ -142,7 +143,7 @@ func (s *session) newClient(life context.Context, id string, dial dialer, option
 	}
 	client, err := kgo.NewClient(slices.Concat(bench.RecommendedOptions(), []kgo.Opt{
 		kgo.SeedBrokers(s.seeds()...), kgo.ClientID(id), kgo.Dialer(tapped), kgo.WithContext(life),
-		kgo.DisableClientMetrics(), kgo.RecordPartitioner(kgo.ManualPartitioner()),
+		kgo.DisableClientMetrics(), kgo.Rack(s.rack), kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		// A proxy accepts a connection before it knows whether it can pass it on.
 		kgo.AlwaysRetryEOF(),
 	}, s.security.options(), options)...)
