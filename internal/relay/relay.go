@@ -99,15 +99,18 @@ func (r *Relay) Follow(ctx context.Context, view *cluster.View) {
 		}
 	}
 	for p, owner := range owners {
-		if r.copies[p] != nil {
-			continue
+		if r.copies[p] == nil {
+			r.start(ctx, p, owner)
 		}
-		if r.feeds[owner.ID] == nil {
-			r.feeds[owner.ID] = r.startFeed(ctx, owner)
-		}
-		c := &mirror{feed: r.feeds[owner.ID], first: noOffset, next: noOffset}
-		r.copies[p], c.feed.copies[p] = c, c
 	}
+}
+
+func (r *Relay) start(ctx context.Context, p format.Partition, owner *format.Member) {
+	if r.feeds[owner.ID] == nil {
+		r.feeds[owner.ID] = r.startFeed(ctx, owner)
+	}
+	c := &mirror{feed: r.feeds[owner.ID], first: noOffset, next: noOffset}
+	r.copies[p], c.feed.copies[p] = c, c
 }
 
 func (r *Relay) drop(p format.Partition, c *mirror) {
