@@ -30,6 +30,7 @@ var layers = []string{
 	"console",
 	"node",
 	"kafka",
+	"forward",
 	"relay",
 	"cluster",
 	"group",
