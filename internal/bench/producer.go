@@ -95,7 +95,7 @@ func (r *run) connectLight(ctx context.Context, indexes []int) error {
 	connecting, ctx := errgroup.WithContext(ctx)
 	connecting.SetLimit(connectsAtOnce)
 	for sharing := range slices.Chunk(indexes, r.Light.PerConnection) {
-		shared := newLightClient(routes, r.Light.Gateways)
+		shared := newLightClient(routes)
 		for _, index := range sharing {
 			light := &lightProducer{lightClient: shared, sequences: make([]int32, r.Partitions)}
 			p := r.newProducer(index, light)

@@ -25,8 +25,6 @@ type Config struct {
 	Listen, Advertise string
 	// PeerListen defaults to any free port on Listen's host.
 	PeerListen, PeerAdvertise string
-	// ForwardListen is for producers that are to talk to this node alone. It is off if empty.
-	ForwardListen string
 	// HTTP is off if empty.
 	HTTP        string
 	Profiling   bool
@@ -76,7 +74,7 @@ func (c Config) memory() memory {
 // HeapBytes is the limit to give Go's runtime, so that the process stays within MemoryBytes.
 func (c Config) HeapBytes() int64 { return c.memory().heap }
 
-type listeners struct{ kafka, peer, http, gateway net.Listener }
+type listeners struct{ kafka, peer, http net.Listener }
 
 // open binds the node's ports, and returns the addresses that others are to use.
 func (l *listeners) open(c Config) (self format.Member, err error) {
@@ -91,9 +89,6 @@ func (l *listeners) open(c Config) (self format.Member, err error) {
 	listenHost, _, _ := net.SplitHostPort(c.Listen)
 	l.kafka = listen("listen", c.Listen)
 	l.peer = listen("peer-listen", cmp.Or(c.PeerListen, net.JoinHostPort(listenHost, "0")))
-	if c.ForwardListen != "" {
-		l.gateway = listen("forward-listen", c.ForwardListen)
-	}
 	if c.HTTP != "" {
 		l.http = listen("http", c.HTTP)
 	}
@@ -114,7 +109,7 @@ func (l *listeners) open(c Config) (self format.Member, err error) {
 }
 
 func (l *listeners) close() {
-	for _, listener := range []net.Listener{l.kafka, l.peer, l.http, l.gateway} {
+	for _, listener := range []net.Listener{l.kafka, l.peer, l.http} {
 		if listener != nil {
 			listener.Close()
 		}

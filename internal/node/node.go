@@ -161,7 +161,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: record.PeerSecret, Listener: n.listeners.peer,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
-		Services: map[cluster.Service]cluster.Handler{cluster.Feed: n.source.Serve, cluster.Forward: n.takeForwarded},
+		Services: map[cluster.Service]cluster.Handler{cluster.Feed: n.source.Serve},
 	})
 	return err
 }
@@ -185,7 +185,7 @@ func (n *Node) serve(stop context.Context) error {
 	defer cancel()
 	for _, task := range []func(context.Context){
 		n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.yieldMemory,
-		n.followAppointments, n.appointRelays, n.serveGateway,
+		n.followAppointments, n.appointRelays,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -30,7 +30,6 @@ var layers = []string{
 	"console",
 	"node",
 	"kafka",
-	"forward",
 	"relay",
 	"cluster",
 	"group",
