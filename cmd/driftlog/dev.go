@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"driftlog/internal/localcluster"
 	"driftlog/internal/localstore"
@@ -22,12 +23,14 @@ const parentPoll = 200 * time.Millisecond
 
 func devCommand() *cobra.Command {
 	config := localcluster.Config{Latency: localstore.DefaultLatency}
+	var withDemo bool
 	cmd := &cobra.Command{
 		Use:   "dev [flags] [-- node flags]",
 		Short: "Run the local store and a few nodes on this machine",
 		Long: `Run the local store and a few nodes on this machine, each as a process of its own.
 
 A process that dies is started again. Ctrl-C stops them all, and the data stays in --dir.`,
+		Example: "  driftlog dev --demo\n  driftlog dev --nodes 5 --latency 5ms..20ms -- --memory 512MiB",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return fmt.Errorf("unexpected argument %q; flags for the nodes go after --", args[0])
@@ -36,10 +39,11 @@ A process that dies is started again. Ctrl-C stops them all, and the data stays 
 				return errors.New("--nodes must be 1 or more")
 			}
 			config.Node.Flags = args
-			return runDev(cmd.Context(), cmd.OutOrStdout(), config)
+			return runDev(cmd, config, withDemo)
 		},
 	}
 	flags := cmd.Flags()
+	flags.BoolVar(&withDemo, "demo", false, "add payment traffic, two groups, and ways to kill and freeze nodes")
 	flags.IntVar(&config.Nodes, "nodes", 3, "how many nodes to run")
 	flags.StringVar(&config.Dir, "dir", "driftlog-data", "where the store's objects and the processes' logs go")
 	flags.Var(&config.Latency, "latency", "the time that a request to the store takes")
@@ -49,8 +53,9 @@ A process that dies is started again. Ctrl-C stops them all, and the data stays 
 	return cmd
 }
 
-func runDev(ctx context.Context, out io.Writer, config localcluster.Config) error {
-	ctx, cancel := context.WithCancel(ctx)
+func runDev(cmd *cobra.Command, config localcluster.Config, withDemo bool) error {
+	out := cmd.OutOrStdout()
+	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
 	if underGoRun() {
 		go whenParentEnds(cancel)
@@ -66,8 +71,14 @@ func runDev(ctx context.Context, out io.Writer, config localcluster.Config) erro
 		return err
 	}
 	printDevWelcome(out, cluster, config)
+	tasks, ctx := errgroup.WithContext(ctx)
+	if withDemo {
+		tasks.Go(func() error { return runDemo(ctx, cmd.InOrStdin(), out, cluster) })
+	} else {
+		printDevSuggestions(out, cluster, config)
+	}
 	cluster.Supervise(ctx, func(err error) { fmt.Fprintf(out, "%v. Starting it again.\n", err) })
-	err = cluster.Stop()
+	err = errors.Join(tasks.Wait(), cluster.Stop())
 	fmt.Fprintf(out, "\nStopped. The data stays in %s.\n", config.Dir)
 	return err
 }
@@ -81,7 +92,10 @@ func printDevWelcome(out io.Writer, cluster *localcluster.Cluster, config localc
 	}
 	fmt.Fprintf(table, "  store\tpid %d\t%s\t%s, %s a request\n", cluster.Store.Pid(), cluster.StoreURL, cluster.StoreEndpoint, config.Latency)
 	table.Flush()
+}
 
+func printDevSuggestions(out io.Writer, cluster *localcluster.Cluster, config localcluster.Config) {
+	nodes := cluster.Nodes()
 	program, brokers := os.Args[0], ""
 	if underGoRun() {
 		program = "go run ./cmd/driftlog"
@@ -97,6 +111,7 @@ Try this in another terminal:
   %[1]s consume payments%[2]s
   kill -9 %[3]d    # nothing that was acknowledged is lost
 
+Each node's http address is a console of the whole cluster.
 Logs are in %[4]s. Ctrl-C stops everything.
 `, program, brokers, nodes[len(nodes)-1].Pid(), cluster.LogDir())
 }

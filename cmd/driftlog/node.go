@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/console"
 	"driftlog/internal/lane"
 	"driftlog/internal/node"
 	"driftlog/internal/relay"
@@ -19,7 +20,7 @@ import (
 func init() { commands = append(commands, nodeCommand) }
 
 func nodeCommand() *cobra.Command {
-	config := node.Config{Limits: lane.DefaultLimits, MemoryBytes: 2 << 30, RelayAboveBytes: relay.DefaultBusyBytes}
+	config := node.Config{Limits: lane.DefaultLimits, MemoryBytes: 2 << 30, RelayAboveBytes: relay.DefaultBusyBytes, Console: console.New}
 	var logLevel slog.Level
 	var logJSON bool
 	cmd := &cobra.Command{
@@ -49,7 +50,7 @@ need nothing else: no id, no seed list, no disk. Credentials come from the usual
 	flags.StringVar(&config.Advertise, "advertise", "", "what clients are told, if not --listen")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "where to serve other nodes (default: a free port on --listen's host)")
 	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "what other nodes are told, if not --peer-listen")
-	flags.StringVar(&config.HTTP, "http", "", "where to serve /healthz, /readyz and /metrics (default: nowhere)")
+	flags.StringVar(&config.HTTP, "http", "", "where to serve the console, /healthz, /readyz and /metrics (default: nowhere)")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "resident memory stays under this")
 	flags.StringVar(&config.Zone, "zone", "", "this node's availability zone, which clients see as its rack; readers that name a rack are served within it")
 	flags.Var((*byteSize)(&config.RelayAboveBytes), "relay-above", "bytes a second to readers above which a node that is busier than the rest hands some over; 0 for never")

@@ -48,15 +48,16 @@ var (
 	largeTier = tier{maxBytes: MaxInflatedBytes, turns: make(chan struct{}, 1)}
 )
 
-func eachCompressedRecord(b Batch, visit visitor) error {
-	err := usualTier.eachRecord(b, visit)
+// readCompressed gives read the records of b. It may call it again, to start afresh.
+func readCompressed(b Batch, read func(*recordReader) error) error {
+	err := usualTier.read(b, read)
 	if errors.Is(err, ErrInflatesTooFar) {
-		return largeTier.eachRecord(b, visit)
+		return largeTier.read(b, read)
 	}
 	return err
 }
 
-func (t *tier) eachRecord(b Batch, visit visitor) error {
+func (t *tier) read(b Batch, read func(*recordReader) error) error {
 	t.turns <- struct{}{}
 	defer func() { <-t.turns }()
 
@@ -71,8 +72,8 @@ func (t *tier) eachRecord(b Batch, visit visitor) error {
 	if err != nil {
 		return inflateError(err)
 	}
-	reader := recordReader{source: source, buffer: in.buffer[:], maxBytes: int64(t.maxBytes)}
-	return reader.walk(b, visit)
+	in.records = recordReader{source: source, buffer: in.buffer[:], maxBytes: int64(t.maxBytes)}
+	return read(&in.records)
 }
 
 func inflateError(err error) error {
@@ -92,6 +93,7 @@ type inflater struct {
 	snappy     snappyReader
 	lz4        *lz4.Reader
 	zstd       *zstd.Decoder
+	records    recordReader
 	buffer     [inflateBufferBytes]byte
 }
 

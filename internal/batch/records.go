@@ -145,7 +145,7 @@ func (r *recordReader) fail(err error) {
 // eachRecord shows visit the records of b in order. It may start again from the first.
 func eachRecord(b Batch, visit visitor) error {
 	if b.Codec() != Uncompressed {
-		return eachCompressedRecord(b, visit)
+		return readCompressed(b, func(r *recordReader) error { return r.walk(b, visit) })
 	}
 	reader := recordReader{window: b[HeaderBytes:], maxBytes: math.MaxInt64}
 	return reader.walk(b, visit)

@@ -41,6 +41,7 @@ func (m *mesh) connect(ctx context.Context, peer *format.Member, config *tls.Con
 	if err != nil {
 		return nil, err
 	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })() // a frozen peer accepts, and then says nothing
 	secured := tls.Client(conn, config)
 	// Another process may have the address by now, even this one.
 	if answered, err := m.greet(secured); err != nil || answered != peer.ID {

@@ -100,6 +100,7 @@ type membership interface {
 	// subscribedTopics is the set of names, or an error if it cannot be told.
 	subscribedTopics() (map[string]bool, error)
 	listing() Listing
+	size() int
 
 	// encode writes its share of the group's record.
 	encode(e *format.Encoder)

@@ -3,6 +3,7 @@ package lane
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"driftlog/internal/format"
 )
@@ -62,6 +63,24 @@ func (l *Lane) DeleteRecords(ctx context.Context, deletions []*Deletion) {
 		}
 		d.Err = cmp.Or(failure, d.Err)
 	}
+}
+
+// An Extent is what a partition retains.
+type Extent struct {
+	Partition         format.Partition
+	Start, End, Bytes int64
+}
+
+// Extents is for operators. Unlike a Lookup it is not confirmed, and so may be a zombie's.
+func (l *Lane) Extents() (extents []Extent) {
+	var partitions []format.Partition
+	l.Inspect(func(s *State) { partitions = slices.Clone(s.Partitions()) })
+	for _, partition := range partitions {
+		if p, err := l.partition(partition, AnyLeaderEpoch); err == nil {
+			extents = append(extents, Extent{partition, p.Start, p.End, p.bytes()})
+		}
+	}
+	return extents
 }
 
 // A partitionView is a copy of a partition's state that stays valid without the lock.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"strconv"
 
@@ -26,7 +27,9 @@ type Config struct {
 	// PeerListen defaults to any free port on Listen's host.
 	PeerListen, PeerAdvertise string
 	// HTTP is off if empty.
-	HTTP        string
+	HTTP string
+	// Console makes the pages that are served there, if there are to be any.
+	Console     func(*Node) http.Handler
 	Profiling   bool
 	Zone        string
 	MemoryBytes int64

@@ -31,7 +31,13 @@ func (n *Node) serveHTTP() (stop func()) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("GET /readyz", n.readyz)
-	mux.Handle("GET /metrics", n.guard.Require(auth.Describe, auth.Cluster, promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{})))
+	// Lag is kept out of the node's own registry, so that gathering that never asks another node.
+	lag := prometheus.NewRegistry()
+	lag.MustRegister(lagCollector{n})
+	mux.Handle("GET /metrics", n.guard.Require(auth.Describe, auth.Cluster, promhttp.HandlerFor(prometheus.Gatherers{n.registry, lag}, promhttp.HandlerOpts{})))
+	if n.config.Console != nil {
+		mux.Handle("/", n.guard.Require(auth.Describe, auth.Cluster, n.whileServing(n.config.Console(n))))
+	}
 	if n.config.Profiling {
 		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 			mux.Handle("/debug/pprof/"+path, n.guard.Require(auth.Alter, auth.Cluster, handler))
@@ -41,6 +47,16 @@ func (n *Node) serveHTTP() (stop func()) {
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug) // strangers' failed handshakes
 	go server.Serve(n.listeners.http)
 	return func() { server.Close() }
+}
+
+func (n *Node) whileServing(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if n.serving.Load() {
+			next.ServeHTTP(w, r)
+		} else {
+			http.Error(w, "starting or stopping", http.StatusServiceUnavailable)
+		}
+	})
 }
 
 func (n *Node) readyz(w http.ResponseWriter, _ *http.Request) {
@@ -77,6 +93,10 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 	gauge("driftlog_producer_entries", "Pairs of a producer and a partition in the lanes that this node owns.", n.producerEntries)
 	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
 	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Members) })
+	gauge("driftlog_lanes_without_owner", "Lanes for which this node knows no live owner.", n.lanesWithoutOwner)
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "driftlog_memory_limit_bytes", Help: "The --memory that process_resident_memory_bytes is to stay under.",
+	}).Set(float64(n.config.MemoryBytes))
 	gauge("driftlog_relayed_partitions", "Partitions of other nodes that this one serves.", func() int { return n.relay.Copies() })
 	sent := factory.NewCounterVec(prometheus.CounterOpts{Name: "driftlog_read_bytes_total", Help: "Batches sent to readers, as the owner or as a relay."}, []string{"as"})
 	steered := factory.NewCounterVec(prometheus.CounterOpts{Name: "driftlog_steered_reads_total", Help: "Readers of a partition sent to a relay, or back to the owner."}, []string{"to"})
@@ -96,4 +116,13 @@ func (n *Node) producerEntries() (entries int) {
 		l.Inspect(func(s *lane.State) { entries += s.ProducerEntries() })
 	}
 	return entries
+}
+
+func (n *Node) lanesWithoutOwner() (count int) {
+	for _, route := range n.View().Lanes {
+		if route.Owner == nil {
+			count++
+		}
+	}
+	return count
 }

@@ -101,7 +101,7 @@ func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, d
 	defer cancel()
 	won, again, err := heir.Step(stepCtx, duty, n.store.Health().Latency)
 	if won != nil {
-		n.metrics.takeovers.WithLabelValues(duty.Role.String()).Inc()
+		n.noteTakeover(won, duty.Role)
 		n.logger.Info("lane taken", "lane", id, "epoch", won.Next.Epoch, "as", duty.Role.String())
 		return won, 0
 	}

@@ -63,9 +63,11 @@ type Node struct {
 
 	// owned is the lanes that this node serves. It is replaced, never changed.
 	owned atomic.Pointer[map[format.LaneID]*lane.Lane]
-	mu    sync.Mutex // held to replace owned, and for offers
+	mu    sync.Mutex // held to replace owned, and for offers and takeovers
 	// offers has a queue for each lane on which this node has a duty.
 	offers map[format.LaneID]chan []byte
+	// takeovers are the last few that this node made.
+	takeovers []Takeover
 
 	// shardTerms has the term in which each shard was last opened, until it is closed.
 	shardTerms [format.Shards]atomic.Pointer[term]
@@ -161,7 +163,12 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: record.PeerSecret, Listener: n.listeners.peer,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
-		Services: map[cluster.Service]cluster.Handler{cluster.Feed: n.source.Serve},
+		Services: map[cluster.Service]cluster.Handler{
+			cluster.Feed:    n.source.Serve,
+			cluster.Report:  cluster.Answer(n.report),
+			cluster.Extents: cluster.Answer(n.extents),
+			cluster.Browse:  cluster.Answer(n.browse),
+		},
 	})
 	return err
 }

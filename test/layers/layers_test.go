@@ -21,6 +21,8 @@ const (
 var layers = []string{
 	// Tools, which look at a cluster or a bucket from outside.
 	"chaos",
+	"demo",
+	"doctor",
 	"verify",
 	"bench",
 	"localcluster",

@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// An inquiry is a Service that one node asks of another on an operator's behalf: one question and
+// one answer, in JSON. Nothing is kept open between two.
+const (
+	Report  Service = "driftlog-report/1"
+	Extents Service = "driftlog-extents/1"
+	Browse  Service = "driftlog-browse/1"
+
+	inquiryTimeout  = 10 * time.Second
+	maxInquiryBytes = 16 << 20
+)
+
+type reply struct {
+	Answer  any
+	Refusal string
+}
+
+// Ask puts a question to a peer that serves [Answer].
+func (c *Cluster) Ask(ctx context.Context, peer *format.Member, service Service, question, answer any) error {
+	conn, err := c.Call(ctx, peer, service)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if err := json.NewEncoder(conn).Encode(question); err != nil {
+		return err
+	}
+	r := reply{Answer: answer}
+	if err = json.NewDecoder(io.LimitReader(conn, maxInquiryBytes)).Decode(&r); r.Refusal != "" {
+		return fmt.Errorf("node %d: %s", peer.Broker, r.Refusal)
+	}
+	return err
+}
+
+// Answer makes the handler for one kind of question.
+func Answer[Q, A any](answer func(context.Context, Q) (A, error)) Handler {
+	return func(ctx context.Context, _ format.NodeID, conn net.Conn) {
+		ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
+		defer cancel()
+		conn.SetDeadline(time.Now().Add(inquiryTimeout))
+		var question Q
+		var r reply
+		err := json.NewDecoder(io.LimitReader(conn, maxInquiryBytes)).Decode(&question)
+		if err == nil {
+			r.Answer, err = answer(ctx, question)
+		}
+		if err != nil {
+			r = reply{Refusal: err.Error()}
+		}
+		json.NewEncoder(conn).Encode(r) // fails only if the caller has given up
+	}
+}

@@ -1,0 +1,45 @@
+package console
+
+import "driftlog/internal/catalog"
+
+// S3 Standard's list prices in us-east-1, in dollars.
+const (
+	putPrice       = 5.0 / 1e6
+	getPrice       = 0.4 / 1e6
+	byteMonthPrice = 0.023 / (1 << 30)
+
+	monthSeconds = 30 * 24 * 3600
+)
+
+// A Bill is what 30 days would cost, in dollars, if they were all like the points in the plots.
+type Bill struct {
+	Puts, Gets, Storage float64
+	// Bytes is what would be kept at the end of them. Storage is the price of keeping that for a month.
+	Bytes float64
+}
+
+func project(points []Point, topics []Topic) (bill Bill) {
+	for _, point := range points {
+		bill.Puts += point.Puts * monthSeconds * putPrice / float64(len(points))
+		bill.Gets += point.Gets * monthSeconds * getPrice / float64(len(points))
+	}
+	for _, topic := range topics {
+		bill.Bytes += topic.bytesInAMonth()
+	}
+	bill.Storage = bill.Bytes * byteMonthPrice
+	return bill
+}
+
+func (t Topic) bytesInAMonth() float64 {
+	bytesASecond := t.Rate * float64(t.Bytes) / float64(max(1, t.Events))
+	bytes := float64(t.Bytes) + bytesASecond*monthSeconds
+	if seconds := float64(t.RetentionMillis) / 1000; t.RetentionMillis != catalog.Unlimited && seconds <= monthSeconds {
+		bytes = bytesASecond * seconds
+	} else if t.RetentionMillis != catalog.Unlimited {
+		bytes = min(bytes, max(float64(t.Bytes), bytesASecond*seconds))
+	}
+	if t.RetentionBytes != catalog.Unlimited {
+		bytes = min(bytes, float64(t.RetentionBytes)*float64(t.Partitions))
+	}
+	return bytes
+}

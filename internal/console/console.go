@@ -1,0 +1,137 @@
+// Package console is a node's web page, and the JSON behind it.
+//
+// Any node shows the whole cluster, by asking the others over their peer ports. It asks only while
+// someone is looking, at most once a second however many are, and changes nothing. A visitor needs
+// Describe on the cluster, sees the topics and groups that they may describe, and needs Read on a
+// topic to see its events.
+package console
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"io/fs"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/format"
+	"driftlog/internal/node"
+)
+
+const (
+	// surveyInterval is a little under the page's own, so that one visitor always gets news.
+	surveyInterval = 900 * time.Millisecond
+	browseTimeout  = 10 * time.Second
+	// maxBrowsing bounds the pages of events that are being read at once.
+	maxBrowsing = 4
+	// maxRows bounds the topics, and the groups, in an overview. The busiest come first.
+	maxRows = 200
+	// The page writes what clients sent only as text. This is in case it ever fails to.
+	contentPolicy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+)
+
+//go:embed page
+var files embed.FS
+
+type console struct {
+	node     *node.Node
+	surveys  singleflight.Group
+	latest   atomic.Pointer[survey]
+	browsing chan struct{}
+}
+
+// New is for [node.Config.Console].
+func New(n *node.Node) http.Handler {
+	c := &console{node: n, browsing: make(chan struct{}, maxBrowsing)}
+	c.latest.Store(&survey{})
+	page, _ := fs.Sub(files, "page")
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(page))
+	mux.HandleFunc("GET /api/overview", c.overview)
+	mux.HandleFunc("GET /api/events", c.events)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", contentPolicy)
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store")
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func (c *console) overview(w http.ResponseWriter, r *http.Request) {
+	shared, _, _ := c.surveys.Do("", func() (any, error) {
+		if last := c.latest.Load(); time.Since(last.at) >= surveyInterval {
+			began := time.Now()
+			reports := c.node.Survey(context.Background())
+			c.latest.Store(last.next(began, reports, c.node.Catalog()))
+		}
+		return c.latest.Load(), nil
+	})
+	overview := shared.(*survey).overview(c.node.View(), c.node.Catalog())
+	overview.Cluster = c.node.ClusterID()
+	overview.showTo(auth.SessionOf(r.Context()))
+	writeJSON(w, overview)
+}
+
+// showTo leaves only what a visitor may know of, and no more than a page can show.
+func (o *Overview) showTo(visitor *auth.Session) {
+	hidden := func(topic string) bool { return !visitor.Allows(auth.Describe, auth.Topic(topic)) }
+	o.User = visitor.Principal()
+	o.Topics = slices.DeleteFunc(o.Topics, func(t Topic) bool { return hidden(t.Name) })
+	o.Groups = slices.DeleteFunc(o.Groups, func(g Group) bool {
+		return !visitor.Allows(auth.Describe, auth.Group(g.Name)) || g.Topic != "" && hidden(g.Topic)
+	})
+	o.Omitted = max(0, len(o.Topics)-maxRows) + max(0, len(o.Groups)-maxRows)
+	o.Topics, o.Groups = o.Topics[:min(len(o.Topics), maxRows)], o.Groups[:min(len(o.Groups), maxRows)]
+}
+
+// events answers ?topic=NAME&partition=N with &offset=N, or &time=UNIX_MILLIS.
+func (c *console) events(w http.ResponseWriter, r *http.Request) {
+	name := r.URL.Query().Get("topic")
+	if visitor := auth.SessionOf(r.Context()); !visitor.Allows(auth.Read, auth.Topic(name)) {
+		http.Error(w, visitor.Principal()+" needs Read on this topic", http.StatusForbidden)
+		return
+	}
+	topic := c.node.TopicByName(name)
+	index, err := strconv.ParseInt(r.URL.Query().Get("partition"), 10, 32)
+	if topic == nil || err != nil || index < 0 || index >= int64(topic.Partitions()) {
+		http.Error(w, "there is no such partition", http.StatusNotFound)
+		return
+	}
+	seek := node.Seek{Partition: format.Partition{Topic: topic.ID, Index: int32(index)}}
+	if millis := r.URL.Query().Get("time"); millis != "" {
+		seek.Millis = new(int64)
+		*seek.Millis, err = strconv.ParseInt(millis, 10, 64)
+	} else {
+		seek.Offset, err = strconv.ParseInt(r.URL.Query().Get("offset"), 10, 64)
+	}
+	if err != nil {
+		http.Error(w, "give an offset, or a time in milliseconds since 1970", http.StatusBadRequest)
+	} else if page, err := c.browse(r.Context(), seek); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	} else {
+		writeJSON(w, page)
+	}
+}
+
+func (c *console) browse(ctx context.Context, seek node.Seek) (node.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, browseTimeout)
+	defer cancel()
+	select {
+	case c.browsing <- struct{}{}:
+		defer func() { <-c.browsing }()
+		return c.node.Browse(ctx, seek)
+	case <-ctx.Done():
+		return node.Page{}, ctx.Err()
+	}
+}
+
+func writeJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(value) // fails only if the visitor has left
+}

@@ -1,0 +1,187 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"net"
+	"slices"
+	"time"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+	"driftlog/internal/node"
+)
+
+const hottestShown, takeoversShown = 5, 6
+
+// An Overview is all that the page shows, but for events. Nodes go by their broker ids.
+type Overview struct {
+	Cluster, User string
+	Nodes         []Node
+	Lanes         []Lane
+	Takeovers     []Takeover
+	Points        []Point
+	Topics        []Topic
+	Groups        []Group
+	// Omitted counts the topics and groups for which there was no room.
+	Omitted int
+	Bill    Bill
+}
+
+// A Node has figures only if it answered the survey.
+type Node struct {
+	Broker                   int32
+	Address, Zone, Condition string
+	Answered                 bool
+	UptimeSeconds            float64
+	Connections              float64
+	Memory, MemoryLimit      float64
+}
+
+// A Lane's Owner and Standby are nil if it has none.
+type Lane struct {
+	ID                 format.LaneID
+	Epoch              format.Epoch
+	Owner, Standby     *int32
+	Partitions, Shards int
+	Rate               float64
+}
+
+// A Takeover is known for as long as the node that made it lives.
+type Takeover struct {
+	node.Takeover
+	By int32
+}
+
+// A Topic's Events and Bytes are those retained, and its Rate is in events a second.
+type Topic struct {
+	Name                            string
+	Partitions                      int32
+	Events, Bytes                   int64
+	RetentionMillis, RetentionBytes int64
+	Rate                            float64
+	Hottest                         []HotPartition
+}
+
+// A HotPartition is one of a topic's busiest.
+type HotPartition struct {
+	Index int32
+	Rate  float64
+}
+
+// A Group is listed once for each topic in which its lag is known, or else once with no Topic.
+type Group struct {
+	Name, State, Topic string
+	Members            int
+	Lag                int64
+}
+
+func (s *survey) overview(view *cluster.View, topics *catalog.Snapshot) *Overview {
+	o := &Overview{Points: s.points, Nodes: s.nodes(view), Lanes: s.lanes(view), Takeovers: s.takeovers(view), Groups: s.groups(view, topics)}
+	for _, topic := range topics.Topics() {
+		o.Topics = append(o.Topics, s.topic(topic))
+	}
+	slices.SortStableFunc(o.Topics, func(a, b Topic) int { return cmp.Compare(magnitude(b.Rate), magnitude(a.Rate)) })
+	o.Bill = project(s.points, o.Topics)
+	return o
+}
+
+// magnitude orders rows without making neighbours swap places every second.
+func magnitude[N int64 | float64](n N) int { return bits.Len64(uint64(n)) / 3 }
+
+// nodes leaves out those that have left, or whose address another has now.
+func (s *survey) nodes(view *cluster.View) (nodes []Node) {
+	listed := map[int32]bool{}
+	for i, m := range slices.Concat(view.Members, view.Unreachable) {
+		reachable := i < len(view.Members)
+		if listed[m.Broker] || !reachable && m.Condition == format.Leaving {
+			continue
+		}
+		listed[m.Broker] = true
+		report, answered := s.reports[m.ID]
+		n := Node{
+			Broker: m.Broker, Address: net.JoinHostPort(m.Host, fmt.Sprint(m.Port)), Zone: m.Zone, Condition: m.Condition.String(),
+			Answered: answered, UptimeSeconds: report.Uptime.Round(time.Second).Seconds(), Connections: report.Figures["driftlog_kafka_connections"],
+			Memory: report.Figures["process_resident_memory_bytes"], MemoryLimit: report.Figures["driftlog_memory_limit_bytes"],
+		}
+		if !reachable {
+			n.Condition = "out of reach"
+		}
+		nodes = append(nodes, n)
+	}
+	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Compare(a.Address, b.Address) })
+	return nodes
+}
+
+func (s *survey) lanes(view *cluster.View) (lanes []Lane) {
+	brokers := map[format.NodeID]*int32{}
+	for _, m := range view.Members {
+		brokers[m.ID] = &m.Broker
+	}
+	for id, route := range view.Lanes {
+		l := Lane{ID: format.LaneID(id), Epoch: route.Epoch, Partitions: len(route.Holdings.Partitions), Shards: bits.OnesCount64(route.Holdings.Shards)}
+		for _, p := range route.Holdings.Partitions {
+			l.Rate += s.rates[p.Partition]
+		}
+		if owner := route.Owner; owner != nil {
+			l.Owner = &owner.Broker
+			if i := slices.IndexFunc(owner.Claims, func(c format.Claim) bool { return c.Lane == l.ID }); i >= 0 {
+				l.Standby = brokers[owner.Claims[i].Standby]
+			}
+		}
+		lanes = append(lanes, l)
+	}
+	return lanes
+}
+
+func (s *survey) takeovers(view *cluster.View) (all []Takeover) {
+	for _, m := range view.Members {
+		for _, takeover := range s.reports[m.ID].Takeovers {
+			all = append(all, Takeover{takeover, m.Broker})
+		}
+	}
+	slices.SortFunc(all, func(a, b Takeover) int { return b.At.Compare(a.At) })
+	return all[:min(len(all), takeoversShown)]
+}
+
+func (s *survey) topic(topic *catalog.Topic) Topic {
+	t := Topic{Name: topic.Name, Partitions: topic.Partitions(), RetentionMillis: topic.Settings.RetentionMillis, RetentionBytes: topic.Settings.RetentionBytes}
+	for index := range t.Partitions {
+		p := format.Partition{Topic: topic.ID, Index: index}
+		extent, rate := s.extents[p], s.rates[p]
+		t.Events, t.Bytes, t.Rate = t.Events+extent.End-extent.Start, t.Bytes+extent.Bytes, t.Rate+rate
+		if rate > 0 {
+			t.Hottest = append(t.Hottest, HotPartition{index, rate})
+		}
+	}
+	slices.SortStableFunc(t.Hottest, func(a, b HotPartition) int { return cmp.Compare(b.Rate, a.Rate) })
+	t.Hottest = t.Hottest[:min(len(t.Hottest), hottestShown)]
+	return t
+}
+
+// groups believes only a group's coordinator, for a zombie may speak of it too.
+func (s *survey) groups(view *cluster.View, topics *catalog.Snapshot) (rows []Group) {
+	for id, report := range s.reports {
+		for _, g := range report.Groups {
+			if coordinator := view.Coordinator(format.ShardOf(g.Group)); coordinator == nil || coordinator.ID != id {
+				continue
+			}
+			row := Group{Name: g.Group, State: g.State, Members: g.Members}
+			for topicID, lag := range s.extents.Lag(g) {
+				if topic := topics.TopicByID(topicID); topic != nil {
+					row.Topic, row.Lag = topic.Name, lag
+					rows = append(rows, row)
+				}
+			}
+			if row.Topic == "" {
+				rows = append(rows, row)
+			}
+		}
+	}
+	slices.SortFunc(rows, func(a, b Group) int {
+		return cmp.Or(cmp.Compare(magnitude(b.Lag), magnitude(a.Lag)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Topic, b.Topic))
+	})
+	return rows
+}

@@ -1,0 +1,104 @@
+package console
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/node"
+)
+
+const (
+	// maxPoints is two minutes of surveys.
+	maxPoints = 120
+	// After a gap this long nobody was looking, and the plots start afresh.
+	maxSurveyGap = 15 * time.Second
+	// rateMemory is how much of a partition's last rate its next one keeps.
+	rateMemory = 0.7
+)
+
+// A survey is the nodes' reports at one moment, with the rates since the survey before.
+// It never changes.
+type survey struct {
+	at      time.Time
+	reports map[format.NodeID]node.Report
+	extents node.Extents
+	// rates are events a second, smoothed.
+	rates  map[format.Partition]float64
+	points []Point
+}
+
+// A Point is the whole cluster between two surveys. All but the latencies are for a second.
+type Point struct {
+	At                        time.Time
+	Events, BytesIn, BytesOut float64
+	// Puts include listings, which cost the same.
+	Puts, Gets float64
+	// The latencies are in seconds, and 0 if nothing was acknowledged.
+	AckMedian, AckP99 float64
+}
+
+func (last *survey) next(at time.Time, reports []node.Report, topics *catalog.Snapshot) *survey {
+	if at.Sub(last.at) > maxSurveyGap {
+		last = &survey{}
+	}
+	s := &survey{at: at, reports: map[format.NodeID]node.Report{}, extents: node.Extents{}, rates: map[format.Partition]float64{}}
+	maps.Copy(s.extents, last.extents) // for partitions whose owner has not answered
+	for _, report := range reports {
+		s.reports[report.Node] = report
+		s.extents.Add(report.Extents)
+	}
+	maps.DeleteFunc(s.extents, func(p format.Partition, _ lane.Extent) bool { return topics.Deleted(p.Topic) })
+	if !last.at.IsZero() {
+		s.points = append(slices.Clone(last.points[max(0, len(last.points)+1-maxPoints):]), s.measureSince(last))
+	}
+	return s
+}
+
+// measureSince also fills in the rates. Events are counted by offsets, which outlive a node.
+func (s *survey) measureSince(last *survey) Point {
+	seconds := s.at.Sub(last.at).Seconds()
+	point := Point{At: s.at}
+	for p, extent := range s.extents {
+		if before, known := last.extents[p]; known {
+			rate := float64(extent.End-before.End) / seconds
+			point.Events += rate
+			s.rates[p] = rateMemory*cmp.Or(last.rates[p], rate) + (1-rateMemory)*rate
+		}
+	}
+	rise, acks := map[string]float64{}, map[float64]float64{}
+	for id, report := range s.reports {
+		before, known := last.reports[id]
+		if !known {
+			continue
+		}
+		for name, value := range report.Figures {
+			rise[name] += (value - before.Figures[name]) / seconds
+		}
+		for i := range min(len(report.Acks), len(before.Acks)) {
+			acks[report.Acks[i].Seconds] += report.Acks[i].Count - before.Acks[i].Count
+		}
+	}
+	const requests = "driftlog_store_requests_total:"
+	point.BytesIn, point.BytesOut = rise["driftlog_kafka_received_bytes_total"], rise["driftlog_kafka_sent_bytes_total"]
+	point.Puts, point.Gets = rise[requests+"put"]+rise[requests+"claim"]+rise[requests+"list"], rise[requests+"get"]
+	point.AckMedian, point.AckP99 = quantile(acks, 0.5), quantile(acks, 0.99)
+	return point
+}
+
+// quantile interpolates, as Prometheus does, in counts of what took at most each bound.
+func quantile(counts map[float64]float64, q float64) float64 {
+	bounds := slices.Sorted(maps.Keys(counts))
+	var lower, below float64
+	for _, bound := range bounds {
+		if rank := q * counts[bounds[len(bounds)-1]]; counts[bound] >= rank && counts[bound] > below {
+			return lower + (bound-lower)*(rank-below)/(counts[bound]-below)
+		}
+		lower, below = bound, counts[bound]
+	}
+	return 0
+}

@@ -1,0 +1,45 @@
+package group
+
+import "driftlog/internal/format"
+
+// A Summary is a group at a glance, for an operator. It costs no round trip to the store, and so
+// may be ahead of it, or a zombie's.
+type Summary struct {
+	Listing
+	Members int
+	Commits []Position
+}
+
+// A Position is a commit without its metadata.
+type Position struct {
+	Partition format.Partition
+	Offset    int64
+}
+
+// Summaries has the groups of every open shard, in no order.
+func (c *Coordinator) Summaries() (all []Summary) {
+	for i := range c.shards {
+		if shard := c.shards[i].Load(); shard != nil {
+			all = append(all, shard.summaries()...)
+		}
+	}
+	return all
+}
+
+func (s *openShard) summaries() (all []Summary) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.machine == nil {
+		return nil
+	}
+	for _, g := range s.machine.groups {
+		summary := Summary{Listing: g.membership.listing(), Members: g.membership.size()}
+		for partition, commit := range g.commits {
+			summary.Commits = append(summary.Commits, Position{partition, commit.Offset})
+		}
+		all = append(all, summary)
+	}
+	return all
+}
+
+func (r roster[Member]) size() int { return len(r.members) }

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+	"driftlog/internal/group"
+	"driftlog/internal/lane"
+)
+
+// maxLagSeries bounds a node's series, since clients choose groups' names. The largest are kept.
+const maxLagSeries = 200
+
+// Extents are the newest known for each partition.
+type Extents map[format.Partition]lane.Extent
+
+// Add prefers the longer of two accounts of a partition: the other is its last owner's.
+func (e Extents) Add(extents []lane.Extent) {
+	for _, extent := range extents {
+		if extent.End >= e[extent.Partition].End {
+			e[extent.Partition] = extent
+		}
+	}
+}
+
+// Lag is how many retained events a group has yet to commit, in the partitions where it has
+// committed at all. A topic is left out if the end of one of those is not known.
+func (e Extents) Lag(g group.Summary) map[format.TopicID]int64 {
+	lag, unknown := map[format.TopicID]int64{}, map[format.TopicID]bool{}
+	for _, commit := range g.Commits {
+		if extent, known := e[commit.Partition]; known {
+			lag[commit.Partition.Topic] += max(0, extent.End-max(extent.Start, commit.Offset))
+		} else {
+			unknown[commit.Partition.Topic] = true
+		}
+	}
+	maps.DeleteFunc(lag, func(topic format.TopicID, _ int64) bool { return unknown[topic] })
+	return lag
+}
+
+// A lagCollector gives the lag of the groups that this node coordinates. At each scrape it asks
+// the owners of their partitions, so a node that has no groups asks nobody.
+type lagCollector struct{ node *Node }
+
+var lagDescription = prometheus.NewDesc("driftlog_group_lag_events",
+	"Retained events that a group has yet to commit. Only its coordinator has the series.", []string{"group", "topic"}, nil)
+
+func (c lagCollector) Describe(descriptions chan<- *prometheus.Desc) { descriptions <- lagDescription }
+
+func (c lagCollector) Collect(metrics chan<- prometheus.Metric) {
+	n := c.node
+	if !n.serving.Load() {
+		return
+	}
+	groups, extents := n.groups.Summaries(), Extents{}
+	for _, answer := range askEach(context.Background(), n, n.ownersFor(groups), cluster.Extents, n.extents) {
+		extents.Add(answer)
+	}
+	lags := map[[2]string]int64{} // by labels, which two names that are not UTF-8 may share
+	for _, g := range groups {
+		for id, lag := range extents.Lag(g) {
+			if topic := n.TopicByID(id); topic != nil {
+				lags[[2]string{strings.ToValidUTF8(g.Group, "?"), topic.Name}] += lag
+			}
+		}
+	}
+	largest := slices.SortedFunc(maps.Keys(lags), func(a, b [2]string) int {
+		return cmp.Or(cmp.Compare(lags[b], lags[a]), slices.Compare(a[:], b[:]))
+	})
+	for _, labels := range largest[:min(len(largest), maxLagSeries)] {
+		metrics <- prometheus.MustNewConstMetric(lagDescription, prometheus.GaugeValue, float64(lags[labels]), labels[:]...)
+	}
+}
+
+// ownersFor returns the owners of the partitions in which some groups have commits.
+func (n *Node) ownersFor(groups []group.Summary) []*format.Member {
+	view, owners := n.View(), map[format.NodeID]*format.Member{}
+	for _, g := range groups {
+		for _, commit := range g.Commits {
+			place, known := view.Partition(commit.Partition)
+			if owner := view.Lane(place.Lane).Owner; known && owner != nil {
+				owners[owner.ID] = owner
+			}
+		}
+	}
+	return slices.Collect(maps.Values(owners))
+}
