@@ -94,6 +94,25 @@ test-clients: ## Run other people's Kafka clients against a cluster (needs Java 
 	@mkdir -p .cache/clients
 	go test -tags clients -count 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 40m -artifacts -outputdir $(abspath .cache/clients) ./test/clients
 
+.PHONY: test-console
+test-console: ## Drive the console in headless Chromium, and leave screenshots in .cache/console
+	@mkdir -p .cache/console
+	go test -tags chromium -count 1 -run InABrowser -artifacts -outputdir $(abspath .cache/console) ./test/e2e
+
+HELM_VERSION := v4.3.2
+HELM := $(CURDIR)/.cache/helm-$(HELM_VERSION)/helm
+
+$(HELM):
+	GOBIN=$(@D) go install helm.sh/helm/v4/cmd/helm@$(HELM_VERSION)
+
+.PHONY: test-deploy
+test-deploy: $(HELM) ## Check deploy/ as far as can be without a container engine (needs promtool and docker-compose)
+	HELM=$(HELM) go test -tags deploy -count 1 -run Deployment ./test/e2e
+
+.PHONY: fixture
+fixture: ## Write test/e2e/testdata/format-N.zip anew; only for a format that was never released
+	go test -tags fixture -count 1 -run WriteFixture ./test/e2e
+
 .PHONY: test-zombies
 test-zombies: ## Pause an owner at every step of packing, retention and collection
 	go test -count 1 -run ZombieAtAnyStep ./test/history -stride 1

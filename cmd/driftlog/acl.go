@@ -25,6 +25,7 @@ func aclCommand() *cobra.Command {
   driftlog acl remove ledger --topic payments`,
 	}
 	f := addAccessFlags(cmd)
+	defer f.completeNames(cmd)
 	return withSubcommands(cmd, aclAddCommand(f, "allow", "Allow a user to do something", kmsg.ACLPermissionTypeAllow),
 		aclAddCommand(f, "deny", "Deny a user something, whatever other ACLs allow", kmsg.ACLPermissionTypeDeny),
 		aclListCommand(f), aclRemoveCommand(f))

@@ -91,6 +91,7 @@ func TestClientCommands(t *testing.T) {
 		"a group resumes, lags and seeks":         groupResumes,
 		"trim deletes only what was asked":        trimDeletesAPrefix,
 		"errors say what to try next":             errorsSayWhatToTry,
+		"status and completion know the cluster":  statusAndCompletion,
 		"bench checks every event":                benchChecksEveryEvent,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -228,5 +229,24 @@ func TestBenchFailsOnAnEventThatItDidNotSend(t *testing.T) {
 	}})
 	if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), "no producer sent") {
 		t.Errorf("error %v", err)
+	}
+}
+
+func statusAndCompletion(s shell) {
+	s.run("topic create watched")
+	s.pipe("a\nb\nc\n", "produce watched")
+	s.run("consume watched -g watchers -n 1")
+	s.comesToPrint("status", "watchers Empty 0 2")
+	s.comesToPrint("status --json", `{"group":"watchers","state":"Empty","members":0,"lag":2}`)
+	for line, want := range map[string]string{"topic describe": "watched", "consume": "watched", "group seek": "watchers", "consume watched -g": "watchers"} {
+		var out bytes.Buffer
+		root := rootCommand()
+		words := strings.Fields(line)
+		root.SetArgs(slices.Concat([]string{"__complete", words[0], "--brokers", s.brokers}, words[1:], []string{"watch"}))
+		root.SetOut(&out)
+		root.SetErr(io.Discard)
+		if err := root.ExecuteContext(s.t.Context()); err != nil || !strings.HasPrefix(out.String(), want+"\n:") {
+			s.t.Errorf("%s watch<Tab> gives %q, %v", line, &out, err)
+		}
 	}
 }

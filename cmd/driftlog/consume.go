@@ -52,6 +52,7 @@ func consumeCommand() *cobra.Command {
 		Args: needArgs(cobra.MinimumNArgs(1)),
 	}
 	f := consumeFlags{clientFlags: addClientFlags(cmd), from: position{text: "start"}}
+	defer f.completeNames(cmd)
 	flags := cmd.Flags()
 	flags.VarP(&f.from, "offset", "o", "where to begin; a group begins there only where it has no commit")
 	flags.Int32SliceVarP(&f.partitions, "partitions", "p", nil, "read only these partitions")

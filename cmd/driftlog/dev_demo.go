@@ -43,6 +43,7 @@ Payments are flowing into the topic %s, and two groups read them.
   Watch at http://%s and use its buttons, or type here:
   k and Enter   kills a node
   f and Enter   freezes one for %v, after which it wakes as a zombie
+  Ctrl-C        stops everything
 
 `, demo.Topic, listener.Addr(), demo.FreezeTime)
 	go obeyKeys(in, out, d)

@@ -20,6 +20,7 @@ func init() { commands = append(commands, groupCommand) }
 func groupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "group", Short: "List, describe, move and delete consumer groups"}
 	f := addClientFlags(cmd)
+	defer f.completeNames(cmd)
 	return withSubcommands(cmd, groupListCommand(f), groupDescribeCommand(f), groupSeekCommand(f), groupDeleteCommand(f))
 }
 
@@ -52,6 +53,7 @@ func groupListCommand(f *clientFlags) *cobra.Command {
 		Use:     "list",
 		Aliases: []string{"ls"},
 		Short:   "List groups",
+		Example: "  driftlog group list --json",
 		Args:    needArgs(cobra.NoArgs),
 		RunE: f.admin(func(ctx context.Context, a adminCall, _ []string) error {
 			groups, err := a.ListGroups(ctx)
@@ -95,9 +97,10 @@ type partitionLag struct {
 
 func groupDescribeCommand(f *clientFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:   "describe GROUP",
-		Short: "Show a group's members, commits and lag",
-		Args:  needArgs(cobra.ExactArgs(1)),
+		Use:     "describe GROUP",
+		Short:   "Show a group's members, commits and lag",
+		Example: "  driftlog group describe ledger",
+		Args:    needArgs(cobra.ExactArgs(1)),
 		RunE: f.admin(func(ctx context.Context, a adminCall, args []string) error {
 			d, err := describeGroup(ctx, a.Client, args[0])
 			if err != nil {
@@ -203,9 +206,10 @@ func planSeek(ctx context.Context, admin *kadm.Client, group string, to position
 
 func groupDeleteCommand(f *clientFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:   "delete GROUP...",
-		Short: "Delete groups that have no members, and their commits",
-		Args:  needArgs(cobra.MinimumNArgs(1)),
+		Use:     "delete GROUP...",
+		Short:   "Delete groups that have no members, and their commits",
+		Example: "  driftlog group delete ledger",
+		Args:    needArgs(cobra.MinimumNArgs(1)),
 		RunE: f.admin(func(ctx context.Context, a adminCall, groups []string) error {
 			for _, group := range groups {
 				if _, err := a.DeleteGroup(ctx, group); err != nil {

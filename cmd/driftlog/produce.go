@@ -44,6 +44,7 @@ func produceCommand() *cobra.Command {
 		Args: needArgs(cobra.ExactArgs(1)),
 	}
 	f := produceFlags{clientFlags: addClientFlags(cmd)}
+	defer f.completeNames(cmd)
 	flags := cmd.Flags()
 	flags.StringVarP(&f.key, "key", "k", "", "the key of every event")
 	flags.StringVarP(&f.keyDelimiter, "key-delimiter", "K", "", `take each event's key from its line, up to this text (\t is a tab)`)

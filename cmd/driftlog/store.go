@@ -33,10 +33,11 @@ func storeCommand() *cobra.Command {
 	var inMemory bool
 	var parts []string
 	cmd := &cobra.Command{
-		Use:   "store",
-		Short: "Run the local store, a stand-in for S3",
-		Long:  storeHelp,
-		Args:  cobra.NoArgs,
+		Use:     "store",
+		Short:   "Run the local store, a stand-in for S3",
+		Example: "  driftlog store --dir objects --latency 30ms..150ms",
+		Long:    storeHelp,
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if len(parts) > 0 {
 				return runStoreRouter(cmd, listen, parts)

@@ -21,6 +21,7 @@ func init() { commands = append(commands, topicCommand) }
 func topicCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "topic", Short: "Create, list, describe, change and delete topics"}
 	f := addClientFlags(cmd)
+	defer f.completeNames(cmd)
 	return withSubcommands(cmd, topicCreateCommand(f), topicListCommand(f), topicDescribeCommand(f),
 		topicDeleteCommand(f), topicAddPartitionsCommand(f), topicAlterCommand(f), topicTrimCommand(f))
 }
@@ -81,6 +82,7 @@ func topicListCommand(f *clientFlags) *cobra.Command {
 		Use:     "list",
 		Aliases: []string{"ls"},
 		Short:   "List topics",
+		Example: "  driftlog topic list --json",
 		Args:    needArgs(cobra.NoArgs),
 		RunE: f.admin(func(ctx context.Context, a adminCall, _ []string) error {
 			topics, err := a.ListTopics(ctx)
@@ -123,9 +125,10 @@ type partitionDescription struct {
 
 func topicDescribeCommand(f *clientFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:   "describe TOPIC",
-		Short: "Show a topic's settings, and each partition's leader and offsets",
-		Args:  needArgs(cobra.ExactArgs(1)),
+		Use:     "describe TOPIC",
+		Short:   "Show a topic's settings, and each partition's leader and offsets",
+		Example: "  driftlog topic describe payments",
+		Args:    needArgs(cobra.ExactArgs(1)),
 		RunE: f.admin(func(ctx context.Context, a adminCall, args []string) error {
 			d, err := describeTopic(ctx, a.Client, args[0])
 			if err != nil {
@@ -178,9 +181,10 @@ func (d topicDescription) print(w io.Writer) {
 
 func topicDeleteCommand(f *clientFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:   "delete TOPIC...",
-		Short: "Delete topics and all their events",
-		Args:  needArgs(cobra.MinimumNArgs(1)),
+		Use:     "delete TOPIC...",
+		Short:   "Delete topics and all their events",
+		Example: "  driftlog topic delete payments refunds",
+		Args:    needArgs(cobra.MinimumNArgs(1)),
 		RunE: f.admin(func(ctx context.Context, a adminCall, topics []string) error {
 			for _, topic := range topics {
 				if response, err := a.DeleteTopic(ctx, topic); err != nil {
@@ -197,9 +201,10 @@ func topicDeleteCommand(f *clientFlags) *cobra.Command {
 
 func topicAddPartitionsCommand(f *clientFlags) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "add-partitions TOPIC --num N",
-		Short: "Add partitions, which changes the partition that a key goes to",
-		Args:  needArgs(cobra.ExactArgs(1)),
+		Use:     "add-partitions TOPIC --num N",
+		Short:   "Add partitions, which changes the partition that a key goes to",
+		Example: "  driftlog topic add-partitions payments --num 64",
+		Args:    needArgs(cobra.ExactArgs(1)),
 	}
 	count := cmd.Flags().IntP("num", "n", 0, "how many to add")
 	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, args []string) error {

@@ -99,6 +99,7 @@ func userListCommand(f *accessFlags) *cobra.Command {
 		Use:     "list",
 		Aliases: []string{"ls"},
 		Short:   "List users",
+		Example: "  driftlog user list --user admin --password-file admin.txt",
 		Args:    needArgs(cobra.NoArgs),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			users, err := f.describeUsers(cmd.Context())
@@ -117,9 +118,10 @@ func userListCommand(f *accessFlags) *cobra.Command {
 
 func userDeleteCommand(f *accessFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:   "delete USER",
-		Short: "Delete a user and close its connections; its ACLs stay",
-		Args:  needArgs(cobra.ExactArgs(1)),
+		Use:     "delete USER",
+		Short:   "Delete a user and close its connections; its ACLs stay",
+		Example: "  driftlog user delete checkout",
+		Args:    needArgs(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			user := args[0]
 			found, err := f.describeUsers(cmd.Context(), kmsg.DescribeUserSCRAMCredentialsRequestUser{Name: user})

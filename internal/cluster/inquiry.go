@@ -14,9 +14,9 @@ import (
 // An inquiry is a Service that one node asks of another on an operator's behalf: one question and
 // one answer, in JSON. Nothing is kept open between two.
 const (
-	Report  Service = "driftlog-report/1"
-	Extents Service = "driftlog-extents/1"
-	Browse  Service = "driftlog-browse/1"
+	Report Service = "driftlog-report/1"
+	Spans  Service = "driftlog-spans/1"
+	Browse Service = "driftlog-browse/1"
 
 	inquiryTimeout  = 10 * time.Second
 	maxInquiryBytes = 16 << 20

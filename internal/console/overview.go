@@ -150,8 +150,8 @@ func (s *survey) topic(topic *catalog.Topic) Topic {
 	t := Topic{Name: topic.Name, Partitions: topic.Partitions(), RetentionMillis: topic.Settings.RetentionMillis, RetentionBytes: topic.Settings.RetentionBytes}
 	for index := range t.Partitions {
 		p := format.Partition{Topic: topic.ID, Index: index}
-		extent, rate := s.extents[p], s.rates[p]
-		t.Events, t.Bytes, t.Rate = t.Events+extent.End-extent.Start, t.Bytes+extent.Bytes, t.Rate+rate
+		span, rate := s.spans[p], s.rates[p]
+		t.Events, t.Bytes, t.Rate = t.Events+span.End-span.Start, t.Bytes+span.Bytes, t.Rate+rate
 		if rate > 0 {
 			t.Hottest = append(t.Hottest, HotPartition{index, rate})
 		}
@@ -169,7 +169,7 @@ func (s *survey) groups(view *cluster.View, topics *catalog.Snapshot) (rows []Gr
 				continue
 			}
 			row := Group{Name: g.Group, State: g.State, Members: g.Members}
-			for topicID, lag := range s.extents.Lag(g) {
+			for topicID, lag := range s.spans.Lag(g) {
 				if topic := topics.TopicByID(topicID); topic != nil {
 					row.Topic, row.Lag = topic.Name, lag
 					rows = append(rows, row)

@@ -26,7 +26,7 @@ const (
 type survey struct {
 	at      time.Time
 	reports map[format.NodeID]node.Report
-	extents node.Extents
+	spans   node.Spans
 	// rates are events a second, smoothed.
 	rates  map[format.Partition]float64
 	points []Point
@@ -46,13 +46,13 @@ func (last *survey) next(at time.Time, reports []node.Report, topics *catalog.Sn
 	if at.Sub(last.at) > maxSurveyGap {
 		last = &survey{}
 	}
-	s := &survey{at: at, reports: map[format.NodeID]node.Report{}, extents: node.Extents{}, rates: map[format.Partition]float64{}}
-	maps.Copy(s.extents, last.extents) // for partitions whose owner has not answered
+	s := &survey{at: at, reports: map[format.NodeID]node.Report{}, spans: node.Spans{}, rates: map[format.Partition]float64{}}
+	maps.Copy(s.spans, last.spans) // for partitions whose owner has not answered
 	for _, report := range reports {
 		s.reports[report.Node] = report
-		s.extents.Add(report.Extents)
+		s.spans.Add(report.Spans)
 	}
-	maps.DeleteFunc(s.extents, func(p format.Partition, _ lane.Extent) bool { return topics.Deleted(p.Topic) })
+	maps.DeleteFunc(s.spans, func(p format.Partition, _ lane.Span) bool { return topics.Deleted(p.Topic) })
 	if !last.at.IsZero() {
 		s.points = append(slices.Clone(last.points[max(0, len(last.points)+1-maxPoints):]), s.measureSince(last))
 	}
@@ -63,9 +63,9 @@ func (last *survey) next(at time.Time, reports []node.Report, topics *catalog.Sn
 func (s *survey) measureSince(last *survey) Point {
 	seconds := s.at.Sub(last.at).Seconds()
 	point := Point{At: s.at}
-	for p, extent := range s.extents {
-		if before, known := last.extents[p]; known {
-			rate := float64(extent.End-before.End) / seconds
+	for p, span := range s.spans {
+		if before, known := last.spans[p]; known {
+			rate := float64(span.End-before.End) / seconds
 			point.Events += rate
 			s.rates[p] = rateMemory*cmp.Or(last.rates[p], rate) + (1-rateMemory)*rate
 		}

@@ -65,22 +65,22 @@ func (l *Lane) DeleteRecords(ctx context.Context, deletions []*Deletion) {
 	}
 }
 
-// An Extent is what a partition retains.
-type Extent struct {
+// A Span is what a partition retains.
+type Span struct {
 	Partition         format.Partition
 	Start, End, Bytes int64
 }
 
-// Extents is for operators. Unlike a Lookup it is not confirmed, and so may be a zombie's.
-func (l *Lane) Extents() (extents []Extent) {
+// Spans is for operators. Unlike a Lookup it is not confirmed, and so may be a zombie's.
+func (l *Lane) Spans() (spans []Span) {
 	var partitions []format.Partition
 	l.Inspect(func(s *State) { partitions = slices.Clone(s.Partitions()) })
 	for _, partition := range partitions {
 		if p, err := l.partition(partition, AnyLeaderEpoch); err == nil {
-			extents = append(extents, Extent{partition, p.Start, p.End, p.bytes()})
+			spans = append(spans, Span{partition, p.Start, p.End, p.bytes()})
 		}
 	}
-	return extents
+	return spans
 }
 
 // A partitionView is a copy of a partition's state that stays valid without the lock.

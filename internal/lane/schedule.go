@@ -162,8 +162,9 @@ func nudge(wake chan<- struct{}) {
 
 func (l *Lane) report(chore string, deleted int, err error) {
 	l.config.Metrics.deleted.WithLabelValues(chore).Add(float64(deleted))
+	failures := l.config.Metrics.failures.WithLabelValues(chore) // an alert on a rise needs the zero before it
 	if err != nil && l.ctx.Err() == nil && !errors.Is(err, ErrNotOwner) {
-		l.config.Metrics.failures.WithLabelValues(chore).Inc()
+		failures.Inc()
 		l.config.Logger.Error("a chore failed, and will be tried again", "chore", chore, "err", err)
 	}
 }

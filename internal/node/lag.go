@@ -18,25 +18,25 @@ import (
 // maxLagSeries bounds a node's series, since clients choose groups' names. The largest are kept.
 const maxLagSeries = 200
 
-// Extents are the newest known for each partition.
-type Extents map[format.Partition]lane.Extent
+// Spans are the newest known for each partition.
+type Spans map[format.Partition]lane.Span
 
 // Add prefers the longer of two accounts of a partition: the other is its last owner's.
-func (e Extents) Add(extents []lane.Extent) {
-	for _, extent := range extents {
-		if extent.End >= e[extent.Partition].End {
-			e[extent.Partition] = extent
+func (e Spans) Add(spans []lane.Span) {
+	for _, span := range spans {
+		if span.End >= e[span.Partition].End {
+			e[span.Partition] = span
 		}
 	}
 }
 
 // Lag is how many retained events a group has yet to commit, in the partitions where it has
 // committed at all. A topic is left out if the end of one of those is not known.
-func (e Extents) Lag(g group.Summary) map[format.TopicID]int64 {
+func (e Spans) Lag(g group.Summary) map[format.TopicID]int64 {
 	lag, unknown := map[format.TopicID]int64{}, map[format.TopicID]bool{}
 	for _, commit := range g.Commits {
-		if extent, known := e[commit.Partition]; known {
-			lag[commit.Partition.Topic] += max(0, extent.End-max(extent.Start, commit.Offset))
+		if span, known := e[commit.Partition]; known {
+			lag[commit.Partition.Topic] += max(0, span.End-max(span.Start, commit.Offset))
 		} else {
 			unknown[commit.Partition.Topic] = true
 		}
@@ -59,13 +59,13 @@ func (c lagCollector) Collect(metrics chan<- prometheus.Metric) {
 	if !n.serving.Load() {
 		return
 	}
-	groups, extents := n.groups.Summaries(), Extents{}
-	for _, answer := range askEach(context.Background(), n, n.ownersFor(groups), cluster.Extents, n.extents) {
-		extents.Add(answer)
+	groups, spans := n.groups.Summaries(), Spans{}
+	for _, answer := range askEach(context.Background(), n, n.ownersFor(groups), cluster.Spans, n.spans) {
+		spans.Add(answer)
 	}
 	lags := map[[2]string]int64{} // by labels, which two names that are not UTF-8 may share
 	for _, g := range groups {
-		for id, lag := range extents.Lag(g) {
+		for id, lag := range spans.Lag(g) {
 			if topic := n.TopicByID(id); topic != nil {
 				lags[[2]string{strings.ToValidUTF8(g.Group, "?"), topic.Name}] += lag
 			}

@@ -164,10 +164,10 @@ func (n *Node) assemble(ctx context.Context) error {
 		Self: n.self, PeerSecret: record.PeerSecret, Listener: n.listeners.peer,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
 		Services: map[cluster.Service]cluster.Handler{
-			cluster.Feed:    n.source.Serve,
-			cluster.Report:  cluster.Answer(n.report),
-			cluster.Extents: cluster.Answer(n.extents),
-			cluster.Browse:  cluster.Answer(n.browse),
+			cluster.Feed:   n.source.Serve,
+			cluster.Report: cluster.Answer(n.report),
+			cluster.Spans:  cluster.Answer(n.spans),
+			cluster.Browse: cluster.Answer(n.browse),
 		},
 	})
 	return err

@@ -32,7 +32,7 @@ type Report struct {
 	Figures map[string]float64
 	// Acks is the histogram of their latency.
 	Acks      []Bucket
-	Extents   []lane.Extent
+	Spans     []lane.Span
 	Groups    []group.Summary
 	Takeovers []Takeover
 }
@@ -89,7 +89,7 @@ func askEach[A any](ctx context.Context, n *Node, members []*format.Member, serv
 
 func (n *Node) report(ctx context.Context, none struct{}) (Report, error) {
 	r := Report{Node: n.self.ID, Uptime: n.now(), Figures: map[string]float64{}, Groups: n.groups.Summaries()}
-	r.Extents, _ = n.extents(ctx, none)
+	r.Spans, _ = n.spans(ctx, none)
 	n.mu.Lock()
 	r.Takeovers = slices.Clone(n.takeovers)
 	n.mu.Unlock()
@@ -118,9 +118,9 @@ func (r *Report) add(name string, metric *dto.Metric) {
 	}
 }
 
-func (n *Node) extents(context.Context, struct{}) (all []lane.Extent, _ error) {
+func (n *Node) spans(context.Context, struct{}) (all []lane.Span, _ error) {
 	for _, l := range *n.owned.Load() {
-		all = append(all, l.Extents()...)
+		all = append(all, l.Spans()...)
 	}
 	return all, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -17,14 +18,18 @@ import (
 // A dev is a running "driftlog dev", as seen from its terminal.
 type dev struct {
 	*exec.Cmd
-	t       *testing.T
-	lines   *bufio.Scanner
-	welcome string
+	t        *testing.T
+	lines    *bufio.Scanner
+	welcome  string
+	keyboard io.Writer
 }
 
-func startDev(ctx context.Context, t *testing.T, dir string) *dev {
+func startDev(ctx context.Context, t *testing.T, dir string, flags ...string) *dev {
 	d := &dev{t: t, Cmd: exec.CommandContext(ctx, binary, "dev", "--nodes=2", "--port=0", "--dir", dir, "--latency", quickStore.String())}
+	d.Args = append(d.Args, flags...)
 	out, err := d.StdoutPipe()
+	must(t, err)
+	d.keyboard, err = d.StdinPipe()
 	must(t, err)
 	d.Stderr, d.lines = d.Stdout, bufio.NewScanner(out)
 	must(t, d.Start())
@@ -115,4 +120,25 @@ func TestDevSaysWhatToDoAboutAPortInUse(t *testing.T) {
 	defer squatter.Close()
 	port := fmt.Sprint(squatter.Addr().(*net.TCPAddr).Port)
 	wantOneLineAndExit1(t, exec.CommandContext(ctx, binary, "dev", "--port", port, "--dir", t.TempDir()), "--port")
+}
+
+func TestTheDemoLosesNothingWhenANodeIsKilled(t *testing.T) {
+	d := startDev(begin(t), t, t.TempDir(), "--demo")
+	tally := func() (acknowledged, checked int) {
+		said := d.readUntil(" lost\n")
+		line := strings.ReplaceAll(said[strings.LastIndex(said[:len(said)-1], "\n")+1:], ",", "")
+		var waiting int
+		if _, err := fmt.Sscanf(line, "%d acknowledged %d read by both groups %d on their way 0 lost", &acknowledged, &checked, &waiting); err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+		return acknowledged, checked
+	}
+	before, _ := tally()
+	fmt.Fprintln(d.keyboard, "k")
+	d.readUntil("Starting it again")
+	after, checked := tally()
+	for checked <= max(before, after) {
+		_, checked = tally()
+	}
+	d.interrupt()
 }

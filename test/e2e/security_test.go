@@ -218,4 +218,7 @@ func TestHTTPFollowsTheSameUsersAndACLs(t *testing.T) {
 	s.asRoot("acl allow watcher --cluster --operation describe")
 	comesTo(http.StatusOK, "/metrics", "watcher", watcher)
 	comesTo(http.StatusOK, "/metrics", "", "", s.issue("ops").Certificate)
+	comesTo(http.StatusUnauthorized, "/", "", "")
+	comesTo(http.StatusUnauthorized, "/api/overview", "", "")
+	comesTo(http.StatusOK, "/", "watcher", watcher)
 }

@@ -1,5 +1,5 @@
 // Which node holds which lane, and how that has changed.
-import {bar, byId, bytes, count, duration, el, fill, plural} from "./dom.js";
+import {bar, byId, count, duration, el, fill, plural} from "./dom.js";
 
 // controlsFor gives a node's buttons, which only the demo has.
 export function showCluster({Nodes, Lanes, Takeovers}, controlsFor) {
@@ -27,16 +27,17 @@ function nodeCard(node, lanes, controls) {
     el("p.row", el("span", el("b", `Node ${node.Broker} `), el("span.note", `${node.Address} ${node.Zone}`)), el(`span.pill.${well ? "good" : "bad"}`, condition)),
     node.Answered && [
       bar(node.Memory / node.MemoryLimit),
-      el("p.row.note", el("span", `${bytes(node.Memory)} of ${bytes(node.MemoryLimit)}`),
+      el("p.row.note", el("span", `${count(node.Memory / 2 ** 20)} of ${count(node.MemoryLimit / 2 ** 20)} MiB`),
         el("span", `${plural(node.Connections, "connection")} · up ${duration(node.UptimeSeconds)}`)),
     ],
+    node.Condition === "out of reach" && el("p.note", "Dead, paused or cut off. Once its lanes are sealed, it can acknowledge nothing."),
     lanes.filter(lane => lane.Owner === node.Broker).map(laneChip),
     standing.length > 0 && el("p.note", `Standby for lane ${standing.join(", ")}`),
     controls);
 }
 
 function laneChip(lane) {
-  const hue = (215 + 137 * lane.ID) % 360; // the golden angle keeps neighbours apart
+  const hue = [215, 170, 265, 40, 195, 300, 95][lane.ID % 7]; // no red, which means trouble
   return el("div.lane", {"--hue": hue},
     el("p.row", el("span", el("b", `Lane ${lane.ID} `), el("span.note", `epoch ${lane.Epoch}`)), el("span", `${count(lane.Rate)}/s`)),
     el("p.note", `${plural(lane.Partitions, "partition")} · ${lane.Standby === null ? "no standby" : `standby ${lane.Standby}`}`));

@@ -3,7 +3,7 @@ import {byId, bytes, count, dollars, duration, el, fill, millis, svg} from "./do
 
 const plots = [
   {id: "events-plot", title: "Appended", format: count, series: [["Events", "events/s", "blue"]]},
-  {id: "ack-plot", title: "Ack latency", format: millis, series: [["AckMedian", "median", "teal"], ["AckP99", "p99", "amber"]], gaps: true},
+  {id: "ack-plot", title: "Ack latency, at the nodes", format: millis, series: [["AckMedian", "median", "teal"], ["AckP99", "p99", "amber"]], gaps: true},
   {id: "bytes-plot", title: "Traffic a second", format: bytes, series: [["BytesIn", "in", "blue"], ["BytesOut", "out", "teal"]]},
 ];
 
@@ -15,13 +15,13 @@ function draw({title, format, series, gaps}, points) {
   const now = points.at(-1) ?? {};
   const age = point => (Date.parse(now.At) - Date.parse(point.At)) / 1000;
   const span = Math.max(10, points.length && age(points[0]));
-  const top = roundUp(1.05 * Math.max(0, ...points.flatMap(point => series.map(([key]) => point[key]))));
+  const peak = Math.max(0, ...points.flatMap(point => series.map(([key]) => point[key]))), top = roundUp(1.05 * peak);
   const lines = series.map(([key, , colour]) => line(colour,
     points.filter(point => point[key] || !gaps).map(point => [100 - 100 * age(point) / span, 100 - 100 * point[key] / top])));
   return [
     el("h2", title),
-    el("p.figure", series.flatMap(([key, label, colour]) => [el(`span.${colour}`, format(now[key] ?? 0)), el("span.note", label)])),
-    el("p.row.note", el("span", format(top)), el("span", `last ${span < 100 ? `${Math.round(span)} s` : duration(span + 30)}`)),
+    el("p.figure", series.flatMap(([key, label, colour]) => [el(`span.${colour}`, key in now ? format(now[key]) : "–"), el("span.note", label)])),
+    el("p.row.note", el("span", peak ? format(top) : ""), el("span", `last ${span < 100 ? `${Math.round(span)} s` : duration(span + 30)}`)),
     svg("svg", {viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": title}, ...lines),
   ];
 }

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"golang.org/x/sync/errgroup"
+)
+
+func init() { commands = append(commands, statusCommand) }
+
+const groupsAskedAtOnce = 16
+
+type status struct {
+	Cluster    string        `json:"cluster"`
+	Topics     int           `json:"topics"`
+	Partitions int           `json:"partitions"`
+	Ownerless  int           `json:"partitions_without_owner"`
+	Nodes      []nodeStatus  `json:"nodes"`
+	Groups     []groupStatus `json:"groups"`
+}
+
+type nodeStatus struct {
+	Broker     int32  `json:"broker"`
+	Address    string `json:"address"`
+	Zone       string `json:"zone,omitempty"`
+	Partitions int    `json:"partitions"`
+}
+
+// A groupStatus has a Lag of -1 if that is not known.
+type groupStatus struct {
+	Group   string `json:"group"`
+	State   string `json:"state"`
+	Members int    `json:"members"`
+	Lag     int64  `json:"lag"`
+}
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show a cluster's nodes, and its groups' lag",
+		Long: `Show a cluster's nodes, how many partitions each owns, and its groups' lag. The exit status is 1
+if a partition has no owner. Lanes, rates and latencies are in the console, at any node's --http.`,
+		Example: "  driftlog status\n  driftlog status --brokers node-7:9092 --json",
+		Args:    cobra.NoArgs,
+	}
+	cmd.RunE = addClientFlags(cmd).admin(func(ctx context.Context, a adminCall, _ []string) error {
+		metadata, err := a.Metadata(ctx)
+		if err != nil {
+			return err
+		}
+		s := statusOf(metadata)
+		if s.Ownerless == 0 { // or lag would wait for the owners
+			if s.Groups, err = groupStatuses(ctx, a.Client); err != nil {
+				return err
+			}
+		}
+		if err = a.print(s, s.write); s.Ownerless > 0 {
+			return fmt.Errorf("%d partitions have no owner; if that lasts, see whether the nodes can reach the store", s.Ownerless)
+		}
+		return err
+	})
+	return cmd
+}
+
+func statusOf(metadata kadm.Metadata) status {
+	s := status{Cluster: metadata.Cluster, Topics: len(metadata.Topics), Groups: []groupStatus{}}
+	owned := map[int32]int{}
+	metadata.Topics.EachPartition(func(p kadm.PartitionDetail) {
+		s.Partitions++
+		owned[p.Leader]++
+	})
+	s.Ownerless = owned[-1]
+	for _, b := range metadata.Brokers {
+		node := nodeStatus{Broker: b.NodeID, Address: net.JoinHostPort(b.Host, fmt.Sprint(b.Port)), Partitions: owned[b.NodeID]}
+		if b.Rack != nil {
+			node.Zone = *b.Rack
+		}
+		s.Nodes = append(s.Nodes, node)
+	}
+	return s
+}
+
+func groupStatuses(ctx context.Context, admin *kadm.Client) ([]groupStatus, error) {
+	listed, err := admin.ListGroups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	groups := make([]groupStatus, len(listed))
+	var asking errgroup.Group
+	asking.SetLimit(groupsAskedAtOnce)
+	for i, g := range listed.Sorted() {
+		asking.Go(func() error {
+			groups[i] = groupStatus{Group: g.Group, State: g.State, Lag: -1}
+			if described, err := describeGroup(ctx, admin, g.Group); err == nil {
+				groups[i].Members, groups[i].Lag = described.Members, described.Lag
+			}
+			return ctx.Err()
+		})
+	}
+	return groups, asking.Wait()
+}
+
+func (s status) write(w io.Writer) {
+	fmt.Fprintf(w, "Cluster %s. Nodes: %d. Topics: %d. Partitions: %d.\n\nNODE\tADDRESS\tPARTITIONS\tZONE\n", s.Cluster, len(s.Nodes), s.Topics, s.Partitions)
+	for _, n := range s.Nodes {
+		fmt.Fprintf(w, "%d\t%s\t%d\t%s\n", n.Broker, n.Address, n.Partitions, n.Zone)
+	}
+	if len(s.Groups) > 0 {
+		fmt.Fprintln(w, "\nGROUP\tSTATE\tMEMBERS\tLAG")
+	}
+	for _, g := range s.Groups {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", g.Group, g.State, g.Members, g.Lag)
+	}
+}

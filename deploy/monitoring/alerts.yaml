@@ -1,0 +1,66 @@
+# Prometheus rules for one cluster, scraped as job "driftlog". docs/operations.md says what to do about each.
+groups:
+  - name: driftlog
+    rules:
+      - alert: DriftlogDown
+        expr: absent(up{job="driftlog"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: No node answers.}
+
+      # One node that is cut off sees no owners either, so this goes by the one that sees the most.
+      - alert: DriftlogLaneWithoutOwner
+        expr: min(driftlog_lanes_without_owner and driftlog_members > 0) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} lanes have no owner, and their partitions take no appends."}
+
+      - alert: DriftlogStoreSilent
+        expr: driftlog_store_silence_seconds > 10
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot reach the store, and refuses appends."}
+
+      - alert: DriftlogDamagedObject
+        expr: increase(driftlog_chore_failures_total[15m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "An object is missing or damaged. The log of {{ $labels.instance }} names it."}
+
+      - alert: DriftlogSlowAcks
+        expr: histogram_quantile(0.99, sum by (le) (rate(driftlog_ack_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The slowest 1% of acks take over {{ $value | humanizeDuration }}."}
+
+      - alert: DriftlogStoreRefusesFlushes
+        expr: |
+          sum(rate(driftlog_store_requests_total{class="flush", outcome=~"throttled|error"}[5m]))
+            / sum(rate(driftlog_store_requests_total{class="flush"}[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The store fails or throttles {{ $value | humanizePercentage }} of flushes."}
+
+      - alert: DriftlogFrequentTakeovers
+        expr: sum(increase(driftlog_takeovers_total{role="watch"}[10m])) > 5 * max(driftlog_lanes)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: Lanes lose their owners again and again.}
+
+      - alert: DriftlogPackingBehind
+        expr: rate(driftlog_pack_throttles_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Appends on {{ $labels.instance }} wait for packing."}
+
+      - alert: DriftlogOverMemory
+        expr: process_resident_memory_bytes > driftlog_memory_limit_bytes
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is over its --memory."}
+
+      - alert: DriftlogGroupFallingBehind
+        expr: |
+          max by (group, topic) (driftlog_group_lag_events) > 1e6
+            and max by (group, topic) (deriv(driftlog_group_lag_events[10m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} is {{ $value | humanize }} events behind in {{ $labels.topic }}, and losing ground."}

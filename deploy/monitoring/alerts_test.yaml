@@ -1,0 +1,20 @@
+# promtool test rules alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 15s
+tests:
+  - name: a lane has no owner only if every serving node says so
+    interval: 1m
+    input_series:
+      - {series: 'driftlog_lanes_without_owner{instance="cut-off"}', values: 3 3 3 3}
+      - {series: 'driftlog_members{instance="cut-off"}', values: 1 1 1 1}
+      - {series: 'driftlog_lanes_without_owner{instance="well"}', values: 0 0 2 2}
+      - {series: 'driftlog_members{instance="well"}', values: 2 2 2 2}
+      - {series: 'driftlog_lanes_without_owner{instance="starting"}', values: 0 0 0 0}
+      - {series: 'driftlog_members{instance="starting"}', values: 0 0 0 0}
+    alert_rule_test:
+      - {alertname: DriftlogLaneWithoutOwner, eval_time: 1m}
+      - alertname: DriftlogLaneWithoutOwner
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "2 lanes have no owner, and their partitions take no appends."}
