@@ -1,0 +1,19 @@
+# From the repository's root: docker build -f deploy/Dockerfile -t driftlog .
+FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+ARG TARGETARCH
+RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /out/driftlog ./cmd/driftlog
+# Only "driftlog store" writes here. A node writes no file.
+RUN mkdir /out/data && chown 65532:65532 /out/data
+
+FROM scratch
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /out/ /
+USER 65532:65532
+# Kafka, peers, HTTP.
+EXPOSE 9092 9093 8080
+ENTRYPOINT ["/driftlog"]
+CMD ["node", "--listen=:9092", "--peer-listen=:9093", "--http=:8080"]

@@ -1,0 +1,10 @@
+{{- define "driftlog.selector" -}}
+app.kubernetes.io/name: driftlog
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
+
+{{- define "driftlog.metadata" -}}
+name: {{ .Release.Name | quote }}
+labels:
+  {{- include "driftlog.selector" . | nindent 2 }}
+{{- end }}

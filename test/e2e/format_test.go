@@ -1,0 +1,121 @@
+package e2e
+
+import (
+	"archive/zip"
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/format"
+	"driftlog/internal/localcluster"
+)
+
+// What every fixture holds. "make fixture" writes one for the present format.
+const (
+	fixtureTopic, fixtureGroup, fixtureUser = "payments", "ledger", "auditor"
+	fixturePartitions, fixtureOffsets       = 128, 3
+	fixtureCommit                           = 2
+)
+
+var presentFixture = fmt.Sprintf("testdata/format-%d.zip", format.Version)
+
+func fixtureEvent(partition int32, offset int64) *kgo.Record {
+	return &kgo.Record{
+		Partition: partition, Offset: offset, Timestamp: time.UnixMilli(1_800_000_000_000 + offset),
+		Key: fmt.Append(nil, partition), Value: fmt.Append(nil, "payment ", offset),
+	}
+}
+
+// unpack returns a directory that holds a copy of the fixture's bucket.
+func unpack(t *testing.T, fixture string) string {
+	archive, err := zip.OpenReader(fixture)
+	must(t, err)
+	defer archive.Close()
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, archive))
+	return dir
+}
+
+func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
+	for version := 1; version <= format.Version; version++ {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			ctx, storeURL := begin(t), "file://"+unpack(t, fmt.Sprintf("testdata/format-%d.zip", version))
+			wantSoundBucket(ctx, t, storeURL, fixturePartitions*fixtureOffsets)
+			if users, err := exec.CommandContext(ctx, binary, "user", "list", "--store", storeURL).Output(); !strings.Contains(string(users), fixtureUser) {
+				t.Errorf("the users are %q, %v", users, err)
+			}
+			cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL})
+			payments := &topic{t: t, name: fixtureTopic, partitions: fixturePartitions}
+			for i := range int64(fixturePartitions * fixtureOffsets) {
+				payments.acknowledge(fixtureEvent(int32(i%fixturePartitions), i/fixturePartitions))
+			}
+			payments.produce(ctx, cluster.Brokers(), fixturePartitions)
+			payments.audit(ctx, cluster.Brokers())
+			commits, err := admin(t, cluster.Brokers()).FetchOffsets(ctx, fixtureGroup)
+			if commit, _ := commits.Lookup(fixtureTopic, fixturePartitions-1); commit.At != fixtureCommit {
+				t.Errorf("the commit is %+v, %v", commit, err)
+			}
+			cluster.KillNodes()
+			wantSoundBucket(ctx, t, storeURL, fixturePartitions*(fixtureOffsets+1))
+		})
+	}
+}
+
+func wantSoundBucket(ctx context.Context, t *testing.T, storeURL string, events int64) {
+	t.Helper()
+	if report, err := runVerify(ctx, t, storeURL); err != nil || report.Events != events {
+		t.Fatalf("verify found %+v, %v; if a format that was never released has changed, run \"make fixture\"", report, err)
+	}
+}
+
+func TestANodeRefusesANewerFormatAndSaysToUpgrade(t *testing.T) {
+	const advice = "written in a newer format: upgrade this node"
+	for _, prefix := range []string{format.ClusterKey, format.CatalogPrefix} {
+		t.Run(prefix, func(t *testing.T) {
+			ctx, bucket := begin(t), unpack(t, presentFixture)
+			markAsNewer(t, filepath.Join(bucket, prefix))
+			wantOneLineAndExit1(t, exec.CommandContext(ctx, binary, "node", "--store=file://"+bucket, "--listen=127.0.0.1:0"), advice)
+		})
+	}
+	// A node that runs already carries on with what it can read, and leaves that lane alone.
+	for _, prefix := range []string{format.CheckpointsPrefix(0), format.SlotsPrefix(0)} {
+		t.Run(prefix, func(t *testing.T) {
+			ctx, bucket := begin(t), unpack(t, presentFixture)
+			markAsNewer(t, filepath.Join(bucket, prefix))
+			node := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: "file://" + bucket}).Nodes()[0]
+			eventually(ctx, t, func() error {
+				if log := node.LogTail(); !strings.Contains(log, advice) || !strings.Contains(log, prefix) {
+					return fmt.Errorf("the log has no advice about %s", prefix)
+				}
+				return nil
+			})
+			if strings.Contains(node.LogTail(), `"lane taken" lane=0`) {
+				t.Error("the node took a lane that it cannot read")
+			}
+		})
+	}
+}
+
+// markAsNewer raises the version in the envelope of each object at or below a path.
+func markAsNewer(t *testing.T, root string) {
+	must(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		object, err := os.ReadFile(path)
+		must(t, err)
+		_, headBytes, err := format.Peek(object)
+		must(t, err)
+		object[4] = format.Version + 1
+		(&format.Encoder{Buf: object[:headBytes]}).Object() // mends the checksum
+		return os.WriteFile(path, object, 0o644)
+	}))
+}
