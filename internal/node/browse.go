@@ -56,8 +56,9 @@ func (n *Node) browse(ctx context.Context, seek Seek) (Page, error) {
 	page, err := locate(ctx, l, seek)
 	for next := page.From; err == nil && next < page.End && len(page.Events) < PageEvents; {
 		changed := n.lanes.Tail.Changed.Next()
-		r := &lane.Read{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Offset: next, MaxBytes: pageReadBytes, Consumer: browser}
-		if l.Read(ctx, r, pageReadBytes, true); r.Cold() {
+		reads := []lane.Read{{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Offset: next, MaxBytes: pageReadBytes, Consumer: browser}}
+		r := &reads[0]
+		if l.Read(ctx, reads, pageReadBytes, true); r.Cold() {
 			n.lanes.ReadCold(l.ID, []*lane.Read{r}, pageReadBytes, true)
 		}
 		for _, data := range r.Batches {
