@@ -23,7 +23,7 @@ type testStore struct {
 	mu  sync.Mutex
 	now time.Time
 	// latency, if set, is slept in Wait.
-	latency func() time.Duration
+	latency func(store.Request) time.Duration
 	// survives is how many more requests get through, if it is not negative.
 	survives int
 	requests map[store.Op]int
@@ -52,7 +52,7 @@ func (s *testStore) Start(ctx context.Context, r store.Request) store.Pending {
 		s.trips, s.waiting = s.trips+1, true
 	}
 	if s.latency != nil {
-		p.ready = time.Now().Add(s.latency())
+		p.ready = time.Now().Add(s.latency(r))
 	}
 	var err error
 	switch r.Op {
@@ -94,6 +94,14 @@ func (s *testStore) keys() (keys []string) {
 	return keys
 }
 
+func (s *testStore) bytes() (sum int64) {
+	objects, _ := s.List(context.Background(), "", "", math.MaxInt)
+	for _, object := range objects {
+		sum += object.Size
+	}
+	return sum
+}
+
 // appendBatch appends a batch of events with the given timestamps and values of valueBytes.
 func appendBatch(data []byte, base int64, valueBytes int, timestamps ...int64) []byte {
 	start := len(data)
@@ -126,6 +134,10 @@ type testLane struct {
 	starts    map[format.Partition]int64
 	ends      map[format.Partition]int64
 	unpacked  []Run
+	// These are for readers. A getInterval is a throttle.
+	seed, consumers uint64
+	getInterval     time.Duration
+	sparse          []*format.Pack
 }
 
 func newTestLane(t testing.TB) *testLane {
@@ -146,7 +158,7 @@ func (l *testLane) takeOver(epoch format.Epoch) {
 	d := format.NewDecoder(e.Buf)
 	l.history = Restore(d.History())
 	l.must(d.Finish())
-	l.packer = NewPacker(l.store, 0, epoch)
+	l.packer = NewPacker(Index{l.store, NewIndexCache(0)}, 0, epoch)
 	l.keeper = Keeper{Index: Index{l.store, NewIndexCache(IndexCacheBytes)}, Epoch: epoch}
 }
 
@@ -204,7 +216,7 @@ func (l *testLane) expire() error {
 		for _, root := range l.history.Roots() {
 			logs = append(logs, Log{Partition: root.Partition, Start: l.starts[root.Partition], Retention: l.retentionOf(root.Partition)})
 		}
-		trims, freed, err := l.keeper.Expire(l.Context(), &l.history, logs)
+		trims, freed, err := l.keeper.Expire(l.Context(), &l.history, logs, l.store.now)
 		if err != nil || trims == nil {
 			return err
 		}
@@ -219,11 +231,28 @@ func (l *testLane) expire() error {
 }
 
 func (l *testLane) sweep() (err error) {
-	key, _, err := l.keeper.Sweep(l.Context(), &l.history, "")
-	for key != "" && err == nil {
-		key, _, err = l.keeper.Sweep(l.Context(), &l.history, key)
+	swept, err := l.keeper.Sweep(l.Context(), &l.history, "")
+	for l.sparse = swept.Sparse; swept.To != "" && err == nil; l.sparse = append(l.sparse, swept.Sparse...) {
+		swept, err = l.keeper.Sweep(l.Context(), &l.history, swept.To)
 	}
 	return err
+}
+
+// rewrite does so to the packs that the last sweep found sparse.
+func (l *testLane) rewrite() error {
+	for _, old := range l.sparse {
+		runs, err := l.keeper.Salvage(l.Context(), &l.history, old, func(format.Partition) bool { return true })
+		if err != nil {
+			return err
+		}
+		notice, err := l.packer.Rewrite(l.Context(), &l.history, old, runs)
+		if err != nil {
+			return err
+		} else if len(notice.Entries) > 0 {
+			l.commit(notice)
+		}
+	}
+	return nil
 }
 
 // checkReadable reads every retained event through the index, and returns the packs that hold them.
@@ -235,12 +264,12 @@ func (l *testLane) checkReadable() map[string]bool {
 		l.must(Index{l.store, NewIndexCache(0)}.run(l.Context(), store.Live, func(w *walk) {
 			next = l.starts[root.Partition]
 			w.visit(root, next, func(ref format.Ref) step {
-				if ref.Level > format.ChunkLevel {
+				if packs[ref.Pack.Key()] = true; ref.Level > format.ChunkLevel {
 					return enter
 				}
 				data, _ := l.store.Get(l.Context(), ref.Pack.Key(), store.Range{Offset: ref.At, Length: ref.Length})
 				l.must(ref.Check(data))
-				next, packs[ref.Pack.Key()] = checkBatches(l, batch.From(data, next), next), true
+				next = checkBatches(l, batch.From(data, next), next)
 				return pass
 			})
 		}))

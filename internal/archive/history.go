@@ -28,6 +28,11 @@ func before(refs []format.Ref, offset int64) []format.Ref {
 	return refs[:len(refs)-len(after(refs, offset))]
 }
 
+// replace returns a copy of refs with ref in place of any that it overlaps.
+func replace(refs []format.Ref, ref format.Ref) []format.Ref {
+	return slices.Concat(before(refs, ref.Base), []format.Ref{ref}, after(refs, ref.End))
+}
+
 // A History is the fold of a lane's pack notices and trims. The zero History is empty.
 type History struct {
 	roots map[format.Partition]*format.Root
@@ -54,7 +59,7 @@ func (h *History) AddPack(notice format.PackNotice, held func(format.Partition) 
 	for _, entry := range notice.Entries {
 		root := h.edit(entry.Partition)
 		if held(entry.Partition) && entry.Ref.End > root.Released {
-			root.Refs = slices.Concat(before(root.Refs, entry.Ref.Base), []format.Ref{entry.Ref})
+			root.Refs = replace(root.Refs, entry.Ref)
 			h.Adopt(root)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -22,7 +23,7 @@ const (
 // A Keeper retires the packs of one lane.
 //
 // There is one rule. A pack is dead if its notice can no longer come, and no root points at it
-// from the released offset on. That covers packs that have expired, been merged, or lost their
+// from the released offset on. That covers packs that have expired, been merged or rewritten, or lost their
 // topic, and those that a crash or a zombie never announced. A pack that is dead in one committed
 // History is dead in all later ones, so a Keeper that has lost its lane still does no harm.
 type Keeper struct {
@@ -42,10 +43,9 @@ type Log struct {
 // Expire returns the trims that retention calls for, and those that catch up with the logs'
 // starts. Once they are committed, the freed packs can be given to [Keeper.Bury].
 //
-// The store's clock as last seen is never ahead of the truth, so nothing goes early. A partition
+// Now is the store's clock as last seen, which is never ahead, so nothing goes early. A partition
 // whose index cannot be read is trimmed less than it might be, so the trims hold even with an error.
-func (k Keeper) Expire(ctx context.Context, h *History, logs []Log) (trims []format.Trim, freed []format.PackID, err error) {
-	now := k.Client.Time().UnixMilli()
+func (k Keeper) Expire(ctx context.Context, h *History, logs []Log, now time.Time) (trims []format.Trim, freed []format.PackID, err error) {
 	var packs map[format.PackID]bool
 	err = k.run(ctx, store.Collect, func(w *walk) {
 		trims, packs = nil, map[format.PackID]bool{}
@@ -54,7 +54,7 @@ func (k Keeper) Expire(ctx context.Context, h *History, logs []Log) (trims []for
 			if root == nil {
 				continue
 			}
-			trim := format.Trim{Partition: log.Partition, Start: max(w.startByAge(root, log, now), w.startBySize(root, log))}
+			trim := format.Trim{Partition: log.Partition, Start: max(w.startByAge(root, log, now.UnixMilli()), w.startBySize(root, log))}
 			trim.Released = w.release(root, trim.Start, packs)
 			if trim.Start > log.Start || trim.Released > root.Released {
 				trims = append(trims, trim)
@@ -124,14 +124,22 @@ func (w *walk) release(root *format.Root, start int64, packs map[format.PackID]b
 	return released
 }
 
-// Sweep lists some packs and buries the dead ones. It starts after a key, and returns the key to
-// start after next time, which is empty once it has seen them all.
-func (k Keeper) Sweep(ctx context.Context, committed *History, afterKey string) (nextKey string, buried int, err error) {
+// Swept is what one step of a sweep did.
+type Swept struct {
+	// To is the key to start after next time, which is empty once every pack has been seen.
+	To     string
+	Buried int
+	// Sparse are the heads of the packs that are worth a [Packer.Rewrite].
+	Sparse []*format.Pack
+}
+
+// Sweep lists some packs and buries the dead ones. It starts after a key.
+func (k Keeper) Sweep(ctx context.Context, committed *History, afterKey string) (swept Swept, err error) {
 	listed := store.Do(ctx, k.Client, store.Request{
 		Op: store.List, Class: store.Collect, Key: format.PacksPrefix(k.Lane), After: afterKey, Limit: sweepKeys,
 	})
 	if listed.Err != nil {
-		return afterKey, 0, listed.Err
+		return Swept{To: afterKey}, listed.Err
 	}
 	var packs []format.PackID
 	for _, object := range listed.Objects {
@@ -140,32 +148,41 @@ func (k Keeper) Sweep(ctx context.Context, committed *History, afterKey string) 
 		}
 	}
 	if len(listed.Objects) == sweepKeys {
-		nextKey = listed.Objects[sweepKeys-1].Key
+		swept.To = listed.Objects[sweepKeys-1].Key
 	}
-	buried, err = k.Bury(ctx, committed, packs)
-	return nextKey, buried, err
+	var spared []*format.Pack
+	swept.Buried, spared, err = k.bury(ctx, committed, packs)
+	swept.Sparse = slices.DeleteFunc(spared, func(pack *format.Pack) bool { return !committed.isSparse(pack) })
+	return swept, err
 }
 
 // Bury deletes those of the suspects that are dead. One whose head or index is damaged is left alone
 // and reported. If Bury never runs, a sweep does its work.
 func (k Keeper) Bury(ctx context.Context, committed *History, suspects []format.PackID) (buried int, err error) {
+	buried, _, err = k.bury(ctx, committed, suspects)
+	return buried, err
+}
+
+func (k Keeper) bury(ctx context.Context, committed *History, suspects []format.PackID) (buried int, spared []*format.Pack, err error) {
 	suspects = slices.DeleteFunc(slices.Clone(suspects), func(id format.PackID) bool { return !k.decided(committed, id) })
 	packs, damage := k.readHeads(ctx, suspects)
 	var dead []string
 	err = k.run(ctx, store.Collect, func(w *walk) {
-		dead = nil
+		dead, spared = nil, nil
 		for _, pack := range packs {
-			if !w.needs(committed, pack) {
+			if w.needs(committed, pack) {
+				spared = append(spared, pack)
+			} else {
 				dead = append(dead, pack.ID.Key())
 			}
 		}
 	})
 	if len(dead) > 0 {
 		if err := store.Do(ctx, k.Client, store.Request{Op: store.Delete, Class: store.Collect, Keys: dead}).Err; err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 	}
-	return len(dead), errors.Join(damage, err)
+	return len(dead), spared, errors.Join(damage, err)
 }
 
 // decided reports whether h has seen a pack's notice, if there will ever be one. Packs that came
@@ -174,15 +191,19 @@ func (k Keeper) decided(h *History, id format.PackID) bool {
 	return id.Lane == k.Lane && (id.Epoch < k.Epoch || id.Compare(h.next) < 0)
 }
 
-// needs reports whether an index points at one of a pack's sections, or may do so.
+// needs reports whether an index points into a pack, or may do so. A pack's pages are all above
+// its sections, and those of a rewrite can outlast them.
 func (w *walk) needs(h *History, pack *format.Pack) bool {
 	return slices.ContainsFunc(pack.Sections, func(s format.Section) bool {
 		root, last := h.Root(s.Partition), s.Refs[len(s.Refs)-1].End-1
-		if root == nil || last < root.Released {
-			return false
-		}
-		found, done := w.sections(root, last, 1)
-		return !done || len(found) > 0 && found[0].Pack == pack.ID
+		found := false
+		done := w.visit(root, last, func(ref format.Ref) step {
+			if found = ref.Pack == pack.ID; found || ref.Base > last || ref.Level == format.SectionLevel {
+				return stop
+			}
+			return enter
+		})
+		return found || !done
 	})
 }
 

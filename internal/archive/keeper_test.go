@@ -16,13 +16,63 @@ import (
 
 func TestTopicsWithDifferentRetentionDoNotShareAPack(t *testing.T) {
 	l := newTestLane(t)
-	l.retention[2] = Retention{Millis: 10_000, Bytes: -1}
+	l.retention[1], l.retention[2], l.retention[3] = Retention{20_000, -1}, Retention{10_000, -1}, Retention{20_000, -1}
 	for topic := range format.TopicID(3) {
 		l.append(format.Partition{Topic: topic + 1}, 10, 0)
 	}
 	l.must(l.pack(PackBytes))
 	if keys := l.store.keys(); len(keys) != 2 {
 		t.Fatalf("packs: %v", keys)
+	}
+}
+
+func TestTopicsWithNoTimeLimitDoNotShareAPack(t *testing.T) {
+	l := newTestLane(t)
+	deleted := format.Partition{Topic: 2}
+	l.append(part(0), 1000, 0)
+	l.append(deleted, 10, 0)
+	l.must(l.pack(PackBytes))
+	l.history.Drop(deleted)
+	if l.must(l.sweep()); l.store.requests[store.Put] != 2 || len(l.store.keys()) != 1 {
+		t.Fatalf("%v left %v", l.store.requests, l.store.keys())
+	}
+}
+
+func TestAQuietPartitionDoesNotKeepItsNeighboursBytes(t *testing.T) {
+	l := newTestLane(t)
+	const limit, packs = 1 << 20, 3*fanOut + 5
+	l.retention[1] = Retention{Millis: -1, Bytes: limit}
+	for i := range packs {
+		l.append(part(0), 50_000, 0)
+		l.append(part(1), 10, 0)
+		if l.must(l.pack(PackBytes)); i%50 == 0 || i == packs-1 {
+			l.must(errors.Join(l.expire(), l.sweep()))
+			l.must(errors.Join(l.rewrite(), l.merge(), l.sweep()))
+			l.checkReadable()
+		}
+	}
+	if bytes := l.store.bytes(); bytes > 4*limit || l.starts[part(1)] != 0 {
+		t.Fatalf("%d bytes are kept, and the quiet partition starts at %d", bytes, l.starts[part(1)])
+	}
+	// Rewritten pages outlast the sections beside them, and then go too.
+	for l.starts[part(1)] < packs {
+		l.starts[part(1)] = min(packs, l.starts[part(1)]+37)
+		l.must(errors.Join(l.expire(), l.sweep()))
+		if needed := l.checkReadable(); len(needed) != len(l.store.keys()) {
+			t.Fatalf("the store has %d packs, and %d are needed", len(l.store.keys()), len(needed))
+		}
+	}
+}
+
+func TestAPackThatADepartedPartitionNeedsIsNotRewritten(t *testing.T) {
+	l := newTestLane(t)
+	l.append(part(0), 1000, 0)
+	l.append(part(1), 10, 0)
+	l.must(l.pack(PackBytes))
+	l.history.Release(part(0), 1)
+	l.must(l.sweep())
+	if runs, err := l.keeper.Salvage(t.Context(), &l.history, l.sparse[0], func(format.Partition) bool { return false }); err != nil || runs != nil {
+		t.Fatalf("got %d runs, and %v", len(runs), err)
 	}
 }
 
@@ -149,6 +199,9 @@ func (l *testLane) work(random *rand.Rand) {
 	}
 	if random.IntN(10) == 0 {
 		err = errors.Join(err, l.expire())
+	}
+	if random.IntN(40) == 0 {
+		err = errors.Join(err, l.sweep(), l.rewrite())
 	}
 	if random.IntN(100) == 0 {
 		p := format.Partition{Topic: 1}

@@ -32,7 +32,7 @@ type source struct {
 // Merge copies some of the newest small packs into one, if there are enough of them. Once the
 // notice is committed, the sources can be given to [Keeper.Bury]. Usually there are none.
 func (p *Packer) Merge(ctx context.Context, h *History, retention func(format.Partition) Retention) (notice format.PackNotice, sources []format.PackID, err error) {
-	for _, class := range groupBy(h.Roots(), func(r *format.Root) Retention { return retention(r.Partition) }) {
+	for _, class := range groupBy(h.Roots(), func(r *format.Root) kind { return kindOf(r.Partition, retention) }) {
 		chosen := chooseSources(newestSections(class, p.next.Lane), retention(class[0].Partition))
 		if len(chosen) == 0 {
 			continue
@@ -46,7 +46,7 @@ func (p *Packer) Merge(ctx context.Context, h *History, retention func(format.Pa
 		for _, s := range chosen {
 			sources, stamp, merges = append(sources, s.Pack), max(stamp, s.Stamp), max(merges, s.Merges+1)
 		}
-		notice, put := p.start(ctx, h, runs, stamp, merges)
+		notice, put := p.start(ctx, runs, stamp, h.appending(merges))
 		return notice, sources, put.Wait().Err
 	}
 	return notice, nil, nil
@@ -62,8 +62,8 @@ func newestSections(roots []*format.Root, lane format.LaneID) []source {
 				break
 			}
 			entries = append(entries, format.PackEntry{Partition: root.Partition, Ref: ref})
-			if i > 0 && root.Refs[i-1].End != ref.Base {
-				break // a section has no gaps
+			if i > 0 && (root.Refs[i-1].End != ref.Base || root.Refs[i-1].Pack.Compare(ref.Pack) > 0) {
+				break // a section has no gaps, and a rewritten pack is out of order
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func (p *Packer) readSources(ctx context.Context, sources []source) (runs []Run,
 	for _, s := range sources {
 		front := s.Ref
 		front.Length += s.Bytes
-		gets = append(gets, p.client.Start(ctx, getRequest(front, store.Pack)))
+		gets = append(gets, p.index.Client.Start(ctx, getRequest(front, store.Pack)))
 	}
 	for i, s := range sources {
 		got := gets[i].Wait()
@@ -127,7 +127,7 @@ func (p *Packer) readSources(ctx context.Context, sources []source) (runs []Run,
 			for _, chunk := range head.of(partition) {
 				data := cut(got, chunk.At, chunk.Length)
 				if int64(len(data.Data)) < chunk.Length {
-					data = store.Do(ctx, p.client, getRequest(chunk, store.Pack))
+					data = store.Do(ctx, p.index.Client, getRequest(chunk, store.Pack))
 				}
 				if err := check(chunk, data); err != nil {
 					return nil, err

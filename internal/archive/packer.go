@@ -34,25 +34,40 @@ type Run struct {
 // Retention says how much of a partition to keep. A negative field sets no limit.
 type Retention struct{ Millis, Bytes int64 }
 
+// A kind is the partitions that may share a pack: those that expire together. With no time limit
+// that is one topic's, or a deleted topic's bytes could stay for as long as its neighbours did.
+type kind struct {
+	Retention
+	topic format.TopicID
+}
+
+func kindOf(p format.Partition, retention func(format.Partition) Retention) kind {
+	k := kind{Retention: retention(p)}
+	if k.Millis < 0 {
+		k.topic = p.Topic
+	}
+	return k
+}
+
 // A Packer writes the packs of one epoch. The notices from one call must be committed, in
 // order, before the next call.
 type Packer struct {
-	client store.Client
-	next   format.PackID
+	index Index
+	next  format.PackID
 }
 
-func NewPacker(client store.Client, lane format.LaneID, epoch format.Epoch) *Packer {
-	return &Packer{client: client, next: format.PackID{Lane: lane, Epoch: epoch}}
+func NewPacker(index Index, lane format.LaneID, epoch format.Epoch) *Packer {
+	return &Packer{index: index, next: format.PackID{Lane: lane, Epoch: epoch}}
 }
 
 // Pack stores runs, which are in log order and follow what h holds, in packs of about
-// targetBytes. Partitions share a pack only if they have the same retention.
+// targetBytes. Partitions share a pack only if they are of one [kind].
 //
 // A backlog of several packs is written in parallel, so packing speeds up when it falls behind.
 func (p *Packer) Pack(ctx context.Context, h *History, runs []Run, retention func(format.Partition) Retention, targetBytes int64) ([]format.PackNotice, error) {
 	// The store's answers about these runs' segments have been seen, so its clock has passed
 	// their appends, to within its grain. However stale it is, that stays true.
-	now := p.client.Time()
+	now := p.index.Client.Time()
 	if now.IsZero() {
 		return nil, errors.New("the store has not said what time it is")
 	}
@@ -61,9 +76,9 @@ func (p *Packer) Pack(ctx context.Context, h *History, runs []Run, retention fun
 	h = h.Snapshot()
 	var notices []format.PackNotice
 	var puts []store.Pending
-	for _, class := range groupBy(runs, func(r Run) Retention { return retention(r.Partition) }) {
+	for _, class := range groupBy(runs, func(r Run) kind { return kindOf(r.Partition, retention) }) {
 		for _, share := range divide(class, targetBytes) {
-			notice, put := p.start(ctx, h, share, stamp, 0)
+			notice, put := p.start(ctx, share, stamp, h.appending(0))
 			h.AddPack(notice, func(format.Partition) bool { return true })
 			notices, puts = append(notices, notice), append(puts, put)
 		}
@@ -78,14 +93,25 @@ func (p *Packer) Pack(ctx context.Context, h *History, runs []Run, retention fun
 
 // start begins to put one pack. The put is plain: no one else writes this key, and every
 // attempt has the same bytes.
-func (p *Packer) start(ctx context.Context, h *History, runs []Run, stamp int64, merges uint8) (format.PackNotice, store.Pending) {
+func (p *Packer) start(ctx context.Context, runs []Run, stamp int64, index indexer) (format.PackNotice, store.Pending) {
 	pack, batches := layOut(runs)
 	pack.ID, pack.Stamp = p.next, stamp
 	p.next.Number++
 	head := pack.Head()
-	notice, pages := h.Index(pack, head, merges)
+	notice, pages := index(pack, head)
+	// A reader that falls out of the tail then waits only for a chunk.
+	if written, err := format.DecodePack(head); err == nil {
+		p.index.Cache.add(place{pack: pack.ID}, &piece{sections: written.Sections})
+	}
 	body := slices.Concat([][]byte{head}, batches, pages)
-	return notice, p.client.Start(ctx, store.Request{Op: store.Put, Class: store.Pack, Key: pack.ID.Key(), Body: body})
+	return notice, p.index.Client.Start(ctx, store.Request{Op: store.Put, Class: store.Pack, Key: pack.ID.Key(), Body: body})
+}
+
+// An indexer returns a pack's notice, and the pages that must follow its sections.
+type indexer func(pack *format.Pack, head []byte) (format.PackNotice, [][]byte)
+
+func (h *History) appending(merges uint8) indexer {
+	return func(pack *format.Pack, head []byte) (format.PackNotice, [][]byte) { return h.Index(pack, head, merges) }
 }
 
 // groupBy keeps the order of the items in each group, and of the groups' first items.
@@ -159,31 +185,48 @@ func appendChunks(chunks []format.Ref, run Run) []format.Ref {
 	return chunks
 }
 
-// Index returns the notice that adds a pack to h, and the pages that must follow its sections.
+// Index returns the notice that adds a pack to the end of h, and the pages that must follow its sections.
 func (h *History) Index(pack *format.Pack, head []byte, merges uint8) (notice format.PackNotice, pages [][]byte) {
+	return index(pack, head, merges, func(pages *pageWriter, p format.Partition, ref format.Ref) format.Ref {
+		// Like a carry in a counter: a full level becomes one ref of the next, which may fill that.
+		older := before(h.edit(p).Refs, ref.Base)
+		for len(older) >= fanOut-1 && older[len(older)-(fanOut-1)].Level == ref.Level {
+			kept := len(older) - (fanOut - 1)
+			older, ref = older[:kept], pages.add(p, slices.Concat(older[kept:], []format.Ref{ref}))
+		}
+		return ref
+	})
+}
+
+// index has climb turn each section's ref into the one for its root, writing pages on the way.
+func index(pack *format.Pack, head []byte, merges uint8,
+	climb func(*pageWriter, format.Partition, format.Ref) format.Ref) (notice format.PackNotice, pages [][]byte) {
 	notice.Pack = pack.ID
-	at, headChecksum := int64(len(head)), format.Checksum(head)
+	writer, headChecksum := pageWriter{pack: pack.ID, at: int64(len(head))}, format.Checksum(head)
 	for _, section := range pack.Sections {
-		at += summarize(section.Refs).Bytes
+		writer.at += summarize(section.Refs).Bytes
 	}
 	for _, section := range pack.Sections {
 		ref := summarize(section.Refs)
 		ref.Level, ref.Merges, ref.Stamp = format.SectionLevel, merges, pack.Stamp
 		ref.Pack, ref.Length, ref.Checksum = pack.ID, int64(len(head)), headChecksum
-
-		// Like a carry in a counter: a full level becomes one ref of the next, which may fill that.
-		older := before(h.edit(section.Partition).Refs, ref.Base)
-		for len(older) >= fanOut-1 && older[len(older)-(fanOut-1)].Level == ref.Level {
-			kept := len(older) - (fanOut - 1)
-			children := slices.Concat(older[kept:], []format.Ref{ref})
-			page := format.EncodePage(format.Section{Partition: section.Partition, Refs: children})
-			older, ref = older[:kept], summarize(children)
-			ref.Pack, ref.At, ref.Length, ref.Checksum = pack.ID, at, int64(len(page)), format.Checksum(page)
-			pages, at = append(pages, page), at+int64(len(page))
-		}
-		notice.Entries = append(notice.Entries, format.PackEntry{Partition: section.Partition, Ref: ref})
+		notice.Entries = append(notice.Entries, format.PackEntry{Partition: section.Partition, Ref: climb(&writer, section.Partition, ref)})
 	}
-	return notice, pages
+	return notice, writer.pages
+}
+
+// A pageWriter gathers the pages at the end of a pack.
+type pageWriter struct {
+	pack  format.PackID
+	at    int64
+	pages [][]byte
+}
+
+func (w *pageWriter) add(p format.Partition, children []format.Ref) format.Ref {
+	page, ref := format.EncodePage(format.Section{Partition: p, Refs: children}), summarize(children)
+	ref.Pack, ref.At, ref.Length, ref.Checksum = w.pack, w.at, int64(len(page)), format.Checksum(page)
+	w.pages, w.at = append(w.pages, page), w.at+ref.Length
+	return ref
 }
 
 // summarize returns the parent of refs, without its place in a pack.

@@ -37,7 +37,9 @@ const (
 
 // A replay is one consumer's way through one lane's packs.
 type replay struct {
+	id        ReplayID
 	cursors   map[format.Partition]*cursor
+	order     []*cursor // the same, the oldest first
 	heldBytes int64
 	fetches   int
 	lastRead  time.Time
@@ -153,7 +155,7 @@ func (r *Reader) neediest(p *replay, now time.Time) (best *cursor) {
 		}
 		return now
 	}
-	for _, c := range p.cursors {
+	for _, c := range p.order {
 		if c.heldBytes > maxAheadBytes-maxGetBytes || !r.locate(c) {
 			continue
 		}
@@ -321,7 +323,7 @@ func (r *Reader) expectsFellow(section format.Section, waiting *cursor) bool {
 // makeRoom takes memory back from replays that got more than their share before others came.
 func (r *Reader) makeRoom(bytes int64, asking *replay) bool {
 	allowed := r.shareBytes() + r.getBytes()
-	for _, p := range r.replays {
+	for _, p := range r.inOrder() {
 		for p != asking && p.heldBytes > allowed && !r.blocks.hasRoom(bytes) {
 			if !r.dropNewestPack(p) {
 				break
@@ -335,12 +337,12 @@ func (r *Reader) makeRoom(bytes int64, asking *replay) bool {
 // they stay together. It spares each cursor's first block, so that the replay still advances.
 func (r *Reader) dropNewestPack(p *replay) (dropped bool) {
 	var newest format.PackID
-	for _, c := range p.cursors {
+	for _, c := range p.order {
 		if n := len(c.blocks); n > 1 && c.blocks[n-1].ref.Pack.Compare(newest) > 0 {
 			newest = c.blocks[n-1].ref.Pack
 		}
 	}
-	for _, c := range p.cursors {
+	for _, c := range p.order {
 		if n := len(c.blocks); n > 1 && c.blocks[n-1].ref.Pack == newest {
 			r.shorten(c, n-1)
 			dropped = true

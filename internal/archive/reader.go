@@ -2,7 +2,9 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -145,7 +147,7 @@ func (r *Reader) wake(p *replay) {
 
 func (r *Reader) replay(id ReplayID) *replay {
 	if r.replays[id] == nil {
-		r.replays[id] = &replay{cursors: map[format.Partition]*cursor{}}
+		r.replays[id] = &replay{id: id, cursors: map[format.Partition]*cursor{}}
 	}
 	if !r.ticking {
 		r.ticking = true
@@ -154,15 +156,22 @@ func (r *Reader) replay(id ReplayID) *replay {
 	return r.replays[id]
 }
 
+// inOrder keeps what the Reader does from depending on the order of a map.
+func (r *Reader) inOrder() []*replay {
+	return slices.SortedFunc(maps.Values(r.replays), func(a, b *replay) int {
+		return cmp.Or(cmp.Compare(a.id.Consumer, b.id.Consumer), cmp.Compare(a.id.Lane, b.id.Lane))
+	})
+}
+
 // tick runs only while there are replays.
 func (r *Reader) tick() {
 	r.mu.Lock()
 	defer r.unlock()
 	now := time.Now()
-	for id, p := range r.replays {
+	for _, p := range r.inOrder() {
 		if now.Sub(p.lastRead) > maxIdle || r.ctx.Err() != nil {
 			r.follow(p, nil, now)
-			delete(r.replays, id)
+			delete(r.replays, p.id)
 			r.wake(p)
 		} else if p.heldUp {
 			r.plan(p, now)
@@ -183,6 +192,7 @@ func (r *Reader) follow(p *replay, reads []Read, now time.Time) {
 		if c == nil {
 			c = &cursor{replay: p, partition: read.Root.Partition, fedAt: now}
 			p.cursors[c.partition], r.cursors[c.partition] = c, append(r.cursors[c.partition], c)
+			p.order = append(p.order, c)
 		}
 		c.named, c.offset = p.fetches, read.Offset
 		if c.root != read.Root {
@@ -196,15 +206,20 @@ func (r *Reader) follow(p *replay, reads []Read, now time.Time) {
 			r.rewind(c)
 		}
 	}
-	for partition, c := range p.cursors {
+	p.order = slices.DeleteFunc(p.order, func(c *cursor) bool {
 		if c.named != p.fetches {
-			r.rewind(c)
-			delete(p.cursors, partition)
-			r.cursors[partition] = slices.DeleteFunc(r.cursors[partition], func(other *cursor) bool { return other == c })
-			if len(r.cursors[partition]) == 0 {
-				delete(r.cursors, partition)
-			}
+			r.drop(c)
 		}
+		return c.named != p.fetches
+	})
+}
+
+func (r *Reader) drop(c *cursor) {
+	r.rewind(c)
+	delete(c.replay.cursors, c.partition)
+	r.cursors[c.partition] = slices.DeleteFunc(r.cursors[c.partition], func(other *cursor) bool { return other == c })
+	if len(r.cursors[c.partition]) == 0 {
+		delete(r.cursors, c.partition)
 	}
 }
 

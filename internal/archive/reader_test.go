@@ -2,6 +2,8 @@ package archive
 
 import (
 	"errors"
+	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -26,15 +28,23 @@ type consumer struct {
 	each func()
 }
 
+// newReader gives each get a latency that depends on nothing but the get and l.seed, to the
+// nanosecond. So under synctest no two things happen at once, and a run is the same every time.
 func (l *testLane) newReader(memoryBytes int64) *Reader {
-	random := rand.New(rand.NewPCG(1, 0))
-	l.store.latency = func() time.Duration { return time.Duration(30+random.IntN(120)) * time.Millisecond }
+	var nextTurn time.Time
+	l.store.latency = func(r store.Request) time.Duration {
+		random := rand.New(rand.NewPCG(l.seed, uint64(format.Checksum(fmt.Append(nil, r.Key, r.Range)))))
+		queued := max(0, time.Until(nextTurn))
+		nextTurn = time.Now().Add(queued + l.getInterval)
+		return queued + 30*time.Millisecond + time.Duration(random.Int64N(int64(120*time.Millisecond)))
+	}
 	return NewReader(l.Context(), Index{l.store, NewIndexCache(IndexCacheBytes)}, memoryBytes)
 }
 
 // consumerAt reads the partitions that wants accepts, from the start of one of their sections.
 func (l *testLane) consumerAt(section int, wants func(index int) bool) *consumer {
-	c := &consumer{id: rand.Uint64(), pause: time.Second}
+	l.consumers++
+	c := &consumer{id: l.consumers, pause: time.Second}
 	for i, root := range l.history.Roots() {
 		if c.offsets = append(c.offsets, -1); wants(i) {
 			c.offsets[i] = root.Refs[section].Base
@@ -84,7 +94,7 @@ func (l *testLane) replayAll(r *Reader, consumers ...*consumer) []time.Duration 
 	var group sync.WaitGroup
 	for i, c := range consumers {
 		group.Go(func() {
-			time.Sleep(c.late)
+			time.Sleep(c.late + time.Duration(i+1)*time.Microsecond)
 			if err := l.replay(r, c); err != nil {
 				l.Error(err)
 			}
@@ -150,13 +160,16 @@ var replayCases = []replayCase{
 	}, 600, 1.2},
 }
 
+var replaySeeds = flag.Int("replay-seeds", 1, "with how many draws of the store's latency each replay is run")
+
 func TestReplaysShareGetsWithinTheirMemory(t *testing.T) {
 	const memoryBytes = 96 << 20
 	l := newTestLane(t)
 	l.packZipf(4, 64<<20)
-	for _, c := range replayCases {
+	for i := range *replaySeeds * len(replayCases) {
+		c, seed := replayCases[i%len(replayCases)], uint64(i/len(replayCases))
 		synctest.Test(t, func(t *testing.T) {
-			l.TB = t
+			l.TB, l.seed = t, seed
 			r, consumers := l.newReader(memoryBytes), c.consumers(l)
 			consumers[0].each = func() {
 				if used := r.Stats().MemoryBytes; used > memoryBytes {
@@ -165,7 +178,7 @@ func TestReplaysShareGetsWithinTheirMemory(t *testing.T) {
 			}
 			took := l.replayAll(r, consumers...)
 			s := r.Stats()
-			t.Logf("%s: %.0f gets a GB, %.2f bytes read for one delivered, in %v", c.name, s.getsPerGB(), s.amplification(), took)
+			t.Logf("%s, seed %d: %.0f gets a GB, %.2f bytes read for one delivered, in %v", c.name, seed, s.getsPerGB(), s.amplification(), took)
 			if s.getsPerGB() > c.maxGetsPerGB || s.amplification() > c.maxAmplification {
 				t.Errorf("%s: over %v or %v", c.name, c.maxGetsPerGB, c.maxAmplification)
 			}

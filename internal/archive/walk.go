@@ -130,7 +130,7 @@ func (x Index) run(ctx context.Context, class store.Class, attempt func(*walk)) 
 }
 
 // EachSection shows a visitor every section that a root keeps alive, in order, for an audit.
-// In place of those below a page that is missing or wrong, it shows the page and an error.
+// Before the sections below a page it shows the page, and in place of them if it is missing or wrong.
 func (x Index) EachSection(ctx context.Context, root *format.Root, visitor func(format.Ref, error)) {
 	x.eachSection(ctx, root, root.Refs, visitor)
 }
@@ -152,6 +152,7 @@ func (x Index) eachSection(ctx context.Context, root *format.Root, refs []format
 		} else if sum := summarize(children[i]); sum.Bytes != ref.Bytes || sum.MaxTimestamp != ref.MaxTimestamp || sum.Stamp != ref.Stamp {
 			visitor(ref, format.InObject(ref.Pack.Key(), format.Damaged("a page does not add up to its ref")))
 		} else {
+			visitor(ref, nil)
 			x.eachSection(ctx, root, children[i], visitor)
 		}
 	}

@@ -21,8 +21,8 @@ const (
 //	page:  [ 128 refs of the level below ]                        at the end of a pack
 //	head:  [ chunk chunk chunk ]                                  at the start of a pack
 //
-// A page lies in the same pack as the last section below it. So a page is needed exactly as long
-// as that section is, and "some section is still needed" is the whole rule for keeping a pack.
+// A page lies in the same pack as a section below it: the last, unless the pack is a rewrite. So a
+// pack is needed exactly as long as something on the way down to one of its sections is in it.
 // With pages as objects of their own, each partition would add objects, puts and orphans.
 //
 // A ref names its pack's lane, so a root means the same on whichever lane it is.

@@ -181,8 +181,8 @@ type PackNotice struct {
 	Entries []PackEntry
 }
 
-// A PackEntry becomes the newest ref of a partition's root, in place of any that it overlaps.
-// It is the partition's section, or a page that ends with that section.
+// A PackEntry becomes a ref of a partition's root, in place of any that it overlaps: the newest,
+// unless the pack is a rewrite. It is the partition's section, or a page above that section.
 type PackEntry struct {
 	Partition Partition
 	Ref       Ref

@@ -47,6 +47,8 @@ type Host struct {
 //	Checkpoint, Collect   retire segments
 //	Expire, LetGo, Sweep  retire packs, and whatever crashes and zombies have left behind
 //
+// Rewrite is one of the last group, and takes a turn among the first when it comes to write.
+//
 // Whatever changes the lane is committed like an append, so a zombie's chores are fenced. Whatever
 // is deleted is dead in a committed state, and so in every later one.
 type Chores struct {
@@ -61,6 +63,8 @@ type Chores struct {
 	checkpoints []StoredCheckpoint
 	// collected is in this epoch once all the earlier ones' segments are gone. Those before it are, too.
 	collected format.Position
+	// sparse are the heads of the packs that the last Sweep left for Rewrite.
+	sparse []*format.Pack
 }
 
 func NewChores(host Host) *Chores {
@@ -69,7 +73,7 @@ func NewChores(host Host) *Chores {
 	host.Lock.Unlock()
 	return &Chores{
 		host: host, client: host.Index.Client, lane: lane, epoch: epoch,
-		packer:    archive.NewPacker(host.Index.Client, lane, epoch),
+		packer:    archive.NewPacker(host.Index, lane, epoch),
 		keeper:    archive.Keeper{Index: host.Index, Lane: lane, Epoch: epoch},
 		collected: format.Position{Epoch: format.NoEpoch},
 	}
@@ -104,6 +108,15 @@ func (c *Chores) snapshot() (s snapshot) {
 }
 
 func (s snapshot) retention(p format.Partition) archive.Retention { return s.retentions[p.Topic] }
+
+// ownHistory leaves out the roots of departed partitions, which are not this lane's to change.
+func (s snapshot) ownHistory() *archive.History {
+	own := s.history.Snapshot()
+	for _, p := range s.departed {
+		own.Drop(p.Partition)
+	}
+	return own
+}
 
 // An unpackedRun is a run and its partition.
 type unpackedRun struct {
@@ -176,10 +189,7 @@ func (c *Chores) bodies(ctx context.Context, segments []format.Position) ([][]by
 func (c *Chores) Merge(ctx context.Context) (deleted int, err error) {
 	for {
 		s := c.snapshot()
-		for _, p := range s.departed {
-			s.history.Drop(p.Partition)
-		}
-		notice, sources, err := c.packer.Merge(ctx, s.history, s.retention)
+		notice, sources, err := c.packer.Merge(ctx, s.ownHistory(), s.retention)
 		if err != nil || len(sources) == 0 {
 			return deleted, err
 		}
@@ -190,6 +200,32 @@ func (c *Chores) Merge(ctx context.Context) (deleted int, err error) {
 	}
 }
 
+// Rewrite copies some of what is left of a sparse pack, and deletes the pack if that was all.
+// It reports whether there is more to do.
+func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (deleted int, more bool, err error) {
+	if len(c.sparse) == 0 {
+		return 0, false, nil
+	}
+	old, s := c.sparse[0], c.snapshot()
+	own := s.ownHistory()
+	runs, err := c.keeper.Salvage(ctx, s.history, old, func(p format.Partition) bool { return own.Root(p) != nil })
+	var notice format.PackNotice
+	if err == nil && len(runs) > 0 {
+		inTurnToPack(func() {
+			if notice, err = c.packer.Rewrite(ctx, c.snapshot().ownHistory(), old, runs); err == nil && len(notice.Entries) > 0 {
+				err = c.host.Commit(ctx, format.Upkeep{Packs: []format.PackNotice{notice}})
+			}
+		})
+	}
+	if err == nil && len(notice.Entries) > 0 {
+		deleted, err = c.keeper.Bury(ctx, c.snapshot().history, []format.PackID{old.ID})
+	}
+	if err != nil || deleted > 0 || len(notice.Entries) == 0 {
+		c.sparse = slices.Delete(c.sparse, 0, 1)
+	}
+	return deleted, len(c.sparse) > 0, err
+}
+
 // Expire applies retention, and deletes some of the packs that it and DeleteRecords have freed.
 func (c *Chores) Expire(ctx context.Context) (deleted int, err error) {
 	s := c.snapshot()
@@ -197,13 +233,17 @@ func (c *Chores) Expire(ctx context.Context) (deleted int, err error) {
 	for i, p := range s.partitions {
 		logs[i] = archive.Log{Partition: p.Partition, Start: p.Start, UnpackedBytes: bytesOf(p.Runs), Retention: s.retention(p.Partition)}
 	}
-	trims, freed, damage := c.keeper.Expire(ctx, s.history, logs)
+	now := c.client.Time()
+	trims, freed, damage := c.keeper.Expire(ctx, s.history, logs, now)
 	if len(trims) == 0 {
 		return 0, damage
 	}
 	// Retention may have been raised through another node, and this one not have heard.
 	if err := c.host.Topics.RefreshTopics(ctx); err != nil {
 		return 0, err
+	}
+	if c.client.Time().Before(now) {
+		return 0, nil // one answer with a wrong date must not expire a fortnight
 	}
 	for topic, retention := range s.retentions {
 		if c.host.Topics.Retention(topic) != retention {

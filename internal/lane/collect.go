@@ -87,7 +87,9 @@ func (c *Chores) horizon(older format.Position) (horizon format.Position) {
 func (c *Chores) Sweep(ctx context.Context) (deleted int, done bool, err error) {
 	var from string
 	c.inspect(func(s *State) { from = s.sweptTo })
-	to, deleted, err := c.keeper.Sweep(ctx, c.snapshot().history, from)
+	swept, err := c.keeper.Sweep(ctx, c.snapshot().history, from)
+	to, deleted := swept.To, swept.Buried
+	c.sparse = swept.Sparse
 	if to != from {
 		err = errors.Join(err, c.host.Commit(ctx, format.Upkeep{Swept: true, SweptTo: to}))
 	}

@@ -46,6 +46,8 @@ type Lane struct {
 	chores                *Chores
 	// packing has room for one: the chores that write packs take turns.
 	packing chan struct{}
+	// liveFrom is the oldest inherited segment that a reader who kept up may still lack.
+	liveFrom format.Position
 
 	mu       sync.RWMutex
 	owner    *Owner
@@ -63,6 +65,7 @@ func New(config Config, state *State, observer Observer) *Lane {
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.packDue, l.topicDropped = make(chan struct{}, 1), make(chan struct{}, 1)
 	l.packing = make(chan struct{}, 1)
+	l.liveFrom = state.newestUnpacked(liveSegments)
 	l.owner = NewOwner(state, config.Limits, 0)
 	l.timer = time.AfterFunc(Never, func() { l.step(func(*Owner) { l.deadline = Never }) })
 	return l
@@ -103,10 +106,11 @@ func (l *Lane) Confirm(shard format.Shard, done func(error)) {
 
 // Send is [Chores.Release], in its turn. It calls starting when that has come.
 func (l *Lane) Send(to format.LaneID, cargo Cargo, starting func()) (rest Cargo, err error) {
-	l.packing <- struct{}{}
-	defer func() { <-l.packing }()
-	starting()
-	return l.chores.Release(l.ctx, to, cargo)
+	l.inTurnToPack(func() {
+		starting()
+		rest, err = l.chores.Release(l.ctx, to, cargo)
+	})
+	return rest, err
 }
 
 // Adopt commits the adoption of a committed release.
@@ -226,7 +230,7 @@ func (l *Lane) deliver(effects Effects) {
 		outcome.Deliver()
 	}
 	if readable || effects.End != nil {
-		l.config.Tail.Changed.Raise()
+		l.config.Tail.raise()
 	}
 }
 

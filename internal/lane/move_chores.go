@@ -132,7 +132,7 @@ func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
 		return 0, err
 	}
 	// This is only to find the packs. If other lanes have deleted pages that lead to them, a sweep will.
-	_, freed, _ := c.keeper.Expire(ctx, history, logs)
+	_, freed, _ := c.keeper.Expire(ctx, history, logs, c.client.Time())
 	var upkeep format.Upkeep
 	for _, log := range logs {
 		upkeep.LetGo = append(upkeep.LetGo, format.Trim{Partition: log.Partition, Start: log.Start, Released: log.Start})

@@ -8,6 +8,7 @@ import (
 	"driftlog/internal/archive"
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 const (
@@ -17,6 +18,9 @@ const (
 	readsPerLock = 64
 	// liveRuns is how far from a partition's end most readers are.
 	liveRuns = 4
+	// liveSegments is how many of the last owner's are read back without pacing: 0.75 s of a busy
+	// lane. A reader that is further behind than that must not crowd out flushes.
+	liveSegments = 32
 )
 
 // Read fills in reads from memory, up to maxBytes in all. With atLeastOne, a first batch is given
@@ -124,7 +128,7 @@ func (c *Config) ReadCold(id format.LaneID, reads []*Read, maxBytes int, atLeast
 	fetch := archive.Fetch{
 		Replay:   archive.ReplayID{Lane: id, Consumer: reads[0].Consumer},
 		Reads:    make([]archive.Read, len(reads)),
-		MaxBytes: maxBytes, AtLeastOne: atLeastOne, Wake: c.Tail.Changed.Raise,
+		MaxBytes: maxBytes, AtLeastOne: atLeastOne, Wake: c.Tail.ChangedOrLoaded.Raise,
 	}
 	for i, r := range reads {
 		fetch.Reads[i] = archive.Read{Root: r.root, Offset: r.Offset, MaxBytes: r.MaxBytes, Batches: r.Batches}
@@ -153,11 +157,37 @@ func (r *Read) Take(data []byte, maxBytes int, atLeastOne bool) bool {
 
 // loadAhead returns the first run's error, if it has one.
 func (l *Lane) loadAhead(runs []format.StoredRun) error {
-	err := l.config.Tail.load(segmentID{l.ID, runs[0].Segment})
+	err := l.load(&runs[0])
 	for _, run := range runs[1:min(len(runs), readAheadRuns)] {
-		_ = l.config.Tail.load(segmentID{l.ID, run.Segment}) // a reader that gets there will hear of it
+		_ = l.load(&run) // a reader that gets there will hear of it
 	}
 	return err
+}
+
+func (l *Lane) load(run *format.StoredRun) error {
+	class := store.Live
+	if run.Segment.Before(l.liveFrom) {
+		class = store.Pack // the packer needs it too
+	}
+	return l.config.Tail.load(segmentID{l.ID, run.Segment}, class)
+}
+
+// awaitBatches returns a run's bytes, loading them if need be.
+func (l *Lane) awaitBatches(ctx context.Context, run *format.StoredRun) ([]byte, error) {
+	for {
+		changed := l.config.Tail.Changed.Next()
+		if data := l.config.Tail.batches(l.ID, run); data != nil {
+			return data, nil
+		}
+		if err := l.load(run); err != nil {
+			return nil, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // runsFrom drops the runs that end at or before offset.

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// settleTime is how long a new owner leaves the store to its clients before it packs and
-	// checkpoints what it inherited. It is short, so that owners that come and go still do so.
-	settleTime = 2 * time.Second
+	// settleTime is how long a new owner leaves the store to its clients before it packs,
+	// expires and checkpoints what it inherited. It is short, so that owners that come and go still do so.
+	settleTime = time.Second
 	// maxUnpackedAge is when a quiet lane packs. With expiryInterval it lets a retention.ms of
 	// 10 s take effect within 45.
 	maxUnpackedAge = 25 * time.Second
@@ -63,7 +63,8 @@ func (l *Lane) writePacks(chores *Chores) {
 		if began.Before(due) && !tail.wantsPack(unpackedBytes) {
 			continue
 		}
-		if l.packAndMerge(chores) {
+		var packed bool
+		if l.inTurnToPack(func() { packed = l.packAndMerge(chores) }); packed {
 			due = began.Add(maxUnpackedAge)
 		} else {
 			l.sleep(packLookInterval, nil)
@@ -72,8 +73,6 @@ func (l *Lane) writePacks(chores *Chores) {
 }
 
 func (l *Lane) packAndMerge(chores *Chores) (packed bool) {
-	l.packing <- struct{}{}
-	defer func() { <-l.packing }()
 	tail := l.config.Tail
 	packs, err := chores.Pack(l.ctx, tail.packBytes(), tail.maxBytes.Load()*2/3)
 	if l.report("pack", 0, err); err != nil {
@@ -94,35 +93,62 @@ func (l *Lane) retireSegments(chores *Chores) {
 }
 
 func (l *Lane) retirePacks(chores *Chores) {
-	sweepInterval, sweepDue := minSweepInterval, time.Now().Add(minSweepInterval)
+	sweeps := sweepTimer{minSweepInterval, time.Now().Add(minSweepInterval)}
 	letGoDue := time.Now().Add(letGoInterval)
-	for busy := false; l.ctx.Err() == nil && (busy || l.sleep(expiryInterval, nil)); {
+	for wait := settleTime; l.sleep(wait, nil); {
 		deleted, err := chores.Expire(l.ctx)
 		l.report("expire", deleted, err)
-		busy = deleted > 1 && err == nil // there may be more than one round could free
+		busy := deleted > 1 && err == nil // there may be more than one round could free
 		if time.Now().After(letGoDue) {
 			deleted, err := chores.LetGo(l.ctx)
 			l.report("let-go", deleted, err)
 			letGoDue = time.Now().Add(letGoInterval)
 		}
-		select {
-		case <-l.topicDropped:
-			sweepInterval, sweepDue = minSweepInterval, time.Now()
-		default:
-		}
-		if time.Now().Before(sweepDue) {
-			continue
-		}
-		deleted, done, err := chores.Sweep(l.ctx)
-		l.report("sweep", deleted, err)
-		if done {
-			sweepInterval, sweepDue = min(2*sweepInterval, maxSweepInterval), time.Now().Add(sweepInterval)
-		} else if deleted > 0 && err == nil {
-			busy = true
-		} else {
-			sweepDue = time.Now().Add(minSweepInterval)
+		if wait = expiryInterval; l.sweep(chores, &sweeps) || busy {
+			wait = 0
 		}
 	}
+}
+
+// A sweepTimer is when the next step of a sweep is due, and how long the pause after its last will be.
+type sweepTimer struct {
+	interval time.Duration
+	due      time.Time
+}
+
+// sweep rewrites what the last step found, or else takes the next if it is due.
+func (l *Lane) sweep(chores *Chores, timer *sweepTimer) (busy bool) {
+	select {
+	case <-l.topicDropped:
+		*timer = sweepTimer{minSweepInterval, time.Now()}
+	default:
+	}
+	deleted, more, err := chores.Rewrite(l.ctx, l.inTurnToPack)
+	if l.report("rewrite", deleted, err); deleted > 0 {
+		// Packs that are still being thinned out must not pile up for an hour.
+		timer.interval = minSweepInterval
+		timer.due = time.Now().Add(min(time.Until(timer.due), minSweepInterval))
+	}
+	if more || time.Now().Before(timer.due) {
+		return more
+	}
+	deleted, done, err := chores.Sweep(l.ctx)
+	l.report("sweep", deleted, err)
+	switch {
+	case done:
+		*timer = sweepTimer{min(2*timer.interval, maxSweepInterval), time.Now().Add(timer.interval)}
+	case deleted > 0 && err == nil:
+		return true
+	default:
+		timer.due = time.Now().Add(minSweepInterval)
+	}
+	return false
+}
+
+func (l *Lane) inTurnToPack(chore func()) {
+	l.packing <- struct{}{}
+	defer func() { <-l.packing }()
+	chore()
 }
 
 // throttle holds appends back while the tail is full of unpacked bodies. It runs under the lock.

@@ -67,7 +67,7 @@ func (l *Lane) newestUnpacked(ctx context.Context, p *format.PartitionState) (in
 	greatest := int64(math.MinInt64)
 	for _, run := range p.Runs {
 		if run.Base < p.Start {
-			data, err := l.config.Tail.await(ctx, l.ID, &run)
+			data, err := l.awaitBatches(ctx, &run)
 			if err != nil {
 				return 0, err
 			}
@@ -82,7 +82,7 @@ func (l *Lane) searchUnpacked(ctx context.Context, runs []format.StoredRun, s *a
 	for i := 0; i < len(runs) && !s.Found && s.Err == nil; i++ {
 		if runs[i].MaxTimestamp >= s.Timestamp {
 			var data []byte
-			data, s.Err = l.config.Tail.await(ctx, l.ID, &runs[i])
+			data, s.Err = l.awaitBatches(ctx, &runs[i])
 			s.Event, s.Found = batch.Search(data, s.Start, s.Timestamp)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxLoads bounds the segments being read back from the store at once.
+	// maxLoads bounds the segments being read back at once in each class.
 	maxLoads = 64
 	// loadTimeout is how long one is waited for, and failureMemory how long readers are
 	// given its error before it is tried again.
@@ -31,6 +31,8 @@ const (
 type Tail struct {
 	// Changed is raised when a read may give more than it did.
 	Changed Signal
+	// ChangedOrLoaded is also raised when part of a pack has arrived, which live readers need not hear.
+	ChangedOrLoaded Signal
 
 	store    *store.Driver
 	logger   *slog.Logger
@@ -44,7 +46,8 @@ type Tail struct {
 	needs       map[format.LaneID]*need
 	neededBytes int64
 	// loads has nil for those under way, and the error of those that failed.
-	loads map[segmentID]error
+	loads   map[segmentID]error
+	loading map[store.Class]int
 }
 
 type segmentID struct {
@@ -72,7 +75,8 @@ type need struct {
 func NewTail(driver *store.Driver, maxBytes int64, logger *slog.Logger) *Tail {
 	t := &Tail{
 		store: driver, logger: logger,
-		bodies: map[segmentID][]byte{}, needs: map[format.LaneID]*need{}, loads: map[segmentID]error{},
+		bodies: map[segmentID][]byte{}, needs: map[format.LaneID]*need{},
+		loads: map[segmentID]error{}, loading: map[store.Class]int{},
 	}
 	t.Resize(maxBytes)
 	return t
@@ -91,6 +95,11 @@ func (t *Tail) Bytes() int64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.bytes
+}
+
+func (t *Tail) raise() {
+	t.Changed.Raise()
+	t.ChangedOrLoaded.Raise()
 }
 
 // keep must be given only committed segments: a slot past a closing seal may hold garbage.
@@ -217,28 +226,30 @@ func batchesIn(body []byte, run *format.StoredRun) []byte {
 }
 
 // load begins to read a segment back, if there is room. It returns the error of a recent attempt.
-func (t *Tail) load(id segmentID) error {
+func (t *Tail) load(id segmentID, class store.Class) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if err, known := t.loads[id]; known || t.bodies[id] != nil || len(t.loads) >= maxLoads {
+	if err, known := t.loads[id]; known || t.bodies[id] != nil || t.loading[class] >= maxLoads {
 		return err
 	}
 	t.loads[id] = nil
+	t.loading[class]++
 	ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
-	t.store.Go(ctx, id.request(store.Live), func(result store.Result) {
+	t.store.Go(ctx, id.request(class), func(result store.Result) {
 		cancel()
 		body, err := id.bodyIn(result)
-		t.loaded(id, body, err)
+		t.loaded(id, class, body, err)
 	})
 	return nil
 }
 
-func (t *Tail) loaded(id segmentID, body []byte, err error) {
+func (t *Tail) loaded(id segmentID, class store.Class, body []byte, err error) {
 	forget := func() {
 		t.mu.Lock()
 		delete(t.loads, id)
+		t.loading[class]--
 		t.mu.Unlock()
-		t.Changed.Raise()
+		t.raise()
 	}
 	if err == nil {
 		t.keep(id, body)
@@ -252,24 +263,6 @@ func (t *Tail) loaded(id segmentID, body []byte, err error) {
 	if needed { // or else it was packed and collected meanwhile, and its readers have moved on
 		t.logger.Error("cannot read a segment", "err", err)
 	}
-	t.Changed.Raise()
+	t.raise()
 	time.AfterFunc(failureMemory, forget)
-}
-
-// await returns a run's bytes, loading them if need be.
-func (t *Tail) await(ctx context.Context, lane format.LaneID, run *format.StoredRun) ([]byte, error) {
-	for {
-		changed := t.Changed.Next()
-		if data := t.batches(lane, run); data != nil {
-			return data, nil
-		}
-		if err := t.load(segmentID{lane, run.Segment}); err != nil {
-			return nil, err
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
 }

@@ -28,6 +28,17 @@ func (s *State) OldestUnpacked() format.Position {
 	return oldest
 }
 
+// newestUnpacked is the first of the last so many segments that hold unpacked runs.
+func (s *State) newestUnpacked(segments int) format.Position {
+	seen := map[format.Position]bool{s.Next: true}
+	for _, p := range s.partitions {
+		for _, run := range p.Runs[max(0, len(p.Runs)-segments):] {
+			seen[run.Segment] = true
+		}
+	}
+	return slices.SortedFunc(maps.Keys(seen), format.Position.Compare)[max(0, len(seen)-1-segments)]
+}
+
 // applyUpkeep skips partitions that are gone: chores work from a state that is a moment old.
 func (s *State) applyUpkeep(u format.Upkeep) error {
 	for _, notice := range u.Packs {
@@ -59,8 +70,10 @@ func (s *State) applyPack(notice format.PackNotice) error {
 		if p == nil {
 			continue
 		}
-		packed := s.history.Root(entry.Partition).End()
-		if ref := entry.Ref; ref.Base > max(packed, p.Start) || ref.End > p.End || ref.End < packed && ref.End > p.Start {
+		root, ref := s.history.Root(entry.Partition), entry.Ref
+		packed := root.End()
+		rewrites := ref.End < packed && slices.ContainsFunc(root.Refs, func(old format.Ref) bool { return old.Base == ref.Base && old.End == ref.End })
+		if ref.Base > max(packed, p.Start) || ref.End > p.End || ref.End < packed && ref.End > p.Start && !rewrites {
 			return format.Damaged("packs offsets %d to %d of partition %v, which is packed up to %d of %d",
 				ref.Base, ref.End-1, entry.Partition, packed, p.End)
 		}

@@ -45,7 +45,7 @@ func (n *Node) Append(appends []lane.Append) {
 // Read serves what is live before what is only in packs.
 func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
 	n.noteClient()
-	changed := n.lanes.Tail.Changed.Next()
+	changed, changedOrLoaded := n.lanes.Tail.Changed.Next(), n.lanes.Tail.ChangedOrLoaded.Next()
 	total := n.readLive(ctx, reads, maxBytes)
 	cold := map[format.LaneID][]*lane.Read{}
 	for i := range reads {
@@ -61,6 +61,9 @@ func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan
 				r.Err = lane.ErrNotOwner // only the owner, with the newest root, can call a pack damaged
 			}
 		}
+	}
+	if len(cold) > 0 {
+		return changedOrLoaded
 	}
 	return changed
 }

@@ -107,6 +107,10 @@ func (c *chain) checkEvents(p *format.PartitionState, root *format.Root) {
 		next = max(next, end)
 	}
 	c.eachSection(root, func(ref format.Ref, err error) {
+		if err == nil && ref.Level > format.SectionLevel {
+			c.need(ref.Pack)
+			return
+		}
 		follows(ref.Base, ref.End)
 		c.checkSection(p, ref, c.packs[ref.Pack], err)
 	})
@@ -122,10 +126,16 @@ func (c *chain) checkEvents(p *format.PartitionState, root *format.Root) {
 // spare notes the packs that a root keeps alive, although no client reads through it.
 func (c *chain) spare(root *format.Root) {
 	c.eachSection(root, func(ref format.Ref, _ error) {
-		if found := c.packs[ref.Pack]; found != nil && ref.Pack.Lane == c.id {
-			found.needed = true
+		if ref.Pack.Lane == c.id {
+			c.need(ref.Pack)
 		}
 	})
+}
+
+func (a *audit) need(id format.PackID) {
+	if found := a.packs[id]; found != nil {
+		found.needed = true
+	}
 }
 
 func (a *audit) eachSection(root *format.Root, visitor func(format.Ref, error)) {

@@ -311,7 +311,7 @@ func (o *owner) start(p format.Partition) int64 { return o.lookup(p, lane.Earlie
 // fetch waits for some batches, which it checks against what was acknowledged, and returns their end.
 func (o *owner) fetch(p format.Partition, offset int64, maxBytes int) (next int64, err error) {
 	for {
-		changed := o.tail.Changed.Next()
+		changed := o.tail.ChangedOrLoaded.Next()
 		reads := []lane.Read{{Partition: p, LeaderEpoch: lane.AnyLeaderEpoch, Offset: offset, MaxBytes: maxBytes, Consumer: uint64(p.Topic)<<32 | uint64(p.Index)}}
 		read := &reads[0]
 		if o.Read(o.rig.Context(), reads, maxBytes, true); read.Cold() {

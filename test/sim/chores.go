@@ -54,6 +54,8 @@ func (t *term) retirePacks() {
 		deleted, _, err := t.chores.Sweep(t.ctx)
 		t.choreDone("sweep", garbageSwept, deleted, err)
 	}
+	deleted, _, err = t.chores.Rewrite(t.ctx, t.inTurnToPack)
+	t.choreDone("rewrite", packsRewritten, deleted, err)
 }
 
 func (t *term) repeatChores(round func()) {

@@ -23,6 +23,7 @@ const (
 	nodeYields
 	packed
 	packsMerged
+	packsRewritten
 	indexPageWritten
 	checkpointed
 	segmentsCollected
@@ -71,6 +72,7 @@ var PathNames = [rarePaths]string{
 	nodeYields:            "an isolated node yields",
 	packed:                "segments are packed",
 	packsMerged:           "packs are merged",
+	packsRewritten:        "a sparse pack is rewritten",
 	indexPageWritten:      "an index grows a page",
 	checkpointed:          "a checkpoint is due",
 	segmentsCollected:     "segments are collected",

@@ -109,7 +109,7 @@ func (r partitionReader) read(base, end int64, show func(data []byte, inPack boo
 	if r.root != nil && base < r.root.End() {
 		r.index.EachSection(background, r.root, func(section format.Ref, failure error) {
 			if err == nil && section.End > base && section.Base < end {
-				if err = failure; err == nil {
+				if err = failure; err == nil && section.Level == format.SectionLevel {
 					err = r.readSection(section, base, end, show)
 				}
 			}

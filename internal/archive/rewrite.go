@@ -1,0 +1,130 @@
+package archive
+
+import (
+	"context"
+	"slices"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// Under retention.bytes or DeleteRecords, a pack's sections die at different times, and one quiet
+// partition could keep the rest in the bucket for ever. So what is left of a sparse pack is copied
+// to a new one. A section keeps its offsets and its stamp, and the pages above it are copied too,
+// up to the root's ref, which the notice replaces. The old pack is then dead by the usual rule.
+
+// maxRewriteBytes bounds the memory of a rewrite. A pack with more takes several.
+const maxRewriteBytes = 32 << 20
+
+// isSparse reports whether more than half of a pack has been released. It needs no pages.
+func (h *History) isSparse(pack *format.Pack) bool {
+	var kept, released int64
+	for _, section := range pack.Sections {
+		sum := summarize(section.Refs)
+		if root := h.Root(section.Partition); root != nil && sum.End > root.Released {
+			kept += sum.Bytes
+		} else {
+			released += sum.Bytes
+		}
+	}
+	return released > kept
+}
+
+// Salvage reads, up to about maxRewriteBytes, the sections of a pack that h still points at.
+// It reads none if one of them is a departed partition's, whose index is another lane's to change.
+func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, held func(format.Partition) bool) (runs []Run, err error) {
+	var needed []format.Section
+	err = k.run(ctx, store.Collect, func(w *walk) {
+		needed = slices.DeleteFunc(slices.Clone(pack.Sections), func(s format.Section) bool {
+			_, found := w.pathTo(h.Root(s.Partition), summarize(s.Refs).End-1, pack.ID)
+			return !found
+		})
+	})
+	if err != nil || slices.ContainsFunc(needed, func(s format.Section) bool { return !held(s.Partition) }) {
+		return nil, err
+	}
+	var chunks []format.Ref
+	var bytes int64
+	for i := 0; i < len(needed) && bytes < maxRewriteBytes; i++ {
+		for _, chunk := range needed[i].Refs {
+			chunks, runs, bytes = append(chunks, chunk), append(runs, Run{Partition: needed[i].Partition}), bytes+chunk.Length
+		}
+	}
+	for i, got := range k.getChunks(ctx, chunks) {
+		if err := check(chunks[i], got); err != nil {
+			return nil, err
+		}
+		runs[i].Batches = got.Data
+	}
+	return runs, nil
+}
+
+// getChunks reads chunks of one pack, in order, with one get for those that touch.
+func (k Keeper) getChunks(ctx context.Context, chunks []format.Ref) (results []store.Result) {
+	var spans []format.Ref
+	for _, chunk := range chunks {
+		if n := len(spans); n > 0 && spans[n-1].At+spans[n-1].Length == chunk.At {
+			spans[n-1].Length += chunk.Length
+		} else {
+			spans = append(spans, chunk)
+		}
+	}
+	gets := make([]store.Pending, len(spans))
+	for i, span := range spans {
+		gets[i] = k.Client.Start(ctx, getRequest(span, store.Collect))
+	}
+	for i, span := range spans {
+		got := gets[i].Wait()
+		for ; len(chunks) > 0 && chunks[0].At < span.At+span.Length; chunks = chunks[1:] {
+			results = append(results, cut(got, chunks[0].At-span.At, chunks[0].Length))
+		}
+	}
+	return results
+}
+
+// pathTo returns the pages from the root down to the section that holds offset, and whether that
+// section is in the given pack.
+func (w *walk) pathTo(root *format.Root, offset int64, pack format.PackID) (pages [][]format.Ref, found bool) {
+	w.visit(root, offset, func(ref format.Ref) step {
+		if ref.Base > offset || offset < root.Released {
+			return stop
+		}
+		if ref.Level == format.SectionLevel {
+			found = ref.Pack == pack
+			return stop
+		}
+		children, _ := w.children(root.Partition, ref) // entering finds out if they are missing
+		pages = append(pages, children)
+		return enter
+	})
+	return pages, found
+}
+
+// Rewrite stores those of the salvaged runs that h still finds in the old pack. The notice has no
+// entries if there are none. Once it is committed, the old pack can be given to [Keeper.Bury].
+func (p *Packer) Rewrite(ctx context.Context, h *History, old *format.Pack, runs []Run) (notice format.PackNotice, err error) {
+	pack, _ := layOut(runs)
+	paths := map[format.Partition][][]format.Ref{}
+	err = p.index.run(ctx, store.Pack, func(w *walk) {
+		for _, s := range pack.Sections {
+			if pages, found := w.pathTo(h.Root(s.Partition), summarize(s.Refs).End-1, old.ID); found {
+				paths[s.Partition] = pages
+			}
+		}
+	})
+	if err != nil || len(paths) == 0 {
+		return notice, err
+	}
+	runs = slices.DeleteFunc(runs, func(r Run) bool { _, found := paths[r.Partition]; return !found })
+
+	// It is out of order among its neighbours, so it is marked as one that no merge may take.
+	notice, put := p.start(ctx, runs, old.Stamp, func(pack *format.Pack, head []byte) (format.PackNotice, [][]byte) {
+		return index(pack, head, maxMerges, func(pages *pageWriter, partition format.Partition, ref format.Ref) format.Ref {
+			for _, children := range slices.Backward(paths[partition]) {
+				ref = pages.add(partition, replace(children, ref))
+			}
+			return ref
+		})
+	})
+	return notice, put.Wait().Err
+}
