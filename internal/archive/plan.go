@@ -28,22 +28,24 @@ const (
 	maxUnfed = 2 * time.Second
 	// The members of a group often have interleaved partitions, and share gets only while they
 	// are in the same pack. So a replay waits for a fellow that is up to maxLagPacks behind or out
-	// of memory, but for no longer than patience in each pack. One with fewer than
+	// of memory, but for no longer than [Reader.patience] in each pack. One with fewer than
 	// minCursorsToWait partitions has too little to gain.
 	maxLagPacks      = 8
-	patience         = time.Second
 	minCursorsToWait = 8
+	// Members start some 100 ms apart. For joinTime the first reads no further ahead alone.
+	joinTime = 500 * time.Millisecond
 )
 
 // A replay is one consumer's way through one lane's packs.
 type replay struct {
-	id        ReplayID
-	cursors   map[format.Partition]*cursor
-	order     []*cursor // the same, the oldest first
-	heldBytes int64
-	fetches   int
-	lastRead  time.Time
-	wake      func()
+	id              ReplayID
+	cursors         map[format.Partition]*cursor
+	order           []*cursor // the same, the oldest first
+	heldBytes       int64
+	fetches         int
+	began, lastRead time.Time
+	maxIdle         time.Duration
+	wake            func()
 	// heldUp says that it waits for a fellow, as it has done in the pack heldUpIn since heldUpSince.
 	heldUp      bool
 	heldUpIn    format.PackID
@@ -120,6 +122,13 @@ func (r *Reader) shareBytes() int64 {
 }
 
 func (r *Reader) getBytes() int64 { return min(maxGetBytes, r.shareBytes()/getsPerShare) }
+
+// patience grows when gets queue. Under a throttle a fellow takes long to come, and going on
+// without it would spend scarce requests on small gets.
+func (r *Reader) patience() time.Duration {
+	const getTimes, least, most = 8, time.Second, 10 * time.Second
+	return min(max(getTimes*r.getTime, least), most)
+}
 
 // plan reads ahead until a replay has its share, or has to wait.
 func (r *Reader) plan(p *replay, now time.Time) {
@@ -222,11 +231,11 @@ func (r *Reader) feed(c *cursor, itsTurn bool, now time.Time) bool {
 		r.hold(c, b, now)
 		return true
 	}
-	get := r.coalesce(c)
+	get := r.coalesce(c, now)
 	if get.lacksFellow && (p.heldUpIn != c.section.Pack || p.heldUpSince.IsZero()) {
 		p.heldUpIn, p.heldUpSince = c.section.Pack, now
 	}
-	if p.heldUp = get.lacksFellow && now.Sub(p.heldUpSince) < patience; p.heldUp {
+	if p.heldUp = get.lacksFellow && now.Sub(p.heldUpSince) < r.patience(); p.heldUp {
 		return false
 	}
 	if !itsTurn || !r.makeRoom(get.bytes, p) {
@@ -254,7 +263,7 @@ type plannedGet struct {
 }
 
 // coalesce extends a get from a cursor's next chunk through its neighbours' sections.
-func (r *Reader) coalesce(first *cursor) (get plannedGet) {
+func (r *Reader) coalesce(first *cursor, now time.Time) (get plannedGet) {
 	wasted, limit := int64(0), r.getBytes()
 	sections, start := r.reachBack(first, limit/2)
 	for _, section := range sections {
@@ -274,7 +283,7 @@ func (r *Reader) coalesce(first *cursor) (get plannedGet) {
 				get.chunks, get.takers = append(get.chunks, chunk), append(get.takers, takers)
 				get.bytes += costOf(chunk)
 			} else if wasted += chunk.Length; wasted > get.bytes/wantedPerWasted {
-				get.lacksFellow = get.bytes < limit/4 && !r.blocks.has(chunk) && r.expectsFellow(section, first)
+				get.lacksFellow = get.bytes < limit/4 && !r.blocks.has(chunk) && r.expectsFellow(section, first, now)
 				return get
 			}
 		}
@@ -313,9 +322,15 @@ func (r *Reader) arrivedAt(partition format.Partition, chunk format.Ref, plannin
 
 // expectsFellow reports whether a section will soon be wanted by a replay that looks like another
 // member of the waiting cursor's group, in that it does not read that cursor's partition.
-func (r *Reader) expectsFellow(section format.Section, waiting *cursor) bool {
+func (r *Reader) expectsFellow(section format.Section, waiting *cursor, now time.Time) bool {
+	if len(waiting.replay.cursors) < minCursorsToWait {
+		return false
+	}
+	if len(waiting.blocks) > 0 && now.Sub(waiting.replay.began) < joinTime {
+		return true
+	}
 	base, end := section.Refs[0].Base, section.Refs[len(section.Refs)-1].End
-	return len(waiting.replay.cursors) >= minCursorsToWait && slices.ContainsFunc(r.cursors[section.Partition], func(c *cursor) bool {
+	return slices.ContainsFunc(r.cursors[section.Partition], func(c *cursor) bool {
 		return c.replay.cursors[waiting.partition] == nil && c.frontier < end && base-c.frontier <= maxLagPacks*(end-base)
 	})
 }

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// maxIdle is how long a replay keeps its memory after its last read.
-	maxIdle = 5 * time.Second
+	// maxIdle is how long a replay keeps its memory after its last read. One that comes back
+	// within maxSlowIdle is a slow consumer, and gets twice as long as it was away, up to that.
+	maxIdle, maxSlowIdle = 5 * time.Second, time.Minute
 	// tickInterval is how often waiting and idle replays are looked at.
 	tickInterval = 100 * time.Millisecond
 	// failureMemory is how long a page or a head that could not be read is not asked for again.
@@ -63,9 +64,11 @@ type Reader struct {
 	mu       sync.Mutex
 	blocks   blocks
 	replays  map[ReplayID]*replay
+	lapsed   map[ReplayID]time.Time // when each of those that were dropped last read
 	cursors  map[format.Partition][]*cursor
 	starved  []*replay // those that wait for memory, in the order in which they get it
 	pieces   map[place]*pieceLoad
+	getTime  time.Duration // that chunks have lately taken to come, queueing included
 	ticking  bool
 	wakes    []func() // to call once the lock is released
 	counters ReaderStats
@@ -91,6 +94,7 @@ func NewReader(ctx context.Context, index Index, memoryBytes int64) *Reader {
 		index:   index,
 		blocks:  blocks{maxBytes: memoryBytes, byPlace: map[place]*block{}},
 		replays: map[ReplayID]*replay{},
+		lapsed:  map[ReplayID]time.Time{},
 		cursors: map[format.Partition][]*cursor{},
 		pieces:  map[place]*pieceLoad{},
 	}
@@ -112,7 +116,7 @@ func (r *Reader) Read(f Fetch) {
 	r.mu.Lock()
 	defer r.unlock()
 	now := time.Now()
-	p := r.replay(f.Replay)
+	p := r.replay(f.Replay, now)
 	p.lastRead, p.wake = now, nil
 	r.follow(p, f.Reads, now)
 	r.plan(p, now)
@@ -145,9 +149,13 @@ func (r *Reader) wake(p *replay) {
 	}
 }
 
-func (r *Reader) replay(id ReplayID) *replay {
+func (r *Reader) replay(id ReplayID, now time.Time) *replay {
 	if r.replays[id] == nil {
-		r.replays[id] = &replay{id: id, cursors: map[format.Partition]*cursor{}}
+		p := &replay{id: id, cursors: map[format.Partition]*cursor{}, began: now, maxIdle: maxIdle}
+		if lastRead, slow := r.lapsed[id]; slow {
+			p.maxIdle = min(2*now.Sub(lastRead), maxSlowIdle)
+		}
+		r.replays[id] = p
 	}
 	if !r.ticking {
 		r.ticking = true
@@ -163,22 +171,24 @@ func (r *Reader) inOrder() []*replay {
 	})
 }
 
-// tick runs only while there are replays.
+// tick runs only while there are replays, or have lately been.
 func (r *Reader) tick() {
 	r.mu.Lock()
 	defer r.unlock()
 	now := time.Now()
 	for _, p := range r.inOrder() {
-		if now.Sub(p.lastRead) > maxIdle || r.ctx.Err() != nil {
+		if now.Sub(p.lastRead) > p.maxIdle || r.ctx.Err() != nil {
 			r.follow(p, nil, now)
 			delete(r.replays, p.id)
+			r.lapsed[p.id] = p.lastRead
 			r.wake(p)
 		} else if p.heldUp {
 			r.plan(p, now)
 		}
 	}
 	r.feedStarved(now)
-	if r.ticking = len(r.replays) > 0; r.ticking {
+	maps.DeleteFunc(r.lapsed, func(_ ReplayID, lastRead time.Time) bool { return now.Sub(lastRead) > maxSlowIdle })
+	if r.ticking = len(r.replays)+len(r.lapsed) > 0; r.ticking {
 		time.AfterFunc(tickInterval, r.tick)
 	}
 }
@@ -304,7 +314,7 @@ func (r *Reader) loadChunks(chunks []format.Ref) {
 	for i, chunk := range chunks {
 		loading[i] = r.blocks.add(chunk)
 	}
-	get := r.get(span)
+	get, began := r.get(span), time.Now()
 	go func() {
 		got, loaded := get.Wait(), make([]block, len(chunks))
 		for i, chunk := range chunks {
@@ -314,13 +324,15 @@ func (r *Reader) loadChunks(chunks []format.Ref) {
 				loaded[i].batches = bytes.Clone(part.Data)
 			}
 		}
-		r.chunksLoaded(loading, loaded)
+		r.chunksLoaded(loading, loaded, time.Since(began))
 	}()
 }
 
-func (r *Reader) chunksLoaded(loading []*block, loaded []block) {
+func (r *Reader) chunksLoaded(loading []*block, loaded []block, took time.Duration) {
 	r.mu.Lock()
 	defer r.unlock()
+	const getsAveraged = 8
+	r.getTime += (took - r.getTime) / getsAveraged
 	for i, b := range loading {
 		if b.batches, b.err = loaded[i].batches, loaded[i].err; b.err != nil {
 			r.blocks.forget(b)

@@ -102,7 +102,10 @@ func (l *testLane) replayAll(r *Reader, consumers ...*consumer) []time.Duration 
 		})
 	}
 	group.Wait()
-	time.Sleep(2 * maxIdle)
+	if _, timed := l.TB.(*testing.B); timed {
+		return took
+	}
+	time.Sleep(2 * maxSlowIdle)
 	if r.mu.Lock(); r.blocks.usedBytes != r.blocks.unusedBytes || len(r.replays)+len(r.cursors)+len(r.starved) > 0 {
 		l.Errorf("%d bytes and %d replays are left over", r.blocks.usedBytes-r.blocks.unusedBytes, len(r.replays))
 	}
@@ -133,7 +136,7 @@ var replayCases = []replayCase{
 			even.offsets[i] = odd.offsets[i]
 		}
 		return []*consumer{even}
-	}, 1000, 1.2},
+	}, 600, 1.2},
 	{"four members with interleaved partitions", func(l *testLane) (members []*consumer) {
 		for member := range 4 {
 			members = append(members, l.consumerAt(0, func(i int) bool { return i%4 == member }))
@@ -147,7 +150,21 @@ var replayCases = []replayCase{
 			members[member].pause = time.Duration(5+member) * time.Second
 		}
 		return members
-	}, 1700, 1.2}, // most of so short a replay is the first ones reading alone
+	}, 1200, 1.2}, // much of so short a replay is the first ones reading alone
+	{"two members under a throttle", func(l *testLane) (members []*consumer) {
+		l.getInterval = 200 * time.Millisecond
+		for member := range 2 {
+			members = append(members, l.consumerAt(0, func(i int) bool { return i%3 == 0 == (member == 0) }))
+		}
+		return members
+	}, 600, 1.2},
+	{"groups that take eight seconds over a fetch", func(l *testLane) (groups []*consumer) {
+		for i := range 3 {
+			groups = append(groups, l.consumerAt(i, all))
+			groups[i].pause = 500 * time.Second
+		}
+		return groups
+	}, 600, 1.2},
 	{"three groups at one place", func(l *testLane) []*consumer {
 		return []*consumer{l.consumerAt(0, all), l.consumerAt(0, all), l.consumerAt(0, all)}
 	}, 300, 0.4},
@@ -169,7 +186,7 @@ func TestReplaysShareGetsWithinTheirMemory(t *testing.T) {
 	for i := range *replaySeeds * len(replayCases) {
 		c, seed := replayCases[i%len(replayCases)], uint64(i/len(replayCases))
 		synctest.Test(t, func(t *testing.T) {
-			l.TB, l.seed = t, seed
+			l.TB, l.seed, l.getInterval = t, seed, 0
 			r, consumers := l.newReader(memoryBytes), c.consumers(l)
 			consumers[0].each = func() {
 				if used := r.Stats().MemoryBytes; used > memoryBytes {
@@ -193,7 +210,7 @@ func BenchmarkReplay(b *testing.B) {
 	l.packZipf(24, PackBytes)
 	for _, c := range replayCases {
 		b.Run(strings.ReplaceAll(c.name, " ", "-"), func(b *testing.B) {
-			l.TB = b
+			l.TB, l.getInterval = b, 0
 			for b.Loop() {
 				r := l.newReader(320 << 20)
 				took := l.replayAll(r, c.consumers(l)...)
