@@ -9,8 +9,14 @@ import (
 	"driftlog/internal/lane"
 )
 
-// watchInterval is the least time between two looks at a watched chain.
-const watchInterval = 100 * time.Millisecond
+const (
+	// watchInterval is the least time between two looks at a watched chain.
+	watchInterval = 100 * time.Millisecond
+	// A standby that is far behind looks up to maxSkips times for the checkpoint that the owner
+	// writes for it, before it reads the slots instead.
+	maxSkips     = 8
+	skipInterval = 200 * time.Millisecond
+)
 
 // An Heir carries out a node's duty on a lane that it does not own. It is a sequential procedure.
 type Heir struct {
@@ -19,6 +25,7 @@ type Heir struct {
 	now   func() time.Duration
 	nonce func() format.Nonce
 
+	skips    int
 	watching bool
 	// quietSince is about when the end of the chain was first seen where it is now. If it is
 	// still there at stalledAt, the owner is taken for dead.
@@ -40,7 +47,12 @@ func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won 
 	case duty.Role == Take && state != nil && state.Next.Epoch == duty.Epoch:
 		return h.takeOver(ctx)
 	case duty.Role == Follow && !h.Behind() && state.Next.Epoch >= duty.Epoch:
+		h.skips = 0
 		return nil, lane.Never, nil
+	case duty.Role == Follow && h.FarBehind() && h.skips < maxSkips:
+		h.skips++
+		began := h.now()
+		return nil, began + skipInterval, h.SkipAhead(ctx)
 	case h.watching && state != nil && state.Next.Epoch == duty.Epoch && h.now() >= h.stalledAt:
 		// The last look is the seal itself, which loses to an owner that has moved on.
 		h.watching = false

@@ -19,8 +19,8 @@ const (
 	maxPartsInFlight = 8
 )
 
-// errCollected means that an object was deleted while it was being read.
-var errCollected = errors.New("is missing")
+// errCollected means that an object was deleted while it was being read. If it is still needed, that is damage.
+var errCollected = format.Damaged("missing")
 
 // A StoredCheckpoint is the position that a checkpoint is for, and how many parts it has.
 type StoredCheckpoint struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -12,8 +13,14 @@ import (
 	"driftlog/internal/store"
 )
 
-// maxBodiesLoading bounds the segments that a new owner reads back at once, to pack them.
-const maxBodiesLoading = 128
+const (
+	// maxBodiesLoading bounds the segments that a new owner reads back at once, to pack them.
+	// Another lane's pack may have to queue behind so many.
+	maxBodiesLoading = 32
+	// firstReadBack bounds those of its first pack, and doubles with each. So even owners that
+	// last only a few seconds pack more than they write.
+	firstReadBack = 128
+)
 
 // Topics is the catalog, as retention sees it.
 type Topics interface {
@@ -59,6 +66,8 @@ type Chores struct {
 	packer *archive.Packer
 	keeper archive.Keeper
 
+	// readBack is how many inherited segments the next Pack may take.
+	readBack int
 	// checkpoints are the last two that this owner wrote, the older first.
 	checkpoints []StoredCheckpoint
 	// collected is in this epoch once all the earlier ones' segments are gone. Those before it are, too.
@@ -72,7 +81,7 @@ func NewChores(host Host) *Chores {
 	lane, epoch := host.State.Lane, host.State.Next.Epoch
 	host.Lock.Unlock()
 	return &Chores{
-		host: host, client: host.Index.Client, lane: lane, epoch: epoch,
+		host: host, client: host.Index.Client, lane: lane, epoch: epoch, readBack: firstReadBack,
 		packer:    archive.NewPacker(host.Index, lane, epoch),
 		keeper:    archive.Keeper{Index: host.Index, Lane: lane, Epoch: epoch},
 		collected: format.Position{Epoch: format.NoEpoch},
@@ -126,15 +135,16 @@ type unpackedRun struct {
 
 // Pack moves the oldest runs, up to about maxBytes, into packs of about packBytes.
 func (c *Chores) Pack(ctx context.Context, packBytes, maxBytes int64) (packs int, err error) {
-	notices, err := c.writePacks(ctx, c.snapshot(), packBytes, maxBytes)
+	notices, err := c.writePacks(ctx, c.snapshot(), packBytes, maxBytes, c.readBack)
 	if err != nil || len(notices) == 0 {
 		return 0, err
 	}
+	c.readBack = min(2*c.readBack, math.MaxInt32)
 	return len(notices), c.host.Commit(ctx, format.Upkeep{Packs: notices})
 }
 
 // writePacks stores the oldest runs of the snapshot's partitions, and returns the notices to commit.
-func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes int64) ([]format.PackNotice, error) {
+func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes int64, maxInherited int) ([]format.PackNotice, error) {
 	bySegment := map[format.Position][]unpackedRun{}
 	for _, p := range s.partitions {
 		for i := range p.Runs {
@@ -142,6 +152,9 @@ func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes
 		}
 	}
 	segments := slices.SortedFunc(maps.Keys(bySegment), format.Position.Compare)
+	if len(segments) > maxInherited && segments[maxInherited].Epoch < c.epoch {
+		segments = segments[:maxInherited]
+	}
 	for i := 0; i < len(segments); i++ {
 		for _, run := range bySegment[segments[i]] {
 			maxBytes -= int64(run.Bytes)

@@ -15,6 +15,8 @@ const (
 	// Slots are read firstProbes at a time and sealed firstSeals at a time, then twice as many
 	// after each round that does not reach the end. A live owner fills about 13 in a round.
 	firstProbes, firstSeals, maxLead = 4, 8, 256
+	// maxGap is how many slots a standby reads rather than wait for a checkpoint.
+	maxGap = 16
 	// maxOffered bounds the headers kept while the slots before them are being read.
 	maxOffered = 1024
 )
@@ -61,6 +63,28 @@ func (f *Follower) State() *State { return f.state }
 
 // Behind reports whether the follower needs CatchUp before offers are of use.
 func (f *Follower) Behind() bool { return f.state == nil || f.state.Next.Before(f.offered) }
+
+// FarBehind reports whether CatchUp may have many slots to read. They are read at once and
+// without pacing, so under a throttle a few hundred would get flushes refused for seconds.
+func (f *Follower) FarBehind() bool {
+	if f.state == nil || f.state.Next.Epoch < f.offered.Epoch {
+		return true
+	}
+	return f.Behind() && int(f.offered.Slot-f.state.Next.Slot)-len(f.ahead) > maxGap
+}
+
+// SkipAhead moves to the newest checkpoint, if that is further on, and folds the offers that follow it.
+func (f *Follower) SkipAhead(ctx context.Context) error {
+	if f.state != nil {
+		if newest, err := NewestCheckpoint(ctx, f.client, f.lane); err != nil || !f.state.Next.Before(newest) {
+			return err
+		}
+	}
+	if err := f.reload(ctx); err != nil {
+		return err
+	}
+	return f.fold(nil)
+}
 
 // HandedOver reports whether the owner has released the lane at the slot that the follower has reached.
 func (f *Follower) HandedOver() bool { return f.state != nil && f.ahead[f.state.Next].vouched }

@@ -41,9 +41,9 @@ type Lane struct {
 	ctx      context.Context // ends with the epoch
 	cancel   context.CancelFunc
 	began    time.Time
-	// packDue and topicDropped wake the chores.
-	packDue, topicDropped chan struct{}
-	chores                *Chores
+	// These wake the chores.
+	packDue, checkpointDue, topicDropped chan struct{}
+	chores                               *Chores
 	// packing has room for one: the chores that write packs take turns.
 	packing chan struct{}
 	// liveFrom is the oldest inherited segment that a reader who kept up may still lack.
@@ -63,7 +63,7 @@ func New(config Config, state *State, observer Observer) *Lane {
 	l := &Lane{ID: state.Lane, Epoch: state.Next.Epoch, config: config, observer: observer, began: time.Now(), deadline: Never}
 	l.config.Logger = config.Logger.With("lane", l.ID, "epoch", l.Epoch)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	l.packDue, l.topicDropped = make(chan struct{}, 1), make(chan struct{}, 1)
+	l.packDue, l.checkpointDue, l.topicDropped = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	l.packing = make(chan struct{}, 1)
 	l.liveFrom = state.newestUnpacked(liveSegments)
 	l.owner = NewOwner(state, config.Limits, 0)
@@ -131,6 +131,9 @@ func (l *Lane) Finish(outgoing format.LaneSlot) error {
 func (l *Lane) Place(since func(lane format.LaneID, slot int64) format.Placement) {
 	l.step(func(o *Owner) { o.Place(since(l.ID, o.CatalogSlots())) })
 }
+
+// CheckpointSoon is for a new standby, which then has few slots to read: see [Follower.FarBehind].
+func (l *Lane) CheckpointSoon() { nudge(l.checkpointDue) }
 
 // Pulse is [Owner.Pulse].
 func (l *Lane) Pulse(on bool) { l.step(func(o *Owner) { o.Pulse(on) }) }
@@ -230,7 +233,7 @@ func (l *Lane) deliver(effects Effects) {
 		outcome.Deliver()
 	}
 	if readable || effects.End != nil {
-		l.config.Tail.raise()
+		l.config.Tail.Changed.Raise()
 	}
 }
 

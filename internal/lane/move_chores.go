@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"driftlog/internal/archive"
@@ -63,7 +64,7 @@ func (s *State) firstParcel(cargo Cargo) (first, rest Cargo) {
 func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo Cargo) (format.Upkeep, error) {
 	s := c.snapshot()
 	s.partitions = slices.DeleteFunc(s.partitions, func(p format.PartitionState) bool { return !slices.Contains(cargo.Partitions, p.Partition) })
-	notices, err := c.writePacks(ctx, s, archive.PackBytes, 1<<62)
+	notices, err := c.writePacks(ctx, s, archive.PackBytes, math.MaxInt64, math.MaxInt)
 	if err != nil {
 		return format.Upkeep{}, err
 	}

@@ -167,7 +167,7 @@ func (l *Lane) loadAhead(runs []format.StoredRun) error {
 func (l *Lane) load(run *format.StoredRun) error {
 	class := store.Live
 	if run.Segment.Before(l.liveFrom) {
-		class = store.Pack // the packer needs it too
+		class = store.CatchUp
 	}
 	return l.config.Tail.load(segmentID{l.ID, run.Segment}, class)
 }

@@ -48,26 +48,25 @@ func (l *Lane) startChores() {
 }
 
 func (l *Lane) writePacks(chores *Chores) {
-	tail, due := l.config.Tail, time.Now().Add(settleTime)
-	var oldest format.Position
-	if l.Inspect(func(s *State) { oldest = s.OldestUnpacked() }); oldest.Epoch == l.Epoch {
-		due = time.Now().Add(maxUnpackedAge)
-	}
-	for l.sleep(packLookInterval, l.packDue) {
+	due := time.Now().Add(maxUnpackedAge)
+	for wait := settleTime; l.sleep(wait, l.packDue); {
 		var unpackedBytes int64
-		if l.Inspect(func(s *State) { unpackedBytes = s.unpackedBytes }); unpackedBytes == 0 {
-			due = time.Now().Add(maxUnpackedAge)
-			continue
-		}
+		var inherited, packed bool
+		l.Inspect(func(s *State) { unpackedBytes, inherited = s.unpackedBytes, s.OldestUnpacked().Epoch < l.Epoch })
 		began := time.Now()
-		if began.Before(due) && !tail.wantsPack(unpackedBytes) {
+		if wait = packLookInterval; unpackedBytes == 0 {
+			due = began.Add(maxUnpackedAge)
 			continue
 		}
-		var packed bool
-		if l.inTurnToPack(func() { packed = l.packAndMerge(chores) }); packed {
-			due = began.Add(maxUnpackedAge)
-		} else {
+		if !inherited && began.Before(due) && !l.config.Tail.wantsPack(unpackedBytes) {
+			continue
+		}
+		if l.inTurnToPack(func() { packed = l.packAndMerge(chores) }); !packed {
 			l.sleep(packLookInterval, nil)
+			continue
+		}
+		if due = began.Add(maxUnpackedAge); inherited {
+			wait = 0 // there may be more
 		}
 	}
 }
@@ -85,7 +84,7 @@ func (l *Lane) packAndMerge(chores *Chores) (packed bool) {
 }
 
 func (l *Lane) retireSegments(chores *Chores) {
-	for wait := 2 * settleTime; l.sleep(wait, nil); wait = checkpointInterval {
+	for wait := 2 * settleTime; l.sleep(wait, l.checkpointDue); wait = checkpointInterval {
 		l.report("checkpoint", 0, chores.Checkpoint(l.ctx))
 		deleted, err := chores.Collect(l.ctx)
 		l.report("collect", deleted, err)

@@ -6,6 +6,7 @@ import "sync"
 type Signal struct {
 	mu      sync.Mutex
 	changed chan struct{}
+	also    *Signal // if set, is raised with it
 }
 
 // Next returns a channel that the next Raise closes. Take it before looking at what may change.
@@ -19,6 +20,9 @@ func (s *Signal) Next() <-chan struct{} {
 }
 
 func (s *Signal) Raise() {
+	if s.also != nil {
+		s.also.Raise()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.changed != nil {

@@ -78,6 +78,7 @@ func NewTail(driver *store.Driver, maxBytes int64, logger *slog.Logger) *Tail {
 		bodies: map[segmentID][]byte{}, needs: map[format.LaneID]*need{},
 		loads: map[segmentID]error{}, loading: map[store.Class]int{},
 	}
+	t.Changed.also = &t.ChangedOrLoaded
 	t.Resize(maxBytes)
 	return t
 }
@@ -95,11 +96,6 @@ func (t *Tail) Bytes() int64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.bytes
-}
-
-func (t *Tail) raise() {
-	t.Changed.Raise()
-	t.ChangedOrLoaded.Raise()
 }
 
 // keep must be given only committed segments: a slot past a closing seal may hold garbage.
@@ -249,7 +245,7 @@ func (t *Tail) loaded(id segmentID, class store.Class, body []byte, err error) {
 		delete(t.loads, id)
 		t.loading[class]--
 		t.mu.Unlock()
-		t.raise()
+		t.Changed.Raise()
 	}
 	if err == nil {
 		t.keep(id, body)
@@ -263,6 +259,6 @@ func (t *Tail) loaded(id segmentID, class store.Class, body []byte, err error) {
 	if needed { // or else it was packed and collected meanwhile, and its readers have moved on
 		t.logger.Error("cannot read a segment", "err", err)
 	}
-	t.raise()
+	t.Changed.Raise()
 	time.AfterFunc(failureMemory, forget)
 }

@@ -78,6 +78,9 @@ func (t *term) obey(ctx context.Context) {
 		if head := t.head.Load(); duty.Standby != standby && head != nil {
 			t.node.cluster.Offer(t.lane.ID, *head)
 		}
+		if duty.Standby != standby && duty.Standby != 0 {
+			t.lane.CheckpointSoon()
+		}
 		standby = duty.Standby
 		switch role := duty.Role; {
 		case role == cluster.Abandon:

@@ -82,7 +82,7 @@ func (d *Driver) release(now instant) {
 	if d.scheduler.idle() || d.releaseTimer != nil {
 		return
 	}
-	d.releaseTimer = time.AfterFunc(min(max(d.scheduler.pacer.wait(), time.Millisecond), pollInterval), func() {
+	d.releaseTimer = time.AfterFunc(min(max(d.scheduler.wait(now), time.Millisecond), pollInterval), func() {
 		d.locked(func(now instant) {
 			d.releaseTimer = nil
 			d.release(now)

@@ -117,6 +117,15 @@ func TestNoClassStarvesWhenFlushesAloneReachTheLimit(t *testing.T) {
 	}
 }
 
+func TestPackingKeepsUpWithALaneWhateverThePace(t *testing.T) {
+	s := newStorm(1, 1, 1000)
+	s.nodes[0].scheduler.pacer.rate = minRate
+	s.nodes[0].scheduler.pacer.cut()
+	if s.run(time.Second, Pack, CatchUp); s.served[Pack] < minPackRate {
+		t.Errorf("served %v", s.served)
+	}
+}
+
 func TestThePaceRisesOnceAThrottleIsLifted(t *testing.T) {
 	s := newStorm(1, 1, 60)
 	s.run(time.Minute, CatchUp)
