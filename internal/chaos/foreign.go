@@ -1,8 +1,10 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -106,6 +108,7 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, config c
 // startForeignConsumer keeps the stock settings.
 func (s *session) startForeignConsumer(p *phases, client foreignClient, config clients.Config) error {
 	g := p.newGroup(client.group())
+	config.Log = io.MultiWriter(config.Log, strandingWatch{s.Recorder, g.label})
 	config.Settings = s.security.settings(client.Client)
 	config.Settings["client.id"] = client.Name
 	if s.rack != "" {
@@ -133,4 +136,18 @@ func (s *session) startForeignConsumer(p *phases, client foreignClient, config c
 	}
 	p.readers.Go(func() { <-driver.Exited() })
 	return nil
+}
+
+// A strandingWatch reads a consumer's log. When Java starts again from its seeds it forgets the
+// topic's partitions, takes that for a change, and asks for a rebalance. Only its log tells.
+type strandingWatch struct {
+	*history.Recorder
+	group string
+}
+
+func (w strandingWatch) Write(log []byte) (int, error) {
+	if bytes.Contains(log, []byte("Rebootstrapping")) {
+		w.Record(history.Entry{Kind: history.Stranded, Group: w.group, Text: "every node that it knew is gone"})
+	}
+	return len(log), nil
 }

@@ -24,6 +24,8 @@ const (
 	zombieSleep = 20 * time.Second
 	// ancientSleep outlasts packing, checkpoints and collection of all that the sleeper knew.
 	ancientSleep = 150 * time.Second
+	// How long after a cluster has grown, or shrunk, its partitions start to move.
+	movesBegin, mergesBegin = 5 * time.Second, 61 * time.Second
 	// Shares of episodes that meet an idle cluster, and that meet an unwell store.
 	idleShare, troubledShare = 0.1, 0.15
 	idleLead                 = 1500 * time.Millisecond
@@ -41,7 +43,7 @@ type episode struct {
 	play   func(*turn)
 }
 
-// episodes are dealt from a shuffled deck, so that each comes up within about six minutes.
+// episodes are dealt from a shuffled deck, so that each comes up within about eight minutes.
 var episodes = []episode{
 	{"kill and restart", 8, func(t *turn) { t.endure(t.sigkill(t.owner())) }},
 	{"terminate and restart", 5, func(t *turn) { t.endure(t.sigterm(t.owner())) }},
@@ -56,7 +58,8 @@ var episodes = []episode{
 	{"kill the successor", 2, (*turn).killTheSuccessor},
 	{"die with puts on their way", 2, (*turn).dieWithLatePuts},
 	{"grow and shrink", 2, (*turn).growAndShrink},
-	{"down to one node", 1, (*turn).downToOne},
+	{"down to one node", 1, func(t *turn) { t.shrinkTo(1, pastRefusal) }},
+	{"two nodes until lanes merge", 1, func(t *turn) { t.shrinkTo(2, between(t.random, mergesBegin, mergesBegin+5*time.Second)) }},
 	{"replace all", 1, (*turn).replaceAll},
 	{"cut between nodes", 4, func(t *turn) { t.endure(t.cutPeers(oneOf(t.random, fullCut, oneWayCut, partialCut), t.random)) }},
 	{"isolate the instant after an ack", 2, func(t *turn) {
@@ -221,19 +224,22 @@ func (t *turn) dieWithLatePuts() {
 	t.endure(restart)
 }
 
+// growAndShrink has more nodes than lanes for long enough that partitions move, and fails an owner at about that time.
 func (t *turn) growAndShrink() {
-	const extra = 2
+	const extra = 3
 	t.add(extra)
-	t.endure(func() { together(t.healthy()[:extra], func(m *member) { t.sigterm(m) }) })
+	sleep(t.ctx, between(t.random, movesBegin, movesBegin+2*time.Second))
+	t.endure(oneOf(t.random, t.sigkill, t.sigstop)(t.owner()))
+	together(t.healthy()[:extra], func(m *member) { t.sigterm(m) })
 }
 
-func (t *turn) downToOne() {
+func (t *turn) shrinkTo(survivors int, length time.Duration) {
 	healthy := t.healthy()
 	t.random.Shuffle(len(healthy), func(i, j int) { healthy[i], healthy[j] = healthy[j], healthy[i] })
 	down := oneOf(t.random, t.sigkill, t.sigterm)
-	together(healthy[1:], func(m *member) { down(m) })
-	sleep(t.ctx, pastRefusal)
-	t.add(len(healthy) - 1)
+	together(healthy[survivors:], func(m *member) { down(m) })
+	sleep(t.ctx, length)
+	t.add(len(healthy) - survivors)
 }
 
 // replaceAll spares the zombies, which wake among strangers.

@@ -85,7 +85,7 @@ func (c *checker) takeNews(e history.Entry) {
 		c.memoryBytes, c.report.Name, c.report.Began = e.Value, e.Text, e.Wall
 	case history.Loaded:
 		c.loaded = true
-	case history.Dropped:
+	case history.Dropped, history.Stranded:
 		c.lastDrop[e.Group] = e
 	case history.Drained:
 		c.drained[e.Group] = true

@@ -95,7 +95,7 @@ func (c *checker) assigned(e history.Entry) {
 	drop := c.lastDrop[e.Group]
 	switch {
 	case !strings.HasPrefix(e.Group, history.SteadyPrefix):
-	case e.At-drop.At < rejoinTime && c.conditions.noWayToCoordinator(drop.At):
+	case e.At-drop.At < rejoinTime && (drop.Kind == history.Stranded || c.conditions.noWayToCoordinator(drop.At)):
 		c.report.Promises[NoRebalance].Unbound++
 	default:
 		c.expect(NoRebalance, !c.loaded, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",

@@ -53,6 +53,7 @@ const (
 	Read     Kind = "read"     // Events are at Offset and on; Client is set if it reads in order
 	Assigned Kind = "assigned" // Client was given partitions of Group, and may start elsewhere
 	Dropped  Kind = "dropped"  // Client lost its session in Group, for the reason in Text
+	Stranded Kind = "stranded" // every node that a member of Group knew is gone, and it starts from its seeds
 	Failed   Kind = "failed"   // Client gave its application the error in Text
 
 	Commit    Kind = "commit"    // request ID, on connection Conn, commits Offset for Group
