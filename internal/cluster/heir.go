@@ -13,9 +13,11 @@ const (
 	// watchInterval is the least time between two looks at a watched chain.
 	watchInterval = 100 * time.Millisecond
 	// A standby that is far behind looks up to maxSkips times for the checkpoint that the owner
-	// writes for it, before it reads the slots instead.
-	maxSkips     = 8
-	skipInterval = 200 * time.Millisecond
+	// writes for it, before it reads the slots instead. After each look it waits skipInterval
+	// longer, and will put up with gapPerSkip more slots.
+	maxSkips     = 12
+	skipInterval = 150 * time.Millisecond
+	gapPerSkip   = 8
 )
 
 // An Heir carries out a node's duty on a lane that it does not own. It is a sequential procedure.
@@ -49,10 +51,10 @@ func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won 
 	case duty.Role == Follow && !h.Behind() && state.Next.Epoch >= duty.Epoch:
 		h.skips = 0
 		return nil, lane.Never, nil
-	case duty.Role == Follow && h.FarBehind() && h.skips < maxSkips:
+	case duty.Role == Follow && h.FarBehind((h.skips+1)*gapPerSkip) && h.skips < maxSkips:
 		h.skips++
 		began := h.now()
-		return nil, began + skipInterval, h.SkipAhead(ctx)
+		return nil, began + time.Duration(h.skips)*skipInterval, h.SkipAhead(ctx)
 	case h.watching && state != nil && state.Next.Epoch == duty.Epoch && h.now() >= h.stalledAt:
 		// The last look is the seal itself, which loses to an owner that has moved on.
 		h.watching = false

@@ -15,8 +15,6 @@ const (
 	// Slots are read firstProbes at a time and sealed firstSeals at a time, then twice as many
 	// after each round that does not reach the end. A live owner fills about 13 in a round.
 	firstProbes, firstSeals, maxLead = 4, 8, 256
-	// maxGap is how many slots a standby reads rather than wait for a checkpoint.
-	maxGap = 16
 	// maxOffered bounds the headers kept while the slots before them are being read.
 	maxOffered = 1024
 )
@@ -64,13 +62,13 @@ func (f *Follower) State() *State { return f.state }
 // Behind reports whether the follower needs CatchUp before offers are of use.
 func (f *Follower) Behind() bool { return f.state == nil || f.state.Next.Before(f.offered) }
 
-// FarBehind reports whether CatchUp may have many slots to read. They are read at once and
-// without pacing, so under a throttle a few hundred would get flushes refused for seconds.
-func (f *Follower) FarBehind() bool {
+// FarBehind reports whether CatchUp may have more than so many slots to read. They are read at
+// once and without pacing, so under a throttle a few hundred would get flushes refused for seconds.
+func (f *Follower) FarBehind(slots int) bool {
 	if f.state == nil || f.state.Next.Epoch < f.offered.Epoch {
 		return true
 	}
-	return f.Behind() && int(f.offered.Slot-f.state.Next.Slot)-len(f.ahead) > maxGap
+	return f.Behind() && int(f.offered.Slot-f.state.Next.Slot)-len(f.ahead) > slots
 }
 
 // SkipAhead moves to the newest checkpoint, if that is further on, and folds the offers that follow it.
