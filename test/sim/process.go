@@ -55,9 +55,9 @@ func (p *process) pause(d time.Duration) {
 		if p.paused = false; clockStops {
 			p.skew += reading - p.clock()
 		}
-		p.Shuffle(len(p.held), func(i, j int) { p.held[i], p.held[j] = p.held[j], p.held[i] })
+		// Each event, and all that follows from it, may overtake any other.
 		for _, do := range p.held {
-			p.schedule(0, p, do)
+			p.schedule(p.between(0, time.Millisecond), p, do)
 		}
 		p.held = nil
 	})
