@@ -1,0 +1,56 @@
+# The simulator, and what it found
+
+## The problem
+
+The Spin models check the design, and the unit tests check the stories that someone thought of. Neither runs the real
+follower against the real collector while a deadline passes. Chaos does, but it cannot run a failure again.
+
+## Choices
+
+**The judge watches the bucket.** The first plan was to build each partition's log from what clients were told, as
+the chaos checker must. That learns of a false acknowledgement only when someone later reads that offset. A simulator
+can see more: a slot belongs to the first object ever put there, and a lane is its unbroken run of segments. That
+takes about thirty lines, shares nothing with `lane.State`, and fails at the very step that goes wrong.
+
+**Procedures run as coroutines.** Takeover, chores and catalog changes are sequential code over `store.Client`, so
+`iter.Pull` runs them unchanged, with `Wait` yielding to the event queue. Two seams were needed: `cluster.Roster` came
+out of the cluster's shell, and a catalog's two rounds were exported. The cores hid no nondeterminism: the replay test
+passed the first time.
+
+**Each seed has a subset of the faults,** and pauses are aimed at rare requests (seals, open records, deletes, the
+steps of a move). Readers seek out zombies instead of waiting for a stale route to find one. Neither was measured
+against plain random faults; the mutants' first seeds, in [docs/testing.md](../docs/testing.md), show that it is enough.
+
+## Bugs in the production code
+
+All five passed every test there was. The seeds are of the code as it was then.
+
+| how often | what happened | the fix, and its test |
+|---|---|---|
+| 2 of 2,000 seeds | **Acknowledged events were lost.** A look at a chain ran out of time in an outage, after it had read a segment and before it had folded it. The takeover that followed took "this slot is known" for "this slot is sealed", wrote no seal, and opened the next epoch there. All four rules were kept, and Spin's follower has no deadline. | Fold before looking for a seal. `TestATakeoverAfterAnInterruptedLookKeepsWhatThatLookRead` |
+| 6 of 2,000 | **A lane stayed without an owner for good.** Nodes pass on only the statements of the living, so they can disagree for ever on a dead owner's last epoch and standby. Each then left the lane to another. | After 2 s a second node acts as heir, chosen only by who is able. `TestALaneThatEachNodeLeavesToTheOtherIsRescued` |
+| 1 of 2,000 | After many restarts a new node did not find the others for 30 s. It dialled eight strangers, always the same eight, and all were dead. | Strangers take turns. `TestTheLivingFindEachOtherAmongManyDead` |
+| 2 of 6,000 | A takeover took over 2 s. The standby had been away, the lane had since gone quiet, and so no offer told it that it was behind. It sealed collected slots, was turned back by rule 3, and began again. | An owner offers its newest header to each new standby. That is in the node's shell, so only the simulator's copy of it is tested. |
+| 3 of 3,000 | A deleted topic's name was used again while a lane still held the old topic. The creating node waited for "every lane" of its own stale catalog, which had none. | The plan counts the lanes. `TestANodeThatIsBehindWaitsForLanesThatItHadNotHeardOf` |
+
+The first shows up only because a step's deadline is 8 s here, where a node's is a minute. Real nodes would have needed
+a store outage of that length, in the middle of a look.
+
+## What the mutants found in the tests
+
+The first `make mutants` caught 15 of 16 with the simulator, and 15 with unit tests.
+
+- *Adopting a deleted topic* survived 10,000 seeds. The judge complained only if an event went into the wrong topic,
+  which takes a stale catalog on that very lane just then. It now checks the cause: no lane holds a topic whose name has
+  been used again. That check found the fifth bug at once.
+- *Collecting a release before it is adopted* had no unit test.
+- Made subtler, *counting a probe that began before the question* survived 10,000 seeds too. A woken node took its held
+  events in random order, but the tasks that they started always ran after all of them, so a question could never get
+  ahead of a probe's answer. The events are now spread over a millisecond, and seed 245 caught it.
+
+## Wrong alarms
+
+- The judge counted a trim that a lane committed for a partition which had just left it. The fold ignores those.
+- The 2 s check began while an outage from the faulty period was still in force. Bounds now start when the last fault ends.
+- A pack can find a segment missing, if DeleteRecords has freed it meanwhile. The next pack succeeds, though a real
+  node logs an error. That was left as it is.
