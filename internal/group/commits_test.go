@@ -109,6 +109,29 @@ func TestAFullShardTakesOnlyCommitsThatDoNotGrowIt(t *testing.T) {
 	wantEqual(r, errs, []error{nil, kerr.InvalidCommitOffsetSize})
 }
 
+func TestShardsTogetherKeepToTheNodesMemory(t *testing.T) {
+	const maxBytes = 1 << 20
+	r, full := newRig(t), 0
+	r.config.MaxBytes = maxBytes
+	other := "other"
+	for format.ShardOf(other) == testShard {
+		other += "!"
+	}
+	r.Open(format.ShardOf(other), nil, r.chain)
+	commit := func(group string, partition int32) error {
+		r.Tick(0)
+		commits := []Commit{{Partition: payments(partition), Metadata: strings.Repeat("x", maxMetadataBytes)}}
+		return answer(r, r.Commit(CommitRequest{group, outsider, commits}))[0]
+	}
+	for commit(testGroup, int32(full)) == nil {
+		full++
+	}
+	if full*maxMetadataBytes > maxBytes {
+		t.Fatalf("one shard took %d large commits", full)
+	}
+	wantEqual(r, []error{commit(other, 0), commit(other, 1)}, []error{nil, kerr.InvalidCommitOffsetSize})
+}
+
 func TestCommitsGoWithADeletedTopicButNotWithOneThatIsNotKnownYet(t *testing.T) {
 	r := newRig(t)
 	notKnownYet := format.Partition{Topic: 3}

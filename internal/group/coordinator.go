@@ -28,7 +28,9 @@ type Config struct {
 	Topics Topics
 	// StoreTime is the store's clock, or the zero time while that is not known.
 	StoreTime func() time.Time
-	Logger    *slog.Logger
+	// MaxBytes bounds the records of all open shards together. With 0 only each shard has a bound.
+	MaxBytes int
+	Logger   *slog.Logger
 	// Seed makes member ids repeatable, for a simulator. It is called for each Open. Leave it nil.
 	Seed func() [32]byte
 }
@@ -44,6 +46,7 @@ type Coordinator struct {
 // NewCoordinator returns one with no shard open.
 func NewCoordinator(config Config) *Coordinator {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.MaxBytes = cmp.Or(config.MaxBytes, int(format.Shards)*maxShardBytes)
 	if config.Seed == nil {
 		config.Seed = randomSeed
 	}
@@ -73,10 +76,17 @@ func (c *Coordinator) Run(ctx context.Context) {
 
 // Tick is one turn of Run, for those who keep their own time.
 func (c *Coordinator) Tick(elapsed time.Duration) {
-	storeTime := c.config.StoreTime()
+	storeTime, spareBytes := c.config.StoreTime(), c.config.MaxBytes
 	for i := range c.shards {
 		if shard := c.shards[i].Load(); shard != nil {
-			shard.tick(elapsed, storeTime)
+			spareBytes -= shard.bytes()
+		}
+	}
+	// Each shard has some room of its own, so that one client cannot stop every group.
+	ownBytes := c.config.MaxBytes / int(format.Shards) / 2
+	for i := range c.shards {
+		if shard := c.shards[i].Load(); shard != nil {
+			shard.tick(elapsed, storeTime, spareBytes, ownBytes)
 		}
 	}
 }

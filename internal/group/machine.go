@@ -90,6 +90,8 @@ type Machine struct {
 
 	records map[string][]byte // as they will be once all output is committed
 	bytes   int
+	// maxBytes is less than maxShardBytes while the node is short of memory.
+	maxBytes int
 
 	now       time.Duration // since the load, without pauses
 	wake      time.Duration // no group has a deadline before this
@@ -107,7 +109,7 @@ func NewMachine(shard format.Shard, records map[string][]byte, topics Catalog, s
 	}
 	m := &Machine{
 		shard: shard, topics: topics, random: rand.NewChaCha8(seed),
-		groups: map[string]*group{}, records: records, nextSweep: sweepInterval,
+		groups: map[string]*group{}, records: records, nextSweep: sweepInterval, maxBytes: maxShardBytes,
 	}
 	if err := m.load(); err != nil {
 		return nil, err
@@ -197,7 +199,7 @@ func recordBytes(key string, value []byte) int {
 // hasRoom says whether the shard may grow by so many bytes. A full shard still takes whatever
 // does not grow it, so that the groups it has go on working.
 func (m *Machine) hasRoom(growth int) bool {
-	return growth <= 0 || m.bytes+growth <= maxShardBytes
+	return growth <= 0 || m.bytes+growth <= m.maxBytes
 }
 
 func (m *Machine) noteNewestTopic() {

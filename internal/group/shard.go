@@ -41,10 +41,21 @@ func (s *openShard) handle(request Request) <-chan Reply {
 	return reply
 }
 
-func (s *openShard) tick(elapsed time.Duration, storeTime time.Time) {
+func (s *openShard) bytes() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.machine == nil {
+		return 0
+	}
+	return s.machine.bytes
+}
+
+// tick also lets the shard grow by spareBytes, or to ownBytes, until the next.
+func (s *openShard) tick(elapsed time.Duration, storeTime time.Time, spareBytes, ownBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.machine != nil {
+		s.machine.maxBytes = min(max(s.machine.bytes+spareBytes, ownBytes), maxShardBytes)
 		s.carryOut(s.machine.Tick(elapsed, storeTime))
 	}
 }

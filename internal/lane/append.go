@@ -91,11 +91,15 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 	if !isAhead {
 		last = c.committed.producers.find(sequence.Producer)
 	}
+	if last == nil && len(c.committed.producers.entries)+len(c.producers) >= o.producerRoom {
+		o.turnAway(a)
+		return false
+	}
 	verdict, original := c.committed.producers.judge(last, sequence)
 	// With an earlier owner, a batch can be missing because it was sent there. Calling that out
 	// of order would make the client start a new epoch, and send stored batches again as new.
-	// So can one that was refused during a move that was then called off.
-	inherited := c.committed.PlacedIn != o.state.Next.Epoch || o.thawed
+	// So can one that was refused for a reason that has passed.
+	inherited := c.committed.PlacedIn != o.state.Next.Epoch || o.turnedAway
 	if verdict == unknownPast && !(inherited && o.doubt(a.Partition, sequence)) {
 		verdict = inOrder
 	}
@@ -125,6 +129,19 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 		o.refuseForGood(a, ErrOldProducerEpoch)
 	}
 	return false
+}
+
+// LimitProducers refuses new producers on a partition that knows so many already. Forgetting the
+// old ones early would let their retries be stored twice.
+func (o *Owner) LimitProducers(room int) { o.producerRoom = room }
+
+// turnAway writes a segment, since only those move the clock by which room is made.
+func (o *Owner) turnAway(a *Append) {
+	o.turnedAway = true
+	if o.draft.upkeep == nil {
+		o.draft.upkeep = &format.Upkeep{}
+	}
+	o.draft.wait(Outcome{append: a, err: ErrTooManyProducers})
 }
 
 // doubt reports whether to refuse, for now, the first batch seen from a producer that may have

@@ -21,6 +21,8 @@ type Config struct {
 	Limits  Limits
 	Budget  *Budget
 	Logger  *slog.Logger
+	// ProducerRoom is for [Owner.LimitProducers]. It may be nil.
+	ProducerRoom func() int
 }
 
 // An Observer hears what happens on a lane: in order, one call at a time, with no lock held.
@@ -58,7 +60,8 @@ type Lane struct {
 	delivering  bool
 }
 
-// New takes the state that [Follower.TakeOver] returned. The lane does nothing until Start.
+// New takes the state that [Follower.TakeOver] returned. Until Start the lane takes events but
+// tells nobody what came of them, so its observer has time to get ready.
 func New(config Config, state *State, observer Observer) *Lane {
 	l := &Lane{ID: state.Lane, Epoch: state.Next.Epoch, config: config, observer: observer, began: time.Now(), deadline: Never}
 	l.config.Logger = config.Logger.With("lane", l.ID, "epoch", l.Epoch)
@@ -66,7 +69,7 @@ func New(config Config, state *State, observer Observer) *Lane {
 	l.packDue, l.checkpointDue, l.topicDropped = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	l.packing = make(chan struct{}, 1)
 	l.liveFrom = state.newestUnpacked(liveSegments)
-	l.owner = NewOwner(state, config.Limits, 0)
+	l.owner, l.delivering = NewOwner(state, config.Limits, 0), true
 	l.timer = time.AfterFunc(Never, func() { l.step(func(*Owner) { l.deadline = Never }) })
 	return l
 }
@@ -79,6 +82,7 @@ func (l *Lane) Start() {
 		}
 	})
 	l.startChores()
+	l.deliverAll()
 }
 
 // Done is closed when the epoch is over for this node.
@@ -88,6 +92,9 @@ func (l *Lane) Done() <-chan struct{} { return l.ctx.Done() }
 func (l *Lane) Append(appends []Append) {
 	l.step(func(o *Owner) {
 		l.throttle(o)
+		if l.config.ProducerRoom != nil {
+			o.LimitProducers(l.config.ProducerRoom())
+		}
 		for i := range appends {
 			o.Append(&appends[i])
 		}

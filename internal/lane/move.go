@@ -148,7 +148,7 @@ func adoptProducers(table format.ProducerTable, nowSeconds uint32) producers {
 // It lasts until the cargo is released or another Freeze, of nothing for instance, replaces it.
 // It is not in the chain: a new owner starts with nothing frozen.
 func (o *Owner) Freeze(cargo Cargo, done func(error)) {
-	o.thawed = o.thawed || len(o.frozen) > 0
+	o.turnedAway = o.turnedAway || len(o.frozen) > 0
 	o.frozen, o.frozenShards = map[format.Partition]bool{}, cargo.Shards
 	for _, p := range cargo.Partitions {
 		o.frozen[p] = true

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"driftlog/internal/format"
@@ -68,8 +69,10 @@ type Owner struct {
 	// frozen and frozenShards are about to be released.
 	frozen       map[format.Partition]bool
 	frozenShards []format.Shard
-	// thawed says that some partition was frozen and then not released.
-	thawed bool
+	// turnedAway says that batches were refused for a reason that has passed: their partition was
+	// frozen and then not released, or there was no room for their producer.
+	turnedAway   bool
+	producerRoom int
 	// parked are the appends that came while throttled, in order.
 	parked    []*Append
 	throttled bool
@@ -158,6 +161,7 @@ func NewOwner(state *State, limits Limits, now time.Duration) *Owner {
 	return &Owner{
 		state:        state,
 		limits:       limits,
+		producerRoom: math.MaxInt,
 		cursors:      map[format.Partition]*cursor{},
 		draft:        &draft{at: state.Next},
 		catalogSlots: state.CatalogSlots,

@@ -183,6 +183,49 @@ func TestAProducerCostsUnderAHundredBytes(t *testing.T) {
 	}
 }
 
+func TestAProducerThatFoundNoRoomKeepsItsOrderOnceThereIs(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	forgetProducer7(owner)
+	owner.LimitProducers(1)
+	s.wantError(owner.commit(1), ErrTooManyProducers)
+	owner.LimitProducers(2)
+	s.wantError(owner.event(2), ErrOvertaking)
+	s.wantError(owner.event(1), ErrOvertaking)
+	s.wantError(owner.commit(1), nil)
+	s.wantError(owner.commit(2), nil)
+}
+
+func TestProducersThatAreTurnedAwayGetInOnceOthersExpire(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.LimitProducers(1)
+	owner.send(8, 0, 0, 1)
+	for owner.commit(0).Err == ErrTooManyProducers {
+		if owner.now += maxClockStep; owner.now > 2*DefaultLimits.ProducerExpiry {
+			t.Fatal("no room was made")
+		}
+	}
+	s.wantEnd(owner, 2)
+}
+
+func TestProducerIDsCannotBeChosenToCollide(t *testing.T) {
+	// A multiplicative hash by the golden ratio sends every multiple of its inverse to one cell.
+	const inverse, count = 0xf1de83e19937733d, 10_000
+	var table producers
+	for i := range uint64(count) {
+		table.record(format.Sequence{Producer: int64(i * inverse & math.MaxInt64), Count: 1}, 0)
+	}
+	run := 0
+	for _, position := range table.index {
+		if run++; position == 0 {
+			run = 0
+		} else if run > count/10 {
+			t.Fatalf("a lookup may visit %d cells", run)
+		}
+	}
+}
+
 func TestAZombieCannotConfirm(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"hash/maphash"
 	"math"
 	"math/bits"
 	"slices"
@@ -19,6 +20,9 @@ type producers struct {
 	forgottenBelow uint64
 	sweptSeconds   uint32
 }
+
+// indexSeed keeps a client from choosing ids that all collide. Nothing that can be seen depends on it.
+var indexSeed = maphash.MakeSeed()
 
 func restoreProducers(t format.ProducerTable) producers {
 	p := producers{entries: t.Producers, forgottenBelow: t.ForgottenBelow}
@@ -43,9 +47,8 @@ func (p *producers) find(id int64) *format.Producer {
 
 // cell is the place in the index that holds id, or would.
 func (p *producers) cell(id int64) *uint32 {
-	const goldenRatio = 0x9e3779b97f4a7c15
 	mask := uint64(len(p.index) - 1)
-	for i := uint64(id) * goldenRatio >> bits.LeadingZeros64(mask); ; i = (i + 1) & mask {
+	for i := maphash.Comparable(indexSeed, id) & mask; ; i = (i + 1) & mask {
 		if position := p.index[i]; position == 0 || p.entries[position-1].ID == id {
 			return &p.index[i]
 		}

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -26,19 +27,41 @@ const (
 // Read fills in reads from memory, up to maxBytes in all. With atLeastOne, a first batch is given
 // whatever its size, or a reader could never get past it.
 func (l *Lane) Read(ctx context.Context, reads []Read, maxBytes int, atLeastOne bool) (bytes int) {
+	bytes, outOfRange := l.ReadUnconfirmed(reads, maxBytes, atLeastOne)
+	l.ConfirmOutOfRange(ctx, outOfRange)
+	return bytes
+}
+
+// ReadUnconfirmed is the part of Read that never waits. It is for a fetch that spans lanes, which
+// must pass what is out of range to ConfirmOutOfRange.
+func (l *Lane) ReadUnconfirmed(reads []Read, maxBytes int, atLeastOne bool) (bytes int, outOfRange []*Read) {
 	for some := range slices.Chunk(reads, readsPerLock) {
 		bytes += l.read(some, maxBytes-bytes, atLeastOne && bytes == 0)
 	}
 	for i := range reads {
-		if reads[i].Err != ErrOutOfRange {
-			continue
-		}
-		// A zombie's end is behind the truth, and a reader told so would reset its position.
-		if reads[i].Err = l.confirm(ctx); reads[i].Err == nil {
-			bytes += l.read(reads[i:i+1], maxBytes-bytes, atLeastOne && bytes == 0)
+		if reads[i].Err == ErrOutOfRange {
+			outOfRange = append(outOfRange, &reads[i])
 		}
 	}
-	return bytes
+	return bytes, outOfRange
+}
+
+// ConfirmOutOfRange judges the reads again after one round trip for all, and gives them no batches.
+// A zombie's end is behind the truth, and a reader told so would reset its position.
+func (l *Lane) ConfirmOutOfRange(ctx context.Context, reads []*Read) {
+	if len(reads) == 0 {
+		return
+	}
+	confirmation := l.confirm(ctx)
+	for _, r := range reads {
+		p, err := l.partition(r.Partition, r.LeaderEpoch)
+		if r.Err = cmp.Or(confirmation, err); r.Err != nil {
+			continue
+		}
+		if r.Start, r.End = p.Start, p.End; r.Offset < p.Start || r.Offset > p.End {
+			r.Err = ErrOutOfRange
+		}
+	}
 }
 
 func (l *Lane) read(reads []Read, maxBytes int, atLeastOne bool) (bytes int) {

@@ -14,6 +14,8 @@ var (
 	ErrNotOwner = errors.New("this node does not own the lane")
 	// ErrOvertaking refuses a batch whose predecessor has not been accepted yet.
 	ErrOvertaking = errors.New("an earlier batch of this producer is missing")
+	// ErrTooManyProducers refuses a producer that the partition has no memory for.
+	ErrTooManyProducers = errors.New("no memory for another producer: give the nodes more --memory, or a shorter --producer-expiry")
 	// ErrOldLeaderEpoch and ErrNewLeaderEpoch say that the client's leader epoch is not ours.
 	ErrOldLeaderEpoch = errors.New("the client's leader epoch is out of date")
 	ErrNewLeaderEpoch = errors.New("the client's leader epoch is ahead of this node's")

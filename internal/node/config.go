@@ -63,6 +63,8 @@ type memory struct {
 	// The others are parts of the heap. What they leave is for segments on their way to the
 	// store, producer tables, connections, and garbage. If those need more, the tail gives way.
 	tail, inFlight, cold, index, relayed int64
+	// groups bounds their records. Like producer tables, they take it from the tail.
+	groups int64
 }
 
 func (c Config) memory() memory {
@@ -71,13 +73,18 @@ func (c Config) memory() memory {
 	return memory{
 		heap: heap, tail: heap * 42 / 100, inFlight: heap * 12 / 100,
 		cold: heap * 15 / 100, index: min(heap*3/100, archive.IndexCacheBytes), relayed: heap * 10 / 100,
+		groups: heap * 8 / 100,
 	}
 }
 
 // HeapBytes is the limit to give Go's runtime, so that the process stays within MemoryBytes.
 func (c Config) HeapBytes() int64 { return c.memory().heap }
 
-type listeners struct{ kafka, peer, http net.Listener }
+type listeners struct {
+	kafka, peer, http net.Listener
+	// bareKafka is kafka without any TLS.
+	bareKafka *net.TCPListener
+}
 
 // open binds the node's ports, and returns the addresses that others are to use.
 func (l *listeners) open(c Config) (self format.Member, err error) {
@@ -99,7 +106,7 @@ func (l *listeners) open(c Config) (self format.Member, err error) {
 		return self, err
 	}
 
-	self.Zone = c.Zone
+	l.bareKafka, self.Zone = l.kafka.(*net.TCPListener), c.Zone
 	if self.Host, self.Port, err = advertised(c.Advertise, l.kafka); err != nil {
 		return self, fmt.Errorf("--advertise: %w", err)
 	}

@@ -69,10 +69,14 @@ func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan
 }
 
 func (n *Node) readLive(ctx context.Context, reads []lane.Read, maxBytes int) (total int) {
+	outOfRange := map[*lane.Lane][]*lane.Read{}
 	for len(reads) > 0 {
 		l, count := n.firstLane(len(reads), func(i int) format.Partition { return reads[i].Partition })
 		if l != nil {
-			total += l.Read(ctx, reads[:count], maxBytes-total, total == 0)
+			bytes, unconfirmed := l.ReadUnconfirmed(reads[:count], maxBytes-total, total == 0)
+			if total += bytes; len(unconfirmed) > 0 {
+				outOfRange[l] = append(outOfRange[l], unconfirmed...)
+			}
 		} else {
 			for i := range count {
 				n.relay.Read(&reads[i], maxBytes-total, total == 0)
@@ -81,6 +85,11 @@ func (n *Node) readLive(ctx context.Context, reads []lane.Read, maxBytes int) (t
 		}
 		reads = reads[count:]
 	}
+	var lanes sync.WaitGroup
+	for l, reads := range outOfRange {
+		lanes.Go(func() { l.ConfirmOutOfRange(ctx, reads) })
+	}
+	lanes.Wait()
 	return total
 }
 

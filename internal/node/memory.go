@@ -4,6 +4,8 @@ import (
 	"context"
 	runtimemetrics "runtime/metrics"
 	"time"
+
+	"driftlog/internal/lane"
 )
 
 const (
@@ -11,6 +13,10 @@ const (
 	fullPercent = 80
 	// leastTailDivisor keeps enough of the tail for packs of a useful size.
 	leastTailDivisor = 6
+	// A partition's producers are copied whole for a checkpoint, so they may have only this share of the heap.
+	partitionDivisor = 10
+	// producerBytes is what an entry takes, at most.
+	producerBytes = 91
 	// yieldInterval is short because a collection's figure is stale as soon as the tail changes.
 	yieldInterval = 100 * time.Millisecond
 )
@@ -21,7 +27,16 @@ func (m memory) tailWithin(otherBytes int64) int64 {
 	return min(m.tail, max(m.tail/leastTailDivisor, m.heap*fullPercent/100-otherBytes))
 }
 
-// yieldMemory sizes the tail after each garbage collection.
+// producerRoom is how many producers a partition may know. It is none more once the tail has
+// given all it can and producers are much of the reason.
+func (m memory) producerRoom(otherBytes int64, producers int) int {
+	if m.tailWithin(otherBytes) == m.tail/leastTailDivisor && int64(producers)*producerBytes > m.heap/4 {
+		return 0
+	}
+	return int(m.heap / partitionDivisor / producerBytes)
+}
+
+// yieldMemory sizes the tail, and the room for producers, after each garbage collection.
 func (n *Node) yieldMemory(ctx context.Context) {
 	memory, tail := n.config.memory(), n.lanes.Tail
 	samples := []runtimemetrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}}
@@ -29,7 +44,12 @@ func (n *Node) yieldMemory(ctx context.Context) {
 		runtimemetrics.Read(samples)
 		if cycles, live := samples[0].Value.Uint64(), int64(samples[1].Value.Uint64()); cycles != seen {
 			seen = cycles
-			tail.Resize(memory.tailWithin(live - tail.Bytes()))
+			otherBytes := live - tail.Bytes()
+			tail.Resize(memory.tailWithin(otherBytes))
+			room := int64(memory.producerRoom(otherBytes, n.producerEntries()))
+			if n.producerRoom.Swap(room) > 0 && room == 0 {
+				n.logger.Warn("turning new producers away", "err", lane.ErrTooManyProducers)
+			}
 		}
 	}
 }

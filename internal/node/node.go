@@ -70,7 +70,10 @@ type Node struct {
 	takeovers []Takeover
 
 	// shardTerms has the term in which each shard was last opened, until it is closed.
-	shardTerms [format.Shards]atomic.Pointer[term]
+	shardTerms [format.Shards]*term
+	shardsMu   sync.Mutex // held to open and close shards
+
+	producerRoom atomic.Int64
 
 	serving atomic.Bool // once the Kafka listener is
 	// asked is set by a client's request, and moved into askedAt at the next tick.
@@ -103,6 +106,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.serveHTTP()()
+	stopHangingUp := n.hangUpWhileStarting()
+	defer stopHangingUp()
 
 	if err = n.prove(ctx, bucket); err == nil {
 		err = n.assemble(ctx)
@@ -113,7 +118,7 @@ func Run(ctx context.Context, config Config) error {
 	case err != nil:
 		return err
 	}
-	return n.serve(ctx)
+	return n.serve(ctx, stopHangingUp)
 }
 
 // prove waits for a store that is away, and refuses one that is not safe.
@@ -136,7 +141,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.producerIDs = catalog.NewProducerIDs(n.store)
 	n.lanes = n.laneConfig(ctx)
 	n.assembleRelay()
-	n.groups = group.NewCoordinator(group.Config{Topics: n, StoreTime: n.store.Time, Logger: n.logger})
+	n.groups = group.NewCoordinator(group.Config{Topics: n, StoreTime: n.store.Time, MaxBytes: int(n.config.memory().groups), Logger: n.logger})
 
 	var record format.Cluster
 	reads, readsCtx := errgroup.WithContext(ctx)
@@ -177,15 +182,18 @@ func (n *Node) laneConfig(ctx context.Context) lane.Config {
 	memory := n.config.memory()
 	tail := lane.NewTail(n.store, memory.tail, n.logger)
 	cold := archive.NewReader(ctx, archive.Index{Client: n.store, Cache: archive.NewIndexCache(memory.index)}, memory.cold)
+	n.producerRoom.Store(int64(memory.producerRoom(0, 0)))
 	return lane.Config{
 		Store: n.store, Tail: tail, Cold: cold, Topics: n,
 		Metrics: lane.NewMetrics(n.registry, tail, cold), Limits: n.config.Limits, Logger: n.logger,
 		Budget: lane.NewBudget(n.config.Limits, n.config.Twins, n.store.Billed),
+
+		ProducerRoom: func() int { return int(n.producerRoom.Load()) },
 	}
 }
 
 // serve runs the node until stop ends, and then takes it out of the cluster.
-func (n *Node) serve(stop context.Context) error {
+func (n *Node) serve(stop context.Context, started func()) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -197,6 +205,7 @@ func (n *Node) serve(stop context.Context) error {
 		tasks.Go(func() { task(ctx) })
 	}
 	n.await(stop, func(v *cluster.View) bool { return v.Self.Condition != format.Starting })
+	started()
 
 	server := kafka.NewServer(n, kafka.Config{
 		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Guard: n.guard, MaxConnections: n.config.maxConnections(),
@@ -207,9 +216,18 @@ func (n *Node) serve(stop context.Context) error {
 	n.serving.Store(true)
 	n.logger.Info("serving", "kafka", address(&n.self), "broker", n.self.Broker, "node", n.self.ID, "store", n.config.Store)
 
+	replaced := make(chan struct{})
+	tasks.Go(func() { n.watchBucket(ctx, replaced) })
 	var err error
 	select {
 	case <-stop.Done():
+	case <-replaced:
+		// Nothing more may be written, not even a hand-over: the bucket may be another cluster's by now.
+		n.serving.Store(false)
+		cancel()
+		server.Shutdown(ctx)
+		<-stop.Done()
+		return nil
 	case err = <-failed:
 		err = fmt.Errorf("listening for Kafka clients: %w", err)
 	}

@@ -32,6 +32,7 @@ type term struct {
 
 // own serves a lane until its epoch ends.
 func (n *Node) own(ctx context.Context, state *lane.State) {
+	n.catchUpWith(ctx, state)
 	t := &term{node: n, over: make(chan struct{})}
 	holdings := state.Holdings()
 	l := lane.New(n.lanes, state, t)
@@ -52,6 +53,16 @@ func (n *Node) own(ctx context.Context, state *lane.State) {
 	<-t.over
 	cancel()
 	tasks.Wait()
+}
+
+// catchUpWith reads as much of the catalog as a lane has. A node that was behind it could file a
+// commit under a deleted topic whose name is in use again. That is not worth leaving a lane idle for long.
+func (n *Node) catchUpWith(ctx context.Context, state *lane.State) {
+	if n.catalog.Snapshot().Slots() < state.CatalogSlots {
+		ctx, cancel := context.WithTimeout(ctx, catalogPollInterval)
+		defer cancel()
+		_ = n.catalog.Refresh(ctx) // followCatalog reports a failure, and tries again
+	}
 }
 
 // setOwned adds a lane, or with nil removes it.
@@ -185,21 +196,26 @@ func (t *term) hold(holdings *format.Holdings) {
 
 // openShards closes all others.
 func (t *term) openShards(shards uint64) {
+	n := t.node
+	n.shardsMu.Lock()
+	defer n.shardsMu.Unlock()
 	for shard := range format.Shard(format.Shards) {
 		switch bit := uint64(1) << shard; {
 		case t.shards&^shards&bit != 0:
-			if t.node.shardTerms[shard].CompareAndSwap(t, nil) {
-				t.node.groups.Close(shard)
+			if n.shardTerms[shard] == t {
+				n.shardTerms[shard] = nil
+				n.groups.Close(shard)
 			}
 		case shards&^t.shards&bit != 0:
-			if other := t.node.shardTerms[shard].Swap(t); other != nil {
+			if other := n.shardTerms[shard]; other != nil {
 				// One of the two is a zombie. The other's next epoch will have the shard to itself.
 				other.spoilt.Store(true)
 				t.spoilt.Store(true)
 			}
 			var records map[string][]byte
 			t.lane.Inspect(func(s *lane.State) { records = s.Records(shard) })
-			t.node.groups.Open(shard, records, t.lane)
+			n.shardTerms[shard] = t
+			n.groups.Open(shard, records, t.lane)
 		}
 	}
 	t.shards = shards

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+const (
+	// startPatience is how long a starting node lets clients wait. They hear within five seconds
+	// that it cannot reach the store, as they would from a running one.
+	startPatience = 3500 * time.Millisecond
+	// bucketWatchInterval bounds for how long a node writes to a bucket that has been emptied.
+	bucketWatchInterval = 5 * time.Second
+)
+
+// hangUpWhileStarting sends clients on to other nodes if the start takes long. It has no Kafka error
+// to give them, since even who may ask is in the store. Every client retries a closed connection.
+func (n *Node) hangUpWhileStarting() (stop func()) {
+	listener := n.listeners.bareKafka
+	ctx, cancel := context.WithCancel(context.Background())
+	var task sync.WaitGroup
+	task.Go(func() {
+		for wait := startPatience; sleep(ctx, wait); wait = proofRetryDelay {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				conn.Close()
+			}
+		}
+	})
+	return sync.OnceFunc(func() {
+		cancel()
+		listener.SetDeadline(time.Now())
+		task.Wait()
+		listener.SetDeadline(time.Time{})
+	})
+}
+
+// watchBucket closes replaced if the bucket is emptied or swapped for another. Every slot is free
+// there, so an owner would go on acknowledging events that no other node could find.
+func (n *Node) watchBucket(ctx context.Context, replaced chan<- struct{}) {
+	for sleep(ctx, bucketWatchInterval) {
+		result := store.Do(ctx, n.store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
+		record, damage := format.DecodeCluster(result.Data)
+		if result.Err == nil && (!result.Found || damage == nil && record.PeerSecret != n.secret) {
+			n.logger.Error("the bucket no longer holds this cluster, so the node serves nothing more; restore the bucket, and restart the node",
+				"store", n.config.Store, "cluster", n.clusterID)
+			close(replaced)
+			return
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
+
+	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/localcluster"
+	"driftlog/internal/localstore"
+)
+
+// onlyBroker is for raw requests, which name topics by name.
+func onlyBroker(t *testing.T, cluster *localcluster.Cluster) *kgo.Broker {
+	return connect(t, cluster.Brokers(), kgo.MaxVersions(kversion.V3_0_0())).SeedBrokers()[0]
+}
+
+func TestAFetchOfManyPartitionsOutOfRangeIsToldSoForAll(t *testing.T) {
+	const partitions = 1000
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
+	createTopic(ctx, t, cluster.Brokers(), "payments", partitions)
+	cluster.Running()[0].Kill() // the other then has two lanes, whose partitions alternate
+
+	topic := kmsg.FetchRequestTopic{Topic: "payments"}
+	for i := range int32(partitions) {
+		topic.Partitions = append(topic.Partitions, kmsg.FetchRequestTopicPartition{Partition: i, CurrentLeaderEpoch: -1, FetchOffset: 7})
+	}
+	request, broker := kmsg.NewPtrFetchRequest(), onlyBroker(t, cluster)
+	request.Topics = append(request.Topics, topic)
+	eventually(ctx, t, func() error {
+		response, err := request.RequestWith(ctx, broker)
+		if err != nil {
+			return err
+		}
+		for _, p := range response.Topics[0].Partitions {
+			if p.ErrorCode != kerr.OffsetOutOfRange.Code {
+				return fmt.Errorf("partition %d: %w", p.Partition, kerr.ErrorForCode(p.ErrorCode))
+			}
+		}
+		return nil
+	})
+}
+
+// appendAsStrangers sends one batch from each of many producers, and returns how many were refused.
+func appendAsStrangers(ctx context.Context, t *testing.T, broker *kgo.Broker, partitions int32, firstID, count int64) (refused int64) {
+	topic, draft := kmsg.ProduceRequestTopic{Topic: "payments"}, batchtest.Draft(batchtest.Events(nil)...)
+	for id := firstID; id < firstID+count; id++ {
+		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = id, 0, 0
+		topic.Partitions = append(topic.Partitions, kmsg.ProduceRequestTopicPartition{Partition: int32(id) % partitions, Records: batchtest.Seal(draft)})
+	}
+	response, err := (&kmsg.ProduceRequest{Acks: -1, Topics: []kmsg.ProduceRequestTopic{topic}}).RequestWith(ctx, broker)
+	must(t, err)
+	for _, p := range response.Topics[0].Partitions {
+		if err := kerr.ErrorForCode(p.ErrorCode); kerr.IsRetriable(err) {
+			refused++
+		} else {
+			must(t, err)
+		}
+	}
+	return refused
+}
+
+func TestAFloodOfNewProducersIsTurnedAwayAndOldOnesCarryOn(t *testing.T) {
+	const firstID, perRequest, beyondMemory = 1 << 30, 10_000, 128 << 20 / 64
+	for _, partitions := range []int32{1, 64} {
+		t.Run(fmt.Sprint(partitions, " partitions"), func(t *testing.T) {
+			ctx := begin(t)
+			cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true, Node: localcluster.Options{Flags: []string{"--memory=128MiB"}}})
+			payments := createTopic(ctx, t, cluster.Brokers(), "payments", partitions)
+			old, broker := payments.producer(cluster.Brokers()), onlyBroker(t, cluster)
+			must(t, old.ProduceSync(ctx, kgo.StringRecord("before")).FirstErr())
+			for sent := int64(0); appendAsStrangers(ctx, t, broker, partitions, firstID+sent, perRequest) < perRequest; sent += perRequest {
+				if sent > beyondMemory {
+					t.Fatalf("the node has taken %d producers", sent)
+				}
+			}
+			must(t, old.ProduceSync(ctx, kgo.StringRecord("after")).FirstErr())
+		})
+	}
+}
+
+func TestANodeThatHasNeverReachedTheStoreKeepsNoClientWaiting(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{InMemory: true})
+	must(t, cluster.Admin.SetFaults(ctx, localstore.Everyone, localstore.Faults{Outage: localstore.Hang}))
+	started := make(chan error, 1)
+	node, err := cluster.NewNode()
+	must(t, err)
+	go func() { started <- node.Restart(ctx) }()
+
+	var conn net.Conn
+	eventually(ctx, t, func() (err error) {
+		conn, err = net.Dial("tcp", node.KafkaAddr)
+		return err
+	})
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("the node did not hang up: %v", err)
+	}
+
+	must(t, cluster.Admin.Heal(ctx))
+	must(t, <-started)
+	createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+}
+
+func TestANodeWhoseBucketIsEmptiedStopsServing(t *testing.T) {
+	ctx, bucket := begin(t), t.TempDir()
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: "file://" + bucket})
+	createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+	objects, err := filepath.Glob(filepath.Join(bucket, "[a-z]*"))
+	must(t, err)
+	for _, path := range objects {
+		eventually(ctx, t, func() error { return os.RemoveAll(path) })
+	}
+	node := cluster.Running()[0]
+	eventually(ctx, t, func() error {
+		if conn, err := net.Dial("tcp", node.KafkaAddr); err == nil {
+			conn.Close()
+			return errors.New("the node still takes clients")
+		}
+		return nil
+	})
+	if log := node.LogTail(); !strings.Contains(log, "no longer holds") || len(cluster.Running()) != 1 {
+		t.Fatalf("the node is to say why, and not exit:\n%s", log)
+	}
+}
