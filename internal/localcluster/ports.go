@@ -13,7 +13,7 @@ import (
 // those could take a node's port while the node is down.
 const (
 	lowestFreePort = 10_000
-	freePortPairs  = 11_000
+	freePortPairs  = 3_190 // up to 16,384, where some systems start that range
 	maxPortDraws   = 1000
 )
 
