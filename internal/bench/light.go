@@ -18,7 +18,7 @@ const (
 	// maxInFlight is Kafka's limit for an idempotent client: requests on a connection, and so
 	// batches of a partition.
 	maxInFlight = 5
-	// lightTimeout is for dialling, and for an answer. It is about what RecommendedOptions give franz-go.
+	// lightTimeout is for dialling, and for each answer after the one before. It is about what RecommendedOptions give franz-go.
 	lightTimeout = time.Second
 )
 
@@ -175,7 +175,8 @@ func (c *lightClient) send() {
 
 // linkFor is where a queue's next batch may go now, or nil.
 func (c *lightClient) linkFor(partition int32, q *queue) *link {
-	if q.failing || q.sent == len(q.batches) {
+	// Like Java's client and franz-go, it tries one batch at a time after a failure.
+	if q.failing || q.sent == len(q.batches) || q.failures > 0 && q.inFlight > 0 {
 		return nil
 	}
 	address := c.routes.leader(partition)

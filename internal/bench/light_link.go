@@ -31,9 +31,8 @@ var (
 type link struct {
 	address string
 	conn    net.Conn // nil while dialling
-	// requests are in flight, oldest first, and were sent at these times.
+	// requests are in flight, oldest first.
 	requests [][]*lightBatch
-	sentAt   []time.Time
 }
 
 func (c *lightClient) dial(address string) *link {
@@ -89,8 +88,9 @@ func (l *link) send(topic string, batches []*lightBatch) {
 		request.Topics[0].Partitions = append(request.Topics[0].Partitions,
 			kmsg.ProduceRequestTopicPartition{Partition: b.record.Partition, Records: b.encoded})
 	}
-	l.requests, l.sentAt = append(l.requests, batches), append(l.sentAt, time.Now())
-	l.conn.SetDeadline(l.sentAt[0].Add(lightTimeout))
+	if l.requests = append(l.requests, batches); len(l.requests) == 1 {
+		l.conn.SetDeadline(time.Now().Add(lightTimeout))
+	}
 
 	buffer := requestBuffers.Get().(*[]byte)
 	defer requestBuffers.Put(buffer)
@@ -106,10 +106,10 @@ func (l *link) takeOldest() (batches []*lightBatch) {
 		return nil
 	}
 	batches, l.requests[0] = l.requests[0], nil
-	l.requests, l.sentAt = l.requests[1:], l.sentAt[1:]
+	l.requests = l.requests[1:]
 	var deadline time.Time
-	if len(l.sentAt) > 0 {
-		deadline = l.sentAt[0].Add(lightTimeout)
+	if len(l.requests) > 0 {
+		deadline = time.Now().Add(lightTimeout)
 	}
 	l.conn.SetDeadline(deadline)
 	return batches

@@ -169,8 +169,9 @@ func evenLoad(shares []*share, own *share) Shed {
 	}
 	mean := total / int64(max(1, len(shares)))
 	// A node with two busy lanes is about to lose one, and one with a single partition can shed nothing.
+	// One that is in a move keeps its rank, or the next busiest would pick the same partner as it has.
 	candidates := slices.DeleteFunc(slices.Clone(shares), func(s *share) bool {
-		return !s.steady || s.lanes() == 0 || len(s.busy) > 1 || s.load > mean && len(s.busy[0].Holdings.Partitions) < 2
+		return s.lanes() == 0 || len(s.busy) > 1 || s.load > mean && len(s.busy[0].Holdings.Partitions) < 2
 	})
 	if !slices.Contains(candidates, own) {
 		return Shed{}
@@ -178,7 +179,7 @@ func evenLoad(shares []*share, own *share) Shed {
 	other := partner(candidates, own, func(s *share) int64 { return s.load })
 	shed := Shed{To: other.main(), Load: min(own.load-mean, mean-other.load), Gap: own.load - other.load}
 	uneven := 100*own.load > shedAbovePercent*mean || 100*shed.Gap > shedGapPercent*mean
-	if !uneven || shed.Load <= 0 || shed.Gap < minShedLoad {
+	if !uneven || !own.steady || !other.steady || shed.Load <= 0 || shed.Gap < minShedLoad {
 		return Shed{}
 	}
 	return shed

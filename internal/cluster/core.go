@@ -43,6 +43,9 @@ const (
 	minStorelessSilence = 700 * time.Millisecond
 	// replanInterval bounds how late the passing of time alone changes the view.
 	replanInterval = 100 * time.Millisecond
+	// fewMembers is the most for which each statement is acted on at once. A plan costs as much as
+	// there are members, and so many more statements come, so beyond this they wait for a Tick.
+	fewMembers = 32
 )
 
 // Local is what a node knows about itself, from outside this package.
@@ -72,10 +75,11 @@ type Core struct {
 	knock           knock
 	balance         balance
 
-	outbox             []Envelope
-	dirty, placesStale bool
-	lastPing, lastPlan time.Duration
-	view               *View
+	outbox []Envelope
+	// dirty asks for a new plan at once, and news for one at the next Tick.
+	dirty, news, placesStale bool
+	lastPing, lastPlan       time.Duration
+	view                     *View
 }
 
 type member struct {
@@ -240,7 +244,7 @@ func (c *Core) Leave() { c.leaving, c.dirty = true, true }
 func (c *Core) Tick(now time.Duration, local Local) []Envelope {
 	gap := now - c.now
 	c.now = now
-	c.dirty = c.dirty || now-c.lastPlan >= replanInterval || local.CatalogSlots != c.local.CatalogSlots
+	c.dirty = c.dirty || c.news || now-c.lastPlan >= replanInterval || local.CatalogSlots != c.local.CatalogSlots
 	c.local = local
 	c.dirty = c.dirty || c.storeless() != (c.self.Condition == format.Storeless)
 	if gap > longPause || c.storeless() {
@@ -265,7 +269,7 @@ func (c *Core) Tick(now time.Duration, local Local) []Envelope {
 // Settle acts on the events so far, without waiting for a Tick.
 func (c *Core) Settle() []Envelope {
 	if c.dirty {
-		c.dirty, c.lastPlan = false, c.now
+		c.dirty, c.news, c.lastPlan = false, false, c.now
 		c.lane(format.LaneID(c.local.Lanes - 1))
 		c.restate()
 		c.findReachable()
@@ -308,7 +312,8 @@ func (c *Core) learn(statement *format.Member) bool {
 		m = &member{since: c.now}
 		c.members[statement.ID] = m
 	}
-	m.Member, m.seen, c.dirty = statement, c.now, true
+	m.Member, m.seen = statement, c.now
+	c.news, c.dirty = true, c.dirty || len(c.members) <= fewMembers
 	c.noteClaims(statement)
 	return true
 }

@@ -21,22 +21,26 @@ const takeoverLogged, moveLogged = "lane taken", "partitions released"
 
 // growAndShrink goes from 3 nodes to 12 and back, under load.
 func growAndShrink(ctx context.Context, r *rig) error {
-	if err := r.start(ctx, 3, "--memory", "1GiB"); err != nil {
+	const few, many = 3, 12
+	if err := r.start(ctx, few, "--memory", "1GiB"); err != nil {
 		return err
 	}
 	_, err := r.bench(ctx, func(window context.Context) error {
-		before := r.putRate(window)
-		added, err := r.AddNodes(window, 9)
-		if err != nil {
-			return err
-		}
-		for began := time.Now(); time.Since(began) < 80*time.Second && window.Err() == nil; {
+		r.printf("%.0f puts/s on %d nodes", r.putRate(window), few)
+		_, err := r.AddNodes(window, many-few)
+		for began := time.Now(); err == nil && time.Since(began) < 70*time.Second && window.Err() == nil; {
 			skew := r.busiestOverMean(window)
 			r.printf("%3.0f s after growing, the busiest has %.2f times the mean (target: 1.3 in 60 s); %d moves",
 				time.Since(began).Seconds(), skew, r.logged(moveLogged))
 		}
-		r.printf("%.0f puts/s on 3 nodes, %.0f on 12", before, r.putRate(window))
-		for _, node := range added {
+		return err
+	}, "rate=30000", "duration=85s")
+	if err != nil {
+		return err
+	}
+	_, err = r.bench(ctx, func(window context.Context) error {
+		r.printf("%.0f puts/s on %d nodes", r.putRate(window), many)
+		for _, node := range r.Nodes()[few:] {
 			if err := node.Terminate(); err != nil {
 				return err
 			}
@@ -47,7 +51,7 @@ func growAndShrink(ctx context.Context, r *rig) error {
 			}
 		}
 		return nil
-	}, "rate=30000", "duration=4m")
+	}, "rate=30000", "duration=3m")
 	return err
 }
 
