@@ -38,13 +38,14 @@ const (
 	// forgetAfter is how long an unreachable member is remembered after the last sign of it.
 	forgetAfter = 30 * time.Second
 	// resyncAfter is how long two neighbours may disagree before one sends all that it knows.
-	resyncAfter = time.Second
+	resyncAfter, membersPerResyncWait = time.Second, 10
 	// minStorelessSilence is the least silence from the store that a node tells others about.
 	minStorelessSilence = 700 * time.Millisecond
 	// replanInterval bounds how late the passing of time alone changes the view.
 	replanInterval = 100 * time.Millisecond
-	// fewMembers is the most for which each statement is acted on at once. A plan costs as much as
-	// there are members, and so many more statements come, so beyond this they wait for a Tick.
+	// fewMembers is the most for which each statement is acted on, and passed on, at once. A plan
+	// costs as much as there are members, and so many more statements come, that beyond this they
+	// wait for a Tick.
 	fewMembers = 32
 )
 
@@ -76,6 +77,7 @@ type Core struct {
 	balance         balance
 
 	outbox []Envelope
+	unsent []*format.Member // news for the next Tick to flood
 	// dirty asks for a new plan at once, and news for one at the next Tick.
 	dirty, news, placesStale bool
 	lastPing, lastPlan       time.Duration
@@ -104,6 +106,9 @@ type link struct {
 	heardAt time.Duration
 	// agreedAt is when the peer's digest last matched ours, or we last sent it everything.
 	agreedAt time.Duration
+	// difference is between the two digests. It stays the same while only a lost statement parts them.
+	difference   uint64
+	differenceAt time.Duration
 }
 
 // A laneRecord is the newest epoch of a lane that this node has heard of.
@@ -153,13 +158,28 @@ func (c *Core) Received(from format.NodeID, m Message) {
 			news = append(news, statement)
 		}
 	}
-	c.flood(news, from)
+	if len(c.members) <= fewMembers {
+		c.flood(news, from)
+	} else {
+		c.unsent = append(c.unsent, news...)
+	}
+	if len(m.Members) == 0 {
+		c.compareDigests(from, l, m.Digest)
+	}
+}
+
+// compareDigests repairs the loss of a statement. In a large cluster some statement is nearly
+// always on its way, and sending everything costs much, so digests that keep changing get longer.
+func (c *Core) compareDigests(peer format.NodeID, l *link, theirs uint64) {
+	if difference := theirs ^ c.view.digest; difference != l.difference {
+		l.difference, l.differenceAt = difference, c.now
+	}
 	switch {
-	case len(m.Members) > 0:
-	case m.Digest == c.view.digest:
+	case l.difference == 0:
 		l.agreedAt = c.now
-	case c.now-l.agreedAt > resyncAfter:
-		c.sendEverything(from)
+	case c.now-max(l.agreedAt, l.differenceAt) > resyncAfter,
+		c.now-l.agreedAt > resyncAfter*time.Duration(max(1, len(c.members)/membersPerResyncWait)):
+		c.sendEverything(peer)
 	}
 }
 
@@ -259,6 +279,13 @@ func (c *Core) Tick(now time.Duration, local Local) []Envelope {
 			c.dirty = true
 		}
 	}
+	if gap > hiccup {
+		for i := range c.lanes {
+			c.lanes[i].heldAt += gap
+		}
+	}
+	c.flood(c.unsent, c.self.ID)
+	c.unsent = nil
 	if now-c.lastPing >= pingInterval {
 		c.lastPing = now
 		c.send(Everyone, Message{Digest: c.view.digest})

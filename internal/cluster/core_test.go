@@ -243,6 +243,31 @@ func TestTheLastNodeLeftTakesEverything(t *testing.T) {
 	n.wantTakeovers(3)
 }
 
+func TestANodeThatLosesAllOfManyDoesNotWatchEveryLane(t *testing.T) {
+	n := newNetwork(t, 12)
+	isolated := n.nodes[0]
+	for _, other := range n.nodes[1:] {
+		n.cut(isolated, other)
+	}
+	for range 5 * time.Second / TickInterval {
+		n.run(TickInterval)
+		for _, r := range isolated.lanes {
+			if r.Standby != isolated.id && isolated.View().Lane(r.Lane).Duty.Role == Watch {
+				t.Fatalf("at %v it watches lane %d", n.now, r.Lane)
+			}
+		}
+	}
+}
+
+func TestTheLastOfManyStillTakesEverything(t *testing.T) {
+	n := newNetwork(t, 12)
+	for _, node := range n.nodes[1:] {
+		node.stopped = true
+	}
+	n.run(5 * time.Second)
+	n.wantEvenlyOwned()
+}
+
 func TestANodeWithoutTheStoreLosesItsLane(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.nodes[0].local.Store = store.Health{Silence: time.Second}
@@ -280,6 +305,19 @@ func TestLinksStayFewAsTheClusterGrows(t *testing.T) {
 		if len(node.links) > 3*linksWanted {
 			t.Fatalf("a node has %d links", len(node.links))
 		}
+	}
+}
+
+func TestOnlyAFewOfManyDialOneThatIsLost(t *testing.T) {
+	n := newNetwork(t, 60)
+	lost := n.nodes[0]
+	lost.stopped = true
+	n.run(2 * time.Second)
+	dialling := slices.DeleteFunc(n.running(), func(node *testNode) bool {
+		return !slices.ContainsFunc(node.View().Dial, func(m *format.Member) bool { return m.ID == lost.id })
+	})
+	if len(dialling) > 3*linksWanted {
+		t.Errorf("%d nodes dial it", len(dialling))
 	}
 }
 

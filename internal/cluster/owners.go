@@ -143,13 +143,14 @@ func (c *Core) held(r *laneRecord) bool {
 // and otherwise the able node with the fewest lanes.
 func (c *Core) heirs() map[format.LaneID]format.NodeID {
 	heirs := map[format.LaneID]format.NodeID{}
-	shares := c.shares()
+	shares, lonely := c.shares(), c.lonely()
 	for i := range c.lanes {
 		r := &c.lanes[i]
 		switch {
 		case c.held(r) || len(shares) == 0:
 		case slices.ContainsFunc(shares, func(s *share) bool { return s.ID == r.Standby }):
 			heirs[r.Lane] = r.Standby
+		case lonely:
 		default:
 			heir := slices.MinFunc(shares, func(a, b *share) int {
 				return cmp.Or(cmp.Compare(a.lanes(), b.lanes()), cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)))
@@ -160,14 +161,19 @@ func (c *Core) heirs() map[format.LaneID]format.NodeID {
 	return heirs
 }
 
+// lonely reports whether this node has lost all of many members. It is then most likely the one
+// that was paused or cut off, and would load every lane in the cluster for nothing. If it is in
+// fact the last, it rescues them.
+func (c *Core) lonely() bool { return len(c.members) > linksWanted+1 && len(c.neighbours()) == 0 }
+
 // rescues reports whether this node is to act as a lane's heir because no other has. Nodes may
 // know different things of a lane whose owner is gone, and each then leave it to another. So the
 // rescuer is chosen by nothing but who is able, on which they come to agree.
 func (c *Core) rescues(r *laneRecord) bool {
-	if c.held(r) {
+	if c.held(r) || c.self.Condition != format.Ready {
 		r.heldAt = c.now
 	}
-	if c.now-r.heldAt < c.scaled(changeOfHands) || c.self.Condition != format.Ready {
+	if c.now-r.heldAt < c.scaled(changeOfHands) {
 		return false
 	}
 	return !slices.ContainsFunc(c.able(), func(m *member) bool { return mix(m.ID, r.Lane) < mix(c.self.ID, r.Lane) })

@@ -204,8 +204,13 @@ func (c *Core) peersToDial(v *View) []*format.Member {
 		})
 		return from[:min(count, len(from))]
 	}
-	strangers := slices.DeleteFunc(slices.Clone(v.Unreachable), func(m *format.Member) bool { return m.Condition == format.Leaving })
-	dial := append(pick(v.Members, linksWanted, 0), pick(strangers, strangersDialled, uint64(c.now/strangersTurn))...)
+	// Only a few try each stranger in a turn. If hundreds did, one that had merely stalled would
+	// come back to hundreds of handshakes and links, and stall again.
+	turn := uint64(c.now / strangersTurn)
+	strangers := slices.DeleteFunc(slices.Clone(v.Unreachable), func(m *format.Member) bool {
+		return m.Condition == format.Leaving || mix(m.ID^c.self.ID, ^turn)%uint64(len(v.Members)) >= linksWanted
+	})
+	dial := append(pick(v.Members, linksWanted, 0), pick(strangers, strangersDialled, turn)...)
 	for _, claim := range v.Self.Claims {
 		if standby := c.members[claim.Standby]; standby != nil {
 			dial = append(dial, standby.Member)
