@@ -40,7 +40,8 @@ from clients has the lower id, it gets every lane. Now a node yields to one that
 clients while it has none. Equals keep what they own, and learn each other's lanes from the store.
 
 A heartbeat that has changed once proves nothing, since a dead node's last put can land after we
-first look. The survivor of two would then yield to the dead one. It takes two changes.
+first look. The survivor of two would then yield to the dead one. It takes two changes, or one
+heartbeat which says that its writer no longer hears us (see [checking-histories.md](checking-histories.md)).
 
 ## A node that only clients cannot reach
 
