@@ -6,12 +6,13 @@ RUN go mod download
 COPY . .
 ARG TARGETARCH
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /out/driftlog ./cmd/driftlog
-# Only "driftlog store" writes here. A node writes no file.
-RUN mkdir /out/data && chown 65532:65532 /out/data
+RUN mkdir /out/data
 
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
-COPY --from=build /out/ /
+COPY --from=build /out/driftlog /driftlog
+# Only "driftlog store" writes here. A node writes no file.
+COPY --from=build --chown=65532:65532 /out/data /data
 USER 65532:65532
 # Kafka, peers, HTTP.
 EXPOSE 9092 9093 8080

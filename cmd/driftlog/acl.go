@@ -127,7 +127,7 @@ func aclAddCommand(f *accessFlags, name, short string, permission kmsg.ACLPermis
 }
 
 func aclListCommand(f *accessFlags) *cobra.Command {
-	cmd := &cobra.Command{Use: "list [USER]", Aliases: []string{"ls"}, Short: "List ACLs", Args: needArgs(cobra.MaximumNArgs(1))}
+	cmd := &cobra.Command{Use: "list [USER]", Aliases: []string{"ls"}, Short: "List ACLs", Example: "  driftlog acl list checkout", Args: needArgs(cobra.MaximumNArgs(1))}
 	named := addACLFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		filters, err := named.filters(args)

@@ -40,7 +40,9 @@ func wantReadyNode(ctx context.Context, t *testing.T, cluster *localcluster.Clus
 	t.Helper()
 	node, err := cluster.NewNode()
 	must(t, err)
-	ports := strings.NewReplacer("[$(POD_IP)]:9092", node.KafkaAddr, "[$(POD_IP)]:9093", node.PeerAddr, ":9092", node.KafkaAddr, ":9093", node.PeerAddr, ":8080", node.HTTPAddr)
+	port := func(address string) string { return address[strings.LastIndex(address, ":"):] }
+	ports := strings.NewReplacer("$(POD_IP)", "127.0.0.1", "=:9092", "="+node.KafkaAddr, "=:9093", "="+node.PeerAddr, "=:8080", "="+node.HTTPAddr,
+		":9092", port(node.KafkaAddr), ":9093", port(node.PeerAddr))
 	for _, arg := range args[1:] {
 		node.Flags = append(node.Flags, ports.Replace(arg))
 	}

@@ -57,12 +57,13 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 			for i := range int64(fixturePartitions * fixtureOffsets) {
 				payments.acknowledge(fixtureEvent(int32(i%fixturePartitions), i/fixturePartitions))
 			}
-			payments.produce(ctx, cluster.Brokers(), fixturePartitions)
-			payments.audit(ctx, cluster.Brokers())
+			// First, for a minute from now the node may find that the group has been idle for too long.
 			commits, err := admin(t, cluster.Brokers()).FetchOffsets(ctx, fixtureGroup)
 			if commit, _ := commits.Lookup(fixtureTopic, fixturePartitions-1); commit.At != fixtureCommit {
 				t.Errorf("the commit is %+v, %v", commit, err)
 			}
+			payments.produce(ctx, cluster.Brokers(), fixturePartitions)
+			payments.audit(ctx, cluster.Brokers())
 			cluster.KillNodes()
 			wantSoundBucket(ctx, t, storeURL, fixturePartitions*(fixtureOffsets+1))
 		})

@@ -19,7 +19,7 @@ autoscaling:
   maxReplicas: 16
   cpuPercent: 60
 
-# See docs/security.md. Clients are told pods' addresses, so they must check the certificate against a fixed name.
+# See docs/security.md. Clients are told pods' addresses, which the certificate will not name.
 tls:
   secret: "" # with tls.crt and tls.key; it is reloaded when it changes
   clientCA: false # authenticate clients by that Secret's ca.crt
