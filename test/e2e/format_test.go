@@ -12,10 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/format"
 	"driftlog/internal/localcluster"
+	"driftlog/internal/node"
 )
 
 // What every fixture holds. "make fixture" writes one for the present format.
@@ -57,16 +59,26 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 			for i := range int64(fixturePartitions * fixtureOffsets) {
 				payments.acknowledge(fixtureEvent(int32(i%fixturePartitions), i/fixturePartitions))
 			}
-			// First, for a minute from now the node may find that the group has been idle for too long.
-			commits, err := admin(t, cluster.Brokers()).FetchOffsets(ctx, fixtureGroup)
-			if commit, _ := commits.Lookup(fixtureTopic, fixturePartitions-1); commit.At != fixtureCommit {
-				t.Errorf("the commit is %+v, %v", commit, err)
-			}
+			wantFixtureCommit(ctx, t, cluster) // first: in a minute the group may be found to have expired
+			oldest := "http://" + cluster.Nodes()[0].HTTPAddr + "/api/events?topic=payments&partition=0&offset=0"
+			comesToShow(ctx, t, oldest, func(p node.Page) bool { return len(p.Events) == fixtureOffsets })
 			payments.produce(ctx, cluster.Brokers(), fixturePartitions)
 			payments.audit(ctx, cluster.Brokers())
 			cluster.KillNodes()
 			wantSoundBucket(ctx, t, storeURL, fixturePartitions*(fixtureOffsets+1))
 		})
+	}
+}
+
+func wantFixtureCommit(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) {
+	client := admin(t, cluster.Brokers())
+	var commits kadm.OffsetResponses
+	eventually(ctx, t, func() (err error) { // until the lanes have an owner
+		commits, err = client.FetchOffsets(ctx, fixtureGroup)
+		return err
+	})
+	if commit, _ := commits.Lookup(fixtureTopic, fixturePartitions-1); commit.At != fixtureCommit {
+		t.Errorf("the commit is %+v", commit)
 	}
 }
 
@@ -91,14 +103,14 @@ func TestANodeRefusesANewerFormatAndSaysToUpgrade(t *testing.T) {
 		t.Run(prefix, func(t *testing.T) {
 			ctx, bucket := begin(t), unpack(t, presentFixture)
 			markAsNewer(t, filepath.Join(bucket, prefix))
-			node := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: "file://" + bucket}).Nodes()[0]
+			older := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: "file://" + bucket}).Nodes()[0]
 			eventually(ctx, t, func() error {
-				if log := node.LogTail(); !strings.Contains(log, advice) || !strings.Contains(log, prefix) {
+				if log := older.LogTail(); !strings.Contains(log, advice) || !strings.Contains(log, prefix) {
 					return fmt.Errorf("the log has no advice about %s", prefix)
 				}
 				return nil
 			})
-			if strings.Contains(node.LogTail(), `"lane taken" lane=0`) {
+			if strings.Contains(older.LogTail(), `"lane taken" lane=0`) {
 				t.Error("the node took a lane that it cannot read")
 			}
 		})
