@@ -13,6 +13,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 		c.version, resp.ErrorCode = 0, kerr.UnsupportedVersion.Code
 	} else {
 		resp.ErrorCode = s.checkIdentity(req)
+		c.conn.homing.Store(int32(homingOf(req.ClientSoftwareName, req.ClientSoftwareVersion)))
 	}
 	for _, a := range s.apis {
 		if a != nil {

@@ -66,7 +66,7 @@ type Routes interface {
 
 // A Reader is a consumer, as its fetch describes it.
 type Reader struct {
-	// Steerable says that its version of Fetch can name a preferred read replica.
+	// Steerable says that it would follow to a relay, and find its way back.
 	Steerable bool
 	Zone      string // its rack, if any
 }

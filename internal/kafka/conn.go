@@ -41,6 +41,9 @@ type conn struct {
 	// The writer's own: what has been taken from calls and not yet sent.
 	outbox [][]byte
 
+	// homing is what the name of the client's software says of it.
+	homing atomic.Int32
+
 	// lastHeartbeat is the last that the coordinator accepted, if any.
 	lastHeartbeat atomic.Pointer[acceptedHeartbeat]
 

@@ -105,7 +105,7 @@ func (f *fetch) run() {
 		f.poll()
 		f.judge()
 		f.withholdRevoked()
-		f.server.backend.Sent(f.reader, f.reads)
+		f.server.backend.Sent(Reader{f.isSteerable(), f.zone}, f.reads)
 	}
 	f.encodeReply(code, session, incremental)
 	for _, p := range f.partitions {

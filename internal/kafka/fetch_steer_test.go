@@ -11,12 +11,45 @@ import (
 	"driftlog/internal/lane"
 )
 
+func (c *rawClient) introduce(software, version string) {
+	req := kmsg.NewPtrApiVersionsRequest()
+	req.Version, req.ClientSoftwareName, req.ClientSoftwareVersion = 3, software, version
+	c.send(req)
+	receive[*kmsg.ApiVersionsResponse](c, req)
+}
+
+func TestNoClientIsSteeredThatMightNotComeBack(t *testing.T) {
+	s := startTCP(t)
+	s.fake.change(func() { s.fake.relayed = map[format.Partition]bool{events(0): true} })
+	for _, client := range []struct {
+		software, version, rack string
+		steered                 bool
+	}{
+		{"apache-kafka-java", "4.4.0", "", true},
+		{"apache-kafka-java", "2.8.2", "b", false},
+		{"kgo", "v1.22.3", "b", false},
+		{"kgo", "v1.100.0", "", true},
+		{"kgo", "unknown", "b", true},
+		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0", "", true},
+		{"sarama", "v1.46.0", "", false},
+		{"sarama", "v1.46.0", "b", true},
+	} {
+		c, req := s.dial(), fetchRequestAt(12, 0)
+		c.introduce(client.software, client.version)
+		req.Rack = client.rack
+		if steered := c.fetch(req)[0].PreferredReadReplica >= 0; steered != client.steered {
+			t.Errorf("%+v: steered is %v", client, steered)
+		}
+	}
+}
+
 func TestASteeredReaderIsToldAtOnceAndFindsTheRelayInMetadata(t *testing.T) {
 	s := startTCP(t)
 	c := s.dial()
 	s.fake.change(func() { s.fake.relayed = map[format.Partition]bool{events(0): true} })
 	s.fake.Append([]lane.Append{{Partition: events(0), Batch: eventOf(100), Waiter: ignored{}}})
 
+	c.introduce("kgo", "v1.22.4")
 	got := c.fetch(longPoll(0, 0))
 	if p := got[0]; p.ErrorCode != 0 || p.PreferredReadReplica != otherBroker.ID || len(p.RecordBatches) > 0 || got[1].PreferredReadReplica != -1 {
 		t.Errorf("got %+v", got)

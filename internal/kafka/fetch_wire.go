@@ -21,7 +21,7 @@ type fetchRequest struct {
 	maxWait                 time.Duration
 	minBytes, maxBytes      int
 	sessionID, sessionEpoch int32
-	reader                  Reader
+	zone                    string // the client's rack
 	wanted                  []fetchPartition
 	forgotten               []fetchKey
 }
@@ -55,7 +55,7 @@ func (r *fetchRequest) decode(body []byte, version int16, flexible bool) error {
 	}
 	if version >= fetchSteeringVersion {
 		rack := d.text()
-		r.reader = Reader{Steerable: true, Zone: string(rack[:min(len(rack), maxZoneBytes)])}
+		r.zone = string(rack[:min(len(rack), maxZoneBytes)])
 	}
 	d.skipTags()
 	return d.err()

@@ -19,6 +19,20 @@ var steadyLoad = Load{Name: "steady", PerSecond: 200, ValueBytes: valueBytes}
 
 func withNodeFlags(flags ...string) func(*rig) { return func(r *rig) { r.nodeFlags = flags } }
 
+func among(names ...string) func(Client) bool {
+	return func(c Client) bool { return slices.Contains(names, c.Name) }
+}
+
+// newRigWithSecondZone adds a node that owns nothing, in zone b.
+func newRigWithSecondZone(t *testing.T) (*rig, *localcluster.Node) {
+	r := newRigWithin(t, nodes, patience, withNodeFlags("--zone", "a"))
+	relay, err := r.cluster.NewNode()
+	r.must(err)
+	relay.Flags = []string{"--zone", "b"}
+	r.must(localcluster.StartNodes(r.ctx, relay))
+	return r, relay
+}
+
 func (r *rig) usage(node *localcluster.Node) bench.Usage {
 	usage, err := bench.MetricsMeter(node.HTTPAddr).Read(r.ctx)
 	r.must(err)
@@ -47,14 +61,8 @@ func (r *rig) cutOffFromStore(node *localcluster.Node) {
 }
 
 func TestAConsumerReadsInItsRackAndFindsItsWayBack(t *testing.T) {
-	forEachClient(t, func(c Client) bool {
-		return slices.Contains([]string{Java.Name, Librdkafka.Name, "java-2.8.2"}, c.Name)
-	}, func(t *testing.T, client Client) {
-		r := newRigWithin(t, nodes, patience, withNodeFlags("--zone", "a"))
-		relay, err := r.cluster.NewNode()
-		r.must(err)
-		relay.Flags = []string{"--zone", "b"}
-		r.must(localcluster.StartNodes(r.ctx, relay))
+	forEachClient(t, among(Java.Name, "java-3.9.2", Librdkafka.Name, FranzGo.Name, "sarama", "kafka-python", "aiokafka"), func(t *testing.T, client Client) {
+		r, relay := newRigWithSecondZone(t)
 		consumer, producer := r.startConsumer(client, Settings{"client.rack": "b"}), r.startProducer(FranzGo, nil)
 		stopSending := r.keepSending(producer, steadyLoad)
 		r.waitToRelay(relay)
@@ -75,10 +83,23 @@ func TestAConsumerReadsInItsRackAndFindsItsWayBack(t *testing.T) {
 	})
 }
 
-// Steering by load needs no setting, so it must do no harm to any client, whether or not it follows.
+// Java's client before 3.4 would stay at a relay for five minutes, whatever that told it.
+func TestAConsumerThatWouldNotComeBackIsServedByTheOwner(t *testing.T) {
+	forEachClient(t, among("java-2.8.2"), func(t *testing.T, client Client) {
+		r, relay := newRigWithSecondZone(t)
+		consumer, producer := r.startConsumer(client, Settings{"client.rack": "b"}), r.startProducer(FranzGo, nil)
+		defer r.keepSending(producer, steadyLoad)()
+		for range 3 {
+			r.waitToReadOn(producer, consumer)
+		}
+		if r.usage(relay).RelayedBytes > 0 {
+			t.Error("it was steered")
+		}
+	})
+}
+
 func TestAHotPartitionsConsumersAreSteeredAndSentBack(t *testing.T) {
-	tooOld := []string{"java-2.0.1", "kafka-go"} // for Fetch v11
-	forEachClient(t, func(c Client) bool { return !slices.Contains(tooOld, c.Name) }, func(t *testing.T, client Client) {
+	forEachClient(t, among(Java.Name, "java-3.9.2", Librdkafka.Name, FranzGo.Name), func(t *testing.T, client Client) {
 		r := newRigWithin(t, 1, patience, withNodeFlags("--relay-above", "10KB"))
 		var consumers []*recorder
 		for i := range 2 {

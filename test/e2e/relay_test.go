@@ -188,7 +188,8 @@ func TestAHotPartitionsReadersSpreadWithoutNamingARack(t *testing.T) {
 	hot.trickle(ctx, cluster.Brokers())
 	readers := make([]*follower, 12)
 	for i := range readers {
-		readers[i] = hot.follow(ctx, cluster.Brokers())
+		// In a test binary franz-go cannot find out its own version.
+		readers[i] = hot.follow(ctx, cluster.Brokers(), kgo.SoftwareNameAndVersion("kgo", "v1.22.4"))
 	}
 	eventually(ctx, t, func() error {
 		served := map[string]int{}

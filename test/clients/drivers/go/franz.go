@@ -46,7 +46,7 @@ func consumeWithFranz(j job) error {
 			report(kind, fields{"partitions": changed[j.topic]})
 		}
 	}
-	client, err := newFranzClient(j, kgo.ConsumeTopics(j.topic), kgo.ConsumerGroup(j.settings["group.id"]),
+	client, err := newFranzClient(j, kgo.ConsumeTopics(j.topic), kgo.Rack(j.settings["client.rack"]), kgo.ConsumerGroup(j.settings["group.id"]),
 		kgo.AutoCommitCallback(reportFranzCommit), kgo.BlockRebalanceOnPoll(),
 		kgo.OnPartitionsAssigned(reportAs("assigned")), kgo.OnPartitionsLost(reportAs("revoked")),
 		kgo.OnPartitionsRevoked(func(ctx context.Context, client *kgo.Client, changed map[string][]int32) {

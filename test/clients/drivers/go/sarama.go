@@ -49,6 +49,7 @@ func produceWithSarama(j job) error {
 func consumeWithSarama(j job) error {
 	config := sarama.NewConfig()
 	config.Consumer.Offsets.Initial = sarama.OffsetOldest
+	config.RackID = j.settings["client.rack"]
 	group, err := sarama.NewConsumerGroup(j.brokers, j.settings["group.id"], config)
 	if err != nil {
 		return err
