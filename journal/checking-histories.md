@@ -31,7 +31,11 @@ Besides the doctored histories, `driftlog chaos --seed 1 --duration 40s --binary
 
 ## What it found
 
-No violation of safety, in runs that make about 2,000 takeovers an hour.
+Nothing lost, duplicated, reordered or stale, in runs that make about 2,000 takeovers an hour.
+
+**A bad link alone could cause OUT_OF_ORDER_SEQUENCE_NUMBER** (seed 335, once in five minutes). A link broke with a batch on its way,
+and franz-go sent the next one, already queued, on a new connection. The lane thought that only a change of owner could lose a
+batch. Never giving that error would hide real gaps from clients, so a gap is now final only on a connection that has had an ack.
 
 **An isolated writer's last events took over 2 s to be readable** (seed 3: 2.25 s, and 2.45 s once an episode aimed at it). From
 the cut to the takeover, by `driftlog chaos failover --only isolation` and the nodes' logs:

@@ -12,7 +12,8 @@ The first design had a node remember each batch that it refused, and refuse its 
 same way. That misses the predecessor that went to *another* node, and it is state to bound. It turned
 out not to be needed. An owner never refuses an append for a passing reason: overload makes clients
 wait, and losing the store ends the epoch. So a gap can come from a fault only if the partition has
-had another owner, or the producer is not known yet. In those cases the error is one that clients
+had another owner, the producer is not known yet, or its connection is new (which only the fault run
+showed: see [checking-histories.md](checking-histories.md)). In those cases the error is one that clients
 retry. Otherwise it is Kafka's, and even then it waits for a round trip, since a zombie's table is stale.
 
 The cost: on a partition that has changed hands, a client with a true gap, which takes a bug in the

@@ -44,6 +44,8 @@ type conn struct {
 	// homing is what the name of the client's software says of it.
 	homing atomic.Int32
 
+	// hasAcked says that some Produce has been answered with no error.
+	hasAcked atomic.Bool
 	// lastHeartbeat is the last that the coordinator accepted, if any.
 	lastHeartbeat atomic.Pointer[acceptedHeartbeat]
 

@@ -164,7 +164,7 @@ func (p *produce) mayWait(s *Server) bool {
 
 // submit gives the lanes every batch that is fit for them.
 func (p *produce) submit(c *call, finder *topicFinder) {
-	p.appends = slices.Grow(p.appends, len(p.partitions))
+	p.conn, p.appends = c.conn, slices.Grow(p.appends, len(p.partitions))
 	for ref, partitions := range p.eachTopic {
 		for i := range partitions {
 			partition := &partitions[i]
@@ -177,7 +177,7 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 	}
 	// The frame and its charge pass to p, since the lanes may keep it for longer than the call lasts.
 	c.raiseCharge(c.charged + (p.entries()-foreseenEntries)*produceEntryBytes)
-	p.conn, p.call = c.conn, c
+	p.call = c
 	p.frame, p.charged = c.frame, cap(c.frame.bytes)
 	c.frame, c.charged = nil, c.charged-p.charged
 
@@ -206,9 +206,10 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic, vers
 		return errZstdTooEarly
 	}
 	p.appends = append(p.appends, lane.Append{
-		Partition: format.Partition{Topic: topic.ID, Index: partition.index},
-		Batch:     valid,
-		Waiter:    partition,
+		Partition:   format.Partition{Topic: topic.ID, Index: partition.index},
+		Batch:       valid,
+		Waiter:      partition,
+		Reconnected: !p.conn.hasAcked.Load(),
 	})
 	partition.append = &p.appends[len(p.appends)-1]
 	return nil
@@ -291,6 +292,7 @@ func (p *produce) answerLocked() {
 		sendAt = p.conn.spacing.release(p.ack(now))
 	}
 	if !failed {
+		p.conn.hasAcked.Store(true)
 		s.metrics.ackSeconds.Observe((sendAt - c.arrived).Seconds())
 	}
 	if p.acks != 0 {

@@ -116,7 +116,7 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 			o.waitForSlot(ahead.slot, Outcome{append: a})
 		}
 	case early, unknownPast:
-		if inherited || last == nil || last.Epoch != sequence.Epoch {
+		if inherited || a.Reconnected || last == nil || last.Epoch != sequence.Epoch {
 			o.answer(Outcome{append: a, err: ErrOvertaking})
 		} else {
 			o.refuseForGood(a, ErrOutOfOrder)

@@ -105,6 +105,18 @@ func TestWhatNoFaultCanCauseIsRefusedForGood(t *testing.T) {
 	s.wantError(oldEpoch, ErrOldProducerEpoch)
 }
 
+func TestAGapOnANewConnectionMayBeABatchThatWasLostWithTheOldOne(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	early := &sent{}
+	early.Append = Append{Partition: payments, Batch: owner.event(2).Batch, Waiter: early, Reconnected: true}
+	owner.Append(&early.Append)
+	owner.flush()
+	s.wantError(early, ErrOvertaking)
+	s.wantOffset(owner.commit(1), 1)
+}
+
 func TestAZombieNeverSaysOutOfOrder(t *testing.T) {
 	s := newStage(t)
 	zombie := s.found()

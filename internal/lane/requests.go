@@ -40,8 +40,11 @@ const AnyLeaderEpoch = -1
 type Append struct {
 	Partition format.Partition
 	// Batch has been validated. The lane borrows it until it calls Waiter.
-	Batch  batch.Batch
-	Waiter Waiter
+	Batch batch.Batch
+	// Reconnected says that the client's connection has had no ack yet. The batch before this one
+	// may then have been lost with the last connection, and be about to come again.
+	Reconnected bool
+	Waiter      Waiter
 
 	// The outcome, set before Waiter is called.
 	Offset int64 // of the batch's first event
