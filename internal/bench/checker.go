@@ -24,6 +24,7 @@ type checker interface {
 	// leftUncommitted says that a group may go on to read again the last that it read of a partition.
 	leftUncommitted(group int, partition int32)
 	wrongf(format string, args ...any)
+	add(WrongAnswers)
 	// audit makes the checks that must wait until every producer and group has stopped.
 	audit() WrongAnswers
 }
@@ -32,6 +33,8 @@ type checker interface {
 type WrongAnswers struct {
 	Count int64    `json:"count"`
 	First []string `json:"first,omitempty"`
+	// Expired counts the skips that ended at a partition's first offset, as those do that retention causes.
+	Expired int64 `json:"expired,omitempty"`
 }
 
 // verdicts are what every checker keeps apart from its partitions.
@@ -49,13 +52,14 @@ func newVerdicts(producers int) verdicts {
 }
 
 func (v *verdicts) wrongf(format string, args ...any) {
-	v.add(WrongAnswers{1, []string{fmt.Sprintf(format, args...)}})
+	v.add(WrongAnswers{Count: 1, First: []string{fmt.Sprintf(format, args...)}})
 }
 
 func (v *verdicts) add(more WrongAnswers) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.wrong.Count += more.Count
+	v.wrong.Expired += more.Expired
 	v.wrong.First = append(v.wrong.First, more.First[:min(len(more.First), maxWrongAnswers-len(v.wrong.First))]...)
 }
 

@@ -124,6 +124,9 @@ func (m *member) poll() {
 		fetches.EachError(m.noteError)
 		fetches.EachPartition(func(p kgo.FetchTopicPartition) {
 			if len(p.Records) > 0 {
+				if first := p.Records[0].Offset; first == p.LogStartOffset && first > m.position[p.Partition] {
+					m.run.checker.add(WrongAnswers{Expired: 1})
+				}
 				m.check(p.Records, now)
 				m.behind[p.Partition] = p.HighWatermark - m.position[p.Partition]
 			}

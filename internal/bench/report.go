@@ -230,6 +230,9 @@ func (r *Report) Write(w io.Writer, asJSON bool) error {
 	for _, message := range slices.Sorted(maps.Keys(r.ClientErrors)) {
 		row("error", "%d x %s", r.ClientErrors[message], message)
 	}
+	if r.Wrong.Expired > 0 {
+		row("expired", "%d of the %d wrong answers are skips to a partition's first offset: readers fell behind retention", r.Wrong.Expired, r.Wrong.Count)
+	}
 	for _, wrong := range r.Wrong.First {
 		row("WRONG", "%s", wrong)
 	}

@@ -120,7 +120,11 @@ func (s *session) poll(life context.Context, client *kgo.Client, read history.En
 			progress(p.Records[len(p.Records)-1])
 		}
 		if kind := kindOfError(p.Err); kind != "" && life.Err() == nil {
-			s.Record(history.Entry{Kind: kind, Client: read.Client, Group: read.Group, Text: fmt.Sprintf("%s/%d: %v", read.Topic, p.Partition, p.Err)})
+			e := history.Entry{Kind: kind, Client: read.Client, Group: read.Group, Text: fmt.Sprintf("%s/%d: %v", read.Topic, p.Partition, p.Err)}
+			if answer, fromBroker := errors.AsType[*kerr.Error](p.Err); fromBroker {
+				e.Code = answer.Code
+			}
+			s.Record(e)
 		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 func (s *Server) alterConfigs(ctx context.Context, req *kmsg.AlterConfigsRequest) kmsg.Response {
 	resp := kmsg.NewPtrAlterConfigsResponse()
 	finder := s.newTopicFinder(ctx, auth.AlterConfigs)
-	for _, asked := range req.Resources {
+	resp.Resources = sideBySide(req.Resources, func(asked kmsg.AlterConfigsRequestResource) kmsg.AlterConfigsResponseResource {
 		err := s.configure(finder, resourceKey{asked.ResourceType, asked.ResourceName}, req.ValidateOnly, func(overrides map[string]string) {
 			clear(overrides)
 			for _, config := range asked.Configs {
@@ -24,8 +24,8 @@ func (s *Server) alterConfigs(ctx context.Context, req *kmsg.AlterConfigsRequest
 		})
 		outcome := kmsg.AlterConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName}
 		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
-		resp.Resources = append(resp.Resources, outcome)
-	}
+		return outcome
+	})
 	return resp
 }
 

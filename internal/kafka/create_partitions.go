@@ -14,7 +14,7 @@ func (s *Server) createPartitions(ctx context.Context, req *kmsg.CreatePartition
 	resp := kmsg.NewPtrCreatePartitionsResponse()
 	finder := s.newTopicFinder(ctx, auth.Alter)
 	repeated := repeats(req.Topics, func(t kmsg.CreatePartitionsRequestTopic) string { return t.Topic })
-	for _, asked := range req.Topics {
+	resp.Topics = sideBySide(req.Topics, func(asked kmsg.CreatePartitionsRequestTopic) kmsg.CreatePartitionsResponseTopic {
 		topic, err := finder.newest(topicRef{name: asked.Topic})
 		if repeated[asked.Topic] {
 			err = errRepeated
@@ -23,7 +23,7 @@ func (s *Server) createPartitions(ctx context.Context, req *kmsg.CreatePartition
 		}
 		outcome := kmsg.CreatePartitionsResponseTopic{Topic: asked.Topic}
 		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
-		resp.Topics = append(resp.Topics, outcome)
-	}
+		return outcome
+	})
 	return resp
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/errgroup"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
@@ -31,10 +32,27 @@ func repeats[Item any, Key comparable](items []Item, keyOf func(Item) Key) map[K
 	return repeated
 }
 
+// sideBySide makes a request's changes to the catalog, which then share their trips to the store.
+// One after another, ten would take longer than a request may.
+func sideBySide[Asked, Outcome any](items []Asked, change func(Asked) Outcome) []Outcome {
+	const maxChangesAtOnce = 256
+	outcomes := make([]Outcome, len(items))
+	var changes errgroup.Group
+	changes.SetLimit(maxChangesAtOnce)
+	for i, asked := range items {
+		changes.Go(func() error {
+			outcomes[i] = change(asked)
+			return nil
+		})
+	}
+	_ = changes.Wait() // errors are outcomes
+	return outcomes
+}
+
 func (s *Server) createTopics(ctx context.Context, req *kmsg.CreateTopicsRequest) kmsg.Response {
 	resp := kmsg.NewPtrCreateTopicsResponse()
 	repeated := repeats(req.Topics, func(t kmsg.CreateTopicsRequestTopic) string { return t.Topic })
-	for _, asked := range req.Topics {
+	resp.Topics = sideBySide(req.Topics, func(asked kmsg.CreateTopicsRequestTopic) kmsg.CreateTopicsResponseTopic {
 		outcome := kmsg.NewCreateTopicsResponseTopic()
 		var err error = errRepeated
 		if !repeated[asked.Topic] {
@@ -42,8 +60,8 @@ func (s *Server) createTopics(ctx context.Context, req *kmsg.CreateTopicsRequest
 		}
 		outcome.Topic = asked.Topic
 		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
-		resp.Topics = append(resp.Topics, outcome)
-	}
+		return outcome
+	})
 	return resp
 }
 

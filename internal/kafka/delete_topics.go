@@ -16,7 +16,7 @@ func (s *Server) deleteTopics(ctx context.Context, req *kmsg.DeleteTopicsRequest
 	}
 	resp := kmsg.NewPtrDeleteTopicsResponse()
 	finder := s.newTopicFinder(ctx, auth.Delete)
-	for _, asked := range req.Topics {
+	resp.Topics = sideBySide(req.Topics, func(asked kmsg.DeleteTopicsRequestTopic) kmsg.DeleteTopicsResponseTopic {
 		outcome := kmsg.DeleteTopicsResponseTopic{Topic: asked.Topic, TopicID: asked.TopicID}
 		topic, err := finder.newest(nameOrID(asked.Topic, asked.TopicID))
 		if err == nil {
@@ -24,7 +24,7 @@ func (s *Server) deleteTopics(ctx context.Context, req *kmsg.DeleteTopicsRequest
 			err = s.backend.DeleteTopic(ctx, topic.ID)
 		}
 		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
-		resp.Topics = append(resp.Topics, outcome)
-	}
+		return outcome
+	})
 	return resp
 }

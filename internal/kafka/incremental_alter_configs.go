@@ -26,7 +26,7 @@ var listSettings = map[string]string{
 func (s *Server) incrementalAlterConfigs(ctx context.Context, req *kmsg.IncrementalAlterConfigsRequest) kmsg.Response {
 	resp := kmsg.NewPtrIncrementalAlterConfigsResponse()
 	finder := s.newTopicFinder(ctx, auth.AlterConfigs)
-	for _, asked := range req.Resources {
+	resp.Resources = sideBySide(req.Resources, func(asked kmsg.IncrementalAlterConfigsRequestResource) kmsg.IncrementalAlterConfigsResponseResource {
 		err := checkChanges(asked.Configs)
 		if err == nil {
 			err = s.configure(finder, resourceKey{asked.ResourceType, asked.ResourceName}, req.ValidateOnly, func(overrides map[string]string) {
@@ -37,8 +37,8 @@ func (s *Server) incrementalAlterConfigs(ctx context.Context, req *kmsg.Incremen
 		}
 		outcome := kmsg.IncrementalAlterConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName}
 		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
-		resp.Resources = append(resp.Resources, outcome)
-	}
+		return outcome
+	})
 	return resp
 }
 

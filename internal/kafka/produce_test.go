@@ -122,6 +122,19 @@ func TestAProduceToALaneThatMovedNamesTheNewOwner(t *testing.T) {
 	}
 }
 
+func TestAnAckAndTheNewOwnerOfAnotherPartitionShareAReply(t *testing.T) {
+	s := startTCP(t)
+	s.fake.change(func() { s.fake.moved[events(1)], s.fake.settled = true, true })
+	resp := ask[*kmsg.ProduceResponse](s.dial(), produceRequest(13, "events", eventOf(10), eventOf(10)))
+	stayed, moved := resp.Topics[0].Partitions[0], resp.Topics[0].Partitions[1]
+	expectCode(t, "stayed", stayed.ErrorCode, nil)
+	expectCode(t, "moved", moved.ErrorCode, kerr.NotLeaderForPartition)
+	if moved.CurrentLeader.LeaderID != otherBroker.ID || moved.CurrentLeader.LeaderEpoch != fakeLeaderEpoch+1 ||
+		len(resp.Brokers) != 1 || resp.Brokers[0].Host != otherBroker.Host {
+		t.Errorf("hint %+v, brokers %+v", moved.CurrentLeader, resp.Brokers)
+	}
+}
+
 func TestWaitingForANewOwnerHoldsBackNoAck(t *testing.T) {
 	s, ended := startTCP(t), make(chan error, 1)
 	s.fake.change(func() { s.fake.moved[events(0)], s.fake.stuck = true, ended })

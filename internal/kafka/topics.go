@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -39,6 +40,7 @@ type topicFinder struct {
 	needs      auth.Operation
 	refreshed  bool
 	refreshErr error
+	mu         sync.Mutex // for newest
 	// The last that was found, since a topic's partitions come in a row.
 	lastRef topicRef
 	last    *catalog.Topic
@@ -104,7 +106,10 @@ func (f *topicFinder) topicWith(ref topicRef, index int32) (*catalog.Topic, int1
 }
 
 // newest is for an administrator, who must see what was just done through another node.
+// It alone may be called from several goroutines.
 func (f *topicFinder) newest(ref topicRef) (*catalog.Topic, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	if err := f.refresh(); err != nil {
 		return nil, err
 	}

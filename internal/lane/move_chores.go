@@ -63,7 +63,11 @@ func (s *State) firstParcel(cargo Cargo) (first, rest Cargo) {
 // wrap packs a frozen cargo's runs, and returns the packs' notices with the release that follows them.
 func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo Cargo) (format.Upkeep, error) {
 	s := c.snapshot()
-	s.partitions = slices.DeleteFunc(s.partitions, func(p format.PartitionState) bool { return !slices.Contains(cargo.Partitions, p.Partition) })
+	moving := slices.SortedFunc(slices.Values(cargo.Partitions), format.Partition.Compare)
+	s.partitions = slices.DeleteFunc(s.partitions, func(p format.PartitionState) bool {
+		_, found := slices.BinarySearchFunc(moving, p.Partition, format.Partition.Compare)
+		return !found
+	})
 	notices, err := c.writePacks(ctx, s, archive.PackBytes, math.MaxInt64, math.MaxInt)
 	if err != nil {
 		return format.Upkeep{}, err

@@ -136,3 +136,19 @@ func TestANodeWhoseBucketIsEmptiedStopsServing(t *testing.T) {
 		t.Fatalf("the node is to say why, and not exit:\n%s", log)
 	}
 }
+
+func TestOneRequestCreatesGrowsAndDeletesHundredsOfTopics(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true})
+	var names []string
+	for i := range 500 {
+		names = append(names, fmt.Sprint("payments-", i))
+	}
+	admin := admin(t, cluster.Brokers())
+	created, err := admin.CreateTopics(ctx, 1, 1, nil, names...)
+	must(t, errors.Join(err, created.Error()))
+	grown, err := admin.UpdatePartitions(ctx, 2, names...)
+	must(t, errors.Join(err, grown.Error()))
+	deleted, err := admin.DeleteTopics(ctx, names...)
+	must(t, errors.Join(err, deleted.Error()))
+}

@@ -159,6 +159,10 @@ var violations = []struct {
 	}},
 	{"a steady group rebalances", NoRebalance, func(h story) { h["assigned"].At = s(3) }},
 
+	{"a member is forgotten when all nodes die", NoRebalance, func(h story) {
+		h["assigned"].At, h["kill"].Node = s(3), ""
+		h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady", Code: kerr.UnknownMemberID.Code})
+	}},
 	{"a member gives up when one node dies", NoRebalance, func(h story) {
 		h["assigned"].At = s(3)
 		h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady"})

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"driftlog/internal/chaos/history"
 )
 
@@ -95,12 +97,19 @@ func (c *checker) assigned(e history.Entry) {
 	drop := c.lastDrop[e.Group]
 	switch {
 	case !strings.HasPrefix(e.Group, history.SteadyPrefix):
-	case e.At-drop.At < rejoinTime && (drop.Kind == history.Stranded || c.conditions.noWayToCoordinator(drop.At)):
+	case e.At-drop.At < rejoinTime && c.gaveUpByItself(drop):
 		c.report.Promises[NoRebalance].Unbound++
 	default:
 		c.expect(NoRebalance, !c.loaded, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",
 			e.Group, drop.At.Seconds(), cmp.Or(drop.Text, "none"))
 	}
+}
+
+// gaveUpByItself says that a member left because faults hid its coordinator. No fault excuses a
+// coordinator that answered, and had forgotten the member.
+func (c *checker) gaveUpByItself(drop history.Entry) bool {
+	forgotten := drop.Code != 0 && !kerr.IsRetriable(kerr.ErrorForCode(drop.Code))
+	return drop.Kind == history.Stranded || !forgotten && c.conditions.noWayToCoordinator(drop.At)
 }
 
 // follow checks a read by a client that takes a partition's events in order.
