@@ -55,7 +55,7 @@ func (n *Node) browse(ctx context.Context, seek Seek) (Page, error) {
 	}
 	page, err := locate(ctx, l, seek)
 	for next := page.From; err == nil && next < page.End && len(page.Events) < PageEvents; {
-		changed := n.lanes.Tail.Changed.Next()
+		changed := n.lanes.Tail.ChangedOrLoaded.Next()
 		reads := []lane.Read{{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Offset: next, MaxBytes: pageReadBytes, Consumer: browser}}
 		r := &reads[0]
 		if l.Read(ctx, reads, pageReadBytes, true); r.Cold() {

@@ -17,7 +17,6 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/localcluster"
-	"driftlog/internal/node"
 )
 
 // What every fixture holds. "make fixture" writes one for the present format.
@@ -59,9 +58,12 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 			for i := range int64(fixturePartitions * fixtureOffsets) {
 				payments.acknowledge(fixtureEvent(int32(i%fixturePartitions), i/fixturePartitions))
 			}
-			wantFixtureCommit(ctx, t, cluster) // first: in a minute the group may be found to have expired
-			oldest := "http://" + cluster.Nodes()[0].HTTPAddr + "/api/events?topic=payments&partition=0&offset=0"
-			comesToShow(ctx, t, oldest, func(p node.Page) bool { return len(p.Events) == fixtureOffsets })
+			wantFixtureCommit(ctx, t, cluster)    // first: in a minute the group may be found to have expired
+			payments.ends(ctx, cluster.Brokers()) // once there are owners, the console reads a pack at its first try
+			page, err := get(ctx, "http://"+cluster.Nodes()[0].HTTPAddr+"/api/events?topic=payments&partition=0&offset=0")
+			if strings.Count(page, `"Offset"`) != fixtureOffsets {
+				t.Errorf("the console shows %s, %v", page, err)
+			}
 			payments.produce(ctx, cluster.Brokers(), fixturePartitions)
 			payments.audit(ctx, cluster.Brokers())
 			cluster.KillNodes()
