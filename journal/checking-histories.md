@@ -55,7 +55,8 @@ retries in 4 s; the heartbeat then gives up, and the member joins anew. With no 
 
 **Two rebalances are the clients' own,** and the first checker was wrong to count them. franz-go joins anew when every node refuses
 it. Java, once every node that it knew is gone, forgets the topic's partitions and takes that for a change. A rebalance is now
-set aside only within 10 s of such evidence, and is still counted in the report.
+set aside only soon after such evidence (10 s; for Java 40 s, since its seed may be frozen), and is still counted in the report.
+They were the only complaint of the first full `make chaos` (seed 11: 966,486 events acknowledged, 466 takeovers, a 66 MB history).
 
 ## Client settings
 

@@ -170,7 +170,7 @@ func zoneName(number int) string { return fmt.Sprint("zone-", number) }
 func always(address string) func() string { return func() string { return address } }
 func someClient(net.Conn) string          { return network.Clients }
 
-// openFrontDoor stands for a load balancer, by which clients find the cluster when every node that they knew is gone.
+// openFrontDoor stands for a load balancer with health checks, by which clients find the cluster when every node that they knew is gone.
 func (r *rig) openFrontDoor() (err error) {
 	if r.frontDoor, err = r.FreeAddress(); err != nil {
 		return err

@@ -102,10 +102,10 @@ func (s *session) brokers() (addresses []string) {
 	return addresses
 }
 
-// anyBroker returns "" while there is no node.
+// anyBroker returns "" while no node is healthy.
 func (s *session) anyBroker() string {
-	if brokers := s.brokers(); len(brokers) > 0 {
-		return brokers[rand.N(len(brokers))]
+	if healthy := s.healthyTargets(); len(healthy) > 0 {
+		return healthy[rand.N(len(healthy))].advertised
 	}
 	return ""
 }

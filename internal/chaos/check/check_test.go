@@ -237,6 +237,10 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 			h["assigned"].At, h["kill"].Node = s(3), ""
 			h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady"})
 		},
+		"a member has lost every node that it knew": func(h story) {
+			h["assigned"].At = s(33)
+			h.add(history.Entry{Kind: history.Stranded, At: s(2.5), Group: "steady"})
+		},
 		"a frozen node does not refuse": func(h story) {
 			h["refused"].At = s(29)
 			h.add(history.Entry{Kind: history.Fault, Asked: s(22), At: s(22), ID: 3, Node: "n2", Effect: history.Frozen})

@@ -18,6 +18,8 @@ const (
 	noCommit = -1
 	// rejoinTime is how long after a member gave up its session a rebalance is put down to that.
 	rejoinTime = 10 * time.Second
+	// strandedTime adds a stock client's wait for a seed that has just been frozen.
+	strandedTime = rejoinTime + 30*time.Second
 )
 
 type groupKey struct {
@@ -97,7 +99,7 @@ func (c *checker) assigned(e history.Entry) {
 	drop := c.lastDrop[e.Group]
 	switch {
 	case !strings.HasPrefix(e.Group, history.SteadyPrefix):
-	case e.At-drop.At < rejoinTime && c.gaveUpByItself(drop):
+	case drop.Kind == history.Stranded && e.At-drop.At < strandedTime, e.At-drop.At < rejoinTime && c.gaveUpByItself(drop):
 		c.report.Promises[NoRebalance].Unbound++
 	default:
 		c.expect(NoRebalance, !c.loaded, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",
@@ -109,7 +111,7 @@ func (c *checker) assigned(e history.Entry) {
 // coordinator that answered, and had forgotten the member.
 func (c *checker) gaveUpByItself(drop history.Entry) bool {
 	forgotten := drop.Code != 0 && !kerr.IsRetriable(kerr.ErrorForCode(drop.Code))
-	return drop.Kind == history.Stranded || !forgotten && c.conditions.noWayToCoordinator(drop.At)
+	return !forgotten && c.conditions.noWayToCoordinator(drop.At)
 }
 
 // follow checks a read by a client that takes a partition's events in order.
