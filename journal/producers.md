@@ -10,7 +10,7 @@ Yet a batch must never overtake its predecessor, which may be sitting in a pause
 
 The first design had a node remember each batch that it refused, and refuse its successors in the
 same way. That misses the predecessor that went to *another* node, and it is state to bound. It turned
-out not to be needed. An owner never refuses an append for a passing reason: overload makes clients
+out not to be needed. With [one exception](reviews.md), an owner never refuses an append for a passing reason: overload makes clients
 wait, and losing the store ends the epoch. So a gap can come from a fault only if the partition has
 had another owner, the producer is not known yet, or its connection is new (which only the fault run
 showed: see [checking-histories.md](checking-histories.md)). In those cases the error is one that clients

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/batch"
 	"driftlog/internal/console"
 	"driftlog/internal/lane"
 	"driftlog/internal/node"
@@ -39,6 +40,7 @@ need nothing else: no id, no seed list, no disk. Credentials come from the usual
 			if config.MemoryBytes >= node.MinMemoryBytes {
 				debug.SetMemoryLimit(config.HeapBytes())
 			}
+			batch.LimitInflation(config.InflationBytes())
 			return node.Run(cmd.Context(), config)
 		},
 	}

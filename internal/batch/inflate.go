@@ -48,6 +48,14 @@ var (
 	largeTier = tier{maxBytes: MaxInflatedBytes, turns: make(chan struct{}, 1)}
 )
 
+// LimitInflation gives fewer batches a turn at once, if the cores could fill more than so much
+// memory, and lets no single one take more than twice that. It is for a process that has yet to
+// read its first batch.
+func LimitInflation(memoryBytes int64) {
+	largeTier.maxBytes = int(max(usualInflatedBytes, min(2*memoryBytes, MaxInflatedBytes)))
+	usualTier.turns = make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0), int(memoryBytes/usualInflatedBytes))))
+}
+
 // readCompressed gives read the records of b. It may call it again, to start afresh.
 func readCompressed(b Batch, read func(*recordReader) error) error {
 	err := usualTier.read(b, read)

@@ -17,7 +17,7 @@ var (
 	ErrOldFormat      = errors.New("only the record format of Kafka 0.11 and later (magic 2) is supported")
 	ErrTransactional  = errors.New("transactions are not supported")
 	ErrTooLarge       = errors.New("batch is larger than the topic's max.message.bytes")
-	ErrInflatesTooFar = fmt.Errorf("batch decompresses to more than %d bytes", MaxInflatedBytes)
+	ErrInflatesTooFar = fmt.Errorf("batch decompresses to more than the node has memory for, or than %d bytes", MaxInflatedBytes)
 )
 
 const (

@@ -80,6 +80,9 @@ func (c Config) memory() memory {
 // HeapBytes is the limit to give Go's runtime, so that the process stays within MemoryBytes.
 func (c Config) HeapBytes() int64 { return c.memory().heap }
 
+// InflationBytes is the process's limit for batches that are being decompressed.
+func (c Config) InflationBytes() int64 { return c.HeapBytes() / 8 }
+
 type listeners struct {
 	kafka, peer, http net.Listener
 	// bareKafka is kafka without any TLS.
