@@ -52,5 +52,9 @@ The first `make mutants` caught 15 of 16 with the simulator, and 15 with unit te
 
 - The judge counted a trim that a lane committed for a partition which had just left it. The fold ignores those.
 - The 2 s check began while an outage from the faulty period was still in force. Bounds now start when the last fault ends.
+- With a short producer expiry, the simulator discards requests that are older than a client's delivery timeout. It
+  discarded one and delivered the next on the same connection, which TCP cannot do, and 3 of 10,000 seeds saw a
+  reordering. It does show an edge: a lane in its first epoch takes any first sequence from a producer that it has
+  forgotten, so nothing above the lane may refuse one such batch and pass on the next.
 - A pack can find a segment missing, if DeleteRecords has freed it meanwhile. The next pack succeeds, though a real
   node logs an error. That was left as it is.

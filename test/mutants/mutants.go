@@ -24,8 +24,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "rule 3: trust a seal without rechecking the checkpoint", file: "lane/follower.go",
-		text: "f.state.Next.Before(newest)",
-		with: "f.state.Next.Before(newest) && false",
+		text: "if err == nil && f.state.Next.Before(newest) {",
+		with: "if err == nil && f.state.Next.Before(newest) && false {",
 	},
 	{
 		name: "rule 4: collect closing seals", file: "lane/collect.go",

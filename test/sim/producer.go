@@ -65,6 +65,8 @@ type connection struct {
 	out      pipe
 	requests []*request // unanswered, as far as the client knows
 	closed   bool
+	// broken says that a request took too long to arrive. TCP then delivers none after it.
+	broken bool
 }
 
 type request struct {
@@ -187,8 +189,9 @@ func (r *request) arrive() {
 	n.askedAt = n.clock()
 	n.count(lateRequest, r.connection.closed)
 	r.Append = lane.Append{Partition: p.partition, Batch: r.batch.bytes, Waiter: r, Err: lane.ErrNotOwner}
+	r.connection.broken = r.connection.broken || r.batch.expired()
 	topic := n.TopicByName(p.topic)
-	if topic == nil || topic.ID > p.partition.Topic || r.batch.expired() {
+	if topic == nil || topic.ID > p.partition.Topic || r.connection.broken {
 		r.Done()
 		return
 	}

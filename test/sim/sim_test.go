@@ -21,8 +21,8 @@ var (
 )
 
 const (
-	// seedsToReachAll is how many seeds must between them reach every rare path.
-	seedsToReachAll = 1000
+	// seedsToReachAll is how many seeds must between them reach every rare path. The rarest is in one of 700.
+	seedsToReachAll = 10_000
 	// One seed in replayShare is run twice.
 	replayShare = 100
 	minReplays  = 3
