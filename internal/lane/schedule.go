@@ -93,7 +93,7 @@ func (l *Lane) retireSegments(chores *Chores) {
 
 func (l *Lane) retirePacks(chores *Chores) {
 	sweeps := sweepTimer{minSweepInterval, time.Now().Add(minSweepInterval)}
-	letGoDue := time.Now().Add(letGoInterval)
+	letGoDue := time.Now()
 	for wait := settleTime; l.sleep(wait, nil); {
 		deleted, err := chores.Expire(l.ctx)
 		l.report("expire", deleted, err)
