@@ -94,6 +94,8 @@ type member struct {
 	met bool
 	// hungUp says that its connection closed, rather than fell silent.
 	hungUp bool
+	// adjacent says that it had a link to this node when it went out of reach.
+	adjacent bool
 
 	// The rest is from its heartbeats in the store, read while it is not reachable.
 	beat    uint64
@@ -383,7 +385,7 @@ func (c *Core) findReachable() {
 		if m.reachable != reached[id] {
 			m.reachable, m.since, m.beats = reached[id], c.now, 0
 			if !m.reachable && m.Condition != format.Leaving {
-				c.raiseAlert()
+				c.lost(m, reached)
 			}
 		}
 		switch {

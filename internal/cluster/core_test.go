@@ -308,17 +308,31 @@ func TestLinksStayFewAsTheClusterGrows(t *testing.T) {
 	}
 }
 
-func TestOnlyAFewOfManyDialOneThatIsLost(t *testing.T) {
-	n := newNetwork(t, 60)
+func TestLosingOneOfManyTroublesOnlyAFew(t *testing.T) {
+	n := newNetwork(t, 40)
+	n.run(alertPeriod)
 	lost := n.nodes[0]
 	lost.stopped = true
 	n.run(2 * time.Second)
 	dialling := slices.DeleteFunc(n.running(), func(node *testNode) bool {
 		return !slices.ContainsFunc(node.View().Dial, func(m *format.Member) bool { return m.ID == lost.id })
 	})
-	if len(dialling) > 3*linksWanted {
-		t.Errorf("%d nodes dial it", len(dialling))
+	alert := slices.DeleteFunc(n.running(), func(node *testNode) bool { return !node.View().Alert })
+	if len(dialling) > 3*linksWanted || len(alert) > 3*linksWanted {
+		t.Errorf("%d nodes dial it, and %d are on alert", len(dialling), len(alert))
 	}
+	n.wantTakeovers(1)
+}
+
+func TestOneOfManyThatIsIsolatedYieldsAndTakesNothing(t *testing.T) {
+	n := newNetwork(t, 40)
+	n.run(alertPeriod)
+	for _, other := range n.nodes[1:] {
+		n.cut(n.nodes[0], other)
+	}
+	n.run(4 * time.Second)
+	n.wantEvenlyOwned(n.nodes[1:]...)
+	n.wantTakeovers(1)
 }
 
 func FuzzMessage(f *testing.F) {

@@ -75,6 +75,17 @@ func (c *Core) KnockLanded() {
 	}
 }
 
+// lost goes on alert, unless this is one member of many and others will see to it. A member that
+// is cut off alone watches only its neighbours' lanes ([Core.lonely]), and yields on their
+// heartbeats. Hundreds of nodes on alert for every crash would be a storm of requests.
+func (c *Core) lost(m *member, reached map[format.NodeID]bool) {
+	m.adjacent = slices.Contains(m.Hears, c.self.ID)
+	hasCompany := slices.ContainsFunc(m.Hears, func(id format.NodeID) bool { return c.members[id] != nil && !reached[id] })
+	if m.adjacent || hasCompany || len(c.members) <= fewMembers {
+		c.raiseAlert()
+	}
+}
+
 // beating reports whether a member is alive beyond our reach.
 func (c *Core) beating(m *member) bool {
 	return !m.reachable && m.beats >= beatsToProveLife && c.now-m.beatAt < c.scaled(beatLife)

@@ -24,7 +24,8 @@ type View struct {
 	Self *format.Member
 	// Brokers are the nodes that clients may be sent to, by broker id.
 	Brokers []*format.Member
-	// Members are all that this node knows of and can reach, by id. Unreachable are the rest.
+	// Members are all that this node knows of and can reach, by id. Unreachable are the rest,
+	// with its former neighbours first, because not all their heartbeats may be read.
 	Members, Unreachable []*format.Member
 	Lanes                []Route
 	// Able counts the nodes that can take a lane.
@@ -121,6 +122,8 @@ func (c *Core) plan() *View {
 		if m.reachable {
 			v.Members = append(v.Members, m.Member)
 			v.digest ^= mix(m.ID, m.Version)
+		} else if m.adjacent {
+			v.Unreachable = slices.Insert(v.Unreachable, 0, m.Member)
 		} else {
 			v.Unreachable = append(v.Unreachable, m.Member)
 		}
