@@ -16,6 +16,10 @@ had another owner, the producer is not known yet, or its connection is new (whic
 showed: see [checking-histories.md](checking-histories.md)). In those cases the error is one that clients
 retry. Otherwise it is Kafka's, and even then it waits for a round trip, since a zombie's table is stale.
 
+That reasoning missed a case, which the fault run found. When a link breaks with batch n on its way,
+franz-go sends the n+1 that it had queued on a *new* connection before it rewinds. So a gap on a
+connection that has had no ack yet is retriable too.
+
 The cost: on a partition that has changed hands, a client with a true gap, which takes a bug in the
 client, hears of it by its delivery timeout rather than at once.
 
@@ -23,7 +27,7 @@ client, hears of it by its delivery timeout rather than at once.
 
 An entry is dropped after an hour. The first design let any id that is old enough start at any
 sequence. That has a hole: an old producer sends n to a paused owner and n+1 to its successor, which
-accepts n+1 and then has to drop or reorder n. On a partition that has had another owner, such a
+accepts n+1 and then has to drop or reorder n. Wherever a gap could come from a fault, such a
 batch is now refused once. Clients retry from their oldest unanswered batch, so the lowest sequence,
 seen a second time, has no predecessor. The application sees one retry's delay and no error.
 

@@ -96,11 +96,11 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 		return false
 	}
 	verdict, original := c.committed.producers.judge(last, sequence)
-	// With an earlier owner, a batch can be missing because it was sent there. Calling that out
-	// of order would make the client start a new epoch, and send stored batches again as new.
-	// So can one that was refused for a reason that has passed.
-	inherited := c.committed.PlacedIn != o.state.Next.Epoch || o.turnedAway
-	if verdict == unknownPast && !(inherited && o.doubt(a.Partition, sequence)) {
+	// A batch can be missing because it went to an earlier owner, or down a connection that broke,
+	// or was refused for a reason that has passed. Calling that out of order would make the
+	// client start a new epoch, and send stored batches again as new.
+	mayBeAstray := c.committed.PlacedIn != o.state.Next.Epoch || a.Reconnected || o.turnedAway
+	if verdict == unknownPast && !(mayBeAstray && o.doubt(a.Partition, sequence)) {
 		verdict = inOrder
 	}
 
@@ -116,7 +116,7 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 			o.waitForSlot(ahead.slot, Outcome{append: a})
 		}
 	case early, unknownPast:
-		if inherited || a.Reconnected || last == nil || last.Epoch != sequence.Epoch {
+		if mayBeAstray || last == nil || last.Epoch != sequence.Epoch {
 			o.answer(Outcome{append: a, err: ErrOvertaking})
 		} else {
 			o.refuseForGood(a, ErrOutOfOrder)
@@ -145,7 +145,7 @@ func (o *Owner) turnAway(a *Append) {
 }
 
 // doubt reports whether to refuse, for now, the first batch seen from a producer that may have
-// been forgotten. Its predecessor could be waiting at an earlier owner. Clients retry from their
+// been forgotten. Its predecessor could have gone astray. Clients retry from their
 // oldest unanswered batch, so the lowest sequence, when it comes a second time, has none.
 func (o *Owner) doubt(p format.Partition, s format.Sequence) bool {
 	key := doubt{p, s.Producer}
