@@ -76,8 +76,8 @@ clients, which get no offer, and processes that start more than a round trip apa
 
 An empty group keeps its commits for 30 days of the store's time; Kafka's 7 would lose its place among events that are kept
 for 14. While that time is unknown, nothing ages. A commit goes with its topic only once this node has seen an id at least
-as high, for until then the topic may be merely new. A shard holds at most 16 MiB; when full it refuses what would grow it,
+as high, for until then the topic may be merely new. A shard holds at most 16 MiB, and a node's shards about 8% of its heap; when full it refuses what would grow it,
 and its groups go on committing.
 
-One window is left: a commit that names a topic which was deleted and made again a moment ago, on a node that has heard of
-neither, is filed under the old topic. The group then reads those events again. Closing it would cost each commit a read of the catalog.
+A commit that names a topic which was deleted and made again could be filed under the old one, by a node that has heard of neither.
+But the name is free only once every lane has the deletion, and a node reads the catalog as far as a lane has before it serves that lane.

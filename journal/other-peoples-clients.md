@@ -37,6 +37,7 @@ start-up, and start-up began again.
 
 Start-up is still slow, and `docs/compatibility.md` says so. The tests' limit against hanging was 4 minutes for all; for these three
 clients it is now 10, with the same load and checks. Sarama joins three times in the test that kills a node.
+[A review](reviews.md) took most of that back.
 
 ## KafkaJS and OUT_OF_ORDER_SEQUENCE_NUMBER
 

@@ -18,7 +18,7 @@ retry. Otherwise it is Kafka's, and even then it waits for a round trip, since a
 
 That reasoning missed a case, which the fault run found. When a link breaks with batch n on its way,
 franz-go sends the n+1 that it had queued on a *new* connection before it rewinds. So a gap on a
-connection that has had no ack yet is retriable too.
+connection that has had no ack for that partition yet is retriable too.
 
 The cost: on a partition that has changed hands, a client with a true gap, which takes a bug in the
 client, hears of it by its delivery timeout rather than at once.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/format"
 )
 
 // A conn is one client's connection. It has at most one reader and one writer at a time, and
@@ -44,8 +45,8 @@ type conn struct {
 	// homing is what the name of the client's software says of it.
 	homing atomic.Int32
 
-	// hasAcked says that some Produce has been answered with no error.
-	hasAcked atomic.Bool
+	// acked is for [lane.Append.Reconnected].
+	acked partitionSet
 	// lastHeartbeat is the last that the coordinator accepted, if any.
 	lastHeartbeat atomic.Pointer[acceptedHeartbeat]
 
@@ -173,4 +174,24 @@ func (p *pace) stalledFor(now instant) instant {
 		return now - since
 	}
 	return 0
+}
+
+// A partitionSet has a bit for each partition of a topic of 512. Beyond that, partitions share them.
+type partitionSet [8]atomic.Uint64
+
+func (s *partitionSet) place(p format.Partition) (word *atomic.Uint64, bit uint64) {
+	const topicStride = 67 // keeps small topics apart
+	i := uint(p.Topic)*topicStride + uint(p.Index)
+	return &s[i/64%uint(len(s))], 1 << (i % 64)
+}
+
+func (s *partitionSet) has(p format.Partition) bool {
+	word, bit := s.place(p)
+	return word.Load()&bit != 0
+}
+
+func (s *partitionSet) add(p format.Partition) {
+	if word, bit := s.place(p); word.Load()&bit == 0 {
+		word.Or(bit)
+	}
 }

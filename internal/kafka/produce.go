@@ -205,11 +205,12 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic, vers
 	if valid.Codec() == batch.Zstd && version < produceZstdVersion {
 		return errZstdTooEarly
 	}
+	name := format.Partition{Topic: topic.ID, Index: partition.index}
 	p.appends = append(p.appends, lane.Append{
-		Partition:   format.Partition{Topic: topic.ID, Index: partition.index},
+		Partition:   name,
 		Batch:       valid,
 		Waiter:      partition,
-		Reconnected: !p.conn.hasAcked.Load(),
+		Reconnected: !p.conn.acked.has(name),
 	})
 	partition.append = &p.appends[len(p.appends)-1]
 	return nil
@@ -284,6 +285,8 @@ func (p *produce) answerLocked() {
 		if _, _, err := p.partitions[i].outcome(); err != nil {
 			failed = true
 			s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(partitionCode(err)).Message).Inc()
+		} else {
+			p.conn.acked.add(p.partitions[i].append.Partition)
 		}
 	}
 	now := s.now()
@@ -292,7 +295,6 @@ func (p *produce) answerLocked() {
 		sendAt = p.conn.spacing.release(p.ack(now))
 	}
 	if !failed {
-		p.conn.hasAcked.Store(true)
 		s.metrics.ackSeconds.Observe((sendAt - c.arrived).Seconds())
 	}
 	if p.acks != 0 {

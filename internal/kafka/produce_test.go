@@ -135,6 +135,21 @@ func TestAnAckAndTheNewOwnerOfAnotherPartitionShareAReply(t *testing.T) {
 	}
 }
 
+func TestAnAckForOnePartitionSaysNothingOfAnothersLostBatches(t *testing.T) {
+	s := startTCP(t)
+	c := s.dial()
+	c.append(eventOf(10))
+	s.fake.change(func() { s.fake.holding = true })
+	c.send(produceRequest(13, "events", eventOf(10), eventOf(10)))
+	s.eventually("both are with the lanes", func() bool { return s.fake.heldAppends() == 2 })
+	s.fake.change(func() {
+		if acked, other := s.fake.held[0], s.fake.held[1]; acked.Reconnected || !other.Reconnected {
+			t.Errorf("Reconnected is %v after an ack, and %v without", acked.Reconnected, other.Reconnected)
+		}
+	})
+
+}
+
 func TestWaitingForANewOwnerHoldsBackNoAck(t *testing.T) {
 	s, ended := startTCP(t), make(chan error, 1)
 	s.fake.change(func() { s.fake.moved[events(0)], s.fake.stuck = true, ended })

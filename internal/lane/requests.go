@@ -41,8 +41,8 @@ type Append struct {
 	Partition format.Partition
 	// Batch has been validated. The lane borrows it until it calls Waiter.
 	Batch batch.Batch
-	// Reconnected says that the client's connection has had no ack yet. The batch before this one
-	// may then have been lost with the last connection, and be about to come again.
+	// Reconnected says that the client's connection has had no ack for this partition yet. The batch
+	// before this one may then have been lost with the last connection, and be about to come again.
 	Reconnected bool
 	Waiter      Waiter
 

@@ -21,17 +21,20 @@ const (
 )
 
 // patienceWith allows for clients that ask about, or commit, one partition at a time. Each request takes a
-// round trip to the store, so with manyPartitions they need up to two minutes whenever they join a group.
+// round trip to the store, so with manyPartitions they need up to two minutes to join again after a death.
 func patienceWith(client Client) time.Duration {
-	if slices.Contains([]string{"sarama", "aiokafka", "kafkajs"}, client.Name) {
-		return patience + 3*2*time.Minute // no test has them join more than three times
+	switch client.Name {
+	case "sarama":
+		return patience + 2*2*time.Minute
+	case "kafkajs":
+		return patience + time.Minute
 	}
 	return patience
 }
 
 func TestGroupSharesATopicAndResumesFromItsCommits(t *testing.T) {
 	forEachClient(t, anyClient, func(t *testing.T, client Client) {
-		r := newRigWithin(t, manyPartitions, patienceWith(client))
+		r := newRig(t, manyPartitions)
 		first, second := r.startConsumer(client, nil), r.startConsumer(client, nil)
 		r.waitForEqualShares(first, second)
 		acks := r.produce(client, loadOf("early", eventsPerLoad), nil)

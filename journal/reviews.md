@@ -1,0 +1,68 @@
+# An independent review
+
+Someone who wrote none of it read the shells, which the simulator does not run, and every change to a fault test. Nothing was
+found that loses or alters an acknowledged event. What was found hangs clients or breaks `--memory`.
+
+## Shown on real processes
+
+The tests are in `test/e2e/abuse_test.go`, but for decompression. Each failure was seen before its fix.
+
+| found | why | now |
+|---|---|---|
+| A fetch of 1,000 partitions past their end was never told so for all. | Each waited for a round trip of its own, until the request's time was up. On a 30-150 ms store ten would outlast the advised timeout, so a group behind retention could never reset. | One round trip a lane, side by side. |
+| All 40 requests to create 500 topics timed out. | One catalog slot after another. On the slow store that is ten topics or so. | They share slots: 20,000 topics in about 4 s. So do growing, configuring and deleting. |
+| A 128 MiB node took 2.1 million producer ids, 64 bytes each at the least. | No bound, and the table passes to each next owner. | New producers get a retriable error once memory is short. Peak: 107 MiB. |
+| 40 clients with snappy batches that inflate to 7 MiB took a 128 MiB node to 196 MiB. | A turn for each of 32 cores. | Turns follow `--memory`: 92 MiB. A zstd window of 64 MiB (149 MiB resident) is refused there. |
+| A node that started in an outage let clients hang. | It listened, and did not accept. | It hangs up after 3.5 s. That is no Kafka error: who may even ask is in the store. |
+| A node whose bucket was emptied went on serving. | Every slot is free there, so every put wins. | It reads the cluster's record every 5 s, and stops serving. |
+
+For the producers, forgetting old ones early was rejected: their retries would be stored twice. Refusing makes this the one passing
+reason to refuse an append, so later gaps on that lane are retriable. Each refusal writes a segment, or the clock that makes room
+would stand still. The price is that whoever may write can keep new producers out for an hour.
+
+## Found by reading
+
+- A lane could end while its node was still announcing it, and then be announced for ever, or report a commit to a meter that
+  did not exist yet. It takes one goroutine that is late by a round trip. A lane now reports nothing before `Start`.
+- Producer ids could be chosen to collide in their table, under the lane's lock. The hash is now seeded.
+- Group records could take 1 GiB on any node. Shards now share 8% of the heap, and each keeps a little of its own.
+- A gap was final on any connection that had had an ack, but an ack for one partition says nothing of another's lost batch.
+- With no test of their own: a zombie term could close a shard that its successor had just opened; a new owner with an old
+  catalog could file a commit under a deleted topic; a move took time in the square of its partitions.
+
+## Tried, and sound
+
+Eight producers as fast as they could, into a store of 100-300 ms and 30 MB/s a request; then two of three nodes killed; then 35 s
+of a 1-5 s store. Peak resident memory was 119 of 128 MiB, 245 of 256 and 923 of 1,024, and acks never stopped. After a five-minute
+outage under light load, every waiting event was acknowledged in 0.3 s, and the nodes had grown by 3 MiB in its last four minutes.
+Three minutes of `driftlog chaos --seed 71` on a `-race` build (94 takeovers, no move) showed no race. It broke only the bounds on
+memory and on stopping, as the detector's shadow memory and its second's sleep at exit would.
+
+The proof check for doubled SCRAM nonces is right: the proof covers the server's fresh nonce, the comparison takes constant time,
+and a decoy or another user's name fails as on the usual path.
+
+## Changes to fault tests
+
+| change | as strict? |
+|---|---|
+| Ten minutes, not four, for three clients | **No.** Five of the six cases took 59 to 213 s. Four minutes are back, but after a node's death for KafkaJS (5; it took 213 s) and Sarama (8; 357 s). Sarama's is a real miss: it pays for fresh answers. |
+| KafkaJS sends again what `send` left out | Yes: the stored events are still counted. Its 5 s wait is **weaker**, since quick retries are now tested by the other clients alone. It stays, for the fault is the client's. |
+| Sarama waits for every outcome | Yes, stricter. |
+| Proxies decrypt TLS; the edge link fails with EPIPE | Yes. No check changed, and the link breaks as often. |
+| A member that finds no node may join anew | **No:** it also excused a coordinator that answered UNKNOWN_MEMBER_ID. That is a violation again. |
+| Java is excused for 40 s after it starts from its seeds | **Weaker,** and left: a true rebalance of that one group in that time goes unseen. The other steady groups are still held to it. |
+| The front door skips unhealthy nodes | Milder for a client's first contact, as a load balancer is. Known nodes are still dialled directly, and probes check refusals. |
+| DUPLICATE_SEQUENCE_NUMBER is allowed on the wire | Yes. A client that acted on it would report an ack with no offset, which fails. |
+| Simulator: recovery is timed from the last fault's end | Yes: at most 15 + 15 s, where it was 30. |
+| Simulator: a late request breaks its connection; a departed partition's trim is ignored | Yes. TCP does the first, and the fold the second; a wrong start still fails as a stale or missing read. |
+| Simulator: a chore may find an object missing | Weaker for one attempt. Damage still fails the audit, and a chore that never succeeds fails the bound on garbage. |
+| Stalled clients: twenty requests in 2 s, not one | Yes, stricter. |
+| A produce to a lane that moved | **No:** it lost the reply with both an ack and a hint. That case is back, as a test of its own. |
+
+## Left
+
+- The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a
+  partition's first offset. The run with 727 was not repeated.
+- Sarama's one unexplained retry stays unexplained. Retries are safe.
+- Only an owner's memory turns producers away, not its standby's. The catalog keeps every slot in memory, deleted topics' too.
+- 64 silent callers can hold a peer port's handshakes for a second at a time. Keep that port private.
