@@ -26,8 +26,6 @@ type Config struct {
 	Listen, Advertise string
 	// PeerListen defaults to any free port on Listen's host.
 	PeerListen, PeerAdvertise string
-	// ForwardListen is for producers that are to talk to this node alone. It is off if empty.
-	ForwardListen string
 	// HTTP is off if empty.
 	HTTP string
 	// Console makes the pages that are served there, if there are to be any.
@@ -86,7 +84,7 @@ func (c Config) HeapBytes() int64 { return c.memory().heap }
 func (c Config) InflationBytes() int64 { return c.HeapBytes() / 8 }
 
 type listeners struct {
-	kafka, peer, http, gateway net.Listener
+	kafka, peer, http net.Listener
 	// bareKafka is kafka without any TLS.
 	bareKafka *net.TCPListener
 }
@@ -104,9 +102,6 @@ func (l *listeners) open(c Config) (self format.Member, err error) {
 	listenHost, _, _ := net.SplitHostPort(c.Listen)
 	l.kafka = listen("listen", c.Listen)
 	l.peer = listen("peer-listen", cmp.Or(c.PeerListen, net.JoinHostPort(listenHost, "0")))
-	if c.ForwardListen != "" {
-		l.gateway = listen("forward-listen", c.ForwardListen)
-	}
 	if c.HTTP != "" {
 		l.http = listen("http", c.HTTP)
 	}
@@ -127,7 +122,7 @@ func (l *listeners) open(c Config) (self format.Member, err error) {
 }
 
 func (l *listeners) close() {
-	for _, listener := range []net.Listener{l.kafka, l.peer, l.http, l.gateway} {
+	for _, listener := range []net.Listener{l.kafka, l.peer, l.http} {
 		if listener != nil {
 			listener.Close()
 		}

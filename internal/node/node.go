@@ -169,11 +169,10 @@ func (n *Node) assemble(ctx context.Context) error {
 		Self: n.self, PeerSecret: record.PeerSecret, Listener: n.listeners.peer,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
 		Services: map[cluster.Service]cluster.Handler{
-			cluster.Feed:    n.source.Serve,
-			cluster.Forward: n.takeForwarded,
-			cluster.Report:  cluster.Answer(n.report),
-			cluster.Spans:   cluster.Answer(n.spans),
-			cluster.Browse:  cluster.Answer(n.browse),
+			cluster.Feed:   n.source.Serve,
+			cluster.Report: cluster.Answer(n.report),
+			cluster.Spans:  cluster.Answer(n.spans),
+			cluster.Browse: cluster.Answer(n.browse),
 		},
 	})
 	return err
@@ -201,7 +200,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	defer cancel()
 	for _, task := range []func(context.Context){
 		n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.yieldMemory,
-		n.followAppointments, n.appointRelays, n.serveGateway,
+		n.followAppointments, n.appointRelays,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -31,7 +31,6 @@ const (
 type rig struct {
 	binary, logDir, scenario string
 	sizes                    []int
-	producers                int
 
 	*localcluster.Cluster
 	client *kgo.Client
@@ -39,19 +38,6 @@ type rig struct {
 }
 
 func (r *rig) start(ctx context.Context, nodes int, flags ...string) error {
-	err := r.startCluster(ctx, nodes, flags...)
-	if err != nil {
-		return err
-	}
-	if r.client, err = r.newClient(); err != nil {
-		return err
-	}
-	r.admin = kadm.NewClient(r.client)
-	_, err = await(ctx, patience, func() bool { return r.sum("driftlog_members") == float64(nodes*nodes) })
-	return err
-}
-
-func (r *rig) startCluster(ctx context.Context, nodes int, flags ...string) error {
 	if err := os.MkdirAll(r.logDir, 0o755); err != nil {
 		return err
 	}
@@ -63,6 +49,14 @@ func (r *rig) startCluster(ctx context.Context, nodes int, flags ...string) erro
 		Binary: r.binary, Dir: dir, Nodes: nodes, InMemory: true, Latency: localstore.DefaultLatency,
 		Node: localcluster.Options{Flags: flags, Env: []string{"GOMAXPROCS=2"}},
 	})
+	if err != nil {
+		return err
+	}
+	if r.client, err = r.newClient(); err != nil {
+		return err
+	}
+	r.admin = kadm.NewClient(r.client)
+	_, err = await(ctx, patience, func() bool { return r.sum("driftlog_members") == float64(nodes*nodes) })
 	return err
 }
 
