@@ -36,7 +36,7 @@ Eight producers as fast as they could, into a store of 100-300 ms and 30 MB/s a 
 of a 1-5 s store. Peak resident memory was 119 of 128 MiB, 245 of 256 and 923 of 1,024, and acks never stopped. After a five-minute
 outage under light load, every waiting event was acknowledged in 0.3 s, and the nodes had grown by 3 MiB in its last four minutes.
 Three minutes of `driftlog chaos --seed 71` on a `-race` build (94 takeovers, no move) showed no race. It broke only the bounds on
-memory and on stopping, as the detector's shadow memory and its second's sleep at exit would.
+memory and on stopping, as the detector's shadow memory and its second's sleep at exit would. The end-to-end tests of moves, relays and crashes showed none either.
 
 The proof check for doubled SCRAM nonces is right: the proof covers the server's fresh nonce, the comparison takes constant time,
 and a decoy or another user's name fails as on the usual path.

@@ -147,7 +147,7 @@ func TestAnAckForOnePartitionSaysNothingOfAnothersLostBatches(t *testing.T) {
 			t.Errorf("Reconnected is %v after an ack, and %v without", acked.Reconnected, other.Reconnected)
 		}
 	})
-
+	s.fake.stopHolding()
 }
 
 func TestWaitingForANewOwnerHoldsBackNoAck(t *testing.T) {
