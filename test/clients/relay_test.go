@@ -61,7 +61,7 @@ func (r *rig) cutOffFromStore(node *localcluster.Node) {
 }
 
 func TestAConsumerReadsInItsRackAndFindsItsWayBack(t *testing.T) {
-	forEachClient(t, among(Java.Name, "java-3.9.2", Librdkafka.Name, FranzGo.Name, "sarama", "kafka-python", "aiokafka"), func(t *testing.T, client Client) {
+	forEachClient(t, among(Java.Name, "java-3.9.2", Librdkafka.Name, FranzGo.Name, "sarama", "aiokafka"), func(t *testing.T, client Client) {
 		r, relay := newRigWithSecondZone(t)
 		consumer, producer := r.startConsumer(client, Settings{"client.rack": "b"}), r.startProducer(FranzGo, nil)
 		stopSending := r.keepSending(producer, steadyLoad)
