@@ -3,6 +3,7 @@ package localstore
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -125,7 +126,15 @@ func TestADeletedKeyCanBeClaimedAgain(t *testing.T) {
 }
 
 func TestListingsAreInKeyOrderAtAnyPageSize(t *testing.T) {
-	f := start(t, Config{})
+	t.Run("in one part", func(t *testing.T) { listsInKeyOrder(t, start(t, Config{})) })
+	t.Run("in three", func(t *testing.T) {
+		router, err := NewRouter([]string{start(t, Config{}).web.URL, start(t, Config{}).web.URL, start(t, Config{}).web.URL})
+		must(t, err)
+		listsInKeyOrder(t, startOn(t, Config{}, func(http.Handler) *httptest.Server { return httptest.NewServer(router) }))
+	})
+}
+
+func listsInKeyOrder(t *testing.T, f *fixture) {
 	for _, key := range []string{"b/2", "a", "b/1/x", "b/1/y", "b", "b.", "c/1", "b0"} {
 		f.put(key, nil)
 	}
