@@ -28,7 +28,7 @@ Each of these showed in gets per GB, never in correctness.
 The first two are from `go test ./internal/archive -run ReplaysShare -v`. The third was a wrong guess: that members of a group
 start together and only have to be kept so. Real ones start some 100 ms apart, because each first asks for its offsets, and then
 run at the same speed a pack apart for ever. The test's members had started in the same instant. Now a replay whose get would be
-small waits, for at most a second a pack, for a neighbour that is up to eight packs behind and does not read its partitions.
+small waits, for a second a pack or more, for a neighbour that is up to eight packs behind and does not read its partitions.
 Consumers whose partitions overlap never wait for each other, and nor does a reader of a few partitions.
 
 That run is `make bench WORKLOAD=baseline SET='rate=50000 duration=60s cluster.nodes=1 cluster.memory=1GiB groups=0 linger=0s
@@ -55,11 +55,29 @@ A single small partition costs a get a pack, since the alternative is to read th
 
 ## Three days behind
 
-At 173 gets per GB, 150 TB are 26 million gets, or $10. At 486 MB/s a node, eight nodes deliver 3.9 GB/s, and gain on the
-600 MB/s that keep arriving in about 13 hours. This is extrapolated from the one node above, with nothing else running on it.
+`make bench WORKLOAD=replay` gave 438 MB/s at 186 gets per GB, and `storm` 316 per GB. So 150 TB are 28 to 47 million gets, or $11 to
+$19, and 12 hours on eight nodes if the store does not throttle. [docs/history.md](../docs/history.md) has the runs and the arithmetic.
+
+## What a throttle and slow consumers showed
+
+Three groups at different places in 16 packs, with 202 MiB of memory, in virtual time. The throttle is 22 gets a second.
+The cases that `TestReplaysShareGetsWithinTheirMemory` keeps are smaller versions of these.
+
+| who reads | before | after | cure |
+|---|---|---|---|
+| two members a group, throttled | 602 gets per GB, 131 s | 155, 34 s | patience is eight gets' time, queueing included, and not a second |
+| four members a group, throttled | 904, 197 s | 412, 90 s | the same |
+| six groups that fetch every 8 s | 762, and 1.95 bytes read for one | 176, and 1.03 | a replay that comes back after being dropped is kept twice as long as it was away |
+| four members that start 100 ms apart (4 packs) | 1,559 and 1,756 | 897 to 1,064 | for half a second, a newcomer reads only its first pack alone |
+
+Under a throttle the requests are all used either way, so the size of a get is the replay's speed.
+
+That test once failed on a busy machine. Virtual time does not order goroutines, and both the latencies drawn and the reader's walks
+over maps depended on the order. Now a get's latency is a hash of the get, to the nanosecond, and the reader keeps lists. Three runs
+print the same figures, and `-replay-seeds N` tries other latencies: the second seed found the last row above.
 
 ## Limits
 
-- A reader that falls out of memory waits two round trips, for a head and a chunk. Nothing is read ahead across that edge.
-- A load that lands wakes every waiting fetch on the node, as a segment does.
+- A reader that falls out of memory waits one round trip, for a chunk; the packer leaves each head in the cache.
+- A load that lands wakes every fetch on the node that waits for packs, though no live one.
 - Members that are more than eight packs apart do not share gets.

@@ -43,6 +43,7 @@ With real processes, `make bench WORKLOAD=baseline SET='rate=100000 duration=100
 topic_config.retention.ms=600000'` (three nodes, on a machine with a load of 30), the bucket after 92 s held **75 packs of
 9.85 GB, which is 7.6 objects per GB**, six checkpoints of 3.3 MB in all, and 2,184 segments, the last 20 s. Resident memory
 peaked at 894 MiB. At that size, 14 days of Kestrel are 5.5 million objects, against 2.5 billion for a chain per partition.
+Eight nodes at the same rate (`WORKLOAD=packs`) kept 10.1 objects per GB, which would be 7.3 million.
 
 ## When packing falls behind
 
@@ -65,4 +66,5 @@ spans at most 1/64 of its retention, because it expires with its newest event.
 - Packs of 4 MiB or more are not merged, so a lane of 170 KB/s keeps about 240 objects per GB. That is 3,500 a day.
 - Each distinct retention on a lane gets its own pack each round, so many of them multiply objects until merging catches up.
 - An unpacked segment that is lost or damaged stops its lane's packing, and in time its appends. The log and `driftlog verify`
-  name it. Restore it, or delete the records past it.
+  name it. Restore it, or delete the records past it; `docs/retention.md` has the steps, and a test takes both. Packing a
+  tombstone in its place would keep the lane going, but would let collection delete a damaged object that is mostly good. Not built.

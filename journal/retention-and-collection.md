@@ -42,6 +42,30 @@ record and a closing seal for each epoch.
 Three idle nodes with a topic of 512 partitions (`driftlog dev`, and the store's counters over 142 s that began two minutes after
 the start) made 42 puts, 54 listings and 918 gets: **$15.50 a month**. The chores' part falls to four listings an hour a lane.
 
+## Packs that die in parts
+
+The rule above keeps a whole pack for one live section. With `retention.ms=-1` that was for ever, both for a deleted topic's
+neighbours and for a quiet partition under `retention.bytes`.
+
+- **A pack for each partition** where there is no time limit: 512 objects a round, for the commonest way to keep a log by size. Not built.
+- **A pack for each topic** there. Built. It costs little, and a deleted topic's bytes then go whatever has moved where.
+- **Rewriting** a pack that a sweep finds more than half released. Built (`archive/rewrite.go`). The live sections are copied with
+  their stamp, and so are the pages above them. A notice already replaces what it overlaps, so no format changed. The price is that
+  a page can outlast the section beside it, so "needed" now means anything on the way down to a section.
+
+In `TestAQuietPartitionDoesNotKeepPacksThatRetentionHasThinnedOut`, 15 MB that would all have stayed become less than 1 MiB. The
+simulator rewrote 151 packs in 58 of 500 seeds.
+
+## Owners that come and go
+
+Expiry first ran 5 s after a takeover, so owners that lasted 4 s expired nothing, and a first pack had to read back every inherited
+segment before it committed any. Now chores start after 1 s, and the first pack takes 128 segments, the next 256, and so on.
+With real processes, `retention.ms=10000` and kcat reading from the beginning in a loop, the oldest event seen was 44 s old across
+a move, and 43 s with one of two nodes killed every 4 s.
+
+Before a trim the owner also checks that the store's clock has not gone back since it looked. Otherwise one answer with a wrong
+`Date`, from a proxy say, could have expired a fortnight.
+
 ## Evidence
 
 `make test-zombies` pauses an owner at each of some 300 steps, just before or after a put, listing or delete takes effect. A successor
@@ -62,7 +86,6 @@ slots were committed when it was cut. That settles all but the last flight of th
 there is a note and not an error. If the very last segment is lost and nothing follows it, nothing shows that it existed.
 
 ## Limits
-
-A pack goes when all its sections have. If topics with the same retention share packs and one is deleted, shortened or trimmed, its
-events cannot be read from then on, but their bytes stay until the others' expire; with unlimited retention, that is for ever.
-Rewriting such packs is not built.
+A lane with many busy topics of unlimited retention writes a pack for each in every round. A pack may stay up to half dead, or more
+if a partition that has moved away still needs it. If no owner of a lane lasts 15 s, there is no sweep, and what a crash leaves
+waits for one that does.

@@ -44,13 +44,16 @@ The pacer is pure, so the simulated storm in `scheduler_test.go` runs a minute i
   48 a second at 0.5%, 1% and 4%. Four 503s in a row are taken for a real limit and wipe the measure.
 
 Within the pace, packing, catch-up and collection share 16 : 8 : 1, and the pace never falls below 2 a second. Strict
-priority would starve collection for as long as a storm lasts.
+priority would starve collection for as long as a storm lasts. Packing also gets 40 a second whatever the pace:
+see [a-kill-in-a-storm.md](a-kill-in-a-storm.md).
 
 ## Limits
 
 - Thirty nodes that all start a storm in the same millisecond get 1.9% of their flushes refused over the first 20 s
   (simulated), and 0.3% after. The starting pace of 32 a second knows nothing of the cluster's size.
 - With no throttle the pace still starts at 32 a second and grows 2.7-fold a second, so a cold burst of 500 gets takes
-  about 3 s. That is the price of not flooding a throttled store in the first round trip.
+  about 3 s. That is the price of not flooding a throttled store in the first round trip. Starting at 64 or 128 made it
+  2.4 or 1.9 s instead of 2.9, and got 0.51% or 0.96% of flushes refused in a storm's first 20 s instead of 0.41% (simulated:
+  three nodes, 200/s, 12 seeds). Half a second was not worth that, since p99 gives way at about 0.5%.
 - Live reads are bounded in number but not paced. If they and flushes alone exceed the limit, both suffer.
 - There is one pace for the whole bucket, though S3 throttles reads and writes apart, by prefix.
