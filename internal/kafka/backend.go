@@ -76,7 +76,7 @@ type Relaying interface {
 	// Relays are the nodes to which a partition's readers may be steered.
 	Relays(p format.Partition) []Broker
 	// Steer is asked before a read. If it names a relay, it has set the read's Start and End.
-	Steer(read *lane.Read) (relay int32, steered bool)
+	Steer(zone string, read *lane.Read) (relay int32, steered bool)
 	// SteeredFrom names the owner that sent the client here, for a read that this node has refused.
 	SteeredFrom(read *lane.Read) (owner int32, ok bool)
 	// Sent is told what a fetch was answered with.

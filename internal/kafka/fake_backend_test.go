@@ -314,13 +314,13 @@ func (b *fakeBackend) Lookup(ctx context.Context, lookups []lane.Lookup) {
 }
 
 func (b *fakeBackend) Relays(p format.Partition) []Broker {
-	if _, steered := b.Steer(&lane.Read{Partition: p}); steered {
+	if _, steered := b.Steer("", &lane.Read{Partition: p}); steered {
 		return []Broker{otherBroker}
 	}
 	return nil
 }
 
-func (b *fakeBackend) Steer(read *lane.Read) (int32, bool) {
+func (b *fakeBackend) Steer(_ string, read *lane.Read) (int32, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return otherBroker.ID, b.relayed[read.Partition]

@@ -71,7 +71,7 @@ func (f *fetch) steer(p *fetchPartition) {
 	if !f.isSteerable() {
 		return
 	}
-	if relay, steered := f.server.backend.Steer(p.read); steered {
+	if relay, steered := f.server.backend.Steer(f.zone, p.read); steered {
 		p.detour = detour{true, relay, p.read.Start, p.read.End}
 		p.read, f.reads = nil, f.reads[:len(f.reads)-1]
 	}

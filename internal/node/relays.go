@@ -61,8 +61,8 @@ func (n *Node) Relays(p format.Partition) (brokers []kafka.Broker) {
 	return brokers
 }
 
-func (n *Node) Steer(read *lane.Read) (relay int32, steered bool) {
-	if relay, steered = n.source.Steer(read); steered {
+func (n *Node) Steer(zone string, read *lane.Read) (relay int32, steered bool) {
+	if relay, steered = n.source.Steer(zone, read); steered {
 		n.metrics.steered.Inc()
 	}
 	return relay, steered

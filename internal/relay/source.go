@@ -43,13 +43,13 @@ func NewSource(log Log, changed *lane.Signal, steering *Steering) *Source {
 func (s *Source) now() time.Duration { return time.Since(s.began) }
 
 // Steer is [Steering.Steer].
-func (s *Source) Steer(read *lane.Read) (broker int32, steered bool) {
+func (s *Source) Steer(zone string, read *lane.Read) (broker int32, steered bool) {
 	if !s.appointing.Load() {
 		return 0, false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.steering.Steer(s.now(), read)
+	return s.steering.Steer(s.now(), zone, read)
 }
 
 // Count adds to the node's traffic.

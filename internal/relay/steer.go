@@ -35,12 +35,19 @@ type Steering struct {
 	busyBytes    int64
 	readers      map[readerID]*reader
 	appointments map[format.Appointment]*appointment
+	// zoneRelays lets a new reader join the others of its zone without waiting for a Roll.
+	zoneRelays map[zoneOf]format.NodeID
 
 	sending  rate // all that the node sends to readers and relays
 	rolledAt time.Duration
 	// These count the rolls in a row for which the node has sent far more than others, and for
 	// which it could easily have done without relays.
 	hotRolls, coolRolls int
+}
+
+type zoneOf struct {
+	partition format.Partition
+	zone      string
 }
 
 type readerID struct {
@@ -96,23 +103,30 @@ func (s *Steering) isBusy() bool { return s.busyBytes > 0 && s.sending.perSecond
 
 // Sent notes a reply to a reader that can be steered, in the zone that it named, if any.
 func (s *Steering) Sent(now time.Duration, zone string, read *lane.Read) {
-	id := readerID{read.Partition, read.Consumer}
-	r := s.readers[id]
-	if r == nil {
-		if len(s.readers) >= maxReaders {
-			return
-		}
-		r = &reader{readerID: id}
-		s.readers[id] = r
+	if r := s.meet(now, read); r != nil {
+		r.zone, r.cold, r.here, r.seenAt = zone, read.Cold(), true, now
+		r.sending.bytes += int64(read.Bytes)
 	}
-	r.zone, r.cold, r.here, r.seenAt = zone, read.Cold(), true, now
-	r.sending.bytes += int64(read.Bytes)
+}
+
+// meet returns a read's reader, or nil if there is no room to remember another.
+func (s *Steering) meet(now time.Duration, read *lane.Read) *reader {
+	id := readerID{read.Partition, read.Consumer}
+	if s.readers[id] == nil && len(s.readers) < maxReaders {
+		s.readers[id] = &reader{readerID: id, seenAt: now}
+	}
+	return s.readers[id]
 }
 
 // Steer returns the relay to which a read should go instead, if that is ready for it, and then
 // fills in the read's Start and End.
-func (s *Steering) Steer(now time.Duration, read *lane.Read) (broker int32, steered bool) {
+func (s *Steering) Steer(now time.Duration, zone string, read *lane.Read) (broker int32, steered bool) {
 	r := s.readers[readerID{read.Partition, read.Consumer}]
+	if relay := s.zoneRelays[zoneOf{read.Partition, zone}]; r == nil && relay != 0 {
+		if r = s.meet(now, read); r != nil {
+			r.relay = relay
+		}
+	}
 	if r == nil || now < r.holdUpTo {
 		return 0, false
 	}
@@ -181,6 +195,12 @@ func (s *Steering) Roll(now time.Duration, sentBytes int64, picture Picture) for
 	present := s.rollReaders(now, elapsed, picture)
 	s.keepInZones(now, present, picture)
 	s.spread(now, present, picture)
+	s.zoneRelays = map[zoneOf]format.NodeID{}
+	for id, a := range s.appointments {
+		if key := (zoneOf{id.Partition, a.zone}); a.zone != "" {
+			s.zoneRelays[key] = max(s.zoneRelays[key], id.Relay)
+		}
+	}
 
 	reading := format.Reading{Relays: slices.SortedFunc(maps.Keys(s.appointments), format.Appointment.Compare)}
 	// A trickle is not worth telling every node about.

@@ -96,7 +96,7 @@ func (s *scene) fetch(consumer uint64, r *sceneReader) {
 		r.at, s.moves = 0, s.moves+1
 	}
 	if r.at == 0 {
-		if broker, steered := s.steering.Steer(s.now, read); steered {
+		if broker, steered := s.steering.Steer(s.now, r.zone, read); steered {
 			r.at, s.moves = format.NodeID(broker), s.moves+1
 		}
 	}
@@ -205,6 +205,10 @@ func TestAZoneHasOneRelayForAPartition(t *testing.T) {
 	if want := (map[string]format.NodeID{"": 0, "home": 0, "b": 2, "c": 4, "nowhere": 0}); !maps.Equal(at, want) || len(s.reading.Relays) != 2 {
 		t.Fatalf("readers are at %v, with the relays %v", at, s.reading.Relays)
 	}
+	s.add(1, sceneReader{zone: "b"})
+	if s.run(1); s.readers[len(s.readers)-1].at != at["b"] {
+		t.Error("a newcomer's first fetch was served from outside its zone")
+	}
 	s.wantNoMoreMoves()
 }
 
@@ -213,7 +217,7 @@ func TestAReaderIsSteeredOnlyToARelayThatCanServeIt(t *testing.T) {
 	s.add(1, sceneReader{zone: "b"})
 	s.run(1)
 	steered := func(after time.Duration, offset int64) bool {
-		_, steered := s.steering.Steer(s.now+after, &lane.Read{Offset: offset})
+		_, steered := s.steering.Steer(s.now+after, "b", &lane.Read{Offset: offset})
 		return steered
 	}
 	if steered(0, 100) {

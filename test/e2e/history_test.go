@@ -29,15 +29,7 @@ func TestPacksAreServedTrimmedAndAudited(t *testing.T) {
 	tp := createTopic(ctx, t, cluster.Brokers(), "history", 2)
 	tp.produce(ctx, cluster.Brokers(), 200)
 
-	// A new owner packs what it inherits, and then collects the first epoch's segments.
-	replaceNodes(ctx, t, cluster, 1)
-	eventually(ctx, t, func() error {
-		if slots, _ := bucket.List(ctx, "segments/00000/0000000000/", "", 2); len(slots) > 1 {
-			return errors.New("more than the closing seal is left")
-		}
-		return nil
-	})
-	replaceNodes(ctx, t, cluster, 1)
+	leaveOnlyPacks(ctx, t, cluster, bucket)
 	tp.audit(ctx, cluster.Brokers())
 
 	var before kadm.Offsets
@@ -119,6 +111,20 @@ func hasPacked(ctx context.Context, node *localcluster.Node) error {
 		return errors.New("nothing is packed yet")
 	}
 	return err
+}
+
+// leaveOnlyPacks ends with one node, which has none of the events in memory.
+func leaveOnlyPacks(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, bucket store.Bucket) {
+	t.Helper()
+	// A new owner packs what it inherits, and then collects the first epoch's segments.
+	replaceNodes(ctx, t, cluster, 1)
+	eventually(ctx, t, func() error {
+		if slots, _ := bucket.List(ctx, "segments/00000/0000000000/", "", 2); len(slots) > 1 {
+			return errors.New("more than the closing seal is left")
+		}
+		return nil
+	})
+	replaceNodes(ctx, t, cluster, 1)
 }
 
 func runVerify(ctx context.Context, t *testing.T, storeURL string) (report verify.Report, err error) {

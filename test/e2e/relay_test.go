@@ -12,12 +12,15 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"driftlog/internal/bench"
 	"driftlog/internal/localcluster"
+	"driftlog/internal/store"
 )
 
 // A follower reads a topic from its start, checks that it misses nothing, and notes who serves it.
 type follower struct {
-	topic *topic
+	topic  *topic
+	client *kgo.Client
 
 	mu      sync.Mutex
 	log     map[int32][]*kgo.Record
@@ -26,10 +29,10 @@ type follower struct {
 
 func (tp *topic) follow(ctx context.Context, brokers []string, options ...kgo.Opt) *follower {
 	f := &follower{topic: tp, log: map[int32][]*kgo.Record{}, servers: map[int32]string{}}
-	client := connect(tp.t, brokers, append(options, kgo.ConsumeTopics(tp.name), kgo.WithHooks(f),
+	f.client = connect(tp.t, brokers, append(options, kgo.ConsumeTopics(tp.name), kgo.WithHooks(f),
 		kgo.RequestTimeoutOverhead(time.Second), kgo.ConsumeResetOffset(kgo.NoResetOffset().AtStart()))...)
 	inBackground(ctx, tp.t, func(ctx context.Context) {
-		fetches := client.PollFetches(ctx)
+		fetches := f.client.PollFetches(ctx)
 		if err := fetches.Err(); err != nil && ctx.Err() == nil {
 			tp.t.Errorf("a reader was told: %v", err)
 		}
@@ -178,6 +181,32 @@ func TestAReaderStaysInItsZoneWhilePartitionsMove(t *testing.T) {
 	z.reader.waitToBeServedBy(ctx, z.relay)
 	readerInA.audit(ctx)
 	z.reader.audit(ctx)
+}
+
+func TestARelayReadsOldDataFromTheStore(t *testing.T) {
+	ctx, storeURL := begin(t), "file://"+t.TempDir()
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL})
+	bucket, err := store.Open(ctx, storeURL, store.OpenOptions{})
+	must(t, err)
+	history := createTopic(ctx, t, cluster.Brokers(), "history", 1)
+	history.produce(ctx, cluster.Brokers(), 200)
+	leaveOnlyPacks(ctx, t, cluster, bucket)
+	relay := addNodeIn(ctx, t, cluster, "b")
+	reader := history.follow(ctx, cluster.Brokers(), kgo.Rack("b"))
+
+	// Nothing is appended, so whatever the relay serves is from packs.
+	eventually(ctx, t, func() error {
+		reader.audit(ctx)
+		usage, err := bench.MetricsMeter(relay.HTTPAddr).Read(ctx)
+		if err == nil && usage.RelayedBytes > 0 {
+			return nil
+		}
+		reader.mu.Lock()
+		clear(reader.log)
+		reader.mu.Unlock()
+		reader.client.SetOffsets(map[string]map[int32]kgo.EpochOffset{history.name: {0: {Epoch: -1}}})
+		return fmt.Errorf("the relay has served nothing: %v", err)
+	})
 }
 
 func TestAHotPartitionsReadersSpreadWithoutNamingARack(t *testing.T) {
