@@ -151,6 +151,20 @@ var replayCases = []replayCase{
 		}
 		return members
 	}, 1200, 1.2}, // much of so short a replay is the first ones reading alone
+	{"three groups at one place", func(l *testLane) []*consumer {
+		return []*consumer{l.consumerAt(0, all), l.consumerAt(0, all), l.consumerAt(0, all)}
+	}, 300, 0.4},
+	{"twelve groups at their own place and pace", func(l *testLane) (groups []*consumer) {
+		for i := range 12 {
+			groups = append(groups, l.consumerAt(i*len(l.history.Root(part(0)).Refs)/12, all))
+			groups[i].pause = time.Duration(1+i*7%12*4) * time.Second
+		}
+		return groups
+	}, 600, 1.2},
+}
+
+// slowReplayCases would take the benchmark half an hour.
+var slowReplayCases = []replayCase{
 	{"two members under a throttle", func(l *testLane) (members []*consumer) {
 		l.getInterval = 200 * time.Millisecond
 		for member := range 2 {
@@ -165,16 +179,6 @@ var replayCases = []replayCase{
 		}
 		return groups
 	}, 600, 1.2},
-	{"three groups at one place", func(l *testLane) []*consumer {
-		return []*consumer{l.consumerAt(0, all), l.consumerAt(0, all), l.consumerAt(0, all)}
-	}, 300, 0.4},
-	{"twelve groups at their own place and pace", func(l *testLane) (groups []*consumer) {
-		for i := range 12 {
-			groups = append(groups, l.consumerAt(i*len(l.history.Root(part(0)).Refs)/12, all))
-			groups[i].pause = time.Duration(1+i*7%12*4) * time.Second
-		}
-		return groups
-	}, 600, 1.2},
 }
 
 var replaySeeds = flag.Int("replay-seeds", 1, "with how many draws of the store's latency each replay is run")
@@ -183,8 +187,9 @@ func TestReplaysShareGetsWithinTheirMemory(t *testing.T) {
 	const memoryBytes = 96 << 20
 	l := newTestLane(t)
 	l.packZipf(4, 64<<20)
-	for i := range *replaySeeds * len(replayCases) {
-		c, seed := replayCases[i%len(replayCases)], uint64(i/len(replayCases))
+	cases := slices.Concat(replayCases, slowReplayCases)
+	for i := range *replaySeeds * len(cases) {
+		c, seed := cases[i%len(cases)], uint64(i/len(cases))
 		synctest.Test(t, func(t *testing.T) {
 			l.TB, l.seed, l.getInterval = t, seed, 0
 			r, consumers := l.newReader(memoryBytes), c.consumers(l)
@@ -210,7 +215,7 @@ func BenchmarkReplay(b *testing.B) {
 	l.packZipf(24, PackBytes)
 	for _, c := range replayCases {
 		b.Run(strings.ReplaceAll(c.name, " ", "-"), func(b *testing.B) {
-			l.TB, l.getInterval = b, 0
+			l.TB = b
 			for b.Loop() {
 				r := l.newReader(320 << 20)
 				took := l.replayAll(r, c.consumers(l)...)
