@@ -11,7 +11,7 @@ import (
 
 // Limits are an owner's bounds and intervals.
 type Limits struct {
-	// FlushInterval is the least time between two segments, unless one is full.
+	// FlushInterval is the time between a busy lane's segments, unless one is full.
 	FlushInterval time.Duration
 	// SavedFlushes is how many flushes a lane may save up while it is quiet, to make without
 	// waiting for the interval.
@@ -28,6 +28,7 @@ type Limits struct {
 // puts in a budget of 50.
 var DefaultLimits = Limits{
 	FlushInterval:  23 * time.Millisecond,
+	SavedFlushes:   16,
 	Window:         64,
 	SegmentBytes:   8 << 20,
 	ProducerExpiry: time.Hour,

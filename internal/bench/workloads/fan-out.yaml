@@ -3,5 +3,4 @@ rate: 150000
 producers: 200
 linger: 5ms
 groups: 12
-reading_shares: 4
 cluster: {nodes: 8}
