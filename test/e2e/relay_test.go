@@ -191,6 +191,7 @@ func TestARelayReadsOldDataFromTheStore(t *testing.T) {
 	history := createTopic(ctx, t, cluster.Brokers(), "history", 1)
 	history.produce(ctx, cluster.Brokers(), 200)
 	leaveOnlyPacks(ctx, t, cluster, bucket)
+	waitForLeaders(ctx, t, cluster.Brokers(), history.name, 1) // or the relay might become the owner
 	relay := addNodeIn(ctx, t, cluster, "b")
 	reader := history.follow(ctx, cluster.Brokers(), kgo.Rack("b"))
 
