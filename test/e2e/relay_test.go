@@ -24,11 +24,12 @@ type follower struct {
 
 	mu      sync.Mutex
 	log     map[int32][]*kgo.Record
+	readAt  map[*kgo.Record]time.Time
 	servers map[int32]string // the address from which each partition last came
 }
 
 func (tp *topic) follow(ctx context.Context, brokers []string, options ...kgo.Opt) *follower {
-	f := &follower{topic: tp, log: map[int32][]*kgo.Record{}, servers: map[int32]string{}}
+	f := &follower{topic: tp, log: map[int32][]*kgo.Record{}, readAt: map[*kgo.Record]time.Time{}, servers: map[int32]string{}}
 	f.client = connect(tp.t, brokers, append(options, kgo.ConsumeTopics(tp.name), kgo.WithHooks(f),
 		kgo.RequestTimeoutOverhead(time.Second), kgo.ConsumeResetOffset(kgo.NoResetOffset().AtStart()))...)
 	inBackground(ctx, tp.t, func(ctx context.Context) {
@@ -39,7 +40,7 @@ func (tp *topic) follow(ctx context.Context, brokers []string, options ...kgo.Op
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		for _, event := range fetches.Records() {
-			f.log[event.Partition] = append(f.log[event.Partition], event)
+			f.log[event.Partition], f.readAt[event] = append(f.log[event.Partition], event), time.Now()
 		}
 	})
 	return f
@@ -102,6 +103,21 @@ func (f *follower) audit(ctx context.Context) {
 	})
 }
 
+// logSlowest audits, and reports the longest time from an ack until the event was read. No test depends on it.
+func (f *follower) logSlowest(ctx context.Context) {
+	f.topic.mu.Lock()
+	acked, ackedAt := f.topic.acked, f.topic.ackedAt
+	f.topic.mu.Unlock()
+	f.audit(ctx)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var slowest time.Duration
+	for i, sent := range acked {
+		slowest = max(slowest, f.readAt[f.log[sent.Partition][sent.Offset]].Sub(ackedAt[i]))
+	}
+	f.topic.t.Logf("the slowest read came %v after its ack", slowest.Round(time.Millisecond))
+}
+
 // trickle keeps a few events a second going to each partition.
 func (tp *topic) trickle(ctx context.Context, brokers []string) {
 	p := tp.producer(brokers, kgo.RequestTimeoutOverhead(time.Second), kgo.ProduceRequestTimeout(time.Second))
@@ -147,7 +163,7 @@ func TestAReaderLeavesAFrozenRelayAndReturnsWhenItThaws(t *testing.T) {
 	z.reader.waitToBeServedBy(ctx, z.owner)
 	z.relay.Resume()
 	z.reader.waitToBeServedBy(ctx, z.relay)
-	z.reader.audit(ctx)
+	z.reader.logSlowest(ctx)
 }
 
 func TestAReaderAtARelayOutlivesTheOwner(t *testing.T) {
@@ -166,7 +182,7 @@ func TestAReaderAtARelayOutlivesTheOwner(t *testing.T) {
 				}
 				return nil
 			})
-			z.reader.audit(ctx)
+			z.reader.logSlowest(ctx)
 			z.reader.waitToBeServedBy(ctx, z.relay)
 		})
 	}
@@ -180,7 +196,7 @@ func TestAReaderStaysInItsZoneWhilePartitionsMove(t *testing.T) {
 	readerInA.waitToBeServedBy(ctx, z.owner)
 	z.reader.waitToBeServedBy(ctx, z.relay)
 	readerInA.audit(ctx)
-	z.reader.audit(ctx)
+	z.reader.logSlowest(ctx)
 }
 
 func TestARelayReadsOldDataFromTheStore(t *testing.T) {

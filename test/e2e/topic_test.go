@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -18,8 +19,9 @@ type topic struct {
 	name       string
 	partitions int32
 
-	mu    sync.Mutex
-	acked []*kgo.Record
+	mu      sync.Mutex
+	acked   []*kgo.Record
+	ackedAt []time.Time
 }
 
 func createTopic(ctx context.Context, t *testing.T, brokers []string, name string, partitions int32) *topic {
@@ -58,7 +60,7 @@ func (p *producer) send(ctx context.Context) {
 func (tp *topic) acknowledge(event *kgo.Record) {
 	tp.mu.Lock()
 	defer tp.mu.Unlock()
-	tp.acked = append(tp.acked, event)
+	tp.acked, tp.ackedAt = append(tp.acked, event), append(tp.ackedAt, time.Now())
 }
 
 func (tp *topic) acknowledged() []*kgo.Record {
