@@ -62,3 +62,14 @@ for it, and the first version would have stalled old Java consumers at each take
 by the name and version in ApiVersions: clients that are known to return are steered, those known to
 stay never are, and the rest only if they name a rack. The cut-offs were not tested: Java 3.4 is where
 KAFKA-14379 should have fixed it, and librdkafka 2.5 is only caution.
+
+## Under faults
+
+The slowest read after its ack, in four runs of `go test ./test/e2e -v -run 'Frozen|Outlives|Zone'`
+(a 1-10 ms store, and a reader that gives up on a fetch after 1.2 s): 1.17 s with the relay frozen,
+130 ms with the owner killed or frozen, 68 ms across moves.
+
+`driftlog chaos --zones 3`, seeds 11 and 12, 304 takeovers: no event was lost, changed or skipped, and no
+consumer reset. Its 2 s probe asks owners, not relays. Both runs broke "takeovers do not rebalance
+groups": a franz-go member gave up dialling a coordinator that was gone. The first 95 s of seed 12
+without zones did not, so relays may have a part in it. That is open.
