@@ -64,7 +64,9 @@ With real processes, `retention.ms=10000` and kcat reading from the beginning in
 a move, and 43 s with one of two nodes killed every 4 s.
 
 Before a trim the owner also checks that the store's clock has not gone back since it looked. Otherwise one answer with a wrong
-`Date`, from a proxy say, could have expired a fortnight.
+`Date`, from a proxy say, could have expired a fortnight. Testing that showed two more ways. One date in the past stamped a pack as old:
+the clock now goes back only to undo its last step, or when two answers in a row say so. One date in the future dropped idle groups'
+commits: that now takes two sweeps.
 
 ## Evidence
 

@@ -161,12 +161,15 @@ func (m *Machine) sweep() {
 			g.drop()
 		}
 	}
+	m.sweptAt = m.storeTime
 }
 
+// abandoned takes the word of two sweeps, so that one answer with a wrong date drops no commits.
 func (g *group) abandoned() bool {
 	retention := commitRetention
 	if len(g.commits) == 0 {
 		retention = bareGroupRetention
 	}
-	return g.idleSince != 0 && g.machine.storeTime.Sub(time.Unix(g.idleSince, 0)) > retention
+	due := time.Unix(g.idleSince, 0).Add(retention)
+	return g.idleSince != 0 && g.machine.storeTime.After(due) && g.machine.sweptAt.After(due)
 }

@@ -161,6 +161,17 @@ func TestAGroupIsDroppedOnlyAfterAMonthOfKnownIdleness(t *testing.T) {
 	wantEqual(r, len(r.stored), 0)
 }
 
+func TestOneDateInTheFutureDropsNoCommits(t *testing.T) {
+	r := newRig(t)
+	r.pass(sweepInterval)
+	answer(r, r.commit(outsider, payments(0), 5))
+	for _, step := range []time.Duration{2 * commitRetention, -2 * commitRetention} {
+		r.storeTime = r.storeTime.Add(step)
+		r.pass(sweepInterval)
+	}
+	wantEqual(r, len(answer(r, r.fetch())), 1)
+}
+
 func TestAGroupWithMembersIsNeverDropped(t *testing.T) {
 	r := newRig(t)
 	leader, follower := r.stablePair("", "")

@@ -97,6 +97,8 @@ type Machine struct {
 	wake      time.Duration // no group has a deadline before this
 	nextSweep time.Duration
 	storeTime time.Time // zero if unknown
+	// sweptAt is the store's time at the last sweep, or else the first that was known.
+	sweptAt time.Time
 
 	out Output
 }
@@ -129,6 +131,9 @@ func (m *Machine) Handle(ticket Ticket, request Request) Output {
 func (m *Machine) Tick(elapsed time.Duration, storeTime time.Time) Output {
 	m.now += min(elapsed, maxTickGap)
 	m.storeTime = storeTime
+	if m.sweptAt.IsZero() {
+		m.sweptAt = storeTime
+	}
 	if m.now >= m.wake {
 		m.wakeGroups()
 	}

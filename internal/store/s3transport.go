@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -22,16 +21,13 @@ const (
 	dialTimeout     = 10 * time.Second
 	// maxWritevParts is Linux's IOV_MAX.
 	maxWritevParts = 1024
-	// An answer dated up to this much before the newest was merely slow. Beyond it, the store's
-	// clock has been set back.
-	maxAnswerAgeSeconds = 60
 )
 
 // An s3Transport carries the SDK's requests, one to a connection, so that no request ever waits
 // behind another. It also notes the store's clock, and sends bodies without copying them.
 type s3Transport struct {
-	http        *http.Transport
-	dateSeconds atomic.Int64
+	http  *http.Transport
+	clock storeClock
 }
 
 // newS3Transport keeps the TLS settings of the SDK's own client, which has read AWS_CA_BUNDLE.
@@ -75,26 +71,12 @@ func (t *s3Transport) Do(req *http.Request) (*http.Response, error) {
 }
 
 func (t *s3Transport) noteDate(header string) {
-	date, err := http.ParseTime(header)
-	if err != nil {
-		return
-	}
-	// Retention counts on the time never being older than an answer that has been seen.
-	for {
-		newest := t.dateSeconds.Load()
-		age := newest - date.Unix()
-		if age >= 0 && age <= maxAnswerAgeSeconds || t.dateSeconds.CompareAndSwap(newest, date.Unix()) {
-			return
-		}
+	if date, err := http.ParseTime(header); err == nil {
+		t.clock.note(date)
 	}
 }
 
-func (t *s3Transport) storeTime() time.Time {
-	if seconds := t.dateSeconds.Load(); seconds != 0 {
-		return time.Unix(seconds, 0)
-	}
-	return time.Time{}
-}
+func (t *s3Transport) storeTime() time.Time { return t.clock.now() }
 
 // A partsReader reads a body. Unlike net.Buffers, it leaves the list of parts as it was, for the
 // other attempts that share it.

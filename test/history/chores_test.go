@@ -86,6 +86,18 @@ func TestRetentionFollowsTheNewestSettingEvenIfTheOwnerHasNotHeardOfIt(t *testin
 	})
 }
 
+func TestOneDateInTheFutureExpiresNothing(t *testing.T) {
+	run(t, func(r *rig) {
+		p, o := r.topic(1)[0], r.takeOver()
+		o.append(p, 100)
+		for range 10 {
+			time.Sleep(settled)
+			o.link.set(func() { o.link.dateError = 365 * 24 * time.Hour })
+		}
+		o.wantAll(p)
+	})
+}
+
 func TestADeletedTopicLeavesNothingBehind(t *testing.T) {
 	run(t, func(r *rig) {
 		p, o := r.topic(1)[0], r.takeOver()

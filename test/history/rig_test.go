@@ -124,6 +124,13 @@ type link struct {
 	delay    func(op store.Op, key string) time.Duration
 	frozen   chan struct{}
 	requests []string
+	// dateError is how wrong the next reading of the store's clock is.
+	dateError time.Duration
+}
+
+func (l *link) Time() (now time.Time) {
+	l.set(func() { now, l.dateError = time.Now().Add(l.dateError), 0 })
+	return now
 }
 
 func (l *link) pass(op store.Op, key string) {
