@@ -84,10 +84,7 @@ type Node struct {
 // Run is a node's life. When the context ends it hands over its lanes and returns nil.
 // Once it has started, nothing that the store does makes it return.
 func Run(ctx context.Context, config Config) error {
-	n := &Node{config: config, logger: config.Logger, began: time.Now(), offers: map[format.LaneID]chan []byte{}}
-	n.owned.Store(&map[format.LaneID]*lane.Lane{})
-	n.askedAt.Store(int64(-servingWindow))
-	n.registry, n.metrics = newMetrics(n)
+	n := newNode(config)
 	if err := config.validate(); err != nil {
 		return err
 	}
@@ -96,12 +93,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.listeners.close()
-	if n.self, err = n.listeners.open(config); err != nil {
+	if err := n.attach(bucket); err != nil {
 		return err
 	}
-	n.self.ID = format.NodeID(max(1, rand.Uint64()))
-	n.store = store.NewDriver(bucket, store.DriverOptions{Twins: config.Twins, Metrics: n.registry})
-	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
 	if err := n.secure(ctx); err != nil {
 		return err
 	}
@@ -119,6 +113,25 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	return n.serve(ctx, stopHangingUp)
+}
+
+func newNode(config Config) *Node {
+	n := &Node{config: config, logger: config.Logger, began: time.Now(), offers: map[format.LaneID]chan []byte{}}
+	n.owned.Store(&map[format.LaneID]*lane.Lane{})
+	n.askedAt.Store(int64(-servingWindow))
+	n.registry, n.metrics = newMetrics(n)
+	return n
+}
+
+// attach gives the node its ports and its bucket. It sends no request.
+func (n *Node) attach(bucket store.Bucket) (err error) {
+	if n.self, err = n.listeners.open(n.config); err != nil {
+		return err
+	}
+	n.self.ID = format.NodeID(max(1, rand.Uint64()))
+	n.store = store.NewDriver(bucket, store.DriverOptions{Twins: n.config.Twins, Metrics: n.registry})
+	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
+	return nil
 }
 
 // prove waits for a store that is away, and refuses one that is not safe.

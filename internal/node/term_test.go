@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/store"
+)
+
+// A commit names its topic, and is filed under the id that the coordinator's node has for that name.
+func TestANewOwnerFilesNoCommitUnderADeletedTopic(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	bucket := store.NewMemory()
+	client := store.NewDriver(bucket, store.DriverOptions{})
+	elsewhere := catalog.New(client, func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})
+	allPlaced := func(int) int64 { return elsewhere.Snapshot().Slots() }
+	create := func() format.TopicID {
+		must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, allPlaced)))
+		return elsewhere.Snapshot().TopicByName("payments").ID
+	}
+
+	deleted := create()
+	n := assembleDeafNode(t, bucket)
+	must(t, elsewhere.Change(ctx, catalog.Delete(deleted)))
+	current := create()
+
+	state, err := lane.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
+	must(t, err)
+	state.CatalogSlots = elsewhere.Snapshot().Slots() // as the last owner committed
+	tasks.Go(func() { n.own(ctx, state) })
+	n.await(ctx, func(v *cluster.View) bool { return len(v.Self.Claims) > 0 })
+	if got := n.TopicByName("payments").ID; got != current {
+		t.Errorf("the node serves the lane with topic %d for the name, which is now topic %d's", got, current)
+	}
+}
+
+// assembleDeafNode returns a node that has read the catalog once, and neither polls it nor has peers.
+func assembleDeafNode(t *testing.T, bucket store.Bucket) *Node {
+	t.Helper()
+	n := newNode(Config{Listen: "127.0.0.1:0", MemoryBytes: MinMemoryBytes, Limits: lane.DefaultLimits, Logger: slog.New(slog.DiscardHandler)})
+	t.Cleanup(n.listeners.close)
+	must(t, n.attach(bucket))
+	must(t, n.assemble(t.Context()))
+	return n
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
