@@ -86,7 +86,7 @@ func (c *checker) takeNews(e history.Entry) {
 	case history.Loaded:
 		c.loaded = true
 	case history.Dropped, history.Stranded:
-		c.lastDrop[e.Group] = e
+		c.dropped(e)
 	case history.Drained:
 		c.drained[e.Group] = true
 	case history.Fault:

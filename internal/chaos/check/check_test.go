@@ -163,6 +163,11 @@ var violations = []struct {
 		h["assigned"].At, h["kill"].Node = s(3), ""
 		h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady", Code: kerr.UnknownMemberID.Code})
 	}},
+	{"one member is forgotten, and then another finds no node", NoRebalance, func(h story) {
+		h["assigned"].At, h["kill"].Node = s(3), ""
+		h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady", Code: kerr.UnknownMemberID.Code})
+		h.add(history.Entry{Kind: history.Dropped, At: s(2.6), Group: "steady"})
+	}},
 	{"a member gives up when one node dies", NoRebalance, func(h story) {
 		h["assigned"].At = s(3)
 		h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady"})

@@ -94,6 +94,17 @@ func (g *groupPartition) checkResumed(c *checker, e history.Entry) {
 		e.Client, e.Node, g.group, e.Offset, g.partition, g.newest[n-1].offset, g.newest[n-1].ackedAt.Seconds())
 }
 
+// dropped lets no later complaint hide that a coordinator has just forgotten a member.
+func (c *checker) dropped(e history.Entry) {
+	if last := c.lastDrop[e.Group]; !forgotten(last) || e.At-last.At >= rejoinTime {
+		c.lastDrop[e.Group] = e
+	}
+}
+
+func forgotten(drop history.Entry) bool {
+	return drop.Code != 0 && !kerr.IsRetriable(kerr.ErrorForCode(drop.Code))
+}
+
 func (c *checker) assigned(e history.Entry) {
 	delete(c.readers, e.Client)
 	drop := c.lastDrop[e.Group]
@@ -110,8 +121,7 @@ func (c *checker) assigned(e history.Entry) {
 // gaveUpByItself says that a member left because faults hid its coordinator. No fault excuses a
 // coordinator that answered, and had forgotten the member.
 func (c *checker) gaveUpByItself(drop history.Entry) bool {
-	forgotten := drop.Code != 0 && !kerr.IsRetriable(kerr.ErrorForCode(drop.Code))
-	return !forgotten && c.conditions.noWayToCoordinator(drop.At)
+	return !forgotten(drop) && c.conditions.noWayToCoordinator(drop.At)
 }
 
 // follow checks a read by a client that takes a partition's events in order.
