@@ -1,8 +1,12 @@
 package bench
 
 import (
+	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
+	"net"
+	"syscall"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -27,6 +31,24 @@ func RecommendedOptions() []kgo.Opt {
 		kgo.FetchMaxPartitionBytes(8 << 20),
 	}
 }
+
+// Patient wraps the dial function of a franz-go group member. franz-go retries a dial that times
+// out, but if two in a row are refused while it looks for its coordinator, as when several nodes
+// have just stopped, it leaves its group and makes that rebalance. So refusals pass for timeouts.
+func Patient(dial func(ctx context.Context, network, address string) (net.Conn, error)) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if failure, ok := errors.AsType[*net.OpError](err); ok && errors.Is(err, syscall.ECONNREFUSED) {
+			failure.Err = passing{failure.Err}
+		}
+		return conn, err
+	}
+}
+
+type passing struct{ error }
+
+func (p passing) Unwrap() error { return p.error }
+func (passing) Timeout() bool   { return true }
 
 // quickBackoff is 25 to 50 ms at first and never over 250 ms.
 func quickBackoff(failures int) time.Duration {

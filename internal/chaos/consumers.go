@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"driftlog/internal/bench"
 	"driftlog/internal/chaos/history"
 )
 
@@ -90,7 +91,7 @@ func (s *session) consume(life context.Context, g *group, options ...kgo.Opt) {
 			s.Record(history.Entry{Kind: history.Assigned, Client: read.Client, Group: g.label})
 			g.started.Store(true)
 		}))
-	client := s.newClient(life, read.Client, dialDirectly, append(options, fromTheStart...)...)
+	client := s.newClient(life, read.Client, bench.Patient(dialDirectly), append(options, fromTheStart...)...)
 	defer client.CloseAllowingRebalance()
 	for life.Err() == nil {
 		s.poll(life, client, read, func(last *kgo.Record) {

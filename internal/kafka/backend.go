@@ -57,7 +57,7 @@ type Routes interface {
 	Brokers() []Broker
 	// Leader is the owner of a partition's lane. If no live one is known, only the epoch is set.
 	Leader(p format.Partition) (owner Broker, leaderEpoch int32, ok bool)
-	// Coordinator is the owner of a group's lane.
+	// Coordinator is the owner of a group's lane, or this node for as long as that has none.
 	Coordinator(ctx context.Context, group string) (owner Broker, ok bool)
 	// AwaitOwners returns at once unless a lane is changing hands. Then it waits for the new
 	// owner, for under a second, which spares the client a wrong answer and a back-off.

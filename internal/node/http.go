@@ -20,6 +20,10 @@ import (
 // what peers are told, because a load balancer is slow to change its mind again.
 const unreadySilence = 2 * time.Second
 
+// staleAnswer is the age at which an answer no longer shows that the store can be reached. A node
+// that is awake asks something every second.
+const staleAnswer = 3500 * time.Millisecond
+
 // maxHeaderBytes is ample for a browser, and little for a stranger to make us hold.
 const maxHeaderBytes = 16 << 10
 
@@ -65,6 +69,8 @@ func (n *Node) readyz(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "starting or stopping", http.StatusServiceUnavailable)
 	case health.Silence > max(unreadySilence, 2*health.Latency):
 		http.Error(w, fmt.Sprintf("the store has not answered for %v", health.Silence.Round(time.Second)), http.StatusServiceUnavailable)
+	case time.Since(health.Answered) > staleAnswer+2*health.Latency:
+		http.Error(w, "the store has not answered since this process was paused", http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")
 	}

@@ -48,7 +48,9 @@ func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, boo
 	if owner := n.cluster.View().Coordinator(format.ShardOf(group)); owner != nil {
 		return broker(owner), true
 	}
-	return kafka.Broker{}, false
+	// We will answer "not the coordinator", which every client retries. franz-go gives up its
+	// session if "none is available" follows a failure to dial, as it does after a node's death.
+	return n.Self(), true
 }
 
 func (n *Node) AwaitOwners(ctx context.Context) {

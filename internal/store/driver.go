@@ -34,6 +34,7 @@ type Driver struct {
 	silences       [directions]silence
 	smallLatency   latencyBand // of reads and writes together
 	lingeringBytes int64
+	answeredAt     time.Time
 }
 
 // NewDriver returns a Client for bucket.
@@ -119,7 +120,7 @@ func (d *Driver) Billed() int64 { return d.billed.Load() }
 // Health is cheap enough to ask on every tick.
 func (d *Driver) Health() (h Health) {
 	d.locked(func(instant) {
-		h.Latency = cmp.Or(d.smallLatency.high, assumedLatency)
+		h.Latency, h.Answered = cmp.Or(d.smallLatency.high, assumedLatency), d.answeredAt
 		for dir := range directions {
 			h.Silence = max(h.Silence, d.silences[dir].length(d.clock))
 		}
@@ -169,6 +170,7 @@ func (d *Driver) learn(now instant, r Request, sent instant, err error) {
 		d.resender.throttled(now)
 		return
 	}
+	d.answeredAt = d.clock.wall
 	size := sizeOf(r)
 	d.resender.answered(now, unanswered{op: r.Op, size: size, sent: sent})
 	if bandOf(size) == 0 {

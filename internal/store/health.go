@@ -10,6 +10,8 @@ type Health struct {
 	Silence time.Duration
 	// Latency is the 90th percentile of recent small requests.
 	Latency time.Duration
+	// Answered is when the store last answered anything. A pause does count towards its age.
+	Answered time.Time
 }
 
 const (
