@@ -21,19 +21,13 @@ the first user, or to get back in. Nodes then see a change within five seconds.`
 // accessFlags are those of the commands for users and ACLs.
 type accessFlags struct {
 	*clientFlags
-	storeURL     string
-	storeOptions store.OpenOptions
+	bucket bucketFlags
 }
 
 func addAccessFlags(cmd *cobra.Command) *accessFlags {
 	f := &accessFlags{clientFlags: addClientFlags(cmd)}
-	cmd.PersistentFlags().StringVar(&f.storeURL, "store", "", "work on this bucket, and not through a node")
-	cmd.PersistentFlags().StringVar(&f.storeOptions.S3Endpoint, "s3-endpoint", "", "the store's endpoint, if it is not Amazon's")
+	f.bucket.add(cmd.PersistentFlags(), "work on this bucket, and not through a node")
 	return f
-}
-
-func (f *accessFlags) printer(cmd *cobra.Command) adminCall {
-	return adminCall{out: cmd.OutOrStdout(), json: f.json}
 }
 
 // administer sends a request about users or ACLs to a node, or answers it as a node would.
@@ -41,7 +35,7 @@ func administer[Response kmsg.Response](ctx context.Context, f *accessFlags, req
 	ctx, cancel := context.WithTimeout(ctx, clientPatience)
 	defer cancel()
 	send := f.sendToNode
-	if f.storeURL != "" {
+	if f.bucket.given() {
 		send = f.applyToStore
 	}
 	resp, err := send(ctx, req)
@@ -59,7 +53,7 @@ func (f *accessFlags) sendToNode(ctx context.Context, req kmsg.Request) (kmsg.Re
 }
 
 func (f *accessFlags) applyToStore(ctx context.Context, req kmsg.Request) (kmsg.Response, error) {
-	bucket, err := store.Open(ctx, f.storeURL, f.storeOptions)
+	bucket, err := f.bucket.open(ctx)
 	if err == nil {
 		err = store.Prove(ctx, bucket)
 	}

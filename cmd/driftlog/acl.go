@@ -200,7 +200,7 @@ type aclRow struct {
 	Name       string                      `json:"name"`
 }
 
-func printACLs(a adminCall, rows []aclRow) error {
+func printACLs(a printer, rows []aclRow) error {
 	return a.print(rows, func(w io.Writer) {
 		fmt.Fprintln(w, "PRINCIPAL\tHOST\tPERMISSION\tOPERATION\tRESOURCE\tPATTERN\tNAME")
 		for _, r := range rows {

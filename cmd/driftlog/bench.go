@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"driftlog/internal/bench"
-	"driftlog/internal/store"
 )
 
 func init() { commands = append(commands, benchCommand) }
@@ -25,12 +24,12 @@ a workload. These are built in:
 
 type benchFlags struct {
 	*clientFlags
-	workload, storeURL    string
+	workload              string
 	overrides, metrics    []string
 	pids                  []int
 	stockClients          bool
 	share, start, outcome string
-	storeOptions          store.OpenOptions
+	bucket                bucketFlags
 }
 
 func benchCommand() *cobra.Command {
@@ -48,8 +47,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVarP(&f.workload, "workload", "w", "smoke", "a workload's name, or a file")
 	flags.StringArrayVar(&f.overrides, "set", nil, "change a field of the workload, as FIELD=VALUE (repeatable)")
 	flags.BoolVar(&f.stockClients, "stock-clients", false, "use franz-go's own timeouts, not the recommended ones")
-	flags.StringVar(&f.storeURL, "store", "", "the nodes' store, to measure R with bare puts under bench/")
-	flags.StringVar(&f.storeOptions.S3Endpoint, "s3-endpoint", "", "the store's endpoint, if it is not Amazon's")
+	f.bucket.add(flags, "the nodes' store, to measure R with bare puts under bench/")
 	flags.StringSliceVar(&f.metrics, "metrics", nil, "the nodes' --http addresses, for their CPU, memory and store requests")
 	flags.IntSliceVar(&f.pids, "pids", nil, "other brokers' process ids on this machine, for their CPU and memory")
 	flags.StringVar(&f.share, "share", "", "be one of many processes, as INDEX/COUNT from 0; needs --start and --outcome")
@@ -87,8 +85,8 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 		}
 		defer outcome.Close()
 	}
-	if f.storeURL != "" {
-		if target.Store, err = store.Open(ctx, f.storeURL, f.storeOptions); err != nil {
+	if f.bucket.given() {
+		if target.Store, err = f.bucket.open(ctx); err != nil {
 			return err
 		}
 	}

@@ -2,14 +2,11 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,6 +34,8 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	f.security.add(cmd.PersistentFlags())
 	return f
 }
+
+func (f *clientFlags) printer(cmd *cobra.Command) printer { return printer{cmd.OutOrStdout(), f.json} }
 
 // connect returns a client that has reached the cluster, so that a wrong address fails at once.
 func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Client, error) {
@@ -71,8 +70,7 @@ func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Cli
 // An adminCall is one run of a command that asks the cluster something and prints the answer.
 type adminCall struct {
 	*kadm.Client
-	out  io.Writer
-	json bool
+	printer
 }
 
 // admin makes a command's RunE.
@@ -83,23 +81,8 @@ func (f *clientFlags) admin(run func(ctx context.Context, a adminCall, args []st
 			return err
 		}
 		defer client.Close()
-		return run(cmd.Context(), adminCall{kadm.NewClient(client), cmd.OutOrStdout(), f.json}, args)
+		return run(cmd.Context(), adminCall{kadm.NewClient(client), f.printer(cmd)}, args)
 	}
-}
-
-// print writes the value if JSON was asked for, and otherwise the text, with its tabs aligned.
-func (a adminCall) print(value any, text func(w io.Writer)) error {
-	if a.json {
-		return json.NewEncoder(a.out).Encode(value)
-	}
-	table := tabwriter.NewWriter(a.out, 0, 0, 2, ' ', 0)
-	text(table)
-	return table.Flush()
-}
-
-// done reports a change in one sentence, or as the value.
-func (a adminCall) done(value map[string]any, format string, args ...any) error {
-	return a.print(value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
 }
 
 // needArgs is cobra's check on the number of arguments, with an error that shows the usage.

@@ -9,14 +9,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"driftlog/internal/doctor"
-	"driftlog/internal/store"
 )
 
 func init() { commands = append(commands, doctorCommand) }
 
 func doctorCommand() *cobra.Command {
-	var storeURL string
-	var options store.OpenOptions
+	var where bucketFlags
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "doctor",
@@ -27,12 +25,12 @@ nodes may be running. The exit status is 1 if a check fails, but not for a warni
 		Example: "  driftlog doctor --store s3://my-bucket/driftlog",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			bucket, err := store.Open(cmd.Context(), storeURL, options)
+			bucket, err := where.open(cmd.Context())
 			if err != nil {
 				return err
 			}
 			findings := doctor.Run(cmd.Context(), bucket)
-			err = adminCall{out: cmd.OutOrStdout(), json: asJSON}.print(findings, func(w io.Writer) {
+			err = printer{cmd.OutOrStdout(), asJSON}.print(findings, func(w io.Writer) {
 				for _, f := range findings {
 					fmt.Fprintf(w, "%s\t%s\t%s\n", f.Verdict, f.Check, f.Detail)
 				}
@@ -43,8 +41,7 @@ nodes may be running. The exit status is 1 if a check fails, but not for a warni
 			return err
 		},
 	}
-	cmd.Flags().StringVar(&storeURL, "store", "", "s3://BUCKET/PREFIX or file:///DIR")
-	cmd.Flags().StringVar(&options.S3Endpoint, "s3-endpoint", "", "an S3 service other than Amazon's, as http://HOST:PORT")
+	where.add(cmd.Flags(), storeUsage)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

@@ -46,8 +46,8 @@ need nothing else: no id, no seed list, no disk. Credentials come from the usual
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&config.Store, "store", "", "s3://BUCKET/PREFIX or file:///DIR")
-	flags.StringVar(&config.S3Endpoint, "s3-endpoint", "", "an S3 service other than Amazon's, as http://HOST:PORT")
+	flags.StringVar(&config.Store, "store", "", storeUsage)
+	flags.StringVar(&config.S3Endpoint, "s3-endpoint", "", endpointUsage)
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:9092", "where to serve Kafka's protocol")
 	flags.StringVar(&config.Advertise, "advertise", "", "what clients are told, if not --listen")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "where to serve other nodes (default: a free port on --listen's host)")
@@ -62,7 +62,7 @@ need nothing else: no id, no seed list, no disk. Credentials come from the usual
 	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: late, none or always")
 	flags.DurationVar(&config.Limits.ProducerExpiry, "producer-expiry", config.Limits.ProducerExpiry, "how long an idle producer's retries are recognised")
 	addSecurityFlags(flags, &config.Security)
-	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	flags.BoolVar(&logJSON, "log-json", false, "log one JSON object a line")
 	flags.BoolVar(&config.Profiling, "pprof", false, "serve Go's profiles under /debug/pprof/")
 	return cmd

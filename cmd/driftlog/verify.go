@@ -18,8 +18,7 @@ import (
 func init() { commands = append(commands, verifyCommand) }
 
 func verifyCommand() *cobra.Command {
-	var storeURL string
-	var options store.OpenOptions
+	var where bucketFlags
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "verify",
@@ -30,7 +29,7 @@ status is then 1. Nothing is written. Progress goes to standard error.`,
 		Example: "  driftlog verify --store s3://my-bucket/driftlog",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := reachStore(cmd.Context(), storeURL, options)
+			client, err := reachStore(cmd.Context(), where)
 			if err != nil {
 				return err
 			}
@@ -49,19 +48,15 @@ status is then 1. Nothing is written. Progress goes to standard error.`,
 			return err
 		},
 	}
-	cmd.Flags().StringVar(&storeURL, "store", "", "s3://BUCKET/PREFIX or file:///DIR")
-	cmd.Flags().StringVar(&options.S3Endpoint, "s3-endpoint", "", "an S3 service other than Amazon's, as http://HOST:PORT")
+	where.add(cmd.Flags(), storeUsage)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }
 
 // reachStore fails early, because a store.Client would wait for ever.
-func reachStore(ctx context.Context, storeURL string, options store.OpenOptions) (store.Client, error) {
+func reachStore(ctx context.Context, where bucketFlags) (store.Client, error) {
 	const attempts, attemptTimeout = 3, 5 * time.Second
-	if storeURL == "" {
-		return nil, errors.New("no store: pass --store s3://BUCKET/PREFIX or --store file:///DIR")
-	}
-	bucket, err := store.Open(ctx, storeURL, options)
+	bucket, err := where.open(ctx)
 	if err != nil {
 		return nil, err
 	}

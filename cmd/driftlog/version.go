@@ -23,7 +23,7 @@ func versionCommand() *cobra.Command {
 			if build, known := debug.ReadBuildInfo(); known {
 				version = build.Main.Version // Go takes it from the tag, or else the commit
 			}
-			return adminCall{out: cmd.OutOrStdout(), json: asJSON}.done(
+			return printer{cmd.OutOrStdout(), asJSON}.done(
 				map[string]any{"version": version, "format": format.Version, "go": runtime.Version()},
 				"driftlog %s, format %d, built with %s", version, format.Version, runtime.Version())
 		},

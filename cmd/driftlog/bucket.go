@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/pflag"
+
+	"driftlog/internal/store"
+)
+
+const (
+	storeUsage    = "s3://BUCKET/PREFIX or file:///DIR"
+	endpointUsage = "an S3 service other than Amazon's, as http://HOST:PORT"
+)
+
+// bucketFlags are the flags of every command that may go to the store itself.
+type bucketFlags struct {
+	url     string
+	options store.OpenOptions
+}
+
+func (f *bucketFlags) add(flags *pflag.FlagSet, usage string) {
+	flags.StringVar(&f.url, "store", "", usage)
+	flags.StringVar(&f.options.S3Endpoint, "s3-endpoint", "", endpointUsage)
+}
+
+func (f *bucketFlags) given() bool { return f.url != "" }
+
+func (f *bucketFlags) open(ctx context.Context) (store.Bucket, error) {
+	if !f.given() {
+		return nil, errors.New("no store: pass --store s3://BUCKET/PREFIX or --store file:///DIR")
+	}
+	return store.Open(ctx, f.url, f.options)
+}
