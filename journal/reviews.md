@@ -27,8 +27,9 @@ would stand still. The price is that whoever may write can keep new producers ou
 - Producer ids could be chosen to collide in their table, under the lane's lock. The hash is now seeded.
 - Group records could take 1 GiB on any node. Shards now share 8% of the heap, and each keeps a little of its own.
 - A gap was final on any connection that had had an ack, but an ack for one partition says nothing of another's lost batch.
-- With no test of their own: a zombie term could close a shard that its successor had just opened; a new owner with an old
-  catalog could file a commit under a deleted topic; a move took time in the square of its partitions.
+- With no test of their own: a zombie term could close a shard that its successor had just opened; a move took time in the square of its
+  partitions.
+- A new owner with an old catalog could file a commit under a deleted topic.
 
 ## Tried, and sound
 
@@ -58,6 +59,23 @@ and a decoy or another user's name fails as on the usual path.
 | Simulator: a chore may find an object missing | Weaker for one attempt. Damage still fails the audit, and a chore that never succeeds fails the bound on garbage. |
 | Stalled clients: twenty requests in 2 s, not one | Yes, stricter. |
 | A produce to a lane that moved | **No:** it lost the reply with both an ack and a hint. That case is back, as a test of its own. |
+
+## A second reader
+
+Someone else again checked the changes above, and one more.
+
+| change | as strict? |
+|---|---|
+| UNKNOWN_MEMBER_ID is no longer excused | **Not quite.** The checker kept only a group's last complaint, so another member's refused connection hid it. Now nothing hides it for 10 s, and a doctored history shows that. |
+| An ack and a hint in one reply | Yes: the request and the checks are the old ones. The new owner is known beforehand, since a reply with an ack no longer waits for one. The wait has two tests of its own. |
+| Four minutes for every client | Yes, the first limit. |
+| Five for KafkaJS after a node's death | **No,** so it is four again. It took 204 s. |
+| Eight for Sarama after a node's death | **No, and still so.** It took 361 s, so it fails the first limit, and only cheaper fresh answers can mend that. Load and checks are unchanged. |
+| `TestReplaysShareGetsWithinTheirMemory` is deterministic | Yes, stricter: latencies span the same 30-150 ms, two bounds fell (1,000 to 600 gets a GB, 1,700 to 1,200), and two cases are new. The seed is not a lucky one: with `-replay-seeds 4 -count 2` all 36 cases pass, with the same figures twice. It passes with its earlier 50 MiB fetches too. |
+
+Two fixes had no test, and now have one that fails without them: `TestOneDateInTheFutureExpiresNothing` and
+`TestANewOwnerFilesNoCommitUnderADeletedTopic`. The first led to [two more ways](retention-and-collection.md#owners-that-come-and-go)
+in which one wrong date could delete things. The second fix is not airtight: a new owner that cannot read the catalog in 5 s serves anyway.
 
 ## Left
 

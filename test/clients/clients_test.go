@@ -20,14 +20,11 @@ const (
 	eventsPerLoad  = 3000
 )
 
-// patienceWith allows for clients that ask about, or commit, one partition at a time. Each request takes a
-// round trip to the store, so with manyPartitions they need up to two minutes to join again after a death.
+// patienceWith is longer for Sarama alone, which is a known miss. It asks about one partition at a time, and
+// each request takes a round trip to the store, so each of its three joins takes up to two minutes.
 func patienceWith(client Client) time.Duration {
-	switch client.Name {
-	case "sarama":
-		return patience + 2*2*time.Minute
-	case "kafkajs":
-		return patience + time.Minute
+	if client.Name == "sarama" {
+		return 2 * patience
 	}
 	return patience
 }
