@@ -1,0 +1,56 @@
+# The journal
+
+One file for each decision: the problem, the options with their figures, what failed, and why one won.
+[ARCHITECTURE.md](../ARCHITECTURE.md) describes the result.
+
+## Appending
+
+| | what was decided |
+|---|---|
+| [baseline](baseline.md) | Later work is measured against the first commit that did the whole job, tagged `baseline`. |
+| [twins](twins.md) | A late put is sent a second time, since one slow put holds up every ack behind it. |
+| [ack-spacing](ack-spacing.md) | Acks to a client whose window is full are spread out, which lowers p99 and raises the median. |
+| [producers](producers.md) | A gap in sequences gets a retriable error wherever a fault could have caused it. An entry costs under 100 bytes. |
+| [connections](connections.md) | Connections are served from our own epoll, in a round every millisecond. |
+| [memory-and-stalled-clients](memory-and-stalled-clients.md) | Stalled clients wait for memory behind each other, and not in front of those that work. |
+| [forwarding](forwarding.md) | Producers connect to owners directly. Forwarding was built, measured and taken out. |
+| [store-client-cpu](store-client-cpu.md) | Bodies go to the store by `writev`, with no copy. |
+
+## Owners
+
+| | what was decided |
+|---|---|
+| [tail-discovery](tail-discovery.md) | A lane's end is found by listing one checkpoint key, and reading the slots after it side by side. |
+| [membership](membership.md) | An owner is gone when no path of links leads to it and its chain has stopped. |
+| [moves](moves.md) | A partition moves by a release in one chain and an adoption in another, and its data stays. |
+| [groups](groups.md) | A group's state changes at once, and each reply waits for the chain. |
+
+## Reading, and old data
+
+| | what was decided |
+|---|---|
+| [relays](relays.md) | A relay polls the owner, and serves readers only while its last answer is fresh. |
+| [packs-and-index](packs-and-index.md) | Segments become packs, and index pages ride inside them, so the index costs no objects. |
+| [cold-reads](cold-reads.md) | Replays go pack by pack, and neighbouring partitions share a get. |
+| [retention-and-collection](retention-and-collection.md) | An object is deleted only when committed state calls it dead, and time is the store's. |
+| [store-priorities](store-priorities.md) | The lower classes of request slow down at a 503, and go in volleys. |
+| [a-kill-in-a-storm](a-kill-in-a-storm.md) | A new standby waits for a checkpoint, so that a takeover's reads do not starve flushes. |
+
+## Running it
+
+| | what was decided |
+|---|---|
+| [security](security.md) | Users and ACLs are catalog records, and a connection caches its verdicts. |
+| [console](console.md) | Any node asks the others over their peer ports, and only while someone looks. |
+| [other-peoples-clients](other-peoples-clients.md) | Every client runs the same tests behind one contract. Slow questions count as heartbeats. |
+
+## Checking and measuring
+
+| | what was decided |
+|---|---|
+| [model-checking](model-checking.md) | Lanes and moves are modelled in Spin, which changed the rule for deleting a topic. |
+| [simulator](simulator.md) | The real cores run from a seed, and the judge watches the bucket. |
+| [checking-histories](checking-histories.md) | Fault runs are judged by a fold over what clients saw, with a tap on the wire. |
+| [reviews](reviews.md) | What independent readers found, and whether each changed fault test is as strict as before. |
+| [local-store](local-store.md) | The stand-in for S3 keeps bytes outside the heap, so that it is never what a benchmark measures. |
+| [keeping-the-bench-out-of-its-figures](keeping-the-bench-out-of-its-figures.md) | The load generator times itself, and says when it was late. |
