@@ -157,7 +157,12 @@ func (p *Process) Terminate() error {
 func (p *Process) Wait() error { return p.wait(p.current()) }
 
 func (p *Process) wait(r *run) error {
-	if <-r.exited; r.err != nil {
+	<-r.exited
+	if exit, ok := errors.AsType[*exec.ExitError](r.err); ok && !exit.Exited() {
+		// A signal ended it, so its last words are about something else.
+		return fmt.Errorf("%s ended (%w)", p.Name, r.err)
+	}
+	if r.err != nil {
 		return fmt.Errorf("%s ended (%w): %s", p.Name, r.err, p.lastWords())
 	}
 	return nil
