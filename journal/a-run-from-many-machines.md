@@ -1,0 +1,44 @@
+# A run from many machines
+
+## Checking reads against acks that are elsewhere
+
+The bench's ledger keeps 8 bytes an event, and needs the ack and every read in one process. Ten minutes
+of Kestrel are 360 million events: 2.9 GB for the acks, and as much for each of twelve groups.
+
+Each event is now a 32-bit term of its offset and its bytes, and terms are summed by block of 16,384
+offsets. Sums add up across processes in any order. The hard part is a group that reads some offsets
+twice, on two machines, after a rebalance: the overlap must be taken out again, which needs single terms.
+
+| who keeps single terms | a share's file after 45 s |
+|---|---|
+| whoever starts reading inside a block | 9.4 MB: after the first rebalance that is nearly everyone |
+| **whoever loses a partition without committing** | 35 KB (after 90 s) |
+
+Only the one who lost the partition knows that there may be an overlap. It also makes a check of its
+own: going back behind a commit that succeeded is now a wrong answer. In a run where groups kept
+losing members, a file still reached 40 MB.
+
+## The store
+
+A proxy in front of several stores would put every byte through one machine. Teaching the S3 client
+about parts would test code that production does not run. So a router runs beside each node. A
+listing asks every part, and takes as long as the slowest, which is harsher than S3.
+
+## One-second timeouts can feed themselves
+
+The light producers give up on a request after a second, as we recommend for a quick failover, and
+then reconnect and send again. That is stable only while the cluster has room for the retries.
+
+- Three nodes of two cores at 20,000 events/s, one killed: two thirds of the acks stopped and did not come
+  back. The node's process used 0.6 of a core; the machine's network, which is software, took the rest.
+- We blamed the light producer, which kept five requests in flight after a failure and timed each from
+  when it was sent. Real clients try one at a time, and wait for each answer from the one before. It
+  now does both. **The collapse was the same.**
+- Four nodes of four cores at 37,500, one killed and one paused: 99.86% were acknowledged within 2 s.
+- Five nodes at 50,000 for ten minutes rode out three being down at once. Later, a node with two lanes and two
+  load machines all reached 90% of their CPU, and it took the rest of the run.
+
+A timeout that doubles would probably break the loop. We did not give the light producers one, because
+franz-go does not have it. What a node could do about it is open: it cannot shed load that it spends in
+the kernel before it sees a request. So far the answer is room: a standby takes a whole lane, so a node
+needs to be under half busy.
