@@ -53,6 +53,7 @@ type conn struct {
 	// session belongs to the fetch that is first in the queue, and otherwise to whoever holds mu
 	// and sees no call in the queue.
 	session *fetchSession
+	portion portion
 
 	mu sync.Mutex
 	// first to last are the calls that are not yet fully written, in the order of arrival.

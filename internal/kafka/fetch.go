@@ -99,6 +99,7 @@ func (s *Server) startFetch(c *call, body []byte) error {
 func (f *fetch) run() {
 	c := f.call
 	c.awaitTurn()
+	f.maxBytes = min(f.maxBytes, max(c.conn.portion.next(f.server.congested()), f.minBytes))
 	session, incremental, code := c.conn.joinSession(f)
 	if code == 0 {
 		f.findPartitions()
@@ -156,6 +157,7 @@ func (f *fetch) poll() {
 			awaitedOwners = true
 			f.awaitOwners()
 		case lastChance || patience <= 0:
+			f.call.conn.portion.lastBytes = found.bytes
 			return
 		default:
 			f.dropBatches()

@@ -19,6 +19,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -72,6 +73,8 @@ type Server struct {
 	warnings rate.Sometimes
 	held     heldAcks
 	started  time.Time
+	// congestedUntil is an instant. See portion.go.
+	congestedUntil atomic.Int64
 
 	// memory is charged for everything in flight.
 	memory *budget

@@ -125,6 +125,7 @@ func (c *conn) sendSlowly(sharesLaneMemory bool) {
 	s := c.server
 	c.writing.begin(s.now())
 	defer c.writing.end()
+	defer c.noteWrite(s.now())
 	if !sharesLaneMemory {
 		c.sendUntil(nil)
 		return
