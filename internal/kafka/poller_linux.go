@@ -28,13 +28,10 @@ type poller struct {
 }
 
 const (
-	// The more connections a round has served, the longer until the next: a crowd's requests
-	// wait for a flush anyway, while a few busy clients need their sockets emptied. An idle
-	// poller wakes at once.
-	minRound, maxRound = time.Millisecond, 4 * time.Millisecond
-	roundPerEvent      = 150 * time.Microsecond
-	maxRoundEvents     = 512
-	coresPerPoller     = 4
+	// roundInterval is the most that a request waits for its round. An idle poller wakes at once.
+	roundInterval  = time.Millisecond
+	maxRoundEvents = 512
+	coresPerPoller = 4
 )
 
 func (s *Server) socketsFor(listener net.Listener) (socketMaker, error) {
@@ -146,8 +143,7 @@ func (p *poller) run(ctx context.Context) {
 				panic(fmt.Sprintf("kafka: cannot wait for clients: %v", err))
 			}
 		} else if len(ready) < len(events) {
-			round := min(max(time.Duration(len(ready))*roundPerEvent, minRound), maxRound)
-			time.Sleep(round - time.Since(began))
+			time.Sleep(roundInterval - time.Since(began))
 		}
 	}
 }
