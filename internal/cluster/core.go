@@ -328,7 +328,8 @@ func (c *Core) restate() {
 	next.Version = last.Version + 1
 	c.members[next.ID].Member = &next
 	c.noteClaims(&next)
-	c.flood([]*format.Member{&next}, next.ID)
+	// Also to those that we no longer hear: over a one-way cut, this is how they learn of it.
+	c.send(Everyone, Message{Members: []*format.Member{&next}})
 }
 
 // learn keeps another node's statement, and reports whether it was news.

@@ -67,6 +67,17 @@ func (b *budget) take(bytes int, giveUp <-chan struct{}) bool {
 	return false
 }
 
+// tryTakeReserve takes bytes ahead of the waiters, from an eighth more than the capacity.
+func (b *budget) tryTakeReserve(bytes int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.used+bytes > b.capacity+b.capacity/8 {
+		return false
+	}
+	b.used += bytes
+	return true
+}
+
 // overdraw accounts for bytes that are allocated already. It reports whether the budget is
 // still within a quarter of its capacity.
 func (b *budget) overdraw(bytes int) (tolerable bool) {

@@ -79,6 +79,9 @@ func TestOverloadStopsReadingAndLosesNothing(t *testing.T) {
 		if held := s.fake.heldAppends() * 100_000; held > minMemoryBytes {
 			t.Errorf("the lanes were given %d bytes", held)
 		}
+		if ask[*kmsg.MetadataResponse](s.dial(), kmsg.NewPtrMetadataRequest()); s.memory.waiting() == 0 {
+			t.Error("a reader was answered only once the appends had room")
+		}
 		s.fake.stopHolding()
 		for _, c := range clients {
 			for range each {

@@ -200,14 +200,17 @@ func (c *conn) readCall(p preamble) (*call, error) {
 	// and overdraws the rest once it has arrived. franz-go sends up to 100 MB after a stall, and
 	// would send the same again for ever if it were refused.
 	reserved := min(p.cost, s.onTrial.capacity)
-	if arrived := len(c.inbox.unread) >= sizeBytes+p.frameBytes; !arrived {
+	arrived := len(c.inbox.unread) >= sizeBytes+p.frameBytes
+	if !arrived {
 		share := c.shareFor(p)
 		if !share.take(reserved, c.ending) {
 			return nil, errFinishing
 		}
 		defer share.give(reserved)
 	}
-	if !s.memory.take(reserved, c.ending) {
+	// Appends that wait for the store must not keep readers and heartbeats out.
+	admitted := arrived && p.api.key != kmsg.Produce && s.memory.tryTakeReserve(reserved)
+	if !admitted && !s.memory.take(reserved, c.ending) {
 		return nil, errFinishing
 	}
 	next := c.newCall(p, reserved)

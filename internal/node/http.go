@@ -69,8 +69,8 @@ func (n *Node) readyz(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "starting or stopping", http.StatusServiceUnavailable)
 	case health.Silence > max(unreadySilence, 2*health.Latency):
 		http.Error(w, fmt.Sprintf("the store has not answered for %v", health.Silence.Round(time.Second)), http.StatusServiceUnavailable)
-	case time.Since(health.Answered) > staleAnswer+2*health.Latency:
-		http.Error(w, "the store has not answered since this process was paused", http.StatusServiceUnavailable)
+	case time.Since(health.Reached) > staleAnswer+2*health.Latency:
+		http.Error(w, "the store has answered nothing recent, as after a pause", http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")
 	}

@@ -34,7 +34,7 @@ type Driver struct {
 	silences       [directions]silence
 	smallLatency   latencyBand // of reads and writes together
 	lingeringBytes int64
-	answeredAt     time.Time
+	reachedAt      time.Time
 }
 
 // NewDriver returns a Client for bucket.
@@ -120,7 +120,7 @@ func (d *Driver) Billed() int64 { return d.billed.Load() }
 // Health is cheap enough to ask on every tick.
 func (d *Driver) Health() (h Health) {
 	d.locked(func(instant) {
-		h.Latency, h.Answered = cmp.Or(d.smallLatency.high, assumedLatency), d.answeredAt
+		h.Latency, h.Reached = cmp.Or(d.smallLatency.high, assumedLatency), d.reachedAt
 		for dir := range directions {
 			h.Silence = max(h.Silence, d.silences[dir].length(d.clock))
 		}
@@ -148,11 +148,15 @@ func (d *Driver) exchange(ctx context.Context, r Request, sent instant) Answer {
 	if r.Op != Get && r.Op != Delete {
 		d.billed.Add(1)
 	}
+	asked := time.Now()
 	answer := ask(ctx, d.bucket, r)
 	var took time.Duration
 	d.locked(func(now instant) {
 		took = now - sent
 		d.learn(now, r, sent, answer.Err)
+		if decisive(answer.Err) && asked.After(d.reachedAt) {
+			d.reachedAt = asked
+		}
 	})
 	d.metrics.count(r, answer, took)
 	return answer
@@ -170,7 +174,6 @@ func (d *Driver) learn(now instant, r Request, sent instant, err error) {
 		d.resender.throttled(now)
 		return
 	}
-	d.answeredAt = d.clock.wall
 	size := sizeOf(r)
 	d.resender.answered(now, unanswered{op: r.Op, size: size, sent: sent})
 	if bandOf(size) == 0 {

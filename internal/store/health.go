@@ -10,8 +10,9 @@ type Health struct {
 	Silence time.Duration
 	// Latency is the 90th percentile of recent small requests.
 	Latency time.Duration
-	// Answered is when the store last answered anything. A pause does count towards its age.
-	Answered time.Time
+	// Reached is when the newest request that has been answered was sent. A pause does count
+	// towards its age, even if the answer was waiting at the end of it.
+	Reached time.Time
 }
 
 const (
