@@ -82,9 +82,14 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, config c
 	config.Settings["client.id"] = client.Name
 	maps.Copy(config.Settings, client.recommended)
 	config.OnReport = func(r clients.Report) {
-		if r.Kind == clients.Ack {
-			s.acked(history.Entry{Client: client.Name, Topic: history.Main, Partition: r.Partition, Offset: r.Offset, Event: idOfKey([]byte(r.Key))})
-		} else {
+		ack := history.Entry{Client: client.Name, Topic: history.Main, Partition: r.Partition, Offset: r.Offset, Event: idOfKey([]byte(r.Key))}
+		switch {
+		case r.Kind == clients.Ack && r.Offset == clients.InferredAck && client.Name == clients.Librdkafka.Name:
+			ack.Kind = history.Inferred
+			s.Record(ack)
+		case r.Kind == clients.Ack:
+			s.acked(ack)
+		default:
 			s.Record(history.Entry{Kind: history.Failed, Client: client.Name, Text: r.Key + " " + r.Error})
 		}
 	}

@@ -15,6 +15,10 @@ const (
 	Reset Kind = "reset"
 )
 
+// InferredAck is the Offset of an Ack that librdkafka gives for a batch whose answer it never got,
+// because the next batch in the sequence has been acknowledged.
+const InferredAck = -1
+
 // A Report is one line of a driver's output.
 type Report struct {
 	Kind       Kind    `json:"kind"`

@@ -20,6 +20,7 @@ type checker struct {
 	producers  map[uint32][]event
 	partitions map[partitionKey]*partition
 	batches    [][]history.EventID
+	inferred   []history.Entry                   // acks with no offset, which wait for the audit to find one
 	readers    map[string]map[partitionKey]int64 // where each is due to read next
 	groups     map[groupKey]*groupPartition
 	drained    map[string]bool
@@ -45,6 +46,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 		}
 		c.take(e)
 	}
+	c.placeInferred()
 	c.checkLogs()
 	c.checkBatches()
 	c.checkGroups()
@@ -59,6 +61,8 @@ func (c *checker) take(e history.Entry) {
 		c.sent(e)
 	case history.Batched:
 		c.batches = append(c.batches, e.Events)
+	case history.Inferred:
+		c.inferred = append(c.inferred, e)
 	case history.Acked:
 		c.acked(e)
 	case history.Refused:

@@ -127,6 +127,9 @@ var violations = []struct {
 	doctor func(story)
 }{
 	{"acknowledged events are gone", Durable, func(h story) { h.audits(a) }},
+	{"an event whose ack was inferred is gone", Durable, func(h story) {
+		h.add(history.Entry{Kind: history.Inferred, At: s(2.2), Topic: history.Main, Event: x, Offset: -1})
+	}},
 	{"an acknowledged event cannot be read", Durable, func(h story) { h["audited"].Events = []history.EventID{a} }},
 	{"an end was announced and then lost", Durable, func(h story) { h["latest"].Offset = 4 }},
 	{"an event was read and then gone", OnlyDurableReads, func(h story) {
@@ -238,6 +241,7 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 		"a commit is fetched as the next is made":   func(h story) { h["resumed"].Asked, h["resumed"].Offset = s(5.25), 1 },
 		"an end is asked for before the last ack":   func(h story) { h["latest"].Asked, h["latest"].Offset = s(2.15), 2 },
 		"an ack from before an outage arrives late": func(h story) { h["ack c"].At = s(22) },
+		"an ack is inferred from the next":          func(h story) { h["ack b"].Kind, h["ack b"].Offset = history.Inferred, -1 },
 		"a member gives up when all nodes die": func(h story) {
 			h["assigned"].At, h["kill"].Node = s(3), ""
 			h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady"})

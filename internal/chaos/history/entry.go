@@ -49,6 +49,7 @@ const (
 	Sent     Kind = "sent"     // Event was handed to a client, for Topic
 	Batched  Kind = "batched"  // Events went over the wire as one append
 	Acked    Kind = "acked"    // Event is at Offset
+	Inferred Kind = "inferred" // Event is in Partition, says a client that had only its successor acknowledged
 	Refused  Kind = "refused"  // an append got Code
 	Read     Kind = "read"     // Events are at Offset and on; Client is set if it reads in order
 	Assigned Kind = "assigned" // Client was given partitions of Group, and may start elsewhere

@@ -15,7 +15,8 @@ def report_delivery(error, message):
     if error:
         report("error", key=message.key(), error=str(error))
     else:
-        report("ack", key=message.key(), partition=message.partition(), offset=message.offset())
+        offset = message.offset()
+        report("ack", key=message.key(), partition=message.partition(), offset=-1 if offset is None else offset)
 
 
 def report_commit(error, partitions):
