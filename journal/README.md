@@ -22,6 +22,7 @@ One file for each decision: the problem, the options with their figures, what fa
 |---|---|
 | [tail-discovery](tail-discovery.md) | A lane's end is found by listing one checkpoint key, and reading the slots after it side by side. |
 | [membership](membership.md) | An owner is gone when no path of links leads to it and its chain has stopped. |
+| [three-hundred-nodes](three-hundred-nodes.md) | Only a few nodes dial or watch a lost one, so that a large cluster does not feed its own storm. |
 | [moves](moves.md) | A partition moves by a release in one chain and an adoption in another, and its data stays. |
 | [groups](groups.md) | A group's state changes at once, and each reply waits for the chain. |
 
@@ -54,3 +55,4 @@ One file for each decision: the problem, the options with their figures, what fa
 | [reviews](reviews.md) | What independent readers found, and whether each changed fault test is as strict as before. |
 | [local-store](local-store.md) | The stand-in for S3 keeps bytes outside the heap, so that it is never what a benchmark measures. |
 | [keeping-the-bench-out-of-its-figures](keeping-the-bench-out-of-its-figures.md) | The load generator times itself, and says when it was late. |
+| [a-run-from-many-machines](a-run-from-many-machines.md) | Acks and reads on different machines are compared by sums over blocks of offsets. |
