@@ -62,7 +62,7 @@ func (c *checker) take(e history.Entry) {
 	case history.Batched:
 		c.batches = append(c.batches, e.Events)
 	case history.Inferred:
-		c.inferred = append(c.inferred, e)
+		c.ackInferred(e)
 	case history.Acked:
 		c.acked(e)
 	case history.Refused:

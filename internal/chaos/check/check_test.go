@@ -188,6 +188,10 @@ var violations = []struct {
 		h["send x"].At = s(21)
 		h.add(history.Entry{Kind: history.Acked, At: s(22), Topic: history.Main, Event: x, Offset: 3})
 	}},
+	{"an ack is inferred in an outage", NoFalseAcks, func(h story) {
+		h["send x"].At = s(21)
+		h.add(history.Entry{Kind: history.Inferred, At: s(22), Topic: history.Main, Event: x, Offset: -1})
+	}},
 	{"a commit is acknowledged in an outage", NoFalseAcks, func(h story) { h["commit 3"].At, h["committed 3"].At = s(22), s(23) }},
 	{"a producer is out of sequence", RetriableErrors, func(h story) { h["refused"].Code = kerr.OutOfOrderSequenceNumber.Code }},
 	{"a producer is unknown", RetriableErrors, func(h story) { h["refused"].Code = kerr.UnknownProducerID.Code }},
