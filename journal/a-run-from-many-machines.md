@@ -42,3 +42,15 @@ A timeout that doubles would probably break the loop. We did not give the light 
 franz-go does not have it. What a node could do about it is open: it cannot shed load that it spends in
 the kernel before it sees a request. So far the answer is room: a standby takes a whole lane, so a node
 needs to be under half busy.
+
+## Readers that never catch up
+
+In that ten-minute run the nodes sent readers 958 MB/s where 600 were wanted, and 233 GB came from packs, of which the late group
+needed a twentieth. Our reading: readers that are behind each get 16 MiB replies, a dozen of those on a busy machine take longer than
+the client's 1.25 s, and each is thrown away and asked for again. So a connection's replies now halve when one takes over 150 ms to
+leave, and while any is slow a new connection starts at 1 MiB (`internal/kafka/portion.go`). Starting every connection small was
+tried first, and dropped: a lone large fetch on an idle node should get what it asked for.
+
+The same run again, with the same faults: the nodes sent 669 MB/s for 573 read, so most of the waste was gone. **The storms were not**:
+82.6% of appends were acknowledged within 2 s. They began earlier, with the late group, and twice ended by themselves. Other changes
+had landed between the two runs, and one run of each cannot show whether this one helps acks or harms them.
