@@ -8,6 +8,9 @@ One file for each decision: the problem, the options with their figures, what fa
 | | what was decided |
 |---|---|
 | [baseline](baseline.md) | Later work is measured against the first commit that did the whole job, tagged `baseline`. |
+| [layout](layout.md) | Partitions share lanes, and puts overlap. A chain for each partition was twice as slow for twelve times the money. |
+| [flushing](flushing.md) | A quiet lane saves flushes up, and all of a node's puts keep to one budget. |
+| [cpu](cpu.md) | Where the CPU goes, what was tried, and the targets that are still missed. |
 | [twins](twins.md) | A late put is sent a second time, since one slow put holds up every ack behind it. |
 | [ack-spacing](ack-spacing.md) | Acks to a client whose window is full are spread out, which lowers p99 and raises the median. |
 | [producers](producers.md) | A gap in sequences gets a retriable error wherever a fault could have caused it. An entry costs under 100 bytes. |

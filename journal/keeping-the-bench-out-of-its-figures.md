@@ -31,8 +31,12 @@ objects at 128 partitions. One collection marked them for 90 ms, and with one su
 | | `kestrel-rate`, one run | 17 ms |
 
 Not collecting was the obvious cure and by far the worst, presumably because every allocation then touches fresh pages. Forcing
-collections could not be told from the noise, and is more code. Still open: `fan-out` allocates 2.8 GB/s, mostly fetch buffers that
-franz-go cannot pool, so it spends 45 ms of every 1.3 s collecting. Readers in a process of their own would keep that from producers.
+collections could not be told from the noise, and is more code.
+
+`fan-out` allocates 2.8 GB/s, mostly fetch buffers that franz-go cannot pool, so `reading_shares` runs the groups in other processes.
+On a quiet machine that took the lateness p99 of `kestrel-rate` from 14 ms to 5, and it is on there. On `fan-out` it made no difference
+(10 ms without, 7 and 11 with), and it is off. What mattered more was the virtual machine: the first runs on a fresh one were 2.5
+and 7.9 s late, and none was once its memory had been written to beforehand.
 
 ## 4,000 producers in 20,000 files
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 	"unsafe"
 
 	"driftlog/internal/format"
@@ -25,6 +26,18 @@ func TestAcknowledgesInSlotOrder(t *testing.T) {
 	owner.decide(firstPut)
 	s.wantOffset(first, 0)
 	s.wantOffset(second, 1)
+}
+
+func TestAQuietLaneFlushesAtOnceUntilItsSavingsAreSpent(t *testing.T) {
+	owner := newStage(t).found()
+	owner.now += time.Hour
+	for sequence := range int32(2 * DefaultLimits.SavedFlushes) {
+		owner.event(sequence)
+		owner.Tick(owner.now)
+	}
+	if owner.collect(); len(owner.requests) != 1+DefaultLimits.SavedFlushes {
+		t.Errorf("%d puts at one instant, want one and the %d saved", len(owner.requests), DefaultLimits.SavedFlushes)
+	}
 }
 
 func TestASegmentPastASealIsNeverAcknowledged(t *testing.T) {
