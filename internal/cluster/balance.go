@@ -26,6 +26,11 @@ const (
 	// Shedding starts when a lane is this many percent of the mean, or that many above its partner.
 	// It aims for the mean, so that it takes a real change of load to start it again.
 	shedAbovePercent, shedGapPercent = 125, 40
+	// A move pauses its partitions, which a mild imbalance is worth only if it is there to stay.
+	// One is severe above this many percent of the mean, or with a partner below that many. For a
+	// while after any move all count as severe, so that what has been begun is finished.
+	severeAbovePercent, severeBelowPercent = 175, 50
+	shedMildAfter, afterMove               = 3 * time.Minute, 30 * time.Second
 	// minShedLoad is the least difference, in bytes a second, that is worth a move.
 	minShedLoad = 256 << 10
 )
@@ -93,6 +98,8 @@ type balance struct {
 	open     bool
 
 	laneless, crowded, overloaded lasting
+	// movingUntil is until when the cluster counts as being in the middle of spreading its work.
+	movingUntil time.Duration
 }
 
 // A lasting condition knows when it became true.
@@ -121,7 +128,15 @@ func (c *Core) rebalance() {
 	if b.crowded.has(len(own.busy) > 1 && b.receiver == nil, c.now, mergeAfter) && own.steady {
 		b.from, b.shed = own.busy[len(own.busy)-1].Lane, Shed{To: own.main(), Load: everything}
 	}
-	if shed := evenLoad(shares, own); b.overloaded.has(shed != Shed{}, c.now, shedAfter) {
+	if slices.ContainsFunc(c.lanes, func(r laneRecord) bool { return r.Moving || r.Holdings.Moves.Outgoing != nil }) {
+		b.movingUntil = c.now + afterMove
+	}
+	shed, severe := evenLoad(shares, own)
+	wait := shedMildAfter
+	if severe || c.now < b.movingUntil {
+		wait = shedAfter
+	}
+	if b.overloaded.has(shed != Shed{}, c.now, wait) {
 		b.from, b.shed = own.main(), shed
 	}
 }
@@ -162,7 +177,7 @@ func (c *Core) handOver(receiver *member, lanes []*laneRecord) {
 }
 
 // evenLoad is what this node's lane should shed, if the imbalance lasts.
-func evenLoad(shares []*share, own *share) Shed {
+func evenLoad(shares []*share, own *share) (_ Shed, severe bool) {
 	var total int64
 	for _, s := range shares {
 		total += s.load
@@ -174,15 +189,15 @@ func evenLoad(shares []*share, own *share) Shed {
 		return s.lanes() == 0 || len(s.busy) > 1 || s.load > mean && len(s.busy[0].Holdings.Partitions) < 2
 	})
 	if !slices.Contains(candidates, own) {
-		return Shed{}
+		return Shed{}, false
 	}
 	other := partner(candidates, own, func(s *share) int64 { return s.load })
 	shed := Shed{To: other.main(), Load: min(own.load-mean, mean-other.load), Gap: own.load - other.load}
 	uneven := 100*own.load > shedAbovePercent*mean || 100*shed.Gap > shedGapPercent*mean
 	if !uneven || !own.steady || !other.steady || shed.Load <= 0 || shed.Gap < minShedLoad {
-		return Shed{}
+		return Shed{}, false
 	}
-	return shed
+	return shed, 100*own.load > severeAbovePercent*mean || 100*other.load < severeBelowPercent*mean
 }
 
 // spareLanes are the empty lanes that new topics should leave empty, because their node has another.

@@ -29,7 +29,7 @@ func settle(t *testing.T, lanes [][]int32, loads []int32) (_ [][]int32, moves in
 		var shed Shed
 		var cargo lane.Cargo
 		from := slices.IndexFunc(shares, func(s *share) bool {
-			shed = evenLoad(shares, s)
+			shed, _ = evenLoad(shares, s)
 			cargo = meters[s.main()].Choose(shed)
 			return !cargo.Empty()
 		})
@@ -95,5 +95,22 @@ func TestAnEvenClusterAndOneHugePartitionStayPut(t *testing.T) {
 	loads[0] = 100_000_000
 	if lanes, _ := settle(t, dealt(8, 8), loads); !slices.Contains(lanes[0], 0) {
 		t.Error("a partition that fits nowhere has moved")
+	}
+}
+
+func TestAMildImbalanceMustLastAndASevereOneNeedNot(t *testing.T) {
+	for load, patience := range map[int64]time.Duration{16 << 20: shedMildAfter, 40 << 20: shedAfter} {
+		n := newNetwork(t, 3)
+		for i, node := range n.nodes {
+			for id, claim := range node.claims {
+				node.Hold(id, &format.Holdings{AsOf: claim.Holdings.AsOf, Partitions: make([]format.HeldPartition, 2)})
+				node.Measured(id, []int64{load, 10 << 20, 10 << 20}[i], true)
+			}
+		}
+		n.run(patience - time.Second)
+		early := n.nodes[0].balance.shed
+		if n.run(2 * time.Second); early != (Shed{}) || n.nodes[0].balance.shed == (Shed{}) {
+			t.Errorf("with a load of %d, it shed %+v before %v and %+v after", load, early, patience, n.nodes[0].balance.shed)
+		}
 	}
 }
