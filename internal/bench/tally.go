@@ -132,10 +132,12 @@ func auditTallies(v *verdicts, partition, groups int, shares []history) (neverAc
 		for _, h := range shares {
 			stretches = append(stretches, h.Reads[group]...)
 		}
-		reads, extra := joinStretches(v, partition, group, stretches), int64(0)
+		reads, skips := joinStretches(v, partition, group, stretches)
+		var extra int64
 		for _, block := range slices.Sorted(maps.Keys(acks)) {
 			acked, read := acks[block], reads[block]
-			if read.Count < acked.Count || read.Count == acked.Count && read.Sum != acked.Sum {
+			// What a skip left out has been reported with the skip. Any further shortfall has not.
+			if read.Count+skippedIn(block, skips) < acked.Count || read.Count == acked.Count && read.Sum != acked.Sum {
 				v.wrongf("partition %d: the %d events that group %d read from offset %d on are not the %d acknowledged there",
 					partition, read.Count, group, block*blockOffsets, acked.Count)
 			}
@@ -148,10 +150,10 @@ func auditTallies(v *verdicts, partition, groups int, shares []history) (neverAc
 	return neverAcked
 }
 
-// joinStretches sums what a group read by block, counting each offset once.
-func joinStretches(v *verdicts, partition, group int, stretches []stretch) map[int64]ackSum {
+// joinStretches sums what a group read by block, counting each offset once, and lists what it skipped.
+func joinStretches(v *verdicts, partition, group int, stretches []stretch) (sums map[int64]ackSum, skips []stretch) {
 	slices.SortFunc(stretches, func(a, b stretch) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(b.To, a.To)) })
-	sums := map[int64]ackSum{}
+	sums = map[int64]ackSum{}
 	var last stretch
 	for _, s := range stretches {
 		repeated := last.To - s.From
@@ -161,6 +163,7 @@ func joinStretches(v *verdicts, partition, group int, stretches []stretch) map[i
 		case repeated < 0:
 			v.wrongf("partition %d: group %d skipped from offset %d to %d (lost, or expired before it was read)",
 				partition, group, last.To, s.From)
+			skips = append(skips, stretch{From: last.To, To: s.From})
 			repeated = 0
 		case repeated > 0 && int64(len(last.Terms)) != last.To-last.From:
 			v.wrongf("partition %d: group %d went back from offset %d, which it had committed, to %d", partition, group, last.To, s.From)
@@ -173,5 +176,13 @@ func joinStretches(v *verdicts, partition, group int, stretches []stretch) map[i
 		}
 		sums[s.From/blockOffsets], last = sum, s
 	}
-	return sums
+	return sums, skips
+}
+
+// skippedIn is how many of a block's offsets lie in the skips.
+func skippedIn(block int64, skips []stretch) (offsets int64) {
+	for _, skip := range skips {
+		offsets += max(0, min(skip.To, (block+1)*blockOffsets)-max(skip.From, block*blockOffsets))
+	}
+	return offsets
 }

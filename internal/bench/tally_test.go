@@ -59,15 +59,40 @@ func TestSharesTogetherTellRightAnswersFromWrong(t *testing.T) {
 		{"more is read than was acknowledged", "never acknowledged", func(s shares) { s.reads(0, 0, tallied+1) }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			s := shares{newTally(1, 1), newTally(1, 1)}
-			s.acks(0, tallied)
-			c.play(s)
-			w := Workload{Partitions: 1, Groups: 1}
-			v := newVerdicts(1)
-			auditOutcomes(&v, []outcome{{Workload: w, Histories: s[0].histories()}, {Histories: s[1].histories()}}, 0)
-			if got := strings.Join(v.wrong.First, "\n"); (got == "") != (c.wrong == "") || !strings.Contains(got, c.wrong) {
+			if got := strings.Join(audited(c.play).First, "\n"); (got == "") != (c.wrong == "") || !strings.Contains(got, c.wrong) {
 				t.Errorf("got %q, want %q", got, c.wrong)
 			}
 		})
 	}
+}
+
+func TestASkipIsOneWrongAnswerAndHidesNoOther(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		wrong int64
+		play  func(shares)
+	}{
+		{"within a block", 1, func(s shares) { s.reads(0, 0, 70); s.reads(0, 90, tallied) }},
+		{"over a whole block", 1, func(s shares) { s.reads(0, 0, 70); s.reads(1, 2*blockOffsets+5, tallied) }},
+		{"twice in a block", 2, func(s shares) { s.reads(0, 0, 70); s.reads(0, 80, 90); s.reads(0, 99, tallied) }},
+		{"and its block's last is never read", 2, func(s shares) { s.reads(0, 0, tallied-20); s.reads(0, tallied-10, tallied-1) }},
+		{"and an offset is acknowledged twice", 2, func(s shares) { s.acks(5, 6); s.reads(0, 0, 70); s.reads(0, 90, tallied) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			if got := audited(c.play); got.Count != c.wrong {
+				t.Errorf("got %q, want %d wrong answers", got.First, c.wrong)
+			}
+		})
+	}
+}
+
+// audited is the verdict on a play, before which every offset was acknowledged.
+func audited(play func(shares)) WrongAnswers {
+	s := shares{newTally(1, 1), newTally(1, 1)}
+	s.acks(0, tallied)
+	play(s)
+	w := Workload{Partitions: 1, Groups: 1}
+	v := newVerdicts(1)
+	auditOutcomes(&v, []outcome{{Workload: w, Histories: s[0].histories()}, {Histories: s[1].histories()}}, 0)
+	return v.wrong
 }
