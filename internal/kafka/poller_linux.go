@@ -25,6 +25,7 @@ type poller struct {
 
 	mu      sync.Mutex
 	sockets map[int32]*polledSocket
+	adopted int32 // the last socket's serial, which may wrap
 }
 
 const (
@@ -104,11 +105,13 @@ func (p *poller) adopt(conn *net.TCPConn) (socket, error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err := control(p.epoll, unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err != nil {
+	p.adopted++
+	watch := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd), Pad: p.adopted}
+	if err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &watch); err != nil {
 		unix.Close(fd)
-		return nil, err
+		return nil, os.NewSyscallError("epoll_ctl", err)
 	}
-	s := &polledSocket{poller: p, fd: fd, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1)}
+	s := &polledSocket{poller: p, serial: p.adopted, fd: fd, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1)}
 	p.sockets[int32(fd)] = s
 	return s, nil
 }
@@ -119,10 +122,16 @@ func (p *poller) forget(fd int) {
 	delete(p.sockets, int32(fd))
 }
 
-func (p *poller) find(fd int32) *polledSocket {
+// dispatch drops an event whose socket has closed since the round began, even if its descriptor
+// has a new user. A live socket that took it for its own hang-up would never be parked again,
+// and its reader would spin.
+func (p *poller) dispatch(event unix.EpollEvent) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.sockets[fd]
+	s := p.sockets[event.Fd]
+	p.mu.Unlock()
+	if s != nil && s.serial == event.Pad {
+		s.notify(event.Events)
+	}
 }
 
 func (p *poller) run(ctx context.Context) {
@@ -133,10 +142,7 @@ func (p *poller) run(ctx context.Context) {
 		began := time.Now()
 		ready := readyEvents(p.epoll, events)
 		for _, event := range ready {
-			// An event may be meant for a descriptor's last user. A false alarm does no harm.
-			if s := p.find(event.Fd); s != nil {
-				s.notify(event.Events)
-			}
+			p.dispatch(event)
 		}
 		if len(ready) == 0 {
 			if err := p.awaitDoorbell(events); err != nil && ctx.Err() == nil {

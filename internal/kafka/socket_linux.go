@@ -13,6 +13,7 @@ import (
 // says that something has changed since the last, and is not repeated.
 type polledSocket struct {
 	poller             *poller
+	serial             int32         // tells its events from those of its descriptor's earlier users
 	readable, writable chan struct{} // each holds a token for an edge that was not yet acted on
 	// wantsRoom is set once a write has had to wait. Until then, events need not touch writable.
 	wantsRoom atomic.Bool

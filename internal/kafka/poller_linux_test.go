@@ -1,0 +1,60 @@
+package kafka
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAHangUpDoesNotPassToADescriptorsNextUser(t *testing.T) {
+	p, err := newPoller()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.close()
+
+	client, old := adoptOne(t, p)
+	client.Close()
+	events := make([]unix.EpollEvent, 1)
+	for events[0].Events&unix.EPOLLRDHUP == 0 {
+		unix.EpollWait(p.epoll, events, -1)
+	}
+	old.close()
+
+	_, live := adoptOne(t, p)
+	defer live.close()
+	events[0].Fd = int32(live.fd) // as it is whenever the kernel hands out the same number
+	p.dispatch(events[0])
+
+	for range 2 {
+		live.readNow(make([]byte, 1))
+		if live.park(&conn{}) {
+			return
+		}
+	}
+	t.Error("an idle connection cannot be parked, so its reader would spin")
+}
+
+func adoptOne(t *testing.T, p *poller) (net.Conn, *polledSocket) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	adopted, err := p.adopt(accepted.(*net.TCPConn))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client, adopted.(*polledSocket)
+}
