@@ -41,7 +41,7 @@ then reconnect and send again. That is stable only while the cluster has room fo
 A timeout that doubles would probably break the loop. We did not give the light producers one, because
 franz-go does not have it. What a node could do about it is open: it cannot shed load that it spends in
 the kernel before it sees a request. So far the answer is room: a standby takes a whole lane, so a node
-needs to be under half busy.
+needs to be under half busy. Two causes were found later: [reconnect-storms.md](reconnect-storms.md).
 
 ## Readers that never catch up
 

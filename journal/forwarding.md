@@ -34,6 +34,7 @@ second or fewer, and had not recovered when the run was stopped. So did, it seem
 `1e03926`, which timed out; there producers made their 90,000 connections under load and from one
 address. No forwarded run did. We did not find the cause. The suspect is the clients' 1 s timeout,
 after which they reconnect and send again, with six times as many connections to do it on.
+[Two likely causes](reconnect-storms.md) were found later.
 
 With the scenario edited to 1 event a second a producer, two runs a side on a shared machine:
 
