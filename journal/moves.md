@@ -49,3 +49,16 @@ The hottest partitions that fit go first. That disturbs the fewest partitions, a
 ones. Taking only what fits is not enough: with eight nodes and four partitions of 10% each, the
 idlest lane has room for 5%, so none would ever move. The first partition of a move may therefore be
 up to three quarters of the gap between the two lanes, and its new lane then sheds cool ones.
+
+## Not every imbalance is worth a pause
+
+At first any lane at 125% of the mean shed partitions after two seconds. With Zipf keys that is the
+normal state of one lane in four or eight, on nodes that have plenty of room, so most benchmark runs
+began with a move. The swarm's p99 was 1.16 R without one and up to 1.86 R with it, over 15 s.
+
+Never shedding below 175% would break the aim of 130% after growth. So there are two speeds. Above
+175%, or beside a lane under 50%, it is still two seconds, and for 30 s after any move the lower
+threshold acts at that speed too, so that a job once begun is finished. Otherwise it must last
+three minutes. Four hot partitions are still apart in 18 s (`make scale SCENARIO=hot`), and the swarm gave
+1.15 to 1.16 R three times running. This postpones the pause and drops it for imbalances that pass; it does not shorten it.
+Sending the release straight to the destination would save one of its five round trips, and is not built.
