@@ -80,6 +80,31 @@ Two fixes had no test, and now have one that fails without them: `TestOneDateInT
 `TestANewOwnerFilesNoCommitUnderADeletedTopic`. The first led to [two more ways](retention-and-collection.md#owners-that-come-and-go)
 in which one wrong date could delete things. The second fix is not airtight: a new owner that cannot read the catalog in 5 s serves anyway.
 
+## After the last fixes
+
+A third person, who wrote none of it, ran 06ac0cd twice, once for each seed, side by side on six cores of a busy machine.
+
+| `driftlog chaos --duration 12m` | acknowledged | read | takeovers | moves | slowest to be readable | verdict |
+|---|---|---|---|---|---|---|
+| `--seed 80417 --secure --clients java,librdkafka` | 998,005 | 6,451,927 | 526 | 61 | 1.97 s | all 25 kept |
+| `--seed 26953 --zones 3` | 893,370 | 4,199,600 | 505 | 39 | 1.50 s | all 25 kept |
+
+Nothing was put down to a starved machine. A script that shares no code with the checker read both histories too. It found no loss,
+gap, duplicate or disorder in the main topic, and each member's first read of a partition (4,062 in all) was exactly at the offset that it had fetched.
+
+Two things passed only by their conditions. Java's group rebalanced once, after it had started again from its seeds. And **3,296 of
+8,389 timed reads were outside the conditions of "readable within 2 s"**: 104 of those took longer, and 27 were not served in
+the probe's 6 s. Where the checker holds less than the guarantees said, [they now say so](../docs/guarantees.md#what-it-does-not-check).
+
+| change | verdict |
+|---|---|
+| 564d4cf: a later complaint does not hide a forgotten member | Stricter. A gap is left: the 10 s run from the first member forgotten, so a second in that time can be hidden once they are up. No steady member was dropped in these runs. |
+| f750b02: an inferred ack is not excused in an outage | Stricter: it only adds a check. Neither run had such an ack, so only the doctored histories test it. |
+| b62f641: the bench counts a skip once | As strict: any skip still fails the run. The count is a lower bound, since a block with a skip cannot have its sum compared. |
+| 588dd05: readers pass waiting appends | No mistake found. It looked as if long polls could now starve appends, but with 600 of them overfilling a 4 MiB budget an append waited under 0.1 s, as it does without the change. A request over 8 KiB still queues with the appends. |
+| 2d81f76: a mild imbalance must last | Safe. Mild and severe share one timer, so one severe sample ends the wait, and one even sample starts it again. The `grow` figure in docs/scaling.md is older than this change. |
+| f5d9a89: a hang-up does not pass to a descriptor's next user | No mistake found. |
+
 ## Left
 
 - The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a
