@@ -83,7 +83,7 @@ sim: ## Simulate SEEDS (10000) clusters and their faults, from SEED on (docs/tes
 .PHONY: sim-trace
 sim-trace: ## Write all that happens in SEED to .cache/sim.trace
 	@mkdir -p .cache
-	go test ./test/sim -count 1 -run Promises -first $(SEED) -trace $(abspath .cache/sim.trace)
+	go test ./test/sim -count 1 -run Promises -args -first $(SEED) -trace $(abspath .cache/sim.trace)
 
 .PHONY: mutants
 mutants: ## Break one rule at a time in the real code, and show which tests catch it

@@ -58,3 +58,12 @@ The first `make mutants` caught 15 of 16 with the simulator, and 15 with unit te
   forgotten, so nothing above the lane may refuse one such batch and pass on the next.
 - A pack can find a segment missing, if DeleteRecords has freed it meanwhile. The next pack succeeds, though a real
   node logs an error. That was left as it is.
+
+## Two more, from the last full run
+
+Both were slowness or a leak, not a wrong answer. Neither has a unit test yet.
+
+- **Seed 9545: a takeover took over 2 s.** A standby that had missed its offers watched a slot that was long collected. Rule 3 caught
+  that, but only after the wait for a stall, which it then had to repeat. A long watch now rechecks the checkpoint at its start.
+- **Seed 7015: dead packs were never swept.** A partition came back to a lane, which rewrote a sparse pack and so replaced an index page.
+  The root that the other lane had kept still led through that page. Packs that a partition which has ever moved needs are no longer rewritten.

@@ -31,7 +31,7 @@ func (h *History) isSparse(pack *format.Pack) bool {
 }
 
 // Salvage reads, up to about maxRewriteBytes, the sections of a pack that h still points at.
-// It reads none if one of them is a departed partition's, whose index is another lane's to change.
+// It reads none if one of them is of a partition that is not held by this lane alone.
 func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, held func(format.Partition) bool) (runs []Run, err error) {
 	var needed []format.Section
 	err = k.run(ctx, store.Collect, func(w *walk) {

@@ -75,6 +75,13 @@ func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won 
 		return nil, began + watchInterval, nil
 	case progress.Ownerless:
 		return h.takeOver(ctx)
+	case !progress.Advanced && !h.watching && duty.Patience > shortPatience:
+		// A standby that missed offers may be watching a collected slot. Rule 3 would say so
+		// too, but only after a wait that would then have to be repeated.
+		if behind, err := h.Recheck(ctx); behind || err != nil {
+			return nil, h.now(), err
+		}
+		fallthrough
 	case progress.Advanced || !h.watching || h.State().Next.Epoch != duty.Epoch:
 		h.watching, h.quietSince = duty.Patience > 0, max(began, ended-latency)
 	}

@@ -220,8 +220,12 @@ func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (delete
 		return 0, false, nil
 	}
 	old, s := c.sparse[0], c.snapshot()
-	own := s.ownHistory()
-	runs, err := c.keeper.Salvage(ctx, s.history, old, func(p format.Partition) bool { return own.Root(p) != nil })
+	// A rewrite replaces pages, and the lanes that a moved partition has left still read them.
+	neverMoved := map[format.Partition]bool{}
+	for _, p := range s.partitions {
+		neverMoved[p.Partition] = p.PlacedIn != format.NoEpoch
+	}
+	runs, err := c.keeper.Salvage(ctx, s.history, old, func(p format.Partition) bool { return neverMoved[p] })
 	var notice format.PackNotice
 	if err == nil && len(runs) > 0 {
 		inTurnToPack(func() {

@@ -199,6 +199,16 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 	return state, state.Open(open)
 }
 
+// Recheck starts again from the newest checkpoint if that is past the follower, whose next slot
+// is then empty only because it has been collected. It reports whether it did.
+func (f *Follower) Recheck(ctx context.Context) (behind bool, err error) {
+	newest, err := NewestCheckpoint(ctx, f.client, f.lane)
+	if err != nil || !f.state.Next.Before(newest) {
+		return false, err
+	}
+	return true, f.reload(ctx)
+}
+
 // SealNext seals only the slot that CatchUp has reached, and reports whether the owner is now
 // stopped. It does an owner that has filled that slot no harm.
 func (f *Follower) SealNext(ctx context.Context) (sealed bool, err error) {
