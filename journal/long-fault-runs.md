@@ -24,7 +24,14 @@ know what set it off.
 
 ## The second hour
 
-Under way.
+Seed 237254546 at 588dd05, with the first three of those fixed: **2,664 takeovers**, 170 moves, 5.1 million events acknowledged and
+29.9 million read. Those three did not come back, and the slowest to be readable, within the conditions, took 1.59 s. It broke three promises, for two reasons.
+
+- **The librdkafka consumer stopped for good again**, about a quarter of the way in. So that is about once an hour of faults, and it is
+  **an open defect**: until it is explained we cannot say that the nodes play no part. Next is to run it with `debug=all`, and take
+  the client's stacks when it stops.
+- Two events seemed to be acknowledged at offset 0. That was the checker: librdkafka infers an ack from the next batch's, and gives it no
+  offset. Both events were stored once. Such acks are now checked where their event is read (db5c939).
 
 ## On separate machines
 
