@@ -29,7 +29,7 @@ Seed 237254546 at 588dd05, with the first three of those fixed: **2,664 takeover
 
 - **The librdkafka consumer stopped for good again**, about a quarter of the way in. So that is about once an hour of faults, and it is
   **an open defect**: until it is explained we cannot say that the nodes play no part. Next is to run it with `debug=all`, and take
-  the client's stacks when it stops.
+  the client's stacks when it stops. It happened a third time early in a six-minute run (seed 257906085 at ffe872f), which is the one to try first.
 - Two events seemed to be acknowledged at offset 0. That was the checker: librdkafka infers an ack from the next batch's, and gives it no
   offset. Both events were stored once. Such acks are now checked where their event is read (db5c939).
 
