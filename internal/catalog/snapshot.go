@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
 )
@@ -172,4 +173,13 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 	}
 	s.byID[t.ID], s.byName[t.Name], s.byUUID[t.UUID] = &t, &t, &t
 	return nil
+}
+
+// Retention is unlimited for a topic that is not known, which may only be too new.
+func (s *Snapshot) Retention(id format.TopicID) archive.Retention {
+	topic := s.TopicByID(id)
+	if topic == nil {
+		return archive.Retention{Millis: Unlimited, Bytes: Unlimited}
+	}
+	return archive.Retention{Millis: topic.Settings.RetentionMillis, Bytes: topic.Settings.RetentionBytes}
 }

@@ -10,7 +10,8 @@
 // owner that may be watched keeps the chain moving. So a takeover needs two witnesses, the
 // network and the store.
 //
-// [Core] is pure, and [Heir] is a sequential procedure. [Cluster] is the shell.
+// [Core] is pure, and its [View] gives the node a [Duty] on each lane. [Heir] carries that out on a
+// lane that the node does not own, and [Term] on one that it does. [Cluster] is the shell.
 package cluster
 
 import (

@@ -7,6 +7,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/store"
 )
 
 const (
@@ -20,12 +21,18 @@ const (
 	gapPerSkip   = 8
 )
 
-// An Heir carries out a node's duty on a lane that it does not own. It is a sequential procedure.
+// An Heir carries out a node's duty on a lane that it does not own. It is a sequential procedure:
+// its shell gives it the owner's offers, waits for as long as Rest says, and calls Step.
 type Heir struct {
 	*lane.Follower
+	id    format.LaneID
 	self  format.NodeID
 	now   func() time.Duration
 	nonce func() format.Nonce
+
+	// duty is the last step's, which asked for another by again.
+	duty  Duty
+	again time.Duration
 
 	skips    int
 	watching bool
@@ -34,14 +41,35 @@ type Heir struct {
 	quietSince, stalledAt time.Duration
 }
 
-func NewHeir(follower *lane.Follower, self format.NodeID, now func() time.Duration, nonce func() format.Nonce) *Heir {
-	return &Heir{Follower: follower, self: self, now: now, nonce: nonce}
+func NewHeir(client store.Client, id format.LaneID, self format.NodeID, now func() time.Duration, nonce func() format.Nonce) *Heir {
+	return &Heir{Follower: lane.NewFollower(client, id), id: id, self: self, now: now, nonce: nonce}
+}
+
+// Rest is how long there is nothing to do, unless the duty changes or there is an offer.
+func (h *Heir) Rest(duty Duty) time.Duration {
+	if duty != h.duty || h.HandedOver() || h.again == lane.Never && h.Behind() {
+		return 0
+	}
+	return max(0, h.again-h.now())
 }
 
 // Step does what a duty asks for now, given the store's usual latency. If that wins the lane, it
-// returns the state. Otherwise it wants to be called again at the time that it returns, or
-// sooner if the duty changes or there has been an offer.
-func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won *lane.State, again time.Duration, err error) {
+// returns the state, and the heir is spent.
+func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won *lane.State, err error) {
+	h.duty = duty
+	won, h.again, err = h.step(ctx, duty, latency)
+	return won, err
+}
+
+// Report tells the core what a step that did not win the lane has learnt.
+func (h *Heir) Report(c *Core) {
+	c.SetWarm(h.id, !h.Behind())
+	if state := h.State(); state != nil {
+		c.Observed(h.id, state.Next.Epoch, state.Owner)
+	}
+}
+
+func (h *Heir) step(ctx context.Context, duty Duty, latency time.Duration) (won *lane.State, again time.Duration, err error) {
 	h.watching = h.watching && duty.Role == Watch && duty.Patience > 0
 	switch state := h.State(); {
 	case h.HandedOver():
@@ -63,7 +91,11 @@ func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won 
 		}
 		return h.takeOver(ctx)
 	}
+	return h.look(ctx, duty, latency)
+}
 
+// look reads the chain to its end, and works out when a watched one will count as stalled.
+func (h *Heir) look(ctx context.Context, duty Duty, latency time.Duration) (won *lane.State, again time.Duration, err error) {
 	began := h.now()
 	progress, err := h.CatchUp(ctx)
 	ended := h.now()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 )
 
@@ -96,6 +97,23 @@ func (v *View) Coordinator(shard format.Shard) *format.Member {
 	}
 	return nil
 }
+
+// Leader is the owner of a partition's lane, or nil. The leader epoch is -1 if the partition is not known.
+func (v *View) Leader(p format.Partition) (owner *format.Member, leaderEpoch int32) {
+	if place, known := v.Partition(p); known {
+		return v.Lane(place.Lane).Owner, place.LeaderEpoch
+	}
+	return nil, -1
+}
+
+// Layout is what the catalog needs to place new partitions.
+func (v *View) Layout() catalog.Layout { return catalog.Layout{Nodes: v.Able, Spare: v.Spare} }
+
+// Settled reports whether no new owner is worth waiting for.
+func (v *View) Settled() bool { return !v.Changing || v.Able == 0 }
+
+// HandedOver reports whether a node that is leaving may go.
+func (v *View) HandedOver() bool { return len(v.Self.Claims) == 0 && v.Settled() }
 
 // Delivered reports whether a lane has no release that is still to be adopted.
 func (v *View) Delivered(id format.LaneID) bool {

@@ -23,7 +23,7 @@ const (
 func (n *Node) tendLanes(ctx context.Context) {
 	var tenders sync.WaitGroup
 	defer tenders.Wait()
-	n.await(ctx, func(v *cluster.View) bool {
+	n.watch(ctx, func(v *cluster.View) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for i, route := range v.Lanes {
@@ -33,7 +33,6 @@ func (n *Node) tendLanes(ctx context.Context) {
 				tenders.Go(func() { n.tend(ctx, id, offers) })
 			}
 		}
-		return false
 	})
 }
 
@@ -59,31 +58,26 @@ func (n *Node) tend(ctx context.Context, id format.LaneID, offers <-chan []byte)
 
 // follow returns the lane's state if it takes the lane over, and nil if its duty ends.
 func (n *Node) follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *lane.State {
-	heir := cluster.NewHeir(lane.NewFollower(n.store, id), n.self.ID, n.now, format.NewNonce)
-	var duty cluster.Duty
-	var again time.Duration
+	heir := cluster.NewHeir(n.store, id, n.self.ID, n.now, format.NewNonce)
 	for ctx.Err() == nil {
 		changed := n.cluster.Changed.Next()
-		was := duty
-		if duty = n.cluster.View().Lane(id).Duty; duty.Role == cluster.Ignore {
+		duty := n.cluster.View().Lane(id).Duty
+		if duty.Role == cluster.Ignore {
 			return nil
 		}
 		for len(offers) > 0 {
 			n.takeOffer(heir, <-offers)
 		}
-		if duty != was || n.now() >= again || heir.HandedOver() || again == lane.Never && heir.Behind() {
-			var won *lane.State
-			if won, again = n.step(ctx, id, heir, duty); won != nil {
-				return won
+		if rest := heir.Rest(duty); rest > 0 {
+			select {
+			case object := <-offers:
+				n.takeOffer(heir, object)
+			case <-changed:
+			case <-time.After(rest):
+			case <-ctx.Done():
 			}
-			continue
-		}
-		select {
-		case object := <-offers:
-			n.takeOffer(heir, object)
-		case <-changed:
-		case <-time.After(again - n.now()):
-		case <-ctx.Done():
+		} else if won := n.step(ctx, id, heir, duty); won != nil {
+			return won
 		}
 	}
 	return nil
@@ -96,24 +90,19 @@ func (n *Node) takeOffer(heir *cluster.Heir, object []byte) {
 }
 
 // step is [cluster.Heir.Step], with what it learns passed on to the cluster.
-func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, duty cluster.Duty) (*lane.State, time.Duration) {
+func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, duty cluster.Duty) (won *lane.State) {
 	stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	won, again, err := heir.Step(stepCtx, duty, n.store.Health().Latency)
+	won, err := heir.Step(stepCtx, duty, n.store.Health().Latency)
 	if won != nil {
 		n.noteTakeover(won, duty.Role)
 		n.logger.Info("lane taken", "lane", id, "epoch", won.Next.Epoch, "as", duty.Role.String())
-		return won, 0
+		return won
 	}
-	n.cluster.Update(func(c *cluster.Core) {
-		c.SetWarm(id, !heir.Behind())
-		if state := heir.State(); state != nil {
-			c.Observed(id, state.Next.Epoch, state.Owner)
-		}
-	})
+	n.cluster.Update(heir.Report)
 	if err != nil && ctx.Err() == nil {
 		n.logger.Error("cannot follow a lane", "lane", id, "err", err)
 		sleep(ctx, failureDelay)
 	}
-	return nil, again
+	return nil
 }

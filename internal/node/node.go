@@ -58,6 +58,7 @@ type Node struct {
 	cluster     *cluster.Cluster
 	lanes       lane.Config // what they share
 	groups      *group.Coordinator
+	terms       *cluster.Terms
 	source      *relay.Source // feeds this node's relays
 	relay       *relay.Relay  // holds what it relays for others
 
@@ -68,10 +69,6 @@ type Node struct {
 	offers map[format.LaneID]chan []byte
 	// takeovers are the last few that this node made.
 	takeovers []Takeover
-
-	// shardTerms has the term in which each shard was last opened, until it is closed.
-	shardTerms [format.Shards]*term
-	shardsMu   sync.Mutex // held to open and close shards
 
 	producerRoom atomic.Int64
 
@@ -173,13 +170,16 @@ func (n *Node) assemble(ctx context.Context) error {
 			}
 		}
 	})
-	err := reads.Wait()
-	if err != nil {
+	if err := reads.Wait(); err != nil {
 		return err
 	}
 	n.clusterID, n.secret = base64.RawURLEncoding.EncodeToString(record.ID[:]), record.PeerSecret
+	return n.assembleCluster()
+}
+
+func (n *Node) assembleCluster() (err error) {
 	n.cluster, err = cluster.New(cluster.Config{
-		Self: n.self, PeerSecret: record.PeerSecret, Listener: n.listeners.peer,
+		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
 		Services: map[cluster.Service]cluster.Handler{
 			cluster.Feed:   n.source.Serve,
@@ -188,7 +188,14 @@ func (n *Node) assemble(ctx context.Context) error {
 			cluster.Browse: cluster.Answer(n.browse),
 		},
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	n.terms = &cluster.Terms{
+		Update: n.cluster.Update, Offer: n.cluster.Offer, Groups: n.groups, Now: n.now, Logger: n.logger,
+		Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
+	}
+	return nil
 }
 
 func (n *Node) laneConfig(ctx context.Context) lane.Config {
@@ -254,7 +261,7 @@ func (n *Node) leave(server *kafka.Server) {
 	n.cluster.Update((*cluster.Core).Leave)
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
-	n.await(ctx, func(v *cluster.View) bool { return len(v.Self.Claims) == 0 && (!v.Changing || v.Able == 0) })
+	n.await(ctx, (*cluster.View).HandedOver)
 
 	ctx, cancel = context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
@@ -280,12 +287,26 @@ func (n *Node) await(ctx context.Context, satisfied func(*cluster.View) bool) bo
 	}
 }
 
+// watch calls f with the view, and with each new one until the context ends.
+func (n *Node) watch(ctx context.Context, f func(*cluster.View)) {
+	n.await(ctx, func(v *cluster.View) bool {
+		f(v)
+		return false
+	})
+}
+
+// sleep reports false if the context has ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
 func (n *Node) now() time.Duration { return time.Since(n.began) }
 
-func (n *Node) layout() catalog.Layout {
-	view := n.cluster.View()
-	return catalog.Layout{Nodes: view.Able, Spare: view.Spare}
-}
+func (n *Node) layout() catalog.Layout { return n.cluster.View().Layout() }
 
 func (n *Node) local() cluster.Local {
 	if n.asked.Swap(false) {
@@ -310,7 +331,7 @@ func (n *Node) noteClient() {
 // logChanges tells the operator of this node's condition and of the members that come and go.
 func (n *Node) logChanges(ctx context.Context) {
 	condition, members := format.Starting, map[format.NodeID]*format.Member{}
-	n.await(ctx, func(v *cluster.View) bool {
+	n.watch(ctx, func(v *cluster.View) {
 		if was := condition; was != v.Self.Condition {
 			if condition = v.Self.Condition; was != format.Starting {
 				n.logger.Info("condition changed", "from", was.String(), "to", condition.String())
@@ -328,7 +349,6 @@ func (n *Node) logChanges(ctx context.Context) {
 			}
 		}
 		members = current
-		return false
 	})
 }
 

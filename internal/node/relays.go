@@ -24,10 +24,7 @@ func (n *Node) assembleRelay() {
 
 // followAppointments makes this node a relay for whatever owners appoint it to.
 func (n *Node) followAppointments(ctx context.Context) {
-	n.await(ctx, func(v *cluster.View) bool {
-		n.relay.Follow(ctx, v)
-		return false
-	})
+	n.watch(ctx, func(v *cluster.View) { n.relay.Follow(ctx, v) })
 }
 
 // appointRelays decides who serves the readers of this node's partitions, and tells the cluster.

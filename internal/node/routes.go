@@ -29,15 +29,11 @@ func (n *Node) Brokers() []kafka.Broker {
 }
 
 func (n *Node) Leader(p format.Partition) (kafka.Broker, int32, bool) {
-	view := n.cluster.View()
-	place, known := view.Partition(p)
-	if !known {
-		return kafka.Broker{}, -1, false
+	owner, leaderEpoch := n.cluster.View().Leader(p)
+	if owner == nil {
+		return kafka.Broker{}, leaderEpoch, false
 	}
-	if owner := view.Lane(place.Lane).Owner; owner != nil {
-		return broker(owner), place.LeaderEpoch, true
-	}
-	return kafka.Broker{}, place.LeaderEpoch, false
+	return broker(owner), leaderEpoch, true
 }
 
 func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, bool) {
@@ -57,6 +53,6 @@ func (n *Node) AwaitOwners(ctx context.Context) {
 	if n.cluster.View().Changing {
 		ctx, cancel := context.WithTimeout(ctx, ownerWait)
 		defer cancel()
-		n.await(ctx, func(v *cluster.View) bool { return !v.Changing || v.Able == 0 })
+		n.await(ctx, (*cluster.View).Settled)
 	}
 }

@@ -118,9 +118,5 @@ func (n *Node) placeOnLanes() {
 
 // Retention implements [lane.Topics].
 func (n *Node) Retention(id format.TopicID) archive.Retention {
-	topic := n.catalog.Snapshot().TopicByID(id)
-	if topic == nil {
-		return archive.Retention{Millis: catalog.Unlimited, Bytes: catalog.Unlimited}
-	}
-	return archive.Retention{Millis: topic.Settings.RetentionMillis, Bytes: topic.Settings.RetentionBytes}
+	return n.catalog.Snapshot().Retention(id)
 }

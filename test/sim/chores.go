@@ -17,7 +17,7 @@ func (t *term) startChores() {
 		Loaded: func(at format.Position, body []byte) { t.bodies[at] = body },
 	})
 	t.repeatChores(func() { t.inTurnToPack(t.writePacks) })
-	t.repeatChores(t.retireSegments)
+	t.repeatChores(t.retireSegments, &t.checkpointDue)
 	t.repeatChores(t.retirePacks)
 	t.repeatChores(t.throttle)
 }
@@ -58,10 +58,14 @@ func (t *term) retirePacks() {
 	t.choreDone("rewrite", packsRewritten, deleted, err)
 }
 
-func (t *term) repeatChores(round func()) {
+// repeatChores leaves a random gap before each round, which a signal may cut short.
+func (t *term) repeatChores(round func(), wake ...*signal) {
+	wake = append(wake, &t.over)
 	t.spawn(func() {
-		for !t.waitFor(t.between(0, 2*t.scenario.choreGap), &t.over, t.owner.Ended) {
-			round()
+		for !t.owner.Ended() {
+			if t.wait(t.between(0, 2*t.scenario.choreGap), wake...); !t.owner.Ended() {
+				round()
+			}
 		}
 	})
 }

@@ -23,59 +23,41 @@ type order struct {
 	cargo lane.Cargo
 }
 
-// whileOwner calls f for each new view, until the epoch ends.
-func (t *term) whileOwner(f func(*cluster.View)) {
-	for !t.owner.Ended() {
-		view := t.view()
-		if f(view); view == t.view() && !t.owner.Ended() {
-			t.wait(lane.Never, &t.changed)
-		}
-	}
-}
-
-func (t *term) measure() {
-	for !t.waitFor(cluster.MeterInterval, &t.over, t.owner.Ended) {
-		load, steady := t.meter.Roll(t.clock())
-		t.update(func(c *cluster.Core) { c.Measured(t.lane, load, steady) })
-	}
-}
-
-// sendMoves does the source's part: the release, and once that is adopted, the finish.
+// sendMoves has the term follow a whim, if the balancer wants nothing of it.
 func (t *term) sendMoves(v *cluster.View) {
-	route := v.Lane(t.lane)
-	if outgoing := route.Holdings.Moves.Outgoing; outgoing != nil {
-		if v.Delivered(t.lane) {
-			t.moveDone(moveFinished, t.commit(t.ctx, format.Upkeep{Finished: outgoing}))
+	if route := v.Lane(t.lane); route.Holdings.Moves.Outgoing == nil {
+		if route.Duty.Shed == (cluster.Shed{}) && !t.whim.cargo.Empty() && t.whim.to != t.lane {
+			t.duty.Order(t.whim.to, t.whim.cargo)
 		}
-		return
+		t.whim = order{}
 	}
-	next := t.whim
-	t.whim = order{}
-	if shed := route.Duty.Shed; shed != (cluster.Shed{}) {
-		next = order{shed.To, t.meter.Choose(shed)}
-		t.count(loadShed, shed.Gap > 0 && !next.cargo.Empty())
-		t.count(lanesMerged, shed.Gap == 0 && !next.cargo.Empty())
-	}
-	if !next.cargo.Empty() && next.to != t.lane && v.Lane(next.to).Owner != nil {
-		t.release(next)
-	}
+	_, err := t.duty.Send(v)
+	t.pauseIfHeldUp(err)
 }
 
-func (t *term) release(o order) {
-	var err error
+func (t *term) Send(to format.LaneID, cargo lane.Cargo, starting func()) (rest lane.Cargo, err error) {
+	if shed := t.view().Lane(t.lane).Duty.Shed; shed != (cluster.Shed{}) {
+		t.count(loadShed, shed.Gap > 0)
+		t.count(lanesMerged, shed.Gap == 0)
+	}
 	t.inTurnToPack(func() {
-		t.tracef("%v moves %+v from lane %d", t.node, o, t.lane)
-		t.update(func(c *cluster.Core) { c.SetMoving(t.lane, true) })
+		t.tracef("%v moves %+v from lane %d to %d", t.node, cargo, t.lane, to)
+		starting()
 		t.ambushMove()
 		if t.count(moveCalledOff, t.strikes(whims, 0.05)) {
-			err = t.callOff(o.cargo)
+			err = t.callOff(cargo)
 		} else {
-			_, err = t.chores.Release(t.ctx, o.to, o.cargo)
+			rest, err = t.chores.Release(t.ctx, to, cargo)
 		}
-		t.update(func(c *cluster.Core) { c.SetMoving(t.lane, false) })
-		t.spoilt = t.spoilt || err != nil && len(o.cargo.Shards) > 0
 	})
-	t.moveDone(moveReleased, err)
+	t.count(moveReleased, err == nil)
+	return rest, err
+}
+
+func (t *term) Finish(outgoing format.LaneSlot) error {
+	err := t.commit(t.ctx, format.Upkeep{Finished: &outgoing})
+	t.count(moveFinished, err == nil)
+	return err
 }
 
 // callOff does what a release does when it cannot write its pack.
@@ -89,31 +71,27 @@ func (t *term) freeze(_ context.Context, cargo lane.Cargo) error {
 	return t.call(func(o *lane.Owner, done func(error)) { o.Freeze(cargo, done) })
 }
 
-// receiveMoves does the destination's part.
-func (t *term) receiveMoves(v *cluster.View) {
-	from, due := v.Arrival(t.lane)
-	if !due {
-		return
-	}
+func (t *term) Adopt(from format.LaneSlot, catalog func() lane.Catalog) error {
 	t.ambushMove()
 	adoption, err := lane.ReadRelease(t.ctx, t.store, from, t.lane)
 	if err == nil {
-		err = t.adopt(adoption)
+		err = t.adopt(adoption, catalog())
 		t.lastAdoption = &adoption
 	}
-	t.moveDone(moveAdopted, err)
+	t.count(moveAdopted, err == nil)
+	return err
 }
 
-func (t *term) adopt(a format.Adoption) error {
+func (t *term) adopt(a format.Adoption, topics lane.Catalog) error {
 	for _, moved := range a.Parcel.Partitions {
-		t.count(topicDeletedInTransit, t.catalog.Snapshot().Deleted(moved.State.Partition.Topic))
+		t.count(topicDeletedInTransit, topics.Deleted(moved.State.Partition.Topic))
 		t.count(partitionReturns, t.state().History().Root(moved.State.Partition) != nil)
 	}
-	return t.call(func(o *lane.Owner, done func(error)) { o.Adopt(a, t.catalog.Snapshot(), done) })
+	return t.call(func(o *lane.Owner, done func(error)) { o.Adopt(a, topics, done) })
 }
 
-func (t *term) moveDone(path rarePath, err error) {
-	if !t.count(path, err == nil) && !t.owner.Ended() {
+func (t *term) pauseIfHeldUp(err error) {
+	if err != nil && !t.owner.Ended() {
 		t.tracef("%v has a move held up on lane %d: %v", t.node, t.lane, err)
 		t.waitFor(failureDelay, &t.over, t.owner.Ended)
 	}
@@ -140,7 +118,7 @@ func (w *world) moveAtRandom(n *node) {
 		return
 	}
 	if t.lastAdoption != nil && w.count(adoptionRepeated, w.chance(0.2)) {
-		n.spawn(func() { _ = t.adopt(*t.lastAdoption) })
+		n.spawn(func() { _ = t.adopt(*t.lastAdoption, t.catalog.Snapshot()) })
 	}
 	t.whim = order{to: format.LaneID(w.IntN(w.truth.catalog.Lanes()))}
 	for _, p := range t.state().Partitions() {

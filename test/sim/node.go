@@ -13,6 +13,7 @@ import (
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
+	"driftlog/internal/lane"
 )
 
 // These are the real node's.
@@ -41,6 +42,7 @@ type node struct {
 	index   archive.Index
 	catalog *catalog.Catalog
 	groups  *group.Coordinator
+	duties  *cluster.Terms
 	core    *cluster.Core // nil until the catalog has been read
 	// changed is raised when there is a new view, and answered when a lane has delivered outcomes.
 	changed, answered signal
@@ -49,10 +51,8 @@ type node struct {
 	redialAt map[format.NodeID]time.Duration
 	tenders  map[format.LaneID]*tender
 	terms    map[format.LaneID]*term
-	// shardTerms has the term in which each shard was last opened, until it is closed.
-	shardTerms [format.Shards]*term
-	askedAt    time.Duration
-	leaving    bool
+	askedAt  time.Duration
+	leaving  bool
 }
 
 // startNode starts a process at an address that has none running.
@@ -69,6 +69,10 @@ func (w *world) startNode(at address) {
 		Topics: n, StoreTime: n.store.Time, Logger: silent,
 		Seed: func() [32]byte { return [32]byte{byte(w.Uint32())} },
 	})
+	n.duties = &cluster.Terms{
+		Update: n.update, Offer: n.offer, Groups: n.groups, Now: n.clock, Logger: silent,
+		Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
+	}
 	if int(at) == len(w.nodes) {
 		w.nodes = append(w.nodes, nil)
 	}
@@ -163,6 +167,12 @@ func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
 	n.changed.raise()
 }
 
+func (n *node) offer(id format.LaneID, object []byte) {
+	if standby := n.view().Lane(id).Duty.Standby; standby != 0 {
+		n.send(cluster.Envelope{To: standby, Message: cluster.Message{Lane: id, Offer: object}})
+	}
+}
+
 func (n *node) received(from format.NodeID, m cluster.Message) {
 	if len(m.Offer) == 0 {
 		n.update(func(c *cluster.Core) { c.Received(from, m) })
@@ -177,10 +187,7 @@ func (n *node) leave() {
 	n.leaving = true
 	n.spawn(func() {
 		n.update((*cluster.Core).Leave)
-		n.waitFor(handOverTimeout, &n.changed, func() bool {
-			v := n.view()
-			return len(v.Self.Claims) == 0 && (!v.Changing || v.Able == 0)
-		})
+		n.waitFor(handOverTimeout, &n.changed, func() bool { return n.view().HandedOver() })
 		n.after(0, func() { n.exit(true) })
 	})
 }
@@ -211,9 +218,7 @@ func (n *node) refreshCatalog() {
 	}
 }
 
-func (n *node) layout() catalog.Layout {
-	return catalog.Layout{Nodes: n.view().Able, Spare: n.view().Spare}
-}
+func (n *node) layout() catalog.Layout { return n.view().Layout() }
 
 func (n *node) placeOnLanes() {
 	for _, id := range slices.Sorted(maps.Keys(n.terms)) {
@@ -234,8 +239,5 @@ func (n *node) AllTopics() []*catalog.Topic            { return n.catalog.Snapsh
 func (n *node) TopicByID(id format.TopicID) *catalog.Topic { return n.catalog.Snapshot().TopicByID(id) }
 
 func (n *node) Retention(id format.TopicID) archive.Retention {
-	if topic := n.TopicByID(id); topic != nil {
-		return archive.Retention{Millis: topic.Settings.RetentionMillis, Bytes: topic.Settings.RetentionBytes}
-	}
-	return archive.Retention{Millis: catalog.Unlimited, Bytes: catalog.Unlimited}
+	return n.catalog.Snapshot().Retention(id)
 }

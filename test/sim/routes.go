@@ -16,14 +16,6 @@ func (n *node) termOf(p format.Partition) *term {
 	return nil
 }
 
-// leaderOf is the node's answer to Metadata. The leader is nil if it knows of none.
-func (n *node) leaderOf(p format.Partition) (leader *format.Member, leaderEpoch int32) {
-	if place, known := n.view().Partition(p); known {
-		return n.view().Lane(place.Lane).Owner, place.LeaderEpoch
-	}
-	return nil, -1
-}
-
 // A router is a client's idea of where a partition is, which is only as new as its last look.
 type router struct {
 	*world
@@ -39,7 +31,7 @@ func (r *router) deleted() bool { return r.truth.catalog.Deleted(r.partition.Top
 // refresh asks any node, and like Java ignores an answer from an earlier leader epoch.
 func (r *router) refresh() {
 	if n := r.anyNode(); n != nil {
-		if leader, epoch := n.leaderOf(r.partition); leader != nil && epoch >= r.leaderEpoch {
+		if leader, epoch := n.view().Leader(r.partition); leader != nil && epoch >= r.leaderEpoch {
 			r.route, r.leaderEpoch = leader, epoch
 		}
 	}

@@ -148,7 +148,7 @@ func (w *world) unowned(id format.LaneID, running []*node) string {
 
 func (w *world) unrouted(p format.Partition, running []*node) string {
 	for _, n := range running {
-		member, _ := n.leaderOf(p)
+		member, _ := n.view().Leader(p)
 		if leader := w.reach(member); leader == nil || !leader.awake() || leader.leaving || leader.termOf(p) == nil || leader.termOf(p).state().Partition(p) == nil {
 			return fmt.Sprintf("%v does not know where %v is", n, p)
 		}

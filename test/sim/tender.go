@@ -63,49 +63,36 @@ func (t *tender) duty() cluster.Duty {
 
 // follow returns the lane's state if it takes the lane over, and nil if its duty ends.
 func (t *tender) follow() *lane.State {
-	heir := cluster.NewHeir(lane.NewFollower(t.store, t.lane), t.id, t.clock, t.nonce)
-	var duty cluster.Duty
-	var again time.Duration
-	for {
-		was := duty
-		if duty = t.duty(); duty.Role == cluster.Ignore {
-			return nil
-		}
+	heir := cluster.NewHeir(t.store, t.lane, t.id, t.clock, t.nonce)
+	for duty := t.duty(); duty.Role != cluster.Ignore; duty = t.duty() {
 		for _, object := range t.offers {
 			t.mustWork("follow", heir.Offer(object))
 		}
 		t.offers = nil
-		if duty == was && t.clock() < again && !heir.HandedOver() && !(again == lane.Never && heir.Behind()) {
-			t.wait(again-t.clock(), &t.changed, &t.hasOffer)
-			continue
-		}
-		var won *lane.State
-		if won, again = t.step(heir, duty); won != nil {
+		if rest := heir.Rest(duty); rest > 0 {
+			t.wait(rest, &t.changed, &t.hasOffer)
+		} else if won := t.step(heir, duty); won != nil {
 			return won
 		}
 	}
+	return nil
 }
 
-func (t *tender) step(heir *cluster.Heir, duty cluster.Duty) (*lane.State, time.Duration) {
+func (t *tender) step(heir *cluster.Heir, duty cluster.Duty) (won *lane.State) {
 	ctx, cancel := context.WithCancel(background)
 	defer cancel()
 	t.after(stepTimeout, cancel)
 	handedOver, wasWarm := heir.HandedOver(), heir.State() != nil
-	won, again, err := heir.Step(ctx, duty, t.scenario.latency.most)
+	won, err := heir.Step(ctx, duty, t.scenario.latency.most)
 	t.mustWork("follow", err)
 	if won != nil {
 		t.count(handOver, handedOver)
 		t.count(stalledChainTaken, !handedOver && duty.Role == cluster.Watch && won.Next.Epoch > 0)
-		return won, 0
+		return won
 	}
 	t.count(checkpointPassedSeal, wasWarm && heir.State() == nil)
-	t.update(func(c *cluster.Core) {
-		c.SetWarm(t.lane, !heir.Behind())
-		if state := heir.State(); state != nil {
-			c.Observed(t.lane, state.Next.Epoch, state.Owner)
-		}
-	})
-	return nil, again
+	t.update(heir.Report)
+	return nil
 }
 
 // mustWork fails on what a real node would report as damage, since no fault damages an object.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"driftlog/internal/cluster"
@@ -10,11 +11,12 @@ import (
 	"driftlog/internal/store"
 )
 
-// A term is one node's epoch of a lane. It stands in for [lane.Lane] and its observer.
+// A term is one node's epoch of a lane. It stands in for [lane.Lane], as a [cluster.OwnedLane].
 type term struct {
 	*tender
 	epoch  format.Epoch
 	owner  *lane.Owner
+	duty   *cluster.Term
 	ctx    context.Context
 	cancel context.CancelFunc
 	over   signal
@@ -22,18 +24,14 @@ type term struct {
 	deadline    time.Duration // that the timer is set for
 	undelivered []lane.Effects
 	bodies      map[format.Position][]byte
-	head        []byte // of the newest committed segment
-	standby     format.NodeID
-	shards      uint64 // a bit for each that is open
-	// spoilt asks for the lane to be released, because only a new epoch opens its shards afresh.
-	spoilt bool
 
 	chores *lane.Chores
+	// checkpointDue cuts short the wait for the next checkpoint.
+	checkpointDue signal
 	// packing is held by the chore that may write packs, and packed raised when it is let go.
 	packing bool
 	packed  signal
 
-	meter *cluster.Meter
 	// whim is a move to make for no reason, and lastAdoption one to make again.
 	whim         order
 	lastAdoption *format.Adoption
@@ -46,31 +44,31 @@ func (tender *tender) own(state *lane.State) {
 	t.owner = lane.NewOwner(state, t.scenario.limits, t.clock())
 	t.ctx, t.cancel = context.WithCancel(background)
 	holdings := state.Holdings()
-	t.hold(holdings)
+	t.duty = t.duties.Begin(t.lane, t, holdings)
 	t.terms[t.lane] = t
 	t.update(func(c *cluster.Core) { c.Own(t.lane, holdings) })
 	t.place()
 	t.startChores()
 	t.spawn(t.measure)
 	t.spawn(func() { t.whileOwner(t.sendMoves) })
-	t.spawn(func() { t.whileOwner(t.receiveMoves) })
-	t.whileOwner(t.obey)
+	t.spawn(func() { t.whileOwner(func(v *cluster.View) { t.pauseIfHeldUp(t.duty.Receive(v)) }) })
+	t.whileOwner(t.duty.Obey)
 }
 
-func (t *term) obey(v *cluster.View) {
-	if standby := v.Lane(t.lane).Duty.Standby; standby != t.standby {
-		t.standby = standby
-		t.offer(t.head)
-	}
-	t.step(func(o *lane.Owner) {
-		o.Pulse(v.Alert)
-		switch role := v.Lane(t.lane).Duty.Role; {
-		case role == cluster.Abandon:
-			o.Abandon()
-		case role == cluster.Release || t.spoilt:
-			o.Release()
+// whileOwner calls f for each new view, until the epoch ends.
+func (t *term) whileOwner(f func(*cluster.View)) {
+	for !t.owner.Ended() {
+		view := t.view()
+		if f(view); view == t.view() && !t.owner.Ended() {
+			t.wait(lane.Never, &t.changed)
 		}
-	})
+	}
+}
+
+func (t *term) measure() {
+	for !t.waitFor(cluster.MeterInterval, &t.over, t.owner.Ended) {
+		t.duty.Measure()
+	}
 }
 
 func (t *term) state() *lane.State { return t.owner.State() }
@@ -82,7 +80,11 @@ func (t *term) place() {
 	t.step(func(o *lane.Owner) { o.Place(t.catalog.Snapshot().Placement(t.lane, o.CatalogSlots())) })
 }
 
-// Write and Confirm implement [group.Chain].
+func (t *term) Inspect(f func(*lane.State)) { f(t.state()) }
+func (t *term) Pulse(on bool)               { t.step(func(o *lane.Owner) { o.Pulse(on) }) }
+func (t *term) CheckpointSoon()             { t.checkpointDue.raise() }
+func (t *term) Release()                    { t.step((*lane.Owner).Release) }
+func (t *term) Abandon()                    { t.step((*lane.Owner).Abandon) }
 
 func (t *term) Write(records []format.GroupRecord, done func(error)) {
 	t.step(func(o *lane.Owner) { o.Write(records, done) })
@@ -146,54 +148,16 @@ func (t *term) deliver(effects lane.Effects) {
 
 func (t *term) committed(c lane.Commit) {
 	t.bodies[c.Segment.At] = c.Body
-	t.head = c.Head
-	t.offer(c.Head)
-	if c.Holdings != nil {
-		t.hold(c.Holdings)
-		return
-	}
-	for range t.scenario.loadWeight {
-		t.meter.Add(c.Segment)
-	}
+	weighted := *c.Segment
+	weighted.Runs = slices.Repeat(weighted.Runs, t.scenario.loadWeight)
+	c.Segment = &weighted
+	t.duty.Committed(c)
 }
 
 func (t *term) ended(end lane.End) {
 	t.tracef("%v no longer owns lane %d", t.node, t.lane)
 	t.cancel()
-	t.offer(end.Seal)
 	delete(t.terms, t.lane)
-	t.openShards(0)
-	t.update(func(c *cluster.Core) { c.Disown(t.lane) })
+	t.duty.Ended(end)
 	t.over.raise()
-}
-
-func (t *term) offer(object []byte) {
-	if standby := t.view().Lane(t.lane).Duty.Standby; standby != 0 && object != nil {
-		t.send(cluster.Envelope{To: standby, Message: cluster.Message{Lane: t.lane, Offer: object}})
-	}
-}
-
-// hold makes the groups, the meter and the cluster follow the lane's holdings.
-func (t *term) hold(holdings *format.Holdings) {
-	t.openShards(holdings.Shards)
-	t.meter = cluster.NewMeter(holdings, t.clock())
-	t.update(func(c *cluster.Core) { c.Hold(t.lane, holdings) })
-}
-
-// openShards closes all others.
-func (t *term) openShards(shards uint64) {
-	for shard := range format.Shard(format.Shards) {
-		switch bit, other := uint64(1)<<shard, t.shardTerms[shard]; {
-		case t.shards&^shards&bit != 0 && other == t:
-			t.shardTerms[shard] = nil
-			t.groups.Close(shard)
-		case shards&^t.shards&bit != 0:
-			if other != nil {
-				other.spoilt, t.spoilt = true, true
-			}
-			t.shardTerms[shard] = t
-			t.groups.Open(shard, t.state().Records(shard), t)
-		}
-	}
-	t.shards = shards
 }

@@ -1,0 +1,223 @@
+package cluster
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/group"
+	"driftlog/internal/lane"
+)
+
+// An OwnedLane is what a [Term] needs of a [lane.Lane].
+type OwnedLane interface {
+	group.Chain
+	Inspect(func(*lane.State))
+
+	Pulse(on bool)
+	CheckpointSoon()
+	Release()
+	Abandon()
+
+	Send(to format.LaneID, cargo lane.Cargo, starting func()) (rest lane.Cargo, err error)
+	Adopt(from format.LaneSlot, catalog func() lane.Catalog) error
+	Finish(outgoing format.LaneSlot) error
+}
+
+// Terms is what the terms of one node share.
+type Terms struct {
+	Update func(func(*Core))
+	// Offer is [Cluster.Offer].
+	Offer   func(format.LaneID, []byte)
+	Groups  *group.Coordinator
+	Catalog func() lane.Catalog
+	Now     func() time.Duration
+	Logger  *slog.Logger
+
+	mu sync.Mutex // held to open and close shards
+	// openIn has the term in which each shard was last opened, until it is closed.
+	openIn [format.Shards]*Term
+}
+
+// A Term carries out a node's duty on a lane that it owns, for one epoch. It passes on to the lane
+// what the cluster wants, and to the cluster and the groups what the lane commits.
+//
+// It has no goroutine or timer. Its shell calls Obey, Send and Receive with each new view and
+// Measure every MeterInterval, each from a task of its own, and passes on what the lane tells its observer.
+type Term struct {
+	node *Terms
+	id   format.LaneID
+	lane OwnedLane
+
+	// spoilt asks for the lane to be released, because only a new epoch will open its shards afresh.
+	spoilt atomic.Bool
+	// head is the newest committed segment's.
+	head atomic.Pointer[[]byte]
+
+	// shards has a bit for each that is open. Only the lane's calls touch it.
+	shards uint64
+	// Only Obey touches these.
+	pulsing bool
+	standby format.NodeID
+	// cargo is what is still to be sent. Only Send's task touches these.
+	cargo lane.Cargo
+	to    format.LaneID
+
+	mu    sync.Mutex
+	meter *Meter
+}
+
+// Begin opens the shards of a lane that has just been taken over, and has not started yet.
+func (ts *Terms) Begin(id format.LaneID, l OwnedLane, holdings *format.Holdings) *Term {
+	t := &Term{node: ts, id: id, lane: l}
+	t.hold(holdings)
+	return t
+}
+
+// Obey does what the view asks of the lane, but for moves. It does not wait.
+func (t *Term) Obey(v *View) {
+	if v.Alert != t.pulsing {
+		t.pulsing = v.Alert
+		t.lane.Pulse(t.pulsing)
+	}
+	duty := v.Lane(t.id).Duty
+	if duty.Standby != t.standby {
+		t.standby = duty.Standby
+		t.greetStandby()
+	}
+	switch {
+	case duty.Role == Abandon:
+		t.lane.Abandon()
+	case duty.Role == Release || t.spoilt.Load():
+		t.lane.Release()
+	}
+}
+
+func (t *Term) greetStandby() {
+	// A standby that has been away learns only from an offer that it is behind, and a quiet lane makes none.
+	if head := t.head.Load(); head != nil {
+		t.node.Offer(t.id, *head)
+	}
+	if t.standby != 0 {
+		t.lane.CheckpointSoon()
+	}
+}
+
+// Measure tells the cluster the lane's load.
+func (t *Term) Measure() {
+	// Under the lock, so that a load is never stated for holdings that have replaced its own.
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	load, steady := t.meter.Roll(t.node.Now())
+	t.node.Update(func(c *Core) { c.Measured(t.id, load, steady) })
+}
+
+// Send takes the source's next step in a move, if one is due: a release, or once that is adopted,
+// its finish. It returns how many partitions it released.
+func (t *Term) Send(v *View) (released int, err error) {
+	route := v.Lane(t.id)
+	if outgoing := route.Holdings.Moves.Outgoing; outgoing != nil {
+		if v.Delivered(t.id) {
+			err = t.lane.Finish(*outgoing)
+		}
+		return 0, err
+	}
+	if shed := route.Duty.Shed; t.cargo.Empty() && shed != (Shed{}) {
+		t.mu.Lock()
+		t.Order(shed.To, t.meter.Choose(shed))
+		t.mu.Unlock()
+	}
+	cargo := t.cargo
+	if t.cargo = (lane.Cargo{}); cargo.Empty() || v.Lane(t.to).Owner == nil {
+		return 0, nil
+	}
+	return t.release(cargo)
+}
+
+// Order says what Send is to move next, in as many releases as that takes. It belongs to Send's task.
+func (t *Term) Order(to format.LaneID, cargo lane.Cargo) { t.to, t.cargo = to, cargo }
+
+func (t *Term) release(cargo lane.Cargo) (released int, err error) {
+	setMoving := func(on bool) { t.node.Update(func(c *Core) { c.SetMoving(t.id, on) }) }
+	rest, err := t.lane.Send(t.to, cargo, func() { setMoving(true) })
+	setMoving(false)
+	if err != nil {
+		if len(cargo.Shards) > 0 {
+			t.spoilt.Store(true) // a shard that has had a write refused stays closed
+		}
+		return 0, err
+	}
+	t.cargo, released = rest, len(cargo.Partitions)-len(rest.Partitions)
+	t.node.Logger.Info("partitions released", "lane", t.id, "to", t.to, "partitions", released, "shards", len(cargo.Shards))
+	return released, nil
+}
+
+// Receive does the destination's part of a move, if one is due.
+func (t *Term) Receive(v *View) error {
+	if from, due := v.Arrival(t.id); due {
+		return t.lane.Adopt(from, t.node.Catalog)
+	}
+	return nil
+}
+
+// Committed takes what [lane.Observer] is told.
+func (t *Term) Committed(c lane.Commit) {
+	t.head.Store(&c.Head)
+	t.node.Offer(t.id, c.Head)
+	if c.Holdings != nil {
+		t.hold(c.Holdings)
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.meter.Add(c.Segment)
+}
+
+// Ended takes what [lane.Observer] is told.
+func (t *Term) Ended(end lane.End) {
+	if end.Seal != nil {
+		t.node.Offer(t.id, end.Seal)
+	}
+	t.openShards(0)
+	t.node.Update(func(c *Core) { c.Disown(t.id) })
+}
+
+// hold makes the groups, the meter and the cluster follow the lane's holdings.
+func (t *Term) hold(holdings *format.Holdings) {
+	t.openShards(holdings.Shards)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.meter = NewMeter(holdings, t.node.Now())
+	t.node.Update(func(c *Core) { c.Hold(t.id, holdings) })
+}
+
+// openShards closes all others.
+func (t *Term) openShards(shards uint64) {
+	t.node.mu.Lock()
+	defer t.node.mu.Unlock()
+	gained, lost := shards&^t.shards, t.shards&^shards
+	for shard := range format.Shard(format.Shards) {
+		switch bit := uint64(1) << shard; {
+		case gained&bit != 0:
+			t.openShard(shard)
+		case lost&bit != 0 && t.node.openIn[shard] == t:
+			t.node.openIn[shard] = nil
+			t.node.Groups.Close(shard)
+		}
+	}
+	t.shards = shards
+}
+
+func (t *Term) openShard(shard format.Shard) {
+	if other := t.node.openIn[shard]; other != nil {
+		// One of the two is a zombie. The other's next epoch will have the shard to itself.
+		other.spoilt.Store(true)
+		t.spoilt.Store(true)
+	}
+	var records map[string][]byte
+	t.lane.Inspect(func(s *lane.State) { records = s.Records(shard) })
+	t.node.openIn[shard] = t
+	t.node.Groups.Open(shard, records, t.lane)
+}
