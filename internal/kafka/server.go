@@ -1,12 +1,3 @@
-// Package kafka serves Kafka's protocol on top of a [Backend]. It knows nothing of the store.
-//
-// A connection's requests are started strictly in order, wait for the store side by side, and
-// are answered in order. Whatever a client sends, or fails to send or to read, costs bounded
-// memory for a bounded time (budget.go, sweep.go), and ends in a Kafka error or a closed
-// connection. No fault is reported with a code that makes a producer bump its epoch or a
-// consumer reset its position (codes.go).
-//
-// A request's way: socket.go → read.go → apis.go → the API's own file → write.go.
 package kafka
 
 import (
