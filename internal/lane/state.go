@@ -1,19 +1,3 @@
-// Package lane keeps one ordered chain of segments in the store, with one owner at a time.
-//
-// It promises that an append is acknowledged, and shown to readers, only once its segment and
-// every earlier one are in the store, and that every later owner starts from a state that has it.
-// Four rules make that so, without a clock:
-//
-//  1. Acknowledge in slot order ([Owner.Decided]).
-//  2. Read a slot back after a 412 ([store.Call]).
-//  3. Recheck the checkpoint after sealing ([Follower.TakeOver]).
-//  4. Keep closing seals and open records forever ([Chores.Collect]).
-//
-// A zombie cannot acknowledge because a successor exists only after a seal fills the first slot
-// that the zombie had not. Its put there can never win, and by rule 1 nothing after it counts.
-//
-// [State] and [Owner] are pure. [Follower] and [Chores] are sequential procedures over a
-// [store.Client]. [Lane] and [Tail] are the shell, with the locks, goroutines and timers.
 package lane
 
 import (

@@ -23,7 +23,7 @@ var mutants = []mutant{
 		with: "return Result{Won: true}, true",
 	},
 	{
-		name: "rule 3: trust a seal without rechecking the checkpoint", file: "lane/follower.go",
+		name: "rule 3: trust a seal without rechecking the checkpoint", file: "lane/takeover.go",
 		text: "if err == nil && f.state.Next.Before(newest) {",
 		with: "if err == nil && f.state.Next.Before(newest) && false {",
 	},
