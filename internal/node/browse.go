@@ -39,10 +39,8 @@ type Page struct {
 
 // Browse reads a page from whichever node owns the partition.
 func (n *Node) Browse(ctx context.Context, seek Seek) (Page, error) {
-	view := n.View()
-	place, known := view.Partition(seek.Partition)
-	owner := view.Lane(place.Lane).Owner
-	if !known || owner == nil {
+	owner, _ := n.View().Leader(seek.Partition)
+	if owner == nil {
 		return Page{}, errNoOwner
 	}
 	return ask(ctx, n, owner, cluster.Browse, n.browse, seek)

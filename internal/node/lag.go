@@ -84,8 +84,7 @@ func (n *Node) ownersFor(groups []group.Summary) []*format.Member {
 	view, owners := n.View(), map[format.NodeID]*format.Member{}
 	for _, g := range groups {
 		for _, commit := range g.Commits {
-			place, known := view.Partition(commit.Partition)
-			if owner := view.Lane(place.Lane).Owner; known && owner != nil {
+			if owner, _ := view.Leader(commit.Partition); owner != nil {
 				owners[owner.ID] = owner
 			}
 		}

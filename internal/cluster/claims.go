@@ -1,0 +1,104 @@
+package cluster
+
+import (
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// This file is what the core knows of each lane, and what its own node tells it about them.
+
+// A laneRecord is the newest epoch of a lane that this node has heard of.
+type laneRecord struct {
+	format.Claim
+	owner format.NodeID
+	// stated says that the owner has claimed the epoch itself. Otherwise we read it in the store.
+	stated bool
+	// settledAt is when clients could last be told where all that it holds is.
+	settledAt time.Duration
+	// heldAt is when its owner was last beyond suspicion.
+	heldAt time.Duration
+}
+
+var unknownHoldings = &format.Holdings{AsOf: format.Position{Epoch: format.NoEpoch}}
+
+// lane returns a lane's record, making records for it and all before it if need be.
+func (c *Core) lane(id format.LaneID) *laneRecord {
+	for len(c.lanes) <= int(id) {
+		claim := format.Claim{Lane: format.LaneID(len(c.lanes)), Epoch: format.NoEpoch, Holdings: unknownHoldings}
+		c.lanes = append(c.lanes, laneRecord{Claim: claim, settledAt: c.now, heldAt: c.now})
+	}
+	if id < 0 {
+		return nil
+	}
+	return &c.lanes[id]
+}
+
+func (c *Core) noteClaims(statement *format.Member) {
+	for _, claim := range statement.Claims {
+		if r := c.lane(claim.Lane); claim.Epoch >= r.Epoch {
+			if claim.Holdings.AsOf.Before(r.Holdings.AsOf) {
+				continue
+			}
+			c.placesStale = c.placesStale || claim.Holdings.AsOf != r.Holdings.AsOf
+			r.Claim, r.owner, r.stated = claim, statement.ID, true
+		}
+	}
+}
+
+// Observed takes an open record that was read in the store.
+func (c *Core) Observed(lane format.LaneID, epoch format.Epoch, owner format.NodeID) {
+	if r := c.lane(lane); epoch > r.Epoch {
+		r.Claim = format.Claim{Lane: lane, Epoch: epoch, Load: r.Load, Holdings: r.Holdings}
+		r.owner, r.stated, c.dirty = owner, false, true
+	}
+}
+
+// Own says that this node has opened an epoch, in which the lane holds this so far.
+func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
+	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Load: c.lane(lane).Load, Holdings: holdings}
+	c.SetWarm(lane, false)
+	c.dirty = true
+}
+
+// Hold says that what one of this node's lanes holds has changed. Its load stays as a guess: while
+// both ends of a move state their old loads, the sum is right.
+func (c *Core) Hold(lane format.LaneID, holdings *format.Holdings) {
+	if claim := c.claims[lane]; claim != nil {
+		claim.Holdings, claim.Steady, c.dirty = holdings, false, true
+	}
+}
+
+// Measured takes [Meter.Roll]. A small change is not worth telling every node.
+func (c *Core) Measured(lane format.LaneID, load int64, steady bool) {
+	claim := c.claims[lane]
+	if claim == nil || !steady {
+		return
+	}
+	if change := max(load-claim.Load, claim.Load-load); !claim.Steady || change > max(claim.Load/20, minShedLoad/4) {
+		claim.Load, claim.Steady, c.dirty = load, true, true
+	}
+}
+
+// SetMoving says whether part of one of this node's lanes is frozen, to be released.
+func (c *Core) SetMoving(lane format.LaneID, moving bool) {
+	if claim := c.claims[lane]; claim != nil {
+		claim.Moving, c.dirty = moving, true
+	}
+}
+
+// Disown says that this node's epoch of a lane is over.
+func (c *Core) Disown(lane format.LaneID) {
+	delete(c.claims, lane)
+	c.dirty = true
+}
+
+// SetWarm says whether this node has followed a lane to its end.
+func (c *Core) SetWarm(lane format.LaneID, warm bool) {
+	c.dirty = c.dirty || c.warm[lane] != warm
+	if warm {
+		c.warm[lane] = true
+	} else {
+		delete(c.warm, lane)
+	}
+}
