@@ -8,12 +8,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/lane"
 )
 
 // unreadySilence is how long the store may be silent before /readyz fails. It is longer than
@@ -38,7 +35,8 @@ func (n *Node) serveHTTP() (stop func()) {
 	// Lag is kept out of the node's own registry, so that gathering that never asks another node.
 	lag := prometheus.NewRegistry()
 	lag.MustRegister(lagCollector{n})
-	mux.Handle("GET /metrics", n.guard.Require(auth.Describe, auth.Cluster, promhttp.HandlerFor(prometheus.Gatherers{n.registry, lag}, promhttp.HandlerOpts{})))
+	scrape := promhttp.HandlerFor(prometheus.Gatherers{n.registry, lag}, promhttp.HandlerOpts{})
+	mux.Handle("GET /metrics", n.guard.Require(auth.Describe, auth.Cluster, scrape))
 	if n.config.Console != nil {
 		mux.Handle("/", n.guard.Require(auth.Describe, auth.Cluster, n.whileServing(n.config.Console(n))))
 	}
@@ -74,61 +72,4 @@ func (n *Node) readyz(w http.ResponseWriter, _ *http.Request) {
 	default:
 		fmt.Fprintln(w, "ready")
 	}
-}
-
-type metrics struct {
-	takeovers *prometheus.CounterVec
-	moves     prometheus.Counter
-
-	steered, sentBack, sentAsOwner, sentAsRelay prometheus.Counter
-}
-
-func newMetrics(n *Node) (*prometheus.Registry, metrics) {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	factory := promauto.With(registry)
-	gauge := func(name, help string, value func() int) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			if !n.serving.Load() {
-				return 0
-			}
-			return float64(value())
-		})
-	}
-	gauge("driftlog_lanes_owned", "Lanes that this node owns.", func() int { return len(*n.owned.Load()) })
-	gauge("driftlog_producer_entries", "Pairs of a producer and a partition in the lanes that this node owns.", n.producerEntries)
-	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
-	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Members) })
-	gauge("driftlog_lanes_without_owner", "Lanes for which this node knows no live owner.", n.lanesWithoutOwner)
-	factory.NewGauge(prometheus.GaugeOpts{
-		Name: "driftlog_memory_limit_bytes", Help: "The --memory that process_resident_memory_bytes is to stay under.",
-	}).Set(float64(n.config.MemoryBytes))
-	gauge("driftlog_relayed_partitions", "Partitions of other nodes that this one serves.", func() int { return n.relay.Copies() })
-	sent := factory.NewCounterVec(prometheus.CounterOpts{Name: "driftlog_read_bytes_total", Help: "Batches sent to readers, as the owner or as a relay."}, []string{"as"})
-	steered := factory.NewCounterVec(prometheus.CounterOpts{Name: "driftlog_steered_reads_total", Help: "Readers of a partition sent to a relay, or back to the owner."}, []string{"to"})
-	return registry, metrics{
-		sentAsOwner: sent.WithLabelValues("owner"), sentAsRelay: sent.WithLabelValues("relay"),
-		steered: steered.WithLabelValues("relay"), sentBack: steered.WithLabelValues("owner"),
-		moves: factory.NewCounter(prometheus.CounterOpts{Name: "driftlog_moved_partitions_total", Help: "Partitions that this node has released to other lanes."}),
-		takeovers: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "driftlog_takeovers_total",
-			Help: "Lanes taken over, by this node's role at the time: watch if the owner was lost, follow or take if it gave the lane up.",
-		}, []string{"role"}),
-	}
-}
-
-func (n *Node) producerEntries() (entries int) {
-	for _, l := range *n.owned.Load() {
-		l.Inspect(func(s *lane.State) { entries += s.ProducerEntries() })
-	}
-	return entries
-}
-
-func (n *Node) lanesWithoutOwner() (count int) {
-	for _, route := range n.View().Lanes {
-		if route.Owner == nil {
-			count++
-		}
-	}
-	return count
 }

@@ -22,20 +22,20 @@ const maxLagSeries = 200
 type Spans map[format.Partition]lane.Span
 
 // Add prefers the longer of two accounts of a partition: the other is its last owner's.
-func (e Spans) Add(spans []lane.Span) {
+func (s Spans) Add(spans []lane.Span) {
 	for _, span := range spans {
-		if span.End >= e[span.Partition].End {
-			e[span.Partition] = span
+		if span.End >= s[span.Partition].End {
+			s[span.Partition] = span
 		}
 	}
 }
 
 // Lag is how many retained events a group has yet to commit, in the partitions where it has
 // committed at all. A topic is left out if the end of one of those is not known.
-func (e Spans) Lag(g group.Summary) map[format.TopicID]int64 {
+func (s Spans) Lag(g group.Summary) map[format.TopicID]int64 {
 	lag, unknown := map[format.TopicID]int64{}, map[format.TopicID]bool{}
 	for _, commit := range g.Commits {
-		if span, known := e[commit.Partition]; known {
+		if span, known := s[commit.Partition]; known {
 			lag[commit.Partition.Topic] += max(0, span.End-max(span.Start, commit.Offset))
 		} else {
 			unknown[commit.Partition.Topic] = true

@@ -5,6 +5,7 @@ import (
 	runtimemetrics "runtime/metrics"
 	"time"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/lane"
 )
 
@@ -20,6 +21,34 @@ const (
 	// yieldInterval is short because a collection's figure is stale as soon as the tail changes.
 	yieldInterval = 100 * time.Millisecond
 )
+
+// memory is how --memory is shared out.
+type memory struct {
+	// heap is where Go's collector starts to work harder. The rest is the program's code, and
+	// slack for the collector being late.
+	heap int64
+	// The others are parts of the heap. What they leave is for segments on their way to the
+	// store, producer tables, connections, and garbage. If those need more, the tail gives way.
+	tail, inFlight, cold, index, relayed int64
+	// groups bounds their records. Like producer tables, they take it from the tail.
+	groups int64
+}
+
+func (c Config) memory() memory {
+	const programBytes = 40 << 20
+	heap := (c.MemoryBytes - programBytes) * 9 / 10
+	return memory{
+		heap: heap, tail: heap * 42 / 100, inFlight: heap * 12 / 100,
+		cold: heap * 15 / 100, index: min(heap*3/100, archive.IndexCacheBytes), relayed: heap * 10 / 100,
+		groups: heap * 8 / 100,
+	}
+}
+
+// HeapBytes is the limit to give Go's runtime, so that the process stays within MemoryBytes.
+func (c Config) HeapBytes() int64 { return c.memory().heap }
+
+// InflationBytes is the process's limit for batches that are being decompressed.
+func (c Config) InflationBytes() int64 { return c.HeapBytes() / 8 }
 
 // tailWithin is what the tail may have while all else on the heap takes so much. Producer tables and
 // connections cannot be dropped, but the tail is mostly a cache, so it is what gives way.

@@ -1,23 +1,21 @@
 // Package node wires one Driftlog node together: the store, the catalog, the cluster, the lanes
 // that fall to it, their groups, and the Kafka and HTTP listeners. It decides nothing itself.
+//
+// Start with [Run]. lanes.go and term.go follow and own lanes as the cluster asks. log.go,
+// topics.go, routes.go and relays.go are the parts of [kafka.Backend]. report.go, lag.go and
+// browse.go answer the console.
 package node
 
 import (
 	"context"
-	"encoding/base64"
-	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
-	"driftlog/internal/archive"
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
@@ -29,15 +27,9 @@ import (
 	"driftlog/internal/store"
 )
 
-const (
-	// A node that is told to stop exits within two seconds: this long for its lanes to find new
-	// owners, and then this long to answer what is in flight.
-	handOverTimeout, drainTimeout = 1200 * time.Millisecond, 500 * time.Millisecond
-	// proofRetryDelay is the pause between attempts to reach the store at start.
-	proofRetryDelay = 250 * time.Millisecond
-	// servingWindow is how long a client's request shows that clients can reach this node.
-	servingWindow = 2 * time.Second
-)
+// A node that is told to stop exits within two seconds: this long for its lanes to find new
+// owners, and then this long to answer what is in flight.
+const handOverTimeout, drainTimeout = 1200 * time.Millisecond, 500 * time.Millisecond
 
 // A Node is one running process. It implements [kafka.Backend].
 type Node struct {
@@ -112,106 +104,6 @@ func Run(ctx context.Context, config Config) error {
 	return n.serve(ctx, stopHangingUp)
 }
 
-func newNode(config Config) *Node {
-	n := &Node{config: config, logger: config.Logger, began: time.Now(), offers: map[format.LaneID]chan []byte{}}
-	n.owned.Store(&map[format.LaneID]*lane.Lane{})
-	n.askedAt.Store(int64(-servingWindow))
-	n.registry, n.metrics = newMetrics(n)
-	return n
-}
-
-// attach gives the node its ports and its bucket. It sends no request.
-func (n *Node) attach(bucket store.Bucket) (err error) {
-	if n.self, err = n.listeners.open(n.config); err != nil {
-		return err
-	}
-	n.self.ID = format.NodeID(max(1, rand.Uint64()))
-	n.store = store.NewDriver(bucket, store.DriverOptions{Twins: n.config.Twins, Metrics: n.registry})
-	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
-	return nil
-}
-
-// prove waits for a store that is away, and refuses one that is not safe.
-func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
-	for attempt := 0; ; attempt++ {
-		err := store.Prove(ctx, bucket)
-		if err == nil || errors.Is(err, store.ErrMisconfigured) || ctx.Err() != nil {
-			return err
-		}
-		const attemptsPerWarning = 40
-		if attempt%attemptsPerWarning == 0 {
-			n.logger.Warn("waiting for the store; if this lasts, check --store and --s3-endpoint", "err", err)
-		}
-		sleep(ctx, proofRetryDelay)
-	}
-}
-
-// assemble reads what a node must know before it answers anyone, and makes its parts.
-func (n *Node) assemble(ctx context.Context) error {
-	n.producerIDs = catalog.NewProducerIDs(n.store)
-	n.lanes = n.laneConfig(ctx)
-	n.assembleRelay()
-	n.groups = group.NewCoordinator(group.Config{Topics: n, StoreTime: n.store.Time, MaxBytes: int(n.config.memory().groups), Logger: n.logger})
-
-	var record format.Cluster
-	reads, readsCtx := errgroup.WithContext(ctx)
-	reads.Go(func() (err error) {
-		record, err = cluster.Found(readsCtx, n.store)
-		return err
-	})
-	reads.Go(func() (err error) {
-		n.self.Broker, err = cluster.ClaimBrokerID(readsCtx, n.store, address(&n.self))
-		return err
-	})
-	reads.Go(func() error {
-		for {
-			if err := n.catalog.Refresh(readsCtx); !errors.Is(err, context.DeadlineExceeded) {
-				return err
-			}
-		}
-	})
-	if err := reads.Wait(); err != nil {
-		return err
-	}
-	n.clusterID, n.secret = base64.RawURLEncoding.EncodeToString(record.ID[:]), record.PeerSecret
-	return n.assembleCluster()
-}
-
-func (n *Node) assembleCluster() (err error) {
-	n.cluster, err = cluster.New(cluster.Config{
-		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer,
-		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
-		Services: map[cluster.Service]cluster.Handler{
-			cluster.Feed:   n.source.Serve,
-			cluster.Report: cluster.Answer(n.report),
-			cluster.Spans:  cluster.Answer(n.spans),
-			cluster.Browse: cluster.Answer(n.browse),
-		},
-	})
-	if err != nil {
-		return err
-	}
-	n.terms = &cluster.Terms{
-		Update: n.cluster.Update, Offer: n.cluster.Offer, Groups: n.groups, Now: n.now, Logger: n.logger,
-		Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
-	}
-	return nil
-}
-
-func (n *Node) laneConfig(ctx context.Context) lane.Config {
-	memory := n.config.memory()
-	tail := lane.NewTail(n.store, memory.tail, n.logger)
-	cold := archive.NewReader(ctx, archive.Index{Client: n.store, Cache: archive.NewIndexCache(memory.index)}, memory.cold)
-	n.producerRoom.Store(int64(memory.producerRoom(0, 0)))
-	return lane.Config{
-		Store: n.store, Tail: tail, Cold: cold, Topics: n,
-		Metrics: lane.NewMetrics(n.registry, tail, cold), Limits: n.config.Limits, Logger: n.logger,
-		Budget: lane.NewBudget(n.config.Limits, n.config.Twins, n.store.Billed),
-
-		ProducerRoom: func() int { return int(n.producerRoom.Load()) },
-	}
-}
-
 // serve runs the node until stop ends, and then takes it out of the cluster.
 func (n *Node) serve(stop context.Context, started func()) error {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -272,29 +164,6 @@ func (n *Node) leave(server *kafka.Server) {
 	n.logger.Info("stopped")
 }
 
-// await reports whether the view came to satisfy a condition before the context ended.
-func (n *Node) await(ctx context.Context, satisfied func(*cluster.View) bool) bool {
-	for {
-		changed := n.cluster.Changed.Next()
-		if satisfied(n.cluster.View()) {
-			return true
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
-// watch calls f with the view, and with each new one until the context ends.
-func (n *Node) watch(ctx context.Context, f func(*cluster.View)) {
-	n.await(ctx, func(v *cluster.View) bool {
-		f(v)
-		return false
-	})
-}
-
 // sleep reports false if the context has ended.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {
@@ -305,52 +174,3 @@ func sleep(ctx context.Context, d time.Duration) bool {
 }
 
 func (n *Node) now() time.Duration { return time.Since(n.began) }
-
-func (n *Node) layout() catalog.Layout { return n.cluster.View().Layout() }
-
-func (n *Node) local() cluster.Local {
-	if n.asked.Swap(false) {
-		n.askedAt.Store(int64(n.now()))
-	}
-	snapshot := n.catalog.Snapshot()
-	return cluster.Local{
-		Store:        n.store.Health(),
-		CatalogSlots: snapshot.Slots(),
-		Lanes:        snapshot.Lanes(),
-		Serving:      n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
-	}
-}
-
-// noteClient is on the hot path, so it rarely writes.
-func (n *Node) noteClient() {
-	if !n.asked.Load() {
-		n.asked.Store(true)
-	}
-}
-
-// logChanges tells the operator of this node's condition and of the members that come and go.
-func (n *Node) logChanges(ctx context.Context) {
-	condition, members := format.Starting, map[format.NodeID]*format.Member{}
-	n.watch(ctx, func(v *cluster.View) {
-		if was := condition; was != v.Self.Condition {
-			if condition = v.Self.Condition; was != format.Starting {
-				n.logger.Info("condition changed", "from", was.String(), "to", condition.String())
-			}
-		}
-		current := map[format.NodeID]*format.Member{}
-		for _, m := range v.Members {
-			if current[m.ID] = m; members[m.ID] == nil && m.ID != n.self.ID {
-				n.logger.Info("member in reach", "broker", m.Broker, "kafka", address(m))
-			}
-		}
-		for id, m := range members {
-			if current[id] == nil {
-				n.logger.Info("member out of reach", "broker", m.Broker, "kafka", address(m))
-			}
-		}
-		members = current
-	})
-}
-
-// address is what clients are told.
-func address(m *format.Member) string { return net.JoinHostPort(m.Host, fmt.Sprint(m.Port)) }

@@ -61,7 +61,8 @@ func (n *Node) Survey(ctx context.Context) []Report {
 }
 
 // ask puts a question to a member, which may be this node. local is the function behind the service.
-func ask[Q, A any](ctx context.Context, n *Node, m *format.Member, service cluster.Service, local func(context.Context, Q) (A, error), question Q) (answer A, err error) {
+func ask[Q, A any](ctx context.Context, n *Node, m *format.Member, service cluster.Service,
+	local func(context.Context, Q) (A, error), question Q) (answer A, err error) {
 	if m.ID == n.self.ID {
 		return local(ctx, question)
 	}
@@ -69,7 +70,8 @@ func ask[Q, A any](ctx context.Context, n *Node, m *format.Member, service clust
 	return answer, err
 }
 
-func askEach[A any](ctx context.Context, n *Node, members []*format.Member, service cluster.Service, local func(context.Context, struct{}) (A, error)) (answers []A) {
+func askEach[A any](ctx context.Context, n *Node, members []*format.Member, service cluster.Service,
+	local func(context.Context, struct{}) (A, error)) (answers []A) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var mu sync.Mutex

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+
+	"driftlog/internal/format"
+)
+
+type listeners struct {
+	kafka, peer, http net.Listener
+	// bareKafka is kafka without any TLS.
+	bareKafka *net.TCPListener
+}
+
+// open binds the node's ports, and returns the addresses that others are to use.
+func (l *listeners) open(c Config) (self format.Member, err error) {
+	listen := func(flag, address string) (listener net.Listener) {
+		if err == nil {
+			if listener, err = net.Listen("tcp", address); err != nil {
+				err = fmt.Errorf("%w; give --%s a free HOST:PORT", err, flag)
+			}
+		}
+		return listener
+	}
+	listenHost, _, _ := net.SplitHostPort(c.Listen)
+	l.kafka = listen("listen", c.Listen)
+	l.peer = listen("peer-listen", cmp.Or(c.PeerListen, net.JoinHostPort(listenHost, "0")))
+	if c.HTTP != "" {
+		l.http = listen("http", c.HTTP)
+	}
+	if err != nil {
+		return self, err
+	}
+
+	l.bareKafka, self.Zone = l.kafka.(*net.TCPListener), c.Zone
+	if self.Host, self.Port, err = advertised(c.Advertise, l.kafka); err != nil {
+		return self, fmt.Errorf("--advertise: %w", err)
+	}
+	host, port, err := advertised(c.PeerAdvertise, l.peer)
+	if err != nil {
+		return self, fmt.Errorf("--peer-advertise: %w", err)
+	}
+	self.PeerAddress = net.JoinHostPort(host, fmt.Sprint(port))
+	return self, nil
+}
+
+func (l *listeners) close() {
+	for _, listener := range []net.Listener{l.kafka, l.peer, l.http} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+}
+
+// advertised is the given address, or else the listener's.
+func advertised(given string, listener net.Listener) (host string, port int32, err error) {
+	if given == "" {
+		bound := listener.Addr().(*net.TCPAddr)
+		if bound.IP.IsUnspecified() {
+			host, err = ownHost()
+			return host, int32(bound.Port), err
+		}
+		return bound.IP.String(), int32(bound.Port), nil
+	}
+	host, portText, err := net.SplitHostPort(given)
+	number, portErr := strconv.ParseUint(portText, 10, 16)
+	if err != nil || portErr != nil || host == "" || number == 0 {
+		return "", 0, fmt.Errorf("%q is not a HOST:PORT that others can connect to", given)
+	}
+	return host, int32(number), nil
+}
+
+// ownHost is how other machines are likely to reach this one: its first routable address.
+func ownHost() (string, error) {
+	addresses, _ := net.InterfaceAddrs() // without them, the host name will do
+	for _, address := range addresses {
+		if network, ok := address.(*net.IPNet); ok && network.IP.IsGlobalUnicast() {
+			return network.IP.String(), nil
+		}
+	}
+	return os.Hostname()
+}
+
+// address is what clients are told.
+func address(m *format.Member) string { return net.JoinHostPort(m.Host, fmt.Sprint(m.Port)) }

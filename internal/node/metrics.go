@@ -1,0 +1,73 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"driftlog/internal/lane"
+)
+
+type metrics struct {
+	takeovers *prometheus.CounterVec
+	moves     prometheus.Counter
+
+	steered, sentBack, sentAsOwner, sentAsRelay prometheus.Counter
+}
+
+func newMetrics(n *Node) (*prometheus.Registry, metrics) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(registry)
+	n.addGauges(factory)
+	counters := func(name, help, label string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	}
+	sent := counters("driftlog_read_bytes_total", "Batches sent to readers, as the owner or as a relay.", "as")
+	steered := counters("driftlog_steered_reads_total", "Readers of a partition sent to a relay, or back to the owner.", "to")
+	return registry, metrics{
+		sentAsOwner: sent.WithLabelValues("owner"), sentAsRelay: sent.WithLabelValues("relay"),
+		steered: steered.WithLabelValues("relay"), sentBack: steered.WithLabelValues("owner"),
+		moves: factory.NewCounter(prometheus.CounterOpts{
+			Name: "driftlog_moved_partitions_total", Help: "Partitions that this node has released to other lanes.",
+		}),
+		takeovers: counters("driftlog_takeovers_total",
+			"Lanes taken over, by this node's role at the time: watch if the owner was lost, follow or take if it gave the lane up.", "role"),
+	}
+}
+
+func (n *Node) addGauges(factory promauto.Factory) {
+	gauge := func(name, help string, value func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if !n.serving.Load() { // its parts may not exist yet
+				return 0
+			}
+			return float64(value())
+		})
+	}
+	gauge("driftlog_lanes_owned", "Lanes that this node owns.", func() int { return len(*n.owned.Load()) })
+	gauge("driftlog_producer_entries", "Pairs of a producer and a partition in the lanes that this node owns.", n.producerEntries)
+	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
+	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Members) })
+	gauge("driftlog_lanes_without_owner", "Lanes for which this node knows no live owner.", n.lanesWithoutOwner)
+	gauge("driftlog_relayed_partitions", "Partitions of other nodes that this one serves.", func() int { return n.relay.Copies() })
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "driftlog_memory_limit_bytes", Help: "The --memory that process_resident_memory_bytes is to stay under.",
+	}).Set(float64(n.config.MemoryBytes))
+}
+
+func (n *Node) producerEntries() (entries int) {
+	for _, l := range *n.owned.Load() {
+		l.Inspect(func(s *lane.State) { entries += s.ProducerEntries() })
+	}
+	return entries
+}
+
+func (n *Node) lanesWithoutOwner() (count int) {
+	for _, route := range n.View().Lanes {
+		if route.Owner == nil {
+			count++
+		}
+	}
+	return count
+}

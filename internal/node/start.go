@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/catalog"
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+	"driftlog/internal/group"
+	"driftlog/internal/lane"
+	"driftlog/internal/store"
+)
+
+// proofRetryDelay is the pause between attempts to reach the store at start.
+const proofRetryDelay = 250 * time.Millisecond
+
+func newNode(config Config) *Node {
+	n := &Node{config: config, logger: config.Logger, began: time.Now(), offers: map[format.LaneID]chan []byte{}}
+	n.owned.Store(&map[format.LaneID]*lane.Lane{})
+	n.askedAt.Store(int64(-servingWindow))
+	n.registry, n.metrics = newMetrics(n)
+	return n
+}
+
+// attach gives the node its ports and its bucket. It sends no request.
+func (n *Node) attach(bucket store.Bucket) (err error) {
+	if n.self, err = n.listeners.open(n.config); err != nil {
+		return err
+	}
+	n.self.ID = format.NodeID(max(1, rand.Uint64()))
+	n.store = store.NewDriver(bucket, store.DriverOptions{Twins: n.config.Twins, Metrics: n.registry})
+	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
+	return nil
+}
+
+// prove waits for a store that is away, and refuses one that is not safe.
+func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
+	for attempt := 0; ; attempt++ {
+		err := store.Prove(ctx, bucket)
+		if err == nil || errors.Is(err, store.ErrMisconfigured) || ctx.Err() != nil {
+			return err
+		}
+		const attemptsPerWarning = 40
+		if attempt%attemptsPerWarning == 0 {
+			n.logger.Warn("waiting for the store; if this lasts, check --store and --s3-endpoint", "err", err)
+		}
+		sleep(ctx, proofRetryDelay)
+	}
+}
+
+// assemble reads what a node must know before it answers anyone, and makes its parts.
+func (n *Node) assemble(ctx context.Context) error {
+	n.producerIDs = catalog.NewProducerIDs(n.store)
+	n.lanes = n.laneConfig(ctx)
+	n.assembleRelay()
+	n.groups = group.NewCoordinator(group.Config{Topics: n, StoreTime: n.store.Time, MaxBytes: int(n.config.memory().groups), Logger: n.logger})
+
+	var record format.Cluster
+	reads, readsCtx := errgroup.WithContext(ctx)
+	reads.Go(func() (err error) {
+		record, err = cluster.Found(readsCtx, n.store)
+		return err
+	})
+	reads.Go(func() (err error) {
+		n.self.Broker, err = cluster.ClaimBrokerID(readsCtx, n.store, address(&n.self))
+		return err
+	})
+	reads.Go(func() error {
+		for {
+			if err := n.catalog.Refresh(readsCtx); !errors.Is(err, context.DeadlineExceeded) {
+				return err
+			}
+		}
+	})
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	n.clusterID, n.secret = base64.RawURLEncoding.EncodeToString(record.ID[:]), record.PeerSecret
+	return n.assembleCluster()
+}
+
+func (n *Node) assembleCluster() (err error) {
+	n.cluster, err = cluster.New(cluster.Config{
+		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer,
+		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
+		Services: map[cluster.Service]cluster.Handler{
+			cluster.Feed:   n.source.Serve,
+			cluster.Report: cluster.Answer(n.report),
+			cluster.Spans:  cluster.Answer(n.spans),
+			cluster.Browse: cluster.Answer(n.browse),
+		},
+	})
+	if err != nil {
+		return err
+	}
+	n.terms = &cluster.Terms{
+		Update: n.cluster.Update, Offer: n.cluster.Offer, Groups: n.groups, Now: n.now, Logger: n.logger,
+		Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
+	}
+	return nil
+}
+
+func (n *Node) laneConfig(ctx context.Context) lane.Config {
+	memory := n.config.memory()
+	tail := lane.NewTail(n.store, memory.tail, n.logger)
+	cold := archive.NewReader(ctx, archive.Index{Client: n.store, Cache: archive.NewIndexCache(memory.index)}, memory.cold)
+	n.producerRoom.Store(int64(memory.producerRoom(0, 0)))
+	return lane.Config{
+		Store: n.store, Tail: tail, Cold: cold, Topics: n,
+		Metrics: lane.NewMetrics(n.registry, tail, cold), Limits: n.config.Limits, Logger: n.logger,
+		Budget: lane.NewBudget(n.config.Limits, n.config.Twins, n.store.Billed),
+
+		ProducerRoom: func() int { return int(n.producerRoom.Load()) },
+	}
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+)
+
+// This file is the node's side of the cluster: what it waits for there, and what it says of itself.
+
+// servingWindow is how long a client's request shows that clients can reach this node.
+const servingWindow = 2 * time.Second
+
+// await reports whether the view came to satisfy a condition before the context ended.
+func (n *Node) await(ctx context.Context, satisfied func(*cluster.View) bool) bool {
+	for {
+		changed := n.cluster.Changed.Next()
+		if satisfied(n.cluster.View()) {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// watch calls f with the view, and with each new one until the context ends.
+func (n *Node) watch(ctx context.Context, f func(*cluster.View)) {
+	n.await(ctx, func(v *cluster.View) bool {
+		f(v)
+		return false
+	})
+}
+
+func (n *Node) layout() catalog.Layout { return n.cluster.View().Layout() }
+
+func (n *Node) local() cluster.Local {
+	if n.asked.Swap(false) {
+		n.askedAt.Store(int64(n.now()))
+	}
+	snapshot := n.catalog.Snapshot()
+	return cluster.Local{
+		Store:        n.store.Health(),
+		CatalogSlots: snapshot.Slots(),
+		Lanes:        snapshot.Lanes(),
+		Serving:      n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
+	}
+}
+
+// noteClient is on the hot path, so it rarely writes.
+func (n *Node) noteClient() {
+	if !n.asked.Load() {
+		n.asked.Store(true)
+	}
+}
+
+// logChanges tells the operator of this node's condition and of the members that come and go.
+func (n *Node) logChanges(ctx context.Context) {
+	condition, members := format.Starting, map[format.NodeID]*format.Member{}
+	n.watch(ctx, func(v *cluster.View) {
+		if was := condition; was != v.Self.Condition {
+			if condition = v.Self.Condition; was != format.Starting {
+				n.logger.Info("condition changed", "from", was.String(), "to", condition.String())
+			}
+		}
+		current := map[format.NodeID]*format.Member{}
+		for _, m := range v.Members {
+			if current[m.ID] = m; members[m.ID] == nil && m.ID != n.self.ID {
+				n.logger.Info("member in reach", "broker", m.Broker, "kafka", address(m))
+			}
+		}
+		for id, m := range members {
+			if current[id] == nil {
+				n.logger.Info("member out of reach", "broker", m.Broker, "kafka", address(m))
+			}
+		}
+		members = current
+	})
+}
