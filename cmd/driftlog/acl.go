@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
 )
-
-func init() { commands = append(commands, aclCommand) }
 
 func aclCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -98,7 +95,7 @@ func (f *aclFlags) filters(args []string) (filters []aclFilter, err error) {
 }
 
 func aclAddCommand(f *accessFlags, name, short string, permission kmsg.ACLPermissionType) *cobra.Command {
-	cmd := &cobra.Command{Use: name + " USER", Short: short, Args: needArgs(cobra.ExactArgs(1))}
+	cmd := &cobra.Command{Use: name + " USER", Short: short, Args: cobra.ExactArgs(1)}
 	named := addACLFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		filters, err := named.filters(args)
@@ -121,20 +118,26 @@ func aclAddCommand(f *accessFlags, name, short string, permission kmsg.ACLPermis
 		if err != nil {
 			return err
 		}
-		return printACLs(f.printer(cmd), rows)
+		return printACLs(f.printer, rows)
 	}
 	return cmd
 }
 
 func aclListCommand(f *accessFlags) *cobra.Command {
-	cmd := &cobra.Command{Use: "list [USER]", Aliases: []string{"ls"}, Short: "List ACLs", Example: "  driftlog acl list checkout", Args: needArgs(cobra.MaximumNArgs(1))}
+	cmd := &cobra.Command{
+		Use:     "list [USER]",
+		Aliases: []string{"ls"},
+		Short:   "List ACLs",
+		Example: "  driftlog acl list checkout",
+		Args:    cobra.MaximumNArgs(1),
+	}
 	named := addACLFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		filters, err := named.filters(args)
 		if err != nil {
 			return err
 		}
-		rows := []aclRow{}
+		var rows []aclRow
 		for _, filter := range filters {
 			resp, err := administer[*kmsg.DescribeACLsResponse](cmd.Context(), f, &kmsg.DescribeACLsRequest{
 				ResourceType: filter.ResourceType, ResourceName: filter.ResourceName, ResourcePatternType: filter.ResourcePatternType,
@@ -152,7 +155,7 @@ func aclListCommand(f *accessFlags) *cobra.Command {
 				}
 			}
 		}
-		return printACLs(f.printer(cmd), rows)
+		return printACLs(f.printer, rows)
 	}
 	return cmd
 }
@@ -161,7 +164,7 @@ func aclRemoveCommand(f *accessFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remove USER",
 		Short: `Remove the ACLs that "list" shows with the same arguments, denials too`,
-		Args:  needArgs(cobra.ExactArgs(1)),
+		Args:  cobra.ExactArgs(1),
 	}
 	named := addACLFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -185,7 +188,7 @@ func aclRemoveCommand(f *accessFlags) *cobra.Command {
 		if rows == nil {
 			return errors.New(`no ACL matches; see "driftlog acl list"`)
 		}
-		return printACLs(f.printer(cmd), rows)
+		return printACLs(f.printer, rows)
 	}
 	return cmd
 }
@@ -200,11 +203,8 @@ type aclRow struct {
 	Name       string                      `json:"name"`
 }
 
-func printACLs(a printer, rows []aclRow) error {
-	return a.print(rows, func(w io.Writer) {
-		fmt.Fprintln(w, "PRINCIPAL\tHOST\tPERMISSION\tOPERATION\tRESOURCE\tPATTERN\tNAME")
-		for _, r := range rows {
-			fmt.Fprintf(w, "%s\t%s\t%v\t%v\t%v\t%v\t%s\n", r.Principal, r.Host, r.Permission, r.Operation, r.Resource, r.Pattern, r.Name)
-		}
+func printACLs(p *printer, rows []aclRow) error {
+	return printTable(p, "PRINCIPAL\tHOST\tPERMISSION\tOPERATION\tRESOURCE\tPATTERN\tNAME", rows, func(r aclRow) []any {
+		return []any{r.Principal, r.Host, r.Permission, r.Operation, r.Resource, r.Pattern, r.Name}
 	})
 }

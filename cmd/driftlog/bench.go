@@ -13,8 +13,6 @@ import (
 	"driftlog/internal/bench"
 )
 
-func init() { commands = append(commands, benchCommand) }
-
 const benchHelp = `Put a load on any cluster that speaks Kafka's protocol, time it, and check every event.
 
 It makes a topic of its own and deletes it afterwards. Progress goes to standard error. It exits
@@ -39,7 +37,7 @@ func benchCommand() *cobra.Command {
 		Long:  benchHelp + describeWorkloads(),
 		Example: `  driftlog bench
   driftlog bench --workload baseline --set rate=20000 --set duration=1m --json`,
-		Args: needArgs(cobra.NoArgs),
+		Args: cobra.NoArgs,
 	}
 	f := benchFlags{clientFlags: addClientFlags(cmd)}
 	flags := cmd.Flags()
@@ -53,7 +51,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&f.share, "share", "", "be one of many processes, as INDEX/COUNT from 0; needs --start and --outcome")
 	flags.StringVar(&f.start, "start", "", "when all shares start the load, such as 2030-01-02T15:04:05Z")
 	flags.StringVar(&f.outcome, "outcome", "", "the file for what this share saw, for \"driftlog bench merge\"")
-	cmd.AddCommand(benchMergeCommand())
+	cmd.AddCommand(benchMergeCommand(f.printer))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return f.run(cmd) }
 	return cmd
 }
@@ -128,12 +126,11 @@ func (f *benchFlags) openShare() (share bench.Share, outcome *os.File, err error
 	return share, outcome, nil
 }
 
-func benchMergeCommand() *cobra.Command {
-	var asJSON bool
-	cmd := &cobra.Command{
+func benchMergeCommand(out *printer) *cobra.Command {
+	return &cobra.Command{
 		Use:   "merge OUTCOME...",
 		Short: "Join the shares of a run from many machines, and check every group's reads against all acks",
-		Args:  needArgs(cobra.MinimumNArgs(1)),
+		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			var files []io.Reader
 			for _, path := range paths {
@@ -148,9 +145,7 @@ func benchMergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cmp.Or(report.Write(cmd.OutOrStdout(), asJSON), report.Err())
+			return cmp.Or(report.Write(cmd.OutOrStdout(), out.json), report.Err())
 		},
 	}
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as one line of JSON")
-	return cmd
 }

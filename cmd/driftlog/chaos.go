@@ -1,10 +1,8 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -18,8 +16,6 @@ import (
 	"driftlog/internal/chaos/history"
 	"driftlog/internal/localstore"
 )
-
-func init() { commands = append(commands, chaosCommand) }
 
 func chaosCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -36,7 +32,7 @@ Ctrl-C ends the faults early, and goes on to the audit.`,
 	cmd.Flags().BoolVar(&cluster.Secure, "secure", false, "use TLS, SCRAM and ACLs for every client and probe")
 	cmd.Flags().IntVar(&cluster.Zones, "zones", 0, "deal the nodes into so many zones and put the readers in one, so that most reads go through relays")
 	rest := cmd.Flags().Duration("rest", 500*time.Millisecond, "the average time between one episode of faults and the next")
-	cmd.PersistentFlags().Bool("json", false, "print JSON")
+	out := addPrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := prepareLoad(cmd, load); err != nil {
 			return err
@@ -44,16 +40,16 @@ Ctrl-C ends the faults early, and goes on to the audit.`,
 		if err := chaos.Run(cmd.Context(), *load, *cluster, *rest, cmd.ErrOrStderr()); err != nil {
 			return err
 		}
-		if err := judge(cmd, filepath.Join(load.Dir, chaos.HistoryFile)); err != nil {
+		if err := judge(out, filepath.Join(load.Dir, chaos.HistoryFile)); err != nil {
 			return fmt.Errorf("%w; the seed is %d, and the logs and the bucket are in %s", err, load.Seed, load.Dir)
 		}
 		return os.RemoveAll(filepath.Join(load.Dir, "store"))
 	}
-	cmd.AddCommand(chaosFailoverCommand(), chaosRecordCommand(), chaosAuditCommand(), chaosCheckCommand())
+	cmd.AddCommand(chaosFailoverCommand(out), chaosRecordCommand(out), chaosAuditCommand(out), chaosCheckCommand(out))
 	return cmd
 }
 
-func chaosFailoverCommand() *cobra.Command {
+func chaosFailoverCommand(out *printer) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "failover",
 		Short: "Measure how long appends stall when a node fails",
@@ -73,12 +69,12 @@ busy-cpu crowds every core that this command may use. docs/failover.md explains 
 			return err
 		}
 		report, err := chaos.Failover(cmd.Context(), *load, *cluster, benchmark, cmd.ErrOrStderr())
-		return errors.Join(err, printChaosReport(cmd, report))
+		return errors.Join(err, out.print(report, report.Write))
 	}
 	return cmd
 }
 
-func chaosRecordCommand() *cobra.Command {
+func chaosRecordCommand(out *printer) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "record",
 		Short: "Run the load alone, on a cluster that something else breaks",
@@ -96,27 +92,27 @@ the faults. They must be over by the end of --duration. Then replace the nodes, 
 		if err := chaos.Record(cmd.Context(), *load, *cluster); err != nil {
 			return err
 		}
-		return judge(cmd, filepath.Join(load.Dir, chaos.HistoryFile))
+		return judge(out, filepath.Join(load.Dir, chaos.HistoryFile))
 	}
 	return cmd
 }
 
-func chaosAuditCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "audit HISTORY", Short: "Add what a cluster holds now to a history, and check that", Args: needArgs(cobra.ExactArgs(1))}
+func chaosAuditCommand(out *printer) *cobra.Command {
+	cmd := &cobra.Command{Use: "audit HISTORY", Short: "Add what a cluster holds now to a history, and check that", Args: cobra.ExactArgs(1)}
 	cluster := addOutsideFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := chaos.Audit(cmd.Context(), args[0], *cluster); err != nil {
 			return err
 		}
-		return judge(cmd, args[0])
+		return judge(out, args[0])
 	}
 	return cmd
 }
 
-func chaosCheckCommand() *cobra.Command {
+func chaosCheckCommand(out *printer) *cobra.Command {
 	return &cobra.Command{
-		Use: "check HISTORY", Short: "Check a history again", Args: needArgs(cobra.ExactArgs(1)),
-		RunE: func(cmd *cobra.Command, args []string) error { return judge(cmd, args[0]) },
+		Use: "check HISTORY", Short: "Check a history again", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return judge(out, args[0]) },
 	}
 }
 
@@ -148,7 +144,7 @@ func addClusterFlags(cmd *cobra.Command, memoryBytes int64) *chaos.Cluster {
 
 func addOutsideFlags(cmd *cobra.Command) *chaos.Outside {
 	cluster := &chaos.Outside{}
-	cmd.Flags().StringSliceVarP(&cluster.Brokers, "brokers", "b", []string{"127.0.0.1:9092"}, "the Kafka address of every node")
+	cmd.Flags().StringSliceVarP(&cluster.Brokers, "brokers", "b", []string{defaultBroker}, "the Kafka address of every node")
 	return cluster
 }
 
@@ -168,22 +164,14 @@ func prepareLoad(cmd *cobra.Command, load *chaos.Load) (err error) {
 	return nil
 }
 
-func judge(cmd *cobra.Command, path string) error {
+func judge(out *printer, path string) error {
 	report, err := check.History(history.Entries(path))
 	if err != nil {
 		return err
 	}
-	err = printChaosReport(cmd, report)
+	err = out.print(report, report.Write)
 	if broken := report.Broken(); len(broken) > 0 {
 		return fmt.Errorf("promises were broken: %q", broken)
 	}
 	return err
-}
-
-func printChaosReport(cmd *cobra.Command, report interface{ Write(io.Writer) }) error {
-	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
-		return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
-	}
-	report.Write(cmd.OutOrStdout())
-	return nil
 }

@@ -22,20 +22,17 @@ const clientPatience = 30 * time.Second
 
 // clientFlags are the flags of every command that is a Kafka client.
 type clientFlags struct {
+	*printer
 	brokers  []string
-	json     bool
 	security securityFlags
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
-	f := &clientFlags{}
-	cmd.PersistentFlags().StringSliceVarP(&f.brokers, "brokers", "b", []string{"127.0.0.1:9092"}, "the Kafka address of any node")
-	cmd.PersistentFlags().BoolVar(&f.json, "json", false, "print JSON")
+	f := &clientFlags{printer: addPrinter(cmd)}
+	cmd.PersistentFlags().StringSliceVarP(&f.brokers, "brokers", "b", []string{defaultBroker}, "the Kafka address of any node")
 	f.security.add(cmd.PersistentFlags())
 	return f
 }
-
-func (f *clientFlags) printer(cmd *cobra.Command) printer { return printer{cmd.OutOrStdout(), f.json} }
 
 // connect returns a client that has reached the cluster, so that a wrong address fails at once.
 func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Client, error) {
@@ -70,41 +67,36 @@ func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Cli
 // An adminCall is one run of a command that asks the cluster something and prints the answer.
 type adminCall struct {
 	*kadm.Client
-	printer
+	*printer
 }
 
+type runFunc = func(*cobra.Command, []string) error
+
 // admin makes a command's RunE.
-func (f *clientFlags) admin(run func(ctx context.Context, a adminCall, args []string) error) func(*cobra.Command, []string) error {
+func (f *clientFlags) admin(run func(ctx context.Context, a adminCall, args []string) error) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
 		client, err := f.connect(cmd.Context())
 		if err != nil {
 			return err
 		}
 		defer client.Close()
-		return run(cmd.Context(), adminCall{kadm.NewClient(client), f.printer(cmd)}, args)
+		return run(cmd.Context(), adminCall{kadm.NewClient(client), f.printer}, args)
 	}
 }
 
-// needArgs is cobra's check on the number of arguments, with an error that shows the usage.
-func needArgs(check cobra.PositionalArgs) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if check(cmd, args) != nil {
-			return fmt.Errorf("usage: %s; see \"%s --help\"", cmd.UseLine(), cmd.CommandPath())
+// deleteEach makes the RunE of a command that deletes things of one kind by name.
+func (f *clientFlags) deleteEach(kind string, remove func(context.Context, *kadm.Client, string) error) runFunc {
+	return f.admin(func(ctx context.Context, a adminCall, names []string) error {
+		for _, name := range names {
+			if err := remove(ctx, a.Client, name); err != nil {
+				return err
+			}
+			if err := a.deleted(kind, name); err != nil {
+				return err
+			}
 		}
 		return nil
-	}
-}
-
-// withSubcommands makes a mistyped subcommand an error, where cobra would print help and exit 0.
-func withSubcommands(parent *cobra.Command, children ...*cobra.Command) *cobra.Command {
-	parent.RunE = func(cmd *cobra.Command, args []string) error {
-		if len(args) > 0 {
-			return fmt.Errorf("unknown command %q; see \"%s --help\"", args[0], cmd.CommandPath())
-		}
-		return cmd.Help()
-	}
-	parent.AddCommand(children...)
-	return parent
+	})
 }
 
 // topicError says what to try next. The message is the cluster's own, if it sent one.

@@ -17,8 +17,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-func init() { commands = append(commands, consumeCommand) }
-
 // quietPoll is how long --exit waits for events before it asks whether they are still to come.
 const quietPoll = 2 * time.Second
 
@@ -49,7 +47,7 @@ func consumeCommand() *cobra.Command {
 		Example: `  driftlog consume payments -e
   driftlog consume payments -o @-10m -f '%p %o %k %v\n'
   driftlog consume payments -g ledger -n 100`,
-		Args: needArgs(cobra.MinimumNArgs(1)),
+		Args: cobra.MinimumNArgs(1),
 	}
 	f := consumeFlags{clientFlags: addClientFlags(cmd), from: position{text: "start"}}
 	defer f.completeNames(cmd)

@@ -17,8 +17,6 @@ import (
 	"driftlog/internal/localstore"
 )
 
-func init() { commands = append(commands, devCommand) }
-
 const parentPoll = 200 * time.Millisecond
 
 func devCommand() *cobra.Command {

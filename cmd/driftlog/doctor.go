@@ -11,11 +11,8 @@ import (
 	"driftlog/internal/doctor"
 )
 
-func init() { commands = append(commands, doctorCommand) }
-
 func doctorCommand() *cobra.Command {
 	var where bucketFlags
-	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check that a store is fit for Driftlog",
@@ -24,24 +21,24 @@ latency, lifecycle rules and versioning. It makes about 800 requests and leaves 
 nodes may be running. The exit status is 1 if a check fails, but not for a warning.`,
 		Example: "  driftlog doctor --store s3://my-bucket/driftlog",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			bucket, err := where.open(cmd.Context())
-			if err != nil {
-				return err
-			}
-			findings := doctor.Run(cmd.Context(), bucket)
-			err = printer{cmd.OutOrStdout(), asJSON}.print(findings, func(w io.Writer) {
-				for _, f := range findings {
-					fmt.Fprintf(w, "%s\t%s\t%s\n", f.Verdict, f.Check, f.Detail)
-				}
-			})
-			if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict == doctor.Failed }) {
-				return errors.New("do not run a cluster on this store as it is")
-			}
+	}
+	out := addPrinter(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		bucket, err := where.open(cmd.Context())
+		if err != nil {
 			return err
-		},
+		}
+		findings := doctor.Run(cmd.Context(), bucket)
+		err = out.print(findings, func(w io.Writer) {
+			for _, f := range findings {
+				fmt.Fprintf(w, "%s\t%s\t%s\n", f.Verdict, f.Check, f.Detail)
+			}
+		})
+		if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict == doctor.Failed }) {
+			return errors.New("do not run a cluster on this store as it is")
+		}
+		return err
 	}
 	where.add(cmd.Flags(), storeUsage)
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

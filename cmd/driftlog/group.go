@@ -15,8 +15,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 )
 
-func init() { commands = append(commands, groupCommand) }
-
 func groupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "group", Short: "List, describe, move and delete consumer groups"}
 	f := addClientFlags(cmd)
@@ -54,22 +52,17 @@ func groupListCommand(f *clientFlags) *cobra.Command {
 		Aliases: []string{"ls"},
 		Short:   "List groups",
 		Example: "  driftlog group list --json",
-		Args:    needArgs(cobra.NoArgs),
+		Args:    cobra.NoArgs,
 		RunE: f.admin(func(ctx context.Context, a adminCall, _ []string) error {
 			groups, err := a.ListGroups(ctx)
 			if err != nil {
 				return err
 			}
-			rows := []row{}
+			var rows []row
 			for _, g := range groups.Sorted() {
 				rows = append(rows, row{g.Group, g.State, g.Coordinator})
 			}
-			return a.print(rows, func(w io.Writer) {
-				fmt.Fprintln(w, "GROUP\tSTATE\tCOORDINATOR")
-				for _, r := range rows {
-					fmt.Fprintf(w, "%s\t%s\t%d\n", r.Group, r.State, r.Coordinator)
-				}
-			})
+			return printTable(a.printer, "GROUP\tSTATE\tCOORDINATOR", rows, func(r row) []any { return []any{r.Group, r.State, r.Coordinator} })
 		}),
 	}
 }
@@ -100,7 +93,7 @@ func groupDescribeCommand(f *clientFlags) *cobra.Command {
 		Use:     "describe GROUP",
 		Short:   "Show a group's members, commits and lag",
 		Example: "  driftlog group describe ledger",
-		Args:    needArgs(cobra.ExactArgs(1)),
+		Args:    cobra.ExactArgs(1),
 		RunE: f.admin(func(ctx context.Context, a adminCall, args []string) error {
 			d, err := describeGroup(ctx, a.Client, args[0])
 			if err != nil {
@@ -141,11 +134,9 @@ func (d groupDescription) print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "GROUP\t%s\nSTATE\t%s\nCOORDINATOR\t%d\nBALANCER\t%s\nMEMBERS\t%d\nLAG\t%d\n",
 		d.Group, d.State, d.Coordinator, cmp.Or(d.Balancer, "-"), d.Members, d.Lag)
-	fmt.Fprintln(w, "\nTOPIC\tPARTITION\tCOMMITTED\tEND\tLAG\tMEMBER\tHOST")
-	for _, p := range d.Partitions {
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", p.Topic, p.Partition,
-			known(p.Committed), known(p.End), known(p.Lag), cmp.Or(p.Member, "-"), cmp.Or(p.Host, "-"))
-	}
+	writeTable(w, "\nTOPIC\tPARTITION\tCOMMITTED\tEND\tLAG\tMEMBER\tHOST", d.Partitions, func(p partitionLag) []any {
+		return []any{p.Topic, p.Partition, known(p.Committed), known(p.End), known(p.Lag), cmp.Or(p.Member, "-"), cmp.Or(p.Host, "-")}
+	})
 }
 
 func groupSeekCommand(f *clientFlags) *cobra.Command {
@@ -155,7 +146,7 @@ func groupSeekCommand(f *clientFlags) *cobra.Command {
 		Short:   "Move the commits of a group that has no members",
 		Long:    "Move the commits of a group that has no members.\n\n" + positionHelp,
 		Example: "  driftlog group seek ledger --to @-1h --dry-run",
-		Args:    needArgs(cobra.ExactArgs(1)),
+		Args:    cobra.ExactArgs(1),
 	}
 	var to position
 	cmd.Flags().Var(&to, "to", "where the group is to resume")
@@ -209,15 +200,10 @@ func groupDeleteCommand(f *clientFlags) *cobra.Command {
 		Use:     "delete GROUP...",
 		Short:   "Delete groups that have no members, and their commits",
 		Example: "  driftlog group delete ledger",
-		Args:    needArgs(cobra.MinimumNArgs(1)),
-		RunE: f.admin(func(ctx context.Context, a adminCall, groups []string) error {
-			for _, group := range groups {
-				if _, err := a.DeleteGroup(ctx, group); err != nil {
-					return groupError(group, err)
-				}
-				if err := a.done(map[string]any{"group": group, "deleted": true}, "Deleted group %s.", group); err != nil {
-					return err
-				}
+		Args:    cobra.MinimumNArgs(1),
+		RunE: f.deleteEach("group", func(ctx context.Context, admin *kadm.Client, group string) error {
+			if _, err := admin.DeleteGroup(ctx, group); err != nil {
+				return groupError(group, err)
 			}
 			return nil
 		}),

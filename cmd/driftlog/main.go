@@ -1,5 +1,5 @@
 // Driftlog is a partitioned event log that speaks Kafka's protocol and keeps everything in an
-// object store. Each command is in a file of its own, and adds itself to commands.
+// object store. Each command is in a file of its own: flags in, text out.
 package main
 
 import (
@@ -14,7 +14,8 @@ import (
 	"github.com/spf13/pflag"
 )
 
-var commands []func() *cobra.Command
+// defaultBroker is where a node listens, and a client looks, unless told otherwise.
+const defaultBroker = "127.0.0.1:9092"
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -41,10 +42,40 @@ Start with "driftlog dev". Every flag is also an environment variable:
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see \"%s --help\"", err, cmd.CommandPath())
 	})
-	for _, command := range commands {
-		root.AddCommand(command())
-	}
+	root.AddCommand(
+		nodeCommand(), devCommand(), storeCommand(), // servers
+		produceCommand(), consumeCommand(), topicCommand(), groupCommand(), statusCommand(), userCommand(), aclCommand(), // clients
+		doctorCommand(), verifyCommand(), benchCommand(), chaosCommand(), versionCommand(), // checks
+	)
+	showUsageForWrongArgs(root)
 	return root
+}
+
+// showUsageForWrongArgs replaces cobra's count of the arguments with the usage line, in a command and all below it.
+func showUsageForWrongArgs(cmd *cobra.Command) {
+	if check := cmd.Args; check != nil {
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			if check(cmd, args) != nil {
+				return fmt.Errorf("usage: %s; see \"%s --help\"", cmd.UseLine(), cmd.CommandPath())
+			}
+			return nil
+		}
+	}
+	for _, child := range cmd.Commands() {
+		showUsageForWrongArgs(child)
+	}
+}
+
+// withSubcommands makes a mistyped subcommand an error, where cobra would print help and exit 0.
+func withSubcommands(parent *cobra.Command, children ...*cobra.Command) *cobra.Command {
+	parent.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 {
+			return fmt.Errorf("unknown command %q; see \"%s --help\"", args[0], cmd.CommandPath())
+		}
+		return cmd.Help()
+	}
+	parent.AddCommand(children...)
+	return parent
 }
 
 // flagsFromEnvironment fills in the flags that the command line left out.

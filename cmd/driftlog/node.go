@@ -1,7 +1,7 @@
 package main
 
 import (
-	"fmt"
+	"errors"
 	"log/slog"
 	"runtime/debug"
 	"strings"
@@ -17,8 +17,6 @@ import (
 	"driftlog/internal/node"
 	"driftlog/internal/relay"
 )
-
-func init() { commands = append(commands, nodeCommand) }
 
 func nodeCommand() *cobra.Command {
 	config := node.Config{Limits: lane.DefaultLimits, MemoryBytes: 2 << 30, RelayAboveBytes: relay.DefaultBusyBytes, Console: console.New}
@@ -46,26 +44,34 @@ need nothing else: no id, no seed list, no disk. Credentials come from the usual
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&config.Store, "store", "", storeUsage)
-	flags.StringVar(&config.S3Endpoint, "s3-endpoint", "", endpointUsage)
-	flags.StringVar(&config.Listen, "listen", "127.0.0.1:9092", "where to serve Kafka's protocol")
-	flags.StringVar(&config.Advertise, "advertise", "", "what clients are told, if not --listen")
-	flags.StringVar(&config.PeerListen, "peer-listen", "", "where to serve other nodes (default: a free port on --listen's host)")
-	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "what other nodes are told, if not --peer-listen")
-	flags.StringVar(&config.HTTP, "http", "", "where to serve the console, /healthz, /readyz and /metrics (default: nowhere)")
-	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "resident memory stays under this")
-	flags.StringVar(&config.Zone, "zone", "", "this node's availability zone, which clients see as its rack; readers that name a rack are served within it")
-	flags.Var((*byteSize)(&config.RelayAboveBytes), "relay-above", "bytes a second to readers above which a node that is busier than the rest hands some over; 0 for never")
-	flags.DurationVar(&config.Limits.FlushInterval, "flush-interval", config.Limits.FlushInterval, "the time between a lane's puts: shorter acknowledges sooner and costs more")
-	flags.IntVar(&config.Limits.Window, "flush-window", config.Limits.Window, "how many of a lane's puts may be in flight; leave it alone, except to experiment")
-	flags.IntVar(&config.Limits.SavedFlushes, "flush-savings", config.Limits.SavedFlushes, "how many flushes a quiet lane saves up, to make without waiting")
-	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: late, none or always")
-	flags.DurationVar(&config.Limits.ProducerExpiry, "producer-expiry", config.Limits.ProducerExpiry, "how long an idle producer's retries are recognised")
+	addNodeFlags(flags, &config)
 	addSecurityFlags(flags, &config.Security)
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	flags.BoolVar(&logJSON, "log-json", false, "log one JSON object a line")
 	flags.BoolVar(&config.Profiling, "pprof", false, "serve Go's profiles under /debug/pprof/")
 	return cmd
+}
+
+func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
+	flags.StringVar(&config.Store, "store", "", storeUsage)
+	flags.StringVar(&config.S3Endpoint, "s3-endpoint", "", endpointUsage)
+	flags.StringVar(&config.Listen, "listen", defaultBroker, "where to serve Kafka's protocol")
+	flags.StringVar(&config.Advertise, "advertise", "", "what clients are told, if not --listen")
+	flags.StringVar(&config.PeerListen, "peer-listen", "", "where to serve other nodes (default: a free port on --listen's host)")
+	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "what other nodes are told, if not --peer-listen")
+	flags.StringVar(&config.HTTP, "http", "", "where to serve the console, /healthz, /readyz and /metrics (default: nowhere)")
+	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "resident memory stays under this")
+	flags.StringVar(&config.Zone, "zone", "",
+		"this node's availability zone, which clients see as its rack; readers that name a rack are served within it")
+	flags.Var((*byteSize)(&config.RelayAboveBytes), "relay-above", "bytes a second to readers above which a node that is busier than the rest hands some over; 0 for never")
+	flags.DurationVar(&config.Limits.FlushInterval, "flush-interval", config.Limits.FlushInterval,
+		"the time between a lane's puts: shorter acknowledges sooner and costs more")
+	flags.IntVar(&config.Limits.Window, "flush-window", config.Limits.Window, "how many of a lane's puts may be in flight; leave it alone, except to experiment")
+	flags.IntVar(&config.Limits.SavedFlushes, "flush-savings", config.Limits.SavedFlushes,
+		"how many flushes a quiet lane saves up, to make without waiting")
+	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: late, none or always")
+	flags.DurationVar(&config.Limits.ProducerExpiry, "producer-expiry", config.Limits.ProducerExpiry,
+		"how long an idle producer's retries are recognised")
 }
 
 func addSecurityFlags(flags *pflag.FlagSet, s *node.Security) {
@@ -102,7 +108,7 @@ func (b *byteSize) Type() string   { return "size" }
 func (b *byteSize) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
 	if err != nil || n >= 1<<62 {
-		return fmt.Errorf("want a size such as 512MiB or 2GiB")
+		return errors.New("want a size such as 512MiB or 2GiB")
 	}
 	*b = byteSize(n)
 	return nil

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -129,10 +127,5 @@ func offsetsOf(places []place) kadm.Offsets {
 }
 
 func (a adminCall) printPlaces(heading string, places []place) error {
-	return a.print(places, func(w io.Writer) {
-		fmt.Fprintln(w, "TOPIC\tPARTITION\t"+heading)
-		for _, p := range places {
-			fmt.Fprintf(w, "%s\t%d\t%d\n", p.Topic, p.Partition, p.Offset)
-		}
-	})
+	return printTable(a.printer, "TOPIC\tPARTITION\t"+heading, places, func(p place) []any { return []any{p.Topic, p.Partition, p.Offset} })
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,8 +15,6 @@ import (
 
 	"driftlog/internal/catalog"
 )
-
-func init() { commands = append(commands, produceCommand) }
 
 var compressionCodecs = map[string]kgo.CompressionCodec{
 	"none":   kgo.NoCompression(),
@@ -41,7 +38,7 @@ func produceCommand() *cobra.Command {
 		Short: "Append each line of standard input as an event",
 		Example: `  echo hello | driftlog produce payments
   printf 'alice:10\nbob:20\n' | driftlog produce payments -K : -H source=till`,
-		Args: needArgs(cobra.ExactArgs(1)),
+		Args: cobra.ExactArgs(1),
 	}
 	f := produceFlags{clientFlags: addClientFlags(cmd)}
 	defer f.completeNames(cmd)
@@ -54,12 +51,12 @@ func produceCommand() *cobra.Command {
 	flags.Int32Var(&f.maxBatchBytes, "max-message-bytes", 1_000_000, "the largest batch to send")
 	flags.BoolVarP(&f.quiet, "quiet", "q", false, "do not print each event's offset")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return f.run(cmd.Context(), args[0], cmd.InOrStdin(), cmd.OutOrStdout())
+		return f.run(cmd.Context(), args[0], cmd.InOrStdin())
 	}
 	return cmd
 }
 
-func (f *produceFlags) run(ctx context.Context, topic string, in io.Reader, out io.Writer) error {
+func (f *produceFlags) run(ctx context.Context, topic string, in io.Reader) error {
 	template, err := f.template(topic)
 	if err != nil {
 		return err
@@ -80,7 +77,7 @@ func (f *produceFlags) run(ctx context.Context, topic string, in io.Reader, out 
 		for number := 1; ctx.Err() == nil && lines.Scan(); number++ {
 			client.Produce(ctx, f.record(template, lines.Bytes()), func(r *kgo.Record, err error) {
 				if err == nil {
-					err = f.printAck(out, r)
+					err = f.printAck(r)
 				}
 				if err != nil {
 					fail(fmt.Errorf("line %d: %w", number, topicError(topic, err, "")))
@@ -163,13 +160,9 @@ func (f *produceFlags) record(r kgo.Record, line []byte) *kgo.Record {
 	return &r
 }
 
-func (f *produceFlags) printAck(out io.Writer, r *kgo.Record) (err error) {
-	switch {
-	case f.quiet:
-	case f.json:
-		err = json.NewEncoder(out).Encode(place{Topic: r.Topic, Partition: r.Partition, Offset: r.Offset})
-	default:
-		_, err = fmt.Fprintf(out, "Appended to partition %d at offset %d.\n", r.Partition, r.Offset)
+func (f *produceFlags) printAck(r *kgo.Record) error {
+	if f.quiet {
+		return nil
 	}
-	return err
+	return f.done(place{Topic: r.Topic, Partition: r.Partition, Offset: r.Offset}, "Appended to partition %d at offset %d.", r.Partition, r.Offset)
 }

@@ -11,8 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-func init() { commands = append(commands, statusCommand) }
-
 const groupsAskedAtOnce = 16
 
 type status struct {
@@ -59,7 +57,7 @@ if a partition has no owner. Lanes, rates and latencies are in the console, at a
 				return err
 			}
 		}
-		if err = a.print(s, s.write); s.Ownerless > 0 {
+		if err = a.print(s, s.print); s.Ownerless > 0 {
 			return fmt.Errorf("%d partitions have no owner; if that lasts, see whether the nodes can reach the store", s.Ownerless)
 		}
 		return err
@@ -105,15 +103,10 @@ func groupStatuses(ctx context.Context, admin *kadm.Client) ([]groupStatus, erro
 	return groups, asking.Wait()
 }
 
-func (s status) write(w io.Writer) {
-	fmt.Fprintf(w, "Cluster %s. Nodes: %d. Topics: %d. Partitions: %d.\n\nNODE\tADDRESS\tPARTITIONS\tZONE\n", s.Cluster, len(s.Nodes), s.Topics, s.Partitions)
-	for _, n := range s.Nodes {
-		fmt.Fprintf(w, "%d\t%s\t%d\t%s\n", n.Broker, n.Address, n.Partitions, n.Zone)
-	}
+func (s status) print(w io.Writer) {
+	fmt.Fprintf(w, "Cluster %s. Nodes: %d. Topics: %d. Partitions: %d.\n", s.Cluster, len(s.Nodes), s.Topics, s.Partitions)
+	writeTable(w, "\nNODE\tADDRESS\tPARTITIONS\tZONE", s.Nodes, func(n nodeStatus) []any { return []any{n.Broker, n.Address, n.Partitions, n.Zone} })
 	if len(s.Groups) > 0 {
-		fmt.Fprintln(w, "\nGROUP\tSTATE\tMEMBERS\tLAG")
-	}
-	for _, g := range s.Groups {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", g.Group, g.State, g.Members, g.Lag)
+		writeTable(w, "\nGROUP\tSTATE\tMEMBERS\tLAG", s.Groups, func(g groupStatus) []any { return []any{g.Group, g.State, g.Members, g.Lag} })
 	}
 }

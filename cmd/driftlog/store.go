@@ -12,8 +12,6 @@ import (
 	"driftlog/internal/localstore"
 )
 
-func init() { commands = append(commands, storeCommand) }
-
 const storeHelp = `Run the local store: a stand-in for S3 that is slow, and fails on request.
 
 Any S3 client can use it with path-style requests and any credentials. A client is known by its

@@ -16,8 +16,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-func init() { commands = append(commands, topicCommand) }
-
 func topicCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "topic", Short: "Create, list, describe, change and delete topics"}
 	f := addClientFlags(cmd)
@@ -31,7 +29,7 @@ func topicCreateCommand(f *clientFlags) *cobra.Command {
 		Use:     "create TOPIC...",
 		Short:   "Create topics",
 		Example: "  driftlog topic create payments -p 512 -c retention.ms=86400000",
-		Args:    needArgs(cobra.MinimumNArgs(1)),
+		Args:    cobra.MinimumNArgs(1),
 	}
 	partitions := cmd.Flags().Int32P("partitions", "p", 1, "the number of partitions")
 	replicas := cmd.Flags().Int16P("replicas", "r", -1, "the replication factor, which Driftlog ignores")
@@ -83,22 +81,17 @@ func topicListCommand(f *clientFlags) *cobra.Command {
 		Aliases: []string{"ls"},
 		Short:   "List topics",
 		Example: "  driftlog topic list --json",
-		Args:    needArgs(cobra.NoArgs),
+		Args:    cobra.NoArgs,
 		RunE: f.admin(func(ctx context.Context, a adminCall, _ []string) error {
 			topics, err := a.ListTopics(ctx)
 			if err != nil {
 				return err
 			}
-			rows := []row{}
+			var rows []row
 			for _, topic := range topics.Sorted() {
 				rows = append(rows, row{topic.Topic, len(topic.Partitions)})
 			}
-			return a.print(rows, func(w io.Writer) {
-				fmt.Fprintln(w, "TOPIC\tPARTITIONS")
-				for _, r := range rows {
-					fmt.Fprintf(w, "%s\t%d\n", r.Topic, r.Partitions)
-				}
-			})
+			return printTable(a.printer, "TOPIC\tPARTITIONS", rows, func(r row) []any { return []any{r.Topic, r.Partitions} })
 		}),
 	}
 }
@@ -128,7 +121,7 @@ func topicDescribeCommand(f *clientFlags) *cobra.Command {
 		Use:     "describe TOPIC",
 		Short:   "Show a topic's settings, and each partition's leader and offsets",
 		Example: "  driftlog topic describe payments",
-		Args:    needArgs(cobra.ExactArgs(1)),
+		Args:    cobra.ExactArgs(1),
 		RunE: f.admin(func(ctx context.Context, a adminCall, args []string) error {
 			d, err := describeTopic(ctx, a.Client, args[0])
 			if err != nil {
@@ -166,17 +159,15 @@ func describeTopic(ctx context.Context, admin *kadm.Client, topic string) (d top
 }
 
 func (d topicDescription) print(w io.Writer) {
-	fmt.Fprintln(w, "SETTING\tVALUE")
-	for _, s := range d.Settings {
+	writeTable(w, "SETTING\tVALUE", d.Settings, func(s settingDescription) []any {
 		if s.Default {
 			s.Value += " (default)"
 		}
-		fmt.Fprintf(w, "%s\t%s\n", s.Name, s.Value)
-	}
-	fmt.Fprintln(w, "\nPARTITION\tLEADER\tEPOCH\tSTART\tEND")
-	for _, p := range d.Partitions {
-		fmt.Fprintf(w, "%d\t%d\t%d\t%d\t%d\n", p.Partition, p.Leader, p.LeaderEpoch, p.Start, p.End)
-	}
+		return []any{s.Name, s.Value}
+	})
+	writeTable(w, "\nPARTITION\tLEADER\tEPOCH\tSTART\tEND", d.Partitions, func(p partitionDescription) []any {
+		return []any{p.Partition, p.Leader, p.LeaderEpoch, p.Start, p.End}
+	})
 }
 
 func topicDeleteCommand(f *clientFlags) *cobra.Command {
@@ -184,15 +175,10 @@ func topicDeleteCommand(f *clientFlags) *cobra.Command {
 		Use:     "delete TOPIC...",
 		Short:   "Delete topics and all their events",
 		Example: "  driftlog topic delete payments refunds",
-		Args:    needArgs(cobra.MinimumNArgs(1)),
-		RunE: f.admin(func(ctx context.Context, a adminCall, topics []string) error {
-			for _, topic := range topics {
-				if response, err := a.DeleteTopic(ctx, topic); err != nil {
-					return topicError(topic, err, response.ErrMessage)
-				}
-				if err := a.done(map[string]any{"topic": topic, "deleted": true}, "Deleted topic %s.", topic); err != nil {
-					return err
-				}
+		Args:    cobra.MinimumNArgs(1),
+		RunE: f.deleteEach("topic", func(ctx context.Context, admin *kadm.Client, topic string) error {
+			if response, err := admin.DeleteTopic(ctx, topic); err != nil {
+				return topicError(topic, err, response.ErrMessage)
 			}
 			return nil
 		}),
@@ -204,7 +190,7 @@ func topicAddPartitionsCommand(f *clientFlags) *cobra.Command {
 		Use:     "add-partitions TOPIC --num N",
 		Short:   "Add partitions, which changes the partition that a key goes to",
 		Example: "  driftlog topic add-partitions payments --num 64",
-		Args:    needArgs(cobra.ExactArgs(1)),
+		Args:    cobra.ExactArgs(1),
 	}
 	count := cmd.Flags().IntP("num", "n", 0, "how many to add")
 	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, args []string) error {
@@ -232,7 +218,7 @@ func topicAlterCommand(f *clientFlags) *cobra.Command {
 		Aliases: []string{"alter"},
 		Short:   "Change a topic's settings",
 		Example: "  driftlog topic alter-config payments --set retention.ms=3600000 --delete retention.bytes",
-		Args:    needArgs(cobra.ExactArgs(1)),
+		Args:    cobra.ExactArgs(1),
 	}
 	settings := cmd.Flags().StringArrayP("set", "s", nil, "a setting as NAME=VALUE (repeatable)")
 	deletes := cmd.Flags().StringArrayP("delete", "d", nil, "a setting to return to its default (repeatable)")
@@ -269,7 +255,7 @@ func topicTrimCommand(f *clientFlags) *cobra.Command {
 		Short:   "Delete the events before a position",
 		Long:    "Delete the events before a position, for good.\n\n" + positionHelp,
 		Example: "  driftlog topic trim payments --offset @-24h --dry-run",
-		Args:    needArgs(cobra.ExactArgs(1)),
+		Args:    cobra.ExactArgs(1),
 	}
 	var before position
 	cmd.Flags().VarP(&before, "offset", "o", "the first position to keep")

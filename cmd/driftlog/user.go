@@ -16,8 +16,6 @@ import (
 	"driftlog/internal/auth"
 )
 
-func init() { commands = append(commands, userCommand) }
-
 const maxPasswordBytes = 1024
 
 func userCommand() *cobra.Command {
@@ -33,7 +31,7 @@ func userSetCommand(f *accessFlags) *cobra.Command {
 		Short:   "Create a user or replace its password, which then works for every mechanism",
 		Example: `  driftlog user set admin --store s3://my-bucket/driftlog
   driftlog user set ledger --password-stdin --user admin < ledger.password`,
-		Args: needArgs(cobra.ExactArgs(1)),
+		Args: cobra.ExactArgs(1),
 	}
 	fromInput := cmd.Flags().Bool("password-stdin", false, "read the new password from standard input (default: make one up and print it)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -52,9 +50,9 @@ func userSetCommand(f *accessFlags) *cobra.Command {
 		case err != nil:
 			return fmt.Errorf("user %q: %w", user, err)
 		case *fromInput:
-			return f.printer(cmd).done(map[string]any{"user": user}, "Set the password of %s.", user)
+			return f.done(map[string]any{"user": user}, "Set the password of %s.", user)
 		}
-		return f.printer(cmd).done(map[string]any{"user": user, "password": password}, "The password of %s, which is not shown again: %s", user, password)
+		return f.done(map[string]any{"user": user, "password": password}, "The password of %s, which is not shown again: %s", user, password)
 	}
 	return cmd
 }
@@ -81,7 +79,7 @@ func (f *accessFlags) describeUsers(ctx context.Context, names ...kmsg.DescribeU
 	if err != nil {
 		return nil, err
 	}
-	users := []userDescription{}
+	var users []userDescription
 	for _, result := range resp.Results {
 		user := userDescription{User: result.User}
 		for _, credential := range result.CredentialInfos {
@@ -100,17 +98,14 @@ func userListCommand(f *accessFlags) *cobra.Command {
 		Aliases: []string{"ls"},
 		Short:   "List users",
 		Example: "  driftlog user list --user admin --password-file admin.txt",
-		Args:    needArgs(cobra.NoArgs),
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			users, err := f.describeUsers(cmd.Context())
 			if err != nil {
 				return err
 			}
-			return f.printer(cmd).print(users, func(w io.Writer) {
-				fmt.Fprintln(w, "USER\tCREDENTIALS")
-				for _, user := range users {
-					fmt.Fprintf(w, "%s\t%s\n", user.User, strings.Join(user.Mechanisms, ", "))
-				}
+			return printTable(f.printer, "USER\tCREDENTIALS", users, func(u userDescription) []any {
+				return []any{u.User, strings.Join(u.Mechanisms, ", ")}
 			})
 		},
 	}
@@ -121,7 +116,7 @@ func userDeleteCommand(f *accessFlags) *cobra.Command {
 		Use:     "delete USER",
 		Short:   "Delete a user and close its connections; its ACLs stay",
 		Example: "  driftlog user delete checkout",
-		Args:    needArgs(cobra.ExactArgs(1)),
+		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			user := args[0]
 			found, err := f.describeUsers(cmd.Context(), kmsg.DescribeUserSCRAMCredentialsRequestUser{Name: user})
@@ -135,7 +130,7 @@ func userDeleteCommand(f *accessFlags) *cobra.Command {
 			if err := f.alterUser(cmd.Context(), req); err != nil {
 				return err
 			}
-			return f.printer(cmd).done(map[string]any{"user": user, "deleted": true}, "Deleted user %s.", user)
+			return f.deleted("user", user)
 		},
 	}
 }

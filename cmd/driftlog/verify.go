@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,11 +14,8 @@ import (
 	"driftlog/internal/verify"
 )
 
-func init() { commands = append(commands, verifyCommand) }
-
 func verifyCommand() *cobra.Command {
 	var where bucketFlags
-	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "verify",
 		Short: "Audit a bucket",
@@ -28,28 +24,24 @@ offset range. Whatever is missing or damaged is named, with the offsets that it 
 status is then 1. Nothing is written. Progress goes to standard error.`,
 		Example: "  driftlog verify --store s3://my-bucket/driftlog",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := reachStore(cmd.Context(), where)
-			if err != nil {
-				return err
-			}
-			report, err := verify.Run(cmd.Context(), client, showProgress(cmd.ErrOrStderr()))
-			if err != nil {
-				return err
-			}
-			if asJSON {
-				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
-			} else {
-				err = report.WriteText(cmd.OutOrStdout())
-			}
-			if err == nil && len(report.Problems) > 0 {
-				err = errors.New("the bucket is damaged; restore the objects that are named")
-			}
+	}
+	out := addPrinter(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		client, err := reachStore(cmd.Context(), where)
+		if err != nil {
 			return err
-		},
+		}
+		report, err := verify.Run(cmd.Context(), client, showProgress(cmd.ErrOrStderr()))
+		if err != nil {
+			return err
+		}
+		err = out.print(report, report.Write)
+		if err == nil && len(report.Problems) > 0 {
+			err = errors.New("the bucket is damaged; restore the objects that are named")
+		}
+		return err
 	}
 	where.add(cmd.Flags(), storeUsage)
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }
 

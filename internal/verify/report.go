@@ -76,20 +76,17 @@ func (a *audit) doubt(text string, args ...any) {
 	a.report.Doubts = append(a.report.Doubts, fmt.Sprintf(text, args...))
 }
 
-// WriteText prints the report for a person.
-func (r *Report) WriteText(w io.Writer) error {
-	var text strings.Builder
+// Write prints the report for a person.
+func (r *Report) Write(w io.Writer) {
 	for _, problem := range r.Problems {
-		fmt.Fprintf(&text, "%s: %s\n", problem.Key, problem.Reason)
+		fmt.Fprintf(w, "%s: %s\n", problem.Key, problem.Reason)
 		for _, lost := range problem.Lost {
-			fmt.Fprintf(&text, "    lost: topic %s, partition %d, offsets %d to %d\n", lost.Topic, lost.Partition, lost.First, lost.Last)
+			fmt.Fprintf(w, "    lost: topic %s, partition %d, offsets %d to %d\n", lost.Topic, lost.Partition, lost.First, lost.Last)
 		}
 	}
 	for _, doubt := range r.Doubts {
-		fmt.Fprintf(&text, "note: %s\n", doubt)
+		fmt.Fprintf(w, "note: %s\n", doubt)
 	}
-	fmt.Fprintf(&text, "%s events in %d partitions on %d lanes; read %s objects (%s), of which %d are dead packs; %d missing or damaged\n",
+	fmt.Fprintf(w, "%s events in %d partitions on %d lanes; read %s objects (%s), of which %d are dead packs; %d missing or damaged\n",
 		humanize.Comma(r.Events), r.Partitions, r.Lanes, humanize.Comma(int64(r.Objects)), humanize.Bytes(uint64(r.Bytes)), r.DeadPacks, len(r.Problems))
-	_, err := io.WriteString(w, text.String())
-	return err
 }
