@@ -15,7 +15,7 @@ import (
 )
 
 func verifyCommand() *cobra.Command {
-	var where bucketFlags
+	where := bucketFlags{options: store.OpenOptions{MustExist: true}}
 	cmd := &cobra.Command{
 		Use:   "verify",
 		Short: "Audit a bucket",

@@ -47,6 +47,13 @@ func openFile(dir string) (Bucket, error) {
 	return b, nil
 }
 
+func openExistingFile(dir string) (Bucket, error) {
+	if _, err := os.ReadDir(dir); err != nil {
+		return nil, misconfigured("%v: check the path in --store", err)
+	}
+	return &fileBucket{root: filepath.Clean(dir)}, nil
+}
+
 // removeStaleDrafts only frees space, so it ignores errors.
 func (b *fileBucket) removeStaleDrafts() {
 	drafts, _ := os.ReadDir(b.path(draftsDir))

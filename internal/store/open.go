@@ -21,6 +21,8 @@ func misconfigured(format string, args ...any) error {
 type OpenOptions struct {
 	// S3Endpoint replaces Amazon's, and implies path-style requests.
 	S3Endpoint string
+	// MustExist refuses a folder that is not there, and leaves one that is as it was found.
+	MustExist bool
 }
 
 // Open returns the bucket at s3://BUCKET/PREFIX or file:///DIR. It sends the store no request:
@@ -31,6 +33,9 @@ func Open(ctx context.Context, storeURL string, opts OpenOptions) (Bucket, error
 	case err == nil && u.Scheme == "s3" && u.Host != "":
 		return openS3(ctx, u.Host, keyPrefix(u.Path), opts.S3Endpoint)
 	case err == nil && u.Scheme == "file" && u.Host == "" && u.Path != "":
+		if opts.MustExist {
+			return openExistingFile(u.Path)
+		}
 		return openFile(u.Path)
 	}
 	return nil, misconfigured("%q is no store URL: pass --store s3://BUCKET/PREFIX or --store file:///DIR", storeURL)
