@@ -22,7 +22,7 @@ A trim has two marks. `Start` moves at once. `Released` follows, 256 packs at a 
 walk that finds the freed packs needs them.
 
 A sweep lists 256 packs a step. Its place is committed in the chain: at 676,000 packs a pass takes 11 hours, and owners change
-every few minutes. Sweeps come 15 s after a takeover, at once after a topic is deleted, and then at doubling intervals up to an hour.
+every few minutes. Sweeps come about 2 s after a takeover, at once after a topic is deleted, and then at doubling intervals up to an hour.
 
 ## Time
 
@@ -56,12 +56,24 @@ neighbours and for a quiet partition under `retention.bytes`.
 In `TestAQuietPartitionDoesNotKeepPacksThatRetentionHasThinnedOut`, 15 MB that would all have stayed become less than 1 MiB. The
 simulator rewrote 151 packs in 58 of 500 seeds.
 
+A rewrite must not replace a page that the root kept by a partition's earlier lane leads through ([the simulator](simulator.md)
+found that). The first cure spared every partition that had ever moved, which in time is all of them. Now a partition remembers its
+end at its last adoption. Every page above a later section was written here since, so no other lane knows it. For earlier sections
+the partition's lane would have to copy them out of another lane's pack, and that lane learn of it from a root that is provably newer
+than its own. A mistake there deletes live data, and the gain is only for topics with no time limit. Not built.
+
 ## Owners that come and go
 
 Expiry first ran 5 s after a takeover, so owners that lasted 4 s expired nothing, and a first pack had to read back every inherited
 segment before it committed any. Now chores start after 1 s, and the first pack takes 128 segments, the next 256, and so on.
 With real processes, `retention.ms=10000` and kcat reading from the beginning in a loop, the oldest event seen was 44 s old across
 a move, and 43 s with one of two nodes killed every 4 s.
+
+The first sweep waited 15 s, so with shorter terms there was none: 20 owners that crashed as their first pack landed left 20 dead
+packs for good. Sweeping with the first expiry, after 1 s, made things worse. It took the collection class's few requests from
+the first collection, which then did not finish within a term of 2.9 s: 2,915 slots were left where there had been 843. So the first
+sweep follows the first collection, and its first step is 16 packs and not 256, so that a short term commits some progress
+(`TestWhatCrashesLeaveIsSweptAlthoughNoOwnerLastsThreeSeconds`).
 
 Before a trim the owner also checks that the store's clock has not gone back since it looked. Otherwise one answer with a wrong
 `Date`, from a proxy say, could have expired a fortnight. Testing that showed two more ways. One date in the past stamped a pack as old:
@@ -89,5 +101,4 @@ there is a note and not an error. If the very last segment is lost and nothing f
 
 ## Limits
 A lane with many busy topics of unlimited retention writes a pack for each in every round. A pack may stay up to half dead, or more
-if a partition that has moved away still needs it. If no owner of a lane lasts 15 s, there is no sweep, and what a crash leaves
-waits for one that does.
+if it has events that a partition had before its last move. If no owner of a lane lasts about 3 s, what a crash leaves waits for one that does.

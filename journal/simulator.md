@@ -61,9 +61,11 @@ The first `make mutants` caught 15 of 16 with the simulator, and 15 with unit te
 
 ## Two more, from the last full run
 
-Both were slowness or a leak, not a wrong answer. Neither has a unit test yet.
+Both were slowness or a leak, not a wrong answer.
 
 - **Seed 9545: a takeover took over 2 s.** A standby that had missed its offers watched a slot that was long collected. Rule 3 caught
-  that, but only after the wait for a stall, which it then had to repeat. A long watch now rechecks the checkpoint at its start.
+  that, but only after the wait for a stall, which it then had to repeat. A long watch now rechecks the checkpoint at its start
+  (`TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall`).
 - **Seed 7015: dead packs were never swept.** A partition came back to a lane, which rewrote a sparse pack and so replaced an index page.
-  The root that the other lane had kept still led through that page. Packs that a partition which has ever moved needs are no longer rewritten.
+  The root that the other lane had kept still led through that page. What a partition had before its last move is no longer rewritten
+  (`TestARewriteSparesAPageThatAnotherLanesRootLeadsThrough`).

@@ -231,9 +231,10 @@ func (l *testLane) expire() error {
 }
 
 func (l *testLane) sweep() (err error) {
-	swept, err := l.keeper.Sweep(l.Context(), &l.history, "")
+	const step = 256
+	swept, err := l.keeper.Sweep(l.Context(), &l.history, "", step)
 	for l.sparse = swept.Sparse; swept.To != "" && err == nil; l.sparse = append(l.sparse, swept.Sparse...) {
-		swept, err = l.keeper.Sweep(l.Context(), &l.history, swept.To)
+		swept, err = l.keeper.Sweep(l.Context(), &l.history, swept.To, step)
 	}
 	return err
 }

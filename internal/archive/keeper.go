@@ -14,8 +14,6 @@ import (
 const (
 	// maxReleasePacks bounds the packs that one round of trims may free.
 	maxReleasePacks = 256
-	// sweepKeys is how many packs one step of a sweep looks at.
-	sweepKeys = 256
 	// headGuessBytes is enough for the head of most packs.
 	headGuessBytes = 16 << 10
 )
@@ -133,10 +131,10 @@ type Swept struct {
 	Sparse []*format.Pack
 }
 
-// Sweep lists some packs and buries the dead ones. It starts after a key.
-func (k Keeper) Sweep(ctx context.Context, committed *History, afterKey string) (swept Swept, err error) {
+// Sweep lists up to limit packs and buries the dead ones. It starts after a key.
+func (k Keeper) Sweep(ctx context.Context, committed *History, afterKey string, limit int) (swept Swept, err error) {
 	listed := store.Do(ctx, k.Client, store.Request{
-		Op: store.List, Class: store.Collect, Key: format.PacksPrefix(k.Lane), After: afterKey, Limit: sweepKeys,
+		Op: store.List, Class: store.Collect, Key: format.PacksPrefix(k.Lane), After: afterKey, Limit: limit,
 	})
 	if listed.Err != nil {
 		return Swept{To: afterKey}, listed.Err
@@ -147,8 +145,8 @@ func (k Keeper) Sweep(ctx context.Context, committed *History, afterKey string) 
 			packs = append(packs, id)
 		}
 	}
-	if len(listed.Objects) == sweepKeys {
-		swept.To = listed.Objects[sweepKeys-1].Key
+	if len(listed.Objects) == limit {
+		swept.To = listed.Objects[limit-1].Key
 	}
 	var spared []*format.Pack
 	swept.Buried, spared, err = k.bury(ctx, committed, packs)

@@ -31,8 +31,8 @@ func (h *History) isSparse(pack *format.Pack) bool {
 }
 
 // Salvage reads, up to about maxRewriteBytes, the sections of a pack that h still points at.
-// It reads none if one of them is of a partition that is not held by this lane alone.
-func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, held func(format.Partition) bool) (runs []Run, err error) {
+// It reads none if one of them may not be replaced.
+func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, replaceable func(format.Partition) bool) (runs []Run, err error) {
 	var needed []format.Section
 	err = k.run(ctx, store.Collect, func(w *walk) {
 		needed = slices.DeleteFunc(slices.Clone(pack.Sections), func(s format.Section) bool {
@@ -40,7 +40,7 @@ func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, held
 			return !found
 		})
 	})
-	if err != nil || slices.ContainsFunc(needed, func(s format.Section) bool { return !held(s.Partition) }) {
+	if err != nil || slices.ContainsFunc(needed, func(s format.Section) bool { return !replaceable(s.Partition) }) {
 		return nil, err
 	}
 	var chunks []format.Ref

@@ -35,6 +35,8 @@ type PartitionState struct {
 	Start, End int64
 	// PlacedIn is the lane's epoch in which the partition was created, or NoEpoch if it has moved.
 	PlacedIn Epoch
+	// AdoptedAt is what End was when the partition last came to this lane from another.
+	AdoptedAt int64
 	// EpochShift is its leader epoch less the lane's epoch.
 	EpochShift int32
 	// Epochs says where the most recent leader epochs that have events began.
@@ -165,6 +167,7 @@ func (e *Encoder) partitionState(p PartitionState) {
 	e.Uint(uint64(p.Start))
 	e.Uint(uint64(p.End))
 	e.Uint(uint64(p.PlacedIn - NoEpoch))
+	e.Uint(uint64(p.AdoptedAt))
 	e.Int(int64(p.EpochShift))
 	EncodeList(e, p.Epochs, func(e *Encoder, s EpochStart) {
 		e.Uint(uint64(s.LeaderEpoch))
@@ -179,6 +182,7 @@ func (d *Decoder) partitionState() PartitionState {
 		Start:      d.Uint62(),
 		End:        d.Uint62(),
 		PlacedIn:   d.Epoch() + NoEpoch,
+		AdoptedAt:  d.Uint62(),
 		EpochShift: int32(d.Int()),
 		Epochs:     DecodeList(d, func(d *Decoder) EpochStart { return EpochStart{d.Uint31(), d.Uint62()} }),
 		Runs:       DecodeList(d, (*Decoder).storedRun),

@@ -19,7 +19,7 @@ var (
 		Groups: []GroupRecord{{Shard: 63, Key: "k", Value: []byte("v")}},
 		Upkeep: Upkeep{
 			Finished:  &LaneSlot{Lane: 1},
-			Release:   &Release{To: 2, Parcel: Parcel{Partitions: []MovedPartition{{State: PartitionState{PlacedIn: NoEpoch, EpochShift: -3}, Producers: sampleTables[0]}}}},
+			Release:   &Release{To: 2, Parcel: Parcel{Partitions: []MovedPartition{{State: PartitionState{PlacedIn: NoEpoch, AdoptedAt: 6, EpochShift: -3}, Producers: sampleTables[0]}}}},
 			Adoptions: []Adoption{{From: LaneSlot{Lane: 4}, Parcel: Parcel{Shards: []ShardState{{Records: map[string][]byte{}}}}}},
 		},
 		Placement: Placement{CatalogSlots: 2, Partitions: []Partition{{2, 0}}, Shards: []Shard{1}, Dropped: []TopicID{1}},

@@ -72,6 +72,8 @@ type Chores struct {
 	checkpoints []StoredCheckpoint
 	// collected is in this epoch once all the earlier ones' segments are gone. Those before it are, too.
 	collected format.Position
+	// sweepStep is how many packs the next Sweep looks at.
+	sweepStep int
 	// sparse are the heads of the packs that the last Sweep left for Rewrite.
 	sparse []*format.Pack
 }
@@ -81,7 +83,7 @@ func NewChores(host Host) *Chores {
 	lane, epoch := host.State.Lane, host.State.Next.Epoch
 	host.Lock.Unlock()
 	return &Chores{
-		host: host, client: host.Index.Client, lane: lane, epoch: epoch, readBack: firstReadBack,
+		host: host, client: host.Index.Client, lane: lane, epoch: epoch, readBack: firstReadBack, sweepStep: firstSweepPacks,
 		packer:    archive.NewPacker(host.Index, lane, epoch),
 		keeper:    archive.Keeper{Index: host.Index, Lane: lane, Epoch: epoch},
 		collected: format.Position{Epoch: format.NoEpoch},
@@ -123,6 +125,23 @@ func (s snapshot) ownHistory() *archive.History {
 	own := s.history.Snapshot()
 	for _, p := range s.departed {
 		own.Drop(p.Partition)
+	}
+	return own
+}
+
+// rewritable is the roots in which a pack's sections may be replaced. That replaces the pages above
+// them too, and the lanes that a partition has left still read those that it had when it came here.
+// A section that ends later than that is below none of them.
+func (s snapshot) rewritable(pack *format.Pack) *archive.History {
+	ends := map[format.Partition]int64{}
+	for _, section := range pack.Sections {
+		ends[section.Partition] = section.Refs[len(section.Refs)-1].End
+	}
+	own := s.ownHistory()
+	for _, p := range s.partitions {
+		if ends[p.Partition] <= p.AdoptedAt {
+			own.Drop(p.Partition)
+		}
 	}
 	return own
 }
@@ -220,16 +239,12 @@ func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (delete
 		return 0, false, nil
 	}
 	old, s := c.sparse[0], c.snapshot()
-	// A rewrite replaces pages, and the lanes that a moved partition has left still read them.
-	neverMoved := map[format.Partition]bool{}
-	for _, p := range s.partitions {
-		neverMoved[p.Partition] = p.PlacedIn != format.NoEpoch
-	}
-	runs, err := c.keeper.Salvage(ctx, s.history, old, func(p format.Partition) bool { return neverMoved[p] })
+	rewritable := s.rewritable(old)
+	runs, err := c.keeper.Salvage(ctx, s.history, old, func(p format.Partition) bool { return rewritable.Root(p) != nil })
 	var notice format.PackNotice
 	if err == nil && len(runs) > 0 {
 		inTurnToPack(func() {
-			if notice, err = c.packer.Rewrite(ctx, c.snapshot().ownHistory(), old, runs); err == nil && len(notice.Entries) > 0 {
+			if notice, err = c.packer.Rewrite(ctx, c.snapshot().rewritable(old), old, runs); err == nil && len(notice.Entries) > 0 {
 				err = c.host.Commit(ctx, format.Upkeep{Packs: []format.PackNotice{notice}})
 			}
 		})

@@ -9,9 +9,14 @@ import (
 	"driftlog/internal/store"
 )
 
-// recentEpochs is how far back a new owner looks for segments to collect. The closing seals of
-// so many fit in one listing; the rest are for Sweep.
-const recentEpochs = 500
+const (
+	// recentEpochs is how far back a new owner looks for segments to collect. The closing seals of
+	// so many fit in one listing; the rest are for Sweep.
+	recentEpochs = 500
+	// A step of a sweep looks at sweepPacks, which takes seconds. An owner's first is short, so that
+	// even owners that last no longer than that get on with it.
+	firstSweepPacks, sweepPacks = 16, 256
+)
 
 // Checkpoint writes a checkpoint if the lane has moved, and deletes the one that makes three.
 //
@@ -87,7 +92,8 @@ func (c *Chores) horizon(older format.Position) (horizon format.Position) {
 func (c *Chores) Sweep(ctx context.Context) (deleted int, done bool, err error) {
 	var from string
 	c.inspect(func(s *State) { from = s.sweptTo })
-	swept, err := c.keeper.Sweep(ctx, c.snapshot().history, from)
+	swept, err := c.keeper.Sweep(ctx, c.snapshot().history, from, c.sweepStep)
+	c.sweepStep = sweepPacks
 	to, deleted := swept.To, swept.Buried
 	c.sparse = swept.Sparse
 	if to != from {

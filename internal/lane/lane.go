@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftlog/internal/archive"
@@ -44,8 +45,9 @@ type Lane struct {
 	cancel   context.CancelFunc
 	began    time.Time
 	// These wake the chores.
-	packDue, checkpointDue, topicDropped chan struct{}
-	chores                               *Chores
+	packDue, checkpointDue, retireDue chan struct{}
+	sweepWanted                       atomic.Bool
+	chores                            *Chores
 	// packing has room for one: the chores that write packs take turns.
 	packing chan struct{}
 	// liveFrom is the oldest inherited segment that a reader who kept up may still lack.
@@ -66,7 +68,7 @@ func New(config Config, state *State, observer Observer) *Lane {
 	l := &Lane{ID: state.Lane, Epoch: state.Next.Epoch, config: config, observer: observer, began: time.Now(), deadline: Never}
 	l.config.Logger = config.Logger.With("lane", l.ID, "epoch", l.Epoch)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	l.packDue, l.checkpointDue, l.topicDropped = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	l.packDue, l.checkpointDue, l.retireDue = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	l.packing = make(chan struct{}, 1)
 	l.liveFrom = state.newestUnpacked(liveSegments)
 	l.owner, l.delivering = NewOwner(state, config.Limits, 0), true
@@ -199,7 +201,7 @@ func (l *Lane) keepInTail(effects Effects) {
 			tail.needFrom(l.ID, l.owner.state.OldestUnpacked())
 		}
 		if len(c.Segment.Placement.Dropped) > 0 {
-			nudge(l.topicDropped)
+			l.sweepSoon()
 		}
 	}
 	if len(effects.Commits) > 0 && tail.wantsPack(l.owner.state.unpackedBytes) {

@@ -117,7 +117,7 @@ func (s *State) adopt(a format.Adoption) error {
 			return format.Damaged("adopts partition %v, which is here already or not as it left", name)
 		}
 		p := &partition{PartitionState: moved.State, producers: adoptProducers(moved.Producers, seconds(s.clockMillis))}
-		p.PlacedIn, p.EpochShift = format.NoEpoch, moved.LeaderEpoch+1-int32(s.Next.Epoch)
+		p.PlacedIn, p.AdoptedAt, p.EpochShift = format.NoEpoch, p.End, moved.LeaderEpoch+1-int32(s.Next.Epoch)
 		p.Epochs = slices.Clip(p.Epochs)
 		s.partitions[name] = p
 		delete(s.departed, name)

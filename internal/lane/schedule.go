@@ -3,6 +3,7 @@ package lane
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"driftlog/internal/format"
@@ -84,17 +85,21 @@ func (l *Lane) packAndMerge(chores *Chores) (packed bool) {
 }
 
 func (l *Lane) retireSegments(chores *Chores) {
+	// The first sweep is as early as it can be without taking requests from the first collection.
+	// An owner may not last until a later one.
+	firstSweep := sync.OnceFunc(l.sweepSoon)
 	for wait := 2 * settleTime; l.sleep(wait, l.checkpointDue); wait = checkpointInterval {
 		l.report("checkpoint", 0, chores.Checkpoint(l.ctx))
 		deleted, err := chores.Collect(l.ctx)
 		l.report("collect", deleted, err)
+		firstSweep()
 	}
 }
 
 func (l *Lane) retirePacks(chores *Chores) {
 	sweeps := sweepTimer{minSweepInterval, time.Now().Add(minSweepInterval)}
 	letGoDue := time.Now()
-	for wait := settleTime; l.sleep(wait, nil); {
+	for wait := settleTime; l.sleep(wait, l.retireDue); {
 		deleted, err := chores.Expire(l.ctx)
 		l.report("expire", deleted, err)
 		busy := deleted > 1 && err == nil // there may be more than one round could free
@@ -115,12 +120,15 @@ type sweepTimer struct {
 	due      time.Time
 }
 
+func (l *Lane) sweepSoon() {
+	l.sweepWanted.Store(true)
+	nudge(l.retireDue)
+}
+
 // sweep rewrites what the last step found, or else takes the next if it is due.
 func (l *Lane) sweep(chores *Chores, timer *sweepTimer) (busy bool) {
-	select {
-	case <-l.topicDropped:
+	if l.sweepWanted.Swap(false) {
 		*timer = sweepTimer{minSweepInterval, time.Now()}
-	default:
 	}
 	deleted, more, err := chores.Rewrite(l.ctx, l.inTurnToPack)
 	if l.report("rewrite", deleted, err); deleted > 0 {
@@ -141,7 +149,7 @@ func (l *Lane) sweep(chores *Chores, timer *sweepTimer) (busy bool) {
 	default:
 		timer.due = time.Now().Add(minSweepInterval)
 	}
-	return false
+	return len(chores.sparse) > 0
 }
 
 func (l *Lane) inTurnToPack(chore func()) {

@@ -129,6 +129,10 @@ func (s *sent) Done() { s.answered = true }
 var errUnanswered = errors.New("not answered")
 
 func (a *actor) send(producer int64, epoch int16, sequence, count int32) *sent {
+	return a.sendTo(payments, producer, epoch, sequence, count)
+}
+
+func (a *actor) sendTo(p format.Partition, producer int64, epoch int16, sequence, count int32) *sent {
 	b := make(batch.Batch, batch.HeaderBytes)
 	binary.BigEndian.PutUint32(b[8:], batch.HeaderBytes-12)
 	binary.BigEndian.PutUint64(b[43:], uint64(producer))
@@ -136,7 +140,7 @@ func (a *actor) send(producer int64, epoch int16, sequence, count int32) *sent {
 	binary.BigEndian.PutUint32(b[53:], uint32(sequence))
 	binary.BigEndian.PutUint32(b[57:], uint32(count))
 	s := &sent{}
-	s.Append = Append{Partition: payments, Batch: b, Waiter: s}
+	s.Append = Append{Partition: p, Batch: b, Waiter: s}
 	a.Append(&s.Append)
 	a.collect()
 	return s

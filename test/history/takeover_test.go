@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -118,4 +119,27 @@ func TestOpeningALaneCostsTheSameAfterHoursAsAfterAMinute(t *testing.T) {
 	if young, old := requestsAfter(time.Minute), requestsAfter(2*time.Hour); young != old {
 		t.Fatalf("%d requests, and then %d", young, old)
 	}
+}
+
+func TestWhatCrashesLeaveIsSweptAlthoughNoOwnerLastsThreeSeconds(t *testing.T) {
+	run(t, func(r *rig) {
+		p, o := r.topic(1, "retention.ms", "10000000")[0], r.takeOver() // too short for merging
+		for range 100 {
+			o.append(p, 100)
+			o.Abandon()
+
+			crashing := r.takeOver() // as its first pack lands
+			crashing.link.set(func() {
+				crashing.link.freezes = func(op store.Op, key string) bool { return op == store.Put && slices.Contains(r.keys("packs/"), key) }
+			})
+			time.Sleep(2 * time.Second)
+			crashing.Abandon()
+
+			o = r.takeOver()
+			time.Sleep(2900 * time.Millisecond)
+		}
+		if dead := r.verify().DeadPacks; dead > 25 {
+			r.Fatalf("100 crashes have left %d dead packs", dead)
+		}
+	})
 }
