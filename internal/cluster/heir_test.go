@@ -20,7 +20,7 @@ func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
 		t.Fatal(err)
 	}
 	var now time.Duration
-	heir := NewHeir(lane.NewFollower(client, 0), 2, func() time.Duration { return now }, format.NewNonce)
+	heir := NewHeir(client, 0, 2, func() time.Duration { return now }, format.NewNonce)
 	_, err = heir.CatchUp(ctx)
 
 	for range 100 { // segments that have come and gone
@@ -31,10 +31,9 @@ func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
 	}
 
 	var won *lane.State
-	for won == nil && err == nil {
-		var again time.Duration
-		won, again, err = heir.Step(ctx, Duty{Role: Watch, Patience: longPatience}, 0)
-		now = max(now, again)
+	for duty := (Duty{Role: Watch, Patience: longPatience}); won == nil && err == nil; {
+		now += heir.Rest(duty)
+		won, err = heir.Step(ctx, duty, 0)
 	}
 	if err != nil || now >= 2*longPatience {
 		t.Fatalf("the takeover ended after %v with %v", now, err)

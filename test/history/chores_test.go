@@ -147,6 +147,7 @@ func TestDeleteRecordsMovesTheStartForEveryKindOfQuestion(t *testing.T) {
 func TestALiveReaderAndThePackerReadNothingBack(t *testing.T) {
 	run(t, func(r *rig) {
 		p, o := r.topic(1, "retention.ms", "10000")[0], r.takeOver() // too short for merging
+		time.Sleep(3 * time.Second)                                  // for the first sweep, which would read packs' heads
 		before := o.link.count(store.Get, "")
 		var offset int64
 		for range 100 {

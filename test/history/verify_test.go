@@ -24,9 +24,9 @@ func layBucket(r *rig) (partitions []format.Partition) {
 		o.Abandon()
 		o = r.takeOver()
 		for range 7 {
+			time.Sleep(3 * time.Second)
 			o.send(partitions[0], 10)
 			o.append(partitions[1], 10)
-			time.Sleep(3 * time.Second)
 		}
 	}
 	o.Release()
