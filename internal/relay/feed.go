@@ -23,7 +23,7 @@ const (
 // an owner pushed could have lain in a socket for as long as the relay was paused.
 type feed struct {
 	owner  *format.Member
-	copies map[format.Partition]*mirror // guarded by the Relay's lock
+	copies map[format.Partition]*partitionCopy // guarded by the Relay's lock
 	stop   context.CancelFunc
 }
 
@@ -32,7 +32,7 @@ type usage struct{ reads, bytes atomic.Int64 }
 
 func (r *Relay) startFeed(ctx context.Context, owner *format.Member) *feed {
 	ctx, cancel := context.WithCancel(ctx)
-	f := &feed{owner: owner, copies: map[format.Partition]*mirror{}, stop: cancel}
+	f := &feed{owner: owner, copies: map[format.Partition]*partitionCopy{}, stop: cancel}
 	go func() {
 		for ctx.Err() == nil {
 			r.pollUntilBroken(ctx, f)

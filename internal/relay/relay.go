@@ -27,8 +27,8 @@ const (
 	// maxStaleness is how far behind its owner a relay may be. With the wait for a lane's new
 	// owner on top, its readers are on their way back well within two seconds.
 	maxStaleness = 600 * time.Millisecond
-	// chunkOverheadBytes is roughly what it takes to keep track of a chunk.
-	chunkOverheadBytes = 96
+	// runOverheadBytes is roughly what it takes to keep track of a run.
+	runOverheadBytes = 96
 )
 
 // Config is what a Relay needs from its node.
@@ -45,11 +45,11 @@ type Relay struct {
 	config Config
 
 	mu     sync.RWMutex
-	copies map[format.Partition]*mirror
+	copies map[format.Partition]*partitionCopy
 	feeds  map[format.NodeID]*feed
 	// origins outlast the copies: a reader may come long after it was steered.
 	origins map[format.Partition]origin
-	// arrivals are the chunks of all the copies, oldest first, and bytes is their sum.
+	// arrivals are the runs of all the copies, oldest first, and bytes is their sum.
 	arrivals []arrival
 	bytes    int64
 }
@@ -58,31 +58,32 @@ type Relay struct {
 type origin struct{ broker, leaderEpoch int32 }
 
 type arrival struct {
-	copy  *mirror
+	copy  *partitionCopy
 	end   int64
 	bytes int64
 }
 
-// A mirror is the copy of one partition.
-type mirror struct {
+// A partitionCopy is what a relay has of one partition.
+type partitionCopy struct {
 	feed   *feed
 	extent lane.Extent // as the owner last gave it
-	// chunks have every offset from first up to next. Both are noOffset until the owner has answered.
-	chunks      []chunk
+	// runs have every offset from first up to next. Both are noOffset until the owner has answered.
+	runs        []run
 	first, next int64
 	// currentAt is when the last poll was sent whose answer left nothing out.
 	currentAt time.Time
 	usage     usage
 }
 
-type chunk struct {
+// A run is whole batches that came together, up to an offset.
+type run struct {
 	end     int64
 	batches []byte
 }
 
 func New(config Config) *Relay {
 	return &Relay{
-		config: config, copies: map[format.Partition]*mirror{},
+		config: config, copies: map[format.Partition]*partitionCopy{},
 		feeds: map[format.NodeID]*feed{}, origins: map[format.Partition]origin{},
 	}
 }
@@ -109,12 +110,12 @@ func (r *Relay) start(ctx context.Context, p format.Partition, owner *format.Mem
 	if r.feeds[owner.ID] == nil {
 		r.feeds[owner.ID] = r.startFeed(ctx, owner)
 	}
-	c := &mirror{feed: r.feeds[owner.ID], first: noOffset, next: noOffset}
+	c := &partitionCopy{feed: r.feeds[owner.ID], first: noOffset, next: noOffset}
 	r.copies[p], c.feed.copies[p] = c, c
 }
 
-func (r *Relay) drop(p format.Partition, c *mirror) {
-	c.chunks = nil
+func (r *Relay) drop(p format.Partition, c *partitionCopy) {
+	c.runs = nil
 	delete(r.copies, p)
 	if delete(c.feed.copies, p); len(c.feed.copies) == 0 {
 		c.feed.stop()
@@ -130,7 +131,7 @@ func (r *Relay) Read(read *lane.Read, maxBytes int, atLeastOne bool) {
 	defer r.mu.RUnlock()
 	read.Reset()
 	c := r.copies[read.Partition]
-	if c == nil || !c.isCurrent() || !c.offer().covers(read.LeaderEpoch, read.Offset) {
+	if c == nil || !c.isCurrent() || !c.coverage().covers(read.LeaderEpoch, read.Offset) {
 		read.Err = lane.ErrNotOwner
 		return
 	}
@@ -139,16 +140,16 @@ func (r *Relay) Read(read *lane.Read, maxBytes int, atLeastOne bool) {
 		read.LeaveToPacks(c.extent.Root)
 		return
 	}
-	from := sort.Search(len(c.chunks), func(i int) bool { return c.chunks[i].end > read.Offset })
-	for _, chunk := range c.chunks[from:] {
-		if !read.Take(batch.From(chunk.batches, read.Offset), min(maxBytes, read.MaxBytes), atLeastOne) {
+	from := sort.Search(len(c.runs), func(i int) bool { return c.runs[i].end > read.Offset })
+	for _, run := range c.runs[from:] {
+		if !read.Take(batch.From(run.batches, read.Offset), min(maxBytes, read.MaxBytes), atLeastOne) {
 			return
 		}
 	}
 }
 
-func (c *mirror) isCurrent() bool { return time.Since(c.currentAt) < maxStaleness }
-func (c *mirror) offer() offer    { return offer{c.extent, c.first} }
+func (c *partitionCopy) isCurrent() bool    { return time.Since(c.currentAt) < maxStaleness }
+func (c *partitionCopy) coverage() coverage { return coverage{c.extent, c.first} }
 
 // Sent counts a reply to a reader, and reports whether the read was of a copy.
 func (r *Relay) Sent(read *lane.Read) bool {
@@ -179,9 +180,9 @@ func (r *Relay) Copies() int {
 }
 
 // extend adds an owner's update to a copy, which starts afresh unless the two join up.
-func (r *Relay) extend(c *mirror, u *update, polledAt time.Time) {
+func (r *Relay) extend(c *partitionCopy, u *update, polledAt time.Time) {
 	if u.base != c.next {
-		c.chunks, c.first = nil, u.base
+		c.runs, c.first = nil, u.base
 	}
 	if !u.newRoot {
 		u.extent.Root = c.extent.Root
@@ -191,8 +192,8 @@ func (r *Relay) extend(c *mirror, u *update, polledAt time.Time) {
 	}
 	r.origins[u.partition] = origin{c.feed.owner.Broker, u.extent.LeaderEpoch}
 	for _, batches := range u.batches {
-		bytes := int64(len(batches)) + chunkOverheadBytes
-		c.chunks = append(c.chunks, chunk{u.next, batches})
+		bytes := int64(len(batches)) + runOverheadBytes
+		c.runs = append(c.runs, run{u.next, batches})
 		r.arrivals, r.bytes = append(r.arrivals, arrival{c, u.next, bytes}), r.bytes+bytes
 	}
 	r.evict()
@@ -202,22 +203,22 @@ func (r *Relay) evict() {
 	for r.bytes > r.config.MemoryBytes {
 		oldest := r.arrivals[0]
 		r.arrivals[0], r.arrivals, r.bytes = arrival{}, r.arrivals[1:], r.bytes-oldest.bytes
-		if c := oldest.copy; len(c.chunks) > 0 && c.chunks[0].end == oldest.end {
-			c.chunks[0], c.chunks, c.first = chunk{}, c.chunks[1:], oldest.end
+		if c := oldest.copy; len(c.runs) > 0 && c.runs[0].end == oldest.end {
+			c.runs[0], c.runs, c.first = run{}, c.runs[1:], oldest.end
 		}
 	}
 }
 
-// An offer is what a relay can serve of a partition: its memory from first on, and the packs.
-type offer struct {
+// A coverage is what a relay can serve of a partition: its memory from first on, and the packs.
+type coverage struct {
 	lane.Extent
 	first int64
 }
 
 // covers leaves out what is only in the owner's memory, so that no get is made for live data.
-func (o offer) covers(leaderEpoch int32, offset int64) bool {
-	if leaderEpoch != lane.AnyLeaderEpoch && leaderEpoch != o.LeaderEpoch || offset < o.Start || offset > o.End {
+func (c coverage) covers(leaderEpoch int32, offset int64) bool {
+	if leaderEpoch != lane.AnyLeaderEpoch && leaderEpoch != c.LeaderEpoch || offset < c.Start || offset > c.End {
 		return false
 	}
-	return offset >= o.first || offset < min(o.ColdEnd, o.Root.End())
+	return offset >= c.first || offset < min(c.ColdEnd, c.Root.End())
 }

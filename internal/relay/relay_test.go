@@ -49,7 +49,7 @@ func withPair(t *testing.T, test func(*pair)) {
 		steering, self := NewSteering(0), &format.Member{ID: 2}
 		steering.assign(0, &reader{}, self)
 		source := NewSource(p, &p.ownerChanged, steering)
-		p.relay = New(Config{MemoryBytes: 5 * (eventBytes + chunkOverheadBytes), Changed: &p.relayChanged,
+		p.relay = New(Config{MemoryBytes: 5 * (eventBytes + runOverheadBytes), Changed: &p.relayChanged,
 			Dial: func(ctx context.Context, _ *format.Member) (net.Conn, error) {
 				near, far := net.Pipe()
 				go source.Serve(ctx, self.ID, far)
@@ -202,7 +202,7 @@ func FuzzWire(f *testing.F) {
 		_, _ = readPoll(bytes.NewReader(data))
 		updates, _ := readUpdates(bytes.NewReader(data))
 		r := New(Config{MemoryBytes: eventBytes})
-		c := &mirror{feed: &feed{owner: &format.Member{}}, first: noOffset, next: noOffset}
+		c := &partitionCopy{feed: &feed{owner: &format.Member{}}, first: noOffset, next: noOffset}
 		r.copies[format.Partition{}], c.feed.copies = c, r.copies
 		r.apply(c.feed, updates, time.Now())
 		r.Read(&lane.Read{Offset: 5, MaxBytes: eventBytes}, eventBytes, true)

@@ -74,9 +74,9 @@ type appointment struct {
 	// zone is set if the relay is there to keep reads within it.
 	zone string
 	// live says that the relay is sent new batches. Readers of old data need only the root.
-	live    bool
-	offer   offer
-	sending rate
+	live     bool
+	coverage coverage
+	sending  rate
 	// It gets new readers until trustedUpTo.
 	trustedUpTo, usedAt time.Duration
 	// swampedRolls counts those in a row in which its readers would have been better off here.
@@ -131,11 +131,11 @@ func (s *Steering) Steer(now time.Duration, zone string, read *lane.Read) (broke
 		return 0, false
 	}
 	a := s.appointments[r.appointment()]
-	if a == nil || now >= a.trustedUpTo || !a.offer.covers(read.LeaderEpoch, read.Offset) || !a.live && read.Offset >= a.offer.first {
+	if a == nil || now >= a.trustedUpTo || !a.coverage.covers(read.LeaderEpoch, read.Offset) || !a.live && read.Offset >= a.coverage.first {
 		return 0, false
 	}
 	r.here, r.stayRolls, r.seenAt, r.holdUpTo = false, 0, now, now+steerAgainAfter
-	read.Start, read.End = a.offer.Start, a.offer.End
+	read.Start, read.End = a.coverage.Start, a.coverage.End
 	return a.broker, true
 }
 
@@ -155,7 +155,7 @@ func (s *Steering) polled(now time.Duration, relay format.NodeID, w want) (live 
 	if w.reads > 0 {
 		a.usedAt = now
 	}
-	a.offer.first = w.first
+	a.coverage.first = w.first
 	a.sending.bytes += w.sentBytes
 	return a.live
 }
@@ -166,8 +166,8 @@ func (s *Steering) told(relay format.NodeID, w want, u *update) {
 	if a == nil {
 		return
 	}
-	if a.offer.Extent = u.extent; u.base != w.next {
-		a.offer.first = u.base
+	if a.coverage.Extent = u.extent; u.base != w.next {
+		a.coverage.first = u.base
 	}
 	if !u.held || u.next < u.extent.End {
 		a.trustedUpTo = 0
