@@ -17,7 +17,7 @@ func (c *Core) SetReading(reading format.Reading) {
 
 // Relays are the reachable nodes that a partition's owner has appointed.
 func (v *View) Relays(p format.Partition) (relays []*format.Member) {
-	owner := v.owner(p)
+	owner, _ := v.Leader(p)
 	if owner == nil {
 		return nil
 	}
@@ -42,17 +42,13 @@ func (v *View) Relaying() map[format.Partition]*format.Member {
 	owners := map[format.Partition]*format.Member{}
 	for _, m := range v.Members {
 		for _, a := range m.Reading.Relays {
-			if a.Relay == v.Self.ID && v.owner(a.Partition) == m {
+			if a.Relay != v.Self.ID {
+				continue
+			}
+			if owner, _ := v.Leader(a.Partition); owner == m {
 				owners[a.Partition] = m
 			}
 		}
 	}
 	return owners
-}
-
-func (v *View) owner(p format.Partition) *format.Member {
-	if place, known := v.Partition(p); known {
-		return v.Lane(place.Lane).Owner
-	}
-	return nil
 }

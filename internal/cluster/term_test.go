@@ -1,0 +1,104 @@
+package cluster
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/group"
+	"driftlog/internal/lane"
+)
+
+// A stubLane notes what its term asks of it. Each release takes one partition.
+type stubLane struct {
+	OwnedLane
+	checkpoints int
+	released    bool
+	sent        []format.Partition
+	sendErr     error
+}
+
+func (l *stubLane) Inspect(f func(*lane.State)) { f(lane.NewState(0)) }
+func (l *stubLane) CheckpointSoon()             { l.checkpoints++ }
+func (l *stubLane) Release()                    { l.released = true }
+
+func (l *stubLane) Send(_ format.LaneID, cargo lane.Cargo, starting func()) (lane.Cargo, error) {
+	if starting(); l.sendErr != nil {
+		return cargo, l.sendErr
+	}
+	l.sent = append(l.sent, cargo.Partitions[0])
+	return lane.Cargo{Partitions: cargo.Partitions[1:]}, nil
+}
+
+func newTerms() *Terms {
+	core := NewCore(format.Member{ID: 1}, 0)
+	return &Terms{
+		Update: func(event func(*Core)) { event(core) }, Offer: func(format.LaneID, []byte) {},
+		Groups: group.NewCoordinator(group.Config{}), Now: func() time.Duration { return 0 }, Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+// viewWith has two lanes that are owned, and a duty on the first.
+func viewWith(duty Duty) *View {
+	route := Route{Owner: &format.Member{}, Holdings: &format.Holdings{}}
+	view := &View{Lanes: []Route{route, route}}
+	view.Lanes[0].Duty = duty
+	return view
+}
+
+func TestANewStandbyGetsTheNewestHeaderAndACheckpoint(t *testing.T) {
+	terms, l := newTerms(), &stubLane{}
+	term := terms.Begin(0, l, &format.Holdings{})
+	term.Committed(lane.Commit{Segment: &format.Segment{}, Head: []byte("newest")})
+
+	var offers []string
+	terms.Offer = func(_ format.LaneID, object []byte) { offers = append(offers, string(object)) }
+	for range 2 {
+		term.Obey(viewWith(Duty{Role: Keep, Standby: 2}))
+	}
+	if !slices.Equal(offers, []string{"newest"}) || l.checkpoints != 1 {
+		t.Errorf("offers %q and %d checkpoints, want one of each", offers, l.checkpoints)
+	}
+}
+
+func TestTwoTermsThatHoldOneShardBothGiveWay(t *testing.T) {
+	terms, lanes := newTerms(), []*stubLane{{}, {}, {}}
+	var begun []*Term
+	for i, shards := range []uint64{0b01, 0b01, 0b10} {
+		begun = append(begun, terms.Begin(format.LaneID(i), lanes[i], &format.Holdings{Shards: shards}))
+	}
+	for i, want := range []bool{true, true, false} {
+		if begun[i].Obey(viewWith(Duty{Role: Keep})); lanes[i].released != want {
+			t.Errorf("lane %d is released: %v, want %v", i, lanes[i].released, want)
+		}
+	}
+}
+
+func TestALargeCargoIsSentInSeveralReleases(t *testing.T) {
+	l, partitions := &stubLane{}, []format.Partition{{Index: 1}, {Index: 2}}
+	term := newTerms().Begin(0, l, &format.Holdings{})
+	term.Order(1, lane.Cargo{Partitions: partitions})
+	for _, want := range []int{1, 1, 0} {
+		if released, err := term.Send(viewWith(Duty{Role: Keep})); released != want || err != nil {
+			t.Fatalf("released %d partitions (%v), want %d", released, err, want)
+		}
+	}
+	if !slices.Equal(l.sent, partitions) {
+		t.Errorf("sent %v, want %v", l.sent, partitions)
+	}
+}
+
+func TestALaneIsReleasedAfterAMoveOfItsShardsFails(t *testing.T) {
+	l, view := &stubLane{sendErr: errors.New("no pack")}, viewWith(Duty{Role: Keep})
+	term := newTerms().Begin(0, l, &format.Holdings{Shards: 1})
+	term.Order(1, lane.Cargo{Shards: []format.Shard{0}})
+	if _, err := term.Send(view); !errors.Is(err, l.sendErr) {
+		t.Fatalf("the move ended with %v", err)
+	}
+	if term.Obey(view); !l.released {
+		t.Error("the lane is kept, and its frozen shard would stay closed")
+	}
+}
