@@ -1,8 +1,3 @@
-// Package chaos puts a cluster under load from real clients, breaks it on a seeded schedule, and
-// records what the clients sent and got. Package check then judges that record.
-//
-// The load (a session) speaks only Kafka, so it also runs against nodes on other machines. The
-// faults (a rig) need the nodes to be children of this process.
 package chaos
 
 import (
