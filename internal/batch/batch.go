@@ -51,6 +51,23 @@ func First(data []byte) Batch {
 	return data[:size:size]
 }
 
+// noLeaderEpoch is -1, as a batch's header has it.
+var noLeaderEpoch = []byte{0xff, 0xff, 0xff, 0xff}
+
+// WithoutLeaderEpochs returns pieces that read as the runs of batches do, but with no leader epoch
+// in any batch. It neither copies nor changes the runs, which other readers share.
+func WithoutLeaderEpochs(runs [][]byte) (pieces [][]byte) {
+	for _, run := range runs {
+		from, at := 0, 0
+		for b := First(run); b != nil; b = First(run[at:]) {
+			pieces = append(pieces, run[from:at+lengthEnd], noLeaderEpoch)
+			from, at = at+lengthEnd+len(noLeaderEpoch), at+len(b)
+		}
+		pieces = append(pieces, run[from:])
+	}
+	return pieces
+}
+
 // From skips the batches that end at or before offset.
 func From(data []byte, offset int64) []byte {
 	for b := First(data); b != nil && b.NextOffset() <= offset; b = First(data) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/lane"
 )
 
@@ -101,8 +102,9 @@ func (r *fetchRequest) footprint() (bytes int) {
 // A fetchEncoder writes a reply whose batches stay where they are, in the lanes' memory.
 type fetchEncoder struct {
 	encoder
-	version int16
-	splices []splice
+	version       int16
+	barePositions bool
+	splices       []splice
 }
 
 // A splice is batches that belong at a position in what is encoded.
@@ -117,7 +119,7 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 	if session != nil {
 		told = session.tell(incremental)
 	}
-	e := fetchEncoder{encoder: f.call.beginReply(), version: f.call.version, splices: f.splices}
+	e := fetchEncoder{f.call.beginReply(), f.call.version, f.call.conn.barePositions.Load(), f.splices}
 	e.buf = slices.Grow(e.buf, (len(told)+1)*usualPartitionReplyBytes)
 	e.int32(0) // throttle time
 	if e.version >= fetchSessionVersion {
@@ -165,6 +167,9 @@ func (e *fetchEncoder) partition(p *fetchPartition) {
 		e.int32(p.detour.preferredReplica())
 	}
 	e.length(totalBytes(batches))
+	if e.barePositions {
+		batches = batch.WithoutLeaderEpochs(batches)
+	}
 	if len(batches) > 0 {
 		e.splices = append(e.splices, splice{len(e.buf), batches})
 	}

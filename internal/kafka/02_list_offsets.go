@@ -40,7 +40,7 @@ func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) 
 			questions.askOffset(topic.Topic, asked, func(answer lane.Lookup, code int16) {
 				partitions[j] = kmsg.ListOffsetsResponseTopicPartition{
 					Partition: asked.Partition, ErrorCode: code,
-					Offset: answer.Offset, Timestamp: answer.Timestamp, LeaderEpoch: answer.Epoch,
+					Offset: answer.Offset, Timestamp: answer.Timestamp, LeaderEpoch: positionEpoch(ctx, answer.Epoch),
 				}
 			})
 		}

@@ -26,7 +26,7 @@ type (
 	fetchedPartition = kmsg.OffsetFetchResponseGroupTopicPartition
 )
 
-var noCommit = group.Commit{Offset: -1, LeaderEpoch: -1}
+var noCommit = group.Commit{Offset: -1, LeaderEpoch: noLeaderEpoch}
 
 func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) kmsg.Response {
 	if req.Version < manyGroupsVersion {
@@ -63,8 +63,17 @@ func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID boo
 		} else if err == nil {
 			outcomes[i].Topics = s.askedCommits(caller, asked, byID, commits)
 		}
+		tellPositionEpochs(ctx, outcomes[i].Topics)
 	}
 	return outcomes
+}
+
+func tellPositionEpochs(ctx context.Context, topics []fetchedTopic) {
+	for _, topic := range topics {
+		for i, p := range topic.Partitions {
+			topic.Partitions[i].LeaderEpoch = positionEpoch(ctx, p.LeaderEpoch)
+		}
+	}
 }
 
 func (s *Server) commitsRequest(asked askedGroup, byID bool) group.FetchRequest {

@@ -29,9 +29,11 @@ const operationsOmitted = math.MinInt32
 
 type connKey struct{}
 
+func connOf(ctx context.Context) *conn { return ctx.Value(connKey{}).(*conn) }
+
 // callerOf is the session of the client whose request a context serves.
 func callerOf(ctx context.Context) *auth.Session {
-	return ctx.Value(connKey{}).(*conn).caller.Load()
+	return connOf(ctx).caller.Load()
 }
 
 func (c *call) caller() *auth.Session { return c.conn.caller.Load() }

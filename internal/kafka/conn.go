@@ -44,6 +44,8 @@ type conn struct {
 
 	// homing is what the name of the client's software says of it.
 	homing atomic.Int32
+	// barePositions says that the client is not told the leader epoch at an offset: see positions.go.
+	barePositions atomic.Bool
 
 	// acked is for [lane.Append.Reconnected].
 	acked partitionSet

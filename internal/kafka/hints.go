@@ -62,7 +62,7 @@ func (e *encoder) brokersTag(brokers hintedBrokers) {
 // go. Replies leave in order, so it gives way as soon as a later one is ready: Java and librdkafka
 // ask for metadata on the connections that they append on, and a move affects few partitions.
 func awaitOwners(ctx context.Context) {
-	c := ctx.Value(connKey{}).(*conn)
+	c := connOf(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.mu.Lock()

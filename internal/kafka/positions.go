@@ -1,0 +1,30 @@
+package kafka
+
+import (
+	"context"
+	"strings"
+)
+
+// A consumer's position is an offset and the leader epoch in which it was written. It learns that
+// epoch from a batch, from ListOffsets or from its group's commit, and after each change of owner
+// it asks OffsetForLeaderEpoch whether the log was cut there.
+//
+// Since 2.10, librdkafka can deadlock for good if that request is waiting for a node when the node
+// drops out of Metadata. So it is given positions with no epoch, which it does not ask about. It
+// loses nothing, because a log here is never cut. See journal/librdkafka-deadlock.md.
+
+const noLeaderEpoch = -1
+
+// isLibrdkafka goes by ApiVersions. Wrappers give their own name, and most add the library's to
+// their version.
+func isLibrdkafka(software, version string) bool {
+	return strings.HasPrefix(software, "confluent-kafka") || strings.Contains(software+" "+version, "rdkafka")
+}
+
+// positionEpoch is what the caller is told of the leader epoch at an offset.
+func positionEpoch(ctx context.Context, leaderEpoch int32) int32 {
+	if connOf(ctx).barePositions.Load() {
+		return noLeaderEpoch
+	}
+	return leaderEpoch
+}
