@@ -56,7 +56,8 @@ var noLeaderEpoch = []byte{0xff, 0xff, 0xff, 0xff}
 
 // WithoutLeaderEpochs returns pieces that read as the runs of batches do, but with no leader epoch
 // in any batch. It neither copies nor changes the runs, which other readers share.
-func WithoutLeaderEpochs(runs [][]byte) (pieces [][]byte) {
+func WithoutLeaderEpochs(runs [][]byte) [][]byte {
+	pieces := make([][]byte, 0, len(runs)+2*countIn(runs))
 	for _, run := range runs {
 		from, at := 0, 0
 		for b := First(run); b != nil; b = First(run[at:]) {
@@ -66,6 +67,15 @@ func WithoutLeaderEpochs(runs [][]byte) (pieces [][]byte) {
 		pieces = append(pieces, run[from:])
 	}
 	return pieces
+}
+
+func countIn(runs [][]byte) (batches int) {
+	for _, run := range runs {
+		for b := First(run); b != nil; b = First(run) {
+			run, batches = run[len(b):], batches+1
+		}
+	}
+	return batches
 }
 
 // From skips the batches that end at or before offset.
