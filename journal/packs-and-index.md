@@ -65,6 +65,4 @@ spans at most 1/64 of its retention, because it expires with its newest event.
 
 - Packs of 4 MiB or more are not merged, so a lane of 170 KB/s keeps about 240 objects per GB. That is 3,500 a day.
 - Each distinct retention on a lane gets its own pack each round, so many of them multiply objects until merging catches up.
-- An unpacked segment that is lost or damaged stops its lane's packing, and in time its appends. The log and `driftlog verify`
-  name it. Restore it, or delete the records past it; `docs/retention.md` has the steps, and a test takes both. Packing a
-  tombstone in its place would keep the lane going, but would let collection delete a damaged object that is mostly good. Not built.
+- [A lost segment](lost-segments.md) is packed as stand-ins.

@@ -25,7 +25,8 @@ const (
 	clockGrain = time.Second
 )
 
-// A Run is consecutive committed batches of one partition, in memory that never changes.
+// A Run is consecutive committed batches of one partition, or a [format.StandIn] for them, in
+// memory that never changes.
 type Run struct {
 	Partition format.Partition
 	Batches   []byte
@@ -150,11 +151,15 @@ func layOut(runs []Run) (pack *format.Pack, batches [][]byte) {
 	slices.SortFunc(partitions, func(a, b []Run) int { return a[0].Partition.Compare(b[0].Partition) })
 	pack, batches = &format.Pack{}, make([][]byte, 0, len(runs))
 	for _, runs := range partitions {
-		var chunks []format.Ref
+		var closed, chunks []format.Ref
 		for _, run := range runs {
-			chunks, batches = appendChunks(chunks, run), append(batches, run.Batches)
+			if batches = append(batches, run.Batches); format.IsStandIn(run.Batches) {
+				closed, chunks = append(append(closed, chunks...), standInChunk(run.Batches)), nil
+			} else {
+				chunks = appendChunks(chunks, run)
+			}
 		}
-		pack.Sections = append(pack.Sections, format.Section{Partition: runs[0].Partition, Refs: chunks})
+		pack.Sections = append(pack.Sections, format.Section{Partition: runs[0].Partition, Refs: append(closed, chunks...)})
 	}
 	return pack, batches
 }

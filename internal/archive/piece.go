@@ -51,14 +51,12 @@ type piece struct {
 	err      error // if it could not be read
 }
 
+// openPiece is for a page or a head.
 func openPiece(ref format.Ref, got store.Result) (*piece, error) {
 	if err := check(ref, got); err != nil {
 		return nil, err
 	}
-	switch ref.Level {
-	case format.ChunkLevel:
-		return &piece{batches: got.Data}, nil
-	case format.SectionLevel:
+	if ref.Level == format.SectionLevel {
 		pack, err := format.DecodePack(got.Data)
 		if err != nil {
 			return nil, format.InObject(ref.Pack.Key(), err)

@@ -317,12 +317,11 @@ func (r *Reader) loadChunks(chunks []format.Ref) {
 	get, began := r.get(span), time.Now()
 	go func() {
 		got, loaded := get.Wait(), make([]block, len(chunks))
+		resolver := NewResolver(r.index.Client, store.CatchUp)
 		for i, chunk := range chunks {
-			part := cut(got, chunk.At-span.At, chunk.Length)
-			if loaded[i].err = check(chunk, part); loaded[i].err == nil {
-				// A copy, or the slowest partition's block would keep the whole span alive.
-				loaded[i].batches = bytes.Clone(part.Data)
-			}
+			batches, err := resolver.open(r.ctx, chunk, cut(got, chunk.At-span.At, chunk.Length))
+			// A copy, or the slowest partition's block would keep the whole span alive.
+			loaded[i].batches, loaded[i].err = bytes.Clone(batches), err
 		}
 		r.chunksLoaded(loading, loaded, time.Since(began))
 	}()

@@ -108,7 +108,7 @@ type Index struct {
 // run repeats a walk until it lacks nothing, at one round trip a repeat. An error means that
 // parts of the last attempt were cut short by something that could not be read.
 func (x Index) run(ctx context.Context, class store.Class, attempt func(*walk)) error {
-	w := &walk{cache: x.Cache, loaded: map[place]*piece{}}
+	w, resolver := &walk{cache: x.Cache, loaded: map[place]*piece{}}, NewResolver(x.Client, class)
 	for attempt(w); len(w.missing) > 0; attempt(w) {
 		wanted := groupBy(w.missing, placeOf)
 		w.missing, w.err = nil, nil
@@ -117,16 +117,24 @@ func (x Index) run(ctx context.Context, class store.Class, attempt func(*walk)) 
 			gets[i] = x.Client.Start(ctx, getRequest(refs[0], class))
 		}
 		for i, refs := range wanted {
-			p, err := openPiece(refs[0], gets[i].Wait())
-			if err != nil {
-				p = &piece{err: err}
-			} else if refs[0].Level != format.ChunkLevel {
-				x.Cache.add(placeOf(refs[0]), p)
-			}
-			w.loaded[placeOf(refs[0])] = p
+			w.loaded[placeOf(refs[0])] = x.open(ctx, resolver, refs[0], gets[i].Wait())
 		}
 	}
 	return w.err
+}
+
+// open caches all but chunks and failures.
+func (x Index) open(ctx context.Context, resolver *Resolver, ref format.Ref, got store.Result) *piece {
+	if ref.Level == format.ChunkLevel {
+		batches, err := resolver.open(ctx, ref, got)
+		return &piece{batches: batches, err: err}
+	}
+	p, err := openPiece(ref, got)
+	if err != nil {
+		return &piece{err: err}
+	}
+	x.Cache.add(placeOf(ref), p)
+	return p
 }
 
 // EachSection shows a visitor every section that a root keeps alive, in order, for an audit.

@@ -21,6 +21,7 @@ type Checkpoint struct {
 	Partitions   []PartitionState
 	Shards       []ShardState
 	History      History
+	SetAside     []Position
 	SweptTo      string
 	Moves        Moves
 	Departures   []Departure
@@ -104,6 +105,7 @@ func (c *Checkpoint) Encode() []byte {
 	EncodeList(e, c.Partitions, (*Encoder).partitionState)
 	EncodeList(e, c.Shards, (*Encoder).shardState)
 	e.History(c.History)
+	EncodeList(e, c.SetAside, (*Encoder).Position)
 	e.Text(c.SweptTo)
 	e.moves(c.Moves)
 	EncodeList(e, c.Departures, (*Encoder).departure)
@@ -127,6 +129,7 @@ func DecodeCheckpoint(object []byte) (*Checkpoint, error) {
 		Partitions:   DecodeList(d, (*Decoder).partitionState),
 		Shards:       DecodeList(d, (*Decoder).shardState),
 		History:      d.History(),
+		SetAside:     DecodeList(d, (*Decoder).Position),
 		SweptTo:      d.Text(),
 		Moves:        d.moves(),
 		Departures:   DecodeList(d, (*Decoder).departure),

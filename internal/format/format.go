@@ -49,6 +49,7 @@ const (
 	KindPack           Kind = 12
 	KindIndexPage      Kind = 13
 	KindKnock          Kind = 14
+	KindStandIn        Kind = 15
 )
 
 var (

@@ -18,13 +18,15 @@ var (
 		}},
 		Groups: []GroupRecord{{Shard: 63, Key: "k", Value: []byte("v")}},
 		Upkeep: Upkeep{
+			SetAside:  []Position{{1, 2}},
 			Finished:  &LaneSlot{Lane: 1},
 			Release:   &Release{To: 2, Parcel: Parcel{Partitions: []MovedPartition{{State: PartitionState{PlacedIn: NoEpoch, AdoptedAt: 6, EpochShift: -3}, Producers: sampleTables[0]}}}},
 			Adoptions: []Adoption{{From: LaneSlot{Lane: 4}, Parcel: Parcel{Shards: []ShardState{{Records: map[string][]byte{}}}}}},
 		},
 		Placement: Placement{CatalogSlots: 2, Partitions: []Partition{{2, 0}}, Shards: []Shard{1}, Dropped: []TopicID{1}},
 	}
-	sampleTables = []ProducerTable{{
+	sampleStandIn = StandIn{LaneSlot{3, sampleSegment.At}, Partition{1, 511}, 1 << 33, 1<<33 + 4, -1}
+	sampleTables  = []ProducerTable{{
 		Partition: Partition{1, 2}, ForgottenBelow: 4,
 		Producers: []Producer{{ID: 9, Offset: 20, Counts: [5]int32{1, 2}, Back: [4]uint32{2}, NextSequence: 3, SeenSeconds: 4, Epoch: 1, Overflowed: true}},
 	}}
@@ -46,7 +48,7 @@ var samples = []sample{
 	sampleOf(Seal{1, Position{2, 3}}, Seal.Encode, DecodeSeal),
 	sampleOf(Open{1, 2, 3, 1 << 63, Nonce{4}}, Open.Encode, DecodeOpen),
 	sampleOf(&Checkpoint{
-		Lane: 1, Next: Position{2, 3}, Owner: 4, CatalogSlots: 5, Parts: 1, Producers: sampleTables,
+		Lane: 1, Next: Position{2, 3}, Owner: 4, CatalogSlots: 5, Parts: 1, Producers: sampleTables, SetAside: []Position{{1, 2}},
 		Partitions: []PartitionState{{
 			Partition: Partition{1, 2}, Start: 1, End: 5, PlacedIn: 1, Epochs: []EpochStart{{1, 0}},
 			Runs: []StoredRun{{Base: 1, End: 5, MaxTimestamp: 7, Segment: Position{1, 1}, From: 2, Bytes: 3}},
@@ -61,6 +63,7 @@ var samples = []sample{
 		}},
 		{Action: GrowTopic, Topic: 1, Name: "payments", FirstIndex: 2, Lanes: []LaneID{1}, Overrides: map[string]string{"a": "b"}},
 	}}, (*CatalogSlot).Encode, DecodeCatalogSlot),
+	sampleOf(sampleStandIn, StandIn.Encode, DecodeStandIn),
 	sampleOf(Cluster{Nonce{1}, [32]byte{2}}, Cluster.Encode, DecodeCluster),
 	sampleOf(Heartbeat{Beat: 1, Serving: true, Member: &Member{
 		ID: 1, Version: 2, Host: "h", Condition: Leaving, Hears: []NodeID{3}, Warm: []LaneID{4},
@@ -130,6 +133,7 @@ func FuzzObjects(f *testing.F) {
 			s.decode(e.Object())
 			s.decode(header)
 			SegmentBody(append(e.Object(), sampleBody...), sampleSegment.Lane, sampleSegment.At)
+			sampleStandIn.BatchesIn(append(e.Object(), sampleBody...))
 		}
 	})
 }

@@ -56,7 +56,7 @@ func (d *Decoder) PackID() PackID { return PackID{d.Lane(), d.Epoch(), d.Uint62(
 //
 // A section is one partition's consecutive batches, and the sections are in partition order.
 // A chunk is the least that can be read alone: whole batches, under one checksum, which unlike
-// a batch's own covers the base offsets. The head lists the chunks.
+// a batch's own covers the base offsets. The head lists the chunks. One may be a [StandIn].
 //
 // Index pages ride at the end of the pack whose section filled them. They cost no objects of
 // their own, and need no collection of their own: see [Ref].
@@ -137,7 +137,9 @@ func (d *Decoder) chunkAfter(before Ref) Ref {
 // partitions and shards between lanes.
 type Upkeep struct {
 	Packs []PackNotice
-	Trims []Trim
+	// SetAside are segments for whose runs the packs have stand-ins. They are never collected.
+	SetAside []Position
+	Trims    []Trim
 	// SweptTo, if Swept, is the key after which the sweep for dead packs goes on. A sweep of a
 	// large lane takes hours, and would never end if each owner began again.
 	Swept   bool
@@ -153,6 +155,7 @@ type Upkeep struct {
 
 func (e *Encoder) upkeep(u Upkeep) {
 	EncodeList(e, u.Packs, (*Encoder).PackNotice)
+	EncodeList(e, u.SetAside, (*Encoder).Position)
 	EncodeList(e, u.Trims, (*Encoder).Trim)
 	e.Bool(u.Swept)
 	e.Text(u.SweptTo)
@@ -165,6 +168,7 @@ func (e *Encoder) upkeep(u Upkeep) {
 func (d *Decoder) upkeep() Upkeep {
 	return Upkeep{
 		Packs:     DecodeList(d, (*Decoder).PackNotice),
+		SetAside:  DecodeList(d, (*Decoder).Position),
 		Trims:     DecodeList(d, (*Decoder).Trim),
 		Swept:     d.Bool(),
 		SweptTo:   d.Text(),

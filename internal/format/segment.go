@@ -99,25 +99,41 @@ func DecodeSegment(object []byte) (*Segment, error) {
 
 // SegmentBody checks a whole segment, which must be the one for the given slot, and returns its body.
 func SegmentBody(object []byte, lane LaneID, at Position) ([]byte, error) {
-	s, err := DecodeSegment(object)
+	s, body, err := openSegment(object, lane, at)
 	if err != nil {
 		return nil, err
 	}
-	if s.Lane != lane || s.At != at {
-		return nil, Damaged("holds lane %d's segment %v", s.Lane, s.At)
-	}
-	_, headBytes, _ := Peek(object)
-	rest := object[headBytes:]
+	rest := body
 	for _, run := range s.Runs {
-		if int(run.Bytes) > len(rest) || Checksum(rest[:run.Bytes]) != run.Checksum {
-			return nil, Damaged("wrong checksum for offsets %d to %d of partition %v", run.Base, run.Base+run.Count-1, run.Partition)
+		if _, err := run.batchesAt(rest); err != nil {
+			return nil, err
 		}
 		rest = rest[run.Bytes:]
 	}
 	if len(rest) > 0 {
 		return nil, Damaged("%d bytes after the last run", len(rest))
 	}
-	return object[headBytes:], nil
+	return body, nil
+}
+
+// openSegment does not check the body.
+func openSegment(object []byte, lane LaneID, at Position) (s *Segment, body []byte, err error) {
+	if s, err = DecodeSegment(object); err != nil {
+		return nil, nil, err
+	}
+	if s.Lane != lane || s.At != at {
+		return nil, nil, Damaged("holds lane %d's segment %v", s.Lane, s.At)
+	}
+	_, headBytes, _ := Peek(object)
+	return s, object[headBytes:], nil
+}
+
+// batchesAt checks that data begins with the run's batches, and returns those.
+func (r *Run) batchesAt(data []byte) ([]byte, error) {
+	if int(r.Bytes) > len(data) || Checksum(data[:r.Bytes]) != r.Checksum {
+		return nil, Damaged("wrong checksum for offsets %d to %d of partition %v", r.Base, r.Base+r.Count-1, r.Partition)
+	}
+	return data[:r.Bytes], nil
 }
 
 func (e *Encoder) run(r Run) {

@@ -69,7 +69,7 @@ func WriteCheckpoint(ctx context.Context, client store.Client, lock sync.Locker,
 func (s *State) checkpoint() *format.Checkpoint {
 	c := &format.Checkpoint{
 		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.nonce, ClockMillis: s.clockMillis, CatalogSlots: s.CatalogSlots,
-		History: s.history.Save(), SweptTo: s.sweptTo, Moves: s.moves, Departures: s.Departures(),
+		History: s.history.Save(), SetAside: s.setAside, SweptTo: s.sweptTo, Moves: s.moves, Departures: s.Departures(),
 	}
 	for _, p := range s.order {
 		c.Partitions = append(c.Partitions, s.partitions[p].PartitionState)
@@ -166,7 +166,7 @@ func restore(c *format.Checkpoint) *State {
 		s.partitions[p.Partition] = &partition{PartitionState: p}
 		s.unpackedBytes += bytesOf(p.Runs)
 	}
-	s.history, s.sweptTo, s.moves = archive.Restore(c.History), c.SweptTo, c.Moves
+	s.history, s.setAside, s.sweptTo, s.moves = archive.Restore(c.History), c.SetAside, c.SweptTo, c.Moves
 	for _, d := range c.Departures {
 		s.departed[d.Partition] = d.To
 	}

@@ -13,15 +13,6 @@ import (
 	"driftlog/internal/store"
 )
 
-const (
-	// maxBodiesLoading bounds the segments that a new owner reads back at once, to pack them.
-	// Another lane's pack may have to queue behind so many.
-	maxBodiesLoading = 32
-	// firstReadBack bounds those of its first pack, and doubles with each. So even owners that
-	// last only a few seconds pack more than they write.
-	firstReadBack = 128
-)
-
 // Topics is the catalog, as retention sees it.
 type Topics interface {
 	// Retention sets no limits for a topic that is not known.
@@ -68,6 +59,8 @@ type Chores struct {
 
 	// readBack is how many inherited segments the next Pack may take.
 	readBack int
+	// unreadable are those that the last attempt found missing or damaged.
+	unreadable []format.Position
 	// checkpoints are the last two that this owner wrote, the older first.
 	checkpoints []StoredCheckpoint
 	// collected is in this epoch once all the earlier ones' segments are gone. Those before it are, too.
@@ -154,16 +147,16 @@ type unpackedRun struct {
 
 // Pack moves the oldest runs, up to about maxBytes, into packs of about packBytes.
 func (c *Chores) Pack(ctx context.Context, packBytes, maxBytes int64) (packs int, err error) {
-	notices, err := c.writePacks(ctx, c.snapshot(), packBytes, maxBytes, c.readBack)
-	if err != nil || len(notices) == 0 {
+	upkeep, err := c.writePacks(ctx, c.snapshot(), packBytes, maxBytes, c.readBack)
+	if err != nil || len(upkeep.Packs) == 0 {
 		return 0, err
 	}
 	c.readBack = min(2*c.readBack, math.MaxInt32)
-	return len(notices), c.host.Commit(ctx, format.Upkeep{Packs: notices})
+	return len(upkeep.Packs), c.host.Commit(ctx, upkeep)
 }
 
-// writePacks stores the oldest runs of the snapshot's partitions, and returns the notices to commit.
-func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes int64, maxInherited int) ([]format.PackNotice, error) {
+// writePacks stores the oldest runs of the snapshot's partitions, and returns the records to commit.
+func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes int64, maxInherited int) (format.Upkeep, error) {
 	bySegment := map[format.Position][]unpackedRun{}
 	for _, p := range s.partitions {
 		for i := range p.Runs {
@@ -182,39 +175,18 @@ func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes
 			segments = segments[:i+1]
 		}
 	}
-	bodies, err := c.bodies(ctx, segments)
+	bodies, setAside, err := c.bodies(ctx, segments)
 	if err != nil || len(segments) == 0 {
-		return nil, err
+		return format.Upkeep{}, err
 	}
 	var runs []archive.Run
 	for i, at := range segments {
 		for _, run := range bySegment[at] {
-			runs = append(runs, archive.Run{Partition: run.partition, Batches: batchesIn(bodies[i], run.StoredRun)})
+			runs = append(runs, archive.Run{Partition: run.partition, Batches: c.packable(run, bodies[i])})
 		}
 	}
-	return c.packer.Pack(ctx, s.history, runs, s.retention, packBytes)
-}
-
-// bodies reads back those that are not in memory, which an earlier owner wrote.
-func (c *Chores) bodies(ctx context.Context, segments []format.Position) ([][]byte, error) {
-	bodies, gets, started := make([][]byte, len(segments)), make([]store.Pending, len(segments)), 0
-	for i, at := range segments {
-		for ; started < min(len(segments), i+maxBodiesLoading); started++ {
-			if bodies[started] = c.host.Body(segments[started]); bodies[started] == nil {
-				gets[started] = c.client.Start(ctx, segmentID{c.lane, segments[started]}.request(store.Pack))
-			}
-		}
-		if gets[i] == nil {
-			continue
-		}
-		body, err := segmentID{c.lane, at}.bodyIn(gets[i].Wait())
-		if err != nil {
-			return nil, err
-		}
-		c.host.Loaded(at, body)
-		bodies[i] = body
-	}
-	return bodies, nil
+	notices, err := c.packer.Pack(ctx, s.history, runs, s.retention, packBytes)
+	return format.Upkeep{Packs: notices, SetAside: setAside}, err
 }
 
 // Merge joins small packs for as long as there are enough of them.

@@ -65,10 +65,12 @@ func (c *Chores) Collect(ctx context.Context) (deleted int, err error) {
 	horizon := c.horizon(c.checkpoints[0].Next)
 	var keys []string
 	for at := c.collected; at.Before(horizon); at.Slot++ {
-		keys = append(keys, format.SlotKey(c.lane, at))
+		if !c.isSetAside(at) {
+			keys = append(keys, format.SlotKey(c.lane, at))
+		}
 	}
-	if deleted, err = c.delete(ctx, keys); err == nil {
-		c.collected.Slot += format.Slot(len(keys))
+	if deleted, err = c.delete(ctx, keys); err == nil && c.collected.Before(horizon) {
+		c.collected = horizon
 	}
 	return deleted, err
 }
@@ -120,6 +122,7 @@ func (c *Chores) sweepChain(ctx context.Context, from format.Epoch) (horizon for
 	}
 	slots, err := c.list(ctx, format.SlotsPrefix(c.lane), format.EpochSlotsPrefix(c.lane, from), format.ParseSlotKey, &horizon)
 	if err == nil {
+		slots = slices.DeleteFunc(slots, func(s listed) bool { return c.isSetAside(s.at) })
 		slots, err = c.withoutClosingSeals(ctx, slots, horizon.Epoch)
 	}
 	if err != nil {

@@ -232,6 +232,9 @@ func (l *Lane) deliver(effects Effects) {
 	readable := false
 	for _, c := range effects.Commits {
 		l.observer.Committed(l, c)
+		for _, at := range c.Segment.Upkeep.SetAside {
+			l.config.Logger.Error("a segment is missing or damaged, and is set aside: run driftlog verify, and restore it", "key", format.SlotKey(l.ID, at))
+		}
 		readable = readable || len(c.Segment.Runs) > 0 || c.Holdings != nil
 	}
 	if effects.End != nil {

@@ -68,11 +68,11 @@ func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo Cargo) (forma
 		_, found := slices.BinarySearchFunc(moving, p.Partition, format.Partition.Compare)
 		return !found
 	})
-	notices, err := c.writePacks(ctx, s, archive.PackBytes, math.MaxInt64, math.MaxInt)
+	upkeep, err := c.writePacks(ctx, s, archive.PackBytes, math.MaxInt64, math.MaxInt)
 	if err != nil {
 		return format.Upkeep{}, err
 	}
-	for _, notice := range notices {
+	for _, notice := range upkeep.Packs {
 		s.history.AddPack(notice, func(format.Partition) bool { return true })
 	}
 	release := &format.Release{To: to}
@@ -92,7 +92,8 @@ func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo Cargo) (forma
 			release.Parcel.Shards = append(release.Parcel.Shards, format.ShardState{Shard: shard, Records: state.Records(shard)})
 		})
 	}
-	return format.Upkeep{Packs: notices, Release: release}, nil
+	upkeep.Release = release
+	return upkeep, nil
 }
 
 // ReadRelease returns what a lane must adopt, given where another lane has committed a release to it.

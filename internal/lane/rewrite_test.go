@@ -3,7 +3,6 @@ package lane
 import (
 	"testing"
 
-	"driftlog/internal/archive"
 	"driftlog/internal/format"
 )
 
@@ -26,8 +25,7 @@ func (t tenant) pack(busyEvents int) {
 		t.sendTo(busy, noProducer, 0, 0, 1)
 	}
 	t.flush()
-	_, err := t.Pack(t.stage.Context(), archive.PackBytes, archive.PackBytes)
-	t.stage.must(err)
+	t.stage.must(t.tryPack())
 }
 
 // thinOut writes a pack that is two thirds busy's, and trims busy to its end.

@@ -28,6 +28,7 @@ type State struct {
 
 	history       archive.History
 	unpackedBytes int64
+	setAside      []format.Position
 	sweptTo       string
 
 	moves    format.Moves

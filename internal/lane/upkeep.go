@@ -46,6 +46,11 @@ func (s *State) applyUpkeep(u format.Upkeep) error {
 			return err
 		}
 	}
+	for _, at := range u.SetAside {
+		if !slices.Contains(s.setAside, at) {
+			s.setAside = append(s.setAside, at)
+		}
+	}
 	for _, trim := range u.Trims {
 		p := s.partitions[trim.Partition]
 		if p == nil {
@@ -109,7 +114,7 @@ func (o *Owner) Keep(u format.Upkeep, done func(error)) {
 		o.draft.upkeep = &format.Upkeep{}
 	}
 	draft := o.draft.upkeep
-	draft.Packs = append(draft.Packs, u.Packs...)
+	draft.Packs, draft.SetAside = append(draft.Packs, u.Packs...), append(draft.SetAside, u.SetAside...)
 	for _, trim := range u.Trims {
 		if !o.frozen[trim.Partition] { // or its release would carry a start that is out of date
 			draft.Trims = append(draft.Trims, trim)

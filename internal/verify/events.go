@@ -19,6 +19,7 @@ type pack struct {
 	headChecksum uint32
 	sections     []uint64 // the hash of each one's extent
 	badChunks    []extent
+	standIns     []format.StandIn
 	needed       bool
 }
 
@@ -55,7 +56,7 @@ func (a *audit) checkPack(key string, object []byte) *pack {
 		chunks := section.Refs
 		p.sections = append(p.sections, extent{section.Partition, chunks[0].Base, chunks[len(chunks)-1].End}.hash())
 		for _, chunk := range chunks {
-			if err := checkBatches(object, section.Partition, chunk); err != nil {
+			if err := p.checkChunk(object, section.Partition, chunk); err != nil {
 				a.problem(key, err)
 				p.badChunks = append(p.badChunks, extent{section.Partition, chunk.Base, chunk.End})
 			}
@@ -71,6 +72,18 @@ func (a *audit) checkPack(key string, object []byte) *pack {
 		pages = pages[pageBytes:]
 	}
 	return p
+}
+
+// checkChunk notes a stand-in, which is followed only if a partition still needs it.
+func (p *pack) checkChunk(object []byte, partition format.Partition, chunk format.Ref) error {
+	size := int64(len(object))
+	data := object[min(chunk.At, size):min(chunk.At+chunk.Length, size)]
+	s, err := format.DecodeStandIn(data)
+	if err != nil || chunk.Check(data) != nil || (extent{s.Partition, s.Base, s.End}) != (extent{partition, chunk.Base, chunk.End}) {
+		return checkBatches(object, partition, chunk)
+	}
+	p.standIns = append(p.standIns, s)
+	return nil
 }
 
 // checkBatches checks that the part of an object that ref points at holds what ref says.
@@ -163,6 +176,14 @@ func (c *chain) checkSection(p *format.PartitionState, ref format.Ref, found *pa
 	for _, chunk := range found.badChunks {
 		if chunk.partition == p.Partition {
 			lose(format.ErrDamaged, chunk.base, chunk.end)
+		}
+	}
+	for _, s := range found.standIns {
+		if s.Partition != p.Partition || s.End <= p.Start {
+			continue
+		}
+		if _, err := c.resolver.Follow(c.ctx, s); err != nil {
+			c.lose(s.Key(), err, p.Partition, max(s.Base, p.Start), s.End)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"iter"
 	"slices"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -41,6 +42,7 @@ type Progress struct {
 type audit struct {
 	ctx      context.Context
 	client   store.Client
+	resolver *archive.Resolver
 	catalog  *catalog.Snapshot
 	packs    map[format.PackID]*pack // of every lane, since partitions move
 	report   Report
@@ -54,6 +56,7 @@ type audit struct {
 // means that the audit could not be made.
 func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Report, error) {
 	a := &audit{ctx: ctx, client: client, catalog: &catalog.Snapshot{}, packs: map[format.PackID]*pack{}, places: map[string]int{}, notify: notify}
+	a.resolver = archive.NewResolver(client, store.CatchUp)
 	a.report.Problems, a.report.Doubts = []Problem{}, []string{}
 	founding, slots := a.list(format.ClusterKey), a.list(format.CatalogPrefix)
 	if a.err == nil && len(founding)+len(slots) == 0 {

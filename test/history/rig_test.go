@@ -269,6 +269,13 @@ func (w waiter) Done() { w() }
 
 // send appends a batch of random values, one for each timestamp, and does not wait.
 func (o *owner) send(p format.Partition, valueBytes int, timestamps ...int64) <-chan error {
+	appends := make([]lane.Append, 1)
+	answered := o.prepare(&appends[0], p, valueBytes, timestamps...)
+	o.Append(appends)
+	return answered
+}
+
+func (o *owner) prepare(a *lane.Append, p format.Partition, valueBytes int, timestamps ...int64) <-chan error {
 	values := make([][]byte, max(1, len(timestamps)))
 	for i := range values {
 		values[i] = fmt.Appendf(nil, "%*d", valueBytes, rand.Uint32())
@@ -279,14 +286,13 @@ func (o *owner) send(p format.Partition, valueBytes int, timestamps ...int64) <-
 	}
 	b, err := batch.Validate(batchtest.Seal(batchtest.Draft(events...)), math.MaxInt32)
 	o.rig.must(err)
-	answered, appends := make(chan error, 1), []lane.Append{{Partition: p, Batch: b}}
-	appends[0].Waiter = waiter(func() {
-		if appends[0].Err == nil {
-			o.rig.acknowledge(p, appends[0].Offset, b)
+	answered := make(chan error, 1)
+	*a = lane.Append{Partition: p, Batch: b, Waiter: waiter(func() {
+		if a.Err == nil {
+			o.rig.acknowledge(p, a.Offset, b)
 		}
-		answered <- appends[0].Err
-	})
-	o.Append(appends)
+		answered <- a.Err
+	})}
 	return answered
 }
 

@@ -1,14 +1,10 @@
 package history
 
 import (
-	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"driftlog/internal/format"
-	"driftlog/internal/lane"
 	"driftlog/internal/store"
 )
 
@@ -53,48 +49,6 @@ func TestAQuietPartitionDoesNotKeepPacksThatRetentionHasThinnedOut(t *testing.T)
 		o.Abandon()
 		r.takeOver().wantAll(quiet)
 	})
-}
-
-// A segment that is lost before it is packed holds up packing, and so in time appends. Everything
-// else stays readable meanwhile, and either way out lets the appends go on.
-func TestALaneCarriesOnOnceALostSegmentIsRestoredOrGivenUp(t *testing.T) {
-	for _, wayOut := range []string{"restore", "delete records"} {
-		t.Run(wayOut, func(t *testing.T) {
-			run(t, func(r *rig) {
-				partitions, o := r.topic(2), r.takeOver()
-				hit, other := partitions[0], partitions[1]
-				o.append(hit, 100)
-				var key string
-				o.Inspect(func(s *lane.State) { key = format.SlotKey(0, s.OldestUnpacked()) })
-				o.append(hit, 100)
-				time.Sleep(15 * time.Second) // for two checkpoints
-				o.Abandon()
-				segment, err := r.bucket.Get(r.Context(), key, store.Range{})
-				r.must(errors.Join(err, r.bucket.Delete(r.Context(), []string{key})))
-
-				o = r.takeOver()
-				o.append(other, tailBytes*2/3)
-				o.append(other, tailBytes*2/3)
-				waiting := o.send(other, 100)
-				time.Sleep(5 * time.Second)
-				if _, err := o.fetch(hit, 0, 1); !errors.Is(err, format.ErrDamaged) || !strings.Contains(err.Error(), key) || len(waiting) > 0 {
-					r.Fatalf("reading the lost offset gave %v, and %d appends went on", err, len(waiting))
-				}
-				_, err = o.fetch(hit, 1, 1)
-				r.must(err)
-				o.wantAll(other)
-
-				if wayOut == "restore" {
-					r.must(r.bucket.Put(r.Context(), key, [][]byte{segment}))
-				} else {
-					o.DeleteRecords(r.Context(), []*lane.Deletion{{Partition: hit, Before: 1}})
-				}
-				r.must(<-waiting)
-				time.Sleep(settled)
-				r.wantTidy()
-			})
-		})
-	}
 }
 
 func TestOpeningALaneCostsTheSameAfterHoursAsAfterAMinute(t *testing.T) {

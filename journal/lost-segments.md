@@ -1,0 +1,28 @@
+# When the store loses a segment
+
+## The problem
+
+A new owner packs the segments that it inherits. One that was missing or damaged failed every pack, the tail filled, and all of
+the lane's appends waited: for 5 s in the old test, and otherwise until an operator came. At 40 MB/s and the default `--memory`
+the tail fills in about 20 s, by arithmetic.
+
+So the owner has seconds to decide, and cannot know what it is looking at. A 404 may be a loss, a passing fault, DeleteRecords
+a moment ago, or a successor's collection while the owner was paused.
+
+## Options
+
+| option | |
+|---|---|
+| Wait for an operator. | What there was. One object stops a lane. |
+| Stop packing only the partitions that were hit. | A busy lane's segment has nearly all of them. |
+| Pack a tombstone after some failed reads. | A fault that outlasts the patience destroys good data, and the patience can only be seconds. Collection would also delete an object that is mostly sound. |
+| Index a pack that was never written. | No new format, but an index page that falls to that pack would be lost with it. And it is a tombstone too. |
+| Keep the runs in the lane's state, beside a gap in the index. | Every reader, seek, relay and move would have to know of gaps. |
+| **Pack a stand-in that points at the segment, and never collect that.** | Chosen. |
+
+With a stand-in there is nothing to get right about the cause, because a wrong guess costs an object that is kept and a second get
+for its readers. A zombie's stand-ins are in a pack that it cannot announce. Merges, rewrites, retention and moves see an ordinary
+chunk, and did not change. Each run has its own checksum, so one flipped bit costs one partition's run and not the segment.
+
+Two bounds keep wrong guesses rare: a segment must fail twice, and a pack sets aside 16 at most. The tests are in
+`test/history/damage_test.go` and `internal/lane/inherited_test.go`.
