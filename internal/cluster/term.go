@@ -47,9 +47,9 @@ type Terms struct {
 // It has no goroutine or timer. Its shell calls Obey, Send and Receive with each new view and
 // Measure every MeterInterval, each from a task of its own, and passes on what the lane tells its observer.
 type Term struct {
-	node *Terms
-	id   format.LaneID
-	lane OwnedLane
+	terms *Terms
+	id    format.LaneID
+	lane  OwnedLane
 
 	// spoilt asks for the lane to be released, because only a new epoch will open its shards afresh.
 	spoilt atomic.Bool
@@ -71,7 +71,7 @@ type Term struct {
 
 // Begin opens the shards of a lane that has just been taken over, and has not started yet.
 func (ts *Terms) Begin(id format.LaneID, l OwnedLane, holdings *format.Holdings) *Term {
-	t := &Term{node: ts, id: id, lane: l}
+	t := &Term{terms: ts, id: id, lane: l}
 	t.hold(holdings)
 	return t
 }
@@ -98,7 +98,7 @@ func (t *Term) Obey(v *View) {
 func (t *Term) greetStandby() {
 	// A standby that has been away learns only from an offer that it is behind, and a quiet lane makes none.
 	if head := t.head.Load(); head != nil {
-		t.node.Offer(t.id, *head)
+		t.terms.Offer(t.id, *head)
 	}
 	if t.standby != 0 {
 		t.lane.CheckpointSoon()
@@ -110,8 +110,8 @@ func (t *Term) Measure() {
 	// Under the lock, so that a load is never stated for holdings that have replaced its own.
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	load, steady := t.meter.Roll(t.node.Now())
-	t.node.Update(func(c *Core) { c.Measured(t.id, load, steady) })
+	load, steady := t.meter.Roll(t.terms.Now())
+	t.terms.Update(func(c *Core) { c.Measured(t.id, load, steady) })
 }
 
 // Send takes the source's next step in a move, if one is due: a release, or once that is adopted,
@@ -140,7 +140,7 @@ func (t *Term) Send(v *View) (released int, err error) {
 func (t *Term) Order(to format.LaneID, cargo lane.Cargo) { t.to, t.cargo = to, cargo }
 
 func (t *Term) release(cargo lane.Cargo) (released int, err error) {
-	setMoving := func(on bool) { t.node.Update(func(c *Core) { c.SetMoving(t.id, on) }) }
+	setMoving := func(on bool) { t.terms.Update(func(c *Core) { c.SetMoving(t.id, on) }) }
 	rest, err := t.lane.Send(t.to, cargo, func() { setMoving(true) })
 	setMoving(false)
 	if err != nil {
@@ -150,14 +150,14 @@ func (t *Term) release(cargo lane.Cargo) (released int, err error) {
 		return 0, err
 	}
 	t.cargo, released = rest, len(cargo.Partitions)-len(rest.Partitions)
-	t.node.Logger.Info("partitions released", "lane", t.id, "to", t.to, "partitions", released, "shards", len(cargo.Shards))
+	t.terms.Logger.Info("partitions released", "lane", t.id, "to", t.to, "partitions", released, "shards", len(cargo.Shards))
 	return released, nil
 }
 
 // Receive does the destination's part of a move, if one is due.
 func (t *Term) Receive(v *View) error {
 	if from, due := v.Arrival(t.id); due {
-		return t.lane.Adopt(from, t.node.Catalog)
+		return t.lane.Adopt(from, t.terms.Catalog)
 	}
 	return nil
 }
@@ -165,7 +165,7 @@ func (t *Term) Receive(v *View) error {
 // Committed takes what [lane.Observer] is told.
 func (t *Term) Committed(c lane.Commit) {
 	t.head.Store(&c.Head)
-	t.node.Offer(t.id, c.Head)
+	t.terms.Offer(t.id, c.Head)
 	if c.Holdings != nil {
 		t.hold(c.Holdings)
 		return
@@ -178,10 +178,10 @@ func (t *Term) Committed(c lane.Commit) {
 // Ended takes what [lane.Observer] is told.
 func (t *Term) Ended(end lane.End) {
 	if end.Seal != nil {
-		t.node.Offer(t.id, end.Seal)
+		t.terms.Offer(t.id, end.Seal)
 	}
 	t.openShards(0)
-	t.node.Update(func(c *Core) { c.Disown(t.id) })
+	t.terms.Update(func(c *Core) { c.Disown(t.id) })
 }
 
 // hold makes the groups, the meter and the cluster follow the lane's holdings.
@@ -189,35 +189,35 @@ func (t *Term) hold(holdings *format.Holdings) {
 	t.openShards(holdings.Shards)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.meter = NewMeter(holdings, t.node.Now())
-	t.node.Update(func(c *Core) { c.Hold(t.id, holdings) })
+	t.meter = NewMeter(holdings, t.terms.Now())
+	t.terms.Update(func(c *Core) { c.Hold(t.id, holdings) })
 }
 
 // openShards closes all others.
 func (t *Term) openShards(shards uint64) {
-	t.node.mu.Lock()
-	defer t.node.mu.Unlock()
+	t.terms.mu.Lock()
+	defer t.terms.mu.Unlock()
 	gained, lost := shards&^t.shards, t.shards&^shards
 	for shard := range format.Shard(format.Shards) {
 		switch bit := uint64(1) << shard; {
 		case gained&bit != 0:
 			t.openShard(shard)
-		case lost&bit != 0 && t.node.openIn[shard] == t:
-			t.node.openIn[shard] = nil
-			t.node.Groups.Close(shard)
+		case lost&bit != 0 && t.terms.openIn[shard] == t:
+			t.terms.openIn[shard] = nil
+			t.terms.Groups.Close(shard)
 		}
 	}
 	t.shards = shards
 }
 
 func (t *Term) openShard(shard format.Shard) {
-	if other := t.node.openIn[shard]; other != nil {
+	if other := t.terms.openIn[shard]; other != nil {
 		// One of the two is a zombie. The other's next epoch will have the shard to itself.
 		other.spoilt.Store(true)
 		t.spoilt.Store(true)
 	}
 	var records map[string][]byte
 	t.lane.Inspect(func(s *lane.State) { records = s.Records(shard) })
-	t.node.openIn[shard] = t
-	t.node.Groups.Open(shard, records, t.lane)
+	t.terms.openIn[shard] = t
+	t.terms.Groups.Open(shard, records, t.lane)
 }

@@ -2,9 +2,7 @@ package console
 
 import (
 	"cmp"
-	"fmt"
 	"math/bits"
-	"net"
 	"slices"
 	"time"
 
@@ -102,7 +100,7 @@ func (s *survey) nodes(view *cluster.View) (nodes []Node) {
 		listed[m.Broker] = true
 		report, answered := s.reports[m.ID]
 		n := Node{
-			Broker: m.Broker, Address: net.JoinHostPort(m.Host, fmt.Sprint(m.Port)), Zone: m.Zone, Condition: m.Condition.String(),
+			Broker: m.Broker, Address: m.Address(), Zone: m.Zone, Condition: m.Condition.String(),
 			Answered: answered, UptimeSeconds: report.Uptime.Round(time.Second).Seconds(), Connections: report.Figures["driftlog_kafka_connections"],
 			Memory: report.Figures["process_resident_memory_bytes"], MemoryLimit: report.Figures["driftlog_memory_limit_bytes"],
 		}

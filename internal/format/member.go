@@ -2,7 +2,9 @@ package format
 
 import (
 	"cmp"
+	"net"
 	"slices"
+	"strconv"
 )
 
 // A Cluster is written once, by whichever node first finds the bucket empty.
@@ -82,6 +84,9 @@ type Member struct {
 
 // CompareID is for searching members that are in order.
 func CompareID(m *Member, id NodeID) int { return cmp.Compare(m.ID, id) }
+
+// Address is what clients are told.
+func (m *Member) Address() string { return net.JoinHostPort(m.Host, strconv.Itoa(int(m.Port))) }
 
 // A Reading is what a node says about its readers.
 type Reading struct {

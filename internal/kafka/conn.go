@@ -150,35 +150,6 @@ func (c *conn) endSessionIfOverLocked() {
 	}
 }
 
-// A pace is how long a client has kept a transfer waiting. Only a whole stride counts as
-// progress, so that a trickle cannot hold memory for ever.
-type pace struct {
-	since atomic.Int64 // an instant, or 0 if there is no such transfer
-	moved int
-}
-
-const strideBytes = 32 << 10
-
-func (p *pace) begin(now instant) {
-	p.since.Store(int64(now))
-	p.moved = 0
-}
-
-func (p *pace) advance(bytes int, now instant) {
-	if p.moved += bytes; p.moved >= strideBytes {
-		p.begin(now)
-	}
-}
-
-func (p *pace) end() { p.since.Store(0) }
-
-func (p *pace) stalledFor(now instant) instant {
-	if since := instant(p.since.Load()); since != 0 {
-		return now - since
-	}
-	return 0
-}
-
 // A partitionSet has a bit for each partition of a topic of 512. Beyond that, partitions share them.
 type partitionSet [8]atomic.Uint64
 

@@ -1,6 +1,9 @@
 package kafka
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // The sweep enforces every connection's deadlines, which spares each request a timer.
 const (
@@ -63,6 +66,35 @@ func (c *conn) sweep(now instant, pressed, shortOfMemory bool) {
 	case shortOfMemory:
 		signal(c.hurry)
 	}
+}
+
+// A pace is how long a client has kept a transfer waiting. Only a whole stride counts as
+// progress, so that a trickle cannot hold memory for ever.
+type pace struct {
+	since atomic.Int64 // an instant, or 0 if there is no such transfer
+	moved int
+}
+
+const strideBytes = 32 << 10
+
+func (p *pace) begin(now instant) {
+	p.since.Store(int64(now))
+	p.moved = 0
+}
+
+func (p *pace) advance(bytes int, now instant) {
+	if p.moved += bytes; p.moved >= strideBytes {
+		p.begin(now)
+	}
+}
+
+func (p *pace) end() { p.since.Store(0) }
+
+func (p *pace) stalledFor(now instant) instant {
+	if since := instant(p.since.Load()); since != 0 {
+		return now - since
+	}
+	return 0
 }
 
 // signal leaves a token in a channel that has room for one.

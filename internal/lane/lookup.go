@@ -15,10 +15,7 @@ func (l *Lane) Lookup(ctx context.Context, lookups []*Lookup) {
 	for _, q := range lookups {
 		q.Offset, q.Timestamp, q.Epoch = -1, -1, -1
 		p, err := l.partition(q.Partition, q.LeaderEpoch)
-		if q.Err = confirmation; q.Err == nil {
-			q.Err = err
-		}
-		switch {
+		switch q.Err = cmp.Or(confirmation, err); {
 		case q.Err != nil:
 		case q.Question == Earliest:
 			q.Offset, q.Epoch = p.Start, epochAt(&p.PartitionState, p.leaderEpoch, p.Start)

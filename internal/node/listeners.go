@@ -84,6 +84,3 @@ func ownHost() (string, error) {
 	}
 	return os.Hostname()
 }
-
-// address is what clients are told.
-func address(m *format.Member) string { return net.JoinHostPort(m.Host, fmt.Sprint(m.Port)) }

@@ -126,7 +126,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(n.listeners.kafka) }()
 	n.serving.Store(true)
-	n.logger.Info("serving", "kafka", address(&n.self), "broker", n.self.Broker, "node", n.self.ID, "store", n.config.Store)
+	n.logger.Info("serving", "kafka", n.self.Address(), "broker", n.self.Broker, "node", n.self.ID, "store", n.config.Store)
 
 	replaced := make(chan struct{})
 	tasks.Go(func() { n.watchBucket(ctx, replaced) })

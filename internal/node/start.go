@@ -69,7 +69,7 @@ func (n *Node) assemble(ctx context.Context) error {
 		return err
 	})
 	reads.Go(func() (err error) {
-		n.self.Broker, err = cluster.ClaimBrokerID(readsCtx, n.store, address(&n.self))
+		n.self.Broker, err = cluster.ClaimBrokerID(readsCtx, n.store, n.self.Address())
 		return err
 	})
 	reads.Go(func() error {

@@ -71,12 +71,12 @@ func (n *Node) logChanges(ctx context.Context) {
 		current := map[format.NodeID]*format.Member{}
 		for _, m := range v.Members {
 			if current[m.ID] = m; members[m.ID] == nil && m.ID != n.self.ID {
-				n.logger.Info("member in reach", "broker", m.Broker, "kafka", address(m))
+				n.logger.Info("member in reach", "broker", m.Broker, "kafka", m.Address())
 			}
 		}
 		for id, m := range members {
 			if current[id] == nil {
-				n.logger.Info("member out of reach", "broker", m.Broker, "kafka", address(m))
+				n.logger.Info("member out of reach", "broker", m.Broker, "kafka", m.Address())
 			}
 		}
 		members = current

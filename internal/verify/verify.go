@@ -70,6 +70,16 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 	a.checkEnvelopes(a.list(format.IDBlocksPrefix), format.KindIDBlock)
 	a.checkCatalog(slots)
 
+	chains := a.checkLanes()
+	a.checkHoldings(chains)
+	if len(a.report.Problems) > 0 && slices.ContainsFunc(chains, (*chain).hasMoved) {
+		a.doubt("the bucket changed during the audit, so what seems missing may have been collected: stop the nodes first")
+	}
+	return &a.report, errors.Join(a.err, ctx.Err())
+}
+
+// checkLanes takes every lane that the catalog or an open record speaks of.
+func (a *audit) checkLanes() []*chain {
 	opens := map[format.LaneID][]store.Object{}
 	a.report.Lanes = a.catalog.Lanes()
 	for _, object := range a.list(format.EpochsPrefix) {
@@ -81,11 +91,7 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 	for id := range format.LaneID(len(chains)) {
 		chains[id] = a.checkLane(id, opens[id])
 	}
-	a.checkHoldings(chains)
-	if len(a.report.Problems) > 0 && slices.ContainsFunc(chains, (*chain).hasMoved) {
-		a.doubt("the bucket changed during the audit, so what seems missing may have been collected: stop the nodes first")
-	}
-	return &a.report, errors.Join(a.err, ctx.Err())
+	return chains
 }
 
 func (a *audit) checkEnvelopes(objects []store.Object, kind format.Kind) {
