@@ -21,6 +21,23 @@ passed the first time.
 steps of a move). Readers seek out zombies instead of waiting for a stale route to find one. Neither was measured
 against plain random faults; the mutants' first seeds, in [docs/testing.md](../docs/testing.md), show that it is enough.
 
+**An owner's duties are shared, and only the waiting is copied.** At first the simulator had its own copy of what a node
+does with a lane: when a standby looks again, how a move proceeds, which shards are open. The copy drifted. It never asked
+for a checkpoint for a new standby, it dropped what was left of a cargo after one release, and after a failed move of
+shards it gave the lane up a second sooner than a node did (the node now does too). One cure was to run the node's own
+loops over an interface for goroutines, timers and signals, which would have put an imitation of `select` into the
+production code. Instead the loops' bodies became `cluster.Heir` and `cluster.Term`, and each side keeps its few lines of waiting.
+
+Every trace changed, and the first seed to catch *adopt a deleted topic* went from 15 to 167, which looked like a loss of
+power. It was chance. Failing seeds of 2,000 with a mutant compiled in (`go test ./test/sim -seeds 2000 -failures 9999`):
+
+| mutant | with the copy | shared |
+|---|--:|--:|
+| trust a seal without rechecking the checkpoint | 46 | 50 |
+| adopt a deleted topic | 44 | 42 |
+| let a batch overtake a producer's first | 59 | 71 |
+| adopt a release again | 322 | 312 |
+
 ## Bugs in the production code
 
 All five passed every test there was. The seeds are of the code as it was then.
@@ -30,7 +47,7 @@ All five passed every test there was. The seeds are of the code as it was then.
 | 2 of 2,000 seeds | **Acknowledged events were lost.** A look at a chain ran out of time in an outage, after it had read a segment and before it had folded it. The takeover that followed took "this slot is known" for "this slot is sealed", wrote no seal, and opened the next epoch there. All four rules were kept, and Spin's follower has no deadline. | Fold before looking for a seal. `TestATakeoverAfterAnInterruptedLookKeepsWhatThatLookRead` |
 | 6 of 2,000 | **A lane stayed without an owner for good.** Nodes pass on only the statements of the living, so they can disagree for ever on a dead owner's last epoch and standby. Each then left the lane to another. | After 2 s a second node acts as heir, chosen only by who is able. `TestALaneThatEachNodeLeavesToTheOtherIsRescued` |
 | 1 of 2,000 | After many restarts a new node did not find the others for 30 s. It dialled eight strangers, always the same eight, and all were dead. | Strangers take turns. `TestTheLivingFindEachOtherAmongManyDead` |
-| 2 of 6,000 | A takeover took over 2 s. The standby had been away, the lane had since gone quiet, and so no offer told it that it was behind. It sealed collected slots, was turned back by rule 3, and began again. | An owner offers its newest header to each new standby. That is in the node's shell, so only the simulator's copy of it is tested. |
+| 2 of 6,000 | A takeover took over 2 s. The standby had been away, the lane had since gone quiet, and so no offer told it that it was behind. It sealed collected slots, was turned back by rule 3, and began again. | An owner offers its newest header to each new standby. `TestANewStandbyGetsTheNewestHeaderAndACheckpoint` |
 | 3 of 3,000 | A deleted topic's name was used again while a lane still held the old topic. The creating node waited for "every lane" of its own stale catalog, which had none. | The plan counts the lanes. `TestANodeThatIsBehindWaitsForLanesThatItHadNotHeardOf` |
 
 The first shows up only because a step's deadline is 8 s here, where a node's is a minute. Real nodes would have needed

@@ -19,5 +19,5 @@
 //	bounds        budget.go and buffer.go for memory, sweep.go for time
 //	pacing        spacing.go for acks, portion.go for fetches
 //	encoding      wire.go, for Produce and Fetch alone; the rest use kmsg
-//	answers       topics.go, admin.go, groups.go, lookups.go, access.go, hints.go, codes.go
+//	answers       topics.go, admin.go, groups.go, lookups.go, positions.go, access.go, hints.go, codes.go
 package kafka

@@ -22,7 +22,7 @@
 //	State      state.go, with producers.go, upkeep.go, move.go and checkpoint.go
 //	Owner      owner.go, with append.go and draft.go; requests.go is what it is asked, effects.go what it asks
 //	Follower   follower.go, takeover.go
-//	Chores     chores.go packs and expires, collect.go checkpoints and deletes, move_chores.go releases
+//	Chores     chores.go and inherited.go pack, collect.go checkpoints and deletes, move_chores.go releases
 //	Lane       lane.go, with schedule.go for the chores and budget.go for the flushes
 //	reading    read.go from tail.go's memory, lookup.go and seek.go for offsets, excerpt.go for relays
 package lane
