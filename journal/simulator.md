@@ -76,9 +76,9 @@ The first `make mutants` caught 15 of 16 with the simulator, and 15 with unit te
 - A pack can find a segment missing, if DeleteRecords has freed it meanwhile. The next pack succeeds, though a real
   node logs an error. That was left as it is.
 
-## Two more, from the last full run
+## Three more, from the last full runs
 
-Both were slowness or a leak, not a wrong answer.
+All were slowness or a leak, not a wrong answer.
 
 - **Seed 9545: a takeover took over 2 s.** A standby that had missed its offers watched a slot that was long collected. Rule 3 caught
   that, but only after the wait for a stall, which it then had to repeat. A long watch now rechecks the checkpoint at its start
@@ -86,3 +86,6 @@ Both were slowness or a leak, not a wrong answer.
 - **Seed 7015: dead packs were never swept.** A partition came back to a lane, which rewrote a sparse pack and so replaced an index page.
   The root that the other lane had kept still led through that page. What a partition had before its last move is no longer rewritten
   (`TestARewriteSparesAPageThatAnotherLanesRootLeadsThrough`).
+- **Seed 7020: a partition could not be read for 2 s.** It had just been released to an empty lane, whose owner then died. An empty lane
+  pulses once a second, so its heir waited 1.55 s for a stall. A lane with a release to adopt now gets the usual patience
+  (`TestAnEmptyLaneIsTakenOverAsFastAsAnyOnceSomethingIsReleasedToIt`). The fault was old, and other changes had given the seed a new course.

@@ -177,6 +177,22 @@ func TestTheStandbyInheritsAndANewNodeGetsTheLaneBack(t *testing.T) {
 	n.wantTakeovers(2)
 }
 
+func TestAnEmptyLaneIsTakenOverAsFastAsAnyOnceSomethingIsReleasedToIt(t *testing.T) {
+	n := newNetwork(t, 3)
+	source, dead := n.owner(0), n.owner(1)
+	dead.Hold(1, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[1], Slot: 1}})
+	n.run(time.Second)
+	patience := func() time.Duration { return source.duty(source.lane(1), source.id).Patience }
+	dead.stopped = true
+	source.Disconnected(dead.id)
+	idle := patience()
+	source.Hold(0, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[0], Slot: 1}, Moves: format.Moves{Outgoing: &format.LaneSlot{Lane: 1}}})
+	source.Settle()
+	if awaited := patience(); idle <= longPatience || awaited != shortPatience {
+		t.Fatalf("the heir waits %v, and %v after the release", idle, awaited)
+	}
+}
+
 func TestACutThatAThirdNodeBridgesChangesNothing(t *testing.T) {
 	for _, oneWay := range []bool{false, true} {
 		n := newNetwork(t, 3)

@@ -193,12 +193,21 @@ func (c *Core) duty(r *laneRecord, heir format.NodeID) Duty {
 		return Duty{Role: Take, Epoch: r.Epoch}
 	case !c.expectsUs(owner):
 		return Duty{Role: Watch, Epoch: r.Epoch}
-	case r.Holdings != unknownHoldings && r.Holdings.Empty():
+	case r.Holdings != unknownHoldings && r.Holdings.Empty() && !c.hasArrival(r):
 		return Duty{Role: Watch, Epoch: r.Epoch, Patience: longPatience + lane.EmptyPulseInterval}
 	case owner != nil && (owner.hungUp || owner.reachable && r.stated):
 		return Duty{Role: Watch, Epoch: r.Epoch, Patience: shortPatience}
 	}
 	return Duty{Role: Watch, Epoch: r.Epoch, Patience: longPatience}
+}
+
+// hasArrival reports whether a release waits for a lane to adopt it. Its readers wait too, so the
+// lane is watched as if it held something. An owner that lives, but cannot hear of that, is no use to them.
+func (c *Core) hasArrival(r *laneRecord) bool {
+	return slices.ContainsFunc(c.lanes, func(source laneRecord) bool {
+		release := source.Holdings.Moves.Outgoing
+		return release != nil && release.Lane == r.Lane && !r.Holdings.Moves.HasAdopted(format.LaneSlot{Lane: source.Lane, At: release.At})
+	})
 }
 
 func (c *Core) ownersDuty(r *laneRecord, claim *format.Claim) Duty {
