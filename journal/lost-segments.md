@@ -26,3 +26,14 @@ chunk, and did not change. Each run has its own checksum, so one flipped bit cos
 
 Two bounds keep wrong guesses rare: a segment must fail twice, and a pack sets aside 16 at most. The tests are in
 `test/history/damage_test.go` and `internal/lane/inherited_test.go`.
+
+## When the header is lost too
+
+Writing those tests showed something worse. A segment that vanished after the newest checkpoint, on a lane with no standby, looked
+like the end of the chain. The next owner sealed its slot, dropped everything after it, and gave the offsets out again. The
+operator's guide said that this could not happen, and only `verify` knew better, from the count of committed slots in each segment.
+
+A takeover now uses that count too. A follower that has had no offers in the epoch reads the 16 slots after its seal, beside the
+listing for rule 3, so it costs gets and no round trip. If one of them shows that the sealed slot was committed, and no checkpoint is
+past it, the takeover fails and names the key. Carrying on was not an option: the header may have held commits, a move or a
+deletion. A standby has the header and is not held up. With nothing after the lost segment there is no witness, and no cure.

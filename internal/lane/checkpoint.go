@@ -88,7 +88,14 @@ func (s *State) SameAs(other *State) bool {
 // NewestCheckpoint finds a lane's newest checkpoint with a listing of one key. If there is none
 // it returns the position of a lane that was never opened.
 func NewestCheckpoint(ctx context.Context, client store.Client, lane format.LaneID) (format.Position, error) {
-	result := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.CheckpointsPrefix(lane), Limit: 1})
+	return newestCheckpointIn(store.Do(ctx, client, newestCheckpointRequest(lane)), lane)
+}
+
+func newestCheckpointRequest(lane format.LaneID) store.Request {
+	return store.Request{Op: store.List, Class: store.Flush, Key: format.CheckpointsPrefix(lane), Limit: 1}
+}
+
+func newestCheckpointIn(result store.Result, lane format.LaneID) (format.Position, error) {
 	if result.Err != nil || len(result.Objects) == 0 {
 		return format.Position{Epoch: format.NoEpoch}, result.Err
 	}

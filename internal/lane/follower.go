@@ -3,7 +3,6 @@ package lane
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -18,6 +17,9 @@ const (
 	// maxOffered bounds the headers kept while the slots before them are being read.
 	maxOffered = 1024
 )
+
+// errLost stops a follower, which cannot know what the lane holds without the segment's header.
+var errLost = format.Damaged("missing, and no checkpoint is past it")
 
 // A Follower folds a lane that it does not own, from the store and from the owner's offers, and
 // can take it over. It is a sequential procedure: one method at a time.
@@ -255,7 +257,7 @@ func (f *Follower) skipCollected(ctx context.Context) error {
 		return err
 	}
 	if !stuck.Before(f.state.Next) {
-		return format.InObject(format.SlotKey(f.lane, stuck), fmt.Errorf("%w: missing, and no checkpoint is past it", format.ErrDamaged))
+		return format.InObject(format.SlotKey(f.lane, stuck), errLost)
 	}
 	return nil
 }

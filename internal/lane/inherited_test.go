@@ -2,6 +2,7 @@ package lane
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"driftlog/internal/archive"
@@ -55,4 +56,31 @@ func TestAPartitionMovesAlthoughItsSegmentIsLostAndTheSourceKeepsItIfItComesBack
 	}
 	_, err = s.bucket.Get(t.Context(), key, store.Range{})
 	s.must(err)
+}
+
+// Sealing its slot would end the epoch there, and give acknowledged offsets to other events.
+func TestASegmentThatIsLostAfterTheCheckpointStopsATakeoverUntilItIsRestored(t *testing.T) {
+	const inFlight = 12
+	s := newStage(t)
+	owner := s.found()
+	owner.checkpoint()
+	var puts []Request
+	for sequence := range int32(inFlight) {
+		owner.event(sequence)
+		puts = append(puts, owner.tick())
+	}
+	for _, put := range puts {
+		owner.decide(put)
+	}
+	owner.commit(inFlight) // the first that shows the others to be committed
+	s.must(s.bucket.Delete(t.Context(), []string{puts[0].Key}))
+
+	follower := NewFollower(s, 0)
+	for range 2 {
+		if _, err := s.tryTakeOver(follower); !errors.Is(err, format.ErrDamaged) || !strings.Contains(err.Error(), puts[0].Key) {
+			t.Fatalf("the takeover gave %v", err)
+		}
+	}
+	s.must(s.bucket.Put(t.Context(), puts[0].Key, puts[0].Body))
+	s.wantEnd(s.takeOver(follower), inFlight+1)
 }

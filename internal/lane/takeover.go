@@ -8,6 +8,10 @@ import (
 	"driftlog/internal/store"
 )
 
+// witnessSlots is how far past a seal to look for a segment which shows that the seal's slot was
+// committed. A busy owner learns of a commit about seven slots later.
+const witnessSlots = 16
+
 // ErrOvertaken means that a takeover found the lane further on than its follower knew: another
 // node has opened the next epoch, or the slots that it sealed had been collected.
 var ErrOvertaken = errors.New("the lane has moved on")
@@ -61,13 +65,40 @@ func (f *Follower) seal(ctx context.Context) error {
 	if f.HandedOver() {
 		return nil
 	}
+	return f.checkSeal(ctx)
+}
+
+// checkSeal makes sure that the seal's slot has never held a committed segment.
+func (f *Follower) checkSeal(ctx context.Context) error {
+	listing := f.client.Start(ctx, newestCheckpointRequest(f.lane))
+	if f.offered.Epoch < f.state.Next.Epoch { // or else the owner has told us what it committed
+		if err := f.visit(ctx, witnessSlots, f.probeRequest, false); err != nil {
+			return err
+		}
+	}
 	// Rule 3. If we were paused, the slot may have held a segment that has since been collected.
-	newest, err := NewestCheckpoint(ctx, f.client, f.lane)
+	newest, err := newestCheckpointIn(listing.Wait(), f.lane)
 	if err == nil && f.state.Next.Before(newest) {
 		f.state = nil
 		return ErrOvertaken
 	}
+	// Or the store may have lost one. To go on would give its offsets to other events.
+	if at := f.state.Next; err == nil && f.knowsCommitted(at) {
+		f.state = nil
+		clear(f.ahead) // so that the segment is seen if it is put back
+		return format.InObject(format.SlotKey(f.lane, at), errLost)
+	}
 	return err
+}
+
+// knowsCommitted reports whether an offer or a later segment shows that a slot was committed.
+func (f *Follower) knowsCommitted(at format.Position) bool {
+	for later, s := range f.ahead {
+		if later.Epoch == at.Epoch && !s.sealed() && s.segment.Committed > at.Slot {
+			return true
+		}
+	}
+	return f.offered.Epoch == at.Epoch && f.offered.Slot > at.Slot
 }
 
 // SealNext seals only the slot that CatchUp has reached, and reports whether the owner is now
