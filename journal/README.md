@@ -47,6 +47,7 @@ One file for each decision: the problem, the options with their figures, what fa
 |---|---|
 | [security](security.md) | Users and ACLs are catalog records, and a connection caches its verdicts. |
 | [console](console.md) | Any node asks the others over their peer ports, and only while someone looks. |
+| [librdkafka-deadlock](librdkafka-deadlock.md) | librdkafka is given positions with no leader epoch, so it never sends the request that can deadlock it. |
 | [other-peoples-clients](other-peoples-clients.md) | Every client runs the same tests behind one contract. Slow questions count as heartbeats. |
 
 ## Checking and measuring

@@ -14,22 +14,21 @@ acknowledged and 35.9 million read. It broke five of the 25 promises, for four r
 | readable within 2 s, 4 times (4.0 s at worst) | One node answered no fresh connection for seven seconds after a flood of appends and a throttled store. Waiting appends could take all the memory for requests, and Metadata and Fetch queued behind them. We first blamed a one-way cut that came at the same time. | Small requests other than appends have a reserve (588dd05). |
 | not ready without the store, 16 times | A node that woke from a pause into an outage said "ready" for two seconds, since pauses do not count as the store's silence. The first fix failed: answers that had waited in its sockets looked recent. | `/readyz` wants an answer to a request that was *sent* recently (588dd05). |
 | no rebalances, 12 times | franz-go leaves its group if a refused dial is followed by any second failure to find the coordinator. | A node names itself while a group has no coordinator (cc34606). That covers one dead node. For several at once the client needs [a setting](../docs/failover.md#recommended-settings), which the run now uses, so that check is weaker than it was. |
-| a group receives every event; everything resumes | The librdkafka consumer stopped at 2,855 s, just after its coordinator was killed. | **Nothing.** See below. |
+| a group receives every event; everything resumes | The librdkafka consumer stopped at 2,855 s, just after its coordinator was killed. | Nothing at the time. See below. |
 
 That consumer went on fetching for 22 s on the connections that it had, but never committed again. When
 those closed it dialled nobody and logged nothing for the remaining fourteen minutes, while the same
 library's producer and every other group carried on. Its commits and all the events were there at the
-audit. This looks like a hang in the client's main thread, but we have no stack to show it, and do not
-know what set it off.
+audit. It looked like a hang in the client's main thread, but we had no stack to show it.
 
 ## The second hour
 
 Seed 237254546 at 588dd05, with the first three of those fixed: **2,664 takeovers**, 170 moves, 5.1 million events acknowledged and
 29.9 million read. Those three did not come back, and the slowest to be readable, within the conditions, took 1.59 s. It broke three promises, for two reasons.
 
-- **The librdkafka consumer stopped for good again**, about a quarter of the way in. So that is about once an hour of faults, and it is
-  **an open defect**: until it is explained we cannot say that the nodes play no part. Next is to run it with `debug=all`, and take
-  the client's stacks when it stops. It happened a third time early in a six-minute run (seed 257906085 at ffe872f), which is the one to try first.
+- **The librdkafka consumer stopped for good again**, about a quarter of the way in. It happened a third time early in a six-minute run
+  (seed 257906085 at ffe872f). It is [a deadlock in the client](librdkafka-deadlock.md), which nodes now keep it from. That seed then kept every
+  promise (257ac60), but a seed does not fix a race, so the evidence is the counts in that entry.
 - Two events seemed to be acknowledged at offset 0. That was the checker: librdkafka infers an ack from the next batch's, and gives it no
   offset. Both events were stored once. Such acks are now checked where their event is read (db5c939).
 

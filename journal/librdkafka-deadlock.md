@@ -1,0 +1,64 @@
+# The librdkafka consumer that stopped
+
+About once in an hour of [faults](long-fault-runs.md), librdkafka's consumer stopped for good. It no longer committed, fetched
+only on the connections that it had, and logged nothing. Its producer and every other group carried on.
+
+## Making it happen
+
+A script, not kept, ran five nodes on the 30-150 ms store and 40 consumers with stock settings, each in a process and a group of its
+own, on 48 partitions. It failed a node every four seconds, and afterwards took `gdb`'s stacks of any consumer that did not catch up.
+
+Random kills, pauses and SIGTERMs stopped 3 of 40 in 70 s with `debug` on, and then 0 of 60 in 100 s without. The three had stopped in
+the same instant: a node was killed 40 ms after it took a lane. So the script was made to kill a node, wait for "lane taken", and
+kill the successor at once. In a minute of that, 14 pairs of kills:
+
+| consumers stopped, of 40 | before | after |
+|---|---|---|
+| librdkafka 2.16.1 | 9 | 0 |
+| 2.10.1 | 6 | 0 |
+| 2.3.0 | not run | 0 |
+| 2.16.1, four minutes and 56 faults, with pauses, SIGTERMs and the loss of all nodes mixed in | not run | 0 |
+
+## The cause
+
+All 17 stacks that were taken show two of the client's threads taking two locks in opposite orders:
+
+| thread | holds | wants | in |
+|---|---|---|---|
+| main | a partition's lock | the client's lock, to write | `rd_kafka_toppar_handle_OffsetForLeaderEpoch`, asking for metadata after an error |
+| the dead node's | the client's lock, to read | that partition's lock | `rd_kafka_toppar_forget_leader`, `_undelegate` or `_delegate_to_leader` |
+
+1. Metadata names a new owner, with a higher leader epoch. The consumer queues an OffsetForLeaderEpoch for each of its partitions
+   there, to learn whether the log was cut behind its position.
+2. That owner is already dead, and the next Metadata leaves it out. Since 2.10, librdkafka then ends that node's thread.
+3. The thread fails the queued requests and lets go of its partitions, while the main thread handles those same failures.
+
+Any other thread that needs the client's lock then waits too, which is why connections worked until they closed.
+It is librdkafka's [issue 5476](https://github.com/confluentinc/librdkafka/issues/5476), which was reported as a hang at shutdown.
+Nothing in it is peculiar to Driftlog, though we did not try it on Kafka. We drop a dead node from Metadata at once, and fail
+nodes far more often.
+
+We had guessed at FindCoordinator naming a node that Metadata does not list, a broker id that comes back, starting again from the
+seeds, and our driver. None appears in a stack. We have no stacks of the three stops in fault runs, only the same symptoms. In the
+last of them, three nodes left at once.
+
+## Options
+
+Only the last was built. The rest lost on a reading of librdkafka's source.
+
+| option | |
+|---|---|
+| Keep a dead node in Metadata for a while. | The race gets rarer, but stays for a consumer that asks again only afterwards. Every client would dial dead and frozen nodes. |
+| Do not advertise OffsetForLeaderEpoch. | librdkafka queues the request anyway, and looks at versions only once it has connected. |
+| Leave leader epochs out of Metadata. | It then fetches with epoch 0 and is fenced. Its producers could no longer tell an old route from a new one. |
+| Store every batch with no leader epoch. | It costs nothing to serve and needs no list of names. But all clients would see the difference, and the simulator and the fault runs check owners by those epochs. |
+| **Give librdkafka positions with no leader epoch**: -1 in batches, ListOffsets and OffsetFetch. | It asks nothing about such a position, so step 1 never happens. The answer was always "not cut", since readers see only what is committed. |
+
+Kafka gives -1 too, for events in its old formats. The field is outside a batch's checksum, and a reply is still written from the
+lanes' memory, in two pieces a batch. With a raw client on loopback and both ends counted, 1 MB fetches of 1 KB batches took 1.00
+core-seconds a GB against 0.76 (medians of five). With 16 KB batches the difference was within the noise.
+
+`TestLibrdkafkaNeverSendsTheRequestThatCanDeadlockIt` kills a node under the real client, and counted 170 such requests without the fix.
+
+**What is left.** librdkafka is known by the name and version that it gives in ApiVersions. A program that replaces both, or that
+seeks to an offset with a leader epoch of its own, can still deadlock.
