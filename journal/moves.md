@@ -61,4 +61,14 @@ Never shedding below 175% would break the aim of 130% after growth. So there are
 threshold acts at that speed too, so that a job once begun is finished. Otherwise it must last
 three minutes. Four hot partitions are still apart in 18 s (`make scale SCENARIO=hot`), and the swarm gave
 1.15 to 1.16 R three times running. This postpones the pause and drops it for imbalances that pass; it does not shorten it.
-Sending the release straight to the destination would save one of its five round trips, and is not built.
+
+## A shorter pause
+
+A move was five round trips: what was in flight, the pack, the release, reading the release, and the adoption. The source now
+sends the committed release's head to the destination's owner, ahead of the statement that tells it to adopt. The owner uses it only if
+it is for the very slot that the statement names, and otherwise reads the store as before, so losing one costs only time.
+
+Two nodes grew to ten, one every 6 s, under `driftlog bench --workload baseline --set rate=4000` on the 30-150 ms store. From freeze
+to committed adoption, by two log lines added for the purpose, was 554 ms on average over 14 moves before (466 to 621), and 455 ms
+over 15 after (363 to 568). Clients add their retry to that. A node has links to about nine others, so in a large cluster most moves
+still read the store.

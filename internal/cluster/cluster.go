@@ -28,7 +28,9 @@ type Config struct {
 	// Local is asked at every tick.
 	Local func() Local
 	// Offered takes what a lane's owner sends to its standby. It must not block.
-	Offered  func(lane format.LaneID, object []byte)
+	Offered func(lane format.LaneID, object []byte)
+	// Released is [Terms.TakeRelease].
+	Released func(head []byte)
 	Services map[Service]Handler
 }
 
@@ -132,12 +134,27 @@ func (c *Cluster) Offer(id format.LaneID, object []byte) {
 	}
 }
 
-func (c *Cluster) received(from format.NodeID, m Message) {
-	if len(m.Offer) > 0 {
-		c.config.Offered(m.Lane, m.Offer)
-		return
+// SendRelease sends the head of a committed release to its destination's owner, if there is a link.
+// That saves the move a round trip to the store.
+func (c *Cluster) SendRelease(to format.LaneID, head []byte) {
+	switch owner := c.View().Lane(to).Owner; {
+	case owner == nil:
+	case owner.ID == c.config.Self.ID:
+		c.config.Released(head)
+	default:
+		c.mesh.send(Envelope{To: owner.ID, Message: Message{Release: head}})
 	}
-	c.Update(func(core *Core) { core.Received(from, m) })
+}
+
+func (c *Cluster) received(from format.NodeID, m Message) {
+	switch {
+	case len(m.Offer) > 0:
+		c.config.Offered(m.Lane, m.Offer)
+	case len(m.Release) > 0:
+		c.config.Released(m.Release)
+	default:
+		c.Update(func(core *Core) { core.Received(from, m) })
+	}
 }
 
 func (c *Cluster) keepTime(ctx context.Context) {

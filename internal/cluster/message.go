@@ -18,6 +18,8 @@ type Message struct {
 	// Offer is for [lane.Follower.Offer], from Lane's owner to its standby. The Core never sees it.
 	Lane  format.LaneID
 	Offer []byte
+	// Release is for [Terms.TakeRelease], and not for the Core either.
+	Release []byte
 }
 
 // Everyone addresses every peer to which there is a connection, heard lately or not.
@@ -35,12 +37,13 @@ func (m Message) frame() []byte {
 		format.EncodeList(e, m.Members, (*format.Encoder).Member)
 		e.Lane(m.Lane)
 		e.Bytes(m.Offer)
+		e.Bytes(m.Release)
 	})
 }
 
 func readMessage(r io.Reader) (Message, error) {
 	return ReadFrame(r, func(d *format.Decoder) Message {
-		return Message{d.Uint(), format.DecodeList(d, (*format.Decoder).Member), d.Lane(), d.Raw(d.Len())}
+		return Message{d.Uint(), format.DecodeList(d, (*format.Decoder).Member), d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())}
 	})
 }
 

@@ -22,19 +22,22 @@ type OwnedLane interface {
 	Abandon()
 
 	Send(to format.LaneID, cargo lane.Cargo, starting func()) (rest lane.Cargo, err error)
-	Adopt(from format.LaneSlot, catalog func() lane.Catalog) error
+	Adopt(from format.LaneSlot, sent []byte, catalog func() lane.Catalog) error
 	Finish(outgoing format.LaneSlot) error
 }
 
 // Terms is what the terms of one node share.
 type Terms struct {
 	Update func(func(*Core))
-	// Offer is [Cluster.Offer].
-	Offer   func(format.LaneID, []byte)
-	Groups  *group.Coordinator
-	Catalog func() lane.Catalog
-	Now     func() time.Duration
-	Logger  *slog.Logger
+	// Offer and SendRelease are those of [Cluster].
+	Offer, SendRelease func(format.LaneID, []byte)
+	Groups             *group.Coordinator
+	Catalog            func() lane.Catalog
+	Now                func() time.Duration
+	Logger             *slog.Logger
+
+	// sent is the last release that a source has sent, until a term takes it.
+	sent atomic.Pointer[[]byte]
 
 	mu sync.Mutex // held to open and close shards
 	// openIn has the term in which each shard was last opened, until it is closed.
@@ -75,6 +78,9 @@ func (ts *Terms) Begin(id format.LaneID, l OwnedLane, holdings *format.Holdings)
 	t.hold(holdings)
 	return t
 }
+
+// TakeRelease keeps what [Cluster.SendRelease] has sent, for the term that is about to adopt it.
+func (ts *Terms) TakeRelease(head []byte) { ts.sent.Store(&head) }
 
 // Obey does what the view asks of the lane, but for moves. It does not wait.
 func (t *Term) Obey(v *View) {
@@ -156,16 +162,24 @@ func (t *Term) release(cargo lane.Cargo) (released int, err error) {
 
 // Receive does the destination's part of a move, if one is due.
 func (t *Term) Receive(v *View) error {
-	if from, due := v.Arrival(t.id); due {
-		return t.lane.Adopt(from, t.terms.Catalog)
+	from, due := v.Arrival(t.id)
+	if !due {
+		return nil
 	}
-	return nil
+	var sent []byte
+	if head := t.terms.sent.Swap(nil); head != nil {
+		sent = *head
+	}
+	return t.lane.Adopt(from, sent, t.terms.Catalog)
 }
 
 // Committed takes what [lane.Observer] is told.
 func (t *Term) Committed(c lane.Commit) {
 	t.head.Store(&c.Head)
 	t.terms.Offer(t.id, c.Head)
+	if release := c.Segment.Upkeep.Release; release != nil {
+		t.terms.SendRelease(release.To, c.Head) // ahead of the statement that makes it due
+	}
 	if c.Holdings != nil {
 		t.hold(c.Holdings)
 		return

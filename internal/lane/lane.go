@@ -122,9 +122,9 @@ func (l *Lane) Send(to format.LaneID, cargo Cargo, starting func()) (rest Cargo,
 	return rest, err
 }
 
-// Adopt commits the adoption of a committed release.
-func (l *Lane) Adopt(from format.LaneSlot, catalog func() Catalog) error {
-	adoption, err := ReadRelease(l.ctx, l.config.Store, from, l.ID)
+// Adopt commits what [ReadRelease] returns.
+func (l *Lane) Adopt(from format.LaneSlot, sent []byte, catalog func() Catalog) error {
+	adoption, err := ReadRelease(l.ctx, l.config.Store, from, l.ID, sent)
 	if err != nil {
 		return err
 	}

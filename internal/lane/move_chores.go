@@ -98,16 +98,25 @@ func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo Cargo) (forma
 
 // ReadRelease returns what a lane must adopt, given where another lane has committed a release to it.
 // Only the source's committed state may name that slot: one past a closing seal can hold anything.
-func ReadRelease(ctx context.Context, client store.Client, from format.LaneSlot, to format.LaneID) (format.Adoption, error) {
+//
+// Sent is the head of some committed segment, or nil. If it is that slot's, it saves the read.
+func ReadRelease(ctx context.Context, client store.Client, from format.LaneSlot, to format.LaneID, sent []byte) (format.Adoption, error) {
+	decode := func(head []byte) (format.Adoption, error) {
+		segment, err := format.DecodeSegment(head)
+		if err != nil {
+			return format.Adoption{}, err
+		}
+		if release := segment.Upkeep.Release; segment.Lane == from.Lane && segment.At == from.At && release != nil && release.To == to {
+			return format.Adoption{From: from, Parcel: release.Parcel}, nil
+		}
+		return format.Adoption{}, format.Damaged("is not a release to lane %d", to)
+	}
+	if adoption, err := decode(sent); err == nil {
+		return adoption, nil
+	}
 	key := format.SlotKey(from.Lane, from.At)
-	segment, err := decodeResult(store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: key}), format.DecodeSegment)
-	if err == nil && (segment.Lane != from.Lane || segment.At != from.At || segment.Upkeep.Release == nil || segment.Upkeep.Release.To != to) {
-		err = format.Damaged("is not a release to lane %d", to)
-	}
-	if err != nil {
-		return format.Adoption{}, format.InObject(key, err)
-	}
-	return format.Adoption{From: from, Parcel: segment.Upkeep.Release.Parcel}, nil
+	adoption, err := decodeResult(store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: key}), decode)
+	return adoption, format.InObject(key, err)
 }
 
 // LetGo gives up the packs that departed partitions no longer need. It asks the newest checkpoint

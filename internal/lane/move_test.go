@@ -7,6 +7,7 @@ import (
 
 	"driftlog/internal/archive"
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 // A catalogOf is a catalog of some length, in which the topic may be deleted.
@@ -62,7 +63,7 @@ func (a *actor) release(to format.LaneID, frozen func()) format.LaneSlot {
 }
 
 func (a *actor) adopt(from format.LaneSlot, catalog catalogOf) {
-	adoption, err := ReadRelease(a.stage.Context(), a.stage, from, a.State().Lane)
+	adoption, err := ReadRelease(a.stage.Context(), a.stage, from, a.State().Lane, nil)
 	a.stage.must(err)
 	a.stage.must(a.await(func(done func(error)) { a.Adopt(adoption, catalog, done) }))
 }
@@ -97,6 +98,25 @@ func TestAReleaseIsAdoptedOnceEvenAfterThePartitionHasMovedOn(t *testing.T) {
 	destination.release(2, func() {})
 	destination.adopt(release, catalogOf{slots: 1})
 	s.wantError(destination.event(0), ErrNotOwner)
+}
+
+func TestAReleaseIsReadFromTheStoreUnlessThatVeryOneWasSent(t *testing.T) {
+	s := newStage(t)
+	source := s.found()
+	source.commit(0)
+	from := source.release(1, func() {})
+	release := source.heads[len(source.heads)-1]
+	another, err := format.DecodeSegment(release)
+	s.must(err)
+	another.At.Slot++
+	for i, sent := range [][]byte{release, nil, another.Head(), release[:len(release)-1]} {
+		gets := 0
+		s.before = func(store.Request) { gets++ }
+		adoption, err := ReadRelease(t.Context(), s, from, 1, sent)
+		if s.must(err); gets != min(i, 1) || adoption.Parcel.Partitions[0].State.End != 1 {
+			t.Errorf("case %d took %d gets, and gave %+v", i, gets, adoption)
+		}
+	}
 }
 
 func TestADeletedTopicIsNotAdopted(t *testing.T) {

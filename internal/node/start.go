@@ -90,6 +90,7 @@ func (n *Node) assembleCluster() (err error) {
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
+		Released: func(head []byte) { n.terms.TakeRelease(head) },
 		Services: map[cluster.Service]cluster.Handler{
 			cluster.Feed:   n.source.Serve,
 			cluster.Report: cluster.Answer(n.report),
@@ -101,8 +102,8 @@ func (n *Node) assembleCluster() (err error) {
 		return err
 	}
 	n.terms = &cluster.Terms{
-		Update: n.cluster.Update, Offer: n.cluster.Offer, Groups: n.groups, Now: n.now, Logger: n.logger,
-		Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
+		Update: n.cluster.Update, Offer: n.cluster.Offer, SendRelease: n.cluster.SendRelease,
+		Groups: n.groups, Now: n.now, Logger: n.logger, Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ func (w *world) finishMoves(states []*lane.State) []*lane.State {
 		if to.Holdings().Moves.HasAdopted(from) {
 			continue
 		}
-		adoption, err := lane.ReadRelease(background, w.bucket, from, to.Lane)
+		adoption, err := lane.ReadRelease(background, w.bucket, from, to.Lane, nil)
 		if err != nil {
 			w.failf("lost events: a release cannot be read: %v", err)
 		}

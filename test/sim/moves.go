@@ -71,9 +71,9 @@ func (t *term) freeze(_ context.Context, cargo lane.Cargo) error {
 	return t.call(func(o *lane.Owner, done func(error)) { o.Freeze(cargo, done) })
 }
 
-func (t *term) Adopt(from format.LaneSlot, catalog func() lane.Catalog) error {
+func (t *term) Adopt(from format.LaneSlot, sent []byte, catalog func() lane.Catalog) error {
 	t.ambushMove()
-	adoption, err := lane.ReadRelease(t.ctx, t.store, from, t.lane)
+	adoption, err := lane.ReadRelease(t.ctx, t.store, from, t.lane, sent)
 	if err == nil {
 		err = t.adopt(adoption, catalog())
 		t.lastAdoption = &adoption

@@ -70,7 +70,7 @@ func (w *world) startNode(at address) {
 		Seed: func() [32]byte { return [32]byte{byte(w.Uint32())} },
 	})
 	n.duties = &cluster.Terms{
-		Update: n.update, Offer: n.offer, Groups: n.groups, Now: n.clock, Logger: silent,
+		Update: n.update, Offer: n.offer, SendRelease: n.sendRelease, Groups: n.groups, Now: n.clock, Logger: silent,
 		Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
 	}
 	if int(at) == len(w.nodes) {
@@ -173,11 +173,20 @@ func (n *node) offer(id format.LaneID, object []byte) {
 	}
 }
 
+func (n *node) sendRelease(to format.LaneID, head []byte) {
+	if owner := n.view().Lane(to).Owner; owner != nil {
+		n.send(cluster.Envelope{To: owner.ID, Message: cluster.Message{Release: head}})
+	}
+}
+
 func (n *node) received(from format.NodeID, m cluster.Message) {
-	if len(m.Offer) == 0 {
+	switch {
+	case len(m.Release) > 0:
+		n.duties.TakeRelease(m.Release)
+	case len(m.Offer) == 0:
 		n.update(func(c *cluster.Core) { c.Received(from, m) })
-	} else if t := n.tenders[m.Lane]; t != nil {
-		t.offered(m.Offer)
+	case n.tenders[m.Lane] != nil:
+		n.tenders[m.Lane].offered(m.Offer)
 	}
 }
 
