@@ -39,6 +39,12 @@ Start-up is still slow, and `docs/compatibility.md` says so. The tests' limit ag
 clients it is now 10, with the same load and checks. Sarama joins three times in the test that kills a node.
 [A review](reviews.md) took most of that back.
 
+A second look found nothing for the server to do. Requests that are queued on a connection already share a round trip, but these
+clients send the next only when they have the answer, so no round trip that began after it can be under way yet. "Earliest" is a
+claim too: a successor may have acknowledged a DeleteRecords. And KafkaJS's time goes on commits, one for each partition's batch,
+each of which has to be stored. Its own `partitionsConsumedConcurrently: 64` lets them share: `TestClientsCarryOnAcrossANodesDeath` took
+55 s with it and 206 s without, one run each. The test keeps the default, which is what users have.
+
 ## KafkaJS and OUT_OF_ORDER_SEQUENCE_NUMBER
 
 After a node's death, KafkaJS got that error, which no fault may cause. The first guess was a bug in the takeover. Logging the
