@@ -57,6 +57,17 @@ func (h *histogram) merged() *hdrhistogram.Histogram {
 	return all
 }
 
+// reset forgets everything.
+func (h *histogram) reset() {
+	for i := range h {
+		h[i].Lock()
+		if h[i].micros != nil {
+			h[i].micros.Reset()
+		}
+		h[i].Unlock()
+	}
+}
+
 // shareWithin is the fraction of the latencies that are no longer than the limit.
 func (h *histogram) shareWithin(limit time.Duration) float64 {
 	all, within := h.merged(), int64(0)

@@ -219,6 +219,7 @@ func (c *appendCall) finish(record *kgo.Record, err error) {
 			r.checker.fail(c.event)
 		}
 	}
+	r.recentAck.record(c.producer.index, latency)
 	if r.measures(c.due) {
 		r.ack.record(c.producer.index, latency)
 		if r.Light.Producers > 0 && !r.isLight(c.producer.index) {

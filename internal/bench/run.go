@@ -62,6 +62,7 @@ type run struct {
 	checker checker
 	usage   *usageLog
 	latencies
+	recentAck histogram // since the last line of progress
 	// These count from the first event.
 	waiting, acked, failed, repeats atomic.Int64
 	longestAckGap, barePutBytes     atomic.Int64
@@ -287,9 +288,11 @@ func (r *run) showProgress(ctx context.Context) {
 	for sleep(ctx, time.Second) {
 		now := r.totals()
 		seconds := (now.at - last.at).Seconds()
-		phase := "warming up"
-		if r.measures(last.at) {
-			phase = fmt.Sprintf("ack p99 so far %.0f ms", r.ack.percentiles().P99)
+		recent := r.recentAck.percentiles()
+		r.recentAck.reset()
+		phase := fmt.Sprintf("ack p50 %.0f  p99 %.0f  max %.0f ms", recent.P50, recent.P99, recent.Max)
+		if !r.measures(last.at) {
+			phase += "  warming up"
 		}
 		r.logf("%3.0f of %.0f s  acked %7.0f/s  read %8.0f/s  waiting %6d  failed %d  %s",
 			now.at.Seconds(), r.end().Seconds(), float64(now.acked-last.acked)/seconds,
