@@ -43,7 +43,7 @@ func NewDriver(bucket Bucket, opts DriverOptions) *Driver {
 		bucket:    bucket,
 		clock:     awakeClock{wall: time.Now()},
 		resender:  resender{policy: opts.Twins},
-		scheduler: scheduler[*flight]{pacer: newPacer()},
+		scheduler: newScheduler[*flight](),
 	}
 	for c, limit := range maxRequests {
 		d.places[c] = make(chan struct{}, limit)
@@ -168,7 +168,7 @@ func (d *Driver) learn(now instant, r Request, sent instant, err error) {
 	if !throttled && !decisive(err) {
 		return
 	}
-	d.scheduler.pacer.advance(now)
+	d.scheduler.advance(now)
 	d.scheduler.pacer.observe(sent, throttled)
 	if throttled {
 		d.resender.throttled(now)
@@ -181,6 +181,9 @@ func (d *Driver) learn(now instant, r Request, sent instant, err error) {
 	}
 	if r.Class == Flush {
 		d.silences[directionOf(r.Op)].answered(d.clock)
+	}
+	if r.Class == Flush && r.Op == Claim {
+		d.scheduler.window.flushed(sent)
 	}
 }
 

@@ -106,8 +106,12 @@ func (f *flight) giveUp(ctx context.Context) Result {
 
 func (f *flight) leave() {
 	close(f.over)
-	if f.queued {
-		f.driver.locked(func(instant) { f.driver.scheduler.withdraw(f.call.Class, f) })
+	if d := f.driver; f.call.Class.paced() {
+		d.locked(func(now instant) {
+			d.scheduler.advance(now)
+			d.scheduler.withdraw(f.call.Class, f)
+			d.release(now)
+		})
 	}
 }
 
@@ -133,7 +137,7 @@ func (f *flight) sendNext() time.Duration {
 	case f.call.Class.paced():
 		f.queued = true
 		d.locked(func(now instant) {
-			d.scheduler.enqueue(f.call.Class, f)
+			d.scheduler.enqueue(f.call.Class, f, sizeOf(f.call.Request))
 			d.release(now)
 		})
 	default:

@@ -34,6 +34,13 @@ func newMetrics(registerer prometheus.Registerer, d *Driver) metrics {
 		Name: "driftlog_store_silence_seconds",
 		Help: "For how long flushes have had no decisive answer from the store.",
 	}, func() float64 { return d.Health().Silence.Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "driftlog_store_catchup_window_bytes",
+		Help: "How many bytes catching up may have in flight. It falls when that makes flushes late.",
+	}, func() (bytes float64) {
+		d.locked(func(instant) { bytes = d.scheduler.window.bytes })
+		return bytes
+	})
 	return metrics{
 		requests: counter("driftlog_store_requests_total",
 			"Requests sent to the store, retries and twins included.", "op", "class", "outcome"),

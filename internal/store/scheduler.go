@@ -23,52 +23,103 @@ const minPackRate = 40.0
 func (c Class) paced() bool { return weights[c] > 0 }
 
 // A scheduler says which of the attempts that wait for their turn to send next. It is pure.
+// All paced classes keep to the pacer, and catching up to the window too.
 // A waiter is whatever the caller knows an attempt by.
 type scheduler[W comparable] struct {
 	pacer  pacer
-	queues [classes][]W
-	owed   [classes]int // for a smooth weighted round robin
+	window window
+	queues [classes][]queued[W]
+	// catchingUp are those that have had their turn, and hold part of the window.
+	catchingUp map[W]turn
+	owed       [classes]int // for a smooth weighted round robin
 	// packDue is when packing will have had less than minPackRate.
 	packDue instant
 }
 
-func (s *scheduler[W]) enqueue(c Class, waiter W) { s.queues[c] = append(s.queues[c], waiter) }
+type queued[W any] struct {
+	waiter W
+	size   int64
+}
 
+type turn struct {
+	size int64
+	at   instant
+}
+
+func newScheduler[W comparable]() scheduler[W] {
+	return scheduler[W]{pacer: newPacer(), window: newWindow(), catchingUp: map[W]turn{}}
+}
+
+func (s *scheduler[W]) advance(now instant) {
+	s.pacer.advance(now)
+	s.window.advance(now)
+}
+
+func (s *scheduler[W]) enqueue(c Class, waiter W, size int64) {
+	if s.endTurn(waiter); size == unknownSize {
+		size = usualObjectBytes
+	}
+	s.queues[c] = append(s.queues[c], queued[W]{waiter, size})
+}
+
+func (s *scheduler[W]) endTurn(waiter W) {
+	if t, held := s.catchingUp[waiter]; held {
+		s.window.leave(t.size, t.at)
+		delete(s.catchingUp, waiter)
+	}
+}
+
+// withdraw is for a waiter that is done, whether or not it has had its turn.
 func (s *scheduler[W]) withdraw(c Class, waiter W) {
-	s.queues[c] = slices.DeleteFunc(s.queues[c], func(w W) bool { return w == waiter })
+	s.endTurn(waiter)
+	s.queues[c] = slices.DeleteFunc(s.queues[c], func(q queued[W]) bool { return q.waiter == waiter })
 }
 
 func (s *scheduler[W]) idle() bool {
-	return !slices.ContainsFunc(s.queues[:], func(queue []W) bool { return len(queue) > 0 })
+	return !slices.ContainsFunc(s.queues[:], func(queue []queued[W]) bool { return len(queue) > 0 })
 }
+
+// ready reports whether a class has an attempt that waits only for the pacer.
+func (s *scheduler[W]) ready(c Class) bool {
+	return len(s.queues[c]) > 0 && (c != CatchUp || s.window.admits(s.queues[c][0].size))
+}
+
+func (s *scheduler[W]) anyReady() bool { return s.ready(Pack) || s.ready(CatchUp) || s.ready(Collect) }
 
 // release returns the waiters whose turn has come.
 func (s *scheduler[W]) release(now instant) (released []W) {
-	s.pacer.advance(now)
-	for n := s.pacer.allowance(); n > 0 && !s.idle(); n-- {
+	s.advance(now)
+	for n := s.pacer.allowance(); n > 0 && s.anyReady(); n-- {
 		released = append(released, s.dequeue(s.nextClass(), now))
 		s.pacer.take()
 	}
-	if len(s.queues[Pack]) > 0 && now >= s.packDue {
+	if s.ready(Pack) && now >= s.packDue {
 		released = append(released, s.dequeue(Pack, now))
 	}
 	return released
 }
 
 func (s *scheduler[W]) dequeue(c Class, now instant) W {
-	if c == Pack {
+	next := s.queues[c][0]
+	s.queues[c] = slices.Delete(s.queues[c], 0, 1)
+	switch c {
+	case Pack:
 		const interval = time.Second / minPackRate
 		s.packDue = min(max(s.packDue, now-interval)+interval, now+volleySize*interval)
+	case CatchUp:
+		s.window.enter(next.size)
+		s.catchingUp[next.waiter] = turn{next.size, now}
 	}
-	waiter := s.queues[c][0]
-	s.queues[c] = slices.Delete(s.queues[c], 0, 1)
-	return waiter
+	return next.waiter
 }
 
 // wait is about how long it is until release has something to return.
 func (s *scheduler[W]) wait(now instant) time.Duration {
-	if len(s.queues[Pack]) > 0 {
+	switch {
+	case s.ready(Pack):
 		return min(s.pacer.wait(), s.packDue-now)
+	case !s.anyReady():
+		return pollInterval / 5 // or until a get ends
 	}
 	return s.pacer.wait()
 }
@@ -76,7 +127,7 @@ func (s *scheduler[W]) wait(now instant) time.Duration {
 func (s *scheduler[W]) nextClass() (next Class) {
 	total := 0
 	for c := range classes {
-		if len(s.queues[c]) == 0 {
+		if !s.ready(c) {
 			continue
 		}
 		s.owed[c] += weights[c]

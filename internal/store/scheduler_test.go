@@ -37,7 +37,7 @@ func newStorm(seed uint64, nodes int, limit float64) *storm {
 	s := &storm{random: rand.New(rand.NewPCG(seed, 0)), limit: limit, tokens: limit / 10}
 	for range nodes {
 		s.nodes = append(s.nodes, &stormNode{
-			scheduler: scheduler[Class]{pacer: newPacer()},
+			scheduler: newScheduler[Class](),
 			nextFlush: time.Duration(s.random.Int64N(int64(stormFlushInterval))),
 			answers:   map[instant][]stormAnswer{},
 		})
@@ -59,7 +59,7 @@ func (s *storm) run(d time.Duration, backlogged ...Class) {
 func (s *storm) step(n *stormNode, backlogged []Class) {
 	for _, c := range backlogged {
 		for len(n.scheduler.queues[c]) < maxRequests[c] {
-			n.scheduler.enqueue(c, c)
+			n.scheduler.enqueue(c, c, 0)
 		}
 	}
 	for _, c := range n.scheduler.release(s.now) {

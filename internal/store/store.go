@@ -6,7 +6,7 @@
 //
 // [Open] makes a Bucket, [Prove] checks that it is safe, and [Driver] is the real Client. It sends
 // twins of late attempts, and when the store throttles it paces the lower classes so that flushes
-// are not refused.
+// are not refused. When the network is full it slows catching up, so that they are not late.
 package store
 
 import (
