@@ -39,6 +39,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [retention-and-collection](retention-and-collection.md) | An object is deleted only when committed state calls it dead, and time is the store's. |
 | [lost-segments](lost-segments.md) | A segment that cannot be read is set aside, and its pack points at it. Nothing is given up. |
 | [store-priorities](store-priorities.md) | The lower classes of request slow down at a 503, and go in volleys. |
+| [catching-up-on-a-full-network](catching-up-on-a-full-network.md) | Gets of old data keep to a window of bytes, which shrinks when flushes are late. |
 | [a-kill-in-a-storm](a-kill-in-a-storm.md) | A new standby waits for a checkpoint, so that a takeover's reads do not starve flushes. |
 
 ## Running it

@@ -56,4 +56,5 @@ see [a-kill-in-a-storm.md](a-kill-in-a-storm.md).
   2.4 or 1.9 s instead of 2.9, and got 0.51% or 0.96% of flushes refused in a storm's first 20 s instead of 0.41% (simulated:
   three nodes, 200/s, 12 seeds). Half a second was not worth that, since p99 gives way at about 0.5%.
 - Live reads are bounded in number but not paced. If they and flushes alone exceed the limit, both suffer.
+- A full network sends no 503: see [catching-up-on-a-full-network.md](catching-up-on-a-full-network.md).
 - There is one pace for the whole bucket, though S3 throttles reads and writes apart, by prefix.
