@@ -5,12 +5,8 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
-	"strconv"
-	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -31,7 +27,7 @@ type corePlan struct {
 
 // reserveCores gives nodes the last of the cores that this process may use, and moves it to the rest.
 func reserveCores(cluster bench.Cluster) (corePlan, error) {
-	plan, allowed := corePlan{nodes: make([][]int, cluster.Nodes)}, allowedCores()
+	plan, allowed := corePlan{nodes: make([][]int, cluster.Nodes)}, localcluster.AllowedCores()
 	if cluster.Cores == 0 {
 		return plan, nil
 	}
@@ -45,24 +41,7 @@ func reserveCores(cluster bench.Cluster) (corePlan, error) {
 	for i := range plan.nodes {
 		plan.nodes[i] = allowed[others+i*cluster.Cores:][:cluster.Cores]
 	}
-	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(plan.others), "[]"), " ", ",")
-	if output, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", list, strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
-		return plan, fmt.Errorf("taskset: %w: %s", err, output)
-	}
-	return plan, nil
-}
-
-// allowedCores finds none on a system without /proc, where nothing can be pinned either.
-func allowedCores() (cores []int) {
-	self, err := procfs.Self()
-	if err != nil {
-		return nil
-	}
-	status, _ := self.NewStatus()
-	for _, core := range status.CpusAllowedList {
-		cores = append(cores, int(core))
-	}
-	return cores
+	return plan, localcluster.PinSelf(plan.others)
 }
 
 // A nodeSet is the processes of Driftlog's nodes or of Kafka's brokers.

@@ -24,6 +24,7 @@ var scenarios = map[string]func(context.Context, *rig) error{
 	"newcomers":   producersComeAndGo,
 	"connections": manyConnections,
 	"nodes":       manyNodes,
+	"linear":      linearThroughput,
 }
 
 func main() {
@@ -40,7 +41,7 @@ func run(ctx context.Context) error {
 	var r rig
 	pflag.StringVar(&r.binary, "binary", "./driftlog", "the program that runs the store and the nodes")
 	pflag.StringVar(&r.logDir, "log-dir", ".cache/scale", "where each cluster leaves a folder with its processes' output")
-	pflag.IntSliceVar(&r.sizes, "sizes", []int{3, 30, 100, 300}, `the clusters that "nodes" tries`)
+	pflag.IntSliceVar(&r.sizes, "sizes", nil, `the clusters that "nodes" and "linear" try, in place of their own`)
 	pflag.Parse()
 	names, all := pflag.Args(), slices.Sorted(maps.Keys(scenarios))
 	if len(names) == 0 {

@@ -12,7 +12,7 @@ import (
 
 // manyNodes measures what a node costs in the background, and a failover, as the cluster grows.
 func manyNodes(ctx context.Context, r *rig) error {
-	for _, size := range r.sizes {
+	for _, size := range r.sizesOr(3, 30, 100, 300) {
 		err := r.measureSize(ctx, size)
 		if r.stop(); err != nil {
 			return err

@@ -37,7 +37,19 @@ type rig struct {
 	admin  *kadm.Client
 }
 
+func (r *rig) sizesOr(usual ...int) []int {
+	if len(r.sizes) == 0 {
+		return usual
+	}
+	return r.sizes
+}
+
 func (r *rig) start(ctx context.Context, nodes int, flags ...string) error {
+	return r.startOn(ctx, nil, make([][]int, nodes), localcluster.Options{Flags: flags, Env: []string{"GOMAXPROCS=2"}})
+}
+
+// startOn starts a node for each list of cores. An empty list pins nothing.
+func (r *rig) startOn(ctx context.Context, storeCores []int, nodeCores [][]int, options localcluster.Options) error {
 	if err := os.MkdirAll(r.logDir, 0o755); err != nil {
 		return err
 	}
@@ -46,16 +58,27 @@ func (r *rig) start(ctx context.Context, nodes int, flags ...string) error {
 		return err
 	}
 	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: r.binary, Dir: dir, Nodes: nodes, InMemory: true, Latency: localstore.DefaultLatency,
-		Node: localcluster.Options{Flags: flags, Env: []string{"GOMAXPROCS=2"}},
+		Binary: r.binary, Dir: dir, InMemory: true, Latency: localstore.DefaultLatency,
+		Node: options, Store: localcluster.Options{CPUs: storeCores},
 	})
 	if err != nil {
+		return err
+	}
+	for _, cores := range nodeCores {
+		node, err := r.NewNode()
+		if err != nil {
+			return err
+		}
+		node.CPUs = cores
+	}
+	if err := localcluster.StartNodes(ctx, r.Nodes()...); err != nil {
 		return err
 	}
 	if r.client, err = r.newClient(); err != nil {
 		return err
 	}
 	r.admin = kadm.NewClient(r.client)
+	nodes := len(nodeCores)
 	_, err = await(ctx, patience, func() bool { return r.sum("driftlog_members") == float64(nodes*nodes) })
 	return err
 }
