@@ -263,6 +263,28 @@ func TestFlushesPassABacklogOfCatchUp(t *testing.T) {
 	})
 }
 
+func TestAGetThatIsNeverAnsweredDoesNotShutTheWindowOnOthers(t *testing.T) {
+	inRig(t, store.DriverOptions{}, func(r rig) {
+		ctx, cancel := context.WithTimeout(r.Context(), 10*time.Minute)
+		defer cancel()
+		get := func(key string, bytes int64) store.Pending {
+			return r.driver.Start(ctx, store.Request{Op: store.Get, Class: store.CatchUp, Key: key, Range: store.Range{Length: bytes}})
+		}
+		r.bucket.stickKey("stuck")
+		get("stuck", 1<<20)
+		go func() { // as any node does
+			for ; ctx.Err() == nil; time.Sleep(time.Second) {
+				store.Do(ctx, r.driver, store.Request{Op: store.Get, Class: store.Live, Key: "heartbeat"})
+			}
+		}()
+		time.Sleep(roundTrip)
+		began := time.Now()
+		if err := get("sound", 8<<20).Wait().Err; err != nil || time.Since(began) > 10*time.Second {
+			r.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
 func TestMetricsCountAttempts(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	inRig(t, store.DriverOptions{Metrics: registry}, func(r rig) {

@@ -160,6 +160,9 @@ func (f *flight) resend() time.Duration {
 		if why, due = d.resender.resend(now, f.unanswered()); due && f.call.Class.paced() {
 			d.scheduler.pacer.take()
 		}
+		if why == timeout {
+			d.scheduler.endTurn(f) // or one object that is never served could hold the window for ever
+		}
 	})
 	switch {
 	case due:
