@@ -37,3 +37,7 @@ A takeover now uses that count too. A follower that has had no offers in the epo
 listing for rule 3, so it costs gets and no round trip. If one of them shows that the sealed slot was committed, and no checkpoint is
 past it, the takeover fails and names the key. Carrying on was not an option: the header may have held commits, a move or a
 deletion. A standby has the header and is not held up. With nothing after the lost segment there is no witness, and no cure.
+
+A review found that one offer in the epoch, however old, was enough to skip the look. Now a follower skips it only if its last read
+also found that slot and the next three empty, as a standby's does while it waits for a stall. Looking every time would be simpler,
+but the slowest of 17 requests is about 50 ms later than one, on every failover.

@@ -21,6 +21,8 @@ const (
 // errLost stops a follower, which cannot know what the lane holds without the segment's header.
 var errLost = format.Damaged("missing, and no checkpoint is past it")
 
+var nowhere = format.Position{Epoch: format.NoEpoch}
+
 // A Follower folds a lane that it does not own, from the store and from the owner's offers, and
 // can take it over. It is a sequential procedure: one method at a time.
 type Follower struct {
@@ -31,6 +33,8 @@ type Follower struct {
 	ahead map[format.Position]slot
 	// offered is the slot after the newest that an owner has said is committed.
 	offered format.Position
+	// endSeen is where the last CatchUp stopped, if that slot and the next few were all empty.
+	endSeen format.Position
 }
 
 // A slot holds a segment or a seal.
@@ -51,7 +55,7 @@ type Progress struct {
 }
 
 func NewFollower(client store.Client, lane format.LaneID) *Follower {
-	return &Follower{client: client, lane: lane, ahead: map[format.Position]slot{}, offered: format.Position{Epoch: format.NoEpoch}}
+	return &Follower{client: client, lane: lane, ahead: map[format.Position]slot{}, offered: nowhere, endSeen: nowhere}
 }
 
 // State is the fold so far, or nil before the first CatchUp.
@@ -140,6 +144,9 @@ func (f *Follower) CatchUp(ctx context.Context) (progress Progress, err error) {
 			}
 			progress.Advanced = true
 		default:
+			if f.endSeen = nowhere; next == from && len(f.ahead) == 0 {
+				f.endSeen = next
+			}
 			progress.Ownerless = sealed || next.Epoch == format.NoEpoch
 			return progress, nil
 		}

@@ -84,3 +84,20 @@ func TestASegmentThatIsLostAfterTheCheckpointStopsATakeoverUntilItIsRestored(t *
 	s.must(s.bucket.Put(t.Context(), puts[0].Key, puts[0].Body))
 	s.wantEnd(s.takeOver(follower), inFlight+1)
 }
+
+func TestAStandbyThatHasStoppedGettingOffersDoesNotSealALostSegmentEither(t *testing.T) {
+	s := newStage(t)
+	owner, standby := s.found(), NewFollower(s, 0)
+	_, err := standby.CatchUp(t.Context())
+	s.must(err)
+	owner.commit(0)
+	s.must(standby.Offer(owner.heads[len(owner.heads)-1]))
+
+	lost := format.SlotKey(0, owner.State().Next)
+	owner.commit(1)
+	owner.commit(2)
+	s.must(s.bucket.Delete(t.Context(), []string{lost}))
+	if _, err := s.tryTakeOver(standby); !errors.Is(err, format.ErrDamaged) || !strings.Contains(err.Error(), lost) {
+		t.Fatalf("the takeover gave %v", err)
+	}
+}

@@ -71,7 +71,8 @@ func (f *Follower) seal(ctx context.Context) error {
 // checkSeal makes sure that the seal's slot has never held a committed segment.
 func (f *Follower) checkSeal(ctx context.Context) error {
 	listing := f.client.Start(ctx, newestCheckpointRequest(f.lane))
-	if f.offered.Epoch < f.state.Next.Epoch { // or else the owner has told us what it committed
+	// A standby that has watched the chain end here is spared the wait. Offers alone may have stopped long ago.
+	if f.offered.Epoch < f.state.Next.Epoch || f.endSeen != f.state.Next {
 		if err := f.visit(ctx, witnessSlots, f.probeRequest, false); err != nil {
 			return err
 		}
