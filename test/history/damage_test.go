@@ -128,6 +128,32 @@ func TestRetentionPassesALostSegment(t *testing.T) {
 	})
 }
 
+// One is set aside, and twenty hold up packing.
+func TestDeleteRecordsGivesUpLostSegmentsAndLeavesTheBucketSound(t *testing.T) {
+	for _, lost := range []int{1, 20} {
+		run(t, func(r *rig) {
+			partitions := r.topic(2)
+			hit, other := partitions[0], partitions[1]
+			keys := r.leaveUnpacked(lost+1, hit)[:lost]
+			r.must(r.bucket.Delete(r.Context(), keys))
+
+			o := r.takeOver()
+			o.append(other, 100)
+			for range 2 { // before any pack, and after some attempts
+				o.wantDamageAt(hit, 0, keys[0])
+				_, err := o.fetch(hit, int64(lost), 1)
+				r.must(err)
+				o.wantAll(other)
+				time.Sleep(5 * time.Second)
+			}
+			o.DeleteRecords(r.Context(), []*lane.Deletion{{Partition: hit, Before: int64(lost)}})
+			o.flood(other)
+			time.Sleep(settled)
+			r.wantTidy()
+		})
+	}
+}
+
 func TestManySegmentsThatVanishAtOnceAreWaitedFor(t *testing.T) {
 	run(t, func(r *rig) {
 		p, segments := r.topic(1)[0], map[string][]byte{}
