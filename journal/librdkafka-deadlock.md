@@ -62,3 +62,18 @@ core-seconds a GB against 0.76 (medians of five). With 16 KB batches the differe
 
 **What is left.** librdkafka is known by the name and version that it gives in ApiVersions. A program that replaces both, or that
 seeks to an offset with a leader epoch of its own, can still deadlock.
+
+## A second way to stop
+
+Running the client tests afterwards, `TestAConsumerReadsInItsRackAndFindsItsWayBack` hung with librdkafka. We suspected the fix, but
+with ten copies at once on a busy machine it hung 3 times in 20 with it, and 3 in 30 without. Only one partition had stopped, and
+the client's debug log showed another race:
+
+1. It reads from a relay, and the partition moves to that same node. A fetch is refused for its old leader epoch, and the client
+   sets out for the former owner.
+2. Before it has left, Metadata names the relay as owner. It finds that it is there already, notes that, and leaves anyway.
+3. It now fetches from the former owner twice a second for good. Errors send it back only if its notes say that it is elsewhere.
+
+It does obey a preferred replica. Only a node that had relayed the partition in that leader epoch used to name one. Now any node
+names the owner to a reader that comes with the present leader epoch, since such a reader cannot be taking it for the owner.
+After that the test passed 80 times in 80. `TestAReaderThatStraysToANodeThatNeverRelayedIsSentToTheOwner` checks the node's part.

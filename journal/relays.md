@@ -55,7 +55,8 @@ This was the hard part, and the first guess, that one error code sends every cli
 | kafka-python 3.0 | never gets that far: it leaves after one fetch, when the relay names no replica | | node metrics |
 
 So a relay sends the error *and* names the owner. OFFSET_OUT_OF_RANGE, which KIP-392 means for this,
-resets a client whose lease has just run out, and is never sent.
+resets a client whose lease has just run out, and is never sent. Other nodes name the owner too, since librdkafka
+[can lose its way](librdkafka-deadlock.md#a-second-way-to-stop) back.
 
 None of these clients needs a rack to follow, so steering by load reaches people who never asked
 for it, and the first version would have stalled old Java consumers at each takeover. Now a node goes

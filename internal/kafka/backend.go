@@ -77,7 +77,7 @@ type Relaying interface {
 	Relays(p format.Partition) []Broker
 	// Steer is asked before a read. If it names a relay, it has set the read's Start and End.
 	Steer(zone string, read *lane.Read) (relay int32, steered bool)
-	// SteeredFrom names the owner that sent the client here, for a read that this node has refused.
+	// SteeredFrom names the owner, for a refused read whose client takes this node for its relay.
 	SteeredFrom(read *lane.Read) (owner int32, ok bool)
 	// Sent is told what a fetch was answered with.
 	Sent(reader Reader, reads []lane.Read)

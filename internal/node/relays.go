@@ -71,10 +71,20 @@ func (n *Node) SteeredFrom(read *lane.Read) (owner int32, ok bool) {
 	if read.LeaderEpoch != lane.AnyLeaderEpoch && read.LeaderEpoch != place.LeaderEpoch {
 		return 0, false
 	}
-	if owner, ok = n.relay.SteeredFrom(read.Partition, place.LeaderEpoch); ok {
+	if owner, ok = n.relay.SteeredFrom(read.Partition, place.LeaderEpoch); !ok {
+		owner, ok = n.ownerOfStray(read)
+	}
+	if ok {
 		n.metrics.sentBack.Inc()
 	}
 	return owner, ok
+}
+
+// ownerOfStray is for a reader that knows the leader epoch, and so the owner, and yet asks here.
+// librdkafka can take a former owner for its preferred replica, and no error makes it leave.
+func (n *Node) ownerOfStray(read *lane.Read) (id int32, ok bool) {
+	owner, leaderEpoch, known := n.Leader(read.Partition)
+	return owner.ID, known && leaderEpoch == read.LeaderEpoch && owner.ID != n.self.Broker
 }
 
 func (n *Node) Sent(reader kafka.Reader, reads []lane.Read) {

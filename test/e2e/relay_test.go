@@ -10,7 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"driftlog/internal/bench"
 	"driftlog/internal/localcluster"
@@ -252,4 +256,31 @@ func TestAHotPartitionsReadersSpreadWithoutNamingARack(t *testing.T) {
 	for _, reader := range readers {
 		reader.audit(ctx)
 	}
+}
+
+// librdkafka can end up at a former owner, with the present leader epoch, and stay through any error.
+func TestAReaderThatStraysToANodeThatNeverRelayedIsSentToTheOwner(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true})
+	createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+	client := connect(t, []string{addNodeIn(ctx, t, cluster, "b").KafkaAddr}, kgo.MaxVersions(kversion.V3_0_0()))
+	eventually(ctx, t, func() error {
+		topics, err := kadm.NewClient(client).ListTopics(ctx, "payments")
+		if err != nil {
+			return err
+		}
+		route := topics["payments"].Partitions[0]
+		request := kmsg.NewPtrFetchRequest()
+		request.Topics = []kmsg.FetchRequestTopic{
+			{Topic: "payments", Partitions: []kmsg.FetchRequestTopicPartition{{CurrentLeaderEpoch: route.LeaderEpoch}}},
+		}
+		response, err := request.RequestWith(ctx, client.SeedBrokers()[0])
+		if err != nil {
+			return err
+		}
+		if got := response.Topics[0].Partitions[0]; route.Leader < 0 || got.PreferredReadReplica != route.Leader {
+			return fmt.Errorf("it was sent to %d with %v, and the owner is %d", got.PreferredReadReplica, kerr.ErrorForCode(got.ErrorCode), route.Leader)
+		}
+		return nil
+	})
 }
