@@ -45,3 +45,13 @@ Five nodes, the local store on disk and the clients, each on its own machine, at
 Then every node was killed and the store's power cut a fourth time. Three new nodes on other machines served all
 470,436 events that should not have expired, and every commit. With 48 takeovers and 535,948 acks, each of the
 19 promises that such a run can judge was kept, and `driftlog verify` found no damage. It cannot judge the bounds of 2 and 5 s.
+
+## A topic that was never made again
+
+Seed 901393115 reported 200 events in a topic that they were not sent to. The run deletes one topic by id and makes it again every few
+seconds, and took a Metadata answer with any id but the last for the new life. A node that had been cut from the store for two lives
+named the one before last. So the next deletion named a topic that was gone, the creation found the name taken, and two lives shared
+one topic. The catalog's slots showed no change between them, and the second life's acks went on from offset 25.
+
+Metadata is not one of the fresh answers, since clients must find other nodes through one that has no store. The run now asks again
+until it gets an id that no earlier life had. What it checks has not changed.

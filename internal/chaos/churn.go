@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -24,14 +25,17 @@ const (
 func (s *session) churn(ctx context.Context) {
 	admin := s.newClient(ctx, ownClientPrefix+"churn", dialDirectly, patiently)
 	defer admin.Close()
-	var id [16]byte
+	var ids [][16]byte // of the lives so far
 	for life := 1; sleep(ctx, churnRest); life++ {
 		if s.idle.Load() {
 			continue
 		}
 		label, began := fmt.Sprintf("%s-%d", churnTopic, life), s.Now()
-		err := until(ctx, func() (err error) {
-			id, err = s.recreate(ctx, admin, id)
+		err := until(ctx, func() error {
+			id, err := s.recreate(ctx, admin, ids)
+			if err == nil {
+				ids = append(ids, id)
+			}
 			return err
 		})
 		if err != nil {
@@ -46,26 +50,27 @@ func (s *session) churn(ctx context.Context) {
 }
 
 // recreate deletes by id, or a request that arrives late could delete the next life.
-func (s *session) recreate(ctx context.Context, admin *kgo.Client, old [16]byte) (id [16]byte, err error) {
+func (s *session) recreate(ctx context.Context, admin *kgo.Client, earlier [][16]byte) (id [16]byte, err error) {
 	name, timeout := s.nameOf(churnTopic), int32(probePatience.Milliseconds())
-	if old != [16]byte{} {
-		deletion := kmsg.DeleteTopicsRequest{Topics: []kmsg.DeleteTopicsRequestTopic{{TopicID: old}}, TimeoutMillis: timeout}
+	if n := len(earlier); n > 0 {
+		deletion := kmsg.DeleteTopicsRequest{Topics: []kmsg.DeleteTopicsRequestTopic{{TopicID: earlier[n-1]}}, TimeoutMillis: timeout}
 		if _, err := deletion.RequestWith(ctx, admin); err != nil {
-			return old, err
+			return id, err
 		}
 	}
 	creation := kmsg.CreateTopicsRequest{
 		Topics: []kmsg.CreateTopicsRequestTopic{{Topic: name, NumPartitions: churnPartitions, ReplicationFactor: -1}}, TimeoutMillis: timeout,
 	}
 	if _, err := creation.RequestWith(ctx, admin); err != nil {
-		return old, err
+		return id, err
 	}
 	// Only the topic's id tells whether "it exists" meant an earlier attempt of ours, or the old life.
+	// A node that has lost the store may still name any earlier one.
 	found, err := metadataRequest(name).RequestWith(ctx, admin)
 	if err != nil {
-		return old, err
-	} else if len(found.Topics) != 1 || found.Topics[0].ErrorCode != 0 || found.Topics[0].TopicID == old {
-		return old, errors.New("the name is not yet the new topic's")
+		return id, err
+	} else if len(found.Topics) != 1 || found.Topics[0].ErrorCode != 0 || slices.Contains(earlier, found.Topics[0].TopicID) {
+		return id, errors.New("the name is not yet the new topic's")
 	}
 	return found.Topics[0].TopicID, nil
 }
