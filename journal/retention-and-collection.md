@@ -93,6 +93,16 @@ bucket must end up holding exactly the objects above. `make test` runs every ele
 | judge a pack whose notice may still come | `TestASweepSparesAPackThatIsAboutToBeAnnounced` |
 | stamp without the second of grain | `TestNothingExpiresEarlyWhateverTheTimestamps` |
 
+To see that all this levels off, one node was kept for 20 minutes while another was killed or stopped every 6 s and replaced at a new
+address, the cluster went between two and six nodes, and a topic was made and deleted every few seconds. The load was `driftlog bench
+--workload baseline --set rate=4000 --set topic_config.retention.ms=30000`. Sampled every 50 s, through 749 takeovers and hand-overs, the
+bucket had 4 to 17 packs (109 to 169 MiB), 582 to 3,209 slots and 8 to 20 heartbeats, and the node's heap was 203 to 217 MiB. Its
+goroutines went from 87 to 95, with one sample at 598. No partition moved in that run.
+
+What does grow is kept for ever on purpose, and is under 100 bytes each: an open record and a closing seal for each takeover, a catalog
+slot for each change of topics, a claim for each new address, and one for each node that gives out producer ids. A node that is killed
+in its first three round trips also leaves five objects under `probe/`.
+
 ## What verify can and cannot know
 
 An empty slot with full ones after it is what a crash leaves, and also what a lost segment leaves. So each segment says how many
