@@ -93,6 +93,7 @@ func (b *bucket) delete(keys []string) {
 			b.tracef("store deletes %s", key)
 			b.keys = slices.Delete(b.keys, i, i+1)
 			delete(b.objects, key)
+			b.truth.deleted(key)
 		}
 	}
 }

@@ -29,6 +29,8 @@ type truth struct {
 	topics map[format.TopicID]*topicHistory
 	// sent is every batch that a producer has made.
 	sent map[batchID]*sentBatch
+	// unadopted has the key of each release that is still to be adopted.
+	unadopted map[string]bool
 }
 
 type chain struct {
@@ -84,6 +86,7 @@ func newTruth(w *world) *truth {
 	return &truth{
 		world: w, catalog: &catalog.Snapshot{}, first: map[string][]byte{}, chains: map[format.LaneID]*chain{},
 		logs: map[format.Partition]*log{}, topics: map[format.TopicID]*topicHistory{}, sent: map[batchID]*sentBatch{},
+		unadopted: map[string]bool{},
 	}
 }
 
@@ -147,6 +150,13 @@ func (t *truth) landed(key string, object []byte) {
 	default:
 		t.first[key] = object
 		t.advance(must(format.DecodeSegment(object)).Lane)
+	}
+}
+
+// deleted is told of every object that goes. A destination that has been sent its release would not miss it.
+func (t *truth) deleted(key string) {
+	if t.unadopted[key] {
+		t.failf("deleted early: %s is a release that has not been adopted", key)
 	}
 }
 
@@ -242,6 +252,7 @@ func (t *truth) reuseName(name string) {
 // move takes a partition off its lane at a release, and onto another at the first adoption of that.
 func (t *truth) move(segment *format.Segment) {
 	if release := segment.Upkeep.Release; release != nil {
+		t.unadopted[format.SlotKey(segment.Lane, segment.At)] = true
 		for _, moved := range release.Parcel.Partitions {
 			t.tracef("truth: lane %d releases %v at %v", segment.Lane, moved.State.Partition, segment.At)
 			l := t.log(moved.State.Partition)
@@ -249,6 +260,7 @@ func (t *truth) move(segment *format.Segment) {
 		}
 	}
 	for _, adoption := range segment.Upkeep.Adoptions {
+		delete(t.unadopted, format.SlotKey(adoption.From.Lane, adoption.From.At))
 		for _, moved := range adoption.Parcel.Partitions {
 			if l := t.log(moved.State.Partition); l.lane == noLane && l.release == adoption.From {
 				t.tracef("truth: lane %d adopts %v at %v", segment.Lane, moved.State.Partition, segment.At)
