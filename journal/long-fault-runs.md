@@ -32,6 +32,14 @@ Seed 237254546 at 588dd05, with the first three of those fixed: **2,664 takeover
 - Two events seemed to be acknowledged at offset 0. That was the checker: librdkafka infers an ack from the next batch's, and gives it no
   offset. Both events were stored once. Such acks are now checked where their event is read (db5c939).
 
+## After that fix
+
+With Java and librdkafka, seed 820604201 (ten minutes, 400 takeovers, 257ac60) and seed 668674528 (six minutes, 324, 566fc47) kept every promise.
+
+Seed 584951668 with `--zones 2` (five minutes, 183 takeovers, 566fc47) kept all but one: **the Java group rebalanced 60 times.** Its log says
+"cached metadata has changed". With `client.rack` set, Java watches the racks of each partition's replicas, which here are its owner and
+relays. That is **open**. Leaving racks out of Metadata might cure it, at the price of rack-aware assignment and partitioning; it was not tried.
+
 ## On separate machines
 
 Five nodes, the local store on disk and the clients, each on its own machine, at f1a06ce: `driftlog chaos record
