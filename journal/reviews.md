@@ -105,6 +105,29 @@ the probe's 6 s. Where the checker holds less than the guarantees said, [they no
 | 2d81f76: a mild imbalance must last | Safe. Mild and severe share one timer, so one severe sample ends the wait, and one even sample starts it again. The `grow` figure in docs/scaling.md is older than this change. |
 | f5d9a89: a hang-up does not pass to a descriptor's next user | No mistake found. |
 
+## Stand-ins, sent releases and the window
+
+An independent review read every commit from 59adee0 to 1f001f2. Two faults were found. Each test failed before its fix.
+
+| found | now |
+|---|---|
+| One offer in an epoch, however old, let a follower skip the look for a lost segment's witnesses. It sealed that slot and gave acknowledged offsets out again. | [It must also have seen the chain end there](lost-segments.md#when-the-header-is-lost-too) (`TestAStandbyThatHasStoppedGettingOffersDoesNotSealALostSegmentEither`). Still missed: a standby that is paused between that look and its seal, if the store then loses that very slot; and four lost slots in a row. |
+| A get that was never answered kept its part of the window. Once one of 8 MiB queued behind it, the node read no old data at all. | It gives that up when it times out while other reads are answered (`TestAGetThatIsNeverAnsweredDoesNotShutTheWindowOnOthers`). |
+
+No way was found for a stand-in to hide or delete data, for a rewrite to delete a page that another lane needs, or for a sent release to be
+adopted early or twice. Two things were found by reading, and left. With the window at its least, a get of 8 MiB is followed by up to 7.75 s in
+which the node starts no other read of old data. And the two extra pieces a batch in a reply to librdkafka are charged to no budget.
+
+| change | as strict? |
+|---|---|
+| c058cfb: the simulator runs `cluster.Term` and `Heir` | Yes. The judge is untouched. Of 600 seeds, those that catch a mutant were 14 at 59adee0 and 17 at 04eef97 for rule 3, 19 and 19 for overtaking, and 11 and 9 for adopting a deleted topic. |
+| 4a84436: the simulator's nodes send releases | **No.** A destination that has been sent a release does not miss it, so the seeds that catch its early collection fell from 118 to 66 of 3,000. The judge now fails at the deletion itself, which makes 86. No such deletion can now pass, so the rest is that fewer happen. |
+| 3fad26a: the test of a lost segment was replaced | **No.** Nothing tested DeleteRecords as the way out any more, or reads before the first pack. `TestDeleteRecordsGivesUpLostSegmentsAndLeavesTheBucketSound` does, and passed at once. |
+| d087729: `layBucket` sleeps before its appends, not after | Yes. The checks take the last two segments to have been in flight together, and with the earlier sweep they no longer were. With the old order `verify` still names both missing objects. |
+| d087729: 3 s pass before gets are counted | Yes. The two gets were the first sweep's. Reader and packer are still allowed none. |
+| d087729: the heir's test calls `Rest` | Yes, the same bound. |
+| 1f001f2: churn takes no earlier life's id for the new one | Yes. No check changed, and the run had given two lives one topic. A stale topic id in Metadata now goes unnoticed; it was never among the fresh answers, and the guarantees now say so. |
+
 ## Left
 
 - The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a
