@@ -12,11 +12,12 @@ One file for each decision: the problem, the options with their figures, what fa
 | [flushing](flushing.md) | A quiet lane saves flushes up, and all of a node's puts keep to one budget. |
 | [cpu](cpu.md) | Where the CPU goes, what was tried, and the targets that are still missed. |
 | [twins](twins.md) | A late put is sent a second time, since one slow put holds up every ack behind it. |
+| [pairs](pairs.md) | While the store has stragglers, a busy lane puts each segment twice at once, and flushes half as often. |
 | [ack-spacing](ack-spacing.md) | Acks to a client whose window is full are spread out, which lowers p99 and raises the median. |
 | [producers](producers.md) | A gap in sequences gets a retriable error wherever a fault could have caused it. An entry costs under 100 bytes. |
 | [connections](connections.md) | Connections are served from our own epoll, in a round every millisecond. |
 | [memory-and-stalled-clients](memory-and-stalled-clients.md) | Stalled clients wait for memory behind each other, and not in front of those that work. |
-| [forwarding](forwarding.md) | Producers connect to owners directly. Forwarding was built, measured and taken out. |
+| [forwarding](forwarding.md) | Producers connect to owners directly. Forwarding was built and measured twice: it takes a quarter more CPU, and is steadier under very many busy producers. |
 | [store-client-cpu](store-client-cpu.md) | Bodies go to the store by `writev`, with no copy. |
 
 ## Owners

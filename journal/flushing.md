@@ -36,9 +36,8 @@ interval allows on average. It is two lines, and the default.
 | always, at 46 ms | 102 / 179 | 101 / 180 | $2,280 |
 
 The last row surprised us: for the same money it nearly matches the p99, and wins the median and the tail. On `fan-out` it gave 149 / 227
-against 172 / 238, and on `like-s3` 190 / 382 against 202 / 394. Late stays the default. Always sends every segment twice. Its gain rests on
-two puts to one key having independent latencies, which is true of the local store by construction and unmeasured on S3, where
-they may also conflict. With a real bucket, this is the first thing to try.
+against 172 / 238, and on `like-s3` 190 / 382 against 202 / 394. [Proper runs](pairs.md) upheld the gain under a tail and not that on
+`fan-out`, and a node now chooses by itself. `--twins always` has since meant the last row.
 
 ## One budget for the node
 

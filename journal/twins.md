@@ -23,8 +23,8 @@ store, 6,000 flushes, timed from an event's arrival to its in-order commit. R is
 | | **late** | 134 | 297 | 372 | 1.010 |
 | | always | 108 | 172 | 188 | 2.001 |
 
-Late is the default: 1.8 R under the tail for 1% more puts. Always is faster on every store, but doubles the bill,
-and 87 puts a second is over a node's budget of 50. It stays as a setting. Four real nodes with Kafka clients gave
+Late became the default: 1.8 R under the tail for 1% more puts. Always is faster on every store, but doubles the bill,
+and 87 puts a second is over a node's budget of 50. [Pairs](pairs.md) came back later, at half the rate. Four real nodes with Kafka clients gave
 292 ms, or 1.90 R (`make bench WORKLOAD=heavy-tail SET='rate=10000 duration=25s'`).
 
 ## What is late

@@ -3,8 +3,6 @@ package lane
 import (
 	"sync"
 	"time"
-
-	"driftlog/internal/store"
 )
 
 const (
@@ -17,40 +15,63 @@ const (
 	maxBudgetWait = pulseInterval
 	// maxDebt is so that an outage's retries are not paid for by slow acks long after.
 	maxDebt = 250 * time.Millisecond
+
+	// With fewer waiters a flush, a lane is quiet: pairs would not replace flushes, but add to a small bill.
+	minPairedWaiters = 8
+	// Above maxPairedBytesPerSecond, moving segments of twice the size, twice, costs about what pairs gain.
+	maxPairedBytesPerSecond = 60e6
 )
 
 // A Budget holds all of a node's puts and lists to the rate that its flush interval stands for.
 // Nothing is ever refused: whatever else is spent, by a second lane or on the heartbeats of an
 // alert, is made up for by flushing later. The nil Budget has no limit.
 type Budget struct {
-	billed func() int64
-	price  time.Duration // of one request
+	spender  Spender
+	interval time.Duration
+	price    time.Duration // of one request
 
 	mu        sync.Mutex
 	charged   int64
 	paidUntil time.Time
+	lastFlush time.Time
 }
 
-// NewBudget takes the number of puts and lists that the node has sent so far.
-func NewBudget(limits Limits, twins store.TwinPolicy, billed func() int64) *Budget {
-	flushPuts := 1 / limits.FlushInterval.Seconds()
-	if twins == store.TwinsAlways {
-		flushPuts *= 2
-	}
-	return &Budget{billed: billed, price: time.Duration(float64(time.Second) / (flushPuts + otherPutsPerSecond))}
+// A Spender is what a Budget needs of the node's store client.
+type Spender interface {
+	// Billed is the number of puts and lists sent so far.
+	Billed() int64
+	// WantsPairs reports whether flushes had better be put twice at once, and half as often.
+	WantsPairs() bool
 }
 
-// spend pays for a flush that is about to be sent, and for all since the last. It returns how long
-// that lane should wait before its next. Each waits behind what the others have spent, so they take turns.
-func (b *Budget) spend(now time.Time) time.Duration {
+// NewBudget returns the one Budget that a node's lanes share.
+func NewBudget(limits Limits, spender Spender) *Budget {
+	putsPerSecond := 1/limits.FlushInterval.Seconds() + otherPutsPerSecond
+	return &Budget{spender: spender, interval: limits.FlushInterval, price: time.Duration(float64(time.Second) / putsPerSecond)}
+}
+
+// spend pays for a draft that is about to be sent, and for all since the last. It returns whether to
+// send it as a pair, and how long that lane should wait before its next. Each waits behind what the
+// others have spent, so they take turns.
+func (b *Budget) spend(now time.Time, d *draft) (paired bool, wait time.Duration) {
 	if b == nil {
-		return 0
+		return false, 0
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	requests := max(b.billed()-b.charged, 0) + 1
+	requests := max(b.spender.Billed()-b.charged, 0) + 1
+	if paired = b.affordsPair(now, d) && b.spender.WantsPairs(); paired {
+		requests, wait = requests+1, 2*b.interval
+	}
 	b.charged += requests
 	debt := max(b.paidUntil.Sub(now), -budgetSavings) + time.Duration(requests)*b.price
-	b.paidUntil = now.Add(min(debt, maxDebt))
-	return min(debt, maxBudgetWait)
+	b.paidUntil, b.lastFlush = now.Add(min(debt, maxDebt)), now
+	return paired, min(max(wait, debt), maxBudgetWait)
+}
+
+// affordsPair is false where flushes are too far apart already to halve their rate: by the
+// interval, or because lanes are taking turns.
+func (b *Budget) affordsPair(now time.Time, d *draft) bool {
+	return 2*b.interval <= maxBudgetWait && !b.paidUntil.After(now) && len(d.waiters) >= minPairedWaiters &&
+		float64(d.bytes) <= maxPairedBytesPerSecond*now.Sub(b.lastFlush).Seconds()
 }

@@ -4,20 +4,27 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"driftlog/internal/store"
 )
+
+type spender struct {
+	billed     func() int64
+	wantsPairs bool
+}
+
+func (s spender) Billed() int64    { return s.billed() }
+func (s spender) WantsPairs() bool { return s.wantsPairs }
 
 // flushFor plays busy lanes on one node, beside other puts, and returns each lane's flushes a second.
 func flushFor(lanes, otherPutsPerSecond int) []float64 {
 	const seconds = 60
 	var flushes, now int64 // now is in milliseconds
-	budget := NewBudget(DefaultLimits, store.TwinsLate, func() int64 { return flushes + now*int64(otherPutsPerSecond)/1000 })
+	budget := NewBudget(DefaultLimits, spender{billed: func() int64 { return flushes + now*int64(otherPutsPerSecond)/1000 }})
 	next, rates := make([]int64, lanes), make([]float64, lanes)
 	for ; now < seconds*1000; now++ {
 		for lane := range next {
 			if now >= next[lane] {
-				next[lane] = now + max(budget.spend(time.UnixMilli(now)), DefaultLimits.FlushInterval).Milliseconds()
+				_, wait := budget.spend(time.UnixMilli(now), &draft{})
+				next[lane] = now + max(wait, DefaultLimits.FlushInterval).Milliseconds()
 				flushes, rates[lane] = flushes+1, rates[lane]+1.0/seconds
 			}
 		}
@@ -47,5 +54,42 @@ func TestLanesShareWhatAnAlertLeavesOfTheBudget(t *testing.T) {
 func TestAFloodOfOtherPutsDoesNotStopAChain(t *testing.T) {
 	if rate := flushFor(1, 1000)[0]; rate < 0.99/pulseInterval.Seconds() {
 		t.Errorf("only %.1f flushes a second", rate)
+	}
+}
+
+func TestPairsArePaidForByFlushingLessOften(t *testing.T) {
+	const seconds = 60
+	for name, c := range map[string]struct {
+		interval               time.Duration
+		lanes                  int
+		eventsPerMs, eventSize int
+		paired                 bool
+	}{
+		"a busy lane":     {DefaultLimits.FlushInterval, 1, 15, 1000, true},
+		"a quiet lane":    {DefaultLimits.FlushInterval, 1, 0, 1000, false},
+		"many bytes":      {DefaultLimits.FlushInterval, 1, 15, 5000, false},
+		"two lanes":       {DefaultLimits.FlushInterval, 2, 15, 1000, false},
+		"a long interval": {250 * time.Millisecond, 1, 15, 1000, false},
+	} {
+		var flushes, pairs int64
+		budget := NewBudget(Limits{FlushInterval: c.interval}, spender{func() int64 { return flushes + pairs }, true})
+		last, next := make([]int64, c.lanes), make([]int64, c.lanes)
+		for now := range int64(seconds * 1000) { // in milliseconds
+			for lane := range next {
+				if now < next[lane] {
+					continue
+				}
+				events := 1 + c.eventsPerMs*int(now-last[lane])
+				paired, wait := budget.spend(time.UnixMilli(now), &draft{waiters: make([]Outcome, events), bytes: events * c.eventSize})
+				last[lane], next[lane] = now, now+max(wait, c.interval).Milliseconds()
+				if flushes++; paired {
+					pairs++
+				}
+			}
+		}
+		share, rate := float64(pairs)/float64(flushes), float64(flushes+pairs)/seconds
+		if c.paired && share < 0.95 || !c.paired && share > 0.05 || rate > min(50, float64(c.lanes)/c.interval.Seconds()+0.1) {
+			t.Errorf("%s: %.0f%% of flushes were pairs, and there were %.1f puts a second", name, 100*share, rate)
+		}
 	}
 }

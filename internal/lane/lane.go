@@ -165,9 +165,11 @@ func (l *Lane) step(event func(*Owner)) {
 	l.mu.Lock()
 	event(l.owner)
 	now := time.Since(l.began)
-	slot := l.owner.draft.at.Slot
-	if l.owner.Tick(now); l.owner.draft.at.Slot > slot {
-		l.owner.Defer(now + l.config.Budget.spend(l.began.Add(now)))
+	draft, paired := l.owner.draft, false
+	if l.owner.Tick(now); l.owner.draft != draft {
+		var wait time.Duration
+		paired, wait = l.config.Budget.spend(l.began.Add(now), draft)
+		l.owner.Defer(now + wait)
 	}
 	if deadline := l.owner.Deadline(); deadline < l.deadline {
 		l.deadline = deadline
@@ -183,6 +185,7 @@ func (l *Lane) step(event func(*Owner)) {
 	l.mu.Unlock()
 
 	for _, r := range effects.Requests {
+		r.Paired = paired
 		l.config.Store.Go(l.ctx, r.Request, func(result store.Result) {
 			l.step(func(o *Owner) { o.Decided(r, result) })
 		})

@@ -127,7 +127,7 @@ func BenchmarkTwins(b *testing.B) {
 		faults       localstore.Faults
 		segmentBytes int
 	}{{"plain", localstore.Faults{}, smallSegment}, {"tail", tail, smallSegment}, {"like-s3", likeS3, 1 << 20}} {
-		for _, policy := range []store.TwinPolicy{store.TwinsNone, store.TwinsLate, store.TwinsAlways} {
+		for _, policy := range []store.TwinPolicy{store.TwinsNone, store.TwinsLate, store.TwinsAuto, store.TwinsAlways} {
 			b.Run(c.name+"/"+policy.String(), func(b *testing.B) {
 				f := newFleet(b, 4, c.segmentBytes, store.DriverOptions{Twins: policy}, c.faults)
 				puts := f.requests(localstore.Class{Kind: localstore.Put})

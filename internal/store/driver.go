@@ -117,6 +117,12 @@ func (d *Driver) Time() time.Time { return d.bucket.Time() }
 // Billed counts the attempts so far at puts and lists, which cost twelve times what a get does.
 func (d *Driver) Billed() int64 { return d.billed.Load() }
 
+// WantsPairs reports whether a [Request] should be Paired, by a caller that can afford it.
+func (d *Driver) WantsPairs() (wanted bool) {
+	d.locked(func(now instant) { wanted = d.resender.wantsPairs(now) })
+	return wanted
+}
+
 // Health is cheap enough to ask on every tick.
 func (d *Driver) Health() (h Health) {
 	d.locked(func(instant) {
@@ -175,7 +181,7 @@ func (d *Driver) learn(now instant, r Request, sent instant, err error) {
 		return
 	}
 	size := sizeOf(r)
-	d.resender.answered(now, unanswered{op: r.Op, size: size, sent: sent})
+	d.resender.answered(now, unanswered{op: r.Op, class: r.Class, size: size, sent: sent})
 	if bandOf(size) == 0 {
 		d.smallLatency.add(now - sent)
 	}

@@ -43,7 +43,7 @@ func inRig(t *testing.T, opts store.DriverOptions, test func(r rig)) {
 }
 
 func claim(key string) store.Request {
-	return store.Request{Op: store.Claim, Key: key, Body: body(rand.Text()), Range: store.Range{Length: 64}}
+	return store.Request{Op: store.Claim, Key: key, Body: body(rand.Text()), Range: store.Range{Length: 64}, Paired: true}
 }
 
 // flush starts claims as a lane does.
@@ -145,6 +145,33 @@ func TestATwinRescuesALateClaim(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFlushesGoInPairsForAWhileAfterAStraggler(t *testing.T) {
+	inRig(t, store.DriverOptions{}, func(r rig) {
+		r.bucket.first(store.Claim, fate{before: time.Second})
+		r.wantWon(r.flush(1)...)
+		time.Sleep(time.Second)
+
+		r.bucket.first(store.Claim, hang)
+		r.wantWonWithin(roundTrip, r.driver.Start(r.Context(), claim("paired")))
+
+		r.wantWon(r.flush(250)...)
+		r.bucket.heal()
+		r.wantWon(r.flush(10)...)
+		r.wantAttempts(store.Claim, 10, 10)
+	})
+}
+
+func TestAStallOfTheWholeStoreStartsNoPairs(t *testing.T) {
+	inRig(t, store.DriverOptions{}, func(r rig) {
+		r.bucket.script(func(store.Op, int) fate { return fate{before: time.Second} })
+		r.wantWon(r.flush(50)...)
+		time.Sleep(2 * time.Second)
+		r.bucket.heal()
+		r.wantWon(r.flush(10)...)
+		r.wantAttempts(store.Claim, 10, 10)
+	})
 }
 
 func TestTwinsStopWhenTheStoreThrottles(t *testing.T) {

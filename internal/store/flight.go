@@ -130,7 +130,7 @@ func (f *flight) sendNext() time.Duration {
 	d := f.driver
 	var now instant
 	var paired bool
-	d.locked(func(t instant) { now, paired = t, d.resender.twinsAtOnce(t) })
+	d.locked(func(t instant) { now, paired = t, d.resender.wantsPairs(t) })
 	switch {
 	case now < f.retryAt:
 		return min(f.retryAt-now, pollInterval)
@@ -142,7 +142,7 @@ func (f *flight) sendNext() time.Duration {
 		})
 	default:
 		f.send(now, needed)
-		if paired && f.putsIfAbsent() {
+		if paired && f.call.Paired && f.putsIfAbsent() {
 			f.launch(now, Send, twin)
 		}
 	}

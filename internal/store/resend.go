@@ -12,12 +12,13 @@ import (
 type TwinPolicy uint8
 
 const (
-	TwinsLate   TwinPolicy = iota // when the first is slower than the store usually is
+	TwinsAuto   TwinPolicy = iota // as TwinsAlways while the store has stragglers, and else as TwinsLate
+	TwinsLate                     // when the first is slower than the store usually is
 	TwinsNone                     // only when the first has timed out
-	TwinsAlways                   // as TwinsLate, and every Claim starts as two
+	TwinsAlways                   // as TwinsLate, and a busy lane's flushes start as pairs
 )
 
-var twinPolicyNames = []string{"late", "none", "always"}
+var twinPolicyNames = []string{"auto", "late", "none", "always"}
 
 func (p TwinPolicy) String() string { return twinPolicyNames[p] }
 
@@ -25,13 +26,13 @@ func (p TwinPolicy) String() string { return twinPolicyNames[p] }
 func (p *TwinPolicy) Set(name string) error {
 	i := slices.Index(twinPolicyNames, name)
 	if i < 0 {
-		return fmt.Errorf("%q is not late, none or always", name)
+		return fmt.Errorf("%q is not auto, late, none or always", name)
 	}
 	*p = TwinPolicy(i)
 	return nil
 }
 
-func (p *TwinPolicy) Type() string { return "late|none|always" }
+func (p *TwinPolicy) Type() string { return "auto|late|none|always" }
 
 const (
 	// An attempt is late at this percentage of the 90th percentile: 159 ms on a 30-150 ms store.
@@ -44,6 +45,11 @@ const (
 	maxSavedTwins  = 64
 	// No twins are sent for this long after a 503.
 	twinHoliday = time.Second
+
+	// Pairs beat late twins once about one flush in 400 straggles, so each straggler turns them
+	// on for that many answers. The savings bridge the gaps that chance leaves: 40 s at most.
+	answersPerStraggler = 400
+	maxPairsLeft        = 5 * answersPerStraggler
 
 	// An attempt times out at this many times the 90th percentile. That only sends another beside
 	// it, so it need not be generous. For work that can wait, it doubles each time.
@@ -81,6 +87,7 @@ type resender struct {
 	nextScout  [directions]instant
 	spentTwins float64
 	twinsFrom  instant
+	pairsLeft  int // in answers to flushes
 }
 
 // An unanswered is a request's newest attempt.
@@ -108,15 +115,29 @@ func (a unanswered) twinBudget() float64 {
 }
 
 func (r *resender) answered(now instant, a unanswered) {
+	if a.op == Claim && a.class == Flush {
+		r.pairsLeft = max(0, r.pairsLeft-1)
+		if r.straggled(now, a) {
+			r.pairsLeft = min(r.pairsLeft+answersPerStraggler, maxPairsLeft)
+		}
+	}
 	r.latencies[directionOf(a.op)].add(a.size, now-a.sent)
 	r.overtaken[directionOf(a.op)] = max(r.overtaken[directionOf(a.op)], a.sent)
 	r.spentTwins = max(0, r.spentTwins-twinsPerAnswer)
 }
 
+// straggled reports whether an attempt was slow by itself: it took two round trips, and one that
+// was sent a whole round trip later came in first. A queue or a stall delays all attempts alike,
+// and pairs would only add to it.
+func (r *resender) straggled(now instant, a unanswered) bool {
+	usual := max(minLate, r.latencies[directionOf(a.op)].high(a.size))
+	return now > a.sent+2*usual && r.overtaken[directionOf(a.op)] > a.sent+usual
+}
+
 func (r *resender) throttled(now instant) { r.twinsFrom = now + twinHoliday }
 
-func (r *resender) twinsAtOnce(now instant) bool {
-	return r.policy == TwinsAlways && now >= r.twinsFrom
+func (r *resender) wantsPairs(now instant) bool {
+	return now >= r.twinsFrom && (r.policy == TwinsAlways || r.policy == TwinsAuto && r.pairsLeft > 0)
 }
 
 func (r *resender) timeoutAt(a unanswered) instant {

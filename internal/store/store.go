@@ -95,6 +95,8 @@ type Request struct {
 	// Body is in parts, so that nothing is copied to join them. It must never change.
 	// The first part of a Claim's body must hold its nonce: it is what a read-back compares.
 	Body [][]byte
+	// Paired starts a Claim as a pair: its twin is sent at once, while [Driver.WantsPairs].
+	Paired bool
 	// Range is what a Get reads, and what a lost Claim returns of the winner.
 	Range Range
 	After string
