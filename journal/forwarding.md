@@ -19,24 +19,29 @@ fails one node, and measures 10 more. Everything shared one otherwise idle 32-co
 
 ## Figures
 
-| 225,000 events/s | direct, 3 runs | forwarded, 2 runs (and 3 at `1e03926`) |
+`4c9aa03` applied cleanly to `59adee0`. These are six runs a side there, in turn: three with a kill and three with a pause.
+
+| 225,000 events/s | direct | forwarded |
 |---|---|---|
-| open files a node | 15,050 | 2,560-3,050 |
-| resident memory a node | 848-860 MiB | 967-983 (982-1,024) |
-| nodes' CPU an event | 41-42 µs | 49 (46-47) |
-| quiet ack p50 | 160-175 ms | 149-150 (145-157) |
-| quiet ack p99 | 442, 560, 1,203 ms | 240-242 (224-246) |
-| p99, a node killed | 1,246 ms | 837 (727-779) |
-| p99, a node paused | 1,410, 1,882 ms | 1,218 |
+| open files a node | 15,060 | 2,560-3,010 |
+| resident memory a node | **773-860 MiB** | 902-1,006 |
+| nodes' CPU an event | **37-40 µs** | 45-47 |
+| quiet ack p50 | 158-163 ms | **142-149** |
+| quiet ack p99 | 225, 246, 254, 308, 726\*, 2,615\* ms | **215, 219, 223, 224, 225, 239** |
+| p99, a node killed | 1,083\*, 1,273, 2,189\* ms | **604, 803, 1,060** |
+| p99, a node paused | 1,289, 1,314, 1,425 ms | 1,189, 1,241, 1,620 |
+| within 2 s, killed or paused | 98.63\*, and 99.73-99.96% | 99.73-100% |
+| due-to-read p99, killed or paused | 1,858-9,765\* ms | **656-1,613** |
+| the bench's own cores | 14.3-15.0 | 12.2-12.7 |
 
-**A fourth direct run collapsed**: the one share of the bench that we saw got a few hundred acks a
-second or fewer, and had not recovered when the run was stopped. So did, it seems, all three at
-`1e03926`, which timed out; there producers made their 90,000 connections under load and from one
-address. No forwarded run did. We did not find the cause. The suspect is the clients' 1 s timeout,
-after which they reconnect and send again, with six times as many connections to do it on.
-[Two likely causes](reconnect-storms.md) were found later.
+\* The bench called itself overloaded in these two runs: its own p99 lateness was 22 and 25 ms. The quiet figures count
+events by when they were due, so on both sides the last few meet the fault.
 
-With the scenario edited to 1 event a second a producer, two runs a side on a shared machine:
+**The first comparison was skewed.** Four of its seven direct runs collapsed or timed out, and the other three had a quiet p99 of 442,
+560 and 1,203 ms, against 224-246 forwarded. After [a reader that spun](reconnect-storms.md) was fixed, none of six collapsed.
+The order of the two designs did not change.
+
+In the first comparison, with the scenario edited to 1 event a second a producer, two runs a side on a shared machine:
 
 | 15,000 events/s | direct | forwarded |
 |---|---|---|
@@ -45,22 +50,22 @@ With the scenario edited to 1 event a second a producer, two runs a side on a sh
 | quiet ack p99 | 173-174 ms | 173-176 |
 | p99, killed / paused | 378 / 1,169 ms | 388 / 1,177 |
 
-No run that finished lost, repeated or reordered an event.
+No run that finished lost, repeated or reordered an event, and in the twelve no append failed.
 
 The hop does not show in latency, and the coupling hardly does: a forwarder gives up on a silent
 owner after 400 ms, sooner than a client would. A forwarded client has five requests in flight in all
 and not thirty, so under stress it sends fewer and larger ones, which probably is what steadies it.
 
-The first table is not clean. The bench itself used 13 to 15 cores, more with 90,000 sockets than
-with 15,000, and called the worst direct run overloaded. Part of direct's tail may be the bench's.
+The first table is still not clean. Nodes and bench shared a machine, and 90,000 sockets cost the bench two cores more than 15,000.
+Part of direct's tail, and of its readers' delay, may be the bench's.
 
 ## The choice
 
-Direct stays the default. It takes 15% less CPU at full rate and half at a low one, with the same
+Direct stays the default. It takes a fifth less CPU at full rate and half at a low one, with the same
 latency there, and it is the only one that serves consumers and admin tools too: forwarding as built
 is a second port for producers alone.
 
-But for very many busy producers the figures favour forwarding, and it is the way past a limit on open
+But for very many busy producers the latencies favour forwarding, by 15 ms at the median and more after a kill, and it is the way past a limit on open
 files. Reverting `cb8461f` brings it back as a setting. It would first need the two ports to share
 one limit on connections and memory, the second port's metrics, its drain on SIGTERM and its closing
 when the bucket is emptied, and `Append.Reconnected` passed on to the owner. The comparison should

@@ -61,7 +61,7 @@ bench's doing, though a NAT gateway could do the same to real ones.
 - **Dead connections** are still read to their end and served. The node held 14,278 for 8,000 clients in a
   collapse, and the copy never reached the limit on files.
 
-Neither large run has been repeated for this entry, so how much of their storms the fix removes is not known.
+The 15,000 direct producers were [run again](forwarding.md) after the fix, and none of six runs collapsed.
 
 ## The six wrong answers
 
