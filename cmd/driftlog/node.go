@@ -57,7 +57,6 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.S3Endpoint, "s3-endpoint", "", endpointUsage)
 	flags.StringVar(&config.Listen, "listen", defaultBroker, "where to serve Kafka's protocol")
 	flags.StringVar(&config.Advertise, "advertise", "", "what clients are told, if not --listen")
-	flags.StringVar(&config.ForwardListen, "forward-listen", "", "where to serve producers that are to talk to this node alone (default: nowhere)")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "where to serve other nodes (default: a free port on --listen's host)")
 	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "what other nodes are told, if not --peer-listen")
 	flags.StringVar(&config.HTTP, "http", "", "where to serve the console, /healthz, /readyz and /metrics (default: nowhere)")

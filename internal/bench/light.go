@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -35,11 +34,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // One goroutine has all of its state. Others send it functions.
 type lightClient struct {
 	routes *routes
-	// gateways[gateway] takes everything, if there are any.
-	gateways []string
-	gateway  int
-	inbox    chan func()
-	closed   chan struct{}
+	inbox  chan func()
+	closed chan struct{}
 
 	queues map[int32]*queue // of the partitions that have something unacknowledged
 	links  map[string]*link // by address
@@ -71,10 +67,9 @@ type queue struct {
 	failures int
 }
 
-func newLightClient(routes *routes, gateways []string) *lightClient {
+func newLightClient(routes *routes) *lightClient {
 	const inboxLength = 64
 	c := &lightClient{
-		gateways: gateways, gateway: rand.IntN(max(1, len(gateways))),
 		routes: routes, inbox: make(chan func(), inboxLength), closed: make(chan struct{}),
 		queues: map[int32]*queue{}, links: map[string]*link{},
 	}
@@ -185,9 +180,6 @@ func (c *lightClient) linkFor(partition int32, q *queue) *link {
 		return nil
 	}
 	address := c.routes.leader(partition)
-	if len(c.gateways) > 0 {
-		address = c.gateways[c.gateway]
-	}
 	if c.links[address] == nil {
 		c.links[address] = c.dial(address)
 	}
@@ -207,9 +199,7 @@ func (c *lightClient) answered(l *link, response *kmsg.ProduceResponse) {
 	for _, topic := range response.Topics {
 		for _, p := range topic.Partitions {
 			if i := slices.IndexFunc(batches, func(b *lightBatch) bool { return b.record.Partition == p.Partition }); i >= 0 {
-				if len(c.gateways) == 0 {
-					c.routes.takeHint(p, response.Brokers)
-				}
+				c.routes.takeHint(p, response.Brokers)
 				batches[i].record.Offset = p.BaseOffset
 				c.settle(batches[i], kerr.ErrorForCode(p.ErrorCode))
 				batches = slices.Delete(batches, i, i+1)
@@ -224,9 +214,6 @@ func (c *lightClient) answered(l *link, response *kmsg.ProduceResponse) {
 // broke fails all that was sent on a link, or was waiting for it to connect.
 func (c *lightClient) broke(l *link) {
 	delete(c.links, l.address)
-	if count := len(c.gateways); count > 1 {
-		c.gateway = (c.gateway + 1 + rand.IntN(count-1)) % count
-	}
 	l.hangUp()
 	for _, b := range slices.Concat(l.requests...) {
 		c.settle(b, kerr.NetworkException)

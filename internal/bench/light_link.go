@@ -5,11 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"maps"
-	"math/rand/v2"
 	"net"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -42,7 +38,7 @@ type link struct {
 func (c *lightClient) dial(address string) *link {
 	l := &link{address: address}
 	go func() {
-		if conn, err := dialFromAnywhere(address); err == nil {
+		if conn, err := net.DialTimeout("tcp", address, lightTimeout); err == nil {
 			defer conn.Close()
 			c.do(func() { l.conn = conn })
 			c.listen(l, conn)
@@ -50,33 +46,6 @@ func (c *lightClient) dial(address string) *link {
 		c.do(func() { c.broke(l) })
 	}()
 	return l
-}
-
-// dialFromAnywhere spreads connections on loopback over many source addresses. Once half of one
-// address's ports are taken, Linux searches through them for every connect.
-func dialFromAnywhere(address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: lightTimeout}
-	if strings.HasPrefix(address, "127.") {
-		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(1+rand.IntN(250)))}
-	}
-	return dialer.Dial("tcp", address)
-}
-
-// warmUp connects to every leader, and returns once those connections are made or have failed.
-func (c *lightClient) warmUp() {
-	c.do(func() {
-		for partition := range int32(len(c.routes.leaders)) {
-			c.linkFor(partition, &queue{batches: make([]*lightBatch, 1)})
-		}
-	})
-	for dialling := make(chan bool); ; time.Sleep(5 * time.Millisecond) {
-		c.do(func() {
-			dialling <- slices.ContainsFunc(slices.Collect(maps.Values(c.links)), func(l *link) bool { return l.conn == nil })
-		})
-		if !<-dialling {
-			return
-		}
-	}
 }
 
 // listen passes on answers until the connection breaks or one is overdue.

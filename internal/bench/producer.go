@@ -95,7 +95,7 @@ func (r *run) connectLight(ctx context.Context, indexes []int) error {
 	connecting, ctx := errgroup.WithContext(ctx)
 	connecting.SetLimit(connectsAtOnce)
 	for sharing := range slices.Chunk(indexes, r.Light.PerConnection) {
-		shared := newLightClient(routes, r.Light.Gateways)
+		shared := newLightClient(routes)
 		for _, index := range sharing {
 			light := &lightProducer{lightClient: shared, sequences: make([]int32, r.Partitions)}
 			p := r.newProducer(index, light)
@@ -103,7 +103,6 @@ func (r *run) connectLight(ctx context.Context, indexes []int) error {
 				if err := light.askForID(ctx); err != nil {
 					return err
 				}
-				shared.warmUp()
 				p.send(beforeLoad)
 				return nil
 			})

@@ -78,8 +78,6 @@ type Burst struct {
 type Light struct {
 	Producers     int `yaml:"producers"`
 	PerConnection int `yaml:"per_connection"` // how many share their connections
-	// Gateways are nodes' --forward-listen addresses. With them, each connection is to one, and carries every partition.
-	Gateways []string `yaml:"gateways"`
 }
 
 // A Cluster is for whoever starts one for the workload. [Run] looks only at its Throttle.

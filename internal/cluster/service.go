@@ -16,9 +16,6 @@ type Service string
 // Feed is an owner's answers to a relay.
 const Feed Service = "driftlog-feed/1"
 
-// Forward is an owner's taking of appends that came to another node.
-const Forward Service = "driftlog-forward/1"
-
 // A Handler serves one caller. The connection is closed when it returns, or the context ends.
 type Handler func(ctx context.Context, caller format.NodeID, conn net.Conn)
 

@@ -20,8 +20,6 @@ type Config struct {
 	Listen, Advertise string
 	// PeerListen defaults to any free port on Listen's host.
 	PeerListen, PeerAdvertise string
-	// ForwardListen is for producers that are to talk to this node alone. It is off if empty.
-	ForwardListen string
 	// HTTP is off if empty.
 	HTTP string
 	// Console makes the pages that are served there, if there are to be any.

@@ -11,7 +11,7 @@ import (
 )
 
 type listeners struct {
-	kafka, peer, http, gateway net.Listener
+	kafka, peer, http net.Listener
 	// bareKafka is kafka without any TLS.
 	bareKafka *net.TCPListener
 }
@@ -29,9 +29,6 @@ func (l *listeners) open(c Config) (self format.Member, err error) {
 	listenHost, _, _ := net.SplitHostPort(c.Listen)
 	l.kafka = listen("listen", c.Listen)
 	l.peer = listen("peer-listen", cmp.Or(c.PeerListen, net.JoinHostPort(listenHost, "0")))
-	if c.ForwardListen != "" {
-		l.gateway = listen("forward-listen", c.ForwardListen)
-	}
 	if c.HTTP != "" {
 		l.http = listen("http", c.HTTP)
 	}
@@ -52,7 +49,7 @@ func (l *listeners) open(c Config) (self format.Member, err error) {
 }
 
 func (l *listeners) close() {
-	for _, listener := range []net.Listener{l.kafka, l.peer, l.http, l.gateway} {
+	for _, listener := range []net.Listener{l.kafka, l.peer, l.http} {
 		if listener != nil {
 			listener.Close()
 		}

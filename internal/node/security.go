@@ -68,9 +68,6 @@ func (n *Node) secure(ctx context.Context) error {
 	}
 	go certificates.Follow(ctx, n.logger)
 	l.kafka = tls.NewListener(l.kafka, certificates.ServerConfig(len(s.Mechanisms) == 0))
-	if l.gateway != nil {
-		l.gateway = tls.NewListener(l.gateway, certificates.ServerConfig(len(s.Mechanisms) == 0))
-	}
 	if s.HTTPTLS && l.http != nil {
 		l.http = tls.NewListener(l.http, certificates.ServerConfig(false)) // probes have no certificate
 	}

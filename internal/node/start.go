@@ -92,11 +92,10 @@ func (n *Node) assembleCluster() (err error) {
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
 		Released: func(head []byte) { n.terms.TakeRelease(head) },
 		Services: map[cluster.Service]cluster.Handler{
-			cluster.Feed:    n.source.Serve,
-			cluster.Forward: n.takeForwarded,
-			cluster.Report:  cluster.Answer(n.report),
-			cluster.Spans:   cluster.Answer(n.spans),
-			cluster.Browse:  cluster.Answer(n.browse),
+			cluster.Feed:   n.source.Serve,
+			cluster.Report: cluster.Answer(n.report),
+			cluster.Spans:  cluster.Answer(n.spans),
+			cluster.Browse: cluster.Answer(n.browse),
 		},
 	})
 	if err != nil {

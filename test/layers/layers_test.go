@@ -32,7 +32,6 @@ var layers = []string{
 	"console",
 	"node",
 	"kafka",
-	"forward",
 	"relay",
 	"cluster",
 	"group",

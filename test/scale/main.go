@@ -14,8 +14,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/pflag"
-
-	"driftlog/internal/localcluster"
 )
 
 var scenarios = map[string]func(context.Context, *rig) error{
@@ -27,11 +25,6 @@ var scenarios = map[string]func(context.Context, *rig) error{
 	"connections": manyConnections,
 	"nodes":       manyNodes,
 	"linear":      linearThroughput,
-
-	"direct-kill":     crowd(false, (*localcluster.Process).Kill),
-	"direct-pause":    crowd(false, (*localcluster.Process).Pause),
-	"forwarded-kill":  crowd(true, (*localcluster.Process).Kill),
-	"forwarded-pause": crowd(true, (*localcluster.Process).Pause),
 }
 
 func main() {
@@ -49,7 +42,6 @@ func run(ctx context.Context) error {
 	pflag.StringVar(&r.binary, "binary", "./driftlog", "the program that runs the store and the nodes")
 	pflag.StringVar(&r.logDir, "log-dir", ".cache/scale", "where each cluster leaves a folder with its processes' output")
 	pflag.IntSliceVar(&r.sizes, "sizes", nil, `the clusters that "nodes" and "linear" try, in place of their own`)
-	pflag.IntVar(&r.producers, "producers", 15_000, `how many "direct" and "forwarded" have`)
 	pflag.Parse()
 	names, all := pflag.Args(), slices.Sorted(maps.Keys(scenarios))
 	if len(names) == 0 {

@@ -29,7 +29,6 @@ const (
 
 // A rig is one cluster at a time, and a client of it that names its partitions itself.
 type rig struct {
-	producers                int
 	binary, logDir, scenario string
 	sizes                    []int
 
@@ -51,7 +50,18 @@ func (r *rig) start(ctx context.Context, nodes int, flags ...string) error {
 
 // startOn starts a node for each list of cores. An empty list pins nothing.
 func (r *rig) startOn(ctx context.Context, storeCores []int, nodeCores [][]int, options localcluster.Options) error {
-	if err := r.startStore(ctx, storeCores, options); err != nil {
+	if err := os.MkdirAll(r.logDir, 0o755); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(r.logDir, r.scenario+"-")
+	if err != nil {
+		return err
+	}
+	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
+		Binary: r.binary, Dir: dir, InMemory: true, Latency: localstore.DefaultLatency,
+		Node: options, Store: localcluster.Options{CPUs: storeCores},
+	})
+	if err != nil {
 		return err
 	}
 	for _, cores := range nodeCores {
@@ -64,28 +74,12 @@ func (r *rig) startOn(ctx context.Context, storeCores []int, nodeCores [][]int, 
 	if err := localcluster.StartNodes(ctx, r.Nodes()...); err != nil {
 		return err
 	}
-	var err error
 	if r.client, err = r.newClient(); err != nil {
 		return err
 	}
 	r.admin = kadm.NewClient(r.client)
 	nodes := len(nodeCores)
 	_, err = await(ctx, patience, func() bool { return r.sum("driftlog_members") == float64(nodes*nodes) })
-	return err
-}
-
-func (r *rig) startStore(ctx context.Context, storeCores []int, options localcluster.Options) error {
-	if err := os.MkdirAll(r.logDir, 0o755); err != nil {
-		return err
-	}
-	dir, err := os.MkdirTemp(r.logDir, r.scenario+"-")
-	if err != nil {
-		return err
-	}
-	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: r.binary, Dir: dir, InMemory: true, Latency: localstore.DefaultLatency,
-		Node: options, Store: localcluster.Options{CPUs: storeCores},
-	})
 	return err
 }
 
