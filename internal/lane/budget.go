@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -33,7 +34,10 @@ type Budget struct {
 	mu        sync.Mutex
 	charged   int64
 	paidUntil time.Time
-	lastFlush time.Time
+	// bytesPerSecond is what the node flushes, as of lastFlush, over about a second. One segment's
+	// size would not do: a burst would be sent singly, just when most events depend on it.
+	bytesPerSecond float64
+	lastFlush      time.Time
 }
 
 // A Spender is what a Budget needs of the node's store client.
@@ -59,6 +63,7 @@ func (b *Budget) spend(now time.Time, d *draft) (paired bool, wait time.Duration
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.bytesPerSecond = b.bytesPerSecond*math.Exp(min(b.lastFlush.Sub(now).Seconds(), 0)) + float64(d.bytes)
 	requests := max(b.spender.Billed()-b.charged, 0) + 1
 	if paired = b.affordsPair(now, d) && b.spender.WantsPairs(); paired {
 		requests, wait = requests+1, 2*b.interval
@@ -73,5 +78,5 @@ func (b *Budget) spend(now time.Time, d *draft) (paired bool, wait time.Duration
 // interval, or because lanes are taking turns.
 func (b *Budget) affordsPair(now time.Time, d *draft) bool {
 	return 2*b.interval <= maxBudgetWait && !b.paidUntil.After(now) && len(d.waiters) >= minPairedWaiters &&
-		float64(d.bytes) <= maxPairedBytesPerSecond*now.Sub(b.lastFlush).Seconds()
+		b.bytesPerSecond <= maxPairedBytesPerSecond
 }
