@@ -97,7 +97,9 @@ To see that all this levels off, one node was kept for 20 minutes while another 
 address, the cluster went between two and six nodes, and a topic was made and deleted every few seconds. The load was `driftlog bench
 --workload baseline --set rate=4000 --set topic_config.retention.ms=30000`. Sampled every 50 s, through 749 takeovers and hand-overs, the
 bucket had 4 to 17 packs (109 to 169 MiB), 582 to 3,209 slots and 8 to 20 heartbeats, and the node's heap was 203 to 217 MiB. Its
-goroutines went from 87 to 95, with one sample at 598. No partition moved in that run.
+goroutines went from 87 to 95, with one sample at 598. No partition moved in that run. So the bucket was also sampled every 30 s
+through `driftlog chaos --duration 13m`, with its main topic's `retention.ms` changed to 60000: 445 epochs and 17 moves. It had 25 to 76
+packs, and 296 to 3,954 slots. A minute and a half after the load ended it had 8 packs and 446 slots, all but a few of them closing seals.
 
 What does grow is kept for ever on purpose, and is under 100 bytes each: an open record and a closing seal for each takeover, a catalog
 slot for each change of topics, a claim for each new address, and one for each node that gives out producer ids. A node that is killed
