@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -13,9 +14,6 @@ import (
 
 	"driftlog/internal/chaos/history"
 )
-
-// expiryBound is how long after its time an event may still be there.
-const expiryBound = time.Minute
 
 // audit reads back all that the cluster holds. Nothing may be writing.
 func (s *session) audit(ctx context.Context) {
@@ -60,19 +58,49 @@ func (s *session) auditEvents(ctx context.Context) error {
 	read := history.Entry{Kind: history.Audited, Client: fmt.Sprintf("%saudit-%v", ownClientPrefix, s.Now()), Topic: history.Main}
 	client := s.newClient(ctx, read.Client, dialDirectly, append([]kgo.Opt{kgo.ConsumeTopics(s.nameOf(history.Main)), patiently}, fromTheStart...)...)
 	defer client.Close()
+	var peaks peaks
 	for len(unfinished) > 0 && ctx.Err() == nil {
 		s.poll(ctx, client, read, func(last *kgo.Record) {
 			stalled.Reset(patience)
 			if last.Offset+1 >= ends[last.Partition] {
 				delete(unfinished, last.Partition)
 			}
-		})
+		}).EachRecord(peaks.add)
 	}
 	for p, end := range ends {
 		s.Record(history.Entry{Kind: history.AuditEnd, Topic: history.Main, Partition: p, Offset: end})
 	}
 	if len(unfinished) > 0 {
 		return fmt.Errorf("these partitions cannot be read to their ends: %v", unfinished)
+	}
+	stalled.Stop()
+	return s.auditSeeks(ctx, &peaks)
+}
+
+// peaks has each partition's events that are later than all before them. Only those can be the answer to a seek.
+type peaks [mainPartitions][]*kgo.Record
+
+func (p *peaks) add(record *kgo.Record) {
+	if known := p[record.Partition]; len(known) == 0 || record.Timestamp.After(known[len(known)-1].Timestamp) {
+		p[record.Partition] = append(known, &kgo.Record{Offset: record.Offset, Timestamp: record.Timestamp})
+	}
+}
+
+// auditSeeks seeks ever nearer to the last of all timestamps, so that the answers lie ever deeper in the log.
+func (s *session) auditSeeks(ctx context.Context, peaks *peaks) error {
+	for short := timestampSpan / 2; short > time.Hour; short /= 4 {
+		millis := (timestampSpan - short).Milliseconds()
+		found, err := s.listEnds(ctx, history.Main, func(admin *kadm.Client, ctx context.Context, topics ...string) (kadm.ListedOffsets, error) {
+			return admin.ListOffsetsAfterMilli(ctx, millis, topics...)
+		})
+		if err != nil {
+			return fmt.Errorf("seeking by time: %w", err)
+		}
+		for p, offset := range found {
+			if i := slices.IndexFunc(peaks[p], func(peak *kgo.Record) bool { return peak.Timestamp.UnixMilli() >= millis }); i >= 0 {
+				s.Record(history.Entry{Kind: history.Sought, Topic: history.Main, Partition: p, Offset: offset, Value: peaks[p][i].Offset, Text: fmt.Sprint(millis)})
+			}
+		}
 	}
 	return nil
 }
@@ -102,7 +130,7 @@ func (s *session) auditCommits(ctx context.Context) error {
 
 // auditExpiry waits for the brief topic to expire altogether, and asks where it ends then.
 func (s *session) auditExpiry(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, history.BriefRetention+expiryBound)
+	ctx, cancel := context.WithTimeout(ctx, history.BriefRetention+history.ExpiryBound)
 	defer cancel()
 	return until(ctx, func() error {
 		asked := s.Now()
@@ -113,7 +141,7 @@ func (s *session) auditExpiry(ctx context.Context) error {
 		}
 		for p, end := range ends {
 			if starts[p] < end {
-				return fmt.Errorf("%s/%d still holds %d to %d, %v after they were due to expire", history.Brief, p, starts[p], end, expiryBound)
+				return fmt.Errorf("%s/%d still holds %d to %d, %v after they were due to expire", history.Brief, p, starts[p], end, history.ExpiryBound)
 			}
 			s.Record(history.Entry{Kind: history.Latest, Asked: asked, Topic: history.Brief, Partition: p, Offset: end})
 		}

@@ -112,9 +112,10 @@ func (s *session) follow(life context.Context, topic string, progress func(last 
 	}
 }
 
-// poll records what one poll returns, in entries like read.
-func (s *session) poll(life context.Context, client *kgo.Client, read history.Entry, progress func(last *kgo.Record)) {
-	client.PollFetches(life).EachPartition(func(p kgo.FetchTopicPartition) {
+// poll polls once, and records what it gets in entries like read.
+func (s *session) poll(life context.Context, client *kgo.Client, read history.Entry, progress func(last *kgo.Record)) kgo.Fetches {
+	fetches := client.PollFetches(life)
+	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
 		read.Partition = p.Partition
 		recordReads(s.Recorder, read, p.Records)
 		if len(p.Records) > 0 && progress != nil {
@@ -128,6 +129,7 @@ func (s *session) poll(life context.Context, client *kgo.Client, read history.En
 			s.Record(e)
 		}
 	})
+	return fetches
 }
 
 // kindOfError returns "" for errors of the network and retriable ones, which franz-go reports

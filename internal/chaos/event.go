@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"strconv"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	oneLargeValueIn                  = 1000
 	// Timestamps are spread over a century, since nothing may depend on what producers claim.
 	timestampSpan = 100 * 365 * 24 * time.Hour
+	// foreignProducer marks the producers whose drivers send only a key and a value.
+	foreignProducer = 1 << 31
 )
 
 // eventOf makes an event from its id alone, so that any reader can check every byte and a history
@@ -32,7 +35,7 @@ func eventOf(id history.EventID) *kgo.Record {
 		value[i] = '0' + byte(random.Uint64()%64)
 	}
 	return &kgo.Record{
-		Key: []byte(id.String()), Value: value,
+		Key: []byte(id.String()), Value: value, Headers: []kgo.RecordHeader{{Key: "opening", Value: value[:1]}},
 		Timestamp: time.UnixMilli(1 + int64(random.Uint64()%uint64(timestampSpan.Milliseconds()))),
 	}
 }
@@ -41,6 +44,18 @@ func eventOf(id history.EventID) *kgo.Record {
 func idOf(key, value []byte) history.EventID {
 	id := idOfKey(key)
 	if want := eventOf(id); !bytes.Equal(key, want.Key) || !bytes.Equal(value, want.Value) {
+		return history.Torn
+	}
+	return id
+}
+
+// idOfRecord also holds the headers and the timestamp to the event's, if its producer set them.
+func idOfRecord(record *kgo.Record) history.EventID {
+	id := idOf(record.Key, record.Value)
+	if id.Producer()&foreignProducer != 0 {
+		return id
+	}
+	if want := eventOf(id); !record.Timestamp.Equal(want.Timestamp) || !reflect.DeepEqual(record.Headers, want.Headers) {
 		return history.Torn
 	}
 	return id
@@ -61,7 +76,7 @@ func recordReads(recorder *history.Recorder, e history.Entry, records []*kgo.Rec
 	for len(records) > 0 {
 		e.Offset, e.Events = records[0].Offset, nil
 		for len(records) > 0 && records[0].Offset == e.Offset+int64(len(e.Events)) {
-			e.Events, records = append(e.Events, idOf(records[0].Key, records[0].Value)), records[1:]
+			e.Events, records = append(e.Events, idOfRecord(records[0])), records[1:]
 		}
 		recorder.Record(e)
 	}

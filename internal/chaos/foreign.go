@@ -98,6 +98,7 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, config c
 		return err
 	}
 	events := s.newSeries()
+	events.producer |= foreignProducer
 	p.writers.Go(func() {
 		s.pace(p.writing, s.random(uint64(events.producer)), foreignRate, func(mood) {
 			_, record := events.next(history.Main)

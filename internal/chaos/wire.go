@@ -111,6 +111,9 @@ func listOffsetsRequest(topic string, partitions int32, end int64) *kmsg.ListOff
 func batchOf(event *kgo.Record) []byte {
 	const lengthEnd, checksumAt, checksumEnd = 12, 17, 21
 	record := kmsg.Record{Key: event.Key, Value: event.Value}
+	for _, header := range event.Headers {
+		record.Headers = append(record.Headers, kmsg.Header(header))
+	}
 	record.Length = int32(len(record.AppendTo(nil)) - 1) // less the length itself, which is one byte while 0
 	batch := kmsg.RecordBatch{
 		PartitionLeaderEpoch: -1, Magic: 2, ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1,

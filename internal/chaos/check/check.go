@@ -20,8 +20,8 @@ type checker struct {
 	producers  map[uint32][]event
 	partitions map[partitionKey]*partition
 	batches    [][]history.EventID
-	inferred   []history.Entry                   // acks with no offset, which wait for the audit to find one
-	readers    map[string]map[partitionKey]int64 // where each is due to read next
+	inferred   []history.Entry // acks with no offset, which wait for the audit to find one
+	readers    map[string]map[partitionKey]position
 	groups     map[groupKey]*groupPartition
 	drained    map[string]bool
 	lastDrop   map[string]history.Entry // by group
@@ -37,7 +37,7 @@ type checker struct {
 func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 	c := &checker{
 		report: newReport(), producers: map[uint32][]event{}, partitions: map[partitionKey]*partition{},
-		readers: map[string]map[partitionKey]int64{}, groups: map[groupKey]*groupPartition{},
+		readers: map[string]map[partitionKey]position{}, groups: map[groupKey]*groupPartition{},
 		drained: map[string]bool{}, lastDrop: map[string]history.Entry{},
 	}
 	for e, err := range entries {
@@ -48,6 +48,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 	}
 	c.placeInferred()
 	c.checkLogs()
+	c.checkGaps()
 	c.checkBatches()
 	c.checkGroups()
 	c.checkTimes()
@@ -71,6 +72,8 @@ func (c *checker) take(e history.Entry) {
 		c.read(e)
 	case history.AuditEnd:
 		c.auditEnded(e)
+	case history.Sought:
+		c.expect(Seeks, e.Offset == e.Value, e.At, "a seek to %s in %v gives %d, and the first such event is at %d", e.Text, c.partition(e), e.Offset, e.Value)
 	case history.Assigned:
 		c.assigned(e)
 	case history.Commit, history.Committed, history.Resumed:

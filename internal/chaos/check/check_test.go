@@ -24,11 +24,12 @@ type story map[string]*history.Entry
 // soundStory puts every promise to the test, and keeps it.
 func soundStory() story {
 	return story{
-		"began":    {Kind: history.Began, Value: 100 << 20},
-		"assigned": {Kind: history.Assigned, At: s(0.1), Client: "member", Group: "steady"},
-		"loaded":   {Kind: history.Loaded, At: s(0.2)},
-		"send old": {Kind: history.Sent, At: s(0.3), Topic: history.Brief, Event: old},
-		"ack old":  {Kind: history.Acked, At: s(0.4), Topic: history.Brief, Event: old},
+		"began":     {Kind: history.Began, Value: 100 << 20},
+		"assigned":  {Kind: history.Assigned, At: s(0.1), Client: "member", Group: "steady"},
+		"no commit": {Kind: history.Resumed, Asked: s(0.11), At: s(0.12), Group: "steady", Offset: noCommit},
+		"loaded":    {Kind: history.Loaded, At: s(0.2)},
+		"send old":  {Kind: history.Sent, At: s(0.3), Topic: history.Brief, Event: old},
+		"ack old":   {Kind: history.Acked, At: s(0.4), Topic: history.Brief, Event: old},
 
 		"send a": {Kind: history.Sent, At: s(1.0), Topic: history.Main, Event: a},
 		"send b": {Kind: history.Sent, At: s(1.1), Topic: history.Main, Event: b},
@@ -52,6 +53,7 @@ func soundStory() story {
 
 		"latest":    {Kind: history.Latest, Asked: s(6.0), At: s(6.1), Topic: history.Main, Offset: 3},
 		"epoch end": {Kind: history.EpochEnd, Asked: s(6.2), At: s(6.3), Topic: history.Main, Value: 2, Offset: 3},
+		"not yet":   {Kind: history.Earliest, Asked: s(8), At: s(8.1), Topic: history.Brief},
 		"earliest":  {Kind: history.Earliest, Asked: s(10.9), At: s(11), Topic: history.Brief, Offset: 1},
 
 		"outage":   {Kind: history.Fault, Asked: s(20), At: s(20.1), ID: 2, Effect: history.Storeless},
@@ -62,6 +64,7 @@ func soundStory() story {
 		"drained":  {Kind: history.Drained, At: s(200), Group: "steady"},
 		"audited":  {Kind: history.Audited, At: s(201), Topic: history.Main, Events: []history.EventID{a, b, c}},
 		"audit":    {Kind: history.AuditEnd, At: s(202), Topic: history.Main, Offset: 3},
+		"sought":   {Kind: history.Sought, At: s(202.5), Topic: history.Main, Offset: 1, Value: 1},
 		"verified": {Kind: history.Verified, At: s(203)},
 	}
 }
@@ -139,6 +142,15 @@ var violations = []struct {
 		h.add(history.Entry{Kind: history.Audited, At: s(201.5), Topic: history.Main, Offset: 4, Events: []history.EventID{x}})
 		h["audit"].Offset = 5
 	}},
+	{"an offset of the brief topic is passed over", Dense, func(h story) { h["ack old"].Offset = 1 }},
+	{"an offset below an acknowledged one is filled later", Rising, func(h story) {
+		h["send x"].At, h["ack c"].Offset = s(3), 3
+		h.drop("read b c")
+		h.audits(a, b, x, c)
+	}},
+	{"a partition is missing from the audit", Durable, func(h story) {
+		h.add(history.Entry{Kind: history.Acked, At: s(7), Topic: history.Main, Partition: 1, Event: x})
+	}},
 	{"an offset is wild", Dense, func(h story) { h["ack c"].Offset = 1 << 60 }},
 	{"two events are acknowledged at one offset", Identical, func(h story) {
 		h.add(history.Entry{Kind: history.Acked, At: s(7), Topic: history.Main, Event: x, Offset: 2})
@@ -153,6 +165,13 @@ var violations = []struct {
 
 	{"a group starts past its commit", AtLeastOnce, func(h story) { h.drop("read a") }},
 	{"a group never gets the last events", AtLeastOnce, func(h story) { h.drop("read b c") }},
+	{"a member starts past the commit, within what the group has read", FromCommit, func(h story) {
+		h.add(history.Entry{Kind: history.Read, At: s(4.5), Client: "next", Group: "steady", Topic: history.Main, Offset: 2, Events: []history.EventID{c}})
+	}},
+	{"a member goes back to the start in a rebalance", FromCommit, func(h story) {
+		h.add(history.Entry{Kind: history.Assigned, At: s(6.9), Client: "member", Group: "steady"})
+		h.add(history.Entry{Kind: history.Read, At: s(7), Client: "member", Group: "steady", Topic: history.Main, Events: []history.EventID{a}})
+	}},
 	{"a commit is lost", CommitsKept, func(h story) { h["resumed"].Offset = 1 }},
 	{"all commits are lost", CommitsKept, func(h story) { h["resumed"].Offset = noCommit }},
 	{"a commit is made up", CommitsKept, func(h story) { h["resumed"].Offset = 2 }},
@@ -181,6 +200,8 @@ var violations = []struct {
 	{"an epoch is unknown", Fresh, func(h story) { h["epoch end"].Offset = -1 }},
 	{"the end is out of range", Fresh, func(h story) { h["latest"].Kind = history.OutOfRange }},
 	{"a topic is unknown", Fresh, func(h story) { h["latest"].Kind = history.NoTopic }},
+	{"a seek passes its event", Seeks, func(h story) { h["sought"].Offset = 2 }},
+	{"an event outstays its retention", ExpiresInTime, func(h story) { h["not yet"].Asked, h["not yet"].At = s(100), s(101) }},
 	{"an event expires early", NothingEarly, func(h story) { h["earliest"].At = s(9) }},
 	{"a kept event expires", NothingEarly, func(h story) { h["earliest"].Topic = history.Main }},
 

@@ -33,6 +33,8 @@ type groupPartition struct {
 	groupKey
 	// received is where the unbroken run of events that members got ends.
 	received int64
+	// starts has the offsets that OffsetFetch has answered, and when it last did.
+	starts   map[int64]time.Duration
 	byOffset map[int64][]*commit
 	pending  map[int64]*commit // by request
 	// newest lists the acknowledged commits that were asked for after all those before them.
@@ -54,7 +56,8 @@ func (c *checker) groupPartition(e history.Entry) *groupPartition {
 	key := groupKey{e.Group, e.Partition}
 	if c.groups[key] == nil {
 		c.groups[key] = &groupPartition{
-			groupKey: key, byOffset: map[int64][]*commit{noCommit: {{offset: noCommit}}}, pending: map[int64]*commit{},
+			groupKey: key, starts: map[int64]time.Duration{},
+			byOffset: map[int64][]*commit{noCommit: {{offset: noCommit}}}, pending: map[int64]*commit{},
 		}
 	}
 	return c.groups[key]
@@ -75,6 +78,7 @@ func (g *groupPartition) take(c *checker, e history.Entry) {
 			c.checkAcknowledgedInOutage(e, w.asked)
 		}
 	case history.Resumed:
+		g.starts[max(e.Offset, 0)] = e.At
 		g.checkResumed(c, e)
 	}
 }
@@ -106,7 +110,10 @@ func forgotten(drop history.Entry) bool {
 }
 
 func (c *checker) assigned(e history.Entry) {
-	delete(c.readers, e.Client)
+	for key, at := range c.readers[e.Client] {
+		at.reassigned = true
+		c.readers[e.Client][key] = at
+	}
 	drop := c.lastDrop[e.Group]
 	switch {
 	case !strings.HasPrefix(e.Group, history.SteadyPrefix):
@@ -124,19 +131,30 @@ func (c *checker) gaveUpByItself(drop history.Entry) bool {
 	return !forgotten(drop) && c.conditions.noWayToCoordinator(drop.At)
 }
 
+// A position is where a reader is due to read a partition next.
+type position struct {
+	due    int64
+	readAt time.Duration
+	// reassigned says that it may also start again from its group's commit.
+	reassigned bool
+}
+
 // follow checks a read by a client that takes a partition's events in order.
 func (c *checker) follow(e history.Entry) {
 	p, end := c.partition(e), e.Offset+int64(len(e.Events))
 	if c.readers[e.Client] == nil {
-		c.readers[e.Client] = map[partitionKey]int64{}
+		c.readers[e.Client] = map[partitionKey]position{}
 	}
-	due, started := c.readers[e.Client][p.partitionKey]
-	c.readers[e.Client][p.partitionKey] = end
+	last, started := c.readers[e.Client][p.partitionKey]
+	c.readers[e.Client][p.partitionKey] = position{due: end, readAt: e.At}
 	switch {
-	case e.Topic == history.Brief && e.Offset > due:
+	case e.Topic == history.Brief && e.Offset > last.due:
 		c.checkStart(e, p, e.Offset)
-	case started || e.Group == "":
-		c.expect(NoReset, e.Offset == due, e.At, "%s was due to read %v@%d, and got %d", e.Client, p, due, e.Offset)
+	case e.Group != "" && (!started || last.reassigned && e.Offset != last.due):
+		told := c.groupPartition(e).starts[e.Offset] > last.readAt
+		c.expect(FromCommit, told, e.At, "%s starts at %v@%d, which it was not told to be its group's commit", e.Client, p, e.Offset)
+	default:
+		c.expect(NoReset, e.Offset == last.due, e.At, "%s was due to read %v@%d, and got %d", e.Client, p, last.due, e.Offset)
 	}
 	if e.Group != "" {
 		g := c.groupPartition(e)

@@ -147,6 +147,10 @@ func (c *checker) place(e history.Entry, id history.EventID, offset int64) *even
 		c.kept(Whole)
 		c.kept(Identical)
 		c.kept(Once)
+		if sent.partition == nil {
+			reached := p.ends.before(sent.sentAt)
+			c.expect(Rising, offset >= reached, e.At, "event %v is at %v@%d, which had reached %d before it was sent", id, p, offset, reached)
+		}
 		sent.partition, sent.offset = p, offset
 		p.fill(offset, id)
 		p.ends.raise(e.At, offset+1)
@@ -196,7 +200,26 @@ func (c *checker) checkLogs() {
 		c.checkOrder(p)
 		if p.audited {
 			c.checkAudit(p)
+		} else if c.report.Audited && key.topic == history.Main {
+			c.broken(Durable, c.report.Duration, "fresh nodes do not have %v", p)
 		}
+	}
+}
+
+// checkGaps is for the topics that no audit reads. Each offset that nobody saw needs an event that nobody saw.
+func (c *checker) checkGaps() {
+	unexplained := map[string]int64{}
+	for key, p := range c.partitions {
+		unexplained[key.topic] += p.ends.before(forever)
+	}
+	for _, events := range c.producers {
+		for _, sent := range events {
+			unexplained[sent.topic]--
+		}
+	}
+	delete(unexplained, history.Main)
+	for _, topic := range slices.Sorted(maps.Keys(unexplained)) {
+		c.expect(Dense, unexplained[topic] <= 0, c.report.Duration, "%s has %d more offsets than events were sent to it", topic, unexplained[topic])
 	}
 }
 
@@ -266,6 +289,24 @@ func (c *checker) answered(e history.Entry) {
 		c.broken(Fresh, e.At, "%s says that there is no topic %s", e.Node, e.Topic)
 	case history.Earliest:
 		c.checkStart(e, p, e.Offset)
+		c.noteOldest(e, p)
+	}
+}
+
+// noteOldest sets an answer aside if the event at the start is overdue. It was appended before its ack.
+func (c *checker) noteOldest(e history.Entry, p *partition) {
+	if e.Topic != history.Brief || e.Offset < 0 || e.Offset >= int64(len(p.cells)) {
+		return
+	}
+	oldest := c.event(p.cells[e.Offset].event)
+	if oldest == nil || oldest.ackedAt == 0 {
+		return
+	}
+	e.At, e.Asked = e.Asked, oldest.ackedAt+history.BriefRetention
+	if e.At-e.Asked <= history.ExpiryBound {
+		c.kept(ExpiresInTime)
+	} else {
+		c.timed = append(c.timed, e)
 	}
 }
 

@@ -19,14 +19,17 @@ const (
 	Durable          Promise = "no acknowledged event is lost"
 	OnlyDurableReads Promise = "only durable events are read"
 	Dense            Promise = "offsets are dense"
+	Rising           Promise = "a later append gets a higher offset"
 	Identical        Promise = "an offset holds one event forever"
 	Whole            Promise = "events keep their bytes"
 	Once             Promise = "no event is stored twice"
 	Ordered          Promise = "a producer's events keep their order"
 	Atomic           Promise = "an append is whole or absent"
 	AtLeastOnce      Promise = "a group receives every event"
+	FromCommit       Promise = "a group resumes at its commit"
 	CommitsKept      Promise = "commits are kept, in order"
 	Fresh            Promise = "latest answers are never stale"
+	Seeks            Promise = "a seek by time finds its event"
 	NothingEarly     Promise = "nothing expires early"
 	NoFalseAcks      Promise = "no ack without the store"
 	RetriableErrors  Promise = "appends get only retriable errors"
@@ -37,6 +40,7 @@ const (
 	Refuses          Promise = "refused within 5 s without the store"
 	Unready          Promise = "not ready without the store"
 	Resumes          Promise = "everything resumes by itself"
+	ExpiresInTime    Promise = "retention takes effect within a minute"
 	StopsCleanly     Promise = "SIGTERM exits with 0 within 2 s"
 	NoExits          Promise = "no node exits unasked"
 	WithinMemory     Promise = "resident memory is under --memory"
@@ -44,9 +48,9 @@ const (
 )
 
 var promises = []Promise{
-	Durable, OnlyDurableReads, Dense, Identical, Whole, Once, Ordered, Atomic, AtLeastOnce, CommitsKept, Fresh, NothingEarly,
-	NoFalseAcks, RetriableErrors, NoClientErrors, NoReset, NoRebalance, ReadableInTime, Refuses, Unready, Resumes,
-	StopsCleanly, NoExits, WithinMemory, BucketSound,
+	Durable, OnlyDurableReads, Dense, Rising, Identical, Whole, Once, Ordered, Atomic, AtLeastOnce, FromCommit, CommitsKept, Fresh,
+	Seeks, NothingEarly, NoFalseAcks, RetriableErrors, NoClientErrors, NoReset, NoRebalance, ReadableInTime, Refuses, Unready,
+	Resumes, ExpiresInTime, StopsCleanly, NoExits, WithinMemory, BucketSound,
 }
 
 // A Verdict counts the observations that bear on one promise.

@@ -51,6 +51,8 @@ func (c *checker) checkTimes() {
 				"%s%s got an ack for %s%s/%d, asked for and given while the store was out of reach", e.Client, e.Node, e.Group, e.Topic, e.Partition)
 		case history.Acked:
 			c.within(Resumes, span{c.conditions.boundedSince(during), e.At}, resumeBound, e, "the ack of event "+e.Event.String())
+		case history.Earliest:
+			c.within(ExpiresInTime, span{c.conditions.boundedSince(during), e.At}, history.ExpiryBound, e, "expiring "+c.partition(e).String())
 		case history.Refused:
 			c.checkRefusal(e)
 		case history.Sampled:

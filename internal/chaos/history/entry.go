@@ -17,6 +17,8 @@ const (
 	Brief = "brief"
 
 	BriefRetention = 10 * time.Second
+	// ExpiryBound is how long after its time an event may still be there.
+	ExpiryBound = time.Minute
 )
 
 // SteadyPrefix opens the names of groups whose members never come or go.
@@ -85,6 +87,7 @@ const (
 	Drained  Kind = "drained"  // Group has had time to read everything
 	Audited  Kind = "audited"  // as Read, by the audit
 	AuditEnd Kind = "audit"    // the audit found that the partition ends at Offset
+	Sought   Kind = "sought"   // a seek to the time in Text gave Offset, and by what the audit read it is Value
 	Verified Kind = "verified" // "driftlog verify" ran; Text is its complaint, if any
 )
 
