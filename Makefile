@@ -69,6 +69,10 @@ $(KAFKA_LIBS): test/benchmark/kafka/pom.xml
 scale: build ## Measure growing, shrinking, many producers, connections and nodes, or only SCENARIO (docs/scaling.md)
 	@go run ./test/scale $(SCENARIO)
 
+.PHONY: soak
+soak: build ## See that memory, goroutines, descriptors and the bucket level off in an hour of churn
+	@go run ./test/scale soak
+
 .PHONY: spec
 spec: ## Model-check the lane protocol and moves (needs spin and a C compiler)
 	spec/run

@@ -1,7 +1,7 @@
 // Scale measures, with many processes on one machine, how a cluster follows its size and its load,
 // and what producers, connections and nodes cost. It is what "make scale" runs: see docs/scaling.md.
 //
-// It prints figures beside their targets, and fails only on a wrong answer or a crash.
+// It prints figures beside their targets, and fails only on a wrong answer, a crash or a leak.
 package main
 
 import (
@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/pflag"
 )
@@ -25,6 +26,7 @@ var scenarios = map[string]func(context.Context, *rig) error{
 	"connections": manyConnections,
 	"nodes":       manyNodes,
 	"linear":      linearThroughput,
+	"soak":        soak,
 }
 
 func main() {
@@ -42,10 +44,11 @@ func run(ctx context.Context) error {
 	pflag.StringVar(&r.binary, "binary", "./driftlog", "the program that runs the store and the nodes")
 	pflag.StringVar(&r.logDir, "log-dir", ".cache/scale", "where each cluster leaves a folder with its processes' output")
 	pflag.IntSliceVar(&r.sizes, "sizes", nil, `the clusters that "nodes" and "linear" try, in place of their own`)
+	pflag.DurationVar(&r.soakTime, "soak-time", time.Hour, `how long "soak" lasts; it runs only when it is named`)
 	pflag.Parse()
 	names, all := pflag.Args(), slices.Sorted(maps.Keys(scenarios))
 	if len(names) == 0 {
-		names = all
+		names = slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == "soak" })
 	}
 	for _, name := range names {
 		if scenarios[name] == nil {

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -31,8 +33,10 @@ const (
 type rig struct {
 	binary, logDir, scenario string
 	sizes                    []int
+	soakTime                 time.Duration
 
 	*localcluster.Cluster
+	tls    *tls.Config // nil for plain connections
 	client *kgo.Client
 	admin  *kadm.Client
 }
@@ -91,24 +95,35 @@ func (r *rig) stop() {
 		r.KillNodes()
 		_ = r.Stop() // how a cluster stops is no part of the measurement
 	}
-	r.Cluster, r.client = nil, nil
+	r.Cluster, r.tls, r.client = nil, nil, nil
 }
 
-func (r *rig) newClient() (*kgo.Client, error) {
-	return kgo.NewClient(append(bench.RecommendedOptions(), kgo.SeedBrokers(r.Brokers()...), kgo.DisableClientMetrics(),
+func (r *rig) newClient(more ...kgo.Opt) (*kgo.Client, error) {
+	return kgo.NewClient(slices.Concat(bench.RecommendedOptions(), []kgo.Opt{
+		kgo.SeedBrokers(r.Brokers()...), kgo.DialTLSConfig(r.tls), kgo.DisableClientMetrics(),
 		kgo.DefaultProduceTopic(topic), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.UnknownTopicRetries(-1),
-		kgo.ProducerBatchCompression(kgo.NoCompression()))...)
+		kgo.ProducerBatchCompression(kgo.NoCompression()),
+	}, more)...)
 }
 
-// createTopic returns once every partition has taken an event.
-func (r *rig) createTopic(ctx context.Context, partitions int) error {
-	patient, err := kgo.NewClient(kgo.SeedBrokers(r.Brokers()...))
+// administer lends out a client with stock timeouts, since changing topics takes several round trips to the store.
+func (r *rig) administer(use func(*kadm.Client) error) error {
+	patient, err := kgo.NewClient(kgo.SeedBrokers(r.Brokers()...), kgo.DialTLSConfig(r.tls))
 	if err != nil {
 		return err
 	}
 	defer patient.Close()
+	return use(kadm.NewClient(patient))
+}
+
+// createTopic returns once every partition has taken an event.
+func (r *rig) createTopic(ctx context.Context, partitions int) error {
 	config := map[string]*string{"retention.ms": new("10000")} // the store is in memory
-	if _, err := kadm.NewClient(patient).CreateTopic(ctx, int32(partitions), -1, config, topic); err != nil {
+	err := r.administer(func(admin *kadm.Client) error {
+		_, err := admin.CreateTopic(ctx, int32(partitions), -1, config, topic)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return r.client.ProduceSync(ctx, onePerPartition(partitions)...).FirstErr()
