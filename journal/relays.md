@@ -74,3 +74,19 @@ The slowest read after its ack, in four runs of `go test ./test/e2e -v -run 'Fro
 consumer reset. Its 2 s probe asks owners, not relays. Both runs broke "takeovers do not rebalance
 groups": a franz-go member gave up dialling a coordinator that was gone. The first 95 s of seed 12
 without zones did not, so relays may have a part in it. That is open.
+
+## Racks that made groups rebalance
+
+Zones had been through the fault run with franz-go alone. `driftlog chaos --secure --zones 2 --clients java,librdkafka --duration 2m
+--seed 947668716` rebalanced Java's group 39 times in 73 takeovers. Its log gave the reason: a consumer with a `client.rack` rejoins whenever
+the racks of a partition's replicas change (KIP-881). In Kafka that takes a reassignment. Here it is every takeover and every new relay.
+librdkafka seemed immune, but only looks every five minutes. With `topic.metadata.refresh.interval.ms=2000` it rebalanced 7 times in 37 takeovers.
+
+| option | why not, or why |
+|---|---|
+| List a replica in every zone for every partition | The racks still change when a zone's last node dies, or when two nodes disagree about that. Not built. |
+| Tell nobody racks | Tools that read zones from Metadata lose them, ours too. |
+| **Tell those two clients none** | They need none to follow an owner to a relay, and assigning by rack gains nothing when any zone can have a relay. They lose choosing partitions by rack. |
+
+Hints about owners must leave out the rack too, since Java merges them into its metadata.
+`TestAConsumerReadsInItsRackAndFindsItsWayBack` now counts assignments: without the change both Java versions rebalanced 7 times, and with it never.

@@ -342,7 +342,7 @@ func (p *produce) encodeReply(c *call) {
 	if c.version >= 1 {
 		e.int32(0) // throttle time
 	}
-	e.brokersTag(p.brokers)
+	e.brokersTag(p.brokers, c.conn)
 	c.endReply(e.buf, 0)
 }
 

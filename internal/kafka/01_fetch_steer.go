@@ -6,6 +6,8 @@ import (
 	"strings"
 )
 
+const javaSoftware = "apache-kafka-java"
+
 // homing is whether a client returns to the leader when its preferred replica refuses it or dies.
 type homing int32
 
@@ -23,7 +25,7 @@ var firstToReturn = []struct {
 	version []int
 	older   homing
 }{
-	{"apache-kafka-java", []int{3, 4, 0}, strands},
+	{javaSoftware, []int{3, 4, 0}, strands},
 	{"kgo", []int{1, 22, 4}, strands},
 	{"librdkafka", []int{2, 5, 0}, homingUnknown},
 	{"confluent-kafka", []int{2, 5, 0}, homingUnknown},

@@ -136,7 +136,7 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 		}
 		e.noTags()
 	}
-	e.brokersTag(f.brokers)
+	e.brokersTag(f.brokers, f.call.conn)
 	e.end(f.call)
 	f.splices = e.splices
 }

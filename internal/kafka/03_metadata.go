@@ -44,8 +44,8 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	}
 	resp.AuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
 	for _, broker := range routes.brokers {
-		resp.Brokers = append(resp.Brokers,
-			kmsg.MetadataResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: broker.rack()})
+		rack := nullIfEmpty(connOf(ctx).routeRack(broker))
+		resp.Brokers = append(resp.Brokers, kmsg.MetadataResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: rack})
 	}
 	return resp
 }
@@ -167,11 +167,4 @@ func (v *routeView) topicMetadata(found foundTopic) kmsg.MetadataResponseTopic {
 		t.Partitions[index] = v.partition(found.topic, index)
 	}
 	return t
-}
-
-func (b Broker) rack() *string {
-	if b.Zone == "" {
-		return nil
-	}
-	return &b.Zone
 }

@@ -14,6 +14,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 	} else {
 		resp.ErrorCode = s.checkIdentity(req)
 		c.conn.homing.Store(int32(homingOf(req.ClientSoftwareName, req.ClientSoftwareVersion)))
+		c.conn.bareRoutes.Store(rejoinsWhenRacksChange(req.ClientSoftwareName, req.ClientSoftwareVersion))
 		c.conn.barePositions.Store(isLibrdkafka(req.ClientSoftwareName, req.ClientSoftwareVersion))
 	}
 	for _, a := range s.apis {

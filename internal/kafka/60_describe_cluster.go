@@ -23,7 +23,7 @@ func (s *Server) describeCluster(ctx context.Context, req *kmsg.DescribeClusterR
 	resp.ClusterAuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
 	for _, broker := range s.newRouteView().brokers {
 		resp.Brokers = append(resp.Brokers,
-			kmsg.DescribeClusterResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: broker.rack()})
+			kmsg.DescribeClusterResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: nullIfEmpty(broker.Zone)})
 	}
 	return resp
 }

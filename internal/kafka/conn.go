@@ -46,6 +46,8 @@ type conn struct {
 	homing atomic.Int32
 	// barePositions says that the client is not told the leader epoch at an offset: see positions.go.
 	barePositions atomic.Bool
+	// bareRoutes says that it is not told the racks of the nodes that it is sent to: see racks.go.
+	bareRoutes atomic.Bool
 
 	// acked is for [lane.Append.Reconnected].
 	acked partitionSet

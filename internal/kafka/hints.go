@@ -41,7 +41,7 @@ func (e *encoder) hintTag(tag int, hint leaderHint) {
 }
 
 // brokersTag ends a reply.
-func (e *encoder) brokersTag(brokers hintedBrokers) {
+func (e *encoder) brokersTag(brokers hintedBrokers, to *conn) {
 	if len(brokers) == 0 {
 		e.noTags()
 		return
@@ -52,7 +52,7 @@ func (e *encoder) brokersTag(brokers hintedBrokers) {
 		value.int32(broker.ID)
 		value.text(broker.Host)
 		value.int32(broker.Port)
-		value.nullableText(broker.Zone)
+		value.nullableText(to.routeRack(broker))
 		value.noTags()
 	}
 	e.onlyTag(0, value.buf)

@@ -1,0 +1,18 @@
+package kafka
+
+// A node's zone is its rack. A Java or librdkafka consumer that names a rack of its own makes its
+// group rebalance whenever the racks of a partition's replicas change, and here they do with each
+// takeover and each new relay. So those clients' routes have no racks. They need none to read in
+// their zone, since it is the owner that picks the relay. See journal/relays.md.
+
+func rejoinsWhenRacksChange(software, version string) bool {
+	return software == javaSoftware || isLibrdkafka(software, version)
+}
+
+// routeRack is what the client is told of a node's zone, in Metadata and in hints alike.
+func (c *conn) routeRack(broker Broker) string {
+	if c.bareRoutes.Load() {
+		return ""
+	}
+	return broker.Zone
+}
