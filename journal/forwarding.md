@@ -8,7 +8,7 @@ the coupling to cost latency. At Kestrel's rate per producer that guess was wron
 
 ## What was built
 
-Commit `4c9aa03` has forwarding, and the next takes it out. With `--forward-listen`, a node serves a
+Commit `c336161` has forwarding, first built in `4c9aa03`, and the next takes it out. With `--forward-listen`, a node serves a
 second port on which it is the only broker and leads everything. Appends go on in order, over one
 connection to each owner, gathered for 1 ms. A link that is replaced can lose a batch and deliver the
 next, which a client's connection cannot, so "out of order" is softened for 30 s after a failure.
@@ -66,7 +66,7 @@ latency there, and it is the only one that serves consumers and admin tools too:
 is a second port for producers alone.
 
 But for very many busy producers the latencies favour forwarding, by 15 ms at the median and more after a kill, and it is the way past a limit on open
-files. Reverting `cb8461f` brings it back as a setting. It would first need the two ports to share
+files. Reverting `8514858` brings it back as a setting. It would first need the two ports to share
 one limit on connections and memory, the second port's metrics, its drain on SIGTERM and its closing
 when the bucket is emptied, and `Append.Reconnected` passed on to the owner. The comparison should
 also be repeated with the producers on other machines.

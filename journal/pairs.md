@@ -63,6 +63,23 @@ a node made 50.1 a second, as it spent its savings too.
 
 `--twins always` pairs within the same limits whatever the store does, for those who want the median. `late` never does.
 
+## As built
+
+The same command on a shared machine at load 40 to 70, so these compare only with each other. Ack p99 in ms, three runs, side by side or in turn.
+
+| | `late` | `auto` | puts a second: `late`, `auto` |
+|---|---|---|---|
+| `swarm` cut to 3 nodes, 300 producers and 4,500 events/s, 30 s | 175, 182, 187 | 175, 183, 187 | 44.3, 44.3 |
+| the same with the tail | 280, 284, 298 | **183, 191, 195** | 44.8, 43.5 |
+| `like-s3`, 18 s | 407, 416, 424 | **365, 386, 417** | 45.2, 43.8 |
+| `like-s3` cut to 1 node, 50 producers and 37,500 events/s, 25 s | 372, 413, 604 | 410, 421, 440 | 45.1, 41.6 |
+
+The last row shows no gain, nor did `always` there (414, 415). Each of its connections carries four times as much, so the clients' five
+requests in flight may be what sets it. It did find a mistake. The limit on bytes first went by each segment, so bursts went singly,
+and `auto` lost to `late` three times of three: 425, 456 and 495 against 371, 422 and 427. It now goes by the last second.
+
+Three minutes of `driftlog chaos --node-flag=--twins=always`, with 149 takeovers, kept all 25 promises.
+
 ## Not known
 
 Pairs rest on two puts to one key having independent latencies. That is true of the local store by construction, and unmeasured on
