@@ -59,14 +59,26 @@ and not thirty, so under stress it sends fewer and larger ones, which probably i
 The first table is still not clean. Nodes and bench shared a machine, and 90,000 sockets cost the bench two cores more than 15,000.
 Part of direct's tail, and of its readers' delay, may be the bench's.
 
+## On separate machines
+
+On one machine the producers and their 90,000 sockets compete with the nodes. So the comparison was made once more, with ten nodes, four load
+machines and the store each on their own: 15,000 producers, 60,000 events/s and twelve groups. One run a side had 40 quiet seconds, and then
+50 in which one node was killed and another paused for 3 s.
+
+| | direct | forwarded |
+|---|---|---|
+| quiet ack p99 | **182 ms** | 190 ms |
+| with the faults, p50 / p99 | **133 / 202 ms** | 141 / 239 ms |
+| with the faults, p99.9 | 1,802 ms | **1,234 ms** |
+| cores in the nodes | **5.1** | 7.5 |
+
+Here the hop does show, as 8 ms. The load is a quarter of the other's, so this does not prove that direct's long tail there was the bench's.
+
 ## The choice
 
-Direct stays the default. It takes a fifth less CPU at full rate and half at a low one, with the same
-latency there, and it is the only one that serves consumers and admin tools too: forwarding as built
-is a second port for producers alone.
+Direct stays the default. On separate machines it has the better p99 for two thirds of the CPU, and it is the only one that serves
+consumers and admin tools too: forwarding as built is a second port for producers alone.
 
-But for very many busy producers the latencies favour forwarding, by 15 ms at the median and more after a kill, and it is the way past a limit on open
-files. Reverting `8514858` brings it back as a setting. It would first need the two ports to share
-one limit on connections and memory, the second port's metrics, its drain on SIGTERM and its closing
-when the bucket is emptied, and `Append.Reconnected` passed on to the owner. The comparison should
-also be repeated with the producers on other machines.
+Forwarding gets past a failure sooner, was steadier on a crowded machine, and is the way past a limit on open files. Its code is
+commit `c336161`, and reverting `8514858` brings it back as a setting. It would first need the two ports to share one limit on connections and
+memory, the second port's metrics, its drain on SIGTERM and its closing when the bucket is emptied, and `Append.Reconnected` passed on to the owner.

@@ -84,7 +84,7 @@ librdkafka seemed immune, but only looks every five minutes. With `topic.metadat
 
 | option | why not, or why |
 |---|---|
-| List a replica in every zone for every partition | The racks still change when a zone's last node dies, or when two nodes disagree about that. Not built. |
+| List a replica in every zone for every partition | Built, and not kept: a five-minute fault run (seed 584951668) still rebalanced Java's group 9 times. The racks change when a zone's last node dies, or when two nodes disagree about that. |
 | Tell nobody racks | Tools that read zones from Metadata lose them, ours too. |
 | **Tell those two clients none** | They need none to follow an owner to a relay, and assigning by rack gains nothing when any zone can have a relay. They lose choosing partitions by rack. |
 

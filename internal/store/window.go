@@ -11,6 +11,8 @@ import (
 const (
 	// The window starts at startWindowBytes, and returns there when it is not used.
 	startWindowBytes, minWindowBytes = 8 << 20, 256 << 10
+	// maxRest keeps every reader of old data moving, however late flushes are.
+	maxRest = time.Second
 	// usualObjectBytes is charged for a get of unknown size, which is of a segment.
 	usualObjectBytes = 256 << 10
 
@@ -69,7 +71,7 @@ func (w *window) enter(size int64) { w.inFlight += size }
 func (w *window) leave(size int64, entered instant) {
 	w.inFlight -= size
 	if excess := float64(size)/w.bytes - 1; excess > 0 {
-		w.restUntil = w.now + time.Duration(excess*float64(min(w.now-entered, assumedLatency)))
+		w.restUntil = w.now + min(time.Duration(excess*float64(w.now-entered)), maxRest)
 	}
 }
 
