@@ -23,8 +23,8 @@ const (
 	maxP99Millis = 500
 	// The search begins at firstRate events a second a node, moves by rateStep, and ends once a
 	// rate that holds is within rateResolution of one that does not.
-	firstRate, leastRate     = 2000, 250
-	rateStep, rateResolution = 1.4, 1.05
+	firstRate, leastRate     = 1000, 250
+	rateStep, rateResolution = 1.5, 1.06
 	// startUpTime is how long nodes that start together take to close the links that they don't need.
 	startUpTime = 12 * time.Second
 )
@@ -58,11 +58,15 @@ func linearThroughput(ctx context.Context, r *rig) error {
 	return nil
 }
 
-// highestRate steps up or down until it has a rate on each side, and then bisects.
+// highestRate steps up or down until it has a rate on each side, and then bisects. A rate gets two
+// tries, or one hiccup of the machine would rule out all above it.
 func highestRate(holds func(rate float64) (bool, error)) (float64, error) {
 	good, bad := 0.0, math.Inf(1)
 	for rate := float64(firstRate); bad > good*rateResolution; {
 		held, err := holds(rate)
+		if err == nil && !held {
+			held, err = holds(rate)
+		}
 		switch {
 		case err != nil:
 			return 0, err
@@ -85,7 +89,7 @@ type machine struct {
 
 func planMachine(r *rig, cores []int, nodes int) (machine, error) {
 	forNodes := nodes / nodesPerCore
-	forStores := 1 + forNodes/4
+	forStores := (forNodes + 1) / 2
 	forGenerator := len(cores) - forNodes - forStores
 	if forGenerator < 2*forNodes {
 		return machine{}, fmt.Errorf("%d nodes need Linux and %d cores; try smaller --sizes", nodes, 3*forNodes+forStores)

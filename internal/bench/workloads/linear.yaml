@@ -8,3 +8,4 @@ zipf_exponent: 0
 groups: 1
 members: 7 # no size is a multiple of it, so that a node's partitions go to several members
 duration: 10s
+topic_config: {retention.ms: 30000} # under too high a rate, readers are late and not wrong
