@@ -17,7 +17,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [producers](producers.md) | A gap in sequences gets a retriable error wherever a fault could have caused it. An entry costs under 100 bytes. |
 | [connections](connections.md) | Connections are served from our own epoll, in a round every millisecond. |
 | [memory-and-stalled-clients](memory-and-stalled-clients.md) | Stalled clients wait for memory behind each other, and not in front of those that work. |
-| [forwarding](forwarding.md) | Producers connect to owners directly. Forwarding was built and measured twice: it takes a quarter more CPU, and is steadier under very many busy producers. |
+| [forwarding](forwarding.md) | Producers connect to owners directly. Forwarding was built: it takes a quarter to a half more CPU, and was slower on separate machines but steadier on a crowded one. |
 | [store-client-cpu](store-client-cpu.md) | Bodies go to the store by `writev`, with no copy. |
 
 ## Owners
@@ -59,7 +59,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [model-checking](model-checking.md) | Lanes and moves are modelled in Spin, which changed the rule for deleting a topic. |
 | [simulator](simulator.md) | The real cores run from a seed, and the judge watches the bucket. |
 | [checking-histories](checking-histories.md) | Fault runs are judged by a fold over what clients saw, with a tap on the wire. |
-| [long-fault-runs](long-fault-runs.md) | What two hours of faults, and real partitions and power cuts, found and what was done about it. |
+| [long-fault-runs](long-fault-runs.md) | What hours of faults, and real partitions and power cuts, found and what was done about it. |
 | [reviews](reviews.md) | What independent readers found, and whether each changed fault test is as strict as before. |
 | [local-store](local-store.md) | The stand-in for S3 keeps bytes outside the heap, so that it is never what a benchmark measures. |
 | [keeping-the-bench-out-of-its-figures](keeping-the-bench-out-of-its-figures.md) | The load generator times itself, and says when it was late. |

@@ -1,7 +1,7 @@
 # Where the CPU goes
 
 Profiles are 12 s of one node (`NODE_FLAGS=--pprof`) on a busy shared Xeon, so trust their shares and not their sums. The rates are
-from a quiet machine unless it says otherwise, and differ by 10 to 20% from one session to the next. That is as large as anything tried here.
+from a quiet machine unless it says otherwise, and differ by 10 to 20% from one series of runs to the next. That is as large as anything tried here.
 
 | workload | measured | target | of the profile |
 |---|---|---|---|
@@ -18,7 +18,7 @@ A live fetch finds about 3 KB in each of 256 partitions. For each it took two lo
 and touched the first batch's header: mostly cache misses. Now 64 partitions share a lock, the last few segments are remembered,
 the search starts at the end, and a read that begins at a run's start never looks inside it (0bc33dc).
 
-We could not see the gain in the total: 1.25 with that commit, 1.24 for the baseline, which packs nothing, and 1.46 later on, in the baseline's session.
+We could not see the gain in the total: 1.25 with that commit, 1.24 for the baseline, which packs nothing, and 1.46 later on, in the same series as the baseline.
 With no groups, the same appends cost 0.54 of that last run's 1.41 cores, which leaves 0.90 a GB for reading.
 What does help is fewer, larger fetches: a 46 ms interval gave 1.19, even with every put sent twice.
 

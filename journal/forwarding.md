@@ -4,7 +4,7 @@
 
 A producer connects to every owner, so 40,000 producers are 40,000 connections on each node. If each
 talked to one node, which passed its appends on, they would be 40,000 in all. We expected the hop and
-the coupling to cost latency. At Kestrel's rate per producer that guess was wrong.
+the coupling to cost latency. On one machine that guess was wrong, and on separate ones it was right by 8 ms.
 
 ## What was built
 
@@ -52,7 +52,7 @@ In the first comparison, with the scenario edited to 1 event a second a producer
 
 No run that finished lost, repeated or reordered an event, and in the twelve no append failed.
 
-The hop does not show in latency, and the coupling hardly does: a forwarder gives up on a silent
+Here the hop does not show in latency, and the coupling hardly does: a forwarder gives up on a silent
 owner after 400 ms, sooner than a client would. A forwarded client has five requests in flight in all
 and not thirty, so under stress it sends fewer and larger ones, which probably is what steadies it.
 
@@ -72,7 +72,7 @@ machines and the store each on their own: 15,000 producers, 60,000 events/s and 
 | with the faults, p99.9 | 1,802 ms | **1,234 ms** |
 | cores in the nodes | **5.1** | 7.5 |
 
-Here the hop does show, as 8 ms. The load is a quarter of the other's, so this does not prove that direct's long tail there was the bench's.
+This time the hop does show, as 8 ms. The load is a quarter of the other's, so this does not prove that direct's long tail there was the bench's.
 
 ## The choice
 

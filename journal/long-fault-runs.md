@@ -7,7 +7,7 @@ altered an event, or gave a stale answer. What they did find is below. Ten-minut
 
 `driftlog chaos --duration 1h --clients java,librdkafka --seed 262601013` at 37f5fa8, on a busy machine:
 **2,852 takeovers**, 175 moves, 253 SIGKILLs, 192 pauses and 10 losses of every node; 5.6 million events
-acknowledged and 35.9 million read. It broke five of the 25 promises, for four reasons.
+acknowledged and 35.9 million read. It broke five of the 25 promises that were then checked, for four reasons.
 
 | what broke | why | what was done |
 |---|---|---|
@@ -38,7 +38,7 @@ With Java and librdkafka, seed 820604201 (ten minutes, 400 takeovers, 257ac60) a
 
 Seed 584951668 with `--zones 2` (five minutes, 183 takeovers, 566fc47) kept all but one: **the Java group rebalanced 60 times.** Its log says
 "cached metadata has changed". With `client.rack` set, Java watches the racks of each partition's replicas, which here are its owner and
-relays. That is **open**. Leaving racks out of Metadata might cure it, at the price of rack-aware assignment and partitioning; it was not tried.
+relays. It is now [told no racks](relays.md#racks-that-made-groups-rebalance), at the price of rack-aware assignment and partitioning.
 
 ## On separate machines
 

@@ -36,7 +36,7 @@ start-up, and start-up began again.
 | **Count those questions as heartbeats** of the member that last sent one on the connection, for five minutes at most. | Sessions are soft state, so safety is not involved. |
 
 Start-up is still slow, and `docs/compatibility.md` says so. The tests' limit against hanging was 4 minutes for all; for these three
-clients it is now 10, with the same load and checks. Sarama joins three times in the test that kills a node.
+clients it became 10, with the same load and checks. Sarama joins three times in the test that kills a node.
 [A review](reviews.md) took most of that back.
 
 A second look found nothing for the server to do. Requests that are queued on a connection already share a round trip, but these

@@ -73,7 +73,8 @@ The slowest read after its ack, in four runs of `go test ./test/e2e -v -run 'Fro
 `driftlog chaos --zones 3`, seeds 11 and 12, 304 takeovers: no event was lost, changed or skipped, and no
 consumer reset. Its 2 s probe asks owners, not relays. Both runs broke "takeovers do not rebalance
 groups": a franz-go member gave up dialling a coordinator that was gone. The first 95 s of seed 12
-without zones did not, so relays may have a part in it. That is open.
+without zones did not, so we suspected relays. But [an hour without zones](long-fault-runs.md#the-first-hour) had the same rebalances, and after
+the changes made there, twelve minutes with three zones [kept every promise](reviews.md#after-the-last-fixes).
 
 ## Racks that made groups rebalance
 

@@ -115,8 +115,8 @@ An independent review read every commit from 59adee0 to 1f001f2. Two faults were
 | A get that was never answered kept its part of the window. Once one of 8 MiB queued behind it, the node read no old data at all. | It gives that up when it times out while other reads are answered (`TestAGetThatIsNeverAnsweredDoesNotShutTheWindowOnOthers`). |
 
 No way was found for a stand-in to hide or delete data, for a rewrite to delete a page that another lane needs, or for a sent release to be
-adopted early or twice. Two things were found by reading, and left. With the window at its least, a get of 8 MiB is followed by up to 7.75 s in
-which the node starts no other read of old data. And the two extra pieces a batch in a reply to librdkafka are charged to no budget.
+adopted early or twice. Two things were found by reading. With the window at its least, a get of 8 MiB was followed by up to 7.75 s in
+which the node started no other read of old data; that is now a second at most. And the two extra pieces a batch in a reply to librdkafka are still charged to no budget.
 
 | change | as strict? |
 |---|---|

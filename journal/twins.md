@@ -24,8 +24,10 @@ store, 6,000 flushes, timed from an event's arrival to its in-order commit. R is
 | | always | 108 | 172 | 188 | 2.001 |
 
 Late became the default: 1.8 R under the tail for 1% more puts. Always is faster on every store, but doubles the bill,
-and 87 puts a second is over a node's budget of 50. [Pairs](pairs.md) came back later, at half the rate. Four real nodes with Kafka clients gave
+and 87 puts a second is over a node's budget of 50. Four real nodes with late twins and Kafka clients gave
 292 ms, or 1.90 R (`make bench WORKLOAD=heavy-tail SET='rate=10000 duration=25s'`).
+
+The default is now `--twins auto`, which is late twins until the store has stragglers, and then [pairs](pairs.md) at half the rate.
 
 ## What is late
 
