@@ -54,3 +54,30 @@ tried first, and dropped: a lone large fetch on an idle node should get what it 
 The same run again, with the same faults: the nodes sent 669 MB/s for 573 read, so most of the waste was gone. **The storms were not**:
 82.6% of appends were acknowledged within 2 s. They began earlier, with the late group, and twice ended by themselves. Other changes
 had landed between the two runs, and one run of each cannot show whether this one helps acks or harms them.
+
+## The second attempt
+
+With [the spin fixed](reconnect-storms.md) and more ports for the load machines, we had 29 machines for ten minutes and 21 for longer. The first
+attempt's quiet p99, 1.71 R, had risen in episodes that we could not explain. So the bench now prints each second's own latencies, and
+each machine logged its CPU and the packets that its network dropped.
+
+| events/s, nodes | what happened | why |
+|---|---|---|
+| 150,000, 10; quiet | p99 1.7 s | The node with the hottest partitions had 22,000 requests a second and more. Its machine dropped 810,000 packets in all. |
+| 90,000, 10; faults | 93.3% within 2 s | The late group filled the store's network. That was ours: [catching-up-on-a-full-network.md](catching-up-on-a-full-network.md). |
+| the same, with that fixed | 98.5% | For 30 quiet seconds one load machine, at 30,000 events/s, dropped up to 30,000 packets a second. Its p99 was 15 s while the other two's stayed near 220 ms. A node with two lanes did likewise. |
+| 60,000, 10; faults | 98.7% | The store was on disk, and one disk stalled for six seconds. |
+| the same, the store in memory | **99.7%** | |
+| 75,000, 10; quiet | **1.21 R** | |
+| 100,000, 9; quiet | 1.43 R | The episodes are back, and most come with dropped packets. |
+
+So the episodes were probably the network's then too: those four nodes had 15,000 requests a second each. A dropped ack waits 200 ms to be sent
+again, and a client that loses a few in a row reconnects, which takes more packets.
+
+**Wrong guesses.** We suspected checkpoints of large producer tables, but the run at 1.21 R had the same 40,000 producers. We suspected that a
+128 MiB pack, sent at full speed, holds up flushes, and were about to pace it. But on three nodes 0 to 1.2% of acks took over 200 ms in ten seconds with a pack,
+and 0 to 0.9% in those without.
+
+**Left.** After a pause, a client that times out at 1 s asks for the new owner about 0.3 s before there is one, and waits on the old a second
+time. So each pause or cut costs some appends 2.3 s. A standby that waited less would avoid that, and would also take lanes from owners that
+merely stutter.
