@@ -62,7 +62,7 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.HTTP, "http", "", "where to serve the console, /healthz, /readyz and /metrics (default: nowhere)")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "resident memory stays under this")
 	flags.StringVar(&config.Zone, "zone", "",
-		"this node's availability zone, which clients see as its rack; readers that name a rack are served within it")
+		"this node's availability zone; readers that name it as their rack are served within it")
 	flags.Var((*byteSize)(&config.RelayAboveBytes), "relay-above", "bytes a second to readers above which a node that is busier than the rest hands some over; 0 for never")
 	flags.DurationVar(&config.Limits.FlushInterval, "flush-interval", config.Limits.FlushInterval,
 		"the time between a lane's puts: shorter acknowledges sooner and costs more")

@@ -26,7 +26,8 @@ func TestOnlyLibrdkafkaIsGivenPositionsWithNoLeaderEpoch(t *testing.T) {
 	} {
 		c := s.dial()
 		c.introduce(client.software, client.version)
-		want := bytes.Join(s.fake.logs[events(0)], nil)
+		var want []byte
+		s.fake.change(func() { want = bytes.Join(s.fake.logs[events(0)], nil) })
 		for rest := want; len(rest) > 0; rest = rest[len(batch.First(rest)):] {
 			batch.First(rest).Place(batch.First(rest).BaseOffset(), client.want)
 		}
