@@ -44,5 +44,5 @@ and plans again. That is probably why a large cluster does worse past its limit.
 | also, beyond 8 members and not 32, all statements wait for a tick | starved, 7 and 12% | It adds up to 25 ms a hop to a failover. |
 
 **Neither was kept.** Together they carried no more (the third run). And with them the simulator's seed 5730 missed its 2 s for reads after a
-failure, on three nodes. We did not find out whether they caused that or only changed the seed's course. What to try next is a link that is
+failure, on three nodes. They had only changed its course, to [a bug that was there already](membership.md#isolation). What to try next is a link that is
 slower to drop when its peer is late than when it is silent.

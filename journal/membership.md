@@ -43,6 +43,14 @@ A heartbeat that has changed once proves nothing, since a dead node's last put c
 first look. The survivor of two would then yield to the dead one. It takes two changes, or one
 heartbeat which says that its writer no longer hears us (see [checking-histories.md](checking-histories.md)).
 
+At first that proof never lapsed. A node proved its life during a cut and exited, and one of its old puts
+landed 9 s later. When the next node paused, the last one read that heartbeat as a sign of life, gave up
+its lane and took none for the 2 s that a heartbeat counts. The count now starts again after 2 s with no
+new heartbeat. Ignoring lower beat numbers would have mended this case, but not a last put that lands late.
+35,000 seeds had missed it. Seed 5730 met it only under [two changes that were dropped](linear-scaling.md),
+and with the fix has every lane owned 1.0 s after the pause. It is now
+`TestALateHeartbeatOfANodeLongDeadDoesNotMakeTheLastOneYield`.
+
 ## A node that only clients cannot reach
 
 We found no sound way to notice this. Peers can dial its Kafka port, but their path is not the

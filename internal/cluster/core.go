@@ -86,7 +86,7 @@ type member struct {
 
 	// The rest is from its heartbeats in the store, read while it is not reachable.
 	beat    uint64
-	beats   int // how many different ones
+	beats   int // how many different ones, each within beatLife of the last
 	beatAt  time.Duration
 	serving bool
 }

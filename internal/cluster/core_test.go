@@ -249,6 +249,22 @@ func TestOfTwoNodesCutApartTheOneWithClientsGetsTheLanes(t *testing.T) {
 	n.wantEvenlyOwned(n.nodes[0])
 }
 
+func TestALateHeartbeatOfANodeLongDeadDoesNotMakeTheLastOneYield(t *testing.T) {
+	n := newNetwork(t, 3)
+	last, dead, other := n.nodes[0], n.nodes[1], n.nodes[2]
+	n.cut(last, dead)
+	n.cut(last, other)
+	n.run(3 * time.Second)
+	dead.stopped = true // after it has proved its life, and while it has a peer
+	n.run(time.Second)
+	clear(n.cuts)
+	n.run(2 * alertPeriod)
+	dead.beats++ // a put that was in flight lands
+	other.stopped = true
+	n.run(linkSilence + 3*alertBeatInterval)
+	n.wantEvenlyOwned()
+}
+
 func TestTheLastNodeLeftTakesEverything(t *testing.T) {
 	n := newNetwork(t, 4)
 	for _, node := range n.nodes[1:] {

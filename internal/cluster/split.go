@@ -51,14 +51,20 @@ func (c *Core) ReadHeartbeat(h format.Heartbeat) {
 	if h.Beat != m.beat {
 		m.seen = c.now
 	}
+	if m.beats > 0 {
+		c.raiseAlert()
+	}
+	if c.now-m.beatAt >= c.scaled(beatLife) {
+		// Life is proved afresh, or one put that lands late would bring back a member long dead.
+		m.beats = 0
+	}
 	m.beat, m.beatAt, m.serving = h.Beat, c.now, h.Serving
 	if heardUs && !slices.Contains(m.Hears, c.self.ID) {
 		// It has noticed losing us, so it outlived the link, and more beats would prove no more.
 		m.beats = beatsToProveLife
-	}
-	if m.beats++; m.beats > 1 {
 		c.raiseAlert()
 	}
+	m.beats++
 	c.dirty = true
 }
 
