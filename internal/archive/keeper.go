@@ -172,6 +172,7 @@ func (k Keeper) bury(ctx context.Context, committed *History, suspects []format.
 				spared = append(spared, pack)
 			} else {
 				dead = append(dead, pack.ID.Key())
+				k.Cache.forgetHead(pack.ID)
 			}
 		}
 	})

@@ -103,6 +103,20 @@ func TestNothingExpiresEarlyWhateverTheTimestamps(t *testing.T) {
 	}
 }
 
+func TestTheHeadOfAnExpiredPackLeavesTheCache(t *testing.T) {
+	l := newTestLane(t)
+	l.packer = NewPacker(l.keeper.Index, 0, l.keeper.Epoch)
+	l.retention[1] = Retention{Millis: 10_000, Bytes: -1}
+	l.append(part(0), 10, 0)
+	if l.must(l.pack(PackBytes)); l.keeper.Cache.roomBytes == IndexCacheBytes {
+		t.Fatal("no head was cached")
+	}
+	l.store.now = l.store.now.Add(time.Minute)
+	if l.must(l.expire()); l.keeper.Cache.roomBytes != IndexCacheBytes {
+		t.Errorf("the cache still holds %d bytes", IndexCacheBytes-l.keeper.Cache.roomBytes)
+	}
+}
+
 func TestRetentionBySizeKeepsAtLeastTheLimitAndLittleMore(t *testing.T) {
 	l := newTestLane(t)
 	for range 4000 {

@@ -137,8 +137,21 @@ func (c *IndexCache) add(at place, p *piece) {
 	c.byPlace[at] = c.byUse.PushBack(cachedPiece{at, p})
 	c.roomBytes -= p.memoryBytes()
 	for c.roomBytes < 0 && c.byUse.Len() > 1 {
-		oldest := c.byUse.Remove(c.byUse.Front()).(cachedPiece)
-		delete(c.byPlace, oldest.place)
-		c.roomBytes += oldest.memoryBytes()
+		c.removeLocked(c.byUse.Front())
 	}
+}
+
+// forgetHead is for a dead pack. The packer caches every head, and they would take hours to age out.
+func (c *IndexCache) forgetHead(pack format.PackID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if element := c.byPlace[place{pack: pack}]; element != nil {
+		c.removeLocked(element)
+	}
+}
+
+func (c *IndexCache) removeLocked(element *list.Element) {
+	removed := c.byUse.Remove(element).(cachedPiece)
+	delete(c.byPlace, removed.place)
+	c.roomBytes += removed.memoryBytes()
 }
