@@ -135,3 +135,10 @@ which the node started no other read of old data; that is now a second at most. 
 - Sarama's one unexplained retry stays unexplained. Retries are safe.
 - Only an owner's memory turns producers away, not its standby's. The catalog keeps every slot in memory, deleted topics' too.
 - 64 silent callers can hold a peer port's handshakes for a second at a time. Keep that port private.
+
+A second reader judged the changes to tests that came of this review, and one more:
+
+| change | as strict? |
+|---|---|
+| e299e03, d4fd242: DeleteRecords past lost segments; the judge fails when an unadopted release is deleted | Stricter. Each only adds a check. |
+| 4fd1c4d: the KIP-848 test kills its coordinator only once every partition has had an ack | On rebalances, yes: no assertion changed. But its stock franz-go producer no longer meets a node that dies during a connection's first request, which fails its appends. The guarantees now name `AlwaysRetryEOF` as a condition. |

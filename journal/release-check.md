@@ -1,0 +1,84 @@
+# The release check
+
+Someone who wrote none of the system listed its promises afresh, held the checker to that list, and ran an hour of faults beside an
+hour's soak. **No event was lost, repeated, reordered or altered.** Three things did fail: two are fixed, and one is a client's.
+
+## What the checker missed
+
+| could have passed | now |
+|---|---|
+| An offset left empty, and filled by an event that was sent after a higher one was acknowledged. | "a later append gets a higher offset" |
+| A member that starts past its commit but within what its group has read, or goes back to 0 in a rebalance. | "a group resumes at its commit" |
+| Any wrong answer to a seek by time. | "a seek by time finds its event", in the audit |
+| Retention that is late at any time but the end. | "retention takes effect within a minute" |
+| Changed headers or timestamps; a gap in a topic that is not audited; a partition that the audit never lists. | under the old lines |
+
+Nothing was loosened, and the system broke none of these. But a rehearsal with options that had never been run together found that
+[zones made Java and librdkafka groups rebalance](relays.md#racks-that-made-groups-rebalance) at most takeovers (fixed in 17ed09a).
+
+## The faults
+
+`driftlog chaos --secure --zones 2 --clients java,librdkafka`, so with TLS, SCRAM, ACLs, relays, packing, retention and moves:
+
+| commit | `--duration`, `--seed` | takeovers | moves | acknowledged | read | promises kept |
+|---|---|---|---|---|---|---|
+| 27da443 | 1h, 961766332 | 2,674 | 159 | 5,357,502 | 34,829,593 | **28 of 29** |
+| faac135, after the last fixes | 12m, 165689138 | 552 | 52 | 1,202,380 | 7,846,586 | all 29 |
+
+The hour had 222 SIGKILLs, 195 pauses, 10 losses of every node and 18 outages or restarts of the store. Every promise was put to the test, and
+nothing was put down to a starved machine. The librdkafka consumer, which stopped for good in [both earlier hours](long-fault-runs.md), read everything.
+
+A throw-away program that shares no code with the checker took the audit's 4,816,719 events for the truth. All 4,809,691 acks and 29,465,063 reads
+of the main topic agreed with it. There was no gap, duplicate, disorder or partial batch, each of six groups got every acknowledged event,
+and none of the 260,296 events sent during an outage of the store was acknowledged in it. It found nothing in the shorter run either.
+
+**The broken promise: librdkafka's group rebalanced once.** The cluster had shrunk to one node. At 2,779 s, just as others had been started, that
+node was frozen for 150 s. The consumer has stock settings, and did not yet know the others. It waited 45 s for a heartbeat's answer, and gave its
+session up: its log says so. No node could have reached it, and the guarantee asks members to reach their coordinator within their session.
+The checker has no excuse for this case and was not given one, so a fault run can fail on it again.
+
+The member was committing at the new coordinator by 2,850 s, but had no partitions until 3,004 s. That was 48 s after the last kill, in
+the first stretch that long without one. We infer that it joined under a new id, and that the rebalance waited for its old one: each takeover starts every
+session afresh, as a new coordinator in Kafka does. So a lane that changes hands more often than the session timeout holds such a rebalance up.
+
+**"Readable within 2 s" is kept only under its conditions.** Within them the slowest of 12,396 probes took 1.85 s. Of the other 7,713, 263 took over 2 s,
+and 87 of those were not served in 6 s:
+
+| late probes | when |
+|--:|---|
+| 235 | the store was away, or unwell for at least one node |
+| 23 | the node that was asked had itself failed |
+| 3 | several nodes failed within seconds, on a sound store: 2.01 to 2.18 s |
+| 2 | a node was cut off from clients alone |
+
+## The soak
+
+No node lives long under `driftlog chaos`, so `make soak` keeps two for an hour, with TLS and 2,000 events/s. It compares the medians of the second
+quarter and the last, and allows 10%. At 27da443 they saw 60 other nodes, 247 takeovers and hand-overs, 108 moves, 17,946 producers, 1,080
+groups and 360 topics come and go, and no client had an error.
+
+| | second quarter | last |
+|---|--:|--:|
+| both nodes: resident MiB | 392 | 395 |
+| live heap, MiB | 255 | 258 |
+| **heap objects** | **62,009** | **73,480** |
+| goroutines | 179 | 177 |
+| descriptors | 59 | 62 |
+| the bucket: MiB | 71 | 75 |
+| objects, but for the next line | 2,108 | 2,223 |
+| small objects [kept for ever](retention-and-collection.md) on purpose | 460 | 1,192 |
+
+**It failed on heap objects.** Bytes alone would have passed, since the tail's memory hides anything small. We first suspected deleted groups and topics.
+Heap profiles with `GODEBUG=memprofilerate=256` put four times as much on the packer, which caches each pack's head. Nothing dropped the heads
+of deleted packs until the cache's 3% of the heap was full. That is bounded, but slow to level. Now the keeper drops
+them (faac135). The soak was started again there, with the same limits:
+
+| heap objects at minute | 12 | 18 | 24 | 27 |
+|---|--:|--:|--:|--:|
+| 27da443 | 58,135 | 60,692 | 63,841 | 62,832 |
+| faac135 | 55,849 | 56,652 | 56,349 | 57,896 |
+
+That second hour had not ended when this was written.
+
+What still grows is the catalog, which has no snapshots. Every node keeps all of it, about seven heap objects for each topic that was ever
+made, and reads all of it when it starts. In a sped-up soak, nodes took about 3 s longer to start after some 1,200 topics had come and gone.
