@@ -14,7 +14,7 @@ hour's soak. **No event was lost, repeated, reordered or altered.** Three things
 | Changed headers or timestamps; a gap in a topic that is not audited; a partition that the audit never lists. | under the old lines |
 
 Nothing was loosened, and the system broke none of these. But a rehearsal with options that had never been run together found that
-[zones made Java and librdkafka groups rebalance](relays.md#racks-that-made-groups-rebalance) at most takeovers (fixed in 17ed09a).
+[zones made Java and librdkafka groups rebalance](relays.md#racks-that-made-groups-rebalance) at takeovers (fixed in 17ed09a).
 
 ## The faults
 

@@ -128,6 +128,13 @@ which the node started no other read of old data; that is now a second at most. 
 | d087729: the heir's test calls `Rest` | Yes, the same bound. |
 | 1f001f2: churn takes no earlier life's id for the new one | Yes. No check changed, and the run had given two lives one topic. A stale topic id in Metadata now goes unnoticed; it was never among the fresh answers, and the guarantees now say so. |
 
+A second reader judged the changes to tests that came of this review, and one more:
+
+| change | as strict? |
+|---|---|
+| e299e03, d4fd242: DeleteRecords past lost segments; the judge fails when an unadopted release is deleted | Stricter. Each only adds a check. |
+| 4fd1c4d: the KIP-848 test kills its coordinator only once every partition has had an ack | On rebalances, yes: no assertion changed. But its stock franz-go producer no longer meets a node that dies during a connection's first request, which fails its appends. The guarantees now name `AlwaysRetryEOF` as a condition. |
+
 ## Left
 
 - The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a
@@ -135,10 +142,3 @@ which the node started no other read of old data; that is now a second at most. 
 - Sarama's one unexplained retry stays unexplained. Retries are safe.
 - Only an owner's memory turns producers away, not its standby's. The catalog keeps every slot in memory, deleted topics' too.
 - 64 silent callers can hold a peer port's handshakes for a second at a time. Keep that port private.
-
-A second reader judged the changes to tests that came of this review, and one more:
-
-| change | as strict? |
-|---|---|
-| e299e03, d4fd242: DeleteRecords past lost segments; the judge fails when an unadopted release is deleted | Stricter. Each only adds a check. |
-| 4fd1c4d: the KIP-848 test kills its coordinator only once every partition has had an ack | On rebalances, yes: no assertion changed. But its stock franz-go producer no longer meets a node that dies during a connection's first request, which fails its appends. The guarantees now name `AlwaysRetryEOF` as a condition. |
