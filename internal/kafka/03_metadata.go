@@ -139,7 +139,8 @@ func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataRe
 	owner, leaderEpoch, ok := v.routes.Leader(partition)
 	p := kmsg.MetadataResponseTopicPartition{Partition: index, Leader: -1, LeaderEpoch: leaderEpoch}
 	if !ok {
-		p.ErrorCode = kerr.LeaderNotAvailable.Code
+		standIn := v.list(v.routes.Self()) // see racks.go
+		p.ErrorCode, p.Replicas, p.ISR = kerr.LeaderNotAvailable.Code, standIn, standIn
 		return p
 	}
 	replicas := v.list(owner)

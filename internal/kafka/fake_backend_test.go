@@ -36,9 +36,10 @@ type fakeBackend struct {
 	faults    map[format.Partition]error
 	loading   map[format.Partition]bool
 	moved     map[format.Partition]bool // to otherBroker, by the time that AwaitOwners returns
-	stuck     chan error                // if set, AwaitOwners waits for its context, and says why that ended
-	settled   bool                      // AwaitOwners has been called
-	holding   bool                      // appends wait in held
+	ownerless map[format.Partition]bool
+	stuck     chan error // if set, AwaitOwners waits for its context, and says why that ended
+	settled   bool       // AwaitOwners has been called
+	holding   bool       // appends wait in held
 	held      []*lane.Append
 	relayed   map[format.Partition]bool // by otherBroker, for this node
 	relaying  map[format.Partition]bool // by this node, for otherBroker
@@ -194,6 +195,9 @@ func (b *fakeBackend) AwaitOwners(ctx context.Context) {
 func (b *fakeBackend) Leader(p format.Partition) (Broker, int32, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.ownerless[p] {
+		return Broker{}, fakeLeaderEpoch, false
+	}
 	if b.moved[p] {
 		return otherBroker, fakeLeaderEpoch + 1, b.settled
 	}

@@ -3,7 +3,10 @@ package kafka
 // A node's zone is its rack. A Java or librdkafka consumer that names a rack of its own makes its
 // group rebalance whenever the racks of a partition's replicas change, and here they do with each
 // takeover and each new relay. So those clients' routes have no racks. They need none to read in
-// their zone, since it is the owner that picks the relay. See journal/relays.md.
+// their zone, since it is the owner that picks the relay.
+//
+// Both also tell a partition with no replicas from one whose replicas have no rack. So one that
+// has no owner just now lists the node that was asked. See journal/relays.md.
 
 func rejoinsWhenRacksChange(software, version string) bool {
 	return software == javaSoftware || isLibrdkafka(software, version)
