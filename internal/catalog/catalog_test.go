@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -69,6 +70,19 @@ func TestEachPartitionAndShardIsPlacedOnOneLane(t *testing.T) {
 	}
 	if shards != format.Shards {
 		t.Fatalf("%d shards were placed", shards)
+	}
+}
+
+func TestALaneThatIsBehindIsGivenOnlyWhatIsNewAndStillExists(t *testing.T) {
+	c := open(newClient(), 1)
+	for _, plan := range []Plan{create("payments", 1, 0), create("refunds", 1, 0), Grow(1, 2), Delete(2), Grow(1, 3)} {
+		mustChange(t, c, plan)
+	}
+	all := []format.Partition{{Topic: 1, Index: 0}, {Topic: 1, Index: 1}, {Topic: 1, Index: 2}}
+	for from, want := range [][]format.Partition{all, all[1:], all[1:], all[2:], all[2:], nil} {
+		if got := c.Snapshot().Placement(0, int64(from)); !slices.Equal(got.Partitions, want) || (from == 0) != (got.Shards != nil) {
+			t.Errorf("from slot %d: %+v", from, got)
+		}
 	}
 }
 

@@ -12,9 +12,9 @@ import (
 // MaxPartitions bounds the partitions of all topics together, which every node keeps in memory.
 const MaxPartitions = 100_000
 
-// ErrNameInUse means that a topic of that name was deleted, and some lane may not know yet. That
-// lane's owner would put events that are meant for the new topic into the old one.
-var ErrNameInUse = errors.New("a deleted topic of that name is still being dropped")
+// ErrNameInUse means that a topic that may have had that name was deleted, and some lane may not know yet.
+// That lane's owner would put events that are meant for the new topic into the old one.
+var ErrNameInUse = errors.New("a deleted topic that may have had that name is still being dropped")
 
 // A Layout is what the catalog needs to know of the cluster.
 type Layout struct {
@@ -49,7 +49,7 @@ func Create(name string, uuid [16]byte, partitions int32, overrides map[string]s
 		if err := s.spread(&change, partitions, lanes); err != nil {
 			return change, err
 		}
-		if deletedBy, deleted := s.deletedBy[name]; deleted && deletedBy > placedSlots(s.Lanes()) {
+		if deletedBy := s.deletedBy[format.NameClass(name)]; deletedBy > 0 && deletedBy > placedSlots(s.Lanes()) {
 			return change, ErrNameInUse
 		}
 		return change, nil

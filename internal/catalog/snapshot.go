@@ -15,15 +15,19 @@ import (
 	"driftlog/internal/format"
 )
 
-// A Snapshot is the fold of the catalog's first slots. It never changes. The zero value is the
-// empty catalog.
+// A Snapshot is the fold of the catalog's first slots. It never changes, and its size depends on
+// what exists, not on what has been deleted. The zero value is the empty catalog.
 type Snapshot struct {
-	slots  []*format.CatalogSlot
+	slots int64
+	lanes int32
+	// shards is the first lane of each.
+	shards []format.LaneID
 	byID   map[format.TopicID]*Topic
 	byName map[string]*Topic
 	byUUID map[[16]byte]*Topic
-	// deletedBy has, for each name whose last topic was deleted, the length of the catalog just after.
-	deletedBy map[string]int64
+	// deletedBy has, for each class of names, the length of the catalog just after a topic of that
+	// class was last deleted. A new topic may so wait for another name's deletion, but never too little.
+	deletedBy [format.NameClasses]int64
 	lastID    format.TopicID
 	// placed counts the partitions ever made, so that each topic starts on the lane after the last.
 	placed int
@@ -33,15 +37,10 @@ type Snapshot struct {
 }
 
 // Slots is the catalog's length.
-func (s *Snapshot) Slots() int64 { return int64(len(s.slots)) }
+func (s *Snapshot) Slots() int64 { return s.slots }
 
 // Lanes is how many lanes there are.
-func (s *Snapshot) Lanes() int {
-	if len(s.slots) == 0 {
-		return 0
-	}
-	return int(s.slots[len(s.slots)-1].Lanes)
-}
+func (s *Snapshot) Lanes() int { return int(s.lanes) }
 
 // These return nil if there is no such topic.
 
@@ -57,26 +56,23 @@ func (s *Snapshot) Topics() []*Topic {
 	return slices.SortedFunc(maps.Values(s.byID), func(a, b *Topic) int { return strings.Compare(a.Name, b.Name) })
 }
 
-// Placement is what the slots from a given one on mean for a lane.
+// Placement is what the slots from a given one on have put on a lane, less what is deleted. It
+// drops nothing: only the lane knows which of the [Snapshot.Deleted] topics it has.
 func (s *Snapshot) Placement(lane format.LaneID, from int64) format.Placement {
-	p := format.Placement{CatalogSlots: s.Slots()}
-	for _, slot := range s.slots[min(from, s.Slots()):] {
-		for shard, first := range slot.Shards {
-			if first == lane {
-				p.Shards = append(p.Shards, format.Shard(shard))
-			}
+	p := format.Placement{CatalogSlots: s.slots}
+	for shard, first := range s.shards {
+		if first == lane && from == 0 {
+			p.Shards = append(p.Shards, format.Shard(shard))
 		}
-		for _, change := range slot.Changes {
-			if change.Action == format.DeleteTopic {
-				p.Dropped = append(p.Dropped, change.Topic)
-			}
-			for i, first := range change.Lanes {
-				if first == lane && !s.Deleted(change.Topic) {
-					p.Partitions = append(p.Partitions, format.Partition{Topic: change.Topic, Index: change.FirstIndex + int32(i)})
-				}
+	}
+	for _, t := range s.byID {
+		for i := t.Partitions() - 1; i >= 0 && t.madeIn[i] >= from; i-- {
+			if t.Lanes[i] == lane {
+				p.Partitions = append(p.Partitions, format.Partition{Topic: t.ID, Index: i})
 			}
 		}
 	}
+	slices.SortFunc(p.Partitions, format.Partition.Compare)
 	return p
 }
 
@@ -93,9 +89,7 @@ func (s *Snapshot) With(slots ...*format.CatalogSlot) (*Snapshot, error) {
 
 func (s *Snapshot) clone() *Snapshot {
 	next := *s
-	next.slots = slices.Clip(s.slots)
 	next.byID, next.byName, next.byUUID = cloneMap(s.byID), cloneMap(s.byName), cloneMap(s.byUUID)
-	next.deletedBy = cloneMap(s.deletedBy)
 	return &next
 }
 
@@ -108,8 +102,8 @@ func cloneMap[K comparable, V any](m map[K]V) map[K]V {
 
 func (s *Snapshot) applySlot(slot *format.CatalogSlot) error {
 	wantShards := 0
-	if len(s.slots) == 0 {
-		wantShards = format.Shards
+	if s.slots == 0 {
+		wantShards, s.shards = format.Shards, slot.Shards
 	}
 	onNoLane := func(lane format.LaneID) bool { return int32(lane) >= slot.Lanes }
 	if slot.Slot != s.Slots() || int(slot.Lanes) < s.Lanes() || len(slot.Shards) != wantShards || slices.ContainsFunc(slot.Shards, onNoLane) {
@@ -123,7 +117,7 @@ func (s *Snapshot) applySlot(slot *format.CatalogSlot) error {
 			return err
 		}
 	}
-	s.slots = append(s.slots, slot)
+	s.slots, s.lanes = s.slots+1, slot.Lanes
 	return nil
 }
 
@@ -143,7 +137,6 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 	case c.Action == format.CreateTopic && c.Topic > s.lastID && s.byName[c.Name] == nil:
 		t = Topic{ID: c.Topic, UUID: c.UUID, Name: c.Name}
 		s.lastID = c.Topic
-		delete(s.deletedBy, c.Name)
 	case c.Action != format.CreateTopic && old != nil:
 		t = *old
 	default:
@@ -153,6 +146,7 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 		return format.Damaged("adds partition %d to topic %d, which has %d", c.FirstIndex, c.Topic, t.Partitions())
 	}
 	t.Lanes = append(slices.Clip(t.Lanes), c.Lanes...)
+	t.madeIn = slices.Concat(t.madeIn, slices.Repeat([]int64{s.slots}, len(c.Lanes)))
 	s.placed += len(c.Lanes)
 	s.partitions += len(c.Lanes)
 
@@ -167,7 +161,7 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 		delete(s.byID, t.ID)
 		delete(s.byName, t.Name)
 		delete(s.byUUID, t.UUID)
-		s.deletedBy[t.Name] = s.Slots() + 1
+		s.deletedBy[format.NameClass(t.Name)] = s.slots + 1
 		s.partitions -= len(t.Lanes)
 		return nil
 	}

@@ -17,6 +17,9 @@ type Topic struct {
 	Overrides map[string]string
 	// Settings are the overrides applied to the defaults.
 	Settings Settings
+
+	// madeIn is the catalog slot that made each partition.
+	madeIn []int64
 }
 
 // Partitions is how many the topic has.

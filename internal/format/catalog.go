@@ -16,6 +16,13 @@ type CatalogSlot struct {
 	Changes []CatalogChange
 }
 
+// NameClasses is how many classes the names of topics fall into. The catalog remembers deletions
+// by class, so that they take a fixed space.
+const NameClasses = 1024
+
+// NameClass is the class of a topic's name.
+func NameClass(name string) int { return int(Checksum([]byte(name)) % NameClasses) }
+
 // A CatalogAction says what a CatalogChange does. The numbers are stored.
 type CatalogAction uint8
 

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"maps"
 	"slices"
 
 	"driftlog/internal/format"
@@ -189,10 +190,9 @@ func (o *Owner) retireCursors(segment *format.Segment) {
 		}
 	}
 	if dropped := segment.Placement.Dropped; len(dropped) > 0 {
-		for p := range o.cursors {
-			if slices.Contains(dropped, p.Topic) {
-				delete(o.cursors, p)
-			}
+		maps.DeleteFunc(o.cursors, func(p format.Partition, _ *cursor) bool { return slices.Contains(dropped, p.Topic) })
+		for _, topic := range dropped {
+			delete(o.dropped, topic)
 		}
 	}
 }

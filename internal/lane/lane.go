@@ -136,9 +136,9 @@ func (l *Lane) Finish(outgoing format.LaneSlot) error {
 	return l.commit(l.ctx, format.Upkeep{Finished: &outgoing})
 }
 
-// Place brings the lane up to date with the catalog, given what its slots from some point on mean.
-func (l *Lane) Place(since func(lane format.LaneID, slot int64) format.Placement) {
-	l.step(func(o *Owner) { o.Place(since(l.ID, o.CatalogSlots())) })
+// Place brings the lane up to date with the catalog.
+func (l *Lane) Place(catalog Catalog) {
+	l.step(func(o *Owner) { o.Place(o.Untaken(catalog)) })
 }
 
 // CheckpointSoon is for a new standby, which then has few slots to read: see [Follower.FarBehind].

@@ -169,16 +169,10 @@ func (o *Owner) holdsShard(shard format.Shard) bool {
 	return o.state.shards[shard] != nil && !slices.Contains(o.frozenShards, shard)
 }
 
-// A Catalog is as much of one snapshot of the catalog as an adoption needs.
-type Catalog interface {
-	Slots() int64
-	Deleted(format.TopicID) bool
-}
-
 var errCatalogBehind = errors.New("this node's catalog is behind the lane's")
 
-// Adopt commits an adoption, less the topics that are deleted. The lane takes each catalog slot
-// once, so a drop that it has taken already would never remove them.
+// Adopt commits an adoption, less the topics that are deleted. The lane may have said
+// already that it is past their deletion, which frees their names.
 func (o *Owner) Adopt(a format.Adoption, catalog Catalog, done func(error)) {
 	if catalog.Slots() < o.catalogSlots {
 		o.answer(Outcome{done: done, err: errCatalogBehind})

@@ -19,6 +19,10 @@ type catalogOf struct {
 func (c catalogOf) Slots() int64                { return c.slots }
 func (c catalogOf) Deleted(format.TopicID) bool { return c.deleted }
 
+func (c catalogOf) Placement(format.LaneID, int64) format.Placement {
+	return format.Placement{CatalogSlots: c.slots}
+}
+
 func (catalogOf) Retention(format.TopicID) archive.Retention {
 	return archive.Retention{Millis: -1, Bytes: -1}
 }

@@ -173,25 +173,6 @@ func (o *Owner) ConfirmShard(shard format.Shard, done func(error)) {
 	o.Confirm(done)
 }
 
-// CatalogSlots is how far the catalog has been placed, including what is not yet committed.
-func (o *Owner) CatalogSlots() int64 { return o.catalogSlots }
-
-// Place takes what the catalog's slots from [Owner.CatalogSlots] on mean for this lane.
-func (o *Owner) Place(p format.Placement) {
-	if o.phase != owning || p.CatalogSlots <= o.catalogSlots {
-		return
-	}
-	o.catalogSlots = p.CatalogSlots
-	for _, topic := range p.Dropped {
-		o.dropped[topic] = true
-	}
-	draft := &o.draft.placement
-	draft.CatalogSlots = p.CatalogSlots
-	draft.Partitions = append(draft.Partitions, p.Partitions...)
-	draft.Shards = append(draft.Shards, p.Shards...)
-	draft.Dropped = append(draft.Dropped, p.Dropped...)
-}
-
 // Release ends the epoch in good order: what was accepted is flushed, and the next slot sealed.
 func (o *Owner) Release() {
 	if o.phase == owning {

@@ -27,7 +27,7 @@ func (n *Node) own(ctx context.Context, state *lane.State) {
 	t.duty = n.terms.Begin(l.ID, l, holdings)
 	n.setOwned(l.ID, l)
 	n.cluster.Update(func(c *cluster.Core) { c.Own(l.ID, holdings) })
-	l.Place(n.catalog.Snapshot().Placement)
+	l.Place(n.catalog.Snapshot())
 	l.Start()
 
 	ctx, cancel := context.WithCancel(ctx)

@@ -112,7 +112,7 @@ func (n *Node) openLanes(ctx context.Context) {
 
 func (n *Node) placeOnLanes() {
 	for _, l := range *n.owned.Load() {
-		l.Place(n.catalog.Snapshot().Placement)
+		l.Place(n.catalog.Snapshot())
 	}
 }
 

@@ -259,7 +259,7 @@ func (o *owner) Retention(id format.TopicID) archive.Retention {
 
 func (o *owner) place() {
 	o.rig.must(o.catalog.Refresh(o.rig.Context()))
-	o.Place(o.catalog.Snapshot().Placement)
+	o.Place(o.catalog.Snapshot())
 	o.Lookup(o.rig.Context(), nil)
 }
 

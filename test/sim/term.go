@@ -77,7 +77,7 @@ func (t *term) state() *lane.State { return t.owner.State() }
 func (t *term) superseded() bool { return t.truth.chain(t.lane).next.Epoch > t.epoch }
 
 func (t *term) place() {
-	t.step(func(o *lane.Owner) { o.Place(t.catalog.Snapshot().Placement(t.lane, o.CatalogSlots())) })
+	t.step(func(o *lane.Owner) { o.Place(o.Untaken(t.catalog.Snapshot())) })
 }
 
 func (t *term) Inspect(f func(*lane.State)) { f(t.state()) }

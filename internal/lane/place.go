@@ -1,0 +1,75 @@
+package lane
+
+import (
+	"maps"
+	"slices"
+
+	"driftlog/internal/format"
+)
+
+// A Catalog is as much of one snapshot of the catalog as a lane needs.
+type Catalog interface {
+	Slots() int64
+	Deleted(format.TopicID) bool
+	// Placement is the partitions and shards that the slots from a given one on put on a lane.
+	Placement(lane format.LaneID, from int64) format.Placement
+}
+
+// Untaken is what the catalog's slots that the lane has not taken yet mean for it. The catalog
+// keeps no list of deleted topics, so the lane asks about each one that it has.
+func (o *Owner) Untaken(catalog Catalog) format.Placement {
+	p := catalog.Placement(o.state.Lane, o.catalogSlots)
+	for _, topic := range o.topics() {
+		if catalog.Deleted(topic) && !o.dropped[topic] {
+			p.Dropped = append(p.Dropped, topic)
+		}
+	}
+	return p
+}
+
+// topics are those that the lane has anything of, or will have once all that it has accepted is
+// committed, in order.
+func (o *Owner) topics() []format.TopicID {
+	topics := map[format.TopicID]bool{}
+	note := func(partitions []format.Partition) {
+		for _, p := range partitions {
+			topics[p.Topic] = true
+		}
+	}
+	noteAdopted := func(upkeep *format.Upkeep) {
+		for _, adoption := range upkeep.Adoptions {
+			for _, moved := range adoption.Parcel.Partitions {
+				topics[moved.State.Partition.Topic] = true
+			}
+		}
+	}
+	note(o.state.order)
+	note(slices.Collect(maps.Keys(o.state.departed)))
+	for _, f := range o.flights {
+		if f.segment != nil {
+			note(f.segment.Placement.Partitions)
+			noteAdopted(&f.segment.Upkeep)
+		}
+	}
+	note(o.draft.placement.Partitions)
+	if o.draft.upkeep != nil {
+		noteAdopted(o.draft.upkeep)
+	}
+	return slices.Sorted(maps.Keys(topics))
+}
+
+// Place takes what [Owner.Untaken] returned.
+func (o *Owner) Place(p format.Placement) {
+	if o.phase != owning || p.CatalogSlots <= o.catalogSlots {
+		return
+	}
+	o.catalogSlots = p.CatalogSlots
+	for _, topic := range p.Dropped {
+		o.dropped[topic] = true
+	}
+	draft := &o.draft.placement
+	draft.CatalogSlots = p.CatalogSlots
+	draft.Partitions = append(draft.Partitions, p.Partitions...)
+	draft.Shards = append(draft.Shards, p.Shards...)
+	draft.Dropped = append(draft.Dropped, p.Dropped...)
+}
