@@ -58,6 +58,11 @@ func (p *Policy) With(change format.AccessChange) (*Policy, error) {
 	return next, nil
 }
 
+// AsChange is the change that makes the policy from [EmptyPolicy].
+func (p *Policy) AsChange() format.AccessChange {
+	return format.AccessChange{Stored: p.credentials.Items(), Granted: p.acls.Items()}
+}
+
 func (p *Policy) credential(user string, mechanism int8) (format.Credential, bool) {
 	return p.credentials.Get(format.Credential{User: user, Mechanism: mechanism})
 }

@@ -31,12 +31,14 @@ type Catalog struct {
 
 	refreshes rounds[struct{}]
 	changes   rounds[Plan]
+
+	checkpointDue chan struct{}
 }
 
 // New returns an empty copy. It asks for the layout whenever it makes a change, and
 // calls changed whenever it has a newer snapshot.
 func New(client store.Client, layout func() Layout, changed func()) *Catalog {
-	c := &Catalog{client: client, layout: layout, changed: changed}
+	c := &Catalog{client: client, layout: layout, changed: changed, checkpointDue: make(chan struct{}, 1)}
 	c.snapshot.Store(&Snapshot{})
 	c.refreshes.run = func(ctx context.Context, waiting []struct{}) []error {
 		return slices.Repeat([]error{c.ReadToEnd(ctx)}, len(waiting))
@@ -77,9 +79,7 @@ func (c *Catalog) Commit(ctx context.Context, plans []Plan) []error {
 		if worthWriting {
 			claim := store.Request{Op: store.Claim, Class: store.Flush, Key: format.CatalogKey(slot.Slot), Body: [][]byte{slot.Encode()}}
 			if store.Do(ctx, c.client, claim).Won {
-				if err := c.advance(base, slot); err != nil {
-					panic("catalog: own slot does not fold: " + err.Error())
-				}
+				c.won(base, slot)
 				return refusals
 			}
 		}
@@ -89,9 +89,27 @@ func (c *Catalog) Commit(ctx context.Context, plans []Plan) []error {
 	}
 }
 
-// ReadToEnd is one round of Refresh. It reads forward, twice as far each time, until it finds an empty slot.
+// won folds a slot of this node's own. Each slot has one winner, so one node writes each checkpoint.
+func (c *Catalog) won(base *Snapshot, slot *format.CatalogSlot) {
+	if err := c.advance(base, slot); err != nil {
+		panic("catalog: own slot does not fold: " + err.Error())
+	}
+	if (slot.Slot+1)%slotsPerCheckpoint == 0 {
+		c.checkpointSoon()
+	}
+}
+
+// ReadToEnd is one round of Refresh.
 func (c *Catalog) ReadToEnd(ctx context.Context) error {
-	for width := 1; ; width = min(2*width, maxReadAhead) {
+	if c.Snapshot().Slots() == 0 {
+		return c.readAfresh(ctx)
+	}
+	return c.readForward(ctx, 1)
+}
+
+// readForward reads twice as far each time, until it finds an empty slot.
+func (c *Catalog) readForward(ctx context.Context, width int) error {
+	for ; ; width = min(2*width, maxReadAhead) {
 		base := c.Snapshot()
 		slots, err := ReadSlots(ctx, c.client, base.Slots(), width)
 		if err == nil && len(slots) > 0 {
@@ -126,9 +144,14 @@ func ReadSlots(ctx context.Context, client store.Client, from int64, count int) 
 
 func (c *Catalog) advance(base *Snapshot, slots ...*format.CatalogSlot) error {
 	next, err := base.With(slots...)
-	if err != nil {
-		return err
+	if err == nil {
+		c.offer(next)
 	}
+	return err
+}
+
+// offer replaces the snapshot, unless that would go back.
+func (c *Catalog) offer(next *Snapshot) {
 	c.mu.Lock()
 	newer := next.Slots() > c.Snapshot().Slots()
 	if newer {
@@ -138,5 +161,4 @@ func (c *Catalog) advance(base *Snapshot, slots ...*format.CatalogSlot) error {
 	if newer {
 		c.changed()
 	}
-	return nil
 }

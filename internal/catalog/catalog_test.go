@@ -22,7 +22,7 @@ func create(name string, partitions int32, placedSlots int64) Plan {
 	return Create(name, format.NewNonce(), partitions, nil, func(int) int64 { return placedSlots })
 }
 
-func mustChange(t *testing.T, c *Catalog, plan Plan) {
+func mustChange(t testing.TB, c *Catalog, plan Plan) {
 	t.Helper()
 	if err := c.Change(t.Context(), plan); err != nil {
 		t.Fatal(err)

@@ -3,6 +3,7 @@
 //
 // The catalog is one chain of slots that any node extends by put-if-absent. Slots are never
 // deleted, so a slot that is empty is the end, and what a node knows is always a prefix of the truth.
+// Checkpoints spare a new node most of the reading, and nothing else depends on them.
 package catalog
 
 import (

@@ -77,10 +77,7 @@ func (e *Encoder) catalogChange(c CatalogChange) {
 	e.Text(c.Name)
 	e.Uint(uint64(c.FirstIndex))
 	EncodeList(e, c.Lanes, (*Encoder).Lane)
-	EncodeList(e, slices.Sorted(maps.Keys(c.Overrides)), func(e *Encoder, name string) {
-		e.Text(name)
-		e.Text(c.Overrides[name])
-	})
+	e.overrides(c.Overrides)
 }
 
 func (d *Decoder) catalogChange() CatalogChange {
@@ -88,20 +85,107 @@ func (d *Decoder) catalogChange() CatalogChange {
 	if action == ChangeAccess {
 		return CatalogChange{Action: action, Access: d.accessChange()}
 	}
-	c := CatalogChange{
+	return CatalogChange{
 		Action:     action,
 		Topic:      d.Topic(),
 		UUID:       d.Nonce(),
 		Name:       d.Text(),
 		FirstIndex: d.Uint31(),
 		Lanes:      DecodeList(d, (*Decoder).Lane),
-		Overrides:  map[string]string{},
+		Overrides:  d.overrides(),
 	}
+}
+
+func (e *Encoder) overrides(overrides map[string]string) {
+	EncodeList(e, slices.Sorted(maps.Keys(overrides)), func(e *Encoder, name string) {
+		e.Text(name)
+		e.Text(overrides[name])
+	})
+}
+
+func (d *Decoder) overrides() map[string]string {
+	overrides := map[string]string{}
 	for n := d.Len(); n > 0 && d.Err() == nil; n-- {
 		name := d.Text()
-		c.Overrides[name] = d.Text()
+		overrides[name] = d.Text()
 	}
-	return c
+	return overrides
+}
+
+// A CatalogCheckpoint is the fold of the catalog's first slots. It has no nonce: whoever writes
+// the one for so many slots writes the same bytes.
+type CatalogCheckpoint struct {
+	Slots  int64
+	Lanes  int32
+	Shards []LaneID
+	// LastTopic and PartitionsMade count what has been deleted too.
+	LastTopic      TopicID
+	PartitionsMade int64
+	// DeletedBy has, for each [NameClass], the length of the catalog just after its last deletion.
+	DeletedBy []int64
+	// Topics are in the order of their ids.
+	Topics []CatalogTopic
+	// Access makes the users and ACLs from nothing.
+	Access AccessChange
+}
+
+// A CatalogTopic is a topic that exists.
+type CatalogTopic struct {
+	ID   TopicID
+	UUID [16]byte
+	Name string
+	// Lanes and MadeIn are the first lane of each partition, and the slot that made it.
+	Lanes     []LaneID
+	MadeIn    []int64
+	Overrides map[string]string
+}
+
+func (c *CatalogCheckpoint) Encode() []byte {
+	e := Begin(KindCatalogCheckpoint, 0)
+	e.Uint(uint64(c.Slots))
+	e.Uint(uint64(c.Lanes))
+	EncodeList(e, c.Shards, (*Encoder).Lane)
+	e.Topic(c.LastTopic)
+	e.Uint(uint64(c.PartitionsMade))
+	e.catalogSlots(c.DeletedBy)
+	EncodeList(e, c.Topics, (*Encoder).catalogTopic)
+	e.accessChange(c.Access)
+	return e.Object()
+}
+
+func DecodeCatalogCheckpoint(object []byte) (*CatalogCheckpoint, error) {
+	d, err := Unwrap(object, KindCatalogCheckpoint)
+	if err != nil {
+		return nil, err
+	}
+	c := &CatalogCheckpoint{
+		Slots:          d.Uint62(),
+		Lanes:          int32(d.Lane()),
+		Shards:         DecodeList(d, (*Decoder).Lane),
+		LastTopic:      d.Topic(),
+		PartitionsMade: d.Uint62(),
+		DeletedBy:      DecodeList(d, (*Decoder).Uint62),
+		Topics:         DecodeList(d, (*Decoder).catalogTopic),
+		Access:         d.accessChange(),
+	}
+	return c, d.Finish()
+}
+
+func (e *Encoder) catalogTopic(t CatalogTopic) {
+	e.Topic(t.ID)
+	e.Raw(t.UUID[:])
+	e.Text(t.Name)
+	EncodeList(e, t.Lanes, (*Encoder).Lane)
+	e.catalogSlots(t.MadeIn)
+	e.overrides(t.Overrides)
+}
+
+func (d *Decoder) catalogTopic() CatalogTopic {
+	return CatalogTopic{d.Topic(), d.Nonce(), d.Text(), DecodeList(d, (*Decoder).Lane), DecodeList(d, (*Decoder).Uint62), d.overrides()}
+}
+
+func (e *Encoder) catalogSlots(slots []int64) {
+	EncodeList(e, slots, func(e *Encoder, slot int64) { e.Uint(uint64(slot)) })
 }
 
 // EncodeIDBlock is the claim on one block of producer ids. Only its key is ever looked at,

@@ -35,21 +35,22 @@ const (
 type Kind uint8
 
 const (
-	KindSegment        Kind = 1
-	KindSeal           Kind = 2
-	KindOpen           Kind = 3
-	KindCheckpoint     Kind = 4
-	KindCheckpointPart Kind = 5
-	KindCatalog        Kind = 6
-	KindIDBlock        Kind = 7
-	KindBroker         Kind = 8
-	KindMember         Kind = 9
-	KindCluster        Kind = 10
-	KindProbe          Kind = 11
-	KindPack           Kind = 12
-	KindIndexPage      Kind = 13
-	KindKnock          Kind = 14
-	KindStandIn        Kind = 15
+	KindSegment           Kind = 1
+	KindSeal              Kind = 2
+	KindOpen              Kind = 3
+	KindCheckpoint        Kind = 4
+	KindCheckpointPart    Kind = 5
+	KindCatalog           Kind = 6
+	KindIDBlock           Kind = 7
+	KindBroker            Kind = 8
+	KindMember            Kind = 9
+	KindCluster           Kind = 10
+	KindProbe             Kind = 11
+	KindPack              Kind = 12
+	KindIndexPage         Kind = 13
+	KindKnock             Kind = 14
+	KindStandIn           Kind = 15
+	KindCatalogCheckpoint Kind = 16
 )
 
 var (

@@ -63,6 +63,11 @@ var samples = []sample{
 		}},
 		{Action: GrowTopic, Topic: 1, Name: "payments", FirstIndex: 2, Lanes: []LaneID{1}, Overrides: map[string]string{"a": "b"}},
 	}}, (*CatalogSlot).Encode, DecodeCatalogSlot),
+	sampleOf(&CatalogCheckpoint{
+		Slots: 1, Lanes: 2, Shards: []LaneID{1}, LastTopic: 3, PartitionsMade: 4, DeletedBy: []int64{0, 5},
+		Topics: []CatalogTopic{{2, [16]byte{6}, "payments", []LaneID{1}, []int64{7}, map[string]string{"a": "b"}}},
+		Access: AccessChange{Granted: []ACL{{"User:ledger", "*", 2, 3, "payments", 3, 3}}},
+	}, (*CatalogCheckpoint).Encode, DecodeCatalogCheckpoint),
 	sampleOf(sampleStandIn, StandIn.Encode, DecodeStandIn),
 	sampleOf(Cluster{Nonce{1}, [32]byte{2}}, Cluster.Encode, DecodeCluster),
 	sampleOf(Heartbeat{Beat: 1, Serving: true, Member: &Member{

@@ -10,6 +10,7 @@ import (
 //
 //	cluster                                  the cluster's id and its peers' key   kept forever
 //	catalog/SLOT                             topics                                kept forever
+//	catalog-checkpoints/~SLOTS               the catalog, folded                   only for a quick start
 //	ids/~BLOCK                               claims on producer ids                kept forever
 //	brokers/ID                               which address a broker id belongs to  kept forever
 //	members/NODE, knock                      who is alive                          only hints
@@ -22,13 +23,14 @@ import (
 // A ~ marks a number that is counted down from its maximum, so that a listing of one key finds
 // the newest, however many there are. S3 throttles by prefix, and each lane has its own.
 const (
-	ClusterKey     = "cluster"
-	KnockKey       = "knock"
-	CatalogPrefix  = "catalog/"
-	IDBlocksPrefix = "ids/"
-	BrokersPrefix  = "brokers/"
-	MembersPrefix  = "members/"
-	EpochsPrefix   = "epochs/"
+	ClusterKey               = "cluster"
+	KnockKey                 = "knock"
+	CatalogPrefix            = "catalog/"
+	CatalogCheckpointsPrefix = "catalog-checkpoints/"
+	IDBlocksPrefix           = "ids/"
+	BrokersPrefix            = "brokers/"
+	MembersPrefix            = "members/"
+	EpochsPrefix             = "epochs/"
 )
 
 func CatalogKey(slot int64) string { return fmt.Sprintf("%s%012d", CatalogPrefix, slot) }
@@ -37,6 +39,11 @@ func IDBlockKey(block int64) string {
 }
 func BrokerKey(id int32) string    { return fmt.Sprintf("%s%010d", BrokersPrefix, id) }
 func MemberKey(node NodeID) string { return MembersPrefix + node.String() }
+
+// CatalogCheckpointKey is for the fold of the catalog's first so many slots.
+func CatalogCheckpointKey(slots int64) string {
+	return fmt.Sprintf("%s%019d", CatalogCheckpointsPrefix, math.MaxInt64-slots)
+}
 
 func OpensPrefix(lane LaneID) string           { return fmt.Sprintf("%s%05d/", EpochsPrefix, lane) }
 func SlotsPrefix(lane LaneID) string           { return fmt.Sprintf("segments/%05d/", lane) }

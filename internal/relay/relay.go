@@ -12,6 +12,7 @@ package relay
 
 import (
 	"context"
+	"maps"
 	"net"
 	"sort"
 	"sync"
@@ -104,6 +105,11 @@ func (r *Relay) Follow(ctx context.Context, view *cluster.View) {
 			r.start(ctx, p, owner)
 		}
 	}
+	// A partition that no lane holds is deleted, or will turn up in a later leader epoch.
+	maps.DeleteFunc(r.origins, func(p format.Partition, _ origin) bool {
+		_, held := view.Partition(p)
+		return !held && r.copies[p] == nil
+	})
 }
 
 func (r *Relay) start(ctx context.Context, p format.Partition, owner *format.Member) {

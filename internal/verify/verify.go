@@ -58,6 +58,7 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 	a := &audit{ctx: ctx, client: client, catalog: &catalog.Snapshot{}, packs: map[format.PackID]*pack{}, places: map[string]int{}, notify: notify}
 	a.resolver = archive.NewResolver(client, store.CatchUp)
 	a.report.Problems, a.report.Doubts = []Problem{}, []string{}
+	checkpoints := a.list(format.CatalogCheckpointsPrefix) // before the slots, so that none is ahead of them
 	founding, slots := a.list(format.ClusterKey), a.list(format.CatalogPrefix)
 	if a.err == nil && len(founding)+len(slots) == 0 {
 		return nil, ErrEmpty
@@ -68,7 +69,7 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 	a.checkEnvelopes(founding, format.KindCluster)
 	a.checkEnvelopes(a.list(format.BrokersPrefix), format.KindBroker)
 	a.checkEnvelopes(a.list(format.IDBlocksPrefix), format.KindIDBlock)
-	a.checkCatalog(slots)
+	a.checkCatalog(slots, checkpoints)
 
 	chains := a.checkLanes()
 	a.checkHoldings(chains)
@@ -98,25 +99,6 @@ func (a *audit) checkEnvelopes(objects []store.Object, kind format.Kind) {
 	for key, data := range a.read(objects) {
 		_, err := format.Unwrap(data, kind)
 		a.problem(key, err)
-	}
-}
-
-// checkCatalog folds the slots up to the first that is missing or damaged, and checks the rest alone.
-func (a *audit) checkCatalog(objects []store.Object) {
-	var next int64
-	for key, data := range a.read(objects) {
-		for ; format.CatalogKey(next) < key && next < int64(len(objects))+maxMissingNamed; next++ {
-			a.problem(format.CatalogKey(next), errMissing)
-		}
-		slot, err := format.DecodeCatalogSlot(data)
-		if err == nil && a.catalog.Slots() == next {
-			var folded *catalog.Snapshot
-			if folded, err = a.catalog.With(slot); err == nil {
-				a.catalog = folded
-			}
-		}
-		a.problem(key, err)
-		next++
 	}
 }
 

@@ -63,6 +63,28 @@ func TestVerifyNamesAnyObjectWithAChangedByteAndNoOther(t *testing.T) {
 	})
 }
 
+func TestVerifyNamesACatalogCheckpointThatTheChainDoesNotBearOut(t *testing.T) {
+	run(t, func(r *rig) {
+		layBucket(r)
+		r.must(r.catalog.WriteCheckpoint(r.Context()))
+		if problems := r.verify().Problems; len(problems) > 0 {
+			t.Fatal(problems)
+		}
+		untrue, ahead := r.catalog.Snapshot().Checkpoint(), r.catalog.Snapshot().Checkpoint()
+		untrue.Topics = untrue.Topics[1:]
+		ahead.Slots++
+		for _, c := range []struct {
+			slots  int64
+			object []byte
+		}{{untrue.Slots, untrue.Encode()}, {untrue.Slots, []byte("rot")}, {ahead.Slots, ahead.Encode()}} {
+			key := format.CatalogCheckpointKey(c.slots)
+			r.replace(key, c.object)
+			r.wantOnly(key)
+			r.must(r.bucket.Delete(r.Context(), []string{key}))
+		}
+	})
+}
+
 func TestVerifyNamesAMissingObjectAndTheOffsetsThatItHeld(t *testing.T) {
 	run(t, func(r *rig) {
 		layBucket(r)

@@ -28,6 +28,10 @@ func (w *world) administer() {
 			err := n.catalog.Commit(background, []catalog.Plan{plan})[0]
 			n.tracef("%v changes the catalog: %v", n, err)
 			n.count(nameStillInUse, errors.Is(err, catalog.ErrNameInUse))
+			// No run has as many slots as a real node lets pass between checkpoints.
+			if err == nil && n.chance(0.5) {
+				n.count(catalogCheckpointed, n.catalog.WriteCheckpoint(background) == nil)
+			}
 		}
 	})
 }

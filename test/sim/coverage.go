@@ -37,6 +37,7 @@ const (
 	recordsDeleted
 	topicDeleted
 	nameStillInUse
+	catalogCheckpointed
 	laneOpened
 	loadShed
 	lanesMerged
@@ -86,6 +87,7 @@ var PathNames = [rarePaths]string{
 	recordsDeleted:        "DeleteRecords trims a partition",
 	topicDeleted:          "a topic is deleted",
 	nameStillInUse:        "a deleted topic's name is not free yet",
+	catalogCheckpointed:   "the catalog gets a checkpoint",
 	laneOpened:            "a node with no lane opens one",
 	loadShed:              "the balancer sheds load",
 	lanesMerged:           "the balancer merges lanes",

@@ -1,0 +1,130 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+const (
+	// slotsPerCheckpoint is few enough for a new node to read those after the newest in one trip.
+	slotsPerCheckpoint = 32
+	// keptCheckpoints leaves one to fall back on. After that there is the chain.
+	keptCheckpoints = 2
+)
+
+// readAfresh takes three trips to the store however long the chain is, if it has a recent checkpoint.
+func (c *Catalog) readAfresh(ctx context.Context) error {
+	newest, err := readCheckpoint(ctx, c.client)
+	if err != nil {
+		return err
+	}
+	c.offer(newest)
+	err = c.readForward(ctx, min(int(newest.Slots())+1, slotsPerCheckpoint))
+	// The node that should have written one has died, or what it wrote is damaged.
+	if c.Snapshot().Slots() > newest.Slots()+slotsPerCheckpoint {
+		c.checkpointSoon()
+	}
+	return err
+}
+
+// readCheckpoint returns the newest that is there and sound, or else the empty catalog.
+func readCheckpoint(ctx context.Context, client store.Client) (*Snapshot, error) {
+	listing := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.CatalogCheckpointsPrefix, Limit: keptCheckpoints})
+	for _, object := range listing.Objects {
+		got := store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: object.Key})
+		if got.Err != nil {
+			return nil, got.Err
+		}
+		if s, err := restore(got.Data); err == nil && object.Key == format.CatalogCheckpointKey(s.Slots()) {
+			return s, nil
+		}
+	}
+	return &Snapshot{}, listing.Err
+}
+
+func (c *Catalog) checkpointSoon() {
+	select {
+	case c.checkpointDue <- struct{}{}:
+	default:
+	}
+}
+
+// KeepCheckpoints writes each that falls to this node, until the context ends.
+func (c *Catalog) KeepCheckpoints(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.checkpointDue:
+			round, cancel := context.WithTimeout(ctx, roundTimeout)
+			_ = c.WriteCheckpoint(round) // the store is away, and the next checkpoint will do as well
+			cancel()
+		}
+	}
+}
+
+// WriteCheckpoint stores the snapshot, and deletes all checkpoints but the newest. It needs no
+// fence: however late it lands, it is true of the slots that its key names.
+func (c *Catalog) WriteCheckpoint(ctx context.Context) error {
+	s := c.Snapshot()
+	put := store.Request{Op: store.Put, Class: store.Pack, Key: format.CatalogCheckpointKey(s.Slots()), Body: [][]byte{s.Checkpoint().Encode()}}
+	if err := store.Do(ctx, c.client, put).Err; err != nil {
+		return err
+	}
+	listing := store.Do(ctx, c.client, store.Request{Op: store.List, Class: store.Collect, Key: format.CatalogCheckpointsPrefix, Limit: store.MaxDeleteKeys})
+	if len(listing.Objects) <= keptCheckpoints {
+		return listing.Err
+	}
+	var old []string
+	for _, object := range listing.Objects[keptCheckpoints:] {
+		old = append(old, object.Key)
+	}
+	return store.Do(ctx, c.client, store.Request{Op: store.Delete, Class: store.Collect, Keys: old}).Err
+}
+
+// Checkpoint is the snapshot as it is stored. The caller must not change it.
+func (s *Snapshot) Checkpoint() *format.CatalogCheckpoint {
+	c := &format.CatalogCheckpoint{
+		Slots: s.slots, Lanes: s.lanes, Shards: s.shards, LastTopic: s.lastID, PartitionsMade: int64(s.placed),
+		DeletedBy: s.deletedBy[:], Access: s.Policy().AsChange(),
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.byID)) {
+		t := s.byID[id]
+		c.Topics = append(c.Topics, format.CatalogTopic{ID: id, UUID: t.UUID, Name: t.Name, Lanes: t.Lanes, MadeIn: t.madeIn, Overrides: t.Overrides})
+	}
+	return c
+}
+
+// restore folds a checkpoint as one slot that makes all that exists, so that it meets the same
+// checks as the chain, and then puts back what only history tells.
+func restore(object []byte) (*Snapshot, error) {
+	c, err := format.DecodeCatalogCheckpoint(object)
+	if err != nil {
+		return nil, err
+	}
+	all := &format.CatalogSlot{Lanes: c.Lanes, Shards: c.Shards, Changes: []format.CatalogChange{{Action: format.ChangeAccess, Access: c.Access}}}
+	for _, t := range c.Topics {
+		if len(t.MadeIn) != len(t.Lanes) {
+			return nil, format.Damaged("does not say when each partition of topic %d was made", t.ID)
+		}
+		all.Changes = append(all.Changes, format.CatalogChange{
+			Action: format.CreateTopic, Topic: t.ID, UUID: t.UUID, Name: t.Name, Lanes: t.Lanes, Overrides: t.Overrides,
+		})
+	}
+	s, err := new(Snapshot).With(all)
+	if err != nil {
+		return nil, err
+	}
+	if c.Slots == 0 || c.LastTopic < s.lastID || len(c.DeletedBy) != format.NameClasses {
+		return nil, format.Damaged("is not the fold of any chain")
+	}
+	for _, t := range c.Topics {
+		s.byID[t.ID].madeIn = t.MadeIn
+	}
+	s.slots, s.lastID, s.placed, s.deletedBy = c.Slots, c.LastTopic, int(c.PartitionsMade), [format.NameClasses]int64(c.DeletedBy)
+	return s, nil
+}

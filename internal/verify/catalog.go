@@ -1,0 +1,58 @@
+package verify
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// checkCatalog folds the slots up to the first that is missing or damaged, and checks the rest alone.
+// It compares each checkpoint with the fold as that passes it.
+func (a *audit) checkCatalog(slots, checkpoints []store.Object) {
+	unmatched := a.readCatalogCheckpoints(checkpoints)
+	var next int64
+	for key, data := range a.read(slots) {
+		for ; format.CatalogKey(next) < key && next < int64(len(slots))+maxMissingNamed; next++ {
+			a.problem(format.CatalogKey(next), errMissing)
+		}
+		slot, err := format.DecodeCatalogSlot(data)
+		if err == nil && a.catalog.Slots() == next {
+			var folded *catalog.Snapshot
+			if folded, err = a.catalog.With(slot); err == nil {
+				a.catalog = folded
+				a.matchCatalogCheckpoint(unmatched)
+			}
+		}
+		a.problem(key, err)
+		next++
+	}
+	if a.catalog.Slots() == next { // or else the fold stopped at a slot that has been named
+		for _, key := range slices.Sorted(maps.Keys(unmatched)) {
+			a.problem(key, format.Damaged("is past the end of the catalog, whose slot %d may be lost", next))
+		}
+	}
+}
+
+// readCatalogCheckpoints returns those that decode, by key.
+func (a *audit) readCatalogCheckpoints(objects []store.Object) map[string][]byte {
+	sound := map[string][]byte{}
+	for key, data := range a.read(objects) {
+		_, err := format.DecodeCatalogCheckpoint(data)
+		if a.problem(key, err); err == nil {
+			sound[key] = data
+		}
+	}
+	return sound
+}
+
+func (a *audit) matchCatalogCheckpoint(unmatched map[string][]byte) {
+	key := format.CatalogCheckpointKey(a.catalog.Slots())
+	if stored, found := unmatched[key]; found && !bytes.Equal(stored, a.catalog.Checkpoint().Encode()) {
+		a.problem(key, format.Damaged("is not what the catalog's slots fold to: delete it"))
+	}
+	delete(unmatched, key)
+}
