@@ -152,8 +152,7 @@ func (g *group) dropCommits(unwanted func(format.Partition) bool) {
 
 // sweep drops the commits of deleted topics, and groups that have long been unused.
 func (m *Machine) sweep() {
-	m.noteNewestTopic()
-	inDeletedTopic := func(p format.Partition) bool { return m.knownDeleted(p.Topic) }
+	inDeletedTopic := func(p format.Partition) bool { return m.topics.TopicDeleted(p.Topic) }
 	for _, g := range sortedValues(m.groups) {
 		g.dropCommits(inDeletedTopic)
 		g.save() // starts the idle time of a group that emptied while the store's time was unknown

@@ -144,6 +144,14 @@ func TestCommitsGoWithADeletedTopicButNotWithOneThatIsNotKnownYet(t *testing.T) 
 	wantEqual(r, answer(r, r.fetch()), []Commit{{Partition: notKnownYet, Offset: 6}})
 }
 
+func TestCommitsGoWithATopicThatNoSweepEverSaw(t *testing.T) {
+	r := newRig(t)
+	answer(r, r.commit(outsider, format.Partition{Topic: r.topics.create("refunds", 1).ID}, 5))
+	r.topics.delete("refunds")
+	r.pass(sweepInterval)
+	wantEqual(r, len(answer(r, r.fetch())), 0)
+}
+
 func TestAGroupIsDroppedOnlyAfterAMonthOfKnownIdleness(t *testing.T) {
 	r := newRig(t)
 	sweepAfter := func(d time.Duration) int {

@@ -140,7 +140,7 @@ func (c *consumer) checkTopics() bool {
 // catalog than this node does yet, and members must not lose partitions for that.
 func (c *consumer) newestShape(name string) topicShape {
 	shape := c.topics[name]
-	if c.machine.knownDeleted(shape.id) {
+	if c.machine.topics.TopicDeleted(shape.id) {
 		shape = topicShape{}
 	}
 	topic := c.machine.topics.TopicByName(name)

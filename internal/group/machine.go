@@ -38,6 +38,8 @@ type Catalog interface {
 	TopicByUUID(uuid [16]byte) *catalog.Topic
 	TopicByID(id format.TopicID) *catalog.Topic
 	AllTopics() []*catalog.Topic
+	// TopicDeleted tells a deleted topic from one that this node has yet to hear of.
+	TopicDeleted(id format.TopicID) bool
 }
 
 // A Ticket pairs a reply with its request. It is never zero.
@@ -198,12 +200,6 @@ func (m *Machine) noteNewestTopic() {
 	for _, topic := range m.topics.AllTopics() {
 		m.newestTopic = max(m.newestTopic, topic.ID)
 	}
-}
-
-// knownDeleted tells a deleted topic from one that this node has yet to hear of. Ids only grow,
-// so the catalog has been past every id up to the newest.
-func (m *Machine) knownDeleted(id format.TopicID) bool {
-	return id <= m.newestTopic && m.topics.TopicByID(id) == nil
 }
 
 // newMemberID starts with a name that an operator will recognise, as Kafka's do.

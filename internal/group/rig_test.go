@@ -196,5 +196,9 @@ func (f *fakeTopics) TopicByID(id format.TopicID) *catalog.Topic {
 	return f.find(func(t *catalog.Topic) bool { return t.ID == id })
 }
 
+func (f *fakeTopics) TopicDeleted(id format.TopicID) bool {
+	return id <= f.lastID && f.TopicByID(id) == nil
+}
+
 func (f *fakeTopics) AllTopics() []*catalog.Topic         { return f.topics }
 func (f *fakeTopics) RefreshTopics(context.Context) error { return nil }

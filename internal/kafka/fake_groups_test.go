@@ -13,6 +13,9 @@ import (
 
 func (b *fakeBackend) TopicByID(id format.TopicID) *catalog.Topic { return b.copyOf(id) }
 
+// TopicDeleted may always say no, as a node that is behind does.
+func (b *fakeBackend) TopicDeleted(format.TopicID) bool { return false }
+
 // fakeGroups is a real coordinator of every shard, over a chain that commits at once.
 type fakeGroups struct {
 	*group.Coordinator

@@ -25,6 +25,7 @@ func (n *Node) TopicByUUID(id [16]byte) *catalog.Topic { return n.catalog.Snapsh
 func (n *Node) AllTopics() []*catalog.Topic            { return n.catalog.Snapshot().Topics() }
 
 func (n *Node) TopicByID(id format.TopicID) *catalog.Topic { return n.catalog.Snapshot().TopicByID(id) }
+func (n *Node) TopicDeleted(id format.TopicID) bool        { return n.catalog.Snapshot().Deleted(id) }
 
 func (n *Node) RefreshTopics(ctx context.Context) error { return n.catalog.Refresh(ctx) }
 
