@@ -64,6 +64,25 @@ func TestClosingAShardAnswersEveryoneWhoWaits(t *testing.T) {
 	wantRefusal(r, r.fetch(), kerr.NotCoordinator)
 }
 
+func TestADeletionThatIsStoredDuringAHandOverIsAcknowledged(t *testing.T) {
+	r := newRig(t)
+	answer(r, r.commit(outsider, payments(0), 5))
+	deleting, fetching := r.Delete(DeleteRequest{testGroup}), r.fetch()
+	r.chain.refuse(1)
+	wantWaiting(r, deleting)
+	answer(r, deleting)
+	wantRefusal(r, fetching, kerr.NotCoordinator)
+	wantRefusal(r, r.fetch(), kerr.NotCoordinator)
+}
+
+func TestNothingIsAcknowledgedThatFollowsARefusedWrite(t *testing.T) {
+	r := newRig(t)
+	first, repeat := r.commit(outsider, payments(0), 5), r.commit(outsider, payments(0), 5)
+	r.chain.refuse(0)
+	wantRefusal(r, first, kerr.NotCoordinator)
+	wantRefusal(r, repeat, kerr.NotCoordinator)
+}
+
 // hastyChain calls back before it returns, after doing something else to the coordinator.
 type hastyChain struct{ meanwhile func() }
 

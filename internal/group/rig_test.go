@@ -155,6 +155,13 @@ func (c *fakeChain) storeOne() func(error) {
 	return call.done
 }
 
+// refuse fails one call ahead of its turn, as a lane does that is handing the shard over.
+func (c *fakeChain) refuse(index int) {
+	call := c.calls[index]
+	c.calls = slices.Delete(c.calls, index, index+1)
+	call.done(errors.New("handing over"))
+}
+
 func (c *fakeChain) finishAll() {
 	for len(c.calls) > 0 {
 		c.storeOne()(nil)

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -17,15 +18,27 @@ type openShard struct {
 	mu         sync.Mutex
 	machine    *Machine // nil once closed
 	lastTicket Ticket
-	waiting    map[Ticket]chan<- Reply
+	waiting    map[Ticket]*waiter
 	// The chain must get the steps in order, yet may call back before it returns, so it cannot be
 	// called under mu. Steps queue in outbox, and one goroutine at a time passes them on.
 	outbox   []Output
 	draining bool
+	lastStep step
+}
+
+// A step numbers a call to the chain.
+type step uint64
+
+const stepToCome step = math.MaxUint64
+
+// A waiter is a request that has no answer yet, and the step that holds it.
+type waiter struct {
+	reply chan<- Reply
+	step  step
 }
 
 func newOpenShard(machine *Machine, chain Chain) *openShard {
-	return &openShard{shard: machine.shard, chain: chain, machine: machine, waiting: map[Ticket]chan<- Reply{}}
+	return &openShard{shard: machine.shard, chain: chain, machine: machine, waiting: map[Ticket]*waiter{}}
 }
 
 func (s *openShard) handle(request Request) <-chan Reply {
@@ -36,7 +49,7 @@ func (s *openShard) handle(request Request) <-chan Reply {
 	}
 	reply := make(chan Reply, 1)
 	s.lastTicket++
-	s.waiting[s.lastTicket] = reply
+	s.waiting[s.lastTicket] = &waiter{reply, stepToCome}
 	s.carryOut(s.machine.Handle(s.lastTicket, request))
 	return reply
 }
@@ -73,17 +86,28 @@ func (s *openShard) carryOut(out Output) {
 	for len(s.outbox) > 0 {
 		next := s.outbox[0]
 		s.outbox[0], s.outbox = Output{}, s.outbox[1:]
+		step := s.beginStep(next.Held)
 		s.mu.Unlock()
-		s.submit(next)
+		s.submit(step, next)
 		s.mu.Lock()
 	}
 	s.draining = false
 }
 
-func (s *openShard) submit(out Output) {
+func (s *openShard) beginStep(held []Reply) step {
+	s.lastStep++
+	for _, reply := range held {
+		if w := s.waiting[reply.Ticket]; w != nil {
+			w.step = s.lastStep
+		}
+	}
+	return s.lastStep
+}
+
+func (s *openShard) submit(step step, out Output) {
 	done := func(err error) {
 		if err != nil {
-			s.close() // the machine is ahead of the store, and cannot be wound back
+			s.closeFrom(step) // the machine is ahead of the store, and cannot be wound back
 			return
 		}
 		s.mu.Lock()
@@ -99,8 +123,8 @@ func (s *openShard) submit(out Output) {
 
 func (s *openShard) send(replies []Reply) {
 	for _, reply := range replies {
-		if waiter, ok := s.waiting[reply.Ticket]; ok { // unless close has answered it
-			waiter <- reply
+		if w := s.waiting[reply.Ticket]; w != nil { // unless close has answered it
+			w.reply <- reply
 			delete(s.waiting, reply.Ticket)
 		}
 	}
@@ -112,13 +136,20 @@ func (s *openShard) isOpen() bool {
 	return s.machine != nil
 }
 
-func (s *openShard) close() {
+func (s *openShard) close() { s.closeFrom(0) }
+
+// closeFrom leaves earlier steps to the chain, which in a hand-over refuses new ones while it
+// commits those. A client that had to repeat a stored deletion would hear that there is no such group.
+func (s *openShard) closeFrom(first step) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, waiter := range s.waiting {
-		waiter <- Reply{Err: kerr.NotCoordinator}
+	for ticket, w := range s.waiting {
+		if w.step >= first {
+			w.reply <- Reply{Err: kerr.NotCoordinator}
+			delete(s.waiting, ticket)
+		}
 	}
-	s.machine, s.waiting, s.outbox = nil, nil, nil
+	s.machine, s.outbox = nil, nil
 }
 
 func notCoordinator() <-chan Reply {

@@ -17,6 +17,22 @@ type Effects struct {
 	End *End
 }
 
+// Conclude delivers the outcomes, and calls ended if the epoch is over. What was committed comes
+// before that, since the end closes the lane's shards and so turns away whoever still waits on
+// them. Refusals come after, when the node no longer names itself as the owner.
+func (e Effects) Conclude(ended func(End)) {
+	rest := e.Outcomes
+	for ; len(rest) > 0 && rest[0].err == nil; rest = rest[1:] {
+		rest[0].Deliver()
+	}
+	if e.End != nil {
+		ended(*e.End)
+	}
+	for _, outcome := range rest {
+		outcome.Deliver()
+	}
+}
+
 // A Request is a put of a slot, or a probe of the next one.
 type Request struct {
 	store.Request

@@ -240,13 +240,10 @@ func (l *Lane) deliver(effects Effects) {
 		}
 		readable = readable || len(c.Segment.Runs) > 0 || c.Holdings != nil
 	}
-	if effects.End != nil {
+	effects.Conclude(func(end End) {
 		l.cancel()
-		l.observer.Ended(l, *effects.End)
-	}
-	for _, outcome := range effects.Outcomes {
-		outcome.Deliver()
-	}
+		l.observer.Ended(l, end)
+	})
 	if readable || effects.End != nil {
 		l.config.Tail.Changed.Raise()
 	}

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 
 	"driftlog/internal/archive"
@@ -28,5 +29,18 @@ func TestAnObserverHearsNothingBeforeStart(t *testing.T) {
 	}
 	if l.Start(); heard != 1 {
 		t.Fatalf("the observer heard of the end %d times", heard)
+	}
+}
+
+// A release's last segment and its seal are decided together whenever the seal's put is the faster.
+func TestWhatWasCommittedIsAnsweredBeforeTheEnd(t *testing.T) {
+	var heard []string
+	outcome := func(name string, err error) Outcome {
+		return Outcome{done: func(error) { heard = append(heard, name) }, err: err}
+	}
+	effects := Effects{Outcomes: []Outcome{outcome("committed", nil), outcome("refused", ErrNotOwner)}, End: &End{}}
+	effects.Conclude(func(End) { heard = append(heard, "end") })
+	if want := []string{"committed", "end", "refused"}; !slices.Equal(heard, want) {
+		t.Errorf("heard %v, want %v", heard, want)
 	}
 }

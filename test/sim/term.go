@@ -135,12 +135,7 @@ func (t *term) deliver(effects lane.Effects) {
 	for _, c := range effects.Commits {
 		t.committed(c)
 	}
-	if effects.End != nil {
-		t.ended(*effects.End)
-	}
-	for _, outcome := range effects.Outcomes {
-		outcome.Deliver()
-	}
+	effects.Conclude(t.ended)
 	if len(effects.Outcomes) > 0 || effects.End != nil {
 		t.answered.raise()
 	}
