@@ -72,6 +72,26 @@ clients, which get no offer, and processes that start more than a round trip apa
   (1.22.4 does not), and in `make test-clients` its restart was locked out until its 45 s session ended. It is accepted now.
 - A group changes protocol only while it is empty. Kafka's live migration is not built.
 
+## A deletion that is told twice
+
+One of a soak's 720 groups got GROUP_ID_NOT_FOUND. To tell a wrong answer from a repeated request, a throw-away loop had 100 franz-go clients commit
+in new groups (60 as members, of either protocol) and delete them, noting every attempt, while one of three nodes was disturbed every few seconds, for 100 to 120 s.
+
+| fault | lanes taken | deletions that succeeded | GROUP_ID_NOT_FOUND | the attempt before it |
+|---|--:|--:|--:|---|
+| SIGTERM, before | 43 | 8,442 | 57 | answered, with an error that the client retries |
+| SIGTERM, after | 44 | 8,413 | 0 | |
+| SIGKILL, after | 41 | 7,521 | 69 | cut off |
+| a pause of 5 s, after | 28 | 6,236 | 48 | ended only after 2 s or more |
+
+No first attempt and no commit got that code, so it was never a wrong answer. But an orderly hand-over said NOT_COORDINATOR to requests that it went on to store, in two ways.
+A lane that is being released refuses new writes, and the first refusal made the shard turn away everyone, those in flight too. And when the seal's put was faster than
+the last segment's, the lane announced its end, which closes its shards, before that segment's outcomes. Now a refusal spares earlier steps, and what was committed is answered before the end.
+
+We first let every step wait for the chain even after the shard had closed, which covers both. `TestDurabilityRulesHoldThroughTakeoversAtAnyMoment` then hung clients on chains that never answer.
+
+What is left is Kafka's own ambiguity: a coordinator that dies or stalls after it has stored a deletion cannot say so, and the request has no id by which its successor could know it again.
+
 ## Forgetting
 
 An empty group keeps its commits for 30 days of the store's time; Kafka's 7 would lose its place among events that are kept

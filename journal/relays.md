@@ -90,4 +90,24 @@ librdkafka seemed immune, but only looks every five minutes. With `topic.metadat
 | **Tell those two clients none** | They need none to follow an owner to a relay, and assigning by rack gains nothing when any zone can have a relay. They lose choosing partitions by rack. |
 
 Hints about owners must leave out the rack too, since Java merges them into its metadata.
-`TestAConsumerReadsInItsRackAndFindsItsWayBack` now counts assignments: without the change both Java versions rebalanced 7 times, and with it never.
+`TestAConsumerReadsInItsRackAndFindsItsWayBack` now counts assignments: without the change both Java versions rebalanced 7 times, and with it not in our runs.
+
+### No rack is a rack too
+
+Then it failed in CI: Java 3.9.2 rebalanced twice. Starved of CPU, it did so here as well, and its log said that the cached metadata had changed
+from `[racks=[null], racks=[null], racks=[null]]` to `[racks=[null], NO_RACKS, racks=[null]]`. Java collects the racks of a partition's
+replicas in a set, nulls included, and a partition with no owner had no replicas. Metadata waits up to 700 ms for a new owner, which
+usually hides that. Kafka never shows it, since a partition keeps its replicas when it loses its leader.
+
+Now such a partition lists the node that was asked, and still has no leader. Its last owner would be more like Kafka, but a node need not know one.
+Waiting longer would only make it rarer, and no wait outlasts an outage of the store.
+
+| runs in which the group rebalanced | before | after |
+|---|--:|--:|
+| That test, twelve clusters at once on eight cores: Java 3.9.2 | 12 of 30 | 0 of 30 |
+| the same: Java 4.4, which ignores replicas that have no rack | 0 of 30 | 0 of 30 |
+| Every node cut from the store for 6 s: Java 3.9.2 | 1 of 1 | 0 of 1 |
+| the same: Java 4.4, librdkafka | 0 of 1 each | 0 of 1 each |
+
+The command was six copies of `taskset -c 20-27 clients.test -test.run ReadsInItsRack/java -test.count 5`. `TestAPartitionWithNoOwnerStillHasAReplica` needs no luck.
+By Java's source one way is left, with or without racks: a node that lost the store before it heard of a topic answers with an error, and the topic drops out of the client's metadata.

@@ -5,7 +5,7 @@ package kafka
 // takeover and each new relay. So those clients' routes have no racks. They need none to read in
 // their zone, since it is the owner that picks the relay.
 //
-// Both also tell a partition with no replicas from one whose replicas have no rack. So one that
+// To Java 3.9 "no rack" is a rack too, which a partition loses if it has no replica. So one that
 // has no owner just now lists the node that was asked. See journal/relays.md.
 
 func rejoinsWhenRacksChange(software, version string) bool {
