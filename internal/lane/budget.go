@@ -46,6 +46,8 @@ type Spender interface {
 	Billed() int64
 	// WantsPairs reports whether flushes had better be put twice at once, and half as often.
 	WantsPairs() bool
+	// AllowsPairs reports whether a flush may be put twice at once at all.
+	AllowsPairs() bool
 }
 
 // NewBudget returns the one Budget that a node's lanes share.
@@ -56,8 +58,8 @@ func NewBudget(limits Limits, spender Spender) *Budget {
 
 // spend pays for a draft that is about to be sent, and for all since the last. It returns whether to
 // send it as a pair, and how long that lane should wait before its next. Each waits behind what the
-// others have spent, so they take turns.
-func (b *Budget) spend(now time.Time, d *draft) (paired bool, wait time.Duration) {
+// others have spent, so they take turns. A serial draft is one that [Lane.isSerial].
+func (b *Budget) spend(now time.Time, d *draft, serial bool) (paired bool, wait time.Duration) {
 	if b == nil {
 		return false, 0
 	}
@@ -67,6 +69,8 @@ func (b *Budget) spend(now time.Time, d *draft) (paired bool, wait time.Duration
 	requests := max(b.spender.Billed()-b.charged, 0) + 1
 	if paired = b.affordsPair(now, d) && b.spender.WantsPairs(); paired {
 		requests, wait = requests+1, 2*b.interval
+	} else if paired = serial && b.hasSavedForPair(now) && b.spender.AllowsPairs(); paired {
+		requests++
 	}
 	b.charged += requests
 	debt := max(b.paidUntil.Sub(now), -budgetSavings) + time.Duration(requests)*b.price
@@ -80,3 +84,5 @@ func (b *Budget) affordsPair(now time.Time, d *draft) bool {
 	return 2*b.interval <= maxBudgetWait && !b.paidUntil.After(now) && len(d.waiters) >= minPairedWaiters &&
 		b.bytesPerSecond <= maxPairedBytesPerSecond
 }
+
+func (b *Budget) hasSavedForPair(now time.Time) bool { return now.Sub(b.paidUntil) >= 2*b.price }

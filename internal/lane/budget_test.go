@@ -11,8 +11,9 @@ type spender struct {
 	wantsPairs bool
 }
 
-func (s spender) Billed() int64    { return s.billed() }
-func (s spender) WantsPairs() bool { return s.wantsPairs }
+func (s spender) AllowsPairs() bool { return true }
+func (s spender) Billed() int64     { return s.billed() }
+func (s spender) WantsPairs() bool  { return s.wantsPairs }
 
 // flushFor plays busy lanes on one node, beside other puts, and returns each lane's flushes a second.
 func flushFor(lanes, otherPutsPerSecond int) []float64 {
@@ -23,7 +24,7 @@ func flushFor(lanes, otherPutsPerSecond int) []float64 {
 	for ; now < seconds*1000; now++ {
 		for lane := range next {
 			if now >= next[lane] {
-				_, wait := budget.spend(time.UnixMilli(now), &draft{})
+				_, wait := budget.spend(time.UnixMilli(now), &draft{}, false)
 				next[lane] = now + max(wait, DefaultLimits.FlushInterval).Milliseconds()
 				flushes, rates[lane] = flushes+1, rates[lane]+1.0/seconds
 			}
@@ -80,7 +81,7 @@ func TestPairsArePaidForByFlushingLessOften(t *testing.T) {
 					continue
 				}
 				events := 1 + c.eventsPerMs*int(now-last[lane])
-				paired, wait := budget.spend(time.UnixMilli(now), &draft{waiters: make([]Outcome, events), bytes: events * c.eventSize})
+				paired, wait := budget.spend(time.UnixMilli(now), &draft{waiters: make([]Outcome, events), bytes: events * c.eventSize}, false)
 				last[lane], next[lane] = now, now+max(wait, c.interval).Milliseconds()
 				if flushes++; paired {
 					pairs++
@@ -89,6 +90,34 @@ func TestPairsArePaidForByFlushingLessOften(t *testing.T) {
 		}
 		share, rate := float64(pairs)/float64(flushes), float64(flushes+pairs)/seconds
 		if c.paired && share < 0.95 || !c.paired && share > 0.05 || rate > min(50, float64(c.lanes)/c.interval.Seconds()+0.1) {
+			t.Errorf("%s: %.0f%% of flushes were pairs, and there were %.1f puts a second", name, 100*share, rate)
+		}
+	}
+}
+
+func TestSerialCommitsArePairedOnlyOutOfSavings(t *testing.T) {
+	const seconds = 60
+	for name, c := range map[string]struct {
+		roundTripMs int64
+		interval    time.Duration
+		serial      bool
+		least, most float64 // share of pairs
+	}{
+		"serial commits":  {70, DefaultLimits.FlushInterval, true, 0.99, 1},
+		"other commits":   {70, DefaultLimits.FlushInterval, false, 0, 0},
+		"a fast store":    {5, DefaultLimits.FlushInterval, true, 0, 0.15},
+		"a long interval": {70, 250 * time.Millisecond, true, 0, 1},
+	} {
+		var flushes, pairs int64
+		budget := NewBudget(Limits{FlushInterval: c.interval}, spender{billed: func() int64 { return flushes + pairs }})
+		for now := int64(0); now < seconds*1000; flushes++ { // in milliseconds
+			paired, wait := budget.spend(time.UnixMilli(now), &draft{}, c.serial)
+			if now += max(c.roundTripMs, max(wait, c.interval).Milliseconds()); paired {
+				pairs++
+			}
+		}
+		share, rate := float64(pairs)/float64(flushes), float64(flushes+pairs)/seconds
+		if share < c.least || share > c.most || rate > 1/c.interval.Seconds()+otherPutsPerSecond+0.5 {
 			t.Errorf("%s: %.0f%% of flushes were pairs, and there were %.1f puts a second", name, 100*share, rate)
 		}
 	}

@@ -57,6 +57,8 @@ type Lane struct {
 	owner    *Owner
 	timer    *time.Timer
 	deadline time.Duration // that the timer is set for
+	// lastCommit is when a segment was last committed.
+	lastCommit time.Duration
 	// undelivered are effects that wait for whoever is delivering, so that they stay in order.
 	undelivered []Effects
 	delivering  bool
@@ -165,10 +167,11 @@ func (l *Lane) step(event func(*Owner)) {
 	l.mu.Lock()
 	event(l.owner)
 	now := time.Since(l.began)
-	draft, paired := l.owner.draft, false
+	draft, paired, serial := l.owner.draft, false, false
 	if l.owner.Tick(now); l.owner.draft != draft {
 		var wait time.Duration
-		paired, wait = l.config.Budget.spend(l.began.Add(now), draft)
+		serial = l.isSerial(draft, now)
+		paired, wait = l.config.Budget.spend(l.began.Add(now), draft, serial)
 		l.owner.Defer(now + wait)
 	}
 	if deadline := l.owner.Deadline(); deadline < l.deadline {
@@ -177,6 +180,9 @@ func (l *Lane) step(event func(*Owner)) {
 	}
 	effects := l.owner.Effects()
 	l.keepInTail(effects)
+	if len(effects.Commits) > 0 {
+		l.lastCommit = now
+	}
 	if len(effects.Commits)+len(effects.Outcomes) > 0 || effects.End != nil {
 		l.undelivered = append(l.undelivered, effects)
 	}
@@ -185,7 +191,7 @@ func (l *Lane) step(event func(*Owner)) {
 	l.mu.Unlock()
 
 	for _, r := range effects.Requests {
-		r.Paired = paired
+		r.Paired, r.Serial = paired, serial
 		l.config.Store.Go(l.ctx, r.Request, func(result store.Result) {
 			l.step(func(o *Owner) { o.Decided(r, result) })
 		})
@@ -193,6 +199,12 @@ func (l *Lane) step(event func(*Owner)) {
 	if deliver {
 		l.deliverAll()
 	}
+}
+
+// isSerial reports whether a draft that was just cut looks like the work of a consumer that makes
+// one commit after another. Its pace is that of the puts, and a pair is faster than one put.
+func (l *Lane) isSerial(d *draft, now time.Duration) bool {
+	return d.bytes == 0 && len(d.groups) > 0 && len(l.owner.flights) == 1 && now-l.lastCommit < l.config.Limits.FlushInterval
 }
 
 // keepInTail runs under the lock, so that no reader sees a run before its body.

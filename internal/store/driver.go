@@ -117,6 +117,12 @@ func (d *Driver) Time() time.Time { return d.bucket.Time() }
 // Billed counts the attempts so far at puts and lists, which cost twelve times what a get does.
 func (d *Driver) Billed() int64 { return d.billed.Load() }
 
+// AllowsPairs reports whether a [Request] that is Paired and Serial would be sent as a pair.
+func (d *Driver) AllowsPairs() (allowed bool) {
+	d.locked(func(now instant) { allowed = d.resender.allowsPairs(now) })
+	return allowed
+}
+
 // WantsPairs reports whether a [Request] should be Paired, by a caller that can afford it.
 func (d *Driver) WantsPairs() (wanted bool) {
 	d.locked(func(now instant) { wanted = d.resender.wantsPairs(now) })

@@ -163,6 +163,17 @@ func TestFlushesGoInPairsForAWhileAfterAStraggler(t *testing.T) {
 	})
 }
 
+func TestASerialClaimIsPairedWithoutAStragglerUnlessThePolicyForbids(t *testing.T) {
+	for policy, attempts := range map[store.TwinPolicy]int{store.TwinsAuto: 2, store.TwinsAlways: 2, store.TwinsLate: 1, store.TwinsNone: 1} {
+		inRig(t, store.DriverOptions{Twins: policy}, func(r rig) {
+			request := claim("slot")
+			request.Serial = true
+			r.wantWonWithin(2*roundTrip, r.driver.Start(r.Context(), request))
+			r.wantAttempts(store.Claim, attempts, attempts)
+		})
+	}
+}
+
 func TestAStallOfTheWholeStoreStartsNoPairs(t *testing.T) {
 	inRig(t, store.DriverOptions{}, func(r rig) {
 		r.bucket.script(func(store.Op, int) fate { return fate{before: time.Second} })

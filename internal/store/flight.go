@@ -130,7 +130,9 @@ func (f *flight) sendNext() time.Duration {
 	d := f.driver
 	var now instant
 	var paired bool
-	d.locked(func(t instant) { now, paired = t, d.resender.wantsPairs(t) })
+	d.locked(func(t instant) {
+		now, paired = t, d.resender.wantsPairs(t) || f.call.Serial && d.resender.allowsPairs(t)
+	})
 	switch {
 	case now < f.retryAt:
 		return min(f.retryAt-now, pollInterval)

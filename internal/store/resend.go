@@ -136,8 +136,12 @@ func (r *resender) straggled(now instant, a unanswered) bool {
 
 func (r *resender) throttled(now instant) { r.twinsFrom = now + twinHoliday }
 
+func (r *resender) allowsPairs(now instant) bool {
+	return now >= r.twinsFrom && (r.policy == TwinsAlways || r.policy == TwinsAuto)
+}
+
 func (r *resender) wantsPairs(now instant) bool {
-	return now >= r.twinsFrom && (r.policy == TwinsAlways || r.policy == TwinsAuto && r.pairsLeft > 0)
+	return r.allowsPairs(now) && (r.policy == TwinsAlways || r.pairsLeft > 0)
 }
 
 func (r *resender) timeoutAt(a unanswered) instant {

@@ -97,6 +97,8 @@ type Request struct {
 	Body [][]byte
 	// Paired starts a Claim as a pair: its twin is sent at once, while [Driver.WantsPairs].
 	Paired bool
+	// Serial says that a client does nothing else until this is decided, so that Paired holds while [Driver.AllowsPairs].
+	Serial bool
 	// Range is what a Get reads, and what a lost Claim returns of the winner.
 	Range Range
 	After string
