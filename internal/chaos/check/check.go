@@ -25,6 +25,7 @@ type checker struct {
 	groups     map[groupKey]*groupPartition
 	drained    map[string]bool
 	lastDrop   map[string]history.Entry // by group
+	mustRejoin map[string]bool          // groups whose next rebalance no node could have prevented
 
 	loaded      bool
 	memoryBytes int64
@@ -38,7 +39,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 	c := &checker{
 		report: newReport(), producers: map[uint32][]event{}, partitions: map[partitionKey]*partition{},
 		readers: map[string]map[partitionKey]position{}, groups: map[groupKey]*groupPartition{},
-		drained: map[string]bool{}, lastDrop: map[string]history.Entry{},
+		drained: map[string]bool{}, lastDrop: map[string]history.Entry{}, mustRejoin: map[string]bool{},
 	}
 	for e, err := range entries {
 		if err != nil {
@@ -94,6 +95,8 @@ func (c *checker) takeNews(e history.Entry) {
 		c.loaded = true
 	case history.Dropped, history.Stranded:
 		c.dropped(e)
+	case history.Lapsed:
+		c.lapsed(e)
 	case history.Drained:
 		c.drained[e.Group] = true
 	case history.Fault:
