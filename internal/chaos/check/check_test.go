@@ -209,6 +209,11 @@ var violations = []struct {
 		h.add(history.Entry{Kind: history.Healed, Asked: s(71), At: s(71), ID: 3})
 	}},
 	{"a session lapses while a living node serves the member", NoRebalance, func(h story) { h.lapses(); h["read b c"].At = s(60) }},
+	{"a session lapses with no node frozen, just as all nodes are killed", NoRebalance, func(h story) {
+		h.lapses()
+		h["freeze"] = &history.Entry{Kind: history.Fault, Asked: s(144), At: s(144), ID: 3, Effect: history.Down}
+		h["lapse"].Asked, h["lapse"].At = s(100), s(145)
+	}},
 	{"a group rebalances in a freeze, and no session has lapsed", NoRebalance, func(h story) { h.lapses(); h.drop("lapse") }},
 	{"a group rebalances twice for one lapse", NoRebalance, func(h story) {
 		h.lapses()

@@ -146,9 +146,9 @@ func (c *checker) assigned(e history.Entry) {
 }
 
 // gaveUpByItself says that a member left because faults hid its coordinator. No fault excuses a
-// coordinator that answered, and had forgotten the member.
+// coordinator that answered, and had forgotten the member. A lapse has conditions of its own.
 func (c *checker) gaveUpByItself(drop history.Entry) bool {
-	return !forgotten(drop) && c.conditions.noWayToCoordinator(drop.At)
+	return !forgotten(drop) && drop.Kind != history.Lapsed && c.conditions.noWayToCoordinator(drop.At)
 }
 
 // A position is where a reader is due to read a partition next.
