@@ -135,10 +135,37 @@ A second reader judged the changes to tests that came of this review, and one mo
 | e299e03, d4fd242: DeleteRecords past lost segments; the judge fails when an unadopted release is deleted | Stricter. Each only adds a check. |
 | 4fd1c4d: the KIP-848 test kills its coordinator only once every partition has had an ack | On rebalances, yes: no assertion changed. But its stock franz-go producer no longer meets a node that dies during a connection's first request, which fails its appends. The guarantees now name `AlwaysRetryEOF` as a condition. |
 
+## The last changes before the release
+
+Someone who wrote none of them read the commits after 4884671: catalog checkpoints, forgetting deleted topics, answers in a hand-over,
+a replica for an ownerless partition, and pairs for serial commits. Nothing was found that loses data, gives a wrong answer or crashes a node.
+
+**One regression is left in.** A lane that nobody can own never takes a deletion, and deletions are now remembered by class of name. After 1,000
+deletions we damaged one of two lanes and started new nodes: 45 of 100 names that were never used timed out, and none did at 4884671. In the catalog alone
+that is 9 of 1,000 names after 10 deletions, 92 after 100, and all after 5,000. An exact answer needs the whole chain, and to leave out a lane that
+seems to have no owner would let a zombie put new events into an old topic. [Operators are told](../docs/operations.md#a-damaged-or-missing-object).
+
+These were throw-away tests, but for the simulator:
+
+| tried | result |
+|---|---|
+| 200 random chains of 60 slots, with users and ACLs given and taken away, restored from a checkpoint after every slot | Each equalled the fold, and placed what a scan of the slots does, for every lane and from every slot. |
+| Three nodes from 4884671 to this build, back, and forward, one at a time, and then each killed. Meanwhile 694 topics were made, written and deleted, under six names at once, three of them reused. | No request to create or append failed, and each new partition began at 0. The lasting topic kept its 19,898 events, and both builds' `verify` passed. |
+| 3,000 simulator seeds from 500,001 | All passed. |
+
+By reading: a catalog that is behind calls no topic deleted that it has not seen, so it can only delay a drop. A lane drops what it holds, has
+released, or has yet to commit. A late checkpoint is still true. A group's answer is sent only when its own step has succeeded.
+
+| change | as strict? |
+|---|---|
+| 8ce6536: librdkafka may wait its session out on a frozen node | **No.** It is a new excuse, made after a run had failed, and the guarantee is narrower for it. The checker does not know that the frozen node was the coordinator. A lapse that met none of its conditions could also pass as a member that gave up when all nodes died; it no longer can, and a doctored history shows that. |
+| a6d291e: the simulator writes catalog checkpoints; ba6eb90, 31afd9b: it calls `Untaken` and `Conclude` | Yes. The judge is untouched, but a seed no longer deals the run that it did. |
+| 17e8895: the fuzz script | Stricter. |
+
 ## Left
 
 - The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a
   partition's first offset. The run with 727 was not repeated.
 - Sarama's one unexplained retry stays unexplained. Retries are safe.
-- Only an owner's memory turns producers away, not its standby's. The catalog keeps every slot in memory, deleted topics' too.
+- Only an owner's memory turns producers away, not its standby's.
 - 64 silent callers can hold a peer port's handshakes for a second at a time. Keep that port private.
