@@ -17,8 +17,6 @@ requests to the frozen node take 45 or 60 s to do so. Under `make chaos` it is u
 | Tell it of new nodes at once. | It would still have no reason to ask them anything. |
 | Hand lanes to a new node at once, not after a second. | That second keeps lanes from a node that flaps, and a freeze can always come sooner. |
 | A living node fails one fetch when another drops out. | It would probably save a member that reads from several nodes, and is not built. Here every partition was on the frozen one. |
-| **The checker applies the guarantee's condition.** | Members must reach their coordinator within their session, and no node could make this one. |
+| The checker excuses that one rebalance, since no node could have reached the member. | Built (8ce6536), and taken out again. [Its second reader](reviews.md#the-last-changes-before-the-release) found it less strict, and a check must not give way to a run that it has failed. |
 
-The excuse is for one rebalance. The client must have logged that its session timed out with no error, a node must have frozen within 4 s of its last
-heartbeat and still be frozen, and the member must have read nothing since. So one that a living node could have warned still fails the run.
-Seven doctored histories each break one of these conditions, and are caught.
+So the checker is as it was, and about one fault run in fifty can fail on this.

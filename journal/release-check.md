@@ -35,7 +35,7 @@ and none of the 260,296 events sent during an outage of the store was acknowledg
 **The broken promise: librdkafka's group rebalanced once.** The cluster had shrunk to one node. At 2,779 s, just as others had been started, that
 node was frozen for 150 s. The consumer has stock settings, and did not yet know the others. It waited 45 s for a heartbeat's answer, and gave its
 session up: its log says so. No node could have reached it, and the guarantee asks members to reach their coordinator within their session.
-The checker has no excuse for this case and was not given one, so a fault run could fail on it again. [It has one now](failing-by-chance.md#librdkafka-and-a-frozen-coordinator).
+The checker has no excuse for this case and was not given one, so a fault run [can fail on it again](failing-by-chance.md#librdkafka-and-a-frozen-coordinator).
 
 The member was committing at the new coordinator by 2,850 s, but had no partitions until 3,004 s. That was 48 s after the last kill, in
 the first stretch that long without one. We infer that it joined under a new id, and that the rebalance waited for its old one: each takeover starts every

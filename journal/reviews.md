@@ -158,7 +158,7 @@ released, or has yet to commit. A late checkpoint is still true. A group's answe
 
 | change | as strict? |
 |---|---|
-| 8ce6536: librdkafka may wait its session out on a frozen node | **No.** It is a new excuse, made after a run had failed, and the guarantee is narrower for it. The checker does not know that the frozen node was the coordinator. A lapse that met none of its conditions could also pass as a member that gave up when all nodes died; it no longer can, and a doctored history shows that. |
+| 8ce6536: librdkafka may wait its session out on a frozen node | **No.** It is a new excuse, made after a run had failed, and the guarantee is narrower for it. The checker does not know that the frozen node was the coordinator. A lapse that met none of its conditions could also pass as a member that gave up when all nodes died. So it was taken out again. |
 | a6d291e: the simulator writes catalog checkpoints; ba6eb90, 31afd9b: it calls `Untaken` and `Conclude` | Yes. The judge is untouched, but a seed no longer deals the run that it did. |
 | 17e8895: the fuzz script | Stricter. |
 

@@ -8,9 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"time"
 
 	"driftlog/internal/chaos/history"
 	"driftlog/test/clients"
@@ -115,15 +113,15 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, config c
 
 // startForeignConsumer keeps the stock settings.
 func (s *session) startForeignConsumer(p *phases, client foreignClient, config clients.Config) error {
-	g, name := p.newGroup(client.group()), client.Name+"-consumer"
-	config.Log = io.MultiWriter(config.Log, consumerLog{s.Recorder, name, g.label})
+	g := p.newGroup(client.group())
+	config.Log = io.MultiWriter(config.Log, strandingWatch{s.Recorder, g.label})
 	config.Settings = s.security.settings(client.Client)
 	config.Settings["client.id"] = client.Name
 	if s.rack != "" {
 		config.Settings["client.rack"] = s.rack
 	}
 	config.OnReport = func(r clients.Report) {
-		e := history.Entry{Client: name, Group: g.label, Topic: history.Main, Partition: r.Partition, Offset: r.Offset}
+		e := history.Entry{Client: client.Name + "-consumer", Group: g.label, Topic: history.Main, Partition: r.Partition, Offset: r.Offset}
 		switch r.Kind {
 		case clients.Event:
 			e.Kind, e.Events = history.Read, []history.EventID{idOf([]byte(r.Key), []byte(r.Value))}
@@ -146,22 +144,16 @@ func (s *session) startForeignConsumer(p *phases, client foreignClient, config c
 	return nil
 }
 
-// A consumerLog records the reasons for a rebalance that only a client's log tells.
-type consumerLog struct {
+// A strandingWatch reads a consumer's log. When Java starts again from its seeds it forgets the
+// topic's partitions, takes that for a change, and asks for a rebalance. Only its log tells.
+type strandingWatch struct {
 	*history.Recorder
-	client, group string
+	group string
 }
 
-var librdkafkaLapse = regexp.MustCompile(`session timed out \(in join-state steady\) after (\d+) ms .* last error was Success`)
-
-func (l consumerLog) Write(log []byte) (int, error) {
-	// When Java starts again from its seeds it forgets the topic's partitions, and takes that for a change.
+func (w strandingWatch) Write(log []byte) (int, error) {
 	if bytes.Contains(log, []byte("Rebootstrapping")) {
-		l.Record(history.Entry{Kind: history.Stranded, Group: l.group, Text: "every node that it knew is gone"})
-	}
-	if lapse := librdkafkaLapse.FindSubmatch(log); lapse != nil {
-		silence, _ := time.ParseDuration(string(lapse[1]) + "ms")
-		l.Record(history.Entry{Kind: history.Lapsed, Client: l.client, Group: l.group, Asked: l.Now() - silence, Text: "its session timed out"})
+		w.Record(history.Entry{Kind: history.Stranded, Group: w.group, Text: "every node that it knew is gone"})
 	}
 	return len(log), nil
 }

@@ -25,7 +25,6 @@ type checker struct {
 	groups     map[groupKey]*groupPartition
 	drained    map[string]bool
 	lastDrop   map[string]history.Entry // by group
-	mustRejoin map[string]bool          // groups whose next rebalance no node could have prevented
 
 	loaded      bool
 	memoryBytes int64
@@ -39,7 +38,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 	c := &checker{
 		report: newReport(), producers: map[uint32][]event{}, partitions: map[partitionKey]*partition{},
 		readers: map[string]map[partitionKey]position{}, groups: map[groupKey]*groupPartition{},
-		drained: map[string]bool{}, lastDrop: map[string]history.Entry{}, mustRejoin: map[string]bool{},
+		drained: map[string]bool{}, lastDrop: map[string]history.Entry{},
 	}
 	for e, err := range entries {
 		if err != nil {
@@ -95,8 +94,6 @@ func (c *checker) takeNews(e history.Entry) {
 		c.loaded = true
 	case history.Dropped, history.Stranded:
 		c.dropped(e)
-	case history.Lapsed:
-		c.lapsed(e)
 	case history.Drained:
 		c.drained[e.Group] = true
 	case history.Fault:

@@ -91,13 +91,6 @@ func (h story) audits(events ...history.EventID) {
 	h["audited"].Events, h["audit"].Offset = events, int64(len(events))
 }
 
-// lapses has the member wait its session out on a frozen node, and join again.
-func (h story) lapses() {
-	h["freeze"] = &history.Entry{Kind: history.Fault, Asked: s(51), At: s(51), ID: 3, Node: "n3", Effect: history.Frozen}
-	h["lapse"] = &history.Entry{Kind: history.Lapsed, Asked: s(50), At: s(95), Client: "member", Group: "steady"}
-	h.add(history.Entry{Kind: history.Assigned, At: s(150), Client: "member", Group: "steady"})
-}
-
 func (h story) judge(t *testing.T) *Report {
 	t.Helper()
 	var entries []history.Entry
@@ -201,24 +194,6 @@ var violations = []struct {
 		h["assigned"].At = s(3)
 		h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady"})
 	}},
-	{"a session lapses though no node is frozen", NoRebalance, func(h story) { h.lapses(); h["freeze"].Effect = history.Down }},
-	{"a session lapses though the frozen node was not the last to answer", NoRebalance, func(h story) { h.lapses(); h["lapse"].Asked = s(52) }},
-	{"a session lapses that was silent before the freeze", NoRebalance, func(h story) { h.lapses(); h["lapse"].Asked = s(45) }},
-	{"a session lapses though the node has woken", NoRebalance, func(h story) {
-		h.lapses()
-		h.add(history.Entry{Kind: history.Healed, Asked: s(71), At: s(71), ID: 3})
-	}},
-	{"a session lapses while a living node serves the member", NoRebalance, func(h story) { h.lapses(); h["read b c"].At = s(60) }},
-	{"a session lapses with no node frozen, just as all nodes are killed", NoRebalance, func(h story) {
-		h.lapses()
-		h["freeze"] = &history.Entry{Kind: history.Fault, Asked: s(144), At: s(144), ID: 3, Effect: history.Down}
-		h["lapse"].Asked, h["lapse"].At = s(100), s(145)
-	}},
-	{"a group rebalances in a freeze, and no session has lapsed", NoRebalance, func(h story) { h.lapses(); h.drop("lapse") }},
-	{"a group rebalances twice for one lapse", NoRebalance, func(h story) {
-		h.lapses()
-		h.add(history.Entry{Kind: history.Assigned, At: s(151), Client: "member", Group: "steady"})
-	}},
 
 	{"a zombie lists an old end", Fresh, func(h story) { h["latest"].Offset = 2 }},
 	{"an epoch ends short", Fresh, func(h story) { h["epoch end"].Offset = 2 }},
@@ -300,7 +275,6 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 			h["assigned"].At = s(33)
 			h.add(history.Entry{Kind: history.Stranded, At: s(2.5), Group: "steady"})
 		},
-		"a member waits its session out on a frozen node": story.lapses,
 		"a frozen node does not refuse": func(h story) {
 			h["refused"].At = s(29)
 			h.add(history.Entry{Kind: history.Fault, Asked: s(22), At: s(22), ID: 3, Node: "n2", Effect: history.Frozen})

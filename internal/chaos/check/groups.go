@@ -20,8 +20,6 @@ const (
 	rejoinTime = 10 * time.Second
 	// strandedTime adds a stock client's wait for a seed that has just been frozen.
 	strandedTime = rejoinTime + 30*time.Second
-	// heartbeatGap is a stock member's 3 s between heartbeats, and a second for the answer.
-	heartbeatGap = 4 * time.Second
 )
 
 type groupKey struct {
@@ -107,21 +105,6 @@ func (c *checker) dropped(e history.Entry) {
 	}
 }
 
-// lapsed excuses a member that waited its session out on a node that froze with all of its partitions.
-// It was talking to no other node, so none could have told it where to go.
-func (c *checker) lapsed(e history.Entry) {
-	c.dropped(e)
-	silence := span{e.Asked + heartbeatGap, e.At}
-	for _, at := range c.readers[e.Client] {
-		if at.readAt > silence.from {
-			return
-		}
-	}
-	c.mustRejoin[e.Group] = c.conditions.any(silence, func(f *fault) bool {
-		return f.effect == history.Frozen && f.inner.from >= e.Asked && f.inner.covers(silence)
-	})
-}
-
 func forgotten(drop history.Entry) bool {
 	return drop.Code != 0 && !kerr.IsRetriable(kerr.ErrorForCode(drop.Code))
 }
@@ -134,9 +117,6 @@ func (c *checker) assigned(e history.Entry) {
 	drop := c.lastDrop[e.Group]
 	switch {
 	case !strings.HasPrefix(e.Group, history.SteadyPrefix):
-	case c.mustRejoin[e.Group]:
-		delete(c.mustRejoin, e.Group)
-		c.report.Promises[NoRebalance].Unbound++
 	case drop.Kind == history.Stranded && e.At-drop.At < strandedTime, e.At-drop.At < rejoinTime && c.gaveUpByItself(drop):
 		c.report.Promises[NoRebalance].Unbound++
 	default:
@@ -146,9 +126,9 @@ func (c *checker) assigned(e history.Entry) {
 }
 
 // gaveUpByItself says that a member left because faults hid its coordinator. No fault excuses a
-// coordinator that answered, and had forgotten the member. A lapse has conditions of its own.
+// coordinator that answered, and had forgotten the member.
 func (c *checker) gaveUpByItself(drop history.Entry) bool {
-	return !forgotten(drop) && drop.Kind != history.Lapsed && c.conditions.noWayToCoordinator(drop.At)
+	return !forgotten(drop) && c.conditions.noWayToCoordinator(drop.At)
 }
 
 // A position is where a reader is due to read a partition next.

@@ -57,7 +57,6 @@ const (
 	Assigned Kind = "assigned" // Client was given partitions of Group, and may start elsewhere
 	Dropped  Kind = "dropped"  // Client lost its session in Group, for the reason in Text
 	Stranded Kind = "stranded" // every node that a member of Group knew is gone, and it starts from its seeds
-	Lapsed   Kind = "lapsed"   // Client gave up its session in Group, having had no answer to a heartbeat since Asked
 	Failed   Kind = "failed"   // Client gave its application the error in Text
 
 	Commit    Kind = "commit"    // request ID, on connection Conn, commits Offset for Group
