@@ -14,6 +14,9 @@ const (
 	// Slots are read firstProbes at a time and sealed firstSeals at a time, then twice as many
 	// after each round that does not reach the end. A live owner fills about 13 in a round.
 	firstProbes, firstSeals, maxLead = 4, 8, 256
+	// coldProbes takes the place of firstProbes after a checkpoint, which a busy lane leaves
+	// up to 430 slots behind. Those then take four rounds, not seven.
+	coldProbes = 32
 	// maxOffered bounds the headers kept while the slots before them are being read.
 	maxOffered = 1024
 )
@@ -116,12 +119,14 @@ func (f *Follower) Offer(object []byte) error {
 // An empty slot may have been collected. CatchUp rechecks the checkpoint when it has evidence
 // of that, and TakeOver always does.
 func (f *Follower) CatchUp(ctx context.Context) (progress Progress, err error) {
+	lead := firstProbes
 	if f.state == nil {
 		if err := f.reload(ctx); err != nil {
 			return progress, err
 		}
+		lead = coldProbes
 	}
-	for lead := firstProbes; ; lead = min(2*lead, maxLead) {
+	for ; ; lead = min(2*lead, maxLead) {
 		from, known := f.state.Next, len(f.ahead)
 		open, err := f.read(ctx, lead)
 		if err != nil {
