@@ -48,6 +48,12 @@ type View struct {
 	digest uint64
 }
 
+// DoubtsCatalog reports whether a node that has so many of the catalog's slots, and last read on
+// at an earlier view, should do so again. A member that has gone may have written one and told nobody.
+func (v *View) DoubtsCatalog(slots int64, earlier *View) bool {
+	return v.CatalogSlots > slots || len(v.Members) != len(earlier.Members)
+}
+
 // A Route is where one lane is.
 type Route struct {
 	// Owner is nil if clients have nowhere to go for now.

@@ -88,11 +88,12 @@ func (n *Node) awaitPlacement(ctx context.Context) {
 	n.await(ctx, func(v *cluster.View) bool { return v.PlacedSlots(snapshot.Lanes()) >= snapshot.Slots() })
 }
 
-// followCatalog reads the catalog when a peer has seen more of it, and now and then regardless.
+// followCatalog reads the catalog when there may be more of it, and now and then regardless.
 func (n *Node) followCatalog(ctx context.Context) {
-	for ctx.Err() == nil {
+	for earlier := n.cluster.View(); ctx.Err() == nil; {
 		poll, cancel := context.WithTimeout(ctx, catalogPollInterval)
-		n.await(poll, func(v *cluster.View) bool { return v.CatalogSlots > n.catalog.Snapshot().Slots() })
+		n.await(poll, func(v *cluster.View) bool { return v.DoubtsCatalog(n.catalog.Snapshot().Slots(), earlier) })
+		earlier = n.cluster.View()
 		if err := n.catalog.Refresh(ctx); err != nil && ctx.Err() == nil {
 			n.logger.Error("cannot read the catalog", "err", err)
 			<-poll.Done()

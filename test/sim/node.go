@@ -215,8 +215,9 @@ func (n *node) exit(closesConnections bool) {
 }
 
 func (n *node) followCatalog() {
-	for {
-		n.waitFor(catalogPollInterval, &n.changed, func() bool { return n.view().CatalogSlots > n.catalog.Snapshot().Slots() })
+	for earlier := n.view(); ; {
+		n.waitFor(catalogPollInterval, &n.changed, func() bool { return n.view().DoubtsCatalog(n.catalog.Snapshot().Slots(), earlier) })
+		earlier = n.view()
 		n.refreshCatalog()
 	}
 }
