@@ -28,6 +28,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [membership](membership.md) | An owner is gone when no path of links leads to it and its chain has stopped. |
 | [three-hundred-nodes](three-hundred-nodes.md) | Only a few nodes dial or watch a lost one, so that a large cluster does not feed its own storm. |
 | [moves](moves.md) | A partition moves by a release in one chain and an adoption in another, and its data stays. |
+| [catalog](catalog.md) | A node keeps nothing of a deleted topic, and starts from a checkpoint of the catalog. |
 | [groups](groups.md) | A group's state changes at once, and each reply waits for the chain. |
 
 ## Reading, and old data

@@ -83,5 +83,5 @@ at 76 and 75 MiB, and single samples ranged from 1,749 to 2,578. We do not yet k
 and descriptors were level. Heap objects passed narrowly, at 57,003 and 62,365. One of 720 groups got GROUP_ID_NOT_FOUND, which we could
 reproduce only as [a stored deletion that was retried](groups.md#a-deletion-that-is-told-twice): an orderly hand-over no longer causes that, but a kill or a pause can, as in Kafka. So no soak has passed yet.
 
-What still grows is the catalog, which has no snapshots. Every node keeps all of it, about seven heap objects for each topic that was ever
-made, and reads all of it when it starts. In a sped-up soak, nodes took about 3 s longer to start after some 1,200 topics had come and gone.
+What still grew was the catalog ([since mended](catalog.md)). Every node kept all of it, about seven heap objects for each topic that was ever
+made, and read all of it when it started. In a sped-up soak, nodes took about 3 s longer to start after some 1,200 topics had come and gone.
