@@ -6,7 +6,8 @@ GOVULNCHECK := golang.org/x/vuln/cmd/govulncheck@v1.10.0
 # Every build tag in the tree, so that `make check` also reads the tests that `make test` leaves out.
 TAGS := $(shell scripts/build-tags)
 
-FUZZTIME ?= 10s
+# Go calls an input hung after 10 s, so a run no longer than that can find no hang.
+FUZZTIME ?= 15s
 
 # Tests that each start a cluster spend most of their time waiting, so even two cores can take a few.
 CLUSTERS_AT_ONCE ?= $(shell echo $$((4 + $$(getconf _NPROCESSORS_ONLN) / 3)))
@@ -39,7 +40,7 @@ check: ## Check formatting, vet, staticcheck and that go.mod is tidy
 	cd test/clients/drivers/go && go vet . && go run $(STATICCHECK) . && go mod tidy -diff
 
 .PHONY: fuzz
-fuzz: ## Run every fuzz test for FUZZTIME (10s), several at once
+fuzz: ## Run every fuzz test for FUZZTIME (15s), several at once
 	scripts/fuzz $(FUZZTIME)
 
 .PHONY: vulncheck

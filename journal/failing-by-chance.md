@@ -20,3 +20,34 @@ requests to the frozen node take 45 or 60 s to do so. Under `make chaos` it is u
 | The checker excuses that one rebalance, since no node could have reached the member. | Built (8ce6536), and taken out again. [Its second reader](reviews.md#the-last-changes-before-the-release) found it less strict, and a check must not give way to a run that it has failed. |
 
 So the checker is as it was, and about one fault run in fifty can fail on this.
+
+## KafkaJS near its limit
+
+`TestClientsCarryOnAcrossANodesDeath/kafkajs` has 240 s. A trace of its driver shows where they went:
+
+| | |
+|---|---|
+| 150-170 s | Three passes over 512 partitions, with a commit after each batch, one at a time: 1,460 to 1,660 puts in series. |
+| 39-52 s | It retries its dead coordinator with random back-offs, crashes, and restarts. Only then does it look for another. |
+
+The second is the client's. `partitionsConsumedConcurrently` would cure the first, but that changes a fault test's workload. So the puts had to be faster,
+and the first of a [pair](pairs.md) lands in 70 ms on average, not 90. A flush now goes as a pair if it holds only group records, is alone in flight,
+follows the last commit within a flush interval, and the node's budget has saved enough. That is a consumer that commits and waits, again and again.
+While one does, a quiet node makes some 26 puts a second and not 10, by arithmetic. A busy node has no savings, and is as it was. `--twins late` turns it off.
+
+| side by side on a busy machine | runs | least | mean | most |
+|---|--:|--:|--:|--:|
+| before | 6 | 194 s | 215 s | 230 s |
+| with pairs | 8 | 181 s | 196 s | 206 s |
+
+Sarama's test is slower, but steady: 359 to 364 s of its 480 in seven runs.
+
+## Takeovers near 2 s
+
+In some two and a half hours of recorded faults, the slowest events to be readable again took 1.85 and 1.94 s, where the machine explained next to nothing.
+Both times a node died as lanes were being handed over, and one of them was taken 1.4 to 1.5 s after its release. We infer that its receiver
+had died, and another node started cold. That is up to [seven rounds of reads](tail-discovery.md) after the checkpoint. A cold follower
+now starts with 32 slots, not 4, which makes four rounds. The case is too rare for us to have timed the gain.
+
+That change dealt the simulator's seeds anew, and 3449 failed. A node had created a topic and died 10 ms later, and the other would not
+have heard of it until its next poll, up to 5 s on. Nodes now read the catalog whenever a member comes or goes. With that switched on from the moment of the death, the seed passes.

@@ -162,6 +162,16 @@ released, or has yet to commit. A late checkpoint is still true. A group's answe
 | a6d291e: the simulator writes catalog checkpoints; ba6eb90, 31afd9b: it calls `Untaken` and `Conclude` | Yes. The judge is untouched, but a seed no longer deals the run that it did. |
 | 17e8895: the fuzz script | Stricter. |
 
+## The fuzzer's own deadline
+
+`scripts/fuzz` passes a run whose only message is "context deadline exceeded". Someone who did not write that tried to hide failures behind it, with nine throw-away targets.
+
+| tried | verdict |
+|---|---|
+| A panic or a `t.Fatal` with those very words, a failing seed, a failing set-up, a worker that exits or is killed, a failure that is slow to minimize | All fail the run. |
+| The time ends while a failing input is being minimized, *and* the fuzzer reports its deadline | **Hidden,** going by Go's source, which then drops the failure's message. We did not see it happen. Such a run now fails. |
+| An input that hangs | **Passed,** by Go's own verdict and not the script's: it calls an input hung after 10 s, and the run was 10 s. With 13 s it failed. Runs are now 15 s. |
+
 ## Left
 
 - The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a

@@ -18,11 +18,11 @@ The costs here are counted, not timed.
 | newest-first segment keys, list one | 1 | finds a segment that may be past a hole or a seal, and none of the state |
 | **newest-first checkpoint keys, list one, read on in parallel** | 1 list, 1 get, then the slots since | chosen |
 
-Checkpoints are ten seconds apart, so up to about 430 slots follow one. They are read 4 at a time,
-then 8, and so on up to 256: seven rounds at worst. Only headers are read, by a ranged get. The same
+Checkpoints are ten seconds apart, so up to about 430 slots follow one. They are read 32 at a time,
+then 64, and so on up to 256: four rounds at worst ([at first it was seven](failing-by-chance.md#takeovers-near-2-s)). Only headers are read, by a ranged get. The same
 doubling outruns a live owner when sealing, which fills about 13 slots in one round of put and read-back.
 
-Seven rounds is too slow for a failover, so the owner sends each committed header to a standby,
+Even four rounds is slow for a failover, so the owner sends each committed header to a standby,
 which is then always at the end. Its takeover is seal, recheck, open: three round trips. After a
 release the owner has sealed its own slot and vouches for it, which leaves one.
 

@@ -69,7 +69,7 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IntVar(&config.Limits.Window, "flush-window", config.Limits.Window, "how many of a lane's puts may be in flight; leave it alone, except to experiment")
 	flags.IntVar(&config.Limits.SavedFlushes, "flush-savings", config.Limits.SavedFlushes,
 		"how many flushes a quiet lane saves up, to make without waiting")
-	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: none, late, always (a busy lane's flushes at once, and half as many), or auto (always while the store has stragglers, else late)")
+	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: none, late, always (a busy lane's flushes at once, and half as many), or auto (always while the store has stragglers or a consumer commits in series, else late)")
 	flags.DurationVar(&config.Limits.ProducerExpiry, "producer-expiry", config.Limits.ProducerExpiry,
 		"how long an idle producer's retries are recognised")
 }
