@@ -77,3 +77,24 @@ the client's debug log showed another race:
 It does obey a preferred replica. Only a node that had relayed the partition in that leader epoch used to name one. Now any node
 names the owner to a reader that comes with the present leader epoch, since such a reader cannot be taking it for the owner.
 After that the test passed 80 times in 80. `TestAReaderThatStraysToANodeThatNeverRelayedIsSentToTheOwner` checks the node's part.
+
+## A partition that it fetches after giving it up
+
+`TestConsumerProtocolMovesOnlyWhatItMustAndHandsItsCommitsToAClassicGroup` once had a new member read 3,002 events where 3,000 came after the commits.
+A copy of the test passed 240 times. The client's source suggested the cause, and with `debug=topic,cgrp` it showed:
+
+1. A member with no commits asks where each of its partitions starts. For 512 that takes about half a second here, since each answer waits for the store.
+2. A second member has joined meanwhile, and the answer to the first one's next heartbeat revokes half. The client stops those partitions.
+3. Their offsets arrive. It sees that they are out of date, asks again, and so goes from `stopped` to `active`, fetching into a queue that nobody reads.
+4. When such a partition comes back to it, the queue is connected an instant before its contents are declared stale. The application got the event at offset 0, closed, and committed 1 in place of 7.
+
+No event is lost, but that is a fetcher too many, and a commit that goes back. The defect is the client's, and it is our slow answers that expose it.
+We could have given the test's group commits to start from, which would help no user, or answered from memory, which could be stale.
+Instead a librdkafka member of the consumer protocol is asked to give up nothing for 3 s after it gains a partition. Kafka's heartbeats are 5 s apart anyway.
+
+| 50 runs each, with that debug log | before | after |
+|---|--:|--:|
+| fetched partitions that it had given up | 22 | 0 |
+| a commit went back | 2 | 0 |
+
+A store that takes longer than that, or a takeover within those seconds, can still open the gap. Classic groups are as they were.

@@ -15,6 +15,10 @@ const (
 	ConsumerHeartbeatInterval = time.Second
 	consumerSessionTimeout    = 45 * time.Second
 
+	// settlingTime is how long a member that is slow to settle keeps all that it has after a gain.
+	// It is several times what finding its offsets takes, and less than one of Kafka's heartbeats.
+	settlingTime = 3 * time.Second
+
 	// topicCheckInterval is how soon a group notices a topic that was made, grown or deleted.
 	topicCheckInterval = time.Second
 )
@@ -53,7 +57,8 @@ type consumerMember struct {
 	// Not stored:
 	sessionDeadline time.Duration
 	revokeDeadline  time.Duration
-	informed        bool // this owner has sent it its assignment
+	settledAt       time.Duration // it is asked to give up nothing before this
+	informed        bool          // this owner has sent it its assignment
 }
 
 func newConsumer(g *group) *consumer {
@@ -223,7 +228,9 @@ func (c *consumer) reconcile(member *consumerMember, owned *Assignment) {
 		return
 	}
 	if surplus := member.assigned.without(member.target); mayOwn(surplus) {
-		c.hold(member, member.assigned.without(surplus), surplus)
+		if c.machine.now >= member.settledAt {
+			c.hold(member, member.assigned.without(surplus), surplus)
+		}
 		return
 	}
 	c.hold(member, nil, nil)

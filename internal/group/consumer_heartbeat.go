@@ -23,6 +23,9 @@ type ConsumerHeartbeatRequest struct {
 	Client Client
 	// MaySee limits the topics that a pattern matches, unless it is nil.
 	MaySee func(topic string) bool
+	// SlowToSettle is for a client that goes on fetching a partition which is revoked while it
+	// looks for its first offset. See journal/librdkafka-deadlock.md.
+	SlowToSettle bool
 
 	// Each of these is nil, or zero, if it is as in the last request.
 	Rack             string
@@ -195,6 +198,9 @@ func (c *consumer) update(member *consumerMember, r ConsumerHeartbeatRequest) (e
 func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, ticket Ticket) {
 	assigned := member.assigned
 	c.reconcile(member, r.Owned)
+	if r.SlowToSettle && len(member.assigned.without(assigned)) > 0 {
+		member.settledAt = c.machine.now + settlingTime
+	}
 	newEpoch := member.epoch != r.From.Generation
 	if newEpoch {
 		member.previousEpoch = r.From.Generation

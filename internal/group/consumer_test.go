@@ -19,6 +19,7 @@ type reader struct {
 	owned   Assignment
 	pattern *string // instead of the name "payments"
 	maySee  func(string) bool
+	slow    bool
 }
 
 func (r *rig) newReader(id string) *reader { return &reader{r: r, Identity: Identity{Member: id}} }
@@ -27,7 +28,7 @@ func (r *rig) newReader(id string) *reader { return &reader{r: r, Identity: Iden
 func (c *reader) request() ConsumerHeartbeatRequest {
 	request := ConsumerHeartbeatRequest{
 		Group: testGroup, From: c.Identity, RebalanceTimeout: rebalanceTimeout, Pattern: c.pattern, Owned: new(c.owned),
-		MaySee: c.maySee,
+		MaySee: c.maySee, SlowToSettle: c.slow,
 	}
 	if c.pattern == nil {
 		request.Topics = []string{"payments"}
@@ -79,6 +80,22 @@ func TestAPartitionMovesOnlyAfterItsHolderHasLetGo(t *testing.T) {
 	wantEqual(r, a.beat(), 3) // says that it has
 	wantEqual(r, b.beat(), 3)
 	wantEqual(r, []int32{a.Generation, b.Generation}, []int32{2, 2})
+}
+
+func TestAMemberThatIsSlowToSettleKeepsNewPartitionsForAWhile(t *testing.T) {
+	r := newRig(t)
+	a, b := r.newReader("a"), r.newReader("b")
+	a.slow = true
+	wantEqual(r, a.beat(), 6)
+	wantEqual(r, b.beat(), 0)
+	r.pass(settlingTime - maxTickGap)
+	wantEqual(r, []int{a.beat(), b.beat()}, []int{6, 0})
+	answer(r, r.commit(a.Identity, payments(5), 1))
+
+	r.pass(maxTickGap)
+	a.accept(answer(r, a.sendBare()))
+	wantEqual(r, len(a.owned), 3)
+	wantEqual(r, []int{a.beat(), b.beat()}, []int{3, 3})
 }
 
 func TestAMemberThatDoesNotLetGoIsExpelled(t *testing.T) {

@@ -15,7 +15,9 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 		resp.ErrorCode = s.checkIdentity(req)
 		c.conn.homing.Store(int32(homingOf(req.ClientSoftwareName, req.ClientSoftwareVersion)))
 		c.conn.bareRoutes.Store(rejoinsWhenRacksChange(req.ClientSoftwareName, req.ClientSoftwareVersion))
-		c.conn.barePositions.Store(isLibrdkafka(req.ClientSoftwareName, req.ClientSoftwareVersion))
+		librdkafka := isLibrdkafka(req.ClientSoftwareName, req.ClientSoftwareVersion)
+		c.conn.barePositions.Store(librdkafka)
+		c.conn.slowToSettle.Store(librdkafka)
 	}
 	for _, a := range s.apis {
 		if a != nil {

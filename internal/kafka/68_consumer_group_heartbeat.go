@@ -17,6 +17,7 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 		Group:            req.Group,
 		From:             identity(req.MemberID, req.InstanceID, req.MemberEpoch),
 		Client:           c.client(),
+		SlowToSettle:     c.conn.slowToSettle.Load(),
 		Rack:             orEmpty(req.RackID),
 		RebalanceTimeout: fromMillis(req.RebalanceTimeoutMillis),
 		Topics:           req.SubscribedTopicNames,

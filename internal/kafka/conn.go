@@ -48,6 +48,8 @@ type conn struct {
 	barePositions atomic.Bool
 	// bareRoutes says that it is not told the racks of the nodes that it is sent to: see racks.go.
 	bareRoutes atomic.Bool
+	// slowToSettle is for [group.ConsumerHeartbeatRequest.SlowToSettle].
+	slowToSettle atomic.Bool
 
 	// acked is for [lane.Append.Reconnected].
 	acked partitionSet
