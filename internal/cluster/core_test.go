@@ -177,6 +177,24 @@ func TestTheStandbyInheritsAndANewNodeGetsTheLaneBack(t *testing.T) {
 	n.wantTakeovers(2)
 }
 
+func TestAFrozenNodeIsSilentAndOneThatHungUpIsNot(t *testing.T) {
+	n := newNetwork(t, 3)
+	living, frozen, killed := n.nodes[0], n.nodes[1], n.nodes[2]
+	frozen.stopped, killed.stopped = true, true
+	living.Disconnected(killed.id)
+	n.run(time.Second)
+	living.Disconnected(frozen.id) // as the mesh does, in the end
+	n.run(time.Second)
+	if got := living.View().Silent; !slices.Equal(got, []int32{frozen.View().Self.Broker}) {
+		t.Errorf("silent are %v", got)
+	}
+	frozen.stopped = false
+	n.run(3 * time.Second)
+	if got := living.View().Silent; len(got) > 0 {
+		t.Errorf("after it woke, silent are %v", got)
+	}
+}
+
 func TestAnEmptyLaneIsTakenOverAsFastAsAnyOnceSomethingIsReleasedToIt(t *testing.T) {
 	n := newNetwork(t, 3)
 	source, dead := n.owner(0), n.owner(1)

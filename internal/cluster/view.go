@@ -25,6 +25,8 @@ type View struct {
 	Self *format.Member
 	// Brokers are the nodes that clients may be sent to, by broker id.
 	Brokers []*format.Member
+	// Silent are the broker ids of nodes that are gone, and were not seen to leave or to hang up.
+	Silent []int32
 	// Members are all that this node knows of and can reach, by id. Unreachable are the rest,
 	// with its former neighbours first, because not all their heartbeats may be read.
 	Members, Unreachable []*format.Member
@@ -153,6 +155,8 @@ func (c *Core) plan() *View {
 		}
 		if c.alive(m) && m.Condition != format.Leaving && (m.reachable || m.Condition == format.Ready) {
 			v.Brokers = append(v.Brokers, m.Member)
+		} else if !c.alive(m) && m.Condition != format.Leaving && !m.hungUp {
+			v.Silent = append(v.Silent, m.Broker)
 		}
 	}
 	c.planChanges(v)

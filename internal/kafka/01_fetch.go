@@ -134,7 +134,8 @@ func (f *fetch) findPartitions() {
 	f.reads = slices.Grow(f.reads, len(f.partitions))
 	for _, p := range f.partitions {
 		var partition format.Partition
-		if partition, p.code = finder.partition(p.topic, p.index); p.code == 0 {
+		partition, p.code = finder.partition(p.topic, p.index)
+		if f.nudge(p); p.code == 0 {
 			f.reads = f.reads[:len(f.reads)+1]
 			p.read = &f.reads[len(f.reads)-1]
 			*p.read = lane.Read{

@@ -18,6 +18,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 		librdkafka := isLibrdkafka(req.ClientSoftwareName, req.ClientSoftwareVersion)
 		c.conn.barePositions.Store(librdkafka)
 		c.conn.slowToSettle.Store(librdkafka)
+		c.conn.heedsNudges.Store(gainsFromNudges(req.ClientSoftwareName, req.ClientSoftwareVersion))
 	}
 	for _, a := range s.apis {
 		if a != nil {

@@ -55,6 +55,8 @@ type Routes interface {
 	Self() Broker
 	// Brokers are the live nodes, in the order of their ids.
 	Brokers() []Broker
+	// Silent are the ids of nodes that dropped out of Brokers without closing their connections.
+	Silent() []int32
 	// Leader is the owner of a partition's lane. If no live one is known, only the epoch is set.
 	Leader(p format.Partition) (owner Broker, leaderEpoch int32, ok bool)
 	// Coordinator is the owner of a group's lane, or this node for as long as that has none.

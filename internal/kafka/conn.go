@@ -50,6 +50,8 @@ type conn struct {
 	bareRoutes atomic.Bool
 	// slowToSettle is for [group.ConsumerHeartbeatRequest.SlowToSettle].
 	slowToSettle atomic.Bool
+	// heedsNudges says that it gains from one, and owedNudge that its next fetch gets one: see nudge.go.
+	heedsNudges, owedNudge atomic.Bool
 
 	// acked is for [lane.Append.Reconnected].
 	acked partitionSet

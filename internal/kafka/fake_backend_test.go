@@ -43,6 +43,7 @@ type fakeBackend struct {
 	held      []*lane.Append
 	relayed   map[format.Partition]bool // by otherBroker, for this node
 	relaying  map[format.Partition]bool // by this node, for otherBroker
+	silent    []int32
 }
 
 func newFakeBackend() *fakeBackend {
@@ -180,6 +181,12 @@ func (b *fakeBackend) ClusterID() string                                  { retu
 func (b *fakeBackend) Self() Broker                                       { return b.self }
 func (b *fakeBackend) Brokers() []Broker                                  { return []Broker{b.self} }
 func (b *fakeBackend) Coordinator(context.Context, string) (Broker, bool) { return b.self, true }
+
+func (b *fakeBackend) Silent() []int32 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.silent
+}
 
 func (b *fakeBackend) AwaitOwners(ctx context.Context) {
 	b.mu.Lock()

@@ -23,6 +23,7 @@ func (s *Server) sweepUntilShutdown() {
 	ticker := time.NewTicker(pressedSweepInterval)
 	defer ticker.Stop()
 	var swept instant
+	nudges := newNudgeSchedule()
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -30,6 +31,9 @@ func (s *Server) sweepUntilShutdown() {
 		case <-ticker.C:
 		}
 		now, shortOfMemory := s.now(), s.memory.waiting() > 0
+		if nudges.due(s.backend.Silent(), now) {
+			s.nudgeAll()
+		}
 		pressed := s.paused() > 0
 		if pressed || now-swept >= sweepInterval {
 			swept = now

@@ -28,6 +28,8 @@ func (n *Node) Brokers() []kafka.Broker {
 	return brokers
 }
 
+func (n *Node) Silent() []int32 { return n.cluster.View().Silent }
+
 func (n *Node) Leader(p format.Partition) (kafka.Broker, int32, bool) {
 	owner, leaderEpoch := n.cluster.View().Leader(p)
 	if owner == nil {

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/localcluster"
 )
 
 const (
@@ -53,7 +55,7 @@ func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
 		stopSending := r.keepSending(producer, Load{Name: "steady", PerSecond: eventsPerSecond, ValueBytes: valueBytes})
 		r.waitFor("events to flow", func() bool { return len(consumer.all(Event)) >= acksPerPhase })
 
-		r.killCoordinator()
+		r.coordinator().Kill()
 		outcomesBefore := len(producer.all(Ack, Failure))
 		r.waitFor("more acks", func() bool { return len(producer.all(Ack, Failure)) >= outcomesBefore+acksPerPhase })
 		acks := r.finish(producer, stopSending())
@@ -140,17 +142,17 @@ func (r *rig) keepSending(producer *recorder, load Load) (stop func() int) {
 	}
 }
 
-func (r *rig) killCoordinator() {
+func (r *rig) coordinator() *localcluster.Node {
 	r.Helper()
 	coordinator := r.admin.FindGroupCoordinators(r.ctx, r.name)[r.name]
 	r.must(coordinator.Err)
 	for _, node := range r.cluster.Running() {
 		if node.KafkaAddr == coordinator.Host+":"+strconv.Itoa(int(coordinator.Port)) {
-			node.Kill()
-			return
+			return node
 		}
 	}
 	r.Fatal("the group's coordinator is none of the nodes")
+	return nil
 }
 
 // wantResumeAtEnd checks that a new member of the group, which has committed everything, reads just what comes next.

@@ -64,7 +64,7 @@ func TestConsumerProtocolOutlivesItsCoordinatorsDeathWithoutARebalance(t *testin
 		changes := func() int { return len(first.all(Assigned, Revoked)) + len(second.all(Assigned, Revoked)) }
 		epochBefore, changesBefore := r.describeConsumerGroup().Epoch, changes()
 
-		r.killCoordinator()
+		r.coordinator().Kill()
 		acksBefore := len(producer.all(Ack))
 		r.waitFor("more acks", func() bool { return len(producer.all(Ack)) >= acksBefore+1000 })
 		r.waitToRead(r.finish(producer, stopSending()), first, second)

@@ -15,7 +15,7 @@ func TestKcatProducesAndResumesAcrossANodesDeath(t *testing.T) {
 	r := newRig(t, manyPartitions)
 	r.wantMatch(r.kcat("", "-L"), fmt.Sprintf(`topic "%s" with %d partitions`, r.name, manyPartitions))
 	r.wantKcatRoundTrip(loadOf("early", eventsPerLoad))
-	r.killCoordinator()
+	r.coordinator().Kill()
 	r.wantKcatRoundTrip(loadOf("late", eventsPerLoad))
 }
 

@@ -20,7 +20,7 @@ func TestLibrdkafkaNeverSendsTheRequestThatCanDeadlockIt(t *testing.T) {
 	r.waitForEqualShares(consumer)
 	r.waitFor("the group to commit everything", r.committedToEnd)
 
-	r.killCoordinator()
+	r.coordinator().Kill()
 	r.waitToRead(r.produce(Librdkafka, loadOf("late", eventsPerLoad), nil), consumer)
 	r.stop(consumer)
 	log := consumer.log.String()

@@ -1,0 +1,71 @@
+package kafka
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/lane"
+)
+
+func TestASilentNodeCostsAKnownConsumerOnePartitionOfOneFetch(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.Append([]lane.Append{{Partition: events(1), Batch: eventOf(100), Waiter: ignored{}}})
+		known, unknown := s.dial(), s.dial()
+		known.introduce("librdkafka", "2.16.1")
+		unknown.introduce("sarama", "v1.46.0")
+		s.fake.change(func() { s.fake.silent = []int32{otherBroker.ID} })
+		time.Sleep(nudgeDelay + time.Second)
+
+		got := known.fetch(longPoll(0, 0))
+		expectCode(t, "the nudge", got[0].ErrorCode, kerr.NotLeaderForPartition)
+		if got[1].ErrorCode != 0 || len(got[1].RecordBatches) == 0 {
+			t.Errorf("the other partition got %+v", got[1])
+		}
+		time.Sleep(2 * minNudgeInterval)
+		for _, c := range []*rawClient{known, unknown} {
+			if got := c.fetch(longPoll(0, 0)); got[0].ErrorCode != 0 || got[1].ErrorCode != 0 {
+				t.Errorf("got %+v", got)
+			}
+		}
+	})
+}
+
+func TestNudgesWaitForTheTakeoverAndAreSpacedOut(t *testing.T) {
+	type silence struct {
+		broker      int32
+		from, until instant
+	}
+	const second = time.Second
+	for name, test := range map[string]struct {
+		silences []silence
+		want     []instant
+	}{
+		"a short pause": {[]silence{{2, 0, second}}, nil},
+		"a long pause":  {[]silence{{2, 0, time.Hour}}, []instant{nudgeDelay}},
+		"two nodes":     {[]silence{{2, 0, time.Hour}, {3, second, time.Hour}}, []instant{nudgeDelay, nudgeDelay + minNudgeInterval}},
+		"a node that flaps": {
+			[]silence{{2, 0, 2 * second}, {2, 3 * second, 5 * second}, {2, 6 * second, 8 * second}},
+			[]instant{nudgeDelay, 6*second + nudgeDelay},
+		},
+	} {
+		var got []instant
+		schedule := newNudgeSchedule()
+		for now := instant(0); now < time.Minute; now += pressedSweepInterval {
+			var silent []int32
+			for _, s := range test.silences {
+				if s.from <= now && now < s.until {
+					silent = append(silent, s.broker)
+				}
+			}
+			if schedule.due(silent, now) {
+				got = append(got, now)
+			}
+		}
+		if !slices.Equal(got, test.want) {
+			t.Errorf("%s: nudges at %v, want %v", name, got, test.want)
+		}
+	}
+}

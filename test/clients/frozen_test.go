@@ -1,0 +1,58 @@
+//go:build clients
+
+package clients
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// The node never wakes. Left to itself, the client reads and commits again only after losing its session.
+func TestLibrdkafkaOutlivesAFrozenCoordinatorWithoutARebalance(t *testing.T) {
+	r := newRig(t, fewPartitions)
+	r.must(Librdkafka.Install())
+	r.waitForEveryNodeToLead()
+	consumer := r.startConsumer(Librdkafka, nil)
+	r.waitToRead(r.produce(Librdkafka, loadOf("early", eventsPerLoad), nil), consumer)
+
+	r.freezeCoordinator()
+	r.waitToRead(r.produce(Librdkafka, loadOf("late", eventsPerLoad), nil), consumer)
+	r.waitFor("the group to commit everything", r.committedToEnd)
+	if lost := consumer.gaveUp(); lost > 0 {
+		t.Errorf("the consumer gave up %d partitions", lost)
+	}
+	r.stop(consumer)
+}
+
+func (r *rig) waitForEveryNodeToLead() {
+	r.Helper()
+	r.waitFor("every node to own a partition", func() bool {
+		topics, err := r.admin.ListTopics(r.ctx, r.name)
+		leaders := map[int32]bool{}
+		for _, partition := range topics[r.name].Partitions {
+			leaders[partition.Leader] = true
+		}
+		return err == nil && !leaders[-1] && len(leaders) == nodes
+	})
+}
+
+// freezeCoordinator returns once the admin, and clients that start later, cannot be sent to that node.
+func (r *rig) freezeCoordinator() {
+	r.Helper()
+	frozen := r.coordinator()
+	frozen.Pause()
+	r.Cleanup(frozen.Kill)
+	r.brokers = slices.DeleteFunc(slices.Clone(r.brokers), func(address string) bool { return address == frozen.KafkaAddr })
+	client := r.connect(kgo.MetadataMinAge(pollInterval))
+	for _, living := range client.SeedBrokers() {
+		r.waitFor("the frozen node to drop out of Metadata", func() bool {
+			resp, err := kmsg.NewPtrMetadataRequest().RequestWith(r.ctx, living)
+			return err == nil && len(resp.Brokers) == len(r.brokers)
+		})
+	}
+	r.admin = kadm.NewClient(r.connect(kgo.MetadataMinAge(pollInterval)))
+}
