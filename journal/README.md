@@ -62,7 +62,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [checking-histories](checking-histories.md) | Fault runs are judged by a fold over what clients saw, with a tap on the wire. |
 | [long-fault-runs](long-fault-runs.md) | What hours of faults, and real partitions and power cuts, found and what was done about it. |
 | [release-check](release-check.md) | The promises listed afresh, an hour of faults and a soak: what the checker missed, and what failed. |
-| [failing-by-chance](failing-by-chance.md) | How CI could fail on a good commit: librdkafka on a frozen coordinator, KafkaJS near its limit, and cold takeovers. |
+| [failing-by-chance](failing-by-chance.md) | How CI could fail on a good commit: librdkafka on a frozen coordinator and the nudges that free it, KafkaJS near its limit, and cold takeovers. |
 | [reviews](reviews.md) | What independent readers found, and whether each changed fault test is as strict as before. |
 | [local-store](local-store.md) | The stand-in for S3 keeps bytes outside the heap, so that it is never what a benchmark measures. |
 | [keeping-the-bench-out-of-its-figures](keeping-the-bench-out-of-its-figures.md) | The load generator times itself, and says when it was late. |

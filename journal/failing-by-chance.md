@@ -16,10 +16,45 @@ requests to the frozen node take 45 or 60 s to do so. Under `make chaos` it is u
 |---|---|
 | Tell it of new nodes at once. | It would still have no reason to ask them anything. |
 | Hand lanes to a new node at once, not after a second. | That second keeps lanes from a node that flaps, and a freeze can always come sooner. |
-| A living node fails one fetch when another drops out. | It would probably save a member that reads from several nodes, and is not built. Here every partition was on the frozen one. |
+| A living node fails one fetch when another drops out. | [Built](#nudges). It saves a member that reads from several nodes. Here every partition was on the frozen one. |
 | The checker excuses that one rebalance, since no node could have reached the member. | Built (8ce6536), and taken out again. [Its second reader](reviews.md#the-last-changes-before-the-release) found it less strict, and a check must not give way to a run that it has failed. |
 
-So the checker is as it was, and about one fault run in fifty can fail on this.
+So the checker is as it was, and about one fault run in fifty can still fail on this.
+
+## Nudges
+
+The usual consumer has fetches open to living nodes. So 1.5 s after a node falls silent, each of the others answers one partition of one
+fetch on each connection with NOT_LEADER_OR_FOLLOWER (`internal/kafka/nudge.go`). The client asks for Metadata and finds the new owners.
+From 2.10, librdkafka also drops a node that Metadata leaves out, and looks for a new coordinator if that was the one.
+
+A throw-away test ran three nodes on the 30-150 ms store and one stock consumer of 12 partitions, and froze its coordinator for good.
+Each was watched for 65 s, six times, with about twenty clusters at once on a busy machine. Times are from the freeze.
+
+| | reads every partition again, before | after | next commit, before | after | rebalanced, before | after |
+|---|--:|--:|--:|--:|--:|--:|
+| librdkafka 2.16.1 | 48.7-49.2 s | 2.1-2.6 s | 53 s | 2.7-3.2 s | 6 | 0 |
+| the same, four topics (three runs) | 49.2 s | 2.2-2.6 s | 53 s | 2.9-3.2 s | 3 | 0 |
+| Java 4.4 | 29.7-30.4 s | 2.0-2.4 s | 33 s | 33 s | 0 | 0 |
+| franz-go 1.22.4 | 14 s once, else over 65 s | 2.3-2.5 s thrice, else 11 s | 21 s once, else over 65 s | 3-21 s | 1 | 0 |
+
+No error reached an application after the change. Java still waits out its request to the coordinator, which is within its session.
+We did not find out what holds franz-go for 11 s, or for so long before. Other clients were not measured, and get no nudge.
+`TestLibrdkafkaOutlivesAFrozenCoordinatorWithoutARebalance` fails without the change. With it, `driftlog chaos --duration 4m --secure --zones 2
+--clients java,librdkafka` (seed 907597713, 14 pauses, 126 takeovers) broke no promise.
+
+The refused partition costs librdkafka its 500 ms back-off. These lost on a reading of its source:
+
+| option | |
+|---|---|
+| An error for the whole fetch. | It applies that to each partition in the reply, so all back off. With none in the reply, it does nothing. |
+| An error for a partition of the frozen node, which was not asked for. | It discards that, since the partition is another node's. |
+| An unknown preferred replica. | The same back-off, and a line in its log. |
+| Close the connection. | It would look again, but requests in flight fail, and with TLS every consumer shakes hands at once. |
+
+A node that left, or whose connection to this one closed, causes no nudge, since its clients saw the same. In a large cluster, a node
+with no link to a killed one cannot tell, and nudges. None does so more than once in 5 s. A fetch pays one atomic load for each partition.
+
+**What is left.** A consumer that reads only from the frozen node has no fetch to refuse. By its source, librdkafka before 2.10 keeps its coordinator.
 
 ## KafkaJS near its limit
 
