@@ -33,6 +33,7 @@ func inRig(t *testing.T, opts store.DriverOptions, test func(r rig)) {
 		b := newSlowBucket(roundTrip)
 		r := rig{t, b, store.NewDriver(b, opts)}
 		r.wantWon(r.flush(100)...)
+		synctest.Wait() // or a beaten twin's read-back could take the first fate that the test scripts
 		b.heal()
 		test(r)
 		time.Sleep(time.Minute)
