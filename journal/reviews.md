@@ -155,12 +155,15 @@ These were throw-away tests, but for the simulator:
 
 By reading: a catalog that is behind calls no topic deleted that it has not seen, so it can only delay a drop. A lane drops what it holds, has
 released, or has yet to commit. A late checkpoint is still true. A group's answer is sent only when its own step has succeeded.
+Four later changes were only read, and no mistake was found: a cold follower's wider reads, reading the catalog when a member goes,
+the time that librdkafka gets to settle, and nudges.
 
 | change | as strict? |
 |---|---|
 | 8ce6536: librdkafka may wait its session out on a frozen node | **No.** It is a new excuse, made after a run had failed, and the guarantee is narrower for it. The checker does not know that the frozen node was the coordinator. A lapse that met none of its conditions could also pass as a member that gave up when all nodes died. So it was taken out again. |
 | a6d291e: the simulator writes catalog checkpoints; ba6eb90, 31afd9b: it calls `Untaken` and `Conclude` | Yes. The judge is untouched, but a seed no longer deals the run that it did. |
-| 17e8895: the fuzz script | Stricter. |
+| 17e8895, 9cd323e: fuzzing | Stricter. |
+| dd1e7c1: the client tests find the coordinator, and then kill it | Yes, the same steps. The test of a frozen one is new. |
 
 ## The fuzzer's own deadline
 
