@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,19 +18,28 @@ import (
 )
 
 const (
-	// levelInterval divides no cycle of the soak or of a lane's chores, so that samples meet every phase.
+	// levelInterval is the pause between samples. Taking one adds some three seconds, which vary.
 	levelInterval = 7 * time.Second
 	// allowedRise is from the second quarter of a soak to its last. What grows from nothing at a steady rate rises by 133%.
 	allowedRise = 0.1
+	// maxLingering is for the cluster's record, the knock, the catalog's checkpoints, and the three objects of each idle lane.
+	maxLingering = 16
 )
 
 // A sample has a value for each of levelNames.
 type sample map[string]float64
 
-// foreverLevel counts the few small objects that are kept on purpose, and is not judged.
-const foreverLevel = "objects kept for ever"
+const (
+	// foreverLevel counts the few small objects that are kept on purpose, and is not judged.
+	foreverLevel = "objects kept for ever"
+	// lingeringLevel counts the others that are older than a cycle. Among thousands of young segments, a slow leak shows only here.
+	lingeringLevel = "lingering objects"
+)
 
-var levelNames = []string{"resident MiB", "live heap MiB", "heap objects", "goroutines", "descriptors", "objects", "bucket MiB", foreverLevel}
+var (
+	flatLevels = []string{"resident MiB", "live heap MiB", "heap objects", "goroutines", "descriptors", "objects", "bucket MiB"}
+	levelNames = append(slices.Clone(flatLevels), foreverLevel, lingeringLevel)
+)
 
 // sampleLevels samples until ctx ends, and prints the medians of each cycle.
 func (r *rig) sampleLevels(ctx context.Context) (samples []sample, err error) {
@@ -89,7 +99,10 @@ func (s sample) addBucket(ctx context.Context, bucket store.Bucket) error {
 		for _, object := range objects {
 			s["objects"]++
 			s["bucket MiB"] += float64(object.Size) / mebibyte
-			s[foreverLevel] += keptForever[strings.SplitAfter(object.Key, "/")[0]]
+			forever := keptForever[strings.SplitAfter(object.Key, "/")[0]]
+			if s[foreverLevel] += forever; time.Since(object.Modified) > soakCycle {
+				s[lingeringLevel] += 1 - forever
+			}
 			after = object.Key
 		}
 	}
@@ -107,9 +120,13 @@ func (r *rig) judgeLevels(samples []sample) (err error) {
 	for _, name := range levelNames {
 		early, late := median(samples[quarter:2*quarter], name), median(samples[len(samples)-quarter:], name)
 		r.printf("%s: %.0f in the second quarter, %.0f in the last", name, early, late)
-		if name != foreverLevel && late > early*(1+allowedRise) {
+		if slices.Contains(flatLevels, name) && late > early*(1+allowedRise) {
 			err = errors.Join(err, fmt.Errorf("%s did not level off", name))
 		}
+	}
+	worst := slices.MaxFunc(samples, func(a, b sample) int { return cmp.Compare(a[lingeringLevel], b[lingeringLevel]) })
+	if r.printf("%s: %.0f at most", lingeringLevel, worst[lingeringLevel]); worst[lingeringLevel] > maxLingering {
+		err = errors.Join(err, fmt.Errorf("more than %d objects outlived a cycle", maxLingering))
 	}
 	return err
 }
