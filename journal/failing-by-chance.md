@@ -83,6 +83,7 @@ In some two and a half hours of recorded faults, the slowest events to be readab
 Both times a node died as lanes were being handed over, and one of them was taken 1.4 to 1.5 s after its release. We infer that its receiver
 had died, and another node started cold. That is up to [seven rounds of reads](tail-discovery.md) after the checkpoint. A cold follower
 now starts with 32 slots, not 4, which makes four rounds. The case is too rare for us to have timed the gain.
+It is not the only slow one: in the next ten-minute run (seed 225735829) a node froze in the middle of a move, and an event took 2.02 s, of which a starved machine explained 0.38.
 
 That change dealt the simulator's seeds anew, and 3449 failed. A node had created a topic and died 10 ms later, and the other would not
 have heard of it until its next poll, up to 5 s on. Nodes now read the catalog whenever a member comes or goes. With that switched on from the moment of the death, the seed passes.
