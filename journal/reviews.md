@@ -165,6 +165,14 @@ the time that librdkafka gets to settle, and nudges.
 | 17e8895, 9cd323e: fuzzing | Stricter. |
 | dd1e7c1: the client tests find the coordinator, and then kill it | Yes, the same steps. The test of a frozen one is new. |
 
+Whoever did the [final check](release-check.md#the-faults) judged the rest, and found `internal/chaos` the same as at 4884671, byte for byte:
+
+| change | as strict? |
+|---|---|
+| 412efa6: the soak counts objects that outlive a cycle | Stricter. The same seven levels get the same 10%, from the same samples. Catalog checkpoints count under both limits. |
+| 9036aec: the store driver's tests wait for their warm-up's last attempts | Yes. No assertion changed, and no virtual time passes in the wait. With twins left on under a throttle, `TestTwinsStopWhenTheStoreThrottles` failed 100 runs of 100. |
+| 3130740: the simulator's nodes read the catalog when a member goes; f5cffda: they know a deleted topic | Yes. The judge is untouched, and they call what real nodes call. |
+
 ## The fuzzer's own deadline
 
 `scripts/fuzz` passes a run whose only message is "context deadline exceeded". Someone who did not write that tried to hide failures behind it, with nine throw-away targets.
