@@ -19,6 +19,8 @@ type fetchSession struct {
 	partitions    []*fetchPartition // in the order of their turn to be read
 	byKey         map[fetchKey]*fetchPartition
 	charged       int // to the server's sessionMemory
+	// byID is how it knows its topics. A reply in a version that wants the other way cannot name them.
+	byID bool
 }
 
 const (
@@ -38,18 +40,22 @@ func (c *conn) joinSession(f *fetch) (session *fetchSession, incremental bool, c
 		return nil, false, kerr.FetchSessionIDNotFound.Code
 	case c.session.nextEpoch != f.sessionEpoch:
 		return nil, false, kerr.InvalidFetchSessionEpoch.Code
+	case c.session.byID != f.namesTopicsByID():
+		return nil, false, kerr.FetchSessionTopicIDError.Code
 	case !c.updateSession(f):
 		return nil, false, kerr.FetchSessionIDNotFound.Code
 	}
 	return c.session, true, 0
 }
 
+func (f *fetch) namesTopicsByID() bool { return f.call.version >= fetchTopicIDVersion }
+
 func (c *conn) beginSession(f *fetch) *fetchSession {
 	if f.sessionEpoch == newSessionEpoch || f.sessionID == c.session.idOrNone() {
 		c.endSession()
 	}
 	if f.sessionEpoch == newSessionEpoch && len(f.wanted) > 0 {
-		c.session = &fetchSession{id: 1 + rand.Int32N(math.MaxInt32), byKey: make(map[fetchKey]*fetchPartition)}
+		c.session = &fetchSession{id: 1 + rand.Int32N(math.MaxInt32), byKey: make(map[fetchKey]*fetchPartition), byID: f.namesTopicsByID()}
 		if c.updateSession(f) {
 			return c.session
 		}

@@ -168,6 +168,28 @@ func TestASessionNamesOnlyWhatChanged(t *testing.T) {
 	expectCode(t, "closed", ask[*kmsg.FetchResponse](c, incremental(id, 5, nil)).ErrorCode, kerr.FetchSessionIDNotFound)
 }
 
+// Java fetches by name while it knows no topic id, as after it starts again from its seeds, and keeps its session.
+func TestASessionDoesNotSwitchBetweenTopicNamesAndIDs(t *testing.T) {
+	const byName, byID = fetchTopicIDVersion - 1, 18
+	for first, second := range map[int16]int16{byName: byID, byID: byName} {
+		c := startTCP(t).dial()
+		fetch := func(version int16, session, epoch int32) *kmsg.FetchResponse {
+			req := fetchRequestAt(version, 0)
+			req.SessionID, req.SessionEpoch = session, epoch
+			return ask[*kmsg.FetchResponse](c, req)
+		}
+		id := fetch(first, 0, 0).SessionID
+		c.append(eventOf(10))
+		expectCode(t, second, fetch(second, id, 1).ErrorCode, kerr.FetchSessionTopicIDError)
+
+		reopened := fetch(second, id, 0)
+		if len(partitionsOf(reopened)[0].RecordBatches) == 0 {
+			t.Errorf("a new session in v%d has no events", second)
+		}
+		expectCode(t, second, fetch(second, reopened.SessionID, 1).ErrorCode, nil)
+	}
+}
+
 func TestASessionsPartitionsTakeTurnsWhenTheReplyIsFull(t *testing.T) {
 	c := startTCP(t).dial()
 	c.append(eventOf(10), eventOf(10), eventOf(10))
