@@ -78,10 +78,38 @@ them (faac135). The soak was started again there, with the same limits:
 | 27da443 | 58,135 | 60,692 | 63,841 | 62,832 |
 | faac135 | 55,849 | 56,652 | 56,349 | 57,896 |
 
-**That second hour failed too, on the bucket's objects**: 1,936 in the second quarter and 2,175 in the last, which is 12% more. Their bytes were level,
-at 76 and 75 MiB, and single samples ranged from 1,749 to 2,578. We do not yet know whether that is noise or small objects that leak. Memory, goroutines
-and descriptors were level. Heap objects passed narrowly, at 57,003 and 62,365. One of 720 groups got GROUP_ID_NOT_FOUND, which we could
-reproduce only as [a stored deletion that was retried](groups.md#a-deletion-that-is-told-twice): an orderly hand-over no longer causes that, but a kill or a pause can, as in Kafka. So no soak has passed yet.
+**That second hour failed too, on the bucket's objects**: 1,936 in the second quarter and 2,175 in the last, which is 12% more. Their bytes were level.
+Heap objects passed narrowly, at 57,003 and 62,365, and [that growth was real](catalog.md). One of 720 groups got GROUP_ID_NOT_FOUND, which we could
+reproduce only as [a stored deletion that was retried](groups.md#a-deletion-that-is-told-twice): an orderly hand-over no longer causes that, but a kill or a pause can, as in Kafka.
 
-What still grew was the catalog ([since mended](catalog.md)). Every node kept all of it, about seven heap objects for each topic that was ever
-made, and read all of it when it started. In a sped-up soak, nodes took about 3 s longer to start after some 1,200 topics had come and gone.
+### Looking for the objects
+
+We suspected packs of moved partitions, stray seals, the checkpoints of empty lanes, and probes. So the same code ran a third hour, with every
+listing of the bucket kept. **None of them leaked.** In 329 listings nothing lived for over a minute but heartbeats and what is kept for ever, and the count was level, at 1,950 and 1,932.
+
+Nearly all the objects are segments that wait to be packed, and their number follows the nodes: about 1,700 while there are two, and twice that or more for the
+two fifths of a cycle in which there are five. The median is at the foot of that step. The 40th, 50th, 60th and 70th percentiles were 1,850, 1,958, 2,176 and 2,741, so a few more
+samples on the high side move it by a tenth. A soak of 20 minutes, whose quarters are not whole cycles, failed at 1,847 and 2,485. That probably explains the second hour too,
+but its listings were not kept, so it is not proved.
+
+| option | |
+|---|---|
+| Judge the mean, which ranged over 9% from cycle to cycle in the third hour, where the median ranged over 15%. | It is a fifth higher, so the same 10% would let more leak. Not done. |
+| **Keep the check as it is, and also fail if over 16 objects outlive a cycle.** | What leaks grows old, and what is merely busy does not. With stray seals left uncollected on purpose, this counted 269 within 13 minutes. |
+
+### The last soak
+
+At d702adb, with the catalog's growth mended: 253 takeovers and hand-overs, 144 moves, 17,948 producers, 720 groups and 360 topics, and no client had an error. **It passed.**
+
+| | second quarter | last |
+|---|--:|--:|
+| both nodes: resident MiB | 391 | 392 |
+| live heap, MiB | 254 | 254 |
+| heap objects | 54,411 | 55,263 |
+| goroutines | 177 | 179 |
+| descriptors | 60 | 58 |
+| the bucket: MiB | 77 | 68 |
+| objects, but for the next line | 2,141 | 1,953 |
+| small objects kept for ever | 462 | 1,219 |
+
+No sample counted a lingering object. The median of objects moved by 9% here too, downwards, so that check can still fail by chance. The count of lingering objects will then tell which it was.
