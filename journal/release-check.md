@@ -94,7 +94,7 @@ but its listings were not kept, so it is not proved.
 
 | option | |
 |---|---|
-| Judge the mean, which ranged over 9% from cycle to cycle in the third hour, where the median ranged over 15%. | It is a fifth higher, so the same 10% would let more leak. Not done. |
+| Judge the mean, which ranged over 10% from cycle to cycle in the third hour, where the median ranged over 16%. | It is a fifth higher, so the same 10% would let more leak. Not done. |
 | **Keep the check as it is, and also fail if over 16 objects outlive a cycle.** | What leaks grows old, and what is merely busy does not. With stray seals left uncollected on purpose, this counted 269 within 13 minutes. |
 
 ### The last soak
