@@ -1,7 +1,8 @@
 # The release check
 
 Someone who wrote none of the system listed its promises afresh, held the checker to that list, and ran an hour of faults beside an
-hour's soak. **No event was lost, repeated, reordered or altered.** Three things did fail: two are fixed, and one is a client's.
+hour's soak. **No event was lost, repeated, reordered or altered.** Someone else did it again after the last changes, and that still held.
+But **neither hour kept every promise.** [The second](#the-second-hour) found a malformed Fetch reply, which is fixed, and two rare misses, which are not.
 
 ## What the checker missed
 
@@ -23,9 +24,13 @@ Nothing was loosened, and the system broke none of these. But a rehearsal with o
 | commit | `--duration`, `--seed` | takeovers | moves | acknowledged | read | promises kept |
 |---|---|---|---|---|---|---|
 | 27da443 | 1h, 961766332 | 2,674 | 159 | 5,357,502 | 34,829,593 | **28 of 29** |
-| faac135, after the last fixes | 12m, 165689138 | 552 | 52 | 1,202,380 | 7,846,586 | all 29 |
+| faac135, after its fixes | 12m, 165689138 | 552 | 52 | 1,202,380 | 7,846,586 | all 29 |
+| d702adb | 1h, 785175549 | 3,055 | 80 | 5,546,546 | 31,452,467 | **26 of 29** |
+| c474c68, after its fix | 25m, 785175549 | 1,093 | 33 | 2,231,262 | 14,523,053 | **28 of 29** |
 
-The hour had 222 SIGKILLs, 195 pauses, 10 losses of every node and 18 outages or restarts of the store. Every promise was put to the test, and
+### The first hour
+
+It had 222 SIGKILLs, 195 pauses, 10 losses of every node and 18 outages or restarts of the store. Every promise was put to the test, and
 nothing was put down to a starved machine. The librdkafka consumer, which stopped for good in [both earlier hours](long-fault-runs.md), read everything.
 
 A throw-away program that shares no code with the checker took the audit's 4,816,719 events for the truth. All 4,809,691 acks and 29,465,063 reads
@@ -50,6 +55,36 @@ and 87 of those were not served in 6 s:
 | 23 | the node that was asked had itself failed |
 | 3 | several nodes failed within seconds, on a sound store: 2.01 to 2.18 s |
 | 2 | a node was cut off from clients alone |
+
+### The second hour
+
+The checker was the same, and so were its options. The hour had 263 SIGKILLs, 219 pauses, 10 losses of every node and 20 outages or restarts of the store.
+Every promise was put to the test. librdkafka's group never rebalanced. The slowest of 13,025 probes within the conditions was readable after 1.79 s;
+of the other 9,321, 266 took over 2 s, and 96 of those were not served in 6 s.
+
+A new throw-away program, which caught all seven errors that were planted in a shorter history, took the audit's 4,973,768 events for the truth. It found no loss, gap,
+duplicate, disorder or partial batch. All 25,899,509 reads of the main topic agreed, no latest offset or fetched commit was stale, and none of the
+251,789 events sent during an outage of the store was acknowledged in it. It found the first two failures below, and nothing else in either run. It judges no bound of time.
+
+**A malformed Fetch reply killed Java's consumer** at 401 s, which broke two promises: its group did not get every event, and did not finish.
+The other five groups got everything. So Java's consumer was tested for only seven minutes, and the checker said nothing until the end, since it does not record that a consumer's process has exited.
+
+We first suspected nudges, then memory shared between replies. The clue was Java's complaint of 536,870,911 tagged fields: those are the bytes that come five
+before the right ones, and the topic's name was five bytes longer than an id. When Java starts again from its seeds it forgets topic ids, and fetches by name. It then
+goes on by id in the same fetch session, which still answered with names. Now that gets FETCH_SESSION_TOPIC_ID_ERROR, as from Kafka, and Java opens a new session
+(c474c68, `TestASessionDoesNotSwitchBetweenTopicNamesAndIDs`). We made a real consumer start again every 3 s, from a slow seed. Before the fix it died the first time, in three runs of three.
+After it, it read everything through eight times in each of three runs, and also through the 25 minutes of faults.
+
+**One batch of 15 events was acknowledged with offset -1,** which broke "offsets are dense". They are stored once, and in order. Their owner was
+isolated before it could answer. Java went on at the new owner, and retried this batch only when five later ones were stored: it allows five in flight to each node, not
+to each partition. We [remember a producer's last five](producers.md#memory), so it got DUPLICATE_SEQUENCE_NUMBER, which Java takes for success without an offset. **Not fixed:**
+a longer memory costs bytes for every producer, and changes the stored format.
+
+**In the 25 minutes, one event of 5,411 was readable only after 2.12 s,** on a machine that was also running CI, but whose lateness explained none of it. Two lanes were being handed back to a node that had just regained
+the store. A Metadata reply waits up to 0.7 s for any lane that is changing hands, and the probes of that moment waited 0.6 s. Just as they were answered, this event's owner froze, and its
+lane took the usual 1.4 s to be taken. **Not fixed.** Like [the other slow ones](failing-by-chance.md#takeovers-near-2-s), it is a failure that meets a hand-over.
+
+The checker was given no excuse for either, so a fault run can fail on them again.
 
 ## The soak
 
