@@ -2,13 +2,18 @@ package lane
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"driftlog/internal/format"
 )
 
-// maxDoubts bounds the memory of [Owner.doubt]. Forgetting one costs its producer another retry.
-const maxDoubts = 1 << 16
+const (
+	// maxDoubts bounds the memory of [Owner.doubt]. Forgetting one costs its producer another retry.
+	maxDoubts = 1 << 16
+	// maxInherited bounds [cursor.inherited]. Only busy producers need a place there, and they come first.
+	maxInherited = 256
+)
 
 // A cursor is how far a partition has run ahead of the committed state.
 type cursor struct {
@@ -17,6 +22,12 @@ type cursor struct {
 	drafted   []*Append
 	// producers are those that have a batch that is not committed yet.
 	producers map[int64]uncommitted
+
+	// inheritedEnd is where the partition ended when it came to this owner, and inherited is how
+	// its producers stood then. Java allows five batches in flight to each node, so it may
+	// store five here before it retries one that an earlier owner stored and never answered.
+	inheritedEnd int64
+	inherited    []format.Producer
 }
 
 type uncommitted struct {
@@ -78,7 +89,7 @@ func (o *Owner) cursor(p format.Partition) *cursor {
 		if committed == nil {
 			return nil
 		}
-		c = &cursor{committed: committed, end: committed.End, producers: map[int64]uncommitted{}}
+		c = &cursor{committed: committed, end: committed.End, inheritedEnd: committed.End, producers: map[int64]uncommitted{}}
 		o.cursors[p] = c
 	}
 	return c
@@ -96,7 +107,7 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 		o.turnAway(a)
 		return false
 	}
-	verdict, original := c.committed.producers.judge(last, sequence)
+	verdict, original := c.judge(last, sequence)
 	// A batch can be missing because it went to an earlier owner, or down a connection that broke,
 	// or was refused for a reason that has passed. Calling that out of order would make the
 	// client start a new epoch, and send stored batches again as new.
@@ -107,6 +118,9 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 
 	switch verdict {
 	case inOrder:
+		if last != nil && last.Offset < c.inheritedEnd && len(c.inherited) < maxInherited {
+			c.inherited = append(c.inherited, *last)
+		}
 		c.producers[sequence.Producer] = uncommitted{after(last, sequence), o.draft.at.Slot}
 		return true
 	case retry:
@@ -130,6 +144,23 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 		o.refuseForGood(a, ErrOldProducerEpoch)
 	}
 	return false
+}
+
+// judge is [producers.judge], which also knows the offsets of the last batches that earlier owners stored.
+func (c *cursor) judge(last *format.Producer, s format.Sequence) (verdict, int64) {
+	verdict, original := c.committed.producers.judge(last, s)
+	if verdict != oldRetry {
+		return verdict, original
+	}
+	for _, was := range c.inherited {
+		// After so many events a sequence may have come round again.
+		if was.ID == s.Producer && was.Epoch == s.Epoch && c.end-was.Offset < math.MaxInt32/2 {
+			if verdict, original := judgeInEpoch(&was, s); verdict == retry {
+				return retry, original
+			}
+		}
+	}
+	return oldRetry, 0
 }
 
 // LimitProducers refuses new producers on a partition that knows so many already. Forgetting the

@@ -103,6 +103,25 @@ func TestABatchNeverOvertakesOneLostWithAnEarlierOwner(t *testing.T) {
 	s.wantOffset(successor.commit(2), 2)
 }
 
+func TestARetryOfWhatAnEarlierOwnerStoredFindsItsOffsetAfterAWindowOfNewerBatches(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	for sequence := range int32(format.RetryWindow + 1) {
+		owner.commit(sequence)
+	}
+	successor := s.successor()
+	for sequence := range int32(2 * format.RetryWindow) {
+		successor.commit(format.RetryWindow + 1 + sequence)
+	}
+	for sequence := int32(1); sequence <= format.RetryWindow; sequence++ {
+		s.wantOffset(successor.event(sequence), int64(sequence))
+	}
+	tooOld := successor.event(0)
+	successor.flush()
+	s.wantError(tooOld, ErrDuplicate)
+	s.wantEnd(successor, 3*format.RetryWindow+1)
+}
+
 func TestWhatNoFaultCanCauseIsRefusedForGood(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
