@@ -45,3 +45,14 @@ Twenty million entries must fit in 100 bytes each, with the last five batches of
 | **the same in a slice, with an open-addressing index of 32-bit positions** | **70 to 91**; `TestAProducerCostsUnderAHundredBytes` checks every size |
 
 The slice has no pointers for the collector to follow, and a checkpoint copies it with one memmove.
+
+**Five is too few across a takeover.** Java allows five batches in flight to each node, so it can store five at a new owner before it retries one
+that the old owner stored and never answered. [An hour of faults](release-check.md#the-second-hour) met that once, and Java reported success with offset -1.
+
+| option | |
+|---|---|
+| Remember ten. | 32 more bytes an entry, which is past the 100, and a new stored format. |
+| Look for the batch in the log. | It would cover every case, but puts reads of the store on the append's path. |
+| **A new owner keeps a copy of the entry as it found it,** when the producer first appends. | At most 256 a partition, which is 16 KB, and nothing is stored. |
+
+Busy producers come first, and only they can need it. A retry that outlasts a second takeover, or the 257th producer's, can still get DUPLICATE_SEQUENCE_NUMBER.

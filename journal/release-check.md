@@ -2,7 +2,7 @@
 
 Someone who wrote none of the system listed its promises afresh, held the checker to that list, and ran an hour of faults beside an
 hour's soak. **No event was lost, repeated, reordered or altered.** Someone else did it again after the last changes, and that still held.
-But **neither hour kept every promise.** [The second](#the-second-hour) found a malformed Fetch reply, which is fixed, and two rare misses, which are not.
+But **neither hour kept every promise.** [The second](#the-second-hour) found a malformed Fetch reply, which is fixed, and two rare misses, of which one is now rarer still. The final code kept every promise for 27 minutes.
 
 ## What the checker missed
 
@@ -27,6 +27,8 @@ Nothing was loosened, and the system broke none of these. But a rehearsal with o
 | faac135, after its fixes | 12m, 165689138 | 552 | 52 | 1,202,380 | 7,846,586 | all 29 |
 | d702adb | 1h, 785175549 | 3,055 | 80 | 5,546,546 | 31,452,467 | **26 of 29** |
 | c474c68, after its fix | 25m, 785175549 | 1,093 | 33 | 2,231,262 | 14,523,053 | **28 of 29** |
+| c474c68 | 35m, 91666371 | 1,586 | 137 | 2,924,125 | 19,026,664 | all 29 |
+| 52e855f, the final code | 27m, 796962030 | 1,178 | 110 | 2,253,024 | 14,805,290 | all 29 |
 
 ### The first hour
 
@@ -77,8 +79,9 @@ After it, it read everything through eight times in each of three runs, and also
 
 **One batch of 15 events was acknowledged with offset -1,** which broke "offsets are dense". They are stored once, and in order. Their owner was
 isolated before it could answer. Java went on at the new owner, and retried this batch only when five later ones were stored: it allows five in flight to each node, not
-to each partition. We [remember a producer's last five](producers.md#memory), so it got DUPLICATE_SEQUENCE_NUMBER, which Java takes for success without an offset. **Not fixed:**
-a longer memory costs bytes for every producer, and changes the stored format.
+to each partition. We [remember a producer's last five](producers.md#memory), so it got DUPLICATE_SEQUENCE_NUMBER, which Java takes for success without an offset. **Narrowed, not removed:**
+a new owner now keeps what it inherited (52e855f). The case is too rare for a clean run to show that this works. A third reader tried 95,617 random retries across takeovers,
+moves and zombies, 7,930 of which that memory answered, and none got a wrong offset. One could, from a client that starts its sequences again without a new epoch after it was forgotten.
 
 **In the 25 minutes, one event of 5,411 was readable only after 2.12 s,** on a machine that was also running CI, but whose lateness explained none of it. Two lanes were being handed back to a node that had just regained
 the store. A Metadata reply waits up to 0.7 s for any lane that is changing hands, and the probes of that moment waited 0.6 s. Just as they were answered, this event's owner froze, and its
