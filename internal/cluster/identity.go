@@ -15,7 +15,7 @@ import (
 )
 
 // peerProtocol names this version of the messages, so that nodes which differ do not connect.
-const peerProtocol = "driftlog/1"
+const peerProtocol = "driftlog/2"
 
 // Found returns the cluster's record, writing it if this is the first node.
 func Found(ctx context.Context, client store.Client) (format.Cluster, error) {

@@ -54,8 +54,11 @@ func (s *CatalogSlot) Encode() []byte {
 	e.Uint(uint64(s.Lanes))
 	EncodeList(e, s.Shards, (*Encoder).Lane)
 	EncodeList(e, s.Changes, (*Encoder).catalogChange)
+	e.tagged(s.tagged())
 	return e.Object()
 }
+
+func (s *CatalogSlot) tagged() []tagged { return nil }
 
 func DecodeCatalogSlot(object []byte) (*CatalogSlot, error) {
 	d, err := Unwrap(object, KindCatalog)
@@ -63,6 +66,7 @@ func DecodeCatalogSlot(object []byte) (*CatalogSlot, error) {
 		return nil, err
 	}
 	s := &CatalogSlot{d.Uint62(), d.Nonce(), int32(d.Lane()), DecodeList(d, (*Decoder).Lane), DecodeList(d, (*Decoder).catalogChange)}
+	d.tagged(s.tagged())
 	return s, d.Finish()
 }
 
@@ -150,8 +154,11 @@ func (c *CatalogCheckpoint) Encode() []byte {
 	e.catalogSlots(c.DeletedBy)
 	EncodeList(e, c.Topics, (*Encoder).catalogTopic)
 	e.accessChange(c.Access)
+	e.tagged(c.tagged())
 	return e.Object()
 }
+
+func (c *CatalogCheckpoint) tagged() []tagged { return nil }
 
 func DecodeCatalogCheckpoint(object []byte) (*CatalogCheckpoint, error) {
 	d, err := Unwrap(object, KindCatalogCheckpoint)
@@ -168,6 +175,7 @@ func DecodeCatalogCheckpoint(object []byte) (*CatalogCheckpoint, error) {
 		Topics:         DecodeList(d, (*Decoder).catalogTopic),
 		Access:         d.accessChange(),
 	}
+	d.tagged(c.tagged())
 	return c, d.Finish()
 }
 

@@ -111,8 +111,11 @@ func (c *Checkpoint) Encode() []byte {
 	EncodeList(e, c.Departures, (*Encoder).departure)
 	e.Uint(uint64(c.Parts))
 	EncodeList(e, c.Producers, (*Encoder).producerTable)
+	e.tagged(c.tagged())
 	return e.Object()
 }
+
+func (c *Checkpoint) tagged() []tagged { return nil }
 
 func DecodeCheckpoint(object []byte) (*Checkpoint, error) {
 	d, err := Unwrap(object, KindCheckpoint)
@@ -136,6 +139,7 @@ func DecodeCheckpoint(object []byte) (*Checkpoint, error) {
 		Parts:        d.Uint31(),
 		Producers:    DecodeList(d, (*Decoder).producerTable),
 	}
+	d.tagged(c.tagged())
 	return c, d.Finish()
 }
 

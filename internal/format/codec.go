@@ -6,7 +6,10 @@ import (
 )
 
 // An Encoder appends fields to Buf. Integers are varints; strings and lists lead with a length.
-type Encoder struct{ Buf []byte }
+type Encoder struct {
+	Buf       []byte
+	hasTagged bool
+}
 
 func (e *Encoder) Uint(v uint64)     { e.Buf = binary.AppendUvarint(e.Buf, v) }
 func (e *Encoder) Int(v int64)       { e.Buf = binary.AppendVarint(e.Buf, v) }
@@ -52,7 +55,14 @@ func NewDecoder(b []byte) *Decoder { return &Decoder{rest: b} }
 // Fail records that the input is damaged, unless an earlier error has.
 func (d *Decoder) Fail(format string, args ...any) {
 	if d.err == nil {
-		d.rest, d.err = nil, Damaged(format, args...)
+		d.stop(Damaged(format, args...))
+	}
+}
+
+// stop makes err the Decoder's error, unless it is nil or comes second.
+func (d *Decoder) stop(err error) {
+	if d.err == nil && err != nil {
+		d.rest, d.err = nil, err
 	}
 }
 

@@ -22,8 +22,9 @@ import (
 	"hash/crc32"
 )
 
-// Version is the newest format that this build reads, and the one that it writes.
-const Version = 1
+// Version is the newest format that this build reads. It is format 1 with tagged fields (tagged.go),
+// and an object that has none of those is still written as format 1.
+const Version = 2
 
 const (
 	magic = "DRFT"
@@ -94,12 +95,15 @@ func ExtendChecksum(sum uint32, b []byte) uint32 { return crc32.Update(sum, cast
 func Begin(kind Kind, sizeHint int) *Encoder {
 	buf := make([]byte, EnvelopeBytes, EnvelopeBytes+sizeHint)
 	copy(buf, magic)
-	buf[4], buf[5] = Version, byte(kind)
+	buf[4], buf[5] = 1, byte(kind)
 	return &Encoder{Buf: buf}
 }
 
 // Object completes the envelope made by [Begin] and returns it with the header.
 func (e *Encoder) Object() []byte {
+	if e.hasTagged {
+		e.Buf[4] = Version
+	}
 	binary.BigEndian.PutUint32(e.Buf[6:], uint32(len(e.Buf)-EnvelopeBytes))
 	binary.BigEndian.PutUint32(e.Buf[10:], headChecksum(e.Buf))
 	return e.Buf

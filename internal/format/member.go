@@ -137,9 +137,10 @@ type Heartbeat struct {
 
 func (h Heartbeat) Encode() []byte {
 	e := Begin(KindMember, 0)
-	e.Member(h.Member)
+	e.plainMember(h.Member)
 	e.Uint(h.Beat)
 	e.Bool(h.Serving)
+	e.tagged(h.Member.tagged())
 	return e.Object()
 }
 
@@ -148,11 +149,27 @@ func DecodeHeartbeat(object []byte) (Heartbeat, error) {
 	if err != nil {
 		return Heartbeat{}, err
 	}
-	h := Heartbeat{d.Member(), d.Uint(), d.Bool()}
+	h := Heartbeat{d.plainMember(), d.Uint(), d.Bool()}
+	d.tagged(h.Member.tagged())
 	return h, d.Finish()
 }
 
+func (m *Member) tagged() []tagged { return nil }
+
+// Member writes a statement for a peer.
 func (e *Encoder) Member(m *Member) {
+	e.plainMember(m)
+	e.nestedTagged(m.tagged())
+}
+
+func (d *Decoder) Member() *Member {
+	m := d.plainMember()
+	d.nestedTagged(m.tagged())
+	return m
+}
+
+// plainMember writes the fields that format 1 has.
+func (e *Encoder) plainMember(m *Member) {
 	e.Node(m.ID)
 	e.Uint(m.Version)
 	e.Uint(uint64(m.Broker))
@@ -181,7 +198,7 @@ func (e *Encoder) Member(m *Member) {
 	})
 }
 
-func (d *Decoder) Member() *Member {
+func (d *Decoder) plainMember() *Member {
 	return &Member{
 		ID:           d.Node(),
 		Version:      d.Uint(),

@@ -73,8 +73,11 @@ func (s *Segment) Head() []byte {
 	EncodeList(e, s.Groups, (*Encoder).groupRecord)
 	e.upkeep(s.Upkeep)
 	e.placement(s.Placement)
+	e.tagged(s.tagged())
 	return e.Object()
 }
+
+func (s *Segment) tagged() []tagged { return nil }
 
 // DecodeSegment reads a segment's head. The body may be missing.
 func DecodeSegment(object []byte) (*Segment, error) {
@@ -94,6 +97,7 @@ func DecodeSegment(object []byte) (*Segment, error) {
 		Upkeep:       d.upkeep(),
 		Placement:    d.placement(),
 	}
+	d.tagged(s.tagged())
 	return s, d.Finish()
 }
 
