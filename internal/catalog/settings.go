@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"driftlog/internal/format"
 )
 
 // Settings are the topic settings that change what Driftlog does.
@@ -19,7 +21,7 @@ type Settings struct {
 const Unlimited = -1
 
 // MaxBatchBytes is the most that max.message.bytes may be.
-const MaxBatchBytes = 16 << 20
+const MaxBatchBytes = format.MaxBodyBytes
 
 // A Setting describes one topic setting, under Kafka's name for it.
 type Setting struct {

@@ -13,7 +13,7 @@ type Segment struct {
 	At   Position
 	// Nonce is that of the epoch's open record.
 	Nonce Nonce
-	// Committed is how many of the epoch's slots were committed when this one was cut. It lets an
+	// Committed is how many of the epoch's slots were committed when this one was put. It lets an
 	// audit tell a segment that has gone missing from one that never landed.
 	Committed Slot
 	// ClockMillis is the lane's own clock, which runs only while it has an owner that is awake.

@@ -7,6 +7,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
+	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
 
@@ -35,6 +36,7 @@ var partitionCodes = []errorCode{
 	{batch.ErrOldFormat, kerr.UnsupportedForMessageFormat},
 	{batch.ErrTooLarge, kerr.MessageTooLarge},
 	{batch.ErrInflatesTooFar, kerr.MessageTooLarge},
+	{format.ErrTooLarge, kerr.MessageTooLarge},
 }
 
 var adminCodes = []errorCode{

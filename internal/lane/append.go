@@ -52,6 +52,15 @@ func (o *Owner) Append(a *Append) {
 		return
 	}
 	a.Start = c.committed.Start
+	if c.end >= o.limits.Bounds.Offset {
+		o.answer(Outcome{append: a, err: ErrNoMoreOffsets})
+		return
+	}
+	// This comes first because it may move the draft to the next slot, which admit takes note of.
+	if err := o.makeRoom(format.BatchHeadBytes, len(a.Batch)); err != nil {
+		o.answer(Outcome{append: a, err: err})
+		return
+	}
 	if a.Batch.Idempotent() && !o.admit(c, a) {
 		return
 	}
@@ -62,6 +71,7 @@ func (o *Owner) Append(a *Append) {
 	}
 	c.drafted = append(c.drafted, a)
 	o.draft.bytes += len(a.Batch)
+	o.draft.headBytes += format.BatchHeadBytes
 	o.draft.wait(Outcome{append: a})
 }
 

@@ -11,10 +11,11 @@ import (
 type draft struct {
 	at        format.Position
 	cursors   []*cursor // of the partitions that have batches here
-	bytes     int
 	groups    []format.GroupRecord
 	placement format.Placement
 	upkeep    *format.Upkeep
+	// bytes is the size of the body, and headBytes the most that all this adds to the head.
+	bytes, headBytes int
 
 	// waiters are answered when the slot is committed, or sooner by a probe if they came
 	// before the draft changed anything.
@@ -54,7 +55,7 @@ func (d *draft) confirm(n int) []Outcome {
 // assemble copies the clients' batches into a body, the only time that their bytes are copied.
 func (d *draft) assemble(state *State) (*format.Segment, []byte) {
 	segment := &format.Segment{
-		Lane: state.Lane, At: d.at, Nonce: state.nonce, Committed: state.Next.Slot,
+		Lane: state.Lane, At: d.at, Nonce: state.nonce,
 		Runs: make([]format.Run, 0, len(d.cursors)), Groups: d.groups, Placement: d.placement,
 	}
 	if d.upkeep != nil {

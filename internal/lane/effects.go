@@ -39,6 +39,8 @@ type Request struct {
 	slot format.Slot
 	// confirms is how many waiters of the slot's draft had come before a probe began.
 	confirms int
+	// draft is what a put was cut from.
+	draft *draft
 }
 
 // A Commit is a segment that is now part of the lane for good.

@@ -167,18 +167,20 @@ func (l *Lane) step(event func(*Owner)) {
 	l.mu.Lock()
 	event(l.owner)
 	now := time.Since(l.began)
-	draft, paired, serial := l.owner.draft, false, false
-	if l.owner.Tick(now); l.owner.draft != draft {
-		var wait time.Duration
-		serial = l.isSerial(draft, now)
-		paired, wait = l.config.Budget.spend(l.began.Add(now), draft, serial)
-		l.owner.Defer(now + wait)
+	l.owner.Tick(now)
+	effects := l.owner.Effects()
+	for i := range effects.Requests {
+		if r := &effects.Requests[i]; r.draft != nil {
+			var wait time.Duration
+			r.Serial = l.isSerial(r.draft, now)
+			r.Paired, wait = l.config.Budget.spend(l.began.Add(now), r.draft, r.Serial)
+			l.owner.Defer(now + wait)
+		}
 	}
 	if deadline := l.owner.Deadline(); deadline < l.deadline {
 		l.deadline = deadline
 		l.timer.Reset(deadline - now)
 	}
-	effects := l.owner.Effects()
 	l.keepInTail(effects)
 	if len(effects.Commits) > 0 {
 		l.lastCommit = now
@@ -191,7 +193,6 @@ func (l *Lane) step(event func(*Owner)) {
 	l.mu.Unlock()
 
 	for _, r := range effects.Requests {
-		r.Paired, r.Serial = paired, serial
 		l.config.Store.Go(l.ctx, r.Request, func(result store.Result) {
 			l.step(func(o *Owner) { o.Decided(r, result) })
 		})

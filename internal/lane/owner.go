@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -16,10 +17,12 @@ type Limits struct {
 	// SavedFlushes is how many flushes a lane may save up while it is quiet, to make without
 	// waiting for the interval.
 	SavedFlushes int
-	// Window is how many slots may be undecided or waiting for an earlier one.
+	// Window is how many slots may be put and not yet committed.
 	Window int
-	// SegmentBytes is the size at which a segment is cut without waiting.
+	// SegmentBytes is the size at which a segment is put without waiting for the interval. While
+	// the window is full it goes on growing, up to the Bounds.
 	SegmentBytes int
+	Bounds       format.Bounds
 	// ProducerExpiry is how long a producer is remembered after its last append.
 	ProducerExpiry time.Duration
 }
@@ -31,6 +34,7 @@ var DefaultLimits = Limits{
 	SavedFlushes:   16,
 	Window:         64,
 	SegmentBytes:   8 << 20,
+	Bounds:         format.DefaultBounds,
 	ProducerExpiry: time.Hour,
 }
 
@@ -57,6 +61,8 @@ type Owner struct {
 	cursors map[format.Partition]*cursor
 	draft   *draft    // the segment being filled
 	flights []*flight // those cut and not yet committed, in slot order
+	// sent is how many of the flights have been put. The rest were full, and wait for the window.
+	sent    int
 	effects Effects
 
 	// catalogSlots and dropped run ahead of the state, by the placements not yet committed.
@@ -81,7 +87,7 @@ type Owner struct {
 	phase              phase
 	pulsing            bool
 	clockMillis        int64
-	lastCut, lastProbe time.Duration
+	lastPut, lastProbe time.Duration
 	// nextFlush is when the interval allows another segment, and deferred when the node's budget does.
 	nextFlush, deferred time.Duration
 }
@@ -95,9 +101,10 @@ const (
 	ended
 )
 
-// A flight is a slot for which a put has begun.
+// A flight is a slot whose content is settled.
 type flight struct {
 	at       format.Position
+	draft    *draft          // that it was cut from
 	segment  *format.Segment // nil for the owner's own seal
 	head     []byte
 	body     []byte
@@ -118,7 +125,7 @@ func NewOwner(state *State, limits Limits, now time.Duration) *Owner {
 		doubted:      map[doubt]int32{},
 		packed:       map[format.Partition][]format.StoredRun{},
 		clockMillis:  state.clockMillis,
-		lastCut:      now - pulseInterval,
+		lastPut:      now - pulseInterval,
 		nextFlush:    now,
 		lastProbe:    now - limits.FlushInterval,
 	}
@@ -143,13 +150,20 @@ func (o *Owner) Pulse(on bool) { o.pulsing = on }
 // Defer puts off the next flush, unless its segment is full or the last.
 func (o *Owner) Defer(until time.Duration) { o.deferred = until }
 
-// Write commits records of one shard, all or none.
+// Write commits records of one shard, all or none. If no segment could hold them the epoch ends,
+// because the shard's later records would rest on them.
 func (o *Owner) Write(records []format.GroupRecord, done func(error)) {
 	if len(records) > 0 && !o.holdsShard(records[0].Shard) || o.phase != owning {
 		o.answer(Outcome{done: done, err: ErrNotOwner})
 		return
 	}
-	o.draft.groups = append(o.draft.groups, records...)
+	headBytes := format.RecordsHeadBytes(records)
+	if err := o.makeRoom(headBytes, 0); err != nil {
+		o.answer(Outcome{done: done, err: err})
+		o.Release()
+		return
+	}
+	o.draft.groups, o.draft.headBytes = append(o.draft.groups, records...), o.draft.headBytes+headBytes
 	o.draft.wait(Outcome{done: done})
 }
 
@@ -184,34 +198,37 @@ func (o *Owner) Release() {
 func (o *Owner) Abandon() { o.end(End{}) }
 
 // Deadline is when Tick next has something to do.
-func (o *Owner) Deadline() time.Duration { return min(o.nextCut(), o.nextProbe()) }
+func (o *Owner) Deadline() time.Duration { return min(o.nextPut(), o.nextProbe()) }
 
-// Tick cuts a segment or probes the next slot, if either is due.
+// Tick puts a segment or probes the next slot, if either is due.
 func (o *Owner) Tick(now time.Duration) {
-	for now >= o.nextCut() {
-		if o.phase == releasing && o.draft.empty() {
+	for now >= o.nextPut() {
+		switch {
+		case o.sent < len(o.flights):
+		case o.phase == releasing && o.draft.empty():
 			o.sealOwnSlot()
-		} else {
-			o.cut(now)
+		default:
+			o.cut()
 		}
+		o.put(o.flights[o.sent], now)
 	}
 	if now >= o.nextProbe() {
 		o.probe(now)
 	}
 }
 
-func (o *Owner) nextCut() time.Duration {
+func (o *Owner) nextPut() time.Duration {
 	switch {
-	case o.phase >= sealing || len(o.flights) >= o.limits.Window:
+	case o.phase >= sealing || o.sent >= o.limits.Window:
 		return Never
-	case o.phase == releasing || o.draft.bytes >= o.limits.SegmentBytes:
-		return o.lastCut
+	case o.sent < len(o.flights) || o.phase == releasing || o.draft.bytes >= o.limits.SegmentBytes:
+		return o.lastPut
 	case o.draft.changesLane():
 		return max(o.nextFlush, o.deferred)
 	case o.pulsing && o.state.empty():
-		return o.lastCut + EmptyPulseInterval
+		return o.lastPut + EmptyPulseInterval
 	case o.pulsing:
-		return o.lastCut + max(pulseInterval, o.limits.FlushInterval)
+		return o.lastPut + max(pulseInterval, o.limits.FlushInterval)
 	}
 	return Never
 }
@@ -225,44 +242,67 @@ func (o *Owner) nextProbe() time.Duration {
 	case o.draft.probed < o.draft.arrived:
 		return o.lastProbe + o.limits.FlushInterval
 	case o.state.empty():
-		return max(o.lastCut, o.lastProbe) + emptyProbeInterval
+		return max(o.lastPut, o.lastProbe) + emptyProbeInterval
 	}
-	return max(o.lastCut, o.lastProbe) + idleProbeInterval
+	return max(o.lastPut, o.lastProbe) + idleProbeInterval
 }
 
-func (o *Owner) cut(now time.Duration) {
-	o.clockMillis += min(now-o.lastCut, maxClockStep).Milliseconds()
-	savings := time.Duration(o.limits.SavedFlushes) * o.limits.FlushInterval
-	o.lastCut, o.nextFlush = now, min(max(o.nextFlush, now-savings), now)+o.limits.FlushInterval
+// makeRoom sees that the draft can take so many more bytes of head and of body, by cutting it if it
+// is full. So whatever is accepted keeps its order, and no backlog makes a segment too large.
+// What waits for the window is bounded by its callers, who each wait for their outcomes.
+func (o *Owner) makeRoom(headBytes, bodyBytes int) error {
+	headRoom, bodyRoom := o.limits.Bounds.HeadRoom(), o.limits.Bounds.BodyBytes
+	if headBytes > headRoom || bodyBytes > bodyRoom {
+		return cmp.Or(format.Within("a record", headBytes, headRoom), format.Within("a batch", bodyBytes, bodyRoom))
+	}
+	if o.draft.headBytes+headBytes > headRoom || o.draft.bytes+bodyBytes > bodyRoom {
+		o.cut()
+	}
+	return nil
+}
+
+func (o *Owner) cut() {
 	segment, body := o.draft.assemble(o.state)
-	segment.ClockMillis = o.clockMillis
-	segment.ForgetMillis = max(0, o.clockMillis-o.limits.ProducerExpiry.Milliseconds())
-	o.launch(&flight{segment: segment, head: segment.Head(), body: body})
+	o.settle(&flight{segment: segment, body: body})
 }
 
 func (o *Owner) sealOwnSlot() {
 	o.phase = sealing
-	o.launch(&flight{head: format.Seal{Lane: o.state.Lane, At: o.draft.at}.Encode()})
+	o.settle(&flight{head: format.Seal{Lane: o.state.Lane, At: o.draft.at}.Encode()})
 }
 
-// launch gives the draft's slot its content, for good: whatever the store answers, no other
+// settle gives the draft's slot its content, for good: whatever the store answers, no other
 // bytes are ever put there by this owner.
-func (o *Owner) launch(f *flight) {
-	f.at, f.waiters = o.draft.at, o.draft.waiters
+func (o *Owner) settle(f *flight) {
+	f.at, f.draft, f.waiters = o.draft.at, o.draft, o.draft.waiters
 	o.flights = append(o.flights, f)
 	o.draft = o.draft.successor()
-	o.request(f.at, store.Request{Op: store.Claim, Body: [][]byte{f.head, f.body}}, 0)
+}
+
+// put sends the oldest flight that waits, under a head that is as of now.
+func (o *Owner) put(f *flight, now time.Duration) {
+	if segment := f.segment; segment != nil {
+		o.clockMillis += min(now-o.lastPut, maxClockStep).Milliseconds()
+		savings := time.Duration(o.limits.SavedFlushes) * o.limits.FlushInterval
+		o.lastPut, o.nextFlush = now, min(max(o.nextFlush, now-savings), now)+o.limits.FlushInterval
+		segment.Committed, segment.ClockMillis = o.state.Next.Slot, o.clockMillis
+		segment.ForgetMillis = max(0, o.clockMillis-o.limits.ProducerExpiry.Milliseconds())
+		f.head = segment.Head()
+	}
+	o.sent++
+	o.request(f.at, Request{Request: store.Request{Op: store.Claim, Body: [][]byte{f.head, f.body}}, draft: f.draft})
 }
 
 func (o *Owner) probe(now time.Duration) {
 	o.lastProbe = now
 	o.draft.probed = o.draft.arrived
-	o.request(o.draft.at, store.Request{Op: store.Get}, o.draft.probed)
+	o.request(o.draft.at, Request{Request: store.Request{Op: store.Get}, confirms: o.draft.probed})
 }
 
-func (o *Owner) request(at format.Position, r store.Request, confirms int) {
+func (o *Owner) request(at format.Position, r Request) {
 	r.Class, r.Key, r.Range = store.Flush, format.SlotKey(o.state.Lane, at), store.Range{Length: format.EnvelopeBytes}
-	o.effects.Requests = append(o.effects.Requests, Request{Request: r, slot: at.Slot, confirms: confirms})
+	r.slot = at.Slot
+	o.effects.Requests = append(o.effects.Requests, r)
 }
 
 // Decided takes the result of a request. It is rule 1: a segment is committed only when it and
@@ -286,7 +326,7 @@ func (o *Owner) Decided(r Request, result store.Result) {
 		case f.segment == nil:
 			o.end(End{Seal: f.head})
 		default:
-			o.flights[0], o.flights = nil, o.flights[1:]
+			o.flights[0], o.flights, o.sent = nil, o.flights[1:], o.sent-1
 			o.commit(f)
 		}
 	}

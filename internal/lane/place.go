@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -63,7 +64,11 @@ func (o *Owner) Place(p format.Placement) {
 	if o.phase != owning || p.CatalogSlots <= o.catalogSlots {
 		return
 	}
-	o.catalogSlots = p.CatalogSlots
+	headBytes := p.HeadBytes()
+	if err := o.makeRoom(headBytes, 0); err != nil {
+		panic(fmt.Sprintf("lane %d: the catalog has more partitions than a placement can name: %v", o.state.Lane, err))
+	}
+	o.catalogSlots, o.draft.headBytes = p.CatalogSlots, o.draft.headBytes+headBytes
 	for _, topic := range p.Dropped {
 		o.dropped[topic] = true
 	}

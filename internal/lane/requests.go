@@ -16,6 +16,9 @@ var (
 	ErrOvertaking = errors.New("an earlier batch of this producer is missing")
 	// ErrTooManyProducers refuses a producer that the partition has no memory for.
 	ErrTooManyProducers = errors.New("no memory for another producer: give the nodes more --memory, or a shorter --producer-expiry")
+	// ErrNoMoreOffsets refuses every batch once a partition has had 2⁶² events. One may be a retry,
+	// so it must not say that nothing was stored.
+	ErrNoMoreOffsets = errors.New("the partition has used all its offsets")
 	// ErrOldLeaderEpoch and ErrNewLeaderEpoch say that the client's leader epoch is not ours.
 	ErrOldLeaderEpoch = errors.New("the client's leader epoch is out of date")
 	ErrNewLeaderEpoch = errors.New("the client's leader epoch is ahead of this node's")

@@ -104,13 +104,28 @@ func bytesOf(runs []format.StoredRun) (bytes int64) {
 	return bytes
 }
 
-// Keep commits upkeep. It writes a segment even if there are no records.
+// Keep commits upkeep, over several segments if one cannot hold it. A new owner may then find only
+// the first of its records. It writes a segment even if there are none.
 func (o *Owner) Keep(u format.Upkeep, done func(error)) {
 	if o.phase != owning {
 		o.answer(Outcome{done: done, err: ErrNotOwner})
 		return
 	}
-	if o.draft.upkeep == nil {
+	shares, err := u.Divide(o.limits.Bounds.HeadRoom())
+	if err != nil {
+		o.answer(Outcome{done: done, err: err})
+		return
+	}
+	for _, share := range shares {
+		o.keep(share)
+	}
+	o.draft.wait(Outcome{done: done})
+}
+
+func (o *Owner) keep(u format.Upkeep) {
+	headBytes := u.HeadBytes()
+	_ = o.makeRoom(headBytes, 0) // Divide has seen that it fits
+	if o.draft.headBytes += headBytes; o.draft.upkeep == nil {
 		o.draft.upkeep = &format.Upkeep{}
 	}
 	draft := o.draft.upkeep
@@ -125,7 +140,6 @@ func (o *Owner) Keep(u format.Upkeep, done func(error)) {
 	if u.Swept {
 		draft.Swept, draft.SweptTo = true, u.SweptTo
 	}
-	o.draft.wait(Outcome{done: done})
 }
 
 // rememberPacked keeps the runs that a segment's notices are about to take out of the state.
