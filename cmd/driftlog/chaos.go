@@ -23,21 +23,23 @@ func chaosCommand() *cobra.Command {
 		Short: "Break a local cluster under load, and check every promise",
 		Long: `Start a local cluster, put it under load, and kill, pause and cut off its nodes and its store
 on a seeded schedule. Then audit it on fresh nodes, and check what the clients sent and got against
-each promise in docs/guarantees.md. It exits with 1 if one was broken, and then keeps the bucket.
-Ctrl-C ends the faults early, and goes on to the audit.`,
+each promise in docs/guarantees.md. It exits with 1 if one was broken or not put to the test, and then
+keeps the bucket. Ctrl-C ends the faults early, and goes on to the audit.`,
 		Example: "  driftlog chaos --duration 2m\n  driftlog chaos --seed 7 --duration 1h --clients java,librdkafka",
 		Args:    cobra.NoArgs,
 	}
 	load, cluster := addTimedLoadFlags(cmd), addClusterFlags(cmd, 256<<20)
 	cmd.Flags().BoolVar(&cluster.Secure, "secure", false, "use TLS, SCRAM and ACLs for every client and probe")
 	cmd.Flags().IntVar(&cluster.Zones, "zones", 0, "deal the nodes into so many zones and put the readers in one, so that most reads go through relays")
-	rest := cmd.Flags().Duration("rest", 500*time.Millisecond, "the average time between one episode of faults and the next")
+	var plan chaos.Plan
+	cmd.Flags().StringSliceVar(&plan.Only, "only", nil, "deal only the episodes with these names, once the opening has put every promise to the test")
+	cmd.Flags().DurationVar(&plan.Rest, "rest", 500*time.Millisecond, "the average time between one episode of faults and the next")
 	out := addPrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := prepareLoad(cmd, load); err != nil {
 			return err
 		}
-		if err := chaos.Run(cmd.Context(), *load, *cluster, *rest, cmd.ErrOrStderr()); err != nil {
+		if err := chaos.Run(cmd.Context(), *load, *cluster, plan, cmd.ErrOrStderr()); err != nil {
 			return err
 		}
 		if err := judge(out, filepath.Join(load.Dir, chaos.HistoryFile)); err != nil {
@@ -169,9 +171,5 @@ func judge(out *printer, path string) error {
 	if err != nil {
 		return err
 	}
-	err = out.print(report, report.Write)
-	if broken := report.Broken(); len(broken) > 0 {
-		return fmt.Errorf("promises were broken: %q", broken)
-	}
-	return err
+	return errors.Join(out.print(report, report.Write), report.Err())
 }

@@ -177,7 +177,15 @@ func (r *rig) foreignSender(ctx context.Context, m *meter, client foreignClient,
 		config.Settings = client.recommended
 	}
 	driver, err := client.StartProducer(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		if err := awaitExit(ctx, driver.Driver); err != nil {
+			r.fail(fmt.Errorf("%s: %w", m.name, err))
+		}
+	}()
 	return func(number int) {
-		_ = driver.Send(strconv.Itoa(number), string(meterValue[:meterValueBytes/10])) // if it has ended, its gap shows it
-	}, err
+		_ = driver.Send(strconv.Itoa(number), string(meterValue[:meterValueBytes/10])) // it fails only by an exit
+	}, nil
 }

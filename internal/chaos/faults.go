@@ -2,11 +2,9 @@ package chaos
 
 import (
 	"math/rand/v2"
-	"time"
 
 	"driftlog/internal/chaos/history"
 	"driftlog/internal/chaos/network"
-	"driftlog/internal/localstore"
 )
 
 // Each fault here takes effect at once, and returns the function that ends it.
@@ -76,37 +74,3 @@ func oneWay(from, to []string) (paths []network.Path) {
 }
 
 func bothWays(a, b []string) []network.Path { return append(oneWay(a, b), oneWay(b, a)...) }
-
-// spoilStore does so for one member, or for all if that is nil.
-func (r *rig) spoilStore(name string, m *member, faults localstore.Faults) (mend func()) {
-	client, effect := localstore.Everyone, history.StoreTrouble
-	if m != nil {
-		client = m.Name
-	}
-	if faults.Outage != "" {
-		effect = history.Storeless
-	}
-	heal := r.inflict(name, effect, m, func() { r.must(r.Admin.SetFaults(r.life, client, faults)) })
-	return func() { heal(func() { r.must(r.Admin.SetFaults(r.life, client, localstore.Faults{})) }) }
-}
-
-func span(least, most time.Duration) localstore.Span { return localstore.Span{Min: least, Max: most} }
-
-// A storeTrouble is a way for the store to be unwell and still answer.
-type storeTrouble struct {
-	name   string
-	faults localstore.Faults
-}
-
-var slowStore = storeTrouble{"slow store", localstore.Faults{Delay: span(200*time.Millisecond, 600*time.Millisecond)}}
-
-var storeTroubles = []storeTrouble{
-	slowStore,
-	{"heavy tail", localstore.Faults{TailShare: 0.05, TailDelay: span(500*time.Millisecond, 4*time.Second), TransferMBps: 5}},
-	{"throttling", localstore.Faults{RateLimit: 60}},
-	{"store errors", localstore.Faults{ConflictShare: 0.15, ErrorBeforeShare: 0.15, ErrorAfterShare: 0.15}},
-	{"lost answers", localstore.Faults{LostAnswerShare: 0.2, SilentShare: 0.1}},
-	{"late writes", localstore.Faults{LateWriteShare: 0.3, LateWriteDelay: span(100*time.Millisecond, 60*time.Second)}},
-	{"no writes", localstore.Faults{Kinds: []localstore.Kind{localstore.Put}, ErrorBeforeShare: 1}},
-	{"no reads", localstore.Faults{Kinds: []localstore.Kind{localstore.Get}, ErrorBeforeShare: 1}},
-}

@@ -2,7 +2,9 @@ package chaos
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -97,12 +99,13 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, config c
 	if err != nil {
 		return err
 	}
+	go s.watchExit(p.writing, client.Name, driver.Driver)
 	events := s.newSeries()
 	events.producer |= foreignProducer
 	p.writers.Go(func() {
 		s.pace(p.writing, s.random(uint64(events.producer)), foreignRate, func(mood) {
 			_, record := events.next(history.Main)
-			_ = driver.Send(string(record.Key), string(record.Value)) // Stop says why it has ended
+			_ = driver.Send(string(record.Key), string(record.Value)) // watchExit says why it has ended
 		})
 		if err := driver.Stop(); err != nil && p.life.Err() == nil {
 			s.Record(history.Entry{Kind: history.Failed, Client: client.Name, Text: "the producer ended: " + err.Error()})
@@ -140,8 +143,30 @@ func (s *session) startForeignConsumer(p *phases, client foreignClient, config c
 	if err != nil {
 		return err
 	}
-	p.readers.Go(func() { <-driver.Exited() })
+	p.readers.Go(func() {
+		s.watchExit(p.life, client.Name+"-consumer", driver)
+		<-driver.Exited()
+	})
 	return nil
+}
+
+// watchExit records it at once if a client ends before ctx does, whatever its exit status.
+func (s *session) watchExit(ctx context.Context, name string, driver *clients.Driver) {
+	if err := awaitExit(ctx, driver); err != nil {
+		s.Record(history.Entry{Kind: history.Failed, Client: name, Text: err.Error()})
+	}
+}
+
+// awaitExit returns nil if ctx ends first.
+func awaitExit(ctx context.Context, driver *clients.Driver) error {
+	select {
+	case <-driver.Exited():
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("its process exited unasked: %w", cmp.Or(driver.Stop(), errors.New("status 0")))
 }
 
 // A strandingWatch reads a consumer's log. When Java starts again from its seeds it forgets the

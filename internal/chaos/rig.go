@@ -39,6 +39,7 @@ type rig struct {
 	*localcluster.Cluster
 	config  Cluster
 	network network.Network
+	spoiled storeFaults
 	// life ends with the rig, or at the first thing that goes wrong with the rig itself.
 	life context.Context
 	fail context.CancelCauseFunc
@@ -60,7 +61,7 @@ type member struct {
 }
 
 func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *rig, err error) {
-	r = &rig{session: s, config: config}
+	r = &rig{session: s, config: config, spoiled: storeFaults{inForce: map[string][]*localstore.Faults{}}}
 	r.life, r.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	s.targets = r.listTargets
 	if config.Zones > 0 {
@@ -259,10 +260,17 @@ func (r *rig) terminate(m *member) {
 
 // inflict records a fault on one member, or on all if that is nil, and returns the way to end it.
 func (r *rig) inflict(name string, effect history.Effect, m *member, apply func()) (heal func(undo func())) {
-	e := history.Entry{Kind: history.Fault, ID: r.ids.Add(1), Text: name, Effect: effect, Asked: r.Now()}
+	return r.inflictAs(history.Entry{Text: name, Effect: effect}, m, apply)
+}
+
+func (r *rig) inflictAs(e history.Entry, m *member, apply func()) (heal func(undo func())) {
+	e.Kind, e.ID, e.Asked = history.Fault, r.ids.Add(1), r.Now()
 	count := func(int) {}
 	if m != nil {
-		e.Node, count = m.Name, func(n int) { r.locked(func() { m.faults += n }) }
+		e.Node = m.Name
+	}
+	if m != nil && e.Effect != history.ChoreTrouble {
+		count = func(n int) { r.locked(func() { m.faults += n }) }
 	}
 	count(+1)
 	apply()

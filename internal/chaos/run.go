@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"driftlog/internal/chaos/history"
 )
@@ -20,7 +19,7 @@ const HistoryFile = "history.jsonl.zst"
 // maxComplaintBytes is how much of what verify prints goes into a history.
 const maxComplaintBytes = 2000
 
-func beginSession(load Load, memoryBytes int64) (*session, error) {
+func beginSession(load Load, memoryBytes int64, lacks ...history.Means) (*session, error) {
 	for _, name := range load.Foreign {
 		if _, err := findForeign(name); err != nil {
 			return nil, err
@@ -29,7 +28,8 @@ func beginSession(load Load, memoryBytes int64) (*session, error) {
 	if err := os.MkdirAll(load.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	recorder, err := history.Create(filepath.Join(load.Dir, HistoryFile), history.Entry{Text: fmt.Sprintf("chaos-%d", load.Seed), Value: memoryBytes})
+	began := history.Entry{Text: fmt.Sprintf("chaos-%d", load.Seed), Value: memoryBytes, Lacks: lacks}
+	recorder, err := history.Create(filepath.Join(load.Dir, HistoryFile), began)
 	return &session{Recorder: recorder, seed: load.Seed}, err
 }
 
@@ -49,13 +49,17 @@ func withRig(ctx context.Context, load Load, cluster Cluster, use func(*rig) err
 	return errors.Join(err, s.Close())
 }
 
-// Run starts a cluster, breaks it under load with about rest between episodes, audits it on fresh
+// Run starts a cluster, breaks it under load, audits it on fresh
 // nodes and verifies its bucket. If ctx ends, only the breaking is cut short. The error is about
 // the run itself; what the cluster did is in the history.
-func Run(ctx context.Context, load Load, cluster Cluster, rest time.Duration, progress io.Writer) error {
+func Run(ctx context.Context, load Load, cluster Cluster, plan Plan, progress io.Writer) error {
+	deck, err := plan.deck()
+	if err != nil {
+		return err
+	}
 	return withRig(ctx, load, cluster, func(r *rig) error {
-		err := r.run(ctx, load, func(ctx context.Context) {
-			r.breakThings(ctx, rest, progress)
+		err := r.run(ctx, load, func(limited context.Context) {
+			r.breakThings(ctx, limited, deck, plan.Rest, progress)
 			fmt.Fprintln(progress, "no more faults; waiting for the clients to finish")
 		})
 		if err != nil {
@@ -101,9 +105,20 @@ func (o Outside) targets() (targets []target) {
 	return targets
 }
 
+// lacks is what a run on this cluster must do without.
+func (o Outside) lacks() []history.Means {
+	lacks := []history.Means{history.OwnFaults, history.Audit}
+	if len(o.HTTP) == 0 {
+		return append(lacks, history.Metrics)
+	} else if o.MemoryBytes == 0 {
+		return append(lacks, history.MemoryLimit)
+	}
+	return lacks
+}
+
 // Record runs the load alone. The faults must be over by the end of its duration.
 func Record(ctx context.Context, load Load, cluster Outside) error {
-	s, err := beginSession(load, cluster.MemoryBytes)
+	s, err := beginSession(load, cluster.MemoryBytes, cluster.lacks()...)
 	if err != nil {
 		return err
 	}

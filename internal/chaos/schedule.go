@@ -3,9 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -68,10 +66,16 @@ var episodes = []episode{
 	{"cut from clients", 1, (*turn).cutClients},
 	{"cut from the store", 3, func(t *turn) { t.outage(t.owner(), pastRefusal) }},
 	{"one node's store is unwell", 2, func(t *turn) { t.endure(t.troubleStore(t.owner())) }},
+	{"slow node", 3, (*turn).slowNode},
+	{"the store fails by size or key", 2, (*turn).failBySizeOrKey},
 	{"overload", 1, (*turn).overload},
 	{storeOutage, 1, func(t *turn) { t.outage(nil, between(t.random, pastRefusal, zombieSleep)) }},
 	{storeRestart, 1, (*turn).restartStore},
 }
+
+// opening names the episodes that some promise needs in order to be put to the test. Every run
+// begins with them, on a busy cluster and a sound store, and plays them all however short it is.
+var opening = []string{"terminate and restart", "kill the instant after an ack", "cut from the store"}
 
 // These episodes have the whole store to themselves.
 const storeOutage, storeRestart = "store outage", "store restart"
@@ -79,6 +83,7 @@ const storeOutage, storeRestart = "store outage", "store restart"
 // A turn is one playing of an episode, with draws of its own.
 type turn struct {
 	*schedule
+	ctx    context.Context
 	random *rand.Rand
 }
 
@@ -86,32 +91,8 @@ type turn struct {
 // node each one strikes also depends on who owns what by then.
 type schedule struct {
 	*rig
-	ctx        context.Context
 	background sync.WaitGroup
-	troubles   uint64 // how many there have been, so that each kind has its turn
-}
-
-// breakThings returns when ctx has ended, and every fault with it.
-func (r *rig) breakThings(ctx context.Context, rest time.Duration, progress io.Writer) {
-	s := &schedule{rig: r, ctx: ctx}
-	defer s.background.Wait()
-	for dealer := r.session.random(scheduleStream); ; {
-		for _, e := range shuffledDeck(dealer) {
-			if s.restoreSize(); !sleep(ctx, between(dealer, 0, 2*rest+1)) || r.life.Err() != nil {
-				return
-			}
-			fmt.Fprintf(progress, "%s %7.1fs %5d takeovers  %s\n", time.Now().Format(time.TimeOnly), r.Now().Seconds(), r.takeovers.Load(), e.name)
-			(&turn{s, rand.New(rand.NewPCG(dealer.Uint64(), 0))}).play(e)
-		}
-	}
-}
-
-func shuffledDeck(random *rand.Rand) (deck []episode) {
-	for _, e := range episodes {
-		deck = append(deck, slices.Repeat([]episode{e}, e.copies)...)
-	}
-	random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
-	return deck
+	dealt      map[string]uint64 // how often each list of variants has been dealt from
 }
 
 // restoreSize leaves every episode enough healthy nodes, however many zombies there are.
@@ -266,8 +247,7 @@ func (t *turn) outage(m *member, length time.Duration) {
 }
 
 func (t *turn) troubleStore(m *member) (mend func()) {
-	t.troubles++
-	trouble := storeTroubles[(t.troubles+t.seed)%uint64(len(storeTroubles))]
+	trouble := inTurn(t.schedule, "store trouble", storeTroubles)
 	return t.spoilStore(trouble.name, m, trouble.faults)
 }
 

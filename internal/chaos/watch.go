@@ -97,7 +97,7 @@ func (s *session) recordStarvation(victim string, since, lost time.Duration) {
 // watchSelf notices when this process is not run on time.
 func (s *session) watchSelf(ctx context.Context) {
 	for before := s.Now(); sleep(ctx, pulseInterval); before = s.Now() {
-		s.recordStarvation("the tool", before, s.Now()-before-pulseInterval)
+		s.recordStarvation(history.TheTool, before, s.Now()-before-pulseInterval)
 	}
 }
 

@@ -36,9 +36,10 @@ const (
 // Faults are what goes wrong, on top of the store's latency. The zero value is a healthy store.
 // A client suffers its own Faults and Everyone's. Shares run from 0 to 1, and are drawn per request.
 type Faults struct {
-	// Kinds and KeyContains, if set, narrow all the rest to some requests.
+	// Kinds, KeyContains and BodyOver, if set, narrow all the rest to some requests.
 	Kinds       []Kind `json:"kinds,omitempty"`
 	KeyContains string `json:"key_contains,omitempty"`
+	BodyOver    int64  `json:"body_over,omitempty"` // bytes
 
 	// Delay is added to the latency of every request, and TailDelay to a TailShare of them.
 	Delay     Span    `json:"delay,omitzero"`
@@ -62,6 +63,9 @@ type Faults struct {
 	LateWriteDelay Span    `json:"late_write_delay,omitzero"`
 
 	Outage Outage `json:"outage,omitempty"`
+
+	// Also are more faults in force at the same time, each narrowed by its own fields alone.
+	Also []Faults `json:"also,omitempty"`
 }
 
 func (f *Faults) validate() error {
@@ -82,11 +86,17 @@ func (f *Faults) validate() error {
 	if f.TransferMBps < 0 || f.RateLimit < 0 {
 		return fmt.Errorf("a rate cannot be negative; 0 means no limit")
 	}
+	for _, other := range f.Also {
+		if err := other.validate(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
 func (f *Faults) cover(req *request) bool {
-	return (len(f.Kinds) == 0 || slices.Contains(f.Kinds, req.kind)) && strings.Contains(req.subject(), f.KeyContains)
+	return (len(f.Kinds) == 0 || slices.Contains(f.Kinds, req.kind)) && strings.Contains(req.subject(), f.KeyContains) &&
+		(f.BodyOver == 0 || req.body.size() > f.BodyOver)
 }
 
 // A fate is everything that will happen to one request, drawn when it arrives.
@@ -108,9 +118,9 @@ type injector struct {
 
 	mu       sync.Mutex
 	latency  Span
-	inForce  map[string]*activeFaults
-	changed  chan struct{}         // closed and replaced when inForce changes
-	byClient map[string]*rand.Rand // so that one client's draws do not depend on the others' timing
+	inForce  map[string][]*activeFaults // by client: its Faults, and then their Also
+	changed  chan struct{}              // closed and replaced when inForce changes
+	byClient map[string]*rand.Rand      // so that one client's draws do not depend on the others' timing
 }
 
 type activeFaults struct {
@@ -121,7 +131,7 @@ type activeFaults struct {
 func newInjector(seed uint64, latency Span) *injector {
 	return &injector{
 		seed: seed, latency: latency,
-		inForce: map[string]*activeFaults{}, changed: make(chan struct{}), byClient: map[string]*rand.Rand{},
+		inForce: map[string][]*activeFaults{}, changed: make(chan struct{}), byClient: map[string]*rand.Rand{},
 	}
 }
 
@@ -132,11 +142,18 @@ func (in *injector) setLatency(latency Span) {
 }
 
 func (in *injector) set(client string, f Faults) {
-	active := &activeFaults{Faults: f}
+	in.change(func() { in.inForce[client] = activate(f) })
+}
+
+func activate(f Faults) []*activeFaults {
+	all := []*activeFaults{{Faults: f}}
 	if f.RateLimit > 0 {
-		active.limiter = rate.NewLimiter(rate.Limit(f.RateLimit), 1+int(f.RateLimit*burstSeconds))
+		all[0].limiter = rate.NewLimiter(rate.Limit(f.RateLimit), 1+int(f.RateLimit*burstSeconds))
 	}
-	in.change(func() { in.inForce[client] = active })
+	for _, other := range f.Also {
+		all = append(all, activate(other)...)
+	}
+	return all
 }
 
 func (in *injector) heal() { in.change(func() { clear(in.inForce) }) }
@@ -154,7 +171,7 @@ func (in *injector) snapshot() map[string]Faults {
 	defer in.mu.Unlock()
 	all := map[string]Faults{}
 	for client, active := range in.inForce {
-		all[client] = active.Faults
+		all[client] = active[0].Faults
 	}
 	return all
 }
@@ -162,8 +179,10 @@ func (in *injector) snapshot() map[string]Faults {
 // covering is called with the lock held.
 func (in *injector) covering(req *request) (found []*activeFaults) {
 	for _, client := range slices.Compact([]string{req.client, Everyone}) {
-		if active := in.inForce[client]; active != nil && active.cover(req) {
-			found = append(found, active)
+		for _, active := range in.inForce[client] {
+			if active.cover(req) {
+				found = append(found, active)
+			}
 		}
 	}
 	return found

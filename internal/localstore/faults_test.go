@@ -107,6 +107,9 @@ func TestEachFaultStrikesOnlyItsClient(t *testing.T) {
 		{Faults{Outage: Hang}, Unreachable, noAnswer, false},
 		{Faults{Outage: Reset, Kinds: []Kind{Get}}, OK, 200, true},
 		{Faults{Outage: Reset, KeyContains: "packs/"}, OK, 200, true},
+		{Faults{Outage: Reset, BodyOver: 1400}, OK, 200, true},
+		{Faults{Outage: Reset, BodyOver: 1}, Unreachable, noAnswer, false},
+		{Faults{Outage: Reset, KeyContains: "packs/", Also: []Faults{{ErrorAfterShare: 1}}}, ErrorAfter, 500, true},
 	} {
 		inBubble(t, Config{}, func(t *testing.T, b bubble) {
 			must(t, b.SetFaults("victim", c.faults))

@@ -27,6 +27,7 @@ type checker struct {
 	lastDrop   map[string]history.Entry // by group
 
 	loaded      bool
+	lacks       []history.Means
 	memoryBytes int64
 	conditions  conditions
 	// timed waits for the end, when every fault around it is known.
@@ -52,6 +53,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 	c.checkBatches()
 	c.checkGroups()
 	c.checkTimes()
+	c.report.exempt(c.lacks)
 	return c.report, nil
 }
 
@@ -89,7 +91,7 @@ func (c *checker) take(e history.Entry) {
 func (c *checker) takeNews(e history.Entry) {
 	switch e.Kind {
 	case history.Began:
-		c.memoryBytes, c.report.Name, c.report.Began = e.Value, e.Text, e.Wall
+		c.memoryBytes, c.report.Name, c.report.Began, c.lacks = e.Value, e.Text, e.Wall, e.Lacks
 	case history.Loaded:
 		c.loaded = true
 	case history.Dropped, history.Stranded:

@@ -220,11 +220,27 @@ var violations = []struct {
 	{"a read is late", ReadableInTime, func(h story) { h["readable"].At = s(4.3) }},
 	{"a read is later than the machine", ReadableInTime, func(h story) {
 		h["readable"].At = s(4.5)
-		h.add(history.Entry{Kind: history.Starved, Asked: s(3), At: s(3.2), Value: int64(s(0.2))})
+		h.add(history.Entry{Kind: history.Starved, Asked: s(3), At: s(3.2), Value: int64(s(0.2)), Text: history.TheTool})
+	}},
+	{"a read is late by more than any machine excuses", ReadableInTime, func(h story) {
+		h["readable"].At = s(4.5)
+		h.add(history.Entry{Kind: history.Starved, Asked: s(3), At: s(4), Value: int64(s(1)), Text: "n2"})
+	}},
+	{"a read is late, and a node that had no part in it was starved", ReadableInTime, func(h story) {
+		h["readable"].At = s(4.3)
+		h.add(history.Entry{Kind: history.Starved, Asked: s(3), At: s(4), Value: int64(s(1)), Text: "n3"})
+	}},
+	{"a read is late, and the machine was starved almost wholly before it", ReadableInTime, func(h story) {
+		h["readable"].At = s(4.3)
+		h.add(history.Entry{Kind: history.Starved, Asked: s(1.25), At: s(2.25), Value: int64(s(1)), Text: history.TheTool})
+	}},
+	{"a read is late while chores fail", ReadableInTime, func(h story) {
+		h["readable"].At = s(4.3)
+		h.add(history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Effect: history.ChoreTrouble})
 	}},
 	{"a refusal is late", Refuses, func(h story) { h["refused"].At = s(26.5) }},
 	{"a refusal is late, and the outage is blamed on the machine", Refuses, func(h story) {
-		h["refused"].At = s(26.5)
+		h["refused"].At = s(26.1)
 		h.add(history.Entry{Kind: history.Starved, Asked: s(22), At: s(23), Value: int64(s(1)), Text: history.TheStore})
 	}},
 	{"a refusal waits for the outage to end", Refuses, func(h story) { h["refused"].At = s(31) }},
@@ -280,7 +296,8 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 			h.add(history.Entry{Kind: history.Fault, Asked: s(22), At: s(22), ID: 3, Node: "n2", Effect: history.Frozen})
 		},
 		"a read is late on a starved machine": func(h story) {
-			late(h, history.Entry{Kind: history.Starved, Asked: s(3), At: s(3.5), Value: int64(s(0.5))})
+			h["readable"].At, h["readable"].Server = s(4.4), "n3"
+			h.add(history.Entry{Kind: history.Starved, Asked: s(3), At: s(3.5), Value: int64(s(0.5)), Text: "n3"})
 		},
 		"a read is late after two failures": func(h story) {
 			late(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.Down})

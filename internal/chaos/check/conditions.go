@@ -27,20 +27,16 @@ type fault struct {
 	node         string // empty for all
 	effect       history.Effect
 	inner, outer span
+	readsWell    bool // of a fault in the store
 }
 
 func (f *fault) strikes(node string) bool { return f.node == "" || f.node == node }
-
-// spoilsWholeStore says that a slow put is this fault's doing, and not the machine's.
-func (f *fault) spoilsWholeStore() bool {
-	return f.node == "" && (f.effect == history.Storeless || f.effect == history.StoreTrouble)
-}
 
 // unbounded says that no time is promised while the fault lasts: the store itself is unwell, no
 // node is left, or clients are cut off in a way that no node can see.
 func (f *fault) unbounded() bool {
 	switch f.effect {
-	case history.StoreTrouble, history.ClientCut, history.Unknown:
+	case history.StoreTrouble, history.Flushless, history.ClientCut, history.Unknown:
 		return true
 	case history.PeerCut:
 		return false
@@ -59,7 +55,10 @@ type conditions struct {
 func (c *conditions) take(e history.Entry) {
 	switch e.Kind {
 	case history.Fault:
-		f := &fault{e.ID, e.Node, e.Effect, span{e.At, forever}, span{e.Asked, forever}}
+		if e.Effect == history.ChoreTrouble {
+			return // which excuses nothing
+		}
+		f := &fault{e.ID, e.Node, e.Effect, span{e.At, forever}, span{e.Asked, forever}, e.ReadsWell}
 		c.faults = append(c.faults, f)
 		if f.effect == history.Storeless {
 			c.outages = append(c.outages, f)
@@ -132,16 +131,4 @@ func (c *conditions) boundedSince(during span) time.Duration {
 		}
 	}
 	return during.from
-}
-
-// starvation is for how long the machine held back the tool, the store or the worst-off node.
-func (c *conditions) starvation(during span) (longest time.Duration) {
-	byVictim := map[string]time.Duration{}
-	for _, e := range c.starved {
-		if held := (span{e.Asked, e.At}); held.overlaps(during) && !(e.Text == history.TheStore && c.any(held, (*fault).spoilsWholeStore)) {
-			byVictim[e.Text] += time.Duration(e.Value)
-			longest = max(longest, byVictim[e.Text])
-		}
-	}
-	return longest
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"driftlog/internal/chaos/history"
 )
 
 const maxExamples = 5
@@ -59,6 +61,8 @@ type Verdict struct {
 	// Unbound ones were outside the promise's conditions. Starved ones were late, by less than the machine was.
 	Unbound, Starved int64
 	Examples         []string
+	// Lacked is what the run said, as it began, that it would do without, if the promise needs that.
+	Lacked history.Means `json:",omitempty"`
 }
 
 // A Report is the judgement of a history.
@@ -124,7 +128,10 @@ func (v *Verdict) String() string {
 	if v.Broken > 0 {
 		text = fmt.Sprintf("BROKEN %d times", v.Broken)
 	} else if v.Checked == 0 {
-		text = "not put to the test"
+		text = "NOT PUT TO THE TEST"
+		if v.Lacked != "" {
+			text = "needs " + string(v.Lacked)
+		}
 	}
 	if v.Unbound > 0 {
 		text += fmt.Sprintf("; %d more outside its conditions", v.Unbound)

@@ -98,12 +98,12 @@ func (c *checker) checkStop(e history.Entry) {
 	c.within(StopsCleanly, span{e.Asked, e.At}, stopBound, e, "stopping")
 }
 
-// within judges a time. What is late by less than the machine itself was is not held against the cluster.
+// within judges a time. What is late by less than the machine explains is not held against the cluster.
 func (c *checker) within(p Promise, took span, bound time.Duration, e history.Entry, what string) {
 	late := took.to - took.from - bound
 	if late <= 0 {
 		c.kept(p)
-	} else if starved := c.conditions.starvation(took); late <= starved {
+	} else if starved := c.conditions.starvation(took, e.Node, e.Server); late <= starved {
 		c.report.Promises[p].Starved++
 	} else {
 		c.broken(p, e.At, "%s%s: %s took %v, of which the machine explains %v. %s",

@@ -24,8 +24,8 @@ const (
 // SteadyPrefix opens the names of groups whose members never come or go.
 const SteadyPrefix = "steady"
 
-// TheStore is the Text of a Starved entry about a put that took too long.
-const TheStore = "the store"
+// These are the Text of a Starved entry that is about no node: a put took too long, or a timer did.
+const TheStore, TheTool = "the store", "the tool"
 
 // NoAnswer is the Code of a request that timed out or lost its connection.
 const NoAnswer = -2
@@ -73,7 +73,7 @@ const (
 
 // What happened to the cluster, and how the run went.
 const (
-	Began    Kind = "began"    // at Wall, with topics named after Text; Value is the nodes' --memory, if known
+	Began    Kind = "began"    // at Wall, with topics named after Text; Value is the nodes' --memory; the run does without Lacks
 	Loaded   Kind = "loaded"   // every client is at work
 	Fault    Kind = "fault"    // ID, called Text, took Effect on Node (or on all) between Asked and At
 	Healed   Kind = "healed"   // fault ID ended between Asked and At
@@ -102,8 +102,21 @@ const (
 	PeerCut      Effect = "peer-cut"      // some nodes do not hear some others
 	ClientCut    Effect = "client-cut"    // only clients cannot reach the node
 	Isolated     Effect = "isolated"      // it reaches the store and nothing else
+	Slow         Effect = "slow"          // the node has little CPU or little bandwidth
+	Flushless    Effect = "flushless"     // the node's segments never land, though its small puts may
+	ChoreTrouble Effect = "chore-trouble" // only deletes, or puts of packs or checkpoints, fail
 	// Unknown is for a run whose faults come from outside. No time bound can be judged under it.
 	Unknown Effect = "unknown"
+)
+
+// A Means is something that a run needs, to put some of the promises to the test.
+type Means string
+
+const (
+	OwnFaults   Means = "faults of its own"
+	Audit       Means = "an audit" // which may be added later
+	Metrics     Means = "the nodes' metrics"
+	MemoryLimit Means = "the nodes' --memory"
 )
 
 // An Entry is one line of a history. Times count from when the run began.
@@ -129,4 +142,10 @@ type Entry struct {
 	Effect Effect    `json:"effect,omitempty"`
 	Text   string    `json:"text,omitempty"`
 	Wall   time.Time `json:"wall,omitzero"`
+
+	// ReadsWell says of a fault in the store that it leaves gets and listings as they usually are.
+	ReadsWell bool `json:"reads_well,omitempty"`
+	// Server is the node that answered in the end, where Node only led to it.
+	Server string  `json:"server,omitempty"`
+	Lacks  []Means `json:"lacks,omitempty"`
 }

@@ -29,7 +29,7 @@ func DialEdge(ctx context.Context, network, address string) (net.Conn, error) {
 	}
 	client, caller := net.Pipe()
 	asked := false
-	forth := func(ctx context.Context, readAt time.Time) {
+	forth := func(ctx context.Context, c chunk) {
 		delay := edgeDelay
 		// The first request is spared, or clients would take the node for one that wants TLS.
 		if asked && rand.Float64() < lateRequestShare {
@@ -37,15 +37,15 @@ func DialEdge(ctx context.Context, network, address string) (net.Conn, error) {
 			delay = rand.N(maxLateness)
 		}
 		asked = true
-		sleepUntil(ctx, readAt.Add(delay))
+		sleepUntil(ctx, c.readAt.Add(delay))
 	}
 	answered := false
-	back := func(ctx context.Context, readAt time.Time) {
+	back := func(ctx context.Context, c chunk) {
 		if answered && rand.Float64() < lostAnswerShare {
 			caller.Close()
 		}
 		answered = true
-		sleepUntil(ctx, readAt.Add(edgeDelay))
+		sleepUntil(ctx, c.readAt.Add(edgeDelay))
 	}
 	go relay(context.WithoutCancel(ctx), caller, lingering{callee}, forth, back)
 	return likeTCP{client}, nil

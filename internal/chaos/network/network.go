@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net"
 	"sync"
-	"time"
 )
 
 // Clients is the party of every connection that no node dialled.
@@ -24,11 +23,13 @@ const (
 // A Path is one direction between two parties.
 type Path struct{ From, To string }
 
-// A Network is the cuts in force among proxies. Its zero value has none.
+// A Network is the cuts and narrow links in force among proxies. Its zero value has none.
 type Network struct {
 	mu      sync.Mutex
 	cuts    map[Path]Cut
 	changed chan struct{}
+
+	narrow sync.Map // a *link for each party that has little bandwidth
 }
 
 // Cut cuts paths until Heal.
@@ -76,8 +77,9 @@ func (n *Network) await(ctx context.Context, wanted func(map[Path]Cut) bool) boo
 }
 
 func (n *Network) hold(path Path) hold {
-	return func(ctx context.Context, _ time.Time) {
+	return func(ctx context.Context, c chunk) {
 		n.await(ctx, func(cuts map[Path]Cut) bool { return cuts[path] == "" })
+		n.squeeze(ctx, path, len(c.bytes))
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 
 // A hold is asked about each chunk that is read, in order, and returns when it may be passed on.
 // The end of the stream is a chunk too, so a cut hides a process's death as a real one does.
-type hold func(ctx context.Context, readAt time.Time)
+type hold func(ctx context.Context, c chunk)
 
 // relay joins two connections until both directions have ended, or ctx does.
 func relay(ctx context.Context, caller, callee net.Conn, forth, back hold) {
@@ -59,7 +59,7 @@ func pump(ctx context.Context, from, to net.Conn, hold hold) {
 		}
 	}()
 	for c := range chunks {
-		hold(ctx, c.readAt)
+		hold(ctx, c)
 		if len(c.bytes) > 0 {
 			_, _ = to.Write(c.bytes) // if that end is gone, the other direction says so
 		}

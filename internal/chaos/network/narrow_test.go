@@ -1,0 +1,31 @@
+package network
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestANarrowPartysConnectionsShareItsBandwidthUntilItIsWidened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var n Network
+		took := func(paths ...Path) time.Duration {
+			began := time.Now()
+			var sending sync.WaitGroup
+			for _, path := range paths {
+				sending.Go(func() { n.squeeze(t.Context(), path, chunkBytes) })
+			}
+			sending.Wait()
+			return time.Since(began)
+		}
+		widen := n.Narrow("a", chunkBytes)
+		if got := took(Path{"a", "b"}, Path{"a", "c"}, Path{"a", Clients}, Path{"b", "a"}, Path{"b", "c"}); got != 2*time.Second {
+			t.Errorf("three chunks out, at one a second, took %v", got)
+		}
+		time.AfterFunc(time.Millisecond, widen)
+		if got := took(Path{"a", "b"}); got != time.Millisecond {
+			t.Errorf("a chunk waited %v for a link that was widened", got)
+		}
+	})
+}
