@@ -16,8 +16,8 @@ import (
 const benchHelp = `Put a load on any cluster that speaks Kafka's protocol, time it, and check every event.
 
 It makes a topic of its own and deletes it afterwards. Progress goes to standard error. It exits
-with 1 if the cluster gave a wrong answer. docs/benchmarks.md explains the report, and how to write
-a workload. These are built in:
+with 1 if the cluster gave a wrong answer or an append failed. docs/benchmarks.md explains the
+report, and how to write a workload. These are built in:
 `
 
 type benchFlags struct {

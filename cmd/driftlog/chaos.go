@@ -57,7 +57,8 @@ func chaosFailoverCommand(out *printer) *cobra.Command {
 		Short: "Measure how long appends stall when a node fails",
 		Long: `Fail one node of a local cluster again and again under load, and report the longest gap in acks on
 any partition. Then count the takeovers that cuts between nodes, a slow store and busy cores cause.
-busy-cpu crowds every core that this command may use. docs/failover.md explains the report.`,
+busy-cpu crowds every core that this command may use. It exits with 1 if any trial misses a
+target. docs/failover.md explains the report.`,
 		Example: "  driftlog chaos failover --only sigkill,pause --repeats 3",
 		Args:    cobra.NoArgs,
 	}
@@ -71,7 +72,7 @@ busy-cpu crowds every core that this command may use. docs/failover.md explains 
 			return err
 		}
 		report, err := chaos.Failover(cmd.Context(), *load, *cluster, benchmark, cmd.ErrOrStderr())
-		return errors.Join(err, out.print(report, report.Write))
+		return errors.Join(err, out.print(report, report.Write), report.Err())
 	}
 	return cmd
 }

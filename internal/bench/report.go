@@ -189,12 +189,20 @@ func costOf(nodes []NodeCost, report *Report, w Workload) *Cost {
 	return cost
 }
 
-// Err is nil unless the cluster gave a wrong answer.
+// Err is nil unless the cluster gave a wrong answer, or an append failed.
 func (r *Report) Err() error {
-	if r.Wrong.Count == 0 {
+	if r.Wrong.Count == 0 && r.Failed > 0 {
+		return fmt.Errorf("%d appends failed", r.Failed)
+	}
+	return r.Wrong.Err()
+}
+
+// Err is nil if there were none.
+func (w WrongAnswers) Err() error {
+	if w.Count == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d wrong answers; the first: %s", r.Wrong.Count, r.Wrong.First[0])
+	return fmt.Errorf("%d wrong answers; the first: %s", w.Count, w.First[0])
 }
 
 // Write writes the report as one line of JSON, or for a person, ending in [Report.Summary].

@@ -31,6 +31,12 @@ func TestAFailedAppendIsInfinitelyLate(t *testing.T) {
 	}
 }
 
+func TestAFailedAppendFailsTheRun(t *testing.T) {
+	if sound, failed := (Report{Acked: 9}), (Report{Acked: 9, Failed: 1}); sound.Err() != nil || failed.Err() == nil {
+		t.Errorf("with no failure: %v; with one: %v", sound.Err(), failed.Err())
+	}
+}
+
 func TestASlowStoreDoesNotFlatterAFigureInR(t *testing.T) {
 	var l latencies
 	l.barePuts.record(0, time.Second)

@@ -53,22 +53,24 @@ var failures = []failure{
 	{"isolation", 0, func(r *rig, m *member) func() { return r.isolate(m, network.Blackhole) }},
 }
 
-// A nuisance should take no lane from anyone.
+// A nuisance should take no lane from anyone, but from a node that it leaves alone.
 type nuisance struct {
 	name  string
-	begin func(*rig, *rand.Rand) (end func())
+	begin func(*rig, *rand.Rand) (end func(), alone *member)
 }
 
 var nuisances = []nuisance{
 	{"full-cut", cutBy(fullCut)},
 	{"one-way-cut", cutBy(oneWayCut)},
 	{"partial-cut", cutBy(partialCut)},
-	{"slow-store", func(r *rig, _ *rand.Rand) func() { return r.spoilStore(slowStore.name, nil, slowStore.faults) }},
-	{"busy-cpu", func(r *rig, _ *rand.Rand) func() { return r.hogCores() }},
+	{"slow-store", func(r *rig, _ *rand.Rand) (func(), *member) {
+		return r.spoilStore(slowStore.name, nil, slowStore.faults), nil
+	}},
+	{"busy-cpu", func(r *rig, _ *rand.Rand) (func(), *member) { return r.hogCores(), nil }},
 }
 
-func cutBy(shape peerCut) func(*rig, *rand.Rand) func() {
-	return func(r *rig, random *rand.Rand) func() { return r.cutPeers(shape, random) }
+func cutBy(shape peerCut) func(*rig, *rand.Rand) (func(), *member) {
+	return func(r *rig, random *rand.Rand) (func(), *member) { return r.cutPeersApart(shape, random) }
 }
 
 // hogCores crowds the cores that this process may use with processes that spin until it ends.
@@ -206,6 +208,16 @@ func (t *trials) takeGaps() (gaps []time.Duration) {
 	return gaps
 }
 
+func (t *trials) lanesOwned() map[*member]int64 {
+	owned := map[*member]int64{}
+	for _, m := range t.running() {
+		for _, metric := range t.metricsOf(t.life, m.target())["driftlog_lanes_owned"].GetMetric() {
+			owned[m] += int64(metric.GetGauge().GetValue())
+		}
+	}
+	return owned
+}
+
 // count tries a nuisance on busy lanes and on idle ones in turn.
 func (t *trials) count(n nuisance) Takeovers {
 	counts := Takeovers{Name: n.name}
@@ -215,8 +227,9 @@ func (t *trials) count(n nuisance) Takeovers {
 		if !sleep(t.ctx, settle) {
 			break
 		}
-		before := t.takeovers.Load()
-		end := n.begin(t.rig, t.random)
+		before, owned := t.takeovers.Load(), t.lanesOwned()
+		end, alone := n.begin(t.rig, t.random)
+		counts.Allowed = append(counts.Allowed, owned[alone])
 		sleep(t.ctx, disturbance)
 		during := t.takeovers.Load() - before
 		end()

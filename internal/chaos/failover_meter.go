@@ -109,7 +109,7 @@ func (r *rig) startMeters(ctx context.Context, load Load, stock bool) (meters []
 			case !recommended && !stock:
 				continue
 			case !recommended:
-				m.name += ", stock"
+				m.name += stockSuffix
 			case len(meters) == 0:
 				rate = load.Rate
 			}

@@ -35,6 +35,41 @@ type Stalls struct {
 type Takeovers struct {
 	Name          string
 	During, After []int64
+	// Allowed is the lanes of a node that the trial left alone. It yields each once, and may get as many back.
+	Allowed []int64
+}
+
+// stockSuffix ends the names of clients with no settings, for which there is no target.
+const stockSuffix = ", stock"
+
+// Err names every target that was missed in any trial.
+func (r FailoverReport) Err() error {
+	var missed []string
+	for _, s := range r.Failures {
+		for client, name := range r.Clients {
+			if worst := quantile(s.gapsOf(client), 1); s.Target > 0 && worst > s.Target && !strings.HasSuffix(name, stockSuffix) {
+				missed = append(missed, fmt.Sprintf("%s stalls for %v on %s, and may for %v", name, worst, s.Name, s.Target))
+			}
+		}
+	}
+	for _, n := range r.Nuisances {
+		for trial, allowed := range n.Allowed {
+			if max(n.During[trial], n.After[trial]) > allowed {
+				missed = append(missed, fmt.Sprintf("%s causes %d takeovers and then %d, and may cause %d", n.Name, n.During[trial], n.After[trial], allowed))
+			}
+		}
+	}
+	if len(missed) == 0 {
+		return nil
+	}
+	return fmt.Errorf("targets were missed:\n  %s", strings.Join(missed, "\n  "))
+}
+
+func (s Stalls) gapsOf(client int) (gaps []time.Duration) {
+	for _, trial := range s.Gaps {
+		gaps = append(gaps, trial[client])
+	}
+	return gaps
 }
 
 func quantile(all []time.Duration, share float64) time.Duration {
@@ -53,10 +88,7 @@ func (r FailoverReport) Write(w io.Writer) {
 		for _, s := range append([]Stalls{{Name: "no failure", Gaps: r.QuietGaps}}, r.Failures...) {
 			fmt.Fprintf(table, "%s\t%d\t%s", s.Name, len(s.Gaps), seconds(s.Target))
 			for client := range r.Clients {
-				var gaps []time.Duration
-				for _, trial := range s.Gaps {
-					gaps = append(gaps, trial[client])
-				}
+				gaps := s.gapsOf(client)
 				fmt.Fprintf(table, "\t%s (%s)", seconds(quantile(gaps, 1)), seconds(quantile(gaps, 0.5)))
 			}
 			fmt.Fprintln(table)
@@ -68,9 +100,9 @@ func (r FailoverReport) Write(w io.Writer) {
 		}
 	}
 	if len(r.Nuisances) > 0 {
-		fmt.Fprintln(table, "\nTAKEOVERS (BUSY, IDLE, ...)\tDURING\tAFTER")
+		fmt.Fprintln(table, "\nTAKEOVERS (BUSY, IDLE, ...)\tDURING\tAFTER\tALLOWED")
 		for _, n := range r.Nuisances {
-			fmt.Fprintf(table, "%s\t%v\t%v\n", n.Name, n.During, n.After)
+			fmt.Fprintf(table, "%s\t%v\t%v\t%v\n", n.Name, n.During, n.After, n.Allowed)
 		}
 	}
 }

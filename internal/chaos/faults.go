@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"driftlog/internal/chaos/history"
 	"driftlog/internal/chaos/network"
@@ -50,9 +51,23 @@ var (
 )
 
 func (r *rig) cutPeers(shape peerCut, random *rand.Rand) (mend func()) {
-	nodes := namesOf(r.running())
-	random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	return r.cut(shape.name, history.PeerCut, nil, anyCut(random), shape.paths(nodes, 1+random.IntN(len(nodes)-1)))
+	mend, _ = r.cutPeersApart(shape, random)
+	return mend
+}
+
+// cutPeersApart also returns the node that is left with no other, if one is.
+func (r *rig) cutPeersApart(shape peerCut, random *rand.Rand) (mend func(), alone *member) {
+	members := r.running()
+	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	cut, paths := anyCut(random), shape.paths(namesOf(members), 1+random.IntN(len(members)-1))
+	for _, m := range members {
+		if !slices.ContainsFunc(members, func(other *member) bool {
+			return other != m && !slices.Contains(paths, network.Path{From: m.Name, To: other.Name}) && !slices.Contains(paths, network.Path{From: other.Name, To: m.Name})
+		}) {
+			alone = m
+		}
+	}
+	return r.cut(shape.name, history.PeerCut, nil, cut, paths), alone
 }
 
 func anyCut(random *rand.Rand) network.Cut { return oneOf(random, network.Blackhole, network.Reset) }

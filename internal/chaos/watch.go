@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
@@ -33,10 +34,8 @@ func (s *session) watchNode(ctx context.Context, t target) {
 		if status == 0 {
 			continue
 		}
-		_, text := request(ctx, http.MethodGet, s.security.metricsURL(t.http))
-		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(strings.NewReader(text))
-		if err != nil || len(families) == 0 {
+		families := s.metricsOf(ctx, t)
+		if len(families) == 0 {
 			continue // and keep the counts, or they would be counted again
 		}
 		for _, metric := range families["process_resident_memory_bytes"].GetMetric() {
@@ -55,6 +54,17 @@ func (s *session) watchNode(ctx context.Context, t target) {
 			counted[kind] = total
 		}
 	}
+}
+
+// metricsOf finds none on a node that does not answer in full.
+func (s *session) metricsOf(ctx context.Context, t target) map[string]*dto.MetricFamily {
+	_, text := request(ctx, http.MethodGet, s.security.metricsURL(t.http))
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(strings.NewReader(text))
+	if err != nil {
+		return nil
+	}
+	return families
 }
 
 // counters are the metrics whose rises are recorded. What a node counts in its last moments is missed.

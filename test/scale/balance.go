@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,38 +22,65 @@ const takeoverLogged, moveLogged = "lane taken", "partitions released"
 
 // growAndShrink goes from 3 nodes to 12 and back, under load.
 func growAndShrink(ctx context.Context, r *rig) error {
-	const few, many = 3, 12
+	const few, many, maxStallMillis = 3, 12, 1000
 	if err := r.start(ctx, few, "--memory", "1GiB"); err != nil {
 		return err
 	}
-	_, err := r.bench(ctx, func(window context.Context) error {
-		r.printf("%.0f puts/s on %d nodes", r.putRate(window), few)
-		_, err := r.AddNodes(window, many-few)
-		for began := time.Now(); err == nil && time.Since(began) < 70*time.Second && window.Err() == nil; {
-			skew := r.busiestOverMean(window)
-			r.printf("%3.0f s after growing, the busiest has %.2f times the mean (target: 1.3 in 60 s); %d moves",
-				time.Since(began).Seconds(), skew, r.logged(moveLogged))
+	var putsBefore float64
+	grow := func(window context.Context) error {
+		putsBefore = r.putRate(window)
+		r.printf("%.0f puts/s on %d nodes", putsBefore, few)
+		if _, err := r.AddNodes(window, many-few); err != nil {
+			return err
 		}
-		return err
-	}, "rate=30000", "duration=85s")
-	if err != nil {
-		return err
+		r.watchSkew(window)
+		return nil
 	}
-	_, err = r.bench(ctx, func(window context.Context) error {
+	shrink := func(window context.Context) error {
 		r.printf("%.0f puts/s on %d nodes", r.putRate(window), many)
 		for _, node := range r.Nodes()[few:] {
 			if err := node.Terminate(); err != nil {
 				return err
 			}
 		}
-		for began := time.Now(); sleep(window, 15*time.Second-sampleTime); {
-			if rate := r.putRate(window); window.Err() == nil {
-				r.printf("%3.0f s after shrinking, %.0f puts/s (target: as before in 300 s)", time.Since(began).Seconds(), rate)
-			}
-		}
+		r.watchPutsFall(window, putsBefore)
 		return nil
-	}, "rate=30000", "duration=3m")
-	return err
+	}
+	for _, step := range []struct {
+		change   func(context.Context) error
+		duration string
+	}{{grow, "duration=85s"}, {shrink, "duration=3m"}} {
+		report, err := r.bench(ctx, step.change, "rate=30000", step.duration)
+		if err != nil {
+			return err
+		}
+		r.target(report.LongestAckGapMillis <= maxStallMillis, "1 s", "the longest stall was %.0f ms", report.LongestAckGapMillis)
+	}
+	return nil
+}
+
+func (r *rig) watchSkew(window context.Context) {
+	const maxSkew, within, watchFor = 1.3, 60 * time.Second, 70 * time.Second
+	least := math.Inf(1)
+	for began := time.Now(); time.Since(began) < watchFor && window.Err() == nil; {
+		skew := r.busiestOverMean(window)
+		if time.Since(began) <= within && skew < least {
+			least = skew
+		}
+		r.printf("%3.0f s after growing, the busiest has %.2f times the mean; %d moves", time.Since(began).Seconds(), skew, r.logged(moveLogged))
+	}
+	r.target(least <= maxSkew, "1.3", "within %v the busiest was down to %.2f times the mean", within, least)
+}
+
+func (r *rig) watchPutsFall(window context.Context, before float64) {
+	last := math.Inf(1)
+	for began := time.Now(); sleep(window, 15*time.Second-sampleTime); {
+		if rate := r.putRate(window); window.Err() == nil {
+			last = rate
+			r.printf("%3.0f s after shrinking, %.0f puts/s", time.Since(began).Seconds(), rate)
+		}
+	}
+	r.target(last <= sameWithin*before, "as before, in 300 s", "puts went from %.0f/s back to %.0f/s", before, last)
 }
 
 func (r *rig) putRate(ctx context.Context) float64 {
@@ -113,12 +141,15 @@ func hotPartitions(ctx context.Context, r *rig) error {
 		}
 		return len(owners) == hotCount+1
 	})
-	r.printf("they were apart after %v (target: 30 s)", took)
+	if err != nil {
+		return err
+	}
+	r.target(took <= 30*time.Second, "30 s", "they were apart after %v", took)
 	for range 3 {
 		sleep(ctx, 20*time.Second-sampleTime)
 		r.printf("20 s later the busiest has %.2f times the mean, after %d moves", r.busiestOverMean(ctx), r.logged(moveLogged))
 	}
-	return err
+	return nil
 }
 
 // constantChurn kills or pauses a node every ten seconds. Each fault should cost one takeover, and
@@ -144,8 +175,9 @@ func constantChurn(ctx context.Context, r *rig) error {
 				return err
 			}
 		}
-		r.printf("%d faults: %d takeovers and hand-overs, %d moves, %.0f lanes on %d nodes", faults,
-			r.logged(takeoverLogged)-takeovers, r.logged(moveLogged)-moves, r.sum("driftlog_lanes_owned"), nodes)
+		takeovers, moves = r.logged(takeoverLogged)-takeovers, r.logged(moveLogged)-moves
+		r.target(takeovers <= 2*faults && moves == 0, "two for a fault, and no move",
+			"%d faults: %d takeovers and hand-overs, %d moves, %.0f lanes on %d nodes", faults, takeovers, moves, r.sum("driftlog_lanes_owned"), nodes)
 		return nil
 	}, "rate=20000", "warmup=40s", "duration=3m", "topic_config.retention.ms=60000")
 	return err

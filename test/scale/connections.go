@@ -30,8 +30,9 @@ func manyConnections(ctx context.Context, r *rig) error {
 	for range storms {
 		began := time.Now()
 		conns := connectAtOnce(node.KafkaAddr, clients)
-		r.printf("%d of %d were answered in %v, for %.1f KB of resident memory each (target: 16)", len(conns), clients,
-			time.Since(began).Round(time.Millisecond), (scrape(node).sum(residentSeries)-idle)/clients/1000)
+		took, kilobytes := time.Since(began).Round(time.Millisecond), (scrape(node).sum(residentSeries)-idle)/clients/1000
+		r.target(len(conns) == clients && kilobytes <= 16, "all, for 16 KB",
+			"%d of %d were answered in %v, for %.1f KB of resident memory each", len(conns), clients, took, kilobytes)
 		hangUp(conns)
 	}
 
@@ -41,8 +42,10 @@ func manyConnections(ctx context.Context, r *rig) error {
 	err := r.client.ProduceSync(ctx, onePerPartition(partitions)...).FirstErr()
 	took := time.Since(began).Round(time.Millisecond)
 	sleep(ctx, 5*time.Second)
-	r.printf("%d of %d were served at the limit; an earlier client's appends took %v; the node reaches %.0f members; %d takeovers",
-		len(conns), tooMany, took, scrape(node).sum("driftlog_members"), r.logged(takeoverLogged)-takeovers)
+	members, takeovers := scrape(node).sum("driftlog_members"), r.logged(takeoverLogged)-takeovers
+	r.target(members == 2 && takeovers == 0, "it keeps working",
+		"%d of %d were served at the limit; an earlier client's appends took %v; the node reaches %.0f members; %d takeovers",
+		len(conns), tooMany, took, members, takeovers)
 	return err
 }
 

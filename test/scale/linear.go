@@ -53,7 +53,7 @@ func linearThroughput(ctx context.Context, r *rig) error {
 			return fmt.Errorf("%d nodes: %w", size, err)
 		}
 		smallest = cmp.Or(smallest, rate)
-		r.printf("%d nodes carry %.0f events/s: %.0f%% of linear (target: 85%%)", size, rate*float64(size), 100*rate/smallest)
+		r.target(rate >= 0.85*smallest, "85%", "%d nodes carry %.0f events/s: %.0f%% of linear", size, rate*float64(size), 100*rate/smallest)
 	}
 	return nil
 }
@@ -160,7 +160,7 @@ func (r *rig) offer(ctx context.Context, rate float64) (t trial, err error) {
 	if t.Report, err = bench.Run(ctx, w, target); err != nil {
 		return t, err
 	}
-	return t, t.Err()
+	return t, t.Wrong.Err() // the search goes past what a cluster carries, and there a failed append rules out only that rate
 }
 
 // coresUsed returns when the context ends.

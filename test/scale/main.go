@@ -1,7 +1,8 @@
 // Scale measures, with many processes on one machine, how a cluster follows its size and its load,
 // and what producers, connections and nodes cost. It is what "make scale" runs: see docs/scaling.md.
 //
-// It prints figures beside their targets, and fails only on a wrong answer, a crash or a leak.
+// It prints figures beside their targets, and fails if one is missed, once all scenarios have run.
+// A wrong answer, a failed append, a crash or a leak fails it at once.
 package main
 
 import (
@@ -40,7 +41,7 @@ func main() {
 }
 
 func run(ctx context.Context) error {
-	var r rig
+	r := rig{missed: new([]string)}
 	pflag.StringVar(&r.binary, "binary", "./driftlog", "the program that runs the store and the nodes")
 	pflag.StringVar(&r.logDir, "log-dir", ".cache/scale", "where each cluster leaves a folder with its processes' output")
 	pflag.IntSliceVar(&r.sizes, "sizes", nil, `the clusters that "nodes" and "linear" try, in place of their own`)
@@ -60,5 +61,5 @@ func run(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	return nil
+	return r.verdict()
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -93,7 +94,8 @@ func (r *rig) printFailovers(ctx context.Context) error {
 		}
 		sleep(ctx, recovery)
 	}
-	r.printf("  from a kill to an ack: %v, with %d takeovers and hand-overs", stalls, r.logged(takeoverLogged)-takeovers)
+	r.target(len(stalls) > 0 && slices.Max(stalls) <= 1500*time.Millisecond, "1.5 s",
+		"  from a kill to an ack: %v, with %d takeovers and hand-overs", stalls, r.logged(takeoverLogged)-takeovers)
 	return nil
 }
 

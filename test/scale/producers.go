@@ -9,6 +9,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
+
+	"driftlog/internal/bench"
 )
 
 const (
@@ -26,7 +28,8 @@ func twentyMillionPairs(ctx context.Context, r *rig) error {
 	if err := r.createTopic(ctx, partitions); err != nil {
 		return err
 	}
-	if err := r.benchQuietAndWithAKill(ctx); err != nil {
+	without, err := r.benchQuietAndWithAKill(ctx)
+	if err != nil {
 		return err
 	}
 	began := time.Now()
@@ -39,10 +42,17 @@ func twentyMillionPairs(ctx context.Context, r *rig) error {
 		return err
 	}
 	r.printf("%.0f entries after %.0f s", r.sum(entriesSeries), time.Since(began).Seconds())
-	return r.benchQuietAndWithAKill(ctx)
+	with, err := r.benchQuietAndWithAKill(ctx)
+	if err != nil {
+		return err
+	}
+	quiet, killed := with[0].Ack.P99, with[1].LongestAckGapMillis
+	r.target(quiet <= sameWithin*without[0].Ack.P99, "no slower", "ack p99 is %.0f ms with the entries, and %.0f without", quiet, without[0].Ack.P99)
+	r.target(killed <= 1500, "1.5 s", "a kill stalls acks for %.0f ms with the entries, and %.0f without", killed, without[1].LongestAckGapMillis)
+	return nil
 }
 
-func (r *rig) benchQuietAndWithAKill(ctx context.Context) error {
+func (r *rig) benchQuietAndWithAKill(ctx context.Context) (reports []*bench.Report, err error) {
 	victim := r.Nodes()[0]
 	for _, disturb := range []func(context.Context) error{nil, func(window context.Context) error {
 		sleep(window, 5*time.Second)
@@ -52,18 +62,19 @@ func (r *rig) benchQuietAndWithAKill(ctx context.Context) error {
 	}} {
 		report, err := r.bench(ctx, disturb, "rate=30000", "warmup=20s", "duration=30s", "topic_config.retention.ms=60000")
 		if err != nil {
-			return err
+			return nil, err
 		}
+		reports = append(reports, report)
 		for i, node := range report.Cost.Nodes {
 			r.printf("  node %d: %.2f cores, peak %.0f MiB", i, node.Cores, node.PeakResidentMiB)
 		}
 	}
 	if err := victim.Restart(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	took, err := await(ctx, patience, func() bool { return scrape(victim).sum("driftlog_lanes_owned") > 0 })
 	r.printf("its replacement had loaded a lane and taken it after %v", took)
-	return err
+	return reports, err
 }
 
 func (r *rig) produceAndExit(ctx context.Context, records []*kgo.Record) error {
@@ -88,7 +99,6 @@ func producersComeAndGo(ctx context.Context, r *rig) error {
 	loading, stop := context.WithTimeout(ctx, duration)
 	defer stop()
 	var producers sync.WaitGroup
-	defer producers.Wait()
 	var done, failed atomic.Int64
 	value := make([]byte, 4000)
 	produce := func() {
@@ -101,9 +111,17 @@ func producersComeAndGo(ctx context.Context, r *rig) error {
 		}
 	}
 	producers.Go(func() { atRate(loading, perSecond, func() { producers.Go(produce) }) })
+	var resident []float64
 	for sleep(loading, 29*time.Second) {
+		resident = append(resident, r.sum(residentSeries)/nodes/mebibyte)
 		r.printf("%6d producers, %d failed: %6.0f entries; a node has %.0f MiB resident and %.0f heap objects", done.Load(), failed.Load(),
-			r.sum(entriesSeries), r.sum(residentSeries)/nodes/mebibyte, r.sum("go_memstats_heap_objects")/nodes)
+			r.sum(entriesSeries), resident[len(resident)-1], r.sum("go_memstats_heap_objects")/nodes)
 	}
-	return ctx.Err()
+	if producers.Wait(); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	midway, last := resident[len(resident)/2], resident[len(resident)-1]
+	r.target(failed.Load() == 0, "none", "%d producers failed", failed.Load())
+	r.target(last <= sameWithin*midway, "it levels off", "a node had %.0f MiB midway, and %.0f at the end", midway, last)
+	return nil
 }

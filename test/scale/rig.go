@@ -34,6 +34,7 @@ type rig struct {
 	binary, logDir, scenario string
 	sizes                    []int
 	soakTime                 time.Duration
+	missed                   *[]string // targets, which copies of a rig share
 
 	*localcluster.Cluster
 	tls    *tls.Config // nil for plain connections
