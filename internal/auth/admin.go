@@ -38,6 +38,9 @@ func outcome(err error) (code int16, message *string) {
 	if refusal, ok := errors.AsType[Refusal](err); ok {
 		return refusal.Code.Code, &refusal.Reason
 	}
+	if errors.Is(err, format.ErrTooLarge) {
+		return kerr.PolicyViolation.Code, new(err.Error() + ": make it in several requests")
+	}
 	return kerr.RequestTimedOut.Code, new(err.Error())
 }
 

@@ -22,6 +22,9 @@ const (
 
 // A Catalog is one node's copy, and its way to extend the chain.
 type Catalog struct {
+	// SlotBytes bounds a slot. A test may lower it before the first change.
+	SlotBytes int
+
 	client  store.Client
 	layout  func() Layout
 	changed func()
@@ -38,7 +41,7 @@ type Catalog struct {
 // New returns an empty copy. It asks for the layout whenever it makes a change, and
 // calls changed whenever it has a newer snapshot.
 func New(client store.Client, layout func() Layout, changed func()) *Catalog {
-	c := &Catalog{client: client, layout: layout, changed: changed, checkpointDue: make(chan struct{}, 1)}
+	c := &Catalog{SlotBytes: format.DefaultBounds.CatalogSlotBytes, client: client, layout: layout, changed: changed, checkpointDue: make(chan struct{}, 1)}
 	c.snapshot.Store(&Snapshot{})
 	c.refreshes.run = func(ctx context.Context, waiting []struct{}) []error {
 		return slices.Repeat([]error{c.ReadToEnd(ctx)}, len(waiting))
@@ -62,25 +65,35 @@ func (c *Catalog) Check(ctx context.Context, plan Plan) error {
 	if err := c.Refresh(ctx); err != nil {
 		return err
 	}
-	_, refusals := c.Snapshot().propose([]Plan{plan}, c.layout(), format.Nonce{})
+	_, refusals := c.Snapshot().propose([]Plan{plan}, c.layout(), format.Nonce{}, c.SlotBytes)
 	return refusals[0]
 }
 
-// Commit is one round of Change, as a sequential procedure. It claims the next slot for the plans.
+// Commit is one round of Change, as a sequential procedure. It takes as many slots as the plans need.
+func (c *Catalog) Commit(ctx context.Context, plans []Plan) (outcomes []error) {
+	for len(outcomes) < len(plans) {
+		outcomes = append(outcomes, c.claimSlot(ctx, plans[len(outcomes):])...)
+	}
+	return outcomes
+}
+
+// claimSlot claims the next slot for as many of the plans as it holds, and returns their outcomes.
 // Winning it shows that they saw the newest catalog; if there is nothing to write, a refresh has to.
-func (c *Catalog) Commit(ctx context.Context, plans []Plan) []error {
+func (c *Catalog) claimSlot(ctx context.Context, plans []Plan) []error {
 	for fresh := false; ; fresh = true {
 		base := c.Snapshot()
-		slot, refusals := base.propose(plans, c.layout(), format.NewNonce())
+		slot, refusals := base.propose(plans, c.layout(), format.NewNonce(), c.SlotBytes)
 		worthWriting := len(slot.Changes) > 0 || slices.Contains(refusals, nil) && int(slot.Lanes) > base.Lanes()
 		if !worthWriting && fresh {
 			return refusals
 		}
 		if worthWriting {
 			claim := store.Request{Op: store.Claim, Class: store.Flush, Key: format.CatalogKey(slot.Slot), Body: [][]byte{slot.Encode()}}
-			if store.Do(ctx, c.client, claim).Won {
+			if result := store.Do(ctx, c.client, claim); result.Won {
 				c.won(base, slot)
 				return refusals
+			} else if result.Err != nil {
+				return slices.Repeat([]error{result.Err}, len(plans))
 			}
 		}
 		if err := c.ReadToEnd(ctx); err != nil {

@@ -1,16 +1,22 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 
 	"driftlog/internal/format"
 )
 
-// MaxPartitions bounds the partitions of all topics together, which every node keeps in memory.
-const MaxPartitions = 100_000
+// These bound all topics together, which every node keeps in memory. With the bounds on users and
+// ACLs, they keep the catalog's checkpoint within one object.
+const (
+	MaxPartitions     = 100_000
+	maxOverridesBytes = 64 << 20
+)
 
 // ErrNameInUse means that a topic that may have had that name was deleted, and some lane may not know yet.
 // That lane's owner would put events that are meant for the new topic into the old one.
@@ -42,8 +48,10 @@ func Create(name string, uuid [16]byte, partitions int32, overrides map[string]s
 			return change, fmt.Errorf("%w: use 1 to 249 letters, digits, '.', '_' and '-'", ErrBadName)
 		case s.byName[name] != nil:
 			return change, fmt.Errorf("%w: %q", ErrTopicExists, name)
+		case s.lastID == math.MaxInt32:
+			return change, fmt.Errorf("%w: the cluster has used every topic id", format.ErrTooLarge)
 		}
-		if _, err := ParseSettings(overrides); err != nil {
+		if err := s.admitOverrides(nil, overrides); err != nil {
 			return change, err
 		}
 		if err := s.spread(&change, partitions, lanes); err != nil {
@@ -66,12 +74,27 @@ func Grow(id format.TopicID, partitions int32) Plan {
 
 // Configure plans new settings for a topic, by editing a copy of its overrides.
 func Configure(id format.TopicID, edit func(overrides map[string]string)) Plan {
-	return changeOf(id, format.ConfigureTopic, func(_ *Snapshot, t *Topic, change *format.CatalogChange, _ []format.LaneID) error {
+	return changeOf(id, format.ConfigureTopic, func(s *Snapshot, t *Topic, change *format.CatalogChange, _ []format.LaneID) error {
 		change.Overrides = cloneMap(t.Overrides)
 		edit(change.Overrides)
-		_, err := ParseSettings(change.Overrides)
-		return err
+		return s.admitOverrides(t.Overrides, change.Overrides)
 	})
+}
+
+// admitOverrides says why a topic may not have these in place of its old ones.
+func (s *Snapshot) admitOverrides(old, overrides map[string]string) error {
+	if growth := bytesOf(overrides) - bytesOf(old); growth > 0 && s.overridesBytes+growth > maxOverridesBytes {
+		return fmt.Errorf("%w: the settings of all topics together may have %d bytes", ErrBadSetting, maxOverridesBytes)
+	}
+	_, err := ParseSettings(overrides)
+	return err
+}
+
+func bytesOf(overrides map[string]string) (bytes int) {
+	for name, value := range overrides {
+		bytes += len(name) + len(value)
+	}
+	return bytes
 }
 
 // Delete plans the end of a topic.
@@ -112,8 +135,8 @@ func deal(count, first int, lanes []format.LaneID) []format.LaneID {
 }
 
 // propose makes the next slot from the plans that are accepted, and says why each other is not.
-// It opens lanes until there is one for each node.
-func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce) (*format.CatalogSlot, []error) {
+// It stops before the first that must wait for another slot. It opens lanes until there is one for each node.
+func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slotBytes int) (*format.CatalogSlot, []error) {
 	slot := &format.CatalogSlot{Slot: s.Slots(), Nonce: nonce, Lanes: int32(min(max(s.Lanes(), layout.Nodes, 1), format.MaxLanes))}
 	var lanes []format.LaneID
 	for lane := range format.LaneID(slot.Lanes) {
@@ -125,13 +148,19 @@ func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce) (*fo
 		slot.Shards = deal(format.Shards, 0, lanes)
 	}
 	scratch, refusals := s.clone(), make([]error, len(plans))
+	emptyRoom := slotBytes - len(slot.Encode())
+	room := emptyRoom
 	for i, plan := range plans {
 		if plan == nil {
 			continue
 		}
 		change, err := plan(scratch, lanes)
-		if refusals[i] = err; err != nil {
+		bytes := change.Bytes()
+		if refusals[i] = cmp.Or(err, format.Within("the change", bytes, emptyRoom)); refusals[i] != nil {
 			continue
+		}
+		if room -= bytes; room < 0 {
+			return slot, refusals[:i]
 		}
 		if err := scratch.applyChange(change); err != nil {
 			panic(fmt.Sprintf("catalog: a planned change does not fold: %v", err))

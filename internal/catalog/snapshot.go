@@ -32,9 +32,9 @@ type Snapshot struct {
 	lastID    format.TopicID
 	// placed counts the partitions ever made, so that each topic starts on the lane after the last.
 	placed int
-	// partitions counts those that exist.
-	partitions int
-	policy     *auth.Policy
+	// partitions counts those that exist, and overridesBytes their topics' settings.
+	partitions, overridesBytes int
+	policy                     *auth.Policy
 }
 
 // Slots is the catalog's length.
@@ -157,6 +157,7 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 		if err != nil {
 			return format.Damaged("%v", err)
 		}
+		s.overridesBytes += bytesOf(c.Overrides) - bytesOf(t.Overrides)
 		t.Overrides, t.Settings = c.Overrides, settings
 	case format.DeleteTopic:
 		delete(s.byID, t.ID)
@@ -164,6 +165,7 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 		delete(s.byUUID, t.UUID)
 		s.deletedBy[format.NameClass(t.Name)] = s.slots + 1
 		s.partitions -= len(t.Lanes)
+		s.overridesBytes -= bytesOf(t.Overrides)
 		return nil
 	}
 	s.byID[t.ID], s.byName[t.Name], s.byUUID[t.UUID] = &t, &t, &t

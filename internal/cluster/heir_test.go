@@ -26,7 +26,7 @@ func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
 	for range 100 { // segments that have come and gone
 		err = errors.Join(err, owned.Apply(&format.Segment{At: owned.Next, Nonce: nonce}))
 	}
-	if _, failure := lane.WriteCheckpoint(ctx, client, new(sync.Mutex), owned); err != nil || failure != nil {
+	if _, failure := lane.WriteCheckpoint(ctx, client, format.DefaultBounds, new(sync.Mutex), owned); err != nil || failure != nil {
 		t.Fatal(err, failure)
 	}
 

@@ -7,8 +7,8 @@ import (
 	"driftlog/internal/format"
 )
 
-// maxFrameBytes bounds a message. The largest is a segment's header.
-const maxFrameBytes = 64 << 20
+// maxFrameBytes bounds a message. The largest has a segment's head.
+const maxFrameBytes = format.MaxHeadBytes + 16<<20
 
 // A Message goes from one node to another. With nothing but a Digest, it is a ping.
 type Message struct {

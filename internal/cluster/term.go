@@ -156,7 +156,7 @@ func (t *Term) release(cargo lane.Cargo) (released int, err error) {
 		return 0, err
 	}
 	t.cargo, released = rest, len(cargo.Partitions)-len(rest.Partitions)
-	t.terms.Logger.Info("partitions released", "lane", t.id, "to", t.to, "partitions", released, "shards", len(cargo.Shards))
+	t.terms.Logger.Info("partitions released", "lane", t.id, "to", t.to, "partitions", released, "shards", len(cargo.Shards)-len(rest.Shards))
 	return released, nil
 }
 

@@ -24,13 +24,13 @@ const (
 
 // Bounds are those that a test may lower, in order to reach them. Readers never depend on them.
 type Bounds struct {
-	HeadBytes, BodyBytes int
+	HeadBytes, BodyBytes, CatalogSlotBytes int
 	// Offset is the first at which no batch may begin.
 	Offset int64
 }
 
 // DefaultBounds are a node's.
-var DefaultBounds = Bounds{HeadBytes: MaxHeadBytes, BodyBytes: MaxBodyBytes, Offset: maxOffset}
+var DefaultBounds = Bounds{HeadBytes: MaxHeadBytes, BodyBytes: MaxBodyBytes, CatalogSlotBytes: MaxHeadBytes, Offset: maxOffset}
 
 // ErrTooLarge refuses what would not fit in the object that has to hold it.
 var ErrTooLarge = errors.New("too large to store")
@@ -57,8 +57,10 @@ func (b Bounds) Check(parts [][]byte) error {
 	switch kind {
 	case KindSegment:
 		err = errors.Join(Within("a segment's head", len(head), b.HeadBytes), Within("a segment's body", bodyBytes, b.BodyBytes))
+	case KindCheckpoint, KindFragment:
+		err = Within("a checkpoint's root, or a fragment of it,", len(head)+bodyBytes, b.HeadBytes)
 	case KindCatalog:
-		err = Within("a catalog slot", len(head), b.HeadBytes)
+		err = Within("a catalog slot", len(head), b.CatalogSlotBytes)
 	}
 	if err != nil {
 		return err
@@ -78,6 +80,8 @@ func decodes(head []byte, kind Kind) (err error) {
 		_, err = DecodeCheckpoint(head)
 	case KindCheckpointPart:
 		_, err = DecodeCheckpointPart(head)
+	case KindFragments:
+		_, err = DecodeFragments(head)
 	case KindCatalog:
 		_, err = DecodeCatalogSlot(head)
 	case KindCatalogCheckpoint:
@@ -113,6 +117,14 @@ func RecordsHeadBytes(records []GroupRecord) (bytes int) {
 	return bytes
 }
 
+// ShardHeadBytes is the most that a shard's records add to a segment's head, in a parcel.
+func ShardHeadBytes(records map[string][]byte) (bytes int) {
+	for key, value := range records {
+		bytes += recordHeadBytes + len(key) + len(value)
+	}
+	return bytes
+}
+
 // HeadBytes is the most that upkeep adds to a segment's head.
 func (u Upkeep) HeadBytes() int { return len((&Segment{Upkeep: u}).Head()) - emptyHeadBytes }
 
@@ -120,6 +132,26 @@ func (u Upkeep) HeadBytes() int { return len((&Segment{Upkeep: u}).Head()) - emp
 func (p Placement) HeadBytes() int { return len((&Segment{Placement: p}).Head()) - emptyHeadBytes }
 
 var emptyHeadBytes = len(new(Segment).Head())
+
+// ParcelRoom is the most that a parcel may have, so that any lane can adopt it.
+func (b Bounds) ParcelRoom() int {
+	const laneSlotBytes = 17
+	return b.HeadRoom() - laneSlotBytes
+}
+
+// Bytes is what a parcel adds to the head that has its release or its adoption.
+func (p Parcel) Bytes() int {
+	var e Encoder
+	e.parcel(p)
+	return len(e.Buf)
+}
+
+// Bytes is the most that a change adds to a catalog slot.
+func (c CatalogChange) Bytes() int {
+	var e Encoder
+	e.catalogChange(c)
+	return len(e.Buf) + 1 // by which the list's length may grow
+}
 
 // Divide cuts upkeep into shares that each add at most so much to a head, and that have the same
 // effect if they are committed in order. One notice, or the records of a move, cannot be cut.

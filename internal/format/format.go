@@ -52,6 +52,8 @@ const (
 	KindKnock             Kind = 14
 	KindStandIn           Kind = 15
 	KindCatalogCheckpoint Kind = 16
+	KindFragments         Kind = 17
+	KindFragment          Kind = 18
 )
 
 var (

@@ -17,7 +17,7 @@ import (
 //	epochs/LANE/EPOCH                        open records                          kept forever
 //	segments/LANE/EPOCH/SLOT                 segments and seals                    closing seals are kept forever
 //	checkpoints/LANE/~EPOCH/~SLOT            checkpoints
-//	checkpoint-parts/LANE/EPOCH/SLOT/PART    their producer tables, if large
+//	checkpoint-parts/LANE/EPOCH/SLOT/PART    their producer tables, and fragments of their roots, if large
 //	packs/LANE/SPREAD/EPOCH-NUMBER           packs, with the index pages in them
 //
 // A ~ marks a number that is counted down from its maximum, so that a listing of one key finds
@@ -96,7 +96,7 @@ func ParseCheckpointKey(lane LaneID, key string) (Position, error) {
 	return p.inverse(), err
 }
 
-// ParseCheckpointPartKey returns the position of the checkpoint that a part belongs to.
+// ParseCheckpointPartKey returns the position of the checkpoint that a part or a fragment belongs to.
 func ParseCheckpointPartKey(lane LaneID, key string) (Position, error) {
 	return parsePosition(key, CheckpointPartsPrefix(lane))
 }

@@ -98,6 +98,13 @@ func DecodeSegment(object []byte) (*Segment, error) {
 		Placement:    d.placement(),
 	}
 	d.tagged(s.tagged())
+	var bodyBytes int64
+	for _, run := range s.Runs {
+		bodyBytes += int64(run.Bytes)
+	}
+	if bodyBytes > MaxObjectBytes { // as release 0.1 could write; a StoredRun could not point into it
+		d.stop(Within("the segment's body", int(bodyBytes), MaxObjectBytes))
+	}
 	return s, d.Finish()
 }
 

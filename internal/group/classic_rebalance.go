@@ -57,7 +57,7 @@ func (c *classic) formGeneration() {
 		c.enter(joining) // nobody could lead
 		return
 	}
-	c.generation++
+	c.nextGeneration()
 	c.gatherUntil = 0
 	if len(c.members) == 0 {
 		c.phase, c.protocol, c.leader = vacant, "", ""

@@ -188,7 +188,7 @@ func (c *consumer) tick() {
 // retarget starts a new epoch.
 func (c *consumer) retarget() {
 	c.checkTopics()
-	c.generation++
+	c.nextGeneration()
 	c.save()
 	members := sortedValues(c.members)
 	claims := make([]claim, len(members))

@@ -131,9 +131,26 @@ func (c *consumer) checkTopics() bool {
 			topics[name] = shape
 		}
 	}
+	if growth := assignmentBytes(topics) - assignmentBytes(c.topics); growth > 0 && c.machine.bytes+growth > maxShardBytes {
+		// Nobody has asked for the new partitions, so nobody can be refused. They wait for room.
+		topics = maps.Clone(c.topics)
+		maps.DeleteFunc(topics, func(name string, shape topicShape) bool {
+			return !names[name] || c.machine.topics.TopicDeleted(shape.id)
+		})
+	}
 	changed := !maps.Equal(topics, c.topics)
 	c.topics = topics
 	return changed
+}
+
+// assignmentBytes is the most that topics add to a group's records.
+func assignmentBytes(topics map[string]topicShape) (bytes int) {
+	// A partition is in one member's target and one's assignment, at worst each time with its topic's UUID.
+	const topicBytes, partitionBytes = 32, 2 * 20
+	for name, shape := range topics {
+		bytes += len(name) + topicBytes + partitionBytes*int(shape.partitions)
+	}
+	return bytes
 }
 
 // newestShape is zero if there is no such topic. The last owner may have known more of the

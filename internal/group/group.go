@@ -1,6 +1,7 @@
 package group
 
 import (
+	"math"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -130,6 +131,9 @@ func (g *group) save() {
 	g.machine.groups[g.name] = g
 	g.machine.put(groupKey(g.name), encodeGroup(g))
 }
+
+// nextGeneration goes from the largest back to 1. A negative one would be stored and never load.
+func (g *group) nextGeneration() { g.generation = g.generation%math.MaxInt32 + 1 }
 
 // noteUse restarts the time for which an empty group is kept. It is coarse, so that a client
 // that commits the same offsets again and again writes next to nothing.

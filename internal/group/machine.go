@@ -15,7 +15,9 @@ import (
 
 // Bounds on what clients can make a shard hold.
 const (
-	maxShardBytes       = 16 << 20 // of records, each counted with recordOverheadBytes
+	// maxShardBytes is of records, each counted with recordOverheadBytes. A full shard may still
+	// double, as members take up their targets, and must then fit in one segment's head.
+	maxShardBytes       = format.MaxHeadBytes / 3
 	recordOverheadBytes = 64
 	maxMembers          = 10_000  // in a group, with those that were only offered an id
 	maxMemberBytes      = 1 << 20 // of one member's subscriptions, and of its assignment
@@ -153,8 +155,26 @@ func (m *Machine) wakeGroups() {
 
 func (m *Machine) takeOutput() Output {
 	out := m.out
-	m.out = Output{}
+	m.out, out.Records = Output{}, lastOfEachKey(out.Records)
 	return out
+}
+
+// lastOfEachKey bounds a step by the size of the shard, however often a request repeats itself.
+// A step is committed whole, so nobody could have seen the earlier values.
+func lastOfEachKey(records []format.GroupRecord) []format.GroupRecord {
+	if len(records) < 2 {
+		return records
+	}
+	places, kept := make(map[string]int, len(records)), records[:0]
+	for _, record := range records {
+		if place, repeated := places[record.Key]; repeated {
+			kept[place] = record
+		} else {
+			places[record.Key], kept = len(kept), append(kept, record)
+		}
+	}
+	clear(records[len(kept):])
+	return kept
 }
 
 func (m *Machine) answer(ticket Ticket, answer any) {

@@ -45,6 +45,7 @@ var adminCodes = []errorCode{
 	{catalog.ErrBadName, kerr.InvalidTopicException},
 	{catalog.ErrBadPartitions, kerr.InvalidPartitions},
 	{catalog.ErrBadSetting, kerr.InvalidConfig},
+	{format.ErrTooLarge, kerr.PolicyViolation},
 }
 
 func codeIn(codes []errorCode, err error, otherwise int16) int16 {

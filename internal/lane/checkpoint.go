@@ -22,16 +22,17 @@ const (
 // errCollected means that an object was deleted while it was being read. If it is still needed, that is damage.
 var errCollected = format.Damaged("missing")
 
-// A StoredCheckpoint is the position that a checkpoint is for, and how many parts it has.
+// A StoredCheckpoint is the position that a checkpoint is for, how many parts it has, and the keys of any fragments.
 type StoredCheckpoint struct {
-	Next  format.Position
-	Parts int
+	Next      format.Position
+	Parts     int
+	Fragments []string
 }
 
 // WriteCheckpoint stores a lane's committed state.
 // The state is read only under the lock, and for no longer than one producer table takes to copy.
 // It must not be called twice at one position.
-func WriteCheckpoint(ctx context.Context, client store.Client, lock sync.Locker, state *State) (StoredCheckpoint, error) {
+func WriteCheckpoint(ctx context.Context, client store.Client, bounds format.Bounds, lock sync.Locker, state *State) (StoredCheckpoint, error) {
 	lock.Lock()
 	root := state.checkpoint()
 	lock.Unlock()
@@ -62,7 +63,8 @@ func WriteCheckpoint(ctx context.Context, client store.Client, lock sync.Locker,
 			return StoredCheckpoint{}, err
 		}
 	}
-	return StoredCheckpoint{root.Next, len(parts)}, put(format.CheckpointKey(root.Lane, root.Next), root.Encode()).Wait().Err
+	fragments, err := putRoot(ctx, client, bounds, root)
+	return StoredCheckpoint{root.Next, len(parts), fragments}, err
 }
 
 // checkpoint is all but the producers. It shares the partitions' slices, whose elements never change.
@@ -129,13 +131,9 @@ func LoadCheckpoint(ctx context.Context, client store.Client, lane format.LaneID
 	get := func(key string) store.Pending {
 		return client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: key})
 	}
-	key := format.CheckpointKey(lane, next)
-	root, err := decodeResult(get(key).Wait(), format.DecodeCheckpoint)
-	if err == nil && (root.Lane != lane || root.Next != next) {
-		err = format.Damaged("is lane %d's checkpoint at %v", root.Lane, root.Next)
-	}
+	root, err := getRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next))
 	if err != nil {
-		return nil, format.InObject(key, err)
+		return nil, err
 	}
 	state := restore(root)
 	var parts []store.Pending

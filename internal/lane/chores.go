@@ -25,6 +25,7 @@ type Topics interface {
 type Host struct {
 	Index  archive.Index
 	Topics Topics
+	Bounds format.Bounds
 	// State is the owner's, and is only read under Lock.
 	State *State
 	Lock  sync.Locker

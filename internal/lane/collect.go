@@ -33,7 +33,7 @@ func (c *Chores) Checkpoint(ctx context.Context) error {
 			return err
 		}
 	}
-	written, err := WriteCheckpoint(ctx, c.client, c.host.Lock, c.host.State)
+	written, err := WriteCheckpoint(ctx, c.client, c.host.Bounds, c.host.Lock, c.host.State)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (c *Chores) Checkpoint(ctx context.Context) error {
 	}
 	dead := c.checkpoints[0]
 	c.checkpoints = c.checkpoints[1:]
-	keys := []string{format.CheckpointKey(c.lane, dead.Next)}
+	keys := append([]string{format.CheckpointKey(c.lane, dead.Next)}, dead.Fragments...)
 	for part := range dead.Parts {
 		keys = append(keys, format.CheckpointPartKey(c.lane, dead.Next, part))
 	}

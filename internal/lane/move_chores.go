@@ -12,8 +12,13 @@ import (
 	"driftlog/internal/store"
 )
 
-// maxParcelProducers keeps a release's header to about 12 MB.
-const maxParcelProducers = 1 << 19
+const (
+	// A parcel is chosen to fill one parcelShare of its room, about 12 MB, because it goes on
+	// growing until it is frozen and packed.
+	parcelShare = 4
+	// producerBytes is about what one takes in a parcel.
+	producerBytes = 24
+)
 
 // ErrMoveUnfinished means that the lane's last release has not been adopted yet.
 var ErrMoveUnfinished = errors.New("the lane's last move is not finished")
@@ -22,42 +27,70 @@ var ErrMoveUnfinished = errors.New("the lane's last move is not finished")
 // It writes a pack, so it belongs with Pack and Merge.
 func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo Cargo) (rest Cargo, err error) {
 	var unfinished bool
+	var bytes int
+	room := c.host.Bounds.ParcelRoom()
 	c.inspect(func(s *State) {
 		unfinished = s.moves.Outgoing != nil
-		cargo, rest = s.firstParcel(cargo)
+		cargo, rest, bytes = s.firstParcel(cargo, room/parcelShare)
 	})
 	switch {
 	case unfinished:
 		return rest, ErrMoveUnfinished
 	case cargo.Empty() || to == c.lane:
 		return Cargo{}, nil
+	case bytes > room: // and so its clients are not stopped for nothing
+		return rest, format.Within("a parcel", bytes, room)
 	}
 	if err := c.host.Freeze(ctx, cargo); err != nil {
 		return rest, err
 	}
 	upkeep, err := c.wrap(ctx, to, cargo)
+	if err == nil {
+		if err = format.Within("a parcel", upkeep.Release.Parcel.Bytes(), room); err != nil {
+			upkeep.Release = nil
+			err = errors.Join(err, c.host.Commit(ctx, upkeep))
+		}
+	}
 	if err != nil {
 		return rest, errors.Join(err, c.host.Freeze(ctx, Cargo{}))
 	}
 	return rest, c.host.Commit(ctx, upkeep)
 }
 
-// firstParcel leaves out what is not on the lane.
-func (s *State) firstParcel(cargo Cargo) (first, rest Cargo) {
-	producers := 0
-	for _, name := range cargo.Partitions {
-		p := s.partitions[name]
-		if p == nil {
-			continue
+// firstParcel takes about so many bytes, or else one partition or shard, and says how many it took.
+// It leaves out what is not on the lane.
+func (s *State) firstParcel(cargo Cargo, targetBytes int) (first, rest Cargo, bytes int) {
+	choose := func(size func() int) *Cargo {
+		if !rest.Empty() {
+			return &rest
 		}
-		if producers += len(p.producers.entries); producers > maxParcelProducers && len(first.Partitions) > 0 {
-			rest.Partitions = append(rest.Partitions, name)
-		} else {
-			first.Partitions = append(first.Partitions, name)
+		more := size()
+		if bytes+more > targetBytes && !first.Empty() {
+			return &rest
+		}
+		bytes += more
+		return &first
+	}
+	for _, name := range cargo.Partitions {
+		if p := s.partitions[name]; p != nil {
+			chosen := choose(func() int { return s.parcelBytes(p) })
+			chosen.Partitions = append(chosen.Partitions, name)
 		}
 	}
-	first.Shards = slices.DeleteFunc(slices.Clone(cargo.Shards), func(shard format.Shard) bool { return s.shards[shard] == nil })
-	return first, rest
+	for _, shard := range cargo.Shards {
+		if records := s.shards[shard]; records != nil {
+			chosen := choose(func() int { return format.ShardHeadBytes(records) })
+			chosen.Shards = append(chosen.Shards, shard)
+		}
+	}
+	return first, rest, bytes
+}
+
+// parcelBytes is about what a partition takes in a parcel, where it has no runs.
+func (s *State) parcelBytes(p *partition) int {
+	moved := format.MovedPartition{State: p.PartitionState, Root: s.history.Root(p.Partition)}
+	moved.State.Runs = nil
+	return format.Parcel{Partitions: []format.MovedPartition{moved}}.Bytes() + producerBytes*len(p.producers.entries)
 }
 
 // wrap packs a frozen cargo's runs, and returns the packs' notices with the release that follows them.
@@ -162,13 +195,12 @@ func newestHistory(ctx context.Context, client store.Client, lane format.LaneID)
 	if len(listing.Objects) == 0 {
 		return history, listing.Err
 	}
-	key := listing.Objects[0].Key
-	checkpoint, err := decodeResult(store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Collect, Key: key}), format.DecodeCheckpoint)
+	checkpoint, err := getRoot(ctx, client, store.Collect, listing.Objects[0].Key)
 	switch {
 	case errors.Is(err, errCollected):
 		return history, nil
 	case err != nil:
-		return history, format.InObject(key, err)
+		return history, err
 	}
 	return archive.Restore(checkpoint.History), nil
 }

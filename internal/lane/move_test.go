@@ -42,7 +42,7 @@ func (a *actor) await(event func(done func(error))) error {
 // chores runs frozen after each freeze.
 func (a *actor) chores(frozen func()) *Chores {
 	return NewChores(Host{
-		Index: archive.Index{Client: a.stage, Cache: archive.NewIndexCache(1 << 20)}, Topics: catalogOf{},
+		Index: archive.Index{Client: a.stage, Cache: archive.NewIndexCache(1 << 20)}, Topics: catalogOf{}, Bounds: a.limits.Bounds,
 		State: a.State(), Lock: new(sync.Mutex),
 		Commit: func(_ context.Context, u format.Upkeep) error {
 			return a.await(func(done func(error)) { a.Keep(u, done) })

@@ -419,7 +419,7 @@ func TestALargeCheckpointIsCopiedWhileTheLaneGoesOn(t *testing.T) {
 		owner.send(100+id, 0, 0, 1)
 	}
 	owner.flush()
-	_, err := WriteCheckpoint(t.Context(), s, &busyLock{owner: owner}, owner.State())
+	_, err := WriteCheckpoint(t.Context(), s, format.DefaultBounds, &busyLock{owner: owner}, owner.State())
 	s.must(err)
 
 	successor := s.successor()

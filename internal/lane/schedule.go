@@ -34,7 +34,7 @@ const (
 func (l *Lane) startChores() {
 	tail := l.config.Tail
 	chores := NewChores(Host{
-		Index: l.config.Cold.Index(), Topics: l.config.Topics,
+		Index: l.config.Cold.Index(), Topics: l.config.Topics, Bounds: l.config.Limits.Bounds,
 		State: l.owner.State(), Lock: l.mu.RLocker(), Commit: l.commit,
 		Freeze: func(ctx context.Context, cargo Cargo) error {
 			return l.await(ctx, func(o *Owner, done func(error)) { o.Freeze(cargo, done) })

@@ -114,7 +114,7 @@ func (a *actor) decide(r Request) {
 func (a *actor) flush() { a.decide(a.tick()) }
 
 func (a *actor) checkpoint() {
-	_, err := WriteCheckpoint(a.stage.Context(), a.stage, new(sync.Mutex), a.State())
+	_, err := WriteCheckpoint(a.stage.Context(), a.stage, a.limits.Bounds, new(sync.Mutex), a.State())
 	a.stage.must(err)
 }
 

@@ -16,6 +16,8 @@ const (
 	maxAnswerBytes = 8 << 20
 	// maxUpdateBytes is more than any batch that a topic can accept.
 	maxUpdateBytes = 256 << 20
+	// updatesPerFrame keeps a frame within its bound if each has a full root. The last of an answer has fewer.
+	updatesPerFrame = 512
 )
 
 // A want is one partition's part of a poll.
@@ -28,7 +30,7 @@ type want struct {
 	reads, sentBytes int64
 }
 
-// An update is one partition's part of an answer. The batches follow the frame, as they are.
+// An update is one partition's part of an answer. The batches follow the frames, as they are.
 type update struct {
 	partition format.Partition
 	held      bool
@@ -63,7 +65,10 @@ func readPoll(r io.Reader) ([]want, error) {
 }
 
 func writeUpdates(w *bufio.Writer, updates []update) error {
-	w.Write(cluster.Frame(func(e *format.Encoder) { format.EncodeList(e, updates, encodeUpdate) }))
+	for from := 0; from <= len(updates); from += updatesPerFrame {
+		some := updates[from:min(len(updates), from+updatesPerFrame)]
+		w.Write(cluster.Frame(func(e *format.Encoder) { format.EncodeList(e, some, encodeUpdate) }))
+	}
 	for i := range updates {
 		for _, batches := range updates[i].batches {
 			w.Write(batches)
@@ -98,10 +103,13 @@ func decodeUpdate(d *format.Decoder) update {
 }
 
 // readUpdates gives each partition memory of its own, so that none keeps another's alive.
-func readUpdates(r io.Reader) ([]update, error) {
-	updates, err := cluster.ReadFrame(r, func(d *format.Decoder) []update { return format.DecodeList(d, decodeUpdate) })
-	if err != nil {
-		return nil, err
+func readUpdates(r io.Reader) (updates []update, err error) {
+	for more := true; more; {
+		some, err := cluster.ReadFrame(r, func(d *format.Decoder) []update { return format.DecodeList(d, decodeUpdate) })
+		if err != nil {
+			return nil, err
+		}
+		updates, more = append(updates, some...), len(some) == updatesPerFrame
 	}
 	for i := range updates {
 		u := &updates[i]

@@ -50,8 +50,8 @@ func (a *audit) checkLane(id format.LaneID, opens []store.Object) *chain {
 	}
 	c.readOpens(opens)
 	c.readSlots(slots)
-	a.checkEnvelopes(checkpoints, format.KindCheckpoint)
-	a.checkEnvelopes(parts, format.KindCheckpointPart)
+	a.checkEnvelopes(checkpoints, format.KindCheckpoint, format.KindFragments)
+	a.checkEnvelopes(parts, format.KindCheckpointPart, format.KindFragment)
 	older, newest := c.loadCheckpoints(checkpoints)
 	c.checkEpochs()
 	if c.foldFrom(older, newest); c.state.CatalogSlots > a.catalog.Slots() {

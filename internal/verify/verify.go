@@ -95,9 +95,10 @@ func (a *audit) checkLanes() []*chain {
 	return chains
 }
 
-func (a *audit) checkEnvelopes(objects []store.Object, kind format.Kind) {
+func (a *audit) checkEnvelopes(objects []store.Object, kinds ...format.Kind) {
 	for key, data := range a.read(objects) {
-		_, err := format.Unwrap(data, kind)
+		kind, _, _ := format.Peek(data)
+		_, err := format.Unwrap(data, kinds[max(0, slices.Index(kinds, kind))])
 		a.problem(key, err)
 	}
 }

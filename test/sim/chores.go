@@ -12,7 +12,8 @@ import (
 // startChores runs the three groups of chores side by side, far more often than a real lane does.
 func (t *term) startChores() {
 	t.chores = lane.NewChores(lane.Host{
-		Index: t.index, Topics: t.node, State: t.state(), Lock: contendedLock{t.process}, Commit: t.commit, Freeze: t.freeze,
+		Index: t.index, Topics: t.node, Bounds: t.scenario.limits.Bounds,
+		State: t.state(), Lock: contendedLock{t.process}, Commit: t.commit, Freeze: t.freeze,
 		Body:   func(at format.Position) []byte { return t.bodies[at] },
 		Loaded: func(at format.Position, body []byte) { t.bodies[at] = body },
 	})

@@ -65,6 +65,7 @@ func (w *world) startNode(at address) {
 	n.store = &storeClient{node: n}
 	n.index = archive.Index{Client: n.store, Cache: archive.NewIndexCache(oneOf[int64](w, 0, 1<<20))}
 	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
+	n.catalog.SlotBytes = n.scenario.limits.Bounds.CatalogSlotBytes
 	n.groups = group.NewCoordinator(group.Config{
 		Topics: n, StoreTime: n.store.Time, Logger: silent,
 		Seed: func() [32]byte { return [32]byte{byte(w.Uint32())} },
