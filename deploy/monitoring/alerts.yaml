@@ -25,6 +25,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "An object is missing or damaged. The log of {{ $labels.instance }} names it."}
 
+      - alert: DriftlogUnreadableWrite
+        expr: increase(driftlog_unreadable_writes_total[15m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} held back an object that could not have been read. Nothing is lost, but this is a bug."}
+
       - alert: DriftlogSlowAcks
         expr: histogram_quantile(0.99, sum by (le) (rate(driftlog_ack_seconds_bucket[5m]))) > 1
         for: 10m

@@ -101,7 +101,7 @@ const (
 	ended
 )
 
-// A flight is a slot whose content is settled.
+// A flight is a slot that takes nothing more.
 type flight struct {
 	at       format.Position
 	draft    *draft          // that it was cut from
@@ -187,7 +187,7 @@ func (o *Owner) ConfirmShard(shard format.Shard, done func(error)) {
 	o.Confirm(done)
 }
 
-// Release ends the epoch in good order: what was accepted is flushed, and the next slot sealed.
+// Release ends the epoch in good order: what was accepted is flushed, unless it is a backlog, and the next slot sealed.
 func (o *Owner) Release() {
 	if o.phase == owning {
 		o.phase = releasing
@@ -204,10 +204,9 @@ func (o *Owner) Deadline() time.Duration { return min(o.nextPut(), o.nextProbe()
 func (o *Owner) Tick(now time.Duration) {
 	for now >= o.nextPut() {
 		switch {
-		case o.sent < len(o.flights):
-		case o.phase == releasing && o.draft.empty():
+		case o.phase == releasing && (o.sent < len(o.flights) || o.draft.empty()):
 			o.sealOwnSlot()
-		default:
+		case o.sent == len(o.flights):
 			o.cut()
 		}
 		o.put(o.flights[o.sent], now)
@@ -263,23 +262,29 @@ func (o *Owner) makeRoom(headBytes, bodyBytes int) error {
 
 func (o *Owner) cut() {
 	segment, body := o.draft.assemble(o.state)
-	o.settle(&flight{segment: segment, body: body})
+	o.enqueue(&flight{segment: segment, body: body})
 }
 
+// sealOwnSlot takes the first slot that has not been put. A hand-over does not wait for a backlog:
+// those who wait on that are refused when the epoch ends, and retry at the next owner.
 func (o *Owner) sealOwnSlot() {
-	o.phase = sealing
-	o.settle(&flight{head: format.Seal{Lane: o.state.Lane, At: o.draft.at}.Encode()})
+	backlog := &draft{at: format.Position{Epoch: o.draft.at.Epoch, Slot: o.state.Next.Slot + format.Slot(o.sent)}}
+	for _, f := range o.flights[o.sent:] {
+		backlog.waiters = append(backlog.waiters, f.waiters...)
+	}
+	backlog.waiters = append(backlog.waiters, o.draft.waiters...)
+	o.phase, o.flights, o.draft = sealing, o.flights[:o.sent], backlog
+	o.enqueue(&flight{head: format.Seal{Lane: o.state.Lane, At: backlog.at}.Encode()})
 }
 
-// settle gives the draft's slot its content, for good: whatever the store answers, no other
-// bytes are ever put there by this owner.
-func (o *Owner) settle(f *flight) {
+func (o *Owner) enqueue(f *flight) {
 	f.at, f.draft, f.waiters = o.draft.at, o.draft, o.draft.waiters
 	o.flights = append(o.flights, f)
 	o.draft = o.draft.successor()
 }
 
-// put sends the oldest flight that waits, under a head that is as of now.
+// put sends the oldest flight that waits, under a head that is as of now. That gives the slot its
+// content for good: whatever the store answers, no other bytes are ever put there by this owner.
 func (o *Owner) put(f *flight, now time.Duration) {
 	if segment := f.segment; segment != nil {
 		o.clockMillis += min(now-o.lastPut, maxClockStep).Milliseconds()

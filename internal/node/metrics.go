@@ -9,8 +9,9 @@ import (
 )
 
 type metrics struct {
-	takeovers *prometheus.CounterVec
-	moves     prometheus.Counter
+	takeovers        *prometheus.CounterVec
+	moves            prometheus.Counter
+	unreadableWrites prometheus.Counter
 
 	steered, sentBack, sentAsOwner, sentAsRelay prometheus.Counter
 }
@@ -30,6 +31,9 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 		steered: steered.WithLabelValues("relay"), sentBack: steered.WithLabelValues("owner"),
 		moves: factory.NewCounter(prometheus.CounterOpts{
 			Name: "driftlog_moved_partitions_total", Help: "Partitions that this node has released to other lanes.",
+		}),
+		unreadableWrites: factory.NewCounter(prometheus.CounterOpts{
+			Name: "driftlog_unreadable_writes_total", Help: "Objects that were not written, because they could not have been read back.",
 		}),
 		takeovers: counters("driftlog_takeovers_total",
 			"Lanes taken over, by this node's role at the time: watch if the owner was lost, follow or take if it gave the lane up.", "role"),

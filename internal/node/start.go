@@ -35,9 +35,20 @@ func (n *Node) attach(bucket store.Bucket) (err error) {
 		return err
 	}
 	n.self.ID = format.NodeID(max(1, rand.Uint64()))
-	n.store = store.NewDriver(bucket, store.DriverOptions{Twins: n.config.Twins, Metrics: n.registry})
+	n.store = store.NewDriver(bucket, store.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Metrics: n.registry})
 	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
 	return nil
+}
+
+// checkWrite keeps out of the bucket what no node could read back. Each writer has seen to that, so it
+// stops only a bug. It does not crash the node, since a client's input may be what sets the bug off.
+func (n *Node) checkWrite(r store.Request) error {
+	err := format.InObject(r.Key, format.DefaultBounds.Check(r.Body))
+	if err != nil {
+		n.metrics.unreadableWrites.Inc()
+		n.logger.Error("did not write an object that could not be read back: please report this", "err", err)
+	}
+	return err
 }
 
 // prove waits for a store that is away, and refuses one that is not safe.

@@ -15,6 +15,8 @@ import (
 type DriverOptions struct {
 	Twins   TwinPolicy
 	Metrics prometheus.Registerer
+	// Check may refuse a Put or a Claim, which is then never sent, and has that error as its result.
+	Check func(Request) error
 }
 
 // A Driver is the real Client: the shell that gives a [Call] its attempts. The decisions are
@@ -23,6 +25,7 @@ type DriverOptions struct {
 type Driver struct {
 	bucket  Bucket
 	metrics metrics
+	check   func(Request) error
 	places  [classes]chan struct{} // semaphores of maxRequests
 	billed  atomic.Int64
 
@@ -41,6 +44,7 @@ type Driver struct {
 func NewDriver(bucket Bucket, opts DriverOptions) *Driver {
 	d := &Driver{
 		bucket:    bucket,
+		check:     opts.Check,
 		clock:     awakeClock{wall: time.Now()},
 		resender:  resender{policy: opts.Twins},
 		scheduler: newScheduler[*flight](),
@@ -58,6 +62,11 @@ func (d *Driver) Go(ctx context.Context, r Request, done func(Result)) {
 }
 
 func (d *Driver) decide(ctx context.Context, r Request) Result {
+	if d.check != nil && (r.Op == Put || r.Op == Claim) {
+		if err := d.check(r); err != nil {
+			return Result{Err: err}
+		}
+	}
 	f := newFlight(d, r)
 	if r.Class == Flush {
 		s := &d.silences[directionOf(r.Op)]

@@ -22,6 +22,8 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"driftlog/internal/format"
 )
 
 const (
@@ -31,7 +33,7 @@ const (
 	amazonCredentialsTimeout   = 15 * time.Second
 	endpointCredentialsTimeout = 2 * time.Second
 	// maxGetBytes bounds what a Content-Length can make us allocate.
-	maxGetBytes = 1 << 30
+	maxGetBytes = format.MaxObjectBytes
 )
 
 // An s3Bucket is a prefix of a bucket on S3, or on a service that speaks its API.

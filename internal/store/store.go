@@ -110,6 +110,7 @@ type Request struct {
 type Result struct {
 	// Err is set if the request was given up undecided, because its context ended.
 	// It wraps the last error from the store. A write may yet land.
+	// It is also set if [DriverOptions.Check] refused a write.
 	Err     error
 	Won     bool // the key holds this Claim's body
 	Found   bool

@@ -95,6 +95,16 @@ var mutants = []mutant{
 		with: "release != nil && false",
 	},
 	{
+		name: "bounds: let a draft grow while the window is full", file: "lane/owner.go",
+		text: "if o.draft.headBytes+headBytes > headRoom || o.draft.bytes+bodyBytes > bodyRoom {",
+		with: "if o.draft.headBytes+headBytes > headRoom {",
+	},
+	{
+		name: "bounds: count only a segment's body", file: "lane/owner.go",
+		text: "if o.draft.headBytes+headBytes > headRoom || o.draft.bytes+bodyBytes > bodyRoom {",
+		with: "if o.draft.bytes+bodyBytes > bodyRoom {",
+	},
+	{
 		name: "retention: trust the store's clock to the millisecond", file: "archive/packer.go",
 		text: "now.Add(clockGrain)",
 		with: "now",

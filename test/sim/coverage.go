@@ -49,6 +49,17 @@ const (
 	partitionReturns
 	topicDeletedInTransit
 	packsLetGo
+	bodyFull
+	headFull
+	upkeepDivided
+	batchTooLarge
+	recordsTooLarge
+	offsetsUsedUp
+	rootInFragments
+	cargoDivided
+	parcelTooLarge
+	changesDivided
+	changeTooLarge
 	rarePaths
 )
 
@@ -99,6 +110,17 @@ var PathNames = [rarePaths]string{
 	partitionReturns:      "a partition returns to a lane",
 	topicDeletedInTransit: "a topic is deleted in the middle of a move",
 	packsLetGo:            "a departed partition's packs are deleted",
+	bodyFull:              "a segment's body is full",
+	headFull:              "a segment's head is full",
+	upkeepDivided:         "upkeep takes several segments",
+	batchTooLarge:         "a batch fits in no segment",
+	recordsTooLarge:       "a shard's records fit in no segment",
+	offsetsUsedUp:         "a partition has used all its offsets",
+	rootInFragments:       "a checkpoint's root is in fragments",
+	cargoDivided:          "a cargo takes several releases",
+	parcelTooLarge:        "a parcel fits in no segment",
+	changesDivided:        "the catalog's changes take several slots",
+	changeTooLarge:        "a change fits in no catalog slot",
 }
 
 // Coverage is how often each path was reached.

@@ -51,6 +51,8 @@ func (t *term) Send(to format.LaneID, cargo lane.Cargo, starting func()) (rest l
 		}
 	})
 	t.count(moveReleased, err == nil)
+	t.count(cargoDivided, err == nil && !rest.Empty())
+	t.count(parcelTooLarge, errors.Is(err, format.ErrTooLarge))
 	return rest, err
 }
 

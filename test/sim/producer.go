@@ -234,6 +234,8 @@ func (p *producer) receive(c *connection) {
 			p.unacked = slices.DeleteFunc(p.unacked, func(b *sentBatch) bool { return b == r.batch })
 		case errors.Is(r.Err, lane.ErrNotOwner) || errors.Is(r.Err, lane.ErrOvertaking):
 			p.retryLater(r.batch)
+		case p.count(offsetsUsedUp, r.Err == lane.ErrNoMoreOffsets && p.scenario.limits.Bounds.Offset < format.DefaultBounds.Offset):
+			p.gone = true
 		default:
 			p.failf("forbidden error: %v refuses %v for good: %v", c.node, r.batch, r.Err)
 		}

@@ -27,6 +27,7 @@ const (
 func Run(seed uint64, trace io.Writer) (reached Coverage, err error) {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), tracer: trace, faulty: true, loaded: true}
 	w.scenario, w.truth = w.drawScenario(), newTruth(w)
+	w.scenario.limits.Bounds = drawBounds(seed)
 	w.bucket = &bucket{world: w, objects: map[string]object{}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -96,6 +97,9 @@ func (w *world) startClients() {
 	w.every(300*ms, &w.loaded, w.hireClients)
 	w.every(gap, &w.loaded, func() { w.askOwner((*term).fetch) })
 	w.every(oneOf(w, 100*ms, 500*ms), &w.loaded, func() { w.askOwner((*term).listOffsets) })
+	if w.scenario.hasTightBounds() {
+		w.every(2*time.Second, &w.faulty, w.overreach)
+	}
 	if w.scenario.has(deletions) {
 		w.every(2*time.Second, &w.loaded, func() { w.askOwner((*term).deleteRecords) })
 	}

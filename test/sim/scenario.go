@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
 
@@ -76,7 +75,7 @@ func (w *world) drawScenario() scenario {
 		clientDelay: oneOf(w, 2*ms, 40*ms), appendGap: oneOf(w, 60*ms, 200*ms, 200*ms, 1000*ms),
 		limits: lane.Limits{
 			FlushInterval: oneOf(w, 5*ms, 23*ms, 100*ms), Window: oneOf(w, 1, 2, 4, 64),
-			SegmentBytes: oneOf(w, 200, 8<<20), Bounds: format.DefaultBounds, ProducerExpiry: time.Hour,
+			SegmentBytes: oneOf(w, 200, 8<<20), ProducerExpiry: time.Hour,
 		},
 		packBytes: oneOf[int64](w, 300, 2000, 1<<20), choreGap: oneOf(w, 300*ms, 700*ms, 1500*ms),
 		merging: w.chance(0.85), loadWeight: oneOf(w, 1, 30), auditChance: 0.03,

@@ -97,6 +97,9 @@ func (c *storeClient) begin(ctx context.Context, r store.Request, done func(stor
 	if r.Class == store.Flush {
 		c.silences[direction(r.Op)].waiting++
 	}
+	if r.Op == store.Put || r.Op == store.Claim {
+		c.judgeBounds(r.Key, r.Body)
+	}
 	c.ambush(r)
 	f := &flight{storeClient: c, ctx: ctx, call: store.Call{Request: r}, done: done}
 	f.retryIn(0)

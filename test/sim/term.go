@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -87,7 +88,12 @@ func (t *term) Release()                    { t.step((*lane.Owner).Release) }
 func (t *term) Abandon()                    { t.step((*lane.Owner).Abandon) }
 
 func (t *term) Write(records []format.GroupRecord, done func(error)) {
-	t.step(func(o *lane.Owner) { o.Write(records, done) })
+	t.step(func(o *lane.Owner) {
+		o.Write(records, func(err error) {
+			t.count(recordsTooLarge, errors.Is(err, format.ErrTooLarge))
+			done(err)
+		})
+	})
 }
 
 func (t *term) Confirm(shard format.Shard, done func(error)) {
@@ -95,6 +101,7 @@ func (t *term) Confirm(shard format.Shard, done func(error)) {
 }
 
 func (t *term) commit(_ context.Context, upkeep format.Upkeep) error {
+	t.count(upkeepDivided, upkeep.HeadBytes() > t.scenario.limits.Bounds.HeadRoom())
 	return t.call(func(o *lane.Owner, done func(error)) { o.Keep(upkeep, done) })
 }
 
