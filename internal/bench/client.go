@@ -61,7 +61,7 @@ func (r *run) newClient(options ...kgo.Opt) (*kgo.Client, error) {
 	all = append(all, r.Security...)
 	if !r.StockClients {
 		all = append(all, RecommendedOptions()...)
-		// Or a node that dies during a connection's first request is taken for a missing password.
+		// Or a broker that dies during a connection's first request, with no reset, is taken for a missing password.
 		all = append(all, kgo.AlwaysRetryEOF())
 	}
 	return kgo.NewClient(append(all, options...)...)

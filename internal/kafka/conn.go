@@ -42,6 +42,8 @@ type conn struct {
 	// The writer's own: what has been taken from calls and not yet sent.
 	outbox [][]byte
 
+	// pastGreeting says that the client has asked for more than ApiVersions.
+	pastGreeting atomic.Bool
 	// homing is what the name of the client's software says of it.
 	homing atomic.Int32
 	// barePositions says that the client is not told the leader epoch at an offset: see positions.go.
@@ -125,15 +127,20 @@ func (c *conn) finishLocked() {
 // close closes the connection at once. Calls in flight run on, and their replies are discarded.
 func (c *conn) close() {
 	c.mu.Lock()
-	wasClosed := c.closed
+	wasClosed, unanswered := c.closed, c.first != nil || !c.pastGreeting.Load()
 	c.closed = true
 	c.finishLocked()
 	c.endSessionIfOverLocked()
 	c.mu.Unlock()
-	if !wasClosed {
-		c.socket.close()
-		c.server.forget(c)
+	if wasClosed {
+		return
 	}
+	if unanswered && c.server.isStopping() {
+		c.socket.reset()
+	} else {
+		c.socket.close()
+	}
+	c.server.forget(c)
 }
 
 // drop closes the connection of a client that costs too much.

@@ -143,7 +143,7 @@ func (c *conn) startAtOnce() bool {
 		return false
 	}
 	c.inbox.unread = unread[sizeBytes+p.frameBytes:]
-	c.server.count(p)
+	c.count(p)
 	return true
 }
 
@@ -168,7 +168,7 @@ func (c *conn) startNext() error {
 		next.release()
 		return errFinishing
 	}
-	c.server.count(p)
+	c.count(p)
 	body, err := next.readHeader()
 	if err == nil {
 		err = p.api.handler.start(c.server, next, body)
@@ -180,9 +180,12 @@ func (c *conn) startNext() error {
 	return nil
 }
 
-func (s *Server) count(p preamble) {
+func (c *conn) count(p preamble) {
 	p.api.requests.Inc()
-	s.metrics.bytesIn.Add(float64(sizeBytes + p.frameBytes))
+	c.server.metrics.bytesIn.Add(float64(sizeBytes + p.frameBytes))
+	if !c.pastGreeting.Load() && p.api.key != kmsg.ApiVersions {
+		c.pastGreeting.Store(true)
+	}
 }
 
 // awaitInbox holds no memory of the budget's, so only the idle timeout limits it.

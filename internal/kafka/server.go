@@ -159,6 +159,7 @@ func (s *Server) register(listener net.Listener) (socketMaker, error) {
 }
 
 func (s *Server) admit(accepted net.Conn, sockets socketMaker) {
+	resetOnClose(accepted, true)
 	if s.connections() >= s.config.MaxConnections {
 		s.metrics.turnedAway.Inc()
 		s.warn("turning clients away: add nodes, or raise the open-file limit or, with TLS, the memory", "connections", s.config.MaxConnections)
@@ -178,7 +179,7 @@ func (s *Server) admit(accepted net.Conn, sockets socketMaker) {
 	}
 	s.mu.Unlock()
 	if stopping {
-		c.socket.close()
+		c.socket.reset()
 		return
 	}
 	go c.serve()

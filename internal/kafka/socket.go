@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"crypto/tls"
 	"net"
 	"sync"
 	"time"
@@ -22,7 +23,27 @@ type socket interface {
 	// closed first.
 	awaitRoom(stop <-chan struct{}) bool
 
+	// close ends the connection in good order, and reset as the process's death would.
 	close()
+	reset()
+}
+
+// resetOnClose chooses what the kernel does to a connection whose descriptor is closed, as
+// all are when the process dies. franz-go retries after a reset. It takes an orderly end during a
+// connection's first request for a missing password, and fails its appends.
+func resetOnClose(conn net.Conn, reset bool) {
+	if tcp, isTCP := bare(conn).(*net.TCPConn); isTCP && reset {
+		_ = tcp.SetLinger(0) // fails only if it is closed already
+	} else if isTCP {
+		_ = tcp.SetLinger(-1)
+	}
+}
+
+func bare(conn net.Conn) net.Conn {
+	if secured, isTLS := conn.(*tls.Conn); isTLS {
+		return secured.NetConn()
+	}
+	return conn
 }
 
 // A socketMaker takes a connection over. If it fails, the connection is closed.
@@ -120,6 +141,7 @@ func (s *streamSocket) awaitRoom(stop <-chan struct{}) bool { return await(s.wri
 
 // close lets a write that writeNow has reported as sent go out first.
 func (s *streamSocket) close() {
+	resetOnClose(s.conn, false)
 	s.mu.Lock()
 	writing := s.writing
 	s.writeErr = net.ErrClosed
@@ -131,6 +153,11 @@ func (s *streamSocket) close() {
 	} else {
 		go s.conn.Close() // TLS writes as it closes, and the caller may not wait
 	}
+}
+
+func (s *streamSocket) reset() {
+	bare(s.conn).Close()
+	s.close()
 }
 
 // await takes a token, unless stop is closed first.

@@ -122,8 +122,12 @@ func (s *polledSocket) awaitRoom(stop <-chan struct{}) bool {
 	return mayHaveMissedEdge || await(s.writable, stop)
 }
 
-func (s *polledSocket) close() {
+func (s *polledSocket) close() { s.end(unix.Linger{}) }
+func (s *polledSocket) reset() { s.end(unix.Linger{Onoff: 1}) }
+
+func (s *polledSocket) end(linger unix.Linger) {
 	s.fdMu.Lock()
+	_ = unix.SetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER, &linger) // it ends either way
 	s.poller.forget(s.fd)
 	unix.Close(s.fd)
 	s.fd = -1

@@ -18,14 +18,15 @@ const (
 )
 
 // hangUpWhileStarting sends clients on to other nodes if the start takes long. It has no Kafka error
-// to give them, since even who may ask is in the store. Every client retries a closed connection.
+// to give them, since even who may ask is in the store. Every client retries a connection that is reset.
 func (n *Node) hangUpWhileStarting() (stop func()) {
 	listener := n.listeners.bareKafka
 	ctx, cancel := context.WithCancel(context.Background())
 	var task sync.WaitGroup
 	task.Go(func() {
 		for wait := startPatience; sleep(ctx, wait); wait = proofRetryDelay {
-			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			for conn, err := listener.AcceptTCP(); err == nil; conn, err = listener.AcceptTCP() {
+				_ = conn.SetLinger(0) // fails only if the client has gone
 				conn.Close()
 			}
 		}

@@ -59,8 +59,6 @@ func TestConsumerProtocolOutlivesItsCoordinatorsDeathWithoutARebalance(t *testin
 		producer := r.startProducer(FranzGo, nil)
 		stopSending := r.keepSending(producer, Load{Name: "steady", PerSecond: 300, ValueBytes: valueBytes})
 		r.waitFor("a commit", func() bool { return len(first.all(Commit)) > 0 })
-		// Stock franz-go gives up on a node that dies during a connection's first request.
-		r.waitFor("an ack from every partition", func() bool { return partitionsOf(producer.all(Ack)) == fewPartitions })
 		changes := func() int { return len(first.all(Assigned, Revoked)) + len(second.all(Assigned, Revoked)) }
 		epochBefore, changesBefore := r.describeConsumerGroup().Epoch, changes()
 
@@ -124,12 +122,4 @@ func TestConsumerGroupCommandDescribesAConsumerProtocolGroup(t *testing.T) {
 	r.wantMatch(r.tool(command, "--describe", "--state", "--group", r.name), `uniform\s+Stable\s+1`)
 	r.stop(member)
 	r.wantMatch(r.tool(command, "--delete", "--group", r.name), "was successful")
-}
-
-func partitionsOf(reports []Report) int {
-	seen := map[int32]bool{}
-	for _, report := range reports {
-		seen[report.Partition] = true
-	}
-	return len(seen)
 }

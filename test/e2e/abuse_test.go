@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -106,7 +106,7 @@ func TestANodeThatHasNeverReachedTheStoreKeepsNoClientWaiting(t *testing.T) {
 		return err
 	})
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
 		t.Fatalf("the node did not hang up: %v", err)
 	}
 
