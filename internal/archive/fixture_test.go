@@ -199,7 +199,11 @@ func (l *testLane) pack(targetBytes int64) error {
 
 func (l *testLane) merge() error {
 	for {
-		notice, sources, err := l.packer.Merge(l.Context(), &l.history, l.retentionOf)
+		merger, err := l.packer.Gather(l.Context(), &l.history, l.retentionOf)
+		if err != nil {
+			return err
+		}
+		notice, sources, err := l.packer.Merge(l.Context(), &l.history, l.retentionOf, merger)
 		if err != nil || sources == nil {
 			return err
 		}

@@ -16,6 +16,10 @@ const (
 	maxReleasePacks = 256
 	// headGuessBytes is enough for the head of most packs.
 	headGuessBytes = 16 << 10
+	// maxHeadsLoading bounds the gets that another chore may have to queue behind.
+	maxHeadsLoading = 32
+	// maxFailuresNamed keeps a line of the log short.
+	maxFailuresNamed = 4
 )
 
 // A Keeper retires the packs of one lane.
@@ -28,6 +32,17 @@ type Keeper struct {
 	Index
 	Lane  format.LaneID
 	Epoch format.Epoch
+	// Departed says which roots are those of partitions that have left the lane. It may be nil.
+	// Other lanes delete pages below such a root before this one hears that they are dead, so it is
+	// no failure to miss one. The packs that it may lead to are spared until the root is released.
+	Departed func(format.Partition) bool
+}
+
+func (k Keeper) run(ctx context.Context, attempt func(*walk)) error {
+	return k.Index.run(ctx, store.Collect, func(w *walk) {
+		w.departed = k.Departed
+		attempt(w)
+	})
 }
 
 // A Log is what retention needs to know about a partition, besides its root.
@@ -45,7 +60,7 @@ type Log struct {
 // whose index cannot be read is trimmed less than it might be, so the trims hold even with an error.
 func (k Keeper) Expire(ctx context.Context, h *History, logs []Log, now time.Time) (trims []format.Trim, freed []format.PackID, err error) {
 	var packs map[format.PackID]bool
-	err = k.run(ctx, store.Collect, func(w *walk) {
+	err = k.run(ctx, func(w *walk) {
 		trims, packs = nil, map[format.PackID]bool{}
 		for _, log := range logs {
 			root := h.Root(log.Partition)
@@ -100,17 +115,25 @@ func (w *walk) startBySize(root *format.Root, log Log) int64 {
 		case refs[last].Level == format.ChunkLevel:
 			return max(log.Start, refs[last].Base)
 		}
-		refs, _ = w.children(root.Partition, refs[last])
+		children, done := w.children(root.Partition, refs[last])
+		if !done {
+			return max(log.Start, refs[last].Base)
+		}
+		refs = children
 	}
 }
 
 // release passes the sections that end by start, and adds their packs to packs while there is room.
+// A page that cannot be read is passed whole, which leaves the packs below it to a sweep.
 func (w *walk) release(root *format.Root, start int64, packs map[format.PackID]bool) (released int64) {
 	released = root.Released
 	w.visit(root, released, func(ref format.Ref) step {
 		switch {
 		case max(ref.Base, released) >= start:
 			return stop
+		case ref.Level > format.SectionLevel && ref.End <= start && w.unreadable(root.Partition, ref):
+			released = ref.End
+			return pass
 		case ref.Level > format.SectionLevel:
 			return enter
 		case ref.End > start || !packs[ref.Pack] && len(packs) == maxReleasePacks:
@@ -154,7 +177,7 @@ func (k Keeper) Sweep(ctx context.Context, committed *History, afterKey string, 
 	return swept, err
 }
 
-// Bury deletes those of the suspects that are dead. One whose head or index is damaged is left alone
+// Bury deletes those of the suspects that are dead. One whose head or index cannot be read is left alone
 // and reported. If Bury never runs, a sweep does its work.
 func (k Keeper) Bury(ctx context.Context, committed *History, suspects []format.PackID) (buried int, err error) {
 	buried, _, err = k.bury(ctx, committed, suspects)
@@ -163,9 +186,15 @@ func (k Keeper) Bury(ctx context.Context, committed *History, suspects []format.
 
 func (k Keeper) bury(ctx context.Context, committed *History, suspects []format.PackID) (buried int, spared []*format.Pack, err error) {
 	suspects = slices.DeleteFunc(slices.Clone(suspects), func(id format.PackID) bool { return !k.decided(committed, id) })
-	packs, damage := k.readHeads(ctx, suspects)
+	var packs []*format.Pack
+	var failures []error
+	for some := range slices.Chunk(suspects, maxHeadsLoading) {
+		read, failed := k.readHeads(ctx, some)
+		packs, failures = append(packs, read...), append(failures, failed...)
+	}
+	damage := errors.Join(failures[:min(len(failures), maxFailuresNamed)]...)
 	var dead []string
-	err = k.run(ctx, store.Collect, func(w *walk) {
+	err = k.run(ctx, func(w *walk) {
 		dead, spared = nil, nil
 		for _, pack := range packs {
 			if w.needs(committed, pack) {
@@ -176,12 +205,8 @@ func (k Keeper) bury(ctx context.Context, committed *History, suspects []format.
 			}
 		}
 	})
-	if len(dead) > 0 {
-		if err := store.Do(ctx, k.Client, store.Request{Op: store.Delete, Class: store.Collect, Keys: dead}).Err; err != nil {
-			return 0, nil, err
-		}
-	}
-	return len(dead), spared, errors.Join(damage, err)
+	buried, failure := store.DeleteAll(ctx, k.Client, dead)
+	return buried, spared, errors.Join(damage, err, failure)
 }
 
 // decided reports whether h has seen a pack's notice, if there will ever be one. Packs that came
@@ -207,7 +232,7 @@ func (w *walk) needs(h *History, pack *format.Pack) bool {
 }
 
 // readHeads returns the heads of those packs that exist and can be read.
-func (k Keeper) readHeads(ctx context.Context, ids []format.PackID) (packs []*format.Pack, failures error) {
+func (k Keeper) readHeads(ctx context.Context, ids []format.PackID) (packs []*format.Pack, failures []error) {
 	get := func(id format.PackID, length int) store.Pending {
 		return k.Client.Start(ctx, getRequest(format.Ref{Pack: id, Length: int64(length)}, store.Collect))
 	}
@@ -223,7 +248,9 @@ func (k Keeper) readHeads(ctx context.Context, ids []format.PackID) (packs []*fo
 	for i, id := range ids {
 		got := gets[i].Wait()
 		if !got.Found {
-			failures = errors.Join(failures, got.Err)
+			if got.Err != nil {
+				failures = append(failures, got.Err)
+			}
 			continue
 		}
 		pack, err := format.DecodePack(got.Data)
@@ -231,7 +258,7 @@ func (k Keeper) readHeads(ctx context.Context, ids []format.PackID) (packs []*fo
 			err = format.Damaged("calls itself %s", pack.ID.Key())
 		}
 		if err != nil {
-			failures = errors.Join(failures, format.InObject(id.Key(), err))
+			failures = append(failures, format.InObject(id.Key(), err))
 			continue
 		}
 		packs = append(packs, pack)

@@ -230,6 +230,7 @@ func (l *testLane) work(random *rand.Rand) {
 func (l *testLane) haunt() {
 	ctx := l.Context()
 	_, _ = l.packer.Pack(ctx, &l.history, l.unpacked, l.retentionOf, PackBytes)
-	_, _, _ = l.packer.Merge(ctx, &l.history, l.retentionOf)
+	merger, _ := l.packer.Gather(ctx, &l.history, l.retentionOf)
+	_, _, _ = l.packer.Merge(ctx, &l.history, l.retentionOf, merger)
 	_ = l.sweep()
 }

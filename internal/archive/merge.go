@@ -29,27 +29,49 @@ type source struct {
 	partitions []format.Partition
 }
 
-// Merge copies some of the newest small packs into one, if there are enough of them. Once the
-// notice is committed, the sources can be given to [Keeper.Bury]. Usually there are none.
-func (p *Packer) Merge(ctx context.Context, h *History, retention func(format.Partition) Retention) (notice format.PackNotice, sources []format.PackID, err error) {
-	for _, class := range groupBy(h.Roots(), func(r *format.Root) kind { return kindOf(r.Partition, retention) }) {
-		chosen := chooseSources(newestSections(class, p.next.Lane), retention(class[0].Partition))
-		if len(chosen) == 0 {
-			continue
-		}
+// A Merger is some of the newest small packs, read and ready to be joined.
+type Merger struct {
+	sources []source
+	runs    []Run
+}
+
+// Gather reads the packs for one merge, or returns nil if there are not enough of them. It passes over
+// those that cannot be read, so it may return an error too. It may run beside the Packer's other calls.
+func (p *Packer) Gather(ctx context.Context, h *History, retention func(format.Partition) Retention) (_ *Merger, failure error) {
+	for _, chosen := range p.mergeable(h, retention) {
 		runs, err := p.readSources(ctx, chosen)
-		if err != nil {
-			return notice, nil, err
+		if err == nil {
+			return &Merger{chosen, runs}, failure
 		}
-		var stamp int64
-		var merges uint8
-		for _, s := range chosen {
-			sources, stamp, merges = append(sources, s.Pack), max(stamp, s.Stamp), max(merges, s.Merges+1)
-		}
-		notice, put := p.start(ctx, runs, stamp, h.appending(merges))
-		return notice, sources, put.Wait().Err
+		failure = err
 	}
-	return notice, nil, nil
+	return nil, failure
+}
+
+// Merge writes what was gathered as one pack, unless those are no longer the ones to merge in h.
+// Once the notice is committed, the sources can be given to [Keeper.Bury].
+func (p *Packer) Merge(ctx context.Context, h *History, retention func(format.Partition) Retention, m *Merger) (notice format.PackNotice, sources []format.PackID, err error) {
+	same := func(a, b source) bool { return a.Ref == b.Ref && slices.Equal(a.partitions, b.partitions) }
+	if m == nil || !slices.ContainsFunc(p.mergeable(h, retention), func(chosen []source) bool { return slices.EqualFunc(chosen, m.sources, same) }) {
+		return notice, nil, nil
+	}
+	var stamp int64
+	var merges uint8
+	for _, s := range m.sources {
+		sources, stamp, merges = append(sources, s.Pack), max(stamp, s.Stamp), max(merges, s.Merges+1)
+	}
+	notice, put := p.start(ctx, m.runs, stamp, h.appending(merges))
+	return notice, sources, put.Wait().Err
+}
+
+// mergeable has the sources of a merge for each kind that has enough.
+func (p *Packer) mergeable(h *History, retention func(format.Partition) Retention) (merges [][]source) {
+	for _, class := range groupBy(h.Roots(), func(r *format.Root) kind { return kindOf(r.Partition, retention) }) {
+		if chosen := chooseSources(newestSections(class, p.lane), retention(class[0].Partition)); len(chosen) > 0 {
+			merges = append(merges, chosen)
+		}
+	}
+	return merges
 }
 
 // newestSections returns, oldest first, the packs whose sections end the roots. Merging any

@@ -54,17 +54,19 @@ func kindOf(p format.Partition, retention func(format.Partition) Retention) kind
 // order, before the next call.
 type Packer struct {
 	index Index
+	lane  format.LaneID
 	next  format.PackID
 }
 
 func NewPacker(index Index, lane format.LaneID, epoch format.Epoch) *Packer {
-	return &Packer{index: index, next: format.PackID{Lane: lane, Epoch: epoch}}
+	return &Packer{index: index, lane: lane, next: format.PackID{Lane: lane, Epoch: epoch}}
 }
 
 // Pack stores runs, which are in log order and follow what h holds, in packs of about
 // targetBytes. Partitions share a pack only if they are of one [kind].
 //
 // A backlog of several packs is written in parallel, so packing speeds up when it falls behind.
+// The notices hold even with an error: they are those of each kind up to its first failure.
 func (p *Packer) Pack(ctx context.Context, h *History, runs []Run, retention func(format.Partition) Retention, targetBytes int64) ([]format.PackNotice, error) {
 	// The store's answers about these runs' segments have been seen, so its clock has passed
 	// their appends, to within its grain. However stale it is, that stays true.
@@ -75,21 +77,38 @@ func (p *Packer) Pack(ctx context.Context, h *History, runs []Run, retention fun
 	stamp := now.Add(clockGrain).UnixMilli()
 
 	h = h.Snapshot()
-	var notices []format.PackNotice
-	var puts []store.Pending
-	for _, class := range groupBy(runs, func(r Run) kind { return kindOf(r.Partition, retention) }) {
+	type started struct {
+		class  int
+		notice format.PackNotice
+		put    store.Pending
+	}
+	var packs []started
+	for i, class := range groupBy(runs, func(r Run) kind { return kindOf(r.Partition, retention) }) {
 		for _, share := range divide(class, targetBytes) {
 			notice, put := p.start(ctx, share, stamp, h.appending(0))
 			h.AddPack(notice, func(format.Partition) bool { return true })
-			notices, puts = append(notices, notice), append(puts, put)
+			packs = append(packs, started{i, notice, put})
 		}
 	}
-	for _, put := range puts {
-		if err := put.Wait().Err; err != nil {
-			return nil, err
+	var notices []format.PackNotice
+	var failure error
+	failedClass := -1
+	for _, pack := range packs {
+		if err := pack.put.Wait().Err; err != nil {
+			failure, failedClass = err, pack.class
+		} else if pack.class != failedClass {
+			notices = append(notices, pack.notice)
 		}
 	}
-	return notices, nil
+	return notices, failure
+}
+
+// Disown returns a notice that adds nothing, if h has yet to pass a pack that was begun. A put that
+// was given up may land at any time, and this lets a sweep take that pack for dead.
+func (p *Packer) Disown(h *History) (notice format.PackNotice, needed bool) {
+	last := p.next
+	last.Number--
+	return format.PackNotice{Pack: last}, last.Number >= 0 && h.next.Compare(p.next) < 0
 }
 
 // start begins to put one pack. The put is plain: no one else writes this key, and every

@@ -34,7 +34,7 @@ func (h *History) isSparse(pack *format.Pack) bool {
 // It reads none if one of them may not be replaced.
 func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, replaceable func(format.Partition) bool) (runs []Run, err error) {
 	var needed []format.Section
-	err = k.run(ctx, store.Collect, func(w *walk) {
+	err = k.run(ctx, func(w *walk) {
 		needed = slices.DeleteFunc(slices.Clone(pack.Sections), func(s format.Section) bool {
 			_, found := w.pathTo(h.Root(s.Partition), summarize(s.Refs).End-1, pack.ID)
 			return !found

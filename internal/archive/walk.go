@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -19,6 +20,8 @@ type walk struct {
 	loaded  map[place]*piece
 	missing []format.Ref
 	err     error
+	// departed may be nil. See [Keeper.Departed].
+	departed func(format.Partition) bool
 }
 
 // open returns what ref points at, or nil.
@@ -41,8 +44,12 @@ func (w *walk) open(ref format.Ref) *piece {
 
 // children returns the refs below ref.
 func (w *walk) children(p format.Partition, ref format.Ref) (refs []format.Ref, done bool) {
+	earlier := w.err
 	piece := w.open(ref)
 	if piece == nil {
+		if w.departed != nil && w.departed(p) && errors.Is(w.err, ErrMissing) {
+			w.err = earlier
+		}
 		return nil, false
 	}
 	refs = piece.of(p)
@@ -51,6 +58,13 @@ func (w *walk) children(p format.Partition, ref format.Ref) (refs []format.Ref, 
 		return nil, false
 	}
 	return refs, true
+}
+
+// unreadable reports whether the walk has tried to load what ref points at, and failed.
+func (w *walk) unreadable(p format.Partition, ref format.Ref) bool {
+	lacked := len(w.missing)
+	_, done := w.children(p, ref)
+	return !done && len(w.missing) == lacked
 }
 
 // A step is what a visitor wants done with a ref.

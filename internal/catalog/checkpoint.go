@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -13,37 +14,32 @@ const (
 	// slotsPerCheckpoint is few enough for a new node to read those after the newest in one trip.
 	slotsPerCheckpoint = 32
 	// keptCheckpoints leaves one to fall back on. After that there is the chain.
-	keptCheckpoints = 2
+	keptCheckpoints      = 2
+	checkpointRetryDelay = time.Minute
 )
 
 // readAfresh takes three trips to the store however long the chain is, if it has a recent checkpoint.
 func (c *Catalog) readAfresh(ctx context.Context) error {
-	newest, err := readCheckpoint(ctx, c.client)
-	if err != nil {
-		return err
-	}
+	newest := readCheckpoint(ctx, store.Impatient(c.client))
 	c.offer(newest)
-	err = c.readForward(ctx, min(int(newest.Slots())+1, slotsPerCheckpoint))
-	// The node that should have written one has died, or what it wrote is damaged.
+	err := c.readForward(ctx, min(int(newest.Slots())+1, slotsPerCheckpoint))
+	// The node that should have written one has died, or what it wrote cannot be read.
 	if c.Snapshot().Slots() > newest.Slots()+slotsPerCheckpoint {
 		c.checkpointSoon()
 	}
 	return err
 }
 
-// readCheckpoint returns the newest that is there and sound, or else the empty catalog.
-func readCheckpoint(ctx context.Context, client store.Client) (*Snapshot, error) {
+// readCheckpoint returns the newest that the store serves and that is sound, or else the empty catalog.
+func readCheckpoint(ctx context.Context, client store.Client) *Snapshot {
 	listing := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.CatalogCheckpointsPrefix, Limit: keptCheckpoints})
 	for _, object := range listing.Objects {
 		got := store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: object.Key})
-		if got.Err != nil {
-			return nil, got.Err
-		}
 		if s, err := restore(got.Data); err == nil && object.Key == format.CatalogCheckpointKey(s.Slots()) {
-			return s, nil
+			return s
 		}
 	}
-	return &Snapshot{}, listing.Err
+	return &Snapshot{}
 }
 
 func (c *Catalog) checkpointSoon() {
@@ -53,16 +49,18 @@ func (c *Catalog) checkpointSoon() {
 	}
 }
 
-// KeepCheckpoints writes each that falls to this node, until the context ends.
-func (c *Catalog) KeepCheckpoints(ctx context.Context) {
-	for {
+// KeepCheckpoints writes each that falls to this node, until the context ends. Report runs each
+// attempt, and one that fails is made again.
+func (c *Catalog) KeepCheckpoints(ctx context.Context, report func(attempt func() error) error) {
+	for retry := (<-chan time.Time)(nil); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.checkpointDue:
-			round, cancel := context.WithTimeout(ctx, roundTimeout)
-			_ = c.WriteCheckpoint(round) // the store is away, and the next checkpoint will do as well
-			cancel()
+		case <-retry:
+		}
+		if retry = nil; report(func() error { return c.WriteCheckpoint(ctx) }) != nil {
+			retry = time.After(checkpointRetryDelay)
 		}
 	}
 }
@@ -70,12 +68,12 @@ func (c *Catalog) KeepCheckpoints(ctx context.Context) {
 // WriteCheckpoint stores the snapshot, and deletes all checkpoints but the newest. It needs no
 // fence: however late it lands, it is true of the slots that its key names.
 func (c *Catalog) WriteCheckpoint(ctx context.Context) error {
-	s := c.Snapshot()
+	s, client := c.Snapshot(), store.Impatient(c.client)
 	put := store.Request{Op: store.Put, Class: store.Pack, Key: format.CatalogCheckpointKey(s.Slots()), Body: [][]byte{s.Checkpoint().Encode()}}
-	if err := store.Do(ctx, c.client, put).Err; err != nil {
+	if err := store.Do(ctx, client, put).Err; err != nil {
 		return err
 	}
-	listing := store.Do(ctx, c.client, store.Request{Op: store.List, Class: store.Collect, Key: format.CatalogCheckpointsPrefix, Limit: store.MaxDeleteKeys})
+	listing := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Collect, Key: format.CatalogCheckpointsPrefix, Limit: store.MaxDeleteKeys})
 	if len(listing.Objects) <= keptCheckpoints {
 		return listing.Err
 	}
@@ -83,7 +81,8 @@ func (c *Catalog) WriteCheckpoint(ctx context.Context) error {
 	for _, object := range listing.Objects[keptCheckpoints:] {
 		old = append(old, object.Key)
 	}
-	return store.Do(ctx, c.client, store.Request{Op: store.Delete, Class: store.Collect, Keys: old}).Err
+	_, err := store.DeleteAll(ctx, client, old)
+	return err
 }
 
 // Checkpoint is the snapshot as it is stored. The caller must not change it.

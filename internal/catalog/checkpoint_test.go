@@ -115,7 +115,7 @@ func TestANodeThatStartsFromACheckpointReusesNoIDAndNoNameTooSoon(t *testing.T) 
 func TestAStartCostsTheSameAtAnyAge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := open(newClient(), 3)
-		go c.KeepCheckpoints(t.Context())
+		go c.KeepCheckpoints(t.Context(), unreported)
 		furnish(t, c)
 		for range 5 {
 			churn(t, c, 50)
@@ -130,7 +130,7 @@ func TestDamagedCheckpointsAreReadAroundAndReplaced(t *testing.T) {
 	for damaged := 1; damaged <= keptCheckpoints; damaged++ {
 		synctest.Test(t, func(t *testing.T) {
 			first := open(newClient(), 3)
-			go first.KeepCheckpoints(t.Context())
+			go first.KeepCheckpoints(t.Context(), unreported)
 			churn(t, first, 200)
 			for _, key := range checkpointKeys(t, first.client)[:damaged] {
 				store.Do(t.Context(), first.client, store.Request{Op: store.Put, Key: key, Body: [][]byte{[]byte("rot")}})
@@ -139,7 +139,7 @@ func TestDamagedCheckpointsAreReadAroundAndReplaced(t *testing.T) {
 			if wholeChain := int64(read) >= first.Snapshot().Slots(); wholeChain != (damaged == keptCheckpoints) {
 				t.Errorf("read %d slots with %d checkpoints damaged", read, damaged)
 			}
-			go second.KeepCheckpoints(t.Context())
+			go second.KeepCheckpoints(t.Context(), unreported)
 			time.Sleep(roundTimeout)
 			if _, read := startBeside(t, first); read > slotsPerCheckpoint {
 				t.Errorf("the next node read %d slots", read)
@@ -167,3 +167,5 @@ func FuzzRestore(f *testing.F) {
 		}
 	})
 }
+
+func unreported(attempt func() error) error { return attempt() }

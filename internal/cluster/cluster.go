@@ -25,6 +25,8 @@ type Config struct {
 	Store      *store.Driver
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
+	// Report is the [Roster]'s.
+	Report func(chore string) func(round func() error) error
 	// Local is asked at every tick.
 	Local func() Local
 	// Offered takes what a lane's owner sends to its standby. It must not block.
@@ -84,7 +86,7 @@ func (c *Cluster) Run(ctx context.Context) {
 	tasks.Go(func() { c.mesh.accept(ctx, c.config.Listener) })
 	tasks.Go(func() { c.keepTime(ctx) })
 	roster := &Roster{
-		Client: c.config.Store, View: c.View, Update: c.Update, Logger: c.config.Logger,
+		Client: c.config.Store, View: c.View, Update: c.Update, Logger: c.config.Logger, Report: c.config.Report,
 		Serving: func() bool { return c.config.Local().Serving },
 	}
 	tasks.Go(func() {

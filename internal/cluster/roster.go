@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -38,6 +39,8 @@ type Roster struct {
 	Update  func(event func(*Core))
 	Serving func() bool
 	Logger  *slog.Logger
+	// Report returns what runs the rounds of a chore, and reports their failures. It may be nil.
+	Report func(chore string) func(round func() error) error
 
 	// Each of these belongs to one task.
 	beats     uint64
@@ -64,14 +67,23 @@ func (r *Roster) Listener() Task { return Task{r.listen, knockInterval, knockInt
 // Of two nodes that write and then list, at least one finds the other.
 func (r *Roster) Join(ctx context.Context) []Task {
 	r.beat(ctx)
-	r.list(ctx)
+	list := r.reported("list-members", r.list)
+	list(ctx)
 	return []Task{
 		{r.beat, quietInterval, alertBeatInterval},
-		{r.list, quietInterval, alertListInterval},
-		{r.clearDead, quietInterval, quietInterval},
-		{r.readUnreachable, lane.Never, alertBeatInterval},
+		{list, quietInterval, alertListInterval},
+		{r.reported("clear-members", r.clearDead), quietInterval, quietInterval},
+		{r.reported("read-members", r.readUnreachable), lane.Never, alertBeatInterval},
 		{r.knock, lane.Never, 0},
 	}
+}
+
+func (r *Roster) reported(chore string, round func(context.Context) error) func(context.Context) {
+	report := func(round func() error) error { return round() }
+	if r.Report != nil {
+		report = r.Report(chore)
+	}
+	return func(ctx context.Context) { _ = report(func() error { return round(ctx) }) }
 }
 
 // beat writes this node's heartbeat. While the store is away the put stays outstanding, which
@@ -87,10 +99,10 @@ func (r *Roster) put(ctx context.Context, key string, object []byte) bool {
 }
 
 // list finds the members that this node has not heard of, and the long dead.
-func (r *Roster) list(ctx context.Context) {
+func (r *Roster) list(ctx context.Context) error {
 	listing := store.Do(ctx, r.Client, store.Request{Op: store.List, Class: store.Flush, Key: format.MembersPrefix, Limit: maxMembersListed})
 	if listing.Err != nil {
-		return
+		return listing.Err
 	}
 	var strangers []format.NodeID
 	var dead []string
@@ -105,37 +117,39 @@ func (r *Roster) list(ctx context.Context) {
 			strangers = append(strangers, id)
 		}
 	}
-	r.readHeartbeats(ctx, strangers)
+	err := r.readHeartbeats(ctx, strangers)
 	r.Update((*Core).Listed)
 	r.dead.Store(&dead)
+	return err
 }
 
 // clearDead is a task of its own because its class may wait for long when the store throttles.
-func (r *Roster) clearDead(ctx context.Context) {
+func (r *Roster) clearDead(ctx context.Context) (err error) {
 	if dead := r.dead.Swap(nil); dead != nil && len(*dead) > 0 {
-		keys := (*dead)[:min(len(*dead), store.MaxDeleteKeys)]
-		store.Do(ctx, r.Client, store.Request{Op: store.Delete, Class: store.Collect, Key: format.MembersPrefix, Keys: keys})
+		_, err = store.DeleteAll(ctx, r.Client, *dead)
 	}
+	return err
 }
 
-func (r *Roster) readUnreachable(ctx context.Context) {
+func (r *Roster) readUnreachable(ctx context.Context) error {
 	var ids []format.NodeID
 	for _, m := range r.View().Unreachable {
 		if m.Condition != format.Leaving {
 			ids = append(ids, m.ID)
 		}
 	}
-	r.readHeartbeats(ctx, ids)
+	return r.readHeartbeats(ctx, ids)
 }
 
-func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID) {
+// readHeartbeats goes on without those that the store will not serve.
+func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID) (failure error) {
 	var pending []store.Pending
 	for _, id := range ids[:min(len(ids), maxHeartbeatsRead)] {
-		pending = append(pending, r.Client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.MemberKey(id)}))
+		pending = append(pending, r.Client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.MemberKey(id), Impatient: true}))
 	}
 	for i, p := range pending {
 		result := p.Wait()
-		if !result.Found {
+		if failure = cmp.Or(failure, result.Err); !result.Found {
 			continue
 		}
 		heartbeat, err := format.DecodeHeartbeat(result.Data)
@@ -145,6 +159,7 @@ func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID) {
 		}
 		r.Update(func(core *Core) { core.ReadHeartbeat(heartbeat) })
 	}
+	return failure
 }
 
 // listen looks for a knock. It is also what tells a node with no lanes that the store has gone.

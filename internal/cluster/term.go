@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -150,7 +151,7 @@ func (t *Term) release(cargo lane.Cargo) (released int, err error) {
 	rest, err := t.lane.Send(t.to, cargo, func() { setMoving(true) })
 	setMoving(false)
 	if err != nil {
-		if len(cargo.Shards) > 0 {
+		if len(cargo.Shards) > 0 && !errors.Is(err, lane.ErrNotPacking) {
 			t.spoilt.Store(true) // a shard that has had a write refused stays closed
 		}
 		return 0, err
@@ -160,17 +161,16 @@ func (t *Term) release(cargo lane.Cargo) (released int, err error) {
 	return released, nil
 }
 
-// Receive does the destination's part of a move, if one is due.
-func (t *Term) Receive(v *View) error {
-	from, due := v.Arrival(t.id)
-	if !due {
-		return nil
+// Receive does the destination's part of the moves that are due. One that fails holds up no other.
+func (t *Term) Receive(v *View) (err error) {
+	for _, from := range v.Arrivals(t.id) {
+		var sent []byte
+		if head := t.terms.sent.Swap(nil); head != nil {
+			sent = *head
+		}
+		err = errors.Join(err, t.lane.Adopt(from, sent, t.terms.Catalog))
 	}
-	var sent []byte
-	if head := t.terms.sent.Swap(nil); head != nil {
-		sent = *head
-	}
-	return t.lane.Adopt(from, sent, t.terms.Catalog)
+	return err
 }
 
 // Committed takes what [lane.Observer] is told.

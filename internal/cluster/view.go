@@ -129,14 +129,14 @@ func (v *View) Delivered(id format.LaneID) bool {
 	return outgoing == nil || v.Lane(outgoing.Lane).Holdings.Moves.HasAdopted(format.LaneSlot{Lane: id, At: outgoing.At})
 }
 
-// Arrival is where to read a committed release that a lane has yet to adopt, if there is one.
-func (v *View) Arrival(to format.LaneID) (from format.LaneSlot, due bool) {
+// Arrivals are where to read the committed releases that a lane has yet to adopt.
+func (v *View) Arrivals(to format.LaneID) (due []format.LaneSlot) {
 	for i, route := range v.Lanes {
 		if outgoing := route.Holdings.Moves.Outgoing; outgoing != nil && outgoing.Lane == to && !v.Delivered(format.LaneID(i)) {
-			return format.LaneSlot{Lane: format.LaneID(i), At: outgoing.At}, true
+			due = append(due, format.LaneSlot{Lane: format.LaneID(i), At: outgoing.At})
 		}
 	}
-	return from, false
+	return due
 }
 
 func (c *Core) plan() *View {

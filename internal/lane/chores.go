@@ -36,17 +36,18 @@ type Host struct {
 	// Body returns a committed segment's body if it is in memory, and Loaded puts one there.
 	Body   func(format.Position) []byte
 	Loaded func(format.Position, []byte)
+	// HeldUp reports whether appends are waiting for packing. It may be nil.
+	HeldUp func() bool
 }
 
 // Chores are an owner's background work, for one epoch. Each is a sequential procedure that may
 // fail or stop for good at any step, and none has a clock: when to run them is up to the host.
-// They are in three groups, which may run side by side, each doing one thing at a time:
+// All may run side by side, one call of each at a time, so one that is held up delays no other.
+// Only writing a pack takes turns: the host calls Pack and Release in turn, and Merge and Rewrite
+// ask for theirs once they have read all that they need.
 //
-//	Pack, Merge, Release  write packs
-//	Checkpoint, Collect   retire segments
-//	Expire, LetGo, Sweep  retire packs, and whatever crashes and zombies have left behind
-//
-// Rewrite is one of the last group, and takes a turn among the first when it comes to write.
+// Their requests are [store.Impatient]. A chore does what it can without what has failed, returns the
+// error, and leaves the rest to its next call or to a sweep. A read that has failed proves nothing dead.
 //
 // Whatever changes the lane is committed like an append, so a zombie's chores are fenced. Whatever
 // is deleted is dead in a committed state, and so in every later one.
@@ -56,19 +57,27 @@ type Chores struct {
 	lane   format.LaneID
 	epoch  format.Epoch
 	packer *archive.Packer
-	keeper archive.Keeper
 
-	// readBack is how many inherited segments the next Pack may take.
-	readBack int
-	// unreadable are those that the last attempt found missing or damaged.
-	unreadable []format.Position
-	// checkpoints are the last two that this owner wrote, the older first.
-	checkpoints []StoredCheckpoint
-	// collected is in this epoch once all the earlier ones' segments are gone. Those before it are, too.
-	collected format.Position
+	// These belong to whoever has the turn to pack.
+	readBack   readBack
+	packFailed bool
+	// attempted is the position of Checkpoint's last attempt.
+	attempted format.Position
+	// collected is the first of its own slots that Collect has not tried to delete, and inheritedListed
+	// says that it has tried all of earlier owners'.
+	collected       format.Position
+	inheritedListed bool
 	// sweepStep is how many packs the next Sweep looks at.
 	sweepStep int
-	// sparse are the heads of the packs that the last Sweep left for Rewrite.
+
+	// mu guards what one chore leaves for another.
+	mu sync.Mutex
+	// checkpoints are the last two that this owner wrote, the older first. Superseded are the keys of earlier ones.
+	checkpoints []StoredCheckpoint
+	superseded  []string
+	// freed are the packs that Expire has left for Bury.
+	freed []format.PackID
+	// sparse are the heads of the packs that Sweep has left for Rewrite.
 	sparse []*format.Pack
 }
 
@@ -76,12 +85,18 @@ func NewChores(host Host) *Chores {
 	host.Lock.Lock()
 	lane, epoch := host.State.Lane, host.State.Next.Epoch
 	host.Lock.Unlock()
+	host.Index.Client = store.Impatient(host.Index.Client)
 	return &Chores{
-		host: host, client: host.Index.Client, lane: lane, epoch: epoch, readBack: firstReadBack, sweepStep: firstSweepPacks,
-		packer:    archive.NewPacker(host.Index, lane, epoch),
-		keeper:    archive.Keeper{Index: host.Index, Lane: lane, Epoch: epoch},
-		collected: format.Position{Epoch: format.NoEpoch},
+		host: host, client: host.Index.Client, lane: lane, epoch: epoch, sweepStep: firstSweepPacks,
+		packer:   archive.NewPacker(host.Index, lane, epoch),
+		readBack: readBack{limit: firstReadBack}, attempted: nowhere, collected: format.Position{Epoch: epoch},
 	}
+}
+
+func (c *Chores) locked(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
 }
 
 // A snapshot is what chores need of the committed state, at one instant.
@@ -112,7 +127,61 @@ func (c *Chores) snapshot() (s snapshot) {
 	return s
 }
 
+// afresh runs a step on a snapshot, and again on a newer one if an object is missing. Another chore may
+// have deleted that meanwhile, or another lane, if its topic is deleted. It is damage only if a state
+// that was committed after the first miss leads to it too. A zombie cannot get such a state.
+func (c *Chores) afresh(ctx context.Context, step func(snapshot) error) error {
+	for missed := map[string]bool{}; ; {
+		err := step(c.snapshot())
+		keys := missingIn(err)
+		if len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return missed[key] }) {
+			return err
+		}
+		for _, key := range keys {
+			missed[key] = true
+		}
+		if err := c.host.Topics.RefreshTopics(ctx); err != nil {
+			return err
+		}
+		if err := c.host.Commit(ctx, format.Upkeep{}); err != nil {
+			return err
+		}
+	}
+}
+
+// missingIn returns the keys of the objects that an error says are missing.
+func missingIn(err error) (keys []string) {
+	switch err := err.(type) {
+	case *format.ObjectError:
+		if errors.Is(err, archive.ErrMissing) {
+			return []string{err.Key}
+		}
+	case interface{ Unwrap() []error }:
+		for _, part := range err.Unwrap() {
+			keys = append(keys, missingIn(part)...)
+		}
+	}
+	return keys
+}
+
+// keeper is for work on one snapshot.
+func (c *Chores) keeper(s snapshot) archive.Keeper {
+	return archive.Keeper{Index: c.host.Index, Lane: c.lane, Epoch: c.epoch, Departed: func(p format.Partition) bool {
+		_, found := slices.BinarySearchFunc(s.departed, p, func(d format.Departure, p format.Partition) int { return d.Partition.Compare(p) })
+		return found
+	}}
+}
+
 func (s snapshot) retention(p format.Partition) archive.Retention { return s.retentions[p.Topic] }
+
+// of leaves out all partitions but some, which are in order.
+func (s snapshot) of(partitions []format.PartitionState) snapshot {
+	s.partitions = slices.DeleteFunc(s.partitions, func(p format.PartitionState) bool {
+		_, found := slices.BinarySearchFunc(partitions, p, func(a, b format.PartitionState) int { return a.Partition.Compare(b.Partition) })
+		return !found
+	})
+	return s
+}
 
 // ownHistory leaves out the roots of departed partitions, which are not this lane's to change.
 func (s snapshot) ownHistory() *archive.History {
@@ -148,15 +217,32 @@ type unpackedRun struct {
 
 // Pack moves the oldest runs, up to about maxBytes, into packs of about packBytes.
 func (c *Chores) Pack(ctx context.Context, packBytes, maxBytes int64) (packs int, err error) {
-	upkeep, err := c.writePacks(ctx, c.snapshot(), packBytes, maxBytes, c.readBack)
-	if err != nil || len(upkeep.Packs) == 0 {
-		return 0, err
+	upkeep, err := c.writePacks(ctx, c.snapshot(), packBytes, maxBytes, c.readBack.limit)
+	if c.packFailed = errors.Is(err, store.ErrGivenUp); err == nil && len(upkeep.Packs) > 0 {
+		c.readBack.limit = min(2*c.readBack.limit, math.MaxInt32)
 	}
-	c.readBack = min(2*c.readBack, math.MaxInt32)
-	return len(upkeep.Packs), c.host.Commit(ctx, upkeep)
+	return len(upkeep.Packs), c.announce(ctx, upkeep, err)
+}
+
+// announce ends a turn to pack. It commits the notices, and after a failure disowns what was begun.
+func (c *Chores) announce(ctx context.Context, upkeep format.Upkeep, failure error) error {
+	if failure != nil {
+		c.inspect(func(s *State) {
+			if notice, needed := c.packer.Disown(&s.history); needed {
+				upkeep.Packs = append(upkeep.Packs, notice)
+			}
+		})
+	}
+	if len(upkeep.Packs) > 0 {
+		if err := c.host.Commit(ctx, upkeep); err != nil {
+			return err
+		}
+	}
+	return failure
 }
 
 // writePacks stores the oldest runs of the snapshot's partitions, and returns the records to commit.
+// Those hold even with an error.
 func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes int64, maxInherited int) (format.Upkeep, error) {
 	bySegment := map[format.Position][]unpackedRun{}
 	for _, p := range s.partitions {
@@ -168,16 +254,18 @@ func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes
 	if len(segments) > maxInherited && segments[maxInherited].Epoch < c.epoch {
 		segments = segments[:maxInherited]
 	}
-	for i := 0; i < len(segments); i++ {
+	for i, room := 0, maxBytes; i < len(segments); i++ {
 		for _, run := range bySegment[segments[i]] {
-			maxBytes -= int64(run.Bytes)
+			room -= int64(run.Bytes)
 		}
-		if maxBytes <= 0 {
+		if room <= 0 {
 			segments = segments[:i+1]
 		}
 	}
 	bodies, setAside, err := c.bodies(ctx, segments)
-	if err != nil || len(segments) == 0 {
+	if err == errFreed {
+		return c.writePacks(ctx, c.snapshot().of(s.partitions), packBytes, maxBytes, maxInherited)
+	} else if err != nil || len(segments) == 0 {
 		return format.Upkeep{}, err
 	}
 	var runs []archive.Run
@@ -191,55 +279,88 @@ func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes
 }
 
 // Merge joins small packs for as long as there are enough of them.
-func (c *Chores) Merge(ctx context.Context) (deleted int, err error) {
+func (c *Chores) Merge(ctx context.Context, inTurnToPack func(func())) (deleted int, err error) {
 	for {
-		s := c.snapshot()
-		notice, sources, err := c.packer.Merge(ctx, s.ownHistory(), s.retention)
-		if err != nil || len(sources) == 0 {
-			return deleted, err
+		var merger *archive.Merger
+		unread := c.afresh(ctx, func(s snapshot) (err error) {
+			merger, err = c.packer.Gather(ctx, s.ownHistory(), s.retention)
+			return err
+		})
+		if merger == nil {
+			return deleted, unread
 		}
-		buried, err := c.commitAndBury(ctx, format.Upkeep{Packs: []format.PackNotice{notice}}, sources)
+		var sources []format.PackID
+		inTurnToPack(func() {
+			s := c.snapshot()
+			var notice format.PackNotice
+			notice, sources, err = c.packer.Merge(ctx, s.ownHistory(), s.retention, merger)
+			err = c.announceOne(ctx, notice, err)
+		})
+		if err != nil || len(sources) == 0 {
+			return deleted, errors.Join(unread, err)
+		}
+		buried, err := c.bury(ctx, sources)
 		if deleted += buried; err != nil {
 			return deleted, err
 		}
 	}
 }
 
+func (c *Chores) announceOne(ctx context.Context, notice format.PackNotice, failure error) error {
+	var upkeep format.Upkeep
+	if failure == nil && len(notice.Entries) > 0 {
+		upkeep.Packs = []format.PackNotice{notice}
+	}
+	return c.announce(ctx, upkeep, failure)
+}
+
 // Rewrite copies some of what is left of a sparse pack, and deletes the pack if that was all.
 // It reports whether there is more to do.
 func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (deleted int, more bool, err error) {
-	if len(c.sparse) == 0 {
+	var old *format.Pack
+	c.locked(func() {
+		if len(c.sparse) > 0 {
+			old = c.sparse[0]
+		}
+	})
+	if old == nil {
 		return 0, false, nil
 	}
-	old, s := c.sparse[0], c.snapshot()
-	rewritable := s.rewritable(old)
-	runs, err := c.keeper.Salvage(ctx, s.history, old, func(p format.Partition) bool { return rewritable.Root(p) != nil })
 	var notice format.PackNotice
-	if err == nil && len(runs) > 0 {
-		inTurnToPack(func() {
-			if notice, err = c.packer.Rewrite(ctx, c.snapshot().rewritable(old), old, runs); err == nil && len(notice.Entries) > 0 {
-				err = c.host.Commit(ctx, format.Upkeep{Packs: []format.PackNotice{notice}})
-			}
-		})
-	}
+	err = c.afresh(ctx, func(s snapshot) error {
+		rewritable := s.rewritable(old)
+		runs, err := c.keeper(s).Salvage(ctx, s.history, old, func(p format.Partition) bool { return rewritable.Root(p) != nil })
+		if err == nil && len(runs) > 0 {
+			inTurnToPack(func() {
+				notice, err = c.packer.Rewrite(ctx, c.snapshot().rewritable(old), old, runs)
+				err = c.announceOne(ctx, notice, err)
+			})
+		}
+		return err
+	})
 	if err == nil && len(notice.Entries) > 0 {
-		deleted, err = c.keeper.Bury(ctx, c.snapshot().history, []format.PackID{old.ID})
+		deleted, err = c.bury(ctx, []format.PackID{old.ID})
 	}
-	if err != nil || deleted > 0 || len(notice.Entries) == 0 {
-		c.sparse = slices.Delete(c.sparse, 0, 1)
-	}
-	return deleted, len(c.sparse) > 0, err
+	c.locked(func() {
+		if err != nil || deleted > 0 || len(notice.Entries) == 0 {
+			c.sparse = slices.DeleteFunc(c.sparse, func(pack *format.Pack) bool { return pack == old })
+		}
+		more = len(c.sparse) > 0
+	})
+	return deleted, more, err
 }
 
-// Expire applies retention, and deletes some of the packs that it and DeleteRecords have freed.
-func (c *Chores) Expire(ctx context.Context) (deleted int, err error) {
-	s := c.snapshot()
-	logs := make([]archive.Log, len(s.partitions))
-	for i, p := range s.partitions {
-		logs[i] = archive.Log{Partition: p.Partition, Start: p.Start, UnpackedBytes: bytesOf(p.Runs), Retention: s.retention(p.Partition)}
-	}
+// Expire applies retention. It leaves for Bury some of the packs that it and DeleteRecords have freed.
+func (c *Chores) Expire(ctx context.Context) (freed int, err error) {
+	var s snapshot
+	var trims []format.Trim
+	var packs []format.PackID
 	now := c.client.Time()
-	trims, freed, damage := c.keeper.Expire(ctx, s.history, logs, now)
+	damage := c.afresh(ctx, func(fresh snapshot) (err error) {
+		s = fresh
+		trims, packs, err = c.keeper(s).Expire(ctx, s.history, s.logs(), now)
+		return err
+	})
 	if len(trims) == 0 {
 		return 0, damage
 	}
@@ -255,13 +376,43 @@ func (c *Chores) Expire(ctx context.Context) (deleted int, err error) {
 			return 0, nil
 		}
 	}
-	deleted, err = c.commitAndBury(ctx, format.Upkeep{Trims: trims}, freed)
-	return deleted, errors.Join(damage, err)
-}
-
-func (c *Chores) commitAndBury(ctx context.Context, upkeep format.Upkeep, suspects []format.PackID) (deleted int, err error) {
-	if err := c.host.Commit(ctx, upkeep); err != nil {
+	if err := c.host.Commit(ctx, format.Upkeep{Trims: trims}); err != nil {
 		return 0, err
 	}
-	return c.keeper.Bury(ctx, c.snapshot().history, suspects)
+	c.locked(func() { c.freed = appendUpTo(maxLeftFor, c.freed, packs) })
+	return len(packs), damage
+}
+
+func (s snapshot) logs() []archive.Log {
+	logs := make([]archive.Log, len(s.partitions))
+	for i, p := range s.partitions {
+		logs[i] = archive.Log{Partition: p.Partition, Start: p.Start, UnpackedBytes: bytesOf(p.Runs), Retention: s.retention(p.Partition)}
+	}
+	return logs
+}
+
+// Bury deletes the packs that Expire has freed, unless another partition needs them.
+func (c *Chores) Bury(ctx context.Context) (deleted int, err error) {
+	var suspects []format.PackID
+	if c.locked(func() { suspects, c.freed = c.freed, nil }); len(suspects) == 0 {
+		return 0, nil
+	}
+	slices.SortFunc(suspects, format.PackID.Compare)
+	return c.bury(ctx, slices.Compact(suspects))
+}
+
+func (c *Chores) bury(ctx context.Context, suspects []format.PackID) (deleted int, err error) {
+	err = c.afresh(ctx, func(s snapshot) error {
+		buried, err := c.keeper(s).Bury(ctx, s.history, suspects)
+		deleted += buried
+		return err
+	})
+	return deleted, err
+}
+
+// maxLeftFor bounds the garbage that one chore keeps for another. A sweep finds the rest.
+const maxLeftFor = 1024
+
+func appendUpTo[T any](limit int, list, more []T) []T {
+	return append(list, more[:min(len(more), limit-len(list))]...)
 }

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
 
-// A new owner reads back the segments that it has inherited, to pack them. If one is missing or
-// damaged it cannot wait, since appends would soon wait for it in turn. Nor can it tell a loss from
+// A new owner reads back the segments that it has inherited, to pack them. If one is missing, damaged
+// or never served it cannot wait, since appends would soon wait for it in turn. Nor can it tell a loss from
 // a passing fault of the store, or from its being a zombie whose successor has collected the segment.
 //
 // It need not tell. It packs a [format.StandIn] for each of the segment's runs, and sets the
@@ -24,17 +25,60 @@ const (
 	// firstReadBack bounds those of an owner's first pack, and doubles with each. So even owners that
 	// last only a few seconds pack more than they write.
 	firstReadBack = 128
-	// maxSetAside bounds the segments that one pack sets aside. More look like trouble with the
-	// whole store, which is waited out.
+	// Up to maxSetAside segments that are missing or damaged are set aside at once. More of them, and
+	// errors, look like trouble with the store. That is waited out for troubleTime, or until appends wait too.
 	maxSetAside = 16
+	troubleTime = 30 * time.Second
 )
+
+// errFreed means that a segment has been collected since the snapshot, as it may be after DeleteRecords.
+var errFreed = errors.New("a segment is no longer needed")
+
+// readBack is how the reading of inherited segments has gone.
+type readBack struct {
+	// limit is how many the next Pack may take.
+	limit int
+	// unreadable are those that the last attempt could not read.
+	unreadable []format.Position
+	// troubledSince is the store's time at the first of the attempts in a row that had any.
+	troubledSince time.Time
+}
 
 // bodies reads back those that are not in memory. It has nil for those that are to be set aside.
 func (c *Chores) bodies(ctx context.Context, segments []format.Position) (bodies [][]byte, setAside []format.Position, err error) {
-	var damage error
-	bodies, gets, started := make([][]byte, len(segments)), make([]store.Pending, len(segments)), 0
+	bodies, unreadable, failure := c.load(ctx, segments)
+	r := &c.readBack
+	if len(unreadable) == 0 {
+		r.unreadable, r.troubledSince = nil, time.Time{}
+		return bodies, nil, nil
+	}
+	var freed bool
+	if c.inspect(func(s *State) { freed = unreadable[0].Before(s.OldestUnpacked()) }); freed {
+		return nil, nil, errFreed
+	}
+	// A store that answers no read at all says nothing of these segments.
+	if err := c.host.Topics.RefreshTopics(ctx); err != nil {
+		return nil, nil, errors.Join(failure, err)
+	}
+	if r.troubledSince.IsZero() {
+		r.troubledSince = c.client.Time()
+	}
+	before := r.unreadable
+	r.unreadable = unreadable
+	// An attempt that has read some of them is worth another.
+	again := slices.Equal(unreadable, slices.DeleteFunc(before, func(at format.Position) bool { return !slices.Contains(segments, at) }))
+	lost := errors.Is(failure, format.ErrDamaged) && len(unreadable) <= maxSetAside
+	if again && (lost || c.client.Time().Sub(r.troubledSince) >= troubleTime || c.host.HeldUp != nil && c.host.HeldUp()) {
+		return bodies, unreadable, nil
+	}
+	return nil, nil, failure
+}
+
+// load returns one of its failures: one that is not damage, if there is any.
+func (c *Chores) load(ctx context.Context, segments []format.Position) (bodies [][]byte, unreadable []format.Position, failure error) {
+	bodies, gets, started, ahead := make([][]byte, len(segments)), make([]store.Pending, len(segments)), 0, maxBodiesLoading
 	for i, at := range segments {
-		for ; started < min(len(segments), i+maxBodiesLoading); started++ {
+		for ; started < min(len(segments), i+ahead); started++ {
 			if bodies[started] = c.host.Body(segments[started]); bodies[started] == nil {
 				gets[started] = c.client.Start(ctx, segmentID{c.lane, segments[started]}.request(store.Pack))
 			}
@@ -42,22 +86,19 @@ func (c *Chores) bodies(ctx context.Context, segments []format.Position) (bodies
 		if gets[i] == nil {
 			continue
 		}
-		switch bodies[i], err = (segmentID{c.lane, at}).bodyIn(gets[i].Wait()); {
-		case err == nil:
+		var err error
+		if bodies[i], err = (segmentID{c.lane, at}).bodyIn(gets[i].Wait()); err == nil {
 			c.host.Loaded(at, bodies[i])
-		case errors.Is(err, format.ErrDamaged) && len(setAside) < maxSetAside:
-			setAside, damage = append(setAside, at), errors.Join(damage, err)
-		default:
-			return nil, nil, err
+			continue
+		}
+		if unreadable = append(unreadable, at); failure == nil || errors.Is(failure, format.ErrDamaged) && !errors.Is(err, format.ErrDamaged) {
+			failure = err
+		}
+		if errors.Is(err, store.ErrGivenUp) {
+			ahead = len(segments) // or each few would take as long to fail
 		}
 	}
-	// One failure is not enough: DeleteRecords may have freed the segment since the snapshot.
-	before := c.unreadable
-	c.unreadable = setAside
-	if slices.ContainsFunc(setAside, func(at format.Position) bool { return !slices.Contains(before, at) }) {
-		return nil, nil, damage
-	}
-	return bodies, setAside, nil
+	return bodies, unreadable, failure
 }
 
 // packable returns a run's batches, or a stand-in for them if there is no body.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"driftlog/internal/archive"
@@ -39,15 +38,14 @@ type Lane struct {
 	ID    format.LaneID
 	Epoch format.Epoch
 
-	config   Config
-	observer Observer
-	ctx      context.Context // ends with the epoch
-	cancel   context.CancelFunc
-	began    time.Time
-	// These wake the chores.
-	packDue, checkpointDue, retireDue chan struct{}
-	sweepWanted                       atomic.Bool
-	chores                            *Chores
+	config              Config
+	observer            Observer
+	ctx                 context.Context // ends with the epoch
+	cancel              context.CancelFunc
+	began               time.Time
+	chores              *Chores
+	due                 alarms
+	sweeps, chainSweeps sweepTimer
 	// packing has room for one: the chores that write packs take turns.
 	packing chan struct{}
 	// liveFrom is the oldest inherited segment that a reader who kept up may still lack.
@@ -70,8 +68,7 @@ func New(config Config, state *State, observer Observer) *Lane {
 	l := &Lane{ID: state.Lane, Epoch: state.Next.Epoch, config: config, observer: observer, began: time.Now(), deadline: Never}
 	l.config.Logger = config.Logger.With("lane", l.ID, "epoch", l.Epoch)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	l.packDue, l.checkpointDue, l.retireDue = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
-	l.packing = make(chan struct{}, 1)
+	l.due, l.packing = newAlarms(), make(chan struct{}, 1)
 	l.liveFrom = state.newestUnpacked(liveSegments)
 	l.owner, l.delivering = NewOwner(state, config.Limits, 0), true
 	l.timer = time.AfterFunc(Never, func() { l.step(func(*Owner) { l.deadline = Never }) })
@@ -144,7 +141,7 @@ func (l *Lane) Place(catalog Catalog) {
 }
 
 // CheckpointSoon is for a new standby, which then has few slots to read: see [Follower.FarBehind].
-func (l *Lane) CheckpointSoon() { nudge(l.checkpointDue) }
+func (l *Lane) CheckpointSoon() { nudge(l.due.checkpoint) }
 
 // Pulse is [Owner.Pulse].
 func (l *Lane) Pulse(on bool) { l.step(func(o *Owner) { o.Pulse(on) }) }
@@ -221,7 +218,7 @@ func (l *Lane) keepInTail(effects Effects) {
 		}
 	}
 	if len(effects.Commits) > 0 && tail.wantsPack(l.owner.state.unpackedBytes) {
-		nudge(l.packDue)
+		nudge(l.due.pack)
 	}
 	if effects.End != nil {
 		tail.needNone(l.ID, l.Epoch)
@@ -249,7 +246,8 @@ func (l *Lane) deliver(effects Effects) {
 	for _, c := range effects.Commits {
 		l.observer.Committed(l, c)
 		for _, at := range c.Segment.Upkeep.SetAside {
-			l.config.Logger.Error("a segment is missing or damaged, and is set aside: run driftlog verify, and restore it", "key", format.SlotKey(l.ID, at))
+			l.config.Metrics.failures.WithLabelValues("pack", causeDamage).Inc()
+			l.config.Logger.Error("a segment cannot be read, and is set aside: run driftlog verify, and restore it", "key", format.SlotKey(l.ID, at))
 		}
 		readable = readable || len(c.Segment.Runs) > 0 || c.Holdings != nil
 	}

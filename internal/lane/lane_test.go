@@ -22,6 +22,7 @@ func TestAnObserverHearsNothingBeforeStart(t *testing.T) {
 		Store: driver, Tail: NewTail(driver, 1<<20, logger), Limits: DefaultLimits, Logger: logger,
 		Cold: archive.NewReader(t.Context(), archive.Index{Client: driver}, 1<<20),
 	}
+	config.Metrics = NewMetrics(nil, config.Tail, config.Cold)
 	var heard endings
 	l := New(config, s.found().State(), &heard)
 	if l.Abandon(); heard != 0 {

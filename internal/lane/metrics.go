@@ -11,6 +11,7 @@ import (
 type Metrics struct {
 	packs, throttles  prometheus.Counter
 	deleted, failures *prometheus.CounterVec
+	watches           *watches
 }
 
 // NewMetrics takes a nil registerer if they are not to be shown.
@@ -29,10 +30,15 @@ func NewMetrics(registerer prometheus.Registerer, tail *Tail, cold *archive.Read
 	with.NewCounterFunc(counter("cold_gets", "Gets for consumers of packs."), func() float64 { return float64(cold.Stats().Gets) })
 	with.NewCounterFunc(counter("cold_read_bytes", "Bytes that those gets asked for."), func() float64 { return float64(cold.Stats().ReadBytes) })
 	with.NewCounterFunc(counter("cold_delivered_bytes", "Bytes given to consumers of packs."), func() float64 { return float64(cold.Stats().DeliveredBytes) })
+	watches := &watches{open: map[*Watch]bool{}}
+	if registerer != nil {
+		registerer.MustRegister(watches)
+	}
 	return &Metrics{
+		watches:   watches,
 		packs:     with.NewCounter(counter("packs", "Packs written from segments.")),
 		throttles: with.NewCounter(counter("pack_throttles", "Times that appends had to wait for packing.")),
 		deleted:   with.NewCounterVec(counter("chore_deleted_objects", "Objects deleted, by chore."), []string{"chore"}),
-		failures:  with.NewCounterVec(counter("chore_failures", "Chores that failed, which means a missing or damaged object."), []string{"chore"}),
+		failures:  with.NewCounterVec(counter("chore_failures", "Rounds of chores that failed, for a missing or damaged object or for a request that the store would not serve."), []string{"chore", "cause"}),
 	}
 }

@@ -23,14 +23,17 @@ const (
 // ErrMoveUnfinished means that the lane's last release has not been adopted yet.
 var ErrMoveUnfinished = errors.New("the lane's last move is not finished")
 
+// ErrNotPacking refuses a move before it has frozen anything, because its pack would fail as the last did.
+var ErrNotPacking = errors.New("the lane cannot pack")
+
 // Release sends another lane as much of the cargo as one record can carry, and returns the rest.
-// It writes a pack, so it belongs with Pack and Merge.
+// It writes a pack, so it takes turns with Pack.
 func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo Cargo) (rest Cargo, err error) {
-	var unfinished bool
+	var unfinished, unpacked bool
 	var bytes int
 	room := c.host.Bounds.ParcelRoom()
 	c.inspect(func(s *State) {
-		unfinished = s.moves.Outgoing != nil
+		unfinished, unpacked = s.moves.Outgoing != nil, s.unpackedBytes > 0
 		cargo, rest, bytes = s.firstParcel(cargo, room/parcelShare)
 	})
 	switch {
@@ -40,6 +43,8 @@ func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo Cargo) (re
 		return Cargo{}, nil
 	case bytes > room: // and so its clients are not stopped for nothing
 		return rest, format.Within("a parcel", bytes, room)
+	case c.packFailed && unpacked && len(cargo.Partitions) > 0:
+		return rest, ErrNotPacking
 	}
 	if err := c.host.Freeze(ctx, cargo); err != nil {
 		return rest, err
@@ -52,7 +57,8 @@ func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo Cargo) (re
 		}
 	}
 	if err != nil {
-		return rest, errors.Join(err, c.host.Freeze(ctx, Cargo{}))
+		c.packFailed = errors.Is(err, store.ErrGivenUp)
+		return rest, c.announce(ctx, format.Upkeep{}, errors.Join(err, c.host.Freeze(ctx, Cargo{})))
 	}
 	return rest, c.host.Commit(ctx, upkeep)
 }
@@ -148,20 +154,17 @@ func ReadRelease(ctx context.Context, client store.Client, from format.LaneSlot,
 		return adoption, nil
 	}
 	key := format.SlotKey(from.Lane, from.At)
-	adoption, err := decodeResult(store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: key}), decode)
+	adoption, err := decodeResult(store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: key, Impatient: true}), decode)
 	return adoption, format.InObject(key, err)
 }
 
 // LetGo gives up the packs that departed partitions no longer need. It asks the newest checkpoint
 // of the lane that each went to, which has either the partition or, if that has moved on, a root
 // that it keeps in the same way. Both are committed, and never ahead of the truth.
-// It belongs with Expire and Sweep.
 func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
-	var history *archive.History
-	var departures []format.Departure
-	c.inspect(func(s *State) { history, departures = s.history.Snapshot(), s.Departures() })
-	went := map[format.LaneID][]format.Partition{}
-	for _, d := range departures {
+	s := c.snapshot()
+	history, went := s.history, map[format.LaneID][]format.Partition{}
+	for _, d := range s.departed {
 		if root := history.Root(d.Partition); root != nil && len(root.Refs) > 0 {
 			went[d.To] = append(went[d.To], d.Partition)
 		}
@@ -180,12 +183,15 @@ func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
 		return 0, err
 	}
 	// This is only to find the packs. If other lanes have deleted pages that lead to them, a sweep will.
-	_, freed, _ := c.keeper.Expire(ctx, history, logs, c.client.Time())
+	_, freed, _ := c.keeper(s).Expire(ctx, history, logs, c.client.Time())
 	var upkeep format.Upkeep
 	for _, log := range logs {
 		upkeep.LetGo = append(upkeep.LetGo, format.Trim{Partition: log.Partition, Start: log.Start, Released: log.Start})
 	}
-	deleted, failure := c.commitAndBury(ctx, upkeep, freed)
+	if err := c.host.Commit(ctx, upkeep); err != nil {
+		return 0, err
+	}
+	deleted, failure := c.bury(ctx, freed)
 	return deleted, errors.Join(err, failure)
 }
 

@@ -2,8 +2,8 @@ package lane
 
 import (
 	"context"
-	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftlog/internal/format"
@@ -26,14 +26,42 @@ const (
 	// packLookInterval is how often a lane is looked at that has not asked to be packed, and so
 	// how soon a pack that failed is tried again.
 	packLookInterval = time.Second
+	// retryInterval is the longest that a chore waits after a failure.
+	retryInterval = 15 * time.Second
 	// throttleInterval is how often a throttled lane asks if other lanes have made room.
 	throttleInterval = 50 * time.Millisecond
 )
 
-// startChores runs each group of [Chores] on a goroutine, until the epoch ends.
+// A chore is one kind of background work. Each has a goroutine, so none waits behind another.
+type chore struct {
+	name string
+	// first is the wait before its first round. Any wait is cut short by wake, which may be nil.
+	first time.Duration
+	wake  <-chan struct{}
+	round func() outcome
+}
+
+// An outcome is what came of one round of a chore, and how long to wait before the next.
+type outcome struct {
+	deleted int
+	err     error
+	wait    time.Duration
+}
+
+// alarms wake the chores. Each has room for one nudge.
+type alarms struct {
+	pack, merge, checkpoint, collect, expire, bury, sweep, sweepChain, rewrite chan struct{}
+}
+
+func newAlarms() alarms {
+	one := func() chan struct{} { return make(chan struct{}, 1) }
+	return alarms{one(), one(), one(), one(), one(), one(), one(), one(), one()}
+}
+
+// startChores runs [Chores] until the epoch ends.
 func (l *Lane) startChores() {
 	tail := l.config.Tail
-	chores := NewChores(Host{
+	l.chores = NewChores(Host{
 		Index: l.config.Cold.Index(), Topics: l.config.Topics, Bounds: l.config.Limits.Bounds,
 		State: l.owner.State(), Lock: l.mu.RLocker(), Commit: l.commit,
 		Freeze: func(ctx context.Context, cargo Cargo) error {
@@ -41,115 +69,179 @@ func (l *Lane) startChores() {
 		},
 		Body:   func(at format.Position) []byte { return tail.body(segmentID{l.ID, at}) },
 		Loaded: func(at format.Position, body []byte) { tail.keep(segmentID{l.ID, at}, body) },
+		HeldUp: func() bool { return tail.overflowing(l.ID) },
 	})
-	l.chores = chores
-	go l.writePacks(chores)
-	go l.retireSegments(chores)
-	go l.retirePacks(chores)
+	for _, c := range []chore{
+		{"pack", settleTime, l.due.pack, l.packer()},
+		{"merge", Never, l.due.merge, l.merge},
+		{"checkpoint", 2 * settleTime, l.due.checkpoint, l.checkpoint},
+		{"collect", Never, l.due.collect, l.collector()},
+		{"expire", settleTime, l.due.expire, l.expire},
+		{"bury", Never, l.due.bury, l.bury},
+		{"let-go", settleTime, nil, l.letGo},
+		{"sweep", minSweepInterval, l.due.sweep, l.sweep},
+		{"sweep-chain", minSweepInterval, l.due.sweepChain, l.sweepChain},
+		{"rewrite", Never, l.due.rewrite, l.rewrite},
+	} {
+		go l.repeat(c)
+	}
 }
 
-func (l *Lane) writePacks(chores *Chores) {
-	due := time.Now().Add(maxUnpackedAge)
-	for wait := settleTime; l.sleep(wait, l.packDue); {
+func (l *Lane) repeat(c chore) {
+	watch := l.config.Metrics.Watch(c.name, l.config.Logger)
+	defer watch.Close()
+	for wait := c.first; l.sleep(wait, c.wake); {
+		watch.Begin()
+		o := c.round()
+		if wait = o.wait; l.ctx.Err() == nil {
+			watch.End(o.deleted, o.err)
+		}
+		if o.err != nil {
+			wait = min(wait, retryInterval)
+		}
+	}
+}
+
+func (l *Lane) packer() func() outcome {
+	due, tail := time.Now().Add(maxUnpackedAge), l.config.Tail
+	var failure error
+	return func() outcome {
 		var unpackedBytes int64
-		var inherited, packed bool
+		var inherited bool
 		l.Inspect(func(s *State) { unpackedBytes, inherited = s.unpackedBytes, s.OldestUnpacked().Epoch < l.Epoch })
 		began := time.Now()
-		if wait = packLookInterval; unpackedBytes == 0 {
-			due = began.Add(maxUnpackedAge)
-			continue
+		if unpackedBytes == 0 {
+			due, failure = began.Add(maxUnpackedAge), nil
+			return outcome{wait: packLookInterval}
 		}
-		if !inherited && began.Before(due) && !l.config.Tail.wantsPack(unpackedBytes) {
-			continue
+		if failure == nil && !inherited && began.Before(due) && !tail.wantsPack(unpackedBytes) {
+			return outcome{wait: packLookInterval}
 		}
-		if l.inTurnToPack(func() { packed = l.packAndMerge(chores) }); !packed {
-			l.sleep(packLookInterval, nil)
-			continue
+		var packs int
+		l.inTurnToPack(func() { packs, failure = l.chores.Pack(l.ctx, tail.packBytes(), tail.maxBytes.Load()*2/3) })
+		if l.config.Metrics.packs.Add(float64(packs)); failure != nil {
+			l.sleep(packLookInterval, nil) // however much appends ask for another attempt
+			return outcome{err: failure}
 		}
+		nudge(l.due.merge)
 		if due = began.Add(maxUnpackedAge); inherited {
-			wait = 0 // there may be more
+			return outcome{} // there may be more
 		}
+		return outcome{wait: packLookInterval}
 	}
 }
 
-func (l *Lane) packAndMerge(chores *Chores) (packed bool) {
-	tail := l.config.Tail
-	packs, err := chores.Pack(l.ctx, tail.packBytes(), tail.maxBytes.Load()*2/3)
-	if l.report("pack", 0, err); err != nil {
-		return false
-	}
-	l.config.Metrics.packs.Add(float64(packs))
-	deleted, err := chores.Merge(l.ctx)
-	l.report("merge", deleted, err)
-	return true
+func (l *Lane) merge() outcome {
+	deleted, err := l.chores.Merge(l.ctx, l.inTurnToPack)
+	return l.leftToSweep(outcome{deleted, err, Never})
 }
 
-func (l *Lane) retireSegments(chores *Chores) {
+func (l *Lane) checkpoint() outcome {
+	defer nudge(l.due.collect)
+	return outcome{err: l.chores.Checkpoint(l.ctx), wait: checkpointInterval}
+}
+
+func (l *Lane) collector() func() outcome {
 	// The first sweep is as early as it can be without taking requests from the first collection.
 	// An owner may not last until a later one.
 	firstSweep := sync.OnceFunc(l.sweepSoon)
-	for wait := 2 * settleTime; l.sleep(wait, l.checkpointDue); wait = checkpointInterval {
-		l.report("checkpoint", 0, chores.Checkpoint(l.ctx))
-		deleted, err := chores.Collect(l.ctx)
-		l.report("collect", deleted, err)
-		firstSweep()
+	return func() outcome {
+		deleted, err := l.chores.Collect(l.ctx)
+		if firstSweep(); err != nil {
+			l.chainSweeps.hurry(l.due.sweepChain)
+		}
+		return outcome{deleted, err, Never}
 	}
 }
 
-func (l *Lane) retirePacks(chores *Chores) {
-	sweeps := sweepTimer{minSweepInterval, time.Now().Add(minSweepInterval)}
-	letGoDue := time.Now()
-	for wait := settleTime; l.sleep(wait, l.retireDue); {
-		deleted, err := chores.Expire(l.ctx)
-		l.report("expire", deleted, err)
-		busy := deleted > 1 && err == nil // there may be more than one round could free
-		if time.Now().After(letGoDue) {
-			deleted, err := chores.LetGo(l.ctx)
-			l.report("let-go", deleted, err)
-			letGoDue = time.Now().Add(letGoInterval)
-		}
-		if wait = expiryInterval; l.sweep(chores, &sweeps) || busy {
-			wait = 0
-		}
+func (l *Lane) expire() outcome {
+	freed, err := l.chores.Expire(l.ctx)
+	if freed > 0 {
+		nudge(l.due.bury)
 	}
+	return outcome{err: err, wait: expiryInterval}
 }
 
-// A sweepTimer is when the next step of a sweep is due, and how long the pause after its last will be.
-type sweepTimer struct {
-	interval time.Duration
-	due      time.Time
+func (l *Lane) bury() outcome {
+	deleted, err := l.chores.Bury(l.ctx)
+	if deleted > 1 && err == nil {
+		nudge(l.due.expire) // there may be more than one round could free
+	}
+	return l.leftToSweep(outcome{deleted, err, Never})
+}
+
+func (l *Lane) letGo() outcome {
+	deleted, err := l.chores.LetGo(l.ctx)
+	return l.leftToSweep(outcome{deleted, err, letGoInterval})
+}
+
+// leftToSweep is for a chore that leaves packs behind if it fails.
+func (l *Lane) leftToSweep(o outcome) outcome {
+	if o.err != nil {
+		l.sweeps.hurry(l.due.sweep)
+	}
+	return o
+}
+
+func (l *Lane) sweep() outcome {
+	deleted, done, err := l.chores.Sweep(l.ctx)
+	nudge(l.due.rewrite)
+	switch {
+	case done:
+		return outcome{deleted, err, l.sweeps.pause(err)}
+	case deleted > 0 && err == nil:
+		return outcome{deleted: deleted}
+	}
+	return l.leftToSweep(outcome{deleted, err, minSweepInterval})
+}
+
+func (l *Lane) sweepChain() outcome {
+	deleted, err := l.chores.SweepChain(l.ctx)
+	return outcome{deleted, err, l.chainSweeps.pause(err)}
+}
+
+func (l *Lane) rewrite() outcome {
+	deleted, more, err := l.chores.Rewrite(l.ctx, l.inTurnToPack)
+	if more {
+		return l.leftToSweep(outcome{deleted: deleted, err: err})
+	}
+	if deleted > 0 {
+		l.sweeps.hurry(l.due.sweep) // packs that are still being thinned out must not pile up for an hour
+	}
+	return l.leftToSweep(outcome{deleted, err, Never})
 }
 
 func (l *Lane) sweepSoon() {
-	l.sweepWanted.Store(true)
-	nudge(l.retireDue)
+	l.sweeps.restart(l.due.sweep)
+	l.chainSweeps.restart(l.due.sweepChain)
 }
 
-// sweep rewrites what the last step found, or else takes the next if it is due.
-func (l *Lane) sweep(chores *Chores, timer *sweepTimer) (busy bool) {
-	if l.sweepWanted.Swap(false) {
-		*timer = sweepTimer{minSweepInterval, time.Now()}
+// A sweepTimer makes sweeps ever rarer while nothing calls for one.
+type sweepTimer struct {
+	// slow says that the next pause may be longer than the last.
+	slow     atomic.Bool
+	interval time.Duration
+}
+
+// pause is how long to wait after a sweep. Only that chore calls it.
+func (t *sweepTimer) pause(failure error) time.Duration {
+	if t.interval = min(2*t.interval, maxSweepInterval); !t.slow.Swap(true) || failure != nil {
+		t.interval = minSweepInterval
 	}
-	deleted, more, err := chores.Rewrite(l.ctx, l.inTurnToPack)
-	if l.report("rewrite", deleted, err); deleted > 0 {
-		// Packs that are still being thinned out must not pile up for an hour.
-		timer.interval = minSweepInterval
-		timer.due = time.Now().Add(min(time.Until(timer.due), minSweepInterval))
+	return t.interval
+}
+
+// restart has a sweep begin now.
+func (t *sweepTimer) restart(wake chan<- struct{}) {
+	t.slow.Store(false)
+	nudge(wake)
+}
+
+// hurry has a sweep begin soon.
+func (t *sweepTimer) hurry(wake chan<- struct{}) {
+	if t.slow.Swap(false) {
+		time.AfterFunc(minSweepInterval, func() { t.restart(wake) })
 	}
-	if more || time.Now().Before(timer.due) {
-		return more
-	}
-	deleted, done, err := chores.Sweep(l.ctx)
-	l.report("sweep", deleted, err)
-	switch {
-	case done:
-		*timer = sweepTimer{min(2*timer.interval, maxSweepInterval), time.Now().Add(timer.interval)}
-	case deleted > 0 && err == nil:
-		return true
-	default:
-		timer.due = time.Now().Add(minSweepInterval)
-	}
-	return len(chores.sparse) > 0
 }
 
 func (l *Lane) inTurnToPack(chore func()) {
@@ -190,14 +282,5 @@ func nudge(wake chan<- struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:
-	}
-}
-
-func (l *Lane) report(chore string, deleted int, err error) {
-	l.config.Metrics.deleted.WithLabelValues(chore).Add(float64(deleted))
-	failures := l.config.Metrics.failures.WithLabelValues(chore) // an alert on a rise needs the zero before it
-	if err != nil && l.ctx.Err() == nil && !errors.Is(err, ErrNotOwner) {
-		failures.Inc()
-		l.config.Logger.Error("a chore failed, and will be tried again", "chore", chore, "err", err)
 	}
 }

@@ -112,7 +112,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	defer cancel()
 	for _, task := range []func(context.Context){
 		n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.yieldMemory,
-		n.followAppointments, n.appointRelays, n.catalog.KeepCheckpoints,
+		n.followAppointments, n.appointRelays, n.checkpointCatalog,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

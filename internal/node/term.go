@@ -33,8 +33,8 @@ func (n *Node) own(ctx context.Context, state *lane.State) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.watch(ctx, t.duty.Obey) })
-	tasks.Go(func() { n.watch(ctx, func(v *cluster.View) { n.reportMove(ctx, l, t.send(v)) }) })
-	tasks.Go(func() { n.watch(ctx, func(v *cluster.View) { n.reportMove(ctx, l, t.duty.Receive(v)) }) })
+	tasks.Go(func() { n.move(ctx, l, "release", t.send) })
+	tasks.Go(func() { n.move(ctx, l, "adopt", t.duty.Receive) })
 	tasks.Go(func() {
 		for sleep(ctx, cluster.MeterInterval) {
 			t.duty.Measure()
@@ -73,12 +73,19 @@ func (t *term) send(v *cluster.View) error {
 	return err
 }
 
-// reportMove pauses after a step of a move that has failed.
-func (n *Node) reportMove(ctx context.Context, l *lane.Lane, err error) {
-	if err != nil && !errors.Is(err, lane.ErrNotOwner) && !errors.Is(err, context.Canceled) {
-		n.logger.Warn("a move is held up", "lane", l.ID, "err", err)
-		sleep(ctx, failureDelay)
-	}
+// move takes one side's steps of moves, and pauses after one that has failed.
+func (n *Node) move(ctx context.Context, l *lane.Lane, side string, step func(*cluster.View) error) {
+	watch := n.lanes.Metrics.Watch(side, n.logger.With("lane", l.ID))
+	defer watch.Close()
+	n.watch(ctx, func(v *cluster.View) {
+		for {
+			err := watch.Round(func() error { return step(v) })
+			if err == nil || errors.Is(err, lane.ErrNotOwner) || !sleep(ctx, failureDelay) {
+				return
+			}
+			v = n.cluster.View()
+		}
+	})
 }
 
 func (t *term) Committed(_ *lane.Lane, c lane.Commit) { t.duty.Committed(c) }

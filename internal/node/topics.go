@@ -102,6 +102,12 @@ func (n *Node) followCatalog(ctx context.Context) {
 	}
 }
 
+func (n *Node) checkpointCatalog(ctx context.Context) {
+	watch := n.lanes.Metrics.Watch("catalog-checkpoint", n.logger)
+	defer watch.Close()
+	n.catalog.KeepCheckpoints(ctx, watch.Round)
+}
+
 // openLanes adds a lane whenever this node has none and the cluster has none to spare.
 func (n *Node) openLanes(ctx context.Context) {
 	for n.await(ctx, func(v *cluster.View) bool { return v.Open }) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 )
 
@@ -32,7 +33,8 @@ type Answer struct {
 // of attempts may be under way at once.
 type Call struct {
 	Request
-	next Attempt
+	next     Attempt
+	failures int
 }
 
 // Next is the attempt to make now.
@@ -49,6 +51,9 @@ func (c *Call) ReadBackRange() Range {
 
 // Observe takes the answer to an attempt and reports whether it decides the request.
 func (c *Call) Observe(attempt Attempt, a Answer) (result Result, decided bool) {
+	if !decisive(a.Err) && !errors.Is(a.Err, ErrThrottled) && !errors.Is(a.Err, context.Canceled) {
+		c.failures++
+	}
 	switch {
 	case c.Op == Claim:
 		return c.observeClaim(attempt, a)

@@ -76,7 +76,8 @@ func (d *Driver) decide(ctx context.Context, r Request) Result {
 	}
 	select {
 	case d.places[r.Class] <- struct{}{}:
-		defer func() { <-d.places[r.Class] }()
+		f.vacate = sync.OnceFunc(func() { <-d.places[r.Class] })
+		defer f.vacate()
 		return f.run(ctx)
 	case <-ctx.Done():
 		return f.giveUp(ctx)

@@ -43,6 +43,10 @@ type flight struct {
 	// A paced class's flight is queued with the scheduler before it sends, until it gets its turn.
 	queued bool
 	turn   chan struct{}
+	// vacate gives up its place among its class's requests, if it has one.
+	vacate func()
+	// firstSent is set once resent[needed] is.
+	firstSent instant
 
 	// awaited is the newest attempt of the kind that the Call wants. While it is nil, the next
 	// one is sent at retryAt.
@@ -80,6 +84,9 @@ func (f *flight) run(ctx context.Context) Result {
 	timer := time.NewTimer(pollInterval)
 	defer timer.Stop()
 	for ctx.Err() == nil {
+		if f.spent() {
+			return f.abandon(ErrGivenUp)
+		}
 		timer.Reset(f.step())
 		select {
 		case a := <-f.answers:
@@ -97,11 +104,24 @@ func (f *flight) run(ctx context.Context) Result {
 	return f.giveUp(ctx)
 }
 
-func (f *flight) giveUp(ctx context.Context) Result {
+// spent is [Call.Spent]. Long before that, a flight that seems to be failing makes room for others.
+func (f *flight) spent() bool {
+	if !f.call.Impatient || f.resent[needed] == 0 {
+		return false
+	}
+	if f.vacate != nil && (f.call.failures > 1 || f.resent[timeout] > 0) {
+		f.vacate()
+	}
+	return f.call.Spent(f.driver.now() - f.firstSent)
+}
+
+func (f *flight) giveUp(ctx context.Context) Result { return f.abandon(ctx.Err()) }
+
+func (f *flight) abandon(why error) Result {
 	for _, a := range f.attempts {
 		a.cancel()
 	}
-	return Result{Err: fmt.Errorf("%v %s: %w (%w)", f.call.Op, f.call.Key, f.lastErr, ctx.Err())}
+	return Result{Err: fmt.Errorf("%v %s: %w (%w)", f.call.Op, f.call.Key, f.lastErr, why)}
 }
 
 func (f *flight) leave() {
@@ -184,6 +204,9 @@ func (f *flight) unanswered() unanswered {
 }
 
 func (f *flight) send(now instant, why reason) {
+	if f.resent[needed] == 0 {
+		f.firstSent = now
+	}
 	f.resent[why]++
 	if why == scout && now-f.attempts[0].sent >= minTimeout {
 		f.driver.distrustConnections()

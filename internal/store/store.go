@@ -99,6 +99,8 @@ type Request struct {
 	Paired bool
 	// Serial says that a client does nothing else until this is decided, so that Paired holds while [Driver.AllowsPairs].
 	Serial bool
+	// Impatient has it given up, with [ErrGivenUp], if the store keeps failing it. See [Call.Spent].
+	Impatient bool
 	// Range is what a Get reads, and what a lost Claim returns of the winner.
 	Range Range
 	After string
@@ -108,7 +110,7 @@ type Request struct {
 
 // A Result is the decision on a Request.
 type Result struct {
-	// Err is set if the request was given up undecided, because its context ended.
+	// Err is set if the request was given up undecided, because its context ended or it was Impatient.
 	// It wraps the last error from the store. A write may yet land.
 	// It is also set if [DriverOptions.Check] refused a write.
 	Err     error

@@ -7,20 +7,58 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/store"
 )
 
-// startChores runs the three groups of chores side by side, far more often than a real lane does.
+// startChores runs the chores side by side, far more often than a real lane does.
 func (t *term) startChores() {
 	t.chores = lane.NewChores(lane.Host{
 		Index: t.index, Topics: t.node, Bounds: t.scenario.limits.Bounds,
 		State: t.state(), Lock: contendedLock{t.process}, Commit: t.commit, Freeze: t.freeze,
 		Body:   func(at format.Position) []byte { return t.bodies[at] },
 		Loaded: func(at format.Position, body []byte) { t.bodies[at] = body },
+		HeldUp: func() bool {
+			return t.blights.strike(store.Request{Op: store.Get, Key: format.SlotKey(t.lane, t.state().OldestUnpacked())}) != nil
+		},
 	})
 	t.repeatChores(func() { t.inTurnToPack(t.writePacks) })
-	t.repeatChores(t.retireSegments, &t.checkpointDue)
-	t.repeatChores(t.retirePacks)
+	if t.scenario.merging {
+		t.repeatChore("merge", packsMerged, func(ctx context.Context) (int, error) { return t.chores.Merge(ctx, t.inTurnToPack) }, &t.packWritten)
+	}
+	t.repeatChores(t.checkpoint, &t.checkpointDue)
+	t.repeatChore("collect", segmentsCollected, t.chores.Collect, &t.checkpointWritten)
+	t.repeatChore("expire", packsFreed, t.chores.Expire)
+	t.repeatChore("bury", packsExpired, t.chores.Bury)
+	t.repeatChore("let go of", packsLetGo, t.chores.LetGo)
+	t.repeatChore("sweep", garbageSwept, t.halfAsOften(func(ctx context.Context) (int, error) {
+		deleted, _, err := t.chores.Sweep(ctx)
+		return deleted, err
+	}))
+	t.repeatChore("sweep the chain of", garbageSwept, t.halfAsOften(t.chores.SweepChain))
+	t.repeatChore("rewrite", packsRewritten, func(ctx context.Context) (int, error) {
+		deleted, _, err := t.chores.Rewrite(ctx, t.inTurnToPack)
+		return deleted, err
+	})
 	t.repeatChores(t.throttle)
+}
+
+// A round is one call of a chore. It returns how many objects it dealt with.
+type round func(context.Context) (int, error)
+
+func (t *term) repeatChore(chore string, path rarePath, run round, wake ...*signal) {
+	t.repeatChores(func() {
+		objects, err := run(t.ctx)
+		t.choreDone(chore, path, objects, err)
+	}, wake...)
+}
+
+func (t *term) halfAsOften(run round) round {
+	return func(ctx context.Context) (int, error) {
+		if t.chance(0.5) {
+			return 0, nil
+		}
+		return run(ctx)
+	}
 }
 
 func (t *term) inTurnToPack(chore func()) {
@@ -34,29 +72,12 @@ func (t *term) inTurnToPack(chore func()) {
 func (t *term) writePacks() {
 	packs, err := t.chores.Pack(t.ctx, t.scenario.packBytes, t.scenario.packBytes*oneOf[int64](t.world, 4, 16, 256))
 	t.choreDone("pack", packed, packs, err)
-	if t.scenario.merging {
-		deleted, err := t.chores.Merge(t.ctx)
-		t.choreDone("merge", packsMerged, deleted, err)
-	}
+	t.packWritten.raise()
 }
 
-func (t *term) retireSegments() {
+func (t *term) checkpoint() {
 	t.choreDone("checkpoint", checkpointed, 1, t.chores.Checkpoint(t.ctx))
-	deleted, err := t.chores.Collect(t.ctx)
-	t.choreDone("collect", segmentsCollected, deleted, err)
-}
-
-func (t *term) retirePacks() {
-	deleted, err := t.chores.Expire(t.ctx)
-	t.choreDone("expire", packsExpired, deleted, err)
-	deleted, err = t.chores.LetGo(t.ctx)
-	t.choreDone("let go of", packsLetGo, deleted, err)
-	if t.chance(0.5) {
-		deleted, _, err := t.chores.Sweep(t.ctx)
-		t.choreDone("sweep", garbageSwept, deleted, err)
-	}
-	deleted, _, err = t.chores.Rewrite(t.ctx, t.inTurnToPack)
-	t.choreDone("rewrite", packsRewritten, deleted, err)
+	t.checkpointWritten.raise()
 }
 
 // repeatChores leaves a random gap before each round, which a signal may cut short.
@@ -76,7 +97,7 @@ func (t *term) choreDone(chore string, path rarePath, objects int, err error) {
 	switch {
 	case err == nil || errors.Is(err, context.Canceled) || errors.Is(err, lane.ErrNotOwner):
 	case t.count(zombieChoreFailed, t.superseded()): // what it works on may have been collected
-	case t.count(choreRacedChore, errors.As(err, new(*format.ObjectError))): // if it is damage, an audit will say so
+	case t.count(choreGaveUp, errors.Is(err, store.ErrGivenUp) && !errors.Is(err, format.ErrDamaged)):
 		t.tracef("%v cannot %s lane %d: %v", t.node, chore, t.lane, err)
 	default:
 		t.mustWork(chore, err)

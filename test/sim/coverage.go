@@ -27,9 +27,13 @@ const (
 	indexPageWritten
 	checkpointed
 	segmentsCollected
+	packsFreed
 	packsExpired
 	garbageSwept
-	choreRacedChore
+	choreMissedObject
+	choreGaveUp
+	givenUpWriteLanded
+	segmentSetAside
 	packRead
 	collectedUnderReader
 	trimmedByAge
@@ -88,9 +92,13 @@ var PathNames = [rarePaths]string{
 	indexPageWritten:      "an index grows a page",
 	checkpointed:          "a checkpoint is due",
 	segmentsCollected:     "segments are collected",
+	packsFreed:            "retention frees packs",
 	packsExpired:          "packs expire",
 	garbageSwept:          "a sweep finds garbage",
-	choreRacedChore:       "an owner's chore misses what another has deleted",
+	choreMissedObject:     "a chore asks for a pack that has been deleted",
+	choreGaveUp:           "a chore gives up a request",
+	givenUpWriteLanded:    "a put or a delete lands after it was given up",
+	segmentSetAside:       "a segment that the store will not serve is set aside",
 	packRead:              "a pack is read",
 	collectedUnderReader:  "an object is deleted under its reader",
 	trimmedByAge:          "retention.ms trims a partition",

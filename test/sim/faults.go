@@ -25,6 +25,7 @@ func (w *world) startFaults() {
 		cuts:      w.cutOff,
 		badClocks: w.jumpClock,
 		resizing:  w.resize,
+		blights:   w.startBlight,
 	}
 	for f, inject := range injectors {
 		if inject != nil && w.scenario.has(fault(f)) {

@@ -141,9 +141,16 @@ func (r partitionReader) readSection(ref format.Ref, base, end int64, show func(
 			continue
 		}
 		for _, chunk := range section.Refs {
-			if chunk.End > base && chunk.Base < end {
-				show(object[chunk.At:][:chunk.Length], true)
+			if chunk.End <= base || chunk.Base >= end {
+				continue
 			}
+			data := object[chunk.At:][:chunk.Length]
+			if format.IsStandIn(data) {
+				if data, err = archive.NewResolver(r.index.Client, store.CatchUp).Follow(background, must(format.DecodeStandIn(data))); err != nil {
+					return err
+				}
+			}
+			show(data, true)
 		}
 		return nil
 	}

@@ -36,11 +36,12 @@ const (
 	deletions                   // DeleteRecords
 	resizing                    // nodes come and go for good
 	whims                       // moves of any partitions and shards, to any lane
+	blights                     // chores' requests of one kind fail for one key or one prefix
 	faultKinds
 )
 
 var faultNames = strings.Fields(`heavyTail refusals lostAnswers lateWrites twins outages pauses crashes ambushes
-	leaves usurpers cuts badPeerLinks badClientLinks badClocks slowTasks throttling dyingProducers forgetting topicChurn deletions resizing whims`)
+	leaves usurpers cuts badPeerLinks badClientLinks badClocks slowTasks throttling dyingProducers forgetting topicChurn deletions resizing whims blights`)
 
 // A scenario is what a seed makes of all that can vary between runs.
 type scenario struct {

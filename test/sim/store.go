@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"driftlog/internal/format"
@@ -91,6 +92,7 @@ type flight struct {
 	call   store.Call
 	done   func(store.Result) // nil once it has been called
 	rounds int
+	began  time.Duration
 }
 
 func (c *storeClient) begin(ctx context.Context, r store.Request, done func(store.Result)) {
@@ -101,7 +103,7 @@ func (c *storeClient) begin(ctx context.Context, r store.Request, done func(stor
 		c.judgeBounds(r.Key, r.Body)
 	}
 	c.ambush(r)
-	f := &flight{storeClient: c, ctx: ctx, call: store.Call{Request: r}, done: done}
+	f := &flight{storeClient: c, ctx: ctx, call: store.Call{Request: r}, done: done, began: c.now}
 	f.retryIn(0)
 }
 
@@ -114,6 +116,8 @@ func (f *flight) retryIn(d time.Duration) {
 		case f.done == nil || f.rounds != round:
 		case f.ctx.Err() != nil:
 			f.finish(store.Result{Err: f.ctx.Err()})
+		case f.call.Spent(f.now - f.began):
+			f.finish(store.Result{Err: fmt.Errorf("%s: %w", describe(f.call.Request), store.ErrGivenUp)})
 		default:
 			f.send()
 			f.retryIn(f.patience())
@@ -133,6 +137,10 @@ func (f *flight) send() {
 	attempt, r := f.call.Next(), f.call.Request
 	if attempt == store.ReadBack {
 		r = store.Request{Op: store.Get, Key: r.Key, Range: f.call.ReadBackRange()}
+	}
+	if b := f.blights.strike(r); b != nil && r.Impatient {
+		f.suffer(b, attempt, r)
+		return
 	}
 	if direction(r.Op) == writes && f.strikes(lateWrites, 0.02) {
 		f.world.after(f.faultLength(), func() { f.arrive(r) })
@@ -171,6 +179,7 @@ func (c *storeClient) exchange(r store.Request) (answer store.Answer, answered b
 
 func (c *storeClient) arrive(r store.Request) store.Answer {
 	answer := c.bucket.apply(r)
+	c.count(choreMissedObject, r.Impatient && answer.Err == store.ErrNotFound && strings.HasPrefix(r.Key, "packs/"))
 	if c.tracer != nil {
 		c.tracef("%v %s: %s", c.process, describe(r), describeAnswer(answer))
 	}

@@ -29,6 +29,8 @@ type term struct {
 	chores *lane.Chores
 	// checkpointDue cuts short the wait for the next checkpoint.
 	checkpointDue signal
+	// These do so for the next merge and the next collection.
+	packWritten, checkpointWritten signal
 	// packing is held by the chore that may write packs, and packed raised when it is let go.
 	packing bool
 	packed  signal

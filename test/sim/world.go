@@ -37,6 +37,7 @@ type world struct {
 	// size is how many nodes there are once those that have failed are replaced.
 	size      int
 	cuts      [maxAddresses][maxAddresses]int // by sender, then receiver
+	blights   blightList
 	producers []*producer
 	groups    []*committer
 

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"driftlog/internal/store"
+)
+
+// A blight fails every request of one kind for one key or one prefix, while the rest of the store works.
+// It strikes only those that may be given up. To any other it would be an outage.
+type blight struct {
+	op     store.Op
+	prefix string
+	// silent ones give no answer at all. A leaky one lets writes land all the same, at any time.
+	silent, leaky bool
+}
+
+type blightList []*blight
+
+func (w *world) startBlight(*node) {
+	if len(w.bucket.keys) == 0 {
+		return
+	}
+	b := &blight{op: oneOf(w, store.Get, store.Get, store.Put, store.List, store.Delete), prefix: oneOf(w, w.bucket.keys...), silent: w.chance(0.2), leaky: w.chance(0.5)}
+	for range w.IntN(5) {
+		b.prefix = b.prefix[:strings.LastIndex(strings.TrimSuffix(b.prefix, "/"), "/")+1]
+	}
+	w.tracef("FAULT the store fails %+v", *b)
+	w.blights = append(w.blights, b)
+	w.after(w.faultLength(), func() {
+		w.tracef("the store no longer fails %+v", *b)
+		w.blights = slices.DeleteFunc(w.blights, func(other *blight) bool { return other == b })
+	})
+}
+
+// strike returns the blight that a request meets, if any.
+func (list blightList) strike(r store.Request) *blight {
+	for _, b := range list {
+		within := func(key string) bool { return strings.HasPrefix(key, b.prefix) }
+		if b.op == r.Op && (within(r.Key) || slices.ContainsFunc(r.Keys, within)) {
+			return b
+		}
+	}
+	return nil
+}
+
+// suffer takes the place of an attempt.
+func (f *flight) suffer(b *blight, attempt store.Attempt, r store.Request) {
+	if r.Op == store.Get {
+		f.truth.blighted[r.Key] = true
+	}
+	if b.leaky && direction(r.Op) == writes && f.strikes(blights, 0.1) {
+		f.world.after(f.faultLength(), func() {
+			f.count(givenUpWriteLanded, f.done == nil)
+			f.arrive(r)
+		})
+	}
+	if !b.silent {
+		f.schedule(2*f.halfTrip(), f.process, func() { f.observe(attempt, store.Answer{Err: errInternal}, f.time) })
+	}
+}
