@@ -37,7 +37,7 @@ func newTerms() *Terms {
 	core := NewCore(format.Member{ID: 1}, 0)
 	return &Terms{
 		Update: func(event func(*Core)) { event(core) }, Offer: func(format.LaneID, []byte) {},
-		Groups: group.NewCoordinator(group.Config{}), Now: func() time.Duration { return 0 }, Logger: slog.New(slog.DiscardHandler),
+		Groups: group.NewCoordinator(group.Config{StoreTime: func() time.Time { return time.Time{} }}), Now: func() time.Duration { return 0 }, Logger: slog.New(slog.DiscardHandler),
 	}
 }
 

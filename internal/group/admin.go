@@ -16,6 +16,7 @@ type ListRequest struct{}
 func (ListRequest) apply(m *Machine, ticket Ticket) error {
 	var listings []Listing
 	for _, g := range sortedValues(m.groups) {
+		m.hear(g.name, "")
 		listings = append(listings, g.membership.listing())
 	}
 	m.answer(ticket, listings)
@@ -38,7 +39,9 @@ func (r DeleteRequest) apply(m *Machine, ticket Ticket) error {
 	return nil
 }
 
+// existingGroup is for an operator's request.
 func (m *Machine) existingGroup(name string) (*group, error) {
+	m.hear(name, "")
 	if g := m.groups[name]; g != nil {
 		return g, nil
 	}

@@ -44,7 +44,8 @@ type classic struct {
 	support map[string]int   // how many members know each protocol
 
 	joined        int           // members with a waiting join
-	phaseDeadline time.Duration // for members to join, or to sync
+	synced        int           // members with a waiting sync
+	phaseDeadline time.Duration // a generation forms by then, whoever else may be on the way
 	gatherUntil   time.Duration // a first generation does not form before this
 }
 
@@ -56,15 +57,13 @@ type classicMember struct {
 	protocols        []Protocol // in the order of its preference
 	assignment       []byte
 
-	// Not stored:
-	sessionDeadline time.Duration
-	join, sync      Ticket // its waiting requests, or zero
-	owesSync        bool
+	*watch            // its task is to join or to sync
+	join, sync Ticket // its waiting requests, or zero; not stored
 }
 
 // An offer is a member id that a client was told to join again with.
 type offer struct {
-	deadline time.Duration
+	*watch
 	// awaited holds up a rebalance. An offer from before a takeover does not, because the
 	// client may never have got it.
 	awaited bool
@@ -108,13 +107,17 @@ func (c *classic) currentMember(from Identity) (*classicMember, error) {
 	if from.Generation != c.generation {
 		return nil, kerr.IllegalGeneration
 	}
-	c.restartSession(member)
+	member.keepAlive()
 	return member, nil
 }
 
-func (c *classic) restartSession(member *classicMember) {
-	member.sessionDeadline = c.after(member.sessionTimeout)
+func (member *classicMember) keepAlive() {
+	if member.join == 0 && member.sync == 0 {
+		member.restartSession()
+	}
 }
+
+func (c *classic) waiting() bool { return c.joined > 0 || c.synced > 0 }
 
 func (c *classic) admitFetch(Identity) error { return nil }
 
@@ -161,7 +164,7 @@ func (c *classic) describeMembers() []MemberDescription {
 func (c *classic) add(member *classicMember) {
 	c.enrol(member.id, member.instance, member)
 	c.countSupport(member, +1)
-	c.restartSession(member)
+	member.watch = c.watch(member.id, member.sessionTimeout)
 }
 
 // detach undoes add, and gives the member's waiting requests an error.
@@ -175,6 +178,7 @@ func (c *classic) detach(member *classicMember, err error) {
 // remove takes a member out for good. The caller rebalances.
 func (c *classic) remove(member *classicMember, err error) {
 	c.detach(member, err)
+	c.unwatch(member.id)
 	c.machine.put(memberKey(classicMemberRecord, c.name, member.id), nil)
 }
 
@@ -203,20 +207,19 @@ func (c *classic) saveMember(member *classicMember) {
 
 func (c *classic) withdrawOffer(id string) {
 	delete(c.offers, id)
+	c.unwatch(id)
 	c.machine.put(memberKey(offerRecord, c.name, id), nil)
 }
 
 func (c *classic) tick() {
 	for _, id := range sortedKeys(c.offers) {
-		if c.passed(c.offers[id].deadline) {
+		if c.offers[id].sessionOver() {
 			c.withdrawOffer(id)
 		}
 	}
 	gone := c.removeAll(func(member *classicMember) bool {
-		if member.join != 0 || member.sync != 0 {
-			return false // it cannot send heartbeats while it waits
-		}
-		return c.passed(member.sessionDeadline) || (member.owesSync && c.passed(c.phaseDeadline))
+		// A static member keeps its place until its session ends, even if it has not joined.
+		return member.sessionOver() || member.taskOver() && (c.phase != joining || member.instance == "")
 	})
 	if gone {
 		c.rebalance()
@@ -231,6 +234,7 @@ type HeartbeatRequest struct {
 }
 
 func (r HeartbeatRequest) apply(m *Machine, ticket Ticket) error {
+	m.hear(r.Group, r.From.Member)
 	c := m.classicGroup(r.Group)
 	if _, err := c.currentMember(r.From); err != nil {
 		return err

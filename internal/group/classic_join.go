@@ -53,6 +53,7 @@ func (r JoinRequest) apply(m *Machine, ticket Ticket) error {
 	if err := r.validate(); err != nil {
 		return err
 	}
+	m.hear(r.Group, r.From.Member)
 	c := m.classicGroup(r.Group)
 	if c.membership != c && !c.membership.empty() || !c.compatible(r) {
 		return kerr.InconsistentGroupProtocol
@@ -120,7 +121,7 @@ func (c *classic) offerID(r JoinRequest, ticket Ticket) error {
 	if !c.hasRoomFor(key, value) {
 		return kerr.GroupMaxSizeReached
 	}
-	c.offers[id] = offer{deadline: c.after(r.SessionTimeout), awaited: true}
+	c.offers[id] = offer{watch: c.watch(id, r.SessionTimeout), awaited: true}
 	c.machine.put(key, value)
 	c.machine.answer(ticket, Joined{Member: id, Offer: true})
 	return nil
@@ -153,7 +154,7 @@ func (c *classic) joinAgain(r JoinRequest, ticket Ticket) error {
 	settled := c.phase == syncing || c.phase == stable && old.id != c.leader
 	member := r.asMember(old.id)
 	if settled && slices.EqualFunc(old.protocols, member.protocols, Protocol.equal) {
-		c.restartSession(old)
+		old.keepAlive()
 		c.machine.answer(ticket, c.joinedBy(old))
 		return nil
 	}
@@ -229,6 +230,8 @@ func (p Protocol) equal(q Protocol) bool {
 func (c *classic) awaitGeneration(member *classicMember, ticket Ticket) {
 	member.join = ticket
 	c.joined++
+	member.suspendSession()
+	member.endTask()
 	c.rebalance()
 }
 

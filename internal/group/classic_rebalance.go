@@ -14,17 +14,26 @@ func (c *classic) rebalance() {
 	}
 	for _, member := range sortedValues(c.members) {
 		c.refuseSync(member, kerr.RebalanceInProgress)
-		member.owesSync = false
 	}
-	c.enter(joining)
+	c.callToJoin()
 }
 
-func (c *classic) enter(phase phase) {
-	var timeout time.Duration
+func (c *classic) callToJoin() {
+	timeout := c.enter(joining)
+	for _, member := range sortedValues(c.members) {
+		if member.join == 0 {
+			member.startTask(timeout)
+		}
+	}
+}
+
+// enter returns how long members have for their part.
+func (c *classic) enter(phase phase) (timeout time.Duration) {
 	for _, member := range c.members {
 		timeout = max(timeout, member.rebalanceTimeout)
 	}
 	c.phase, c.phaseDeadline = phase, c.after(timeout)
+	return timeout
 }
 
 // settle ends every change to the group: it forms the next generation if that is due, and saves.
@@ -35,11 +44,17 @@ func (c *classic) settle() {
 	c.save()
 }
 
+// allJoined does not wait for a member whose time to join is over.
 func (c *classic) allJoined() bool {
 	if len(c.members) == 0 {
 		return true
 	}
-	if c.joined < len(c.members) || !c.passed(c.gatherUntil) {
+	for _, member := range c.members {
+		if member.join == 0 && !member.taskOver() {
+			return false
+		}
+	}
+	if !c.passed(c.gatherUntil) {
 		return false
 	}
 	for _, offer := range c.offers {
@@ -51,10 +66,9 @@ func (c *classic) allJoined() bool {
 }
 
 func (c *classic) formGeneration() {
-	// A static member keeps its place until its session ends, even if it has not joined.
 	c.removeAll(func(member *classicMember) bool { return member.join == 0 && member.instance == "" })
 	if len(c.members) > 0 && c.joined == 0 {
-		c.enter(joining) // nobody could lead
+		c.callToJoin() // nobody could lead
 		return
 	}
 	c.nextGeneration()
@@ -68,13 +82,16 @@ func (c *classic) formGeneration() {
 		c.leader = members[slices.IndexFunc(members, func(m *classicMember) bool { return m.join != 0 })].id
 	}
 	c.protocol = c.electProtocol()
-	c.enter(syncing)
+	timeout := c.enter(syncing)
 	for _, member := range members {
-		if member.join != 0 {
-			c.machine.answer(member.join, c.joinedBy(member))
-			c.restartSession(member)
-			member.join, member.owesSync = 0, true
+		if member.join == 0 {
+			member.endTask()
+			continue
 		}
+		c.machine.answer(member.join, c.joinedBy(member))
+		member.join = 0
+		member.restartSession()
+		member.startTask(timeout)
 	}
 	c.joined = 0
 }
@@ -107,6 +124,7 @@ type Synced struct {
 }
 
 func (r SyncRequest) apply(m *Machine, ticket Ticket) error {
+	m.hear(r.Group, r.From.Member)
 	c := m.classicGroup(r.Group)
 	member, err := c.currentMember(r.From)
 	switch {
@@ -124,7 +142,10 @@ func (r SyncRequest) apply(m *Machine, ticket Ticket) error {
 		return kerr.UnknownServerError // as Kafka says of a group too large to store
 	}
 	c.refuseSync(member, kerr.RebalanceInProgress)
-	member.sync, member.owesSync = ticket, false
+	member.sync = ticket
+	c.synced++
+	member.suspendSession()
+	member.endTask()
 	if assigns {
 		c.assign(r.Assignments)
 	} else if c.phase == stable {
@@ -158,14 +179,18 @@ func (c *classic) assign(assignments map[string][]byte) {
 
 func (c *classic) answerSync(member *classicMember) {
 	c.machine.answer(member.sync, Synced{c.protocolType, c.protocol, member.assignment})
-	member.sync = 0
-	c.restartSession(member)
+	c.endSync(member)
 }
 
 func (c *classic) refuseSync(member *classicMember, err error) {
 	if member.sync != 0 {
 		c.machine.refuse(member.sync, err)
-		member.sync = 0
-		c.restartSession(member)
+		c.endSync(member)
 	}
+}
+
+func (c *classic) endSync(member *classicMember) {
+	member.sync = 0
+	c.synced--
+	member.keepAlive()
 }

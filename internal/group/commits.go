@@ -12,6 +12,8 @@ import (
 
 const (
 	sweepInterval = time.Minute
+	// minSweepGap is between two sweeps that count as two. Each new owner makes one at once.
+	minSweepGap = sweepInterval / 2
 	// commitRetention is how long an empty group keeps its commits. Kafka's 7 days would lose
 	// the place of a group whose events, kept for 14, are all still there.
 	commitRetention = 30 * 24 * time.Hour
@@ -42,6 +44,7 @@ func (r CommitRequest) apply(m *Machine, ticket Ticket) error {
 	if m.groups[r.Group] == nil && r.From.Generation >= 0 {
 		return kerr.GroupIDNotFound
 	}
+	m.hear(r.Group, r.From.Member)
 	g := m.group(r.Group)
 	if r.From.Generation >= 0 || !g.membership.empty() {
 		if err := g.membership.admitCommit(r.From, r.Commits); err != nil {
@@ -150,25 +153,33 @@ func (g *group) dropCommits(unwanted func(format.Partition) bool) {
 	}
 }
 
-// sweep drops the commits of deleted topics, and groups that have long been unused.
+// sweep drops the commits of deleted topics, and groups that have long been unused. That takes the
+// word of two sweeps some time apart, so that one answer with a wrong date drops no commits.
 func (m *Machine) sweep() {
 	inDeletedTopic := func(p format.Partition) bool { return m.topics.TopicDeleted(p.Topic) }
+	since := m.storeTime.Sub(m.sweptAt)
+	m.awaitsSweep = false
 	for _, g := range sortedValues(m.groups) {
 		g.dropCommits(inDeletedTopic)
 		g.save() // starts the idle time of a group that emptied while the store's time was unknown
-		if g.abandoned() {
+		if since >= minSweepGap && g.abandonedBy(m.sweptAt) {
 			g.drop()
+		} else if g.abandonedBy(m.storeTime) {
+			m.awaitsSweep = true
 		}
 	}
-	m.sweptAt = m.storeTime
+	if since >= minSweepGap || since < 0 {
+		m.sweptAt = m.storeTime
+	}
+	if m.awaitsSweep {
+		m.saveClock()
+	}
 }
 
-// abandoned takes the word of two sweeps, so that one answer with a wrong date drops no commits.
-func (g *group) abandoned() bool {
+func (g *group) abandonedBy(storeTime time.Time) bool {
 	retention := commitRetention
 	if len(g.commits) == 0 {
 		retention = bareGroupRetention
 	}
-	due := time.Unix(g.idleSince, 0).Add(retention)
-	return g.idleSince != 0 && g.machine.storeTime.After(due) && g.machine.sweptAt.After(due)
+	return g.idleSince != 0 && storeTime.After(time.Unix(g.idleSince, 0).Add(retention))
 }

@@ -176,10 +176,14 @@ func TestAGroupIsDroppedOnlyAfterAMonthOfKnownIdleness(t *testing.T) {
 	sweepAfter := func(d time.Duration) int {
 		r.storeTime = r.storeTime.Add(d)
 		r.takeOver()
-		r.pass(sweepInterval)
+		r.pass(sweepInterval + noteInterval)
 		return len(r.listings())
 	}
-	answer(r, r.commit(outsider, payments(0), 5)) // before the store's time is known
+	known := r.storeTime
+	r.storeTime = time.Time{}
+	r.takeOver()
+	answer(r, r.commit(outsider, payments(0), 5))
+	r.storeTime = known
 	wantEqual(r, sweepAfter(2*commitRetention), 1)
 	wantEqual(r, sweepAfter(commitRetention-time.Hour), 1)
 	answer(r, r.commit(outsider, payments(0), 5))
@@ -217,6 +221,7 @@ func TestOnlyAnEmptyGroupCanBeDeleted(t *testing.T) {
 
 	r.Leave(LeaveRequest{testGroup, []Identity{leader, follower}})
 	answer(r, r.Delete(DeleteRequest{testGroup}))
+	r.pass(noteInterval) // for the clock to go
 	wantEqual(r, len(r.stored), 0)
 }
 

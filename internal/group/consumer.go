@@ -54,11 +54,11 @@ type consumerMember struct {
 	assigned             Assignment
 	revoking             Assignment
 
+	*watch // its task is to revoke
+
 	// Not stored:
-	sessionDeadline time.Duration
-	revokeDeadline  time.Duration
-	settledAt       time.Duration // it is asked to give up nothing before this
-	informed        bool          // this owner has sent it its assignment
+	settledAt time.Duration // it is asked to give up nothing before this
+	informed  bool          // this owner has sent it its assignment
 }
 
 func newConsumer(g *group) *consumer {
@@ -69,6 +69,8 @@ func newConsumer(g *group) *consumer {
 }
 
 func (c *consumer) empty() bool { return len(c.members) == 0 }
+
+func (c *consumer) waiting() bool { return false }
 
 func (c *consumer) listing() Listing {
 	listing := Listing{Group: c.name, Type: "consumer", ProtocolType: consumerProtocolType, State: "Stable"}
@@ -140,14 +142,15 @@ func (c *consumer) subscribedTopics() (map[string]bool, error) {
 
 func (c *consumer) add(member *consumerMember) {
 	c.enrol(member.id, member.instance, member)
+	member.watch = c.watch(member.id, consumerSessionTimeout)
 	c.hold(member, member.assigned, member.revoking)
-	member.sessionDeadline = c.after(consumerSessionTimeout)
 }
 
 // remove frees a member's partitions. The caller sets new targets.
 func (c *consumer) remove(member *consumerMember) {
 	c.hold(member, nil, nil)
 	c.strike(member.id, member.instance)
+	c.unwatch(member.id)
 	c.machine.put(memberKey(consumerMemberRecord, c.name, member.id), nil)
 }
 
@@ -161,7 +164,9 @@ func (c *consumer) hold(member *consumerMember, assigned, revoking Assignment) {
 	}
 	member.assigned, member.revoking = assigned, revoking
 	if len(revoking) > 0 {
-		member.revokeDeadline = c.after(member.rebalanceTimeout)
+		member.startTask(member.rebalanceTimeout)
+	} else {
+		member.endTask()
 	}
 }
 
@@ -172,7 +177,7 @@ func (c *consumer) saveMember(member *consumerMember) {
 func (c *consumer) tick() {
 	before := len(c.members)
 	for _, member := range sortedValues(c.members) {
-		if c.passed(member.sessionDeadline) || len(member.revoking) > 0 && c.passed(member.revokeDeadline) {
+		if member.sessionOver() || member.taskOver() {
 			c.remove(member)
 		}
 	}
@@ -261,6 +266,7 @@ type ConsumerMemberDescription struct {
 }
 
 func (r ConsumerDescribeRequest) apply(m *Machine, ticket Ticket) error {
+	m.hear(r.Group, "")
 	c, ok := m.group(r.Group).membership.(*consumer)
 	if !ok {
 		return kerr.GroupIDNotFound

@@ -47,6 +47,7 @@ func (r ConsumerHeartbeatRequest) apply(m *Machine, ticket Ticket) error {
 	if err := r.validate(); err != nil {
 		return err
 	}
+	m.hear(r.Group, r.From.Member)
 	g := m.group(r.Group)
 	c, ok := g.membership.(*consumer)
 	if !ok {
@@ -154,7 +155,7 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 		(r.Owned == nil || len(r.Owned.without(member.assigned).without(member.revoking)) > 0) {
 		return kerr.FencedMemberEpoch
 	}
-	member.sessionDeadline = c.after(consumerSessionTimeout)
+	member.restartSession()
 	sameSight := member.pattern == "" || member.subscription.equal(c.screen(member.subscription, r.MaySee))
 	if r.routine() && sameSight && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
 		c.machine.replySoftly(Reply{Ticket: ticket, Answer: Standing{Member: member.id, Epoch: member.epoch}})
@@ -212,7 +213,7 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 		standing.Assignment = new(member.assigned)
 		member.informed = true
 	}
-	if standing.Assignment == nil && len(c.machine.out.Records) == 0 {
+	if standing.Assignment == nil {
 		c.machine.replySoftly(Reply{Ticket: ticket, Answer: standing})
 	} else {
 		c.machine.answer(ticket, standing)

@@ -35,8 +35,9 @@ func (c *consumer) load(kind recordKind, id string, d *format.Decoder) {
 		d.Fail("unknown assignor %q", member.assignor)
 	}
 	c.add(member)
-	c.wakeAt(c.nextTopicCheck)
 }
+
+func (c *consumer) resume() { c.wakeAt(c.nextTopicCheck) }
 
 func encodeConsumerMember(member *consumerMember) []byte {
 	e := beginValue()

@@ -41,6 +41,8 @@ type Config struct {
 type Coordinator struct {
 	config Config
 	shards [format.Shards]atomic.Pointer[openShard]
+	// sinceNote belongs to whoever calls Tick.
+	sinceNote time.Duration
 }
 
 // NewCoordinator returns one with no shard open.
@@ -82,11 +84,13 @@ func (c *Coordinator) Tick(elapsed time.Duration) {
 			spareBytes -= shard.bytes()
 		}
 	}
+	note := c.sinceNote+elapsed >= noteInterval
+	c.sinceNote = (c.sinceNote + elapsed) % noteInterval
 	// Each shard has some room of its own, so that one client cannot stop every group.
 	ownBytes := c.config.MaxBytes / int(format.Shards) / 2
 	for i := range c.shards {
 		if shard := c.shards[i].Load(); shard != nil {
-			shard.tick(elapsed, storeTime, spareBytes, ownBytes)
+			shard.tick(elapsed, storeTime, note, spareBytes, ownBytes)
 		}
 	}
 }
@@ -95,7 +99,7 @@ func (c *Coordinator) Tick(elapsed time.Duration) {
 // It keeps the map and does not modify the values. If a record cannot be read the shard stays
 // closed, for to serve it without would send its groups back to the start of their topics.
 func (c *Coordinator) Open(shard format.Shard, records map[string][]byte, chain Chain) {
-	machine, err := NewMachine(shard, records, c.config.Topics, c.config.Seed())
+	machine, err := NewMachine(shard, records, c.config.Topics, c.config.StoreTime(), c.config.Seed())
 	if err != nil {
 		c.config.Logger.Error("cannot serve the groups of a shard", "shard", shard, "err", err)
 		c.Close(shard)

@@ -9,12 +9,13 @@
 // assignment that a takeover could forget, nor a zombie's idea of the latest. The exception is a
 // heartbeat that tells nothing new: it is answered from memory.
 //
-// Everything but deadlines and waiting requests is in the records, so a takeover costs a group
-// no rebalance. Errors are Kafka's own, from package kerr.
+// Everything but waiting requests is in the records, so a takeover costs a group no rebalance,
+// and gives a dead member no new session. Errors are Kafka's own, from package kerr.
 //
 // # Where to start
 //
 // machine.go is the core, with group.go, commits.go and admin.go; records.go is what it stores.
+// watch.go has members' deadlines, and clock.go the time that they lie on.
 // classic*.go are the protocol of JoinGroup and SyncGroup, and consumer*.go with assignors.go the
 // newer one of KIP-848. coordinator.go and shard.go are the shell.
 package group

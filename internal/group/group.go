@@ -88,6 +88,11 @@ type group struct {
 	// It is zero while there are members, or if that time was not known.
 	idleSince int64
 	wake      time.Duration // no deadline comes before this
+
+	watches map[string]*watch // by member id
+	// overdue says that a member is kept only until someone asks, and asked that someone is asking.
+	overdue, asked bool
+	nextExtension  time.Duration
 }
 
 // A membership is the part of a group that depends on its protocol.
@@ -96,6 +101,8 @@ type membership interface {
 	empty() bool
 	// tick acts on the deadlines that have passed. It must show the rest to group.passed.
 	tick()
+	// waiting means that a member's request is being kept until the others have done their part.
+	waiting() bool
 	admitCommit(from Identity, commits []Commit) error
 	admitFetch(from Identity) error
 	// subscribedTopics is the set of names, or an error if it cannot be told.
@@ -107,6 +114,8 @@ type membership interface {
 	encode(e *format.Encoder)
 	// load reads one of its own records.
 	load(kind recordKind, member string, d *format.Decoder)
+	// resume follows the last load.
+	resume()
 }
 
 // group returns the group of that name. If it is new, it exists only once it is saved.
@@ -114,7 +123,7 @@ func (m *Machine) group(name string) *group {
 	if g := m.groups[name]; g != nil {
 		return g
 	}
-	g := &group{machine: m, name: name, commits: map[format.Partition]Commit{}}
+	g := &group{machine: m, name: name, commits: map[format.Partition]Commit{}, watches: map[string]*watch{}}
 	g.membership = newClassic(g)
 	return g
 }

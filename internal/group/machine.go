@@ -19,19 +19,14 @@ const (
 	// double, as members take up their targets, and must then fit in one segment's head.
 	maxShardBytes       = format.MaxHeadBytes / 3
 	recordOverheadBytes = 64
+	maxTimersBytes      = 24      // of the value in a watch's record
 	maxMembers          = 10_000  // in a group, with those that were only offered an id
 	maxMemberBytes      = 1 << 20 // of one member's subscriptions, and of its assignment
 	maxNameBytes        = 1024    // of a group, member, instance, rack or protocol
 	maxMetadataBytes    = 4096    // of a commit, as in Kafka
 )
 
-const (
-	// maxTickGap is the most time that one tick may bring. A longer gap means that this process
-	// was paused, and members are not to blame for the heartbeats that it did not hear.
-	maxTickGap = 500 * time.Millisecond
-
-	never = time.Duration(math.MaxInt64)
-)
+const never = time.Duration(math.MaxInt64)
 
 // Catalog is this node's view of the topics, which may be behind but never goes back.
 // A lookup returns nil for a topic that is deleted or not known yet.
@@ -84,25 +79,26 @@ type Machine struct {
 	// maxBytes is less than maxShardBytes while the node is short of memory.
 	maxBytes int
 
-	now       time.Duration // since the load, without pauses
+	clock
+	noteDue   bool          // at the next tick, whether or not its turn has come
 	wake      time.Duration // no group has a deadline before this
 	nextSweep time.Duration
 	storeTime time.Time // zero if unknown
-	// sweptAt is the store's time at the last sweep, or else the first that was known.
-	sweptAt time.Time
+	// awaitsSweep says that some group will be dropped if a later sweep agrees with the last.
+	awaitsSweep bool
 
 	out Output
 }
 
 // NewMachine loads a shard's committed records. It keeps the map. Member ids are drawn from
 // the seed, which must differ for each owner.
-func NewMachine(shard format.Shard, records map[string][]byte, topics Catalog, seed [32]byte) (*Machine, error) {
+func NewMachine(shard format.Shard, records map[string][]byte, topics Catalog, storeTime time.Time, seed [32]byte) (*Machine, error) {
 	if records == nil {
 		records = map[string][]byte{}
 	}
 	m := &Machine{
 		shard: shard, topics: topics, random: rand.NewChaCha8(seed),
-		groups: map[string]*group{}, records: records, nextSweep: sweepInterval, maxBytes: maxShardBytes,
+		groups: map[string]*group{}, records: records, storeTime: storeTime, noteDue: true, maxBytes: maxShardBytes,
 	}
 	if err := m.load(); err != nil {
 		return nil, err
@@ -118,19 +114,23 @@ func (m *Machine) Handle(ticket Ticket, request Request) Output {
 	return m.takeOutput()
 }
 
-// Tick lets time pass.
-func (m *Machine) Tick(elapsed time.Duration, storeTime time.Time) Output {
-	m.now += min(elapsed, maxTickGap)
+// Tick lets time pass. The caller sets note once in each noteInterval, for all its shards at once
+// so that they share a put.
+//
+// The first tick does all that is periodic, since a term may end before its turn would come.
+func (m *Machine) Tick(elapsed time.Duration, storeTime time.Time, note bool) Output {
+	m.clock.tick(elapsed, storeTime)
 	m.storeTime = storeTime
-	if m.sweptAt.IsZero() {
-		m.sweptAt = storeTime
-	}
 	if m.now >= m.wake {
 		m.wakeGroups()
 	}
 	if m.now >= m.nextSweep {
 		m.nextSweep = m.now + sweepInterval
 		m.sweep()
+	}
+	if note || m.noteDue {
+		m.noteDue = false
+		m.note()
 	}
 	return m.takeOutput()
 }
@@ -185,8 +185,15 @@ func (m *Machine) refuse(ticket Ticket, err error) {
 	m.out.Held = append(m.out.Held, Reply{Ticket: ticket, Err: err})
 }
 
-// replySoftly is only for replies that would be harmless coming from a zombie.
-func (m *Machine) replySoftly(reply Reply) { m.out.Soft = append(m.out.Soft, reply) }
+// replySoftly is only for replies that would be harmless coming from a zombie. It still holds one
+// whose request has made records.
+func (m *Machine) replySoftly(reply Reply) {
+	if len(m.out.Records) > 0 {
+		m.out.Held = append(m.out.Held, reply)
+	} else {
+		m.out.Soft = append(m.out.Soft, reply)
+	}
+}
 
 // put makes a record, unless the key has that value already. An empty value deletes the key.
 func (m *Machine) put(key string, value []byte) {
@@ -203,11 +210,19 @@ func (m *Machine) put(key string, value []byte) {
 	m.out.Records = append(m.out.Records, format.GroupRecord{Shard: m.shard, Key: key, Value: value})
 }
 
+// recordBytes charges a member for its watch in advance, so that a full shard can still store that.
 func recordBytes(key string, value []byte) int {
 	if len(value) == 0 {
 		return 0
 	}
-	return len(key) + len(value) + recordOverheadBytes
+	size := len(key) + len(value) + recordOverheadBytes
+	switch recordKind(key[0]) {
+	case watchRecord, clockRecord:
+		return 0
+	case offerRecord, classicMemberRecord, consumerMemberRecord:
+		return size + len(key) + maxTimersBytes + recordOverheadBytes
+	}
+	return size
 }
 
 // hasRoom says whether the shard may grow by so many bytes. A full shard still takes whatever

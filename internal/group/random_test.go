@@ -112,6 +112,7 @@ func (s *storm) restart(c *stormClient) {
 func (s *storm) step(act func(*storm, *stormClient)) {
 	switch c := s.clients[s.random.IntN(len(s.clients))]; s.random.IntN(10) {
 	case 0:
+		s.storeTime = s.storeTime.Add(maxTickGap)
 		s.Tick(maxTickGap)
 	case 1, 2, 3, 4:
 		if len(s.chain.calls) > 0 {
@@ -146,7 +147,7 @@ func (s *storm) coordinator() *Coordinator {
 
 // storedGroup is what a new owner would know.
 func (s *storm) storedGroup() *group {
-	m, err := NewMachine(testShard, maps.Clone(s.stored), s.topics, [32]byte{})
+	m, err := NewMachine(testShard, maps.Clone(s.stored), s.topics, s.storeTime, [32]byte{})
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -182,11 +183,6 @@ func await[A any](s *storm, c *stormClient, p Pending[A], accept func(A)) {
 		}
 		return true
 	}
-}
-
-func (s *storm) isStored(member string) bool {
-	return slices.ContainsFunc([]recordKind{offerRecord, classicMemberRecord, consumerMemberRecord},
-		func(kind recordKind) bool { return s.stored[memberKey(kind, testGroup, member)] != nil })
 }
 
 // commitOrFetch uses one rising series of offsets, so that a lost or reordered commit shows.

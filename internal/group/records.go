@@ -3,6 +3,7 @@ package group
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"driftlog/internal/format"
@@ -16,6 +17,8 @@ import (
 //	3 group, member              session timeout
 //	4 group, member              instance, client, timeouts, protocols, assignment
 //	5 group, member              instance, rack, client, timeout, subscription, epochs, assignments
+//	6 group, member              the deadlines of its session and its task, while they run
+//	7                            the shard's clock, while anything depends on it
 //
 // Each commit and member has a record of its own, so that a change costs what it changes.
 // A group's own record sorts, and so loads, before its others.
@@ -27,7 +30,11 @@ const (
 	offerRecord          recordKind = 3
 	classicMemberRecord  recordKind = 4
 	consumerMemberRecord recordKind = 5
+	watchRecord          recordKind = 6
+	clockRecord          recordKind = 7
 )
+
+const clockKey = string(rune(clockRecord))
 
 // recordVersion is the newest that this build reads, and the one that it writes.
 const recordVersion = 1
@@ -65,13 +72,23 @@ func beginValue() *format.Encoder {
 	return e
 }
 
-// load builds the groups from the records. Every deadline starts afresh.
+// load builds the groups from the records. A deadline that is not among them starts afresh.
 func (m *Machine) load() error {
-	for _, key := range sortedKeys(m.records) {
+	keys := sortedKeys(m.records)
+	if i := slices.Index(keys, clockKey); i >= 0 {
+		keys = slices.Insert(slices.Delete(keys, i, i+1), 0, clockKey) // every deadline needs it
+	}
+	for _, key := range keys {
 		if err := m.loadRecord(key, m.records[key]); err != nil {
 			return fmt.Errorf("group shard %d, record %q: %w", m.shard, key, err)
 		}
 		m.bytes += recordBytes(key, m.records[key])
+	}
+	for _, g := range m.groups {
+		g.membership.resume()
+		for _, w := range g.watches {
+			w.unheard = true
+		}
 	}
 	return nil
 }
@@ -80,6 +97,11 @@ func (m *Machine) loadRecord(rawKey string, rawValue []byte) error {
 	key, value := format.NewDecoder([]byte(rawKey)), format.NewDecoder(rawValue)
 	if value.Uint() > recordVersion {
 		return format.ErrTooNew
+	}
+	if rawKey == clockKey {
+		m.clock = decodeClock(value)
+		m.clock.resume(m.storeTime)
+		return value.Finish()
 	}
 	kind, name := recordKind(key.UintUpTo(math.MaxUint8)), key.Text()
 	g := m.groups[name]
@@ -93,6 +115,12 @@ func (m *Machine) loadRecord(rawKey string, rawValue []byte) error {
 	case kind == commitRecord:
 		p := key.Partition()
 		g.commits[p] = decodeCommit(value, p)
+	case kind == watchRecord:
+		if w := g.watches[key.Text()]; w != nil {
+			w.load(value)
+		} else {
+			key.Fail("no such member")
+		}
 	default:
 		g.membership.load(kind, key.Text(), value)
 	}
@@ -152,17 +180,29 @@ func decodeClassic(d *format.Decoder, g *group) *classic {
 func (c *classic) load(kind recordKind, id string, d *format.Decoder) {
 	switch kind {
 	case offerRecord:
-		c.offers[id] = offer{deadline: c.after(decodeTimeout(d))}
+		c.offers[id] = offer{watch: c.watch(id, decodeTimeout(d))}
 	case classicMemberRecord:
 		member := decodeClassicMember(d, id)
 		if c.members[id] != nil || c.static(member.instance) != nil {
 			d.Fail("a second member with one name")
 		}
-		member.owesSync = c.phase == syncing
 		c.add(member)
-		c.phaseDeadline = max(c.phaseDeadline, c.after(member.rebalanceTimeout))
 	default:
 		d.Fail("kind %d in a classic group", kind)
+	}
+}
+
+// resume asks every member to join or sync, since any that had done so was waiting on the last
+// owner. One that had not keeps the deadline that it had.
+func (c *classic) resume() {
+	if c.phase != joining && c.phase != syncing {
+		return
+	}
+	timeout := c.enter(c.phase)
+	for _, member := range c.members {
+		if !member.task.running() {
+			member.startTask(timeout)
+		}
 	}
 }
 

@@ -49,8 +49,9 @@ func (r *rig) takeOver() (zombie *Coordinator, sealed *fakeChain) {
 	r.opens++
 	r.chain = &fakeChain{stored: r.stored}
 	r.Coordinator = NewCoordinator(Config{
-		Topics: r.topics, StoreTime: func() time.Time { return r.storeTime }, Logger: slog.New(slog.DiscardHandler),
-		Seed: func() [32]byte { return [32]byte{byte(r.opens), byte(r.opens >> 8)} },
+		Topics: r.topics, StoreTime: func() time.Time { return r.storeTime.Truncate(time.Second) }, // as HTTP dates are
+		Logger: slog.New(slog.DiscardHandler),
+		Seed:   func() [32]byte { return [32]byte{byte(r.opens), byte(r.opens >> 8)} },
 	})
 	r.Open(testShard, maps.Clone(r.stored), r.chain)
 	return zombie, sealed
@@ -59,6 +60,7 @@ func (r *rig) takeOver() (zombie *Coordinator, sealed *fakeChain) {
 // pass lets time go by, with the store answering at once.
 func (r *rig) pass(d time.Duration) {
 	for ; d > 0; d -= maxTickGap {
+		r.storeTime = r.storeTime.Add(min(d, maxTickGap))
 		r.Tick(min(d, maxTickGap))
 		r.chain.finishAll()
 	}

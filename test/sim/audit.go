@@ -90,7 +90,7 @@ func (c *committer) audit(states []*lane.State) {
 			records = held
 		}
 	}
-	machine := must(group.NewMachine(shard, records, nil, [32]byte{}))
+	machine := must(group.NewMachine(shard, records, nil, time.Time{}, [32]byte{}))
 	c.check("the bucket", machine.Handle(1, c.fetchRequest()).Held[0].Answer.([]group.Commit), c.newest)
 }
 

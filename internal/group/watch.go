@@ -1,0 +1,218 @@
+package group
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// A member's deadlines outlast their owner, or a shard that kept changing hands would wait for a
+// dead member for ever. Three rules keep that cheap, and fair to the living. See journal/sessions.md.
+//
+//  1. A session's deadline is stored only while its member is silent, so a healthy group writes nothing.
+//  2. A member that this owner has never heard may still be waiting on the last one. Past its
+//     deadline it keeps its place until someone else reaches this owner and asks about the group.
+//  3. If that is a member which was long out of touch too, the others get a moment to follow it.
+
+const (
+	// noteInterval is how often deadlines, and the clock while there are any, are stored.
+	noteInterval = time.Second
+	// quietTime is a little more than the 3 s between a stock client's heartbeats.
+	quietTime = 4 * time.Second
+	// maxOverdue is how long rule 2 keeps a member that nobody asks about.
+	maxOverdue = 2 * time.Minute
+)
+
+// A timer is a deadline on the shard's clock. The zero timer is not running.
+type timer struct {
+	due time.Duration
+	// extended says that it has had its moment under rule 3, which it gets only once.
+	extended bool
+}
+
+func (t timer) running() bool { return t.due != 0 }
+
+// timers are all that a member can run out of.
+type timers struct {
+	session timer
+	// task is for what the group awaits of the member: a join, a sync or a revocation.
+	task timer
+}
+
+// A watch keeps the timers of a member, or of an id that was offered.
+type watch struct {
+	group          *group
+	key            string
+	sessionTimeout time.Duration
+	timers
+	stored timers
+	// unheard says that no request of the member's has reached this owner.
+	unheard bool
+}
+
+// watch starts a member's session, and keeps the watch that its id may have already.
+func (g *group) watch(member string, sessionTimeout time.Duration) *watch {
+	w := g.watches[member]
+	if w == nil {
+		w = &watch{group: g, key: memberKey(watchRecord, g.name, member)}
+		g.watches[member] = w
+	}
+	w.sessionTimeout = sessionTimeout
+	w.restartSession()
+	return w
+}
+
+func (g *group) unwatch(member string) {
+	if w := g.watches[member]; w != nil {
+		g.machine.put(w.key, nil)
+		delete(g.watches, member)
+	}
+}
+
+func (w *watch) restartSession() { w.setSession(timer{due: w.group.after(w.sessionTimeout)}) }
+
+// suspendSession is for a member that awaits an answer, and cannot send heartbeats meanwhile.
+func (w *watch) suspendSession() { w.setSession(timer{}) }
+
+// setSession clears a stored silence at once, and so before the member is answered.
+func (w *watch) setSession(t timer) {
+	if w.session = t; w.stored.session.running() {
+		w.save()
+	}
+}
+
+func (w *watch) silence() time.Duration {
+	if !w.session.running() {
+		return 0
+	}
+	return w.sessionTimeout - (w.session.due - w.group.machine.now)
+}
+
+func (w *watch) startTask(timeout time.Duration) { w.setTask(timer{due: w.group.after(timeout)}) }
+func (w *watch) endTask()                        { w.setTask(timer{}) }
+
+// setTask never leaves one task's deadline in the chain, to be taken for the next one's.
+func (w *watch) setTask(t timer) {
+	if w.task = t; w.stored.task.running() {
+		w.save()
+	}
+}
+
+func (w *watch) sessionOver() bool { return w.over(w.session) }
+func (w *watch) taskOver() bool    { return w.over(w.task) }
+
+// over is [group.passed], under rule 2.
+func (w *watch) over(t timer) bool {
+	g := w.group
+	if !t.running() || !g.passed(t.due) {
+		return false
+	}
+	if !w.unheard || g.asked || g.membership.waiting() {
+		return true
+	}
+	g.overdue = true
+	return g.passed(t.due + maxOverdue)
+}
+
+func (w *watch) extend(t *timer) {
+	if soon := w.group.machine.now + quietTime; t.running() && !t.extended && t.due < soon {
+		*t = timer{due: w.group.after(quietTime), extended: true}
+	}
+}
+
+// hear comes before every request whose answer depends on who is in a group. It applies rules 2
+// and 3. The member is empty for an outsider.
+func (m *Machine) hear(name, member string) {
+	g := m.groups[name]
+	if g == nil {
+		return
+	}
+	if w := g.watches[member]; w != nil && w.unheard {
+		w.turnUp()
+	}
+	if g.overdue {
+		g.overdue, g.asked = false, true
+		g.membership.tick()
+		g.asked = false
+	}
+}
+
+func (w *watch) turnUp() {
+	g := w.group
+	// Only the first of those who come back together need look at the others.
+	if w.silence() >= w.sessionTimeout/2 && g.machine.now >= g.nextExtension {
+		g.nextExtension, g.machine.noteDue = g.machine.now+noteInterval, true
+		for _, other := range g.watches {
+			if other.unheard {
+				other.extend(&other.session)
+				other.extend(&other.task)
+			}
+		}
+	}
+	w.unheard = false
+	w.extend(&w.task) // it may only now learn of it
+	w.restartSession()
+}
+
+// toStore is what a successor should know, under rule 1. Whoever this owner has not heard counts as
+// silent, or terms shorter than quietTime would each start its session again.
+func (w *watch) toStore() timers {
+	t := w.timers
+	if !w.unheard && w.silence() < quietTime {
+		t.session = timer{}
+	}
+	return t
+}
+
+func (w *watch) save() {
+	m := w.group.machine
+	if w.stored = w.toStore(); w.stored == (timers{}) {
+		m.put(w.key, nil)
+		return
+	}
+	m.put(w.key, encodeTimers(w.stored))
+	m.saveClock()
+}
+
+// note stores the timers that have changed, and the clock for as long as anything depends on it.
+func (m *Machine) note() {
+	var changed []*watch
+	running := false
+	for _, g := range m.groups {
+		for _, w := range g.watches {
+			t := w.toStore()
+			running = running || t != timers{}
+			if t != w.stored {
+				changed = append(changed, w)
+			}
+		}
+	}
+	slices.SortFunc(changed, func(a, b *watch) int { return cmp.Compare(a.key, b.key) })
+	for _, w := range changed {
+		w.save()
+	}
+	if running {
+		m.saveClock()
+	} else if !m.awaitsSweep {
+		m.put(clockKey, nil)
+	}
+}
+
+// load replaces the timers that were started afresh with those that were running.
+func (w *watch) load(d *format.Decoder) {
+	w.stored = timers{session: decodeTimer(d), task: decodeTimer(d)}
+	w.session, w.task = cmp.Or(w.stored.session, w.session), cmp.Or(w.stored.task, w.task)
+}
+
+func encodeTimers(t timers) []byte {
+	e := beginValue()
+	for _, t := range []timer{t.session, t.task} {
+		encodeInstant(e, t.due)
+		e.Bool(t.extended)
+	}
+	return e.Buf
+}
+
+func decodeTimer(d *format.Decoder) timer { return timer{due: decodeInstant(d), extended: d.Bool()} }
