@@ -68,6 +68,7 @@ var samples = []sample{
 		Topics: []CatalogTopic{{2, [16]byte{6}, "payments", []LaneID{1}, []int64{7}, map[string]string{"a": "b"}}},
 		Access: AccessChange{Granted: []ACL{{"User:ledger", "*", 2, 3, "payments", 3, 3}}},
 	}, (*CatalogCheckpoint).Encode, DecodeCatalogCheckpoint),
+	sampleOf(Fragments{1, Position{2, 3}, 4, 5}, Fragments.Encode, DecodeFragments),
 	sampleOf(sampleStandIn, StandIn.Encode, DecodeStandIn),
 	sampleOf(Cluster{Nonce{1}, [32]byte{2}}, Cluster.Encode, DecodeCluster),
 	sampleOf(Heartbeat{Beat: 1, Serving: true, Member: &Member{

@@ -1,0 +1,56 @@
+package group
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"driftlog/internal/format"
+)
+
+func TestARequestThatRepeatsItselfWritesEachKeyOnce(t *testing.T) {
+	r := newRig(t)
+	var commits []Commit
+	for offset := range int64(1000) {
+		commits = append(commits, Commit{Partition: payments(int32(offset % 2)), Offset: offset})
+	}
+	r.Commit(CommitRequest{testGroup, outsider, commits})
+	wantEqual(r, len(r.chain.calls[0].records), 3) // with the group's own
+	r.chain.finishAll()
+	r.takeOver()
+	wantEqual(r, answer(r, r.fetch()), commits[len(commits)-2:])
+}
+
+func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
+	r := newRig(t)
+	a := r.newReader("a")
+	a.pattern = new(".*")
+	wantEqual(r, a.beat(), 6)
+	other := "other"
+	for format.ShardOf(other) != testShard {
+		other += "!"
+	}
+	var commits []Commit
+	for i := range int32(maxShardBytes / maxMetadataBytes) {
+		commits = append(commits, Commit{Partition: payments(i), Metadata: strings.Repeat("x", maxMetadataBytes)})
+	}
+	answer(r, r.Commit(CommitRequest{other, outsider, commits}))
+
+	r.topics.create("refunds", 1000)
+	r.pass(2 * topicCheckInterval)
+	wantEqual(r, len(answer(r, ask[ConsumerDescription](r.Coordinator, testGroup, ConsumerDescribeRequest{testGroup})).Members[0].Target), 6)
+	answer(r, ask[struct{}](r.Coordinator, other, DeleteRequest{other}))
+	r.pass(2 * topicCheckInterval)
+	wantEqual(r, a.beat(), 1006)
+}
+
+func TestTheLastGenerationIsFollowedByOneThatLoads(t *testing.T) {
+	r := newRig(t)
+	r.newReader("a").beat()
+	r.shards[testShard].Load().machine.groups[testGroup].generation = math.MaxInt32
+	b := r.newReader("b")
+	b.beat()
+	r.takeOver()
+	b.beat()
+	wantEqual(r, b.Generation, 1)
+}
