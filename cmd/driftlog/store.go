@@ -76,6 +76,7 @@ func addStoreFaultFlags(flags *pflag.FlagSet, f *localstore.Faults) {
 	flags.Float64Var(&f.SilentShare, "silent-share", 0, "the share that are applied, and never answered")
 	flags.Float64Var(&f.LateWriteShare, "late-write-share", 0, "the share of writes that fail, and land --late-write-delay later")
 	flags.Var(&f.LateWriteDelay, "late-write-delay", "see --late-write-share")
+	flags.Float64Var(&f.DamagedBodyShare, "damaged-body-share", 0, "the share of puts that have one bit flipped on their way")
 	flags.StringVar((*string)(&f.Outage), "outage", "", `start out of reach: "hang" or "reset"`)
 }
 

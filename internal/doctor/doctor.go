@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -66,7 +65,7 @@ func Run(ctx context.Context, bucket store.Bucket) (findings []Finding) {
 		run  func(context.Context) (Verdict, string)
 	}{
 		{"access", e.access}, {"put-if-absent", e.race}, {"consistency", e.consistency},
-		{"latency", e.latency}, {"lifecycle rules", e.lifecycle}, {"versioning", e.versioning},
+		{"checksums", e.checksums}, {"latency", e.latency}, {"lifecycle rules", e.lifecycle}, {"versioning", e.versioning},
 	} {
 		checkCtx, cancel := context.WithTimeout(ctx, checkTimeout)
 		verdict, detail := check.run(checkCtx)
@@ -102,11 +101,17 @@ func (e *exam) access(ctx context.Context) (Verdict, string) {
 	if err := store.Prove(ctx, e.bucket); err != nil {
 		return Failed, err.Error()
 	}
-	// S3 says 403 instead to whoever may not list the bucket, and a node finds a lane's end by 404s.
-	if _, err := e.bucket.Get(ctx, e.dir+"missing", store.Range{}); errors.Is(err, store.ErrMisconfigured) {
-		return Failed, "a missing object does not get a 404: allow s3:ListBucket, with no condition on the prefix"
-	}
 	return OK, "may put, get, list and delete"
+}
+
+func (e *exam) checksums(context.Context) (Verdict, string) {
+	switch checker, has := e.bucket.(store.Checker); {
+	case !has:
+		return OK, "this kind of store needs none"
+	case !checker.ChecksBodies():
+		return Warning, "the store does not check a put's CRC32C, so a body that is damaged on the way is found out only when it is read"
+	}
+	return OK, "a put that does not match its CRC32C is refused"
 }
 
 func (e *exam) race(ctx context.Context) (Verdict, string) {

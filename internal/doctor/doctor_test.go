@@ -26,7 +26,7 @@ func TestASoundStorePassesAndIsLeftEmpty(t *testing.T) {
 	bucket := store.NewMemory()
 	findings := Run(t.Context(), bucket)
 	left, _ := bucket.List(t.Context(), "", "", 1)
-	if len(left) > 0 || len(findings) != 6 || slices.ContainsFunc(findings, func(f Finding) bool { return f.Verdict == Failed }) {
+	if len(left) > 0 || len(findings) != 7 || slices.ContainsFunc(findings, func(f Finding) bool { return f.Verdict == Failed }) {
 		t.Fatalf("%+v, leaving %v", findings, left)
 	}
 }

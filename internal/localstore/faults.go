@@ -62,6 +62,9 @@ type Faults struct {
 	LateWriteShare float64 `json:"late_write_share,omitempty"`
 	LateWriteDelay Span    `json:"late_write_delay,omitzero"`
 
+	// DamagedBodyShare of puts have one bit flipped on their way. Only a checksum gives that away.
+	DamagedBodyShare float64 `json:"damaged_body_share,omitempty"`
+
 	Outage Outage `json:"outage,omitempty"`
 
 	// Also are more faults in force at the same time, each narrowed by its own fields alone.
@@ -78,7 +81,7 @@ func (f *Faults) validate() error {
 		}
 	}
 	for _, share := range []float64{f.TailShare, f.ConflictShare, f.ErrorBeforeShare, f.ErrorAfterShare,
-		f.LostAnswerShare, f.SilentShare, f.LateWriteShare} {
+		f.LostAnswerShare, f.SilentShare, f.LateWriteShare, f.DamagedBodyShare} {
 		if share < 0 || share > 1 {
 			return fmt.Errorf("a share of requests runs from 0 to 1, not %v; one percent is 0.01", share)
 		}
@@ -105,6 +108,7 @@ type fate struct {
 	secondsPerByte float64
 	mishap         Outcome // empty if there is none
 	lateBy         time.Duration
+	damagedBit     int64
 }
 
 // leg is the time that half of the round trip takes, with a body of the given size.
@@ -241,5 +245,7 @@ func (f *activeFaults) worsen(drawn *fate, req *request, random *rand.Rand) {
 		drawn.mishap = Silent
 	case req.kind.changesObjects() && strikes(f.LateWriteShare):
 		drawn.mishap, drawn.lateBy = LateWrite, f.LateWriteDelay.draw(random)
+	case (req.kind == Put || req.kind == UploadPart) && req.body.size() > 0 && strikes(f.DamagedBodyShare):
+		drawn.mishap, drawn.damagedBit = DamagedBody, random.Int64N(8*req.body.size())
 	}
 }

@@ -198,6 +198,9 @@ func (s *Server) applyAsFated(req *request, drawn fate) (*answer, Outcome) {
 	case "":
 		a := s.apply(req)
 		return a, outcomeOf(a.status)
+	case DamagedBody:
+		req.body.from(drawn.damagedBit / 8)[0] ^= 1 << (drawn.damagedBit % 8) // nobody else has the body yet
+		return s.apply(req), DamagedBody
 	case Throttled:
 		return errorAnswer(errSlowDown), Throttled
 	case Conflict:

@@ -36,6 +36,7 @@ const (
 	LostAnswer  Outcome = "lost-answer"
 	Silent      Outcome = "silent"
 	LateWrite   Outcome = "late-write"
+	DamagedBody Outcome = "damaged-body"
 	Unreachable Outcome = "unreachable"
 )
 

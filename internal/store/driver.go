@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,12 +12,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-// DriverOptions tune a Driver. The zero value is what a node uses, without metrics.
+// DriverOptions tune a Driver. The zero value is what a node uses, without metrics or a log.
 type DriverOptions struct {
 	Twins   TwinPolicy
 	Metrics prometheus.Registerer
 	// Check may refuse a Put or a Claim, which is then never sent, and has that error as its result.
 	Check func(Request) error
+	// Logger hears of requests that are overdue.
+	Logger *slog.Logger
 }
 
 // A Driver is the real Client: the shell that gives a [Call] its attempts. The decisions are
@@ -26,6 +29,7 @@ type Driver struct {
 	bucket  Bucket
 	metrics metrics
 	check   func(Request) error
+	logger  *slog.Logger
 	places  [classes]chan struct{} // semaphores of maxRequests
 	billed  atomic.Int64
 
@@ -38,6 +42,8 @@ type Driver struct {
 	smallLatency   latencyBand // of reads and writes together
 	lingeringBytes int64
 	reachedAt      time.Time
+	undecided      [classes]map[*flight]struct{}
+	nextComplaint  [classes][Delete + 1]instant
 }
 
 // NewDriver returns a Client for bucket.
@@ -45,12 +51,14 @@ func NewDriver(bucket Bucket, opts DriverOptions) *Driver {
 	d := &Driver{
 		bucket:    bucket,
 		check:     opts.Check,
+		logger:    orDiscard(opts.Logger),
 		clock:     awakeClock{wall: time.Now()},
 		resender:  resender{policy: opts.Twins},
 		scheduler: newScheduler[*flight](),
 	}
 	for c, limit := range maxRequests {
 		d.places[c] = make(chan struct{}, limit)
+		d.undecided[c] = map[*flight]struct{}{}
 	}
 	d.metrics = newMetrics(opts.Metrics, d)
 	return d
@@ -68,10 +76,9 @@ func (d *Driver) decide(ctx context.Context, r Request) Result {
 		}
 	}
 	f := newFlight(d, r)
+	d.locked(f.begin)
+	defer d.locked(f.end)
 	if r.Class == Flush {
-		s := &d.silences[directionOf(r.Op)]
-		d.locked(func(instant) { s.begin(d.clock) })
-		defer d.locked(func(instant) { s.end(d.clock) })
 		return f.run(ctx)
 	}
 	select {

@@ -54,7 +54,10 @@ type flight struct {
 	retryAt  instant
 	failures int
 	resent   [reasons]int
-	lastErr  error
+	// lastErr is changed only with the Driver's lock held, since others read it.
+	lastErr error
+
+	began, overdueAt instant
 }
 
 type attempt struct {
@@ -79,6 +82,24 @@ func newFlight(d *Driver, r Request) *flight {
 	}
 }
 
+// begin and end are called with the Driver's lock held.
+func (f *flight) begin(now instant) {
+	d := f.driver
+	f.began, f.overdueAt = now, now+overdueAfter
+	d.undecided[f.call.Class][f] = struct{}{}
+	if f.call.Class == Flush {
+		d.silences[directionOf(f.call.Op)].begin(d.clock)
+	}
+}
+
+func (f *flight) end(instant) {
+	d := f.driver
+	delete(d.undecided[f.call.Class], f)
+	if f.call.Class == Flush {
+		d.silences[directionOf(f.call.Op)].end(d.clock)
+	}
+}
+
 func (f *flight) run(ctx context.Context) Result {
 	defer f.leave()
 	timer := time.NewTimer(pollInterval)
@@ -87,6 +108,7 @@ func (f *flight) run(ctx context.Context) Result {
 		if f.spent() {
 			return f.abandon(ErrGivenUp)
 		}
+		f.complainIfOverdue(f.driver.now())
 		timer.Reset(f.step())
 		select {
 		case a := <-f.answers:
@@ -121,6 +143,7 @@ func (f *flight) abandon(why error) Result {
 	for _, a := range f.attempts {
 		a.cancel()
 	}
+	f.complainIfHopeless(why)
 	return Result{Err: fmt.Errorf("%v %s: %w (%w)", f.call.Op, f.call.Key, f.lastErr, why)}
 }
 
@@ -139,7 +162,7 @@ func (f *flight) leave() {
 func (f *flight) step() time.Duration {
 	switch {
 	case f.queued:
-		return time.Hour
+		return overdueAfter
 	case f.awaited == nil:
 		return f.sendNext()
 	}
@@ -270,7 +293,7 @@ func (f *flight) observe(a *attempt) (Result, bool) {
 		return result, true
 	}
 	if err := a.answer.Err; !decisive(err) && !errors.Is(err, context.Canceled) {
-		f.lastErr = err
+		f.driver.locked(func(instant) { f.lastErr = err })
 	}
 	switch next := f.call.Next(); {
 	case next == ReadBack && wanted == Send:

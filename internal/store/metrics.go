@@ -22,6 +22,7 @@ type metrics struct {
 	requests *prometheus.CounterVec
 	bytes    *prometheus.CounterVec
 	twins    *prometheus.CounterVec
+	overdue  *prometheus.CounterVec
 	seconds  *prometheus.HistogramVec
 }
 
@@ -41,7 +42,18 @@ func newMetrics(registerer prometheus.Registerer, d *Driver) metrics {
 		d.locked(func(instant) { bytes = d.scheduler.window.bytes })
 		return bytes
 	})
+	for class := range classes {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "driftlog_store_oldest_request_seconds", ConstLabels: prometheus.Labels{"class": class.String()},
+			Help: "For how long the oldest request that the store has not decided has waited.",
+		}, func() float64 {
+			oldest, _ := d.Oldest(class)
+			return oldest.Age.Seconds()
+		})
+	}
 	return metrics{
+		overdue: counter("driftlog_store_overdue_requests_total",
+			"Times that a request had waited another ten seconds, or had kept failing until its deadline.", "op", "class"),
 		requests: counter("driftlog_store_requests_total",
 			"Requests sent to the store, retries and twins included.", "op", "class", "outcome"),
 		bytes: counter("driftlog_store_bytes_total",

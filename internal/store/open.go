@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/url"
 	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 // ErrMisconfigured marks a failure that waiting will not mend: a wrong URL, bucket, region or
@@ -23,6 +26,9 @@ type OpenOptions struct {
 	S3Endpoint string
 	// MustExist refuses a folder that is not there, and leaves one that is as it was found.
 	MustExist bool
+	// Logger and Metrics hear of the renewal of credentials. Either may be nil.
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Open returns the bucket at s3://BUCKET/PREFIX or file:///DIR. It sends the store no request:
@@ -31,7 +37,7 @@ func Open(ctx context.Context, storeURL string, opts OpenOptions) (Bucket, error
 	u, err := url.Parse(storeURL)
 	switch {
 	case err == nil && u.Scheme == "s3" && u.Host != "":
-		return openS3(ctx, u.Host, keyPrefix(u.Path), opts.S3Endpoint)
+		return openS3(ctx, u.Host, keyPrefix(u.Path), opts)
 	case err == nil && u.Scheme == "file" && u.Host == "" && u.Path != "":
 		if opts.MustExist {
 			return openExistingFile(u.Path)

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftlog/internal/format"
@@ -29,16 +30,19 @@ const (
 )
 
 // Prove checks, in three round trips, that the store honours put-if-absent, reads what was
-// written and lists in key order. It removes what it writes.
+// written, says so of what was not, and lists in key order. It also finds out whether the store
+// takes a checksum with a put: see [Checker]. It removes what it writes.
 //
 // If the error is an ErrMisconfigured, the node must not run. Any other means that the store
 // cannot be reached for now.
 func Prove(ctx context.Context, bucket Bucket) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	name := probePrefix + strings.ToLower(rand.Text())
 	p := proof{
-		witness: &witness{Bucket: bucket, stop: stop, winners: map[string][][]byte{}},
-		dir:     probePrefix + strings.ToLower(rand.Text()) + "/",
+		witness: &witness{Bucket: bucket, stop: stop, missing: name + "-missing", winners: map[string][][]byte{}},
+		dir:     name + "/",
+		damaged: name + "-damaged",
 	}
 	// No twins: one that landed after the last round would be left behind.
 	p.client = NewDriver(p.witness, DriverOptions{Twins: TwinsNone})
@@ -55,7 +59,7 @@ func Prove(ctx context.Context, bucket Bucket) error {
 		ctx, cancel = context.WithTimeout(ctx, proofTidyTimeout)
 		defer cancel()
 	}
-	_, tidyErr := p.round(ctx, []Request{{Op: Delete, Keys: p.keys}})
+	_, tidyErr := p.round(ctx, []Request{{Op: Delete, Keys: append(p.keys, p.damaged)}})
 	if err == nil {
 		err = tidyErr
 	}
@@ -67,6 +71,7 @@ type proof struct {
 	client  Client
 	dir     string
 	keys    []string // sorted
+	damaged string   // gets a body that does not match its checksum
 }
 
 // round has the store decide all the requests at once.
@@ -108,25 +113,32 @@ func (p *proof) race(ctx context.Context) error {
 	return err
 }
 
-// inspect reads what the race left, and claims a key that is certainly taken.
+// inspect reads what the race left and what is not there, and claims a key that is certainly taken.
 func (p *proof) inspect(ctx context.Context) error {
 	taken := p.keys[0]
 	results, err := p.round(ctx, []Request{
 		{Op: Get, Key: taken},
 		{Op: List, Key: p.dir, Limit: MaxListKeys},
 		{Op: List, Key: p.dir, After: p.keys[0], Limit: 1},
+		{Op: Get, Key: p.witness.missing},
+		{Op: Put, Key: p.damaged, Body: probeClaim(p.damaged).Body},
 		probeClaim(taken),
 	})
 	if err != nil {
 		return err
 	}
-	read, all, second := results[0], results[1], results[2]
+	read, all, second, missing := results[0], results[1], results[2], results[3]
 	switch {
 	case p.witness.mostWinners() > 1:
 		return misconfigured("it let two puts with If-None-Match: * win one key, which would lose events: " +
 			"use a store with atomic conditional writes")
 	case !read.Found || !p.witness.mayHold(taken, read.Data):
 		return misconfigured("it did not return an object just written: use a strongly consistent store")
+	case p.witness.deniedMissing.Load():
+		return misconfigured("it answers 403 for a missing object, and a node finds the end of a lane by 404s: " +
+			"allow s3:ListBucket on the bucket, with no condition on the prefix (see deploy/iam-policy.json)")
+	case missing.Found:
+		return misconfigured("it returned an object that was never written: check that --s3-endpoint is an S3 service")
 	case !listsExactly(all.Objects, p.keys) || !listsExactly(second.Objects, p.keys[1:2]):
 		return misconfigured("it did not list the objects just written in key order: " +
 			"use a strongly consistent store with sorted listings (not an S3 directory bucket)")
@@ -144,6 +156,9 @@ func listsExactly(objects []Object, keys []string) bool {
 type witness struct {
 	Bucket
 	stop context.CancelCauseFunc
+	// missing is a key that is never written.
+	missing       string
+	deniedMissing atomic.Bool
 
 	mu       sync.Mutex
 	winners  map[string][][]byte
@@ -152,7 +167,11 @@ type witness struct {
 
 // PutIfAbsent passes a 412 off as success, which saves the round trip of a read-back.
 func (w *witness) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
-	err := w.Bucket.PutIfAbsent(ctx, key, body)
+	put := w.Bucket.PutIfAbsent
+	if b, isS3 := w.Bucket.(*s3Bucket); isS3 {
+		put = b.putIfAbsentOnTrial
+	}
+	err := put(ctx, key, body)
 	if err == nil {
 		w.mu.Lock()
 		w.winners[key] = append(w.winners[key], body[0])
@@ -164,8 +183,21 @@ func (w *witness) PutIfAbsent(ctx context.Context, key string, body [][]byte) er
 	return w.watch(err)
 }
 
+// Put damages the body, where there is a way for that to happen.
+func (w *witness) Put(ctx context.Context, key string, body [][]byte) error {
+	if b, isS3 := w.Bucket.(*s3Bucket); isS3 {
+		return w.watch(b.putDamaged(ctx, key, body))
+	}
+	return nil
+}
+
+// Get leaves it to the rest of the round to show whether all reads are denied, or only the missing key's.
 func (w *witness) Get(ctx context.Context, key string, r Range) ([]byte, error) {
 	data, err := w.Bucket.Get(ctx, key, r)
+	if key == w.missing && errors.Is(err, ErrMisconfigured) {
+		w.deniedMissing.Store(true)
+		err = ErrNotFound
+	}
 	return data, w.watch(err)
 }
 

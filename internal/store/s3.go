@@ -1,22 +1,18 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
@@ -26,36 +22,53 @@ import (
 	"driftlog/internal/format"
 )
 
-const (
-	defaultRegion = "us-east-1"
-	// How long the credential chain may take. Its last link, a cloud machine's metadata service,
-	// hangs where there is none, and whoever names an endpoint is seldom on such a machine.
-	amazonCredentialsTimeout   = 15 * time.Second
-	endpointCredentialsTimeout = 2 * time.Second
-	// maxGetBytes bounds what a Content-Length can make us allocate.
-	maxGetBytes = format.MaxObjectBytes
-)
+// maxGetBytes bounds what a Content-Length can make us allocate.
+const maxGetBytes = format.MaxObjectBytes
+
+var ifAbsent = aws.String("*")
 
 // An s3Bucket is a prefix of a bucket on S3, or on a service that speaks its API.
 type s3Bucket struct {
 	api       *s3.Client
 	transport *s3Transport
+	renewer   *renewer // nil if requests are not signed
 	name      string
 	prefix    string
+	// These are what [Prove] has found out.
+	refusesChecksums, checksBodies atomic.Bool
 }
 
-func openS3(ctx context.Context, name, prefix, endpoint string) (Bucket, error) {
-	cfg, err := loadAWSConfig(ctx, endpoint)
+// openS3 sends unsigned requests to an endpoint for which there are no credentials. It may say for
+// itself that it wants some.
+func openS3(ctx context.Context, name, prefix string, opts OpenOptions) (Bucket, error) {
+	endpoint := opts.S3Endpoint
+	chain, err := newAWSChain(endpoint)
 	if err != nil {
 		return nil, err
 	}
-	transport := newS3Transport(cfg.HTTPClient)
-	api := s3.NewFromConfig(cfg, func(o *s3.Options) {
-		o.HTTPClient = transport
+	cfg, err := chain.load(ctx)
+	if err != nil {
+		return nil, misconfigured("%v: check the AWS_ variables and ~/.aws/config", err)
+	}
+	b := &s3Bucket{transport: newS3Transport(cfg.HTTPClient), name: name, prefix: prefix}
+
+	ctx, cancel := context.WithTimeout(ctx, chain.firstTimeout)
+	defer cancel()
+	switch first, err := cfg.Credentials.Retrieve(ctx); {
+	case err == nil:
+		b.renewer = newRenewer(first, chain.fetch, b.transport.storeNow, opts)
+		cfg.Credentials = b.renewer
+	case endpoint == "":
+		return nil, misconfigured("no credentials (%v): set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", err)
+	default:
+		cfg.Credentials = aws.AnonymousCredentials{}
+	}
+	b.api = s3.NewFromConfig(cfg, func(o *s3.Options) {
+		o.HTTPClient = b.transport
 		o.Logger = logging.Nop{}
 		// The SDK's retry would turn a won put into a 412 behind the back of Call.
 		o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0
-		// 100-continue costs a round trip, and objects carry checksums of their own.
+		// 100-continue costs a round trip. A put brings its own checksum, and what is read carries one.
 		o.ContinueHeaderThresholdBytes = -1
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
@@ -63,60 +76,29 @@ func openS3(ctx context.Context, name, prefix, endpoint string) (Bucket, error) 
 			o.BaseEndpoint, o.UsePathStyle = &endpoint, true
 		}
 	})
-	return &s3Bucket{api: api, transport: transport, name: name, prefix: prefix}, nil
-}
-
-// loadAWSConfig finds the region and credentials in the usual places. An endpoint for which there
-// are no credentials gets unsigned requests, and may say for itself that it wants some.
-func loadAWSConfig(ctx context.Context, endpoint string) (aws.Config, error) {
-	timeout, metadataService := amazonCredentialsTimeout, imds.ClientDefaultEnableState
-	if endpoint != "" {
-		u, err := url.Parse(endpoint)
-		if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-			return aws.Config{}, misconfigured("%q is no endpoint: pass --s3-endpoint http://HOST:PORT", endpoint)
-		}
-		timeout = endpointCredentialsTimeout
-		if u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback() {
-			metadataService = imds.ClientDisabled
-		}
-	}
-	cfg, err := config.LoadDefaultConfig(ctx,
-		config.WithEC2IMDSClientEnableState(metadataService), config.WithLogger(logging.Nop{}))
-	if err != nil {
-		return cfg, misconfigured("%v: check the AWS_ variables and ~/.aws/config", err)
-	}
-	cfg.Region = cmp.Or(cfg.Region, defaultRegion)
-
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if _, err := cfg.Credentials.Retrieve(ctx); err != nil {
-		if endpoint == "" {
-			return cfg, misconfigured("no credentials (%v): set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", err)
-		}
-		cfg.Credentials = aws.AnonymousCredentials{}
-	}
-	return cfg, nil
+	return b, nil
 }
 
 func (b *s3Bucket) key(key string) *string { return aws.String(b.prefix + key) }
 
 func (b *s3Bucket) Put(ctx context.Context, key string, body [][]byte) error {
-	return b.put(ctx, key, body, nil)
+	return b.explain(b.put(ctx, key, body, nil, b.checksumOf(body)))
 }
 
 func (b *s3Bucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
-	return b.put(ctx, key, body, aws.String("*"))
+	return b.explain(b.put(ctx, key, body, ifAbsent, b.checksumOf(body)))
 }
 
 // put hands the body to the transport, past the SDK, which would hash it and hide its parts.
-func (b *s3Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMatch *string) error {
+func (b *s3Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMatch, checksum *string) error {
 	_, err := b.api.PutObject(withBody(ctx, body), &s3.PutObjectInput{
-		Bucket:        &b.name,
-		Key:           b.key(key),
-		ContentLength: aws.Int64(bodyBytes(body)),
-		IfNoneMatch:   ifNoneMatch,
+		Bucket:         &b.name,
+		Key:            b.key(key),
+		ContentLength:  aws.Int64(bodyBytes(body)),
+		IfNoneMatch:    ifNoneMatch,
+		ChecksumCRC32C: checksum,
 	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
-	return b.explain(err)
+	return err
 }
 
 func (b *s3Bucket) Get(ctx context.Context, key string, r Range) ([]byte, error) {
@@ -216,7 +198,12 @@ func (b *s3Bucket) Time() time.Time { return b.transport.storeTime() }
 func (b *s3Bucket) closeIdleConnections() { b.transport.http.CloseIdleConnections() }
 
 // credentialCodes blame the credentials without a 403. The last is versitygw's.
-var credentialCodes = []string{"AccessDenied", "ExpiredToken", "InvalidToken", "XAdminUserNotFound"}
+var credentialCodes = []string{"AccessDenied", "InvalidToken", "XAdminUserNotFound"}
+
+var expiredCodes = []string{"ExpiredToken", "TokenRefreshRequired"}
+
+// errSkewed passes: the SDK signs the next request by the date of this answer.
+var errSkewed = errors.New("this machine's clock is too far from the store's, which requests now go by")
 
 // explain turns the SDK's error into one of ours. Whatever it does not know, a 409 or a 404
 // that does not say NoSuchKey included, leaves the outcome unknown.
@@ -237,8 +224,16 @@ func (b *s3Bucket) explain(err error) error {
 	case code == "AuthorizationHeaderMalformed" || status == http.StatusMovedPermanently:
 		return misconfigured("bucket %q is not in region %s: set AWS_REGION to its region", b.name, b.api.Options().Region)
 	case code == "RequestTimeTooSkewed":
-		return misconfigured("this machine's clock is too far from the store's to sign requests: set the clock")
+		return errSkewed
+	case slices.Contains(expiredCodes, code):
+		if b.renewer != nil && b.renewer.refused(minRenewalGap) {
+			return fmt.Errorf("the store answers %s, and new credentials have been asked for", code)
+		}
+		return misconfigured("it answers %s: get a new AWS_SESSION_TOKEN, or use credentials that can be renewed", code)
 	case status == http.StatusForbidden || status == http.StatusUnauthorized || slices.Contains(credentialCodes, code):
+		if b.renewer != nil {
+			b.renewer.refused(maxRenewalGap) // the key may have been rotated, or the session revoked
+		}
 		return misconfigured("it answers %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
 			"and that they may put, get, list and delete in bucket %q", code, b.name)
 	case status == http.StatusNotImplemented:

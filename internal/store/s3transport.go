@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -28,6 +29,8 @@ const (
 type s3Transport struct {
 	http  *http.Transport
 	clock storeClock
+	// ahead is how far the store's clock was ahead of this machine's at its last answer.
+	ahead atomic.Int64
 }
 
 // newS3Transport keeps the TLS settings of the SDK's own client, which has read AWS_CA_BUNDLE.
@@ -73,10 +76,14 @@ func (t *s3Transport) Do(req *http.Request) (*http.Response, error) {
 func (t *s3Transport) noteDate(header string) {
 	if date, err := http.ParseTime(header); err == nil {
 		t.clock.note(date)
+		t.ahead.Store(int64(time.Until(t.clock.now())))
 	}
 }
 
 func (t *s3Transport) storeTime() time.Time { return t.clock.now() }
+
+// storeNow goes on between answers, unlike storeTime, so nothing may be deleted by it.
+func (t *s3Transport) storeNow() time.Time { return time.Now().Add(time.Duration(t.ahead.Load())) }
 
 // A partsReader reads a body. Unlike net.Buffers, it leaves the list of parts as it was, for the
 // other attempts that share it.

@@ -27,3 +27,11 @@ func TestVersitygwExplainsWrongSettings(t *testing.T) {
 		})
 	}
 }
+
+func TestVersitygwChecksBodies(t *testing.T) {
+	b := open(t, "s3://"+versitygw.Bucket, versitygw.Start(t))
+	must(t, store.Prove(t.Context(), b))
+	if !b.(store.Checker).ChecksBodies() {
+		t.Error("it stores a body that does not match its checksum")
+	}
+}
