@@ -9,8 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/catalog"
-	"driftlog/internal/store"
 )
 
 const bucketHelp = `
@@ -53,15 +51,11 @@ func (f *accessFlags) sendToNode(ctx context.Context, req kmsg.Request) (kmsg.Re
 }
 
 func (f *accessFlags) applyToStore(ctx context.Context, req kmsg.Request) (kmsg.Response, error) {
-	bucket, err := f.bucket.open(ctx)
-	if err == nil {
-		err = store.Prove(ctx, bucket)
-	}
+	catalog, err := f.bucket.openCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
-	noNodes := func() catalog.Layout { return catalog.Layout{} }
-	return auth.Administer(ctx, catalog.New(store.NewDriver(bucket, store.DriverOptions{}), noNodes, func() {}), req), nil
+	return auth.Administer(ctx, catalog, req), nil
 }
 
 // errorOf prefers the cluster's own words.

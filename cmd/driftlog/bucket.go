@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"driftlog/internal/catalog"
 	"driftlog/internal/store"
 )
 
@@ -32,4 +33,17 @@ func (f *bucketFlags) open(ctx context.Context) (store.Bucket, error) {
 		return nil, errors.New("no store: pass --store s3://BUCKET/PREFIX or --store file:///DIR")
 	}
 	return store.Open(ctx, f.url, f.options)
+}
+
+// openCatalog is for a command that changes the catalog with no node's help.
+func (f *bucketFlags) openCatalog(ctx context.Context) (*catalog.Catalog, error) {
+	bucket, err := f.open(ctx)
+	if err == nil {
+		err = store.Prove(ctx, bucket)
+	}
+	if err != nil {
+		return nil, err
+	}
+	noNodes := func() catalog.Layout { return catalog.Layout{} }
+	return catalog.New(store.NewDriver(bucket, store.DriverOptions{}), noNodes, func() {}), nil
 }

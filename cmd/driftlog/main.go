@@ -44,7 +44,7 @@ Start with "driftlog dev". Every flag is also an environment variable:
 	})
 	root.AddCommand(
 		nodeCommand(), devCommand(), storeCommand(), // servers
-		produceCommand(), consumeCommand(), topicCommand(), groupCommand(), statusCommand(), userCommand(), aclCommand(), // clients
+		produceCommand(), consumeCommand(), topicCommand(), groupCommand(), statusCommand(), userCommand(), aclCommand(), securityCommand(), // clients
 		doctorCommand(), verifyCommand(), benchCommand(), chaosCommand(), versionCommand(), // checks
 	)
 	showUsageForWrongArgs(root)

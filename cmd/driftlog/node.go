@@ -89,12 +89,8 @@ func addSecurityFlags(flags *pflag.FlagSet, s *node.Security) {
 		}
 		return nil
 	})
-	flags.Func("super-users", "`users` whom no ACL limits, as 'admin;CN=ops,O=Kestrel'", func(list string) error {
-		for name := range strings.SplitSeq(list, ";") {
-			if name = strings.TrimSpace(name); name != "" {
-				s.SuperUsers = append(s.SuperUsers, name)
-			}
-		}
+	flags.Func("super-users", superUsersUsage+`; once the cluster is secured, only "driftlog security set" changes them`, func(list string) error {
+		s.SuperUsers = append(s.SuperUsers, splitSuperUsers(list)...)
 		return nil
 	})
 }

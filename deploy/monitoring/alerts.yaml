@@ -20,6 +20,26 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot reach the store, and refuses appends."}
 
+      # Old data is meant to wait while the store throttles. A caller with a deadline keeps the oldest request young, hence the count.
+      - alert: DriftlogStoreRequestStuck
+        expr: |
+          max by (instance, class) (driftlog_store_oldest_request_seconds) > 120
+            or sum by (instance, class) (rate(driftlog_store_overdue_requests_total{class!="catchup"}[3m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The store leaves {{ $labels.class }} requests of {{ $labels.instance }} undecided. Its log names the key and the error."}
+
+      - alert: DriftlogCredentialsNotRenewed
+        expr: rate(driftlog_store_credential_renewals_total{outcome="error"}[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot renew its credentials for the store."}
+
+      - alert: DriftlogNodeNotServing
+        expr: driftlog_not_serving_seconds > 60
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} runs and does not serve ({{ $labels.reason }}). Its /readyz says why."}
+
       - alert: DriftlogDamagedObject
         expr: increase(driftlog_chore_failures_total[15m]) > 0
         labels: {severity: critical}

@@ -18,3 +18,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "2 lanes have no owner, and their partitions take no appends."}
+
+  - name: a request that keeps failing is stuck, though its caller gives up and asks again
+    interval: 1m
+    input_series:
+      - {series: 'driftlog_store_oldest_request_seconds{instance="a", class="collect"}', values: 20x10}
+      - {series: 'driftlog_store_overdue_requests_total{instance="a", class="collect", op="delete"}', values: 0+2x10}
+      - {series: 'driftlog_store_overdue_requests_total{instance="a", class="catchup", op="get"}', values: 0+2x10}
+      - {series: 'driftlog_store_overdue_requests_total{instance="once", class="flush", op="claim"}', values: 0 9x9}
+    alert_rule_test:
+      - alertname: DriftlogStoreRequestStuck
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, class: collect}
+            exp_annotations: {summary: "The store leaves collect requests of a undecided. Its log names the key and the error."}

@@ -41,14 +41,31 @@ func outcome(err error) (code int16, message *string) {
 	if errors.Is(err, format.ErrTooLarge) {
 		return kerr.PolicyViolation.Code, new(err.Error() + ": make it in several requests")
 	}
+	if errors.Is(err, ErrTooOpen) {
+		return errDenied.Code.Code, new(err.Error())
+	}
 	return kerr.RequestTimedOut.Code, new(err.Error())
 }
 
-// Administer answers one of Kafka's requests about users or ACLs, from a client that may make it.
-// A node does this for its clients, and the command line for someone who holds the bucket.
+var errDenied = Refusal{kerr.ClusterAuthorizationFailed, "no ACL allows this on the cluster"}
+
+// Administer answers one of Kafka's requests about users or ACLs, for someone who holds the bucket.
 func Administer(ctx context.Context, keeper Keeper, req kmsg.Request) kmsg.Response {
+	return Unrestricted.Administer(ctx, keeper, Alter, req)
+}
+
+// Administer answers such a request if the client may do op to the cluster. That is asked again each
+// time that the change is planned, so a node that is behind commits nothing by a right that has been taken away.
+func (s *Session) Administer(ctx context.Context, keeper Keeper, op Operation, req kmsg.Request) kmsg.Response {
+	if !s.Allows(op, Cluster) {
+		return Refuse(req, errDenied)
+	}
 	var last atomic.Value
 	err := keeper.ChangePolicy(ctx, func(p *Policy) format.AccessChange {
+		if !s.Allows(op, Cluster) {
+			last.Store(Refuse(req, errDenied))
+			return format.AccessChange{}
+		}
 		d := draft{policy: p}
 		last.Store(d.answer(req))
 		return d.change

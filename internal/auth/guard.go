@@ -34,17 +34,14 @@ type Config struct {
 	Policy func() *Policy
 	// Mechanisms are the SASL mechanisms on offer. With none, only certificates count.
 	Mechanisms []string
-	// SuperUsers may do anything, whatever the ACLs say.
-	SuperUsers []string
 	// Secret is the same on every node, so that all of them make up the same salt for an unknown user.
 	Secret func() []byte
 }
 
 // A Guard admits clients. A nil one means that authentication is off.
 type Guard struct {
-	config     Config
-	superUsers map[string]bool
-	hashers    *semaphore.Weighted
+	config  Config
+	hashers *semaphore.Weighted
 
 	knownKey string
 	mu       sync.Mutex
@@ -53,14 +50,10 @@ type Guard struct {
 }
 
 func NewGuard(config Config) *Guard {
-	g := &Guard{
-		config: config, superUsers: map[string]bool{}, knownKey: rand.Text(), known: map[string]bool{},
+	return &Guard{
+		config: config, knownKey: rand.Text(), known: map[string]bool{},
 		hashers: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/coresPerHasher))),
 	}
-	for _, name := range config.SuperUsers {
-		g.superUsers[Principal(name)] = true
-	}
-	return g
 }
 
 // Mechanisms are the SASL mechanisms on offer.

@@ -1,9 +1,9 @@
 // Package auth says who a client is and what it may do, by Kafka's rules.
 //
-// A [Policy] is the users and ACLs: a pure fold over records in the catalog. A [Guard] turns a
-// password or a certificate into a [Session], whose answers always follow the newest policy that
-// its node has. What no ACL allows is denied. No error from this package quotes what a client
-// sent to log in, or shows whether a user exists.
+// A [Policy] is the users, the ACLs and what the cluster asks of its nodes: a pure fold over records
+// in the catalog. A [Guard] turns a password or a certificate into a [Session], whose answers always
+// follow the newest policy that its node has. What no ACL allows is denied. No error from this
+// package quotes what a client sent to log in, or shows whether a user exists.
 package auth
 
 import (
@@ -20,6 +20,7 @@ import (
 type Policy struct {
 	credentials *btree.BTreeG[format.Credential]
 	acls        *btree.BTreeG[format.ACL]
+	security    format.Security
 }
 
 // EmptyPolicy has no users and allows nothing.
@@ -36,7 +37,10 @@ var EmptyPolicy = &Policy{
 
 // With returns the policy after a change. It refuses one that [Administer] would not have made.
 func (p *Policy) With(change format.AccessChange) (*Policy, error) {
-	next := &Policy{p.credentials.Copy(), p.acls.Copy()}
+	next := &Policy{p.credentials.Copy(), p.acls.Copy(), p.security}
+	if change.Security != nil {
+		next.security = *change.Security
+	}
 	for _, credential := range change.Forgotten {
 		next.credentials.Delete(credential)
 	}
@@ -60,7 +64,11 @@ func (p *Policy) With(change format.AccessChange) (*Policy, error) {
 
 // AsChange is the change that makes the policy from [EmptyPolicy].
 func (p *Policy) AsChange() format.AccessChange {
-	return format.AccessChange{Stored: p.credentials.Items(), Granted: p.acls.Items()}
+	change := format.AccessChange{Stored: p.credentials.Items(), Granted: p.acls.Items()}
+	if p.security.Authenticates() || len(p.security.SuperUsers) > 0 {
+		change.Security = &p.security
+	}
+	return change
 }
 
 func (p *Policy) credential(user string, mechanism int8) (format.Credential, bool) {

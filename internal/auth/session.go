@@ -16,7 +16,6 @@ const maxVerdicts, maxVerdictNameBytes = 64, 249
 type Session struct {
 	guard           *Guard
 	principal, host string
-	super           bool
 	// The proof was a credential, or else a certificate that expires.
 	credential *format.Credential
 	expires    time.Time
@@ -24,6 +23,7 @@ type Session struct {
 	mu sync.Mutex
 	// The rest is what follows from policy, and is forgotten when the node has a newer one.
 	policy   *Policy
+	super    bool
 	revoked  bool // for good
 	verdicts map[Resource]Operations
 }
@@ -32,8 +32,7 @@ type Session struct {
 var Unrestricted = &Session{principal: userPrefix + "ANONYMOUS"}
 
 func (g *Guard) newSession(name, host string) *Session {
-	principal := userPrefix + name
-	return &Session{guard: g, principal: principal, host: host, super: g.superUsers[principal]}
+	return &Session{guard: g, principal: userPrefix + name, host: host}
 }
 
 func (g *Guard) sessionFor(credential format.Credential, host string) *Session {
@@ -107,7 +106,7 @@ func (s *Session) remember(r Resource, verdict Operations) {
 // catchUp moves on to the newest policy, and reports whether the session still stands.
 func (s *Session) catchUp() bool {
 	if newest := s.guard.config.Policy(); newest != s.policy {
-		s.policy, s.verdicts = newest, nil
+		s.policy, s.verdicts, s.super = newest, nil, newest.isSuper(s.principal)
 		if s.credential != nil {
 			stored, _ := newest.credential(s.credential.User, s.credential.Mechanism)
 			s.revoked = s.revoked || !bytes.Equal(stored.StoredKey, s.credential.StoredKey)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
@@ -28,4 +29,30 @@ func (c *Catalog) ChangePolicy(ctx context.Context, plan func(*auth.Policy) form
 		return nil
 	}
 	return err
+}
+
+// ChangeSecurity commits what edit makes of the cluster's security, or returns its refusal.
+func (c *Catalog) ChangeSecurity(ctx context.Context, edit func(*format.Security) error) error {
+	return c.Change(ctx, func(s *Snapshot, _ []format.LaneID) (format.CatalogChange, error) {
+		security := s.Policy().Security()
+		return format.CatalogChange{Action: format.ChangeAccess, Access: format.AccessChange{Security: &security}}, edit(&security)
+	})
+}
+
+// ForNode has every change refused while the policy does not admit the node. Call it before any other method.
+//
+// That needs no clock: a change wins only the slot after the snapshot that it was checked against,
+// so nothing from an open node follows the slot that secured the cluster, however long the node was paused.
+func (c *Catalog) ForNode(offered format.Security) *Catalog {
+	c.node = &offered
+	return c
+}
+
+func (c *Catalog) propose(base *Snapshot, plans []Plan, nonce format.Nonce) (*format.CatalogSlot, []error) {
+	if c.node != nil {
+		if err := base.Policy().Admits(*c.node); err != nil {
+			return &format.CatalogSlot{}, slices.Repeat([]error{err}, len(plans))
+		}
+	}
+	return base.propose(plans, c.layout(), nonce, c.SlotBytes)
 }

@@ -28,6 +28,8 @@ type Catalog struct {
 	client  store.Client
 	layout  func() Layout
 	changed func()
+	// node is what this node's flags offer. It is nil for someone who holds the bucket.
+	node *format.Security
 
 	snapshot atomic.Pointer[Snapshot]
 	mu       sync.Mutex // held to replace the snapshot
@@ -65,7 +67,7 @@ func (c *Catalog) Check(ctx context.Context, plan Plan) error {
 	if err := c.Refresh(ctx); err != nil {
 		return err
 	}
-	_, refusals := c.Snapshot().propose([]Plan{plan}, c.layout(), format.Nonce{}, c.SlotBytes)
+	_, refusals := c.propose(c.Snapshot(), []Plan{plan}, format.Nonce{})
 	return refusals[0]
 }
 
@@ -82,7 +84,7 @@ func (c *Catalog) Commit(ctx context.Context, plans []Plan) (outcomes []error) {
 func (c *Catalog) claimSlot(ctx context.Context, plans []Plan) []error {
 	for fresh := false; ; fresh = true {
 		base := c.Snapshot()
-		slot, refusals := base.propose(plans, c.layout(), format.NewNonce(), c.SlotBytes)
+		slot, refusals := c.propose(base, plans, format.NewNonce())
 		worthWriting := len(slot.Changes) > 0 || slices.Contains(refusals, nil) && int(slot.Lanes) > base.Lanes()
 		if !worthWriting && fresh {
 			return refusals

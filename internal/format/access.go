@@ -11,7 +11,22 @@ type AccessChange struct {
 	// Forgotten uses only User and Mechanism.
 	Forgotten, Stored []Credential
 	Revoked, Granted  []ACL
+	// Security replaces the cluster's, unless it is nil. It is stored as a tagged field.
+	Security *Security
 }
+
+// Security is what a cluster asks of its nodes, or what one node's flags offer. The zero value asks nothing.
+type Security struct {
+	// Passwords and Certificates are the ways in which clients may log in.
+	Passwords, Certificates bool
+	// TLS is for Kafka's protocol.
+	TLS bool
+	// SuperUsers are the principals whom no ACL limits.
+	SuperUsers []string
+}
+
+// Authenticates reports whether clients must log in.
+func (s Security) Authenticates() bool { return s.Passwords || s.Certificates }
 
 // A Credential is what SCRAM (RFC 5802) has a server keep of a password. It is not enough to
 // log in with, but guesses at the password can be checked against it.
@@ -34,7 +49,7 @@ type ACL struct {
 
 // Empty reports whether the change changes nothing.
 func (c AccessChange) Empty() bool {
-	return len(c.Forgotten)+len(c.Stored)+len(c.Revoked)+len(c.Granted) == 0
+	return c.Security == nil && len(c.Forgotten)+len(c.Stored)+len(c.Revoked)+len(c.Granted) == 0
 }
 
 func (e *Encoder) accessChange(c AccessChange) {
@@ -46,9 +61,20 @@ func (e *Encoder) accessChange(c AccessChange) {
 
 func (d *Decoder) accessChange() AccessChange {
 	return AccessChange{
-		DecodeList(d, (*Decoder).credential), DecodeList(d, (*Decoder).credential),
-		DecodeList(d, (*Decoder).acl), DecodeList(d, (*Decoder).acl),
+		Forgotten: DecodeList(d, (*Decoder).credential), Stored: DecodeList(d, (*Decoder).credential),
+		Revoked: DecodeList(d, (*Decoder).acl), Granted: DecodeList(d, (*Decoder).acl),
 	}
+}
+
+func (e *Encoder) security(s *Security) {
+	e.Bool(s.Passwords)
+	e.Bool(s.Certificates)
+	e.Bool(s.TLS)
+	EncodeList(e, s.SuperUsers, (*Encoder).Text)
+}
+
+func (d *Decoder) security() *Security {
+	return &Security{d.Bool(), d.Bool(), d.Bool(), DecodeList(d, (*Decoder).Text)}
 }
 
 func (e *Encoder) credential(c Credential) {

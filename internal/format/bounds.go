@@ -150,6 +150,11 @@ func (p Parcel) Bytes() int {
 func (c CatalogChange) Bytes() int {
 	var e Encoder
 	e.catalogChange(c)
+	if c.Action == ChangeAccess {
+		encodeOptional(&e, c.Access.Security, (*Encoder).security)
+		e.Uint(securityTag)
+		e.Len(MaxHeadBytes) // the longest that the tagged field's length can be
+	}
 	return len(e.Buf) + 1 // by which the list's length may grow
 }
 

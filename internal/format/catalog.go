@@ -58,7 +58,30 @@ func (s *CatalogSlot) Encode() []byte {
 	return e.Object()
 }
 
-func (s *CatalogSlot) tagged() []tagged { return nil }
+// securityTag is even: a node that did not know it would open a secured cluster.
+const securityTag = 2
+
+func (s *CatalogSlot) tagged() []tagged {
+	setsSecurity := func(c CatalogChange) bool { return c.Access.Security != nil }
+	return []tagged{{securityTag, slices.ContainsFunc(s.Changes, setsSecurity), s.encodeSecurity, s.decodeSecurity}}
+}
+
+// encodeSecurity writes the Security, or that there is none, of each ChangeAccess in turn.
+func (s *CatalogSlot) encodeSecurity(e *Encoder) {
+	for _, c := range s.Changes {
+		if c.Action == ChangeAccess {
+			encodeOptional(e, c.Access.Security, (*Encoder).security)
+		}
+	}
+}
+
+func (s *CatalogSlot) decodeSecurity(d *Decoder) {
+	for i, c := range s.Changes {
+		if c.Action == ChangeAccess {
+			s.Changes[i].Access.Security = decodeOptional(d, (*Decoder).security)
+		}
+	}
+}
 
 func DecodeCatalogSlot(object []byte) (*CatalogSlot, error) {
 	d, err := Unwrap(object, KindCatalog)
@@ -158,7 +181,9 @@ func (c *CatalogCheckpoint) Encode() []byte {
 	return e.Object()
 }
 
-func (c *CatalogCheckpoint) tagged() []tagged { return nil }
+func (c *CatalogCheckpoint) tagged() []tagged {
+	return []tagged{taggedValue(securityTag, &c.Access.Security, (*Encoder).security, (*Decoder).security)}
+}
 
 func DecodeCatalogCheckpoint(object []byte) (*CatalogCheckpoint, error) {
 	d, err := Unwrap(object, KindCatalogCheckpoint)

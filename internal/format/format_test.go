@@ -57,6 +57,7 @@ var samples = []sample{
 	}, (*Checkpoint).Encode, DecodeCheckpoint),
 	sampleOf(&CheckpointPart{1, Position{2, 3}, 4, sampleTables}, (*CheckpointPart).Encode, DecodeCheckpointPart),
 	sampleOf(&CatalogSlot{Slot: 1, Lanes: 3, Shards: []LaneID{2}, Changes: []CatalogChange{
+		{Action: ChangeAccess, Access: AccessChange{Security: &Security{Passwords: true, TLS: true, SuperUsers: []string{"User:root"}}}},
 		{Action: ChangeAccess, Access: AccessChange{
 			Stored:  []Credential{{"ledger", 1, 4096, []byte("salt"), []byte("stored"), []byte("server")}},
 			Granted: []ACL{{"User:ledger", "*", 2, 3, "payments", 3, 3}},
@@ -66,7 +67,7 @@ var samples = []sample{
 	sampleOf(&CatalogCheckpoint{
 		Slots: 1, Lanes: 2, Shards: []LaneID{1}, LastTopic: 3, PartitionsMade: 4, DeletedBy: []int64{0, 5},
 		Topics: []CatalogTopic{{2, [16]byte{6}, "payments", []LaneID{1}, []int64{7}, map[string]string{"a": "b"}}},
-		Access: AccessChange{Granted: []ACL{{"User:ledger", "*", 2, 3, "payments", 3, 3}}},
+		Access: AccessChange{Granted: []ACL{{"User:ledger", "*", 2, 3, "payments", 3, 3}}, Security: &Security{Certificates: true}},
 	}, (*CatalogCheckpoint).Encode, DecodeCatalogCheckpoint),
 	sampleOf(Fragments{1, Position{2, 3}, 4, 5}, Fragments.Encode, DecodeFragments),
 	sampleOf(sampleStandIn, StandIn.Encode, DecodeStandIn),

@@ -61,7 +61,7 @@ func authorizedOperations(ctx context.Context, asked bool, resource auth.Resourc
 // aboutUsers works with authentication off too, so that users can be made before it is turned on.
 func aboutUsers(op auth.Operation) handler {
 	return admin(func(s *Server, ctx context.Context, req kmsg.Request) kmsg.Response {
-		return s.administer(ctx, op, req)
+		return callerOf(ctx).Administer(ctx, s.backend, op, req)
 	})
 }
 
@@ -71,13 +71,6 @@ func aboutACLs(op auth.Operation) handler {
 		if s.config.Guard == nil {
 			return auth.Refuse(req, auth.Refusal{Code: kerr.SecurityDisabled, Reason: "authentication is off on this node, so ACLs have no effect"})
 		}
-		return s.administer(ctx, op, req)
+		return callerOf(ctx).Administer(ctx, s.backend, op, req)
 	})
-}
-
-func (s *Server) administer(ctx context.Context, op auth.Operation, req kmsg.Request) kmsg.Response {
-	if !callerOf(ctx).Allows(op, auth.Cluster) {
-		return auth.Refuse(req, auth.Refusal{Code: kerr.ClusterAuthorizationFailed, Reason: errClusterDenied.message})
-	}
-	return auth.Administer(ctx, s.backend, req)
 }

@@ -23,11 +23,14 @@ const testPassword = "open sesame"
 func guarded(t *testing.T, test func(*testing.T, *testServer)) {
 	var server *testServer
 	guard := auth.NewGuard(auth.Config{
-		Mechanisms: []string{auth.Plain, auth.ScramSHA256}, SuperUsers: []string{"root"},
-		Policy: func() *auth.Policy { return server.fake.Policy() }, Secret: func() []byte { return []byte("secret") },
+		Mechanisms: []string{auth.Plain, auth.ScramSHA256},
+		Policy:     func() *auth.Policy { return server.fake.Policy() }, Secret: func() []byte { return []byte("secret") },
 	})
 	inVirtualTime(t, Config{Guard: guard}, func(t *testing.T, s *testServer) {
 		server = s
+		s.fake.ChangePolicy(t.Context(), func(p *auth.Policy) format.AccessChange {
+			return p.SecuredBy(format.Security{Passwords: true, SuperUsers: []string{"User:root"}})
+		})
 		for _, user := range []string{"root", "clerk"} {
 			req, _ := auth.SetPassword(user, testPassword)
 			auth.Administer(t.Context(), s.fake, req)

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,13 +37,17 @@ func (n *Node) serveHTTP() (stop func()) {
 	lag := prometheus.NewRegistry()
 	lag.MustRegister(lagCollector{n})
 	scrape := promhttp.HandlerFor(prometheus.Gatherers{n.registry, lag}, promhttp.HandlerOpts{})
-	mux.Handle("GET /metrics", n.guard.Require(auth.Describe, auth.Cluster, scrape))
+	// A node that may not serve the cluster, or does not know yet, shows only that.
+	hindered := prometheus.NewRegistry()
+	hindered.MustRegister(hindranceCollector{n})
+	mux.Handle("GET /metrics", either(&n.admitted, n.guard.Require(auth.Describe, auth.Cluster, scrape), promhttp.HandlerFor(hindered, promhttp.HandlerOpts{})))
+	unready := http.HandlerFunc(n.explainHindrance)
 	if n.config.Console != nil {
-		mux.Handle("/", n.guard.Require(auth.Describe, auth.Cluster, n.whileServing(n.config.Console(n))))
+		mux.Handle("/", either(&n.admitted, n.guard.Require(auth.Describe, auth.Cluster, either(&n.serving, n.config.Console(n), unready)), unready))
 	}
 	if n.config.Profiling {
 		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-			mux.Handle("/debug/pprof/"+path, n.guard.Require(auth.Alter, auth.Cluster, handler))
+			mux.Handle("/debug/pprof/"+path, either(&n.admitted, n.guard.Require(auth.Alter, auth.Cluster, handler), unready))
 		}
 	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes}
@@ -51,22 +56,33 @@ func (n *Node) serveHTTP() (stop func()) {
 	return func() { server.Close() }
 }
 
-func (n *Node) whileServing(next http.Handler) http.Handler {
+func either(condition *atomic.Bool, then, otherwise http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if n.serving.Load() {
-			next.ServeHTTP(w, r)
+		if condition.Load() {
+			then.ServeHTTP(w, r)
 		} else {
-			http.Error(w, "starting or stopping", http.StatusServiceUnavailable)
+			otherwise.ServeHTTP(w, r)
 		}
 	})
 }
 
-func (n *Node) readyz(w http.ResponseWriter, _ *http.Request) {
+func (n *Node) explainHindrance(w http.ResponseWriter, _ *http.Request) {
+	n.unready(w, n.hindrance.Load().detail)
+}
+
+func (n *Node) unready(w http.ResponseWriter, why string) {
+	if trouble := n.storeTrouble(n.guard == nil); trouble != "" {
+		why += "; " + trouble
+	}
+	http.Error(w, why, http.StatusServiceUnavailable)
+}
+
+func (n *Node) readyz(w http.ResponseWriter, r *http.Request) {
 	switch health := n.store.Health(); {
 	case !n.serving.Load():
-		http.Error(w, "starting or stopping", http.StatusServiceUnavailable)
+		n.explainHindrance(w, r)
 	case health.Silence > max(unreadySilence, 2*health.Latency):
-		http.Error(w, fmt.Sprintf("the store has not answered for %v", health.Silence.Round(time.Second)), http.StatusServiceUnavailable)
+		n.unready(w, fmt.Sprintf("the store has not answered for %v", health.Silence.Round(time.Second)))
 	case time.Since(health.Reached) > staleAnswer+2*health.Latency:
 		http.Error(w, "the store has answered nothing recent, as after a pause", http.StatusServiceUnavailable)
 	default:

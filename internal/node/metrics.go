@@ -19,6 +19,7 @@ type metrics struct {
 func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(hindranceCollector{n})
 	factory := promauto.With(registry)
 	n.addGauges(factory)
 	counters := func(name, help, label string) *prometheus.CounterVec {

@@ -64,7 +64,13 @@ type Node struct {
 
 	producerRoom atomic.Int64
 
+	// admitted says that the node has read the cluster's security, and meets it. When that ends, shutOut gets the reason.
+	admitted atomic.Bool
+	shutOut  chan error
+
 	serving atomic.Bool // once the Kafka listener is
+	// hindrance says why, while the node is not serving.
+	hindrance atomic.Pointer[hindrance]
 	// asked is set by a client's request, and moved into askedAt at the next tick.
 	asked   atomic.Bool
 	askedAt atomic.Int64
@@ -77,7 +83,11 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	bucket, err := store.Open(ctx, config.Store, store.OpenOptions{S3Endpoint: config.S3Endpoint})
+	var bucket store.Bucket
+	err := n.waitFor("the store's credentials", func() (err error) {
+		bucket, err = store.Open(ctx, config.Store, store.OpenOptions{S3Endpoint: config.S3Endpoint, Logger: n.logger, Metrics: n.registry})
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -92,10 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	stopHangingUp := n.hangUpWhileStarting()
 	defer stopHangingUp()
 
-	if err = n.prove(ctx, bucket); err == nil {
-		err = n.assemble(ctx)
-	}
-	switch {
+	switch err := n.start(ctx, bucket); {
 	case ctx.Err() != nil:
 		return nil
 	case err != nil:
@@ -116,13 +123,20 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	} {
 		tasks.Go(func() { task(ctx) })
 	}
-	n.await(stop, func(v *cluster.View) bool { return v.Self.Condition != format.Starting })
+	n.waitFor("the list of members, and links to them", func() error {
+		n.await(stop, func(v *cluster.View) bool { return v.Self.Condition != format.Starting })
+		return nil
+	})
 	started()
 
 	server := kafka.NewServer(n, kafka.Config{
 		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Guard: n.guard, MaxConnections: n.config.maxConnections(),
 		Logger: n.logger, Metrics: n.registry,
 	})
+	if !n.admitted.Load() {
+		n.leave(server)
+		return <-n.shutOut
+	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(n.listeners.kafka) }()
 	n.serving.Store(true)
@@ -135,21 +149,36 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	case <-stop.Done():
 	case <-replaced:
 		// Nothing more may be written, not even a hand-over: the bucket may be another cluster's by now.
-		n.serving.Store(false)
+		n.stopServing("bucket_replaced", "the bucket no longer holds this cluster: restore it, and restart the node")
 		cancel()
 		server.Shutdown(ctx)
+		<-stop.Done()
+		return nil
+	case reason := <-n.shutOut:
+		n.retire(server, reason)
+		cancel()
 		<-stop.Done()
 		return nil
 	case err = <-failed:
 		err = fmt.Errorf("listening for Kafka clients: %w", err)
 	}
+	n.stopServing("stopping", "stopping")
 	n.leave(server)
 	return err
 }
 
+// retire hangs up on every client first, and only then hands over.
+func (n *Node) retire(server *kafka.Server, reason error) {
+	n.stopServing("shut_out", reason.Error())
+	now, cancel := context.WithCancel(context.Background())
+	cancel()
+	server.Shutdown(now)
+	n.logger.Error("the cluster's security has changed, so this node serves nothing more; restart it with other flags", "err", reason)
+	n.leave(server)
+}
+
 // leave keeps answering until the lanes have new owners, so that clients can be told where to go.
 func (n *Node) leave(server *kafka.Server) {
-	n.serving.Store(false)
 	n.cluster.Update((*cluster.Core).Leave)
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()

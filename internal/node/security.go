@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -21,7 +22,14 @@ type Security struct {
 	SuperUsers []string
 }
 
-func (s Security) authenticates() bool { return len(s.Mechanisms) > 0 || s.TLS.ClientCA != "" }
+func (s Security) offered() format.Security {
+	return format.Security{
+		Passwords: len(s.Mechanisms) > 0, Certificates: s.TLS.ClientCA != "", TLS: s.TLS.Cert != "",
+		SuperUsers: auth.Principals(s.SuperUsers),
+	}
+}
+
+func (s Security) authenticates() bool { return s.offered().Authenticates() }
 
 func (s Security) validate() error {
 	switch {
@@ -54,9 +62,9 @@ func (n *Node) secure(ctx context.Context) error {
 	n.warnIfExposed("--http", l.http, s.HTTPTLS, len(s.Mechanisms) > 0)
 	if s.authenticates() {
 		n.guard = auth.NewGuard(auth.Config{
-			Mechanisms: s.Mechanisms, SuperUsers: s.SuperUsers,
-			Policy: func() *auth.Policy { return n.catalog.Snapshot().Policy() },
-			Secret: func() []byte { return n.secret[:] },
+			Mechanisms: s.Mechanisms,
+			Policy:     func() *auth.Policy { return n.catalog.Snapshot().Policy() },
+			Secret:     func() []byte { return n.secret[:] },
 		})
 	}
 	if s.TLS.Cert == "" {
@@ -83,6 +91,53 @@ func (n *Node) warnIfExposed(flag string, listener net.Listener, encrypted, take
 	case !encrypted:
 		n.logger.Warn("NO ENCRYPTION: this address can be overheard; see --tls-cert and --http-tls",
 			"flag", flag, "address", listener.Addr().String(), "passwords_in_clear", takesPasswords)
+	}
+}
+
+// admit secures the cluster if this is its first node to authenticate, and refuses to go on if the
+// node is too open for it. Nothing has been served so far, and the node has not joined.
+func (n *Node) admit(ctx context.Context) error {
+	offered := n.config.Security.offered()
+	for offered.Authenticates() && !n.catalog.Snapshot().Policy().Security().Authenticates() {
+		err := n.catalog.ChangePolicy(ctx, func(p *auth.Policy) format.AccessChange { return p.SecuredBy(offered) })
+		if ctx.Err() != nil || err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			return cmp.Or(err, ctx.Err())
+		}
+		if err == nil {
+			n.warnOfEarlierUsers()
+		}
+	}
+	policy := n.catalog.Snapshot().Policy()
+	if err := policy.Admits(offered); err != nil {
+		return err
+	}
+	cluster := policy.Security()
+	if len(offered.SuperUsers) > 0 && !slices.Equal(offered.SuperUsers, cluster.SuperUsers) {
+		n.logger.Warn(`--super-users is ignored, since the cluster has its own; change those with "driftlog security set"`, "super_users", cluster.SuperUsers)
+	}
+	if offered.TLS && cluster.Authenticates() && !cluster.TLS {
+		n.logger.Warn(`nodes without TLS may still serve this cluster; once all have it, run "driftlog security set --require-tls"`)
+	}
+	n.admitted.Store(true)
+	n.checkAdmission() // the catalog may have grown just now
+	return nil
+}
+
+func (n *Node) warnOfEarlierUsers() {
+	const maxNamed = 20
+	policy := n.catalog.Snapshot().Policy()
+	n.logger.Info("the cluster now requires authentication", "super_users", policy.Security().SuperUsers)
+	if users := policy.Users(); len(users) > 0 || policy.ACLs() > 0 {
+		n.logger.Warn("these users and ACLs are from before the cluster required authentication; if a node ever ran without it, "+
+			`anyone could have set the passwords: set them again with "driftlog user set --store", and read "driftlog acl list"`,
+			"users", len(users), "first_users", users[:min(len(users), maxNamed)], "acls", policy.ACLs())
+	}
+}
+
+// checkAdmission shuts a running node out, for good, once the cluster has become too strict for it.
+func (n *Node) checkAdmission() {
+	if err := n.catalog.Snapshot().Policy().Admits(n.config.Security.offered()); err != nil && n.admitted.Swap(false) {
+		n.shutOut <- err
 	}
 }
 

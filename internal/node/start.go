@@ -22,7 +22,7 @@ import (
 const proofRetryDelay = 250 * time.Millisecond
 
 func newNode(config Config) *Node {
-	n := &Node{config: config, logger: config.Logger, began: time.Now(), offers: map[format.LaneID]chan []byte{}}
+	n := &Node{config: config, logger: config.Logger, began: time.Now(), offers: map[format.LaneID]chan []byte{}, shutOut: make(chan error, 1)}
 	n.owned.Store(&map[format.LaneID]*lane.Lane{})
 	n.askedAt.Store(int64(-servingWindow))
 	n.registry, n.metrics = newMetrics(n)
@@ -35,8 +35,11 @@ func (n *Node) attach(bucket store.Bucket) (err error) {
 		return err
 	}
 	n.self.ID = format.NodeID(max(1, rand.Uint64()))
-	n.store = store.NewDriver(bucket, store.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Metrics: n.registry})
-	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
+	n.store = store.NewDriver(bucket, store.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Metrics: n.registry, Logger: n.logger})
+	n.catalog = catalog.New(n.store, n.layout, func() {
+		n.checkAdmission()
+		n.placeOnLanes()
+	}).ForNode(n.config.Security.offered())
 	return nil
 }
 
@@ -51,15 +54,29 @@ func (n *Node) checkWrite(r store.Request) error {
 	return err
 }
 
+// start does all that comes before the node joins the cluster.
+func (n *Node) start(ctx context.Context, bucket store.Bucket) error {
+	err := n.waitFor("the store to pass its checks", func() error { return n.prove(ctx, bucket) })
+	if err == nil {
+		err = n.waitFor("the catalog, the cluster's record and a broker id", func() error { return n.assemble(ctx) })
+	}
+	if err == nil {
+		err = n.waitFor("the catalog to take the cluster's security", func() error { return n.admit(ctx) })
+	}
+	return err
+}
+
 // prove waits for a store that is away, and refuses one that is not safe.
 func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 	for attempt := 0; ; attempt++ {
 		err := store.Prove(ctx, bucket)
+		if checker, has := bucket.(store.Checker); err == nil && has && !checker.ChecksBodies() {
+			n.logger.Warn("the store does not check a put's CRC32C, so a segment that is damaged on its way there may be acknowledged")
+		}
 		if err == nil || errors.Is(err, store.ErrMisconfigured) || ctx.Err() != nil {
 			return err
 		}
-		const attemptsPerWarning = 40
-		if attempt%attemptsPerWarning == 0 {
+		if n.stepFailed(err); attempt == 0 {
 			n.logger.Warn("waiting for the store; if this lasts, check --store and --s3-endpoint", "err", err)
 		}
 		sleep(ctx, proofRetryDelay)

@@ -25,7 +25,7 @@ tls:
   clientCA: false # authenticate clients by that Secret's ca.crt
   http: false
 sasl: [] # any of scram-sha-512, scram-sha-256, plain
-superUsers: []
+superUsers: [] # counts only when the cluster is first secured; after that, see "driftlog security set"
 
 extraArgs: []
 podAnnotations: {}

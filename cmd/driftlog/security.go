@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/format"
+)
+
+type clusterSecurityFlags struct {
+	*printer
+	bucket bucketFlags
+}
+
+func securityCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "security",
+		Short: "Show or change what a cluster asks of its nodes, and its super users",
+		Long: `Show or change what a cluster asks of its nodes, and its super users.
+
+The first node that is started with --sasl or --tls-client-ca puts its settings in the bucket. From
+then on a node with weaker flags does not start, and only this command changes them. It works on
+the bucket itself, and needs no node and no login. Nodes see a change within five seconds.`,
+	}
+	f := &clusterSecurityFlags{printer: addPrinter(cmd)}
+	f.bucket.add(cmd.PersistentFlags(), storeUsage)
+	show := &cobra.Command{
+		Use: "show", Short: "Show how clients must log in, and who the super users are", Args: cobra.NoArgs,
+		Example: "  driftlog security show --store s3://my-bucket/driftlog",
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.edit(cmd.Context(), nil) },
+	}
+	off := &cobra.Command{
+		Use: "off", Short: "Let nodes without security flags serve again, until one with them next starts", Args: cobra.NoArgs,
+		Example: "  driftlog security off --store s3://my-bucket/driftlog",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return f.edit(cmd.Context(), func(s *format.Security) error {
+				*s = format.Security{SuperUsers: s.SuperUsers} // for the nodes that still authenticate
+				return nil
+			})
+		},
+	}
+	return withSubcommands(cmd, show, securitySetCommand(f), off)
+}
+
+func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set",
+		Short: "Change the settings that are given; running nodes that are then too open stop serving",
+		Example: `  driftlog security set --store s3://my-bucket/driftlog --super-users 'admin;CN=ops'
+  driftlog security set --store s3://my-bucket/driftlog --logins password,certificate --require-tls`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	superUsers := flags.String("super-users", "", superUsersUsage)
+	logins := flags.StringSlice("logins", nil, "the `ways` in which nodes may let clients log in: password, certificate or both")
+	requireTLS := flags.Bool("require-tls", false, "nodes must serve Kafka's protocol over TLS")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if slices.ContainsFunc(*logins, func(way string) bool { return way != "password" && way != "certificate" }) {
+			return errors.New("--logins takes password, certificate or both")
+		}
+		return f.edit(cmd.Context(), func(s *format.Security) error {
+			if flags.Changed("super-users") {
+				s.SuperUsers = auth.Principals(splitSuperUsers(*superUsers))
+			}
+			if flags.Changed("logins") {
+				s.Passwords, s.Certificates = slices.Contains(*logins, "password"), slices.Contains(*logins, "certificate")
+			}
+			if flags.Changed("require-tls") {
+				s.TLS = *requireTLS
+			}
+			if !s.Authenticates() {
+				return errors.New(`the cluster would not require authentication: pass --logins, or use "driftlog security off"`)
+			}
+			return nil
+		})
+	}
+	return cmd
+}
+
+// edit changes the cluster's security, unless change is nil, and prints what holds then.
+func (f *clusterSecurityFlags) edit(ctx context.Context, change func(*format.Security) error) error {
+	ctx, cancel := context.WithTimeout(ctx, clientPatience)
+	defer cancel()
+	catalog, err := f.bucket.openCatalog(ctx)
+	if err == nil {
+		err = catalog.Refresh(ctx)
+	}
+	if err == nil && change != nil {
+		err = catalog.ChangeSecurity(ctx, change)
+	}
+	if err != nil {
+		return err
+	}
+	s := catalog.Snapshot().Policy().Security()
+	logins := []string{}
+	if s.Passwords {
+		logins = append(logins, "password")
+	}
+	if s.Certificates {
+		logins = append(logins, "certificate")
+	}
+	value := map[string]any{"authentication": s.Authenticates(), "logins": logins, "tls": s.TLS, "super_users": append([]string{}, s.SuperUsers...)}
+	return f.print(value, func(w io.Writer) {
+		if !s.Authenticates() {
+			fmt.Fprintln(w, "The cluster does not require authentication.")
+			return
+		}
+		fmt.Fprintf(w, "clients log in by\t%s\nTLS is required\t%t\nsuper users\t%s\n", strings.Join(logins, " or "), s.TLS, strings.Join(s.SuperUsers, "; "))
+	})
+}
+
+const superUsersUsage = "`users` whom no ACL limits, as 'admin;CN=ops,O=Kestrel'"
+
+func splitSuperUsers(list string) (names []string) {
+	for name := range strings.SplitSeq(list, ";") {
+		if name = strings.TrimSpace(name); name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"driftlog/internal/store"
+)
+
+// A step of the start is logged once it has taken firstStepWarning, and then every stepWarningInterval.
+const firstStepWarning, stepWarningInterval = 5 * time.Second, 30 * time.Second
+
+// A hindrance is why a node does not serve. Anyone may learn all of it but err.
+type hindrance struct {
+	reason string // a metric's label
+	detail string
+	since  time.Time
+	err    error
+}
+
+// stopServing is for good.
+func (n *Node) stopServing(reason, detail string) {
+	n.hindrance.Store(&hindrance{reason: reason, detail: detail, since: time.Now()})
+	n.serving.Store(false)
+}
+
+// waitFor does one step of the start, and sees that the log and /readyz say what it waits for.
+func (n *Node) waitFor(awaited string, do func() error) error {
+	n.hindrance.Store(&hindrance{reason: "starting", detail: "starting: waiting for " + awaited, since: n.began})
+	ctx, done := context.WithCancel(context.Background())
+	var warnings sync.WaitGroup
+	defer warnings.Wait()
+	defer done()
+	warnings.Go(func() {
+		for wait := firstStepWarning; sleep(ctx, wait); wait = stepWarningInterval {
+			n.logger.Warn("still starting", "waiting_for", awaited, "after", n.now().Round(time.Second), "why", n.storeTrouble(true))
+		}
+	})
+	return do()
+}
+
+// stepFailed notes an error after which the step goes on.
+func (n *Node) stepFailed(err error) {
+	h := *n.hindrance.Load()
+	h.err = err
+	n.hindrance.Store(&h)
+}
+
+// storeTrouble names the urgent request that has waited the longest, or is empty. The store's
+// errors name the bucket and its host, which is not for strangers.
+func (n *Node) storeTrouble(withError bool) string {
+	if h := n.hindrance.Load(); h.err != nil && withError {
+		return h.err.Error()
+	}
+	if n.store == nil {
+		return ""
+	}
+	switch oldest, _ := n.store.Oldest(store.Flush); {
+	case oldest.Age < time.Second:
+		return ""
+	case withError:
+		return fmt.Sprintf("%v: %v", oldest, oldest.Err)
+	default:
+		return oldest.String()
+	}
+}
+
+var notServingDesc = prometheus.NewDesc("driftlog_not_serving_seconds",
+	"For how long this node has been starting, stopping, shut out or without its bucket. It is absent while the node serves.", []string{"reason"}, nil)
+
+// A hindranceCollector needs no part of the node, and shows nothing of the cluster.
+type hindranceCollector struct{ node *Node }
+
+func (hindranceCollector) Describe(descs chan<- *prometheus.Desc) { descs <- notServingDesc }
+
+func (c hindranceCollector) Collect(metrics chan<- prometheus.Metric) {
+	if h := c.node.hindrance.Load(); !c.node.serving.Load() {
+		metrics <- prometheus.MustNewConstMetric(notServingDesc, prometheus.GaugeValue, time.Since(h.since).Seconds(), h.reason)
+	}
+}
