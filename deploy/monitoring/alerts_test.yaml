@@ -23,9 +23,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'driftlog_store_oldest_request_seconds{instance="a", class="collect"}', values: 20x10}
-      - {series: 'driftlog_store_overdue_requests_total{instance="a", class="collect", op="delete"}', values: 0+2x10}
-      - {series: 'driftlog_store_overdue_requests_total{instance="a", class="catchup", op="get"}', values: 0+2x10}
-      - {series: 'driftlog_store_overdue_requests_total{instance="once", class="flush", op="claim"}', values: 0 9x9}
+      - {series: 'driftlog_store_overdue_requests_total{instance="a", class="collect"}', values: 0+2x10}
+      - {series: 'driftlog_store_overdue_requests_total{instance="a", class="catchup"}', values: 0+2x10}
+      - {series: 'driftlog_store_overdue_requests_total{instance="once", class="flush"}', values: 0 9x9}
     alert_rule_test:
       - alertname: DriftlogStoreRequestStuck
         eval_time: 7m

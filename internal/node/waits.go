@@ -70,7 +70,7 @@ func (n *Node) storeTrouble(withError bool) string {
 }
 
 var notServingDesc = prometheus.NewDesc("driftlog_not_serving_seconds",
-	"For how long this node has been starting, stopping, shut out or without its bucket. It is absent while the node serves.", []string{"reason"}, nil)
+	"For how long this node has been starting, stopping, shut out or without its bucket. It is 0 while the node serves.", []string{"reason"}, nil)
 
 // A hindranceCollector needs no part of the node, and shows nothing of the cluster.
 type hindranceCollector struct{ node *Node }
@@ -78,7 +78,10 @@ type hindranceCollector struct{ node *Node }
 func (hindranceCollector) Describe(descs chan<- *prometheus.Desc) { descs <- notServingDesc }
 
 func (c hindranceCollector) Collect(metrics chan<- prometheus.Metric) {
-	if h := c.node.hindrance.Load(); !c.node.serving.Load() {
-		metrics <- prometheus.MustNewConstMetric(notServingDesc, prometheus.GaugeValue, time.Since(h.since).Seconds(), h.reason)
+	reason, seconds := "none", 0.0
+	if !c.node.serving.Load() {
+		h := c.node.hindrance.Load()
+		reason, seconds = h.reason, time.Since(h.since).Seconds()
 	}
+	metrics <- prometheus.MustNewConstMetric(notServingDesc, prometheus.GaugeValue, seconds, reason)
 }

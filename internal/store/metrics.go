@@ -42,7 +42,10 @@ func newMetrics(registerer prometheus.Registerer, d *Driver) metrics {
 		d.locked(func(instant) { bytes = d.scheduler.window.bytes })
 		return bytes
 	})
+	overdue := counter("driftlog_store_overdue_requests_total",
+		"Times that a request had waited another ten seconds, or had kept failing until its deadline.", "class")
 	for class := range classes {
+		overdue.WithLabelValues(class.String()) // so that the first is an increase
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "driftlog_store_oldest_request_seconds", ConstLabels: prometheus.Labels{"class": class.String()},
 			Help: "For how long the oldest request that the store has not decided has waited.",
@@ -52,8 +55,7 @@ func newMetrics(registerer prometheus.Registerer, d *Driver) metrics {
 		})
 	}
 	return metrics{
-		overdue: counter("driftlog_store_overdue_requests_total",
-			"Times that a request had waited another ten seconds, or had kept failing until its deadline.", "op", "class"),
+		overdue: overdue,
 		requests: counter("driftlog_store_requests_total",
 			"Requests sent to the store, retries and twins included.", "op", "class", "outcome"),
 		bytes: counter("driftlog_store_bytes_total",

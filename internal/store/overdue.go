@@ -70,7 +70,7 @@ func (f *flight) complainIfHopeless(givenUp error) {
 
 func (f *flight) complain() {
 	d, op, class := f.driver, f.call.Op, f.call.Class
-	d.metrics.overdue.WithLabelValues(op.String(), class.String()).Inc()
+	d.metrics.overdue.WithLabelValues(class.String()).Inc()
 	var w Wait
 	var due bool
 	var undecided int
