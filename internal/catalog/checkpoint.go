@@ -42,6 +42,16 @@ func readCheckpoint(ctx context.Context, client store.Client) *Snapshot {
 	return &Snapshot{}
 }
 
+// Take catches up from a peer's checkpoint. That is the fold of slots that are in the store, and
+// so is as true as they are.
+func (c *Catalog) Take(checkpoint []byte) error {
+	s, err := restore(checkpoint)
+	if err == nil {
+		c.offer(s)
+	}
+	return err
+}
+
 func (c *Catalog) checkpointSoon() {
 	select {
 	case c.checkpointDue <- struct{}{}:

@@ -44,7 +44,7 @@ func (s *session) churn(ctx context.Context) {
 			}
 			return
 		}
-		s.askAllAbout(ctx, label)
+		s.askAllAbout(ctx, label, ids)
 		s.fillAndRead(ctx, label)
 	}
 }
@@ -65,25 +65,41 @@ func (s *session) recreate(ctx context.Context, admin *kgo.Client, earlier [][16
 		return id, err
 	}
 	// Only the topic's id tells whether "it exists" meant an earlier attempt of ours, or the old life.
-	// A node that has lost the store may still name any earlier one.
 	found, err := metadataRequest(name).RequestWith(ctx, admin)
 	if err != nil {
 		return id, err
-	} else if len(found.Topics) != 1 || found.Topics[0].ErrorCode != 0 || slices.Contains(earlier, found.Topics[0].TopicID) {
+	}
+	s.noteStaleID(history.Entry{Client: ownClientPrefix + churnTopic}, found, earlier[:max(0, len(earlier)-1)])
+	if len(found.Topics) != 1 || found.Topics[0].ErrorCode != 0 || slices.Contains(earlier, found.Topics[0].TopicID) {
 		return id, errors.New("the name is not yet the new topic's")
 	}
 	return found.Topics[0].TopicID, nil
 }
 
+// noteStaleID records an answer that names a life which ended churnRest ago, or longer.
+func (s *session) noteStaleID(e history.Entry, answer *kmsg.MetadataResponse, longGone [][16]byte) {
+	for _, topic := range answer.Topics {
+		if life := slices.Index(longGone, topic.TopicID); life >= 0 {
+			e.Kind, e.Topic = history.StaleID, fmt.Sprintf("%s-%d", churnTopic, life+1)
+			s.Record(e)
+		}
+	}
+}
+
 // askAllAbout waits for the answers, since the topic is soon unknown again in earnest.
-func (s *session) askAllAbout(ctx context.Context, label string) {
+func (s *session) askAllAbout(ctx context.Context, label string, ids [][16]byte) {
 	ctx, cancel := context.WithTimeout(ctx, churnRest)
 	defer cancel()
 	together(s.targets(), func(t target) {
-		asked := s.Now()
-		if _, err := s.leaders(ctx, t.direct, s.nameOf(churnTopic)); errors.Is(err, kerr.UnknownTopicOrPartition) {
-			s.Record(history.Entry{Kind: history.NoTopic, Node: t.name, Topic: label, Asked: asked})
+		e := history.Entry{Kind: history.NoTopic, Node: t.name, Topic: label, Asked: s.Now()}
+		answer, err := ask[*kmsg.MetadataResponse](ctx, s, t.direct, metadataRequest(s.nameOf(churnTopic)))
+		if err != nil {
+			return
 		}
+		if len(answer.Topics) == 1 && answer.Topics[0].ErrorCode == kerr.UnknownTopicOrPartition.Code {
+			s.Record(e)
+		}
+		s.noteStaleID(e, answer, ids[:max(0, len(ids)-2)])
 	})
 }
 

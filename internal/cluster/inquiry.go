@@ -11,12 +11,14 @@ import (
 	"driftlog/internal/format"
 )
 
-// An inquiry is a Service that one node asks of another on an operator's behalf: one question and
+// An inquiry is a Service that one node asks of another now and then: one question and
 // one answer, in JSON. Nothing is kept open between two.
 const (
 	Report Service = "driftlog-report/1"
 	Spans  Service = "driftlog-spans/1"
 	Browse Service = "driftlog-browse/1"
+	// Catalog is for a node that cannot read it from the store.
+	Catalog Service = "driftlog-catalog/1"
 
 	inquiryTimeout  = 10 * time.Second
 	maxInquiryBytes = 16 << 20

@@ -22,6 +22,7 @@ import (
 const listingRefreshTimeout = 500 * time.Millisecond
 
 func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.Response {
+	s.backend.CatchUp(ctx)
 	var topics []foundTopic
 	if req.Topics == nil || req.Version == 0 && len(req.Topics) == 0 {
 		topics = s.findAllTopics(ctx)

@@ -30,6 +30,8 @@ type Topics interface {
 	AllTopics() []*catalog.Topic
 	// RefreshTopics returns once this node knows all that was in the catalog when it was called.
 	RefreshTopics(ctx context.Context) error
+	// CatchUp returns at once, unless this node has been paused. Then it first tries to refresh.
+	CatchUp(ctx context.Context)
 
 	// These validate their arguments, and with dryRun do only that. They return once the
 	// change is in the store, and in force on the lanes or the context is nearly over.

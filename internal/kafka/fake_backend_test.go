@@ -121,6 +121,8 @@ func (b *fakeBackend) RefreshTopics(ctx context.Context) error {
 	return err
 }
 
+func (b *fakeBackend) CatchUp(context.Context) {}
+
 func (b *fakeBackend) CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error) {
 	switch err := b.RefreshTopics(ctx); {
 	case err != nil:

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
@@ -68,6 +69,10 @@ type Node struct {
 	admitted atomic.Bool
 	shutOut  chan error
 
+	// keptUpAt is when keepUp last ran, and catchingUp is the wait of a node that was paused since.
+	keptUpAt   atomic.Int64
+	catchingUp singleflight.Group
+
 	serving atomic.Bool // once the Kafka listener is
 	// hindrance says why, while the node is not serving.
 	hindrance atomic.Pointer[hindrance]
@@ -119,7 +124,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	defer cancel()
 	for _, task := range []func(context.Context){
 		n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.yieldMemory,
-		n.followAppointments, n.appointRelays, n.checkpointCatalog,
+		n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

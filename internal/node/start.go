@@ -125,6 +125,8 @@ func (n *Node) assembleCluster() (err error) {
 			cluster.Report: cluster.Answer(n.report),
 			cluster.Spans:  cluster.Answer(n.spans),
 			cluster.Browse: cluster.Answer(n.browse),
+
+			cluster.Catalog: cluster.Answer(n.lendCatalog),
 		},
 	})
 	if err != nil {

@@ -50,7 +50,7 @@ func (n *Node) own(ctx context.Context, state *lane.State) {
 // commit under a deleted topic whose name is in use again. That is not worth leaving a lane idle for long.
 func (n *Node) catchUpWith(ctx context.Context, state *lane.State) {
 	if n.catalog.Snapshot().Slots() < state.CatalogSlots {
-		ctx, cancel := context.WithTimeout(ctx, catalogPollInterval)
+		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 		defer cancel()
 		_ = n.catalog.Refresh(ctx) // followCatalog reports a failure, and tries again
 	}

@@ -13,7 +13,9 @@ import (
 
 const (
 	// catalogPollInterval is for when no peer says that the catalog has grown.
-	catalogPollInterval = 5 * time.Second
+	catalogPollInterval = 2 * time.Second
+	// catalogPatience is how long a new owner waits for the slots that its lane has taken.
+	catalogPatience = 5 * time.Second
 	// placementWait bounds how long a change waits to be in force, if a lane has no owner.
 	placementWait = 10 * time.Second
 	// replyMargin is left of a caller's time, to tell it that the change is made.

@@ -80,7 +80,7 @@ func (c *checker) take(e history.Entry) {
 		c.assigned(e)
 	case history.Commit, history.Committed, history.Resumed:
 		c.groupPartition(e).take(c, e)
-	case history.Latest, history.Earliest, history.EpochEnd, history.OutOfRange, history.NoTopic:
+	case history.Latest, history.Earliest, history.EpochEnd, history.OutOfRange, history.NoTopic, history.StaleID:
 		c.answered(e)
 	default:
 		c.takeNews(e)

@@ -200,6 +200,7 @@ var violations = []struct {
 	{"an epoch is unknown", Fresh, func(h story) { h["epoch end"].Offset = -1 }},
 	{"the end is out of range", Fresh, func(h story) { h["latest"].Kind = history.OutOfRange }},
 	{"a topic is unknown", Fresh, func(h story) { h["latest"].Kind = history.NoTopic }},
+	{"a topic has the id of a life long gone", Fresh, func(h story) { h["latest"].Kind = history.StaleID }},
 	{"a seek passes its event", Seeks, func(h story) { h["sought"].Offset = 2 }},
 	{"an event outstays its retention", ExpiresInTime, func(h story) { h["not yet"].Asked, h["not yet"].At = s(100), s(101) }},
 	{"an event expires early", NothingEarly, func(h story) { h["earliest"].At = s(9) }},

@@ -287,6 +287,8 @@ func (c *checker) answered(e history.Entry) {
 		c.expect(Fresh, e.Offset > known, e.At, "%s says that %v@%d is out of range; it had reached %d", e.Node, p, e.Offset, known)
 	case history.NoTopic:
 		c.broken(Fresh, e.At, "%s says that there is no topic %s", e.Node, e.Topic)
+	case history.StaleID:
+		c.broken(Fresh, e.At, "%s%s has a topic by the id of %s, two lives ago or more", e.Client, e.Node, e.Topic)
 	case history.Earliest:
 		c.checkStart(e, p, e.Offset)
 		c.noteOldest(e, p)

@@ -68,6 +68,7 @@ const (
 	EpochEnd   Kind = "epoch-end"    // the leader epoch of the event at offset Value was said to end at Offset
 	OutOfRange Kind = "out-of-range" // a fetch at Offset was told so
 	NoTopic    Kind = "no-topic"     // Topic, which was made and not deleted, was called unknown
+	StaleID    Kind = "stale-id"     // Metadata gave the id of Topic, a life that had ended seconds before
 	Readable   Kind = "readable"     // an event acknowledged at Asked was served by way of Node, unless Code is set
 )
 
