@@ -117,6 +117,9 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, config c
 // startForeignConsumer keeps the stock settings.
 func (s *session) startForeignConsumer(p *phases, client foreignClient, config clients.Config) error {
 	g := p.newGroup(client.group())
+	if client.Name == clients.Java.Name && s.guardedDoor != "" {
+		config.Brokers = []string{s.guardedDoor} // see TestAStockJavaConsumerWaitsOverHalfItsSessionForASilentSeed
+	}
 	config.Log = io.MultiWriter(config.Log, strandingWatch{s.Recorder, g.label})
 	config.Settings = s.security.settings(client.Client)
 	config.Settings["client.id"] = client.Name

@@ -54,10 +54,11 @@ type member struct {
 	kafkaProxy, peerProxy network.Proxy
 
 	// These are guarded by the rig's lock.
-	ready  bool
-	faults int
-	ending bool          // the rig has asked for its end
-	gone   chan struct{} // closed once its latest run is over and tidied away
+	ready    bool
+	faults   int
+	silences int           // those of its faults that keep it from answering clients at all
+	ending   bool          // the rig has asked for its end
+	gone     chan struct{} // closed once its latest run is over and tidied away
 }
 
 func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *rig, err error) {
@@ -83,7 +84,7 @@ func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *r
 	}
 	go s.watchSelf(r.life)
 	go s.watchStore(r.life, r.StoreEndpoint+"/"+localstore.DefaultBucket, config.Latency.Max)
-	r.must(r.openFrontDoor())
+	r.openDoors()
 	r.must(r.admitClients())
 	if r.add(config.Nodes); len(r.healthy()) < config.Nodes {
 		return nil, errors.Join(fmt.Errorf("the nodes did not start; their logs are in %s", r.LogDir()), r.close())
@@ -136,6 +137,7 @@ func (r *rig) listTargets() (targets []target) {
 	defer r.mu.Unlock()
 	for _, m := range r.members {
 		if t := m.target(); m.ready {
+			t.silent = m.silences > 0
 			if t.healthy = m.isHealthy(); !t.healthy {
 				t.direct = t.advertised // a cut holds for probes too
 			}
@@ -171,16 +173,23 @@ func zoneName(number int) string { return fmt.Sprint("zone-", number) }
 func always(address string) func() string { return func() string { return address } }
 func someClient(net.Conn) string          { return network.Clients }
 
-// openFrontDoor stands for a load balancer with health checks, by which clients find the cluster when every node that they knew is gone.
-func (r *rig) openFrontDoor() (err error) {
-	if r.frontDoor, err = r.FreeAddress(); err != nil {
-		return err
+// openDoors gives clients a way to find the cluster when every node that they knew is gone. The
+// front door stands for a name that lists every running node, whatever its state.
+func (r *rig) openDoors() {
+	r.frontDoor = r.openDoor(func(target) bool { return false })
+	r.guardedDoor = r.openDoor(func(t target) bool { return t.silent })
+}
+
+func (r *rig) openDoor(skips func(target) bool) (address string) {
+	address, err := r.FreeAddress()
+	if !r.must(err) {
+		return ""
 	}
-	door, err := r.network.Listen(r.life, network.Proxy{Party: "front door", Address: r.frontDoor, Target: r.anyBroker, Caller: someClient})
-	if err == nil {
+	anyNode := func() string { return anyBroker(slices.DeleteFunc(r.targets(), skips)) }
+	if door, err := r.network.Listen(r.life, network.Proxy{Party: "front door", Address: address, Target: anyNode, Caller: someClient}); r.must(err) {
 		context.AfterFunc(r.life, func() { door.Close() })
 	}
-	return err
+	return address
 }
 
 func (r *rig) tapForeign(caller, callee net.Conn) (net.Conn, net.Conn) {
@@ -270,7 +279,13 @@ func (r *rig) inflictAs(e history.Entry, m *member, apply func()) (heal func(und
 		e.Node = m.Name
 	}
 	if m != nil && e.Effect != history.ChoreTrouble {
-		count = func(n int) { r.locked(func() { m.faults += n }) }
+		count = func(n int) {
+			r.locked(func() {
+				if m.faults += n; e.Effect == history.Frozen || e.Effect == history.Isolated || e.Effect == history.ClientCut {
+					m.silences += n
+				}
+			})
+		}
 	}
 	count(+1)
 	apply()

@@ -39,6 +39,8 @@ type target struct {
 	advertised, direct string
 	http               string // may be empty
 	healthy            bool
+	// silent says that clients' connections to it may be accepted and never answered.
+	silent bool
 }
 
 // A session is the clients of one run, and their history.
@@ -46,10 +48,10 @@ type session struct {
 	*history.Recorder
 	seed    uint64
 	targets func() []target
-	// frontDoor, if set, is an address that leads to any node.
-	frontDoor string
-	rack      string // of every reader, if the nodes have zones
-	security  *security
+	// frontDoor, if set, is an address that leads to any node, and guardedDoor one that leads to none that is silent.
+	frontDoor, guardedDoor string
+	rack                   string // of every reader, if the nodes have zones
+	security               *security
 
 	ids       atomic.Int64 // of faults, connections and requests
 	producers atomic.Uint32
@@ -97,12 +99,12 @@ func (s *session) brokers() (addresses []string) {
 	return addresses
 }
 
-// anyBroker returns "" while no node is healthy.
-func (s *session) anyBroker() string {
-	if healthy := s.healthyTargets(); len(healthy) > 0 {
-		return healthy[rand.N(len(healthy))].advertised
+// anyBroker returns "" if there is none.
+func anyBroker(targets []target) string {
+	if len(targets) == 0 {
+		return ""
 	}
-	return ""
+	return targets[rand.N(len(targets))].advertised
 }
 
 // seeds are the addresses that a client starts with.

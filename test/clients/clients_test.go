@@ -31,6 +31,14 @@ func patienceWith(client Client) time.Duration {
 	return patience
 }
 
+// settingsAcrossADeath are a producer's stock ones, but for a fault of KafkaJS's own: see own_faults_test.go.
+func settingsAcrossADeath(client Client) Settings {
+	if client.Name == "kafkajs" {
+		return patientKafkaJS
+	}
+	return nil
+}
+
 func TestGroupSharesATopicAndResumesFromItsCommits(t *testing.T) {
 	forEachClient(t, anyClient, func(t *testing.T, client Client) {
 		r := newRig(t, manyPartitions)
@@ -50,7 +58,7 @@ func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
 	const eventsPerSecond, acksPerPhase = 300, 1500
 	forEachClient(t, anyClient, func(t *testing.T, client Client) {
 		r := newRigWithin(t, manyPartitions, patienceWith(client))
-		consumer, producer := r.startConsumer(client, nil), r.startProducer(client, nil)
+		consumer, producer := r.startConsumer(client, nil), r.startProducer(client, settingsAcrossADeath(client))
 		r.waitForEqualShares(consumer)
 		stopSending := r.keepSending(producer, Load{Name: "steady", PerSecond: eventsPerSecond, ValueBytes: valueBytes})
 		r.waitFor("events to flow", func() bool { return len(consumer.all(Event)) >= acksPerPhase })

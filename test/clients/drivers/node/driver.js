@@ -45,11 +45,11 @@ async function send(producer, messages, keysByPartition) {
 // KafkaJS has no queue of its own: each send carries what arrived during the one before.
 async function produce() {
   const keysByPartition = new Map()
+  const initialRetryTime = settings['retry.initialRetryTime']
   const producer = kafka.producer({
     idempotent: true,
     createPartitioner: notingPartitioner(keysByPartition),
-    // A retry that begins while another broker has yet to answer sends that one its events again, as new.
-    retry: { initialRetryTime: 5000 },
+    ...(initialRetryTime && { retry: { initialRetryTime: Number(initialRetryTime) } }),
   })
   await producer.connect()
   const queue = []
