@@ -158,6 +158,8 @@ func TestALargeCheckpointIsStoredInFragmentsAndDeletedWithThem(t *testing.T) {
 		owner.drain()
 		s.must(chores.Checkpoint(t.Context()))
 	}
+	_, err := chores.Collect(t.Context())
+	s.must(err)
 	loaded, err := LoadCheckpoint(t.Context(), s, 0, owner.State().Next)
 	if s.must(err); !loaded.SameAs(owner.State()) {
 		t.Fatal("the checkpoint is not the state")
