@@ -18,6 +18,8 @@ type laneRecord struct {
 	settledAt time.Duration
 	// heldAt is when its owner was last beyond suspicion.
 	heldAt time.Duration
+	// visited is when it last had clients, here or at a neighbour.
+	visited moment
 }
 
 var unknownHoldings = &format.Holdings{AsOf: format.Position{Epoch: format.NoEpoch}}
@@ -57,7 +59,13 @@ func (c *Core) Observed(lane format.LaneID, epoch format.Epoch, owner format.Nod
 // Own says that this node has opened an epoch, in which the lane holds this so far.
 func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
 	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Load: c.lane(lane).Load, Holdings: holdings}
-	c.SetWarm(lane, false)
+	// Clients that wait on an owner that has failed may be a long time coming.
+	r := c.lane(lane)
+	if r.Releasing {
+		c.awaitClientsOf(r)
+	}
+	r.visited = moment{}
+	c.SetWarm(lane, format.NoEpoch)
 	c.dirty = true
 }
 
@@ -65,6 +73,14 @@ func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
 // both ends of a move state their old loads, the sum is right.
 func (c *Core) Hold(lane format.LaneID, holdings *format.Holdings) {
 	if claim := c.claims[lane]; claim != nil {
+		for i := range c.lanes {
+			if source := &c.lanes[i]; source.awaits(c.lane(lane)) {
+				c.awaitClientsOf(source)
+			}
+		}
+		if holdings.Moves.Outgoing != nil && claim.Holdings.Moves.Outgoing == nil {
+			c.lane(lane).visited = moment{} // its clients may have gone with the release
+		}
 		claim.Holdings, claim.Steady, c.dirty = holdings, false, true
 	}
 }
@@ -93,12 +109,18 @@ func (c *Core) Disown(lane format.LaneID) {
 	c.dirty = true
 }
 
-// SetWarm says whether this node has followed a lane to its end.
-func (c *Core) SetWarm(lane format.LaneID, warm bool) {
-	c.dirty = c.dirty || c.warm[lane] != warm
-	if warm {
-		c.warm[lane] = true
-	} else {
+// SetWarm says to the end of which epoch this node has followed a lane, or NoEpoch.
+func (c *Core) SetWarm(lane format.LaneID, epoch format.Epoch) {
+	was := c.isWarm(lane)
+	if c.warm[lane] = epoch; epoch == format.NoEpoch {
 		delete(c.warm, lane)
 	}
+	c.dirty = c.dirty || c.isWarm(lane) != was
+}
+
+// isWarm reports whether this node could serve a lane one put after its owner has released it.
+func (c *Core) isWarm(lane format.LaneID) bool {
+	epoch, followed := c.warm[lane]
+	r := c.lane(lane)
+	return followed && epoch >= r.Epoch && c.local.CatalogSlots >= r.Holdings.CatalogSlots
 }

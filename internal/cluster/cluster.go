@@ -29,6 +29,8 @@ type Config struct {
 	Report func(chore string) func(round func() error) error
 	// Local is asked at every tick.
 	Local func() Local
+	// CallSelf reports whether the node answers at the address that clients are told.
+	CallSelf func(context.Context) bool
 	// Offered takes what a lane's owner sends to its standby. It must not block.
 	Offered func(lane format.LaneID, object []byte)
 	// Released is [Terms.TakeRelease].
@@ -45,6 +47,8 @@ type Cluster struct {
 	mesh   *mesh
 	began  time.Time
 	view   atomic.Pointer[View]
+	// serving is [Local.Serving], as of the last tick.
+	serving atomic.Bool
 
 	mu   sync.Mutex
 	core *Core
@@ -87,7 +91,7 @@ func (c *Cluster) Run(ctx context.Context) {
 	tasks.Go(func() { c.keepTime(ctx) })
 	roster := &Roster{
 		Client: c.config.Store, View: c.View, Update: c.Update, Logger: c.config.Logger, Report: c.config.Report,
-		Serving: func() bool { return c.config.Local().Serving },
+		Serving: c.serving.Load, CallSelf: c.config.CallSelf,
 	}
 	tasks.Go(func() {
 		roster.Listener().Run(ctx)
@@ -118,7 +122,7 @@ func (c *Cluster) repeat(ctx context.Context, task Task) {
 // Forget deletes this node's heartbeat, so that new nodes do not look for it.
 func (c *Cluster) Forget(ctx context.Context) {
 	key := format.MemberKey(c.config.Self.ID)
-	store.Do(ctx, c.config.Store, store.Request{Op: store.Delete, Class: store.Flush, Key: key, Keys: []string{key}})
+	store.Do(ctx, c.config.Store, store.Request{Op: store.Delete, Class: store.Flush, Key: key, Keys: []string{key, format.TrialKey(c.config.Self.ID)}})
 }
 
 // Update gives the core an event. The View reflects it when Update returns.
@@ -164,6 +168,7 @@ func (c *Cluster) keepTime(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		local := c.config.Local()
+		c.serving.Store(local.Serving)
 		c.step(func(core *Core) []Envelope { return core.Tick(time.Since(c.began), local) })
 		c.mesh.keep(ctx, c.View().Dial)
 		select {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/lane"
 	"driftlog/internal/store"
 )
 
@@ -41,7 +42,11 @@ type Local struct {
 	Store        store.Health
 	CatalogSlots int64
 	Lanes        int
-	Serving      bool
+	// Serving says that some client, even a health check, has reached the node lately.
+	Serving bool
+	Clients Clients
+	// Owned has the signs of the lanes that it owns.
+	Owned []lane.Signs
 }
 
 // A Core is one node's picture of the cluster, as a pure state machine. Events change it, and
@@ -55,13 +60,17 @@ type Core struct {
 	links   map[format.NodeID]*link
 	lanes   []laneRecord
 	claims  map[format.LaneID]*format.Claim
-	warm    map[format.LaneID]bool
+	// warm has the epoch to whose end each lane has been followed.
+	warm map[format.LaneID]format.Epoch
 
 	listed, leaving bool
 	listedAt        time.Duration
 	alertUntil      time.Duration
 	knock           knock
 	balance         balance
+	health          health
+	// unwilling is since when this node has wanted to be rid of its lanes.
+	unwilling lasting
 
 	outbox []Envelope
 	unsent []*format.Member // news for the next Tick to flood
@@ -99,7 +108,7 @@ func NewCore(self format.Member, now time.Duration) *Core {
 		members: map[format.NodeID]*member{self.ID: {Member: &self}},
 		links:   map[format.NodeID]*link{},
 		claims:  map[format.LaneID]*format.Claim{},
-		warm:    map[format.LaneID]bool{},
+		warm:    map[format.LaneID]format.Epoch{},
 		dirty:   true,
 	}
 	c.Settle()
@@ -135,12 +144,14 @@ func (c *Core) Tick(now time.Duration, local Local) []Envelope {
 		for i := range c.lanes {
 			c.lanes[i].heldAt += gap
 		}
+		c.health.clients.attentiveSince = now
 	}
+	c.observe(min(gap, hiccup))
 	c.flood(c.unsent, c.self.ID)
 	c.unsent = nil
 	if now-c.lastPing >= pingInterval {
 		c.lastPing = now
-		c.send(Everyone, Message{Digest: c.view.digest})
+		c.send(Everyone, Message{Digest: c.view.digest, Signs: c.health.signs})
 	}
 	return c.Settle()
 }

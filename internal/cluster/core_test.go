@@ -106,7 +106,7 @@ func (n *network) act(node *testNode) {
 		owner := n.owner(lane)
 		switch duty := route.Duty; duty.Role {
 		case Follow:
-			node.SetWarm(lane, true)
+			node.SetWarm(lane, duty.Epoch)
 		case Release, Abandon:
 			node.Disown(lane)
 		case Watch, Take:

@@ -19,10 +19,12 @@ const (
 	maxSkips     = 12
 	skipInterval = 150 * time.Millisecond
 	gapPerSkip   = 8
+	// slowStep is how long a step may take before its shell may have dropped the newest offers.
+	slowStep = 2 * time.Second
 )
 
 // An Heir carries out a node's duty on a lane that it does not own. It is a sequential procedure:
-// its shell gives it the owner's offers, waits for as long as Rest says, and calls Step.
+// its shell gives it the owner's offers, passes on its news, waits for as long as Rest says, and calls Step.
 type Heir struct {
 	*lane.Follower
 	id    format.LaneID
@@ -34,6 +36,10 @@ type Heir struct {
 	duty  Duty
 	again time.Duration
 
+	// looked is the epoch whose end has been seen in the store, and reported the last that Report called warm.
+	looked, reported format.Epoch
+	stepped          bool // since then
+
 	skips    int
 	watching bool
 	// quietSince is about when the end of the chain was first seen where it is now. If it is
@@ -42,7 +48,7 @@ type Heir struct {
 }
 
 func NewHeir(client store.Client, id format.LaneID, self format.NodeID, now func() time.Duration, nonce func() format.Nonce) *Heir {
-	return &Heir{Follower: lane.NewFollower(client, id), id: id, self: self, now: now, nonce: nonce}
+	return &Heir{Follower: lane.NewFollower(client, id), id: id, self: self, now: now, nonce: nonce, looked: format.NoEpoch, reported: format.NoEpoch}
 }
 
 // Rest is how long there is nothing to do, unless the duty changes or there is an offer.
@@ -56,14 +62,30 @@ func (h *Heir) Rest(duty Duty) time.Duration {
 // Step does what a duty asks for now, given the store's usual latency. If that wins the lane, it
 // returns the state, and the heir is spent.
 func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won *lane.State, err error) {
-	h.duty = duty
-	won, h.again, err = h.step(ctx, duty, latency)
+	h.duty, h.stepped = duty, true
+	began := h.now()
+	if won, h.again, err = h.step(ctx, duty, latency); err != nil || h.now()-began > slowStep+2*latency {
+		h.looked = format.NoEpoch
+	}
 	return won, err
 }
 
-// Report tells the core what a step that did not win the lane has learnt.
+// warm is the epoch at whose end the heir is, or NoEpoch. A checkpoint alone says nothing of the
+// end, and the offers that came during a step may show that it has moved on.
+func (h *Heir) warm() format.Epoch {
+	if h.Behind() || h.State().Next.Epoch != h.looked {
+		return format.NoEpoch
+	}
+	return h.looked
+}
+
+// HasNews reports whether Report is due.
+func (h *Heir) HasNews() bool { return h.stepped || h.warm() != h.reported }
+
+// Report tells the core what the heir has learnt. Its shell gives it all waiting offers first.
 func (h *Heir) Report(c *Core) {
-	c.SetWarm(h.id, !h.Behind())
+	h.stepped, h.reported = false, h.warm()
+	c.SetWarm(h.id, h.reported)
 	if state := h.State(); state != nil {
 		c.Observed(h.id, state.Next.Epoch, state.Owner)
 	}
@@ -76,7 +98,7 @@ func (h *Heir) step(ctx context.Context, duty Duty, latency time.Duration) (won 
 		return h.takeOver(ctx)
 	case duty.Role == Take && state != nil && state.Next.Epoch == duty.Epoch:
 		return h.takeOver(ctx)
-	case duty.Role == Follow && !h.Behind() && state.Next.Epoch >= duty.Epoch:
+	case duty.Role == Follow && h.warm() != format.NoEpoch && state.Next.Epoch >= duty.Epoch:
 		h.skips = 0
 		return nil, lane.Never, nil
 	case duty.Role == Follow && h.FarBehind((h.skips+1)*gapPerSkip) && h.skips < maxSkips:
@@ -99,10 +121,11 @@ func (h *Heir) look(ctx context.Context, duty Duty, latency time.Duration) (won 
 	began := h.now()
 	progress, err := h.CatchUp(ctx)
 	ended := h.now()
-	switch {
-	case err != nil:
+	if err != nil {
 		h.watching = false
 		return nil, ended, err
+	}
+	switch h.looked = h.State().Next.Epoch; {
 	case duty.Role != Watch:
 		return nil, began + watchInterval, nil
 	case progress.Ownerless:

@@ -3,6 +3,7 @@ package cluster
 import (
 	"encoding/binary"
 	"io"
+	"time"
 
 	"driftlog/internal/format"
 )
@@ -10,10 +11,11 @@ import (
 // maxFrameBytes bounds a message. The largest has a segment's head.
 const maxFrameBytes = format.MaxHeadBytes + 16<<20
 
-// A Message goes from one node to another. With nothing but a Digest, it is a ping.
+// A Message goes from one node to another. With nothing but a Digest and Signs, it is a ping.
 type Message struct {
 	// Digest sums up the statements that the sender has, so that a lost one is noticed.
 	Digest  uint64
+	Signs   Signs
 	Members []*format.Member
 	// Offer is for [lane.Follower.Offer], from Lane's owner to its standby. The Core never sees it.
 	Lane  format.LaneID
@@ -34,6 +36,7 @@ type Envelope struct {
 func (m Message) frame() []byte {
 	return Frame(func(e *format.Encoder) {
 		e.Uint(m.Digest)
+		m.Signs.encode(e)
 		format.EncodeList(e, m.Members, (*format.Encoder).Member)
 		e.Lane(m.Lane)
 		e.Bytes(m.Offer)
@@ -43,8 +46,24 @@ func (m Message) frame() []byte {
 
 func readMessage(r io.Reader) (Message, error) {
 	return ReadFrame(r, func(d *format.Decoder) Message {
-		return Message{d.Uint(), format.DecodeList(d, (*format.Decoder).Member), d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())}
+		return Message{d.Uint(), decodeSigns(d), format.DecodeList(d, (*format.Decoder).Member), d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())}
 	})
+}
+
+func (s Signs) encode(e *format.Encoder) {
+	e.Uint(uint64(s.Lag.Milliseconds()))
+	e.Uint(uint64(s.TrialBytes))
+	e.Bool(s.Served)
+	e.Bool(s.Asked)
+	e.Bool(s.Missing)
+	format.EncodeList(e, s.Visited, (*format.Encoder).Lane)
+	e.Bool(s.Unfit)
+}
+
+func decodeSigns(d *format.Decoder) Signs {
+	const maxLagMillis = 1 << 40
+	lag := time.Duration(d.UintUpTo(maxLagMillis)) * time.Millisecond
+	return Signs{lag, d.Uint62(), d.Bool(), d.Bool(), d.Bool(), format.DecodeList(d, (*format.Decoder).Lane), d.Bool()}
 }
 
 // Frame is whatever one node sends another at a time, with its length before it.

@@ -19,6 +19,11 @@ const (
 	// giveUpSilence is how long the store may be silent before a node gives up its lanes, and
 	// so refuses the appends that wait on them.
 	giveUpSilence = 3 * time.Second
+	// A node that must be rid of its lanes serves them while their standbys catch up, but not for
+	// longer than this: half of what a node that is leaving has, or what a deserted one can spare.
+	leavingWarmUp, desertedWarmUp = 600 * time.Millisecond, 2 * time.Second
+	// maxRescuers bounds the nodes that load a lane which none of them can take.
+	maxRescuers = 6
 )
 
 // A Role is what a node should do about a lane.
@@ -52,14 +57,20 @@ type Duty struct {
 
 // decide sets this node's condition, and what it will do with the lanes that it owns.
 func (c *Core) decide() {
+	c.judge()
 	c.self.Condition = c.condition()
+	warmUp, unwilling := map[format.Condition]time.Duration{
+		format.Leaving: leavingWarmUp, format.Deserted: desertedWarmUp, format.Yielding: 0, format.Stuck: 0,
+	}[c.self.Condition]
+	overdue := c.unwilling.has(unwilling, c.now, warmUp)
 	for _, id := range sortedKeys(c.claims) {
 		claim := c.claims[id]
 		if !claim.Releasing && !c.canStandBy(claim.Standby) {
 			// With nobody in reach it may be we who are cut off, and the old standby is the one that is warm.
 			claim.Standby = cmp.Or(c.chooseStandby(), claim.Standby)
 		}
-		claim.Releasing = claim.Releasing || c.self.Condition == format.Leaving || c.self.Condition == format.Yielding
+		worthWaiting := c.canStandBy(claim.Standby) && !slices.Contains(c.members[claim.Standby].Warm, id)
+		claim.Releasing = claim.Releasing || overdue || unwilling && !worthWaiting
 	}
 	c.rebalance()
 }
@@ -75,6 +86,8 @@ func (c *Core) condition() format.Condition {
 		return format.Storeless
 	case c.outranked():
 		return format.Yielding
+	case c.unfit():
+		return c.health.spell.condition
 	}
 	return format.Ready
 }
@@ -168,15 +181,18 @@ func (c *Core) lonely() bool { return len(c.members) > linksWanted+1 && len(c.ne
 
 // rescues reports whether this node is to act as a lane's heir because no other has. Nodes may
 // know different things of a lane whose owner is gone, and each then leave it to another. So the
-// rescuer is chosen by nothing but who is able, on which they come to agree.
+// rescuers are chosen by nothing but who is able, on which they come to agree. The heir may also be
+// unable to read the lane, and so may a rescuer: there are two at first, and more as time passes.
 func (c *Core) rescues(r *laneRecord) bool {
 	if c.held(r) || c.self.Condition != format.Ready {
 		r.heldAt = c.now
 	}
-	if c.now-r.heldAt < c.scaled(changeOfHands) {
+	waits := int((c.now - r.heldAt) / c.scaled(changeOfHands))
+	if waits == 0 {
 		return false
 	}
-	return !slices.ContainsFunc(c.able(), func(m *member) bool { return mix(m.ID, r.Lane) < mix(c.self.ID, r.Lane) })
+	ahead := slices.DeleteFunc(c.able(), func(m *member) bool { return mix(m.ID, r.Lane) >= mix(c.self.ID, r.Lane) })
+	return len(ahead) < min(1+waits, maxRescuers)
 }
 
 func (c *Core) duty(r *laneRecord, heir format.NodeID) Duty {
@@ -204,10 +220,13 @@ func (c *Core) duty(r *laneRecord, heir format.NodeID) Duty {
 // hasArrival reports whether a release waits for a lane to adopt it. Its readers wait too, so the
 // lane is watched as if it held something. An owner that lives, but cannot hear of that, is no use to them.
 func (c *Core) hasArrival(r *laneRecord) bool {
-	return slices.ContainsFunc(c.lanes, func(source laneRecord) bool {
-		release := source.Holdings.Moves.Outgoing
-		return release != nil && release.Lane == r.Lane && !r.Holdings.Moves.HasAdopted(format.LaneSlot{Lane: source.Lane, At: release.At})
-	})
+	return slices.ContainsFunc(c.lanes, func(source laneRecord) bool { return source.awaits(r) })
+}
+
+// awaits reports whether a lane has made a release that another has yet to adopt.
+func (r *laneRecord) awaits(to *laneRecord) bool {
+	release := r.Holdings.Moves.Outgoing
+	return release != nil && release.Lane == to.Lane && !to.Holdings.Moves.HasAdopted(format.LaneSlot{Lane: r.Lane, At: release.At})
 }
 
 func (c *Core) ownersDuty(r *laneRecord, claim *format.Claim) Duty {
@@ -216,7 +235,8 @@ func (c *Core) ownersDuty(r *laneRecord, claim *format.Claim) Duty {
 		duty.Shed = c.balance.shed
 	}
 	switch {
-	case r.Epoch > claim.Epoch || c.local.Store.Silence > c.scaled(giveUpSilence):
+	case r.Epoch > claim.Epoch || c.local.Store.Silence > c.scaled(giveUpSilence),
+		claim.Releasing && c.health.lag >= c.scaled(stuckLag):
 		duty.Role = Abandon
 	case claim.Releasing:
 		duty.Role = Release

@@ -38,13 +38,16 @@ type Roster struct {
 	View    func() *View
 	Update  func(event func(*Core))
 	Serving func() bool
-	Logger  *slog.Logger
+	// CallSelf is that of [Config].
+	CallSelf func(context.Context) bool
+	Logger   *slog.Logger
 	// Report returns what runs the rounds of a chore, and reports their failures. It may be nil.
 	Report func(chore string) func(round func() error) error
 
 	// Each of these belongs to one task.
-	beats     uint64
-	lastKnock []byte
+	beats        uint64
+	lastKnock    []byte
+	stopClearing context.CancelFunc
 	// dead are the keys that list has found for clearDead.
 	dead atomic.Pointer[[]string]
 }
@@ -75,6 +78,8 @@ func (r *Roster) Join(ctx context.Context) []Task {
 		{r.reported("clear-members", r.clearDead), quietInterval, quietInterval},
 		{r.reported("read-members", r.readUnreachable), lane.Never, alertBeatInterval},
 		{r.knock, lane.Never, 0},
+		{r.trial, trialInterval, trialInterval},
+		{r.callSelf, trialInterval, trialInterval},
 	}
 }
 
@@ -112,7 +117,7 @@ func (r *Roster) list(ctx context.Context) error {
 		switch age := now.Sub(object.Modified); {
 		case err != nil || slices.ContainsFunc(view.Members, func(m *format.Member) bool { return m.ID == id }):
 		case age > deleteAfter:
-			dead = append(dead, object.Key)
+			dead = append(dead, object.Key, format.TrialKey(id))
 		case age < staleAfter:
 			strangers = append(strangers, id)
 		}

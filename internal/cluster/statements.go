@@ -16,6 +16,7 @@ type link struct {
 	// difference is between the two digests. It stays the same while only a lost statement parts them.
 	difference   uint64
 	differenceAt time.Duration
+	signs        Signs // from its last ping
 }
 
 // Received takes a message from a peer.
@@ -39,6 +40,8 @@ func (c *Core) Received(from format.NodeID, m Message) {
 		c.unsent = append(c.unsent, news...)
 	}
 	if len(m.Members) == 0 {
+		l.signs = m.Signs
+		c.noteVisits(m.Signs.Visited)
 		c.compareDigests(from, l, m.Digest)
 	}
 }
@@ -80,7 +83,8 @@ func (c *Core) stated() *format.Member { return c.members[c.self.ID].Member }
 // restate makes and floods a new version of this node's statement, if it has changed.
 func (c *Core) restate() {
 	next := c.self
-	next.Hears, next.Warm, next.CatalogSlots = sortedKeys(c.links), sortedKeys(c.warm), c.local.CatalogSlots
+	next.Hears, next.CatalogSlots = sortedKeys(c.links), c.local.CatalogSlots
+	next.Warm = slices.DeleteFunc(sortedKeys(c.warm), func(id format.LaneID) bool { return !c.isWarm(id) })
 	for _, lane := range sortedKeys(c.claims) {
 		next.Claims = append(next.Claims, *c.claims[lane])
 	}

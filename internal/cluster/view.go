@@ -25,7 +25,8 @@ type View struct {
 	Self *format.Member
 	// Brokers are the nodes that clients may be sent to, by broker id.
 	Brokers []*format.Member
-	// Silent are the broker ids of nodes that are gone, and were not seen to leave or to hang up.
+	// Silent are the broker ids of nodes on which clients may be waiting in vain: those that are
+	// deserted, or gone and were not seen to leave or to hang up.
 	Silent []int32
 	// Members are all that this node knows of and can reach, by id. Unreachable are the rest,
 	// with its former neighbours first, because not all their heartbeats may be read.
@@ -43,6 +44,13 @@ type View struct {
 
 	// Alert says that the cluster may be split: see split.go. Knock asks for one to be written.
 	Alert, Knock bool
+	// Lag is the age of the oldest slot that the store has not decided. Stuck says that the node
+	// cannot count on the store for its segments, whether or not another node can.
+	Lag   time.Duration
+	Stuck bool
+	// TrialBytes and CallSelf ask for what is in trial.go.
+	TrialBytes int64
+	CallSelf   bool
 	// Dial are the peers to keep a connection to.
 	Dial []*format.Member
 
@@ -153,13 +161,16 @@ func (c *Core) plan() *View {
 		} else {
 			v.Unreachable = append(v.Unreachable, m.Member)
 		}
-		if c.alive(m) && m.Condition != format.Leaving && (m.reachable || m.Condition == format.Ready) {
+		if m.reachable && m.Condition == format.Deserted {
+			v.Silent = append(v.Silent, m.Broker)
+		} else if c.alive(m) && m.Condition != format.Leaving && (m.reachable || m.Condition == format.Ready) {
 			v.Brokers = append(v.Brokers, m.Member)
 		} else if !c.alive(m) && m.Condition != format.Leaving && !m.hungUp {
 			v.Silent = append(v.Silent, m.Broker)
 		}
 	}
 	c.planChanges(v)
+	c.planHealth(v)
 	if len(v.Brokers) == 0 {
 		v.Brokers = append(v.Brokers, v.Self)
 	}
@@ -181,7 +192,7 @@ func (c *Core) planLanes(v *View) {
 		}
 		route := Route{Epoch: r.Epoch, Holdings: r.Holdings, Duty: c.duty(r, heirs[r.Lane])}
 		owner := c.members[r.owner]
-		if c.claimed(r) && c.alive(owner) && owner.Condition == format.Ready && !r.Releasing {
+		if c.claimed(r) && c.alive(owner) && (owner.Condition == format.Ready || owner.Condition == format.Leaving) && !r.Releasing {
 			route.Owner = owner.Member
 		}
 		if route.Duty.Role == Watch && r.Epoch != format.NoEpoch {

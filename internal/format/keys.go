@@ -16,6 +16,7 @@ import (
 //	members/NODE, knock                      who is alive                          only hints
 //	epochs/LANE/EPOCH                        open records                          kept forever
 //	segments/LANE/EPOCH/SLOT                 segments and seals                    closing seals are kept forever
+//	segments/trials/NODE                     a node's trial of the store           deleted at once
 //	checkpoints/LANE/~EPOCH/~SLOT            checkpoints
 //	checkpoint-parts/LANE/EPOCH/SLOT/PART    their producer tables, and fragments of their roots, if large
 //	packs/LANE/SPREAD/EPOCH-NUMBER           packs, with the index pages in them
@@ -31,6 +32,8 @@ const (
 	BrokersPrefix            = "brokers/"
 	MembersPrefix            = "members/"
 	EpochsPrefix             = "epochs/"
+	// TrialsPrefix is among the segments, so that what a store or a proxy does to those it does to a trial.
+	TrialsPrefix = "segments/trials/"
 )
 
 func CatalogKey(slot int64) string { return fmt.Sprintf("%s%012d", CatalogPrefix, slot) }
@@ -38,6 +41,7 @@ func IDBlockKey(block int64) string {
 	return fmt.Sprintf("%s%019d", IDBlocksPrefix, math.MaxInt64-block)
 }
 func BrokerKey(id int32) string    { return fmt.Sprintf("%s%010d", BrokersPrefix, id) }
+func TrialKey(node NodeID) string  { return TrialsPrefix + node.String() }
 func MemberKey(node NodeID) string { return MembersPrefix + node.String() }
 
 // CatalogCheckpointKey is for the fold of the catalog's first so many slots.

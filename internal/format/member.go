@@ -54,10 +54,12 @@ const (
 	Storeless Condition = 2 // the store does not answer it
 	Yielding  Condition = 3 // it is cut off from nodes that are better placed
 	Leaving   Condition = 4
+	Stuck     Condition = 5 // the store leaves its segments undecided, and not other nodes'
+	Deserted  Condition = 6 // its clients have vanished, and other nodes' have not
 )
 
 func (c Condition) String() string {
-	return [...]string{"starting", "ready", "storeless", "yielding", "leaving"}[c]
+	return [...]string{"starting", "ready", "storeless", "yielding", "leaving", "stuck", "deserted"}[c]
 }
 
 // A Member is a node's statement about itself. Only that node makes new versions of it; others
@@ -207,7 +209,7 @@ func (d *Decoder) plainMember() *Member {
 		Port:         d.Uint31(),
 		Zone:         d.Text(),
 		PeerAddress:  d.Text(),
-		Condition:    Condition(d.UintUpTo(uint64(Leaving))),
+		Condition:    Condition(d.UintUpTo(uint64(Deserted))),
 		Hears:        DecodeList(d, (*Decoder).Node),
 		CatalogSlots: d.Uint62(),
 		Claims: DecodeList(d, func(d *Decoder) Claim {

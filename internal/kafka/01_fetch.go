@@ -149,6 +149,8 @@ func (f *fetch) findPartitions() {
 
 // poll reads until there is something worth an answer, or the time is up.
 func (f *fetch) poll() {
+	f.server.config.Visits.polls.Add(1)
+	defer f.server.config.Visits.polls.Add(-1)
 	awaitedOwners, lastChance := false, false
 	for {
 		changed, found := f.readAll()

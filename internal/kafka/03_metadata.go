@@ -31,7 +31,9 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 		for i, topic := range req.Topics {
 			refs[i] = nameOrID(topic.Topic, topic.TopicID)
 		}
-		topics = s.findTopics(ctx, refs)
+		if topics = s.findTopics(ctx, refs); len(refs) > 0 {
+			raise(&s.config.Visits.asked)
+		}
 	}
 	awaitOwners(ctx)
 

@@ -19,6 +19,7 @@ const (
 )
 
 func (s *Server) findCoordinator(ctx context.Context, req *kmsg.FindCoordinatorRequest) kmsg.Response {
+	raise(&s.config.Visits.asked)
 	awaitOwners(ctx)
 	if req.Version < manyKeysVersion {
 		c := s.coordinatorOf(ctx, req.CoordinatorType, req.CoordinatorKey)

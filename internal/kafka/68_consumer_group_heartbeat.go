@@ -13,6 +13,7 @@ import (
 )
 
 func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbeatRequest) {
+	s.config.Visits.noteMember(req.Group)
 	beat := group.ConsumerHeartbeatRequest{
 		Group:            req.Group,
 		From:             identity(req.MemberID, req.InstanceID, req.MemberEpoch),

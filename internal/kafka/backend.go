@@ -57,7 +57,7 @@ type Routes interface {
 	Self() Broker
 	// Brokers are the live nodes, in the order of their ids.
 	Brokers() []Broker
-	// Silent are the ids of nodes that dropped out of Brokers without closing their connections.
+	// Silent are the ids of nodes that dropped out of Brokers without closing their connections, or that clients cannot reach.
 	Silent() []int32
 	// Leader is the owner of a partition's lane. If no live one is known, only the epoch is set.
 	Leader(p format.Partition) (owner Broker, leaderEpoch int32, ok bool)

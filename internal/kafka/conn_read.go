@@ -181,6 +181,9 @@ func (c *conn) startNext() error {
 }
 
 func (c *conn) count(p preamble) {
+	if p.api.key == kmsg.Produce || p.api.key == kmsg.Fetch {
+		raise(&c.server.config.Visits.served)
+	}
 	p.api.requests.Inc()
 	c.server.metrics.bytesIn.Add(float64(sizeBytes + p.frameBytes))
 	if !c.pastGreeting.Load() && p.api.key != kmsg.ApiVersions {

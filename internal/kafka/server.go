@@ -35,7 +35,9 @@ type Config struct {
 	// their rebalances. The default coordinates none.
 	Groups *group.Coordinator
 	// Guard authenticates clients. Without one, anyone may do anything.
-	Guard   *auth.Guard
+	Guard *auth.Guard
+	// Visits is where the server notes that clients reach it.
+	Visits  *Visits
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -92,6 +94,7 @@ func NewServer(backend Backend, config Config) *Server {
 	config.MemoryBytes = max(cmp.Or(config.MemoryBytes, defaultMemoryBytes), minMemoryBytes)
 	config.MaxConnections = min(cmp.Or(config.MaxConnections, math.MaxInt), connectionsWithinFileLimit())
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
+	config.Visits = cmp.Or(config.Visits, new(Visits))
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Groups = cmp.Or(config.Groups, group.NewCoordinator(group.Config{}))
 

@@ -51,6 +51,8 @@ type Lane struct {
 	// liveFrom is the oldest inherited segment that a reader who kept up may still lack.
 	liveFrom format.Position
 
+	signs signs
+
 	mu       sync.RWMutex
 	owner    *Owner
 	timer    *time.Timer
@@ -71,6 +73,7 @@ func New(config Config, state *State, observer Observer) *Lane {
 	l.due, l.packing = newAlarms(), make(chan struct{}, 1)
 	l.liveFrom = state.newestUnpacked(liveSegments)
 	l.owner, l.delivering = NewOwner(state, config.Limits, 0), true
+	l.signs.follow(l.owner)
 	l.timer = time.AfterFunc(Never, func() { l.step(func(*Owner) { l.deadline = Never }) })
 	return l
 }
@@ -91,6 +94,7 @@ func (l *Lane) Done() <-chan struct{} { return l.ctx.Done() }
 
 // Append is [Owner.Append] for each element.
 func (l *Lane) Append(appends []Append) {
+	l.signs.visit()
 	l.step(func(o *Owner) {
 		l.throttle(o)
 		if l.config.ProducerRoom != nil {
@@ -165,6 +169,7 @@ func (l *Lane) step(event func(*Owner)) {
 	event(l.owner)
 	now := time.Since(l.began)
 	l.owner.Tick(now)
+	l.signs.follow(l.owner)
 	effects := l.owner.Effects()
 	for i := range effects.Requests {
 		if r := &effects.Requests[i]; r.draft != nil {

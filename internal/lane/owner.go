@@ -88,6 +88,8 @@ type Owner struct {
 	pulsing            bool
 	clockMillis        int64
 	lastPut, lastProbe time.Duration
+	// probingSince is when the first probe since the last put or answer was sent, or Never.
+	probingSince time.Duration
 	// nextFlush is when the interval allows another segment, and deferred when the node's budget does.
 	nextFlush, deferred time.Duration
 }
@@ -109,6 +111,7 @@ type flight struct {
 	head     []byte
 	body     []byte
 	waiters  []Outcome
+	sentAt   time.Duration
 	decision *store.Result
 }
 
@@ -127,6 +130,7 @@ func NewOwner(state *State, limits Limits, now time.Duration) *Owner {
 		clockMillis:  state.clockMillis,
 		lastPut:      now - pulseInterval,
 		nextFlush:    now,
+		probingSince: Never,
 		lastProbe:    now - limits.FlushInterval,
 	}
 }
@@ -294,12 +298,13 @@ func (o *Owner) put(f *flight, now time.Duration) {
 		segment.ForgetMillis = max(0, o.clockMillis-o.limits.ProducerExpiry.Milliseconds())
 		f.head = segment.Head()
 	}
+	f.sentAt, o.probingSince = now, Never
 	o.sent++
 	o.request(f.at, Request{Request: store.Request{Op: store.Claim, Body: [][]byte{f.head, f.body}}, draft: f.draft})
 }
 
 func (o *Owner) probe(now time.Duration) {
-	o.lastProbe = now
+	o.lastProbe, o.probingSince = now, min(o.probingSince, now)
 	o.draft.probed = o.draft.arrived
 	o.request(o.draft.at, Request{Request: store.Request{Op: store.Get}, confirms: o.draft.probed})
 }
@@ -338,6 +343,7 @@ func (o *Owner) Decided(r Request, result store.Result) {
 }
 
 func (o *Owner) probed(r Request, sealed bool) {
+	o.probingSince = Never
 	switch {
 	case r.slot != o.draft.at.Slot:
 		// The slot has been cut since, and its put decides.

@@ -35,6 +35,7 @@ func (l *Lane) Read(ctx context.Context, reads []Read, maxBytes int, atLeastOne 
 // ReadUnconfirmed is the part of Read that never waits. It is for a fetch that spans lanes, which
 // must pass what is out of range to ConfirmOutOfRange.
 func (l *Lane) ReadUnconfirmed(reads []Read, maxBytes int, atLeastOne bool) (bytes int, outOfRange []*Read) {
+	l.signs.visit()
 	for some := range slices.Chunk(reads, readsPerLock) {
 		bytes += l.read(some, maxBytes-bytes, atLeastOne && bytes == 0)
 	}

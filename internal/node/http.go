@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -85,6 +86,9 @@ func (n *Node) readyz(w http.ResponseWriter, r *http.Request) {
 		n.unready(w, fmt.Sprintf("the store has not answered for %v", health.Silence.Round(time.Second)))
 	case time.Since(health.Reached) > staleAnswer+2*health.Latency:
 		http.Error(w, "the store has answered nothing recent, as after a pause", http.StatusServiceUnavailable)
+	// A deserted node stays ready: a load balancer that sends it clients is how it learns that they can come.
+	case n.cluster.View().Stuck:
+		http.Error(w, cmp.Or(trouble(n.cluster.View()), "stuck"), http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")
 	}

@@ -50,7 +50,7 @@ func (n *Node) tend(ctx context.Context, id format.LaneID, offers <-chan []byte)
 	for state := n.follow(ctx, id, offers); state != nil; state = n.follow(ctx, id, offers) {
 		n.own(ctx, state)
 	}
-	n.cluster.Update(func(c *cluster.Core) { c.SetWarm(id, false) })
+	n.cluster.Update(func(c *cluster.Core) { c.SetWarm(id, format.NoEpoch) })
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	delete(n.offers, id)
@@ -60,13 +60,16 @@ func (n *Node) tend(ctx context.Context, id format.LaneID, offers <-chan []byte)
 func (n *Node) follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *lane.State {
 	heir := cluster.NewHeir(n.store, id, n.self.ID, n.now, format.NewNonce)
 	for ctx.Err() == nil {
+		for len(offers) > 0 {
+			n.takeOffer(heir, <-offers)
+		}
+		if heir.HasNews() {
+			n.cluster.Update(heir.Report)
+		}
 		changed := n.cluster.Changed.Next()
 		duty := n.cluster.View().Lane(id).Duty
 		if duty.Role == cluster.Ignore {
 			return nil
-		}
-		for len(offers) > 0 {
-			n.takeOffer(heir, <-offers)
 		}
 		if rest := heir.Rest(duty); rest > 0 {
 			select {
@@ -89,7 +92,7 @@ func (n *Node) takeOffer(heir *cluster.Heir, object []byte) {
 	}
 }
 
-// step is [cluster.Heir.Step], with what it learns passed on to the cluster.
+// step is [cluster.Heir.Step], with a pause after a failure.
 func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, duty cluster.Duty) (won *lane.State) {
 	stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
@@ -99,8 +102,8 @@ func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, d
 		n.logger.Info("lane taken", "lane", id, "epoch", won.Next.Epoch, "as", duty.Role.String())
 		return won
 	}
-	n.cluster.Update(heir.Report)
 	if err != nil && ctx.Err() == nil {
+		n.cluster.Update(heir.Report)
 		n.logger.Error("cannot follow a lane", "lane", id, "err", err)
 		sleep(ctx, failureDelay)
 	}

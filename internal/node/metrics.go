@@ -5,6 +5,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
 
@@ -55,10 +57,31 @@ func (n *Node) addGauges(factory promauto.Factory) {
 	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
 	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Members) })
 	gauge("driftlog_lanes_without_owner", "Lanes for which this node knows no live owner.", n.lanesWithoutOwner)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "driftlog_undecided_slot_seconds", Help: "The age of the oldest slot of this node's lanes that the store has not decided.",
+	}, n.ofView(func(v *cluster.View) float64 { return v.Lag.Seconds() }))
+	for condition, holds := range map[format.Condition]func(*cluster.View) bool{
+		format.Stuck:    func(v *cluster.View) bool { return v.Stuck },
+		format.Deserted: func(v *cluster.View) bool { return v.Self.Condition == format.Deserted },
+	} {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "driftlog_unfit", ConstLabels: prometheus.Labels{"why": condition.String()},
+			Help: "1 while this node is stuck (its segments do not land) or deserted (its clients have vanished, and other nodes' have not).",
+		}, n.ofView(func(v *cluster.View) float64 { return map[bool]float64{true: 1}[holds(v)] }))
+	}
 	gauge("driftlog_relayed_partitions", "Partitions of other nodes that this one serves.", func() int { return n.relay.Copies() })
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "driftlog_memory_limit_bytes", Help: "The --memory that process_resident_memory_bytes is to stay under.",
 	}).Set(float64(n.config.MemoryBytes))
+}
+
+func (n *Node) ofView(value func(*cluster.View) float64) func() float64 {
+	return func() float64 {
+		if !n.serving.Load() {
+			return 0
+		}
+		return value(n.cluster.View())
+	}
 }
 
 func (n *Node) producerEntries() (entries int) {

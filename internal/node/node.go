@@ -79,6 +79,7 @@ type Node struct {
 	// asked is set by a client's request, and moved into askedAt at the next tick.
 	asked   atomic.Bool
 	askedAt atomic.Int64
+	visits  kafka.Visits
 }
 
 // Run is a node's life. When the context ends it hands over its lanes and returns nil.
@@ -123,7 +124,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	defer tasks.Wait()
 	defer cancel()
 	for _, task := range []func(context.Context){
-		n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.yieldMemory,
+		n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.logTroubles, n.yieldMemory,
 		n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp,
 	} {
 		tasks.Go(func() { task(ctx) })
@@ -136,7 +137,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 
 	server := kafka.NewServer(n, kafka.Config{
 		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Guard: n.guard, MaxConnections: n.config.maxConnections(),
-		Logger: n.logger, Metrics: n.registry,
+		Visits: &n.visits, Logger: n.logger, Metrics: n.registry,
 	})
 	if !n.admitted.Load() {
 		n.leave(server)

@@ -117,7 +117,7 @@ func (n *Node) assemble(ctx context.Context) error {
 func (n *Node) assembleCluster() (err error) {
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer,
-		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered,
+		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered, CallSelf: n.callSelf,
 		Report:   func(chore string) func(func() error) error { return n.lanes.Metrics.Watch(chore, n.logger).Round },
 		Released: func(head []byte) { n.terms.TakeRelease(head) },
 		Services: map[cluster.Service]cluster.Handler{

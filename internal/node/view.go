@@ -44,12 +44,17 @@ func (n *Node) local() cluster.Local {
 		n.askedAt.Store(int64(n.now()))
 	}
 	snapshot := n.catalog.Snapshot()
-	return cluster.Local{
+	local := cluster.Local{
 		Store:        n.store.Health(),
 		CatalogSlots: snapshot.Slots(),
 		Lanes:        snapshot.Lanes(),
 		Serving:      n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
 	}
+	local.Clients.Served, local.Clients.Asked, local.Clients.Shards = n.visits.Take()
+	for _, l := range *n.owned.Load() {
+		local.Owned = append(local.Owned, l.TakeSigns())
+	}
+	return local
 }
 
 // noteClient is on the hot path, so it rarely writes.

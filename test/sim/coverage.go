@@ -21,6 +21,9 @@ const (
 	collectedSlotRefilled
 	nodeStoreless
 	nodeYields
+	nodeStuck
+	nodeDeserted
+	unfitNodeReplaced
 	packed
 	packsMerged
 	packsRewritten
@@ -86,6 +89,9 @@ var PathNames = [rarePaths]string{
 	collectedSlotRefilled: "a collected slot is filled again",
 	nodeStoreless:         "a node finds itself without the store",
 	nodeYields:            "an isolated node yields",
+	nodeStuck:             "a node finds itself stuck",
+	nodeDeserted:          "a node finds itself deserted",
+	unfitNodeReplaced:     "a calm cluster does without an unfit node",
 	packed:                "segments are packed",
 	packsMerged:           "packs are merged",
 	packsRewritten:        "a sparse pack is rewritten",

@@ -17,15 +17,17 @@ const (
 // startFaults begins those that are events of their own. The rest strike where they apply.
 func (w *world) startFaults() {
 	injectors := [faultKinds]func(*node){
-		outages:   w.startOutage,
-		pauses:    func(n *node) { n.pause(w.faultLength()) },
-		crashes:   w.crash,
-		leaves:    w.replaceGently,
-		usurpers:  w.usurp,
-		cuts:      w.cutOff,
-		badClocks: w.jumpClock,
-		resizing:  w.resize,
-		blights:   w.startBlight,
+		outages:    w.startOutage,
+		pauses:     func(n *node) { n.pause(w.faultLength()) },
+		crashes:    w.crash,
+		leaves:     w.replaceGently,
+		usurpers:   w.usurp,
+		cuts:       w.cutOff,
+		badClocks:  w.jumpClock,
+		resizing:   w.resize,
+		blights:    w.startBlight,
+		blindStore: w.startBlindSpot,
+		clientCuts: func(n *node) { w.lasting(w.clientCutOf(n)) },
 	}
 	for f, inject := range injectors {
 		if inject != nil && w.scenario.has(fault(f)) {

@@ -35,7 +35,10 @@ func (w *world) startCommitter(p format.Partition) {
 	w.every(4*w.scenario.appendGap, &w.loaded, func() {
 		if n := c.coordinator(); n != nil {
 			serve := oneOf(w, c.commit, c.fetch)
-			w.ask(n, func() { serve(n) })
+			w.ask(n, func() {
+				n.clients.Shards |= 1 << format.ShardOf(c.name)
+				serve(n)
+			})
 		}
 	})
 }

@@ -53,6 +53,9 @@ type node struct {
 	terms    map[format.LaneID]*term
 	askedAt  time.Duration
 	leaving  bool
+	// clients is what they have done since the last tick. They have come every second from busySince.
+	clients   cluster.Clients
+	busySince time.Duration
 }
 
 // startNode starts a process at an address that has none running.
@@ -93,7 +96,7 @@ func (n *node) run() {
 	n.spawn(n.followCatalog)
 	n.spawn(n.openLanes)
 
-	roster := &cluster.Roster{Client: n.store, View: n.view, Update: n.update, Serving: n.serving, Logger: silent}
+	roster := &cluster.Roster{Client: n.store, View: n.view, Update: n.update, Serving: n.serving, CallSelf: n.callSelf, Logger: silent}
 	n.spawn(func() {
 		roster.Listener().Run(background)
 		n.repeat(roster.Listener())
@@ -127,6 +130,10 @@ func (n *node) tick() {
 	local := cluster.Local{
 		Store: n.store.health(cluster.TickInterval), CatalogSlots: snapshot.Slots(), Lanes: snapshot.Lanes(), Serving: n.serving(),
 	}
+	local.Clients, n.clients = n.clients, cluster.Clients{}
+	for _, id := range slices.Sorted(maps.Keys(n.terms)) {
+		local.Owned = append(local.Owned, n.terms[id].takeSigns())
+	}
 	old := n.view()
 	n.settled(old, n.core.Tick(n.clock(), local))
 	n.keepWires()
@@ -156,6 +163,8 @@ func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
 		n.tracef("%v is %v", n, is)
 		n.count(nodeStoreless, is == format.Storeless)
 		n.count(nodeYields, is == format.Yielding)
+		n.count(nodeStuck, is == format.Stuck)
+		n.count(nodeDeserted, is == format.Deserted)
 	}
 	for i, route := range view.Lanes {
 		if id := format.LaneID(i); route.Duty != old.Lane(id).Duty {

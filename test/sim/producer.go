@@ -186,7 +186,11 @@ func (p *producer) disconnect(c *connection) {
 // arrive is the node's side of a request.
 func (r *request) arrive() {
 	n, p := r.connection.node, r.batch.producer
-	n.askedAt = n.clock()
+	if n.cutFromClients() {
+		r.connection.broken = true
+		return
+	}
+	n.visit()
 	n.count(lateRequest, r.connection.closed)
 	r.Append = lane.Append{Partition: p.partition, Batch: r.batch.bytes, Waiter: r, Err: lane.ErrNotOwner}
 	r.connection.broken = r.connection.broken || r.batch.expired()
@@ -198,6 +202,7 @@ func (r *request) arrive() {
 	r.Partition.Topic = topic.ID
 	if t := n.termOf(r.Partition); t != nil {
 		n.count(retryOfStoredBatch, r.batch.stored() && !t.superseded())
+		t.visited = true
 		t.step(func(o *lane.Owner) { o.Append(&r.Append) })
 	} else {
 		r.Done()

@@ -31,6 +31,7 @@ func (w *world) askOwner(serve func(*term, format.Partition)) {
 	if p, n := w.suspect(); n != nil {
 		w.ask(n, func() {
 			if t := n.termOf(p); t != nil {
+				t.visited = true
 				serve(t, p)
 			}
 		})

@@ -49,7 +49,8 @@ func (w *world) reach(m *format.Member) *node {
 
 // anyNode tries one address, and returns nil if there is no answer from it.
 func (w *world) anyNode() *node {
-	if n := oneOf(w, w.nodes...); n.listening() && !n.paused {
+	if n := oneOf(w, w.nodes...); n.listening() && !n.paused && !n.cutFromClients() {
+		n.clients.Asked = true
 		return n
 	}
 	return nil
@@ -66,7 +67,9 @@ func (w *world) clientDelay() time.Duration {
 // ask has a node serve a request as a task of its own, once it has arrived.
 func (w *world) ask(n *node, serve func()) {
 	w.schedule(w.clientDelay(), n.process, func() {
-		n.askedAt = n.clock()
-		n.spawn(serve)
+		if !n.cutFromClients() {
+			n.visit()
+			n.spawn(serve)
+		}
 	})
 }

@@ -58,6 +58,7 @@ func (w *world) play() {
 	w.runFor(max(0, w.faultsOverAt-w.now))
 	w.awaitRecovery()
 	w.awaitCalm()
+	w.spoilOnce()
 	w.strikeOnce()
 
 	w.tracef("the clients stop")

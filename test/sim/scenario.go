@@ -37,11 +37,14 @@ const (
 	resizing                    // nodes come and go for good
 	whims                       // moves of any partitions and shards, to any lane
 	blights                     // chores' requests of one kind fail for one key or one prefix
+	blindStore                  // it fails requests of some size, key or kind, for one node or all
+	clientCuts                  // only clients cannot reach a node
 	faultKinds
 )
 
 var faultNames = strings.Fields(`heavyTail refusals lostAnswers lateWrites twins outages pauses crashes ambushes
-	leaves usurpers cuts badPeerLinks badClientLinks badClocks slowTasks throttling dyingProducers forgetting topicChurn deletions resizing whims blights`)
+	leaves usurpers cuts badPeerLinks badClientLinks badClocks slowTasks throttling dyingProducers forgetting topicChurn deletions resizing whims blights
+	blindStore clientCuts`)
 
 // A scenario is what a seed makes of all that can vary between runs.
 type scenario struct {

@@ -32,6 +32,8 @@ type storeClient struct {
 	// down counts the outages that it is in, of reads and of writes.
 	down     [2]int
 	silences [2]silence
+	// blind counts those that it is in of each of the blindSpots.
+	blind [len(blindSpots)]int
 }
 
 // A silence is how long urgent reads, or writes, have gone without a decisive answer.
@@ -166,7 +168,7 @@ func (w *world) halfTrip() time.Duration {
 // exchange is the store's side of an attempt, with all that can go wrong there.
 func (c *storeClient) exchange(r store.Request) (answer store.Answer, answered bool) {
 	switch {
-	case c.down[direction(r.Op)] > 0:
+	case c.down[direction(r.Op)] > 0 || c.isBlindTo(r):
 		return store.Answer{Err: errInternal}, c.chance(0.5)
 	case c.strikes(refusals, 0.05):
 		return store.Answer{Err: oneOf(c.world, store.ErrThrottled, errConflict, errInternal)}, true

@@ -43,7 +43,7 @@ func (t *tender) tend() {
 		t.own(state)
 	}
 	delete(t.tenders, t.lane)
-	t.update(func(c *cluster.Core) { c.SetWarm(t.lane, false) })
+	t.update(func(c *cluster.Core) { c.SetWarm(t.lane, format.NoEpoch) })
 }
 
 func (t *tender) offered(object []byte) {
@@ -68,7 +68,10 @@ func (t *tender) follow() *lane.State {
 		for _, object := range t.offers {
 			t.mustWork("follow", heir.Offer(object))
 		}
-		t.offers = nil
+		if t.offers = nil; heir.HasNews() {
+			t.update(heir.Report)
+			continue
+		}
 		if rest := heir.Rest(duty); rest > 0 {
 			t.wait(rest, &t.changed, &t.hasOffer)
 		} else if won := t.step(heir, duty); won != nil {
@@ -91,7 +94,6 @@ func (t *tender) step(heir *cluster.Heir, duty cluster.Duty) (won *lane.State) {
 		return won
 	}
 	t.count(checkpointPassedSeal, wasWarm && heir.State() == nil)
-	t.update(heir.Report)
 	return nil
 }
 

@@ -21,6 +21,8 @@ type term struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	over   signal
+	// visited is for [lane.Signs].
+	visited bool
 
 	deadline    time.Duration // that the timer is set for
 	undelivered []lane.Effects

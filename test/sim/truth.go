@@ -144,7 +144,7 @@ func (t *truth) landed(key string, object []byte) {
 		t.catalogGrew(must(format.DecodeCatalogSlot(object)))
 	case kind == format.KindOpen:
 		t.opened(must(format.DecodeOpen(object)))
-	case !strings.HasPrefix(key, "segments/"):
+	case !strings.HasPrefix(key, "segments/") || strings.HasPrefix(key, format.TrialsPrefix):
 	case t.first[key] != nil:
 		t.count(collectedSlotRefilled, true)
 	case kind == format.KindSeal:

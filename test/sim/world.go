@@ -35,11 +35,12 @@ type world struct {
 	nodes     []*node
 	processes []*process
 	// size is how many nodes there are once those that have failed are replaced.
-	size      int
-	cuts      [maxAddresses][maxAddresses]int // by sender, then receiver
-	blights   blightList
-	producers []*producer
-	groups    []*committer
+	size       int
+	cuts       [maxAddresses][maxAddresses]int // by sender, then receiver
+	blights    blightList
+	clientCuts [maxAddresses]clientCut
+	producers  []*producer
+	groups     []*committer
 
 	// faulty is true for as long as faults may begin, and loaded until the clients stop.
 	faulty, loaded bool

@@ -1,0 +1,209 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// This file is the signs of a node that only clients cannot reach. To itself it looks idle, so
+// it goes by what it has reason to expect:
+//
+//	it had clients steadily, for something that it still holds
+//	it was handed a lane, or part of one, that had them
+//	it used to get through when it called its own advertised address, and now does not
+//
+// If none come while its neighbours' still do, it is deserted. That is a guess, since they may
+// only have finished. A wrong one moves lanes that nobody is using, away and back, once: a lane
+// that has stayed idle gives the node nothing to expect.
+
+const (
+	// lately is how long a request shows that clients reach a node.
+	lately = 1500 * time.Millisecond
+	// desertedAfter is longer than a group member's 3 s between heartbeats, and ends before a
+	// stock franz-go asks for Metadata a second time. For the last part of it, outdoneFor, the
+	// neighbours must be better off, so that clients which all start at once move nothing.
+	desertedAfter, outdoneFor = 3500 * time.Millisecond, time.Second
+	// steadyClients is how long they must have kept coming to be missed.
+	steadyClients = 2 * time.Second
+	// visitLife is how long a request shows that a lane has clients. An idle consumer makes one in 5 s.
+	visitLife = 6 * time.Second
+	// followTime is what clients are allowed, beyond desertedAfter, to find a lane that has moved.
+	followTime = 3 * time.Second
+	// missedFor outlasts the stock timeouts, after which clients that wait in silence turn to other nodes.
+	missedFor = time.Minute
+	// A first spell ends after blindSpell with no proof, which is before its lanes would be merged.
+	// One that looks like a wrong guess ends after briefSpell.
+	briefSpell, blindSpell = 5 * time.Second, 50 * time.Second
+)
+
+// Clients is what they have done at this node since the last tick.
+type Clients struct {
+	// Served says that one has appended, read or kept its place in a group, or waits in a fetch.
+	// Asked says that one has asked where a topic or a group is. A health check does neither.
+	Served, Asked bool
+	// Shards has a bit for each whose groups they were members of.
+	Shards uint64
+}
+
+// A moment is when something last happened. The zero moment is never.
+type moment struct {
+	happened bool
+	at       time.Duration
+}
+
+func (m *moment) mark(now time.Duration)          { *m = moment{true, now} }
+func (m moment) after(t time.Duration) bool       { return m.happened && m.at > t }
+func (m moment) within(d, now time.Duration) bool { return m.after(now - d) }
+
+type clients struct {
+	served, asked moment
+	// steadySince is when they began to come with no gap of desertedAfter.
+	steadySince time.Duration
+	// awaited is when the clients of something that was handed to this node should have come.
+	awaited moment
+	// attentiveSince is when this node was last paused, or no place to send them to.
+	attentiveSince time.Duration
+	outdone        lasting
+
+	// answered and unanswered are its calls to itself.
+	answered, unanswered moment
+
+	// In a spell, given are the lanes that it had, and followed says that their clients have
+	// turned up elsewhere. askedAnyway says that others never stopped asking here.
+	given                 []format.LaneID
+	followed, askedAnyway bool
+}
+
+// CalledSelf takes the outcome of the call that the View asked for.
+func (c *Core) CalledSelf(answered bool) {
+	if k := &c.health.clients; answered {
+		k.answered.mark(c.now)
+	} else {
+		k.unanswered.mark(c.now)
+	}
+}
+
+// shut reports whether the node's address has stopped working. Some networks never let a node call itself.
+func (k *clients) shut() bool { return k.answered.happened && k.unanswered.after(k.answered.at) }
+
+func (k *clients) steady() bool {
+	return k.served.happened && k.served.at-k.steadySince >= steadyClients
+}
+
+func (c *Core) wantsCall() bool {
+	k := &c.health.clients
+	switch {
+	case c.self.Condition == format.Starting:
+		return false
+	case !k.answered.happened || k.shut() || c.health.spell.condition == format.Deserted:
+		return true
+	}
+	return !c.health.signs.Served && slices.ContainsFunc(c.fitNeighbours(), func(s Signs) bool { return s.Served || s.Asked })
+}
+
+func (c *Core) observeClients() {
+	k, news := &c.health.clients, c.local.Clients
+	if news.Served {
+		if !k.served.within(desertedAfter, c.now) {
+			k.steadySince = c.now
+		}
+		k.served.mark(c.now)
+		k.awaited = moment{}
+	}
+	if news.Asked {
+		k.asked.mark(c.now)
+	}
+	for _, l := range c.local.Owned {
+		if r := c.lane(l.Lane); l.Visited || r.Holdings.Shards&news.Shards != 0 {
+			r.visited.mark(c.now)
+		}
+	}
+	// Clients that wait for the store send no more.
+	if c.self.Condition != format.Ready || c.health.lag >= suspectLag {
+		k.attentiveSince = c.now
+	}
+	s := &c.health.signs
+	s.Served, s.Asked, s.Visited = k.served.within(lately, c.now), k.asked.within(lately, c.now), nil
+	for _, id := range sortedKeys(c.claims) {
+		if k.steady() && k.served.within(desertedAfter-outdoneFor, c.now) && c.lanes[id].visited.within(visitLife, c.now) {
+			s.Visited = append(s.Visited, id)
+		}
+	}
+	s.Missing = !s.Served && c.expectsClients()
+}
+
+// noteVisits takes a neighbour's [Signs.Visited].
+func (c *Core) noteVisits(lanes []format.LaneID) {
+	for _, id := range lanes {
+		if int(id) < len(c.lanes) && c.claims[id] == nil {
+			c.lanes[id].visited.mark(c.now)
+		}
+	}
+}
+
+// awaitClientsOf is for when this node has been handed a lane, or part of it.
+func (c *Core) awaitClientsOf(r *laneRecord) {
+	if k := &c.health.clients; r.visited.within(lately, c.now) && !k.awaited.within(missedFor, c.now) {
+		k.awaited.mark(c.now + followTime)
+	}
+}
+
+func (c *Core) expectsClients() bool {
+	k := &c.health.clients
+	for id, claim := range c.claims {
+		had := k.steady() && k.served.within(missedFor, c.now) && c.lanes[id].visited.within(visitLife, k.served.at)
+		if !claim.Holdings.Empty() && (had || k.awaited.within(missedFor, c.now)) {
+			return true
+		}
+	}
+	return k.shut()
+}
+
+func (c *Core) deserted() bool {
+	k, own := &c.health.clients, c.health.signs
+	var served, asked, missing int
+	for _, s := range c.fitNeighbours() {
+		switch {
+		case s.Served:
+			served++
+		case s.Missing:
+			missing++
+		case s.Asked:
+			asked++
+		}
+	}
+	// If all the traffic was here, its clients are now asking the others where to go.
+	outdone := served > 0 && served >= missing || asked > 0 && missing == 0 && (!own.Asked || k.shut())
+	silence := c.now - max(k.served.at, k.awaited.at, k.attentiveSince)
+	return k.outdone.has(own.Missing && outdone && silence >= desertedAfter-outdoneFor, c.now, outdoneFor)
+}
+
+// noteDesertion is for when a spell begins. What was expected until then is forgotten.
+func (c *Core) noteDesertion() {
+	k := &c.health.clients
+	k.given, k.followed, k.askedAnyway = sortedKeys(c.claims), false, k.asked.within(desertedAfter-outdoneFor, c.now)
+	k.awaited = moment{}
+	for _, id := range k.given {
+		c.lanes[id].visited = moment{}
+	}
+}
+
+// clientsMayBeBack reports whether a deserted node is to be given work again.
+func (c *Core) clientsMayBeBack() bool {
+	k, began := &c.health.clients, c.health.spell.began
+	k.followed = k.followed || slices.ContainsFunc(k.given, func(id format.LaneID) bool { return c.lanes[id].visited.happened })
+	switch lasted := c.now - began; {
+	case k.served.after(began):
+		return true
+	case k.shut():
+		return lasted >= longestSpell
+	case k.answered.happened && k.unanswered.after(began), k.asked.after(began) && !k.askedAnyway:
+		return true
+	case k.askedAnyway && !k.followed:
+		return lasted >= c.doubled(briefSpell)
+	default:
+		return lasted >= c.doubled(blindSpell)
+	}
+}

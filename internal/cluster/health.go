@@ -1,0 +1,220 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+// This file is how a node that is up, and yet no use to its clients, comes to give up its work.
+//
+// A node judges only itself, by what comes of its work, and only against its neighbours, whose
+// pings carry their [Signs]. So a trouble that all share moves nothing. Each way to be unfit has
+// a condition, a test and a proof of recovery:
+//
+//	Stuck      the store leaves its segments undecided, and not its neighbours'   a trial put goes through
+//	Deserted   its clients have vanished, and its neighbours' have not            a client comes: see clients.go
+//
+// The rest is common. An unfit node gives up its lanes and takes none. It comes back on that
+// proof, but never before a wait that doubles with each spell. And while no neighbour is fit, it
+// serves as well as it can.
+
+const (
+	// Once a node's lag passes suspectLag its neighbours make a trial, so that even idle ones have a
+	// lag to compare. At stuckLag it is stuck, if that is lagFactor times what is usual among them.
+	suspectLag, stuckLag = time.Second, 3 * time.Second
+	lagFactor            = 4
+	// lagMemory is how long a node goes on stating its worst lag.
+	lagMemory = 5 * time.Second
+	// coldFor is how long a node may fail to catch up with a lane before it puts itself on trial.
+	coldFor = 2 * time.Second
+	// minTrialBytes is what a follower reads of a slot, and far more than one packet.
+	minTrialBytes = 64 << 10
+	// maxTrialBytes is a full segment of the default size.
+	maxTrialBytes = 8 << 20
+
+	// A first spell lasts at least firstSpell, and each later one twice as long, up to longestSpell.
+	firstSpell, longestSpell = time.Second, 10 * time.Minute
+	// forgiveAfter is how long a node must have been fit for its next spell to count as a first.
+	forgiveAfter = 2 * time.Minute
+)
+
+// Signs are how a node's work is going. They change often, so only its neighbours are told.
+type Signs struct {
+	// Lag is the longest that the store has lately left one of its slots, or its trial, undecided.
+	Lag time.Duration
+	// TrialBytes, if set, asks for a trial of that size.
+	TrialBytes int64
+	// Served and Asked are as in [Clients], lately. Missing says that it expects clients and has none.
+	Served, Asked, Missing bool
+	// Visited are those of its lanes whose clients would follow them to another node.
+	Visited []format.LaneID
+	// Unfit holds through a spell, even while the node serves for want of a better one.
+	Unfit bool
+}
+
+// health is what a node knows of its own.
+type health struct {
+	signs Signs
+
+	// lag is the age of what its lanes have waited for longest, not counting pauses, and lagBytes its size.
+	lag      time.Duration
+	lagBytes int64
+	// worstAt is when signs.Lag was seen.
+	worstAt time.Duration
+	cold    lasting
+	trial   trial
+	clients clients
+
+	spell spell
+	// spells counts those that have not been forgiven, and fitSince is when the last ended.
+	spells   int
+	fitSince time.Duration
+}
+
+// A spell is a time of being unfit. The zero spell is none.
+type spell struct {
+	condition format.Condition
+	began     time.Duration
+	// bytes is the size of what was stuck.
+	bytes int64
+}
+
+// A trial is a put and a get like those of a lane, which shows how the store would treat this node's.
+type trial struct {
+	running bool
+	// age is that of the running trial, not counting pauses.
+	age, began time.Duration
+	// passedAt is when the last one that was quick had begun.
+	passedAt time.Duration
+}
+
+// TrialBegan and TrialEnded enclose the trial that the View asked for.
+func (c *Core) TrialBegan() {
+	t := &c.health.trial
+	t.running, t.age, t.began = true, 0, c.now
+}
+
+func (c *Core) TrialEnded() {
+	t := &c.health.trial
+	if t.age < c.scaled(suspectLag) {
+		t.passedAt = t.began
+	}
+	t.running, t.age = false, 0
+}
+
+// observe takes a tick's news, after so much time awake.
+func (c *Core) observe(awake time.Duration) {
+	h := &c.health
+	var oldest lane.Signs
+	for _, l := range c.local.Owned {
+		if l.Undecided > oldest.Undecided {
+			oldest = l
+		}
+	}
+	h.lag, h.lagBytes = min(oldest.Undecided, h.lag+awake), oldest.Bytes
+	if h.trial.running {
+		h.trial.age += awake
+	}
+	if lag := max(h.lag, h.trial.age); lag >= h.signs.Lag || c.now-h.worstAt > lagMemory {
+		h.signs.Lag, h.worstAt = lag, c.now
+	}
+	c.observeClients()
+}
+
+// judge begins and ends this node's spells.
+func (c *Core) judge() {
+	h := &c.health
+	stuck, deserted := c.stuck(), c.deserted()
+	switch s := h.spell; {
+	case s.condition != format.Stuck && stuck:
+		c.beginSpell(format.Stuck)
+	case s == spell{} && deserted:
+		c.beginSpell(format.Deserted)
+	case s == spell{} || c.now-s.began < c.doubled(firstSpell):
+	case s.condition == format.Stuck && h.trial.passedAt > s.began && c.ownLag() < c.scaled(suspectLag),
+		s.condition == format.Deserted && c.clientsMayBeBack():
+		h.spell, h.fitSince = spell{}, c.now
+	}
+	h.signs.Unfit, h.signs.TrialBytes = h.spell != spell{}, 0
+	if c.ownLag() >= c.scaled(suspectLag) && h.spell.condition != format.Stuck {
+		h.signs.TrialBytes = max(h.lagBytes, minTrialBytes)
+	}
+}
+
+func (c *Core) beginSpell(condition format.Condition) {
+	h := &c.health
+	if h.spell == (spell{}) && c.now-h.fitSince > forgiveAfter {
+		h.spells = 0
+	}
+	h.spell, h.spells = spell{condition, c.now, max(h.lagBytes, minTrialBytes)}, h.spells+1
+	c.noteDesertion()
+}
+
+// doubled is a wait, doubled for each earlier spell.
+func (c *Core) doubled(wait time.Duration) time.Duration {
+	for i := 1; i < c.health.spells && wait < longestSpell; i++ {
+		wait *= 2
+	}
+	return min(wait, longestSpell)
+}
+
+// unfit reports whether this node is to leave its work to others.
+func (c *Core) unfit() bool { return c.health.spell != spell{} && len(c.fitNeighbours()) > 0 }
+
+// fitNeighbours returns the signs of those that could take this node's work.
+func (c *Core) fitNeighbours() (signs []Signs) {
+	for _, m := range c.neighbours() {
+		if s := c.links[m.ID].signs; m.Condition == format.Ready && !s.Unfit {
+			signs = append(signs, s)
+		}
+	}
+	return signs
+}
+
+// ownLag leaves out a trial that is made only for a neighbour's sake, or trials would spread for ever.
+func (c *Core) ownLag() time.Duration {
+	if h := &c.health; c.onTrial() {
+		return max(h.lag, h.trial.age)
+	}
+	return c.health.lag
+}
+
+// onTrial holds for a node that cannot catch up with a lane. The fault may be its own, or the lane's.
+func (c *Core) onTrial() bool { return c.health.cold.holds && c.now-c.health.cold.since >= coldFor }
+
+func (c *Core) stuck() bool {
+	lag := c.ownLag()
+	if lag < c.scaled(stuckLag) {
+		return false
+	}
+	others := c.fitNeighbours()
+	slices.SortFunc(others, func(a, b Signs) int { return cmp.Compare(a.Lag, b.Lag) })
+	return len(others) > 0 && lag > lagFactor*others[(len(others)-1)/2].Lag
+}
+
+func (c *Core) planHealth(v *View) {
+	h := &c.health
+	cold := false
+	for i, route := range v.Lanes {
+		role := route.Duty.Role
+		cold = cold || (role == Follow || role == Watch || role == Take) && !c.isWarm(format.LaneID(i))
+	}
+	h.cold.has(cold, c.now, coldFor)
+	switch {
+	case h.spell.condition == format.Stuck:
+		v.TrialBytes = h.spell.bytes
+	case c.onTrial():
+		v.TrialBytes = minTrialBytes
+	default:
+		for _, l := range c.links {
+			v.TrialBytes = max(v.TrialBytes, l.signs.TrialBytes)
+		}
+	}
+	v.TrialBytes = min(v.TrialBytes, maxTrialBytes)
+	v.Lag, v.Stuck = h.lag, h.lag >= c.scaled(stuckLag) || h.spell.condition == format.Stuck
+	v.CallSelf = c.wantsCall()
+}

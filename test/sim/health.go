@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/store"
+)
+
+// This file is the faults that leave a node up, and in touch with its peers and its heartbeat.
+
+const (
+	// A calm cluster takes all lanes from a node whose segments do not land, or that clients cannot reach, within these.
+	stuckBound, desertedBound = 5 * time.Second, 10 * time.Second
+	// shunnedFor is how long it is then watched for taking one again.
+	shunnedFor = 15 * time.Second
+	// packetBytes is more than any heartbeat. Segments are smaller here than in life, and count as larger.
+	packetBytes = 1400
+)
+
+// A blindSpot is the requests that fail while all others go through.
+type blindSpot struct {
+	name   string
+	covers func(store.Request) bool
+}
+
+func under(prefix string, way int) func(store.Request) bool {
+	return func(r store.Request) bool { return strings.HasPrefix(r.Key, prefix) && direction(r.Op) == way }
+}
+
+// blindSpots begin with those that stop every segment.
+var blindSpots = [...]blindSpot{
+	{"large puts", func(r store.Request) bool {
+		return kindOf(r) == format.KindSegment || slices.ContainsFunc(r.Body, func(part []byte) bool { return len(part) > packetBytes })
+	}},
+	{"puts of segments", under("segments/", writes)},
+	{"puts if absent", func(r store.Request) bool { return r.Op == store.Claim }},
+	{"puts on the first lane", under(format.SlotsPrefix(0), writes)},
+	{"gets of segments", under("segments/", reads)},
+	{"reads of checkpoints", under("checkpoints/", reads)},
+}
+
+const stopEverySegment = 3
+
+func (w *world) startBlindSpot(victim *node) {
+	var counters []*int
+	spot := w.IntN(len(blindSpots))
+	for _, n := range oneOf(w, []*node{victim}, []*node{victim}, w.nodes) {
+		w.tracef("FAULT the store fails %v's %s", n, blindSpots[spot].name)
+		counters = append(counters, &n.store.blind[spot])
+	}
+	w.lasting(counters)
+}
+
+func (c *storeClient) isBlindTo(r store.Request) bool {
+	for spot, count := range c.blind {
+		if count > 0 && blindSpots[spot].covers(r) {
+			return true
+		}
+	}
+	return false
+}
+
+// A clientCut counts the cuts between clients and one address, and those that its own calls meet too.
+type clientCut struct{ clients, own int }
+
+func (w *world) clientCutOf(n *node) []*int {
+	cut := &w.clientCuts[n.address]
+	counters := oneOf(w, []*int{&cut.clients}, []*int{&cut.clients, &cut.own})
+	w.tracef("FAULT %v is cut from clients; it can tell: %v", n, len(counters) > 1)
+	return counters
+}
+
+func (n *node) cutFromClients() bool { return n.clientCuts[n.address].clients > 0 }
+
+func (n *node) callSelf(context.Context) bool {
+	return n.listening() && n.clientCuts[n.address].own == 0
+}
+
+// visit notes a client's request for what the node may own.
+func (n *node) visit() {
+	if n.clock()-n.askedAt > time.Second {
+		n.busySince = n.clock()
+	}
+	n.askedAt, n.clients.Served = n.clock(), true
+}
+
+func (t *term) takeSigns() lane.Signs {
+	since, bytes := t.owner.Undecided()
+	signs := lane.Signs{Lane: t.lane, Undecided: max(0, t.clock()-since), Bytes: bytes, Visited: t.visited}
+	t.visited = false
+	return signs
+}
+
+// spoilOnce makes the busiest node of a calm cluster useless, and holds the rest to the promised time.
+func (w *world) spoilOnce() {
+	const busyFor = 3 * time.Second
+	running := w.runningNodes()
+	victim := slices.MinFunc(running, func(a, b *node) int { return int(a.busySince - a.clock() - b.busySince + b.clock()) })
+	busy := victim.clock()-victim.askedAt < time.Second/2 && victim.askedAt-victim.busySince > busyFor
+	if len(running) < 2 || !busy || len(victim.terms) == 0 || w.scenario.has(badClocks) {
+		return
+	}
+	var counters []*int
+	bound := desertedBound
+	switch {
+	case w.scenario.has(blindStore):
+		spot := w.IntN(stopEverySegment)
+		w.tracef("FAULT the store fails %v's %s", victim, blindSpots[spot].name)
+		counters = []*int{&victim.store.blind[spot]}
+		w.runUntil(recoveryBound, lookInterval/10, func() string { return victim.whileNotWriting(counters[0]) })
+		bound = stuckBound
+	case w.scenario.has(clientCuts):
+		counters = w.clientCutOf(victim)
+	default:
+		return
+	}
+	for _, counter := range counters {
+		*counter = 1
+	}
+	others := slices.DeleteFunc(running, func(n *node) bool { return n == victim })
+	w.runUntil(bound, lookInterval, func() string {
+		for _, p := range w.truth.partitions() {
+			if owner, _ := others[0].view().Leader(p); owner == nil || owner.ID == victim.id {
+				return fmt.Sprintf("%v is not served without %v", p, victim)
+			}
+		}
+		return ""
+	})
+	w.count(unfitNodeReplaced, true)
+	for end := w.now + shunnedFor; w.now < end; w.runFor(lookInterval) {
+		if len(victim.terms) > 0 {
+			w.failf("no progress: %v has a lane again, and is as unfit as before", victim)
+		}
+	}
+	for _, counter := range counters {
+		*counter = 0
+	}
+	w.awaitRecovery()
+	w.awaitCalm()
+}
+
+// whileNotWriting blinds the node, and is empty once it has a slot in flight.
+func (n *node) whileNotWriting(blind *int) string {
+	*blind = 1
+	for _, t := range n.terms {
+		if _, bytes := t.owner.Undecided(); bytes > 0 {
+			return ""
+		}
+	}
+	return fmt.Sprintf("%v writes nothing", n)
+}
