@@ -78,9 +78,6 @@ func (c *Core) Hold(lane format.LaneID, holdings *format.Holdings) {
 				c.awaitClientsOf(source)
 			}
 		}
-		if holdings.Moves.Outgoing != nil && claim.Holdings.Moves.Outgoing == nil {
-			c.lane(lane).visited = moment{} // its clients may have gone with the release
-		}
 		claim.Holdings, claim.Steady, c.dirty = holdings, false, true
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/lane"
 )
 
 // This file is the signs of a node that only clients cannot reach. To itself it looks idle, so
@@ -36,6 +37,8 @@ const (
 	// A first spell ends after blindSpell with no proof, which is before its lanes would be merged.
 	// One that looks like a wrong guess ends after briefSpell.
 	briefSpell, blindSpell = 5 * time.Second, 50 * time.Second
+	// allQuiet is how long the neighbours must have had no clients either, for all to have finished.
+	allQuiet = 5 * time.Second
 )
 
 // Clients is what they have done at this node since the last tick.
@@ -65,7 +68,9 @@ type clients struct {
 	awaited moment
 	// attentiveSince is when this node was last paused, or no place to send them to.
 	attentiveSince time.Duration
-	outdone        lasting
+	outdone, quiet lasting
+	// doubted says that its last spell was no wrong guess, and ended only because all clients paused.
+	doubted bool
 
 	// answered and unanswered are its calls to itself.
 	answered, unanswered moment
@@ -100,7 +105,11 @@ func (c *Core) wantsCall() bool {
 	case !k.answered.happened || k.shut() || c.health.spell.condition == format.Deserted:
 		return true
 	}
-	return !c.health.signs.Served && slices.ContainsFunc(c.fitNeighbours(), func(s Signs) bool { return s.Served || s.Asked })
+	return !c.health.signs.Served && c.othersHaveClients()
+}
+
+func (c *Core) othersHaveClients() bool {
+	return slices.ContainsFunc(c.fitNeighbours(), func(s Signs) bool { return s.Served || s.Asked })
 }
 
 func (c *Core) observeClients() {
@@ -110,7 +119,7 @@ func (c *Core) observeClients() {
 			k.steadySince = c.now
 		}
 		k.served.mark(c.now)
-		k.awaited = moment{}
+		k.awaited, k.doubted = moment{}, false
 	}
 	if news.Asked {
 		k.asked.mark(c.now)
@@ -131,7 +140,7 @@ func (c *Core) observeClients() {
 			s.Visited = append(s.Visited, id)
 		}
 	}
-	s.Missing = !s.Served && c.expectsClients()
+	s.Missing = !s.Served && c.expectsClients() <= c.now
 }
 
 // noteVisits takes a neighbour's [Signs.Visited].
@@ -150,15 +159,22 @@ func (c *Core) awaitClientsOf(r *laneRecord) {
 	}
 }
 
-func (c *Core) expectsClients() bool {
-	k := &c.health.clients
+// expectsClients says since when, or Never.
+func (c *Core) expectsClients() (since time.Duration) {
+	k, since := &c.health.clients, lane.Never
+	if k.shut() {
+		return k.served.at
+	}
 	for id, claim := range c.claims {
-		had := k.steady() && k.served.within(missedFor, c.now) && c.lanes[id].visited.within(visitLife, k.served.at)
-		if !claim.Holdings.Empty() && (had || k.awaited.within(missedFor, c.now)) {
-			return true
+		switch {
+		case claim.Holdings.Empty():
+		case k.doubted, k.steady() && k.served.within(missedFor, c.now) && c.lanes[id].visited.within(visitLife, k.served.at):
+			return k.served.at
+		case k.awaited.within(missedFor, c.now):
+			since = k.awaited.at
 		}
 	}
-	return k.shut()
+	return since
 }
 
 func (c *Core) deserted() bool {
@@ -176,7 +192,7 @@ func (c *Core) deserted() bool {
 	}
 	// If all the traffic was here, its clients are now asking the others where to go.
 	outdone := served > 0 && served >= missing || asked > 0 && missing == 0 && (!own.Asked || k.shut())
-	silence := c.now - max(k.served.at, k.awaited.at, k.attentiveSince)
+	silence := c.now - max(c.expectsClients(), k.attentiveSince)
 	return k.outdone.has(own.Missing && outdone && silence >= desertedAfter-outdoneFor, c.now, outdoneFor)
 }
 
@@ -184,7 +200,7 @@ func (c *Core) deserted() bool {
 func (c *Core) noteDesertion() {
 	k := &c.health.clients
 	k.given, k.followed, k.askedAnyway = sortedKeys(c.claims), false, k.asked.within(desertedAfter-outdoneFor, c.now)
-	k.awaited = moment{}
+	k.awaited, k.doubted, k.quiet = moment{}, false, lasting{}
 	for _, id := range k.given {
 		c.lanes[id].visited = moment{}
 	}
@@ -194,12 +210,16 @@ func (c *Core) noteDesertion() {
 func (c *Core) clientsMayBeBack() bool {
 	k, began := &c.health.clients, c.health.spell.began
 	k.followed = k.followed || slices.ContainsFunc(k.given, func(id format.LaneID) bool { return c.lanes[id].visited.happened })
+	quiet := k.quiet.has(!c.othersHaveClients(), c.now, allQuiet)
 	switch lasted := c.now - began; {
 	case k.served.after(began):
 		return true
 	case k.shut():
 		return lasted >= longestSpell
 	case k.answered.happened && k.unanswered.after(began), k.asked.after(began) && !k.askedAnyway:
+		return true
+	case quiet:
+		k.doubted = k.followed
 		return true
 	case k.askedAnyway && !k.followed:
 		return lasted >= c.doubled(briefSpell)

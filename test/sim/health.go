@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -97,36 +98,35 @@ func (t *term) takeSigns() lane.Signs {
 	return signs
 }
 
-// spoilOnce makes the busiest node of a calm cluster useless, and holds the rest to the promised time.
+// spoilOnce makes a busy node of a calm cluster useless, and holds the rest to the promised time.
 func (w *world) spoilOnce() {
-	const busyFor = 3 * time.Second
 	running := w.runningNodes()
-	victim := slices.MinFunc(running, func(a, b *node) int { return int(a.busySince - a.clock() - b.busySince + b.clock()) })
-	busy := victim.clock()-victim.askedAt < time.Second/2 && victim.askedAt-victim.busySince > busyFor
-	if len(running) < 2 || !busy || len(victim.terms) == 0 || w.scenario.has(badClocks) {
+	i := slices.IndexFunc(running, (*node).busy)
+	if len(running) < 2 || i < 0 || w.scenario.has(badClocks) {
 		return
 	}
+	victim, witness := running[i], running[(i+1)%len(running)]
 	var counters []*int
-	bound := desertedBound
+	var bound time.Duration
 	switch {
 	case w.scenario.has(blindStore):
 		spot := w.IntN(stopEverySegment)
 		w.tracef("FAULT the store fails %v's %s", victim, blindSpots[spot].name)
-		counters = []*int{&victim.store.blind[spot]}
-		w.runUntil(recoveryBound, lookInterval/10, func() string { return victim.whileNotWriting(counters[0]) })
-		bound = stuckBound
+		counters, bound = []*int{&victim.store.blind[spot]}, stuckBound
+		// The bound runs from the first segment that meets the fault.
+		t := victim.terms[slices.Min(slices.Collect(maps.Keys(victim.terms)))]
+		w.after(0, func() { t.step(func(o *lane.Owner) { o.Keep(format.Upkeep{}, func(error) {}) }) })
 	case w.scenario.has(clientCuts):
-		counters = w.clientCutOf(victim)
+		counters, bound = w.clientCutOf(victim), desertedBound
 	default:
 		return
 	}
 	for _, counter := range counters {
 		*counter = 1
 	}
-	others := slices.DeleteFunc(running, func(n *node) bool { return n == victim })
 	w.runUntil(bound, lookInterval, func() string {
 		for _, p := range w.truth.partitions() {
-			if owner, _ := others[0].view().Leader(p); owner == nil || owner.ID == victim.id {
+			if owner, _ := witness.view().Leader(p); owner == nil || owner.ID == victim.id {
 				return fmt.Sprintf("%v is not served without %v", p, victim)
 			}
 		}
@@ -134,8 +134,8 @@ func (w *world) spoilOnce() {
 	})
 	w.count(unfitNodeReplaced, true)
 	for end := w.now + shunnedFor; w.now < end; w.runFor(lookInterval) {
-		if len(victim.terms) > 0 {
-			w.failf("no progress: %v has a lane again, and is as unfit as before", victim)
+		if victim.leads() {
+			w.failf("no progress: %v has work again, and is as unfit as before", victim)
 		}
 	}
 	for _, counter := range counters {
@@ -145,13 +145,12 @@ func (w *world) spoilOnce() {
 	w.awaitCalm()
 }
 
-// whileNotWriting blinds the node, and is empty once it has a slot in flight.
-func (n *node) whileNotWriting(blind *int) string {
-	*blind = 1
-	for _, t := range n.terms {
-		if _, bytes := t.owner.Undecided(); bytes > 0 {
-			return ""
-		}
-	}
-	return fmt.Sprintf("%v writes nothing", n)
+// busy says that clients have kept coming for some partition of the node's, and still do.
+func (n *node) busy() bool {
+	const busyFor = 3 * time.Second
+	return n.leads() && n.clock()-n.askedAt < time.Second/2 && n.askedAt-n.busySince > busyFor
+}
+
+func (n *node) leads() bool {
+	return slices.ContainsFunc(n.truth.partitions(), func(p format.Partition) bool { return n.termOf(p) != nil })
 }
