@@ -26,7 +26,7 @@ func (r *Roster) trial(ctx context.Context) {
 	key := format.TrialKey(view.Self.ID)
 	r.Update((*Core).TrialBegan)
 	put := store.Do(ctx, r.Client, store.Request{
-		Op: store.Claim, Class: store.Live, Key: key, Body: [][]byte{[]byte(key), trialBody[:view.TrialBytes]}, Range: store.Range{Length: 1},
+		Op: store.Claim, Class: store.Live, Key: key, Body: [][]byte{format.EncodeTrial(), trialBody[:view.TrialBytes]}, Range: store.Range{Length: 1},
 	})
 	get := store.Do(ctx, r.Client, store.Request{Op: store.Get, Class: store.Live, Key: key, Range: store.Range{Length: minTrialBytes}})
 	if put.Err == nil && get.Err == nil {

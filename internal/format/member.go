@@ -45,6 +45,9 @@ func EncodeKnock(nonce Nonce) []byte {
 	return e.Object()
 }
 
+// EncodeTrial is the head of what a node puts to see how the store would treat a segment. Padding follows it.
+func EncodeTrial() []byte { return Begin(KindProbe, 0).Object() }
+
 // A Condition says whether a node can take lanes. The numbers are stored.
 type Condition uint8
 
