@@ -184,7 +184,7 @@ func (n *node) offer(id format.LaneID, object []byte) {
 }
 
 func (n *node) sendRelease(to format.LaneID, head []byte) {
-	if owner := n.view().Lane(to).Owner; owner != nil {
+	if owner := n.view().Lane(to).Owner; owner != nil && n.scenario.sendsReleases {
 		n.send(cluster.Envelope{To: owner.ID, Message: cluster.Message{Release: head}})
 	}
 }

@@ -61,6 +61,8 @@ type scenario struct {
 	choreGap               time.Duration
 	// merging is off as if packs were large, which lets indexes grow tall.
 	merging bool
+	// sendsReleases is off as if every such message were lost, so that each adoption needs the store's copy.
+	sendsReleases bool
 	// loadWeight is how many batches each counts for with the balancer.
 	loadWeight int
 	// auditChance is that of a cold audit just after a delete.
