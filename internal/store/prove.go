@@ -27,11 +27,13 @@ const (
 	maxProofFailures = 4 * probeKeys * probeRacers
 	// Tidying up after a failed proof must not keep its verdict waiting.
 	proofTidyTimeout = time.Second
+	// Nor may deletes that fail keep a node from starting. Its chores will report them.
+	passedTidyTimeout = 3 * time.Second
 )
 
 // Prove checks, in three round trips, that the store honours put-if-absent, reads what was
 // written, says so of what was not, and lists in key order. It also finds out whether the store
-// takes a checksum with a put: see [Checker]. It removes what it writes.
+// takes a checksum with a put: see [Checker]. It removes what it writes, if deletes work.
 //
 // If the error is an ErrMisconfigured, the node must not run. Any other means that the store
 // cannot be reached for now.
@@ -54,13 +56,14 @@ func Prove(ctx context.Context, bucket Bucket) error {
 	if err == nil {
 		err = p.inspect(ctx)
 	}
+	patience := passedTidyTimeout
 	if err != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, proofTidyTimeout)
-		defer cancel()
+		patience = proofTidyTimeout
 	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	_, tidyErr := p.round(ctx, []Request{{Op: Delete, Keys: append(p.keys, p.damaged)}})
-	if err == nil {
+	if err == nil && errors.Is(tidyErr, ErrMisconfigured) {
 		err = tidyErr
 	}
 	return err

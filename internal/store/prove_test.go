@@ -42,6 +42,18 @@ func (readsStale) Get(context.Context, string, store.Range) ([]byte, error) {
 	return nil, store.ErrNotFound
 }
 
+type neverDeletes struct{ store.Bucket }
+
+func (neverDeletes) Delete(context.Context, []string) error { return errors.New("500 InternalError") }
+
+func TestDeletesThatFailKeepNoNodeFromStarting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := store.Prove(t.Context(), neverDeletes{store.NewMemory()}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestTheProofRefusesUnsafeStoresAndTidiesUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := store.NewMemory()
