@@ -126,7 +126,7 @@ func (c *Catalog) ReadToEnd(ctx context.Context) error {
 func (c *Catalog) readForward(ctx context.Context, width int) error {
 	for ; ; width = min(2*width, maxReadAhead) {
 		base := c.Snapshot()
-		slots, err := ReadSlots(ctx, c.client, base.Slots(), width)
+		slots, err := readSlots(ctx, c.client, store.Flush, base.Slots(), width)
 		if err == nil && len(slots) > 0 {
 			err = c.advance(base, slots...)
 		}
@@ -136,11 +136,11 @@ func (c *Catalog) readForward(ctx context.Context, width int) error {
 	}
 }
 
-// ReadSlots reads up to count slots side by side, and stops at the first that is empty.
-func ReadSlots(ctx context.Context, client store.Client, from int64, count int) ([]*format.CatalogSlot, error) {
+// readSlots reads up to count slots side by side, and stops at the first that is empty.
+func readSlots(ctx context.Context, client store.Client, class store.Class, from int64, count int) ([]*format.CatalogSlot, error) {
 	var pending []store.Pending
 	for i := range int64(count) {
-		pending = append(pending, client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.CatalogKey(from + i)}))
+		pending = append(pending, client.Start(ctx, store.Request{Op: store.Get, Class: class, Key: format.CatalogKey(from + i)}))
 	}
 	var slots []*format.CatalogSlot
 	for i, p := range pending {

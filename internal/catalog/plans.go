@@ -20,6 +20,7 @@ const (
 
 // ErrNameInUse means that a topic that may have had that name was deleted, and some lane may not know yet.
 // That lane's owner would put events that are meant for the new topic into the old one.
+// [Catalog.LookBack] tells for certain.
 var ErrNameInUse = errors.New("a deleted topic that may have had that name is still being dropped")
 
 // A Layout is what the catalog needs to know of the cluster.
@@ -99,7 +100,10 @@ func bytesOf(overrides map[string]string) (bytes int) {
 
 // Delete plans the end of a topic.
 func Delete(id format.TopicID) Plan {
-	return changeOf(id, format.DeleteTopic, func(*Snapshot, *Topic, *format.CatalogChange, []format.LaneID) error { return nil })
+	return changeOf(id, format.DeleteTopic, func(s *Snapshot, t *Topic, change *format.CatalogChange, _ []format.LaneID) error {
+		change.Name, change.EarlierDeletedBy = t.Name, s.deletedBy[format.NameClass(t.Name)]
+		return nil
+	})
 }
 
 func changeOf(id format.TopicID, action format.CatalogAction, fill func(*Snapshot, *Topic, *format.CatalogChange, []format.LaneID) error) Plan {

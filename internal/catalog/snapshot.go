@@ -27,7 +27,7 @@ type Snapshot struct {
 	byName map[string]*Topic
 	byUUID map[[16]byte]*Topic
 	// deletedBy has, for each class of names, the length of the catalog just after a topic of that
-	// class was last deleted. A new topic may so wait for another name's deletion, but never too little.
+	// class was last deleted. See names.go.
 	deletedBy [format.NameClasses]int64
 	lastID    format.TopicID
 	// placed counts the partitions ever made, so that each topic starts on the lane after the last.
@@ -160,6 +160,9 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 		s.overridesBytes += bytesOf(c.Overrides) - bytesOf(t.Overrides)
 		t.Overrides, t.Settings = c.Overrides, settings
 	case format.DeleteTopic:
+		if c.Name != "" && (c.Name != t.Name || c.EarlierDeletedBy != s.deletedBy[format.NameClass(t.Name)]) {
+			return format.Damaged("is wrong about the name of topic %d, or the deletion before it", c.Topic)
+		}
 		delete(s.byID, t.ID)
 		delete(s.byName, t.Name)
 		delete(s.byUUID, t.UUID)

@@ -155,6 +155,11 @@ func (c CatalogChange) Bytes() int {
 		e.Uint(securityTag)
 		e.Len(MaxHeadBytes) // the longest that the tagged field's length can be
 	}
+	if c.Action == DeleteTopic {
+		e.Uint(uint64(c.EarlierDeletedBy))
+		e.Uint(earlierDeletionsTag)
+		e.Len(MaxHeadBytes)
+	}
 	return len(e.Buf) + 1 // by which the list's length may grow
 }
 

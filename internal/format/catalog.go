@@ -30,7 +30,7 @@ const (
 	CreateTopic    CatalogAction = 0 // uses every field of a topic
 	GrowTopic      CatalogAction = 1 // adds partitions on Lanes
 	ConfigureTopic CatalogAction = 2 // replaces Overrides
-	DeleteTopic    CatalogAction = 3
+	DeleteTopic    CatalogAction = 3 // has Name and EarlierDeletedBy, except in format 1
 	ChangeAccess   CatalogAction = 4 // uses only Access
 )
 
@@ -45,6 +45,8 @@ type CatalogChange struct {
 	Lanes      []LaneID
 	Overrides  map[string]string
 	Access     AccessChange
+	// EarlierDeletedBy is the length of the catalog just after the last deletion in Name's class, or 0.
+	EarlierDeletedBy int64
 }
 
 func (s *CatalogSlot) Encode() []byte {
@@ -59,11 +61,32 @@ func (s *CatalogSlot) Encode() []byte {
 }
 
 // securityTag is even: a node that did not know it would open a secured cluster.
-const securityTag = 2
+const earlierDeletionsTag, securityTag = 1, 2
 
 func (s *CatalogSlot) tagged() []tagged {
 	setsSecurity := func(c CatalogChange) bool { return c.Access.Security != nil }
-	return []tagged{{securityTag, slices.ContainsFunc(s.Changes, setsSecurity), s.encodeSecurity, s.decodeSecurity}}
+	return []tagged{
+		{earlierDeletionsTag, slices.ContainsFunc(s.Changes, CatalogChange.deletesByName), s.encodeEarlierDeletions, s.decodeEarlierDeletions},
+		{securityTag, slices.ContainsFunc(s.Changes, setsSecurity), s.encodeSecurity, s.decodeSecurity},
+	}
+}
+
+func (c CatalogChange) deletesByName() bool { return c.Action == DeleteTopic && c.Name != "" }
+
+func (s *CatalogSlot) encodeEarlierDeletions(e *Encoder) {
+	for _, c := range s.Changes {
+		if c.deletesByName() {
+			e.Uint(uint64(c.EarlierDeletedBy))
+		}
+	}
+}
+
+func (s *CatalogSlot) decodeEarlierDeletions(d *Decoder) {
+	for i, c := range s.Changes {
+		if c.deletesByName() {
+			s.Changes[i].EarlierDeletedBy = d.Uint62()
+		}
+	}
 }
 
 // encodeSecurity writes the Security, or that there is none, of each ChangeAccess in turn.

@@ -64,6 +64,7 @@ type Node struct {
 	takeovers []Takeover
 
 	producerRoom atomic.Int64
+	stuckLanes   atomic.Value // of that type
 
 	// admitted says that the node has read the cluster's security, and meets it. When that ends, shutOut gets the reason.
 	admitted atomic.Bool

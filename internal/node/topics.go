@@ -18,6 +18,8 @@ const (
 	catalogPatience = 5 * time.Second
 	// placementWait bounds how long a change waits to be in force, if a lane has no owner.
 	placementWait = 10 * time.Second
+	// lookBackDelay is how long a name that may be in use waits for the lanes, before its past is read.
+	lookBackDelay = 500 * time.Millisecond
 	// replyMargin is left of a caller's time, to tell it that the change is made.
 	replyMargin = 200 * time.Millisecond
 )
@@ -33,15 +35,19 @@ func (n *Node) RefreshTopics(ctx context.Context) error { return n.catalog.Refre
 
 func (n *Node) CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error) {
 	uuid := format.NewNonce()
-	for {
-		err := n.change(ctx, catalog.Create(name, uuid, partitions, overrides, n.cluster.View().PlacedSlots), dryRun)
-		switch {
-		case errors.Is(err, catalog.ErrNameInUse) && ctx.Err() == nil:
-			n.awaitPlacement(ctx)
-		case err != nil:
-			return nil, err
-		default:
+	for history := (catalog.NameHistory{}); ; {
+		err := n.change(ctx, catalog.Create(name, uuid, partitions, overrides, history.Placed(n.cluster.View().PlacedSlots)), dryRun)
+		if err == nil {
 			return n.created(name, uuid, partitions, overrides)
+		}
+		if !errors.Is(err, catalog.ErrNameInUse) || ctx.Err() != nil {
+			return nil, err
+		}
+		// Lanes that have owners catch up sooner than the past is read.
+		if len(n.awaitLanes(ctx, lookBackDelay, nil)) > 0 {
+			if history, err = n.catalog.LookBack(ctx, name, n.cluster.View().PlacedSlots); err != nil {
+				return nil, err
+			}
 		}
 	}
 }
@@ -78,16 +84,38 @@ func (n *Node) change(ctx context.Context, plan catalog.Plan, dryRun bool) error
 	return err
 }
 
+// stuckLanes has, for some lanes, how much of the catalog each had committed when it was given up on.
+type stuckLanes map[format.LaneID]int64
+
 // awaitPlacement waits, within reason, until every lane has committed the catalog as it is now.
+// A lane that has outlasted one wait is not waited for again until it moves.
 func (n *Node) awaitPlacement(ctx context.Context) {
-	wait := placementWait
+	began, wait := time.Now(), placementWait
 	if deadline, ok := ctx.Deadline(); ok {
 		wait = min(wait, time.Until(deadline)-replyMargin)
 	}
+	stuck, _ := n.stuckLanes.Load().(stuckLanes)
+	if behind := n.awaitLanes(ctx, wait, stuck); time.Since(began) >= placementWait {
+		n.stuckLanes.Store(behind)
+	}
+}
+
+// awaitLanes waits for the lanes that are not stuck, and returns all that are still behind the catalog.
+func (n *Node) awaitLanes(ctx context.Context, wait time.Duration, stuck stuckLanes) (behind stuckLanes) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	snapshot := n.catalog.Snapshot()
-	n.await(ctx, func(v *cluster.View) bool { return v.PlacedSlots(snapshot.Lanes()) >= snapshot.Slots() })
+	n.await(ctx, func(v *cluster.View) (done bool) {
+		behind, done = stuckLanes{}, true
+		for id := range format.LaneID(snapshot.Lanes()) {
+			if placed := v.Lane(id).Holdings.CatalogSlots; placed < snapshot.Slots() {
+				before, known := stuck[id]
+				behind[id], done = placed, done && known && placed == before
+			}
+		}
+		return done
+	})
+	return behind
 }
 
 // followCatalog reads the catalog when there may be more of it, and now and then regardless.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/format"
 )
 
 const (
@@ -15,7 +16,16 @@ const (
 )
 
 // topicNames are few, so that they are used again.
-var topicNames = []string{"payments", "refunds"}
+var topicNames = []string{"payments", sameClassAs("payments", "refunds")}
+
+// sameClassAs numbers a name so that a snapshot of the catalog cannot tell its deletions from another's.
+func sameClassAs(other, name string) string {
+	for i := 0; ; i++ {
+		if numbered := fmt.Sprint(name, i); format.NameClass(numbered) == format.NameClass(other) {
+			return numbered
+		}
+	}
+}
 
 // administer has any node make some change to the topics.
 func (w *world) administer() {
@@ -41,7 +51,10 @@ func (n *node) planChange(name string) catalog.Plan {
 	topic, retention := n.TopicByName(name), n.someRetention()
 	switch {
 	case topic == nil:
-		return catalog.Create(name, n.nonce(), 1+n.Int32N(maxPartitionsOfTopic), retention, n.view().PlacedSlots)
+		history := must(n.catalog.LookBack(background, name, n.view().PlacedSlots))
+		placed, slots := history.Placed(n.view().PlacedSlots), n.catalog.Snapshot()
+		n.count(nameLookedUp, placed(slots.Lanes()) > n.view().PlacedSlots(slots.Lanes()) && slots.Deleted(1))
+		return catalog.Create(name, n.nonce(), 1+n.Int32N(maxPartitionsOfTopic), retention, placed)
 	case n.count(topicDeleted, n.strikes(topicChurn, 0.15)):
 		return catalog.Delete(topic.ID)
 	case n.strikes(topicChurn, 0.2) && topic.Partitions() < maxPartitionsOfTopic:

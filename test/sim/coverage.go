@@ -44,6 +44,7 @@ const (
 	recordsDeleted
 	topicDeleted
 	nameStillInUse
+	nameLookedUp
 	catalogCheckpointed
 	laneOpened
 	loadShed
@@ -112,6 +113,7 @@ var PathNames = [rarePaths]string{
 	recordsDeleted:        "DeleteRecords trims a partition",
 	topicDeleted:          "a topic is deleted",
 	nameStillInUse:        "a deleted topic's name is not free yet",
+	nameLookedUp:          "a name is found free while a lane is behind",
 	catalogCheckpointed:   "the catalog gets a checkpoint",
 	laneOpened:            "a node with no lane opens one",
 	loadShed:              "the balancer sheds load",

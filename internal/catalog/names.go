@@ -1,0 +1,91 @@
+package catalog
+
+import (
+	"context"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// A name is free once every lane has committed its last deletion. A snapshot knows only the last deletion
+// in the name's class, which is enough while lanes keep up. For when one does not, each deletion names
+// its topic and the one before it in the class, so the exact answer is in the store and in no node's memory.
+
+// A NameHistory is what [Catalog.LookBack] has found out about one name. The zero value knows nothing.
+type NameHistory struct {
+	// In the catalog's first asOf slots, no topic of that name is deleted after the first deletedBy.
+	asOf, deletedBy int64
+}
+
+// Placed is for [Create], in place of placedSlots. As far as this name goes, lanes that are past
+// its last deletion are past all the slots that were looked at.
+func (h NameHistory) Placed(placedSlots func(lanes int) int64) func(lanes int) int64 {
+	return func(lanes int) int64 {
+		placed := placedSlots(lanes)
+		if placed < h.deletedBy {
+			return placed
+		}
+		return max(placed, h.asOf)
+	}
+}
+
+// LookBack finds a name's last deletion, if some lane has yet to commit that. It reads one slot
+// for each such deletion in the name's class.
+func (c *Catalog) LookBack(ctx context.Context, name string, placedSlots func(lanes int) int64) (NameHistory, error) {
+	s, class := c.Snapshot(), format.NameClass(name)
+	h, placed := NameHistory{s.Slots(), s.deletedBy[class]}, placedSlots(s.Lanes())
+	for h.deletedBy > placed {
+		slots, err := c.readPast(ctx, h.deletedBy-1, 1)
+		if err != nil {
+			return NameHistory{}, err
+		}
+		earlier := h.deletedBy
+		for _, change := range slots[0].Changes {
+			switch {
+			case change.Action != format.DeleteTopic:
+			case change.Name == "":
+				h.deletedBy, err = c.scanForDeletion(ctx, name, h.deletedBy)
+				return h, err
+			case change.Name == name:
+				return h, nil
+			case format.NameClass(change.Name) == class:
+				earlier = min(earlier, change.EarlierDeletedBy)
+			}
+		}
+		if earlier == h.deletedBy {
+			return NameHistory{}, format.InObject(format.CatalogKey(earlier-1), format.Damaged("lacks a deletion that later slots speak of"))
+		}
+		h.deletedBy = earlier
+	}
+	return h, nil
+}
+
+// scanForDeletion is for format 1, whose deletions have no name. It reads the first so many slots.
+func (c *Catalog) scanForDeletion(ctx context.Context, name string, count int64) (deletedBy int64, err error) {
+	var named format.TopicID // ids begin at 1
+	for from := int64(0); from < count; from += maxReadAhead {
+		slots, err := c.readPast(ctx, from, int(min(maxReadAhead, count-from)))
+		if err != nil {
+			return count, err
+		}
+		for _, slot := range slots {
+			for _, change := range slot.Changes {
+				if change.Action == format.CreateTopic && change.Name == name {
+					named = change.Topic
+				} else if change.Action == format.DeleteTopic && change.Topic == named {
+					deletedBy = slot.Slot + 1
+				}
+			}
+		}
+	}
+	return deletedBy, nil
+}
+
+// readPast reads slots that are known to exist.
+func (c *Catalog) readPast(ctx context.Context, from int64, count int) ([]*format.CatalogSlot, error) {
+	slots, err := readSlots(ctx, c.client, store.Live, from, count)
+	if err == nil && len(slots) < count {
+		err = format.InObject(format.CatalogKey(from+int64(len(slots))), format.Damaged("missing"))
+	}
+	return slots, err
+}
