@@ -19,9 +19,9 @@ func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify",
 		Short: "Audit a bucket",
-		Long: `Read every object of a bucket that no node is using, and check each chain, checksum, index and
-offset range. Whatever is missing or damaged is named, with the offsets that it held, and the exit
-status is then 1. Nothing is written. Progress goes to standard error.`,
+		Long: `Read every object of a bucket, and check each chain, checksum, index and offset range. Nodes may be
+running. Whatever is missing, damaged or not served is named, with the offsets that it held, and the
+exit status is then 1. Nothing is written. Progress goes to standard error.`,
 		Example: "  driftlog verify --store s3://my-bucket/driftlog",
 		Args:    cobra.NoArgs,
 	}
@@ -31,7 +31,7 @@ status is then 1. Nothing is written. Progress goes to standard error.`,
 		if err != nil {
 			return err
 		}
-		report, err := verify.Run(cmd.Context(), client, showProgress(cmd.ErrOrStderr()))
+		report, err := verify.Run(cmd.Context(), store.Impatient(client), showProgress(cmd.ErrOrStderr()))
 		if err != nil {
 			return err
 		}

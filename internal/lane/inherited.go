@@ -3,6 +3,7 @@ package lane
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -63,10 +64,12 @@ func (c *Chores) bodies(ctx context.Context, segments []format.Position) (bodies
 	if r.troubledSince.IsZero() {
 		r.troubledSince = c.client.Time()
 	}
-	before := r.unreadable
-	r.unreadable = unreadable
-	// An attempt that has read some of them is worth another.
-	again := slices.Equal(unreadable, slices.DeleteFunc(before, func(at format.Position) bool { return !slices.Contains(segments, at) }))
+	// An attempt that is the first to fail, or that has read some of what the last could not, is worth another.
+	before := slices.DeleteFunc(r.unreadable, func(at format.Position) bool { return !slices.Contains(segments, at) })
+	again := len(before) > 0 && !slices.ContainsFunc(before, func(at format.Position) bool { return !slices.Contains(unreadable, at) })
+	if r.unreadable = slices.Clone(unreadable); len(unreadable) > maxSetAside {
+		r.limit = math.MaxInt32 // the rest may be no better, and are not to be found out a few at a time
+	}
 	lost := errors.Is(failure, format.ErrDamaged) && len(unreadable) <= maxSetAside
 	if again && (lost || c.client.Time().Sub(r.troubledSince) >= troubleTime || c.host.HeldUp != nil && c.host.HeldUp()) {
 		return bodies, unreadable, nil
@@ -77,6 +80,9 @@ func (c *Chores) bodies(ctx context.Context, segments []format.Position) (bodies
 // load returns one of its failures: one that is not damage, if there is any.
 func (c *Chores) load(ctx context.Context, segments []format.Position) (bodies [][]byte, unreadable []format.Position, failure error) {
 	bodies, gets, started, ahead := make([][]byte, len(segments)), make([]store.Pending, len(segments)), 0, maxBodiesLoading
+	if len(c.readBack.unreadable) >= maxBodiesLoading {
+		ahead = len(segments)
+	}
 	for i, at := range segments {
 		for ; started < min(len(segments), i+ahead); started++ {
 			if bodies[started] = c.host.Body(segments[started]); bodies[started] == nil {

@@ -10,13 +10,27 @@ import (
 	"driftlog/internal/store"
 )
 
+// listCatalog lists the slots that have not been read. A listing is not of one moment, so it may have a
+// slot and lack an earlier one. A second, which begins when both are there, cannot.
+func (a *audit) listCatalog() []store.Object {
+	after := ""
+	if a.catalogSlots > 0 {
+		after = format.CatalogKey(a.catalogSlots - 1)
+	}
+	slots := a.listAfter(format.CatalogPrefix, after)
+	if n := int64(len(slots)); n > 0 && slots[n-1].Key != format.CatalogKey(a.catalogSlots+n-1) {
+		return slices.DeleteFunc(a.listAfter(format.CatalogPrefix, after), func(o store.Object) bool { return o.Key > slots[n-1].Key })
+	}
+	return slots
+}
+
 // checkCatalog folds the slots up to the first that is missing or damaged, and checks the rest alone.
 // It compares each checkpoint with the fold as that passes it.
 func (a *audit) checkCatalog(slots, checkpoints []store.Object) {
 	unmatched := a.readCatalogCheckpoints(checkpoints)
-	var next int64
+	next, limit := a.catalogSlots, a.catalogSlots+int64(len(slots))+maxMissingNamed
 	for key, data := range a.read(slots) {
-		for ; format.CatalogKey(next) < key && next < int64(len(slots))+maxMissingNamed; next++ {
+		for ; format.CatalogKey(next) < key && next < limit; next++ {
 			a.problem(format.CatalogKey(next), errMissing)
 		}
 		slot, err := format.DecodeCatalogSlot(data)
@@ -30,7 +44,7 @@ func (a *audit) checkCatalog(slots, checkpoints []store.Object) {
 		a.problem(key, err)
 		next++
 	}
-	if a.catalog.Slots() == next { // or else the fold stopped at a slot that has been named
+	if a.catalogSlots = next; a.catalog.Slots() == next { // or else the fold stopped at a slot that has been named
 		for _, key := range slices.Sorted(maps.Keys(unmatched)) {
 			a.problem(key, format.Damaged("is past the end of the catalog, whose slot %d may be lost", next))
 		}

@@ -20,11 +20,12 @@ type chain struct {
 	// lastEpoch is the newest that any object speaks of, and committed the furthest that one proves.
 	lastEpoch format.Epoch
 	committed format.Position
-	listed    []store.Object // the slots
 
 	// state is as far as the fold got, and whole says that that is the end.
 	state *lane.State
 	whole bool
+	// overtaken says that a fold has come to a slot that was collected during the audit.
+	overtaken bool
 }
 
 // A slot is what was found at a position.
@@ -37,32 +38,81 @@ type slot struct {
 
 func (s slot) sealed() bool { return s.segment == nil && s.err == nil }
 
-func (a *audit) checkLane(id format.LaneID, opens []store.Object) *chain {
-	checkpoints, parts := a.list(format.CheckpointsPrefix(id)), a.list(format.CheckpointPartsPrefix(id))
-	slots, packs := a.list(format.SlotsPrefix(id)), a.list(format.PacksPrefix(id))
-	a.progress = Progress{Lane: int(id), Lanes: a.report.Lanes}
-	for _, object := range slices.Concat(opens, checkpoints, parts, slots, packs) {
-		a.progress.LaneTotalBytes += object.Size
-	}
+// checkLane begins with what running nodes delete soonest.
+func (a *audit) checkLane(id format.LaneID) *chain {
 	c := &chain{
 		audit: a, id: id, opens: map[format.Epoch]format.Open{}, slots: map[format.Position]slot{},
-		listed: slots, lastEpoch: format.NoEpoch, committed: format.Position{Epoch: format.NoEpoch},
+		lastEpoch: format.NoEpoch, committed: format.Position{Epoch: format.NoEpoch},
 	}
-	c.readOpens(opens)
-	c.readSlots(slots)
+	checkpoints := a.list(format.CheckpointsPrefix(id))
+	states := c.loadCheckpoints(checkpoints)
+	parts, opens, slots := a.list(format.CheckpointPartsPrefix(id)), a.list(format.OpensPrefix(id)), a.list(format.SlotsPrefix(id))
+	a.progress = Progress{Lane: int(id), Lanes: a.report.Lanes}
+	c.expect(checkpoints, parts, opens, slots)
 	a.checkEnvelopes(checkpoints, format.KindCheckpoint, format.KindFragments)
+	c.readSlots(slots)
+	c.readOpens(opens)
 	a.checkEnvelopes(parts, format.KindCheckpointPart, format.KindFragment)
-	older, newest := c.loadCheckpoints(checkpoints)
 	c.checkEpochs()
-	if c.foldFrom(older, newest); c.state.CatalogSlots > a.catalog.Slots() {
-		a.problem(format.CatalogKey(a.catalog.Slots()), errMissing)
-	}
+	c.foldFrom(c.olderAndNewest(states))
+	packs := a.list(format.PacksPrefix(id))
+	c.expect(packs)
 	a.readPacks(packs)
 	return c
 }
 
-func (c *chain) hasMoved() bool {
-	return !slices.EqualFunc(c.listed, c.list(format.SlotsPrefix(c.id)), func(a, b store.Object) bool { return a.Key == b.Key })
+func (c *chain) expect(listings ...[]store.Object) {
+	for _, object := range slices.Concat(listings...) {
+		c.progress.LaneTotalBytes += object.Size
+	}
+}
+
+// isCollectable reports whether the bucket now has two checkpoints past a position, so that nothing at it is needed.
+func (c *chain) isCollectable(at format.Position) bool {
+	past := 0
+	for _, object := range c.list(format.CheckpointsPrefix(c.id)) {
+		if next, stray := format.ParseCheckpointKey(c.id, object.Key); stray == nil && at.Before(next) {
+			past++
+		}
+	}
+	return past >= 2
+}
+
+// follow moves the state on to where the lane is now, as a new node would.
+func (c *chain) follow() {
+	if !c.whole {
+		return
+	}
+	follower := lane.NewFollower(c.client, c.id)
+	for behind := true; behind; {
+		_, err := follower.CatchUp(c.ctx)
+		if err == nil {
+			behind, err = follower.Recheck(c.ctx)
+		}
+		if err != nil {
+			key := format.SlotsPrefix(c.id)
+			if failure, ok := errors.AsType[*format.ObjectError](err); ok {
+				key = failure.Key
+			}
+			c.problem(key, err)
+			c.whole = false
+			return
+		}
+	}
+	if state := follower.State(); c.state.Next.Before(state.Next) {
+		c.state = state
+	}
+}
+
+// fetchSlots reads those that the listing did not have: they may have landed since.
+func (c *chain) fetchSlots(positions ...format.Position) {
+	var keys []string
+	for _, at := range positions {
+		if _, there := c.slots[at]; !there {
+			keys = append(keys, format.SlotKey(c.id, at))
+		}
+	}
+	c.readSlots(c.unlisted(keys...))
 }
 
 func (c *chain) proves(committed format.Position) {
@@ -129,9 +179,8 @@ func (c *chain) decodeSlot(at format.Position, object []byte) (s slot) {
 	return s
 }
 
-// loadCheckpoints returns the states in the two newest. Either is nil if it is not there or not sound.
-func (c *chain) loadCheckpoints(objects []store.Object) (older, newest *lane.State) {
-	var states []*lane.State
+// loadCheckpoints returns the states in the two newest, the newer first. One is nil if it is not sound, or no longer there.
+func (c *chain) loadCheckpoints(objects []store.Object) (states []*lane.State) {
 	for _, object := range objects {
 		next, stray := format.ParseCheckpointKey(c.id, object.Key)
 		if stray != nil || len(states) == 2 {
@@ -139,28 +188,44 @@ func (c *chain) loadCheckpoints(objects []store.Object) (older, newest *lane.Sta
 		}
 		c.proves(next)
 		state, err := lane.LoadCheckpoint(c.ctx, c.client, c.id, next)
-		if failure, ok := errors.AsType[*format.ObjectError](err); ok {
+		if failure, ok := errors.AsType[*format.ObjectError](err); ok && !c.isCollectable(next) {
 			c.problem(failure.Key, failure.Err)
 		}
 		states = append(states, state)
 	}
-	if len(states) < 2 {
-		// Nothing is collected until there are two, so the start of the chain stands in for the older.
-		states = append(states, make([]*lane.State, 1-len(states))...)
-		states = append(states, lane.NewState(c.id))
-		if _, there := c.slots[format.Position{}]; !there && states[0] != nil && states[0].Next != (format.Position{}) {
-			c.problem(format.CheckpointsPrefix(c.id), errors.New("one of the two checkpoints is missing, or else the lane's first segment"))
-			states[1] = nil
-		}
+	return states
+}
+
+// olderAndNewest takes what loadCheckpoints returned. Nothing is collected until there are two
+// checkpoints, so till then the start of the chain stands in for the older.
+func (c *chain) olderAndNewest(states []*lane.State) (older, newest *lane.State) {
+	switch len(states) {
+	case 0:
+		return lane.NewState(c.id), nil
+	case 2:
+		return states[1], states[0]
 	}
-	return states[1], states[0]
+	var first format.Position
+	if _, there := c.slots[first]; there || states[0] == nil || states[0].Next == first {
+		return lane.NewState(c.id), states[0]
+	}
+	if !c.isCollectable(first) {
+		c.problem(format.CheckpointsPrefix(c.id), errors.New("one of the two checkpoints is missing, or else the lane's first segment"))
+	}
+	return nil, states[0]
 }
 
 // checkEpochs is rule 4: every open record and every closing seal is kept for ever.
 func (c *chain) checkEpochs() {
 	for epoch := range c.lastEpoch + 1 {
+		if _, listed := c.opens[epoch]; !listed {
+			c.readOpens(c.unlisted(format.OpenKey(c.id, epoch)))
+		}
 		open, sound := c.opens[epoch]
 		closing := format.Position{Epoch: epoch - 1, Slot: open.ClosingSeal}
+		if sound && epoch > 0 {
+			c.fetchSlots(closing)
+		}
 		switch s, there := c.slots[closing]; {
 		case !sound:
 			c.problem(format.OpenKey(c.id, epoch), errMissing)
@@ -177,18 +242,25 @@ func (c *chain) foldFrom(older, newest *lane.State) {
 	if older != nil && newest != nil && c.fold(older, newest.Next) && !older.SameAs(newest) {
 		c.problem(format.CheckpointKey(c.id, newest.Next), format.Damaged("is not the fold of the segments before it"))
 	}
-	c.state = cmp.Or(newest, older, lane.NewState(c.id))
-	if c.whole = c.fold(c.state, format.Position{Epoch: c.lastEpoch + 1}); c.whole {
+	c.state, c.overtaken = cmp.Or(newest, older, lane.NewState(c.id)), false
+	switch c.whole = c.fold(c.state, format.Position{Epoch: c.lastEpoch + 1}) || c.overtaken; {
+	case c.overtaken:
+		c.follow()
+	case c.whole:
 		c.checkEnd(c.state.Next)
-	} else {
+	default:
 		c.attributeGaps(c.state)
 	}
 }
 
-// fold goes up to a position, or to the end of the chain. It reports false if damage stopped it.
+// fold goes up to a position, or to the end of the chain. It reports false if damage stopped it,
+// or if it was overtaken.
 func (c *chain) fold(state *lane.State, to format.Position) bool {
 	for state.Next.Before(to) {
 		at := state.Next
+		if at.Epoch != format.NoEpoch && at.Before(c.committed) {
+			c.fetchSlots(at)
+		}
 		open, closed := c.opens[at.Epoch+1]
 		s, there := c.slots[at]
 		var key string
@@ -202,6 +274,9 @@ func (c *chain) fold(state *lane.State, to format.Position) bool {
 			return false // at something that has been reported
 		case !at.Before(c.committed):
 			return true
+		case c.isCollectable(at):
+			c.overtaken = true
+			return false
 		case there:
 			key, err = format.SlotKey(c.id, at), format.Damaged("a seal where a committed segment belongs")
 		default:
@@ -221,6 +296,9 @@ func (c *chain) checkEnd(next format.Position) {
 	}
 	for at := range c.slots {
 		if next.Before(at) {
+			if c.fetchSlots(next); c.slots[next].segment != nil || c.isCollectable(next) {
+				return // its put was under way
+			}
 			c.doubt("%s is empty and later slots are not, as after a crash with puts in flight; nothing from there on shows as acknowledged", format.SlotKey(c.id, next))
 			return
 		}

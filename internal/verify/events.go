@@ -108,32 +108,56 @@ func checkBatches(object []byte, p format.Partition, ref format.Ref) error {
 	return nil
 }
 
-// checkEvents follows a partition from its start to its end: through packs, then segments.
-func (c *chain) checkEvents(p *format.PartitionState, root *format.Root) {
-	c.report.Partitions++
-	c.report.Events += p.End - p.Start
-	next := p.Start
+// A trail is the check of one partition's events.
+type trail struct {
+	*chain
+	p          *format.PartitionState
+	suspicions []suspicion
+}
+
+// suspect notes that an object, which should hold the offsets from base up to end, does not.
+func (t *trail) suspect(key string, err error, base, end int64) {
+	t.suspicions = append(t.suspicions, suspicion{key, err, extent{t.p.Partition, max(base, t.p.Start), end}, end})
+}
+
+// checkEvents follows a partition from its start to its end, or up to an offset: through packs, then segments.
+func (c *chain) checkEvents(p *format.PartitionState, root *format.Root, upTo int64) []suspicion {
+	t, next := &trail{chain: c, p: p}, p.Start
 	follows := func(base, end int64) {
 		if base > next {
-			c.lose(format.CheckpointsPrefix(c.id), format.Damaged("leads to no object for some offsets"), p.Partition, next, base)
+			t.suspect(format.CheckpointsPrefix(c.id), format.Damaged("leads to no object for some offsets"), next, base)
 		}
 		next = max(next, end)
 	}
+	if root != nil {
+		shorter := *root
+		shorter.Refs = slices.DeleteFunc(slices.Clone(root.Refs), func(ref format.Ref) bool { return ref.Base >= upTo })
+		root = &shorter
+	}
 	c.eachSection(root, func(ref format.Ref, err error) {
-		if err == nil && ref.Level > format.SectionLevel {
+		switch {
+		case ref.Base >= upTo:
+		case err == nil && ref.Level > format.SectionLevel:
 			c.need(ref.Pack)
-			return
+		default:
+			follows(ref.Base, ref.End)
+			t.checkSection(ref, err)
 		}
-		follows(ref.Base, ref.End)
-		c.checkSection(p, ref, c.packs[ref.Pack], err)
 	})
-	for _, run := range p.Runs {
+	runs := slices.DeleteFunc(slices.Clone(p.Runs), func(run format.StoredRun) bool { return run.Base >= upTo })
+	var segments []format.Position
+	for _, run := range runs {
+		segments = append(segments, run.Segment)
+	}
+	c.fetchSlots(segments...)
+	for _, run := range runs {
 		follows(run.Base, run.End)
 		if s := c.slots[run.Segment]; s.segment == nil || s.err != nil && (s.badRuns == nil || slices.Contains(s.badRuns, run.From)) {
-			c.lose(format.SlotKey(c.id, run.Segment), errMissing, p.Partition, max(run.Base, p.Start), run.End)
+			t.suspect(format.SlotKey(c.id, run.Segment), errMissing, run.Base, run.End)
 		}
 	}
-	follows(p.End, p.End)
+	follows(min(p.End, upTo), p.End)
+	return t.suspicions
 }
 
 // spare notes the packs that a root keeps alive, although no client reads through it.
@@ -158,8 +182,12 @@ func (a *audit) eachSection(root *format.Root, visitor func(format.Ref, error)) 
 }
 
 // checkSection is given a section, or else a page and why it cannot be read.
-func (c *chain) checkSection(p *format.PartitionState, ref format.Ref, found *pack, err error) {
-	lose := func(err error, base, end int64) { c.lose(ref.Pack.Key(), err, p.Partition, max(base, p.Start), end) }
+func (t *trail) checkSection(ref format.Ref, err error) {
+	p, lose := t.p, func(err error, base, end int64) { t.suspect(ref.Pack.Key(), err, base, end) }
+	if t.packs[ref.Pack] == nil {
+		t.readPacks(t.unlisted(ref.Pack.Key())) // it may be newer than the listing
+	}
+	found := t.packs[ref.Pack]
 	if found == nil {
 		lose(errMissing, ref.Base, ref.End)
 		return
@@ -182,8 +210,8 @@ func (c *chain) checkSection(p *format.PartitionState, ref format.Ref, found *pa
 		if s.Partition != p.Partition || s.End <= p.Start {
 			continue
 		}
-		if _, err := c.resolver.Follow(c.ctx, s); err != nil {
-			c.lose(s.Key(), err, p.Partition, max(s.Base, p.Start), s.End)
+		if _, err := t.resolver.Follow(t.ctx, s); err != nil {
+			t.suspect(s.Key(), err, s.Base, s.End)
 		}
 	}
 }

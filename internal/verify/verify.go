@@ -1,15 +1,19 @@
-// Package verify audits a bucket that no node is writing to.
+// Package verify audits a bucket, whether or not nodes are using it.
 //
 // It reads every object, folds each lane's chain as a node would, and follows every partition's
 // index. It promises that if it finds no problem, each offset from a partition's start to its end
 // can be read and has the bytes that were written; and that otherwise it names each missing or
 // damaged object, with the offsets that it held as far as the rest of the bucket tells them.
 // It writes nothing.
+//
+// Objects never change, so wrong bytes are always damage. One that is missing may have been collected
+// during the audit: chain.go and holdings.go each ask the bucket again before they name one.
 package verify
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -44,6 +48,12 @@ type audit struct {
 	client   store.Client
 	resolver *archive.Resolver
 	catalog  *catalog.Snapshot
+	// catalogSlots counts those that have been read, which damage may have kept from being folded.
+	catalogSlots int64
+	chains       []*chain
+	// counted are the partitions in the report's sums, and asked the keys that this round has read without a listing.
+	counted  map[format.Partition]bool
+	asked    map[string]bool
 	packs    map[format.PackID]*pack // of every lane, since partitions move
 	report   Report
 	places   map[string]int // of the keys in report.Problems
@@ -53,13 +63,15 @@ type audit struct {
 }
 
 // Run audits a bucket, calling notify after every object. Damage is in the report; an error
-// means that the audit could not be made.
+// means that the audit could not be made. If the client is [store.Impatient], an object that the
+// store will not serve is a problem too.
 func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Report, error) {
-	a := &audit{ctx: ctx, client: client, catalog: &catalog.Snapshot{}, packs: map[format.PackID]*pack{}, places: map[string]int{}, notify: notify}
-	a.resolver = archive.NewResolver(client, store.CatchUp)
+	a := &audit{ctx: ctx, catalog: &catalog.Snapshot{}, packs: map[format.PackID]*pack{}, places: map[string]int{}, notify: notify}
+	a.client, a.counted, a.asked = &persistent{Client: client, audit: a}, map[format.Partition]bool{}, map[string]bool{}
+	a.resolver = archive.NewResolver(a.client, store.CatchUp)
 	a.report.Problems, a.report.Doubts = []Problem{}, []string{}
 	checkpoints := a.list(format.CatalogCheckpointsPrefix) // before the slots, so that none is ahead of them
-	founding, slots := a.list(format.ClusterKey), a.list(format.CatalogPrefix)
+	founding, slots := a.list(format.ClusterKey), a.listCatalog()
 	if a.err == nil && len(founding)+len(slots) == 0 {
 		return nil, ErrEmpty
 	}
@@ -71,28 +83,31 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 	a.checkEnvelopes(a.list(format.IDBlocksPrefix), format.KindIDBlock)
 	a.checkCatalog(slots, checkpoints)
 
-	chains := a.checkLanes()
-	a.checkHoldings(chains)
-	if len(a.report.Problems) > 0 && slices.ContainsFunc(chains, (*chain).hasMoved) {
-		a.doubt("the bucket changed during the audit, so what seems missing may have been collected: stop the nodes first")
+	// There may be lanes that only their open records speak of.
+	for _, object := range a.list(format.EpochsPrefix) {
+		if id, _, err := format.ParseOpenKey(object.Key); err == nil {
+			a.report.Lanes = max(a.report.Lanes, int(id)+1)
+		}
 	}
+	a.checkHoldings()
 	return &a.report, errors.Join(a.err, ctx.Err())
 }
 
-// checkLanes takes every lane that the catalog or an open record speaks of.
-func (a *audit) checkLanes() []*chain {
-	opens := map[format.LaneID][]store.Object{}
-	a.report.Lanes = a.catalog.Lanes()
-	for _, object := range a.list(format.EpochsPrefix) {
-		if id, _, err := format.ParseOpenKey(object.Key); err == nil {
-			opens[id], a.report.Lanes = append(opens[id], object), max(a.report.Lanes, int(id)+1)
+// followCatalog checks the lanes that are new, and ends with a catalog that is no older than any lane's state.
+func (a *audit) followCatalog() {
+	for first := true; a.err == nil && (first || len(a.chains) < a.catalog.Lanes()); first = false {
+		for a.report.Lanes = max(a.report.Lanes, a.catalog.Lanes()); len(a.chains) < a.report.Lanes; {
+			a.chains = append(a.chains, a.checkLane(format.LaneID(len(a.chains))))
+		}
+		if a.catalog.Slots() == a.catalogSlots {
+			a.checkCatalog(a.listCatalog(), nil)
 		}
 	}
-	chains := make([]*chain, a.report.Lanes)
-	for id := range format.LaneID(len(chains)) {
-		chains[id] = a.checkLane(id, opens[id])
+	for _, c := range a.chains {
+		if c.state.CatalogSlots > a.catalog.Slots() {
+			a.problem(format.CatalogKey(a.catalog.Slots()), errMissing)
+		}
 	}
-	return chains
 }
 
 func (a *audit) checkEnvelopes(objects []store.Object, kinds ...format.Kind) {
@@ -103,8 +118,10 @@ func (a *audit) checkEnvelopes(objects []store.Object, kinds ...format.Kind) {
 	}
 }
 
-func (a *audit) list(prefix string) (objects []store.Object) {
-	for after := ""; a.err == nil; after = objects[len(objects)-1].Key {
+func (a *audit) list(prefix string) []store.Object { return a.listAfter(prefix, "") }
+
+func (a *audit) listAfter(prefix, after string) (objects []store.Object) {
+	for ; a.err == nil; after = objects[len(objects)-1].Key {
 		page := store.Do(a.ctx, a.client, store.Request{Op: store.List, Class: store.CatchUp, Key: prefix, After: after, Limit: store.MaxListKeys})
 		if objects, a.err = append(objects, page.Objects...), page.Err; len(page.Objects) < store.MaxListKeys {
 			break
@@ -126,7 +143,12 @@ func (a *audit) read(objects []store.Object) iter.Seq2[string, []byte] {
 			}
 			got := gets[0].Wait()
 			gets, aheadBytes = slices.Delete(gets, 0, 1), aheadBytes-objects[i].Size
-			if a.err = got.Err; !got.Found {
+			if a.err == nil && errors.Is(got.Err, store.ErrGivenUp) {
+				a.problem(objects[i].Key, fmt.Errorf("cannot be read: %w", got.Err))
+			} else {
+				a.err = got.Err
+			}
+			if !got.Found {
 				continue
 			}
 			a.report.Objects++
@@ -139,4 +161,14 @@ func (a *audit) read(objects []store.Object) iter.Seq2[string, []byte] {
 			}
 		}
 	}
+}
+
+// unlisted makes objects to read of the keys that this round has not asked for yet.
+func (a *audit) unlisted(keys ...string) (objects []store.Object) {
+	for _, key := range keys {
+		if !a.asked[key] {
+			a.asked[key], objects = true, append(objects, store.Object{Key: key, Size: maxReadBytes / maxReads})
+		}
+	}
+	return objects
 }

@@ -16,6 +16,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"driftlog/internal/archive"
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
@@ -121,7 +123,9 @@ type link struct {
 	// freezes is asked about each request on its way to the store and on its way back.
 	freezes func(op store.Op, key string) bool
 	// delay, if set, is added to a request.
-	delay    func(op store.Op, key string) time.Duration
+	delay func(op store.Op, key string) time.Duration
+	// fault, if set, lasts until it is taken away.
+	fault    *fault
 	frozen   chan struct{}
 	requests []string
 	// dateError is how wrong the next reading of the store's clock is.
@@ -194,6 +198,9 @@ func (l *link) carry(op store.Op, key string) (back func()) {
 
 func (l *link) Put(ctx context.Context, key string, body [][]byte) error {
 	defer l.carry(store.Put, key)()
+	if err := l.suffer(ctx, store.Put, key); err != nil {
+		return err
+	}
 	return l.Memory.Put(ctx, key, body)
 }
 
@@ -204,16 +211,25 @@ func (l *link) PutIfAbsent(ctx context.Context, key string, body [][]byte) error
 
 func (l *link) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
 	defer l.carry(store.Get, key)()
+	if err := l.suffer(ctx, store.Get, key); err != nil {
+		return nil, err
+	}
 	return l.Memory.Get(ctx, key, r)
 }
 
 func (l *link) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
 	defer l.carry(store.List, prefix)()
+	if err := l.suffer(ctx, store.List, prefix); err != nil {
+		return nil, err
+	}
 	return l.Memory.List(ctx, prefix, after, limit)
 }
 
 func (l *link) Delete(ctx context.Context, keys []string) error {
 	defer l.carry(store.Delete, keys[0])()
+	if err := l.suffer(ctx, store.Delete, keys...); err != nil {
+		return err
+	}
 	return l.Memory.Delete(ctx, keys)
 }
 
@@ -223,12 +239,13 @@ type owner struct {
 	config  lane.Config
 	rig     *rig
 	link    *link
+	metrics *prometheus.Registry
 	tail    *lane.Tail
 	catalog *catalog.Catalog // its own, which may be behind
 }
 
 func (r *rig) takeOver() *owner {
-	o := &owner{rig: r, link: &link{Memory: r.bucket}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})}
+	o := &owner{rig: r, metrics: prometheus.NewRegistry(), link: &link{Memory: r.bucket}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})}
 	driver, logger := store.NewDriver(o.link, store.DriverOptions{}), slog.New(slog.NewTextHandler(r.Output(), nil))
 	follower := lane.NewFollower(driver, 0)
 	state, err := follower.TakeOver(r.Context(), 1, format.NewNonce())
@@ -237,7 +254,7 @@ func (r *rig) takeOver() *owner {
 	cold := archive.NewReader(r.Context(), archive.Index{Client: driver, Cache: archive.NewIndexCache(1 << 20)}, tailBytes)
 	o.config = lane.Config{
 		Store: driver, Tail: o.tail, Cold: cold, Topics: o,
-		Metrics: lane.NewMetrics(nil, o.tail, cold), Limits: lane.DefaultLimits, Logger: logger,
+		Metrics: lane.NewMetrics(o.metrics, o.tail, cold), Limits: lane.DefaultLimits, Logger: logger,
 	}
 	o.Lane = lane.New(o.config, state, o)
 	r.owners = append(r.owners, o)

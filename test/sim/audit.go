@@ -38,6 +38,29 @@ func (w *world) audit() (report *verify.Report, states []*lane.State) {
 	return report, states
 }
 
+// auditLive runs verify as an operator would beside a running cluster: slowly, and through whatever
+// befalls its machine. One runs at a time.
+func (w *world) auditLive() {
+	n := w.anyNode()
+	if n == nil || w.auditor != nil && !w.auditor.dead {
+		return
+	}
+	w.auditor = n
+	n.spawn(func() {
+		n.tracef("%v begins to verify", n)
+		report, err := verify.Run(background, n.store, func(verify.Progress) {
+			if n.chance(0.01) {
+				n.wait(n.upTo(8 * time.Second))
+			}
+		})
+		if err != nil || len(report.Problems) > 0 {
+			w.failf("false alarm: verify reports %+v, %v, of a bucket that is in use", report, err)
+		}
+		w.auditor = nil
+		w.count(auditedLive, true)
+	})
+}
+
 // finishMoves adds a state of its own for each release that has not been adopted.
 func (w *world) finishMoves(states []*lane.State) []*lane.State {
 	for _, source := range states {

@@ -45,6 +45,7 @@ const (
 	topicDeleted
 	nameStillInUse
 	nameLookedUp
+	auditedLive
 	catalogCheckpointed
 	laneOpened
 	loadShed
@@ -114,6 +115,7 @@ var PathNames = [rarePaths]string{
 	topicDeleted:          "a topic is deleted",
 	nameStillInUse:        "a deleted topic's name is not free yet",
 	nameLookedUp:          "a name is found free while a lane is behind",
+	auditedLive:           "verify passes a bucket that is in use",
 	catalogCheckpointed:   "the catalog gets a checkpoint",
 	laneOpened:            "a node with no lane opens one",
 	loadShed:              "the balancer sheds load",

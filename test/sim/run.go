@@ -102,6 +102,9 @@ func (w *world) startClients() {
 	if w.scenario.hasTightBounds() {
 		w.every(2*time.Second, &w.faulty, w.overreach)
 	}
+	if w.chance(0.5) {
+		w.every(time.Second, &w.loaded, w.auditLive)
+	}
 	if w.scenario.has(deletions) {
 		w.every(2*time.Second, &w.loaded, func() { w.askOwner((*term).deleteRecords) })
 	}

@@ -41,6 +41,7 @@ type world struct {
 	clientCuts [maxAddresses]clientCut
 	producers  []*producer
 	groups     []*committer
+	auditor    *node // the one that is running verify, if any
 
 	// faulty is true for as long as faults may begin, and loaded until the clients stop.
 	faulty, loaded bool
