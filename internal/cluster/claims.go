@@ -20,6 +20,9 @@ type laneRecord struct {
 	heldAt time.Duration
 	// visited is when it last had clients, here or at a neighbour.
 	visited moment
+	// vacancy and transit are for its readers: see readers.go.
+	vacancy vacancy
+	transit lasting
 }
 
 var unknownHoldings = &format.Holdings{AsOf: format.Position{Epoch: format.NoEpoch}}

@@ -17,7 +17,7 @@
 //
 //	what is known   core.go, from statements.go, claims.go and, when the network fails, split.go
 //	who is fit      health.go and clients.go, with trial.go
-//	what follows    owners.go, balance.go and relays.go decide, and view.go shows it
+//	what follows    owners.go, balance.go, readers.go and relays.go decide, and view.go shows it
 //	doing it        heir.go, and term.go with meter.go
 //	the shell       cluster.go; roster.go and identity.go use the store; mesh.go, service.go and inquiry.go the network
 package cluster

@@ -38,6 +38,8 @@ type View struct {
 	CatalogSlots int64
 	// Changing says that some lane or partition is changing hands just now.
 	Changing bool
+	// Awaited says that some partition's clients will soon be sent somewhere, and are best kept waiting.
+	Awaited bool
 	// Open asks for a new lane, and Spare are those that new topics should not use.
 	Open  bool
 	Spare []format.LaneID
@@ -72,12 +74,20 @@ type Route struct {
 	// Holdings are the newest known, which may be from an earlier epoch.
 	Holdings *format.Holdings
 	Duty     Duty
+	// Reader serves the lane's readers from the store, once it has had no Owner for too long.
+	// Mirror asks this node to get ready for that.
+	Reader *format.Member
+	Mirror bool
+	// Overdue says that the lane's last release has waited too long to be adopted.
+	Overdue bool
 }
 
 // A Place is where a partition is.
 type Place struct {
 	Lane        format.LaneID
 	LeaderEpoch int32
+	// released says that it has left the lane, and is not known to have arrived.
+	released bool
 }
 
 // Lane returns a lane's route, even if the lane is not known.
@@ -101,7 +111,7 @@ func (v *View) PlacedSlots(lanes int) int64 {
 // owner has stated, because a client that has seen too high a one ignores the truth.
 func (v *View) Partition(p format.Partition) (Place, bool) {
 	place, known := v.places[p]
-	return place, known
+	return place, known && !place.released
 }
 
 // Coordinator is the owner of a shard's lane, or nil.
@@ -149,7 +159,7 @@ func (v *View) Arrivals(to format.LaneID) (due []format.LaneSlot) {
 
 func (c *Core) plan() *View {
 	v := &View{Self: c.stated(), Able: len(c.able()), Open: c.balance.open, Spare: c.spareLanes(), places: c.places()}
-	c.planLanes(v)
+	heirs := c.planLanes(v)
 	for _, id := range sortedKeys(c.members) {
 		m := c.members[id]
 		v.CatalogSlots = max(v.CatalogSlots, m.CatalogSlots)
@@ -171,6 +181,7 @@ func (c *Core) plan() *View {
 	}
 	c.planChanges(v)
 	c.planHealth(v)
+	c.planReaders(v, heirs)
 	if len(v.Brokers) == 0 {
 		v.Brokers = append(v.Brokers, v.Self)
 	}
@@ -182,8 +193,8 @@ func (c *Core) plan() *View {
 
 func (c *Core) alive(m *member) bool { return m.reachable || c.beating(m) }
 
-func (c *Core) planLanes(v *View) {
-	heirs := c.heirs()
+func (c *Core) planLanes(v *View) (heirs map[format.LaneID]format.NodeID) {
+	heirs = c.heirs()
 	watchingStranger := false
 	for i := range c.lanes {
 		r := &c.lanes[i]
@@ -204,6 +215,7 @@ func (c *Core) planLanes(v *View) {
 	if c.knock.wanted = watchingStranger; !watchingStranger {
 		c.knock = knock{}
 	}
+	return heirs
 }
 
 func (c *Core) planChanges(v *View) {
@@ -229,10 +241,11 @@ func (c *Core) places() map[format.Partition]Place {
 	for _, r := range c.lanes {
 		for _, p := range r.Holdings.Partitions {
 			if other, known := places[p.Partition]; !known || other.LeaderEpoch < p.LeaderEpoch {
-				places[p.Partition] = Place{r.Lane, p.LeaderEpoch}
+				places[p.Partition] = Place{Lane: r.Lane, LeaderEpoch: p.LeaderEpoch}
 			}
 		}
 	}
+	c.keepReleased(places)
 	return places
 }
 

@@ -250,12 +250,15 @@ func (f *fetch) awaitOwners() {
 	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()
 	f.dropBatches()
-	awaitOwners(ctx)
+	awaitServers(ctx)
 }
 
 // judge turns the reads' errors into codes and hints.
 func (f *fetch) judge() {
 	for _, p := range f.partitions {
+		if p.read != nil && p.read.Err == nil && p.read.End < 0 {
+			p.code = codeRetry // there is no end to tell of yet
+		}
 		if p.read == nil || p.read.Err == nil {
 			continue
 		}

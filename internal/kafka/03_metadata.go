@@ -35,7 +35,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 			raise(&s.config.Visits.asked)
 		}
 	}
-	awaitOwners(ctx)
+	awaitServers(ctx)
 
 	resp := kmsg.NewPtrMetadataResponse()
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
@@ -139,7 +139,7 @@ func (v *routeView) list(broker Broker) (replicas []int32) {
 
 func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataResponseTopicPartition {
 	partition := format.Partition{Topic: topic.ID, Index: index}
-	owner, leaderEpoch, ok := v.routes.Leader(partition)
+	owner, leaderEpoch, ok := v.routes.Server(topic, index)
 	p := kmsg.MetadataResponseTopicPartition{Partition: index, Leader: -1, LeaderEpoch: leaderEpoch}
 	if !ok {
 		standIn := v.list(v.routes.Self()) // see racks.go

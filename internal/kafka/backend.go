@@ -61,11 +61,15 @@ type Routes interface {
 	Silent() []int32
 	// Leader is the owner of a partition's lane. If no live one is known, only the epoch is set.
 	Leader(p format.Partition) (owner Broker, leaderEpoch int32, ok bool)
+	// Server is Leader for Metadata. If a partition has had no owner for too long, it is a node that serves its readers.
+	Server(topic *catalog.Topic, index int32) (server Broker, leaderEpoch int32, ok bool)
 	// Coordinator is the owner of a group's lane, or this node for as long as that has none.
 	Coordinator(ctx context.Context, group string) (owner Broker, ok bool)
 	// AwaitOwners returns at once unless a lane is changing hands. Then it waits for the new
 	// owner, for under a second, which spares the client a wrong answer and a back-off.
 	AwaitOwners(ctx context.Context)
+	// AwaitServers is the same for a client that can do with a Server.
+	AwaitServers(ctx context.Context)
 }
 
 // A Reader is a consumer, as its fetch describes it.

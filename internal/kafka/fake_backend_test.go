@@ -190,6 +190,12 @@ func (b *fakeBackend) Silent() []int32 {
 	return b.silent
 }
 
+func (b *fakeBackend) Server(topic *catalog.Topic, index int32) (Broker, int32, bool) {
+	return b.Leader(format.Partition{Topic: topic.ID, Index: index})
+}
+
+func (b *fakeBackend) AwaitServers(ctx context.Context) { b.AwaitOwners(ctx) }
+
 func (b *fakeBackend) AwaitOwners(ctx context.Context) {
 	b.mu.Lock()
 	stuck := b.stuck

@@ -61,7 +61,12 @@ func (e *encoder) brokersTag(brokers hintedBrokers, to *conn) {
 // awaitOwners holds a reply while a lane or partition changes hands, so that it can say where to
 // go. Replies leave in order, so it gives way as soon as a later one is ready: Java and librdkafka
 // ask for metadata on the connections that they append on, and a move affects few partitions.
-func awaitOwners(ctx context.Context) {
+func awaitOwners(ctx context.Context) { holdReply(ctx, Routes.AwaitOwners) }
+
+// awaitServers is the same, but ends once readers have somewhere to go.
+func awaitServers(ctx context.Context) { holdReply(ctx, Routes.AwaitServers) }
+
+func holdReply(ctx context.Context, await func(Routes, context.Context)) {
 	c := connOf(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -70,7 +75,7 @@ func awaitOwners(ctx context.Context) {
 	c.endHoldsIfBlockingLocked()
 	c.mu.Unlock()
 
-	c.server.backend.AwaitOwners(ctx)
+	await(c.server.backend, ctx)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

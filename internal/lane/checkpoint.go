@@ -105,7 +105,8 @@ func newestCheckpointIn(result store.Result, lane format.LaneID) (format.Positio
 }
 
 // loadNewest returns the state in the newest checkpoint, following it if it is collected meanwhile.
-func loadNewest(ctx context.Context, client store.Client, lane format.LaneID) (*State, error) {
+func loadNewest(ctx context.Context, client store.Client, lane format.LaneID,
+	load func(context.Context, store.Client, format.LaneID, format.Position) (*State, error)) (*State, error) {
 	var tried format.Position
 	var failure error
 	for {
@@ -118,7 +119,7 @@ func loadNewest(ctx context.Context, client store.Client, lane format.LaneID) (*
 		case failure != nil && next == tried:
 			return nil, failure
 		}
-		state, err := LoadCheckpoint(ctx, client, lane, next)
+		state, err := load(ctx, client, lane, next)
 		if !errors.Is(err, errCollected) {
 			return state, err
 		}

@@ -38,6 +38,8 @@ type Follower struct {
 	offered format.Position
 	// endSeen is where the last CatchUp stopped, if that slot and the next few were all empty.
 	endSeen format.Position
+	// bare is for a [Mirror], which keeps no producers and no groups, and so can never take over.
+	bare bool
 }
 
 // A slot holds a segment or a seal.
@@ -237,6 +239,9 @@ func (f *Follower) decodeSlot(object []byte) (format.Position, slot, error) {
 	if err != nil {
 		return format.Position{}, slot{}, err
 	}
+	if f.bare {
+		strip(segment)
+	}
 	return segment.At, slot{segment: segment}, nil
 }
 
@@ -275,7 +280,11 @@ func (f *Follower) skipCollected(ctx context.Context) error {
 }
 
 func (f *Follower) reload(ctx context.Context) error {
-	state, err := loadNewest(ctx, f.client, f.lane)
+	load := LoadCheckpoint
+	if f.bare {
+		load = loadBare
+	}
+	state, err := loadNewest(ctx, f.client, f.lane, load)
 	if err != nil {
 		return err
 	}

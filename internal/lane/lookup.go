@@ -10,26 +10,40 @@ import (
 
 // Lookup answers questions about this lane's partitions, after one confirmation for all.
 func (l *Lane) Lookup(ctx context.Context, lookups []*Lookup) {
-	confirmation := l.confirm(ctx)
+	l.config.lookup(ctx, lookups, l.confirmed(ctx))
+}
+
+// A finder gives a partition's state to a client that knows some leader epoch.
+type finder func(partition format.Partition, leaderEpoch int32) (Sighting, error)
+
+// confirmed finds partitions as they are after a confirmation, which it waits for.
+func (l *Lane) confirmed(ctx context.Context) finder {
+	if err := l.confirm(ctx); err != nil {
+		return func(format.Partition, int32) (Sighting, error) { return Sighting{}, err }
+	}
+	return l.partition
+}
+
+func (c *Config) lookup(ctx context.Context, lookups []*Lookup, find finder) {
 	var byTime []*Lookup
 	for _, q := range lookups {
 		q.Offset, q.Timestamp, q.Epoch = -1, -1, -1
-		p, err := l.partition(q.Partition, q.LeaderEpoch)
-		switch q.Err = cmp.Or(confirmation, err); {
+		p, err := find(q.Partition, q.LeaderEpoch)
+		switch q.Err = err; {
 		case q.Err != nil:
 		case q.Question == Earliest:
-			q.Offset, q.Epoch = p.Start, epochAt(&p.PartitionState, p.leaderEpoch, p.Start)
+			q.Offset, q.Epoch = p.Start, epochAt(&p.PartitionState, p.LeaderEpoch, p.Start)
 		case q.Question == Latest:
-			q.Offset, q.Epoch = p.End, p.leaderEpoch
+			q.Offset, q.Epoch = p.End, p.LeaderEpoch
 		case q.Question == EndOfEpoch:
-			q.Offset, q.Epoch = endOfEpoch(&p.PartitionState, p.leaderEpoch, q.Argument)
+			q.Offset, q.Epoch = endOfEpoch(&p.PartitionState, p.LeaderEpoch, q.Argument)
 		case q.Question == Size:
 			q.Bytes = p.bytes()
 		default:
 			byTime = append(byTime, q)
 		}
 	}
-	l.seekTimes(ctx, byTime)
+	c.seekTimes(ctx, byTime, find)
 }
 
 // DeleteRecords moves partitions' starts forward, and returns once that is committed.
@@ -80,28 +94,34 @@ func (l *Lane) Spans() (spans []Span) {
 	return spans
 }
 
-// A partitionView is a copy of a partition's state that stays valid without the lock.
-type partitionView struct {
+// A Sighting is a copy of a partition's state that stays valid without a lock.
+type Sighting struct {
 	format.PartitionState
-	root        *format.Root
-	leaderEpoch int32
+	// Lane has the segments that its runs are in.
+	Lane        format.LaneID
+	Root        *format.Root
+	LeaderEpoch int32
+	liveFrom    format.Position
 }
 
-func (l *Lane) partition(partition format.Partition, leaderEpoch int32) (partitionView, error) {
+func (s *State) sighting(p format.Partition, liveFrom format.Position) Sighting {
+	return Sighting{s.partitions[p].PartitionState, s.Lane, s.history.Root(p), s.LeaderEpoch(p), liveFrom}
+}
+
+func (l *Lane) partition(partition format.Partition, leaderEpoch int32) (Sighting, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	p, err := l.owner.serve(partition, leaderEpoch)
-	if err != nil {
-		return partitionView{}, err
+	if _, err := l.owner.serve(partition, leaderEpoch); err != nil {
+		return Sighting{}, err
 	}
-	return partitionView{*p, l.owner.state.history.Root(partition), l.owner.state.LeaderEpoch(partition)}, nil
+	return l.owner.state.sighting(partition, l.liveFrom), nil
 }
 
 // bytes errs on the high side, by what has expired within the first ref or run.
-func (p *partitionView) bytes() int64 {
+func (p *Sighting) bytes() int64 {
 	total := bytesOf(p.Runs)
-	if p.root != nil {
-		for _, ref := range p.root.Refs {
+	if p.Root != nil {
+		for _, ref := range p.Root.Refs {
 			if ref.End > p.Start {
 				total += ref.Bytes
 			}

@@ -9,9 +9,9 @@ import (
 
 // Metrics count a node's packing, collection and reads of old data.
 type Metrics struct {
-	packs, throttles  prometheus.Counter
-	deleted, failures *prometheus.CounterVec
-	watches           *watches
+	packs, throttles, looks prometheus.Counter
+	deleted, failures       *prometheus.CounterVec
+	watches                 *watches
 }
 
 // NewMetrics takes a nil registerer if they are not to be shown.
@@ -38,6 +38,7 @@ func NewMetrics(registerer prometheus.Registerer, tail *Tail, cold *archive.Read
 		watches:   watches,
 		packs:     with.NewCounter(counter("packs", "Packs written from segments.")),
 		throttles: with.NewCounter(counter("pack_throttles", "Times that appends had to wait for packing.")),
+		looks:     with.NewCounter(counter("mirror_looks", "Looks at a lane in the store, for readers that its owner cannot serve.")),
 		deleted:   with.NewCounterVec(counter("chore_deleted_objects", "Objects deleted, by chore."), []string{"chore"}),
 		failures:  with.NewCounterVec(counter("chore_failures", "Rounds of chores that failed, for a missing or damaged object or for a request that the store would not serve."), []string{"chore", "cause"}),
 	}

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -22,6 +21,8 @@ const (
 	// liveSegments is how many of the last owner's are read back without pacing: 0.75 s of a busy
 	// lane. A reader that is further behind than that must not crowd out flushes.
 	liveSegments = 32
+	// mirroredLiveSegments is the same for a mirror, whose readers have waited longer.
+	mirroredLiveSegments = 96
 )
 
 // Read fills in reads from memory, up to maxBytes in all. With atLeastOne, a first batch is given
@@ -50,13 +51,15 @@ func (l *Lane) ReadUnconfirmed(reads []Read, maxBytes int, atLeastOne bool) (byt
 // ConfirmOutOfRange judges the reads again after one round trip for all, and gives them no batches.
 // A zombie's end is behind the truth, and a reader told so would reset its position.
 func (l *Lane) ConfirmOutOfRange(ctx context.Context, reads []*Read) {
-	if len(reads) == 0 {
-		return
+	if len(reads) > 0 {
+		judgeRanges(reads, l.confirmed(ctx))
 	}
-	confirmation := l.confirm(ctx)
+}
+
+func judgeRanges(reads []*Read, find finder) {
 	for _, r := range reads {
-		p, err := l.partition(r.Partition, r.LeaderEpoch)
-		if r.Err = cmp.Or(confirmation, err); r.Err != nil {
+		p, err := find(r.Partition, r.LeaderEpoch)
+		if r.Err = err; err != nil {
 			continue
 		}
 		if r.Start, r.End = p.Start, p.End; r.Offset < p.Start || r.Offset > p.End {
@@ -96,10 +99,32 @@ func (l *Lane) readLocked(r *Read, recent *recentBodies, maxBytes int, atLeastOn
 			return
 		}
 	}
+	segments{l.config.Tail, l.ID, l.liveFrom}.read(r, runs, recent, maxBytes, atLeastOne)
+}
+
+// readSighted is for an offset that the partition has.
+func (c *Config) readSighted(r *Read, p *Sighting, maxBytes int, atLeastOne bool) {
+	if runs := runsFrom(p.Runs, r.Offset); (len(runs) == 0 || r.Offset < runs[0].Base) && r.Offset < p.Root.End() {
+		r.root = p.Root
+	} else {
+		c.segmentsOf(p).read(r, runs, new(recentBodies), maxBytes, atLeastOne)
+	}
+}
+
+// segments is the way to one lane's committed bodies.
+type segments struct {
+	tail     *Tail
+	lane     format.LaneID
+	liveFrom format.Position
+}
+
+func (c *Config) segmentsOf(p *Sighting) segments { return segments{c.Tail, p.Lane, p.liveFrom} }
+
+func (s segments) read(r *Read, runs []format.StoredRun, recent *recentBodies, maxBytes int, atLeastOne bool) {
 	for i := range runs {
-		data := recent.batches(l, &runs[i])
+		data := recent.batches(s, &runs[i])
 		if data == nil {
-			if err := l.loadAhead(runs[i:]); r.Bytes == 0 {
+			if err := s.loadAhead(runs[i:]); r.Bytes == 0 {
 				r.Loading, r.Err = err == nil, err
 			}
 			return
@@ -119,10 +144,10 @@ type recentBodies [8]struct {
 	body []byte
 }
 
-func (b *recentBodies) batches(l *Lane, run *format.StoredRun) []byte {
+func (b *recentBodies) batches(s segments, run *format.StoredRun) []byte {
 	known := &b[int(run.Segment.Slot)%len(b)]
 	if known.body == nil || known.at != run.Segment {
-		known.at, known.body = run.Segment, l.config.Tail.body(segmentID{l.ID, run.Segment})
+		known.at, known.body = run.Segment, s.tail.body(segmentID{s.lane, run.Segment})
 	}
 	return batchesIn(known.body, run)
 }
@@ -180,30 +205,30 @@ func (r *Read) Take(data []byte, maxBytes int, atLeastOne bool) bool {
 }
 
 // loadAhead returns the first run's error, if it has one.
-func (l *Lane) loadAhead(runs []format.StoredRun) error {
-	err := l.load(&runs[0])
+func (s segments) loadAhead(runs []format.StoredRun) error {
+	err := s.load(&runs[0])
 	for _, run := range runs[1:min(len(runs), readAheadRuns)] {
-		_ = l.load(&run) // a reader that gets there will hear of it
+		_ = s.load(&run) // a reader that gets there will hear of it
 	}
 	return err
 }
 
-func (l *Lane) load(run *format.StoredRun) error {
+func (s segments) load(run *format.StoredRun) error {
 	class := store.Live
-	if run.Segment.Before(l.liveFrom) {
+	if run.Segment.Before(s.liveFrom) {
 		class = store.CatchUp
 	}
-	return l.config.Tail.load(segmentID{l.ID, run.Segment}, class)
+	return s.tail.load(segmentID{s.lane, run.Segment}, class)
 }
 
 // awaitBatches returns a run's bytes, loading them if need be.
-func (l *Lane) awaitBatches(ctx context.Context, run *format.StoredRun) ([]byte, error) {
+func (s segments) awaitBatches(ctx context.Context, run *format.StoredRun) ([]byte, error) {
 	for {
-		changed := l.config.Tail.Changed.Next()
-		if data := l.config.Tail.batches(l.ID, run); data != nil {
+		changed := s.tail.Changed.Next()
+		if data := s.tail.batches(s.lane, run); data != nil {
 			return data, nil
 		}
-		if err := l.load(run); err != nil {
+		if err := s.load(run); err != nil {
 			return nil, err
 		}
 		select {

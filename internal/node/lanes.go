@@ -96,6 +96,9 @@ func (n *Node) takeOffer(heir *cluster.Heir, object []byte) {
 func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, duty cluster.Duty) (won *lane.State) {
 	stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	if state := heir.State(); state != nil && duty.Role != cluster.Follow {
+		n.mirrors.Seed(state) // this step may never end, if the store takes no puts
+	}
 	won, err := heir.Step(stepCtx, duty, n.store.Health().Latency)
 	if won != nil {
 		n.noteTakeover(won, duty.Role)

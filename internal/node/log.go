@@ -69,7 +69,7 @@ func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan
 }
 
 func (n *Node) readLive(ctx context.Context, reads []lane.Read, maxBytes int) (total int) {
-	outOfRange := map[*lane.Lane][]*lane.Read{}
+	outOfRange, mirrored := map[*lane.Lane][]*lane.Read{}, map[format.LaneID][]*lane.Read{}
 	for len(reads) > 0 {
 		l, count := n.firstLane(len(reads), func(i int) format.Partition { return reads[i].Partition })
 		if l != nil {
@@ -83,32 +83,66 @@ func (n *Node) readLive(ctx context.Context, reads []lane.Read, maxBytes int) (t
 				total += reads[i].Bytes
 			}
 		}
+		for i := range count {
+			if r := &reads[i]; r.Err == lane.ErrNotOwner {
+				if from := n.readMirrored(r, maxBytes-total, total == 0); r.Err == lane.ErrOutOfRange {
+					mirrored[from] = append(mirrored[from], r)
+				}
+				total += r.Bytes
+			}
+		}
 		reads = reads[count:]
 	}
 	var lanes sync.WaitGroup
 	for l, reads := range outOfRange {
 		lanes.Go(func() { l.ConfirmOutOfRange(ctx, reads) })
 	}
+	for from, reads := range mirrored {
+		lanes.Go(func() { n.mirrors.ConfirmOutOfRange(ctx, from, reads) })
+	}
 	lanes.Wait()
 	return total
 }
 
+// Lookup prefers a mirror even to a lane of this node's, which can confirm nothing if its puts hang.
 func (n *Node) Lookup(ctx context.Context, lookups []lane.Lookup) {
-	onLanes(ctx, n, lookups, (*lane.Lane).Lookup, func(q *lane.Lookup) (format.Partition, *error) { return q.Partition, &q.Err })
+	var own []*lane.Lookup
+	mirrored := map[format.LaneID][]*lane.Lookup{}
+	for _, q := range pointers(lookups) {
+		if from, unowned := n.unowned(q.Partition); unowned {
+			mirrored[from] = append(mirrored[from], q)
+		} else {
+			own = append(own, q)
+		}
+	}
+	var lanes sync.WaitGroup
+	defer lanes.Wait()
+	for from, share := range mirrored {
+		lanes.Go(func() { n.mirrors.Lookup(ctx, from, share) })
+	}
+	onLanes(ctx, n, own, (*lane.Lane).Lookup, func(q *lane.Lookup) (format.Partition, *error) { return q.Partition, &q.Err })
+}
+
+func pointers[R any](requests []R) []*R {
+	all := make([]*R, len(requests))
+	for i := range requests {
+		all[i] = &requests[i]
+	}
+	return all
 }
 
 func (n *Node) DeleteRecords(ctx context.Context, deletions []lane.Deletion) {
-	onLanes(ctx, n, deletions, (*lane.Lane).DeleteRecords, func(d *lane.Deletion) (format.Partition, *error) { return d.Partition, &d.Err })
+	onLanes(ctx, n, pointers(deletions), (*lane.Lane).DeleteRecords, func(d *lane.Deletion) (format.Partition, *error) { return d.Partition, &d.Err })
 }
 
 // onLanes has each lane answer its share of some requests, side by side.
-func onLanes[R any](ctx context.Context, n *Node, requests []R,
+func onLanes[R any](ctx context.Context, n *Node, requests []*R,
 	answer func(*lane.Lane, context.Context, []*R), fields func(*R) (format.Partition, *error)) {
 	byLane := map[*lane.Lane][]*R{}
-	for i := range requests {
-		partition, err := fields(&requests[i])
+	for _, request := range requests {
+		partition, err := fields(request)
 		if l := n.laneOf(partition); l != nil {
-			byLane[l] = append(byLane[l], &requests[i])
+			byLane[l] = append(byLane[l], request)
 		} else {
 			*err = lane.ErrNotOwner
 		}

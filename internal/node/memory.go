@@ -44,6 +44,9 @@ func (c Config) memory() memory {
 	}
 }
 
+// leaps is how many mirrors may leap at once. Relays and mirrors are seldom busy together: a relay needs an owner.
+func (m memory) leaps() int { return max(2, int(m.relayed/lane.LeapBytes)) }
+
 // HeapBytes is the limit to give Go's runtime, so that the process stays within MemoryBytes.
 func (c Config) HeapBytes() int64 { return c.memory().heap }
 

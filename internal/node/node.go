@@ -2,7 +2,7 @@
 // that fall to it, their groups, and the Kafka and HTTP listeners. It decides nothing itself.
 //
 // Start with [Run]. lanes.go and term.go follow and own lanes as the cluster asks. log.go,
-// topics.go, routes.go and relays.go are the parts of [kafka.Backend]. report.go, lag.go and
+// topics.go, routes.go, mirrors.go and relays.go are the parts of [kafka.Backend]. report.go, lag.go and
 // browse.go answer the console.
 package node
 
@@ -50,6 +50,8 @@ type Node struct {
 	producerIDs *catalog.ProducerIDs
 	cluster     *cluster.Cluster
 	lanes       lane.Config // what they share
+	mirrors     *lane.Mirrors
+	insistence  insistence
 	groups      *group.Coordinator
 	terms       *cluster.Terms
 	source      *relay.Source // feeds this node's relays
@@ -126,7 +128,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	defer cancel()
 	for _, task := range []func(context.Context){
 		n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.logTroubles, n.yieldMemory,
-		n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp,
+		n.prepareMirrors, n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka"
@@ -38,6 +39,14 @@ func (n *Node) Leader(p format.Partition) (kafka.Broker, int32, bool) {
 	return broker(owner), leaderEpoch, true
 }
 
+func (n *Node) Server(topic *catalog.Topic, index int32) (kafka.Broker, int32, bool) {
+	server, leaderEpoch := n.cluster.View().Server(format.Partition{Topic: topic.ID, Index: index}, topic.Lanes[index])
+	if server == nil {
+		return kafka.Broker{}, leaderEpoch, false
+	}
+	return broker(server), leaderEpoch, true
+}
+
 func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, bool) {
 	// A group may come before any topic, and so before any lane.
 	if n.catalog.Snapshot().Slots() == 0 && n.change(ctx, nil, false) != nil {
@@ -51,10 +60,16 @@ func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, boo
 	return n.Self(), true
 }
 
-func (n *Node) AwaitOwners(ctx context.Context) {
-	if n.cluster.View().Changing {
+func (n *Node) AwaitOwners(ctx context.Context) { n.awaitBriefly(ctx, (*cluster.View).Settled) }
+
+func (n *Node) AwaitServers(ctx context.Context) {
+	n.awaitBriefly(ctx, func(v *cluster.View) bool { return !v.Awaited })
+}
+
+func (n *Node) awaitBriefly(ctx context.Context, satisfied func(*cluster.View) bool) {
+	if !satisfied(n.cluster.View()) {
 		ctx, cancel := context.WithTimeout(ctx, ownerWait)
 		defer cancel()
-		n.await(ctx, (*cluster.View).Settled)
+		n.await(ctx, satisfied)
 	}
 }

@@ -87,6 +87,7 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 func (n *Node) assemble(ctx context.Context) error {
 	n.producerIDs = catalog.NewProducerIDs(n.store)
 	n.lanes = n.laneConfig(ctx)
+	n.mirrors = lane.NewMirrors(n.lanes, n.config.memory().leaps())
 	n.assembleRelay()
 	n.groups = group.NewCoordinator(group.Config{Topics: n, StoreTime: n.store.Time, MaxBytes: int(n.config.memory().groups), Logger: n.logger})
 

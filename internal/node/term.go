@@ -91,6 +91,9 @@ func (n *Node) move(ctx context.Context, l *lane.Lane, side string, step func(*c
 func (t *term) Committed(_ *lane.Lane, c lane.Commit) { t.duty.Committed(c) }
 
 func (t *term) Ended(l *lane.Lane, end lane.End) {
+	if end.Seal == nil {
+		l.Inspect(t.node.mirrors.Seed)
+	}
 	t.node.setOwned(l.ID, nil)
 	t.duty.Ended(end)
 	if end.Seal != nil {

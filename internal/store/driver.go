@@ -153,6 +153,9 @@ func (d *Driver) Health() (h Health) {
 		for dir := range directions {
 			h.Silence = max(h.Silence, d.silences[dir].length(d.clock))
 		}
+		if silence := d.silences[reading].length(d.clock); silence >= minSilence {
+			h.ReadSilence = silence
+		}
 	})
 	if h.Silence < minSilence {
 		h.Silence = 0

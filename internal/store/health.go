@@ -8,6 +8,8 @@ type Health struct {
 	// It is zero when there are none, or while answers are not yet overdue. Time for which this
 	// process was paused does not count.
 	Silence time.Duration
+	// ReadSilence is the same for reads alone.
+	ReadSilence time.Duration
 	// Latency is the 90th percentile of recent small requests.
 	Latency time.Duration
 	// Reached is when the newest request that has been answered was sent. A pause does count

@@ -75,6 +75,16 @@ var mutants = []mutant{
 		o.effects.Outcomes = append(o.effects.Outcomes, o.draft.confirm(r.confirms)...)`,
 	},
 	{
+		name: "mirrors: take an empty slot for the end without rechecking the checkpoint", file: "lane/mirror.go",
+		text: "switch behind, err := f.Recheck(ctx); {",
+		with: "switch behind, err := false, error(nil); {",
+	},
+	{
+		name: "mirrors: answer from a release that has been adopted", file: "lane/mirror.go",
+		text: "released && !image.state.moves.HasAdopted(source.release())",
+		with: "released",
+	},
+	{
 		name: "moves: adopt a release again", file: "lane/move.go",
 		text: "if s.moves.HasAdopted(a.From) {",
 		with: "if s.moves.HasAdopted(a.From) && len(a.Parcel.Partitions) > 0 && s.partitions[a.Parcel.Partitions[0].State.Partition] != nil {",

@@ -69,6 +69,10 @@ const (
 	parcelTooLarge
 	changesDivided
 	changeTooLarge
+	mirrorRead
+	mirrorConfirmed
+	mirrorInTransit
+	oneNodeLeft
 	rarePaths
 )
 
@@ -139,6 +143,10 @@ var PathNames = [rarePaths]string{
 	parcelTooLarge:        "a parcel fits in no segment",
 	changesDivided:        "the catalog's changes take several slots",
 	changeTooLarge:        "a change fits in no catalog slot",
+	mirrorRead:            "an event is read from a mirror",
+	mirrorConfirmed:       "a mirror gives the latest offset",
+	mirrorInTransit:       "a mirror answers for a partition between lanes",
+	oneNodeLeft:           "one node is left, and can put nothing",
 }
 
 // Coverage is how often each path was reached.

@@ -51,6 +51,7 @@ type node struct {
 	redialAt map[format.NodeID]time.Duration
 	tenders  map[format.LaneID]*tender
 	terms    map[format.LaneID]*term
+	mirrors  map[format.LaneID]*mirror
 	askedAt  time.Duration
 	leaving  bool
 	// clients is what they have done since the last tick. They have come every second from busySince.
@@ -64,6 +65,7 @@ func (w *world) startNode(at address) {
 		process: w.newProcess(fmt.Sprintf("node%d.%d", at, len(w.processes))),
 		id:      format.NodeID(max(1, w.Uint64())), address: at, askedAt: -servingWindow,
 		redialAt: map[format.NodeID]time.Duration{}, tenders: map[format.LaneID]*tender{}, terms: map[format.LaneID]*term{},
+		mirrors: map[format.LaneID]*mirror{},
 	}
 	n.store = &storeClient{node: n}
 	n.index = archive.Index{Client: n.store, Cache: archive.NewIndexCache(oneOf[int64](w, 0, 1<<20))}

@@ -61,6 +61,11 @@ func (w *world) play() {
 	w.awaitCalm()
 	w.spoilOnce()
 	w.strikeOnce()
+	if w.count(oneNodeLeft, !w.scenario.has(badClocks) && w.chance(0.25)) {
+		w.awaitRecovery()
+		w.awaitCalm()
+		w.strikeAllButOne()
+	}
 
 	w.tracef("the clients stop")
 	w.loaded = false
@@ -105,6 +110,8 @@ func (w *world) startClients() {
 	if w.chance(0.5) {
 		w.every(time.Second, &w.loaded, w.auditLive)
 	}
+	w.every(oneOf(w, 500*ms, 3*time.Second), &w.loaded, func() { w.askMirror((*node).fetchMirrored) })
+	w.every(oneOf(w, 300*ms, 2*time.Second), &w.loaded, func() { w.askMirror((*node).listOffsetsMirrored) })
 	if w.scenario.has(deletions) {
 		w.every(2*time.Second, &w.loaded, func() { w.askOwner((*term).deleteRecords) })
 	}

@@ -62,6 +62,9 @@ func (c *storeClient) health(tick time.Duration) store.Health {
 			s.length = 0
 		} else if s.length >= minSilence {
 			health.Silence = max(health.Silence, s.length)
+			if i == reads {
+				health.ReadSilence = s.length
+			}
 		}
 	}
 	return health

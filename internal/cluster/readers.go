@@ -1,0 +1,155 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// This file is who serves a partition's readers while it has no owner. Any node can, from a
+// [lane.Mirror], and so needs nobody's leave.
+//
+// Metadata names one leader for readers and writers alike. Writers are best kept waiting for the
+// next owner, so a reader is named only once an ordinary change of hands would be over.
+
+const (
+	// readersWait is from the failure, as far as that can be told. It leaves the node that is
+	// named time to fail too, and another to serve within two seconds of the first failure.
+	readersWait = 800 * time.Millisecond
+	// prepareAfter spares the store a mirror for each hand-over.
+	prepareAfter = 300 * time.Millisecond
+	// transitWait is readersWait for a release. An adoption takes one put.
+	transitWait = 500 * time.Millisecond
+	// fewReaders is the most members of which each may mirror a lane for its own clients.
+	fewReaders = 8
+)
+
+// A vacancy is a time in which a lane has no owner to send clients to, or none that lasts.
+type vacancy struct {
+	open bool
+	// began is about when the first owner failed, and filled when there last came to be one.
+	began  time.Duration
+	filled lasting
+	// heir is the first that was next in line.
+	heir format.NodeID
+}
+
+func (c *Core) planReaders(v *View, heirs map[format.LaneID]format.NodeID) {
+	for i := range v.Lanes {
+		r, route := &c.lanes[i], &v.Lanes[i]
+		// An owner that fails at once does not give readers a second wait.
+		if r.vacancy.filled.has(route.Owner != nil, c.now, changeOfHands) {
+			r.vacancy.open = false
+		} else if route.Owner == nil {
+			c.planVacancy(v, r, route, heirs[r.Lane])
+		}
+		inTransit := !v.Delivered(r.Lane)
+		route.Overdue = r.transit.has(inTransit, c.now, transitWait)
+		route.Mirror = route.Mirror || route.Overdue && c.claims[r.Lane] != nil && c.now-r.transit.since < changeOfHands
+
+		// The rest is over when its owner has committed a segment or two.
+		busy := r.Moving || route.Holdings.CatalogSlots != v.CatalogSlots
+		v.Awaited = v.Awaited || inTransit && !route.Overdue || busy && route.Reader == nil && c.now-r.settledAt < readersWait
+	}
+}
+
+func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, heir format.NodeID) {
+	if !r.vacancy.open {
+		r.vacancy.open, r.vacancy.began, r.vacancy.heir = true, c.now-c.unnoticed(r), 0
+	}
+	if r.Releasing {
+		heir = cmp.Or(heir, r.Standby)
+	}
+	r.vacancy.heir = cmp.Or(r.vacancy.heir, heir)
+	reader, lasted := c.reader(v, r, heir), c.now-r.vacancy.began
+	if lasted >= readersWait {
+		route.Reader = reader
+	}
+	if r.Holdings.Empty() && v.Delivered(r.Lane) {
+		return
+	}
+	v.Awaited = v.Awaited || lasted < readersWait
+	soon := reader == v.Self && lasted >= prepareAfter || len(v.Members) <= fewReaders && lasted >= readersWait
+	route.Mirror = soon && lasted < readersWait+changeOfHands
+}
+
+// unnoticed is how long an owner that has just been given up has probably been of no use.
+func (c *Core) unnoticed(r *laneRecord) time.Duration {
+	switch owner := c.members[r.owner]; {
+	case owner == nil || owner.hungUp || !c.claimed(r):
+		return 0
+	case !owner.reachable || owner.Condition == format.Storeless:
+		return linkSilence
+	}
+	return 0
+}
+
+// reader is the lane's heir, where writers will want to be. After a second failure it is this
+// node, which its clients are known to reach. But hundreds of nodes must not all mirror one lane,
+// so in a large cluster it is one that they agree on.
+func (c *Core) reader(v *View, r *laneRecord, heir format.NodeID) *format.Member {
+	few, next := len(v.Members) <= fewReaders, c.members[heir]
+	switch {
+	case next != nil && next.reachable && next.Condition == format.Ready && (heir == r.vacancy.heir || !few):
+		return next.Member
+	case c.local.Store.ReadSilence > c.scaled(minStorelessSilence):
+		return nil
+	case few:
+		return v.Self
+	}
+	return slices.MinFunc(v.Members, func(a, b *format.Member) int { return cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)) })
+}
+
+// keepReleased adds the partitions that are between lanes, at the lane that they left.
+func (c *Core) keepReleased(places map[format.Partition]Place) {
+	if c.view == nil || !slices.ContainsFunc(c.lanes, func(r laneRecord) bool { return r.Holdings.Moves.Outgoing != nil }) {
+		return
+	}
+	for p, place := range c.view.places {
+		if _, held := places[p]; !held && c.lanes[place.Lane].Holdings.Moves.Outgoing != nil {
+			place.released = true
+			places[p] = place
+		}
+	}
+}
+
+// Server is where to send a partition's clients: to its owner, or else to a node that will serve
+// its readers. It may be nil. First is the lane on which the catalog put the partition.
+func (v *View) Server(p format.Partition, first format.LaneID) (server *format.Member, leaderEpoch int32) {
+	place, known := v.places[p]
+	if !known {
+		return v.readerOfUnknown(first), -1
+	}
+	if route := v.Lane(place.Lane); !place.released || route.Overdue {
+		return cmp.Or(route.Owner, route.Reader), place.LeaderEpoch
+	}
+	return nil, place.LeaderEpoch
+}
+
+// readerOfUnknown is for a partition whose owner failed before this node heard that it had it.
+func (v *View) readerOfUnknown(first format.LaneID) *format.Member {
+	reader := v.Lane(first).Reader
+	for i := 0; reader == nil && i < len(v.Lanes); i++ {
+		if route := &v.Lanes[i]; route.Overdue {
+			reader = cmp.Or(route.Owner, route.Reader)
+		} else if route.Holdings == unknownHoldings {
+			reader = route.Reader
+		}
+	}
+	return reader
+}
+
+// Unowned reports whether any node may serve a partition's readers, and at which lane to start looking for it.
+func (v *View) Unowned(p format.Partition, first format.LaneID) (from format.LaneID, unowned bool) {
+	place, known := v.places[p]
+	switch route := v.Lane(place.Lane); {
+	case !known:
+		return first, v.readerOfUnknown(first) != nil
+	case place.released:
+		return place.Lane, route.Overdue
+	default:
+		return place.Lane, route.Reader != nil
+	}
+}

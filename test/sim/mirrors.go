@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+// A mirror is a node's [lane.Mirror] of one lane, which its readers use in turn. Unlike a real one
+// it is never forgotten, so it often wakes among slots that have been collected.
+type mirror struct {
+	*lane.Mirror
+	busy  bool
+	freed signal
+}
+
+// askMirror has any node serve any partition from the store, starting at any lane that has had it.
+func (w *world) askMirror(serve func(n *node, p format.Partition, from format.LaneID)) {
+	partitions, n := w.truth.partitions(), oneOf(w, w.nodes...)
+	if len(partitions) == 0 || !n.listening() {
+		return
+	}
+	p := oneOf(w, partitions...)
+	first := w.truth.catalog.TopicByID(p.Topic).Lanes[p.Index]
+	w.ask(n, func() {
+		from, _ := n.view().Unowned(p, first)
+		serve(n, p, oneOf(w, from, from, first))
+	})
+}
+
+// image takes one step of a lane's mirror. It returns nil if others keep that busy for too long.
+func (n *node) image(id format.LaneID, step func(*lane.Mirror) error) *lane.Image {
+	if n.mirrors[id] == nil || !n.mirrors[id].busy && n.chance(0.05) {
+		n.mirrors[id] = &mirror{Mirror: lane.NewMirror(n.store, id)}
+	}
+	m := n.mirrors[id]
+	if !n.waitFor(time.Second, &m.freed, func() bool { return !m.busy }) {
+		return nil
+	}
+	if t := n.terms[id]; t != nil && n.chance(0.3) {
+		m.Seed(t.state().Bare())
+	}
+	m.busy = true
+	if err := step(m.Mirror); err != nil {
+		n.failf("%v cannot mirror lane %d: %v", n, id, err)
+	}
+	m.busy = false
+	m.freed.raise()
+	return m.Image()
+}
+
+// fetchMirrored is not confirmed, and so may be late.
+func (n *node) fetchMirrored(p format.Partition, from format.LaneID) {
+	offset := n.truth.log(p).end - 1 - oneOf(n.world, 0, n.Int64N(1+n.truth.log(p).end))
+	seen, found := lane.Trace(p, from, offset, func(id format.LaneID) *lane.Image {
+		return n.image(id, func(m *lane.Mirror) error {
+			return oneOf(n.world, m.Leap, m.Leap, m.Look)(background)
+		})
+	})
+	if !found {
+		return
+	}
+	if n.truth.told(p, seen.Start, seen.End); offset < seen.Start || offset >= seen.End {
+		return
+	}
+	reader := partitionReader{index: n.index, lane: seen.Lane, state: seen.PartitionState, root: seen.Root}
+	err := reader.read(offset, offset+1, func(data []byte, _ bool) {
+		n.count(mirrorRead, true)
+		n.truth.shown(p, offset, data)
+	})
+	if err != nil && !errors.Is(err, archive.ErrMissing) {
+		n.failf("wrong read: %v cannot read offset %d of %v from a mirror: %v", n, offset, p, err)
+	}
+}
+
+// listOffsetsMirrored must not be behind anything that any client had been told when the question came.
+func (n *node) listOffsetsMirrored(p format.Partition, from format.LaneID) {
+	l := n.truth.log(p)
+	start, end, oldEpoch := l.toldStart, l.toldEnd, l.toldLeaderEpoch
+	seen, found := lane.Trace(p, from, lane.NoOffset, func(id format.LaneID) *lane.Image {
+		return n.image(id, func(m *lane.Mirror) error { return m.Confirm(background) })
+	})
+	if !n.count(mirrorConfirmed, found) {
+		return
+	}
+	n.count(mirrorInTransit, l.lane == noLane && l.release.Lane == seen.Lane)
+	n.tracef("%v says from a mirror that %v holds offsets %d to %d", n, p, seen.Start, seen.End)
+	if seen.Start < start || seen.End < end {
+		n.failf("stale answer: %v's mirror says that %v holds offsets %d to %d, after others said %d to %d", n, p, seen.Start, seen.End, start, end)
+	}
+	n.truth.told(p, seen.Start, seen.End)
+	if l.toldLeaderEpoch = max(l.toldLeaderEpoch, seen.LeaderEpoch); seen.LeaderEpoch < oldEpoch {
+		n.failf("leader epoch falls: %v's mirror gives %d for %v, after others gave %d", n, seen.LeaderEpoch, p, oldEpoch)
+	}
+}
+
+// strikeAllButOne fails the others at once, on a store that takes no puts. The last node must name
+// itself for every partition, and have all that is committed, within the promised time.
+func (w *world) strikeAllButOne() {
+	nodes := w.runningNodes()
+	last, unread := oneOf(w, nodes...), map[format.Partition]int64{}
+	for _, n := range nodes {
+		if n != last {
+			oneOf(w, func() { w.crash(n) }, func() { n.pause(readableBound) })()
+		}
+	}
+	last.store.down[writes]++
+	for _, p := range w.truth.partitions() {
+		unread[p] = w.truth.log(p).end
+	}
+	last.mirrors = map[format.LaneID]*mirror{}
+	last.spawn(func() { last.readAll(unread) })
+	w.runUntil(readableBound, readableBound/100, func() string {
+		if len(unread) > 0 {
+			return fmt.Sprintf("%d partitions cannot be read since all but %v failed", len(unread), last)
+		}
+		return ""
+	})
+	last.store.down[writes]--
+}
+
+// readAll takes each partition out of unread once this node serves it up to that offset.
+func (n *node) readAll(unread map[format.Partition]int64) {
+	images := map[format.LaneID]*lane.Image{}
+	image := func(id format.LaneID) *lane.Image {
+		if _, asked := images[id]; !asked {
+			images[id] = nil
+			n.spawn(func() { images[id] = n.image(id, func(m *lane.Mirror) error { return m.Leap(background) }) })
+		}
+		return images[id]
+	}
+	for partitions := slices.SortedFunc(maps.Keys(unread), format.Partition.Compare); len(unread) > 0; n.wait(cluster.TickInterval) {
+		for _, p := range partitions {
+			topic := n.truth.catalog.TopicByID(p.Topic)
+			if topic == nil || unread[p] == 0 || n.servesUpTo(p, topic.Lanes[p.Index], unread[p], image) {
+				delete(unread, p)
+			}
+		}
+	}
+}
+
+func (n *node) servesUpTo(p format.Partition, first format.LaneID, end int64, image func(format.LaneID) *lane.Image) bool {
+	server, _ := n.view().Server(p, first)
+	named := n.reach(server)
+	if named == nil || !named.awake() {
+		return false
+	}
+	if t := named.termOf(p); t != nil && t.state().Partition(p) != nil && t.state().Partition(p).End >= end {
+		return true
+	}
+	from, unowned := n.view().Unowned(p, first)
+	if !unowned {
+		return false
+	}
+	seen, found := lane.Trace(p, from, lane.NoOffset, image)
+	return found && seen.End >= end
+}
