@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -20,8 +18,6 @@ const (
 	// probePatience outlasts most pauses, so that a frozen node answers on waking what it was asked asleep.
 	probePatience   = 30 * time.Second
 	knockPartitions = 6
-	// readablePatience is well past the bound, to show by how much that was missed.
-	readablePatience = 6 * time.Second
 
 	commitsInTurn, clerkPatience = 3, 3 * time.Second
 )
@@ -193,62 +189,6 @@ func (s *session) knock(ctx context.Context, t target, partitions int) (acks []a
 		}
 	}
 	return acks
-}
-
-func (s *session) knockAndRead(ctx context.Context, t target) {
-	acks, readers := s.knock(ctx, t, knockPartitions), s.healthyTargets()
-	if len(acks) > 0 && len(readers) > 0 {
-		s.timeUntilReadable(readers[rand.N(len(readers))], acks[0])
-	}
-}
-
-// timeUntilReadable is a new reader every 100 ms, until one gets the event. None waits for the one
-// before it, which may have been sent to a frozen node.
-func (s *session) timeUntilReadable(entry target, a ack) {
-	ctx, cancel := context.WithTimeout(context.Background(), readablePatience)
-	defer cancel()
-	e := history.Entry{Kind: history.Readable, Node: entry.name, Asked: a.at, Topic: history.Main, Partition: a.partition, Offset: a.offset}
-	var readers sync.WaitGroup
-	var served sync.Once
-	var obstacle atomic.Value
-	obstacle.Store("no answer")
-	for more := true; more; more = sleep(ctx, retryPause) {
-		readers.Go(func() {
-			if err := s.readBy(ctx, entry, a); err == nil {
-				served.Do(func() { s.Record(withText(e, "The last obstacle: ", obstacle.Load())) })
-				cancel()
-			} else if ctx.Err() == nil {
-				obstacle.Store(err.Error())
-			}
-		})
-	}
-	readers.Wait()
-	e.Code = history.NoAnswer
-	served.Do(func() { s.Record(withText(e, "It was never served: ", obstacle.Load())) })
-}
-
-func withText(e history.Entry, text ...any) history.Entry {
-	e.Text = fmt.Sprint(text...)
-	return e
-}
-
-// readBy asks one node who has an event, and asks that one for it.
-func (s *session) readBy(ctx context.Context, entry target, a ack) error {
-	leaders, err := s.leaders(ctx, entry.advertised, s.nameOf(history.Main))
-	if err != nil {
-		return err
-	} else if leaders[a.partition] == "" {
-		return errors.New("no owner is named")
-	}
-	about := history.Entry{Node: s.nodeAt(leaders[a.partition]), Topic: history.Main, Asked: s.Now()}
-	response, err := ask[*kmsg.FetchResponse](ctx, s, leaders[a.partition], fetchRequest(s.nameOf(history.Main), a.partition, a.offset))
-	if err == nil {
-		err = s.recordFetched(about, response, a.offset)
-	}
-	if err != nil {
-		return fmt.Errorf("%s was named: %w", about.Node, err)
-	}
-	return nil
 }
 
 // commitInTurn commits ever higher offsets for a clerk, several at a time on one connection.

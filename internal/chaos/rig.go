@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"driftlog/internal/chaos/history"
 	"driftlog/internal/chaos/network"
 	"driftlog/internal/localcluster"
@@ -54,11 +56,12 @@ type member struct {
 	kafkaProxy, peerProxy network.Proxy
 
 	// These are guarded by the rig's lock.
-	ready    bool
-	faults   int
-	silences int           // those of its faults that keep it from answering clients at all
-	ending   bool          // the rig has asked for its end
-	gone     chan struct{} // closed once its latest run is over and tidied away
+	ready              bool
+	faults             int
+	silences           int           // those of its faults that keep it from answering clients at all
+	ending             bool          // the rig has asked for its end
+	gone               chan struct{} // closed once its latest run is over and tidied away
+	readyAt, wellSince time.Duration
 }
 
 func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *rig, err error) {
@@ -138,6 +141,7 @@ func (r *rig) listTargets() (targets []target) {
 	for _, m := range r.members {
 		if t := m.target(); m.ready {
 			t.silent = m.silences > 0
+			t.readyAt, t.wellSince = m.readyAt, m.wellSince
 			if t.healthy = m.isHealthy(); !t.healthy {
 				t.direct = t.advertised // a cut holds for probes too
 			}
@@ -230,7 +234,7 @@ func (r *rig) start(m *member) {
 		close(gone)
 	}()
 	if err := m.WaitReady(r.life); err == nil {
-		r.locked(func() { m.ready = true })
+		r.locked(func() { m.ready, m.readyAt = true, r.Now() })
 	} else if m.Running() {
 		r.Record(history.Entry{Kind: history.Stuck, Text: err.Error()})
 	}
@@ -281,10 +285,14 @@ func (r *rig) inflictAs(e history.Entry, m *member, apply func()) (heal func(und
 	if m != nil && e.Effect != history.ChoreTrouble {
 		count = func(n int) {
 			r.locked(func() {
+				m.wellSince = r.Now()
 				if m.faults += n; e.Effect == history.Frozen || e.Effect == history.Isolated || e.Effect == history.ClientCut {
 					m.silences += n
 				}
 			})
+			if e.HidesReaders() {
+				r.hiding.Add(int32(n))
+			}
 		}
 	}
 	count(+1)
@@ -313,6 +321,26 @@ func (r *rig) ownerOf(topic string, partition int32) *member {
 		}
 	}
 	return nil
+}
+
+// leaderEpoch is what a node says of a partition of the main topic, or -1.
+func (r *rig) leaderEpoch(m *member, partition int32) int32 {
+	ctx, cancel := context.WithTimeout(r.life, time.Second)
+	defer cancel()
+	response, err := ask[*kmsg.MetadataResponse](ctx, r.session, m.KafkaAddr, metadataRequest(r.nameOf(history.Main)))
+	if err != nil || len(response.Topics) != 1 || int(partition) >= len(response.Topics[0].Partitions) {
+		return -1
+	}
+	return response.Topics[0].Partitions[partition].LeaderEpoch
+}
+
+// awaitEpochAfter waits, within reason, for a partition to have a new owner.
+func (r *rig) awaitEpochAfter(epoch, partition int32) {
+	for deadline := time.Now().Add(ownerPatience); time.Now().Before(deadline); time.Sleep(pulseInterval) {
+		if healthy := r.healthy(); len(healthy) == 0 || r.leaderEpoch(healthy[0], partition) > epoch {
+			return
+		}
+	}
 }
 
 // awaitOwner falls back on any healthy node, since faults may leave a partition with none for long.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,6 +50,8 @@ var episodes = []episode{
 	{"kill and restart at once", 2, func(t *turn) { t.sigkill(t.owner())() }},
 	{"kill the instant after an ack", 4, func(t *turn) { t.endure(t.strike(t.sigkill)) }},
 	{"freeze the instant after an ack", 4, func(t *turn) { t.endure(t.strike(t.sigstop)) }},
+	{"the writer fails on a store that takes no puts", 2, (*turn).failWithoutPuts},
+	{"all but one fail the instant after an ack", 2, (*turn).failAllButOne},
 	{"stutter", 2, (*turn).stutter},
 	{"zombie", 3, func(t *turn) { t.inBackground(zombieSleep, t.sigstop(t.owner())) }},
 	{"ancient zombie", 1, func(t *turn) { t.inBackground(ancientSleep, t.sigstop(t.owner())) }},
@@ -166,6 +169,37 @@ func (t *turn) strike(fault func(*member) func()) (end func()) {
 	}
 }
 
+// failWithoutPuts leaves no way to take the writer's lane over for well past the bound.
+func (t *turn) failWithoutPuts() {
+	faults := t.failing(localstore.Faults{Kinds: puts})
+	var mend func()
+	end := t.strike(func(m *member) func() {
+		heal := oneOf(t.random, t.sigkill, t.sigstop)(m)
+		mend = t.spoilStore("no writes", nil, faults)
+		return heal
+	})
+	sleep(t.ctx, between(t.random, history.ReadableBound+time.Second, pastRefusal))
+	mend()
+	end()
+}
+
+// failAllButOne kills or freezes the writer, its standby and all others at once, but for one.
+func (t *turn) failAllButOne() {
+	sleep(t.ctx, history.Recovery) // so that the one that is left is healthy
+	t.endure(t.strike(func(writer *member) func() {
+		others := slices.DeleteFunc(t.healthy(), func(m *member) bool { return m == writer })
+		t.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		victims, ends := append(others[min(1, len(others)):], writer), make([]func(), len(others)+1)
+		var striking sync.WaitGroup
+		for i, m := range victims {
+			fault := oneOf(t.random, t.sigkill, t.sigstop)
+			striking.Go(func() { ends[i] = fault(m) })
+		}
+		striking.Wait()
+		return func() { together(ends[:len(victims)], func(end func()) { end() }) }
+	}))
+}
+
 // stutter pauses a node for about as long as others take to give up on it, so that it wakes in mid-takeover.
 func (t *turn) stutter() {
 	m := t.owner()
@@ -179,7 +213,10 @@ func (t *turn) stutter() {
 
 func (t *turn) twoZombies() {
 	partition := t.random.Int32N(mainPartitions)
-	first := t.sigstop(t.awaitOwner(history.Main, partition))
+	owner := t.awaitOwner(history.Main, partition)
+	epoch := t.leaderEpoch(owner, partition)
+	first := t.sigstop(owner)
+	t.awaitEpochAfter(epoch, partition) // until then Metadata may name a node that only serves readers
 	second := t.sigstop(t.awaitOwner(history.Main, partition))
 	t.inBackground(between(t.random, longest, zombieSleep), func() {
 		first()

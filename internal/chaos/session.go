@@ -41,6 +41,8 @@ type target struct {
 	healthy            bool
 	// silent says that clients' connections to it may be accepted and never answered.
 	silent bool
+	// readyAt is when it last started, and wellSince when its last fault was over, or 0.
+	readyAt, wellSince time.Duration
 }
 
 // A session is the clients of one run, and their history.
@@ -57,6 +59,8 @@ type session struct {
 	producers atomic.Uint32
 	takeovers atomic.Int64
 	starved   highest // the longest delay by the machine, in nanoseconds
+	// hiding counts the faults in force of which [history.Entry.HidesReaders] holds.
+	hiding atomic.Int32
 	// idle stops all writing, so that faults also meet lanes with nothing in flight.
 	idle atomic.Bool
 	// sightings has the latest event that was read from each partition of the main topic.

@@ -37,6 +37,7 @@ type vacancy struct {
 }
 
 func (c *Core) planReaders(v *View, heirs map[format.LaneID]format.NodeID) {
+	overdue := false
 	for i := range v.Lanes {
 		r, route := &c.lanes[i], &v.Lanes[i]
 		// An owner that fails at once does not give readers a second wait.
@@ -52,7 +53,10 @@ func (c *Core) planReaders(v *View, heirs map[format.LaneID]format.NodeID) {
 		// The rest is over when its owner has committed a segment or two.
 		busy := r.Moving || route.Holdings.CatalogSlots != v.CatalogSlots
 		v.Awaited = v.Awaited || inTransit && !route.Overdue || busy && route.Reader == nil && c.now-r.settledAt < readersWait
+		overdue = overdue || route.Reader != nil && len(r.Holdings.Partitions) > 0 && c.now-r.vacancy.began < changeOfHands
 	}
+	// Readers that have waited for one lane do not also wait for the next.
+	v.Awaited = v.Awaited && !overdue
 }
 
 func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, heir format.NodeID) {
@@ -67,7 +71,7 @@ func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, heir format.Nod
 	if lasted >= readersWait {
 		route.Reader = reader
 	}
-	if r.Holdings.Empty() && v.Delivered(r.Lane) {
+	if len(r.Holdings.Partitions) == 0 && v.Delivered(r.Lane) {
 		return
 	}
 	v.Awaited = v.Awaited || lasted < readersWait

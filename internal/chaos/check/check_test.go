@@ -235,6 +235,18 @@ var violations = []struct {
 		h["readable"].At = s(4.3)
 		h.add(history.Entry{Kind: history.Starved, Asked: s(1.25), At: s(2.25), Value: int64(s(1)), Text: history.TheTool})
 	}},
+	{"a read is late after two failures", ReadableInTime, func(h story) {
+		h["readable"].At, h["readable"].Direct = s(4.3), s(3)
+		h.add(history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.Down})
+	}},
+	{"a read is late while the store takes no puts", ReadableInTime, func(h story) {
+		h["readable"].At = s(4.3)
+		h.add(history.Entry{Kind: history.Fault, Asked: s(2.3), At: s(2.3), ID: 3, Effect: history.StoreTrouble, ReadsWell: true})
+	}},
+	{"a read is late while clients are cut off from another node", ReadableInTime, func(h story) {
+		h["readable"].At = s(4.3)
+		h.add(history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.ClientCut})
+	}},
 	{"a read is late while chores fail", ReadableInTime, func(h story) {
 		h["readable"].At = s(4.3)
 		h.add(history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Effect: history.ChoreTrouble})
@@ -300,8 +312,13 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 			h["readable"].At, h["readable"].Server = s(4.4), "n3"
 			h.add(history.Entry{Kind: history.Starved, Asked: s(3), At: s(3.5), Value: int64(s(0.5)), Text: "n3"})
 		},
-		"a read is late after two failures": func(h story) {
+		"a read is late after two failures, by way of a node that has just started": func(h story) {
 			late(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.Down})
+			h["readable"].Young = true
+		},
+		"a read is served by the node that was asked, while clients are cut off from another": func(h story) {
+			late(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.ClientCut})
+			h["readable"].Direct = s(4)
 		},
 		"a read is late on a slow store": func(h story) {
 			late(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Effect: history.StoreTrouble})

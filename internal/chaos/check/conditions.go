@@ -12,7 +12,7 @@ const (
 	forever = time.Duration(math.MaxInt64 / 2)
 	// recovery is how long the cluster is given to get over one fault before the next counts as
 	// a single one. It is the longest failover that is promised, and a little more.
-	recovery = 3 * time.Second
+	recovery = history.Recovery
 )
 
 // A span is a stretch of a history's time.
@@ -28,6 +28,7 @@ type fault struct {
 	effect       history.Effect
 	inner, outer span
 	readsWell    bool // of a fault in the store
+	hidesReaders bool
 }
 
 func (f *fault) strikes(node string) bool { return f.node == "" || f.node == node }
@@ -58,7 +59,7 @@ func (c *conditions) take(e history.Entry) {
 		if e.Effect == history.ChoreTrouble {
 			return // which excuses nothing
 		}
-		f := &fault{e.ID, e.Node, e.Effect, span{e.At, forever}, span{e.Asked, forever}, e.ReadsWell}
+		f := &fault{e.ID, e.Node, e.Effect, span{e.At, forever}, span{e.Asked, forever}, e.ReadsWell, e.HidesReaders()}
 		c.faults = append(c.faults, f)
 		if f.effect == history.Storeless {
 			c.outages = append(c.outages, f)
@@ -113,6 +114,14 @@ func (c *conditions) singleFault(during span) bool {
 // healthy says that no fault was aimed at a node, during a span or just before.
 func (c *conditions) healthy(node string, during span) bool {
 	return !c.any(span{during.from - recovery, during.to}, func(f *fault) bool { return f.node == node })
+}
+
+// readable says that the store answered reads in its usual time, and that a node that had been
+// running for a while was healthy. Whatever happened to the others, and to puts, is no excuse.
+func (c *conditions) readable(e history.Entry, during span) bool {
+	return !e.Young && c.healthy(e.Node, during) && !c.any(during, func(f *fault) bool {
+		return f.node == "" && f.effect != history.PeerCut && !f.readsWell
+	})
 }
 
 // noWayToCoordinator says that a member may have had every connection refused: no node was left, or

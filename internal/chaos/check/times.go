@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	readableBound = 2 * time.Second
+	readableBound = history.ReadableBound
 	refusalBound  = 5 * time.Second
 	stopBound     = 2 * time.Second
 	// resumeBound is not a published figure. It tells a partition that is stuck from one that is
@@ -80,11 +80,16 @@ func (c *checker) checkRefusal(e history.Entry) {
 	c.within(Refuses, span{e.Asked, e.At}, refusalBound, e, "refusing an append")
 }
 
+// checkReadable holds a reader that goes where Metadata says to the bound. Only if that may lead to
+// a node whose trouble its peers cannot see does it count that the healthy node served the event itself.
 func (c *checker) checkReadable(e history.Entry) {
-	during := span{e.Asked, min(e.At, e.Asked+readableBound)}
-	if !c.conditions.singleFault(during) || !c.conditions.healthy(e.Node, during) {
+	switch during := (span{e.Asked, min(e.At, e.Asked+readableBound)}); {
+	case c.conditions.singleFault(during) && c.conditions.healthy(e.Node, during):
+	case !c.conditions.readable(e, during):
 		c.report.Promises[ReadableInTime].Unbound++
 		return
+	case e.Direct > 0 && e.Direct < e.At && c.conditions.any(during, func(f *fault) bool { return f.hidesReaders }):
+		e.At, e.Server = e.Direct, e.Node
 	}
 	c.report.SlowestReadable = max(c.report.SlowestReadable, e.At-e.Asked)
 	c.within(ReadableInTime, span{e.Asked, e.At}, readableBound, e, "reading "+partitionKey{e.Topic, e.Partition}.String())

@@ -27,6 +27,9 @@ const SteadyPrefix = "steady"
 // These are the Text of a Starved entry that is about no node: a put took too long, or a timer did.
 const TheStore, TheTool = "the store", "the tool"
 
+// An event is readable within ReadableBound of its ack, by way of a node that has had no fault for Recovery.
+const ReadableBound, Recovery = 2 * time.Second, 3 * time.Second
+
 // NoAnswer is the Code of a request that timed out or lost its connection.
 const NoAnswer = -2
 
@@ -110,6 +113,12 @@ const (
 	Unknown Effect = "unknown"
 )
 
+// HidesReaders reports whether an entry is a fault that keeps one node from serving its readers in
+// time, while its peers hear it as ever. They go on naming it, until it yields.
+func (e Entry) HidesReaders() bool {
+	return e.Node != "" && (e.Effect == ClientCut || e.Effect == Slow || e.Effect == StoreTrouble && !e.ReadsWell)
+}
+
 // A Means is something that a run needs, to put some of the promises to the test.
 type Means string
 
@@ -146,6 +155,10 @@ type Entry struct {
 
 	// ReadsWell says of a fault in the store that it leaves gets and listings as they usually are.
 	ReadsWell bool `json:"reads_well,omitempty"`
+	// Direct is when Node itself served a Readable event, if it was asked to. Young says that it had
+	// been running for less than Recovery at the ack.
+	Direct time.Duration `json:"direct,omitempty"`
+	Young  bool          `json:"young,omitempty"`
 	// Server is the node that answered in the end, where Node only led to it.
 	Server string  `json:"server,omitempty"`
 	Lacks  []Means `json:"lacks,omitempty"`

@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+var payments = format.Partition{Topic: 1}
+
+// withPayments has lane 0 hold a partition, and returns its owner, its standby and some third node.
+func (n *network) withPayments() (owner, standby, third *testNode) {
+	owner = n.owner(0)
+	owner.Hold(0, &format.Holdings{AsOf: format.Position{Slot: 1}, Partitions: []format.HeldPartition{{Partition: payments, LeaderEpoch: 7}}})
+	n.run(changeOfHands)
+	for _, node := range n.nodes {
+		if node.id == owner.claims[0].Standby {
+			standby = node
+		} else if node != owner {
+			third = node
+		}
+	}
+	return owner, standby, third
+}
+
+// runWithoutTakeovers is for a store that takes no puts, before any node has noticed that.
+func (n *network) runWithoutTakeovers(d time.Duration) {
+	for end := n.now + d; n.now < end; n.now += TickInterval {
+		for _, node := range n.running() {
+			n.deliver(node, node.Tick(n.now, node.local))
+		}
+	}
+}
+
+func (n *network) wantServer(asked, want *testNode) {
+	n.Helper()
+	server, leaderEpoch := asked.View().Server(payments, 0)
+	if (server == nil) != (want == nil) || server != nil && server.ID != want.id || leaderEpoch != 7 {
+		n.Fatalf("clients are sent to %+v in leader epoch %d", server, leaderEpoch)
+	}
+	if want != nil && asked.View().Awaited {
+		n.Fatal("clients are kept waiting")
+	}
+}
+
+func TestReadersGoToTheHeirAndThenStayWhereTheyAsked(t *testing.T) {
+	n := newNetwork(t, 4)
+	owner, standby, third := n.withPayments()
+	owner.stopped = true
+	n.runWithoutTakeovers(linkSilence + pingInterval)
+	if n.wantServer(third, nil); !third.View().Awaited || !standby.View().Lane(0).Mirror {
+		t.Fatal("clients should wait for the takeover, while the heir gets ready for none")
+	}
+	n.runWithoutTakeovers(readersWait - linkSilence + pingInterval)
+	n.wantServer(third, standby)
+
+	standby.stopped = true
+	n.runWithoutTakeovers(linkSilence + pingInterval)
+	n.wantServer(third, third)
+
+	third.local.Store.Silence = time.Second
+	n.runWithoutTakeovers(changeOfHands)
+	if n.wantServer(third, third); third.View().Lane(0).Mirror {
+		t.Fatal("a lane is still mirrored without any reader")
+	}
+	third.local.Store.ReadSilence = time.Second
+	n.runWithoutTakeovers(replanInterval)
+	n.wantServer(third, nil)
+}
+
+func TestALargeClusterAgreesOnOneReader(t *testing.T) {
+	n := newNetwork(t, 2*fewReaders)
+	n.withPayments()
+	for _, node := range n.nodes {
+		node.local.Store.Silence = time.Second
+	}
+	n.runWithoutTakeovers(readersWait)
+	servers := map[format.NodeID]bool{}
+	for _, node := range n.nodes {
+		server, _ := node.View().Server(payments, 0)
+		servers[server.ID] = true
+	}
+	if len(servers) != 1 {
+		t.Fatalf("%d nodes would mirror one lane", len(servers))
+	}
+}
+
+func TestTheSourceServesTheReadersOfAReleaseThatIsNotAdopted(t *testing.T) {
+	n := newNetwork(t, 3)
+	owner, _, third := n.withPayments()
+	owner.Hold(0, &format.Holdings{AsOf: format.Position{Slot: 2}, Moves: format.Moves{Outgoing: &format.LaneSlot{Lane: 1}}})
+	n.run(replanInterval)
+	n.wantServer(third, nil)
+	n.run(transitWait + replanInterval)
+	n.wantServer(third, owner)
+	if from, unowned := owner.View().Unowned(payments, 2); from != 0 || !unowned {
+		t.Fatalf("its source would look for it on lane %d: %v", from, unowned)
+	}
+	if leader, _ := third.View().Leader(payments); leader != nil {
+		t.Fatal("writers are given a hint")
+	}
+}

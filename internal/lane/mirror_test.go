@@ -1,0 +1,129 @@
+package lane
+
+import (
+	"errors"
+	"testing"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// onlyReads fails the story if anything is written while a mirror takes a step.
+func (s *stage) onlyReads(step func() error) {
+	s.Helper()
+	s.before = func(r store.Request) {
+		if r.Op != store.Get && r.Op != store.List {
+			s.Errorf("a mirror wrote %s", r.Key)
+		}
+	}
+	s.must(step())
+	s.before = nil
+}
+
+func (s *stage) leap(m *Mirror) *Mirror {
+	s.Helper()
+	s.onlyReads(func() error { return m.Leap(s.Context()) })
+	return m
+}
+
+func (s *stage) wantMirrored(m *Mirror, end int64) {
+	s.Helper()
+	if p, _ := Trace(payments, 0, NoOffset, func(format.LaneID) *Image { return m.Image() }); p.End != end {
+		s.Fatalf("in the mirror the partition ends at %d, want %d", p.End, end)
+	}
+}
+
+func TestAMirrorLeapsOverEpochsAndPastNoSeal(t *testing.T) {
+	s := newStage(t)
+	zombie := s.found()
+	zombie.commit(0)
+	zombie.checkpoint()
+	zombie.commit(1)
+	sealer := NewFollower(s, 0)
+	_, err := sealer.CatchUp(t.Context())
+	s.must(err)
+	_, err = sealer.SealNext(t.Context())
+	s.must(err)
+	for sequence := range int32(2) {
+		zombie.event(2 + sequence)
+		zombie.land(zombie.tick()) // the second lands, after the seal
+	}
+	s.wantMirrored(s.leap(NewMirror(s, 0)), 2)
+
+	s.takeOver(sealer).commit(2)
+	s.successor()
+	s.successor().commit(3)
+	s.wantMirrored(s.leap(NewMirror(s, 0)), 4)
+}
+
+func TestAMirrorShowsNothingAfterASlotThatHasNotLanded(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.event(0)
+	first := owner.tick()
+	owner.event(1)
+	owner.land(owner.tick())
+	m := s.leap(NewMirror(s, 0))
+	s.wantMirrored(m, 0)
+	owner.land(first)
+	s.onlyReads(func() error { return m.Look(t.Context()) })
+	s.wantMirrored(m, 2)
+}
+
+func TestAMirrorDoesNotTakeACollectedSlotForTheEnd(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	m := s.leap(NewMirror(s, 0))
+	collected := format.SlotKey(0, owner.State().Next)
+	owner.commit(0)
+	owner.checkpoint()
+	s.must(s.bucket.Delete(t.Context(), []string{collected}))
+	s.onlyReads(func() error { return m.Confirm(t.Context()) })
+	s.wantMirrored(m, 1)
+}
+
+func TestAMirrorDoesNotTakeALostSegmentForTheEnd(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	lost := format.SlotKey(0, owner.State().Next)
+	owner.commit(0)
+	owner.commit(1)
+	s.must(s.bucket.Delete(t.Context(), []string{lost}))
+	if err := NewMirror(s, 0).Confirm(t.Context()); !errors.Is(err, format.ErrDamaged) {
+		t.Fatalf("confirming gave %v", err)
+	}
+}
+
+func TestASeededMirrorLeavesItsSeedAlone(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	m := NewMirror(s, 0)
+	m.Seed(owner.State().Bare())
+	owner.event(1)
+	put := owner.tick()
+	owner.land(put)
+	s.wantMirrored(s.leap(m), 2)
+	s.wantEnd(owner, 1)
+	if entries := m.follower.state.ProducerEntries(); entries > 0 {
+		t.Fatalf("the mirror keeps %d producers", entries)
+	}
+}
+
+func TestAPartitionIsTracedThroughAMove(t *testing.T) {
+	s := newStage(t)
+	source, destination := s.found(), s.takeOver(NewFollower(s, 1))
+	source.commit(0)
+	want := func(lane format.LaneID, end int64) {
+		t.Helper()
+		p, found := Trace(payments, 0, NoOffset, func(id format.LaneID) *Image { return s.leap(NewMirror(s, id)).Image() })
+		if !found || p.Lane != lane || p.End != end || p.Root.End() != 1 {
+			t.Fatalf("found: %v, as %+v; want it on lane %d, up to %d", found, p, lane, end)
+		}
+	}
+	release := source.release(1, func() {})
+	want(0, 1)
+	destination.adopt(release, catalogOf{slots: 1})
+	destination.commit(1)
+	want(1, 2)
+}

@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/localcluster"
+	"driftlog/internal/localstore"
+)
+
+func TestTheLastNodeServesEverythingFromAStoreThatTakesNoPuts(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true})
+	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 12)
+	payments.produce(ctx, cluster.Brokers(), 120)
+	cluster.Running()[0].Kill() // so that some events are in packs, and some lane in a later epoch
+	payments.produce(ctx, cluster.Brokers(), 120)
+
+	noPuts := localstore.Faults{Kinds: []localstore.Kind{localstore.Put}, ErrorBeforeShare: 1}
+	must(t, cluster.Admin.SetFaults(ctx, localstore.Everyone, noPuts))
+	cluster.Running()[0].Kill()
+	if held := payments.audit(ctx, cluster.Brokers()); held != 240 {
+		t.Fatalf("the topic holds %d events, not 240", held)
+	}
+	found, err := admin(t, cluster.Brokers()).ListOffsetsAfterMilli(ctx, 1, payments.name)
+	must(t, errors.Join(err, found.Error()))
+
+	// A consumer that began without any owner carries on with the next.
+	consumer, received := connect(t, cluster.Brokers(), kgo.ConsumeTopics(payments.name)), 0
+	for received < 240 {
+		received += len(receive(ctx, t, consumer))
+	}
+	must(t, cluster.Admin.SetFaults(ctx, localstore.Everyone, localstore.Faults{}))
+	payments.produce(ctx, cluster.Brokers(), 120)
+	for received < 360 {
+		received += len(receive(ctx, t, consumer))
+	}
+	if received != 360 {
+		t.Fatalf("the consumer received %d events, not 360", received)
+	}
+}
+
+func TestAnyNodeServesAReaderThatInsistsButDoesNotKeepIt(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
+	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+	payments.produce(ctx, cluster.Brokers(), 1)
+	client := connect(t, cluster.Brokers())
+	metadata, err := askMetadata(ctx, client)
+	must(t, err)
+	other := metadata.Brokers[0].NodeID
+	if other == metadata.Topics[0].Partitions[0].Leader {
+		other = metadata.Brokers[len(metadata.Brokers)-1].NodeID
+	}
+	fetch := func(offset int64) error {
+		request, at := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
+		at.FetchOffset, at.PartitionMaxBytes = offset, 1<<20
+		request.Topics = []kmsg.FetchRequestTopic{{Topic: payments.name, TopicID: metadata.Topics[0].TopicID, Partitions: []kmsg.FetchRequestTopicPartition{at}}}
+		response, err := request.RequestWith(ctx, client.Broker(int(other)))
+		if err != nil {
+			return err
+		}
+		if p := response.Topics[0].Partitions[0]; p.ErrorCode != 0 || len(p.RecordBatches) > 0 {
+			return kerr.ErrorForCode(p.ErrorCode)
+		}
+		return fmt.Errorf("nothing at offset %d", offset)
+	}
+	eventually(ctx, t, func() error { return fetch(0) })
+	eventually(ctx, t, func() error {
+		if err := fetch(1); !errors.Is(err, kerr.NotLeaderForPartition) {
+			return fmt.Errorf("a reader at the end is not sent to the owner: %v", err)
+		}
+		return nil
+	})
+}
