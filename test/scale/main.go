@@ -28,6 +28,7 @@ var scenarios = map[string]func(context.Context, *rig) error{
 	"nodes":       manyNodes,
 	"linear":      linearThroughput,
 	"soak":        soak,
+	"wide":        wideTopic,
 }
 
 func main() {
