@@ -22,7 +22,9 @@ const (
 
 // A View is what follows from a node's picture of the cluster. It never changes.
 type View struct {
-	Self *format.Member
+	// Serial is higher than that of any earlier view.
+	Serial uint64
+	Self   *format.Member
 	// Brokers are the nodes that clients may be sent to, by broker id.
 	Brokers []*format.Member
 	// Silent are the broker ids of nodes on which clients may be waiting in vain: those that are
@@ -159,6 +161,9 @@ func (v *View) Arrivals(to format.LaneID) (due []format.LaneSlot) {
 
 func (c *Core) plan() *View {
 	v := &View{Self: c.stated(), Able: len(c.able()), Open: c.balance.open, Spare: c.spareLanes(), places: c.places()}
+	if c.view != nil {
+		v.Serial = c.view.Serial + 1
+	}
 	heirs := c.planLanes(v)
 	for _, id := range sortedKeys(c.members) {
 		m := c.members[id]

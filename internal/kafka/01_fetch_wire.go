@@ -137,7 +137,9 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 		e.noTags()
 	}
 	e.brokersTag(f.brokers, f.call.conn)
-	e.end(f.call)
+	const pieceBytes = 24
+	f.call.endSplicedReply(e.buf, e.splices)
+	f.call.raiseCharge(callBytes + cap(e.buf) + len(f.call.pieces)*pieceBytes)
 	f.splices = e.splices
 }
 
@@ -174,23 +176,4 @@ func (e *fetchEncoder) partition(p *fetchPartition) {
 		e.splices = append(e.splices, splice{len(e.buf), batches})
 	}
 	e.hintTag(1, p.hint)
-}
-
-func (e *fetchEncoder) end(c *call) {
-	const pieceBytes = 24
-	sharedBytes, pieces := 0, 0
-	for _, s := range e.splices {
-		sharedBytes, pieces = sharedBytes+totalBytes(s.batches), pieces+1+len(s.batches)
-	}
-	c.endReply(e.buf, sharedBytes)
-	c.raiseCharge(callBytes + cap(e.buf) + pieces*pieceBytes)
-	if pieces == 0 {
-		return
-	}
-	c.pieces = make([][]byte, 0, pieces+1)
-	from := 0
-	for _, s := range e.splices {
-		c.pieces, from = append(append(c.pieces, e.buf[from:s.at]), s.batches...), s.at
-	}
-	c.pieces = append(c.pieces, e.buf[from:])
 }

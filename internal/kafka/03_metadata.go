@@ -37,11 +37,17 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	}
 	awaitServers(ctx)
 
-	resp := kmsg.NewPtrMetadataResponse()
+	resp := metadataReply{kmsg.NewPtrMetadataResponse(), make([]partitionList, len(topics))}
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
 	routes := s.newRouteView()
-	for _, found := range topics {
-		topic := routes.topicMetadata(found)
+	for i, found := range topics {
+		if found.topic != nil {
+			resp.lists[i] = s.partitionList(found.topic, req.Version, req.IsFlexible())
+		}
+		for _, broker := range resp.lists[i].brokers {
+			routes.list(broker)
+		}
+		topic := found.metadata()
 		topic.AuthorizedOperations = found.operations(ctx, req.IncludeTopicAuthorizedOperations)
 		resp.Topics = append(resp.Topics, topic)
 	}
@@ -156,19 +162,16 @@ func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataRe
 	return p
 }
 
-func (v *routeView) topicMetadata(found foundTopic) kmsg.MetadataResponseTopic {
+// metadata leaves out the partitions.
+func (f foundTopic) metadata() kmsg.MetadataResponseTopic {
 	t := kmsg.NewMetadataResponseTopic()
-	if found.topic == nil {
-		t.ErrorCode, t.TopicID = found.code, found.ref.id
-		if !found.ref.byID {
-			t.Topic = &found.ref.name
+	if f.topic == nil {
+		t.ErrorCode, t.TopicID = f.code, f.ref.id
+		if !f.ref.byID {
+			t.Topic = &f.ref.name
 		}
 		return t
 	}
-	t.Topic, t.TopicID = &found.topic.Name, found.topic.UUID
-	t.Partitions = make([]kmsg.MetadataResponseTopicPartition, found.topic.Partitions())
-	for index := range found.topic.Partitions() {
-		t.Partitions[index] = v.partition(found.topic, index)
-	}
+	t.Topic, t.TopicID = &f.topic.Name, f.topic.UUID
 	return t
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
+	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
 
@@ -168,4 +169,29 @@ func TestGroupsHaveACoordinatorAndTransactionsAreRefusedForGood(t *testing.T) {
 	} {
 		expectCode(t, "transaction", code, kerr.TransactionalIDAuthorizationFailed)
 	}
+}
+
+func TestPartitionsAreEncodedOnceForEachVersionOfTheRoutes(t *testing.T) {
+	s := startTCP(t)
+	wide, err := s.fake.CreateTopic(t.Context(), "wide", minSharedBytes, nil, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, last := s.dial(), wide.Partitions()-1
+	wantLeader := func(want int32) {
+		t.Helper()
+		for version := range int16(14) {
+			resp := ask[*kmsg.MetadataResponse](c, metadataRequest(version, "events", "wide", "unknown"))
+			listed := slices.ContainsFunc(resp.Brokers, func(b kmsg.MetadataResponseBroker) bool { return b.NodeID == want })
+			if got := resp.Topics[1].Partitions[last]; got.Leader != want || got.Partition != last || !listed {
+				t.Fatalf("v%d has %+v among %+v, want leader %d", version, got, resp.Brokers, want)
+			}
+		}
+	}
+	s.fake.fixedRoutes.Store(1)
+	wantLeader(s.fake.Self().ID)
+	s.fake.change(func() { s.fake.moved[format.Partition{Topic: wide.ID, Index: last}] = true })
+	wantLeader(s.fake.Self().ID)
+	s.fake.fixedRoutes.Store(2)
+	wantLeader(otherBroker.ID)
 }

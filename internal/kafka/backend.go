@@ -63,6 +63,8 @@ type Routes interface {
 	Leader(p format.Partition) (owner Broker, leaderEpoch int32, ok bool)
 	// Server is Leader for Metadata. If a partition has had no owner for too long, it is a node that serves its readers.
 	Server(topic *catalog.Topic, index int32) (server Broker, leaderEpoch int32, ok bool)
+	// RoutesVersion rises whenever Server or Relays may have a new answer.
+	RoutesVersion() uint64
 	// Coordinator is the owner of a group's lane, or this node for as long as that has none.
 	Coordinator(ctx context.Context, group string) (owner Broker, ok bool)
 	// AwaitOwners returns at once unless a lane is changing hands. Then it waits for the new

@@ -119,17 +119,36 @@ func (c *call) endReply(encoded []byte, sharedBytes int) {
 	c.encoded = encoded
 }
 
+// endSplicedReply completes a reply whose bulk is in memory that others share.
+func (c *call) endSplicedReply(encoded []byte, splices []splice) {
+	sharedBytes, pieces := 0, 0
+	for _, s := range splices {
+		sharedBytes, pieces = sharedBytes+totalBytes(s.batches), pieces+1+len(s.batches)
+	}
+	c.endReply(encoded, sharedBytes)
+	if pieces == 0 {
+		return
+	}
+	c.pieces = make([][]byte, 0, pieces+1)
+	from := 0
+	for _, s := range splices {
+		c.pieces, from = append(append(c.pieces, encoded[from:s.at]), s.batches...), s.at
+	}
+	c.pieces = append(c.pieces, encoded[from:])
+}
+
 // reply answers the call. It does not block.
 func (c *call) reply(resp kmsg.Response) {
 	resp.SetVersion(c.version)
-	encoded := resp.AppendTo(c.beginReply().buf)
-	if encoded == nil {
-		c.conn.drop("a reply does not fit its version")
-	} else {
+	if metadata, encodesItself := resp.(metadataReply); encodesItself {
+		metadata.encodeReply(c)
+	} else if encoded := resp.AppendTo(c.beginReply().buf); encoded != nil {
 		c.endReply(encoded, 0)
+	} else {
+		c.conn.drop("a reply does not fit its version")
 	}
-	c.lowerCharge(callBytes + cap(encoded))
-	if !c.raiseCharge(callBytes+cap(encoded)) && len(encoded) > strideBytes {
+	c.lowerCharge(callBytes + cap(c.encoded))
+	if !c.raiseCharge(callBytes+cap(c.encoded)) && len(c.encoded) > strideBytes {
 		c.conn.drop("no memory for a reply")
 	}
 	c.answer()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -23,13 +24,14 @@ var otherBroker = Broker{ID: 2, Host: "other", Port: 9092, Zone: "b"}
 
 // A fakeBackend is one node that keeps its topics in memory. Tests steer it through change.
 type fakeBackend struct {
-	mu      sync.Mutex
-	self    Broker
-	topics  map[string]*catalog.Topic
-	lastID  format.TopicID
-	logs    map[format.Partition][][]byte
-	changed chan struct{}
-	policy  atomic.Pointer[auth.Policy]
+	mu          sync.Mutex
+	self        Broker
+	topics      map[string]*catalog.Topic
+	lastID      format.TopicID
+	logs        map[format.Partition][][]byte
+	changed     chan struct{}
+	policy      atomic.Pointer[auth.Policy]
+	fixedRoutes atomic.Uint64
 
 	unseen    map[string]bool // topics that only RefreshTopics reveals
 	storeDown bool
@@ -193,6 +195,9 @@ func (b *fakeBackend) Silent() []int32 {
 func (b *fakeBackend) Server(topic *catalog.Topic, index int32) (Broker, int32, bool) {
 	return b.Leader(format.Partition{Topic: topic.ID, Index: index})
 }
+
+// RoutesVersion is new each time, unless a test has fixed it.
+func (b *fakeBackend) RoutesVersion() uint64 { return cmp.Or(b.fixedRoutes.Load(), rand.Uint64()) }
 
 func (b *fakeBackend) AwaitServers(ctx context.Context) { b.AwaitOwners(ctx) }
 

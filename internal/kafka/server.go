@@ -59,13 +59,14 @@ const (
 
 // A Server answers Kafka clients.
 type Server struct {
-	backend  Backend
-	config   Config
-	apis     apiTable
-	metrics  *metrics
-	warnings rate.Sometimes
-	held     heldAcks
-	started  time.Time
+	backend        Backend
+	config         Config
+	apis           apiTable
+	metrics        *metrics
+	warnings       rate.Sometimes
+	held           heldAcks
+	partitionLists partitionLists
+	started        time.Time
 	// congestedUntil is an instant. See portion.go.
 	congestedUntil atomic.Int64
 

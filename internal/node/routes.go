@@ -47,6 +47,8 @@ func (n *Node) Server(topic *catalog.Topic, index int32) (kafka.Broker, int32, b
 	return broker(server), leaderEpoch, true
 }
 
+func (n *Node) RoutesVersion() uint64 { return n.cluster.View().Serial }
+
 func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, bool) {
 	// A group may come before any topic, and so before any lane.
 	if n.catalog.Snapshot().Slots() == 0 && n.change(ctx, nil, false) != nil {

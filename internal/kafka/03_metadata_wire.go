@@ -1,0 +1,145 @@
+package kafka
+
+import (
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/catalog"
+)
+
+// When a node fails, all its clients ask the others for Metadata, again and again, just as those
+// need their cores for the takeover. So a topic's partitions are encoded once for each version of
+// the routes, and all replies share the bytes. See journal/readable.md.
+
+// minSharedBytes is the least that is worth a piece of its own in a reply.
+const minSharedBytes = 4 << 10
+
+// A partitionList is a topic's partitions as one version of Metadata has them, and the nodes that they name.
+type partitionList struct {
+	encoded []byte
+	brokers []Broker
+}
+
+// partitionLists are those of the newest routes.
+type partitionLists struct {
+	mu     sync.Mutex // held while one is made, so that it is made once
+	routes uint64
+	lists  map[partitionListKey]partitionList
+}
+
+type partitionListKey struct {
+	topic   *catalog.Topic // which never changes
+	version int16
+}
+
+func (s *Server) partitionList(topic *catalog.Topic, version int16, flexible bool) partitionList {
+	l, key := &s.partitionLists, partitionListKey{topic, version}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if routes := s.backend.RoutesVersion(); routes != l.routes || l.lists == nil {
+		l.routes, l.lists = routes, map[partitionListKey]partitionList{}
+	}
+	list, known := l.lists[key]
+	if !known {
+		const usualPartitionBytes = 34
+		routes := &routeView{routes: s.backend, replicas: map[int32][]int32{}}
+		e := encoder{buf: make([]byte, 0, usualPartitionBytes*(1+topic.Partitions())), flexible: flexible}
+		e.length(int(topic.Partitions()))
+		for index := range topic.Partitions() {
+			e.metadataPartition(routes.partition(topic, index), version)
+		}
+		list = partitionList{e.buf, routes.brokers}
+		l.lists[key] = list
+	}
+	return list
+}
+
+func (e *encoder) metadataPartition(p kmsg.MetadataResponseTopicPartition, version int16) {
+	e.int16(p.ErrorCode)
+	e.int32(p.Partition)
+	e.int32(p.Leader)
+	if version >= 7 {
+		e.int32(p.LeaderEpoch)
+	}
+	for _, ids := range [][]int32{p.Replicas, p.ISR} {
+		e.length(len(ids))
+		for _, id := range ids {
+			e.int32(id)
+		}
+	}
+	if version >= 5 {
+		e.length(0) // offline replicas
+	}
+	e.noTags()
+}
+
+// A metadataReply is a response whose topics have their partitions in lists. It encodes itself.
+type metadataReply struct {
+	*kmsg.MetadataResponse
+	lists []partitionList // one for each topic; empty for one that has an error
+}
+
+func (r metadataReply) encodeReply(c *call) {
+	e := c.beginReply()
+	if r.Version >= 3 {
+		e.int32(0) // throttle time
+	}
+	e.length(len(r.Brokers))
+	for _, broker := range r.Brokers {
+		e.int32(broker.NodeID)
+		e.text(broker.Host)
+		e.int32(broker.Port)
+		if r.Version >= 1 {
+			e.nullableText(orEmpty(broker.Rack))
+		}
+		e.noTags()
+	}
+	if r.Version >= 2 {
+		e.text(*r.ClusterID)
+	}
+	if r.Version >= 1 {
+		e.int32(r.ControllerID)
+	}
+	e.length(len(r.Topics))
+	var splices []splice
+	for i := range r.Topics {
+		splices = r.encodeTopic(&e, &r.Topics[i], r.lists[i].encoded, splices)
+	}
+	if r.Version >= 8 && r.Version <= 10 {
+		e.int32(r.AuthorizedOperations)
+	}
+	if r.Version >= 13 {
+		e.int16(r.ErrorCode)
+	}
+	e.noTags()
+	c.endSplicedReply(e.buf, splices)
+}
+
+func (r metadataReply) encodeTopic(e *encoder, t *kmsg.MetadataResponseTopic, partitions []byte, splices []splice) []splice {
+	e.int16(t.ErrorCode)
+	if t.Topic == nil && r.Version >= 12 {
+		e.textLength(-1)
+	} else {
+		e.text(orEmpty(t.Topic))
+	}
+	if r.Version >= 10 {
+		e.buf = append(e.buf, t.TopicID[:]...)
+	}
+	if r.Version >= 1 {
+		e.buf = append(e.buf, 0) // not internal
+	}
+	switch {
+	case len(partitions) == 0:
+		e.length(0)
+	case len(partitions) < minSharedBytes:
+		e.buf = append(e.buf, partitions...)
+	default:
+		splices = append(splices, splice{len(e.buf), [][]byte{partitions}})
+	}
+	if r.Version >= 8 {
+		e.int32(t.AuthorizedOperations)
+	}
+	e.noTags()
+	return splices
+}
