@@ -101,7 +101,8 @@ func (m *Mirror) Look(ctx context.Context) error {
 	if _, err := m.follower.CatchUp(ctx); err != nil {
 		return err
 	}
-	return m.show(ctx)
+	m.show(ctx)
+	return nil
 }
 
 // Leap is Look for a mirror that may be far behind. It takes three round trips however many slots
@@ -125,7 +126,8 @@ func (m *Mirror) Leap(ctx context.Context) error {
 	if err := m.foldListed(ctx, listing.Wait()); err != nil {
 		return err
 	}
-	return m.show(ctx)
+	m.show(ctx)
+	return nil
 }
 
 func (m *Mirror) restart(ctx context.Context, checkpoint format.Position) error {
@@ -228,7 +230,8 @@ func (m *Mirror) Confirm(ctx context.Context) error {
 			return err
 		case behind:
 		case !f.knowsCommitted(f.state.Next):
-			return m.show(ctx)
+			m.show(ctx)
+			return nil
 		case doubted == f.state.Next:
 			return format.InObject(format.SlotKey(f.lane, doubted), errLost)
 		default:
@@ -237,29 +240,36 @@ func (m *Mirror) Confirm(ctx context.Context) error {
 	}
 }
 
-// show makes a new image, if the fold has moved on.
-func (m *Mirror) show(ctx context.Context) error {
-	state := m.follower.state
-	if m.image != nil && !m.image.state.Next.Before(state.Next) {
-		return nil
+// show makes a new image, if there is more to show.
+func (m *Mirror) show(ctx context.Context) {
+	state, last := m.follower.state, m.image
+	image := last
+	if last == nil || last.state.Next.Before(state.Next) {
+		image = &Image{state: state.Bare(), liveFrom: state.newestUnpacked(mirroredLiveSegments)}
 	}
-	image := &Image{state: state.Bare(), liveFrom: state.newestUnpacked(mirroredLiveSegments)}
-	if outgoing := state.moves.Outgoing; outgoing != nil && m.image != nil && m.image.released != nil && *m.image.state.moves.Outgoing == *outgoing {
-		image.released = m.image.released
-	} else if outgoing != nil {
-		// If it is gone, it has been adopted, and its partitions are found where they went.
-		release, err := ReadRelease(ctx, m.follower.client, format.LaneSlot{Lane: state.Lane, At: outgoing.At}, outgoing.Lane, nil)
-		if err != nil && !errors.Is(err, format.ErrDamaged) {
-			return err
-		}
-		stripParcel(release.Parcel)
-		image.released = map[format.Partition]format.MovedPartition{}
-		for _, moved := range release.Parcel.Partitions {
-			image.released[moved.State.Partition] = moved
-		}
+	switch {
+	case image.state.moves.Outgoing == nil || image.released != nil:
+	case last != nil && last.released != nil && last.release() == image.release():
+		image.released = last.released
+	default:
+		image = &Image{image.state, m.readReleased(ctx, image), image.liveFrom}
 	}
 	m.image = image
-	return nil
+}
+
+// readReleased returns nil if it cannot. A release that has gone has been adopted, and its
+// partitions are found where they went. Any other failure holds up those alone.
+func (m *Mirror) readReleased(ctx context.Context, image *Image) map[format.Partition]format.MovedPartition {
+	release, err := ReadRelease(ctx, m.follower.client, image.release(), image.state.moves.Outgoing.Lane, nil)
+	if err != nil {
+		return nil
+	}
+	stripParcel(release.Parcel)
+	released := map[format.Partition]format.MovedPartition{}
+	for _, moved := range release.Parcel.Partitions {
+		released[moved.State.Partition] = moved
+	}
+	return released
 }
 
 // maxHops bounds the search for a partition. Late images of two lanes may each say that it went to the other.
