@@ -63,9 +63,7 @@ func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, heir format.Nod
 	if !r.vacancy.open {
 		r.vacancy.open, r.vacancy.began, r.vacancy.heir = true, c.now-c.unnoticed(r), 0
 	}
-	if r.Releasing {
-		heir = cmp.Or(heir, r.Standby)
-	}
+	heir = cmp.Or(heir, r.Standby) // an owner that is giving the lane up still holds it
 	r.vacancy.heir = cmp.Or(r.vacancy.heir, heir)
 	reader, lasted := c.reader(v, r, heir), c.now-r.vacancy.began
 	if lasted >= readersWait {
@@ -103,7 +101,10 @@ func (c *Core) reader(v *View, r *laneRecord, heir format.NodeID) *format.Member
 	case few:
 		return v.Self
 	}
-	return slices.MinFunc(v.Members, func(a, b *format.Member) int { return cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)) })
+	inReach := slices.DeleteFunc(slices.Clone(v.Members), func(m *format.Member) bool {
+		return m != v.Self && (m.Condition == format.Leaving || m.Condition == format.Deserted)
+	})
+	return slices.MinFunc(inReach, func(a, b *format.Member) int { return cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)) })
 }
 
 // keepReleased adds the partitions that are between lanes, at the lane that they left.
