@@ -19,6 +19,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [memory-and-stalled-clients](memory-and-stalled-clients.md) | Stalled clients wait for memory behind each other, and not in front of those that work. |
 | [forwarding](forwarding.md) | Producers connect to owners directly. Forwarding was built: it takes a quarter to a half more CPU, and was slower on separate machines but steadier on a crowded one. |
 | [store-client-cpu](store-client-cpu.md) | Bodies go to the store by `writev`, with no copy. |
+| [credentials-and-checksums](credentials-and-checksums.md) | Credentials are renewed from half of their life on, by attempts that overlap. Each put has a CRC32C, and an overdue request is logged. |
 
 ## Owners
 
@@ -49,6 +50,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | | what was decided |
 |---|---|
 | [security](security.md) | Users and ACLs are catalog records, and a connection caches its verdicts. |
+| [securing-a-cluster](securing-a-cluster.md) | What a cluster asks of its nodes is in the catalog, whose order fences an open node that was paused. |
 | [console](console.md) | Any node asks the others over their peer ports, and only while someone looks. |
 | [librdkafka-deadlock](librdkafka-deadlock.md) | librdkafka is given positions with no leader epoch, so it never sends the request that can deadlock it. |
 | [other-peoples-clients](other-peoples-clients.md) | Every client runs the same tests behind one contract. Slow questions count as heartbeats. |
