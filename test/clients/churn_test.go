@@ -1,0 +1,167 @@
+//go:build clients
+
+package clients
+
+import (
+	"context"
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/bench"
+	"driftlog/internal/localcluster"
+)
+
+// journal/sessions.md has this test's figures for each of these.
+var (
+	churnFault = flag.String("churn-fault", "kill", "how a group's coordinator is replaced: kill, terminate or pause")
+	churnEvery = flag.Duration("churn-every", 20*time.Second, "how often a group's coordinator is replaced")
+)
+
+// The members have their stock session of 45 s, so no coordinator lasts for one.
+func TestADeadMembersPartitionsAreReadAgainWhileItsCoordinatorKeepsChanging(t *testing.T) {
+	t.Parallel()
+	for protocol, settings := range map[string]Settings{"classic": nil, "consumer": consumerProtocol(nil)} {
+		t.Run(protocol, func(t *testing.T) {
+			forEachClient(t, speaksConsumerProtocol, func(t *testing.T, client Client) {
+				r := newRig(t, fewPartitions)
+				first, second, dead := r.startConsumer(client, settings), r.startConsumer(client, settings), r.startConsumer(client, settings)
+				r.waitForEqualShares(first, second, dead)
+				r.writeEverywhere()
+				before := r.memberIDs(protocol)
+
+				churn := r.newChurn()
+				r.waitFor("the first change of coordinator", func() bool { return churn.turn() > 0 })
+				dead.stopped = true
+				dead.Kill()
+				died, changes := time.Now(), churn.changes
+				r.waitFor("the others to read every partition", func() bool {
+					churn.turn()
+					return readSince(died.Add(time.Second), first, second) == fewPartitions
+				})
+				t.Logf("every partition is read again after %.1f s and %d changes", time.Since(died).Seconds(), churn.changes-changes)
+
+				churn.heal()
+				after := r.memberIDs(protocol)
+				if len(after) != 2 || slices.ContainsFunc(after, func(id string) bool { return !slices.Contains(before, id) }) {
+					t.Errorf("a live member was dropped: the group had %q, and has %q", before, after)
+				}
+			})
+		})
+	}
+}
+
+// readSince counts the partitions.
+func readSince(since time.Time, consumers ...*recorder) int {
+	read := map[int32]bool{}
+	for _, event := range eventsOf(consumers) {
+		if event.UnixMillis > since.UnixMilli() {
+			read[event.Partition] = true
+		}
+	}
+	return len(read)
+}
+
+// writeEverywhere appends to each partition four times a second, until the test ends.
+func (r *rig) writeEverywhere() {
+	producer := r.connect(append(bench.RecommendedOptions(), kgo.RecordPartitioner(kgo.ManualPartitioner()))...)
+	go func() {
+		for ; r.ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
+			for partition := range int32(r.partitions) {
+				producer.Produce(r.ctx, &kgo.Record{Topic: r.name, Partition: partition, Key: []byte("key"), Value: []byte("paid")}, nil)
+			}
+		}
+	}()
+}
+
+func (r *rig) memberIDs(protocol string) (ids []string) {
+	r.waitFor("the group's description", func() bool {
+		ids = nil
+		if protocol == "consumer" {
+			described, err := r.admin.DescribeConsumerGroups(r.ctx, r.name)
+			for _, member := range described[r.name].Members {
+				ids = append(ids, member.MemberID)
+			}
+			return err == nil && described.Error() == nil
+		}
+		described, err := r.admin.DescribeGroups(r.ctx, r.name)
+		for _, member := range described[r.name].Members {
+			ids = append(ids, member.MemberID)
+		}
+		return err == nil && described.Error() == nil
+	})
+	return ids
+}
+
+// A churn fails the group's coordinator again and again. A paused one sleeps until the next turn.
+type churn struct {
+	*rig
+	next    time.Time
+	changes int
+	paused  *localcluster.Node
+}
+
+func (r *rig) newChurn() *churn {
+	if r.cluster == nil {
+		r.Skip("it needs a cluster of its own")
+	}
+	return &churn{rig: r}
+}
+
+// turn replaces the coordinator if that is due, and returns how often it has.
+func (c *churn) turn() int {
+	if time.Now().Before(c.next) {
+		return c.changes
+	}
+	coordinator := c.currentCoordinator()
+	if coordinator == nil {
+		return c.changes
+	}
+	c.heal()
+	c.next, c.changes = time.Now().Add(*churnEvery), c.changes+1
+	switch *churnFault {
+	case "pause":
+		c.paused = coordinator
+		coordinator.Pause()
+		return c.changes
+	case "terminate":
+		c.must(coordinator.Terminate())
+	default:
+		coordinator.Kill()
+	}
+	c.must(coordinator.Start())
+	return c.changes
+}
+
+func (c *churn) heal() {
+	if c.paused != nil {
+		c.paused.Resume()
+		c.paused = nil
+	}
+}
+
+// currentCoordinator is the node that answers for the group, or nil.
+func (c *churn) currentCoordinator() *localcluster.Node {
+	// Unlike a description, this tells the coordinator nothing of who is waiting for the group.
+	request := kmsg.NewPtrOffsetFetchRequest()
+	request.Groups = []kmsg.OffsetFetchRequestGroup{{Group: c.name, MemberEpoch: -1}}
+	for _, node := range c.cluster.Running() {
+		if node == c.paused {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		client, err := kgo.NewClient(kgo.SeedBrokers(node.KafkaAddr))
+		c.must(err)
+		response, err := request.RequestWith(ctx, client.SeedBrokers()[0])
+		client.Close()
+		cancel()
+		if err == nil && response.Groups[0].ErrorCode == 0 {
+			return node
+		}
+	}
+	return nil
+}
