@@ -121,15 +121,22 @@ func (s *session) poll(life context.Context, client *kgo.Client, read history.En
 		if len(p.Records) > 0 && progress != nil {
 			progress(p.Records[len(p.Records)-1])
 		}
-		if kind := kindOfError(p.Err); kind != "" && life.Err() == nil {
-			e := history.Entry{Kind: kind, Client: read.Client, Group: read.Group, Text: fmt.Sprintf("%s/%d: %v", read.Topic, p.Partition, p.Err)}
-			if answer, fromBroker := errors.AsType[*kerr.Error](p.Err); fromBroker {
-				e.Code = answer.Code
-			}
-			s.Record(e)
+		if life.Err() == nil {
+			recordError(s.Recorder, read, p.Err)
 		}
 	})
 	return fetches
+}
+
+// recordError records what a poll gave in place of a read, if that matters.
+func recordError(recorder *history.Recorder, read history.Entry, err error) {
+	if kind := kindOfError(err); kind != "" {
+		e := history.Entry{Kind: kind, Client: read.Client, Group: read.Group, Text: fmt.Sprintf("%s/%d: %v", read.Topic, read.Partition, err)}
+		if answer, fromBroker := errors.AsType[*kerr.Error](err); fromBroker {
+			e.Code = answer.Code
+		}
+		recorder.Record(e)
+	}
 }
 
 // kindOfError returns "" for errors of the network and retriable ones, which franz-go reports

@@ -71,6 +71,8 @@ var episodes = []episode{
 	{"one node's store is unwell", 2, func(t *turn) { t.endure(t.troubleStore(t.owner())) }},
 	{"slow node", 3, (*turn).slowNode},
 	{"the store fails by size or key", 2, (*turn).failBySizeOrKey},
+	{memberDies, 1, (*turn).killClassicMember},
+	{"a server-side member dies in churn", 1, (*turn).killServerSideMember},
 	{"overload", 1, (*turn).overload},
 	{storeOutage, 1, func(t *turn) { t.outage(nil, between(t.random, pastRefusal, zombieSleep)) }},
 	{storeRestart, 1, (*turn).restartStore},
@@ -78,7 +80,7 @@ var episodes = []episode{
 
 // opening names the episodes that some promise needs in order to be put to the test. Every run
 // begins with them, on a busy cluster and a sound store, and plays them all however short it is.
-var opening = []string{"terminate and restart", "kill the instant after an ack", "cut from the store"}
+var opening = []string{"terminate and restart", "kill the instant after an ack", "cut from the store", memberDies}
 
 // These episodes have the whole store to themselves.
 const storeOutage, storeRestart = "store outage", "store restart"

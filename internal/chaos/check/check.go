@@ -25,6 +25,7 @@ type checker struct {
 	groups     map[groupKey]*groupPartition
 	drained    map[string]bool
 	lastDrop   map[string]history.Entry // by group
+	mortals    mortals
 
 	loaded      bool
 	lacks       []history.Means
@@ -39,7 +40,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 	c := &checker{
 		report: newReport(), producers: map[uint32][]event{}, partitions: map[partitionKey]*partition{},
 		readers: map[string]map[partitionKey]position{}, groups: map[groupKey]*groupPartition{},
-		drained: map[string]bool{}, lastDrop: map[string]history.Entry{},
+		drained: map[string]bool{}, lastDrop: map[string]history.Entry{}, mortals: mortals{lives: map[string]history.Entry{}},
 	}
 	for e, err := range entries {
 		if err != nil {
@@ -52,6 +53,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 	c.checkGaps()
 	c.checkBatches()
 	c.checkGroups()
+	c.mortals.check(c)
 	c.checkTimes()
 	c.report.exempt(c.lacks)
 	return c.report, nil
@@ -96,6 +98,9 @@ func (c *checker) takeNews(e history.Entry) {
 		c.loaded = true
 	case history.Dropped, history.Stranded:
 		c.dropped(e)
+		c.mortals.take(c, e)
+	case history.Member, history.Orphaned, history.Polled:
+		c.mortals.take(c, e)
 	case history.Drained:
 		c.drained[e.Group] = true
 	case history.Fault:

@@ -56,16 +56,20 @@ func soundStory() story {
 		"not yet":   {Kind: history.Earliest, Asked: s(8), At: s(8.1), Topic: history.Brief},
 		"earliest":  {Kind: history.Earliest, Asked: s(10.9), At: s(11), Topic: history.Brief, Offset: 1},
 
-		"outage":   {Kind: history.Fault, Asked: s(20), At: s(20.1), ID: 2, Effect: history.Storeless},
-		"refused":  {Kind: history.Refused, Asked: s(21), At: s(25), Node: "n2", Code: kerr.NotLeaderForPartition.Code},
-		"sampled":  {Kind: history.Sampled, Asked: s(26), At: s(26.1), Node: "n2", Code: http.StatusServiceUnavailable, Value: 90 << 20},
-		"healed":   {Kind: history.Healed, Asked: s(30), At: s(30.1), ID: 2},
-		"stopped":  {Kind: history.Stopped, Asked: s(40), At: s(41), Node: "n2"},
-		"drained":  {Kind: history.Drained, At: s(200), Group: "steady"},
-		"audited":  {Kind: history.Audited, At: s(201), Topic: history.Main, Events: []history.EventID{a, b, c}},
-		"audit":    {Kind: history.AuditEnd, At: s(202), Topic: history.Main, Offset: 3},
-		"sought":   {Kind: history.Sought, At: s(202.5), Topic: history.Main, Offset: 1, Value: 1},
-		"verified": {Kind: history.Verified, At: s(203)},
+		"outage":    {Kind: history.Fault, Asked: s(20), At: s(20.1), ID: 2, Effect: history.Storeless},
+		"refused":   {Kind: history.Refused, Asked: s(21), At: s(25), Node: "n2", Code: kerr.NotLeaderForPartition.Code},
+		"sampled":   {Kind: history.Sampled, Asked: s(26), At: s(26.1), Node: "n2", Code: http.StatusServiceUnavailable, Value: 90 << 20},
+		"healed":    {Kind: history.Healed, Asked: s(30), At: s(30.1), ID: 2},
+		"stopped":   {Kind: history.Stopped, Asked: s(40), At: s(41), Node: "n2"},
+		"member":    {Kind: history.Member, At: s(49), Client: "heir", Group: "mortal-1", Text: "heir-1"},
+		"orphaned":  {Kind: history.Orphaned, At: s(50), Client: "victim", Group: "mortal-1", Partition: 4, Value: int64(s(10))},
+		"inherited": {Kind: history.Polled, At: s(64), Client: "heir", Group: "mortal-1", Partition: 4},
+		"survived":  {Kind: history.Member, At: s(95), Client: "heir", Group: "mortal-1", Text: "heir-1"},
+		"drained":   {Kind: history.Drained, At: s(200), Group: "steady"},
+		"audited":   {Kind: history.Audited, At: s(201), Topic: history.Main, Events: []history.EventID{a, b, c}},
+		"audit":     {Kind: history.AuditEnd, At: s(202), Topic: history.Main, Offset: 3},
+		"sought":    {Kind: history.Sought, At: s(202.5), Topic: history.Main, Offset: 1, Value: 1},
+		"verified":  {Kind: history.Verified, At: s(203)},
 	}
 }
 
@@ -193,6 +197,14 @@ var violations = []struct {
 	{"a member gives up when one node dies", NoRebalance, func(h story) {
 		h["assigned"].At = s(3)
 		h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady"})
+	}},
+
+	{"a dead member's partition is read again late", DeadMembersGo, func(h story) { h["inherited"].At = s(75.1) }},
+	{"only another partition is read", DeadMembersGo, func(h story) { h["inherited"].Partition = 3 }},
+	{"only the dead member's last poll returns", DeadMembersGo, func(h story) { h["inherited"].Client = "victim" }},
+	{"a live member has to join as a new one", LiveMembersStay, func(h story) { h["survived"].Text = "heir-2" }},
+	{"a live member loses its session, and comes back with its id", LiveMembersStay, func(h story) {
+		h.add(history.Entry{Kind: history.Dropped, At: s(55), Client: "heir", Group: "mortal-1"})
 	}},
 
 	{"a zombie lists an old end", Fresh, func(h story) { h["latest"].Offset = 2 }},

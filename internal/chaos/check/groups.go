@@ -98,10 +98,11 @@ func (g *groupPartition) checkResumed(c *checker, e history.Entry) {
 		e.Client, e.Node, g.group, e.Offset, g.partition, g.newest[n-1].offset, g.newest[n-1].ackedAt.Seconds())
 }
 
-// dropped lets no later complaint hide that a coordinator has just forgotten a member.
+// dropped judges a forgotten member at once, so that no later complaint can hide it.
 func (c *checker) dropped(e history.Entry) {
-	if last := c.lastDrop[e.Group]; !forgotten(last) || e.At-last.At >= rejoinTime {
-		c.lastDrop[e.Group] = e
+	c.lastDrop[e.Group] = e
+	if c.loaded && forgotten(e) && strings.HasPrefix(e.Group, history.SteadyPrefix) {
+		c.broken(NoRebalance, e.At, "the coordinator of group %s has forgotten %s: %s", e.Group, e.Client, e.Text)
 	}
 }
 

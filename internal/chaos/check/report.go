@@ -38,6 +38,8 @@ const (
 	NoClientErrors   Promise = "applications see no errors"
 	NoReset          Promise = "no consumer resets"
 	NoRebalance      Promise = "takeovers do not rebalance groups"
+	DeadMembersGo    Promise = "a dead member's partitions are read again"
+	LiveMembersStay  Promise = "churn drops no live member"
 	ReadableInTime   Promise = "readable within 2 s"
 	Refuses          Promise = "refused within 5 s without the store"
 	Unready          Promise = "not ready without the store"
@@ -51,7 +53,8 @@ const (
 
 var promises = []Promise{
 	Durable, OnlyDurableReads, Dense, Rising, Identical, Whole, Once, Ordered, Atomic, AtLeastOnce, FromCommit, CommitsKept, Fresh,
-	Seeks, NothingEarly, NoFalseAcks, RetriableErrors, NoClientErrors, NoReset, NoRebalance, ReadableInTime, Refuses, Unready,
+	Seeks, NothingEarly, NoFalseAcks, RetriableErrors, NoClientErrors, NoReset, NoRebalance, DeadMembersGo,
+	LiveMembersStay, ReadableInTime, Refuses, Unready,
 	Resumes, ExpiresInTime, StopsCleanly, NoExits, WithinMemory, BucketSound,
 }
 
@@ -78,7 +81,9 @@ type Report struct {
 	// Audited says that the history has an audit, without which a loss can go unseen.
 	Audited, SawExpiry           bool
 	LongestWait, SlowestReadable time.Duration
-	PeakResidentBytes            int64
+	// SlowestInherited is the longest that a dead member's partition went unread after its session.
+	SlowestInherited  time.Duration
+	PeakResidentBytes int64
 }
 
 func newReport() *Report {
@@ -106,6 +111,7 @@ func (r *Report) Write(w io.Writer) {
 	fmt.Fprintf(w, "%s: %v, %d events sent, %d acknowledged, %d read, %d takeovers, %d moves\n",
 		r.Name, r.Duration.Round(time.Second), r.Sent, r.Acked, r.Read, r.Takeovers, r.Moves)
 	fmt.Fprintf(w, "faults: %s\n", strings.Join(faults, ", "))
+	fmt.Fprintf(w, "a dead member's partitions were read again at most %v after its session\n", r.SlowestInherited.Round(time.Millisecond))
 	fmt.Fprintf(w, "longest wait for an ack %v, slowest to be readable %v, most memory %d MiB, expiry seen: %v\n\n",
 		r.LongestWait.Round(time.Millisecond), r.SlowestReadable.Round(time.Millisecond), r.PeakResidentBytes>>20, r.SawExpiry)
 

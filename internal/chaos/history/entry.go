@@ -24,6 +24,9 @@ const (
 // SteadyPrefix opens the names of groups whose members never come or go.
 const SteadyPrefix = "steady"
 
+// MortalPrefix opens the names of groups in which one member is made to die, and no other.
+const MortalPrefix = "mortal-"
+
 // These are the Text of a Starved entry that is about no node: a put took too long, or a timer did.
 const TheStore, TheTool = "the store", "the tool"
 
@@ -61,6 +64,10 @@ const (
 	Dropped  Kind = "dropped"  // Client lost its session in Group, for the reason in Text
 	Stranded Kind = "stranded" // every node that a member of Group knew is gone, and it starts from its seeds
 	Failed   Kind = "failed"   // Client gave its application the error in Text
+
+	Member   Kind = "member"   // Client has the id in Text, in a mortal Group
+	Orphaned Kind = "orphaned" // Client died while it held Partition; its session is Value nanoseconds
+	Polled   Kind = "polled"   // Client read from Partition, for a mortal Group
 
 	Commit    Kind = "commit"    // request ID, on connection Conn, commits Offset for Group
 	Committed Kind = "committed" // request ID was acknowledged for Partition
