@@ -74,7 +74,8 @@ func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, heir format.Nod
 	}
 	v.Awaited = v.Awaited || lasted < readersWait
 	soon := reader == v.Self && lasted >= prepareAfter || len(v.Members) <= fewReaders && lasted >= readersWait
-	route.Mirror = soon && lasted < readersWait+changeOfHands
+	// A node that has lost all of many others waits for readers to come, as it waits to take their lanes.
+	route.Mirror = soon && lasted < readersWait+changeOfHands && (heir == c.self.ID || !c.lonely())
 }
 
 // unnoticed is how long an owner that has just been given up has probably been of no use.

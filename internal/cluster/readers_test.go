@@ -86,6 +86,18 @@ func TestALargeClusterAgreesOnOneReader(t *testing.T) {
 	}
 }
 
+func TestANodeThatHasLostAllOfManyMirrorsOnlyWhatItIsAskedFor(t *testing.T) {
+	n := newNetwork(t, 2*fewReaders)
+	_, _, last := n.withPayments()
+	for _, node := range n.nodes {
+		node.stopped = node != last
+	}
+	n.runWithoutTakeovers(readersWait + linkSilence)
+	if n.wantServer(last, last); last.View().Lane(0).Mirror {
+		t.Fatal("it mirrors a lane that has no readers")
+	}
+}
+
 func TestTheSourceServesTheReadersOfAReleaseThatIsNotAdopted(t *testing.T) {
 	n := newNetwork(t, 3)
 	owner, _, third := n.withPayments()

@@ -50,13 +50,6 @@ func NewMirrors(config Config, maxLeaps int) *Mirrors {
 	return &Mirrors{config: config, leaps: make(chan struct{}, maxLeaps), lanes: map[format.LaneID]*mirrored{}}
 }
 
-// Count is how many lanes are mirrored.
-func (ms *Mirrors) Count() int {
-	ms.mu.Lock()
-	defer ms.mu.Unlock()
-	return len(ms.lanes)
-}
-
 // Seed takes a committed state, in case its lane's readers come. It keeps nothing of it but a copy.
 func (ms *Mirrors) Seed(state *State) {
 	bare := state.Bare()
