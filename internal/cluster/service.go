@@ -16,6 +16,9 @@ type Service string
 // Feed is an owner's answers to a relay.
 const Feed Service = "driftlog-feed/1"
 
+// RollCall only shows that a node is running. The handshake is all that is said.
+const RollCall Service = "driftlog-roll-call/1"
+
 // A Handler serves one caller. The connection is closed when it returns, or the context ends.
 type Handler func(ctx context.Context, caller format.NodeID, conn net.Conn)
 

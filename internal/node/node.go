@@ -52,6 +52,7 @@ type Node struct {
 	lanes       lane.Config // what they share
 	mirrors     *lane.Mirrors
 	insistence  insistence
+	rollCalls   rollCalls
 	groups      *group.Coordinator
 	terms       *cluster.Terms
 	source      *relay.Source // feeds this node's relays

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -127,7 +128,8 @@ func (n *Node) assembleCluster() (err error) {
 			cluster.Spans:  cluster.Answer(n.spans),
 			cluster.Browse: cluster.Answer(n.browse),
 
-			cluster.Catalog: cluster.Answer(n.lendCatalog),
+			cluster.Catalog:  cluster.Answer(n.lendCatalog),
+			cluster.RollCall: func(context.Context, format.NodeID, net.Conn) {},
 		},
 	})
 	if err != nil {

@@ -3,12 +3,14 @@ package e2e
 import (
 	"context"
 	"net"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/localcluster"
 )
@@ -42,5 +44,38 @@ func TestAPlainMemberOutlivesItsCoordinatorWithoutARebalance(t *testing.T) {
 	readMore()
 	if len(cluster.Running()) != 2 || assignments.Load() != 1 {
 		t.Errorf("%d nodes are left, and the member was assigned its partitions %d times", len(cluster.Running()), assignments.Load())
+	}
+}
+
+// A stock consumer would wait there for 30 s of its session.
+func TestNoClientIsSentToACoordinatorThatHasJustFrozen(t *testing.T) {
+	const group = "ledger"
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true})
+	createTopic(ctx, t, cluster.Brokers(), "payments", 6)
+	namedBy := func(node *localcluster.Node) string {
+		request := kmsg.NewPtrFindCoordinatorRequest()
+		request.CoordinatorKeys = []string{group}
+		response, err := request.RequestWith(ctx, connect(t, []string{node.KafkaAddr}).SeedBrokers()[0])
+		must(t, err)
+		return net.JoinHostPort(response.Coordinators[0].Host, strconv.Itoa(int(response.Coordinators[0].Port)))
+	}
+	nodes, frozen := cluster.Running(), -1
+	for frozen < 0 && ctx.Err() == nil { // a node that knows of no coordinator names itself
+		if named := namedBy(nodes[0]); named == namedBy(nodes[1]) && named == namedBy(nodes[2]) {
+			frozen = slices.IndexFunc(nodes, func(node *localcluster.Node) bool { return node.KafkaAddr == named })
+		}
+	}
+	must(t, ctx.Err())
+
+	nodes[frozen].Pause()
+	defer nodes[frozen].Kill()
+	for answers := true; answers; {
+		briefly, cancel := context.WithTimeout(ctx, 150*time.Millisecond)
+		answers = nodes[frozen].Ready(briefly)
+		cancel()
+	}
+	if namedBy(nodes[(frozen+1)%len(nodes)]) == nodes[frozen].KafkaAddr {
+		t.Error("the frozen node was named")
 	}
 }
