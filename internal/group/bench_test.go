@@ -2,7 +2,9 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 )
 
 func BenchmarkHeartbeat(b *testing.B) {
@@ -46,5 +48,30 @@ func BenchmarkLoadOf1000Members(b *testing.B) {
 	r := joinOneByOne(b, 1000, 5120)
 	for b.Loop() {
 		r.takeOver()
+	}
+}
+
+// BenchmarkTimeUntilGone reports virtual time: from a member's last heartbeat, with a session of
+// 45 s, until the heartbeats of another have it expelled. journal/sessions.md has the figures.
+func BenchmarkTimeUntilGone(b *testing.B) {
+	for _, term := range churnTerms {
+		b.Run(fmt.Sprint("term=", term), func(b *testing.B) {
+			var times []time.Duration
+			for b.Loop() {
+				c := newRig(b).newChurn(uint64(len(times)), term)
+				ids, beats := classicPair("", "")(c.rig)
+				c.every(stockHeartbeat, beats[0])
+				dying := c.every(stockHeartbeat, beats[1])
+				c.run(c.upTo(time.Minute))
+				dying.act()
+				dying.at = never
+				c.chain.finishAll()
+				times = append(times, c.timeUntilGone(ids[1]))
+			}
+			slices.Sort(times)
+			b.ReportMetric(times[0].Seconds(), "least-s")
+			b.ReportMetric(times[len(times)/2].Seconds(), "median-s")
+			b.ReportMetric(times[len(times)-1].Seconds(), "most-s")
+		})
 	}
 }
