@@ -70,8 +70,8 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IntVar(&config.Limits.SavedFlushes, "flush-savings", config.Limits.SavedFlushes,
 		"how many flushes a quiet lane saves up, to make without waiting")
 	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: none, late, always (a busy lane's flushes at once, and half as many), or auto (always while the store has stragglers or a consumer commits in series, else late)")
-	flags.DurationVar(&config.Limits.ProducerExpiry, "producer-expiry", config.Limits.ProducerExpiry,
-		"how long an idle producer's retries are recognised")
+	flags.DurationVar(&config.Limits.Spills.IdleFor, "producer-expiry", config.Limits.Spills.IdleFor,
+		"how long an idle producer is kept in memory; after that its next append waits for a read from the store")
 }
 
 func addSecurityFlags(flags *pflag.FlagSet, s *node.Security) {

@@ -94,3 +94,28 @@ func (w *walk) raise(s *Search) (done bool) {
 	}
 	return done
 }
+
+// Since returns the batches of the next few chunks, from the one that holds an offset, that have
+// an event with a timestamp or a later one. Next is the offset after them.
+func (x Index) Since(ctx context.Context, root *format.Root, offset, timestamp int64, limit int) (chunks [][]byte, next int64, err error) {
+	err = x.run(ctx, store.Live, func(w *walk) {
+		chunks = chunks[:0]
+		wanted := 0
+		w.visit(root, offset, func(ref format.Ref) step {
+			switch {
+			case ref.MaxTimestamp < timestamp:
+				return pass
+			case ref.Level > format.ChunkLevel:
+				return enter
+			}
+			if chunk := w.open(ref); chunk != nil {
+				chunks, next = append(chunks, chunk.batches), ref.End
+			}
+			if wanted++; wanted == limit {
+				return stop
+			}
+			return pass
+		})
+	})
+	return chunks, next, err
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -47,6 +48,11 @@ type lightProducer struct {
 	id        int64
 	epoch     int16
 	sequences []int32 // by partition
+
+	// With a lifetime, it asks for its successor's id at replaceAt, and carries on until that has come.
+	lifetime  time.Duration
+	replaceAt time.Time
+	successor atomic.Pointer[lightProducer]
 }
 
 // A lightBatch is one event, encoded once, so that every retry sends the same bytes.
@@ -123,8 +129,27 @@ func (p *lightProducer) askForID(ctx context.Context) error {
 	return nil
 }
 
+// replaceIfDue makes this a new producer, as far as the cluster can tell.
+func (p *lightProducer) replaceIfDue() {
+	if next := p.successor.Swap(nil); next != nil {
+		p.id, p.epoch = next.id, next.epoch
+		clear(p.sequences)
+	}
+	if now := time.Now(); now.After(p.replaceAt) {
+		p.replaceAt = now.Add(p.lifetime)
+		go func() {
+			if next := (&lightProducer{lightClient: p.lightClient}); next.askForID(context.Background()) == nil {
+				p.successor.Store(next)
+			}
+		}()
+	}
+}
+
 // TryProduce is as franz-go's. Only one goroutine may call it.
 func (p *lightProducer) TryProduce(_ context.Context, record *kgo.Record, promise func(*kgo.Record, error)) {
+	if p.lifetime > 0 {
+		p.replaceIfDue()
+	}
 	partition := p.routes.partitionOf(record)
 	record.Partition = partition
 	b := &lightBatch{record, promise, p.encode(record)}

@@ -98,6 +98,9 @@ func (r *run) connectLight(ctx context.Context, indexes []int) error {
 		shared := newLightClient(routes)
 		for _, index := range sharing {
 			light := &lightProducer{lightClient: shared, sequences: make([]int32, r.Partitions)}
+			if light.lifetime = r.Light.Lifetime; light.lifetime > 0 {
+				light.replaceAt = time.Now().Add(rand.N(light.lifetime))
+			}
 			p := r.newProducer(index, light)
 			connecting.Go(func() error {
 				if err := light.askForID(ctx); err != nil {

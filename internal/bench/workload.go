@@ -78,6 +78,8 @@ type Burst struct {
 type Light struct {
 	Producers     int `yaml:"producers"`
 	PerConnection int `yaml:"per_connection"` // how many share their connections
+	// Lifetime is how long each keeps its producer id, as if it were then replaced. 0 is for ever.
+	Lifetime time.Duration `yaml:"lifetime"`
 }
 
 // A Cluster is for whoever starts one for the workload. [Run] looks only at its Throttle.

@@ -3,20 +3,27 @@ package catalog
 import (
 	"context"
 	"slices"
+	"time"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
 
-// idsPerBlock keeps a node to one claim in several minutes at 200 new producers a second, and
-// ids roughly in the order of their age.
-const idsPerBlock = 1 << 16
+const (
+	// idsPerBlock keeps a node to one claim in several minutes at 200 new producers a second.
+	idsPerBlock = 1 << 16
+	// blockLife keeps ids in the order of their age. A new producer's is then above those that
+	// partitions have spilled, and they need not ask the store whether they have met it.
+	blockLife = 5 * time.Minute
+)
 
 // ProducerIDs hands out ids from blocks that it claims in the store. Claims are never deleted,
 // so no id is given out twice, whatever happens to the node.
 type ProducerIDs struct {
-	client    store.Client
-	next, end int64 // used only in a round
+	client store.Client
+	// These are used only in a round.
+	next, end int64
+	claimed   time.Time
 	rounds    rounds[*int64]
 }
 
@@ -36,12 +43,12 @@ func (p *ProducerIDs) New(ctx context.Context) (int64, error) {
 }
 
 func (p *ProducerIDs) handOut(ctx context.Context, ids []*int64) []error {
-	if p.end-p.next < int64(len(ids)) {
+	if p.end-p.next < int64(len(ids)) || p.client.Time().Sub(p.claimed) > blockLife {
 		block, err := claimBlock(ctx, p.client)
 		if err != nil {
 			return slices.Repeat([]error{err}, len(ids))
 		}
-		p.next, p.end = block*idsPerBlock, (block+1)*idsPerBlock
+		p.next, p.end, p.claimed = block*idsPerBlock, (block+1)*idsPerBlock, p.client.Time()
 	}
 	for _, id := range ids {
 		*id = p.next

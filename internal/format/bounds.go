@@ -27,10 +27,12 @@ type Bounds struct {
 	HeadBytes, BodyBytes, CatalogSlotBytes int
 	// Offset is the first at which no batch may begin.
 	Offset int64
+	// RootProducers is the most that a checkpoint has in its root, and not in parts.
+	RootProducers int
 }
 
 // DefaultBounds are a node's.
-var DefaultBounds = Bounds{HeadBytes: MaxHeadBytes, BodyBytes: MaxBodyBytes, CatalogSlotBytes: MaxHeadBytes, Offset: maxOffset}
+var DefaultBounds = Bounds{HeadBytes: MaxHeadBytes, BodyBytes: MaxBodyBytes, CatalogSlotBytes: MaxHeadBytes, Offset: maxOffset, RootProducers: 1 << 10}
 
 // ErrTooLarge refuses what would not fit in the object that has to hold it.
 var ErrTooLarge = errors.New("too large to store")
@@ -90,6 +92,8 @@ func decodes(head []byte, kind Kind) (err error) {
 		_, err = DecodeHeartbeat(head)
 	case KindPack:
 		_, err = DecodePack(head)
+	case KindSpill:
+		_, err = DecodeSpill(head)
 	default: // it has no counts
 		_, err = Unwrap(head, kind)
 	}
@@ -178,6 +182,8 @@ func (u Upkeep) Divide(headBytes int) ([]Upkeep, error) {
 		first.Packs, u.Packs = halves(u.Packs)
 	case len(u.Trims) > 0:
 		first.Trims, u.Trims = halves(u.Trims)
+	case len(u.Spills) > 0:
+		first.Spills, u.Spills = halves(u.Spills)
 	case len(u.LetGo) > 0:
 		first.LetGo, u.LetGo = halves(u.LetGo)
 	}

@@ -10,7 +10,8 @@ import (
 //
 // Producer tables can be a hundred megabytes, too much to copy at one instant. Each is copied
 // at its own moment, at or after Next, and folding a segment into a table that already has it
-// changes nothing. Those that do not fit here are in Parts more objects, which are written first.
+// changes nothing. Small ones are here. Large ones are in Parts more objects, which are written
+// first, and which hold only what has changed since the parts of the Earlier checkpoints.
 type Checkpoint struct {
 	Lane         LaneID
 	Next         Position
@@ -27,9 +28,17 @@ type Checkpoint struct {
 	Departures   []Departure
 	Parts        int32
 	Producers    []ProducerTable
+	Earlier      []CheckpointParts
 }
 
-// A PartitionState is what a lane knows of one partition, apart from its producers.
+// CheckpointParts names the parts of one checkpoint.
+type CheckpointParts struct {
+	Next      Position
+	Parts     int32
+	Producers int64 // in them all
+}
+
+// A PartitionState is what a lane knows of one partition, apart from its table of producers.
 type PartitionState struct {
 	Partition Partition
 	// Start is the first offset that can be read, and End the one after the last.
@@ -43,7 +52,8 @@ type PartitionState struct {
 	// Epochs says where the most recent leader epochs that have events began.
 	Epochs []EpochStart
 	// Runs are those that are not in a pack yet, in order and with no gaps.
-	Runs []StoredRun
+	Runs   []StoredRun
+	Spills Spills
 }
 
 // An EpochStart is the first offset of a leader epoch.
@@ -67,12 +77,10 @@ type ShardState struct {
 	Records map[string][]byte
 }
 
-// A ProducerTable is the idempotent producers of one partition.
+// A ProducerTable is the idempotent producers of one partition, but for those that are spilled.
 type ProducerTable struct {
 	Partition Partition
-	// ForgottenBelow is above the id of every producer that was dropped for being idle.
-	ForgottenBelow uint64
-	Producers      []Producer
+	Producers []Producer
 }
 
 // RetryWindow is how many batches an idempotent client may have in flight to one partition.
@@ -115,7 +123,23 @@ func (c *Checkpoint) Encode() []byte {
 	return e.Object()
 }
 
-func (c *Checkpoint) tagged() []tagged { return nil }
+func (c *Checkpoint) tagged() []tagged {
+	partitions := make([]*PartitionState, len(c.Partitions))
+	for i := range partitions {
+		partitions[i] = &c.Partitions[i]
+	}
+	return []tagged{taggedSpills(2, partitions), taggedList(4, &c.Earlier, (*Encoder).checkpointParts, (*Decoder).checkpointParts)}
+}
+
+func (e *Encoder) checkpointParts(p CheckpointParts) {
+	e.Position(p.Next)
+	e.Uint(uint64(p.Parts))
+	e.Uint(uint64(p.Producers))
+}
+
+func (d *Decoder) checkpointParts() CheckpointParts {
+	return CheckpointParts{d.Position(), d.Uint31(), d.Uint62()}
+}
 
 func DecodeCheckpoint(object []byte) (*Checkpoint, error) {
 	d, err := Unwrap(object, KindCheckpoint)
@@ -229,12 +253,13 @@ func (d *Decoder) shardState() ShardState {
 
 func (e *Encoder) producerTable(t ProducerTable) {
 	e.Partition(t.Partition)
-	e.Uint(t.ForgottenBelow)
+	e.Uint(0) // release 0.1 forgot idle producers, and kept the greatest such id here
 	EncodeList(e, t.Producers, (*Encoder).producer)
 }
 
 func (d *Decoder) producerTable() ProducerTable {
-	return ProducerTable{d.Partition(), d.Uint(), DecodeList(d, (*Decoder).producer)}
+	partition, _ := d.Partition(), d.Uint()
+	return ProducerTable{partition, DecodeList(d, (*Decoder).producer)}
 }
 
 func (e *Encoder) producer(p Producer) {
@@ -252,8 +277,10 @@ func (e *Encoder) producer(p Producer) {
 	e.Bool(p.Overflowed)
 }
 
+func (d *Decoder) producerID() int64 { return int64(d.UintUpTo(math.MaxInt64)) }
+
 func (d *Decoder) producer() Producer {
-	p := Producer{ID: int64(d.UintUpTo(math.MaxInt64)), Offset: d.Uint62()}
+	p := Producer{ID: d.producerID(), Offset: d.Uint62()}
 	for i := range p.Counts {
 		p.Counts[i] = d.Uint31()
 	}

@@ -54,6 +54,7 @@ const (
 	KindCatalogCheckpoint Kind = 16
 	KindFragments         Kind = 17
 	KindFragment          Kind = 18
+	KindSpill             Kind = 20
 )
 
 var (

@@ -10,7 +10,7 @@ import (
 var (
 	sampleBody    = []byte("two batches")
 	sampleSegment = &Segment{
-		Lane: 3, At: Position{2, 1 << 40}, Nonce: Nonce{1}, ClockMillis: 9000, ForgetMillis: 5,
+		Lane: 3, At: Position{2, 1 << 40}, Nonce: Nonce{1}, ClockMillis: 9000,
 		Runs: []Run{{
 			Partition: Partition{1, 511}, Base: 1 << 33, Count: 4, MaxTimestamp: -1,
 			Bytes: int32(len(sampleBody)), Checksum: Checksum(sampleBody),
@@ -27,7 +27,7 @@ var (
 	}
 	sampleStandIn = StandIn{LaneSlot{3, sampleSegment.At}, Partition{1, 511}, 1 << 33, 1<<33 + 4, -1}
 	sampleTables  = []ProducerTable{{
-		Partition: Partition{1, 2}, ForgottenBelow: 4,
+		Partition: Partition{1, 2},
 		Producers: []Producer{{ID: 9, Offset: 20, Counts: [5]int32{1, 2}, Back: [4]uint32{2}, NextSequence: 3, SeenSeconds: 4, Epoch: 1, Overflowed: true}},
 	}}
 )

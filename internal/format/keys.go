@@ -19,6 +19,7 @@ import (
 //	segments/trials/NODE                     a node's trial of the store           deleted at once
 //	checkpoints/LANE/~EPOCH/~SLOT            checkpoints
 //	checkpoint-parts/LANE/EPOCH/SLOT/PART    their producer tables, and fragments of their roots, if large
+//	producers/TOPIC/PARTITION/EPOCH-NUMBER   spills of idle producers
 //	packs/LANE/SPREAD/EPOCH-NUMBER           packs, with the index pages in them
 //
 // A ~ marks a number that is counted down from its maximum, so that a listing of one key finds

@@ -25,6 +25,13 @@ type Parcel struct {
 	Shards     []ShardState
 }
 
+func (p Parcel) states() (states []*PartitionState) {
+	for i := range p.Partitions {
+		states = append(states, &p.Partitions[i].State)
+	}
+	return states
+}
+
 // A MovedPartition is a partition between lanes. It has no runs.
 type MovedPartition struct {
 	State PartitionState

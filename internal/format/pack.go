@@ -140,6 +140,7 @@ type Upkeep struct {
 	// SetAside are segments for whose runs the packs have stand-ins. They are never collected.
 	SetAside []Position
 	Trims    []Trim
+	Spills   []SpillNotice
 	// SweptTo, if Swept, is the key after which the sweep for dead packs goes on. A sweep of a
 	// large lane takes hours, and would never end if each owner began again.
 	Swept   bool

@@ -17,12 +17,12 @@ type Segment struct {
 	// audit tell a segment that has gone missing from one that never landed.
 	Committed Slot
 	// ClockMillis is the lane's own clock, which runs only while it has an owner that is awake.
-	// Producers idle since before ForgetMillis may be forgotten.
-	ClockMillis, ForgetMillis int64
+	ClockMillis int64
 
-	Runs   []Run
-	Groups []GroupRecord
-	Upkeep Upkeep
+	Recalled []RecalledProducer
+	Runs     []Run
+	Groups   []GroupRecord
+	Upkeep   Upkeep
 	// Placement takes effect after all the rest.
 	Placement Placement
 }
@@ -68,7 +68,7 @@ func (s *Segment) Head() []byte {
 	e.Raw(s.Nonce[:])
 	e.Uint(uint64(s.Committed))
 	e.Uint(uint64(s.ClockMillis))
-	e.Uint(uint64(s.ForgetMillis))
+	e.Uint(0) // release 0.1 said here which producers to forget
 	EncodeList(e, s.Runs, (*Encoder).run)
 	EncodeList(e, s.Groups, (*Encoder).groupRecord)
 	e.upkeep(s.Upkeep)
@@ -77,7 +77,20 @@ func (s *Segment) Head() []byte {
 	return e.Object()
 }
 
-func (s *Segment) tagged() []tagged { return nil }
+func (s *Segment) tagged() []tagged {
+	var moved []*PartitionState
+	if release := s.Upkeep.Release; release != nil {
+		moved = release.Parcel.states()
+	}
+	for _, adoption := range s.Upkeep.Adoptions {
+		moved = append(moved, adoption.Parcel.states()...)
+	}
+	return []tagged{
+		taggedList(2, &s.Recalled, (*Encoder).recalledProducer, (*Decoder).recalledProducer),
+		taggedList(4, &s.Upkeep.Spills, (*Encoder).spillNotice, (*Decoder).spillNotice),
+		taggedSpills(6, moved),
+	}
+}
 
 // DecodeSegment reads a segment's head. The body may be missing.
 func DecodeSegment(object []byte) (*Segment, error) {
@@ -86,17 +99,15 @@ func DecodeSegment(object []byte) (*Segment, error) {
 		return nil, err
 	}
 	s := &Segment{
-		Lane:         d.Lane(),
-		At:           d.Position(),
-		Nonce:        d.Nonce(),
-		Committed:    Slot(d.Uint62()),
-		ClockMillis:  d.Uint62(),
-		ForgetMillis: d.Uint62(),
-		Runs:         DecodeList(d, (*Decoder).run),
-		Groups:       DecodeList(d, (*Decoder).groupRecord),
-		Upkeep:       d.upkeep(),
-		Placement:    d.placement(),
+		Lane:        d.Lane(),
+		At:          d.Position(),
+		Nonce:       d.Nonce(),
+		Committed:   Slot(d.Uint62()),
+		ClockMillis: d.Uint62(),
 	}
+	d.Uint()
+	s.Runs, s.Groups = DecodeList(d, (*Decoder).run), DecodeList(d, (*Decoder).groupRecord)
+	s.Upkeep, s.Placement = d.upkeep(), d.placement()
 	d.tagged(s.tagged())
 	var bodyBytes int64
 	for _, run := range s.Runs {
@@ -174,7 +185,7 @@ func (d *Decoder) run() Run {
 	}
 	r.Sequences = DecodeList(d, func(d *Decoder) Sequence {
 		return Sequence{
-			Producer: int64(d.UintUpTo(math.MaxInt64)),
+			Producer: d.producerID(),
 			Epoch:    int16(d.UintUpTo(math.MaxInt16)),
 			First:    d.Uint31(),
 			Count:    d.Uint31(),

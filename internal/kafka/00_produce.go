@@ -211,6 +211,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic, vers
 		Batch:       valid,
 		Waiter:      partition,
 		Reconnected: !p.conn.acked.has(name),
+		Repeated:    p.conn.midstream.repeats(name, valid),
 	})
 	partition.append = &p.appends[len(p.appends)-1]
 	return nil
@@ -284,6 +285,9 @@ func (p *produce) answerLocked() {
 	for i := range p.partitions {
 		if _, _, err := p.partitions[i].outcome(); err != nil {
 			failed = true
+			if errors.Is(err, lane.ErrMidstream) {
+				p.conn.midstream.refused(p.partitions[i].append.Partition, p.partitions[i].append.Batch)
+			}
 			s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(partitionCode(err)).Message).Inc()
 		} else {
 			p.conn.acked.add(p.partitions[i].append.Partition)

@@ -28,6 +28,7 @@ var partitionCodes = []errorCode{
 	{lane.ErrOutOfRange, kerr.OffsetOutOfRange},
 	{lane.ErrOutOfOrder, kerr.OutOfOrderSequenceNumber},
 	{lane.ErrDuplicate, kerr.DuplicateSequenceNumber}, // which clients take for success
+	{lane.ErrTooLate, kerr.InvalidRecord},
 	{lane.ErrOldProducerEpoch, kerr.InvalidProducerEpoch},
 
 	{batch.ErrCorrupt, kerr.CorruptMessage},

@@ -57,6 +57,8 @@ type conn struct {
 
 	// acked is for [lane.Append.Reconnected].
 	acked partitionSet
+	// midstream is for [lane.Append.Repeated].
+	midstream midstreamBatches
 	// lastHeartbeat is the last that the coordinator accepted, if any.
 	lastHeartbeat atomic.Pointer[acceptedHeartbeat]
 

@@ -2,17 +2,9 @@ package lane
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"driftlog/internal/format"
-)
-
-const (
-	// maxDoubts bounds the memory of [Owner.doubt]. Forgetting one costs its producer another retry.
-	maxDoubts = 1 << 16
-	// maxInherited bounds [cursor.inherited]. Only busy producers need a place there, and they come first.
-	maxInherited = 256
 )
 
 // A cursor is how far a partition has run ahead of the committed state.
@@ -23,21 +15,17 @@ type cursor struct {
 	// producers are those that have a batch that is not committed yet.
 	producers map[int64]uncommitted
 
-	// inheritedEnd is where the partition ended when it came to this owner, and inherited is how
-	// its producers stood then. Java allows five batches in flight to each node, so it may
-	// store five here before it retries one that an earlier owner stored and never answered.
-	inheritedEnd int64
-	inherited    []format.Producer
+	// spilling is an offset. Entries before it may have left the table by the time that a new batch is folded.
+	spilling int64
+	// placed are batches that searches have come across.
+	placed []placedBatch
+	// turnedAway says that a batch was refused for a reason that has passed.
+	turnedAway bool
 }
 
 type uncommitted struct {
 	format.Producer
 	slot format.Slot // of its newest batch
-}
-
-type doubt struct {
-	partition format.Partition
-	producer  int64
 }
 
 // Append gives a batch the next offsets of its partition, unless it is a retry or out of order.
@@ -99,7 +87,7 @@ func (o *Owner) cursor(p format.Partition) *cursor {
 		if committed == nil {
 			return nil
 		}
-		c = &cursor{committed: committed, end: committed.End, inheritedEnd: committed.End, producers: map[int64]uncommitted{}}
+		c = &cursor{committed: committed, end: committed.End, producers: map[int64]uncommitted{}}
 		o.cursors[p] = c
 	}
 	return c
@@ -107,47 +95,55 @@ func (o *Owner) cursor(p format.Partition) *cursor {
 
 // admit reports whether an idempotent batch is its producer's next. If not, it sees to the answer.
 func (o *Owner) admit(c *cursor, a *Append) bool {
+	if o.waitBehind(a) {
+		return false
+	}
 	sequence := sequenceOf(a.Batch, c.end)
 	ahead, isAhead := c.producers[sequence.Producer]
-	last := &ahead.Producer
+	last, inTable := &ahead.Producer, true
 	if !isAhead {
 		last = c.committed.producers.find(sequence.Producer)
 	}
-	if last == nil && len(c.committed.producers.entries)+len(c.producers) >= o.producerRoom {
-		o.turnAway(a)
-		return false
+	var spill format.SpillRef
+	if last == nil {
+		if spill, _ = c.committed.Spills.Find(sequence.Producer); spill.Producers > 0 {
+			if !o.knowsSpilled(c, a, spill) {
+				return false
+			}
+			last, inTable = a.recalled.entry, false
+		}
 	}
-	verdict, original := c.judge(last, sequence)
+	verdict, original := judge(last, sequence)
+	// Any partition may meet a producer in the middle of its sequences, as when its topic is made
+	// again. The batch before may also have gone astray, but then the client would not start from this one.
+	if verdict == midstream && a.Repeated {
+		verdict = inOrder
+	}
 	// A batch can be missing because it went to an earlier owner, or down a connection that broke,
 	// or was refused for a reason that has passed. Calling that out of order would make the
 	// client start a new epoch, and send stored batches again as new.
-	mayBeAstray := c.committed.PlacedIn != o.state.Next.Epoch || a.Reconnected || o.turnedAway
-	if verdict == unknownPast && !(mayBeAstray && o.doubt(a.Partition, sequence)) {
-		verdict = inOrder
-	}
-
+	mayBeAstray := c.committed.PlacedIn != o.state.Next.Epoch || a.Reconnected || o.turnedAway || c.turnedAway
 	switch verdict {
 	case inOrder:
-		if last != nil && last.Offset < c.inheritedEnd && len(c.inherited) < maxInherited {
-			c.inherited = append(c.inherited, *last)
+		if last != nil && !isAhead && (!inTable || last.Offset < c.spilling) {
+			o.carry(a, *last)
 		}
 		c.producers[sequence.Producer] = uncommitted{after(last, sequence), o.draft.at.Slot}
 		return true
 	case retry:
-		a.Offset = original
-		if original < c.committed.End {
-			o.answer(Outcome{append: a})
-		} else {
-			o.waitForSlot(ahead.slot, Outcome{append: a})
-		}
-	case early, unknownPast:
-		if mayBeAstray || last == nil || last.Epoch != sequence.Epoch {
+		o.answerRetry(c, a, original)
+	case oldRetry:
+		o.placeOldRetry(c, a, last, spill)
+	case midstream:
+		o.turnAway(c, a, ErrMidstream)
+	case early:
+		if mayBeAstray || last.Epoch != sequence.Epoch {
 			o.answer(Outcome{append: a, err: ErrOvertaking})
 		} else {
 			o.refuseForGood(a, ErrOutOfOrder)
 		}
-	case oldRetry:
-		o.refuseForGood(a, ErrDuplicate)
+	case tooLate:
+		o.refuseForGood(a, ErrTooLate)
 	case overlapping:
 		o.refuseForGood(a, ErrOutOfOrder)
 	case oldEpoch:
@@ -156,53 +152,75 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 	return false
 }
 
-// judge is [producers.judge], which also knows the offsets of the last batches that earlier owners stored.
-func (c *cursor) judge(last *format.Producer, s format.Sequence) (verdict, int64) {
-	verdict, original := c.committed.producers.judge(last, s)
-	if verdict != oldRetry {
-		return verdict, original
+// knowsSpilled reports whether the append has what the spill says of its producer. If not, it sees to the answer.
+func (o *Owner) knowsSpilled(c *cursor, a *Append, spill format.SpillRef) bool {
+	switch r := a.recalled; {
+	case r == nil || r.spill != spill || r.damage != nil && r.batch != nameOf(a.Batch):
+		o.recall(a, spill, c.end)
+	case r.err != nil:
+		o.turnAway(c, a, ErrUnrecalled)
+	case r.damage != nil && r.finding == original:
+		o.answerRetry(c, a, r.offset)
+	default:
+		return true
 	}
-	for _, was := range c.inherited {
-		// After so many events a sequence may have come round again.
-		if was.ID == s.Producer && was.Epoch == s.Epoch && c.end-was.Offset < math.MaxInt32/2 {
-			if verdict, original := judgeInEpoch(&was, s); verdict == retry {
-				return retry, original
-			}
+	return false
+}
+
+// carry puts an entry into the segment, ahead of the batch that follows from it.
+func (o *Owner) carry(a *Append, entry format.Producer) {
+	_ = o.makeRoom(format.RecalledHeadBytes+format.BatchHeadBytes, len(a.Batch)) // any head has room for one of each
+	o.draft.headBytes += format.RecalledHeadBytes
+	o.draft.recalled = append(o.draft.recalled, format.RecalledProducer{Partition: a.Partition, Producer: entry})
+}
+
+func (o *Owner) answerRetry(c *cursor, a *Append, original int64) {
+	if a.Offset = original; original < c.committed.End {
+		o.answer(Outcome{append: a})
+	} else {
+		o.waitForSlot(c.producers[a.Batch.ProducerID()].slot, Outcome{append: a})
+	}
+}
+
+// placeOldRetry answers a batch from before the five that an entry has. Java allows five in flight
+// to each node, so it may store any number here before it retries one that an earlier owner stored.
+func (o *Owner) placeOldRetry(c *cursor, a *Append, last *format.Producer, spill format.SpillRef) {
+	name := nameOf(a.Batch)
+	if i := slices.IndexFunc(c.placed, func(b placedBatch) bool { return b.batchName == name }); i >= 0 {
+		o.answerRetry(c, a, c.placed[i].offset)
+		return
+	}
+	if last.Offset >= c.committed.End {
+		// The log has only what is committed.
+		last = c.committed.producers.find(name.Producer)
+		if verdict, original := judge(last, name.Sequence); verdict == retry {
+			o.answerRetry(c, a, original)
+			return
+		} else if verdict != oldRetry {
+			o.answer(Outcome{append: a, err: ErrOvertaking})
+			return
 		}
 	}
-	return oldRetry, 0
+	switch r := a.recalled; {
+	case r == nil || r.batch != name || r.finding == notSearched && r.err == nil:
+		o.recall(a, spill, last.Offset+1)
+	case r.err != nil:
+		o.turnAway(c, a, ErrUnrecalled)
+	case r.finding == original:
+		o.answerRetry(c, a, r.offset)
+	case r.finding == otherBatch || r.finding == noBatch && name.First == 0:
+		o.refuseForGood(a, ErrOutOfOrder) // the client has begun its sequences again
+	case c.committed.Start > 0:
+		o.refuseForGood(a, ErrDuplicate)
+	default:
+		o.refuseForGood(a, ErrOutOfOrder)
+	}
 }
 
-// LimitProducers refuses new producers on a partition that knows so many already. Forgetting the
-// old ones early would let their retries be stored twice.
-func (o *Owner) LimitProducers(room int) { o.producerRoom = room }
-
-// turnAway writes a segment, since only those move the clock by which room is made.
-func (o *Owner) turnAway(a *Append) {
-	o.turnedAway = true
-	if o.draft.upkeep == nil {
-		o.draft.upkeep = &format.Upkeep{}
-	}
-	o.draft.wait(Outcome{append: a, err: ErrTooManyProducers})
-}
-
-// doubt reports whether to refuse, for now, the first batch seen from a producer that may have
-// been forgotten. Its predecessor could have gone astray. Clients retry from their
-// oldest unanswered batch, so the lowest sequence, when it comes a second time, has none.
-func (o *Owner) doubt(p format.Partition, s format.Sequence) bool {
-	key := doubt{p, s.Producer}
-	lowest, seen := o.doubted[key]
-	if seen && lowest == s.First {
-		delete(o.doubted, key)
-		return false
-	}
-	if len(o.doubted) >= maxDoubts {
-		clear(o.doubted)
-	}
-	if !seen || s.First < lowest {
-		o.doubted[key] = s.First
-	}
-	return true
+// turnAway refuses a batch for a reason that will pass.
+func (o *Owner) turnAway(c *cursor, a *Append, err error) {
+	c.turnedAway = true
+	o.answer(Outcome{append: a, err: err})
 }
 
 // refuseForGood gives an error that the client will not retry, but only once the state that it

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"driftlog/internal/archive"
@@ -12,59 +11,32 @@ import (
 	"driftlog/internal/store"
 )
 
-const (
-	// producersPerPart keeps a part to a few megabytes.
-	producersPerPart = 1 << 17
-	// maxPartsInFlight bounds the memory that writing or loading a checkpoint takes.
-	maxPartsInFlight = 8
-)
-
 // errCollected means that an object was deleted while it was being read. If it is still needed, that is damage.
 var errCollected = format.Damaged("missing")
 
-// A StoredCheckpoint is the position that a checkpoint is for, how many parts it has, and the keys of any fragments.
+// A StoredCheckpoint is the position that a checkpoint is for, the keys of any fragments, and the parts that it needs.
 type StoredCheckpoint struct {
 	Next      format.Position
-	Parts     int
 	Fragments []string
+	series    partSeries
 }
 
 // WriteCheckpoint stores a lane's committed state.
 // The state is read only under the lock, and for no longer than one producer table takes to copy.
 // It must not be called twice at one position.
 func WriteCheckpoint(ctx context.Context, client store.Client, bounds format.Bounds, lock sync.Locker, state *State) (StoredCheckpoint, error) {
-	lock.Lock()
-	root := state.checkpoint()
-	lock.Unlock()
+	return writeCheckpoint(ctx, client, bounds, lock, state, partSeries{})
+}
 
-	put := func(key string, object []byte) store.Pending {
-		return client.Start(ctx, store.Request{Op: store.Put, Class: store.Pack, Key: key, Body: [][]byte{object}})
+func writeCheckpoint(ctx context.Context, client store.Client, bounds format.Bounds, lock sync.Locker, state *State, last partSeries) (written StoredCheckpoint, err error) {
+	lock.Lock()
+	root, entries := state.checkpoint(), state.ProducerEntries()
+	lock.Unlock()
+	written.Next = root.Next
+	if written.series, err = writeProducers(ctx, client, bounds, lock, state, root, entries, last); err == nil {
+		written.Fragments, err = putRoot(ctx, client, bounds, root)
 	}
-	var parts []store.Pending
-	entries := 0
-	for _, p := range root.Partitions {
-		lock.Lock()
-		if current := state.partitions[p.Partition]; current != nil {
-			root.Producers = append(root.Producers, current.producers.snapshot(p.Partition))
-			entries += len(current.producers.entries)
-		}
-		lock.Unlock()
-		if entries >= producersPerPart {
-			if len(parts) >= maxPartsInFlight {
-				parts[len(parts)-maxPartsInFlight].Wait()
-			}
-			part := format.CheckpointPart{Lane: root.Lane, Next: root.Next, Number: root.Parts, Producers: root.Producers}
-			parts = append(parts, put(format.CheckpointPartKey(root.Lane, root.Next, len(parts)), part.Encode()))
-			root.Parts, root.Producers, entries = root.Parts+1, nil, 0
-		}
-	}
-	for _, part := range parts {
-		if err := part.Wait().Err; err != nil {
-			return StoredCheckpoint{}, err
-		}
-	}
-	fragments, err := putRoot(ctx, client, bounds, root)
-	return StoredCheckpoint{root.Next, len(parts), fragments}, err
+	return written, err
 }
 
 // checkpoint is all but the producers. It shares the partitions' slices, whose elements never change.
@@ -129,28 +101,13 @@ func loadNewest(ctx context.Context, client store.Client, lane format.LaneID,
 
 // LoadCheckpoint returns the state in one checkpoint.
 func LoadCheckpoint(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (*State, error) {
-	get := func(key string) store.Pending {
-		return client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: key})
-	}
 	root, err := getRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next))
 	if err != nil {
 		return nil, err
 	}
 	state := restore(root)
-	var parts []store.Pending
-	for number := range int(root.Parts) {
-		for len(parts) < min(maxPartsInFlight, int(root.Parts)-number) {
-			parts = append(parts, get(format.CheckpointPartKey(lane, next, number+len(parts))))
-		}
-		part, err := decodeResult(parts[0].Wait(), format.DecodeCheckpointPart)
-		if err == nil && (part.Lane != lane || part.Next != next || int(part.Number) != number) {
-			err = format.Damaged("is part %d of lane %d's checkpoint at %v", part.Number, part.Lane, part.Next)
-		}
-		if err != nil {
-			return nil, format.InObject(format.CheckpointPartKey(lane, next, number), err)
-		}
-		state.restoreProducers(part.Producers)
-		parts = slices.Delete(parts, 0, 1)
+	if err := state.loadParts(ctx, client, root); err != nil {
+		return nil, err
 	}
 	return state, nil
 }
@@ -182,12 +139,4 @@ func restore(c *format.Checkpoint) *State {
 	}
 	s.restoreProducers(c.Producers)
 	return s
-}
-
-func (s *State) restoreProducers(tables []format.ProducerTable) {
-	for _, table := range tables {
-		if p := s.partitions[table.Partition]; p != nil {
-			p.producers = restoreProducers(table)
-		}
-	}
 }

@@ -19,6 +19,7 @@ type Topics interface {
 	Retention(format.TopicID) archive.Retention
 	// RefreshTopics returns once Retention knows every change made before the call.
 	RefreshTopics(context.Context) error
+	TopicDeleted(format.TopicID) bool
 }
 
 // A Host is the owner that chores work for: a [Lane], or the simulator.
@@ -36,6 +37,8 @@ type Host struct {
 	// Body returns a committed segment's body if it is in memory, and Loaded puts one there.
 	Body   func(format.Position) []byte
 	Loaded func(format.Position, []byte)
+	// Spill is [ReadSpill], which the host may cache.
+	Spill func(context.Context, format.Partition, format.SpillRef) (*format.Spill, error)
 	// HeldUp reports whether appends are waiting for packing. It may be nil.
 	HeldUp func() bool
 }
@@ -61,8 +64,10 @@ type Chores struct {
 	// These belong to whoever has the turn to pack.
 	readBack   readBack
 	packFailed bool
-	// attempted is the position of Checkpoint's last attempt.
+	// attempted is the position of Checkpoint's last attempt, and series what the next may build on.
 	attempted format.Position
+	series    partSeries
+	spiller   spiller
 	// collected is the first of its own slots that Collect has not tried to delete, and inheritedListed
 	// says that it has tried all of earlier owners'.
 	collected       format.Position

@@ -40,26 +40,28 @@ func (c *Chores) Checkpoint(ctx context.Context) error {
 			return err
 		}
 	}
-	written, err := WriteCheckpoint(ctx, c.client, c.host.Bounds, c.host.Lock, c.host.State)
-	if err != nil {
+	written, err := writeCheckpoint(ctx, c.client, c.host.Bounds, c.host.Lock, c.host.State, c.series)
+	if c.series = written.series; err != nil {
+		c.series = partSeries{} // or this attempt could land, and a sweep take it to have ended the series
 		c.inspect(func(s *State) { c.attempted = s.Next })
 		return err
 	}
 	c.attempted = written.Next
 	c.locked(func() {
 		if c.checkpoints = append(c.checkpoints, written); len(c.checkpoints) > 2 {
-			c.superseded, c.checkpoints = appendUpTo(maxLeftFor, c.superseded, c.keysOf(c.checkpoints[0])), c.checkpoints[1:]
+			c.superseded, c.checkpoints = appendUpTo(maxLeftFor, c.superseded, c.keysOf(c.checkpoints[0], c.checkpoints[1])), c.checkpoints[1:]
 		}
 	})
 	return nil
 }
 
-func (c *Chores) keysOf(dead StoredCheckpoint) []string {
-	keys := append([]string{format.CheckpointKey(c.lane, dead.Next)}, dead.Fragments...)
-	for part := range dead.Parts {
-		keys = append(keys, format.CheckpointPartKey(c.lane, dead.Next, part))
+// keysOf leaves out the parts that the next checkpoint needs too.
+func (c *Chores) keysOf(dead, next StoredCheckpoint) []string {
+	parts := dead.series.parts
+	if len(parts) > 0 && slices.Contains(next.series.parts, parts[0]) {
+		parts = nil
 	}
-	return keys
+	return slices.Concat([]string{format.CheckpointKey(c.lane, dead.Next)}, dead.Fragments, keysOf(c.lane, parts))
 }
 
 // Collect deletes all checkpoints but two, and the segments that are behind the older and have been
@@ -158,8 +160,18 @@ func (c *Chores) sweepChain(ctx context.Context, from format.Epoch) (listedTo fo
 		return nowhere, 0, err
 	}
 	older := kept[1].at
+	var root *format.Checkpoint
 	partsErr := c.list(ctx, format.CheckpointPartsPrefix(c.lane), "", format.ParseCheckpointPartKey, &older, func(p page) {
-		discard(p.objects, store.MaxDeleteKeys/2)
+		if root == nil && len(p.objects) > 0 {
+			var err error
+			if root, err = getRoot(ctx, c.client, store.Collect, kept[1].key); err != nil {
+				if root = nil; !errors.Is(err, errCollected) { // as it is if another checkpoint has come since
+					failure = cmp.Or(failure, err)
+				}
+				return
+			}
+		}
+		discard(slices.DeleteFunc(p.objects, func(part listed) bool { return neededBy(root, part) }), store.MaxDeleteKeys/2)
 	})
 	horizon := c.horizon(older)
 	slotsErr := c.list(ctx, format.SlotsPrefix(c.lane), format.EpochSlotsPrefix(c.lane, from), format.ParseSlotKey, &horizon, func(p page) {

@@ -21,6 +21,7 @@
 //
 //	State      state.go, with producers.go, upkeep.go, move.go and checkpoint.go
 //	Owner      owner.go, with append.go and draft.go; requests.go is what it is asked, effects.go what it asks
+//	producers  append.go admits a batch; recall.go and search.go ask the store about it; spill.go and parts.go put them there
 //	Follower   follower.go, takeover.go
 //	Chores     chores.go and inherited.go pack, collect.go checkpoints and deletes, move_chores.go releases
 //	Lane       lane.go, with schedule.go for the chores and budget.go for the flushes

@@ -11,6 +11,7 @@ import (
 type draft struct {
 	at        format.Position
 	cursors   []*cursor // of the partitions that have batches here
+	recalled  []format.RecalledProducer
 	groups    []format.GroupRecord
 	placement format.Placement
 	upkeep    *format.Upkeep
@@ -56,7 +57,7 @@ func (d *draft) confirm(n int) []Outcome {
 func (d *draft) assemble(state *State) (*format.Segment, []byte) {
 	segment := &format.Segment{
 		Lane: state.Lane, At: d.at, Nonce: state.nonce,
-		Runs: make([]format.Run, 0, len(d.cursors)), Groups: d.groups, Placement: d.placement,
+		Runs: make([]format.Run, 0, len(d.cursors)), Recalled: d.recalled, Groups: d.groups, Placement: d.placement,
 	}
 	if d.upkeep != nil {
 		segment.Upkeep = *d.upkeep

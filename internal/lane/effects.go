@@ -9,6 +9,8 @@ import (
 type Effects struct {
 	// Requests go to the store, and each one's result comes back to [Owner.Decided].
 	Requests []Request
+	// Recalls go to the store too, and come back to [Owner.Recalled].
+	Recalls []*Recall
 	// Commits have been folded into the state, in this order.
 	Commits []Commit
 	// Outcomes are to be delivered in this order.

@@ -3,8 +3,12 @@ package lane
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"driftlog/internal/archive"
 	"driftlog/internal/format"
@@ -13,16 +17,15 @@ import (
 
 // Config is what the lanes of a node share.
 type Config struct {
-	Store   *store.Driver
-	Tail    *Tail
-	Cold    *archive.Reader
-	Topics  Topics
-	Metrics *Metrics
-	Limits  Limits
-	Budget  *Budget
-	Logger  *slog.Logger
-	// ProducerRoom is for [Owner.LimitProducers]. It may be nil.
-	ProducerRoom func() int
+	Store    *store.Driver
+	Tail     *Tail
+	Cold     *archive.Reader
+	Topics   Topics
+	Metrics  *Metrics
+	Limits   Limits
+	Budget   *Budget
+	Logger   *slog.Logger
+	Recaller *Recaller
 }
 
 // An Observer hears what happens on a lane: in order, one call at a time, with no lock held.
@@ -46,6 +49,10 @@ type Lane struct {
 	chores              *Chores
 	due                 alarms
 	sweeps, chainSweeps sweepTimer
+	// These are for the chore that spills producers.
+	producerRoom                    atomic.Int64
+	producersOverflow, topicDropped atomic.Bool
+	recallComplaints                rate.Sometimes
 	// packing has room for one: the chores that write packs take turns.
 	packing chan struct{}
 	// liveFrom is the oldest inherited segment that a reader who kept up may still lack.
@@ -74,6 +81,8 @@ func New(config Config, state *State, observer Observer) *Lane {
 	l.liveFrom = state.newestUnpacked(liveSegments)
 	l.owner, l.delivering = NewOwner(state, config.Limits, 0), true
 	l.signs.follow(l.owner)
+	l.chores, l.recallComplaints.Interval = l.newChores(), complaintInterval
+	l.producerRoom.Store(math.MaxInt32)
 	l.timer = time.AfterFunc(Never, func() { l.step(func(*Owner) { l.deadline = Never }) })
 	return l
 }
@@ -97,9 +106,6 @@ func (l *Lane) Append(appends []Append) {
 	l.signs.visit()
 	l.step(func(o *Owner) {
 		l.throttle(o)
-		if l.config.ProducerRoom != nil {
-			o.LimitProducers(l.config.ProducerRoom())
-		}
 		for i := range appends {
 			o.Append(&appends[i])
 		}
@@ -199,6 +205,9 @@ func (l *Lane) step(event func(*Owner)) {
 			l.step(func(o *Owner) { o.Decided(r, result) })
 		})
 	}
+	for _, r := range effects.Recalls {
+		go l.recall(r)
+	}
 	if deliver {
 		l.deliverAll()
 	}
@@ -219,6 +228,7 @@ func (l *Lane) keepInTail(effects Effects) {
 			tail.needFrom(l.ID, l.owner.state.OldestUnpacked())
 		}
 		if len(c.Segment.Placement.Dropped) > 0 {
+			l.topicDropped.Store(true)
 			l.sweepSoon()
 		}
 	}

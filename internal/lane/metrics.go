@@ -1,16 +1,23 @@
 package lane
 
 import (
+	"context"
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/store"
 )
 
 // Metrics count a node's packing, collection and reads of old data.
 type Metrics struct {
 	packs, throttles, looks prometheus.Counter
 	deleted, failures       *prometheus.CounterVec
+	recalls                 *prometheus.CounterVec
+	recallFailures          prometheus.Counter
+	written                 *prometheus.CounterVec
 	watches                 *watches
 }
 
@@ -35,11 +42,28 @@ func NewMetrics(registerer prometheus.Registerer, tail *Tail, cold *archive.Read
 		registerer.MustRegister(watches)
 	}
 	return &Metrics{
-		watches:   watches,
-		packs:     with.NewCounter(counter("packs", "Packs written from segments.")),
-		throttles: with.NewCounter(counter("pack_throttles", "Times that appends had to wait for packing.")),
-		looks:     with.NewCounter(counter("mirror_looks", "Looks at a lane in the store, for readers that its owner cannot serve.")),
-		deleted:   with.NewCounterVec(counter("chore_deleted_objects", "Objects deleted, by chore."), []string{"chore"}),
-		failures:  with.NewCounterVec(counter("chore_failures", "Rounds of chores that failed, for a missing or damaged object or for a request that the store would not serve."), []string{"chore", "cause"}),
+		watches:        watches,
+		written:        with.NewCounterVec(counter("chore_written_bytes", "Bytes that chores have put, by the first part of their keys."), []string{"prefix"}),
+		recalls:        with.NewCounterVec(counter("producer_recalls", "Appends that waited for a look at their producer's spill, or at the log."), []string{"source"}),
+		recallFailures: with.NewCounter(counter("producer_recall_failures", "Such looks that met a missing or damaged object, or a store that did not answer.")),
+		packs:          with.NewCounter(counter("packs", "Packs written from segments.")),
+		throttles:      with.NewCounter(counter("pack_throttles", "Times that appends had to wait for packing, or for producers to be spilled.")),
+		looks:          with.NewCounter(counter("mirror_looks", "Looks at a lane in the store, for readers that its owner cannot serve.")),
+		deleted:        with.NewCounterVec(counter("chore_deleted_objects", "Objects deleted, by chore."), []string{"chore"}),
+		failures:       with.NewCounterVec(counter("chore_failures", "Rounds of chores that failed, for a missing or damaged object or for a request that the store would not serve."), []string{"chore", "cause"}),
 	}
+}
+
+// A countingClient counts what is put through it.
+type countingClient struct {
+	store.Client
+	written *prometheus.CounterVec
+}
+
+func (c countingClient) Start(ctx context.Context, r store.Request) store.Pending {
+	prefix, _, _ := strings.Cut(r.Key, "/")
+	for _, part := range r.Body {
+		c.written.WithLabelValues(prefix).Add(float64(len(part)))
+	}
+	return c.Client.Start(ctx, r)
 }

@@ -63,7 +63,7 @@ func (s *State) Bare() *State {
 
 // strip makes a segment's header fit for a bare state.
 func strip(segment *format.Segment) {
-	segment.Groups = nil
+	segment.Groups, segment.Recalled = nil, nil
 	for i := range segment.Runs {
 		segment.Runs[i].Sequences = nil
 	}

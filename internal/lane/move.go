@@ -136,12 +136,13 @@ func (s *State) adopt(a format.Adoption) error {
 }
 
 // adoptProducers starts their idle time afresh, since each lane has its own clock.
-func adoptProducers(table format.ProducerTable, nowSeconds uint32) producers {
-	table.Producers = slices.Clone(table.Producers)
-	for i := range table.Producers {
-		table.Producers[i].SeenSeconds = nowSeconds
+func adoptProducers(table format.ProducerTable, nowSeconds uint32) (p producers) {
+	p.entries = slices.Clone(table.Producers)
+	for i := range p.entries {
+		p.entries[i].SeenSeconds = nowSeconds
 	}
-	return restoreProducers(table)
+	p.reindex()
+	return p
 }
 
 // Freeze stops every change to the cargo, and calls done once those accepted so far are committed.

@@ -23,6 +23,8 @@ func (c catalogOf) Placement(format.LaneID, int64) format.Placement {
 	return format.Placement{CatalogSlots: c.slots}
 }
 
+func (c catalogOf) TopicDeleted(id format.TopicID) bool { return c.Deleted(id) }
+
 func (catalogOf) Retention(format.TopicID) archive.Retention {
 	return archive.Retention{Millis: -1, Bytes: -1}
 }

@@ -3,7 +3,8 @@ package lane
 import (
 	"cmp"
 	"fmt"
-	"math"
+	"maps"
+	"slices"
 	"time"
 
 	"driftlog/internal/format"
@@ -23,19 +24,18 @@ type Limits struct {
 	// the window is full it goes on growing, up to the Bounds.
 	SegmentBytes int
 	Bounds       format.Bounds
-	// ProducerExpiry is how long a producer is remembered after its last append.
-	ProducerExpiry time.Duration
+	Spills       SpillLimits
 }
 
 // DefaultLimits keep a node's flushes under 44 a second, which leaves room for its other
 // puts in a budget of 50.
 var DefaultLimits = Limits{
-	FlushInterval:  23 * time.Millisecond,
-	SavedFlushes:   16,
-	Window:         64,
-	SegmentBytes:   8 << 20,
-	Bounds:         format.DefaultBounds,
-	ProducerExpiry: time.Hour,
+	FlushInterval: 23 * time.Millisecond,
+	SavedFlushes:  16,
+	Window:        64,
+	SegmentBytes:  8 << 20,
+	Bounds:        format.DefaultBounds,
+	Spills:        SpillLimits{IdleFor: 15 * time.Minute, KeepFor: 7 * 24 * time.Hour, Producers: 1 << 15},
 }
 
 const (
@@ -68,7 +68,8 @@ type Owner struct {
 	// catalogSlots and dropped run ahead of the state, by the placements not yet committed.
 	catalogSlots int64
 	dropped      map[format.TopicID]bool
-	doubted      map[doubt]int32
+	// recalling has the appends that wait for the store to tell of their producer, in order.
+	recalling map[producerOf][]*Append
 
 	// packed are runs that packs have replaced in the state. Live readers are served from them
 	// for as long as their segments are in memory.
@@ -77,9 +78,8 @@ type Owner struct {
 	frozen       map[format.Partition]bool
 	frozenShards []format.Shard
 	// turnedAway says that batches were refused for a reason that has passed: their partition was
-	// frozen and then not released, or there was no room for their producer.
-	turnedAway   bool
-	producerRoom int
+	// frozen and then not released.
+	turnedAway bool
 	// parked are the appends that came while throttled, in order.
 	parked    []*Append
 	throttled bool
@@ -120,12 +120,11 @@ func NewOwner(state *State, limits Limits, now time.Duration) *Owner {
 	return &Owner{
 		state:        state,
 		limits:       limits,
-		producerRoom: math.MaxInt,
 		cursors:      map[format.Partition]*cursor{},
 		draft:        &draft{at: state.Next},
 		catalogSlots: state.CatalogSlots,
 		dropped:      map[format.TopicID]bool{},
-		doubted:      map[doubt]int32{},
+		recalling:    map[producerOf][]*Append{},
 		packed:       map[format.Partition][]format.StoredRun{},
 		clockMillis:  state.clockMillis,
 		lastPut:      now - pulseInterval,
@@ -295,7 +294,6 @@ func (o *Owner) put(f *flight, now time.Duration) {
 		savings := time.Duration(o.limits.SavedFlushes) * o.limits.FlushInterval
 		o.lastPut, o.nextFlush = now, min(max(o.nextFlush, now-savings), now)+o.limits.FlushInterval
 		segment.Committed, segment.ClockMillis = o.state.Next.Slot, o.clockMillis
-		segment.ForgetMillis = max(0, o.clockMillis-o.limits.ProducerExpiry.Milliseconds())
 		f.head = segment.Head()
 	}
 	f.sentAt, o.probingSince = now, Never
@@ -386,6 +384,10 @@ func (o *Owner) end(end End) {
 	}
 	refuse(o.draft.waiters)
 	o.phase, o.flights, o.draft, o.cursors = ended, nil, &draft{}, nil
+	for _, producer := range slices.SortedFunc(maps.Keys(o.recalling), producerOf.compare) {
+		o.parked = append(o.parked, o.recalling[producer]...)
+	}
+	clear(o.recalling)
 	o.Throttle(false) // which refuses what is parked
 	o.effects.End = &end
 }

@@ -97,29 +97,10 @@ func TestABatchNeverOvertakesOneLostWithAnEarlierOwner(t *testing.T) {
 	s.found().commit(0)
 	successor := s.successor()
 	s.wantError(successor.event(2), ErrOvertaking)
-	s.wantError(successor.send(8, 0, 1, 1), ErrOvertaking)
+	s.wantError(successor.send(8, 0, 1, 1), ErrMidstream)
 	s.wantError(successor.send(7, 1, 1, 1), ErrOvertaking)
 	s.wantOffset(successor.commit(1), 1)
 	s.wantOffset(successor.commit(2), 2)
-}
-
-func TestARetryOfWhatAnEarlierOwnerStoredFindsItsOffsetAfterAWindowOfNewerBatches(t *testing.T) {
-	s := newStage(t)
-	owner := s.found()
-	for sequence := range int32(format.RetryWindow + 1) {
-		owner.commit(sequence)
-	}
-	successor := s.successor()
-	for sequence := range int32(2 * format.RetryWindow) {
-		successor.commit(format.RetryWindow + 1 + sequence)
-	}
-	for sequence := int32(1); sequence <= format.RetryWindow; sequence++ {
-		s.wantOffset(successor.event(sequence), int64(sequence))
-	}
-	tooOld := successor.event(0)
-	successor.flush()
-	s.wantError(tooOld, ErrDuplicate)
-	s.wantEnd(successor, 3*format.RetryWindow+1)
 }
 
 func TestWhatNoFaultCanCauseIsRefusedForGood(t *testing.T) {
@@ -129,10 +110,9 @@ func TestWhatNoFaultCanCauseIsRefusedForGood(t *testing.T) {
 		owner.commit(sequence)
 	}
 	owner.send(8, 3, 0, 1)
-	gap, old, overlap, oldEpoch := owner.event(9), owner.event(0), owner.send(7, 0, 5, 2), owner.send(8, 2, 0, 1)
+	gap, overlap, oldEpoch := owner.event(9), owner.send(7, 0, 5, 2), owner.send(8, 2, 0, 1)
 	owner.flush()
 	s.wantError(gap, ErrOutOfOrder)
-	s.wantError(old, ErrDuplicate)
 	s.wantError(overlap, ErrOutOfOrder)
 	s.wantError(oldEpoch, ErrOldProducerEpoch)
 }
@@ -168,49 +148,6 @@ func TestSequencesWrapAround(t *testing.T) {
 	s.wantOffset(owner.commit(2), math.MaxInt32+3)
 }
 
-func forgetProducer7(owner *actor) {
-	owner.commit(0)
-	for sequence := int32(0); owner.State().partitions[payments].producers.find(7) != nil; sequence++ {
-		owner.now += maxClockStep
-		owner.send(8, 0, sequence, 1)
-		owner.flush()
-	}
-}
-
-func TestAForgottenProducerCarriesOn(t *testing.T) {
-	s := newStage(t)
-	owner := s.found()
-	forgetProducer7(owner)
-	if idle := owner.now; idle < DefaultLimits.ProducerExpiry {
-		t.Fatalf("forgotten after only %v", idle)
-	}
-	s.wantError(owner.commit(1), nil)
-	s.wantError(owner.send(9, 0, 1, 1), ErrOvertaking) // too young to have been forgotten
-}
-
-func TestAForgottenProducerKeepsItsOrderAcrossATakeover(t *testing.T) {
-	s := newStage(t)
-	owner := s.found()
-	forgetProducer7(owner)
-	owner.checkpoint()
-	successor := s.successor()
-	s.wantError(successor.event(2), ErrOvertaking)
-	s.wantError(successor.event(1), ErrOvertaking)
-	s.wantError(successor.event(2), ErrOvertaking)
-	s.wantError(successor.commit(1), nil)
-	s.wantError(successor.commit(2), nil)
-}
-
-func TestAPauseDoesNotMakeProducersIdle(t *testing.T) {
-	s := newStage(t)
-	owner := s.found()
-	owner.commit(0)
-	owner.now += 100 * DefaultLimits.ProducerExpiry
-	owner.send(8, 0, 0, 1)
-	owner.flush()
-	s.wantOffset(owner.event(0), 0)
-}
-
 func TestAProducerCostsUnderAHundredBytes(t *testing.T) {
 	var table producers
 	for id := range int64(100_000) {
@@ -225,32 +162,6 @@ func TestAProducerCostsUnderAHundredBytes(t *testing.T) {
 			t.Fatalf("producer %d is %+v", id, p)
 		}
 	}
-}
-
-func TestAProducerThatFoundNoRoomKeepsItsOrderOnceThereIs(t *testing.T) {
-	s := newStage(t)
-	owner := s.found()
-	forgetProducer7(owner)
-	owner.LimitProducers(1)
-	s.wantError(owner.commit(1), ErrTooManyProducers)
-	owner.LimitProducers(2)
-	s.wantError(owner.event(2), ErrOvertaking)
-	s.wantError(owner.event(1), ErrOvertaking)
-	s.wantError(owner.commit(1), nil)
-	s.wantError(owner.commit(2), nil)
-}
-
-func TestProducersThatAreTurnedAwayGetInOnceOthersExpire(t *testing.T) {
-	s := newStage(t)
-	owner := s.found()
-	owner.LimitProducers(1)
-	owner.send(8, 0, 0, 1)
-	for owner.commit(0).Err == ErrTooManyProducers {
-		if owner.now += maxClockStep; owner.now > 2*DefaultLimits.ProducerExpiry {
-			t.Fatal("no room was made")
-		}
-	}
-	s.wantEnd(owner, 2)
 }
 
 func TestProducerIDsCannotBeChosenToCollide(t *testing.T) {

@@ -9,29 +9,30 @@ import (
 	"driftlog/internal/format"
 )
 
-// producers is one partition's table of idempotent producers.
+// producers is one partition's table of idempotent producers. Those that fall idle are spilled (spill.go).
 //
 // It is a dense slice with an open-addressing index, at most 91 bytes an entry. A Go map of the
 // same entries takes up to 165, and cannot be copied for a checkpoint with one memmove.
 type producers struct {
 	entries []format.Producer
 	index   []uint32 // one more than a position in entries, or 0; its length is a power of two
-	// forgottenBelow is above every id that has been forgotten.
-	forgottenBelow uint64
-	sweptSeconds   uint32
 }
 
 // indexSeed keeps a client from choosing ids that all collide. Nothing that can be seen depends on it.
 var indexSeed = maphash.MakeSeed()
 
-func restoreProducers(t format.ProducerTable) producers {
-	p := producers{entries: t.Producers, forgottenBelow: t.ForgottenBelow}
-	p.reindex()
-	return p
-}
-
-func (p *producers) snapshot(of format.Partition) format.ProducerTable {
-	return format.ProducerTable{Partition: of, ForgottenBelow: p.forgottenBelow, Producers: slices.Clone(p.entries)}
+// since copies the entries whose last batch is at an offset or later.
+func (p *producers) since(offset int64) []format.Producer {
+	if offset == 0 {
+		return slices.Clone(p.entries)
+	}
+	var changed []format.Producer
+	for i := range p.entries {
+		if p.entries[i].Offset >= offset {
+			changed = append(changed, p.entries[i])
+		}
+	}
+	return changed
 }
 
 // find returns nil for an unknown id. The entry moves when the table changes.
@@ -65,39 +66,33 @@ func (p *producers) reindex() {
 
 // record adds a committed batch, unless a checkpoint that was copied late already has it.
 func (p *producers) record(s format.Sequence, nowSeconds uint32) {
-	if known := p.find(s.Producer); known != nil {
-		if s.Offset > known.Offset {
-			*known = after(known, s)
-			known.SeenSeconds = nowSeconds
+	known := p.find(s.Producer)
+	entry := after(known, s)
+	entry.SeenSeconds = nowSeconds
+	p.replace(known, entry)
+}
+
+// restore adds an entry from a checkpoint, a release or a spill, unless the table has a later one.
+func (p *producers) restore(entry format.Producer) { p.replace(p.find(entry.ID), entry) }
+
+func (p *producers) replace(known *format.Producer, entry format.Producer) {
+	if known != nil {
+		if entry.Offset > known.Offset {
+			*known = entry
 		}
 		return
 	}
-	entry := after(nil, s)
-	entry.SeenSeconds = nowSeconds
-	p.entries = append(p.entries, entry)
-	if len(p.entries)*4 >= len(p.index)*3 {
+	if p.entries = append(p.entries, entry); len(p.entries)*4 >= len(p.index)*3 {
 		p.reindex()
 	} else {
-		*p.cell(s.Producer) = uint32(len(p.entries))
+		*p.cell(entry.ID) = uint32(len(p.entries))
 	}
 }
 
-// forget drops the producers last seen before a time. It reads the whole table, so it does
-// that only a few times in an entry's life.
-func (p *producers) forget(beforeSeconds, nowSeconds uint32) {
-	const sweepsPerLife = 8
-	if beforeSeconds == 0 || nowSeconds-p.sweptSeconds <= (nowSeconds-beforeSeconds)/sweepsPerLife {
-		return
-	}
-	p.sweptSeconds = nowSeconds
+// dropSpilled frees the memory of the entries that the spills have taken over.
+func (p *producers) dropSpilled(spills format.Spills) {
 	before := len(p.entries)
-	p.entries = slices.DeleteFunc(p.entries, func(e format.Producer) bool {
-		idle := e.SeenSeconds < beforeSeconds
-		if idle {
-			p.forgottenBelow = max(p.forgottenBelow, uint64(e.ID)+1)
-		}
-		return idle
-	})
+	p.entries = slices.DeleteFunc(p.entries, func(e format.Producer) bool { return spills.Replaces(&e) })
 	if len(p.entries) < before {
 		p.entries = slices.Clone(p.entries)
 		p.reindex()
@@ -140,16 +135,17 @@ type verdict uint8
 const (
 	inOrder     verdict = iota
 	retry               // of a batch whose offset is known
-	oldRetry            // of events that are stored, at offsets that are not known
+	oldRetry            // of a batch that only the log can tell of
 	early               // something before it is missing
-	unknownPast         // its producer may have been forgotten, so nothing is known
+	midstream           // the first that the partition has of its producer, and yet not sequence 0
+	tooLate             // from before such a first one
 	overlapping         // neither new nor a retry
 	oldEpoch
 )
 
 // judge compares a batch with its producer's entry, which is nil if there is none. For a retry
 // it also returns the original's offset.
-func (p *producers) judge(last *format.Producer, s format.Sequence) (verdict, int64) {
+func judge(last *format.Producer, s format.Sequence) (verdict, int64) {
 	switch {
 	case last != nil && s.Epoch < last.Epoch:
 		return oldEpoch, 0
@@ -157,8 +153,8 @@ func (p *producers) judge(last *format.Producer, s format.Sequence) (verdict, in
 		return judgeInEpoch(last, s)
 	case s.First == 0:
 		return inOrder, 0
-	case last == nil && uint64(s.Producer) < p.forgottenBelow:
-		return unknownPast, 0
+	case last == nil:
+		return midstream, 0
 	}
 	return early, 0
 }
@@ -180,6 +176,8 @@ func judgeInEpoch(last *format.Producer, s format.Sequence) (verdict, int64) {
 		return early, 0
 	case behind >= int64(s.Count) && (behind <= remembered || last.Overflowed):
 		return oldRetry, 0
+	case behind >= int64(s.Count):
+		return tooLate, 0
 	}
 	return overlapping, 0
 }

@@ -14,8 +14,11 @@ var (
 	ErrNotOwner = errors.New("this node does not own the lane")
 	// ErrOvertaking refuses a batch whose predecessor has not been accepted yet.
 	ErrOvertaking = errors.New("an earlier batch of this producer is missing")
-	// ErrTooManyProducers refuses a producer that the partition has no memory for.
-	ErrTooManyProducers = errors.New("no memory for another producer: give the nodes more --memory, or a shorter --producer-expiry")
+	// ErrMidstream refuses the first batch that a partition has of a producer, if its sequence is not 0.
+	// It is accepted once it is [Append.Repeated].
+	ErrMidstream = errors.New("the producer is new to this partition: send its oldest unanswered batch again")
+	// ErrUnrecalled refuses a batch that may be a retry, because the store did not say whether it is.
+	ErrUnrecalled = errors.New("the producer's earlier batches could not be read from the store")
 	// ErrNoMoreOffsets refuses every batch once a partition has had 2⁶² events. One may be a retry,
 	// so it must not say that nothing was stored.
 	ErrNoMoreOffsets = errors.New("the partition has used all its offsets")
@@ -28,8 +31,10 @@ var (
 var (
 	// ErrOutOfOrder refuses a batch whose sequence can never be accepted.
 	ErrOutOfOrder = errors.New("sequence out of order")
-	// ErrDuplicate says that a batch is committed, too far back to know at which offset.
-	ErrDuplicate = errors.New("batch is already stored")
+	// ErrDuplicate says that a batch was committed, and has no offset because it has been deleted since.
+	ErrDuplicate = errors.New("batch was stored, and has been deleted since")
+	// ErrTooLate refuses a batch from before the one that a partition accepted as its producer's first.
+	ErrTooLate = errors.New("later batches of this producer were stored first")
 	// ErrOldProducerEpoch refuses a batch from an epoch that its producer has left.
 	ErrOldProducerEpoch = errors.New("producer epoch is out of date")
 	// ErrOutOfRange refuses a read before a partition's start or after its end.
@@ -47,7 +52,12 @@ type Append struct {
 	// Reconnected says that the client's connection has had no ack for this partition yet. The batch
 	// before this one may then have been lost with the last connection, and be about to come again.
 	Reconnected bool
-	Waiter      Waiter
+	// Repeated says that this connection was refused the batch with ErrMidstream, and has sent no earlier
+	// one since. Clients retry from their oldest unanswered batch, so this is it.
+	Repeated bool
+	Waiter   Waiter
+
+	recalled *Recall // the last that it waited for
 
 	// The outcome, set before Waiter is called.
 	Offset int64 // of the batch's first event

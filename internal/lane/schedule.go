@@ -26,6 +26,8 @@ const (
 	// packLookInterval is how often a lane is looked at that has not asked to be packed, and so
 	// how soon a pack that failed is tried again.
 	packLookInterval = time.Second
+	// spillInterval is how often a lane looks for tables that are due to be gone through.
+	spillInterval = time.Second
 	// retryInterval is the longest that a chore waits after a failure.
 	retryInterval = 15 * time.Second
 	// throttleInterval is how often a throttled lane asks if other lanes have made room.
@@ -50,19 +52,19 @@ type outcome struct {
 
 // alarms wake the chores. Each has room for one nudge.
 type alarms struct {
-	pack, merge, checkpoint, collect, expire, bury, sweep, sweepChain, rewrite chan struct{}
+	pack, merge, checkpoint, collect, expire, bury, sweep, sweepChain, rewrite, spill chan struct{}
 }
 
 func newAlarms() alarms {
 	one := func() chan struct{} { return make(chan struct{}, 1) }
-	return alarms{one(), one(), one(), one(), one(), one(), one(), one(), one()}
+	return alarms{one(), one(), one(), one(), one(), one(), one(), one(), one(), one()}
 }
 
-// startChores runs [Chores] until the epoch ends.
-func (l *Lane) startChores() {
-	tail := l.config.Tail
-	l.chores = NewChores(Host{
-		Index: l.config.Cold.Index(), Topics: l.config.Topics, Bounds: l.config.Limits.Bounds,
+func (l *Lane) newChores() *Chores {
+	tail, index := l.config.Tail, l.config.Cold.Index()
+	index.Client = countingClient{index.Client, l.config.Metrics.written}
+	return NewChores(Host{
+		Index: index, Topics: l.config.Topics, Bounds: l.config.Limits.Bounds,
 		State: l.owner.State(), Lock: l.mu.RLocker(), Commit: l.commit,
 		Freeze: func(ctx context.Context, cargo Cargo) error {
 			return l.await(ctx, func(o *Owner, done func(error)) { o.Freeze(cargo, done) })
@@ -70,7 +72,12 @@ func (l *Lane) startChores() {
 		Body:   func(at format.Position) []byte { return tail.body(segmentID{l.ID, at}) },
 		Loaded: func(at format.Position, body []byte) { tail.keep(segmentID{l.ID, at}, body) },
 		HeldUp: func() bool { return tail.overflowing(l.ID) },
+		Spill:  l.config.Recaller.spill,
 	})
+}
+
+// startChores runs [Chores] until the epoch ends.
+func (l *Lane) startChores() {
 	for _, c := range []chore{
 		{"pack", settleTime, l.due.pack, l.packer()},
 		{"merge", Never, l.due.merge, l.merge},
@@ -82,6 +89,7 @@ func (l *Lane) startChores() {
 		{"sweep", minSweepInterval, l.due.sweep, l.sweep},
 		{"sweep-chain", minSweepInterval, l.due.sweepChain, l.sweepChain},
 		{"rewrite", Never, l.due.rewrite, l.rewrite},
+		{"spill", settleTime, l.due.spill, l.spiller()},
 	} {
 		go l.repeat(c)
 	}
@@ -250,9 +258,14 @@ func (l *Lane) inTurnToPack(chore func()) {
 	chore()
 }
 
-// throttle holds appends back while the tail is full of unpacked bodies. It runs under the lock.
+// overflowing reports whether the tail is full of unpacked bodies, or the tables of producers to be spilled.
+func (l *Lane) overflowing() bool {
+	return l.config.Tail.overflowing(l.ID) || l.producersOverflow.Load()
+}
+
+// throttle holds appends back until chores have made room. It runs under the lock.
 func (l *Lane) throttle(o *Owner) {
-	overflowing := l.config.Tail.overflowing(l.ID) && !o.Ended()
+	overflowing := l.overflowing() && !o.Ended()
 	if overflowing && !o.throttled {
 		l.config.Metrics.throttles.Inc()
 		go l.awaitRoom()
@@ -261,7 +274,7 @@ func (l *Lane) throttle(o *Owner) {
 }
 
 func (l *Lane) awaitRoom() {
-	for l.config.Tail.overflowing(l.ID) && l.sleep(throttleInterval, nil) {
+	for l.overflowing() && l.sleep(throttleInterval, nil) {
 	}
 	l.step(func(o *Owner) { o.Throttle(false) })
 }

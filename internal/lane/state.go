@@ -62,7 +62,7 @@ func (s *State) Partition(p format.Partition) *format.PartitionState {
 	return nil
 }
 
-// ProducerEntries counts the (producer, partition) pairs that the lane remembers.
+// ProducerEntries counts the (producer, partition) pairs that the lane has in memory.
 func (s *State) ProducerEntries() (entries int) {
 	for _, p := range s.partitions {
 		entries += len(p.producers.entries)
@@ -98,6 +98,11 @@ func (s *State) Apply(segment *format.Segment) error {
 		return format.Damaged("is not the owner's segment for slot %v of lane %d", s.Next, s.Lane)
 	}
 	s.clockMillis = segment.ClockMillis
+	for _, recalled := range segment.Recalled {
+		if p := s.partitions[recalled.Partition]; p != nil {
+			p.producers.restore(recalled.Producer)
+		}
+	}
 	var from int32
 	for i := range segment.Runs {
 		if err := s.applyRun(&segment.Runs[i], from); err != nil {
@@ -119,7 +124,6 @@ func (s *State) Apply(segment *format.Segment) error {
 	if err := s.place(segment.Placement); err != nil {
 		return err
 	}
-	s.forgetIdleProducers(segment.ForgetMillis)
 	s.Next.Slot++
 	return nil
 }
@@ -198,14 +202,6 @@ func (s *State) place(placement format.Placement) error {
 
 func (s *State) sortPartitions() {
 	s.order = slices.SortedFunc(maps.Keys(s.partitions), format.Partition.Compare)
-}
-
-// forgetIdleProducers visits one partition a segment, so that no commit waits for them all.
-func (s *State) forgetIdleProducers(beforeMillis int64) {
-	if len(s.order) > 0 {
-		turn := s.order[int(s.Next.Slot)%len(s.order)]
-		s.partitions[turn].producers.forget(seconds(beforeMillis), seconds(s.clockMillis))
-	}
 }
 
 func seconds(millis int64) uint32 { return uint32(millis / 1000) }

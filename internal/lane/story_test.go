@@ -75,6 +75,7 @@ type actor struct {
 	stage    *stage
 	now      time.Duration
 	requests []Request
+	recalls  []*Recall
 	heads    [][]byte
 	end      *End
 }
@@ -82,6 +83,7 @@ type actor struct {
 func (a *actor) collect() {
 	effects := a.Effects()
 	a.requests = append(a.requests, effects.Requests...)
+	a.recalls = append(a.recalls, effects.Recalls...)
 	for _, c := range effects.Commits {
 		a.heads = append(a.heads, c.Head)
 	}
@@ -132,15 +134,20 @@ func (a *actor) send(producer int64, epoch int16, sequence, count int32) *sent {
 	return a.sendTo(payments, producer, epoch, sequence, count)
 }
 
-func (a *actor) sendTo(p format.Partition, producer int64, epoch int16, sequence, count int32) *sent {
+// header is a batch with no records.
+func header(producer int64, epoch int16, sequence, count int32) batch.Batch {
 	b := make(batch.Batch, batch.HeaderBytes)
 	binary.BigEndian.PutUint32(b[8:], batch.HeaderBytes-12)
 	binary.BigEndian.PutUint64(b[43:], uint64(producer))
 	binary.BigEndian.PutUint16(b[51:], uint16(epoch))
 	binary.BigEndian.PutUint32(b[53:], uint32(sequence))
 	binary.BigEndian.PutUint32(b[57:], uint32(count))
+	return b
+}
+
+func (a *actor) sendTo(p format.Partition, producer int64, epoch int16, sequence, count int32) *sent {
 	s := &sent{}
-	s.Append = Append{Partition: p, Batch: b, Waiter: s}
+	s.Append = Append{Partition: p, Batch: header(producer, epoch, sequence, count), Waiter: s}
 	a.Append(&s.Append)
 	a.collect()
 	return s

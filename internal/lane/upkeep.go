@@ -63,6 +63,7 @@ func (s *State) applyUpkeep(u format.Upkeep) error {
 		s.dropRuns(p, p.Start)
 		s.history.Release(trim.Partition, trim.Released)
 	}
+	s.applySpills(u.Spills)
 	if u.Swept {
 		s.sweptTo = u.SweptTo
 	}
@@ -133,6 +134,11 @@ func (o *Owner) keep(u format.Upkeep) {
 	for _, trim := range u.Trims {
 		if !o.frozen[trim.Partition] { // or its release would carry a start that is out of date
 			draft.Trims = append(draft.Trims, trim)
+		}
+	}
+	for _, notice := range u.Spills {
+		if c := o.cursor(notice.Partition); c != nil { // nor may its spills change
+			draft.Spills, c.spilling = append(draft.Spills, notice), max(c.spilling, notice.Below())
 		}
 	}
 	draft.LetGo, draft.Adoptions = append(draft.LetGo, u.LetGo...), append(draft.Adoptions, u.Adoptions...)

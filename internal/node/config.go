@@ -41,7 +41,7 @@ func (c Config) validate() error {
 		return errors.New("no store: pass --store s3://BUCKET/PREFIX or --store file:///DIR, or try \"driftlog dev\"")
 	case c.MemoryBytes < MinMemoryBytes:
 		return fmt.Errorf("--memory is too small: give at least %dMiB", MinMemoryBytes>>20)
-	case c.Limits.FlushInterval <= 0 || c.Limits.ProducerExpiry <= 0:
+	case c.Limits.FlushInterval <= 0 || c.Limits.Spills.IdleFor <= 0:
 		return errors.New("--flush-interval and --producer-expiry must be above zero")
 	case c.Limits.Window < 1 || c.Limits.Window > lane.DefaultLimits.Window || c.Limits.SavedFlushes < 0:
 		return fmt.Errorf("--flush-window must be from 1 to %d, and --flush-savings 0 or more", lane.DefaultLimits.Window)

@@ -14,8 +14,9 @@ const (
 	fullPercent = 80
 	// leastTailDivisor keeps enough of the tail for packs of a useful size.
 	leastTailDivisor = 6
-	// A partition's producers are copied whole for a checkpoint, so they may have only this share of the heap.
-	partitionDivisor = 10
+	// producersDivisor is the share of the heap for the producers of the lanes that a node owns. They may
+	// overshoot to twice that, and those of the lanes that it follows take about as much again.
+	producersDivisor = 8
 	// producerBytes is what an entry takes, at most.
 	producerBytes = 91
 	// yieldInterval is short because a collection's figure is stale as soon as the tail changes.
@@ -29,7 +30,7 @@ type memory struct {
 	heap int64
 	// The others are parts of the heap. What they leave is for segments on their way to the
 	// store, producer tables, connections, and garbage. If those need more, the tail gives way.
-	tail, inFlight, cold, index, relayed int64
+	tail, inFlight, cold, index, spills, relayed int64
 	// groups bounds their records. Like producer tables, they take it from the tail.
 	groups int64
 }
@@ -40,7 +41,7 @@ func (c Config) memory() memory {
 	return memory{
 		heap: heap, tail: heap * 42 / 100, inFlight: heap * 12 / 100,
 		cold: heap * 15 / 100, index: min(heap*3/100, archive.IndexCacheBytes), relayed: heap * 10 / 100,
-		groups: heap * 8 / 100,
+		groups: heap * 8 / 100, spills: heap * 3 / 100,
 	}
 }
 
@@ -59,29 +60,28 @@ func (m memory) tailWithin(otherBytes int64) int64 {
 	return min(m.tail, max(m.tail/leastTailDivisor, m.heap*fullPercent/100-otherBytes))
 }
 
-// producerRoom is how many producers a partition may know. It is none more once the tail has
-// given all it can and producers are much of the reason.
-func (m memory) producerRoom(otherBytes int64, producers int) int {
-	if m.tailWithin(otherBytes) == m.tail/leastTailDivisor && int64(producers)*producerBytes > m.heap/4 {
-		return 0
+// limitProducers lets a lane have what the others leave, and no less than an equal share.
+func (n *Node) limitProducers(room int) {
+	entries, total := map[*lane.Lane]int{}, 0
+	for _, l := range *n.owned.Load() {
+		l.Inspect(func(s *lane.State) { entries[l] = s.ProducerEntries() })
+		total += entries[l]
 	}
-	return int(m.heap / partitionDivisor / producerBytes)
+	for l, own := range entries {
+		l.LimitProducers(own, max(room/len(entries), room-(total-own)))
+	}
 }
 
-// yieldMemory sizes the tail, and the room for producers, after each garbage collection.
+// yieldMemory shares out the room for producers, and sizes the tail after each garbage collection.
 func (n *Node) yieldMemory(ctx context.Context) {
 	memory, tail := n.config.memory(), n.lanes.Tail
 	samples := []runtimemetrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}}
 	for seen := uint64(0); sleep(ctx, yieldInterval); {
+		n.limitProducers(int(memory.heap / producersDivisor / producerBytes))
 		runtimemetrics.Read(samples)
 		if cycles, live := samples[0].Value.Uint64(), int64(samples[1].Value.Uint64()); cycles != seen {
 			seen = cycles
-			otherBytes := live - tail.Bytes()
-			tail.Resize(memory.tailWithin(otherBytes))
-			room := int64(memory.producerRoom(otherBytes, n.producerEntries()))
-			if n.producerRoom.Swap(room) > 0 && room == 0 {
-				n.logger.Warn("turning new producers away", "err", lane.ErrTooManyProducers)
-			}
+			tail.Resize(memory.tailWithin(live - tail.Bytes()))
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (n *Node) addGauges(factory promauto.Factory) {
 		})
 	}
 	gauge("driftlog_lanes_owned", "Lanes that this node owns.", func() int { return len(*n.owned.Load()) })
-	gauge("driftlog_producer_entries", "Pairs of a producer and a partition in the lanes that this node owns.", n.producerEntries)
+	gauge("driftlog_producer_entries", "Pairs of a producer and a partition that are in memory, in the lanes that this node owns.", n.producerEntries)
 	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
 	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Members) })
 	gauge("driftlog_lanes_without_owner", "Lanes for which this node knows no live owner.", n.lanesWithoutOwner)

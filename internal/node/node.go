@@ -66,8 +66,7 @@ type Node struct {
 	// takeovers are the last few that this node made.
 	takeovers []Takeover
 
-	producerRoom atomic.Int64
-	stuckLanes   atomic.Value // of that type
+	stuckLanes atomic.Value // of that type
 
 	// admitted says that the node has read the cluster's security, and meets it. When that ends, shutOut gets the reason.
 	admitted atomic.Bool

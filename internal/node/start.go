@@ -146,12 +146,11 @@ func (n *Node) laneConfig(ctx context.Context) lane.Config {
 	memory := n.config.memory()
 	tail := lane.NewTail(n.store, memory.tail, n.logger)
 	cold := archive.NewReader(ctx, archive.Index{Client: n.store, Cache: archive.NewIndexCache(memory.index)}, memory.cold)
-	n.producerRoom.Store(int64(memory.producerRoom(0, 0)))
 	return lane.Config{
 		Store: n.store, Tail: tail, Cold: cold, Topics: n,
 		Metrics: lane.NewMetrics(n.registry, tail, cold), Limits: n.config.Limits, Logger: n.logger,
 		Budget: lane.NewBudget(n.config.Limits, n.store),
 
-		ProducerRoom: func() int { return int(n.producerRoom.Load()) },
+		Recaller: lane.NewRecaller(n.store, memory.spills),
 	}
 }

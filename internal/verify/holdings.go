@@ -141,7 +141,7 @@ func (c *chain) checkPartition(r *round, p *format.PartitionState, root *format.
 		c.report.Partitions++
 		c.report.Events += p.End - p.Start
 	}
-	r.found[s] = append(r.found[s], c.checkEvents(p, root, upTo)...)
+	r.found[s] = slices.Concat(r.found[s], c.checkEvents(p, root, upTo), c.checkSpills(p))
 }
 
 func (c *chain) checkHeld(r *round) {

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -72,7 +73,7 @@ func appendAsStrangers(ctx context.Context, t *testing.T, broker *kgo.Broker, pa
 	return refused
 }
 
-func TestAFloodOfNewProducersIsTurnedAwayAndOldOnesCarryOn(t *testing.T) {
+func TestAFloodOfNewProducersIsTakenWithinMemoryAndNoneIsForgotten(t *testing.T) {
 	const firstID, perRequest, beyondMemory = 1 << 30, 10_000, 128 << 20 / 64
 	for _, partitions := range []int32{1, 64} {
 		t.Run(fmt.Sprint(partitions, " partitions"), func(t *testing.T) {
@@ -81,12 +82,30 @@ func TestAFloodOfNewProducersIsTurnedAwayAndOldOnesCarryOn(t *testing.T) {
 			payments := createTopic(ctx, t, cluster.Brokers(), "payments", partitions)
 			old, broker := payments.producer(cluster.Brokers()), onlyBroker(t, cluster)
 			must(t, old.ProduceSync(ctx, kgo.StringRecord("before")).FirstErr())
-			for sent := int64(0); appendAsStrangers(ctx, t, broker, partitions, firstID+sent, perRequest) < perRequest; sent += perRequest {
-				if sent > beyondMemory {
-					t.Fatalf("the node has taken %d producers", sent)
+			var sent int64
+			for ; sent <= beyondMemory; sent += perRequest {
+				if refused := appendAsStrangers(ctx, t, broker, partitions, firstID+sent, perRequest); refused > 0 {
+					t.Fatalf("%d producers were turned away after %d", refused, sent)
 				}
 			}
 			must(t, old.ProduceSync(ctx, kgo.StringRecord("after")).FirstErr())
+			if peak := peakResidentBytes(cluster.Running()[0]); peak > 128<<20 {
+				t.Errorf("the node took %d MiB", peak>>20)
+			}
+
+			replaceNodes(ctx, t, cluster, 1)
+			must(t, payments.producer(cluster.Brokers()).ProduceSync(ctx, kgo.StringRecord("later")).FirstErr())
+			for _, again := range []int64{0, sent / 2, sent - perRequest} {
+				if refused := appendAsStrangers(ctx, t, onlyBroker(t, cluster), partitions, firstID+again, perRequest); refused > 0 {
+					t.Fatalf("%d retries were refused", refused)
+				}
+			}
+			ends, err := admin(t, cluster.Brokers()).ListEndOffsets(ctx, payments.name)
+			must(t, err)
+			ends.Each(func(end kadm.ListedOffset) { sent -= end.Offset })
+			if sent != -3 {
+				t.Errorf("%d retries were stored again", -3-sent)
+			}
 		})
 	}
 }
@@ -151,4 +170,13 @@ func TestOneRequestCreatesGrowsAndDeletesHundredsOfTopics(t *testing.T) {
 	must(t, errors.Join(err, grown.Error()))
 	deleted, err := admin.DeleteTopics(ctx, names...)
 	must(t, errors.Join(err, deleted.Error()))
+}
+
+// peakResidentBytes is 0 where the system does not say.
+func peakResidentBytes(node *localcluster.Node) (bytes int) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.Pid()))
+	if _, line, found := strings.Cut(string(status), "VmHWM:"); found {
+		fmt.Sscan(line, &bytes)
+	}
+	return bytes << 10
 }

@@ -253,7 +253,8 @@ func (r *rig) takeOver() *owner {
 	o.tail = lane.NewTail(driver, tailBytes, logger)
 	cold := archive.NewReader(r.Context(), archive.Index{Client: driver, Cache: archive.NewIndexCache(1 << 20)}, tailBytes)
 	o.config = lane.Config{
-		Store: driver, Tail: o.tail, Cold: cold, Topics: o,
+		Recaller: lane.NewRecaller(driver, 1<<20),
+		Store:    driver, Tail: o.tail, Cold: cold, Topics: o,
 		Metrics: lane.NewMetrics(o.metrics, o.tail, cold), Limits: lane.DefaultLimits, Logger: logger,
 	}
 	o.Lane = lane.New(o.config, state, o)
@@ -266,6 +267,8 @@ func (r *rig) takeOver() *owner {
 func (o *owner) Committed(*lane.Lane, lane.Commit)       {}
 func (o *owner) Ended(*lane.Lane, lane.End)              {}
 func (o *owner) RefreshTopics(ctx context.Context) error { return o.catalog.Refresh(ctx) }
+
+func (o *owner) TopicDeleted(id format.TopicID) bool { return o.rig.catalog.Snapshot().Deleted(id) }
 
 func (o *owner) Retention(id format.TopicID) archive.Retention {
 	if topic := o.catalog.Snapshot().TopicByID(id); topic != nil {

@@ -58,6 +58,21 @@ var mutants = []mutant{
 		with: "case s.First == 0 || last == nil:",
 	},
 	{
+		name: "deduplication: take a spilled producer for a new one", file: "lane/append.go",
+		text: "last, inTable = a.recalled.entry, false",
+		with: "inTable = false",
+	},
+	{
+		name: "deduplication: delete the parts that a checkpoint builds on", file: "lane/parts.go",
+		text: "return len(root.Earlier) > 0 &&",
+		with: "return false &&",
+	},
+	{
+		name: "deduplication: let a retry go without its offset", file: "lane/search.go",
+		text: "s.finding, s.offset, s.hi = original, b.BaseOffset(), 0",
+		with: "s.finding, s.hi = laterBatch, 0",
+	},
+	{
 		name: "fresh answers: answer from memory", file: "lane/owner.go",
 		text: "func (o *Owner) Confirm(done func(error)) {",
 		with: `func (o *Owner) Confirm(done func(error)) {

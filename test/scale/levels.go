@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -100,6 +101,10 @@ func (s sample) addBucket(ctx context.Context, bucket store.Bucket) error {
 			s["objects"]++
 			s["bucket MiB"] += float64(object.Size) / mebibyte
 			forever := keptForever[strings.SplitAfter(object.Key, "/")[0]]
+			// A partition keeps its idle producers for a week, and a soak's fit in one spill. A second would be a leak.
+			if _, _, spill := format.ParseSpillKey(object.Key); spill && path.Dir(object.Key) != path.Dir(after) {
+				forever = 1
+			}
 			if s[foreverLevel] += forever; time.Since(object.Modified) > soakCycle {
 				s[lingeringLevel] += 1 - forever
 			}

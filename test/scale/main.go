@@ -24,6 +24,7 @@ var scenarios = map[string]func(context.Context, *rig) error{
 	"churn":       constantChurn,
 	"pairs":       twentyMillionPairs,
 	"newcomers":   producersComeAndGo,
+	"turnover":    producersAreReplaced,
 	"connections": manyConnections,
 	"nodes":       manyNodes,
 	"linear":      linearThroughput,

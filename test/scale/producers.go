@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftlog/internal/bench"
+	"driftlog/internal/localcluster"
 )
 
 const (
@@ -123,5 +124,46 @@ func producersComeAndGo(ctx context.Context, r *rig) error {
 	midway, last := resident[len(resident)/2], resident[len(resident)-1]
 	r.target(failed.Load() == 0, "none", "%d producers failed", failed.Load())
 	r.target(last <= sameWithin*midway, "it levels off", "a node had %.0f MiB midway, and %.0f at the end", midway, last)
+	return nil
+}
+
+// producersAreReplaced is a tenth of Kestrel's producers, at their own rate, each replaced every ten
+// minutes. It lasts until the tables have levelled off, and a node is killed and started every three minutes.
+func producersAreReplaced(ctx context.Context, r *rig) error {
+	const nodes, written = 3, "driftlog_chore_written_bytes_total"
+	if err := r.start(ctx, nodes, "--memory", "1GiB"); err != nil {
+		return err
+	}
+	bytes := map[string]float64{}
+	count := func(node *localcluster.Node) {
+		figures := scrape(node)
+		for _, prefix := range []string{"checkpoints", "checkpoint-parts", "producers"} {
+			bytes[prefix] += figures.sum(written + `{prefix="` + prefix + `"}`)
+		}
+		bytes["events"] += figures.sum("driftlog_kafka_received_bytes_total")
+	}
+	report, err := r.bench(ctx, func(window context.Context) error {
+		for turn := 0; sleep(window, 3*time.Minute); turn++ {
+			r.printf("%.0f entries in memory; %.0f appends have waited for the store", r.sum(entriesSeries), r.sum("driftlog_producer_recalls_total"))
+			node := r.Nodes()[turn%nodes]
+			count(node)
+			node.Kill()
+			if err := node.Restart(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, "rate=60000", "producers=4000", "linger=0s", "light={producers: 4000, per_connection: 4, lifetime: 10m}",
+		"groups=1", "duration=25m", "topic_config.retention.ms=60000")
+	if err != nil {
+		return err
+	}
+	for i, node := range r.Running() {
+		count(node)
+		r.printf("  node %d: peak %.0f MiB", i, report.Cost.Nodes[i].PeakResidentMiB)
+	}
+	percent := func(prefix string) float64 { return 100 * bytes[prefix] / bytes["events"] }
+	r.target(percent("checkpoints")+percent("checkpoint-parts")+percent("producers") < 5, "under 5% in all",
+		"of the events' bytes, checkpoints' roots are %.2f%%, their parts %.2f%% and spills %.2f%%", percent("checkpoints"), percent("checkpoint-parts"), percent("producers"))
 	return nil
 }

@@ -134,11 +134,31 @@ func (w *world) garbage() string {
 	if report.DeadPacks > 0 {
 		return fmt.Sprintf("%d packs are dead", report.DeadPacks)
 	}
+	if key := w.deadSpill(states); key != "" {
+		return key + " is dead"
+	}
 	for _, state := range states {
 		for _, root := range state.History().Roots() {
 			if w.truth.catalog.Deleted(root.Partition.Topic) {
 				return fmt.Sprintf("lane %d keeps the packs of %v, which is deleted", state.Lane, root.Partition)
 			}
+		}
+	}
+	return ""
+}
+
+func (w *world) deadSpill(states []*lane.State) (key string) {
+	live := map[string]bool{}
+	for _, state := range states {
+		for _, p := range state.Partitions() {
+			for _, ref := range state.Partition(p).Spills.Refs {
+				live[ref.Key(p)] = true
+			}
+		}
+	}
+	for _, object := range w.bucket.under(format.SpillsPrefix) {
+		if !live[object.Key] {
+			return object.Key
 		}
 	}
 	return ""

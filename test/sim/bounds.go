@@ -20,7 +20,7 @@ func drawBounds(seed uint64) format.Bounds {
 		return format.DefaultBounds
 	}
 	either := func(a, b int) int { return []int{a, b}[random.IntN(2)] }
-	bounds := format.Bounds{HeadBytes: either(700, 2000), BodyBytes: either(500, 4000), CatalogSlotBytes: 200, Offset: format.DefaultBounds.Offset}
+	bounds := format.Bounds{HeadBytes: either(700, 2000), BodyBytes: either(500, 4000), CatalogSlotBytes: 200, RootProducers: either(0, 2), Offset: format.DefaultBounds.Offset}
 	if random.IntN(8) == 0 {
 		bounds.Offset = 300
 	}

@@ -17,6 +17,10 @@ func (t *term) startChores() {
 		State: t.state(), Lock: contendedLock{t.process}, Commit: t.commit, Freeze: t.freeze,
 		Body:   func(at format.Position) []byte { return t.bodies[at] },
 		Loaded: func(at format.Position, body []byte) { t.bodies[at] = body },
+		Spill: func(ctx context.Context, p format.Partition, ref format.SpillRef) (*format.Spill, error) {
+			t.count(spillRead, true)
+			return lane.ReadSpill(ctx, store.Impatient(t.index.Client), store.Live, p, ref)
+		},
 		HeldUp: func() bool {
 			return t.blights.strike(store.Request{Op: store.Get, Key: format.SlotKey(t.lane, t.state().OldestUnpacked())}) != nil
 		},
@@ -39,7 +43,25 @@ func (t *term) startChores() {
 		deleted, _, err := t.chores.Rewrite(ctx, t.inTurnToPack)
 		return deleted, err
 	})
+	t.repeatChore("spill", spillsSwept, t.spill)
 	t.repeatChores(t.throttle)
+}
+
+func (t *term) spill(ctx context.Context) (deleted int, err error) {
+	if _, err = t.chores.Spill(ctx, t.scenario.limits.Spills, t.scenario.producerRoom); err != nil || t.chance(0.5) {
+		return 0, err
+	}
+	return t.chores.SweepSpills(ctx)
+}
+
+func (t *term) recall(r *lane.Recall) {
+	for t.chores == nil { // the term is waiting for the lock, to make them
+		t.wait(ms)
+	}
+	if t.count(logSearched, t.chores.Recall(t.ctx, r)) {
+		t.chores.Search(t.ctx, r)
+	}
+	t.step(func(o *lane.Owner) { o.Recalled(r) })
 }
 
 // A round is one call of a chore. It returns how many objects it dealt with.

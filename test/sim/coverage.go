@@ -7,6 +7,12 @@ const (
 	acknowledged rarePath = iota
 	retryOfStoredBatch
 	overtakingRefused
+	midstreamAccepted
+	producersSpilled
+	spillRead
+	logSearched
+	spillsSwept
+	partsBuiltOn
 	lateRequest
 	latestAnswered
 	groupCommitted
@@ -81,6 +87,12 @@ var PathNames = [rarePaths]string{
 	acknowledged:          "an append is acknowledged",
 	retryOfStoredBatch:    "a stored batch is sent again",
 	overtakingRefused:     "a batch would overtake an earlier one",
+	midstreamAccepted:     "a producer begins in the middle of its sequences",
+	producersSpilled:      "idle producers are spilled",
+	spillRead:             "an append waits for a spill",
+	logSearched:           "a retry is looked for in the log",
+	spillsSwept:           "a sweep finds a dead spill",
+	partsBuiltOn:          "a checkpoint needs the parts of earlier ones",
 	lateRequest:           "a request arrives after its client gave up",
 	latestAnswered:        "the latest offset is given",
 	groupCommitted:        "a group's commit is acknowledged",

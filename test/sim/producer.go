@@ -17,8 +17,8 @@ const (
 	maxUnacked     = 12
 	retryBackoff   = 100 * time.Millisecond
 	requestTimeout = time.Second
-	// Where lanes forget idle producers, a batch is given up well before they would.
-	deliveryTimeout, shortExpiry = 4 * time.Second, 8 * time.Second
+	// A producer may rest for longRest, and wait as long for a node that does not answer.
+	longRest = 8 * time.Second
 )
 
 // A producer is an idempotent client of one partition, as Java's is. It has up to five requests
@@ -33,6 +33,10 @@ type producer struct {
 	last        *sentBatch
 	connections []*connection
 	gone        bool
+	// firstSequence is not 0 if it has written to an earlier topic of this name.
+	firstSequence int32
+	// clockRate is how its events' timestamps follow the time: forwards, backwards or not at all.
+	clockRate int64
 }
 
 type batchID struct {
@@ -65,8 +69,10 @@ type connection struct {
 	out      pipe
 	requests []*request // unanswered, as far as the client knows
 	closed   bool
-	// broken says that a request took too long to arrive. TCP then delivers none after it.
+	// broken says that a request was lost on the way. TCP then delivers none after it.
 	broken bool
+	// midstream is the earliest batch that the node has refused on it with ErrMidstream, if any.
+	midstream *sentBatch
 }
 
 type request struct {
@@ -78,6 +84,9 @@ type request struct {
 
 func (w *world) startProducer(p format.Partition) {
 	pr := &producer{router: w.newRouter(p), id: int64(len(w.producers)), topic: w.truth.catalog.TopicByID(p.Topic).Name}
+	if w.scenario.has(forgetting) {
+		pr.firstSequence, pr.clockRate = oneOf[int32](w, 0, 0, 17), oneOf[int64](w, 1, 1, 0, -1)
+	}
 	w.producers = append(w.producers, pr)
 	pr.produce()
 }
@@ -95,7 +104,7 @@ func (p *producer) produce() {
 	p.pump()
 	gap := p.between(0, 2*p.scenario.appendGap)
 	if p.scenario.has(forgetting) && p.chance(0.03) {
-		gap = p.between(shortExpiry, 2*shortExpiry)
+		gap = p.between(longRest, 2*longRest)
 	}
 	p.after(gap, p.produce)
 }
@@ -106,7 +115,8 @@ func (p *producer) newBatch() *sentBatch {
 		values[i] = fmt.Appendf(nil, "%x", p.Uint64())
 	}
 	draft := batchtest.Draft(batchtest.Events(values...)...)
-	draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = p.id, 0, 0
+	draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = p.id, 0, p.firstSequence
+	draft.FirstTimestamp, draft.MaxTimestamp = draft.FirstTimestamp+p.clockRate*p.now.Milliseconds(), draft.MaxTimestamp+p.clockRate*p.now.Milliseconds()
 	if p.last != nil {
 		draft.FirstSequence = p.last.bytes.BaseSequence() + p.last.bytes.Count()
 	}
@@ -115,13 +125,9 @@ func (p *producer) newBatch() *sentBatch {
 	return p.last
 }
 
-func (b *sentBatch) expired() bool {
-	return b.producer.scenario.has(forgetting) && b.producer.now-b.madeAt > deliveryTimeout
-}
-
 // pump sends what it may.
 func (p *producer) pump() {
-	if p.gone = p.gone || p.deleted() || len(p.unacked) > 0 && p.unacked[0].expired(); p.gone {
+	if p.gone = p.gone || p.deleted(); p.gone {
 		return
 	}
 	for i, b := range p.unacked {
@@ -168,7 +174,11 @@ func (p *producer) send(c *connection, b *sentBatch) {
 	r := &request{connection: c, batch: b}
 	b.tries, b.inFlight, c.requests = b.tries+1, true, append(c.requests, r)
 	c.out.send(p.world, p.clientDelay(), c.node.process, r.arrive)
-	p.after(requestTimeout, func() {
+	timeout := requestTimeout
+	if p.strikes(forgetting, 0.3) {
+		timeout = longRest
+	}
+	p.after(timeout, func() {
 		if slices.Contains(c.requests, r) {
 			p.disconnect(c)
 		}
@@ -186,16 +196,18 @@ func (p *producer) disconnect(c *connection) {
 // arrive is the node's side of a request.
 func (r *request) arrive() {
 	n, p := r.connection.node, r.batch.producer
-	if n.cutFromClients() {
+	if n.cutFromClients() || r.connection.broken {
 		r.connection.broken = true
 		return
 	}
 	n.visit()
 	n.count(lateRequest, r.connection.closed)
 	r.Append = lane.Append{Partition: p.partition, Batch: r.batch.bytes, Waiter: r, Err: lane.ErrNotOwner}
-	r.connection.broken = r.connection.broken || r.batch.expired()
+	if first := r.connection.midstream; first != nil && r.batch.bytes.BaseSequence() <= first.bytes.BaseSequence() {
+		r.Repeated, r.connection.midstream = r.batch == first, nil
+	}
 	topic := n.TopicByName(p.topic)
-	if topic == nil || topic.ID > p.partition.Topic || r.connection.broken {
+	if topic == nil || topic.ID > p.partition.Topic {
 		r.Done()
 		return
 	}
@@ -214,6 +226,10 @@ func (r *request) Done() {
 	n, b := r.connection.node, r.batch
 	n.tracef("%v answers %v: offset %d, error %v", n, b, r.Offset, r.Err)
 	n.count(overtakingRefused, r.Err == lane.ErrOvertaking)
+	n.count(midstreamAccepted, r.Err == nil && r.Repeated && b.previous == nil)
+	if first := r.connection.midstream; r.Err == lane.ErrMidstream && (first == nil || b.bytes.BaseSequence() < first.bytes.BaseSequence()) {
+		r.connection.midstream = b
+	}
 	switch {
 	case r.Err == nil && r.Offset != b.offset:
 		n.failf("false ack: %v acknowledges %v at offset %d of %v, but its durable offset is %d", n, b, r.Offset, r.Partition, b.offset)
@@ -221,6 +237,8 @@ func (r *request) Done() {
 		n.truth.told(r.Partition, r.Start, r.Offset+int64(b.bytes.Count()))
 	case r.Err == lane.ErrDuplicate && !b.stored():
 		n.failf("false ack: %v calls %v a duplicate, but it is not stored", n, b)
+	case r.Err == lane.ErrDuplicate && b.offset+int64(b.bytes.Count()) > n.truth.log(r.Partition).start:
+		n.failf("no offset: %v calls %v a duplicate, although it is still at offset %d", n, b, b.offset)
 	}
 	n.world.after(n.clientDelay(), func() {
 		r.answered = true
@@ -237,7 +255,7 @@ func (p *producer) receive(c *connection) {
 		case r.Err == nil || r.Err == lane.ErrDuplicate:
 			p.count(acknowledged, true)
 			p.unacked = slices.DeleteFunc(p.unacked, func(b *sentBatch) bool { return b == r.batch })
-		case errors.Is(r.Err, lane.ErrNotOwner) || errors.Is(r.Err, lane.ErrOvertaking):
+		case errors.Is(r.Err, lane.ErrNotOwner) || errors.Is(r.Err, lane.ErrOvertaking) || r.Err == lane.ErrMidstream || errors.Is(r.Err, lane.ErrUnrecalled):
 			p.retryLater(r.batch)
 		case p.count(offsetsUsedUp, r.Err == lane.ErrNoMoreOffsets && p.scenario.limits.Bounds.Offset < format.DefaultBounds.Offset):
 			p.gone = true

@@ -31,7 +31,7 @@ const (
 	slowTasks                   // one goroutine stalls while the others run
 	throttling                  // appends wait for packing
 	dyingProducers              // with batches in flight
-	forgetting                  // lanes forget producers after seconds, not an hour
+	forgetting                  // lanes spill producers at once, and clients wait for long, so that retries find no entry
 	topicChurn                  // topics are grown, configured, deleted and made again
 	deletions                   // DeleteRecords
 	resizing                    // nodes come and go for good
@@ -65,6 +65,8 @@ type scenario struct {
 	sendsReleases bool
 	// loadWeight is how many batches each counts for with the balancer.
 	loadWeight int
+	// producerRoom is how many entries a lane has memory for.
+	producerRoom int
 	// auditChance is that of a cold audit just after a delete.
 	auditChance float64
 }
@@ -81,10 +83,10 @@ func (w *world) drawScenario() scenario {
 		clientDelay: oneOf(w, 2*ms, 40*ms), appendGap: oneOf(w, 60*ms, 200*ms, 200*ms, 1000*ms),
 		limits: lane.Limits{
 			FlushInterval: oneOf(w, 5*ms, 23*ms, 100*ms), Window: oneOf(w, 1, 2, 4, 64),
-			SegmentBytes: oneOf(w, 200, 8<<20), ProducerExpiry: time.Hour,
+			SegmentBytes: oneOf(w, 200, 8<<20), Spills: lane.DefaultLimits.Spills,
 		},
 		packBytes: oneOf[int64](w, 300, 2000, 1<<20), choreGap: oneOf(w, 300*ms, 700*ms, 1500*ms),
-		merging: w.chance(0.85), loadWeight: oneOf(w, 1, 30), auditChance: 0.03,
+		merging: w.chance(0.85), loadWeight: oneOf(w, 1, 30), auditChance: 0.03, producerRoom: 1000,
 	}
 	share := oneOf(w, 0.2, 0.4, 0.7)
 	for f := range faultKinds {
@@ -95,8 +97,8 @@ func (w *world) drawScenario() scenario {
 		s.faultyFor += time.Minute // for which a node must have had two lanes before it merges them
 	}
 	if s.has(forgetting) {
-		// A lane's clock must not outrun a producer's patience, which with an hour it cannot.
-		s.limits.ProducerExpiry, s.faults[badClocks], s.faults[throttling] = shortExpiry, false, false
+		s.limits.Spills.IdleFor, s.limits.Spills.Producers = oneOf(w, 0, time.Second), oneOf(w, 1, 2, 4, 1000)
+		s.producerRoom, s.producers = oneOf(w, 0, 3, s.producerRoom), s.producers+w.IntN(6)
 	}
 	return s
 }

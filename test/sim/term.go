@@ -133,6 +133,9 @@ func (t *term) step(event func(*lane.Owner)) {
 			t.step(func(o *lane.Owner) { o.Decided(r, result) })
 		})
 	}
+	for _, r := range effects.Recalls {
+		t.spawn(func() { t.recall(r) })
+	}
 	if t.undelivered = append(t.undelivered, effects); len(t.undelivered) > 1 {
 		return // to a step further up the stack, which is delivering
 	}

@@ -142,6 +142,10 @@ func (t *truth) landed(key string, object []byte) {
 	switch kind, _, _ := format.Peek(object); {
 	case kind == format.KindCatalog:
 		t.catalogGrew(must(format.DecodeCatalogSlot(object)))
+	case kind == format.KindSpill:
+		t.count(producersSpilled, true)
+	case kind == format.KindCheckpoint:
+		t.count(partsBuiltOn, len(must(format.DecodeCheckpoint(object)).Earlier) > 0)
 	case kind == format.KindOpen:
 		t.opened(must(format.DecodeOpen(object)))
 	case !strings.HasPrefix(key, "segments/") || strings.HasPrefix(key, format.TrialsPrefix):

@@ -228,6 +228,7 @@ var violations = []struct {
 	}},
 	{"a commit is acknowledged in an outage", NoFalseAcks, func(h story) { h["commit 3"].At, h["committed 3"].At = s(22), s(23) }},
 	{"a producer is out of sequence", RetriableErrors, func(h story) { h["refused"].Code = kerr.OutOfOrderSequenceNumber.Code }},
+	{"a retry gets no offset", RetriableErrors, func(h story) { h["refused"].Code = kerr.DuplicateSequenceNumber.Code }},
 	{"a producer is unknown", RetriableErrors, func(h story) { h["refused"].Code = kerr.UnknownProducerID.Code }},
 	{"a client gives up", NoClientErrors, func(h story) { h.add(history.Entry{Kind: history.Failed, At: s(7)}) }},
 	{"a read is late", ReadableInTime, func(h story) { h["readable"].At = s(4.3) }},

@@ -104,8 +104,7 @@ func (c *checker) refused(e history.Entry) {
 	if e.Node != "" {
 		c.timed = append(c.timed, e)
 	}
-	// "Duplicate" is for a request that arrives long after its retry, and clients take it for an ack.
-	if e.Code != history.NoAnswer && e.Code != kerr.DuplicateSequenceNumber.Code {
+	if e.Code != history.NoAnswer {
 		err := kerr.ErrorForCode(e.Code)
 		c.expect(RetriableErrors, kerr.IsRetriable(err), e.At, "%s%s, partition %d: %v", e.Client, e.Node, e.Partition, err)
 	}

@@ -1,0 +1,350 @@
+package lane
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// answerRecalls has the store answer whatever the owner has asked, and what that leads to.
+func (a *actor) answerRecalls() {
+	chores := a.chores(nil)
+	chores.host.Spill = func(ctx context.Context, p format.Partition, ref format.SpillRef) (*format.Spill, error) {
+		return ReadSpill(ctx, a.stage, store.Live, p, ref)
+	}
+	for a.collect(); len(a.recalls) > 0; a.collect() {
+		r := a.recalls[0]
+		if a.recalls = a.recalls[1:]; chores.Recall(a.stage.Context(), r) {
+			chores.Search(a.stage.Context(), r)
+		}
+		a.Recalled(r)
+	}
+}
+
+// finish gives appends all that they wait for.
+func (a *actor) finish(s *sent) *sent {
+	for a.answerRecalls(); !a.draft.empty(); {
+		a.flush()
+	}
+	return s
+}
+
+// spillAll empties the tables, as if there were no memory.
+func (a *actor) spillAll(chores *Chores, limits SpillLimits) {
+	for a.State().ProducerEntries() > 0 {
+		_, err := chores.Spill(a.stage.Context(), limits, 0)
+		a.stage.must(err)
+	}
+}
+
+func (s *stage) keys(prefix string) (keys []string) {
+	objects, err := s.bucket.List(s.Context(), prefix, "", math.MaxInt32)
+	s.must(err)
+	for _, object := range objects {
+		keys = append(keys, object.Key)
+	}
+	return keys
+}
+
+func TestASpilledProducersRetryGetsItsOffsetFromAnyLaterOwner(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	owner.commit(1)
+	owner.spillAll(owner.chores(nil), DefaultLimits.Spills)
+	owner.checkpoint()
+	successor := s.successor()
+	s.wantOffset(successor.finish(successor.event(0)), 0)
+	s.wantOffset(successor.finish(successor.event(1)), 1)
+	s.wantEnd(successor, 2)
+}
+
+func TestASpilledProducerKeepsItsOrderAndItsLastBatches(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	owner.spillAll(owner.chores(nil), DefaultLimits.Spills)
+	successor := s.successor()
+	for range 3 {
+		s.wantError(successor.finish(successor.event(2)), ErrOvertaking)
+	}
+	first, second := successor.event(1), successor.event(2)
+	s.wantOffset(successor.finish(second), 2)
+	s.wantOffset(first, 1)
+	third := s.successor() // which has only the segments to go by
+	s.wantOffset(third.event(0), 0)
+}
+
+func TestAppendsThatWaitedForASpillGoAheadOfThoseThrottledSince(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	owner.spillAll(owner.chores(nil), DefaultLimits.Spills)
+	first := owner.event(1)
+	owner.Throttle(true)
+	second := owner.event(2)
+	owner.answerRecalls()
+	owner.Throttle(false)
+	s.wantOffset(owner.finish(second), 2)
+	s.wantOffset(first, 1)
+}
+
+func TestAnAppendThatMeetsItsProducersSpillingKeepsTheEntryWhole(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	chores := owner.chores(nil)
+	chores.host.Commit = func(_ context.Context, u format.Upkeep) error {
+		owner.Keep(u, func(error) {})
+		notice := owner.tick()
+		owner.event(1) // which finds the entry still in the table
+		owner.decide(notice)
+		owner.flush()
+		return nil
+	}
+	_, err := chores.Spill(t.Context(), DefaultLimits.Spills, 0)
+	s.must(err)
+	s.wantOffset(owner.event(0), 0)
+	s.wantOffset(owner.event(1), 1)
+}
+
+func TestOnlyIdleProducersAreSpilledWhileThereIsRoom(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	chores, limits := owner.chores(nil), SpillLimits{IdleFor: time.Minute, KeepFor: time.Hour, Producers: 1000}
+	for id := range int64(minSpilled) {
+		owner.send(100+id, 0, 0, 1)
+	}
+	owner.flush()
+	owner.now += time.Hour // a pause, which makes nobody idle
+	for sequence := int32(0); owner.State().ProducerEntries() != 1; sequence++ {
+		if owner.now += maxClockStep; sequence > 10 {
+			t.Fatalf("%d entries are left", owner.State().ProducerEntries())
+		}
+		owner.commit(sequence)
+		_, err := chores.Spill(t.Context(), limits, math.MaxInt32)
+		if s.must(err); sequence < 5 && len(s.keys(format.SpillsPrefix)) > 0 {
+			t.Fatal("spilled before the minute was up")
+		}
+	}
+	owner.send(1000, 0, 0, 1)
+	if len(owner.recalls) > 0 {
+		t.Error("a new producer waits for the store")
+	}
+}
+
+func TestEveryProducerIsFoundThroughSpillsCheckpointsAndTakeovers(t *testing.T) {
+	for seed := range uint64(8) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), newStage(t)
+		owner, limits := s.found(), SpillLimits{IdleFor: time.Hour, KeepFor: time.Hour, Producers: 8}
+		owner.limits.Bounds.RootProducers = 2
+		chores, offsets := owner.chores(nil), map[int64][]int64{}
+		for range 600 {
+			var err error
+			id := random.Int64N(60)
+			switch sent := offsets[id]; random.IntN(20) {
+			case 0, 1:
+				_, err = chores.Spill(t.Context(), limits, random.IntN(30))
+			case 2, 3:
+				err = chores.Checkpoint(t.Context())
+				_, failure := chores.Collect(t.Context())
+				_, sweepFailure := chores.SweepChain(t.Context())
+				err = errors.Join(err, failure, sweepFailure)
+			case 4:
+				owner = s.successor()
+				owner.limits.Bounds.RootProducers = 2
+				chores = owner.chores(nil)
+				_, err = chores.SweepSpills(t.Context())
+			case 5:
+				_, err = chores.Pack(t.Context(), 1<<20, 1<<20)
+			case 6, 7, 8, 9, 10:
+				if len(sent) > 0 {
+					sequence := random.IntN(len(sent))
+					s.wantOffset(owner.finish(owner.send(id, 0, int32(sequence), 1)), sent[sequence])
+				}
+			default:
+				end := owner.State().Partition(payments).End
+				s.wantOffset(owner.finish(owner.send(id, 0, int32(len(sent)), 1)), end)
+				offsets[id] = append(sent, end)
+			}
+			if err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+		if stored, live := s.keys(format.SpillsPrefix), owner.State().Partition(payments).Spills.Refs; len(stored) != len(live) {
+			t.Errorf("seed %d: the store has %d spills, and the partition %d", seed, len(stored), len(live))
+		}
+	}
+}
+
+func TestSpillsMoveWithTheirPartition(t *testing.T) {
+	s := newStage(t)
+	source := s.found()
+	source.commit(0)
+	source.spillAll(source.chores(nil), DefaultLimits.Spills)
+	adoption, err := ReadRelease(t.Context(), s, source.release(1, func() {}), 1, nil)
+	s.must(err)
+	destination := s.takeOver(NewFollower(s, 1))
+	s.must(destination.await(func(done func(error)) { destination.Adopt(adoption, catalogOf{}, done) }))
+	_, err = source.chores(nil).SweepSpills(t.Context())
+	s.must(err)
+	successor := s.takeOver(NewFollower(s, 1))
+	s.wantOffset(successor.finish(successor.event(0)), 0)
+}
+
+func TestAZombieSweepsNoSpillOfItsSuccessor(t *testing.T) {
+	s := newStage(t)
+	zombie := s.found()
+	zombie.commit(0)
+	successor := s.successor()
+	successor.spillAll(successor.chores(nil), DefaultLimits.Spills)
+	if deleted, err := zombie.chores(nil).SweepSpills(t.Context()); deleted > 0 || err != nil {
+		t.Fatalf("deleted %d, %v", deleted, err)
+	}
+}
+
+func TestTheLogStandsInForASpillThatIsLost(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	owner.commit(1)
+	owner.spillAll(owner.chores(nil), DefaultLimits.Spills)
+	s.must(s.bucket.Delete(t.Context(), s.keys(format.SpillsPrefix)))
+	s.wantOffset(owner.finish(owner.event(0)), 0)
+	s.wantOffset(owner.finish(owner.event(1)), 1)
+	s.wantError(owner.finish(owner.event(2)), ErrMidstream)
+	s.wantOffset(owner.finish(owner.repeat(2)), 2)
+}
+
+func TestASpillIsKeptForAsLongAsItsEventsAre(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	chores, limits := owner.chores(nil), SpillLimits{KeepFor: -time.Hour, Producers: 1}
+	owner.spillAll(chores, limits)
+	look := func(limits SpillLimits) int {
+		owner.now += maxClockStep
+		s.must(chores.host.Commit(t.Context(), format.Upkeep{}))
+		_, err := chores.Spill(t.Context(), limits, 0)
+		s.must(err)
+		return len(s.keys(format.SpillsPrefix))
+	}
+	if look(limits) != 1 {
+		t.Fatal("forgotten while its event is in the log")
+	}
+	s.must(chores.host.Commit(t.Context(), format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
+	if look(SpillLimits{KeepFor: time.Hour, Producers: 1}) != 1 {
+		t.Fatal("forgotten at once")
+	}
+	if look(limits) != 0 {
+		t.Fatal("kept for ever")
+	}
+}
+
+// repeat sends an event as the oldest that its producer has unanswered.
+func (a *actor) repeat(sequence int32) *sent {
+	s := &sent{}
+	s.Append = Append{Partition: payments, Batch: header(7, 0, sequence, 1), Waiter: s, Repeated: true}
+	a.Append(&s.Append)
+	a.collect()
+	return s
+}
+
+func TestAProducerMayBeginMidstreamWithItsOldestBatch(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	for range 3 {
+		s.wantError(owner.event(41), ErrMidstream)
+	}
+	s.wantOffset(owner.finish(owner.repeat(41)), 0)
+	s.wantOffset(owner.commit(42), 1)
+	s.wantError(owner.finish(owner.event(40)), ErrTooLate)
+}
+
+func TestARetryFindsItsOffsetHoweverManyBatchesAndOwnersHaveComeSince(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	const batches = 4 * format.RetryWindow
+	for sequence := range int32(batches) {
+		if owner.commit(sequence); sequence%3 == 0 {
+			owner = s.successor()
+		}
+		if sequence == batches/2 {
+			_, err := owner.chores(nil).Pack(t.Context(), 1<<20, 1<<20)
+			s.must(err)
+		}
+	}
+	for sequence := range int32(batches) {
+		s.wantOffset(owner.finish(owner.event(sequence)), int64(sequence))
+	}
+	s.wantEnd(owner, batches)
+}
+
+func TestNewEventsWithOldSequencesAreNeverAcknowledged(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	for sequence := range int32(2 * format.RetryWindow) {
+		owner.commit(sequence)
+	}
+	afresh := func() *sent {
+		again := &sent{}
+		again.Append = Append{Partition: payments, Batch: header(7, 0, 0, 1), Waiter: again}
+		binary.BigEndian.PutUint64(again.Batch[35:], 1) // a later timestamp
+		owner.Append(&again.Append)
+		return owner.finish(again)
+	}
+	s.wantError(afresh(), ErrOutOfOrder)
+	s.must(owner.chores(nil).host.Commit(t.Context(), format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 3}}}))
+	s.wantError(afresh(), ErrOutOfOrder)
+	s.wantError(owner.finish(owner.event(1)), ErrDuplicate) // a true retry, of what has been deleted
+}
+
+func TestCheckpointsCostAFewPercentOfTheEventsWhileProducersAreReplaced(t *testing.T) {
+	// Every event is the only one of its producer here, which is the worst that there is.
+	const rounds, eventsPerRound, eventBytes = 40, 2000, 1000
+	s := newStage(t)
+	var written int
+	s.before = func(r store.Request) {
+		if r.Op == store.Put && (strings.HasPrefix(r.Key, "checkpoint") || strings.HasPrefix(r.Key, format.SpillsPrefix)) {
+			written += len(r.Body[0])
+		}
+	}
+	owner := s.found()
+	chores := owner.chores(nil)
+	for id := range int64(rounds * eventsPerRound) {
+		if owner.send(100+id, 0, 0, 1); (id+1)%eventsPerRound == 0 {
+			owner.flush()
+			s.must(chores.Checkpoint(t.Context()))
+		}
+	}
+	if share := float64(written) / (rounds * eventsPerRound * eventBytes); share > 0.05 {
+		t.Errorf("checkpoints are %.1f%% of the events", 100*share)
+	}
+	successor := s.successor()
+	s.wantOffset(successor.send(100, 0, 0, 1), 0)
+	s.wantOffset(successor.send(99+rounds*eventsPerRound, 0, 0, 1), rounds*eventsPerRound-1)
+}
+
+func TestASearchReadsLittleOfALogWhoseTimestampsAreAllTheSame(t *testing.T) {
+	const batches = 2000
+	s := newStage(t)
+	owner := s.found()
+	for sequence := range int32(batches) {
+		owner.commit(sequence)
+	}
+	for _, sequence := range []int32{0, 9, 700, 1500, batches - 20} {
+		gets := 0
+		s.before = func(store.Request) { gets++ }
+		if s.wantOffset(owner.finish(owner.event(sequence)), int64(sequence)); gets > 16*searchReadAhead {
+			t.Errorf("finding batch %d took %d gets", sequence, gets)
+		}
+	}
+}
