@@ -12,7 +12,7 @@
 // can be read alone. Headers are written with an [Encoder].
 //
 // Decoding never trusts its input: it returns an error and allocates in proportion to the bytes
-// that it was given.
+// that it was given. The bounds that writers keep to are in bounds.go.
 package format
 
 import (

@@ -19,7 +19,7 @@
 //
 // owner.go and takeover.go are the protocol. The files, by what they are part of:
 //
-//	State      state.go, with producers.go, upkeep.go, move.go and checkpoint.go
+//	State      state.go, with producers.go, upkeep.go, move.go, checkpoint.go and root.go
 //	Owner      owner.go, with append.go and draft.go; requests.go is what it is asked, effects.go what it asks
 //	producers  append.go admits a batch; recall.go and search.go ask the store about it; spill.go and parts.go put them there
 //	Follower   follower.go, takeover.go

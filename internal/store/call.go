@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+
+	"driftlog/internal/format"
 )
 
 // An Attempt is one message to the store.
@@ -59,6 +61,8 @@ func (c *Call) Observe(attempt Attempt, a Answer) (result Result, decided bool) 
 		return c.observeClaim(attempt, a)
 	case c.Op == Get && errors.Is(a.Err, ErrNotFound):
 		return Result{}, true
+	case errors.Is(a.Err, format.ErrTooLarge): // as it always will be
+		return Result{Err: a.Err}, true
 	case a.Err != nil:
 		return Result{}, false
 	}

@@ -136,7 +136,7 @@ func readBody(body io.Reader, length *int64) ([]byte, error) {
 		return io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(body), maxGetBytes))
 	}
 	if *length > maxGetBytes {
-		return nil, fmt.Errorf("%d bytes are too many for one get", *length)
+		return nil, format.Within("the object", int(*length), maxGetBytes)
 	}
 	data := make([]byte, *length)
 	_, err := io.ReadFull(body, data)

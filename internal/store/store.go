@@ -112,7 +112,7 @@ type Request struct {
 type Result struct {
 	// Err is set if the request was given up undecided, because its context ended or it was Impatient.
 	// It wraps the last error from the store. A write may yet land.
-	// It is also set if [DriverOptions.Check] refused a write.
+	// It is also set if [DriverOptions.Check] refused a write, or an object is too large to get.
 	Err     error
 	Won     bool // the key holds this Claim's body
 	Found   bool
