@@ -10,6 +10,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [baseline](baseline.md) | Later work is measured against the first commit that did the whole job, tagged `baseline`. |
 | [layout](layout.md) | Partitions share lanes, and puts overlap. A chain for each partition was twice as slow for twelve times the money. |
 | [flushing](flushing.md) | A quiet lane saves flushes up, and all of a node's puts keep to one budget. |
+| [bounds](bounds.md) | A full draft is cut and waits for the window. Every object has a bound, and a node decodes each head before it puts it. |
 | [cpu](cpu.md) | Where the CPU goes, what was tried, and the targets that are still missed. |
 | [twins](twins.md) | A late put is sent a second time, since one slow put holds up every ack behind it. |
 | [pairs](pairs.md) | While the store has stragglers, a busy lane puts each segment twice at once, and flushes half as often. |
