@@ -16,6 +16,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [pairs](pairs.md) | While the store has stragglers, a busy lane puts each segment twice at once, and flushes half as often. |
 | [ack-spacing](ack-spacing.md) | Acks to a client whose window is full are spread out, which lowers p99 and raises the median. |
 | [producers](producers.md) | A gap in sequences gets a retriable error wherever a fault could have caused it. An entry costs under 100 bytes. |
+| [remembering-producers](remembering-producers.md) | A partition forgets no producer. Idle ones are spilled to the store, old retries are found in the log, and checkpoints hold only what has changed. |
 | [connections](connections.md) | Connections are served from our own epoll, in a round every millisecond. |
 | [memory-and-stalled-clients](memory-and-stalled-clients.md) | Stalled clients wait for memory behind each other, and not in front of those that work. |
 | [forwarding](forwarding.md) | Producers connect to owners directly. Forwarding was built: it takes a quarter to a half more CPU, and was slower on separate machines but steadier on a crowded one. |

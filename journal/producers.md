@@ -25,6 +25,8 @@ client, hears of it by its delivery timeout rather than at once.
 
 ## Forgotten producers
 
+*This section and the end of the next are about release 0.1. Both had holes: see [remembering producers](remembering-producers.md).*
+
 An entry is dropped after an hour. The first design let any id that is old enough start at any
 sequence. That has a hole: an old producer sends n to a paused owner and n+1 to its successor, which
 accepts n+1 and then has to drop or reorder n. Wherever a gap could come from a fault, such a
