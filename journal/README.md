@@ -33,6 +33,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [moves](moves.md) | A partition moves by a release in one chain and an adoption in another, and its data stays. |
 | [catalog](catalog.md) | A node keeps nothing of a deleted topic, and starts from a checkpoint of the catalog. |
 | [groups](groups.md) | A group's state changes at once, and each reply waits for the chain. |
+| [sessions](sessions.md) | A silent member's deadline is in the chain, so a takeover does not start its session again. |
 
 ## Reading, and old data
 
