@@ -21,7 +21,7 @@ const (
 	// maxWithheld outlasts a failover. A node that is still in the view by then is only cut off from this one.
 	maxWithheld = 3 * time.Second
 	// absenceMemory is how long a silence is taken to last while nobody asks.
-	absenceMemory = 10 * time.Second
+	absenceMemory = 2 * time.Second
 )
 
 // rollCalls has the latest call to each node.
@@ -63,6 +63,26 @@ func (r *rollCalls) vouchesFor(id format.NodeID, now func() time.Duration, call 
 		r.mu.Lock()
 	}
 	return c.answered || c.endedAt-c.silentSince >= maxWithheld
+}
+
+// awakeCoordinator is nil if the shard has no owner. If its owner is silent it waits for the next,
+// since a client that had to ask again might ask the frozen node.
+func (n *Node) awakeCoordinator(ctx context.Context, shard format.Shard) *format.Member {
+	owner := n.cluster.View().Coordinator(shard)
+	if owner == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWithheld+2*rollCallTimeout)
+	defer cancel()
+	for owner == nil || !n.isAwake(ctx, owner) {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(rollCallLife):
+			owner = n.cluster.View().Coordinator(shard)
+		}
+	}
+	return owner
 }
 
 func (n *Node) isAwake(ctx context.Context, peer *format.Member) bool {

@@ -54,7 +54,7 @@ func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, boo
 	if n.catalog.Snapshot().Slots() == 0 && n.change(ctx, nil, false) != nil {
 		return kafka.Broker{}, false
 	}
-	if owner := n.cluster.View().Coordinator(format.ShardOf(group)); owner != nil && n.isAwake(ctx, owner) {
+	if owner := n.awakeCoordinator(ctx, format.ShardOf(group)); owner != nil {
 		return broker(owner), true
 	}
 	// We will answer "not the coordinator", which every client retries. franz-go gives up its

@@ -122,6 +122,7 @@ func (c *churn) turn() int {
 		return c.changes
 	}
 	c.heal()
+	c.Logf("%s: %s %s", time.Now().Format("15:04:05.000"), *churnFault, coordinator.KafkaAddr)
 	c.next, c.changes = time.Now().Add(*churnEvery), c.changes+1
 	switch *churnFault {
 	case "pause":
