@@ -12,7 +12,7 @@ import (
 func versionCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "version",
-		Short:   "Show this build's version, and the format that it writes",
+		Short:   "Show this build's version, and the newest format that it reads",
 		Example: "  driftlog version --json",
 		Args:    cobra.NoArgs,
 	}
@@ -23,8 +23,8 @@ func versionCommand() *cobra.Command {
 			version = build.Main.Version // Go takes it from the tag, or else the commit
 		}
 		return out.done(
-			map[string]any{"version": version, "format": format.Version, "go": runtime.Version()},
-			"driftlog %s, format %d, built with %s", version, format.Version, runtime.Version())
+			map[string]any{"version": version, "format": format.Newest, "go": runtime.Version()},
+			"driftlog %s, format %d, built with %s", version, format.Newest, runtime.Version())
 	}
 	return cmd
 }

@@ -34,6 +34,8 @@ type Config struct {
 	Policy func() *Policy
 	// Mechanisms are the SASL mechanisms on offer. With none, only certificates count.
 	Mechanisms []string
+	// SuperUsers are the principals in the node's flags. They count only while the cluster's security is not recorded.
+	SuperUsers []string
 	// Secret is the same on every node, so that all of them make up the same salt for an unknown user.
 	Secret func() []byte
 }

@@ -65,7 +65,7 @@ func (p *Policy) With(change format.AccessChange) (*Policy, error) {
 // AsChange is the change that makes the policy from [EmptyPolicy].
 func (p *Policy) AsChange() format.AccessChange {
 	change := format.AccessChange{Stored: p.credentials.Items(), Granted: p.acls.Items()}
-	if p.security.Authenticates() || len(p.security.SuperUsers) > 0 {
+	if p.recordsSecurity() {
 		change.Security = &p.security
 	}
 	return change

@@ -52,8 +52,15 @@ func Principals(names []string) (principals []string) {
 	return slices.Compact(principals)
 }
 
-func (p *Policy) isSuper(principal string) bool {
-	return slices.Contains(p.security.SuperUsers, principal)
+func (p *Policy) recordsSecurity() bool {
+	return p.security.Authenticates() || len(p.security.SuperUsers) > 0
+}
+
+func (p *Policy) superUsers(unrecorded []string) []string {
+	if p.recordsSecurity() {
+		return p.security.SuperUsers
+	}
+	return unrecorded
 }
 
 // Users are those who have a password, in order.

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -106,7 +107,7 @@ func (s *Session) remember(r Resource, verdict Operations) {
 // catchUp moves on to the newest policy, and reports whether the session still stands.
 func (s *Session) catchUp() bool {
 	if newest := s.guard.config.Policy(); newest != s.policy {
-		s.policy, s.verdicts, s.super = newest, nil, newest.isSuper(s.principal)
+		s.policy, s.verdicts, s.super = newest, nil, slices.Contains(newest.superUsers(s.guard.config.SuperUsers), s.principal)
 		if s.credential != nil {
 			stored, _ := newest.credential(s.credential.User, s.credential.Mechanism)
 			s.revoked = s.revoked || !bytes.Equal(stored.StoredKey, s.credential.StoredKey)

@@ -20,8 +20,11 @@ func (s *Snapshot) Policy() *auth.Policy { return cmp.Or(s.policy, auth.EmptyPol
 func (c *Catalog) ChangePolicy(ctx context.Context, plan func(*auth.Policy) format.AccessChange) error {
 	err := c.Change(ctx, func(s *Snapshot, _ []format.LaneID) (format.CatalogChange, error) {
 		change := format.CatalogChange{Action: format.ChangeAccess, Access: plan(s.Policy())}
-		if change.Access.Empty() {
+		switch {
+		case change.Access.Empty():
 			return change, errNoChange
+		case change.Access.Security != nil:
+			return change, s.WriteVersion().Require(format.SecurityRecord)
 		}
 		return change, nil
 	})
@@ -35,7 +38,7 @@ func (c *Catalog) ChangePolicy(ctx context.Context, plan func(*auth.Policy) form
 func (c *Catalog) ChangeSecurity(ctx context.Context, edit func(*format.Security) error) error {
 	return c.Change(ctx, func(s *Snapshot, _ []format.LaneID) (format.CatalogChange, error) {
 		security := s.Policy().Security()
-		return format.CatalogChange{Action: format.ChangeAccess, Access: format.AccessChange{Security: &security}}, edit(&security)
+		return format.CatalogChange{Action: format.ChangeAccess, Access: format.AccessChange{Security: &security}}, cmp.Or(s.WriteVersion().Require(format.SecurityRecord), edit(&security))
 	})
 }
 
@@ -54,5 +57,5 @@ func (c *Catalog) propose(base *Snapshot, plans []Plan, nonce format.Nonce) (*fo
 			return &format.CatalogSlot{}, slices.Repeat([]error{err}, len(plans))
 		}
 	}
-	return base.propose(plans, c.layout(), nonce, c.SlotBytes)
+	return base.propose(plans, c.layout(), nonce, c.SlotBytes, c.FirstVersion)
 }

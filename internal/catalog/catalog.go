@@ -24,6 +24,8 @@ const (
 type Catalog struct {
 	// SlotBytes bounds a slot. A test may lower it before the first change.
 	SlotBytes int
+	// FirstVersion is the write version of a catalog that this one begins. A test may lower that too.
+	FirstVersion format.Version
 
 	client  store.Client
 	layout  func() Layout
@@ -43,7 +45,10 @@ type Catalog struct {
 // New returns an empty copy. It asks for the layout whenever it makes a change, and
 // calls changed whenever it has a newer snapshot.
 func New(client store.Client, layout func() Layout, changed func()) *Catalog {
-	c := &Catalog{SlotBytes: format.DefaultBounds.CatalogSlotBytes, client: client, layout: layout, changed: changed, checkpointDue: make(chan struct{}, 1)}
+	c := &Catalog{
+		SlotBytes: format.DefaultBounds.CatalogSlotBytes, FirstVersion: format.Newest,
+		client: client, layout: layout, changed: changed, checkpointDue: make(chan struct{}, 1),
+	}
 	c.snapshot.Store(&Snapshot{})
 	c.refreshes.run = func(ctx context.Context, waiting []struct{}) []error {
 		return slices.Repeat([]error{c.ReadToEnd(ctx)}, len(waiting))
@@ -85,7 +90,7 @@ func (c *Catalog) claimSlot(ctx context.Context, plans []Plan) []error {
 	for fresh := false; ; fresh = true {
 		base := c.Snapshot()
 		slot, refusals := c.propose(base, plans, format.NewNonce())
-		worthWriting := len(slot.Changes) > 0 || slices.Contains(refusals, nil) && int(slot.Lanes) > base.Lanes()
+		worthWriting := slices.Contains(refusals, nil) && (len(slot.Changes) > 0 || int(slot.Lanes) > base.Lanes())
 		if !worthWriting && fresh {
 			return refusals
 		}

@@ -99,7 +99,7 @@ func (c *Catalog) WriteCheckpoint(ctx context.Context) error {
 func (s *Snapshot) Checkpoint() *format.CatalogCheckpoint {
 	c := &format.CatalogCheckpoint{
 		Slots: s.slots, Lanes: s.lanes, Shards: s.shards, LastTopic: s.lastID, PartitionsMade: int64(s.placed),
-		DeletedBy: s.deletedBy[:], Access: s.Policy().AsChange(),
+		DeletedBy: s.deletedBy[:], Access: s.Policy().AsChange(), Version: s.version,
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.byID)) {
 		t := s.byID[id]
@@ -134,6 +134,7 @@ func restore(object []byte) (*Snapshot, error) {
 	for _, t := range c.Topics {
 		s.byID[t.ID].madeIn = t.MadeIn
 	}
+	s.version = c.Version
 	s.slots, s.lastID, s.placed, s.deletedBy = c.Slots, c.LastTopic, int(c.PartitionsMade), [format.NameClasses]int64(c.DeletedBy)
 	return s, nil
 }

@@ -161,7 +161,7 @@ func FuzzRestore(f *testing.F) {
 			return
 		}
 		s.Placement(0, 1)
-		s.propose([]Plan{Grow(1, 5), Delete(1), create("payments", 3, allPlaced)}, Layout{}, format.Nonce{}, format.MaxHeadBytes)
+		s.propose([]Plan{Grow(1, 5), Delete(1), create("payments", 3, allPlaced)}, Layout{}, format.Nonce{}, format.MaxHeadBytes, format.Newest)
 		if _, err := restore(s.Checkpoint().Encode()); err != nil {
 			t.Fatal(err)
 		}

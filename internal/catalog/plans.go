@@ -101,7 +101,9 @@ func bytesOf(overrides map[string]string) (bytes int) {
 // Delete plans the end of a topic.
 func Delete(id format.TopicID) Plan {
 	return changeOf(id, format.DeleteTopic, func(s *Snapshot, t *Topic, change *format.CatalogChange, _ []format.LaneID) error {
-		change.Name, change.EarlierDeletedBy = t.Name, s.deletedBy[format.NameClass(t.Name)]
+		if s.WriteVersion().Has(format.NamedDeletions) {
+			change.Name, change.EarlierDeletedBy = t.Name, s.deletedBy[format.NameClass(t.Name)]
+		}
 		return nil
 	})
 }
@@ -140,7 +142,7 @@ func deal(count, first int, lanes []format.LaneID) []format.LaneID {
 
 // propose makes the next slot from the plans that are accepted, and says why each other is not.
 // It stops before the first that must wait for another slot. It opens lanes until there is one for each node.
-func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slotBytes int) (*format.CatalogSlot, []error) {
+func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slotBytes int, first format.Version) (*format.CatalogSlot, []error) {
 	slot := &format.CatalogSlot{Slot: s.Slots(), Nonce: nonce, Lanes: int32(min(max(s.Lanes(), layout.Nodes, 1), format.MaxLanes))}
 	var lanes []format.LaneID
 	for lane := range format.LaneID(slot.Lanes) {
@@ -152,6 +154,9 @@ func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slot
 		slot.Shards = deal(format.Shards, 0, lanes)
 	}
 	scratch, refusals := s.clone(), make([]error, len(plans))
+	if s.Slots() == 0 && first > format.Oldest {
+		slot.Changes, scratch.version = []format.CatalogChange{{Action: format.RaiseVersion, Version: first}}, first
+	}
 	emptyRoom := slotBytes - len(slot.Encode())
 	room := emptyRoom
 	for i, plan := range plans {

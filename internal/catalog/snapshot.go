@@ -1,5 +1,5 @@
 // Package catalog keeps the topics, their settings, the first lane of each partition and shard,
-// and the users and ACLs.
+// the users and ACLs, and the write version.
 //
 // The catalog is one chain of slots that any node extends by put-if-absent. Slots are never
 // deleted, so a slot that is empty is the end, and what a node knows is always a prefix of the truth.
@@ -21,6 +21,8 @@ import (
 type Snapshot struct {
 	slots int64
 	lanes int32
+	// version is 0 until the first raise.
+	version format.Version
 	// shards is the first lane of each.
 	shards []format.LaneID
 	byID   map[format.TopicID]*Topic
@@ -60,7 +62,7 @@ func (s *Snapshot) Topics() []*Topic {
 // Placement is what the slots from a given one on have put on a lane, less what is deleted. It
 // drops nothing: only the lane knows which of the [Snapshot.Deleted] topics it has.
 func (s *Snapshot) Placement(lane format.LaneID, from int64) format.Placement {
-	p := format.Placement{CatalogSlots: s.slots}
+	p := format.Placement{CatalogSlots: s.slots, Version: s.version}
 	for shard, first := range s.shards {
 		if first == lane && from == 0 {
 			p.Shards = append(p.Shards, format.Shard(shard))
@@ -123,7 +125,14 @@ func (s *Snapshot) applySlot(slot *format.CatalogSlot) error {
 }
 
 func (s *Snapshot) applyChange(c format.CatalogChange) (err error) {
-	if c.Action != format.ChangeAccess {
+	switch c.Action {
+	case format.RaiseVersion:
+		if c.Version <= s.WriteVersion() {
+			return format.Damaged("raises the write version from %d to %d", s.WriteVersion(), c.Version)
+		}
+		s.version = c.Version
+	case format.ChangeAccess:
+	default:
 		return s.changeTopic(c)
 	}
 	if s.policy, err = s.Policy().With(c.Access); err != nil {

@@ -37,7 +37,7 @@ func (m Message) frame() []byte {
 	return Frame(func(e *format.Encoder) {
 		e.Uint(m.Digest)
 		m.Signs.encode(e)
-		format.EncodeList(e, m.Members, (*format.Encoder).Member)
+		format.EncodeList(e, m.Members, func(e *format.Encoder, m *format.Member) { e.Member(m, format.Newest) })
 		e.Lane(m.Lane)
 		e.Bytes(m.Offer)
 		e.Bytes(m.Release)
@@ -46,7 +46,7 @@ func (m Message) frame() []byte {
 
 func readMessage(r io.Reader) (Message, error) {
 	return ReadFrame(r, func(d *format.Decoder) Message {
-		return Message{d.Uint(), decodeSigns(d), format.DecodeList(d, (*format.Decoder).Member), d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())}
+		return Message{d.Uint(), decodeSigns(d), format.DecodeList(d, func(d *format.Decoder) *format.Member { return d.Member(format.Newest) }), d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())}
 	})
 }
 

@@ -60,7 +60,7 @@ func (b Bounds) Check(parts [][]byte) error {
 	case KindSegment:
 		err = errors.Join(Within("a segment's head", len(head), b.HeadBytes), Within("a segment's body", bodyBytes, b.BodyBytes))
 	case KindCheckpoint, KindFragment:
-		err = Within("a checkpoint's root, or a fragment of it,", len(head)+bodyBytes, b.HeadBytes)
+		err = Within("a checkpoint's root, or a fragment of it,", len(head)+bodyBytes, b.rootBytes(head))
 	case KindCatalog:
 		err = Within("a catalog slot", len(head), b.CatalogSlotBytes)
 	}

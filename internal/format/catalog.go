@@ -32,9 +32,10 @@ const (
 	ConfigureTopic CatalogAction = 2 // replaces Overrides
 	DeleteTopic    CatalogAction = 3 // has Name and EarlierDeletedBy, except in format 1
 	ChangeAccess   CatalogAction = 4 // uses only Access
+	RaiseVersion   CatalogAction = 5 // has the new write Version, and may have an Access.Security that begins with it
 )
 
-// A CatalogChange is one change to one topic, or to the users and ACLs.
+// A CatalogChange is one change to one topic, to the users and ACLs, or to the write version.
 type CatalogChange struct {
 	Action CatalogAction
 	Topic  TopicID
@@ -47,6 +48,15 @@ type CatalogChange struct {
 	Access     AccessChange
 	// EarlierDeletedBy is the length of the catalog just after the last deletion in Name's class, or 0.
 	EarlierDeletedBy int64
+	Version          Version
+}
+
+// raisesTo is 0 if the slot leaves the write version as it is.
+func (s *CatalogSlot) raisesTo() (v Version) {
+	for _, c := range s.Changes {
+		v = max(v, c.Version)
+	}
+	return v
 }
 
 func (s *CatalogSlot) Encode() []byte {
@@ -61,13 +71,13 @@ func (s *CatalogSlot) Encode() []byte {
 }
 
 // securityTag is even: a node that did not know it would open a secured cluster.
-const earlierDeletionsTag, securityTag = 1, 2
+const earlierDeletionsTag, securityTag, versionTag = 1, 2, 4
 
 func (s *CatalogSlot) tagged() []tagged {
-	setsSecurity := func(c CatalogChange) bool { return c.Access.Security != nil }
+	setsSecurity := func(c CatalogChange) bool { return c.Action == ChangeAccess && c.Access.Security != nil }
 	return []tagged{
-		{earlierDeletionsTag, slices.ContainsFunc(s.Changes, CatalogChange.deletesByName), s.encodeEarlierDeletions, s.decodeEarlierDeletions},
-		{securityTag, slices.ContainsFunc(s.Changes, setsSecurity), s.encodeSecurity, s.decodeSecurity},
+		{earlierDeletionsTag, NamedDeletions, slices.ContainsFunc(s.Changes, CatalogChange.deletesByName), s.encodeEarlierDeletions, s.decodeEarlierDeletions},
+		{securityTag, SecurityRecord, slices.ContainsFunc(s.Changes, setsSecurity), s.encodeSecurity, s.decodeSecurity},
 	}
 }
 
@@ -118,8 +128,13 @@ func DecodeCatalogSlot(object []byte) (*CatalogSlot, error) {
 
 func (e *Encoder) catalogChange(c CatalogChange) {
 	e.Uint(uint64(c.Action))
-	if c.Action == ChangeAccess {
+	switch c.Action {
+	case ChangeAccess:
 		e.accessChange(c.Access)
+		return
+	case RaiseVersion:
+		e.version(c.Version)
+		encodeOptional(e, c.Access.Security, (*Encoder).security)
 		return
 	}
 	e.Topic(c.Topic)
@@ -131,9 +146,12 @@ func (e *Encoder) catalogChange(c CatalogChange) {
 }
 
 func (d *Decoder) catalogChange() CatalogChange {
-	action := CatalogAction(d.UintUpTo(uint64(ChangeAccess)))
-	if action == ChangeAccess {
+	action := CatalogAction(d.UintUpTo(uint64(RaiseVersion)))
+	switch action {
+	case ChangeAccess:
 		return CatalogChange{Action: action, Access: d.accessChange()}
+	case RaiseVersion:
+		return CatalogChange{Action: action, Version: d.version(), Access: AccessChange{Security: decodeOptional(d, (*Decoder).security)}}
 	}
 	return CatalogChange{
 		Action:     action,
@@ -176,7 +194,8 @@ type CatalogCheckpoint struct {
 	// Topics are in the order of their ids.
 	Topics []CatalogTopic
 	// Access makes the users and ACLs from nothing.
-	Access AccessChange
+	Access  AccessChange
+	Version Version
 }
 
 // A CatalogTopic is a topic that exists.
@@ -205,7 +224,10 @@ func (c *CatalogCheckpoint) Encode() []byte {
 }
 
 func (c *CatalogCheckpoint) tagged() []tagged {
-	return []tagged{taggedValue(securityTag, &c.Access.Security, (*Encoder).security, (*Decoder).security)}
+	return []tagged{
+		taggedValue(securityTag, SecurityRecord, &c.Access.Security, (*Encoder).security, (*Decoder).security),
+		taggedVersion(versionTag, &c.Version),
+	}
 }
 
 func DecodeCatalogCheckpoint(object []byte) (*CatalogCheckpoint, error) {

@@ -29,6 +29,7 @@ type Checkpoint struct {
 	Parts        int32
 	Producers    []ProducerTable
 	Earlier      []CheckpointParts
+	Version      Version
 }
 
 // CheckpointParts names the parts of one checkpoint.
@@ -80,7 +81,9 @@ type ShardState struct {
 // A ProducerTable is the idempotent producers of one partition, but for those that are spilled.
 type ProducerTable struct {
 	Partition Partition
-	Producers []Producer
+	// ForgottenBelow is above every id that release 0.1 has dropped for being idle. Only that release uses it.
+	ForgottenBelow uint64
+	Producers      []Producer
 }
 
 // RetryWindow is how many batches an idempotent client may have in flight to one partition.
@@ -128,7 +131,11 @@ func (c *Checkpoint) tagged() []tagged {
 	for i := range partitions {
 		partitions[i] = &c.Partitions[i]
 	}
-	return []tagged{taggedSpills(2, partitions), taggedList(4, &c.Earlier, (*Encoder).checkpointParts, (*Decoder).checkpointParts)}
+	return []tagged{
+		taggedSpills(2, partitions),
+		taggedList(4, PartSeries, &c.Earlier, (*Encoder).checkpointParts, (*Decoder).checkpointParts),
+		taggedVersion(6, &c.Version),
+	}
 }
 
 func (e *Encoder) checkpointParts(p CheckpointParts) {
@@ -253,13 +260,12 @@ func (d *Decoder) shardState() ShardState {
 
 func (e *Encoder) producerTable(t ProducerTable) {
 	e.Partition(t.Partition)
-	e.Uint(0) // release 0.1 forgot idle producers, and kept the greatest such id here
+	e.Uint(t.ForgottenBelow)
 	EncodeList(e, t.Producers, (*Encoder).producer)
 }
 
 func (d *Decoder) producerTable() ProducerTable {
-	partition, _ := d.Partition(), d.Uint()
-	return ProducerTable{partition, DecodeList(d, (*Decoder).producer)}
+	return ProducerTable{d.Partition(), d.Uint(), DecodeList(d, (*Decoder).producer)}
 }
 
 func (e *Encoder) producer(p Producer) {

@@ -7,8 +7,9 @@ import (
 
 // An Encoder appends fields to Buf. Integers are varints; strings and lists lead with a length.
 type Encoder struct {
-	Buf       []byte
-	hasTagged bool
+	Buf []byte
+	// needs is the oldest version that can read them.
+	needs Version
 }
 
 func (e *Encoder) Uint(v uint64)     { e.Buf = binary.AppendUvarint(e.Buf, v) }

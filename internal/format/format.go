@@ -12,7 +12,8 @@
 // can be read alone. Headers are written with an [Encoder].
 //
 // Decoding never trusts its input: it returns an error and allocates in proportion to the bytes
-// that it was given. The bounds that writers keep to are in bounds.go.
+// that it was given. The bounds that writers keep to are in bounds.go. An envelope has the oldest
+// version that can read its object, and version.go says which of those may be written.
 package format
 
 import (
@@ -21,10 +22,6 @@ import (
 	"fmt"
 	"hash/crc32"
 )
-
-// Version is the newest format that this build reads. It is format 1 with tagged fields (tagged.go),
-// and an object that has none of those is still written as format 1.
-const Version = 2
 
 const (
 	magic = "DRFT"
@@ -55,6 +52,7 @@ const (
 	KindFragments         Kind = 17
 	KindFragment          Kind = 18
 	KindSpill             Kind = 20
+	KindBuild             Kind = 21
 )
 
 var (
@@ -98,15 +96,13 @@ func ExtendChecksum(sum uint32, b []byte) uint32 { return crc32.Update(sum, cast
 func Begin(kind Kind, sizeHint int) *Encoder {
 	buf := make([]byte, EnvelopeBytes, EnvelopeBytes+sizeHint)
 	copy(buf, magic)
-	buf[4], buf[5] = 1, byte(kind)
+	buf[4], buf[5] = byte(Oldest), byte(kind)
 	return &Encoder{Buf: buf}
 }
 
 // Object completes the envelope made by [Begin] and returns it with the header.
 func (e *Encoder) Object() []byte {
-	if e.hasTagged {
-		e.Buf[4] = Version
-	}
+	e.Buf[4] = max(e.Buf[4], byte(e.needs))
 	binary.BigEndian.PutUint32(e.Buf[6:], uint32(len(e.Buf)-EnvelopeBytes))
 	binary.BigEndian.PutUint32(e.Buf[10:], headChecksum(e.Buf))
 	return e.Buf
@@ -135,8 +131,8 @@ func Unwrap(object []byte, want Kind) (*Decoder, error) {
 		return nil, Damaged("cut short at %d of %d bytes", len(object), headBytes)
 	case headChecksum(object[:headBytes]) != binary.BigEndian.Uint32(object[10:]):
 		return nil, Damaged("wrong header checksum")
-	case object[4] > Version:
-		return nil, fmt.Errorf("%w (format %d, this build reads %d)", ErrTooNew, object[4], Version)
+	case Version(object[4]) > Newest:
+		return nil, fmt.Errorf("%w (format %d, this build reads %d)", ErrTooNew, object[4], Newest)
 	case kind != want:
 		return nil, Damaged("of kind %d where %d belongs", kind, want)
 	}

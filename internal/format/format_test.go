@@ -107,7 +107,7 @@ func TestEveryFlippedBitAndEveryTruncationIsNoticed(t *testing.T) {
 
 func TestANewerFormatIsRefused(t *testing.T) {
 	e := Begin(KindSeal, 0)
-	e.Buf[4] = Version + 1
+	e.Buf[4] = byte(Newest) + 1
 	if _, err := DecodeSeal(e.Object()); !errors.Is(err, ErrTooNew) {
 		t.Fatal(err)
 	}

@@ -20,9 +20,9 @@ type Fragments struct {
 const fragmentHeadBytes = 32
 
 // Fragment returns what to put for an encoded root: at its key, and before that at [Fragments.Keys].
-// There are no fragments if the root is within the bounds.
+// There are no fragments if the root is within the bounds, or older than they are.
 func (b Bounds) Fragment(lane LaneID, next Position, root []byte) (f Fragments, atKey []byte, fragments [][][]byte, err error) {
-	if len(root) <= b.HeadBytes {
+	if len(root) <= b.rootBytes(root) {
 		return f, root, nil, nil
 	}
 	// Check will see only the fragments.
@@ -34,12 +34,21 @@ func (b Bounds) Fragment(lane LaneID, next Position, root []byte) (f Fragments, 
 	}
 	for body := range slices.Chunk(root, b.HeadBytes-fragmentHeadBytes) {
 		e := Begin(KindFragment, 0)
+		e.uses(RootFragments)
 		e.Len(len(fragments))
 		e.Checksum(Checksum(body))
 		fragments = append(fragments, [][]byte{e.Object(), body})
 	}
 	f = Fragments{lane, next, int32(len(fragments)), Checksum(root)}
 	return f, f.Encode(), fragments, nil
+}
+
+// rootBytes is the most that one object may have of a root.
+func (b Bounds) rootBytes(root []byte) int {
+	if Version(root[4]).Has(RootFragments) {
+		return b.HeadBytes
+	}
+	return MaxObjectBytes
 }
 
 // Keys are the fragments', in order. They lie among the checkpoint's parts, so one listing finds both.
@@ -52,6 +61,7 @@ func (f Fragments) Keys() (keys []string) {
 
 func (f Fragments) Encode() []byte {
 	e := Begin(KindFragments, 0)
+	e.uses(RootFragments)
 	e.Lane(f.Lane)
 	e.Position(f.Next)
 	e.Uint(uint64(f.Count))

@@ -2,6 +2,7 @@ package format
 
 import (
 	"cmp"
+	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -138,6 +139,33 @@ type Heartbeat struct {
 	Beat uint64
 	// Serving says that clients have reached the node lately.
 	Serving bool
+	Build   Build
+}
+
+// A Build is what must be known of every live node before the write version is raised. It is an object
+// of its own after the heartbeat's head, where release 0.1 does not look. That release has the zero Build.
+type Build struct {
+	// Newest is the last version that the node reads.
+	Newest Version
+	// Offered is what its flags offer.
+	Offered Security
+}
+
+func (b Build) encode() []byte {
+	e := Begin(KindBuild, 0)
+	e.Uint(uint64(b.Newest))
+	e.security(&b.Offered)
+	return e.Object()
+}
+
+func decodeBuild(object []byte) (Build, error) {
+	d, err := Unwrap(object, KindBuild)
+	if err != nil {
+		return Build{}, err
+	}
+	b := Build{Version(d.UintUpTo(math.MaxUint8)), *d.security()}
+	d.tagged(nil)
+	return b, d.Finish()
 }
 
 func (h Heartbeat) Encode() []byte {
@@ -146,7 +174,10 @@ func (h Heartbeat) Encode() []byte {
 	e.Uint(h.Beat)
 	e.Bool(h.Serving)
 	e.tagged(h.Member.tagged())
-	return e.Object()
+	if h.Build.Newest == 0 {
+		return e.Object()
+	}
+	return append(e.Object(), h.Build.encode()...)
 }
 
 func DecodeHeartbeat(object []byte) (Heartbeat, error) {
@@ -154,22 +185,29 @@ func DecodeHeartbeat(object []byte) (Heartbeat, error) {
 	if err != nil {
 		return Heartbeat{}, err
 	}
-	h := Heartbeat{d.plainMember(), d.Uint(), d.Bool()}
+	h := Heartbeat{Member: d.plainMember(), Beat: d.Uint(), Serving: d.Bool()}
 	d.tagged(h.Member.tagged())
+	if _, headBytes, _ := Peek(object); headBytes < len(object) {
+		h.Build, err = decodeBuild(object[headBytes:])
+		d.stop(err)
+	}
 	return h, d.Finish()
 }
 
 func (m *Member) tagged() []tagged { return nil }
 
-// Member writes a statement for a peer.
-func (e *Encoder) Member(m *Member) {
-	e.plainMember(m)
-	e.nestedTagged(m.tagged())
+// Member writes a statement for a peer that speaks a version.
+func (e *Encoder) Member(m *Member, spoken Version) {
+	if e.plainMember(m); spoken > Oldest {
+		e.nestedTagged(m.tagged())
+	}
 }
 
-func (d *Decoder) Member() *Member {
+func (d *Decoder) Member(spoken Version) *Member {
 	m := d.plainMember()
-	d.nestedTagged(m.tagged())
+	if spoken > Oldest {
+		d.nestedTagged(m.tagged())
+	}
 	return m
 }
 
@@ -182,7 +220,9 @@ func (e *Encoder) plainMember(m *Member) {
 	e.Uint(uint64(m.Port))
 	e.Text(m.Zone)
 	e.Text(m.PeerAddress)
-	e.Uint(uint64(m.Condition))
+	if e.Uint(uint64(m.Condition)); m.Condition >= Stuck {
+		e.uses(HealthSigns)
+	}
 	EncodeList(e, m.Hears, (*Encoder).Node)
 	e.Uint(uint64(m.CatalogSlots))
 	EncodeList(e, m.Claims, func(e *Encoder, c Claim) {

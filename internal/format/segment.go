@@ -53,6 +53,8 @@ type Placement struct {
 	Partitions   []Partition // new and empty
 	Shards       []Shard     // likewise
 	Dropped      []TopicID
+	// Version is the write version. A build that is too old for it cannot follow the lane any further.
+	Version Version
 }
 
 // Head encodes the segment's envelope and header.
@@ -86,9 +88,10 @@ func (s *Segment) tagged() []tagged {
 		moved = append(moved, adoption.Parcel.states()...)
 	}
 	return []tagged{
-		taggedList(2, &s.Recalled, (*Encoder).recalledProducer, (*Decoder).recalledProducer),
-		taggedList(4, &s.Upkeep.Spills, (*Encoder).spillNotice, (*Decoder).spillNotice),
+		taggedList(2, ProducerSpills, &s.Recalled, (*Encoder).recalledProducer, (*Decoder).recalledProducer),
+		taggedList(4, ProducerSpills, &s.Upkeep.Spills, (*Encoder).spillNotice, (*Decoder).spillNotice),
 		taggedSpills(6, moved),
+		taggedVersion(8, &s.Placement.Version),
 	}
 }
 
@@ -195,7 +198,13 @@ func (d *Decoder) run() Run {
 	return r
 }
 
+// The first byte of a group record's key is its kind. These are the kinds of [StoredDeadlines].
+const WatchRecordKind, ClockRecordKind = 6, 7
+
 func (e *Encoder) groupRecord(r GroupRecord) {
+	if len(r.Value) > 0 && r.Key != "" && (r.Key[0] == WatchRecordKind || r.Key[0] == ClockRecordKind) {
+		e.uses(StoredDeadlines)
+	}
 	e.Shard(r.Shard)
 	e.Text(r.Key)
 	e.Bytes(r.Value)

@@ -113,6 +113,7 @@ func ParseSpillKey(key string) (p Partition, r SpillRef, ok bool) {
 func EncodeSpill(p Partition, ref SpillRef, producers []Producer) []byte {
 	const usualProducerBytes = 24
 	e := Begin(KindSpill, usualProducerBytes*len(producers))
+	e.uses(ProducerSpills)
 	e.Partition(p)
 	e.spillRef(ref)
 	for _, producer := range producers {
@@ -217,7 +218,7 @@ func (d *Decoder) spills() Spills {
 // taggedSpills has those of each partition that an object describes, in order.
 func taggedSpills(tag uint64, partitions []*PartitionState) tagged {
 	return tagged{
-		tag: tag,
+		tag: tag, feature: ProducerSpills,
 		set: slices.ContainsFunc(partitions, func(p *PartitionState) bool { return len(p.Spills.Refs) > 0 || p.Spills.ForgottenBelow > 0 }),
 		encode: func(e *Encoder) {
 			for _, p := range partitions {

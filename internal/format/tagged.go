@@ -6,25 +6,27 @@ import "fmt"
 // as a tag, a length and a value, in the order of their tags. An object that has none is in format 1.
 //
 // A reader skips an odd tag that it does not know, so those are for hints. An even one changes what
-// the object means, and a reader that does not know it stops with [ErrTooNew].
+// the object means, and a reader that does not know it stops with [ErrTooNew]. Each field belongs to a
+// [Feature], and may be set only once the write version has that. A new hint can join an old feature.
 //
 // Each kind of object lists its fields in one method, which serves both writing and reading.
 type tagged struct {
-	tag    uint64
-	set    bool
-	encode func(*Encoder)
-	decode func(*Decoder)
+	tag     uint64
+	feature Feature
+	set     bool
+	encode  func(*Encoder)
+	decode  func(*Decoder)
 }
 
 // taggedValue is a field that is left out when it has its zero value.
-func taggedValue[T comparable](tag uint64, value *T, encode func(*Encoder, T), decode func(*Decoder) T) tagged {
+func taggedValue[T comparable](tag uint64, feature Feature, value *T, encode func(*Encoder, T), decode func(*Decoder) T) tagged {
 	var zero T
-	return tagged{tag, *value != zero, func(e *Encoder) { encode(e, *value) }, func(d *Decoder) { *value = decode(d) }}
+	return tagged{tag, feature, *value != zero, func(e *Encoder) { encode(e, *value) }, func(d *Decoder) { *value = decode(d) }}
 }
 
 // taggedList is a field that is left out when it is empty.
-func taggedList[T any](tag uint64, list *[]T, encode func(*Encoder, T), decode func(*Decoder) T) tagged {
-	return tagged{tag, len(*list) > 0, func(e *Encoder) { EncodeList(e, *list, encode) }, func(d *Decoder) { *list = DecodeList(d, decode) }}
+func taggedList[T any](tag uint64, feature Feature, list *[]T, encode func(*Encoder, T), decode func(*Decoder) T) tagged {
+	return tagged{tag, feature, len(*list) > 0, func(e *Encoder) { EncodeList(e, *list, encode) }, func(d *Decoder) { *list = DecodeList(d, decode) }}
 }
 
 // tagged must be the last that is written. The fields are in the order of their tags.
@@ -35,7 +37,7 @@ func (e *Encoder) tagged(fields []tagged) {
 			field.encode(&value)
 			e.Uint(field.tag)
 			e.Bytes(value.Buf)
-			e.hasTagged = true
+			e.needs = max(e.needs, value.needs, field.feature.Since())
 		}
 	}
 }

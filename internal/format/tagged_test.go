@@ -13,8 +13,8 @@ type grown struct {
 
 func (g *grown) tagged() []tagged {
 	return []tagged{
-		taggedValue(1, &g.hint, (*Encoder).Uint, (*Decoder).Uint),
-		taggedList(2, &g.words, (*Encoder).Text, (*Decoder).Text),
+		taggedValue(1, WriteVersions, &g.hint, (*Encoder).Uint, (*Decoder).Uint),
+		taggedList(2, WriteVersions, &g.words, (*Encoder).Text, (*Decoder).Text),
 	}
 }
 

@@ -54,7 +54,11 @@ func (c *clock) advance(by time.Duration, storeTime time.Time) {
 	}
 }
 
-func (m *Machine) saveClock() { m.put(clockKey, encodeClock(m.clock)) }
+func (m *Machine) saveClock() {
+	if m.version.Has(format.StoredDeadlines) {
+		m.put(clockKey, encodeClock(m.clock))
+	}
+}
 
 func encodeClock(c clock) []byte {
 	e := beginValue()

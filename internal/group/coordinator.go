@@ -28,6 +28,8 @@ type Config struct {
 	Topics Topics
 	// StoreTime is the store's clock, or the zero time while that is not known.
 	StoreTime func() time.Time
+	// WriteVersion is the cluster's. Nil means the newest.
+	WriteVersion func() format.Version
 	// MaxBytes bounds the records of all open shards together. With 0 only each shard has a bound.
 	MaxBytes int
 	Logger   *slog.Logger
@@ -49,6 +51,9 @@ type Coordinator struct {
 func NewCoordinator(config Config) *Coordinator {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.MaxBytes = cmp.Or(config.MaxBytes, int(format.Shards)*maxShardBytes)
+	if config.WriteVersion == nil {
+		config.WriteVersion = func() format.Version { return format.Newest }
+	}
 	if config.Seed == nil {
 		config.Seed = randomSeed
 	}
@@ -90,7 +95,7 @@ func (c *Coordinator) Tick(elapsed time.Duration) {
 	ownBytes := c.config.MaxBytes / int(format.Shards) / 2
 	for i := range c.shards {
 		if shard := c.shards[i].Load(); shard != nil {
-			shard.tick(elapsed, storeTime, note, spareBytes, ownBytes)
+			shard.tick(elapsed, storeTime, c.config.WriteVersion(), note, spareBytes, ownBytes)
 		}
 	}
 }
@@ -105,6 +110,7 @@ func (c *Coordinator) Open(shard format.Shard, records map[string][]byte, chain 
 		c.Close(shard)
 		return
 	}
+	machine.version = c.config.WriteVersion()
 	c.replace(shard, newOpenShard(machine, chain))
 }
 

@@ -78,6 +78,8 @@ type Machine struct {
 	bytes   int
 	// maxBytes is less than maxShardBytes while the node is short of memory.
 	maxBytes int
+	// version is the write version, as of the last tick.
+	version format.Version
 
 	clock
 	noteDue   bool          // at the next tick, whether or not its turn has come
@@ -99,6 +101,7 @@ func NewMachine(shard format.Shard, records map[string][]byte, topics Catalog, s
 	m := &Machine{
 		shard: shard, topics: topics, random: rand.NewChaCha8(seed),
 		groups: map[string]*group{}, records: records, storeTime: storeTime, noteDue: true, maxBytes: maxShardBytes,
+		version: format.Newest,
 	}
 	if err := m.load(); err != nil {
 		return nil, err

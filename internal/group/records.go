@@ -30,8 +30,8 @@ const (
 	offerRecord          recordKind = 3
 	classicMemberRecord  recordKind = 4
 	consumerMemberRecord recordKind = 5
-	watchRecord          recordKind = 6
-	clockRecord          recordKind = 7
+	watchRecord          recordKind = format.WatchRecordKind
+	clockRecord          recordKind = format.ClockRecordKind
 )
 
 const clockKey = string(rune(clockRecord))

@@ -64,10 +64,11 @@ func (s *openShard) bytes() int {
 }
 
 // tick also lets the shard grow by spareBytes, or to ownBytes, until the next.
-func (s *openShard) tick(elapsed time.Duration, storeTime time.Time, note bool, spareBytes, ownBytes int) {
+func (s *openShard) tick(elapsed time.Duration, storeTime time.Time, version format.Version, note bool, spareBytes, ownBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.machine != nil {
+		s.machine.version = version
 		s.machine.maxBytes = min(max(s.machine.bytes+spareBytes, ownBytes), maxShardBytes)
 		s.carryOut(s.machine.Tick(elapsed, storeTime, note))
 	}

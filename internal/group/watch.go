@@ -159,6 +159,9 @@ func (w *watch) turnUp() {
 // toStore is what a successor should know, under rule 1. Whoever this owner has not heard counts as
 // silent, or terms shorter than quietTime would each start its session again.
 func (w *watch) toStore() timers {
+	if !w.group.machine.version.Has(format.StoredDeadlines) {
+		return timers{}
+	}
 	t := w.timers
 	if !w.unheard && w.silence() < quietTime {
 		t.session = timer{}

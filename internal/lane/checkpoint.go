@@ -42,7 +42,7 @@ func writeCheckpoint(ctx context.Context, client store.Client, bounds format.Bou
 // checkpoint is all but the producers. It shares the partitions' slices, whose elements never change.
 func (s *State) checkpoint() *format.Checkpoint {
 	c := &format.Checkpoint{
-		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.nonce, ClockMillis: s.clockMillis, CatalogSlots: s.CatalogSlots,
+		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.nonce, ClockMillis: s.clockMillis, CatalogSlots: s.CatalogSlots, Version: s.Version,
 		History: s.history.Save(), SetAside: s.setAside, SweptTo: s.sweptTo, Moves: s.moves, Departures: s.Departures(),
 	}
 	for _, p := range s.order {
@@ -124,7 +124,7 @@ func decodeResult[T any](result store.Result, decode func([]byte) (T, error)) (d
 
 func restore(c *format.Checkpoint) *State {
 	s := NewState(c.Lane)
-	s.Next, s.Owner, s.nonce, s.clockMillis, s.CatalogSlots = c.Next, c.Owner, c.Nonce, c.ClockMillis, c.CatalogSlots
+	s.Next, s.Owner, s.nonce, s.clockMillis, s.CatalogSlots, s.Version = c.Next, c.Owner, c.Nonce, c.ClockMillis, c.CatalogSlots, c.Version
 	for _, p := range c.Partitions {
 		s.partitions[p.Partition] = &partition{PartitionState: p}
 		s.unpackedBytes += bytesOf(p.Runs)

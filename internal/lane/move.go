@@ -137,7 +137,7 @@ func (s *State) adopt(a format.Adoption) error {
 
 // adoptProducers starts their idle time afresh, since each lane has its own clock.
 func adoptProducers(table format.ProducerTable, nowSeconds uint32) (p producers) {
-	p.entries = slices.Clone(table.Producers)
+	p.entries, p.forgottenBelow = slices.Clone(table.Producers), table.ForgottenBelow
 	for i := range p.entries {
 		p.entries[i].SeenSeconds = nowSeconds
 	}
@@ -170,7 +170,10 @@ func (o *Owner) holdsShard(shard format.Shard) bool {
 	return o.state.shards[shard] != nil && !slices.Contains(o.frozenShards, shard)
 }
 
-var errCatalogBehind = errors.New("this node's catalog is behind the lane's")
+var (
+	errCatalogBehind = errors.New("this node's catalog is behind the lane's")
+	errVersionBehind = errors.New("the lane has yet to take the write version that the release is in")
+)
 
 // Adopt commits an adoption, less the topics that are deleted. The lane may have said
 // already that it is past their deletion, which frees their names.
@@ -182,7 +185,12 @@ func (o *Owner) Adopt(a format.Adoption, catalog Catalog, done func(error)) {
 	a.Parcel.Partitions = slices.DeleteFunc(slices.Clone(a.Parcel.Partitions), func(p format.MovedPartition) bool {
 		return catalog.Deleted(p.State.Partition.Topic)
 	})
-	o.Keep(format.Upkeep{Adoptions: []format.Adoption{a}}, done)
+	upkeep := format.Upkeep{Adoptions: []format.Adoption{a}}
+	if o.state.Version.Check((&format.Segment{Upkeep: upkeep}).Head()) != nil {
+		o.answer(Outcome{done: done, err: errVersionBehind})
+		return
+	}
+	o.Keep(upkeep, done)
 }
 
 // forgetReleased drops what the owner kept beside the state.

@@ -121,7 +121,7 @@ func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo Cargo) (forma
 			if held := state.partitions[p.Partition]; held != nil {
 				release.Parcel.Partitions = append(release.Parcel.Partitions, format.MovedPartition{
 					State: p, LeaderEpoch: state.LeaderEpoch(p.Partition),
-					Root: s.history.Root(p.Partition), Producers: format.ProducerTable{Partition: p.Partition, Producers: held.producers.since(0)},
+					Root: s.history.Root(p.Partition), Producers: held.producers.table(p.Partition, 0),
 				})
 			}
 		})

@@ -11,7 +11,8 @@ import (
 
 // A checkpoint's parts hold the entries that have changed since its owner's last one, so they cost
 // in proportion to the appends, however many producers there are. An owner's first has them all:
-// a zombie could delete the parts of any before.
+// a zombie could delete the parts of any before. Before [format.PartSeries] each has them all, and
+// a table is never divided.
 
 const (
 	// producersPerPart keeps a part to a few megabytes.
@@ -50,19 +51,19 @@ func keysOf(lane format.LaneID, all []format.CheckpointParts) (keys []string) {
 func writeProducers(ctx context.Context, client store.Client, bounds format.Bounds, lock sync.Locker,
 	state *State, root *format.Checkpoint, entries int, last partSeries) (partSeries, error) {
 	inRoot := entries <= bounds.RootProducers
-	if inRoot || last.producers() >= maxPartsGrowth*entries || len(last.parts) >= maxEarlier {
+	if inRoot || !root.Version.Has(format.PartSeries) || last.producers() >= maxPartsGrowth*entries || len(last.parts) >= maxEarlier {
 		last = partSeries{}
 	}
-	w := partWriter{ctx: ctx, client: client, own: format.CheckpointParts{Next: root.Next}, lane: root.Lane}
+	w := partWriter{ctx: ctx, client: client, own: format.CheckpointParts{Next: root.Next}, lane: root.Lane, divides: root.Version.Has(format.PartSeries)}
 	ends := map[format.Partition]int64{}
 	for _, p := range root.Partitions {
-		var changed []format.Producer
+		var changed format.ProducerTable
 		lock.Lock()
 		if current := state.partitions[p.Partition]; current != nil {
-			changed, ends[p.Partition] = current.producers.since(last.ends[p.Partition]), p.End
+			changed, ends[p.Partition] = current.producers.table(p.Partition, last.ends[p.Partition]), p.End
 		}
 		lock.Unlock()
-		w.add(p.Partition, changed)
+		w.add(changed)
 	}
 	if inRoot && w.own.Parts == 0 {
 		root.Producers = w.tables
@@ -81,19 +82,31 @@ type partWriter struct {
 	ctx     context.Context
 	client  store.Client
 	lane    format.LaneID
+	divides bool
 	own     format.CheckpointParts
 	tables  []format.ProducerTable
 	entries int // in those
 	puts    []store.Pending
 }
 
-func (w *partWriter) add(p format.Partition, entries []format.Producer) {
-	for len(entries) > 0 {
-		n := min(len(entries), producersPerPart-w.entries)
-		w.tables, entries = append(w.tables, format.ProducerTable{Partition: p, Producers: entries[:n]}), entries[n:]
-		if w.entries += n; w.entries == producersPerPart {
-			w.put()
+func (w *partWriter) add(table format.ProducerTable) {
+	if !w.divides {
+		if len(table.Producers) > 0 || table.ForgottenBelow > 0 {
+			w.take(table)
 		}
+		return
+	}
+	for entries := table.Producers; len(entries) > 0; {
+		n := min(len(entries), producersPerPart-w.entries)
+		w.take(format.ProducerTable{Partition: table.Partition, Producers: entries[:n]})
+		entries = entries[n:]
+	}
+}
+
+func (w *partWriter) take(table format.ProducerTable) {
+	w.tables = append(w.tables, table)
+	if w.entries += len(table.Producers); w.entries >= producersPerPart {
+		w.put()
 	}
 }
 
@@ -109,7 +122,7 @@ func (w *partWriter) put() {
 }
 
 func (w *partWriter) finish() error {
-	if w.entries > 0 {
+	if len(w.tables) > 0 {
 		w.put()
 	}
 	for _, put := range w.puts {
@@ -160,7 +173,11 @@ func (s *State) loadParts(ctx context.Context, client store.Client, root *format
 func (s *State) restoreProducers(tables []format.ProducerTable) {
 	for _, table := range tables {
 		p := s.partitions[table.Partition]
-		for i := 0; p != nil && i < len(table.Producers); i++ {
+		if p == nil {
+			continue
+		}
+		p.producers.forgottenBelow = table.ForgottenBelow
+		for i := range table.Producers {
 			if entry := &table.Producers[i]; !p.Spills.Replaces(entry) {
 				p.producers.restore(*entry)
 			}

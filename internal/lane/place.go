@@ -73,7 +73,7 @@ func (o *Owner) Place(p format.Placement) {
 		o.dropped[topic] = true
 	}
 	draft := &o.draft.placement
-	draft.CatalogSlots = p.CatalogSlots
+	draft.CatalogSlots, draft.Version = p.CatalogSlots, p.Version
 	draft.Partitions = append(draft.Partitions, p.Partitions...)
 	draft.Shards = append(draft.Shards, p.Shards...)
 	draft.Dropped = append(draft.Dropped, p.Dropped...)

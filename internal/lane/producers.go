@@ -16,10 +16,17 @@ import (
 type producers struct {
 	entries []format.Producer
 	index   []uint32 // one more than a position in entries, or 0; its length is a power of two
+	// forgottenBelow is only handed on, to release 0.1.
+	forgottenBelow uint64
 }
 
 // indexSeed keeps a client from choosing ids that all collide. Nothing that can be seen depends on it.
 var indexSeed = maphash.MakeSeed()
+
+// table has the entries whose last batch is at an offset or later.
+func (p *producers) table(of format.Partition, since int64) format.ProducerTable {
+	return format.ProducerTable{Partition: of, ForgottenBelow: p.forgottenBelow, Producers: p.since(since)}
+}
 
 // since copies the entries whose last batch is at an offset or later.
 func (p *producers) since(offset int64) []format.Producer {

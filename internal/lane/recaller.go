@@ -118,10 +118,10 @@ func (l *Lane) reportRecall(r *Recall) {
 }
 
 // LimitProducers says how many entries the lane's tables have, and may have. Above that it spills,
-// and at twice as many its appends wait for it to.
+// and at twice as many its appends wait for it to. While the write version has no spills, the tables grow.
 func (l *Lane) LimitProducers(entries, room int) {
 	l.producerRoom.Store(int64(room))
-	if l.producersOverflow.Store(entries > 2*room); entries > room {
+	if l.producersOverflow.Store(entries > 2*room && l.chores.canSpill()); entries > room {
 		nudge(l.due.spill)
 	}
 }

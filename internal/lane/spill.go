@@ -64,6 +64,9 @@ type rewrite struct {
 // Spill moves idle producers to the store, and the least recent of the others while the lane has
 // more than there is room for. It reports whether there may be more to do at once.
 func (c *Chores) Spill(ctx context.Context, limits SpillLimits, room int) (more bool, err error) {
+	if !c.canSpill() {
+		return false, nil
+	}
 	tables, more := c.idleTables(limits, room)
 	var rewrites []rewrite
 	for _, table := range tables {
@@ -104,6 +107,11 @@ func (c *Chores) Spill(ctx context.Context, limits SpillLimits, room int) (more 
 	}
 	_, failure := store.DeleteAll(ctx, c.client, dead)
 	return true, errors.Join(err, failure)
+}
+
+func (c *Chores) canSpill() (can bool) {
+	c.inspect(func(s *State) { can = s.Version.Has(format.ProducerSpills) })
+	return can
 }
 
 // idleTables copies what is to be spilled from the tables that are due, the largest first. It

@@ -193,7 +193,12 @@ func TestSpillsMoveWithTheirPartition(t *testing.T) {
 	adoption, err := ReadRelease(t.Context(), s, source.release(1, func() {}), 1, nil)
 	s.must(err)
 	destination := s.takeOver(NewFollower(s, 1))
-	s.must(destination.await(func(done func(error)) { destination.Adopt(adoption, catalogOf{}, done) }))
+	adopt := func(done func(error)) { destination.Adopt(adoption, catalogOf{slots: 1}, done) }
+	if err := destination.await(adopt); err != errVersionBehind {
+		t.Fatalf("a lane that has yet to take the raise adopts spills: %v", err)
+	}
+	destination.raise()
+	s.must(destination.await(adopt))
 	_, err = source.chores(nil).SweepSpills(t.Context())
 	s.must(err)
 	successor := s.takeOver(NewFollower(s, 1))

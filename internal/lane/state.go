@@ -19,6 +19,8 @@ type State struct {
 	Next         format.Position
 	Owner        format.NodeID
 	CatalogSlots int64
+	// Version is the write version as of those slots. The lane holds nothing newer.
+	Version format.Version
 
 	nonce       format.Nonce
 	clockMillis int64
@@ -170,7 +172,7 @@ func (s *State) place(placement format.Placement) error {
 	if placement.CatalogSlots <= s.CatalogSlots {
 		return format.Damaged("repeats the catalog up to slot %d", placement.CatalogSlots)
 	}
-	s.CatalogSlots = placement.CatalogSlots
+	s.CatalogSlots, s.Version = placement.CatalogSlots, max(s.Version, placement.Version)
 	for _, p := range placement.Partitions {
 		if s.partitions[p] != nil {
 			return format.Damaged("places partition %v a second time", p)

@@ -48,9 +48,11 @@ func (s *stage) must(err error) {
 }
 
 // found opens the lane's first epoch, with one partition and one shard.
-func (s *stage) found() *actor {
+func (s *stage) found() *actor { return s.foundAt(format.Newest) }
+
+func (s *stage) foundAt(v format.Version) *actor {
 	a := s.takeOver(NewFollower(s, 0))
-	a.Place(format.Placement{CatalogSlots: 1, Partitions: []format.Partition{payments}, Shards: []format.Shard{0}})
+	a.Place(format.Placement{CatalogSlots: 1, Partitions: []format.Partition{payments}, Shards: []format.Shard{0}, Version: v})
 	a.flush()
 	return a
 }

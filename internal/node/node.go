@@ -67,6 +67,8 @@ type Node struct {
 	takeovers []Takeover
 
 	stuckLanes atomic.Value // of that type
+	// versionSeen is the newest write version in any lane that the node has taken.
+	versionSeen atomic.Uint32
 
 	// admitted says that the node has read the cluster's security, and meets it. When that ends, shutOut gets the reason.
 	admitted atomic.Bool

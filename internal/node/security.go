@@ -63,6 +63,7 @@ func (n *Node) secure(ctx context.Context) error {
 	if s.authenticates() {
 		n.guard = auth.NewGuard(auth.Config{
 			Mechanisms: s.Mechanisms,
+			SuperUsers: s.offered().SuperUsers,
 			Policy:     func() *auth.Policy { return n.catalog.Snapshot().Policy() },
 			Secret:     func() []byte { return n.secret[:] },
 		})
@@ -98,9 +99,9 @@ func (n *Node) warnIfExposed(flag string, listener net.Listener, encrypted, take
 // node is too open for it. Nothing has been served so far, and the node has not joined.
 func (n *Node) admit(ctx context.Context) error {
 	offered := n.config.Security.offered()
-	for offered.Authenticates() && !n.catalog.Snapshot().Policy().Security().Authenticates() {
+	for offered.Authenticates() && n.hasSecurityRecord() && !n.catalog.Snapshot().Policy().Security().Authenticates() {
 		err := n.catalog.ChangePolicy(ctx, func(p *auth.Policy) format.AccessChange { return p.SecuredBy(offered) })
-		if ctx.Err() != nil || err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		if ctx.Err() != nil || err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, format.ErrNotRaised) {
 			return cmp.Or(err, ctx.Err())
 		}
 		if err == nil {
@@ -112,7 +113,7 @@ func (n *Node) admit(ctx context.Context) error {
 		return err
 	}
 	cluster := policy.Security()
-	if len(offered.SuperUsers) > 0 && !slices.Equal(offered.SuperUsers, cluster.SuperUsers) {
+	if len(offered.SuperUsers) > 0 && cluster.Authenticates() && !slices.Equal(offered.SuperUsers, cluster.SuperUsers) {
 		n.logger.Warn(`--super-users is ignored, since the cluster has its own; change those with "driftlog security set"`, "super_users", cluster.SuperUsers)
 	}
 	if offered.TLS && cluster.Authenticates() && !cluster.TLS {
@@ -121,6 +122,12 @@ func (n *Node) admit(ctx context.Context) error {
 	n.admitted.Store(true)
 	n.checkAdmission() // the catalog may have grown just now
 	return nil
+}
+
+// hasSecurityRecord holds for an empty catalog too, which begins at the newest version.
+func (n *Node) hasSecurityRecord() bool {
+	s := n.catalog.Snapshot()
+	return s.Slots() == 0 || s.WriteVersion().Has(format.SecurityRecord)
 }
 
 func (n *Node) warnOfEarlierUsers() {

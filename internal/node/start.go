@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -44,10 +45,10 @@ func (n *Node) attach(bucket store.Bucket) (err error) {
 	return nil
 }
 
-// checkWrite keeps out of the bucket what no node could read back. Each writer has seen to that, so it
-// stops only a bug. It does not crash the node, since a client's input may be what sets the bug off.
+// checkWrite keeps out of the bucket what some node could not read back. Each writer has seen to that,
+// so it stops only a bug. It does not crash the node, since a client's input may be what sets the bug off.
 func (n *Node) checkWrite(r store.Request) error {
-	err := format.InObject(r.Key, format.DefaultBounds.Check(r.Body))
+	err := format.InObject(r.Key, cmp.Or(format.DefaultBounds.Check(r.Body), n.WriteVersion().Check(r.Body[0])))
 	if err != nil {
 		n.metrics.unreadableWrites.Inc()
 		n.logger.Error("did not write an object that could not be read back: please report this", "err", err)
@@ -90,7 +91,9 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.lanes = n.laneConfig(ctx)
 	n.mirrors = lane.NewMirrors(n.lanes, n.config.memory().leaps())
 	n.assembleRelay()
-	n.groups = group.NewCoordinator(group.Config{Topics: n, StoreTime: n.store.Time, MaxBytes: int(n.config.memory().groups), Logger: n.logger})
+	n.groups = group.NewCoordinator(group.Config{
+		Topics: n, StoreTime: n.store.Time, WriteVersion: n.WriteVersion, MaxBytes: int(n.config.memory().groups), Logger: n.logger,
+	})
 
 	var record format.Cluster
 	reads, readsCtx := errgroup.WithContext(ctx)

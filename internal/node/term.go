@@ -21,6 +21,7 @@ type term struct {
 // own serves a lane until its epoch ends.
 func (n *Node) own(ctx context.Context, state *lane.State) {
 	n.catchUpWith(ctx, state)
+	n.noteVersion(state.Version)
 	t := &term{node: n, over: make(chan struct{})}
 	holdings := state.Holdings()
 	l := lane.New(n.lanes, state, t)

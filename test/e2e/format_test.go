@@ -26,7 +26,7 @@ const (
 	fixtureCommit                           = 2
 )
 
-var presentFixture = fmt.Sprintf("testdata/format-%d.zip", format.Version)
+var presentFixture = fmt.Sprintf("testdata/format-%d.zip", format.Newest)
 
 func fixtureEvent(partition int32, offset int64) *kgo.Record {
 	return &kgo.Record{
@@ -46,7 +46,7 @@ func unpack(t *testing.T, fixture string) string {
 }
 
 func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
-	for version := 1; version <= format.Version; version++ {
+	for version := 1; version <= int(format.Newest); version++ {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			ctx, storeURL := begin(t), "file://"+unpack(t, fmt.Sprintf("testdata/format-%d.zip", version))
 			wantSoundBucket(ctx, t, storeURL, fixturePartitions*fixtureOffsets)
@@ -129,7 +129,7 @@ func markAsNewer(t *testing.T, root string) {
 		must(t, err)
 		_, headBytes, err := format.Peek(object)
 		must(t, err)
-		object[4] = format.Version + 1
+		object[4] = byte(format.Newest) + 1
 		(&format.Encoder{Buf: object[:headBytes]}).Object() // mends the checksum
 		return os.WriteFile(path, object, 0o644)
 	}))

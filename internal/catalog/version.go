@@ -1,0 +1,38 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"driftlog/internal/format"
+)
+
+// WriteVersion is the newest that anything in the cluster may be written in. A node that is behind
+// the catalog goes by an earlier one, which is always safe.
+func (s *Snapshot) WriteVersion() format.Version { return cmp.Or(s.version, format.Oldest) }
+
+// Raise raises the write version, unless it is that high already. The caller has seen to it that every
+// live node reads the new one. Offered is the security of those nodes, which becomes the cluster's in
+// the same slot if the old version had no place for it.
+func (c *Catalog) Raise(ctx context.Context, to format.Version, offered format.Security) error {
+	err := c.Change(ctx, Raising(to, offered))
+	if errors.Is(err, errNoChange) {
+		return nil
+	}
+	return err
+}
+
+// Raising is the plan that Raise commits.
+func Raising(to format.Version, offered format.Security) Plan {
+	return func(s *Snapshot, _ []format.LaneID) (format.CatalogChange, error) {
+		change := format.CatalogChange{Action: format.RaiseVersion, Version: to}
+		if to <= s.WriteVersion() {
+			return change, errNoChange
+		}
+		if !s.WriteVersion().Has(format.SecurityRecord) {
+			change.Access = s.Policy().SecuredBy(offered)
+		}
+		return change, nil
+	}
+}

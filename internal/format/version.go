@@ -1,0 +1,115 @@
+package format
+
+import (
+	"errors"
+	"fmt"
+)
+
+// A Version numbers everything that builds must agree on: stored objects, and what nodes say to each other.
+//
+// A build reads every version up to its Newest, and writes only what the cluster's write version has.
+// That is in the catalog. It is raised once every live node can read the new one, and never falls.
+// So nodes are upgraded one at a time, and until the raise they can be put back. Zero means Oldest.
+type Version uint8
+
+const (
+	// Oldest is that of release 0.1.
+	Oldest Version = 1
+	// Newest is what this build reads, and where its new clusters begin.
+	Newest Version = 2
+)
+
+// A Feature is something that an earlier build would not read, or would act on wrongly. The numbers are not stored.
+type Feature uint8
+
+const (
+	WriteVersions Feature = iota
+	ProducerSpills
+	PartSeries
+	RootFragments
+	SecurityRecord
+	NamedDeletions
+	StoredDeadlines
+	HealthSigns
+	RollCalls
+	LongFeeds
+)
+
+// features says since when each may be used, and what an operator has to live with until then.
+// To add one, give it a line here, and ask [Version.Has] before writing it.
+var features = [...]struct {
+	since   Version
+	without string
+}{
+	WriteVersions:   {2, ""},
+	ProducerSpills:  {2, "idle producers stay in memory, however many there are"},
+	PartSeries:      {2, "each checkpoint writes all of its lane's producers again"},
+	RootFragments:   {2, ""},
+	SecurityRecord:  {2, "a node that is started without security flags serves everyone"},
+	NamedDeletions:  {2, ""},
+	StoredDeadlines: {2, "a dead member's session starts afresh whenever its group's coordinator changes"},
+	HealthSigns:     {2, "a node keeps its lanes when only its own writes fail, or only its own clients cannot reach it"},
+	RollCalls:       {2, "a consumer may be sent to a coordinator that has just frozen"},
+	LongFeeds:       {2, ""},
+}
+
+// Since is the first version that has the feature.
+func (f Feature) Since() Version { return features[f].since }
+
+func (v Version) Has(f Feature) bool { return v >= f.Since() }
+
+// Drawbacks are what a cluster would be rid of by raising its write version from v to Newest.
+func (v Version) Drawbacks() (drawbacks []string) {
+	for f, feature := range features {
+		if !v.Has(Feature(f)) && feature.without != "" {
+			drawbacks = append(drawbacks, feature.without)
+		}
+	}
+	return drawbacks
+}
+
+// ErrNotRaised refuses what the cluster's write version does not have.
+var ErrNotRaised = errors.New(`the cluster's write version is too low: see "driftlog upgrade --help"`)
+
+// Require returns an ErrNotRaised unless the version has the feature.
+func (v Version) Require(f Feature) error { return v.require(f.Since()) }
+
+func (v Version) require(needed Version) error {
+	if v = max(v, Oldest); v < needed {
+		return fmt.Errorf("%w (it is %d, and this needs %d)", ErrNotRaised, v, needed)
+	}
+	return nil
+}
+
+// Check returns an ErrNotRaised if an object is newer than the write version. Only the catalog slot
+// that raises it may be, so that a build which is too old stops there.
+func (v Version) Check(head []byte) error {
+	kind, _, err := Peek(head)
+	if err != nil {
+		return err
+	}
+	if err = v.require(Version(head[4])); err != nil && kind == KindCatalog {
+		if slot, damage := DecodeCatalogSlot(head); damage == nil {
+			return max(v, slot.raisesTo()).require(Version(head[4]))
+		}
+	}
+	return err
+}
+
+// uses puts the feature's version in the envelope, unless the object needs a later one.
+func (e *Encoder) uses(f Feature) { e.needs = max(e.needs, f.Since()) }
+
+// version also goes in the envelope.
+func (e *Encoder) version(v Version) {
+	e.Uint(uint64(v))
+	e.needs = max(e.needs, v)
+}
+
+func (d *Decoder) version() Version { return Version(d.UintUpTo(uint64(Newest))) }
+
+// taggedVersion is for a write version, which is left out while it is the oldest.
+func taggedVersion(tag uint64, v *Version) tagged {
+	field := taggedValue(tag, WriteVersions, v, (*Encoder).version, (*Decoder).version)
+	field.set = *v > Oldest
+	return field
+}
