@@ -73,6 +73,7 @@ var episodes = []episode{
 	{"the store fails by size or key", 2, (*turn).failBySizeOrKey},
 	{memberDies, 1, (*turn).killClassicMember},
 	{"a server-side member dies in churn", 1, (*turn).killServerSideMember},
+	{"chores fail", 3, (*turn).failChores},
 	{"overload", 1, (*turn).overload},
 	{storeOutage, 1, func(t *turn) { t.outage(nil, between(t.random, pastRefusal, zombieSleep)) }},
 	{storeRestart, 1, (*turn).restartStore},
