@@ -109,7 +109,9 @@ func (c *checker) takeNews(e history.Entry) {
 	case history.Healed, history.Starved:
 		c.conditions.take(e)
 	case history.TookOver:
-		c.report.Takeovers += e.Value
+		if c.report.Takeovers += e.Value; c.loaded {
+			c.kept(NoRebalance) // a takeover is what puts it to the test, and a rebalance is judged when it comes
+		}
 	case history.Moved:
 		c.report.Moves += e.Value
 	case history.Readable, history.Stopped:

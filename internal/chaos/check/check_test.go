@@ -42,6 +42,7 @@ func soundStory() story {
 
 		"kill":     {Kind: history.Fault, Asked: s(2.3), At: s(2.3), ID: 1, Node: "n1", Effect: history.Down},
 		"readable": {Kind: history.Readable, Asked: s(2.2), At: s(3.9), Node: "n2", Topic: history.Main},
+		"takeover": {Kind: history.TookOver, At: s(3.95), Node: "n2", Value: 1},
 		"read a":   {Kind: history.Read, At: s(4.0), Client: "member", Group: "steady", Topic: history.Main, Events: []history.EventID{a}},
 		"read b c": {Kind: history.Read, At: s(4.1), Client: "member", Group: "steady", Topic: history.Main, Offset: 1, Events: []history.EventID{b, c}},
 

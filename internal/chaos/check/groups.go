@@ -120,8 +120,8 @@ func (c *checker) assigned(e history.Entry) {
 	case !strings.HasPrefix(e.Group, history.SteadyPrefix):
 	case drop.Kind == history.Stranded && e.At-drop.At < strandedTime, e.At-drop.At < rejoinTime && c.gaveUpByItself(drop):
 		c.report.Promises[NoRebalance].Unbound++
-	default:
-		c.expect(NoRebalance, !c.loaded, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",
+	case c.loaded:
+		c.broken(NoRebalance, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",
 			e.Group, drop.At.Seconds(), cmp.Or(drop.Text, "none"))
 	}
 }

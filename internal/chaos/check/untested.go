@@ -13,7 +13,7 @@ import (
 var needs = map[history.Means][]Promise{
 	history.OwnFaults:   {NoFalseAcks, DeadMembersGo, LiveMembersStay, ReadableInTime, Refuses, Unready, StopsCleanly, BucketSound},
 	history.Audit:       {Durable, OnlyDurableReads, Atomic, Seeks},
-	history.Metrics:     {NoExits, WithinMemory},
+	history.Metrics:     {NoRebalance, NoExits, WithinMemory},
 	history.MemoryLimit: {WithinMemory},
 }
 

@@ -12,9 +12,9 @@ func TestAPromiseThatWasNotPutToTheTestFailsTheRun(t *testing.T) {
 	if err := h.judge(t).Err(); err != nil {
 		t.Fatal(err)
 	}
-	h.drop("stopped")
-	if report := h.judge(t); report.Err() == nil || !slices.Equal(report.Untested(), []Promise{StopsCleanly}) {
-		t.Errorf("no node was terminated, and yet:\n%s", text(report))
+	h.drop("stopped", "takeover")
+	if report := h.judge(t); report.Err() == nil || !slices.Equal(report.Untested(), []Promise{NoRebalance, StopsCleanly}) {
+		t.Errorf("no node was terminated and no lane taken, and yet:\n%s", text(report))
 	}
 }
 
