@@ -50,8 +50,23 @@ func (r *rig) breakThings(ctx, limited context.Context, deck []episode, rest tim
 	first, remainder := openingOf(deck)
 	more := playAll(ctx, first, func(t *turn, e episode) { e.play(t) })
 	for hand := remainder; more; hand = deck {
-		more = playAll(limited, hand, (*turn).play)
+		early, late := cutDeck(hand)
+		more = playAll(limited, early, (*turn).play) && playAll(limited, late, (*turn).play)
 	}
+}
+
+// cutDeck puts every second copy of an episode in the later half. A whole deck outlasts a default
+// run, and this way the run still has every episode.
+func cutDeck(deck []episode) (early, late []episode) {
+	seen := map[string]int{}
+	for _, e := range deck {
+		if seen[e.name]++; seen[e.name]%2 == 1 {
+			early = append(early, e)
+		} else {
+			late = append(late, e)
+		}
+	}
+	return early, late
 }
 
 // openingOf takes the opening out of a deck, so that a round is no longer for it.

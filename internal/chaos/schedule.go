@@ -42,7 +42,7 @@ type episode struct {
 	play   func(*turn)
 }
 
-// episodes are dealt from a shuffled deck, so that each comes up within about eight minutes.
+// episodes are dealt from a shuffled deck, so that each comes up within about eight minutes: see deal.go.
 var episodes = []episode{
 	{"kill and restart", 8, func(t *turn) { t.endure(t.sigkill(t.owner())) }},
 	{"terminate and restart", 5, func(t *turn) { t.endure(t.sigterm(t.owner())) }},
