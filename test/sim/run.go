@@ -28,7 +28,7 @@ func Run(seed uint64, trace io.Writer) (reached Coverage, err error) {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), tracer: trace, faulty: true, loaded: true}
 	w.scenario, w.truth = w.drawScenario(), newTruth(w)
 	w.scenario.limits.Bounds = drawBounds(seed)
-	w.scenario.sendsReleases = seed%2 == 0
+	w.scenario.sendsReleases = seed%4 == 0
 	w.bucket = &bucket{world: w, objects: map[string]object{}}
 	defer func() {
 		if cause := recover(); cause != nil {
