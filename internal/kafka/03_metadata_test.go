@@ -95,6 +95,25 @@ func TestMetadataWaitsForANewOwnerAndListsIt(t *testing.T) {
 	}
 }
 
+func TestMetadataThatWaitsBehindAnAppendNamesTheOwnerAsItLeaves(t *testing.T) {
+	s := startTCP(t)
+	s.fake.change(func() { s.fake.holding = true })
+	c, produce, metadata := s.dial(), produceRequest(13, "events", eventOf(10)), metadataRequest(13, "events")
+	c.send(produce)
+	c.send(metadata)
+	s.eventually("both are under way", func() (settled bool) {
+		s.fake.change(func() { settled = s.fake.settled })
+		return settled && s.fake.heldAppends() == 1
+	})
+	ask[*kmsg.MetadataResponse](s.dial(), metadata) // which is time enough to have made the first reply
+	s.fake.change(func() { s.fake.moved[events(1)] = true })
+	s.fake.stopHolding()
+	c.produced(produce)
+	if leader := receive[*kmsg.MetadataResponse](c, metadata).Topics[0].Partitions[1].Leader; leader != otherBroker.ID {
+		t.Errorf("it names %d, which was the owner when the request came", leader)
+	}
+}
+
 func TestDescribeTopicPartitionsPagesThroughEveryPartitionOnce(t *testing.T) {
 	s := startTCP(t)
 	s.fake.CreateTopic(t.Context(), "audit", 2, nil, false)

@@ -162,10 +162,15 @@ func withTimeout[Request kmsg.Request](timeout func(kmsg.Request) time.Duration,
 		go func() {
 			ctx, cancel := context.WithTimeout(c.conn.ctx, timeout(req))
 			defer cancel()
-			c.reply(handle(s, ctx, req))
+			c.reply(handle(s, context.WithValue(ctx, callKey{}, c), req))
 		}()
 	})
 }
+
+type callKey struct{}
+
+// callOf is for a concurrent handler.
+func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 
 func decoding[Request kmsg.Request](start func(*Server, *call, Request)) handler {
 	return handler{decodedCost, func(s *Server, c *call, body []byte) error {
