@@ -163,13 +163,13 @@ func (s *Server) register(listener net.Listener) (socketMaker, error) {
 }
 
 func (s *Server) admit(accepted net.Conn, sockets socketMaker) {
-	resetOnClose(accepted, true)
 	if s.connections() >= s.config.MaxConnections {
 		s.metrics.turnedAway.Inc()
 		s.warn("turning clients away: add nodes, or raise the open-file limit or, with TLS, the memory", "connections", s.config.MaxConnections)
 		accepted.Close()
 		return
 	}
+	resetOnClose(accepted, true)
 	c := newConn(s, accepted)
 	var err error
 	if c.socket, err = sockets(accepted); err != nil {
