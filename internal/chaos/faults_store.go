@@ -102,28 +102,27 @@ func (t *turn) failBySizeOrKey() {
 		{"no large puts", localstore.Faults{BodyOver: onePacket}},
 		{"no segments on one lane", localstore.Faults{Kinds: puts, KeyContains: fmt.Sprintf("segments/%05d/", t.random.IntN(leastNodes))}},
 		{"no reads of packs", localstore.Faults{Kinds: gets, KeyContains: "packs/"}},
+		noCheckpoints,
 	})
 	mend := t.spoilStore(trouble.name, nil, t.failing(trouble.faults))
 	sleep(t.ctx, between(t.random, longest, pastRefusal))
 	mend()
 }
 
-// failChores runs on through later episodes, and excuses nothing: appends, reads, takeovers and
-// retention all keep their bounds.
-func (t *turn) failChores() {
-	const (
-		pastRetention = history.BriefRetention + history.ExpiryBound + 10*time.Second
-		// Only what is packed can expire, and a lane that cannot pack must in the end hold appends back.
-		withoutPacks = 15 * time.Second
-	)
-	type lasting struct {
-		storeTrouble
-		length time.Duration
-	}
-	trouble := inTurn(t.schedule, "chores", []lasting{
-		{storeTrouble{"no deletes", localstore.Faults{Kinds: []localstore.Kind{localstore.Delete, localstore.DeleteMany}}}, pastRetention},
-		{storeTrouble{"no checkpoints", localstore.Faults{Kinds: puts, KeyContains: "checkpoints/"}}, pastRetention},
-		{storeTrouble{"no packs", localstore.Faults{Kinds: puts, KeyContains: "packs/"}}, withoutPacks},
-	})
-	t.inBackground(trouble.length, t.spoilStoreAs(trouble.name, history.ChoreTrouble, oneOf(t.random, nil, nil, t.owner()), t.failing(trouble.faults)))
+const (
+	pastRetention = history.BriefRetention + history.ExpiryBound + 10*time.Second
+	// withoutPacks is short since only what is packed can expire, and a lane that cannot pack must in the end hold appends back.
+	withoutPacks = 15 * time.Second
+)
+
+var (
+	noDeletes     = storeTrouble{"no deletes", localstore.Faults{Kinds: []localstore.Kind{localstore.Delete, localstore.DeleteMany}}}
+	noCheckpoints = storeTrouble{"no checkpoints", localstore.Faults{Kinds: puts, KeyContains: "checkpoints/"}}
+	noPacks       = storeTrouble{"no packs", localstore.Faults{Kinds: puts, KeyContains: "packs/"}}
+)
+
+// failChore runs on through later episodes, for one node or for all, and excuses nothing: appends,
+// reads, takeovers and retention all keep their bounds.
+func (t *turn) failChore(trouble storeTrouble, length time.Duration) {
+	t.inBackground(length, t.spoilStoreAs(trouble.name, history.ChoreTrouble, oneOf(t.random, nil, nil, t.owner()), t.failing(trouble.faults)))
 }
