@@ -281,19 +281,18 @@ func (p *produce) unlockAndFinish() {
 // answerLocked answers with the outcomes so far. The sweep calls it if the lanes take too long.
 func (p *produce) answerLocked() {
 	c, s := p.call, p.conn.server
-	failed := false
+	now, failed := s.now(), false
 	for i := range p.partitions {
 		if _, _, err := p.partitions[i].outcome(); err != nil {
 			failed = true
 			if errors.Is(err, lane.ErrMidstream) {
-				p.conn.midstream.refused(p.partitions[i].append.Partition, p.partitions[i].append.Batch)
+				p.conn.midstream.refused(p.partitions[i].append.Partition, p.partitions[i].append.Batch, now)
 			}
 			s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(partitionCode(err)).Message).Inc()
 		} else {
 			p.conn.acked.add(p.partitions[i].append.Partition)
 		}
 	}
-	now := s.now()
 	sendAt := now
 	if !failed && p.acks != 0 {
 		sendAt = p.conn.spacing.release(p.ack(now))

@@ -4,13 +4,19 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 )
 
-// maxMidstreamBatches bounds a connection's memory of them. Forgetting one costs its producer another retry.
-const maxMidstreamBatches = 256
+const (
+	// maxMidstreamBatches bounds a connection's memory of them. The rest get their turn as those are sent
+	// again. If new ones pushed out old, a producer with thousands of partitions would find none remembered.
+	maxMidstreamBatches = 256
+	// midstreamPatience is how long they may fill it with none sent again.
+	midstreamPatience = 5 * time.Second
+)
 
 // midstreamBatches are those that a connection has been refused with [lane.ErrMidstream]: the
 // earliest of each producer and partition.
@@ -21,6 +27,7 @@ type midstreamBatches struct {
 	any   atomic.Bool // which spares most appends the lock
 	mu    sync.Mutex
 	first map[stream]int32
+	added instant // the last of them
 }
 
 // A stream is one run of sequences.
@@ -32,23 +39,19 @@ type stream struct {
 
 func precedes(a, b int32) bool { return a != b && (b-a)&math.MaxInt32 < math.MaxInt32/2 }
 
-func (m *midstreamBatches) refused(p format.Partition, b batch.Batch) {
+func (m *midstreamBatches) refused(p format.Partition, b batch.Batch, now instant) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s := stream{p, b.ProducerID(), b.ProducerEpoch()}
-	if first, known := m.first[s]; known && !precedes(b.BaseSequence(), first) {
+	first, known := m.first[s]
+	full := !known && len(m.first) == maxMidstreamBatches
+	if known && !precedes(b.BaseSequence(), first) || full && now-m.added < midstreamPatience {
 		return
 	}
-	if m.first == nil {
+	if m.first == nil || full {
 		m.first = map[stream]int32{}
 	}
-	for other := range m.first {
-		if len(m.first) < maxMidstreamBatches {
-			break
-		}
-		delete(m.first, other)
-	}
-	m.first[s] = b.BaseSequence()
+	m.first[s], m.added = b.BaseSequence(), now
 	m.any.Store(true)
 }
 
