@@ -15,12 +15,14 @@ type SpillRef struct {
 	// LeaderEpoch and Number name it. Only one owner ever has a partition in a leader epoch.
 	LeaderEpoch int32
 	Number      int64
-	// First and Last are its least and greatest ids. Any producer between them whose last batch is
+	// First and Last bound its ids. Any producer between them whose last batch is
 	// before the offset Below is in the spill, and not in the partition's table.
 	First, Last, Below int64
 	Producers          int32
 	// Stamp is when it was written, in milliseconds by the store's clock.
 	Stamp int64
+	// Partial says that it has the range of a spill that was lost. Only the log can tell of an id that it lacks.
+	Partial bool
 }
 
 // Spills is what a partition knows of the producers that are not in its table. It never changes.
@@ -189,12 +191,13 @@ func (e *Encoder) spillRef(r SpillRef) {
 		e.Uint(uint64(field))
 	}
 	e.Int(r.Stamp)
+	e.Bool(r.Partial)
 }
 
 func (d *Decoder) spillRef() SpillRef {
 	r := SpillRef{LeaderEpoch: d.Uint31(), Number: d.Uint62(), First: d.producerID()}
 	r.Last, r.Below, r.Producers, r.Stamp = r.First+d.producerID(), d.Uint62(), d.Uint31(), d.Int()
-	if r.Last < r.First || r.Producers == 0 {
+	if r.Partial = d.Bool(); r.Last < r.First || r.Producers == 0 {
 		d.Fail("a spill of %d producers, from %d to %d", r.Producers, r.First, r.Last)
 	}
 	return r

@@ -155,12 +155,12 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 // knowsSpilled reports whether the append has what the spill says of its producer. If not, it sees to the answer.
 func (o *Owner) knowsSpilled(c *cursor, a *Append, spill format.SpillRef) bool {
 	switch r := a.recalled; {
-	case r == nil || r.spill != spill || r.damage != nil && r.batch != nameOf(a.Batch):
+	case r == nil || r.spill != spill || r.lost && r.batch != nameOf(a.Batch):
 		o.recall(a, spill, c.end)
 	case r.err != nil:
 		o.turnAway(c, a, ErrUnrecalled)
-	case r.damage != nil && r.finding == original:
-		o.answerRetry(c, a, r.offset)
+	case r.lost && r.finding != noBatch:
+		o.answerFromLog(c, a, r)
 	default:
 		return true
 	}
@@ -206,9 +206,17 @@ func (o *Owner) placeOldRetry(c *cursor, a *Append, last *format.Producer, spill
 		o.recall(a, spill, last.Offset+1)
 	case r.err != nil:
 		o.turnAway(c, a, ErrUnrecalled)
+	default:
+		o.answerFromLog(c, a, r)
+	}
+}
+
+// answerFromLog answers a batch that is not its producer's next, by what a search has found.
+func (o *Owner) answerFromLog(c *cursor, a *Append, r *Recall) {
+	switch {
 	case r.finding == original:
 		o.answerRetry(c, a, r.offset)
-	case r.finding == otherBatch || r.finding == noBatch && name.First == 0:
+	case r.finding == otherBatch || r.finding == noBatch && r.batch.First == 0:
 		o.refuseForGood(a, ErrOutOfOrder) // the client has begun its sequences again
 	case c.committed.Start > 0:
 		o.refuseForGood(a, ErrDuplicate)

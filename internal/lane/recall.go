@@ -26,8 +26,9 @@ type Recall struct {
 	// before is an offset after the producer's last batch.
 	before int64
 
-	// entry is what the spill has. If the spill is missing or damaged, the log stands in for it.
+	// entry is what the spill has. If that is or may have been lost, the log stands in for it.
 	entry  *format.Producer
+	lost   bool
 	damage error
 	// finding is what the log has, and offset where.
 	finding   finding
@@ -110,13 +111,14 @@ func (c *Chores) Recall(ctx context.Context, r *Recall) (search bool) {
 	spill, err := c.host.Spill(ctx, r.partition, r.spill)
 	switch {
 	case errors.Is(err, format.ErrDamaged):
-		r.damage = err
+		r.lost, r.damage = true, err
 		return true
 	case err != nil:
 		r.err = err
 		return false
 	}
 	r.entry = spill.Find(r.batch.Producer)
+	r.lost = r.entry == nil && r.spill.Partial
 	verdict, _ := judge(r.entry, r.batch.Sequence)
-	return verdict == oldRetry
+	return r.lost || verdict == oldRetry
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"driftlog/internal/format"
@@ -193,15 +194,16 @@ func (p *partition) idle(nowSeconds, idleSeconds uint32, pressed bool) *idleTabl
 func (t *idleTable) rewrites(limits SpillLimits) (worthwhile []rewrite) {
 	slices.SortFunc(t.entries, func(a, b format.Producer) int { return cmp.Compare(a.ID, b.ID) })
 	refs := t.Spills.Refs
+	hasRoom := func(ref format.SpillRef) bool { return int(ref.Producers) <= limits.Producers/2 && !ref.Partial }
 	for rest := t.entries; len(rest) > 0; {
 		r, next := rewrite{table: t}, t.Spills.Index(rest[0].ID)
 		if next < len(refs) && refs[next].First <= rest[0].ID {
 			r.old, next = refs[next], next+1
-		} else if next > 0 && int(refs[next-1].Producers) <= limits.Producers/2 {
+		} else if next > 0 && hasRoom(refs[next-1]) {
 			r.old = refs[next-1]
 		}
 		last := int64(math.MaxInt64)
-		if int(r.old.Producers) > limits.Producers/2 {
+		if !hasRoom(r.old) {
 			last = r.old.Last
 		} else if next < len(refs) {
 			last = refs[next].First - 1
@@ -237,24 +239,20 @@ func (c *Chores) writeSpills(ctx context.Context, rewrites []rewrite, limits Spi
 	}
 	refs, puts := make([][]format.SpillRef, len(rewrites)), make([][]store.Pending, len(rewrites))
 	for i, r := range rewrites {
-		if gets[i] != nil {
-			old, failure := spillIn(gets[i].Wait(), r.table.Partition, r.old)
-			if failure != nil {
-				if !errors.Is(failure, errCollected) || c.stillNeeds(ctx, r.table.Partition, r.old) {
-					err = errors.Join(err, failure)
-				}
-				continue
-			}
-			r.entries = r.mergedWith(old)
+		var contents []spillContent
+		if gets[i] == nil {
+			contents = cutSpills(r.entries, format.SpillRef{}, limits)
+		} else if old, failure := spillIn(gets[i].Wait(), r.table.Partition, r.old); failure == nil {
+			contents = cutSpills(r.mergedWith(old), r.old, limits)
+		} else if !errors.Is(failure, errCollected) || c.stillNeeds(ctx, r.table.Partition, r.old) {
+			contents, err = r.without(failure, limits), errors.Join(err, failure)
 		}
-		spills := (len(r.entries) + limits.Producers - 1) / limits.Producers
-		for some := range slices.Chunk(r.entries, (len(r.entries)+spills-1)/spills) {
-			ref := format.SpillRef{
-				LeaderEpoch: r.table.leaderEpoch, Number: c.spiller.next, First: some[0].ID, Last: some[len(some)-1].ID,
-				Below: r.table.below, Producers: int32(len(some)), Stamp: c.client.Time().UnixMilli(),
-			}
+		for _, content := range contents {
+			ref := content.ref
+			ref.LeaderEpoch, ref.Number, ref.Below, ref.Stamp = r.table.leaderEpoch, c.spiller.next, r.table.below, c.client.Time().UnixMilli()
 			c.spiller.next++
-			put := store.Request{Op: store.Put, Class: store.Pack, Key: ref.Key(r.table.Partition), Body: [][]byte{format.EncodeSpill(r.table.Partition, ref, some)}}
+			body := format.EncodeSpill(r.table.Partition, ref, content.entries)
+			put := store.Request{Op: store.Put, Class: store.Pack, Key: ref.Key(r.table.Partition), Body: [][]byte{body}}
 			refs[i], puts[i] = append(refs[i], ref), append(puts[i], c.client.Start(ctx, put))
 		}
 	}
@@ -269,6 +267,41 @@ func (c *Chores) writeSpills(ctx context.Context, rewrites []rewrite, limits Spi
 		}
 	}
 	return written, err
+}
+
+// A spillContent is a spill to be written. Its ref says only which ids it is for.
+type spillContent struct {
+	ref     format.SpillRef
+	entries []format.Producer
+}
+
+// cutSpills divides entries evenly. Those that replace a partial spill cover all its range between them.
+func cutSpills(entries []format.Producer, old format.SpillRef, limits SpillLimits) (contents []spillContent) {
+	if len(entries) == 0 {
+		return nil
+	}
+	spills := (len(entries) + limits.Producers - 1) / limits.Producers
+	for some := range slices.Chunk(entries, (len(entries)+spills-1)/spills) {
+		ref := format.SpillRef{First: some[0].ID, Last: some[len(some)-1].ID, Producers: int32(len(some)), Partial: old.Partial}
+		if old.Partial {
+			ref.First, old.First = old.First, ref.Last+1
+		}
+		contents = append(contents, spillContent{ref, some})
+	}
+	if old.Partial {
+		contents[len(contents)-1].ref.Last = old.Last
+	}
+	return contents
+}
+
+// without is what can be spilled although the old spill cannot be read. Or else one object would
+// keep a table from ever shrinking, and in the end hold up all the lane's appends.
+func (r rewrite) without(failure error, limits SpillLimits) (contents []spillContent) {
+	within := sort.Search(len(r.entries), func(i int) bool { return r.entries[i].ID > r.old.Last })
+	if r.old.Partial = true; errors.Is(failure, format.ErrDamaged) {
+		contents = cutSpills(r.entries[:within], r.old, limits)
+	}
+	return append(contents, cutSpills(r.entries[within:], format.SpillRef{}, limits)...)
 }
 
 // stillNeeds reports false if a spill may rightly have gone, with its topic or after its partition.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -227,6 +229,51 @@ func TestTheLogStandsInForASpillThatIsLost(t *testing.T) {
 	s.wantOffset(owner.finish(owner.event(1)), 1)
 	s.wantError(owner.finish(owner.event(2)), ErrMidstream)
 	s.wantOffset(owner.finish(owner.repeat(2)), 2)
+}
+
+func TestALostSpillKeepsNoProducerInMemoryAndNoRetryIsStoredAgain(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	chores, limits, offsets := owner.chores(nil), SpillLimits{KeepFor: time.Hour, Producers: 8}, map[int64]int64{}
+	sendFirst := func(ids ...int64) {
+		for _, id := range ids {
+			if _, sent := offsets[id]; !sent {
+				offsets[id] = owner.State().Partition(payments).End
+			}
+			s.wantOffset(owner.finish(owner.send(id, 0, 0, 1)), offsets[id])
+		}
+	}
+	sendFirst(100, 150, 200)
+	owner.spillAll(chores, limits)
+	s.must(s.bucket.Delete(t.Context(), s.keys(format.SpillsPrefix)))
+	for round := range int64(12) {
+		sendFirst(110+round, 160+round, 300+round)
+		for attempts := 0; owner.State().ProducerEntries() > 0; attempts++ {
+			if _, err := chores.Spill(t.Context(), limits, 0); attempts > 10 {
+				t.Fatalf("%d entries cannot be spilled: %v", owner.State().ProducerEntries(), err)
+			}
+		}
+	}
+	owner.checkpoint()
+	owner = s.successor()
+	sendFirst(slices.Sorted(maps.Keys(offsets))...)
+	s.wantEnd(owner, int64(len(offsets)))
+	if ref, _ := owner.State().Partition(payments).Spills.Find(300); ref.Partial {
+		t.Error("producers that came after the loss are looked for in the log")
+	}
+}
+
+func TestALostSpillLetsNoBatchInBehindItsFollower(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	owner.commit(1)
+	chores := owner.chores(nil)
+	owner.spillAll(chores, DefaultLimits.Spills)
+	s.must(s.bucket.Delete(t.Context(), s.keys(format.SpillsPrefix)))
+	s.must(chores.host.Commit(t.Context(), format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
+	s.wantError(owner.finish(owner.event(0)), ErrDuplicate)
+	s.wantOffset(owner.finish(owner.event(1)), 1)
 }
 
 func TestASpillIsKeptForAsLongAsItsEventsAre(t *testing.T) {
