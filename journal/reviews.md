@@ -56,7 +56,7 @@ and a decoy or another user's name fails as on the usual path.
 | DUPLICATE_SEQUENCE_NUMBER is allowed on the wire | Yes. A client that acted on it would report an ack with no offset, which fails. |
 | Simulator: recovery is timed from the last fault's end | Yes: at most 15 + 15 s, where it was 30. |
 | Simulator: a late request breaks its connection; a departed partition's trim is ignored | Yes. TCP does the first, and the fold the second; a wrong start still fails as a stale or missing read. |
-| Simulator: a chore may find an object missing | Weaker for one attempt. Damage still fails the audit, and a chore that never succeeds fails the bound on garbage. |
+| Simulator: a chore may find an object missing | It was weaker for one attempt, and is [restored](lasting-store-errors.md#a-missing-object): the excuse is gone. |
 | Stalled clients: twenty requests in 2 s, not one | Yes, stricter. |
 | A produce to a lane that moved | **No:** it lost the reply with both an ack and a hint. That case is back, as a test of its own. |
 
@@ -143,7 +143,7 @@ a replica for an ownerless partition, and pairs for serial commits. Nothing was 
 **One regression is left in.** A lane that nobody can own never takes a deletion, and deletions are now remembered by class of name. After 1,000
 deletions we damaged one of two lanes and started new nodes: 45 of 100 names that were never used timed out, and none did at 4884671. In the catalog alone
 that is 9 of 1,000 names after 10 deletions, 92 after 100, and all after 5,000. An exact answer needs the whole chain, and to leave out a lane that
-seems to have no owner would let a zombie put new events into an old topic. [Operators are told](../docs/operations.md#a-damaged-or-missing-object).
+seems to have no owner would let a zombie put new events into an old topic. It has since been [made exact](names-and-a-damaged-lane.md).
 
 These were throw-away tests, but for the simulator:
 

@@ -41,9 +41,18 @@ groups:
         annotations: {summary: "{{ $labels.instance }} runs and does not serve ({{ $labels.reason }}). Its /readyz says why."}
 
       - alert: DriftlogDamagedObject
-        expr: increase(driftlog_chore_failures_total[15m]) > 0
+        expr: increase(driftlog_chore_failures_total{cause="damage"}[15m]) > 0
         labels: {severity: critical}
         annotations: {summary: "An object is missing or damaged. The log of {{ $labels.instance }} names it."}
+
+      # A lane's new owner starts from zero, and a long sweep succeeds between its failures, hence the count.
+      - alert: DriftlogChoreFailing
+        expr: |
+          max by (chore) (driftlog_chore_overdue_seconds) > 120
+            or sum by (chore) (rate(driftlog_chore_failures_total{cause="store"}[3m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The chore {{ $labels.chore }} does not succeed. The nodes' logs name the request that the store fails."}
 
       - alert: DriftlogUnreadableWrite
         expr: increase(driftlog_unreadable_writes_total[15m]) > 0

@@ -32,3 +32,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a, class: collect}
             exp_annotations: {summary: "The store leaves collect requests of a undecided. Its log names the key and the error."}
+
+  - name: a chore that hangs or keeps failing is reported, and one that failed in a short outage is not
+    interval: 1m
+    input_series:
+      - {series: 'driftlog_chore_overdue_seconds{chore="pack"}', values: 0+60x20}
+      - {series: 'driftlog_chore_failures_total{chore="sweep", cause="store"}', values: 0+4x20}
+      - {series: 'driftlog_chore_failures_total{chore="collect", cause="store"}', values: 0 5x19}
+    alert_rule_test:
+      - {alertname: DriftlogDamagedObject, eval_time: 15m}
+      - alertname: DriftlogChoreFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, chore: pack}
+            exp_annotations: {summary: "The chore pack does not succeed. The nodes' logs name the request that the store fails."}
+          - exp_labels: {severity: warning, chore: sweep}
+            exp_annotations: {summary: "The chore sweep does not succeed. The nodes' logs name the request that the store fails."}

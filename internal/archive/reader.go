@@ -317,7 +317,7 @@ func (r *Reader) loadChunks(chunks []format.Ref) {
 	get, began := r.get(span), time.Now()
 	go func() {
 		got, loaded := get.Wait(), make([]block, len(chunks))
-		resolver := NewResolver(r.index.Client, store.CatchUp)
+		resolver := NewResolver(store.Impatient(r.index.Client), store.CatchUp)
 		for i, chunk := range chunks {
 			batches, err := resolver.open(r.ctx, chunk, cut(got, chunk.At-span.At, chunk.Length))
 			// A copy, or the slowest partition's block would keep the whole span alive.
@@ -344,8 +344,9 @@ func (r *Reader) chunksLoaded(loading []*block, loaded []block, took time.Durati
 	}
 }
 
+// get is impatient, or a pack that is never served would keep memory and requests from other readers for good.
 func (r *Reader) get(ref format.Ref) store.Pending {
 	r.counters.Gets++
 	r.counters.ReadBytes += ref.Length
-	return r.index.Client.Start(r.ctx, getRequest(ref, store.CatchUp))
+	return store.Impatient(r.index.Client).Start(r.ctx, getRequest(ref, store.CatchUp))
 }

@@ -76,9 +76,11 @@ func newestCheckpointIn(result store.Result, lane format.LaneID) (format.Positio
 	return format.ParseCheckpointKey(lane, result.Objects[0].Key)
 }
 
+// A loader returns the state in one checkpoint.
+type loader func(context.Context, store.Client, format.LaneID, format.Position) (*State, error)
+
 // loadNewest returns the state in the newest checkpoint, following it if it is collected meanwhile.
-func loadNewest(ctx context.Context, client store.Client, lane format.LaneID,
-	load func(context.Context, store.Client, format.LaneID, format.Position) (*State, error)) (*State, error) {
+func loadNewest(ctx context.Context, client store.Client, lane format.LaneID, load loader) (*State, error) {
 	var tried format.Position
 	var failure error
 	for {
@@ -91,12 +93,29 @@ func loadNewest(ctx context.Context, client store.Client, lane format.LaneID,
 		case failure != nil && next == tried:
 			return nil, failure
 		}
-		state, err := load(ctx, client, lane, next)
+		state, err := load.orOlder(ctx, client, lane, next)
 		if !errors.Is(err, errCollected) {
 			return state, err
 		}
 		tried, failure = next, err
 	}
+}
+
+// orOlder falls back on the checkpoint before, if the store will not serve this one. The segments between
+// them are kept. If it serves neither, it may be away, and is waited for.
+func (load loader) orOlder(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (*State, error) {
+	state, err := load(ctx, store.Impatient(client), lane, next)
+	if !errors.Is(err, store.ErrGivenUp) {
+		return state, err
+	}
+	before := newestCheckpointRequest(lane)
+	before.After = format.CheckpointKey(lane, next)
+	if older, err := newestCheckpointIn(store.Do(ctx, client, before), lane); err == nil && older != nowhere {
+		if state, err := load(ctx, store.Impatient(client), lane, older); err == nil {
+			return state, nil
+		}
+	}
+	return load(ctx, client, lane, next)
 }
 
 // LoadCheckpoint returns the state in one checkpoint.

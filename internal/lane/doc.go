@@ -24,7 +24,7 @@
 //	producers  append.go admits a batch; recall.go and search.go ask the store about it; spill.go and parts.go put them there
 //	Follower   follower.go, takeover.go
 //	Chores     chores.go and inherited.go pack, collect.go checkpoints and deletes, move_chores.go releases
-//	Lane       lane.go, with schedule.go for the chores and budget.go for the flushes
+//	Lane       lane.go, with schedule.go and watch.go for the chores and budget.go for the flushes
 //	Mirror     mirror.go folds a lane for its readers when no owner can serve them; mirrors.go is its shell
 //	reading    read.go from tail.go's memory, lookup.go and seek.go for offsets, excerpt.go for relays
 package lane

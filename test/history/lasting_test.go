@@ -232,3 +232,36 @@ func TestALaneThatCannotPackFreezesNothingForAMove(t *testing.T) {
 		}
 	})
 }
+
+func TestALaneIsTakenOverFromTheOlderCheckpointIfTheNewestIsNeverServed(t *testing.T) {
+	eitherWay(t, func(r *rig, silent bool) {
+		p := r.topic(1)[0]
+		r.leaveUnpacked(100, p)
+		o := r.takeOverDespite(&fault{store.Get, r.keys("checkpoints/")[0], silent})
+		o.append(p, 100)
+		o.wantAll(p)
+	})
+}
+
+func TestAPackThatIsNeverServedIsAnErrorToItsReadersAndTakesNothingFromOthers(t *testing.T) {
+	eitherWay(t, func(r *rig, silent bool) {
+		hit, other, o := r.topic(1)[0], r.topic(1)[0], r.takeOver()
+		o.flood(hit)
+		o.flood(other)
+		time.Sleep(settled)
+		key := format.PackID{}.Key()
+		for _, candidate := range r.keys("packs/") {
+			if pack, _ := format.DecodePack(r.object(candidate)); pack.Sections[0].Partition == hit && pack.Sections[0].Refs[0].Base == 0 {
+				key = candidate
+			}
+		}
+		o.link.fail(store.Get, key, silent)
+		if _, err := o.fetch(hit, 0, 1); !errors.Is(err, store.ErrGivenUp) || !strings.Contains(err.Error(), key) {
+			r.Fatal(err)
+		}
+		o.wantAll(other)
+		o.link.heal()
+		time.Sleep(time.Minute)
+		o.wantAll(hit)
+	})
+}

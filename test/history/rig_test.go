@@ -244,8 +244,10 @@ type owner struct {
 	catalog *catalog.Catalog // its own, which may be behind
 }
 
-func (r *rig) takeOver() *owner {
-	o := &owner{rig: r, metrics: prometheus.NewRegistry(), link: &link{Memory: r.bucket}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})}
+func (r *rig) takeOver() *owner { return r.takeOverDespite(nil) }
+
+func (r *rig) takeOverDespite(f *fault) *owner {
+	o := &owner{rig: r, metrics: prometheus.NewRegistry(), link: &link{Memory: r.bucket, fault: f}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})}
 	driver, logger := store.NewDriver(o.link, store.DriverOptions{}), slog.New(slog.NewTextHandler(r.Output(), nil))
 	follower := lane.NewFollower(driver, 0)
 	state, err := follower.TakeOver(r.Context(), 1, format.NewNonce())
