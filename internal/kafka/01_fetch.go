@@ -18,7 +18,6 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
-	"driftlog/internal/store"
 )
 
 const (
@@ -271,7 +270,7 @@ func (f *fetch) judge() {
 		if misdirected(err) {
 			f.sendBack(p)
 		}
-		if errors.Is(err, format.ErrDamaged) || errors.Is(err, store.ErrGivenUp) {
+		if errors.Is(err, format.ErrDamaged) || errors.Is(err, lane.ErrNotServed) {
 			f.server.warn("cannot serve a fetch", "partition", p.read.Partition, "offset", p.offset, "err", err)
 			if f.call.version >= fetchStorageErrorVersion {
 				p.code = kerr.KafkaStorageError.Code

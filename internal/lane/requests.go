@@ -5,6 +5,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 // Errors that a client may retry.
@@ -22,6 +23,8 @@ var (
 	// ErrNoMoreOffsets refuses every batch once a partition has had 2⁶² events. One may be a retry,
 	// so it must not say that nothing was stored.
 	ErrNoMoreOffsets = errors.New("the partition has used all its offsets")
+	// ErrNotServed means that the store keeps failing the request for what was to be read.
+	ErrNotServed = store.ErrGivenUp
 	// ErrOldLeaderEpoch and ErrNewLeaderEpoch say that the client's leader epoch is not ours.
 	ErrOldLeaderEpoch = errors.New("the client's leader epoch is out of date")
 	ErrNewLeaderEpoch = errors.New("the client's leader epoch is ahead of this node's")

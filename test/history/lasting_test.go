@@ -173,6 +173,9 @@ func TestRetentionPassesAPackThatCannotBeReadEvenIfItHasAPageOfTheIndex(t *testi
 		o.link.fail(store.Get, withPage, silent)
 		o.DeleteRecords(r.Context(), []*lane.Deletion{{Partition: p, Before: 1}}) // so that retention needs the page
 		o.wantExpiry(brief)
+		if time.Sleep(5 * time.Minute); len(r.verify().Problems) > 0 {
+			r.Fatal("a sweep has deleted what it could not find its way to")
+		}
 		o.DeleteRecords(r.Context(), []*lane.Deletion{{Partition: p, Before: lane.AllEvents}})
 		time.Sleep(10 * time.Minute)
 		if left := r.keys("packs/"); !slices.Equal(left, []string{withPage}) || o.failures("sweep") == 0 {

@@ -134,4 +134,24 @@ var mutants = []mutant{
 		text: "now.Add(clockGrain)",
 		with: "now",
 	},
+	{
+		name: "chores: take a page that cannot be read for one that leads nowhere", file: "archive/keeper.go",
+		text: "return found || !done",
+		with: "return found && done",
+	},
+	{
+		name: "chores: report what another chore has deleted", file: "lane/chores.go",
+		text: "if len(keys) == 0 ||",
+		with: "if true ||",
+	},
+	{
+		name: "names: look back past a name's own deletion", file: "catalog/names.go",
+		text: "case change.Name == name:",
+		with: "case false:",
+	},
+	{
+		name: "verify: believe a state that may be out of date", file: "verify/holdings.go",
+		text: "return !known[found.key]",
+		with: "return false",
+	},
 }
