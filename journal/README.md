@@ -32,6 +32,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [three-hundred-nodes](three-hundred-nodes.md) | Only a few nodes dial or watch a lost one, so that a large cluster does not feed its own storm. |
 | [moves](moves.md) | A partition moves by a release in one chain and an adoption in another, and its data stays. |
 | [catalog](catalog.md) | A node keeps nothing of a deleted topic, and starts from a checkpoint of the catalog. |
+| [names-and-a-damaged-lane](names-and-a-damaged-lane.md) | Each deletion points at the one before it in its class, so the chain can say whether a name is free. |
 | [groups](groups.md) | A group's state changes at once, and each reply waits for the chain. |
 | [sessions](sessions.md) | A silent member's deadline is in the chain, so a takeover does not start its session again. |
 
@@ -44,6 +45,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [cold-reads](cold-reads.md) | Replays go pack by pack, and neighbouring partitions share a get. |
 | [retention-and-collection](retention-and-collection.md) | An object is deleted only when committed state calls it dead, and time is the store's. |
 | [lost-segments](lost-segments.md) | A segment that cannot be read is set aside, and its pack points at it. Nothing is given up. |
+| [lasting-store-errors](lasting-store-errors.md) | A chore gives up a request that keeps failing, and each chore runs by itself. |
 | [store-priorities](store-priorities.md) | The lower classes of request slow down at a 503, and go in volleys. |
 | [catching-up-on-a-full-network](catching-up-on-a-full-network.md) | Gets of old data keep to a window of bytes, which shrinks when flushes are late. |
 | [a-kill-in-a-storm](a-kill-in-a-storm.md) | A new standby waits for a checkpoint, so that a takeover's reads do not starve flushes. |
@@ -64,6 +66,7 @@ One file for each decision: the problem, the options with their figures, what fa
 |---|---|
 | [model-checking](model-checking.md) | Lanes and moves are modelled in Spin, which changed the rule for deleting a topic. |
 | [simulator](simulator.md) | The real cores run from a seed, and the judge watches the bucket. |
+| [verifying-a-running-cluster](verifying-a-running-cluster.md) | A missing object is damage only if a state that was read afterwards still leads to it. |
 | [checking-histories](checking-histories.md) | Fault runs are judged by a fold over what clients saw, with a tap on the wire. |
 | [long-fault-runs](long-fault-runs.md) | What hours of faults, and real partitions and power cuts, found and what was done about it. |
 | [release-check](release-check.md) | The promises listed afresh, an hour of faults and a soak: what the checker missed, and what failed. |

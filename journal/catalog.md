@@ -34,7 +34,7 @@ lane could say that it is past a deletion, and hold the topic a moment later. `T
 And **a name is free only once every lane has its deletion** ([moves](moves.md)), which took an entry for each name ever deleted.
 Now names hash into 1,024 classes, and the catalog keeps the last deletion in each. That can only make a new topic wait more, never less.
 It costs nothing while lanes have owners, since a creation waits for them all anyway. The price: while some lane has never been heard from, or is
-stuck behind a deletion, a fresh name in a class that has seen one waits too. Before, it was made after 10 s, with that lane's partitions unavailable.
+stuck behind a deletion, a fresh name in a class that has seen one waits too. Before, it was made after 10 s, with that lane's partitions unavailable. [That price is gone now](names-and-a-damaged-lane.md).
 
 ## Checkpoints
 

@@ -86,7 +86,7 @@ func (c *Chores) Collect(ctx context.Context) (deleted int, err error) {
 	if c.inheritedListed {
 		return deleted, err
 	}
-	listedTo, more, failure := c.sweepChain(ctx, max(0, c.epoch-recentEpochs))
+	listedTo, more, failure := c.sweepChain(ctx, max(0, c.epoch-recentEpochs), func(listed) {})
 	c.inheritedListed = listedTo.Epoch == c.epoch
 	return deleted + more, errors.Join(err, failure)
 }
@@ -130,13 +130,16 @@ func (c *Chores) Sweep(ctx context.Context) (deleted int, done bool, err error) 
 
 // SweepChain does for the lane's segments and checkpoints what Sweep does for its packs, in one call.
 func (c *Chores) SweepChain(ctx context.Context) (deleted int, err error) {
-	_, deleted, err = c.sweepChain(ctx, 0)
-	return deleted, err
+	var setAside []listed
+	_, deleted, err = c.sweepChain(ctx, 0, func(s listed) { setAside = append(setAside, s) })
+	outlived, unread := c.outlived(ctx, setAside)
+	more, failure := store.DeleteAll(ctx, c.client, outlived)
+	return deleted + more, errors.Join(err, unread, failure)
 }
 
 // sweepChain deletes all but two checkpoints, and the slots from an epoch up to the horizon.
-// It returns that if it could list them all.
-func (c *Chores) sweepChain(ctx context.Context, from format.Epoch) (listedTo format.Position, deleted int, err error) {
+// It returns that if it could list them all. Those that are set aside it only shows to spared.
+func (c *Chores) sweepChain(ctx context.Context, from format.Epoch, spared func(listed)) (listedTo format.Position, deleted int, err error) {
 	var kept, dead []listed
 	var failure error
 	// A backlog is deleted as it is listed, so that it takes no memory.
@@ -177,7 +180,15 @@ func (c *Chores) sweepChain(ctx context.Context, from format.Epoch) (listedTo fo
 	slotsErr := c.list(ctx, format.SlotsPrefix(c.lane), format.EpochSlotsPrefix(c.lane, from), format.ParseSlotKey, &horizon, func(p page) {
 		slots, err := c.withoutClosingSeals(ctx, p, horizon.Epoch)
 		failure = cmp.Or(failure, err)
-		discard(slices.DeleteFunc(slots, func(s listed) bool { return c.isSetAside(s.at) }), store.MaxDeleteKeys/2)
+		var garbage []listed
+		for _, s := range slots {
+			if c.isSetAside(s.at) {
+				spared(s)
+			} else {
+				garbage = append(garbage, s)
+			}
+		}
+		discard(garbage, store.MaxDeleteKeys/2)
 	})
 	discard(nil, 0)
 	if err = errors.Join(err, partsErr, slotsErr); err != nil {

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -16,7 +17,7 @@ import (
 // a passing fault of the store, or from its being a zombie whose successor has collected the segment.
 //
 // It need not tell. It packs a [format.StandIn] for each of the segment's runs, and sets the
-// segment aside, which keeps it from ever being collected. Readers are sent there, so whatever the
+// segment aside, which keeps it until retention has passed it. Readers are sent there, so whatever the
 // store has or gets back is served, and the rest is an error. A zombie cannot commit either record.
 
 const (
@@ -122,4 +123,42 @@ func (c *Chores) packable(run unpackedRun, body []byte) []byte {
 func (c *Chores) isSetAside(at format.Position) (aside bool) {
 	c.inspect(func(s *State) { aside = slices.Contains(s.setAside, at) })
 	return aside
+}
+
+// outlived returns the keys of those segments, set aside and behind the horizon, whose events have all
+// been given up. Only a segment's own header says which those are, so one that cannot be read stays.
+func (c *Chores) outlived(ctx context.Context, segments []listed) (keys []string, failure error) {
+	get := func(key string, length int) store.Pending {
+		return c.client.Start(ctx, store.Request{Op: store.Get, Class: store.Collect, Key: key, Range: store.Range{Length: int64(length)}})
+	}
+	for some := range slices.Chunk(segments, maxBodiesLoading) {
+		var gets []store.Pending
+		for _, s := range some {
+			gets = append(gets, get(s.key, headGuessBytes))
+		}
+		for i, s := range some {
+			got := gets[i].Wait()
+			if _, headBytes, err := format.Peek(got.Data); err == nil && headBytes > headGuessBytes {
+				got = get(s.key, headBytes).Wait()
+			}
+			failure = cmp.Or(failure, got.Err)
+			if segment, err := format.DecodeSegment(got.Data); err == nil && segment.Lane == c.lane && segment.At == s.at {
+				c.inspect(func(state *State) {
+					if !slices.ContainsFunc(segment.Runs, state.retains) {
+						keys = append(keys, s.key)
+					}
+				})
+			}
+		}
+	}
+	return keys, failure
+}
+
+// retains reports whether any of a run's events may still be read, here or on a lane that they have moved to.
+func (s *State) retains(run format.Run) bool {
+	if p := s.partitions[run.Partition]; p != nil {
+		return run.Base+run.Count > p.Start
+	}
+	root := s.history.Root(run.Partition)
+	return root != nil && run.Base+run.Count > root.Released
 }

@@ -224,6 +224,25 @@ func TestAQuietLaneWaitsOutErrorsBeforeItSetsASegmentAside(t *testing.T) {
 	}
 }
 
+func TestASegmentThatIsSetAsideGoesWithTheLastOfItsEvents(t *testing.T) {
+	run(t, func(r *rig) {
+		partitions := r.topic(2)
+		key := r.leaveUnpacked(3, partitions...)[1]
+		o := r.takeOver()
+		o.link.fail(store.Get, key, false)
+		time.Sleep(2 * time.Minute)
+		o.link.heal()
+		for _, deletion := range []lane.Deletion{{Partition: partitions[0], Before: 2}, {Partition: partitions[1], Before: 1}, {Partition: partitions[1], Before: 2}} {
+			if time.Sleep(2 * time.Hour); !slices.Contains(r.keys("segments/"), key) {
+				r.Fatalf("%s went before %+v", key, deletion)
+			}
+			o.DeleteRecords(r.Context(), []*lane.Deletion{&deletion})
+		}
+		time.Sleep(2 * time.Hour)
+		r.wantTidy()
+	})
+}
+
 func TestALaneThatCannotPackFreezesNothingForAMove(t *testing.T) {
 	run(t, func(r *rig) {
 		p, o := r.topic(1)[0], r.takeOver()

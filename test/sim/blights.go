@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
 
@@ -26,6 +27,17 @@ func (w *world) startBlight(*node) {
 	for range w.IntN(5) {
 		b.prefix = b.prefix[:strings.LastIndex(strings.TrimSuffix(b.prefix, "/"), "/")+1]
 	}
+	w.beginBlight(b)
+}
+
+// blightPage strikes at a pack that has a page of an index, which a random key would hardly ever be.
+func (w *world) blightPage(pack format.PackID) {
+	if w.strikes(blights, 1) {
+		w.beginBlight(&blight{op: store.Get, prefix: pack.Key()})
+	}
+}
+
+func (w *world) beginBlight(b *blight) {
 	w.tracef("FAULT the store fails %+v", *b)
 	w.blights = append(w.blights, b)
 	w.after(w.faultLength(), func() {
@@ -47,9 +59,6 @@ func (list blightList) strike(r store.Request) *blight {
 
 // suffer takes the place of an attempt.
 func (f *flight) suffer(b *blight, attempt store.Attempt, r store.Request) {
-	if r.Op == store.Get {
-		f.truth.blighted[r.Key] = true
-	}
 	if b.leaky && direction(r.Op) == writes && f.strikes(blights, 0.1) {
 		f.world.after(f.faultLength(), func() {
 			f.count(givenUpWriteLanded, f.done == nil)

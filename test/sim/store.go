@@ -143,7 +143,11 @@ func (f *flight) send() {
 	if attempt == store.ReadBack {
 		r = store.Request{Op: store.Get, Key: r.Key, Range: f.call.ReadBackRange()}
 	}
-	if b := f.blights.strike(r); b != nil && r.Impatient {
+	b := f.blights.strike(r)
+	if r.Impatient && r.Op == store.Get && (b != nil || f.isBlindTo(r)) {
+		f.truth.unserved[r.Key] = true
+	}
+	if b != nil && r.Impatient {
 		f.suffer(b, attempt, r)
 		return
 	}

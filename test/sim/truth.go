@@ -31,8 +31,8 @@ type truth struct {
 	sent map[batchID]*sentBatch
 	// unadopted has the key of each release that is still to be adopted.
 	unadopted map[string]bool
-	// blighted has each key whose get has met a blight, and setAside those of them that a lane has set aside.
-	blighted, setAside map[string]bool
+	// unserved has each key whose get has met a blight or a blind spot, and setAside those of them that a lane has set aside.
+	unserved, setAside map[string]bool
 }
 
 type chain struct {
@@ -88,7 +88,7 @@ func newTruth(w *world) *truth {
 	return &truth{
 		world: w, catalog: &catalog.Snapshot{}, first: map[string][]byte{}, chains: map[format.LaneID]*chain{},
 		logs: map[format.Partition]*log{}, topics: map[format.TopicID]*topicHistory{}, sent: map[batchID]*sentBatch{},
-		unadopted: map[string]bool{}, blighted: map[string]bool{}, setAside: map[string]bool{},
+		unadopted: map[string]bool{}, unserved: map[string]bool{}, setAside: map[string]bool{},
 	}
 }
 
@@ -224,11 +224,13 @@ func (t *truth) fold(segment *format.Segment, body []byte) {
 		}
 	}
 	for _, notice := range segment.Upkeep.Packs {
-		t.count(indexPageWritten, slices.ContainsFunc(notice.Entries, func(e format.PackEntry) bool { return e.Ref.Level > format.SectionLevel }))
+		if t.count(indexPageWritten, slices.ContainsFunc(notice.Entries, func(e format.PackEntry) bool { return e.Ref.Level > format.SectionLevel })) {
+			t.blightPage(notice.Pack)
+		}
 	}
 	for _, at := range segment.Upkeep.SetAside {
 		key := format.SlotKey(segment.Lane, at)
-		t.setAside[key] = t.count(segmentSetAside, t.blighted[key])
+		t.setAside[key] = t.count(segmentSetAside, t.unserved[key])
 	}
 	t.move(segment)
 	for _, p := range segment.Placement.Partitions {
