@@ -169,3 +169,22 @@ func FuzzRestore(f *testing.F) {
 }
 
 func unreported(attempt func() error) error { return attempt() }
+
+// withheld fails every get of a checkpoint.
+type withheld struct{ *store.Memory }
+
+func (b withheld) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
+	if strings.HasPrefix(key, format.CatalogCheckpointsPrefix) {
+		return nil, errors.New("403")
+	}
+	return b.Memory.Get(ctx, key, r)
+}
+
+func TestANodeStartsFromTheChainIfNoCheckpointIsServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := open(store.NewDriver(withheld{store.NewMemory()}, store.DriverOptions{}), 3)
+		go first.KeepCheckpoints(t.Context(), unreported)
+		churn(t, first, 50)
+		startBeside(t, first)
+	})
+}
