@@ -72,6 +72,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [release-check](release-check.md) | The promises listed afresh, an hour of faults and a soak: what the checker missed, and what failed. |
 | [failing-by-chance](failing-by-chance.md) | How CI could fail on a good commit: librdkafka on a frozen coordinator and the nudges that free it, KafkaJS near its limit, and cold takeovers. |
 | [reviews](reviews.md) | What independent readers found, and whether each changed fault test is as strict as before. |
+| [strict-again](strict-again.md) | Each weakened fault test is restored, or pinned on its client. An untested promise or a missed target fails the run. |
 | [local-store](local-store.md) | The stand-in for S3 keeps bytes outside the heap, so that it is never what a benchmark measures. |
 | [keeping-the-bench-out-of-its-figures](keeping-the-bench-out-of-its-figures.md) | The load generator times itself, and says when it was late. |
 | [a-run-from-many-machines](a-run-from-many-machines.md) | Acks and reads on different machines are compared by sums over blocks of offsets. What each large run found. |

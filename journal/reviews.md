@@ -44,6 +44,8 @@ and a decoy or another user's name fails as on the usual path.
 
 ## Changes to fault tests
 
+[What became of those that were weaker.](strict-again.md#each-test-that-was-weakened)
+
 | change | as strict? |
 |---|---|
 | Ten minutes, not four, for three clients | **No.** Five of the six cases took 59 to 213 s. Four minutes are back, but after a node's death for KafkaJS (5; it took 213 s) and Sarama (8; 357 s). Sarama's is a real miss: it pays for fresh answers. |
