@@ -80,6 +80,7 @@ spec: ## Model-check the lane protocol and moves (needs spin and a C compiler)
 
 SEEDS ?= 10000
 SEED ?= 1
+SIM_TEST ?= Promises
 
 .PHONY: sim
 sim: ## Simulate SEEDS (10000) clusters and their faults, from SEED on (docs/testing.md)
@@ -88,7 +89,7 @@ sim: ## Simulate SEEDS (10000) clusters and their faults, from SEED on (docs/tes
 .PHONY: sim-trace
 sim-trace: ## Write all that happens in SEED to .cache/sim.trace
 	@mkdir -p .cache
-	go test ./test/sim -count 1 -run Promises -args -first $(SEED) -trace $(abspath .cache/sim.trace)
+	go test ./test/sim -count 1 -run $(SIM_TEST) -args -first $(SEED) -trace $(abspath .cache/sim.trace)
 
 .PHONY: mutants
 mutants: ## Break one rule at a time in the real code, and show which tests catch it
@@ -117,6 +118,22 @@ test-deploy: $(HELM) ## Check deploy/ as far as can be without a container engin
 .PHONY: fixture
 fixture: ## Write test/e2e/testdata/format-N.zip anew; only for a format that was never released
 	go test -tags fixture -count 1 -run WriteFixture ./test/e2e
+
+# The oldest release that this build runs beside: 0.1.
+OLD_COMMIT := e8c7b86ea78796fe534c4d537766fc15de413a96
+OLD_DRIFTLOG := $(CURDIR)/.cache/driftlog-$(OLD_COMMIT)/driftlog
+
+$(OLD_DRIFTLOG):
+	@git cat-file -e '$(OLD_COMMIT)^{commit}' 2>/dev/null || \
+		{ echo "commit $(OLD_COMMIT) is not in this clone, and the old build is made from it: try git fetch --unshallow"; exit 1; }
+	rm -rf $(@D) && mkdir -p $(@D)/source
+	git archive $(OLD_COMMIT) | tar -x -C $(@D)/source
+	go build -C $(@D)/source -buildvcs=false -o $@ ./cmd/driftlog
+	rm -rf $(@D)/source
+
+.PHONY: test-upgrade
+test-upgrade: $(OLD_DRIFTLOG) ## Upgrade, roll back and raise a cluster of release 0.1 under load (needs git history)
+	OLD_DRIFTLOG=$(OLD_DRIFTLOG) go test -tags upgrade -count 1 -v -run TestUpgrade ./test/e2e
 
 .PHONY: test-zombies
 test-zombies: ## Pause an owner at every step of packing, retention and collection

@@ -35,8 +35,8 @@ func (f *bucketFlags) open(ctx context.Context) (store.Bucket, error) {
 	return store.Open(ctx, f.url, f.options)
 }
 
-// openCatalog is for a command that changes the catalog with no node's help.
-func (f *bucketFlags) openCatalog(ctx context.Context) (*catalog.Catalog, error) {
+// openClient is for a command that writes to the bucket.
+func (f *bucketFlags) openClient(ctx context.Context) (store.Client, error) {
 	bucket, err := f.open(ctx)
 	if err == nil {
 		err = store.Prove(ctx, bucket)
@@ -44,6 +44,19 @@ func (f *bucketFlags) openCatalog(ctx context.Context) (*catalog.Catalog, error)
 	if err != nil {
 		return nil, err
 	}
+	return store.NewDriver(bucket, store.DriverOptions{}), nil
+}
+
+// openCatalog is for a command that changes the catalog with no node's help.
+func (f *bucketFlags) openCatalog(ctx context.Context) (*catalog.Catalog, error) {
+	client, err := f.openClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return catalogIn(client), nil
+}
+
+func catalogIn(client store.Client) *catalog.Catalog {
 	noNodes := func() catalog.Layout { return catalog.Layout{} }
-	return catalog.New(store.NewDriver(bucket, store.DriverOptions{}), noNodes, func() {}), nil
+	return catalog.New(client, noNodes, func() {})
 }

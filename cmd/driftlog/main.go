@@ -43,7 +43,7 @@ Start with "driftlog dev". Every flag is also an environment variable:
 		return fmt.Errorf("%w; see \"%s --help\"", err, cmd.CommandPath())
 	})
 	root.AddCommand(
-		nodeCommand(), devCommand(), storeCommand(), // servers
+		nodeCommand(), devCommand(), storeCommand(), upgradeCommand(), // servers
 		produceCommand(), consumeCommand(), topicCommand(), groupCommand(), statusCommand(), userCommand(), aclCommand(), securityCommand(), // clients
 		doctorCommand(), verifyCommand(), benchCommand(), chaosCommand(), versionCommand(), // checks
 	)

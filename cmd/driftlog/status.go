@@ -5,21 +5,28 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"golang.org/x/sync/errgroup"
+
+	"driftlog/internal/format"
 )
 
-const groupsAskedAtOnce = 16
+const (
+	groupsAskedAtOnce = 16
+	versionsPatience  = 2 * time.Second
+)
 
 type status struct {
-	Cluster    string        `json:"cluster"`
-	Topics     int           `json:"topics"`
-	Partitions int           `json:"partitions"`
-	Ownerless  int           `json:"partitions_without_owner"`
-	Nodes      []nodeStatus  `json:"nodes"`
-	Groups     []groupStatus `json:"groups"`
+	Cluster      string         `json:"cluster"`
+	WriteVersion format.Version `json:"write_version"`
+	Topics       int            `json:"topics"`
+	Partitions   int            `json:"partitions"`
+	Ownerless    int            `json:"partitions_without_owner"`
+	Nodes        []nodeStatus   `json:"nodes"`
+	Groups       []groupStatus  `json:"groups"`
 }
 
 type nodeStatus struct {
@@ -27,6 +34,8 @@ type nodeStatus struct {
 	Address    string `json:"address"`
 	Zone       string `json:"zone,omitempty"`
 	Partitions int    `json:"partitions"`
+	// Newest is the last version that its build reads, or 0 if it did not answer.
+	Newest format.Version `json:"newest_version"`
 }
 
 // A groupStatus has a Lag of -1 if that is not known.
@@ -52,6 +61,7 @@ if a partition has no owner. Lanes, rates and latencies are in the console, at a
 			return err
 		}
 		s := statusOf(metadata)
+		s.addVersions(ctx, a.Client)
 		if s.Ownerless == 0 { // or lag would wait for the owners
 			if s.Groups, err = groupStatuses(ctx, a.Client); err != nil {
 				return err
@@ -83,6 +93,30 @@ func statusOf(metadata kadm.Metadata) status {
 	return s
 }
 
+// addVersions does not wait long for a node that has failed. One of release 0.1 names no version.
+func (s *status) addVersions(ctx context.Context, admin *kadm.Client) {
+	ctx, cancel := context.WithTimeout(ctx, versionsPatience)
+	defer cancel()
+	answers, _ := admin.ApiVersions(ctx)
+	for i, node := range s.Nodes {
+		answer, asked := answers[node.Broker]
+		if !asked || answer.Err != nil {
+			continue
+		}
+		s.Nodes[i].Newest, s.WriteVersion = format.Oldest, max(s.WriteVersion, format.Oldest)
+		for _, f := range answer.Raw().SupportedFeatures {
+			if f.Name == format.KafkaFeature {
+				s.Nodes[i].Newest = format.Version(f.MaxVersion)
+			}
+		}
+		for _, f := range answer.Raw().FinalizedFeatures {
+			if f.Name == format.KafkaFeature {
+				s.WriteVersion = max(s.WriteVersion, format.Version(f.MaxVersionLevel))
+			}
+		}
+	}
+}
+
 func groupStatuses(ctx context.Context, admin *kadm.Client) ([]groupStatus, error) {
 	listed, err := admin.ListGroups(ctx)
 	if err != nil {
@@ -104,8 +138,10 @@ func groupStatuses(ctx context.Context, admin *kadm.Client) ([]groupStatus, erro
 }
 
 func (s status) print(w io.Writer) {
-	fmt.Fprintf(w, "Cluster %s. Nodes: %d. Topics: %d. Partitions: %d.\n", s.Cluster, len(s.Nodes), s.Topics, s.Partitions)
-	writeTable(w, "\nNODE\tADDRESS\tPARTITIONS\tZONE", s.Nodes, func(n nodeStatus) []any { return []any{n.Broker, n.Address, n.Partitions, n.Zone} })
+	fmt.Fprintf(w, "Cluster %s. Nodes: %d. Topics: %d. Partitions: %d. Write version: %d.\n", s.Cluster, len(s.Nodes), s.Topics, s.Partitions, s.WriteVersion)
+	writeTable(w, "\nNODE\tADDRESS\tPARTITIONS\tREADS UP TO\tZONE", s.Nodes, func(n nodeStatus) []any {
+		return []any{n.Broker, n.Address, n.Partitions, n.Newest, n.Zone}
+	})
 	if len(s.Groups) > 0 {
 		writeTable(w, "\nGROUP\tSTATE\tMEMBERS\tLAG", s.Groups, func(g groupStatus) []any { return []any{g.Group, g.State, g.Members, g.Lag} })
 	}

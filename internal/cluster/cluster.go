@@ -20,6 +20,7 @@ import (
 type Config struct {
 	// Self has the node's ID, broker id and addresses.
 	Self       format.Member
+	Build      format.Build
 	PeerSecret [32]byte
 	Listener   net.Listener
 	Store      *store.Driver
@@ -27,6 +28,8 @@ type Config struct {
 	Metrics    prometheus.Registerer
 	// Report is the [Roster]'s.
 	Report func(chore string) func(round func() error) error
+	// WriteVersion must not block.
+	WriteVersion func() format.Version
 	// Local is asked at every tick.
 	Local func() Local
 	// CallSelf reports whether the node answers at the address that clients are told.
@@ -59,14 +62,12 @@ func New(config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	for service := range config.Services {
-		secured.NextProtos = append(secured.NextProtos, string(service))
-	}
 	c := &Cluster{config: config, began: time.Now(), core: NewCore(config.Self, 0)}
 	c.view.Store(c.core.View())
 	c.mesh = &mesh{
 		self:         config.Self.ID,
 		tls:          secured,
+		writeVersion: config.WriteVersion,
 		connected:    func(peer format.NodeID) { c.Update(func(core *Core) { core.Connected(peer) }) },
 		disconnected: func(peer format.NodeID) { c.Update(func(core *Core) { core.Disconnected(peer) }) },
 		received:     c.received,
@@ -91,7 +92,7 @@ func (c *Cluster) Run(ctx context.Context) {
 	tasks.Go(func() { c.keepTime(ctx) })
 	roster := &Roster{
 		Client: c.config.Store, View: c.View, Update: c.Update, Logger: c.config.Logger, Report: c.config.Report,
-		Serving: c.serving.Load, CallSelf: c.config.CallSelf,
+		Serving: c.serving.Load, CallSelf: c.config.CallSelf, Build: c.config.Build,
 	}
 	tasks.Go(func() {
 		roster.Listener().Run(ctx)

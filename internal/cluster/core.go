@@ -42,6 +42,7 @@ type Local struct {
 	Store        store.Health
 	CatalogSlots int64
 	Lanes        int
+	WriteVersion format.Version
 	// Serving says that some client, even a health check, has reached the node lately.
 	Serving bool
 	Clients Clients

@@ -386,10 +386,10 @@ func TestOneOfManyThatIsIsolatedYieldsAndTakesNothing(t *testing.T) {
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add(Message{Digest: 1, Members: []*format.Member{{ID: 2, Hears: []format.NodeID{1}, Claims: []format.Claim{{Lane: 1, Holdings: &format.Holdings{}}}}}}.frame())
-	f.Add(Message{Lane: 1, Offer: []byte("head")}.frame())
+	f.Add(Message{Digest: 1, Members: []*format.Member{{ID: 2, Hears: []format.NodeID{1}, Claims: []format.Claim{{Lane: 1, Holdings: &format.Holdings{}}}}}}.frame(format.Newest))
+	f.Add(Message{Lane: 1, Offer: []byte("head")}.frame(format.Newest))
 	f.Fuzz(func(_ *testing.T, body []byte) {
-		if m, err := readMessage(bytes.NewReader(body)); err == nil {
+		if m, err := readMessage(bytes.NewReader(body), format.Newest); err == nil {
 			core := NewCore(format.Member{ID: 1}, 0)
 			core.Listed()
 			core.Received(2, m)

@@ -165,8 +165,12 @@ func (c *Core) doubled(wait time.Duration) time.Duration {
 // unfit reports whether this node is to leave its work to others.
 func (c *Core) unfit() bool { return c.health.spell != spell{} && len(c.fitNeighbours()) > 0 }
 
-// fitNeighbours returns the signs of those that could take this node's work.
+// fitNeighbours returns the signs of those that could take this node's work. While some may be too
+// old to send any, or to know what an unfit node is, there is nobody to be compared with.
 func (c *Core) fitNeighbours() (signs []Signs) {
+	if !c.local.WriteVersion.Has(format.HealthSigns) {
+		return nil
+	}
 	for _, m := range c.neighbours() {
 		if s := c.links[m.ID].signs; m.Condition == format.Ready && !s.Unfit {
 			signs = append(signs, s)

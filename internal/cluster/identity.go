@@ -14,9 +14,6 @@ import (
 	"driftlog/internal/store"
 )
 
-// peerProtocol names this version of the messages, so that nodes which differ do not connect.
-const peerProtocol = "driftlog/2"
-
 // Found returns the cluster's record, writing it if this is the first node.
 func Found(ctx context.Context, client store.Client) (format.Cluster, error) {
 	ours := format.Cluster{ID: format.NewNonce()}
@@ -57,7 +54,6 @@ func peerTLS(secret [32]byte) (*tls.Config, error) {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
-		NextProtos:             []string{peerProtocol},
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
 		InsecureSkipVerify:     true, // VerifyConnection does it instead

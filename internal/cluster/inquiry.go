@@ -14,11 +14,11 @@ import (
 // An inquiry is a Service that one node asks of another now and then: one question and
 // one answer, in JSON. Nothing is kept open between two.
 const (
-	Report Service = "driftlog-report/1"
-	Spans  Service = "driftlog-spans/1"
-	Browse Service = "driftlog-browse/1"
+	Report Service = "driftlog-report"
+	Spans  Service = "driftlog-spans"
+	Browse Service = "driftlog-browse"
 	// Catalog is for a node that cannot read it from the store.
-	Catalog Service = "driftlog-catalog/1"
+	Catalog Service = "driftlog-catalog"
 
 	inquiryTimeout  = 10 * time.Second
 	maxInquiryBytes = 16 << 20

@@ -32,8 +32,9 @@ const (
 
 // A mesh is a node's connections to its peers. Each is TLS, and carries messages both ways.
 type mesh struct {
-	self format.NodeID
-	tls  *tls.Config
+	self         format.NodeID
+	tls          *tls.Config
+	writeVersion func() format.Version
 	// These are called with no lock held.
 	connected, disconnected func(peer format.NodeID)
 	received                func(from format.NodeID, m Message)
@@ -49,6 +50,7 @@ type mesh struct {
 
 type wire struct {
 	conn     *tls.Conn
+	spoken   format.Version
 	dialler  format.NodeID
 	wantedAt time.Time
 	queue    chan []byte
@@ -67,7 +69,7 @@ func (m *mesh) accept(ctx context.Context, listener net.Listener) {
 		}
 		handshakes <- struct{}{}
 		go func() {
-			secured := tls.Server(conn, m.tls)
+			secured := tls.Server(conn, m.offeringAll())
 			peer, err := m.greet(secured)
 			<-handshakes
 			if err == nil {
@@ -78,11 +80,11 @@ func (m *mesh) accept(ctx context.Context, listener net.Listener) {
 	}
 }
 
-// keep dials the wanted peers that have no connection, and hangs up on those long unwanted.
+// keep dials the wanted peers that have no connection, and hangs up on those long unwanted or too old.
 func (m *mesh) keep(ctx context.Context, wanted []*format.Member) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := time.Now()
+	now, oldest := time.Now(), m.writeVersion()
 	for _, peer := range wanted {
 		for _, w := range m.wires[peer.ID] {
 			w.wantedAt = now
@@ -94,7 +96,7 @@ func (m *mesh) keep(ctx context.Context, wanted []*format.Member) {
 	}
 	for _, wires := range m.wires {
 		for _, w := range wires {
-			if w.dialler == m.self && now.Sub(w.wantedAt) > wireLinger {
+			if w.dialler == m.self && now.Sub(w.wantedAt) > wireLinger || w.spoken < oldest {
 				w.conn.NetConn().Close()
 			}
 		}
@@ -103,7 +105,7 @@ func (m *mesh) keep(ctx context.Context, wanted []*format.Member) {
 
 func (m *mesh) dial(ctx context.Context, peer *format.Member) {
 	began := time.Now()
-	if conn, err := m.connect(ctx, peer, m.tls); err == nil {
+	if conn, err := m.connect(ctx, peer, m.offering(links)); err == nil {
 		m.serve(ctx, conn, peer.ID, m.self)
 		conn.NetConn().Close()
 	}
@@ -135,13 +137,14 @@ func (m *mesh) serve(ctx context.Context, conn *tls.Conn, peer, dialler format.N
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	w := &wire{conn: conn, dialler: dialler, wantedAt: time.Now(), queue: make(chan []byte, maxQueuedFrames)}
+	_, spoken := agreed(conn)
+	w := &wire{conn: conn, spoken: spoken, dialler: dialler, wantedAt: time.Now(), queue: make(chan []byte, maxQueuedFrames)}
 	go w.write(ctx)
 	m.add(peer, w)
 	m.connected(peer)
 	for r := bufio.NewReader(conn); ; {
 		conn.SetReadDeadline(time.Now().Add(wireSilence))
-		message, err := readMessage(r)
+		message, err := readMessage(r, spoken)
 		if err != nil {
 			break
 		}
@@ -190,14 +193,19 @@ func (m *mesh) remove(peer format.NodeID, w *wire) bool {
 
 // send never blocks.
 func (m *mesh) send(e Envelope) {
-	frame := e.Message.frame()
+	var frames [format.Newest + 1][]byte
+	frames[format.Newest] = e.Message.frame(format.Newest)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for peer, wires := range m.wires {
 		if e.To == peer || e.To == Everyone {
+			w := wires[0]
+			if frames[w.spoken] == nil {
+				frames[w.spoken] = e.Message.frame(w.spoken)
+			}
 			select {
-			case wires[0].queue <- frame:
-				m.sentBytes.Add(float64(len(frame)))
+			case w.queue <- frames[w.spoken]:
+				m.sentBytes.Add(float64(len(frames[w.spoken])))
 			default:
 			}
 		}

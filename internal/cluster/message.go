@@ -33,20 +33,28 @@ type Envelope struct {
 	Message Message
 }
 
-func (m Message) frame() []byte {
+func (m Message) frame(spoken format.Version) []byte {
 	return Frame(func(e *format.Encoder) {
 		e.Uint(m.Digest)
-		m.Signs.encode(e)
-		format.EncodeList(e, m.Members, func(e *format.Encoder, m *format.Member) { e.Member(m, format.Newest) })
+		if spoken.Has(format.HealthSigns) {
+			m.Signs.encode(e)
+		}
+		format.EncodeList(e, m.Members, func(e *format.Encoder, m *format.Member) { e.Member(m, spoken) })
 		e.Lane(m.Lane)
 		e.Bytes(m.Offer)
 		e.Bytes(m.Release)
 	})
 }
 
-func readMessage(r io.Reader) (Message, error) {
+func readMessage(r io.Reader, spoken format.Version) (Message, error) {
 	return ReadFrame(r, func(d *format.Decoder) Message {
-		return Message{d.Uint(), decodeSigns(d), format.DecodeList(d, func(d *format.Decoder) *format.Member { return d.Member(format.Newest) }), d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())}
+		m := Message{Digest: d.Uint()}
+		if spoken.Has(format.HealthSigns) {
+			m.Signs = decodeSigns(d)
+		}
+		m.Members = format.DecodeList(d, func(d *format.Decoder) *format.Member { return d.Member(spoken) })
+		m.Lane, m.Offer, m.Release = d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())
+		return m
 	})
 }
 

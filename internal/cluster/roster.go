@@ -34,6 +34,7 @@ const (
 // A Roster is a node's dealings with the heartbeats, as sequential procedures.
 type Roster struct {
 	Client store.Client
+	Build  format.Build
 	// View and Update are those of the node's [Core]. Serving is [Local.Serving].
 	View    func() *View
 	Update  func(event func(*Core))
@@ -95,7 +96,7 @@ func (r *Roster) reported(chore string, round func(context.Context) error) func(
 // is how the node notices it come back.
 func (r *Roster) beat(ctx context.Context) {
 	r.beats++
-	heartbeat := format.Heartbeat{Member: r.View().Self, Beat: r.beats, Serving: r.Serving()}
+	heartbeat := format.Heartbeat{Member: r.View().Self, Beat: r.beats, Serving: r.Serving(), Build: r.Build}
 	r.put(ctx, format.MemberKey(heartbeat.Member.ID), heartbeat.Encode())
 }
 

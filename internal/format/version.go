@@ -19,6 +19,9 @@ const (
 	Newest Version = 2
 )
 
+// KafkaFeature is the name under which ApiVersions tells of a node's versions, and the write version (KIP-584).
+const KafkaFeature = "driftlog.version"
+
 // A Feature is something that an earlier build would not read, or would act on wrongly. The numbers are not stored.
 type Feature uint8
 

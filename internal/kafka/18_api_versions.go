@@ -5,6 +5,8 @@ package kafka
 import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/format"
 )
 
 func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
@@ -26,7 +28,17 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 				kmsg.ApiVersionsResponseApiKey{ApiKey: a.key.Int16(), MinVersion: a.minVersion, MaxVersion: a.maxVersion})
 		}
 	}
+	if s.config.WriteVersion != nil {
+		tellVersions(resp, s.config.WriteVersion())
+	}
 	c.reply(resp)
+}
+
+// tellVersions uses the write version as the epoch too, since it only rises.
+func tellVersions(resp *kmsg.ApiVersionsResponse, write format.Version) {
+	resp.SupportedFeatures = []kmsg.ApiVersionsResponseSupportedFeature{{Name: format.KafkaFeature, MinVersion: int16(format.Oldest), MaxVersion: int16(format.Newest)}}
+	resp.FinalizedFeatures = []kmsg.ApiVersionsResponseFinalizedFeature{{Name: format.KafkaFeature, MinVersionLevel: int16(write), MaxVersionLevel: int16(write)}}
+	resp.FinalizedFeaturesEpoch = int64(write)
 }
 
 // checkIdentity tells a client whose metadata has led it to the wrong node to start afresh (KIP-1242).

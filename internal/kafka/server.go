@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/format"
 	"driftlog/internal/group"
 )
 
@@ -36,6 +37,8 @@ type Config struct {
 	Groups *group.Coordinator
 	// Guard authenticates clients. Without one, anyone may do anything.
 	Guard *auth.Guard
+	// WriteVersion is the cluster's, for ApiVersions to tell. It may be nil.
+	WriteVersion func() format.Version
 	// Visits is where the server notes that clients reach it.
 	Visits  *Visits
 	Logger  *slog.Logger

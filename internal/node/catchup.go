@@ -43,7 +43,7 @@ func (n *Node) CatchUp(ctx context.Context) {
 	done := n.catchingUp.DoChan("", func() (any, error) {
 		reading, cancel := context.WithTimeout(context.Background(), catchUpTimeout)
 		defer cancel()
-		if n.catalog.Refresh(reading) != nil {
+		if n.refreshCatalog(reading) != nil {
 			n.borrowCatalog(context.Background(), n.View().CatalogSlots)
 		}
 		n.keptUpAt.Store(int64(n.now()))

@@ -8,6 +8,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -70,7 +71,7 @@ type Node struct {
 	// versionSeen is the newest write version in any lane that the node has taken.
 	versionSeen atomic.Uint32
 
-	// admitted says that the node has read the cluster's security, and meets it. When that ends, shutOut gets the reason.
+	// admitted says that the node can read the catalog, and meets the cluster's security. When that ends, shutOut gets the reason.
 	admitted atomic.Bool
 	shutOut  chan error
 
@@ -130,7 +131,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	defer cancel()
 	for _, task := range []func(context.Context){
 		n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.logTroubles, n.yieldMemory,
-		n.prepareMirrors, n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp,
+		n.prepareMirrors, n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp, n.awaitRaise,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}
@@ -142,7 +143,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 
 	server := kafka.NewServer(n, kafka.Config{
 		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Guard: n.guard, MaxConnections: n.config.maxConnections(),
-		Visits: &n.visits, Logger: n.logger, Metrics: n.registry,
+		Visits: &n.visits, WriteVersion: n.WriteVersion, Logger: n.logger, Metrics: n.registry,
 	})
 	if !n.admitted.Load() {
 		n.leave(server)
@@ -184,7 +185,11 @@ func (n *Node) retire(server *kafka.Server, reason error) {
 	now, cancel := context.WithCancel(context.Background())
 	cancel()
 	server.Shutdown(now)
-	n.logger.Error("the cluster's security has changed, so this node serves nothing more; restart it with other flags", "err", reason)
+	if errors.Is(reason, format.ErrTooNew) {
+		n.logger.Error("the cluster has been upgraded, so this node serves nothing more; restart it with a newer build", "err", reason)
+	} else {
+		n.logger.Error("the cluster's security has changed, so this node serves nothing more; restart it with other flags", "err", reason)
+	}
 	n.leave(server)
 }
 

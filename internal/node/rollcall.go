@@ -86,7 +86,7 @@ func (n *Node) awakeCoordinator(ctx context.Context, shard format.Shard) *format
 }
 
 func (n *Node) isAwake(ctx context.Context, peer *format.Member) bool {
-	return peer.ID == n.self.ID || n.rollCalls.vouchesFor(peer.ID, n.now, func() bool {
+	return peer.ID == n.self.ID || !n.WriteVersion().Has(format.RollCalls) || n.rollCalls.vouchesFor(peer.ID, n.now, func() bool {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rollCallTimeout) // others share the call
 		defer cancel()
 		conn, err := n.cluster.Call(ctx, peer, cluster.RollCall)

@@ -98,17 +98,10 @@ func (n *Node) warnIfExposed(flag string, listener net.Listener, encrypted, take
 // admit secures the cluster if this is its first node to authenticate, and refuses to go on if the
 // node is too open for it. Nothing has been served so far, and the node has not joined.
 func (n *Node) admit(ctx context.Context) error {
-	offered := n.config.Security.offered()
-	for offered.Authenticates() && n.hasSecurityRecord() && !n.catalog.Snapshot().Policy().Security().Authenticates() {
-		err := n.catalog.ChangePolicy(ctx, func(p *auth.Policy) format.AccessChange { return p.SecuredBy(offered) })
-		if ctx.Err() != nil || err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, format.ErrNotRaised) {
-			return cmp.Or(err, ctx.Err())
-		}
-		if err == nil {
-			n.warnOfEarlierUsers()
-		}
+	if err := n.recordSecurity(ctx); err != nil {
+		return err
 	}
-	policy := n.catalog.Snapshot().Policy()
+	offered, policy := n.config.Security.offered(), n.catalog.Snapshot().Policy()
 	if err := policy.Admits(offered); err != nil {
 		return err
 	}
@@ -121,6 +114,21 @@ func (n *Node) admit(ctx context.Context) error {
 	}
 	n.admitted.Store(true)
 	n.checkAdmission() // the catalog may have grown just now
+	return nil
+}
+
+// recordSecurity makes the node's flags the cluster's, if that has none and has a place for them.
+func (n *Node) recordSecurity(ctx context.Context) error {
+	offered := n.config.Security.offered()
+	for offered.Authenticates() && n.hasSecurityRecord() && !n.catalog.Snapshot().Policy().Security().Authenticates() {
+		err := n.catalog.ChangePolicy(ctx, func(p *auth.Policy) format.AccessChange { return p.SecuredBy(offered) })
+		if ctx.Err() != nil || err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, format.ErrNotRaised) {
+			return cmp.Or(err, ctx.Err())
+		}
+		if err == nil {
+			n.warnOfEarlierUsers()
+		}
+	}
 	return nil
 }
 

@@ -108,7 +108,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	reads.Go(func() error {
 		for {
 			if err := n.catalog.Refresh(readsCtx); !errors.Is(err, context.DeadlineExceeded) {
-				return err
+				return explainTooOld(err)
 			}
 		}
 	})
@@ -122,6 +122,7 @@ func (n *Node) assemble(ctx context.Context) error {
 func (n *Node) assembleCluster() (err error) {
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer,
+		Build: format.Build{Newest: format.Newest, Offered: n.config.Security.offered()}, WriteVersion: n.WriteVersion,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered, CallSelf: n.callSelf,
 		Report:   func(chore string) func(func() error) error { return n.lanes.Metrics.Watch(chore, n.logger).Round },
 		Released: func(head []byte) { n.terms.TakeRelease(head) },

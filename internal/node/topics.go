@@ -124,7 +124,7 @@ func (n *Node) followCatalog(ctx context.Context) {
 		poll, cancel := context.WithTimeout(ctx, catalogPollInterval)
 		n.await(poll, func(v *cluster.View) bool { return v.DoubtsCatalog(n.catalog.Snapshot().Slots(), earlier) })
 		earlier = n.cluster.View()
-		if err := n.catalog.Refresh(ctx); err != nil && ctx.Err() == nil {
+		if err := n.refreshCatalog(ctx); err != nil && ctx.Err() == nil {
 			n.logger.Error("cannot read the catalog", "err", err)
 			<-poll.Done()
 		}

@@ -48,6 +48,7 @@ func (n *Node) local() cluster.Local {
 		Store:        n.store.Health(),
 		CatalogSlots: snapshot.Slots(),
 		Lanes:        snapshot.Lanes(),
+		WriteVersion: n.WriteVersion(),
 		Serving:      n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
 	}
 	local.Clients.Served, local.Clients.Asked, local.Clients.Shards = n.visits.Take()

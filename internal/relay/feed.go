@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 )
 
@@ -59,7 +60,7 @@ func (r *Relay) pollUntilBroken(ctx context.Context, f *feed) {
 		if _, err := conn.Write(encodePoll(r.wants(f))); err != nil {
 			return
 		}
-		updates, err := readUpdates(answers)
+		updates, err := readUpdates(answers, cluster.Spoken(conn))
 		if err != nil {
 			return
 		}

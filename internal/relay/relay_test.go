@@ -193,14 +193,14 @@ func FuzzWire(f *testing.F) {
 	var answer bytes.Buffer
 	extent := lane.Extent{End: 6, Root: &format.Root{Released: 2}}
 	updates := []update{{held: true, extent: extent, newRoot: true, base: 5, next: 6, batches: [][]byte{batchAt(5)}, bytes: eventBytes}}
-	if err := writeUpdates(bufio.NewWriter(&answer), updates); err != nil {
+	if err := writeUpdates(bufio.NewWriter(&answer), updates, format.Newest); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(answer.Bytes())
 	f.Add(encodePoll([]want{{first: noOffset, next: noOffset}}))
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		_, _ = readPoll(bytes.NewReader(data))
-		updates, _ := readUpdates(bytes.NewReader(data))
+		updates, _ := readUpdates(bytes.NewReader(data), format.Newest)
 		r := New(Config{MemoryBytes: eventBytes})
 		c := &partitionCopy{feed: &feed{owner: &format.Member{}}, first: noOffset, next: noOffset}
 		r.copies[format.Partition{}], c.feed.copies = c, r.copies

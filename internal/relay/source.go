@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
@@ -86,7 +87,7 @@ func (s *Source) Serve(ctx context.Context, relay format.NodeID, conn net.Conn) 
 		updates := s.await(ctx, wants, s.polled(relay, wants))
 		roots = markNewRoots(wants, updates, roots)
 		s.told(relay, wants, updates)
-		if writeUpdates(answers, updates) != nil {
+		if writeUpdates(answers, updates, cluster.Spoken(conn)) != nil {
 			return
 		}
 	}

@@ -3,6 +3,7 @@ package relay
 import (
 	"bufio"
 	"io"
+	"math"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/cluster"
@@ -64,9 +65,17 @@ func readPoll(r io.Reader) ([]want, error) {
 	})
 }
 
-func writeUpdates(w *bufio.Writer, updates []update) error {
-	for from := 0; from <= len(updates); from += updatesPerFrame {
-		some := updates[from:min(len(updates), from+updatesPerFrame)]
+// frameLength is how many updates a frame has if another follows.
+func frameLength(spoken format.Version) int {
+	if spoken.Has(format.LongFeeds) {
+		return updatesPerFrame
+	}
+	return math.MaxInt32
+}
+
+func writeUpdates(w *bufio.Writer, updates []update, spoken format.Version) error {
+	for from, full := 0, frameLength(spoken); from <= len(updates); from += full {
+		some := updates[from:min(len(updates), from+full)]
 		w.Write(cluster.Frame(func(e *format.Encoder) { format.EncodeList(e, some, encodeUpdate) }))
 	}
 	for i := range updates {
@@ -103,13 +112,13 @@ func decodeUpdate(d *format.Decoder) update {
 }
 
 // readUpdates gives each partition memory of its own, so that none keeps another's alive.
-func readUpdates(r io.Reader) (updates []update, err error) {
+func readUpdates(r io.Reader, spoken format.Version) (updates []update, err error) {
 	for more := true; more; {
 		some, err := cluster.ReadFrame(r, func(d *format.Decoder) []update { return format.DecodeList(d, decodeUpdate) })
 		if err != nil {
 			return nil, err
 		}
-		updates, more = append(updates, some...), len(some) == updatesPerFrame
+		updates, more = append(updates, some...), len(some) == frameLength(spoken)
 	}
 	for i := range updates {
 		u := &updates[i]

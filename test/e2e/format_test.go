@@ -3,8 +3,10 @@ package e2e
 import (
 	"archive/zip"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -117,6 +119,25 @@ func TestANodeRefusesANewerFormatAndSaysToUpgrade(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARunningNodeStopsServingOnceTheWriteVersionIsAboveItsBuild(t *testing.T) {
+	ctx, bucket := begin(t), t.TempDir()
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: "file://" + bucket})
+	createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+	node := cluster.Nodes()[0]
+	node.Pause()
+	slots, err := filepath.Glob(filepath.Join(bucket, format.CatalogPrefix, "0*"))
+	must(t, err)
+	raise := &format.CatalogSlot{Slot: int64(len(slots)), Lanes: 1, Changes: []format.CatalogChange{{Action: format.RaiseVersion, Version: format.Newest + 1}}}
+	must(t, os.WriteFile(filepath.Join(bucket, format.CatalogKey(raise.Slot)), raise.Encode(), 0o644))
+	node.Resume()
+	eventually(ctx, t, func() error {
+		if _, refused := net.Dial("tcp", node.KafkaAddr); refused == nil || node.Ready(ctx) || !strings.Contains(node.LogTail(), "restart it with a newer build") {
+			return errors.New("the node serves on, or does not say why not")
+		}
+		return nil
+	})
 }
 
 // markAsNewer raises the version in the envelope of each object at or below a path.

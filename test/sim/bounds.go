@@ -36,6 +36,7 @@ func (w *world) judgeBounds(key string, body [][]byte) {
 	if err := bounds.Check(body); err != nil {
 		w.failf("out of bounds: %s: %v", key, err)
 	}
+	w.judgeVersion(key, body[0])
 	kind, _, _ := format.Peek(body[0])
 	w.count(rootInFragments, kind == format.KindFragments)
 	if kind != format.KindSegment || !w.scenario.hasTightBounds() {

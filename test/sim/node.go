@@ -70,9 +70,9 @@ func (w *world) startNode(at address) {
 	n.store = &storeClient{node: n}
 	n.index = archive.Index{Client: n.store, Cache: archive.NewIndexCache(oneOf[int64](w, 0, 1<<20))}
 	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
-	n.catalog.SlotBytes = n.scenario.limits.Bounds.CatalogSlotBytes
+	n.catalog.SlotBytes, n.catalog.FirstVersion = n.scenario.limits.Bounds.CatalogSlotBytes, n.scenario.firstVersion
 	n.groups = group.NewCoordinator(group.Config{
-		Topics: n, StoreTime: n.store.Time, Logger: silent,
+		Topics: n, StoreTime: n.store.Time, WriteVersion: n.writeVersion, Logger: silent,
 		Seed: func() [32]byte { return [32]byte{byte(w.Uint32())} },
 	})
 	n.duties = &cluster.Terms{
@@ -99,6 +99,7 @@ func (n *node) run() {
 	n.spawn(n.openLanes)
 
 	roster := &cluster.Roster{Client: n.store, View: n.view, Update: n.update, Serving: n.serving, CallSelf: n.callSelf, Logger: silent}
+	roster.Build.Newest = format.Newest
 	n.spawn(func() {
 		roster.Listener().Run(background)
 		n.repeat(roster.Listener())
@@ -130,7 +131,8 @@ func (n *node) view() *cluster.View { return n.core.View() }
 func (n *node) tick() {
 	snapshot := n.catalog.Snapshot()
 	local := cluster.Local{
-		Store: n.store.health(cluster.TickInterval), CatalogSlots: snapshot.Slots(), Lanes: snapshot.Lanes(), Serving: n.serving(),
+		WriteVersion: n.writeVersion(),
+		Store:        n.store.health(cluster.TickInterval), CatalogSlots: snapshot.Slots(), Lanes: snapshot.Lanes(), Serving: n.serving(),
 	}
 	local.Clients, n.clients = n.clients, cluster.Clients{}
 	for _, id := range slices.Sorted(maps.Keys(n.terms)) {

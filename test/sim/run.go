@@ -24,10 +24,13 @@ const (
 )
 
 // Run simulates one seed. It writes what happens to trace, unless that is nil.
-func Run(seed uint64, trace io.Writer) (reached Coverage, err error) {
+func Run(seed uint64, trace io.Writer) (Coverage, error) { return RunFrom(format.Newest, seed, trace) }
+
+// RunFrom is Run for a cluster that begins at a write version, which is raised at some time if it is an old one.
+func RunFrom(first format.Version, seed uint64, trace io.Writer) (reached Coverage, err error) {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), tracer: trace, faulty: true, loaded: true}
 	w.scenario, w.truth = w.drawScenario(), newTruth(w)
-	w.scenario.limits.Bounds = drawBounds(seed)
+	w.scenario.limits.Bounds, w.scenario.firstVersion = drawBounds(seed), first
 	w.scenario.sendsReleases = seed%4 == 0
 	w.bucket = &bucket{world: w, objects: map[string]object{}}
 	defer func() {
@@ -52,12 +55,14 @@ func (w *world) play() {
 	}
 	w.after(oneOf(w, 0, time.Second), w.startClients)
 	w.after(oneOf(w, 0, 3*time.Second), w.startFaults)
+	w.planRaise()
 	w.runFor(w.scenario.faultyFor)
 
 	w.tracef("no more faults begin")
 	w.faulty = false
 	w.runFor(max(0, w.faultsOverAt-w.now))
 	w.awaitRecovery()
+	w.awaitRaise()
 	w.awaitCalm()
 	w.spoilOnce()
 	w.strikeOnce()

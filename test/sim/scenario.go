@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
 
@@ -63,6 +64,8 @@ type scenario struct {
 	merging bool
 	// sendsReleases is off as if every such message were lost, so that each adoption needs the store's copy.
 	sendsReleases bool
+	// firstVersion is the write version at which the cluster begins.
+	firstVersion format.Version
 	// loadWeight is how many batches each counts for with the balancer.
 	loadWeight int
 	// producerRoom is how many entries a lane has memory for.

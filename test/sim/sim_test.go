@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"driftlog/internal/format"
 )
 
 var (
@@ -26,6 +28,8 @@ const (
 	// One seed in replayShare is run twice.
 	replayShare = 100
 	minReplays  = 3
+	// One in raiseShare is run again from the oldest write version.
+	raiseShare = 5
 )
 
 func TestMain(m *testing.M) {
@@ -53,7 +57,7 @@ func eachSeed(t *testing.T, count uint64, run func(seed uint64) error) {
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
 	if *traceTo != "" {
-		writeTrace(t)
+		writeTrace(t, format.Newest)
 		return
 	}
 	var mu sync.Mutex
@@ -79,7 +83,20 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	}
 }
 
-func writeTrace(t *testing.T) {
+func TestARaiseOfTheWriteVersionIsSafeThroughFaults(t *testing.T) {
+	if *traceTo != "" {
+		writeTrace(t, format.Oldest)
+		return
+	}
+	eachSeed(t, max(1, *seeds/raiseShare), func(seed uint64) error {
+		if _, err := RunFrom(format.Oldest, seed, nil); err != nil {
+			return fmt.Errorf("%w\n\twith SIM_TEST=Raise", err)
+		}
+		return nil
+	})
+}
+
+func writeTrace(t *testing.T, first format.Version) {
 	file, err := os.Create(*traceTo)
 	if err != nil {
 		t.Fatal(err)
@@ -87,7 +104,7 @@ func writeTrace(t *testing.T) {
 	defer file.Close()
 	trace := bufio.NewWriter(file)
 	defer trace.Flush()
-	if _, err := Run(*firstSeed, trace); err != nil {
+	if _, err := RunFrom(first, *firstSeed, trace); err != nil {
 		t.Error(err)
 	}
 }

@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"errors"
+	"testing"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+func TestANewCatalogBeginsAtTheNewestVersion(t *testing.T) {
+	c := open(newClient(), 1)
+	mustChange(t, c, nil)
+	if got := c.Snapshot().WriteVersion(); got != format.Newest {
+		t.Errorf("it begins at %d", got)
+	}
+}
+
+func TestAnOldCatalogTakesNothingNewUntilItIsRaisedAndNeverFalls(t *testing.T) {
+	var c *Catalog
+	client := store.NewDriver(store.NewMemory(), store.DriverOptions{Check: func(r store.Request) error { return c.Snapshot().WriteVersion().Check(r.Body[0]) }})
+	c = open(client, 1)
+	c.FirstVersion = format.Oldest
+	mustChange(t, c, create("payments", 1, 0))
+	mustChange(t, c, Delete(1))
+	if err := c.ChangeSecurity(t.Context(), func(*format.Security) error { return nil }); !errors.Is(err, format.ErrNotRaised) {
+		t.Errorf("security before the raise: %v", err)
+	}
+	err := errors.Join(
+		c.WriteCheckpoint(t.Context()),
+		c.Raise(t.Context(), format.Newest, format.Security{Passwords: true}),
+		c.Raise(t.Context(), format.Oldest, format.Security{}),
+		c.WriteCheckpoint(t.Context()),
+	)
+	fresh := open(client, 1)
+	if err := errors.Join(err, fresh.Refresh(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	if s := fresh.Snapshot(); s.WriteVersion() != format.Newest || s.Slots() != 3 || !s.Policy().Security().Passwords || s.Placement(0, 2).Version != format.Newest {
+		t.Errorf("version %d after %d slots, with %+v", s.WriteVersion(), s.Slots(), s.Policy().Security())
+	}
+}
