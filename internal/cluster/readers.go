@@ -17,7 +17,7 @@ import (
 const (
 	// readersWait is from the failure, as far as that can be told. It leaves the node that is
 	// named time to fail too, and another to serve within two seconds of the first failure.
-	readersWait = 800 * time.Millisecond
+	readersWait = 900 * time.Millisecond
 	// prepareAfter spares the store a mirror for each hand-over.
 	prepareAfter = 300 * time.Millisecond
 	// transitWait is readersWait for a release. An adoption takes one put.
@@ -78,12 +78,9 @@ func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, heir format.Nod
 	route.Mirror = soon && lasted < readersWait+changeOfHands && (heir == c.self.ID || !c.lonely())
 }
 
-// unnoticed is how long an owner that has just been given up has probably been of no use.
+// unnoticed is how long an owner that has just been given up has probably served no reader.
 func (c *Core) unnoticed(r *laneRecord) time.Duration {
-	switch owner := c.members[r.owner]; {
-	case owner == nil || owner.hungUp || !c.claimed(r):
-		return 0
-	case !owner.reachable || owner.Condition == format.Storeless:
+	if owner := c.members[r.owner]; c.claimed(r) && !owner.reachable && !owner.hungUp {
 		return linkSilence
 	}
 	return 0

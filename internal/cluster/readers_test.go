@@ -75,7 +75,7 @@ func TestALargeClusterAgreesOnOneReader(t *testing.T) {
 	for _, node := range n.nodes {
 		node.local.Store.Silence = time.Second
 	}
-	n.runWithoutTakeovers(readersWait)
+	n.runWithoutTakeovers(readersWait + replanInterval)
 	servers := map[format.NodeID]bool{}
 	for _, node := range n.nodes {
 		server, _ := node.View().Server(payments, 0)

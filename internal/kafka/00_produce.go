@@ -164,6 +164,9 @@ func (p *produce) mayWait(s *Server) bool {
 
 // submit gives the lanes every batch that is fit for them.
 func (p *produce) submit(c *call, finder *topicFinder) {
+	if !c.conn.produced.Load() {
+		c.conn.produced.Store(true)
+	}
 	p.conn, p.appends = c.conn, slices.Grow(p.appends, len(p.partitions))
 	for ref, partitions := range p.eachTopic {
 		for i := range partitions {
@@ -243,7 +246,12 @@ func (p *produce) redirect() {
 	s := p.conn.server
 	ctx, cancel := p.conn.storeContext()
 	defer cancel()
+	ownerless := map[format.Partition]bool{}
 	if !slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.Err == nil }) {
+		for _, a := range p.appends {
+			_, _, owned := s.backend.Leader(a.Partition)
+			ownerless[a.Partition] = !owned
+		}
 		awaitOwners(ctx)
 	}
 
@@ -251,8 +259,8 @@ func (p *produce) redirect() {
 	hints := make([]leaderHint, len(p.partitions))
 	for i := range p.partitions {
 		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) {
-			// A partition that is about to move is still said to be here.
-			if hint := brokers.hint(s.backend, a.Partition); hint.id != s.backend.Self().ID {
+			// A partition that is about to move is still said to be here. One that has just come is news.
+			if hint := brokers.hint(s.backend, a.Partition); hint.id != s.backend.Self().ID || ownerless[a.Partition] {
 				hints[i] = hint
 			}
 		}

@@ -35,7 +35,12 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 			raise(&s.config.Visits.asked)
 		}
 	}
-	awaitServers(ctx)
+	onlyWrites := connOf(ctx).onlyWrites()
+	if onlyWrites {
+		awaitOwners(ctx)
+	} else {
+		awaitServers(ctx)
+	}
 	// Routes that were read earlier would leave right behind a refusal that has newer ones.
 	// librdkafka can then stay with the old owner for good: see journal/strict-again.md.
 	callOf(ctx).awaitTurn()
@@ -45,7 +50,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	routes := s.newRouteView()
 	for i, found := range topics {
 		if found.topic != nil {
-			resp.lists[i] = s.partitionList(found.topic, req.Version, req.IsFlexible())
+			resp.lists[i] = s.partitionList(partitionListKey{found.topic, req.Version, onlyWrites}, req.IsFlexible())
 		}
 		for _, broker := range resp.lists[i].brokers {
 			routes.list(broker)
@@ -61,6 +66,11 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	}
 	return resp
 }
+
+// onlyWrites is true of a client that has no use for a node that only serves readers, and that
+// would lose time by being sent to one. Java and librdkafka keep producers and consumers apart,
+// and ask for Metadata on the connections that they append on.
+func (c *conn) onlyWrites() bool { return c.oneWay.Load() && c.produced.Load() }
 
 func nameOrID(name *string, id [16]byte) topicRef {
 	if name == nil || id != [16]byte{} {
@@ -128,6 +138,8 @@ type routeView struct {
 	brokers []Broker
 	// replicas holds each listed node's id as a replica list, which its partitions share.
 	replicas map[int32][]int32
+	// onlyOwners leaves a partition without a leader rather than name a node that only serves readers.
+	onlyOwners bool
 }
 
 func (s *Server) newRouteView() *routeView {
@@ -149,6 +161,9 @@ func (v *routeView) list(broker Broker) (replicas []int32) {
 func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataResponseTopicPartition {
 	partition := format.Partition{Topic: topic.ID, Index: index}
 	owner, leaderEpoch, ok := v.routes.Server(topic, index)
+	if v.onlyOwners {
+		owner, leaderEpoch, ok = v.routes.Leader(partition)
+	}
 	p := kmsg.MetadataResponseTopicPartition{Partition: index, Leader: -1, LeaderEpoch: leaderEpoch}
 	if !ok {
 		standIn := v.list(v.routes.Self()) // see racks.go

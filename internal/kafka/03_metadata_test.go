@@ -214,3 +214,21 @@ func TestPartitionsAreEncodedOnceForEachVersionOfTheRoutes(t *testing.T) {
 	s.fake.fixedRoutes.Store(2)
 	wantLeader(otherBroker.ID)
 }
+
+func TestAClientThatOnlyWritesIsNotSentToANodeThatOnlyServesReaders(t *testing.T) {
+	s := startTCP(t)
+	s.fake.fixedRoutes.Store(1)
+	s.fake.change(func() {
+		s.fake.ownerless, s.fake.mirrored = map[format.Partition]bool{events(1): true}, map[format.Partition]bool{events(1): true}
+	})
+	for software, afterAnAppend := range map[string]int32{javaSoftware: -1, "librdkafka": -1, "kgo": otherBroker.ID} {
+		c := s.dial()
+		c.introduce(software, "4.4.0")
+		for _, want := range []int32{otherBroker.ID, afterAnAppend} {
+			if got := ask[*kmsg.MetadataResponse](c, metadataRequest(12, "events")).Topics[0].Partitions[1].Leader; got != want {
+				t.Errorf("%s is sent to %d, want %d", software, got, want)
+			}
+			c.append(eventOf(10))
+		}
+	}
+}

@@ -29,12 +29,13 @@ type partitionLists struct {
 }
 
 type partitionListKey struct {
-	topic   *catalog.Topic // which never changes
-	version int16
+	topic      *catalog.Topic // which never changes
+	version    int16
+	onlyOwners bool
 }
 
-func (s *Server) partitionList(topic *catalog.Topic, version int16, flexible bool) partitionList {
-	l, key := &s.partitionLists, partitionListKey{topic, version}
+func (s *Server) partitionList(key partitionListKey, flexible bool) partitionList {
+	l, topic := &s.partitionLists, key.topic
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if routes := s.backend.RoutesVersion(); routes != l.routes || l.lists == nil {
@@ -43,11 +44,11 @@ func (s *Server) partitionList(topic *catalog.Topic, version int16, flexible boo
 	list, known := l.lists[key]
 	if !known {
 		const usualPartitionBytes = 34
-		routes := &routeView{routes: s.backend, replicas: map[int32][]int32{}}
+		routes := &routeView{routes: s.backend, replicas: map[int32][]int32{}, onlyOwners: key.onlyOwners}
 		e := encoder{buf: make([]byte, 0, usualPartitionBytes*(1+topic.Partitions())), flexible: flexible}
 		e.length(int(topic.Partitions()))
 		for index := range topic.Partitions() {
-			e.metadataPartition(routes.partition(topic, index), version)
+			e.metadataPartition(routes.partition(topic, index), key.version)
 		}
 		list = partitionList{e.buf, routes.brokers}
 		l.lists[key] = list

@@ -18,6 +18,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 		c.conn.homing.Store(int32(homingOf(req.ClientSoftwareName, req.ClientSoftwareVersion)))
 		c.conn.bareRoutes.Store(rejoinsWhenRacksChange(req.ClientSoftwareName, req.ClientSoftwareVersion))
 		librdkafka := isLibrdkafka(req.ClientSoftwareName, req.ClientSoftwareVersion)
+		c.conn.oneWay.Store(librdkafka || req.ClientSoftwareName == javaSoftware)
 		c.conn.barePositions.Store(librdkafka)
 		c.conn.slowToSettle.Store(librdkafka)
 		c.conn.heedsNudges.Store(gainsFromNudges(req.ClientSoftwareName, req.ClientSoftwareVersion))

@@ -50,6 +50,8 @@ type conn struct {
 	barePositions atomic.Bool
 	// bareRoutes says that it is not told the racks of the nodes that it is sent to: see racks.go.
 	bareRoutes atomic.Bool
+	// oneWay says that its client either produces or consumes, and produced that it has: see [conn.onlyWrites].
+	oneWay, produced atomic.Bool
 	// slowToSettle is for [group.ConsumerHeartbeatRequest.SlowToSettle].
 	slowToSettle atomic.Bool
 	// heedsNudges says that it gains from one, and owedNudge that its next fetch gets one: see nudge.go.

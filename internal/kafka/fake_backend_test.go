@@ -39,9 +39,10 @@ type fakeBackend struct {
 	loading   map[format.Partition]bool
 	moved     map[format.Partition]bool // to otherBroker, by the time that AwaitOwners returns
 	ownerless map[format.Partition]bool
-	stuck     chan error // if set, AwaitOwners waits for its context, and says why that ended
-	settled   bool       // AwaitOwners has been called
-	holding   bool       // appends wait in held
+	mirrored  map[format.Partition]bool // by otherBroker
+	stuck     chan error                // if set, AwaitOwners waits for its context, and says why that ended
+	settled   bool                      // AwaitOwners has been called
+	holding   bool                      // appends wait in held
 	held      []*lane.Append
 	relayed   map[format.Partition]bool // by otherBroker, for this node
 	relaying  map[format.Partition]bool // by this node, for otherBroker
@@ -193,7 +194,14 @@ func (b *fakeBackend) Silent() []int32 {
 }
 
 func (b *fakeBackend) Server(topic *catalog.Topic, index int32) (Broker, int32, bool) {
-	return b.Leader(format.Partition{Topic: topic.ID, Index: index})
+	p := format.Partition{Topic: topic.ID, Index: index}
+	b.mu.Lock()
+	mirrored := b.mirrored[p]
+	b.mu.Unlock()
+	if mirrored {
+		return otherBroker, fakeLeaderEpoch, true
+	}
+	return b.Leader(p)
 }
 
 // RoutesVersion is new each time, unless a test has fixed it.
