@@ -24,7 +24,7 @@ lane's state, and one between lanes is served from the release.
 ## Whom Metadata names, and when
 
 Metadata has one leader for readers and writers, and a node cannot tell which is asking. Writers are best kept waiting for the next owner, which they then hear of at once.
-So a reader is named only 0.8 s after the failure, when a takeover after a kill is usually over. These were reasoned out, and not measured:
+So a reader is named only 0.9 s after the failure, when a takeover after a kill is usually over. These were reasoned out, and not measured:
 
 | option | |
 |---|---|
@@ -32,7 +32,7 @@ So a reader is named only 0.8 s after the failure, when a takeover after a kill 
 | Name the heir at once, and hold its appends. | Replies leave in order, so the heir's own lane would wait too. |
 | Always name the heir. | If it freezes as it is named, the next is found 0.5 s later, and starts cold. |
 | Always name the node that was asked. | On a store that takes no puts, 56 nodes would each mirror 56 lanes. |
-| **The heir; after a second failure the node that was asked, or with over eight nodes one that all agree on.** | In a small cluster every node starts its mirror at 0.8 s, so a second failure costs only the time to notice it. |
+| **The heir; after a second failure the node that was asked, or with over eight nodes one that all agree on.** | In a small cluster every node starts its mirror at 0.9 s, so a second failure costs only the time to notice it. |
 
 The leader epoch stays the last that an owner stated. Java, librdkafka and franz-go all follow a new leader in the same epoch, and a mirror ignores the epoch that they send.
 
