@@ -21,6 +21,9 @@ requests to the frozen node take 45 or 60 s to do so. Under `make chaos` it is u
 
 So the checker is as it was, and about one fault run in fifty can still fail on this.
 
+It still can, since reads stopped waiting for an owner. `driftlog chaos --seed 3 --duration 200s --rate 300 --clients librdkafka --only "down to one node,ancient zombie"`
+dealt those two in that order seven times, among many frozen nodes, and the group rebalanced once.
+
 ## Nudges
 
 The usual consumer has fetches open to living nodes. So 1.5 s after a node falls silent, each of the others answers one partition of one

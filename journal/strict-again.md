@@ -67,6 +67,8 @@ One seed in two was tried first, on an earlier commit, and fell short: 203 again
   Its log showed why. Metadata had named the next owner, for readers' sake, in the old leader epoch. Then the old owner refused the appends that it held, with a
   hint of the new epoch, and right behind that sent a Metadata reply that had been made before all this, and named itself. librdkafka went from the new
   owner to the old and back within 2 ms, lost the last step, and took the old owner for a preferred replica. A Metadata reply now reads its routes when its turn to be sent has come.
+- **The topic that is made again stopped being so for over two minutes**, and the run noticed only because it ended meanwhile. franz-go sends administrative requests to
+  its controller until a dial fails, and that node was frozen. Each attempt now has a new client, and one life that takes two minutes fails the run at any time.
 - **While no checkpoint can be written, a read can miss its 2 s. Not fixed.** A node that was not following a lane reads every slot since the last
   checkpoint. After 37 s without one, five nodes of six failed, and three probes of 1,045 took up to 2.41 s, on a machine whose load was about 80. The
   work grows for as long as the fault lasts, so only a checkpoint that travels another way would mend it. The deck has this fault for a few seconds. For 80 s it

@@ -23,34 +23,35 @@ const (
 // churn makes one topic again and again under the same name. Each life must start empty, be known
 // to every node at once, and hold only its own events.
 func (s *session) churn(ctx context.Context) {
-	admin := s.newClient(ctx, ownClientPrefix+"churn", dialDirectly, patiently)
-	defer admin.Close()
 	var ids [][16]byte // of the lives so far
 	for life := 1; sleep(ctx, churnRest); life++ {
 		if s.idle.Load() {
 			continue
 		}
-		label, began := fmt.Sprintf("%s-%d", churnTopic, life), s.Now()
+		stuck := time.AfterFunc(patience, func() {
+			s.Record(history.Entry{Kind: history.Stuck, Text: fmt.Sprintf("making a topic again has taken %v", patience)})
+		})
 		err := until(ctx, func() error {
-			id, err := s.recreate(ctx, admin, ids)
+			id, err := s.recreate(ctx, ids)
 			if err == nil {
 				ids = append(ids, id)
 			}
 			return err
 		})
-		if err != nil {
-			if s.Now()-began > patience {
-				s.Record(history.Entry{Kind: history.Stuck, Text: "making a topic again: " + err.Error()})
-			}
+		if stuck.Stop(); err != nil {
 			return
 		}
+		label := fmt.Sprintf("%s-%d", churnTopic, life)
 		s.askAllAbout(ctx, label, ids)
 		s.fillAndRead(ctx, label)
 	}
 }
 
 // recreate deletes by id, or a request that arrives late could delete the next life.
-func (s *session) recreate(ctx context.Context, admin *kgo.Client, earlier [][16]byte) (id [16]byte, err error) {
+func (s *session) recreate(ctx context.Context, earlier [][16]byte) (id [16]byte, err error) {
+	// A new client each time: franz-go keeps to a frozen controller, and the churn would stop until that woke.
+	admin := s.newClient(ctx, ownClientPrefix+churnTopic, dialDirectly, patiently)
+	defer admin.Close()
 	name, timeout := s.nameOf(churnTopic), int32(probePatience.Milliseconds())
 	if n := len(earlier); n > 0 {
 		deletion := kmsg.DeleteTopicsRequest{Topics: []kmsg.DeleteTopicsRequestTopic{{TopicID: earlier[n-1]}}, TimeoutMillis: timeout}
