@@ -227,6 +227,9 @@ func (l *Lane) keepInTail(effects Effects) {
 		if len(c.Segment.Upkeep.Packs)+len(c.Segment.Upkeep.Trims)+len(c.Segment.Placement.Dropped) > 0 {
 			tail.needFrom(l.ID, l.owner.state.OldestUnpacked())
 		}
+		if len(c.Segment.Upkeep.Packs) > 0 {
+			l.owner.forgetPacked(tail.oldest(l.ID, c.Segment.At))
+		}
 		if len(c.Segment.Placement.Dropped) > 0 {
 			l.topicDropped.Store(true)
 			l.sweepSoon()

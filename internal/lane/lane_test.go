@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/batch"
 	"driftlog/internal/store"
 )
 
@@ -14,15 +15,20 @@ type endings int
 func (*endings) Committed(*Lane, Commit) {}
 func (e *endings) Ended(*Lane, End)      { *e++ }
 
+func (s *stage) config(tailBytes int64) Config {
+	driver, logger := store.NewDriver(s.bucket, store.DriverOptions{}), slog.New(slog.DiscardHandler)
+	config := Config{
+		Store: driver, Tail: NewTail(driver, tailBytes, logger), Limits: DefaultLimits, Logger: logger, Topics: catalogOf{},
+		Cold: archive.NewReader(s.Context(), archive.Index{Client: driver, Cache: archive.NewIndexCache(1 << 20)}, 1<<20),
+	}
+	config.Metrics, config.Budget = NewMetrics(nil, config.Tail, config.Cold), NewBudget(config.Limits, driver)
+	return config
+}
+
 // An observer that heard of the end while it was still announcing the lane would announce it for ever.
 func TestAnObserverHearsNothingBeforeStart(t *testing.T) {
-	s, logger := newStage(t), slog.New(slog.DiscardHandler)
-	driver := store.NewDriver(s.bucket, store.DriverOptions{})
-	config := Config{
-		Store: driver, Tail: NewTail(driver, 1<<20, logger), Limits: DefaultLimits, Logger: logger,
-		Cold: archive.NewReader(t.Context(), archive.Index{Client: driver}, 1<<20),
-	}
-	config.Metrics = NewMetrics(nil, config.Tail, config.Cold)
+	s := newStage(t)
+	config := s.config(1 << 20)
 	var heard endings
 	l := New(config, s.found().State(), &heard)
 	if l.Abandon(); heard != 0 {
@@ -44,4 +50,24 @@ func TestWhatWasCommittedIsAnsweredBeforeTheEnd(t *testing.T) {
 	if want := []string{"committed", "end", "refused"}; !slices.Equal(heard, want) {
 		t.Errorf("heard %v, want %v", heard, want)
 	}
+}
+
+func TestAPackedRunIsForgottenOnceItsBodyHasLeftTheTail(t *testing.T) {
+	const bodies = 3
+	s := newStage(t)
+	l := New(s.config(bodies*batch.HeaderBytes), s.found().State(), new(endings))
+	defer l.Abandon()
+	l.config.Tail.begin(l.ID, l.Epoch, l.owner.state.Next)
+	l.deliverAll() // and start no chores
+	for sequence := range int32(4 * bodies) {
+		l.Append([]Append{{Partition: payments, Batch: header(7, 0, sequence, 1), Waiter: new(sent)}})
+		s.must(l.confirm(t.Context()))
+		_, err := l.chores.Pack(t.Context(), archive.PackBytes, archive.PackBytes)
+		s.must(err)
+	}
+	l.Inspect(func(*State) {
+		if runs := len(l.owner.packed[payments]); runs != bodies {
+			t.Errorf("it has %d runs, for %d bodies", runs, bodies)
+		}
+	})
 }

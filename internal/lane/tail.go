@@ -114,6 +114,19 @@ func (t *Tail) keep(id segmentID, body []byte) {
 	t.evict()
 }
 
+// oldest is the first of a lane's bodies that is here, if one is before a position.
+func (t *Tail) oldest(lane format.LaneID, otherwise format.Position) format.Position {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	oldest := otherwise
+	for _, id := range t.order {
+		if id.lane == lane && id.at.Before(oldest) {
+			oldest = id.at
+		}
+	}
+	return oldest
+}
+
 func (t *Tail) neededBy(id segmentID) *need {
 	if n := t.needs[id.lane]; n != nil && !id.at.Before(n.from) {
 		return n

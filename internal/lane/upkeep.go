@@ -10,8 +10,8 @@ import (
 	"driftlog/internal/format"
 )
 
-// packedSlots is for how long an owner remembers where packed runs were in their segments:
-// at least 45 seconds, by when a busy lane's bodies have left the tail.
+// packedSlots is for how long an owner remembers where packed runs were in their segments,
+// if their bodies stay in the tail: at least 45 seconds.
 const packedSlots = 2048
 
 // History is the way to the lane's packs. The caller must not change it.
@@ -164,12 +164,18 @@ func (o *Owner) rememberPacked(segment *format.Segment) {
 			o.packed[partition] = slices.Concat(o.packed[partition], p.Runs[:len(p.Runs)-len(runsFrom(p.Runs, end))])
 		}
 	}
-	horizon := format.Position{Epoch: segment.At.Epoch, Slot: segment.At.Slot - packedSlots}
-	if horizon.Slot < 0 {
-		return // those of the epoch before are recent too
+	if segment.At.Slot >= packedSlots { // or else those of the epoch before are recent too
+		o.forgetPacked(format.Position{Epoch: segment.At.Epoch, Slot: segment.At.Slot - packedSlots})
 	}
+}
+
+// forgetPacked drops the packed runs of the segments before one. With small batches in thousands of
+// partitions, the runs take nearly as much memory as the bodies did.
+func (o *Owner) forgetPacked(oldest format.Position) {
 	for partition, runs := range o.packed {
-		o.packed[partition] = runs[sort.Search(len(runs), func(i int) bool { return horizon.Before(runs[i].Segment) }):]
+		if gone := sort.Search(len(runs), func(i int) bool { return !runs[i].Segment.Before(oldest) }); gone > 0 {
+			o.packed[partition] = slices.Clone(runs[gone:]) // so that the old array can be freed
+		}
 	}
 	maps.DeleteFunc(o.packed, func(_ format.Partition, runs []format.StoredRun) bool { return len(runs) == 0 })
 }
