@@ -19,6 +19,8 @@ const (
 	producersDivisor = 8
 	// producerBytes is what an entry takes, at most.
 	producerBytes = 91
+	// producersWorkBytes is for the copies that a checkpoint's part and a round of spills make, however small the heap.
+	producersWorkBytes = 32 << 20
 	// yieldInterval is short because a collection's figure is stale as soon as the tail changes.
 	yieldInterval = 100 * time.Millisecond
 )
@@ -77,7 +79,7 @@ func (n *Node) yieldMemory(ctx context.Context) {
 	memory, tail := n.config.memory(), n.lanes.Tail
 	samples := []runtimemetrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}}
 	for seen := uint64(0); sleep(ctx, yieldInterval); {
-		n.limitProducers(int(memory.heap / producersDivisor / producerBytes))
+		n.limitProducers(int((memory.heap - producersWorkBytes) / producersDivisor / producerBytes))
 		runtimemetrics.Read(samples)
 		if cycles, live := samples[0].Value.Uint64(), int64(samples[1].Value.Uint64()); cycles != seen {
 			seen = cycles
