@@ -64,4 +64,5 @@ With the second try taken out, seed 664 failed.
 The simulator has a new fault for all this, *blights*: one kind of request fails for one key or prefix, with errors or with silence, and writes may land
 later all the same. Two things are allowed that could not happen before: a chore may give up a request, and a segment may stay if it was set aside after its
 own get had met such a fault. At first that counted blights only, and seed 1518 failed on a segment whose gets had met a blind spot, which is the same fault under
-another name. `test/history/lasting_test.go` holds each chore to going on, in virtual time, with faults that do not end.
+another name. A mutant that took an unreadable page for one that leads nowhere passed 10,000 seeds, since few indexes grow a page. Blights now also aim at those,
+and seed 2612 caught it. `test/history/lasting_test.go` holds each chore to going on, in virtual time, with faults that do not end.

@@ -52,11 +52,21 @@ func TestVerifyPassesARunningClusterUntilAPackIsLost(t *testing.T) {
 	traffic.waitForProgress(ctx)
 	eventually(ctx, t, func() error {
 		for _, node := range cluster.Running() {
-			if metrics, _ := get(ctx, "http://"+node.HTTPAddr+"/metrics"); hasBuried.MatchString(metrics) {
+			if metrics, _ := get(ctx, "http://"+node.HTTPAddr+"/metrics"); hasCollected.MatchString(metrics) {
 				return nil
 			}
 		}
-		return errors.New("no pack has expired yet")
+		return errors.New("the new owners have collected next to nothing")
+	})
+	client := admin(t, cluster.Brokers())
+	eventually(ctx, t, func() error {
+		starts, err := client.ListStartOffsets(ctx, "payments")
+		for _, start := range starts["payments"] {
+			if start.Offset > 0 {
+				return nil
+			}
+		}
+		return errors.Join(err, errors.New("nothing has expired"))
 	})
 	finish()
 
@@ -67,7 +77,7 @@ func TestVerifyPassesARunningClusterUntilAPackIsLost(t *testing.T) {
 	}
 }
 
-var hasBuried = regexp.MustCompile(`chore_deleted_objects_total{chore="bury"} [1-9]`)
+var hasCollected = regexp.MustCompile(`chore_deleted_objects_total{chore="collect"} [1-9][0-9]`)
 
 func TestUnusedNamesAreFreeWhileALaneIsDamagedForGood(t *testing.T) {
 	const deletions, unused = 1000, 100
