@@ -26,9 +26,18 @@ const (
 	fixtureTopic, fixtureGroup, fixtureUser = "payments", "ledger", "auditor"
 	fixturePartitions, fixtureOffsets       = 128, 3
 	fixtureCommit                           = 2
+	// From format 2 on, so many producers have each put an event into each partition of another topic.
+	fixtureCrowd = 24
 )
 
 var presentFixture = fmt.Sprintf("testdata/format-%d.zip", format.Newest)
+
+func fixtureEvents(v format.Version) int64 {
+	if v == format.Oldest {
+		return fixturePartitions * fixtureOffsets
+	}
+	return fixturePartitions * (fixtureOffsets + fixtureCrowd)
+}
 
 func fixtureEvent(partition int32, offset int64) *kgo.Record {
 	return &kgo.Record{
@@ -51,7 +60,7 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 	for version := 1; version <= int(format.Newest); version++ {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			ctx, storeURL := begin(t), "file://"+unpack(t, fmt.Sprintf("testdata/format-%d.zip", version))
-			wantSoundBucket(ctx, t, storeURL, fixturePartitions*fixtureOffsets)
+			wantSoundBucket(ctx, t, storeURL, fixtureEvents(format.Version(version)))
 			if users, err := exec.CommandContext(ctx, binary, "user", "list", "--store", storeURL).Output(); !strings.Contains(string(users), fixtureUser) {
 				t.Errorf("the users are %q, %v", users, err)
 			}
@@ -68,8 +77,15 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 			}
 			payments.produce(ctx, cluster.Brokers(), fixturePartitions)
 			payments.audit(ctx, cluster.Brokers())
+			said, err := exec.CommandContext(ctx, binary, "upgrade", "--json", "--store", storeURL).CombinedOutput()
+			if want := fmt.Sprintf(`"raised":%t`, version < int(format.Newest)); err != nil || !strings.Contains(string(said), want) {
+				t.Errorf("upgrade says %s, %v", said, err)
+			}
+			replaceNodes(ctx, t, cluster, 1)
+			payments.produce(ctx, cluster.Brokers(), fixturePartitions)
+			payments.audit(ctx, cluster.Brokers())
 			cluster.KillNodes()
-			wantSoundBucket(ctx, t, storeURL, fixturePartitions*(fixtureOffsets+1))
+			wantSoundBucket(ctx, t, storeURL, fixtureEvents(format.Version(version))+2*fixturePartitions)
 		})
 	}
 }
