@@ -141,6 +141,7 @@ func addClusterFlags(cmd *cobra.Command, memoryBytes int64) *chaos.Cluster {
 	flags.Var((*byteSize)(&cluster.MemoryBytes), "memory", "each node's --memory")
 	flags.Var(&cluster.Latency, "latency", "of the store; the time bounds are promised for the default")
 	flags.StringVar(&cluster.Binary, "binary", "", "the driftlog program to test (default: this one)")
+	flags.StringVar(&cluster.OlderBinary, "older-binary", "", "an earlier release, which the first nodes run, and a third of later ones")
 	flags.StringArrayVar(&cluster.NodeFlags, "node-flag", nil, "a flag for every node, as --node-flag=--log-level=debug (repeatable)")
 	return cluster
 }

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,9 @@ const ownerPatience = 3 * time.Second
 
 // A Cluster says what a rig runs.
 type Cluster struct {
-	Binary      string // by default, the program that is running
+	Binary string // by default, the program that is running
+	// OlderBinary, if set, is what the first nodes run, and one in three of those that start later.
+	OlderBinary string
 	Nodes       int
 	MemoryBytes int64
 	NodeFlags   []string
@@ -48,6 +51,7 @@ type rig struct {
 
 	mu      sync.Mutex
 	members []*member // those that run
+	starts  int
 }
 
 // A member is a node of a rig.
@@ -213,8 +217,19 @@ func (r *rig) callingNode(conn net.Conn) string {
 	return names[pid]
 }
 
+func (r *rig) nextBinary() (binary string) {
+	r.locked(func() {
+		r.starts++
+		if later := r.starts - r.config.Nodes; later <= 0 || later%3 == 0 {
+			binary = r.config.OlderBinary
+		}
+	})
+	return cmp.Or(binary, r.Store.Binary)
+}
+
 // start starts a node that is down, and waits until it is ready.
 func (r *rig) start(m *member) {
+	m.Binary = r.nextBinary()
 	kafka, kafkaErr := r.network.Listen(r.life, m.kafkaProxy)
 	peer, peerErr := r.network.Listen(r.life, m.peerProxy)
 	if !r.must(errors.Join(kafkaErr, peerErr)) || !r.must(m.Start()) {

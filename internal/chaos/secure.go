@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -50,7 +51,7 @@ func (r *rig) admitClients() error {
 		{"acl", "allow", secureUser, "--prefixed", "--topic", r.nameOf(""), "--group", r.nameOf(""), "--operation", "all"},
 		{"acl", "allow", secureUser, "--cluster", "--operation", "describe"},
 	} {
-		cmd := exec.CommandContext(r.life, r.Store.Binary, append(args, "--store", r.StoreURL, "--s3-endpoint", r.StoreEndpoint)...)
+		cmd := exec.CommandContext(r.life, cmp.Or(r.config.OlderBinary, r.Store.Binary), append(args, "--store", r.StoreURL, "--s3-endpoint", r.StoreEndpoint)...)
 		cmd.Env, cmd.Stdin = r.Environment("operator"), strings.NewReader(r.security.password)
 		if output, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("%v: %w: %s", args, err, output)
