@@ -60,6 +60,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [console](console.md) | Any node asks the others over their peer ports, and only while someone looks. |
 | [librdkafka-deadlock](librdkafka-deadlock.md) | librdkafka is given positions with no leader epoch, so it never sends the request that can deadlock it. |
 | [other-peoples-clients](other-peoples-clients.md) | Every client runs the same tests behind one contract. Slow questions count as heartbeats. |
+| [upgrades](upgrades.md) | A write version in the catalog, and in each lane's chain, lets two builds run together. What release 0.1 could decode, and would have got wrong. |
 
 ## Checking and measuring
 

@@ -59,6 +59,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} held back an object that could not have been read. Nothing is lost, but this is a bug."}
 
+      - alert: DriftlogWriteVersionBehind
+        expr: max(driftlog_write_version) < min(driftlog_newest_version > 0)
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: 'The nodes have had a newer build for a day. Unless you mean to go back, run "driftlog upgrade".'}
+
       - alert: DriftlogSlowAcks
         expr: histogram_quantile(0.99, sum by (le) (rate(driftlog_ack_seconds_bucket[5m]))) > 1
         for: 10m

@@ -31,10 +31,11 @@ type rig struct {
 	chain     *fakeChain
 	storeTime time.Time
 	opens     uint32
+	version   format.Version
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{t: t, topics: &fakeTopics{}, stored: map[string][]byte{}, storeTime: time.Unix(1_800_000_000, 0)}
+	r := &rig{t: t, topics: &fakeTopics{}, stored: map[string][]byte{}, storeTime: time.Unix(1_800_000_000, 0), version: format.Newest}
 	r.topics.create("payments", 6)
 	r.takeOver()
 	return r
@@ -49,7 +50,8 @@ func (r *rig) takeOver() (zombie *Coordinator, sealed *fakeChain) {
 	r.opens++
 	r.chain = &fakeChain{stored: r.stored}
 	r.Coordinator = NewCoordinator(Config{
-		Topics: r.topics, StoreTime: func() time.Time { return r.storeTime.Truncate(time.Second) }, // as HTTP dates are
+		WriteVersion: func() format.Version { return r.version },
+		Topics:       r.topics, StoreTime: func() time.Time { return r.storeTime.Truncate(time.Second) }, // as HTTP dates are
 		Logger: slog.New(slog.DiscardHandler),
 		Seed:   func() [32]byte { return [32]byte{byte(r.opens), byte(r.opens >> 8)} },
 	})

@@ -19,6 +19,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/localcluster"
+	"driftlog/internal/localstore"
 )
 
 // These tests run two builds together: this one, and the release that "make test-upgrade" builds from history.
@@ -263,6 +264,41 @@ func TestUpgradeLeavesAnOldNodeThatSleptThroughItNothingToServe(t *testing.T) {
 	must(t, localcluster.StartNodes(m.ctx, others...))
 	payments.produce(m.ctx, m.Brokers(), 100)
 	payments.audit(m.ctx, m.Brokers())
+}
+
+func TestUpgradeRollsBackToProducersInTheNewBuildsCheckpointParts(t *testing.T) {
+	const partitions, producers = 128, 12 // more pairs than a checkpoint's root holds
+	m := startMixed(t)
+	node := m.addNodes(1)[0]
+	crowd := createTopic(m.ctx, t, m.Brokers(), "crowd", partitions)
+	m.swap(node, binary)
+	send := func() (offset int64) {
+		client := connect(t, m.Brokers())
+		eventually(m.ctx, t, func() (err error) {
+			offset, _, err = sendBatch(m.ctx, m.Cluster, client, crowd.name, numberedBatch(1<<40, 0))
+			return err
+		})
+		return offset
+	}
+	original := send()
+	for range producers {
+		crowd.produce(m.ctx, m.Brokers(), partitions)
+	}
+	listing := m.StoreEndpoint + "/" + localstore.DefaultBucket + "?list-type=2&prefix=log/" + format.CheckpointPartsPrefix(0)
+	eventually(m.ctx, t, func() error { // two, so that the first one's root has landed
+		crowd.produce(m.ctx, m.Brokers(), 1)
+		if page, err := get(m.ctx, listing); strings.Count(page, "<Key>") < 2 {
+			time.Sleep(time.Second)
+			return fmt.Errorf("too few parts: %s, %v", page, err)
+		}
+		return nil
+	})
+	node.Kill()
+	m.swap(node, m.old)
+	if retried := send(); retried != original {
+		t.Errorf("a retry is given offset %d, and its original has %d", retried, original)
+	}
+	m.wantNoComplaints()
 }
 
 func TestUpgradeKeepsRelaysFedBetweenBuilds(t *testing.T) {
