@@ -57,6 +57,8 @@ build on a predecessor's parts would save that, but the predecessor may be a zom
   It also notes the batches that follow the wanted one, since Java retries those next.
 - **"Only a fault makes a gap."** Refusing a stranger's first batches is a passing reason too. The batch after them was called out of order
   (seed 116 of that day's code).
+- **"Timestamps tell a new start from a retry."** Not once the first batch has been deleted, as a seed with timestamps that run backwards showed.
+  Only Java retries so late, and it never starts again within an epoch, so that one case goes by the kind of client.
 - An entry can leave the table between an append's being accepted and its being folded, if a spill's notice is in the slot before.
   The segment then has to carry the entry although it was in memory.
 

@@ -53,6 +53,8 @@ type lightProducer struct {
 	lifetime  time.Duration
 	replaceAt time.Time
 	successor atomic.Pointer[lightProducer]
+	// unanswered must be 0 for that, since no order is promised between two producers.
+	unanswered atomic.Int32
 }
 
 // A lightBatch is one event, encoded once, so that every retry sends the same bytes.
@@ -131,7 +133,8 @@ func (p *lightProducer) askForID(ctx context.Context) error {
 
 // replaceIfDue makes this a new producer, as far as the cluster can tell.
 func (p *lightProducer) replaceIfDue() {
-	if next := p.successor.Swap(nil); next != nil {
+	if next := p.successor.Load(); next != nil && p.unanswered.Load() == 0 {
+		p.successor.Store(nil)
 		p.id, p.epoch = next.id, next.epoch
 		clear(p.sequences)
 	}
@@ -149,6 +152,12 @@ func (p *lightProducer) replaceIfDue() {
 func (p *lightProducer) TryProduce(_ context.Context, record *kgo.Record, promise func(*kgo.Record, error)) {
 	if p.lifetime > 0 {
 		p.replaceIfDue()
+		p.unanswered.Add(1)
+		answer := promise
+		promise = func(r *kgo.Record, err error) {
+			p.unanswered.Add(-1)
+			answer(r, err)
+		}
 	}
 	partition := p.routes.partitionOf(record)
 	record.Partition = partition

@@ -215,6 +215,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic, vers
 		Waiter:      partition,
 		Reconnected: !p.conn.acked.has(name),
 		Repeated:    p.conn.midstream.repeats(name, valid),
+		RetriesLate: p.conn.retriesLate.Load(),
 	})
 	partition.append = &p.appends[len(p.appends)-1]
 	return nil

@@ -19,6 +19,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 		c.conn.bareRoutes.Store(rejoinsWhenRacksChange(req.ClientSoftwareName, req.ClientSoftwareVersion))
 		librdkafka := isLibrdkafka(req.ClientSoftwareName, req.ClientSoftwareVersion)
 		c.conn.oneWay.Store(librdkafka || req.ClientSoftwareName == javaSoftware)
+		c.conn.retriesLate.Store(req.ClientSoftwareName == javaSoftware)
 		c.conn.barePositions.Store(librdkafka)
 		c.conn.slowToSettle.Store(librdkafka)
 		c.conn.heedsNudges.Store(gainsFromNudges(req.ClientSoftwareName, req.ClientSoftwareVersion))

@@ -59,6 +59,8 @@ type conn struct {
 
 	// acked is for [lane.Append.Reconnected].
 	acked partitionSet
+	// retriesLate is for [lane.Append.RetriesLate].
+	retriesLate atomic.Bool
 	// midstream is for [lane.Append.Repeated].
 	midstream midstreamBatches
 	// lastHeartbeat is the last that the coordinator accepted, if any.

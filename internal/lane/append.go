@@ -216,7 +216,7 @@ func (o *Owner) answerFromLog(c *cursor, a *Append, r *Recall) {
 	switch {
 	case r.finding == original:
 		o.answerRetry(c, a, r.offset)
-	case r.finding == otherBatch || r.finding == noBatch && r.batch.First == 0:
+	case r.finding == otherBatch || r.batch.First == 0 && !a.RetriesLate:
 		o.refuseForGood(a, ErrOutOfOrder) // the client has begun its sequences again
 	case c.committed.Start > 0:
 		o.refuseForGood(a, ErrDuplicate)

@@ -58,7 +58,10 @@ type Append struct {
 	// Repeated says that this connection was refused the batch with ErrMidstream, and has sent no earlier
 	// one since. Clients retry from their oldest unanswered batch, so this is it.
 	Repeated bool
-	Waiter   Waiter
+	// RetriesLate says that the client may retry a batch after any number of later ones, as only Java does.
+	// From any other, an old sequence 0 that is not in the log is a new start, such as franz-go makes after a purge.
+	RetriesLate bool
+	Waiter      Waiter
 
 	recalled *Recall // the last that it waited for
 

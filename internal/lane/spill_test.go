@@ -272,7 +272,7 @@ func TestALostSpillLetsNoBatchInBehindItsFollower(t *testing.T) {
 	owner.spillAll(chores, DefaultLimits.Spills)
 	s.must(s.bucket.Delete(t.Context(), s.keys(format.SpillsPrefix)))
 	s.must(chores.host.Commit(t.Context(), format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
-	s.wantError(owner.finish(owner.event(0)), ErrDuplicate)
+	s.wantError(owner.finish(owner.retryLate(0)), ErrDuplicate)
 	s.wantOffset(owner.finish(owner.event(1)), 1)
 }
 
@@ -305,6 +305,15 @@ func TestASpillIsKeptForAsLongAsItsEventsAre(t *testing.T) {
 func (a *actor) repeat(sequence int32) *sent {
 	s := &sent{}
 	s.Append = Append{Partition: payments, Batch: header(7, 0, sequence, 1), Waiter: s, Repeated: true}
+	a.Append(&s.Append)
+	a.collect()
+	return s
+}
+
+// retryLate sends an event as Java does.
+func (a *actor) retryLate(sequence int32) *sent {
+	s := &sent{}
+	s.Append = Append{Partition: payments, Batch: header(7, 0, sequence, 1), Waiter: s, RetriesLate: true}
 	a.Append(&s.Append)
 	a.collect()
 	return s
@@ -357,6 +366,9 @@ func TestNewEventsWithOldSequencesAreNeverAcknowledged(t *testing.T) {
 	s.must(owner.chores(nil).host.Commit(t.Context(), format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 3}}}))
 	s.wantError(afresh(), ErrOutOfOrder)
 	s.wantError(owner.finish(owner.event(1)), ErrDuplicate) // a true retry, of what has been deleted
+	// With the old timestamps too, only the kind of client tells a new start from a retry of the first batch.
+	s.wantError(owner.finish(owner.event(0)), ErrOutOfOrder)
+	s.wantError(owner.finish(owner.retryLate(0)), ErrDuplicate)
 }
 
 func TestCheckpointsCostAFewPercentOfTheEventsWhileProducersAreReplaced(t *testing.T) {

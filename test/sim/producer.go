@@ -202,7 +202,7 @@ func (r *request) arrive() {
 	}
 	n.visit()
 	n.count(lateRequest, r.connection.closed)
-	r.Append = lane.Append{Partition: p.partition, Batch: r.batch.bytes, Waiter: r, Err: lane.ErrNotOwner}
+	r.Append = lane.Append{Partition: p.partition, Batch: r.batch.bytes, RetriesLate: true, Waiter: r, Err: lane.ErrNotOwner}
 	if first := r.connection.midstream; first != nil && r.batch.bytes.BaseSequence() <= first.bytes.BaseSequence() {
 		r.Repeated, r.connection.midstream = r.batch == first, nil
 	}
