@@ -147,13 +147,13 @@ $(VERSITYGW):
 
 .PHONY: test-versitygw
 test-versitygw: $(VERSITYGW) ## Run the tests named for versitygw, an S3 server that we did not write
-	VERSITYGW=$(VERSITYGW) go test -tags versitygw -count=1 -run Versitygw ./internal/store/ ./test/...
+	VERSITYGW=$(VERSITYGW) go test -tags versitygw -count=1 -run Versitygw ./internal/storeio/ ./test/...
 
 .PHONY: bench-store
 bench-store: ## Measure the store client: CPU, outages, twins and priorities (about 15 minutes)
-	go test ./internal/store/ -run '^$$' -bench 'S3'
-	go test ./internal/store/ -run '^$$' -bench 'Recovery' -benchtime 10x
-	go test ./internal/store/ -run '^$$' -bench 'Twins|Storm' -benchtime 1500x -timeout 30m
+	go test ./internal/storeio/ -run '^$$' -bench 'S3'
+	go test ./internal/storeio/ -run '^$$' -bench 'Recovery' -benchtime 10x
+	go test ./internal/storeio/ -run '^$$' -bench 'Twins|Storm' -benchtime 1500x -timeout 30m
 
 CHAOS_FLAGS ?= --clients java,librdkafka
 

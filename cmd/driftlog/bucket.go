@@ -8,6 +8,7 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 // bucketFlags are the flags of every command that may go to the store itself.
 type bucketFlags struct {
 	url     string
-	options store.OpenOptions
+	options storeio.OpenOptions
 }
 
 func (f *bucketFlags) add(flags *pflag.FlagSet, usage string) {
@@ -32,19 +33,19 @@ func (f *bucketFlags) open(ctx context.Context) (store.Bucket, error) {
 	if !f.given() {
 		return nil, errors.New("no store: pass --store s3://BUCKET/PREFIX or --store file:///DIR")
 	}
-	return store.Open(ctx, f.url, f.options)
+	return storeio.Open(ctx, f.url, f.options)
 }
 
 // openClient is for a command that writes to the bucket.
 func (f *bucketFlags) openClient(ctx context.Context) (store.Client, error) {
 	bucket, err := f.open(ctx)
 	if err == nil {
-		err = store.Prove(ctx, bucket)
+		err = storeio.Prove(ctx, bucket)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return store.NewDriver(bucket, store.DriverOptions{}), nil
+	return storeio.NewDriver(bucket, storeio.DriverOptions{}), nil
 }
 
 // openCatalog is for a command that changes the catalog with no node's help.

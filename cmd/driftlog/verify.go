@@ -11,11 +11,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 	"driftlog/internal/verify"
 )
 
 func verifyCommand() *cobra.Command {
-	where := bucketFlags{options: store.OpenOptions{MustExist: true}}
+	where := bucketFlags{options: storeio.OpenOptions{MustExist: true}}
 	cmd := &cobra.Command{
 		Use:   "verify",
 		Short: "Audit a bucket",
@@ -56,7 +57,7 @@ func reachStore(ctx context.Context, where bucketFlags) (store.Client, error) {
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		_, err = bucket.List(attempt, "", "", 1)
 		if cancel(); err == nil {
-			return store.NewDriver(bucket, store.DriverOptions{}), nil
+			return storeio.NewDriver(bucket, storeio.DriverOptions{}), nil
 		}
 	}
 	return nil, fmt.Errorf("%w; check --store, --s3-endpoint and the credentials", err)

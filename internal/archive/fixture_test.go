@@ -13,13 +13,14 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 var errCrashed = errors.New("crashed")
 
 // A testStore is a Client over memory. A request takes effect when it is started.
 type testStore struct {
-	*store.Memory
+	*storeio.Memory
 	mu  sync.Mutex
 	now time.Time
 	// latency, if set, is slept in Wait.
@@ -33,7 +34,7 @@ type testStore struct {
 }
 
 func newTestStore() *testStore {
-	return &testStore{Memory: store.NewMemory(), now: time.Unix(1e9, 0), survives: -1, requests: map[store.Op]int{}}
+	return &testStore{Memory: storeio.NewMemory(), now: time.Unix(1e9, 0), survives: -1, requests: map[store.Op]int{}}
 }
 
 func (s *testStore) Time() time.Time { return s.now }

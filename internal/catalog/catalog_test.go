@@ -10,9 +10,10 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
-func newClient() store.Client { return store.NewDriver(store.NewMemory(), store.DriverOptions{}) }
+func newClient() store.Client { return storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{}) }
 
 func open(client store.Client, nodes int) *Catalog {
 	return New(client, func() Layout { return Layout{Nodes: nodes} }, func() {})

@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 const allPlaced = 1 << 62
@@ -171,7 +172,7 @@ func FuzzRestore(f *testing.F) {
 func unreported(attempt func() error) error { return attempt() }
 
 // withheld fails every get of a checkpoint.
-type withheld struct{ *store.Memory }
+type withheld struct{ *storeio.Memory }
 
 func (b withheld) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
 	if strings.HasPrefix(key, format.CatalogCheckpointsPrefix) {
@@ -182,7 +183,7 @@ func (b withheld) Get(ctx context.Context, key string, r store.Range) ([]byte, e
 
 func TestANodeStartsFromTheChainIfNoCheckpointIsServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first := open(store.NewDriver(withheld{store.NewMemory()}, store.DriverOptions{}), 3)
+		first := open(storeio.NewDriver(withheld{storeio.NewMemory()}, storeio.DriverOptions{}), 3)
 		go first.KeepCheckpoints(t.Context(), unreported)
 		churn(t, first, 50)
 		startBeside(t, first)

@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 // Config is what a Cluster needs from its node.
@@ -23,7 +24,7 @@ type Config struct {
 	Build      format.Build
 	PeerSecret [32]byte
 	Listener   net.Listener
-	Store      *store.Driver
+	Store      *storeio.Driver
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
 	// Report is the [Roster]'s.

@@ -8,13 +8,13 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
-	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 // To a standby that has missed its offers, a collected slot looks like the end of a stalled chain.
 func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
-	ctx, bucket := t.Context(), store.NewMemory()
-	client, nonce := store.NewDriver(bucket, store.DriverOptions{}), format.NewNonce()
+	ctx, bucket := t.Context(), storeio.NewMemory()
+	client, nonce := storeio.NewDriver(bucket, storeio.DriverOptions{}), format.NewNonce()
 	owned, err := lane.NewFollower(client, 0).TakeOver(ctx, 1, nonce)
 	if err != nil {
 		t.Fatal(err)

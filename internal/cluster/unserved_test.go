@@ -11,11 +11,12 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 // withheld fails every get of one key.
 type withheld struct {
-	*store.Memory
+	*storeio.Memory
 	key string
 }
 
@@ -30,13 +31,13 @@ func TestANodeJoinsAlthoughOneHeartbeatIsNeverServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		bucket, core := withheld{store.NewMemory(), format.MemberKey(2)}, NewCore(format.Member{ID: 1}, 0)
+		bucket, core := withheld{storeio.NewMemory(), format.MemberKey(2)}, NewCore(format.Member{ID: 1}, 0)
 		if err := bucket.Put(ctx, bucket.key, nil); err != nil {
 			t.Fatal(err)
 		}
 		var reported error
 		roster := &Roster{
-			Client: store.NewDriver(bucket, store.DriverOptions{}), View: core.View,
+			Client: storeio.NewDriver(bucket, storeio.DriverOptions{}), View: core.View,
 			Update: func(event func(*Core)) { event(core) }, Serving: func() bool { return false },
 			Report: func(string) func(func() error) error {
 				return func(round func() error) error {

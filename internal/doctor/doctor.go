@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 const (
@@ -58,7 +59,7 @@ type exam struct {
 
 // Run makes every check, unless the first shows that the store cannot be used at all.
 func Run(ctx context.Context, bucket store.Bucket) (findings []Finding) {
-	e := &exam{bucket: bucket, client: store.NewDriver(bucket, store.DriverOptions{Twins: store.TwinsNone}), dir: "probe/" + strings.ToLower(rand.Text()) + "/"}
+	e := &exam{bucket: bucket, client: storeio.NewDriver(bucket, storeio.DriverOptions{Twins: storeio.TwinsNone}), dir: "probe/" + strings.ToLower(rand.Text()) + "/"}
 	defer e.tidy(context.WithoutCancel(ctx))
 	for i, check := range []struct {
 		name string
@@ -98,14 +99,14 @@ func (e *exam) onNewKeys(count int, do func(i int, key string) error) error {
 }
 
 func (e *exam) access(ctx context.Context) (Verdict, string) {
-	if err := store.Prove(ctx, e.bucket); err != nil {
+	if err := storeio.Prove(ctx, e.bucket); err != nil {
 		return Failed, err.Error()
 	}
 	return OK, "may put, get, list and delete"
 }
 
 func (e *exam) checksums(context.Context) (Verdict, string) {
-	switch checker, has := e.bucket.(store.Checker); {
+	switch checker, has := e.bucket.(storeio.Checker); {
 	case !has:
 		return OK, "this kind of store needs none"
 	case !checker.ChecksBodies():
@@ -215,7 +216,7 @@ func spread(times []time.Duration) string {
 }
 
 func (e *exam) lifecycle(ctx context.Context) (Verdict, string) {
-	settings, has := e.bucket.(store.Settings)
+	settings, has := e.bucket.(storeio.Settings)
 	if !has {
 		return OK, "this kind of store has none"
 	}
@@ -238,7 +239,7 @@ func (e *exam) lifecycle(ctx context.Context) (Verdict, string) {
 }
 
 func (e *exam) versioning(ctx context.Context) (Verdict, string) {
-	settings, has := e.bucket.(store.Settings)
+	settings, has := e.bucket.(storeio.Settings)
 	if !has {
 		return OK, "this kind of store has none"
 	}

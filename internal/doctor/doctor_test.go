@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/localstore"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 func wantFinding(t *testing.T, findings []Finding, check string, verdict Verdict, mentions string) {
@@ -23,7 +24,7 @@ func wantFinding(t *testing.T, findings []Finding, check string, verdict Verdict
 }
 
 func TestASoundStorePassesAndIsLeftEmpty(t *testing.T) {
-	bucket := store.NewMemory()
+	bucket := storeio.NewMemory()
 	findings := Run(t.Context(), bucket)
 	left, _ := bucket.List(t.Context(), "", "", 1)
 	if len(left) > 0 || len(findings) != 7 || slices.ContainsFunc(findings, func(f Finding) bool { return f.Verdict == Failed }) {
@@ -50,8 +51,8 @@ func (b lateOverwrites) Put(ctx context.Context, key string, body [][]byte) erro
 }
 
 func TestUnsafeStoresFail(t *testing.T) {
-	wantFinding(t, Run(t.Context(), seldomUnsafe{store.NewMemory()}), "put-if-absent", Failed, "8 of 8 racers")
-	wantFinding(t, Run(t.Context(), lateOverwrites{store.NewMemory()}), "consistency", Failed, "an overwrite")
+	wantFinding(t, Run(t.Context(), seldomUnsafe{storeio.NewMemory()}), "put-if-absent", Failed, "8 of 8 racers")
+	wantFinding(t, Run(t.Context(), lateOverwrites{storeio.NewMemory()}), "consistency", Failed, "an overwrite")
 }
 
 func TestVersioningAndRulesThatReachThePrefixAreWarnedOf(t *testing.T) {
@@ -73,7 +74,7 @@ func TestVersioningAndRulesThatReachThePrefixAreWarnedOf(t *testing.T) {
 	}))
 	defer web.Close()
 	defer local.Close()
-	bucket, err := store.Open(t.Context(), "s3://bucket/log", store.OpenOptions{S3Endpoint: web.URL})
+	bucket, err := storeio.Open(t.Context(), "s3://bucket/log", storeio.OpenOptions{S3Endpoint: web.URL})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,10 +2,10 @@ package format
 
 import (
 	"cmp"
+	"fmt"
 	"math"
-	"net"
 	"slices"
-	"strconv"
+	"strings"
 )
 
 // A Cluster is written once, by whichever node first finds the bucket empty.
@@ -92,7 +92,12 @@ type Member struct {
 func CompareID(m *Member, id NodeID) int { return cmp.Compare(m.ID, id) }
 
 // Address is what clients are told.
-func (m *Member) Address() string { return net.JoinHostPort(m.Host, strconv.Itoa(int(m.Port))) }
+func (m *Member) Address() string {
+	if strings.Contains(m.Host, ":") { // as net.JoinHostPort does, which a pure package cannot import
+		return fmt.Sprintf("[%s]:%d", m.Host, m.Port)
+	}
+	return fmt.Sprintf("%s:%d", m.Host, m.Port)
+}
 
 // A Reading is what a node says about its readers.
 type Reading struct {

@@ -13,11 +13,12 @@ import (
 	"driftlog/internal/archive"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 // Config is what the lanes of a node share.
 type Config struct {
-	Store    *store.Driver
+	Store    *storeio.Driver
 	Tail     *Tail
 	Cold     *archive.Reader
 	Topics   Topics

@@ -7,7 +7,7 @@ import (
 
 	"driftlog/internal/archive"
 	"driftlog/internal/batch"
-	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 type endings int
@@ -16,7 +16,7 @@ func (*endings) Committed(*Lane, Commit) {}
 func (e *endings) Ended(*Lane, End)      { *e++ }
 
 func (s *stage) config(tailBytes int64) Config {
-	driver, logger := store.NewDriver(s.bucket, store.DriverOptions{}), slog.New(slog.DiscardHandler)
+	driver, logger := storeio.NewDriver(s.bucket, storeio.DriverOptions{}), slog.New(slog.DiscardHandler)
 	config := Config{
 		Store: driver, Tail: NewTail(driver, tailBytes, logger), Limits: DefaultLimits, Logger: logger, Topics: catalogOf{},
 		Cold: archive.NewReader(s.Context(), archive.Index{Client: driver, Cache: archive.NewIndexCache(1 << 20)}, 1<<20),

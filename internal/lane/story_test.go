@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 var payments = format.Partition{Topic: 1}
@@ -29,7 +30,7 @@ type decided store.Result
 
 func (d decided) Wait() store.Result { return store.Result(d) }
 
-func newStage(t *testing.T) *stage { return &stage{T: t, bucket: store.NewMemory()} }
+func newStage(t *testing.T) *stage { return &stage{T: t, bucket: storeio.NewMemory()} }
 
 func (s *stage) Time() time.Time { return s.bucket.Time() }
 
@@ -37,7 +38,7 @@ func (s *stage) Start(ctx context.Context, r store.Request) store.Pending {
 	if s.before != nil {
 		s.before(r)
 	}
-	return decided(store.Do(ctx, store.NewDriver(s.bucket, store.DriverOptions{}), r))
+	return decided(store.Do(ctx, storeio.NewDriver(s.bucket, storeio.DriverOptions{}), r))
 }
 
 func (s *stage) must(err error) {

@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/archive"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 const (
@@ -34,7 +35,7 @@ type Tail struct {
 	// ChangedOrLoaded is also raised when part of a pack has arrived, which live readers need not hear.
 	ChangedOrLoaded Signal
 
-	store    *store.Driver
+	store    *storeio.Driver
 	logger   *slog.Logger
 	maxBytes atomic.Int64
 
@@ -72,7 +73,7 @@ type need struct {
 	bytes int64
 }
 
-func NewTail(driver *store.Driver, maxBytes int64, logger *slog.Logger) *Tail {
+func NewTail(driver *storeio.Driver, maxBytes int64, logger *slog.Logger) *Tail {
 	t := &Tail{
 		store: driver, logger: logger,
 		bodies: map[segmentID][]byte{}, needs: map[format.LaneID]*need{},

@@ -7,10 +7,11 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 func TestANodeWritesNothingThatCouldNotBeReadBack(t *testing.T) {
-	bucket := store.NewMemory()
+	bucket := storeio.NewMemory()
 	n := assembleDeafNode(t, bucket)
 	open := format.Open{Epoch: math.MaxInt32}
 	key := format.OpenKey(open.Lane, open.Epoch)

@@ -27,6 +27,7 @@ import (
 	"driftlog/internal/lane"
 	"driftlog/internal/relay"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 // A node that is told to stop exits within two seconds: this long for its lanes to find new
@@ -46,7 +47,7 @@ type Node struct {
 	secret    [32]byte
 	guard     *auth.Guard // nil if authentication is off
 
-	store       *store.Driver
+	store       *storeio.Driver
 	catalog     *catalog.Catalog
 	producerIDs *catalog.ProducerIDs
 	cluster     *cluster.Cluster
@@ -97,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	var bucket store.Bucket
 	err := n.waitFor("the store's credentials", func() (err error) {
-		bucket, err = store.Open(ctx, config.Store, store.OpenOptions{S3Endpoint: config.S3Endpoint, Logger: n.logger, Metrics: n.registry})
+		bucket, err = storeio.Open(ctx, config.Store, storeio.OpenOptions{S3Endpoint: config.S3Endpoint, Logger: n.logger, Metrics: n.registry})
 		return err
 	})
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 // proofRetryDelay is the pause between attempts to reach the store at start.
@@ -37,7 +38,7 @@ func (n *Node) attach(bucket store.Bucket) (err error) {
 		return err
 	}
 	n.self.ID = format.NodeID(max(1, rand.Uint64()))
-	n.store = store.NewDriver(bucket, store.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Metrics: n.registry, Logger: n.logger})
+	n.store = storeio.NewDriver(bucket, storeio.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Metrics: n.registry, Logger: n.logger})
 	n.catalog = catalog.New(n.store, n.layout, func() {
 		n.checkAdmission()
 		n.placeOnLanes()
@@ -71,11 +72,11 @@ func (n *Node) start(ctx context.Context, bucket store.Bucket) error {
 // prove waits for a store that is away, and refuses one that is not safe.
 func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 	for attempt := 0; ; attempt++ {
-		err := store.Prove(ctx, bucket)
-		if checker, has := bucket.(store.Checker); err == nil && has && !checker.ChecksBodies() {
+		err := storeio.Prove(ctx, bucket)
+		if checker, has := bucket.(storeio.Checker); err == nil && has && !checker.ChecksBodies() {
 			n.logger.Warn("the store does not check a put's CRC32C, so a segment that is damaged on its way there may be acknowledged")
 		}
-		if err == nil || errors.Is(err, store.ErrMisconfigured) || ctx.Err() != nil {
+		if err == nil || errors.Is(err, storeio.ErrMisconfigured) || ctx.Err() != nil {
 			return err
 		}
 		if n.stepFailed(err); attempt == 0 {

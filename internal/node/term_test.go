@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 // A commit names its topic, and is filed under the id that the coordinator's node has for that name.
@@ -19,8 +20,8 @@ func TestANewOwnerFilesNoCommitUnderADeletedTopic(t *testing.T) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stop()
-	bucket := store.NewMemory()
-	client := store.NewDriver(bucket, store.DriverOptions{})
+	bucket := storeio.NewMemory()
+	client := storeio.NewDriver(bucket, storeio.DriverOptions{})
 	elsewhere := catalog.New(client, func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})
 	allPlaced := func(int) int64 { return elsewhere.Snapshot().Slots() }
 	create := func() format.TopicID {

@@ -13,9 +13,9 @@ import (
 const (
 	// maxFailures errors take about two seconds. A 503 is not one of them.
 	maxFailures = 10
-	// patience is how long a request may go undecided after it was first sent. A large one gets
+	// Patience is how long a request may go undecided after it was first sent. A large one gets
 	// the time to travel at patientBytesPerSecond on top.
-	patience              = 15 * time.Second
+	Patience              = 15 * time.Second
 	patientBytesPerSecond = 1e6
 
 	// deleteSplit is into how many parts a delete that has failed is cut.
@@ -38,7 +38,7 @@ func (c impatient) Start(ctx context.Context, r Request) Pending {
 
 // Spent reports whether to give up a request that was first sent so long ago.
 func (c *Call) Spent(age time.Duration) bool {
-	return c.Impatient && (c.failures >= maxFailures || age >= patience+transferTime(max(0, sizeOf(c.Request)), patientBytesPerSecond))
+	return c.Impatient && (c.failures >= maxFailures || age >= Patience+TransferTime(c.Size(), patientBytesPerSecond))
 }
 
 // DeleteAll deletes any number of dead objects. A request fails as a whole for one key that the
@@ -85,3 +85,6 @@ func deleteInParts(ctx context.Context, c Client, keys []string, failure error) 
 	}
 	return deleted, err
 }
+
+// Failures counts the attempts that ended in an error, other than a 503.
+func (c *Call) Failures() int { return c.failures }

@@ -1,12 +1,9 @@
-// Package store is the only way to the object store.
+// Package store says what can be asked of the object store, and what its answers mean. It is pure:
+// the requests are sent by package storeio, or by the simulator.
 //
 // A [Bucket] makes single attempts, any of which may fail without saying whether it took effect.
 // A [Client] repeats attempts until a [Request] is decided, and is the only layer that retries.
 // What an answer decides is a pure function, [Call], so the simulator runs the same rule.
-//
-// [Open] makes a Bucket, [Prove] checks that it is safe, and [Driver] is the real Client. It sends
-// twins of late attempts, and when the store throttles it paces the lower classes so that flushes
-// are not refused. When the network is full it slows catching up, so that they are not late.
 package store
 
 import (
@@ -95,9 +92,9 @@ type Request struct {
 	// Body is in parts, so that nothing is copied to join them. It must never change.
 	// The first part of a Claim's body must hold its nonce: it is what a read-back compares.
 	Body [][]byte
-	// Paired starts a Claim as a pair: its twin is sent at once, while [Driver.WantsPairs].
+	// Paired starts a Claim as a pair: its twin is sent at once, while storeio.Driver.WantsPairs.
 	Paired bool
-	// Serial says that a client does nothing else until this is decided, so that Paired holds while [Driver.AllowsPairs].
+	// Serial says that a client does nothing else until this is decided, so that Paired holds while storeio.Driver.AllowsPairs.
 	Serial bool
 	// Impatient has it given up, with [ErrGivenUp], if the store keeps failing it. See [Call.Spent].
 	Impatient bool
@@ -112,7 +109,7 @@ type Request struct {
 type Result struct {
 	// Err is set if the request was given up undecided, because its context ended or it was Impatient.
 	// It wraps the last error from the store. A write may yet land.
-	// It is also set if [DriverOptions.Check] refused a write, or an object is too large to get.
+	// It is also set if storeio.DriverOptions.Check refused a write, or an object is too large to get.
 	Err     error
 	Won     bool // the key holds this Claim's body
 	Found   bool
@@ -140,4 +137,48 @@ type Pending interface {
 // Do starts a request and waits for it.
 func Do(ctx context.Context, c Client, r Request) Result {
 	return c.Start(ctx, r).Wait()
+}
+
+// decisive reports whether the store has said what it holds.
+func decisive(err error) bool {
+	return err == nil || errors.Is(err, ErrExists) || errors.Is(err, ErrNotFound)
+}
+
+// Size is about how many bytes an attempt at r moves, or UnknownSize.
+func (r Request) Size() int64 {
+	const bytesPerKey = 256 // in a listing, or in a request to delete
+	switch {
+	case r.Op == Get && r.Range.Length == 0:
+		return UnknownSize
+	case r.Op == Get:
+		return r.Range.Length
+	case r.Op == List:
+		return int64(min(r.Limit, MaxListKeys)) * bytesPerKey
+	}
+	return BodyBytes(r.Body) + int64(len(r.Keys))*bytesPerKey
+}
+
+// BodyBytes is the length of a body that is in parts.
+func BodyBytes(body [][]byte) (n int64) {
+	for _, part := range body {
+		n += int64(len(part))
+	}
+	return n
+}
+
+// UnknownSize is the size of a get of a whole object.
+const UnknownSize = -1
+
+// Decisive reports whether an attempt's error, which may be nil, says what the store holds.
+func Decisive(err error) bool { return decisive(err) }
+
+// TransferTime is how long so many bytes take at some rate. An unknown size takes none.
+func TransferTime(size int64, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(max(size, 0)) / bytesPerSecond * float64(time.Second))
+}
+
+func (o Op) String() string { return [...]string{"get", "put", "claim", "list", "delete"}[o] }
+
+func (c Class) String() string {
+	return [...]string{"flush", "live", "pack", "catchup", "collect"}[c]
 }

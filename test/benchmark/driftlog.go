@@ -10,6 +10,7 @@ import (
 	"driftlog/internal/localcluster"
 	"driftlog/internal/localstore"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 func (r *rig) runDriftlog(ctx context.Context, w bench.Workload) (*bench.Report, error) {
@@ -66,5 +67,5 @@ func openStore(ctx context.Context, cluster *localcluster.Cluster) (store.Bucket
 			os.Setenv(name, value) // the S3 client takes credentials from nowhere else
 		}
 	}
-	return store.Open(ctx, cluster.StoreURL, store.OpenOptions{S3Endpoint: cluster.StoreEndpoint})
+	return storeio.Open(ctx, cluster.StoreURL, storeio.OpenOptions{S3Endpoint: cluster.StoreEndpoint})
 }

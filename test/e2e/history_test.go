@@ -18,13 +18,14 @@ import (
 	"driftlog/internal/localcluster"
 	"driftlog/internal/localstore"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 	"driftlog/internal/verify"
 )
 
 func TestPacksAreServedTrimmedAndAudited(t *testing.T) {
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL})
-	bucket, err := store.Open(ctx, storeURL, store.OpenOptions{})
+	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
 	must(t, err)
 	tp := createTopic(ctx, t, cluster.Brokers(), "history", 2)
 	tp.produce(ctx, cluster.Brokers(), 200)

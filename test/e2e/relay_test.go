@@ -18,7 +18,7 @@ import (
 
 	"driftlog/internal/bench"
 	"driftlog/internal/localcluster"
-	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 // A follower reads a topic from its start, checks that it misses nothing, and notes who serves it.
@@ -206,7 +206,7 @@ func TestAReaderStaysInItsZoneWhilePartitionsMove(t *testing.T) {
 func TestARelayReadsOldDataFromTheStore(t *testing.T) {
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL})
-	bucket, err := store.Open(ctx, storeURL, store.OpenOptions{})
+	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
 	must(t, err)
 	history := createTopic(ctx, t, cluster.Brokers(), "history", 1)
 	history.produce(ctx, cluster.Brokers(), 200)

@@ -13,13 +13,14 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/localcluster"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 // Each new owner packs and collects within seconds, so replacing nodes has the bucket change in every way.
 func TestVerifyPassesARunningClusterUntilAPackIsLost(t *testing.T) {
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL})
-	bucket, err := store.Open(ctx, storeURL, store.OpenOptions{})
+	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
 	must(t, err)
 	createTopic(ctx, t, cluster.Brokers(), "ledger", 1).produce(ctx, cluster.Brokers(), 100)
 	leaveOnlyPacks(ctx, t, cluster, bucket)
@@ -83,7 +84,7 @@ func TestUnusedNamesAreFreeWhileALaneIsDamagedForGood(t *testing.T) {
 	const deletions, unused = 1000, 100
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, StoreURL: storeURL})
-	bucket, err := store.Open(ctx, storeURL, store.OpenOptions{})
+	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
 	must(t, err)
 	names := func(prefix string, count int) (names []string) {
 		for i := range count {

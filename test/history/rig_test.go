@@ -25,6 +25,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 	"driftlog/internal/verify"
 )
 
@@ -38,7 +39,7 @@ const (
 // A rig is one bucket with one lane, and what has been acknowledged on it.
 type rig struct {
 	*testing.T
-	bucket  *store.Memory
+	bucket  *storeio.Memory
 	catalog *catalog.Catalog
 	owners  []*owner
 
@@ -48,7 +49,7 @@ type rig struct {
 
 func run(t *testing.T, story func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{T: t, bucket: store.NewMemory(), acked: map[format.Partition]map[int64]batch.Batch{}}
+		r := &rig{T: t, bucket: storeio.NewMemory(), acked: map[format.Partition]map[int64]batch.Batch{}}
 		r.catalog = catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})
 		r.must(r.bucket.Put(t.Context(), format.ClusterKey, [][]byte{format.Cluster{}.Encode()}))
 		defer func() {
@@ -62,7 +63,7 @@ func run(t *testing.T, story func(*rig)) {
 	})
 }
 
-func (r *rig) client() *store.Driver { return store.NewDriver(r.bucket, store.DriverOptions{}) }
+func (r *rig) client() *storeio.Driver { return storeio.NewDriver(r.bucket, storeio.DriverOptions{}) }
 
 func (r *rig) must(err error) {
 	if r.Helper(); err != nil {
@@ -118,7 +119,7 @@ func (r *rig) wantTidy() {
 // A link is one node's way to the bucket. Once it is frozen, as by a pause, whatever is on it
 // stays there until it is thawed, and then goes on however late that is.
 type link struct {
-	*store.Memory
+	*storeio.Memory
 	mu sync.Mutex
 	// freezes is asked about each request on its way to the store and on its way back.
 	freezes func(op store.Op, key string) bool
@@ -248,7 +249,7 @@ func (r *rig) takeOver() *owner { return r.takeOverDespite(nil) }
 
 func (r *rig) takeOverDespite(f *fault) *owner {
 	o := &owner{rig: r, metrics: prometheus.NewRegistry(), link: &link{Memory: r.bucket, fault: f}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})}
-	driver, logger := store.NewDriver(o.link, store.DriverOptions{}), slog.New(slog.NewTextHandler(r.Output(), nil))
+	driver, logger := storeio.NewDriver(o.link, storeio.DriverOptions{}), slog.New(slog.NewTextHandler(r.Output(), nil))
 	follower := lane.NewFollower(driver, 0)
 	state, err := follower.TakeOver(r.Context(), 1, format.NewNonce())
 	r.must(err)

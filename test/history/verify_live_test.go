@@ -7,6 +7,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 	"driftlog/internal/verify"
 )
 
@@ -34,7 +35,7 @@ func (r *rig) keepBusy(partitions ...format.Partition) (stop func()) {
 // verifyFrom audits over a link on which each request takes so much longer.
 func (r *rig) verifyFrom(l *link, delay time.Duration) *verify.Report {
 	l.delay = func(store.Op, string) time.Duration { return delay }
-	report, err := verify.Run(r.Context(), store.Impatient(store.NewDriver(l, store.DriverOptions{})), func(verify.Progress) {})
+	report, err := verify.Run(r.Context(), store.Impatient(storeio.NewDriver(l, storeio.DriverOptions{})), func(verify.Progress) {})
 	r.must(err)
 	return report
 }

@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 	"driftlog/internal/verify"
 )
 
@@ -40,7 +41,7 @@ func TestVerifyPassesASoundBucketAndRefusesAnEmptyOne(t *testing.T) {
 		if report := r.verify(); len(report.Problems)+len(report.Doubts) > 0 || report.Events != 130+4*7 || report.Objects != len(r.keys("")) {
 			r.Fatalf("%+v", report)
 		}
-		empty := store.NewDriver(store.NewMemory(), store.DriverOptions{})
+		empty := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{})
 		if _, err := verify.Run(r.Context(), empty, nil); !errors.Is(err, verify.ErrEmpty) {
 			r.Fatal(err)
 		}

@@ -39,6 +39,7 @@ var layers = []string{
 	"auth",
 	"lane",
 	"archive",
+	"storeio",
 	"store",
 	"format",
 	"batch",
@@ -46,7 +47,7 @@ var layers = []string{
 
 // strangers lists imports that point down and would still blur the design.
 var strangers = map[string][]string{
-	"kafka": {"store"},
+	"kafka": {"store", "storeio"},
 	"bench": {"node", "kafka", "cluster", "group", "catalog", "lane", "archive"},
 }
 

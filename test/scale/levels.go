@@ -16,6 +16,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/localcluster"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 const (
@@ -48,7 +49,7 @@ func (r *rig) sampleLevels(ctx context.Context) (samples []sample, err error) {
 		name, value, _ := strings.Cut(setting, "=")
 		os.Setenv(name, value)
 	}
-	bucket, err := store.Open(ctx, r.StoreURL, store.OpenOptions{S3Endpoint: r.StoreEndpoint})
+	bucket, err := storeio.Open(ctx, r.StoreURL, storeio.OpenOptions{S3Endpoint: r.StoreEndpoint})
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,246 @@
+package storeio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"driftlog/internal/store"
+)
+
+// DriverOptions tune a Driver. The zero value is what a node uses, without metrics or a log.
+type DriverOptions struct {
+	Twins   TwinPolicy
+	Metrics prometheus.Registerer
+	// Check may refuse a Put or a Claim, which is then never sent, and has that error as its result.
+	Check func(store.Request) error
+	// Logger hears of requests that are overdue.
+	Logger *slog.Logger
+}
+
+// A Driver is the real Client: the shell that gives a [Call] its attempts. The decisions are
+// made by pure types: a resender says when to send a twin, and a scheduler whose turn it is.
+// A Driver runs nothing while it has no requests, and needs no closing.
+type Driver struct {
+	bucket  store.Bucket
+	metrics metrics
+	check   func(store.Request) error
+	logger  *slog.Logger
+	places  [classes]chan struct{} // semaphores of maxRequests
+	billed  atomic.Int64
+
+	mu             sync.Mutex
+	clock          awakeClock
+	resender       resender
+	scheduler      scheduler[*flight]
+	releaseTimer   *time.Timer
+	silences       [directions]silence
+	smallLatency   latencyBand // of reads and writes together
+	lingeringBytes int64
+	reachedAt      time.Time
+	undecided      [classes]map[*flight]struct{}
+	nextComplaint  [classes][store.Delete + 1]instant
+}
+
+// NewDriver returns a Client for bucket.
+func NewDriver(bucket store.Bucket, opts DriverOptions) *Driver {
+	d := &Driver{
+		bucket:    bucket,
+		check:     opts.Check,
+		logger:    orDiscard(opts.Logger),
+		clock:     awakeClock{wall: time.Now()},
+		resender:  resender{policy: opts.Twins},
+		scheduler: newScheduler[*flight](),
+	}
+	for c, limit := range maxRequests {
+		d.places[c] = make(chan struct{}, limit)
+		d.undecided[c] = map[*flight]struct{}{}
+	}
+	d.metrics = newMetrics(opts.Metrics, d)
+	return d
+}
+
+// Go begins a request and returns at once. It calls done exactly once, on another goroutine.
+func (d *Driver) Go(ctx context.Context, r store.Request, done func(store.Result)) {
+	go func() { done(d.decide(ctx, r)) }()
+}
+
+func (d *Driver) decide(ctx context.Context, r store.Request) store.Result {
+	if d.check != nil && (r.Op == store.Put || r.Op == store.Claim) {
+		if err := d.check(r); err != nil {
+			return store.Result{Err: err}
+		}
+	}
+	f := newFlight(d, r)
+	d.locked(f.begin)
+	defer d.locked(f.end)
+	if r.Class == store.Flush {
+		return f.run(ctx)
+	}
+	select {
+	case d.places[r.Class] <- struct{}{}:
+		f.vacate = sync.OnceFunc(func() { <-d.places[r.Class] })
+		defer f.vacate()
+		return f.run(ctx)
+	case <-ctx.Done():
+		return f.giveUp(ctx)
+	}
+}
+
+// release gives the flights their turns, and sees that it is called again while any wait.
+// The lock is held.
+func (d *Driver) release(now instant) {
+	for _, f := range d.scheduler.release(now) {
+		f.turn <- struct{}{}
+	}
+	if d.scheduler.idle() || d.releaseTimer != nil {
+		return
+	}
+	d.releaseTimer = time.AfterFunc(min(max(d.scheduler.wait(now), time.Millisecond), pollInterval), func() {
+		d.locked(func(now instant) {
+			d.releaseTimer = nil
+			d.release(now)
+		})
+	})
+}
+
+// Start implements [Client].
+func (d *Driver) Start(ctx context.Context, r store.Request) store.Pending {
+	p := &pending{decided: make(chan struct{})}
+	d.Go(ctx, r, func(result store.Result) {
+		p.result = result
+		close(p.decided)
+	})
+	return p
+}
+
+type pending struct {
+	decided chan struct{}
+	result  store.Result
+}
+
+func (p *pending) Wait() store.Result {
+	<-p.decided
+	return p.result
+}
+
+// Time implements [Client].
+func (d *Driver) Time() time.Time { return d.bucket.Time() }
+
+// Billed counts the attempts so far at puts and lists, which cost twelve times what a get does.
+func (d *Driver) Billed() int64 { return d.billed.Load() }
+
+// AllowsPairs reports whether a [Request] that is Paired and Serial would be sent as a pair.
+func (d *Driver) AllowsPairs() (allowed bool) {
+	d.locked(func(now instant) { allowed = d.resender.allowsPairs(now) })
+	return allowed
+}
+
+// WantsPairs reports whether a [Request] should be Paired, by a caller that can afford it.
+func (d *Driver) WantsPairs() (wanted bool) {
+	d.locked(func(now instant) { wanted = d.resender.wantsPairs(now) })
+	return wanted
+}
+
+// Health is cheap enough to ask on every tick.
+func (d *Driver) Health() (h store.Health) {
+	d.locked(func(instant) {
+		h.Latency, h.Reached = cmp.Or(d.smallLatency.high, assumedLatency), d.reachedAt
+		for dir := range directions {
+			h.Silence = max(h.Silence, d.silences[dir].length(d.clock))
+		}
+		if silence := d.silences[reading].length(d.clock); silence >= minSilence {
+			h.ReadSilence = silence
+		}
+	})
+	if h.Silence < minSilence {
+		h.Silence = 0
+	}
+	return h
+}
+
+// locked runs f with the Driver's state and the time.
+func (d *Driver) locked(f func(now instant)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f(d.clock.read(time.Now()))
+}
+
+func (d *Driver) now() (now instant) {
+	d.locked(func(t instant) { now = t })
+	return now
+}
+
+// exchange makes one attempt, and learns from it even if its request has been decided meanwhile.
+func (d *Driver) exchange(ctx context.Context, r store.Request, sent instant) store.Answer {
+	if r.Op != store.Get && r.Op != store.Delete {
+		d.billed.Add(1)
+	}
+	asked := time.Now()
+	answer := ask(ctx, d.bucket, r)
+	var took time.Duration
+	d.locked(func(now instant) {
+		took = now - sent
+		d.learn(now, r, sent, answer.Err)
+		if store.Decisive(answer.Err) && asked.After(d.reachedAt) {
+			d.reachedAt = asked
+		}
+	})
+	d.metrics.count(r, answer, took)
+	return answer
+}
+
+// learn is called with the lock held.
+func (d *Driver) learn(now instant, r store.Request, sent instant, err error) {
+	throttled := errors.Is(err, store.ErrThrottled)
+	if !throttled && !store.Decisive(err) {
+		return
+	}
+	d.scheduler.advance(now)
+	d.scheduler.pacer.observe(sent, throttled)
+	if throttled {
+		d.resender.throttled(now)
+		return
+	}
+	size := r.Size()
+	d.resender.answered(now, unanswered{op: r.Op, class: r.Class, size: size, sent: sent})
+	if bandOf(size) == 0 {
+		d.smallLatency.add(now - sent)
+	}
+	if r.Class == store.Flush {
+		d.silences[directionOf(r.Op)].answered(d.clock)
+	}
+	if r.Class == store.Flush && r.Op == store.Claim {
+		d.scheduler.window.flushed(sent)
+	}
+}
+
+func ask(ctx context.Context, b store.Bucket, r store.Request) (a store.Answer) {
+	switch r.Op {
+	case store.Get:
+		a.Data, a.Err = b.Get(ctx, r.Key, r.Range)
+	case store.Put:
+		a.Err = b.Put(ctx, r.Key, r.Body)
+	case store.Claim:
+		a.Err = b.PutIfAbsent(ctx, r.Key, r.Body)
+	case store.List:
+		a.Objects, a.Err = b.List(ctx, r.Key, r.After, r.Limit)
+	case store.Delete:
+		a.Err = b.Delete(ctx, r.Keys)
+	}
+	return a
+}
+
+// distrustConnections is for when nothing is answered. A broken path can leave connections that
+// look open and lead nowhere, and each idle one would swallow a scout.
+func (d *Driver) distrustConnections() {
+	if pool, ok := d.bucket.(interface{ closeIdleConnections() }); ok {
+		pool.closeIdleConnections()
+	}
+}

@@ -1,0 +1,186 @@
+package storeio
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftlog/internal/store"
+)
+
+// A TwinPolicy says when a request gets a twin: a second attempt beside one that has not failed.
+// Only the Flush and Live classes, and gets for catching up, ever do.
+type TwinPolicy uint8
+
+const (
+	TwinsAuto   TwinPolicy = iota // as TwinsAlways while the store has stragglers, and else as TwinsLate
+	TwinsLate                     // when the first is slower than the store usually is
+	TwinsNone                     // only when the first has timed out
+	TwinsAlways                   // as TwinsLate, and a busy lane's flushes start as pairs
+)
+
+var twinPolicyNames = []string{"auto", "late", "none", "always"}
+
+func (p TwinPolicy) String() string { return twinPolicyNames[p] }
+
+// Set and Type make a *TwinPolicy a flag's value.
+func (p *TwinPolicy) Set(name string) error {
+	i := slices.Index(twinPolicyNames, name)
+	if i < 0 {
+		return fmt.Errorf("%q is not auto, late, none or always", name)
+	}
+	*p = TwinPolicy(i)
+	return nil
+}
+
+func (p *TwinPolicy) Type() string { return "auto|late|none|always" }
+
+const (
+	// An attempt is late at this percentage of the 90th percentile: 159 ms on a 30-150 ms store.
+	latePercent = 115
+	// Below minLate, lateness is more often this machine's scheduler than the store.
+	minLate = 25 * time.Millisecond
+
+	// Each answer earns a tenth of a twin. The savings cover a full window of flushes.
+	twinsPerAnswer = 0.1
+	maxSavedTwins  = 64
+	// No twins are sent for this long after a 503.
+	twinHoliday = time.Second
+
+	// Pairs beat late twins once about one flush in 400 straggles, so each straggler turns them
+	// on for that many answers. The savings bridge the gaps that chance leaves: 40 s at most.
+	answersPerStraggler = 400
+	maxPairsLeft        = 5 * answersPerStraggler
+
+	// An attempt times out at this many times the 90th percentile. That only sends another beside
+	// it, so it need not be generous. For work that can wait, it doubles each time.
+	timeoutFactor = 4
+	minTimeout    = time.Second
+	maxDoublings  = 5
+	// While nothing is answered, one attempt goes out this often; large ones less often.
+	scoutInterval       = 100 * time.Millisecond
+	maxScoutInterval    = time.Second
+	scoutBytesPerSecond = 10e6
+)
+
+// A reason is why an attempt is sent.
+type reason uint8
+
+const (
+	needed  reason = iota // it is the first, or the last one was answered
+	twin                  // the last one is late
+	timeout               // the last one is presumed lost
+	scout                 // nothing is being answered, and this one looks for the end of that
+	reasons
+)
+
+// A resender decides when a request that has no answer is worth another attempt. It is pure.
+//
+// An attempt is overtaken once one that was sent after it has been answered. Then the store works
+// and this attempt is unlucky, so another is likely to help. Until then the store may be slow or
+// down, and resending everything would only bury it: all waiting requests share one trickle of
+// scouts. The first scout to be answered overtakes them all, which ends an outage of any length
+// within a few round trips.
+type resender struct {
+	policy     TwinPolicy
+	latencies  [directions]latencies
+	overtaken  [directions]instant // attempts sent before this are
+	nextScout  [directions]instant
+	spentTwins float64
+	twinsFrom  instant
+	pairsLeft  int // in answers to flushes
+}
+
+// An unanswered is a request's newest attempt.
+type unanswered struct {
+	op    store.Op
+	class store.Class
+	size  int64
+	sent  instant
+	// previous is when the attempt that this one backs up was sent, if any. That it has been
+	// overtaken is proof enough that the store works.
+	previous instant
+	// resent counts the request's attempts by their reason.
+	resent [reasons]int
+}
+
+// twinBudget is how much of the savings a may spend. Catching up leaves half to flushes.
+func (a unanswered) twinBudget() float64 {
+	switch {
+	case !paced(a.class) && a.op != store.Delete:
+		return maxSavedTwins
+	case a.class == store.CatchUp && a.op == store.Get:
+		return maxSavedTwins / 2
+	}
+	return 0
+}
+
+func (r *resender) answered(now instant, a unanswered) {
+	if a.op == store.Claim && a.class == store.Flush {
+		r.pairsLeft = max(0, r.pairsLeft-1)
+		if r.straggled(now, a) {
+			r.pairsLeft = min(r.pairsLeft+answersPerStraggler, maxPairsLeft)
+		}
+	}
+	r.latencies[directionOf(a.op)].add(a.size, now-a.sent)
+	r.overtaken[directionOf(a.op)] = max(r.overtaken[directionOf(a.op)], a.sent)
+	r.spentTwins = max(0, r.spentTwins-twinsPerAnswer)
+}
+
+// straggled reports whether an attempt was slow by itself: it took two round trips, and one that
+// was sent a whole round trip later came in first. A queue or a stall delays all attempts alike,
+// and pairs would only add to it.
+func (r *resender) straggled(now instant, a unanswered) bool {
+	usual := max(minLate, r.latencies[directionOf(a.op)].high(a.size))
+	return now > a.sent+2*usual && r.overtaken[directionOf(a.op)] > a.sent+usual
+}
+
+func (r *resender) throttled(now instant) { r.twinsFrom = now + twinHoliday }
+
+func (r *resender) allowsPairs(now instant) bool {
+	return now >= r.twinsFrom && (r.policy == TwinsAlways || r.policy == TwinsAuto)
+}
+
+func (r *resender) wantsPairs(now instant) bool {
+	return r.allowsPairs(now) && (r.policy == TwinsAlways || r.pairsLeft > 0)
+}
+
+func (r *resender) timeoutAt(a unanswered) instant {
+	usual := r.latencies[directionOf(a.op)].high(a.size)
+	wait := max(minTimeout, timeoutFactor*usual)
+	if paced(a.class) {
+		wait <<= min(a.resent[timeout], maxDoublings)
+	}
+	return a.sent + wait
+}
+
+// dueAt is the earliest that a is worth another attempt.
+func (r *resender) dueAt(a unanswered) instant {
+	if a.twinBudget() == 0 || r.policy == TwinsNone {
+		return r.timeoutAt(a)
+	}
+	late := max(minLate, r.latencies[directionOf(a.op)].high(a.size)*latePercent/100)
+	// After two twins, the request is more likely large or stuck than unlucky.
+	late <<= min(max(a.resent[twin]-1, 0), maxDoublings)
+	return min(max(a.sent+late, r.twinsFrom), r.timeoutAt(a))
+}
+
+// resend reports whether to send another attempt now, and charges it to its budget.
+func (r *resender) resend(now instant, a unanswered) (reason, bool) {
+	overtaken := cmp.Or(a.previous, a.sent) < r.overtaken[directionOf(a.op)]
+	switch {
+	case now < r.dueAt(a):
+		return 0, false
+	case overtaken && now >= r.timeoutAt(a):
+		return timeout, true
+	case overtaken && r.spentTwins+1 <= a.twinBudget():
+		r.spentTwins++
+		return twin, true
+	case !overtaken && now >= r.nextScout[directionOf(a.op)]:
+		gap := min(max(scoutInterval, store.TransferTime(a.size, scoutBytesPerSecond)), maxScoutInterval)
+		r.nextScout[directionOf(a.op)] = now + gap
+		return scout, true
+	}
+	return 0, false
+}

@@ -1,0 +1,52 @@
+package storeio
+
+import (
+	"testing"
+	"time"
+
+	"driftlog/internal/store"
+)
+
+func TestTwinsHaveABudgetOfWhichCatchUpGetsHalf(t *testing.T) {
+	for class, want := range map[store.Class]int{store.Flush: maxSavedTwins, store.CatchUp: maxSavedTwins / 2, store.Pack: 0} {
+		var r resender
+		r.answered(100*time.Millisecond, unanswered{op: store.Get, sent: 1})
+		twins := 0
+		for range 1000 {
+			if _, sent := r.resend(500*time.Millisecond, unanswered{op: store.Get, class: class}); sent {
+				twins++
+			}
+		}
+		if twins != want {
+			t.Errorf("%v got %d twins, not %d", class, twins, want)
+		}
+	}
+}
+
+func TestLatenessDependsOnSize(t *testing.T) {
+	const small, large = 1 << 10, 8 << 20
+	var r resender
+	for range latencySamples {
+		r.answered(100*time.Millisecond, unanswered{op: store.Claim, size: small})
+		r.answered(200*time.Millisecond, unanswered{op: store.Claim, size: large})
+	}
+	for size, want := range map[int64]time.Duration{small: 115 * time.Millisecond, large: 230 * time.Millisecond} {
+		if got := r.dueAt(unanswered{op: store.Claim, size: size}); got != want {
+			t.Errorf("%d bytes are late after %v, not %v", size, got, want)
+		}
+	}
+	if got := r.dueAt(unanswered{op: store.Claim, size: 256 << 20}); got < 5*time.Second {
+		t.Errorf("a size never seen is late after only %v", got)
+	}
+}
+
+func TestAPauseIsNoSilence(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	clock := awakeClock{wall: start}
+	var s silence
+	s.begin(clock)
+	clock.read(start.Add(20 * time.Second))
+	if got := s.length(clock); got >= minSilence {
+		t.Errorf("a pause of 20 s is a silence of %v", got)
+	}
+}

@@ -1,0 +1,153 @@
+package storeio
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"driftlog/internal/store"
+
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+)
+
+const (
+	// maxIdleConns is above any burst, so that a request seldom waits for a handshake.
+	maxIdleConns = 1024
+	// S3 closes a connection after about 20 idle seconds. Closing first avoids a race with it.
+	idleConnTimeout = 15 * time.Second
+	dialTimeout     = 10 * time.Second
+	// maxWritevParts is Linux's IOV_MAX.
+	maxWritevParts = 1024
+)
+
+// An s3Transport carries the SDK's requests, one to a connection, so that no request ever waits
+// behind another. It also notes the store's clock, and sends bodies without copying them.
+type s3Transport struct {
+	http  *http.Transport
+	clock storeClock
+	// ahead is how far the store's clock was ahead of this machine's at its last answer.
+	ahead atomic.Int64
+}
+
+// newS3Transport keeps the TLS settings of the SDK's own client, which has read AWS_CA_BUNDLE.
+func newS3Transport(configured aws.HTTPClient) *s3Transport {
+	var tlsConfig *tls.Config
+	if client, ok := configured.(*awshttp.BuildableClient); ok {
+		tlsConfig = client.GetTransport().TLSClientConfig.Clone()
+	}
+	if tlsConfig != nil {
+		tlsConfig.NextProtos = nil // no HTTP/2
+	}
+	return &s3Transport{http: &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         dialWritev,
+		TLSClientConfig:     tlsConfig,
+		TLSHandshakeTimeout: dialTimeout,
+		MaxIdleConnsPerHost: maxIdleConns,
+		IdleConnTimeout:     idleConnTimeout,
+		DisableCompression:  true,
+	}}
+}
+
+type bodyKey struct{}
+
+// withBody has the request that is made with the returned context send body.
+func withBody(ctx context.Context, body [][]byte) context.Context {
+	return context.WithValue(ctx, bodyKey{}, body)
+}
+
+// Do implements [aws.HTTPClient].
+func (t *s3Transport) Do(req *http.Request) (*http.Response, error) {
+	body, _ := req.Context().Value(bodyKey{}).([][]byte)
+	if size := store.BodyBytes(body); size > 0 {
+		req.Body, req.ContentLength = &partsReader{rest: body}, size
+	}
+	resp, err := t.http.RoundTrip(req)
+	if err == nil && resp.StatusCode < http.StatusInternalServerError { // a 5xx may be a proxy's
+		t.noteDate(resp.Header.Get("Date"))
+	}
+	return resp, err
+}
+
+func (t *s3Transport) noteDate(header string) {
+	if date, err := http.ParseTime(header); err == nil {
+		t.clock.note(date)
+		t.ahead.Store(int64(time.Until(t.clock.now())))
+	}
+}
+
+func (t *s3Transport) storeTime() time.Time { return t.clock.now() }
+
+// storeNow goes on between answers, unlike storeTime, so nothing may be deleted by it.
+func (t *s3Transport) storeNow() time.Time { return time.Now().Add(time.Duration(t.ahead.Load())) }
+
+// A partsReader reads a body. Unlike net.Buffers, it leaves the list of parts as it was, for the
+// other attempts that share it.
+type partsReader struct {
+	current []byte
+	rest    [][]byte
+}
+
+func (r *partsReader) Read(p []byte) (n int, err error) {
+	for n < len(p) {
+		if len(r.current) == 0 {
+			if len(r.rest) == 0 {
+				return n, io.EOF
+			}
+			r.current, r.rest = r.rest[0], r.rest[1:]
+		}
+		copied := copy(p[n:], r.current)
+		r.current = r.current[copied:]
+		n += copied
+	}
+	return n, nil
+}
+
+func (r *partsReader) Close() error { return nil }
+
+// writev sends all that is left.
+func (r *partsReader) writev(conn net.Conn) (written int64, err error) {
+	scratch := make([][]byte, 0, min(1+len(r.rest), maxWritevParts))
+	for parts := range slices.Chunk(r.rest, maxWritevParts-1) {
+		buffers := net.Buffers(append(append(scratch, r.current), parts...))
+		r.current = nil
+		n, err := buffers.WriteTo(conn)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	r.rest = nil
+	return written, nil
+}
+
+// A writevConn takes a body straight from its parts to the kernel. net/http offers a body to the
+// connection's ReadFrom, inside a LimitedReader of its length. Under TLS, or should net/http
+// change, the body is read and copied as usual.
+type writevConn struct{ net.Conn }
+
+func dialWritev(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	conn, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return writevConn{conn}, nil
+}
+
+func (c writevConn) ReadFrom(r io.Reader) (int64, error) {
+	if limited, ok := r.(*io.LimitedReader); ok {
+		if body, ok := limited.R.(*partsReader); ok && len(body.rest) > 0 {
+			n, err := body.writev(c.Conn)
+			limited.N -= n
+			return n, err
+		}
+	}
+	return io.Copy(c.Conn, r)
+}
