@@ -36,7 +36,7 @@ that range waits for one get, with its producer's later appends behind it, and i
 spill. A node takes a new block of ids every five minutes, which keeps new producers above every range: they wait for nothing.
 
 A spill goes once its events have left the log *and* it is a week old. So the log can never hold an append twice. If a spill is lost, the
-log is searched in its place, and appends go on.
+log is searched in its place, and appends go on. A *partial* spill takes over its range once there is more to put there.
 
 **An old retry is looked for in the log.** It has its original's timestamps, so the index for seeks by time leads there. If the original has
 been deleted since, it has no offset, and only then is the answer DUPLICATE_SEQUENCE_NUMBER. A final error would be worse:

@@ -185,6 +185,37 @@ Whoever did the [final check](release-check.md#the-faults) judged the rest, and 
 | The time ends while a failing input is being minimized, *and* the fuzzer reports its deadline | **Hidden,** going by Go's source, which then drops the failure's message. We did not see it happen. Such a run now fails. |
 | An input that hangs | **Passed,** by Go's own verdict and not the script's: it calls an input hung after 10 s, and the run was 10 s. With 13 s it failed. Runs are now 15 s. |
 
+## Breaking the fixes for producers, bounds and security
+
+An independent review, with real processes. Nodes had `--memory 128MiB` wherever memory is given.
+
+| found | now |
+|---|---|
+| One lost spill stopped a whole lane. New producers join a partition's last spill, so none could be spilled, and after 236,000 every append waited. | They go into a new spill. Those in the lost one's range go into a *partial* spill, and the log stands in for any id that it lacks. |
+| A producer that was midstream in 4,000 partitions, 200 to a request, got into 195 in 40 rounds. A connection remembers 256 refusals, and new ones pushed out old. | The first are kept: all 4,000 after 17 rounds. |
+| Small batches in 4,000 partitions took a node to 170 MiB, with no idempotent producer. Packed runs were kept for 2,048 slots, long after their bodies. | They go with their bodies: 114 MiB. |
+| With a new producer for each such batch it took 190 MiB, and 141 MiB after that fix. | The tables leave 32 MiB for chores' copies: 125 MiB, through a takeover. |
+| By reading: with its spill lost, a retry whose original had expired was stored again, behind its followers. | It is answered as any old retry is. |
+
+Found and left:
+
+- **A node whose packs or spills alone fail keeps its lanes.** Its appends wait for good once memory is full, beside a healthy node. With puts over 4 MiB
+  refused, that was after 35 MB, and `/readyz` still said ready. It logs the failures, but it judges itself only by its segments.
+- A spill whose gets keep failing, and which is not missing, turns away the idle producers in its range until it can be read.
+- A lost part stops its lane from being opened, and both checkpoints usually need the same early parts.
+- A request that is too large for a node's memory ends its connection, even if the topic allows the batch.
+- Under memory pressure with 4,000 partitions, a node made about 115 plain puts a second. Spills keep to no budget.
+
+Tried, and sound:
+
+- 1,800 producers with huge, sparse and wrapping numbers and any timestamps, spilled at once, through kills, pauses, hand-overs and late or failed
+  writes: 236,793 events each stored once at its acknowledged offset, and 16,784 retries of any age given that offset.
+- Millions of ascending, descending and random ids through a takeover. Searches through batches of 1 MB. `driftlog verify` while spills were being rewritten.
+- Java and librdkafka at 1,500 events a second while their topic was made again three times, with 12 partitions, also under kills and pauses,
+  and with 1,500. franz-go fails such events itself, with UNKNOWN_TOPIC_ID.
+- `driftlog chaos --duration 150s --seed 11 --node-flag=--producer-expiry=100ms`, before the fixes above.
+- An open node that could not read the catalog was shut out within a second, by a peer's copy. The renewal of credentials was only read.
+
 ## Left
 
 - The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a
