@@ -194,7 +194,7 @@ An independent review, with real processes. Nodes had `--memory 128MiB` wherever
 | One lost spill stopped a whole lane. New producers join a partition's last spill, so none could be spilled, and after 236,000 every append waited. | They go into a new spill. Those in the lost one's range go into a *partial* spill, and the log stands in for any id that it lacks. |
 | A producer that was midstream in 4,000 partitions, 200 to a request, got into 195 in 40 rounds. A connection remembers 256 refusals, and new ones pushed out old. | The first are kept: all 4,000 after 17 rounds. |
 | Small batches in 4,000 partitions took a node to 170 MiB, with no idempotent producer. Packed runs were kept for 2,048 slots, long after their bodies. | They go with their bodies: 114 MiB. |
-| With a new producer for each such batch it took 190 MiB, and 141 MiB after that fix. | The tables leave 32 MiB for chores' copies: 125 MiB, through a takeover. |
+| With a new producer for each such batch it took 156 MiB, and 141 MiB after that fix. These are with `GOMAXPROCS=4`; with 32 it had been 190 MiB. | The tables leave 32 MiB for chores' copies: 125 MiB, through a takeover. |
 | By reading: with its spill lost, a retry whose original had expired was stored again, behind its followers. | It is answered as any old retry is. |
 
 Found and left:
