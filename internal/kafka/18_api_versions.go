@@ -21,6 +21,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 		c.conn.oneWay.Store(librdkafka || req.ClientSoftwareName == javaSoftware)
 		c.conn.retriesLate.Store(req.ClientSoftwareName == javaSoftware)
 		c.conn.barePositions.Store(librdkafka)
+		c.conn.asksForCommitsOnce.Store(librdkafka)
 		c.conn.slowToSettle.Store(librdkafka)
 		c.conn.heedsNudges.Store(gainsFromNudges(req.ClientSoftwareName, req.ClientSoftwareVersion))
 	}

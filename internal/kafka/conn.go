@@ -48,6 +48,8 @@ type conn struct {
 	homing atomic.Int32
 	// barePositions says that the client is not told the leader epoch at an offset: see positions.go.
 	barePositions atomic.Bool
+	// asksForCommitsOnce says that it does not repeat an OffsetFetch at a new coordinator: see fetchCommitsCode.
+	asksForCommitsOnce atomic.Bool
 	// bareRoutes says that it is not told the racks of the nodes that it is sent to: see racks.go.
 	bareRoutes atomic.Bool
 	// oneWay says that its client either produces or consumes, and produced that it has: see [conn.onlyWrites].

@@ -303,3 +303,14 @@ func TestQuestionsStandInForHeartbeatsButNotForEver(t *testing.T) {
 		expectCode(t, "a heartbeat far too late", heartbeatAfterQuestions(maxHeartbeatDelay+2*session), kerr.UnknownMemberID)
 	})
 }
+
+func TestLibrdkafkaIsMadeToAskANewCoordinatorForItsCommits(t *testing.T) {
+	s := startWithGroups(t)
+	s.groups.closeAll()
+	for software, want := range map[string]*kerr.Error{"librdkafka": kerr.KafkaStorageError, "apache-kafka-java": kerr.NotCoordinator} {
+		c := s.dial()
+		c.introduce(software, "2.16.1")
+		_, code := c.committed(9, "events")
+		expectCode(t, 9, code, want)
+	}
+}
