@@ -100,7 +100,7 @@ the probe's 6 s. Where the checker holds less than the guarantees said, [they no
 
 | change | verdict |
 |---|---|
-| 564d4cf: a later complaint does not hide a forgotten member | Stricter. A gap is left: the 10 s run from the first member forgotten, so a second in that time can be hidden once they are up. No steady member was dropped in these runs. |
+| 564d4cf: a later complaint does not hide a forgotten member | Stricter. A gap is left: the 10 s run from the first member forgotten, so a second in that time can be hidden once they are up. No steady member was dropped in these runs. Since closed: a forgotten member is a violation at once (`TestNoComplaintHidesASecondForgottenMember`). |
 | f750b02: an inferred ack is not excused in an outage | Stricter: it only adds a check. Neither run had such an ack, so only the doctored histories test it. |
 | b62f641: the bench counts a skip once | As strict: any skip still fails the run. The count is a lower bound, since a block with a skip cannot have its sum compared. |
 | 588dd05: readers pass waiting appends | No mistake found. It looked as if long polls could now starve appends, but with 600 of them overfilling a 4 MiB budget an append waited under 0.1 s, as it does without the change. A request over 8 KiB still queues with the appends. |
