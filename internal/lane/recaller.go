@@ -131,6 +131,7 @@ func (l *Lane) spiller() func() outcome {
 	sweepDue := time.Now().Add(minSweepInterval)
 	return func() (o outcome) {
 		more, err := l.chores.Spill(l.ctx, l.config.Limits.Spills, int(l.producerRoom.Load()))
+		l.signs.spillFailing.Store(errors.Is(err, store.ErrGivenUp))
 		if o = (outcome{err: err, wait: spillInterval}); err != nil {
 			l.sleep(spillInterval, nil) // however short memory is
 			sweepDue = time.Now().Add(min(time.Until(sweepDue), minSweepInterval))

@@ -2,11 +2,13 @@ package lane
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 const (
@@ -127,6 +129,7 @@ func (l *Lane) packer() func() outcome {
 		}
 		var packs int
 		l.inTurnToPack(func() { packs, failure = l.chores.Pack(l.ctx, tail.packBytes(), tail.maxBytes.Load()*2/3) })
+		l.signs.packFailing.Store(errors.Is(failure, store.ErrGivenUp))
 		if l.config.Metrics.packs.Add(float64(packs)); failure != nil {
 			l.sleep(packLookInterval, nil) // however much appends ask for another attempt
 			return outcome{err: failure}
@@ -275,7 +278,11 @@ func (l *Lane) throttle(o *Owner) {
 
 func (l *Lane) awaitRoom() {
 	for l.overflowing() && l.sleep(throttleInterval, nil) {
+		if l.signs.packFailing.Load() || l.signs.spillFailing.Load() {
+			l.signs.blocked.Add(int64(throttleInterval))
+		}
 	}
+	l.signs.blocked.Store(0)
 	l.step(func(o *Owner) { o.Throttle(false) })
 }
 

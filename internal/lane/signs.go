@@ -11,6 +11,7 @@ import (
 type Signs struct {
 	Lane format.LaneID
 	// Undecided is the age of the oldest put or probe that the store has not decided, and Bytes its size.
+	// Appends that wait for a pack or a spill which the store will not take count as one such put.
 	Undecided time.Duration
 	Bytes     int64
 	// Visited says that a client has appended or read since they were last taken.
@@ -33,6 +34,9 @@ func (o *Owner) Undecided() (since time.Duration, bytes int64) {
 type signs struct {
 	since, bytes atomic.Int64
 	visited      atomic.Bool
+	// packFailing and spillFailing are of those chores' last rounds. Appends have waited behind such a failure for blocked.
+	packFailing, spillFailing atomic.Bool
+	blocked                   atomic.Int64
 }
 
 func (s *signs) follow(o *Owner) {
@@ -52,5 +56,9 @@ func (s *signs) visit() {
 // TakeSigns takes no lock.
 func (l *Lane) TakeSigns() Signs {
 	age := max(0, time.Since(l.began)-time.Duration(l.signs.since.Load()))
-	return Signs{Lane: l.ID, Undecided: age, Bytes: l.signs.bytes.Load(), Visited: l.signs.visited.Swap(false)}
+	signs := Signs{Lane: l.ID, Undecided: age, Bytes: l.signs.bytes.Load(), Visited: l.signs.visited.Swap(false)}
+	if blocked := time.Duration(l.signs.blocked.Load()); blocked > age {
+		signs.Undecided, signs.Bytes = blocked, l.config.Tail.packBytes()
+	}
+	return signs
 }
