@@ -39,6 +39,12 @@ Reading 0.1's code found four ways in which bytes that it can decode would have 
 Two of its first failures were the test's own: a node of 0.1 that is stopped before it has written to the catalog leaves a bucket that the new build begins at version 2, and
 0.1's `verify` takes what running nodes delete for damage. The first also showed that nodes warned of an old write version on an empty bucket.
 
+A third came later. The test compared every event so far after each step, while it held its reader's lock, and its steps grew to 29, 46 and 90 s until it ran out of time.
+It now counts after each step and compares once at the end. Those steps then took 2 s each, and the whole test 70 s for 841,701 events.
+
+`driftlog chaos --older-binary` (seed 13, 3 minutes, 102 takeovers) kept every promise about events and commits. It broke two, as such a run may: a node of 0.1
+named a topic by a stale id, which is that release's defect, and a dead member kept its partitions too long under churn, since version 1 stores no deadlines.
+
 The simulator runs one seed in five again from version 1, with a raise among the faults, and fails on any write that is too new. With one gate taken out at a time:
 
 | gate | first seed that fails |

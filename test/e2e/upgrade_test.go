@@ -156,12 +156,32 @@ func (m *mixed) joinGroup(tp *topic) (assignments, read *atomic.Int64) {
 	return assignments, read
 }
 
+// awaitAcknowledged only counts. An audit of millions of events would hold the reader up for longer than it waits.
+func (f *follower) awaitAcknowledged(ctx context.Context) {
+	f.topic.t.Helper()
+	ends := map[int32]int64{}
+	for _, sent := range f.topic.acknowledged() {
+		ends[sent.Partition] = max(ends[sent.Partition], sent.Offset+1)
+	}
+	eventually(ctx, f.topic.t, func() error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for partition, end := range ends {
+			if read := int64(len(f.log[partition])); read < end {
+				return fmt.Errorf("%d of partition %d's %d events have been read", read, partition, end)
+			}
+		}
+		return nil
+	})
+}
+
 func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
 	m := startMixed(t, "--producer-expiry=2s") // so that the old build forgets, and the new one would spill
 	nodes := m.addNodes(3)
 	payments := createTopic(m.ctx, t, m.Brokers(), "payments", 24)
 	traffic, reader := startLoad(m.ctx, payments, m.Brokers()), payments.follow(m.ctx, m.Brokers())
 	assignments, read := m.joinGroup(payments)
+	began := time.Now()
 	carryOn := func() {
 		t.Helper()
 		m.awaitMetric("driftlog_members 3\n", nodes...)
@@ -174,7 +194,8 @@ func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
 			must(t, err)
 		}
 		traffic.waitForProgress(m.ctx)
-		reader.audit(m.ctx)
+		reader.awaitAcknowledged(m.ctx)
+		t.Logf("after %v, %d events", time.Since(began).Round(time.Second), len(payments.acknowledged()))
 	}
 	carryOn()
 
@@ -215,7 +236,8 @@ func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
 
 	traffic.stop()
 	traffic.audit(m.ctx, m.Brokers())
-	reader.logSlowest(m.ctx)
+	reader.awaitAcknowledged(m.ctx)
+	reader.audit(m.ctx)
 	m.succeeds(binary, "verify", "")
 	if assignments.Load() != 1 || read.Load() == 0 {
 		t.Errorf("a group's member was given its partitions %d times, and read %d events", assignments.Load(), read.Load())
