@@ -18,6 +18,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/workaround"
 )
 
 const (
@@ -215,7 +216,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic, vers
 		Waiter:      partition,
 		Reconnected: !p.conn.acked.has(name),
 		Repeated:    p.conn.midstream.repeats(name, valid),
-		RetriesLate: p.conn.retriesLate.Load(),
+		RetriesLate: p.conn.gets(workaround.LateRetries),
 	})
 	partition.append = &p.appends[len(p.appends)-1]
 	return nil

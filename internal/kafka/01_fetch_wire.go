@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/lane"
+	"driftlog/internal/workaround"
 )
 
 const (
@@ -119,7 +120,7 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 	if session != nil {
 		told = session.tell(incremental)
 	}
-	e := fetchEncoder{f.call.beginReply(), f.call.version, f.call.conn.barePositions.Load(), f.splices}
+	e := fetchEncoder{f.call.beginReply(), f.call.version, f.call.conn.gets(workaround.NoPositionEpochs), f.splices}
 	e.buf = slices.Grow(e.buf, (len(told)+1)*usualPartitionReplyBytes)
 	e.int32(0) // throttle time
 	if e.version >= fetchSessionVersion {

@@ -15,6 +15,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/workaround"
 )
 
 // listingRefreshTimeout is short because a list of all topics is still of use when it is stale:
@@ -70,7 +71,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 // onlyWrites is true of a client that has no use for a node that only serves readers, and that
 // would lose time by being sent to one. Java and librdkafka keep producers and consumers apart,
 // and ask for Metadata on the connections that they append on.
-func (c *conn) onlyWrites() bool { return c.oneWay.Load() && c.produced.Load() }
+func (c *conn) onlyWrites() bool { return c.gets(workaround.OwnersForWriters) && c.produced.Load() }
 
 func nameOrID(name *string, id [16]byte) topicRef {
 	if name == nil || id != [16]byte{} {

@@ -221,7 +221,7 @@ func TestAClientThatOnlyWritesIsNotSentToANodeThatOnlyServesReaders(t *testing.T
 	s.fake.change(func() {
 		s.fake.ownerless, s.fake.mirrored = map[format.Partition]bool{events(1): true}, map[format.Partition]bool{events(1): true}
 	})
-	for software, afterAnAppend := range map[string]int32{javaSoftware: -1, "librdkafka": -1, "kgo": otherBroker.ID} {
+	for software, afterAnAppend := range map[string]int32{"apache-kafka-java": -1, "librdkafka": -1, "kgo": otherBroker.ID} {
 		c := s.dial()
 		c.introduce(software, "4.4.0")
 		for _, want := range []int32{otherBroker.ID, afterAnAppend} {

@@ -13,6 +13,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
+	"driftlog/internal/workaround"
 )
 
 const (
@@ -74,7 +75,7 @@ func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID boo
 func fetchCommitsCode(ctx context.Context, err error) int16 {
 	code := groupCode(err)
 	moved := code == kerr.NotCoordinator.Code || code == kerr.CoordinatorNotAvailable.Code
-	if moved && connOf(ctx).asksForCommitsOnce.Load() {
+	if moved && connOf(ctx).gets(workaround.RepeatOffsetFetch) {
 		return kerr.KafkaStorageError.Code
 	}
 	return code

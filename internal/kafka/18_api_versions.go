@@ -15,15 +15,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 		c.version, resp.ErrorCode = 0, kerr.UnsupportedVersion.Code
 	} else {
 		resp.ErrorCode = s.checkIdentity(req)
-		c.conn.homing.Store(int32(homingOf(req.ClientSoftwareName, req.ClientSoftwareVersion)))
-		c.conn.bareRoutes.Store(rejoinsWhenRacksChange(req.ClientSoftwareName, req.ClientSoftwareVersion))
-		librdkafka := isLibrdkafka(req.ClientSoftwareName, req.ClientSoftwareVersion)
-		c.conn.oneWay.Store(librdkafka || req.ClientSoftwareName == javaSoftware)
-		c.conn.retriesLate.Store(req.ClientSoftwareName == javaSoftware)
-		c.conn.barePositions.Store(librdkafka)
-		c.conn.asksForCommitsOnce.Store(librdkafka)
-		c.conn.slowToSettle.Store(librdkafka)
-		c.conn.heedsNudges.Store(gainsFromNudges(req.ClientSoftwareName, req.ClientSoftwareVersion))
+		c.conn.workarounds.Store(uint32(s.recognizer.Recognize(req.ClientSoftwareName, req.ClientSoftwareVersion)))
 	}
 	for _, a := range s.apis {
 		if a != nil {

@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/group"
+	"driftlog/internal/workaround"
 )
 
 func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbeatRequest) {
@@ -18,7 +19,7 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 		Group:            req.Group,
 		From:             identity(req.MemberID, req.InstanceID, req.MemberEpoch),
 		Client:           c.client(),
-		SlowToSettle:     c.conn.slowToSettle.Load(),
+		SlowToSettle:     c.conn.gets(workaround.SlowRevocation),
 		Rack:             orEmpty(req.RackID),
 		RebalanceTimeout: fromMillis(req.RebalanceTimeoutMillis),
 		Topics:           req.SubscribedTopicNames,

@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
+	"driftlog/internal/workaround"
 )
 
 // A conn is one client's connection. It has at most one reader and one writer at a time, and
@@ -44,25 +45,15 @@ type conn struct {
 
 	// pastGreeting says that the client has asked for more than ApiVersions.
 	pastGreeting atomic.Bool
-	// homing is what the name of the client's software says of it.
-	homing atomic.Int32
-	// barePositions says that the client is not told the leader epoch at an offset: see positions.go.
-	barePositions atomic.Bool
-	// asksForCommitsOnce says that it does not repeat an OffsetFetch at a new coordinator: see fetchCommitsCode.
-	asksForCommitsOnce atomic.Bool
-	// bareRoutes says that it is not told the racks of the nodes that it is sent to: see racks.go.
-	bareRoutes atomic.Bool
-	// oneWay says that its client either produces or consumes, and produced that it has: see [conn.onlyWrites].
-	oneWay, produced atomic.Bool
-	// slowToSettle is for [group.ConsumerHeartbeatRequest.SlowToSettle].
-	slowToSettle atomic.Bool
-	// heedsNudges says that it gains from one, and owedNudge that its next fetch gets one: see nudge.go.
-	heedsNudges, owedNudge atomic.Bool
+	// workarounds is the [workaround.Set] that its ApiVersions matched.
+	workarounds atomic.Uint32
+	// produced is for [conn.onlyWrites].
+	produced atomic.Bool
+	// owedNudge says that its next fetch gets one: see nudge.go.
+	owedNudge atomic.Bool
 
 	// acked is for [lane.Append.Reconnected].
 	acked partitionSet
-	// retriesLate is for [lane.Append.RetriesLate].
-	retriesLate atomic.Bool
 	// midstream is for [lane.Append.Repeated].
 	midstream midstreamBatches
 	// lastHeartbeat is the last that the coordinator accepted, if any.
@@ -107,6 +98,9 @@ func newConn(s *Server, accepted net.Conn) *conn {
 	c.shortened.L = &c.mu
 	return c
 }
+
+// gets reports whether the client is one of those that a workaround is for.
+func (c *conn) gets(w workaround.Set) bool { return workaround.Set(c.workarounds.Load()).Has(w) }
 
 // storeContext bounds a wait for the store.
 func (c *conn) storeContext() (context.Context, context.CancelFunc) {

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"driftlog/internal/workaround"
 )
 
 // A node that freezes closes no connection, and a consumer asks for Metadata only when a request
@@ -17,11 +19,6 @@ const (
 	// minNudgeInterval bounds the Metadata requests that flapping nodes can cause.
 	minNudgeInterval = 5 * time.Second
 )
-
-// gainsFromNudges is true of the clients that were measured to.
-func gainsFromNudges(software, version string) bool {
-	return software == javaSoftware || software == "kgo" || isLibrdkafka(software, version)
-}
 
 // A nudgeSchedule calls for one nudge each time that a node falls silent, and puts off any that
 // would come too soon after the last.
@@ -52,7 +49,7 @@ func newNudgeSchedule() *nudgeSchedule {
 
 func (s *Server) nudgeAll() {
 	for _, c := range s.allConns() {
-		c.owedNudge.Store(c.heedsNudges.Load())
+		c.owedNudge.Store(c.gets(workaround.Nudge))
 	}
 }
 

@@ -2,7 +2,8 @@ package kafka
 
 import (
 	"context"
-	"strings"
+
+	"driftlog/internal/workaround"
 )
 
 // A consumer's position is an offset and the leader epoch in which it was written. It learns that
@@ -15,15 +16,9 @@ import (
 
 const noLeaderEpoch = -1
 
-// isLibrdkafka goes by ApiVersions. Wrappers give their own name, and most add the library's to
-// their version.
-func isLibrdkafka(software, version string) bool {
-	return strings.HasPrefix(software, "confluent-kafka") || strings.Contains(software+" "+version, "rdkafka")
-}
-
 // positionEpoch is what the caller is told of the leader epoch at an offset.
 func positionEpoch(ctx context.Context, leaderEpoch int32) int32 {
-	if connOf(ctx).barePositions.Load() {
+	if connOf(ctx).gets(workaround.NoPositionEpochs) {
 		return noLeaderEpoch
 	}
 	return leaderEpoch

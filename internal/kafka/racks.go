@@ -1,5 +1,7 @@
 package kafka
 
+import "driftlog/internal/workaround"
+
 // A node's zone is its rack. A Java or librdkafka consumer that names a rack of its own makes its
 // group rebalance whenever the racks of a partition's replicas change, and here they do with each
 // takeover and each new relay. So those clients' routes have no racks. They need none to read in
@@ -8,13 +10,9 @@ package kafka
 // To Java 3.9 "no rack" is a rack too, which a partition loses if it has no replica. So one that
 // has no owner just now lists the node that was asked. See journal/relays.md.
 
-func rejoinsWhenRacksChange(software, version string) bool {
-	return software == javaSoftware || isLibrdkafka(software, version)
-}
-
 // routeRack is what the client is told of a node's zone, in Metadata and in hints alike.
 func (c *conn) routeRack(broker Broker) string {
-	if c.bareRoutes.Load() {
+	if c.gets(workaround.NoRacks) {
 		return ""
 	}
 	return broker.Zone

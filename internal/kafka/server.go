@@ -20,6 +20,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
+	"driftlog/internal/workaround"
 )
 
 // Config tunes a Server. Its zero value works.
@@ -66,6 +67,7 @@ type Server struct {
 	config         Config
 	apis           apiTable
 	metrics        *metrics
+	recognizer     *workaround.Recognizer
 	warnings       rate.Sometimes
 	held           heldAcks
 	partitionLists partitionLists
@@ -117,6 +119,7 @@ func NewServer(backend Backend, config Config) *Server {
 		emptied:       make(chan struct{}),
 	}
 	s.metrics = newMetrics(config.Metrics, s)
+	s.recognizer = workaround.NewRecognizer(config.Logger, config.Metrics)
 	s.apis = newAPITable(servedAPIs(), s.metrics)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(s.sweepUntilShutdown)

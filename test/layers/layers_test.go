@@ -32,6 +32,7 @@ var layers = []string{
 	"console",
 	"node",
 	"kafka",
+	"workaround",
 	"relay",
 	"cluster",
 	"group",

@@ -1,0 +1,75 @@
+package workaround
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Has reports whether the set has a workaround.
+func (s Set) Has(workaround Set) bool { return s&workaround != 0 }
+
+// match goes by the software's name and version in ApiVersions.
+func match(software, version string) (matched Set) {
+	for _, w := range table {
+		if slices.ContainsFunc(w.affects, func(r releases) bool { return r.include(software, version) }) {
+			matched |= w.member
+		}
+	}
+	return matched
+}
+
+// A client is a library that speaks Kafka's protocol.
+type client struct {
+	name string
+	// is tells it by what it says in ApiVersions. It is nil if nothing depends on telling.
+	is func(software, version string) bool
+	// versionedAs has the starts of those names that come with the library's own version.
+	versionedAs []string
+}
+
+var (
+	java       = client{"Java", named("apache-kafka-java"), []string{"apache-kafka-java"}}
+	librdkafka = client{"librdkafka", isLibrdkafka, []string{"librdkafka", "confluent-kafka"}}
+	franzGo    = client{"franz-go", named("kgo"), []string{"kgo"}}
+	sarama     = client{name: "Sarama"}
+)
+
+func named(name string) func(software, version string) bool {
+	return func(software, _ string) bool { return software == name }
+}
+
+// isLibrdkafka knows wrappers too. They give their own name, and most add the library's to their version.
+func isLibrdkafka(software, version string) bool {
+	return strings.HasPrefix(software, "confluent-kafka") || strings.Contains(software+" "+version, "rdkafka")
+}
+
+// releases are those of a client from one version and before another. Either may be empty.
+type releases struct {
+	client       client
+	from, before string
+}
+
+func (c client) all() releases                  { return releases{client: c} }
+func (c client) from(version string) releases   { return releases{client: c, from: version} }
+func (c client) before(version string) releases { return releases{client: c, before: version} }
+
+// include leaves a client whose version cannot be told out of any range that has an end.
+func (r releases) include(software, version string) bool {
+	if r.from == "" && r.before == "" {
+		return r.client.is != nil && r.client.is(software, version)
+	}
+	given := numbersOf(version)
+	ownVersion := slices.ContainsFunc(r.client.versionedAs, func(name string) bool { return strings.HasPrefix(software, name) })
+	return ownVersion && given != nil && slices.Compare(given, numbersOf(r.from)) >= 0 &&
+		(r.before == "" || slices.Compare(given, numbersOf(r.before)) < 0)
+}
+
+// numbersOf returns nil unless the version starts with three numbers.
+func numbersOf(version string) []int {
+	numbers := make([]int, 3)
+	if _, err := fmt.Sscanf(strings.TrimPrefix(version, "v"), "%d.%d.%d", &numbers[0], &numbers[1], &numbers[2]); err != nil {
+		return nil
+	}
+	return numbers
+}

@@ -1,0 +1,172 @@
+package workaround
+
+// A Set is the workarounds that one client gets. Each constant is the set of one row of the table.
+type Set uint32
+
+const (
+	NoPositionEpochs Set = 1 << iota
+	SlowRevocation
+	RepeatOffsetFetch
+	NoRacks
+	Nudge
+	OwnersForWriters
+	LateRetries
+	NeverRelay
+	AlwaysRelay
+)
+
+type workaround struct {
+	name string // in the log, the metric and the documents
+	// member is 0 if every client is treated so.
+	member  Set
+	affects []releases
+	// problem and remedy are sentences for a user, in Markdown.
+	problem, remedy string
+	// upstream is where the client's own project records the problem, if we know of such a place.
+	upstream []link
+	// code applies the remedy, and is a file in internal/. journal is the evidence, in journal/.
+	code, journal string
+}
+
+type link struct{ text, url string }
+
+var table = []workaround{
+	{
+		name: "no-position-epochs", member: NoPositionEpochs, affects: []releases{librdkafka.all()},
+		problem:  "Since 2.10, a consumer can deadlock for good if a node dies while it asks that node whether the log was cut.",
+		upstream: []link{{"librdkafka 5476", "https://github.com/confluentinc/librdkafka/issues/5476"}},
+		remedy:   "Events, listed offsets and commits come with no leader epoch, so it never asks. No log here is ever cut.",
+		code:     "kafka/positions.go", journal: "librdkafka-deadlock.md",
+	},
+	{
+		name: "slow-revocation", member: SlowRevocation, affects: []releases{librdkafka.all()},
+		problem: "Under KIP-848, a consumer goes on fetching a partition that is revoked while it looks for its first offset.",
+		remedy:  "It is asked to give up nothing for 3 s after it gains a partition.",
+		code:    "group/consumer_heartbeat.go", journal: "librdkafka-deadlock.md#a-partition-that-it-fetches-after-giving-it-up",
+	},
+	{
+		name: "repeat-offset-fetch", member: RepeatOffsetFetch, affects: []releases{librdkafka.all()},
+		problem:  "After NOT_COORDINATOR, a consumer never asks for its commits again, and holds its partitions without reading them.",
+		upstream: []link{{"librdkafka 5586", "https://github.com/confluentinc/librdkafka/issues/5586"}},
+		remedy:   "When the coordinator has moved, OffsetFetch gets KAFKA_STORAGE_ERROR, after which it does ask again.",
+		code:     "kafka/09_offset_fetch.go", journal: "sessions.md#librdkafka-asks-for-its-commits-once",
+	},
+	{
+		name: "no-racks", member: NoRacks, affects: []releases{java.all(), librdkafka.all()},
+		problem: "By design, a consumer with a rack rebalances its group when a partition's racks change. Here they change at each takeover.",
+		upstream: []link{
+			{"KAFKA-14867", "https://github.com/apache/kafka/pull/13474"},
+			{"librdkafka 4291", "https://github.com/confluentinc/librdkafka/pull/4291"},
+		},
+		remedy: "Metadata has no racks. The consumer still reads in its own zone, but cannot choose partitions by rack. DescribeCluster has the zones.",
+		code:   "kafka/racks.go", journal: "relays.md#racks-that-made-groups-rebalance",
+	},
+	{
+		name: "nudge", member: Nudge, affects: []releases{java.all(), librdkafka.all(), franzGo.all()},
+		problem: "A consumer asks for Metadata only when a request fails, so it waits out its timeouts on a frozen node.",
+		remedy:  "Each other node answers one partition of one fetch with NOT_LEADER_OR_FOLLOWER, though it still serves it.",
+		code:    "kafka/nudge.go", journal: "failing-by-chance.md#nudges",
+	},
+	{
+		name: "owners-for-writers", member: OwnersForWriters, affects: []releases{java.all(), librdkafka.all()},
+		problem: "A producer loses time if Metadata names a node that only serves readers. These clients never consume where they produce.",
+		remedy:  "On a connection that has produced, Metadata names owners only.",
+		code:    "kafka/03_metadata.go",
+	},
+	{
+		name: "late-retries", member: LateRetries, affects: []releases{java.all()},
+		problem: "A producer has five requests in flight to each node, so after a takeover it may retry a batch behind any number of later ones.",
+		remedy:  "An old sequence 0 that is no longer in the log is called a duplicate. From other clients it is a new start.",
+		code:    "kafka/00_produce.go", journal: "remembering-producers.md#wrong-guesses",
+	},
+	{
+		name: "never-relay", member: NeverRelay, affects: []releases{java.before("3.4.0"), franzGo.before("1.22.4")},
+		problem:  "A consumer stays with a preferred replica that refuses it or has died: Java for 5 minutes, franz-go for 30.",
+		upstream: []link{{"KAFKA-14379", "https://github.com/apache/kafka/pull/12956"}},
+		remedy:   "It is never sent to a relay.",
+		code:     "kafka/01_fetch_steer.go", journal: "relays.md#getting-clients-to-come-back",
+	},
+	{
+		name: "always-relay", member: AlwaysRelay,
+		affects: []releases{java.from("3.4.0"), librdkafka.from("2.5.0"), franzGo.from("1.22.4")},
+		problem: "Only these are known to come back from a preferred replica.",
+		remedy:  "They may be sent to a relay even if they name no rack. A client in neither row must name one.",
+		code:    "kafka/01_fetch_steer.go", journal: "relays.md#getting-clients-to-come-back",
+	},
+
+	{
+		name: "old-produce-versions", affects: []releases{librdkafka.all()},
+		problem:  "Some releases do not compress unless Produce v0 is advertised.",
+		upstream: []link{{"librdkafka 4956", "https://github.com/confluentinc/librdkafka/issues/4956"}},
+		remedy:   "Produce is advertised from v0, as in Kafka. The old record formats are refused.",
+		code:     "kafka/00_produce.go",
+	},
+	{
+		name: "doubled-nonce", affects: []releases{librdkafka.before("2.6.1")},
+		problem:  "Its last SCRAM message has its own nonce twice.",
+		upstream: []link{{"librdkafka 4895", "https://github.com/confluentinc/librdkafka/pull/4895"}},
+		remedy:   "That message is accepted, if its proof holds.",
+		code:     "auth/scram.go",
+	},
+	{
+		name: "stray-readers", affects: []releases{librdkafka.all()},
+		problem: "A consumer can take a former owner for its preferred replica, and no error makes it leave.",
+		remedy:  "Any node names the owner, as the preferred replica, to a reader that comes with the present leader epoch.",
+		code:    "node/relays.go", journal: "librdkafka-deadlock.md#a-second-way-to-stop",
+	},
+	{
+		name: "routes-in-turn", affects: []releases{librdkafka.all()},
+		problem: "A producer can stay with an old owner for good if older Metadata arrives right behind a refusal that names the new one.",
+		remedy:  "A Metadata reply reads its routes only when its turn to be sent has come.",
+		code:    "kafka/03_metadata.go", journal: "strict-again.md#what-the-new-faults-found",
+	},
+	{
+		name: "relays-are-replicas", affects: []releases{java.all()},
+		problem: "A consumer goes to a preferred replica only if Metadata lists it as a replica.",
+		remedy:  "Relays are listed as replicas, and in sync.",
+		code:    "kafka/03_metadata.go",
+	},
+	{
+		name: "always-a-replica", affects: []releases{java.all()},
+		problem: "Release 3.9 takes a partition with no replica for a change of racks, and rebalances the group.",
+		remedy:  "A partition that has no owner lists the node that was asked.",
+		code:    "kafka/racks.go", journal: "relays.md#racks-that-made-groups-rebalance",
+	},
+	{
+		name: "send-back-both-ways", affects: []releases{franzGo.all()},
+		problem: "A consumer stays with a preferred replica that answers NOT_LEADER_OR_FOLLOWER, unless the leader has changed.",
+		remedy:  "A relay also names the owner as the preferred replica, beside the error.",
+		code:    "kafka/01_fetch_steer.go", journal: "relays.md#getting-clients-to-come-back",
+	},
+	{
+		name: "reset-connections", affects: []releases{franzGo.all()},
+		problem: "It takes an orderly close during a connection's first request for a missing password, and fails its appends.",
+		remedy:  "A node that dies, or stops with requests unanswered, resets its connections.",
+		code:    "kafka/socket.go", journal: "strict-again.md#the-clients-fault-that-was-ours",
+	},
+	{
+		name: "always-a-coordinator", affects: []releases{franzGo.all()},
+		problem: "A member gives up its session if COORDINATOR_NOT_AVAILABLE follows a failure to dial.",
+		remedy:  "While a group has no coordinator, a node names itself, and then answers NOT_COORDINATOR.",
+		code:    "node/routes.go",
+	},
+	{
+		name: "leave-without-instance", affects: []releases{franzGo.all()},
+		problem: "Under KIP-848, some releases leave out a static member's instance id when it leaves.",
+		remedy:  "The member's id is enough.",
+		code:    "group/consumer_heartbeat.go",
+	},
+	{
+		name: "questions-as-heartbeats", affects: []releases{sarama.all()},
+		problem: "A member asks for offsets one partition at a time, and its heartbeats wait behind those questions until its session ends.",
+		remedy:  "ListOffsets and OffsetFetch count as heartbeats of the member on that connection, for 5 minutes at most.",
+		code:    "kafka/12_heartbeat.go", journal: "other-peoples-clients.md#fresh-answers-are-slow-for-clients-that-ask-one-at-a-time",
+	},
+	{
+		name: "max-timestamp", affects: []releases{sarama.all()},
+		problem:  "Some releases do not fill in a batch's greatest timestamp, which lookups by time need.",
+		upstream: []link{{"Sarama 3108", "https://github.com/IBM/sarama/pull/3108"}},
+		remedy:   "A wrong one is corrected, as in Kafka.",
+		code:     "batch/validate.go",
+	},
+}

@@ -1,0 +1,154 @@
+package workaround
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
+	const (
+		anyJava       = NoRacks | Nudge | OwnersForWriters | LateRetries
+		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | OwnersForWriters
+	)
+	for client, want := range map[introduction]Set{
+		{"apache-kafka-java", "3.4.0"}:                      anyJava | AlwaysRelay,
+		{"apache-kafka-java", "3.3.2"}:                      anyJava | NeverRelay,
+		{"apache-kafka-java", "unknown"}:                    anyJava,
+		{"librdkafka", "2.16.1"}:                            anyLibrdkafka | AlwaysRelay,
+		{"librdkafka", "2.4.0"}:                             anyLibrdkafka,
+		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | AlwaysRelay,
+		{"some-wrapper", "v9.0.0-librdkafka-v1.9.0"}:        anyLibrdkafka,
+		{"kgo", "v1.22.3"}:                                  Nudge | NeverRelay,
+		{"kgo", "v1.100.0"}:                                 Nudge | AlwaysRelay,
+		{"sarama", "v1.46.0"}:                               0,
+		{"", ""}:                                            0,
+	} {
+		if got := match(client.software, client.version); got != want {
+			t.Errorf("%v gets %v, want %v", client, got.names(), want.names())
+		}
+	}
+}
+
+func TestEveryRowIsWhole(t *testing.T) {
+	var members Set
+	names := map[string]bool{}
+	for _, w := range table {
+		if names[w.name] || members.Has(w.member) || len(w.affects) == 0 || w.problem == "" || w.remedy == "" {
+			t.Errorf("%s repeats another row, or lacks a column", w.name)
+		}
+		names[w.name], members = true, members|w.member
+		for _, r := range w.affects {
+			if w.member != 0 && r.client.is == nil {
+				t.Errorf("%s: %s cannot be recognised", w.name, r.client.name)
+			}
+			if end := r.from + r.before; end != "" && numbersOf(end) == nil {
+				t.Errorf("%s: %q is no version", w.name, end)
+			}
+		}
+		if _, err := os.Stat("../" + w.code); err != nil {
+			t.Errorf("%s: %v", w.name, err)
+		}
+	}
+}
+
+func TestAClientIsLoggedOnceAndCountedEachTime(t *testing.T) {
+	var log bytes.Buffer
+	registry := prometheus.NewRegistry()
+	r := NewRecognizer(slog.New(slog.NewTextHandler(&log, nil)), registry)
+	for range 3 {
+		r.Recognize("kgo", "v1.22.3")
+		r.Recognize("kgo", "v1.22.4")
+		r.Recognize("sarama", "v1.46.0")
+	}
+	if got := log.String(); strings.Count(got, "\n") != 2 || !strings.Contains(got, "software=kgo version=v1.22.3 workarounds=nudge,never-relay\n") {
+		t.Errorf("the log has\n%s", got)
+	}
+	families, _ := registry.Gather()
+	counts := map[string]float64{}
+	for _, metric := range families[0].Metric {
+		counts[metric.Label[0].GetValue()] = metric.Counter.GetValue()
+	}
+	if got := fmt.Sprint(counts); got != "map[always-relay:3 never-relay:3 nudge:6]" {
+		t.Errorf("the counts are %s", got)
+	}
+}
+
+func TestClientsCannotFloodTheLogWithNames(t *testing.T) {
+	var log bytes.Buffer
+	r := NewRecognizer(slog.New(slog.NewTextHandler(&log, nil)), nil)
+	for i := range 10 * maxLoggedClients {
+		if !r.Recognize("librdkafka"+strings.Repeat("x", 10_000), fmt.Sprint(i)).Has(NoRacks) {
+			t.Fatalf("client %d was not recognised", i)
+		}
+	}
+	if lines := strings.Count(log.String(), "\n"); lines != maxLoggedClients+1 || log.Len() > 512*lines || len(r.logged) > maxLoggedClients {
+		t.Errorf("%d lines of %d bytes in all, and %d clients in memory", lines, log.Len(), len(r.logged))
+	}
+}
+
+const compatibilityPage = "../../docs/compatibility.md"
+
+var (
+	rewritePage   = flag.Bool("rewrite-page", false, "rewrite the workarounds in "+compatibilityPage)
+	generatedPart = regexp.MustCompile(`(?s)<!-- workarounds -->\n.*<!-- end of workarounds -->\n`)
+)
+
+func TestCompatibilityPageListsTheWorkarounds(t *testing.T) {
+	page, err := os.ReadFile(compatibilityPage)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := "<!-- workarounds -->\n" + describe(true) +
+		"\nThese were made for one client, and apply to all. They are not logged or counted.\n\n" +
+		describe(false) + "<!-- end of workarounds -->\n"
+	if *rewritePage {
+		page = generatedPart.ReplaceAllLiteral(page, []byte(want))
+		if err := os.WriteFile(compatibilityPage, page, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if string(generatedPart.Find(page)) != want {
+		t.Error("docs/compatibility.md is out of date: run `go test ./internal/workaround -run Compatibility -rewrite-page`")
+	}
+}
+
+func describe(matchedByName bool) string {
+	text := "| name | client and versions | what the client does | upstream | what Driftlog does |\n|---|---|---|---|---|\n"
+	for _, w := range table {
+		if (w.member != 0) != matchedByName {
+			continue
+		}
+		var clients, upstream []string
+		for _, r := range w.affects {
+			clients = append(clients, r.describe())
+		}
+		for _, l := range w.upstream {
+			upstream = append(upstream, fmt.Sprintf("[%s](%s)", l.text, l.url))
+		}
+		if w.journal != "" {
+			w.problem += fmt.Sprintf(" ([More](../journal/%s))", w.journal)
+		}
+		text += fmt.Sprintf("| [%s](../internal/%s) | %s | %s | %s | %s |\n",
+			w.name, w.code, strings.Join(clients, ", "), w.problem, strings.Join(upstream, ", "), w.remedy)
+	}
+	return text
+}
+
+func (r releases) describe() string {
+	text := r.client.name
+	if r.from != "" {
+		text += " from " + r.from
+	}
+	if r.before != "" {
+		text += " before " + r.before
+	}
+	return text
+}
