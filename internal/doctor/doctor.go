@@ -59,7 +59,7 @@ type exam struct {
 
 // Run makes every check, unless the first shows that the store cannot be used at all.
 func Run(ctx context.Context, bucket store.Bucket) (findings []Finding) {
-	e := &exam{bucket: bucket, client: storeio.NewDriver(bucket, storeio.DriverOptions{Twins: storeio.TwinsNone}), dir: "probe/" + strings.ToLower(rand.Text()) + "/"}
+	e := &exam{bucket: bucket, client: storeio.NewDriver(bucket, storeio.DriverOptions{Twins: store.TwinsNone}), dir: "probe/" + strings.ToLower(rand.Text()) + "/"}
 	defer e.tidy(context.WithoutCancel(ctx))
 	for i, check := range []struct {
 		name string

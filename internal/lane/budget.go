@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"driftlog/internal/store"
 )
 
 const (
@@ -28,6 +30,7 @@ const (
 // alert, is made up for by flushing later. The nil Budget has no limit.
 type Budget struct {
 	spender  Spender
+	twins    store.TwinPolicy
 	interval time.Duration
 	price    time.Duration // of one request
 
@@ -44,22 +47,19 @@ type Budget struct {
 type Spender interface {
 	// Billed is the number of puts and lists sent so far.
 	Billed() int64
-	// WantsPairs reports whether flushes had better be put twice at once, and half as often.
-	WantsPairs() bool
-	// AllowsPairs reports whether a flush may be put twice at once at all.
-	AllowsPairs() bool
+	Health() store.Health
 }
 
 // NewBudget returns the one Budget that a node's lanes share.
-func NewBudget(limits Limits, spender Spender) *Budget {
+func NewBudget(limits Limits, twins store.TwinPolicy, spender Spender) *Budget {
 	putsPerSecond := 1/limits.FlushInterval.Seconds() + otherPutsPerSecond
-	return &Budget{spender: spender, interval: limits.FlushInterval, price: time.Duration(float64(time.Second) / putsPerSecond)}
+	return &Budget{spender: spender, twins: twins, interval: limits.FlushInterval, price: time.Duration(float64(time.Second) / putsPerSecond)}
 }
 
 // spend pays for a draft that is about to be sent, and for all since the last. It returns whether to
 // send it as a pair, and how long that lane should wait before its next. Each waits behind what the
-// others have spent, so they take turns. A serial draft is one that [Lane.isSerial].
-func (b *Budget) spend(now time.Time, d *draft, serial bool) (paired bool, wait time.Duration) {
+// others have spent, so they take turns. The lane had nothing in flight for idle, or [Never].
+func (b *Budget) spend(now time.Time, d *draft, idle time.Duration) (paired bool, wait time.Duration) {
 	if b == nil {
 		return false, 0
 	}
@@ -67,9 +67,7 @@ func (b *Budget) spend(now time.Time, d *draft, serial bool) (paired bool, wait 
 	defer b.mu.Unlock()
 	b.bytesPerSecond = b.bytesPerSecond*math.Exp(min(b.lastFlush.Sub(now).Seconds(), 0)) + float64(d.bytes)
 	requests := max(b.spender.Billed()-b.charged, 0) + 1
-	if paired = b.affordsPair(now, d) && b.spender.WantsPairs(); paired {
-		requests, wait = requests+1, 2*b.interval
-	} else if paired = serial && b.hasSavedForPair(now) && b.spender.AllowsPairs(); paired {
+	if paired, wait = b.pair(now, d, idle); paired {
 		requests++
 	}
 	b.charged += requests
@@ -78,11 +76,22 @@ func (b *Budget) spend(now time.Time, d *draft, serial bool) (paired bool, wait 
 	return paired, min(max(wait, debt), maxBudgetWait)
 }
 
-// affordsPair is false where flushes are too far apart already to halve their rate: by the
-// interval, or because lanes are taking turns.
-func (b *Budget) affordsPair(now time.Time, d *draft) bool {
-	return 2*b.interval <= maxBudgetWait && !b.paidUntil.After(now) && len(d.waiters) >= minPairedWaiters &&
-		b.bytesPerSecond <= maxPairedBytesPerSecond
+// pair is the one place that decides whether a flush is put twice at once. If so, it also says how
+// long the lane must then wait, to pay for the second put. See journal/pairs.md.
+func (b *Budget) pair(now time.Time, d *draft, idle time.Duration) (paired bool, wait time.Duration) {
+	health := b.spender.Health()
+	if health.Throttling || b.twins == store.TwinsNone || b.twins == store.TwinsLate {
+		return false, 0
+	}
+	// A busy lane pays by flushing half as often. It cannot where flushes are too far apart already:
+	// by the interval, or because lanes are taking turns.
+	saved := now.Sub(b.paidUntil)
+	busy := len(d.waiters) >= minPairedWaiters && b.bytesPerSecond <= maxPairedBytesPerSecond
+	if busy && saved >= 0 && 2*b.interval <= maxBudgetWait && (health.Straggling || b.twins == store.TwinsAlways) {
+		return true, 2 * b.interval
+	}
+	// A consumer that makes one commit after another goes at the pace of the puts, and a pair is
+	// faster than one put. That is paid for from savings.
+	serial := d.bytes == 0 && len(d.groups) > 0 && idle < b.interval
+	return serial && saved >= 2*b.price, 0
 }
-
-func (b *Budget) hasSavedForPair(now time.Time) bool { return now.Sub(b.paidUntil) >= 2*b.price }

@@ -4,27 +4,32 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 type spender struct {
-	billed     func() int64
-	wantsPairs bool
+	billed func() int64
+	health store.Health
 }
 
-func (s spender) AllowsPairs() bool { return true }
-func (s spender) Billed() int64     { return s.billed() }
-func (s spender) WantsPairs() bool  { return s.wantsPairs }
+func (s spender) Billed() int64        { return s.billed() }
+func (s spender) Health() store.Health { return s.health }
+
+// commits is a draft with nothing but a group's records.
+func commits() *draft { return &draft{groups: make([]format.GroupRecord, 1)} }
 
 // flushFor plays busy lanes on one node, beside other puts, and returns each lane's flushes a second.
 func flushFor(lanes, otherPutsPerSecond int) []float64 {
 	const seconds = 60
 	var flushes, now int64 // now is in milliseconds
-	budget := NewBudget(DefaultLimits, spender{billed: func() int64 { return flushes + now*int64(otherPutsPerSecond)/1000 }})
+	budget := NewBudget(DefaultLimits, store.TwinsAuto, spender{billed: func() int64 { return flushes + now*int64(otherPutsPerSecond)/1000 }})
 	next, rates := make([]int64, lanes), make([]float64, lanes)
 	for ; now < seconds*1000; now++ {
 		for lane := range next {
 			if now >= next[lane] {
-				_, wait := budget.spend(time.UnixMilli(now), &draft{}, false)
+				_, wait := budget.spend(time.UnixMilli(now), &draft{}, Never)
 				next[lane] = now + max(wait, DefaultLimits.FlushInterval).Milliseconds()
 				flushes, rates[lane] = flushes+1, rates[lane]+1.0/seconds
 			}
@@ -73,7 +78,7 @@ func TestPairsArePaidForByFlushingLessOften(t *testing.T) {
 		"a long interval": {250 * time.Millisecond, 1, 15, 1000, false},
 	} {
 		var flushes, pairs int64
-		budget := NewBudget(Limits{FlushInterval: c.interval}, spender{func() int64 { return flushes + pairs }, true})
+		budget := NewBudget(Limits{FlushInterval: c.interval}, store.TwinsAuto, spender{func() int64 { return flushes + pairs }, store.Health{Straggling: true}})
 		last, next := make([]int64, c.lanes), make([]int64, c.lanes)
 		for now := range int64(seconds * 1000) { // in milliseconds
 			for lane := range next {
@@ -81,7 +86,7 @@ func TestPairsArePaidForByFlushingLessOften(t *testing.T) {
 					continue
 				}
 				events := 1 + c.eventsPerMs*int(now-last[lane])
-				paired, wait := budget.spend(time.UnixMilli(now), &draft{waiters: make([]Outcome, events), bytes: events * c.eventSize}, false)
+				paired, wait := budget.spend(time.UnixMilli(now), &draft{waiters: make([]Outcome, events), bytes: events * c.eventSize}, Never)
 				last[lane], next[lane] = now, now+max(wait, c.interval).Milliseconds()
 				if flushes++; paired {
 					pairs++
@@ -100,18 +105,18 @@ func TestSerialCommitsArePairedOnlyOutOfSavings(t *testing.T) {
 	for name, c := range map[string]struct {
 		roundTripMs int64
 		interval    time.Duration
-		serial      bool
+		idle        time.Duration
 		least, most float64 // share of pairs
 	}{
-		"serial commits":  {70, DefaultLimits.FlushInterval, true, 0.99, 1},
-		"other commits":   {70, DefaultLimits.FlushInterval, false, 0, 0},
-		"a fast store":    {5, DefaultLimits.FlushInterval, true, 0, 0.15},
-		"a long interval": {70, 250 * time.Millisecond, true, 0, 1},
+		"serial commits":  {70, DefaultLimits.FlushInterval, 0, 0.99, 1},
+		"other commits":   {70, DefaultLimits.FlushInterval, Never, 0, 0},
+		"a fast store":    {5, DefaultLimits.FlushInterval, 0, 0, 0.15},
+		"a long interval": {70, 250 * time.Millisecond, 0, 0, 1},
 	} {
 		var flushes, pairs int64
-		budget := NewBudget(Limits{FlushInterval: c.interval}, spender{billed: func() int64 { return flushes + pairs }})
+		budget := NewBudget(Limits{FlushInterval: c.interval}, store.TwinsAuto, spender{billed: func() int64 { return flushes + pairs }})
 		for now := int64(0); now < seconds*1000; flushes++ { // in milliseconds
-			paired, wait := budget.spend(time.UnixMilli(now), &draft{}, c.serial)
+			paired, wait := budget.spend(time.UnixMilli(now), commits(), c.idle)
 			if now += max(c.roundTripMs, max(wait, c.interval).Milliseconds()); paired {
 				pairs++
 			}
@@ -119,6 +124,29 @@ func TestSerialCommitsArePairedOnlyOutOfSavings(t *testing.T) {
 		share, rate := float64(pairs)/float64(flushes), float64(flushes+pairs)/seconds
 		if share < c.least || share > c.most || rate > 1/c.interval.Seconds()+otherPutsPerSecond+0.5 {
 			t.Errorf("%s: %.0f%% of flushes were pairs, and there were %.1f puts a second", name, 100*share, rate)
+		}
+	}
+}
+
+func TestThePolicyAndTheStoresHealthSayWhichFlushesArePaired(t *testing.T) {
+	straggling := store.Health{Straggling: true}
+	for name, c := range map[string]struct {
+		twins        store.TwinPolicy
+		health       store.Health
+		busy, serial bool
+	}{
+		"auto":             {store.TwinsAuto, store.Health{}, false, true},
+		"auto, stragglers": {store.TwinsAuto, straggling, true, true},
+		"always":           {store.TwinsAlways, store.Health{}, true, true},
+		"always, 503s":     {store.TwinsAlways, store.Health{Straggling: true, Throttling: true}, false, false},
+		"late":             {store.TwinsLate, straggling, false, false},
+		"none":             {store.TwinsNone, straggling, false, false},
+	} {
+		budget := NewBudget(DefaultLimits, c.twins, spender{func() int64 { return 0 }, c.health})
+		busy, _ := budget.spend(time.UnixMilli(0), &draft{waiters: make([]Outcome, minPairedWaiters), bytes: 1}, Never)
+		serial, _ := budget.spend(time.UnixMilli(100), commits(), 0)
+		if busy != c.busy || serial != c.serial {
+			t.Errorf("%s: a busy flush is paired: %v, and a serial commit: %v", name, busy, serial)
 		}
 	}
 }

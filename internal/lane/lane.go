@@ -181,8 +181,7 @@ func (l *Lane) step(event func(*Owner)) {
 	for i := range effects.Requests {
 		if r := &effects.Requests[i]; r.draft != nil {
 			var wait time.Duration
-			r.Serial = l.isSerial(r.draft, now)
-			r.Paired, wait = l.config.Budget.spend(l.began.Add(now), r.draft, r.Serial)
+			r.Paired, wait = l.config.Budget.spend(l.began.Add(now), r.draft, l.idleBefore(now))
 			l.owner.Defer(now + wait)
 		}
 	}
@@ -214,10 +213,13 @@ func (l *Lane) step(event func(*Owner)) {
 	}
 }
 
-// isSerial reports whether a draft that was just cut looks like the work of a consumer that makes
-// one commit after another. Its pace is that of the puts, and a pair is faster than one put.
-func (l *Lane) isSerial(d *draft, now time.Duration) bool {
-	return d.bytes == 0 && len(d.groups) > 0 && len(l.owner.flights) == 1 && now-l.lastCommit < l.config.Limits.FlushInterval
+// idleBefore is how long nothing was in flight before the draft that was just cut. It is Never if
+// something still is.
+func (l *Lane) idleBefore(now time.Duration) time.Duration {
+	if len(l.owner.flights) > 1 {
+		return Never
+	}
+	return now - l.lastCommit
 }
 
 // keepInTail runs under the lock, so that no reader sees a run before its body.

@@ -7,6 +7,7 @@ import (
 
 	"driftlog/internal/archive"
 	"driftlog/internal/batch"
+	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 )
 
@@ -21,7 +22,7 @@ func (s *stage) config(tailBytes int64) Config {
 		Store: driver, Tail: NewTail(driver, tailBytes, logger), Limits: DefaultLimits, Logger: logger, Topics: catalogOf{},
 		Cold: archive.NewReader(s.Context(), archive.Index{Client: driver, Cache: archive.NewIndexCache(1 << 20)}, 1<<20),
 	}
-	config.Metrics, config.Budget = NewMetrics(nil, config.Tail, config.Cold), NewBudget(config.Limits, driver)
+	config.Metrics, config.Budget = NewMetrics(nil, config.Tail, config.Cold), NewBudget(config.Limits, store.TwinsAuto, driver)
 	return config
 }
 

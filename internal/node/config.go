@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"driftlog/internal/lane"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store"
 )
 
 // MinMemoryBytes is the least that a node runs in.
@@ -30,7 +30,7 @@ type Config struct {
 	// RelayAboveBytes is the traffic a second to readers from which on the node looks for relays.
 	RelayAboveBytes int64
 	Limits          lane.Limits
-	Twins           storeio.TwinPolicy
+	Twins           store.TwinPolicy
 	Security        Security
 	Logger          *slog.Logger
 }

@@ -154,7 +154,7 @@ func (n *Node) laneConfig(ctx context.Context) lane.Config {
 	return lane.Config{
 		Store: n.store, Tail: tail, Cold: cold, Topics: n,
 		Metrics: lane.NewMetrics(n.registry, tail, cold), Limits: n.config.Limits, Logger: n.logger,
-		Budget: lane.NewBudget(n.config.Limits, n.store),
+		Budget: lane.NewBudget(n.config.Limits, n.config.Twins, n.store),
 
 		Recaller: lane.NewRecaller(n.store, memory.spills),
 	}

@@ -12,6 +12,10 @@ type Health struct {
 	ReadSilence time.Duration
 	// Latency is the 90th percentile of recent small requests.
 	Latency time.Duration
+	// Straggling says that single flushes have lately been far slower than those around them.
+	Straggling bool
+	// Throttling says that the store has just refused a request with a 503.
+	Throttling bool
 	// Reached is when the newest request that has been answered was sent. A pause does count
 	// towards its age, even if the answer was waiting at the end of it.
 	Reached time.Time

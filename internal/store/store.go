@@ -92,10 +92,8 @@ type Request struct {
 	// Body is in parts, so that nothing is copied to join them. It must never change.
 	// The first part of a Claim's body must hold its nonce: it is what a read-back compares.
 	Body [][]byte
-	// Paired starts a Claim as a pair: its twin is sent at once, while storeio.Driver.WantsPairs.
+	// Paired starts a Claim as a pair: the twin of its first attempt is sent at once.
 	Paired bool
-	// Serial says that a client does nothing else until this is decided, so that Paired holds while storeio.Driver.AllowsPairs.
-	Serial bool
 	// Impatient has it given up, with [ErrGivenUp], if the store keeps failing it. See [Call.Spent].
 	Impatient bool
 	// Range is what a Get reads, and what a lost Claim returns of the winner.

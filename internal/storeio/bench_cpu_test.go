@@ -16,7 +16,7 @@ import (
 
 // BenchmarkS3 measures the client's CPU, in the kernel too, with the store in another process.
 func BenchmarkS3(b *testing.B) {
-	d := storeio.NewDriver(open(b, localURL, startStoreProcess(b)), storeio.DriverOptions{Twins: storeio.TwinsNone})
+	d := storeio.NewDriver(open(b, localURL, startStoreProcess(b)), storeio.DriverOptions{Twins: store.TwinsNone})
 	data := make([]byte, 256<<20)
 	rand.Read(data) // untouched pages would all be the same one, and always in the cache
 	put := func(bytes, partBytes int) store.Request {

@@ -30,11 +30,12 @@ type fleet struct {
 	server  *localstore.Server
 	drivers []*storeio.Driver
 	payload []byte
+	paired  bool
 }
 
 func newFleet(b *testing.B, nodes, segmentBytes int, opts storeio.DriverOptions, faults localstore.Faults) fleet {
 	server, endpoint := serve(b, localstore.Config{Latency: localstore.DefaultLatency, Faults: faults, Seed: mathrand.Uint64()})
-	f := fleet{B: b, server: server, payload: make([]byte, segmentBytes)}
+	f := fleet{B: b, server: server, payload: make([]byte, segmentBytes), paired: opts.Twins == store.TwinsAlways}
 	for range nodes {
 		f.drivers = append(f.drivers, storeio.NewDriver(open(b, localURL, endpoint), opts))
 	}
@@ -45,7 +46,7 @@ func newFleet(b *testing.B, nodes, segmentBytes int, opts storeio.DriverOptions,
 
 func (f fleet) segment() store.Request {
 	r := claim(fmt.Sprintf("slot/%x", rand.Text()))
-	r.Body = append(r.Body, f.payload)
+	r.Body, r.Paired = append(r.Body, f.payload), f.paired
 	return r
 }
 
@@ -128,7 +129,7 @@ func BenchmarkTwins(b *testing.B) {
 		faults       localstore.Faults
 		segmentBytes int
 	}{{"plain", localstore.Faults{}, smallSegment}, {"tail", tail, smallSegment}, {"like-s3", likeS3, 1 << 20}} {
-		for _, policy := range []storeio.TwinPolicy{storeio.TwinsNone, storeio.TwinsLate, storeio.TwinsAuto, storeio.TwinsAlways} {
+		for _, policy := range []store.TwinPolicy{store.TwinsNone, store.TwinsLate, store.TwinsAlways} {
 			b.Run(c.name+"/"+policy.String(), func(b *testing.B) {
 				f := newFleet(b, 4, c.segmentBytes, storeio.DriverOptions{Twins: policy}, c.faults)
 				puts := f.requests(localstore.Class{Kind: localstore.Put})

@@ -16,7 +16,7 @@ import (
 
 // DriverOptions tune a Driver. The zero value is what a node uses, without metrics or a log.
 type DriverOptions struct {
-	Twins   TwinPolicy
+	Twins   store.TwinPolicy
 	Metrics prometheus.Registerer
 	// Check may refuse a Put or a Claim, which is then never sent, and has that error as its result.
 	Check func(store.Request) error
@@ -136,21 +136,10 @@ func (d *Driver) Time() time.Time { return d.bucket.Time() }
 // Billed counts the attempts so far at puts and lists, which cost twelve times what a get does.
 func (d *Driver) Billed() int64 { return d.billed.Load() }
 
-// AllowsPairs reports whether a [Request] that is Paired and Serial would be sent as a pair.
-func (d *Driver) AllowsPairs() (allowed bool) {
-	d.locked(func(now instant) { allowed = d.resender.allowsPairs(now) })
-	return allowed
-}
-
-// WantsPairs reports whether a [Request] should be Paired, by a caller that can afford it.
-func (d *Driver) WantsPairs() (wanted bool) {
-	d.locked(func(now instant) { wanted = d.resender.wantsPairs(now) })
-	return wanted
-}
-
 // Health is cheap enough to ask on every tick.
 func (d *Driver) Health() (h store.Health) {
-	d.locked(func(instant) {
+	d.locked(func(now instant) {
+		h.Straggling, h.Throttling = d.resender.stragglingFor > 0, now < d.resender.twinsFrom
 		h.Latency, h.Reached = cmp.Or(d.smallLatency.high, assumedLatency), d.reachedAt
 		for dir := range directions {
 			h.Silence = max(h.Silence, d.silences[dir].length(d.clock))

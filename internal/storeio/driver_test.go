@@ -45,7 +45,7 @@ func inRig(t *testing.T, opts storeio.DriverOptions, test func(r rig)) {
 }
 
 func claim(key string) store.Request {
-	return store.Request{Op: store.Claim, Key: key, Body: body(rand.Text()), Range: store.Range{Length: 64}, Paired: true}
+	return store.Request{Op: store.Claim, Key: key, Body: body(rand.Text()), Range: store.Range{Length: 64}}
 }
 
 // flush starts claims as a lane does.
@@ -130,15 +130,14 @@ func TestAPunctualStoreGetsNoTwins(t *testing.T) {
 func TestATwinRescuesALateClaim(t *testing.T) {
 	const lateAfter = roundTrip * 115 / 100
 	for name, c := range map[string]struct {
-		policy storeio.TwinPolicy
+		policy store.TwinPolicy
 		fates  []fate
 		within time.Duration
 	}{
-		"not applied":       {storeio.TwinsLate, []fate{hang}, lateAfter + roundTrip},
-		"applied":           {storeio.TwinsLate, []fate{{after: time.Hour}}, lateAfter + roundTrip},
-		"its twin late too": {storeio.TwinsLate, []fate{hang, hang}, 2*lateAfter + roundTrip},
-		"always two":        {storeio.TwinsAlways, []fate{hang}, roundTrip},
-		"only a timeout":    {storeio.TwinsNone, []fate{hang}, time.Second + roundTrip},
+		"not applied":       {store.TwinsLate, []fate{hang}, lateAfter + roundTrip},
+		"applied":           {store.TwinsLate, []fate{{after: time.Hour}}, lateAfter + roundTrip},
+		"its twin late too": {store.TwinsLate, []fate{hang, hang}, 2*lateAfter + roundTrip},
+		"only a timeout":    {store.TwinsNone, []fate{hang}, time.Second + roundTrip},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, storeio.DriverOptions{Twins: c.policy}, func(r rig) {
@@ -149,48 +148,50 @@ func TestATwinRescuesALateClaim(t *testing.T) {
 	}
 }
 
-func TestFlushesGoInPairsForAWhileAfterAStraggler(t *testing.T) {
+func TestTheStoreCountsAsStragglingForAWhileAfterAStraggler(t *testing.T) {
 	inRig(t, storeio.DriverOptions{}, func(r rig) {
 		r.bucket.first(store.Claim, fate{before: time.Second})
 		r.wantWon(r.flush(1)...)
 		time.Sleep(time.Second)
-
-		r.bucket.first(store.Claim, hang)
-		r.wantWonWithin(roundTrip, r.driver.Start(r.Context(), claim("paired")))
-
-		r.wantWon(r.flush(250)...)
+		if !r.driver.Health().Straggling {
+			t.Error("the straggler went unnoticed")
+		}
 		r.bucket.heal()
-		r.wantWon(r.flush(10)...)
-		r.wantAttempts(store.Claim, 10, 10)
+		r.wantWon(r.flush(400)...)
+		if r.driver.Health().Straggling {
+			t.Error("the store still counts as straggling")
+		}
 	})
 }
 
-func TestASerialClaimIsPairedWithoutAStragglerUnlessThePolicyForbids(t *testing.T) {
-	for policy, attempts := range map[storeio.TwinPolicy]int{storeio.TwinsAuto: 2, storeio.TwinsAlways: 2, storeio.TwinsLate: 1, storeio.TwinsNone: 1} {
-		inRig(t, storeio.DriverOptions{Twins: policy}, func(r rig) {
-			request := claim("slot")
-			request.Serial = true
-			r.wantWonWithin(2*roundTrip, r.driver.Start(r.Context(), request))
-			r.wantAttempts(store.Claim, attempts, attempts)
-		})
-	}
+func TestAPairedClaimIsWonInOneRoundTripThoughOnePutHangs(t *testing.T) {
+	inRig(t, storeio.DriverOptions{}, func(r rig) {
+		request := claim("slot")
+		request.Paired = true
+		r.bucket.first(store.Claim, hang)
+		r.wantWonWithin(roundTrip, r.driver.Start(r.Context(), request))
+		r.wantAttempts(store.Claim, 2, 2)
+	})
 }
 
-func TestAStallOfTheWholeStoreStartsNoPairs(t *testing.T) {
+func TestAStallOfTheWholeStoreIsNotStraggling(t *testing.T) {
 	inRig(t, storeio.DriverOptions{}, func(r rig) {
 		r.bucket.script(func(store.Op, int) fate { return fate{before: time.Second} })
 		r.wantWon(r.flush(50)...)
 		time.Sleep(2 * time.Second)
-		r.bucket.heal()
-		r.wantWon(r.flush(10)...)
-		r.wantAttempts(store.Claim, 10, 10)
+		if r.driver.Health().Straggling {
+			t.Error("the store counts as straggling")
+		}
 	})
 }
 
 func TestTwinsStopWhenTheStoreThrottles(t *testing.T) {
-	inRig(t, storeio.DriverOptions{Twins: storeio.TwinsAlways}, func(r rig) {
+	inRig(t, storeio.DriverOptions{Twins: store.TwinsAlways}, func(r rig) {
 		r.bucket.first(store.Get, fate{refusal: store.ErrThrottled})
 		store.Do(r.Context(), r.driver, store.Request{Op: store.Get, Class: store.CatchUp, Key: "pack"})
+		if !r.driver.Health().Throttling {
+			t.Error("the 503 went unnoticed")
+		}
 		r.bucket.first(store.Claim, fate{before: 3 * roundTrip})
 		r.wantWon(r.flush(1)...)
 		r.wantAttempts(store.Claim, 1, 1)
@@ -289,7 +290,7 @@ func TestATailAndLightErrorsAreNoSilence(t *testing.T) {
 }
 
 func TestFlushesPassABacklogOfCatchUp(t *testing.T) {
-	inRig(t, storeio.DriverOptions{Twins: storeio.TwinsNone}, func(r rig) {
+	inRig(t, storeio.DriverOptions{Twins: store.TwinsNone}, func(r rig) {
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
 		for range 10_000 {
@@ -348,10 +349,11 @@ func TestExactlyOneClaimWinsThroughEveryFault(t *testing.T) {
 	_, endpoint := serve(t, localstore.Config{Faults: faults, Latency: localstore.Span{Max: 5 * time.Millisecond}})
 	var requests [slots][]store.Request
 	var started [slots][]store.Pending
-	for policy := range storeio.TwinPolicy(nodes) {
+	for policy := range store.TwinPolicy(nodes) {
 		driver := storeio.NewDriver(open(t, localURL, endpoint), storeio.DriverOptions{Twins: policy})
 		for slot := range slots {
 			r := claim(fmt.Sprint("slot/", slot))
+			r.Paired = policy == store.TwinsAlways
 			requests[slot], started[slot] = append(requests[slot], r), append(started[slot], driver.Start(t.Context(), r))
 		}
 	}

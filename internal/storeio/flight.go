@@ -174,10 +174,7 @@ func (f *flight) step() time.Duration {
 func (f *flight) sendNext() time.Duration {
 	d := f.driver
 	var now instant
-	var paired bool
-	d.locked(func(t instant) {
-		now, paired = t, d.resender.wantsPairs(t) || f.call.Serial && d.resender.allowsPairs(t)
-	})
+	d.locked(func(t instant) { now = t })
 	switch {
 	case now < f.retryAt:
 		return min(f.retryAt-now, pollInterval)
@@ -189,7 +186,7 @@ func (f *flight) sendNext() time.Duration {
 		})
 	default:
 		f.send(now, needed)
-		if paired && f.call.Paired && f.putsIfAbsent() {
+		if f.call.Paired && f.resent[needed] == 1 && f.putsIfAbsent() {
 			f.launch(now, store.Send, twin)
 		}
 	}

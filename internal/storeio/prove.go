@@ -48,7 +48,7 @@ func Prove(ctx context.Context, bucket store.Bucket) error {
 		damaged: name + "-damaged",
 	}
 	// No twins: one that landed after the last round would be left behind.
-	p.client = NewDriver(p.witness, DriverOptions{Twins: TwinsNone})
+	p.client = NewDriver(p.witness, DriverOptions{Twins: store.TwinsNone})
 	for i := range probeKeys {
 		p.keys = append(p.keys, p.dir+strconv.Itoa(i))
 	}

@@ -2,39 +2,10 @@ package storeio
 
 import (
 	"cmp"
-	"fmt"
-	"slices"
 	"time"
 
 	"driftlog/internal/store"
 )
-
-// A TwinPolicy says when a request gets a twin: a second attempt beside one that has not failed.
-// Only the Flush and Live classes, and gets for catching up, ever do.
-type TwinPolicy uint8
-
-const (
-	TwinsAuto   TwinPolicy = iota // as TwinsAlways while the store has stragglers, and else as TwinsLate
-	TwinsLate                     // when the first is slower than the store usually is
-	TwinsNone                     // only when the first has timed out
-	TwinsAlways                   // as TwinsLate, and a busy lane's flushes start as pairs
-)
-
-var twinPolicyNames = []string{"auto", "late", "none", "always"}
-
-func (p TwinPolicy) String() string { return twinPolicyNames[p] }
-
-// Set and Type make a *TwinPolicy a flag's value.
-func (p *TwinPolicy) Set(name string) error {
-	i := slices.Index(twinPolicyNames, name)
-	if i < 0 {
-		return fmt.Errorf("%q is not auto, late, none or always", name)
-	}
-	*p = TwinPolicy(i)
-	return nil
-}
-
-func (p *TwinPolicy) Type() string { return "auto|late|none|always" }
 
 const (
 	// An attempt is late at this percentage of the 90th percentile: 159 ms on a 30-150 ms store.
@@ -48,10 +19,11 @@ const (
 	// No twins are sent for this long after a 503.
 	twinHoliday = time.Second
 
-	// Pairs beat late twins once about one flush in 400 straggles, so each straggler turns them
-	// on for that many answers. The savings bridge the gaps that chance leaves: 40 s at most.
+	// The store counts as straggling while one flush in 400 does, which is where pairs begin to beat
+	// late twins. So each straggler counts for that many answers, and the sum bridges the gaps
+	// that chance leaves: 40 s at most.
 	answersPerStraggler = 400
-	maxPairsLeft        = 5 * answersPerStraggler
+	maxStragglingFor    = 5 * answersPerStraggler
 
 	// An attempt times out at this many times the 90th percentile. That only sends another beside
 	// it, so it need not be generous. For work that can wait, it doubles each time.
@@ -83,13 +55,13 @@ const (
 // scouts. The first scout to be answered overtakes them all, which ends an outage of any length
 // within a few round trips.
 type resender struct {
-	policy     TwinPolicy
-	latencies  [directions]latencies
-	overtaken  [directions]instant // attempts sent before this are
-	nextScout  [directions]instant
-	spentTwins float64
-	twinsFrom  instant
-	pairsLeft  int // in answers to flushes
+	policy        store.TwinPolicy
+	latencies     [directions]latencies
+	overtaken     [directions]instant // attempts sent before this are
+	nextScout     [directions]instant
+	spentTwins    float64
+	twinsFrom     instant
+	stragglingFor int // in answers to flushes
 }
 
 // An unanswered is a request's newest attempt.
@@ -118,9 +90,9 @@ func (a unanswered) twinBudget() float64 {
 
 func (r *resender) answered(now instant, a unanswered) {
 	if a.op == store.Claim && a.class == store.Flush {
-		r.pairsLeft = max(0, r.pairsLeft-1)
+		r.stragglingFor = max(0, r.stragglingFor-1)
 		if r.straggled(now, a) {
-			r.pairsLeft = min(r.pairsLeft+answersPerStraggler, maxPairsLeft)
+			r.stragglingFor = min(r.stragglingFor+answersPerStraggler, maxStragglingFor)
 		}
 	}
 	r.latencies[directionOf(a.op)].add(a.size, now-a.sent)
@@ -138,14 +110,6 @@ func (r *resender) straggled(now instant, a unanswered) bool {
 
 func (r *resender) throttled(now instant) { r.twinsFrom = now + twinHoliday }
 
-func (r *resender) allowsPairs(now instant) bool {
-	return now >= r.twinsFrom && (r.policy == TwinsAlways || r.policy == TwinsAuto)
-}
-
-func (r *resender) wantsPairs(now instant) bool {
-	return r.allowsPairs(now) && (r.policy == TwinsAlways || r.pairsLeft > 0)
-}
-
 func (r *resender) timeoutAt(a unanswered) instant {
 	usual := r.latencies[directionOf(a.op)].high(a.size)
 	wait := max(minTimeout, timeoutFactor*usual)
@@ -157,7 +121,7 @@ func (r *resender) timeoutAt(a unanswered) instant {
 
 // dueAt is the earliest that a is worth another attempt.
 func (r *resender) dueAt(a unanswered) instant {
-	if a.twinBudget() == 0 || r.policy == TwinsNone {
+	if a.twinBudget() == 0 || r.policy == store.TwinsNone {
 		return r.timeoutAt(a)
 	}
 	late := max(minLate, r.latencies[directionOf(a.op)].high(a.size)*latePercent/100)
