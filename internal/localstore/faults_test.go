@@ -61,7 +61,7 @@ func (b bubble) holds(key string) bool {
 	return b.objects.head("bucket/"+key) != nil
 }
 
-func exactly(d time.Duration) Span { return Span{d, d} }
+func exactly(d time.Duration) Span { return Span{Min: d, Max: d} }
 
 func timed(do func()) time.Duration {
 	began := time.Now()
