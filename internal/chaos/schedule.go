@@ -67,6 +67,7 @@ var episodes = []episode{
 		t.endure(t.strike(func(m *member) func() { return t.isolate(m, anyCut(t.random)) }))
 	}},
 	{"cut from clients", 1, (*turn).cutClients},
+	{longClientCut, 1, (*turn).cutClientsForLong},
 	{"cut from the store", 3, func(t *turn) { t.outage(t.owner(), pastRefusal) }},
 	{"one node's store is unwell", 2, func(t *turn) { t.endure(t.troubleStore(t.owner())) }},
 	{"slow node", 3, (*turn).slowNode},
@@ -84,7 +85,7 @@ var episodes = []episode{
 
 // opening names the episodes that some promise needs in order to be put to the test. Every run
 // begins with them, on a busy cluster and a sound store, and plays them all however short it is.
-var opening = []string{"terminate and restart", "kill the instant after an ack", "cut from the store", memberDies}
+var opening = []string{"terminate and restart", "kill the instant after an ack", "cut from the store", memberDies, longClientCut}
 
 // These episodes have the whole store to themselves.
 const storeOutage, storeRestart = "store outage", "store restart"

@@ -32,7 +32,7 @@ type checker struct {
 	memoryBytes int64
 	conditions  conditions
 	// timed waits for the end, when every fault around it is known.
-	timed []history.Entry
+	timed, rerouted []history.Entry
 }
 
 // History checks a whole history. The error is about reading it; violations are in the Report.
@@ -55,6 +55,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 	c.checkGroups()
 	c.mortals.check(c)
 	c.checkTimes()
+	c.checkRerouting()
 	c.report.exempt(c.lacks)
 	return c.report, nil
 }
@@ -116,6 +117,8 @@ func (c *checker) takeNews(e history.Entry) {
 		c.report.Moves += e.Value
 	case history.Readable, history.Stopped:
 		c.timed = append(c.timed, e)
+	case history.Rerouted:
+		c.rerouted = append(c.rerouted, e)
 	case history.Sampled:
 		c.sampled(e)
 	case history.Failed:

@@ -57,20 +57,24 @@ func soundStory() story {
 		"not yet":   {Kind: history.Earliest, Asked: s(8), At: s(8.1), Topic: history.Brief},
 		"earliest":  {Kind: history.Earliest, Asked: s(10.9), At: s(11), Topic: history.Brief, Offset: 1},
 
-		"outage":    {Kind: history.Fault, Asked: s(20), At: s(20.1), ID: 2, Effect: history.Storeless},
-		"refused":   {Kind: history.Refused, Asked: s(21), At: s(25), Node: "n2", Code: kerr.NotLeaderForPartition.Code},
-		"sampled":   {Kind: history.Sampled, Asked: s(26), At: s(26.1), Node: "n2", Code: http.StatusServiceUnavailable, Value: 90 << 20},
-		"healed":    {Kind: history.Healed, Asked: s(30), At: s(30.1), ID: 2},
-		"stopped":   {Kind: history.Stopped, Asked: s(40), At: s(41), Node: "n2"},
-		"member":    {Kind: history.Member, At: s(49), Client: "heir", Group: "mortal-1", Text: "heir-1"},
-		"orphaned":  {Kind: history.Orphaned, At: s(50), Client: "victim", Group: "mortal-1", Partition: 4, Value: int64(s(10))},
-		"inherited": {Kind: history.Polled, At: s(64), Client: "heir", Group: "mortal-1", Partition: 4},
-		"survived":  {Kind: history.Member, At: s(95), Client: "heir", Group: "mortal-1", Text: "heir-1"},
-		"drained":   {Kind: history.Drained, At: s(200), Group: "steady"},
-		"audited":   {Kind: history.Audited, At: s(201), Topic: history.Main, Events: []history.EventID{a, b, c}},
-		"audit":     {Kind: history.AuditEnd, At: s(202), Topic: history.Main, Offset: 3},
-		"sought":    {Kind: history.Sought, At: s(202.5), Topic: history.Main, Offset: 1, Value: 1},
-		"verified":  {Kind: history.Verified, At: s(203)},
+		"outage":     {Kind: history.Fault, Asked: s(20), At: s(20.1), ID: 2, Effect: history.Storeless},
+		"refused":    {Kind: history.Refused, Asked: s(21), At: s(25), Node: "n2", Code: kerr.NotLeaderForPartition.Code},
+		"sampled":    {Kind: history.Sampled, Asked: s(26), At: s(26.1), Node: "n2", Code: http.StatusServiceUnavailable, Value: 90 << 20},
+		"healed":     {Kind: history.Healed, Asked: s(30), At: s(30.1), ID: 2},
+		"stopped":    {Kind: history.Stopped, Asked: s(40), At: s(41), Node: "n2"},
+		"member":     {Kind: history.Member, At: s(49), Client: "heir", Group: "mortal-1", Text: "heir-1"},
+		"orphaned":   {Kind: history.Orphaned, At: s(50), Client: "victim", Group: "mortal-1", Partition: 4, Value: int64(s(10))},
+		"inherited":  {Kind: history.Polled, At: s(64), Client: "heir", Group: "mortal-1", Partition: 4},
+		"survived":   {Kind: history.Member, At: s(95), Client: "heir", Group: "mortal-1", Text: "heir-1"},
+		"cut":        {Kind: history.Fault, Asked: s(170), At: s(170), ID: 20, Node: "n4", Effect: history.ClientCut},
+		"sent there": {Kind: history.Rerouted, Asked: s(171), At: s(171.1), Node: "n4", Value: 48, Text: "named"},
+		"rerouted":   {Kind: history.Rerouted, Asked: s(179), At: s(179.2), Node: "n4"},
+		"mended":     {Kind: history.Healed, Asked: s(185), At: s(185), ID: 20},
+		"drained":    {Kind: history.Drained, At: s(200), Group: "steady"},
+		"audited":    {Kind: history.Audited, At: s(201), Topic: history.Main, Events: []history.EventID{a, b, c}},
+		"audit":      {Kind: history.AuditEnd, At: s(202), Topic: history.Main, Offset: 3},
+		"sought":     {Kind: history.Sought, At: s(202.5), Topic: history.Main, Offset: 1, Value: 1},
+		"verified":   {Kind: history.Verified, At: s(203)},
 	}
 }
 
@@ -265,6 +269,9 @@ var violations = []struct {
 		h["readable"].At = s(4.3)
 		h.add(history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Effect: history.ChoreTrouble})
 	}},
+	{"a cut node's partitions are served late", Rerouted, func(h story) { h["rerouted"].At = s(180.3) }},
+	{"one of them is never served", Rerouted, func(h story) { h["rerouted"].At, h["rerouted"].Value = s(184), 1 }},
+	{"they are handed back during the cut", Rerouted, func(h story) { h["sent there"].Asked, h["sent there"].At = s(182), s(182.1) }},
 	{"a refusal is late", Refuses, func(h story) { h["refused"].At = s(26.5) }},
 	{"a refusal is late, and the outage is blamed on the machine", Refuses, func(h story) {
 		h["refused"].At = s(26.1)

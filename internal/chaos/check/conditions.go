@@ -33,8 +33,8 @@ type fault struct {
 
 func (f *fault) strikes(node string) bool { return f.node == "" || f.node == node }
 
-// unbounded says that no time is promised while the fault lasts: the store itself is unwell, no
-// node is left, or clients are cut off in a way that no node can see.
+// unbounded says that no other time is promised while the fault lasts: the store itself is unwell, no
+// node is left, or clients are cut off from one, which deserted.go judges.
 func (f *fault) unbounded() bool {
 	switch f.effect {
 	case history.StoreTrouble, history.Flushless, history.ClientCut, history.Unknown:

@@ -79,6 +79,7 @@ const (
 	OutOfRange Kind = "out-of-range" // a fetch at Offset was told so
 	NoTopic    Kind = "no-topic"     // Topic, which was made and not deleted, was called unknown
 	StaleID    Kind = "stale-id"     // Metadata gave the id of Topic, a life that had ended seconds before
+	Rerouted   Kind = "rerouted"     // a new client that cannot reach Node got no ack for Value partitions; Text is set if it was sent there
 	Readable   Kind = "readable"     // an event acknowledged at Asked was served by way of Node, unless Code is set
 )
 
