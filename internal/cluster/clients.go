@@ -26,6 +26,8 @@ const (
 	// stock franz-go asks for Metadata a second time. For the last part of it, outdoneFor, the
 	// neighbours must be better off, so that clients which all start at once move nothing.
 	desertedAfter, outdoneFor = 3500 * time.Millisecond, time.Second
+	// outaskedFor is longer than a new job takes from its first Metadata to its first append.
+	outaskedFor = 3 * time.Second
 	// steadyClients is how long they must have kept coming to be missed.
 	steadyClients = 2 * time.Second
 	// visitLife is how long a request shows that a lane has clients. An idle consumer makes one in 5 s.
@@ -67,8 +69,8 @@ type clients struct {
 	// awaited is when the clients of something that was handed to this node should have come.
 	awaited moment
 	// attentiveSince is when this node was last paused, or no place to send them to.
-	attentiveSince time.Duration
-	outdone, quiet lasting
+	attentiveSince           time.Duration
+	outdone, outasked, quiet lasting
 	// doubted says that its last spell was no wrong guess, and ended only because all clients paused.
 	doubted bool
 
@@ -178,22 +180,29 @@ func (c *Core) expectsClients() (since time.Duration) {
 }
 
 func (c *Core) deserted() bool {
-	k, own := &c.health.clients, c.health.signs
-	var served, asked, missing int
-	for _, s := range c.fitNeighbours() {
-		switch {
-		case s.Served:
-			served++
-		case s.Missing:
-			missing++
-		case s.Asked:
-			asked++
-		}
+	k, own, others := &c.health.clients, c.health.signs, c.fitNeighbours()
+	var served, asked, missing, unasked int
+	for _, s := range others {
+		served += oneIf(s.Served)
+		asked += oneIf(s.Asked)
+		missing += oneIf(s.Missing)
+		unasked += oneIf(s.Missing && !s.Asked)
 	}
+	waiting := own.Missing && c.now-max(c.expectsClients(), k.attentiveSince) >= desertedAfter-outdoneFor
 	// If all the traffic was here, its clients are now asking the others where to go.
-	outdone := served > 0 && served >= missing || asked > 0 && missing == 0 && (!own.Asked || k.shut())
-	silence := c.now - max(c.expectsClients(), k.attentiveSince)
-	return k.outdone.has(own.Missing && outdone && silence >= desertedAfter-outdoneFor, c.now, outdoneFor)
+	outdone := served > 0 && served >= missing || asked > 0 && missing == 0 && !own.Asked || served+asked > 0 && k.shut()
+	// A producer whose buffer has filled with this node's events sends the others none either. That
+	// differs from its having finished only in that it keeps asking, everywhere but here.
+	outasked := asked > unasked && !own.Asked
+	first, second := k.outdone.has(waiting && outdone, c.now, outdoneFor), k.outasked.has(waiting && outasked, c.now, outaskedFor)
+	return first || second
+}
+
+func oneIf(holds bool) int {
+	if holds {
+		return 1
+	}
+	return 0
 }
 
 // noteDesertion is for when a spell begins. What was expected until then is forgotten.
@@ -212,7 +221,7 @@ func (c *Core) clientsMayBeBack() bool {
 	k.followed = k.followed || slices.ContainsFunc(k.given, func(id format.LaneID) bool { return c.lanes[id].visited.happened })
 	quiet := k.quiet.has(!c.othersHaveClients(), c.now, allQuiet)
 	switch lasted := c.now - began; {
-	case k.served.after(began):
+	case k.served.after(began) && (!k.shut() || k.steady()): // a stray request may have outlived its connection
 		return true
 	case k.shut():
 		return lasted >= longestSpell

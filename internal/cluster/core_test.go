@@ -19,6 +19,8 @@ type network struct {
 	epochs    []format.Epoch
 	cuts      map[[2]format.NodeID]bool
 	takeovers int
+	// busy are the lanes that have clients.
+	busy map[format.LaneID]bool
 }
 
 type testNode struct {
@@ -27,6 +29,7 @@ type testNode struct {
 	local   Local
 	stopped bool
 	beats   uint64
+	ailments
 }
 
 func newNetwork(t *testing.T, nodes int) *network {
@@ -72,6 +75,7 @@ func (n *network) run(d time.Duration) {
 		for _, node := range n.running() {
 			node.local.Lanes = len(n.epochs)
 			node.local.Store.Latency = 150 * time.Millisecond
+			n.work(node)
 			n.deliver(node, node.Tick(n.now, node.local))
 			if node.View().Alert && n.now%alertBeatInterval == 0 {
 				node.beats++
@@ -104,6 +108,9 @@ func (n *network) act(node *testNode) {
 	for i, route := range node.View().Lanes {
 		lane := format.LaneID(i)
 		owner := n.owner(lane)
+		if node.noReads && node.claims[lane] == nil {
+			continue
+		}
 		switch duty := route.Duty; duty.Role {
 		case Follow:
 			node.SetWarm(lane, duty.Epoch)
@@ -112,6 +119,7 @@ func (n *network) act(node *testNode) {
 		case Watch, Take:
 			if owner != nil {
 				node.Observed(lane, n.epochs[lane], owner.id)
+				node.SetWarm(lane, n.epochs[lane])
 			}
 			if owner == nil || duty.Epoch == n.epochs[lane] && duty.Patience > 0 && owner.local.Store.Silence > 0 {
 				n.epochs[lane]++

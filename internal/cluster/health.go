@@ -220,5 +220,5 @@ func (c *Core) planHealth(v *View) {
 	}
 	v.TrialBytes = min(v.TrialBytes, maxTrialBytes)
 	v.Lag, v.Stuck = h.lag, h.lag >= c.scaled(stuckLag) || h.spell.condition == format.Stuck
-	v.CallSelf = c.wantsCall()
+	v.CallSelf, v.Answers = c.wantsCall(), h.clients.answered.happened && !h.clients.shut()
 }

@@ -39,3 +39,47 @@ func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
 		t.Fatalf("the takeover ended after %v with %v", now, err)
 	}
 }
+
+func TestAStandbyThatHasOnlyLoadedACheckpointIsNotWarm(t *testing.T) {
+	ctx := t.Context()
+	client, nonce := store.NewDriver(store.NewMemory(), store.DriverOptions{}), format.NewNonce()
+	owned, err := lane.NewFollower(client, 0).TakeOver(ctx, 1, nonce)
+	if err != nil {
+		t.Fatal(err)
+	}
+	commit := func() []byte {
+		segment := &format.Segment{At: owned.Next, Nonce: nonce}
+		put := store.Do(ctx, client, store.Request{Op: store.Put, Key: format.SlotKey(0, segment.At), Body: [][]byte{segment.Head()}})
+		if err := errors.Join(put.Err, owned.Apply(segment)); err != nil {
+			t.Fatal(err)
+		}
+		return segment.Head()
+	}
+	commit()
+	if _, err := lane.WriteCheckpoint(ctx, client, format.DefaultBounds, new(sync.Mutex), owned); err != nil {
+		t.Fatal(err)
+	}
+	for range 100 {
+		commit()
+	}
+
+	core, heir := NewCore(format.Member{ID: 2}, 0), NewHeir(client, 0, 2, func() time.Duration { return 0 }, format.NewNonce)
+	warm := func() bool {
+		if heir.HasNews() {
+			heir.Report(core)
+		}
+		return core.isWarm(0)
+	}
+	for !warm() {
+		if _, err := heir.Step(ctx, Duty{Role: Follow}, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if at := heir.State().Next; at != owned.Next {
+		t.Fatalf("it is warm at %v, and the lane ends at %v", at, owned.Next)
+	}
+	commit() // whose offer is lost
+	if err := heir.Offer(commit()); err != nil || warm() {
+		t.Fatalf("it is warm after a gap in the offers (%v)", err)
+	}
+}

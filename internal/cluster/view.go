@@ -52,9 +52,9 @@ type View struct {
 	// cannot count on the store for its segments, whether or not another node can.
 	Lag   time.Duration
 	Stuck bool
-	// TrialBytes and CallSelf ask for what is in trial.go.
-	TrialBytes int64
-	CallSelf   bool
+	// TrialBytes and CallSelf ask for what is in trial.go, and Answers says that the last call got through.
+	TrialBytes        int64
+	CallSelf, Answers bool
 	// Dial are the peers to keep a connection to.
 	Dial []*format.Member
 

@@ -62,19 +62,29 @@ func (n *Node) addGauges(factory promauto.Factory) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "driftlog_undecided_slot_seconds", Help: "The age of the oldest slot of this node's lanes that the store has not decided.",
 	}, n.ofView(func(v *cluster.View) float64 { return v.Lag.Seconds() }))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "driftlog_advertised_address_answers", Help: "Whether this node got through when it last called its own --advertise address.",
+	}, n.ofView(func(v *cluster.View) float64 { return oneIf(v.Answers) }))
 	for condition, holds := range map[format.Condition]func(*cluster.View) bool{
 		format.Stuck:    func(v *cluster.View) bool { return v.Stuck },
 		format.Deserted: func(v *cluster.View) bool { return v.Self.Condition == format.Deserted },
 	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "driftlog_unfit", ConstLabels: prometheus.Labels{"why": condition.String()},
-			Help: "1 while this node is stuck (its segments do not land) or deserted (its clients have vanished, and other nodes' have not).",
-		}, n.ofView(func(v *cluster.View) float64 { return map[bool]float64{true: 1}[holds(v)] }))
+			Help: "Whether this node is stuck (its segments do not land) or deserted (its clients have vanished, and other nodes' have not).",
+		}, n.ofView(func(v *cluster.View) float64 { return oneIf(holds(v)) }))
 	}
 	gauge("driftlog_relayed_partitions", "Partitions of other nodes that this one serves.", func() int { return n.relay.Copies() })
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "driftlog_memory_limit_bytes", Help: "The --memory that process_resident_memory_bytes is to stay under.",
 	}).Set(float64(n.config.MemoryBytes))
+}
+
+func oneIf(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
 }
 
 func (n *Node) ofView(value func(*cluster.View) float64) func() float64 {
