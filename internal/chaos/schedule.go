@@ -70,6 +70,7 @@ var episodes = []episode{
 	{longClientCut, 1, (*turn).cutClientsForLong},
 	{"cut from the store", 3, func(t *turn) { t.outage(t.owner(), pastRefusal) }},
 	{"one node's store is unwell", 2, func(t *turn) { t.endure(t.troubleStore(t.owner())) }},
+	{"one node's segments never land", 1, (*turn).loseLargePuts},
 	{"slow node", 3, (*turn).slowNode},
 	{"the store fails by size or key", 3, (*turn).failBySizeOrKey},
 	{memberDies, 1, (*turn).killClassicMember},

@@ -81,6 +81,8 @@ type clients struct {
 	// turned up elsewhere. askedAnyway says that others never stopped asking here.
 	given                 []format.LaneID
 	followed, askedAnyway bool
+	// wasShut says that its calls to itself have failed in this spell.
+	wasShut bool
 }
 
 // CalledSelf takes the outcome of the call that the View asked for.
@@ -209,7 +211,7 @@ func oneIf(holds bool) int {
 func (c *Core) noteDesertion() {
 	k := &c.health.clients
 	k.given, k.followed, k.askedAnyway = sortedKeys(c.claims), false, k.asked.within(desertedAfter-outdoneFor, c.now)
-	k.awaited, k.doubted, k.quiet = moment{}, false, lasting{}
+	k.awaited, k.doubted, k.quiet, k.wasShut = moment{}, false, lasting{}, k.shut()
 	for _, id := range k.given {
 		c.lanes[id].visited = moment{}
 	}
@@ -219,13 +221,14 @@ func (c *Core) noteDesertion() {
 func (c *Core) clientsMayBeBack() bool {
 	k, began := &c.health.clients, c.health.spell.began
 	k.followed = k.followed || slices.ContainsFunc(k.given, func(id format.LaneID) bool { return c.lanes[id].visited.happened })
+	k.wasShut = k.wasShut || k.shut()
 	quiet := k.quiet.has(!c.othersHaveClients(), c.now, allQuiet)
 	switch lasted := c.now - began; {
 	case k.served.after(began) && (!k.shut() || k.steady()): // a stray request may have outlived its connection
 		return true
 	case k.shut():
 		return lasted >= longestSpell
-	case k.answered.happened && k.unanswered.after(began), k.asked.after(began) && !k.askedAnyway:
+	case k.wasShut, k.asked.after(began) && !k.askedAnyway:
 		return true
 	case quiet:
 		k.doubted = k.followed

@@ -243,6 +243,17 @@ func TestAStrayRequestDoesNotBringBackANodeWhoseAddressIsShut(t *testing.T) {
 	n.wantIdleFor(victim, time.Minute)
 }
 
+func TestACutThatEndsJustAfterTheNodeHasYieldedEndsItsSpell(t *testing.T) {
+	n := busyNetwork(t, 3, 0, 1, 2)
+	victim := n.owner(0)
+	for victim.cut, victim.shut = true, true; !victim.unfit(); {
+		n.run(TickInterval)
+	}
+	victim.ailments = ailments{}
+	n.run(3 * time.Second)
+	n.wantEvenlyOwned()
+}
+
 func TestACutThatLastsIsTriedEverLessOftenAndNeverForLong(t *testing.T) {
 	n := busyNetwork(t, 3, 0, 1, 2)
 	victim := n.owner(0)

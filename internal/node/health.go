@@ -57,10 +57,10 @@ func (n *Node) logTroubles(ctx context.Context) {
 		was := last
 		switch last = trouble(v); {
 		case last == was:
-		case last == "":
-			n.logger.Info("fit for work again")
-		default:
+		case last != "":
 			n.logger.Warn("unfit for work", "why", last, "lanes", len(v.Self.Claims))
+		case v.Self.Condition == format.Ready:
+			n.logger.Info("back at work")
 		}
 	})
 }
