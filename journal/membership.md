@@ -58,6 +58,8 @@ clients'. Clients do not report failed connections, and a node with no clients l
 whose partitions are idle. Moving its lanes away on that evidence would flap, because balancing would
 give them back. An operator's probe from the clients' side should stop the node instead.
 
+That did not stand: an independent review saw 30 s without an ack. See [health.md](health.md) for what a node now does.
+
 ## The last look is the seal
 
 At first the heir confirmed a stall with one more read, and then sealed. But sealing only the next

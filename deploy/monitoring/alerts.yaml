@@ -20,6 +20,13 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot reach the store, and refuses appends."}
 
+      # A node whose only client has finished is deserted for 50 s.
+      - alert: DriftlogNodeUnfit
+        expr: avg_over_time(driftlog_unfit[5m]) > 0.5
+        labels: {severity: warning}
+        for: 1m
+        annotations: {summary: "{{ $labels.instance }} is {{ $labels.why }}, and of no use to clients. Its log says what to check."}
+
       # Old data is meant to wait while the store throttles. A caller with a deadline keeps the oldest request young, hence the count.
       - alert: DriftlogStoreRequestStuck
         expr: |

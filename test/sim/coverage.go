@@ -29,6 +29,7 @@ const (
 	nodeYields
 	nodeStuck
 	nodeDeserted
+	desertedWrongly
 	unfitNodeReplaced
 	packed
 	packsMerged
@@ -109,6 +110,7 @@ var PathNames = [rarePaths]string{
 	nodeYields:            "an isolated node yields",
 	nodeStuck:             "a node finds itself stuck",
 	nodeDeserted:          "a node finds itself deserted",
+	desertedWrongly:       "it does so while clients can reach it",
 	unfitNodeReplaced:     "a calm cluster does without an unfit node",
 	packed:                "segments are packed",
 	packsMerged:           "packs are merged",

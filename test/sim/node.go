@@ -169,6 +169,7 @@ func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
 		n.count(nodeYields, is == format.Yielding)
 		n.count(nodeStuck, is == format.Stuck)
 		n.count(nodeDeserted, is == format.Deserted)
+		n.count(desertedWrongly, is == format.Deserted && !n.cutFromClients())
 	}
 	for i, route := range view.Lanes {
 		if id := format.LaneID(i); route.Duty != old.Lane(id).Duty {
