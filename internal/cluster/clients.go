@@ -156,9 +156,12 @@ func (c *Core) noteVisits(lanes []format.LaneID) {
 	}
 }
 
-// awaitClientsOf is for when this node has been handed a lane, or part of it.
+// awaitClientsOf is for when this node has been handed a lane, or part of it. If the node has just
+// had clients of its own it awaits them too, since it may have given their lane in exchange.
 func (c *Core) awaitClientsOf(r *laneRecord) {
-	if k := &c.health.clients; r.visited.within(lately, c.now) && !k.awaited.within(missedFor, c.now) {
+	k := &c.health.clients
+	hasClients := r.visited.within(lately, c.now) || k.steady() && k.served.within(lately, c.now)
+	if hasClients && !k.awaited.within(missedFor, c.now) {
 		k.awaited.mark(c.now + followTime)
 	}
 }

@@ -60,18 +60,18 @@ func (n *Node) tend(ctx context.Context, id format.LaneID, offers <-chan []byte)
 func (n *Node) follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *lane.State {
 	heir := cluster.NewHeir(n.store, id, n.self.ID, n.now, format.NewNonce)
 	for ctx.Err() == nil {
-		for len(offers) > 0 {
-			n.takeOffer(heir, <-offers)
-		}
-		if heir.HasNews() {
-			n.cluster.Update(heir.Report)
-		}
 		changed := n.cluster.Changed.Next()
 		duty := n.cluster.View().Lane(id).Duty
 		if duty.Role == cluster.Ignore {
 			return nil
 		}
-		if rest := heir.Rest(duty); rest > 0 {
+		// After the duty, so that the seal is here if its owner's statement is.
+		for len(offers) > 0 {
+			n.takeOffer(heir, <-offers)
+		}
+		if heir.HasNews() {
+			n.cluster.Update(heir.Report)
+		} else if rest := heir.Rest(duty); rest > 0 {
 			select {
 			case object := <-offers:
 				n.takeOffer(heir, object)

@@ -94,7 +94,9 @@ func (n *node) visit() {
 func (t *term) takeSigns() lane.Signs {
 	since, bytes := t.owner.Undecided()
 	signs := lane.Signs{Lane: t.lane, Undecided: max(0, t.clock()-since), Bytes: bytes, Visited: t.visited}
-	t.visited = false
+	if t.visited {
+		t.visited, t.laneVisitedAt = false, t.clock()
+	}
 	return signs
 }
 
@@ -145,10 +147,10 @@ func (w *world) spoilOnce() {
 	w.awaitCalm()
 }
 
-// busy says that clients have kept coming for some partition of the node's, and still do.
+// busy says that clients have kept coming to the node, and still do, some of them for what it owns.
 func (n *node) busy() bool {
 	const busyFor = 3 * time.Second
-	return n.leads() && n.clock()-n.askedAt < time.Second/2 && n.askedAt-n.busySince > busyFor
+	return n.leads() && n.clock()-n.askedAt < time.Second/2 && n.clock()-n.laneVisitedAt < busyFor && n.askedAt-n.busySince > busyFor
 }
 
 func (n *node) leads() bool {

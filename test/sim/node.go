@@ -55,8 +55,8 @@ type node struct {
 	askedAt  time.Duration
 	leaving  bool
 	// clients is what they have done since the last tick. They have come every second from busySince.
-	clients   cluster.Clients
-	busySince time.Duration
+	clients                  cluster.Clients
+	busySince, laneVisitedAt time.Duration
 }
 
 // startNode starts a process at an address that has none running.
