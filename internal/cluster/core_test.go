@@ -73,7 +73,7 @@ func (n *network) running() []*testNode {
 func (n *network) run(d time.Duration) {
 	for end := n.now + d; n.now < end; n.now += TickInterval {
 		for _, node := range n.running() {
-			node.local.Lanes = len(n.epochs)
+			node.local.Lanes, node.local.WriteVersion = len(n.epochs), format.Newest
 			node.local.Store.Latency = 150 * time.Millisecond
 			n.work(node)
 			n.deliver(node, node.Tick(n.now, node.local))

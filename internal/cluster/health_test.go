@@ -246,12 +246,14 @@ func TestAStrayRequestDoesNotBringBackANodeWhoseAddressIsShut(t *testing.T) {
 func TestACutThatEndsJustAfterTheNodeHasYieldedEndsItsSpell(t *testing.T) {
 	n := busyNetwork(t, 3, 0, 1, 2)
 	victim := n.owner(0)
-	for victim.cut, victim.shut = true, true; !victim.unfit(); {
+	victim.cut, victim.shut = true, true
+	for end := n.now + 2*desertedAfter; !victim.unfit() && n.now < end; {
 		n.run(TickInterval)
 	}
 	victim.ailments = ailments{}
 	n.run(3 * time.Second)
 	n.wantEvenlyOwned()
+	n.wantTakeovers(2)
 }
 
 func TestACutThatLastsIsTriedEverLessOftenAndNeverForLong(t *testing.T) {
