@@ -8,6 +8,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 )
 
@@ -42,7 +43,7 @@ func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
 
 func TestAStandbyThatHasOnlyLoadedACheckpointIsNotWarm(t *testing.T) {
 	ctx := t.Context()
-	client, nonce := store.NewDriver(store.NewMemory(), store.DriverOptions{}), format.NewNonce()
+	client, nonce := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{}), format.NewNonce()
 	owned, err := lane.NewFollower(client, 0).TakeOver(ctx, 1, nonce)
 	if err != nil {
 		t.Fatal(err)
