@@ -15,7 +15,7 @@ also showed that a run could pass with a promise untested, a client dead or a ta
 
 250 ms is an eighth of the shortest bound. A machine that is worse off than that cannot show that a bound is kept.
 
-A whole deck now outlasts ten minutes. So it is cut in two, with a copy of every episode in the first half.
+A whole deck now outlasts ten minutes. So it is cut in two, with a copy of every episode in the first half, and the opening is not counted in a run's duration.
 
 ## "The client's fault" that was ours
 

@@ -121,7 +121,7 @@ func chaosCheckCommand(out *printer) *cobra.Command {
 
 func addTimedLoadFlags(cmd *cobra.Command) *chaos.Load {
 	load := addLoadFlags(cmd, 1500)
-	cmd.Flags().DurationVar(&load.Duration, "duration", 10*time.Minute, "how long the faults go on")
+	cmd.Flags().DurationVar(&load.Duration, "duration", 10*time.Minute, "how long the faults go on, not counting the opening that puts every promise to the test")
 	return load
 }
 

@@ -34,11 +34,10 @@ func (p Plan) deck() (deck []episode, err error) {
 	return deck, nil
 }
 
-// breakThings plays the opening until ctx ends, and then the deck again and again until limited
-// does. It returns when every fault is over.
-func (r *rig) breakThings(ctx, limited context.Context, deck []episode, rest time.Duration, progress io.Writer) {
+// breakThings plays the opening, and then the deck again and again for a duration. It returns
+// when every fault is over.
+func (r *rig) breakThings(ctx context.Context, deck []episode, duration, rest time.Duration, progress io.Writer) {
 	s, dealer := &schedule{rig: r, dealt: map[string]uint64{}}, r.session.random(scheduleStream)
-	defer s.background.Wait()
 	playAll := func(ctx context.Context, hand []episode, play func(*turn, episode)) bool {
 		for _, e := range shuffled(dealer, hand) {
 			if s.restoreSize(); !sleep(ctx, between(dealer, 0, 2*rest+1)) || r.life.Err() != nil {
@@ -51,6 +50,9 @@ func (r *rig) breakThings(ctx, limited context.Context, deck []episode, rest tim
 	}
 	first, remainder := openingOf(deck)
 	more := playAll(ctx, first, func(t *turn, e episode) { e.play(t) })
+	limited, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	defer s.background.Wait()
 	for hand := remainder; more; hand = deck {
 		early, late := cutDeck(hand)
 		more = playAll(limited, early, (*turn).play) && playAll(limited, late, (*turn).play)

@@ -10,10 +10,11 @@ import (
 
 	"driftlog/internal/chaos/history"
 	"driftlog/internal/chaos/network"
+	"driftlog/internal/localstore"
 )
 
 const (
-	longClientCut = "long cut from clients"
+	longClientCut, noSegments = "long cut from clients", "one node's segments never land"
 	// A node must have had its clients for a while to miss them.
 	clientsLead = 3 * time.Second
 	// pastDesertion leaves time to see the node's partitions served elsewhere, and not handed back.
@@ -21,16 +22,40 @@ const (
 	roundInterval = 250 * time.Millisecond
 )
 
-// cutClientsForLong times how long an owner's partitions are out of its clients' reach, and then
-// waits for the node to be offered to them again.
 func (t *turn) cutClientsForLong() {
+	m := t.settledOwner()
+	paths := bothWays([]string{m.Name}, []string{network.Clients})
+	mend := t.cut(longClientCut, history.ClientCut, m, inTurn(t.schedule, longClientCut, []network.Cut{network.Blackhole, network.Reset}), paths)
+	t.timeRerouting(m, mend)
+}
+
+// blockSegments leaves a node its heartbeats, its reads and its peers, so nothing but its work shows that it is unfit.
+func (t *turn) blockSegments() {
+	m, trouble := t.settledOwner(), inTurn(t.schedule, noSegments, []storeTrouble{
+		{"no large puts from one node", localstore.Faults{BodyOver: onePacket}},
+		{"no segments from one node", localstore.Faults{Kinds: puts, KeyContains: "segments/"}},
+	})
+	mend := t.spoilStoreAs(trouble.name, history.Flushless, m, t.failing(trouble.faults))
+	t.goProbe(func(ctx context.Context) { t.appendLarge(ctx, m.target()) })
+	t.timeRerouting(m, mend)
+}
+
+// appendLarge gives a node a segment that is over a packet, however quiet its producers are just now.
+func (s *session) appendLarge(ctx context.Context, node target) {
+	const knocks = 8
+	together(make([]struct{}, knocks), func(struct{}) { s.knock(ctx, node, mainPartitions) })
+}
+
+func (t *turn) settledOwner() *member {
 	partition := t.random.Int32N(mainPartitions)
 	t.awaitOwner(history.Main, partition)
 	sleep(t.ctx, clientsLead)
-	m := t.awaitOwner(history.Main, partition)
-	paths := bothWays([]string{m.Name}, []string{network.Clients})
-	mend := t.cut(longClientCut, history.ClientCut, m, inTurn(t.schedule, longClientCut, []network.Cut{network.Blackhole, network.Reset}), paths)
+	return t.awaitOwner(history.Main, partition)
+}
 
+// timeRerouting times how long an owner's partitions are of no use to its clients. Then it ends the
+// fault, and waits for the node to be offered to them again.
+func (t *turn) timeRerouting(m *member, mend func()) {
 	ctx, cancel := context.WithTimeout(t.ctx, pastDesertion)
 	defer cancel()
 	for ctx.Err() == nil {

@@ -96,13 +96,6 @@ func (t *turn) failing(some localstore.Faults) localstore.Faults {
 	return some
 }
 
-// loseLargePuts is an MTU black hole on one owner's path to the store.
-func (t *turn) loseLargePuts() {
-	mend := t.spoilStore("no large puts from one node", t.owner(), t.failing(localstore.Faults{BodyOver: onePacket}))
-	sleep(t.ctx, pastRefusal)
-	mend()
-}
-
 // failBySizeOrKey leaves most of the store's requests well, so that a node's own checks of it pass.
 func (t *turn) failBySizeOrKey() {
 	trouble := inTurn(t.schedule, "size or key", []storeTrouble{

@@ -45,7 +45,7 @@ type phases struct {
 }
 
 // run keeps clients at work while meanwhile runs, then lets them finish.
-func (s *session) run(ctx context.Context, load Load, meanwhile func(context.Context)) error {
+func (s *session) run(ctx context.Context, load Load, meanwhile func()) error {
 	if err := s.createTopics(ctx); err != nil {
 		return err
 	}
@@ -67,10 +67,7 @@ func (s *session) run(ctx context.Context, load Load, meanwhile func(context.Con
 	s.await(ctx, "the groups' first reads", func() { p.awaitGroups(func(g *group) bool { return g.started.Load() }) })
 	sleep(ctx, warmUp)
 	s.Record(history.Entry{Kind: history.Loaded})
-
-	limited, cancel := context.WithTimeout(ctx, load.Duration)
-	defer cancel()
-	meanwhile(limited)
+	meanwhile()
 
 	stopWriting()
 	s.await(life, "the producers' last appends", p.writers.Wait)

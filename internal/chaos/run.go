@@ -58,8 +58,8 @@ func Run(ctx context.Context, load Load, cluster Cluster, plan Plan, progress io
 		return err
 	}
 	return withRig(ctx, load, cluster, func(r *rig) error {
-		err := r.run(ctx, load, func(limited context.Context) {
-			r.breakThings(ctx, limited, deck, plan.Rest, progress)
+		err := r.run(ctx, load, func() {
+			r.breakThings(ctx, deck, load.Duration, plan.Rest, progress)
 			fmt.Fprintln(progress, "no more faults; waiting for the clients to finish")
 		})
 		if err != nil {
@@ -131,7 +131,7 @@ func Record(ctx context.Context, load Load, cluster Outside) error {
 			go s.watchNode(watching, t)
 		}
 	}
-	return errors.Join(s.run(ctx, load, func(ctx context.Context) { <-ctx.Done() }), s.Close())
+	return errors.Join(s.run(ctx, load, func() { sleep(ctx, load.Duration) }), s.Close())
 }
 
 // Audit adds an audit to a history that Record made. It proves most on nodes started since.

@@ -70,7 +70,7 @@ var episodes = []episode{
 	{longClientCut, 1, (*turn).cutClientsForLong},
 	{"cut from the store", 3, func(t *turn) { t.outage(t.owner(), pastRefusal) }},
 	{"one node's store is unwell", 2, func(t *turn) { t.endure(t.troubleStore(t.owner())) }},
-	{"one node's segments never land", 1, (*turn).loseLargePuts},
+	{noSegments, 2, (*turn).blockSegments},
 	{"slow node", 3, (*turn).slowNode},
 	{"the store fails by size or key", 3, (*turn).failBySizeOrKey},
 	{memberDies, 1, (*turn).killClassicMember},
@@ -85,8 +85,8 @@ var episodes = []episode{
 }
 
 // opening names the episodes that some promise needs in order to be put to the test. Every run
-// begins with them, on a busy cluster and a sound store, and plays them all however short it is.
-var opening = []string{"terminate and restart", "kill the instant after an ack", "cut from the store", memberDies, longClientCut}
+// begins with them, on a busy cluster and a sound store, before its duration starts to count.
+var opening = []string{noSegments, "terminate and restart", "kill the instant after an ack", "cut from the store", memberDies, longClientCut}
 
 // These episodes have the whole store to themselves.
 const storeOutage, storeRestart = "store outage", "store restart"

@@ -66,6 +66,10 @@ func soundStory() story {
 		"orphaned":   {Kind: history.Orphaned, At: s(50), Client: "victim", Group: "mortal-1", Partition: 4, Value: int64(s(10))},
 		"inherited":  {Kind: history.Polled, At: s(64), Client: "heir", Group: "mortal-1", Partition: 4},
 		"survived":   {Kind: history.Member, At: s(95), Client: "heir", Group: "mortal-1", Text: "heir-1"},
+		"blocked":    {Kind: history.Fault, Asked: s(155), At: s(155), ID: 21, Node: "n5", Effect: history.Flushless},
+		"gave way":   {Kind: history.Rerouted, Asked: s(159), At: s(159.2), Node: "n5"},
+		"stuck":      {Kind: history.Sampled, Asked: s(160.5), At: s(160.6), Node: "n5", Code: http.StatusServiceUnavailable},
+		"unblocked":  {Kind: history.Healed, Asked: s(166), At: s(166), ID: 21},
 		"cut":        {Kind: history.Fault, Asked: s(170), At: s(170), ID: 20, Node: "n4", Effect: history.ClientCut},
 		"sent there": {Kind: history.Rerouted, Asked: s(171), At: s(171.1), Node: "n4", Value: 48, Text: "named"},
 		"rerouted":   {Kind: history.Rerouted, Asked: s(179), At: s(179.2), Node: "n4"},
@@ -272,6 +276,8 @@ var violations = []struct {
 	{"a cut node's partitions are served late", Rerouted, func(h story) { h["rerouted"].At = s(180.3) }},
 	{"one of them is never served", Rerouted, func(h story) { h["rerouted"].At, h["rerouted"].Value = s(184), 1 }},
 	{"they are handed back during the cut", Rerouted, func(h story) { h["sent there"].Asked, h["sent there"].At = s(182), s(182.1) }},
+	{"a node whose segments never land keeps its lane", GivesWay, func(h story) { h["gave way"].At, h["gave way"].Value = s(165.5), 9 }},
+	{"it says that it is ready", StuckUnready, func(h story) { h["stuck"].Code = http.StatusOK }},
 	{"a refusal is late", Refuses, func(h story) { h["refused"].At = s(26.5) }},
 	{"a refusal is late, and the outage is blamed on the machine", Refuses, func(h story) {
 		h["refused"].At = s(26.1)

@@ -44,6 +44,8 @@ const (
 	Refuses          Promise = "refused within 5 s without the store"
 	Unready          Promise = "not ready without the store"
 	Rerouted         Promise = "served within 10 s of a cut from clients"
+	GivesWay         Promise = "served within 10 s when segments never land"
+	StuckUnready     Promise = "not ready while segments never land"
 	Resumes          Promise = "everything resumes by itself"
 	ExpiresInTime    Promise = "retention takes effect within a minute"
 	StopsCleanly     Promise = "SIGTERM exits with 0 within 2 s"
@@ -56,7 +58,7 @@ var promises = []Promise{
 	Durable, OnlyDurableReads, Dense, Rising, Identical, Whole, Once, Ordered, Atomic, AtLeastOnce, FromCommit, CommitsKept, Fresh,
 	Seeks, NothingEarly, NoFalseAcks, RetriableErrors, NoClientErrors, NoReset, NoRebalance, DeadMembersGo,
 	LiveMembersStay, ReadableInTime, Refuses, Unready,
-	Rerouted, Resumes, ExpiresInTime, StopsCleanly, NoExits, WithinMemory, BucketSound,
+	Rerouted, GivesWay, StuckUnready, Resumes, ExpiresInTime, StopsCleanly, NoExits, WithinMemory, BucketSound,
 }
 
 // A Verdict counts the observations that bear on one promise.
@@ -115,7 +117,7 @@ func (r *Report) Write(w io.Writer) {
 		r.Name, r.Duration.Round(time.Second), r.Sent, r.Acked, r.Read, r.Takeovers, r.Moves)
 	fmt.Fprintf(w, "faults: %s\n", strings.Join(faults, ", "))
 	fmt.Fprintf(w, "a dead member's partitions were read again at most %v after its session\n", r.SlowestInherited.Round(time.Millisecond))
-	fmt.Fprintf(w, "a node's partitions were served again at most %v after its cut from clients\n", r.SlowestRerouted.Round(time.Millisecond))
+	fmt.Fprintf(w, "a node's partitions were served again at most %v after its clients were cut off or its segments stopped landing\n", r.SlowestRerouted.Round(time.Millisecond))
 	fmt.Fprintf(w, "longest wait for an ack %v, slowest to be readable %v, most memory %d MiB, expiry seen: %v\n\n",
 		r.LongestWait.Round(time.Millisecond), r.SlowestReadable.Round(time.Millisecond), r.PeakResidentBytes>>20, r.SawExpiry)
 

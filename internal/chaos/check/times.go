@@ -56,6 +56,7 @@ func (c *checker) checkTimes() {
 		case history.Refused:
 			c.checkRefusal(e)
 		case history.Sampled:
+			c.checkStuckUnready(e)
 			if c.conditions.storeless(e.Node, span{e.Asked - refusalBound, e.At}) {
 				c.expect(Unready, e.Code != http.StatusOK, e.At, "%s is ready after %v without the store", e.Node, refusalBound)
 			}

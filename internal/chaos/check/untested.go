@@ -11,7 +11,7 @@ import (
 // needs lists the promises that a run cannot put to the test without some means. Every other
 // promise must be, in every run.
 var needs = map[history.Means][]Promise{
-	history.OwnFaults:   {NoFalseAcks, DeadMembersGo, LiveMembersStay, ReadableInTime, Refuses, Unready, Rerouted, StopsCleanly, BucketSound},
+	history.OwnFaults:   {NoFalseAcks, DeadMembersGo, LiveMembersStay, ReadableInTime, Refuses, Unready, Rerouted, GivesWay, StuckUnready, StopsCleanly, BucketSound},
 	history.Audit:       {Durable, OnlyDurableReads, Atomic, Seeks},
 	history.Metrics:     {NoRebalance, NoExits, WithinMemory},
 	history.MemoryLimit: {WithinMemory},
