@@ -1,6 +1,6 @@
 /*
  * Moves: one partition travels between lanes while owners change and its topic is deleted.
- * The steps are those of internal/lane/move.go: release, adopt, finish.
+ * The steps are those of internal/fold/move.go: release, adopt, finish.
  *
  * lane.pml shows that a lane is one sequence of records, of which a zombie's never become part. So
  * here a lane is its committed state, and the records that its owner has in flight.

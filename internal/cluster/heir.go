@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"driftlog/internal/chain"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
@@ -26,7 +28,7 @@ const (
 // An Heir carries out a node's duty on a lane that it does not own. It is a sequential procedure:
 // its shell gives it the owner's offers, passes on its news, waits for as long as Rest says, and calls Step.
 type Heir struct {
-	*lane.Follower
+	*fold.Follower
 	id    format.LaneID
 	self  format.NodeID
 	now   func() time.Duration
@@ -48,7 +50,7 @@ type Heir struct {
 }
 
 func NewHeir(client store.Client, id format.LaneID, self format.NodeID, now func() time.Duration, nonce func() format.Nonce) *Heir {
-	return &Heir{Follower: lane.NewFollower(client, id), id: id, self: self, now: now, nonce: nonce, looked: format.NoEpoch, reported: format.NoEpoch}
+	return &Heir{Follower: fold.NewFollower(client, id), id: id, self: self, now: now, nonce: nonce, looked: format.NoEpoch, reported: format.NoEpoch}
 }
 
 // Rest is how long there is nothing to do, unless the duty changes or there is an offer.
@@ -61,7 +63,7 @@ func (h *Heir) Rest(duty Duty) time.Duration {
 
 // Step does what a duty asks for now, given the store's usual latency. If that wins the lane, it
 // returns the state, and the heir is spent.
-func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won *lane.State, err error) {
+func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won *fold.State, err error) {
 	h.duty, h.stepped = duty, true
 	began := h.now()
 	if won, h.again, err = h.step(ctx, duty, latency); err != nil || h.now()-began > slowStep+2*latency {
@@ -91,7 +93,7 @@ func (h *Heir) Report(c *Core) {
 	}
 }
 
-func (h *Heir) step(ctx context.Context, duty Duty, latency time.Duration) (won *lane.State, again time.Duration, err error) {
+func (h *Heir) step(ctx context.Context, duty Duty, latency time.Duration) (won *fold.State, again time.Duration, err error) {
 	h.watching = h.watching && duty.Role == Watch && duty.Patience > 0
 	switch state := h.State(); {
 	case h.HandedOver():
@@ -117,7 +119,7 @@ func (h *Heir) step(ctx context.Context, duty Duty, latency time.Duration) (won 
 }
 
 // look reads the chain to its end, and works out when a watched one will count as stalled.
-func (h *Heir) look(ctx context.Context, duty Duty, latency time.Duration) (won *lane.State, again time.Duration, err error) {
+func (h *Heir) look(ctx context.Context, duty Duty, latency time.Duration) (won *fold.State, again time.Duration, err error) {
 	began := h.now()
 	progress, err := h.CatchUp(ctx)
 	ended := h.now()
@@ -148,10 +150,10 @@ func (h *Heir) look(ctx context.Context, duty Duty, latency time.Duration) (won 
 	return nil, began + watchInterval, nil
 }
 
-func (h *Heir) takeOver(ctx context.Context) (*lane.State, time.Duration, error) {
+func (h *Heir) takeOver(ctx context.Context) (*fold.State, time.Duration, error) {
 	h.watching = false
 	state, err := h.TakeOver(ctx, h.self, h.nonce())
-	if errors.Is(err, lane.ErrOvertaken) {
+	if errors.Is(err, chain.ErrOvertaken) {
 		err = nil
 	}
 	return state, h.now(), err

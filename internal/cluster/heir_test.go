@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 )
@@ -16,7 +16,7 @@ import (
 func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
 	ctx, bucket := t.Context(), storeio.NewMemory()
 	client, nonce := storeio.NewDriver(bucket, storeio.DriverOptions{}), format.NewNonce()
-	owned, err := lane.NewFollower(client, 0).TakeOver(ctx, 1, nonce)
+	owned, err := fold.NewFollower(client, 0).TakeOver(ctx, 1, nonce)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,11 +27,11 @@ func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
 	for range 100 { // segments that have come and gone
 		err = errors.Join(err, owned.Apply(&format.Segment{At: owned.Next, Nonce: nonce}))
 	}
-	if _, failure := lane.WriteCheckpoint(ctx, client, format.DefaultBounds, new(sync.Mutex), owned); err != nil || failure != nil {
+	if _, failure := fold.WriteCheckpoint(ctx, client, format.DefaultBounds, new(sync.Mutex), owned); err != nil || failure != nil {
 		t.Fatal(err, failure)
 	}
 
-	var won *lane.State
+	var won *fold.State
 	for duty := (Duty{Role: Watch, Patience: longPatience}); won == nil && err == nil; {
 		now += heir.Rest(duty)
 		won, err = heir.Step(ctx, duty, 0)
@@ -44,7 +44,7 @@ func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
 func TestAStandbyThatHasOnlyLoadedACheckpointIsNotWarm(t *testing.T) {
 	ctx := t.Context()
 	client, nonce := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{}), format.NewNonce()
-	owned, err := lane.NewFollower(client, 0).TakeOver(ctx, 1, nonce)
+	owned, err := fold.NewFollower(client, 0).TakeOver(ctx, 1, nonce)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,7 +57,7 @@ func TestAStandbyThatHasOnlyLoadedACheckpointIsNotWarm(t *testing.T) {
 		return segment.Head()
 	}
 	commit()
-	if _, err := lane.WriteCheckpoint(ctx, client, format.DefaultBounds, new(sync.Mutex), owned); err != nil {
+	if _, err := fold.WriteCheckpoint(ctx, client, format.DefaultBounds, new(sync.Mutex), owned); err != nil {
 		t.Fatal(err)
 	}
 	for range 100 {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
 )
 
 const (
@@ -59,7 +59,7 @@ func (m *Meter) load(p format.Partition) int64 {
 // Choose picks what to shed: the hottest partitions that fit, so that few clients are disturbed
 // and hot ones end up apart. The first may be more than was asked for if that still narrows the
 // gap by enough. Its new lane will then shed cooler ones.
-func (m *Meter) Choose(shed Shed) (cargo lane.Cargo) {
+func (m *Meter) Choose(shed Shed) (cargo fold.Cargo) {
 	hottest := slices.Clone(m.holdings.Partitions)
 	slices.SortStableFunc(hottest, func(a, b format.HeldPartition) int { return cmp.Compare(m.load(b.Partition), m.load(a.Partition)) })
 	room := shed.Load
@@ -70,7 +70,7 @@ func (m *Meter) Choose(shed Shed) (cargo lane.Cargo) {
 	}
 	// A few cool partitions are not worth a pause, and would be followed by a few more.
 	if moved := shed.Load - room; shed.Load != everything && moved < min(shed.Load/2, shed.Gap/8) {
-		return lane.Cargo{}
+		return fold.Cargo{}
 	}
 	for shard := range format.Shard(format.Shards) {
 		if shed.Load == everything && m.holdings.Shards&(1<<shard) != 0 {

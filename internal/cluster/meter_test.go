@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
 )
 
 // settle sheds until no lane wants to, and returns each lane's partitions and how many moves that took.
@@ -27,7 +27,7 @@ func settle(t *testing.T, lanes [][]int32, loads []int32) (_ [][]int32, moves in
 			shares[i] = &share{busy: []*laneRecord{record}, load: load, steady: true}
 		}
 		var shed Shed
-		var cargo lane.Cargo
+		var cargo fold.Cargo
 		from := slices.IndexFunc(shares, func(s *share) bool {
 			shed, _ = evenLoad(shares, s)
 			cargo = meters[s.main()].Choose(shed)

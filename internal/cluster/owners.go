@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/chain"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
 )
 
 // This file is who should own what. Every node works it out from the same statements, and acts
@@ -210,7 +210,7 @@ func (c *Core) duty(r *laneRecord, heir format.NodeID) Duty {
 	case !c.expectsUs(owner):
 		return Duty{Role: Watch, Epoch: r.Epoch}
 	case r.Holdings != unknownHoldings && r.Holdings.Empty() && !c.hasArrival(r):
-		return Duty{Role: Watch, Epoch: r.Epoch, Patience: longPatience + lane.EmptyPulseInterval}
+		return Duty{Role: Watch, Epoch: r.Epoch, Patience: longPatience + chain.EmptyPulseInterval}
 	case owner != nil && (owner.hungUp || owner.reachable && r.stated):
 		return Duty{Role: Watch, Epoch: r.Epoch, Patience: shortPatience}
 	}

@@ -7,22 +7,25 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/chain"
+	"driftlog/internal/chores"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
 )
 
-// An OwnedLane is what a [Term] needs of a [lane.Lane].
+// An OwnedLane is what a [Term] needs of a [laneio.Lane].
 type OwnedLane interface {
 	group.Chain
-	Inspect(func(*lane.State))
+	Inspect(func(*fold.State))
 
 	Pulse(on bool)
 	CheckpointSoon()
 	Release()
 	Abandon()
 
-	Send(to format.LaneID, cargo lane.Cargo, starting func()) (rest lane.Cargo, err error)
+	Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest fold.Cargo, err error)
 	Adopt(from format.LaneSlot, sent []byte, catalog func() lane.Catalog) error
 	Finish(outgoing format.LaneSlot) error
 }
@@ -66,7 +69,7 @@ type Term struct {
 	pulsing bool
 	standby format.NodeID
 	// cargo is what is still to be sent. Only Send's task touches these.
-	cargo lane.Cargo
+	cargo fold.Cargo
 	to    format.LaneID
 
 	mu    sync.Mutex
@@ -137,21 +140,21 @@ func (t *Term) Send(v *View) (released int, err error) {
 		t.mu.Unlock()
 	}
 	cargo := t.cargo
-	if t.cargo = (lane.Cargo{}); cargo.Empty() || v.Lane(t.to).Owner == nil {
+	if t.cargo = (fold.Cargo{}); cargo.Empty() || v.Lane(t.to).Owner == nil {
 		return 0, nil
 	}
 	return t.release(cargo)
 }
 
 // Order says what Send is to move next, in as many releases as that takes. It belongs to Send's task.
-func (t *Term) Order(to format.LaneID, cargo lane.Cargo) { t.to, t.cargo = to, cargo }
+func (t *Term) Order(to format.LaneID, cargo fold.Cargo) { t.to, t.cargo = to, cargo }
 
-func (t *Term) release(cargo lane.Cargo) (released int, err error) {
+func (t *Term) release(cargo fold.Cargo) (released int, err error) {
 	setMoving := func(on bool) { t.terms.Update(func(c *Core) { c.SetMoving(t.id, on) }) }
 	rest, err := t.lane.Send(t.to, cargo, func() { setMoving(true) })
 	setMoving(false)
 	if err != nil {
-		if len(cargo.Shards) > 0 && !errors.Is(err, lane.ErrNotPacking) {
+		if len(cargo.Shards) > 0 && !errors.Is(err, chores.ErrNotPacking) {
 			t.spoilt.Store(true) // a shard that has had a write refused stays closed
 		}
 		return 0, err
@@ -173,7 +176,7 @@ func (t *Term) Receive(v *View) (err error) {
 	return err
 }
 
-// Committed takes what [lane.Observer] is told.
+// Committed takes what [laneio.Observer] is told.
 func (t *Term) Committed(c lane.Commit) {
 	t.head.Store(&c.Head)
 	t.terms.Offer(t.id, c.Head)
@@ -189,8 +192,8 @@ func (t *Term) Committed(c lane.Commit) {
 	t.meter.Add(c.Segment)
 }
 
-// Ended takes what [lane.Observer] is told.
-func (t *Term) Ended(end lane.End) {
+// Ended takes what [laneio.Observer] is told.
+func (t *Term) Ended(end chain.End) {
 	if end.Seal != nil {
 		t.terms.Offer(t.id, end.Seal)
 	}
@@ -231,7 +234,7 @@ func (t *Term) openShard(shard format.Shard) {
 		t.spoilt.Store(true)
 	}
 	var records map[string][]byte
-	t.lane.Inspect(func(s *lane.State) { records = s.Records(shard) })
+	t.lane.Inspect(func(s *fold.State) { records = s.Records(shard) })
 	t.terms.openIn[shard] = t
 	t.terms.Groups.Open(shard, records, t.lane)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
@@ -21,16 +22,16 @@ type stubLane struct {
 	sendErr     error
 }
 
-func (l *stubLane) Inspect(f func(*lane.State)) { f(lane.NewState(0)) }
+func (l *stubLane) Inspect(f func(*fold.State)) { f(fold.NewState(0)) }
 func (l *stubLane) CheckpointSoon()             { l.checkpoints++ }
 func (l *stubLane) Release()                    { l.released = true }
 
-func (l *stubLane) Send(_ format.LaneID, cargo lane.Cargo, starting func()) (lane.Cargo, error) {
+func (l *stubLane) Send(_ format.LaneID, cargo fold.Cargo, starting func()) (fold.Cargo, error) {
 	if starting(); l.sendErr != nil {
 		return cargo, l.sendErr
 	}
 	l.sent = append(l.sent, cargo.Partitions[0])
-	return lane.Cargo{Partitions: cargo.Partitions[1:]}, nil
+	return fold.Cargo{Partitions: cargo.Partitions[1:]}, nil
 }
 
 func newTerms() *Terms {
@@ -80,7 +81,7 @@ func TestTwoTermsThatHoldOneShardBothGiveWay(t *testing.T) {
 func TestALargeCargoIsSentInSeveralReleases(t *testing.T) {
 	l, partitions := &stubLane{}, []format.Partition{{Index: 1}, {Index: 2}}
 	term := newTerms().Begin(0, l, &format.Holdings{})
-	term.Order(1, lane.Cargo{Partitions: partitions})
+	term.Order(1, fold.Cargo{Partitions: partitions})
 	for _, want := range []int{1, 1, 0} {
 		if released, err := term.Send(viewWith(Duty{Role: Keep})); released != want || err != nil {
 			t.Fatalf("released %d partitions (%v), want %d", released, err, want)
@@ -94,7 +95,7 @@ func TestALargeCargoIsSentInSeveralReleases(t *testing.T) {
 func TestALaneIsReleasedAfterAMoveOfItsShardsFails(t *testing.T) {
 	l, view := &stubLane{sendErr: errors.New("no pack")}, viewWith(Duty{Role: Keep})
 	term := newTerms().Begin(0, l, &format.Holdings{Shards: 1})
-	term.Order(1, lane.Cargo{Shards: []format.Shard{0}})
+	term.Order(1, fold.Cargo{Shards: []format.Shard{0}})
 	if _, err := term.Send(view); !errors.Is(err, l.sendErr) {
 		t.Fatalf("the move ended with %v", err)
 	}

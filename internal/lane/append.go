@@ -4,12 +4,14 @@ import (
 	"maps"
 	"slices"
 
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/producers"
 )
 
 // A cursor is how far a partition has run ahead of the committed state.
 type cursor struct {
-	committed *partition
+	committed *fold.Partition
 	end       int64
 	drafted   []*Append
 	// producers are those that have a batch that is not committed yet.
@@ -18,7 +20,7 @@ type cursor struct {
 	// spilling is an offset. Entries before it may have left the table by the time that a new batch is folded.
 	spilling int64
 	// placed are batches that searches have come across.
-	placed []placedBatch
+	placed []producers.PlacedBatch
 	// turnedAway says that a batch was refused for a reason that has passed.
 	turnedAway bool
 }
@@ -30,23 +32,23 @@ type uncommitted struct {
 
 // Append gives a batch the next offsets of its partition, unless it is a retry or out of order.
 func (o *Owner) Append(a *Append) {
-	if o.throttled && o.phase != ended {
+	if o.throttled && !o.Ended() {
 		o.parked = append(o.parked, a)
 		return
 	}
 	c := o.cursor(a.Partition)
 	if c == nil {
-		o.answer(Outcome{append: a, err: ErrNotOwner})
+		o.Answer(a.outcome(ErrNotOwner))
 		return
 	}
 	a.Start = c.committed.Start
 	if c.end >= o.limits.Bounds.Offset {
-		o.answer(Outcome{append: a, err: ErrNoMoreOffsets})
+		o.Answer(a.outcome(ErrNoMoreOffsets))
 		return
 	}
 	// This comes first because it may move the draft to the next slot, which admit takes note of.
 	if err := o.makeRoom(format.BatchHeadBytes, len(a.Batch)); err != nil {
-		o.answer(Outcome{append: a, err: err})
+		o.Answer(a.outcome(err))
 		return
 	}
 	if a.Batch.Idempotent() && !o.admit(c, a) {
@@ -58,9 +60,10 @@ func (o *Owner) Append(a *Append) {
 		o.draft.cursors = append(o.draft.cursors, c)
 	}
 	c.drafted = append(c.drafted, a)
+	o.draft.batches++
 	o.draft.bytes += len(a.Batch)
 	o.draft.headBytes += format.BatchHeadBytes
-	o.draft.wait(Outcome{append: a})
+	o.Await(a.outcome(nil))
 }
 
 // Throttle makes appends wait, in order and unanswered, until it is switched off. It is for when
@@ -78,12 +81,12 @@ func (o *Owner) Throttle(on bool) {
 
 // cursor returns nil if the partition takes no appends here.
 func (o *Owner) cursor(p format.Partition) *cursor {
-	if o.phase != owning || o.dropped[p.Topic] || o.frozen[p] {
+	if !o.Accepting() || o.dropped[p.Topic] || o.frozen[p] {
 		return nil
 	}
 	c := o.cursors[p]
 	if c == nil {
-		committed := o.state.partitions[p]
+		committed := o.state.Held(p)
 		if committed == nil {
 			return nil
 		}
@@ -98,11 +101,11 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 	if o.waitBehind(a) {
 		return false
 	}
-	sequence := sequenceOf(a.Batch, c.end)
+	sequence := producers.SequenceOf(a.Batch, c.end)
 	ahead, isAhead := c.producers[sequence.Producer]
 	last, inTable := &ahead.Producer, true
 	if !isAhead {
-		last = c.committed.producers.find(sequence.Producer)
+		last = c.committed.Producers.Find(sequence.Producer)
 	}
 	var spill format.SpillRef
 	if last == nil {
@@ -110,43 +113,43 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 			if !o.knowsSpilled(c, a, spill) {
 				return false
 			}
-			last, inTable = a.recalled.entry, false
+			last, inTable = a.recalled.Entry, false
 		}
 	}
-	verdict, original := judge(last, sequence)
+	verdict, original := producers.Judge(last, sequence)
 	// Any partition may meet a producer in the middle of its sequences, as when its topic is made
 	// again. The batch before may also have gone astray, but then the client would not start from this one.
-	if verdict == midstream && a.Repeated {
-		verdict = inOrder
+	if verdict == producers.Midstream && a.Repeated {
+		verdict = producers.InOrder
 	}
 	// A batch can be missing because it went to an earlier owner, or down a connection that broke,
 	// or was refused for a reason that has passed. Calling that out of order would make the
 	// client start a new epoch, and send stored batches again as new.
 	mayBeAstray := c.committed.PlacedIn != o.state.Next.Epoch || a.Reconnected || o.turnedAway || c.turnedAway
 	switch verdict {
-	case inOrder:
+	case producers.InOrder:
 		if last != nil && !isAhead && (!inTable || last.Offset < c.spilling) {
 			o.carry(a, *last)
 		}
-		c.producers[sequence.Producer] = uncommitted{after(last, sequence), o.draft.at.Slot}
+		c.producers[sequence.Producer] = uncommitted{producers.After(last, sequence), o.Drafting().Slot}
 		return true
-	case retry:
+	case producers.Retry:
 		o.answerRetry(c, a, original)
-	case oldRetry:
+	case producers.OldRetry:
 		o.placeOldRetry(c, a, last, spill)
-	case midstream:
+	case producers.Midstream:
 		o.turnAway(c, a, ErrMidstream)
-	case early:
+	case producers.Early:
 		if mayBeAstray || last.Epoch != sequence.Epoch {
-			o.answer(Outcome{append: a, err: ErrOvertaking})
+			o.Answer(a.outcome(ErrOvertaking))
 		} else {
 			o.refuseForGood(a, ErrOutOfOrder)
 		}
-	case tooLate:
+	case producers.TooLate:
 		o.refuseForGood(a, ErrTooLate)
-	case overlapping:
+	case producers.Overlapping:
 		o.refuseForGood(a, ErrOutOfOrder)
-	case oldEpoch:
+	case producers.OldEpoch:
 		o.refuseForGood(a, ErrOldProducerEpoch)
 	}
 	return false
@@ -155,11 +158,11 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 // knowsSpilled reports whether the append has what the spill says of its producer. If not, it sees to the answer.
 func (o *Owner) knowsSpilled(c *cursor, a *Append, spill format.SpillRef) bool {
 	switch r := a.recalled; {
-	case r == nil || r.spill != spill || r.lost && r.batch != nameOf(a.Batch):
+	case r == nil || r.Spill != spill || r.Lost && r.Batch != producers.NameOf(a.Batch):
 		o.recall(a, spill, c.end)
-	case r.err != nil:
+	case r.Err != nil:
 		o.turnAway(c, a, ErrUnrecalled)
-	case r.lost && r.finding != noBatch:
+	case r.Lost && r.Finding != producers.NoBatch:
 		o.answerFromLog(c, a, r)
 	default:
 		return true
@@ -176,35 +179,35 @@ func (o *Owner) carry(a *Append, entry format.Producer) {
 
 func (o *Owner) answerRetry(c *cursor, a *Append, original int64) {
 	if a.Offset = original; original < c.committed.End {
-		o.answer(Outcome{append: a})
+		o.Answer(a.outcome(nil))
 	} else {
-		o.waitForSlot(c.producers[a.Batch.ProducerID()].slot, Outcome{append: a})
+		o.AwaitSlot(c.producers[a.Batch.ProducerID()].slot, a.outcome(nil))
 	}
 }
 
 // placeOldRetry answers a batch from before the five that an entry has. Java allows five in flight
 // to each node, so it may store any number here before it retries one that an earlier owner stored.
 func (o *Owner) placeOldRetry(c *cursor, a *Append, last *format.Producer, spill format.SpillRef) {
-	name := nameOf(a.Batch)
-	if i := slices.IndexFunc(c.placed, func(b placedBatch) bool { return b.batchName == name }); i >= 0 {
-		o.answerRetry(c, a, c.placed[i].offset)
+	name := producers.NameOf(a.Batch)
+	if i := slices.IndexFunc(c.placed, func(b producers.PlacedBatch) bool { return b.BatchName == name }); i >= 0 {
+		o.answerRetry(c, a, c.placed[i].Offset)
 		return
 	}
 	if last.Offset >= c.committed.End {
 		// The log has only what is committed.
-		last = c.committed.producers.find(name.Producer)
-		if verdict, original := judge(last, name.Sequence); verdict == retry {
+		last = c.committed.Producers.Find(name.Producer)
+		if verdict, original := producers.Judge(last, name.Sequence); verdict == producers.Retry {
 			o.answerRetry(c, a, original)
 			return
-		} else if verdict != oldRetry {
-			o.answer(Outcome{append: a, err: ErrOvertaking})
+		} else if verdict != producers.OldRetry {
+			o.Answer(a.outcome(ErrOvertaking))
 			return
 		}
 	}
 	switch r := a.recalled; {
-	case r == nil || r.batch != name || r.finding == notSearched && r.err == nil:
+	case r == nil || r.Batch != name || r.Finding == producers.NotSearched && r.Err == nil:
 		o.recall(a, spill, last.Offset+1)
-	case r.err != nil:
+	case r.Err != nil:
 		o.turnAway(c, a, ErrUnrecalled)
 	default:
 		o.answerFromLog(c, a, r)
@@ -212,11 +215,11 @@ func (o *Owner) placeOldRetry(c *cursor, a *Append, last *format.Producer, spill
 }
 
 // answerFromLog answers a batch that is not its producer's next, by what a search has found.
-func (o *Owner) answerFromLog(c *cursor, a *Append, r *Recall) {
+func (o *Owner) answerFromLog(c *cursor, a *Append, r *producers.Recall) {
 	switch {
-	case r.finding == original:
-		o.answerRetry(c, a, r.offset)
-	case r.finding == otherBatch || r.batch.First == 0 && !a.RetriesLate:
+	case r.Finding == producers.Original:
+		o.answerRetry(c, a, r.Offset)
+	case r.Finding == producers.OtherBatch || r.Batch.First == 0 && !a.RetriesLate:
 		o.refuseForGood(a, ErrOutOfOrder) // the client has begun its sequences again
 	case c.committed.Start > 0:
 		o.refuseForGood(a, ErrDuplicate)
@@ -228,22 +231,13 @@ func (o *Owner) answerFromLog(c *cursor, a *Append, r *Recall) {
 // turnAway refuses a batch for a reason that will pass.
 func (o *Owner) turnAway(c *cursor, a *Append, err error) {
 	c.turnedAway = true
-	o.answer(Outcome{append: a, err: err})
+	o.Answer(a.outcome(err))
 }
 
 // refuseForGood gives an error that the client will not retry, but only once the state that it
 // rests on is committed and confirmed: a zombie's producers are out of date.
 func (o *Owner) refuseForGood(a *Append, err error) {
-	o.draft.wait(Outcome{append: a, err: err})
-}
-
-func (o *Owner) waitForSlot(slot format.Slot, outcome Outcome) {
-	if slot == o.draft.at.Slot {
-		o.draft.wait(outcome)
-		return
-	}
-	f := o.flights[slot-o.state.Next.Slot]
-	f.waiters = append(f.waiters, outcome)
+	o.Await(a.outcome(err))
 }
 
 // retireCursors forgets what a commit has made the state's business.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"driftlog/internal/batch"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -28,7 +29,7 @@ func (a *actor) bound(bounds format.Bounds) *actor {
 
 // drain flushes until the actor has nothing more to put.
 func (a *actor) drain() {
-	for len(a.flights) > 0 || !a.draft.empty() {
+	for a.unsettled() {
 		a.flush()
 	}
 }
@@ -78,7 +79,7 @@ func TestABacklogOfRecordsKeepsItsOrder(t *testing.T) {
 		owner.write("ledger", 300+size)
 	}
 	frozen := errUnanswered
-	owner.Freeze(Cargo{Shards: []format.Shard{0}}, func(err error) { frozen = err })
+	owner.Freeze(fold.Cargo{Shards: []format.Shard{0}}, func(err error) { frozen = err })
 	for frozen == errUnanswered {
 		owner.flush()
 	}
@@ -152,15 +153,15 @@ func TestALargeCheckpointIsStoredInFragmentsAndDeletedWithThem(t *testing.T) {
 	for i := range 10 {
 		owner.write(fmt.Sprint(i), 500)
 	}
-	chores := owner.chores(func() {})
+	work := owner.newChores(func() {})
 	for sequence := range int32(3) {
 		owner.event(sequence)
 		owner.drain()
-		s.must(chores.Checkpoint(t.Context()))
+		s.must(work.Checkpoint(t.Context()))
 	}
-	_, err := chores.Collect(t.Context())
+	_, err := work.Collect(t.Context())
 	s.must(err)
-	loaded, err := LoadCheckpoint(t.Context(), s, 0, owner.State().Next)
+	loaded, err := fold.LoadCheckpoint(t.Context(), s, 0, owner.State().Next)
 	if s.must(err); !loaded.SameAs(owner.State()) {
 		t.Fatal("the checkpoint is not the state")
 	}
@@ -172,25 +173,25 @@ func TestALargeCheckpointIsStoredInFragmentsAndDeletedWithThem(t *testing.T) {
 
 	last := fragments[len(fragments)-1].Key
 	s.must(s.bucket.Delete(t.Context(), []string{last}))
-	if _, err := NewFollower(s, 0).CatchUp(t.Context()); !errors.Is(err, format.ErrDamaged) || !strings.Contains(err.Error(), last) {
+	if _, err := fold.NewFollower(s, 0).CatchUp(t.Context()); !errors.Is(err, format.ErrDamaged) || !strings.Contains(err.Error(), last) {
 		t.Fatalf("got %v, want damage to %s", err, last)
 	}
 }
 
 func TestShardsThatNoReleaseCouldHoldTogetherMoveInTurn(t *testing.T) {
 	s := newStage(t)
-	source, destination := s.found().bound(tightBounds), s.takeOver(NewFollower(s, 1)).bound(tightBounds)
+	source, destination := s.found().bound(tightBounds), s.takeOver(fold.NewFollower(s, 1)).bound(tightBounds)
 	source.Place(format.Placement{CatalogSlots: 2, Shards: []format.Shard{1, 2}})
 	source.flush()
-	cargo := Cargo{Shards: []format.Shard{0, 1, 2}}
+	cargo := fold.Cargo{Shards: []format.Shard{0, 1, 2}}
 	for _, shard := range cargo.Shards {
 		source.Write([]format.GroupRecord{{Shard: shard, Key: "ledger", Value: make([]byte, 600)}}, func(error) {})
 	}
 	for source.drain(); !cargo.Empty(); {
 		var err error
-		cargo, err = source.chores(func() {}).Release(t.Context(), 1, cargo)
+		cargo, err = source.newChores(func() {}).Release(t.Context(), 1, cargo)
 		s.must(err)
-		outgoing := source.State().moves.Outgoing
+		outgoing := source.State().Moves().Outgoing
 		destination.adopt(format.LaneSlot{At: outgoing.At}, catalogOf{slots: 2})
 		s.must(source.await(func(done func(error)) { source.Keep(format.Upkeep{Finished: outgoing}, done) }))
 	}
@@ -205,7 +206,7 @@ func TestAShardThatOutgrowsItsReleaseStaysAndIsServed(t *testing.T) {
 	owner.write("a", 600)
 	owner.write("b", 600) // neither is committed when the parcel is chosen
 	for _, freezes := range []int{2, 0} {
-		_, err := owner.chores(func() { freezes-- }).Release(t.Context(), 1, Cargo{Shards: []format.Shard{0}})
+		_, err := owner.newChores(func() { freezes-- }).Release(t.Context(), 1, fold.Cargo{Shards: []format.Shard{0}})
 		after := owner.write("c", 1)
 		if owner.drain(); !errors.Is(err, format.ErrTooLarge) || freezes != 0 || *after != nil {
 			t.Fatalf("the release gave %v with %d freezes too few, and the next write %v", err, freezes, *after)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/chores"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -32,14 +33,14 @@ func TestAChoreReportsAMissingPackOnlyIfTheLaneStillNeedsIt(t *testing.T) {
 		for range enoughToMerge {
 			owner.pack(0)
 		}
-		host := owner.host
+		host := owner.host(nil)
 		host.Index.Client = &interrupted{s, func() {
 			if !needed {
 				owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1, Released: 1}}})
 			}
 			s.must(s.bucket.Delete(t.Context(), []string{format.PackID{}.Key()}))
 		}}
-		_, err := NewChores(host).Merge(t.Context(), func(chore func()) { chore() })
+		_, err := chores.New(host).Merge(t.Context(), func(chore func()) { chore() })
 		if needed && !errors.Is(err, archive.ErrMissing) || !needed && err != nil {
 			t.Errorf("with a pack that is needed (%v), a merge gave %v", needed, err)
 		}

@@ -16,21 +16,19 @@ type Extent struct {
 
 // Excerpt is Read for a relay. It gives only what is in memory: from any other offset, it moves
 // r.Offset on to the partition's end.
-func (l *Lane) Excerpt(r *Read, atLeastOne bool) Extent {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	p, err := l.owner.serve(r.Partition, r.LeaderEpoch)
+func (o *Owner) Excerpt(memory Memory, r *Read, atLeastOne bool) Extent {
+	p, err := o.serve(r.Partition, r.LeaderEpoch)
 	if r.Err = err; err != nil {
 		return Extent{}
 	}
-	root := l.owner.state.history.Root(r.Partition)
-	extent := Extent{l.owner.state.LeaderEpoch(r.Partition), p.Start, root.End(), p.End, root}
-	packed := l.owner.packed[r.Partition]
-	if i := sort.Search(len(packed), func(i int) bool { return l.config.Tail.batches(l.ID, &packed[i]) != nil }); i < len(packed) {
+	root := o.state.History().Root(r.Partition)
+	extent := Extent{o.state.LeaderEpoch(r.Partition), p.Start, root.End(), p.End, root}
+	packed := o.packed[r.Partition]
+	if i := sort.Search(len(packed), func(i int) bool { return o.segments(memory).batches(&packed[i]) != nil }); i < len(packed) {
 		extent.ColdEnd = min(extent.ColdEnd, packed[i].Base)
 	}
 	if r.Offset >= extent.ColdEnd {
-		l.readLocked(r, new(recentBodies), r.MaxBytes, atLeastOne)
+		o.read(memory, r, new(recentBodies), r.MaxBytes, atLeastOne)
 	}
 	if r.Offset < extent.ColdEnd || r.Err != nil || r.Loading || r.Cold() {
 		r.Reset()

@@ -3,6 +3,7 @@ package lane
 import (
 	"testing"
 
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -23,7 +24,7 @@ func TestAColdFollowerReadsTenBusySecondsInFourRounds(t *testing.T) {
 			rounds++
 		}
 	}
-	follower := NewFollower(s, 0)
+	follower := fold.NewFollower(s, 0)
 	_, err := follower.CatchUp(t.Context())
 	s.must(err)
 	if got := follower.State().Next; got != end || rounds > 4 {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/chain"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -29,7 +31,7 @@ func TestAZombieThatFindsItsSegmentsCollectedSetsNothingAside(t *testing.T) {
 	if first, second := zombie.tryPack(), zombie.tryPack(); !errors.Is(first, format.ErrDamaged) || second != ErrNotOwner {
 		t.Fatalf("the zombie's packs gave %v, and then %v", first, second)
 	}
-	if aside := s.successor().State().setAside; len(aside) > 0 {
+	if aside := s.successor().State().SetAside(); len(aside) > 0 {
 		t.Fatalf("%v are set aside", aside)
 	}
 }
@@ -47,7 +49,7 @@ func TestAPartitionMovesAlthoughItsSegmentIsLostAndTheSourceKeepsItIfItComesBack
 	if err := source.tryPack(); !errors.Is(err, format.ErrDamaged) {
 		t.Fatal(err)
 	}
-	_, err = source.Chores.Release(t.Context(), 1, Cargo{Partitions: []format.Partition{payments}})
+	_, err = source.Chores.Release(t.Context(), 1, fold.Cargo{Partitions: []format.Partition{payments}})
 	s.must(errors.Join(err, s.bucket.Put(t.Context(), key, [][]byte{segment})))
 	for range 3 {
 		s.must(source.Checkpoint(t.Context()))
@@ -64,7 +66,7 @@ func TestASegmentThatIsLostAfterTheCheckpointStopsATakeoverUntilItIsRestored(t *
 	s := newStage(t)
 	owner := s.found()
 	owner.checkpoint()
-	var puts []Request
+	var puts []chain.Request
 	for sequence := range int32(inFlight) {
 		owner.event(sequence)
 		puts = append(puts, owner.tick())
@@ -75,7 +77,7 @@ func TestASegmentThatIsLostAfterTheCheckpointStopsATakeoverUntilItIsRestored(t *
 	owner.commit(inFlight) // the first that shows the others to be committed
 	s.must(s.bucket.Delete(t.Context(), []string{puts[0].Key}))
 
-	follower := NewFollower(s, 0)
+	follower := fold.NewFollower(s, 0)
 	for range 2 {
 		if _, err := s.tryTakeOver(follower); !errors.Is(err, format.ErrDamaged) || !strings.Contains(err.Error(), puts[0].Key) {
 			t.Fatalf("the takeover gave %v", err)
@@ -87,7 +89,7 @@ func TestASegmentThatIsLostAfterTheCheckpointStopsATakeoverUntilItIsRestored(t *
 
 func TestAStandbyThatHasStoppedGettingOffersDoesNotSealALostSegmentEither(t *testing.T) {
 	s := newStage(t)
-	owner, standby := s.found(), NewFollower(s, 0)
+	owner, standby := s.found(), fold.NewFollower(s, 0)
 	_, err := standby.CatchUp(t.Context())
 	s.must(err)
 	owner.commit(0)

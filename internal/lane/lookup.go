@@ -3,28 +3,79 @@ package lane
 import (
 	"cmp"
 	"context"
-	"slices"
 
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 )
 
-// Lookup answers questions about this lane's partitions, after one confirmation for all.
-func (l *Lane) Lookup(ctx context.Context, lookups []*Lookup) {
-	l.config.lookup(ctx, lookups, l.confirmed(ctx))
+// The answers here claim to be the latest, so each waits for a confirmation first. They are
+// sequential procedures, which a node and the simulator both run.
+
+// A Host is the way to an Owner, for a procedure that waits.
+type Host interface {
+	// Await gives the owner an event, and waits for its outcome.
+	Await(context.Context, func(o *Owner, done func(error))) error
+	// Sight is [Owner.Sight].
+	Sight(partition format.Partition, leaderEpoch int32) (fold.Sighting, error)
 }
 
-// A finder gives a partition's state to a client that knows some leader epoch.
-type finder func(partition format.Partition, leaderEpoch int32) (Sighting, error)
+// A Finder gives a partition's state to a client that knows some leader epoch.
+type Finder func(partition format.Partition, leaderEpoch int32) (fold.Sighting, error)
 
 // confirmed finds partitions as they are after a confirmation, which it waits for.
-func (l *Lane) confirmed(ctx context.Context) finder {
-	if err := l.confirm(ctx); err != nil {
-		return func(format.Partition, int32) (Sighting, error) { return Sighting{}, err }
+func confirmed(ctx context.Context, host Host) Finder {
+	if err := host.Await(ctx, (*Owner).Confirm); err != nil {
+		return func(format.Partition, int32) (fold.Sighting, error) { return fold.Sighting{}, err }
 	}
-	return l.partition
+	return host.Sight
 }
 
-func (c *Config) lookup(ctx context.Context, lookups []*Lookup, find finder) {
+// Mirrored finds partitions that have been on a lane, as they were at some moment after this call. It has
+// each lane on the way confirmed once: confirm is [fold.Mirror.Confirm], and returns the image or nil.
+func Mirrored(from format.LaneID, confirm func(format.LaneID) *fold.Image) Finder {
+	images := map[format.LaneID]*fold.Image{}
+	once := func(lane format.LaneID) *fold.Image {
+		if _, asked := images[lane]; !asked {
+			images[lane] = confirm(lane)
+		}
+		return images[lane]
+	}
+	return func(partition format.Partition, _ int32) (fold.Sighting, error) {
+		if p, found := fold.Trace(partition, from, fold.NoOffset, once); found {
+			return p, nil
+		}
+		return fold.Sighting{}, ErrNotOwner
+	}
+}
+
+// ConfirmOutOfRange judges the reads again after one round trip for all, and gives them no batches.
+// A zombie's end is behind the truth, and a reader told so would reset its position.
+func ConfirmOutOfRange(ctx context.Context, host Host, reads []*Read) {
+	if len(reads) > 0 {
+		confirmed(ctx, host).JudgeRanges(reads)
+	}
+}
+
+// JudgeRanges says which of the reads are out of range.
+func (find Finder) JudgeRanges(reads []*Read) {
+	for _, r := range reads {
+		p, err := find(r.Partition, r.LeaderEpoch)
+		if r.Err = err; err != nil {
+			continue
+		}
+		if r.Start, r.End = p.Start, p.End; r.Offset < p.Start || r.Offset > p.End {
+			r.Err = ErrOutOfRange
+		}
+	}
+}
+
+// LookUp answers questions about an owner's partitions, after one confirmation for all.
+func LookUp(ctx context.Context, host Host, stored Stored, lookups []*Lookup) {
+	confirmed(ctx, host).LookUp(ctx, stored, lookups)
+}
+
+// LookUp answers questions about the partitions that it finds.
+func (find Finder) LookUp(ctx context.Context, stored Stored, lookups []*Lookup) {
 	var byTime []*Lookup
 	for _, q := range lookups {
 		q.Offset, q.Timestamp, q.Epoch = -1, -1, -1
@@ -38,20 +89,20 @@ func (c *Config) lookup(ctx context.Context, lookups []*Lookup, find finder) {
 		case q.Question == EndOfEpoch:
 			q.Offset, q.Epoch = endOfEpoch(&p.PartitionState, p.LeaderEpoch, q.Argument)
 		case q.Question == Size:
-			q.Bytes = p.bytes()
+			q.Bytes = p.Bytes()
 		default:
 			byTime = append(byTime, q)
 		}
 	}
-	c.seekTimes(ctx, byTime, find)
+	seekTimes(ctx, stored, byTime, find)
 }
 
 // DeleteRecords moves partitions' starts forward, and returns once that is committed.
-func (l *Lane) DeleteRecords(ctx context.Context, deletions []*Deletion) {
-	failure := l.confirm(ctx)
+func DeleteRecords(ctx context.Context, host Host, deletions []*Deletion) {
+	failure := host.Await(ctx, (*Owner).Confirm)
 	var upkeep format.Upkeep
 	for _, d := range deletions {
-		p, err := l.partition(d.Partition, AnyLeaderEpoch)
+		p, err := host.Sight(d.Partition, AnyLeaderEpoch)
 		switch d.Start = max(p.Start, d.Before); {
 		case err != nil:
 			d.Err = err
@@ -65,11 +116,11 @@ func (l *Lane) DeleteRecords(ctx context.Context, deletions []*Deletion) {
 		}
 	}
 	if failure == nil && len(upkeep.Trims) > 0 {
-		failure = l.commit(ctx, upkeep)
+		failure = host.Await(ctx, func(o *Owner, done func(error)) { o.Keep(upkeep, done) })
 	}
 	for _, d := range deletions {
 		// A trim has no effect on a partition that is moving.
-		if p, err := l.partition(d.Partition, AnyLeaderEpoch); d.Err == nil && (err != nil || p.Start < d.Start) {
+		if p, err := host.Sight(d.Partition, AnyLeaderEpoch); d.Err == nil && (err != nil || p.Start < d.Start) {
 			d.Err = ErrNotOwner
 		}
 		d.Err = cmp.Or(failure, d.Err)
@@ -80,54 +131,6 @@ func (l *Lane) DeleteRecords(ctx context.Context, deletions []*Deletion) {
 type Span struct {
 	Partition         format.Partition
 	Start, End, Bytes int64
-}
-
-// Spans is for operators. Unlike a Lookup it is not confirmed, and so may be a zombie's.
-func (l *Lane) Spans() (spans []Span) {
-	var partitions []format.Partition
-	l.Inspect(func(s *State) { partitions = slices.Clone(s.Partitions()) })
-	for _, partition := range partitions {
-		if p, err := l.partition(partition, AnyLeaderEpoch); err == nil {
-			spans = append(spans, Span{partition, p.Start, p.End, p.bytes()})
-		}
-	}
-	return spans
-}
-
-// A Sighting is a copy of a partition's state that stays valid without a lock.
-type Sighting struct {
-	format.PartitionState
-	// Lane has the segments that its runs are in.
-	Lane        format.LaneID
-	Root        *format.Root
-	LeaderEpoch int32
-	liveFrom    format.Position
-}
-
-func (s *State) sighting(p format.Partition, liveFrom format.Position) Sighting {
-	return Sighting{s.partitions[p].PartitionState, s.Lane, s.history.Root(p), s.LeaderEpoch(p), liveFrom}
-}
-
-func (l *Lane) partition(partition format.Partition, leaderEpoch int32) (Sighting, error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	if _, err := l.owner.serve(partition, leaderEpoch); err != nil {
-		return Sighting{}, err
-	}
-	return l.owner.state.sighting(partition, l.liveFrom), nil
-}
-
-// bytes errs on the high side, by what has expired within the first ref or run.
-func (p *Sighting) bytes() int64 {
-	total := bytesOf(p.Runs)
-	if p.Root != nil {
-		for _, ref := range p.Root.Refs {
-			if ref.End > p.Start {
-				total += ref.Bytes
-			}
-		}
-	}
-	return total
 }
 
 // epochAt is the leader epoch in which an offset was or will be written, or -1 if that is too long ago.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -20,15 +21,15 @@ func (s *stage) onlyReads(step func() error) {
 	s.before = nil
 }
 
-func (s *stage) leap(m *Mirror) *Mirror {
+func (s *stage) leap(m *fold.Mirror) *fold.Mirror {
 	s.Helper()
 	s.onlyReads(func() error { return m.Leap(s.Context()) })
 	return m
 }
 
-func (s *stage) wantMirrored(m *Mirror, end int64) {
+func (s *stage) wantMirrored(m *fold.Mirror, end int64) {
 	s.Helper()
-	if p, _ := Trace(payments, 0, NoOffset, func(format.LaneID) *Image { return m.Image() }); p.End != end {
+	if p, _ := fold.Trace(payments, 0, fold.NoOffset, func(format.LaneID) *fold.Image { return m.Image() }); p.End != end {
 		s.Fatalf("in the mirror the partition ends at %d, want %d", p.End, end)
 	}
 }
@@ -39,7 +40,7 @@ func TestAMirrorLeapsOverEpochsAndPastNoSeal(t *testing.T) {
 	zombie.commit(0)
 	zombie.checkpoint()
 	zombie.commit(1)
-	sealer := NewFollower(s, 0)
+	sealer := fold.NewFollower(s, 0)
 	_, err := sealer.CatchUp(t.Context())
 	s.must(err)
 	_, err = sealer.SealNext(t.Context())
@@ -48,12 +49,12 @@ func TestAMirrorLeapsOverEpochsAndPastNoSeal(t *testing.T) {
 		zombie.event(2 + sequence)
 		zombie.land(zombie.tick()) // the second lands, after the seal
 	}
-	s.wantMirrored(s.leap(NewMirror(s, 0)), 2)
+	s.wantMirrored(s.leap(fold.NewMirror(s, 0)), 2)
 
 	s.takeOver(sealer).commit(2)
 	s.successor()
 	s.successor().commit(3)
-	s.wantMirrored(s.leap(NewMirror(s, 0)), 4)
+	s.wantMirrored(s.leap(fold.NewMirror(s, 0)), 4)
 }
 
 func TestAMirrorShowsNothingAfterASlotThatHasNotLanded(t *testing.T) {
@@ -63,7 +64,7 @@ func TestAMirrorShowsNothingAfterASlotThatHasNotLanded(t *testing.T) {
 	first := owner.tick()
 	owner.event(1)
 	owner.land(owner.tick())
-	m := s.leap(NewMirror(s, 0))
+	m := s.leap(fold.NewMirror(s, 0))
 	s.wantMirrored(m, 0)
 	owner.land(first)
 	s.onlyReads(func() error { return m.Look(t.Context()) })
@@ -73,7 +74,7 @@ func TestAMirrorShowsNothingAfterASlotThatHasNotLanded(t *testing.T) {
 func TestAMirrorDoesNotTakeACollectedSlotForTheEnd(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
-	m := s.leap(NewMirror(s, 0))
+	m := s.leap(fold.NewMirror(s, 0))
 	collected := format.SlotKey(0, owner.State().Next)
 	owner.commit(0)
 	owner.checkpoint()
@@ -89,7 +90,7 @@ func TestAMirrorDoesNotTakeALostSegmentForTheEnd(t *testing.T) {
 	owner.commit(0)
 	owner.commit(1)
 	s.must(s.bucket.Delete(t.Context(), []string{lost}))
-	if err := NewMirror(s, 0).Confirm(t.Context()); !errors.Is(err, format.ErrDamaged) {
+	if err := fold.NewMirror(s, 0).Confirm(t.Context()); !errors.Is(err, format.ErrDamaged) {
 		t.Fatalf("confirming gave %v", err)
 	}
 }
@@ -98,25 +99,25 @@ func TestASeededMirrorLeavesItsSeedAlone(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
 	owner.commit(0)
-	m := NewMirror(s, 0)
+	m := fold.NewMirror(s, 0)
 	m.Seed(owner.State().Bare())
 	owner.event(1)
 	put := owner.tick()
 	owner.land(put)
 	s.wantMirrored(s.leap(m), 2)
 	s.wantEnd(owner, 1)
-	if entries := m.follower.state.ProducerEntries(); entries > 0 {
+	if entries := m.ProducerEntries(); entries > 0 {
 		t.Fatalf("the mirror keeps %d producers", entries)
 	}
 }
 
 func TestAPartitionIsTracedThroughAMove(t *testing.T) {
 	s := newStage(t)
-	source, destination := s.found(), s.takeOver(NewFollower(s, 1))
+	source, destination := s.found(), s.takeOver(fold.NewFollower(s, 1))
 	source.commit(0)
 	want := func(lane format.LaneID, end int64) {
 		t.Helper()
-		p, found := Trace(payments, 0, NoOffset, func(id format.LaneID) *Image { return s.leap(NewMirror(s, id)).Image() })
+		p, found := fold.Trace(payments, 0, fold.NoOffset, func(id format.LaneID) *fold.Image { return s.leap(fold.NewMirror(s, id)).Image() })
 		if !found || p.Lane != lane || p.End != end || p.Root.End() != 1 {
 			t.Fatalf("found: %v, as %+v; want it on lane %d, up to %d", found, p, lane, end)
 		}

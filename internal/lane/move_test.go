@@ -6,7 +6,10 @@ import (
 	"testing"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/chores"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/producers"
 	"driftlog/internal/store"
 )
 
@@ -41,35 +44,42 @@ func (a *actor) await(event func(done func(error))) error {
 	return outcome
 }
 
-// chores runs frozen after each freeze.
-func (a *actor) chores(frozen func()) *Chores {
-	return NewChores(Host{
+func (a *actor) newChores(frozen func()) *chores.Chores { return chores.New(a.host(frozen)) }
+
+func (a *actor) keep(u format.Upkeep) error {
+	return a.await(func(done func(error)) { a.Keep(u, done) })
+}
+
+// host runs frozen after each freeze.
+func (a *actor) host(frozen func()) chores.Host {
+	return chores.Host{
 		Index: archive.Index{Client: a.stage, Cache: archive.NewIndexCache(1 << 20)}, Topics: catalogOf{}, Bounds: a.limits.Bounds,
 		State: a.State(), Lock: new(sync.Mutex),
-		Commit: func(_ context.Context, u format.Upkeep) error {
-			return a.await(func(done func(error)) { a.Keep(u, done) })
-		},
-		Freeze: func(_ context.Context, cargo Cargo) error {
+		Commit: func(_ context.Context, u format.Upkeep) error { return a.keep(u) },
+		Freeze: func(_ context.Context, cargo fold.Cargo) error {
 			defer frozen()
 			return a.freeze(cargo)
 		},
 		Body: func(format.Position) []byte { return nil }, Loaded: func(format.Position, []byte) {},
-	})
+		Spill: func(ctx context.Context, p format.Partition, ref format.SpillRef) (*format.Spill, error) {
+			return producers.ReadSpill(ctx, a.stage, store.Live, p, ref)
+		},
+	}
 }
 
-func (a *actor) freeze(cargo Cargo) error {
+func (a *actor) freeze(cargo fold.Cargo) error {
 	return a.await(func(done func(error)) { a.Freeze(cargo, done) })
 }
 
 // release moves the partition and its shard off the lane. Frozen runs once they are.
 func (a *actor) release(to format.LaneID, frozen func()) format.LaneSlot {
-	_, err := a.chores(frozen).Release(a.stage.Context(), to, Cargo{[]format.Partition{payments}, []format.Shard{0}})
+	_, err := a.newChores(frozen).Release(a.stage.Context(), to, fold.Cargo{Partitions: []format.Partition{payments}, Shards: []format.Shard{0}})
 	a.stage.must(err)
-	return format.LaneSlot{Lane: a.State().Lane, At: a.State().moves.Outgoing.At}
+	return format.LaneSlot{Lane: a.State().Lane, At: a.State().Moves().Outgoing.At}
 }
 
 func (a *actor) adopt(from format.LaneSlot, catalog catalogOf) {
-	adoption, err := ReadRelease(a.stage.Context(), a.stage, from, a.State().Lane, nil)
+	adoption, err := fold.ReadRelease(a.stage.Context(), a.stage, from, a.State().Lane, nil)
 	a.stage.must(err)
 	a.stage.must(a.await(func(done func(error)) { a.Adopt(adoption, catalog, done) }))
 }
@@ -77,7 +87,7 @@ func (a *actor) adopt(from format.LaneSlot, catalog catalogOf) {
 func TestAMoveCarriesOffsetsProducersCommitsAndARisingEpoch(t *testing.T) {
 	s := newStage(t)
 	s.found().commit(0)
-	source, destination := s.successor(), s.takeOver(NewFollower(s, 1))
+	source, destination := s.successor(), s.takeOver(fold.NewFollower(s, 1))
 	source.Write([]format.GroupRecord{{Key: "ledger", Value: []byte{1}}}, func(error) {})
 	last := source.event(1)
 	release := source.release(1, func() { s.wantError(source.event(2), ErrNotOwner) })
@@ -86,7 +96,7 @@ func TestAMoveCarriesOffsetsProducersCommitsAndARisingEpoch(t *testing.T) {
 
 	destination.adopt(release, catalogOf{slots: 1})
 	destination.checkpoint()
-	destination = s.takeOver(NewFollower(s, 1))
+	destination = s.takeOver(fold.NewFollower(s, 1))
 	s.wantOffset(destination.event(1), 1)
 	s.wantError(destination.event(3), ErrOvertaking)
 	s.wantOffset(destination.commit(2), 2)
@@ -98,7 +108,7 @@ func TestAMoveCarriesOffsetsProducersCommitsAndARisingEpoch(t *testing.T) {
 
 func TestAReleaseIsAdoptedOnceEvenAfterThePartitionHasMovedOn(t *testing.T) {
 	s := newStage(t)
-	source, destination := s.found(), s.takeOver(NewFollower(s, 1))
+	source, destination := s.found(), s.takeOver(fold.NewFollower(s, 1))
 	release := source.release(1, func() {})
 	destination.adopt(release, catalogOf{slots: 1})
 	destination.release(2, func() {})
@@ -118,7 +128,7 @@ func TestAReleaseIsReadFromTheStoreUnlessThatVeryOneWasSent(t *testing.T) {
 	for i, sent := range [][]byte{release, nil, another.Head(), release[:len(release)-1]} {
 		gets := 0
 		s.before = func(store.Request) { gets++ }
-		adoption, err := ReadRelease(t.Context(), s, from, 1, sent)
+		adoption, err := fold.ReadRelease(t.Context(), s, from, 1, sent)
 		if s.must(err); gets != min(i, 1) || adoption.Parcel.Partitions[0].State.End != 1 {
 			t.Errorf("case %d took %d gets, and gave %+v", i, gets, adoption)
 		}
@@ -127,19 +137,19 @@ func TestAReleaseIsReadFromTheStoreUnlessThatVeryOneWasSent(t *testing.T) {
 
 func TestADeletedTopicIsNotAdopted(t *testing.T) {
 	s := newStage(t)
-	source, destination := s.found(), s.takeOver(NewFollower(s, 1))
+	source, destination := s.found(), s.takeOver(fold.NewFollower(s, 1))
 	destination.adopt(source.release(1, func() {}), catalogOf{slots: 2, deleted: true})
 	s.wantError(destination.event(0), ErrNotOwner)
 }
 
 func TestAReleaseIsNotCollectedBeforeItIsAdopted(t *testing.T) {
 	s := newStage(t)
-	source, destination := s.found(), s.takeOver(NewFollower(s, 1))
+	source, destination := s.found(), s.takeOver(fold.NewFollower(s, 1))
 	s.wantOffset(source.commit(0), 0)
-	release, chores := source.release(1, func() {}), source.chores(func() {})
+	release, work := source.release(1, func() {}), source.newChores(func() {})
 	for range 3 {
-		s.must(chores.Checkpoint(t.Context()))
-		_, err := chores.Collect(t.Context())
+		s.must(work.Checkpoint(t.Context()))
+		_, err := work.Collect(t.Context())
 		s.must(err)
 	}
 	destination.adopt(release, catalogOf{slots: 1})
@@ -150,9 +160,9 @@ func TestAMoveThatIsCalledOffPutsNoProducerOutOfOrder(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
 	s.wantOffset(owner.commit(0), 0)
-	s.must(owner.freeze(Cargo{Partitions: []format.Partition{payments}}))
+	s.must(owner.freeze(fold.Cargo{Partitions: []format.Partition{payments}}))
 	s.wantError(owner.event(1), ErrNotOwner)
-	s.must(owner.freeze(Cargo{}))
+	s.must(owner.freeze(fold.Cargo{}))
 	next := owner.event(2)
 	s.wantOffset(owner.commit(1), 1)
 	s.wantError(next, ErrOvertaking)

@@ -7,8 +7,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-	"unsafe"
 
+	"driftlog/internal/chain"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -148,39 +149,6 @@ func TestSequencesWrapAround(t *testing.T) {
 	s.wantOffset(owner.commit(2), math.MaxInt32+3)
 }
 
-func TestAProducerCostsUnderAHundredBytes(t *testing.T) {
-	var table producers
-	for id := range int64(100_000) {
-		table.record(format.Sequence{Producer: id * 7919, Count: 1, Offset: id}, 0)
-		bytes := cap(table.entries)*int(unsafe.Sizeof(format.Producer{})) + 4*cap(table.index)
-		if id > 5000 && bytes > 100*len(table.entries) {
-			t.Fatalf("%d producers take %d bytes", len(table.entries), bytes)
-		}
-	}
-	for id := range int64(100_000) {
-		if p := table.find(id * 7919); p == nil || p.Offset != id {
-			t.Fatalf("producer %d is %+v", id, p)
-		}
-	}
-}
-
-func TestProducerIDsCannotBeChosenToCollide(t *testing.T) {
-	// A multiplicative hash by the golden ratio sends every multiple of its inverse to one cell.
-	const inverse, count = 0xf1de83e19937733d, 10_000
-	var table producers
-	for i := range uint64(count) {
-		table.record(format.Sequence{Producer: int64(i * inverse & math.MaxInt64), Count: 1}, 0)
-	}
-	run := 0
-	for _, position := range table.index {
-		if run++; position == 0 {
-			run = 0
-		} else if run > count/10 {
-			t.Fatalf("a lookup may visit %d cells", run)
-		}
-	}
-}
-
 func TestAZombieCannotConfirm(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
@@ -230,7 +198,7 @@ func TestADroppedTopicTakesNoMoreAppends(t *testing.T) {
 func TestASealInACollectedSlotIsNotTrusted(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
-	paused := NewFollower(s, 0)
+	paused := fold.NewFollower(s, 0)
 	_, err := paused.CatchUp(t.Context())
 	s.must(err)
 
@@ -239,7 +207,7 @@ func TestASealInACollectedSlotIsNotTrusted(t *testing.T) {
 	owner.checkpoint()
 	s.must(s.bucket.Delete(t.Context(), []string{collected}))
 
-	if _, err := s.tryTakeOver(paused); !errors.Is(err, ErrOvertaken) {
+	if _, err := s.tryTakeOver(paused); !errors.Is(err, chain.ErrOvertaken) {
 		t.Fatalf("taking over from a collected slot gave %v", err)
 	}
 	s.wantEnd(s.takeOver(paused), 1)
@@ -247,7 +215,7 @@ func TestASealInACollectedSlotIsNotTrusted(t *testing.T) {
 
 func TestATakeoverAfterAnInterruptedLookKeepsWhatThatLookRead(t *testing.T) {
 	s := newStage(t)
-	owner, follower := s.found(), NewFollower(s, 0)
+	owner, follower := s.found(), fold.NewFollower(s, 0)
 	_, err := follower.CatchUp(s.Context())
 	s.must(err)
 	s.wantOffset(owner.commit(0), 0)
@@ -268,21 +236,21 @@ func TestATakeoverAfterAnInterruptedLookKeepsWhatThatLookRead(t *testing.T) {
 func TestOnlyOneContenderWins(t *testing.T) {
 	s := newStage(t)
 	s.found().commit(0)
-	loser := NewFollower(s, 0)
+	loser := fold.NewFollower(s, 0)
 	s.before = func(r store.Request) {
 		if r.Op == store.Claim && r.Key == format.OpenKey(0, 1) {
 			s.before = nil
 			s.successor()
 		}
 	}
-	if _, err := s.tryTakeOver(loser); !errors.Is(err, ErrOvertaken) || loser.State().Next.Epoch != 1 {
+	if _, err := s.tryTakeOver(loser); !errors.Is(err, chain.ErrOvertaken) || loser.State().Next.Epoch != 1 {
 		t.Fatalf("the second contender got %v, at %v", err, loser.State().Next)
 	}
 }
 
 func TestATakeoverOutrunsALiveOwner(t *testing.T) {
 	s := newStage(t)
-	owner, follower := s.found(), NewFollower(s, 0)
+	owner, follower := s.found(), fold.NewFollower(s, 0)
 	_, err := follower.CatchUp(t.Context())
 	s.must(err)
 	acknowledged := int32(0)
@@ -303,7 +271,7 @@ func TestATakeoverOutrunsALiveOwner(t *testing.T) {
 
 func TestAHandOverCostsTheStandbyOneRequest(t *testing.T) {
 	s := newStage(t)
-	owner, standby := s.found(), NewFollower(s, 0)
+	owner, standby := s.found(), fold.NewFollower(s, 0)
 	_, err := standby.CatchUp(t.Context())
 	s.must(err)
 	last := owner.event(0)
@@ -326,18 +294,18 @@ func TestAHandOverCostsTheStandbyOneRequest(t *testing.T) {
 func TestALargeCheckpointIsCopiedWhileTheLaneGoesOn(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
-	for id := range int64(producersPerPart) {
+	for id := range int64(fold.ProducersPerPart) {
 		owner.send(100+id, 0, 0, 1)
 	}
 	owner.flush()
-	_, err := WriteCheckpoint(t.Context(), s, format.DefaultBounds, &busyLock{owner: owner}, owner.State())
+	_, err := fold.WriteCheckpoint(t.Context(), s, format.DefaultBounds, &busyLock{owner: owner}, owner.State())
 	s.must(err)
 
 	successor := s.successor()
 	s.wantOffset(successor.send(100, 0, 0, 1), 0)
-	s.wantOffset(successor.event(0), producersPerPart)
-	s.wantOffset(successor.event(1), producersPerPart+1)
-	s.wantOffset(successor.commit(2), producersPerPart+2)
+	s.wantOffset(successor.event(0), fold.ProducersPerPart)
+	s.wantOffset(successor.event(1), fold.ProducersPerPart+1)
+	s.wantOffset(successor.commit(2), fold.ProducersPerPart+2)
 }
 
 // A busyLock commits an event whenever it is released.
@@ -360,7 +328,7 @@ func TestAMissingSegmentIsNamed(t *testing.T) {
 	owner.commit(0)
 	s.successor()
 	s.must(s.bucket.Delete(t.Context(), []string{missing}))
-	if _, err := NewFollower(s, 0).CatchUp(t.Context()); !errors.Is(err, format.ErrDamaged) || !strings.Contains(err.Error(), missing) {
+	if _, err := fold.NewFollower(s, 0).CatchUp(t.Context()); !errors.Is(err, format.ErrDamaged) || !strings.Contains(err.Error(), missing) {
 		t.Fatalf("got %v, want damage to %s", err, missing)
 	}
 }

@@ -44,13 +44,13 @@ func (o *Owner) topics() []format.TopicID {
 			}
 		}
 	}
-	note(o.state.order)
-	note(slices.Collect(maps.Keys(o.state.departed)))
-	for _, f := range o.flights {
-		if f.segment != nil {
-			note(f.segment.Placement.Partitions)
-			noteAdopted(&f.segment.Upkeep)
-		}
+	note(o.state.Partitions())
+	for _, departure := range o.state.Departures() {
+		topics[departure.Partition.Topic] = true
+	}
+	for segment := range o.Uncommitted {
+		note(segment.Placement.Partitions)
+		noteAdopted(&segment.Upkeep)
 	}
 	note(o.draft.placement.Partitions)
 	if o.draft.upkeep != nil {
@@ -61,7 +61,7 @@ func (o *Owner) topics() []format.TopicID {
 
 // Place takes what [Owner.Untaken] returned.
 func (o *Owner) Place(p format.Placement) {
-	if o.phase != owning || p.CatalogSlots <= o.catalogSlots {
+	if !o.Accepting() || p.CatalogSlots <= o.catalogSlots {
 		return
 	}
 	headBytes := p.HeadBytes()

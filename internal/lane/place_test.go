@@ -3,19 +3,21 @@ package lane
 import (
 	"testing"
 
+	"driftlog/internal/chain"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 )
 
 func TestADeletedTopicIsDroppedHoweverFarItHasComeOrGone(t *testing.T) {
 	placed := func(s *stage) *actor {
-		a := s.takeOver(NewFollower(s, 0))
+		a := s.takeOver(fold.NewFollower(s, 0))
 		a.Place(format.Placement{CatalogSlots: 1, Partitions: []format.Partition{payments}})
 		return a
 	}
 	adopting := func(s *stage) *actor {
-		adoption, err := ReadRelease(s.Context(), s, s.found().release(1, func() {}), 1, nil)
+		adoption, err := fold.ReadRelease(s.Context(), s, s.found().release(1, func() {}), 1, nil)
 		s.must(err)
-		a := s.takeOver(NewFollower(s, 1))
+		a := s.takeOver(fold.NewFollower(s, 1))
 		a.Adopt(adoption, catalogOf{slots: 1}, func(error) {})
 		return a
 	}
@@ -37,7 +39,7 @@ func TestADeletedTopicIsDroppedHoweverFarItHasComeOrGone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := test.begin(newStage(t))
-			var flights []Request
+			var flights []chain.Request
 			if test.inFlight {
 				flights = append(flights, a.tick())
 			}

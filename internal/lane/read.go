@@ -1,12 +1,8 @@
 package lane
 
 import (
-	"context"
-	"slices"
-	"sort"
-
-	"driftlog/internal/archive"
 	"driftlog/internal/batch"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -14,75 +10,34 @@ import (
 const (
 	// readAheadRuns is how many of a partition's segments are loaded when the first is not in memory.
 	readAheadRuns = 32
-	// readsPerLock bounds how long a fetch of many partitions keeps appends waiting.
-	readsPerLock = 64
-	// liveRuns is how far from a partition's end most readers are.
-	liveRuns = 4
 	// liveSegments is how many of the last owner's are read back without pacing: 0.75 s of a busy
 	// lane. A reader that is further behind than that must not crowd out flushes.
 	liveSegments = 32
-	// mirroredLiveSegments is the same for a mirror, whose readers have waited longer.
-	mirroredLiveSegments = 96
 )
 
-// Read fills in reads from memory, up to maxBytes in all. With atLeastOne, a first batch is given
-// whatever its size, or a reader could never get past it.
-func (l *Lane) Read(ctx context.Context, reads []Read, maxBytes int, atLeastOne bool) (bytes int) {
-	bytes, outOfRange := l.ReadUnconfirmed(reads, maxBytes, atLeastOne)
-	l.ConfirmOutOfRange(ctx, outOfRange)
-	return bytes
+// Memory is the bodies of committed segments that a node has at hand.
+type Memory interface {
+	// Body returns nil if it is not in memory.
+	Body(format.LaneSlot) []byte
+	// Load begins to read one back. It returns the error of a recent attempt.
+	Load(format.LaneSlot, store.Class) error
 }
 
-// ReadUnconfirmed is the part of Read that never waits. It is for a fetch that spans lanes, which
-// must pass what is out of range to ConfirmOutOfRange.
-func (l *Lane) ReadUnconfirmed(reads []Read, maxBytes int, atLeastOne bool) (bytes int, outOfRange []*Read) {
-	l.signs.visit()
-	for some := range slices.Chunk(reads, readsPerLock) {
-		bytes += l.read(some, maxBytes-bytes, atLeastOne && bytes == 0)
-	}
-	for i := range reads {
-		if reads[i].Err == ErrOutOfRange {
-			outOfRange = append(outOfRange, &reads[i])
-		}
-	}
-	return bytes, outOfRange
-}
-
-// ConfirmOutOfRange judges the reads again after one round trip for all, and gives them no batches.
-// A zombie's end is behind the truth, and a reader told so would reset its position.
-func (l *Lane) ConfirmOutOfRange(ctx context.Context, reads []*Read) {
-	if len(reads) > 0 {
-		judgeRanges(reads, l.confirmed(ctx))
-	}
-}
-
-func judgeRanges(reads []*Read, find finder) {
-	for _, r := range reads {
-		p, err := find(r.Partition, r.LeaderEpoch)
-		if r.Err = err; err != nil {
-			continue
-		}
-		if r.Start, r.End = p.Start, p.End; r.Offset < p.Start || r.Offset > p.End {
-			r.Err = ErrOutOfRange
-		}
-	}
-}
-
-func (l *Lane) read(reads []Read, maxBytes int, atLeastOne bool) (bytes int) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
+// Read fills in reads from memory, up to maxBytes in all. With atLeastOne, a first batch is given whatever
+// its size, or a reader could never get past it. What is out of range must go to [ConfirmOutOfRange].
+func (o *Owner) Read(memory Memory, reads []Read, maxBytes int, atLeastOne bool) (bytes int) {
 	var recent recentBodies
 	for i := range reads {
 		r := &reads[i]
-		l.readLocked(r, &recent, min(maxBytes-bytes, r.MaxBytes), atLeastOne && bytes == 0)
+		o.read(memory, r, &recent, min(maxBytes-bytes, r.MaxBytes), atLeastOne && bytes == 0)
 		bytes += r.Bytes
 	}
 	return bytes
 }
 
-func (l *Lane) readLocked(r *Read, recent *recentBodies, maxBytes int, atLeastOne bool) {
+func (o *Owner) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, atLeastOne bool) {
 	r.Reset()
-	p, err := l.owner.serve(r.Partition, r.LeaderEpoch)
+	p, err := o.serve(r.Partition, r.LeaderEpoch)
 	if r.Err = err; err != nil {
 		return
 	}
@@ -93,32 +48,37 @@ func (l *Lane) readLocked(r *Read, recent *recentBodies, maxBytes int, atLeastOn
 	if r.Err != nil || r.Offset == p.End {
 		return
 	}
-	runs := runsFrom(p.Runs, r.Offset)
+	runs := format.RunsFrom(p.Runs, r.Offset)
 	if len(runs) == 0 || r.Offset < runs[0].Base {
-		if root := l.owner.state.history.Root(r.Partition); r.Offset < root.End() && !l.readPacked(r, root, maxBytes, atLeastOne) {
+		if root := o.state.History().Root(r.Partition); r.Offset < root.End() && !o.readPacked(memory, r, root, maxBytes, atLeastOne) {
 			return
 		}
 	}
-	segments{l.config.Tail, l.ID, l.liveFrom}.read(r, runs, recent, maxBytes, atLeastOne)
+	o.segments(memory).read(r, runs, recent, maxBytes, atLeastOne)
 }
 
-// readSighted is for an offset that the partition has.
-func (c *Config) readSighted(r *Read, p *Sighting, maxBytes int, atLeastOne bool) {
-	if runs := runsFrom(p.Runs, r.Offset); (len(runs) == 0 || r.Offset < runs[0].Base) && r.Offset < p.Root.End() {
+// ReadSighted is [Owner.Read] for an offset that a mirror's partition has.
+func ReadSighted(memory Memory, r *Read, p *fold.Sighting, maxBytes int, atLeastOne bool) {
+	if runs := format.RunsFrom(p.Runs, r.Offset); (len(runs) == 0 || r.Offset < runs[0].Base) && r.Offset < p.Root.End() {
 		r.root = p.Root
 	} else {
-		c.segmentsOf(p).read(r, runs, new(recentBodies), maxBytes, atLeastOne)
+		segments{memory, p.Lane, p.LiveFrom}.read(r, runs, new(recentBodies), maxBytes, atLeastOne)
 	}
 }
 
 // segments is the way to one lane's committed bodies.
 type segments struct {
-	tail     *Tail
+	memory   Memory
 	lane     format.LaneID
 	liveFrom format.Position
 }
 
-func (c *Config) segmentsOf(p *Sighting) segments { return segments{c.Tail, p.Lane, p.liveFrom} }
+func (o *Owner) segments(memory Memory) segments { return segments{memory, o.state.Lane, o.liveFrom} }
+
+// batches returns a run's bytes, or nil if they are not in memory.
+func (s segments) batches(run *format.StoredRun) []byte {
+	return format.BatchesIn(s.memory.Body(format.LaneSlot{Lane: s.lane, At: run.Segment}), run)
+}
 
 func (s segments) read(r *Read, runs []format.StoredRun, recent *recentBodies, maxBytes int, atLeastOne bool) {
 	for i := range runs {
@@ -147,16 +107,16 @@ type recentBodies [8]struct {
 func (b *recentBodies) batches(s segments, run *format.StoredRun) []byte {
 	known := &b[int(run.Segment.Slot)%len(b)]
 	if known.body == nil || known.at != run.Segment {
-		known.at, known.body = run.Segment, s.tail.body(segmentID{s.lane, run.Segment})
+		known.at, known.body = run.Segment, s.memory.Body(format.LaneSlot{Lane: s.lane, At: run.Segment})
 	}
-	return batchesIn(known.body, run)
+	return format.BatchesIn(known.body, run)
 }
 
 // readPacked serves what is in a pack and also still in memory, and reports whether it gave it all.
-func (l *Lane) readPacked(r *Read, root *format.Root, maxBytes int, atLeastOne bool) bool {
+func (o *Owner) readPacked(memory Memory, r *Read, root *format.Root, maxBytes int, atLeastOne bool) bool {
 	next := r.Offset
-	for _, run := range runsFrom(l.owner.packed[r.Partition], r.Offset) {
-		data := l.config.Tail.batches(l.ID, &run)
+	for _, run := range format.RunsFrom(o.packed[r.Partition], r.Offset) {
+		data := o.segments(memory).batches(&run)
 		if data == nil || run.Base > next {
 			break
 		}
@@ -169,26 +129,6 @@ func (l *Lane) readPacked(r *Read, root *format.Root, maxBytes int, atLeastOne b
 		r.root = root
 	}
 	return next == root.End()
-}
-
-// ReadCold fills in, up to maxBytes in all, one consumer's reads of a lane for which [Read.Cold] holds.
-// They come together because neighbouring partitions share their gets.
-func (c *Config) ReadCold(id format.LaneID, reads []*Read, maxBytes int, atLeastOne bool) (bytes int) {
-	fetch := archive.Fetch{
-		Replay:   archive.ReplayID{Lane: id, Consumer: reads[0].Consumer},
-		Reads:    make([]archive.Read, len(reads)),
-		MaxBytes: maxBytes, AtLeastOne: atLeastOne, Wake: c.Tail.ChangedOrLoaded.Raise,
-	}
-	for i, r := range reads {
-		fetch.Reads[i] = archive.Read{Root: r.root, Offset: r.Offset, MaxBytes: r.MaxBytes, Batches: r.Batches}
-	}
-	c.Cold.Read(fetch)
-	for i, cold := range fetch.Reads {
-		r := reads[i]
-		r.Batches, r.Bytes, r.Err, r.Loading = cold.Batches, cold.Bytes, cold.Err, cold.Bytes == 0 && cold.Err == nil
-		bytes += r.Bytes
-	}
-	return bytes
 }
 
 // Take adds as many of the batches as fit, and reports whether all did.
@@ -214,46 +154,31 @@ func (s segments) loadAhead(runs []format.StoredRun) error {
 }
 
 func (s segments) load(run *format.StoredRun) error {
-	class := store.Live
-	if run.Segment.Before(s.liveFrom) {
-		class = store.CatchUp
-	}
-	return s.tail.load(segmentID{s.lane, run.Segment}, class)
+	return s.memory.Load(format.LaneSlot{Lane: s.lane, At: run.Segment}, classOf(run, s.liveFrom))
 }
 
-// awaitBatches returns a run's bytes, loading them if need be.
-func (s segments) awaitBatches(ctx context.Context, run *format.StoredRun) ([]byte, error) {
-	for {
-		changed := s.tail.Changed.Next()
-		if data := s.tail.batches(s.lane, run); data != nil {
-			return data, nil
-		}
-		if err := s.load(run); err != nil {
-			return nil, err
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+func classOf(run *format.StoredRun, liveFrom format.Position) store.Class {
+	if run.Segment.Before(liveFrom) {
+		return store.CatchUp
 	}
+	return store.Live
 }
 
-// runsFrom drops the runs that end at or before offset.
-func runsFrom(runs []format.StoredRun, offset int64) []format.StoredRun {
-	if older := len(runs) - liveRuns; older > 0 && runs[older].Base <= offset {
-		runs = runs[older:]
+// Sight copies a partition's committed state for a client that knows the given leader epoch. It may be a zombie's.
+func (o *Owner) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighting, error) {
+	if _, err := o.serve(partition, leaderEpoch); err != nil {
+		return fold.Sighting{}, err
 	}
-	return runs[sort.Search(len(runs), func(i int) bool { return runs[i].End > offset }):]
+	return o.state.Sight(partition, o.liveFrom), nil
 }
 
 // serve returns a partition's committed state to a client that knows the given leader epoch.
 func (o *Owner) serve(partition format.Partition, leaderEpoch int32) (*format.PartitionState, error) {
-	p := o.state.partitions[partition]
+	p := o.state.Held(partition)
 	if p == nil || o.Ended() {
 		return nil, ErrNotOwner
 	}
-	switch ours := o.state.leaderEpoch(p); {
+	switch ours := o.state.LeaderEpochOf(p); {
 	case leaderEpoch == AnyLeaderEpoch || leaderEpoch == ours:
 		return &p.PartitionState, nil
 	case leaderEpoch < ours:

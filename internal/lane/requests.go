@@ -4,7 +4,9 @@ import (
 	"errors"
 
 	"driftlog/internal/batch"
+	"driftlog/internal/chain"
 	"driftlog/internal/format"
+	"driftlog/internal/producers"
 	"driftlog/internal/store"
 )
 
@@ -12,7 +14,7 @@ import (
 var (
 	// ErrNotOwner means that this node does not own the lane, or has just lost it. An append
 	// that gets it may still have been stored; an idempotent retry finds out.
-	ErrNotOwner = errors.New("this node does not own the lane")
+	ErrNotOwner = chain.ErrNotOwner
 	// ErrOvertaking refuses a batch whose predecessor has not been accepted yet.
 	ErrOvertaking = errors.New("an earlier batch of this producer is missing")
 	// ErrMidstream refuses the first batch that a partition has of a producer, if its sequence is not 0.
@@ -63,12 +65,24 @@ type Append struct {
 	RetriesLate bool
 	Waiter      Waiter
 
-	recalled *Recall // the last that it waited for
+	recalled *producers.Recall // the last that it waited for
 
 	// The outcome, set before Waiter is called.
 	Offset int64 // of the batch's first event
 	Start  int64 // of the partition
 	Err    error
+}
+
+// outcome is an answer to the append, which takes no memory of its own.
+func (a *Append) outcome(err error) chain.Outcome {
+	return chain.Outcome{Waiter: (*waitingAppend)(a), Err: err}
+}
+
+type waitingAppend Append
+
+func (a *waitingAppend) Answer(err error) {
+	a.Err = err
+	a.Waiter.Done()
 }
 
 // A Waiter is told once that something has its outcome. It is called with no lock held,
@@ -94,7 +108,7 @@ type Read struct {
 	Loading bool
 	Err     error
 
-	// root is set by [Lane.Read] if the data at Offset is only in a pack.
+	// root is set by [Owner.Read] if the data at Offset is only in a pack.
 	root *format.Root
 }
 
@@ -104,7 +118,10 @@ func (r *Read) Reset() { r.Bytes, r.Loading, r.Err, r.root = 0, false, nil, nil 
 // LeaveToPacks makes r cold.
 func (r *Read) LeaveToPacks(root *format.Root) { r.root = root }
 
-// Cold reports whether r has been left for [Config.ReadCold].
+// Packs is the root that a cold read has been left to.
+func (r *Read) Packs() *format.Root { return r.root }
+
+// Cold reports whether r has been left to packs.
 func (r *Read) Cold() bool { return r.root != nil }
 
 // A Deletion gives up a partition's events before an offset.

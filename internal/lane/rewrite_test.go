@@ -3,6 +3,8 @@ package lane
 import (
 	"testing"
 
+	"driftlog/internal/chores"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 )
 
@@ -12,10 +14,10 @@ var busy = format.Partition{Topic: payments.Topic, Index: 1}
 // A tenant is an owner with its chores.
 type tenant struct {
 	*actor
-	*Chores
+	*chores.Chores
 }
 
-func (a *actor) tenant() tenant { return tenant{a, a.chores(func() {})} }
+func (a *actor) tenant() tenant { return tenant{a, a.newChores(func() {})} }
 
 // pack writes a pack with one event of payments, and as many of busy as are asked for.
 func (t tenant) pack(busyEvents int) {
@@ -36,12 +38,12 @@ func (t tenant) thinOut() {
 	t.keep(format.Upkeep{Trims: []format.Trim{{Partition: busy, Start: 2, Released: 2}}})
 }
 
-func (t tenant) keep(u format.Upkeep) { t.stage.must(t.host.Commit(t.stage.Context(), u)) }
+func (t tenant) keep(u format.Upkeep) { t.stage.must(t.actor.keep(u)) }
 
 // moveTo moves payments, which must be packed.
 func (t tenant) moveTo(destination tenant) {
-	destination.adopt(t.release(destination.lane, func() {}), catalogOf{slots: 2})
-	t.keep(format.Upkeep{Finished: t.State().moves.Outgoing})
+	destination.adopt(t.release(destination.State().Lane, func() {}), catalogOf{slots: 2})
+	t.keep(format.Upkeep{Finished: t.State().Moves().Outgoing})
 }
 
 // rewrite sweeps, and returns how many packs a rewrite then deletes.
@@ -56,12 +58,12 @@ func (t tenant) rewrite() int {
 
 func TestASparsePackIsRewrittenOnTheLaneThatItsPartitionHasMovedTo(t *testing.T) {
 	s := newStage(t)
-	source, destination := s.found().tenant(), s.takeOver(NewFollower(s, 1)).tenant()
+	source, destination := s.found().tenant(), s.takeOver(fold.NewFollower(s, 1)).tenant()
 	source.pack(0)
 	source.moveTo(destination)
 	destination.thinOut()
 	destination.checkpoint()
-	if deleted := s.takeOver(NewFollower(s, 1)).tenant().rewrite(); deleted != 1 {
+	if deleted := s.takeOver(fold.NewFollower(s, 1)).tenant().rewrite(); deleted != 1 {
 		t.Fatalf("%d packs were deleted", deleted)
 	}
 }
@@ -69,7 +71,7 @@ func TestASparsePackIsRewrittenOnTheLaneThatItsPartitionHasMovedTo(t *testing.T)
 func TestARewriteSparesAPageThatAnotherLanesRootLeadsThrough(t *testing.T) {
 	const sectionsPerPage = 128
 	s := newStage(t)
-	first, second := s.found().tenant(), s.takeOver(NewFollower(s, 1)).tenant()
+	first, second := s.found().tenant(), s.takeOver(fold.NewFollower(s, 1)).tenant()
 	first.pack(0)
 	first.moveTo(second)
 	for range sectionsPerPage - 2 {
@@ -80,6 +82,6 @@ func TestARewriteSparesAPageThatAnotherLanesRootLeadsThrough(t *testing.T) {
 	first.moveTo(second)
 	second.checkpoint()
 
-	s.takeOver(NewFollower(s, 1)).tenant().rewrite()
+	s.takeOver(fold.NewFollower(s, 1)).tenant().rewrite()
 	s.successor().tenant().rewrite() // whose sweep fails if the page has gone
 }

@@ -5,27 +5,34 @@ import (
 	"errors"
 	"math"
 
-	"golang.org/x/sync/errgroup"
-
 	"driftlog/internal/archive"
 	"driftlog/internal/batch"
+	"driftlog/internal/chain"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
-const (
-	// maxSeeksAtOnce bounds the seeks of one request that are reading segments.
-	maxSeeksAtOnce = 64
-	// maxSeekAttempts allows for objects that are packed, merged or expired under a seek.
-	maxSeekAttempts = 3
-)
+// maxSeekAttempts allows for objects that are packed, merged or expired under a seek.
+const maxSeekAttempts = 3
+
+// Stored is the way to committed events, wherever they are, for a procedure that waits.
+type Stored interface {
+	// Search is [archive.Index.Search].
+	Search(context.Context, []archive.Search)
+	// Body returns a segment's body, from memory or from the store.
+	Body(context.Context, format.LaneSlot, store.Class) ([]byte, error)
+	// SideBySide calls do for each i below count, in any order or at once, and waits for all.
+	SideBySide(count int, do func(i int))
+}
 
 // seekTimes answers lookups by time.
-func (c *Config) seekTimes(ctx context.Context, lookups []*Lookup, find finder) {
+func seekTimes(ctx context.Context, stored Stored, lookups []*Lookup, find Finder) {
 	for attempt := 0; attempt < maxSeekAttempts && len(lookups) > 0; attempt++ {
-		c.trySeeks(ctx, lookups, find)
+		trySeeks(ctx, stored, lookups, find)
 		var again []*Lookup
 		for _, q := range lookups {
-			if errors.Is(q.Err, errCollected) || errors.Is(q.Err, archive.ErrMissing) {
+			if errors.Is(q.Err, chain.ErrCollected) || errors.Is(q.Err, archive.ErrMissing) {
 				again = append(again, q)
 			}
 		}
@@ -34,40 +41,34 @@ func (c *Config) seekTimes(ctx context.Context, lookups []*Lookup, find finder) 
 }
 
 // trySeeks looks in the packs, for all the lookups together, and then in the runs that follow.
-func (c *Config) trySeeks(ctx context.Context, lookups []*Lookup, find finder) {
-	views, searches := make([]Sighting, len(lookups)), make([]archive.Search, len(lookups))
+func trySeeks(ctx context.Context, stored Stored, lookups []*Lookup, find Finder) {
+	views, searches := make([]fold.Sighting, len(lookups)), make([]archive.Search, len(lookups))
 	for i, q := range lookups {
 		views[i], q.Err = find(q.Partition, q.LeaderEpoch)
 		searches[i] = archive.Search{Root: views[i].Root, Start: views[i].Start, Timestamp: q.Argument}
 		if q.Question == NewestTime && q.Err == nil {
 			searches[i].Greatest = true
-			searches[i].Timestamp, q.Err = c.segmentsOf(&views[i]).newestUnpacked(ctx, &views[i].PartitionState)
+			searches[i].Timestamp, q.Err = newestUnpacked(ctx, stored, &views[i])
 		}
 	}
-	c.Cold.Index().Search(ctx, searches)
-	var group errgroup.Group
-	group.SetLimit(maxSeeksAtOnce)
-	for i, q := range lookups {
-		group.Go(func() error {
-			s := &searches[i]
-			if q.Err == nil && s.Err == nil && !s.Found {
-				c.segmentsOf(&views[i]).searchUnpacked(ctx, views[i].Runs, s)
-			}
-			if q.Err = errors.Join(q.Err, s.Err); q.Err == nil && s.Found {
-				q.Offset, q.Timestamp, q.Epoch = s.Event.Offset, s.Event.Timestamp, s.Event.LeaderEpoch
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // each lookup has its own error
+	stored.Search(ctx, searches)
+	stored.SideBySide(len(lookups), func(i int) {
+		q, s := lookups[i], &searches[i]
+		if q.Err == nil && s.Err == nil && !s.Found {
+			searchUnpacked(ctx, stored, &views[i], s)
+		}
+		if q.Err = errors.Join(q.Err, s.Err); q.Err == nil && s.Found {
+			q.Offset, q.Timestamp, q.Epoch = s.Event.Offset, s.Event.Timestamp, s.Event.LeaderEpoch
+		}
+	})
 }
 
 // newestUnpacked is the greatest timestamp in the runs, from the partition's start on.
-func (s segments) newestUnpacked(ctx context.Context, p *format.PartitionState) (int64, error) {
+func newestUnpacked(ctx context.Context, stored Stored, p *fold.Sighting) (int64, error) {
 	greatest := int64(math.MinInt64)
 	for _, run := range p.Runs {
 		if run.Base < p.Start {
-			data, err := s.awaitBatches(ctx, &run)
+			data, err := awaitBatches(ctx, stored, p, &run)
 			if err != nil {
 				return 0, err
 			}
@@ -78,12 +79,17 @@ func (s segments) newestUnpacked(ctx context.Context, p *format.PartitionState) 
 	return greatest, nil
 }
 
-func (s segments) searchUnpacked(ctx context.Context, runs []format.StoredRun, search *archive.Search) {
-	for i := 0; i < len(runs) && !search.Found && search.Err == nil; i++ {
-		if runs[i].MaxTimestamp >= search.Timestamp {
+func searchUnpacked(ctx context.Context, stored Stored, p *fold.Sighting, search *archive.Search) {
+	for i := 0; i < len(p.Runs) && !search.Found && search.Err == nil; i++ {
+		if p.Runs[i].MaxTimestamp >= search.Timestamp {
 			var data []byte
-			data, search.Err = s.awaitBatches(ctx, &runs[i])
+			data, search.Err = awaitBatches(ctx, stored, p, &p.Runs[i])
 			search.Event, search.Found = batch.Search(data, search.Start, search.Timestamp)
 		}
 	}
+}
+
+func awaitBatches(ctx context.Context, stored Stored, p *fold.Sighting, run *format.StoredRun) ([]byte, error) {
+	body, err := stored.Body(ctx, format.LaneSlot{Lane: p.Lane, At: run.Segment}, classOf(run, p.LiveFrom))
+	return format.BatchesIn(body, run), err
 }

@@ -6,7 +6,8 @@ import "sync"
 type Signal struct {
 	mu      sync.Mutex
 	changed chan struct{}
-	also    *Signal // if set, is raised with it
+	// Also, if it is set before the first use, is raised with it.
+	Also *Signal
 }
 
 // Next returns a channel that the next Raise closes. Take it before looking at what may change.
@@ -20,8 +21,8 @@ func (s *Signal) Next() <-chan struct{} {
 }
 
 func (s *Signal) Raise() {
-	if s.also != nil {
-		s.also.Raise()
+	if s.Also != nil {
+		s.Also.Raise()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

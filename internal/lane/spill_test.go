@@ -12,20 +12,21 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/chain"
+	"driftlog/internal/chores"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/producers"
 	"driftlog/internal/store"
 )
 
 // answerRecalls has the store answer whatever the owner has asked, and what that leads to.
 func (a *actor) answerRecalls() {
-	chores := a.chores(nil)
-	chores.host.Spill = func(ctx context.Context, p format.Partition, ref format.SpillRef) (*format.Spill, error) {
-		return ReadSpill(ctx, a.stage, store.Live, p, ref)
-	}
+	work := a.newChores(nil)
 	for a.collect(); len(a.recalls) > 0; a.collect() {
 		r := a.recalls[0]
-		if a.recalls = a.recalls[1:]; chores.Recall(a.stage.Context(), r) {
-			chores.Search(a.stage.Context(), r)
+		if a.recalls = a.recalls[1:]; work.Recall(a.stage.Context(), r) {
+			work.Search(a.stage.Context(), r)
 		}
 		a.Recalled(r)
 	}
@@ -33,16 +34,16 @@ func (a *actor) answerRecalls() {
 
 // finish gives appends all that they wait for.
 func (a *actor) finish(s *sent) *sent {
-	for a.answerRecalls(); !a.draft.empty(); {
+	for a.answerRecalls(); a.unsettled(); {
 		a.flush()
 	}
 	return s
 }
 
 // spillAll empties the tables, as if there were no memory.
-func (a *actor) spillAll(chores *Chores, limits SpillLimits) {
+func (a *actor) spillAll(work *chores.Chores, limits producers.SpillLimits) {
 	for a.State().ProducerEntries() > 0 {
-		_, err := chores.Spill(a.stage.Context(), limits, 0)
+		_, err := work.Spill(a.stage.Context(), limits, 0)
 		a.stage.must(err)
 	}
 }
@@ -61,7 +62,7 @@ func TestASpilledProducersRetryGetsItsOffsetFromAnyLaterOwner(t *testing.T) {
 	owner := s.found()
 	owner.commit(0)
 	owner.commit(1)
-	owner.spillAll(owner.chores(nil), DefaultLimits.Spills)
+	owner.spillAll(owner.newChores(nil), DefaultLimits.Spills)
 	owner.checkpoint()
 	successor := s.successor()
 	s.wantOffset(successor.finish(successor.event(0)), 0)
@@ -73,7 +74,7 @@ func TestASpilledProducerKeepsItsOrderAndItsLastBatches(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
 	owner.commit(0)
-	owner.spillAll(owner.chores(nil), DefaultLimits.Spills)
+	owner.spillAll(owner.newChores(nil), DefaultLimits.Spills)
 	successor := s.successor()
 	for range 3 {
 		s.wantError(successor.finish(successor.event(2)), ErrOvertaking)
@@ -89,7 +90,7 @@ func TestAppendsThatWaitedForASpillGoAheadOfThoseThrottledSince(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
 	owner.commit(0)
-	owner.spillAll(owner.chores(nil), DefaultLimits.Spills)
+	owner.spillAll(owner.newChores(nil), DefaultLimits.Spills)
 	first := owner.event(1)
 	owner.Throttle(true)
 	second := owner.event(2)
@@ -103,8 +104,8 @@ func TestAnAppendThatMeetsItsProducersSpillingKeepsTheEntryWhole(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
 	owner.commit(0)
-	chores := owner.chores(nil)
-	chores.host.Commit = func(_ context.Context, u format.Upkeep) error {
+	host := owner.host(nil)
+	host.Commit = func(_ context.Context, u format.Upkeep) error {
 		owner.Keep(u, func(error) {})
 		notice := owner.tick()
 		owner.event(1) // which finds the entry still in the table
@@ -112,7 +113,7 @@ func TestAnAppendThatMeetsItsProducersSpillingKeepsTheEntryWhole(t *testing.T) {
 		owner.flush()
 		return nil
 	}
-	_, err := chores.Spill(t.Context(), DefaultLimits.Spills, 0)
+	_, err := chores.New(host).Spill(t.Context(), DefaultLimits.Spills, 0)
 	s.must(err)
 	s.wantOffset(owner.event(0), 0)
 	s.wantOffset(owner.event(1), 1)
@@ -121,18 +122,18 @@ func TestAnAppendThatMeetsItsProducersSpillingKeepsTheEntryWhole(t *testing.T) {
 func TestOnlyIdleProducersAreSpilledWhileThereIsRoom(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
-	chores, limits := owner.chores(nil), SpillLimits{IdleFor: time.Minute, KeepFor: time.Hour, Producers: 1000}
-	for id := range int64(minSpilled) {
+	work, limits := owner.newChores(nil), producers.SpillLimits{IdleFor: time.Minute, KeepFor: time.Hour, Producers: 1000}
+	for id := range int64(producers.MinSpilled) {
 		owner.send(100+id, 0, 0, 1)
 	}
 	owner.flush()
 	owner.now += time.Hour // a pause, which makes nobody idle
 	for sequence := int32(0); owner.State().ProducerEntries() != 1; sequence++ {
-		if owner.now += maxClockStep; sequence > 10 {
+		if owner.now += chain.MaxClockStep; sequence > 10 {
 			t.Fatalf("%d entries are left", owner.State().ProducerEntries())
 		}
 		owner.commit(sequence)
-		_, err := chores.Spill(t.Context(), limits, math.MaxInt32)
+		_, err := work.Spill(t.Context(), limits, math.MaxInt32)
 		if s.must(err); sequence < 5 && len(s.keys(format.SpillsPrefix)) > 0 {
 			t.Fatal("spilled before the minute was up")
 		}
@@ -146,27 +147,27 @@ func TestOnlyIdleProducersAreSpilledWhileThereIsRoom(t *testing.T) {
 func TestEveryProducerIsFoundThroughSpillsCheckpointsAndTakeovers(t *testing.T) {
 	for seed := range uint64(8) {
 		random, s := rand.New(rand.NewPCG(seed, 0)), newStage(t)
-		owner, limits := s.found(), SpillLimits{IdleFor: time.Hour, KeepFor: time.Hour, Producers: 8}
+		owner, limits := s.found(), producers.SpillLimits{IdleFor: time.Hour, KeepFor: time.Hour, Producers: 8}
 		owner.limits.Bounds.RootProducers = 2
-		chores, offsets := owner.chores(nil), map[int64][]int64{}
+		work, offsets := owner.newChores(nil), map[int64][]int64{}
 		for range 600 {
 			var err error
 			id := random.Int64N(60)
 			switch sent := offsets[id]; random.IntN(20) {
 			case 0, 1:
-				_, err = chores.Spill(t.Context(), limits, random.IntN(30))
+				_, err = work.Spill(t.Context(), limits, random.IntN(30))
 			case 2, 3:
-				err = chores.Checkpoint(t.Context())
-				_, failure := chores.Collect(t.Context())
-				_, sweepFailure := chores.SweepChain(t.Context())
+				err = work.Checkpoint(t.Context())
+				_, failure := work.Collect(t.Context())
+				_, sweepFailure := work.SweepChain(t.Context())
 				err = errors.Join(err, failure, sweepFailure)
 			case 4:
 				owner = s.successor()
 				owner.limits.Bounds.RootProducers = 2
-				chores = owner.chores(nil)
-				_, err = chores.SweepSpills(t.Context())
+				work = owner.newChores(nil)
+				_, err = work.SweepSpills(t.Context())
 			case 5:
-				_, err = chores.Pack(t.Context(), 1<<20, 1<<20)
+				_, err = work.Pack(t.Context(), 1<<20, 1<<20)
 			case 6, 7, 8, 9, 10:
 				if len(sent) > 0 {
 					sequence := random.IntN(len(sent))
@@ -191,19 +192,19 @@ func TestSpillsMoveWithTheirPartition(t *testing.T) {
 	s := newStage(t)
 	source := s.found()
 	source.commit(0)
-	source.spillAll(source.chores(nil), DefaultLimits.Spills)
-	adoption, err := ReadRelease(t.Context(), s, source.release(1, func() {}), 1, nil)
+	source.spillAll(source.newChores(nil), DefaultLimits.Spills)
+	adoption, err := fold.ReadRelease(t.Context(), s, source.release(1, func() {}), 1, nil)
 	s.must(err)
-	destination := s.takeOver(NewFollower(s, 1))
+	destination := s.takeOver(fold.NewFollower(s, 1))
 	adopt := func(done func(error)) { destination.Adopt(adoption, catalogOf{slots: 1}, done) }
 	if err := destination.await(adopt); err != errVersionBehind {
 		t.Fatalf("a lane that has yet to take the raise adopts spills: %v", err)
 	}
 	destination.raise()
 	s.must(destination.await(adopt))
-	_, err = source.chores(nil).SweepSpills(t.Context())
+	_, err = source.newChores(nil).SweepSpills(t.Context())
 	s.must(err)
-	successor := s.takeOver(NewFollower(s, 1))
+	successor := s.takeOver(fold.NewFollower(s, 1))
 	s.wantOffset(successor.finish(successor.event(0)), 0)
 }
 
@@ -212,8 +213,8 @@ func TestAZombieSweepsNoSpillOfItsSuccessor(t *testing.T) {
 	zombie := s.found()
 	zombie.commit(0)
 	successor := s.successor()
-	successor.spillAll(successor.chores(nil), DefaultLimits.Spills)
-	if deleted, err := zombie.chores(nil).SweepSpills(t.Context()); deleted > 0 || err != nil {
+	successor.spillAll(successor.newChores(nil), DefaultLimits.Spills)
+	if deleted, err := zombie.newChores(nil).SweepSpills(t.Context()); deleted > 0 || err != nil {
 		t.Fatalf("deleted %d, %v", deleted, err)
 	}
 }
@@ -223,7 +224,7 @@ func TestTheLogStandsInForASpillThatIsLost(t *testing.T) {
 	owner := s.found()
 	owner.commit(0)
 	owner.commit(1)
-	owner.spillAll(owner.chores(nil), DefaultLimits.Spills)
+	owner.spillAll(owner.newChores(nil), DefaultLimits.Spills)
 	s.must(s.bucket.Delete(t.Context(), s.keys(format.SpillsPrefix)))
 	s.wantOffset(owner.finish(owner.event(0)), 0)
 	s.wantOffset(owner.finish(owner.event(1)), 1)
@@ -234,7 +235,7 @@ func TestTheLogStandsInForASpillThatIsLost(t *testing.T) {
 func TestALostSpillKeepsNoProducerInMemoryAndNoRetryIsStoredAgain(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
-	chores, limits, offsets := owner.chores(nil), SpillLimits{KeepFor: time.Hour, Producers: 8}, map[int64]int64{}
+	work, limits, offsets := owner.newChores(nil), producers.SpillLimits{KeepFor: time.Hour, Producers: 8}, map[int64]int64{}
 	sendFirst := func(ids ...int64) {
 		for _, id := range ids {
 			if _, sent := offsets[id]; !sent {
@@ -244,12 +245,12 @@ func TestALostSpillKeepsNoProducerInMemoryAndNoRetryIsStoredAgain(t *testing.T) 
 		}
 	}
 	sendFirst(100, 150, 200)
-	owner.spillAll(chores, limits)
+	owner.spillAll(work, limits)
 	s.must(s.bucket.Delete(t.Context(), s.keys(format.SpillsPrefix)))
 	for round := range int64(12) {
 		sendFirst(110+round, 160+round, 300+round)
 		for attempts := 0; owner.State().ProducerEntries() > 0; attempts++ {
-			if _, err := chores.Spill(t.Context(), limits, 0); attempts > 10 {
+			if _, err := work.Spill(t.Context(), limits, 0); attempts > 10 {
 				t.Fatalf("%d entries cannot be spilled: %v", owner.State().ProducerEntries(), err)
 			}
 		}
@@ -268,10 +269,10 @@ func TestALostSpillLetsNoBatchInBehindItsFollower(t *testing.T) {
 	owner := s.found()
 	owner.commit(0)
 	owner.commit(1)
-	chores := owner.chores(nil)
-	owner.spillAll(chores, DefaultLimits.Spills)
+	work := owner.newChores(nil)
+	owner.spillAll(work, DefaultLimits.Spills)
 	s.must(s.bucket.Delete(t.Context(), s.keys(format.SpillsPrefix)))
-	s.must(chores.host.Commit(t.Context(), format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
+	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
 	s.wantError(owner.finish(owner.retryLate(0)), ErrDuplicate)
 	s.wantOffset(owner.finish(owner.event(1)), 1)
 }
@@ -280,20 +281,20 @@ func TestASpillIsKeptForAsLongAsItsEventsAre(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
 	owner.commit(0)
-	chores, limits := owner.chores(nil), SpillLimits{KeepFor: -time.Hour, Producers: 1}
-	owner.spillAll(chores, limits)
-	look := func(limits SpillLimits) int {
-		owner.now += maxClockStep
-		s.must(chores.host.Commit(t.Context(), format.Upkeep{}))
-		_, err := chores.Spill(t.Context(), limits, 0)
+	work, limits := owner.newChores(nil), producers.SpillLimits{KeepFor: -time.Hour, Producers: 1}
+	owner.spillAll(work, limits)
+	look := func(limits producers.SpillLimits) int {
+		owner.now += chain.MaxClockStep
+		s.must(owner.keep(format.Upkeep{}))
+		_, err := work.Spill(t.Context(), limits, 0)
 		s.must(err)
 		return len(s.keys(format.SpillsPrefix))
 	}
 	if look(limits) != 1 {
 		t.Fatal("forgotten while its event is in the log")
 	}
-	s.must(chores.host.Commit(t.Context(), format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
-	if look(SpillLimits{KeepFor: time.Hour, Producers: 1}) != 1 {
+	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
+	if look(producers.SpillLimits{KeepFor: time.Hour, Producers: 1}) != 1 {
 		t.Fatal("forgotten at once")
 	}
 	if look(limits) != 0 {
@@ -339,7 +340,7 @@ func TestARetryFindsItsOffsetHoweverManyBatchesAndOwnersHaveComeSince(t *testing
 			owner = s.successor()
 		}
 		if sequence == batches/2 {
-			_, err := owner.chores(nil).Pack(t.Context(), 1<<20, 1<<20)
+			_, err := owner.newChores(nil).Pack(t.Context(), 1<<20, 1<<20)
 			s.must(err)
 		}
 	}
@@ -363,7 +364,7 @@ func TestNewEventsWithOldSequencesAreNeverAcknowledged(t *testing.T) {
 		return owner.finish(again)
 	}
 	s.wantError(afresh(), ErrOutOfOrder)
-	s.must(owner.chores(nil).host.Commit(t.Context(), format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 3}}}))
+	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 3}}}))
 	s.wantError(afresh(), ErrOutOfOrder)
 	s.wantError(owner.finish(owner.event(1)), ErrDuplicate) // a true retry, of what has been deleted
 	// With the old timestamps too, only the kind of client tells a new start from a retry of the first batch.
@@ -382,11 +383,11 @@ func TestCheckpointsCostAFewPercentOfTheEventsWhileProducersAreReplaced(t *testi
 		}
 	}
 	owner := s.found()
-	chores := owner.chores(nil)
+	work := owner.newChores(nil)
 	for id := range int64(rounds * eventsPerRound) {
 		if owner.send(100+id, 0, 0, 1); (id+1)%eventsPerRound == 0 {
 			owner.flush()
-			s.must(chores.Checkpoint(t.Context()))
+			s.must(work.Checkpoint(t.Context()))
 		}
 	}
 	if share := float64(written) / (rounds * eventsPerRound * eventBytes); share > 0.05 {
@@ -407,7 +408,7 @@ func TestASearchReadsLittleOfALogWhoseTimestampsAreAllTheSame(t *testing.T) {
 	for _, sequence := range []int32{0, 9, 700, 1500, batches - 20} {
 		gets := 0
 		s.before = func(store.Request) { gets++ }
-		if s.wantOffset(owner.finish(owner.event(sequence)), int64(sequence)); gets > 16*searchReadAhead {
+		if s.wantOffset(owner.finish(owner.event(sequence)), int64(sequence)); gets > 16*producers.SearchReadAhead {
 			t.Errorf("finding batch %d took %d gets", sequence, gets)
 		}
 	}

@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"driftlog/internal/batch"
+	"driftlog/internal/chain"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/producers"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 )
@@ -52,35 +55,35 @@ func (s *stage) must(err error) {
 func (s *stage) found() *actor { return s.foundAt(format.Newest) }
 
 func (s *stage) foundAt(v format.Version) *actor {
-	a := s.takeOver(NewFollower(s, 0))
+	a := s.takeOver(fold.NewFollower(s, 0))
 	a.Place(format.Placement{CatalogSlots: 1, Partitions: []format.Partition{payments}, Shards: []format.Shard{0}, Version: v})
 	a.flush()
 	return a
 }
 
-func (s *stage) tryTakeOver(f *Follower) (*State, error) {
+func (s *stage) tryTakeOver(f *fold.Follower) (*fold.State, error) {
 	s.nodes++
 	return f.TakeOver(s.Context(), s.nodes, format.NewNonce())
 }
 
-func (s *stage) takeOver(f *Follower) *actor {
+func (s *stage) takeOver(f *fold.Follower) *actor {
 	s.Helper()
 	state, err := s.tryTakeOver(f)
 	s.must(err)
 	return &actor{Owner: NewOwner(state, DefaultLimits, 0), stage: s}
 }
 
-func (s *stage) successor() *actor { return s.takeOver(NewFollower(s, 0)) }
+func (s *stage) successor() *actor { return s.takeOver(fold.NewFollower(s, 0)) }
 
 // An actor is an Owner whose requests reach the store only when the story says so.
 type actor struct {
 	*Owner
 	stage    *stage
 	now      time.Duration
-	requests []Request
-	recalls  []*Recall
+	requests []chain.Request
+	recalls  []*producers.Recall
 	heads    [][]byte
-	end      *End
+	end      *chain.End
 }
 
 func (a *actor) collect() {
@@ -99,7 +102,7 @@ func (a *actor) collect() {
 }
 
 // tick lets one flush interval pass, and returns the request that it caused, if any.
-func (a *actor) tick() (r Request) {
+func (a *actor) tick() (r chain.Request) {
 	a.now += DefaultLimits.FlushInterval
 	a.Tick(a.now)
 	if a.collect(); len(a.requests) > 0 {
@@ -109,17 +112,24 @@ func (a *actor) tick() (r Request) {
 }
 
 // land applies a request, without the owner hearing of it.
-func (a *actor) land(r Request) store.Result { return store.Do(a.stage.Context(), a.stage, r.Request) }
+func (a *actor) land(r chain.Request) store.Result {
+	return store.Do(a.stage.Context(), a.stage, r.Request)
+}
 
-func (a *actor) decide(r Request) {
+func (a *actor) decide(r chain.Request) {
 	a.Decided(r, a.land(r))
 	a.collect()
+}
+
+// unsettled reports whether anything waits for a put, or for a probe that is due soon.
+func (a *actor) unsettled() bool {
+	return a.draft.changesLane() || a.Drafting() != a.State().Next && !a.Ended() || a.Waiting() > 0
 }
 
 func (a *actor) flush() { a.decide(a.tick()) }
 
 func (a *actor) checkpoint() {
-	_, err := WriteCheckpoint(a.stage.Context(), a.stage, a.limits.Bounds, new(sync.Mutex), a.State())
+	_, err := fold.WriteCheckpoint(a.stage.Context(), a.stage, a.limits.Bounds, new(sync.Mutex), a.State())
 	a.stage.must(err)
 }
 

@@ -3,6 +3,8 @@ package lane
 import (
 	"testing"
 
+	"driftlog/internal/chain"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -27,20 +29,20 @@ func TestALaneSpillsOnlyOnceItHasTakenTheRaise(t *testing.T) {
 	s.writeOnly(format.Oldest)
 	owner := s.foundAt(format.Oldest)
 	owner.limits.Bounds.RootProducers, owner.limits.Bounds.HeadBytes = 0, 500
-	chores := owner.chores(nil)
+	work := owner.newChores(nil)
 	for sequence := range int32(100) { // which makes the root too large for the bounds
 		owner.commit(sequence)
-		more, err := chores.Spill(t.Context(), DefaultLimits.Spills, 0)
+		more, err := work.Spill(t.Context(), DefaultLimits.Spills, 0)
 		if s.must(err); more {
 			t.Fatal("the chore would never rest")
 		}
-		s.must(chores.Checkpoint(t.Context()))
+		s.must(work.Checkpoint(t.Context()))
 	}
 	s.writeOnly(format.Newest)
 	owner.raise()
 	owner.checkpoint()
 	successor := s.successor()
-	successor.spillAll(successor.chores(nil), DefaultLimits.Spills)
+	successor.spillAll(successor.newChores(nil), DefaultLimits.Spills)
 	s.wantOffset(successor.finish(successor.event(99)), 99)
 }
 
@@ -49,13 +51,13 @@ func TestACheckpointForTheFirstReleaseHasWholeTablesAndWhatItForgot(t *testing.T
 	s := newStage(t)
 	owner := s.foundAt(format.Oldest)
 	table := format.ProducerTable{Partition: payments, ForgottenBelow: 7}
-	for id := range int64(producersPerPart + 1) {
+	for id := range int64(fold.ProducersPerPart + 1) {
 		table.Producers = append(table.Producers, format.Producer{ID: id})
 	}
-	owner.State().restoreProducers([]format.ProducerTable{table})
+	owner.State().Held(payments).Producers.RestoreAll(table, format.Spills{})
 	owner.checkpoint()
 	parts := s.keys(format.CheckpointPartsPrefix(0))
-	part, err := decodeResult(store.Do(t.Context(), s, store.Request{Op: store.Get, Key: parts[0]}), format.DecodeCheckpointPart)
+	part, err := chain.Decode(store.Do(t.Context(), s, store.Request{Op: store.Get, Key: parts[0]}), format.DecodeCheckpointPart)
 	s.must(err)
 	if got := part.Producers[0]; len(parts) != 1 || len(got.Producers) != len(table.Producers) || got.ForgottenBelow != 7 {
 		t.Errorf("%d parts, the first with %d producers, forgotten below %d", len(parts), len(got.Producers), got.ForgottenBelow)

@@ -10,6 +10,7 @@ import (
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/laneio"
 )
 
 const (
@@ -75,7 +76,7 @@ func (n *Node) browse(ctx context.Context, seek Seek) (Page, error) {
 }
 
 // locate returns a page that has no events yet.
-func locate(ctx context.Context, l *lane.Lane, seek Seek) (Page, error) {
+func locate(ctx context.Context, l *laneio.Lane, seek Seek) (Page, error) {
 	question := func(q lane.Question) *lane.Lookup {
 		return &lane.Lookup{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Question: q}
 	}

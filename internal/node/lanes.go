@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"driftlog/internal/cluster"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
 )
 
 const (
@@ -57,7 +57,7 @@ func (n *Node) tend(ctx context.Context, id format.LaneID, offers <-chan []byte)
 }
 
 // follow returns the lane's state if it takes the lane over, and nil if its duty ends.
-func (n *Node) follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *lane.State {
+func (n *Node) follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *fold.State {
 	heir := cluster.NewHeir(n.store, id, n.self.ID, n.now, format.NewNonce)
 	for ctx.Err() == nil {
 		changed := n.cluster.Changed.Next()
@@ -93,7 +93,7 @@ func (n *Node) takeOffer(heir *cluster.Heir, object []byte) {
 }
 
 // step is [cluster.Heir.Step], with a pause after a failure.
-func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, duty cluster.Duty) (won *lane.State) {
+func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, duty cluster.Duty) (won *fold.State) {
 	stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if state := heir.State(); state != nil && duty.Role != cluster.Follow {

@@ -6,12 +6,13 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/laneio"
 )
 
 func (n *Node) NewProducerID(ctx context.Context) (int64, error) { return n.producerIDs.New(ctx) }
 
 // laneOf returns nil unless this node owns the partition's lane.
-func (n *Node) laneOf(p format.Partition) *lane.Lane {
+func (n *Node) laneOf(p format.Partition) *laneio.Lane {
 	if place, known := n.cluster.View().Partition(p); known {
 		return (*n.owned.Load())[place.Lane]
 	}
@@ -19,7 +20,7 @@ func (n *Node) laneOf(p format.Partition) *lane.Lane {
 }
 
 // firstLane is the laneOf the first of some partitions, and how many in a row have the same.
-func (n *Node) firstLane(partitions int, partition func(int) format.Partition) (l *lane.Lane, count int) {
+func (n *Node) firstLane(partitions int, partition func(int) format.Partition) (l *laneio.Lane, count int) {
 	for l, count = n.laneOf(partition(0)), 1; count < partitions && n.laneOf(partition(count)) == l; {
 		count++
 	}
@@ -69,7 +70,7 @@ func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan
 }
 
 func (n *Node) readLive(ctx context.Context, reads []lane.Read, maxBytes int) (total int) {
-	outOfRange, mirrored := map[*lane.Lane][]*lane.Read{}, map[format.LaneID][]*lane.Read{}
+	outOfRange, mirrored := map[*laneio.Lane][]*lane.Read{}, map[format.LaneID][]*lane.Read{}
 	for len(reads) > 0 {
 		l, count := n.firstLane(len(reads), func(i int) format.Partition { return reads[i].Partition })
 		if l != nil {
@@ -120,7 +121,7 @@ func (n *Node) Lookup(ctx context.Context, lookups []lane.Lookup) {
 	for from, share := range mirrored {
 		lanes.Go(func() { n.mirrors.Lookup(ctx, from, share) })
 	}
-	onLanes(ctx, n, own, (*lane.Lane).Lookup, func(q *lane.Lookup) (format.Partition, *error) { return q.Partition, &q.Err })
+	onLanes(ctx, n, own, (*laneio.Lane).Lookup, func(q *lane.Lookup) (format.Partition, *error) { return q.Partition, &q.Err })
 }
 
 func pointers[R any](requests []R) []*R {
@@ -132,13 +133,13 @@ func pointers[R any](requests []R) []*R {
 }
 
 func (n *Node) DeleteRecords(ctx context.Context, deletions []lane.Deletion) {
-	onLanes(ctx, n, pointers(deletions), (*lane.Lane).DeleteRecords, func(d *lane.Deletion) (format.Partition, *error) { return d.Partition, &d.Err })
+	onLanes(ctx, n, pointers(deletions), (*laneio.Lane).DeleteRecords, func(d *lane.Deletion) (format.Partition, *error) { return d.Partition, &d.Err })
 }
 
 // onLanes has each lane answer its share of some requests, side by side.
 func onLanes[R any](ctx context.Context, n *Node, requests []*R,
-	answer func(*lane.Lane, context.Context, []*R), fields func(*R) (format.Partition, *error)) {
-	byLane := map[*lane.Lane][]*R{}
+	answer func(*laneio.Lane, context.Context, []*R), fields func(*R) (format.Partition, *error)) {
+	byLane := map[*laneio.Lane][]*R{}
 	for _, request := range requests {
 		partition, err := fields(request)
 		if l := n.laneOf(partition); l != nil {

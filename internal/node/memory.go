@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"driftlog/internal/archive"
-	"driftlog/internal/lane"
+	"driftlog/internal/fold"
+	"driftlog/internal/laneio"
 )
 
 const (
@@ -48,7 +49,7 @@ func (c Config) memory() memory {
 }
 
 // leaps is how many mirrors may leap at once. Relays and mirrors are seldom busy together: a relay needs an owner.
-func (m memory) leaps() int { return max(2, int(m.relayed/lane.LeapBytes)) }
+func (m memory) leaps() int { return max(2, int(m.relayed/laneio.LeapBytes)) }
 
 // HeapBytes is the limit to give Go's runtime, so that the process stays within MemoryBytes.
 func (c Config) HeapBytes() int64 { return c.memory().heap }
@@ -64,9 +65,9 @@ func (m memory) tailWithin(otherBytes int64) int64 {
 
 // limitProducers lets a lane have what the others leave, and no less than an equal share.
 func (n *Node) limitProducers(room int) {
-	entries, total := map[*lane.Lane]int{}, 0
+	entries, total := map[*laneio.Lane]int{}, 0
 	for _, l := range *n.owned.Load() {
-		l.Inspect(func(s *lane.State) { entries[l] = s.ProducerEntries() })
+		l.Inspect(func(s *fold.State) { entries[l] = s.ProducerEntries() })
 		total += entries[l]
 	}
 	for l, own := range entries {

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"driftlog/internal/cluster"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
 )
 
 type metrics struct {
@@ -98,7 +98,7 @@ func (n *Node) ofView(value func(*cluster.View) float64) func() float64 {
 
 func (n *Node) producerEntries() (entries int) {
 	for _, l := range *n.owned.Load() {
-		l.Inspect(func(s *lane.State) { entries += s.ProducerEntries() })
+		l.Inspect(func(s *fold.State) { entries += s.ProducerEntries() })
 	}
 	return entries
 }

@@ -24,7 +24,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 	"driftlog/internal/kafka"
-	"driftlog/internal/lane"
+	"driftlog/internal/laneio"
 	"driftlog/internal/relay"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
@@ -51,8 +51,8 @@ type Node struct {
 	catalog     *catalog.Catalog
 	producerIDs *catalog.ProducerIDs
 	cluster     *cluster.Cluster
-	lanes       lane.Config // what they share
-	mirrors     *lane.Mirrors
+	lanes       laneio.Config // what they share
+	mirrors     *laneio.Mirrors
 	insistence  insistence
 	rollCalls   rollCalls
 	groups      *group.Coordinator
@@ -61,7 +61,7 @@ type Node struct {
 	relay       *relay.Relay  // holds what it relays for others
 
 	// owned is the lanes that this node serves. It is replaced, never changed.
-	owned atomic.Pointer[map[format.LaneID]*lane.Lane]
+	owned atomic.Pointer[map[format.LaneID]*laneio.Lane]
 	mu    sync.Mutex // held to replace owned, and for offers and takeovers
 	// offers has a queue for each lane on which this node has a duty.
 	offers map[format.LaneID]chan []byte

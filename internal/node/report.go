@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
@@ -127,7 +128,7 @@ func (n *Node) spans(context.Context, struct{}) (all []lane.Span, _ error) {
 	return all, nil
 }
 
-func (n *Node) noteTakeover(state *lane.State, role cluster.Role) {
+func (n *Node) noteTakeover(state *fold.State, role cluster.Role) {
 	n.metrics.takeovers.WithLabelValues(role.String()).Inc()
 	n.mu.Lock()
 	defer n.mu.Unlock()

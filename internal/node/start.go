@@ -12,13 +12,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/budget"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
+	"driftlog/internal/laneio"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
+	"driftlog/internal/tail"
 )
 
 // proofRetryDelay is the pause between attempts to reach the store at start.
@@ -26,7 +29,7 @@ const proofRetryDelay = 250 * time.Millisecond
 
 func newNode(config Config) *Node {
 	n := &Node{config: config, logger: config.Logger, began: time.Now(), offers: map[format.LaneID]chan []byte{}, shutOut: make(chan error, 1)}
-	n.owned.Store(&map[format.LaneID]*lane.Lane{})
+	n.owned.Store(&map[format.LaneID]*laneio.Lane{})
 	n.askedAt.Store(int64(-servingWindow))
 	n.registry, n.metrics = newMetrics(n)
 	return n
@@ -90,7 +93,7 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 func (n *Node) assemble(ctx context.Context) error {
 	n.producerIDs = catalog.NewProducerIDs(n.store)
 	n.lanes = n.laneConfig(ctx)
-	n.mirrors = lane.NewMirrors(n.lanes, n.config.memory().leaps())
+	n.mirrors = laneio.NewMirrors(n.lanes, n.config.memory().leaps())
 	n.assembleRelay()
 	n.groups = group.NewCoordinator(group.Config{
 		Topics: n, StoreTime: n.store.Time, WriteVersion: n.WriteVersion, MaxBytes: int(n.config.memory().groups), Logger: n.logger,
@@ -147,15 +150,15 @@ func (n *Node) assembleCluster() (err error) {
 	return nil
 }
 
-func (n *Node) laneConfig(ctx context.Context) lane.Config {
+func (n *Node) laneConfig(ctx context.Context) laneio.Config {
 	memory := n.config.memory()
-	tail := lane.NewTail(n.store, memory.tail, n.logger)
+	tail := tail.New(n.store, memory.tail, n.logger)
 	cold := archive.NewReader(ctx, archive.Index{Client: n.store, Cache: archive.NewIndexCache(memory.index)}, memory.cold)
-	return lane.Config{
+	return laneio.Config{
 		Store: n.store, Tail: tail, Cold: cold, Topics: n,
-		Metrics: lane.NewMetrics(n.registry, tail, cold), Limits: n.config.Limits, Logger: n.logger,
-		Budget: lane.NewBudget(n.config.Limits, n.config.Twins, n.store),
+		Metrics: laneio.NewMetrics(n.registry, tail, cold), Limits: n.config.Limits, Logger: n.logger,
+		Budget: budget.New(n.config.Limits.FlushInterval, n.config.Twins, n.store),
 
-		Recaller: lane.NewRecaller(n.store, memory.spills),
+		Recaller: laneio.NewRecaller(n.store, memory.spills),
 	}
 }

@@ -6,12 +6,15 @@ import (
 	"maps"
 	"sync"
 
+	"driftlog/internal/chain"
 	"driftlog/internal/cluster"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/laneio"
 )
 
-// A term is the shell around a [cluster.Term]: its goroutines and its timers. It implements [lane.Observer].
+// A term is the shell around a [cluster.Term]: its goroutines and its timers. It implements [laneio.Observer].
 type term struct {
 	node *Node
 	duty *cluster.Term
@@ -19,12 +22,12 @@ type term struct {
 }
 
 // own serves a lane until its epoch ends.
-func (n *Node) own(ctx context.Context, state *lane.State) {
+func (n *Node) own(ctx context.Context, state *fold.State) {
 	n.catchUpWith(ctx, state)
 	n.noteVersion(state.Version)
 	t := &term{node: n, over: make(chan struct{})}
 	holdings := state.Holdings()
-	l := lane.New(n.lanes, state, t)
+	l := laneio.New(n.lanes, state, t)
 	t.duty = n.terms.Begin(l.ID, l, holdings)
 	n.setOwned(l.ID, l)
 	n.cluster.Update(func(c *cluster.Core) { c.Own(l.ID, holdings) })
@@ -49,7 +52,7 @@ func (n *Node) own(ctx context.Context, state *lane.State) {
 
 // catchUpWith reads as much of the catalog as a lane has. A node that was behind it could file a
 // commit under a deleted topic whose name is in use again. That is not worth leaving a lane idle for long.
-func (n *Node) catchUpWith(ctx context.Context, state *lane.State) {
+func (n *Node) catchUpWith(ctx context.Context, state *fold.State) {
 	if n.catalog.Snapshot().Slots() < state.CatalogSlots {
 		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 		defer cancel()
@@ -58,7 +61,7 @@ func (n *Node) catchUpWith(ctx context.Context, state *lane.State) {
 }
 
 // setOwned adds a lane, or with nil removes it.
-func (n *Node) setOwned(id format.LaneID, l *lane.Lane) {
+func (n *Node) setOwned(id format.LaneID, l *laneio.Lane) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	owned := maps.Clone(*n.owned.Load())
@@ -75,7 +78,7 @@ func (t *term) send(v *cluster.View) error {
 }
 
 // move takes one side's steps of moves, and pauses after one that has failed.
-func (n *Node) move(ctx context.Context, l *lane.Lane, side string, step func(*cluster.View) error) {
+func (n *Node) move(ctx context.Context, l *laneio.Lane, side string, step func(*cluster.View) error) {
 	watch := n.lanes.Metrics.Watch(side, n.logger.With("lane", l.ID))
 	defer watch.Close()
 	n.watch(ctx, func(v *cluster.View) {
@@ -89,9 +92,9 @@ func (n *Node) move(ctx context.Context, l *lane.Lane, side string, step func(*c
 	})
 }
 
-func (t *term) Committed(_ *lane.Lane, c lane.Commit) { t.duty.Committed(c) }
+func (t *term) Committed(_ *laneio.Lane, c lane.Commit) { t.duty.Committed(c) }
 
-func (t *term) Ended(l *lane.Lane, end lane.End) {
+func (t *term) Ended(l *laneio.Lane, end chain.End) {
 	if end.Seal == nil {
 		l.Inspect(t.node.mirrors.Seed)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
@@ -34,7 +35,7 @@ func TestANewOwnerFilesNoCommitUnderADeletedTopic(t *testing.T) {
 	must(t, elsewhere.Change(ctx, catalog.Delete(deleted)))
 	current := create()
 
-	state, err := lane.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
+	state, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
 	must(t, err)
 	state.CatalogSlots = elsewhere.Snapshot().Slots() // as the last owner committed
 	tasks.Go(func() { n.own(ctx, state) })

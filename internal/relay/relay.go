@@ -130,7 +130,7 @@ func (r *Relay) drop(p format.Partition, c *partitionCopy) {
 	r.config.Changed.Raise()
 }
 
-// Read is [lane.Lane.Read] for a partition that this node does not own. Its only error is
+// Read is [laneio.Lane.Read] for a partition that this node does not own. Its only error is
 // [lane.ErrNotOwner].
 func (r *Relay) Read(read *lane.Read, maxBytes int, atLeastOne bool) {
 	r.mu.RLock()

@@ -18,7 +18,7 @@ const pollHold = 100 * time.Millisecond
 
 // A Log is where an owner's partitions are.
 type Log interface {
-	// Excerpt is [lane.Lane.Excerpt] on the partition's lane, or else sets [lane.ErrNotOwner].
+	// Excerpt is [laneio.Lane.Excerpt] on the partition's lane, or else sets [lane.ErrNotOwner].
 	Excerpt(r *lane.Read, atLeastOne bool) lane.Extent
 }
 

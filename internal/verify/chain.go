@@ -6,13 +6,13 @@ import (
 	"errors"
 	"slices"
 
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
 	"driftlog/internal/store"
 )
 
-// A chain is the audit of one lane's open records, checkpoints and slots.
-type chain struct {
+// A laneAudit is the audit of one lane's open records, checkpoints and slots.
+type laneAudit struct {
 	*audit
 	id    format.LaneID
 	opens map[format.Epoch]format.Open // those that are sound
@@ -22,7 +22,7 @@ type chain struct {
 	committed format.Position
 
 	// state is as far as the fold got, and whole says that that is the end.
-	state *lane.State
+	state *fold.State
 	whole bool
 	// overtaken says that a fold has come to a slot that was collected during the audit.
 	overtaken bool
@@ -39,8 +39,8 @@ type slot struct {
 func (s slot) sealed() bool { return s.segment == nil && s.err == nil }
 
 // checkLane begins with what running nodes delete soonest.
-func (a *audit) checkLane(id format.LaneID) *chain {
-	c := &chain{
+func (a *audit) checkLane(id format.LaneID) *laneAudit {
+	c := &laneAudit{
 		audit: a, id: id, opens: map[format.Epoch]format.Open{}, slots: map[format.Position]slot{},
 		lastEpoch: format.NoEpoch, committed: format.Position{Epoch: format.NoEpoch},
 	}
@@ -61,14 +61,14 @@ func (a *audit) checkLane(id format.LaneID) *chain {
 	return c
 }
 
-func (c *chain) expect(listings ...[]store.Object) {
+func (c *laneAudit) expect(listings ...[]store.Object) {
 	for _, object := range slices.Concat(listings...) {
 		c.progress.LaneTotalBytes += object.Size
 	}
 }
 
 // isCollectable reports whether the bucket now has two checkpoints past a position, so that nothing at it is needed.
-func (c *chain) isCollectable(at format.Position) bool {
+func (c *laneAudit) isCollectable(at format.Position) bool {
 	past := 0
 	for _, object := range c.list(format.CheckpointsPrefix(c.id)) {
 		if next, stray := format.ParseCheckpointKey(c.id, object.Key); stray == nil && at.Before(next) {
@@ -79,11 +79,11 @@ func (c *chain) isCollectable(at format.Position) bool {
 }
 
 // follow moves the state on to where the lane is now, as a new node would.
-func (c *chain) follow() {
+func (c *laneAudit) follow() {
 	if !c.whole {
 		return
 	}
-	follower := lane.NewFollower(c.client, c.id)
+	follower := fold.NewFollower(c.client, c.id)
 	for behind := true; behind; {
 		_, err := follower.CatchUp(c.ctx)
 		if err == nil {
@@ -105,7 +105,7 @@ func (c *chain) follow() {
 }
 
 // fetchSlots reads those that the listing did not have: they may have landed since.
-func (c *chain) fetchSlots(positions ...format.Position) {
+func (c *laneAudit) fetchSlots(positions ...format.Position) {
 	var keys []string
 	for _, at := range positions {
 		if _, there := c.slots[at]; !there {
@@ -115,13 +115,13 @@ func (c *chain) fetchSlots(positions ...format.Position) {
 	c.readSlots(c.unlisted(keys...))
 }
 
-func (c *chain) proves(committed format.Position) {
+func (c *laneAudit) proves(committed format.Position) {
 	if c.lastEpoch = max(c.lastEpoch, committed.Epoch); c.committed.Before(committed) {
 		c.committed = committed
 	}
 }
 
-func (c *chain) readOpens(objects []store.Object) {
+func (c *laneAudit) readOpens(objects []store.Object) {
 	for key, data := range c.read(objects) {
 		_, epoch, _ := format.ParseOpenKey(key)
 		c.proves(format.Position{Epoch: epoch})
@@ -135,7 +135,7 @@ func (c *chain) readOpens(objects []store.Object) {
 	}
 }
 
-func (c *chain) readSlots(objects []store.Object) {
+func (c *laneAudit) readSlots(objects []store.Object) {
 	for key, data := range c.read(objects) {
 		at, stray := format.ParseSlotKey(c.id, key)
 		if stray != nil {
@@ -151,7 +151,7 @@ func (c *chain) readSlots(objects []store.Object) {
 	}
 }
 
-func (c *chain) decodeSlot(at format.Position, object []byte) (s slot) {
+func (c *laneAudit) decodeSlot(at format.Position, object []byte) (s slot) {
 	kind, headBytes, _ := format.Peek(object)
 	if kind == format.KindSeal {
 		if !bytes.Equal(object, format.Seal{Lane: c.id, At: at}.Encode()) {
@@ -180,14 +180,14 @@ func (c *chain) decodeSlot(at format.Position, object []byte) (s slot) {
 }
 
 // loadCheckpoints returns the states in the two newest, the newer first. One is nil if it is not sound, or no longer there.
-func (c *chain) loadCheckpoints(objects []store.Object) (states []*lane.State) {
+func (c *laneAudit) loadCheckpoints(objects []store.Object) (states []*fold.State) {
 	for _, object := range objects {
 		next, stray := format.ParseCheckpointKey(c.id, object.Key)
 		if stray != nil || len(states) == 2 {
 			continue
 		}
 		c.proves(next)
-		state, err := lane.LoadCheckpoint(c.ctx, c.client, c.id, next)
+		state, err := fold.LoadCheckpoint(c.ctx, c.client, c.id, next)
 		if failure, ok := errors.AsType[*format.ObjectError](err); ok && !c.isCollectable(next) {
 			c.problem(failure.Key, failure.Err)
 		}
@@ -198,16 +198,16 @@ func (c *chain) loadCheckpoints(objects []store.Object) (states []*lane.State) {
 
 // olderAndNewest takes what loadCheckpoints returned. Nothing is collected until there are two
 // checkpoints, so till then the start of the chain stands in for the older.
-func (c *chain) olderAndNewest(states []*lane.State) (older, newest *lane.State) {
+func (c *laneAudit) olderAndNewest(states []*fold.State) (older, newest *fold.State) {
 	switch len(states) {
 	case 0:
-		return lane.NewState(c.id), nil
+		return fold.NewState(c.id), nil
 	case 2:
 		return states[1], states[0]
 	}
 	var first format.Position
 	if _, there := c.slots[first]; there || states[0] == nil || states[0].Next == first {
-		return lane.NewState(c.id), states[0]
+		return fold.NewState(c.id), states[0]
 	}
 	if !c.isCollectable(first) {
 		c.problem(format.CheckpointsPrefix(c.id), errors.New("one of the two checkpoints is missing, or else the lane's first segment"))
@@ -216,7 +216,7 @@ func (c *chain) olderAndNewest(states []*lane.State) (older, newest *lane.State)
 }
 
 // checkEpochs is rule 4: every open record and every closing seal is kept for ever.
-func (c *chain) checkEpochs() {
+func (c *laneAudit) checkEpochs() {
 	for epoch := range c.lastEpoch + 1 {
 		if _, listed := c.opens[epoch]; !listed {
 			c.readOpens(c.unlisted(format.OpenKey(c.id, epoch)))
@@ -238,11 +238,11 @@ func (c *chain) checkEpochs() {
 }
 
 // foldFrom folds from the older checkpoint to the newest, which must agree, and then on to the end.
-func (c *chain) foldFrom(older, newest *lane.State) {
+func (c *laneAudit) foldFrom(older, newest *fold.State) {
 	if older != nil && newest != nil && c.fold(older, newest.Next) && !older.SameAs(newest) {
 		c.problem(format.CheckpointKey(c.id, newest.Next), format.Damaged("is not the fold of the segments before it"))
 	}
-	c.state, c.overtaken = cmp.Or(newest, older, lane.NewState(c.id)), false
+	c.state, c.overtaken = cmp.Or(newest, older, fold.NewState(c.id)), false
 	switch c.whole = c.fold(c.state, format.Position{Epoch: c.lastEpoch + 1}) || c.overtaken; {
 	case c.overtaken:
 		c.follow()
@@ -255,7 +255,7 @@ func (c *chain) foldFrom(older, newest *lane.State) {
 
 // fold goes up to a position, or to the end of the chain. It reports false if damage stopped it,
 // or if it was overtaken.
-func (c *chain) fold(state *lane.State, to format.Position) bool {
+func (c *laneAudit) fold(state *fold.State, to format.Position) bool {
 	for state.Next.Before(to) {
 		at := state.Next
 		if at.Epoch != format.NoEpoch && at.Before(c.committed) {
@@ -290,7 +290,7 @@ func (c *chain) fold(state *lane.State, to format.Position) bool {
 }
 
 // checkEnd notes an empty slot that has others after it, when nothing proves that it was committed.
-func (c *chain) checkEnd(next format.Position) {
+func (c *laneAudit) checkEnd(next format.Position) {
 	if _, there := c.slots[next]; there {
 		return
 	}
@@ -307,7 +307,7 @@ func (c *chain) checkEnd(next format.Position) {
 
 // attributeGaps goes on where the fold could not. It names the rest of the missing segments, and
 // learns what offsets they held from the runs that follow them.
-func (c *chain) attributeGaps(state *lane.State) {
+func (c *laneAudit) attributeGaps(state *fold.State) {
 	ends := map[format.Partition]int64{}
 	for _, p := range state.Partitions() {
 		ends[p] = state.Partition(p).End

@@ -110,7 +110,7 @@ func checkBatches(object []byte, p format.Partition, ref format.Ref) error {
 
 // A trail is the check of one partition's events.
 type trail struct {
-	*chain
+	*laneAudit
 	p          *format.PartitionState
 	suspicions []suspicion
 }
@@ -121,8 +121,8 @@ func (t *trail) suspect(key string, err error, base, end int64) {
 }
 
 // checkEvents follows a partition from its start to its end, or up to an offset: through packs, then segments.
-func (c *chain) checkEvents(p *format.PartitionState, root *format.Root, upTo int64) []suspicion {
-	t, next := &trail{chain: c, p: p}, p.Start
+func (c *laneAudit) checkEvents(p *format.PartitionState, root *format.Root, upTo int64) []suspicion {
+	t, next := &trail{laneAudit: c, p: p}, p.Start
 	follows := func(base, end int64) {
 		if base > next {
 			t.suspect(format.CheckpointsPrefix(c.id), format.Damaged("leads to no object for some offsets"), next, base)
@@ -161,7 +161,7 @@ func (c *chain) checkEvents(p *format.PartitionState, root *format.Root, upTo in
 }
 
 // spare notes the packs that a root keeps alive, although no client reads through it.
-func (c *chain) spare(root *format.Root) {
+func (c *laneAudit) spare(root *format.Root) {
 	c.eachSection(root, func(ref format.Ref, _ error) {
 		if ref.Pack.Lane == c.id {
 			c.need(ref.Pack)

@@ -127,7 +127,7 @@ func (s subject) compare(other subject) int {
 }
 
 // checkPartition checks a partition if the round has to, and no further than the last round's suspicions.
-func (c *chain) checkPartition(r *round, p *format.PartitionState, root *format.Root) {
+func (c *laneAudit) checkPartition(r *round, p *format.PartitionState, root *format.Root) {
 	s, upTo := subject{partition: p.Partition}, int64(math.MaxInt64)
 	earlier, open := r.earlier[s]
 	if r.earlier != nil && !open {
@@ -144,7 +144,7 @@ func (c *chain) checkPartition(r *round, p *format.PartitionState, root *format.
 	r.found[s] = slices.Concat(r.found[s], c.checkEvents(p, root, upTo), c.checkSpills(p))
 }
 
-func (c *chain) checkHeld(r *round) {
+func (c *laneAudit) checkHeld(r *round) {
 	history := c.state.History()
 	for _, p := range c.state.Partitions() {
 		// Another lane may have dropped a deleted topic already, with its share of the packs.
@@ -169,7 +169,7 @@ func (c *chain) checkHeld(r *round) {
 }
 
 // checkOutgoing checks a release, which until it is adopted is the only copy of what it carries.
-func (c *chain) checkOutgoing(r *round) {
+func (c *laneAudit) checkOutgoing(r *round) {
 	outgoing := c.state.Holdings().Moves.Outgoing
 	if outgoing == nil {
 		return

@@ -50,7 +50,7 @@ type audit struct {
 	catalog  *catalog.Snapshot
 	// catalogSlots counts those that have been read, which damage may have kept from being folded.
 	catalogSlots int64
-	chains       []*chain
+	chains       []*laneAudit
 	// counted are the partitions in the report's sums, and asked the keys that this round has read without a listing.
 	counted  map[format.Partition]bool
 	asked    map[string]bool

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/verify"
@@ -26,7 +27,7 @@ func (r *rig) leaveUnpacked(segments int, partitions ...format.Partition) (keys 
 			r.must(<-answer)
 		}
 	}
-	o.Inspect(func(s *lane.State) {
+	o.Inspect(func(s *fold.State) {
 		for _, run := range s.Partition(partitions[0]).Runs {
 			keys = append(keys, format.SlotKey(0, run.Segment))
 		}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/chores"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
@@ -249,7 +251,7 @@ func TestALaneThatCannotPackFreezesNothingForAMove(t *testing.T) {
 		o.link.fail(store.Put, "packs/", false)
 		o.append(p, 100)
 		time.Sleep(time.Minute)
-		if _, err := o.Send(1, lane.Cargo{Partitions: []format.Partition{p}}, func() {}); !errors.Is(err, lane.ErrNotPacking) {
+		if _, err := o.Send(1, fold.Cargo{Partitions: []format.Partition{p}}, func() {}); !errors.Is(err, chores.ErrNotPacking) {
 			r.Fatal(err)
 		}
 	})

@@ -22,10 +22,14 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/catalog"
+	"driftlog/internal/chain"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/laneio"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
+	"driftlog/internal/tail"
 	"driftlog/internal/verify"
 )
 
@@ -236,12 +240,12 @@ func (l *link) Delete(ctx context.Context, keys []string) error {
 
 // An owner is a fresh node that has taken the lane over.
 type owner struct {
-	*lane.Lane
-	config  lane.Config
+	*laneio.Lane
+	config  laneio.Config
 	rig     *rig
 	link    *link
 	metrics *prometheus.Registry
-	tail    *lane.Tail
+	tail    *tail.Tail
 	catalog *catalog.Catalog // its own, which may be behind
 }
 
@@ -250,25 +254,25 @@ func (r *rig) takeOver() *owner { return r.takeOverDespite(nil) }
 func (r *rig) takeOverDespite(f *fault) *owner {
 	o := &owner{rig: r, metrics: prometheus.NewRegistry(), link: &link{Memory: r.bucket, fault: f}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})}
 	driver, logger := storeio.NewDriver(o.link, storeio.DriverOptions{}), slog.New(slog.NewTextHandler(r.Output(), nil))
-	follower := lane.NewFollower(driver, 0)
+	follower := fold.NewFollower(driver, 0)
 	state, err := follower.TakeOver(r.Context(), 1, format.NewNonce())
 	r.must(err)
-	o.tail = lane.NewTail(driver, tailBytes, logger)
+	o.tail = tail.New(driver, tailBytes, logger)
 	cold := archive.NewReader(r.Context(), archive.Index{Client: driver, Cache: archive.NewIndexCache(1 << 20)}, tailBytes)
-	o.config = lane.Config{
-		Recaller: lane.NewRecaller(driver, 1<<20),
+	o.config = laneio.Config{
+		Recaller: laneio.NewRecaller(driver, 1<<20),
 		Store:    driver, Tail: o.tail, Cold: cold, Topics: o,
-		Metrics: lane.NewMetrics(o.metrics, o.tail, cold), Limits: lane.DefaultLimits, Logger: logger,
+		Metrics: laneio.NewMetrics(o.metrics, o.tail, cold), Limits: lane.DefaultLimits, Logger: logger,
 	}
-	o.Lane = lane.New(o.config, state, o)
+	o.Lane = laneio.New(o.config, state, o)
 	r.owners = append(r.owners, o)
 	o.Start()
 	o.place()
 	return o
 }
 
-func (o *owner) Committed(*lane.Lane, lane.Commit)       {}
-func (o *owner) Ended(*lane.Lane, lane.End)              {}
+func (o *owner) Committed(*laneio.Lane, lane.Commit)     {}
+func (o *owner) Ended(*laneio.Lane, chain.End)           {}
 func (o *owner) RefreshTopics(ctx context.Context) error { return o.catalog.Refresh(ctx) }
 
 func (o *owner) TopicDeleted(id format.TopicID) bool { return o.rig.catalog.Snapshot().Deleted(id) }

@@ -38,7 +38,14 @@ var layers = []string{
 	"group",
 	"catalog",
 	"auth",
+	"laneio",
+	"tail",
 	"lane",
+	"budget",
+	"chores",
+	"fold",
+	"producers",
+	"chain",
 	"archive",
 	"storeio",
 	"store",
@@ -49,7 +56,7 @@ var layers = []string{
 // strangers lists imports that point down and would still blur the design.
 var strangers = map[string][]string{
 	"kafka": {"store", "storeio"},
-	"bench": {"node", "kafka", "cluster", "group", "catalog", "lane", "archive"},
+	"bench": {"node", "kafka", "cluster", "group", "catalog", "laneio", "tail", "lane", "chores", "fold", "producers", "chain", "archive"},
 }
 
 func TestImportsPointDown(t *testing.T) {

@@ -10,7 +10,7 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
-		name: "rule 1: acknowledge a slot before earlier ones", file: "lane/owner.go",
+		name: "rule 1: acknowledge a slot before earlier ones", file: "chain/owner.go",
 		text: "for len(o.flights) > 0 && o.flights[0].decision != nil {",
 		with: `if f := o.flights[r.slot-o.state.Next.Slot]; result.Won {
 			o.effects.Outcomes, f.waiters = append(o.effects.Outcomes, f.waiters...), nil
@@ -23,84 +23,84 @@ var mutants = []mutant{
 		with: "return Result{Won: true}, true",
 	},
 	{
-		name: "rule 3: trust a seal without rechecking the checkpoint", file: "lane/takeover.go",
-		text: "if err == nil && f.state.Next.Before(newest) {",
-		with: "if err == nil && f.state.Next.Before(newest) && false {",
+		name: "rule 3: trust a seal without rechecking the checkpoint", file: "chain/takeover.go",
+		text: "if err == nil && f.next().Before(newest) {",
+		with: "if err == nil && f.next().Before(newest) && false {",
 	},
 	{
-		name: "rule 4: collect closing seals", file: "lane/collect.go",
-		text: "s.at.Slot == open.ClosingSeal",
-		with: "s.at.Slot == open.ClosingSeal && false",
+		name: "rule 4: collect closing seals", file: "chain/collect.go",
+		text: "s.At.Slot == open.ClosingSeal",
+		with: "s.At.Slot == open.ClosingSeal && false",
 	},
 	{
-		name: "rule 4: collect ahead of the checkpoint", file: "lane/collect.go",
-		text: "if older.Before(horizon) {",
+		name: "rule 4: collect ahead of the checkpoint", file: "chain/collect.go",
+		text: "if older.Before(needed) {",
 		with: "if false {",
 	},
 	{
-		name: "rule 4: collect what is not packed", file: "lane/collect.go",
-		text: "horizon = s.OldestUnpacked()",
-		with: "horizon = s.Next",
+		name: "rule 4: collect what is not packed", file: "chores/collect.go",
+		text: "needed = s.OldestUnpacked()",
+		with: "needed = s.Next",
 	},
 	{
-		name: "deduplication: store a retry again", file: "lane/producers.go",
-		text: "return retry, offsetOf(last, i)",
-		with: "return inOrder, int64(i)",
+		name: "deduplication: store a retry again", file: "producers/verdict.go",
+		text: "return Retry, offsetOf(last, i)",
+		with: "return InOrder, int64(i)",
 	},
 	{
-		name: "deduplication: leave producers out of checkpoints", file: "lane/checkpoint.go",
+		name: "deduplication: leave producers out of checkpoints", file: "fold/checkpoint.go",
 		text: "s.restoreProducers(c.Producers)",
 		with: "",
 	},
 	{
-		name: "order: let a batch overtake a producer's first", file: "lane/producers.go",
+		name: "order: let a batch overtake a producer's first", file: "producers/verdict.go",
 		text: "case s.First == 0:",
 		with: "case s.First == 0 || last == nil:",
 	},
 	{
 		name: "deduplication: take a spilled producer for a new one", file: "lane/append.go",
-		text: "last, inTable = a.recalled.entry, false",
+		text: "last, inTable = a.recalled.Entry, false",
 		with: "inTable = false",
 	},
 	{
-		name: "deduplication: delete the parts that a checkpoint builds on", file: "lane/parts.go",
+		name: "deduplication: delete the parts that a checkpoint builds on", file: "fold/parts.go",
 		text: "return len(root.Earlier) > 0 &&",
 		with: "return false &&",
 	},
 	{
-		name: "deduplication: let a retry go without its offset", file: "lane/search.go",
-		text: "s.finding, s.offset, s.hi = original, b.BaseOffset(), 0",
-		with: "s.finding, s.hi = laterBatch, 0",
+		name: "deduplication: let a retry go without its offset", file: "producers/search.go",
+		text: "s.Finding, s.Offset, s.hi = Original, b.BaseOffset(), 0",
+		with: "s.Finding, s.hi = LaterBatch, 0",
 	},
 	{
-		name: "fresh answers: answer from memory", file: "lane/owner.go",
+		name: "fresh answers: answer from memory", file: "chain/waiters.go",
 		text: "func (o *Owner) Confirm(done func(error)) {",
 		with: `func (o *Owner) Confirm(done func(error)) {
-			if o.phase == owning && len(o.flights) == 0 && o.draft.empty() {
-				o.answer(Outcome{done: done})
+			if o.phase == owning && len(o.flights) == 0 && !o.changesLane() && len(o.draft.waiters) == 0 {
+				o.Answer(Tell(done, nil))
 				return
 			}`,
 	},
 	{
-		name: "fresh answers: count a probe that began before the question", file: "lane/owner.go",
+		name: "fresh answers: count a probe that began before the question", file: "chain/owner.go",
 		text: "o.effects.Outcomes = append(o.effects.Outcomes, o.draft.confirm(r.confirms)...)",
-		with: `if !o.draft.changesLane() {
+		with: `if !o.changesLane() {
 			r.confirms = o.draft.arrived
 		}
 		o.effects.Outcomes = append(o.effects.Outcomes, o.draft.confirm(r.confirms)...)`,
 	},
 	{
-		name: "mirrors: take an empty slot for the end without rechecking the checkpoint", file: "lane/mirror.go",
+		name: "mirrors: take an empty slot for the end without rechecking the checkpoint", file: "chain/leap.go",
 		text: "switch behind, err := f.Recheck(ctx); {",
 		with: "switch behind, err := false, error(nil); {",
 	},
 	{
-		name: "mirrors: answer from a release that has been adopted", file: "lane/mirror.go",
+		name: "mirrors: answer from a release that has been adopted", file: "fold/mirror.go",
 		text: "released && !image.state.moves.HasAdopted(source.release())",
 		with: "released",
 	},
 	{
-		name: "moves: adopt a release again", file: "lane/move.go",
+		name: "moves: adopt a release again", file: "fold/move.go",
 		text: "if s.moves.HasAdopted(a.From) {",
 		with: "if s.moves.HasAdopted(a.From) && len(a.Parcel.Partitions) > 0 && s.partitions[a.Parcel.Partitions[0].State.Partition] != nil {",
 	},
@@ -115,8 +115,8 @@ var mutants = []mutant{
 		with: "return false",
 	},
 	{
-		name: "moves: collect a release that is not adopted", file: "lane/collect.go",
-		text: "release != nil && release.At.Before(horizon)",
+		name: "moves: collect a release that is not adopted", file: "chores/collect.go",
+		text: "release != nil && release.At.Before(needed)",
 		with: "release != nil && false",
 	},
 	{
@@ -140,7 +140,7 @@ var mutants = []mutant{
 		with: "return found && done",
 	},
 	{
-		name: "chores: report what another chore has deleted", file: "lane/chores.go",
+		name: "chores: report what another chore has deleted", file: "chores/chores.go",
 		text: "if len(keys) == 0 ||",
 		with: "if true ||",
 	},

@@ -5,21 +5,21 @@ import (
 	"time"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
-	"driftlog/internal/lane"
 	"driftlog/internal/verify"
 )
 
 // audit checks that the bucket alone, as it is at this instant, gives a new node the whole truth.
 // It changes nothing, so it can be made at any time.
-func (w *world) audit() (report *verify.Report, states []*lane.State) {
+func (w *world) audit() (report *verify.Report, states []*fold.State) {
 	report, err := verify.Run(background, w.bucket, func(verify.Progress) {})
 	if err != nil || len(report.Problems) > 0 {
 		w.failf("damage: verify reports %+v, %v", report, err)
 	}
 	for id := range format.LaneID(w.truth.catalog.Lanes()) {
-		follower := lane.NewFollower(w.bucket, id)
+		follower := fold.NewFollower(w.bucket, id)
 		if _, err := follower.CatchUp(background); err != nil {
 			w.failf("damage: lane %d cannot be opened: %v", id, err)
 		}
@@ -62,7 +62,7 @@ func (w *world) auditLive() {
 }
 
 // finishMoves adds a state of its own for each release that has not been adopted.
-func (w *world) finishMoves(states []*lane.State) []*lane.State {
+func (w *world) finishMoves(states []*fold.State) []*fold.State {
 	for _, source := range states {
 		outgoing := source.Holdings().Moves.Outgoing
 		if outgoing == nil {
@@ -72,11 +72,11 @@ func (w *world) finishMoves(states []*lane.State) []*lane.State {
 		if to.Holdings().Moves.HasAdopted(from) {
 			continue
 		}
-		adoption, err := lane.ReadRelease(background, w.bucket, from, to.Lane, nil)
+		adoption, err := fold.ReadRelease(background, w.bucket, from, to.Lane, nil)
 		if err != nil {
 			w.failf("lost events: a release cannot be read: %v", err)
 		}
-		limbo := lane.NewState(to.Lane)
+		limbo := fold.NewState(to.Lane)
 		upkeep := format.Upkeep{Adoptions: []format.Adoption{adoption}}
 		if err := limbo.Apply(&format.Segment{Lane: to.Lane, At: limbo.Next, Upkeep: upkeep}); err != nil {
 			w.failf("lost events: a release cannot be adopted: %v", err)
@@ -86,7 +86,7 @@ func (w *world) finishMoves(states []*lane.State) []*lane.State {
 	return states
 }
 
-func (w *world) auditPartition(p format.Partition, states []*lane.State) {
+func (w *world) auditPartition(p format.Partition, states []*fold.State) {
 	l, holders := w.truth.log(p), 0
 	for _, state := range states {
 		if state.Partition(p) == nil {
@@ -105,7 +105,7 @@ func (w *world) auditPartition(p format.Partition, states []*lane.State) {
 	}
 }
 
-func (c *committer) audit(states []*lane.State) {
+func (c *committer) audit(states []*fold.State) {
 	shard := format.ShardOf(c.name)
 	var records map[string][]byte
 	for _, state := range states {
@@ -147,7 +147,7 @@ func (w *world) garbage() string {
 	return ""
 }
 
-func (w *world) deadSpill(states []*lane.State) (key string) {
+func (w *world) deadSpill(states []*fold.State) (key string) {
 	live := map[string]bool{}
 	for _, state := range states {
 		for _, p := range state.Partitions() {

@@ -5,21 +5,23 @@ import (
 	"errors"
 	"time"
 
+	"driftlog/internal/chores"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/producers"
 	"driftlog/internal/store"
 )
 
 // startChores runs the chores side by side, far more often than a real lane does.
 func (t *term) startChores() {
-	t.chores = lane.NewChores(lane.Host{
+	t.chores = chores.New(chores.Host{
 		Index: t.index, Topics: t.node, Bounds: t.scenario.limits.Bounds,
 		State: t.state(), Lock: contendedLock{t.process}, Commit: t.commit, Freeze: t.freeze,
 		Body:   func(at format.Position) []byte { return t.bodies[at] },
 		Loaded: func(at format.Position, body []byte) { t.bodies[at] = body },
 		Spill: func(ctx context.Context, p format.Partition, ref format.SpillRef) (*format.Spill, error) {
 			t.count(spillRead, true)
-			return lane.ReadSpill(ctx, store.Impatient(t.index.Client), store.Live, p, ref)
+			return producers.ReadSpill(ctx, store.Impatient(t.index.Client), store.Live, p, ref)
 		},
 		HeldUp: func() bool {
 			return t.blights.strike(store.Request{Op: store.Get, Key: format.SlotKey(t.lane, t.state().OldestUnpacked())}) != nil
@@ -54,7 +56,7 @@ func (t *term) spill(ctx context.Context) (deleted int, err error) {
 	return t.chores.SweepSpills(ctx)
 }
 
-func (t *term) recall(r *lane.Recall) {
+func (t *term) recall(r *producers.Recall) {
 	for t.chores == nil { // the term is waiting for the lock, to make them
 		t.wait(ms)
 	}

@@ -9,14 +9,14 @@ import (
 
 	"driftlog/internal/archive"
 	"driftlog/internal/cluster"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
 )
 
-// A mirror is a node's [lane.Mirror] of one lane, which its readers use in turn. Unlike a real one
+// A mirror is a node's [fold.Mirror] of one lane, which its readers use in turn. Unlike a real one
 // it is never forgotten, so it often wakes among slots that have been collected.
 type mirror struct {
-	*lane.Mirror
+	*fold.Mirror
 	busy  bool
 	freed signal
 }
@@ -36,9 +36,9 @@ func (w *world) askMirror(serve func(n *node, p format.Partition, from format.La
 }
 
 // image takes one step of a lane's mirror. It returns nil if others keep that busy for too long.
-func (n *node) image(id format.LaneID, step func(*lane.Mirror) error) *lane.Image {
+func (n *node) image(id format.LaneID, step func(*fold.Mirror) error) *fold.Image {
 	if n.mirrors[id] == nil || !n.mirrors[id].busy && n.chance(0.05) {
-		n.mirrors[id] = &mirror{Mirror: lane.NewMirror(n.store, id)}
+		n.mirrors[id] = &mirror{Mirror: fold.NewMirror(n.store, id)}
 	}
 	m := n.mirrors[id]
 	if !n.waitFor(time.Second, &m.freed, func() bool { return !m.busy }) {
@@ -59,8 +59,8 @@ func (n *node) image(id format.LaneID, step func(*lane.Mirror) error) *lane.Imag
 // fetchMirrored is not confirmed, and so may be late.
 func (n *node) fetchMirrored(p format.Partition, from format.LaneID) {
 	offset := n.truth.log(p).end - 1 - oneOf(n.world, 0, n.Int64N(1+n.truth.log(p).end))
-	seen, found := lane.Trace(p, from, offset, func(id format.LaneID) *lane.Image {
-		return n.image(id, func(m *lane.Mirror) error {
+	seen, found := fold.Trace(p, from, offset, func(id format.LaneID) *fold.Image {
+		return n.image(id, func(m *fold.Mirror) error {
 			return oneOf(n.world, m.Leap, m.Leap, m.Look)(background)
 		})
 	})
@@ -84,8 +84,8 @@ func (n *node) fetchMirrored(p format.Partition, from format.LaneID) {
 func (n *node) listOffsetsMirrored(p format.Partition, from format.LaneID) {
 	l := n.truth.log(p)
 	start, end, oldEpoch := l.toldStart, l.toldEnd, l.toldLeaderEpoch
-	seen, found := lane.Trace(p, from, lane.NoOffset, func(id format.LaneID) *lane.Image {
-		return n.image(id, func(m *lane.Mirror) error { return m.Confirm(background) })
+	seen, found := fold.Trace(p, from, fold.NoOffset, func(id format.LaneID) *fold.Image {
+		return n.image(id, func(m *fold.Mirror) error { return m.Confirm(background) })
 	})
 	if !n.count(mirrorConfirmed, found) {
 		return
@@ -128,11 +128,11 @@ func (w *world) strikeAllButOne() {
 
 // readAll takes each partition out of unread once this node serves it up to that offset.
 func (n *node) readAll(unread map[format.Partition]int64) {
-	images := map[format.LaneID]*lane.Image{}
-	image := func(id format.LaneID) *lane.Image {
+	images := map[format.LaneID]*fold.Image{}
+	image := func(id format.LaneID) *fold.Image {
 		if _, asked := images[id]; !asked {
 			images[id] = nil
-			n.spawn(func() { images[id] = n.image(id, func(m *lane.Mirror) error { return m.Leap(background) }) })
+			n.spawn(func() { images[id] = n.image(id, func(m *fold.Mirror) error { return m.Leap(background) }) })
 		}
 		return images[id]
 	}
@@ -146,7 +146,7 @@ func (n *node) readAll(unread map[format.Partition]int64) {
 	}
 }
 
-func (n *node) servesUpTo(p format.Partition, first format.LaneID, end int64, image func(format.LaneID) *lane.Image) bool {
+func (n *node) servesUpTo(p format.Partition, first format.LaneID, end int64, image func(format.LaneID) *fold.Image) bool {
 	server, _ := n.view().Server(p, first)
 	named := n.reach(server)
 	if named == nil || !named.awake() {
@@ -159,6 +159,6 @@ func (n *node) servesUpTo(p format.Partition, first format.LaneID, end int64, im
 	if !unowned {
 		return false
 	}
-	seen, found := lane.Trace(p, from, lane.NoOffset, image)
+	seen, found := fold.Trace(p, from, fold.NoOffset, image)
 	return found && seen.End >= end
 }

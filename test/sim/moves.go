@@ -8,6 +8,7 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
@@ -20,7 +21,7 @@ var errCalledOff = errors.New("called off")
 // An order is a cargo and where it is to go.
 type order struct {
 	to    format.LaneID
-	cargo lane.Cargo
+	cargo fold.Cargo
 }
 
 // sendMoves has the term follow a whim, if the balancer wants nothing of it.
@@ -35,7 +36,7 @@ func (t *term) sendMoves(v *cluster.View) {
 	t.pauseIfHeldUp(err)
 }
 
-func (t *term) Send(to format.LaneID, cargo lane.Cargo, starting func()) (rest lane.Cargo, err error) {
+func (t *term) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest fold.Cargo, err error) {
 	if shed := t.view().Lane(t.lane).Duty.Shed; shed != (cluster.Shed{}) {
 		t.count(loadShed, shed.Gap > 0)
 		t.count(lanesMerged, shed.Gap == 0)
@@ -63,19 +64,19 @@ func (t *term) Finish(outgoing format.LaneSlot) error {
 }
 
 // callOff does what a release does when it cannot write its pack.
-func (t *term) callOff(cargo lane.Cargo) error {
+func (t *term) callOff(cargo fold.Cargo) error {
 	frozen := t.freeze(t.ctx, cargo)
 	t.wait(t.between(0, t.scenario.latency.most))
-	return errors.Join(frozen, t.freeze(t.ctx, lane.Cargo{}), errCalledOff)
+	return errors.Join(frozen, t.freeze(t.ctx, fold.Cargo{}), errCalledOff)
 }
 
-func (t *term) freeze(_ context.Context, cargo lane.Cargo) error {
+func (t *term) freeze(_ context.Context, cargo fold.Cargo) error {
 	return t.call(func(o *lane.Owner, done func(error)) { o.Freeze(cargo, done) })
 }
 
 func (t *term) Adopt(from format.LaneSlot, sent []byte, catalog func() lane.Catalog) error {
 	t.ambushMove()
-	adoption, err := lane.ReadRelease(t.ctx, t.store, from, t.lane, sent)
+	adoption, err := fold.ReadRelease(t.ctx, t.store, from, t.lane, sent)
 	if err == nil {
 		err = t.adopt(adoption, catalog())
 		t.lastAdoption = &adoption

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
@@ -173,6 +174,6 @@ func (r partitionReader) readRun(run format.StoredRun, show func([]byte, bool)) 
 	return nil
 }
 
-func readerOf(index archive.Index, state *lane.State, p format.Partition) partitionReader {
+func readerOf(index archive.Index, state *fold.State, p format.Partition) partitionReader {
 	return partitionReader{index: index, lane: state.Lane, state: *state.Partition(p), root: state.History().Root(p)}
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"driftlog/internal/chain"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
@@ -85,8 +86,10 @@ func (w *world) drawScenario() scenario {
 		latency:     oneOf(w, span{ms, 10 * ms}, span{5 * ms, 60 * ms}, span{30 * ms, 150 * ms}, span{30 * ms, 150 * ms}),
 		clientDelay: oneOf(w, 2*ms, 40*ms), appendGap: oneOf(w, 60*ms, 200*ms, 200*ms, 1000*ms),
 		limits: lane.Limits{
-			FlushInterval: oneOf(w, 5*ms, 23*ms, 100*ms), Window: oneOf(w, 1, 2, 4, 64),
-			SegmentBytes: oneOf(w, 200, 8<<20), Spills: lane.DefaultLimits.Spills,
+			Limits: chain.Limits{
+				FlushInterval: oneOf(w, 5*ms, 23*ms, 100*ms), Window: oneOf(w, 1, 2, 4, 64), SegmentBytes: oneOf(w, 200, 8<<20),
+			},
+			Spills: lane.DefaultLimits.Spills,
 		},
 		packBytes: oneOf[int64](w, 300, 2000, 1<<20), choreGap: oneOf(w, 300*ms, 700*ms, 1500*ms),
 		merging: w.chance(0.85), loadWeight: oneOf(w, 1, 30), auditChance: 0.03, producerRoom: 1000,

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftlog/internal/cluster"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
@@ -62,7 +63,7 @@ func (t *tender) duty() cluster.Duty {
 }
 
 // follow returns the lane's state if it takes the lane over, and nil if its duty ends.
-func (t *tender) follow() *lane.State {
+func (t *tender) follow() *fold.State {
 	heir := cluster.NewHeir(t.store, t.lane, t.id, t.clock, t.nonce)
 	for duty := t.duty(); duty.Role != cluster.Ignore; duty = t.duty() {
 		for _, object := range t.offers {
@@ -81,7 +82,7 @@ func (t *tender) follow() *lane.State {
 	return nil
 }
 
-func (t *tender) step(heir *cluster.Heir, duty cluster.Duty) (won *lane.State) {
+func (t *tender) step(heir *cluster.Heir, duty cluster.Duty) (won *fold.State) {
 	ctx, cancel := context.WithCancel(background)
 	defer cancel()
 	t.after(stepTimeout, cancel)

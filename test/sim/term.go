@@ -6,13 +6,16 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/chain"
+	"driftlog/internal/chores"
 	"driftlog/internal/cluster"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
 )
 
-// A term is one node's epoch of a lane. It stands in for [lane.Lane], as a [cluster.OwnedLane].
+// A term is one node's epoch of a lane. It stands in for [laneio.Lane], as a [cluster.OwnedLane].
 type term struct {
 	*tender
 	epoch  format.Epoch
@@ -28,7 +31,7 @@ type term struct {
 	undelivered []lane.Effects
 	bodies      map[format.Position][]byte
 
-	chores *lane.Chores
+	chores *chores.Chores
 	// checkpointDue cuts short the wait for the next checkpoint.
 	checkpointDue signal
 	// These do so for the next merge and the next collection.
@@ -43,7 +46,7 @@ type term struct {
 }
 
 // own serves the lane until the epoch ends.
-func (tender *tender) own(state *lane.State) {
+func (tender *tender) own(state *fold.State) {
 	t := &term{tender: tender, epoch: state.Next.Epoch, deadline: lane.Never, bodies: map[format.Position][]byte{}}
 	t.tracef("%v owns lane %d in epoch %d", t.node, t.lane, t.epoch)
 	t.owner = lane.NewOwner(state, t.scenario.limits, t.clock())
@@ -76,7 +79,7 @@ func (t *term) measure() {
 	}
 }
 
-func (t *term) state() *lane.State { return t.owner.State() }
+func (t *term) state() *fold.State { return t.owner.State() }
 
 // superseded reports whether this is a zombie's term. Only the simulator can know.
 func (t *term) superseded() bool { return t.truth.chain(t.lane).next.Epoch > t.epoch }
@@ -85,7 +88,7 @@ func (t *term) place() {
 	t.step(func(o *lane.Owner) { o.Place(o.Untaken(t.catalog.Snapshot())) })
 }
 
-func (t *term) Inspect(f func(*lane.State)) { f(t.state()) }
+func (t *term) Inspect(f func(*fold.State)) { f(t.state()) }
 func (t *term) Pulse(on bool)               { t.step(func(o *lane.Owner) { o.Pulse(on) }) }
 func (t *term) CheckpointSoon()             { t.checkpointDue.raise() }
 func (t *term) Release()                    { t.step((*lane.Owner).Release) }
@@ -163,7 +166,7 @@ func (t *term) committed(c lane.Commit) {
 	t.duty.Committed(c)
 }
 
-func (t *term) ended(end lane.End) {
+func (t *term) ended(end chain.End) {
 	t.tracef("%v no longer owns lane %d", t.node, t.lane)
 	t.cancel()
 	delete(t.terms, t.lane)

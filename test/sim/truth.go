@@ -24,7 +24,7 @@ type truth struct {
 	catalog *catalog.Snapshot
 	// first is the first content of every slot and open record, even if that has been deleted.
 	first  map[string][]byte
-	chains map[format.LaneID]*chain
+	chains map[format.LaneID]*trueChain
 	logs   map[format.Partition]*log
 	topics map[format.TopicID]*topicHistory
 	// sent is every batch that a producer has made.
@@ -35,7 +35,7 @@ type truth struct {
 	unserved, setAside map[string]bool
 }
 
-type chain struct {
+type trueChain struct {
 	next format.Position
 	// closingSeals has the key of each.
 	closingSeals map[string]bool
@@ -86,15 +86,15 @@ type setting struct {
 
 func newTruth(w *world) *truth {
 	return &truth{
-		world: w, catalog: &catalog.Snapshot{}, first: map[string][]byte{}, chains: map[format.LaneID]*chain{},
+		world: w, catalog: &catalog.Snapshot{}, first: map[string][]byte{}, chains: map[format.LaneID]*trueChain{},
 		logs: map[format.Partition]*log{}, topics: map[format.TopicID]*topicHistory{}, sent: map[batchID]*sentBatch{},
 		unadopted: map[string]bool{}, unserved: map[string]bool{}, setAside: map[string]bool{},
 	}
 }
 
-func (t *truth) chain(id format.LaneID) *chain {
+func (t *truth) chain(id format.LaneID) *trueChain {
 	if t.chains[id] == nil {
-		t.chains[id] = &chain{next: format.Position{Epoch: format.NoEpoch}, closingSeals: map[string]bool{}}
+		t.chains[id] = &trueChain{next: format.Position{Epoch: format.NoEpoch}, closingSeals: map[string]bool{}}
 	}
 	return t.chains[id]
 }

@@ -1,0 +1,145 @@
+package chain
+
+import (
+	"context"
+	"errors"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// These are for a follower that serves readers, and never takes over.
+
+// leapHeadBytes takes the place of HeadGuessBytes when hundreds of slots are read at once.
+const leapHeadBytes = 8 << 10
+
+// Seed takes a committed state that this node had anyway, which saves reading up to it.
+func (f *Follower) Seed(state Fold) {
+	if f.state == nil || f.next().Before(state.Reached().Next) {
+		f.state = state
+		f.dropPassed()
+	}
+}
+
+// Leap is CatchUp for a follower that may be far behind. It takes three round trips however many slots
+// and epochs follow the newest checkpoint, because it lists them.
+func (f *Follower) Leap(ctx context.Context) error {
+	from, err := NewestCheckpoint(ctx, f.client, f.lane)
+	if err != nil {
+		return err
+	}
+	behind := f.state == nil || f.next().Before(from)
+	if !behind {
+		from = f.next()
+	}
+	listing := f.client.Start(ctx, slotsFromRequest(f.lane, from))
+	if behind {
+		if err := f.restart(ctx, from); err != nil {
+			return err
+		}
+	}
+	return f.foldListed(ctx, listing.Wait())
+}
+
+func (f *Follower) restart(ctx context.Context, checkpoint format.Position) error {
+	state, err := f.loader.Load(ctx, f.client, f.lane, checkpoint)
+	if errors.Is(err, ErrCollected) {
+		return f.reload(ctx)
+	} else if err == nil {
+		f.Seed(state)
+	}
+	return err
+}
+
+func slotsFromRequest(lane format.LaneID, from format.Position) store.Request {
+	r := store.Request{Op: store.List, Class: store.Flush, Key: format.SlotsPrefix(lane), Limit: store.MaxListKeys}
+	if from.Slot > 0 {
+		r.After = format.SlotKey(lane, format.Position{Epoch: from.Epoch, Slot: from.Slot - 1})
+	} else if from.Epoch > 0 {
+		r.After = format.EpochSlotsPrefix(lane, from.Epoch)
+	}
+	return r
+}
+
+// foldListed reads the listed slots and their epochs' open records, all at once. Only those say
+// which of the slots count.
+func (f *Follower) foldListed(ctx context.Context, listing store.Result) error {
+	if listing.Err != nil {
+		return listing.Err
+	}
+	var positions []format.Position
+	last := f.next().Epoch
+	for _, object := range listing.Objects {
+		if at, stray := format.ParseSlotKey(f.lane, object.Key); stray == nil && !at.Before(f.next()) {
+			positions, last = append(positions, at), at.Epoch
+		}
+	}
+	var opens []store.Pending
+	for epoch := f.next().Epoch; epoch <= last && len(opens) <= len(positions); epoch++ {
+		opens = append(opens, f.client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.OpenKey(f.lane, epoch+1)}))
+	}
+	if err := f.readHeads(ctx, positions); err != nil {
+		return err
+	}
+	for _, pending := range opens {
+		epoch := f.next().Epoch
+		open, err := Decode(pending.Wait(), format.DecodeOpen)
+		if errors.Is(err, ErrCollected) {
+			break
+		} else if err != nil {
+			return format.InObject(format.OpenKey(f.lane, epoch+1), err)
+		}
+		if err := f.fold(&open); err != nil || f.next().Epoch == epoch {
+			return err
+		}
+	}
+	return f.fold(nil)
+}
+
+// readHeads takes a second round trip, and no more, for those that are longer than was guessed.
+func (f *Follower) readHeads(ctx context.Context, positions []format.Position) error {
+	get := func(at format.Position, bytes int) store.Pending {
+		r := f.probeRequest(at)
+		r.Range.Length = int64(bytes)
+		return f.client.Start(ctx, r)
+	}
+	heads := make([]store.Pending, len(positions))
+	for i, at := range positions {
+		heads[i] = get(at, leapHeadBytes)
+	}
+	for i, at := range positions {
+		data := heads[i].Wait().Data
+		if _, headBytes, err := format.Peek(data); err == nil && headBytes > len(data) {
+			heads[i] = get(at, headBytes)
+		}
+	}
+	for i, at := range positions {
+		if err := f.note(ctx, at, heads[i].Wait()); err != nil {
+			return format.InObject(format.SlotKey(f.lane, at), err)
+		}
+		heads[i] = nil
+	}
+	return nil
+}
+
+// Confirm is a CatchUp after which the fold has all that was committed when it was called: the next
+// slot was found empty or sealed, and no later epoch open. By rule 3 that proves nothing until a
+// listing, begun after it, shows no checkpoint past that slot.
+func (f *Follower) Confirm(ctx context.Context) error {
+	for doubted := Nowhere; ; {
+		if _, err := f.CatchUp(ctx); err != nil {
+			return err
+		}
+		switch behind, err := f.Recheck(ctx); {
+		case err != nil:
+			return err
+		case behind:
+		case !f.knowsCommitted(f.next()):
+			return nil
+		case doubted == f.next():
+			return format.InObject(format.SlotKey(f.lane, doubted), errLost)
+		default:
+			doubted = f.next() // it may only have been read before the slot that vouches for it
+		}
+	}
+}

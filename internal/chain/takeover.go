@@ -1,0 +1,129 @@
+package chain
+
+import (
+	"context"
+	"errors"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// witnessSlots is how far past a seal to look for a segment which shows that the seal's slot was
+// committed. A busy owner learns of a commit about seven slots later.
+const witnessSlots = 16
+
+// ErrOvertaken means that a takeover found the lane further on than its follower knew: another
+// node has opened the next epoch, or the slots that it sealed had been collected.
+var ErrOvertaken = errors.New("the lane has moved on")
+
+// TakeOver ends the epoch that the follower has reached and opens the next one for this node.
+// It is safe at any time, whatever the owner is doing. On success the state is the caller's and
+// the follower is spent.
+func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce format.Nonce) (Fold, error) {
+	if f.state == nil {
+		if _, err := f.CatchUp(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if f.next().Epoch != format.NoEpoch {
+		if err := f.seal(ctx); err != nil {
+			return nil, err
+		}
+	}
+	open := format.Open{Lane: f.lane, Epoch: f.next().Epoch + 1, ClosingSeal: f.next().Slot, Owner: self, Nonce: nonce}
+	key := format.OpenKey(f.lane, open.Epoch)
+	result := store.Do(ctx, f.client, store.Request{Op: store.Claim, Class: store.Flush, Key: key, Body: [][]byte{open.Encode()}})
+	if result.Err != nil {
+		return nil, result.Err
+	}
+	if !result.Won {
+		winner, err := format.DecodeOpen(result.Data)
+		if err != nil {
+			return nil, format.InObject(key, err)
+		}
+		return nil, errors.Join(ErrOvertaken, f.fold(&winner))
+	}
+	state := f.state
+	f.state = nil
+	return state, state.Reached().Open(open)
+}
+
+// seal fills empty slots until an unbroken run of segments ends in a seal, and folds that run.
+func (f *Follower) seal(ctx context.Context) error {
+	for lead := firstSeals; ; lead = min(2*lead, maxLead) {
+		// A step that was cut short may have left segments that are known and not yet folded.
+		if err := f.fold(nil); err != nil {
+			return err
+		}
+		if _, sealed := f.ahead[f.next()]; sealed {
+			break
+		}
+		if err := f.visit(ctx, lead, f.sealRequest, true); err != nil {
+			return err
+		}
+	}
+	if f.HandedOver() {
+		return nil
+	}
+	return f.checkSeal(ctx)
+}
+
+// checkSeal makes sure that the seal's slot has never held a committed segment.
+func (f *Follower) checkSeal(ctx context.Context) error {
+	listing := f.client.Start(ctx, newestCheckpointRequest(f.lane))
+	// A standby that has watched the chain end here is spared the wait. Offers alone may have stopped long ago.
+	if f.offered.Epoch < f.next().Epoch || f.endSeen != f.next() {
+		if err := f.visit(ctx, witnessSlots, f.probeRequest, false); err != nil {
+			return err
+		}
+	}
+	// Rule 3. If we were paused, the slot may have held a segment that has since been collected.
+	newest, err := newestCheckpointIn(listing.Wait(), f.lane)
+	if err == nil && f.next().Before(newest) {
+		f.state = nil
+		return ErrOvertaken
+	}
+	// Or the store may have lost one. To go on would give its offsets to other events.
+	if at := f.next(); err == nil && f.knowsCommitted(at) {
+		f.state = nil
+		clear(f.ahead) // so that the segment is seen if it is put back
+		return format.InObject(format.SlotKey(f.lane, at), errLost)
+	}
+	return err
+}
+
+// knowsCommitted reports whether an offer or a later segment shows that a slot was committed.
+func (f *Follower) knowsCommitted(at format.Position) bool {
+	for later, s := range f.ahead {
+		if later.Epoch == at.Epoch && !s.sealed() && s.segment.Committed > at.Slot {
+			return true
+		}
+	}
+	return f.offered.Epoch == at.Epoch && f.offered.Slot > at.Slot
+}
+
+// SealNext seals only the slot that CatchUp has reached, and reports whether the owner is now
+// stopped. It does an owner that has filled that slot no harm.
+func (f *Follower) SealNext(ctx context.Context) (sealed bool, err error) {
+	if err := errors.Join(f.visit(ctx, 1, f.sealRequest, true), f.fold(nil)); err != nil {
+		return false, err
+	}
+	_, sealed = f.ahead[f.next()]
+	return sealed, nil
+}
+
+// Recheck starts again from the newest checkpoint if that is past the follower, whose next slot
+// is then empty only because it has been collected. It reports whether it did.
+func (f *Follower) Recheck(ctx context.Context) (behind bool, err error) {
+	newest, err := NewestCheckpoint(ctx, f.client, f.lane)
+	if err != nil || !f.next().Before(newest) {
+		return false, err
+	}
+	return true, f.reload(ctx)
+}
+
+func (f *Follower) sealRequest(at format.Position) store.Request {
+	r := f.probeRequest(at)
+	r.Op, r.Body = store.Claim, [][]byte{format.Seal{Lane: f.lane, At: at}.Encode()}
+	return r
+}

@@ -1,0 +1,7 @@
+// Package chores is an owner's background work, as sequential procedures. See [Chores].
+//
+//	chores.go     packs, merges, rewrites and expires; inherited.go reads back an earlier owner's segments
+//	collect.go    writes checkpoints, and deletes what is behind them
+//	move.go       releases partitions and shards to another lane
+//	spill.go      moves idle producers to the store, and recall.go asks after them
+package chores

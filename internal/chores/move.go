@@ -1,0 +1,153 @@
+package chores
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/chain"
+	"driftlog/internal/fold"
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+const (
+	// A parcel is chosen to fill one parcelShare of its room, about 12 MB, because it goes on
+	// growing until it is frozen and packed.
+	parcelShare = 4
+)
+
+// ErrMoveUnfinished means that the lane's last release has not been adopted yet.
+var ErrMoveUnfinished = errors.New("the lane's last move is not finished")
+
+// ErrNotPacking refuses a move before it has frozen anything, because its pack would fail as the last did.
+var ErrNotPacking = errors.New("the lane cannot pack")
+
+// Release sends another lane as much of the cargo as one record can carry, and returns the rest.
+// It writes a pack, so it takes turns with Pack.
+func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo fold.Cargo) (rest fold.Cargo, err error) {
+	var unfinished, unpacked bool
+	var bytes int
+	room := c.host.Bounds.ParcelRoom()
+	c.inspect(func(s *fold.State) {
+		unfinished, unpacked = s.Moves().Outgoing != nil, s.UnpackedBytes() > 0
+		cargo, rest, bytes = s.FirstParcel(cargo, room/parcelShare)
+	})
+	switch {
+	case unfinished:
+		return rest, ErrMoveUnfinished
+	case cargo.Empty() || to == c.lane:
+		return fold.Cargo{}, nil
+	case bytes > room: // and so its clients are not stopped for nothing
+		return rest, format.Within("a parcel", bytes, room)
+	case c.packFailed && unpacked && len(cargo.Partitions) > 0:
+		return rest, ErrNotPacking
+	}
+	if err := c.host.Freeze(ctx, cargo); err != nil {
+		return rest, err
+	}
+	upkeep, err := c.wrap(ctx, to, cargo)
+	if err == nil {
+		if err = format.Within("a parcel", upkeep.Release.Parcel.Bytes(), room); err != nil {
+			upkeep.Release = nil
+			err = errors.Join(err, c.host.Commit(ctx, upkeep))
+		}
+	}
+	if err != nil {
+		c.packFailed = errors.Is(err, store.ErrGivenUp)
+		return rest, c.announce(ctx, format.Upkeep{}, errors.Join(err, c.host.Freeze(ctx, fold.Cargo{})))
+	}
+	return rest, c.host.Commit(ctx, upkeep)
+}
+
+// wrap packs a frozen cargo's runs, and returns the packs' notices with the release that follows them.
+func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo fold.Cargo) (format.Upkeep, error) {
+	s := c.snapshot()
+	moving := slices.SortedFunc(slices.Values(cargo.Partitions), format.Partition.Compare)
+	s.partitions = slices.DeleteFunc(s.partitions, func(p format.PartitionState) bool {
+		_, found := slices.BinarySearchFunc(moving, p.Partition, format.Partition.Compare)
+		return !found
+	})
+	upkeep, err := c.writePacks(ctx, s, archive.PackBytes, math.MaxInt64, math.MaxInt)
+	if err != nil {
+		return format.Upkeep{}, err
+	}
+	for _, notice := range upkeep.Packs {
+		s.history.AddPack(notice, func(format.Partition) bool { return true })
+	}
+	release := &format.Release{To: to}
+	for _, p := range s.partitions {
+		p.Runs = nil
+		c.inspect(func(state *fold.State) {
+			if held := state.Held(p.Partition); held != nil {
+				release.Parcel.Partitions = append(release.Parcel.Partitions, format.MovedPartition{
+					State: p, LeaderEpoch: state.LeaderEpoch(p.Partition),
+					Root: s.history.Root(p.Partition), Producers: held.Producers.Since(p.Partition, 0),
+				})
+			}
+		})
+	}
+	for _, shard := range cargo.Shards {
+		c.inspect(func(state *fold.State) {
+			release.Parcel.Shards = append(release.Parcel.Shards, format.ShardState{Shard: shard, Records: state.Records(shard)})
+		})
+	}
+	upkeep.Release = release
+	return upkeep, nil
+}
+
+// LetGo gives up the packs that departed partitions no longer need. It asks the newest checkpoint
+// of the lane that each went to, which has either the partition or, if that has moved on, a root
+// that it keeps in the same way. Both are committed, and never ahead of the truth.
+func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
+	s := c.snapshot()
+	history, went := s.history, map[format.LaneID][]format.Partition{}
+	for _, d := range s.departed {
+		if root := history.Root(d.Partition); root != nil && len(root.Refs) > 0 {
+			went[d.To] = append(went[d.To], d.Partition)
+		}
+	}
+	var logs []archive.Log
+	for _, to := range slices.Sorted(maps.Keys(went)) {
+		theirs, failure := newestHistory(ctx, c.client, to)
+		err = errors.Join(err, failure)
+		for _, p := range went[to] {
+			if root := theirs.Root(p); root != nil && root.Released > history.Root(p).Released {
+				logs = append(logs, archive.Log{Partition: p, Start: root.Released, Retention: archive.Retention{Millis: -1, Bytes: -1}})
+			}
+		}
+	}
+	if len(logs) == 0 {
+		return 0, err
+	}
+	// This is only to find the packs. If other lanes have deleted pages that lead to them, a sweep will.
+	_, freed, _ := c.keeper(s).Expire(ctx, history, logs, c.client.Time())
+	var upkeep format.Upkeep
+	for _, log := range logs {
+		upkeep.LetGo = append(upkeep.LetGo, format.Trim{Partition: log.Partition, Start: log.Start, Released: log.Start})
+	}
+	if err := c.host.Commit(ctx, upkeep); err != nil {
+		return 0, err
+	}
+	deleted, failure := c.bury(ctx, freed)
+	return deleted, errors.Join(err, failure)
+}
+
+// newestHistory is empty if the lane has no checkpoint, or has just replaced it.
+func newestHistory(ctx context.Context, client store.Client, lane format.LaneID) (history archive.History, err error) {
+	listing := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Collect, Key: format.CheckpointsPrefix(lane), Limit: 1})
+	if len(listing.Objects) == 0 {
+		return history, listing.Err
+	}
+	checkpoint, err := fold.GetRoot(ctx, client, store.Collect, listing.Objects[0].Key)
+	switch {
+	case errors.Is(err, chain.ErrCollected):
+		return history, nil
+	case err != nil:
+		return history, err
+	}
+	return archive.Restore(checkpoint.History), nil
+}

@@ -1,0 +1,34 @@
+package fold
+
+import (
+	"driftlog/internal/format"
+)
+
+// A Sighting is a copy of a partition's state that stays valid without a lock.
+type Sighting struct {
+	format.PartitionState
+	// Lane has the segments that its runs are in.
+	Lane        format.LaneID
+	Root        *format.Root
+	LeaderEpoch int32
+	// LiveFrom is the oldest segment that a reader who kept up may still lack.
+	LiveFrom format.Position
+}
+
+// Sight copies a partition that is on the lane.
+func (s *State) Sight(p format.Partition, liveFrom format.Position) Sighting {
+	return Sighting{s.partitions[p].PartitionState, s.Lane, s.history.Root(p), s.LeaderEpoch(p), liveFrom}
+}
+
+// Bytes errs on the high side, by what has expired within the first ref or run.
+func (p *Sighting) Bytes() int64 {
+	total := format.BytesOf(p.Runs)
+	if p.Root != nil {
+		for _, ref := range p.Root.Refs {
+			if ref.End > p.Start {
+				total += ref.Bytes
+			}
+		}
+	}
+	return total
+}

@@ -1,0 +1,112 @@
+package fold
+
+import (
+	"maps"
+	"slices"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/format"
+)
+
+// History is the way to the lane's packs. The caller must not change it.
+func (s *State) History() *archive.History { return &s.history }
+
+// OldestUnpacked is the first slot whose body may be the only copy of some event.
+func (s *State) OldestUnpacked() format.Position {
+	oldest := s.Next
+	for _, p := range s.partitions {
+		if len(p.Runs) > 0 && p.Runs[0].Segment.Before(oldest) {
+			oldest = p.Runs[0].Segment
+		}
+	}
+	return oldest
+}
+
+// NewestUnpacked is the first of the last so many segments that hold unpacked runs.
+func (s *State) NewestUnpacked(segments int) format.Position {
+	seen := map[format.Position]bool{s.Next: true}
+	for _, p := range s.partitions {
+		for _, run := range p.Runs[max(0, len(p.Runs)-segments):] {
+			seen[run.Segment] = true
+		}
+	}
+	return slices.SortedFunc(maps.Keys(seen), format.Position.Compare)[max(0, len(seen)-1-segments)]
+}
+
+// applyUpkeep skips partitions that are gone: chores work from a state that is a moment old.
+func (s *State) applyUpkeep(u format.Upkeep) error {
+	for _, notice := range u.Packs {
+		if err := s.applyPack(notice); err != nil {
+			return err
+		}
+	}
+	for _, at := range u.SetAside {
+		if !slices.Contains(s.setAside, at) {
+			s.setAside = append(s.setAside, at)
+		}
+	}
+	for _, trim := range u.Trims {
+		p := s.partitions[trim.Partition]
+		if p == nil {
+			continue
+		}
+		if trim.Start > p.End {
+			return format.Damaged("trims partition %v to %d, past its end at %d", trim.Partition, trim.Start, p.End)
+		}
+		p.Start = max(p.Start, trim.Start)
+		s.dropRuns(p, p.Start)
+		s.history.Release(trim.Partition, trim.Released)
+	}
+	s.applySpills(u.Spills)
+	if u.Swept {
+		s.sweptTo = u.SweptTo
+	}
+	return nil
+}
+
+func (s *State) applyPack(notice format.PackNotice) error {
+	for _, entry := range notice.Entries {
+		p := s.partitions[entry.Partition]
+		if p == nil {
+			continue
+		}
+		root, ref := s.history.Root(entry.Partition), entry.Ref
+		packed := root.End()
+		rewrites := ref.End < packed && slices.ContainsFunc(root.Refs, func(old format.Ref) bool { return old.Base == ref.Base && old.End == ref.End })
+		if ref.Base > max(packed, p.Start) || ref.End > p.End || ref.End < packed && ref.End > p.Start && !rewrites {
+			return format.Damaged("packs offsets %d to %d of partition %v, which is packed up to %d of %d",
+				ref.Base, ref.End-1, entry.Partition, packed, p.End)
+		}
+		s.dropRuns(p, entry.Ref.End)
+	}
+	s.history.AddPack(notice, func(p format.Partition) bool { return s.partitions[p] != nil })
+	return nil
+}
+
+// dropRuns forgets the runs that end by an offset.
+func (s *State) dropRuns(p *Partition, offset int64) {
+	kept := format.RunsFrom(p.Runs, offset)
+	if dropped := p.Runs[:len(p.Runs)-len(kept)]; len(dropped) > 0 {
+		s.unpackedBytes -= format.BytesOf(dropped)
+		p.Runs = append([]format.StoredRun(nil), kept...) // so that the old array can be freed
+	}
+}
+
+// applySpills skips a partition that has left, even if it has come back: its spills may have changed.
+func (s *State) applySpills(notices []format.SpillNotice) {
+	for _, notice := range notices {
+		if p := s.partitions[notice.Partition]; p != nil && s.LeaderEpochOf(p) == notice.LeaderEpoch {
+			p.Spills = p.Spills.With(notice)
+			p.Producers.DropSpilled(p.Spills)
+		}
+	}
+}
+
+// Retains reports whether any of a run's events may still be read, here or on a lane that they have moved to.
+func (s *State) Retains(run format.Run) bool {
+	if p := s.partitions[run.Partition]; p != nil {
+		return run.Base+run.Count > p.Start
+	}
+	root := s.history.Root(run.Partition)
+	return root != nil && run.Base+run.Count > root.Released
+}

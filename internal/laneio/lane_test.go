@@ -1,0 +1,127 @@
+package laneio
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/batch"
+	"driftlog/internal/budget"
+	"driftlog/internal/chain"
+	"driftlog/internal/fold"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/store"
+	"driftlog/internal/storeio"
+	"driftlog/internal/tail"
+)
+
+type endings int
+
+func (*endings) Committed(*Lane, lane.Commit) {}
+func (e *endings) Ended(*Lane, chain.End)     { *e++ }
+
+var payments = format.Partition{Topic: 1}
+
+type keepAll struct{}
+
+func (keepAll) TopicDeleted(format.TopicID) bool    { return false }
+func (keepAll) RefreshTopics(context.Context) error { return nil }
+func (keepAll) Retention(format.TopicID) archive.Retention {
+	return archive.Retention{Millis: -1, Bytes: -1}
+}
+
+// waiter is a [lane.Waiter].
+type waiter func()
+
+func (w waiter) Done() { w() }
+
+// event is a batch with one event of producer 7, and no records.
+func event(sequence int32) batch.Batch {
+	b := make(batch.Batch, batch.HeaderBytes)
+	binary.BigEndian.PutUint32(b[8:], batch.HeaderBytes-12)
+	binary.BigEndian.PutUint64(b[43:], 7)
+	binary.BigEndian.PutUint32(b[53:], uint32(sequence))
+	binary.BigEndian.PutUint32(b[57:], 1)
+	return b
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// found opens a lane with one partition, in a store in memory. It does not start it.
+func found(t testing.TB, tailBytes int64, observer Observer) *Lane {
+	driver, logger := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{}), slog.New(slog.DiscardHandler)
+	config := Config{
+		Store: driver, Tail: tail.New(driver, tailBytes, logger), Limits: lane.DefaultLimits, Logger: logger, Topics: keepAll{},
+		Cold: archive.NewReader(t.Context(), archive.Index{Client: driver, Cache: archive.NewIndexCache(1 << 20)}, 1<<20),
+	}
+	config.Limits.FlushInterval = time.Millisecond
+	config.Metrics, config.Budget = NewMetrics(nil, config.Tail, config.Cold), budget.New(config.Limits.FlushInterval, store.TwinsAuto, driver)
+	state, err := fold.NewFollower(driver, 0).TakeOver(t.Context(), 1, format.NewNonce())
+	must(t, err)
+	placed := &format.Segment{At: state.Next, Nonce: state.Nonce, Placement: format.Placement{CatalogSlots: 1, Partitions: []format.Partition{payments}}}
+	must(t, state.Apply(placed))
+	return New(config, state, observer)
+}
+
+// An observer that heard of the end while it was still announcing the lane would announce it for ever.
+func TestAnObserverHearsNothingBeforeStart(t *testing.T) {
+	var heard endings
+	l := found(t, 1<<20, &heard)
+	if l.Abandon(); heard != 0 {
+		t.Fatal("the observer was called before Start")
+	}
+	if l.Start(); heard != 1 {
+		t.Fatalf("the observer heard of the end %d times", heard)
+	}
+}
+
+func TestAPackedRunIsForgottenOnceItsBodyHasLeftTheTail(t *testing.T) {
+	const bodies = 3
+	l := found(t, bodies*batch.HeaderBytes, new(endings))
+	defer l.Abandon()
+	l.config.Tail.Begin(l.ID, l.Epoch, l.owner.State().Next)
+	l.stepper.Start() // and start no chores
+	for sequence := range int32(4 * bodies) {
+		l.Append([]lane.Append{{Partition: payments, Batch: event(sequence), Waiter: waiter(func() {})}})
+		must(t, l.await(t.Context(), (*lane.Owner).Confirm))
+		_, err := l.chores.Pack(t.Context(), archive.PackBytes, archive.PackBytes)
+		must(t, err)
+	}
+	l.Inspect(func(*fold.State) {
+		if runs := l.owner.PackedRuns(payments); runs != bodies {
+			t.Errorf("it has %d runs, for %d bodies", runs, bodies)
+		}
+	})
+}
+
+// BenchmarkAppend is the way of a batch from Append to its answer, with a store that takes no time.
+func BenchmarkAppend(b *testing.B) {
+	l := found(b, 1<<20, new(endings))
+	defer l.Abandon()
+	l.stepper.Start()
+	var answered sync.WaitGroup
+	appends := make([]lane.Append, 4096)
+	for i := range appends {
+		appends[i] = lane.Append{Partition: payments, Batch: event(0), Waiter: &answered}
+	}
+	b.ReportAllocs()
+	for sequence := 0; b.Loop(); sequence++ {
+		i := sequence % len(appends)
+		if i == 0 {
+			answered.Wait()
+		}
+		binary.BigEndian.PutUint32(appends[i].Batch[53:], uint32(sequence))
+		answered.Add(1)
+		l.Append(appends[i : i+1])
+	}
+}

@@ -1,0 +1,224 @@
+package laneio
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"driftlog/internal/fold"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/tail"
+)
+
+const (
+	// A mirror that is wanted looks this often while its lane moves, and otherwise this often.
+	busyLookInterval, idleLookInterval = 100 * time.Millisecond, 250 * time.Millisecond
+	// leapAfter is how long a mirror may go without news before it doubts that it is at the end.
+	leapAfter = time.Second
+	// maxImageAge is how old a look may be for a reader at the end to be told that there is no more.
+	maxImageAge = 400 * time.Millisecond
+	// lookPatience is how long readers wait for a look before they are told to try another node.
+	lookPatience, lookTimeout = 1200 * time.Millisecond, 10 * time.Second
+	// keepUnwanted is how long a mirror that nobody wants keeps its memory. It sends no request meanwhile.
+	keepUnwanted = 5 * time.Second
+	// LeapBytes is about what the heads of a busy lane's slots take in a leap.
+	LeapBytes = 4 << 20
+)
+
+// Mirrors is the shell around a node's [Mirror]s. It serves any partition's readers from the store,
+// and runs a lane's mirror only for as long as they ask.
+type Mirrors struct {
+	config Config
+	leaps  chan struct{} // a semaphore
+
+	mu    sync.Mutex
+	lanes map[format.LaneID]*mirrored
+}
+
+// mirrored is what a mirror's goroutine shares with its readers, under the lock.
+type mirrored struct {
+	wake chan struct{}
+	// What is asked of it.
+	wanted        bool
+	seed          *fold.State
+	confirmations []chan<- *fold.Image
+	// image is from the look that began at lookedAt. owedSince is when the first look since began, if any has.
+	image               *fold.Image
+	lookedAt, owedSince time.Time
+}
+
+// NewMirrors lets so many leap at once.
+func NewMirrors(config Config, maxLeaps int) *Mirrors {
+	return &Mirrors{config: config, leaps: make(chan struct{}, maxLeaps), lanes: map[format.LaneID]*mirrored{}}
+}
+
+// Seed takes a committed state, in case its lane's readers come. It keeps nothing of it but a copy.
+func (ms *Mirrors) Seed(state *fold.State) {
+	bare := state.Bare()
+	ms.ask(state.Lane, func(m *mirrored) { m.seed = bare })
+}
+
+// Prepare has a lane's mirror take one look, ahead of its readers.
+func (ms *Mirrors) Prepare(id format.LaneID) { ms.ask(id, func(m *mirrored) { m.wanted = true }) }
+
+func (ms *Mirrors) ask(id format.LaneID, request func(*mirrored)) {
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	m := ms.lanes[id]
+	if m == nil {
+		m = &mirrored{wake: make(chan struct{}, 1)}
+		ms.lanes[id] = m
+		go ms.run(id, m)
+	}
+	request(m)
+	nudge(m.wake)
+}
+
+// run looks once for each time that it is wanted. Every look wakes the waiting fetches, which then want another.
+func (ms *Mirrors) run(id format.LaneID, m *mirrored) {
+	mirror := fold.NewMirror(ms.config.Store, id)
+	var due, newsAt time.Time
+	for {
+		confirmations, wanted := ms.awaitTurn(id, m, mirror, due)
+		if !wanted {
+			return
+		}
+		began, before := time.Now(), mirror.Image()
+		leap := began.Sub(newsAt) > leapAfter
+		err := ms.look(mirror, leap, len(confirmations) > 0)
+		image := mirror.Image()
+		if due = began.Add(idleLookInterval); err != nil {
+			image, due = nil, time.Now().Add(tail.FailureMemory)
+			ms.config.Logger.Warn("cannot serve a lane's readers from the store", "lane", id, "err", err)
+		} else if leap || image != before {
+			newsAt, due = time.Now(), began.Add(busyLookInterval)
+		}
+		ms.mu.Lock()
+		if m.image = image; image != nil {
+			m.lookedAt, m.owedSince = began, time.Time{}
+		} else {
+			m.owedSince = began.Add(-lookPatience)
+		}
+		ms.mu.Unlock()
+		for _, confirmed := range confirmations {
+			confirmed <- image
+		}
+		ms.config.Tail.Changed.Raise()
+	}
+}
+
+// awaitTurn returns when a look is to begin, or else forgets the mirror.
+func (ms *Mirrors) awaitTurn(id format.LaneID, m *mirrored, mirror *fold.Mirror, due time.Time) (confirmations []chan<- *fold.Image, wanted bool) {
+	for expired := false; ; {
+		ms.mu.Lock()
+		if m.seed != nil {
+			mirror.Seed(m.seed)
+			m.seed, expired = nil, false
+		}
+		wait := keepUnwanted
+		if len(m.confirmations) > 0 {
+			wait = 0
+		} else if m.wanted {
+			wait = time.Until(due)
+		}
+		switch {
+		case expired && wait == keepUnwanted:
+			delete(ms.lanes, id)
+			ms.mu.Unlock()
+			return nil, false
+		case wait <= 0:
+			confirmations, m.confirmations, m.wanted = m.confirmations, nil, false
+			if m.owedSince.IsZero() {
+				m.owedSince = time.Now()
+			}
+			ms.mu.Unlock()
+			return confirmations, true
+		}
+		ms.mu.Unlock()
+		select {
+		case <-m.wake:
+		case <-time.After(wait):
+			expired = true
+		}
+	}
+}
+
+func (ms *Mirrors) look(mirror *fold.Mirror, leap, confirm bool) (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
+	defer cancel()
+	ms.config.Metrics.looks.Inc()
+	if leap {
+		ms.leaps <- struct{}{}
+		err = mirror.Leap(ctx)
+		<-ms.leaps
+	}
+	switch {
+	case err != nil:
+		return err
+	case confirm:
+		return mirror.Confirm(ctx)
+	case leap:
+		return nil
+	}
+	return mirror.Look(ctx)
+}
+
+// Read is [Lane.ReadUnconfirmed] for a partition that has been on some lane. It ignores the client's
+// leader epoch, which guards against a log that was cut. While the partition is being looked for,
+// the read is Loading and its End is -1. What is out of range must go to ConfirmOutOfRange.
+func (ms *Mirrors) Read(r *lane.Read, from format.LaneID, maxBytes int, atLeastOne bool) {
+	var late, stuck bool
+	p, found := fold.Trace(r.Partition, from, r.Offset, func(id format.LaneID) (image *fold.Image) {
+		ms.ask(id, func(m *mirrored) {
+			m.wanted, image = true, m.image
+			late = late || time.Since(m.lookedAt) > maxImageAge
+			stuck = stuck || !m.owedSince.IsZero() && time.Since(m.owedSince) > lookPatience
+		})
+		return image
+	})
+	r.Reset()
+	r.Start, r.End = p.Start, p.End
+	switch {
+	case found && p.Start <= r.Offset && r.Offset < p.End:
+		if lane.ReadSighted(ms.config.Tail, r, &p, min(maxBytes, r.MaxBytes), atLeastOne); r.Err != nil {
+			r.Err = lane.ErrNotOwner // it may have been collected: only the owner can call it damaged
+		}
+	case stuck || !found && !late:
+		r.Err = lane.ErrNotOwner
+	case !found || late && r.Offset > p.End:
+		r.Start, r.End, r.Loading = -1, -1, true
+	case r.Offset == p.End:
+		r.Loading = late
+	default:
+		r.Err = lane.ErrOutOfRange
+	}
+}
+
+// ConfirmOutOfRange is [Lane.ConfirmOutOfRange].
+func (ms *Mirrors) ConfirmOutOfRange(ctx context.Context, from format.LaneID, reads []*lane.Read) {
+	ms.confirmed(ctx, from).JudgeRanges(reads)
+}
+
+// Lookup is [Lane.Lookup] for partitions that have been on one lane.
+func (ms *Mirrors) Lookup(ctx context.Context, from format.LaneID, lookups []*lane.Lookup) {
+	ms.confirmed(ctx, from).LookUp(ctx, stored{&ms.config}, lookups)
+	for _, q := range lookups {
+		if q.Err != nil {
+			q.Err = lane.ErrNotOwner
+		}
+	}
+}
+
+func (ms *Mirrors) confirmed(ctx context.Context, from format.LaneID) lane.Finder {
+	return lane.Mirrored(from, func(id format.LaneID) *fold.Image {
+		confirmed := make(chan *fold.Image, 1)
+		ms.ask(id, func(m *mirrored) { m.confirmations = append(m.confirmations, confirmed) })
+		select {
+		case image := <-confirmed:
+			return image
+		case <-ctx.Done():
+			return nil
+		}
+	})
+}

@@ -1,0 +1,139 @@
+package laneio
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/fold"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/store"
+)
+
+// readsPerLock bounds how long a fetch of many partitions keeps appends waiting.
+const readsPerLock = 64
+
+// Read fills in reads from memory, up to maxBytes in all. With atLeastOne, a first batch is given
+// whatever its size, or a reader could never get past it.
+func (l *Lane) Read(ctx context.Context, reads []lane.Read, maxBytes int, atLeastOne bool) (bytes int) {
+	bytes, outOfRange := l.ReadUnconfirmed(reads, maxBytes, atLeastOne)
+	l.ConfirmOutOfRange(ctx, outOfRange)
+	return bytes
+}
+
+// ReadUnconfirmed is the part of Read that never waits. It is for a fetch that spans lanes, which
+// must pass what is out of range to ConfirmOutOfRange.
+func (l *Lane) ReadUnconfirmed(reads []lane.Read, maxBytes int, atLeastOne bool) (bytes int, outOfRange []*lane.Read) {
+	l.signs.visit()
+	for some := range slices.Chunk(reads, readsPerLock) {
+		bytes += l.read(some, maxBytes-bytes, atLeastOne && bytes == 0)
+	}
+	for i := range reads {
+		if reads[i].Err == lane.ErrOutOfRange {
+			outOfRange = append(outOfRange, &reads[i])
+		}
+	}
+	return bytes, outOfRange
+}
+
+func (l *Lane) read(reads []lane.Read, maxBytes int, atLeastOne bool) (bytes int) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.owner.Read(l.config.Tail, reads, maxBytes, atLeastOne)
+}
+
+// Excerpt is [lane.Owner.Excerpt].
+func (l *Lane) Excerpt(r *lane.Read, atLeastOne bool) lane.Extent {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.owner.Excerpt(l.config.Tail, r, atLeastOne)
+}
+
+// ConfirmOutOfRange is [lane.ConfirmOutOfRange].
+func (l *Lane) ConfirmOutOfRange(ctx context.Context, reads []*lane.Read) {
+	lane.ConfirmOutOfRange(ctx, (*host)(l), reads)
+}
+
+// Lookup is [lane.LookUp].
+func (l *Lane) Lookup(ctx context.Context, lookups []*lane.Lookup) {
+	lane.LookUp(ctx, (*host)(l), stored{&l.config}, lookups)
+}
+
+// DeleteRecords is [lane.DeleteRecords].
+func (l *Lane) DeleteRecords(ctx context.Context, deletions []*lane.Deletion) {
+	lane.DeleteRecords(ctx, (*host)(l), deletions)
+}
+
+// Spans is for operators. Unlike a Lookup it is not confirmed, and so may be a zombie's.
+func (l *Lane) Spans() (spans []lane.Span) {
+	var partitions []format.Partition
+	l.Inspect(func(s *fold.State) { partitions = slices.Clone(s.Partitions()) })
+	for _, partition := range partitions {
+		if p, err := (*host)(l).Sight(partition, lane.AnyLeaderEpoch); err == nil {
+			spans = append(spans, lane.Span{Partition: partition, Start: p.Start, End: p.End, Bytes: p.Bytes()})
+		}
+	}
+	return spans
+}
+
+// ReadCold fills in, up to maxBytes in all, one consumer's reads of a lane for which [Read.Cold] holds.
+// They come together because neighbouring partitions share their gets.
+func (c *Config) ReadCold(id format.LaneID, reads []*lane.Read, maxBytes int, atLeastOne bool) (bytes int) {
+	fetch := archive.Fetch{
+		Replay:   archive.ReplayID{Lane: id, Consumer: reads[0].Consumer},
+		Reads:    make([]archive.Read, len(reads)),
+		MaxBytes: maxBytes, AtLeastOne: atLeastOne, Wake: c.Tail.ChangedOrLoaded.Raise,
+	}
+	for i, r := range reads {
+		fetch.Reads[i] = archive.Read{Root: r.Packs(), Offset: r.Offset, MaxBytes: r.MaxBytes, Batches: r.Batches}
+	}
+	c.Cold.Read(fetch)
+	for i, cold := range fetch.Reads {
+		r := reads[i]
+		r.Batches, r.Bytes, r.Err, r.Loading = cold.Batches, cold.Bytes, cold.Err, cold.Bytes == 0 && cold.Err == nil
+		bytes += r.Bytes
+	}
+	return bytes
+}
+
+// A host is a Lane as a [lane.Host].
+type host Lane
+
+func (h *host) Await(ctx context.Context, event func(o *lane.Owner, done func(error))) error {
+	return (*Lane)(h).await(ctx, event)
+}
+
+func (h *host) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighting, error) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.owner.Sight(partition, leaderEpoch)
+}
+
+// maxSeeksAtOnce bounds the seeks of one request that are reading segments.
+const maxSeeksAtOnce = 64
+
+// stored is a node's [lane.Stored].
+type stored struct{ config *Config }
+
+func (s stored) Search(ctx context.Context, searches []archive.Search) {
+	s.config.Cold.Index().Search(ctx, searches)
+}
+
+func (s stored) Body(ctx context.Context, id format.LaneSlot, class store.Class) ([]byte, error) {
+	return s.config.Tail.Await(ctx, id, class)
+}
+
+func (stored) SideBySide(count int, do func(i int)) {
+	var group errgroup.Group
+	group.SetLimit(maxSeeksAtOnce)
+	for i := range count {
+		group.Go(func() error {
+			do(i)
+			return nil
+		})
+	}
+	_ = group.Wait() // which has no error to give
+}

@@ -1,0 +1,41 @@
+package laneio
+
+import (
+	"sync/atomic"
+	"time"
+
+	"driftlog/internal/lane"
+)
+
+// signs can be read without the lane's lock, which a checkpoint may hold for longer than a ping can wait.
+type signs struct {
+	since, bytes atomic.Int64
+	visited      atomic.Bool
+	// packFailing and spillFailing are of those chores' last rounds. Appends have waited behind such a failure for blocked.
+	packFailing, spillFailing atomic.Bool
+	blocked                   atomic.Int64
+}
+
+func (s *signs) follow(o *lane.Owner) {
+	if since, bytes := o.Undecided(); int64(since) != s.since.Load() {
+		s.since.Store(int64(since))
+		s.bytes.Store(bytes)
+	}
+}
+
+// visit is on the hot path, so it rarely writes.
+func (s *signs) visit() {
+	if !s.visited.Load() {
+		s.visited.Store(true)
+	}
+}
+
+// TakeSigns takes no lock.
+func (l *Lane) TakeSigns() lane.Signs {
+	age := max(0, time.Since(l.began)-time.Duration(l.signs.since.Load()))
+	signs := lane.Signs{Lane: l.ID, Undecided: age, Bytes: l.signs.bytes.Load(), Visited: l.signs.visited.Swap(false)}
+	if blocked := time.Duration(l.signs.blocked.Load()); blocked > age {
+		signs.Undecided, signs.Bytes = blocked, l.config.Tail.PackBytes()
+	}
+	return signs
+}

@@ -1,0 +1,78 @@
+package producers
+
+import (
+	"errors"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+)
+
+// A partition's table has only the producers that are busy, and their last five batches. What it
+// cannot say of a batch, the store can: an idle producer is in a spill, and any batch is in the
+// log. The append waits for that, with its producer's later ones behind it. Nothing is guessed.
+
+// A Recall is a question about a batch, which only the store can answer. The owner asks
+// it, and waits for [Recall.Consult] and then, if need be, [Recall.Search].
+type Recall struct {
+	Partition format.Partition
+	Batch     BatchName
+	// Spill is the one that would have the producer. It is zero if the table has.
+	Spill format.SpillRef
+	// Before is an offset after the producer's last batch.
+	Before int64
+
+	// Entry is what the spill has. If that is or may have been lost, the log stands in for it.
+	Entry  *format.Producer
+	Lost   bool
+	Damage error
+	// Finding is what the log has, and Offset where.
+	Finding   Finding
+	Offset    int64
+	Followers []PlacedBatch
+	Err       error
+}
+
+// A BatchName tells a batch from any other that its producer could send with the same sequence.
+type BatchName struct {
+	format.Sequence // with no offset
+	maxTimestamp    int64
+}
+
+// A PlacedBatch is one that is in the log.
+type PlacedBatch struct {
+	BatchName
+	Offset int64
+}
+
+func NameOf(b batch.Batch) BatchName { return BatchName{SequenceOf(b, 0), b.MaxTimestamp()} }
+
+// A Finding is what the log has of a batch.
+type Finding uint8
+
+const (
+	NotSearched Finding = iota
+	Original            // the batch itself
+	OtherBatch          // another one in its place
+	LaterBatch          // one that follows it, and was made no earlier
+	NoBatch             // none of these
+)
+
+// Consult looks for the producer in its spill, and reports whether the log must be searched too.
+func (r *Recall) Consult(read func() (*format.Spill, error)) (search bool) {
+	if r.Spill.Producers == 0 {
+		return true
+	}
+	spill, err := read()
+	switch {
+	case errors.Is(err, format.ErrDamaged):
+		r.Lost, r.Damage = true, err
+		return true
+	case err != nil:
+		r.Err = err
+		return false
+	}
+	r.Entry = spill.Find(r.Batch.Producer)
+	r.Lost = r.Entry == nil && r.Spill.Partial
+	verdict, _ := Judge(r.Entry, r.Batch.Sequence)
+	return r.Lost || verdict == OldRetry
+}

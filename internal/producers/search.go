@@ -1,0 +1,138 @@
+package producers
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+)
+
+const (
+	// SearchReadAhead is how many chunks or segments a search reads at once.
+	SearchReadAhead = 8
+	// A search that goes back from the producer's last batch begins with firstStride offsets.
+	firstStride, strideGrowth = 64, 4
+	// maxSearchAttempts allows for objects that are packed, merged or expired under a search.
+	maxSearchAttempts = 3
+	// maxFollowers is how many of the batches after the wanted one a search notes. Their retries come next.
+	maxFollowers = 16
+)
+
+// A search is for one batch of one producer, which is from lo up to hi if it is in the log at all.
+type search struct {
+	*Recall
+	lo, hi int64
+	log    Log
+}
+
+// A Log is a partition's committed batches, as of one moment.
+type Log struct {
+	Start int64
+	Root  *format.Root
+	Index archive.Index
+	Runs  []format.StoredRun
+	// Read shows the batches of some of those runs, in order.
+	Read func(ctx context.Context, runs []format.StoredRun, show func([]byte)) error
+}
+
+// Search looks for the batch in the log.
+//
+// A retry has its original's timestamps, so the index that serves seeks by time usually leads straight
+// there. But timestamps are the producers', and may all be the same. Sequences do rise with offsets,
+// so the search then strides back from the producer's last batch, and halves what is left.
+func (r *Recall) Search(ctx context.Context, current func() (Log, error)) {
+	s := search{Recall: r, hi: r.Before}
+	r.Finding = NoBatch
+	for range maxSearchAttempts {
+		if s.log, r.Err = current(); r.Err != nil {
+			return
+		}
+		s.lo = max(s.lo, s.log.Start)
+		if r.Err = s.narrow(ctx); r.Err == nil || ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+func (s *search) narrow(ctx context.Context) (err error) {
+	// The batch is not from start up to next.
+	start, next := s.lo, s.lo
+	for stride := int64(firstStride); s.lo < s.hi; {
+		if next, err = s.lookFrom(ctx, next); err != nil {
+			return err
+		}
+		switch {
+		case start <= s.lo:
+			s.lo = max(s.lo, next)
+		case next >= s.hi:
+			s.hi = min(s.hi, start)
+		default:
+			continue // nothing of the producer's so far
+		}
+		start = max(s.hi-stride, s.lo+(s.hi-s.lo)/2)
+		next, stride = start, min(stride, math.MaxInt32)*strideGrowth
+	}
+	return nil
+}
+
+// lookFrom reads the next few chunks or runs that are not older than the batch, and returns the offset after them.
+func (s *search) lookFrom(ctx context.Context, offset int64) (next int64, err error) {
+	if offset < s.log.Root.End() {
+		chunks, next, err := s.log.Index.Since(ctx, s.log.Root, offset, s.Batch.maxTimestamp, SearchReadAhead)
+		if err != nil {
+			return 0, err
+		}
+		for _, chunk := range chunks {
+			s.look(chunk)
+		}
+		if len(chunks) == SearchReadAhead {
+			return next, nil
+		}
+		offset = s.log.Root.End()
+	}
+	var runs []format.StoredRun
+	next = math.MaxInt64
+	for _, run := range format.RunsFrom(s.log.Runs, offset) {
+		if len(runs) == SearchReadAhead || run.Base >= s.hi {
+			next = run.Base
+			break
+		}
+		if run.MaxTimestamp >= s.Batch.maxTimestamp {
+			runs = append(runs, run)
+		}
+	}
+	return next, s.log.Read(ctx, runs, s.look)
+}
+
+// look narrows the search by each of the producer's batches that it is shown.
+func (s *search) look(data []byte) {
+	wanted := s.Batch
+	for b := batch.First(data); b != nil; b = batch.First(data) {
+		data = data[len(b):]
+		switch stored := NameOf(b); {
+		case stored.Producer != wanted.Producer || stored.Epoch != wanted.Epoch:
+		case stored == wanted:
+			s.Finding, s.Offset, s.hi = Original, b.BaseOffset(), 0
+		case wrap(wanted.First-stored.First) < stored.Count:
+			s.Finding, s.hi = OtherBatch, 0
+		case wrap(stored.First-wanted.First) > math.MaxInt32/2:
+			s.lo = max(s.lo, b.NextOffset())
+		default:
+			if s.hi = min(s.hi, b.BaseOffset()); s.Finding == NoBatch && stored.maxTimestamp >= wanted.maxTimestamp {
+				s.Finding = LaterBatch
+			}
+			s.Followers = slices.Insert(s.Followers, s.followersBefore(b.BaseOffset()), PlacedBatch{stored, b.BaseOffset()})
+			s.Followers = s.Followers[:min(len(s.Followers), maxFollowers)]
+		}
+	}
+}
+
+func (s *search) followersBefore(offset int64) (n int) {
+	for n < len(s.Followers) && s.Followers[n].Offset < offset {
+		n++
+	}
+	return n
+}

@@ -1,0 +1,274 @@
+package tail
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/fold"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/store"
+	"driftlog/internal/storeio"
+)
+
+const (
+	// maxLoads bounds the segments being read back at once in each class.
+	maxLoads = 64
+	// LoadTimeout is how long one is waited for, and FailureMemory how long readers are
+	// given its error before it is tried again.
+	LoadTimeout   = 10 * time.Second
+	FailureMemory = time.Second
+)
+
+// A Tail is the bodies of a node's most recent segments, which serve live reads. All its lanes
+// share one. A body that is not here, because an earlier owner wrote it or newer ones have
+// pushed it out, is loaded from the store.
+//
+// Bodies that are not in a pack yet are never pushed out, so packing reads nothing back. If they
+// alone fill the Tail, appends wait.
+type Tail struct {
+	// Changed is raised when a read may give more than it did.
+	Changed lane.Signal
+	// ChangedOrLoaded is also raised when part of a pack has arrived, which live readers need not hear.
+	ChangedOrLoaded lane.Signal
+
+	store    *storeio.Driver
+	logger   *slog.Logger
+	maxBytes atomic.Int64
+
+	mu     sync.RWMutex
+	bodies map[format.LaneSlot][]byte
+	order  []format.LaneSlot // oldest first
+	bytes  int64
+	// needs are those of the lanes that the node owns, and neededBytes their sum.
+	needs       map[format.LaneID]*need
+	neededBytes int64
+	// loads has nil for those under way, and the error of those that failed.
+	loads   map[format.LaneSlot]error
+	loading map[store.Class]int
+}
+
+// A need is the bodies that one lane has yet to pack: all from a position on.
+type need struct {
+	epoch format.Epoch
+	from  format.Position
+	bytes int64
+}
+
+func New(driver *storeio.Driver, maxBytes int64, logger *slog.Logger) *Tail {
+	t := &Tail{
+		store: driver, logger: logger,
+		bodies: map[format.LaneSlot][]byte{}, needs: map[format.LaneID]*need{},
+		loads: map[format.LaneSlot]error{}, loading: map[store.Class]int{},
+	}
+	t.Changed.Also = &t.ChangedOrLoaded
+	t.Resize(maxBytes)
+	return t
+}
+
+// Resize changes how much the Tail may hold.
+func (t *Tail) Resize(maxBytes int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.maxBytes.Store(maxBytes)
+	t.evict()
+}
+
+// MaxBytes is how much it may hold.
+func (t *Tail) MaxBytes() int64 { return t.maxBytes.Load() }
+
+// Bytes is how much it holds.
+func (t *Tail) Bytes() int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.bytes
+}
+
+// Keep must be given only committed segments: a slot past a closing seal may hold garbage.
+func (t *Tail) Keep(id format.LaneSlot, body []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(body) == 0 || t.bodies[id] != nil {
+		return
+	}
+	t.bodies[id], t.order = body, append(t.order, id)
+	t.bytes += int64(len(body))
+	if n := t.neededBy(id); n != nil {
+		n.bytes += int64(len(body))
+		t.neededBytes += int64(len(body))
+	}
+	t.evict()
+}
+
+// Oldest is the first of a lane's bodies that is here, if one is before a position.
+func (t *Tail) Oldest(lane format.LaneID, otherwise format.Position) format.Position {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	oldest := otherwise
+	for _, id := range t.order {
+		if id.Lane == lane && id.At.Before(oldest) {
+			oldest = id.At
+		}
+	}
+	return oldest
+}
+
+func (t *Tail) neededBy(id format.LaneSlot) *need {
+	if n := t.needs[id.Lane]; n != nil && !id.At.Before(n.from) {
+		return n
+	}
+	return nil
+}
+
+// evict drops the oldest bodies that are not needed, but never the newest: someone waits for it.
+func (t *Tail) evict() {
+	for i := 0; t.bytes > max(t.maxBytes.Load(), t.neededBytes) && i < len(t.order)-1; {
+		if id := t.order[i]; t.neededBy(id) != nil {
+			i++
+		} else {
+			t.bytes -= int64(len(t.bodies[id]))
+			delete(t.bodies, id)
+			t.order = slices.Delete(t.order, i, i+1)
+		}
+	}
+}
+
+// Begin, NeedFrom and NeedNone follow an owner's oldest unpacked segment through its epoch.
+func (t *Tail) Begin(lane format.LaneID, epoch format.Epoch, from format.Position) {
+	t.changeNeeds(func() { t.needs[lane] = &need{epoch: epoch, from: from} })
+}
+
+func (t *Tail) NeedFrom(lane format.LaneID, from format.Position) {
+	t.changeNeeds(func() {
+		if n := t.needs[lane]; n != nil && n.from.Before(from) {
+			n.from = from
+		}
+	})
+}
+
+func (t *Tail) NeedNone(lane format.LaneID, epoch format.Epoch) {
+	t.changeNeeds(func() {
+		if n := t.needs[lane]; n != nil && n.epoch == epoch {
+			delete(t.needs, lane)
+		}
+	})
+}
+
+func (t *Tail) changeNeeds(change func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change()
+	t.neededBytes = 0
+	for _, n := range t.needs {
+		n.bytes = 0
+	}
+	for _, id := range t.order {
+		if n := t.neededBy(id); n != nil {
+			n.bytes += int64(len(t.bodies[id]))
+			t.neededBytes += int64(len(t.bodies[id]))
+		}
+	}
+	t.evict()
+}
+
+// PackBytes leaves room for a pack that is being written, the next, and some that is packed.
+func (t *Tail) PackBytes() int64 { return min(archive.PackBytes, t.maxBytes.Load()/3) }
+
+// WantsPack reports whether a lane with so much unpacked should pack now: it has enough, or the
+// lanes together are running out of room and it has no less than the average.
+func (t *Tail) WantsPack(unpackedBytes int64) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return unpackedBytes >= t.PackBytes() || t.neededBytes > t.maxBytes.Load()*2/3 && t.isAboveAverage(unpackedBytes)
+}
+
+// Overflowing reports whether a lane's appends must wait for packing. Quiet lanes carry on.
+func (t *Tail) Overflowing(lane format.LaneID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	n := t.needs[lane]
+	return t.neededBytes > t.maxBytes.Load() && n != nil && t.isAboveAverage(n.bytes)
+}
+
+func (t *Tail) isAboveAverage(bytes int64) bool {
+	return bytes*int64(len(t.needs)) >= min(t.neededBytes, t.maxBytes.Load())
+}
+
+// UnpackedBytes is how much of the Tail is waiting to be packed.
+func (t *Tail) UnpackedBytes() int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.neededBytes
+}
+
+// Body returns nil if it is not in memory.
+func (t *Tail) Body(id format.LaneSlot) []byte {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.bodies[id]
+}
+
+// Await returns a body, loading it if need be.
+func (t *Tail) Await(ctx context.Context, id format.LaneSlot, class store.Class) ([]byte, error) {
+	for {
+		changed := t.Changed.Next()
+		if body := t.Body(id); body != nil {
+			return body, nil
+		}
+		if err := t.Load(id, class); err != nil {
+			return nil, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Load begins to read a segment back, if there is room. It returns the error of a recent attempt.
+func (t *Tail) Load(id format.LaneSlot, class store.Class) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err, known := t.loads[id]; known || t.bodies[id] != nil || t.loading[class] >= maxLoads {
+		return err
+	}
+	t.loads[id] = nil
+	t.loading[class]++
+	ctx, cancel := context.WithTimeout(context.Background(), LoadTimeout)
+	t.store.Go(ctx, fold.SegmentRequest(id, class), func(result store.Result) {
+		cancel()
+		body, err := fold.SegmentBody(id, result)
+		t.loaded(id, class, body, err)
+	})
+	return nil
+}
+
+func (t *Tail) loaded(id format.LaneSlot, class store.Class, body []byte, err error) {
+	forget := func() {
+		t.mu.Lock()
+		delete(t.loads, id)
+		t.loading[class]--
+		t.mu.Unlock()
+		t.Changed.Raise()
+	}
+	if err == nil {
+		t.Keep(id, body)
+		forget()
+		return
+	}
+	t.mu.Lock()
+	t.loads[id] = err
+	needed := t.neededBy(id) != nil
+	t.mu.Unlock()
+	if needed { // or else it was packed and collected meanwhile, and its readers have moved on
+		t.logger.Error("cannot read a segment", "err", err)
+	}
+	t.Changed.Raise()
+	time.AfterFunc(FailureMemory, forget)
+}

@@ -1,0 +1,116 @@
+package layers
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// pure are the packages that have no clock, socket, file, goroutine or randomness of their own, so that
+// the simulator can run them from a seed. Whatever they import from internal/ is held to the same.
+var pure = []string{"chain", "producers", "fold", "chores", "budget", "lane"}
+
+// harmless is all that they may import from outside internal/.
+var harmless = []string{
+	"bytes", "cmp", "container/list", "context", "encoding/binary", "errors", "fmt", "hash/crc32", "hash/fnv", "io",
+	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "sync", "sync/atomic", "time", "unsafe",
+	"github.com/twmb/franz-go/pkg/kmsg",
+}
+
+// impure are the names in those packages, and in ours, that they may not use.
+var impure = map[string][]string{
+	"time":    {"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"},
+	"context": {"WithTimeout", "WithTimeoutCause", "WithDeadline", "WithDeadlineCause", "AfterFunc"},
+	"fmt":     {"Print", "Printf", "Println", "Scan", "Scanf", "Scanln"},
+	"format":  {"NewNonce"},
+	"archive": {"Reader", "NewReader"},
+}
+
+// excused are the other imports that a file may have, by their beginnings.
+var excused = map[string][]string{
+	"format/names.go":    {"crypto/rand"},  // for NewNonce
+	"producers/table.go": {"hash/maphash"}, // nothing that can be seen depends on its seed
+	"batch/inflate.go":   {"runtime", "github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
+}
+
+// coldReader is the one file with a clock that a pure package can reach. Package chain cannot.
+const coldReader = "archive/reader.go"
+
+func TestPurePackagesHaveNoClockSocketOrGoroutine(t *testing.T) {
+	for _, pkg := range reachable(internalImports(t), pure...) {
+		files, err := filepath.Glob(filepath.Join(internalDir, pkg, "*.go"))
+		if err != nil || len(files) == 0 {
+			t.Fatalf("internal/%s has no files: %v", pkg, err)
+		}
+		for _, file := range files {
+			if name := path.Join(pkg, filepath.Base(file)); !strings.HasSuffix(name, "_test.go") && name != coldReader {
+				for _, fault := range impurities(t, name, nil) {
+					t.Errorf("internal/%s must be pure, and %s", name, fault)
+				}
+			}
+		}
+	}
+}
+
+func TestTheProtocolImportsOnlyRequestsAndFormats(t *testing.T) {
+	if got, want := reachable(internalImports(t), "chain"), []string{"chain", "format", "store"}; !slices.Equal(got, want) {
+		t.Errorf("package chain reaches %v, want %v", got, want)
+	}
+}
+
+func TestEveryKindOfImpurityIsFound(t *testing.T) {
+	const source = `package p; import (clock "time"; "net"; "math/rand/v2"; . "context"); func f() { go f(); _ = clock.Now }`
+	if got := impurities(t, "p/p.go", source); len(got) != 5 {
+		t.Errorf("found only %q", got)
+	}
+}
+
+// reachable is some packages and all that they import, in order.
+func reachable(imports map[string][]string, from ...string) (all []string) {
+	for _, pkg := range from {
+		all = append(append(all, pkg), reachable(imports, imports[pkg]...)...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// impurities reads a file below internal/, unless it is given its source.
+func impurities(t *testing.T, name string, source any) (faults []string) {
+	file, err := parser.ParseFile(token.NewFileSet(), filepath.Join(internalDir, name), source, parser.SkipObjectResolution)
+	if err != nil {
+		t.Fatal(err)
+	}
+	packages := map[string]string{} // by the names that the file knows them by
+	for _, spec := range file.Imports {
+		imported, _ := strconv.Unquote(spec.Path.Value)
+		known := path.Base(imported)
+		if spec.Name != nil {
+			known = spec.Name.Name
+		}
+		packages[known] = path.Base(imported)
+		begins := func(prefix string) bool { return strings.HasPrefix(imported, prefix) }
+		if known == "." || !begins(internalPrefix) && !slices.Contains(harmless, imported) && !slices.ContainsFunc(excused[name], begins) {
+			faults = append(faults, "imports "+imported)
+		}
+	}
+	ast.Inspect(file, func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.GoStmt:
+			faults = append(faults, "starts a goroutine")
+		case *ast.SelectorExpr:
+			if pkg, ok := node.X.(*ast.Ident); ok && slices.Contains(impure[packages[pkg.Name]], node.Sel.Name) {
+				faults = append(faults, "uses "+pkg.Name+"."+node.Sel.Name)
+			} else if node.Sel.Name == "Go" { // as of a sync.WaitGroup
+				faults = append(faults, "starts a goroutine")
+			}
+		}
+		return true
+	})
+	return faults
+}
