@@ -18,6 +18,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/transport"
 	"driftlog/internal/workaround"
 )
 
@@ -40,16 +41,16 @@ var (
 )
 
 func produceCost(frameBytes int) int {
-	return callBytes + bufferBytes(frameBytes) + foreseenEntries*produceEntryBytes
+	return transport.CallBytes + transport.FrameCost(frameBytes) + foreseenEntries*produceEntryBytes
 }
 
 // A produce is a Produce request. It lives until the lanes have returned all its batches, which
 // may be long after its call was answered with a timeout.
 type produce struct {
+	promise transport.Promise
 	conn    *conn
-	call    *call // guarded by conn.mu once the lanes have the batches; nil once answered
-	frame   *buffer
-	charged int
+	call    *call // for EncodeReply alone, once the lanes have the batches
+	version int16
 
 	acks          int16
 	transactional bool
@@ -57,7 +58,8 @@ type produce struct {
 	partitions    []producePartition
 	appends       []lane.Append
 	undecided     atomic.Int32 // how many of them
-	brokers       hintedBrokers
+	// brokers, and the partitions' hints, are set by redirect. An overdue reply may not read them.
+	brokers hintedBrokers
 	// lastTopicName outlives the request, since the next one probably has the same.
 	lastTopicName string
 }
@@ -80,20 +82,19 @@ type producePartition struct {
 
 var producePool = sync.Pool{New: func() any { return new(produce) }}
 
-// produceAtOnce starts a call, unless it needs to wait for anything or is at fault as a whole.
-func (s *Server) produceAtOnce(c *call) (started bool) {
+// Ready decodes a Produce request, and reports false if it needs to wait for anything or is at fault as a whole.
+func (c *call) Ready() bool {
 	body, err := c.readHeader()
 	if err != nil {
 		return false
 	}
-	p := producePool.Get().(*produce)
-	if p.decode(c, body) != nil || p.mayWait(s) || !c.conn.enqueue(c) {
-		p.recycle()
-		return false
-	}
+	c.decoded = producePool.Get().(*produce)
+	return c.decoded.decode(c, body) == nil && !c.decoded.mayWait(c.conn.server)
+}
+
+func (p *produce) submitAtOnce(c *call) {
 	finder := c.conn.cachedTopicFinder(auth.Write)
 	p.submit(c, &finder)
-	return true
 }
 
 func (s *Server) startProduce(c *call, body []byte) error {
@@ -168,34 +169,28 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 	if !c.conn.produced.Load() {
 		c.conn.produced.Store(true)
 	}
-	p.conn, p.appends = c.conn, slices.Grow(p.appends, len(p.partitions))
+	p.conn, p.call, p.version = c.conn, c, c.version
+	p.appends = slices.Grow(p.appends, len(p.partitions))
 	for ref, partitions := range p.eachTopic {
 		for i := range partitions {
 			partition := &partitions[i]
 			if topic, code := finder.topicWith(ref, partition.index); topic == nil {
 				partition.refused = topicError(code)
 			} else {
-				partition.refused = p.accept(partition, topic, c.version)
+				partition.refused = p.accept(partition, topic)
 			}
 		}
 	}
-	// The frame and its charge pass to p, since the lanes may keep it for longer than the call lasts.
-	c.raiseCharge(c.charged + (p.entries()-foreseenEntries)*produceEntryBytes)
-	p.call = c
-	p.frame, p.charged = c.frame, cap(c.frame.bytes)
-	c.frame, c.charged = nil, c.charged-p.charged
-
+	c.RaiseCharge(c.Charged() + (p.entries()-foreseenEntries)*produceEntryBytes)
 	p.undecided.Store(int32(len(p.appends)) + 1) // the one keeps p ours until Append returns
-	p.conn.mu.Lock()
-	c.produce = p
-	p.conn.mu.Unlock()
+	c.Promise(&p.promise, p)
 	if len(p.appends) > 0 {
 		p.conn.server.backend.Append(p.appends)
 	}
 	p.countDown()
 }
 
-func (p *produce) accept(partition *producePartition, topic *catalog.Topic, version int16) error {
+func (p *produce) accept(partition *producePartition, topic *catalog.Topic) error {
 	switch {
 	case p.acks < -1 || p.acks > 1:
 		return errBadAcks
@@ -206,7 +201,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic, vers
 	if err != nil {
 		return err
 	}
-	if valid.Codec() == batch.Zstd && version < produceZstdVersion {
+	if valid.Codec() == batch.Zstd && p.version < produceZstdVersion {
 		return errZstdTooEarly
 	}
 	name := format.Partition{Topic: topic.ID, Index: partition.index}
@@ -238,8 +233,7 @@ func (p *produce) countDown() {
 			return
 		}
 	}
-	p.conn.mu.Lock()
-	p.unlockAndFinish()
+	p.finish()
 }
 
 // redirect waits out a hand-over, so that the client's retry goes to the right node at once.
@@ -257,41 +251,25 @@ func (p *produce) redirect() {
 		awaitOwners(ctx)
 	}
 
-	var brokers hintedBrokers
-	hints := make([]leaderHint, len(p.partitions))
 	for i := range p.partitions {
-		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) {
+		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) && p.version >= produceHintsVersion {
 			// A partition that is about to move is still said to be here. One that has just come is news.
-			if hint := brokers.hint(s.backend, a.Partition); hint.id != s.backend.Self().ID || ownerless[a.Partition] {
-				hints[i] = hint
+			if hint := p.brokers.hint(s.backend, a.Partition); hint.id != s.backend.Self().ID || ownerless[a.Partition] {
+				p.partitions[i].hint = hint
 			}
 		}
 	}
-	p.conn.mu.Lock()
-	if p.call != nil && p.call.version >= produceHintsVersion {
-		p.brokers = brokers
-		for i, hint := range hints {
-			p.partitions[i].hint = hint
-		}
-	}
-	p.unlockAndFinish()
+	p.finish()
 }
 
-func (p *produce) unlockAndFinish() {
-	conn := p.conn
-	if p.call != nil {
-		p.answerLocked()
-	}
-	conn.unlockAndWrite()
-	p.frame.free()
-	conn.server.memory.give(p.charged)
+func (p *produce) finish() {
+	p.promise.Keep()
 	p.recycle()
 }
 
-// answerLocked answers with the outcomes so far. The sweep calls it if the lanes take too long.
-func (p *produce) answerLocked() {
-	c, s := p.call, p.conn.server
-	now, failed := s.now(), false
+// EncodeReply answers with the outcomes so far.
+func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool) {
+	s, now, failed := p.conn.server, on.Now, false
 	for i := range p.partitions {
 		if _, _, err := p.partitions[i].outcome(); err != nil {
 			failed = true
@@ -303,25 +281,22 @@ func (p *produce) answerLocked() {
 			p.conn.acked.add(p.partitions[i].append.Partition)
 		}
 	}
-	sendAt := now
+	sendAt = now
 	if !failed && p.acks != 0 {
-		sendAt = p.conn.spacing.release(p.ack(now))
+		sendAt = p.conn.spacing.release(p.ack(on))
 	}
 	if !failed {
-		s.metrics.ackSeconds.Observe((sendAt - c.arrived).Seconds())
+		s.metrics.ackSeconds.Observe((sendAt - p.call.Arrived()).Seconds())
 	}
 	if p.acks != 0 {
-		p.encodeReply(c)
-	} else if failed {
-		// A closed connection is all that can tell such a producer to look for the owner again.
-		p.conn.finishLocked()
+		p.encodeOutcomes(!on.Overdue)
 	}
-	c.produce, p.call = nil, nil
-	c.answered = sendAt == now || !s.held.hold(c, now, sendAt)
+	// A closed connection is all that can tell a producer that wants no acks to look for the owner again.
+	return sendAt, failed && p.acks == 0
 }
 
-func (p *produce) ack(now instant) ack {
-	a := ack{arrived: p.call.arrived, committed: now, inFlight: p.conn.places, batches: len(p.appends)}
+func (p *produce) ack(on transport.Occasion) ack {
+	a := ack{arrived: p.call.Arrived(), committed: on.Now, inFlight: on.Places, batches: len(p.appends)}
 	for i := range p.appends {
 		a.largestBatch = max(a.largestBatch, len(p.appends[i].Batch))
 	}
@@ -341,25 +316,34 @@ func (partition *producePartition) outcome() (offset, start int64, err error) {
 	}
 }
 
-func (p *produce) encodeReply(c *call) {
-	e := c.beginReply()
+func (p *produce) encodeOutcomes(withHints bool) {
+	e := p.call.beginReply()
 	e.length(len(p.topics))
 	for ref, partitions := range p.eachTopic {
 		e.topic(ref)
 		e.length(len(partitions))
 		for i := range partitions {
-			partitions[i].encodeReply(&e, c.version)
+			partitions[i].encodeOutcome(&e, p.version)
+			if withHints {
+				e.hintTag(0, partitions[i].hint)
+			} else {
+				e.noTags()
+			}
 		}
 		e.noTags()
 	}
-	if c.version >= 1 {
+	if p.version >= 1 {
 		e.int32(0) // throttle time
 	}
-	e.brokersTag(p.brokers, c.conn)
-	c.endReply(e.buf, 0)
+	if withHints {
+		e.brokersTag(p.brokers, p.conn)
+	} else {
+		e.noTags()
+	}
+	p.call.EndReply(e.buf, nil)
 }
 
-func (partition *producePartition) encodeReply(e *encoder, version int16) {
+func (partition *producePartition) encodeOutcome(e *encoder, version int16) {
 	offset, start, err := partition.outcome()
 	e.int32(partition.index)
 	e.int16(partitionCode(err))
@@ -374,7 +358,6 @@ func (partition *producePartition) encodeReply(e *encoder, version int16) {
 		e.length(0) // errors of single records
 		e.nullableText(messageOf(err))
 	}
-	e.hintTag(0, partition.hint)
 }
 
 func (p *produce) recycle() {

@@ -250,6 +250,6 @@ func TestAcksZeroIsStoredThoughTheClientLeavesAtOnce(t *testing.T) {
 		unacked.Acks = 0
 		c.write(bytes.Repeat(c.frame(unacked), 100))
 		c.Close()
-		s.eventually("all arrive and the connection goes", func() bool { return s.fake.heldAppends() == 100 && s.connections() == 0 })
+		s.eventually("all arrive and the connection goes", func() bool { return s.fake.heldAppends() == 100 && s.transport.Usage().Connections == 0 })
 	})
 }

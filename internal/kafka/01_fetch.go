@@ -18,15 +18,14 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/transport"
 )
 
 const (
 	fetchStorageErrorVersion = 6
 	fetchHintsVersion        = 16
 
-	// maxFetchBytes bounds a reply, which a slow reader may make us copy.
-	maxFetchBytes = 16 << 20
-	maxFetchWait  = time.Minute
+	maxFetchWait = time.Minute
 	// loadWait is how long a fetch that has nothing yet waits for data that is on its way from
 	// the store, even if the client asked for less. It is under the shortest usual request timeout.
 	loadWait = 750 * time.Millisecond
@@ -49,7 +48,7 @@ type fetch struct {
 	partitions []*fetchPartition // to read, in order: the request's, or its session's
 	reads      []lane.Read       // one for each partition that exists
 	brokers    hintedBrokers
-	splices    []splice
+	splices    []transport.Splice
 }
 
 // fetchPool keeps the arrays, since a consumer asks about the same partitions many times a second.
@@ -87,10 +86,10 @@ func (s *Server) startFetch(c *call, body []byte) error {
 		return err
 	}
 	held := goroutineBytes + f.footprint() + max(cap(f.reads)-len(f.wanted), 0)*fetchPartitionBytes // pooled arrays too
-	c.lowerCharge(held)
-	c.raiseCharge(held)
-	c.freeFrame()
-	f.maxBytes = min(f.maxBytes, maxFetchBytes, s.onTrial.capacity/2)
+	c.LowerCharge(held)
+	c.RaiseCharge(held)
+	c.FreeFrame()
+	f.maxBytes = min(f.maxBytes, s.transport.MaxReplyBytes())
 	f.minBytes = min(f.minBytes, f.maxBytes)
 	go f.run()
 	return nil
@@ -98,8 +97,8 @@ func (s *Server) startFetch(c *call, body []byte) error {
 
 func (f *fetch) run() {
 	c := f.call
-	c.awaitTurn()
-	f.maxBytes = min(f.maxBytes, max(c.conn.portion.next(f.server.congested()), f.minBytes))
+	c.AwaitTurn()
+	f.maxBytes = min(f.maxBytes, max(c.conn.NextPortion(), f.minBytes))
 	session, incremental, code := c.conn.joinSession(f)
 	if code == 0 {
 		f.findPartitions()
@@ -113,7 +112,7 @@ func (f *fetch) run() {
 		p.read, p.code, p.hint, p.detour = nil, 0, leaderHint{}, detour{}
 	}
 	f.recycle()
-	c.answer()
+	c.Answer()
 }
 
 func (f *fetch) recycle() {
@@ -160,7 +159,7 @@ func (f *fetch) poll() {
 			awaitedOwners = true
 			f.awaitOwners()
 		case lastChance || patience <= 0:
-			f.call.conn.portion.lastBytes = found.bytes
+			f.call.conn.UsedPortion(found.bytes)
 			return
 		default:
 			f.dropBatches()
@@ -207,7 +206,7 @@ func (f *fetch) dropBatches() {
 
 // patience is how much longer the fetch should wait for more than it has found.
 func (f *fetch) patience(found findings) time.Duration {
-	waited := f.server.now() - f.call.arrived
+	waited := f.server.now() - f.call.Arrived()
 	switch {
 	case found.failed:
 		return 0
@@ -240,8 +239,8 @@ func (f *fetch) await(changed <-chan struct{}, patience time.Duration) bool {
 	case <-changed:
 		return true
 	case <-timer.C:
-	case <-f.call.conn.ending:
-	case <-f.call.conn.hurry:
+	case <-f.call.conn.Ending():
+	case <-f.call.conn.Hurry():
 	}
 	return false
 }
@@ -271,7 +270,7 @@ func (f *fetch) judge() {
 			f.sendBack(p)
 		}
 		if errors.Is(err, format.ErrDamaged) || errors.Is(err, lane.ErrNotServed) {
-			f.server.warn("cannot serve a fetch", "partition", p.read.Partition, "offset", p.offset, "err", err)
+			f.server.transport.Warn("cannot serve a fetch", "partition", p.read.Partition, "offset", p.offset, "err", err)
 			if f.call.version >= fetchStorageErrorVersion {
 				p.code = kerr.KafkaStorageError.Code
 			}

@@ -18,7 +18,7 @@ type fetchSession struct {
 	id, nextEpoch int32
 	partitions    []*fetchPartition // in the order of their turn to be read
 	byKey         map[fetchKey]*fetchPartition
-	charged       int // to the server's sessionMemory
+	charged       int // to its connection
 	// byID is how it knows its topics. A reply in a version that wants the other way cannot name them.
 	byID bool
 }
@@ -69,14 +69,14 @@ func (c *conn) beginSession(f *fetch) *fetchSession {
 
 // updateSession applies a request. It ends the session, and reports false, if that outgrows the memory.
 func (c *conn) updateSession(f *fetch) bool {
-	s, memory := c.session, c.server.sessionMemory
+	s := c.session
 	for i := range f.wanted {
 		wanted := &f.wanted[i]
 		if known := s.byKey[wanted.fetchKey]; known != nil {
 			known.fetchPosition = wanted.fetchPosition
 			continue
 		}
-		if !memory.tryTake(wanted.sessionBytes()) {
+		if !c.TryKeep(wanted.sessionBytes()) {
 			c.endSession()
 			return false
 		}
@@ -87,7 +87,7 @@ func (c *conn) updateSession(f *fetch) bool {
 	for _, key := range f.forgotten {
 		if s.byKey[key] != nil {
 			delete(s.byKey, key)
-			memory.give(key.sessionBytes())
+			c.Forget(key.sessionBytes())
 			s.charged -= key.sessionBytes()
 		}
 	}
@@ -103,7 +103,7 @@ func (k fetchKey) sessionBytes() int { return fetchPartitionBytes + len(k.topic.
 
 func (c *conn) endSession() {
 	if c.session != nil {
-		c.server.sessionMemory.give(c.session.charged)
+		c.Forget(c.session.charged)
 		c.session = nil
 	}
 }

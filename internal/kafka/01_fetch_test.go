@@ -14,6 +14,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/transport"
 )
 
 type fetched = map[int32]kmsg.FetchResponseTopicPartition
@@ -211,7 +212,7 @@ func TestASessionsPartitionsTakeTurnsWhenTheReplyIsFull(t *testing.T) {
 }
 
 func TestAFetchGoesWithoutASessionWhenSessionsAreFull(t *testing.T) {
-	s := startOn(t, Config{MemoryBytes: minMemoryBytes}, listenTCP(t))
+	s := startOn(t, Config{MemoryBytes: transport.MinMemoryBytes}, listenTCP(t))
 	req := fetchRequestAt(18, make([]int64, 1000)...)
 	req.SessionEpoch = 0
 	if resp := ask[*kmsg.FetchResponse](s.dial(), req); resp.SessionID != 0 || resp.ErrorCode != 0 || len(partitionsOf(resp)) != 1000 {
@@ -227,10 +228,10 @@ func TestASlowReaderGetsACopyAndLetsGoOfTheLanesMemory(t *testing.T) {
 		want := bytes.Clone(shared)
 		req := fetchRequestAt(18, 0)
 		c.send(req)
-		time.Sleep(maxPinTime)
+		time.Sleep(transport.MaxPinTime)
 		synctest.Wait()
-		if s.memory.inUse() < len(want)/2 {
-			t.Errorf("only %d bytes are charged for the copy", s.memory.inUse())
+		if s.transport.Usage().InFlightBytes < len(want)/2 {
+			t.Errorf("only %d bytes are charged for the copy", s.transport.Usage().InFlightBytes)
 		}
 		clear(shared)
 		if !bytes.Equal(c.fetched(req)[0].RecordBatches, want) {
@@ -248,7 +249,7 @@ func TestAReplyLargerThanTheSocketsBuffersArrivesWhole(t *testing.T) {
 		req, after := fetchRequestAt(18, 0), produceRequest(13, "events", nil, eventOf(10))
 		c.send(req)
 		c.send(after)
-		s.eventually("the rest of the reply is copied", func() bool { return s.onTrial.inUse() > 0 })
+		s.eventually("the rest of the reply is copied", func() bool { return s.transport.Usage().PacedBytes > 0 })
 		if got := c.fetched(req)[0].RecordBatches; !bytes.Equal(got, bytes.Join(s.fake.logs[events(0)], nil)) {
 			t.Errorf("fetched %d bytes that differ", len(got))
 		}

@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/lane"
+	"driftlog/internal/transport"
 	"driftlog/internal/workaround"
 )
 
@@ -105,13 +106,7 @@ type fetchEncoder struct {
 	encoder
 	version       int16
 	barePositions bool
-	splices       []splice
-}
-
-// A splice is batches that belong at a position in what is encoded.
-type splice struct {
-	at      int
-	batches [][]byte
+	splices       []transport.Splice
 }
 
 func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool) {
@@ -138,9 +133,8 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 		e.noTags()
 	}
 	e.brokersTag(f.brokers, f.call.conn)
-	const pieceBytes = 24
-	f.call.endSplicedReply(e.buf, e.splices)
-	f.call.raiseCharge(callBytes + cap(e.buf) + len(f.call.pieces)*pieceBytes)
+	f.call.EndReply(e.buf, e.splices)
+	f.call.RaiseCharge(f.call.ReplyCost())
 	f.splices = e.splices
 }
 
@@ -174,7 +168,7 @@ func (e *fetchEncoder) partition(p *fetchPartition) {
 		batches = batch.WithoutLeaderEpochs(batches)
 	}
 	if len(batches) > 0 {
-		e.splices = append(e.splices, splice{len(e.buf), batches})
+		e.splices = append(e.splices, transport.Splice{At: len(e.buf), Pieces: batches})
 	}
 	e.hintTag(1, p.hint)
 }

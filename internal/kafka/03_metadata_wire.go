@@ -6,6 +6,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/transport"
 )
 
 // When a node fails, all its clients ask the others for Metadata, again and again, just as those
@@ -103,7 +104,7 @@ func (r metadataReply) encodeReply(c *call) {
 		e.int32(r.ControllerID)
 	}
 	e.length(len(r.Topics))
-	var splices []splice
+	var splices []transport.Splice
 	for i := range r.Topics {
 		splices = r.encodeTopic(&e, &r.Topics[i], r.lists[i].encoded, splices)
 	}
@@ -114,10 +115,10 @@ func (r metadataReply) encodeReply(c *call) {
 		e.int16(r.ErrorCode)
 	}
 	e.noTags()
-	c.endSplicedReply(e.buf, splices)
+	c.EndReply(e.buf, splices)
 }
 
-func (r metadataReply) encodeTopic(e *encoder, t *kmsg.MetadataResponseTopic, partitions []byte, splices []splice) []splice {
+func (r metadataReply) encodeTopic(e *encoder, t *kmsg.MetadataResponseTopic, partitions []byte, splices []transport.Splice) []transport.Splice {
 	e.int16(t.ErrorCode)
 	if t.Topic == nil && r.Version >= 12 {
 		e.textLength(-1)
@@ -136,7 +137,7 @@ func (r metadataReply) encodeTopic(e *encoder, t *kmsg.MetadataResponseTopic, pa
 	case len(partitions) < minSharedBytes:
 		e.buf = append(e.buf, partitions...)
 	default:
-		splices = append(splices, splice{len(e.buf), [][]byte{partitions}})
+		splices = append(splices, transport.Splice{At: len(e.buf), Pieces: [][]byte{partitions}})
 	}
 	if r.Version >= 8 {
 		e.int32(t.AuthorizedOperations)

@@ -46,7 +46,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 		resp.Topics = append(resp.Topics, kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, TopicID: topic.TopicID, Partitions: outcomes})
 	}
 
-	c.raiseCharge(c.charged + footprint(reflect.ValueOf(req))) // for the response and the records
+	c.RaiseCharge(c.Charged() + footprint(reflect.ValueOf(req))) // for the response and the records
 	version := req.Version
 	pending := ifAllowed(c.caller(), auth.Read, req.Group, s.config.Groups.Commit, commit)
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {

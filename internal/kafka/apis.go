@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/transport"
 )
 
 // servedAPIs is all that is advertised, and all that is answered.
@@ -128,10 +129,7 @@ func decodedCost(frameBytes int) int { return goroutineBytes + maxDecodedRatio*f
 // that memory itself, since the wait may be long.
 func inOrder[Request kmsg.Request](handle func(*Server, *call, Request)) handler {
 	return decoding(func(s *Server, c *call, req Request) {
-		decodedBytes := c.charged - callBytes
-		c.charged = callBytes
-		handle(s, c, req)
-		s.memory.give(decodedBytes)
+		c.LowerChargeAfter(transport.CallBytes, func() { handle(s, c, req) })
 	})
 }
 
@@ -158,7 +156,7 @@ func withTimeout[Request kmsg.Request](timeout func(kmsg.Request) time.Duration,
 	// A handler builds a few things for each one that it is asked about.
 	const workingRatio = 4
 	return decoding(func(s *Server, c *call, req Request) {
-		c.lowerCharge(goroutineBytes + workingRatio*footprint(reflect.ValueOf(req)))
+		c.LowerCharge(goroutineBytes + workingRatio*footprint(reflect.ValueOf(req)))
 		go func() {
 			ctx, cancel := context.WithTimeout(c.conn.ctx, timeout(req))
 			defer cancel()
@@ -180,7 +178,7 @@ func decoding[Request kmsg.Request](start func(*Server, *call, Request)) handler
 		if c.version <= c.api.maxVersion && req.ReadFrom(bytes.Clone(body)) != nil {
 			return errMalformed
 		}
-		c.freeFrame()
+		c.FreeFrame()
 		start(s, c, req.(Request))
 		return nil
 	}}

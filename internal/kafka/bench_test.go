@@ -94,7 +94,7 @@ func measure(b *testing.B, index int, listener net.Listener) {
 	b.ReportMetric(requests/cpu, "requests/core-s")
 	b.ReportMetric(cpu/float64(after.bytes-before.bytes)*1e9, "core-s/GB")
 	b.ReportMetric(float64(after.allocations-before.allocations)/requests, "allocs/request")
-	b.ReportMetric(float64(liveBytes()-empty)/float64(s.connections()), "B/connection")
+	b.ReportMetric(float64(liveBytes()-empty)/float64(s.transport.Usage().Connections), "B/connection")
 }
 
 func liveBytes() int64 {

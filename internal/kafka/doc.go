@@ -1,23 +1,22 @@
-// Package kafka serves Kafka's protocol on top of a [Backend]. It knows nothing of the store.
+// Package kafka serves Kafka's APIs on top of a [Backend]. It knows nothing of the store, and leaves
+// sockets, memory limits and the order of replies to [transport]. What it does for particular
+// clients is listed in [workaround].
 //
-// A connection's requests are started strictly in order, wait for the store side by side, and
-// are answered in order. Whatever a client sends, or fails to send or to read, costs bounded
-// memory for a bounded time (budget.go, sweep.go), and ends in a Kafka error or a closed
-// connection. No fault is reported with a code that makes a producer bump its epoch or a
-// consumer reset its position (codes.go).
+// No fault is reported with a code that makes a producer bump its epoch or a consumer reset its
+// position (codes.go).
 //
 // # Where to start
 //
 // apis.go lists what is served. Each API has a file of its own, named by its key, which opens with
 // its versions; 00_produce.go is the one to read first. A request's way is
 //
-//	socket.go → conn_read.go → apis.go → the API's file → backend.go → call.go → conn_write.go
+//	conn.go → call.go → apis.go → the API's file → backend.go
 //
 // The other files are what the APIs share:
 //
-//	connections   server.go, conn.go, socket_*.go, login.go
-//	bounds        budget.go and buffer.go for memory, sweep.go for time
-//	pacing        spacing.go for acks, portion.go for fetches
-//	encoding      wire.go, for Produce and Fetch alone; the rest use kmsg
-//	answers       topics.go, admin.go, groups.go, lookups.go, positions.go, access.go, hints.go, codes.go
+//	connections   server.go, login.go, visits.go
+//	producers     spacing.go for acks, midstream.go
+//	encoding      wire.go, for Produce, Fetch and Metadata; the rest use kmsg
+//	answers       topics.go, admin.go, groups.go, lookups.go, access.go, hints.go, codes.go
+//	workarounds   nudge.go, positions.go, racks.go
 package kafka

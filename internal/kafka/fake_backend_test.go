@@ -110,7 +110,12 @@ func (b *fakeBackend) roundTrip(ctx context.Context) error {
 		b.mu.Lock()
 		down, changed := b.storeDown, b.changed
 		b.mu.Unlock()
-		if !down || !await(changed, ctx.Done()) {
+		if !down {
+			return ctx.Err()
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/transport"
 )
 
 // FuzzConnection sends a server anything, as one frame. The harness checks that no memory leaks.
@@ -16,7 +18,7 @@ func FuzzConnection(f *testing.F) {
 		for _, version := range []int16{a.minVersion, a.maxVersion} {
 			req := a.key.Request()
 			req.SetVersion(version)
-			f.Add(frameOf(req, 1)[sizeBytes:])
+			f.Add(frameOf(req, 1)[transport.SizeBytes:])
 		}
 	}
 	for _, req := range []kmsg.Request{
@@ -27,7 +29,7 @@ func FuzzConnection(f *testing.F) {
 		&kmsg.DescribeConfigsRequest{Version: 4, Resources: []kmsg.DescribeConfigsRequestResource{{ResourceType: 2, ResourceName: "events"}}},
 		&kmsg.CreateTopicsRequest{Version: 7, Topics: []kmsg.CreateTopicsRequestTopic{{Topic: "new", NumPartitions: 1}}},
 	} {
-		f.Add(frameOf(req, 1)[sizeBytes:])
+		f.Add(frameOf(req, 1)[transport.SizeBytes:])
 	}
 	f.Fuzz(func(t *testing.T, request []byte) {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {

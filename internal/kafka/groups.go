@@ -38,7 +38,7 @@ func replyWhenStored[Answer any](s *Server, c *call, pending group.Pending[Answe
 		c.reply(respond(pending.Wait(s.ctx)))
 		return
 	}
-	c.raiseCharge(c.charged + goroutineBytes)
+	c.RaiseCharge(c.Charged() + goroutineBytes)
 	go func() {
 		ctx, cancel := c.conn.storeContext()
 		defer cancel()
@@ -81,7 +81,7 @@ func identity(member string, instance *string, generation int32) group.Identity 
 }
 
 // client has the slash with which Java prints an address, and which tools expect.
-func (c *call) client() group.Client { return group.Client{ID: c.clientID, Host: "/" + c.conn.host} }
+func (c *call) client() group.Client { return group.Client{ID: c.clientID, Host: "/" + c.conn.Host()} }
 
 func fromMillis(millis int32) time.Duration { return time.Duration(millis) * time.Millisecond }
 

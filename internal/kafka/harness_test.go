@@ -17,6 +17,7 @@ import (
 
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
+	"driftlog/internal/transport"
 )
 
 // patience is how long a test waits for something that should happen, before it fails.
@@ -61,7 +62,8 @@ func startServer(t testing.TB, config Config, listener net.Listener, connect fun
 			t.Errorf("Serve: %v", err)
 		}
 		s.eventually("all memory is given back", func() bool {
-			return s.memory.inUse()+s.onTrust.inUse()+s.onTrial.inUse()+s.sessionMemory.inUse() == 0
+			usage := s.transport.Usage()
+			return usage.InFlightBytes+usage.PacedBytes+usage.KeptBytes == 0
 		})
 	})
 	return s
@@ -180,7 +182,7 @@ func (c *rawClient) send(req kmsg.Request) { c.write(c.frame(req)) }
 
 func readFrame(conn net.Conn) ([]byte, error) {
 	conn.SetReadDeadline(time.Now().Add(patience))
-	var size [sizeBytes]byte
+	var size [transport.SizeBytes]byte
 	if _, err := io.ReadFull(conn, size[:]); err != nil {
 		return nil, err
 	}

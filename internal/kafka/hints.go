@@ -68,28 +68,5 @@ func awaitServers(ctx context.Context) { holdReply(ctx, Routes.AwaitServers) }
 
 func holdReply(ctx context.Context, await func(Routes, context.Context)) {
 	c := connOf(ctx)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	c.mu.Lock()
-	c.holds = append(c.holds, &cancel)
-	c.endHoldsIfBlockingLocked()
-	c.mu.Unlock()
-
-	await(c.server.backend, ctx)
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.holds = slices.DeleteFunc(c.holds, func(hold *context.CancelFunc) bool { return hold == &cancel })
-}
-
-func (c *conn) endHoldsIfBlockingLocked() {
-	waiting := false
-	for call := c.first; call != nil && len(c.holds) > 0; call = call.next {
-		if waiting = waiting || !call.answered; waiting && call.answered {
-			for _, cancel := range c.holds {
-				(*cancel)()
-			}
-			c.holds = nil
-		}
-	}
+	c.Hold(ctx, func(ctx context.Context) { await(c.server.backend, ctx) })
 }

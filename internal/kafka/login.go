@@ -16,11 +16,12 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/transport"
 )
 
 const (
 	// A stranger is a client that has not yet proved who it is. Its frames fit the inbox.
-	maxStrangerFrameBytes = inboxBytes / 2
+	maxStrangerFrameBytes = transport.InboxBytes / 2
 	// loginTimeout is from the accept, and so covers the TLS handshake too.
 	loginTimeout = 10 * time.Second
 )
@@ -35,18 +36,18 @@ type login struct {
 }
 
 // screenStranger decides whether to read a frame from a connection that has no session.
-func (c *conn) screenStranger(p preamble) error {
-	if c.tls != nil && !c.login.begun {
-		if session := c.server.config.Guard.ByCertificate(new(c.tls.ConnectionState()), c.host); session != nil {
+func (c *conn) screenStranger(key kmsg.Key, frameBytes int) error {
+	if secured := c.TLS(); secured != nil && !c.login.begun {
+		if session := c.server.config.Guard.ByCertificate(secured, c.Host()); session != nil {
 			c.caller.Store(session)
 			return nil
 		}
 	}
-	switch key := p.api.key; {
+	switch {
 	case key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate:
-		return badRequest{fmt.Errorf("%s before authentication; is the client set up for SASL?", key.Name())}
-	case p.frameBytes > maxStrangerFrameBytes:
-		return badRequest{fmt.Errorf("a frame of %d bytes before authentication", p.frameBytes)}
+		return fmt.Errorf("%s before authentication; is the client set up for SASL?", key.Name())
+	case frameBytes > maxStrangerFrameBytes:
+		return fmt.Errorf("a frame of %d bytes before authentication", frameBytes)
 	}
 	return nil
 }
@@ -54,14 +55,14 @@ func (c *conn) screenStranger(p preamble) error {
 // loggingIn is inOrder for a stranger, who must not hold the server's memory while it waits.
 func loggingIn[Request kmsg.Request](handle func(*Server, *call, Request)) handler {
 	return decoding(func(s *Server, c *call, req Request) {
-		c.lowerCharge(callBytes)
+		c.LowerCharge(transport.CallBytes)
 		handle(s, c, req)
 	})
 }
 
 func (s *Server) saslHandshake(c *call, req *kmsg.SASLHandshakeRequest) {
 	conn, resp := c.conn, &kmsg.SASLHandshakeResponse{SupportedMechanisms: s.config.Guard.Mechanisms()}
-	switch step := s.config.Guard.BeginLogin(req.Mechanism, conn.host); {
+	switch step := s.config.Guard.BeginLogin(req.Mechanism, conn.Host()); {
 	case conn.login.begun:
 		resp.ErrorCode = kerr.IllegalSaslState.Code
 	case step == nil:
@@ -83,11 +84,11 @@ func (s *Server) saslAuthenticate(c *call, req *kmsg.SASLAuthenticateRequest) {
 		resp.ErrorCode, resp.ErrorMessage = kerr.SaslAuthenticationFailed.Code, new(err.Error())
 	case err != nil:
 		// Clients give up on any error code here, but try again after a closed connection.
-		conn.drop("too many logins")
+		conn.Drop("too many logins")
 	}
 	c.reply(resp)
 	if err != nil && conn.caller.Load() == nil {
-		conn.finish()
+		conn.Finish()
 	}
 }
 
@@ -106,47 +107,38 @@ func (c *conn) stepLogin(message []byte) ([]byte, error) {
 	}
 	if errors.Is(err, auth.ErrLoginFailed) {
 		// The name is left out, since people type passwords into it.
-		s.metrics.dropped.WithLabelValues("authentication failed").Inc()
-		s.warn("a client failed to authenticate", "client", c.host)
+		s.transport.CountDropped("authentication failed")
+		s.transport.Warn("a client failed to authenticate", "client", c.Host())
 	}
 	return reply, err
 }
 
-// stepBareLogin reads and answers one bare frame.
-func (c *conn) stepBareLogin() error {
-	if err := c.awaitInbox(sizeBytes); err != nil {
-		return err
+func planBareLogin(frameBytes int) (transport.Plan, error) {
+	if frameBytes > maxStrangerFrameBytes {
+		return transport.Plan{}, errors.New("a SASL message is too large")
 	}
-	d := decoder{rest: c.inbox.unread}
-	size := int(d.int32())
-	if size < 0 || size > maxStrangerFrameBytes {
-		return badRequest{errors.New("a SASL message is too large")}
-	}
-	if err := c.awaitInbox(sizeBytes + size); err != nil {
-		return err
-	}
-	message := bytes.Clone(c.inbox.unread[sizeBytes:][:size])
-	c.inbox.unread = c.inbox.unread[sizeBytes+size:]
-	reply, err := c.stepLogin(message)
-	if err != nil {
-		return err
-	}
-	next := c.newCall(preamble{api: c.server.apis[kmsg.SASLAuthenticate]}, 0)
-	if !c.enqueue(next) {
-		next.release()
-		return errFinishing
-	}
-	next.endReply(append(make([]byte, sizeBytes), reply...), 0)
-	next.answer()
-	return nil
+	return transport.Plan{Cost: transport.CallBytes + transport.FrameCost(frameBytes)}, nil
 }
 
-// sweepSession ends the connection of a client that is too slow to log in, or whose session is over.
-func (c *conn) sweepSession(now instant) {
+// stepBareLogin answers one bare frame.
+func (c *call) stepBareLogin() {
+	message := bytes.Clone(c.Frame())
+	c.FreeFrame()
+	c.LowerCharge(transport.CallBytes)
+	if reply, err := c.conn.stepLogin(message); err != nil {
+		c.conn.Close()
+	} else {
+		c.EndReply(append(c.BeginReply(), reply...), nil)
+	}
+	c.Answer()
+}
+
+// Sweep ends the connection of a client that is too slow to log in, or whose session is over.
+func (c *conn) Sweep(now instant) {
 	switch session := c.caller.Load(); {
 	case session == nil && now-c.accepted > loginTimeout:
-		c.drop("not authenticated in time")
-	case session != nil && session.Ended(c.server.started.Add(now)):
-		c.drop("credential revoked or expired")
+		c.Drop("not authenticated in time")
+	case session != nil && session.Ended(time.Now()):
+		c.Drop("credential revoked or expired")
 	}
 }

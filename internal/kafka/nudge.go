@@ -18,6 +18,8 @@ const (
 	nudgeDelay = 1500 * time.Millisecond
 	// minNudgeInterval bounds the Metadata requests that flapping nodes can cause.
 	minNudgeInterval = 5 * time.Second
+	// silencePollInterval is how often the silent nodes are looked at.
+	silencePollInterval = 100 * time.Millisecond
 )
 
 // A nudgeSchedule calls for one nudge each time that a node falls silent, and puts off any that
@@ -47,17 +49,27 @@ func newNudgeSchedule() *nudgeSchedule {
 	return &nudgeSchedule{dueAt: make(map[int32]instant), last: -minNudgeInterval}
 }
 
-func (s *Server) nudgeAll() {
-	for _, c := range s.allConns() {
-		c.owedNudge.Store(c.gets(workaround.Nudge))
+func (s *Server) nudgeUntilShutdown() {
+	schedule, ticker := newNudgeSchedule(), time.NewTicker(silencePollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if schedule.due(s.backend.Silent(), s.now()) {
+			s.nudges.Add(1)
+		}
 	}
 }
 
 // nudge refuses a partition that could have been read, if the connection is owed that. The fetch
 // then has fewer reads than partitions, and so does not wait.
 func (f *fetch) nudge(p *fetchPartition) {
-	if c := f.call.conn; p.code == 0 && c.owedNudge.Load() {
-		c.owedNudge.Store(false)
+	c, nudges := f.call.conn, f.server.nudges.Load()
+	if p.code == 0 && c.nudges != nudges && c.gets(workaround.Nudge) {
+		c.nudges = nudges
 		p.code = codeRetry
 	}
 }

@@ -53,7 +53,7 @@ func TestNudgesWaitForTheTakeoverAndAreSpacedOut(t *testing.T) {
 	} {
 		var got []instant
 		schedule := newNudgeSchedule()
-		for now := instant(0); now < time.Minute; now += pressedSweepInterval {
+		for now := instant(0); now < time.Minute; now += silencePollInterval {
 			var silent []int32
 			for _, s := range test.silences {
 				if s.from <= now && now < s.until {

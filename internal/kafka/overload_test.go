@@ -12,15 +12,17 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/transport"
 )
 
 func TestAFrameThatCannotBeAnsweredClosesOnlyItsConnection(t *testing.T) {
 	withSize := func(size uint32, frame []byte) []byte {
-		return append(binary.BigEndian.AppendUint32(nil, size), frame[sizeBytes:]...)
+		return append(binary.BigEndian.AppendUint32(nil, size), frame[transport.SizeBytes:]...)
 	}
 	cutShort := func(req kmsg.Request) []byte {
 		frame := frameOf(req, 2)
-		return withSize(uint32(len(frame)-sizeBytes-5), frame[:len(frame)-5])
+		return withSize(uint32(len(frame)-transport.SizeBytes-5), frame[:len(frame)-5])
 	}
 	metadata := frameOf(kmsg.NewPtrMetadataRequest(), 2)
 	onBothSockets(t, Config{}, func(t *testing.T, s *testServer) {
@@ -29,7 +31,7 @@ func TestAFrameThatCannotBeAnsweredClosesOnlyItsConnection(t *testing.T) {
 			"HTTP":                      []byte("GET / HTTP/1.1\r\n\r\n"),
 			"negative size":             withSize(1<<31, metadata),
 			"no size":                   withSize(0, metadata),
-			"oversized":                 withSize(maxFrameBytes+1, frameOf(produceRequest(13, "events"), 2)),
+			"oversized":                 withSize(transport.MaxFrameBytes+1, frameOf(produceRequest(13, "events"), 2)),
 			"too large to decode":       withSize(50<<20, metadata),
 			"unknown API":               []byte("\x00\x00\x00\x0a\x7f\x00\x00\x00\x00\x00\x00\x02\xff\xff"),
 			"API that is not served":    frameOf(kmsg.NewPtrEndTxnRequest(), 2),
@@ -61,7 +63,7 @@ func TestARequestMayArriveAByteAtATime(t *testing.T) {
 }
 
 func TestOverloadStopsReadingAndLosesNothing(t *testing.T) {
-	onBothSockets(t, Config{MemoryBytes: minMemoryBytes}, func(t *testing.T, s *testServer) {
+	onBothSockets(t, Config{MemoryBytes: transport.MinMemoryBytes}, func(t *testing.T, s *testServer) {
 		const producers, each = 8, 20
 		s.fake.change(func() { s.fake.holding = true })
 		req := produceRequest(13, "events", eventOf(100_000))
@@ -75,11 +77,11 @@ func TestOverloadStopsReadingAndLosesNothing(t *testing.T) {
 			clients = append(clients, c)
 			go c.Write(frames)
 		}
-		s.eventually("the server stops reading", func() bool { return s.memory.waiting() > 0 })
-		if held := s.fake.heldAppends() * 100_000; held > minMemoryBytes {
+		s.eventually("the server stops reading", func() bool { return s.transport.Usage().AwaitingMemory > 0 })
+		if held := s.fake.heldAppends() * 100_000; held > transport.MinMemoryBytes {
 			t.Errorf("the lanes were given %d bytes", held)
 		}
-		if ask[*kmsg.MetadataResponse](s.dial(), kmsg.NewPtrMetadataRequest()); s.memory.waiting() == 0 {
+		if ask[*kmsg.MetadataResponse](s.dial(), kmsg.NewPtrMetadataRequest()); s.transport.Usage().AwaitingMemory == 0 {
 			t.Error("a reader was answered only once the appends had room")
 		}
 		s.fake.stopHolding()
@@ -92,7 +94,7 @@ func TestOverloadStopsReadingAndLosesNothing(t *testing.T) {
 }
 
 func TestAFrameLargerThanAnyShareOfMemoryIsReadAlone(t *testing.T) {
-	onBothSockets(t, Config{MemoryBytes: minMemoryBytes}, func(t *testing.T, s *testServer) {
+	onBothSockets(t, Config{MemoryBytes: transport.MinMemoryBytes}, func(t *testing.T, s *testServer) {
 		c := s.dial()
 		for range 3 {
 			c.append(eventOf(1_000_000), eventOf(1_000_000), eventOf(1_000_000))
@@ -104,9 +106,9 @@ func TestAConnectionHasABoundedNumberOfRequestsInFlight(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.holding = true })
 		c := s.dial()
-		go c.Write(bytes.Repeat(frameOf(produceRequest(13, "events", eventOf(10)), 1), 2*maxPlaces))
-		if synctest.Wait(); s.fake.heldAppends() != maxPlaces {
-			t.Errorf("%d in flight, want %d", s.fake.heldAppends(), maxPlaces)
+		go c.Write(bytes.Repeat(frameOf(produceRequest(13, "events", eventOf(10)), 1), 2*transport.MaxPlaces))
+		if synctest.Wait(); s.fake.heldAppends() != transport.MaxPlaces {
+			t.Errorf("%d in flight, want %d", s.fake.heldAppends(), transport.MaxPlaces)
 		}
 	})
 }
@@ -116,8 +118,8 @@ func TestThousandsOfStalledClientsDoNotStarveTheOthers(t *testing.T) {
 	large := frameOf(produceRequest(13, "events", eventOf(1_000_000)), 1)
 	for name, sent := range map[string][]byte{
 		"announce a large frame":  large[:100],
-		"send part of a huge one": frameOf(produceRequest(13, "events", eventOf(5_000_000)), 1)[:2*inboxBytes],
-		"send part of it":         large[:2*inboxBytes],
+		"send part of a huge one": frameOf(produceRequest(13, "events", eventOf(5_000_000)), 1)[:2*transport.InboxBytes],
+		"send part of it":         large[:2*transport.InboxBytes],
 		"never read":              frameOf(fetchRequestAt(18, 0), 1),
 		"poll for a minute":       frameOf(&kmsg.FetchRequest{Version: 18, MaxWaitMillis: 60_000, MinBytes: 1, MaxBytes: 1, SessionEpoch: -1}, 1),
 	} {
@@ -136,8 +138,8 @@ func TestThousandsOfStalledClientsDoNotStarveTheOthers(t *testing.T) {
 							c.append(eventOf(1000))
 							c.append(eventOf(1_000_000))
 						}
-						if waited := time.Since(began); waited > 2*time.Second || s.memory.inUse() > memoryBytes {
-							t.Fatalf("20 requests waited %v, with %d bytes in use", waited, s.memory.inUse())
+						if waited := time.Since(began); waited > 2*time.Second || s.transport.Usage().InFlightBytes > memoryBytes {
+							t.Fatalf("20 requests waited %v, with %d bytes in use", waited, s.transport.Usage().InFlightBytes)
 						}
 					}
 				}
@@ -156,9 +158,9 @@ func TestAClientThatStallsOrIdlesIsDroppedInTheEnd(t *testing.T) {
 		poll.MaxWaitMillis = 60_000
 		polling.send(poll)
 
-		time.Sleep(stallTimeout + 2*sweepInterval)
-		if s.connections() != 2 || s.onTrial.inUse() != 0 {
-			t.Errorf("%d connections are left, with %d bytes", s.connections(), s.onTrial.inUse())
+		time.Sleep(transport.StallTimeout + 2*transport.SweepInterval)
+		if s.transport.Usage().Connections != 2 || s.transport.Usage().PacedBytes != 0 {
+			t.Errorf("%d connections are left, with %d bytes", s.transport.Usage().Connections, s.transport.Usage().PacedBytes)
 		}
 		idle.expectClosed()
 		polling.fetched(poll)
@@ -172,7 +174,7 @@ func TestClientsBeyondTheLimitAreTurnedAway(t *testing.T) {
 		s.dial().expectClosed()
 		first.append(eventOf(10))
 		first.Close()
-		s.eventually("the place is free", func() bool { return s.connections() == 0 })
+		s.eventually("the place is free", func() bool { return s.transport.Usage().Connections == 0 })
 		s.dial().append(eventOf(10))
 	})
 }
@@ -261,31 +263,5 @@ func TestDecodingTakesNoMoreThanIsCharged(t *testing.T) {
 		if t.Logf("%T: %d bytes for each one sent", req, allocated/len(body)); allocated > decodedCost(len(body)) {
 			t.Errorf("%T: %d bytes took %d", req, len(body), allocated)
 		}
-	}
-}
-
-func TestABudgetServesItsOldestAndNewestWaitersInTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b, served := &budget{capacity: 1}, make(chan byte, 5)
-		b.tryTake(1)
-		for _, name := range []byte("abcde") {
-			go func() { b.take(1, nil); served <- name }()
-			synctest.Wait()
-		}
-		for _, want := range []byte("aebdc") {
-			if b.give(1); b.tryTake(1) || <-served != want {
-				t.Errorf("it was not %c's turn", want)
-			}
-		}
-	})
-}
-
-func TestBuffersWasteAtMostAFifth(t *testing.T) {
-	for size := minBufferBytes; size < 1<<20; size += 1 + size/100 {
-		b := newBuffer(size)
-		if len(b.bytes) != size || cap(b.bytes) != bufferBytes(size) || cap(b.bytes) > size+size/4 {
-			t.Fatalf("asked for %d, got %d of %d", size, len(b.bytes), cap(b.bytes))
-		}
-		b.free()
 	}
 }

@@ -1,9 +1,6 @@
 package kafka
 
-import (
-	"sync"
-	"time"
-)
+import "time"
 
 // An idempotent client has at most four or five requests in flight. One commit often answers
 // several, the client sends as many within milliseconds, and then every new event waits most of a
@@ -20,8 +17,6 @@ const (
 	// fullRunLength is how many requests in a row, each with a batch near the largest yet, show
 	// that a client's batches are full.
 	fullRunLength = 3
-	// holdGrain lets many held acks share one timer.
-	holdGrain = 4 * time.Millisecond
 )
 
 // spacing is what one connection's acks have shown. It is pure.
@@ -69,37 +64,5 @@ func (s *spacing) learn(a ack) {
 	const minFullBatchBytes = 8 << 10
 	if s.fullRun++; a.largestBatch < max(minFullBatchBytes, s.largestBatch*9/10) {
 		s.fullRun = 0
-	}
-}
-
-// heldAcks are encoded replies that wait for their time.
-type heldAcks struct {
-	mu  sync.Mutex
-	due map[instant][]*call
-}
-
-// hold reports false if the time is too near to wait for.
-func (h *heldAcks) hold(c *call, now, until instant) bool {
-	if until = until.Round(holdGrain); until-now < holdGrain/2 {
-		return false
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.due == nil {
-		h.due = map[instant][]*call{}
-	}
-	if h.due[until] = append(h.due[until], c); len(h.due[until]) == 1 {
-		time.AfterFunc(until-now, func() { h.send(until) })
-	}
-	return true
-}
-
-func (h *heldAcks) send(at instant) {
-	h.mu.Lock()
-	calls := h.due[at]
-	delete(h.due, at)
-	h.mu.Unlock()
-	for _, c := range calls {
-		c.answer()
 	}
 }

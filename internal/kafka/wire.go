@@ -189,3 +189,10 @@ func (e *encoder) onlyTag(tag int, value []byte) {
 	e.uvarint(len(value))
 	e.buf = append(e.buf, value...)
 }
+
+func totalBytes(pieces [][]byte) (total int) {
+	for _, piece := range pieces {
+		total += len(piece)
+	}
+	return total
+}

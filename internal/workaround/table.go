@@ -142,7 +142,7 @@ var table = []workaround{
 		name: "reset-connections", affects: []releases{franzGo.all()},
 		problem: "It takes an orderly close during a connection's first request for a missing password, and fails its appends.",
 		remedy:  "A node that dies, or stops with requests unanswered, resets its connections.",
-		code:    "kafka/socket.go", journal: "strict-again.md#the-clients-fault-that-was-ours",
+		code:    "transport/socket.go", journal: "strict-again.md#the-clients-fault-that-was-ours",
 	},
 	{
 		name: "always-a-coordinator", affects: []releases{franzGo.all()},

@@ -33,6 +33,7 @@ var layers = []string{
 	"node",
 	"kafka",
 	"workaround",
+	"transport",
 	"relay",
 	"cluster",
 	"group",
@@ -59,6 +60,9 @@ var strangers = map[string][]string{
 	"bench": {"node", "kafka", "cluster", "group", "catalog", "laneio", "tail", "lane", "chores", "fold", "producers", "chain", "archive"},
 }
 
+// loners import nothing of ours: they know nothing of topics, lanes or groups.
+var loners = []string{"transport", "workaround"}
+
 func TestImportsPointDown(t *testing.T) {
 	for pkg, imports := range internalImports(t) {
 		from := layerOf(pkg)
@@ -71,7 +75,7 @@ func TestImportsPointDown(t *testing.T) {
 			if slices.Index(layers, to) < slices.Index(layers, from) {
 				t.Errorf("internal/%s imports internal/%s, which is above it", pkg, imported)
 			}
-			if slices.Contains(strangers[from], to) {
+			if slices.Contains(strangers[from], to) || slices.Contains(loners, from) {
 				t.Errorf("internal/%s imports internal/%s, of which it should know nothing", pkg, imported)
 			}
 		}

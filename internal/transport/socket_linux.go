@@ -1,4 +1,4 @@
-package kafka
+package transport
 
 import (
 	"io"
@@ -25,7 +25,7 @@ type polledSocket struct {
 	fd   int // -1 once closed
 
 	mu     sync.Mutex
-	parked *conn
+	parked *Conn
 	hungUp bool // the end of the stream is there to read, and will bring no edge of its own
 }
 
@@ -52,7 +52,7 @@ func (s *polledSocket) notify(events uint32) {
 	}
 }
 
-func (s *polledSocket) park(c *conn) bool {
+func (s *polledSocket) park(c *Conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	select {

@@ -1,4 +1,4 @@
-package kafka
+package transport
 
 import (
 	"net"
@@ -29,7 +29,7 @@ func TestAHangUpDoesNotPassToADescriptorsNextUser(t *testing.T) {
 
 	for range 2 {
 		live.readNow(make([]byte, 1))
-		if live.park(&conn{}) {
+		if live.park(&Conn{}) {
 			return
 		}
 	}

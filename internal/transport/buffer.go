@@ -1,4 +1,4 @@
-package kafka
+package transport
 
 import (
 	"math/bits"
@@ -23,8 +23,8 @@ func bufferClass(size int) (class, capacity int) {
 	return 4*shift + steps - 5, steps << shift
 }
 
-// bufferBytes is what a buffer of this size really takes.
-func bufferBytes(size int) int {
+// FrameCost is the memory that a frame of this size really takes.
+func FrameCost(size int) int {
 	if size > maxPooledBytes {
 		return size
 	}
@@ -45,10 +45,6 @@ func newBuffer(size int) *buffer {
 	b.bytes = b.bytes[:size]
 	return b
 }
-
-// worthPooling reports whether a request made fair use of an array. Otherwise every pooled array
-// would grow to the largest that any request ever needed.
-func worthPooling[T any](array []T) bool { return cap(array) <= 2*len(array)+8 }
 
 func (b *buffer) free() {
 	if class, capacity := bufferClass(cap(b.bytes)); capacity <= maxPooledBytes {

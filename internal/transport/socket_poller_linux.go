@@ -1,4 +1,4 @@
-package kafka
+package transport
 
 import (
 	"context"
@@ -146,7 +146,7 @@ func (p *poller) run(ctx context.Context) {
 		}
 		if len(ready) == 0 {
 			if err := p.awaitDoorbell(events); err != nil && ctx.Err() == nil {
-				panic(fmt.Sprintf("kafka: cannot wait for clients: %v", err))
+				panic(fmt.Sprintf("transport: cannot wait for clients: %v", err))
 			}
 		} else if len(ready) < len(events) {
 			time.Sleep(roundInterval - time.Since(began))
@@ -173,7 +173,7 @@ func (p *poller) awaitDoorbell(scratch []unix.EpollEvent) error {
 func readyEvents(epoll int, events []unix.EpollEvent) []unix.EpollEvent {
 	n, err := unix.EpollWait(epoll, events, 0)
 	if err != nil && err != unix.EINTR {
-		panic(fmt.Sprintf("kafka: epoll_wait: %v", err))
+		panic(fmt.Sprintf("transport: epoll_wait: %v", err))
 	}
 	return events[:max(n, 0)]
 }

@@ -1,4 +1,4 @@
-package kafka
+package transport
 
 import (
 	"bytes"
@@ -7,18 +7,15 @@ import (
 )
 
 const (
-	// burstWindow is how close two requests must arrive to be expected in the same segment.
+	// burstWindow is how close two requests must arrive to be expected to be answered together.
 	burstWindow = 2 * time.Millisecond
-	// maxPinTime is how long a reply that the client is slow to take may keep the lanes'
-	// segments alive. Then the rest of it is copied, at the expense of the server's budget.
-	maxPinTime = time.Second
 	// keptOutboxPieces is the most that an idle connection keeps room for.
 	keptOutboxPieces = 8
 )
 
-// unlockAndWrite releases mu, and sends the replies whose turn has come. Lanes acknowledge
+// unlockAndWrite releases mu, and sends the replies whose turn has come. Promises are kept
 // through it, so it never waits: what the socket cannot take is left to a goroutine.
-func (c *conn) unlockAndWrite() {
+func (c *Conn) unlockAndWrite() {
 	c.endHoldsIfBlockingLocked()
 	if c.hasWriter || c.first == nil || !c.first.answered {
 		c.mu.Unlock()
@@ -37,7 +34,7 @@ func (c *conn) unlockAndWrite() {
 }
 
 // write is the connection's writer until no reply is ready. The first sent calls are done with.
-func (c *conn) write(sent int) {
+func (c *Conn) write(sent int) {
 	for {
 		taken, shares := c.turnOver(sent)
 		if taken == 0 {
@@ -56,18 +53,18 @@ func (c *conn) write(sent int) {
 
 // turnOver releases the calls that have been sent, and puts the next replies in the outbox. If
 // it takes none, the caller is no longer the writer.
-func (c *conn) turnOver(sent int) (taken int, sharesLaneMemory bool) {
+func (c *Conn) turnOver(sent int) (taken int, sharesMemory bool) {
 	c.mu.Lock()
 	for range sent {
 		done := c.first
-		c.first, c.places = done.next, c.places-done.api.places()
+		c.first, c.places = done.next, c.places-done.places
 		done.release()
 	}
 	for next := c.first; next != nil && next.answered; next = next.next {
 		taken++
 		if next.pieces != nil {
 			c.outbox, next.pieces = append(c.outbox, next.pieces...), nil
-			sharesLaneMemory = true
+			sharesMemory = true
 		} else if len(next.encoded) > 0 {
 			c.outbox = append(c.outbox, next.encoded)
 		}
@@ -77,17 +74,17 @@ func (c *conn) turnOver(sent int) (taken int, sharesLaneMemory bool) {
 	}
 	c.hasWriter = taken > 0
 	c.shortened.Broadcast()
-	c.endSessionIfOverLocked()
+	c.forgetIfOverLocked()
 	finished := c.finishing && c.first == nil
 	c.mu.Unlock()
 	if finished {
-		c.close()
+		c.Close()
 	}
-	return taken, sharesLaneMemory
+	return taken, sharesMemory
 }
 
 // sendNow sends what the socket takes without waiting, and returns how much that was.
-func (c *conn) sendNow() int {
+func (c *Conn) sendNow() int {
 	n, err := c.socket.writeNow(c.outbox)
 	if err != nil {
 		c.abandonOutbox()
@@ -108,50 +105,50 @@ func (c *conn) sendNow() int {
 	return n
 }
 
-func (c *conn) emptyOutbox() {
+func (c *Conn) emptyOutbox() {
 	clear(c.outbox)
 	if c.outbox = c.outbox[:0]; cap(c.outbox) > keptOutboxPieces {
 		c.outbox = nil
 	}
 }
 
-func (c *conn) abandonOutbox() {
+func (c *Conn) abandonOutbox() {
 	c.emptyOutbox()
-	c.close()
+	c.Close()
 }
 
 // sendSlowly empties the outbox at the client's pace. The sweep ends a wait that is too long.
-func (c *conn) sendSlowly(sharesLaneMemory bool) {
+func (c *Conn) sendSlowly(sharesMemory bool) {
 	s := c.server
-	c.writing.begin(s.now())
+	c.writing.begin(s.Now())
 	defer c.writing.end()
-	defer c.noteWrite(s.now())
-	if !sharesLaneMemory {
+	defer c.noteWrite(s.Now())
+	if !sharesMemory {
 		c.sendUntil(nil)
 		return
 	}
-	pinned, unpin := context.WithTimeout(s.ctx, maxPinTime)
+	pinned, unpin := context.WithTimeout(s.ctx, MaxPinTime)
 	defer unpin()
 	if c.sendUntil(pinned.Done()); len(c.outbox) > 0 {
 		c.sendCopy()
 	}
 }
 
-func (c *conn) sendUntil(stop <-chan struct{}) {
+func (c *Conn) sendUntil(stop <-chan struct{}) {
 	for len(c.outbox) > 0 && c.socket.awaitRoom(stop) {
-		c.writing.advance(c.sendNow(), c.server.now())
+		c.writing.advance(c.sendNow(), c.server.Now())
 	}
 }
 
-func (c *conn) sendCopy() {
+func (c *Conn) sendCopy() {
 	s := c.server
 	size := totalBytes(c.outbox)
-	patience, cancel := context.WithTimeout(s.ctx, maxPinTime)
+	patience, cancel := context.WithTimeout(s.ctx, MaxPinTime)
 	defer cancel()
 	for _, b := range []*budget{s.onTrial, s.memory} {
 		if !b.take(size, patience.Done()) {
 			c.emptyOutbox()
-			c.drop("no memory for a slow reader")
+			c.Drop("no memory for a slow reader")
 			return
 		}
 		defer b.give(size)
@@ -162,8 +159,8 @@ func (c *conn) sendCopy() {
 	c.sendUntil(nil)
 }
 
-// awaitTurn returns once every earlier reply on the connection has been sent or discarded.
-func (c *call) awaitTurn() {
+// AwaitTurn returns once every earlier reply on the connection has been sent or discarded.
+func (c *Call) AwaitTurn() {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	for c.conn.first != c {

@@ -1,4 +1,4 @@
-package kafka
+package transport
 
 import "testing"
 
@@ -12,11 +12,11 @@ func TestRepliesGrowOnlyWhileTheyAreFullAndLeaveQuickly(t *testing.T) {
 	}
 	want(firstPortionBytes)
 	want(firstPortionBytes)
-	for bytes := firstPortionBytes; bytes <= maxFetchBytes; bytes *= 2 {
+	for bytes := firstPortionBytes; bytes <= maxPortionBytes; bytes *= 2 {
 		p.lastBytes = bytes
-		want(min(2*bytes, maxFetchBytes))
+		want(min(2*bytes, maxPortionBytes))
 	}
-	for bytes := maxFetchBytes; bytes >= minPortionBytes; bytes /= 2 {
+	for bytes := maxPortionBytes; bytes >= minPortionBytes; bytes /= 2 {
 		p.slow.Store(true)
 		want(max(bytes/2, minPortionBytes))
 	}

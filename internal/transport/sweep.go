@@ -1,4 +1,4 @@
-package kafka
+package transport
 
 import (
 	"sync/atomic"
@@ -7,10 +7,6 @@ import (
 
 // The sweep enforces every connection's deadlines, which spares each request a timer.
 const (
-	sweepInterval = time.Second
-	// stallTimeout is how long a client may take over one stride of a request or a reply.
-	stallTimeout = 30 * time.Second
-
 	// While anyone waits for memory, clients that sit on it get much less time.
 	pressedSweepInterval = 100 * time.Millisecond
 	pressedStallTimeout  = 400 * time.Millisecond
@@ -22,39 +18,35 @@ const (
 func (s *Server) sweepUntilShutdown() {
 	ticker := time.NewTicker(pressedSweepInterval)
 	defer ticker.Stop()
-	var swept instant
-	nudges := newNudgeSchedule()
+	var swept Instant
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		now, shortOfMemory := s.now(), s.memory.waiting() > 0
-		if nudges.due(s.backend.Silent(), now) {
-			s.nudgeAll()
-		}
+		now, shortOfMemory := s.Now(), s.memory.waiting() > 0
 		pressed := s.paused() > 0
-		if pressed || now-swept >= sweepInterval {
+		if pressed || now-swept >= SweepInterval {
 			swept = now
 			for _, c := range s.allConns() {
 				c.sweep(now, pressed, shortOfMemory)
-				c.sweepSession(now)
+				c.protocol.Sweep(now)
 			}
 		}
 	}
 }
 
-func (c *conn) sweep(now instant, pressed, shortOfMemory bool) {
+func (c *Conn) sweep(now Instant, pressed, shortOfMemory bool) {
 	c.mu.Lock()
 	idle := c.first == nil && now-c.lastCall > c.server.config.IdleTimeout
 	piled := c.first != nil && now-c.first.arrived > pressedPileTimeout && c.places > pilePlaces
 	if c.first != nil {
 		c.lastCall = now
 	}
-	for next := c.first; next != nil && now-next.arrived > storeTimeout; next = next.next {
-		if next.produce != nil {
-			next.produce.answerLocked()
+	for next := c.first; next != nil && now-next.arrived > c.server.config.PromiseTimeout; next = next.next {
+		if next.promise != nil {
+			next.promise.answerLocked(true)
 		}
 	}
 	c.unlockAndWrite()
@@ -62,11 +54,11 @@ func (c *conn) sweep(now instant, pressed, shortOfMemory bool) {
 	stalled := max(c.reading.stalledFor(now), c.writing.stalledFor(now))
 	switch {
 	case idle:
-		c.close()
-	case stalled > stallTimeout || pressed && stalled > pressedStallTimeout:
-		c.drop("stalled")
+		c.Close()
+	case stalled > StallTimeout || pressed && stalled > pressedStallTimeout:
+		c.Drop("stalled")
 	case shortOfMemory && piled:
-		c.drop("replies piled up")
+		c.Drop("replies piled up")
 	case shortOfMemory:
 		signal(c.hurry)
 	}
@@ -81,12 +73,12 @@ type pace struct {
 
 const strideBytes = 32 << 10
 
-func (p *pace) begin(now instant) {
+func (p *pace) begin(now Instant) {
 	p.since.Store(int64(now))
 	p.moved = 0
 }
 
-func (p *pace) advance(bytes int, now instant) {
+func (p *pace) advance(bytes int, now Instant) {
 	if p.moved += bytes; p.moved >= strideBytes {
 		p.begin(now)
 	}
@@ -94,8 +86,8 @@ func (p *pace) advance(bytes int, now instant) {
 
 func (p *pace) end() { p.since.Store(0) }
 
-func (p *pace) stalledFor(now instant) instant {
-	if since := instant(p.since.Load()); since != 0 {
+func (p *pace) stalledFor(now Instant) Instant {
+	if since := Instant(p.since.Load()); since != 0 {
 		return now - since
 	}
 	return 0

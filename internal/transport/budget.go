@@ -1,4 +1,4 @@
-package kafka
+package transport
 
 import (
 	"container/list"
@@ -91,7 +91,7 @@ func (b *budget) give(bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.used -= bytes; b.used < 0 {
-		panic(fmt.Sprintf("kafka: %d more bytes were given back than were taken", -b.used))
+		panic(fmt.Sprintf("transport: %d more bytes were given back than were taken", -b.used))
 	}
 	b.grantLocked()
 }

@@ -1,4 +1,4 @@
-package kafka
+package transport
 
 import (
 	"sync/atomic"
@@ -12,15 +12,16 @@ import (
 // starts small if any reply has been slow lately.
 const (
 	minPortionBytes, firstPortionBytes = 256 << 10, 1 << 20
+	maxPortionBytes                    = 16 << 20
 	// slowReply is well under the shortest usual timeout, because the socket still has to drain.
 	slowReply = 150 * time.Millisecond
 	// slowMemory is how long "lately" is.
 	slowMemory = 5 * time.Second
 )
 
-// A portion is how large one connection's next Fetch reply may be.
+// A portion is how large one connection's next reply to a reader may be.
 type portion struct {
-	// These belong to the fetch that is first in the queue. lastBytes is what the last reply held.
+	// These belong to the call that is first in the queue. lastBytes is what the last reply held.
 	bytes, lastBytes int
 	// slow is set by the writer.
 	slow atomic.Bool
@@ -32,21 +33,28 @@ func (p *portion) next(congested bool) int {
 	case p.bytes == 0 && congested:
 		p.bytes = firstPortionBytes
 	case p.bytes == 0:
-		p.bytes = maxFetchBytes
+		p.bytes = maxPortionBytes
 	case p.slow.Swap(false):
 		p.bytes = max(p.bytes/2, minPortionBytes)
 	case p.lastBytes > p.bytes/2:
-		p.bytes = min(p.bytes*2, maxFetchBytes)
+		p.bytes = min(p.bytes*2, maxPortionBytes)
 	}
 	return p.bytes
 }
 
+// NextPortion is how large a reader's reply should be at most, and UsedPortion notes how large it was.
+// Only a call whose turn has come may call them.
+func (c *Conn) NextPortion() int { return c.portion.next(c.server.congested()) }
+
+// UsedPortion follows NextPortion.
+func (c *Conn) UsedPortion(bytes int) { c.portion.lastBytes = bytes }
+
 // noteWrite is called at the end of a write that had to wait for the client.
-func (c *conn) noteWrite(began instant) {
-	if now := c.server.now(); now-began > slowReply {
+func (c *Conn) noteWrite(began Instant) {
+	if now := c.server.Now(); now-began > slowReply {
 		c.portion.slow.Store(true)
 		c.server.congestedUntil.Store(int64(now + slowMemory))
 	}
 }
 
-func (s *Server) congested() bool { return int64(s.now()) < s.congestedUntil.Load() }
+func (s *Server) congested() bool { return int64(s.Now()) < s.congestedUntil.Load() }

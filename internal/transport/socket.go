@@ -1,4 +1,4 @@
-package kafka
+package transport
 
 import (
 	"crypto/tls"
@@ -12,7 +12,7 @@ import (
 type socket interface {
 	// park is called when nothing is half read. If it reports true, the caller is no longer the
 	// reader, and c.serveReady will be called when there are bytes. Otherwise there may be some now.
-	park(c *conn) bool
+	park(c *Conn) bool
 	// read waits for at least one byte; readNow may return none.
 	read(p []byte) (int, error)
 	readNow(p []byte) (int, error)
@@ -76,7 +76,7 @@ func newStreamSocket(conn net.Conn) (socket, error) {
 	return &streamSocket{conn: conn, written: make(chan struct{}, 1)}, nil
 }
 
-func (s *streamSocket) park(*conn) bool {
+func (s *streamSocket) park(*Conn) bool {
 	if s.readErr == nil {
 		var n int
 		n, s.readErr = s.conn.Read(s.head[:])

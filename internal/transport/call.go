@@ -1,0 +1,137 @@
+package transport
+
+import "encoding/binary"
+
+// A Call is one request, from when it is read until its reply is written. Calls are used again:
+// whoever answers one must not touch it afterwards.
+type Call struct {
+	conn    *Conn
+	request Request
+	places  int
+	arrived Instant
+
+	frame   *buffer // nil once the protocol has freed it, or a promise has it
+	charged int     // to the server's memory
+
+	// encoded is the reply, which is empty if there is none to send. A reply that has splices
+	// is in pieces instead, some of which are parts of encoded.
+	encoded []byte
+	pieces  [][]byte
+
+	// Guarded by conn.mu.
+	next     *Call
+	answered bool
+	promise  *Promise // until its reply is encoded
+}
+
+// keptReplyBytes is the most that a recycled call holds on to.
+const keptReplyBytes = 256
+
+func (c *Call) call() *Call { return c }
+
+// Arrived is when the whole request had been read.
+func (c *Call) Arrived() Instant { return c.arrived }
+
+// Frame is the request, without its size.
+func (c *Call) Frame() []byte { return c.frame.bytes }
+
+// FreeFrame gives the frame's bytes to other calls, before this one is over.
+func (c *Call) FreeFrame() {
+	if c.frame != nil {
+		c.frame.free()
+		c.frame = nil
+	}
+}
+
+// Charged is how much of the server's memory the call has. At first that is its [Plan.Cost].
+func (c *Call) Charged() int { return c.charged }
+
+// LowerCharge gives back what is charged beyond bytes.
+func (c *Call) LowerCharge(bytes int) {
+	if bytes < c.charged {
+		c.conn.server.memory.give(c.charged - bytes)
+		c.charged = bytes
+	}
+}
+
+// RaiseCharge accounts for memory that the call's cost did not foresee. It reports false if
+// there is far too little.
+func (c *Call) RaiseCharge(bytes int) (tolerable bool) {
+	if bytes <= c.charged {
+		return true
+	}
+	tolerable = c.conn.server.memory.overdraw(bytes - c.charged)
+	c.charged = bytes
+	return tolerable
+}
+
+// LowerChargeAfter is LowerCharge for work that needs the memory until it returns, and may answer the call before that.
+func (c *Call) LowerChargeAfter(bytes int, work func()) {
+	memory, surplus := c.conn.server.memory, c.charged-bytes
+	c.charged = bytes
+	work()
+	memory.give(surplus)
+}
+
+// BeginReply returns what to append the reply to.
+func (c *Call) BeginReply() []byte { return append(c.encoded[:0], make([]byte, SizeBytes)...) }
+
+// A Splice is bytes that belong at a position in a reply, and are sent from where they are.
+// Nobody may change them.
+type Splice struct {
+	At     int
+	Pieces [][]byte
+}
+
+// EndReply completes what BeginReply began.
+func (c *Call) EndReply(encoded []byte, splices []Splice) {
+	sharedBytes, pieces := 0, 0
+	for _, s := range splices {
+		sharedBytes, pieces = sharedBytes+totalBytes(s.Pieces), pieces+1+len(s.Pieces)
+	}
+	binary.BigEndian.PutUint32(encoded, uint32(len(encoded)-SizeBytes+sharedBytes))
+	if c.encoded = encoded; pieces == 0 {
+		return
+	}
+	c.pieces = make([][]byte, 0, pieces+1)
+	from := 0
+	for _, s := range splices {
+		c.pieces, from = append(append(c.pieces, encoded[from:s.At]), s.Pieces...), s.At
+	}
+	c.pieces = append(c.pieces, encoded[from:])
+}
+
+// ReplyCost is what the call takes once it holds nothing but its reply.
+func (c *Call) ReplyCost() int {
+	const pieceBytes = 24
+	return CallBytes + cap(c.encoded) + len(c.pieces)*pieceBytes
+}
+
+// ChargeForReply is for a reply whose size nothing foresaw. If there is no memory for a large one, it ends the connection.
+func (c *Call) ChargeForReply() {
+	c.LowerCharge(c.ReplyCost())
+	if !c.RaiseCharge(c.ReplyCost()) && len(c.encoded) > strideBytes {
+		c.conn.Drop("no memory for a reply")
+	}
+}
+
+// Answer sends the reply, if there is one, in its turn. It does not wait.
+func (c *Call) Answer() {
+	conn := c.conn
+	conn.mu.Lock()
+	c.answered = true
+	conn.unlockAndWrite()
+}
+
+// release gives back the call and all that it holds.
+func (c *Call) release() {
+	c.FreeFrame()
+	c.conn.server.memory.give(c.charged)
+	kept := c.encoded[:0]
+	if cap(kept) > keptReplyBytes {
+		kept = nil
+	}
+	request := c.request
+	*c = Call{encoded: kept}
+	request.Recycle()
+}

@@ -1,0 +1,270 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+const preambleBytes = SizeBytes + OpeningBytes
+
+// An inbox is the bytes that have been read and not yet given to a call.
+type inbox struct {
+	buffer *buffer // nil while the connection is idle
+	unread []byte
+}
+
+func (in *inbox) free() {
+	if in.buffer != nil {
+		in.buffer.free()
+	}
+	*in = inbox{}
+}
+
+// fill makes one call to read, for as much as fits.
+func (in *inbox) fill(read func([]byte) (int, error)) error {
+	if in.buffer == nil {
+		in.buffer = newBuffer(InboxBytes)
+	}
+	kept := copy(in.buffer.bytes, in.unread)
+	n, err := read(in.buffer.bytes[kept:])
+	in.unread = in.buffer.bytes[:kept+n]
+	return err
+}
+
+// A preamble is what must be known of a frame to decide whether to read it.
+type preamble struct {
+	frameBytes int
+	Plan
+}
+
+func (p Plan) places() int {
+	if p.Bulk {
+		return 1
+	}
+	return placesOfOtherCall
+}
+
+// A badRequest is a reason to end a connection that is the client's fault.
+type badRequest struct{ error }
+
+// serve starts the connection's requests, waiting for whatever it must, until the connection
+// is parked or ends.
+func (c *Conn) serve() {
+	var err error
+	for err == nil {
+		switch {
+		case len(c.inbox.unread) > 0:
+			err = c.startNext()
+		case c.park():
+			return
+		default:
+			err = c.inbox.fill(c.socket.readNow)
+		}
+	}
+	c.stopReading(err)
+}
+
+// serveReady is called for a parked connection that has bytes to read. It never waits: it
+// starts the small bulk requests that are most of a server's work, and leaves all else to serve.
+func (c *Conn) serveReady() {
+	err := c.inbox.fill(c.socket.readNow)
+	for started := true; started && err == nil; {
+		started, err = c.startAtOnce()
+	}
+	switch {
+	case err != nil:
+		c.stopReading(err)
+	case len(c.inbox.unread) > 0 || !c.park():
+		go c.serve()
+	}
+}
+
+func (c *Conn) park() bool {
+	c.inbox.free()
+	return c.socket.park(c)
+}
+
+var errFinishing = errors.New("the connection is finishing")
+
+func (c *Conn) stopReading(err error) {
+	c.inbox.free()
+	if bad, ok := errors.AsType[badRequest](err); ok {
+		c.refuse(bad)
+	} else if err != errFinishing {
+		c.Close()
+	}
+}
+
+// frameBytes is the size that the next frame announces.
+func (in *inbox) frameBytes() int { return int(int32(binary.BigEndian.Uint32(in.unread))) }
+
+func (c *Conn) readPreamble() (p preamble, err error) {
+	if p.frameBytes = c.inbox.frameBytes(); p.frameBytes < 0 || p.frameBytes > MaxFrameBytes {
+		return p, badRequest{fmt.Errorf("a frame of %d bytes; is the client speaking TLS or HTTP?", p.frameBytes)}
+	}
+	if p.Plan, err = c.protocol.Plan(p.frameBytes, c.inbox.unread[SizeBytes:][:min(p.frameBytes, OpeningBytes)]); err != nil {
+		return p, badRequest{err}
+	}
+	return p, nil
+}
+
+// startAtOnce starts the next request if it is bulk and needs no waiting of any kind.
+// Otherwise it leaves the inbox as it was.
+func (c *Conn) startAtOnce() (started bool, err error) {
+	unread := c.inbox.unread
+	if len(unread) < preambleBytes || len(unread) < SizeBytes+c.inbox.frameBytes() {
+		return false, nil
+	}
+	p, err := c.readPreamble()
+	if err != nil || !p.Bulk || !c.server.memory.tryTake(p.Cost) {
+		return false, nil
+	}
+	next := c.newCall(p, p.Cost)
+	next.frame = newBuffer(p.frameBytes)
+	copy(next.frame.bytes, unread[SizeBytes:])
+	if !next.request.Ready() || !c.enqueue(next) {
+		next.release()
+		return false, nil
+	}
+	c.inbox.unread = unread[SizeBytes+p.frameBytes:]
+	return true, c.start(next, p)
+}
+
+// startNext reads and starts the request that has begun to arrive.
+func (c *Conn) startNext() error {
+	if err := c.awaitInbox(SizeBytes); err != nil {
+		return err
+	}
+	if err := c.awaitInbox(SizeBytes + min(c.inbox.frameBytes(), OpeningBytes)); err != nil {
+		return err
+	}
+	p, err := c.readPreamble()
+	if err != nil {
+		return err
+	}
+	if err := c.awaitInbox(min(SizeBytes+p.frameBytes, InboxBytes)); err != nil {
+		return err
+	}
+	c.awaitPlaces(p.places())
+	next, err := c.readCall(p)
+	if err != nil {
+		return err
+	}
+	if !c.enqueue(next) {
+		next.release()
+		return errFinishing
+	}
+	return c.start(next, p)
+}
+
+func (c *Conn) start(next *Call, p preamble) error {
+	c.server.metrics.bytesIn.Add(float64(SizeBytes + p.frameBytes))
+	if !p.Greeting && !c.pastGreeting.Load() {
+		c.pastGreeting.Store(true)
+	}
+	if err := next.request.Start(); err != nil {
+		next.Answer()
+		return badRequest{err}
+	}
+	return nil
+}
+
+// awaitInbox holds no memory of the budget's, so only the idle timeout limits it.
+func (c *Conn) awaitInbox(bytes int) (err error) {
+	for len(c.inbox.unread) < bytes && err == nil {
+		err = c.inbox.fill(c.socket.read)
+	}
+	return err
+}
+
+// readCall waits for memory, which is the server's back-pressure, and reads the whole frame.
+func (c *Conn) readCall(p preamble) (*Call, error) {
+	s := c.server
+	// A request that is larger than a whole share takes the share, which keeps it the only one,
+	// and overdraws the rest once it has arrived. franz-go sends up to 100 MB after a stall, and
+	// would send the same again for ever if it were refused.
+	reserved := min(p.Cost, s.onTrial.capacity)
+	arrived := len(c.inbox.unread) >= SizeBytes+p.frameBytes
+	if !arrived {
+		share := c.shareFor(p)
+		if !share.take(reserved, c.ending) {
+			return nil, errFinishing
+		}
+		defer share.give(reserved)
+	}
+	// Bulk requests that wait must not keep the others out, such as reads and heartbeats.
+	admitted := arrived && !p.Bulk && s.memory.tryTakeReserve(reserved)
+	if !admitted && !s.memory.take(reserved, c.ending) {
+		return nil, errFinishing
+	}
+	next := c.newCall(p, reserved)
+	next.frame = newBuffer(p.frameBytes)
+	copied := copy(next.frame.bytes, c.inbox.unread[SizeBytes:])
+	c.inbox.unread = c.inbox.unread[SizeBytes+copied:]
+	if copied < p.frameBytes {
+		if err := c.readRest(next.frame.bytes[copied:]); err != nil {
+			next.release()
+			return nil, err
+		}
+		next.arrived, c.largestFrame = s.Now(), max(c.largestFrame, p.frameBytes)
+	}
+	next.RaiseCharge(p.Cost)
+	return next, nil
+}
+
+func (c *Conn) shareFor(p preamble) *budget {
+	const trustedGrowth = 8
+	if trust := c.server.onTrust; p.frameBytes <= trustedGrowth*c.largestFrame && p.Cost <= trust.capacity {
+		return trust
+	}
+	return c.server.onTrial
+}
+
+func (c *Conn) readRest(missing []byte) error {
+	c.reading.begin(c.server.Now())
+	defer c.reading.end()
+	for len(missing) > 0 {
+		n, err := c.socket.read(missing)
+		if err != nil {
+			return err
+		}
+		missing = missing[n:]
+		c.reading.advance(n, c.server.Now())
+	}
+	return nil
+}
+
+// newCall takes over what has been charged for it.
+func (c *Conn) newCall(p preamble, charged int) *Call {
+	request := c.protocol.NewRequest()
+	next := request.call()
+	next.conn, next.request, next.places = c, request, p.places()
+	next.charged, next.arrived = charged, c.server.Now()
+	return next
+}
+
+func (c *Conn) awaitPlaces(places int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.places+places > MaxPlaces && !c.finishing {
+		c.shortened.Wait()
+	}
+}
+
+// enqueue gives a call its turn to be answered, unless the connection is full or finishing.
+func (c *Conn) enqueue(next *Call) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.finishing || c.places+next.places > MaxPlaces {
+		return false
+	}
+	if c.first == nil {
+		c.first = next
+	} else {
+		c.last.next = next
+	}
+	c.last, c.lastCall = next, next.arrived
+	c.places += next.places
+	return true
+}

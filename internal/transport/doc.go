@@ -1,0 +1,20 @@
+// Package transport carries clients' requests and replies, as frames that open with their size.
+// It knows nothing of what they say: a [Protocol] does.
+//
+// A connection's requests are started strictly in order, may wait side by side, and are answered
+// in order. Whatever a client sends, or fails to send or to read, costs bounded memory for a
+// bounded time, and ends in a reply or a closed connection. An idle connection has no goroutine.
+//
+// # Where to start
+//
+// protocol.go is what the package asks of its user, and limits.go has the bounds that a client can meet.
+// A request's way is
+//
+//	socket.go → conn_read.go → the protocol → call.go or promise.go → conn_write.go
+//
+// The other files:
+//
+//	connections   server.go, conn.go, socket_*.go
+//	bounds        budget.go and buffer.go for memory, sweep.go for time
+//	pacing        portion.go for the size of replies, hold.go for replies that wait
+package transport

@@ -1,0 +1,31 @@
+package transport
+
+import "time"
+
+const (
+	// A frame is its size and then that many bytes, of which a [Protocol] sees OpeningBytes before the rest is read.
+	SizeBytes     = 4
+	OpeningBytes  = 4
+	MaxFrameBytes = 100 << 20 // Kafka's default, which clients assume
+
+	// InboxBytes is all that a connection may hold without charge. A frame that is larger gets
+	// no memory until it has filled the inbox, so that merely announcing one costs nothing.
+	InboxBytes = 8 << 10
+	// CallBytes covers a call and a short reply.
+	CallBytes = 512
+	// MinMemoryBytes is the least that a server works with.
+	MinMemoryBytes = 4 << 20
+
+	// A connection's calls share MaxPlaces. A [Plan.Bulk] one takes one; the others take more,
+	// because their replies can be far larger than their requests.
+	MaxPlaces         = 1024
+	placesOfOtherCall = 16
+
+	// SweepInterval is how late a deadline may be enforced.
+	SweepInterval = time.Second
+	// StallTimeout is how long a client may take over one stride of a request or a reply.
+	StallTimeout = 30 * time.Second
+	// MaxPinTime is how long a reply that the client is slow to take may keep the memory of a
+	// [Splice] alive. Then the rest of it is copied, at the expense of the server's budget.
+	MaxPinTime = time.Second
+)

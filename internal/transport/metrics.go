@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// Usage is what a server's clients hold just now.
+type Usage struct {
+	// AwaitingMemory is how many of the connections are not read because all memory is in use.
+	Connections, AwaitingMemory int
+	// PacedBytes is the part of InFlightBytes that is half read or half written.
+	InFlightBytes, PacedBytes, KeptBytes int
+}
+
+// Usage takes its figures one after another, not at one instant.
+func (s *Server) Usage() Usage {
+	return Usage{s.connections(), s.memory.waiting(), s.memory.inUse(), s.onTrust.inUse() + s.onTrial.inUse(), s.kept.inUse()}
+}
+
+// CountDropped is for a connection that the protocol will Finish because of its client.
+func (s *Server) CountDropped(reason string) { s.metrics.dropped.WithLabelValues(reason).Inc() }
+
+type metrics struct {
+	dropped           *prometheus.CounterVec
+	bytesIn, bytesOut prometheus.Counter
+	turnedAway        prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, s *Server) *metrics {
+	factory := promauto.With(registerer)
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	gauge := func(name, help string, value func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("driftlog_kafka_connections", "Open client connections.", s.connections)
+	gauge("driftlog_kafka_memory_bytes", "Memory charged for requests and replies in flight.", s.memory.inUse)
+	gauge("driftlog_kafka_paused_connections", "Connections that wait for memory before they are read.", s.paused)
+	return &metrics{
+		dropped: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "driftlog_kafka_dropped_connections_total",
+			Help: "Connections that the node closed.",
+		}, []string{"reason"}),
+		bytesIn:    counter("driftlog_kafka_received_bytes_total", "Bytes of requests."),
+		bytesOut:   counter("driftlog_kafka_sent_bytes_total", "Bytes of replies."),
+		turnedAway: counter("driftlog_kafka_turned_away_total", "Clients refused at the connection limit."),
+	}
+}

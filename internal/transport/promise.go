@@ -1,0 +1,61 @@
+package transport
+
+// A Promise is a reply that waits for work which reads the request's frame, and which cannot be
+// called off. If that takes too long, the sweep answers the call, and the frame stays until the
+// work is done. That spares each request a timer and a goroutine.
+type Promise struct {
+	conn    *Conn
+	call    *Call // guarded by conn.mu; nil once answered
+	work    Work
+	frame   *buffer
+	charged int
+}
+
+// Work is what a Promise waits for.
+type Work interface {
+	// EncodeReply is called once, with the connection's lock held. It may use the call's
+	// BeginReply and EndReply, which nothing else may do. sendAt is now, or a little later.
+	// last finishes the connection.
+	EncodeReply(Occasion) (sendAt Instant, last bool)
+}
+
+// An Occasion is when and why a promised reply is encoded.
+type Occasion struct {
+	Now Instant
+	// Overdue says that the work is still going on, and the reply must tell how far it has come.
+	Overdue bool
+	// Places is how many the connection's calls take, with this one.
+	Places int
+}
+
+// Promise hands the call, its frame and the frame's charge to p, which is usually a field of work.
+func (c *Call) Promise(p *Promise, work Work) {
+	*p = Promise{conn: c.conn, call: c, work: work, frame: c.frame, charged: cap(c.frame.bytes)}
+	c.frame, c.charged = nil, c.charged-p.charged
+	p.conn.mu.Lock()
+	c.promise = p
+	p.conn.mu.Unlock()
+}
+
+// Keep is called once, when the work is done. It answers the call, unless that was overdue, and frees
+// the frame. It does not wait.
+func (p *Promise) Keep() {
+	p.conn.mu.Lock()
+	if p.call != nil {
+		p.answerLocked(false)
+	}
+	p.conn.unlockAndWrite()
+	p.frame.free()
+	p.conn.server.memory.give(p.charged)
+}
+
+func (p *Promise) answerLocked(overdue bool) {
+	c, s := p.call, p.conn.server
+	now := s.Now()
+	sendAt, last := p.work.EncodeReply(Occasion{now, overdue, p.conn.places})
+	if last {
+		p.conn.finishLocked()
+	}
+	c.promise, p.call = nil, nil
+	c.answered = sendAt == now || !s.delayed.add(c, now, sendAt)
+}

@@ -1,0 +1,39 @@
+package transport
+
+// A Protocol gives meaning to one connection's frames. Only the connection's reader calls Plan
+// and NewRequest, and it may be serving other connections too, so they never wait.
+type Protocol interface {
+	// Plan decides from a frame's size and its first OpeningBytes, or fewer if that is all, whether
+	// it is read. An error ends the connection. It may be asked about one frame twice.
+	Plan(frameBytes int, opening []byte) (Plan, error)
+	// NewRequest returns one with an unused Call.
+	NewRequest() Request
+	// Sweep is called at least every SweepInterval, for the protocol's own deadlines.
+	Sweep(now Instant)
+}
+
+// A Plan is how a frame is to be read.
+type Plan struct {
+	// Cost is the most memory that the request can take. It is charged before the frame is read.
+	Cost int
+	// Bulk is for the requests that are most of a server's work, and have short replies. More of
+	// them may be in flight, and they start without a goroutine if they are Ready. They may not use
+	// the memory that is reserved for the others.
+	Bulk bool
+	// Greeting is for a request that does not count as the connection's first: see [resetOnClose].
+	Greeting bool
+}
+
+// A Request is the protocol's side of a [Call], which it embeds.
+type Request interface {
+	// Ready reports whether Start would return without waiting. It is asked only about Bulk
+	// requests, and either Start or Recycle follows.
+	Ready() bool
+	// Start runs in the connection's order, and holds later requests back until it returns.
+	// Unless it returns an error, which ends the connection, the protocol must answer the call.
+	Start() error
+	// Recycle is the last use of the request. It may be called with the connection's lock held.
+	Recycle()
+
+	call() *Call
+}

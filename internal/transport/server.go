@@ -1,0 +1,255 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+)
+
+// Config tunes a Server. Only Open and PromiseTimeout are needed.
+type Config struct {
+	// Open is called for each new connection, before anything is read from it.
+	Open func(*Conn) Protocol
+	// PromiseTimeout is how long after its arrival a request's [Promise] is overdue.
+	PromiseTimeout time.Duration
+	// MemoryBytes bounds requests and replies in flight, and what connections keep. The default is 256 MiB.
+	MemoryBytes int
+	// MaxConnections is how many clients are served at once, and at most the process's
+	// open-file limit, less room for its other connections.
+	MaxConnections int
+	// IdleTimeout closes a connection that has nothing in flight. The default is Kafka's.
+	IdleTimeout time.Duration
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+const (
+	defaultMemoryBytes = 256 << 20
+	defaultIdleTimeout = 10 * time.Minute
+	maxReservedFiles   = 2048
+
+	// acceptRetryDelay is the pause after a failure to accept, such as for want of files.
+	acceptRetryDelay = 50 * time.Millisecond
+	// warningInterval keeps what clients can provoke from flooding the log.
+	warningInterval = time.Second
+)
+
+// A Server has clients' connections, and the memory that they share.
+type Server struct {
+	config   Config
+	metrics  *metrics
+	warnings rate.Sometimes
+	delayed  delayedReplies
+	started  time.Time
+	// congestedUntil is an instant. See portion.go.
+	congestedUntil atomic.Int64
+
+	// memory is charged for everything in flight.
+	memory *budget
+	// What moves at a client's pace, half read or half written, also needs room in one of these,
+	// so stalled clients can never take more than half of memory. A frame is onTrust if its
+	// connection has delivered one like it before, and then does not queue with strangers.
+	onTrust, onTrial *budget
+	// kept is apart because it lasts as long as a connection.
+	kept *budget
+
+	ctx        context.Context // ends with Shutdown
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	mu        sync.Mutex
+	listeners []net.Listener
+	conns     map[*Conn]struct{}
+	stopping  bool
+	emptied   chan struct{} // closed once stopping, with no connection left
+}
+
+// NewServer returns a Server that runs until Shutdown.
+func NewServer(config Config) *Server {
+	config.MemoryBytes = max(cmp.Or(config.MemoryBytes, defaultMemoryBytes), MinMemoryBytes)
+	config.MaxConnections = min(cmp.Or(config.MaxConnections, math.MaxInt), connectionsWithinFileLimit())
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+
+	keptBytes := config.MemoryBytes / 16
+	inFlightBytes := config.MemoryBytes - keptBytes
+	s := &Server{
+		config:   config,
+		warnings: rate.Sometimes{First: 10, Interval: warningInterval},
+		started:  time.Now(),
+		memory:   &budget{capacity: inFlightBytes},
+		onTrust:  &budget{capacity: inFlightBytes / 4},
+		onTrial:  &budget{capacity: inFlightBytes / 4},
+		kept:     &budget{capacity: keptBytes},
+		conns:    make(map[*Conn]struct{}),
+		emptied:  make(chan struct{}),
+	}
+	s.metrics = newMetrics(config.Metrics, s)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.background.Go(s.sweepUntilShutdown)
+	return s
+}
+
+// Context ends with Shutdown, once the connections are closed.
+func (s *Server) Context() context.Context { return s.ctx }
+
+// MaxCost is the greatest [Plan.Cost] that can be met.
+func (s *Server) MaxCost() int { return s.config.MemoryBytes }
+
+// MaxReplyBytes is the largest reply that can be copied for a client that is slow to take it.
+func (s *Server) MaxReplyBytes() int { return min(maxPortionBytes, s.onTrial.capacity/2) }
+
+func connectionsWithinFileLimit() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // on failure, the traditional limit stands
+	files := int(min(limit.Cur, 1<<30))
+	return files - min(files/2, maxReservedFiles)
+}
+
+// Serve accepts clients until Shutdown, and then returns nil. The listener may be of any kind,
+// such as TLS; plain TCP is the cheapest.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	sockets, err := s.register(listener)
+	if sockets == nil {
+		return err
+	}
+	for {
+		accepted, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.admit(accepted, sockets)
+		case s.isStopping():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.Warn("cannot accept a client", "err", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// register returns no socketMaker if the server is stopping.
+func (s *Server) register(listener net.Listener) (socketMaker, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopping {
+		return nil, nil
+	}
+	s.listeners = append(s.listeners, listener)
+	return s.socketsFor(listener)
+}
+
+func (s *Server) admit(accepted net.Conn, sockets socketMaker) {
+	if s.connections() >= s.config.MaxConnections {
+		s.metrics.turnedAway.Inc()
+		s.Warn("turning clients away: add nodes, or raise the open-file limit or, with TLS, the memory", "connections", s.config.MaxConnections)
+		accepted.Close()
+		return
+	}
+	resetOnClose(accepted, true)
+	c := newConn(s, accepted)
+	c.protocol = s.config.Open(c)
+	var err error
+	if c.socket, err = sockets(accepted); err != nil {
+		s.Warn("cannot accept a client", "err", err)
+		return
+	}
+	s.mu.Lock()
+	stopping := s.stopping
+	if !stopping {
+		s.conns[c] = struct{}{}
+	}
+	s.mu.Unlock()
+	if stopping {
+		c.socket.reset()
+		return
+	}
+	go c.serve()
+}
+
+func (s *Server) forget(c *Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.conns, c)
+	if s.stopping && len(s.conns) == 0 {
+		close(s.emptied)
+	}
+}
+
+// Shutdown stops accepting and reading, ends long polls, and closes each connection once what
+// it has in flight is answered. If ctx ends first, it closes the rest and returns ctx's error.
+func (s *Server) Shutdown(ctx context.Context) (err error) {
+	for _, listener := range s.stop() {
+		listener.Close()
+	}
+	for _, c := range s.allConns() {
+		c.Finish()
+	}
+	select {
+	case <-s.emptied:
+	case <-ctx.Done():
+		for _, c := range s.allConns() {
+			err = ctx.Err()
+			c.Close()
+		}
+	}
+	s.cancel()
+	s.background.Wait()
+	return err
+}
+
+func (s *Server) stop() []net.Listener {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.stopping && len(s.conns) == 0 {
+		close(s.emptied)
+	}
+	s.stopping = true
+	return s.listeners
+}
+
+func (s *Server) isStopping() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stopping
+}
+
+func (s *Server) connections() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.conns)
+}
+
+func (s *Server) allConns() []*Conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.AppendSeq(make([]*Conn, 0, len(s.conns)), maps.Keys(s.conns))
+}
+
+// paused is how many connections wait for memory.
+func (s *Server) paused() int { return s.memory.waiting() + s.onTrust.waiting() + s.onTrial.waiting() }
+
+// An Instant is the time since the server started. It is never 0, which stands for none.
+type Instant = time.Duration
+
+// Now is the clock of every Instant.
+func (s *Server) Now() Instant { return time.Since(s.started) + 1 }
+
+// Warn logs what clients can provoke, and so leaves most of a flood out.
+func (s *Server) Warn(message string, args ...any) {
+	s.warnings.Do(func() { s.config.Logger.Warn(message, args...) })
+}
