@@ -73,6 +73,8 @@ type producePartition struct {
 	produce *produce
 	index   int32
 	records []byte
+	// leftOutBytes is the size of a batch that was not kept: see 00_produce_abridge.go.
+	leftOutBytes int
 
 	refused error        // before it reached a lane
 	append  *lane.Append // otherwise; its outcome may be read once decided is set
@@ -102,6 +104,9 @@ func (s *Server) startProduce(c *call, body []byte) error {
 	if err := p.decode(c, body); err != nil {
 		p.recycle()
 		return err
+	}
+	for _, b := range c.leftOut {
+		p.partitions[b.place].leftOutBytes = b.bytes
 	}
 	finder := c.conn.cachedTopicFinder(auth.Write)
 	if p.mayWait(s) {
@@ -196,6 +201,8 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		return errBadAcks
 	case p.transactional:
 		return batch.ErrTransactional
+	case partition.leftOutBytes > 0:
+		return p.conn.refuseLeftOut(topic, partition.index, partition.leftOutBytes)
 	}
 	valid, err := batch.Validate(partition.records, topic.Settings.MaxBatchBytes)
 	if err != nil {

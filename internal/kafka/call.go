@@ -20,6 +20,8 @@ type call struct {
 	clientID      string
 	// decoded passes from Ready to Start.
 	decoded *produce
+	// leftOut is from Abridge.
+	leftOut []leftOutBatch
 }
 
 var callPool = sync.Pool{New: func() any { return new(call) }}

@@ -73,7 +73,9 @@ func (c *conn) Plan(frameBytes int, opening []byte) (plan transport.Plan, err er
 		return plan, err
 	}
 	plan = transport.Plan{Cost: api.handler.cost(frameBytes), Bulk: api.key == kmsg.Produce, Greeting: api.key == kmsg.ApiVersions}
-	if plan.Cost > c.server.transport.MaxCost() {
+	if tooLarge := plan.Cost > c.server.transport.MaxCost(); tooLarge && api.key == kmsg.Produce {
+		plan.Cost, plan.Abridge = produceCost(0), true
+	} else if tooLarge {
 		return plan, fmt.Errorf("a %s request of %d bytes is too large for this node's memory", api.key.Name(), frameBytes)
 	}
 	if c.caller.Load() == nil {
@@ -108,4 +110,9 @@ func (s *partitionSet) add(p format.Partition) {
 	if word, bit := s.place(p); word.Load()&bit == 0 {
 		word.Or(bit)
 	}
+}
+
+func (s *partitionSet) remove(p format.Partition) {
+	word, bit := s.place(p)
+	word.And(^bit)
 }

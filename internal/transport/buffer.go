@@ -46,8 +46,9 @@ func newBuffer(size int) *buffer {
 	return b
 }
 
+// free leaves to the garbage collector what newBuffer did not take from a pool.
 func (b *buffer) free() {
-	if class, capacity := bufferClass(cap(b.bytes)); capacity <= maxPooledBytes {
+	if class, capacity := bufferClass(cap(b.bytes)); capacity == cap(b.bytes) && capacity <= maxPooledBytes {
 		bufferPools[class].Put(b)
 	}
 }

@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 )
 
 const preambleBytes = SizeBytes + OpeningBytes
@@ -39,7 +42,10 @@ type preamble struct {
 }
 
 func (p Plan) places() int {
-	if p.Bulk {
+	switch {
+	case p.Abridge:
+		return MaxPlaces
+	case p.Bulk:
 		return 1
 	}
 	return placesOfOtherCall
@@ -147,7 +153,11 @@ func (c *Conn) startNext() error {
 		return err
 	}
 	c.awaitPlaces(p.places())
-	next, err := c.readCall(p)
+	read := c.readCall
+	if p.Abridge {
+		read = c.readAbridged
+	}
+	next, err := read(p)
 	if err != nil {
 		return err
 	}
@@ -171,8 +181,8 @@ func (c *Conn) start(next *Call, p preamble) error {
 }
 
 // awaitInbox holds no memory of the budget's, so only the idle timeout limits it.
-func (c *Conn) awaitInbox(bytes int) (err error) {
-	for len(c.inbox.unread) < bytes && err == nil {
+func (c *Conn) awaitInbox(want int) (err error) {
+	for len(c.inbox.unread) < want && err == nil {
 		err = c.inbox.fill(c.socket.read)
 	}
 	return err
@@ -213,6 +223,46 @@ func (c *Conn) readCall(p preamble) (*Call, error) {
 	return next, nil
 }
 
+// readAbridged takes a whole share, as the largest frames do in readCall.
+func (c *Conn) readAbridged(p preamble) (*Call, error) {
+	s := c.server
+	reserved := s.onTrial.capacity
+	if !s.onTrial.take(reserved, c.ending) {
+		return nil, errFinishing
+	}
+	defer s.onTrial.give(reserved)
+	if !s.memory.take(reserved, c.ending) {
+		return nil, errFinishing
+	}
+	next := c.newCall(p, reserved)
+	rest := pacedReader{conn: c}
+	frame := io.MultiReader(bytes.NewReader(c.inbox.unread[SizeBytes:]), &rest) // the inbox is far smaller than the frame
+	c.reading.begin(s.Now())
+	abridged, err := next.request.Abridge(&io.LimitedReader{R: frame, N: int64(p.frameBytes)})
+	c.reading.end()
+	if c.inbox.unread = nil; err != nil {
+		next.release()
+		return nil, cmp.Or[error](rest.err, badRequest{err})
+	}
+	next.frame, next.arrived = &buffer{abridged}, s.Now()
+	next.LowerCharge(p.Cost + cap(abridged))
+	next.RaiseCharge(p.Cost + cap(abridged))
+	return next, nil
+}
+
+// A pacedReader reads the rest of a frame, and shows the sweep how that goes.
+type pacedReader struct {
+	conn *Conn
+	err  error
+}
+
+func (r *pacedReader) Read(p []byte) (n int, err error) {
+	if n, r.err = r.conn.socket.read(p); r.err == nil {
+		r.conn.reading.advance(n, r.conn.server.Now())
+	}
+	return n, r.err
+}
+
 func (c *Conn) shareFor(p preamble) *budget {
 	const trustedGrowth = 8
 	if trust := c.server.onTrust; p.frameBytes <= trustedGrowth*c.largestFrame && p.Cost <= trust.capacity {
@@ -224,13 +274,12 @@ func (c *Conn) shareFor(p preamble) *budget {
 func (c *Conn) readRest(missing []byte) error {
 	c.reading.begin(c.server.Now())
 	defer c.reading.end()
-	for len(missing) > 0 {
-		n, err := c.socket.read(missing)
+	for rest := (pacedReader{conn: c}); len(missing) > 0; {
+		n, err := rest.Read(missing)
 		if err != nil {
 			return err
 		}
 		missing = missing[n:]
-		c.reading.advance(n, c.server.Now())
 	}
 	return nil
 }

@@ -1,5 +1,7 @@
 package transport
 
+import "io"
+
 // A Protocol gives meaning to one connection's frames. Only the connection's reader calls Plan
 // and NewRequest, and it may be serving other connections too, so they never wait.
 type Protocol interface {
@@ -20,12 +22,18 @@ type Plan struct {
 	// them may be in flight, and they start without a goroutine if they are Ready. They may not use
 	// the memory that is reserved for the others.
 	Bulk bool
+	// Abridge is for a frame that is too large to hold. [Request.Abridge] reads it, and Cost leaves it out.
+	// It is the only request in flight on its connection.
+	Abridge bool
 	// Greeting is for a request that does not count as the connection's first: see [resetOnClose].
 	Greeting bool
 }
 
 // A Request is the protocol's side of a [Call], which it embeds.
 type Request interface {
+	// Abridge reads all of a frame, and returns what is to stand for it, which may take about
+	// [Server.MaxCost]. An error ends the connection.
+	Abridge(frame *io.LimitedReader) ([]byte, error)
 	// Ready reports whether Start would return without waiting. It is asked only about Bulk
 	// requests, and either Start or Recycle follows.
 	Ready() bool
