@@ -34,6 +34,23 @@ So a reader is named only 0.9 s after the failure, when a takeover after a kill 
 | Always name the node that was asked. | On a store that takes no puts, 56 nodes would each mirror 56 lanes. |
 | **The heir; after a second failure the node that was asked, or with over eight nodes one that all agree on.** | In a small cluster every node starts its mirror at 0.9 s, so a second failure costs only the time to notice it. |
 
+At first a reader was named at 0.8 s, and to every client. Against the commit before, Java's median gap on a kill rose from 1.08 to 1.38 s and librdkafka's from 1.50 to 1.86 s, in four trials each, one run after
+the other. So those two are now told of no leader on a connection that has appended, and an append that has waited out a takeover at its winner gets a hint to try there again.
+The loss may have been the machine's: run side by side with a build that names no reader, the first version was no slower. This is the last version, side by side with such a build.
+
+| `driftlog chaos failover`, median (worst) of seven, s | | franz-go | Java | librdkafka |
+|---|---|---|---|---|
+| SIGTERM | with readers | 0.27 (0.48) | 0.52 (0.66) | 0.95 (1.08) |
+| | without | 0.21 (0.28) | 0.40 (0.55) | 1.00 (1.24) |
+| SIGKILL | with | 0.97 (1.12) | 1.20 (1.35) | 1.64 (2.00) |
+| | without | 0.96 (1.24) | 1.26 (1.41) | 1.56 (1.83) |
+| pause | with | 1.55 (2.19) | 1.74 (1.90) | 2.13 (2.36) |
+| | without | 1.52 (2.31) | 1.56 (1.66) | 2.02 (2.22) |
+| cut from the store | with | 1.57 (1.64) | 1.62 (1.75) | 2.23 (2.44) |
+| | without | 1.52 (1.57) | 1.63 (1.73) | 2.15 (2.23) |
+
+Seven trials on a shared machine cannot tell a cost of 0.1 s from none.
+
 The leader epoch stays the last that an owner stated. Java, librdkafka and franz-go all follow a new leader in the same epoch, and a mirror ignores the epoch that they send.
 
 A node that only clients cannot reach is named until it yields, since its peers hear it as ever. Its readers can ask any other node, but serving every stray fetch
@@ -66,5 +83,8 @@ fail the writer on a store that takes no puts, and all nodes but one at once.
 | without mirrors: seed 1, 70 s of those two episodes and cuts from clients | 468 | 18 | 14 | 5.17 s |
 | with them: seed 1, 150 s of the same, killed successors and pairs of zombies; Java and librdkafka too | 936 | 65 | 0 | 1.52 s |
 | with them: seed 2, 180 s of the whole deck; Java and librdkafka too | 1,189 | 20 | 0 | 1.51 s |
+| with them: seed 3, 180 s of cuts, slow nodes, pauses and shrinking, in two zones; Java and librdkafka too | 1,382 | 43 | 0 | 1.36 s |
+
+Those runs, and the three above, named a reader at 0.8 s.
 
 The simulator has any node read any partition from a mirror, and holds that to the truth. In a quarter of its seeds it also leaves one node, which can put nothing and must serve everything within 2 s.
