@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
 
 	"driftlog/internal/localcluster"
 )
@@ -24,7 +27,7 @@ func TestPartitionsMoveToNewNodesUnderLoad(t *testing.T) {
 	traffic.audit(ctx, cluster.Brokers())
 }
 
-// waitForLeaders returns once a topic is spread over so many nodes.
+// waitForLeaders returns once a topic is spread over so many owners.
 func waitForLeaders(ctx context.Context, t *testing.T, brokers []string, topic string, count int) {
 	t.Helper()
 	client := admin(t, brokers)
@@ -37,6 +40,10 @@ func waitForLeaders(ctx context.Context, t *testing.T, brokers []string, topic s
 		if err != nil || len(leaders) < count || leaders[-1] {
 			return fmt.Errorf("the leaders are %v: %v", leaders, err)
 		}
-		return nil
+		// A leader may be a node that only serves readers. Only an owner deletes, even nothing.
+		nothing := kadm.Offsets{}
+		topics.EachPartition(func(p kadm.PartitionDetail) { nothing.AddOffset(topic, p.Partition, 0, -1) })
+		deleted, err := client.DeleteRecords(ctx, nothing)
+		return cmp.Or(err, deleted.Error())
 	})
 }
