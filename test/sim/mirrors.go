@@ -115,7 +115,6 @@ func (w *world) strikeAllButOne() {
 	for _, p := range w.truth.partitions() {
 		unread[p] = w.truth.log(p).end
 	}
-	last.mirrors = map[format.LaneID]*mirror{}
 	last.spawn(func() { last.readAll(unread) })
 	w.runUntil(readableBound, readableBound/100, func() string {
 		if len(unread) > 0 {
@@ -132,7 +131,13 @@ func (n *node) readAll(unread map[format.Partition]int64) {
 	image := func(id format.LaneID) *fold.Image {
 		if _, asked := images[id]; !asked {
 			images[id] = nil
-			n.spawn(func() { images[id] = n.image(id, func(m *fold.Mirror) error { return m.Leap(background) }) })
+			n.spawn(func() {
+				cold := fold.NewMirror(n.store, id) // of its own, since other readers use theirs in slower ways than a node does
+				if err := cold.Leap(background); err != nil {
+					n.failf("%v cannot mirror lane %d: %v", n, id, err)
+				}
+				images[id] = cold.Image()
+			})
 		}
 		return images[id]
 	}
