@@ -85,6 +85,7 @@ fail the writer on a store that takes no puts, and all nodes but one at once.
 | with them: seed 2, 180 s of the whole deck; Java and librdkafka too | 1,189 | 20 | 0 | 1.51 s |
 | with them: seed 3, 180 s of cuts, slow nodes, pauses and shrinking, in two zones; Java and librdkafka too | 1,382 | 43 | 0 | 1.36 s |
 
-Those runs, and the three above, named a reader at 0.8 s.
+Those runs, and the three above, named a reader at 0.8 s. With 0.9 s, `wide` took 0.92 to 1.17 s. A fault run like the second (seed 4) judged 1,177 probes and left 9, and
+the slowest took 1.84 s. It broke another promise: a SIGTERM took 2.9 s, while builds and other tests kept every node waiting for a core.
 
 The simulator has any node read any partition from a mirror, and holds that to the truth. In a quarter of its seeds it also leaves one node, which can put nothing and must serve everything within 2 s.
