@@ -21,6 +21,9 @@ const (
 	maxSkips     = 12
 	skipInterval = 150 * time.Millisecond
 	gapPerSkip   = 8
+	// sealWait is for the seal that an owner offers just before it says that it is gone. That news
+	// comes by way of other nodes too, and may be first. Without the seal a takeover needs four round trips, not one.
+	sealWait = 30 * time.Millisecond
 	// slowStep is how long a step may take before its shell may have dropped the newest offers.
 	slowStep = 2 * time.Second
 )
@@ -64,8 +67,11 @@ func (h *Heir) Rest(duty Duty) time.Duration {
 // Step does what a duty asks for now, given the store's usual latency. If that wins the lane, it
 // returns the state, and the heir is spent.
 func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won *fold.State, err error) {
-	h.duty, h.stepped = duty, true
-	began := h.now()
+	was, began := h.duty.Role, h.now()
+	if h.duty, h.stepped = duty, true; was == Follow && duty.Role == Take && !h.HandedOver() {
+		h.again = began + sealWait
+		return nil, nil
+	}
 	if won, h.again, err = h.step(ctx, duty, latency); err != nil || h.now()-began > slowStep+2*latency {
 		h.looked = format.NoEpoch
 	}

@@ -84,3 +84,23 @@ func TestAStandbyThatHasOnlyLoadedACheckpointIsNotWarm(t *testing.T) {
 		t.Fatalf("it is warm after a gap in the offers (%v)", err)
 	}
 }
+
+func TestAStandbyWaitsAMomentForASealThatNewsOfTheReleaseHasOvertaken(t *testing.T) {
+	ctx, client := t.Context(), storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{})
+	owned, err := lane.NewFollower(client, 0).TakeOver(ctx, 1, format.NewNonce())
+	if err != nil {
+		t.Fatal(err)
+	}
+	heir, take := NewHeir(client, 0, 2, func() time.Duration { return 0 }, format.NewNonce), Duty{Role: Take}
+	for _, duty := range []Duty{{Role: Follow}, {Role: Follow}, take} {
+		if won, err := heir.Step(ctx, duty, 0); won != nil || err != nil {
+			t.Fatalf("as %v it won %v: %v", duty.Role, won, err)
+		}
+	}
+	if rest := heir.Rest(take); rest != sealWait {
+		t.Fatalf("it rests for %v", rest)
+	}
+	if err := heir.Offer(format.Seal{At: owned.Next}.Encode()); err != nil || heir.Rest(take) > 0 {
+		t.Fatalf("it rests with the seal in hand (%v)", err)
+	}
+}
