@@ -50,11 +50,14 @@ A standby called itself warm if no offer had shown it to be behind. After loadin
 however far the lane had gone on. Now it must have seen the end of the present epoch in the store, have folded every offer since, and have the lane's catalog.
 A node that is told to stop serves for up to 0.6 s more while its standby is cold.
 
-From a release to the next epoch, as a killed node comes back to five with 10,000 events/s ([hand-over-gaps.sh](../scripts/hand-over-gaps.sh), 14 each, on a crowded machine):
+From a release to the next epoch, as a killed node comes back to five with 10,000 events/s ([hand-over-gaps.sh](../scripts/hand-over-gaps.sh), on a crowded machine):
 
-| | median | longest |
-|---|--:|--:|
-| before | 0.24 s | 0.41 s |
-| first attempt | 0.11 s | 0.61 s |
+| | hand-overs | median | longest |
+|---|--:|--:|--:|
+| before | 14 | 0.24 s | 0.41 s |
+| warm only at the end | 14 | 0.11 s | 0.61 s |
+| and offers read after the duty, our first guess at that tail | 14 | 0.12 s | 0.50 s |
+| and 30 ms of waiting for the seal | 20 | 0.08 s | 0.15 s |
 
+A log of the heir's steps explained the tail: it heard that the owner was gone before it had the owner's seal, and so sealed the chain itself.
 One put takes 0.03 to 0.15 s. The 1.8 s of the review did not come up at this size; `TestAStandbyThatHasOnlyLoadedACheckpointIsNotWarm` has its cause.
