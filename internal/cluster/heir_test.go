@@ -87,7 +87,7 @@ func TestAStandbyThatHasOnlyLoadedACheckpointIsNotWarm(t *testing.T) {
 
 func TestAStandbyWaitsAMomentForASealThatNewsOfTheReleaseHasOvertaken(t *testing.T) {
 	ctx, client := t.Context(), storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{})
-	owned, err := lane.NewFollower(client, 0).TakeOver(ctx, 1, format.NewNonce())
+	owned, err := fold.NewFollower(client, 0).TakeOver(ctx, 1, format.NewNonce())
 	if err != nil {
 		t.Fatal(err)
 	}
