@@ -56,7 +56,7 @@ func withPair(t *testing.T, test func(*pair)) {
 				return near, nil
 			}})
 		p.relay.mu.Lock()
-		p.relay.start(ctx, format.Partition{}, &format.Member{ID: 1, Broker: 7})
+		p.relay.startFeed(ctx, p.relay.copies.start(format.Partition{}, &format.Member{ID: 1, Broker: 7}))
 		p.relay.mu.Unlock()
 		synctest.Wait()
 		test(p)
@@ -145,6 +145,17 @@ func TestARelayKeepsOnlyTheNewest(t *testing.T) {
 	})
 }
 
+func TestARelayStartsAfreshAfterAGap(t *testing.T) {
+	withPair(t, func(p *pair) {
+		p.commit(2)
+		p.change(func() { p.extent.ColdEnd, p.extent.End = 40, 40 })
+		time.Sleep(2 * PollHold)
+		p.commit(1)
+		p.wantEvents(40, 41)
+		p.wantSentBack(3, 35)
+	})
+}
+
 func TestARelayOfAnIdlePartitionStaysCurrent(t *testing.T) {
 	withPair(t, func(p *pair) {
 		changed := p.relayChanged.Next()
@@ -176,7 +187,7 @@ func TestWaitingReadersAreSentBackWhenTheOwnerFallsSilent(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		p.wantSentBack(3, 30)
 		p.change(func() { close(p.thawed) })
-		time.Sleep(2 * pollHold)
+		time.Sleep(2 * PollHold)
 		p.wantEvents(30, 30)
 	})
 }
@@ -193,18 +204,16 @@ func FuzzWire(f *testing.F) {
 	var answer bytes.Buffer
 	extent := lane.Extent{End: 6, Root: &format.Root{Released: 2}}
 	updates := []update{{held: true, extent: extent, newRoot: true, base: 5, next: 6, batches: [][]byte{batchAt(5)}, bytes: eventBytes}}
-	if err := writeUpdates(bufio.NewWriter(&answer), updates, format.Newest); err != nil {
+	if err := WriteAnswer(bufio.NewWriter(&answer), updates, format.Newest); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(answer.Bytes())
-	f.Add(encodePoll([]want{{first: noOffset, next: noOffset}}))
+	f.Add(Poll{{first: noOffset, next: noOffset}}.Encode())
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		_, _ = readPoll(bytes.NewReader(data))
-		updates, _ := readUpdates(bytes.NewReader(data), format.Newest)
-		r := New(Config{MemoryBytes: eventBytes})
-		c := &partitionCopy{feed: &feed{owner: &format.Member{}}, first: noOffset, next: noOffset}
-		r.copies[format.Partition{}], c.feed.copies = c, r.copies
-		r.apply(c.feed, updates, time.Now())
-		r.Read(&lane.Read{Offset: 5, MaxBytes: eventBytes}, eventBytes, true)
+		_, _ = ReadPoll(bytes.NewReader(data))
+		updates, _ := ReadAnswer(bytes.NewReader(data), format.Newest)
+		copies := NewCopies(eventBytes)
+		copies.Take(copies.start(format.Partition{}, &format.Member{}), updates, 0)
+		copies.Read(0, &lane.Read{Offset: 5, MaxBytes: eventBytes}, eventBytes, true)
 	})
 }

@@ -21,6 +21,12 @@ const (
 	updatesPerFrame = 512
 )
 
+// A Poll is what a relay asks of an owner, and an Answer what it is sent.
+type (
+	Poll   []want
+	Answer []update
+)
+
 // A want is one partition's part of a poll.
 type want struct {
 	partition format.Partition
@@ -44,7 +50,7 @@ type update struct {
 	bytes      int
 }
 
-func encodePoll(wants []want) []byte {
+func (wants Poll) Encode() []byte {
 	return cluster.Frame(func(e *format.Encoder) {
 		format.EncodeList(e, wants, func(e *format.Encoder, w want) {
 			e.Partition(w.partition)
@@ -57,7 +63,7 @@ func encodePoll(wants []want) []byte {
 	})
 }
 
-func readPoll(r io.Reader) ([]want, error) {
+func ReadPoll(r io.Reader) (Poll, error) {
 	return cluster.ReadFrame(r, func(d *format.Decoder) []want {
 		return format.DecodeList(d, func(d *format.Decoder) want {
 			return want{d.Partition(), d.Int(), d.Int(), d.Bool(), d.Uint62(), d.Uint62()}
@@ -73,7 +79,7 @@ func frameLength(spoken format.Version) int {
 	return math.MaxInt32
 }
 
-func writeUpdates(w *bufio.Writer, updates []update, spoken format.Version) error {
+func WriteAnswer(w *bufio.Writer, updates Answer, spoken format.Version) error {
 	for from, full := 0, frameLength(spoken); from <= len(updates); from += full {
 		some := updates[from:min(len(updates), from+full)]
 		w.Write(cluster.Frame(func(e *format.Encoder) { format.EncodeList(e, some, encodeUpdate) }))
@@ -111,8 +117,8 @@ func decodeUpdate(d *format.Decoder) update {
 	return u
 }
 
-// readUpdates gives each partition memory of its own, so that none keeps another's alive.
-func readUpdates(r io.Reader, spoken format.Version) (updates []update, err error) {
+// ReadAnswer gives each partition memory of its own, so that none keeps another's alive.
+func ReadAnswer(r io.Reader, spoken format.Version) (updates Answer, err error) {
 	for more := true; more; {
 		some, err := cluster.ReadFrame(r, func(d *format.Decoder) []update { return format.DecodeList(d, decodeUpdate) })
 		if err != nil {

@@ -22,10 +22,10 @@ func TestAnAnswerMayHaveMoreRootsThanFitInAFrame(t *testing.T) {
 			updates[i] = update{extent: lane.Extent{Root: root}, newRoot: true}
 		}
 		var wire bytes.Buffer
-		if err := writeUpdates(bufio.NewWriter(&wire), updates, format.Newest); err != nil {
+		if err := WriteAnswer(bufio.NewWriter(&wire), updates, format.Newest); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := readUpdates(&wire, format.Newest); err != nil || len(got) != count || wire.Len() > 0 {
+		if got, err := ReadAnswer(&wire, format.Newest); err != nil || len(got) != count || wire.Len() > 0 {
 			t.Errorf("%d updates came as %d, with %d bytes left: %v", count, len(got), wire.Len(), err)
 		}
 	}

@@ -16,6 +16,9 @@ import (
 // the simulator can run them from a seed. Whatever they import from internal/ is held to the same.
 var pure = []string{"chain", "producers", "fold", "chores", "budget", "lane"}
 
+// pureFiles are the cores of packages that have their shells in them too.
+var pureFiles = []string{"relay/copies.go", "relay/supply.go", "relay/steer.go", "relay/plan.go"}
+
 // harmless is all that they may import from outside internal/.
 var harmless = []string{
 	"bytes", "cmp", "container/list", "context", "encoding/binary", "errors", "fmt", "hash/crc32", "hash/fnv", "io",
@@ -43,6 +46,7 @@ var excused = map[string][]string{
 const coldReader = "archive/reader.go"
 
 func TestPurePackagesHaveNoClockSocketOrGoroutine(t *testing.T) {
+	names := slices.Clone(pureFiles)
 	for _, pkg := range reachable(internalImports(t), pure...) {
 		files, err := filepath.Glob(filepath.Join(internalDir, pkg, "*.go"))
 		if err != nil || len(files) == 0 {
@@ -50,10 +54,13 @@ func TestPurePackagesHaveNoClockSocketOrGoroutine(t *testing.T) {
 		}
 		for _, file := range files {
 			if name := path.Join(pkg, filepath.Base(file)); !strings.HasSuffix(name, "_test.go") && name != coldReader {
-				for _, fault := range impurities(t, name, nil) {
-					t.Errorf("internal/%s must be pure, and %s", name, fault)
-				}
+				names = append(names, name)
 			}
+		}
+	}
+	for _, name := range names {
+		for _, fault := range impurities(t, name, nil) {
+			t.Errorf("internal/%s must be pure, and %s", name, fault)
 		}
 	}
 }
