@@ -90,6 +90,41 @@ var mutants = []mutant{
 		o.effects.Outcomes = append(o.effects.Outcomes, o.draft.confirm(r.confirms)...)`,
 	},
 	{
+		name: "fresh answers: look up without a confirmation", file: "lane/lookup.go",
+		text: "confirmed(ctx, host).LookUp(",
+		with: "Finder(host.Sight).LookUp(",
+	},
+	{
+		name: "fresh answers: call an offset out of range without a confirmation", file: "lane/lookup.go",
+		text: "confirmed(ctx, host).JudgeRanges(",
+		with: "Finder(host.Sight).JudgeRanges(",
+	},
+	{
+		name: "deletions: acknowledge a trim that a move has made void", file: "lane/lookup.go",
+		text: "(err != nil || p.Start < d.Start)",
+		with: "(err != nil || p.Start < 0)",
+	},
+	{
+		name: "seeks: find an event that has been deleted", file: "lane/seek.go",
+		text: "batch.Search(data, search.Start,",
+		with: "batch.Search(data, 0,",
+	},
+	{
+		name: "relays: serve however late", file: "relay/copies.go",
+		text: "return now < c.currentUpTo",
+		with: "return c.currentUpTo != 0",
+	},
+	{
+		name: "relays: join batches across a gap", file: "relay/copies.go",
+		text: "if u.base != c.next {",
+		with: "if c.next == noOffset {",
+	},
+	{
+		name: "relays: serve an offset past the end", file: "relay/copies.go",
+		text: " || offset > c.End",
+		with: "",
+	},
+	{
 		name: "mirrors: take an empty slot for the end without rechecking the checkpoint", file: "chain/leap.go",
 		text: "switch behind, err := f.Recheck(ctx); {",
 		with: "switch behind, err := false, error(nil); {",

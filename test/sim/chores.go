@@ -128,11 +128,12 @@ func (t *term) choreDone(chore string, path rarePath, objects int, err error) {
 	}
 }
 
-// throttle is what a real lane does when packing has fallen behind.
+// throttle acts as if packing had fallen behind.
 func (t *term) throttle() {
 	if t.strikes(throttling, 0.3) {
-		t.step(func(o *lane.Owner) { o.Throttle(true) })
+		t.overflowing = true
 		t.wait(t.upTo(2 * time.Second))
-		t.step(func(o *lane.Owner) { o.Throttle(false) })
+		t.overflowing = false
+		t.roomMade.raise()
 	}
 }

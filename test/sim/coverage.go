@@ -80,6 +80,16 @@ const (
 	mirrorConfirmed
 	mirrorInTransit
 	oneNodeLeft
+	appendsThrottled
+	flushPaired
+	outOfRangeConfirmed
+	outOfRangeWithdrawn
+	timeFound
+	deletionRefused
+	readerSteered
+	relayRead
+	relayLeftToPacks
+	readerSentBack
 	rarePaths
 )
 
@@ -161,6 +171,16 @@ var PathNames = [rarePaths]string{
 	mirrorConfirmed:       "a mirror gives the latest offset",
 	mirrorInTransit:       "a mirror answers for a partition between lanes",
 	oneNodeLeft:           "one node is left, and can put nothing",
+	appendsThrottled:      "appends wait for room",
+	flushPaired:           "a flush is put as a pair",
+	outOfRangeConfirmed:   "an offset is out of range",
+	outOfRangeWithdrawn:   "an offset only seemed out of range",
+	timeFound:             "an event is found by its time",
+	deletionRefused:       "DeleteRecords is refused",
+	readerSteered:         "a reader is steered to a relay",
+	relayRead:             "an event is read from a relay",
+	relayLeftToPacks:      "a relay leaves a read to packs",
+	readerSentBack:        "a relay sends a reader back",
 }
 
 // Coverage is how often each path was reached.

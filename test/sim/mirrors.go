@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/cluster"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/lane"
 )
 
 // A mirror is a node's [fold.Mirror] of one lane, which its readers use in turn. Unlike a real one
@@ -82,23 +83,15 @@ func (n *node) fetchMirrored(p format.Partition, from format.LaneID) {
 
 // listOffsetsMirrored must not be behind anything that any client had been told when the question came.
 func (n *node) listOffsetsMirrored(p format.Partition, from format.LaneID) {
-	l := n.truth.log(p)
-	start, end, oldEpoch := l.toldStart, l.toldEnd, l.toldLeaderEpoch
-	seen, found := fold.Trace(p, from, fold.NoOffset, func(id format.LaneID) *fold.Image {
+	q := n.question(p, "'s mirror")
+	find := lane.Mirrored(from, func(id format.LaneID) *fold.Image {
 		return n.image(id, func(m *fold.Mirror) error { return m.Confirm(background) })
 	})
-	if !n.count(mirrorConfirmed, found) {
+	if !n.count(mirrorConfirmed, q.listOffsets(func(lookups []*lane.Lookup) { find.LookUp(background, stored{node: n}, lookups) }) != nil) {
 		return
 	}
-	n.count(mirrorInTransit, l.lane == noLane && l.release.Lane == seen.Lane)
-	n.tracef("%v says from a mirror that %v holds offsets %d to %d", n, p, seen.Start, seen.End)
-	if seen.Start < start || seen.End < end {
-		n.failf("stale answer: %v's mirror says that %v holds offsets %d to %d, after others said %d to %d", n, p, seen.Start, seen.End, start, end)
-	}
-	n.truth.told(p, seen.Start, seen.End)
-	if l.toldLeaderEpoch = max(l.toldLeaderEpoch, seen.LeaderEpoch); seen.LeaderEpoch < oldEpoch {
-		n.failf("leader epoch falls: %v's mirror gives %d for %v, after others gave %d", n, seen.LeaderEpoch, p, oldEpoch)
-	}
+	seen, _ := find(p, lane.AnyLeaderEpoch)
+	n.count(mirrorInTransit, q.log.lane == noLane && q.log.release.Lane == seen.Lane)
 }
 
 // strikeAllButOne fails the others at once, on a store that takes no puts. The last node must name

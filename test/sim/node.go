@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/budget"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
+	"driftlog/internal/relay"
+	"driftlog/internal/store"
 )
 
 // These are the real node's.
@@ -43,6 +46,8 @@ type node struct {
 	catalog *catalog.Catalog
 	groups  *group.Coordinator
 	duties  *cluster.Terms
+	budget  *budget.Budget
+	relays  relays
 	core    *cluster.Core // nil until the catalog has been read
 	// changed is raised when there is a new view, and answered when a lane has delivered outcomes.
 	changed, answered signal
@@ -69,6 +74,10 @@ func (w *world) startNode(at address) {
 	}
 	n.store = &storeClient{node: n}
 	n.index = archive.Index{Client: n.store, Cache: archive.NewIndexCache(oneOf[int64](w, 0, 1<<20))}
+	if w.scenario.budgeted {
+		n.budget = budget.New(w.scenario.limits.FlushInterval, store.TwinsAuto, n.store)
+	}
+	n.relays = relays{copies: relay.NewCopies(oneOf[int64](w, 500, 1<<20)), steering: relay.NewSteering(w.scenario.busyBytes)}
 	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
 	n.catalog.SlotBytes, n.catalog.FirstVersion = n.scenario.limits.Bounds.CatalogSlotBytes, n.scenario.firstVersion
 	n.groups = group.NewCoordinator(group.Config{
@@ -97,6 +106,10 @@ func (n *node) run() {
 	n.tickGroups()
 	n.spawn(n.followCatalog)
 	n.spawn(n.openLanes)
+	if n.scenario.consumers > 0 {
+		n.spawn(n.appointRelays)
+		n.spawn(n.followAppointments)
+	}
 
 	roster := &cluster.Roster{Client: n.store, View: n.view, Update: n.update, Serving: n.serving, CallSelf: n.callSelf, Logger: silent}
 	roster.Build.Newest = format.Newest

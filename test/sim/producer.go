@@ -76,7 +76,7 @@ type connection struct {
 }
 
 type request struct {
-	lane.Append
+	*lane.Append
 	connection *connection
 	batch      *sentBatch
 	answered   bool
@@ -202,7 +202,8 @@ func (r *request) arrive() {
 	}
 	n.visit()
 	n.count(lateRequest, r.connection.closed)
-	r.Append = lane.Append{Partition: p.partition, Batch: r.batch.bytes, RetriesLate: true, Waiter: r, Err: lane.ErrNotOwner}
+	appends := []lane.Append{{Partition: p.partition, Batch: r.batch.bytes, RetriesLate: true, Waiter: r, Err: lane.ErrNotOwner}}
+	r.Append = &appends[0]
 	if first := r.connection.midstream; first != nil && r.batch.bytes.BaseSequence() <= first.bytes.BaseSequence() {
 		r.Repeated, r.connection.midstream = r.batch == first, nil
 	}
@@ -215,7 +216,7 @@ func (r *request) arrive() {
 	if t := n.termOf(r.Partition); t != nil {
 		n.count(retryOfStoredBatch, r.batch.stored() && !t.superseded())
 		t.visited = true
-		t.step(func(o *lane.Owner) { o.Append(&r.Append) })
+		t.stepper.Append(appends)
 	} else {
 		r.Done()
 	}
@@ -235,6 +236,7 @@ func (r *request) Done() {
 		n.failf("false ack: %v acknowledges %v at offset %d of %v, but its durable offset is %d", n, b, r.Offset, r.Partition, b.offset)
 	case r.Err == nil:
 		n.truth.told(r.Partition, r.Start, r.Offset+int64(b.bytes.Count()))
+		n.truth.acknowledged(r.Partition, n.id, r.Offset+int64(b.bytes.Count()))
 	case r.Err == lane.ErrDuplicate && !b.stored():
 		n.failf("false ack: %v calls %v a duplicate, but it is not stored", n, b)
 	case r.Err == lane.ErrDuplicate && b.offset+int64(b.bytes.Count()) > n.truth.log(r.Partition).start:

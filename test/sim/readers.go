@@ -39,45 +39,6 @@ func (w *world) askOwner(serve func(*term, format.Partition)) {
 	}
 }
 
-// fresh returns a partition's state for an answer that claims to be the latest, or nil for an
-// error. It must not be behind anything that any client had been told when the question came.
-func (t *term) fresh(p format.Partition) *format.PartitionState {
-	l := t.truth.log(p)
-	start, end, oldEpoch := l.toldStart, l.toldEnd, l.toldLeaderEpoch
-	t.count(zombieAsked, t.superseded())
-	if t.call((*lane.Owner).Confirm) != nil || t.owner.Ended() || t.state().Partition(p) == nil {
-		return nil
-	}
-	state := t.state().Partition(p)
-	t.tracef("%v says that %v holds offsets %d to %d", t.node, p, state.Start, state.End)
-	if state.Start < start || state.End < end {
-		t.failf("stale answer: %v says that %v holds offsets %d to %d, after others said %d to %d", t.node, p, state.Start, state.End, start, end)
-	}
-	t.truth.told(p, state.Start, state.End)
-	leaderEpoch := t.state().LeaderEpoch(p)
-	if l.toldLeaderEpoch = max(l.toldLeaderEpoch, leaderEpoch); leaderEpoch < oldEpoch {
-		t.failf("leader epoch falls: %v gives %d for %v, after others gave %d", t.node, leaderEpoch, p, oldEpoch)
-	}
-	t.truth.leads(p, leaderEpoch, termID{t.lane, t.epoch})
-	return state
-}
-
-func (t *term) listOffsets(p format.Partition) { t.count(latestAnswered, t.fresh(p) != nil) }
-
-func (t *term) deleteRecords(p format.Partition) {
-	state := t.fresh(p)
-	if state == nil || state.Start == state.End {
-		return
-	}
-	l, start := t.truth.log(p), state.End-t.Int64N(state.End-state.Start)
-	l.deletable = max(l.deletable, start)
-	err := t.commit(t.ctx, format.Upkeep{Trims: []format.Trim{{Partition: p, Start: start}}})
-	// A trim has no effect on a partition that is moving.
-	if state := t.state().Partition(p); t.count(recordsDeleted, err == nil && state != nil && state.Start >= start) {
-		t.truth.told(p, start, start)
-	}
-}
-
 // fetch reads near the end of a partition, or anywhere in it. Like a real one it is not confirmed.
 func (t *term) fetch(p format.Partition) {
 	live := t.state().Partition(p)
@@ -176,4 +137,26 @@ func (r partitionReader) readRun(run format.StoredRun, show func([]byte, bool)) 
 
 func readerOf(index archive.Index, state *fold.State, p format.Partition) partitionReader {
 	return partitionReader{index: index, lane: state.Lane, state: *state.Partition(p), root: state.History().Root(p)}
+}
+
+// judgeRead checks what an owner or a relay has given, reads on in packs if it is left to them, and returns the next offset.
+func (n *node) judgeRead(r *lane.Read) (next int64) {
+	if next = r.Offset; r.Err != nil {
+		return next
+	}
+	if n.truth.told(r.Partition, r.Start, r.End); r.Offset < r.Start || r.Offset > r.End {
+		n.failf("wrong range: %v holds offsets %d to %d of %v, and serves %d", n, r.Start, r.End, r.Partition, r.Offset)
+	}
+	for _, data := range r.Batches {
+		next = n.truth.shown(r.Partition, next, data)
+	}
+	if !r.Cold() {
+		return next
+	}
+	reader := partitionReader{index: n.index, state: format.PartitionState{Partition: r.Partition}, root: r.Packs()}
+	err := reader.read(r.Offset, r.Offset+1, func(data []byte, _ bool) { next = n.truth.shown(r.Partition, r.Offset, data) })
+	if err != nil && !errors.Is(err, archive.ErrMissing) {
+		n.failf("wrong read: %v cannot read offset %d of %v from packs: %v", n, r.Offset, r.Partition, err)
+	}
+	return next
 }

@@ -109,6 +109,11 @@ func (w *world) startClients() {
 	w.every(300*ms, &w.loaded, w.hireClients)
 	w.every(gap, &w.loaded, func() { w.askOwner((*term).fetch) })
 	w.every(oneOf(w, 100*ms, 500*ms), &w.loaded, func() { w.askOwner((*term).listOffsets) })
+	w.every(500*ms, &w.loaded, func() { w.askOwner((*term).fetchNearTheEdge) })
+	w.every(time.Second, &w.loaded, func() { w.askOwner((*term).seek) })
+	for id := range w.scenario.consumers {
+		w.every(100*ms, &w.loaded, w.newConsumer(uint64(id)).fetch)
+	}
 	if w.scenario.hasTightBounds() {
 		w.every(2*time.Second, &w.faulty, w.overreach)
 	}

@@ -65,6 +65,11 @@ type scenario struct {
 	merging bool
 	// sendsReleases is off as if every such message were lost, so that each adoption needs the store's copy.
 	sendsReleases bool
+	// budgeted is off as if puts were free, which keeps more of them in flight.
+	budgeted bool
+	// consumers read on and on, and are steered to relays: in their zones, and from a node that sends busyBytes a second.
+	consumers int
+	busyBytes int64
 	// firstVersion is the write version at which the cluster begins.
 	firstVersion format.Version
 	// loadWeight is how many batches each counts for with the balancer.
@@ -94,6 +99,7 @@ func (w *world) drawScenario() scenario {
 		packBytes: oneOf[int64](w, 300, 2000, 1<<20), choreGap: oneOf(w, 300*ms, 700*ms, 1500*ms),
 		merging: w.chance(0.85), loadWeight: oneOf(w, 1, 30), auditChance: 0.03, producerRoom: 1000,
 	}
+	s.budgeted, s.consumers, s.busyBytes = w.chance(0.5), oneOf(w, 0, 1, 3, 5), oneOf[int64](w, 0, 100)
 	share := oneOf(w, 0.2, 0.4, 0.7)
 	for f := range faultKinds {
 		s.faults[f] = w.chance(share)

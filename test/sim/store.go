@@ -34,6 +34,8 @@ type storeClient struct {
 	silences [2]silence
 	// blind counts those that it is in of each of the blindSpots.
 	blind [len(blindSpots)]int
+	// billed counts its urgent puts and lists. Chores are left out, since they are far busier here than in life.
+	billed int64
 }
 
 // A silence is how long urgent reads, or writes, have gone without a decisive answer.
@@ -52,6 +54,12 @@ func direction(op store.Op) int {
 }
 
 func (c *storeClient) Time() time.Time { return c.time }
+
+// Billed and Health make it a [budget.Spender].
+func (c *storeClient) Billed() int64 { return c.billed }
+func (c *storeClient) Health() store.Health {
+	return store.Health{Straggling: c.scenario.has(heavyTail)}
+}
 
 // health is asked at every tick, which is what silences are measured in.
 func (c *storeClient) health(tick time.Duration) store.Health {
@@ -124,7 +132,9 @@ func (f *flight) retryIn(d time.Duration) {
 		case f.call.Spent(f.now - f.began):
 			f.finish(store.Result{Err: fmt.Errorf("%s: %w", describe(f.call.Request), store.ErrGivenUp)})
 		default:
-			f.send()
+			if f.send(); f.count(flushPaired, f.call.Paired && f.rounds == 1) {
+				f.send()
+			}
 			f.retryIn(f.patience())
 		}
 	})
@@ -142,6 +152,9 @@ func (f *flight) send() {
 	attempt, r := f.call.Next(), f.call.Request
 	if attempt == store.ReadBack {
 		r = store.Request{Op: store.Get, Key: r.Key, Range: f.call.ReadBackRange()}
+	}
+	if r.Class == store.Flush && r.Op != store.Get {
+		f.billed++
 	}
 	b := f.blights.strike(r)
 	if r.Impatient && r.Op == store.Get && (b != nil || f.isBlindTo(r)) {

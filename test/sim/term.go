@@ -12,10 +12,11 @@ import (
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/producers"
 	"driftlog/internal/store"
 )
 
-// A term is one node's epoch of a lane. It stands in for [laneio.Lane], as a [cluster.OwnedLane].
+// A term is one node's epoch of a lane. It stands in for laneio.Lane: it is a [lane.Host] and a [cluster.OwnedLane].
 type term struct {
 	*tender
 	epoch  format.Epoch
@@ -27,9 +28,14 @@ type term struct {
 	// visited is for [lane.Signs].
 	visited bool
 
-	deadline    time.Duration // that the timer is set for
-	undelivered []lane.Effects
+	stepper *lane.Stepper
+	// timers counts those that have been set. Only the last is in force.
+	timers int
+	// overflowing is set while chores are taken to have fallen behind, and roomMade raised when that ends.
+	overflowing bool
+	roomMade    signal
 	bodies      map[format.Position][]byte
+	loading     []format.LaneSlot
 
 	chores *chores.Chores
 	// checkpointDue cuts short the wait for the next checkpoint.
@@ -47,10 +53,12 @@ type term struct {
 
 // own serves the lane until the epoch ends.
 func (tender *tender) own(state *fold.State) {
-	t := &term{tender: tender, epoch: state.Next.Epoch, deadline: lane.Never, bodies: map[format.Position][]byte{}}
+	t := &term{tender: tender, epoch: state.Next.Epoch, bodies: map[format.Position][]byte{}}
 	t.tracef("%v owns lane %d in epoch %d", t.node, t.lane, t.epoch)
 	t.owner = lane.NewOwner(state, t.scenario.limits, t.clock())
 	t.ctx, t.cancel = context.WithCancel(background)
+	t.stepper = lane.NewStepper(t.owner, shell{t}, t.budget, time.Unix(0, 0))
+	t.stepper.Start()
 	holdings := state.Holdings()
 	t.duty = t.duties.Begin(t.lane, t, holdings)
 	t.terms[t.lane] = t
@@ -117,38 +125,45 @@ func (t *term) call(event func(o *lane.Owner, done func(error))) error {
 	return t.await(func(done func(error)) { t.step(func(o *lane.Owner) { event(o, done) }) })
 }
 
-// step gives the owner one event, and carries out what follows from it.
-func (t *term) step(event func(*lane.Owner)) {
-	event(t.owner)
-	t.owner.Tick(t.clock())
-	if deadline := t.owner.Deadline(); deadline < t.deadline {
-		t.deadline = deadline
-		t.after(deadline-t.clock(), func() {
-			if t.deadline == deadline {
-				t.step(func(*lane.Owner) { t.deadline = lane.Never })
-			}
-		})
-	}
-	effects := t.owner.Effects()
-	for _, r := range effects.Requests {
-		t.store.begin(t.ctx, r.Request, func(result store.Result) {
-			t.count(zombieFenced, r.Op == store.Claim && result.Found && t.superseded())
-			t.step(func(o *lane.Owner) { o.Decided(r, result) })
-		})
-	}
-	for _, r := range effects.Recalls {
-		t.spawn(func() { t.recall(r) })
-	}
-	if t.undelivered = append(t.undelivered, effects); len(t.undelivered) > 1 {
-		return // to a step further up the stack, which is delivering
-	}
-	for i := 0; i < len(t.undelivered); i++ {
-		t.deliver(t.undelivered[i])
-	}
-	t.undelivered = t.undelivered[:0]
+func (t *term) step(event func(*lane.Owner)) { t.stepper.Step(event) }
+
+// A shell is a term as a [lane.Shell]. It needs no lock, since a step never waits.
+type shell struct{ *term }
+
+func (shell) Lock()                        {}
+func (shell) Unlock()                      {}
+func (shell) Stepped(lane.Effects)         {}
+func (s shell) Now() time.Duration         { return s.clock() }
+func (s shell) Overflowing() bool          { return s.overflowing }
+func (s shell) Recall(r *producers.Recall) { s.spawn(func() { s.recall(r) }) }
+
+func (s shell) SetTimer(d time.Duration) {
+	s.timers++
+	timer := s.timers
+	s.after(d, func() {
+		if s.timers == timer {
+			s.stepper.Wake()
+		}
+	})
 }
 
-func (t *term) deliver(effects lane.Effects) {
+func (s shell) AwaitRoom() {
+	s.count(appendsThrottled, true)
+	s.spawn(func() {
+		s.waitFor(lane.Never, &s.roomMade, func() bool { return !s.overflowing })
+		s.stepper.Resume()
+	})
+}
+
+func (s shell) Send(r store.Request, decided func(store.Result)) {
+	s.store.begin(s.ctx, r, func(result store.Result) {
+		s.count(zombieFenced, r.Op == store.Claim && result.Found && s.superseded())
+		decided(result)
+	})
+}
+
+func (s shell) Deliver(effects lane.Effects) {
+	t := s.term
 	for _, c := range effects.Commits {
 		t.committed(c)
 	}
@@ -160,6 +175,9 @@ func (t *term) deliver(effects lane.Effects) {
 
 func (t *term) committed(c lane.Commit) {
 	t.bodies[c.Segment.At] = c.Body
+	if len(c.Segment.Upkeep.Packs) > 0 && t.chance(0.3) {
+		t.evictPacked()
+	}
 	weighted := *c.Segment
 	weighted.Runs = slices.Repeat(weighted.Runs, t.scenario.loadWeight)
 	c.Segment = &weighted

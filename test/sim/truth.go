@@ -52,6 +52,8 @@ type log struct {
 	// toldStart and toldEnd are the greatest that any node has given away in an answer.
 	toldStart, toldEnd int64
 	toldLeaderEpoch    int32
+	// acks are those that nodes have given, in order.
+	acks []ack
 	// deletable is the furthest that DeleteRecords has been asked to go.
 	deletable int64
 	// leaders has the term that has each leader epoch.

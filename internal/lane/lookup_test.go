@@ -1,0 +1,90 @@
+package lane
+
+import (
+	"context"
+	"testing"
+
+	"driftlog/internal/archive"
+	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/fold"
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// An asked is an actor as a Host, and as the way to what it has Stored.
+type asked struct{ *actor }
+
+func (a asked) Await(_ context.Context, event func(*Owner, func(error))) error {
+	return a.await(func(done func(error)) { event(a.Owner, done) })
+}
+
+func (a asked) Search(ctx context.Context, searches []archive.Search) {
+	a.host(nil).Index.Search(ctx, searches)
+}
+
+func (a asked) Body(ctx context.Context, id format.LaneSlot, class store.Class) ([]byte, error) {
+	return fold.SegmentBody(id, store.Do(ctx, a.stage, fold.SegmentRequest(id, class)))
+}
+
+func (asked) SideBySide(count int, do func(int)) {
+	for i := range count {
+		do(i)
+	}
+}
+
+func (a *actor) lookUp(question Question, argument int64) *Lookup {
+	q := &Lookup{Partition: payments, LeaderEpoch: AnyLeaderEpoch, Question: question, Argument: argument}
+	LookUp(a.stage.Context(), asked{a}, asked{a}, []*Lookup{q})
+	return q
+}
+
+func (a *actor) deleteBefore(offset int64) *Deletion {
+	d := &Deletion{Partition: payments, Before: offset}
+	DeleteRecords(a.stage.Context(), asked{a}, []*Deletion{d})
+	return d
+}
+
+// zombie has one event, and a successor that has two.
+func (s *stage) zombie() *actor {
+	zombie := s.found()
+	zombie.commit(0)
+	s.successor().commit(1)
+	return zombie
+}
+
+func TestAZombieGivesNoLatestOffset(t *testing.T) {
+	if q := newStage(t).zombie().lookUp(Latest, 0); q.Err != ErrNotOwner {
+		t.Errorf("it gave %d and %v", q.Offset, q.Err)
+	}
+}
+
+func TestAZombieCallsNoOffsetOutOfRange(t *testing.T) {
+	read := &Read{Partition: payments, LeaderEpoch: AnyLeaderEpoch, Offset: 2, Err: ErrOutOfRange}
+	if ConfirmOutOfRange(t.Context(), asked{newStage(t).zombie()}, []*Read{read}); read.Err != ErrNotOwner {
+		t.Errorf("the read gave %v", read.Err)
+	}
+	if d := newStage(t).zombie().deleteBefore(2); d.Err != ErrNotOwner {
+		t.Errorf("the deletion gave %v", d.Err)
+	}
+}
+
+func TestADeletionIsRefusedWhileItsPartitionMoves(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	s.must(owner.freeze(fold.Cargo{Partitions: []format.Partition{payments}}))
+	if d := owner.deleteBefore(1); d.Err != ErrNotOwner {
+		t.Errorf("it gave %v, and the partition starts at %d", d.Err, owner.State().Partition(payments).Start)
+	}
+}
+
+func TestASeekFindsNoDeletedEvent(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.Append(&Append{Partition: payments, Batch: batchtest.Of(nil, nil, nil), Waiter: new(sent)})
+	owner.flush()
+	s.must(owner.deleteBefore(1).Err)
+	if q := owner.lookUp(AtTime, 0); q.Err != nil || q.Offset != 1 {
+		t.Errorf("it gave %d and %v", q.Offset, q.Err)
+	}
+}
