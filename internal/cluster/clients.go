@@ -134,7 +134,7 @@ func (c *Core) observeClients() {
 		}
 	}
 	// Clients that wait for the store send no more.
-	if c.self.Condition != format.Ready || c.health.lag >= suspectLag {
+	if c.self.Condition != format.Ready || c.health.lag >= suspectLag.AtLeast {
 		k.attentiveSince = c.now
 	}
 	s := &c.health.signs

@@ -19,16 +19,12 @@ const (
 	// A gap between ticks of more than hiccup is our own stall, not the peers' silence. After
 	// one of more than longPause they may have stopped expecting us.
 	hiccup, longPause = 200 * time.Millisecond, 2 * time.Second
-	// alertPeriod is how long a node stays alert after the last sign that the cluster is split.
-	alertPeriod = 5 * time.Second
 	// joinWait is how long a new node tries to reach listed members before it acts alone.
 	joinWait = 500 * time.Millisecond
 	// forgetAfter is how long an unreachable member is remembered after the last sign of it.
 	forgetAfter = 30 * time.Second
 	// resyncAfter is how long two neighbours may disagree before one sends all that it knows.
 	resyncAfter, membersPerResyncWait = time.Second, 10
-	// minStorelessSilence is the least silence from the store that a node tells others about.
-	minStorelessSilence = 700 * time.Millisecond
 	// replanInterval bounds how late the passing of time alone changes the view.
 	replanInterval = 100 * time.Millisecond
 	// fewMembers is the most for which each statement is acted on, and passed on, at once. A plan
@@ -182,14 +178,8 @@ func (c *Core) loseTouch() {
 	c.raiseAlert()
 }
 
-func (c *Core) raiseAlert() { c.alertUntil = c.now + c.scaled(alertPeriod) }
+func (c *Core) raiseAlert() { c.alertUntil = c.now + c.length(alertPeriod) }
 
-// scaled stretches a wait for something to happen through the store, if the store is slow.
-func (c *Core) scaled(wait time.Duration) time.Duration {
-	const usualLatency, roundTrips = 150 * time.Millisecond, 4
-	return wait + roundTrips*max(0, c.local.Store.Latency-usualLatency)
-}
-
-func (c *Core) storeless() bool { return c.local.Store.Silence > c.scaled(minStorelessSilence) }
+func (c *Core) storeless() bool { return c.local.Store.Silence > c.length(storelessSilence) }
 
 func sortedKeys[K ~int32 | ~uint64, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }

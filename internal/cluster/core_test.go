@@ -70,11 +70,13 @@ func (n *network) running() []*testNode {
 	return slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool { return node.stopped })
 }
 
+const storeLatency = 150 * time.Millisecond
+
 func (n *network) run(d time.Duration) {
 	for end := n.now + d; n.now < end; n.now += TickInterval {
 		for _, node := range n.running() {
 			node.local.Lanes, node.local.WriteVersion = len(n.epochs), format.Newest
-			node.local.Store.Latency = 150 * time.Millisecond
+			node.local.Store.Latency = storeLatency
 			n.work(node)
 			n.deliver(node, node.Tick(n.now, node.local))
 			if node.View().Alert && n.now%alertBeatInterval == 0 {
@@ -121,7 +123,7 @@ func (n *network) act(node *testNode) {
 				node.Observed(lane, n.epochs[lane], owner.id)
 				node.SetWarm(lane, n.epochs[lane])
 			}
-			if owner == nil || duty.Epoch == n.epochs[lane] && duty.Patience > 0 && owner.local.Store.Silence > 0 {
+			if owner == nil || duty.Epoch == n.epochs[lane] && duty.Patience.At(storeLatency) > 0 && owner.local.Store.Silence > 0 {
 				n.epochs[lane]++
 				n.takeovers++
 				node.Own(lane, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[lane]}, Shards: 1 << lane})
@@ -208,13 +210,13 @@ func TestAnEmptyLaneIsTakenOverAsFastAsAnyOnceSomethingIsReleasedToIt(t *testing
 	source, dead := n.owner(0), n.owner(1)
 	dead.Hold(1, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[1], Slot: 1}})
 	n.run(time.Second)
-	patience := func() time.Duration { return source.duty(source.lane(1), source.id).Patience }
+	patience := func() time.Duration { return source.duty(source.lane(1), source.id).Patience.At(storeLatency) }
 	dead.stopped = true
 	source.Disconnected(dead.id)
 	idle := patience()
 	source.Hold(0, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[0], Slot: 1}, Moves: format.Moves{Outgoing: &format.LaneSlot{Lane: 1}}})
 	source.Settle()
-	if awaited := patience(); idle <= longPatience || awaited != shortPatience {
+	if awaited := patience(); idle <= longPatience.At(storeLatency) || awaited != shortPatience.At(storeLatency) {
 		t.Fatalf("the heir waits %v, and %v after the release", idle, awaited)
 	}
 }
@@ -284,7 +286,7 @@ func TestALateHeartbeatOfANodeLongDeadDoesNotMakeTheLastOneYield(t *testing.T) {
 	dead.stopped = true // after it has proved its life, and while it has a peer
 	n.run(time.Second)
 	clear(n.cuts)
-	n.run(2 * alertPeriod)
+	n.run(2 * alertPeriod.At(storeLatency))
 	dead.beats++ // a put that was in flight lands
 	other.stopped = true
 	n.run(linkSilence + 3*alertBeatInterval)
@@ -368,7 +370,7 @@ func TestLinksStayFewAsTheClusterGrows(t *testing.T) {
 
 func TestLosingOneOfManyTroublesOnlyAFew(t *testing.T) {
 	n := newNetwork(t, 40)
-	n.run(alertPeriod)
+	n.run(alertPeriod.At(storeLatency))
 	lost := n.nodes[0]
 	lost.stopped = true
 	n.run(2 * time.Second)
@@ -384,7 +386,7 @@ func TestLosingOneOfManyTroublesOnlyAFew(t *testing.T) {
 
 func TestOneOfManyThatIsIsolatedYieldsAndTakesNothing(t *testing.T) {
 	n := newNetwork(t, 40)
-	n.run(alertPeriod)
+	n.run(alertPeriod.At(storeLatency))
 	for _, other := range n.nodes[1:] {
 		n.cut(n.nodes[0], other)
 	}

@@ -23,10 +23,8 @@ import (
 // serves as well as it can.
 
 const (
-	// Once a node's lag passes suspectLag its neighbours make a trial, so that even idle ones have a
-	// lag to compare. At stuckLag it is stuck, if that is lagFactor times what is usual among them.
-	suspectLag, stuckLag = time.Second, 3 * time.Second
-	lagFactor            = 4
+	// lagFactor is how many times the usual lag a node must have to be stuck: see stuckLag.
+	lagFactor = 4
 	// lagMemory is how long a node goes on stating its worst lag.
 	lagMemory = 5 * time.Second
 	// coldFor is how long a node may fail to catch up with a lane before it puts itself on trial.
@@ -100,7 +98,7 @@ func (c *Core) TrialBegan() {
 
 func (c *Core) TrialEnded() {
 	t := &c.health.trial
-	if t.age < c.scaled(suspectLag) {
+	if t.age < c.length(suspectLag) {
 		t.passedAt = t.began
 	}
 	t.running, t.age = false, 0
@@ -135,12 +133,12 @@ func (c *Core) judge() {
 	case s == spell{} && deserted:
 		c.beginSpell(format.Deserted)
 	case s == spell{} || c.now-s.began < c.doubled(firstSpell):
-	case s.condition == format.Stuck && h.trial.passedAt > s.began && c.ownLag() < c.scaled(suspectLag),
+	case s.condition == format.Stuck && h.trial.passedAt > s.began && c.ownLag() < c.length(suspectLag),
 		s.condition == format.Deserted && c.clientsMayBeBack():
 		h.spell, h.fitSince = spell{}, c.now
 	}
 	h.signs.Unfit, h.signs.TrialBytes = h.spell != spell{}, 0
-	if c.ownLag() >= c.scaled(suspectLag) && h.spell.condition != format.Stuck {
+	if c.ownLag() >= c.length(suspectLag) && h.spell.condition != format.Stuck {
 		h.signs.TrialBytes = max(h.lagBytes, minTrialBytes)
 	}
 }
@@ -192,7 +190,7 @@ func (c *Core) onTrial() bool { return c.health.cold.holds && c.now-c.health.col
 
 func (c *Core) stuck() bool {
 	lag := c.ownLag()
-	if lag < c.scaled(stuckLag) {
+	if lag < c.length(stuckLag) {
 		return false
 	}
 	others := c.fitNeighbours()
@@ -219,6 +217,6 @@ func (c *Core) planHealth(v *View) {
 		}
 	}
 	v.TrialBytes = min(v.TrialBytes, maxTrialBytes)
-	v.Lag, v.Stuck = h.lag, h.lag >= c.scaled(stuckLag) || h.spell.condition == format.Stuck
+	v.Lag, v.Stuck = h.lag, h.lag >= c.length(stuckLag) || h.spell.condition == format.Stuck
 	v.CallSelf, v.Answers = c.wantsCall(), h.clients.answered.happened && !h.clients.shut()
 }

@@ -77,7 +77,7 @@ func TestANodeWhoseSegmentsNeverLandHasNoLaneUntilItsTrialPasses(t *testing.T) {
 		n := busyNetwork(t, 3, busy...)
 		sick := n.owner(0)
 		sick.noSegments, sick.noTrials = true, true
-		n.run(stuckLag + 300*time.Millisecond)
+		n.run(stuckLag.At(storeLatency) + 300*time.Millisecond)
 		n.wantEvenlyOwned(n.but(sick)...)
 		n.wantIdleFor(sick, 2*longestSpell)
 		if v := sick.View(); !v.Stuck || v.Self.Condition != format.Stuck {

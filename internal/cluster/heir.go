@@ -18,14 +18,11 @@ const (
 	// A standby that is far behind looks up to maxSkips times for the checkpoint that the owner
 	// writes for it, before it reads the slots instead. After each look it waits skipInterval
 	// longer, and will put up with gapPerSkip more slots.
-	maxSkips     = 12
-	skipInterval = 150 * time.Millisecond
-	gapPerSkip   = 8
+	maxSkips   = 12
+	gapPerSkip = 8
 	// sealWait is for the seal that an owner offers just before it says that it is gone. That news
 	// comes by way of other nodes too, and may be first. Without the seal a takeover needs four round trips, not one.
 	sealWait = 30 * time.Millisecond
-	// slowStep is how long a step may take before its shell may have dropped the newest offers.
-	slowStep = 2 * time.Second
 )
 
 // An Heir carries out a node's duty on a lane that it does not own. It is a sequential procedure:
@@ -72,7 +69,7 @@ func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won 
 		h.again = began + sealWait
 		return nil, nil
 	}
-	if won, h.again, err = h.step(ctx, duty, latency); err != nil || h.now()-began > slowStep+2*latency {
+	if won, h.again, err = h.step(ctx, duty, latency); err != nil || h.now()-began > slowStep.At(latency) {
 		h.looked = format.NoEpoch
 	}
 	return won, err
@@ -100,7 +97,7 @@ func (h *Heir) Report(c *Core) {
 }
 
 func (h *Heir) step(ctx context.Context, duty Duty, latency time.Duration) (won *fold.State, again time.Duration, err error) {
-	h.watching = h.watching && duty.Role == Watch && duty.Patience > 0
+	h.watching = h.watching && duty.Role == Watch && duty.Patience.At(latency) > 0
 	switch state := h.State(); {
 	case h.HandedOver():
 		return h.takeOver(ctx)
@@ -112,7 +109,7 @@ func (h *Heir) step(ctx context.Context, duty Duty, latency time.Duration) (won 
 	case duty.Role == Follow && h.FarBehind((h.skips+1)*gapPerSkip) && h.skips < maxSkips:
 		h.skips++
 		began := h.now()
-		return nil, began + time.Duration(h.skips)*skipInterval, h.SkipAhead(ctx)
+		return nil, began + time.Duration(h.skips)*skipInterval.At(latency), h.SkipAhead(ctx)
 	case h.watching && state != nil && state.Next.Epoch == duty.Epoch && h.now() >= h.stalledAt:
 		// The last look is the seal itself, which loses to an owner that has moved on.
 		h.watching = false
@@ -138,7 +135,7 @@ func (h *Heir) look(ctx context.Context, duty Duty, latency time.Duration) (won 
 		return nil, began + watchInterval, nil
 	case progress.Ownerless:
 		return h.takeOver(ctx)
-	case !progress.Advanced && !h.watching && duty.Patience > shortPatience:
+	case !progress.Advanced && !h.watching && duty.Patience.At(latency) > shortPatience.At(latency):
 		// A standby that missed offers may be watching a collected slot. Rule 3 would say so
 		// too, but only after a wait that would then have to be repeated.
 		if behind, err := h.Recheck(ctx); behind || err != nil {
@@ -146,10 +143,10 @@ func (h *Heir) look(ctx context.Context, duty Duty, latency time.Duration) (won 
 		}
 		fallthrough
 	case progress.Advanced || !h.watching || h.State().Next.Epoch != duty.Epoch:
-		h.watching, h.quietSince = duty.Patience > 0, max(began, ended-latency)
+		h.watching, h.quietSince = duty.Patience.At(latency) > 0, max(began, ended-latency)
 	}
 	// A store that is slow for us may be as slow for the owner.
-	h.stalledAt = h.quietSince + max(duty.Patience, 2*latency, 2*(ended-began))
+	h.stalledAt = h.quietSince + max(duty.Patience.At(latency), 2*latency, 2*(ended-began))
 	if h.watching && h.stalledAt < ended+latency {
 		return nil, h.stalledAt, nil // rather than be in the middle of a look by then
 	}

@@ -36,7 +36,7 @@ func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
 		now += heir.Rest(duty)
 		won, err = heir.Step(ctx, duty, 0)
 	}
-	if err != nil || now >= 2*longPatience {
+	if err != nil || now >= 2*longPatience.At(0) {
 		t.Fatalf("the takeover ended after %v with %v", now, err)
 	}
 }

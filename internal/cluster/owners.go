@@ -5,20 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"driftlog/internal/chain"
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 // This file is who should own what. Every node works it out from the same statements, and acts
 // only on its own part, so none plans for the others.
 
 const (
-	// A watched chain has stalled after this long without a new slot. An owner whose connection
-	// is closed hears of it when we do; one that is cut off in silence may notice a ping later.
-	shortPatience, longPatience = 300 * time.Millisecond, 550 * time.Millisecond
-	// giveUpSilence is how long the store may be silent before a node gives up its lanes, and
-	// so refuses the appends that wait on them.
-	giveUpSilence = 3 * time.Second
 	// A node that must be rid of its lanes serves them while their standbys catch up, but not for
 	// longer than this: half of what a node that is leaving has, or what a deserted one can spare.
 	leavingWarmUp, desertedWarmUp = 600 * time.Millisecond, 2 * time.Second
@@ -49,7 +43,7 @@ type Duty struct {
 	// Epoch is the one that the role is about.
 	Epoch format.Epoch
 	// Patience is how long a watched chain must stall. Zero means that a stall proves nothing yet.
-	Patience time.Duration
+	Patience store.Wait
 	// Standby is to be sent the headers of a lane that this node owns.
 	Standby format.NodeID
 	Shed    Shed
@@ -187,7 +181,7 @@ func (c *Core) rescues(r *laneRecord) bool {
 	if c.held(r) || c.self.Condition != format.Ready {
 		r.heldAt = c.now
 	}
-	waits := int((c.now - r.heldAt) / c.scaled(changeOfHands))
+	waits := int((c.now - r.heldAt) / c.length(rescueAfter))
 	if waits == 0 {
 		return false
 	}
@@ -210,7 +204,7 @@ func (c *Core) duty(r *laneRecord, heir format.NodeID) Duty {
 	case !c.expectsUs(owner):
 		return Duty{Role: Watch, Epoch: r.Epoch}
 	case r.Holdings != unknownHoldings && r.Holdings.Empty() && !c.hasArrival(r):
-		return Duty{Role: Watch, Epoch: r.Epoch, Patience: longPatience + chain.EmptyPulseInterval}
+		return Duty{Role: Watch, Epoch: r.Epoch, Patience: emptyPatience}
 	case owner != nil && (owner.hungUp || owner.reachable && r.stated):
 		return Duty{Role: Watch, Epoch: r.Epoch, Patience: shortPatience}
 	}
@@ -235,8 +229,8 @@ func (c *Core) ownersDuty(r *laneRecord, claim *format.Claim) Duty {
 		duty.Shed = c.balance.shed
 	}
 	switch {
-	case r.Epoch > claim.Epoch || c.local.Store.Silence > c.scaled(giveUpSilence),
-		claim.Releasing && c.health.lag >= c.scaled(stuckLag):
+	case r.Epoch > claim.Epoch || c.local.Store.Silence > c.length(giveUpSilence),
+		claim.Releasing && c.health.lag >= c.length(stuckLag):
 		duty.Role = Abandon
 	case claim.Releasing:
 		duty.Role = Release

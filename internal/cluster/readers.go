@@ -94,7 +94,7 @@ func (c *Core) reader(v *View, r *laneRecord, heir format.NodeID) *format.Member
 	switch {
 	case next != nil && next.reachable && next.Condition == format.Ready && (heir == r.vacancy.heir || !few):
 		return next.Member
-	case c.local.Store.ReadSilence > c.scaled(minStorelessSilence):
+	case c.local.Store.ReadSilence > c.length(storelessSilence):
 		return nil
 	case few:
 		return v.Self

@@ -19,13 +19,9 @@ import (
 // the owners time to notice before it believes a stalled chain.
 
 const (
-	// knockWait is how long a live owner may take to read a knock and pulse.
-	knockWait = 1500 * time.Millisecond
 	// beatsToProveLife is how many different heartbeats show a member to be alive. One that
 	// has just died can show two: its last, and one that was in flight.
 	beatsToProveLife = 3
-	// beatLife is how long a heartbeat counts for.
-	beatLife = 2 * time.Second
 )
 
 type knock struct {
@@ -54,7 +50,7 @@ func (c *Core) ReadHeartbeat(h format.Heartbeat) {
 	if m.beats > 0 {
 		c.raiseAlert()
 	}
-	if c.now-m.beatAt >= c.scaled(beatLife) {
+	if c.now-m.beatAt >= c.length(beatLife) {
 		// Life is proved afresh, or one put that lands late would bring back a member long dead.
 		m.beats = 0
 	}
@@ -94,12 +90,12 @@ func (c *Core) lost(m *member, reached map[format.NodeID]bool) {
 
 // beating reports whether a member is alive beyond our reach.
 func (c *Core) beating(m *member) bool {
-	return !m.reachable && m.beats >= beatsToProveLife && c.now-m.beatAt < c.scaled(beatLife)
+	return !m.reachable && m.beats >= beatsToProveLife && c.now-m.beatAt < c.length(beatLife)
 }
 
 // expectsUs reports whether a lane's owner, if it lives, knows that it may be watched.
 func (c *Core) expectsUs(owner *member) bool {
-	if c.knock.landed && c.now-c.knock.at > c.scaled(knockWait) {
+	if c.knock.landed && c.now-c.knock.at > c.length(knockWait) {
 		return true
 	}
 	return owner != nil && (owner.met || c.replaced(owner))

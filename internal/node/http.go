@@ -13,15 +13,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/store"
 )
 
 // unreadySilence is how long the store may be silent before /readyz fails. It is longer than
 // what peers are told, because a load balancer is slow to change its mind again.
-const unreadySilence = 2 * time.Second
+var unreadySilence = store.Wait{RoundTrips: 2, AtLeast: 2 * time.Second}
 
 // staleAnswer is the age at which an answer no longer shows that the store can be reached. A node
 // that is awake asks something every second.
-const staleAnswer = 3500 * time.Millisecond
+var staleAnswer = store.Wait{RoundTrips: 2, Plus: 3500 * time.Millisecond}
 
 // maxHeaderBytes is ample for a browser, and little for a stranger to make us hold.
 const maxHeaderBytes = 16 << 10
@@ -82,9 +83,9 @@ func (n *Node) readyz(w http.ResponseWriter, r *http.Request) {
 	switch health := n.store.Health(); {
 	case !n.serving.Load():
 		n.explainHindrance(w, r)
-	case health.Silence > max(unreadySilence, 2*health.Latency):
+	case health.Silence > unreadySilence.At(health.Latency):
 		n.unready(w, fmt.Sprintf("the store has not answered for %v", health.Silence.Round(time.Second)))
-	case time.Since(health.Reached) > staleAnswer+2*health.Latency:
+	case time.Since(health.Reached) > staleAnswer.At(health.Latency):
 		http.Error(w, "the store has answered nothing recent, as after a pause", http.StatusServiceUnavailable)
 	// A deserted node stays ready: a load balancer that sends it clients is how it learns that they can come.
 	case n.cluster.View().Stuck:

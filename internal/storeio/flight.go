@@ -230,7 +230,7 @@ func (f *flight) send(now instant, why reason) {
 		f.firstSent = now
 	}
 	f.resent[why]++
-	if why == scout && now-f.attempts[0].sent >= minTimeout {
+	if why == scout && now-f.attempts[0].sent >= lostAttempt.AtLeast {
 		f.driver.distrustConnections()
 	}
 	// A late put may have been applied, and then its twin only learns that the key is taken.

@@ -7,12 +7,18 @@ import (
 	"driftlog/internal/store"
 )
 
-const (
-	// An attempt is late at this percentage of the 90th percentile: 159 ms on a 30-150 ms store.
-	latePercent = 115
-	// Below minLate, lateness is more often this machine's scheduler than the store.
-	minLate = 25 * time.Millisecond
+// minLate is the least wait for an attempt. Below it, lateness is more often this machine's scheduler than the store.
+const minLate = 25 * time.Millisecond
 
+// These go by the 90th percentile for an attempt's size and direction.
+var (
+	// lateAttempt is when one gets a twin: after 159 ms on a 30-150 ms store.
+	lateAttempt = store.Wait{RoundTrips: 1.15, AtLeast: minLate}
+	// lostAttempt is when one times out. That only sends another beside it, so it need not be generous.
+	lostAttempt = store.Wait{RoundTrips: 4, AtLeast: time.Second}
+)
+
+const (
 	// Each answer earns a tenth of a twin. The savings cover a full window of flushes.
 	twinsPerAnswer = 0.1
 	maxSavedTwins  = 64
@@ -25,11 +31,8 @@ const (
 	answersPerStraggler = 400
 	maxStragglingFor    = 5 * answersPerStraggler
 
-	// An attempt times out at this many times the 90th percentile. That only sends another beside
-	// it, so it need not be generous. For work that can wait, it doubles each time.
-	timeoutFactor = 4
-	minTimeout    = time.Second
-	maxDoublings  = 5
+	// For work that can wait, the timeout doubles each time.
+	maxDoublings = 5
 	// While nothing is answered, one attempt goes out this often; large ones less often.
 	scoutInterval       = 100 * time.Millisecond
 	maxScoutInterval    = time.Second
@@ -111,8 +114,7 @@ func (r *resender) straggled(now instant, a unanswered) bool {
 func (r *resender) throttled(now instant) { r.twinsFrom = now + twinHoliday }
 
 func (r *resender) timeoutAt(a unanswered) instant {
-	usual := r.latencies[directionOf(a.op)].high(a.size)
-	wait := max(minTimeout, timeoutFactor*usual)
+	wait := lostAttempt.At(r.latencies[directionOf(a.op)].high(a.size))
 	if paced(a.class) {
 		wait <<= min(a.resent[timeout], maxDoublings)
 	}
@@ -124,7 +126,7 @@ func (r *resender) dueAt(a unanswered) instant {
 	if a.twinBudget() == 0 || r.policy == store.TwinsNone {
 		return r.timeoutAt(a)
 	}
-	late := max(minLate, r.latencies[directionOf(a.op)].high(a.size)*latePercent/100)
+	late := lateAttempt.At(r.latencies[directionOf(a.op)].high(a.size))
 	// After two twins, the request is more likely large or stuck than unlucky.
 	late <<= min(max(a.resent[twin]-1, 0), maxDoublings)
 	return min(max(a.sent+late, r.twinsFrom), r.timeoutAt(a))
