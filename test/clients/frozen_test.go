@@ -36,7 +36,14 @@ func (r *rig) waitForEveryNodeToLead() {
 		for _, partition := range topics[r.name].Partitions {
 			leaders[partition.Leader] = true
 		}
-		return err == nil && !leaders[-1] && len(leaders) == nodes
+		if err != nil || leaders[-1] || len(leaders) != nodes {
+			return false
+		}
+		// A leader may be a node that only serves readers. Only an owner deletes, even nothing.
+		nothing := kadm.Offsets{}
+		topics.EachPartition(func(p kadm.PartitionDetail) { nothing.AddOffset(r.name, p.Partition, 0, -1) })
+		deleted, err := r.admin.DeleteRecords(r.ctx, nothing)
+		return err == nil && deleted.Error() == nil
 	})
 }
 
