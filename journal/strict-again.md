@@ -67,6 +67,7 @@ One seed in two was tried first, on an earlier commit, and fell short: 203 again
   Its log showed why. Metadata had named the next owner, for readers' sake, in the old leader epoch. Then the old owner refused the appends that it held, with a
   hint of the new epoch, and right behind that sent a Metadata reply that had been made before all this, and named itself. librdkafka went from the new
   owner to the old and back within 2 ms, lost the last step, and took the old owner for a preferred replica. A Metadata reply now reads its routes when its turn to be sent has come.
+  With that, and with writers no longer sent to a node that only serves readers, none of 60 trials stuck.
 - **The topic that is made again stopped being so for over two minutes**, and the run noticed only because it ended meanwhile. franz-go sends administrative requests to
   its controller until a dial fails, and that node was frozen. Each attempt now has a new client, and one life that takes two minutes fails the run at any time.
 - **While no checkpoint can be written, a read can miss its 2 s. Not fixed.** A node that was not following a lane reads every slot since the last
@@ -74,6 +75,17 @@ One seed in two was tried first, on an earlier commit, and fell short: 203 again
   work grows for as long as the fault lasts, so only a checkpoint that travels another way would mend it. The deck has this fault for a few seconds. For 80 s it
   is dealt only on request, since it would fail runs by chance:
   `driftlog chaos --duration 3m --only "no checkpoints,all but one fail the instant after an ack"`.
+
+## Where that leaves the runs
+
+All on 32 cores that were shared, with a load average of 30 to 130.
+
+| | |
+|---|---|
+| `driftlog chaos --clients java,librdkafka`, seed 415658904 | All 34 promises were put to the test and kept, through 384 takeovers. Two reads (2.02 s at most) and one SIGTERM were late on a starved machine. |
+| `driftlog chaos failover`, three trials each, with no `busy-cpu` | **It fails.** librdkafka missed every target, as it had before: 0.97 s on SIGTERM, 1.61 s on SIGKILL, 2.52 s on a pause, and 2.7 s or more on a cut from the store. franz-go and Java met them. No fight over lanes. |
+| 60 cuts from the store, each of a node that had just been paused | franz-go's worst was 2.65 s and librdkafka's 3.30 s, against 2.5. |
+| `make scale`: `connections`, `hot`, `churn`, `grow`, and `nodes` at 3 and 30 | Every target was met. The other scenarios and sizes were not run. |
 
 ## Each test that was weakened
 
