@@ -69,6 +69,7 @@ One file for each decision: the problem, the options with their figures, what fa
 |---|---|
 | [model-checking](model-checking.md) | Lanes and moves are modelled in Spin, which changed the rule for deleting a topic. |
 | [simulator](simulator.md) | The real cores run from a seed, and the judge watches the bucket. |
+| [parting-the-lane](parting-the-lane.md) | The protocol is a package that can reach no clock, and the simulator runs the step, the lookups and the relays that a node does. |
 | [verifying-a-running-cluster](verifying-a-running-cluster.md) | A missing object is damage only if a state that was read afterwards still leads to it. |
 | [checking-histories](checking-histories.md) | Fault runs are judged by a fold over what clients saw, with a tap on the wire. |
 | [long-fault-runs](long-fault-runs.md) | What hours of faults, and real partitions and power cuts, found and what was done about it. |

@@ -26,6 +26,7 @@ type Fold interface {
 	Apply(*format.Segment) error
 }
 
+// Reached is for the folds that embed it.
 func (t *Tip) Reached() *Tip { return t }
 
 // Open starts the next epoch. Every segment before its closing seal must have been applied.

@@ -32,14 +32,14 @@ type Host struct {
 	// State is the owner's, and is only read under Lock.
 	State *fold.State
 	Lock  sync.Locker
-	// Commit waits for [Owner.Keep].
+	// Commit waits for [lane.Owner.Keep].
 	Commit func(context.Context, format.Upkeep) error
-	// Freeze waits for [Owner.Freeze].
+	// Freeze waits for [lane.Owner.Freeze].
 	Freeze func(context.Context, fold.Cargo) error
 	// Body returns a committed segment's body if it is in memory, and Loaded puts one there.
 	Body   func(format.Position) []byte
 	Loaded func(format.Position, []byte)
-	// Spill is [ReadSpill], which the host may cache.
+	// Spill is [producers.ReadSpill], which the host may cache.
 	Spill func(context.Context, format.Partition, format.SpillRef) (*format.Spill, error)
 	// HeldUp reports whether appends are waiting for packing. It may be nil.
 	HeldUp func() bool

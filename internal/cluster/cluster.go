@@ -135,7 +135,7 @@ func (c *Cluster) Update(event func(*Core)) {
 	})
 }
 
-// Offer sends a lane's standby something for [fold.Follower.Offer].
+// Offer sends a lane's standby something for [chain.Follower.Offer].
 func (c *Cluster) Offer(id format.LaneID, object []byte) {
 	if standby := c.View().Lane(id).Duty.Standby; standby != 0 {
 		c.mesh.send(Envelope{To: standby, Message: Message{Lane: id, Offer: object}})

@@ -17,7 +17,7 @@ type Message struct {
 	Digest  uint64
 	Signs   Signs
 	Members []*format.Member
-	// Offer is for [lane.Follower.Offer], from Lane's owner to its standby. The Core never sees it.
+	// Offer is for [chain.Follower.Offer], from Lane's owner to its standby. The Core never sees it.
 	Lane  format.LaneID
 	Offer []byte
 	// Release is for [Terms.TakeRelease], and not for the Core either.

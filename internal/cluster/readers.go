@@ -9,7 +9,7 @@ import (
 )
 
 // This file is who serves a partition's readers while it has no owner. Any node can, from a
-// [lane.Mirror], and so needs nobody's leave.
+// [fold.Mirror], and so needs nobody's leave.
 //
 // Metadata names one leader for readers and writers alike. Writers are best kept waiting for the
 // next owner, so a reader is named only once an ordinary change of hands would be over.

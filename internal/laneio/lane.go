@@ -43,7 +43,7 @@ type Observer interface {
 	Ended(*Lane, chain.End)
 }
 
-// A Lane is the shell around an [Owner]: it gives it a lock, a timer and the store. It lasts for one epoch.
+// A Lane is the shell around a [lane.Owner]: it gives it a lock, a timer and the store. It lasts for one epoch.
 type Lane struct {
 	ID    format.LaneID
 	Epoch format.Epoch
@@ -71,7 +71,7 @@ type Lane struct {
 	stepper *lane.Stepper
 }
 
-// New takes the state that [Follower.TakeOver] returned. Until Start the lane takes events but
+// New takes the state that [fold.Follower.TakeOver] returned. Until Start the lane takes events but
 // tells nobody what came of them, so its observer has time to get ready.
 func New(config Config, state *fold.State, observer Observer) *Lane {
 	l := &Lane{ID: state.Lane, Epoch: state.Next.Epoch, config: config, observer: observer, began: time.Now()}
@@ -101,23 +101,23 @@ func (l *Lane) Start() {
 // Done is closed when the epoch is over for this node.
 func (l *Lane) Done() <-chan struct{} { return l.ctx.Done() }
 
-// Append is [Owner.Append] for each element.
+// Append is [lane.Owner.Append] for each element.
 func (l *Lane) Append(appends []lane.Append) {
 	l.signs.visit()
 	l.stepper.Append(appends)
 }
 
-// Write is [Owner.Write].
+// Write is [lane.Owner.Write].
 func (l *Lane) Write(records []format.GroupRecord, done func(error)) {
 	l.step(func(o *lane.Owner) { o.Write(records, done) })
 }
 
-// Confirm is [Owner.ConfirmShard].
+// Confirm is [lane.Owner.ConfirmShard].
 func (l *Lane) Confirm(shard format.Shard, done func(error)) {
 	l.step(func(o *lane.Owner) { o.ConfirmShard(shard, done) })
 }
 
-// Send is [Chores.Release], in its turn. It calls starting when that has come.
+// Send is [chores.Chores.Release], in its turn. It calls starting when that has come.
 func (l *Lane) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest fold.Cargo, err error) {
 	l.inTurnToPack(func() {
 		starting()
@@ -126,7 +126,7 @@ func (l *Lane) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest f
 	return rest, err
 }
 
-// Adopt commits what [ReadRelease] returns.
+// Adopt commits what [fold.ReadRelease] returns.
 func (l *Lane) Adopt(from format.LaneSlot, sent []byte, catalog func() lane.Catalog) error {
 	adoption, err := fold.ReadRelease(l.ctx, l.config.Store, from, l.ID, sent)
 	if err != nil {
@@ -145,16 +145,16 @@ func (l *Lane) Place(catalog lane.Catalog) {
 	l.step(func(o *lane.Owner) { o.Place(o.Untaken(catalog)) })
 }
 
-// CheckpointSoon is for a new standby, which then has few slots to read: see [Follower.FarBehind].
+// CheckpointSoon is for a new standby, which then has few slots to read: see [chain.Follower.FarBehind].
 func (l *Lane) CheckpointSoon() { nudge(l.due.checkpoint) }
 
-// Pulse is [Owner.Pulse].
+// Pulse is [chain.Owner.Pulse].
 func (l *Lane) Pulse(on bool) { l.step(func(o *lane.Owner) { o.Pulse(on) }) }
 
-// Release is [Owner.Release].
+// Release is [chain.Owner.Release].
 func (l *Lane) Release() { l.step((*lane.Owner).Release) }
 
-// Abandon is [Owner.Abandon].
+// Abandon is [chain.Owner.Abandon].
 func (l *Lane) Abandon() { l.step((*lane.Owner).Abandon) }
 
 // Inspect shows the committed state to f, which must be quick and keep nothing of it.
@@ -235,7 +235,7 @@ func (l *Lane) deliver(effects lane.Effects) {
 	}
 }
 
-// commit waits for [Owner.Keep].
+// commit waits for [lane.Owner.Keep].
 func (l *Lane) commit(ctx context.Context, upkeep format.Upkeep) error {
 	return l.await(ctx, func(o *lane.Owner, done func(error)) { o.Keep(upkeep, done) })
 }

@@ -26,7 +26,7 @@ const (
 	LeapBytes = 4 << 20
 )
 
-// Mirrors is the shell around a node's [Mirror]s. It serves any partition's readers from the store,
+// Mirrors is the shell around a node's [fold.Mirror]s. It serves any partition's readers from the store,
 // and runs a lane's mirror only for as long as they ask.
 type Mirrors struct {
 	config Config

@@ -79,7 +79,7 @@ func (l *Lane) Spans() (spans []lane.Span) {
 	return spans
 }
 
-// ReadCold fills in, up to maxBytes in all, one consumer's reads of a lane for which [Read.Cold] holds.
+// ReadCold fills in, up to maxBytes in all, one consumer's reads of a lane for which [lane.Read.Cold] holds.
 // They come together because neighbouring partitions share their gets.
 func (c *Config) ReadCold(id format.LaneID, reads []*lane.Read, maxBytes int, atLeastOne bool) (bytes int) {
 	fetch := archive.Fetch{

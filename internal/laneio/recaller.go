@@ -49,7 +49,7 @@ func NewRecaller(client store.Client, maxBytes int64) *Recaller {
 	return r
 }
 
-// spill is for [Host.Spill]. All who want one at the same time share a get.
+// spill is for [chores.Host.Spill]. All who want one at the same time share a get.
 func (r *Recaller) spill(_ context.Context, p format.Partition, ref format.SpillRef) (*format.Spill, error) {
 	r.mu.Lock()
 	spill, known := r.spills.Get(spillName{p, ref})

@@ -81,7 +81,7 @@ func (l *Lane) newChores() *chores.Chores {
 	})
 }
 
-// startChores runs [Chores] until the epoch ends.
+// startChores runs [chores.Chores] until the epoch ends.
 func (l *Lane) startChores() {
 	for _, c := range []chore{
 		{"pack", settleTime, l.due.pack, l.packer()},

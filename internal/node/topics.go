@@ -154,7 +154,7 @@ func (n *Node) placeOnLanes() {
 	}
 }
 
-// Retention implements [lane.Topics].
+// Retention implements [chores.Topics].
 func (n *Node) Retention(id format.TopicID) archive.Retention {
 	return n.catalog.Snapshot().Retention(id)
 }

@@ -44,6 +44,7 @@ type PlacedBatch struct {
 	Offset int64
 }
 
+// NameOf is the same for a batch and for its retries.
 func NameOf(b batch.Batch) BatchName { return BatchName{SequenceOf(b, 0), b.MaxTimestamp()} }
 
 // A Finding is what the log has of a batch.

@@ -24,7 +24,7 @@ type DriverOptions struct {
 	Logger *slog.Logger
 }
 
-// A Driver is the real Client: the shell that gives a [Call] its attempts. The decisions are
+// A Driver is the real Client: the shell that gives a [store.Call] its attempts. The decisions are
 // made by pure types: a resender says when to send a twin, and a scheduler whose turn it is.
 // A Driver runs nothing while it has no requests, and needs no closing.
 type Driver struct {
@@ -110,7 +110,7 @@ func (d *Driver) release(now instant) {
 	})
 }
 
-// Start implements [Client].
+// Start implements [store.Client].
 func (d *Driver) Start(ctx context.Context, r store.Request) store.Pending {
 	p := &pending{decided: make(chan struct{})}
 	d.Go(ctx, r, func(result store.Result) {
@@ -130,7 +130,7 @@ func (p *pending) Wait() store.Result {
 	return p.result
 }
 
-// Time implements [Client].
+// Time implements [store.Client].
 func (d *Driver) Time() time.Time { return d.bucket.Time() }
 
 // Billed counts the attempts so far at puts and lists, which cost twelve times what a get does.
