@@ -104,6 +104,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is over its --memory."}
 
+      - alert: DriftlogShardFull
+        expr: driftlog_full_shards > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no room for some consumer groups to grow. Its log names one."}
+
       - alert: DriftlogGroupFallingBehind
         expr: |
           max by (group, topic) (driftlog_group_lag_events) > 1e6

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"log/slog"
 	"math"
 	"strings"
 	"testing"
@@ -22,7 +23,8 @@ func TestARequestThatRepeatsItselfWritesEachKeyOnce(t *testing.T) {
 }
 
 func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
-	r := newRig(t)
+	r, logged := newRig(t), new(strings.Builder)
+	r.config.Logger = slog.New(slog.NewTextHandler(logged, nil))
 	a := r.newReader("a")
 	a.pattern = new(".*")
 	wantEqual(r, a.beat(), 6)
@@ -39,9 +41,18 @@ func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
 	r.topics.create("refunds", 1000)
 	r.pass(2 * topicCheckInterval)
 	wantEqual(r, len(answer(r, ask[ConsumerDescription](r.Coordinator, testGroup, ConsumerDescribeRequest{testGroup})).Members[0].Target), 6)
+	for range 2 { // the first may be for the commits that did not fit
+		logged.Reset()
+		r.pass(shortageInterval)
+	}
+	wantEqual(r, r.FullShards(), 1)
+	wantEqual(r, strings.Count(logged.String(), "group="+testGroup), 1)
+
 	answer(r, ask[struct{}](r.Coordinator, other, DeleteRequest{other}))
 	r.pass(2 * topicCheckInterval)
 	wantEqual(r, a.beat(), 1006)
+	r.pass(2 * shortageInterval)
+	wantEqual(r, r.FullShards(), 0)
 }
 
 func TestTheLastGenerationIsFollowedByOneThatLoads(t *testing.T) {

@@ -133,6 +133,7 @@ func (c *consumer) checkTopics() bool {
 	}
 	if growth := assignmentBytes(topics) - assignmentBytes(c.topics); growth > 0 && c.machine.bytes+growth > maxShardBytes {
 		// Nobody has asked for the new partitions, so nobody can be refused. They wait for room.
+		c.noteNoRoom()
 		topics = maps.Clone(c.topics)
 		maps.DeleteFunc(topics, func(name string, shape topicShape) bool {
 			return !names[name] || c.machine.topics.TopicDeleted(shape.id)

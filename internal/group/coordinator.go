@@ -14,7 +14,11 @@ import (
 	"driftlog/internal/format"
 )
 
-const tickInterval = 50 * time.Millisecond
+const (
+	tickInterval = 50 * time.Millisecond
+	// shortageInterval is how often full shards are logged and counted. It spans a topicCheckInterval.
+	shortageInterval = 10 * time.Second
+)
 
 // Topics is the catalog, with a way to catch up with it.
 type Topics interface {
@@ -43,8 +47,10 @@ type Config struct {
 type Coordinator struct {
 	config Config
 	shards [format.Shards]atomic.Pointer[openShard]
-	// sinceNote belongs to whoever calls Tick.
-	sinceNote time.Duration
+	// These belong to whoever calls Tick.
+	sinceNote, sinceShortages time.Duration
+
+	fullShards atomic.Int64
 }
 
 // NewCoordinator returns one with no shard open.
@@ -98,7 +104,28 @@ func (c *Coordinator) Tick(elapsed time.Duration) {
 			shard.tick(elapsed, storeTime, c.config.WriteVersion(), note, spareBytes, ownBytes)
 		}
 	}
+	if c.sinceShortages += elapsed; c.sinceShortages >= shortageInterval {
+		c.sinceShortages = 0
+		c.reportShortages()
+	}
 }
+
+func (c *Coordinator) reportShortages() {
+	var full int64
+	for i := range c.shards {
+		if shard := c.shards[i].Load(); shard != nil {
+			if group, bytes := shard.takeShortage(); group != "" {
+				full++
+				c.config.Logger.Warn("a shard of the groups is full: new members and commits are refused, and new partitions wait to be assigned",
+					"shard", i, "group", group, "bytes", bytes, "max_bytes", maxShardBytes, "max_bytes_of_all_shards", c.config.MaxBytes)
+			}
+		}
+	}
+	c.fullShards.Store(full)
+}
+
+// FullShards is how many have lately had no room for something.
+func (c *Coordinator) FullShards() int { return int(c.fullShards.Load()) }
 
 // Open starts to serve a shard from its committed records, in place of any earlier term of it.
 // It keeps the map and does not modify the values. If a record cannot be read the shard stays

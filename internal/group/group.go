@@ -159,8 +159,15 @@ func (g *group) hasRoom(growth int) bool {
 	if g.machine.groups[g.name] == nil {
 		growth += len(g.name) + recordOverheadBytes
 	}
-	return g.machine.hasRoom(growth)
+	room := g.machine.hasRoom(growth)
+	if !room {
+		g.noteNoRoom()
+	}
+	return room
 }
+
+// noteNoRoom sees that the operator is told, for whom nothing else shows that a shard is full.
+func (g *group) noteNoRoom() { g.machine.noRoomFor = g.name }
 
 // hasRoomFor says whether the shard can take a record in place of the one with that key.
 func (g *group) hasRoomFor(key string, value []byte) bool {

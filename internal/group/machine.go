@@ -78,6 +78,8 @@ type Machine struct {
 	bytes   int
 	// maxBytes is less than maxShardBytes while the node is short of memory.
 	maxBytes int
+	// noRoomFor is a group that has been refused room, or made to wait for it. The shell clears it.
+	noRoomFor string
 	// version is the write version, as of the last tick.
 	version format.Version
 

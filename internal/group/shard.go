@@ -74,6 +74,17 @@ func (s *openShard) tick(elapsed time.Duration, storeTime time.Time, version for
 	}
 }
 
+// takeShortage returns a group that has lacked room since the last call, if any has, and the shard's size.
+func (s *openShard) takeShortage() (group string, bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.machine == nil {
+		return "", 0
+	}
+	group, s.machine.noRoomFor = s.machine.noRoomFor, ""
+	return group, s.machine.bytes
+}
+
 // carryOut is called with mu held, and lets go of it around each call to the chain.
 func (s *openShard) carryOut(out Output) {
 	s.send(out.Soft)
