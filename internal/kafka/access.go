@@ -1,8 +1,5 @@
 // Who may do what. Each handler asks for the operations that Kafka's does, before it looks
 // whether a topic or a group exists.
-//
-// Also DescribeAcls, CreateAcls and DeleteAcls, v1 to v3, and DescribeUserScramCredentials and
-// AlterUserScramCredentials, v0.
 
 package kafka
 
@@ -11,7 +8,6 @@ import (
 	"math"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/group"
@@ -56,21 +52,4 @@ func authorizedOperations(ctx context.Context, asked bool, resource auth.Resourc
 		return int32(operations)
 	}
 	return 0
-}
-
-// aboutUsers works with authentication off too, so that users can be made before it is turned on.
-func aboutUsers(op auth.Operation) handler {
-	return admin(func(s *Server, ctx context.Context, req kmsg.Request) kmsg.Response {
-		return callerOf(ctx).Administer(ctx, s.backend, op, req)
-	})
-}
-
-// aboutACLs refuses with authentication off, lest anyone think that an ACL is in force.
-func aboutACLs(op auth.Operation) handler {
-	return admin(func(s *Server, ctx context.Context, req kmsg.Request) kmsg.Response {
-		if s.config.Guard == nil {
-			return auth.Refuse(req, auth.Refusal{Code: kerr.SecurityDisabled, Reason: "authentication is off on this node, so ACLs have no effect"})
-		}
-		return callerOf(ctx).Administer(ctx, s.backend, op, req)
-	})
 }

@@ -3,6 +3,7 @@ package kafka
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
@@ -198,4 +199,40 @@ func (f *flushingBackend) usage() usage {
 	runtime.ReadMemStats(&stats)
 	syscall.Getrusage(syscall.RUSAGE_SELF, &own)
 	return usage{f.requests.Load(), f.bytes.Load(), stats.Mallocs, time.Duration(own.Utime.Nano() + own.Stime.Nano())}
+}
+
+// BenchmarkAllocations sends one request at a time, so its counts do not depend on the machine's load:
+//
+//	go test -run '^$' -bench Allocations -benchtime 2000x ./internal/kafka
+func BenchmarkAllocations(b *testing.B) {
+	for _, l := range loads() {
+		b.Run(l.name, func(b *testing.B) {
+			listener := listenTCP(b)
+			s := NewServer(promptBackend{newFlushingBackend(b)}, Config{})
+			go s.Serve(listener)
+			defer s.Shutdown(b.Context())
+			conn, err := net.Dial("tcp", listener.Addr().String())
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer conn.Close()
+			frame, reply := frameOf(l.request, 1), make([]byte, 1<<20)
+			b.ReportAllocs()
+			for b.Loop() {
+				conn.Write(frame)
+				if _, err := io.ReadFull(conn, reply[:4]); err != nil {
+					b.Fatal(err)
+				}
+				io.ReadFull(conn, reply[:binary.BigEndian.Uint32(reply)])
+			}
+		})
+	}
+}
+
+type promptBackend struct{ *flushingBackend }
+
+func (promptBackend) Append(appends []lane.Append) {
+	for i := range appends {
+		appends[i].Waiter.Done()
+	}
 }

@@ -14,7 +14,7 @@
 //
 // The other files are what the APIs share:
 //
-//	connections   server.go, login.go, visits.go
+//	connections   server.go, visits.go
 //	producers     spacing.go for acks, midstream.go
 //	encoding      wire.go, for Produce, Fetch and Metadata; the rest use kmsg
 //	answers       topics.go, admin.go, groups.go, lookups.go, access.go, hints.go, codes.go

@@ -192,8 +192,7 @@ func (c *Conn) awaitInbox(want int) (err error) {
 func (c *Conn) readCall(p preamble) (*Call, error) {
 	s := c.server
 	// A request that is larger than a whole share takes the share, which keeps it the only one,
-	// and overdraws the rest once it has arrived. franz-go sends up to 100 MB after a stall, and
-	// would send the same again for ever if it were refused.
+	// and overdraws the rest once it has arrived. Its client would send it again for ever if it were refused.
 	reserved := min(p.Cost, s.onTrial.capacity)
 	arrived := len(c.inbox.unread) >= SizeBytes+p.frameBytes
 	if !arrived {

@@ -25,7 +25,7 @@ type Plan struct {
 	// Abridge is for a frame that is too large to hold. [Request.Abridge] reads it, and Cost leaves it out.
 	// It is the only request in flight on its connection.
 	Abridge bool
-	// Greeting is for a request that does not count as the connection's first: see [resetOnClose].
+	// Greeting is for a request that only opens a connection. At shutdown, one that has had no other is reset.
 	Greeting bool
 }
 

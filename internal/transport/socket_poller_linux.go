@@ -14,7 +14,7 @@ import (
 )
 
 // A poller watches many TCP connections with its own epoll, and serves those that are parked.
-// It works in rounds: an append can do nothing before its lane's next flush anyway, and waking
+// It works in rounds: a bulk request waits far longer for its answer anyway, and waking
 // a thread for each request costs more than serving it (journal/connections.md).
 type poller struct {
 	epoll int

@@ -145,6 +145,12 @@ var table = []workaround{
 		code:    "transport/socket.go", journal: "strict-again.md#the-clients-fault-that-was-ours",
 	},
 	{
+		name: "large-requests", affects: []releases{franzGo.all()},
+		problem: "After a stall a producer sends up to 100 MB in one request, and sends the same again if the connection is closed.",
+		remedy:  "A node stores the batches that it has memory for, and gives the rest a retriable error.",
+		code:    "kafka/00_produce_abridge.go", journal: "three-packages-at-the-front.md#a-request-that-does-not-fit",
+	},
+	{
 		name: "always-a-coordinator", affects: []releases{franzGo.all()},
 		problem: "A member gives up its session if COORDINATOR_NOT_AVAILABLE follows a failure to dial.",
 		remedy:  "While a group has no coordinator, a node names itself, and then answers NOT_COORDINATOR.",
