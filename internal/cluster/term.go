@@ -11,13 +11,13 @@ import (
 	"driftlog/internal/chores"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/group"
 	"driftlog/internal/lane"
+	"driftlog/internal/shard"
 )
 
 // An OwnedLane is what a [Term] needs of a [laneio.Lane].
 type OwnedLane interface {
-	group.Chain
+	shard.Chain
 	Inspect(func(*fold.State))
 
 	Pulse(on bool)
@@ -35,7 +35,7 @@ type Terms struct {
 	Update func(func(*Core))
 	// Offer and SendRelease are those of [Cluster].
 	Offer, SendRelease func(format.LaneID, []byte)
-	Groups             *group.Coordinator
+	Shards             *shard.Host
 	Catalog            func() lane.Catalog
 	Now                func() time.Duration
 	Logger             *slog.Logger
@@ -49,7 +49,7 @@ type Terms struct {
 }
 
 // A Term carries out a node's duty on a lane that it owns, for one epoch. It passes on to the lane
-// what the cluster wants, and to the cluster and the groups what the lane commits.
+// what the cluster wants, and to the cluster and the shards what the lane commits.
 //
 // It has no goroutine or timer. Its shell calls Obey, Send and Receive with each new view and
 // Measure every MeterInterval, each from a task of its own, and passes on what the lane tells its observer.
@@ -201,7 +201,7 @@ func (t *Term) Ended(end chain.End) {
 	t.terms.Update(func(c *Core) { c.Disown(t.id) })
 }
 
-// hold makes the groups, the meter and the cluster follow the lane's holdings.
+// hold makes the shards, the meter and the cluster follow the lane's holdings.
 func (t *Term) hold(holdings *format.Holdings) {
 	t.openShards(holdings.Shards)
 	t.mu.Lock()
@@ -221,7 +221,7 @@ func (t *Term) openShards(shards uint64) {
 			t.openShard(shard)
 		case lost&bit != 0 && t.terms.openIn[shard] == t:
 			t.terms.openIn[shard] = nil
-			t.terms.Groups.Close(shard)
+			t.terms.Shards.Close(shard)
 		}
 	}
 	t.shards = shards
@@ -236,5 +236,5 @@ func (t *Term) openShard(shard format.Shard) {
 	var records map[string][]byte
 	t.lane.Inspect(func(s *fold.State) { records = s.Records(shard) })
 	t.terms.openIn[shard] = t
-	t.terms.Groups.Open(shard, records, t.lane)
+	t.terms.Shards.Open(shard, records, t.lane)
 }

@@ -9,8 +9,8 @@ import (
 
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/group"
 	"driftlog/internal/lane"
+	"driftlog/internal/shard"
 )
 
 // A stubLane notes what its term asks of it. Each release takes one partition.
@@ -38,7 +38,7 @@ func newTerms() *Terms {
 	core := NewCore(format.Member{ID: 1}, 0)
 	return &Terms{
 		Update: func(event func(*Core)) { event(core) }, Offer: func(format.LaneID, []byte) {},
-		Groups: group.NewCoordinator(group.Config{StoreTime: func() time.Time { return time.Time{} }}), Now: func() time.Duration { return 0 }, Logger: slog.New(slog.DiscardHandler),
+		Shards: shard.NewHost(shard.Config{StoreTime: func() time.Time { return time.Time{} }}), Now: func() time.Duration { return 0 }, Logger: slog.New(slog.DiscardHandler),
 	}
 }
 

@@ -79,7 +79,7 @@ func NewNonce() (n Nonce) {
 }
 
 // A GroupRecord sets or deletes one key in a shard. The lane keeps the last value of each key;
-// package group gives them their meaning.
+// the tenants of package shard give them their meaning.
 type GroupRecord struct {
 	Shard Shard
 	Key   string

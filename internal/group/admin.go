@@ -1,6 +1,10 @@
 package group
 
-import "github.com/twmb/franz-go/pkg/kerr"
+import (
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/shard"
+)
 
 // A Listing is one line about a group, in Kafka's words.
 type Listing struct {
@@ -13,7 +17,7 @@ type Listing struct {
 // A ListRequest lists a shard's groups. Its answer is a []Listing, by name.
 type ListRequest struct{}
 
-func (ListRequest) apply(m *Machine, ticket Ticket) error {
+func (ListRequest) apply(m *machine, ticket shard.Ticket) error {
 	var listings []Listing
 	for _, g := range sortedValues(m.groups) {
 		m.hear(g.name, "")
@@ -26,7 +30,7 @@ func (ListRequest) apply(m *Machine, ticket Ticket) error {
 // A DeleteRequest deletes an empty group and its commits. Its answer is a struct{}.
 type DeleteRequest struct{ Group string }
 
-func (r DeleteRequest) apply(m *Machine, ticket Ticket) error {
+func (r DeleteRequest) apply(m *machine, ticket shard.Ticket) error {
 	g, err := m.existingGroup(r.Group)
 	if err != nil {
 		return err
@@ -40,7 +44,7 @@ func (r DeleteRequest) apply(m *Machine, ticket Ticket) error {
 }
 
 // existingGroup is for an operator's request.
-func (m *Machine) existingGroup(name string) (*group, error) {
+func (m *machine) existingGroup(name string) (*group, error) {
 	m.hear(name, "")
 	if g := m.groups[name]; g != nil {
 		return g, nil
@@ -65,7 +69,7 @@ type MemberDescription struct {
 	Metadata, Assignment []byte
 }
 
-func (r DescribeRequest) apply(m *Machine, ticket Ticket) error {
+func (r DescribeRequest) apply(m *machine, ticket shard.Ticket) error {
 	g, err := m.existingGroup(r.Group)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"driftlog/internal/format"
+	"driftlog/internal/shard"
 )
 
 func TestARequestThatRepeatsItselfWritesEachKeyOnce(t *testing.T) {
@@ -24,7 +25,8 @@ func TestARequestThatRepeatsItselfWritesEachKeyOnce(t *testing.T) {
 
 func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
 	r, logged := newRig(t), new(strings.Builder)
-	r.config.Logger = slog.New(slog.NewTextHandler(logged, nil))
+	r.logger = slog.New(slog.NewTextHandler(logged, nil))
+	r.takeOver()
 	a := r.newReader("a")
 	a.pattern = new(".*")
 	wantEqual(r, a.beat(), 6)
@@ -33,7 +35,7 @@ func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
 		other += "!"
 	}
 	var commits []Commit
-	for i := range int32(maxShardBytes / maxMetadataBytes) {
+	for i := range int32(shard.MaxBytes / maxMetadataBytes) {
 		commits = append(commits, Commit{Partition: payments(i), Metadata: strings.Repeat("x", maxMetadataBytes)})
 	}
 	answer(r, r.Commit(CommitRequest{other, outsider, commits}))
@@ -43,7 +45,7 @@ func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
 	wantEqual(r, len(answer(r, ask[ConsumerDescription](r.Coordinator, testGroup, ConsumerDescribeRequest{testGroup})).Members[0].Target), 6)
 	for range 2 { // the first may be for the commits that did not fit
 		logged.Reset()
-		r.pass(shortageInterval)
+		r.pass(shard.ShortageInterval)
 	}
 	wantEqual(r, r.FullShards(), 1)
 	wantEqual(r, strings.Count(logged.String(), "group="+testGroup), 1)
@@ -51,14 +53,14 @@ func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
 	answer(r, ask[struct{}](r.Coordinator, other, DeleteRequest{other}))
 	r.pass(2 * topicCheckInterval)
 	wantEqual(r, a.beat(), 1006)
-	r.pass(2 * shortageInterval)
+	r.pass(2 * shard.ShortageInterval)
 	wantEqual(r, r.FullShards(), 0)
 }
 
 func TestTheLastGenerationIsFollowedByOneThatLoads(t *testing.T) {
 	r := newRig(t)
 	r.newReader("a").beat()
-	r.shards[testShard].Load().machine.groups[testGroup].generation = math.MaxInt32
+	r.machine().groups[testGroup].generation = math.MaxInt32
 	b := r.newReader("b")
 	b.beat()
 	r.takeOver()

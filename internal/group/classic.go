@@ -6,6 +6,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/shard"
 )
 
 // A phase is where a classic group stands. The numbers are stored.
@@ -57,8 +59,8 @@ type classicMember struct {
 	protocols        []Protocol // in the order of its preference
 	assignment       []byte
 
-	*watch            // its task is to join or to sync
-	join, sync Ticket // its waiting requests, or zero; not stored
+	*watch                  // its task is to join or to sync
+	join, sync shard.Ticket // its waiting requests, or zero; not stored
 }
 
 // An offer is a member id that a client was told to join again with.
@@ -84,7 +86,7 @@ func newClassic(g *group) *classic {
 
 // classicGroup returns the named group's membership, which is empty if the group does not
 // exist or follows the other protocol.
-func (m *Machine) classicGroup(name string) *classic {
+func (m *machine) classicGroup(name string) *classic {
 	g := m.group(name)
 	if c, ok := g.membership.(*classic); ok {
 		return c
@@ -179,7 +181,7 @@ func (c *classic) detach(member *classicMember, err error) {
 func (c *classic) remove(member *classicMember, err error) {
 	c.detach(member, err)
 	c.unwatch(member.id)
-	c.machine.put(memberKey(classicMemberRecord, c.name, member.id), nil)
+	c.machine.state.Put(memberKey(classicMemberRecord, c.name, member.id), nil)
 }
 
 // removeAll takes out the members that match, and says whether there were any.
@@ -202,13 +204,13 @@ func (c *classic) countSupport(member *classicMember, change int) {
 }
 
 func (c *classic) saveMember(member *classicMember) {
-	c.machine.put(memberKey(classicMemberRecord, c.name, member.id), encodeClassicMember(member))
+	c.machine.state.Put(memberKey(classicMemberRecord, c.name, member.id), encodeClassicMember(member))
 }
 
 func (c *classic) withdrawOffer(id string) {
 	delete(c.offers, id)
 	c.unwatch(id)
-	c.machine.put(memberKey(offerRecord, c.name, id), nil)
+	c.machine.state.Put(memberKey(offerRecord, c.name, id), nil)
 }
 
 func (c *classic) tick() {
@@ -233,16 +235,16 @@ type HeartbeatRequest struct {
 	From  Identity
 }
 
-func (r HeartbeatRequest) apply(m *Machine, ticket Ticket) error {
+func (r HeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 	m.hear(r.Group, r.From.Member)
 	c := m.classicGroup(r.Group)
 	if _, err := c.currentMember(r.From); err != nil {
 		return err
 	}
 	if c.phase == joining {
-		m.replySoftly(Reply{Ticket: ticket, Err: kerr.RebalanceInProgress})
+		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Err: kerr.RebalanceInProgress})
 	} else {
-		m.replySoftly(Reply{Ticket: ticket, Answer: struct{}{}})
+		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: struct{}{}})
 	}
 	return nil
 }
@@ -254,7 +256,7 @@ type LeaveRequest struct {
 	Members []Identity
 }
 
-func (r LeaveRequest) apply(m *Machine, ticket Ticket) error {
+func (r LeaveRequest) apply(m *machine, ticket shard.Ticket) error {
 	c := m.classicGroup(r.Group)
 	before := len(c.members)
 	errs := make([]error, len(r.Members))

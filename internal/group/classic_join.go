@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/shard"
 )
 
 const (
@@ -49,7 +51,7 @@ type Joined struct {
 	SkipAssignment bool
 }
 
-func (r JoinRequest) apply(m *Machine, ticket Ticket) error {
+func (r JoinRequest) apply(m *machine, ticket shard.Ticket) error {
 	if err := r.validate(); err != nil {
 		return err
 	}
@@ -96,7 +98,7 @@ func (c *classic) compatible(r JoinRequest) bool {
 func (c *classic) allSupport(p Protocol) bool { return c.support[p.Name] == len(c.members) }
 
 // join changes nothing if it returns an error.
-func (c *classic) join(r JoinRequest, ticket Ticket) error {
+func (c *classic) join(r JoinRequest, ticket shard.Ticket) error {
 	_, offered := c.offers[r.From.Member]
 	switch {
 	case offered && r.From.Instance == "":
@@ -115,19 +117,19 @@ func (c *classic) join(r JoinRequest, ticket Ticket) error {
 
 // offerID makes a client show that it is still there, so that joins which time out and are
 // sent again do not each leave a member behind.
-func (c *classic) offerID(r JoinRequest, ticket Ticket) error {
+func (c *classic) offerID(r JoinRequest, ticket shard.Ticket) error {
 	id := c.machine.newMemberID(r.Client.ID)
 	key, value := memberKey(offerRecord, c.name, id), encodeOffer(r.SessionTimeout)
 	if !c.hasRoomFor(key, value) {
 		return kerr.GroupMaxSizeReached
 	}
 	c.offers[id] = offer{watch: c.watch(id, r.SessionTimeout), awaited: true}
-	c.machine.put(key, value)
+	c.machine.state.Put(key, value)
 	c.machine.answer(ticket, Joined{Member: id, Offer: true})
 	return nil
 }
 
-func (c *classic) joinNew(r JoinRequest, id string, ticket Ticket) error {
+func (c *classic) joinNew(r JoinRequest, id string, ticket shard.Ticket) error {
 	member := r.asMember(id)
 	if !c.hasRoomFor(memberKey(classicMemberRecord, c.name, id), encodeClassicMember(member)) {
 		return kerr.GroupMaxSizeReached
@@ -144,7 +146,7 @@ func (c *classic) joinNew(r JoinRequest, id string, ticket Ticket) error {
 	return nil
 }
 
-func (c *classic) joinAgain(r JoinRequest, ticket Ticket) error {
+func (c *classic) joinAgain(r JoinRequest, ticket shard.Ticket) error {
 	old, err := c.member(r.From)
 	if err != nil {
 		return err
@@ -167,7 +169,7 @@ func (c *classic) joinAgain(r JoinRequest, ticket Ticket) error {
 
 // joinRestarted gives a static member a new id, which fences its former self. In a stable
 // group it keeps its assignment, and nobody else notices.
-func (c *classic) joinRestarted(r JoinRequest, ticket Ticket) error {
+func (c *classic) joinRestarted(r JoinRequest, ticket shard.Ticket) error {
 	old, oldLeader := c.static(r.From.Instance), c.leader
 	member := r.asMember(c.machine.newMemberID(r.From.Instance))
 	if err := c.replace(old, member, kerr.FencedInstanceID); err != nil {
@@ -227,7 +229,7 @@ func (p Protocol) equal(q Protocol) bool {
 	return p.Name == q.Name && bytes.Equal(p.Metadata, q.Metadata)
 }
 
-func (c *classic) awaitGeneration(member *classicMember, ticket Ticket) {
+func (c *classic) awaitGeneration(member *classicMember, ticket shard.Ticket) {
 	member.join = ticket
 	c.joined++
 	member.suspendSession()

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/shard"
 )
 
 // rebalance makes every member join again, unless they are doing so already.
@@ -123,7 +125,7 @@ type Synced struct {
 	Assignment             []byte
 }
 
-func (r SyncRequest) apply(m *Machine, ticket Ticket) error {
+func (r SyncRequest) apply(m *machine, ticket shard.Ticket) error {
 	m.hear(r.Group, r.From.Member)
 	c := m.classicGroup(r.Group)
 	member, err := c.currentMember(r.From)

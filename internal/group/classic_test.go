@@ -6,6 +6,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/shard"
 )
 
 func joinRequest(from Identity, protocols ...string) JoinRequest {
@@ -23,12 +25,12 @@ func joinRequest(from Identity, protocols ...string) JoinRequest {
 	return request
 }
 
-func (r *rig) join(from Identity, protocols ...string) Pending[Joined] {
+func (r *rig) join(from Identity, protocols ...string) shard.Pending[Joined] {
 	return r.Join(joinRequest(from, protocols...))
 }
 
 // sync assigns each of the given members its own id.
-func (r *rig) sync(from Identity, members ...Identity) Pending[Synced] {
+func (r *rig) sync(from Identity, members ...Identity) shard.Pending[Synced] {
 	assignments := map[string][]byte{}
 	for _, member := range members {
 		assignments[member.Member] = []byte(member.Member)
@@ -36,7 +38,7 @@ func (r *rig) sync(from Identity, members ...Identity) Pending[Synced] {
 	return r.Sync(SyncRequest{Group: testGroup, From: from, Assignments: assignments})
 }
 
-func (r *rig) heartbeat(from Identity) Pending[struct{}] {
+func (r *rig) heartbeat(from Identity) shard.Pending[struct{}] {
 	return r.Heartbeat(HeartbeatRequest{Group: testGroup, From: from})
 }
 

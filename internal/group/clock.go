@@ -30,7 +30,7 @@ type clock struct {
 	// date is the store's time at now. It advances with now, and does not follow each answer,
 	// so that the rounding of dates cancels from one takeover to the next and does not add up.
 	date time.Time
-	// sweptAt is the store's time at an earlier sweep. See [Machine.sweep].
+	// sweptAt is the store's time at an earlier sweep. See [machine.sweep].
 	sweptAt time.Time
 }
 
@@ -54,9 +54,9 @@ func (c *clock) advance(by time.Duration, storeTime time.Time) {
 	}
 }
 
-func (m *Machine) saveClock() {
+func (m *machine) saveClock() {
 	if m.version.Has(format.StoredDeadlines) {
-		m.put(clockKey, encodeClock(m.clock))
+		m.state.Put(clockKey, encodeClock(m.clock))
 	}
 }
 

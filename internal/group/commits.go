@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
+	"driftlog/internal/shard"
 )
 
 const (
@@ -37,7 +38,7 @@ type CommitRequest struct {
 	Commits []Commit
 }
 
-func (r CommitRequest) apply(m *Machine, ticket Ticket) error {
+func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
 	if anyTooLong(r.Group) { // Kafka lets old clients commit under the empty name
 		return kerr.InvalidGroupID
 	}
@@ -75,7 +76,7 @@ func (g *group) commit(commit Commit) error {
 		return kerr.InvalidCommitOffsetSize
 	}
 	g.commits[commit.Partition] = commit
-	g.machine.put(key, value)
+	g.machine.state.Put(key, value)
 	return nil
 }
 
@@ -88,7 +89,7 @@ type FetchRequest struct {
 	Partitions []format.Partition
 }
 
-func (r FetchRequest) apply(m *Machine, ticket Ticket) error {
+func (r FetchRequest) apply(m *machine, ticket shard.Ticket) error {
 	g := m.group(r.Group)
 	if err := g.membership.admitFetch(r.From); err != nil {
 		return err
@@ -114,7 +115,7 @@ type DeleteCommitsRequest struct {
 	Partitions []format.Partition
 }
 
-func (r DeleteCommitsRequest) apply(m *Machine, ticket Ticket) error {
+func (r DeleteCommitsRequest) apply(m *machine, ticket shard.Ticket) error {
 	g, err := m.existingGroup(r.Group)
 	if err != nil {
 		return err
@@ -137,7 +138,7 @@ func (r DeleteCommitsRequest) apply(m *Machine, ticket Ticket) error {
 
 func (g *group) dropCommit(p format.Partition) {
 	delete(g.commits, p)
-	g.machine.put(commitKey(g.name, p), nil)
+	g.machine.state.Put(commitKey(g.name, p), nil)
 }
 
 func (g *group) dropCommits(unwanted func(format.Partition) bool) {
@@ -155,7 +156,7 @@ func (g *group) dropCommits(unwanted func(format.Partition) bool) {
 
 // sweep drops the commits of deleted topics, and groups that have long been unused. That takes the
 // word of two sweeps some time apart, so that one answer with a wrong date drops no commits.
-func (m *Machine) sweep() {
+func (m *machine) sweep() {
 	inDeletedTopic := func(p format.Partition) bool { return m.topics.TopicDeleted(p.Topic) }
 	since := m.storeTime.Sub(m.sweptAt)
 	m.awaitsSweep = false

@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
+	"driftlog/internal/shard"
 )
 
 func TestACommitIsNeitherAcknowledgedNorShownUntilItIsStored(t *testing.T) {
@@ -95,7 +96,7 @@ func (c hastyChain) Write(_ []format.GroupRecord, done func(error)) {
 
 func TestAChainMayCallBackBeforeItReturns(t *testing.T) {
 	r := newRig(t)
-	var fetching Pending[[]Commit]
+	var fetching shard.Pending[[]Commit]
 	r.Open(testShard, nil, hastyChain{func() { fetching = r.fetch() }})
 	answer(r, r.commit(outsider, payments(0), 1))
 	wantEqual(r, len(answer(r, fetching)), 1)
@@ -116,7 +117,7 @@ func TestAFullShardTakesOnlyCommitsThatDoNotGrowIt(t *testing.T) {
 	r := newRig(t)
 	largest := strings.Repeat("x", maxMetadataBytes)
 	commits := []Commit{{Partition: payments(0), Metadata: largest + "x"}}
-	for i := range int32(maxShardBytes / maxMetadataBytes) {
+	for i := range int32(shard.MaxBytes / maxMetadataBytes) {
 		commits = append(commits, Commit{Partition: payments(i), Metadata: largest})
 	}
 	errs := answer(r, r.Commit(CommitRequest{testGroup, outsider, commits}))
@@ -131,7 +132,8 @@ func TestAFullShardTakesOnlyCommitsThatDoNotGrowIt(t *testing.T) {
 func TestShardsTogetherKeepToTheNodesMemory(t *testing.T) {
 	const maxBytes = 1 << 20
 	r, full := newRig(t), 0
-	r.config.MaxBytes = maxBytes
+	r.maxBytes = maxBytes
+	r.takeOver()
 	other := "other"
 	for format.ShardOf(other) == testShard {
 		other += "!"

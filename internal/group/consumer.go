@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
+	"driftlog/internal/shard"
 )
 
 const (
@@ -151,7 +152,7 @@ func (c *consumer) remove(member *consumerMember) {
 	c.hold(member, nil, nil)
 	c.strike(member.id, member.instance)
 	c.unwatch(member.id)
-	c.machine.put(memberKey(consumerMemberRecord, c.name, member.id), nil)
+	c.machine.state.Put(memberKey(consumerMemberRecord, c.name, member.id), nil)
 }
 
 // hold changes what a member holds, and starts its time to revoke.
@@ -171,7 +172,7 @@ func (c *consumer) hold(member *consumerMember, assigned, revoking Assignment) {
 }
 
 func (c *consumer) saveMember(member *consumerMember) {
-	c.machine.put(memberKey(consumerMemberRecord, c.name, member.id), encodeConsumerMember(member))
+	c.machine.state.Put(memberKey(consumerMemberRecord, c.name, member.id), encodeConsumerMember(member))
 }
 
 func (c *consumer) tick() {
@@ -265,7 +266,7 @@ type ConsumerMemberDescription struct {
 	Assigned, Target Assignment
 }
 
-func (r ConsumerDescribeRequest) apply(m *Machine, ticket Ticket) error {
+func (r ConsumerDescribeRequest) apply(m *machine, ticket shard.Ticket) error {
 	m.hear(r.Group, "")
 	c, ok := m.group(r.Group).membership.(*consumer)
 	if !ok {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/shard"
 )
 
 // Member epochs with a meaning of their own.
@@ -43,7 +45,7 @@ type Standing struct {
 	Assignment *Assignment
 }
 
-func (r ConsumerHeartbeatRequest) apply(m *Machine, ticket Ticket) error {
+func (r ConsumerHeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 	if err := r.validate(); err != nil {
 		return err
 	}
@@ -91,7 +93,7 @@ func (r ConsumerHeartbeatRequest) complete() bool {
 
 // join admits a new member, one that was fenced, or a static one that has restarted. The last
 // two take over their former selves' places.
-func (c *consumer) join(r ConsumerHeartbeatRequest, ticket Ticket) error {
+func (c *consumer) join(r ConsumerHeartbeatRequest, ticket shard.Ticket) error {
 	former, err := c.formerSelf(r.From)
 	if err != nil {
 		return err
@@ -134,7 +136,7 @@ func (c *consumer) formerSelf(from Identity) (*consumerMember, error) {
 
 // leave does not insist, as Kafka does, that a static member name its instance: some releases
 // of franz-go leave it out, and could then not come back until their session had ended.
-func (c *consumer) leave(member *consumerMember, epoch int32, ticket Ticket) {
+func (c *consumer) leave(member *consumerMember, epoch int32, ticket shard.Ticket) {
 	if epoch == AwayEpoch && member.instance != "" {
 		member.epoch = AwayEpoch
 		c.hold(member, member.assigned, nil)
@@ -146,7 +148,7 @@ func (c *consumer) leave(member *consumerMember, epoch int32, ticket Ticket) {
 	c.machine.answer(ticket, Standing{Member: member.id, Epoch: epoch})
 }
 
-func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest, ticket Ticket) error {
+func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest, ticket shard.Ticket) error {
 	if !member.mayHaveEpoch(r.From.Generation) {
 		return kerr.FencedMemberEpoch
 	}
@@ -158,7 +160,7 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 	member.restartSession()
 	sameSight := member.pattern == "" || member.subscription.equal(c.screen(member.subscription, r.MaySee))
 	if r.routine() && sameSight && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
-		c.machine.replySoftly(Reply{Ticket: ticket, Answer: Standing{Member: member.id, Epoch: member.epoch}})
+		c.machine.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: Standing{Member: member.id, Epoch: member.epoch}})
 		return nil
 	}
 	before := member.subscription
@@ -196,7 +198,7 @@ func (c *consumer) update(member *consumerMember, r ConsumerHeartbeatRequest) (e
 }
 
 // advance reconciles a member and replies.
-func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, ticket Ticket) {
+func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, ticket shard.Ticket) {
 	assigned := member.assigned
 	c.reconcile(member, r.Owned)
 	if r.SlowToSettle && len(member.assigned.without(assigned)) > 0 {
@@ -214,7 +216,7 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 		member.informed = true
 	}
 	if standing.Assignment == nil {
-		c.machine.replySoftly(Reply{Ticket: ticket, Answer: standing})
+		c.machine.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: standing})
 	} else {
 		c.machine.answer(ticket, standing)
 	}

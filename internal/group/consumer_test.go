@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
+	"driftlog/internal/shard"
 )
 
 // A reader is a client of the consumer protocol. It owns whatever it was last told.
@@ -36,10 +37,10 @@ func (c *reader) request() ConsumerHeartbeatRequest {
 	return request
 }
 
-func (c *reader) send() Pending[Standing] { return c.r.ConsumerHeartbeat(c.request()) }
+func (c *reader) send() shard.Pending[Standing] { return c.r.ConsumerHeartbeat(c.request()) }
 
 // sendBare leaves out all that may be left out.
-func (c *reader) sendBare() Pending[Standing] {
+func (c *reader) sendBare() shard.Pending[Standing] {
 	return c.r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: c.Identity})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
+	"driftlog/internal/shard"
 )
 
 const (
@@ -131,7 +132,7 @@ func (c *consumer) checkTopics() bool {
 			topics[name] = shape
 		}
 	}
-	if growth := assignmentBytes(topics) - assignmentBytes(c.topics); growth > 0 && c.machine.bytes+growth > maxShardBytes {
+	if growth := assignmentBytes(topics) - assignmentBytes(c.topics); growth > 0 && c.machine.state.Bytes()+growth > shard.MaxBytes {
 		// Nobody has asked for the new partitions, so nobody can be refused. They wait for room.
 		c.noteNoRoom()
 		topics = maps.Clone(c.topics)

@@ -1,13 +1,11 @@
 // Package group coordinates consumer groups and keeps their commits.
 //
-// A [Machine] is one shard's groups as a pure state machine: requests and ticks in, records and
-// replies out. A [Coordinator] is its shell, which passes the records to the shard's [Chain].
+// Groups are a tenant of package shard. A machine is one shard's groups as a pure state machine:
+// requests and ticks in, records and replies out. A [Coordinator] hands each request to its machine.
 //
-// One rule makes it safe. The machine changes its state at once, ahead of the store, but a reply
-// leaves only when every record made up to that reply is committed and the shard is known to have
-// been ours after the request came. So a client never sees a commit, generation, member id or
-// assignment that a takeover could forget, nor a zombie's idea of the latest. The exception is a
-// heartbeat that tells nothing new: it is answered from memory.
+// Package shard holds every reply until it is safe. So a client never sees a commit, generation,
+// member id or assignment that a takeover could forget, nor a zombie's idea of the latest. The
+// exception is a heartbeat that tells nothing new: it is answered from memory.
 //
 // Everything but waiting requests is in the records, so a takeover costs a group no rebalance,
 // and gives a dead member no new session. Errors are Kafka's own, from package kerr.
@@ -17,5 +15,5 @@
 // machine.go is the core, with group.go, commits.go and admin.go; records.go is what it stores.
 // watch.go has members' deadlines, and clock.go the time that they lie on.
 // classic*.go are the protocol of JoinGroup and SyncGroup, and consumer*.go with assignors.go the
-// newer one of KIP-848. coordinator.go and shard.go are the shell.
+// newer one of KIP-848. coordinator.go is the way in.
 package group

@@ -1,12 +1,14 @@
 package group
 
 import (
+	"log/slog"
 	"math"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
+	"driftlog/internal/shard"
 )
 
 // An Identity is who a request says that it comes from.
@@ -79,7 +81,7 @@ type Client struct{ ID, Host string }
 
 // A group is what outlasts its members: the commits, and a generation that only rises.
 type group struct {
-	machine    *Machine
+	machine    *machine
 	name       string
 	generation int32 // the consumer protocol calls it the group epoch
 	commits    map[format.Partition]Commit
@@ -119,7 +121,7 @@ type membership interface {
 }
 
 // group returns the group of that name. If it is new, it exists only once it is saved.
-func (m *Machine) group(name string) *group {
+func (m *machine) group(name string) *group {
 	if g := m.groups[name]; g != nil {
 		return g
 	}
@@ -138,7 +140,7 @@ func (g *group) save() {
 		g.noteUse()
 	}
 	g.machine.groups[g.name] = g
-	g.machine.put(groupKey(g.name), encodeGroup(g))
+	g.machine.state.Put(groupKey(g.name), encodeGroup(g))
 }
 
 // nextGeneration goes from the largest back to 1. A negative one would be stored and never load.
@@ -157,21 +159,20 @@ func (g *group) noteUse() {
 // hasRoom says whether the shard can take so many more bytes, and the group itself if it is new.
 func (g *group) hasRoom(growth int) bool {
 	if g.machine.groups[g.name] == nil {
-		growth += len(g.name) + recordOverheadBytes
+		growth += len(g.name) + shard.RecordOverheadBytes
 	}
-	room := g.machine.hasRoom(growth)
+	room := g.machine.state.HasRoom(growth)
 	if !room {
 		g.noteNoRoom()
 	}
 	return room
 }
 
-// noteNoRoom sees that the operator is told, for whom nothing else shows that a shard is full.
-func (g *group) noteNoRoom() { g.machine.noRoomFor = g.name }
+func (g *group) noteNoRoom() { g.machine.state.NoteNoRoom(slog.String("group", g.name)) }
 
 // hasRoomFor says whether the shard can take a record in place of the one with that key.
 func (g *group) hasRoomFor(key string, value []byte) bool {
-	return g.hasRoom(recordBytes(key, value) - recordBytes(key, g.machine.records[key]))
+	return g.hasRoom(g.machine.state.Growth(key, value))
 }
 
 // after returns a deadline, and sees to it that the group gets a tick then.
@@ -198,6 +199,6 @@ func (g *group) wakeAt(deadline time.Duration) {
 // drop deletes an empty group with its commits.
 func (g *group) drop() {
 	g.dropCommits(func(format.Partition) bool { return true })
-	g.machine.put(groupKey(g.name), nil)
+	g.machine.state.Put(groupKey(g.name), nil)
 	delete(g.machine.groups, g.name)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -12,6 +11,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/shard"
 )
 
 const (
@@ -28,7 +29,7 @@ type storm struct {
 	*rig
 	random  *rand.Rand
 	calm    bool
-	zombie  *Coordinator
+	zombie  owner
 	sealed  *fakeChain
 	clients []*stormClient
 
@@ -140,17 +141,15 @@ func (s *storm) step(act func(*storm, *stormClient)) {
 // coordinator is the one that a client believes in.
 func (s *storm) coordinator() *Coordinator {
 	if s.sealed != nil && s.random.IntN(2) == 0 {
-		return s.zombie
+		return s.zombie.Coordinator
 	}
 	return s.Coordinator
 }
 
 // storedGroup is what a new owner would know.
 func (s *storm) storedGroup() *group {
-	m, err := NewMachine(testShard, maps.Clone(s.stored), s.topics, s.storeTime, [32]byte{})
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	m := s.open(nil).machine()
+	s.require(m != nil, "what is stored does not load")
 	return m.group(testGroup)
 }
 
@@ -162,7 +161,7 @@ func (s *storm) require(ok bool, format string, args ...any) {
 }
 
 // await has the client wait for a reply. A refusal is dealt with as Kafka's clients do.
-func await[A any](s *storm, c *stormClient, p Pending[A], accept func(A)) {
+func await[A any](s *storm, c *stormClient, p shard.Pending[A], accept func(A)) {
 	c.poll = func() bool {
 		if !p.Ready() {
 			return false

@@ -34,6 +34,9 @@ const (
 	clockRecord          recordKind = format.ClockRecordKind
 )
 
+// The kinds that are kept for groups. A shard's other tenants have other first bytes in their keys.
+const firstKind, lastKind = 1, 15
+
 const clockKey = string(rune(clockRecord))
 
 // recordVersion is the newest that this build reads, and the one that it writes.
@@ -73,16 +76,15 @@ func beginValue() *format.Encoder {
 }
 
 // load builds the groups from the records. A deadline that is not among them starts afresh.
-func (m *Machine) load() error {
-	keys := sortedKeys(m.records)
+func (m *machine) load() error {
+	keys := m.state.Keys()
 	if i := slices.Index(keys, clockKey); i >= 0 {
 		keys = slices.Insert(slices.Delete(keys, i, i+1), 0, clockKey) // every deadline needs it
 	}
 	for _, key := range keys {
-		if err := m.loadRecord(key, m.records[key]); err != nil {
-			return fmt.Errorf("group shard %d, record %q: %w", m.shard, key, err)
+		if err := m.loadRecord(key, m.state.Get(key)); err != nil {
+			return fmt.Errorf("record %q: %w", key, err)
 		}
-		m.bytes += recordBytes(key, m.records[key])
 	}
 	for _, g := range m.groups {
 		g.membership.resume()
@@ -93,7 +95,7 @@ func (m *Machine) load() error {
 	return nil
 }
 
-func (m *Machine) loadRecord(rawKey string, rawValue []byte) error {
+func (m *machine) loadRecord(rawKey string, rawValue []byte) error {
 	key, value := format.NewDecoder([]byte(rawKey)), format.NewDecoder(rawValue)
 	if value.Uint() > recordVersion {
 		return format.ErrTooNew

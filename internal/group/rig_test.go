@@ -12,6 +12,7 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/shard"
 )
 
 const (
@@ -22,9 +23,15 @@ const (
 
 var testShard = format.ShardOf(testGroup)
 
+// An owner is one node's shards, with groups as their tenant.
+type owner struct {
+	*shard.Host
+	*Coordinator
+}
+
 // A rig is one shard's coordinator, with a chain and a clock that move only when told to.
 type rig struct {
-	*Coordinator
+	owner
 	t         testing.TB
 	topics    *fakeTopics
 	stored    map[string][]byte
@@ -32,31 +39,47 @@ type rig struct {
 	storeTime time.Time
 	opens     uint32
 	version   format.Version
+	// These are for the next owner.
+	maxBytes int
+	logger   *slog.Logger
 }
 
 func newRig(t testing.TB) *rig {
 	r := &rig{t: t, topics: &fakeTopics{}, stored: map[string][]byte{}, storeTime: time.Unix(1_800_000_000, 0), version: format.Newest}
+	r.logger = slog.New(slog.DiscardHandler)
 	r.topics.create("payments", 6)
 	r.takeOver()
 	return r
 }
 
 // takeOver starts a new owner from what is stored. The last one is not told, and is returned.
-func (r *rig) takeOver() (zombie *Coordinator, sealed *fakeChain) {
-	zombie, sealed = r.Coordinator, r.chain
+func (r *rig) takeOver() (zombie owner, sealed *fakeChain) {
+	zombie, sealed = r.owner, r.chain
 	if sealed != nil {
 		sealed.sealed = true
 	}
 	r.opens++
 	r.chain = &fakeChain{stored: r.stored}
-	r.Coordinator = NewCoordinator(Config{
-		WriteVersion: func() format.Version { return r.version },
-		Topics:       r.topics, StoreTime: func() time.Time { return r.storeTime.Truncate(time.Second) }, // as HTTP dates are
-		Logger: slog.New(slog.DiscardHandler),
-		Seed:   func() [32]byte { return [32]byte{byte(r.opens), byte(r.opens >> 8)} },
-	})
-	r.Open(testShard, maps.Clone(r.stored), r.chain)
+	r.owner = r.open(r.chain)
 	return zombie, sealed
+}
+
+func (r *rig) open(chain shard.Chain) owner {
+	host := shard.NewHost(shard.Config{
+		WriteVersion: func() format.Version { return r.version },
+		StoreTime:    func() time.Time { return r.storeTime.Truncate(time.Second) }, // as HTTP dates are
+		MaxBytes:     r.maxBytes, Logger: r.logger,
+	})
+	seed := func() [32]byte { return [32]byte{byte(r.opens), byte(r.opens >> 8)} }
+	o := owner{host, NewCoordinator(host, Config{Topics: r.topics, Seed: seed})}
+	o.Open(testShard, maps.Clone(r.stored), chain)
+	return o
+}
+
+// machine is that of the only open shard, or nil.
+func (o owner) machine() (only *machine) {
+	o.machines.Inspect(func(m *machine) { only = m })
+	return only
 }
 
 // pass lets time go by, with the store answering at once.
@@ -69,7 +92,7 @@ func (r *rig) pass(d time.Duration) {
 }
 
 // outcome lets the store answer, and returns what the client is told.
-func outcome[A any](r *rig, p Pending[A]) (A, error) {
+func outcome[A any](r *rig, p shard.Pending[A]) (A, error) {
 	r.t.Helper()
 	r.chain.finishAll()
 	if !p.Ready() {
@@ -78,7 +101,7 @@ func outcome[A any](r *rig, p Pending[A]) (A, error) {
 	return p.Wait(context.Background())
 }
 
-func answer[A any](r *rig, p Pending[A]) A {
+func answer[A any](r *rig, p shard.Pending[A]) A {
 	r.t.Helper()
 	a, err := outcome(r, p)
 	if err != nil {
@@ -87,14 +110,14 @@ func answer[A any](r *rig, p Pending[A]) A {
 	return a
 }
 
-func wantRefusal[A any](r *rig, p Pending[A], want error) {
+func wantRefusal[A any](r *rig, p shard.Pending[A], want error) {
 	r.t.Helper()
 	if a, err := outcome(r, p); !errors.Is(err, want) {
 		r.t.Fatalf("got %+v, %v; want %v", a, err, want)
 	}
 }
 
-func wantWaiting[A any](r *rig, p Pending[A]) {
+func wantWaiting[A any](r *rig, p shard.Pending[A]) {
 	r.t.Helper()
 	if p.Ready() {
 		a, err := p.Wait(context.Background())
@@ -114,11 +137,11 @@ var outsider = Identity{Generation: NoGeneration}
 // payments is a partition of the topic that every rig starts with.
 func payments(index int32) format.Partition { return format.Partition{Topic: 1, Index: index} }
 
-func (r *rig) commit(from Identity, p format.Partition, offset int64) Pending[[]error] {
+func (r *rig) commit(from Identity, p format.Partition, offset int64) shard.Pending[[]error] {
 	return r.Commit(CommitRequest{Group: testGroup, From: from, Commits: []Commit{{Partition: p, Offset: offset}}})
 }
 
-func (r *rig) fetch() Pending[[]Commit] {
+func (r *rig) fetch() shard.Pending[[]Commit] {
 	return r.Fetch(FetchRequest{Group: testGroup, From: outsider, All: true})
 }
 

@@ -18,21 +18,12 @@ type Position struct {
 
 // Summaries has the groups of every open shard, in no order.
 func (c *Coordinator) Summaries() (all []Summary) {
-	for i := range c.shards {
-		if shard := c.shards[i].Load(); shard != nil {
-			all = append(all, shard.summaries()...)
-		}
-	}
+	c.machines.Inspect(func(m *machine) { all = m.appendSummaries(all) })
 	return all
 }
 
-func (s *openShard) summaries() (all []Summary) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.machine == nil {
-		return nil
-	}
-	for _, g := range s.machine.groups {
+func (m *machine) appendSummaries(all []Summary) []Summary {
+	for _, g := range m.groups {
 		summary := Summary{Listing: g.membership.listing(), Members: g.membership.size()}
 		for partition, commit := range g.commits {
 			summary.Commits = append(summary.Commits, Position{partition, commit.Offset})

@@ -66,7 +66,7 @@ func (g *group) watch(member string, sessionTimeout time.Duration) *watch {
 
 func (g *group) unwatch(member string) {
 	if w := g.watches[member]; w != nil {
-		g.machine.put(w.key, nil)
+		g.machine.state.Put(w.key, nil)
 		delete(g.watches, member)
 	}
 }
@@ -124,7 +124,7 @@ func (w *watch) extend(t *timer) {
 
 // hear comes before every request whose answer depends on who is in a group. It applies rules 2
 // and 3. The member is empty for an outsider.
-func (m *Machine) hear(name, member string) {
+func (m *machine) hear(name, member string) {
 	g := m.groups[name]
 	if g == nil {
 		return
@@ -172,15 +172,15 @@ func (w *watch) toStore() timers {
 func (w *watch) save() {
 	m := w.group.machine
 	if w.stored = w.toStore(); w.stored == (timers{}) {
-		m.put(w.key, nil)
+		m.state.Put(w.key, nil)
 		return
 	}
-	m.put(w.key, encodeTimers(w.stored))
+	m.state.Put(w.key, encodeTimers(w.stored))
 	m.saveClock()
 }
 
 // note stores the timers that have changed, and the clock for as long as anything depends on it.
-func (m *Machine) note() {
+func (m *machine) note() {
 	var changed []*watch
 	running := false
 	for _, g := range m.groups {
@@ -199,7 +199,7 @@ func (m *Machine) note() {
 	if running {
 		m.saveClock()
 	} else if !m.awaitsSweep {
-		m.put(clockKey, nil)
+		m.state.Put(clockKey, nil)
 	}
 }
 

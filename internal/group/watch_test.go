@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
+	"driftlog/internal/shard"
 )
 
 const (
@@ -127,7 +128,7 @@ type stockPair func(*rig) (ids [2]string, beats [2]func())
 
 func classicPair(instanceA, instanceB string) stockPair {
 	return func(r *rig) (ids [2]string, beats [2]func()) {
-		var joins [2]Pending[Joined]
+		var joins [2]shard.Pending[Joined]
 		members := [2]Identity{{Instance: instanceA}, {Instance: instanceB}}
 		for i, member := range members {
 			request := joinRequest(member)
@@ -370,11 +371,11 @@ func TestAMemberThatWasLongSilentIsAnsweredOnlyOnceThatIsForgotten(t *testing.T)
 func TestStoringADeadlineTakesNoMoreOfAShardsRoom(t *testing.T) {
 	r := newRig(t)
 	leader, follower := r.stablePair("", "")
-	before := r.shards[testShard].Load().bytes()
+	before := r.machine().state.Bytes()
 	for range 3 {
 		r.takeOver()
 		r.passWithHeartbeats(sessionTimeout/5, leader)
-		wantEqual(r, r.shards[testShard].Load().bytes(), before)
+		wantEqual(r, r.machine().state.Bytes(), before)
 	}
 	r.passWithHeartbeats(sessionTimeout/2, leader)
 	wantRefusal(r, r.heartbeat(follower), kerr.UnknownMemberID)

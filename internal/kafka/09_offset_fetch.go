@@ -13,6 +13,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
+	"driftlog/internal/shard"
 	"driftlog/internal/workaround"
 )
 
@@ -42,7 +43,7 @@ func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID boo
 	groups = withoutRepeats(groups, func(g askedGroup) string { return g.Group })
 	caller := callerOf(ctx)
 	requests := make([]group.FetchRequest, len(groups))
-	pending := make([]group.Pending[[]group.Commit], len(groups))
+	pending := make([]shard.Pending[[]group.Commit], len(groups))
 	for i, asked := range groups {
 		requests[i] = s.commitsRequest(asked, byID)
 		pending[i] = ifAllowed(caller, auth.Describe, asked.Group, s.config.Groups.Fetch, requests[i])

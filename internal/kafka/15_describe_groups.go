@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/group"
+	"driftlog/internal/shard"
 )
 
 // deadGroupIsErrorVersion is the first in which a missing group is more than a state.
@@ -18,7 +19,7 @@ const deadGroupIsErrorVersion = 6
 
 func (s *Server) describeGroups(ctx context.Context, req *kmsg.DescribeGroupsRequest) kmsg.Response {
 	resp := kmsg.NewPtrDescribeGroupsResponse()
-	askAboutEach(ctx, req.Groups, func(name string) group.Pending[group.Description] {
+	askAboutEach(ctx, req.Groups, func(name string) shard.Pending[group.Description] {
 		return ifAllowed(callerOf(ctx), auth.Describe, name, s.config.Groups.Describe, group.DescribeRequest{Group: name})
 	}, func(name string, description group.Description, err error) {
 		outcome := kmsg.DescribeGroupsResponseGroup{

@@ -9,11 +9,12 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/group"
+	"driftlog/internal/shard"
 )
 
 func (s *Server) deleteGroups(ctx context.Context, req *kmsg.DeleteGroupsRequest) kmsg.Response {
 	resp := kmsg.NewPtrDeleteGroupsResponse()
-	askAboutEach(ctx, req.Groups, func(name string) group.Pending[struct{}] {
+	askAboutEach(ctx, req.Groups, func(name string) shard.Pending[struct{}] {
 		return ifAllowed(callerOf(ctx), auth.Delete, name, s.config.Groups.Delete, group.DeleteRequest{Group: name})
 	}, func(name string, _ struct{}, err error) {
 		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: groupCode(err)})

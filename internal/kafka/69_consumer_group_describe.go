@@ -12,13 +12,14 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/group"
+	"driftlog/internal/shard"
 )
 
 const consumerMemberType = 1 // as opposed to a classic member, which a group here never mixes in
 
 func (s *Server) consumerGroupDescribe(ctx context.Context, req *kmsg.ConsumerGroupDescribeRequest) kmsg.Response {
 	resp := kmsg.NewPtrConsumerGroupDescribeResponse()
-	askAboutEach(ctx, req.Groups, func(name string) group.Pending[group.ConsumerDescription] {
+	askAboutEach(ctx, req.Groups, func(name string) shard.Pending[group.ConsumerDescription] {
 		return ifAllowed(callerOf(ctx), auth.Describe, name, s.config.Groups.ConsumerDescribe, group.ConsumerDescribeRequest{Group: name})
 	}, func(name string, description group.ConsumerDescription, err error) {
 		if s.namesHiddenTopic(callerOf(ctx), description) {

@@ -10,7 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/group"
+	"driftlog/internal/shard"
 )
 
 var (
@@ -36,9 +36,9 @@ func (c *call) caller() *auth.Session { return c.conn.caller.Load() }
 
 // ifAllowed asks the coordinator about a group only if the client may do this to it.
 func ifAllowed[Request, Answer any](caller *auth.Session, op auth.Operation, name string,
-	ask func(Request) group.Pending[Answer], req Request) group.Pending[Answer] {
+	ask func(Request) shard.Pending[Answer], req Request) shard.Pending[Answer] {
 	if !caller.Allows(op, auth.Group(name)) {
-		return group.Refused[Answer](kerr.GroupAuthorizationFailed)
+		return shard.Refused[Answer](kerr.GroupAuthorizationFailed)
 	}
 	return ask(req)
 }

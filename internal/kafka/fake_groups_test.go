@@ -9,6 +9,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
+	"driftlog/internal/shard"
 )
 
 func (b *fakeBackend) TopicByID(id format.TopicID) *catalog.Topic { return b.copyOf(id) }
@@ -18,6 +19,7 @@ func (b *fakeBackend) TopicDeleted(format.TopicID) bool { return false }
 
 // fakeGroups is a real coordinator of every shard, over a chain that commits at once.
 type fakeGroups struct {
+	*shard.Host
 	*group.Coordinator
 	mu     sync.Mutex
 	stored [format.Shards]map[string][]byte
@@ -25,7 +27,8 @@ type fakeGroups struct {
 }
 
 func newFakeGroups(topics group.Topics) *fakeGroups {
-	g := &fakeGroups{Coordinator: group.NewCoordinator(group.Config{Topics: topics, StoreTime: time.Now})}
+	host := shard.NewHost(shard.Config{StoreTime: time.Now})
+	g := &fakeGroups{Host: host, Coordinator: group.NewCoordinator(host, group.Config{Topics: topics})}
 	for shard := range g.stored {
 		g.stored[shard] = map[string][]byte{}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/group"
+	"driftlog/internal/shard"
 )
 
 // groupCode is for the outcome of a request to the coordinator. Any other fault, such as a
@@ -33,7 +34,7 @@ func groupTopicCode(code int16) int16 {
 }
 
 // replyWhenStored answers a call that waits for nothing but the store.
-func replyWhenStored[Answer any](s *Server, c *call, pending group.Pending[Answer], respond func(Answer, error) kmsg.Response) {
+func replyWhenStored[Answer any](s *Server, c *call, pending shard.Pending[Answer], respond func(Answer, error) kmsg.Response) {
 	if pending.Ready() { // as heartbeats are
 		c.reply(respond(pending.Wait(s.ctx)))
 		return
@@ -48,15 +49,15 @@ func replyWhenStored[Answer any](s *Server, c *call, pending group.Pending[Answe
 
 // replyAfterRebalance answers a call that waits for other members, for as long as they may take.
 // The coordinator keeps one such call for each member, which bounds their memory.
-func replyAfterRebalance[Answer any](s *Server, c *call, pending group.Pending[Answer], respond func(Answer, error) kmsg.Response) {
+func replyAfterRebalance[Answer any](s *Server, c *call, pending shard.Pending[Answer], respond func(Answer, error) kmsg.Response) {
 	go func() { c.reply(respond(pending.Wait(s.ctx))) }()
 }
 
 // askAboutEach asks about each named group once, so that they share a round trip to the store.
 func askAboutEach[Answer any](ctx context.Context, names []string,
-	ask func(name string) group.Pending[Answer], take func(name string, answer Answer, err error)) {
+	ask func(name string) shard.Pending[Answer], take func(name string, answer Answer, err error)) {
 	names = withoutRepeats(names, func(name string) string { return name })
-	pending := make([]group.Pending[Answer], len(names))
+	pending := make([]shard.Pending[Answer], len(names))
 	for i, name := range names {
 		pending[i] = ask(name)
 	}

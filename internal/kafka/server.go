@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
+	"driftlog/internal/shard"
 	"driftlog/internal/transport"
 	"driftlog/internal/workaround"
 )
@@ -61,7 +62,7 @@ type Server struct {
 func NewServer(backend Backend, config Config) *Server {
 	config.Visits = cmp.Or(config.Visits, new(Visits))
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.Groups = cmp.Or(config.Groups, group.NewCoordinator(group.Config{}))
+	config.Groups = cmp.Or(config.Groups, group.NewCoordinator(shard.NewHost(shard.Config{}), group.Config{}))
 
 	s := &Server{
 		backend:    backend,

@@ -74,7 +74,7 @@ func (n *Node) addGauges(factory promauto.Factory) {
 			Help: "Whether this node is stuck (its segments do not land) or deserted (its clients have vanished, and other nodes' have not).",
 		}, n.ofView(func(v *cluster.View) float64 { return oneIf(holds(v)) }))
 	}
-	gauge("driftlog_full_shards", "Shards of the groups that have lately had no room for a member, a commit or a new partition.", func() int { return n.groups.FullShards() })
+	gauge("driftlog_full_shards", "Shards of the groups that have lately had no room for a member, a commit or a new partition.", func() int { return n.shards.FullShards() })
 	gauge("driftlog_relayed_partitions", "Partitions of other nodes that this one serves.", func() int { return n.relay.Copies() })
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "driftlog_memory_limit_bytes", Help: "The --memory that process_resident_memory_bytes is to stay under.",

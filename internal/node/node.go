@@ -26,6 +26,7 @@ import (
 	"driftlog/internal/kafka"
 	"driftlog/internal/laneio"
 	"driftlog/internal/relay"
+	"driftlog/internal/shard"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 )
@@ -55,6 +56,7 @@ type Node struct {
 	mirrors     *laneio.Mirrors
 	insistence  insistence
 	rollCalls   rollCalls
+	shards      *shard.Host
 	groups      *group.Coordinator
 	terms       *cluster.Terms
 	source      *relay.Source // feeds this node's relays
@@ -131,7 +133,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	defer tasks.Wait()
 	defer cancel()
 	for _, task := range []func(context.Context){
-		n.cluster.Run, n.groups.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.logTroubles, n.yieldMemory,
+		n.cluster.Run, n.shards.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.logTroubles, n.yieldMemory,
 		n.prepareMirrors, n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp, n.awaitRaise,
 	} {
 		tasks.Go(func() { task(ctx) })

@@ -19,6 +19,7 @@ import (
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
 	"driftlog/internal/laneio"
+	"driftlog/internal/shard"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 	"driftlog/internal/tail"
@@ -95,9 +96,10 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.lanes = n.laneConfig(ctx)
 	n.mirrors = laneio.NewMirrors(n.lanes, n.config.memory().leaps())
 	n.assembleRelay()
-	n.groups = group.NewCoordinator(group.Config{
-		Topics: n, StoreTime: n.store.Time, WriteVersion: n.WriteVersion, MaxBytes: int(n.config.memory().groups), Logger: n.logger,
+	n.shards = shard.NewHost(shard.Config{
+		StoreTime: n.store.Time, WriteVersion: n.WriteVersion, MaxBytes: int(n.config.memory().groups), Logger: n.logger,
 	})
+	n.groups = group.NewCoordinator(n.shards, group.Config{Topics: n})
 
 	var record format.Cluster
 	reads, readsCtx := errgroup.WithContext(ctx)
@@ -145,7 +147,7 @@ func (n *Node) assembleCluster() (err error) {
 	}
 	n.terms = &cluster.Terms{
 		Update: n.cluster.Update, Offer: n.cluster.Offer, SendRelease: n.cluster.SendRelease,
-		Groups: n.groups, Now: n.now, Logger: n.logger, Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
+		Shards: n.shards, Now: n.now, Logger: n.logger, Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
 	}
 	return nil
 }

@@ -123,7 +123,7 @@ func (m *mixed) wantNoComplaints() {
 		log, err := os.ReadFile(node.LogPath)
 		must(m.t, err)
 		for line := range strings.Lines(string(log)) {
-			for _, complaint := range []string{"newer format", "damaged", "could not be read back", "cannot serve the groups", "panic"} {
+			for _, complaint := range []string{"newer format", "damaged", "could not be read back", "cannot serve the groups", "cannot serve a shard", "panic"} {
 				if strings.Contains(line, complaint) && !strings.Contains(line, "CRC32C") {
 					m.t.Fatalf("%s logged %s", node.Name, line)
 				}

@@ -37,6 +37,7 @@ var layers = []string{
 	"relay",
 	"cluster",
 	"group",
+	"shard",
 	"catalog",
 	"auth",
 	"laneio",
@@ -56,8 +57,9 @@ var layers = []string{
 
 // strangers lists imports that point down and would still blur the design.
 var strangers = map[string][]string{
-	"kafka": {"store", "storeio"},
-	"bench": {"node", "kafka", "cluster", "group", "catalog", "laneio", "tail", "lane", "chores", "fold", "producers", "chain", "archive"},
+	"kafka":   {"store", "storeio"},
+	"cluster": {"group"},
+	"bench":   {"node", "kafka", "cluster", "group", "shard", "catalog", "laneio", "tail", "lane", "chores", "fold", "producers", "chain", "archive"},
 }
 
 // loners import nothing of ours: they know nothing of topics, lanes or groups.

@@ -8,6 +8,7 @@ import (
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
+	"driftlog/internal/shard"
 	"driftlog/internal/verify"
 )
 
@@ -106,16 +107,23 @@ func (w *world) auditPartition(p format.Partition, states []*fold.State) {
 }
 
 func (c *committer) audit(states []*fold.State) {
-	shard := format.ShardOf(c.name)
+	id := format.ShardOf(c.name)
 	var records map[string][]byte
 	for _, state := range states {
-		if held := state.Records(shard); held != nil {
+		if held := state.Records(id); held != nil {
 			records = held
 		}
 	}
-	machine := must(group.NewMachine(shard, records, nil, time.Time{}, [32]byte{}))
-	c.check("the bucket", machine.Handle(1, c.fetchRequest()).Held[0].Answer.([]group.Commit), c.newest)
+	host := shard.NewHost(shard.Config{StoreTime: func() time.Time { return time.Time{} }, Logger: silent})
+	groups := group.NewCoordinator(host, group.Config{})
+	host.Open(id, records, unopposed{})
+	c.check("the bucket", must(groups.Fetch(c.fetchRequest()).Wait(background)), c.newest)
 }
+
+// unopposed is a chain for a shard that is only read.
+type unopposed struct{ shard.Chain }
+
+func (unopposed) Confirm(_ format.Shard, done func(error)) { done(nil) }
 
 // garbage names something that the bucket should no longer hold, now that the clients have stopped.
 func (w *world) garbage() string {

@@ -9,6 +9,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
+	"driftlog/internal/shard"
 )
 
 // A committer is a group that commits its position in one partition, and reads it back.
@@ -51,7 +52,7 @@ func (c *committer) coordinator() *node {
 	return c.reach(c.route)
 }
 
-func answerOf[Answer any](n *node, pending group.Pending[Answer]) (Answer, error) {
+func answerOf[Answer any](n *node, pending shard.Pending[Answer]) (Answer, error) {
 	n.waitFor(lane.Never, &n.answered, pending.Ready)
 	return pending.Wait(background)
 }

@@ -16,6 +16,7 @@ import (
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
 	"driftlog/internal/relay"
+	"driftlog/internal/shard"
 	"driftlog/internal/store"
 )
 
@@ -27,8 +28,8 @@ const (
 	servingWindow       = 2 * time.Second
 )
 
-// groupTickInterval is the longest that a group's machine does not take for a pause.
-const groupTickInterval = 500 * time.Millisecond
+// shardTickInterval is the longest that a group's machine does not take for a pause.
+const shardTickInterval = 500 * time.Millisecond
 
 var (
 	background = context.Background()
@@ -44,6 +45,7 @@ type node struct {
 	store   *storeClient
 	index   archive.Index
 	catalog *catalog.Catalog
+	shards  *shard.Host
 	groups  *group.Coordinator
 	duties  *cluster.Terms
 	budget  *budget.Budget
@@ -80,12 +82,10 @@ func (w *world) startNode(at address) {
 	n.relays = relays{copies: relay.NewCopies(oneOf[int64](w, 500, 1<<20)), steering: relay.NewSteering(w.scenario.busyBytes)}
 	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
 	n.catalog.SlotBytes, n.catalog.FirstVersion = n.scenario.limits.Bounds.CatalogSlotBytes, n.scenario.firstVersion
-	n.groups = group.NewCoordinator(group.Config{
-		Topics: n, StoreTime: n.store.Time, WriteVersion: n.writeVersion, Logger: silent,
-		Seed: func() [32]byte { return [32]byte{byte(w.Uint32())} },
-	})
+	n.shards = shard.NewHost(shard.Config{StoreTime: n.store.Time, WriteVersion: n.writeVersion, Logger: silent})
+	n.groups = group.NewCoordinator(n.shards, group.Config{Topics: n, Seed: func() [32]byte { return [32]byte{byte(w.Uint32())} }})
 	n.duties = &cluster.Terms{
-		Update: n.update, Offer: n.offer, SendRelease: n.sendRelease, Groups: n.groups, Now: n.clock, Logger: silent,
+		Update: n.update, Offer: n.offer, SendRelease: n.sendRelease, Shards: n.shards, Now: n.clock, Logger: silent,
 		Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
 	}
 	if int(at) == len(w.nodes) {
@@ -103,7 +103,7 @@ func (n *node) run() {
 	n.refreshCatalog()
 	n.core = cluster.NewCore(format.Member{ID: n.id, Broker: n.address}, n.clock())
 	n.tick()
-	n.tickGroups()
+	n.tickShards()
 	n.spawn(n.followCatalog)
 	n.spawn(n.openLanes)
 	if n.scenario.consumers > 0 {
@@ -157,9 +157,9 @@ func (n *node) tick() {
 	n.after(cluster.TickInterval, n.tick)
 }
 
-func (n *node) tickGroups() {
-	n.groups.Tick(groupTickInterval)
-	n.after(groupTickInterval, n.tickGroups)
+func (n *node) tickShards() {
+	n.shards.Tick(shardTickInterval)
+	n.after(shardTickInterval, n.tickShards)
 }
 
 func (n *node) update(event func(*cluster.Core)) {

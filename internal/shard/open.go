@@ -1,27 +1,26 @@
-package group
+package shard
 
 import (
 	"math"
 	"sync"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
 )
 
-// An openShard joins a machine to its chain, for one owner's term.
+// An openShard joins a shard's machines to its chain, for one epoch.
 type openShard struct {
-	shard format.Shard
+	id    format.Shard
 	chain Chain
 
 	mu         sync.Mutex
-	machine    *Machine // nil once closed
+	contents   *contents // nil once closed
 	lastTicket Ticket
 	waiting    map[Ticket]*waiter
 	// The chain must get the steps in order, yet may call back before it returns, so it cannot be
 	// called under mu. Steps queue in outbox, and one goroutine at a time passes them on.
-	outbox   []Output
+	outbox   []output
 	draining bool
 	lastStep step
 }
@@ -37,58 +36,50 @@ type waiter struct {
 	step  step
 }
 
-func newOpenShard(machine *Machine, chain Chain) *openShard {
-	return &openShard{shard: machine.shard, chain: chain, machine: machine, waiting: map[Ticket]*waiter{}}
-}
-
-func (s *openShard) handle(request Request) <-chan Reply {
+func (s *openShard) handle(tenant int, apply func(Machine, Ticket) error) <-chan Reply {
+	reply := make(chan Reply, 1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.machine == nil {
-		return notCoordinator()
+	c := s.contents
+	if c == nil {
+		reply <- Reply{Err: kerr.NotCoordinator}
+		return reply
 	}
-	reply := make(chan Reply, 1)
 	s.lastTicket++
 	s.waiting[s.lastTicket] = &waiter{reply, stepToCome}
-	s.carryOut(s.machine.Handle(s.lastTicket, request))
+	if err := apply(c.machines[tenant], s.lastTicket); err != nil {
+		c.out.held = append(c.out.held, Reply{Ticket: s.lastTicket, Err: err})
+	}
+	s.carryOut(c.takeOutput())
 	return reply
 }
 
-func (s *openShard) bytes() int {
+// inspect does nothing once the shard is closed.
+func (s *openShard) inspect(look func(*contents)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.machine == nil {
-		return 0
+	if s.contents != nil {
+		look(s.contents)
 	}
-	return s.machine.bytes
 }
 
 // tick also lets the shard grow by spareBytes, or to ownBytes, until the next.
-func (s *openShard) tick(elapsed time.Duration, storeTime time.Time, version format.Version, note bool, spareBytes, ownBytes int) {
+func (s *openShard) tick(now Time, spareBytes, ownBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.machine != nil {
-		s.machine.version = version
-		s.machine.maxBytes = min(max(s.machine.bytes+spareBytes, ownBytes), maxShardBytes)
-		s.carryOut(s.machine.Tick(elapsed, storeTime, note))
+	if c := s.contents; c != nil {
+		c.maxBytes = min(max(c.bytes+spareBytes, ownBytes), MaxBytes)
+		for _, machine := range c.machines {
+			machine.Tick(now)
+		}
+		s.carryOut(c.takeOutput())
 	}
-}
-
-// takeShortage returns a group that has lacked room since the last call, if any has, and the shard's size.
-func (s *openShard) takeShortage() (group string, bytes int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.machine == nil {
-		return "", 0
-	}
-	group, s.machine.noRoomFor = s.machine.noRoomFor, ""
-	return group, s.machine.bytes
 }
 
 // carryOut is called with mu held, and lets go of it around each call to the chain.
-func (s *openShard) carryOut(out Output) {
-	s.send(out.Soft)
-	if len(out.Records) > 0 || len(out.Held) > 0 {
+func (s *openShard) carryOut(out output) {
+	s.send(out.soft)
+	if len(out.records) > 0 || len(out.held) > 0 {
 		s.outbox = append(s.outbox, out)
 	}
 	if s.draining {
@@ -97,8 +88,8 @@ func (s *openShard) carryOut(out Output) {
 	s.draining = true
 	for len(s.outbox) > 0 {
 		next := s.outbox[0]
-		s.outbox[0], s.outbox = Output{}, s.outbox[1:]
-		step := s.beginStep(next.Held)
+		s.outbox[0], s.outbox = output{}, s.outbox[1:]
+		step := s.beginStep(next.held)
 		s.mu.Unlock()
 		s.submit(step, next)
 		s.mu.Lock()
@@ -116,20 +107,20 @@ func (s *openShard) beginStep(held []Reply) step {
 	return s.lastStep
 }
 
-func (s *openShard) submit(step step, out Output) {
+func (s *openShard) submit(step step, out output) {
 	done := func(err error) {
 		if err != nil {
-			s.closeFrom(step) // the machine is ahead of the store, and cannot be wound back
+			s.closeFrom(step) // the machines are ahead of the store, and cannot be wound back
 			return
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.send(out.Held)
+		s.send(out.held)
 	}
-	if len(out.Records) > 0 {
-		s.chain.Write(out.Records, done)
+	if len(out.records) > 0 {
+		s.chain.Write(out.records, done)
 	} else {
-		s.chain.Confirm(s.shard, done)
+		s.chain.Confirm(s.id, done)
 	}
 }
 
@@ -145,7 +136,7 @@ func (s *openShard) send(replies []Reply) {
 func (s *openShard) isOpen() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.machine != nil
+	return s.contents != nil
 }
 
 func (s *openShard) close() { s.closeFrom(0) }
@@ -161,11 +152,5 @@ func (s *openShard) closeFrom(first step) {
 			delete(s.waiting, ticket)
 		}
 	}
-	s.machine, s.outbox = nil, nil
-}
-
-func notCoordinator() <-chan Reply {
-	reply := make(chan Reply, 1)
-	reply <- Reply{Err: kerr.NotCoordinator}
-	return reply
+	s.contents, s.outbox = nil, nil
 }

@@ -1,4 +1,4 @@
-package group
+package shard
 
 import "driftlog/internal/format"
 

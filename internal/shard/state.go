@@ -1,0 +1,184 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"driftlog/internal/format"
+)
+
+const (
+	// MaxBytes bounds what one shard's tenants are charged together. A tenant may go beyond it for
+	// what it cannot refuse, up to twice as much, for the shard must fit in one segment's head.
+	MaxBytes = format.MaxHeadBytes / 3
+	// RecordOverheadBytes is what a record takes in memory beside its key and value.
+	RecordOverheadBytes = 64
+)
+
+// RecordBytes is the usual [Tenant.Charge].
+func RecordBytes(key string, value []byte) int { return len(key) + len(value) + RecordOverheadBytes }
+
+// A Ticket pairs a reply with its request. It is never zero.
+type Ticket uint64
+
+// A Reply is an error, or an answer of the type that was asked for.
+type Reply struct {
+	Ticket Ticket
+	Answer any
+	Err    error
+}
+
+// A State is a machine's records and its way to reply. It may be used only while the machine is
+// being loaded, asked or ticked.
+type State struct {
+	tenant   *Tenant[Machine]
+	contents *contents
+}
+
+// Keys are the tenant's own, sorted.
+func (s *State) Keys() (keys []string) {
+	for key := range s.contents.records {
+		if s.tenant.owns(key) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// Get returns the value that a key will have once all is committed, or nil. It must not be modified.
+func (s *State) Get(key string) []byte {
+	if !s.tenant.owns(key) {
+		panic(fmt.Sprintf("shard: key %q is not this tenant's", key))
+	}
+	return s.contents.records[key]
+}
+
+// Put makes a record, unless the key has that value already. An empty value deletes the key.
+// It never refuses: a machine asks HasRoom before it changes anything.
+func (s *State) Put(key string, value []byte) {
+	c, old := s.contents, s.Get(key)
+	if bytes.Equal(old, value) {
+		return
+	}
+	c.bytes += s.charge(key, value) - s.charge(key, old)
+	if len(value) == 0 {
+		delete(c.records, key)
+	} else {
+		c.records[key] = value
+	}
+	c.out.records = append(c.out.records, format.GroupRecord{Shard: c.id, Key: key, Value: value})
+}
+
+// Growth is how much more the shard would be charged after that Put.
+func (s *State) Growth(key string, value []byte) int {
+	return s.charge(key, value) - s.charge(key, s.Get(key))
+}
+
+func (s *State) charge(key string, value []byte) int {
+	if len(value) == 0 {
+		return 0
+	}
+	return s.tenant.Charge(key, value)
+}
+
+// Bytes is what all the shard's tenants are charged.
+func (s *State) Bytes() int { return s.contents.bytes }
+
+// HasRoom says whether the shard may grow by so many bytes. A full shard still takes whatever
+// does not grow it, so that what it has goes on working.
+func (s *State) HasRoom(growth int) bool {
+	return growth <= 0 || s.contents.bytes+growth <= s.contents.maxBytes
+}
+
+// NoteNoRoom sees that the operator is told who was refused room, or made to wait for it.
+// Nothing else shows that a shard is full.
+func (s *State) NoteNoRoom(who slog.Attr) { s.contents.noRoomFor = who }
+
+// Reply is held under the package's one rule.
+func (s *State) Reply(reply Reply) { s.contents.out.held = append(s.contents.out.held, reply) }
+
+// ReplySoftly does not wait for the store, and is only for replies that would be harmless coming
+// from a zombie. It still holds one whose request has made records.
+func (s *State) ReplySoftly(reply Reply) {
+	if out := &s.contents.out; len(out.records) > 0 {
+		s.Reply(reply)
+	} else {
+		out.soft = append(out.soft, reply)
+	}
+}
+
+// contents is one shard's records and machines. It has no lock or clock, and is thrown away when
+// its chain fails.
+type contents struct {
+	id       format.Shard
+	machines []Machine // in the order of the host's tenants
+
+	records map[string][]byte // as they will be once all output is committed
+	bytes   int
+	// maxBytes is less than MaxBytes while the node is short of memory.
+	maxBytes int
+	// noRoomFor has no key unless someone has lacked room. The host clears it.
+	noRoomFor slog.Attr
+
+	out output
+}
+
+// An output is what one request or tick asks of the chain.
+type output struct {
+	// records are to be written together.
+	records []format.GroupRecord
+	// held are to be sent once records are written or, if there are none, after a Confirm.
+	held []Reply
+	// soft may be sent at once.
+	soft []Reply
+}
+
+// load keeps the map. It refuses a key that no tenant has, as a tenant does a record that it cannot read.
+func load(id format.Shard, records map[string][]byte, tenants []*Tenant[Machine], now Time) (*contents, error) {
+	if records == nil {
+		records = map[string][]byte{}
+	}
+	c := &contents{id: id, records: records, maxBytes: MaxBytes}
+	for key, value := range records {
+		i := slices.IndexFunc(tenants, func(t *Tenant[Machine]) bool { return t.owns(key) })
+		if i < 0 {
+			return nil, fmt.Errorf("record %q is of no kind that this build knows", key)
+		}
+		c.bytes += tenants[i].Charge(key, value)
+	}
+	for _, tenant := range tenants {
+		machine, err := tenant.Load(&State{tenant, c}, now)
+		if err != nil {
+			return nil, err
+		}
+		c.machines = append(c.machines, machine)
+	}
+	return c, nil
+}
+
+func (c *contents) takeOutput() output {
+	out := c.out
+	c.out, out.records = output{}, lastOfEachKey(out.records)
+	return out
+}
+
+// lastOfEachKey bounds a step by the size of the shard, however often a request repeats itself.
+// A step is committed whole, so nobody could have seen the earlier values.
+func lastOfEachKey(records []format.GroupRecord) []format.GroupRecord {
+	if len(records) < 2 {
+		return records
+	}
+	places, kept := make(map[string]int, len(records)), records[:0]
+	for _, record := range records {
+		if place, repeated := places[record.Key]; repeated {
+			kept[place] = record
+		} else {
+			places[record.Key], kept = len(kept), append(kept, record)
+		}
+	}
+	clear(records[len(kept):])
+	return kept
+}
