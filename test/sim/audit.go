@@ -179,7 +179,7 @@ func (w *world) leftoverOfChain(id format.LaneID) string {
 	}
 	c, older := w.truth.chain(id), must(format.ParseCheckpointKey(id, checkpoints[1].Key))
 	for _, slot := range w.bucket.under(format.SlotsPrefix(id)) {
-		if c.closingSeals[slot.Key] || w.truth.setAside[slot.Key] {
+		if c.closingSeals[slot.Key] || w.truth.setAside[slot.Key] && w.truth.retainsAnyOf(slot.Key) {
 			continue
 		}
 		if at := must(format.ParseSlotKey(id, slot.Key)); at.Epoch < c.next.Epoch || at.Before(older) {

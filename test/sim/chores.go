@@ -116,8 +116,19 @@ func (t *term) repeatChores(round func(), wake ...*signal) {
 	})
 }
 
+type joinedError interface {
+	error
+	Unwrap() []error
+}
+
 func (t *term) choreDone(chore string, path rarePath, objects int, err error) {
 	t.count(path, objects > 0 && err == nil)
+	if joined, several := errors.AsType[joinedError](err); several {
+		for _, part := range joined.Unwrap() { // so that one that is allowed hides no other
+			t.choreDone(chore, path, 0, part)
+		}
+		return
+	}
 	switch {
 	case err == nil || errors.Is(err, context.Canceled) || errors.Is(err, lane.ErrNotOwner):
 	case t.count(zombieChoreFailed, t.superseded()): // what it works on may have been collected

@@ -136,8 +136,8 @@ func (w *world) spoilOnce() {
 	})
 	w.count(unfitNodeReplaced, true)
 	for end := w.now + shunnedFor; w.now < end; w.runFor(lookInterval) {
-		if victim.leads() {
-			w.failf("no progress: %v has work again, and is as unfit as before", victim)
+		if len(victim.terms) > 0 {
+			w.failf("no progress: %v has a lane again, and is as unfit as before", victim)
 		}
 	}
 	for _, counter := range counters {

@@ -125,6 +125,16 @@ func (p *producer) newBatch() *sentBatch {
 	return p.last
 }
 
+// eventsMade counts those of all the partition's producers, stored or not.
+func (p *producer) eventsMade() (count int64) {
+	for _, b := range p.truth.sent {
+		if b.producer.partition == p.partition {
+			count += int64(b.bytes.Count())
+		}
+	}
+	return count
+}
+
 // pump sends what it may.
 func (p *producer) pump() {
 	if p.gone = p.gone || p.deleted(); p.gone {
@@ -259,7 +269,7 @@ func (p *producer) receive(c *connection) {
 			p.unacked = slices.DeleteFunc(p.unacked, func(b *sentBatch) bool { return b == r.batch })
 		case errors.Is(r.Err, lane.ErrNotOwner) || errors.Is(r.Err, lane.ErrOvertaking) || r.Err == lane.ErrMidstream || errors.Is(r.Err, lane.ErrUnrecalled):
 			p.retryLater(r.batch)
-		case p.count(offsetsUsedUp, r.Err == lane.ErrNoMoreOffsets && p.scenario.limits.Bounds.Offset < format.DefaultBounds.Offset):
+		case p.count(offsetsUsedUp, r.Err == lane.ErrNoMoreOffsets && p.eventsMade() >= p.scenario.limits.Bounds.Offset):
 			p.gone = true
 		default:
 			p.failf("forbidden error: %v refuses %v for good: %v", c.node, r.batch, r.Err)

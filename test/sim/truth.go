@@ -245,6 +245,13 @@ func (t *truth) fold(segment *format.Segment, body []byte) {
 	}
 }
 
+// retainsAnyOf reports whether any event of a committed segment is still in its partition.
+func (t *truth) retainsAnyOf(key string) bool {
+	return slices.ContainsFunc(must(format.DecodeSegment(t.first[key])).Runs, func(run format.Run) bool {
+		return !t.catalog.Deleted(run.Partition.Topic) && t.log(run.Partition).start < run.Base+run.Count
+	})
+}
+
 func (t *truth) arrive(p format.Partition, on format.LaneID) {
 	if t.log(p).lane = on; t.topics[p.Topic].nameReused {
 		t.failf("resurrected: %v comes to lane %d after another topic has taken its name", p, on)
