@@ -71,10 +71,19 @@ func (s *session) timeUntilReadable(entry target, a ack) {
 	var served sync.Once
 	var obstacle atomic.Value
 	var direct atomic.Int64
+	var named sync.Map
+	var lastEntry atomic.Pointer[target]
 	obstacle.Store("no answer")
 	record := func(by target, server string, code int16, text string) {
+		if s.Now() > a.at+history.ReadableBound {
+			by = *lastEntry.Load() // or one that had failed could excuse the miss, by answering first
+		}
+		var names []string
+		for name := range named.Range {
+			names = append(names, name.(string))
+		}
 		s.Record(history.Entry{
-			Kind: history.Readable, Node: by.name, Young: by.isYoung(a), Server: server, Asked: a.at, Direct: time.Duration(direct.Load()),
+			Kind: history.Readable, Node: by.name, Young: by.isYoung(a), Named: names, Server: server, Asked: a.at, Direct: time.Duration(direct.Load()),
 			Topic: history.Main, Partition: a.partition, Offset: a.offset, Code: code, Text: fmt.Sprint(text, obstacle.Load()),
 		})
 	}
@@ -83,8 +92,9 @@ func (s *session) timeUntilReadable(entry target, a ack) {
 			entry = s.soundEntry(entry, a)
 		}
 		by := entry
+		lastEntry.Store(&by)
 		readers.Go(func() {
-			if server, err := s.readBy(ctx, by, a); err == nil {
+			if server, err := s.readBy(ctx, by, a, &named); err == nil {
 				served.Do(func() { record(by, server, 0, "The last obstacle: ") })
 				cancel()
 			} else if ctx.Err() == nil {
@@ -103,15 +113,17 @@ func (s *session) timeUntilReadable(entry target, a ack) {
 	served.Do(func() { record(entry, "", history.NoAnswer, "It was never served: ") })
 }
 
-// readBy asks one node who has an event, and asks that one for it.
-func (s *session) readBy(ctx context.Context, entry target, a ack) (server string, err error) {
+// readBy asks one node who has an event, and asks that one for it. If that is in time, it adds it to named.
+func (s *session) readBy(ctx context.Context, entry target, a ack, named *sync.Map) (server string, err error) {
 	leaders, err := s.leaders(ctx, entry.advertised, s.nameOf(history.Main))
 	if err != nil {
 		return "", err
 	} else if leaders[a.partition] == "" {
 		return "", errors.New("no node is named")
 	}
-	server = s.nodeAt(leaders[a.partition])
+	if server = s.nodeAt(leaders[a.partition]); s.Now() < a.at+history.ReadableBound {
+		named.Store(server, true)
+	}
 	if err := s.readFrom(ctx, leaders[a.partition], a); err != nil {
 		return "", fmt.Errorf("%s was named: %w", server, err)
 	}

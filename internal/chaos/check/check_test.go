@@ -269,6 +269,10 @@ var violations = []struct {
 		h["readable"].At = s(4.3)
 		h.add(history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.ClientCut})
 	}},
+	{"only the node that was asked serves a read, and it never named the one that is cut off", ReadableInTime, func(h story) {
+		h["readable"].At, h["readable"].Direct, h["readable"].Named = s(4.3), s(3), []string{"n1"}
+		h.add(history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.ClientCut})
+	}},
 	{"a read is late while chores fail", ReadableInTime, func(h story) {
 		h["readable"].At = s(4.3)
 		h.add(history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Effect: history.ChoreTrouble})
@@ -345,7 +349,7 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 		},
 		"a read is served by the node that was asked, while clients are cut off from another": func(h story) {
 			late(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.ClientCut})
-			h["readable"].Direct = s(4)
+			h["readable"].Direct, h["readable"].Named = s(4), []string{"n3"}
 		},
 		"a read is late on a slow store": func(h story) {
 			late(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Effect: history.StoreTrouble})

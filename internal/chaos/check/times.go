@@ -81,7 +81,7 @@ func (c *checker) checkRefusal(e history.Entry) {
 	c.within(Refuses, span{e.Asked, e.At}, refusalBound, e, "refusing an append")
 }
 
-// checkReadable holds a reader that goes where Metadata says to the bound. Only if that may lead to
+// checkReadable holds a reader that goes where Metadata says to the bound. Only if that led to
 // a node whose trouble its peers cannot see does it count that the healthy node served the event itself.
 func (c *checker) checkReadable(e history.Entry) {
 	switch during := (span{e.Asked, min(e.At, e.Asked+readableBound)}); {
@@ -89,7 +89,7 @@ func (c *checker) checkReadable(e history.Entry) {
 	case !c.conditions.readable(e, during):
 		c.report.Promises[ReadableInTime].Unbound++
 		return
-	case e.Direct > 0 && e.Direct < e.At && c.conditions.any(during, func(f *fault) bool { return f.hidesReaders }):
+	case e.Direct > 0 && e.Direct < e.At && c.conditions.any(during, func(f *fault) bool { return f.hidesReaders && slices.Contains(e.Named, f.node) }):
 		e.At, e.Server = e.Direct, e.Node
 	}
 	c.report.SlowestReadable = max(c.report.SlowestReadable, e.At-e.Asked)

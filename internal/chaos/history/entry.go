@@ -167,6 +167,8 @@ type Entry struct {
 	// been running for less than Recovery at the ack.
 	Direct time.Duration `json:"direct,omitempty"`
 	Young  bool          `json:"young,omitempty"`
+	// Named has the nodes to which Metadata sent its readers, while ReadableBound lasted.
+	Named []string `json:"named,omitempty"`
 	// Server is the node that answered in the end, where Node only led to it.
 	Server string  `json:"server,omitempty"`
 	Lacks  []Means `json:"lacks,omitempty"`
