@@ -50,6 +50,7 @@ func (s *session) churn(ctx context.Context) {
 // recreate deletes by id, or a request that arrives late could delete the next life.
 func (s *session) recreate(ctx context.Context, earlier [][16]byte) (id [16]byte, err error) {
 	// A new client each time: franz-go keeps to a frozen controller, and the churn would stop until that woke.
+	// See TestFranzGoKeepsToAControllerThatHasFrozen.
 	admin := s.newClient(ctx, ownClientPrefix+churnTopic, dialDirectly, patiently)
 	defer admin.Close()
 	name, timeout := s.nameOf(churnTopic), int32(probePatience.Milliseconds())

@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"context"
 	"encoding/binary"
 	"io"
 	"net"
@@ -13,7 +14,9 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 )
 
 // These tests pin faults that are a client's own, and that a fault test allows for. No node takes
@@ -102,6 +105,38 @@ func TestAStockJavaConsumerWaitsOverHalfItsSessionForASilentSeed(t *testing.T) {
 	}
 	if waited := dialled[1].Sub(dialled[0]); waited < session/2 {
 		t.Errorf("it tried again after %v", waited)
+	}
+}
+
+// Allowed for by the fault run, which makes its topic again with a new client for each attempt. The
+// other broker would name itself as the controller, but it is not asked.
+func TestFranzGoKeepsToAControllerThatHasFrozen(t *testing.T) {
+	t.Parallel()
+	const attempts = 5
+	frozen, healthy := listen(t), listen(t)
+	var brokers []kmsg.MetadataResponseBroker
+	for id, listener := range []net.Listener{frozen, healthy} {
+		brokers = append(brokers, kmsg.MetadataResponseBroker{NodeID: int32(id), Host: "127.0.0.1", Port: int32(listener.Addr().(*net.TCPAddr).Port)})
+	}
+	var asked atomic.Int32
+	go serveKafka(healthy, func(request kmsg.Request) kmsg.Response {
+		if request.Key() == kmsg.ApiVersions.Int16() {
+			return &kmsg.ApiVersionsResponse{ApiKeys: []kmsg.ApiVersionsResponseApiKey{{ApiKey: kmsg.Metadata.Int16(), MaxVersion: 6}}}
+		}
+		return &kmsg.MetadataResponse{Brokers: brokers, ControllerID: min(1, asked.Add(1)-1)}
+	})
+	client, err := kgo.NewClient(kgo.SeedBrokers(healthy.Addr().String()), kgo.MaxVersions(kversion.V2_3_0()), kgo.RequestTimeoutOverhead(time.Second))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	for range attempts {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		_, err = kmsg.NewPtrCreateTopicsRequest().RequestWith(ctx, client)
+		cancel()
+	}
+	if err == nil || asked.Load() != 1 {
+		t.Errorf("it asked the healthy broker %d times, and ended with: %v", asked.Load(), err)
 	}
 }
 
