@@ -53,11 +53,11 @@ func TestVerifyPassesARunningClusterUntilAPackIsLost(t *testing.T) {
 	traffic.waitForProgress(ctx)
 	eventually(ctx, t, func() error {
 		for _, node := range cluster.Running() {
-			if metrics, _ := get(ctx, "http://"+node.HTTPAddr+"/metrics"); hasCollected.MatchString(metrics) {
+			if metrics, _ := get(ctx, "http://"+node.HTTPAddr+"/metrics"); hasCollected.MatchString(metrics) && hasBuried.MatchString(metrics) {
 				return nil
 			}
 		}
-		return errors.New("the new owners have collected next to nothing")
+		return errors.New("the new owners have collected next to nothing, or deleted no pack")
 	})
 	client := admin(t, cluster.Brokers())
 	eventually(ctx, t, func() error {
@@ -78,7 +78,10 @@ func TestVerifyPassesARunningClusterUntilAPackIsLost(t *testing.T) {
 	}
 }
 
-var hasCollected = regexp.MustCompile(`chore_deleted_objects_total{chore="collect"} [1-9][0-9]`)
+var (
+	hasCollected = regexp.MustCompile(`chore_deleted_objects_total{chore="collect"} [1-9][0-9]`)
+	hasBuried    = regexp.MustCompile(`chore_deleted_objects_total{chore="bury"} [1-9]`)
+)
 
 func TestUnusedNamesAreFreeWhileALaneIsDamagedForGood(t *testing.T) {
 	const deletions, unused = 1000, 100

@@ -26,6 +26,8 @@ const (
 	allowedRise = 0.1
 	// maxLingering is for the cluster's record, the knock, the catalog's checkpoints, and the three objects of each idle lane.
 	maxLingering = 16
+	// lastingTopic is the first that a soak makes, and the only one that it keeps.
+	lastingTopic format.TopicID = 1
 )
 
 // A sample has a value for each of levelNames.
@@ -102,8 +104,9 @@ func (s sample) addBucket(ctx context.Context, bucket store.Bucket) error {
 			s["objects"]++
 			s["bucket MiB"] += float64(object.Size) / mebibyte
 			forever := keptForever[strings.SplitAfter(object.Key, "/")[0]]
-			// A partition keeps its idle producers for a week, and a soak's fit in one spill. A second would be a leak.
-			if _, _, spill := format.ParseSpillKey(object.Key); spill && path.Dir(object.Key) != path.Dir(after) {
+			// A partition keeps its idle producers for a week, and a soak's fit in one spill. A second would be a leak,
+			// and so would one of a topic that is deleted.
+			if p, _, spill := format.ParseSpillKey(object.Key); spill && p.Topic == lastingTopic && path.Dir(object.Key) != path.Dir(after) {
 				forever = 1
 			}
 			if s[foreverLevel] += forever; time.Since(object.Modified) > soakCycle {
