@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/cli"
 )
 
 func aclCommand() *cobra.Command {
@@ -118,7 +119,7 @@ func aclAddCommand(f *accessFlags, name, short string, permission kmsg.ACLPermis
 		if err != nil {
 			return err
 		}
-		return printACLs(f.printer, rows)
+		return printACLs(f.Printer, rows)
 	}
 	return cmd
 }
@@ -155,7 +156,7 @@ func aclListCommand(f *accessFlags) *cobra.Command {
 				}
 			}
 		}
-		return printACLs(f.printer, rows)
+		return printACLs(f.Printer, rows)
 	}
 	return cmd
 }
@@ -188,7 +189,7 @@ func aclRemoveCommand(f *accessFlags) *cobra.Command {
 		if rows == nil {
 			return errors.New(`no ACL matches; see "driftlog acl list"`)
 		}
-		return printACLs(f.printer, rows)
+		return printACLs(f.Printer, rows)
 	}
 	return cmd
 }
@@ -203,8 +204,8 @@ type aclRow struct {
 	Name       string                      `json:"name"`
 }
 
-func printACLs(p *printer, rows []aclRow) error {
-	return printTable(p, "PRINCIPAL\tHOST\tPERMISSION\tOPERATION\tRESOURCE\tPATTERN\tNAME", rows, func(r aclRow) []any {
+func printACLs(p *cli.Printer, rows []aclRow) error {
+	return cli.PrintTable(p, "PRINCIPAL\tHOST\tPERMISSION\tOPERATION\tRESOURCE\tPATTERN\tNAME", rows, func(r aclRow) []any {
 		return []any{r.Principal, r.Host, r.Permission, r.Operation, r.Resource, r.Pattern, r.Name}
 	})
 }

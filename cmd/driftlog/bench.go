@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"driftlog/internal/bench"
+	"driftlog/internal/cli"
 )
 
 const benchHelp = `Put a load on any cluster that speaks Kafka's protocol, time it, and check every event.
@@ -51,7 +52,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&f.share, "share", "", "be one of many processes, as INDEX/COUNT from 0; needs --start and --outcome")
 	flags.StringVar(&f.start, "start", "", "when all shares start the load, such as 2030-01-02T15:04:05Z")
 	flags.StringVar(&f.outcome, "outcome", "", "the file for what this share saw, for \"driftlog bench merge\"")
-	cmd.AddCommand(benchMergeCommand(f.printer))
+	cmd.AddCommand(benchMergeCommand(f.Printer))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return f.run(cmd) }
 	return cmd
 }
@@ -99,7 +100,7 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(report.Write(cmd.OutOrStdout(), f.json), report.Err())
+	return cmp.Or(report.Write(cmd.OutOrStdout(), f.JSON), report.Err())
 }
 
 func (f *benchFlags) meters() (meters []bench.Meter) {
@@ -126,7 +127,7 @@ func (f *benchFlags) openShare() (share bench.Share, outcome *os.File, err error
 	return share, outcome, nil
 }
 
-func benchMergeCommand(out *printer) *cobra.Command {
+func benchMergeCommand(out *cli.Printer) *cobra.Command {
 	return &cobra.Command{
 		Use:   "merge OUTCOME...",
 		Short: "Join the shares of a run from many machines, and check every group's reads against all acks",
@@ -145,7 +146,7 @@ func benchMergeCommand(out *printer) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cmp.Or(report.Write(cmd.OutOrStdout(), out.json), report.Err())
+			return cmp.Or(report.Write(cmd.OutOrStdout(), out.JSON), report.Err())
 		},
 	}
 }

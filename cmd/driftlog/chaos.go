@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/chaos"
 	"driftlog/internal/chaos/check"
 	"driftlog/internal/chaos/history"
+	"driftlog/internal/cli"
 	"driftlog/internal/localstore"
 )
 
@@ -34,7 +35,7 @@ keeps the bucket. Ctrl-C ends the faults early, and goes on to the audit.`,
 	var plan chaos.Plan
 	cmd.Flags().StringSliceVar(&plan.Only, "only", nil, "deal only the episodes with these names, once the opening has put every promise to the test")
 	cmd.Flags().DurationVar(&plan.Rest, "rest", 500*time.Millisecond, "the average time between one episode of faults and the next")
-	out := addPrinter(cmd)
+	out := cli.AddPrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := prepareLoad(cmd, load); err != nil {
 			return err
@@ -51,7 +52,7 @@ keeps the bucket. Ctrl-C ends the faults early, and goes on to the audit.`,
 	return cmd
 }
 
-func chaosFailoverCommand(out *printer) *cobra.Command {
+func chaosFailoverCommand(out *cli.Printer) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "failover",
 		Short: "Measure how long appends stall when a node fails",
@@ -72,12 +73,12 @@ target. docs/failover.md explains the report.`,
 			return err
 		}
 		report, err := chaos.Failover(cmd.Context(), *load, *cluster, benchmark, cmd.ErrOrStderr())
-		return errors.Join(err, out.print(report, report.Write), report.Err())
+		return errors.Join(err, out.Print(report, report.Write), report.Err())
 	}
 	return cmd
 }
 
-func chaosRecordCommand(out *printer) *cobra.Command {
+func chaosRecordCommand(out *cli.Printer) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "record",
 		Short: "Run the load alone, on a cluster that something else breaks",
@@ -87,7 +88,7 @@ the faults. They must be over by the end of --duration. Then replace the nodes, 
 	}
 	load, cluster := addTimedLoadFlags(cmd), addOutsideFlags(cmd)
 	cmd.Flags().StringSliceVar(&cluster.HTTP, "metrics", nil, "the nodes' --http addresses in the order of --brokers, for takeovers and memory")
-	cmd.Flags().Var((*byteSize)(&cluster.MemoryBytes), "memory", "the nodes' --memory, to hold them to it")
+	cmd.Flags().Var((*cli.ByteSize)(&cluster.MemoryBytes), "memory", "the nodes' --memory, to hold them to it")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := prepareLoad(cmd, load); err != nil {
 			return err
@@ -100,7 +101,7 @@ the faults. They must be over by the end of --duration. Then replace the nodes, 
 	return cmd
 }
 
-func chaosAuditCommand(out *printer) *cobra.Command {
+func chaosAuditCommand(out *cli.Printer) *cobra.Command {
 	cmd := &cobra.Command{Use: "audit HISTORY", Short: "Add what a cluster holds now to a history, and check that", Args: cobra.ExactArgs(1)}
 	cluster := addOutsideFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -112,7 +113,7 @@ func chaosAuditCommand(out *printer) *cobra.Command {
 	return cmd
 }
 
-func chaosCheckCommand(out *printer) *cobra.Command {
+func chaosCheckCommand(out *cli.Printer) *cobra.Command {
 	return &cobra.Command{
 		Use: "check HISTORY", Short: "Check a history again", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return judge(out, args[0]) },
@@ -138,7 +139,7 @@ func addLoadFlags(cmd *cobra.Command, rate float64) *chaos.Load {
 func addClusterFlags(cmd *cobra.Command, memoryBytes int64) *chaos.Cluster {
 	cluster, flags := &chaos.Cluster{MemoryBytes: memoryBytes, Latency: localstore.DefaultLatency}, cmd.Flags()
 	flags.IntVar(&cluster.Nodes, "nodes", 5, "how many nodes run, as a rule")
-	flags.Var((*byteSize)(&cluster.MemoryBytes), "memory", "each node's --memory")
+	flags.Var((*cli.ByteSize)(&cluster.MemoryBytes), "memory", "each node's --memory")
 	flags.Var(&cluster.Latency, "latency", "of the store; the time bounds are promised for the default")
 	flags.StringVar(&cluster.Binary, "binary", "", "the driftlog program to test (default: this one)")
 	flags.StringVar(&cluster.OlderBinary, "older-binary", "", "an earlier release, which the first nodes run, and a third of later ones")
@@ -148,7 +149,7 @@ func addClusterFlags(cmd *cobra.Command, memoryBytes int64) *chaos.Cluster {
 
 func addOutsideFlags(cmd *cobra.Command) *chaos.Outside {
 	cluster := &chaos.Outside{}
-	cmd.Flags().StringSliceVarP(&cluster.Brokers, "brokers", "b", []string{defaultBroker}, "the Kafka address of every node")
+	cmd.Flags().StringSliceVarP(&cluster.Brokers, "brokers", "b", []string{cli.DefaultBroker}, "the Kafka address of every node")
 	return cluster
 }
 
@@ -168,10 +169,10 @@ func prepareLoad(cmd *cobra.Command, load *chaos.Load) (err error) {
 	return nil
 }
 
-func judge(out *printer, path string) error {
+func judge(out *cli.Printer, path string) error {
 	report, err := check.History(history.Entries(path))
 	if err != nil {
 		return err
 	}
-	return errors.Join(out.print(report, report.Write), report.Err())
+	return errors.Join(out.Print(report, report.Write), report.Err())
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/bench"
+	"driftlog/internal/cli"
 )
 
 // clientPatience is how long a command retries before it gives up on the cluster.
@@ -22,14 +23,14 @@ const clientPatience = 30 * time.Second
 
 // clientFlags are the flags of every command that is a Kafka client.
 type clientFlags struct {
-	*printer
+	*cli.Printer
 	brokers  []string
 	security securityFlags
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
-	f := &clientFlags{printer: addPrinter(cmd)}
-	cmd.PersistentFlags().StringSliceVarP(&f.brokers, "brokers", "b", []string{defaultBroker}, "the Kafka address of any node")
+	f := &clientFlags{Printer: cli.AddPrinter(cmd)}
+	cmd.PersistentFlags().StringSliceVarP(&f.brokers, "brokers", "b", []string{cli.DefaultBroker}, "the Kafka address of any node")
 	f.security.add(cmd.PersistentFlags())
 	return f
 }
@@ -67,7 +68,7 @@ func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Cli
 // An adminCall is one run of a command that asks the cluster something and prints the answer.
 type adminCall struct {
 	*kadm.Client
-	*printer
+	*cli.Printer
 }
 
 type runFunc = func(*cobra.Command, []string) error
@@ -80,7 +81,7 @@ func (f *clientFlags) admin(run func(ctx context.Context, a adminCall, args []st
 			return err
 		}
 		defer client.Close()
-		return run(cmd.Context(), adminCall{kadm.NewClient(client), f.printer}, args)
+		return run(cmd.Context(), adminCall{kadm.NewClient(client), f.Printer}, args)
 	}
 }
 
@@ -91,7 +92,7 @@ func (f *clientFlags) deleteEach(kind string, remove func(context.Context, *kadm
 			if err := remove(ctx, a.Client, name); err != nil {
 				return err
 			}
-			if err := a.deleted(kind, name); err != nil {
+			if err := a.Deleted(kind, name); err != nil {
 				return err
 			}
 		}

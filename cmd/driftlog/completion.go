@@ -10,6 +10,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 
 	"driftlog/internal/catalog"
+
+	"driftlog/internal/cli"
 )
 
 // completionTimeout is how long someone who has pressed Tab will wait.
@@ -48,7 +50,7 @@ func (f *clientFlags) completer(list lister) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, given []string, begun string) ([]string, cobra.ShellCompDirective) {
 		ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
 		defer cancel()
-		_ = flagsFromEnvironment(cmd.Flags()) // completion has nowhere to show an error
+		_ = cli.FlagsFromEnvironment(cmd.Flags()) // completion has nowhere to show an error
 		client, err := f.connect(ctx)
 		if err != nil {
 			return nil, cobra.ShellCompDirectiveNoFileComp

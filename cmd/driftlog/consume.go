@@ -90,7 +90,7 @@ func (f *consumeFlags) run(ctx context.Context, topics []string, out io.Writer) 
 		return errors.New("a group chooses its members' partitions: use either --group or --partitions")
 	}
 	c := &consumer{consumeFlags: f, topics: topics, out: bufio.NewWriter(out), encode: eventJSON}
-	if !f.json {
+	if !f.JSON {
 		formatter, err := kgo.NewRecordFormatter(f.format)
 		if err != nil {
 			return fmt.Errorf(`--format: %w; see "driftlog consume --help"`, err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"driftlog/internal/cli"
 	"driftlog/internal/doctor"
 )
 
@@ -22,14 +23,14 @@ nodes may be running. The exit status is 1 if a check fails, but not for a warni
 		Example: "  driftlog doctor --store s3://my-bucket/driftlog",
 		Args:    cobra.NoArgs,
 	}
-	out := addPrinter(cmd)
+	out := cli.AddPrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		bucket, err := where.open(cmd.Context())
 		if err != nil {
 			return err
 		}
 		findings := doctor.Run(cmd.Context(), bucket)
-		err = out.print(findings, func(w io.Writer) {
+		err = out.Print(findings, func(w io.Writer) {
 			for _, f := range findings {
 				fmt.Fprintf(w, "%s\t%s\t%s\n", f.Verdict, f.Check, f.Detail)
 			}

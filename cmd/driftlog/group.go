@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/cli"
 )
 
 func groupCommand() *cobra.Command {
@@ -62,7 +64,7 @@ func groupListCommand(f *clientFlags) *cobra.Command {
 			for _, g := range groups.Sorted() {
 				rows = append(rows, row{g.Group, g.State, g.Coordinator})
 			}
-			return printTable(a.printer, "GROUP\tSTATE\tCOORDINATOR", rows, func(r row) []any { return []any{r.Group, r.State, r.Coordinator} })
+			return cli.PrintTable(a.Printer, "GROUP\tSTATE\tCOORDINATOR", rows, func(r row) []any { return []any{r.Group, r.State, r.Coordinator} })
 		}),
 	}
 }
@@ -99,7 +101,7 @@ func groupDescribeCommand(f *clientFlags) *cobra.Command {
 			if err != nil {
 				return groupError(args[0], err)
 			}
-			return a.print(d, d.print)
+			return a.Print(d, d.print)
 		}),
 	}
 }
@@ -134,7 +136,7 @@ func (d groupDescription) print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "GROUP\t%s\nSTATE\t%s\nCOORDINATOR\t%d\nBALANCER\t%s\nMEMBERS\t%d\nLAG\t%d\n",
 		d.Group, d.State, d.Coordinator, cmp.Or(d.Balancer, "-"), d.Members, d.Lag)
-	writeTable(w, "\nTOPIC\tPARTITION\tCOMMITTED\tEND\tLAG\tMEMBER\tHOST", d.Partitions, func(p partitionLag) []any {
+	cli.WriteTable(w, "\nTOPIC\tPARTITION\tCOMMITTED\tEND\tLAG\tMEMBER\tHOST", d.Partitions, func(p partitionLag) []any {
 		return []any{p.Topic, p.Partition, known(p.Committed), known(p.End), known(p.Lag), cmp.Or(p.Member, "-"), cmp.Or(p.Host, "-")}
 	})
 }

@@ -1,17 +1,16 @@
 package main
 
 import (
-	"errors"
 	"log/slog"
 	"runtime/debug"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/batch"
+	"driftlog/internal/cli"
 	"driftlog/internal/console"
 	"driftlog/internal/lane"
 	"driftlog/internal/node"
@@ -55,15 +54,15 @@ need nothing else: no id, no seed list, no disk. Credentials come from the usual
 func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.Store, "store", "", storeUsage)
 	flags.StringVar(&config.S3Endpoint, "s3-endpoint", "", endpointUsage)
-	flags.StringVar(&config.Listen, "listen", defaultBroker, "where to serve Kafka's protocol")
+	flags.StringVar(&config.Listen, "listen", cli.DefaultBroker, "where to serve Kafka's protocol")
 	flags.StringVar(&config.Advertise, "advertise", "", "what clients are told, if not --listen")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "where to serve other nodes (default: a free port on --listen's host)")
 	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "what other nodes are told, if not --peer-listen")
 	flags.StringVar(&config.HTTP, "http", "", "where to serve the console, /healthz, /readyz and /metrics (default: nowhere)")
-	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "resident memory stays under this")
+	flags.Var((*cli.ByteSize)(&config.MemoryBytes), "memory", "resident memory stays under this")
 	flags.StringVar(&config.Zone, "zone", "",
 		"this node's availability zone; readers that name it as their rack are served within it")
-	flags.Var((*byteSize)(&config.RelayAboveBytes), "relay-above", "bytes a second to readers above which a node that is busier than the rest hands some over; 0 for never")
+	flags.Var((*cli.ByteSize)(&config.RelayAboveBytes), "relay-above", "bytes a second to readers above which a node that is busier than the rest hands some over; 0 for never")
 	flags.DurationVar(&config.Limits.FlushInterval, "flush-interval", config.Limits.FlushInterval,
 		"the time between a lane's puts: shorter acknowledges sooner and costs more")
 	flags.IntVar(&config.Limits.Window, "flush-window", config.Limits.Window, "how many of a lane's puts may be in flight; leave it alone, except to experiment")
@@ -93,19 +92,4 @@ func addSecurityFlags(flags *pflag.FlagSet, s *node.Security) {
 		s.SuperUsers = append(s.SuperUsers, splitSuperUsers(list)...)
 		return nil
 	})
-}
-
-// A byteSize is a flag such as 512MiB or 2GB.
-type byteSize int64
-
-func (b *byteSize) String() string { return humanize.IBytes(uint64(*b)) }
-func (b *byteSize) Type() string   { return "size" }
-
-func (b *byteSize) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	if err != nil || n >= 1<<62 {
-		return errors.New("want a size such as 512MiB or 2GiB")
-	}
-	*b = byteSize(n)
-	return nil
 }

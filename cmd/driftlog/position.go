@@ -10,6 +10,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/cli"
 )
 
 const positionHelp = `A position is one of:
@@ -127,5 +129,5 @@ func offsetsOf(places []place) kadm.Offsets {
 }
 
 func (a adminCall) printPlaces(heading string, places []place) error {
-	return printTable(a.printer, "TOPIC\tPARTITION\t"+heading, places, func(p place) []any { return []any{p.Topic, p.Partition, p.Offset} })
+	return cli.PrintTable(a.Printer, "TOPIC\tPARTITION\t"+heading, places, func(p place) []any { return []any{p.Topic, p.Partition, p.Offset} })
 }

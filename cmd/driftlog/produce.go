@@ -164,5 +164,5 @@ func (f *produceFlags) printAck(r *kgo.Record) error {
 	if f.quiet {
 		return nil
 	}
-	return f.done(place{Topic: r.Topic, Partition: r.Partition, Offset: r.Offset}, "Appended to partition %d at offset %d.", r.Partition, r.Offset)
+	return f.Done(place{Topic: r.Topic, Partition: r.Partition, Offset: r.Offset}, "Appended to partition %d at offset %d.", r.Partition, r.Offset)
 }

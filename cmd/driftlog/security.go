@@ -11,11 +11,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/cli"
 	"driftlog/internal/format"
 )
 
 type clusterSecurityFlags struct {
-	*printer
+	*cli.Printer
 	bucket bucketFlags
 }
 
@@ -29,7 +30,7 @@ The first node that is started with --sasl or --tls-client-ca puts its settings 
 then on a node with weaker flags does not start, and only this command changes them. It works on
 the bucket itself, and needs no node and no login. Nodes see a change within five seconds.`,
 	}
-	f := &clusterSecurityFlags{printer: addPrinter(cmd)}
+	f := &clusterSecurityFlags{Printer: cli.AddPrinter(cmd)}
 	f.bucket.add(cmd.PersistentFlags(), storeUsage)
 	show := &cobra.Command{
 		Use: "show", Short: "Show how clients must log in, and who the super users are", Args: cobra.NoArgs,
@@ -107,7 +108,7 @@ func (f *clusterSecurityFlags) edit(ctx context.Context, change func(*format.Sec
 		logins = append(logins, "certificate")
 	}
 	value := map[string]any{"authentication": s.Authenticates(), "logins": logins, "tls": s.TLS, "super_users": append([]string{}, s.SuperUsers...)}
-	return f.print(value, func(w io.Writer) {
+	return f.Print(value, func(w io.Writer) {
 		if !s.Authenticates() {
 			fmt.Fprintln(w, "The cluster does not require authentication.")
 			return

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"golang.org/x/sync/errgroup"
 
+	"driftlog/internal/cli"
 	"driftlog/internal/format"
 )
 
@@ -67,7 +68,7 @@ if a partition has no owner. Lanes, rates and latencies are in the console, at a
 				return err
 			}
 		}
-		if err = a.print(s, s.print); s.Ownerless > 0 {
+		if err = a.Print(s, s.print); s.Ownerless > 0 {
 			return fmt.Errorf("%d partitions have no owner; if that lasts, see whether the nodes can reach the store", s.Ownerless)
 		}
 		return err
@@ -139,10 +140,10 @@ func groupStatuses(ctx context.Context, admin *kadm.Client) ([]groupStatus, erro
 
 func (s status) print(w io.Writer) {
 	fmt.Fprintf(w, "Cluster %s. Nodes: %d. Topics: %d. Partitions: %d. Write version: %d.\n", s.Cluster, len(s.Nodes), s.Topics, s.Partitions, s.WriteVersion)
-	writeTable(w, "\nNODE\tADDRESS\tPARTITIONS\tREADS UP TO\tZONE", s.Nodes, func(n nodeStatus) []any {
+	cli.WriteTable(w, "\nNODE\tADDRESS\tPARTITIONS\tREADS UP TO\tZONE", s.Nodes, func(n nodeStatus) []any {
 		return []any{n.Broker, n.Address, n.Partitions, n.Newest, n.Zone}
 	})
 	if len(s.Groups) > 0 {
-		writeTable(w, "\nGROUP\tSTATE\tMEMBERS\tLAG", s.Groups, func(g groupStatus) []any { return []any{g.Group, g.State, g.Members, g.Lag} })
+		cli.WriteTable(w, "\nGROUP\tSTATE\tMEMBERS\tLAG", s.Groups, func(g groupStatus) []any { return []any{g.Group, g.State, g.Members, g.Lag} })
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/cli"
 )
 
 func topicCommand() *cobra.Command {
@@ -44,11 +46,11 @@ func topicCreateCommand(f *clientFlags) *cobra.Command {
 			response, err := a.CreateTopic(ctx, *partitions, *replicas, config, topic)
 			switch {
 			case *ifNotExists && errors.Is(err, kerr.TopicAlreadyExists):
-				err = a.done(map[string]any{"topic": topic, "created": false}, "Topic %s exists already.", topic)
+				err = a.Done(map[string]any{"topic": topic, "created": false}, "Topic %s exists already.", topic)
 			case err != nil:
 				err = topicError(topic, err, response.ErrMessage)
 			default:
-				err = a.done(map[string]any{"topic": topic, "created": true}, "Created topic %s.", topic)
+				err = a.Done(map[string]any{"topic": topic, "created": true}, "Created topic %s.", topic)
 			}
 			if err != nil {
 				return err
@@ -91,7 +93,7 @@ func topicListCommand(f *clientFlags) *cobra.Command {
 			for _, topic := range topics.Sorted() {
 				rows = append(rows, row{topic.Topic, len(topic.Partitions)})
 			}
-			return printTable(a.printer, "TOPIC\tPARTITIONS", rows, func(r row) []any { return []any{r.Topic, r.Partitions} })
+			return cli.PrintTable(a.Printer, "TOPIC\tPARTITIONS", rows, func(r row) []any { return []any{r.Topic, r.Partitions} })
 		}),
 	}
 }
@@ -127,7 +129,7 @@ func topicDescribeCommand(f *clientFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.print(d, d.print)
+			return a.Print(d, d.print)
 		}),
 	}
 }
@@ -159,13 +161,13 @@ func describeTopic(ctx context.Context, admin *kadm.Client, topic string) (d top
 }
 
 func (d topicDescription) print(w io.Writer) {
-	writeTable(w, "SETTING\tVALUE", d.Settings, func(s settingDescription) []any {
+	cli.WriteTable(w, "SETTING\tVALUE", d.Settings, func(s settingDescription) []any {
 		if s.Default {
 			s.Value += " (default)"
 		}
 		return []any{s.Name, s.Value}
 	})
-	writeTable(w, "\nPARTITION\tLEADER\tEPOCH\tSTART\tEND", d.Partitions, func(p partitionDescription) []any {
+	cli.WriteTable(w, "\nPARTITION\tLEADER\tEPOCH\tSTART\tEND", d.Partitions, func(p partitionDescription) []any {
 		return []any{p.Partition, p.Leader, p.LeaderEpoch, p.Start, p.End}
 	})
 }
@@ -207,7 +209,7 @@ func topicAddPartitionsCommand(f *clientFlags) *cobra.Command {
 		if err := cmp.Or(err, responses[topic].Err); err != nil {
 			return topicError(topic, err, responses[topic].ErrMessage)
 		}
-		return a.done(map[string]any{"topic": topic, "partitions": total}, "Topic %s has %d partitions.", topic, total)
+		return a.Done(map[string]any{"topic": topic, "partitions": total}, "Topic %s has %d partitions.", topic, total)
 	})
 	return cmd
 }
@@ -243,7 +245,7 @@ func topicAlterCommand(f *clientFlags) *cobra.Command {
 		if err := cmp.Or(err, response.Err); err != nil {
 			return topicError(topic, err, response.ErrMessage)
 		}
-		return a.done(map[string]any{"topic": topic, "altered": true}, "Changed the settings of topic %s.", topic)
+		return a.Done(map[string]any{"topic": topic, "altered": true}, "Changed the settings of topic %s.", topic)
 	})
 	return cmd
 }

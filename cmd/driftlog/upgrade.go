@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"driftlog/internal/cli"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 )
@@ -45,13 +46,13 @@ a live node is too old. It works on the bucket itself, and needs no login.`,
 	var bucket bucketFlags
 	bucket.add(cmd.Flags(), storeUsage)
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the versions and whether the raise would be refused, and change nothing")
-	out := addPrinter(cmd)
+	out := cli.AddPrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), clientPatience)
 		defer cancel()
 		u, err := raise(ctx, bucket, *dryRun)
 		if err == nil {
-			err = out.print(u, u.print)
+			err = out.Print(u, u.print)
 		}
 		if err == nil && u.Refusal != "" {
 			err = errors.New(u.Refusal)
@@ -110,5 +111,5 @@ func (u upgrade) print(w io.Writer) {
 	if u.RecordsSecurity {
 		fmt.Fprintln(w, `The raise makes the nodes' security flags the cluster's: see "driftlog security --help".`)
 	}
-	writeTable(w, "\nNODE\tADDRESS\tREADS UP TO", u.Nodes, func(n nodeBuild) []any { return []any{n.Broker, n.Address, n.Newest} })
+	cli.WriteTable(w, "\nNODE\tADDRESS\tREADS UP TO", u.Nodes, func(n nodeBuild) []any { return []any{n.Broker, n.Address, n.Newest} })
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/cli"
 )
 
 const maxPasswordBytes = 1024
@@ -50,9 +51,9 @@ func userSetCommand(f *accessFlags) *cobra.Command {
 		case err != nil:
 			return fmt.Errorf("user %q: %w", user, err)
 		case *fromInput:
-			return f.done(map[string]any{"user": user}, "Set the password of %s.", user)
+			return f.Done(map[string]any{"user": user}, "Set the password of %s.", user)
 		}
-		return f.done(map[string]any{"user": user, "password": password}, "The password of %s, which is not shown again: %s", user, password)
+		return f.Done(map[string]any{"user": user, "password": password}, "The password of %s, which is not shown again: %s", user, password)
 	}
 	return cmd
 }
@@ -104,7 +105,7 @@ func userListCommand(f *accessFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printTable(f.printer, "USER\tCREDENTIALS", users, func(u userDescription) []any {
+			return cli.PrintTable(f.Printer, "USER\tCREDENTIALS", users, func(u userDescription) []any {
 				return []any{u.User, strings.Join(u.Mechanisms, ", ")}
 			})
 		},
@@ -130,7 +131,7 @@ func userDeleteCommand(f *accessFlags) *cobra.Command {
 			if err := f.alterUser(cmd.Context(), req); err != nil {
 				return err
 			}
-			return f.deleted("user", user)
+			return f.Deleted("user", user)
 		},
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"driftlog/internal/cli"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 	"driftlog/internal/verify"
@@ -26,7 +27,7 @@ exit status is then 1. Nothing is written. Progress goes to standard error.`,
 		Example: "  driftlog verify --store s3://my-bucket/driftlog",
 		Args:    cobra.NoArgs,
 	}
-	out := addPrinter(cmd)
+	out := cli.AddPrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		client, err := reachStore(cmd.Context(), where)
 		if err != nil {
@@ -36,7 +37,7 @@ exit status is then 1. Nothing is written. Progress goes to standard error.`,
 		if err != nil {
 			return err
 		}
-		err = out.print(report, report.Write)
+		err = out.Print(report, report.Write)
 		if err == nil && len(report.Problems) > 0 {
 			err = errors.New("the bucket is damaged; restore the objects that are named")
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"driftlog/internal/cli"
 	"driftlog/internal/format"
 )
 
@@ -16,13 +17,13 @@ func versionCommand() *cobra.Command {
 		Example: "  driftlog version --json",
 		Args:    cobra.NoArgs,
 	}
-	out := addPrinter(cmd)
+	out := cli.AddPrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		version := "(unknown)"
 		if build, known := debug.ReadBuildInfo(); known {
 			version = build.Main.Version // Go takes it from the tag, or else the commit
 		}
-		return out.done(
+		return out.Done(
 			map[string]any{"version": version, "format": format.Newest, "go": runtime.Version()},
 			"driftlog %s, format %d, built with %s", version, format.Newest, runtime.Version())
 	}

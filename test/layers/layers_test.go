@@ -21,6 +21,7 @@ const (
 var layers = []string{
 	// Tools, which look at a cluster or a bucket from outside.
 	"chaos",
+	"cli",
 	"demo",
 	"doctor",
 	"verify",
@@ -63,7 +64,7 @@ var strangers = map[string][]string{
 }
 
 // loners import nothing of ours: they know nothing of topics, lanes or groups.
-var loners = []string{"transport", "workaround"}
+var loners = []string{"cli", "transport", "workaround"}
 
 func TestImportsPointDown(t *testing.T) {
 	for pkg, imports := range internalImports(t) {
