@@ -22,6 +22,10 @@ help: ## List the targets
 build: ## Build ./driftlog, one static binary
 	CGO_ENABLED=0 go build -o driftlog ./cmd/driftlog
 
+.PHONY: build-chaos
+build-chaos: build ## Build ./driftlog-chaos too, the fault rig, which tests the ./driftlog beside it
+	CGO_ENABLED=0 go build -o driftlog-chaos ./test/chaos/driftlog-chaos
+
 .PHONY: test
 test: ## Run the tests that need only Go
 	go test ./...
@@ -158,14 +162,14 @@ bench-store: ## Measure the store client: CPU, outages, twins and priorities (ab
 CHAOS_FLAGS ?= --clients java,librdkafka
 
 .PHONY: chaos
-chaos: build ## Break a cluster for ten minutes and check every promise (needs Linux, Java 17, Maven, Python)
+chaos: build-chaos ## Break a cluster for ten minutes and check every promise (needs Linux, Java 17, Maven, Python)
 	rm -rf .cache/chaos
-	./driftlog chaos --dir .cache/chaos $(CHAOS_FLAGS)
+	./driftlog-chaos --dir .cache/chaos $(CHAOS_FLAGS)
 
 .PHONY: chaos-secure
-chaos-secure: build ## The same for two minutes, with TLS, SCRAM and ACLs
+chaos-secure: build-chaos ## The same for two minutes, with TLS, SCRAM and ACLs
 	rm -rf .cache/chaos-secure
-	./driftlog chaos --secure --duration 2m --dir .cache/chaos-secure $(CHAOS_FLAGS)
+	./driftlog-chaos --secure --duration 2m --dir .cache/chaos-secure $(CHAOS_FLAGS)
 
 .PHONY: bench-archive
 bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes and 10 GB)
@@ -175,5 +179,5 @@ bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes an
 FAILOVER_FLAGS ?= --clients java,librdkafka --stock
 
 .PHONY: failover
-failover: build ## Measure how long appends stall when a node fails (docs/failover.md; about half an hour)
-	./driftlog chaos failover $(FAILOVER_FLAGS)
+failover: build-chaos ## Measure how long appends stall when a node fails (docs/failover.md; about half an hour)
+	./driftlog-chaos failover $(FAILOVER_FLAGS)

@@ -1,7 +1,7 @@
 #!/bin/sh
 # Prints how long lanes had no owner between a release and the next epoch, from the nodes' logs:
 #
-#   driftlog chaos failover --only sigkill --repeats 12 --dir run && scripts/hand-over-gaps.sh run/logs
+#   driftlog-chaos failover --only sigkill --repeats 12 --dir run && scripts/hand-over-gaps.sh run/logs
 set -eu
 cat "$1"/node* | grep -E 'msg="lane (released|taken)"' | sort | awk '
 	{ split(substr($1, 17, 12), t, ":"); at = t[1] * 3600 + t[2] * 60 + t[3]; epoch = substr($6, 7) }

@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 
 	"driftlog/internal/catalog"
-
 	"driftlog/internal/cli"
 )
 

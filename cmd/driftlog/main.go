@@ -24,7 +24,7 @@ Start with "driftlog dev". Every flag is also an environment variable:
 	root.AddCommand(
 		nodeCommand(), devCommand(), storeCommand(), upgradeCommand(), // servers
 		produceCommand(), consumeCommand(), topicCommand(), groupCommand(), statusCommand(), userCommand(), aclCommand(), securityCommand(), // clients
-		doctorCommand(), verifyCommand(), benchCommand(), chaosCommand(), versionCommand(), // checks
+		doctorCommand(), verifyCommand(), benchCommand(), versionCommand(), // checks
 	)
 	return cli.Root(root)
 }

@@ -1,6 +1,6 @@
 // Package demo sends payments through a local cluster, has two groups read them, and lets a
 // newcomer kill and freeze nodes meanwhile. It checks every acknowledged payment against what the
-// groups read. Package chaos is the thorough version of the same.
+// groups read. test/chaos is the thorough version of the same.
 package demo
 
 import (

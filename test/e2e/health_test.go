@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"driftlog/internal/chaos/network"
 	"driftlog/internal/localcluster"
 	"driftlog/internal/localstore"
+	"driftlog/test/chaos/network"
 )
 
 // waitToSay returns once a node's page has some text in it.

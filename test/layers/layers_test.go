@@ -20,7 +20,6 @@ const (
 // layers lists the folders of internal/. Each may import only those after it. Tests may import anything.
 var layers = []string{
 	// Tools, which look at a cluster or a bucket from outside.
-	"chaos",
 	"cli",
 	"demo",
 	"doctor",
@@ -85,17 +84,34 @@ func TestImportsPointDown(t *testing.T) {
 	}
 }
 
+// The tests of a package may use a rig, since they are not built into the binary.
+func TestNoRigIsInTheBinary(t *testing.T) {
+	for _, dir := range []string{"../../cmd", internalDir} {
+		for pkg, imports := range importsBelow(t, dir, "driftlog/test/") {
+			for _, rig := range imports {
+				t.Errorf("%s/%s imports test/%s", path.Base(dir), pkg, rig)
+			}
+		}
+	}
+}
+
 func layerOf(pkg string) string {
 	layer, _, _ := strings.Cut(pkg, "/")
 	return layer
 }
 
 // internalImports maps each package to those that it imports, all named by their paths within internal/.
-// It reads the files itself, instead of asking `go list`, so that the test cache sees them change.
 func internalImports(t *testing.T) map[string][]string {
 	t.Helper()
+	return importsBelow(t, internalDir, internalPrefix)
+}
+
+// importsBelow maps each package below a folder to its imports that have a prefix, less that prefix.
+// It reads the files itself, instead of asking `go list`, so that the test cache sees them change.
+func importsBelow(t *testing.T, root, prefix string) map[string][]string {
+	t.Helper()
 	imports := map[string][]string{}
-	sources := os.DirFS(internalDir)
+	sources := os.DirFS(root)
 	err := fs.WalkDir(sources, ".", func(dir string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.IsDir() {
 			return err
@@ -106,10 +122,10 @@ func internalImports(t *testing.T) map[string][]string {
 		if files, _ := fs.Glob(sources, path.Join(dir, "*.go")); len(files) == 0 {
 			return nil
 		}
-		pkg, err := build.ImportDir(filepath.Join(internalDir, dir), 0)
+		pkg, err := build.ImportDir(filepath.Join(root, dir), 0)
 		imports[dir] = nil
 		for _, imported := range pkg.Imports {
-			if name, ok := strings.CutPrefix(imported, internalPrefix); ok {
+			if name, ok := strings.CutPrefix(imported, prefix); ok {
 				imports[dir] = append(imports[dir], name)
 			}
 		}

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// elders live through the whole soak. Under "driftlog chaos" no node lives long enough to show a leak.
+	// elders live through the whole soak. Under "driftlog-chaos" no node lives long enough to show a leak.
 	elders         = 2
 	soakPartitions = 64
 	// soakCycle is how long the other nodes take to come and go. Its second half lets lanes merge.

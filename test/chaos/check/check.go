@@ -1,0 +1,161 @@
+// Package check judges a history against each promise in docs/guarantees.md. It knows nothing of
+// how Driftlog works, and would judge any Kafka cluster the same way.
+//
+// Promises of safety hold whatever the faults. A promise of time holds under conditions, which
+// are all in conditions.go; an observation outside them is counted, and not judged.
+package check
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"driftlog/test/chaos/history"
+)
+
+// A checker takes entries in the order of their times, and keeps a few words for each event.
+type checker struct {
+	report *Report
+
+	producers  map[uint32][]event
+	partitions map[partitionKey]*partition
+	batches    [][]history.EventID
+	inferred   []history.Entry // acks with no offset, which wait for the audit to find one
+	readers    map[string]map[partitionKey]position
+	groups     map[groupKey]*groupPartition
+	drained    map[string]bool
+	lastDrop   map[string]history.Entry // by group
+	mortals    mortals
+
+	loaded      bool
+	lacks       []history.Means
+	memoryBytes int64
+	conditions  conditions
+	// timed waits for the end, when every fault around it is known.
+	timed, rerouted []history.Entry
+}
+
+// History checks a whole history. The error is about reading it; violations are in the Report.
+func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
+	c := &checker{
+		report: newReport(), producers: map[uint32][]event{}, partitions: map[partitionKey]*partition{},
+		readers: map[string]map[partitionKey]position{}, groups: map[groupKey]*groupPartition{},
+		drained: map[string]bool{}, lastDrop: map[string]history.Entry{}, mortals: mortals{lives: map[string]history.Entry{}},
+	}
+	for e, err := range entries {
+		if err != nil {
+			return nil, err
+		}
+		c.take(e)
+	}
+	c.placeInferred()
+	c.checkLogs()
+	c.checkGaps()
+	c.checkBatches()
+	c.checkGroups()
+	c.mortals.check(c)
+	c.checkTimes()
+	c.checkRerouting()
+	c.report.exempt(c.lacks)
+	return c.report, nil
+}
+
+func (c *checker) take(e history.Entry) {
+	c.report.Duration = e.At
+	switch e.Kind {
+	case history.Sent:
+		c.sent(e)
+	case history.Batched:
+		c.batches = append(c.batches, e.Events)
+	case history.Inferred:
+		c.ackInferred(e)
+	case history.Acked:
+		c.acked(e)
+	case history.Refused:
+		c.refused(e)
+	case history.Read, history.Audited:
+		c.read(e)
+	case history.AuditEnd:
+		c.auditEnded(e)
+	case history.Sought:
+		c.expect(Seeks, e.Offset == e.Value, e.At, "a seek to %s in %v gives %d, and the first such event is at %d", e.Text, c.partition(e), e.Offset, e.Value)
+	case history.Assigned:
+		c.assigned(e)
+	case history.Commit, history.Committed, history.Resumed:
+		c.groupPartition(e).take(c, e)
+	case history.Latest, history.Earliest, history.EpochEnd, history.OutOfRange, history.NoTopic, history.StaleID:
+		c.answered(e)
+	default:
+		c.takeNews(e)
+	}
+}
+
+// takeNews takes the entries that are about the run and the nodes, rather than about the log.
+func (c *checker) takeNews(e history.Entry) {
+	switch e.Kind {
+	case history.Began:
+		c.memoryBytes, c.report.Name, c.report.Began, c.lacks = e.Value, e.Text, e.Wall, e.Lacks
+	case history.Loaded:
+		c.loaded = true
+	case history.Dropped, history.Stranded:
+		c.dropped(e)
+		c.mortals.take(c, e)
+	case history.Member, history.Orphaned, history.Polled:
+		c.mortals.take(c, e)
+	case history.Drained:
+		c.drained[e.Group] = true
+	case history.Fault:
+		c.report.Faults[e.Text]++
+		c.conditions.take(e)
+	case history.Healed, history.Starved:
+		c.conditions.take(e)
+	case history.TookOver:
+		if c.report.Takeovers += e.Value; c.loaded {
+			c.kept(NoRebalance) // a takeover is what puts it to the test, and a rebalance is judged when it comes
+		}
+	case history.Moved:
+		c.report.Moves += e.Value
+	case history.Readable, history.Stopped:
+		c.timed = append(c.timed, e)
+	case history.Rerouted:
+		c.rerouted = append(c.rerouted, e)
+	case history.Sampled:
+		c.sampled(e)
+	case history.Failed:
+		c.broken(NoClientErrors, e.At, "%s: %s", e.Client, e.Text)
+	case history.Exited:
+		c.broken(NoExits, e.At, "%s", e.Text)
+	case history.Stuck:
+		c.broken(Resumes, e.At, "%s", e.Text)
+	case history.Verified:
+		c.expect(BucketSound, e.Text == "", e.At, "%s", e.Text)
+	}
+}
+
+func (c *checker) sampled(e history.Entry) {
+	c.timed = append(c.timed, e)
+	c.kept(NoExits)
+	c.report.PeakResidentBytes = max(c.report.PeakResidentBytes, e.Value)
+	if c.memoryBytes > 0 && e.Value > 0 {
+		c.expect(WithinMemory, e.Value <= c.memoryBytes, e.At, "%s has %d MiB resident", e.Node, e.Value>>20)
+	}
+}
+
+func (c *checker) kept(p Promise) { c.report.Promises[p].Checked++ }
+
+func (c *checker) broken(p Promise, at time.Duration, format string, args ...any) {
+	verdict := c.report.Promises[p]
+	verdict.Checked++
+	if verdict.Broken++; verdict.Broken <= maxExamples {
+		verdict.Examples = append(verdict.Examples, fmt.Sprintf("at %.3fs (%s): %s",
+			at.Seconds(), c.report.clock(at), fmt.Sprintf(format, args...)))
+	}
+}
+
+func (c *checker) expect(p Promise, holds bool, at time.Duration, format string, args ...any) {
+	if holds {
+		c.kept(p)
+	} else {
+		c.broken(p, at, format, args...)
+	}
+}

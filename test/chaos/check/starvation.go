@@ -1,0 +1,38 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"driftlog/test/chaos/history"
+)
+
+// maxExcuse is the most lateness that a starved machine can explain. One that is worse off than
+// that cannot show that a bound is kept, and the run fails.
+const maxExcuse = 250 * time.Millisecond
+
+// starvation is how much of a span the machine explains: the longest that it held back the tool,
+// the store or one of the nodes involved.
+func (c *conditions) starvation(during span, nodes ...string) (longest time.Duration) {
+	byVictim := map[string]time.Duration{}
+	for _, e := range c.starved {
+		held := span{e.Asked, e.At}
+		if held.overlaps(during) && c.involves(e.Text, held, nodes) {
+			byVictim[e.Text] += min(time.Duration(e.Value), min(held.to, during.to)-max(held.from, during.from))
+			longest = max(longest, byVictim[e.Text])
+		}
+	}
+	return min(longest, maxExcuse)
+}
+
+func (c *conditions) involves(victim string, held span, nodes []string) bool {
+	if victim == history.TheStore {
+		return !c.any(held, (*fault).spoilsWholeStore)
+	}
+	return victim == history.TheTool || slices.Contains(nodes, victim)
+}
+
+// spoilsWholeStore says that a slow put is this fault's doing, and not the machine's.
+func (f *fault) spoilsWholeStore() bool {
+	return f.node == "" && (f.effect == history.Storeless || f.effect == history.StoreTrouble)
+}

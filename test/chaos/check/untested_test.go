@@ -1,0 +1,32 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"driftlog/test/chaos/history"
+)
+
+func TestAPromiseThatWasNotPutToTheTestFailsTheRun(t *testing.T) {
+	h := soundStory()
+	if err := h.judge(t).Err(); err != nil {
+		t.Fatal(err)
+	}
+	h.drop("stopped", "takeover")
+	if report := h.judge(t); report.Err() == nil || !slices.Equal(report.Untested(), []Promise{NoRebalance, StopsCleanly}) {
+		t.Errorf("no node was terminated and no lane taken, and yet:\n%s", text(report))
+	}
+}
+
+func TestARunIsExcusedOnlyWhatItDeclaredAsItBegan(t *testing.T) {
+	h := soundStory()
+	h["began"].Lacks = []history.Means{history.OwnFaults, history.Audit}
+	h.drop("stopped", "sought")
+	if report := h.judge(t); !slices.Equal(report.Untested(), []Promise{Seeks}) {
+		t.Errorf("the audit that was added made no seek, and yet:\n%s", text(report))
+	}
+	h.drop("audited", "audit")
+	if err := h.judge(t).Err(); err != nil {
+		t.Errorf("before its audit: %v", err)
+	}
+}

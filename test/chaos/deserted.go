@@ -1,0 +1,104 @@
+package chaos
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/localstore"
+	"driftlog/test/chaos/history"
+	"driftlog/test/chaos/network"
+)
+
+const (
+	longClientCut, noSegments = "long cut from clients", "one node's segments never land"
+	// A node must have had its clients for a while to miss them.
+	clientsLead = 3 * time.Second
+	// pastDesertion leaves time to see the node's partitions served elsewhere, and not handed back.
+	pastDesertion = 15 * time.Second
+	roundInterval = 250 * time.Millisecond
+)
+
+func (t *turn) cutClientsForLong() {
+	m := t.settledOwner()
+	paths := bothWays([]string{m.Name}, []string{network.Clients})
+	mend := t.cut(longClientCut, history.ClientCut, m, inTurn(t.schedule, longClientCut, []network.Cut{network.Blackhole, network.Reset}), paths)
+	t.timeRerouting(m, mend)
+}
+
+// blockSegments leaves a node its heartbeats, its reads and its peers, so nothing but its work shows that it is unfit.
+func (t *turn) blockSegments() {
+	m, trouble := t.settledOwner(), inTurn(t.schedule, noSegments, []storeTrouble{
+		{"no large puts from one node", localstore.Faults{BodyOver: onePacket}},
+		{"no segments from one node", localstore.Faults{Kinds: puts, KeyContains: "segments/"}},
+	})
+	mend := t.spoilStoreAs(trouble.name, history.Flushless, m, t.failing(trouble.faults))
+	t.goProbe(func(ctx context.Context) { t.appendLarge(ctx, m.target()) })
+	t.timeRerouting(m, mend)
+}
+
+// appendLarge gives a node a segment that is over a packet, however quiet its producers are just now.
+func (s *session) appendLarge(ctx context.Context, node target) {
+	const knocks = 8
+	together(make([]struct{}, knocks), func(struct{}) { s.knock(ctx, node, mainPartitions) })
+}
+
+func (t *turn) settledOwner() *member {
+	partition := t.random.Int32N(mainPartitions)
+	t.awaitOwner(history.Main, partition)
+	sleep(t.ctx, clientsLead)
+	return t.awaitOwner(history.Main, partition)
+}
+
+// timeRerouting times how long an owner's partitions are of no use to its clients. Then it ends the
+// fault, and waits for the node to be offered to them again.
+func (t *turn) timeRerouting(m *member, mend func()) {
+	ctx, cancel := context.WithTimeout(t.ctx, pastDesertion)
+	defer cancel()
+	for ctx.Err() == nil {
+		t.Record(t.reachAllWithout(m))
+		sleep(ctx, roundInterval)
+	}
+	mend()
+	t.await(t.life, m.Name+"'s efforts to be offered to clients again", func() {
+		for !t.isOffered(m) && sleep(t.life, retryPause) {
+		}
+	})
+}
+
+// reachAllWithout is a new client that appends to every partition, by way of a healthy node.
+func (t *turn) reachAllWithout(m *member) history.Entry {
+	ctx, cancel := context.WithTimeout(t.life, probePatience)
+	defer cancel()
+	e := history.Entry{Kind: history.Rerouted, Node: m.Name, Asked: t.Now(), Value: mainPartitions}
+	leaders, err := t.leaders(ctx, oneOf(t.random, t.healthyTargets()...).advertised, t.nameOf(history.Main))
+	if err != nil {
+		return e
+	} else if slices.Contains(leaders, m.kafkaProxy.Address) {
+		e.Text = "it is named as a leader"
+		return e
+	}
+	var mu sync.Mutex
+	together(slices.DeleteFunc(t.healthyTargets(), func(other target) bool { return !slices.Contains(leaders, other.advertised) }), func(leader target) {
+		leader.direct = leader.advertised
+		acks := t.knock(ctx, leader, mainPartitions)
+		mu.Lock()
+		defer mu.Unlock()
+		e.Value -= int64(len(acks))
+	})
+	return e
+}
+
+func (t *turn) isOffered(m *member) bool {
+	ctx, cancel := context.WithTimeout(t.life, time.Second)
+	defer cancel()
+	// Asked of another node, since each names itself.
+	others := slices.DeleteFunc(t.healthyTargets(), func(other target) bool { return other.name == m.Name })
+	response, err := ask[*kmsg.MetadataResponse](ctx, t.session, oneOf(t.random, others...).advertised, metadataRequest(t.nameOf(history.Main)))
+	return err == nil && slices.ContainsFunc(response.Brokers, func(b kmsg.MetadataResponseBroker) bool {
+		return hostPort(b.Host, b.Port) == m.kafkaProxy.Address
+	})
+}

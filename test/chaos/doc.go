@@ -1,0 +1,17 @@
+// Package chaos puts a cluster under load from real clients, breaks it on a seeded schedule, and
+// records what the clients sent and got. Package check then judges that record.
+//
+// The load (a session) speaks only Kafka, so it also runs against nodes on other machines. The
+// faults (a rig) need the nodes to be children of this process.
+//
+// # Where to start
+//
+// driftlog-chaos/ is the command, and run.go has the ways in.
+// schedule.go lists every episode of trouble, and deal.go puts them in order.
+//
+//	the load     session.go and load.go; consumers.go, churn.go and foreign.go are more of its clients
+//	its record   event.go makes events, and tap.go overhears connections
+//	questions    probes.go and watch.go during a run, audit.go after it; wire.go asks one node directly
+//	the faults   rig.go runs the cluster, secure.go with TLS; faults*.go and overload.go break it
+//	failover     failover*.go time stalls with the same rig
+package chaos

@@ -1,0 +1,199 @@
+// Driftlog-chaos is the fault rig: it breaks a cluster under load, and checks every promise.
+// It is a program of its own, so that none of it is in the binary that users run.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"driftlog/internal/cli"
+	"driftlog/internal/localstore"
+	"driftlog/test/chaos"
+	"driftlog/test/chaos/check"
+	"driftlog/test/chaos/history"
+)
+
+func main() { cli.Run(rootCommand()) }
+
+func rootCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "driftlog-chaos",
+		Short: "Break a local cluster under load, and check every promise",
+		Long: `Start a local cluster, put it under load, and kill, pause and cut off its nodes and its store
+on a seeded schedule. Then audit it on fresh nodes, and check what the clients sent and got against
+each promise in docs/guarantees.md. It exits with 1 if one was broken or not put to the test, and then
+keeps the bucket. Ctrl-C ends the faults early, and goes on to the audit.`,
+		Example: "  driftlog-chaos --duration 2m\n  driftlog-chaos --seed 7 --duration 1h --clients java,librdkafka",
+		Args:    cobra.NoArgs,
+	}
+	load, cluster := addTimedLoadFlags(cmd), addClusterFlags(cmd, 256<<20)
+	cmd.Flags().BoolVar(&cluster.Secure, "secure", false, "use TLS, SCRAM and ACLs for every client and probe")
+	cmd.Flags().IntVar(&cluster.Zones, "zones", 0, "deal the nodes into so many zones and put the readers in one, so that most reads go through relays")
+	var plan chaos.Plan
+	cmd.Flags().StringSliceVar(&plan.Only, "only", nil, "deal only the episodes with these names, once the opening has put every promise to the test")
+	cmd.Flags().DurationVar(&plan.Rest, "rest", 500*time.Millisecond, "the average time between one episode of faults and the next")
+	out := cli.AddPrinter(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := prepareRun(cmd, load, cluster); err != nil {
+			return err
+		}
+		if err := chaos.Run(cmd.Context(), *load, *cluster, plan, cmd.ErrOrStderr()); err != nil {
+			return err
+		}
+		if err := judge(out, filepath.Join(load.Dir, chaos.HistoryFile)); err != nil {
+			return fmt.Errorf("%w; the seed is %d, and the logs and the bucket are in %s", err, load.Seed, load.Dir)
+		}
+		return os.RemoveAll(filepath.Join(load.Dir, "store"))
+	}
+	cmd.AddCommand(failoverCommand(out), recordCommand(out), auditCommand(out), checkCommand(out))
+	return cli.Root(cmd)
+}
+
+func failoverCommand(out *cli.Printer) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "failover",
+		Short: "Measure how long appends stall when a node fails",
+		Long: `Fail one node of a local cluster again and again under load, and report the longest gap in acks on
+any partition. Then count the takeovers that cuts between nodes, a slow store and busy cores cause.
+busy-cpu crowds every core that this command may use. It exits with 1 if any trial misses a
+target. docs/failover.md explains the report.`,
+		Example: "  driftlog-chaos failover --only sigkill,pause --repeats 3",
+		Args:    cobra.NoArgs,
+	}
+	var benchmark chaos.Benchmark
+	load, cluster, flags := addLoadFlags(cmd, 10_000), addClusterFlags(cmd, 1<<30), cmd.Flags()
+	flags.IntVar(&benchmark.Repeats, "repeats", 10, "how many times to try each")
+	flags.StringSliceVar(&benchmark.Only, "only", nil, "some of "+strings.Join(chaos.TrialNames(), ", "))
+	flags.BoolVar(&benchmark.Stock, "stock", false, "run each client with its stock settings too")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := prepareRun(cmd, load, cluster); err != nil {
+			return err
+		}
+		report, err := chaos.Failover(cmd.Context(), *load, *cluster, benchmark, cmd.ErrOrStderr())
+		return errors.Join(err, out.Print(report, report.Write), report.Err())
+	}
+	return cmd
+}
+
+func recordCommand(out *cli.Printer) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "record",
+		Short: "Run the load alone, on a cluster that something else breaks",
+		Long: `Run the load on a cluster that something else breaks, and check what can be without knowing
+the faults. They must be over by the end of --duration. Then replace the nodes, and run "driftlog-chaos audit".`,
+		Args: cobra.NoArgs,
+	}
+	load, cluster := addTimedLoadFlags(cmd), addOutsideFlags(cmd)
+	cmd.Flags().StringSliceVar(&cluster.HTTP, "metrics", nil, "the nodes' --http addresses in the order of --brokers, for takeovers and memory")
+	cmd.Flags().Var((*cli.ByteSize)(&cluster.MemoryBytes), "memory", "the nodes' --memory, to hold them to it")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := prepareLoad(cmd, load); err != nil {
+			return err
+		}
+		if err := chaos.Record(cmd.Context(), *load, *cluster); err != nil {
+			return err
+		}
+		return judge(out, filepath.Join(load.Dir, chaos.HistoryFile))
+	}
+	return cmd
+}
+
+func auditCommand(out *cli.Printer) *cobra.Command {
+	cmd := &cobra.Command{Use: "audit HISTORY", Short: "Add what a cluster holds now to a history, and check that", Args: cobra.ExactArgs(1)}
+	cluster := addOutsideFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := chaos.Audit(cmd.Context(), args[0], *cluster); err != nil {
+			return err
+		}
+		return judge(out, args[0])
+	}
+	return cmd
+}
+
+func checkCommand(out *cli.Printer) *cobra.Command {
+	return &cobra.Command{
+		Use: "check HISTORY", Short: "Check a history again", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return judge(out, args[0]) },
+	}
+}
+
+func addTimedLoadFlags(cmd *cobra.Command) *chaos.Load {
+	load := addLoadFlags(cmd, 1500)
+	cmd.Flags().DurationVar(&load.Duration, "duration", 10*time.Minute, "how long the faults go on, not counting the opening that puts every promise to the test")
+	return load
+}
+
+func addLoadFlags(cmd *cobra.Command, rate float64) *chaos.Load {
+	load, flags := &chaos.Load{}, cmd.Flags()
+	flags.SortFlags = false
+	flags.Uint64Var(&load.Seed, "seed", 0, "fixes the schedule (default: a new one)")
+	flags.Float64Var(&load.Rate, "rate", rate, "events a second, on average")
+	flags.StringSliceVar(&load.Foreign, "clients", nil, "clients to run beside franz-go: java, librdkafka (needs a checkout)")
+	flags.StringVar(&load.Dir, "dir", "", "a new folder for the history and logs (default: a temporary one)")
+	return load
+}
+
+func addClusterFlags(cmd *cobra.Command, memoryBytes int64) *chaos.Cluster {
+	cluster, flags := &chaos.Cluster{MemoryBytes: memoryBytes, Latency: localstore.DefaultLatency}, cmd.Flags()
+	flags.IntVar(&cluster.Nodes, "nodes", 5, "how many nodes run, as a rule")
+	flags.Var((*cli.ByteSize)(&cluster.MemoryBytes), "memory", "each node's --memory")
+	flags.Var(&cluster.Latency, "latency", "of the store; the time bounds are promised for the default")
+	flags.StringVar(&cluster.Binary, "binary", "", "the driftlog program to test (default: the one beside this program)")
+	flags.StringVar(&cluster.OlderBinary, "older-binary", "", "an earlier release, which the first nodes run, and a third of later ones")
+	flags.StringArrayVar(&cluster.NodeFlags, "node-flag", nil, "a flag for every node, as --node-flag=--log-level=debug (repeatable)")
+	return cluster
+}
+
+func addOutsideFlags(cmd *cobra.Command) *chaos.Outside {
+	cluster := &chaos.Outside{}
+	cmd.Flags().StringSliceVarP(&cluster.Brokers, "brokers", "b", []string{cli.DefaultBroker}, "the Kafka address of every node")
+	return cluster
+}
+
+// prepareRun is prepareLoad for a cluster of our own, whose program it finds first.
+func prepareRun(cmd *cobra.Command, load *chaos.Load, cluster *chaos.Cluster) error {
+	if cluster.Binary == "" {
+		self, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		cluster.Binary = filepath.Join(filepath.Dir(self), "driftlog")
+	}
+	if _, err := exec.LookPath(cluster.Binary); err != nil {
+		return fmt.Errorf("no driftlog program to test (%w); run \"make build-chaos\", or name one with --binary", err)
+	}
+	fmt.Fprintln(cmd.ErrOrStderr(), "testing", cluster.Binary)
+	return prepareLoad(cmd, load)
+}
+
+// prepareLoad chooses the seed and the folder, if the flags did not, and says what they are.
+func prepareLoad(cmd *cobra.Command, load *chaos.Load) (err error) {
+	if load.Seed == 0 {
+		load.Seed = 1 + rand.Uint64N(1e9)
+	}
+	if load.Dir == "" {
+		if load.Dir, err = os.MkdirTemp("", "driftlog-chaos-"); err != nil {
+			return err
+		}
+	} else if used, _ := os.ReadDir(load.Dir); len(used) > 0 {
+		return fmt.Errorf("%s is not empty; give --dir a new folder", load.Dir)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "seed %d, history in %s\n", load.Seed, filepath.Join(load.Dir, chaos.HistoryFile))
+	return nil
+}
+
+func judge(out *cli.Printer, path string) error {
+	report, err := check.History(history.Entries(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(out.Print(report, report.Write), report.Err())
+}

@@ -1,0 +1,187 @@
+package chaos
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"driftlog/test/chaos/history"
+	"driftlog/test/clients"
+)
+
+const foreignRate = 100
+
+// A foreignClient is someone else's, run as a child process.
+type foreignClient struct {
+	clients.Client
+	// recommended are a producer's settings, which docs/failover.md explains.
+	recommended clients.Settings
+}
+
+var foreignClients = map[string]foreignClient{
+	"java": {clients.Java, clients.Settings{
+		"request.timeout.ms":                     "1000",
+		"socket.connection.setup.timeout.ms":     "1000",
+		"socket.connection.setup.timeout.max.ms": "1000",
+		"retry.backoff.ms":                       "50",
+		"retry.backoff.max.ms":                   "200",
+		"reconnect.backoff.max.ms":               "500",
+	}},
+	"librdkafka": {clients.Librdkafka, clients.Settings{
+		"linger.ms":                               "400",
+		"socket.timeout.ms":                       "1000",
+		"socket.connection.setup.timeout.ms":      "1000",
+		"topic.metadata.refresh.interval.ms":      "250",
+		"topic.metadata.refresh.fast.interval.ms": "50",
+		"retry.backoff.ms":                        "50",
+		"retry.backoff.max.ms":                    "200",
+		"reconnect.backoff.max.ms":                "500",
+	}},
+}
+
+func (c foreignClient) group() string { return history.SteadyPrefix + "-" + c.Name }
+
+func findForeign(name string) (foreignClient, error) {
+	client, found := foreignClients[name]
+	if !found {
+		return client, fmt.Errorf("there is no client %q; choose from %v", name, slices.Sorted(maps.Keys(foreignClients)))
+	}
+	return client, client.Install()
+}
+
+// startForeign starts a producer and a steady consumer of each kind that the load names.
+func (s *session) startForeign(p *phases, load Load) error {
+	for _, name := range load.Foreign {
+		client, err := findForeign(name)
+		if err != nil {
+			return err
+		}
+		log, err := os.Create(filepath.Join(load.Dir, name+".log"))
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(p.life, func() { log.Close() })
+		config := clients.Config{Brokers: s.seeds(), Topic: s.nameOf(history.Main), Log: log}
+		if err := s.startForeignProducer(p, client, config); err != nil {
+			return err
+		}
+		if err := s.startForeignConsumer(p, client, config); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) startForeignProducer(p *phases, client foreignClient, config clients.Config) error {
+	config.Settings = s.security.settings(client.Client)
+	config.Settings["client.id"] = client.Name
+	maps.Copy(config.Settings, client.recommended)
+	config.OnReport = func(r clients.Report) {
+		ack := history.Entry{Client: client.Name, Topic: history.Main, Partition: r.Partition, Offset: r.Offset, Event: idOfKey([]byte(r.Key))}
+		switch {
+		case r.Kind == clients.Ack && r.Offset == clients.InferredAck && client.Name == clients.Librdkafka.Name:
+			ack.Kind = history.Inferred
+			s.Record(ack)
+		case r.Kind == clients.Ack:
+			s.acked(ack)
+		default:
+			s.Record(history.Entry{Kind: history.Failed, Client: client.Name, Text: r.Key + " " + r.Error})
+		}
+	}
+	driver, err := client.StartProducer(p.life, config)
+	if err != nil {
+		return err
+	}
+	go s.watchExit(p.writing, client.Name, driver.Driver)
+	events := s.newSeries()
+	events.producer |= foreignProducer
+	p.writers.Go(func() {
+		s.pace(p.writing, s.random(uint64(events.producer)), foreignRate, func(mood) {
+			_, record := events.next(history.Main)
+			_ = driver.Send(string(record.Key), string(record.Value)) // watchExit says why it has ended
+		})
+		if err := driver.Stop(); err != nil && p.life.Err() == nil {
+			s.Record(history.Entry{Kind: history.Failed, Client: client.Name, Text: "the producer ended: " + err.Error()})
+		}
+	})
+	return nil
+}
+
+// startForeignConsumer keeps the stock settings.
+func (s *session) startForeignConsumer(p *phases, client foreignClient, config clients.Config) error {
+	g := p.newGroup(client.group())
+	if client.Name == clients.Java.Name && s.guardedDoor != "" {
+		config.Brokers = []string{s.guardedDoor} // see TestAStockJavaConsumerWaitsOverHalfItsSessionForASilentSeed
+	}
+	config.Log = io.MultiWriter(config.Log, strandingWatch{s.Recorder, g.label})
+	config.Settings = s.security.settings(client.Client)
+	config.Settings["client.id"] = client.Name
+	if s.rack != "" {
+		config.Settings["client.rack"] = s.rack
+	}
+	config.OnReport = func(r clients.Report) {
+		e := history.Entry{Client: client.Name + "-consumer", Group: g.label, Topic: history.Main, Partition: r.Partition, Offset: r.Offset}
+		switch r.Kind {
+		case clients.Event:
+			e.Kind, e.Events = history.Read, []history.EventID{idOf([]byte(r.Key), []byte(r.Value))}
+			g.started.Store(true)
+			defer g.received[r.Partition].raise(r.Offset + 1)
+		case clients.Assigned:
+			e.Kind = history.Assigned
+		case clients.Failure:
+			e.Kind, e.Text = history.Failed, r.Error
+		default:
+			return
+		}
+		s.Record(e)
+	}
+	driver, err := client.StartConsumer(p.life, s.nameOf(g.label), config)
+	if err != nil {
+		return err
+	}
+	p.readers.Go(func() {
+		s.watchExit(p.life, client.Name+"-consumer", driver)
+		<-driver.Exited()
+	})
+	return nil
+}
+
+// watchExit records it at once if a client ends before ctx does, whatever its exit status.
+func (s *session) watchExit(ctx context.Context, name string, driver *clients.Driver) {
+	if err := awaitExit(ctx, driver); err != nil {
+		s.Record(history.Entry{Kind: history.Failed, Client: name, Text: err.Error()})
+	}
+}
+
+// awaitExit returns nil if ctx ends first.
+func awaitExit(ctx context.Context, driver *clients.Driver) error {
+	select {
+	case <-driver.Exited():
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("its process exited unasked: %w", cmp.Or(driver.Stop(), errors.New("status 0")))
+}
+
+// A strandingWatch reads a consumer's log. When Java starts again from its seeds it forgets the
+// topic's partitions, takes that for a change, and asks for a rebalance. Only its log tells.
+type strandingWatch struct {
+	*history.Recorder
+	group string
+}
+
+func (w strandingWatch) Write(log []byte) (int, error) {
+	if bytes.Contains(log, []byte("Rebootstrapping")) {
+		w.Record(history.Entry{Kind: history.Stranded, Group: w.group, Text: "every node that it knew is gone"})
+	}
+	return len(log), nil
+}

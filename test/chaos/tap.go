@@ -1,0 +1,196 @@
+package chaos
+
+import (
+	"encoding/binary"
+	"net"
+	"strings"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/test/chaos/history"
+)
+
+// ownClientPrefix opens the client ids of this process, whose connections are tapped where they
+// are dialled. Other clients' are tapped at the proxies.
+const ownClientPrefix = "chaos-"
+
+func isOwn(client string) bool     { return strings.HasPrefix(client, ownClientPrefix) }
+func isForeign(client string) bool { return !isOwn(client) }
+func isProbe(client string) bool   { return client == probeClientID }
+
+// A tap records what clients hide from their applications: the error codes that appends get, where
+// batches begin and end, and each attempt at a commit. It wraps the client's end of a connection.
+type tap struct {
+	net.Conn
+	session *session
+	id      int64
+	address string
+	watches func(client string) bool
+
+	requests, responses framer
+
+	mu      sync.Mutex
+	waiting map[int32]question // by correlation id
+}
+
+type question struct {
+	kmsg.Request
+	// entry has what all entries about this request share.
+	entry history.Entry
+}
+
+func (s *session) tap(conn net.Conn, address string, watches func(client string) bool) net.Conn {
+	return &tap{Conn: conn, session: s, id: s.ids.Add(1), address: address, watches: watches, waiting: map[int32]question{}}
+}
+
+func (t *tap) Write(bytes []byte) (int, error) {
+	t.requests.feed(bytes, t.asked)
+	return t.Conn.Write(bytes)
+}
+
+func (t *tap) Read(bytes []byte) (int, error) {
+	n, err := t.Conn.Read(bytes)
+	t.responses.feed(bytes[:n], t.answered)
+	return n, err
+}
+
+// A framer splits a stream into Kafka's frames.
+type framer struct{ held []byte }
+
+func (f *framer) feed(bytes []byte, whole func(frame []byte)) {
+	for f.held = append(f.held, bytes...); len(f.held) >= sizeBytes; {
+		end := sizeBytes + int(binary.BigEndian.Uint32(f.held))
+		if end > len(f.held) {
+			return
+		}
+		whole(f.held[sizeBytes:end])
+		f.held = f.held[end:]
+	}
+}
+
+func (t *tap) asked(frame []byte) {
+	reader := kbin.Reader{Src: frame}
+	key, version, correlation, client := kmsg.Key(reader.Int16()), reader.Int16(), reader.Int32(), reader.NullableString()
+	if key != kmsg.Produce && key != kmsg.OffsetCommit && key != kmsg.OffsetFetch || client == nil || !t.watches(*client) {
+		return
+	}
+	q := question{key.Request(), history.Entry{Client: *client, Conn: t.id, ID: t.session.ids.Add(1), Asked: t.session.Now()}}
+	if isProbe(*client) {
+		if key == kmsg.Produce {
+			return // a knock records itself
+		}
+		q.entry.Client, q.entry.Node = "", t.session.nodeAt(t.address)
+	}
+	if q.SetVersion(version); q.IsFlexible() {
+		kmsg.SkipTags(&reader)
+	}
+	if q.ReadFrom(reader.Src) != nil {
+		return
+	}
+	t.recordRequest(q)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.waiting[correlation] = q
+}
+
+func (t *tap) recordRequest(q question) {
+	switch request := q.Request.(type) {
+	case *kmsg.ProduceRequest:
+		for _, topic := range request.Topics {
+			for _, p := range topic.Partitions {
+				t.recordBatch(p.Records)
+			}
+		}
+	case *kmsg.OffsetCommitRequest:
+		for _, topic := range request.Topics {
+			for _, p := range topic.Partitions {
+				t.recordAbout(q, history.Commit, request.Group, p.Partition, p.Offset)
+			}
+		}
+	}
+}
+
+func (t *tap) recordBatch(batch []byte) {
+	if records, _ := recordsIn(batch, 0); len(records) > 1 {
+		e := history.Entry{Kind: history.Batched}
+		for _, record := range records {
+			e.Events = append(e.Events, idOfKey(record.Key))
+		}
+		t.session.Record(e)
+	}
+}
+
+func (t *tap) answered(frame []byte) {
+	correlation := (&kbin.Reader{Src: frame}).Int32()
+	t.mu.Lock()
+	q, found := t.waiting[correlation]
+	delete(t.waiting, correlation)
+	t.mu.Unlock()
+	if !found {
+		return
+	}
+	response, err := decodeResponse(frame, q.Request)
+	if err != nil {
+		t.session.Record(history.Entry{Kind: history.Failed, Client: q.entry.Client, Text: "an answer that does not decode: " + err.Error()})
+		return
+	}
+	switch response := response.(type) {
+	case *kmsg.ProduceResponse:
+		t.recordRefusals(q, response)
+	case *kmsg.OffsetCommitResponse:
+		t.recordCommitted(q, response)
+	case *kmsg.OffsetFetchResponse:
+		t.recordResumed(q, response)
+	}
+}
+
+// recordRefusals records each code once an answer.
+func (t *tap) recordRefusals(q question, response *kmsg.ProduceResponse) {
+	seen := map[int16]bool{0: true}
+	for _, topic := range response.Topics {
+		for _, p := range topic.Partitions {
+			if !seen[p.ErrorCode] {
+				seen[p.ErrorCode] = true
+				t.session.Record(history.Entry{Kind: history.Refused, Client: q.entry.Client, Asked: q.entry.Asked, Partition: p.Partition, Code: p.ErrorCode})
+			}
+		}
+	}
+}
+
+func (t *tap) recordCommitted(q question, response *kmsg.OffsetCommitResponse) {
+	for _, topic := range response.Topics {
+		for _, p := range topic.Partitions {
+			if p.ErrorCode == 0 {
+				t.recordAbout(q, history.Committed, q.Request.(*kmsg.OffsetCommitRequest).Group, p.Partition, 0)
+			}
+		}
+	}
+}
+
+func (t *tap) recordResumed(q question, response *kmsg.OffsetFetchResponse) {
+	for _, topic := range response.Topics {
+		for _, p := range topic.Partitions {
+			if response.ErrorCode == 0 && p.ErrorCode == 0 {
+				t.recordAbout(q, history.Resumed, q.Request.(*kmsg.OffsetFetchRequest).Group, p.Partition, p.Offset)
+			}
+		}
+	}
+	for _, group := range response.Groups {
+		for _, topic := range group.Topics {
+			for _, p := range topic.Partitions {
+				if group.ErrorCode == 0 && p.ErrorCode == 0 {
+					t.recordAbout(q, history.Resumed, group.Group, p.Partition, p.Offset)
+				}
+			}
+		}
+	}
+}
+
+// recordAbout leaves out the topic, since groups read only the main one.
+func (t *tap) recordAbout(q question, kind history.Kind, group string, partition int32, offset int64) {
+	e := q.entry
+	e.Kind, e.Group, e.Partition, e.Offset = kind, t.session.labelOf(group), partition, offset
+	t.session.Record(e)
+}
