@@ -34,8 +34,7 @@ type Image struct {
 	state *State
 	// released are the partitions in the lane's outgoing release, if that could be read.
 	released map[format.Partition]format.MovedPartition
-	// liveFrom is the oldest segment that a reader who kept up may still lack.
-	liveFrom format.Position
+	unpacked Unpacked
 }
 
 func NewMirror(client store.Client, lane format.LaneID) *Mirror {
@@ -119,14 +118,14 @@ func (m *Mirror) show(ctx context.Context, failure error) error {
 	state, last := m.follower.Fold().(*State), m.image
 	image := last
 	if last == nil || last.state.Next.Before(state.Next) {
-		image = &Image{state: state.Bare(), liveFrom: state.NewestUnpacked(mirroredLiveSegments)}
+		image = &Image{state: state.Bare(), unpacked: state.Unpacked(mirroredLiveSegments)}
 	}
 	switch {
 	case image.state.moves.Outgoing == nil || image.released != nil:
 	case last != nil && last.released != nil && last.release() == image.release():
 		image.released = last.released
 	default:
-		image = &Image{image.state, m.readReleased(ctx, image), image.liveFrom}
+		image = &Image{image.state, m.readReleased(ctx, image), image.unpacked}
 	}
 	m.image = image
 	return nil
@@ -168,7 +167,7 @@ func Trace(p format.Partition, lane format.LaneID, offset int64, images func(for
 			return between, true
 		}
 		if image.state.partitions[p] != nil {
-			return image.state.Sight(p, image.liveFrom), true
+			return image.state.Sight(p, image.unpacked), true
 		}
 		if between, released := image.between(p); released && between.Start <= offset && offset < between.End {
 			return between, true

@@ -11,13 +11,12 @@ type Sighting struct {
 	Lane        format.LaneID
 	Root        *format.Root
 	LeaderEpoch int32
-	// LiveFrom is the oldest segment that a reader who kept up may still lack.
-	LiveFrom format.Position
+	Unpacked    Unpacked
 }
 
 // Sight copies a partition that is on the lane.
-func (s *State) Sight(p format.Partition, liveFrom format.Position) Sighting {
-	return Sighting{s.partitions[p].PartitionState, s.Lane, s.history.Root(p), s.LeaderEpoch(p), liveFrom}
+func (s *State) Sight(p format.Partition, unpacked Unpacked) Sighting {
+	return Sighting{s.partitions[p].PartitionState, s.Lane, s.history.Root(p), s.LeaderEpoch(p), unpacked}
 }
 
 // Bytes errs on the high side, by what has expired within the first ref or run.

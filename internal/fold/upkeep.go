@@ -1,7 +1,6 @@
 package fold
 
 import (
-	"maps"
 	"slices"
 
 	"driftlog/internal/archive"
@@ -20,17 +19,6 @@ func (s *State) OldestUnpacked() format.Position {
 		}
 	}
 	return oldest
-}
-
-// NewestUnpacked is the first of the last so many segments that hold unpacked runs.
-func (s *State) NewestUnpacked(segments int) format.Position {
-	seen := map[format.Position]bool{s.Next: true}
-	for _, p := range s.partitions {
-		for _, run := range p.Runs[max(0, len(p.Runs)-segments):] {
-			seen[run.Segment] = true
-		}
-	}
-	return slices.SortedFunc(maps.Keys(seen), format.Position.Compare)[max(0, len(seen)-1-segments)]
 }
 
 // applyUpkeep skips partitions that are gone: chores work from a state that is a moment old.

@@ -22,8 +22,8 @@ func (a asked) Search(ctx context.Context, searches []archive.Search) {
 	a.host(nil).Index.Search(ctx, searches)
 }
 
-func (a asked) Body(ctx context.Context, id format.LaneSlot, class store.Class) ([]byte, error) {
-	return fold.SegmentBody(id, store.Do(ctx, a.stage, fold.SegmentRequest(id, class)))
+func (a asked) Body(ctx context.Context, load fold.Load) ([]byte, error) {
+	return fold.SegmentBody(load.Segment, store.Do(ctx, a.stage, fold.SegmentRequest(load.Segment, load.Class)))
 }
 
 func (asked) SideBySide(count int, do func(int)) {

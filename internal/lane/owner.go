@@ -42,8 +42,8 @@ type Owner struct {
 	*chain.Owner
 	state  *fold.State // committed
 	limits Limits
-	// liveFrom is the oldest inherited segment that a reader who kept up may still lack.
-	liveFrom format.Position
+	// inherited are the segments that it may have to read back.
+	inherited fold.Unpacked
 
 	draft   draft
 	cursors map[format.Partition]*cursor
@@ -98,7 +98,7 @@ type Commit struct {
 // NewOwner takes the state that [fold.Follower.TakeOver] returned.
 func NewOwner(state *fold.State, limits Limits, now time.Duration) *Owner {
 	o := &Owner{
-		state: state, limits: limits, liveFrom: state.NewestUnpacked(liveSegments),
+		state: state, limits: limits, inherited: state.Unpacked(liveSegments),
 		cursors: map[format.Partition]*cursor{}, packed: packedRuns{},
 		gates:   gates{catalogSlots: state.CatalogSlots, dropped: map[format.TopicID]bool{}},
 		backlog: backlog{recalling: map[producerOf][]*Append{}},

@@ -4,12 +4,12 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/store"
 )
 
 const (
-	// readAheadRuns is how many of a partition's segments are loaded when the first is not in memory.
-	readAheadRuns = 32
+	// readAheadRuns is how many of a partition's segments are loaded when the first is not in memory, unless
+	// fewer hold readAheadFetches of what its reader asks for. More would be pushed out before they were read.
+	readAheadRuns, readAheadFetches = 32, 2
 	// liveSegments is how many of the last owner's are read back without pacing: 0.75 s of a busy
 	// lane. A reader that is further behind than that must not crowd out flushes.
 	liveSegments = 32
@@ -19,8 +19,8 @@ const (
 type Memory interface {
 	// Body returns nil if it is not in memory.
 	Body(format.LaneSlot) []byte
-	// Load begins to read one back. It returns the error of a recent attempt.
-	Load(format.LaneSlot, store.Class) error
+	// Load begins to read one back, if there is room. It returns the error of a recent attempt.
+	Load(fold.Load) error
 }
 
 // Read fills in reads from memory, up to maxBytes in all. With atLeastOne, a first batch is given whatever
@@ -62,7 +62,7 @@ func ReadSighted(memory Memory, r *Read, p *fold.Sighting, maxBytes int, atLeast
 	if runs := format.RunsFrom(p.Runs, r.Offset); (len(runs) == 0 || r.Offset < runs[0].Base) && r.Offset < p.Root.End() {
 		r.root = p.Root
 	} else {
-		segments{memory, p.Lane, p.LiveFrom}.read(r, runs, new(recentBodies), maxBytes, atLeastOne)
+		segments{memory, p.Lane, p.Unpacked}.read(r, runs, new(recentBodies), maxBytes, atLeastOne)
 	}
 }
 
@@ -70,10 +70,10 @@ func ReadSighted(memory Memory, r *Read, p *fold.Sighting, maxBytes int, atLeast
 type segments struct {
 	memory   Memory
 	lane     format.LaneID
-	liveFrom format.Position
+	unpacked fold.Unpacked
 }
 
-func (o *Owner) segments(memory Memory) segments { return segments{memory, o.state.Lane, o.liveFrom} }
+func (o *Owner) segments(memory Memory) segments { return segments{memory, o.state.Lane, o.inherited} }
 
 // batches returns a run's bytes, or nil if they are not in memory.
 func (s segments) batches(run *format.StoredRun) []byte {
@@ -84,7 +84,7 @@ func (s segments) read(r *Read, runs []format.StoredRun, recent *recentBodies, m
 	for i := range runs {
 		data := recent.batches(s, &runs[i])
 		if data == nil {
-			if err := s.loadAhead(runs[i:]); r.Bytes == 0 {
+			if err := s.loadAhead(runs[i:], r.MaxBytes); r.Bytes == 0 {
 				r.Loading, r.Err = err == nil, err
 			}
 			return
@@ -145,23 +145,13 @@ func (r *Read) Take(data []byte, maxBytes int, atLeastOne bool) bool {
 }
 
 // loadAhead returns the first run's error, if it has one.
-func (s segments) loadAhead(runs []format.StoredRun) error {
-	err := s.load(&runs[0])
-	for _, run := range runs[1:min(len(runs), readAheadRuns)] {
-		_ = s.load(&run) // a reader that gets there will hear of it
+func (s segments) loadAhead(runs []format.StoredRun, fetchBytes int) error {
+	err, ahead := s.memory.Load(s.unpacked.Load(s.lane, &runs[0])), int(runs[0].Bytes)
+	for i := 1; i < min(len(runs), readAheadRuns) && ahead/readAheadFetches < fetchBytes; i++ {
+		_ = s.memory.Load(s.unpacked.Load(s.lane, &runs[i])) // a reader that gets there will hear of it
+		ahead += int(runs[i].Bytes)
 	}
 	return err
-}
-
-func (s segments) load(run *format.StoredRun) error {
-	return s.memory.Load(format.LaneSlot{Lane: s.lane, At: run.Segment}, classOf(run, s.liveFrom))
-}
-
-func classOf(run *format.StoredRun, liveFrom format.Position) store.Class {
-	if run.Segment.Before(liveFrom) {
-		return store.CatchUp
-	}
-	return store.Live
 }
 
 // Sight copies a partition's committed state for a client that knows the given leader epoch. It may be a zombie's.
@@ -169,7 +159,7 @@ func (o *Owner) Sight(partition format.Partition, leaderEpoch int32) (fold.Sight
 	if _, err := o.serve(partition, leaderEpoch); err != nil {
 		return fold.Sighting{}, err
 	}
-	return o.state.Sight(partition, o.liveFrom), nil
+	return o.state.Sight(partition, o.inherited), nil
 }
 
 // serve returns a partition's committed state to a client that knows the given leader epoch.

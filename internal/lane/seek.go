@@ -10,7 +10,6 @@ import (
 	"driftlog/internal/chain"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/store"
 )
 
 // maxSeekAttempts allows for objects that are packed, merged or expired under a seek.
@@ -21,7 +20,7 @@ type Stored interface {
 	// Search is [archive.Index.Search].
 	Search(context.Context, []archive.Search)
 	// Body returns a segment's body, from memory or from the store.
-	Body(context.Context, format.LaneSlot, store.Class) ([]byte, error)
+	Body(context.Context, fold.Load) ([]byte, error)
 	// SideBySide calls do for each i below count, in any order or at once, and waits for all.
 	SideBySide(count int, do func(i int))
 }
@@ -90,6 +89,6 @@ func searchUnpacked(ctx context.Context, stored Stored, p *fold.Sighting, search
 }
 
 func awaitBatches(ctx context.Context, stored Stored, p *fold.Sighting, run *format.StoredRun) ([]byte, error) {
-	body, err := stored.Body(ctx, format.LaneSlot{Lane: p.Lane, At: run.Segment}, classOf(run, p.LiveFrom))
+	body, err := stored.Body(ctx, p.Unpacked.Load(p.Lane, run))
 	return format.BatchesIn(body, run), err
 }

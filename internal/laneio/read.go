@@ -10,7 +10,6 @@ import (
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
-	"driftlog/internal/store"
 )
 
 // readsPerLock bounds how long a fetch of many partitions keeps appends waiting.
@@ -122,8 +121,8 @@ func (s stored) Search(ctx context.Context, searches []archive.Search) {
 	s.config.Cold.Index().Search(ctx, searches)
 }
 
-func (s stored) Body(ctx context.Context, id format.LaneSlot, class store.Class) ([]byte, error) {
-	return s.config.Tail.Await(ctx, id, class)
+func (s stored) Body(ctx context.Context, load fold.Load) ([]byte, error) {
+	return s.config.Tail.Await(ctx, load)
 }
 
 func (stored) SideBySide(count int, do func(i int)) {

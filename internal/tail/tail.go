@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// maxLoads bounds the segments being read back at once in each class.
-	maxLoads = 64
+	// maxLoads bounds the segments being read back at once in each class. Beyond minLoads they must also
+	// fit in a share of the Tail, or they would push each other out. So one that hangs stops no others.
+	minLoads, maxLoads = 2, 64
+	loadsDivisor       = 4
 	// LoadTimeout is how long one is waited for, and FailureMemory how long readers are
 	// given its error before it is tried again.
 	LoadTimeout   = 10 * time.Second
@@ -51,6 +53,8 @@ type Tail struct {
 	// loads has nil for those under way, and the error of those that failed.
 	loads   map[format.LaneSlot]error
 	loading map[store.Class]int
+	// loadingBytes are on their way, and have their room already.
+	loadingBytes map[store.Class]int64
 }
 
 // A need is the bodies that one lane has yet to pack: all from a position on.
@@ -64,7 +68,7 @@ func New(driver *storeio.Driver, maxBytes int64, logger *slog.Logger) *Tail {
 	t := &Tail{
 		store: driver, logger: logger,
 		bodies: map[format.LaneSlot][]byte{}, needs: map[format.LaneID]*need{},
-		loads: map[format.LaneSlot]error{}, loading: map[store.Class]int{},
+		loads: map[format.LaneSlot]error{}, loading: map[store.Class]int{}, loadingBytes: map[store.Class]int64{},
 	}
 	t.Changed.Also = &t.ChangedOrLoaded
 	t.Resize(maxBytes)
@@ -127,7 +131,8 @@ func (t *Tail) neededBy(id format.LaneSlot) *need {
 
 // evict drops the oldest bodies that are not needed, but never the newest: someone waits for it.
 func (t *Tail) evict() {
-	for i := 0; t.bytes > max(t.maxBytes.Load(), t.neededBytes) && i < len(t.order)-1; {
+	room := t.maxBytes.Load() - t.loadingBytes[store.Live] - t.loadingBytes[store.CatchUp]
+	for i := 0; t.bytes > max(room, t.neededBytes) && i < len(t.order)-1; {
 		if id := t.order[i]; t.neededBy(id) != nil {
 			i++
 		} else {
@@ -214,13 +219,13 @@ func (t *Tail) Body(id format.LaneSlot) []byte {
 }
 
 // Await returns a body, loading it if need be.
-func (t *Tail) Await(ctx context.Context, id format.LaneSlot, class store.Class) ([]byte, error) {
+func (t *Tail) Await(ctx context.Context, load fold.Load) ([]byte, error) {
 	for {
 		changed := t.Changed.Next()
-		if body := t.Body(id); body != nil {
+		if body := t.Body(load.Segment); body != nil {
 			return body, nil
 		}
-		if err := t.Load(id, class); err != nil {
+		if err := t.Load(load); err != nil {
 			return nil, err
 		}
 		select {
@@ -232,24 +237,36 @@ func (t *Tail) Await(ctx context.Context, id format.LaneSlot, class store.Class)
 }
 
 // Load begins to read a segment back, if there is room. It returns the error of a recent attempt.
-func (t *Tail) Load(id format.LaneSlot, class store.Class) error {
+func (t *Tail) Load(load fold.Load) error {
+	id, class := load.Segment, load.Class
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if err, known := t.loads[id]; known || t.bodies[id] != nil || t.loading[class] >= maxLoads {
+	if err, known := t.loads[id]; known || t.bodies[id] != nil || !t.admits(load) {
 		return err
 	}
 	t.loads[id] = nil
 	t.loading[class]++
+	t.loadingBytes[class] += load.Bytes
+	t.evict()
 	ctx, cancel := context.WithTimeout(context.Background(), LoadTimeout)
 	t.store.Go(ctx, fold.SegmentRequest(id, class), func(result store.Result) {
 		cancel()
 		body, err := fold.SegmentBody(id, result)
-		t.loaded(id, class, body, err)
+		t.loaded(load, body, err)
 	})
 	return nil
 }
 
-func (t *Tail) loaded(id format.LaneSlot, class store.Class, body []byte, err error) {
+func (t *Tail) admits(load fold.Load) bool {
+	count, bytes := t.loading[load.Class], t.loadingBytes[load.Class]+load.Bytes
+	return count < minLoads || count < maxLoads && bytes <= t.maxBytes.Load()/loadsDivisor
+}
+
+func (t *Tail) loaded(load fold.Load, body []byte, err error) {
+	id, class := load.Segment, load.Class
+	t.mu.Lock()
+	t.loadingBytes[class] -= load.Bytes
+	t.mu.Unlock()
 	forget := func() {
 		t.mu.Lock()
 		delete(t.loads, id)

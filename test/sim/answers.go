@@ -208,7 +208,8 @@ type stored struct {
 
 func (s stored) Search(ctx context.Context, searches []archive.Search) { s.index.Search(ctx, searches) }
 
-func (s stored) Body(ctx context.Context, id format.LaneSlot, class store.Class) ([]byte, error) {
+func (s stored) Body(ctx context.Context, load fold.Load) ([]byte, error) {
+	id, class := load.Segment, load.Class
 	if s.term != nil && s.term.Body(id) != nil {
 		return s.term.Body(id), nil
 	}
@@ -228,11 +229,12 @@ func (s stored) SideBySide(count int, do func(i int)) {
 // Body and Load make a term a [lane.Memory].
 func (t *term) Body(id format.LaneSlot) []byte { return t.bodies[id.At] }
 
-func (t *term) Load(id format.LaneSlot, class store.Class) error {
+func (t *term) Load(load fold.Load) error {
+	id := load.Segment
 	if t.Body(id) == nil && !slices.Contains(t.loading, id) {
 		t.loading = append(t.loading, id)
 		t.spawn(func() {
-			if body, err := (stored{node: t.node}).Body(t.ctx, id, class); err == nil {
+			if body, err := (stored{node: t.node}).Body(t.ctx, load); err == nil {
 				t.bodies[id.At] = body
 			}
 			t.loading = slices.DeleteFunc(t.loading, func(other format.LaneSlot) bool { return other == id })
