@@ -17,7 +17,7 @@ import (
 //
 // If none come while its neighbours' still do, it is deserted. That is a guess, since they may
 // only have finished. A wrong one moves lanes that nobody is using, away and back, once: a lane
-// that has stayed idle gives the node nothing to expect.
+// that has stayed idle gives the node nothing to expect. Clients that come in bursts cause one after each.
 
 const (
 	// lately is how long a request shows that clients reach a node.
@@ -83,6 +83,11 @@ type clients struct {
 	followed, askedAnyway bool
 	// wasShut says that its calls to itself have failed in this spell.
 	wasShut bool
+	// late says that its clients had been elsewhere for a while before any came here.
+	late      bool
+	elsewhere lasting
+	// unproven says that nothing has shown its last spell to be more than a pause in its clients' work.
+	unproven bool
 }
 
 // CalledSelf takes the outcome of the call that the View asked for.
@@ -124,6 +129,10 @@ func (c *Core) observeClients() {
 		}
 		k.served.mark(c.now)
 		k.awaited, k.doubted = moment{}, false
+		// Or a job that comes in bursts would keep a sound node out for longer each time.
+		if h := &c.health; k.unproven && h.spell == (spell{}) && c.now-max(k.steadySince, h.fitSince) >= steadyClients {
+			k.unproven, h.spells = false, 0
+		}
 	}
 	if news.Asked {
 		k.asked.mark(c.now)
@@ -132,6 +141,9 @@ func (c *Core) observeClients() {
 		if r := c.lane(l.Lane); l.Visited || r.Holdings.Shards&news.Shards != 0 {
 			r.visited.mark(c.now)
 		}
+	}
+	if c.health.spell.condition == format.Deserted {
+		c.weighSpell()
 	}
 	// Clients that wait for the store send no more.
 	if c.self.Condition != format.Ready || c.health.lag >= suspectLag.AtLeast {
@@ -215,15 +227,27 @@ func (c *Core) noteDesertion() {
 	k := &c.health.clients
 	k.given, k.followed, k.askedAnyway = sortedKeys(c.claims), false, k.asked.within(desertedAfter-outdoneFor, c.now)
 	k.awaited, k.doubted, k.quiet, k.wasShut = moment{}, false, lasting{}, k.shut()
+	k.elsewhere, k.late, k.unproven = lasting{}, false, false
 	for _, id := range k.given {
 		c.lanes[id].visited = moment{}
 	}
 }
 
+// weighSpell is for each tick of one. A cut shows in an address that is shut, or in clients that
+// come back well after they turned up elsewhere.
+func (c *Core) weighSpell() {
+	k, began := &c.health.clients, c.health.spell.began
+	k.followed = k.followed || slices.ContainsFunc(k.given, func(id format.LaneID) bool { return c.lanes[id].visited.happened })
+	came := k.served.after(began) || k.asked.after(began)
+	if !came {
+		k.late = k.elsewhere.has(k.followed, c.now, steadyClients)
+	}
+	k.unproven = !k.wasShut && !(came && k.late)
+}
+
 // clientsMayBeBack reports whether a deserted node is to be given work again.
 func (c *Core) clientsMayBeBack() bool {
 	k, began := &c.health.clients, c.health.spell.began
-	k.followed = k.followed || slices.ContainsFunc(k.given, func(id format.LaneID) bool { return c.lanes[id].visited.happened })
 	k.wasShut = k.wasShut || k.shut()
 	quiet := k.quiet.has(!c.othersHaveClients(), c.now, allQuiet)
 	switch lasted := c.now - began; {

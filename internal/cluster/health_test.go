@@ -337,6 +337,36 @@ func TestANodeWhoseOnlyClientStopsIsWronglyDesertedOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestAJobThatComesInBurstsDoesNotMakeSpellsGrow(t *testing.T) {
+	for asks, longest := range map[bool]time.Duration{true: 10 * time.Second, false: blindSpell + time.Second} {
+		n := busyNetwork(t, 3, 0, 1, 2)
+		unfit := make([]lasting, len(n.nodes))
+		for end := n.now + 10*time.Minute; n.now < end; n.run(TickInterval) {
+			inBurst := n.now%(15*time.Second) < 5*time.Second
+			n.busy[1], n.busy[2] = inBurst, inBurst // and lane 0 has a steady client
+			for i, node := range n.nodes {
+				if node.asked = asks && inBurst; unfit[i].has(node.unfit(), n.now, longest) {
+					t.Fatalf("at %v a sound node has been unfit for %v", n.now, longest)
+				}
+			}
+		}
+	}
+}
+
+func TestCutsThatKeepComingBackMakeSpellsGrow(t *testing.T) {
+	n := busyNetwork(t, 3, 0, 1, 2)
+	victim := n.owner(0)
+	for range 5 {
+		victim.ailments = ailments{cut: true}
+		n.run(10 * time.Second)
+		victim.ailments = ailments{asked: true}
+		n.run(15 * time.Second)
+	}
+	if victim.health.spells != 5 {
+		t.Fatalf("%d spells are held against it", victim.health.spells)
+	}
+}
+
 func TestANodeThatLeavesServesUntilItsStandbyIsWarmButNotForEver(t *testing.T) {
 	for _, warms := range []bool{true, false} {
 		n := busyNetwork(t, 2)
