@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -61,7 +62,7 @@ func loadNewest(ctx context.Context, client store.Client, lane format.LaneID, lo
 		case failure != nil && next == tried:
 			return nil, failure
 		}
-		state, err := loadOrOlder(ctx, client, loader, lane, next)
+		state, err := loadOrOther(ctx, client, loader, lane, next)
 		if !errors.Is(err, ErrCollected) {
 			return state, err
 		}
@@ -69,17 +70,20 @@ func loadNewest(ctx context.Context, client store.Client, lane format.LaneID, lo
 	}
 }
 
-// loadOrOlder falls back on the checkpoint before, if the store will not serve this one. The segments between
-// them are kept. If it serves neither, it may be away, and is waited for.
-func loadOrOlder(ctx context.Context, client store.Client, loader Loader, lane format.LaneID, next format.Position) (Fold, error) {
+// loadOrOther falls back on the other of the newest two checkpoints, if the store will not serve this one.
+// If it serves neither, it may be away, and is waited for.
+func loadOrOther(ctx context.Context, client store.Client, loader Loader, lane format.LaneID, next format.Position) (Fold, error) {
 	state, err := loader.Load(ctx, store.Impatient(client), lane, next)
 	if !errors.Is(err, store.ErrGivenUp) {
 		return state, err
 	}
-	before := newestCheckpointRequest(lane)
-	before.After = format.CheckpointKey(lane, next)
-	if older, err := newestCheckpointIn(store.Do(ctx, client, before), lane); err == nil && older != Nowhere {
-		if state, err := loader.Load(ctx, store.Impatient(client), lane, older); err == nil {
+	// Only the newest two have their segments. Newer ones may have come by now, and the one before be a zombie's.
+	newestTwo := newestCheckpointRequest(lane)
+	newestTwo.Limit = 2
+	listing := store.Do(ctx, client, newestTwo)
+	listing.Objects = slices.DeleteFunc(listing.Objects, func(o store.Object) bool { return o.Key == format.CheckpointKey(lane, next) })
+	if other, err := newestCheckpointIn(listing, lane); err == nil && other != Nowhere {
+		if state, err := loader.Load(ctx, store.Impatient(client), lane, other); err == nil {
 			return state, nil
 		}
 	}
