@@ -216,6 +216,52 @@ Tried, and sound:
 - `driftlog chaos --duration 150s --seed 11 --node-flag=--producer-expiry=100ms`, before the fixes above.
 - An open node that could not read the catalog was shut out within a second, by a peer's copy. The renewal of credentials was only read.
 
+## The tests since 0.1
+
+An independent review judged every change from e8c7b86 to 473225d to a fault test, a judge or a promise, and each new test that was changed after it had failed.
+
+**Weaker, or wider than its cause:**
+
+| change | why | now |
+|---|---|---|
+| 449a9a7: 80 s with no checkpoints left the deck after it had failed | It is within the conditions of "readable within 2 s". | **It did not stand, and the system failed it:** `--seed 12 --duration 3m --only "no checkpoints,all but one fail the instant after an ack"` missed the bound in 22 of 1,507 reads, at a load average over 120. Seven were not served in 6 s. |
+| 2f22bf8: a direct read counts while a node hides its readers | It counted whichever node had the fault. | Only if Metadata named that node within the 2 s. A doctored history shows it. |
+| 2f22bf8: a probe whose entry fails takes another | Stricter, but a late answer through the failed entry left the miss unjudged. | A late read is held against the last entry. |
+| f7c96a8, 622cc73: in the simulator a set-aside segment may stay | It could stay for ever. | Only while one of its events does. Never deleting one now fails seed 103. |
+| f7c96a8: a chore may give up a request | That hid any other error joined to it, except damage. | Each part is judged. |
+| 659302d: a producer accepts `ErrNoMoreOffsets` | At any offset, if the bound was lowered. | Only once the partition's producers have made that many events. |
+| b5155c9: an unfit node may take a lane that has no partitions | Eased after it was written. | Restored, and it passes. |
+| 3513b4f: `verify` no longer ran until a pack was deleted | That is the race which it is for. | Restored. It passed three times, in 47 to 69 s of its 90; without that it takes 45 to 49 s. |
+| a8a501d: the soak keeps one spill a partition | Also those of deleted topics. | Only the lasting topic's. The soak was not run again. |
+| af5ece7: a new client for each attempt to make the topic again | A fault of franz-go's, which was not pinned. | `TestFranzGoKeepsToAControllerThatHasFrozen`. The two minutes are stricter than before. |
+
+**The rest:**
+
+| change | verdict |
+|---|---|
+| The checker: DUPLICATE_SEQUENCE_NUMBER, a forgotten member, a stale topic id, several faults at once, untested promises, exited clients | Stricter. |
+| Late on a starved machine | Stricter: 250 ms at most, and only for the tool, the store, and the nodes that were asked. |
+| The front door; KafkaJS's wait; the KIP-848 test | Restored, or pinned on the client as narrowly as [claimed](strict-again.md#each-test-that-was-weakened). Sarama's limit, Java's 40 s, `bench.Patient` and librdkafka's frozen coordinator are still eased. |
+| `make bench`, `make failover`, `make scale` | Stricter, by reading and their unit tests. The search in `linear` takes a failed append to rule out only that rate. An errand that fails still does not fail the soak. |
+| A longer deck, cut in two | More kinds of fault, and fewer copies of each in a run: 384 takeovers in a default run, where twelve minutes had over 500. |
+| The simulator's producers never give up, and `forgetting` now meets bad clocks and throttling; the flood of producers must be taken | Stricter. The errors that they newly accept are retriable, and the time to recover is the same. |
+| More faults and clients in each seed; releases sent in one seed of four | As strict. At 2075dc8 the simulator caught all 27 mutants. After a5df680 the rarest, a probe from before the question, fails 3 seeds of 2,000, as at 0.1. Answering from memory fails 23 of 300, and did 30. |
+| a5df680: the simulator runs the lane's own reads and lookups | Stricter. Every earlier judgement is still made. |
+| 57f158a: the node that is cut off must have had clients for its lanes | As the guarantee says. It is narrower than "any node that clients cannot reach". |
+| bbc8d71: the last node has a cold mirror of its own | As strict: the same bound, and a real mirror leaps first too. |
+| 707a5b0, 47e61b8: tests wait for owners; d5b0c14: a reset, not an end of file | As strict. The first only sets the scene. |
+| 7f20ca8: two tests of groups wait a second more; 38dd092, dd32841, 4981643 | As strict. No assertion was eased. |
+| bd4c5f2, 0bb97f9: upgrades | As strict. Every event is still compared, and the bucket of 0.1 is untouched. |
+| `turnover`: a producer changes its id only with nothing unanswered | As strict. Order is promised for one id. |
+| Guarantee: a retry is recognised while its event is in the log, and the last five batches for a week | Stronger than the hour was. Java still gets no offset for an older batch that has been deleted. |
+| Guarantee: readable within 2 s | Stronger, but for a slow or cut-off owner, where it holds only for a reader that asks another node. Stock clients do not. |
+
+**Reads that are not judged.** Of 3,963 probes in the first ten minutes of a default run, 208 were outside the conditions. For 181 the whole store's reads were slow or failing,
+and these had all 20 that were late. The other 27 went by way of a node that was young or had just met a fault. All were served in time, and 12 had a twin that was judged.
+
+**Found on the way.** Seed 1475 failed. A follower gave up on a checkpoint while newer ones came, fell back on a zombie's, whose segments were gone, and called the lane
+damaged. It now falls back only on one of the newest two (`TestAFollowerThatGivesUpOnACheckpointDoesNotFallBackOnAZombies`).
+
 ## Left
 
 - The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a
