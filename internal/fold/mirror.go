@@ -166,8 +166,8 @@ func Trace(p format.Partition, lane format.LaneID, offset int64, images func(for
 		if between, released := source.between(p); released && !image.state.moves.HasAdopted(source.release()) {
 			return between, true
 		}
-		if image.state.partitions[p] != nil {
-			return image.state.Sight(p, image.unpacked), true
+		if sighting, held := image.Sight(p); held {
+			return sighting, true
 		}
 		if between, released := image.between(p); released && between.Start <= offset && offset < between.End {
 			return between, true
@@ -179,6 +179,14 @@ func Trace(p format.Partition, lane format.LaneID, offset int64, images func(for
 		source, lane = image, to
 	}
 	return Sighting{}, false
+}
+
+// Sight finds a partition only if it is on the image's own lane.
+func (i *Image) Sight(p format.Partition) (_ Sighting, held bool) {
+	if i.state.partitions[p] == nil {
+		return Sighting{}, false
+	}
+	return i.state.Sight(p, i.unpacked), true
 }
 
 // between returns a partition as the lane's outgoing release has it. The image may be nil.

@@ -34,6 +34,8 @@ type Config struct {
 	Budget   *budget.Budget
 	Logger   *slog.Logger
 	Recaller *Recaller
+	// Mirrors confirm answers when an owner cannot. It may be nil.
+	Mirrors *Mirrors
 }
 
 // An Observer hears what happens on a lane: in order, one call at a time, with no lock held.

@@ -210,10 +210,15 @@ func (ms *Mirrors) Lookup(ctx context.Context, from format.LaneID, lookups []*la
 	}
 }
 
+// confirm sends the image after a [fold.Mirror.Confirm], or nil if that fails. The channel must have room.
+func (ms *Mirrors) confirm(id format.LaneID, confirmed chan<- *fold.Image) {
+	ms.ask(id, func(m *mirrored) { m.confirmations = append(m.confirmations, confirmed) })
+}
+
 func (ms *Mirrors) confirmed(ctx context.Context, from format.LaneID) lane.Finder {
 	return lane.Mirrored(from, func(id format.LaneID) *fold.Image {
 		confirmed := make(chan *fold.Image, 1)
-		ms.ask(id, func(m *mirrored) { m.confirmations = append(m.confirmations, confirmed) })
+		ms.confirm(id, confirmed)
 		select {
 		case image := <-confirmed:
 			return image

@@ -3,6 +3,7 @@ package laneio
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,12 +54,12 @@ func (l *Lane) Excerpt(r *lane.Read, atLeastOne bool) lane.Extent {
 
 // ConfirmOutOfRange is [lane.ConfirmOutOfRange].
 func (l *Lane) ConfirmOutOfRange(ctx context.Context, reads []*lane.Read) {
-	lane.ConfirmOutOfRange(ctx, (*host)(l), reads)
+	lane.ConfirmOutOfRange(ctx, &backedHost{lane: l}, reads)
 }
 
 // Lookup is [lane.LookUp].
 func (l *Lane) Lookup(ctx context.Context, lookups []*lane.Lookup) {
-	lane.LookUp(ctx, (*host)(l), stored{&l.config}, lookups)
+	lane.LookUp(ctx, &backedHost{lane: l}, stored{&l.config}, lookups)
 }
 
 // DeleteRecords is [lane.DeleteRecords].
@@ -109,6 +110,53 @@ func (h *host) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighti
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	return h.owner.Sight(partition, leaderEpoch)
+}
+
+// An owner's confirmation is overdue after this many round trips, but never before minConfirmWait.
+const confirmRoundTrips, minConfirmWait = 4, 500 * time.Millisecond
+
+// A backedHost is a host for one confirmation, and the questions that wait for it. An owner confirms nothing
+// until its puts are decided, which may be never while the store serves gets. So when it is overdue
+// a mirror tries too, and the first to succeed gives the answers.
+type backedHost struct {
+	lane  *Lane
+	image *fold.Image
+}
+
+func (h *backedHost) Await(ctx context.Context, confirm func(o *lane.Owner, done func(error))) error {
+	l, mirrors := h.lane, h.lane.config.Mirrors
+	if mirrors == nil {
+		return l.await(ctx, confirm)
+	}
+	answered, confirmed := make(chan error, 1), make(chan *fold.Image, 1)
+	l.step(func(o *lane.Owner) { confirm(o, func(err error) { answered <- err }) })
+	overdue := time.NewTimer(max(minConfirmWait, confirmRoundTrips*l.config.Store.Health().Latency))
+	defer overdue.Stop()
+	for h.image == nil {
+		select {
+		case err := <-answered:
+			return err
+		case <-overdue.C:
+			l.Inspect(mirrors.Seed)
+			mirrors.confirm(l.ID, confirmed)
+		case h.image = <-confirmed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (h *backedHost) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighting, error) {
+	// The owner still says whether the client has come to the right node.
+	p, err := (*host)(h.lane).Sight(partition, leaderEpoch)
+	if err != nil || h.image == nil {
+		return p, err
+	}
+	if p, held := h.image.Sight(partition); held {
+		return p, nil
+	}
+	return fold.Sighting{}, lane.ErrNotOwner
 }
 
 // maxSeeksAtOnce bounds the seeks of one request that are reading segments.

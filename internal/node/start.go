@@ -95,6 +95,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.producerIDs = catalog.NewProducerIDs(n.store)
 	n.lanes = n.laneConfig(ctx)
 	n.mirrors = laneio.NewMirrors(n.lanes, n.config.memory().leaps())
+	n.lanes.Mirrors = n.mirrors
 	n.assembleRelay()
 	n.shards = shard.NewHost(shard.Config{
 		StoreTime: n.store.Time, WriteVersion: n.WriteVersion, MaxBytes: int(n.config.memory().groups), Logger: n.logger,

@@ -45,6 +45,27 @@ func TestTheLastNodeServesEverythingFromAStoreThatTakesNoPuts(t *testing.T) {
 	}
 }
 
+// Its heartbeats land, so it has no reason to give its lanes up, and no other node would do better.
+func TestAnOwnerWhoseSegmentsDoNotLandStillTellsReadersWhereToStart(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true})
+	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 4)
+	payments.produce(ctx, cluster.Brokers(), 40)
+
+	noSegments := localstore.Faults{Kinds: []localstore.Kind{localstore.Put}, KeyContains: "segments/", ErrorBeforeShare: 1}
+	must(t, cluster.Admin.SetFaults(ctx, localstore.Everyone, noSegments))
+	connect(t, cluster.Brokers()).Produce(ctx, &kgo.Record{Topic: payments.name}, nil)
+	waitToSay(ctx, t, cluster.Nodes()[0], "/metrics", `driftlog_unfit{why="stuck"} 1`)
+	if held := payments.audit(ctx, cluster.Brokers()); held != 40 {
+		t.Fatalf("the topic holds %d events, not 40", held)
+	}
+	beyond := connect(t, cluster.Brokers(), kgo.ConsumeResetOffset(kgo.NoResetOffset()),
+		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{payments.name: {0: kgo.NewOffset().At(1000)}}))
+	if err := beyond.PollFetches(ctx).Err(); !errors.Is(err, kerr.OffsetOutOfRange) {
+		t.Fatalf("a reader past the end is told %v", err)
+	}
+}
+
 func TestAnyNodeServesAReaderThatInsistsButDoesNotKeepIt(t *testing.T) {
 	ctx := begin(t)
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
