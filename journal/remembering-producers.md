@@ -59,6 +59,8 @@ build on a predecessor's parts would save that, but the predecessor may be a zom
   (seed 116 of that day's code).
 - **"Timestamps tell a new start from a retry."** Not once the first batch has been deleted, as a seed with timestamps that run backwards showed.
   Only Java retries so late, and it never starts again within an epoch, so that one case goes by the kind of client.
+- **"An answer is void once its spill has been rewritten."** A search that took longer than a busy partition's spill lasted was then begun
+  again for ever (seed 3729 of that day's code). Only the producer's own next batch, or a move, changes its entry.
 - An entry can leave the table between an append's being accepted and its being folded, if a spill's notice is in the slot before.
   The segment then has to carry the entry although it was in memory.
 
@@ -67,3 +69,20 @@ duplicates, which clients take for success. A batch now counts as a retry from t
 
 ## Figures
 
+`make scale SCENARIO=turnover` is a tenth of Kestrel's producers at their own rate: 4,000 of them, 60,000 events/s into 512 partitions,
+each replaced every ten minutes. Three nodes of 1 GiB, the store and the load shared one machine of eight cores for 25 minutes, and a node was killed every three.
+
+| | |
+|---|---|
+| appends that failed, answers that were wrong | 0, 0 |
+| of the events' bytes: checkpoints' roots, their parts, spills | 0.20%, 2.23%, 0.23% |
+| entries in memory | level at 3.0 to 3.3 million, which was all the room there was |
+| appends that looked at a spill, cached or not | about 3% |
+| peak resident memory | 906 MiB |
+| ack p99 | 375 ms |
+
+An earlier run reported two events out of order. The load had given a producer its new id while events were unanswered, and no order is promised
+between two ids. It now waits until none is.
+
+A node of 128 MiB takes two million new producers without refusing one, and a successor recognises their retries
+(`TestAFloodOfNewProducersIsTakenWithinMemoryAndNoneIsForgotten`). Java's first ack in a topic that was made again comes within a second.

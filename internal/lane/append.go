@@ -131,6 +131,9 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 		if last != nil && !isAhead && (!inTable || last.Offset < c.spilling) {
 			o.carry(a, *last)
 		}
+		if a.recalled != nil {
+			a.recalled.Overtaken = true
+		}
 		c.producers[sequence.Producer] = uncommitted{producers.After(last, sequence), o.Drafting().Slot}
 		return true
 	case producers.Retry:
@@ -158,7 +161,7 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 // knowsSpilled reports whether the append has what the spill says of its producer. If not, it sees to the answer.
 func (o *Owner) knowsSpilled(c *cursor, a *Append, spill format.SpillRef) bool {
 	switch r := a.recalled; {
-	case r == nil || r.Spill != spill || r.Lost && r.Batch != producers.NameOf(a.Batch):
+	case r == nil || !r.Holds(spill, o.leaderEpochOf(a.Partition)) || r.Lost && r.Batch != producers.NameOf(a.Batch):
 		o.recall(a, spill, c.end)
 	case r.Err != nil:
 		o.turnAway(c, a, ErrUnrecalled)

@@ -22,8 +22,11 @@ func (p producerOf) compare(q producerOf) int {
 // recall makes an append wait for the store.
 func (o *Owner) recall(a *Append, spill format.SpillRef, before int64) {
 	o.recalling[producerOf{a.Partition, a.Batch.ProducerID()}] = []*Append{a}
-	o.recalls = append(o.recalls, &producers.Recall{Partition: a.Partition, Batch: producers.NameOf(a.Batch), Spill: spill, Before: before})
+	o.recalls = append(o.recalls, &producers.Recall{Partition: a.Partition, Batch: producers.NameOf(a.Batch), Spill: spill, Before: before,
+		LeaderEpoch: o.leaderEpochOf(a.Partition)})
 }
+
+func (o *Owner) leaderEpochOf(p format.Partition) int32 { return o.State().LeaderEpoch(p) }
 
 // waitBehind reports whether an earlier append of the same producer waits, and then makes this one wait too.
 func (o *Owner) waitBehind(a *Append) bool {
@@ -44,7 +47,11 @@ func (o *Owner) Recalled(r *producers.Recall) {
 	waiting := o.recalling[producer]
 	delete(o.recalling, producer)
 	if c := o.cursors[r.Partition]; c != nil {
-		c.placed = append(c.placed[max(0, len(c.placed)+len(r.Followers)-maxPlaced):], r.Followers...)
+		found := r.Followers
+		if r.Finding == producers.Original { // its client may have given up waiting, and be about to ask again
+			found = append(found, producers.PlacedBatch{BatchName: r.Batch, Offset: r.Offset})
+		}
+		c.placed = append(c.placed[max(0, len(c.placed)+len(found)-maxPlaced):], found...)
 	}
 	for _, a := range waiting {
 		a.recalled = r

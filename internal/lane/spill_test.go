@@ -413,3 +413,23 @@ func TestASearchReadsLittleOfALogWhoseTimestampsAreAllTheSame(t *testing.T) {
 		}
 	}
 }
+
+func TestARewriteOfItsSpillDoesNotMakeAnAppendAskAgain(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	work := owner.newChores(nil)
+	owner.commit(0)
+	owner.spillAll(work, DefaultLimits.Spills)
+	next := owner.event(1)
+	r := owner.recalls[0]
+	r.Consult(func() (*format.Spill, error) {
+		return producers.ReadSpill(t.Context(), s, store.Live, payments, r.Spill)
+	})
+	owner.send(8, 0, 0, 1)
+	owner.flush()
+	owner.spillAll(work, DefaultLimits.Spills)
+	owner.recalls = nil
+	owner.Recalled(r)
+	owner.flush()
+	s.wantOffset(next, 2)
+}

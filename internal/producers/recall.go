@@ -19,7 +19,10 @@ type Recall struct {
 	// Spill is the one that would have the producer. It is zero if the table has.
 	Spill format.SpillRef
 	// Before is an offset after the producer's last batch.
-	Before int64
+	Before      int64
+	LeaderEpoch int32
+	// Overtaken says that a batch of the producer has been accepted since.
+	Overtaken bool
 
 	// Entry is what the spill has. If that is or may have been lost, the log stands in for it.
 	Entry  *format.Producer
@@ -57,6 +60,12 @@ const (
 	LaterBatch          // one that follows it, and was made no earlier
 	NoBatch             // none of these
 )
+
+// Holds reports whether the answer is true of the spill that has the producer now. A rewrite leaves
+// an entry as it was, and must not void the answer: a search can take longer than a spill lasts.
+func (r *Recall) Holds(spill format.SpillRef, leaderEpoch int32) bool {
+	return r.Spill == spill || r.Spill.Producers > 0 && r.Damage == nil && r.Err == nil && !r.Overtaken && r.LeaderEpoch == leaderEpoch
+}
 
 // Consult looks for the producer in its spill, and reports whether the log must be searched too.
 func (r *Recall) Consult(read func() (*format.Spill, error)) (search bool) {

@@ -78,6 +78,7 @@ func (a *audit) checkHoldings() {
 			break
 		} else if number == maxRounds {
 			a.err = errRestless
+			break
 		}
 		for _, m := range misplaced {
 			if s := (subject{partition: m.partition}); !m.isShard && !a.counted[m.partition] && open[s] == nil {
@@ -141,7 +142,7 @@ func (c *laneAudit) checkPartition(r *round, p *format.PartitionState, root *for
 		c.report.Partitions++
 		c.report.Events += p.End - p.Start
 	}
-	r.found[s] = slices.Concat(r.found[s], c.checkEvents(p, root, upTo), c.checkSpills(p))
+	r.found[s] = slices.Concat(r.found[s], c.checkEvents(p, root, upTo), c.checkSpills(p, earlier))
 }
 
 func (c *laneAudit) checkHeld(r *round) {
