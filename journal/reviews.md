@@ -262,6 +262,35 @@ and these had all 20 that were late. The other 27 went by way of a node that was
 **Found on the way.** Seed 1475 failed. A follower gave up on a checkpoint while newer ones came, fell back on a zombie's, whose segments were gone, and called the lane
 damaged. It now falls back only on one of the newest two (`TestAFollowerThatGivesUpOnACheckpointDoesNotFallBackOnAZombies`).
 
+## Breaking reads without an owner, and nodes that half work
+
+An independent review, with real processes and franz-go, on a crowded machine. Each figure is of one run.
+
+| found | now |
+|---|---|
+| With puts under `segments/` refused for everyone, ListOffsets went unanswered for the 120 s that we watched, so no new consumer could start. An owner confirms nothing while a put is undecided, and keeps its lane if its heartbeats land. | After 0.5 s a mirror tries too, and the first to confirm answers. |
+| The last of eight nodes mirrored 470 MiB that was not yet packed. It reached 608 MiB with `--memory 256MiB`, and got 6.6 GB from the store. Segments being read back were bounded by count, and pushed each other out. | They take their room in the tail first, and are read ahead for two fetches: 196 MiB, 0.6 GB, and 9.1 s in place of 13.3. |
+| A job that wrote for 5 s in every 15, beside one steady client, had two sound nodes of three `deserted` at each pause. Their spells doubled, to 32 s within three minutes. | A spell that nothing shows to be a cut is forgiven once clients are back. Each then ended with its pause. |
+| A full shard refused commits, and left new partitions unassigned, without a word. | A warning, `driftlog_full_shards` and an alert. |
+
+Found and left:
+
+- That job still moves two lanes at each pause. Its slowest ack took 0.11 s. A node cannot tell a pause from a cut in the 10 s that it has.
+- **A node that alone cannot get packs keeps its lanes**, and is ready. A consumer had half of a topic after 30 s. The node logs each failure, but judges itself only by its puts.
+- A store that was bad for all still made nodes call themselves `stuck`: with 0.2 MB/s for each request, with 15 requests a second, and with 30% of requests 4 to 6 s late.
+  All were back once it mended. A delay of 1 to 4 s, and 70% errors, moved nothing.
+- A mirror serves events that DeleteRecords has just removed, until its next look.
+- By reading: a mirror that starts cold does not fall back on the older checkpoint, as a follower does. And `driftlog upgrade` with no node running records no security, until a secured node starts.
+
+Tried, and sound:
+
+- Two runs of 150 s with kills, pauses of up to 20 s, refused puts, a node that came and went, 10 s of retention and DeleteRecords, asking every node directly. There was no stale
+  answer among 3,385 to ListOffsets, no gap or wrong byte in 62,767 events, and no false one among 244 OFFSET_OUT_OF_RANGE. `driftlog verify` passed 55 times meanwhile.
+- Members with 10 s sessions kept their places through 25 s without the store, on one node and on three, and through 25 s of refused segments.
+- A topic that was deleted while it had no owner gave none of its events. `make test-upgrade` passed.
+
+ACLs on mirrored reads, TLS, and groups under churn were only read.
+
 ## Left
 
 - The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a
