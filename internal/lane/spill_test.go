@@ -433,3 +433,25 @@ func TestARewriteOfItsSpillDoesNotMakeAnAppendAskAgain(t *testing.T) {
 	owner.flush()
 	s.wantOffset(next, 2)
 }
+
+func TestARetryIsAnsweredAlthoughItsSpillIsRewrittenDuringEverySearch(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	work := owner.newChores(nil)
+	for sequence := range int32(2 * format.RetryWindow) {
+		owner.commit(sequence)
+	}
+	owner.spillAll(work, DefaultLimits.Spills)
+	retry := owner.event(1)
+	for other := int64(100); len(owner.recalls) > 0 && other < 110; other++ {
+		r := owner.recalls[0]
+		if owner.recalls = owner.recalls[1:]; work.Recall(t.Context(), r) {
+			work.Search(t.Context(), r)
+			owner.finish(owner.send(other, 0, 0, 1))
+			owner.spillAll(work, DefaultLimits.Spills)
+		}
+		owner.Recalled(r)
+		owner.collect()
+	}
+	s.wantOffset(retry, 1)
+}
