@@ -55,4 +55,10 @@ ranges, and how late a relay may be.
 - The code that had never been simulated broke no promise in the first 3,000 seeds. One of 600 with a raise failed, because the last node waited
   for a mirror that another simulated reader held. That same run passes with "sim: the last node reads from a cold mirror of its own".
 
+The new runs also met two older defects:
+
+- **A producer could wait for ever.** Its old retry was searched for in the log for 2 to 3 s, its spill was rewritten meanwhile, and the owner began again,
+  with the search. A recall's answer now outlasts a rewrite of its spill.
+- **A follower fell back on a zombie's checkpoint**, whose segments had been collected, and reported damage. It now falls back only on one of the newest two.
+
 It still does not run `laneio.Mirrors.Read`, which decides by the age of a look whether a reader waits or is sent elsewhere, nor the chores' schedule.
