@@ -38,6 +38,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [names-and-a-damaged-lane](names-and-a-damaged-lane.md) | Each deletion points at the one before it in its class, so the chain can say whether a name is free. |
 | [groups](groups.md) | A group's state changes at once, and each reply waits for the chain. |
 | [sessions](sessions.md) | A silent member's deadline is in the chain, so a takeover does not start its session again. |
+| [tenants](tenants.md) | A shard holds any state machine that has keys of its own. Groups are the first. |
 
 ## Reading, and old data
 
@@ -78,6 +79,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [failing-by-chance](failing-by-chance.md) | How CI could fail on a good commit: librdkafka on a frozen coordinator and the nudges that free it, KafkaJS near its limit, and cold takeovers. |
 | [reviews](reviews.md) | What independent readers found, and whether each changed fault test is as strict as before. |
 | [strict-again](strict-again.md) | Each weakened fault test is restored, or pinned on its client. An untested promise or a missed target fails the run. |
+| [the-rig-apart](the-rig-apart.md) | The fault rig is `driftlog-chaos`, and no part of the binary that users run. |
 | [local-store](local-store.md) | The stand-in for S3 keeps bytes outside the heap, so that it is never what a benchmark measures. |
 | [keeping-the-bench-out-of-its-figures](keeping-the-bench-out-of-its-figures.md) | The load generator times itself, and says when it was late. |
 | [a-run-from-many-machines](a-run-from-many-machines.md) | Acks and reads on different machines are compared by sums over blocks of offsets. What each large run found. |
