@@ -3,15 +3,10 @@ package transport
 import (
 	"bytes"
 	"context"
-	"time"
 )
 
-const (
-	// burstWindow is how close two requests must arrive to be expected to be answered together.
-	burstWindow = 2 * time.Millisecond
-	// keptOutboxPieces is the most that an idle connection keeps room for.
-	keptOutboxPieces = 8
-)
+// keptOutboxPieces is the most that an idle connection keeps room for.
+const keptOutboxPieces = 8
 
 // unlockAndWrite releases mu, and sends the replies whose turn has come. Promises are kept
 // through it, so it never waits: what the socket cannot take is left to a goroutine.
@@ -22,15 +17,8 @@ func (c *Conn) unlockAndWrite() {
 		return
 	}
 	c.hasWriter = true
-	next := c.first.next
-	inBurst := next != nil && !next.answered && next.arrived-c.first.arrived < burstWindow
 	c.mu.Unlock()
-	if inBurst {
-		// By the time that a goroutine runs, the burst is answered and one write carries it all.
-		go c.write(0)
-	} else {
-		c.write(0)
-	}
+	c.write(0)
 }
 
 // write is the connection's writer until no reply is ready. The first sent calls are done with.
