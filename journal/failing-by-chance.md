@@ -22,7 +22,7 @@ requests to the frozen node take 45 or 60 s to do so. Under `make chaos` it is u
 So the checker is as it was, and about one fault run in fifty can still fail on this.
 
 It still can, since reads stopped waiting for an owner. `driftlog chaos --seed 3 --duration 200s --rate 300 --clients librdkafka --only "down to one node,ancient zombie"`
-dealt those two in that order seven times, among many frozen nodes, and the group rebalanced once.
+dealt those two in that order seven times, among many frozen nodes, and the group rebalanced once. [A lifeline](a-lifeline.md) has since closed most of that gap.
 
 ## Nudges
 

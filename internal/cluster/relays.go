@@ -15,6 +15,13 @@ func (c *Core) SetReading(reading format.Reading) {
 	c.self.Reading, c.dirty = reading, c.dirty || !reading.Equal(stated)
 }
 
+// OwnsAll reports whether no node but that broker owns a partition.
+func (v *View) OwnsAll(broker int32) bool {
+	return !slices.ContainsFunc(v.Lanes, func(r Route) bool {
+		return r.Owner != nil && r.Owner.Broker != broker && len(r.Holdings.Partitions) > 0
+	})
+}
+
 // Relays are the reachable nodes that a partition's owner has appointed.
 func (v *View) Relays(p format.Partition) (relays []*format.Member) {
 	owner, _ := v.Leader(p)

@@ -78,3 +78,43 @@ func TestARelaySendsAReaderBackBothWays(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestLibrdkafkaIsNotSentBackAlongItsLifelineToASilentOwner(t *testing.T) {
+	s := startTCP(t)
+	s.fake.change(func() {
+		s.fake.relaying, s.fake.lifeline.holds, s.fake.lifeline.ownerSilent = map[format.Partition]bool{events(0): true}, true, true
+		s.fake.faults[events(0)] = lane.ErrNotOwner
+	})
+	for software, want := range map[string]int{"librdkafka": 1, "apache-kafka-java": 2} {
+		c, req := s.dial(), fetchRequestAt(12, 0, 0)
+		c.introduce(software, "4.4.0")
+		if got := c.fetch(req); len(got) != want || got[1].ErrorCode != 0 {
+			t.Errorf("%s got %+v", software, got)
+		}
+	}
+}
+
+func TestLibrdkafkaMustAskForMetadataWhenItsLifelinesOwnerIsReplaced(t *testing.T) {
+	s := startTCP(t)
+	s.fake.change(func() { s.fake.faults[events(0)] = lane.ErrNotOwner })
+	c := s.dial()
+	c.introduce("librdkafka", "2.16.1")
+	hinted := func() bool { return c.fetch(fetchRequestAt(fetchHintsVersion, 0))[0].CurrentLeader.LeaderID >= 0 }
+	if !hinted() {
+		t.Fatal("it gets no hint to begin with")
+	}
+	if s.fake.change(func() { s.fake.lifeline.ownerSilent = true }); hinted() {
+		t.Error("it got a hint")
+	}
+}
+
+func TestANudgeSparesALifeline(t *testing.T) {
+	s := startTCP(t)
+	s.fake.change(func() { s.fake.lifeline.holds = true })
+	c := s.dial()
+	c.introduce("librdkafka", "2.16.1")
+	s.nudges.Add(1)
+	if got := c.fetch(fetchRequestAt(12, 0, 0)); got[0].ErrorCode != 0 || got[1].ErrorCode != codeRetry {
+		t.Errorf("got %+v", got)
+	}
+}

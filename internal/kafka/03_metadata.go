@@ -45,6 +45,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	// Routes that were read earlier would leave right behind a refusal that has newer ones.
 	// librdkafka can then stay with the old owner for good: see journal/strict-again.md.
 	callOf(ctx).AwaitTurn()
+	defer connOf(ctx).noteMetadata()
 
 	resp := metadataReply{kmsg.NewPtrMetadataResponse(), make([]partitionList, len(topics))}
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID

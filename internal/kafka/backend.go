@@ -78,7 +78,9 @@ type Routes interface {
 type Reader struct {
 	// Steerable says that it would follow to a relay, and find its way back.
 	Steerable bool
-	Zone      string // its rack, if any
+	// NeedsLifeline says that it would lose its session if it read from one node only, and that froze.
+	NeedsLifeline bool
+	Zone          string // its rack, if any
 }
 
 // Relaying says when a reader should use another node than a partition's owner (KIP-392).
@@ -89,6 +91,9 @@ type Relaying interface {
 	Steer(zone string, read *lane.Read) (relay int32, steered bool)
 	// SteeredFrom names the owner, for a refused read whose client takes this node for its relay.
 	SteeredFrom(read *lane.Read) (owner int32, ok bool)
+	// Lifeline says whether this node relays a partition for the only owner that there is, and whether
+	// the owner for which it relayed has lately fallen silent.
+	Lifeline(p format.Partition) (holds, ownerSilent bool)
 	// Sent is told what a fetch was answered with.
 	Sent(reader Reader, reads []lane.Read)
 }

@@ -32,6 +32,8 @@ type conn struct {
 
 	// produced is for [conn.onlyWrites].
 	produced atomic.Bool
+	// learningUpTo is an instant: see learningTime.
+	learningUpTo atomic.Int64
 	// acked is for [lane.Append.Reconnected].
 	acked partitionSet
 	// midstream is for [lane.Append.Repeated].

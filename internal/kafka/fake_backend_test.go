@@ -44,8 +44,9 @@ type fakeBackend struct {
 	settled   bool                      // AwaitOwners has been called
 	holding   bool                      // appends wait in held
 	held      []*lane.Append
-	relayed   map[format.Partition]bool // by otherBroker, for this node
-	relaying  map[format.Partition]bool // by this node, for otherBroker
+	relayed   map[format.Partition]bool         // by otherBroker, for this node
+	relaying  map[format.Partition]bool         // by this node, for otherBroker
+	lifeline  struct{ holds, ownerSilent bool } // of events(0)
 	silent    []int32
 }
 
@@ -367,6 +368,12 @@ func (b *fakeBackend) SteeredFrom(read *lane.Read) (int32, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return otherBroker.ID, b.relaying[read.Partition]
+}
+
+func (b *fakeBackend) Lifeline(p format.Partition) (holds, ownerSilent bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return p == events(0) && b.lifeline.holds, p == events(0) && b.lifeline.ownerSilent
 }
 
 func (b *fakeBackend) Sent(Reader, []lane.Read) {}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/format"
 	"driftlog/internal/workaround"
 )
 
@@ -65,10 +66,13 @@ func (s *Server) nudgeUntilShutdown() {
 }
 
 // nudge refuses a partition that could have been read, if the connection is owed that. The fetch
-// then has fewer reads than partitions, and so does not wait.
-func (f *fetch) nudge(p *fetchPartition) {
+// then has fewer reads than partitions, and so does not wait. A lifeline is spared, since the refusal would end it.
+func (f *fetch) nudge(p *fetchPartition, partition format.Partition) {
 	c, nudges := f.call.conn, f.server.nudges.Load()
-	if p.code == 0 && c.nudges != nudges && c.gets(workaround.Nudge) {
+	if p.code != 0 || c.nudges == nudges || !c.gets(workaround.Nudge) {
+		return
+	}
+	if holds, _ := f.lifeline(partition); !holds {
 		c.nudges = nudges
 		p.code = codeRetry
 	}

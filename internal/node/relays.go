@@ -29,17 +29,29 @@ func (n *Node) followAppointments(ctx context.Context) {
 
 // appointRelays decides who serves the readers of this node's partitions, and tells the cluster.
 func (n *Node) appointRelays(ctx context.Context) {
-	for sleep(ctx, relay.RollInterval) {
-		view := n.cluster.View()
-		picture := relay.Picture{Self: view.Self, Holds: func(p format.Partition) bool { return n.laneOf(p) != nil }}
-		for _, m := range view.Members {
-			if m.ID != n.self.ID && m.Condition == format.Ready {
-				picture.Others = append(picture.Others, m)
-			}
-		}
+	for ctx.Err() == nil {
+		picture := n.relayPicture(n.cluster.View())
 		reading := n.source.Roll(picture)
 		n.cluster.Update(func(c *cluster.Core) { c.SetReading(reading) })
+
+		// Lifelines do not wait for the next roll.
+		interval, cancel := context.WithTimeout(ctx, relay.RollInterval)
+		n.await(interval, func(v *cluster.View) bool {
+			return v.OwnsAll(n.self.Broker) && len(n.relayPicture(v).Others) > len(picture.Others)
+		})
+		cancel()
 	}
+}
+
+func (n *Node) relayPicture(view *cluster.View) relay.Picture {
+	picture := relay.Picture{Self: view.Self, OwnsAll: view.OwnsAll(n.self.Broker)}
+	picture.Holds = func(p format.Partition) bool { return n.laneOf(p) != nil }
+	for _, m := range view.Members {
+		if m.ID != n.self.ID && m.Condition == format.Ready {
+			picture.Others = append(picture.Others, m)
+		}
+	}
+	return picture
 }
 
 // Excerpt implements [relay.Log].
@@ -80,6 +92,10 @@ func (n *Node) SteeredFrom(read *lane.Read) (owner int32, ok bool) {
 	return owner, ok
 }
 
+func (n *Node) Lifeline(p format.Partition) (holds, ownerSilent bool) {
+	return n.relay.Lifeline(n.cluster.View(), p)
+}
+
 // ownerOfStray is for a reader that knows the leader epoch, and so the owner, and yet asks here.
 // librdkafka can take a former owner for its preferred replica, and no error makes it leave.
 func (n *Node) ownerOfStray(read *lane.Read) (id int32, ok bool) {
@@ -100,6 +116,9 @@ func (n *Node) Sent(reader kafka.Reader, reads []lane.Read) {
 				n.source.Sent(reader.Zone, read)
 			}
 		}
+	}
+	if reader.NeedsLifeline && n.cluster.View().OwnsAll(n.self.Broker) {
+		n.source.NeedsLifeline(reader.Zone, reads)
 	}
 	n.source.Count(own + relayed)
 	n.metrics.sentAsOwner.Add(float64(own))

@@ -23,7 +23,7 @@ const (
 )
 
 // Copies are what a node has of other nodes' partitions, as a pure state machine. Times are readings
-// of any clock that does not go back. Read, Sent, SteeredFrom, Len and each feed's Poll may run side by side.
+// of any clock that does not go back. Read, Sent, SteeredFrom, Lifeline, Len and each feed's Poll may run side by side.
 type Copies struct {
 	memoryBytes int64
 	copies      map[format.Partition]*partitionCopy
@@ -51,7 +51,10 @@ type Feed struct {
 func (f *Feed) Ended() bool { return len(f.copies) == 0 }
 
 // An origin is the owner that last steered a partition's readers here.
-type origin struct{ broker, leaderEpoch int32 }
+type origin struct {
+	broker, leaderEpoch int32
+	heardAt             time.Duration
+}
 
 type arrival struct {
 	copy  *partitionCopy
@@ -217,7 +220,7 @@ func (cs *Copies) extend(c *partitionCopy, u *update, polledAt time.Duration) {
 	if c.extent, c.next = u.extent, u.next; u.next >= u.extent.End {
 		c.currentUpTo = polledAt + maxStaleness
 	}
-	cs.origins[u.partition] = origin{c.feed.Owner.Broker, u.extent.LeaderEpoch}
+	cs.origins[u.partition] = origin{c.feed.Owner.Broker, u.extent.LeaderEpoch, polledAt}
 	for _, batches := range u.batches {
 		bytes := int64(len(batches)) + runOverheadBytes
 		c.runs = append(c.runs, run{u.next, batches})

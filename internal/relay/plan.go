@@ -54,7 +54,11 @@ func (s *Steering) withdraw(now time.Duration, picture Picture) {
 		}
 		theirs := relay.Reading.Sending
 		a.swampedRolls = streak(a.swampedRolls, theirs > mean*hotPercent/100 && theirs > s.sending.perSecond+a.sending.perSecond)
-		if a.zone == "" && (s.coolRolls > coolRolls || a.swampedRolls > swampedRolls) {
+		needless := s.coolRolls > coolRolls || a.swampedRolls > swampedRolls
+		if a.lifeline {
+			needless = !picture.OwnsAll
+		}
+		if a.zone == "" && needless {
 			delete(s.appointments, id)
 		}
 	}

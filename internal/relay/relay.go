@@ -87,6 +87,13 @@ func (r *Relay) SteeredFrom(p format.Partition, leaderEpoch int32) (broker int32
 	return r.copies.SteeredFrom(p, leaderEpoch)
 }
 
+// Lifeline is [Copies.Lifeline].
+func (r *Relay) Lifeline(view *cluster.View, p format.Partition) (holds, ownerSilent bool) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.copies.Lifeline(r.now(), view, p)
+}
+
 // Copies is [Copies.Len].
 func (r *Relay) Copies() int {
 	r.mu.RLock()

@@ -56,6 +56,13 @@ func (s *Source) Sent(zone string, read *lane.Read) {
 	}
 }
 
+// NeedsLifeline is [Steering.NeedsLifeline].
+func (s *Source) NeedsLifeline(zone string, reads []lane.Read) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.steering.NeedsLifeline(s.now(), zone, reads)
+}
+
 // Roll is [Steering.Roll].
 func (s *Source) Roll(picture Picture) format.Reading {
 	s.mu.Lock()

@@ -37,6 +37,7 @@ type Steering struct {
 	appointments map[format.Appointment]*appointment
 	// zoneRelays lets a new reader join the others of its zone without waiting for a Roll.
 	zoneRelays map[zoneOf]format.NodeID
+	lifelines  map[uint64]*lifeline // by consumer
 
 	sending  rate // all that the node sends to readers and relays
 	rolledAt time.Duration
@@ -73,6 +74,8 @@ type appointment struct {
 	broker int32
 	// zone is set if the relay is there to keep reads within it.
 	zone string
+	// lifeline says that it is there for as long as this node owns every partition.
+	lifeline bool
 	// live says that the relay is sent new batches. Readers of old data need only the root.
 	live     bool
 	coverage coverage
@@ -96,7 +99,10 @@ func (r *rate) roll(elapsed time.Duration) {
 
 // NewSteering takes the traffic a second from which on a node looks for help. With 0 it never does.
 func NewSteering(busyBytes int64) *Steering {
-	return &Steering{busyBytes: busyBytes, readers: map[readerID]*reader{}, appointments: map[format.Appointment]*appointment{}}
+	return &Steering{
+		busyBytes: busyBytes, readers: map[readerID]*reader{},
+		appointments: map[format.Appointment]*appointment{}, lifelines: map[uint64]*lifeline{},
+	}
 }
 
 func (s *Steering) isBusy() bool { return s.busyBytes > 0 && s.sending.perSecond > s.busyBytes }
@@ -135,6 +141,7 @@ func (s *Steering) Steer(now time.Duration, zone string, read *lane.Read) (broke
 		return 0, false
 	}
 	r.here, r.stayRolls, r.seenAt, r.holdUpTo = false, 0, now, now+steerAgainAfter
+	s.introduce(now, r)
 	read.Start, read.End = a.coverage.Start, a.coverage.End
 	return a.broker, true
 }
@@ -181,6 +188,8 @@ type Picture struct {
 	Others []*format.Member
 	// Holds reports whether this node owns a partition.
 	Holds func(format.Partition) bool
+	// OwnsAll says that no other node owns any.
+	OwnsAll bool
 }
 
 // Roll takes what the node has sent since the last one, makes its decisions, and returns what to state.
@@ -194,6 +203,7 @@ func (s *Steering) Roll(now time.Duration, sentBytes int64, picture Picture) for
 	s.withdraw(now, picture)
 	present := s.rollReaders(now, elapsed, picture)
 	s.keepInZones(now, present, picture)
+	s.keepLifelines(now, picture)
 	s.spread(now, present, picture)
 	s.zoneRelays = map[zoneOf]format.NodeID{}
 	for id, a := range s.appointments {

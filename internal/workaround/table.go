@@ -9,6 +9,7 @@ const (
 	RepeatOffsetFetch
 	NoRacks
 	Nudge
+	Lifeline
 	OwnersForWriters
 	LateRetries
 	NeverRelay
@@ -66,6 +67,12 @@ var table = []workaround{
 		problem: "A consumer asks for Metadata only when a request fails, so it waits out its timeouts on a frozen node.",
 		remedy:  "Each other node answers one partition of one fetch with NOT_LEADER_OR_FOLLOWER, though it still serves it.",
 		code:    "kafka/nudge.go", journal: "failing-by-chance.md#nudges",
+	},
+	{
+		name: "lifeline", member: Lifeline, affects: []releases{librdkafka.from("2.10.0")},
+		problem: "A consumer that reads from one node only cannot be nudged, and loses its session if that node freezes.",
+		remedy:  "While one node owns every partition, the consumer reads two of them through another.",
+		code:    "relay/lifeline.go", journal: "a-lifeline.md",
 	},
 	{
 		name: "owners-for-writers", member: OwnersForWriters, affects: []releases{java.all(), librdkafka.all()},

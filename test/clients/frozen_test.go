@@ -28,6 +28,30 @@ func TestLibrdkafkaOutlivesAFrozenCoordinatorWithoutARebalance(t *testing.T) {
 	r.stop(consumer)
 }
 
+// The cluster grew from one node, and has too little load for any partition to move.
+func TestLibrdkafkaOutlivesTheOnlyOwnerFreezingWithoutARebalance(t *testing.T) {
+	r := newRigWithin(t, fewPartitions, patience, func(r *rig) { r.firstNodes = 1 })
+	r.must(Librdkafka.Install())
+	owner, consumer := r.cluster.Nodes()[0], r.startConsumer(Librdkafka, nil)
+	r.waitToRead(r.produce(Librdkafka, loadOf("early", eventsPerLoad), nil), consumer)
+
+	added, err := r.cluster.AddNodes(r.ctx, 1)
+	r.must(err)
+	producer := r.startProducer(FranzGo, nil)
+	stopSending := r.keepSending(producer, steadyLoad)
+	r.waitToRelay(added[0])
+	r.waitToRead(r.finish(producer, stopSending()), consumer)
+
+	r.brokers = []string{owner.KafkaAddr, added[0].KafkaAddr}
+	r.freezeCoordinator()
+	r.waitToRead(r.produce(Librdkafka, loadOf("late", eventsPerLoad), nil), consumer)
+	r.waitFor("the group to commit everything", r.committedToEnd)
+	if lost := consumer.gaveUp(); lost > 0 {
+		t.Errorf("the consumer gave up %d partitions", lost)
+	}
+	r.stop(consumer)
+}
+
 func (r *rig) waitForEveryNodeToLead() {
 	r.Helper()
 	r.waitFor("every node to own a partition", func() bool {

@@ -61,6 +61,7 @@ type rig struct {
 	name       string
 	partitions int
 	drivers    []*recorder
+	firstNodes int
 	nodeFlags  []string
 	security   []kgo.Opt // for the admin client
 }
@@ -74,7 +75,7 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(cancel)
-	r := &rig{T: t, ctx: ctx, partitions: partitions, name: fmt.Sprintf("payments-%d-%d", os.Getpid(), rigCount.Add(1))}
+	r := &rig{T: t, ctx: ctx, partitions: partitions, firstNodes: nodes, name: fmt.Sprintf("payments-%d-%d", os.Getpid(), rigCount.Add(1))}
 	for _, option := range options {
 		option(r)
 	}
@@ -94,7 +95,7 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...
 func (r *rig) startCluster() {
 	var err error
 	r.cluster, err = localcluster.Start(r.ctx, localcluster.Config{
-		Binary: driftlog, Dir: r.TempDir(), Nodes: nodes, InMemory: true, Node: localcluster.Options{Flags: r.nodeFlags},
+		Binary: driftlog, Dir: r.TempDir(), Nodes: r.firstNodes, InMemory: true, Node: localcluster.Options{Flags: r.nodeFlags},
 		Latency: localstore.Span{Min: 30 * time.Millisecond, Max: 150 * time.Millisecond},
 	})
 	r.must(err)
