@@ -182,6 +182,11 @@ func (w *world) unrouted(p format.Partition, running []*node) string {
 	return ""
 }
 
+// releasing holds while a lane has begun to change hands, and has no new epoch to show for it.
+func (n *node) releasing() bool {
+	return n.core != nil && slices.ContainsFunc(n.view().Self.Claims, func(claim format.Claim) bool { return claim.Releasing })
+}
+
 func (w *world) awaitCalm() {
 	epochs, since := -1, w.now
 	w.runUntil(calmBound+calmPeriod, lookInterval, func() string {
@@ -189,7 +194,7 @@ func (w *world) awaitCalm() {
 		if opened != epochs {
 			epochs, since = opened, w.now
 		}
-		if w.now-since < calmPeriod {
+		if w.now-since < calmPeriod || slices.ContainsFunc(w.runningNodes(), (*node).releasing) {
 			return "lanes still change hands"
 		}
 		return ""
