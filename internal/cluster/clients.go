@@ -131,7 +131,8 @@ func (c *Core) observeClients() {
 		k.awaited, k.doubted = moment{}, false
 		// Or a job that comes in bursts would keep a sound node out for longer each time.
 		if h := &c.health; k.unproven && h.spell == (spell{}) && c.now-max(k.steadySince, h.fitSince) >= steadyClients {
-			k.unproven, h.spells = false, 0
+			k.unproven = false
+			delete(h.spells, format.Deserted)
 		}
 	}
 	if news.Asked {
@@ -243,6 +244,7 @@ func (c *Core) weighSpell() {
 		k.late = k.elsewhere.has(k.followed, c.now, steadyClients)
 	}
 	k.unproven = !k.wasShut && !(came && k.late)
+	k.quiet.has(!c.othersHaveClients(), c.now, allQuiet) // so that it runs during the least wait, not after
 }
 
 // clientsMayBeBack reports whether a deserted node is to be given work again.

@@ -19,8 +19,8 @@ import (
 //	Deserted   its clients have vanished, and its neighbours' have not            a client comes: see clients.go
 //
 // The rest is common. An unfit node gives up its lanes and takes none. It comes back on that
-// proof, but never before a wait that doubles with each spell. And while no neighbour is fit, it
-// serves as well as it can.
+// proof, but never before a wait that doubles with each spell of its kind. And while no neighbour is
+// fit, it serves as well as it can.
 
 const (
 	// lagFactor is how many times the usual lag a node must have to be stuck: see stuckLag.
@@ -68,8 +68,8 @@ type health struct {
 	clients clients
 
 	spell spell
-	// spells counts those that have not been forgiven, and fitSince is when the last ended.
-	spells   int
+	// spells counts those of each kind that have not been forgiven, and fitSince is when the last ended.
+	spells   map[format.Condition]int
 	fitSince time.Duration
 }
 
@@ -145,16 +145,17 @@ func (c *Core) judge() {
 
 func (c *Core) beginSpell(condition format.Condition) {
 	h := &c.health
-	if h.spell == (spell{}) && c.now-h.fitSince > forgiveAfter {
-		h.spells = 0
+	if h.spells == nil || h.spell == (spell{}) && c.now-h.fitSince > forgiveAfter {
+		h.spells = map[format.Condition]int{}
 	}
-	h.spell, h.spells = spell{condition, c.now, max(h.lagBytes, minTrialBytes)}, h.spells+1
+	h.spell = spell{condition, c.now, max(h.lagBytes, minTrialBytes)}
+	h.spells[condition]++
 	c.noteDesertion()
 }
 
-// doubled is a wait, doubled for each earlier spell.
+// doubled is a wait, doubled for each earlier spell of this one's kind.
 func (c *Core) doubled(wait time.Duration) time.Duration {
-	for i := 1; i < c.health.spells && wait < longestSpell; i++ {
+	for i := 1; i < c.health.spells[c.health.spell.condition] && wait < longestSpell; i++ {
 		wait *= 2
 	}
 	return min(wait, longestSpell)

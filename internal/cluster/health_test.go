@@ -362,8 +362,28 @@ func TestCutsThatKeepComingBackMakeSpellsGrow(t *testing.T) {
 		victim.ailments = ailments{asked: true}
 		n.run(15 * time.Second)
 	}
-	if victim.health.spells != 5 {
-		t.Fatalf("%d spells are held against it", victim.health.spells)
+	if spells := victim.health.spells[format.Deserted]; spells != 5 {
+		t.Fatalf("%d spells are held against it", spells)
+	}
+}
+
+func TestSpellsOfBeingStuckDoNotLengthenOneOfBeingDeserted(t *testing.T) {
+	n := busyNetwork(t, 3, 0, 1, 2)
+	victim := n.owner(0)
+	victim.noSegments = true
+	n.run(time.Minute)
+	victim.noSegments = false
+	n.run(time.Minute)
+	n.wantEvenlyOwned()
+	for id := range victim.claims {
+		n.busy[id] = false
+	}
+	if n.run(desertedAfter + 300*time.Millisecond); !victim.unfit() {
+		t.Fatal("it does not miss its clients")
+	}
+	n.busy = nil
+	if n.run(lately + allQuiet + 300*time.Millisecond); victim.unfit() {
+		t.Fatal("all clients have finished, and it is still deserted")
 	}
 }
 
