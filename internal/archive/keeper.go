@@ -125,9 +125,11 @@ func (w *walk) startBySize(root *format.Root, log Log) int64 {
 
 // release passes the sections that end by start, and adds their packs to packs while there is room.
 // A page that cannot be read is passed whole, which leaves the packs below it to a sweep.
+// With none left it goes on to start itself, which the lanes that a partition has left learn in no other way.
 func (w *walk) release(root *format.Root, start int64, packs map[format.PackID]bool) (released int64) {
 	released = root.Released
-	w.visit(root, released, func(ref format.Ref) step {
+	full := false
+	done := w.visit(root, released, func(ref format.Ref) step {
 		switch {
 		case max(ref.Base, released) >= start:
 			return stop
@@ -136,12 +138,18 @@ func (w *walk) release(root *format.Root, start int64, packs map[format.PackID]b
 			return pass
 		case ref.Level > format.SectionLevel:
 			return enter
-		case ref.End > start || !packs[ref.Pack] && len(packs) == maxReleasePacks:
+		case ref.End > start:
+			return stop
+		case !packs[ref.Pack] && len(packs) == maxReleasePacks:
+			full = true
 			return stop
 		}
 		released, packs[ref.Pack] = ref.End, true
 		return pass
 	})
+	if done && !full {
+		released = max(released, min(start, root.End()))
+	}
 	return released
 }
 

@@ -135,6 +135,20 @@ func TestRetentionBySizeKeepsAtLeastTheLimitAndLittleMore(t *testing.T) {
 	}
 }
 
+// A lane that the partition has left learns from that mark alone when a segment that it set aside may go.
+func TestTheReleasedMarkReachesAStartThatIsInsideASection(t *testing.T) {
+	l := newTestLane(t)
+	for range 3 {
+		l.append(part(0), 10, 0)
+	}
+	l.must(l.pack(PackBytes))
+	l.starts[part(0)] = 2
+	l.must(errors.Join(l.expire(), l.sweep()))
+	if l.checkReadable(); l.history.Root(part(0)).Released != 2 {
+		t.Fatalf("the root is %+v", l.history.Root(part(0)))
+	}
+}
+
 func TestAQuietLaneDoesNotPileUpPacks(t *testing.T) {
 	l := newTestLane(t)
 	const interval, days = 25 * time.Second, 2

@@ -96,5 +96,5 @@ func (s *State) Retains(run format.Run) bool {
 		return run.Base+run.Count > p.Start
 	}
 	root := s.history.Root(run.Partition)
-	return root != nil && run.Base+run.Count > root.Released
+	return root != nil && max(run.Base, root.Released) < min(run.Base+run.Count, root.End())
 }
