@@ -19,7 +19,10 @@ import (
 
 const (
 	groupErrorVersion = 2 // before it, each partition carries the group's error
-	manyGroupsVersion = 8
+	// aiokafka speaks up to this one, and yet reads only the partitions' errors. It takes a partition
+	// that is left out to have no commit, and so repeats or skips events.
+	lastPartitionErrorVersion = 3
+	manyGroupsVersion         = 8
 )
 
 type (
@@ -170,7 +173,7 @@ func singleGroup(req *kmsg.OffsetFetchRequest) askedGroup {
 }
 
 func singleGroupResponse(req *kmsg.OffsetFetchRequest, fetched kmsg.OffsetFetchResponseGroup) kmsg.Response {
-	if fetched.ErrorCode != 0 && req.Version < groupErrorVersion {
+	if fetched.ErrorCode != 0 && req.Version <= lastPartitionErrorVersion {
 		for _, topic := range req.Topics {
 			refused := fetchedTopic{Topic: topic.Topic}
 			for _, index := range topic.Partitions {
@@ -179,11 +182,14 @@ func singleGroupResponse(req *kmsg.OffsetFetchRequest, fetched kmsg.OffsetFetchR
 			fetched.Topics = append(fetched.Topics, refused)
 		}
 	}
-	resp := &kmsg.OffsetFetchResponse{ErrorCode: fetched.ErrorCode}
+	resp, partitionCode := &kmsg.OffsetFetchResponse{ErrorCode: fetched.ErrorCode}, fetched.ErrorCode
+	if req.Version >= groupErrorVersion && partitionCode == kerr.CoordinatorNotAvailable.Code {
+		partitionCode = kerr.NotCoordinator.Code // aiokafka gives up on the other
+	}
 	for _, topic := range fetched.Topics {
 		outcome := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
 		for _, p := range topic.Partitions {
-			p.ErrorCode = cmp.Or(fetched.ErrorCode, p.ErrorCode)
+			p.ErrorCode = cmp.Or(partitionCode, p.ErrorCode)
 			outcome.Partitions = append(outcome.Partitions, kmsg.OffsetFetchResponseTopicPartition(p))
 		}
 		resp.Topics = append(resp.Topics, outcome)

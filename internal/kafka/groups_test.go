@@ -280,6 +280,22 @@ func TestASilentStoreIsNeverTakenForHavingNoCommits(t *testing.T) {
 	})
 }
 
+func TestAClientThatReadsOnlyThePartitionsErrorsIsToldToAskAgain(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.storeDown = true })
+		c := s.dial()
+		for _, version := range []int16{2, 3} {
+			resp := ask[*kmsg.OffsetFetchResponse](c, &kmsg.OffsetFetchRequest{
+				Version: version, Group: ledger, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "events", Partitions: []int32{0}}},
+			})
+			if len(resp.Topics) != 1 || len(resp.Topics[0].Partitions) != 1 {
+				t.Fatalf("v%d leaves the partition out: %+v", version, resp)
+			}
+			expectCode(t, version, resp.Topics[0].Partitions[0].ErrorCode, kerr.NotCoordinator)
+		}
+	})
+}
+
 func TestQuestionsStandInForHeartbeatsButNotForEver(t *testing.T) {
 	const session = 10 * time.Second
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
