@@ -17,7 +17,10 @@ import (
 //
 // If none come while its neighbours' still do, it is deserted. That is a guess, since they may
 // only have finished. A wrong one moves lanes that nobody is using, away and back, once: a lane
-// that has stayed idle gives the node nothing to expect. Clients that come in bursts cause one after each.
+// that has stayed idle gives the node nothing to expect. Clients that come in bursts, and stay
+// connected between them, cause one after each.
+//
+// Clients that hang up here and at a neighbour at once have finished, unless some keep asking the way.
 
 const (
 	// lately is how long a request shows that clients reach a node.
@@ -28,6 +31,8 @@ const (
 	desertedAfter, outdoneFor = 3500 * time.Millisecond, time.Second
 	// outaskedFor is longer than a new job takes from its first Metadata to its first append.
 	outaskedFor = 3 * time.Second
+	// insistedFor is longer than a new job's questions last, and is what a stock franz-go leaves between two.
+	insistedFor = 5 * time.Second
 	// steadyClients is how long they must have kept coming to be missed.
 	steadyClients = 2 * time.Second
 	// visitLife is how long a request shows that a lane has clients. An idle consumer makes one in 5 s.
@@ -48,6 +53,11 @@ type Clients struct {
 	// Served says that one has appended, read or kept its place in a group, or waits in a fetch.
 	// Asked says that one has asked where a topic or a group is. A health check does neither.
 	Served, Asked bool
+	// Reached says that one has asked for an offset, or to join a group. It shows that
+	// they can come, and is no reason to expect them again.
+	Reached bool
+	// Left says that a connection has closed on which one was served, and Connected that some such is open.
+	Left, Connected bool
 	// Shards has a bit for each whose groups they were members of.
 	Shards uint64
 }
@@ -63,12 +73,16 @@ func (m moment) after(t time.Duration) bool       { return m.happened && m.at > 
 func (m moment) within(d, now time.Duration) bool { return m.after(now - d) }
 
 type clients struct {
-	served, asked moment
+	served, asked, left moment
+	// finished says that they have all hung up, just as some did at a neighbour.
+	finished bool
+	// sought is when neighbours were first asked the way after that, and after any client came here.
+	sought moment
 	// steadySince is when they began to come with no gap of desertedAfter.
 	steadySince time.Duration
 	// awaited is when the clients of something that was handed to this node should have come.
 	awaited moment
-	// attentiveSince is when this node was last paused, or no place to send them to.
+	// attentiveSince is when this node was last paused, or no place to send them to, or reached by one.
 	attentiveSince           time.Duration
 	outdone, outasked, quiet lasting
 	// doubted says that its last spell was no wrong guess, and ended only because all clients paused.
@@ -147,9 +161,10 @@ func (c *Core) observeClients() {
 		c.weighSpell()
 	}
 	// Clients that wait for the store send no more.
-	if c.self.Condition != format.Ready || c.health.lag >= suspectLag.AtLeast {
+	if news.Reached || c.self.Condition != format.Ready || c.health.lag >= suspectLag.AtLeast {
 		k.attentiveSince = c.now
 	}
+	c.observeLeaving()
 	s := &c.health.signs
 	s.Served, s.Asked, s.Visited = k.served.within(lately, c.now), k.asked.within(lately, c.now), nil
 	for _, id := range sortedKeys(c.claims) {
@@ -158,6 +173,32 @@ func (c *Core) observeClients() {
 		}
 	}
 	s.Missing = !s.Served && c.expectsClients() <= c.now
+}
+
+// observeLeaving tells a job that ends from a cut, which closes this node's connections alone, or none.
+// A neighbour's client may leave just then by chance, but those that were cut off go on asking.
+func (c *Core) observeLeaving() {
+	k, news, own := &c.health.clients, c.local.Clients, &c.health.signs
+	if news.Left {
+		k.left.mark(c.now)
+	}
+	own.Left = k.left.within(lately, c.now)
+	if news.Served || news.Connected {
+		k.finished = false
+	}
+	if own.Left && !news.Connected && slices.ContainsFunc(c.fitNeighbours(), func(s Signs) bool { return s.Left }) {
+		k.finished = true
+	}
+	switch {
+	case !k.finished || news.Asked || news.Reached:
+		k.sought = moment{}
+	case !k.sought.happened && c.othersAreAsked():
+		k.sought.mark(c.now)
+	}
+}
+
+func (c *Core) othersAreAsked() bool {
+	return slices.ContainsFunc(c.fitNeighbours(), func(s Signs) bool { return s.Asked })
 }
 
 // noteVisits takes a neighbour's [Signs.Visited].
@@ -177,6 +218,7 @@ func (c *Core) awaitClientsOf(r *laneRecord) {
 	if hasClients && !k.awaited.within(missedFor, c.now) {
 		k.awaited.mark(c.now + followTime)
 	}
+	k.finished = k.finished && !r.visited.within(lately, c.now)
 }
 
 // expectsClients says since when, or Never.
@@ -213,7 +255,8 @@ func (c *Core) deserted() bool {
 	// differs from its having finished only in that it keeps asking, everywhere but here.
 	outasked := asked > unasked && !own.Asked
 	first, second := k.outdone.has(waiting && outdone, c.now, outdoneFor), k.outasked.has(waiting && outasked, c.now, outaskedFor)
-	return first || second
+	insisted := asked > 0 && k.sought.happened && c.now-k.sought.at >= insistedFor
+	return (first || second) && (!k.finished || insisted || k.shut())
 }
 
 func oneIf(holds bool) int {

@@ -46,8 +46,8 @@ type Signs struct {
 	Lag time.Duration
 	// TrialBytes, if set, asks for a trial of that size.
 	TrialBytes int64
-	// Served and Asked are as in [Clients], lately. Missing says that it expects clients and has none.
-	Served, Asked, Missing bool
+	// Served, Asked and Left are as in [Clients], lately. Missing says that it expects clients and has none.
+	Served, Asked, Left, Missing bool
 	// Visited are those of its lanes whose clients would follow them to another node.
 	Visited []format.LaneID
 	// Unfit holds through a spell, even while the node serves for want of a better one.

@@ -16,11 +16,13 @@ type ailments struct {
 	stuckSince                    map[format.LaneID]time.Duration
 	// cut keeps all clients from it, and shut its own calls too. asked has a client ask it for Metadata.
 	cut, shut, asked bool
+	// reached has a client ask it for offsets, and left closes a connection in the next tick.
+	reached, left bool
 }
 
 // work stands in for the node's clients, its lanes' puts and its trials.
 func (n *network) work(node *testNode) {
-	node.local.Owned, node.local.Clients = nil, Clients{Asked: node.asked && !node.cut}
+	node.local.Owned, node.local.Clients = nil, Clients{Asked: node.asked && !node.cut, Reached: node.reached && !node.cut, Left: node.left}
 	since := map[format.LaneID]time.Duration{}
 	for id := range node.claims {
 		signs := lane.Signs{Lane: id, Visited: n.busy[id] && !node.cut}
@@ -33,7 +35,7 @@ func (n *network) work(node *testNode) {
 		}
 		node.local.Owned, node.local.Clients.Served = append(node.local.Owned, signs), node.local.Clients.Served || signs.Visited
 	}
-	node.stuckSince = since
+	node.stuckSince, node.left, node.local.Clients.Connected = since, false, node.local.Clients.Served
 	if node.health.trial.running && !node.noTrials {
 		node.TrialEnded()
 	}
@@ -322,6 +324,49 @@ func TestClientsThatComeAndGoMoveNothing(t *testing.T) {
 			play(n)
 			n.run(3 * time.Minute)
 			n.wantTakeovers(0)
+		})
+	}
+}
+
+func TestAJobThatHangsUpEverywhereMovesNothingThoughTheNextIsSlowToStart(t *testing.T) {
+	n := busyNetwork(t, 3, 0, 1, 2)
+	n.busy[1], n.busy[2] = false, false // and the next job's coordinator has lane 0
+	for _, node := range n.nodes {
+		node.left = true
+	}
+	n.run(time.Second)
+	n.owner(0).asked = true
+	n.run(3 * time.Second)
+	n.owner(0).asked = false
+	n.run(3 * time.Minute)
+	n.wantTakeovers(0)
+}
+
+func TestANodeThatIsOnlyAskedForOffsetsKeepsItsLane(t *testing.T) {
+	n := busyNetwork(t, 3, 0, 1, 2)
+	n.busy[0], n.owner(0).reached = false, true
+	n.run(3 * time.Minute)
+	n.wantTakeovers(0)
+}
+
+func TestACutThatClosesConnectionsIsNotTakenForAJobsEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		byChance, shut bool
+		within         time.Duration
+	}{
+		"only they close":                 {false, false, desertedAfter},
+		"one closes at a neighbour too":   {true, false, insistedFor},
+		"that, and it cannot call itself": {true, true, desertedAfter},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := busyNetwork(t, 3, 0, 1, 2)
+			victim := n.owner(0)
+			witness := n.but(victim)[0]
+			victim.cut, victim.shut, victim.left, witness.left = true, c.shut, true, c.byChance
+			for began := n.now; n.now < began+c.within+500*time.Millisecond; n.run(TickInterval) {
+				witness.asked = (n.now-began)%(5*time.Second) == 0 // as a stock franz-go does
+			}
+			n.wantEvenlyOwned(n.but(victim)...)
 		})
 	}
 }

@@ -63,6 +63,7 @@ func (s Signs) encode(e *format.Encoder) {
 	e.Uint(uint64(s.TrialBytes))
 	e.Bool(s.Served)
 	e.Bool(s.Asked)
+	e.Bool(s.Left)
 	e.Bool(s.Missing)
 	format.EncodeList(e, s.Visited, (*format.Encoder).Lane)
 	e.Bool(s.Unfit)
@@ -71,7 +72,7 @@ func (s Signs) encode(e *format.Encoder) {
 func decodeSigns(d *format.Decoder) Signs {
 	const maxLagMillis = 1 << 40
 	lag := time.Duration(d.UintUpTo(maxLagMillis)) * time.Millisecond
-	return Signs{lag, d.Uint62(), d.Bool(), d.Bool(), d.Bool(), format.DecodeList(d, (*format.Decoder).Lane), d.Bool()}
+	return Signs{lag, d.Uint62(), d.Bool(), d.Bool(), d.Bool(), d.Bool(), format.DecodeList(d, (*format.Decoder).Lane), d.Bool()}
 }
 
 // Frame is whatever one node sends another at a time, with its length before it.

@@ -14,7 +14,7 @@ import (
 )
 
 func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbeatRequest) {
-	s.config.Visits.noteMember(req.Group)
+	c.conn.noteMember(req.Group)
 	beat := group.ConsumerHeartbeatRequest{
 		Group:            req.Group,
 		From:             identity(req.MemberID, req.InstanceID, req.MemberEpoch),

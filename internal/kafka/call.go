@@ -48,7 +48,7 @@ func (c *call) Start() error {
 	s := c.conn.server
 	if p := c.decoded; p != nil {
 		c.decoded = nil
-		s.count(c.api)
+		c.count()
 		p.submitAtOnce(c)
 		return nil
 	}
@@ -57,7 +57,7 @@ func (c *call) Start() error {
 		return nil
 	}
 	body, err := c.readHeader()
-	if s.count(c.api); err == nil {
+	if c.count(); err == nil {
 		err = c.api.handler.start(s, c, body)
 	}
 	if err != nil {
@@ -66,11 +66,9 @@ func (c *call) Start() error {
 	return nil
 }
 
-func (s *Server) count(api *servedAPI) {
-	if api.key == kmsg.Produce || api.key == kmsg.Fetch {
-		raise(&s.config.Visits.served)
-	}
-	api.requests.Inc()
+func (c *call) count() {
+	c.conn.noteRequest(c.api.key)
+	c.api.requests.Inc()
 }
 
 func (c *call) flexible() bool { return c.version >= c.api.firstFlexible }

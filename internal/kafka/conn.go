@@ -30,6 +30,8 @@ type conn struct {
 	login    login
 	clientID string
 
+	// visit is its part in the server's [Visits].
+	visit atomic.Int32
 	// produced is for [conn.onlyWrites].
 	produced atomic.Bool
 	// learningUpTo is an instant: see learningTime.

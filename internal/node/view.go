@@ -50,8 +50,8 @@ func (n *Node) local() cluster.Local {
 		Lanes:        snapshot.Lanes(),
 		WriteVersion: n.WriteVersion(),
 		Serving:      n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
+		Clients:      cluster.Clients(n.visits.Take()),
 	}
-	local.Clients.Served, local.Clients.Asked, local.Clients.Shards = n.visits.Take()
 	for _, l := range *n.owned.Load() {
 		local.Owned = append(local.Owned, l.TakeSigns())
 	}

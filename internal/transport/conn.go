@@ -131,6 +131,7 @@ func (c *Conn) Close() {
 	} else {
 		c.socket.close()
 	}
+	c.protocol.Closed()
 	c.server.forget(c)
 }
 

@@ -12,6 +12,8 @@ type Protocol interface {
 	NewRequest() Request
 	// Sweep is called at least every SweepInterval, for the protocol's own deadlines.
 	Sweep(now Instant)
+	// Closed is called once, whichever side has closed the connection. Requests may still be running.
+	Closed()
 }
 
 // A Plan is how a frame is to be read.

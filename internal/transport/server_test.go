@@ -19,6 +19,7 @@ func (echo) Plan(frameBytes int, _ []byte) (Plan, error) {
 
 func (e echo) NewRequest() Request { return &echoRequest{echo: e} }
 func (echo) Sweep(Instant)         {}
+func (echo) Closed()               {}
 
 type echoRequest struct {
 	Call

@@ -1,0 +1,35 @@
+package kafka
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func TestOnlyAConnectionThatWasServedIsMissed(t *testing.T) {
+	visits := new(Visits)
+	inVirtualTime(t, Config{Visits: visits}, func(t *testing.T, s *testServer) {
+		expect := func(after string, want Visited) {
+			t.Helper()
+			synctest.Wait()
+			got := visits.Take()
+			if got.Shards = 0; got != want {
+				t.Fatalf("after %s: %+v", after, got)
+			}
+		}
+		monitor, first, second := s.dial(), s.dial(), s.dial()
+		monitor.listOffset(1, latestTimestamp)
+		monitor.Close()
+		expect("a question", Visited{Reached: true})
+		for _, member := range []*rawClient{first, first, second} {
+			ask[*kmsg.HeartbeatResponse](member, &kmsg.HeartbeatRequest{Group: ledger})
+		}
+		expect("heartbeats", Visited{Served: true, Connected: true})
+		first.Close()
+		expect("one has left", Visited{Left: true, Connected: true})
+		second.Close()
+		expect("both have left", Visited{Left: true})
+		expect("that", Visited{})
+	})
+}
