@@ -122,6 +122,11 @@ func TestStaticMemberReturnsWithoutARebalance(t *testing.T) {
 		r.waitForEqualShares(steady)
 		crashing := r.startConsumer(client, as("crashing"))
 		r.waitForEqualShares(steady, crashing)
+		// A cooperative member has its share a generation before the other does, and is told of that last one too.
+		r.waitFor("the first member to finish the rebalance", func() bool {
+			changes := steady.all(Assigned, Revoked)
+			return changes[len(changes)-1].Kind == Assigned
+		})
 		changesBefore := len(steady.all(Assigned, Revoked))
 
 		crashing.stopped = true
