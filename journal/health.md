@@ -38,6 +38,14 @@ What went wrong on the way:
 - **Forgetting a lane's clients when part of it moved.** The busiest node is the one that sheds, and two seeds in 400 had a move meet the cut.
 - **A stray request.** The fault run's proxy can let a request through as it resets the connection. We take that to be why one node came back
   7 s into its cut. While its address is shut, it now wants steady clients.
+- **A job that ends as another starts.** aiokafka asks its coordinator for 512 commits a few at a time, and no other node for anything meanwhile. So after
+  a producer had finished, two nodes of three were deserted, and the coordinator moved when they came back. Our first guess was that some of
+  its requests went uncounted. Questions about offsets and joins now do count, but those two nodes had none. What they had seen was connections closing.
+  That alone proves nothing: the fault run's proxy closes them in good order too. But a job closes them at several nodes at once, and a cut at one. Lest
+  a neighbour's client have left by chance, the node still yields if only others are asked the way, 5 s apart. A client that keeps its connections and says
+  nothing still looks like one that is cut off. The simulator has no connections, so only the core's own tests have this rule.
+- **What those moves showed of aiokafka 0.14.** It overlooks a group's error in OffsetFetch, takes that for no commit, and resets its position. It is now given
+  the error for each partition too. And if its coordinator moves just as it closes, it retries its last commit for ever. We have no cure for that.
 
 A node also calls its own advertised address. Its path need not be the clients', so an answer proves nothing. But an address that used to answer, and has
 stopped, is the only sign of a cut that begins while the node is idle, and its return is the only sign of a cut's end that needs no client. Without it the node
