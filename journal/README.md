@@ -15,6 +15,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [twins](twins.md) | A late put is sent a second time, since one slow put holds up every ack behind it. |
 | [pairs](pairs.md) | While the store has stragglers, a busy lane puts each segment twice at once, and flushes half as often. |
 | [ack-spacing](ack-spacing.md) | Acks to a client whose window is full are spread out, which lowers p99 and raises the median. |
+| [tuning](tuning.md) | What each tuning mechanism buys, on three stores. Waits are so many round trips of the store as measured. |
 | [producers](producers.md) | A gap in sequences gets a retriable error wherever a fault could have caused it. An entry costs under 100 bytes. |
 | [remembering-producers](remembering-producers.md) | A partition forgets no producer. Idle ones are spilled to the store, old retries are found in the log, and checkpoints hold only what has changed. |
 | [connections](connections.md) | Connections are served from our own epoll, in a round every millisecond. |

@@ -56,7 +56,7 @@ and was overtaken by a put sent a whole round trip after it. A queue or a stall 
 since pairs would feed a queue. Each straggler turns pairs on for 400 answers, and up to 2,000 can be saved. So a store with 1% in
 the tail is paired nearly always, and a stray one costs nine seconds of a p99 that is 8 ms worse.
 
-Even then `lane.Budget` sends single puts for a lane that is quiet (under eight waiters a flush), that takes over 60 MB/s, whose
+Even then the `Budget` sends single puts for a lane that is quiet (under eight waiters a flush), that takes over 60 MB/s, whose
 interval is over 50 ms, or whose node is in debt, as it is with two busy lanes. After a pair the lane waits two intervals, so the bill
 does not change. The first version let the budget set that wait. It gained 6 ms under the tail for 11% more puts, and in one 30 s run
 a node made 50.1 a second, as it spent its savings too.

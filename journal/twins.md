@@ -32,7 +32,7 @@ The default is now `--twins auto`, which is late twins until the store has strag
 ## What is late
 
 A percentage of the 90th percentile of the last 64 answers of about that size. The 99th would be set by the very
-tail that is to be cut. With `latePercent` changed, under the tail, two runs of 12,000 flushes each:
+tail that is to be cut. With that percentage changed, under the tail, two runs of 12,000 flushes each:
 
 | late at | p99, ms | p99.9 | puts a flush |
 |---|---|---|---|
