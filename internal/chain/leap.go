@@ -10,8 +10,12 @@ import (
 
 // These are for a follower that serves readers, and never takes over.
 
-// leapHeadBytes takes the place of HeadGuessBytes when hundreds of slots are read at once.
-const leapHeadBytes = 8 << 10
+const (
+	// leapHeadBytes takes the place of HeadGuessBytes when hundreds of slots are read at once.
+	leapHeadBytes = 8 << 10
+	// leapPages bounds one leap, so that other lanes get their turn.
+	leapPages = 8
+)
 
 // Seed takes a committed state that this node had anyway, which saves reading up to it.
 func (f *Follower) Seed(state Fold) {
@@ -21,24 +25,36 @@ func (f *Follower) Seed(state Fold) {
 	}
 }
 
-// Leap is CatchUp for a follower that may be far behind. It takes three round trips however many slots
-// and epochs follow the newest checkpoint, because it lists them.
-func (f *Follower) Leap(ctx context.Context) error {
+// Leap is CatchUp for a follower that may be far behind. It takes three round trips for as many slots and
+// epochs as one listing holds, and one more for each further page. After leapPages it stops, and reports more.
+func (f *Follower) Leap(ctx context.Context) (more bool, err error) {
 	from, err := NewestCheckpoint(ctx, f.client, f.lane)
 	if err != nil {
-		return err
+		return false, err
 	}
 	behind := f.state == nil || f.next().Before(from)
 	if !behind {
 		from = f.next()
 	}
-	listing := f.client.Start(ctx, slotsFromRequest(f.lane, from))
+	request := slotsFromRequest(f.lane, from)
+	listing := f.client.Start(ctx, request)
 	if behind {
 		if err := f.restart(ctx, from); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return f.foldListed(ctx, listing.Wait())
+	for page := 1; ; page++ {
+		listed, before := listing.Wait(), f.next()
+		if more = len(listed.Objects) == request.Limit; more && page < leapPages {
+			request.After = listed.Objects[request.Limit-1].Key
+			listing = f.client.Start(ctx, request)
+		}
+		if err := f.foldListed(ctx, listed); err != nil || f.next() == before {
+			return false, err
+		} else if !more || page == leapPages {
+			return more, nil
+		}
+	}
 }
 
 func (f *Follower) restart(ctx context.Context, checkpoint format.Position) error {

@@ -23,6 +23,8 @@ type laneRecord struct {
 	// vacancy and transit are for its readers: see readers.go.
 	vacancy vacancy
 	transit lasting
+	// missedBefore is what MissedCheckpoints began at when this node last took the lane: see stale.go.
+	missedBefore uint8
 }
 
 var unknownHoldings = &format.Holdings{AsOf: format.Position{Epoch: format.NoEpoch}}
@@ -54,7 +56,7 @@ func (c *Core) noteClaims(statement *format.Member) {
 // Observed takes an open record that was read in the store.
 func (c *Core) Observed(lane format.LaneID, epoch format.Epoch, owner format.NodeID) {
 	if r := c.lane(lane); epoch > r.Epoch {
-		r.Claim = format.Claim{Lane: lane, Epoch: epoch, Load: r.Load, Holdings: r.Holdings}
+		r.Claim = format.Claim{Lane: lane, Epoch: epoch, Load: r.Load, Holdings: r.Holdings, MissedCheckpoints: r.MissedCheckpoints}
 		r.owner, r.stated, c.dirty = owner, false, true
 	}
 }
@@ -68,6 +70,7 @@ func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
 		c.awaitClientsOf(r)
 	}
 	r.visited = moment{}
+	c.inheritMissed(r)
 	c.SetWarm(lane, format.NoEpoch)
 	c.dirty = true
 }

@@ -13,7 +13,9 @@ import (
 type ailments struct {
 	// noSegments and noTrials never land, and noReads keeps it from following or taking a lane.
 	noSegments, noTrials, noReads bool
-	stuckSince                    map[format.LaneID]time.Duration
+	// checkpoints is how those of each of its lanes are going, if not well.
+	checkpoints *lane.Checkpoints
+	stuckSince  map[format.LaneID]time.Duration
 	// cut keeps all clients from it, and shut its own calls too. asked has a client ask it for Metadata.
 	cut, shut, asked bool
 	// reached has a client ask it for offsets, and left closes a connection in the next tick.
@@ -25,7 +27,10 @@ func (n *network) work(node *testNode) {
 	node.local.Owned, node.local.Clients = nil, Clients{Asked: node.asked && !node.cut, Reached: node.reached && !node.cut, Left: node.left}
 	since := map[format.LaneID]time.Duration{}
 	for id := range node.claims {
-		signs := lane.Signs{Lane: id, Visited: n.busy[id] && !node.cut}
+		signs := lane.Signs{Lane: id, Visited: n.busy[id] && !node.cut, Checkpointed: true}
+		if node.checkpoints != nil {
+			node.checkpoints.Show(&signs, n.now)
+		}
 		if node.noSegments && n.busy[id] {
 			since[id] = n.now
 			if earlier, stuck := node.stuckSince[id]; stuck {

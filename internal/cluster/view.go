@@ -42,6 +42,8 @@ type View struct {
 	Changing bool
 	// Awaited says that some partition's clients will soon be sent somewhere, and are best kept waiting.
 	Awaited bool
+	// Stale are the lanes that lack a recent checkpoint, and whose mirrors this node is to keep up: see stale.go.
+	Stale []format.LaneID
 	// Open asks for a new lane, and Spare are those that new topics should not use.
 	Open  bool
 	Spare []format.LaneID
@@ -187,6 +189,7 @@ func (c *Core) plan() *View {
 	c.planChanges(v)
 	c.planHealth(v)
 	c.planReaders(v, heirs)
+	c.planStale(v)
 	if len(v.Brokers) == 0 {
 		v.Brokers = append(v.Brokers, v.Self)
 	}

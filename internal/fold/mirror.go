@@ -27,6 +27,8 @@ type Mirror struct {
 	client   store.Client
 	follower *chain.Follower
 	image    *Image
+	// short says that the last look was a leap that stopped before the end.
+	short bool
 }
 
 // An Image is a lane's partitions as of some slot. It knows no producers and no groups, and never changes.
@@ -101,18 +103,26 @@ func (m *Mirror) Seed(bare *State) { m.follower.Seed(bare) }
 // Look reads the next few slots, and more while they are full.
 func (m *Mirror) Look(ctx context.Context) error {
 	_, err := m.follower.CatchUp(ctx)
-	return m.show(ctx, err)
+	return m.show(ctx, false, err)
 }
 
 // Leap is Look by [chain.Follower.Leap], for a mirror that may be far behind.
-func (m *Mirror) Leap(ctx context.Context) error { return m.show(ctx, m.follower.Leap(ctx)) }
+func (m *Mirror) Leap(ctx context.Context) error {
+	more, err := m.follower.Leap(ctx)
+	return m.show(ctx, more, err)
+}
+
+// Short reports whether the image is known to lack slots, which another Leap would read.
+func (m *Mirror) Short() bool { return m.short }
 
 // Confirm is a Look after which the image has all that was committed when it was called. See [chain.Follower.Confirm].
-func (m *Mirror) Confirm(ctx context.Context) error { return m.show(ctx, m.follower.Confirm(ctx)) }
+func (m *Mirror) Confirm(ctx context.Context) error {
+	return m.show(ctx, false, m.follower.Confirm(ctx))
+}
 
 // show makes a new image after a look that has not failed, if there is more to show.
-func (m *Mirror) show(ctx context.Context, failure error) error {
-	if failure != nil {
+func (m *Mirror) show(ctx context.Context, short bool, failure error) error {
+	if m.short = short; failure != nil {
 		return failure
 	}
 	state, last := m.follower.Fold().(*State), m.image

@@ -74,7 +74,7 @@ var samples = []sample{
 	sampleOf(Cluster{Nonce{1}, [32]byte{2}}, Cluster.Encode, DecodeCluster),
 	sampleOf(Heartbeat{Beat: 1, Serving: true, Member: &Member{
 		ID: 1, Version: 2, Host: "h", Condition: Leaving, Hears: []NodeID{3}, Warm: []LaneID{4},
-		Claims: []Claim{{Lane: 1, Epoch: 2, Standby: 3, Releasing: true, Load: 4, Holdings: &Holdings{
+		Claims: []Claim{{Lane: 1, Epoch: 2, Standby: 3, Releasing: true, Load: 4, MissedCheckpoints: 5, Holdings: &Holdings{
 			Partitions: []HeldPartition{{Partition{1, 2}, 3}}, Shards: 1 << 63, Moves: Moves{&LaneSlot{Lane: 1}, []LaneSlot{{2, Position{3, 4}}}},
 		}}},
 	}}, Heartbeat.Encode, DecodeHeartbeat),

@@ -135,6 +135,8 @@ type Claim struct {
 	Load           int64
 	Steady, Moving bool
 	Holdings       *Holdings
+	// MissedCheckpoints counts the lane's chances of a checkpoint since it last had one, up to a few.
+	MissedCheckpoints uint8
 }
 
 // A Heartbeat is a Member as it is kept in the store, for nodes that cannot hear it.
@@ -199,7 +201,22 @@ func DecodeHeartbeat(object []byte) (Heartbeat, error) {
 	return h, d.Finish()
 }
 
-func (m *Member) tagged() []tagged { return nil }
+func (m *Member) tagged() []tagged {
+	missed := slices.ContainsFunc(m.Claims, func(c Claim) bool { return c.MissedCheckpoints > 0 })
+	return []tagged{{1, MissedCheckpoints, missed, m.encodeMissedCheckpoints, m.decodeMissedCheckpoints}}
+}
+
+func (m *Member) encodeMissedCheckpoints(e *Encoder) {
+	for _, c := range m.Claims {
+		e.Uint(uint64(c.MissedCheckpoints))
+	}
+}
+
+func (m *Member) decodeMissedCheckpoints(d *Decoder) {
+	for i := range m.Claims {
+		m.Claims[i].MissedCheckpoints = uint8(d.UintUpTo(math.MaxUint8))
+	}
+}
 
 // Member writes a statement for a peer that speaks a version.
 func (e *Encoder) Member(m *Member, spoken Version) {
@@ -261,7 +278,7 @@ func (d *Decoder) plainMember() *Member {
 		Hears:        DecodeList(d, (*Decoder).Node),
 		CatalogSlots: d.Uint62(),
 		Claims: DecodeList(d, func(d *Decoder) Claim {
-			return Claim{d.Lane(), d.Epoch(), d.Node(), d.Bool(), int64(d.UintUpTo(maxLoad)), d.Bool(), d.Bool(), d.holdings()}
+			return Claim{d.Lane(), d.Epoch(), d.Node(), d.Bool(), int64(d.UintUpTo(maxLoad)), d.Bool(), d.Bool(), d.holdings(), 0}
 		}),
 		Warm: DecodeList(d, (*Decoder).Lane),
 		Reading: Reading{int64(d.UintUpTo(maxLoad)), DecodeList(d, func(d *Decoder) Appointment {

@@ -36,6 +36,7 @@ const (
 	HealthSigns
 	RollCalls
 	LongFeeds
+	MissedCheckpoints
 )
 
 // features says since when each may be used, and what an operator has to live with until then.
@@ -54,6 +55,8 @@ var features = [...]struct {
 	HealthSigns:     {2, "a node keeps its lanes when only its own writes fail, or only its own clients cannot reach it"},
 	RollCalls:       {2, "a consumer may be sent to a coordinator that has just frozen"},
 	LongFeeds:       {2, ""},
+
+	MissedCheckpoints: {2, "while checkpoints cannot be written, reads after a failure take ever longer"},
 }
 
 // Since is the first version that has the feature.

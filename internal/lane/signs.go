@@ -15,4 +15,31 @@ type Signs struct {
 	Bytes     int64
 	// Visited says that a client has appended or read since they were last taken.
 	Visited bool
+	// Checkpointed says that this owner has written a checkpoint. CheckpointLate is for how long it has been trying to write the next.
+	Checkpointed   bool
+	CheckpointLate time.Duration
+}
+
+// Checkpoints is how an owner's checkpoints are going, for its [Signs].
+type Checkpoints struct {
+	written, trying bool
+	since           time.Duration
+}
+
+// Trying is what they are once an attempt has begun. One that fails changes nothing.
+func (c Checkpoints) Trying(now time.Duration) Checkpoints {
+	if !c.trying {
+		c.trying, c.since = true, now
+	}
+	return c
+}
+
+// Written is what they are once one has succeeded.
+func (Checkpoints) Written() Checkpoints { return Checkpoints{written: true} }
+
+// Show fills in their part of the signs.
+func (c Checkpoints) Show(signs *Signs, now time.Duration) {
+	if signs.Checkpointed = c.written; c.trying {
+		signs.CheckpointLate = now - c.since
+	}
 }

@@ -49,7 +49,7 @@ func NewMetrics(registerer prometheus.Registerer, tail *tail.Tail, cold *archive
 		recallFailures: with.NewCounter(counter("producer_recall_failures", "Such looks that met a missing or damaged object, or a store that did not answer.")),
 		packs:          with.NewCounter(counter("packs", "Packs written from segments.")),
 		throttles:      with.NewCounter(counter("pack_throttles", "Times that appends had to wait for packing, or for producers to be spilled.")),
-		looks:          with.NewCounter(counter("mirror_looks", "Looks at a lane in the store, for readers that its owner cannot serve.")),
+		looks:          with.NewCounter(counter("mirror_looks", "Looks at a lane in the store, for readers that its owner cannot serve, or while its checkpoints fail.")),
 		deleted:        with.NewCounterVec(counter("chore_deleted_objects", "Objects deleted, by chore."), []string{"chore"}),
 		failures:       with.NewCounterVec(counter("chore_failures", "Rounds of chores that failed, for a missing or damaged object or for a request that the store would not serve."), []string{"chore", "cause"}),
 	}

@@ -2,12 +2,14 @@ package laneio
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/store"
 	"driftlog/internal/tail"
 )
 
@@ -27,30 +29,58 @@ const (
 )
 
 // Mirrors is the shell around a node's [fold.Mirror]s. It serves any partition's readers from the store,
-// and runs a lane's mirror only for as long as they ask.
+// and runs a lane's mirror only for as long as they ask, or [Mirrors.KeepUp] does.
 type Mirrors struct {
 	config Config
+	client store.Client
 	leaps  chan struct{} // a semaphore
 
 	mu    sync.Mutex
 	lanes map[format.LaneID]*mirrored
+	// kept are not forgotten, however long nobody wants them.
+	kept []format.LaneID
 }
 
 // mirrored is what a mirror's goroutine shares with its readers, under the lock.
 type mirrored struct {
 	wake chan struct{}
-	// What is asked of it.
-	wanted        bool
-	seed          *fold.State
-	confirmations []chan<- *fold.Image
+	seed *fold.State
+	asked
 	// image is from the look that began at lookedAt. owedSince is when the first look since began, if any has.
 	image               *fold.Image
 	lookedAt, owedSince time.Time
 }
 
+// asked is who waits for a mirror's next look.
+type asked struct {
+	wanted        bool
+	confirmations []chan<- *fold.Image
+	// keeper, if any, is [Mirrors.KeepUp], and is told whether the look fell short.
+	keeper chan<- bool
+}
+
+// class puts a look that no reader waits for behind the flushes. A throttle may be what holds the checkpoints up.
+func (a asked) class() store.Class {
+	if a.wanted || len(a.confirmations) > 0 {
+		return store.Flush
+	}
+	return store.Live
+}
+
+// A rankedClient sends no request in a class ahead of its own.
+type rankedClient struct {
+	store.Client
+	class store.Class
+}
+
+func (c *rankedClient) Start(ctx context.Context, r store.Request) store.Pending {
+	r.Class = max(r.Class, c.class)
+	return c.Client.Start(ctx, r)
+}
+
 // NewMirrors lets so many leap at once.
 func NewMirrors(config Config, maxLeaps int) *Mirrors {
-	return &Mirrors{config: config, leaps: make(chan struct{}, maxLeaps), lanes: map[format.LaneID]*mirrored{}}
+	return &Mirrors{config: config, client: config.Store, leaps: make(chan struct{}, maxLeaps), lanes: map[format.LaneID]*mirrored{}}
 }
 
 // Seed takes a committed state, in case its lane's readers come. It keeps nothing of it but a copy.
@@ -61,6 +91,27 @@ func (ms *Mirrors) Seed(state *fold.State) {
 
 // Prepare has a lane's mirror take one look, ahead of its readers.
 func (ms *Mirrors) Prepare(id format.LaneID) { ms.ask(id, func(m *mirrored) { m.wanted = true }) }
+
+// KeepUp has the mirrors of some lanes take one look each, and keeps them until a call leaves them out.
+// It reports whether any has more to read. Half of the leaps stay free for other lanes' readers.
+func (ms *Mirrors) KeepUp(ctx context.Context, lanes []format.LaneID) (more bool) {
+	ms.mu.Lock()
+	ms.kept = lanes
+	ms.mu.Unlock()
+	looked, atOnce := make(chan bool, len(lanes)), max(1, cap(ms.leaps)/2)
+	for asked, done := 0, 0; done < len(lanes); done++ {
+		for ; asked < min(len(lanes), done+atOnce); asked++ {
+			ms.ask(lanes[asked], func(m *mirrored) { m.keeper = looked })
+		}
+		select {
+		case short := <-looked:
+			more = more || short
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return more
+}
 
 func (ms *Mirrors) ask(id format.LaneID, request func(*mirrored)) {
 	ms.mu.Lock()
@@ -77,39 +128,44 @@ func (ms *Mirrors) ask(id format.LaneID, request func(*mirrored)) {
 
 // run looks once for each time that it is wanted. Every look wakes the waiting fetches, which then want another.
 func (ms *Mirrors) run(id format.LaneID, m *mirrored) {
-	mirror := fold.NewMirror(ms.config.Store, id)
-	var due, newsAt time.Time
+	client := &rankedClient{Client: ms.client}
+	mirror := fold.NewMirror(client, id)
+	var earliest, newsAt time.Time
 	for {
-		confirmations, wanted := ms.awaitTurn(id, m, mirror, due)
-		if !wanted {
+		turn, due := ms.awaitTurn(id, m, mirror, earliest)
+		if !due {
 			return
 		}
+		client.class = turn.class()
 		began, before := time.Now(), mirror.Image()
-		leap := began.Sub(newsAt) > leapAfter
-		err := ms.look(mirror, leap, len(confirmations) > 0)
+		leap := began.Sub(newsAt) > leapAfter || mirror.Short()
+		err := ms.look(mirror, leap, len(turn.confirmations) > 0)
 		image := mirror.Image()
-		if due = began.Add(idleLookInterval); err != nil {
-			image, due = nil, time.Now().Add(tail.FailureMemory)
+		if earliest = began.Add(idleLookInterval); err != nil {
+			image, earliest = nil, time.Now().Add(tail.FailureMemory)
 			ms.config.Logger.Warn("cannot serve a lane's readers from the store", "lane", id, "err", err)
 		} else if leap || image != before {
-			newsAt, due = time.Now(), began.Add(busyLookInterval)
+			newsAt, earliest = time.Now(), began.Add(busyLookInterval)
 		}
 		ms.mu.Lock()
-		if m.image = image; image != nil {
-			m.lookedAt, m.owedSince = began, time.Time{}
-		} else {
+		if m.image = image; image == nil {
 			m.owedSince = began.Add(-lookPatience)
+		} else if !mirror.Short() {
+			m.lookedAt, m.owedSince = began, time.Time{}
 		}
 		ms.mu.Unlock()
-		for _, confirmed := range confirmations {
+		for _, confirmed := range turn.confirmations {
 			confirmed <- image
+		}
+		if turn.keeper != nil {
+			turn.keeper <- mirror.Short()
 		}
 		ms.config.Tail.Changed.Raise()
 	}
 }
 
 // awaitTurn returns when a look is to begin, or else forgets the mirror.
-func (ms *Mirrors) awaitTurn(id format.LaneID, m *mirrored, mirror *fold.Mirror, due time.Time) (confirmations []chan<- *fold.Image, wanted bool) {
+func (ms *Mirrors) awaitTurn(id format.LaneID, m *mirrored, mirror *fold.Mirror, earliest time.Time) (turn asked, due bool) {
 	for expired := false; ; {
 		ms.mu.Lock()
 		if m.seed != nil {
@@ -119,21 +175,21 @@ func (ms *Mirrors) awaitTurn(id format.LaneID, m *mirrored, mirror *fold.Mirror,
 		wait := keepUnwanted
 		if len(m.confirmations) > 0 {
 			wait = 0
-		} else if m.wanted {
-			wait = time.Until(due)
+		} else if m.wanted || m.keeper != nil {
+			wait = time.Until(earliest)
 		}
 		switch {
-		case expired && wait == keepUnwanted:
+		case expired && wait == keepUnwanted && !slices.Contains(ms.kept, id):
 			delete(ms.lanes, id)
 			ms.mu.Unlock()
-			return nil, false
+			return asked{}, false
 		case wait <= 0:
-			confirmations, m.confirmations, m.wanted = m.confirmations, nil, false
+			turn, m.asked = m.asked, asked{}
 			if m.owedSince.IsZero() {
 				m.owedSince = time.Now()
 			}
 			ms.mu.Unlock()
-			return confirmations, true
+			return turn, true
 		}
 		ms.mu.Unlock()
 		select {

@@ -86,7 +86,7 @@ func (l *Lane) startChores() {
 	for _, c := range []chore{
 		{"pack", settleTime, l.due.pack, l.packer()},
 		{"merge", lane.Never, l.due.merge, l.merge},
-		{"checkpoint", 2 * settleTime, l.due.checkpoint, l.checkpoint},
+		{"checkpoint", 2 * settleTime, l.due.checkpoint, l.checkpointer()},
 		{"collect", lane.Never, l.due.collect, l.collector()},
 		{"expire", settleTime, l.due.expire, l.expire},
 		{"bury", lane.Never, l.due.bury, l.bury},
@@ -150,9 +150,21 @@ func (l *Lane) merge() outcome {
 	return l.leftToSweep(outcome{deleted, err, lane.Never})
 }
 
-func (l *Lane) checkpoint() outcome {
-	defer nudge(l.due.collect)
-	return outcome{err: l.chores.Checkpoint(l.ctx), wait: checkpointInterval}
+func (l *Lane) checkpointer() func() outcome {
+	var going lane.Checkpoints
+	show := func(c lane.Checkpoints) {
+		going = c
+		l.signs.checkpoints.Store(&c)
+	}
+	return func() outcome {
+		defer nudge(l.due.collect)
+		show(going.Trying(time.Since(l.began)))
+		err := l.chores.Checkpoint(l.ctx)
+		if err == nil {
+			show(going.Written())
+		}
+		return outcome{err: err, wait: checkpointInterval}
+	}
 }
 
 func (l *Lane) collector() func() outcome {

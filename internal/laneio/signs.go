@@ -14,6 +14,8 @@ type signs struct {
 	// packFailing and spillFailing are of those chores' last rounds. Appends have waited behind such a failure for blocked.
 	packFailing, spillFailing atomic.Bool
 	blocked                   atomic.Int64
+	// checkpoints is nil until that chore, which alone sets it, has begun.
+	checkpoints atomic.Pointer[lane.Checkpoints]
 }
 
 func (s *signs) follow(o *lane.Owner) {
@@ -36,6 +38,9 @@ func (l *Lane) TakeSigns() lane.Signs {
 	signs := lane.Signs{Lane: l.ID, Undecided: age, Bytes: l.signs.bytes.Load(), Visited: l.signs.visited.Swap(false)}
 	if blocked := time.Duration(l.signs.blocked.Load()); blocked > age {
 		signs.Undecided, signs.Bytes = blocked, l.config.Tail.PackBytes()
+	}
+	if checkpoints := l.signs.checkpoints.Load(); checkpoints != nil {
+		checkpoints.Show(&signs, time.Since(l.began))
 	}
 	return signs
 }

@@ -33,6 +33,18 @@ func (n *Node) prepareMirrors(ctx context.Context) {
 	})
 }
 
+// keepMirrorsUp follows the lanes that have no recent checkpoint for a mirror to start from.
+func (n *Node) keepMirrorsUp(ctx context.Context) {
+	for ctx.Err() == nil {
+		stale := n.View().Stale
+		if more := n.mirrors.KeepUp(ctx, stale); len(stale) == 0 {
+			n.await(ctx, func(v *cluster.View) bool { return len(v.Stale) > 0 })
+		} else if !more {
+			sleep(ctx, cluster.KeepUpInterval)
+		}
+	}
+}
+
 // unowned is [cluster.View.Unowned].
 func (n *Node) unowned(p format.Partition) (from format.LaneID, unowned bool) {
 	if topic := n.TopicByID(p.Topic); topic != nil && p.Index < topic.Partitions() {

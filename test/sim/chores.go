@@ -100,7 +100,12 @@ func (t *term) writePacks() {
 }
 
 func (t *term) checkpoint() {
-	t.choreDone("checkpoint", checkpointed, 1, t.chores.Checkpoint(t.ctx))
+	t.checkpoints = t.checkpoints.Trying(t.clock())
+	err := t.chores.Checkpoint(t.ctx)
+	if err == nil {
+		t.checkpoints = t.checkpoints.Written()
+	}
+	t.choreDone("checkpoint", checkpointed, 1, err)
 	t.checkpointWritten.raise()
 }
 

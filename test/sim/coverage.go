@@ -80,6 +80,7 @@ const (
 	mirrorConfirmed
 	mirrorInTransit
 	oneNodeLeft
+	lanesStale
 	appendsThrottled
 	flushPaired
 	outOfRangeConfirmed
@@ -170,6 +171,7 @@ var PathNames = [rarePaths]string{
 	mirrorRead:            "an event is read from a mirror",
 	mirrorConfirmed:       "a mirror gives the latest offset",
 	mirrorInTransit:       "a mirror answers for a partition between lanes",
+	lanesStale:            "no checkpoint can be written for long",
 	oneNodeLeft:           "one node is left, and can put nothing",
 	appendsThrottled:      "appends wait for room",
 	flushPaired:           "a flush is put as a pair",

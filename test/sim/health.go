@@ -44,9 +44,10 @@ var blindSpots = [...]blindSpot{
 	{"puts on the first lane", under(format.SlotsPrefix(0), writes)},
 	{"gets of segments", under("segments/", reads)},
 	{"reads of checkpoints", under("checkpoints/", reads)},
+	{"puts of checkpoints", under("checkpoints/", writes)},
 }
 
-const stopEverySegment = 3
+const stopEverySegment, stopCheckpoints = 3, len(blindSpots) - 1
 
 func (w *world) startBlindSpot(victim *node) {
 	var counters []*int
@@ -94,7 +95,7 @@ func (n *node) visit() {
 func (t *term) takeSigns() lane.Signs {
 	since, bytes := t.owner.Undecided()
 	signs := lane.Signs{Lane: t.lane, Undecided: max(0, t.clock()-since), Bytes: bytes, Visited: t.visited}
-	if t.visited {
+	if t.checkpoints.Show(&signs, t.clock()); t.visited {
 		t.visited, t.laneVisitedAt = false, t.clock()
 	}
 	return signs

@@ -160,3 +160,31 @@ func (n *node) servesUpTo(p format.Partition, first format.LaneID, end int64, im
 	seen, found := fold.Trace(p, from, fold.NoOffset, image)
 	return found && seen.End >= end
 }
+
+// failCheckpoints holds every node to keeping up with every lane that has partitions, and to stopping
+// afterwards. The reading itself is left out: no run has enough slots for it to matter.
+func (w *world) failCheckpoints() {
+	nodes := w.runningNodes()
+	awaitStale := func(want bool) {
+		w.runUntil(staleBound, lookInterval, func() string {
+			for _, n := range nodes {
+				for id, route := range n.view().Lanes {
+					if len(route.Holdings.Partitions) > 0 && slices.Contains(n.view().Stale, format.LaneID(id)) != want {
+						return fmt.Sprintf("%v keeps up with lane %d: %v", n, id, !want)
+					}
+				}
+			}
+			return ""
+		})
+	}
+	awaitStale(false)
+	w.tracef("FAULT the store fails all %s", blindSpots[stopCheckpoints].name)
+	for _, n := range nodes {
+		n.store.blind[stopCheckpoints]++
+	}
+	awaitStale(true)
+	for _, n := range nodes {
+		n.store.blind[stopCheckpoints]--
+	}
+	awaitStale(false)
+}

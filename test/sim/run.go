@@ -20,7 +20,9 @@ const (
 	garbageBound = 60 * time.Second
 	// readableBound is the promise: by then a live node serves what a failed one has acknowledged.
 	readableBound = 2 * time.Second
-	lookInterval  = 250 * time.Millisecond
+	// staleBound is for nodes to learn that checkpoints fail, or work again.
+	staleBound   = 12 * time.Second
+	lookInterval = 250 * time.Millisecond
 )
 
 // Run simulates one seed. It writes what happens to trace, unless that is nil.
@@ -70,6 +72,10 @@ func (w *world) play() {
 		w.awaitRecovery()
 		w.awaitCalm()
 		w.strikeAllButOne()
+	} else if w.count(lanesStale, !w.scenario.has(badClocks) && w.chance(0.1)) {
+		w.awaitRecovery()
+		w.awaitCalm()
+		w.failCheckpoints()
 	}
 
 	w.tracef("the clients stop")

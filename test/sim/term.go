@@ -25,8 +25,9 @@ type term struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	over   signal
-	// visited is for [lane.Signs].
-	visited bool
+	// These are for [lane.Signs].
+	visited     bool
+	checkpoints lane.Checkpoints
 
 	stepper *lane.Stepper
 	// timers counts those that have been set. Only the last is in force.
