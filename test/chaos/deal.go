@@ -20,10 +20,8 @@ type Plan struct {
 func (p Plan) deck() (deck []episode, err error) {
 	var names []string
 	for _, e := range episodes {
-		if names = append(names, e.name); len(p.Only) == 0 {
+		if names = append(names, e.name); len(p.Only) == 0 || slices.Contains(p.Only, e.name) {
 			deck = append(deck, slices.Repeat([]episode{e}, e.copies)...)
-		} else if slices.Contains(p.Only, e.name) {
-			deck = append(deck, slices.Repeat([]episode{e}, max(1, e.copies))...)
 		}
 	}
 	for _, name := range p.Only {

@@ -15,7 +15,7 @@ func TestTheFirstRoundIsTheWholeDeckWithTheOpeningFirst(t *testing.T) {
 func TestEveryEpisodeIsInTheEarlierHalfOfTheDeck(t *testing.T) {
 	deck, _ := Plan{}.deck()
 	early, late := cutDeck(deck)
-	for _, e := range deck {
+	for _, e := range episodes {
 		if !slices.ContainsFunc(early, func(dealt episode) bool { return dealt.name == e.name }) || len(early)+len(late) != len(deck) {
 			t.Errorf("%q is not among the first %d of %d", e.name, len(early), len(early)+len(late))
 		}

@@ -77,8 +77,7 @@ var episodes = []episode{
 	{"a server-side member dies in churn", 1, (*turn).killServerSideMember},
 	{noDeletes.name, 1, func(t *turn) { t.failChore(noDeletes, pastRetention) }},
 	{noPacks.name, 1, func(t *turn) { t.failChore(noPacks, withoutPacks) }},
-	// Dealt only if it is asked for. It shows a known miss: see docs/guarantees.md.
-	{noCheckpoints.name, 0, func(t *turn) { t.failChore(noCheckpoints, pastRetention) }},
+	{noCheckpoints.name, 1, func(t *turn) { t.failChore(noCheckpoints, pastRetention) }},
 	{"overload", 1, (*turn).overload},
 	{storeOutage, 1, func(t *turn) { t.outage(nil, between(t.random, pastRefusal, zombieSleep)) }},
 	{storeRestart, 1, (*turn).restartStore},
