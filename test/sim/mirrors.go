@@ -181,6 +181,10 @@ func (w *world) failCheckpoints() {
 	w.tracef("FAULT the store fails all %s", blindSpots[stopCheckpoints].name)
 	for _, n := range nodes {
 		n.store.blind[stopCheckpoints]++
+		for _, id := range slices.Sorted(maps.Keys(n.terms)) {
+			t := n.terms[id] // which gets something to write a checkpoint of
+			w.after(0, func() { t.step(func(o *lane.Owner) { o.Keep(format.Upkeep{}, func(error) {}) }) })
+		}
 	}
 	awaitStale(true)
 	for _, n := range nodes {

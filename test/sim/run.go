@@ -72,16 +72,16 @@ func (w *world) play() {
 		w.awaitRecovery()
 		w.awaitCalm()
 		w.strikeAllButOne()
-	} else if w.count(lanesStale, !w.scenario.has(badClocks) && w.chance(0.1)) {
-		w.awaitRecovery()
-		w.awaitCalm()
-		w.failCheckpoints()
 	}
 
 	w.tracef("the clients stop")
 	w.loaded = false
 	w.awaitRecovery()
 	w.runUntil(garbageBound, 4*lookInterval, w.garbage)
+	if w.count(lanesStale, !w.scenario.has(badClocks) && w.chance(0.1)) {
+		w.awaitCalm()
+		w.failCheckpoints()
+	}
 }
 
 // strikeOnce fails one node of a calm cluster, and holds the rest to the promised time.
