@@ -2,11 +2,15 @@ package laneio
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/localstore"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 	"driftlog/internal/tail"
@@ -43,34 +47,42 @@ func (c *tripCounter) take() (sofar tally) {
 	return sofar
 }
 
-// withoutCheckpoints opens lane 0, and returns mirrors and a way to fill the lane's next slots.
-func withoutCheckpoints(t *testing.T) (_ *Mirrors, _ *tripCounter, fill func(slots int)) {
-	driver, logger := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{}), slog.New(slog.DiscardHandler)
-	state, err := fold.NewFollower(driver, 0).TakeOver(t.Context(), 1, format.NewNonce())
+// withoutCheckpoints opens lane 0, and returns a way to fill its next slots.
+func withoutCheckpoints(t testing.TB, client store.Client) (fill func(slots int)) {
+	state, err := fold.NewFollower(client, 0).TakeOver(t.Context(), 1, format.NewNonce())
 	must(t, err)
-	counter := &tripCounter{Client: driver}
-	config := Config{Tail: tail.New(driver, 1<<20, logger), Logger: logger}
-	config.Metrics = NewMetrics(nil, config.Tail, nil)
-	mirrors := NewMirrors(config, 2)
-	mirrors.client = counter
-	return mirrors, counter, func(slots int) {
-		for range slots {
-			segment := &format.Segment{At: state.Next, Nonce: state.Nonce}
-			put := store.Request{Op: store.Put, Key: format.SlotKey(0, state.Next), Body: [][]byte{segment.Head()}}
-			must(t, store.Do(t.Context(), driver, put).Err)
-			must(t, state.Apply(segment))
+	return func(slots int) {
+		for page := range slices.Chunk(make([]store.Pending, slots), store.MaxListKeys) {
+			for i := range page {
+				segment := &format.Segment{At: state.Next, Nonce: state.Nonce}
+				page[i] = client.Start(t.Context(), store.Request{Op: store.Put, Key: format.SlotKey(0, state.Next), Body: [][]byte{segment.Head()}})
+				must(t, state.Apply(segment))
+			}
+			for _, put := range page {
+				must(t, put.Wait().Err)
+			}
 		}
 	}
 }
 
+func countedMirrors(driver *storeio.Driver) (*Mirrors, *tripCounter) {
+	logger := slog.New(slog.DiscardHandler)
+	config := Config{Tail: tail.New(driver, 1<<20, logger), Logger: logger}
+	config.Metrics = NewMetrics(nil, config.Tail, nil)
+	mirrors, counter := NewMirrors(config, 2), &tripCounter{Client: driver}
+	mirrors.client = counter
+	return mirrors, counter
+}
+
 func TestAMirrorThatIsKeptUpReadsEachSlotOnceAndBehindFlushes(t *testing.T) {
 	const pages, overhead = 10, 40
-	mirrors, counter, fill := withoutCheckpoints(t)
+	driver := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{})
+	fill := withoutCheckpoints(t, driver)
+	mirrors, counter := countedMirrors(driver)
 	fill(pages*store.MaxListKeys - 1)
 	for mirrors.KeepUp(t.Context(), []format.LaneID{0}) {
 	}
 	kept := counter.take()
-	t.Logf("keeping up: %+v", kept)
 	if kept.trips > pages+5 || kept.requests < pages*store.MaxListKeys || kept.requests > pages*store.MaxListKeys+overhead || kept.urgent > 0 {
 		t.Errorf("%d pages of slots took %+v", pages, kept)
 	}
@@ -79,5 +91,45 @@ func TestAMirrorThatIsKeptUpReadsEachSlotOnceAndBehindFlushes(t *testing.T) {
 	mirrors.confirmed(t.Context(), 0)(payments, 0)
 	if asked := counter.take(); asked.requests > overhead || asked.urgent != asked.requests {
 		t.Errorf("a reader's look took %+v", asked)
+	}
+}
+
+// BenchmarkColdMirror is a new node's way to the end of a busy lane that has long had no checkpoint.
+// The segments are empty, and the store has its usual latency.
+func BenchmarkColdMirror(b *testing.B) {
+	const slotsASecond = 43
+	server, err := localstore.New(localstore.Config{Latency: localstore.DefaultLatency})
+	must(b, err)
+	web := httptest.NewServer(server)
+	defer web.Close()
+	defer server.Close()
+	b.Setenv("AWS_ACCESS_KEY_ID", "test")
+	b.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	bucket, err := storeio.Open(b.Context(), "s3://"+localstore.DefaultBucket+"/log", storeio.OpenOptions{S3Endpoint: web.URL})
+	must(b, err)
+	driver := storeio.NewDriver(bucket, storeio.DriverOptions{})
+	fill, filled := withoutCheckpoints(b, driver), 0
+	for _, seconds := range []int{2, 10, 80, 600, 3600} {
+		fill(seconds*slotsASecond - filled)
+		filled = seconds * slotsASecond
+		run := func(name string, read func(*Mirrors, *fold.Mirror)) {
+			b.Run(fmt.Sprintf("%ds/%s", seconds, name), func(b *testing.B) {
+				for b.Loop() {
+					mirrors, counter := countedMirrors(driver)
+					read(mirrors, fold.NewMirror(counter, 0))
+					b.ReportMetric(float64(counter.trips), "trips")
+				}
+			})
+		}
+		run("looks", func(_ *Mirrors, m *fold.Mirror) { must(b, m.Look(b.Context())) })
+		run("leaps", func(_ *Mirrors, m *fold.Mirror) {
+			for more := true; more; more = m.Short() {
+				must(b, m.Leap(b.Context()))
+			}
+		})
+		run("paced", func(ms *Mirrors, _ *fold.Mirror) {
+			for ms.KeepUp(b.Context(), []format.LaneID{0}) {
+			}
+		})
 	}
 }
