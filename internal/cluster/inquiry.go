@@ -19,6 +19,8 @@ const (
 	Browse Service = "driftlog-browse"
 	// Catalog is for a node that cannot read it from the store.
 	Catalog Service = "driftlog-catalog"
+	// Image is for a node whose mirror of a stale lane is far behind.
+	Image Service = "driftlog-image"
 
 	inquiryTimeout  = 10 * time.Second
 	maxInquiryBytes = 16 << 20

@@ -11,7 +11,8 @@ import (
 
 // This file is who keeps up with a stale lane: one whose checkpoints are not being written. A cold
 // mirror of it has ever more slots to read, and soon more than its readers can wait for. So its owner
-// says so, and the nodes that might be asked to serve them read those slots as they come.
+// says so, and the nodes that might be asked to serve them read those slots as they come. One that
+// comes late borrows what another has read.
 
 const (
 	// A lane misses a checkpoint with each new owner, and for each missAfter that one is late.
@@ -23,6 +24,8 @@ const (
 	maxStale = 32
 	// KeepUpInterval is how often such a mirror leaps. It then has less to read than a sound lane's cold one.
 	KeepUpInterval = 2 * time.Second
+	// BorrowAfter is how long since it was last at the end a mirror is better off with a peer's image.
+	BorrowAfter = 10 * time.Second
 )
 
 // inheritMissed is for a lane that this node has just taken.
@@ -74,4 +77,11 @@ func (c *Core) amongReaders(v *View, id format.LaneID) bool {
 		}
 	}
 	return before < fewReaders
+}
+
+// Lenders are the peers that keep up with a stale lane, or did before this node came.
+func (v *View) Lenders(id format.LaneID) []*format.Member {
+	peers := slices.DeleteFunc(slices.Clone(v.Members), func(m *format.Member) bool { return m.ID == v.Self.ID })
+	slices.SortFunc(peers, func(a, b *format.Member) int { return cmp.Compare(mix(a.ID, id), mix(b.ID, id)) })
+	return peers[:min(len(peers), fewReaders)]
 }

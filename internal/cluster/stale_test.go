@@ -75,6 +75,9 @@ func TestInALargeClusterAFewKeepUpAndTheReaderIsOne(t *testing.T) {
 	if node := n.nodes[reader.Broker]; !slices.Contains(node.View().Stale, 0) {
 		t.Fatal("the node that would be named does not keep up")
 	}
+	if lenders := owner.View().Lenders(0); !slices.Contains(n.nodes[lenders[0].Broker].View().Stale, 0) {
+		t.Fatal("the first lender does not keep up")
+	}
 }
 
 func TestMissedCheckpointsAreNotStatedBeforeTheWriteVersionHasThem(t *testing.T) {

@@ -156,6 +156,26 @@ func (m *Mirror) readReleased(ctx context.Context, image *Image) map[format.Part
 	return released
 }
 
+// Lend encodes the image for another node's [Borrow], as a checkpoint's root that is never stored.
+// It is nil for a lane that was never opened.
+func (i *Image) Lend() []byte {
+	if i.state.Next == chain.Nowhere {
+		return nil
+	}
+	return i.state.checkpoint().Encode()
+}
+
+// Borrow returns a state for [Mirror.Seed].
+func Borrow(lane format.LaneID, lent []byte) (*State, error) {
+	root, err := format.DecodeCheckpoint(lent)
+	if err != nil {
+		return nil, err
+	} else if root.Lane != lane {
+		return nil, format.Damaged("is an image of lane %d", root.Lane)
+	}
+	return restore(root).Bare(), nil
+}
+
 // NoOffset makes [Trace] go all the way.
 const NoOffset = -1
 

@@ -2,6 +2,7 @@ package laneio
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -46,6 +47,10 @@ type mirrored struct {
 	wake chan struct{}
 	seed *fold.State
 	asked
+	// interrupt, if any, has the look that is under way begin again, from the seed.
+	interrupt context.CancelCauseFunc
+	// whole is the last image that lacked nothing.
+	whole *fold.Image
 	// image is from the look that began at lookedAt. owedSince is when the first look since began, if any has.
 	image               *fold.Image
 	lookedAt, owedSince time.Time
@@ -86,7 +91,38 @@ func NewMirrors(config Config, maxLeaps int) *Mirrors {
 // Seed takes a committed state, in case its lane's readers come. It keeps nothing of it but a copy.
 func (ms *Mirrors) Seed(state *fold.State) {
 	bare := state.Bare()
-	ms.ask(state.Lane, func(m *mirrored) { m.seed = bare })
+	ms.ask(state.Lane, func(m *mirrored) { m.offer(bare) })
+}
+
+func (m *mirrored) offer(bare *fold.State) {
+	if m.seed == nil || m.seed.Next.Before(bare.Next) {
+		m.seed = bare
+	}
+}
+
+// Whole returns the last image of a lane that lacked nothing, and its age. With no image the age is the longest there is.
+func (ms *Mirrors) Whole(id format.LaneID) (*fold.Image, time.Duration) {
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	if m := ms.lanes[id]; m != nil && m.whole != nil {
+		return m.whole, time.Since(m.lookedAt)
+	}
+	return nil, lane.Never
+}
+
+// Borrow has a lane's mirror go on at once from what another node's has lent.
+func (ms *Mirrors) Borrow(id format.LaneID, lent []byte) error {
+	bare, err := fold.Borrow(id, lent)
+	if err != nil {
+		return err
+	}
+	ms.ask(id, func(m *mirrored) {
+		m.offer(bare)
+		if m.wanted = true; m.interrupt != nil {
+			m.interrupt(errSeeded)
+		}
+	})
+	return nil
 }
 
 // Prepare has a lane's mirror take one look, ahead of its readers.
@@ -139,7 +175,7 @@ func (ms *Mirrors) run(id format.LaneID, m *mirrored) {
 		client.class = turn.class()
 		began, before := time.Now(), mirror.Image()
 		leap := began.Sub(newsAt) > leapAfter || mirror.Short()
-		err := ms.look(mirror, leap, len(turn.confirmations) > 0)
+		err := ms.lookFromSeed(m, mirror, leap, len(turn.confirmations) > 0)
 		image := mirror.Image()
 		if earliest = began.Add(idleLookInterval); err != nil {
 			image, earliest = nil, time.Now().Add(tail.FailureMemory)
@@ -151,7 +187,7 @@ func (ms *Mirrors) run(id format.LaneID, m *mirrored) {
 		if m.image = image; image == nil {
 			m.owedSince = began.Add(-lookPatience)
 		} else if !mirror.Short() {
-			m.lookedAt, m.owedSince = began, time.Time{}
+			m.whole, m.lookedAt, m.owedSince = image, began, time.Time{}
 		}
 		ms.mu.Unlock()
 		for _, confirmed := range turn.confirmations {
@@ -200,14 +236,37 @@ func (ms *Mirrors) awaitTurn(id format.LaneID, m *mirrored, mirror *fold.Mirror,
 	}
 }
 
-func (ms *Mirrors) look(mirror *fold.Mirror, leap, confirm bool) (err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
+var errSeeded = errors.New("an image has been borrowed")
+
+// lookFromSeed does not go on reading slots that a borrowed image has.
+func (ms *Mirrors) lookFromSeed(m *mirrored, mirror *fold.Mirror, leap, confirm bool) error {
+	for ; ; leap = true {
+		ctx, interrupt := context.WithCancelCause(context.Background())
+		ms.mu.Lock()
+		if m.interrupt = interrupt; m.seed != nil {
+			mirror.Seed(m.seed)
+			m.seed = nil
+		}
+		ms.mu.Unlock()
+		err := ms.look(ctx, mirror, leap, confirm)
+		if interrupt(nil); err == nil || !errors.Is(context.Cause(ctx), errSeeded) {
+			return err
+		}
+	}
+}
+
+func (ms *Mirrors) look(ctx context.Context, mirror *fold.Mirror, leap, confirm bool) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
 	ms.config.Metrics.looks.Inc()
 	if leap {
-		ms.leaps <- struct{}{}
-		err = mirror.Leap(ctx)
-		<-ms.leaps
+		select {
+		case ms.leaps <- struct{}{}:
+			err = mirror.Leap(ctx)
+			<-ms.leaps
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
 	}
 	switch {
 	case err != nil:

@@ -1,6 +1,7 @@
 package laneio
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -91,6 +92,47 @@ func TestAMirrorThatIsKeptUpReadsEachSlotOnceAndBehindFlushes(t *testing.T) {
 	mirrors.confirmed(t.Context(), 0)(payments, 0)
 	if asked := counter.take(); asked.requests > overhead || asked.urgent != asked.requests {
 		t.Errorf("a reader's look took %+v", asked)
+	}
+}
+
+// A stalledClient leaves one get unanswered until its sender gives up.
+type stalledClient struct {
+	store.Client
+	key     string
+	reached chan struct{}
+}
+
+func (c stalledClient) Start(ctx context.Context, r store.Request) store.Pending {
+	if r.Key == c.key {
+		close(c.reached)
+		<-ctx.Done()
+	}
+	return c.Client.Start(ctx, r)
+}
+
+func TestABorrowedImageSparesAMirrorTheSlotsThatItWasReading(t *testing.T) {
+	driver, lanes := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{}), []format.LaneID{0}
+	fill := withoutCheckpoints(t, driver)
+	fill(100)
+	lender, _ := countedMirrors(driver)
+	lender.KeepUp(t.Context(), lanes)
+	image, _ := lender.Whole(0)
+	fill(1)
+
+	late, counter := countedMirrors(driver)
+	stalled := stalledClient{driver, format.SlotKey(0, format.Position{}), make(chan struct{})}
+	counter.Client = stalled
+	go func() {
+		<-stalled.reached
+		if err := late.Borrow(0, image.Lend()); err != nil {
+			t.Error(err)
+		}
+	}()
+	late.KeepUp(t.Context(), lanes)
+	lender.KeepUp(t.Context(), lanes)
+	want, _ := lender.Whole(0)
+	if got, _ := late.Whole(0); got == nil || !bytes.Equal(got.Lend(), want.Lend()) || want == image {
+		t.Fatal("the borrower is not at the lane's end")
 	}
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// A reader insists if it is back, for the same event, between these times after it was turned away.
 	insistAfter, insistWithin = 150 * time.Millisecond, 5 * time.Second
 	maxRefusals               = 1 << 14
+	// lenderPatience is how long a peer that has just frozen can hold up the search for an image.
+	lenderPatience = time.Second
 )
 
 // prepareMirrors gets ready for the readers that the cluster may soon send here.
@@ -43,6 +46,55 @@ func (n *Node) keepMirrorsUp(ctx context.Context) {
 			sleep(ctx, cluster.KeepUpInterval)
 		}
 	}
+}
+
+// borrowImages spares a node that comes late to a stale lane all the slots since its last checkpoint.
+// It asks again when there may be a new lender.
+func (n *Node) borrowImages(ctx context.Context) {
+	for n.await(ctx, func(v *cluster.View) bool { return len(v.Stale) > 0 }) && ctx.Err() == nil {
+		asked := n.View()
+		var borrowing sync.WaitGroup
+		for _, id := range asked.Stale {
+			if _, age := n.mirrors.Whole(id); age > cluster.BorrowAfter {
+				borrowing.Go(func() { n.borrowImage(ctx, asked.Lenders(id), imageWanted{id, age / 2}) })
+			}
+		}
+		borrowing.Wait()
+		pause, cancel := context.WithTimeout(ctx, cluster.KeepUpInterval)
+		n.await(pause, func(v *cluster.View) bool {
+			return len(v.Members) != len(asked.Members) || !slices.Equal(v.Stale, asked.Stale)
+		})
+		cancel()
+	}
+}
+
+type imageWanted struct {
+	Lane   format.LaneID
+	MaxAge time.Duration
+}
+
+func (n *Node) borrowImage(ctx context.Context, lenders []*format.Member, wanted imageWanted) {
+	for _, lender := range lenders {
+		asking, cancel := context.WithTimeout(ctx, lenderPatience)
+		lent, err := ask(asking, n, lender, cluster.Image, n.lendImage, wanted)
+		if cancel(); err == nil && len(lent) == 0 {
+			continue
+		} else if err == nil {
+			err = n.mirrors.Borrow(wanted.Lane, lent)
+		}
+		if err == nil {
+			n.logger.Info("borrowed the image of a lane that has no recent checkpoint", "lane", wanted.Lane, "from", lender.Broker, "bytes", len(lent))
+			return
+		}
+		n.logger.Debug("cannot borrow a lane's image", "lane", wanted.Lane, "from", lender.Broker, "err", err)
+	}
+}
+
+func (n *Node) lendImage(_ context.Context, wanted imageWanted) ([]byte, error) {
+	if image, age := n.mirrors.Whole(wanted.Lane); image != nil && age < wanted.MaxAge {
+		return image.Lend(), nil
+	}
+	return nil, nil
 }
 
 // unowned is [cluster.View.Unowned].

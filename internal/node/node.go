@@ -134,7 +134,8 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	defer cancel()
 	for _, task := range []func(context.Context){
 		n.cluster.Run, n.shards.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.logTroubles, n.yieldMemory,
-		n.prepareMirrors, n.keepMirrorsUp, n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp, n.awaitRaise,
+		n.prepareMirrors, n.keepMirrorsUp, n.borrowImages,
+		n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp, n.awaitRaise,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

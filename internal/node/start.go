@@ -140,6 +140,7 @@ func (n *Node) assembleCluster() (err error) {
 			cluster.Browse: cluster.Answer(n.browse),
 
 			cluster.Catalog:  cluster.Answer(n.lendCatalog),
+			cluster.Image:    cluster.Answer(n.lendImage),
 			cluster.RollCall: func(context.Context, format.NodeID, net.Conn) {},
 		},
 	})

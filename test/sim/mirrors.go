@@ -48,6 +48,11 @@ func (n *node) image(id format.LaneID, step func(*fold.Mirror) error) *fold.Imag
 	if t := n.terms[id]; t != nil && n.chance(0.3) {
 		m.Seed(t.state().Bare())
 	}
+	if peer := oneOf(n.world, n.nodes...).mirrors[id]; peer != nil && peer.Image() != nil && n.chance(0.3) {
+		if lent := peer.Image().Lend(); lent != nil {
+			m.Seed(must(fold.Borrow(id, lent)))
+		}
+	}
 	m.busy = true
 	if err := step(m.Mirror); err != nil {
 		n.failf("%v cannot mirror lane %d: %v", n, id, err)
