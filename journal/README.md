@@ -34,6 +34,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [health](health.md) | A node that is up and useless judges itself against its neighbours, and gives up its lanes. Only a standby at a lane's end is warm. |
 | [three-hundred-nodes](three-hundred-nodes.md) | Only a few nodes dial or watch a lost one, so that a large cluster does not feed its own storm. |
 | [readable](readable.md) | Any node serves a lane's readers from the store while it has no owner, and Metadata is encoded once for all who ask. |
+| [stale-lanes](stale-lanes.md) | While a lane's checkpoints fail, a few nodes keep their mirrors of it up, and a new node borrows one. |
 | [moves](moves.md) | A partition moves by a release in one chain and an adoption in another, and its data stays. |
 | [catalog](catalog.md) | A node keeps nothing of a deleted topic, and starts from a checkpoint of the catalog. |
 | [names-and-a-damaged-lane](names-and-a-damaged-lane.md) | Each deletion points at the one before it in its class, so the chain can say whether a name is free. |

@@ -224,7 +224,7 @@ An independent review judged every change from e8c7b86 to 473225d to a fault tes
 
 | change | why | now |
 |---|---|---|
-| 449a9a7: 80 s with no checkpoints left the deck after it had failed | It is within the conditions of "readable within 2 s". | **It did not stand, and the system failed it:** `--seed 12 --duration 3m --only "no checkpoints,all but one fail the instant after an ack"` missed the bound in 22 of 1,507 reads, at a load average over 120. Seven were not served in 6 s. |
+| 449a9a7: 80 s with no checkpoints left the deck after it had failed | It is within the conditions of "readable within 2 s". | **It did not stand, and the system failed it:** `--seed 12 --duration 3m --only "no checkpoints,all but one fail the instant after an ack"` missed the bound in 22 of 1,507 reads, at a load average over 120. Seven were not served in 6 s. The episode is back in the deck, and [the system was changed](stale-lanes.md). |
 | 2f22bf8: a direct read counts while a node hides its readers | It counted whichever node had the fault. | Only if Metadata named that node within the 2 s. A doctored history shows it. |
 | 2f22bf8: a probe whose entry fails takes another | Stricter, but a late answer through the failed entry left the miss unjudged. | A late read is held against the last entry. |
 | f7c96a8, 622cc73: in the simulator a set-aside segment may stay | It could stay for ever. | Only while one of its events does. Never deleting one now fails seed 103. |

@@ -70,11 +70,9 @@ One seed in two was tried first, on an earlier commit, and fell short: 203 again
   With that, and with writers no longer sent to a node that only serves readers, none of 60 trials stuck.
 - **The topic that is made again stopped being so for over two minutes**, and the run noticed only because it ended meanwhile. franz-go sends administrative requests to
   its controller until a dial fails, and that node was frozen. Each attempt now has a new client, and one life that takes two minutes fails the run at any time.
-- **While no checkpoint can be written, a read can miss its 2 s. Not fixed.** A node that was not following a lane reads every slot since the last
-  checkpoint. After 37 s without one, five nodes of six failed, and three probes of 1,045 took up to 2.41 s, on a machine whose load was about 80. The
-  work grows for as long as the fault lasts, so only a checkpoint that travels another way would mend it. The deck has this fault for a few seconds. For 80 s it
-  is dealt only on request, since it would fail runs by chance:
-  `driftlog chaos --duration 3m --only "no checkpoints,all but one fail the instant after an ack"`.
+- **While no checkpoint could be written, a read could miss its 2 s.** A node that was not following a lane read every slot since the last
+  checkpoint. After 37 s without one, five nodes of six failed, and three probes of 1,045 took up to 2.41 s, on a machine whose load was about 80.
+  The episode was at first taken out of the deck, which was wrong. It is back, and nodes now [keep up with such a lane](stale-lanes.md).
 
 ## Where that leaves the runs
 
