@@ -145,7 +145,7 @@ func (w *world) unrecovered(sentBy time.Duration) string {
 		return "a node is down"
 	}
 	for _, n := range running {
-		if !n.awake() || n.view().Self.Condition != format.Ready || len(n.view().Members) != len(running) {
+		if !n.awake() || n.leaving || n.view().Self.Condition != format.Ready || len(n.view().Members) != len(running) {
 			return fmt.Sprintf("%v is not ready, or does not reach all the others", n)
 		}
 	}
