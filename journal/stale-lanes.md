@@ -33,7 +33,8 @@ We had guessed that a node which has just started was a rare case. But the episo
 were all at such nodes. In the third row nodes borrowed 232 images, of 2 to 65 KB.
 
 The last row's three misses were one failure, at 2.34 to 2.46 s. Checkpoints were failing for the surviving node alone, so the failed owners' lanes should have
-had recent ones. We take it for an ordinary cold leap on an overloaded machine, and have not proved that.
+had recent ones. We take it for an ordinary cold leap on an overloaded machine, and have not proved that. The earlier build, with the second
+episode alone for 150 s, missed none of 1,416 reads and took 1.93 s at most, but the load average was then 25 to 60.
 
 ## A long leap
 
