@@ -143,10 +143,11 @@ func (b Bounds) ParcelRoom() int {
 	return b.HeadRoom() - laneSlotBytes
 }
 
-// Bytes is what a parcel adds to the head that has its release or its adoption.
+// Bytes is what a parcel adds to the head that has its release or its adoption, tagged sections included.
 func (p Parcel) Bytes() int {
 	var e Encoder
 	e.parcel(p)
+	e.tagged((&Segment{Upkeep: Upkeep{Release: &Release{Parcel: p}}}).tagged())
 	return len(e.Buf)
 }
 

@@ -48,8 +48,9 @@ func TestTheLargestValuesTakeNoMoreOfAHeadThanIsSetAside(t *testing.T) {
 	if added := len(segment.Head()) - bare; added+lengthBytes > BatchHeadBytes {
 		t.Errorf("a batch adds %d bytes", added)
 	}
-	adoption := Upkeep{Adoptions: []Adoption{{From: LaneSlot{segment.Lane, segment.At}}}}
-	if added := adoption.HeadBytes() - (Parcel{}).Bytes(); added > DefaultBounds.HeadRoom()-DefaultBounds.ParcelRoom() {
+	parcel := Parcel{Partitions: []MovedPartition{{State: PartitionState{Spills: Spills{Refs: make([]SpillRef, 3)}}}}}
+	adoption := Upkeep{Adoptions: []Adoption{{From: LaneSlot{segment.Lane, segment.At}, Parcel: parcel}}}
+	if added := adoption.HeadBytes() - parcel.Bytes(); added > DefaultBounds.HeadRoom()-DefaultBounds.ParcelRoom() {
 		t.Errorf("an adoption adds %d bytes to its parcel", added)
 	}
 }
