@@ -39,8 +39,24 @@ A consumer counts as freed if it found a new coordinator within 9 s. The first f
 | With a hint, the client moved one partition and never asked for Metadata. Now it gets none. | 19 of 20 |
 | **on quiet machines: before** | **0 of 20** |
 | the fourth row | 35 of 40 |
+| **no refusal and no hint while the relay reads that partition from the store, either** | **38 of 40**, in 1.2 to 1.6 s. The two froze at 0 and 50 ms. |
 
 `TestLibrdkafkaOutlivesTheOnlyOwnerFreezingWithoutARebalance` has the cluster that stays on one lane.
+
+With the fourth row's build, the fault run of [seed 3](failing-by-chance.md#librdkafka-and-a-frozen-coordinator) still failed. The consumer outlived six such freezes,
+and the seventh came 50 ms after the new nodes began to serve.
+
+## Refused heartbeats
+
+librdkafka does not repeat a refused heartbeat, so in seed 1008 it may have found a coordinator twice and sent it none. It now gets the code that
+[makes it repeat OffsetFetch](sessions.md#librdkafka-asks-for-its-commits-once). With the coordinator killed and restarted every few seconds, for 70 s a run:
+
+| gaps between accepted heartbeats | runs | all | over 5 s | longest |
+|---|--:|--:|--:|--:|
+| before | 8 | 129 | 29 | 15.1 s |
+| after | 7 | 152 | 11 | 9.1 s |
+
+Two runs each on the loaded machine showed no difference (7 of 36, and 8 of 37). We do not know that it would have saved seed 1008.
 
 ## What is left
 

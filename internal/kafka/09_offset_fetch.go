@@ -62,7 +62,7 @@ func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID boo
 		if err == nil {
 			err = refreshErr
 		}
-		outcomes[i] = kmsg.OffsetFetchResponseGroup{Group: asked.Group, ErrorCode: fetchCommitsCode(ctx, err)}
+		outcomes[i] = kmsg.OffsetFetchResponseGroup{Group: asked.Group, ErrorCode: connOf(ctx).repeatingCode(workaround.RepeatOffsetFetch, err)}
 		if err == nil && asked.Topics == nil {
 			outcomes[i].Topics = s.allCommits(caller, commits)
 		} else if err == nil {
@@ -71,18 +71,6 @@ func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID boo
 		tellPositionEpochs(ctx, outcomes[i].Topics)
 	}
 	return outcomes
-}
-
-// fetchCommitsCode never tells librdkafka to find another coordinator in the usual way. It would do
-// so, and not ask again, and its member would hold its partitions for ever without reading them.
-// A storage error makes it do both. See journal/sessions.md.
-func fetchCommitsCode(ctx context.Context, err error) int16 {
-	code := groupCode(err)
-	moved := code == kerr.NotCoordinator.Code || code == kerr.CoordinatorNotAvailable.Code
-	if moved && connOf(ctx).gets(workaround.RepeatOffsetFetch) {
-		return kerr.KafkaStorageError.Code
-	}
-	return code
 }
 
 func tellPositionEpochs(ctx context.Context, topics []fetchedTopic) {

@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/group"
+	"driftlog/internal/workaround"
 )
 
 // maxHeartbeatDelay is how long other requests may stand in for a member's heartbeats.
@@ -27,7 +28,7 @@ func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 		if err == nil {
 			c.conn.lastHeartbeat.Store(&acceptedHeartbeat{beat, s.now()})
 		}
-		return &kmsg.HeartbeatResponse{ErrorCode: groupCode(err)}
+		return &kmsg.HeartbeatResponse{ErrorCode: c.conn.repeatingCode(workaround.RepeatHeartbeat, err)}
 	})
 }
 

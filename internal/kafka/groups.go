@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/group"
 	"driftlog/internal/shard"
+	"driftlog/internal/workaround"
 )
 
 // groupCode is for the outcome of a request to the coordinator. Any other fault, such as a
@@ -23,6 +24,17 @@ func groupCode(err error) int16 {
 		return known.Code
 	}
 	return kerr.CoordinatorNotAvailable.Code
+}
+
+// repeatingCode is groupCode for a request that librdkafka would not repeat, once it had found
+// another coordinator. A storage error makes it do both. See journal/sessions.md.
+func (c *conn) repeatingCode(repeat workaround.Set, err error) int16 {
+	code := groupCode(err)
+	moved := code == kerr.NotCoordinator.Code || code == kerr.CoordinatorNotAvailable.Code
+	if moved && c.gets(repeat) {
+		return kerr.KafkaStorageError.Code
+	}
+	return code
 }
 
 // groupTopicCode turns what a topicFinder says into a code for a group's request.

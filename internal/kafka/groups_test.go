@@ -320,7 +320,7 @@ func TestQuestionsStandInForHeartbeatsButNotForEver(t *testing.T) {
 	})
 }
 
-func TestLibrdkafkaIsMadeToAskANewCoordinatorForItsCommits(t *testing.T) {
+func TestLibrdkafkaIsMadeToRepeatItselfToANewCoordinator(t *testing.T) {
 	s := startWithGroups(t)
 	s.groups.closeAll()
 	for software, want := range map[string]*kerr.Error{"librdkafka": kerr.KafkaStorageError, "apache-kafka-java": kerr.NotCoordinator} {
@@ -328,5 +328,9 @@ func TestLibrdkafkaIsMadeToAskANewCoordinatorForItsCommits(t *testing.T) {
 		c.introduce(software, "2.16.1")
 		_, code := c.committed(9, "events")
 		expectCode(t, 9, code, want)
+
+		beat := &kmsg.HeartbeatRequest{Version: 3, Group: "readers", MemberID: "one"}
+		c.send(beat)
+		expectCode(t, 3, receive[*kmsg.HeartbeatResponse](c, beat).ErrorCode, want)
 	}
 }

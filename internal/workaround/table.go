@@ -7,6 +7,7 @@ const (
 	NoPositionEpochs Set = 1 << iota
 	SlowRevocation
 	RepeatOffsetFetch
+	RepeatHeartbeat
 	NoRacks
 	Nudge
 	Lifeline
@@ -51,6 +52,12 @@ var table = []workaround{
 		upstream: []link{{"librdkafka 5586", "https://github.com/confluentinc/librdkafka/issues/5586"}},
 		remedy:   "When the coordinator has moved, OffsetFetch gets KAFKA_STORAGE_ERROR, after which it does ask again.",
 		code:     "kafka/09_offset_fetch.go", journal: "sessions.md#librdkafka-asks-for-its-commits-once",
+	},
+	{
+		name: "repeat-heartbeat", member: RepeatHeartbeat, affects: []releases{librdkafka.from("2.10.0")},
+		problem: "After NOT_COORDINATOR, a classic member sends no heartbeat until its next is due, so each change of coordinator costs it 3 s of its session.",
+		remedy:  "When the coordinator has moved, Heartbeat gets KAFKA_STORAGE_ERROR, after which it is sent again at once.",
+		code:    "kafka/12_heartbeat.go", journal: "a-lifeline.md#refused-heartbeats",
 	},
 	{
 		name: "no-racks", member: NoRacks, affects: []releases{java.all(), librdkafka.all()},
