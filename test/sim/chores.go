@@ -27,7 +27,7 @@ func (t *term) startChores() {
 			return t.blights.strike(store.Request{Op: store.Get, Key: format.SlotKey(t.lane, t.state().OldestUnpacked())}) != nil
 		},
 	})
-	t.repeatChores(func() { t.inTurnToPack(t.writePacks) })
+	t.repeatChores(t.pack)
 	if t.scenario.merging {
 		t.repeatChore("merge", packsMerged, func(ctx context.Context) (int, error) { return t.chores.Merge(ctx, t.inTurnToPack) }, &t.packWritten)
 	}
@@ -93,10 +93,20 @@ func (t *term) inTurnToPack(chore func()) {
 	t.packed.raise()
 }
 
-func (t *term) writePacks() {
+// pack leaves gaps under load, so that backlogs arise. Once the clients have stopped it leaves none
+// while it has inherited segments, as a real lane never does.
+func (t *term) pack() {
+	for again := true; again; {
+		t.inTurnToPack(func() { again = t.writePacks() })
+		again = again && !t.loaded && !t.owner.Ended() && t.state().OldestUnpacked().Epoch < t.epoch
+	}
+}
+
+func (t *term) writePacks() (wrote bool) {
 	packs, err := t.chores.Pack(t.ctx, t.scenario.packBytes, t.scenario.packBytes*oneOf[int64](t.world, 4, 16, 256))
 	t.choreDone("pack", packed, packs, err)
 	t.packWritten.raise()
+	return packs > 0 && err == nil
 }
 
 func (t *term) checkpoint() {
