@@ -89,3 +89,23 @@ All were slowness or a leak, not a wrong answer.
 - **Seed 7020: a partition could not be read for 2 s.** It had just been released to an empty lane, whose owner then died. An empty lane
   pulses once a second, so its heir waited 1.55 s for a stall. A lane with a release to adopt now gets the usual patience
   (`TestAnEmptyLaneIsTakenOverAsFastAsAnyOnceSomethingIsReleasedToIt`). The fault was old, and other changes had given the seed a new course.
+
+## Seven more, from seeds up to 32,000
+
+Each change gives the seeds new courses, so a failure of one seed in thousands would sooner or later be among the 10,000 that CI runs.
+Each number holds only for the commit at which it was found. Three were in the system:
+
+- **Seed 26906: a partition was on no lane for good.** A parcel's size left out its spills, which are in a tagged section. So a release
+  fitted in a head, and its adoption was one byte too large (`TestTheLargestValuesTakeNoMoreOfAHeadThanIsSetAside`).
+- **Seed 10897: a segment that was set aside was never deleted.** Its partition had moved, and the old lane knew only the released mark,
+  which stopped at the last whole section before the log's start. It now goes on to the start (`TestTheReleasedMarkReachesAStartThatIsInsideASection`).
+- **Seed 10304: a sound node stayed deserted after all clients had finished.** Two spells of being stuck had doubled its wait, and the 5 s of
+  quiet were counted only after that. Each kind of spell now has its own count, and the quiet counts from the start
+  (`TestSpellsOfBeingStuckDoNotLengthenOneOfBeingDeserted`).
+
+Four were in the simulator, whose bounds stay as they were:
+
+- **Seed 9400.** It called a cluster calm while a lane was being released, and then blamed the node for the other lane that it had all along.
+- **Seed 14161.** It called a cluster recovered in the instant before a node began to leave, and then read from a replacement that had not started.
+- **Seeds 10021 and 13137.** It left a gap after each small pack, and was still catching up 60 s after the clients had stopped. A real lane
+  packs inherited segments without a gap. Now the simulator does too, but only when idle, so that backlogs still arise under load.
