@@ -227,7 +227,7 @@ func (l *testLane) expire() error {
 		}
 		for _, trim := range trims {
 			l.starts[trim.Partition] = trim.Start
-			l.history.Release(trim.Partition, trim.Released)
+			l.history.Free(trim.Partition, trim.KeptFrom)
 		}
 		if _, err := l.keeper.Bury(l.Context(), &l.history, freed); err != nil {
 			return err

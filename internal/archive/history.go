@@ -58,17 +58,17 @@ func (h *History) AddPack(notice format.PackNotice, held func(format.Partition) 
 	h.next.Number++
 	for _, entry := range notice.Entries {
 		root := h.edit(entry.Partition)
-		if held(entry.Partition) && entry.Ref.End > root.Released {
+		if held(entry.Partition) && entry.Ref.End > root.KeptFrom {
 			root.Refs = replace(root.Refs, entry.Ref)
 			h.Adopt(root)
 		}
 	}
 }
 
-// Release folds a trim's second mark.
-func (h *History) Release(p format.Partition, offset int64) {
-	if root := h.edit(p); offset > root.Released {
-		root.Released, root.Refs = offset, after(root.Refs, offset)
+// Free folds a trim's second mark.
+func (h *History) Free(p format.Partition, offset int64) {
+	if root := h.edit(p); offset > root.KeptFrom {
+		root.KeptFrom, root.Refs = offset, after(root.Refs, offset)
 		h.Adopt(root)
 	}
 }

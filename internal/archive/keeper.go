@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxReleasePacks bounds the packs that one round of trims may free.
-	maxReleasePacks = 256
+	// maxFreedPacks bounds the packs that one round of trims may free.
+	maxFreedPacks = 256
 	// headGuessBytes is enough for the head of most packs.
 	headGuessBytes = 16 << 10
 	// maxHeadsLoading bounds the gets that another chore may have to queue behind.
@@ -68,8 +68,8 @@ func (k Keeper) Expire(ctx context.Context, h *History, logs []Log, now time.Tim
 				continue
 			}
 			trim := format.Trim{Partition: log.Partition, Start: max(w.startByAge(root, log, now.UnixMilli()), w.startBySize(root, log))}
-			trim.Released = w.release(root, trim.Start, packs)
-			if trim.Start > log.Start || trim.Released > root.Released {
+			trim.KeptFrom = w.free(root, trim.Start, packs)
+			if trim.Start > log.Start || trim.KeptFrom > root.KeptFrom {
 				trims = append(trims, trim)
 			}
 		}
@@ -123,34 +123,34 @@ func (w *walk) startBySize(root *format.Root, log Log) int64 {
 	}
 }
 
-// release passes the sections that end by start, and adds their packs to packs while there is room.
+// free passes the sections that end by start, and adds their packs to packs while there is room.
 // A page that cannot be read is passed whole, which leaves the packs below it to a sweep.
 // With none left it goes on to start itself, which the lanes that a partition has left learn in no other way.
-func (w *walk) release(root *format.Root, start int64, packs map[format.PackID]bool) (released int64) {
-	released = root.Released
+func (w *walk) free(root *format.Root, start int64, packs map[format.PackID]bool) (keptFrom int64) {
+	keptFrom = root.KeptFrom
 	full := false
-	done := w.visit(root, released, func(ref format.Ref) step {
+	done := w.visit(root, keptFrom, func(ref format.Ref) step {
 		switch {
-		case max(ref.Base, released) >= start:
+		case max(ref.Base, keptFrom) >= start:
 			return stop
 		case ref.Level > format.SectionLevel && ref.End <= start && w.unreadable(root.Partition, ref):
-			released = ref.End
+			keptFrom = ref.End
 			return pass
 		case ref.Level > format.SectionLevel:
 			return enter
 		case ref.End > start:
 			return stop
-		case !packs[ref.Pack] && len(packs) == maxReleasePacks:
+		case !packs[ref.Pack] && len(packs) == maxFreedPacks:
 			full = true
 			return stop
 		}
-		released, packs[ref.Pack] = ref.End, true
+		keptFrom, packs[ref.Pack] = ref.End, true
 		return pass
 	})
 	if done && !full {
-		released = max(released, min(start, root.End()))
+		keptFrom = max(keptFrom, min(start, root.End()))
 	}
-	return released
+	return keptFrom
 }
 
 // Swept is what one step of a sweep did.

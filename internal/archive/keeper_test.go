@@ -69,7 +69,7 @@ func TestAPackThatADepartedPartitionNeedsIsNotRewritten(t *testing.T) {
 	l.append(part(0), 1000, 0)
 	l.append(part(1), 10, 0)
 	l.must(l.pack(PackBytes))
-	l.history.Release(part(0), 1)
+	l.history.Free(part(0), 1)
 	l.must(l.sweep())
 	if runs, err := l.keeper.Salvage(t.Context(), &l.history, l.sparse[0], func(format.Partition) bool { return false }); err != nil || runs != nil {
 		t.Fatalf("got %d runs, and %v", len(runs), err)
@@ -144,7 +144,7 @@ func TestTheReleasedMarkReachesAStartThatIsInsideASection(t *testing.T) {
 	l.must(l.pack(PackBytes))
 	l.starts[part(0)] = 2
 	l.must(errors.Join(l.expire(), l.sweep()))
-	if l.checkReadable(); l.history.Root(part(0)).Released != 2 {
+	if l.checkReadable(); l.history.Root(part(0)).KeptFrom != 2 {
 		t.Fatalf("the root is %+v", l.history.Root(part(0)))
 	}
 }

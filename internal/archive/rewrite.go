@@ -18,16 +18,16 @@ const maxRewriteBytes = 32 << 20
 
 // isSparse reports whether more than half of a pack has been released. It needs no pages.
 func (h *History) isSparse(pack *format.Pack) bool {
-	var kept, released int64
+	var kept, keptFrom int64
 	for _, section := range pack.Sections {
 		sum := summarize(section.Refs)
-		if root := h.Root(section.Partition); root != nil && sum.End > root.Released {
+		if root := h.Root(section.Partition); root != nil && sum.End > root.KeptFrom {
 			kept += sum.Bytes
 		} else {
-			released += sum.Bytes
+			keptFrom += sum.Bytes
 		}
 	}
-	return released > kept
+	return keptFrom > kept
 }
 
 // Salvage reads, up to about maxRewriteBytes, the sections of a pack that h still points at.
@@ -86,7 +86,7 @@ func (k Keeper) getChunks(ctx context.Context, chunks []format.Ref) (results []s
 // section is in the given pack.
 func (w *walk) pathTo(root *format.Root, offset int64, pack format.PackID) (pages [][]format.Ref, found bool) {
 	w.visit(root, offset, func(ref format.Ref) step {
-		if ref.Base > offset || offset < root.Released {
+		if ref.Base > offset || offset < root.KeptFrom {
 			return stop
 		}
 		if ref.Level == format.SectionLevel {

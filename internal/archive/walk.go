@@ -79,7 +79,7 @@ const (
 
 // visit shows a visitor, in offset order, the refs that hold offset or later ones.
 func (w *walk) visit(root *format.Root, offset int64, visitor func(format.Ref) step) (done bool) {
-	return root == nil || w.visitRefs(root.Partition, root.Refs, max(offset, root.Released), visitor) != wait
+	return root == nil || w.visitRefs(root.Partition, root.Refs, max(offset, root.KeptFrom), visitor) != wait
 }
 
 func (w *walk) visitRefs(p format.Partition, refs []format.Ref, offset int64, visitor func(format.Ref) step) step {
@@ -158,7 +158,7 @@ func (x Index) EachSection(ctx context.Context, root *format.Root, visitor func(
 }
 
 func (x Index) eachSection(ctx context.Context, root *format.Root, refs []format.Ref, visitor func(format.Ref, error)) {
-	refs = after(refs, root.Released)
+	refs = after(refs, root.KeptFrom)
 	children, failures := make([][]format.Ref, len(refs)), make([]error, len(refs))
 	_ = x.run(ctx, store.CatchUp, func(w *walk) { // each page has its own error
 		for i, ref := range refs {

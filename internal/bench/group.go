@@ -238,8 +238,8 @@ func (r *run) joinLiveGroups(ctx context.Context) error {
 
 func (r *run) lateGroups() []*group { return r.groups[r.Groups:][:len(r.LateGroups)] }
 
-// tendLateGroups starts the late and lagging groups that are due, and notes when each has caught up.
-func (r *run) tendLateGroups(loadOver bool) error {
+// runLateGroups starts the late and lagging groups that are due, and notes when each has caught up.
+func (r *run) runLateGroups(loadOver bool) error {
 	for _, g := range r.groups[r.Groups:] {
 		switch {
 		case g.started == 0 && (loadOver || g.due < r.end() && r.now() >= g.due):

@@ -210,7 +210,7 @@ func (r *run) load(ctx context.Context, brokers int) error {
 	tasks.Go(func() error { r.showProgress(window); return nil })
 	tasks.Go(func() (err error) {
 		for err == nil && sleep(window, pollInterval) {
-			err = r.tendLateGroups(false)
+			err = r.runLateGroups(false)
 		}
 		return err
 	})
@@ -237,7 +237,7 @@ func (r *run) drain(ctx context.Context) error {
 		for _, g := range r.groups {
 			unread += r.unread(g)
 		}
-		if err := errors.Join(ctx.Err(), r.tendLateGroups(true)); err != nil {
+		if err := errors.Join(ctx.Err(), r.runLateGroups(true)); err != nil {
 			return err
 		}
 		if now := [2]int64{waiting, r.eventsRead()}; now != last {

@@ -17,12 +17,12 @@ import (
 type diary struct {
 	chain.Tip
 	committed []string
-	drafted   []format.GroupRecord
+	drafted   []format.ShardRecord
 }
 
 func (d *diary) Apply(segment *format.Segment) error {
 	return d.Advance(segment, func(segment *format.Segment) error {
-		for _, record := range segment.Groups {
+		for _, record := range segment.ShardRecords {
 			d.committed = append(d.committed, record.Key)
 		}
 		return nil
@@ -34,7 +34,7 @@ func (d *diary) Empty() bool          { return false }
 func (d *diary) End()                 {}
 
 func (d *diary) Cut(segment *format.Segment) []byte {
-	segment.Groups, d.drafted = d.drafted, nil
+	segment.ShardRecords, d.drafted = d.drafted, nil
 	return nil
 }
 
@@ -74,7 +74,7 @@ var errUnanswered = errors.New("not answered")
 
 func (w *writer) write(word string) (put chain.Request, outcome *error) {
 	heard := errUnanswered
-	w.drafted = append(w.drafted, format.GroupRecord{Key: word})
+	w.drafted = append(w.drafted, format.ShardRecord{Key: word})
 	w.Await(chain.Tell(func(err error) { heard = err }, nil))
 	w.Tick(time.Second)
 	return w.Effects().Requests[0], &heard

@@ -47,7 +47,7 @@ type Request struct {
 
 // An End says how an epoch ended.
 type End struct {
-	// Seal is set after a release that went well. The owner then knows that it is the closing
+	// Seal is set after a hand-over that went well. The owner then knows that it is the closing
 	// seal, and a successor that is offered it need not recheck the checkpoint.
 	Seal []byte
 }

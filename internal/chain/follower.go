@@ -91,7 +91,7 @@ func (f *Follower) SkipAhead(ctx context.Context) error {
 	return f.fold(nil)
 }
 
-// HandedOver reports whether the owner has released the lane at the slot that the follower has reached.
+// HandedOver reports whether the owner has handed the lane over at the slot that the follower has reached.
 func (f *Follower) HandedOver() bool { return f.state != nil && f.ahead[f.next()].vouched }
 
 // Offer takes the head of a committed segment, or [End.Seal], from the owner. It saves a read.

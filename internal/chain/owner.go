@@ -14,9 +14,9 @@ type Owner struct {
 	state   *Tip // committed
 	content Content
 	phase   phase
-	draft   draft     // the slot being filled
-	flights []*flight // those cut and not yet committed, in slot order
-	// sent is how many of the flights have been put. The rest were full, and wait for the window.
+	draft   draft          // the slot being filled
+	pending []*pendingSlot // those cut and not yet committed, in slot order
+	// sent is how many of the pending slots have been put. The rest were full, and wait for the window.
 	sent    int
 	effects Effects
 	pace
@@ -39,14 +39,14 @@ type Content interface {
 type phase uint8
 
 const (
-	owning    phase = iota
-	releasing       // takes nothing new, and will seal its own next slot
-	sealing         // the seal is in flight
+	owning      phase = iota
+	handingOver       // takes nothing new, and will seal its own next slot
+	sealing           // the seal is in flight
 	ended
 )
 
-// A flight is a slot that takes nothing more.
-type flight struct {
+// A pendingSlot is a slot that takes nothing more.
+type pendingSlot struct {
 	at       format.Position
 	segment  *format.Segment // nil for the owner's own seal
 	head     []byte
@@ -69,7 +69,7 @@ func (o *Owner) Drafting() format.Position { return o.draft.at }
 
 // Uncommitted yields the segments that have been cut and are not committed yet.
 func (o *Owner) Uncommitted(yield func(*format.Segment) bool) {
-	for _, f := range o.flights {
+	for _, f := range o.pending {
 		if f.segment != nil && !yield(f.segment) {
 			return
 		}
@@ -86,10 +86,10 @@ func (o *Owner) Effects() Effects {
 	return effects
 }
 
-// Release ends the epoch in good order: what was accepted is flushed, unless it is a backlog, and the next slot sealed.
-func (o *Owner) Release() {
+// HandOver ends the epoch in good order: what was accepted is flushed, unless it is a backlog, and the next slot sealed.
+func (o *Owner) HandOver() {
 	if o.phase == owning {
-		o.phase = releasing
+		o.phase = handingOver
 	}
 }
 
@@ -100,12 +100,12 @@ func (o *Owner) Abandon() { o.end(End{}) }
 func (o *Owner) Tick(now time.Duration) {
 	for now >= o.nextPut() {
 		switch {
-		case o.phase == releasing && (o.sent < len(o.flights) || !o.changesLane() && len(o.draft.waiters) == 0):
+		case o.phase == handingOver && (o.sent < len(o.pending) || !o.changesLane() && len(o.draft.waiters) == 0):
 			o.sealOwnSlot()
-		case o.sent == len(o.flights):
+		case o.sent == len(o.pending):
 			o.Cut()
 		}
-		o.put(o.flights[o.sent], now)
+		o.put(o.pending[o.sent], now)
 	}
 	if now >= o.nextProbe() {
 		o.probe(now)
@@ -115,30 +115,30 @@ func (o *Owner) Tick(now time.Duration) {
 // Cut closes the draft. Its segment is put as soon as the window allows.
 func (o *Owner) Cut() {
 	segment := &format.Segment{Lane: o.state.Lane, At: o.draft.at, Nonce: o.state.Nonce}
-	o.enqueue(&flight{segment: segment, body: o.content.Cut(segment)})
+	o.enqueue(&pendingSlot{segment: segment, body: o.content.Cut(segment)})
 }
 
 // sealOwnSlot takes the first slot that has not been put. A hand-over does not wait for a backlog:
 // those who wait on that are refused when the epoch ends, and retry at the next owner.
 func (o *Owner) sealOwnSlot() {
 	backlog := draft{at: format.Position{Epoch: o.draft.at.Epoch, Slot: o.state.Next.Slot + format.Slot(o.sent)}}
-	for _, f := range o.flights[o.sent:] {
+	for _, f := range o.pending[o.sent:] {
 		backlog.waiters = append(backlog.waiters, f.waiters...)
 	}
 	backlog.waiters = append(backlog.waiters, o.draft.waiters...)
-	o.phase, o.flights, o.draft = sealing, o.flights[:o.sent], backlog
-	o.enqueue(&flight{head: format.Seal{Lane: o.state.Lane, At: backlog.at}.Encode()})
+	o.phase, o.pending, o.draft = sealing, o.pending[:o.sent], backlog
+	o.enqueue(&pendingSlot{head: format.Seal{Lane: o.state.Lane, At: backlog.at}.Encode()})
 }
 
-func (o *Owner) enqueue(f *flight) {
+func (o *Owner) enqueue(f *pendingSlot) {
 	f.at, f.waiters = o.draft.at, o.draft.waiters
-	o.flights = append(o.flights, f)
+	o.pending = append(o.pending, f)
 	o.draft = o.draft.successor()
 }
 
-// put sends the oldest flight that waits, under a head that is as of now. That gives the slot its
+// put sends the oldest pending slot that waits, under a head that is as of now. That gives the slot its
 // content for good: whatever the store answers, no other bytes are ever put there by this owner.
-func (o *Owner) put(f *flight, now time.Duration) {
+func (o *Owner) put(f *pendingSlot, now time.Duration) {
 	if segment := f.segment; segment != nil {
 		o.flushed(now)
 		segment.Committed, segment.ClockMillis = o.state.Next.Slot, o.clockMillis
@@ -174,15 +174,15 @@ func (o *Owner) Decided(r Request, result store.Result) {
 		o.probed(r, result.Found)
 		return
 	}
-	o.flights[r.slot-o.state.Next.Slot].decision = &result
-	for len(o.flights) > 0 && o.flights[0].decision != nil {
-		switch f := o.flights[0]; {
+	o.pending[r.slot-o.state.Next.Slot].decision = &result
+	for len(o.pending) > 0 && o.pending[0].decision != nil {
+		switch f := o.pending[0]; {
 		case !f.decision.Won:
 			o.Abandon()
 		case f.segment == nil:
 			o.end(End{Seal: f.head})
 		default:
-			o.flights[0], o.flights, o.sent = nil, o.flights[1:], o.sent-1
+			o.pending[0], o.pending, o.sent = nil, o.pending[1:], o.sent-1
 			o.commit(f)
 		}
 	}
@@ -200,7 +200,7 @@ func (o *Owner) probed(r Request, sealed bool) {
 	}
 }
 
-func (o *Owner) commit(f *flight) {
+func (o *Owner) commit(f *pendingSlot) {
 	o.content.Commit(f.segment, f.head, f.body)
 	o.effects.Outcomes = append(o.effects.Outcomes, f.waiters...)
 }
@@ -209,11 +209,11 @@ func (o *Owner) end(end End) {
 	if o.phase == ended {
 		return
 	}
-	for _, f := range o.flights {
+	for _, f := range o.pending {
 		o.refuse(f.waiters)
 	}
 	o.refuse(o.draft.waiters)
-	o.phase, o.flights, o.draft = ended, nil, draft{}
+	o.phase, o.pending, o.draft = ended, nil, draft{}
 	o.content.End()
 	o.effects.End = &end
 }

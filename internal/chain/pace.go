@@ -69,7 +69,7 @@ func (o *Owner) nextPut() time.Duration {
 	switch {
 	case o.phase >= sealing || o.sent >= o.limits.Window:
 		return Never
-	case o.sent < len(o.flights) || o.phase == releasing || bytes >= o.limits.SegmentBytes:
+	case o.sent < len(o.pending) || o.phase == handingOver || bytes >= o.limits.SegmentBytes:
 		return o.lastPut
 	case changes:
 		return max(o.nextFlush, o.deferred)
@@ -85,7 +85,7 @@ func (o *Owner) nextPut() time.Duration {
 // would not see a seal that beats that put.
 func (o *Owner) nextProbe() time.Duration {
 	switch {
-	case o.phase != owning || len(o.flights) > 0 || o.changesLane():
+	case o.phase != owning || len(o.pending) > 0 || o.changesLane():
 		return Never
 	case o.draft.probed < o.draft.arrived:
 		return o.lastProbe + o.limits.FlushInterval
@@ -106,7 +106,7 @@ func (o *Owner) Undecided() (since time.Duration, bytes int64) {
 	case o.phase == ended:
 		return Never, 0
 	case o.sent > 0:
-		f := o.flights[0]
+		f := o.pending[0]
 		return f.sentAt, int64(len(f.head) + len(f.body))
 	}
 	return o.probingSince, 0

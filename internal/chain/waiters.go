@@ -44,7 +44,7 @@ func (o *Owner) AwaitSlot(slot format.Slot, outcome Outcome) {
 		o.Await(outcome)
 		return
 	}
-	f := o.flights[slot-o.state.Next.Slot]
+	f := o.pending[slot-o.state.Next.Slot]
 	f.waiters = append(f.waiters, outcome)
 }
 
@@ -66,7 +66,7 @@ func (o *Owner) Drain(done func(error)) {
 		o.Answer(Tell(done, ErrNotOwner))
 	case o.changesLane():
 		o.Await(Tell(done, nil))
-	case len(o.flights) > 0:
+	case len(o.pending) > 0:
 		o.AwaitSlot(o.draft.at.Slot-1, Tell(done, nil))
 	default:
 		o.Answer(Tell(done, nil))

@@ -115,8 +115,8 @@ func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
 		theirs, failure := newestHistory(ctx, c.client, to)
 		err = errors.Join(err, failure)
 		for _, p := range went[to] {
-			if root := theirs.Root(p); root != nil && root.Released > history.Root(p).Released {
-				logs = append(logs, archive.Log{Partition: p, Start: root.Released, Retention: archive.Retention{Millis: -1, Bytes: -1}})
+			if root := theirs.Root(p); root != nil && root.KeptFrom > history.Root(p).KeptFrom {
+				logs = append(logs, archive.Log{Partition: p, Start: root.KeptFrom, Retention: archive.Retention{Millis: -1, Bytes: -1}})
 			}
 		}
 	}
@@ -127,7 +127,7 @@ func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
 	_, freed, _ := c.keeper(s).Expire(ctx, history, logs, c.client.Time())
 	var upkeep format.Upkeep
 	for _, log := range logs {
-		upkeep.LetGo = append(upkeep.LetGo, format.Trim{Partition: log.Partition, Start: log.Start, Released: log.Start})
+		upkeep.LetGo = append(upkeep.LetGo, format.Trim{Partition: log.Partition, Start: log.Start, KeptFrom: log.Start})
 	}
 	if err := c.host.Commit(ctx, upkeep); err != nil {
 		return 0, err

@@ -112,20 +112,20 @@ func (c *Chores) idleTables(limits producers.SpillLimits, room int) (tables []*p
 	})
 	c.spiller.looked = looked
 	slices.SortStableFunc(due, func(a, b candidate) int { return cmp.Compare(b.entries, a.entries) })
-	budget := min(maxTableEntries, max(room/2, limits.Producers))
+	entriesLeft := min(maxTableEntries, max(room/2, limits.Producers))
 	for _, d := range due {
 		pressed := excess > 0 && d.entries > 0 || d.entries > maxTableEntries
 		if _, rests := looked[d.name]; rests && !pressed {
 			continue
 		}
-		if budget <= 0 || len(tables) == maxSpillsAtOnce {
+		if entriesLeft <= 0 || len(tables) == maxSpillsAtOnce {
 			return tables, true
 		}
 		c.inspect(func(s *fold.State) {
 			if p := s.Held(d.name); p != nil {
 				table := p.Producers.Idle(&p.PartitionState, fold.Seconds(s.ClockMillis), idleSeconds, pressed)
 				table.LeaderEpoch, looked[d.name] = s.LeaderEpochOf(p), fold.Seconds(s.ClockMillis)
-				tables, budget, excess = append(tables, table), budget-d.entries, excess-len(table.Entries)
+				tables, entriesLeft, excess = append(tables, table), entriesLeft-d.entries, excess-len(table.Entries)
 			}
 		})
 	}

@@ -70,7 +70,7 @@ func (c *Core) shares() (shares []*share) {
 	}
 	for i := range c.lanes {
 		r := &c.lanes[i]
-		s, staying := byID[r.owner], c.held(r) && !r.Releasing
+		s, staying := byID[r.owner], c.held(r) && !r.HandingOver
 		if !staying {
 			s = byID[r.Standby]
 		}
@@ -159,11 +159,11 @@ func (c *Core) evenLanes(shares []*share, own *share) {
 	}
 }
 
-// handOver makes the receiver the standby of one of some lanes, and releases that once it is warm.
+// handOver makes the receiver the standby of one of some lanes, and hands that over once it is warm.
 func (c *Core) handOver(receiver *member, lanes []*laneRecord) {
 	var chosen *format.Claim
 	for _, r := range lanes {
-		if claim := c.claims[r.Lane]; claim != nil && !claim.Releasing && (chosen == nil || chosen.Standby != receiver.ID) {
+		if claim := c.claims[r.Lane]; claim != nil && !claim.HandingOver && (chosen == nil || chosen.Standby != receiver.ID) {
 			chosen = claim
 		}
 	}
@@ -171,7 +171,7 @@ func (c *Core) handOver(receiver *member, lanes []*laneRecord) {
 		return
 	}
 	if c.balance.receiver = receiver; c.canStandBy(receiver.ID) {
-		chosen.Releasing = chosen.Standby == receiver.ID && slices.Contains(receiver.Warm, chosen.Lane)
+		chosen.HandingOver = chosen.Standby == receiver.ID && slices.Contains(receiver.Warm, chosen.Lane)
 		chosen.Standby = receiver.ID
 	}
 }

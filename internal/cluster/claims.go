@@ -66,7 +66,7 @@ func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
 	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Load: c.lane(lane).Load, Holdings: holdings}
 	// Clients that wait on an owner that has failed may be a long time coming.
 	r := c.lane(lane)
-	if r.Releasing {
+	if r.HandingOver {
 		c.awaitClientsOf(r)
 	}
 	r.visited = moment{}

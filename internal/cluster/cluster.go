@@ -37,7 +37,7 @@ type Config struct {
 	CallSelf func(context.Context) bool
 	// Offered takes what a lane's owner sends to its standby. It must not block.
 	Offered func(lane format.LaneID, object []byte)
-	// Released is [Terms.TakeRelease].
+	// Released is [Ownerships.TakeRelease].
 	Released func(head []byte)
 	Services map[Service]Handler
 }
@@ -137,7 +137,7 @@ func (c *Cluster) Update(event func(*Core)) {
 
 // Offer sends a lane's standby something for [chain.Follower.Offer].
 func (c *Cluster) Offer(id format.LaneID, object []byte) {
-	if standby := c.View().Lane(id).Duty.Standby; standby != 0 {
+	if standby := c.View().Lane(id).Role.Standby; standby != 0 {
 		c.mesh.send(Envelope{To: standby, Message: Message{Lane: id, Offer: object}})
 	}
 }

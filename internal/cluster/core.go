@@ -115,7 +115,7 @@ func NewCore(self format.Member, now time.Duration) *Core {
 // View is the picture as of the last Tick or Settle.
 func (c *Core) View() *View { return c.view }
 
-// Leave makes this node release its lanes and take no more.
+// Leave makes this node hand its lanes over and take no more.
 func (c *Core) Leave() { c.leaving, c.dirty = true, true }
 
 // Tick lets time pass.

@@ -113,17 +113,17 @@ func (n *network) act(node *testNode) {
 		if node.noReads && node.claims[lane] == nil {
 			continue
 		}
-		switch duty := route.Duty; duty.Role {
+		switch role := route.Role; role.Action {
 		case Follow:
-			node.SetWarm(lane, duty.Epoch)
-		case Release, Abandon:
+			node.SetWarm(lane, role.Epoch)
+		case HandOver, Abandon:
 			node.Disown(lane)
 		case Watch, Take:
 			if owner != nil {
 				node.Observed(lane, n.epochs[lane], owner.id)
 				node.SetWarm(lane, n.epochs[lane])
 			}
-			if owner == nil || duty.Epoch == n.epochs[lane] && duty.Patience.At(storeLatency) > 0 && owner.local.Store.Silence > 0 {
+			if owner == nil || role.Epoch == n.epochs[lane] && role.Patience.At(storeLatency) > 0 && owner.local.Store.Silence > 0 {
 				n.epochs[lane]++
 				n.takeovers++
 				node.Own(lane, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[lane]}, Shards: 1 << lane})
@@ -210,14 +210,14 @@ func TestAnEmptyLaneIsTakenOverAsFastAsAnyOnceSomethingIsReleasedToIt(t *testing
 	source, dead := n.owner(0), n.owner(1)
 	dead.Hold(1, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[1], Slot: 1}})
 	n.run(time.Second)
-	patience := func() time.Duration { return source.duty(source.lane(1), source.id).Patience.At(storeLatency) }
+	patience := func() time.Duration { return source.role(source.lane(1), source.id).Patience.At(storeLatency) }
 	dead.stopped = true
 	source.Disconnected(dead.id)
 	idle := patience()
 	source.Hold(0, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[0], Slot: 1}, Moves: format.Moves{Outgoing: &format.LaneSlot{Lane: 1}}})
 	source.Settle()
 	if awaited := patience(); idle <= longPatience.At(storeLatency) || awaited != shortPatience.At(storeLatency) {
-		t.Fatalf("the heir waits %v, and %v after the release", idle, awaited)
+		t.Fatalf("the successor waits %v, and %v after the release", idle, awaited)
 	}
 }
 
@@ -312,7 +312,7 @@ func TestANodeThatLosesAllOfManyDoesNotWatchEveryLane(t *testing.T) {
 	for range 5 * time.Second / TickInterval {
 		n.run(TickInterval)
 		for _, r := range isolated.lanes {
-			if r.Standby != isolated.id && isolated.View().Lane(r.Lane).Duty.Role == Watch {
+			if r.Standby != isolated.id && isolated.View().Lane(r.Lane).Role.Action == Watch {
 				t.Fatalf("at %v it watches lane %d", n.now, r.Lane)
 			}
 		}

@@ -10,14 +10,14 @@
 // owner that may be watched keeps the chain moving. So a takeover needs two witnesses, the
 // network and the store.
 //
-// [Core] is pure, and its [View] gives the node a [Duty] on each lane. [Heir] carries that out on a
-// lane that the node does not own, and [Term] on one that it does. [Cluster] is the shell.
+// [Core] is pure, and its [View] gives the node a [Role] on each lane. [Successor] carries that out on a
+// lane that the node does not own, and [Ownership] on one that it does. [Cluster] is the shell.
 //
 // # Where to start
 //
 //	what is known   core.go, from statements.go, claims.go and, when the network fails, split.go
 //	who is fit      health.go and clients.go, with trial.go
 //	what follows    owners.go, balance.go, readers.go and relays.go decide, and view.go shows it
-//	doing it        heir.go, and term.go with meter.go
+//	doing it        successor.go, and ownership.go with meter.go
 //	the shell       cluster.go; roster.go and identity.go use the store; mesh.go, service.go and inquiry.go the network
 package cluster

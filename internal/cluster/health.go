@@ -203,8 +203,8 @@ func (c *Core) planHealth(v *View) {
 	h := &c.health
 	cold := false
 	for i, route := range v.Lanes {
-		role := route.Duty.Role
-		cold = cold || (role == Follow || role == Watch || role == Take) && !c.isWarm(format.LaneID(i))
+		action := route.Role.Action
+		cold = cold || (action == Follow || action == Watch || action == Take) && !c.isWarm(format.LaneID(i))
 	}
 	h.cold.has(cold, c.now, coldFor)
 	switch {

@@ -168,7 +168,7 @@ func TestAStandbyThatCannotReadIsReplaced(t *testing.T) {
 	}
 }
 
-func TestALaneDoesNotWaitOnAnHeirThatCannotReadIt(t *testing.T) {
+func TestALaneDoesNotWaitOnASuccessorThatCannotReadIt(t *testing.T) {
 	for victim := range format.LaneID(4) {
 		n := busyNetwork(t, 4)
 		dead := n.owner(victim)

@@ -20,7 +20,7 @@ type Message struct {
 	// Offer is for [chain.Follower.Offer], from Lane's owner to its standby. The Core never sees it.
 	Lane  format.LaneID
 	Offer []byte
-	// Release is for [Terms.TakeRelease], and not for the Core either.
+	// Release is for [Ownerships.TakeRelease], and not for the Core either.
 	Release []byte
 }
 

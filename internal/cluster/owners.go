@@ -20,26 +20,26 @@ const (
 	maxRescuers = 6
 )
 
-// A Role is what a node should do about a lane.
-type Role uint8
+// An Action is what a node should do about a lane.
+type Action uint8
 
 const (
-	Ignore  Role = iota
-	Follow       // be the standby
-	Watch        // take over if the chain stalls
-	Take         // the owner has said that it is gone
-	Keep         // own it
-	Release      // hand it to the standby
-	Abandon      // stop at once
+	Ignore   Action = iota
+	Follow          // be the standby
+	Watch           // take over if the chain stalls
+	Take            // the owner has said that it is gone
+	Keep            // own it
+	HandOver        // hand it to the standby
+	Abandon         // stop at once
 )
 
-func (r Role) String() string {
-	return [...]string{"ignore", "follow", "watch", "take", "keep", "release", "abandon"}[r]
+func (r Action) String() string {
+	return [...]string{"ignore", "follow", "watch", "take", "keep", "hand over", "abandon"}[r]
 }
 
-// A Duty is a Role, and what goes with it.
-type Duty struct {
-	Role Role
+// A Role is an Action, and what goes with it.
+type Role struct {
+	Action Action
 	// Epoch is the one that the role is about.
 	Epoch format.Epoch
 	// Patience is how long a watched chain must stall. Zero means that a stall proves nothing yet.
@@ -59,12 +59,12 @@ func (c *Core) decide() {
 	overdue := c.unwilling.has(unwilling, c.now, warmUp)
 	for _, id := range sortedKeys(c.claims) {
 		claim := c.claims[id]
-		if !claim.Releasing && !c.canStandBy(claim.Standby) {
+		if !claim.HandingOver && !c.canStandBy(claim.Standby) {
 			// With nobody in reach it may be we who are cut off, and the old standby is the one that is warm.
 			claim.Standby = cmp.Or(c.chooseStandby(), claim.Standby)
 		}
 		worthWaiting := c.canStandBy(claim.Standby) && !slices.Contains(c.members[claim.Standby].Warm, id)
-		claim.Releasing = claim.Releasing || overdue || unwilling && !worthWaiting
+		claim.HandingOver = claim.HandingOver || overdue || unwilling && !worthWaiting
 	}
 	c.rebalance()
 }
@@ -146,26 +146,26 @@ func (c *Core) held(r *laneRecord) bool {
 	return c.claimed(r) && c.members[r.owner].reachable && c.members[r.owner].Condition != format.Storeless
 }
 
-// heirs names, for each lane that is not held, who is next in line: its standby if that is able,
+// successors names, for each lane that is not held, who is next in line: its standby if that is able,
 // and otherwise the able node with the fewest lanes.
-func (c *Core) heirs() map[format.LaneID]format.NodeID {
-	heirs := map[format.LaneID]format.NodeID{}
+func (c *Core) successors() map[format.LaneID]format.NodeID {
+	successors := map[format.LaneID]format.NodeID{}
 	shares, lonely := c.shares(), c.lonely()
 	for i := range c.lanes {
 		r := &c.lanes[i]
 		switch {
 		case c.held(r) || len(shares) == 0:
 		case slices.ContainsFunc(shares, func(s *share) bool { return s.ID == r.Standby }):
-			heirs[r.Lane] = r.Standby
+			successors[r.Lane] = r.Standby
 		case lonely:
 		default:
-			heir := slices.MinFunc(shares, func(a, b *share) int {
+			successor := slices.MinFunc(shares, func(a, b *share) int {
 				return cmp.Or(cmp.Compare(a.lanes(), b.lanes()), cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)))
 			})
-			heirs[r.Lane], heir.busy = heir.ID, append(heir.busy, r)
+			successors[r.Lane], successor.busy = successor.ID, append(successor.busy, r)
 		}
 	}
-	return heirs
+	return successors
 }
 
 // lonely reports whether this node has lost all of many members. It is then most likely the one
@@ -173,9 +173,9 @@ func (c *Core) heirs() map[format.LaneID]format.NodeID {
 // fact the last, it rescues them.
 func (c *Core) lonely() bool { return len(c.members) > linksWanted+1 && len(c.neighbours()) == 0 }
 
-// rescues reports whether this node is to act as a lane's heir because no other has. Nodes may
+// rescues reports whether this node is to act as a lane's successor because no other has. Nodes may
 // know different things of a lane whose owner is gone, and each then leave it to another. So the
-// rescuers are chosen by nothing but who is able, on which they come to agree. The heir may also be
+// rescuers are chosen by nothing but who is able, on which they come to agree. The successor may also be
 // unable to read the lane, and so may a rescuer: there are two at first, and more as time passes.
 func (c *Core) rescues(r *laneRecord) bool {
 	if c.held(r) || c.self.Condition != format.Ready {
@@ -189,26 +189,26 @@ func (c *Core) rescues(r *laneRecord) bool {
 	return len(ahead) < min(1+waits, maxRescuers)
 }
 
-func (c *Core) duty(r *laneRecord, heir format.NodeID) Duty {
+func (c *Core) role(r *laneRecord, successor format.NodeID) Role {
 	if claim := c.claims[r.Lane]; claim != nil {
-		return c.ownersDuty(r, claim)
+		return c.ownersRole(r, claim)
 	}
 	owner := c.members[r.owner]
 	switch {
-	case heir != c.self.ID && r.Standby == c.self.ID && !c.leaving:
-		return Duty{Role: Follow, Epoch: r.Epoch}
-	case heir != c.self.ID:
-		return Duty{}
+	case successor != c.self.ID && r.Standby == c.self.ID && !c.leaving:
+		return Role{Action: Follow, Epoch: r.Epoch}
+	case successor != c.self.ID:
+		return Role{}
 	case r.stated && owner != nil && !c.claimed(r):
-		return Duty{Role: Take, Epoch: r.Epoch}
+		return Role{Action: Take, Epoch: r.Epoch}
 	case !c.expectsUs(owner):
-		return Duty{Role: Watch, Epoch: r.Epoch}
+		return Role{Action: Watch, Epoch: r.Epoch}
 	case r.Holdings != unknownHoldings && r.Holdings.Empty() && !c.hasArrival(r):
-		return Duty{Role: Watch, Epoch: r.Epoch, Patience: emptyPatience}
+		return Role{Action: Watch, Epoch: r.Epoch, Patience: emptyPatience}
 	case owner != nil && (owner.hungUp || owner.reachable && r.stated):
-		return Duty{Role: Watch, Epoch: r.Epoch, Patience: shortPatience}
+		return Role{Action: Watch, Epoch: r.Epoch, Patience: shortPatience}
 	}
-	return Duty{Role: Watch, Epoch: r.Epoch, Patience: longPatience}
+	return Role{Action: Watch, Epoch: r.Epoch, Patience: longPatience}
 }
 
 // hasArrival reports whether a release waits for a lane to adopt it. Its readers wait too, so the
@@ -223,19 +223,19 @@ func (r *laneRecord) awaits(to *laneRecord) bool {
 	return release != nil && release.Lane == to.Lane && !to.Holdings.Moves.HasAdopted(format.LaneSlot{Lane: r.Lane, At: release.At})
 }
 
-func (c *Core) ownersDuty(r *laneRecord, claim *format.Claim) Duty {
-	duty := Duty{Role: Keep, Epoch: claim.Epoch, Standby: claim.Standby}
+func (c *Core) ownersRole(r *laneRecord, claim *format.Claim) Role {
+	role := Role{Action: Keep, Epoch: claim.Epoch, Standby: claim.Standby}
 	if c.balance.from == r.Lane {
-		duty.Shed = c.balance.shed
+		role.Shed = c.balance.shed
 	}
 	switch {
 	case r.Epoch > claim.Epoch || c.local.Store.Silence > c.length(giveUpSilence),
-		claim.Releasing && c.health.lag >= c.length(stuckLag):
-		duty.Role = Abandon
-	case claim.Releasing:
-		duty.Role = Release
+		claim.HandingOver && c.health.lag >= c.length(stuckLag):
+		role.Action = Abandon
+	case claim.HandingOver:
+		role.Action = HandOver
 	}
-	return duty
+	return role
 }
 
 // mix is a hash of two numbers that every node agrees on.

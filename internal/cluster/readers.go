@@ -32,11 +32,11 @@ type vacancy struct {
 	// began is about when the first owner failed, and filled when there last came to be one.
 	began  time.Duration
 	filled lasting
-	// heir is the first that was next in line.
-	heir format.NodeID
+	// successor is the first that was next in line.
+	successor format.NodeID
 }
 
-func (c *Core) planReaders(v *View, heirs map[format.LaneID]format.NodeID) {
+func (c *Core) planReaders(v *View, successors map[format.LaneID]format.NodeID) {
 	overdue := false
 	for i := range v.Lanes {
 		r, route := &c.lanes[i], &v.Lanes[i]
@@ -44,7 +44,7 @@ func (c *Core) planReaders(v *View, heirs map[format.LaneID]format.NodeID) {
 		if r.vacancy.filled.has(route.Owner != nil, c.now, changeOfHands) {
 			r.vacancy.open = false
 		} else if route.Owner == nil {
-			c.planVacancy(v, r, route, heirs[r.Lane])
+			c.planVacancy(v, r, route, successors[r.Lane])
 		}
 		inTransit := !v.Delivered(r.Lane)
 		route.Overdue = r.transit.has(inTransit, c.now, transitWait)
@@ -59,13 +59,13 @@ func (c *Core) planReaders(v *View, heirs map[format.LaneID]format.NodeID) {
 	v.Awaited = v.Awaited && !overdue
 }
 
-func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, heir format.NodeID) {
+func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, successor format.NodeID) {
 	if !r.vacancy.open {
-		r.vacancy.open, r.vacancy.began, r.vacancy.heir = true, c.now-c.unnoticed(r), 0
+		r.vacancy.open, r.vacancy.began, r.vacancy.successor = true, c.now-c.unnoticed(r), 0
 	}
-	heir = cmp.Or(heir, r.Standby) // an owner that is giving the lane up still holds it
-	r.vacancy.heir = cmp.Or(r.vacancy.heir, heir)
-	reader, lasted := c.reader(v, r, heir), c.now-r.vacancy.began
+	successor = cmp.Or(successor, r.Standby) // an owner that is giving the lane up still holds it
+	r.vacancy.successor = cmp.Or(r.vacancy.successor, successor)
+	reader, lasted := c.reader(v, r, successor), c.now-r.vacancy.began
 	if lasted >= readersWait {
 		route.Reader = reader
 	}
@@ -75,7 +75,7 @@ func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, heir format.Nod
 	v.Awaited = v.Awaited || lasted < readersWait
 	soon := reader == v.Self && lasted >= prepareAfter || len(v.Members) <= fewReaders && lasted >= readersWait
 	// A node that has lost all of many others waits for readers to come, as it waits to take their lanes.
-	route.Mirror = soon && lasted < readersWait+changeOfHands && (heir == c.self.ID || !c.lonely())
+	route.Mirror = soon && lasted < readersWait+changeOfHands && (successor == c.self.ID || !c.lonely())
 }
 
 // unnoticed is how long an owner that has just been given up has probably served no reader.
@@ -86,13 +86,13 @@ func (c *Core) unnoticed(r *laneRecord) time.Duration {
 	return 0
 }
 
-// reader is the lane's heir, where writers will want to be. After a second failure it is this
+// reader is the lane's successor, where writers will want to be. After a second failure it is this
 // node, which its clients are known to reach. But hundreds of nodes must not all mirror one lane,
 // so in a large cluster it is one that they agree on.
-func (c *Core) reader(v *View, r *laneRecord, heir format.NodeID) *format.Member {
-	few, next := len(v.Members) <= fewReaders, c.members[heir]
+func (c *Core) reader(v *View, r *laneRecord, successor format.NodeID) *format.Member {
+	few, next := len(v.Members) <= fewReaders, c.members[successor]
 	switch {
-	case next != nil && next.reachable && next.Condition == format.Ready && (heir == r.vacancy.heir || !few):
+	case next != nil && next.reachable && next.Condition == format.Ready && (successor == r.vacancy.successor || !few):
 		return next.Member
 	case c.local.Store.ReadSilence > c.length(storelessSilence):
 		return nil

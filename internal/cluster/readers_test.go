@@ -44,13 +44,13 @@ func (n *network) wantServer(asked, want *testNode) {
 	}
 }
 
-func TestReadersGoToTheHeirAndThenStayWhereTheyAsked(t *testing.T) {
+func TestReadersGoToTheSuccessorAndThenStayWhereTheyAsked(t *testing.T) {
 	n := newNetwork(t, 4)
 	owner, standby, third := n.withPayments()
 	owner.stopped = true
 	n.runWithoutTakeovers(linkSilence + pingInterval)
 	if n.wantServer(third, nil); !third.View().Awaited || !standby.View().Lane(0).Mirror {
-		t.Fatal("clients should wait for the takeover, while the heir gets ready for none")
+		t.Fatal("clients should wait for the takeover, while the successor gets ready for none")
 	}
 	n.runWithoutTakeovers(readersWait - linkSilence + pingInterval)
 	n.wantServer(third, standby)

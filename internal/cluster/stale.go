@@ -68,7 +68,7 @@ func (c *Core) planStale(v *View) {
 }
 
 // amongReaders reports whether this node is one of the first fewReaders that [Core.reader] would
-// name after the heir, which follows the lane anyway. No segment is thus read by more than those.
+// name after the successor, which follows the lane anyway. No segment is thus read by more than those.
 func (c *Core) amongReaders(v *View, id format.LaneID) bool {
 	own, before := mix(c.self.ID, id), 0
 	for i := 0; i < len(v.Members) && before < fewReaders; i++ {

@@ -67,10 +67,10 @@ func (l *choosyLane) Adopt(from format.LaneSlot, _ []byte, _ func() lane.Catalog
 }
 
 func TestAReleaseThatIsNeverServedHoldsUpNoOther(t *testing.T) {
-	l, view := &choosyLane{}, viewWith(Duty{Role: Keep})
+	l, view := &choosyLane{}, viewWith(Role{Action: Keep})
 	source := Route{Holdings: &format.Holdings{Moves: format.Moves{Outgoing: &format.LaneSlot{Lane: 0}}}}
 	view.Lanes = append(view.Lanes[:1], source, source)
-	if err := newTerms().Begin(0, l, &format.Holdings{}).Receive(view); err == nil || !slices.Equal(l.adopted, []format.LaneID{2}) {
+	if err := newOwnerships().Begin(0, l, &format.Holdings{}).Receive(view); err == nil || !slices.Equal(l.adopted, []format.LaneID{2}) {
 		t.Fatalf("adopted from %v: %v", l.adopted, err)
 	}
 }

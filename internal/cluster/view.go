@@ -77,7 +77,7 @@ type Route struct {
 	Epoch format.Epoch
 	// Holdings are the newest known, which may be from an earlier epoch.
 	Holdings *format.Holdings
-	Duty     Duty
+	Role     Role
 	// Reader serves the lane's readers from the store, once it has had no Owner for too long.
 	// Mirror asks this node to get ready for that.
 	Reader *format.Member
@@ -166,7 +166,7 @@ func (c *Core) plan() *View {
 	if c.view != nil {
 		v.Serial = c.view.Serial + 1
 	}
-	heirs := c.planLanes(v)
+	successors := c.planLanes(v)
 	for _, id := range sortedKeys(c.members) {
 		m := c.members[id]
 		v.CatalogSlots = max(v.CatalogSlots, m.CatalogSlots)
@@ -188,7 +188,7 @@ func (c *Core) plan() *View {
 	}
 	c.planChanges(v)
 	c.planHealth(v)
-	c.planReaders(v, heirs)
+	c.planReaders(v, successors)
 	c.planStale(v)
 	if len(v.Brokers) == 0 {
 		v.Brokers = append(v.Brokers, v.Self)
@@ -201,20 +201,20 @@ func (c *Core) plan() *View {
 
 func (c *Core) alive(m *member) bool { return m.reachable || c.beating(m) }
 
-func (c *Core) planLanes(v *View) (heirs map[format.LaneID]format.NodeID) {
-	heirs = c.heirs()
+func (c *Core) planLanes(v *View) (successors map[format.LaneID]format.NodeID) {
+	successors = c.successors()
 	watchingStranger := false
 	for i := range c.lanes {
 		r := &c.lanes[i]
 		if c.rescues(r) {
-			heirs[r.Lane] = c.self.ID
+			successors[r.Lane] = c.self.ID
 		}
-		route := Route{Epoch: r.Epoch, Holdings: r.Holdings, Duty: c.duty(r, heirs[r.Lane])}
+		route := Route{Epoch: r.Epoch, Holdings: r.Holdings, Role: c.role(r, successors[r.Lane])}
 		owner := c.members[r.owner]
-		if c.claimed(r) && c.alive(owner) && (owner.Condition == format.Ready || owner.Condition == format.Leaving) && !r.Releasing {
+		if c.claimed(r) && c.alive(owner) && (owner.Condition == format.Ready || owner.Condition == format.Leaving) && !r.HandingOver {
 			route.Owner = owner.Member
 		}
-		if route.Duty.Role == Watch && r.Epoch != format.NoEpoch {
+		if route.Role.Action == Watch && r.Epoch != format.NoEpoch {
 			c.raiseAlert()
 			watchingStranger = watchingStranger || owner == nil || !owner.met
 		}
@@ -223,7 +223,7 @@ func (c *Core) planLanes(v *View) (heirs map[format.LaneID]format.NodeID) {
 	if c.knock.wanted = watchingStranger; !watchingStranger {
 		c.knock = knock{}
 	}
-	return heirs
+	return successors
 }
 
 func (c *Core) planChanges(v *View) {

@@ -69,7 +69,7 @@ func (s *State) Bare() *State {
 type bareLoader struct{}
 
 func (bareLoader) Strip(segment *format.Segment) {
-	segment.Groups, segment.Recalled = nil, nil
+	segment.ShardRecords, segment.Recalled = nil, nil
 	for i := range segment.Runs {
 		segment.Runs[i].Sequences = nil
 	}

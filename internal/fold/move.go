@@ -63,7 +63,7 @@ func (s *State) Departures() (departures []format.Departure) {
 func (s *State) applyMoves(u format.Upkeep) error {
 	for _, trim := range u.LetGo {
 		if _, departed := s.departed[trim.Partition]; departed {
-			s.history.Release(trim.Partition, trim.Released)
+			s.history.Free(trim.Partition, trim.KeptFrom)
 		}
 	}
 	if u.Finished != nil && s.moves.Outgoing != nil && *u.Finished == *s.moves.Outgoing {

@@ -93,7 +93,7 @@ func (s *State) Shards() []format.Shard { return slices.Sorted(maps.Keys(s.shard
 // Records returns a copy of a shard's records.
 func (s *State) Records(shard format.Shard) map[string][]byte { return maps.Clone(s.shards[shard]) }
 
-// LeaderEpoch is what Kafka's protocol calls the current term of a partition's owner. It rises
+// LeaderEpoch is what Kafka's protocol calls the count of a partition's owners. It rises
 // with every takeover and every move. The partition must be on the lane.
 func (s *State) LeaderEpoch(p format.Partition) int32 { return s.LeaderEpochOf(s.partitions[p]) }
 
@@ -116,8 +116,8 @@ func (s *State) apply(segment *format.Segment) error {
 		}
 		from += segment.Runs[i].Bytes
 	}
-	for _, record := range segment.Groups {
-		if err := s.applyGroupRecord(record); err != nil {
+	for _, record := range segment.ShardRecords {
+		if err := s.applyShardRecord(record); err != nil {
 			return err
 		}
 	}
@@ -152,7 +152,7 @@ func (s *State) applyRun(run *format.Run, from int32) error {
 	return nil
 }
 
-func (s *State) applyGroupRecord(r format.GroupRecord) error {
+func (s *State) applyShardRecord(r format.ShardRecord) error {
 	records := s.shards[r.Shard]
 	switch {
 	case records == nil:

@@ -43,7 +43,7 @@ func (s *State) applyUpkeep(u format.Upkeep) error {
 		}
 		p.Start = max(p.Start, trim.Start)
 		s.dropRuns(p, p.Start)
-		s.history.Release(trim.Partition, trim.Released)
+		s.history.Free(trim.Partition, trim.KeptFrom)
 	}
 	s.applySpills(u.Spills)
 	if u.Swept {
@@ -96,5 +96,5 @@ func (s *State) Retains(run format.Run) bool {
 		return run.Base+run.Count > p.Start
 	}
 	root := s.history.Root(run.Partition)
-	return root != nil && max(run.Base, root.Released) < min(run.Base+run.Count, root.End())
+	return root != nil && max(run.Base, root.KeptFrom) < min(run.Base+run.Count, root.End())
 }

@@ -114,7 +114,7 @@ const (
 func (b Bounds) HeadRoom() int { return b.HeadBytes - bareHeadBytes }
 
 // RecordsHeadBytes is the most that group records add to a segment's head.
-func RecordsHeadBytes(records []GroupRecord) (bytes int) {
+func RecordsHeadBytes(records []ShardRecord) (bytes int) {
 	for _, r := range records {
 		bytes += recordHeadBytes + len(r.Key) + len(r.Value)
 	}

@@ -18,7 +18,7 @@ func TestWhatCouldNotBeReadBackFailsTheCheck(t *testing.T) {
 	mebibyte := make([]byte, 1<<20)
 	for name, parts := range map[string][][]byte{
 		"a body":           {sampleSegment.Head(), make([]byte, MaxBodyBytes+1)},
-		"a head":           {(&Segment{Groups: slices.Repeat([]GroupRecord{{Value: mebibyte}}, MaxHeadBytes>>20)}).Head()},
+		"a head":           {(&Segment{ShardRecords: slices.Repeat([]ShardRecord{{Value: mebibyte}}, MaxHeadBytes>>20)}).Head()},
 		"a pack":           append([][]byte{new(Pack).Head()}, slices.Repeat([][]byte{mebibyte}, 2048)...),
 		"runs of 2 GiB":    {(&Segment{Runs: []Run{{Bytes: 1 << 30}, {Bytes: 1 << 30}}}).Head()},
 		"an offset":        {(&Segment{Runs: []Run{{Base: 1 << 62}}}).Head()},

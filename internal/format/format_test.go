@@ -16,7 +16,7 @@ var (
 			Bytes: int32(len(sampleBody)), Checksum: Checksum(sampleBody),
 			Sequences: []Sequence{{Producer: 1 << 50, Epoch: 2, First: 7, Count: 3, Offset: 1<<33 + 1}},
 		}},
-		Groups: []GroupRecord{{Shard: 63, Key: "k", Value: []byte("v")}},
+		ShardRecords: []ShardRecord{{Shard: 63, Key: "k", Value: []byte("v")}},
 		Upkeep: Upkeep{
 			SetAside:  []Position{{1, 2}},
 			Finished:  &LaneSlot{Lane: 1},
@@ -74,7 +74,7 @@ var samples = []sample{
 	sampleOf(Cluster{Nonce{1}, [32]byte{2}}, Cluster.Encode, DecodeCluster),
 	sampleOf(Heartbeat{Beat: 1, Serving: true, Member: &Member{
 		ID: 1, Version: 2, Host: "h", Condition: Leaving, Hears: []NodeID{3}, Warm: []LaneID{4},
-		Claims: []Claim{{Lane: 1, Epoch: 2, Standby: 3, Releasing: true, Load: 4, MissedCheckpoints: 5, Holdings: &Holdings{
+		Claims: []Claim{{Lane: 1, Epoch: 2, Standby: 3, HandingOver: true, Load: 4, MissedCheckpoints: 5, Holdings: &Holdings{
 			Partitions: []HeldPartition{{Partition{1, 2}, 3}}, Shards: 1 << 63, Moves: Moves{&LaneSlot{Lane: 1}, []LaneSlot{{2, Position{3, 4}}}},
 		}}},
 	}}, Heartbeat.Encode, DecodeHeartbeat),

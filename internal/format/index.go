@@ -133,20 +133,20 @@ func DecodePage(page []byte) (Section, error) {
 // It never changes. A nil Root is an empty one.
 type Root struct {
 	Partition Partition
-	// Released is the first offset that keeps its pack alive. Whatever ends at or before it may
+	// KeptFrom is the first offset that keeps its pack alive. Whatever ends at or before it may
 	// have been deleted, although pages still point there.
-	Released int64
+	KeptFrom int64
 	// Refs are in offset order, the tallest first. They have gaps only before the log's start.
 	Refs []Ref
 }
 
-// End is the offset after the last packed event, or Released if that is later.
+// End is the offset after the last packed event, or KeptFrom if that is later.
 func (r *Root) End() int64 {
 	switch {
 	case r == nil:
 		return 0
 	case len(r.Refs) == 0:
-		return r.Released
+		return r.KeptFrom
 	}
 	return r.Refs[len(r.Refs)-1].End
 }
@@ -160,12 +160,12 @@ type History struct {
 
 func (e *Encoder) Root(r *Root) {
 	e.Section(Section{r.Partition, r.Refs})
-	e.Uint(uint64(r.Released))
+	e.Uint(uint64(r.KeptFrom))
 }
 
 func (d *Decoder) Root() *Root {
 	s := d.Section()
-	return &Root{Partition: s.Partition, Refs: s.Refs, Released: d.Uint62()}
+	return &Root{Partition: s.Partition, Refs: s.Refs, KeptFrom: d.Uint62()}
 }
 
 func (e *Encoder) History(h History) {

@@ -126,10 +126,10 @@ const maxLoad = 1 << 40
 
 // A Claim says that a node owns a lane.
 type Claim struct {
-	Lane      LaneID
-	Epoch     Epoch
-	Standby   NodeID
-	Releasing bool
+	Lane        LaneID
+	Epoch       Epoch
+	Standby     NodeID
+	HandingOver bool
 	// Load is roughly the lane's bytes a second. Steady says that it was measured with the
 	// present holdings, and Moving that some of them are about to leave.
 	Load           int64
@@ -251,7 +251,7 @@ func (e *Encoder) plainMember(m *Member) {
 		e.Lane(c.Lane)
 		e.Uint(uint64(c.Epoch))
 		e.Node(c.Standby)
-		e.Bool(c.Releasing)
+		e.Bool(c.HandingOver)
 		e.Uint(uint64(c.Load))
 		e.Bool(c.Steady)
 		e.Bool(c.Moving)

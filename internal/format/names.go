@@ -14,7 +14,7 @@ type LaneID int32
 // MaxLanes is how many lanes there can be.
 const MaxLanes = 1 << 14
 
-// An Epoch is one owner's term on a lane, from 0.
+// An Epoch is one owner's time on a lane, from 0.
 type Epoch int32
 
 // NoEpoch is the epoch of a lane that has never been opened.
@@ -78,9 +78,9 @@ func NewNonce() (n Nonce) {
 	return n
 }
 
-// A GroupRecord sets or deletes one key in a shard. The lane keeps the last value of each key;
+// A ShardRecord sets or deletes one key in a shard. The lane keeps the last value of each key;
 // the tenants of package shard give them their meaning.
-type GroupRecord struct {
+type ShardRecord struct {
 	Shard Shard
 	Key   string
 	Value []byte // empty deletes the key

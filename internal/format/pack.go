@@ -218,19 +218,19 @@ type Trim struct {
 	Partition Partition
 	// Start is the first offset that clients may read.
 	Start int64
-	// Released is the first offset that keeps its pack alive. It follows Start, in steps small
+	// KeptFrom is the first offset that keeps its pack alive. It follows Start, in steps small
 	// enough that the owner can delete what each one frees.
-	Released int64
+	KeptFrom int64
 }
 
 func (e *Encoder) Trim(t Trim) {
 	e.Partition(t.Partition)
 	e.Uint(uint64(t.Start))
-	e.Uint(uint64(t.Released))
+	e.Uint(uint64(t.KeptFrom))
 }
 
 func (d *Decoder) Trim() Trim {
 	t := Trim{Partition: d.Partition(), Start: d.Uint62()}
-	t.Released = int64(d.UintUpTo(uint64(t.Start)))
+	t.KeptFrom = int64(d.UintUpTo(uint64(t.Start)))
 	return t
 }

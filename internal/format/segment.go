@@ -19,10 +19,10 @@ type Segment struct {
 	// ClockMillis is the lane's own clock, which runs only while it has an owner that is awake.
 	ClockMillis int64
 
-	Recalled []RecalledProducer
-	Runs     []Run
-	Groups   []GroupRecord
-	Upkeep   Upkeep
+	Recalled     []RecalledProducer
+	Runs         []Run
+	ShardRecords []ShardRecord
+	Upkeep       Upkeep
 	// Placement takes effect after all the rest.
 	Placement Placement
 }
@@ -72,7 +72,7 @@ func (s *Segment) Head() []byte {
 	e.Uint(uint64(s.ClockMillis))
 	e.Uint(0) // release 0.1 said here which producers to forget
 	EncodeList(e, s.Runs, (*Encoder).run)
-	EncodeList(e, s.Groups, (*Encoder).groupRecord)
+	EncodeList(e, s.ShardRecords, (*Encoder).shardRecord)
 	e.upkeep(s.Upkeep)
 	e.placement(s.Placement)
 	e.tagged(s.tagged())
@@ -109,7 +109,7 @@ func DecodeSegment(object []byte) (*Segment, error) {
 		ClockMillis: d.Uint62(),
 	}
 	d.Uint()
-	s.Runs, s.Groups = DecodeList(d, (*Decoder).run), DecodeList(d, (*Decoder).groupRecord)
+	s.Runs, s.ShardRecords = DecodeList(d, (*Decoder).run), DecodeList(d, (*Decoder).shardRecord)
 	s.Upkeep, s.Placement = d.upkeep(), d.placement()
 	d.tagged(s.tagged())
 	var bodyBytes int64
@@ -201,7 +201,7 @@ func (d *Decoder) run() Run {
 // The first byte of a group record's key is its kind. These are the kinds of [StoredDeadlines].
 const WatchRecordKind, ClockRecordKind = 6, 7
 
-func (e *Encoder) groupRecord(r GroupRecord) {
+func (e *Encoder) shardRecord(r ShardRecord) {
 	if len(r.Value) > 0 && r.Key != "" && (r.Key[0] == WatchRecordKind || r.Key[0] == ClockRecordKind) {
 		e.uses(StoredDeadlines)
 	}
@@ -210,7 +210,7 @@ func (e *Encoder) groupRecord(r GroupRecord) {
 	e.Bytes(r.Value)
 }
 
-func (d *Decoder) groupRecord() GroupRecord { return GroupRecord{d.Shard(), d.Text(), d.Bytes()} }
+func (d *Decoder) shardRecord() ShardRecord { return ShardRecord{d.Shard(), d.Text(), d.Bytes()} }
 
 func (e *Encoder) placement(p Placement) {
 	e.Uint(uint64(p.CatalogSlots))

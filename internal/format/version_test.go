@@ -16,7 +16,7 @@ func TestEachFeatureThatIsStoredFailsTheCheckUntilTheRaise(t *testing.T) {
 		"fragments":        Fragments{}.Encode(),
 		"security":         (&CatalogSlot{Changes: []CatalogChange{{Action: ChangeAccess, Access: AccessChange{Security: &Security{}}}}}).Encode(),
 		"a named deletion": (&CatalogSlot{Changes: []CatalogChange{{Action: DeleteTopic, Name: "payments"}}}).Encode(),
-		"a deadline":       (&Segment{Groups: []GroupRecord{{Key: string(rune(WatchRecordKind)), Value: []byte{1}}}}).Head(),
+		"a deadline":       (&Segment{ShardRecords: []ShardRecord{{Key: string(rune(WatchRecordKind)), Value: []byte{1}}}}).Head(),
 		"a new condition":  Heartbeat{Member: &Member{Condition: Deserted}}.Encode(),
 	} {
 		if before, after := Oldest.Check(head), Version(2).Check(head); !errors.Is(before, ErrNotRaised) || after != nil {

@@ -54,11 +54,11 @@ func BenchmarkLoadOf1000Members(b *testing.B) {
 // BenchmarkTimeUntilGone reports virtual time: from a member's last heartbeat, with a session of
 // 45 s, until the heartbeats of another have it expelled. journal/sessions.md has the figures.
 func BenchmarkTimeUntilGone(b *testing.B) {
-	for _, term := range churnTerms {
-		b.Run(fmt.Sprint("term=", term), func(b *testing.B) {
+	for _, turn := range churnTurns {
+		b.Run(fmt.Sprint("term=", turn), func(b *testing.B) {
 			var times []time.Duration
 			for b.Loop() {
-				c := newRig(b).newChurn(uint64(len(times)), term)
+				c := newRig(b).newChurn(uint64(len(times)), turn)
 				ids, beats := classicPair("", "")(c.rig)
 				c.every(stockHeartbeat, beats[0])
 				dying := c.every(stockHeartbeat, beats[1])

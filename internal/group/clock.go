@@ -30,8 +30,8 @@ type clock struct {
 	// date is the store's time at now. It advances with now, and does not follow each answer,
 	// so that the rounding of dates cancels from one takeover to the next and does not add up.
 	date time.Time
-	// sweptAt is the store's time at an earlier sweep. See [machine.sweep].
-	sweptAt time.Time
+	// expiredAt is the store's time at an earlier expiry pass. See [machine.expiry pass].
+	expiredAt time.Time
 }
 
 func (c *clock) tick(elapsed time.Duration, storeTime time.Time) {
@@ -64,12 +64,12 @@ func encodeClock(c clock) []byte {
 	e := beginValue()
 	encodeInstant(e, c.now)
 	encodeDate(e, c.date)
-	encodeDate(e, c.sweptAt)
+	encodeDate(e, c.expiredAt)
 	return e.Buf
 }
 
 func decodeClock(d *format.Decoder) clock {
-	return clock{now: decodeInstant(d), date: decodeDate(d), sweptAt: decodeDate(d)}
+	return clock{now: decodeInstant(d), date: decodeDate(d), expiredAt: decodeDate(d)}
 }
 
 func encodeInstant(e *format.Encoder, at time.Duration) { e.Uint(uint64(at.Milliseconds())) }

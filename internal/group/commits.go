@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	sweepInterval = time.Minute
-	// minSweepGap is between two sweeps that count as two. Each new owner makes one at once.
-	minSweepGap = sweepInterval / 2
+	expiryInterval = time.Minute
+	// minExpiryGap is between two expiry passes that count as two. Each new owner makes one at once.
+	minExpiryGap = expiryInterval / 2
 	// commitRetention is how long an empty group keeps its commits. Kafka's 7 days would lose
 	// the place of a group whose events, kept for 14, are all still there.
 	commitRetention = 30 * 24 * time.Hour
@@ -154,25 +154,25 @@ func (g *group) dropCommits(unwanted func(format.Partition) bool) {
 	}
 }
 
-// sweep drops the commits of deleted topics, and groups that have long been unused. That takes the
-// word of two sweeps some time apart, so that one answer with a wrong date drops no commits.
-func (m *machine) sweep() {
+// expireOld drops the commits of deleted topics, and groups that have long been unused. That takes the
+// word of two expiry passes some time apart, so that one answer with a wrong date drops no commits.
+func (m *machine) expireOld() {
 	inDeletedTopic := func(p format.Partition) bool { return m.topics.TopicDeleted(p.Topic) }
-	since := m.storeTime.Sub(m.sweptAt)
-	m.awaitsSweep = false
+	since := m.storeTime.Sub(m.expiredAt)
+	m.awaitsExpiry = false
 	for _, g := range sortedValues(m.groups) {
 		g.dropCommits(inDeletedTopic)
 		g.save() // starts the idle time of a group that emptied while the store's time was unknown
-		if since >= minSweepGap && g.abandonedBy(m.sweptAt) {
+		if since >= minExpiryGap && g.abandonedBy(m.expiredAt) {
 			g.drop()
 		} else if g.abandonedBy(m.storeTime) {
-			m.awaitsSweep = true
+			m.awaitsExpiry = true
 		}
 	}
-	if since >= minSweepGap || since < 0 {
-		m.sweptAt = m.storeTime
+	if since >= minExpiryGap || since < 0 {
+		m.expiredAt = m.storeTime
 	}
-	if m.awaitsSweep {
+	if m.awaitsExpiry {
 		m.saveClock()
 	}
 }

@@ -89,7 +89,7 @@ type hastyChain struct{ meanwhile func() }
 
 func (c hastyChain) Confirm(_ format.Shard, done func(error)) { done(nil) }
 
-func (c hastyChain) Write(_ []format.GroupRecord, done func(error)) {
+func (c hastyChain) Write(_ []format.ShardRecord, done func(error)) {
 	c.meanwhile()
 	done(nil)
 }
@@ -160,7 +160,7 @@ func TestCommitsGoWithADeletedTopicButNotWithOneThatIsNotKnownYet(t *testing.T) 
 	r.commit(outsider, notKnownYet, 6)
 	r.topics.delete("payments")
 	r.topics.create("payments", 6)
-	r.pass(sweepInterval)
+	r.pass(expiryInterval)
 	r.takeOver()
 	wantEqual(r, answer(r, r.fetch()), []Commit{{Partition: notKnownYet, Offset: 6}})
 }
@@ -169,16 +169,16 @@ func TestCommitsGoWithATopicThatNoSweepEverSaw(t *testing.T) {
 	r := newRig(t)
 	answer(r, r.commit(outsider, format.Partition{Topic: r.topics.create("refunds", 1).ID}, 5))
 	r.topics.delete("refunds")
-	r.pass(sweepInterval)
+	r.pass(expiryInterval)
 	wantEqual(r, len(answer(r, r.fetch())), 0)
 }
 
 func TestAGroupIsDroppedOnlyAfterAMonthOfKnownIdleness(t *testing.T) {
 	r := newRig(t)
-	sweepAfter := func(d time.Duration) int {
+	expireAfter := func(d time.Duration) int {
 		r.storeTime = r.storeTime.Add(d)
 		r.takeOver()
-		r.pass(sweepInterval + noteInterval)
+		r.pass(expiryInterval + noteInterval)
 		return len(r.listings())
 	}
 	known := r.storeTime
@@ -186,21 +186,21 @@ func TestAGroupIsDroppedOnlyAfterAMonthOfKnownIdleness(t *testing.T) {
 	r.takeOver()
 	answer(r, r.commit(outsider, payments(0), 5))
 	r.storeTime = known
-	wantEqual(r, sweepAfter(2*commitRetention), 1)
-	wantEqual(r, sweepAfter(commitRetention-time.Hour), 1)
+	wantEqual(r, expireAfter(2*commitRetention), 1)
+	wantEqual(r, expireAfter(commitRetention-time.Hour), 1)
 	answer(r, r.commit(outsider, payments(0), 5))
-	wantEqual(r, sweepAfter(commitRetention-time.Hour), 1)
-	wantEqual(r, sweepAfter(2*time.Hour), 0)
+	wantEqual(r, expireAfter(commitRetention-time.Hour), 1)
+	wantEqual(r, expireAfter(2*time.Hour), 0)
 	wantEqual(r, len(r.stored), 0)
 }
 
 func TestOneDateInTheFutureDropsNoCommits(t *testing.T) {
 	r := newRig(t)
-	r.pass(sweepInterval)
+	r.pass(expiryInterval)
 	answer(r, r.commit(outsider, payments(0), 5))
 	for _, step := range []time.Duration{2 * commitRetention, -2 * commitRetention} {
 		r.storeTime = r.storeTime.Add(step)
-		r.pass(sweepInterval)
+		r.pass(expiryInterval)
 	}
 	wantEqual(r, len(answer(r, r.fetch())), 1)
 }
@@ -210,7 +210,7 @@ func TestAGroupWithMembersIsNeverDropped(t *testing.T) {
 	leader, follower := r.stablePair("", "")
 	answer(r, r.commit(leader, payments(0), 5))
 	r.storeTime = r.storeTime.Add(2 * commitRetention)
-	r.passWithHeartbeats(2*sweepInterval, leader, follower)
+	r.passWithHeartbeats(2*expiryInterval, leader, follower)
 	wantEqual(r, len(answer(r, r.fetch())), 1)
 }
 

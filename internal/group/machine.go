@@ -55,12 +55,12 @@ type machine struct {
 	version format.Version
 
 	clock
-	noteDue   bool          // at the next tick, whether or not its turn has come
-	wake      time.Duration // no group has a deadline before this
-	nextSweep time.Duration
-	storeTime time.Time // zero if unknown
-	// awaitsSweep says that some group will be dropped if a later sweep agrees with the last.
-	awaitsSweep bool
+	noteDue    bool          // at the next tick, whether or not its turn has come
+	wake       time.Duration // no group has a deadline before this
+	nextExpiry time.Duration
+	storeTime  time.Time // zero if unknown
+	// awaitsExpiry says that some group will be dropped if a later expiry pass agrees with the last.
+	awaitsExpiry bool
 }
 
 // newMachine loads a shard's committed records. Member ids are drawn from the seed, which must
@@ -81,9 +81,9 @@ func (m *machine) Tick(now shard.Time) {
 	if m.now >= m.wake {
 		m.wakeGroups()
 	}
-	if m.now >= m.nextSweep {
-		m.nextSweep = m.now + sweepInterval
-		m.sweep()
+	if m.now >= m.nextExpiry {
+		m.nextExpiry = m.now + expiryInterval
+		m.expireOld()
 	}
 	if now.Every(noteInterval) || m.noteDue {
 		m.noteDue = false

@@ -315,6 +315,6 @@ func FuzzRecords(f *testing.F) {
 		r.DeleteCommits(DeleteCommitsRequest{Group: testGroup})
 		r.join(Identity{Instance: "a"})
 		r.newReader("a").send()
-		r.pass(sweepInterval + time.Second)
+		r.pass(expiryInterval + time.Second)
 	})
 }

@@ -157,11 +157,11 @@ type fakeChain struct {
 }
 
 type chainCall struct {
-	records []format.GroupRecord
+	records []format.ShardRecord
 	done    func(error)
 }
 
-func (c *fakeChain) Write(records []format.GroupRecord, done func(error)) {
+func (c *fakeChain) Write(records []format.ShardRecord, done func(error)) {
 	c.calls = append(c.calls, chainCall{records, done})
 }
 

@@ -157,7 +157,7 @@ func (w *watch) turnUp() {
 }
 
 // toStore is what a successor should know, under rule 1. Whoever this owner has not heard counts as
-// silent, or terms shorter than quietTime would each start its session again.
+// silent, or epochs shorter than quietTime would each start its session again.
 func (w *watch) toStore() timers {
 	if !w.group.machine.version.Has(format.StoredDeadlines) {
 		return timers{}
@@ -198,7 +198,7 @@ func (m *machine) note() {
 	}
 	if running {
 		m.saveClock()
-	} else if !m.awaitsSweep {
+	} else if !m.awaitsExpiry {
 		m.state.Put(clockKey, nil)
 	}
 }

@@ -28,8 +28,8 @@ const (
 type churn struct {
 	*rig
 	random *rand.Rand
-	// term is the time from one owner's end to the next one's, and gap how much of it has no owner.
-	term time.Duration
+	// turn is the time from one owner's end to the next one's, and gap how much of it has no owner.
+	turn time.Duration
 	gap  func() time.Duration
 	// frozen is called when an owner ends, if it is set.
 	frozen func()
@@ -46,10 +46,10 @@ type churnMember struct {
 	unanswered   bool
 }
 
-func (r *rig) newChurn(seed uint64, term time.Duration) *churn {
-	c := &churn{rig: r, random: rand.New(rand.NewPCG(seed, 0)), term: term}
-	c.gap = func() time.Duration { return churnStep + c.upTo(min(slowestFailover, term*2/3)) }
-	c.endsAt = c.upTo(term)
+func (r *rig) newChurn(seed uint64, turn time.Duration) *churn {
+	c := &churn{rig: r, random: rand.New(rand.NewPCG(seed, 0)), turn: turn}
+	c.gap = func() time.Duration { return churnStep + c.upTo(min(slowestFailover, turn*2/3)) }
+	c.endsAt = c.upTo(turn)
 	r.storeTime = r.storeTime.Add(c.upTo(time.Second))
 	return c
 }
@@ -68,7 +68,7 @@ func (c *churn) step() {
 	if c.now >= c.endsAt {
 		c.Close(testShard)
 		c.chain.calls = nil
-		c.opensAt, c.endsAt = c.now+c.gap(), c.now+c.term
+		c.opensAt, c.endsAt = c.now+c.gap(), c.now+c.turn
 		for _, member := range c.members {
 			if member.unanswered && member.at != never {
 				member.at = c.now
@@ -159,18 +159,18 @@ var stockPairs = map[string]stockPair{
 	"consumer": consumerPair(""), "consumer static": consumerPair("b"),
 }
 
-func forEachChurn(t *testing.T, terms []time.Duration, test func(*churn)) {
-	for _, term := range terms {
+func forEachChurn(t *testing.T, turns []time.Duration, test func(*churn)) {
+	for _, turn := range turns {
 		for seed := range uint64(churnSeeds) {
-			t.Run(fmt.Sprintf("term=%v/seed=%d", term, seed), func(t *testing.T) { test(newRig(t).newChurn(seed, term)) })
+			t.Run(fmt.Sprintf("term=%v/seed=%d", turn, seed), func(t *testing.T) { test(newRig(t).newChurn(seed, turn)) })
 		}
 	}
 }
 
-func forEachPair(t *testing.T, terms []time.Duration, test func(c *churn, ids [2]string, members [2]*churnMember)) {
+func forEachPair(t *testing.T, turns []time.Duration, test func(c *churn, ids [2]string, members [2]*churnMember)) {
 	for name, pair := range stockPairs {
 		t.Run(name, func(t *testing.T) {
-			forEachChurn(t, terms, func(c *churn) {
+			forEachChurn(t, turns, func(c *churn) {
 				ids, beats := pair(c.rig)
 				test(c, ids, [2]*churnMember{c.every(stockHeartbeat, beats[0]), c.every(stockHeartbeat, beats[1])})
 			})
@@ -178,7 +178,7 @@ func forEachPair(t *testing.T, terms []time.Duration, test func(c *churn, ids [2
 	}
 }
 
-var churnTerms = []time.Duration{time.Second, 3 * time.Second, 7 * time.Second, 20 * time.Second}
+var churnTurns = []time.Duration{time.Second, 3 * time.Second, 7 * time.Second, 20 * time.Second}
 
 const (
 	// overrun is the most that churn adds to a timeout: a takeover before the deadline was stored,
@@ -189,7 +189,7 @@ const (
 )
 
 func TestADeadMemberIsGoneInItsSessionHoweverOftenTheOwnerChanges(t *testing.T) {
-	forEachPair(t, churnTerms, func(c *churn, ids [2]string, members [2]*churnMember) {
+	forEachPair(t, churnTurns, func(c *churn, ids [2]string, members [2]*churnMember) {
 		c.run(c.upTo(time.Minute))
 		members[1].act()
 		members[1].at = never
@@ -205,14 +205,14 @@ func TestADeadMemberIsGoneInItsSessionHoweverOftenTheOwnerChanges(t *testing.T) 
 }
 
 func TestTheHeartbeatsOfOthersAreEnoughToExpelADeadMember(t *testing.T) {
-	forEachPair(t, churnTerms, func(c *churn, ids [2]string, members [2]*churnMember) {
+	forEachPair(t, churnTurns, func(c *churn, ids [2]string, members [2]*churnMember) {
 		members[1].at = never
 		c.wantBetween("gone", c.timeUntilGone(ids[1]), stockSession-time.Second, stockSession+lateness)
 	})
 }
 
 func TestALiveMemberOutlastsAnyNumberOfTakeovers(t *testing.T) {
-	forEachPair(t, churnTerms, func(c *churn, ids [2]string, members [2]*churnMember) {
+	forEachPair(t, churnTurns, func(c *churn, ids [2]string, members [2]*churnMember) {
 		// One of the two needs as long as stock Java to give up on each owner that has answered it.
 		slow, beat, answered := members[1], members[1].act, true
 		slow.act = func() {
@@ -231,7 +231,7 @@ func TestALiveMemberOutlastsAnyNumberOfTakeovers(t *testing.T) {
 }
 
 func TestAGroupThatWaitedOnTwoFrozenOwnersInARowLosesNobody(t *testing.T) {
-	forEachPair(t, churnTerms[2:], func(c *churn, ids [2]string, members [2]*churnMember) {
+	forEachPair(t, churnTurns[2:], func(c *churn, ids [2]string, members [2]*churnMember) {
 		c.frozen = func() {
 			members[0].at += 2 * frozenWait
 			members[1].at += 2 * frozenWait
@@ -258,7 +258,7 @@ func TestAnOutageCostsASilentMemberOnlyAFailover(t *testing.T) {
 }
 
 func TestAGroupThatHasWhollyDiedIsEmptyToWhoeverAsks(t *testing.T) {
-	forEachPair(t, churnTerms[1:], func(c *churn, ids [2]string, members [2]*churnMember) {
+	forEachPair(t, churnTurns[1:], func(c *churn, ids [2]string, members [2]*churnMember) {
 		members[0].at, members[1].at = never, never
 		c.run(stockSession + overrun)
 		wantEqual(c.rig, c.listings()[0].State, "Empty")
@@ -266,17 +266,17 @@ func TestAGroupThatHasWhollyDiedIsEmptyToWhoeverAsks(t *testing.T) {
 }
 
 func TestAGroupThatHasWhollyDiedIsForgottenThoughNobodyAsks(t *testing.T) {
-	forEachPair(t, churnTerms[1:2], func(c *churn, ids [2]string, members [2]*churnMember) {
+	forEachPair(t, churnTurns[1:2], func(c *churn, ids [2]string, members [2]*churnMember) {
 		members[0].at, members[1].at = never, never
 		c.wantBetween("gone", c.timeUntilGone(ids[0]), stockSession, stockSession+maxOverdue+lateness)
-		c.run(bareGroupRetention + 3*sweepInterval)
+		c.run(bareGroupRetention + 3*expiryInterval)
 		wantEqual(c.rig, len(c.stored), 0)
 	})
 }
 
 func TestTheTimeToJoinRunsOnThroughTakeovers(t *testing.T) {
 	for _, instance := range []string{"", "static"} {
-		forEachChurn(t, churnTerms[1:], func(c *churn) {
+		forEachChurn(t, churnTurns[1:], func(c *churn) {
 			leader, follower := c.stablePair("", instance)
 			if leader.Instance != "" {
 				leader, follower = follower, leader
@@ -314,7 +314,7 @@ func TestAMemberThatJoinedInTimeHasTimeToJoinTheNextOwner(t *testing.T) {
 }
 
 func TestTheTimeToAssignRunsOnThroughTakeovers(t *testing.T) {
-	forEachChurn(t, churnTerms[1:], func(c *churn) {
+	forEachChurn(t, churnTurns[1:], func(c *churn) {
 		leader, follower := c.joinedPair("", "")
 		c.every(time.Second, func() { c.heartbeat(leader) })
 		c.every(time.Second, func() { c.sync(follower) })
@@ -324,7 +324,7 @@ func TestTheTimeToAssignRunsOnThroughTakeovers(t *testing.T) {
 }
 
 func TestTheTimeToRevokeRunsOnThroughTakeovers(t *testing.T) {
-	forEachChurn(t, churnTerms, func(c *churn) {
+	forEachChurn(t, churnTurns, func(c *churn) {
 		a, b := c.newReader("a"), c.newReader("b")
 		a.beat()
 		b.beat()
@@ -336,7 +336,7 @@ func TestTheTimeToRevokeRunsOnThroughTakeovers(t *testing.T) {
 }
 
 func TestAnOfferLapsesThroughTakeovers(t *testing.T) {
-	forEachChurn(t, churnTerms, func(c *churn) {
+	forEachChurn(t, churnTurns, func(c *churn) {
 		request := joinRequest(Identity{})
 		request.TakesOffer = true
 		leader, _ := c.stablePair("", "")
@@ -350,7 +350,7 @@ func TestAHealthyGroupWritesNothing(t *testing.T) {
 	forEachPair(t, []time.Duration{time.Hour}, func(c *churn, _ [2]string, _ [2]*churnMember) {
 		c.endsAt = time.Second
 		c.run(lateness)
-		for end := c.now + 3*sweepInterval; c.now < end; c.step() {
+		for end := c.now + 3*expiryInterval; c.now < end; c.step() {
 			wantEqual(c.rig, slices.ContainsFunc(c.chain.calls, func(call chainCall) bool { return len(call.records) > 0 }), false)
 		}
 	})

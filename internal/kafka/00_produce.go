@@ -290,7 +290,7 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 	}
 	sendAt = now
 	if !failed && p.acks != 0 {
-		sendAt = p.conn.spacing.release(p.ack(on))
+		sendAt = p.conn.spacing.sendTime(p.ack(on))
 	}
 	if !failed {
 		s.metrics.ackSeconds.Observe((sendAt - p.call.Arrived()).Seconds())

@@ -82,7 +82,7 @@ func TestAClientThatStallsInABatchThatIsSkippedIsDropped(t *testing.T) {
 	inVirtualTime(t, smallNode, func(t *testing.T, s *testServer) {
 		c := s.dial()
 		c.write(frameOf(produceRequest(13, "events", eventOf(8<<20)), 1)[:1<<20])
-		time.Sleep(transport.StallTimeout + 2*transport.SweepInterval)
+		time.Sleep(transport.StallTimeout + 2*transport.CheckInterval)
 		if usage := s.transport.Usage(); usage != (transport.Usage{}) {
 			t.Errorf("it still has %+v", usage)
 		}

@@ -1,7 +1,7 @@
 // SaslHandshake, v0 and v1, and SaslAuthenticate, v0 to v2. After a v0 handshake the exchange is
 // in bare frames, with no header and no way to tell of an error.
 //
-// A session has no lifetime to renew (KIP-368): the sweep ends it when its password is gone.
+// A session has no lifetime to renew (KIP-368): the check of deadlines ends it when its password is gone.
 
 package kafka
 
@@ -133,8 +133,8 @@ func (c *call) stepBareLogin() {
 	c.Answer()
 }
 
-// Sweep ends the connection of a client that is too slow to log in, or whose session is over.
-func (c *conn) Sweep(now instant) {
+// CheckDeadlines ends the connection of a client that is too slow to log in, or whose session is over.
+func (c *conn) CheckDeadlines(now instant) {
 	switch session := c.caller.Load(); {
 	case session == nil && now-c.accepted > loginTimeout:
 		c.Drop("not authenticated in time")

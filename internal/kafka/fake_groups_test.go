@@ -23,7 +23,7 @@ type fakeGroups struct {
 	*group.Coordinator
 	mu     sync.Mutex
 	stored [format.Shards]map[string][]byte
-	term   int
+	turn   int
 }
 
 func newFakeGroups(topics group.Topics) *fakeGroups {
@@ -40,9 +40,9 @@ func newFakeGroups(topics group.Topics) *fakeGroups {
 func (g *fakeGroups) takeOver() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.term++
+	g.turn++
 	for shard, records := range g.stored {
-		g.Open(format.Shard(shard), maps.Clone(records), fakeChain{g, g.term})
+		g.Open(format.Shard(shard), maps.Clone(records), fakeChain{g, g.turn})
 	}
 }
 
@@ -54,17 +54,17 @@ func (g *fakeGroups) closeAll() {
 
 type fakeChain struct {
 	groups *fakeGroups
-	term   int
+	turn   int
 }
 
 func (c fakeChain) Confirm(_ format.Shard, done func(error)) { c.Write(nil, done) }
 
-func (c fakeChain) Write(records []format.GroupRecord, done func(error)) { done(c.store(records)) }
+func (c fakeChain) Write(records []format.ShardRecord, done func(error)) { done(c.store(records)) }
 
-func (c fakeChain) store(records []format.GroupRecord) error {
+func (c fakeChain) store(records []format.ShardRecord) error {
 	c.groups.mu.Lock()
 	defer c.groups.mu.Unlock()
-	if c.term != c.groups.term {
+	if c.turn != c.groups.turn {
 		return context.Canceled
 	}
 	for _, record := range records {

@@ -158,7 +158,7 @@ func TestAClientThatStallsOrIdlesIsDroppedInTheEnd(t *testing.T) {
 		poll.MaxWaitMillis = 60_000
 		polling.send(poll)
 
-		time.Sleep(transport.StallTimeout + 2*transport.SweepInterval)
+		time.Sleep(transport.StallTimeout + 2*transport.CheckInterval)
 		if s.transport.Usage().Connections != 2 || s.transport.Usage().PacedBytes != 0 {
 			t.Errorf("%d connections are left, with %d bytes", s.transport.Usage().Connections, s.transport.Usage().PacedBytes)
 		}

@@ -40,8 +40,8 @@ type ack struct {
 	batches, largestBatch int
 }
 
-// release returns when to send an ack.
-func (s *spacing) release(a ack) instant {
+// sendTime returns when to send an ack.
+func (s *spacing) sendTime(a ack) instant {
 	s.learn(a)
 	at := a.committed
 	if s.gathers && s.fullRun < fullRunLength && s.window >= minWindow && s.window <= maxWindow && a.inFlight >= s.window-1 {

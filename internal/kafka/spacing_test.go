@@ -13,7 +13,7 @@ func holds(template ack) (held [4]time.Duration) {
 		for i := range held {
 			a := template
 			a.arrived, a.committed = round*time.Second, round*time.Second+roundTrip
-			held[i] = s.release(a) - a.committed
+			held[i] = s.sendTime(a) - a.committed
 		}
 	}
 	return held

@@ -36,7 +36,7 @@ func (a *actor) drain() {
 
 func (a *actor) write(key string, valueBytes int) *error {
 	outcome := errUnanswered
-	a.Write([]format.GroupRecord{{Key: key, Value: bytes.Repeat([]byte{1}, valueBytes)}}, func(err error) { outcome = err })
+	a.Write([]format.ShardRecord{{Key: key, Value: bytes.Repeat([]byte{1}, valueBytes)}}, func(err error) { outcome = err })
 	a.collect()
 	return &outcome
 }
@@ -96,7 +96,7 @@ func TestAHandOverDoesNotWaitForABacklog(t *testing.T) {
 	for sequence := range int32(12) {
 		backlog = append(backlog, owner.event(1+sequence))
 	}
-	owner.Release()
+	owner.HandOver()
 	owner.decide(stalled)
 	if owner.flush(); owner.end == nil || owner.end.Seal == nil {
 		t.Fatal("the lane is not handed over after one more put")
@@ -185,7 +185,7 @@ func TestShardsThatNoReleaseCouldHoldTogetherMoveInTurn(t *testing.T) {
 	source.flush()
 	cargo := fold.Cargo{Shards: []format.Shard{0, 1, 2}}
 	for _, shard := range cargo.Shards {
-		source.Write([]format.GroupRecord{{Shard: shard, Key: "ledger", Value: make([]byte, 600)}}, func(error) {})
+		source.Write([]format.ShardRecord{{Shard: shard, Key: "ledger", Value: make([]byte, 600)}}, func(error) {})
 	}
 	for source.drain(); !cargo.Empty(); {
 		var err error

@@ -36,7 +36,7 @@ func TestAChoreReportsAMissingPackOnlyIfTheLaneStillNeedsIt(t *testing.T) {
 		host := owner.host(nil)
 		host.Index.Client = &interrupted{s, func() {
 			if !needed {
-				owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1, Released: 1}}})
+				owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1, KeptFrom: 1}}})
 			}
 			s.must(s.bucket.Delete(t.Context(), []string{format.PackID{}.Key()}))
 		}}

@@ -12,7 +12,7 @@ import (
 type draft struct {
 	cursors   []*cursor // of the partitions that have batches here
 	recalled  []format.RecalledProducer
-	groups    []format.GroupRecord
+	groups    []format.ShardRecord
 	placement format.Placement
 	upkeep    *format.Upkeep
 	// bytes is the size of the body, and headBytes the most that all this adds to the head.
@@ -26,7 +26,7 @@ func (d *draft) changesLane() bool {
 
 // cut empties the draft into a segment. It copies the clients' batches into a body, the only time that their bytes are copied.
 func (d *draft) cut(segment *format.Segment) []byte {
-	segment.Runs, segment.Recalled, segment.Groups, segment.Placement = make([]format.Run, 0, len(d.cursors)), d.recalled, d.groups, d.placement
+	segment.Runs, segment.Recalled, segment.ShardRecords, segment.Placement = make([]format.Run, 0, len(d.cursors)), d.recalled, d.groups, d.placement
 	if d.upkeep != nil {
 		segment.Upkeep = *d.upkeep
 	}

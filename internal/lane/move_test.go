@@ -88,7 +88,7 @@ func TestAMoveCarriesOffsetsProducersCommitsAndARisingEpoch(t *testing.T) {
 	s := newStage(t)
 	s.found().commit(0)
 	source, destination := s.successor(), s.takeOver(fold.NewFollower(s, 1))
-	source.Write([]format.GroupRecord{{Key: "ledger", Value: []byte{1}}}, func(error) {})
+	source.Write([]format.ShardRecord{{Key: "ledger", Value: []byte{1}}}, func(error) {})
 	last := source.event(1)
 	release := source.release(1, func() { s.wantError(source.event(2), ErrNotOwner) })
 	s.wantOffset(last, 1)

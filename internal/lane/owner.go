@@ -119,7 +119,7 @@ func (o *Owner) Effects() Effects {
 
 // Write commits records of one shard, all or none. If no segment could hold them the epoch ends,
 // because the shard's later records would rest on them.
-func (o *Owner) Write(records []format.GroupRecord, done func(error)) {
+func (o *Owner) Write(records []format.ShardRecord, done func(error)) {
 	if len(records) > 0 && !o.holdsShard(records[0].Shard) || !o.Accepting() {
 		o.Answer(chain.Tell(done, ErrNotOwner))
 		return
@@ -127,7 +127,7 @@ func (o *Owner) Write(records []format.GroupRecord, done func(error)) {
 	headBytes := format.RecordsHeadBytes(records)
 	if err := o.makeRoom(headBytes, 0); err != nil {
 		o.Answer(chain.Tell(done, err))
-		o.Release()
+		o.HandOver()
 		return
 	}
 	o.draft.groups, o.draft.headBytes = append(o.draft.groups, records...), o.draft.headBytes+headBytes

@@ -275,7 +275,7 @@ func TestAHandOverCostsTheStandbyOneRequest(t *testing.T) {
 	_, err := standby.CatchUp(t.Context())
 	s.must(err)
 	last := owner.event(0)
-	owner.Release()
+	owner.HandOver()
 	s.wantError(owner.event(1), ErrNotOwner)
 	owner.flush()
 	owner.flush()

@@ -39,12 +39,12 @@ func TestADeletedTopicIsDroppedHoweverFarItHasComeOrGone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := test.begin(newStage(t))
-			var flights []chain.Request
+			var pending []chain.Request
 			if test.inFlight {
-				flights = append(flights, a.tick())
+				pending = append(pending, a.tick())
 			}
 			a.Place(a.Untaken(catalogOf{slots: 2, deleted: true}))
-			for _, put := range append(flights, a.tick()) {
+			for _, put := range append(pending, a.tick()) {
 				a.decide(put)
 			}
 			a.stage.wantError(a.event(0), ErrNotOwner)

@@ -35,7 +35,7 @@ func (t tenant) thinOut() {
 	t.Place(format.Placement{CatalogSlots: 2, Partitions: []format.Partition{busy}})
 	t.flush()
 	t.pack(2)
-	t.keep(format.Upkeep{Trims: []format.Trim{{Partition: busy, Start: 2, Released: 2}}})
+	t.keep(format.Upkeep{Trims: []format.Trim{{Partition: busy, Start: 2, KeptFrom: 2}}})
 }
 
 func (t tenant) keep(u format.Upkeep) { t.stage.must(t.actor.keep(u)) }

@@ -133,7 +133,7 @@ func (s *Stepper) settle(now time.Duration) Effects {
 func (s *Stepper) flushOf(r *chain.Request, now time.Duration) budget.Flush {
 	flush := budget.Flush{Bytes: len(r.Body[1]), Waiters: r.Waiters, Idle: Never}
 	if r.Segment != nil {
-		flush.Records = len(r.Segment.Groups)
+		flush.Records = len(r.Segment.ShardRecords)
 	}
 	if alone := s.owner.Drafting().Slot == s.owner.state.Next.Slot+1; alone {
 		flush.Idle = now - s.lastCommit

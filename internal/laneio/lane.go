@@ -110,7 +110,7 @@ func (l *Lane) Append(appends []lane.Append) {
 }
 
 // Write is [lane.Owner.Write].
-func (l *Lane) Write(records []format.GroupRecord, done func(error)) {
+func (l *Lane) Write(records []format.ShardRecord, done func(error)) {
 	l.step(func(o *lane.Owner) { o.Write(records, done) })
 }
 
@@ -148,13 +148,13 @@ func (l *Lane) Place(catalog lane.Catalog) {
 }
 
 // CheckpointSoon is for a new standby, which then has few slots to read: see [chain.Follower.FarBehind].
-func (l *Lane) CheckpointSoon() { nudge(l.due.checkpoint) }
+func (l *Lane) CheckpointSoon() { ring(l.due.checkpoint) }
 
 // Pulse is [chain.Owner.Pulse].
 func (l *Lane) Pulse(on bool) { l.step(func(o *lane.Owner) { o.Pulse(on) }) }
 
-// Release is [chain.Owner.Release].
-func (l *Lane) Release() { l.step((*lane.Owner).Release) }
+// HandOver is [chain.Owner.HandOver].
+func (l *Lane) HandOver() { l.step((*lane.Owner).HandOver) }
 
 // Abandon is [chain.Owner.Abandon].
 func (l *Lane) Abandon() { l.step((*lane.Owner).Abandon) }
@@ -210,7 +210,7 @@ func (l *Lane) keepInTail(effects lane.Effects) {
 		}
 	}
 	if len(effects.Commits) > 0 && tail.WantsPack(l.owner.State().UnpackedBytes()) {
-		nudge(l.due.pack)
+		ring(l.due.pack)
 	}
 	if effects.End != nil {
 		tail.NeedNone(l.ID, l.Epoch)

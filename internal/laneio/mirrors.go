@@ -159,7 +159,7 @@ func (ms *Mirrors) ask(id format.LaneID, request func(*mirrored)) {
 		go ms.run(id, m)
 	}
 	request(m)
-	nudge(m.wake)
+	ring(m.wake)
 }
 
 // run looks once for each time that it is wanted. Every look wakes the waiting fetches, which then want another.

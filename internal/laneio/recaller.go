@@ -125,7 +125,7 @@ func (l *Lane) reportRecall(r *producers.Recall) {
 func (l *Lane) LimitProducers(entries, room int) {
 	l.producerRoom.Store(int64(room))
 	if l.producersOverflow.Store(entries > 2*room && l.chores.CanSpill()); entries > room {
-		nudge(l.due.spill)
+		ring(l.due.spill)
 	}
 }
 

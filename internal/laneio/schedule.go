@@ -55,7 +55,7 @@ type outcome struct {
 	wait    time.Duration
 }
 
-// alarms wake the chores. Each has room for one nudge.
+// alarms wake the chores. Each has room for one ring.
 type alarms struct {
 	pack, merge, checkpoint, collect, expire, bury, sweep, sweepChain, rewrite, spill chan struct{}
 }
@@ -137,7 +137,7 @@ func (l *Lane) packer() func() outcome {
 			l.sleep(packLookInterval, nil) // however much appends ask for another attempt
 			return outcome{err: failure}
 		}
-		nudge(l.due.merge)
+		ring(l.due.merge)
 		if due = began.Add(maxUnpackedAge); inherited {
 			return outcome{} // there may be more
 		}
@@ -157,7 +157,7 @@ func (l *Lane) checkpointer() func() outcome {
 		l.signs.checkpoints.Store(&c)
 	}
 	return func() outcome {
-		defer nudge(l.due.collect)
+		defer ring(l.due.collect)
 		show(going.Trying(time.Since(l.began)))
 		err := l.chores.Checkpoint(l.ctx)
 		if err == nil {
@@ -183,7 +183,7 @@ func (l *Lane) collector() func() outcome {
 func (l *Lane) expire() outcome {
 	freed, err := l.chores.Expire(l.ctx)
 	if freed > 0 {
-		nudge(l.due.bury)
+		ring(l.due.bury)
 	}
 	return outcome{err: err, wait: expiryInterval}
 }
@@ -191,7 +191,7 @@ func (l *Lane) expire() outcome {
 func (l *Lane) bury() outcome {
 	deleted, err := l.chores.Bury(l.ctx)
 	if deleted > 1 && err == nil {
-		nudge(l.due.expire) // there may be more than one round could free
+		ring(l.due.expire) // there may be more than one round could free
 	}
 	return l.leftToSweep(outcome{deleted, err, lane.Never})
 }
@@ -211,7 +211,7 @@ func (l *Lane) leftToSweep(o outcome) outcome {
 
 func (l *Lane) sweep() outcome {
 	deleted, done, err := l.chores.Sweep(l.ctx)
-	nudge(l.due.rewrite)
+	ring(l.due.rewrite)
 	switch {
 	case done:
 		return outcome{deleted, err, l.sweeps.pause(err)}
@@ -260,7 +260,7 @@ func (t *sweepTimer) pause(failure error) time.Duration {
 // restart has a sweep begin now.
 func (t *sweepTimer) restart(wake chan<- struct{}) {
 	t.slow.Store(false)
-	nudge(wake)
+	ring(wake)
 }
 
 // hurry has a sweep begin soon.
@@ -303,7 +303,7 @@ func (l *Lane) sleep(d time.Duration, wake <-chan struct{}) bool {
 	return l.ctx.Err() == nil
 }
 
-func nudge(wake chan<- struct{}) {
+func ring(wake chan<- struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:

@@ -217,7 +217,7 @@ func (c *Cluster) KillNodes() {
 
 // Stop terminates the running nodes and then the store. It reports those that did not exit with 0.
 func (c *Cluster) Stop() error {
-	defer c.ports.release()
+	defer c.ports.free()
 	errs := together(c.Running(), (*Node).Terminate)
 	if c.Store != nil && c.Store.Running() {
 		errs = append(errs, c.Store.Terminate())

@@ -63,7 +63,7 @@ func checkFree(port int) error {
 	return fmt.Errorf("cannot use %s: %w", loopback(port), ErrPortInUse)
 }
 
-func (p *ports) release() {
+func (p *ports) free() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, lock := range p.locks {

@@ -91,8 +91,8 @@ func (a *answer) send(w http.ResponseWriter) {
 	}
 }
 
-func (a *answer) release() {
+func (a *answer) free() {
 	if a.content != nil {
-		a.content.release()
+		a.content.free()
 	}
 }

@@ -49,7 +49,7 @@ func readBody(r *http.Request) (*payload, error) {
 	}
 	declared := r.Header.Get("X-Amz-Decoded-Content-Length")
 	if declared != "" && declared != strconv.FormatInt(p.size(), 10) {
-		p.release()
+		p.free()
 		return nil, errIncompleteBody
 	}
 	return p, nil

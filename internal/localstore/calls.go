@@ -100,7 +100,7 @@ func (s *Server) getObject(req *request) (*answer, error) {
 	}
 	a := describe(o, req)
 	if a.length == 0 {
-		bytes.release()
+		bytes.free()
 	} else {
 		a.content = bytes
 	}

@@ -241,4 +241,4 @@ func (c fileContent) writeRange(w io.Writer, offset, length int64) error {
 	return err
 }
 
-func (c fileContent) release() { c.file.Close() }
+func (c fileContent) free() { c.file.Close() }

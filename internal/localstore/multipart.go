@@ -50,7 +50,7 @@ func (u *uploads) add(key uploadKey, number int, p part) error {
 		return errNoSuchUpload
 	}
 	if old, found := parts[number]; found {
-		old.bytes.release()
+		old.bytes.free()
 	}
 	p.bytes.retain()
 	parts[number] = p
@@ -89,7 +89,7 @@ func (u *uploads) end(key uploadKey) (wasOpen bool) {
 	defer u.mu.Unlock()
 	parts, wasOpen := u.open[key]
 	for _, p := range parts {
-		p.bytes.release()
+		p.bytes.free()
 	}
 	delete(u.open, key)
 	return wasOpen
@@ -124,14 +124,14 @@ func (s *Server) completeUpload(req *request) (*answer, error) {
 	}
 	readers := make([]io.Reader, len(parts))
 	for i, p := range parts {
-		defer p.release()
+		defer p.free()
 		readers[i] = p.reader()
 	}
 	whole, err := readPayload(io.MultiReader(readers...))
 	if err != nil {
 		return nil, err
 	}
-	defer whole.release()
+	defer whole.free()
 	o, err := s.objects.put(req.name(), whole, s.now(), req.condition())
 	if err != nil {
 		return nil, err

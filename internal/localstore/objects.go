@@ -36,7 +36,7 @@ type medium interface {
 // A content stays readable until it is released, even if its object is removed meanwhile.
 type content interface {
 	writeRange(w io.Writer, offset, length int64) error
-	release()
+	free()
 }
 
 type memory struct{}
@@ -53,13 +53,13 @@ func (memory) open(o *object) (content, error) {
 }
 
 func (memory) remove(o *object) error {
-	o.inMemory.release()
+	o.inMemory.free()
 	return nil
 }
 
 func (memory) close(held []*object) error {
 	for _, o := range held {
-		o.inMemory.release()
+		o.inMemory.free()
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func readPayload(r io.Reader) (*payload, error) {
 	for {
 		block, err := freeBlocks.take()
 		if err != nil {
-			p.release()
+			p.free()
 			return nil, err
 		}
 		n, err := fill(r, block)
@@ -45,7 +45,7 @@ func readPayload(r io.Reader) (*payload, error) {
 			return p, nil
 		}
 		if err != nil {
-			p.release()
+			p.free()
 			return nil, err
 		}
 	}
@@ -65,7 +65,7 @@ func (p *payload) size() int64 { return int64(len(p.blocks))*blockBytes + int64(
 
 func (p *payload) retain() { p.refs.Add(1) }
 
-func (p *payload) release() {
+func (p *payload) free() {
 	if p.refs.Add(-1) == 0 {
 		freeBlocks.give(p.blocks...)
 	}

@@ -146,7 +146,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if a == nil {
 		resetConnection(w)
 	}
-	defer a.release()
+	defer a.free()
 	w.Header().Set("Date", s.now().UTC().Format(http.TimeFormat))
 	a.send(w)
 }
@@ -171,7 +171,7 @@ func (s *Server) exchange(r *http.Request) *answer {
 		s.counters.count(req, Invalid, 0, 0)
 		return errorAnswer(err)
 	}
-	defer req.body.release()
+	defer req.body.free()
 	gone := r.Context().Done()
 	if !s.reachable(req, gone) {
 		s.counters.count(req, Unreachable, 0, 0)
@@ -189,7 +189,7 @@ func (s *Server) exchange(r *http.Request) *answer {
 		outcome != LostAnswer && outcome != LateWrite {
 		return a
 	}
-	a.release()
+	a.free()
 	return nil
 }
 
@@ -206,13 +206,13 @@ func (s *Server) applyAsFated(req *request, drawn fate) (*answer, Outcome) {
 	case Conflict:
 		return errorAnswer(errConflict), Conflict
 	case ErrorAfter, LostAnswer, Silent:
-		s.apply(req).release()
+		s.apply(req).free()
 	case LateWrite:
 		req.body.retain()
 		s.working.Go(func() {
-			defer req.body.release()
+			defer req.body.free()
 			if s.wait(time.After(drawn.lateBy), nil) {
-				s.apply(req).release()
+				s.apply(req).free()
 			}
 		})
 	}

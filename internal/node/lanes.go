@@ -13,24 +13,24 @@ import (
 const (
 	// maxQueuedOffers is several seconds of a busy lane. Those dropped are read from the store.
 	maxQueuedOffers = 256
-	// stepTimeout bounds one catch-up or takeover, so that a duty that has changed is noticed.
+	// stepTimeout bounds one catch-up or takeover, so that a role that has changed is noticed.
 	stepTimeout = time.Minute
 	// failureDelay is the pause after a lane could not be followed or moved, as when an object is damaged.
 	failureDelay = time.Second
 )
 
-// tendLanes runs a goroutine for each lane on which this node has a duty.
-func (n *Node) tendLanes(ctx context.Context) {
-	var tenders sync.WaitGroup
-	defer tenders.Wait()
+// loopOnLanes runs a goroutine for each lane on which this node has a role.
+func (n *Node) loopOnLanes(ctx context.Context) {
+	var laneLoops sync.WaitGroup
+	defer laneLoops.Wait()
 	n.watch(ctx, func(v *cluster.View) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for i, route := range v.Lanes {
-			if id := format.LaneID(i); route.Duty.Role != cluster.Ignore && n.offers[id] == nil {
+			if id := format.LaneID(i); route.Role.Action != cluster.Ignore && n.offers[id] == nil {
 				offers := make(chan []byte, maxQueuedOffers)
 				n.offers[id] = offers
-				tenders.Go(func() { n.tend(ctx, id, offers) })
+				laneLoops.Go(func() { n.loopOnLane(ctx, id, offers) })
 			}
 		}
 	})
@@ -45,8 +45,8 @@ func (n *Node) offered(id format.LaneID, object []byte) {
 	}
 }
 
-// tend follows a lane, owns it if that falls to this node, and so on until it has no duty there.
-func (n *Node) tend(ctx context.Context, id format.LaneID, offers <-chan []byte) {
+// loopOnLane follows a lane, owns it if that falls to this node, and so on until it has no role there.
+func (n *Node) loopOnLane(ctx context.Context, id format.LaneID, offers <-chan []byte) {
 	for state := n.follow(ctx, id, offers); state != nil; state = n.follow(ctx, id, offers) {
 		n.own(ctx, state)
 	}
@@ -56,57 +56,57 @@ func (n *Node) tend(ctx context.Context, id format.LaneID, offers <-chan []byte)
 	delete(n.offers, id)
 }
 
-// follow returns the lane's state if it takes the lane over, and nil if its duty ends.
+// follow returns the lane's state if it takes the lane over, and nil if its role ends.
 func (n *Node) follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *fold.State {
-	heir := cluster.NewHeir(n.store, id, n.self.ID, n.now, format.NewNonce)
+	successor := cluster.NewSuccessor(n.store, id, n.self.ID, n.now, format.NewNonce)
 	for ctx.Err() == nil {
 		changed := n.cluster.Changed.Next()
-		duty := n.cluster.View().Lane(id).Duty
-		if duty.Role == cluster.Ignore {
+		role := n.cluster.View().Lane(id).Role
+		if role.Action == cluster.Ignore {
 			return nil
 		}
-		// After the duty, so that the seal is here if its owner's statement is.
+		// After the role, so that the seal is here if its owner's statement is.
 		for len(offers) > 0 {
-			n.takeOffer(heir, <-offers)
+			n.takeOffer(successor, <-offers)
 		}
-		if heir.HasNews() {
-			n.cluster.Update(heir.Report)
-		} else if rest := heir.Rest(duty); rest > 0 {
+		if successor.HasNews() {
+			n.cluster.Update(successor.Report)
+		} else if rest := successor.Rest(role); rest > 0 {
 			select {
 			case object := <-offers:
-				n.takeOffer(heir, object)
+				n.takeOffer(successor, object)
 			case <-changed:
 			case <-time.After(rest):
 			case <-ctx.Done():
 			}
-		} else if won := n.step(ctx, id, heir, duty); won != nil {
+		} else if won := n.step(ctx, id, successor, role); won != nil {
 			return won
 		}
 	}
 	return nil
 }
 
-func (n *Node) takeOffer(heir *cluster.Heir, object []byte) {
-	if err := heir.Offer(object); err != nil {
+func (n *Node) takeOffer(successor *cluster.Successor, object []byte) {
+	if err := successor.Offer(object); err != nil {
 		n.logger.Error("cannot fold what a lane's owner sent", "err", err)
 	}
 }
 
-// step is [cluster.Heir.Step], with a pause after a failure.
-func (n *Node) step(ctx context.Context, id format.LaneID, heir *cluster.Heir, duty cluster.Duty) (won *fold.State) {
+// step is [cluster.Successor.Step], with a pause after a failure.
+func (n *Node) step(ctx context.Context, id format.LaneID, successor *cluster.Successor, role cluster.Role) (won *fold.State) {
 	stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if state := heir.State(); state != nil && duty.Role != cluster.Follow {
+	if state := successor.State(); state != nil && role.Action != cluster.Follow {
 		n.mirrors.Seed(state) // this step may never end, if the store takes no puts
 	}
-	won, err := heir.Step(stepCtx, duty, n.store.Health().Latency)
+	won, err := successor.Step(stepCtx, role, n.store.Health().Latency)
 	if won != nil {
-		n.noteTakeover(won, duty.Role)
-		n.logger.Info("lane taken", "lane", id, "epoch", won.Next.Epoch, "as", duty.Role.String())
+		n.noteTakeover(won, role.Action)
+		n.logger.Info("lane taken", "lane", id, "epoch", won.Next.Epoch, "as", role.Action.String())
 		return won
 	}
 	if err != nil && ctx.Err() == nil {
-		n.cluster.Update(heir.Report)
+		n.cluster.Update(successor.Report)
 		n.logger.Error("cannot follow a lane", "lane", id, "err", err)
 		sleep(ctx, failureDelay)
 	}

@@ -127,7 +127,7 @@ func (n *Node) readMirrored(r *lane.Read, maxBytes int, atLeastOne bool) format.
 type insistence struct {
 	mu        sync.Mutex
 	refusedAt map[refusal]time.Duration
-	sweptAt   time.Duration
+	prunedAt  time.Duration
 }
 
 type refusal struct {
@@ -144,8 +144,8 @@ func (i *insistence) insists(r *lane.Read, now time.Duration) bool {
 	defer i.mu.Unlock()
 	if i.refusedAt == nil {
 		i.refusedAt = map[refusal]time.Duration{}
-	} else if now-i.sweptAt > time.Second {
-		i.sweptAt = now
+	} else if now-i.prunedAt > time.Second {
+		i.prunedAt = now
 		maps.DeleteFunc(i.refusedAt, func(_ refusal, at time.Duration) bool { return now-at > insistWithin })
 	}
 	at, refused := i.refusedAt[refusal{r.Partition, r.Offset}]

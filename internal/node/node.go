@@ -1,7 +1,7 @@
 // Package node wires one Driftlog node together: the store, the catalog, the cluster, the lanes
 // that fall to it, their groups, and the Kafka and HTTP listeners. It decides nothing itself.
 //
-// Start with [Run]. lanes.go and term.go follow and own lanes as the cluster asks. log.go,
+// Start with [Run]. lanes.go and ownership.go follow and own lanes as the cluster asks. log.go,
 // topics.go, routes.go, mirrors.go and relays.go are the parts of [kafka.Backend]. report.go, lag.go and
 // browse.go answer the console.
 package node
@@ -58,14 +58,14 @@ type Node struct {
 	rollCalls   rollCalls
 	shards      *shard.Host
 	groups      *group.Coordinator
-	terms       *cluster.Terms
+	ownerships  *cluster.Ownerships
 	source      *relay.Source // feeds this node's relays
 	relay       *relay.Relay  // holds what it relays for others
 
 	// owned is the lanes that this node serves. It is replaced, never changed.
 	owned atomic.Pointer[map[format.LaneID]*laneio.Lane]
 	mu    sync.Mutex // held to replace owned, and for offers and takeovers
-	// offers has a queue for each lane on which this node has a duty.
+	// offers has a queue for each lane on which this node has a role.
 	offers map[format.LaneID]chan []byte
 	// takeovers are the last few that this node made.
 	takeovers []Takeover
@@ -133,7 +133,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	defer tasks.Wait()
 	defer cancel()
 	for _, task := range []func(context.Context){
-		n.cluster.Run, n.shards.Run, n.followCatalog, n.openLanes, n.tendLanes, n.logChanges, n.logTroubles, n.yieldMemory,
+		n.cluster.Run, n.shards.Run, n.followCatalog, n.openLanes, n.loopOnLanes, n.logChanges, n.logTroubles, n.yieldMemory,
 		n.prepareMirrors, n.keepMirrorsUp, n.borrowImages,
 		n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp, n.awaitRaise,
 	} {

@@ -128,10 +128,10 @@ func (n *Node) spans(context.Context, struct{}) (all []lane.Span, _ error) {
 	return all, nil
 }
 
-func (n *Node) noteTakeover(state *fold.State, role cluster.Role) {
-	n.metrics.takeovers.WithLabelValues(role.String()).Inc()
+func (n *Node) noteTakeover(state *fold.State, action cluster.Action) {
+	n.metrics.takeovers.WithLabelValues(action.String()).Inc()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	takeover := Takeover{time.Now(), state.Lane, state.Next.Epoch, role == cluster.Watch}
+	takeover := Takeover{time.Now(), state.Lane, state.Next.Epoch, action == cluster.Watch}
 	n.takeovers = append(n.takeovers[max(0, len(n.takeovers)+1-maxTakeoversKept):], takeover)
 }

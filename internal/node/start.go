@@ -132,7 +132,7 @@ func (n *Node) assembleCluster() (err error) {
 		Build: format.Build{Newest: format.Newest, Offered: n.config.Security.offered()}, WriteVersion: n.WriteVersion,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered, CallSelf: n.callSelf,
 		Report:   func(chore string) func(func() error) error { return n.lanes.Metrics.Watch(chore, n.logger).Round },
-		Released: func(head []byte) { n.terms.TakeRelease(head) },
+		Released: func(head []byte) { n.ownerships.TakeRelease(head) },
 		Services: map[cluster.Service]cluster.Handler{
 			cluster.Feed:   n.source.Serve,
 			cluster.Report: cluster.Answer(n.report),
@@ -147,7 +147,7 @@ func (n *Node) assembleCluster() (err error) {
 	if err != nil {
 		return err
 	}
-	n.terms = &cluster.Terms{
+	n.ownerships = &cluster.Ownerships{
 		Update: n.cluster.Update, Offer: n.cluster.Offer, SendRelease: n.cluster.SendRelease,
 		Shards: n.shards, Now: n.now, Logger: n.logger, Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
 	}

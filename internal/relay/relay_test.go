@@ -42,7 +42,7 @@ type pair struct {
 
 func withPair(t *testing.T, test func(*pair)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &pair{T: t, extent: lane.Extent{LeaderEpoch: 3, ColdEnd: 10, End: 30, Root: &format.Root{Released: 20}}}
+		p := &pair{T: t, extent: lane.Extent{LeaderEpoch: 3, ColdEnd: 10, End: 30, Root: &format.Root{KeptFrom: 20}}}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer time.Sleep(feedSilence)
 		defer cancel()
@@ -202,7 +202,7 @@ func TestReadersAreSentBackAtOnceWhenTheOwnerLosesThePartition(t *testing.T) {
 
 func FuzzWire(f *testing.F) {
 	var answer bytes.Buffer
-	extent := lane.Extent{End: 6, Root: &format.Root{Released: 2}}
+	extent := lane.Extent{End: 6, Root: &format.Root{KeptFrom: 2}}
 	updates := []update{{held: true, extent: extent, newRoot: true, base: 5, next: 6, batches: [][]byte{batchAt(5)}, bytes: eventBytes}}
 	if err := WriteAnswer(bufio.NewWriter(&answer), updates, format.Newest); err != nil {
 		f.Fatal(err)

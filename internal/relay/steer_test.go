@@ -36,7 +36,7 @@ type sceneReader struct {
 	at        format.NodeID // 0 is the owner
 }
 
-var sceneExtent = lane.Extent{ColdEnd: 10, End: 100, Root: &format.Root{Released: 10}}
+var sceneExtent = lane.Extent{ColdEnd: 10, End: 100, Root: &format.Root{KeptFrom: 10}}
 
 // newScene has one other node for each zone that is given.
 func newScene(t *testing.T, othersSend int64, zones ...string) *scene {

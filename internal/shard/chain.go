@@ -9,7 +9,7 @@ import "driftlog/internal/format"
 // before it returns. Those that succeed are called in the order of the calls.
 type Chain interface {
 	// Write commits records of one shard, all or none, after those of earlier calls.
-	Write(records []format.GroupRecord, done func(error))
+	Write(records []format.ShardRecord, done func(error))
 	// Confirm shows that the shard was still this node's at some moment after the call, and
 	// that every earlier Write is committed.
 	Confirm(shard format.Shard, done func(error))

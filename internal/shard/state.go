@@ -69,7 +69,7 @@ func (s *State) Put(key string, value []byte) {
 	} else {
 		c.records[key] = value
 	}
-	c.out.records = append(c.out.records, format.GroupRecord{Shard: c.id, Key: key, Value: value})
+	c.out.records = append(c.out.records, format.ShardRecord{Shard: c.id, Key: key, Value: value})
 }
 
 // Growth is how much more the shard would be charged after that Put.
@@ -129,7 +129,7 @@ type contents struct {
 // An output is what one request or tick asks of the chain.
 type output struct {
 	// records are to be written together.
-	records []format.GroupRecord
+	records []format.ShardRecord
 	// held are to be sent once records are written or, if there are none, after a Confirm.
 	held []Reply
 	// soft may be sent at once.
@@ -167,7 +167,7 @@ func (c *contents) takeOutput() output {
 
 // lastOfEachKey bounds a step by the size of the shard, however often a request repeats itself.
 // A step is committed whole, so nobody could have seen the earlier values.
-func lastOfEachKey(records []format.GroupRecord) []format.GroupRecord {
+func lastOfEachKey(records []format.ShardRecord) []format.ShardRecord {
 	if len(records) < 2 {
 		return records
 	}

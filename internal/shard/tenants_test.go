@@ -56,7 +56,7 @@ type notingChain struct{ writes [][]string }
 
 func (c *notingChain) Confirm(_ format.Shard, done func(error)) { done(nil) }
 
-func (c *notingChain) Write(records []format.GroupRecord, done func(error)) {
+func (c *notingChain) Write(records []format.ShardRecord, done func(error)) {
 	var keys []string
 	for _, record := range records {
 		keys = append(keys, record.Key)

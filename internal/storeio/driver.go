@@ -38,13 +38,13 @@ type Driver struct {
 	mu             sync.Mutex
 	clock          awakeClock
 	resender       resender
-	scheduler      scheduler[*flight]
-	releaseTimer   *time.Timer
+	scheduler      scheduler[*job]
+	dispatchTimer  *time.Timer
 	silences       [directions]silence
 	smallLatency   latencyBand // of reads and writes together
 	lingeringBytes int64
 	reachedAt      time.Time
-	undecided      [classes]map[*flight]struct{}
+	undecided      [classes]map[*job]struct{}
 	nextComplaint  [classes][store.Delete + 1]instant
 }
 
@@ -56,11 +56,11 @@ func NewDriver(bucket store.Bucket, opts DriverOptions) *Driver {
 		logger:    orDiscard(opts.Logger),
 		clock:     awakeClock{wall: time.Now()},
 		resender:  resender{policy: opts.Twins},
-		scheduler: newScheduler[*flight](),
+		scheduler: newScheduler[*job](),
 	}
 	for c, limit := range maxRequests {
 		d.places[c] = make(chan struct{}, limit)
-		d.undecided[c] = map[*flight]struct{}{}
+		d.undecided[c] = map[*job]struct{}{}
 	}
 	d.metrics = newMetrics(opts.Metrics, d)
 	return d
@@ -77,7 +77,7 @@ func (d *Driver) decide(ctx context.Context, r store.Request) store.Result {
 			return store.Result{Err: err}
 		}
 	}
-	f := newFlight(d, r)
+	f := newJob(d, r)
 	d.locked(f.begin)
 	defer d.locked(f.end)
 	if r.Class == store.Flush {
@@ -93,19 +93,19 @@ func (d *Driver) decide(ctx context.Context, r store.Request) store.Result {
 	}
 }
 
-// release gives the flights their turns, and sees that it is called again while any wait.
+// dispatch gives the jobs their turns, and sees that it is called again while any wait.
 // The lock is held.
-func (d *Driver) release(now instant) {
-	for _, f := range d.scheduler.release(now) {
+func (d *Driver) dispatch(now instant) {
+	for _, f := range d.scheduler.dispatch(now) {
 		f.turn <- struct{}{}
 	}
-	if d.scheduler.idle() || d.releaseTimer != nil {
+	if d.scheduler.idle() || d.dispatchTimer != nil {
 		return
 	}
-	d.releaseTimer = time.AfterFunc(min(max(d.scheduler.wait(now), time.Millisecond), pollInterval), func() {
+	d.dispatchTimer = time.AfterFunc(min(max(d.scheduler.wait(now), time.Millisecond), pollInterval), func() {
 		d.locked(func(now instant) {
-			d.releaseTimer = nil
-			d.release(now)
+			d.dispatchTimer = nil
+			d.dispatch(now)
 		})
 	})
 }

@@ -48,7 +48,7 @@ func (d *Driver) Oldest(c store.Class) (oldest Wait, waiting bool) {
 }
 
 // wait is called with the Driver's lock held.
-func (f *flight) wait(now instant) Wait {
+func (f *job) wait(now instant) Wait {
 	key := f.call.Key
 	if keys := f.call.Keys; len(keys) > 0 {
 		key = fmt.Sprintf("%s (the first of %d)", keys[0], len(keys))
@@ -56,7 +56,7 @@ func (f *flight) wait(now instant) Wait {
 	return Wait{Op: f.call.Op, Key: key, Age: now - f.began, Err: f.lastErr}
 }
 
-func (f *flight) complainIfOverdue(now instant) {
+func (f *job) complainIfOverdue(now instant) {
 	if now >= f.overdueAt {
 		f.overdueAt = now + overdueAfter
 		f.complain()
@@ -64,13 +64,13 @@ func (f *flight) complainIfOverdue(now instant) {
 }
 
 // complainIfHopeless is for a caller that asks again and again, and never waits long.
-func (f *flight) complainIfHopeless(givenUp error) {
+func (f *job) complainIfHopeless(givenUp error) {
 	if errors.Is(givenUp, store.ErrGivenUp) || errors.Is(givenUp, context.DeadlineExceeded) && f.failures >= overdueFailures {
 		f.complain()
 	}
 }
 
-func (f *flight) complain() {
+func (f *job) complain() {
 	d, op, class := f.driver, f.call.Op, f.call.Class
 	d.metrics.overdue.WithLabelValues(class.String()).Inc()
 	var w Wait

@@ -80,8 +80,8 @@ type unanswered struct {
 	resent [reasons]int
 }
 
-// twinBudget is how much of the savings a may spend. Catching up leaves half to flushes.
-func (a unanswered) twinBudget() float64 {
+// twinCredit is how much of the savings a may spend. Catching up leaves half to flushes.
+func (a unanswered) twinCredit() float64 {
 	switch {
 	case !paced(a.class) && a.op != store.Delete:
 		return maxSavedTwins
@@ -123,7 +123,7 @@ func (r *resender) timeoutAt(a unanswered) instant {
 
 // dueAt is the earliest that a is worth another attempt.
 func (r *resender) dueAt(a unanswered) instant {
-	if a.twinBudget() == 0 || r.policy == store.TwinsNone {
+	if a.twinCredit() == 0 || r.policy == store.TwinsNone {
 		return r.timeoutAt(a)
 	}
 	late := lateAttempt.At(r.latencies[directionOf(a.op)].high(a.size))
@@ -140,7 +140,7 @@ func (r *resender) resend(now instant, a unanswered) (reason, bool) {
 		return 0, false
 	case overtaken && now >= r.timeoutAt(a):
 		return timeout, true
-	case overtaken && r.spentTwins+1 <= a.twinBudget():
+	case overtaken && r.spentTwins+1 <= a.twinCredit():
 		r.spentTwins++
 		return twin, true
 	case !overtaken && now >= r.nextScout[directionOf(a.op)]:

@@ -90,17 +90,17 @@ func (s *scheduler[W]) anyReady() bool {
 	return s.ready(store.Pack) || s.ready(store.CatchUp) || s.ready(store.Collect)
 }
 
-// release returns the waiters whose turn has come.
-func (s *scheduler[W]) release(now instant) (released []W) {
+// dispatch returns the waiters whose turn has come.
+func (s *scheduler[W]) dispatch(now instant) (dispatchd []W) {
 	s.advance(now)
 	for n := s.pacer.allowance(); n > 0 && s.anyReady(); n-- {
-		released = append(released, s.dequeue(s.nextClass(), now))
+		dispatchd = append(dispatchd, s.dequeue(s.nextClass(), now))
 		s.pacer.take()
 	}
 	if s.ready(store.Pack) && now >= s.packDue {
-		released = append(released, s.dequeue(store.Pack, now))
+		dispatchd = append(dispatchd, s.dequeue(store.Pack, now))
 	}
-	return released
+	return dispatchd
 }
 
 func (s *scheduler[W]) dequeue(c store.Class, now instant) W {

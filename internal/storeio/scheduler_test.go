@@ -64,7 +64,7 @@ func (s *storm) step(n *stormNode, backlogged []store.Class) {
 			n.scheduler.enqueue(c, c, 0)
 		}
 	}
-	for _, c := range n.scheduler.release(s.now) {
+	for _, c := range n.scheduler.dispatch(s.now) {
 		s.send(n, c)
 	}
 	if s.now >= n.nextFlush {

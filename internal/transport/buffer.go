@@ -10,7 +10,7 @@ type buffer struct{ bytes []byte }
 
 const (
 	minBufferBytes = 256
-	// maxPooledBytes keeps a rare giant from lingering outside the budget.
+	// maxPooledBytes keeps a rare giant from lingering outside the allowance.
 	maxPooledBytes = 8 << 20
 )
 

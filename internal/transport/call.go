@@ -123,8 +123,8 @@ func (c *Call) Answer() {
 	conn.unlockAndWrite()
 }
 
-// release gives back the call and all that it holds.
-func (c *Call) release() {
+// free gives back the call and all that it holds.
+func (c *Call) free() {
 	c.FreeFrame()
 	c.conn.server.memory.give(c.charged)
 	kept := c.encoded[:0]

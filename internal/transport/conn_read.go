@@ -130,7 +130,7 @@ func (c *Conn) startAtOnce() (started bool, err error) {
 	next.frame = newBuffer(p.frameBytes)
 	copy(next.frame.bytes, unread[SizeBytes:])
 	if !next.request.Ready() || !c.enqueue(next) {
-		next.release()
+		next.free()
 		return false, nil
 	}
 	c.inbox.unread = unread[SizeBytes+p.frameBytes:]
@@ -162,7 +162,7 @@ func (c *Conn) startNext() error {
 		return err
 	}
 	if !c.enqueue(next) {
-		next.release()
+		next.free()
 		return errFinishing
 	}
 	return c.start(next, p)
@@ -180,7 +180,7 @@ func (c *Conn) start(next *Call, p preamble) error {
 	return nil
 }
 
-// awaitInbox holds no memory of the budget's, so only the idle timeout limits it.
+// awaitInbox holds no memory of the allowance's, so only the idle timeout limits it.
 func (c *Conn) awaitInbox(want int) (err error) {
 	for len(c.inbox.unread) < want && err == nil {
 		err = c.inbox.fill(c.socket.read)
@@ -213,7 +213,7 @@ func (c *Conn) readCall(p preamble) (*Call, error) {
 	c.inbox.unread = c.inbox.unread[SizeBytes+copied:]
 	if copied < p.frameBytes {
 		if err := c.readRest(next.frame.bytes[copied:]); err != nil {
-			next.release()
+			next.free()
 			return nil, err
 		}
 		next.arrived, c.largestFrame = s.Now(), max(c.largestFrame, p.frameBytes)
@@ -240,7 +240,7 @@ func (c *Conn) readAbridged(p preamble) (*Call, error) {
 	abridged, err := next.request.Abridge(&io.LimitedReader{R: frame, N: int64(p.frameBytes)})
 	c.reading.end()
 	if c.inbox.unread = nil; err != nil {
-		next.release()
+		next.free()
 		return nil, cmp.Or[error](rest.err, badRequest{err})
 	}
 	next.frame, next.arrived = &buffer{abridged}, s.Now()
@@ -249,7 +249,7 @@ func (c *Conn) readAbridged(p preamble) (*Call, error) {
 	return next, nil
 }
 
-// A pacedReader reads the rest of a frame, and shows the sweep how that goes.
+// A pacedReader reads the rest of a frame, and shows the check how that goes.
 type pacedReader struct {
 	conn *Conn
 	err  error
@@ -262,7 +262,7 @@ func (r *pacedReader) Read(p []byte) (n int, err error) {
 	return n, r.err
 }
 
-func (c *Conn) shareFor(p preamble) *budget {
+func (c *Conn) shareFor(p preamble) *allowance {
 	const trustedGrowth = 8
 	if trust := c.server.onTrust; p.frameBytes <= trustedGrowth*c.largestFrame && p.Cost <= trust.capacity {
 		return trust

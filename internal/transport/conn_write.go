@@ -46,7 +46,7 @@ func (c *Conn) turnOver(sent int) (taken int, sharesMemory bool) {
 	for range sent {
 		done := c.first
 		c.first, c.places = done.next, c.places-done.places
-		done.release()
+		done.free()
 	}
 	for next := c.first; next != nil && next.answered; next = next.next {
 		taken++
@@ -105,7 +105,7 @@ func (c *Conn) abandonOutbox() {
 	c.Close()
 }
 
-// sendSlowly empties the outbox at the client's pace. The sweep ends a wait that is too long.
+// sendSlowly empties the outbox at the client's pace. The check ends a wait that is too long.
 func (c *Conn) sendSlowly(sharesMemory bool) {
 	s := c.server
 	c.writing.begin(s.Now())
@@ -133,7 +133,7 @@ func (c *Conn) sendCopy() {
 	size := totalBytes(c.outbox)
 	patience, cancel := context.WithTimeout(s.ctx, MaxPinTime)
 	defer cancel()
-	for _, b := range []*budget{s.onTrial, s.memory} {
+	for _, b := range []*allowance{s.onTrial, s.memory} {
 		if !b.take(size, patience.Done()) {
 			c.emptyOutbox()
 			c.Drop("no memory for a slow reader")

@@ -15,6 +15,6 @@
 // The other files:
 //
 //	connections   server.go, conn.go, socket_*.go
-//	bounds        budget.go and buffer.go for memory, sweep.go for time
+//	bounds        allowance.go and buffer.go for memory, deadlines.go for time
 //	pacing        portion.go for the size of replies, hold.go for replies that wait
 package transport

@@ -21,11 +21,11 @@ const (
 	MaxPlaces         = 1024
 	placesOfOtherCall = 16
 
-	// SweepInterval is how late a deadline may be enforced.
-	SweepInterval = time.Second
+	// CheckInterval is how late a deadline may be enforced.
+	CheckInterval = time.Second
 	// StallTimeout is how long a client may take over one stride of a request or a reply.
 	StallTimeout = 30 * time.Second
 	// MaxPinTime is how long a reply that the client is slow to take may keep the memory of a
-	// [Splice] alive. Then the rest of it is copied, at the expense of the server's budget.
+	// [Splice] alive. Then the rest of it is copied, at the expense of the server's allowance.
 	MaxPinTime = time.Second
 )

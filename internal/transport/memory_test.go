@@ -7,7 +7,7 @@ import (
 
 func TestABudgetServesItsOldestAndNewestWaitersInTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, served := &budget{capacity: 1}, make(chan byte, 5)
+		b, served := &allowance{capacity: 1}, make(chan byte, 5)
 		b.tryTake(1)
 		for _, name := range []byte("abcde") {
 			go func() { b.take(1, nil); served <- name }()

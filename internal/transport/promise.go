@@ -1,7 +1,7 @@
 package transport
 
 // A Promise is a reply that waits for work which reads the request's frame, and which cannot be
-// called off. If that takes too long, the sweep answers the call, and the frame stays until the
+// called off. If that takes too long, the check answers the call, and the frame stays until the
 // work is done. That spares each request a timer and a goroutine.
 type Promise struct {
 	conn    *Conn

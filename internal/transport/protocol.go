@@ -10,8 +10,8 @@ type Protocol interface {
 	Plan(frameBytes int, opening []byte) (Plan, error)
 	// NewRequest returns one with an unused Call.
 	NewRequest() Request
-	// Sweep is called at least every SweepInterval, for the protocol's own deadlines.
-	Sweep(now Instant)
+	// CheckDeadlines is called at least every CheckInterval, for the protocol's own deadlines.
+	CheckDeadlines(now Instant)
 	// Closed is called once, whichever side has closed the connection. Requests may still be running.
 	Closed()
 }

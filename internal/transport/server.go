@@ -57,13 +57,13 @@ type Server struct {
 	congestedUntil atomic.Int64
 
 	// memory is charged for everything in flight.
-	memory *budget
+	memory *allowance
 	// What moves at a client's pace, half read or half written, also needs room in one of these,
 	// so stalled clients can never take more than half of memory. A frame is onTrust if its
 	// connection has delivered one like it before, and then does not queue with strangers.
-	onTrust, onTrial *budget
+	onTrust, onTrial *allowance
 	// kept is apart because it lasts as long as a connection.
-	kept *budget
+	kept *allowance
 
 	ctx        context.Context // ends with Shutdown
 	cancel     context.CancelFunc
@@ -89,16 +89,16 @@ func NewServer(config Config) *Server {
 		config:   config,
 		warnings: rate.Sometimes{First: 10, Interval: warningInterval},
 		started:  time.Now(),
-		memory:   &budget{capacity: inFlightBytes},
-		onTrust:  &budget{capacity: inFlightBytes / 4},
-		onTrial:  &budget{capacity: inFlightBytes / 4},
-		kept:     &budget{capacity: keptBytes},
+		memory:   &allowance{capacity: inFlightBytes},
+		onTrust:  &allowance{capacity: inFlightBytes / 4},
+		onTrial:  &allowance{capacity: inFlightBytes / 4},
+		kept:     &allowance{capacity: keptBytes},
 		conns:    make(map[*Conn]struct{}),
 		emptied:  make(chan struct{}),
 	}
 	s.metrics = newMetrics(config.Metrics, s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.background.Go(s.sweepUntilShutdown)
+	s.background.Go(s.checkUntilShutdown)
 	return s
 }
 

@@ -17,9 +17,9 @@ func (echo) Plan(frameBytes int, _ []byte) (Plan, error) {
 	return Plan{Cost: CallBytes + FrameCost(frameBytes), Bulk: true}, nil
 }
 
-func (e echo) NewRequest() Request { return &echoRequest{echo: e} }
-func (echo) Sweep(Instant)         {}
-func (echo) Closed()               {}
+func (e echo) NewRequest() Request  { return &echoRequest{echo: e} }
+func (echo) CheckDeadlines(Instant) {}
+func (echo) Closed()                {}
 
 type echoRequest struct {
 	Call

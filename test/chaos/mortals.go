@@ -35,9 +35,9 @@ func (t *turn) killServerSideMember() {
 	t.killMemberInChurn(serverSideSession, zombieSleep, kgo.ServerSideBalancer())
 }
 
-// killMemberInChurn starts a group, and fails one coordinator after another, each for up to a term.
+// killMemberInChurn starts a group, and fails one coordinator after another, each for up to a turn.
 // One member dies meanwhile, without a word. The churn goes on until the others read its partitions.
-func (t *turn) killMemberInChurn(session, term time.Duration, options ...kgo.Opt) {
+func (t *turn) killMemberInChurn(session, turn time.Duration, options ...kgo.Opt) {
 	life, end := context.WithTimeout(t.life, 2*patience)
 	var members []*mortalMember
 	defer func() {
@@ -64,8 +64,8 @@ func (t *turn) killMemberInChurn(session, term time.Duration, options ...kgo.Opt
 	together(survivors, (*mortalMember).recordID)
 	churning, stop := context.WithCancel(t.ctx)
 	var churn sync.WaitGroup
-	deathIn := between(t.random, 0, term+time.Second)
-	churn.Go(func() { t.churnCoordinator(churning, group, term) })
+	deathIn := between(t.random, 0, turn+time.Second)
+	churn.Go(func() { t.churnCoordinator(churning, group, turn) })
 	sleep(t.ctx, deathIn)
 	victim.die(session)
 	defer time.AfterFunc(session+churnOvertime, stop).Stop()
@@ -88,7 +88,7 @@ func (t *turn) writeMortalTopic(life context.Context) {
 	}
 }
 
-func (t *turn) churnCoordinator(ctx context.Context, group string, term time.Duration) {
+func (t *turn) churnCoordinator(ctx context.Context, group string, turn time.Duration) {
 	for ctx.Err() == nil {
 		m := t.coordinatorOf(group)
 		if m == nil {
@@ -96,7 +96,7 @@ func (t *turn) churnCoordinator(ctx context.Context, group string, term time.Dur
 			continue
 		}
 		end := oneOf(t.random, t.sigkill, t.sigterm, t.sigstop)(m)
-		sleep(ctx, between(t.random, 2*time.Second, term))
+		sleep(ctx, between(t.random, 2*time.Second, turn))
 		end()
 	}
 }

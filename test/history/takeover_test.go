@@ -13,8 +13,8 @@ func TestTenSecondsOfRetentionHoldAlthoughNoOwnerLastsThreeSeconds(t *testing.T)
 		p, o := r.topic(1, "retention.ms", "10000")[0], r.takeOver()
 		var appended []time.Time
 		// The first owner leaves the most that one can: 24 s of segments.
-		for began, term := time.Now(), 24*time.Second; time.Since(began) < 2*time.Minute; term = 2900 * time.Millisecond {
-			for opened := time.Now(); time.Since(opened) < term; time.Sleep(25 * time.Millisecond) {
+		for began, ownership := time.Now(), 24*time.Second; time.Since(began) < 2*time.Minute; ownership = 2900 * time.Millisecond {
+			for opened := time.Now(); time.Since(opened) < ownership; time.Sleep(25 * time.Millisecond) {
 				appended = append(appended, time.Now())
 				o.send(p, 10)
 			}

@@ -30,7 +30,7 @@ func layBucket(r *rig) (partitions []format.Partition) {
 			o.append(partitions[1], 10)
 		}
 	}
-	o.Release()
+	o.HandOver()
 	time.Sleep(time.Second)
 	return partitions
 }

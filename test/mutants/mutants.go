@@ -11,11 +11,11 @@ type mutant struct {
 var mutants = []mutant{
 	{
 		name: "rule 1: acknowledge a slot before earlier ones", file: "chain/owner.go",
-		text: "for len(o.flights) > 0 && o.flights[0].decision != nil {",
-		with: `if f := o.flights[r.slot-o.state.Next.Slot]; result.Won {
+		text: "for len(o.pending) > 0 && o.pending[0].decision != nil {",
+		with: `if f := o.pending[r.slot-o.state.Next.Slot]; result.Won {
 			o.effects.Outcomes, f.waiters = append(o.effects.Outcomes, f.waiters...), nil
 		}
-		for len(o.flights) > 0 && o.flights[0].decision != nil {`,
+		for len(o.pending) > 0 && o.pending[0].decision != nil {`,
 	},
 	{
 		name: "rule 2: take a 412 for our own retry", file: "store/call.go",
@@ -76,7 +76,7 @@ var mutants = []mutant{
 		name: "fresh answers: answer from memory", file: "chain/waiters.go",
 		text: "func (o *Owner) Confirm(done func(error)) {",
 		with: `func (o *Owner) Confirm(done func(error)) {
-			if o.phase == owning && len(o.flights) == 0 && !o.changesLane() && len(o.draft.waiters) == 0 {
+			if o.phase == owning && len(o.pending) == 0 && !o.changesLane() && len(o.draft.waiters) == 0 {
 				o.Answer(Tell(done, nil))
 				return
 			}`,

@@ -70,31 +70,31 @@ func (q question) listOffsets(lookUp func([]*lane.Lookup)) *bounds {
 	return &bounds{earliest.Offset, latest.Offset, latest.Epoch}
 }
 
-// Await and Sight make a term a [lane.Host].
-func (t *term) Await(_ context.Context, event func(*lane.Owner, func(error))) error {
+// Await and Sight make an ownership a [lane.Host].
+func (t *ownership) Await(_ context.Context, event func(*lane.Owner, func(error))) error {
 	return t.call(event)
 }
 
-func (t *term) Sight(p format.Partition, leaderEpoch int32) (fold.Sighting, error) {
+func (t *ownership) Sight(p format.Partition, leaderEpoch int32) (fold.Sighting, error) {
 	return t.owner.Sight(p, leaderEpoch)
 }
 
-func (t *term) lookUp(lookups []*lane.Lookup) { lane.LookUp(t.ctx, t, stored{t.node, t}, lookups) }
+func (t *ownership) lookUp(lookups []*lane.Lookup) { lane.LookUp(t.ctx, t, stored{t.node, t}, lookups) }
 
 // fresh returns a partition's bounds, or nil for an error.
-func (t *term) fresh(p format.Partition) *bounds {
+func (t *ownership) fresh(p format.Partition) *bounds {
 	t.count(zombieAsked, t.superseded())
 	answer := t.question(p, "").listOffsets(t.lookUp)
 	if answer != nil {
-		t.truth.leads(p, answer.leaderEpoch, termID{t.lane, t.epoch})
+		t.truth.leads(p, answer.leaderEpoch, ownerID{t.lane, t.epoch})
 	}
 	return answer
 }
 
-func (t *term) listOffsets(p format.Partition) { t.count(latestAnswered, t.fresh(p) != nil) }
+func (t *ownership) listOffsets(p format.Partition) { t.count(latestAnswered, t.fresh(p) != nil) }
 
 // fetchNearTheEdge may be told that its offset is out of range, which would make a consumer skip or repeat events.
-func (t *term) fetchNearTheEdge(p format.Partition) {
+func (t *ownership) fetchNearTheEdge(p format.Partition) {
 	q := t.question(p, "")
 	offset := oneOf(t.world, q.end, q.end, q.end+1, q.start, q.start-1)
 	reads := []lane.Read{{Partition: p, LeaderEpoch: lane.AnyLeaderEpoch, Offset: offset, MaxBytes: 1}}
@@ -113,7 +113,7 @@ func (t *term) fetchNearTheEdge(p format.Partition) {
 }
 
 // seek asks for an event by its time.
-func (t *term) seek(p format.Partition) {
+func (t *ownership) seek(p format.Partition) {
 	q, timestamp := t.question(p, ""), int64(batchtest.FirstTimestamp)
 	if len(q.log.batches) > 0 {
 		timestamp = oneOf(t.world, q.log.batches...).MaxTimestamp() + t.Int64N(3) - 1
@@ -160,14 +160,14 @@ func (l *log) timestampAt(offset int64) int64 {
 	return b.MaxTimestamp() - (b.NextOffset() - 1 - offset)
 }
 
-func (t *term) deleteRecords(p format.Partition) {
+func (t *ownership) deleteRecords(p format.Partition) {
 	held := t.fresh(p)
 	if held == nil || held.start == held.end {
 		return
 	}
 	q, within := t.question(p, ""), held.end-t.Int64N(held.end-held.start)
 	d := &lane.Deletion{Partition: p, Before: oneOf(t.world, within, within, within, within, lane.AllEvents, held.end+2)}
-	lane.DeleteRecords(t.ctx, &deleter{term: t, log: q.log, before: d.Before}, []*lane.Deletion{d})
+	lane.DeleteRecords(t.ctx, &deleter{ownership: t, log: q.log, before: d.Before}, []*lane.Deletion{d})
 	t.tracef("%v deletes %v before %d, and starts at %d: %v", t.node, p, d.Before, d.Start, d.Err)
 	if t.count(deletionRefused, d.Err == lane.ErrOutOfRange) && d.Before <= q.end {
 		t.failf("stale answer: %v cannot delete %v before %d, after others said that it ends at %d", t.node, p, d.Before, q.end)
@@ -182,14 +182,14 @@ func (t *term) deleteRecords(p format.Partition) {
 
 // A deleter is the host of one DeleteRecords. It lets events go only if they are there once that is confirmed.
 type deleter struct {
-	*term
+	*ownership
 	log       *log
 	before    int64
 	confirmed bool
 }
 
 func (d *deleter) Await(ctx context.Context, event func(*lane.Owner, func(error))) error {
-	err := d.term.Await(ctx, event)
+	err := d.ownership.Await(ctx, event)
 	if before := d.before; err == nil && !d.confirmed && before <= d.log.end {
 		if before == lane.AllEvents {
 			before = d.log.end
@@ -200,18 +200,18 @@ func (d *deleter) Await(ctx context.Context, event func(*lane.Owner, func(error)
 	return err
 }
 
-// stored is a node's [lane.Stored]. It has a term's bodies in memory, unless that is nil.
+// stored is a node's [lane.Stored]. It has an ownership's bodies in memory, unless that is nil.
 type stored struct {
 	*node
-	term *term
+	ownership *ownership
 }
 
 func (s stored) Search(ctx context.Context, searches []archive.Search) { s.index.Search(ctx, searches) }
 
 func (s stored) Body(ctx context.Context, load fold.Load) ([]byte, error) {
 	id, class := load.Segment, load.Class
-	if s.term != nil && s.term.Body(id) != nil {
-		return s.term.Body(id), nil
+	if s.ownership != nil && s.ownership.Body(id) != nil {
+		return s.ownership.Body(id), nil
 	}
 	got := store.Do(ctx, s.store, fold.SegmentRequest(id, class))
 	if kind, _, _ := format.Peek(got.Data); kind == format.KindSeal {
@@ -226,10 +226,10 @@ func (s stored) SideBySide(count int, do func(i int)) {
 	}
 }
 
-// Body and Load make a term a [lane.Memory].
-func (t *term) Body(id format.LaneSlot) []byte { return t.bodies[id.At] }
+// Body and Load make an ownership a [lane.Memory].
+func (t *ownership) Body(id format.LaneSlot) []byte { return t.bodies[id.At] }
 
-func (t *term) Load(load fold.Load) error {
+func (t *ownership) Load(load fold.Load) error {
 	id := load.Segment
 	if t.Body(id) == nil && !slices.Contains(t.loading, id) {
 		t.loading = append(t.loading, id)
@@ -244,7 +244,7 @@ func (t *term) Load(load fold.Load) error {
 }
 
 // evictPacked drops the bodies that are no longer needed, as a tail that is short of room does.
-func (t *term) evictPacked() {
+func (t *ownership) evictPacked() {
 	oldest := t.state().OldestUnpacked()
 	maps.DeleteFunc(t.bodies, func(at format.Position, _ []byte) bool { return at.Before(oldest) })
 	t.owner.ForgetPacked(oldest)

@@ -58,7 +58,7 @@ func (list blightList) strike(r store.Request) *blight {
 }
 
 // suffer takes the place of an attempt.
-func (f *flight) suffer(b *blight, attempt store.Attempt, r store.Request) {
+func (f *pendingSlot) suffer(b *blight, attempt store.Attempt, r store.Request) {
 	if b.leaky && direction(r.Op) == writes && f.strikes(blights, 0.1) {
 		f.world.after(f.faultLength(), func() {
 			f.count(givenUpWriteLanded, f.done == nil)

@@ -57,7 +57,7 @@ func (w *world) judgeBounds(key string, body [][]byte) {
 func (w *world) overreach() {
 	switch n := w.anyNode(); w.IntN(4) {
 	case 0:
-		w.askOwner((*term).appendTooMuch)
+		w.askOwner((*ownership).appendTooMuch)
 	case 1:
 		if len(w.groups) > 0 {
 			oneOf(w, w.groups...).commitTooMuch()
@@ -73,7 +73,7 @@ type waiterFunc func()
 
 func (f waiterFunc) Done() { f() }
 
-func (t *term) appendTooMuch(p format.Partition) {
+func (t *ownership) appendTooMuch(p format.Partition) {
 	value := make([]byte, t.scenario.limits.Bounds.BodyBytes)
 	a := &lane.Append{Partition: p, Batch: batchtest.Seal(batchtest.Draft(batchtest.Events(value)...))}
 	a.Waiter = waiterFunc(func() { t.count(batchTooLarge, errors.Is(a.Err, format.ErrTooLarge)) })

@@ -13,7 +13,7 @@ import (
 )
 
 // startChores runs the chores side by side, far more often than a real lane does.
-func (t *term) startChores() {
+func (t *ownership) startChores() {
 	t.chores = chores.New(chores.Host{
 		Index: t.index, Topics: t.node, Bounds: t.scenario.limits.Bounds,
 		State: t.state(), Lock: contendedLock{t.process}, Commit: t.commit, Freeze: t.freeze,
@@ -49,15 +49,15 @@ func (t *term) startChores() {
 	t.repeatChores(t.throttle)
 }
 
-func (t *term) spill(ctx context.Context) (deleted int, err error) {
+func (t *ownership) spill(ctx context.Context) (deleted int, err error) {
 	if _, err = t.chores.Spill(ctx, t.scenario.limits.Spills, t.scenario.producerRoom); err != nil || t.chance(0.5) {
 		return 0, err
 	}
 	return t.chores.SweepSpills(ctx)
 }
 
-func (t *term) recall(r *producers.Recall) {
-	for t.chores == nil { // the term is waiting for the lock, to make them
+func (t *ownership) recall(r *producers.Recall) {
+	for t.chores == nil { // the ownership is waiting for the lock, to make them
 		t.wait(ms)
 	}
 	if t.count(logSearched, t.chores.Recall(t.ctx, r)) {
@@ -69,14 +69,14 @@ func (t *term) recall(r *producers.Recall) {
 // A round is one call of a chore. It returns how many objects it dealt with.
 type round func(context.Context) (int, error)
 
-func (t *term) repeatChore(chore string, path rarePath, run round, wake ...*signal) {
+func (t *ownership) repeatChore(chore string, path rarePath, run round, wake ...*signal) {
 	t.repeatChores(func() {
 		objects, err := run(t.ctx)
 		t.choreDone(chore, path, objects, err)
 	}, wake...)
 }
 
-func (t *term) halfAsOften(run round) round {
+func (t *ownership) halfAsOften(run round) round {
 	return func(ctx context.Context) (int, error) {
 		if t.chance(0.5) {
 			return 0, nil
@@ -85,7 +85,7 @@ func (t *term) halfAsOften(run round) round {
 	}
 }
 
-func (t *term) inTurnToPack(chore func()) {
+func (t *ownership) inTurnToPack(chore func()) {
 	t.waitFor(lane.Never, &t.packed, func() bool { return !t.packing })
 	t.packing = true
 	chore()
@@ -95,21 +95,21 @@ func (t *term) inTurnToPack(chore func()) {
 
 // pack leaves gaps under load, so that backlogs arise. Once the clients have stopped it leaves none
 // while it has inherited segments, as a real lane never does.
-func (t *term) pack() {
+func (t *ownership) pack() {
 	for again := true; again; {
 		t.inTurnToPack(func() { again = t.writePacks() })
 		again = again && !t.loaded && !t.owner.Ended() && t.state().OldestUnpacked().Epoch < t.epoch
 	}
 }
 
-func (t *term) writePacks() (wrote bool) {
+func (t *ownership) writePacks() (wrote bool) {
 	packs, err := t.chores.Pack(t.ctx, t.scenario.packBytes, t.scenario.packBytes*oneOf[int64](t.world, 4, 16, 256))
 	t.choreDone("pack", packed, packs, err)
 	t.packWritten.raise()
 	return packs > 0 && err == nil
 }
 
-func (t *term) checkpoint() {
+func (t *ownership) checkpoint() {
 	t.checkpoints = t.checkpoints.Trying(t.clock())
 	err := t.chores.Checkpoint(t.ctx)
 	if err == nil {
@@ -120,7 +120,7 @@ func (t *term) checkpoint() {
 }
 
 // repeatChores leaves a random gap before each round, which a signal may cut short.
-func (t *term) repeatChores(round func(), wake ...*signal) {
+func (t *ownership) repeatChores(round func(), wake ...*signal) {
 	wake = append(wake, &t.over)
 	t.spawn(func() {
 		for !t.owner.Ended() {
@@ -136,7 +136,7 @@ type joinedError interface {
 	Unwrap() []error
 }
 
-func (t *term) choreDone(chore string, path rarePath, objects int, err error) {
+func (t *ownership) choreDone(chore string, path rarePath, objects int, err error) {
 	t.count(path, objects > 0 && err == nil)
 	if joined, several := errors.AsType[joinedError](err); several {
 		for _, part := range joined.Unwrap() { // so that one that is allowed hides no other
@@ -155,7 +155,7 @@ func (t *term) choreDone(chore string, path rarePath, objects int, err error) {
 }
 
 // throttle acts as if packing had fallen behind.
-func (t *term) throttle() {
+func (t *ownership) throttle() {
 	if t.strikes(throttling, 0.3) {
 		t.overflowing = true
 		t.wait(t.upTo(2 * time.Second))

@@ -130,7 +130,7 @@ func (w *world) usurp(n *node) {
 	if n.awake() && len(n.view().Lanes) > 0 {
 		id := format.LaneID(w.IntN(len(n.view().Lanes)))
 		w.tracef("FAULT %v tries to take lane %d for no reason", n, id)
-		n.tender(id).usurpUntil = w.now + usurpPeriod
+		n.laneLoop(id).usurpUntil = w.now + usurpPeriod
 	}
 }
 

@@ -92,7 +92,7 @@ func (n *node) visit() {
 	n.askedAt, n.clients.Served = n.clock(), true
 }
 
-func (t *term) takeSigns() lane.Signs {
+func (t *ownership) takeSigns() lane.Signs {
 	since, bytes := t.owner.Undecided()
 	signs := lane.Signs{Lane: t.lane, Undecided: max(0, t.clock()-since), Bytes: bytes, Visited: t.visited}
 	if t.checkpoints.Show(&signs, t.clock()); t.visited {
@@ -117,7 +117,7 @@ func (w *world) spoilOnce() {
 		w.tracef("FAULT the store fails %v's %s", victim, blindSpots[spot].name)
 		counters, bound = []*int{&victim.store.blind[spot]}, stuckBound
 		// The bound runs from the first segment that meets the fault.
-		t := victim.terms[slices.Min(slices.Collect(maps.Keys(victim.terms)))]
+		t := victim.ownerships[slices.Min(slices.Collect(maps.Keys(victim.ownerships)))]
 		w.after(0, func() { t.step(func(o *lane.Owner) { o.Keep(format.Upkeep{}, func(error) {}) }) })
 	case w.scenario.has(clientCuts):
 		counters, bound = w.clientCutOf(victim), desertedBound
@@ -137,7 +137,7 @@ func (w *world) spoilOnce() {
 	})
 	w.count(unfitNodeReplaced, true)
 	for end := w.now + shunnedFor; w.now < end; w.runFor(lookInterval) {
-		if len(victim.terms) > 0 {
+		if len(victim.ownerships) > 0 {
 			w.failf("no progress: %v has a lane again, and is as unfit as before", victim)
 		}
 	}
@@ -155,5 +155,5 @@ func (n *node) busy() bool {
 }
 
 func (n *node) leads() bool {
-	return slices.ContainsFunc(n.truth.partitions(), func(p format.Partition) bool { return n.termOf(p) != nil })
+	return slices.ContainsFunc(n.truth.partitions(), func(p format.Partition) bool { return n.ownershipOf(p) != nil })
 }

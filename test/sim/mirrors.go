@@ -45,7 +45,7 @@ func (n *node) image(id format.LaneID, step func(*fold.Mirror) error) *fold.Imag
 	if !n.waitFor(time.Second, &m.freed, func() bool { return !m.busy }) {
 		return nil
 	}
-	if t := n.terms[id]; t != nil && n.chance(0.3) {
+	if t := n.ownerships[id]; t != nil && n.chance(0.3) {
 		m.Seed(t.state().Bare())
 	}
 	if peer := oneOf(n.world, n.nodes...).mirrors[id]; peer != nil && peer.Image() != nil && n.chance(0.3) {
@@ -155,7 +155,7 @@ func (n *node) servesUpTo(p format.Partition, first format.LaneID, end int64, im
 	if named == nil || !named.awake() {
 		return false
 	}
-	if t := named.termOf(p); t != nil && t.state().Partition(p) != nil && t.state().Partition(p).End >= end {
+	if t := named.ownershipOf(p); t != nil && t.state().Partition(p) != nil && t.state().Partition(p).End >= end {
 		return true
 	}
 	from, unowned := n.view().Unowned(p, first)
@@ -186,8 +186,8 @@ func (w *world) failCheckpoints() {
 	w.tracef("FAULT the store fails all %s", blindSpots[stopCheckpoints].name)
 	for _, n := range nodes {
 		n.store.blind[stopCheckpoints]++
-		for _, id := range slices.Sorted(maps.Keys(n.terms)) {
-			t := n.terms[id] // which gets something to write a checkpoint of
+		for _, id := range slices.Sorted(maps.Keys(n.ownerships)) {
+			t := n.ownerships[id] // which gets something to write a checkpoint of
 			w.after(0, func() { t.step(func(o *lane.Owner) { o.Keep(format.Upkeep{}, func(error) {}) }) })
 		}
 	}

@@ -24,20 +24,20 @@ type order struct {
 	cargo fold.Cargo
 }
 
-// sendMoves has the term follow a whim, if the balancer wants nothing of it.
-func (t *term) sendMoves(v *cluster.View) {
+// sendMoves has the ownership follow a whim, if the balancer wants nothing of it.
+func (t *ownership) sendMoves(v *cluster.View) {
 	if route := v.Lane(t.lane); route.Holdings.Moves.Outgoing == nil {
-		if route.Duty.Shed == (cluster.Shed{}) && !t.whim.cargo.Empty() && t.whim.to != t.lane {
-			t.duty.Order(t.whim.to, t.whim.cargo)
+		if route.Role.Shed == (cluster.Shed{}) && !t.whim.cargo.Empty() && t.whim.to != t.lane {
+			t.decisions.Order(t.whim.to, t.whim.cargo)
 		}
 		t.whim = order{}
 	}
-	_, err := t.duty.Send(v)
+	_, err := t.decisions.Send(v)
 	t.pauseIfHeldUp(err)
 }
 
-func (t *term) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest fold.Cargo, err error) {
-	if shed := t.view().Lane(t.lane).Duty.Shed; shed != (cluster.Shed{}) {
+func (t *ownership) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest fold.Cargo, err error) {
+	if shed := t.view().Lane(t.lane).Role.Shed; shed != (cluster.Shed{}) {
 		t.count(loadShed, shed.Gap > 0)
 		t.count(lanesMerged, shed.Gap == 0)
 	}
@@ -57,24 +57,24 @@ func (t *term) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest f
 	return rest, err
 }
 
-func (t *term) Finish(outgoing format.LaneSlot) error {
+func (t *ownership) Finish(outgoing format.LaneSlot) error {
 	err := t.commit(t.ctx, format.Upkeep{Finished: &outgoing})
 	t.count(moveFinished, err == nil)
 	return err
 }
 
 // callOff does what a release does when it cannot write its pack.
-func (t *term) callOff(cargo fold.Cargo) error {
+func (t *ownership) callOff(cargo fold.Cargo) error {
 	frozen := t.freeze(t.ctx, cargo)
 	t.wait(t.between(0, t.scenario.latency.most))
 	return errors.Join(frozen, t.freeze(t.ctx, fold.Cargo{}), errCalledOff)
 }
 
-func (t *term) freeze(_ context.Context, cargo fold.Cargo) error {
+func (t *ownership) freeze(_ context.Context, cargo fold.Cargo) error {
 	return t.call(func(o *lane.Owner, done func(error)) { o.Freeze(cargo, done) })
 }
 
-func (t *term) Adopt(from format.LaneSlot, sent []byte, catalog func() lane.Catalog) error {
+func (t *ownership) Adopt(from format.LaneSlot, sent []byte, catalog func() lane.Catalog) error {
 	t.ambushMove()
 	adoption, err := fold.ReadRelease(t.ctx, t.store, from, t.lane, sent)
 	if err == nil {
@@ -85,7 +85,7 @@ func (t *term) Adopt(from format.LaneSlot, sent []byte, catalog func() lane.Cata
 	return err
 }
 
-func (t *term) adopt(a format.Adoption, topics lane.Catalog) error {
+func (t *ownership) adopt(a format.Adoption, topics lane.Catalog) error {
 	for _, moved := range a.Parcel.Partitions {
 		t.count(topicDeletedInTransit, topics.Deleted(moved.State.Partition.Topic))
 		t.count(partitionReturns, t.state().History().Root(moved.State.Partition) != nil)
@@ -93,7 +93,7 @@ func (t *term) adopt(a format.Adoption, topics lane.Catalog) error {
 	return t.call(func(o *lane.Owner, done func(error)) { o.Adopt(a, topics, done) })
 }
 
-func (t *term) pauseIfHeldUp(err error) {
+func (t *ownership) pauseIfHeldUp(err error) {
 	if err != nil && !t.owner.Ended() {
 		t.tracef("%v has a move held up on lane %d: %v", t.node, t.lane, err)
 		t.waitFor(failureDelay, &t.over, t.owner.Ended)
@@ -101,7 +101,7 @@ func (t *term) pauseIfHeldUp(err error) {
 }
 
 // ambushMove may stop the node at any point of the step that is beginning.
-func (t *term) ambushMove() {
+func (t *ownership) ambushMove() {
 	const roundTripsOfAStep = 3
 	if t.strikes(ambushes, 0.1) {
 		t.waylay(t.between(0, roundTripsOfAStep*t.scenario.latency.most))
@@ -112,11 +112,11 @@ func (t *term) ambushMove() {
 func (w *world) moveAtRandom(n *node) {
 	id := format.LaneID(w.IntN(max(1, w.truth.catalog.Lanes())))
 	for _, other := range w.nodes {
-		if other.awake() && other.terms[id] != nil && n.terms[id] == nil {
+		if other.awake() && other.ownerships[id] != nil && n.ownerships[id] == nil {
 			n = other
 		}
 	}
-	t := n.terms[id]
+	t := n.ownerships[id]
 	if t == nil || !n.awake() {
 		return
 	}

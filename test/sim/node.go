@@ -47,20 +47,20 @@ type node struct {
 	catalog *catalog.Catalog
 	shards  *shard.Host
 	groups  *group.Coordinator
-	duties  *cluster.Terms
+	shared  *cluster.Ownerships
 	budget  *budget.Budget
 	relays  relays
 	core    *cluster.Core // nil until the catalog has been read
 	// changed is raised when there is a new view, and answered when a lane has delivered outcomes.
 	changed, answered signal
 
-	wires    []*wire
-	redialAt map[format.NodeID]time.Duration
-	tenders  map[format.LaneID]*tender
-	terms    map[format.LaneID]*term
-	mirrors  map[format.LaneID]*mirror
-	askedAt  time.Duration
-	leaving  bool
+	wires      []*wire
+	redialAt   map[format.NodeID]time.Duration
+	laneLoops  map[format.LaneID]*laneLoop
+	ownerships map[format.LaneID]*ownership
+	mirrors    map[format.LaneID]*mirror
+	askedAt    time.Duration
+	leaving    bool
 	// clients is what they have done since the last tick. They have come every second from busySince.
 	clients                  cluster.Clients
 	busySince, laneVisitedAt time.Duration
@@ -71,7 +71,7 @@ func (w *world) startNode(at address) {
 	n := &node{
 		process: w.newProcess(fmt.Sprintf("node%d.%d", at, len(w.processes))),
 		id:      format.NodeID(max(1, w.Uint64())), address: at, askedAt: -servingWindow,
-		redialAt: map[format.NodeID]time.Duration{}, tenders: map[format.LaneID]*tender{}, terms: map[format.LaneID]*term{},
+		redialAt: map[format.NodeID]time.Duration{}, laneLoops: map[format.LaneID]*laneLoop{}, ownerships: map[format.LaneID]*ownership{},
 		mirrors: map[format.LaneID]*mirror{},
 	}
 	n.store = &storeClient{node: n}
@@ -84,7 +84,7 @@ func (w *world) startNode(at address) {
 	n.catalog.SlotBytes, n.catalog.FirstVersion = n.scenario.limits.Bounds.CatalogSlotBytes, n.scenario.firstVersion
 	n.shards = shard.NewHost(shard.Config{StoreTime: n.store.Time, WriteVersion: n.writeVersion, Logger: silent})
 	n.groups = group.NewCoordinator(n.shards, group.Config{Topics: n, Seed: func() [32]byte { return [32]byte{byte(w.Uint32())} }})
-	n.duties = &cluster.Terms{
+	n.shared = &cluster.Ownerships{
 		Update: n.update, Offer: n.offer, SendRelease: n.sendRelease, Shards: n.shards, Now: n.clock, Logger: silent,
 		Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
 	}
@@ -148,8 +148,8 @@ func (n *node) tick() {
 		Store:        n.store.health(cluster.TickInterval), CatalogSlots: snapshot.Slots(), Lanes: snapshot.Lanes(), Serving: n.serving(),
 	}
 	local.Clients, n.clients = n.clients, cluster.Clients{}
-	for _, id := range slices.Sorted(maps.Keys(n.terms)) {
-		local.Owned = append(local.Owned, n.terms[id].takeSigns())
+	for _, id := range slices.Sorted(maps.Keys(n.ownerships)) {
+		local.Owned = append(local.Owned, n.ownerships[id].takeSigns())
 	}
 	old := n.view()
 	n.settled(old, n.core.Tick(n.clock(), local))
@@ -185,18 +185,18 @@ func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
 		n.count(desertedWrongly, is == format.Deserted && !n.cutFromClients())
 	}
 	for i, route := range view.Lanes {
-		if id := format.LaneID(i); route.Duty != old.Lane(id).Duty {
-			n.tracef("%v has the duty %+v on lane %d", n, route.Duty, id)
+		if id := format.LaneID(i); route.Role != old.Lane(id).Role {
+			n.tracef("%v has the role %+v on lane %d", n, route.Role, id)
 		}
-		if route.Duty.Role != cluster.Ignore {
-			n.tender(format.LaneID(i))
+		if route.Role.Action != cluster.Ignore {
+			n.laneLoop(format.LaneID(i))
 		}
 	}
 	n.changed.raise()
 }
 
 func (n *node) offer(id format.LaneID, object []byte) {
-	if standby := n.view().Lane(id).Duty.Standby; standby != 0 {
+	if standby := n.view().Lane(id).Role.Standby; standby != 0 {
 		n.send(cluster.Envelope{To: standby, Message: cluster.Message{Lane: id, Offer: object}})
 	}
 }
@@ -210,11 +210,11 @@ func (n *node) sendRelease(to format.LaneID, head []byte) {
 func (n *node) received(from format.NodeID, m cluster.Message) {
 	switch {
 	case len(m.Release) > 0:
-		n.duties.TakeRelease(m.Release)
+		n.shared.TakeRelease(m.Release)
 	case len(m.Offer) == 0:
 		n.update(func(c *cluster.Core) { c.Received(from, m) })
-	case n.tenders[m.Lane] != nil:
-		n.tenders[m.Lane].offered(m.Offer)
+	case n.laneLoops[m.Lane] != nil:
+		n.laneLoops[m.Lane].offered(m.Offer)
 	}
 }
 
@@ -259,8 +259,8 @@ func (n *node) refreshCatalog() {
 func (n *node) layout() catalog.Layout { return n.view().Layout() }
 
 func (n *node) placeOnLanes() {
-	for _, id := range slices.Sorted(maps.Keys(n.terms)) {
-		if t := n.terms[id]; t != nil {
+	for _, id := range slices.Sorted(maps.Keys(n.ownerships)) {
+		if t := n.ownerships[id]; t != nil {
 			t.place()
 		}
 	}

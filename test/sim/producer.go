@@ -223,7 +223,7 @@ func (r *request) arrive() {
 		return
 	}
 	r.Partition.Topic = topic.ID
-	if t := n.termOf(r.Partition); t != nil {
+	if t := n.ownershipOf(r.Partition); t != nil {
 		n.count(retryOfStoredBatch, r.batch.stored() && !t.superseded())
 		t.visited = true
 		t.stepper.Append(appends)

@@ -20,18 +20,18 @@ func (w *world) suspect() (p format.Partition, n *node) {
 		return p, nil
 	}
 	p = oneOf(w, partitions...)
-	claimants := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.listening() || n.termOf(p) == nil })
+	claimants := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.listening() || n.ownershipOf(p) == nil })
 	if len(claimants) == 0 {
 		return p, nil
 	}
 	return p, oneOf(w, claimants...)
 }
 
-// askOwner runs a request on the term that has some partition, as far as its node knows.
-func (w *world) askOwner(serve func(*term, format.Partition)) {
+// askOwner runs a request on the ownership that has some partition, as far as its node knows.
+func (w *world) askOwner(serve func(*ownership, format.Partition)) {
 	if p, n := w.suspect(); n != nil {
 		w.ask(n, func() {
-			if t := n.termOf(p); t != nil {
+			if t := n.ownershipOf(p); t != nil {
 				t.visited = true
 				serve(t, p)
 			}
@@ -40,7 +40,7 @@ func (w *world) askOwner(serve func(*term, format.Partition)) {
 }
 
 // fetch reads near the end of a partition, or anywhere in it. Like a real one it is not confirmed.
-func (t *term) fetch(p format.Partition) {
+func (t *ownership) fetch(p format.Partition) {
 	live := t.state().Partition(p)
 	if live == nil || live.Start == live.End {
 		return

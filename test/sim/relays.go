@@ -39,7 +39,7 @@ func inZone(m *format.Member) *format.Member {
 func (n *node) appointRelays() {
 	for {
 		n.wait(relay.RollInterval)
-		picture := relay.Picture{Self: inZone(n.view().Self), Holds: func(p format.Partition) bool { return n.termOf(p) != nil }}
+		picture := relay.Picture{Self: inZone(n.view().Self), Holds: func(p format.Partition) bool { return n.ownershipOf(p) != nil }}
 		for _, m := range n.view().Members {
 			if m.ID != n.id && m.Condition == format.Ready {
 				picture.Others = append(picture.Others, inZone(m))
@@ -111,7 +111,7 @@ func (n *node) answerPoll(supply *relay.Supply, poll []byte) []byte {
 
 // Excerpt makes a node a [relay.Log].
 func (n *node) Excerpt(r *lane.Read, atLeastOne bool) lane.Extent {
-	if t := n.termOf(r.Partition); t != nil {
+	if t := n.ownershipOf(r.Partition); t != nil {
 		return t.owner.Excerpt(t, r, atLeastOne)
 	}
 	r.Err = lane.ErrNotOwner
@@ -158,7 +158,7 @@ func (c *consumer) fetch() {
 
 func (c *consumer) fetchOwned(n *node, reads []lane.Read) {
 	r := &reads[0]
-	t := n.termOf(r.Partition)
+	t := n.ownershipOf(r.Partition)
 	if t == nil {
 		c.refresh()
 		return

@@ -8,10 +8,10 @@ import (
 
 // This file is how requests find a lane, on both sides.
 
-// termOf returns nil unless the node owns the partition's lane.
-func (n *node) termOf(p format.Partition) *term {
+// ownershipOf returns nil unless the node owns the partition's lane.
+func (n *node) ownershipOf(p format.Partition) *ownership {
 	if place, known := n.view().Partition(p); known {
-		return n.terms[place.Lane]
+		return n.ownerships[place.Lane]
 	}
 	return nil
 }

@@ -113,10 +113,10 @@ func (w *world) startClients() {
 	gap := w.scenario.appendGap
 	w.every(700*ms, &w.loaded, w.administer)
 	w.every(300*ms, &w.loaded, w.hireClients)
-	w.every(gap, &w.loaded, func() { w.askOwner((*term).fetch) })
-	w.every(oneOf(w, 100*ms, 500*ms), &w.loaded, func() { w.askOwner((*term).listOffsets) })
-	w.every(500*ms, &w.loaded, func() { w.askOwner((*term).fetchNearTheEdge) })
-	w.every(time.Second, &w.loaded, func() { w.askOwner((*term).seek) })
+	w.every(gap, &w.loaded, func() { w.askOwner((*ownership).fetch) })
+	w.every(oneOf(w, 100*ms, 500*ms), &w.loaded, func() { w.askOwner((*ownership).listOffsets) })
+	w.every(500*ms, &w.loaded, func() { w.askOwner((*ownership).fetchNearTheEdge) })
+	w.every(time.Second, &w.loaded, func() { w.askOwner((*ownership).seek) })
 	for id := range w.scenario.consumers {
 		w.every(100*ms, &w.loaded, w.newConsumer(uint64(id)).fetch)
 	}
@@ -129,7 +129,7 @@ func (w *world) startClients() {
 	w.every(oneOf(w, 500*ms, 3*time.Second), &w.loaded, func() { w.askMirror((*node).fetchMirrored) })
 	w.every(oneOf(w, 300*ms, 2*time.Second), &w.loaded, func() { w.askMirror((*node).listOffsetsMirrored) })
 	if w.scenario.has(deletions) {
-		w.every(2*time.Second, &w.loaded, func() { w.askOwner((*term).deleteRecords) })
+		w.every(2*time.Second, &w.loaded, func() { w.askOwner((*ownership).deleteRecords) })
 	}
 }
 
@@ -171,7 +171,7 @@ func (w *world) unrecovered(sentBy time.Duration) string {
 func (w *world) unowned(id format.LaneID, running []*node) string {
 	for _, n := range running {
 		owner := w.reach(n.view().Lane(id).Owner)
-		if owner == nil || owner.terms[id] == nil || owner.terms[id].superseded() || n.terms[id] != nil && n != owner {
+		if owner == nil || owner.ownerships[id] == nil || owner.ownerships[id].superseded() || n.ownerships[id] != nil && n != owner {
 			return fmt.Sprintf("%v does not know of a live owner of lane %d", n, id)
 		}
 	}
@@ -181,7 +181,7 @@ func (w *world) unowned(id format.LaneID, running []*node) string {
 func (w *world) unrouted(p format.Partition, running []*node) string {
 	for _, n := range running {
 		member, _ := n.view().Leader(p)
-		if leader := w.reach(member); leader == nil || !leader.awake() || leader.leaving || leader.termOf(p) == nil || leader.termOf(p).state().Partition(p) == nil {
+		if leader := w.reach(member); leader == nil || !leader.awake() || leader.leaving || leader.ownershipOf(p) == nil || leader.ownershipOf(p).state().Partition(p) == nil {
 			return fmt.Sprintf("%v does not know where %v is", n, p)
 		}
 	}
@@ -190,7 +190,7 @@ func (w *world) unrouted(p format.Partition, running []*node) string {
 
 // releasing holds while a lane has begun to change hands, and has no new epoch to show for it.
 func (n *node) releasing() bool {
-	return n.core != nil && slices.ContainsFunc(n.view().Self.Claims, func(claim format.Claim) bool { return claim.Releasing })
+	return n.core != nil && slices.ContainsFunc(n.view().Self.Claims, func(claim format.Claim) bool { return claim.HandingOver })
 }
 
 func (w *world) awaitCalm() {

@@ -99,7 +99,7 @@ func (p *pending) Wait() store.Result {
 }
 
 // A flight is a request on its way to a decision.
-type flight struct {
+type pendingSlot struct {
 	*storeClient
 	ctx    context.Context
 	call   store.Call
@@ -116,12 +116,12 @@ func (c *storeClient) begin(ctx context.Context, r store.Request, done func(stor
 		c.judgeBounds(r.Key, r.Body)
 	}
 	c.ambush(r)
-	f := &flight{storeClient: c, ctx: ctx, call: store.Call{Request: r}, done: done, began: c.now}
+	f := &pendingSlot{storeClient: c, ctx: ctx, call: store.Call{Request: r}, done: done, began: c.now}
 	f.retryIn(0)
 }
 
 // retryIn replaces any retry that was planned.
-func (f *flight) retryIn(d time.Duration) {
+func (f *pendingSlot) retryIn(d time.Duration) {
 	f.rounds++
 	round := f.rounds
 	f.after(d, func() {
@@ -140,7 +140,7 @@ func (f *flight) retryIn(d time.Duration) {
 	})
 }
 
-func (f *flight) patience() time.Duration {
+func (f *pendingSlot) patience() time.Duration {
 	usual := f.scenario.latency.most
 	if f.scenario.has(twins) && f.rounds < 4 && f.chance(0.2) {
 		return f.between(0, usual)
@@ -148,7 +148,7 @@ func (f *flight) patience() time.Duration {
 	return min(maxAttemptTimeout, usual*time.Duration(f.rounds)) + usual
 }
 
-func (f *flight) send() {
+func (f *pendingSlot) send() {
 	attempt, r := f.call.Next(), f.call.Request
 	if attempt == store.ReadBack {
 		r = store.Request{Op: store.Get, Key: r.Key, Range: f.call.ReadBackRange()}
@@ -233,7 +233,7 @@ func kindOf(r store.Request) (kind format.Kind) {
 	return kind
 }
 
-func (f *flight) observe(attempt store.Attempt, answer store.Answer, at time.Time) {
+func (f *pendingSlot) observe(attempt store.Attempt, answer store.Answer, at time.Time) {
 	decisive := answer.Err == nil || answer.Err == store.ErrExists || answer.Err == store.ErrNotFound
 	if decisive && at.After(f.time) {
 		f.time = at
@@ -257,7 +257,7 @@ func (f *flight) observe(attempt store.Attempt, answer store.Answer, at time.Tim
 	}
 }
 
-func (f *flight) finish(result store.Result) {
+func (f *pendingSlot) finish(result store.Result) {
 	if f.call.Class == store.Flush {
 		f.silences[direction(f.call.Op)].waiting--
 	}

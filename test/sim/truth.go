@@ -56,13 +56,13 @@ type log struct {
 	acks []ack
 	// deletable is the furthest that DeleteRecords has been asked to go.
 	deletable int64
-	// leaders has the term that has each leader epoch.
-	leaders map[int32]termID
+	// leaders has the ownership that has each leader epoch.
+	leaders map[int32]ownerID
 }
 
 const noLane = -1
 
-type termID struct {
+type ownerID struct {
 	lane  format.LaneID
 	epoch format.Epoch
 }
@@ -103,7 +103,7 @@ func (t *truth) chain(id format.LaneID) *trueChain {
 
 func (t *truth) log(p format.Partition) *log {
 	if t.logs[p] == nil {
-		t.logs[p] = &log{lane: noLane, leaders: map[int32]termID{}}
+		t.logs[p] = &log{lane: noLane, leaders: map[int32]ownerID{}}
 	}
 	return t.logs[p]
 }
@@ -216,7 +216,7 @@ func (t *truth) advance(id format.LaneID) {
 func (t *truth) fold(segment *format.Segment, body []byte) {
 	for _, run := range segment.Runs {
 		for data := body[:run.Bytes]; len(data) > 0; data = data[len(batch.First(data)):] {
-			t.append(run.Partition, batch.First(data), termID{segment.Lane, segment.At.Epoch})
+			t.append(run.Partition, batch.First(data), ownerID{segment.Lane, segment.At.Epoch})
 		}
 		body = body[run.Bytes:]
 	}
@@ -292,7 +292,7 @@ func (t *truth) move(segment *format.Segment) {
 }
 
 // append holds the log to its promises: dense offsets, and each batch whole, once and in order.
-func (t *truth) append(p format.Partition, b batch.Batch, by termID) {
+func (t *truth) append(p format.Partition, b batch.Batch, by ownerID) {
 	const placedBytes = 16 // the part of a batch that a node may change
 	l, sent := t.log(p), t.sent[batchID{b.ProducerID(), b.BaseSequence()}]
 	t.tracef("truth: %v is at offset %d of %v, by %v", sent, b.BaseOffset(), p, by)
@@ -317,8 +317,8 @@ func (t *truth) append(p format.Partition, b batch.Batch, by termID) {
 	l.batches, l.end = append(l.batches, storedBatch{b, t.now, l.bytesFrom(0)}), b.NextOffset()
 }
 
-// leads checks that a leader epoch is never that of two terms.
-func (t *truth) leads(p format.Partition, leaderEpoch int32, by termID) {
+// leads checks that a leader epoch is never that of two ownerships.
+func (t *truth) leads(p format.Partition, leaderEpoch int32, by ownerID) {
 	leaders := t.log(p).leaders
 	if other, known := leaders[leaderEpoch]; known && other != by {
 		t.failf("leader epoch shared: %d of %v belongs to %v and to %v", leaderEpoch, p, other, by)

@@ -58,7 +58,7 @@ func (w *world) awaitRaise() {
 			return "the write version is not raised"
 		}
 		for _, n := range w.runningNodes() {
-			for _, t := range n.terms {
+			for _, t := range n.ownerships {
 				if n.writeVersion() < format.Newest || t.state().Version < format.Newest {
 					return fmt.Sprintf("%v, or a lane of its, has not taken the raise", n)
 				}

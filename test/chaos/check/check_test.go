@@ -62,10 +62,10 @@ func soundStory() story {
 		"sampled":    {Kind: history.Sampled, Asked: s(26), At: s(26.1), Node: "n2", Code: http.StatusServiceUnavailable, Value: 90 << 20},
 		"healed":     {Kind: history.Healed, Asked: s(30), At: s(30.1), ID: 2},
 		"stopped":    {Kind: history.Stopped, Asked: s(40), At: s(41), Node: "n2"},
-		"member":     {Kind: history.Member, At: s(49), Client: "heir", Group: "mortal-1", Text: "heir-1"},
+		"member":     {Kind: history.Member, At: s(49), Client: "survivor", Group: "mortal-1", Text: "survivor-1"},
 		"orphaned":   {Kind: history.Orphaned, At: s(50), Client: "victim", Group: "mortal-1", Partition: 4, Value: int64(s(10))},
-		"inherited":  {Kind: history.Polled, At: s(64), Client: "heir", Group: "mortal-1", Partition: 4},
-		"survived":   {Kind: history.Member, At: s(95), Client: "heir", Group: "mortal-1", Text: "heir-1"},
+		"inherited":  {Kind: history.Polled, At: s(64), Client: "survivor", Group: "mortal-1", Partition: 4},
+		"survived":   {Kind: history.Member, At: s(95), Client: "survivor", Group: "mortal-1", Text: "survivor-1"},
 		"blocked":    {Kind: history.Fault, Asked: s(155), At: s(155), ID: 21, Node: "n5", Effect: history.Flushless},
 		"gave way":   {Kind: history.Rerouted, Asked: s(159), At: s(159.2), Node: "n5"},
 		"stuck":      {Kind: history.Sampled, Asked: s(160.5), At: s(160.6), Node: "n5", Code: http.StatusServiceUnavailable},
@@ -211,9 +211,9 @@ var violations = []struct {
 	{"a dead member's partition is read again late", DeadMembersGo, func(h story) { h["inherited"].At = s(75.1) }},
 	{"only another partition is read", DeadMembersGo, func(h story) { h["inherited"].Partition = 3 }},
 	{"only the dead member's last poll returns", DeadMembersGo, func(h story) { h["inherited"].Client = "victim" }},
-	{"a live member has to join as a new one", LiveMembersStay, func(h story) { h["survived"].Text = "heir-2" }},
+	{"a live member has to join as a new one", LiveMembersStay, func(h story) { h["survived"].Text = "survivor-2" }},
 	{"a live member loses its session, and comes back with its id", LiveMembersStay, func(h story) {
-		h.add(history.Entry{Kind: history.Dropped, At: s(55), Client: "heir", Group: "mortal-1"})
+		h.add(history.Entry{Kind: history.Dropped, At: s(55), Client: "survivor", Group: "mortal-1"})
 	}},
 
 	{"a zombie lists an old end", Fresh, func(h story) { h["latest"].Offset = 2 }},

@@ -16,15 +16,15 @@ import (
 	"driftlog/internal/store"
 )
 
-// A term is one node's epoch of a lane. It stands in for laneio.Lane: it is a [lane.Host] and a [cluster.OwnedLane].
-type term struct {
-	*tender
-	epoch  format.Epoch
-	owner  *lane.Owner
-	duty   *cluster.Term
-	ctx    context.Context
-	cancel context.CancelFunc
-	over   signal
+// An ownership is one node's epoch of a lane. It stands in for laneio.Lane: it is a [lane.Host] and a [cluster.OwnedLane].
+type ownership struct {
+	*laneLoop
+	epoch     format.Epoch
+	owner     *lane.Owner
+	decisions *cluster.Ownership
+	ctx       context.Context
+	cancel    context.CancelFunc
+	over      signal
 	// These are for [lane.Signs].
 	visited     bool
 	checkpoints lane.Checkpoints
@@ -53,27 +53,27 @@ type term struct {
 }
 
 // own serves the lane until the epoch ends.
-func (tender *tender) own(state *fold.State) {
-	t := &term{tender: tender, epoch: state.Next.Epoch, bodies: map[format.Position][]byte{}}
+func (laneLoop *laneLoop) own(state *fold.State) {
+	t := &ownership{laneLoop: laneLoop, epoch: state.Next.Epoch, bodies: map[format.Position][]byte{}}
 	t.tracef("%v owns lane %d in epoch %d", t.node, t.lane, t.epoch)
 	t.owner = lane.NewOwner(state, t.scenario.limits, t.clock())
 	t.ctx, t.cancel = context.WithCancel(background)
 	t.stepper = lane.NewStepper(t.owner, shell{t}, t.budget, time.Unix(0, 0))
 	t.stepper.Start()
 	holdings := state.Holdings()
-	t.duty = t.duties.Begin(t.lane, t, holdings)
-	t.terms[t.lane] = t
+	t.decisions = t.shared.Begin(t.lane, t, holdings)
+	t.ownerships[t.lane] = t
 	t.update(func(c *cluster.Core) { c.Own(t.lane, holdings) })
 	t.place()
 	t.startChores()
 	t.spawn(t.measure)
 	t.spawn(func() { t.whileOwner(t.sendMoves) })
-	t.spawn(func() { t.whileOwner(func(v *cluster.View) { t.pauseIfHeldUp(t.duty.Receive(v)) }) })
-	t.whileOwner(t.duty.Obey)
+	t.spawn(func() { t.whileOwner(func(v *cluster.View) { t.pauseIfHeldUp(t.decisions.Receive(v)) }) })
+	t.whileOwner(t.decisions.Obey)
 }
 
 // whileOwner calls f for each new view, until the epoch ends.
-func (t *term) whileOwner(f func(*cluster.View)) {
+func (t *ownership) whileOwner(f func(*cluster.View)) {
 	for !t.owner.Ended() {
 		view := t.view()
 		if f(view); view == t.view() && !t.owner.Ended() {
@@ -82,28 +82,28 @@ func (t *term) whileOwner(f func(*cluster.View)) {
 	}
 }
 
-func (t *term) measure() {
+func (t *ownership) measure() {
 	for !t.waitFor(cluster.MeterInterval, &t.over, t.owner.Ended) {
-		t.duty.Measure()
+		t.decisions.Measure()
 	}
 }
 
-func (t *term) state() *fold.State { return t.owner.State() }
+func (t *ownership) state() *fold.State { return t.owner.State() }
 
-// superseded reports whether this is a zombie's term. Only the simulator can know.
-func (t *term) superseded() bool { return t.truth.chain(t.lane).next.Epoch > t.epoch }
+// superseded reports whether this is a zombie's ownership. Only the simulator can know.
+func (t *ownership) superseded() bool { return t.truth.chain(t.lane).next.Epoch > t.epoch }
 
-func (t *term) place() {
+func (t *ownership) place() {
 	t.step(func(o *lane.Owner) { o.Place(o.Untaken(t.catalog.Snapshot())) })
 }
 
-func (t *term) Inspect(f func(*fold.State)) { f(t.state()) }
-func (t *term) Pulse(on bool)               { t.step(func(o *lane.Owner) { o.Pulse(on) }) }
-func (t *term) CheckpointSoon()             { t.checkpointDue.raise() }
-func (t *term) Release()                    { t.step((*lane.Owner).Release) }
-func (t *term) Abandon()                    { t.step((*lane.Owner).Abandon) }
+func (t *ownership) Inspect(f func(*fold.State)) { f(t.state()) }
+func (t *ownership) Pulse(on bool)               { t.step(func(o *lane.Owner) { o.Pulse(on) }) }
+func (t *ownership) CheckpointSoon()             { t.checkpointDue.raise() }
+func (t *ownership) HandOver()                   { t.step((*lane.Owner).HandOver) }
+func (t *ownership) Abandon()                    { t.step((*lane.Owner).Abandon) }
 
-func (t *term) Write(records []format.GroupRecord, done func(error)) {
+func (t *ownership) Write(records []format.ShardRecord, done func(error)) {
 	t.step(func(o *lane.Owner) {
 		o.Write(records, func(err error) {
 			t.count(recordsTooLarge, errors.Is(err, format.ErrTooLarge))
@@ -112,24 +112,24 @@ func (t *term) Write(records []format.GroupRecord, done func(error)) {
 	})
 }
 
-func (t *term) Confirm(shard format.Shard, done func(error)) {
+func (t *ownership) Confirm(shard format.Shard, done func(error)) {
 	t.step(func(o *lane.Owner) { o.ConfirmShard(shard, done) })
 }
 
-func (t *term) commit(_ context.Context, upkeep format.Upkeep) error {
+func (t *ownership) commit(_ context.Context, upkeep format.Upkeep) error {
 	t.count(upkeepDivided, upkeep.HeadBytes() > t.scenario.limits.Bounds.HeadRoom())
 	return t.call(func(o *lane.Owner, done func(error)) { o.Keep(upkeep, done) })
 }
 
 // call gives the owner an event, and waits for its outcome.
-func (t *term) call(event func(o *lane.Owner, done func(error))) error {
+func (t *ownership) call(event func(o *lane.Owner, done func(error))) error {
 	return t.await(func(done func(error)) { t.step(func(o *lane.Owner) { event(o, done) }) })
 }
 
-func (t *term) step(event func(*lane.Owner)) { t.stepper.Step(event) }
+func (t *ownership) step(event func(*lane.Owner)) { t.stepper.Step(event) }
 
-// A shell is a term as a [lane.Shell]. It needs no lock, since a step never waits.
-type shell struct{ *term }
+// A shell is an ownership as a [lane.Shell]. It needs no lock, since a step never waits.
+type shell struct{ *ownership }
 
 func (shell) Lock()                        {}
 func (shell) Unlock()                      {}
@@ -164,7 +164,7 @@ func (s shell) Send(r store.Request, decided func(store.Result)) {
 }
 
 func (s shell) Deliver(effects lane.Effects) {
-	t := s.term
+	t := s.ownership
 	for _, c := range effects.Commits {
 		t.committed(c)
 	}
@@ -174,7 +174,7 @@ func (s shell) Deliver(effects lane.Effects) {
 	}
 }
 
-func (t *term) committed(c lane.Commit) {
+func (t *ownership) committed(c lane.Commit) {
 	t.bodies[c.Segment.At] = c.Body
 	if len(c.Segment.Upkeep.Packs) > 0 && t.chance(0.3) {
 		t.evictPacked()
@@ -182,13 +182,13 @@ func (t *term) committed(c lane.Commit) {
 	weighted := *c.Segment
 	weighted.Runs = slices.Repeat(weighted.Runs, t.scenario.loadWeight)
 	c.Segment = &weighted
-	t.duty.Committed(c)
+	t.decisions.Committed(c)
 }
 
-func (t *term) ended(end chain.End) {
+func (t *ownership) ended(end chain.End) {
 	t.tracef("%v no longer owns lane %d", t.node, t.lane)
 	t.cancel()
-	delete(t.terms, t.lane)
-	t.duty.Ended(end)
+	delete(t.ownerships, t.lane)
+	t.decisions.Ended(end)
 	t.over.raise()
 }

@@ -14,21 +14,21 @@ import (
 	"driftlog/internal/laneio"
 )
 
-// A term is the shell around a [cluster.Term]: its goroutines and its timers. It implements [laneio.Observer].
-type term struct {
-	node *Node
-	duty *cluster.Term
-	over chan struct{}
+// An ownership is the shell around a [cluster.Ownership]: its goroutines and its timers. It implements [laneio.Observer].
+type ownership struct {
+	node      *Node
+	decisions *cluster.Ownership
+	over      chan struct{}
 }
 
 // own serves a lane until its epoch ends.
 func (n *Node) own(ctx context.Context, state *fold.State) {
 	n.catchUpWith(ctx, state)
 	n.noteVersion(state.Version)
-	t := &term{node: n, over: make(chan struct{})}
+	t := &ownership{node: n, over: make(chan struct{})}
 	holdings := state.Holdings()
 	l := laneio.New(n.lanes, state, t)
-	t.duty = n.terms.Begin(l.ID, l, holdings)
+	t.decisions = n.ownerships.Begin(l.ID, l, holdings)
 	n.setOwned(l.ID, l)
 	n.cluster.Update(func(c *cluster.Core) { c.Own(l.ID, holdings) })
 	l.Place(n.catalog.Snapshot())
@@ -36,12 +36,12 @@ func (n *Node) own(ctx context.Context, state *fold.State) {
 
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { n.watch(ctx, t.duty.Obey) })
+	tasks.Go(func() { n.watch(ctx, t.decisions.Obey) })
 	tasks.Go(func() { n.move(ctx, l, "release", t.send) })
-	tasks.Go(func() { n.move(ctx, l, "adopt", t.duty.Receive) })
+	tasks.Go(func() { n.move(ctx, l, "adopt", t.decisions.Receive) })
 	tasks.Go(func() {
 		for sleep(ctx, cluster.MeterInterval) {
-			t.duty.Measure()
+			t.decisions.Measure()
 		}
 	})
 	context.AfterFunc(ctx, l.Abandon)
@@ -71,8 +71,8 @@ func (n *Node) setOwned(id format.LaneID, l *laneio.Lane) {
 	n.owned.Store(&owned)
 }
 
-func (t *term) send(v *cluster.View) error {
-	released, err := t.duty.Send(v)
+func (t *ownership) send(v *cluster.View) error {
+	released, err := t.decisions.Send(v)
 	t.node.metrics.moves.Add(float64(released))
 	return err
 }
@@ -92,14 +92,14 @@ func (n *Node) move(ctx context.Context, l *laneio.Lane, side string, step func(
 	})
 }
 
-func (t *term) Committed(_ *laneio.Lane, c lane.Commit) { t.duty.Committed(c) }
+func (t *ownership) Committed(_ *laneio.Lane, c lane.Commit) { t.decisions.Committed(c) }
 
-func (t *term) Ended(l *laneio.Lane, end chain.End) {
+func (t *ownership) Ended(l *laneio.Lane, end chain.End) {
 	if end.Seal == nil {
 		l.Inspect(t.node.mirrors.Seed)
 	}
 	t.node.setOwned(l.ID, nil)
-	t.duty.Ended(end)
+	t.decisions.Ended(end)
 	if end.Seal != nil {
 		t.node.logger.Info("lane released", "lane", l.ID, "epoch", l.Epoch)
 	} else {

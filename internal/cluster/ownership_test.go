@@ -13,7 +13,7 @@ import (
 	"driftlog/internal/shard"
 )
 
-// A stubLane notes what its term asks of it. Each release takes one partition.
+// A stubLane notes what its ownership asks of it. Each release takes one partition.
 type stubLane struct {
 	OwnedLane
 	checkpoints int
@@ -24,7 +24,7 @@ type stubLane struct {
 
 func (l *stubLane) Inspect(f func(*fold.State)) { f(fold.NewState(0)) }
 func (l *stubLane) CheckpointSoon()             { l.checkpoints++ }
-func (l *stubLane) Release()                    { l.released = true }
+func (l *stubLane) HandOver()                   { l.released = true }
 
 func (l *stubLane) Send(_ format.LaneID, cargo fold.Cargo, starting func()) (fold.Cargo, error) {
 	if starting(); l.sendErr != nil {
@@ -34,31 +34,31 @@ func (l *stubLane) Send(_ format.LaneID, cargo fold.Cargo, starting func()) (fol
 	return fold.Cargo{Partitions: cargo.Partitions[1:]}, nil
 }
 
-func newTerms() *Terms {
+func newOwnerships() *Ownerships {
 	core := NewCore(format.Member{ID: 1}, 0)
-	return &Terms{
+	return &Ownerships{
 		Update: func(event func(*Core)) { event(core) }, Offer: func(format.LaneID, []byte) {},
 		Shards: shard.NewHost(shard.Config{StoreTime: func() time.Time { return time.Time{} }}), Now: func() time.Duration { return 0 }, Logger: slog.New(slog.DiscardHandler),
 	}
 }
 
-// viewWith has two lanes that are owned, and a duty on the first.
-func viewWith(duty Duty) *View {
+// viewWith has two lanes that are owned, and a role on the first.
+func viewWith(role Role) *View {
 	route := Route{Owner: &format.Member{}, Holdings: &format.Holdings{}}
 	view := &View{Lanes: []Route{route, route}}
-	view.Lanes[0].Duty = duty
+	view.Lanes[0].Role = role
 	return view
 }
 
 func TestANewStandbyGetsTheNewestHeaderAndACheckpoint(t *testing.T) {
-	terms, l := newTerms(), &stubLane{}
-	term := terms.Begin(0, l, &format.Holdings{})
-	term.Committed(lane.Commit{Segment: &format.Segment{}, Head: []byte("newest")})
+	ownerships, l := newOwnerships(), &stubLane{}
+	ownership := ownerships.Begin(0, l, &format.Holdings{})
+	ownership.Committed(lane.Commit{Segment: &format.Segment{}, Head: []byte("newest")})
 
 	var offers []string
-	terms.Offer = func(_ format.LaneID, object []byte) { offers = append(offers, string(object)) }
+	ownerships.Offer = func(_ format.LaneID, object []byte) { offers = append(offers, string(object)) }
 	for range 2 {
-		term.Obey(viewWith(Duty{Role: Keep, Standby: 2}))
+		ownership.Obey(viewWith(Role{Action: Keep, Standby: 2}))
 	}
 	if !slices.Equal(offers, []string{"newest"}) || l.checkpoints != 1 {
 		t.Errorf("offers %q and %d checkpoints, want one of each", offers, l.checkpoints)
@@ -66,13 +66,13 @@ func TestANewStandbyGetsTheNewestHeaderAndACheckpoint(t *testing.T) {
 }
 
 func TestTwoTermsThatHoldOneShardBothGiveWay(t *testing.T) {
-	terms, lanes := newTerms(), []*stubLane{{}, {}, {}}
-	var begun []*Term
+	ownerships, lanes := newOwnerships(), []*stubLane{{}, {}, {}}
+	var begun []*Ownership
 	for i, shards := range []uint64{0b01, 0b01, 0b10} {
-		begun = append(begun, terms.Begin(format.LaneID(i), lanes[i], &format.Holdings{Shards: shards}))
+		begun = append(begun, ownerships.Begin(format.LaneID(i), lanes[i], &format.Holdings{Shards: shards}))
 	}
 	for i, want := range []bool{true, true, false} {
-		if begun[i].Obey(viewWith(Duty{Role: Keep})); lanes[i].released != want {
+		if begun[i].Obey(viewWith(Role{Action: Keep})); lanes[i].released != want {
 			t.Errorf("lane %d is released: %v, want %v", i, lanes[i].released, want)
 		}
 	}
@@ -80,10 +80,10 @@ func TestTwoTermsThatHoldOneShardBothGiveWay(t *testing.T) {
 
 func TestALargeCargoIsSentInSeveralReleases(t *testing.T) {
 	l, partitions := &stubLane{}, []format.Partition{{Index: 1}, {Index: 2}}
-	term := newTerms().Begin(0, l, &format.Holdings{})
-	term.Order(1, fold.Cargo{Partitions: partitions})
+	ownership := newOwnerships().Begin(0, l, &format.Holdings{})
+	ownership.Order(1, fold.Cargo{Partitions: partitions})
 	for _, want := range []int{1, 1, 0} {
-		if released, err := term.Send(viewWith(Duty{Role: Keep})); released != want || err != nil {
+		if released, err := ownership.Send(viewWith(Role{Action: Keep})); released != want || err != nil {
 			t.Fatalf("released %d partitions (%v), want %d", released, err, want)
 		}
 	}
@@ -93,13 +93,13 @@ func TestALargeCargoIsSentInSeveralReleases(t *testing.T) {
 }
 
 func TestALaneIsReleasedAfterAMoveOfItsShardsFails(t *testing.T) {
-	l, view := &stubLane{sendErr: errors.New("no pack")}, viewWith(Duty{Role: Keep})
-	term := newTerms().Begin(0, l, &format.Holdings{Shards: 1})
-	term.Order(1, fold.Cargo{Shards: []format.Shard{0}})
-	if _, err := term.Send(view); !errors.Is(err, l.sendErr) {
+	l, view := &stubLane{sendErr: errors.New("no pack")}, viewWith(Role{Action: Keep})
+	ownership := newOwnerships().Begin(0, l, &format.Holdings{Shards: 1})
+	ownership.Order(1, fold.Cargo{Shards: []format.Shard{0}})
+	if _, err := ownership.Send(view); !errors.Is(err, l.sendErr) {
 		t.Fatalf("the move ended with %v", err)
 	}
-	if term.Obey(view); !l.released {
+	if ownership.Obey(view); !l.released {
 		t.Error("the lane is kept, and its frozen shard would stay closed")
 	}
 }

@@ -21,8 +21,8 @@ func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
 		t.Fatal(err)
 	}
 	var now time.Duration
-	heir := NewHeir(client, 0, 2, func() time.Duration { return now }, format.NewNonce)
-	_, err = heir.CatchUp(ctx)
+	successor := NewSuccessor(client, 0, 2, func() time.Duration { return now }, format.NewNonce)
+	_, err = successor.CatchUp(ctx)
 
 	for range 100 { // segments that have come and gone
 		err = errors.Join(err, owned.Apply(&format.Segment{At: owned.Next, Nonce: nonce}))
@@ -32,9 +32,9 @@ func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
 	}
 
 	var won *fold.State
-	for duty := (Duty{Role: Watch, Patience: longPatience}); won == nil && err == nil; {
-		now += heir.Rest(duty)
-		won, err = heir.Step(ctx, duty, 0)
+	for role := (Role{Action: Watch, Patience: longPatience}); won == nil && err == nil; {
+		now += successor.Rest(role)
+		won, err = successor.Step(ctx, role, 0)
 	}
 	if err != nil || now >= 2*longPatience.At(0) {
 		t.Fatalf("the takeover ended after %v with %v", now, err)
@@ -64,23 +64,23 @@ func TestAStandbyThatHasOnlyLoadedACheckpointIsNotWarm(t *testing.T) {
 		commit()
 	}
 
-	core, heir := NewCore(format.Member{ID: 2}, 0), NewHeir(client, 0, 2, func() time.Duration { return 0 }, format.NewNonce)
+	core, successor := NewCore(format.Member{ID: 2}, 0), NewSuccessor(client, 0, 2, func() time.Duration { return 0 }, format.NewNonce)
 	warm := func() bool {
-		if heir.HasNews() {
-			heir.Report(core)
+		if successor.HasNews() {
+			successor.Report(core)
 		}
 		return core.isWarm(0)
 	}
 	for !warm() {
-		if _, err := heir.Step(ctx, Duty{Role: Follow}, 0); err != nil {
+		if _, err := successor.Step(ctx, Role{Action: Follow}, 0); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if at := heir.State().Next; at != owned.Next {
+	if at := successor.State().Next; at != owned.Next {
 		t.Fatalf("it is warm at %v, and the lane ends at %v", at, owned.Next)
 	}
 	commit() // whose offer is lost
-	if err := heir.Offer(commit()); err != nil || warm() {
+	if err := successor.Offer(commit()); err != nil || warm() {
 		t.Fatalf("it is warm after a gap in the offers (%v)", err)
 	}
 }
@@ -91,16 +91,16 @@ func TestAStandbyWaitsAMomentForASealThatNewsOfTheReleaseHasOvertaken(t *testing
 	if err != nil {
 		t.Fatal(err)
 	}
-	heir, take := NewHeir(client, 0, 2, func() time.Duration { return 0 }, format.NewNonce), Duty{Role: Take}
-	for _, duty := range []Duty{{Role: Follow}, {Role: Follow}, take} {
-		if won, err := heir.Step(ctx, duty, 0); won != nil || err != nil {
-			t.Fatalf("as %v it won %v: %v", duty.Role, won, err)
+	successor, take := NewSuccessor(client, 0, 2, func() time.Duration { return 0 }, format.NewNonce), Role{Action: Take}
+	for _, role := range []Role{{Action: Follow}, {Action: Follow}, take} {
+		if won, err := successor.Step(ctx, role, 0); won != nil || err != nil {
+			t.Fatalf("as %v it won %v: %v", role.Action, won, err)
 		}
 	}
-	if rest := heir.Rest(take); rest != sealWait {
+	if rest := successor.Rest(take); rest != sealWait {
 		t.Fatalf("it rests for %v", rest)
 	}
-	if err := heir.Offer(format.Seal{At: owned.Next}.Encode()); err != nil || heir.Rest(take) > 0 {
+	if err := successor.Offer(format.Seal{At: owned.Next}.Encode()); err != nil || successor.Rest(take) > 0 {
 		t.Fatalf("it rests with the seal in hand (%v)", err)
 	}
 }

@@ -6,27 +6,27 @@ import (
 	"sync"
 )
 
-// A budget is a number of bytes to share. Nobody waits for a budget while holding bytes of it
+// An allowance is a number of bytes to share. Nobody waits for an allowance while holding bytes of it
 // that only they can return, so it cannot deadlock.
 //
 // The two ends of the queue of waiters are served in turn, byte for byte. The front's turns mean
 // that none starves; the back's, that a newcomer does not sit out a crowd of stalled clients.
-type budget struct {
+type allowance struct {
 	capacity int
 
 	mu         sync.Mutex
 	used       int
-	waiters    list.List // of *budgetWaiter
+	waiters    list.List // of *allowanceWaiter
 	owedToBack int       // how many more bytes the front has been granted
 }
 
-type budgetWaiter struct {
+type allowanceWaiter struct {
 	bytes   int
 	granted chan struct{}
 }
 
 // tryTake takes bytes unless that means waiting, or passing someone who waits.
-func (b *budget) tryTake(bytes int) bool {
+func (b *allowance) tryTake(bytes int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.waiters.Len() > 0 || b.used+bytes > b.capacity {
@@ -37,14 +37,14 @@ func (b *budget) tryTake(bytes int) bool {
 }
 
 // take waits for bytes. It takes nothing, and reports false, if giveUp is closed first.
-func (b *budget) take(bytes int, giveUp <-chan struct{}) bool {
+func (b *allowance) take(bytes int, giveUp <-chan struct{}) bool {
 	if b.tryTake(bytes) {
 		return true
 	}
 	if bytes > b.capacity {
 		return false
 	}
-	waiter := &budgetWaiter{bytes, make(chan struct{})}
+	waiter := &allowanceWaiter{bytes, make(chan struct{})}
 	b.mu.Lock()
 	place := b.waiters.PushBack(waiter)
 	b.grantLocked()
@@ -68,7 +68,7 @@ func (b *budget) take(bytes int, giveUp <-chan struct{}) bool {
 }
 
 // tryTakeReserve takes bytes ahead of the waiters, from an eighth more than the capacity.
-func (b *budget) tryTakeReserve(bytes int) bool {
+func (b *allowance) tryTakeReserve(bytes int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.used+bytes > b.capacity+b.capacity/8 {
@@ -78,16 +78,16 @@ func (b *budget) tryTakeReserve(bytes int) bool {
 	return true
 }
 
-// overdraw accounts for bytes that are allocated already. It reports whether the budget is
+// overdraw accounts for bytes that are allocated already. It reports whether the allowance is
 // still within a quarter of its capacity.
-func (b *budget) overdraw(bytes int) (tolerable bool) {
+func (b *allowance) overdraw(bytes int) (tolerable bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.used += bytes
 	return b.used <= b.capacity+b.capacity/4
 }
 
-func (b *budget) give(bytes int) {
+func (b *allowance) give(bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.used -= bytes; b.used < 0 {
@@ -96,13 +96,13 @@ func (b *budget) give(bytes int) {
 	b.grantLocked()
 }
 
-func (b *budget) grantLocked() {
+func (b *allowance) grantLocked() {
 	for b.waiters.Len() > 0 {
 		place, sign := b.waiters.Front(), 1
 		if b.owedToBack > 0 {
 			place, sign = b.waiters.Back(), -1
 		}
-		waiter := place.Value.(*budgetWaiter)
+		waiter := place.Value.(*allowanceWaiter)
 		if b.used+waiter.bytes > b.capacity {
 			return
 		}
@@ -114,13 +114,13 @@ func (b *budget) grantLocked() {
 	b.owedToBack = 0
 }
 
-func (b *budget) inUse() int {
+func (b *allowance) inUse() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.used
 }
 
-func (b *budget) waiting() int {
+func (b *allowance) waiting() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.waiters.Len()

@@ -34,15 +34,15 @@ const (
 
 var errNoAnswer = errors.New("the store has not answered")
 
-// A flight is one request on its way to a decision. One goroutine runs it, and one more runs
+// A job is one request on its way to a decision. One goroutine runs it, and one more runs
 // each of its attempts.
-type flight struct {
+type job struct {
 	driver   *Driver
 	call     store.Call
 	attempts []*attempt // under way, oldest first
 	answers  chan *attempt
 	over     chan struct{}
-	// A paced class's flight is queued with the scheduler before it sends, until it gets its turn.
+	// A paced class's job is queued with the scheduler before it sends, until it gets its turn.
 	queued bool
 	turn   chan struct{}
 	// vacate gives up its place among its class's requests, if it has one.
@@ -73,8 +73,8 @@ type attempt struct {
 	answer   store.Answer
 }
 
-func newFlight(d *Driver, r store.Request) *flight {
-	return &flight{
+func newJob(d *Driver, r store.Request) *job {
+	return &job{
 		driver:  d,
 		call:    store.Call{Request: r},
 		answers: make(chan *attempt),
@@ -85,7 +85,7 @@ func newFlight(d *Driver, r store.Request) *flight {
 }
 
 // begin and end are called with the Driver's lock held.
-func (f *flight) begin(now instant) {
+func (f *job) begin(now instant) {
 	d := f.driver
 	f.began, f.overdueAt = now, now+overdueAfter
 	d.undecided[f.call.Class][f] = struct{}{}
@@ -94,7 +94,7 @@ func (f *flight) begin(now instant) {
 	}
 }
 
-func (f *flight) end(instant) {
+func (f *job) end(instant) {
 	d := f.driver
 	delete(d.undecided[f.call.Class], f)
 	if f.call.Class == store.Flush {
@@ -102,7 +102,7 @@ func (f *flight) end(instant) {
 	}
 }
 
-func (f *flight) run(ctx context.Context) store.Result {
+func (f *job) run(ctx context.Context) store.Result {
 	defer f.leave()
 	timer := time.NewTimer(pollInterval)
 	defer timer.Stop()
@@ -128,8 +128,8 @@ func (f *flight) run(ctx context.Context) store.Result {
 	return f.giveUp(ctx)
 }
 
-// spent is [store.Call.Spent]. Long before that, a flight that seems to be failing makes room for others.
-func (f *flight) spent() bool {
+// spent is [store.Call.Spent]. Long before that, a job that seems to be failing makes room for others.
+func (f *job) spent() bool {
 	if !f.call.Impatient || f.resent[needed] == 0 {
 		return false
 	}
@@ -139,9 +139,9 @@ func (f *flight) spent() bool {
 	return f.call.Spent(f.driver.now() - f.firstSent)
 }
 
-func (f *flight) giveUp(ctx context.Context) store.Result { return f.abandon(ctx.Err()) }
+func (f *job) giveUp(ctx context.Context) store.Result { return f.abandon(ctx.Err()) }
 
-func (f *flight) abandon(why error) store.Result {
+func (f *job) abandon(why error) store.Result {
 	for _, a := range f.attempts {
 		a.cancel()
 	}
@@ -149,19 +149,19 @@ func (f *flight) abandon(why error) store.Result {
 	return store.Result{Err: fmt.Errorf("%v %s: %w (%w)", f.call.Op, f.call.Key, f.lastErr, why)}
 }
 
-func (f *flight) leave() {
+func (f *job) leave() {
 	close(f.over)
 	if d := f.driver; paced(f.call.Class) {
 		d.locked(func(now instant) {
 			d.scheduler.advance(now)
 			d.scheduler.withdraw(f.call.Class, f)
-			d.release(now)
+			d.dispatch(now)
 		})
 	}
 }
 
 // step sends what is due, and returns how long to wait for an answer before the next step.
-func (f *flight) step() time.Duration {
+func (f *job) step() time.Duration {
 	switch {
 	case f.queued:
 		return overdueAfter
@@ -171,7 +171,7 @@ func (f *flight) step() time.Duration {
 	return f.resend()
 }
 
-func (f *flight) sendNext() time.Duration {
+func (f *job) sendNext() time.Duration {
 	d := f.driver
 	var now instant
 	d.locked(func(t instant) { now = t })
@@ -182,7 +182,7 @@ func (f *flight) sendNext() time.Duration {
 		f.queued = true
 		d.locked(func(now instant) {
 			d.scheduler.enqueue(f.call.Class, f, f.call.Request.Size())
-			d.release(now)
+			d.dispatch(now)
 		})
 	default:
 		f.send(now, needed)
@@ -194,7 +194,7 @@ func (f *flight) sendNext() time.Duration {
 }
 
 // resend does not queue for a turn, since the first attempt had one, but it is charged for it.
-func (f *flight) resend() time.Duration {
+func (f *job) resend() time.Duration {
 	d := f.driver
 	var now, dueAt instant
 	var why reason
@@ -218,14 +218,14 @@ func (f *flight) resend() time.Duration {
 	return pollInterval
 }
 
-func (f *flight) putsIfAbsent() bool { return f.call.Op == store.Claim && f.call.Next() == store.Send }
+func (f *job) putsIfAbsent() bool { return f.call.Op == store.Claim && f.call.Next() == store.Send }
 
-func (f *flight) unanswered() unanswered {
+func (f *job) unanswered() unanswered {
 	a := f.awaited
 	return unanswered{op: a.op, class: f.call.Class, size: a.size, sent: a.sent, previous: a.previous, resent: f.resent}
 }
 
-func (f *flight) send(now instant, why reason) {
+func (f *job) send(now instant, why reason) {
 	if f.resent[needed] == 0 {
 		f.firstSent = now
 	}
@@ -245,7 +245,7 @@ func (f *flight) send(now instant, why reason) {
 	f.awaited = next
 }
 
-func (f *flight) launch(now instant, kind store.Attempt, why reason) *attempt {
+func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 	f.makeRoom(now)
 	r := f.call.Request
 	if kind == store.ReadBack {
@@ -269,7 +269,7 @@ func (f *flight) launch(now instant, kind store.Attempt, why reason) *attempt {
 	return a
 }
 
-func (f *flight) makeRoom(now instant) {
+func (f *job) makeRoom(now instant) {
 	if len(f.attempts) < maxAttempts {
 		return
 	}
@@ -281,11 +281,11 @@ func (f *flight) makeRoom(now instant) {
 	f.forget(dropped)
 }
 
-func (f *flight) forget(a *attempt) {
+func (f *job) forget(a *attempt) {
 	f.attempts = slices.DeleteFunc(f.attempts, func(other *attempt) bool { return other == a })
 }
 
-func (f *flight) observe(a *attempt) (store.Result, bool) {
+func (f *job) observe(a *attempt) (store.Result, bool) {
 	f.forget(a)
 	wanted := f.call.Next()
 	if result, decided := f.call.Observe(a.kind, a.answer); decided {
@@ -314,7 +314,7 @@ func backoff(failures int) time.Duration {
 }
 
 // letLinger leaves the attempts that lost to finish by themselves, if there is room for them.
-func (f *flight) letLinger() {
+func (f *job) letLinger() {
 	d := f.driver
 	for _, a := range f.attempts {
 		charge, room := max(a.size, 0)+connectionBytes, false

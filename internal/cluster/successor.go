@@ -25,17 +25,17 @@ const (
 	sealWait = 30 * time.Millisecond
 )
 
-// An Heir carries out a node's duty on a lane that it does not own. It is a sequential procedure:
+// A Successor carries out a node's role on a lane that it does not own. It is a sequential procedure:
 // its shell gives it the owner's offers, passes on its news, waits for as long as Rest says, and calls Step.
-type Heir struct {
+type Successor struct {
 	*fold.Follower
 	id    format.LaneID
 	self  format.NodeID
 	now   func() time.Duration
 	nonce func() format.Nonce
 
-	// duty is the last step's, which asked for another by again.
-	duty  Duty
+	// role is the last step's, which asked for another by again.
+	role  Role
 	again time.Duration
 
 	// looked is the epoch whose end has been seen in the store, and reported the last that Report called warm.
@@ -49,35 +49,35 @@ type Heir struct {
 	quietSince, stalledAt time.Duration
 }
 
-func NewHeir(client store.Client, id format.LaneID, self format.NodeID, now func() time.Duration, nonce func() format.Nonce) *Heir {
-	return &Heir{Follower: fold.NewFollower(client, id), id: id, self: self, now: now, nonce: nonce, looked: format.NoEpoch, reported: format.NoEpoch}
+func NewSuccessor(client store.Client, id format.LaneID, self format.NodeID, now func() time.Duration, nonce func() format.Nonce) *Successor {
+	return &Successor{Follower: fold.NewFollower(client, id), id: id, self: self, now: now, nonce: nonce, looked: format.NoEpoch, reported: format.NoEpoch}
 }
 
-// Rest is how long there is nothing to do, unless the duty changes or there is an offer.
-func (h *Heir) Rest(duty Duty) time.Duration {
-	if duty != h.duty || h.HandedOver() || h.again == lane.Never && h.Behind() {
+// Rest is how long there is nothing to do, unless the role changes or there is an offer.
+func (h *Successor) Rest(role Role) time.Duration {
+	if role != h.role || h.HandedOver() || h.again == lane.Never && h.Behind() {
 		return 0
 	}
 	return max(0, h.again-h.now())
 }
 
-// Step does what a duty asks for now, given the store's usual latency. If that wins the lane, it
-// returns the state, and the heir is spent.
-func (h *Heir) Step(ctx context.Context, duty Duty, latency time.Duration) (won *fold.State, err error) {
-	was, began := h.duty.Role, h.now()
-	if h.duty, h.stepped = duty, true; was == Follow && duty.Role == Take && !h.HandedOver() {
+// Step does what a role asks for now, given the store's usual latency. If that wins the lane, it
+// returns the state, and the successor is spent.
+func (h *Successor) Step(ctx context.Context, role Role, latency time.Duration) (won *fold.State, err error) {
+	was, began := h.role.Action, h.now()
+	if h.role, h.stepped = role, true; was == Follow && role.Action == Take && !h.HandedOver() {
 		h.again = began + sealWait
 		return nil, nil
 	}
-	if won, h.again, err = h.step(ctx, duty, latency); err != nil || h.now()-began > slowStep.At(latency) {
+	if won, h.again, err = h.step(ctx, role, latency); err != nil || h.now()-began > slowStep.At(latency) {
 		h.looked = format.NoEpoch
 	}
 	return won, err
 }
 
-// warm is the epoch at whose end the heir is, or NoEpoch. A checkpoint alone says nothing of the
+// warm is the epoch at whose end the successor is, or NoEpoch. A checkpoint alone says nothing of the
 // end, and the offers that came during a step may show that it has moved on.
-func (h *Heir) warm() format.Epoch {
+func (h *Successor) warm() format.Epoch {
 	if h.Behind() || h.State().Next.Epoch != h.looked {
 		return format.NoEpoch
 	}
@@ -85,10 +85,10 @@ func (h *Heir) warm() format.Epoch {
 }
 
 // HasNews reports whether Report is due.
-func (h *Heir) HasNews() bool { return h.stepped || h.warm() != h.reported }
+func (h *Successor) HasNews() bool { return h.stepped || h.warm() != h.reported }
 
-// Report tells the core what the heir has learnt. Its shell gives it all waiting offers first.
-func (h *Heir) Report(c *Core) {
+// Report tells the core what the successor has learnt. Its shell gives it all waiting offers first.
+func (h *Successor) Report(c *Core) {
 	h.stepped, h.reported = false, h.warm()
 	c.SetWarm(h.id, h.reported)
 	if state := h.State(); state != nil {
@@ -96,21 +96,21 @@ func (h *Heir) Report(c *Core) {
 	}
 }
 
-func (h *Heir) step(ctx context.Context, duty Duty, latency time.Duration) (won *fold.State, again time.Duration, err error) {
-	h.watching = h.watching && duty.Role == Watch && duty.Patience.At(latency) > 0
+func (h *Successor) step(ctx context.Context, role Role, latency time.Duration) (won *fold.State, again time.Duration, err error) {
+	h.watching = h.watching && role.Action == Watch && role.Patience.At(latency) > 0
 	switch state := h.State(); {
 	case h.HandedOver():
 		return h.takeOver(ctx)
-	case duty.Role == Take && state != nil && state.Next.Epoch == duty.Epoch:
+	case role.Action == Take && state != nil && state.Next.Epoch == role.Epoch:
 		return h.takeOver(ctx)
-	case duty.Role == Follow && h.warm() != format.NoEpoch && state.Next.Epoch >= duty.Epoch:
+	case role.Action == Follow && h.warm() != format.NoEpoch && state.Next.Epoch >= role.Epoch:
 		h.skips = 0
 		return nil, lane.Never, nil
-	case duty.Role == Follow && h.FarBehind((h.skips+1)*gapPerSkip) && h.skips < maxSkips:
+	case role.Action == Follow && h.FarBehind((h.skips+1)*gapPerSkip) && h.skips < maxSkips:
 		h.skips++
 		began := h.now()
 		return nil, began + time.Duration(h.skips)*skipInterval.At(latency), h.SkipAhead(ctx)
-	case h.watching && state != nil && state.Next.Epoch == duty.Epoch && h.now() >= h.stalledAt:
+	case h.watching && state != nil && state.Next.Epoch == role.Epoch && h.now() >= h.stalledAt:
 		// The last look is the seal itself, which loses to an owner that has moved on.
 		h.watching = false
 		if sealed, err := h.SealNext(ctx); !sealed {
@@ -118,11 +118,11 @@ func (h *Heir) step(ctx context.Context, duty Duty, latency time.Duration) (won 
 		}
 		return h.takeOver(ctx)
 	}
-	return h.look(ctx, duty, latency)
+	return h.look(ctx, role, latency)
 }
 
 // look reads the chain to its end, and works out when a watched one will count as stalled.
-func (h *Heir) look(ctx context.Context, duty Duty, latency time.Duration) (won *fold.State, again time.Duration, err error) {
+func (h *Successor) look(ctx context.Context, role Role, latency time.Duration) (won *fold.State, again time.Duration, err error) {
 	began := h.now()
 	progress, err := h.CatchUp(ctx)
 	ended := h.now()
@@ -131,29 +131,29 @@ func (h *Heir) look(ctx context.Context, duty Duty, latency time.Duration) (won 
 		return nil, ended, err
 	}
 	switch h.looked = h.State().Next.Epoch; {
-	case duty.Role != Watch:
+	case role.Action != Watch:
 		return nil, began + watchInterval, nil
 	case progress.Ownerless:
 		return h.takeOver(ctx)
-	case !progress.Advanced && !h.watching && duty.Patience.At(latency) > shortPatience.At(latency):
+	case !progress.Advanced && !h.watching && role.Patience.At(latency) > shortPatience.At(latency):
 		// A standby that missed offers may be watching a collected slot. Rule 3 would say so
 		// too, but only after a wait that would then have to be repeated.
 		if behind, err := h.Recheck(ctx); behind || err != nil {
 			return nil, h.now(), err
 		}
 		fallthrough
-	case progress.Advanced || !h.watching || h.State().Next.Epoch != duty.Epoch:
-		h.watching, h.quietSince = duty.Patience.At(latency) > 0, max(began, ended-latency)
+	case progress.Advanced || !h.watching || h.State().Next.Epoch != role.Epoch:
+		h.watching, h.quietSince = role.Patience.At(latency) > 0, max(began, ended-latency)
 	}
 	// A store that is slow for us may be as slow for the owner.
-	h.stalledAt = h.quietSince + max(duty.Patience.At(latency), 2*latency, 2*(ended-began))
+	h.stalledAt = h.quietSince + max(role.Patience.At(latency), 2*latency, 2*(ended-began))
 	if h.watching && h.stalledAt < ended+latency {
 		return nil, h.stalledAt, nil // rather than be in the middle of a look by then
 	}
 	return nil, began + watchInterval, nil
 }
 
-func (h *Heir) takeOver(ctx context.Context) (*fold.State, time.Duration, error) {
+func (h *Successor) takeOver(ctx context.Context) (*fold.State, time.Duration, error) {
 	h.watching = false
 	state, err := h.TakeOver(ctx, h.self, h.nonce())
 	if errors.Is(err, chain.ErrOvertaken) {

@@ -15,14 +15,14 @@ import (
 	"driftlog/internal/shard"
 )
 
-// An OwnedLane is what a [Term] needs of a [laneio.Lane].
+// An OwnedLane is what an [Ownership] needs of a [laneio.Lane].
 type OwnedLane interface {
 	shard.Chain
 	Inspect(func(*fold.State))
 
 	Pulse(on bool)
 	CheckpointSoon()
-	Release()
+	HandOver()
 	Abandon()
 
 	Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest fold.Cargo, err error)
@@ -30,8 +30,8 @@ type OwnedLane interface {
 	Finish(outgoing format.LaneSlot) error
 }
 
-// Terms is what the terms of one node share.
-type Terms struct {
+// Ownerships is what the ownerships of one node share.
+type Ownerships struct {
 	Update func(func(*Core))
 	// Offer and SendRelease are those of [Cluster].
 	Offer, SendRelease func(format.LaneID, []byte)
@@ -40,25 +40,25 @@ type Terms struct {
 	Now                func() time.Duration
 	Logger             *slog.Logger
 
-	// sent is the last release that a source has sent, until a term takes it.
+	// sent is the last release that a source has sent, until an ownership takes it.
 	sent atomic.Pointer[[]byte]
 
 	mu sync.Mutex // held to open and close shards
-	// openIn has the term in which each shard was last opened, until it is closed.
-	openIn [format.Shards]*Term
+	// openIn has the ownership in which each shard was last opened, until it is closed.
+	openIn [format.Shards]*Ownership
 }
 
-// A Term carries out a node's duty on a lane that it owns, for one epoch. It passes on to the lane
+// An Ownership carries out a node's role on a lane that it owns, for one epoch. It passes on to the lane
 // what the cluster wants, and to the cluster and the shards what the lane commits.
 //
 // It has no goroutine or timer. Its shell calls Obey, Send and Receive with each new view and
 // Measure every MeterInterval, each from a task of its own, and passes on what the lane tells its observer.
-type Term struct {
-	terms *Terms
-	id    format.LaneID
-	lane  OwnedLane
+type Ownership struct {
+	shared *Ownerships
+	id     format.LaneID
+	lane   OwnedLane
 
-	// spoilt asks for the lane to be released, because only a new epoch will open its shards afresh.
+	// spoilt asks for the lane to be handed over, because only a new epoch will open its shards afresh.
 	spoilt atomic.Bool
 	// head is the newest committed segment's.
 	head atomic.Pointer[[]byte]
@@ -77,38 +77,38 @@ type Term struct {
 }
 
 // Begin opens the shards of a lane that has just been taken over, and has not started yet.
-func (ts *Terms) Begin(id format.LaneID, l OwnedLane, holdings *format.Holdings) *Term {
-	t := &Term{terms: ts, id: id, lane: l}
+func (ts *Ownerships) Begin(id format.LaneID, l OwnedLane, holdings *format.Holdings) *Ownership {
+	t := &Ownership{shared: ts, id: id, lane: l}
 	t.hold(holdings)
 	return t
 }
 
-// TakeRelease keeps what [Cluster.SendRelease] has sent, for the term that is about to adopt it.
-func (ts *Terms) TakeRelease(head []byte) { ts.sent.Store(&head) }
+// TakeRelease keeps what [Cluster.SendRelease] has sent, for the ownership that is about to adopt it.
+func (ts *Ownerships) TakeRelease(head []byte) { ts.sent.Store(&head) }
 
 // Obey does what the view asks of the lane, but for moves. It does not wait.
-func (t *Term) Obey(v *View) {
+func (t *Ownership) Obey(v *View) {
 	if v.Alert != t.pulsing {
 		t.pulsing = v.Alert
 		t.lane.Pulse(t.pulsing)
 	}
-	duty := v.Lane(t.id).Duty
-	if duty.Standby != t.standby {
-		t.standby = duty.Standby
+	role := v.Lane(t.id).Role
+	if role.Standby != t.standby {
+		t.standby = role.Standby
 		t.greetStandby()
 	}
 	switch {
-	case duty.Role == Abandon:
+	case role.Action == Abandon:
 		t.lane.Abandon()
-	case duty.Role == Release || t.spoilt.Load():
-		t.lane.Release()
+	case role.Action == HandOver || t.spoilt.Load():
+		t.lane.HandOver()
 	}
 }
 
-func (t *Term) greetStandby() {
+func (t *Ownership) greetStandby() {
 	// A standby that has been away learns only from an offer that it is behind, and a quiet lane makes none.
 	if head := t.head.Load(); head != nil {
-		t.terms.Offer(t.id, *head)
+		t.shared.Offer(t.id, *head)
 	}
 	if t.standby != 0 {
 		t.lane.CheckpointSoon()
@@ -116,17 +116,17 @@ func (t *Term) greetStandby() {
 }
 
 // Measure tells the cluster the lane's load.
-func (t *Term) Measure() {
+func (t *Ownership) Measure() {
 	// Under the lock, so that a load is never stated for holdings that have replaced its own.
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	load, steady := t.meter.Roll(t.terms.Now())
-	t.terms.Update(func(c *Core) { c.Measured(t.id, load, steady) })
+	load, steady := t.meter.Roll(t.shared.Now())
+	t.shared.Update(func(c *Core) { c.Measured(t.id, load, steady) })
 }
 
 // Send takes the source's next step in a move, if one is due: a release, or once that is adopted,
 // its finish. It returns how many partitions it released.
-func (t *Term) Send(v *View) (released int, err error) {
+func (t *Ownership) Send(v *View) (released int, err error) {
 	route := v.Lane(t.id)
 	if outgoing := route.Holdings.Moves.Outgoing; outgoing != nil {
 		if v.Delivered(t.id) {
@@ -134,7 +134,7 @@ func (t *Term) Send(v *View) (released int, err error) {
 		}
 		return 0, err
 	}
-	if shed := route.Duty.Shed; t.cargo.Empty() && shed != (Shed{}) {
+	if shed := route.Role.Shed; t.cargo.Empty() && shed != (Shed{}) {
 		t.mu.Lock()
 		t.Order(shed.To, t.meter.Choose(shed))
 		t.mu.Unlock()
@@ -147,10 +147,10 @@ func (t *Term) Send(v *View) (released int, err error) {
 }
 
 // Order says what Send is to move next, in as many releases as that takes. It belongs to Send's task.
-func (t *Term) Order(to format.LaneID, cargo fold.Cargo) { t.to, t.cargo = to, cargo }
+func (t *Ownership) Order(to format.LaneID, cargo fold.Cargo) { t.to, t.cargo = to, cargo }
 
-func (t *Term) release(cargo fold.Cargo) (released int, err error) {
-	setMoving := func(on bool) { t.terms.Update(func(c *Core) { c.SetMoving(t.id, on) }) }
+func (t *Ownership) release(cargo fold.Cargo) (released int, err error) {
+	setMoving := func(on bool) { t.shared.Update(func(c *Core) { c.SetMoving(t.id, on) }) }
 	rest, err := t.lane.Send(t.to, cargo, func() { setMoving(true) })
 	setMoving(false)
 	if err != nil {
@@ -160,28 +160,28 @@ func (t *Term) release(cargo fold.Cargo) (released int, err error) {
 		return 0, err
 	}
 	t.cargo, released = rest, len(cargo.Partitions)-len(rest.Partitions)
-	t.terms.Logger.Info("partitions released", "lane", t.id, "to", t.to, "partitions", released, "shards", len(cargo.Shards)-len(rest.Shards))
+	t.shared.Logger.Info("partitions released", "lane", t.id, "to", t.to, "partitions", released, "shards", len(cargo.Shards)-len(rest.Shards))
 	return released, nil
 }
 
 // Receive does the destination's part of the moves that are due. One that fails holds up no other.
-func (t *Term) Receive(v *View) (err error) {
+func (t *Ownership) Receive(v *View) (err error) {
 	for _, from := range v.Arrivals(t.id) {
 		var sent []byte
-		if head := t.terms.sent.Swap(nil); head != nil {
+		if head := t.shared.sent.Swap(nil); head != nil {
 			sent = *head
 		}
-		err = errors.Join(err, t.lane.Adopt(from, sent, t.terms.Catalog))
+		err = errors.Join(err, t.lane.Adopt(from, sent, t.shared.Catalog))
 	}
 	return err
 }
 
 // Committed takes what [laneio.Observer] is told.
-func (t *Term) Committed(c lane.Commit) {
+func (t *Ownership) Committed(c lane.Commit) {
 	t.head.Store(&c.Head)
-	t.terms.Offer(t.id, c.Head)
+	t.shared.Offer(t.id, c.Head)
 	if release := c.Segment.Upkeep.Release; release != nil {
-		t.terms.SendRelease(release.To, c.Head) // ahead of the statement that makes it due
+		t.shared.SendRelease(release.To, c.Head) // ahead of the statement that makes it due
 	}
 	if c.Holdings != nil {
 		t.hold(c.Holdings)
@@ -193,48 +193,48 @@ func (t *Term) Committed(c lane.Commit) {
 }
 
 // Ended takes what [laneio.Observer] is told.
-func (t *Term) Ended(end chain.End) {
+func (t *Ownership) Ended(end chain.End) {
 	if end.Seal != nil {
-		t.terms.Offer(t.id, end.Seal)
+		t.shared.Offer(t.id, end.Seal)
 	}
 	t.openShards(0)
-	t.terms.Update(func(c *Core) { c.Disown(t.id) })
+	t.shared.Update(func(c *Core) { c.Disown(t.id) })
 }
 
 // hold makes the shards, the meter and the cluster follow the lane's holdings.
-func (t *Term) hold(holdings *format.Holdings) {
+func (t *Ownership) hold(holdings *format.Holdings) {
 	t.openShards(holdings.Shards)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.meter = NewMeter(holdings, t.terms.Now())
-	t.terms.Update(func(c *Core) { c.Hold(t.id, holdings) })
+	t.meter = NewMeter(holdings, t.shared.Now())
+	t.shared.Update(func(c *Core) { c.Hold(t.id, holdings) })
 }
 
 // openShards closes all others.
-func (t *Term) openShards(shards uint64) {
-	t.terms.mu.Lock()
-	defer t.terms.mu.Unlock()
+func (t *Ownership) openShards(shards uint64) {
+	t.shared.mu.Lock()
+	defer t.shared.mu.Unlock()
 	gained, lost := shards&^t.shards, t.shards&^shards
 	for shard := range format.Shard(format.Shards) {
 		switch bit := uint64(1) << shard; {
 		case gained&bit != 0:
 			t.openShard(shard)
-		case lost&bit != 0 && t.terms.openIn[shard] == t:
-			t.terms.openIn[shard] = nil
-			t.terms.Shards.Close(shard)
+		case lost&bit != 0 && t.shared.openIn[shard] == t:
+			t.shared.openIn[shard] = nil
+			t.shared.Shards.Close(shard)
 		}
 	}
 	t.shards = shards
 }
 
-func (t *Term) openShard(shard format.Shard) {
-	if other := t.terms.openIn[shard]; other != nil {
+func (t *Ownership) openShard(shard format.Shard) {
+	if other := t.shared.openIn[shard]; other != nil {
 		// One of the two is a zombie. The other's next epoch will have the shard to itself.
 		other.spoilt.Store(true)
 		t.spoilt.Store(true)
 	}
 	var records map[string][]byte
 	t.lane.Inspect(func(s *fold.State) { records = s.Records(shard) })
-	t.terms.openIn[shard] = t
-	t.terms.Shards.Open(shard, records, t.lane)
+	t.shared.openIn[shard] = t
+	t.shared.Shards.Open(shard, records, t.lane)
 }

@@ -5,20 +5,20 @@ import (
 	"time"
 )
 
-// The sweep enforces every connection's deadlines, which spares each request a timer.
+// The check enforces every connection's deadlines, which spares each request a timer.
 const (
 	// While anyone waits for memory, clients that sit on it get much less time.
-	pressedSweepInterval = 100 * time.Millisecond
+	pressedCheckInterval = 100 * time.Millisecond
 	pressedStallTimeout  = 400 * time.Millisecond
 	// Then, too, replies may not pile up behind a long wait, such as a JoinGroup's.
 	pressedPileTimeout = 10 * time.Second
 	pilePlaces         = 4 * placesOfOtherCall
 )
 
-func (s *Server) sweepUntilShutdown() {
-	ticker := time.NewTicker(pressedSweepInterval)
+func (s *Server) checkUntilShutdown() {
+	ticker := time.NewTicker(pressedCheckInterval)
 	defer ticker.Stop()
-	var swept Instant
+	var checked Instant
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -27,17 +27,17 @@ func (s *Server) sweepUntilShutdown() {
 		}
 		now, shortOfMemory := s.Now(), s.memory.waiting() > 0
 		pressed := s.paused() > 0
-		if pressed || now-swept >= SweepInterval {
-			swept = now
+		if pressed || now-checked >= CheckInterval {
+			checked = now
 			for _, c := range s.allConns() {
-				c.sweep(now, pressed, shortOfMemory)
-				c.protocol.Sweep(now)
+				c.check(now, pressed, shortOfMemory)
+				c.protocol.CheckDeadlines(now)
 			}
 		}
 	}
 }
 
-func (c *Conn) sweep(now Instant, pressed, shortOfMemory bool) {
+func (c *Conn) check(now Instant, pressed, shortOfMemory bool) {
 	c.mu.Lock()
 	idle := c.first == nil && now-c.lastCall > c.server.config.IdleTimeout
 	piled := c.first != nil && now-c.first.arrived > pressedPileTimeout && c.places > pilePlaces
