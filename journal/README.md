@@ -80,6 +80,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [release-check](release-check.md) | The promises listed afresh, an hour of faults and a soak: what the checker missed, and what failed. |
 | [a-lifeline](a-lifeline.md) | While one node owns every partition, librdkafka reads two through another, so that it can be told if the first freezes. |
 | [failing-by-chance](failing-by-chance.md) | How CI could fail on a good commit: librdkafka on a frozen coordinator and the nudges that free it, KafkaJS near its limit, and cold takeovers. |
+| [words](words.md) | Each word names one thing, and four that nobody could guess are gone. |
 | [reviews](reviews.md) | What independent readers found, and whether each changed fault test is as strict as before. |
 | [strict-again](strict-again.md) | Each weakened fault test is restored, or pinned on its client. An untested promise or a missed target fails the run. |
 | [the-rig-apart](the-rig-apart.md) | The fault rig is `driftlog-chaos`, and no part of the binary that users run. |

@@ -79,7 +79,7 @@ each replaced every ten minutes. Three nodes of 1 GiB, the store and the load sh
 | entries in memory | level at 3.0 to 3.3 million, which was all the room there was |
 | appends that looked at a spill, cached or not | about 3% |
 | peak resident memory | 906 MiB |
-| ack p99 | 375 ms |
+| ack p99 | 375 ms; 294 ms in one run of 13 minutes with the same kills and no producer replaced |
 
 An earlier run reported two events out of order. The load had given a producer its new id while events were unanswered, and no order is promised
 between two ids. It now waits until none is.
