@@ -262,6 +262,26 @@ and these had all 20 that were late. The other 27 went by way of a node that was
 **Found on the way.** Seed 1475 failed. A follower gave up on a checkpoint while newer ones came, fell back on a zombie's, whose segments were gone, and called the lane
 damaged. It now falls back only on one of the newest two (`TestAFollowerThatGivesUpOnACheckpointDoesNotFallBackOnAZombies`).
 
+## The tests since 473225d
+
+An independent review judged the changes from 473225d to 0ee0fc0, the last reviewer's own, and six earlier ones. It read them, and ran only the simulator.
+
+| change | verdict |
+|---|---|
+| 97870a4: the simulator fails checkpoints only once the clients have stopped and the bucket is tidy | **Weaker, so it does not stand.** It followed a failed seed. Nothing was then written during that fault, and what piled up met no bound. With the fault also under load again, in one seed of nine, all 1,111 such seeds up to 10,000 passed. Giving an idle lane something to checkpoint only sets the scene. |
+| 50e1e0f: an idle lane packs inherited segments without gaps | As strict. The model was wrong: the real packer waits for nothing after such a pack, under load too. The bound and the judge are the same. Seeds 10021 and 13137 fail without it, still packing 56 and 62 s after the clients stop. With it they are tidy after 26 and 24 s. |
+| 5ce7161, 4365f09: not calm during a hand-over, and not recovered while a node leaves | Stricter: more must hold within the same bounds. |
+| 21e13e7: 80 s with no checkpoints is in the deck | Restored. No episode can now be left out unnoticed. |
+| f61b896, a5aece8: stale lanes and borrowed images in the simulator | Stricter. The last node's mirror is still cold. |
+| 7251de6: the known miss while checkpoints fail | Narrower than it was, and the checker does not excuse it. It is still a miss. |
+| fdb7f70: a static member finishes the first rebalance; 47e61b8: wait for owners | As strict. Both wait before the fault, and no assertion changed. |
+| 1ba3d16, 5293ecc, 9c35e69, 0217b3a: the last reviewer's | Stricter, or a new test. |
+| 2b91d6a: pairs are decided in one place | As strict. Each case that went has a successor. Straggling lasts 400 answers as before: 400 single flushes now, where 250 mostly went as pairs. |
+| 9f9f1f1: waits are round trips | As strict. The tests' times are the same, but for one bound that fell from 1.1 to 0.82 s. |
+| 8c84a93: `transport.Usage`; df62046: shards; 805aaff, 9bbd88d: moves and names | As strict: the same limits. Stalled clients must now leave nothing on trust either. |
+| bbc8d71, a5df680 | As the last review found. |
+| fcf7469, 2944d35, baf49ec, b8e8fb4, 02997fe and the rest | Tests or assertions were added, and none was eased. |
+
 ## Breaking reads without an owner, and nodes that half work
 
 An independent review, with real processes and franz-go, on a crowded machine. Each figure is of one run.
