@@ -57,4 +57,4 @@ threads at a load average of 80 to 190, so the processor set the seconds, and th
   an image over 12 MiB, and write version 1.
 - A takeover by a node that was not the standby still reads every slot, since it needs the producers. That is the wait for an ack above.
 - The simulator holds nodes to starting and to stopping, and its mirrors borrow each other's images. No run of it has enough slots for the time to matter.
-  Its first version failed checkpoints while the clients still wrote, and one seed then had more left to pack than its bound allows. It now does so last.
+  Its first version failed checkpoints while the clients still wrote, and one seed then had more left to pack than its bound allows. That was the [simulator's packer](simulator.md#seven-more-from-seeds-up-to-32000), so it does so both under load and last.

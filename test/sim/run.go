@@ -33,7 +33,7 @@ func RunFrom(first format.Version, seed uint64, trace io.Writer) (reached Covera
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), tracer: trace, faulty: true, loaded: true}
 	w.scenario, w.truth = w.drawScenario(), newTruth(w)
 	w.scenario.limits.Bounds, w.scenario.firstVersion = drawBounds(seed), first
-	w.scenario.sendsReleases = seed%4 == 0
+	w.scenario.sendsReleases, w.scenario.staleUnderLoad = seed%4 == 0, seed%9 == 0
 	w.bucket = &bucket{world: w, objects: map[string]object{}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -72,6 +72,10 @@ func (w *world) play() {
 		w.awaitRecovery()
 		w.awaitCalm()
 		w.strikeAllButOne()
+	} else if w.count(lanesStale, !w.scenario.has(badClocks) && w.scenario.staleUnderLoad) {
+		w.awaitRecovery()
+		w.awaitCalm()
+		w.failCheckpoints()
 	}
 
 	w.tracef("the clients stop")

@@ -65,6 +65,8 @@ type scenario struct {
 	merging bool
 	// sendsReleases is off as if every such message were lost, so that each adoption needs the store's copy.
 	sendsReleases bool
+	// staleUnderLoad fails checkpoints while the clients still write, so what piles up must go within garbageBound.
+	staleUnderLoad bool
 	// budgeted is off as if puts were free, which keeps more of them in flight.
 	budgeted bool
 	// consumers read on and on, and are steered to relays: in their zones, and from a node that sends busyBytes a second.
