@@ -52,7 +52,6 @@ func wantReadyNode(ctx context.Context, t *testing.T, cluster *localcluster.Clus
 
 func TestDeploymentByHelmStartsANode(t *testing.T) {
 	ctx, helm := begin(t), cmp.Or(os.Getenv("HELM"), "helm")
-	cluster := startCluster(ctx, t, localcluster.Config{InMemory: true})
 	ca, err := localca.New(t.TempDir())
 	must(t, err)
 	issued, err := ca.Issue("node")
@@ -63,6 +62,8 @@ func TestDeploymentByHelmStartsANode(t *testing.T) {
 		"": "Deployment HorizontalPodAutoscaler PodDisruptionBudget Service ServiceAccount",
 		",autoscaling.enabled=false,credentialsSecret=s,tls.secret=s,tls.clientCA=true,sasl={plain,scram-sha-512},superUsers={a,b}": "Deployment PodDisruptionBudget Service ServiceAccount",
 	} {
+		// Each has a bucket of its own, since an open node refuses to join a secured cluster.
+		cluster := startCluster(ctx, t, localcluster.Config{InMemory: true})
 		values := "--set=image=driftlog,store=" + cluster.StoreURL + ",s3Endpoint=" + cluster.StoreEndpoint + more
 		inDeployDir(ctx, t, helm, "lint", "--strict", "helm/driftlog", values)
 		kinds, args := readManifests(t, inDeployDir(ctx, t, helm, "template", "log", "helm/driftlog", values))
