@@ -18,6 +18,7 @@ const onePacket = 1400
 type storeFaults struct {
 	mu      sync.Mutex // held while the store is told, so that it hears of changes in order
 	inForce map[string][]*localstore.Faults
+	down    bool // the store is killed, and hears of them when it is back
 }
 
 // spoilStore does so for one member, or for all if that is nil.
@@ -49,11 +50,38 @@ func (r *rig) toggle(client string, faults *localstore.Faults) {
 		list = append(list, faults)
 	}
 	r.spoiled.inForce[client] = list
+	if !r.spoiled.down {
+		r.tellStore(client)
+	}
+}
+
+// tellStore needs r.spoiled.mu.
+func (r *rig) tellStore(client string) {
 	var all localstore.Faults
-	for _, f := range list {
+	for _, f := range r.spoiled.inForce[client] {
 		all.Also = append(all.Also, *f)
 	}
 	r.must(r.Admin.SetFaults(r.life, client, all))
+}
+
+func (r *rig) killStore() {
+	r.spoiled.mu.Lock()
+	defer r.spoiled.mu.Unlock()
+	r.spoiled.down = true
+	r.Store.Kill()
+}
+
+// reviveStore also tells the store of the faults in force, which it has forgotten.
+func (r *rig) reviveStore() {
+	r.spoiled.mu.Lock()
+	defer r.spoiled.mu.Unlock()
+	if !r.must(r.Store.Restart(r.life)) {
+		return
+	}
+	r.spoiled.down = false
+	for client := range r.spoiled.inForce {
+		r.tellStore(client)
+	}
 }
 
 // sparesReads says that gets, heads and listings are answered as usual.

@@ -296,6 +296,6 @@ func (t *turn) troubleStore(m *member) (mend func()) {
 }
 
 func (t *turn) restartStore() {
-	heal := t.inflict(storeRestart, history.Storeless, nil, t.Store.Kill)
-	t.endure(func() { heal(func() { t.must(t.Store.Restart(t.life)) }) })
+	heal := t.inflict(storeRestart, history.Storeless, nil, t.killStore)
+	t.endure(func() { heal(t.reviveStore) })
 }
