@@ -151,3 +151,81 @@ At d702adb, with the catalog's growth mended: 253 takeovers and hand-overs, 144 
 | small objects kept for ever | 462 | 1,219 |
 
 No sample counted a lingering object. The median of objects moved by 9% here too, downwards, so that check can still fail by chance. The count of lingering objects will then tell which it was.
+
+## After the review's fixes
+
+An independent check of 0ee0fc0, by someone who wrote none of it: nine default fault runs with Java and librdkafka, on separate machines of eight cores.
+The seeds were fixed beforehand, and none was run twice. **Seven runs passed, and two failed.** In the eight that reached their audit, no event was lost, repeated,
+reordered or altered.
+
+| seed | options | takeovers | acknowledged | slowest to be readable | verdict on 34 promises |
+|---|---|--:|--:|--:|---|
+| 1006 | `--secure --zones 2` | 333 | 1,068,583 | 1.978 s | all kept |
+| 1008 | | 357 | 995,159 | 1.476 s | all kept |
+| 2001 | `--secure --zones 2` | 65 | 275,052 | 1.920 s until 201 s | **librdkafka's group rebalanced, and then the rig itself failed** |
+| 2002 | `--node-flag=--producer-expiry=200ms` | 394 | 1,035,571 | 1.561 s | all kept |
+| 2003 | | 363 | 844,228 | **2.004 s** | all kept, with that probe put down to a starved machine |
+| 2004 | `--secure --zones 2` | 336 | 951,533 | 1.710 s | **a dead member's partition was read again too late** |
+| 2005 | `--node-flag=--producer-expiry=200ms` | 325 | 1,068,680 | 1.467 s | all kept |
+| 2006 | | 338 | 941,786 | 1.496 s | all kept |
+| 2007 | | 413 | 1,081,728 | 1.840 s | all kept |
+
+Seeds 1006 and 1008 [failed at 891cb17](a-lifeline.md). The deck has gained an episode since, so they no longer deal the same faults, and their passing does not show that those failures are mended.
+
+### A second checker
+
+A throw-away program that shares no code with the checker caught all 14 errors that were planted in a shorter history. It then took the eight audits' 7,188,794 events for the truth.
+
+| looked for | among | found |
+|---|--:|---|
+| a lost event, or an ack at a wrong offset | 7,987,266 acks | none |
+| an ack with offset -1 | the same | none; librdkafka inferred two more acks, and both events are stored |
+| a gap, a duplicate or disorder | 7,188,794 events | none |
+| a partial batch | 1,106,316 batches sent | none |
+| readers that differ, or a reader that skips | 44,786,790 events read | none; all six groups of each run got every acknowledged event |
+| a stale commit, or a stale latest offset | 35,122 and 740,903 answers | none |
+| an ack during an outage of the store | 224,829 events sent in one | none, nor any commit; 1,124 probes were refused, all within 5 s |
+| an event that was not readable within 2 s | 34,671 probes | 63, below |
+
+| late probes | when |
+|--:|---|
+| 46 | the store was not answering reads as usual |
+| 6 | no node had been running and healthy for 3 s |
+| 10 | the owner was cut off from clients (8) or had little bandwidth (2). By way of Metadata they took 2.1 to 4.7 s. A healthy node that was asked directly served each within 1.43 s. |
+| 1 | seed 2003: the store took no puts, and a node was killed. It took 2.004 s, while the node that served it waited up to 70 ms at a time for a core. |
+
+The last eleven meet the promise's condition. The ten count as kept only because of the direct read, **which no stock client makes**.
+The checker left 1,604 probes unjudged, or 4.6%. It also excused ten rebalances of Java's steady group, in seven runs, as outside that promise's conditions.
+
+### What failed
+
+None of these three was fixed at 0ee0fc0.
+
+**Seed 2004: a franz-go member kept dialling a coordinator that had stopped.** In a group of the consumer protocol, with a 45 s session, a member died at 264.1 s. The coordinator removed
+it in time: one survivor read its share after 48.2 s. The other read its share after 66.7 s, against a bound of 60 s. The coordinator had got SIGTERM at 310.0 s, and that survivor went on
+0.6 s after the node was back at the same address.
+
+We first suspected `bench.Patient`. But in franz-go 1.22.4 this protocol's heartbeat does not forget its coordinator when a dial is refused, as a commit does. We stopped one node of three under members that commit nothing:
+
+| members whose coordinator stopped | | longest time without a heartbeat |
+|---|--:|--:|
+| those that also read from that node | 2 | 1.1 s |
+| those that read from another node, with or without `bench.Patient` | 6 | 26 s, until we stopped watching |
+
+The history has no heartbeats, so that this happened in seed 2004 is inferred. We expect such a member to lose its session if the node stays away, which the fault run cannot show: that episode brings each node back in about 20 s.
+
+**Seed 2001: stock librdkafka gave its session up, though its coordinator was not frozen.** One node froze at 112.7 s, for 150 s. The coordinator, another node, was killed at 119.1 s, and its lanes were taken within 1.5 s.
+The consumer's log shows it dialling the dead node, while three Metadata requests waited 60 s on the frozen one. Its session ended at 163.5 s, and it had partitions again at 176.9 s.
+We infer that it could not change coordinators without that Metadata. [The lifeline](a-lifeline.md#what-is-left) does not list this case.
+
+**Seed 2001: the rig failed.** "No checkpoints" runs on through later episodes. It ended at 203.0 s, while "store restart" had the store down. The rig could not tell the store, took that for a failure of its own,
+and closed its proxies. So that run has no audit, and says nothing of loss. "No deletes" and "no packs" could end a run in the same way. a9fd81d changes the rig for this; these runs were before it.
+
+### What these runs do not bear on
+
+- The brief's scale: they have five nodes, 48 partitions and about 1,500 events a second, for twelve minutes. Nor do they have a catch-up storm, 14 days of history, or Amazon's S3.
+- The bounds on a segment's size, a flood of new producers, a node started without the security flags, renewed credentials, damaged bodies and objects, clock jumps, and upgrades. Other tests have those.
+- The stalls of 0.75, 1.5 and 2.5 s, fights over lanes, and the README's figures, which are for `make failover` and `make bench`.
+- "A dead member is gone within its session and 8.5 s": the checker allows 15 s until its partitions are read. Seed 1008 took 8.6 s.
+- Both checkers read the same history, in which the rig has already turned each event's bytes into an id. Loss and partial batches are looked for in the main topic alone.
+- Some promises get few trials. Seed 1006 judged one cut from clients, two nodes whose segments never land, and four partitions of dead members.
