@@ -113,7 +113,7 @@ func TestANudgeSparesALifeline(t *testing.T) {
 	s.fake.change(func() { s.fake.lifeline.holds = true })
 	c := s.dial()
 	c.introduce("librdkafka", "2.16.1")
-	s.nudges.Add(1)
+	s.silences.Add(1)
 	if got := c.fetch(fetchRequestAt(12, 0, 0)); got[0].ErrorCode != 0 || got[1].ErrorCode != codeRetry {
 		t.Errorf("got %+v", got)
 	}

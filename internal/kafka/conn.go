@@ -45,14 +45,14 @@ type conn struct {
 
 	// These belong to the fetch whose turn has come. nudges is the server's count when it last looked.
 	session *fetchSession
-	nudges  uint32
+	nudges  nudgeCounts
 
 	// lastHeartbeat is the last that the coordinator accepted, if any.
 	lastHeartbeat atomic.Pointer[acceptedHeartbeat]
 }
 
 func (s *Server) open(accepted *transport.Conn) transport.Protocol {
-	c := &conn{Conn: accepted, id: rand.Uint64(), server: s, accepted: s.now(), nudges: s.nudges.Load()}
+	c := &conn{Conn: accepted, id: rand.Uint64(), server: s, accepted: s.now(), nudges: s.nudgeCounts()}
 	c.ctx = context.WithValue(s.ctx, connKey{}, c)
 	if s.config.Guard == nil {
 		c.caller.Store(auth.Unrestricted)

@@ -13,6 +13,7 @@ import (
 // fails. So it waits out its timeouts there, though the lanes have long had new owners, and
 // librdkafka loses its session. The living nodes therefore nudge it: each refuses one partition of
 // one fetch, with the code that makes it look again. See journal/failing-by-chance.md.
+// franz-go needs the same when a node departs in any other way: only Metadata makes it forget a coordinator.
 
 const (
 	// nudgeDelay is about what a takeover needs, so that any node's Metadata has the news by then.
@@ -21,7 +22,33 @@ const (
 	minNudgeInterval = 5 * time.Second
 	// silencePollInterval is how often the silent nodes are looked at.
 	silencePollInterval = 100 * time.Millisecond
+	// departureMemory outlasts the longest that a nudge is put off.
+	departureMemory = 2 * (nudgeDelay + minNudgeInterval)
 )
+
+type nudgeCounts struct{ silences, departures uint32 }
+
+func (s *Server) nudgeCounts() nudgeCounts {
+	return nudgeCounts{s.silences.Load(), s.departures.Load()}
+}
+
+// lastListed says when each node was last among the brokers.
+type lastListed map[int32]instant
+
+// departed returns the nodes that were among the brokers lately, and are no longer.
+func (l lastListed) departed(brokers []Broker, now instant) (ids []int32) {
+	for _, b := range brokers {
+		l[b.ID] = now
+	}
+	for id, at := range l {
+		if now-at > departureMemory {
+			delete(l, id)
+		} else if at < now {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
 
 // A nudgeSchedule calls for one nudge each time that a node falls silent, and puts off any that
 // would come too soon after the last.
@@ -51,7 +78,8 @@ func newNudgeSchedule() *nudgeSchedule {
 }
 
 func (s *Server) nudgeUntilShutdown() {
-	schedule, ticker := newNudgeSchedule(), time.NewTicker(silencePollInterval)
+	silences, departures, listed := newNudgeSchedule(), newNudgeSchedule(), lastListed{}
+	ticker := time.NewTicker(silencePollInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -59,8 +87,12 @@ func (s *Server) nudgeUntilShutdown() {
 			return
 		case <-ticker.C:
 		}
-		if schedule.due(s.backend.Silent(), s.now()) {
-			s.nudges.Add(1)
+		now := s.now()
+		if silences.due(s.backend.Silent(), now) {
+			s.silences.Add(1)
+		}
+		if departures.due(listed.departed(s.backend.Brokers(), now), now) {
+			s.departures.Add(1)
 		}
 	}
 }
@@ -68,8 +100,10 @@ func (s *Server) nudgeUntilShutdown() {
 // nudge refuses a partition that could have been read, if the connection is owed that. The fetch
 // then has fewer reads than partitions, and so does not wait. A lifeline is spared, since the refusal would end it.
 func (f *fetch) nudge(p *fetchPartition, partition format.Partition) {
-	c, nudges := f.call.conn, f.server.nudges.Load()
-	if p.code != 0 || c.nudges == nudges || !c.gets(workaround.Nudge) {
+	c, nudges := f.call.conn, f.server.nudgeCounts()
+	owed := c.nudges.silences != nudges.silences && c.gets(workaround.Nudge) ||
+		c.nudges.departures != nudges.departures && c.gets(workaround.NudgeOnDeparture)
+	if p.code != 0 || !owed {
 		return
 	}
 	if holds, _ := f.lifeline(partition); !holds {

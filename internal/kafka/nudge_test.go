@@ -69,3 +69,19 @@ func TestNudgesWaitForTheTakeoverAndAreSpacedOut(t *testing.T) {
 		}
 	}
 }
+
+func TestEachDepartureCallsForOneNudge(t *testing.T) {
+	var got []instant
+	schedule, listed := newNudgeSchedule(), lastListed{}
+	for now := instant(0); now < time.Minute; now += silencePollInterval {
+		brokers := []Broker{{ID: 1}, {ID: 2}, {ID: 3}}
+		brokers = brokers[:max(1, 3-int(now/time.Second))]
+		if schedule.due(listed.departed(brokers, now), now) {
+			got = append(got, now)
+		}
+	}
+	first := time.Second + nudgeDelay
+	if want := []instant{first, first + minNudgeInterval}; !slices.Equal(got, want) || len(listed) != 1 {
+		t.Errorf("nudges at %v, want %v; %d nodes are remembered", got, want, len(listed))
+	}
+}

@@ -51,8 +51,8 @@ type Server struct {
 	metrics        *metrics
 	recognizer     *workaround.Recognizer
 	partitionLists partitionLists
-	// nudges counts the times that consumers were to be nudged.
-	nudges atomic.Uint32
+	// These count the times that consumers were to be nudged, by cause.
+	silences, departures atomic.Uint32
 
 	ctx        context.Context // ends with Shutdown
 	background sync.WaitGroup

@@ -10,6 +10,7 @@ const (
 	RepeatHeartbeat
 	NoRacks
 	Nudge
+	NudgeOnDeparture
 	Lifeline
 	OwnersForWriters
 	LateRetries
@@ -73,6 +74,12 @@ var table = []workaround{
 		name: "nudge", member: Nudge, affects: []releases{java.all(), librdkafka.all(), franzGo.all()},
 		problem: "A consumer asks for Metadata only when a request fails, so it waits out its timeouts on a frozen node.",
 		remedy:  "Each other node answers one partition of one fetch with NOT_LEADER_OR_FOLLOWER, though it still serves it.",
+		code:    "kafka/nudge.go", journal: "failing-by-chance.md#nudges",
+	},
+	{
+		name: "nudge-on-departure", member: NudgeOnDeparture, affects: []releases{franzGo.all()},
+		problem: "A member of the consumer protocol that commits nothing keeps dialling a stopped coordinator, and loses its session.",
+		remedy:  "It is also nudged when a node is killed or leaves.",
 		code:    "kafka/nudge.go", journal: "failing-by-chance.md#nudges",
 	},
 	{

@@ -26,8 +26,8 @@ func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 		{"librdkafka", "2.4.0"}:                             anyLibrdkafka,
 		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | AlwaysRelay | Lifeline | RepeatHeartbeat,
 		{"some-wrapper", "v9.0.0-librdkafka-v1.9.0"}:        anyLibrdkafka,
-		{"kgo", "v1.22.3"}:                                  Nudge | NeverRelay,
-		{"kgo", "v1.100.0"}:                                 Nudge | AlwaysRelay,
+		{"kgo", "v1.22.3"}:                                  Nudge | NudgeOnDeparture | NeverRelay,
+		{"kgo", "v1.100.0"}:                                 Nudge | NudgeOnDeparture | AlwaysRelay,
 		{"sarama", "v1.46.0"}:                               0,
 		{"", ""}:                                            0,
 	} {
@@ -68,7 +68,7 @@ func TestAClientIsLoggedOnceAndCountedEachTime(t *testing.T) {
 		r.Recognize("kgo", "v1.22.4")
 		r.Recognize("sarama", "v1.46.0")
 	}
-	if got := log.String(); strings.Count(got, "\n") != 2 || !strings.Contains(got, "software=kgo version=v1.22.3 workarounds=nudge,never-relay\n") {
+	if got := log.String(); strings.Count(got, "\n") != 2 || !strings.Contains(got, "software=kgo version=v1.22.3 workarounds=nudge,nudge-on-departure,never-relay\n") {
 		t.Errorf("the log has\n%s", got)
 	}
 	families, _ := registry.Gather()
@@ -76,7 +76,7 @@ func TestAClientIsLoggedOnceAndCountedEachTime(t *testing.T) {
 	for _, metric := range families[0].Metric {
 		counts[metric.Label[0].GetValue()] = metric.Counter.GetValue()
 	}
-	if got := fmt.Sprint(counts); got != "map[always-relay:3 never-relay:3 nudge:6]" {
+	if got := fmt.Sprint(counts); got != "map[always-relay:3 never-relay:3 nudge:6 nudge-on-departure:6]" {
 		t.Errorf("the counts are %s", got)
 	}
 }

@@ -5,10 +5,12 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -44,6 +46,76 @@ func TestAPlainMemberOutlivesItsCoordinatorWithoutARebalance(t *testing.T) {
 	readMore()
 	if len(cluster.Running()) != 2 || assignments.Load() != 1 {
 		t.Errorf("%d nodes are left, and the member was assigned its partitions %d times", len(cluster.Running()), assignments.Load())
+	}
+}
+
+// heartbeatHook counts the consumer protocol's heartbeats that were answered, by broker id.
+type heartbeatHook struct{ answeredBy sync.Map }
+
+func (h *heartbeatHook) OnBrokerE2E(broker kgo.BrokerMetadata, key int16, e kgo.BrokerE2E) {
+	if key == kmsg.ConsumerGroupHeartbeat.Int16() && e.Err() == nil {
+		h.answeredBy.Store(broker.NodeID, true)
+	}
+}
+
+func (h *heartbeatHook) await(ctx context.Context, t *testing.T, brokers int) {
+	for answered := 0; answered < brokers; time.Sleep(50 * time.Millisecond) {
+		must(t, ctx.Err())
+		answered = 0
+		for range h.answeredBy.Range {
+			answered++
+		}
+	}
+}
+
+// It commits nothing and reads from another node, so only its heartbeats fail, and franz-go does not look again for those.
+func TestAnIdleMemberFindsItsNextCoordinator(t *testing.T) {
+	for name, stop := range map[string]func(*localcluster.Node){
+		"killed":     (*localcluster.Node).Kill,
+		"terminated": func(node *localcluster.Node) { node.Terminate() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx := begin(t)
+			cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true})
+			payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+			payments.produce(ctx, cluster.Brokers(), 1)
+			ask := admin(t, cluster.Brokers())
+			var coordinator kadm.FindCoordinatorResponse
+			for i, apart := 0, false; !apart; i++ {
+				metadata, err := ask.Metadata(ctx, payments.name)
+				must(t, err)
+				group := "ledger-" + strconv.Itoa(i)
+				coordinator = ask.FindGroupCoordinators(ctx, group)[group]
+				must(t, coordinator.Err)
+				apart = coordinator.NodeID != metadata.Topics[payments.name].Partitions[0].Leader
+			}
+			var heartbeats heartbeatHook
+			var assignments atomic.Int32
+			member := connect(t, cluster.Brokers(), kgo.ConsumerGroup(coordinator.Name), kgo.ConsumeTopics(payments.name),
+				kgo.ServerSideBalancer(), kgo.DisableAutoCommit(), kgo.WithHooks(&heartbeats),
+				kgo.OnPartitionsAssigned(func(_ context.Context, _ *kgo.Client, got map[string][]int32) { assignments.Add(int32(len(got))) }))
+			receive(ctx, t, member)
+			go func() {
+				for ctx.Err() == nil && !member.PollFetches(ctx).IsClientClosed() {
+					continue
+				}
+			}()
+
+			heartbeats.answeredBy.Clear()
+			heartbeats.answeredBy.Store(coordinator.NodeID, true)
+			for _, node := range cluster.Running() {
+				if node.KafkaAddr == net.JoinHostPort(coordinator.Host, strconv.Itoa(int(coordinator.Port))) {
+					stop(node)
+				}
+			}
+			// Past its session the member would be dropped, though it is alive.
+			session, cancel := context.WithTimeout(ctx, 45*time.Second)
+			defer cancel()
+			heartbeats.await(session, t, 2)
+			if assignments.Load() != 1 {
+				t.Errorf("the member was assigned its partition %d times", assignments.Load())
+			}
+		})
 	}
 }
 
