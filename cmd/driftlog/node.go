@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/batch"
 	"driftlog/internal/cli"
+	"driftlog/internal/cluster"
 	"driftlog/internal/console"
 	"driftlog/internal/lane"
 	"driftlog/internal/node"
@@ -68,6 +69,9 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IntVar(&config.Limits.Window, "flush-window", config.Limits.Window, "how many of a lane's puts may be in flight; leave it alone, except to experiment")
 	flags.IntVar(&config.Limits.SavedFlushes, "flush-savings", config.Limits.SavedFlushes,
 		"how many flushes a quiet lane saves up, to make without waiting")
+	config.LaneLoadBytes = cluster.DefaultLaneLoad
+	flags.Var((*cli.ByteSize)(&config.LaneLoadBytes), "lane-load", "the load a second, in bytes plus 1 KiB a batch, that is worth a lane; 0 for a lane a node")
+	flags.Lookup("lane-load").Hidden = true
 	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: none, late, always (a busy lane's flushes at once, and half as many), or auto (always while the store has stragglers or a consumer commits in series, else late)")
 	flags.DurationVar(&config.Limits.Spills.IdleFor, "producer-expiry", config.Limits.Spills.IdleFor,
 		"how long an idle producer is kept in memory; after that its next append waits for a read from the store")

@@ -39,6 +39,8 @@ type Local struct {
 	CatalogSlots int64
 	Lanes        int
 	WriteVersion format.Version
+	// LaneLoad is how much of what a [Meter] counts is worth a lane. Zero means a lane for each node.
+	LaneLoad int64
 	// Serving says that some client, even a health check, has reached the node lately.
 	Serving bool
 	Clients Clients

@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// DefaultLaneLoad is about 40,000 events of 1 KB a second, each a batch: what an owner with four cores carries with ease.
+	DefaultLaneLoad = 80 << 20
 	// MeterInterval is how often a Meter expects Roll.
 	MeterInterval = time.Second
 	// steadyAfter is how long a lane must have been measured for its load to be acted on.

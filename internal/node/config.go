@@ -33,6 +33,9 @@ type Config struct {
 	Twins           store.TwinPolicy
 	Security        Security
 	Logger          *slog.Logger
+
+	// LaneLoadBytes is [cluster.Local.LaneLoad].
+	LaneLoadBytes int64
 }
 
 func (c Config) validate() error {

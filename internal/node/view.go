@@ -48,6 +48,7 @@ func (n *Node) local() cluster.Local {
 		Store:        n.store.Health(),
 		CatalogSlots: snapshot.Slots(),
 		Lanes:        snapshot.Lanes(),
+		LaneLoad:     n.config.LaneLoadBytes,
 		WriteVersion: n.WriteVersion(),
 		Serving:      n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
 		Clients:      cluster.Clients(n.visits.Take()),
