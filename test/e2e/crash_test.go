@@ -5,9 +5,6 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
-	"net"
-	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -142,7 +139,8 @@ func TestARetryGetsItsOriginalOffsetFromAnotherNode(t *testing.T) {
 	}
 	send(0)
 	send(1)
-	send(0).Kill()
+	send(0)
+	ownerOf(ctx, t, cluster, payments.name).Kill()
 	for _, sequence := range []int32{1, 0, 2} {
 		send(sequence)
 	}
@@ -174,14 +172,8 @@ func sendBatch(ctx context.Context, cluster *localcluster.Cluster, client *kgo.C
 		return 0, nil, err
 	}
 	leader := view.Topics[name].Partitions[0].Leader
-	var owner *localcluster.Node
-	for _, broker := range view.Brokers {
-		address := net.JoinHostPort(broker.Host, strconv.Itoa(int(broker.Port)))
-		if i := slices.Index(cluster.Brokers(), address); i >= 0 && broker.NodeID == leader {
-			owner = cluster.Running()[i]
-		}
-	}
-	if owner == nil {
+	server := runningNode(cluster, view.Brokers, leader)
+	if server == nil {
 		return 0, nil, fmt.Errorf("the leader, broker %d, is not running", leader)
 	}
 	request := kmsg.NewPtrProduceRequest()
@@ -193,5 +185,5 @@ func sendBatch(ctx context.Context, cluster *localcluster.Cluster, client *kgo.C
 		return 0, nil, err
 	}
 	result := response.Topics[0].Partitions[0]
-	return result.BaseOffset, owner, kerr.ErrorForCode(result.ErrorCode)
+	return result.BaseOffset, server, kerr.ErrorForCode(result.ErrorCode)
 }
