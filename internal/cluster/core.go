@@ -68,6 +68,7 @@ type Core struct {
 	knock           knock
 	balance         balance
 	health          health
+	seating         seating
 	// unwilling is since when this node has wanted to be rid of its lanes.
 	unwilling lasting
 
@@ -108,6 +109,7 @@ func NewCore(self format.Member, now time.Duration) *Core {
 		links:   map[format.NodeID]*link{},
 		claims:  map[format.LaneID]*format.Claim{},
 		warm:    map[format.LaneID]format.Epoch{},
+		seating: seating{fed: map[format.LaneID]bool{}},
 		dirty:   true,
 	}
 	c.Settle()

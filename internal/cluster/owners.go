@@ -63,10 +63,14 @@ func (c *Core) decide() {
 			// With nobody in reach it may be we who are cut off, and the old standby is the one that is warm.
 			claim.Standby = cmp.Or(c.chooseStandby(), claim.Standby)
 		}
+		if !unwilling {
+			c.preferMember(claim)
+		}
 		worthWaiting := c.canStandBy(claim.Standby) && !slices.Contains(c.members[claim.Standby].Warm, id)
 		claim.HandingOver = claim.HandingOver || overdue || unwilling && !worthWaiting
 	}
 	c.rebalance()
+	c.takeSeat()
 }
 
 func (c *Core) condition() format.Condition {

@@ -72,8 +72,8 @@ func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, successor forma
 	if len(r.Holdings.Partitions) == 0 && v.Delivered(r.Lane) {
 		return
 	}
-	v.Awaited = v.Awaited || lasted < readersWait
-	soon := reader == v.Self && lasted >= prepareAfter || len(v.Members) <= fewReaders && lasted >= readersWait
+	v.Awaited = v.Awaited || lasted < readersWait && len(route.Crew) == 0
+	soon := (reader == v.Self || slices.Contains(route.Crew, v.Self)) && lasted >= prepareAfter || len(v.Members) <= fewReaders && lasted >= readersWait
 	// A node that has lost all of many others waits for readers to come, as it waits to take their lanes.
 	route.Mirror = soon && lasted < readersWait+changeOfHands && (successor == c.self.ID || !c.lonely())
 }

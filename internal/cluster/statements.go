@@ -89,7 +89,7 @@ func (c *Core) restate() {
 		next.Claims = append(next.Claims, *c.claims[lane])
 	}
 	last := c.stated()
-	if next.Condition == last.Condition && next.CatalogSlots == last.CatalogSlots && next.Reading.Equal(last.Reading) &&
+	if next.Condition == last.Condition && next.Seat == last.Seat && next.CatalogSlots == last.CatalogSlots && next.Reading.Equal(last.Reading) &&
 		slices.Equal(next.Hears, last.Hears) && slices.Equal(next.Claims, last.Claims) && slices.Equal(next.Warm, last.Warm) {
 		return
 	}

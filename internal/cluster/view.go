@@ -34,6 +34,8 @@ type View struct {
 	// with its former neighbours first, because not all their heartbeats may be read.
 	Members, Unreachable []*format.Member
 	Lanes                []Route
+	// Crews says that the write version has them, so nodes serve partitions that they do not own.
+	Crews bool
 	// Able counts the nodes that can take a lane.
 	Able int
 	// CatalogSlots is the longest catalog that any node has seen.
@@ -62,6 +64,8 @@ type View struct {
 
 	places map[format.Partition]Place
 	digest uint64
+	// busyLanes counts those that have partitions.
+	busyLanes int
 }
 
 // DoubtsCatalog reports whether a node that has so many of the catalog's slots, and last read on
@@ -74,6 +78,8 @@ func (v *View) DoubtsCatalog(slots int64, earlier *View) bool {
 type Route struct {
 	// Owner is nil if clients have nowhere to go for now.
 	Owner *format.Member
+	// Crew are the members that serve its clients, by broker id. They go on doing so while it changes hands.
+	Crew  []*format.Member
 	Epoch format.Epoch
 	// Holdings are the newest known, which may be from an earlier epoch.
 	Holdings *format.Holdings
@@ -186,6 +192,7 @@ func (c *Core) plan() *View {
 			v.Silent = append(v.Silent, m.Broker)
 		}
 	}
+	c.planCrews(v)
 	c.planChanges(v)
 	c.planHealth(v)
 	c.planReaders(v, successors)
@@ -278,6 +285,9 @@ func (c *Core) peersToDial(v *View) []*format.Member {
 		if standby := c.members[claim.Standby]; standby != nil {
 			dial = append(dial, standby.Member)
 		}
+	}
+	if seat := v.Self.Seat; seat.Taken && v.Lane(seat.Lane).Owner != nil {
+		dial = append(dial, v.Lane(seat.Lane).Owner)
 	}
 	if c.balance.receiver != nil {
 		dial = append(dial, c.balance.receiver.Member)

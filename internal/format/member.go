@@ -86,7 +86,23 @@ type Member struct {
 	Claims  []Claim
 	Warm    []LaneID
 	Reading Reading
+	Seat    Seat
 }
+
+// A Seat is a node's place in the crew of a lane that it does not own. The zero Seat is none.
+type Seat struct {
+	Taken bool
+	Lane  LaneID
+	// Serving says that the node is in touch with the lane, so clients may be sent to it.
+	Serving bool
+}
+
+func (e *Encoder) seat(s Seat) {
+	e.Lane(s.Lane)
+	e.Bool(s.Serving)
+}
+
+func (d *Decoder) seat() Seat { return Seat{true, d.Lane(), d.Bool()} }
 
 // CompareID is for searching members that are in order.
 func CompareID(m *Member, id NodeID) int { return cmp.Compare(m.ID, id) }
@@ -203,7 +219,10 @@ func DecodeHeartbeat(object []byte) (Heartbeat, error) {
 
 func (m *Member) tagged() []tagged {
 	missed := slices.ContainsFunc(m.Claims, func(c Claim) bool { return c.MissedCheckpoints > 0 })
-	return []tagged{{1, MissedCheckpoints, missed, m.encodeMissedCheckpoints, m.decodeMissedCheckpoints}}
+	return []tagged{
+		{1, MissedCheckpoints, missed, m.encodeMissedCheckpoints, m.decodeMissedCheckpoints},
+		taggedValue(3, Crews, &m.Seat, (*Encoder).seat, (*Decoder).seat),
+	}
 }
 
 func (m *Member) encodeMissedCheckpoints(e *Encoder) {

@@ -37,6 +37,7 @@ const (
 	RollCalls
 	LongFeeds
 	MissedCheckpoints
+	Crews
 )
 
 // features says since when each may be used, and what an operator has to live with until then.
@@ -57,6 +58,7 @@ var features = [...]struct {
 	LongFeeds:       {2, ""},
 
 	MissedCheckpoints: {2, "while checkpoints cannot be written, reads after a failure take ever longer"},
+	Crews:             {2, "each node has a lane of its own, whatever the load, and serves only that lane's partitions"},
 }
 
 // Since is the first version that has the feature.
