@@ -17,6 +17,8 @@ import (
 const (
 	// maxMembers bounds the headers that an owner sends, in a large cluster with few lanes.
 	maxMembers = 31
+	// memberLoad is the least that is worth a member, unless there is a partition for it.
+	memberLoad = 1 << 20
 	// A member goes to another crew only if the nodes there are this many percent as busy as those it leaves would be.
 	reseatPercent = 125
 	// It waits so long first, or reseatSoon if that crew has no member. A crew that has lost one usually gets it back.
@@ -80,6 +82,11 @@ type crew struct {
 // burden is the load on each of the crew's nodes, if it had so many more members.
 func (k *crew) burden(more int) int64 { return max(k.Load, idleLoad) / int64(1+len(k.members)+more) }
 
+// hasRoom reports whether the lane has work for another member. One quiet partition is served by its owner alone.
+func (k *crew) hasRoom() bool {
+	return len(k.members) < min(maxMembers, max(len(k.Holdings.Partitions)-1, int(k.Load/memberLoad)))
+}
+
 // crews seats the free nodes in proportion to the lanes' loads, and moves as few as it can.
 func (c *Core) crews() (crews []*crew) {
 	byLane, owners := map[format.LaneID]*crew{}, map[format.NodeID]bool{}
@@ -117,7 +124,7 @@ func (c *Core) crews() (crews []*crew) {
 // neediest is the crew with room whose nodes are the busiest, or nil.
 func neediest(crews []*crew) (found *crew) {
 	for _, k := range crews {
-		if len(k.members) < maxMembers && (found == nil || k.burden(0) > found.burden(0)) {
+		if k.hasRoom() && (found == nil || k.burden(0) > found.burden(0)) {
 			found = k
 		}
 	}

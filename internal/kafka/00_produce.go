@@ -47,10 +47,11 @@ func produceCost(frameBytes int) int {
 // A produce is a Produce request. It lives until the lanes have returned all its batches, which
 // may be long after its call was answered with a timeout.
 type produce struct {
-	promise transport.Promise
-	conn    *conn
-	call    *call // for EncodeReply alone, once the lanes have the batches
-	version int16
+	promise  transport.Promise
+	conn     *conn
+	call     *call // for EncodeReply alone, once the lanes have the batches
+	version  int16
+	clientID string
 
 	acks          int16
 	transactional bool
@@ -174,7 +175,7 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 	if !c.conn.produced.Load() {
 		c.conn.produced.Store(true)
 	}
-	p.conn, p.call, p.version = c.conn, c, c.version
+	p.conn, p.call, p.version, p.clientID = c.conn, c, c.version, c.clientID
 	p.appends = slices.Grow(p.appends, len(p.partitions))
 	for ref, partitions := range p.eachTopic {
 		for i := range partitions {
@@ -258,10 +259,11 @@ func (p *produce) redirect() {
 		awaitOwners(ctx)
 	}
 
+	routes := p.conn.mapFor(p.clientID)
 	for i := range p.partitions {
 		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) && p.version >= produceHintsVersion {
 			// A partition that is about to move is still said to be here. One that has just come is news.
-			if hint := p.brokers.hint(s.backend, a.Partition); hint.id != s.backend.Self().ID || ownerless[a.Partition] {
+			if hint := p.brokers.hint(routes, a.Partition); hint.id != s.backend.Self().ID || ownerless[a.Partition] {
 				p.partitions[i].hint = hint
 			}
 		}

@@ -270,7 +270,7 @@ func (f *fetch) judge() {
 		err := p.read.Err
 		p.code = partitionCode(err)
 		if misdirected(err) && f.takesHint(p.read.Partition) {
-			p.hint = f.brokers.hint(f.server.backend, p.read.Partition)
+			p.hint = f.brokers.hint(f.call.clientMap(), p.read.Partition)
 		}
 		if misdirected(err) {
 			f.sendBack(p)

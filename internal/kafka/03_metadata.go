@@ -1,5 +1,6 @@
-// Metadata, v0 to v13. Topics are never created by being asked about. A partition's replicas are
-// its lane's owner and its relays, since Java's client follows an owner only to a replica. All are
+// Metadata, v0 to v13. Topics are never created by being asked about. A partition's leader is the
+// client's node in its lane's crew (maps.go). Its replicas are the lane's owner, always first, then that leader,
+// and the nodes that serve it in other zones, since Java's client is steered only to a replica. All are
 // called in sync, so that no tool reports a partition as under-replicated.
 
 package kafka
@@ -47,19 +48,23 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	callOf(ctx).AwaitTurn()
 	defer connOf(ctx).noteMetadata()
 
-	resp := metadataReply{kmsg.NewPtrMetadataResponse(), make([]partitionList, len(topics))}
+	resp := metadataReply{kmsg.NewPtrMetadataResponse(), make([][]byte, len(topics)), true}
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
-	routes := s.newRouteView()
+	routes, own := s.newRouteView(), callOf(ctx).clientMap()
 	for i, found := range topics {
 		if found.topic != nil {
-			resp.lists[i] = s.partitionList(partitionListKey{found.topic, req.Version, onlyWrites}, req.IsFlexible())
-		}
-		for _, broker := range resp.lists[i].brokers {
-			routes.list(broker)
+			list := s.partitionList(partitionListKey{found.topic, req.Version, onlyWrites}, req.IsFlexible())
+			resp.lists[i], resp.shared = list.encodedFor(own.picks), own.picks == nil
+			for _, broker := range list.brokers {
+				routes.list(broker)
+			}
 		}
 		topic := found.metadata()
 		topic.AuthorizedOperations = found.operations(ctx, req.IncludeTopicAuthorizedOperations)
 		resp.Topics = append(resp.Topics, topic)
+	}
+	for _, broker := range own.picked() {
+		routes.list(broker)
 	}
 	resp.AuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
 	for _, broker := range routes.brokers {

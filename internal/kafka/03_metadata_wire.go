@@ -1,25 +1,71 @@
 package kafka
 
 import (
+	"slices"
 	"sync"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/format"
 	"driftlog/internal/transport"
 )
 
 // When a node fails, all its clients ask the others for Metadata, again and again, just as those
-// need their cores for the takeover. So a topic's partitions are encoded once for each version of
-// the routes, and all replies share the bytes. See journal/readable.md.
+// need their cores for the takeover. So a topic's partitions are looked up and encoded once for each version of
+// the routes. Replies share those bytes, or copy them with their own client's leaders. See journal/readable.md.
 
 // minSharedBytes is the least that is worth a piece of its own in a reply.
 const minSharedBytes = 4 << 10
 
 // A partitionList is a topic's partitions as one version of Metadata has them, and the nodes that they name.
 type partitionList struct {
-	encoded []byte
-	brokers []Broker
+	partitionListKey
+	flexible bool
+	encoded  []byte
+	brokers  []Broker
+	routes   []listedRoute
+}
+
+// A listedRoute is one partition of a list, before any client's map is applied.
+type listedRoute struct {
+	lane format.LaneID
+	// placed says that the lane is known, and served that replicas begins with a Leader or a Server.
+	placed, served bool
+	leaderEpoch    int32
+	replicas       []int32
+}
+
+// encodedFor returns the shared bytes if there is no map.
+func (l partitionList) encodedFor(picks Map) []byte {
+	if picks == nil {
+		return l.encoded
+	}
+	const memberBytes = 8 // as a replica, and in sync
+	e := encoder{buf: make([]byte, 0, len(l.encoded)+memberBytes*len(l.routes)), flexible: l.flexible}
+	e.length(len(l.routes))
+	var replicas []int32
+	for i, route := range l.routes {
+		p := kmsg.MetadataResponseTopicPartition{Partition: int32(i), LeaderEpoch: route.leaderEpoch}
+		picked := false
+		if route.placed {
+			p.Leader, picked = picks.Pick(route.lane, format.Partition{Topic: l.topic.ID, Index: p.Partition})
+		}
+		switch replicas = append(replicas[:0], route.replicas...); {
+		case !picked && route.served:
+			p.Leader = replicas[0]
+		case !picked:
+			p.Leader, p.ErrorCode = -1, kerr.LeaderNotAvailable.Code
+		case !route.served:
+			replicas = append(replicas[:0], p.Leader)
+		case !slices.Contains(replicas, p.Leader):
+			replicas = append(replicas, p.Leader)
+		}
+		p.Replicas, p.ISR = replicas, replicas
+		e.metadataPartition(&p, l.version)
+	}
+	return e.buf
 }
 
 // partitionLists are those of the newest routes.
@@ -48,23 +94,27 @@ func (s *Server) partitionList(key partitionListKey, flexible bool) partitionLis
 		routes := &routeView{routes: s.backend, replicas: map[int32][]int32{}, onlyOwners: key.onlyOwners}
 		e := encoder{buf: make([]byte, 0, usualPartitionBytes*(1+topic.Partitions())), flexible: flexible}
 		e.length(int(topic.Partitions()))
+		listed := make([]listedRoute, topic.Partitions())
 		for index := range topic.Partitions() {
-			e.metadataPartition(routes.partition(topic, index), key.version)
+			p := routes.partition(topic, index)
+			e.metadataPartition(&p, key.version)
+			lane, placed := s.backend.LaneOf(format.Partition{Topic: topic.ID, Index: index})
+			listed[index] = listedRoute{lane, placed, p.ErrorCode == 0, p.LeaderEpoch, p.Replicas}
 		}
-		list = partitionList{e.buf, routes.brokers}
+		list = partitionList{key, flexible, e.buf, routes.brokers, listed}
 		l.lists[key] = list
 	}
 	return list
 }
 
-func (e *encoder) metadataPartition(p kmsg.MetadataResponseTopicPartition, version int16) {
+func (e *encoder) metadataPartition(p *kmsg.MetadataResponseTopicPartition, version int16) {
 	e.int16(p.ErrorCode)
 	e.int32(p.Partition)
 	e.int32(p.Leader)
 	if version >= 7 {
 		e.int32(p.LeaderEpoch)
 	}
-	for _, ids := range [][]int32{p.Replicas, p.ISR} {
+	for _, ids := range [...][]int32{p.Replicas, p.ISR} {
 		e.length(len(ids))
 		for _, id := range ids {
 			e.int32(id)
@@ -79,7 +129,9 @@ func (e *encoder) metadataPartition(p kmsg.MetadataResponseTopicPartition, versi
 // A metadataReply is a response whose topics have their partitions in lists. It encodes itself.
 type metadataReply struct {
 	*kmsg.MetadataResponse
-	lists []partitionList // one for each topic; empty for one that has an error
+	lists [][]byte // one for each topic; empty for one that has an error
+	// shared says that other replies have the same lists, so they take none of this one's memory.
+	shared bool
 }
 
 func (r metadataReply) encodeReply(c *call) {
@@ -106,7 +158,7 @@ func (r metadataReply) encodeReply(c *call) {
 	e.length(len(r.Topics))
 	var splices []transport.Splice
 	for i := range r.Topics {
-		splices = r.encodeTopic(&e, &r.Topics[i], r.lists[i].encoded, splices)
+		splices = r.encodeTopic(&e, &r.Topics[i], r.lists[i], splices)
 	}
 	if r.Version >= 8 && r.Version <= 10 {
 		e.int32(r.AuthorizedOperations)
@@ -134,7 +186,7 @@ func (r metadataReply) encodeTopic(e *encoder, t *kmsg.MetadataResponseTopic, pa
 	switch {
 	case len(partitions) == 0:
 		e.length(0)
-	case len(partitions) < minSharedBytes:
+	case len(partitions) < minSharedBytes || !r.shared:
 		e.buf = append(e.buf, partitions...)
 	default:
 		splices = append(splices, transport.Splice{At: len(e.buf), Pieces: [][]byte{partitions}})

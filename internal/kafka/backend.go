@@ -63,6 +63,10 @@ type Routes interface {
 	Leader(p format.Partition) (owner Broker, leaderEpoch int32, ok bool)
 	// Server is Leader for Metadata. If a partition has had no owner for too long, it is a node that serves its readers.
 	Server(topic *catalog.Topic, index int32) (server Broker, leaderEpoch int32, ok bool)
+	// LaneOf is the lane that has a partition, unless that is not known or it is between two.
+	LaneOf(p format.Partition) (lane format.LaneID, ok bool)
+	// Map says to which nodes one client goes in place of a Leader or a Server. It is nil if there are none for any client.
+	Map(client Client) Map
 	// RoutesVersion rises whenever Server or Relays may have a new answer.
 	RoutesVersion() uint64
 	// Coordinator is the owner of a group's lane, or this node for as long as that has none.
@@ -72,6 +76,20 @@ type Routes interface {
 	AwaitOwners(ctx context.Context)
 	// AwaitServers is the same for a client that can do with a Server.
 	AwaitServers(ctx context.Context)
+}
+
+// A Client is whom a Map is for. Key is a hash of its address and its id, and Zone is empty unless it has named one.
+type Client struct {
+	Key  uint64
+	Zone string
+}
+
+// A Map is one client's node in each lane's crew. It is for one goroutine.
+type Map interface {
+	// Pick is false if the lane's owner has no members.
+	Pick(lane format.LaneID, p format.Partition) (broker int32, ok bool)
+	// Picked are all that Pick may have returned so far.
+	Picked() []Broker
 }
 
 // A Reader is a consumer, as its fetch describes it.

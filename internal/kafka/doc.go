@@ -17,6 +17,6 @@
 //	connections   server.go, visits.go
 //	producers     spacing.go for acks, midstream.go
 //	encoding      wire.go, for Produce, Fetch and Metadata; the rest use kmsg
-//	answers       topics.go, admin.go, groups.go, lookups.go, access.go, hints.go, codes.go
+//	answers       topics.go, admin.go, groups.go, lookups.go, access.go, maps.go, hints.go, codes.go
 //	workarounds   nudge.go, positions.go, racks.go
 package kafka

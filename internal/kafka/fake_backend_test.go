@@ -24,6 +24,7 @@ var otherBroker = Broker{ID: 2, Host: "other", Port: 9092, Zone: "b"}
 
 // A fakeBackend is one node that keeps its topics in memory. Tests steer it through change.
 type fakeBackend struct {
+	crew        []Broker
 	mu          sync.Mutex
 	self        Broker
 	topics      map[string]*catalog.Topic
@@ -209,6 +210,25 @@ func (b *fakeBackend) Server(topic *catalog.Topic, index int32) (Broker, int32, 
 	}
 	return b.Leader(p)
 }
+
+func (b *fakeBackend) LaneOf(format.Partition) (format.LaneID, bool) { return 0, true }
+
+func (b *fakeBackend) Map(client Client) Map {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.crew == nil {
+		return nil
+	}
+	return fakeMap{b.crew[client.Key%uint64(len(b.crew))]}
+}
+
+// A fakeMap sends all but partition 0 to one member.
+type fakeMap struct{ member Broker }
+
+func (m fakeMap) Pick(_ format.LaneID, p format.Partition) (int32, bool) {
+	return m.member.ID, p.Index > 0
+}
+func (m fakeMap) Picked() []Broker { return []Broker{m.member} }
 
 // RoutesVersion is new each time, unless a test has fixed it.
 func (b *fakeBackend) RoutesVersion() uint64 { return cmp.Or(b.fixedRoutes.Load(), rand.Uint64()) }

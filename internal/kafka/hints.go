@@ -7,8 +7,8 @@ import (
 	"driftlog/internal/format"
 )
 
-// A reply that turns a client away from a partition can name the partition's owner, and list
-// the owner's address (KIP-951). The client then goes straight there, with no back-off and no
+// A reply that turns a client away from a partition can name its leader for that client, and list
+// the leader's address (KIP-951). The client then goes straight there, with no back-off and no
 // Metadata request. It ignores a hint whose leader epoch is not newer than its own.
 
 type leaderHint struct {
@@ -19,12 +19,12 @@ type leaderHint struct {
 // hintedBrokers are those that a reply's hints name.
 type hintedBrokers []Broker
 
-func (h *hintedBrokers) hint(routes Routes, p format.Partition) leaderHint {
-	owner, leaderEpoch, ok := routes.Leader(p)
-	if ok && !slices.Contains(*h, owner) {
-		*h = append(*h, owner)
+func (h *hintedBrokers) hint(routes clientMap, p format.Partition) leaderHint {
+	leader, leaderEpoch, ok := routes.Leader(p)
+	if ok && !slices.Contains(*h, leader) {
+		*h = append(*h, leader)
 	}
-	return leaderHint{ok, owner.ID, leaderEpoch}
+	return leaderHint{ok, leader.ID, leaderEpoch}
 }
 
 // hintTag ends a partition's part of a reply.

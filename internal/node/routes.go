@@ -47,6 +47,35 @@ func (n *Node) Server(topic *catalog.Topic, index int32) (kafka.Broker, int32, b
 	return broker(server), leaderEpoch, true
 }
 
+func (n *Node) LaneOf(p format.Partition) (format.LaneID, bool) {
+	place, known := n.cluster.View().Partition(p)
+	return place.Lane, known
+}
+
+func (n *Node) Map(client kafka.Client) kafka.Map {
+	if view := n.cluster.View(); !view.SameForAll() {
+		return clientMap{view.Map(cluster.Client(client))}
+	}
+	return nil
+}
+
+// A clientMap is a [kafka.Map].
+type clientMap struct{ m *cluster.Map }
+
+func (c clientMap) Pick(lane format.LaneID, p format.Partition) (int32, bool) {
+	if picked := c.m.Pick(lane, p); picked != nil {
+		return picked.Broker, true
+	}
+	return 0, false
+}
+
+func (c clientMap) Picked() (brokers []kafka.Broker) {
+	for m := range c.m.Chosen {
+		brokers = append(brokers, broker(m))
+	}
+	return brokers
+}
+
 func (n *Node) RoutesVersion() uint64 { return n.cluster.View().Serial }
 
 func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, bool) {

@@ -1,0 +1,148 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+const crewPartitions = 64
+
+// crewed is a network in which the first few nodes each own a lane with partitions, and the others are free.
+type crewed struct {
+	*network
+	loads []int64
+	// unfed are the nodes that get no feed.
+	unfed map[*testNode]bool
+}
+
+func newCrewed(t *testing.T, nodes int, loads ...int64) *crewed {
+	n := &crewed{&network{T: t, cuts: map[[2]format.NodeID]bool{}}, loads, map[*testNode]bool{}}
+	for range nodes {
+		n.add()
+	}
+	n.pass(time.Second)
+	for lane := range format.LaneID(len(loads)) {
+		holdings := &format.Holdings{}
+		for i := range int32(crewPartitions) {
+			holdings.Partitions = append(holdings.Partitions, format.HeldPartition{Partition: format.Partition{Topic: format.TopicID(lane), Index: i}})
+		}
+		n.nodes[lane].Own(lane, holdings)
+		n.nodes[lane].Measured(lane, loads[lane], true)
+	}
+	n.pass(reseatAfter + 3*time.Second)
+	return n
+}
+
+// pass lets time go by with no takeover and no move.
+func (n *crewed) pass(d time.Duration) {
+	for end := n.now + d; n.now < end; n.now += TickInterval {
+		for _, node := range n.running() {
+			node.local.WriteVersion, node.local.Store.Latency = format.Newest, storeLatency
+			for lane := range format.LaneID(len(n.loads)) {
+				node.SetFed(lane, node.View().InCrew(lane) && !n.unfed[node] && !n.nodes[lane].stopped)
+			}
+			n.deliver(node, node.Tick(n.now, node.local))
+		}
+	}
+}
+
+func (n *crewed) wantMembers(want ...int) {
+	n.Helper()
+	for _, node := range n.running() {
+		var got []int
+		for _, route := range node.View().Lanes {
+			got = append(got, len(route.Crew))
+		}
+		if !slices.Equal(got, want) {
+			n.Fatalf("the crews have %v members, want %v", got, want)
+		}
+	}
+}
+
+func TestFreeNodesTakeSeatsInProportionToTheLoad(t *testing.T) {
+	n := newCrewed(t, 12, 60<<20, 40<<20, 20<<20)
+	n.wantMembers(5, 3, 1)
+	for lane, owner := range n.nodes[:3] {
+		standby := owner.View().Lanes[lane].Role.Standby
+		if !slices.ContainsFunc(owner.View().Lanes[lane].Crew, func(m *format.Member) bool { return m.ID == standby }) {
+			t.Errorf("lane %d's standby is not one of its members", lane)
+		}
+	}
+	n.nodes[0].Measured(0, 20<<20, true)
+	n.nodes[2].Measured(2, 60<<20, true)
+	n.pass(reseatAfter - time.Second)
+	n.wantMembers(5, 3, 1)
+	n.pass(3 * time.Second)
+	n.wantMembers(2, 3, 4) // one more move would gain too little
+}
+
+func TestAMemberOutOfTouchLeavesTheMapsSoonerThanOneWhoseOwnerHasFailed(t *testing.T) {
+	n := newCrewed(t, 5, 1<<20)
+	n.unfed[n.nodes[4]] = true
+	n.pass(staleUnderOwner + 2*replanInterval)
+	n.wantMembers(3)
+
+	n.nodes[0].stopped = true
+	n.pass(staleInVacancy - 2*replanInterval)
+	if n.wantMembers(3); n.nodes[1].View().Awaited {
+		t.Error("clients that have members to go to are kept waiting")
+	}
+	n.pass(4 * replanInterval)
+	n.wantMembers(0)
+}
+
+// leaders are the broker ids that each of many clients is told for each partition of the first lane.
+func leaders(v *View, zone string) (all [][]int32) {
+	for key := range uint64(1000) {
+		m, told := v.Map(Client{key, zone}), []int32{}
+		for i := range int32(crewPartitions) {
+			leader, _ := m.Leader(format.Partition{Index: i})
+			told = append(told, leader.Broker)
+		}
+		all = append(all, told)
+	}
+	return all
+}
+
+func TestMapsSpreadEachPartitionOverTheMembersAndAllNodesAgree(t *testing.T) {
+	n := newCrewed(t, 9, 1<<20)
+	before, clients := leaders(n.nodes[0].View(), ""), map[int32]int{}
+	for _, told := range before {
+		clients[told[0]]++
+		if nodes := slices.Compact(slices.Sorted(slices.Values(told))); len(nodes) != clientConnections || nodes[0] == 0 {
+			t.Fatalf("a client is sent to %v", nodes)
+		}
+	}
+	for broker, count := range clients {
+		if mean := len(before) / 8; count < mean*3/4 || count > mean*5/4 {
+			t.Errorf("node %d has %d of one partition's clients", broker, count)
+		}
+	}
+	if !slices.EqualFunc(before, leaders(n.nodes[5].View(), ""), slices.Equal) {
+		t.Error("two nodes make different maps")
+	}
+
+	n.nodes[8].stopped = true
+	n.pass(time.Second)
+	for key, told := range leaders(n.nodes[0].View(), "") {
+		if slices.Contains(told, 8) || !slices.Contains(before[key], 8) && !slices.Equal(told, before[key]) {
+			t.Fatalf("node 8 has gone, and a map changed from %v to %v", before[key], told)
+		}
+	}
+}
+
+func TestAClientStaysInItsZoneIfTheCrewHasANodeThere(t *testing.T) {
+	n := newCrewed(t, 5, 1<<20)
+	view := n.nodes[0].View()
+	for i, m := range view.Lanes[0].Crew {
+		m.Zone = []string{"a", "b"}[i%2]
+	}
+	for zone, want := range map[string][]int32{"a": {1, 3}, "b": {2, 4}, "c": {1, 2, 3, 4}} {
+		if got := slices.Compact(slices.Sorted(slices.Values(slices.Concat(leaders(view, zone)...)))); !slices.Equal(got, want) {
+			t.Errorf("clients in zone %s are sent to %v", zone, got)
+		}
+	}
+}
