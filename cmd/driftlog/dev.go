@@ -109,7 +109,8 @@ Try this in another terminal:
   %[1]s consume payments%[2]s
   kill -9 %[3]d    # nothing that was acknowledged is lost
 
-Each node's http address is a console of the whole cluster.
+Any node serves any partition. Each node's http address is a console of the whole cluster,
+which shows each lane's owner and the members of its crew.
 Logs are in %[4]s. Ctrl-C stops everything.
 `, program, brokers, nodes[len(nodes)-1].Pid(), cluster.LogDir())
 }

@@ -52,7 +52,7 @@ func statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show a cluster's nodes, and its groups' lag",
 		Long: `Show a cluster's nodes, how many partitions each owns, and its groups' lag. The exit status is 1
-if a partition has no owner. Lanes, rates and latencies are in the console, at any node's --http.`,
+if a partition has no owner. Crews, rates and latencies are in the console, at any node's --http.`,
 		Example: "  driftlog status\n  driftlog status --brokers node-7:9092 --json",
 		Args:    cobra.NoArgs,
 	}
@@ -81,7 +81,7 @@ func statusOf(metadata kadm.Metadata) status {
 	owned := map[int32]int{}
 	metadata.Topics.EachPartition(func(p kadm.PartitionDetail) {
 		s.Partitions++
-		owned[p.Leader]++
+		owned[ownerOf(p)]++
 	})
 	s.Ownerless = owned[-1]
 	for _, b := range metadata.Brokers {
@@ -92,6 +92,14 @@ func statusOf(metadata kadm.Metadata) status {
 		s.Nodes = append(s.Nodes, node)
 	}
 	return s
+}
+
+// ownerOf is -1 if there is none. The leader is only the node of the owner's crew that this client is sent to.
+func ownerOf(p kadm.PartitionDetail) int32 {
+	if p.Leader < 0 || len(p.Replicas) == 0 {
+		return -1
+	}
+	return p.Replicas[0]
 }
 
 // addVersions does not wait long for a node that has failed. One of release 0.1 names no version.

@@ -112,6 +112,7 @@ type settingDescription struct {
 
 type partitionDescription struct {
 	Partition   int32 `json:"partition"`
+	Owner       int32 `json:"owner"`
 	Leader      int32 `json:"leader"`
 	LeaderEpoch int32 `json:"leader_epoch"`
 	Start       int64 `json:"start"`
@@ -121,7 +122,7 @@ type partitionDescription struct {
 func topicDescribeCommand(f *clientFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:     "describe TOPIC",
-		Short:   "Show a topic's settings, and each partition's leader and offsets",
+		Short:   "Show a topic's settings, and each partition's owner, leader and offsets",
 		Example: "  driftlog topic describe payments",
 		Args:    cobra.ExactArgs(1),
 		RunE: f.admin(func(ctx context.Context, a adminCall, args []string) error {
@@ -155,7 +156,7 @@ func describeTopic(ctx context.Context, admin *kadm.Client, topic string) (d top
 	slices.SortFunc(d.Settings, func(a, b settingDescription) int { return strings.Compare(a.Name, b.Name) })
 	for _, p := range places {
 		leader := detail.Partitions[p.Partition]
-		d.Partitions = append(d.Partitions, partitionDescription{p.Partition, leader.Leader, leader.LeaderEpoch, p.start, p.end})
+		d.Partitions = append(d.Partitions, partitionDescription{p.Partition, ownerOf(leader), leader.Leader, leader.LeaderEpoch, p.start, p.end})
 	}
 	return d, nil
 }
@@ -167,8 +168,8 @@ func (d topicDescription) print(w io.Writer) {
 		}
 		return []any{s.Name, s.Value}
 	})
-	cli.WriteTable(w, "\nPARTITION\tLEADER\tEPOCH\tSTART\tEND", d.Partitions, func(p partitionDescription) []any {
-		return []any{p.Partition, p.Leader, p.LeaderEpoch, p.Start, p.End}
+	cli.WriteTable(w, "\nPARTITION\tOWNER\tLEADER\tEPOCH\tSTART\tEND", d.Partitions, func(p partitionDescription) []any {
+		return []any{p.Partition, p.Owner, p.Leader, p.LeaderEpoch, p.Start, p.End}
 	})
 }
 

@@ -7,6 +7,8 @@ const (
 	putPrice       = 5.0 / 1e6
 	getPrice       = 0.4 / 1e6
 	byteMonthPrice = 0.023 / (1 << 30)
+	// crossZonePrice is EC2's: a cent a GB to leave a zone, and a cent to enter the other.
+	crossZonePrice = 0.02 / (1 << 30)
 
 	monthSeconds = 30 * 24 * 3600
 )
@@ -14,6 +16,8 @@ const (
 // A Bill is what 30 days would cost, in dollars, if they were all like the points in the plots.
 type Bill struct {
 	Puts, Gets, Storage float64
+	// Zones is the price of ZoneBytes, which nodes would send to nodes in other zones.
+	Zones, ZoneBytes float64
 	// Bytes is what would be kept at the end of them. Storage is the price of keeping that for a month.
 	Bytes float64
 }
@@ -22,11 +26,12 @@ func project(points []Point, topics []Topic) (bill Bill) {
 	for _, point := range points {
 		bill.Puts += point.Puts * monthSeconds * putPrice / float64(len(points))
 		bill.Gets += point.Gets * monthSeconds * getPrice / float64(len(points))
+		bill.ZoneBytes += point.CrossZoneBytes * monthSeconds / float64(len(points))
 	}
 	for _, topic := range topics {
 		bill.Bytes += topic.bytesInAMonth()
 	}
-	bill.Storage = bill.Bytes * byteMonthPrice
+	bill.Storage, bill.Zones = bill.Bytes*byteMonthPrice, bill.ZoneBytes*crossZonePrice
 	return bill
 }
 

@@ -36,13 +36,16 @@ type Node struct {
 	UptimeSeconds            float64
 	Connections              float64
 	Memory, MemoryLimit      float64
+	// Forwarding is the bytes a second that it passes on to owners.
+	Forwarding float64
 }
 
-// A Lane's Owner and Standby are nil if it has none.
+// A Lane's Owner and Standby are nil if it has none. Members are the rest of its crew, as far as they serve.
 type Lane struct {
 	ID                 format.LaneID
 	Epoch              format.Epoch
 	Owner, Standby     *int32
+	Members            []int32
 	Partitions, Shards int
 	Rate               float64
 }
@@ -103,6 +106,7 @@ func (s *survey) nodes(view *cluster.View) (nodes []Node) {
 			Broker: m.Broker, Address: m.Address(), Zone: m.Zone, Condition: m.Condition.String(),
 			Answered: answered, UptimeSeconds: report.Uptime.Round(time.Second).Seconds(), Connections: report.Figures["driftlog_kafka_connections"],
 			Memory: report.Figures["process_resident_memory_bytes"], MemoryLimit: report.Figures["driftlog_memory_limit_bytes"],
+			Forwarding: s.forwarding[m.ID],
 		}
 		if !reachable {
 			n.Condition = "out of reach"
@@ -123,6 +127,10 @@ func (s *survey) lanes(view *cluster.View) (lanes []Lane) {
 		for _, p := range route.Holdings.Partitions {
 			l.Rate += s.rates[p.Partition]
 		}
+		for _, m := range route.Crew {
+			l.Members = append(l.Members, m.Broker)
+		}
+		slices.Sort(l.Members)
 		if owner := route.Owner; owner != nil {
 			l.Owner = &owner.Broker
 			if i := slices.IndexFunc(owner.Claims, func(c format.Claim) bool { return c.Lane == l.ID }); i >= 0 {

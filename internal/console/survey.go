@@ -28,8 +28,10 @@ type survey struct {
 	reports map[format.NodeID]node.Report
 	spans   node.Spans
 	// rates are events a second, smoothed.
-	rates  map[format.Partition]float64
-	points []Point
+	rates map[format.Partition]float64
+	// forwarding is the bytes a second that each node passes on to owners.
+	forwarding map[format.NodeID]float64
+	points     []Point
 }
 
 // A Point is the whole cluster between two surveys. All but the latencies are for a second.
@@ -38,6 +40,8 @@ type Point struct {
 	Events, BytesIn, BytesOut float64
 	// Puts include listings, which cost the same.
 	Puts, Gets float64
+	// CrossZoneBytes are the appends and feeds that pass between nodes in different zones.
+	CrossZoneBytes float64
 	// The latencies are in seconds, and 0 if nothing was acknowledged.
 	AckMedian, AckP99 float64
 }
@@ -46,7 +50,10 @@ func (last *survey) next(at time.Time, reports []node.Report, topics *catalog.Sn
 	if at.Sub(last.at) > maxSurveyGap {
 		last = &survey{}
 	}
-	s := &survey{at: at, reports: map[format.NodeID]node.Report{}, spans: node.Spans{}, rates: map[format.Partition]float64{}}
+	s := &survey{
+		at: at, reports: map[format.NodeID]node.Report{}, spans: node.Spans{},
+		rates: map[format.Partition]float64{}, forwarding: map[format.NodeID]float64{},
+	}
 	maps.Copy(s.spans, last.spans) // for partitions whose owner has not answered
 	for _, report := range reports {
 		s.reports[report.Node] = report
@@ -79,6 +86,8 @@ func (s *survey) measureSince(last *survey) Point {
 		for name, value := range report.Figures {
 			rise[name] += (value - before.Figures[name]) / seconds
 		}
+		const forwarded = "driftlog_forwarded_bytes_total"
+		s.forwarding[id] = (report.Figures[forwarded] - before.Figures[forwarded]) / seconds
 		for i := range min(len(report.Acks), len(before.Acks)) {
 			acks[report.Acks[i].Seconds] += report.Acks[i].Count - before.Acks[i].Count
 		}
@@ -86,6 +95,7 @@ func (s *survey) measureSince(last *survey) Point {
 	const requests = "driftlog_store_requests_total:"
 	point.BytesIn, point.BytesOut = rise["driftlog_kafka_received_bytes_total"], rise["driftlog_kafka_sent_bytes_total"]
 	point.Puts, point.Gets = rise[requests+"put"]+rise[requests+"claim"]+rise[requests+"list"], rise[requests+"get"]
+	point.CrossZoneBytes = rise["driftlog_cross_zone_bytes_total"]
 	point.AckMedian, point.AckP99 = quantile(acks, 0.5), quantile(acks, 0.99)
 	return point
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,6 +48,27 @@ func TestTheBillCountsRequestsAndWhatRetentionKeeps(t *testing.T) {
 	bill := project([]Point{{Puts: 600}, {Puts: 680, Gets: 200}}, []Topic{topic})
 	if !near(bill.Puts, 8294) || !near(bill.Gets, 103.7) || !near(bill.Bytes, 600e6*14*day) || !near(bill.Storage, 15546) {
 		t.Errorf("%+v", bill)
+	}
+}
+
+func TestBytesThatCrossZonesAreBilledAndEachNodesForwardingShown(t *testing.T) {
+	passing := func(id format.NodeID, forwarded, crossed float64) node.Report {
+		return node.Report{Node: id, Figures: map[string]float64{"driftlog_forwarded_bytes_total": forwarded, "driftlog_cross_zone_bytes_total": crossed}}
+	}
+	owner, member := &format.Member{ID: 1, Broker: 1}, &format.Member{ID: 2, Broker: 2}
+	view := &cluster.View{
+		Members: []*format.Member{owner, member},
+		Lanes:   []cluster.Route{{Owner: owner, Crew: []*format.Member{member}, Holdings: &format.Holdings{}}},
+	}
+	s := surveys([]node.Report{passing(1, 0, 7), passing(2, 5, 0)}, []node.Report{passing(1, 0, 7+3<<20), passing(2, 5+1<<20, 1<<20)})
+	o := s.overview(view, &catalog.Snapshot{})
+	if !near(o.Bill.Zones, 101.25) || !slices.Equal(o.Lanes[0].Members, []int32{2}) { // 2 MiB a second is 5,062 GB a month
+		t.Errorf("%+v", o)
+	}
+	for _, n := range o.Nodes {
+		if want := map[int32]float64{2: 512 << 10}[n.Broker]; n.Forwarding != want {
+			t.Errorf("%+v", n)
+		}
 	}
 }
 

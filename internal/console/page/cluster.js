@@ -1,5 +1,5 @@
-// Which node holds which lane, and how that has changed.
-import {bar, byId, count, duration, el, fill, plural} from "./dom.js";
+// Which nodes are the crew of which lane, and how that has changed.
+import {bar, byId, bytes, count, duration, el, fill, plural} from "./dom.js";
 
 // controlsFor gives a node's buttons, which only the demo has.
 export function showCluster({Nodes, Lanes, Takeovers}, controlsFor) {
@@ -22,7 +22,8 @@ export function showHealth(tone, text) {
 function nodeCard(node, lanes, controls) {
   const well = node.Condition === "ready" && node.Answered;
   const condition = node.Condition === "ready" && !node.Answered ? "not answering" : node.Condition;
-  const standing = lanes.filter(lane => lane.Standby === node.Broker).map(lane => lane.ID);
+  const serves = lane => lane.Members?.includes(node.Broker);
+  const standing = lanes.filter(lane => lane.Standby === node.Broker && !serves(lane)).map(lane => lane.ID);
   return el(well ? "div.node" : "div.node.away",
     el("p.row", el("span", el("b", `Node ${node.Broker} `), el("span.note", `${node.Address} ${node.Zone}`)), el(`span.pill.${well ? "good" : "bad"}`, condition)),
     node.Answered && [
@@ -32,15 +33,24 @@ function nodeCard(node, lanes, controls) {
     ],
     node.Condition === "out of reach" && el("p.note", "Dead, paused or cut off. Once its lanes are sealed, it can acknowledge nothing."),
     lanes.filter(lane => lane.Owner === node.Broker).map(laneChip),
+    lanes.filter(serves).map(lane => memberChip(lane, node)),
+    node.Forwarding > 0 && el("p.note", `Forwards ${bytes(node.Forwarding)} a second`),
     standing.length > 0 && el("p.note", `Standby for lane ${standing.join(", ")}`),
     controls);
 }
 
+const hueOf = lane => [215, 170, 265, 40, 195, 300, 95][lane.ID % 7]; // no red, which means trouble
+
+function memberChip(lane, node) {
+  return el("div.lane.member", {"--hue": hueOf(lane)},
+    el("p.row", el("b", `Lane ${lane.ID}`), el("span.note", lane.Standby === node.Broker ? "member and standby" : "member")));
+}
+
 function laneChip(lane) {
-  const hue = [215, 170, 265, 40, 195, 300, 95][lane.ID % 7]; // no red, which means trouble
-  return el("div.lane", {"--hue": hue},
-    el("p.row", el("span", el("b", `Lane ${lane.ID} `), el("span.note", `epoch ${lane.Epoch}`)), el("span", `${count(lane.Rate)}/s`)),
-    el("p.note", `${plural(lane.Partitions, "partition")} · ${lane.Standby === null ? "no standby" : `standby ${lane.Standby}`}`));
+  const crew = lane.Members ? `${plural(lane.Members.length, "member")} · ` : "";
+  return el("div.lane.owned", {"--hue": hueOf(lane)},
+    el("p.row", el("span", el("b", `Lane ${lane.ID} `), el("span.note", `${lane.Owner === null ? "" : "owner · "}epoch ${lane.Epoch}`)), el("span", `${count(lane.Rate)}/s`)),
+    el("p.note", `${plural(lane.Partitions, "partition")} · ${crew}${lane.Standby === null ? "no standby" : `standby ${lane.Standby}`}`));
 }
 
 function takeoverLine({At, Lane, Epoch, By, Lost}) {

@@ -39,9 +39,10 @@ function roundUp(n) {
 export function showBill(bill) {
   const row = (label, amount) => el("p.row", el("span", label), el("span", dollars(amount)));
   fill(byId("bill"), [
-    el("h2", "Store bill, projected"),
-    el("p.figure", dollars(bill.Puts + bill.Gets + bill.Storage), el("span.note", "a month")),
+    el("h2", "Bill, projected"),
+    el("p.figure", dollars(bill.Puts + bill.Gets + bill.Storage + bill.Zones), el("span.note", "a month")),
     row("Puts and listings", bill.Puts), row("Gets", bill.Gets), row(`Keeping ${bytes(bill.Bytes)}`, bill.Storage),
-    el("p.note", "At these rates and S3's list prices."),
+    row(`${bytes(bill.ZoneBytes)} between zones`, bill.Zones),
+    el("p.note", "At these rates and AWS's list prices."),
   ]);
 }
