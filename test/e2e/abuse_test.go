@@ -28,29 +28,34 @@ func onlyBroker(t *testing.T, cluster *localcluster.Cluster) *kgo.Broker {
 }
 
 func TestAFetchOfManyPartitionsOutOfRangeIsToldSoForAll(t *testing.T) {
-	const partitions = 1000
-	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
-	createTopic(ctx, t, cluster.Brokers(), "payments", partitions)
-	cluster.Running()[0].Kill() // the other then has two lanes, whose partitions alternate
+	inEachShape(t, func(t *testing.T, s shape) {
+		const partitions = 1000
+		ctx := begin(t)
+		cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true, Node: s.Options})
+		createTopic(ctx, t, cluster.Brokers(), "payments", partitions)
+		asked := otherThan(ownerOf(ctx, t, cluster, "payments"), cluster) // in a crew, the member
+		if s.owners(2) == 2 {
+			otherThan(asked, cluster).Kill() // it then has two lanes, whose partitions alternate
+		}
 
-	topic := kmsg.FetchRequestTopic{Topic: "payments"}
-	for i := range int32(partitions) {
-		topic.Partitions = append(topic.Partitions, kmsg.FetchRequestTopicPartition{Partition: i, CurrentLeaderEpoch: -1, FetchOffset: 7})
-	}
-	request, broker := kmsg.NewPtrFetchRequest(), onlyBroker(t, cluster)
-	request.Topics = append(request.Topics, topic)
-	eventually(ctx, t, func() error {
-		response, err := request.RequestWith(ctx, broker)
-		if err != nil {
-			return err
+		topic := kmsg.FetchRequestTopic{Topic: "payments"}
+		for i := range int32(partitions) {
+			topic.Partitions = append(topic.Partitions, kmsg.FetchRequestTopicPartition{Partition: i, CurrentLeaderEpoch: -1, FetchOffset: 7})
 		}
-		for _, p := range response.Topics[0].Partitions {
-			if p.ErrorCode != kerr.OffsetOutOfRange.Code {
-				return fmt.Errorf("partition %d: %w", p.Partition, kerr.ErrorForCode(p.ErrorCode))
+		request, broker := kmsg.NewPtrFetchRequest(), connect(t, []string{asked.KafkaAddr}, kgo.MaxVersions(kversion.V3_0_0())).SeedBrokers()[0]
+		request.Topics = append(request.Topics, topic)
+		eventually(ctx, t, func() error {
+			response, err := request.RequestWith(ctx, broker)
+			if err != nil {
+				return err
 			}
-		}
-		return nil
+			for _, p := range response.Topics[0].Partitions {
+				if p.ErrorCode != kerr.OffsetOutOfRange.Code {
+					return fmt.Errorf("partition %d: %w", p.Partition, kerr.ErrorForCode(p.ErrorCode))
+				}
+			}
+			return nil
+		})
 	})
 }
 

@@ -69,19 +69,44 @@ func TestTheDemoSurvivesItsButtonsInABrowser(t *testing.T) {
 	d := startDev(ctx, t, t.TempDir(), "--demo", "--nodes=3", "--latency", localstore.DefaultLatency.String())
 	defer d.interrupt()
 	page := openTab(ctx, t, d.printed(`Watch at (\S+)`)[0])
-	page.comesTo(`text("#health") == "3 nodes · 3 lanes · healthy" && /fraud-scoring.*Stable/.test(text("#groups")) && /ledger/.test(text("#groups"))`)
+	page.comesTo(`text("#health") == "3 nodes · 1 lane · healthy" && /fraud-scoring.*Stable/.test(text("#groups")) && /ledger/.test(text("#groups"))`)
 	page.comesTo(`$("#ack-plot polyline").points.length > 10 && /\$[1-9]/.test(text("#bill .figure")) && $("#topics .heat")`)
 
-	page.click(".node:last-child .controls :nth-child(2)") // freeze
+	const wholeCrew = `/2 members/.test(text(".owned")) && /member and standby/.test(text("#nodes")) && /Forwards/.test(text("#nodes"))`
+	page.comesTo(wholeCrew)
+
+	page.click(".node:has(.owned) .controls :nth-child(2)") // freeze
 	page.comesTo(`/owner lost/.test(text("#takeovers")) && /out of reach/.test(text("#nodes")) && /every lane has an owner/.test(text("#health"))`)
 	page.screenshot("frozen")
-	page.comesTo(`text("#health") == "3 nodes · 3 lanes · healthy" && /handed over/.test(text("#takeovers"))`)
+	page.comesTo(`text("#health") == "3 nodes · 1 lane · healthy" && ` + wholeCrew)
 	page.screenshot("healthy")
+
+	page.click(".node:has(.member) .controls :nth-child(1)") // kill
+	d.readUntil("Starting it again")
+	page.comesToCheckMore()
+}
+
+// comesToCheckMore waits until the demo has checked payments that are yet to be sent, and has lost none.
+func (b tab) comesToCheckMore() {
+	b.t.Helper()
+	b.comesTo(`window.acknowledged = text("#tally :nth-child(1) dd").replaceAll(",", "")`)
+	b.comesTo(`text("#tally :nth-child(2) dd").replaceAll(",", "") - window.acknowledged > 2000 && text("#tally :nth-child(4) dd") == "0"`)
+}
+
+func TestALaneIsSeenToBeHandedBackInABrowser(t *testing.T) {
+	ctx := begin(t)
+	d := startDev(ctx, t, t.TempDir(), "--demo", "--nodes=3", "--latency", localstore.DefaultLatency.String(), "--", aLaneEach.Flags[0])
+	defer d.interrupt()
+	page := openTab(ctx, t, d.printed(`Watch at (\S+)`)[0])
+	page.comesTo(`text("#health") == "3 nodes · 3 lanes · healthy"`)
+	page.click(".node:last-child .controls :nth-child(2)") // freeze
+	page.comesTo(`/owner lost/.test(text("#takeovers")) && /out of reach/.test(text("#nodes")) && /every lane has an owner/.test(text("#health"))`)
+	page.comesTo(`text("#health") == "3 nodes · 3 lanes · healthy" && /handed over/.test(text("#takeovers"))`)
+	page.screenshot("lanes")
 
 	page.click(".node:first-child .controls :nth-child(1)") // kill
 	d.readUntil("Starting it again")
-	page.comesTo(`window.acknowledged = text("#tally :nth-child(1) dd").replaceAll(",", "")`)
-	page.comesTo(`text("#tally :nth-child(2) dd").replaceAll(",", "") - window.acknowledged > 2000 && text("#tally :nth-child(4) dd") == "0"`)
+	page.comesToCheckMore()
 }
 
 func TestEventsAreSoughtAndHostileOnesShownAsTextInABrowser(t *testing.T) {

@@ -62,35 +62,43 @@ func commitAll(ctx context.Context, t *testing.T, client *kadm.Client, group str
 }
 
 func TestOneNodesConsoleShowsNodesThatServeNoHTTP(t *testing.T) {
-	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true})
-	site := "http://" + cluster.Nodes()[0].HTTPAddr
-	silent, err := cluster.NewNode()
-	must(t, err)
-	silent.Flags = []string{"--http="}
-	must(t, silent.Start())
-	comesToShow(ctx, t, site+"/api/overview", func(o console.Overview) bool {
-		return len(o.Nodes) == 2 && !slices.ContainsFunc(o.Nodes, func(n console.Node) bool { return !n.Answered || n.Condition != "ready" })
-	})
-	payments := createTopic(ctx, t, cluster.Brokers()[:1], "payments", 4)
-	producer, began := payments.producer(cluster.Brokers(), kgo.ProducerBatchCompression(kgo.ZstdCompression())), time.Now()
-	for i := range 4 * 40 {
-		producer.Produce(ctx, &kgo.Record{Partition: int32(i % 4), Value: fmt.Append(nil, i), Timestamp: began.Add(time.Duration(i/4) * time.Second)}, nil)
-	}
-	must(t, producer.Flush(ctx))
-	commitAll(ctx, t, admin(t, cluster.Brokers()), "ledger", payments, 10)
-
-	comesToShow(ctx, t, site+"/api/overview", func(o console.Overview) bool {
-		return len(o.Lanes) == 2 && o.Lanes[0].Owner != nil && o.Lanes[1].Owner != nil && *o.Lanes[0].Owner != *o.Lanes[1].Owner &&
-			len(o.Topics) == 1 && o.Topics[0].Events == 160 && len(o.Groups) == 1 && o.Groups[0].Lag == 120
-	})
-	for partition := range 4 {
-		for seek, from := range map[string]int{"offset=3": 3, "offset=-2": 38, fmt.Sprint("time=", began.UnixMilli()+6500): 7} {
-			comesToShow(ctx, t, fmt.Sprintf("%s/api/events?topic=payments&partition=%d&%s", site, partition, seek), func(p node.Page) bool {
-				return len(p.Events) == min(40-from, node.PageEvents) && string(p.Events[0].Value.Start) == fmt.Sprint(4*from+partition)
-			})
+	inEachShape(t, func(t *testing.T, s shape) {
+		ctx := begin(t)
+		cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true, Node: s.Options})
+		site := "http://" + cluster.Nodes()[0].HTTPAddr
+		silent, err := cluster.NewNode()
+		must(t, err)
+		silent.Flags = append(silent.Flags, "--http=")
+		must(t, silent.Start())
+		comesToShow(ctx, t, site+"/api/overview", func(o console.Overview) bool {
+			return len(o.Nodes) == 2 && !slices.ContainsFunc(o.Nodes, func(n console.Node) bool { return !n.Answered || n.Condition != "ready" })
+		})
+		payments := createTopic(ctx, t, cluster.Brokers()[:1], "payments", 4)
+		producer, began := payments.producer(cluster.Brokers(), kgo.ProducerBatchCompression(kgo.ZstdCompression())), time.Now()
+		for i := range 4 * 40 {
+			producer.Produce(ctx, &kgo.Record{Partition: int32(i % 4), Value: fmt.Append(nil, i), Timestamp: began.Add(time.Duration(i/4) * time.Second)}, nil)
 		}
-	}
+		must(t, producer.Flush(ctx))
+		commitAll(ctx, t, admin(t, cluster.Brokers()), "ledger", payments, 10)
+
+		comesToShow(ctx, t, site+"/api/overview", func(o console.Overview) bool {
+			var working []int32 // as an owner or a member
+			for _, l := range o.Lanes {
+				if l.Owner != nil && l.Standby != nil {
+					working = append(append(working, *l.Owner), l.Members...)
+				}
+			}
+			return len(o.Lanes) == s.owners(2) && len(working) == 2 && working[0] != working[1] &&
+				len(o.Topics) == 1 && o.Topics[0].Events == 160 && len(o.Groups) == 1 && o.Groups[0].Lag == 120
+		})
+		for partition := range 4 {
+			for seek, from := range map[string]int{"offset=3": 3, "offset=-2": 38, fmt.Sprint("time=", began.UnixMilli()+6500): 7} {
+				comesToShow(ctx, t, fmt.Sprintf("%s/api/events?topic=payments&partition=%d&%s", site, partition, seek), func(p node.Page) bool {
+					return len(p.Events) == min(40-from, node.PageEvents) && string(p.Events[0].Value.Start) == fmt.Sprint(4*from+partition)
+				})
+			}
+		}
+	})
 }
 
 func TestTheConsoleShowsOnlyWhatACLsAllow(t *testing.T) {

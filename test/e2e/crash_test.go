@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"driftlog/internal/localcluster"
 )
@@ -90,63 +91,105 @@ func (l *load) audit(ctx context.Context, brokers []string) {
 }
 
 func TestNewNodesServeAllThatKilledOnesAcknowledged(t *testing.T) {
-	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3})
-	traffic := startLoad(ctx, createTopic(ctx, t, cluster.Brokers(), "payments", 64), cluster.Brokers())
-	traffic.waitForProgress(ctx)
-	cluster.KillNodes()
-	must(t, cluster.Store.Restart(ctx))
-	traffic.stop()
-	replaceNodes(ctx, t, cluster, 3)
-	traffic.audit(ctx, cluster.Brokers())
+	inEachShape(t, func(t *testing.T, s shape) {
+		ctx := begin(t)
+		cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, Node: s.Options})
+		traffic := startLoad(ctx, createTopic(ctx, t, cluster.Brokers(), "payments", 64), cluster.Brokers())
+		traffic.waitForProgress(ctx)
+		cluster.KillNodes()
+		must(t, cluster.Store.Restart(ctx))
+		traffic.stop()
+		replaceNodes(ctx, t, cluster, 3)
+		traffic.audit(ctx, cluster.Brokers())
+	})
 }
 
 func TestClientsCarryOnWhileEachNodeIsTerminatedInTurn(t *testing.T) {
-	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
-	traffic := startLoad(ctx, createTopic(ctx, t, cluster.Brokers(), "payments", 16), cluster.Brokers())
-	for _, node := range cluster.Nodes() {
-		traffic.waitForProgress(ctx)
-		must(t, node.Terminate())
-		traffic.waitForProgress(ctx)
-		must(t, node.Restart(ctx))
-	}
-	traffic.stop()
-	traffic.audit(ctx, cluster.Brokers())
+	inEachShape(t, func(t *testing.T, s shape) {
+		ctx := begin(t)
+		cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true, Node: s.Options})
+		traffic := startLoad(ctx, createTopic(ctx, t, cluster.Brokers(), "payments", 16), cluster.Brokers())
+		for _, node := range cluster.Nodes() {
+			traffic.waitForProgress(ctx)
+			must(t, node.Terminate())
+			traffic.waitForProgress(ctx)
+			must(t, node.Restart(ctx))
+		}
+		traffic.stop()
+		traffic.audit(ctx, cluster.Brokers())
+	})
 }
 
 func TestARetryGetsItsOriginalOffsetFromAnotherNode(t *testing.T) {
-	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
-	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
-	id, _, err := connect(t, cluster.Brokers()).ProducerID(ctx)
-	must(t, err)
-	send := func(sequence int32) (owner *localcluster.Node) {
-		t.Helper()
-		var offset int64
-		client := connect(t, cluster.Brokers())
-		eventually(ctx, t, func() (err error) {
-			offset, owner, err = sendBatch(ctx, cluster, client, payments.name, numberedBatch(id, sequence))
-			if refusal, isKafkas := err.(*kerr.Error); isKafkas && !refusal.Retriable {
-				t.Fatalf("sequence %d: %v", sequence, err)
-			}
-			return err
-		})
-		if offset != int64(sequence) {
-			t.Fatalf("%s gave sequence %d offset %d", owner.Name, sequence, offset)
+	inEachRole(t, func(t *testing.T, s shape, victimOf role) {
+		ctx := begin(t)
+		cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true, Node: s.Options})
+		payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+		id, _, err := connect(t, cluster.Brokers()).ProducerID(ctx)
+		must(t, err)
+		victim, clientID := victimOf(ctx, t, cluster, payments.name), "kgo"
+		if s.owners(2) == 1 { // so that each batch and retry is forwarded, for as long as there is a member
+			clientID, _ = clientOfMember(ctx, t, cluster, payments.name)
 		}
-		return owner
-	}
-	send(0)
-	send(1)
-	send(0)
-	ownerOf(ctx, t, cluster, payments.name).Kill()
-	for _, sequence := range []int32{1, 0, 2} {
-		send(sequence)
-	}
-	if held := payments.audit(ctx, cluster.Brokers()); held != 3 {
-		t.Fatalf("the topic holds %d events, not 3", held)
-	}
+		send := func(sequence int32) {
+			t.Helper()
+			var offset int64
+			var server *localcluster.Node
+			client := connect(t, cluster.Brokers(), kgo.ClientID(clientID))
+			eventually(ctx, t, func() (err error) {
+				offset, server, err = sendBatch(ctx, cluster, client, payments.name, numberedBatch(id, sequence))
+				if refusal, isKafkas := err.(*kerr.Error); isKafkas && !refusal.Retriable {
+					t.Fatalf("sequence %d: %v", sequence, err)
+				}
+				return err
+			})
+			if offset != int64(sequence) {
+				t.Fatalf("%s gave sequence %d offset %d", server.Name, sequence, offset)
+			}
+		}
+		send(0)
+		send(1)
+		send(0)
+		victim.Kill()
+		for _, sequence := range []int32{1, 0, 2} {
+			send(sequence)
+		}
+		if held := payments.audit(ctx, cluster.Brokers()); held != 3 {
+			t.Fatalf("the topic holds %d events, not 3", held)
+		}
+	})
+}
+
+// No node is asked twice for a sequence, and each answer must be the one that the owner would give.
+func TestBatchesAndRetriesThatEachTakeAnotherNodeAreStoredOnceAndInOrder(t *testing.T) {
+	inEachShape(t, func(t *testing.T, s shape) {
+		const nodes, batches = 3, 9
+		ctx := begin(t)
+		cluster := startCluster(ctx, t, localcluster.Config{Nodes: nodes, InMemory: true, Node: s.Options})
+		payments := createTopic(ctx, t, cluster.Brokers(), "payments", 2*nodes)
+		waitForLeaders(ctx, t, cluster.Brokers(), payments.name, s.owners(nodes))
+		client := connect(t, cluster.Brokers(), kgo.MaxVersions(kversion.V3_0_0()))
+		id, _, err := client.ProducerID(ctx)
+		must(t, err)
+		for try := range int32(batches * nodes) {
+			sequence, node := try/nodes, client.SeedBrokers()[(try+try/nodes)%nodes]
+			request := &kmsg.ProduceRequest{Acks: -1, TimeoutMillis: 30_000, Topics: []kmsg.ProduceRequestTopic{
+				{Topic: payments.name, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: numberedBatch(id, sequence)}}},
+			}}
+			eventually(ctx, t, func() error {
+				response, err := request.RequestWith(ctx, node)
+				must(t, err)
+				result := response.Topics[0].Partitions[0]
+				if err = kerr.ErrorForCode(result.ErrorCode); !kerr.IsRetriable(err) && (err != nil || result.BaseOffset != int64(sequence)) {
+					t.Fatalf("sequence %d got offset %d, %v", sequence, result.BaseOffset, err)
+				}
+				return err
+			})
+		}
+		if held := payments.audit(ctx, cluster.Brokers()); held != batches {
+			t.Fatalf("the topic holds %d events, not %d", held, batches)
+		}
+	})
 }
 
 func numberedBatch(producer int64, sequence int32) []byte {

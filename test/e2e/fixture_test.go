@@ -30,10 +30,10 @@ func TestWriteFixture(t *testing.T) {
 	must(t, exec.CommandContext(ctx, binary, "user", "set", fixtureUser, "--store", "file://"+dir).Run())
 	must(t, exec.CommandContext(ctx, binary, "security", "set", "--logins=password", "--super-users", fixtureUser, "--store", "file://"+dir).Run())
 	must(t, exec.CommandContext(ctx, binary, "security", "off", "--store", "file://"+dir).Run())
-	cluster := startCluster(ctx, t, localcluster.Config{StoreURL: "file://" + dir})
+	cluster := startCluster(ctx, t, localcluster.Config{StoreURL: "file://" + dir, Node: aLaneEach.Options})
 	first, err := cluster.NewNode()
 	must(t, err)
-	first.Flags = quickToSpill.Node.Flags
+	first.Flags = append(first.Flags, quickToSpill.Node.Flags...)
 	must(t, first.Restart(ctx))
 	forever := map[string]*string{"retention.ms": new("-1")}
 	_, err = admin(t, cluster.Brokers()).CreateTopics(ctx, fixturePartitions, 1, forever, fixtureTopic, "crowd", "deleted")

@@ -9,20 +9,23 @@ import (
 )
 
 func TestLightProducersRetryInOrderThroughAPause(t *testing.T) {
-	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
-	w, err := bench.LoadWorkload("smoke", "rate=400", "warmup=200ms", "duration=2s", "groups=1", "members=1",
-		"producers=40", "light.producers=40", "light.per_connection=4", "topic_config.retention.ms=600000")
-	must(t, err)
-	report, err := bench.Run(ctx, w, bench.Target{Brokers: cluster.Brokers(), Disturb: func(window context.Context) error {
-		cluster.Nodes()[0].Pause()
-		<-window.Done()
-		cluster.Nodes()[0].Resume()
-		return nil
-	}})
-	must(t, err)
-	must(t, report.Err())
-	if report.Failed > 0 || report.Acked == 0 {
-		t.Errorf("%d were acknowledged, and %d failed: %v", report.Acked, report.Failed, report.ClientErrors)
-	}
+	inEachRole(t, func(t *testing.T, s shape, victimOf role) {
+		ctx := begin(t)
+		cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true, Node: s.Options})
+		victim := victimOf(ctx, t, cluster, createTopic(ctx, t, cluster.Brokers(), "probe", 1).name)
+		w, err := bench.LoadWorkload("smoke", "rate=400", "warmup=200ms", "duration=2s", "groups=1", "members=1",
+			"producers=40", "light.producers=40", "light.per_connection=4", "topic_config.retention.ms=600000")
+		must(t, err)
+		report, err := bench.Run(ctx, w, bench.Target{Brokers: cluster.Brokers(), Disturb: func(window context.Context) error {
+			victim.Pause()
+			<-window.Done()
+			victim.Resume()
+			return nil
+		}})
+		must(t, err)
+		must(t, report.Err())
+		if report.Failed > 0 || report.Acked == 0 {
+			t.Errorf("%d were acknowledged, and %d failed: %v", report.Acked, report.Failed, report.ClientErrors)
+		}
+	})
 }

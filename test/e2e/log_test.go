@@ -15,7 +15,7 @@ import (
 )
 
 func TestGroupsReadAndResumeOnTheLocalStore(t *testing.T) {
-	groupsReadAndResume(begin(t), t, localcluster.Config{})
+	inEachShape(t, func(t *testing.T, s shape) { groupsReadAndResume(begin(t), t, localcluster.Config{Node: s.Options}) })
 }
 
 func TestGroupsReadAndResumeOnAFileStore(t *testing.T) {
@@ -105,50 +105,54 @@ func awkwardEvents(partition int32) []*kgo.Record {
 }
 
 func TestATopicThatIsCreatedAgainStartsEmpty(t *testing.T) {
-	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
-	old := createTopic(ctx, t, cluster.Brokers(), "orders", 8)
-	old.produce(ctx, cluster.Brokers(), 80)
-	wantGroupToRead(ctx, t, cluster, "ledger", old.acknowledged())
-	if _, err := admin(t, cluster.Brokers()).CreateTopic(ctx, 1, 1, nil, "orders"); !errors.Is(err, kerr.TopicAlreadyExists) {
-		t.Fatalf("creating it twice: %v", err)
-	}
-	_, err := admin(t, cluster.Brokers()).DeleteTopic(ctx, "orders")
-	must(t, err)
+	inEachShape(t, func(t *testing.T, s shape) {
+		ctx := begin(t)
+		cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true, Node: s.Options})
+		old := createTopic(ctx, t, cluster.Brokers(), "orders", 8)
+		old.produce(ctx, cluster.Brokers(), 80)
+		wantGroupToRead(ctx, t, cluster, "ledger", old.acknowledged())
+		if _, err := admin(t, cluster.Brokers()).CreateTopic(ctx, 1, 1, nil, "orders"); !errors.Is(err, kerr.TopicAlreadyExists) {
+			t.Fatalf("creating it twice: %v", err)
+		}
+		_, err := admin(t, cluster.Brokers()).DeleteTopic(ctx, "orders")
+		must(t, err)
 
-	again := createTopic(ctx, t, cluster.Brokers(), "orders", 4)
-	again.produce(ctx, cluster.Brokers(), 60)
-	wantGroupToRead(ctx, t, cluster, "ledger", again.acknowledged()) // the old topic's commits do not apply
-	replaceNodes(ctx, t, cluster, 1)
-	if held := again.audit(ctx, cluster.Brokers()); held != 60 {
-		t.Fatalf("it holds %d events, not 60", held)
-	}
+		again := createTopic(ctx, t, cluster.Brokers(), "orders", 4)
+		again.produce(ctx, cluster.Brokers(), 60)
+		wantGroupToRead(ctx, t, cluster, "ledger", again.acknowledged()) // the old topic's commits do not apply
+		replaceNodes(ctx, t, cluster, 1)
+		if held := again.audit(ctx, cluster.Brokers()); held != 60 {
+			t.Fatalf("it holds %d events, not 60", held)
+		}
+	})
 }
 
 func TestNodesStartedAtOnceOnAnEmptyBucketFormOneCluster(t *testing.T) {
-	ctx := begin(t)
-	const nodes = 10
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: nodes, InMemory: true})
-	views := map[string]bool{}
-	for _, address := range cluster.Brokers() {
-		client := connect(t, []string{address})
-		eventually(ctx, t, func() error {
-			view, err := askMetadata(ctx, client)
-			if err != nil || len(view.Brokers) != nodes {
-				return fmt.Errorf("%s knows of %+v (%v)", address, view, err)
-			}
-			ids := map[int32]int32{}
-			for _, broker := range view.Brokers {
-				ids[broker.NodeID] = broker.Port
-			}
-			views[fmt.Sprint(*view.ClusterID, len(ids), ids)] = true
-			return nil
-		})
-	}
-	if len(views) != 1 {
-		t.Fatalf("the nodes disagree on the cluster's id or on its brokers: %v", views)
-	}
-	shared := createTopic(ctx, t, cluster.Brokers()[:1], "shared", 2*nodes)
-	shared.produce(ctx, cluster.Brokers()[1:2], 10*nodes)
-	shared.audit(ctx, cluster.Brokers()[2:3])
+	inEachShape(t, func(t *testing.T, s shape) {
+		ctx := begin(t)
+		const nodes = 10
+		cluster := startCluster(ctx, t, localcluster.Config{Nodes: nodes, InMemory: true, Node: s.Options})
+		views := map[string]bool{}
+		for _, address := range cluster.Brokers() {
+			client := connect(t, []string{address})
+			eventually(ctx, t, func() error {
+				view, err := askMetadata(ctx, client)
+				if err != nil || len(view.Brokers) != nodes {
+					return fmt.Errorf("%s knows of %+v (%v)", address, view, err)
+				}
+				ids := map[int32]int32{}
+				for _, broker := range view.Brokers {
+					ids[broker.NodeID] = broker.Port
+				}
+				views[fmt.Sprint(*view.ClusterID, len(ids), ids)] = true
+				return nil
+			})
+		}
+		if len(views) != 1 {
+			t.Fatalf("the nodes disagree on the cluster's id or on its brokers: %v", views)
+		}
+		shared := createTopic(ctx, t, cluster.Brokers()[:1], "shared", 2*nodes)
+		shared.produce(ctx, cluster.Brokers()[1:2], 10*nodes)
+		shared.audit(ctx, cluster.Brokers()[2:3])
+	})
 }

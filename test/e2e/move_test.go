@@ -8,7 +8,7 @@ import (
 
 func TestPartitionsMoveToNewNodesUnderLoad(t *testing.T) {
 	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true})
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true, Node: aLaneEach.Options})
 	traffic := startLoad(ctx, createTopic(ctx, t, cluster.Brokers(), "payments", 128), cluster.Brokers())
 	traffic.waitForProgress(ctx)
 	_, err := cluster.AddNodes(ctx, 1)

@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/localcluster"
 )
@@ -69,4 +71,73 @@ func waitForLeaders(ctx context.Context, t *testing.T, brokers []string, topic s
 		deleted, err := client.DeleteRecords(ctx, nothing)
 		return cmp.Or(err, deleted.Error())
 	})
+}
+
+// A shape is how a lightly loaded cluster shares its work.
+type shape struct{ localcluster.Options }
+
+var (
+	// oneCrew is the default: one lane, with every node in its crew.
+	oneCrew = shape{}
+	// aLaneEach is what a heavy load leads to.
+	aLaneEach = shape{localcluster.Options{Flags: []string{"--lane-load=0"}}}
+)
+
+// owners is how many of so many nodes come to own partitions.
+func (s shape) owners(nodes int) int {
+	if len(s.Flags) == 0 {
+		return 1
+	}
+	return nodes
+}
+
+func inEachShape(t *testing.T, test func(*testing.T, shape)) {
+	t.Parallel()
+	t.Run("one crew", func(t *testing.T) { test(t, oneCrew) })
+	t.Run("a lane each", func(t *testing.T) { test(t, aLaneEach) })
+}
+
+// A role finds the node that a fault is to strike, by a topic's first partition.
+type role func(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, topic string) *localcluster.Node
+
+func inEachRole(t *testing.T, test func(*testing.T, shape, role)) {
+	t.Parallel()
+	t.Run("a crew's owner", func(t *testing.T) { test(t, oneCrew, ownerOf) })
+	t.Run("a crew's member", func(t *testing.T) { test(t, oneCrew, memberOf) })
+	t.Run("one of several owners", func(t *testing.T) { test(t, aLaneEach, ownerOf) })
+}
+
+// memberOf waits until a node that does not own the topic's first partition leads it. It is the
+// leader for clients with franz-go's own id if any member is, so that a fault strikes their connections.
+func memberOf(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, topic string) (member *localcluster.Node) {
+	t.Helper()
+	_, member = clientOfMember(ctx, t, cluster, topic)
+	return member
+}
+
+// clientOfMember returns a client id whose leader for the topic's first partition is a member, and that member.
+func clientOfMember(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, topic string) (id string, member *localcluster.Node) {
+	t.Helper()
+	ids := []string{"kgo"}
+	for i := range 15 {
+		ids = append(ids, fmt.Sprint("client-", i))
+	}
+	eventually(ctx, t, func() error {
+		for _, id = range ids {
+			client := connect(t, cluster.Brokers(), kgo.ClientID(id))
+			view, _ := kadm.NewClient(client).Metadata(ctx, topic)
+			client.Close()
+			if p := view.Topics[topic].Partitions[0]; p.Leader != ownerID(p) {
+				if member = runningNode(cluster, view.Brokers, p.Leader); member != nil {
+					return nil
+				}
+			}
+		}
+		return fmt.Errorf("no member leads %s for any client", topic)
+	})
+	return id, member
+}
+
+func otherThan(node *localcluster.Node, cluster *localcluster.Cluster) *localcluster.Node {
+	return slices.DeleteFunc(cluster.Running(), func(n *localcluster.Node) bool { return n == node })[0]
 }

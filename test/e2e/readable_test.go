@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -14,35 +15,38 @@ import (
 )
 
 func TestTheLastNodeServesEverythingFromAStoreThatTakesNoPuts(t *testing.T) {
-	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true})
-	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 12)
-	payments.produce(ctx, cluster.Brokers(), 120)
-	cluster.Running()[0].Kill() // so that some events are in packs, and some lane in a later epoch
-	payments.produce(ctx, cluster.Brokers(), 120)
+	inEachShape(t, func(t *testing.T, s shape) {
+		ctx := begin(t)
+		cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true, Node: s.Options})
+		payments := createTopic(ctx, t, cluster.Brokers(), "payments", 12)
+		payments.produce(ctx, cluster.Brokers(), 120)
+		ownerOf(ctx, t, cluster, payments.name).Kill() // so that some events are in packs, and some lane in a later epoch
+		payments.produce(ctx, cluster.Brokers(), 120)
 
-	noPuts := localstore.Faults{Kinds: []localstore.Kind{localstore.Put}, ErrorBeforeShare: 1}
-	must(t, cluster.Admin.SetFaults(ctx, localstore.Everyone, noPuts))
-	cluster.Running()[0].Kill()
-	if held := payments.audit(ctx, cluster.Brokers()); held != 240 {
-		t.Fatalf("the topic holds %d events, not 240", held)
-	}
-	found, err := admin(t, cluster.Brokers()).ListOffsetsAfterMilli(ctx, 1, payments.name)
-	must(t, errors.Join(err, found.Error()))
+		owner := ownerOf(ctx, t, cluster, payments.name)
+		noPuts := localstore.Faults{Kinds: []localstore.Kind{localstore.Put}, ErrorBeforeShare: 1}
+		must(t, cluster.Admin.SetFaults(ctx, localstore.Everyone, noPuts))
+		owner.Kill()
+		if held := payments.audit(ctx, cluster.Brokers()); held != 240 {
+			t.Fatalf("the topic holds %d events, not 240", held)
+		}
+		found, err := admin(t, cluster.Brokers()).ListOffsetsAfterMilli(ctx, 1, payments.name)
+		must(t, errors.Join(err, found.Error()))
 
-	// A consumer that began without any owner carries on with the next.
-	consumer, received := connect(t, cluster.Brokers(), kgo.ConsumeTopics(payments.name)), 0
-	for received < 240 {
-		received += len(receive(ctx, t, consumer))
-	}
-	must(t, cluster.Admin.SetFaults(ctx, localstore.Everyone, localstore.Faults{}))
-	payments.produce(ctx, cluster.Brokers(), 120)
-	for received < 360 {
-		received += len(receive(ctx, t, consumer))
-	}
-	if received != 360 {
-		t.Fatalf("the consumer received %d events, not 360", received)
-	}
+		// A consumer that began without any owner carries on with the next.
+		consumer, received := connect(t, cluster.Brokers(), kgo.ConsumeTopics(payments.name)), 0
+		for received < 240 {
+			received += len(receive(ctx, t, consumer))
+		}
+		must(t, cluster.Admin.SetFaults(ctx, localstore.Everyone, localstore.Faults{}))
+		payments.produce(ctx, cluster.Brokers(), 120)
+		for received < 360 {
+			received += len(receive(ctx, t, consumer))
+		}
+		if received != 360 {
+			t.Fatalf("the consumer received %d events, not 360", received)
+		}
+	})
 }
 
 // Its heartbeats land, so it has no reason to give its lanes up, and no other node would do better.
@@ -66,36 +70,65 @@ func TestAnOwnerWhoseSegmentsDoNotLandStillTellsReadersWhereToStart(t *testing.T
 	}
 }
 
-func TestAnyNodeServesAReaderThatInsistsButDoesNotKeepIt(t *testing.T) {
-	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
-	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
-	payments.produce(ctx, cluster.Brokers(), 1)
+// fetchAwayFromOwner returns a way to read the first partition of the only topic from the node that does not own it.
+func fetchAwayFromOwner(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) (fetch func(offset int64) error) {
 	client := connect(t, cluster.Brokers())
 	metadata, err := askMetadata(ctx, client)
 	must(t, err)
-	other := metadata.Brokers[0].NodeID
-	if other == metadata.Topics[0].Partitions[0].Leader {
-		other = metadata.Brokers[len(metadata.Brokers)-1].NodeID
-	}
-	fetch := func(offset int64) error {
+	topic := metadata.Topics[0]
+	other := connect(t, []string{otherThan(ownerOf(ctx, t, cluster, *topic.Topic), cluster).KafkaAddr}).SeedBrokers()[0]
+	return func(offset int64) error {
 		request, at := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
 		at.FetchOffset, at.PartitionMaxBytes = offset, 1<<20
-		request.Topics = []kmsg.FetchRequestTopic{{Topic: payments.name, TopicID: metadata.Topics[0].TopicID, Partitions: []kmsg.FetchRequestTopicPartition{at}}}
-		response, err := request.RequestWith(ctx, client.Broker(int(other)))
+		request.Topics = []kmsg.FetchRequestTopic{{Topic: *topic.Topic, TopicID: topic.TopicID, Partitions: []kmsg.FetchRequestTopicPartition{at}}}
+		response, err := request.RequestWith(ctx, other)
 		if err != nil {
 			return err
 		}
 		if p := response.Topics[0].Partitions[0]; p.ErrorCode != 0 || len(p.RecordBatches) > 0 {
 			return kerr.ErrorForCode(p.ErrorCode)
 		}
-		return fmt.Errorf("nothing at offset %d", offset)
+		return errNothingYet
 	}
+}
+
+var errNothingYet = errors.New("there is nothing at that offset")
+
+func TestAnyNodeServesAReaderThatInsistsButDoesNotKeepIt(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true, Node: aLaneEach.Options})
+	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 2)
+	waitForLeaders(ctx, t, cluster.Brokers(), payments.name, 2) // so that neither node is in the other's crew
+	payments.produce(ctx, cluster.Brokers(), 1)
+	fetch := fetchAwayFromOwner(ctx, t, cluster)
 	eventually(ctx, t, func() error { return fetch(0) })
 	eventually(ctx, t, func() error {
 		if err := fetch(1); !errors.Is(err, kerr.NotLeaderForPartition) {
 			return fmt.Errorf("a reader at the end is not sent to the owner: %v", err)
 		}
 		return nil
+	})
+}
+
+func TestAMemberKeepsAReaderAtTheEndAndServesItWhatComesNext(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
+	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+	payments.produce(ctx, cluster.Brokers(), 1)
+	fetch := fetchAwayFromOwner(ctx, t, cluster)
+	eventually(ctx, t, func() error { return fetch(0) })
+	eventually(ctx, t, func() error {
+		if err := fetch(1); err != errNothingYet {
+			return fmt.Errorf("a reader at the end is told %v", err)
+		}
+		return nil
+	})
+	payments.produce(ctx, cluster.Brokers(), 1)
+	eventually(ctx, t, func() error {
+		err := fetch(1)
+		if errors.Is(err, kerr.OffsetOutOfRange) {
+			t.Fatal("an acknowledged event is called out of range")
+		}
+		return err
 	})
 }

@@ -15,38 +15,42 @@ import (
 )
 
 func TestANodeWithoutTheStoreNamesATopicThatWasMadeAgainByItsNewID(t *testing.T) {
-	ctx := begin(t)
-	cluster, victim, asking := startWithPayments(ctx, t)
-	must(t, cluster.Admin.SetFaults(ctx, victim.Name, localstore.Faults{Outage: localstore.Hang}))
-	id := makePaymentsAgain(ctx, t, cluster)
-	eventually(ctx, t, func() error { return wantPaymentsID(ctx, asking, id) })
+	inEachRole(t, func(t *testing.T, s shape, victimOf role) {
+		ctx := begin(t)
+		cluster, victim, asking := startWithPayments(ctx, t, s, victimOf)
+		must(t, cluster.Admin.SetFaults(ctx, victim.Name, localstore.Faults{Outage: localstore.Hang}))
+		id := makePaymentsAgain(ctx, t, otherThan(victim, cluster))
+		eventually(ctx, t, func() error { return wantPaymentsID(ctx, asking, id) })
+	})
 }
 
 func TestANodeThatWakesNeverNamesATopicByAnIDThatItLostMeanwhile(t *testing.T) {
-	const pause = 3 * time.Second // for which a node may be behind
-	ctx := begin(t)
-	cluster, victim, asking := startWithPayments(ctx, t)
-	victim.Pause()
-	id := makePaymentsAgain(ctx, t, cluster)
-	time.AfterFunc(pause, victim.Resume)
-	must(t, wantPaymentsID(ctx, asking, id))
+	inEachRole(t, func(t *testing.T, s shape, victimOf role) {
+		const pause = 3 * time.Second // for which a node may be behind
+		ctx := begin(t)
+		cluster, victim, asking := startWithPayments(ctx, t, s, victimOf)
+		victim.Pause()
+		id := makePaymentsAgain(ctx, t, otherThan(victim, cluster))
+		time.AfterFunc(pause, victim.Resume)
+		must(t, wantPaymentsID(ctx, asking, id))
+	})
 }
 
-// startWithPayments returns the first of three nodes, and a connection on which it has named the topic.
-func startWithPayments(ctx context.Context, t *testing.T) (*localcluster.Cluster, *localcluster.Node, *kgo.Broker) {
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true})
+// startWithPayments returns one of three nodes, and a connection on which it has named the topic.
+func startWithPayments(ctx context.Context, t *testing.T, s shape, victimOf role) (*localcluster.Cluster, *localcluster.Node, *kgo.Broker) {
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true, Node: s.Options})
 	created, err := admin(t, cluster.Brokers()).CreateTopic(ctx, 1, -1, nil, "payments")
 	must(t, err)
-	victim := cluster.Running()[0]
+	victim := victimOf(ctx, t, cluster, "payments")
 	asking := connect(t, []string{victim.KafkaAddr}, kgo.RequestTimeoutOverhead(patience)).SeedBrokers()[0]
 	must(t, wantPaymentsID(ctx, asking, created.ID))
 	return cluster, victim, asking
 }
 
-// makePaymentsAgain goes by way of the second node alone.
-func makePaymentsAgain(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) kadm.TopicID {
+// makePaymentsAgain goes by way of one node alone.
+func makePaymentsAgain(ctx context.Context, t *testing.T, node *localcluster.Node) kadm.TopicID {
 	const timeoutMillis = 30_000
-	other := connect(t, []string{cluster.Running()[1].KafkaAddr}).SeedBrokers()[0]
+	other := connect(t, []string{node.KafkaAddr}).SeedBrokers()[0]
 	deletion := &kmsg.DeleteTopicsRequest{TimeoutMillis: timeoutMillis, Topics: []kmsg.DeleteTopicsRequestTopic{{Topic: new("payments")}}}
 	_, err := deletion.RequestWith(ctx, other)
 	must(t, err)

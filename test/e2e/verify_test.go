@@ -19,7 +19,7 @@ import (
 // Each new owner packs and collects within seconds, so replacing nodes has the bucket change in every way.
 func TestVerifyPassesARunningClusterUntilAPackIsLost(t *testing.T) {
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL})
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL, Node: aLaneEach.Options})
 	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
 	must(t, err)
 	createTopic(ctx, t, cluster.Brokers(), "ledger", 1).produce(ctx, cluster.Brokers(), 100)
@@ -86,7 +86,7 @@ var (
 func TestUnusedNamesAreFreeWhileALaneIsDamagedForGood(t *testing.T) {
 	const deletions, unused = 1000, 100
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, StoreURL: storeURL})
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, StoreURL: storeURL, Node: aLaneEach.Options})
 	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
 	must(t, err)
 	names := func(prefix string, count int) (names []string) {
