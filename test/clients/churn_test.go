@@ -24,35 +24,37 @@ var (
 
 // The members have their stock session of 45 s, so no coordinator lasts for one.
 func TestADeadMembersPartitionsAreReadAgainWhileItsCoordinatorKeepsChanging(t *testing.T) {
-	t.Parallel()
-	for protocol, settings := range map[string]Settings{"classic": nil, "consumer": consumerProtocol(nil)} {
-		t.Run(protocol, func(t *testing.T) {
-			forEachClient(t, speaksConsumerProtocol, func(t *testing.T, client Client) {
-				r := newRig(t, fewPartitions)
-				first, second, dead := r.startConsumer(client, settings), r.startConsumer(client, settings), r.startConsumer(client, settings)
-				r.waitForEqualShares(first, second, dead)
-				r.writeEverywhere()
-				before := r.memberIDs(protocol)
+	inEachShape(t, func(t *testing.T, s shape) {
+		t.Parallel()
+		for protocol, settings := range map[string]Settings{"classic": nil, "consumer": consumerProtocol(nil)} {
+			t.Run(protocol, func(t *testing.T) {
+				forEachClient(t, speaksConsumerProtocol, func(t *testing.T, client Client) {
+					r := newRig(t, fewPartitions, s)
+					first, second, dead := r.startConsumer(client, settings), r.startConsumer(client, settings), r.startConsumer(client, settings)
+					r.waitForEqualShares(first, second, dead)
+					r.writeEverywhere()
+					before := r.memberIDs(protocol)
 
-				churn := r.newChurn()
-				r.waitFor("the first change of coordinator", func() bool { return churn.turn() > 0 })
-				dead.stopped = true
-				dead.Kill()
-				died, changes := time.Now(), churn.changes
-				r.waitFor("the others to read every partition", func() bool {
-					churn.turn()
-					return readSince(died.Add(time.Second), first, second) == fewPartitions
+					churn := r.newChurn()
+					r.waitFor("the first change of coordinator", func() bool { return churn.turn() > 0 })
+					dead.stopped = true
+					dead.Kill()
+					died, changes := time.Now(), churn.changes
+					r.waitFor("the others to read every partition", func() bool {
+						churn.turn()
+						return readSince(died.Add(time.Second), first, second) == fewPartitions
+					})
+					t.Logf("every partition is read again after %.1f s and %d changes", time.Since(died).Seconds(), churn.changes-changes)
+
+					churn.heal()
+					after := r.memberIDs(protocol)
+					if len(after) != 2 || slices.ContainsFunc(after, func(id string) bool { return !slices.Contains(before, id) }) {
+						t.Errorf("a live member was dropped: the group had %q, and has %q", before, after)
+					}
 				})
-				t.Logf("every partition is read again after %.1f s and %d changes", time.Since(died).Seconds(), churn.changes-changes)
-
-				churn.heal()
-				after := r.memberIDs(protocol)
-				if len(after) != 2 || slices.ContainsFunc(after, func(id string) bool { return !slices.Contains(before, id) }) {
-					t.Errorf("a live member was dropped: the group had %q, and has %q", before, after)
-				}
 			})
-		})
-	}
+		}
+	})
 }
 
 // readSince counts the partitions.

@@ -53,30 +53,32 @@ func TestGroupSharesATopicAndResumesFromItsCommits(t *testing.T) {
 	})
 }
 
-// The node that dies leads a share of the partitions, and is the group's coordinator.
+// The node that dies leads a share of the partitions. Unless it is a member, it also owns a lane and is the group's coordinator.
 func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
-	const eventsPerSecond, acksPerPhase = 300, 1500
-	forEachClient(t, anyClient, func(t *testing.T, client Client) {
-		r := newRigWithin(t, manyPartitions, patienceWith(client))
-		consumer, producer := r.startConsumer(client, nil), r.startProducer(client, settingsAcrossADeath(client))
-		r.waitForEqualShares(consumer)
-		stopSending := r.keepSending(producer, Load{Name: "steady", PerSecond: eventsPerSecond, ValueBytes: valueBytes})
-		r.waitFor("events to flow", func() bool { return len(consumer.all(Event)) >= acksPerPhase })
+	inEachRole(t, func(t *testing.T, s shape, victim role) {
+		const eventsPerSecond, acksPerPhase = 300, 1500
+		forEachClient(t, anyClient, func(t *testing.T, client Client) {
+			r := newRigWithin(t, manyPartitions, patienceWith(client), s)
+			consumer, producer := r.startConsumer(client, nil), r.startProducer(client, settingsAcrossADeath(client))
+			r.waitForEqualShares(consumer)
+			stopSending := r.keepSending(producer, Load{Name: "steady", PerSecond: eventsPerSecond, ValueBytes: valueBytes})
+			r.waitFor("events to flow", func() bool { return len(consumer.all(Event)) >= acksPerPhase })
 
-		r.coordinator().Kill()
-		outcomesBefore := len(producer.all(Ack, Failure))
-		r.waitFor("more acks", func() bool { return len(producer.all(Ack, Failure)) >= outcomesBefore+acksPerPhase })
-		acks := r.finish(producer, stopSending())
+			victim(r).Kill()
+			outcomesBefore := len(producer.all(Ack, Failure))
+			r.waitFor("more acks", func() bool { return len(producer.all(Ack, Failure)) >= outcomesBefore+acksPerPhase })
+			acks := r.finish(producer, stopSending())
 
-		r.waitToRead(acks, consumer)
-		r.waitFor("the group to commit everything", r.committedToEnd)
-		r.stop(consumer)
-		if client.Idempotent {
-			r.wantSendOrder(acks)
-			r.wantStored(len(acks))
-			r.wantNoSequenceErrors(producer)
-		}
-		r.wantResumeAtEnd(client)
+			r.waitToRead(acks, consumer)
+			r.waitFor("the group to commit everything", r.committedToEnd)
+			r.stop(consumer)
+			if client.Idempotent {
+				r.wantSendOrder(acks)
+				r.wantStored(len(acks))
+				r.wantNoSequenceErrors(producer)
+			}
+			r.wantResumeAtEnd(client)
+		})
 	})
 }
 

@@ -52,27 +52,29 @@ func TestConsumerProtocolMovesOnlyWhatItMustAndHandsItsCommitsToAClassicGroup(t 
 }
 
 func TestConsumerProtocolOutlivesItsCoordinatorsDeathWithoutARebalance(t *testing.T) {
-	forEachClient(t, speaksConsumerProtocol, func(t *testing.T, client Client) {
-		r := newRig(t, fewPartitions)
-		first, second := r.startConsumer(client, consumerProtocol(nil)), r.startConsumer(client, consumerProtocol(nil))
-		r.waitForEqualShares(first, second)
-		producer := r.startProducer(FranzGo, nil)
-		stopSending := r.keepSending(producer, Load{Name: "steady", PerSecond: 300, ValueBytes: valueBytes})
-		r.waitFor("a commit", func() bool { return len(first.all(Commit)) > 0 })
-		changes := func() int { return len(first.all(Assigned, Revoked)) + len(second.all(Assigned, Revoked)) }
-		epochBefore, changesBefore := r.describeConsumerGroup().Epoch, changes()
+	inEachShape(t, func(t *testing.T, s shape) {
+		forEachClient(t, speaksConsumerProtocol, func(t *testing.T, client Client) {
+			r := newRig(t, fewPartitions, s)
+			first, second := r.startConsumer(client, consumerProtocol(nil)), r.startConsumer(client, consumerProtocol(nil))
+			r.waitForEqualShares(first, second)
+			producer := r.startProducer(FranzGo, nil)
+			stopSending := r.keepSending(producer, Load{Name: "steady", PerSecond: 300, ValueBytes: valueBytes})
+			r.waitFor("a commit", func() bool { return len(first.all(Commit)) > 0 })
+			changes := func() int { return len(first.all(Assigned, Revoked)) + len(second.all(Assigned, Revoked)) }
+			epochBefore, changesBefore := r.describeConsumerGroup().Epoch, changes()
 
-		r.coordinator().Kill()
-		acksBefore := len(producer.all(Ack))
-		r.waitFor("more acks", func() bool { return len(producer.all(Ack)) >= acksBefore+1000 })
-		r.waitToRead(r.finish(producer, stopSending()), first, second)
-		r.waitFor("the group to commit everything", r.committedToEnd)
-		if epoch := r.describeConsumerGroup().Epoch; epoch != epochBefore || changes() != changesBefore {
-			t.Errorf("the epoch went from %d to %d, and the members saw %d changes", epochBefore, epoch, changes()-changesBefore)
-		}
-		r.stop(second)
-		r.waitForEqualShares(first)
-		r.stop(first)
+			r.coordinator().Kill()
+			acksBefore := len(producer.all(Ack))
+			r.waitFor("more acks", func() bool { return len(producer.all(Ack)) >= acksBefore+1000 })
+			r.waitToRead(r.finish(producer, stopSending()), first, second)
+			r.waitFor("the group to commit everything", r.committedToEnd)
+			if epoch := r.describeConsumerGroup().Epoch; epoch != epochBefore || changes() != changesBefore {
+				t.Errorf("the epoch went from %d to %d, and the members saw %d changes", epochBefore, epoch, changes()-changesBefore)
+			}
+			r.stop(second)
+			r.waitForEqualShares(first)
+			r.stop(first)
+		})
 	})
 }
 

@@ -9,26 +9,30 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/localcluster"
 )
 
 // The node never wakes. Left to itself, the client reads and commits again only after losing its session.
-func TestLibrdkafkaOutlivesAFrozenCoordinatorWithoutARebalance(t *testing.T) {
-	r := newRig(t, fewPartitions)
-	r.must(Librdkafka.Install())
-	r.waitForEveryNodeToLead()
-	consumer := r.startConsumer(Librdkafka, nil)
-	r.waitToRead(r.produce(Librdkafka, loadOf("early", eventsPerLoad), nil), consumer)
+func TestLibrdkafkaOutlivesAFrozenNodeWithoutARebalance(t *testing.T) {
+	inEachRole(t, func(t *testing.T, s shape, victim role) {
+		r := newRig(t, fewPartitions, s)
+		r.must(Librdkafka.Install())
+		r.waitForEveryNodeToWork()
+		consumer := r.startConsumer(Librdkafka, nil)
+		r.waitToRead(r.produce(Librdkafka, loadOf("early", eventsPerLoad), nil), consumer)
 
-	r.freezeCoordinator()
-	r.waitToRead(r.produce(Librdkafka, loadOf("late", eventsPerLoad), nil), consumer)
-	r.waitFor("the group to commit everything", r.committedToEnd)
-	if lost := consumer.gaveUp(); lost > 0 {
-		t.Errorf("the consumer gave up %d partitions", lost)
-	}
-	r.stop(consumer)
+		r.freeze(victim(r))
+		r.waitToRead(r.produce(Librdkafka, loadOf("late", eventsPerLoad), nil), consumer)
+		r.waitFor("the group to commit everything", r.committedToEnd)
+		if lost := consumer.gaveUp(); lost > 0 {
+			t.Errorf("the consumer gave up %d partitions", lost)
+		}
+		r.stop(consumer)
+	})
 }
 
-// The cluster grew from one node, and has too little load for any partition to move.
+// The cluster grew from one node, and has too little load for a second lane.
 func TestLibrdkafkaOutlivesTheOnlyOwnerFreezingWithoutARebalance(t *testing.T) {
 	r := newRigWithin(t, fewPartitions, patience, func(r *rig) { r.firstNodes = 1 })
 	r.must(Librdkafka.Install())
@@ -39,11 +43,11 @@ func TestLibrdkafkaOutlivesTheOnlyOwnerFreezingWithoutARebalance(t *testing.T) {
 	r.must(err)
 	producer := r.startProducer(FranzGo, nil)
 	stopSending := r.keepSending(producer, steadyLoad)
-	r.waitToRelay(added[0])
+	r.waitToServeAsMember(added[0])
 	r.waitToRead(r.finish(producer, stopSending()), consumer)
 
 	r.brokers = []string{owner.KafkaAddr, added[0].KafkaAddr}
-	r.freezeCoordinator()
+	r.freeze(r.coordinator())
 	r.waitToRead(r.produce(Librdkafka, loadOf("late", eventsPerLoad), nil), consumer)
 	r.waitFor("the group to commit everything", r.committedToEnd)
 	if lost := consumer.gaveUp(); lost > 0 {
@@ -52,29 +56,9 @@ func TestLibrdkafkaOutlivesTheOnlyOwnerFreezingWithoutARebalance(t *testing.T) {
 	r.stop(consumer)
 }
 
-func (r *rig) waitForEveryNodeToLead() {
+// freeze returns once the admin, and clients that start later, cannot be sent to that node.
+func (r *rig) freeze(frozen *localcluster.Node) {
 	r.Helper()
-	r.waitFor("every node to own a partition", func() bool {
-		topics, err := r.admin.ListTopics(r.ctx, r.name)
-		leaders := map[int32]bool{}
-		for _, partition := range topics[r.name].Partitions {
-			leaders[partition.Leader] = true
-		}
-		if err != nil || leaders[-1] || len(leaders) != nodes {
-			return false
-		}
-		// A leader may be a node that only serves readers. Only an owner deletes, even nothing.
-		nothing := kadm.Offsets{}
-		topics.EachPartition(func(p kadm.PartitionDetail) { nothing.AddOffset(r.name, p.Partition, 0, -1) })
-		deleted, err := r.admin.DeleteRecords(r.ctx, nothing)
-		return err == nil && deleted.Error() == nil
-	})
-}
-
-// freezeCoordinator returns once the admin, and clients that start later, cannot be sent to that node.
-func (r *rig) freezeCoordinator() {
-	r.Helper()
-	frozen := r.coordinator()
 	frozen.Pause()
 	r.Cleanup(frozen.Kill)
 	r.brokers = slices.DeleteFunc(slices.Clone(r.brokers), func(address string) bool { return address == frozen.KafkaAddr })

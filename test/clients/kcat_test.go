@@ -12,11 +12,13 @@ import (
 
 // kcat has no driver, because it cannot say which event an ack is for.
 func TestKcatProducesAndResumesAcrossANodesDeath(t *testing.T) {
-	r := newRig(t, manyPartitions)
-	r.wantMatch(r.kcat("", "-L"), fmt.Sprintf(`topic "%s" with %d partitions`, r.name, manyPartitions))
-	r.wantKcatRoundTrip(loadOf("early", eventsPerLoad))
-	r.coordinator().Kill()
-	r.wantKcatRoundTrip(loadOf("late", eventsPerLoad))
+	inEachRole(t, func(t *testing.T, s shape, victim role) {
+		r := newRig(t, manyPartitions, s)
+		r.wantMatch(r.kcat("", "-L"), fmt.Sprintf(`topic "%s" with %d partitions`, r.name, manyPartitions))
+		r.wantKcatRoundTrip(loadOf("early", eventsPerLoad))
+		victim(r).Kill()
+		r.wantKcatRoundTrip(loadOf("late", eventsPerLoad))
+	})
 }
 
 func TestKcatUsesEveryCodec(t *testing.T) {

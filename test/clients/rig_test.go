@@ -69,7 +69,9 @@ type rig struct {
 var rigCount atomic.Int32
 
 // newRig starts nodes on a store as slow as the cloud's, and creates a topic.
-func newRig(t *testing.T, partitions int) *rig { return newRigWithin(t, partitions, patience) }
+func newRig(t *testing.T, partitions int, options ...func(*rig)) *rig {
+	return newRigWithin(t, partitions, patience, options...)
+}
 
 func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...func(*rig)) *rig {
 	t.Parallel()
@@ -89,6 +91,9 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...
 		ends, err := r.admin.ListEndOffsets(ctx, r.name)
 		return err == nil && ends.Error() == nil && len(ends[r.name]) == partitions
 	})
+	if r.cluster != nil && r.security == nil && !slices.Contains(r.nodeFlags, laneANode) {
+		r.waitForCrew()
+	}
 	return r
 }
 

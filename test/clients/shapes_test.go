@@ -1,0 +1,126 @@
+//go:build clients
+
+package clients
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+
+	"driftlog/internal/console"
+	"driftlog/internal/localcluster"
+)
+
+// A shape is how a rig's nodes share the work. By default so light a load has one lane, with every node in its crew.
+type shape = func(*rig)
+
+func withNodeFlags(flags ...string) func(*rig) {
+	return func(r *rig) { r.nodeFlags = append(r.nodeFlags, flags...) }
+}
+
+const laneANode = "--lane-load=0"
+
+var oneCrew, aLaneEach shape = withNodeFlags(), withNodeFlags(laneANode)
+
+func inEachShape(t *testing.T, test func(*testing.T, shape)) {
+	t.Parallel()
+	t.Run("crew", func(t *testing.T) { test(t, oneCrew) })
+	t.Run("lanes", func(t *testing.T) { test(t, aLaneEach) })
+}
+
+// A role finds the node that a fault is to strike. A group's coordinator is the owner of a lane.
+type role func(*rig) *localcluster.Node
+
+func inEachRole(t *testing.T, test func(*testing.T, shape, role)) {
+	t.Parallel()
+	t.Run("owner", func(t *testing.T) { test(t, oneCrew, (*rig).coordinator) })
+	t.Run("member", func(t *testing.T) { test(t, oneCrew, (*rig).busiestMember) })
+	t.Run("lanes", func(t *testing.T) { test(t, aLaneEach, (*rig).coordinator) })
+}
+
+// busiestMember has served the most to readers.
+func (r *rig) busiestMember() (busiest *localcluster.Node) {
+	r.Helper()
+	owner, most := r.coordinator(), 0.0
+	for _, node := range r.cluster.Running() {
+		if served := r.metric(readAsMember, node); node != owner && served > most {
+			busiest, most = node, served
+		}
+	}
+	if busiest == nil {
+		r.Fatal("no member has served a reader")
+	}
+	return busiest
+}
+
+func (r *rig) page(node *localcluster.Node, path string) []byte {
+	r.Helper()
+	response, err := http.Get("http://" + node.HTTPAddr + path)
+	r.must(err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	r.must(err)
+	return page
+}
+
+// metric sums the series that begin so.
+func (r *rig) metric(prefix string, nodes ...*localcluster.Node) (sum float64) {
+	r.Helper()
+	for _, node := range nodes {
+		for line := range strings.Lines(string(r.page(node, "/metrics"))) {
+			if strings.HasPrefix(line, prefix) {
+				value, err := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndex(line, " "):]), 64)
+				r.must(err)
+				sum += value
+			}
+		}
+	}
+	return sum
+}
+
+// waitForCrew returns once every node knows of one lane, with all nodes in its crew.
+func (r *rig) waitForCrew() {
+	r.Helper()
+	running := r.cluster.Running()
+	for _, node := range running {
+		r.waitFor(node.Name+" to know the whole crew", func() bool {
+			var o console.Overview
+			return json.Unmarshal(r.page(node, "/api/overview"), &o) == nil &&
+				slices.ContainsFunc(o.Lanes, func(l console.Lane) bool { return l.Owner != nil && len(l.Members) == len(running)-1 })
+		})
+	}
+}
+
+// waitForEveryNodeToWork returns once each is a member or, with a lane each, owns some partitions.
+func (r *rig) waitForEveryNodeToWork() {
+	r.Helper()
+	wanted := nodes
+	if !slices.Contains(r.nodeFlags, laneANode) {
+		wanted = 1
+		r.waitForCrew()
+	}
+	r.waitFor("the partitions' owners", func() bool {
+		topics, err := r.admin.ListTopics(r.ctx, r.name)
+		owners := map[int32]bool{}
+		for _, partition := range topics[r.name].Partitions {
+			if partition.Leader < 0 {
+				return false
+			}
+			owners[partition.Replicas[0]] = true
+		}
+		if err != nil || len(owners) != wanted {
+			return false
+		}
+		// A lane without an owner may have a node that serves its readers. Only an owner deletes, even nothing.
+		nothing := kadm.Offsets{}
+		topics.EachPartition(func(p kadm.PartitionDetail) { nothing.AddOffset(r.name, p.Partition, 0, -1) })
+		deleted, err := r.admin.DeleteRecords(r.ctx, nothing)
+		return err == nil && deleted.Error() == nil
+	})
+}
