@@ -42,7 +42,7 @@ Each was watched for 65 s, six times, with about twenty clusters at once on a bu
 
 No error reached an application after the change. Java still waits out its request to the coordinator, which is within its session.
 We did not find out what holds franz-go for 11 s, or for so long before. Other clients were not measured, and get no nudge.
-`TestLibrdkafkaOutlivesAFrozenCoordinatorWithoutARebalance` fails without the change. With it, `driftlog chaos --duration 4m --secure --zones 2
+`TestLibrdkafkaOutlivesAFrozenNodeWithoutARebalance` fails without the change. With it, `driftlog chaos --duration 4m --secure --zones 2
 --clients java,librdkafka` (seed 907597713, 14 pauses, 126 takeovers) broke no promise.
 
 The refused partition costs librdkafka its 500 ms back-off. These lost on a reading of its source:

@@ -92,6 +92,10 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...
 		return err == nil && ends.Error() == nil && len(ends[r.name]) == partitions
 	})
 	if r.cluster != nil && r.security == nil && !slices.Contains(r.nodeFlags, laneANode) {
+		if partitions <= r.firstNodes { // a quiet lane takes no more nodes than it has partitions
+			_, err := r.admin.CreateTopic(ctx, int32(r.firstNodes), -1, nil, "padding")
+			r.must(err)
+		}
 		r.waitForCrew()
 	}
 	return r

@@ -124,7 +124,7 @@ func TestARetryGetsItsOriginalOffsetFromAnotherNode(t *testing.T) {
 	inEachRole(t, func(t *testing.T, s shape, victimOf role) {
 		ctx := begin(t)
 		cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true, Node: s.Options})
-		payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+		payments := createTopic(ctx, t, cluster.Brokers(), "payments", 2)
 		id, _, err := connect(t, cluster.Brokers()).ProducerID(ctx)
 		must(t, err)
 		victim, clientID := victimOf(ctx, t, cluster, payments.name), "kgo"

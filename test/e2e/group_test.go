@@ -81,6 +81,7 @@ func TestAnIdleMemberFindsItsNextCoordinator(t *testing.T) {
 				ctx := begin(t)
 				cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true, Node: s.Options})
 				payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+				makeRoomForMembers(ctx, t, cluster)
 				payments.produce(ctx, cluster.Brokers(), 1)
 				var clientID string
 				var coordinator kadm.FindCoordinatorResponse

@@ -12,7 +12,7 @@ func TestLightProducersRetryInOrderThroughAPause(t *testing.T) {
 	inEachRole(t, func(t *testing.T, s shape, victimOf role) {
 		ctx := begin(t)
 		cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true, Node: s.Options})
-		victim := victimOf(ctx, t, cluster, createTopic(ctx, t, cluster.Brokers(), "probe", 1).name)
+		victim := victimOf(ctx, t, cluster, makeRoomForMembers(ctx, t, cluster))
 		w, err := bench.LoadWorkload("smoke", "rate=400", "warmup=200ms", "duration=2s", "groups=1", "members=1",
 			"producers=40", "light.producers=40", "light.per_connection=4", "topic_config.retention.ms=600000")
 		must(t, err)

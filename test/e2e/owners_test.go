@@ -91,6 +91,12 @@ func (s shape) owners(nodes int) int {
 	return nodes
 }
 
+// makeRoomForMembers adds a topic, since a quiet lane takes no more nodes than it has partitions.
+func makeRoomForMembers(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) (topic string) {
+	t.Helper()
+	return createTopic(ctx, t, cluster.Brokers(), "padding", int32(len(cluster.Running()))).name
+}
+
 func inEachShape(t *testing.T, test func(*testing.T, shape)) {
 	t.Parallel()
 	t.Run("one crew", func(t *testing.T) { test(t, oneCrew) })

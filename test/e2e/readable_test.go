@@ -113,7 +113,7 @@ func TestAnyNodeServesAReaderThatInsistsButDoesNotKeepIt(t *testing.T) {
 func TestAMemberKeepsAReaderAtTheEndAndServesItWhatComesNext(t *testing.T) {
 	ctx := begin(t)
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
-	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 2)
 	payments.produce(ctx, cluster.Brokers(), 1)
 	fetch := fetchAwayFromOwner(ctx, t, cluster)
 	eventually(ctx, t, func() error { return fetch(0) })

@@ -41,6 +41,7 @@ func startWithPayments(ctx context.Context, t *testing.T, s shape, victimOf role
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true, Node: s.Options})
 	created, err := admin(t, cluster.Brokers()).CreateTopic(ctx, 1, -1, nil, "payments")
 	must(t, err)
+	makeRoomForMembers(ctx, t, cluster)
 	victim := victimOf(ctx, t, cluster, "payments")
 	asking := connect(t, []string{victim.KafkaAddr}, kgo.RequestTimeoutOverhead(patience)).SeedBrokers()[0]
 	must(t, wantPaymentsID(ctx, asking, created.ID))

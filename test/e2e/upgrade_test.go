@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
+	"driftlog/internal/console"
 	"driftlog/internal/format"
 	"driftlog/internal/localcluster"
 	"driftlog/internal/localstore"
@@ -147,6 +149,25 @@ func (m *mixed) wantStatus(write format.Version, upgraded int) {
 	})
 }
 
+// wantNothingForwarded is for nodes of the new build, which must not count on one another before the raise.
+func (m *mixed) wantNothingForwarded() {
+	m.t.Helper()
+	for _, node := range m.Running() {
+		if page, err := get(m.ctx, "http://"+node.HTTPAddr+"/metrics"); !strings.Contains(page, "\ndriftlog_forwarded_bytes_total 0\n") {
+			m.t.Fatalf("%s has forwarded appends: %v", node.Name, err)
+		}
+	}
+}
+
+// awaitOneCrew waits until the lanes have merged, and every node is in the crew of the one that is left.
+func (m *mixed) awaitOneCrew() {
+	m.t.Helper()
+	comesToShow(m.ctx, m.t, "http://"+m.Running()[0].HTTPAddr+"/api/overview", func(o console.Overview) bool {
+		busy := slices.DeleteFunc(o.Lanes, func(l console.Lane) bool { return l.Partitions == 0 })
+		return len(busy) == 1 && busy[0].Owner != nil && len(busy[0].Members) == len(m.Running())-1
+	})
+}
+
 // joinGroup reads a topic as a group's only member, and counts how often it is given its partitions.
 func (m *mixed) joinGroup(tp *topic) (assignments, read *atomic.Int64) {
 	assignments, read = new(atomic.Int64), new(atomic.Int64)
@@ -182,10 +203,13 @@ func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
 	traffic, reader := startLoad(m.ctx, payments, m.Brokers()), payments.follow(m.ctx, m.Brokers())
 	assignments, read := m.joinGroup(payments)
 	began := time.Now()
+	raised := false
 	carryOn := func() {
 		t.Helper()
 		m.awaitMetric("driftlog_members 3\n", nodes...)
-		m.awaitMetric("driftlog_lanes_owned 1\n", nodes...)
+		if !raised {
+			m.awaitMetric("driftlog_lanes_owned 1\n", nodes...)
+		}
 		payments.produce(m.ctx, m.Brokers(), int(payments.partitions)) // by a producer that then falls idle
 		for _, node := range nodes {
 			client := admin(t, []string{node.KafkaAddr})
@@ -219,10 +243,15 @@ func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
 		carryOn()
 	}
 
+	m.wantNothingForwarded()
+
 	m.raise()
+	raised = true
 	m.awaitMetric(fmt.Sprintf("driftlog_write_version %d\n", format.Newest), nodes...)
 	m.wantStatus(format.Newest, len(nodes))
 	m.succeeds(binary, "upgrade --json", `"raised":false`)
+	carryOn()
+	m.awaitOneCrew()
 	carryOn()
 	m.wantNoComplaints()
 
@@ -232,6 +261,7 @@ func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
 		t.Fatalf("an old node after the raise: %v", err)
 	}
 	m.swap(nodes[0], binary)
+	m.awaitOneCrew()
 	carryOn()
 
 	traffic.stop()
@@ -323,22 +353,33 @@ func TestUpgradeRollsBackToProducersInTheNewBuildsCheckpointParts(t *testing.T) 
 	m.wantNoComplaints()
 }
 
-func TestUpgradeKeepsRelaysFedBetweenBuilds(t *testing.T) {
-	const partitions = 600 // more than one frame has of the new build's
-	for name, ownerIsOld := range map[string]bool{"old owner": true, "old relay": false} {
+// The new build neither feeds a relay nor is one, so the reader is served in its zone only before and after.
+func TestUpgradeKeepsAReaderInAnotherZoneFed(t *testing.T) {
+	const partitions = 600
+	for name, ownerFirst := range map[string]bool{"the owner first": true, "the relay first": false} {
 		t.Run(name, func(t *testing.T) {
 			m := startMixed(t, "--zone=a")
 			owner := m.addNodes(1)[0]
 			payments := createTopic(m.ctx, t, m.Brokers(), "payments", partitions)
-			if !ownerIsOld {
-				m.swap(owner, binary)
-			}
 			relay, err := m.NewNode()
 			must(t, err)
 			relay.Flags = []string{"--zone=b"}
-			m.swap(relay, map[bool]string{true: binary, false: m.old}[ownerIsOld])
+			m.swap(relay, m.old)
 			payments.trickle(m.ctx, m.Brokers())
 			reader := payments.follow(m.ctx, m.Brokers(), kgo.Rack("b"))
+			reader.waitToBeServedBy(m.ctx, relay)
+			order := []*localcluster.Node{owner, relay}
+			if !ownerFirst {
+				slices.Reverse(order)
+			}
+			for _, node := range order {
+				m.swap(node, binary)
+				m.awaitMetric("driftlog_lanes_owned 1\n", owner, relay)
+				reader.waitToBeServedBy(m.ctx, owner, relay)
+				reader.audit(m.ctx)
+			}
+			m.raise()
+			m.awaitOneCrew()
 			reader.waitToBeServedBy(m.ctx, relay)
 			reader.audit(m.ctx)
 			m.wantNoComplaints()
