@@ -64,7 +64,7 @@ func (c *Catalog) Snapshot() *Snapshot { return c.snapshot.Load() }
 func (c *Catalog) Refresh(ctx context.Context) error { return c.refreshes.join(ctx, struct{}{}) }
 
 // Change commits a plan, or returns its refusal of the newest catalog. A nil plan only makes
-// sure that there is a lane for each node. If the context ends first, the change may still be made.
+// sure that the layout's lanes exist. If the context ends first, the change may still be made.
 func (c *Catalog) Change(ctx context.Context, plan Plan) error { return c.changes.join(ctx, plan) }
 
 // Check returns what Change would, and changes nothing.

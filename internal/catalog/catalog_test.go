@@ -16,7 +16,11 @@ import (
 func newClient() store.Client { return storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{}) }
 
 func open(client store.Client, nodes int) *Catalog {
-	return New(client, func() Layout { return Layout{Nodes: nodes} }, func() {})
+	layout := Layout{Lanes: nodes}
+	for lane := range format.LaneID(nodes) {
+		layout.Takers = append(layout.Takers, lane)
+	}
+	return New(client, func() Layout { return layout }, func() {})
 }
 
 func create(name string, partitions int32, placedSlots int64) Plan {

@@ -25,9 +25,10 @@ var ErrNameInUse = errors.New("a deleted topic that may have had that name is st
 
 // A Layout is what the catalog needs to know of the cluster.
 type Layout struct {
-	Nodes int
-	// Spare lanes get no new partitions.
-	Spare []format.LaneID
+	// Lanes is how many there should be at least.
+	Lanes int
+	// Takers are those that get new partitions. With none, the first does.
+	Takers []format.LaneID
 }
 
 // A Plan makes a change for the catalog as it stands, or refuses. It is called again if another
@@ -141,14 +142,12 @@ func deal(count, first int, lanes []format.LaneID) []format.LaneID {
 }
 
 // propose makes the next slot from the plans that are accepted, and says why each other is not.
-// It stops before the first that must wait for another slot. It opens lanes until there is one for each node.
+// It stops before the first that must wait for another slot. It opens lanes until there are as many as the layout asks for.
 func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slotBytes int, first format.Version) (*format.CatalogSlot, []error) {
-	slot := &format.CatalogSlot{Slot: s.Slots(), Nonce: nonce, Lanes: int32(min(max(s.Lanes(), layout.Nodes, 1), format.MaxLanes))}
-	var lanes []format.LaneID
-	for lane := range format.LaneID(slot.Lanes) {
-		if !slices.Contains(layout.Spare, lane) || lane == format.LaneID(slot.Lanes-1) && lanes == nil {
-			lanes = append(lanes, lane)
-		}
+	slot := &format.CatalogSlot{Slot: s.Slots(), Nonce: nonce, Lanes: int32(min(max(s.Lanes(), layout.Lanes, 1), format.MaxLanes))}
+	lanes := slices.DeleteFunc(slices.Clone(layout.Takers), func(lane format.LaneID) bool { return int32(lane) >= slot.Lanes })
+	if len(lanes) == 0 {
+		lanes = []format.LaneID{0}
 	}
 	if slot.Slot == 0 {
 		slot.Shards = deal(format.Shards, 0, lanes)

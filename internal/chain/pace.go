@@ -67,7 +67,7 @@ func (o *Owner) Deadline() time.Duration { return min(o.nextPut(), o.nextProbe()
 func (o *Owner) nextPut() time.Duration {
 	changes, bytes := o.content.Drafted()
 	switch {
-	case o.phase >= sealing || o.sent >= o.limits.Window:
+	case o.phase >= sealing || o.WindowFull():
 		return Never
 	case o.sent < len(o.pending) || o.phase == handingOver || bytes >= o.limits.SegmentBytes:
 		return o.lastPut
@@ -99,6 +99,9 @@ func (o *Owner) changesLane() bool {
 	changes, _ := o.content.Drafted()
 	return changes
 }
+
+// WindowFull reports whether no more may be put until a slot is decided.
+func (o *Owner) WindowFull() bool { return o.sent >= o.limits.Window }
 
 // Undecided is when the oldest request that still matters was sent, or Never, and its size.
 func (o *Owner) Undecided() (since time.Duration, bytes int64) {

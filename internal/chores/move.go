@@ -18,6 +18,10 @@ const (
 	// A parcel is chosen to fill one parcelShare of its room, about 12 MB, because it goes on
 	// growing until it is frozen and packed.
 	parcelShare = 4
+	// packsAhead bounds the rounds of PackAhead. The second has only what came during the first.
+	packsAhead = 2
+	// MovePackBytes is small, so that what a frozen cargo waits for is put side by side.
+	MovePackBytes = 4 << 20
 )
 
 // ErrMoveUnfinished means that the lane's last release has not been adopted yet.
@@ -25,6 +29,36 @@ var ErrMoveUnfinished = errors.New("the lane's last move is not finished")
 
 // ErrNotPacking refuses a move before it has frozen anything, because its pack would fail as the last did.
 var ErrNotPacking = errors.New("the lane cannot pack")
+
+// PackAhead packs a cargo while it still takes appends, so that Release has little to pack while it is frozen.
+// It does not trouble with leftBytes or less. It takes turns with Pack.
+func (c *Chores) PackAhead(ctx context.Context, cargo fold.Cargo, leftBytes int64) error {
+	for range packsAhead {
+		s, unpacked := c.snapshotOf(cargo), int64(0)
+		for _, p := range s.partitions {
+			unpacked += format.BytesOf(p.Runs)
+		}
+		if unpacked <= leftBytes || c.packFailed {
+			return nil
+		}
+		upkeep, err := c.writePacks(ctx, s, max(MovePackBytes, unpacked/4), math.MaxInt64, math.MaxInt)
+		c.packFailed = errors.Is(err, store.ErrGivenUp)
+		if err = c.announce(ctx, upkeep, err); err != nil {
+			return errors.Join(ErrNotPacking, err)
+		}
+	}
+	return nil
+}
+
+func (c *Chores) snapshotOf(cargo fold.Cargo) snapshot {
+	s := c.snapshot()
+	moving := slices.SortedFunc(slices.Values(cargo.Partitions), format.Partition.Compare)
+	s.partitions = slices.DeleteFunc(s.partitions, func(p format.PartitionState) bool {
+		_, found := slices.BinarySearchFunc(moving, p.Partition, format.Partition.Compare)
+		return !found
+	})
+	return s
+}
 
 // Release sends another lane as much of the cargo as one record can carry, and returns the rest.
 // It writes a pack, so it takes turns with Pack.
@@ -65,13 +99,8 @@ func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo fold.Cargo
 
 // wrap packs a frozen cargo's runs, and returns the packs' notices with the release that follows them.
 func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo fold.Cargo) (format.Upkeep, error) {
-	s := c.snapshot()
-	moving := slices.SortedFunc(slices.Values(cargo.Partitions), format.Partition.Compare)
-	s.partitions = slices.DeleteFunc(s.partitions, func(p format.PartitionState) bool {
-		_, found := slices.BinarySearchFunc(moving, p.Partition, format.Partition.Compare)
-		return !found
-	})
-	upkeep, err := c.writePacks(ctx, s, archive.PackBytes, math.MaxInt64, math.MaxInt)
+	s := c.snapshotOf(cargo)
+	upkeep, err := c.writePacks(ctx, s, MovePackBytes, math.MaxInt64, math.MaxInt)
 	if err != nil {
 		return format.Upkeep{}, err
 	}

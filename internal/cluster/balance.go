@@ -5,18 +5,21 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 )
 
-// This file is how the work is spread. The aim is one busy lane a node, all about as busy.
+// This file is how the work is spread: busy lanes are on different nodes, and all about as busy.
 //
-//	a node has two lanes more than another    it hands one over
-//	a node has none, and none is spare        it opens one
-//	a node has had two busy lanes for long    it merges them
-//	a node's lane is well above the mean      it sheds partitions to one below
+//	a node has two busy lanes more than another    it hands one over
+//	a node has had two busy lanes for long         it merges them
+//	a node's lane is well above the mean           it sheds partitions to one below
 //
 // A failure sets off only the first, which is cheap and is undone when the node is replaced.
 // The others wait until what they cure has lasted.
+//
+// How many lanes are busy is in demand.go. Where that is off, as at write version 1, each node has one:
+// empty lanes are spread as busy ones are, a node with none opens one, and it is shed to like any other.
 
 const (
 	// settleTime is how long a node must have been reachable to be given any work that has an owner.
@@ -40,6 +43,8 @@ type Shed struct {
 	To format.LaneID
 	// Load is about how much, and Gap by how much this lane is the busier. See [Meter.Choose].
 	Load, Gap int64
+	// Splits says that the other lane is empty, and should get a fair sample of this one.
+	Splits bool
 }
 
 // everything is the Load of a merge.
@@ -80,22 +85,25 @@ func (c *Core) shares() (shares []*share) {
 		if r.Holdings.Empty() {
 			s.empty = append(s.empty, r)
 		} else {
-			s.busy, s.load = append(s.busy, r), s.load+r.Load
+			s.busy, s.load = append(s.busy, r), s.load+r.need()
 		}
 		s.steady = s.steady && staying && r.Steady && !r.Moving && r.Holdings.Moves.Outgoing == nil
 	}
 	for _, s := range shares {
-		slices.SortStableFunc(s.busy, func(a, b *laneRecord) int { return cmp.Compare(b.Load, a.Load) })
+		slices.SortStableFunc(s.busy, func(a, b *laneRecord) int { return cmp.Compare(b.need(), a.need()) })
 	}
 	return shares
 }
 
 // A balance is this node's part in spreading the work, and since when each trouble has lasted.
 type balance struct {
-	receiver *member
-	from     format.LaneID
-	shed     Shed
-	open     bool
+	// receivers are the nodes that it is handing lanes to.
+	receivers []*member
+	from      format.LaneID
+	shed      Shed
+	open      bool
+	demand
+	strain strain
 
 	laneless, crowded, overloaded lasting
 	// movingUntil is until when the cluster counts as being in the middle of spreading its work.
@@ -117,27 +125,48 @@ func (l *lasting) has(holds bool, now, lasted time.Duration) bool {
 
 func (c *Core) rebalance() {
 	b := &c.balance
-	b.receiver, b.shed = nil, Shed{}
+	b.receivers, b.shed, b.open, b.lanes, b.retiring = nil, Shed{}, false, 0, nil
 	shares := slices.DeleteFunc(c.shares(), func(s *share) bool { return c.now-s.since < settleTime })
 	own := &share{}
 	if i := slices.IndexFunc(shares, func(s *share) bool { return s.ID == c.self.ID }); i >= 0 {
 		own = shares[i]
 		c.evenLanes(shares, own)
 	}
-	b.open = b.laneless.has(own.member != nil && own.lanes() == 0 && len(c.lanes) > 0 && len(c.lanes) < len(shares), c.now, openAfter)
-	if b.crowded.has(len(own.busy) > 1 && b.receiver == nil, c.now, mergeAfter) && own.steady {
-		b.from, b.shed = own.busy[len(own.busy)-1].Lane, Shed{To: own.main(), Load: everything}
+	if b.crowded.has(len(own.busy) > 1 && len(b.receivers) == 0, c.now, mergeAfter) && own.steady {
+		c.shedFrom(own.busy[len(own.busy)-1], Shed{To: own.main(), Load: everything})
 	}
+	if c.followsLoad() {
+		c.followLoad(shares)
+		shares = slices.DeleteFunc(shares, func(s *share) bool { return len(s.busy) == 0 || slices.Contains(b.retiring, s.main()) })
+	} else {
+		b.open = b.laneless.has(own.member != nil && own.lanes() == 0 && len(c.lanes) > 0 && len(c.lanes) < len(shares), c.now, openAfter)
+	}
+	c.evenOut(shares, own)
+}
+
+// shedFrom asks for a move, if the lane is this node's and nothing more urgent has been asked for.
+func (c *Core) shedFrom(r *laneRecord, shed Shed) {
+	if b := &c.balance; c.claims[r.Lane] != nil && b.shed == (Shed{}) {
+		b.from, b.shed = r.Lane, shed
+	}
+}
+
+// evenOut sheds what evenLoad asks for, once that has lasted.
+func (c *Core) evenOut(shares []*share, own *share) {
+	b := &c.balance
 	if slices.ContainsFunc(c.lanes, func(r laneRecord) bool { return r.Moving || r.Holdings.Moves.Outgoing != nil }) {
 		b.movingUntil = c.now + afterMove
 	}
 	shed, severe := evenLoad(shares, own)
+	if c.followsLoad() && 100*own.load <= fullPercent*c.local.LaneLoad {
+		shed = Shed{}
+	}
 	wait := shedMildAfter
 	if severe || c.now < b.movingUntil {
 		wait = shedAfter
 	}
 	if b.overloaded.has(shed != Shed{}, c.now, wait) {
-		b.from, b.shed = own.main(), shed
+		c.shedFrom(own.busy[0], shed)
 	}
 }
 
@@ -154,7 +183,7 @@ func partner(shares []*share, own *share, measure func(*share) int64) *share {
 func (c *Core) evenLanes(shares []*share, own *share) {
 	if other := partner(shares, own, func(s *share) int64 { return int64(len(s.busy)) }); len(own.busy)-len(other.busy) >= 2 {
 		c.handOver(other.member, own.busy)
-	} else if other := partner(shares, own, func(s *share) int64 { return int64(s.lanes()) }); own.lanes()-other.lanes() >= 2 {
+	} else if other := partner(shares, own, func(s *share) int64 { return int64(s.lanes()) }); own.lanes()-other.lanes() >= 2 && !c.followsLoad() {
 		c.handOver(other.member, own.empty)
 	}
 }
@@ -170,7 +199,7 @@ func (c *Core) handOver(receiver *member, lanes []*laneRecord) {
 	if chosen == nil {
 		return
 	}
-	if c.balance.receiver = receiver; c.canStandBy(receiver.ID) {
+	if c.balance.receivers = append(c.balance.receivers, receiver); c.canStandBy(receiver.ID) {
 		chosen.HandingOver = chosen.Standby == receiver.ID && slices.Contains(receiver.Warm, chosen.Lane)
 		chosen.Standby = receiver.ID
 	}
@@ -200,14 +229,24 @@ func evenLoad(shares []*share, own *share) (_ Shed, severe bool) {
 	return shed, 100*own.load > severeAbovePercent*mean || 100*other.load < severeBelowPercent*mean
 }
 
-// spareLanes are the empty lanes that new topics should leave empty, because their node has another.
-func (c *Core) spareLanes() (spare []format.LaneID) {
-	for _, s := range c.shares() {
+// layout is how many lanes the catalog should have, and which get new partitions. With a lane
+// for each node, those are all but the empty ones whose node has another.
+func (c *Core) layout() catalog.Layout {
+	if c.followsLoad() {
+		return catalog.Layout{Lanes: c.balance.lanes, Takers: c.takers()}
+	}
+	spare := map[format.LaneID]bool{}
+	shares := c.shares()
+	for _, s := range shares {
 		for _, r := range s.empty {
-			if r.Lane != s.main() {
-				spare = append(spare, r.Lane)
-			}
+			spare[r.Lane] = r.Lane != s.main()
 		}
 	}
-	return spare
+	layout := catalog.Layout{Lanes: len(shares)}
+	for id := range format.LaneID(max(len(c.lanes), len(shares))) {
+		if !spare[id] {
+			layout.Takers = append(layout.Takers, id)
+		}
+	}
+	return layout
 }

@@ -25,6 +25,8 @@ type laneRecord struct {
 	transit lasting
 	// missedBefore is what MissedCheckpoints began at when this node last took the lane: see stale.go.
 	missedBefore uint8
+	// released is what its last release took away, by its owner's statements before and after.
+	released struct{ load, need int64 }
 }
 
 var unknownHoldings = &format.Holdings{AsOf: format.Position{Epoch: format.NoEpoch}}
@@ -48,6 +50,9 @@ func (c *Core) noteClaims(statement *format.Member) {
 				continue
 			}
 			c.placesStale = c.placesStale || claim.Holdings.AsOf != r.Holdings.AsOf
+			if was, is := r.Holdings.Moves.Outgoing, claim.Holdings.Moves.Outgoing; is != nil && (was == nil || *was != *is) {
+				r.released.load, r.released.need = max(0, r.Load-claim.Load), max(0, r.Need-claim.Need)
+			}
 			r.Claim, r.owner, r.stated = claim, statement.ID, true
 		}
 	}
@@ -56,14 +61,14 @@ func (c *Core) noteClaims(statement *format.Member) {
 // Observed takes an open record that was read in the store.
 func (c *Core) Observed(lane format.LaneID, epoch format.Epoch, owner format.NodeID) {
 	if r := c.lane(lane); epoch > r.Epoch {
-		r.Claim = format.Claim{Lane: lane, Epoch: epoch, Load: r.Load, Holdings: r.Holdings, MissedCheckpoints: r.MissedCheckpoints}
+		r.Claim = format.Claim{Lane: lane, Epoch: epoch, Load: r.Load, Need: r.Need, Holdings: r.Holdings, MissedCheckpoints: r.MissedCheckpoints}
 		r.owner, r.stated, c.dirty = owner, false, true
 	}
 }
 
 // Own says that this node has opened an epoch, in which the lane holds this so far.
 func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
-	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Load: c.lane(lane).Load, Holdings: holdings}
+	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Load: c.lane(lane).Load, Need: c.lane(lane).Need, Holdings: holdings}
 	// Clients that wait on an owner that has failed may be a long time coming.
 	r := c.lane(lane)
 	if r.HandingOver {
@@ -75,26 +80,29 @@ func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
 	c.dirty = true
 }
 
-// Hold says that what one of this node's lanes holds has changed. Its load stays as a guess: while
-// both ends of a move state their old loads, the sum is right.
+// Hold says that what one of this node's lanes holds has changed. Until it has been measured again,
+// it is taken to have gained what the sources of its adoptions have lost, so that the sum stays right.
 func (c *Core) Hold(lane format.LaneID, holdings *format.Holdings) {
 	if claim := c.claims[lane]; claim != nil {
 		for i := range c.lanes {
 			if source := &c.lanes[i]; source.awaits(c.lane(lane)) {
 				c.awaitClientsOf(source)
 			}
+			if source := &c.lanes[i]; source.awaitsIn(lane, claim.Holdings) && !source.awaitsIn(lane, holdings) {
+				claim.Load, claim.Need = claim.Load+source.released.load, claim.Need+source.released.need
+			}
 		}
 		claim.Holdings, claim.Steady, c.dirty = holdings, false, true
 	}
 }
 
-// Measured takes [Meter.Roll]. A small change is not worth telling every node.
+// Measured takes the load of one of this node's lanes.
 func (c *Core) Measured(lane format.LaneID, load int64, steady bool) {
 	claim := c.claims[lane]
 	if claim == nil || !steady {
 		return
 	}
-	if change := max(load-claim.Load, claim.Load-load); !claim.Steady || change > max(claim.Load/20, minShedLoad/4) {
+	if !claim.Steady || c.worthStating(claim.Load, load) {
 		claim.Load, claim.Steady, c.dirty = load, true, true
 	}
 }

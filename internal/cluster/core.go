@@ -148,6 +148,7 @@ func (c *Core) Tick(now time.Duration, local Local) []Envelope {
 		c.health.clients.attentiveSince = now
 	}
 	c.observe(min(gap, hiccup))
+	c.observeStrain(min(gap, hiccup))
 	c.observeCheckpoints()
 	c.flood(c.unsent, c.self.ID)
 	c.unsent = nil

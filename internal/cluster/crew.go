@@ -158,7 +158,7 @@ func (m *member) serves(lane format.LaneID) bool {
 
 // preferMember makes one of a lane's members its standby, since that has the lane's data too.
 func (c *Core) preferMember(claim *format.Claim) {
-	if standby := c.members[claim.Standby]; claim.HandingOver || c.balance.receiver != nil || standby != nil && standby.serves(claim.Lane) {
+	if standby := c.members[claim.Standby]; claim.HandingOver || len(c.balance.receivers) > 0 || standby != nil && standby.serves(claim.Lane) {
 		return
 	}
 	for _, m := range c.neighbours() {

@@ -24,17 +24,25 @@ const (
 	idleLoad = 4 << 10
 )
 
-// A Meter measures the load of one lane's partitions, for as long as its holdings stay the same.
+// A Meter measures the load of one lane's partitions, until the lane adopts others, of which it knows nothing.
 type Meter struct {
 	holdings        *format.Holdings
 	costs           map[format.Partition]float64
 	seconds         float64 // that the costs are for
 	began, rolledAt time.Duration
+	// loads are as of the last Roll.
+	loads map[format.Partition]int64
+	// scale is that of the last weighing, and extra each partition's part of what their loads fell short of its least.
+	scale scale
+	extra int64
 }
 
 func NewMeter(holdings *format.Holdings, now time.Duration) *Meter {
 	return &Meter{holdings: holdings, costs: map[format.Partition]float64{}, began: now, rolledAt: now}
 }
+
+// Hold takes holdings that have gained only new partitions, if any.
+func (m *Meter) Hold(holdings *format.Holdings) { m.holdings = holdings }
 
 // Add counts a committed segment.
 func (m *Meter) Add(segment *format.Segment) {
@@ -43,41 +51,91 @@ func (m *Meter) Add(segment *format.Segment) {
 	}
 }
 
-// Roll returns the lane's load, and whether it has been measured for long enough.
-func (m *Meter) Roll(now time.Duration) (load int64, steady bool) {
+// Roll takes in what has been added, and lets the past fade.
+func (m *Meter) Roll(now time.Duration) {
 	m.seconds = meterMemory * (m.seconds + (now - m.rolledAt).Seconds())
 	m.rolledAt = now
-	for _, p := range m.holdings.Partitions {
-		m.costs[p.Partition] *= meterMemory
-		load += m.load(p.Partition)
+	costs := make(map[format.Partition]float64, len(m.holdings.Partitions))
+	m.loads = make(map[format.Partition]int64, len(m.holdings.Partitions))
+	for _, held := range m.holdings.Partitions {
+		if p := held.Partition; m.costs[p] > 0 {
+			costs[p] = meterMemory * m.costs[p]
+			m.loads[p] = int64(costs[p] / max(m.seconds, MeterInterval.Seconds()/2))
+		}
 	}
-	return load, now-m.began >= steadyAfter
+	m.costs = costs
 }
 
-func (m *Meter) load(p format.Partition) int64 {
-	return idleLoad + int64(m.costs[p]/max(m.seconds, MeterInterval.Seconds()/2))
+// Steady reports whether the lane has been measured for long enough.
+func (m *Meter) Steady() bool { return m.rolledAt-m.began >= steadyAfter }
+
+func (m *Meter) Load() (load int64) {
+	for _, p := range m.holdings.Partitions {
+		load += idleLoad + m.loads[p.Partition]
+	}
+	return load
 }
 
-// Choose picks what to shed: the hottest partitions that fit, so that few clients are disturbed
-// and hot ones end up apart. The first may be more than was asked for if that still narrows the
-// gap by enough. Its new lane will then shed cooler ones.
+// weigh returns what the lane needs. Choose goes by the same scale.
+func (m *Meter) weigh(s scale) (need int64) {
+	m.scale, m.extra = s, 0
+	if count := int64(len(m.holdings.Partitions)); count > 0 {
+		m.extra = max(0, s.least-m.needs()) / count
+	}
+	return m.needs()
+}
+
+func (m *Meter) needs() (need int64) {
+	for _, p := range m.holdings.Partitions {
+		need += m.need(p.Partition)
+	}
+	return need
+}
+
+func (m *Meter) need(p format.Partition) int64 {
+	load := idleLoad + m.loads[p]
+	if m.scale.worth == 0 {
+		return load
+	}
+	return min(m.scale.worth, m.extra+int64(float64(load)*float64(m.scale.worth)/float64(m.scale.carried)))
+}
+
+// Choose picks what to shed.
 func (m *Meter) Choose(shed Shed) (cargo fold.Cargo) {
 	hottest := slices.Clone(m.holdings.Partitions)
-	slices.SortStableFunc(hottest, func(a, b format.HeldPartition) int { return cmp.Compare(m.load(b.Partition), m.load(a.Partition)) })
-	room := shed.Load
+	slices.SortStableFunc(hottest, func(a, b format.HeldPartition) int { return cmp.Compare(m.need(b.Partition), m.need(a.Partition)) })
+	var moved, seen int64
 	for _, p := range hottest {
-		if load := m.load(p.Partition); load <= room || room == shed.Load && load <= shed.Gap*3/4 {
-			cargo.Partitions, room = append(cargo.Partitions, p.Partition), room-load
+		need := m.need(p.Partition)
+		if seen += need; shed.takes(need, moved, seen) {
+			cargo.Partitions, moved = append(cargo.Partitions, p.Partition), moved+need
 		}
 	}
 	// A few cool partitions are not worth a pause, and would be followed by a few more.
-	if moved := shed.Load - room; shed.Load != everything && moved < min(shed.Load/2, shed.Gap/8) {
+	if shed.Load != everything && moved < min(shed.Load/2, shed.Gap/8) {
 		return fold.Cargo{}
 	}
+	var shards int64
 	for shard := range format.Shard(format.Shards) {
-		if shed.Load == everything && m.holdings.Shards&(1<<shard) != 0 {
+		if m.holdings.Shards&(1<<shard) == 0 {
+			continue
+		}
+		if shards++; shed.Load == everything || shed.Splits && int64(len(cargo.Shards)+1)*shed.Gap <= shards*shed.Load {
 			cargo.Shards = append(cargo.Shards, shard)
 		}
 	}
 	return cargo
+}
+
+// takes is asked of each partition, the hottest first. Seen is the need of all so far, and moved of those that it took.
+//
+// A split takes its share of the hot and of the cool, so that both lanes have about as many partitions and
+// producers. Any other takes the hottest that fit, so that few clients are disturbed and hot ones end up apart.
+// The first may be more than was asked for if that still narrows the gap by enough. Its new lane will then shed cooler ones.
+func (s Shed) takes(need, moved, seen int64) bool {
+	narrows := moved+need <= s.Gap*3/4
+	if s.Splits {
+		return narrows && float64(moved+need/2) <= float64(seen)*float64(s.Load)/float64(s.Gap)
+	}
+	return moved+need <= s.Load || moved == 0 && narrows
 }

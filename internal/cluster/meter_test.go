@@ -22,7 +22,8 @@ func settle(t *testing.T, lanes [][]int32, loads []int32) (_ [][]int32, moves in
 			}
 			meters[i] = NewMeter(holdings, 0)
 			meters[i].Add(segment)
-			load, _ := meters[i].Roll(time.Second)
+			meters[i].Roll(time.Second)
+			load := meters[i].Load()
 			record := &laneRecord{Claim: format.Claim{Lane: format.LaneID(i), Holdings: holdings}}
 			shares[i] = &share{busy: []*laneRecord{record}, load: load, steady: true}
 		}

@@ -151,10 +151,15 @@ func (c *Core) held(r *laneRecord) bool {
 }
 
 // successors names, for each lane that is not held, who is next in line: its standby if that is able,
-// and otherwise the able node with the fewest lanes.
+// and otherwise the able node with the fewest lanes. An empty one goes where it would be of use.
 func (c *Core) successors() map[format.LaneID]format.NodeID {
 	successors := map[format.LaneID]format.NodeID{}
 	shares, lonely := c.shares(), c.lonely()
+	var hosts *hosts
+	if c.followsLoad() {
+		hosts = c.newHosts(shares, c.usage())
+		hosts.free = slices.DeleteFunc(hosts.free, func(s *share) bool { return s.lanes() > 0 })
+	}
 	for i := range c.lanes {
 		r := &c.lanes[i]
 		switch {
@@ -162,9 +167,11 @@ func (c *Core) successors() map[format.LaneID]format.NodeID {
 		case slices.ContainsFunc(shares, func(s *share) bool { return s.ID == r.Standby }):
 			successors[r.Lane] = r.Standby
 		case lonely:
+		case r.Holdings.Empty() && hosts != nil && len(hosts.free) > 0:
+			successors[r.Lane] = hosts.next().ID
 		default:
 			successor := slices.MinFunc(shares, func(a, b *share) int {
-				return cmp.Or(cmp.Compare(a.lanes(), b.lanes()), cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)))
+				return cmp.Or(cmp.Compare(len(a.busy), len(b.busy)), cmp.Compare(a.lanes(), b.lanes()), cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)))
 			})
 			successors[r.Lane], successor.busy = successor.ID, append(successor.busy, r)
 		}
@@ -222,9 +229,11 @@ func (c *Core) hasArrival(r *laneRecord) bool {
 }
 
 // awaits reports whether a lane has made a release that another has yet to adopt.
-func (r *laneRecord) awaits(to *laneRecord) bool {
+func (r *laneRecord) awaits(to *laneRecord) bool { return r.awaitsIn(to.Lane, to.Holdings) }
+
+func (r *laneRecord) awaitsIn(to format.LaneID, theirs *format.Holdings) bool {
 	release := r.Holdings.Moves.Outgoing
-	return release != nil && release.Lane == to.Lane && !to.Holdings.Moves.HasAdopted(format.LaneSlot{Lane: r.Lane, At: release.At})
+	return release != nil && release.Lane == to && !theirs.Moves.HasAdopted(format.LaneSlot{Lane: r.Lane, At: release.At})
 }
 
 func (c *Core) ownersRole(r *laneRecord, claim *format.Claim) Role {

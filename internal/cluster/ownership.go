@@ -79,7 +79,7 @@ type Ownership struct {
 // Begin opens the shards of a lane that has just been taken over, and has not started yet.
 func (ts *Ownerships) Begin(id format.LaneID, l OwnedLane, holdings *format.Holdings) *Ownership {
 	t := &Ownership{shared: ts, id: id, lane: l}
-	t.hold(holdings)
+	t.hold(holdings, true)
 	return t
 }
 
@@ -120,8 +120,8 @@ func (t *Ownership) Measure() {
 	// Under the lock, so that a load is never stated for holdings that have replaced its own.
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	load, steady := t.meter.Roll(t.shared.Now())
-	t.shared.Update(func(c *Core) { c.Measured(t.id, load, steady) })
+	t.meter.Roll(t.shared.Now())
+	t.shared.Update(func(c *Core) { c.Metered(t.id, t.meter) })
 }
 
 // Send takes the source's next step in a move, if one is due: a release, or once that is adopted,
@@ -184,8 +184,7 @@ func (t *Ownership) Committed(c lane.Commit) {
 		t.shared.SendRelease(release.To, c.Head) // ahead of the statement that makes it due
 	}
 	if c.Holdings != nil {
-		t.hold(c.Holdings)
-		return
+		t.hold(c.Holdings, len(c.Segment.Upkeep.Adoptions) > 0)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -201,13 +200,19 @@ func (t *Ownership) Ended(end chain.End) {
 	t.shared.Update(func(c *Core) { c.Disown(t.id) })
 }
 
-// hold makes the shards, the meter and the cluster follow the lane's holdings.
-func (t *Ownership) hold(holdings *format.Holdings) {
+// hold makes the shards, the meter and the cluster follow the lane's holdings. Some may be unmeasured.
+func (t *Ownership) hold(holdings *format.Holdings, unmeasured bool) {
 	t.openShards(holdings.Shards)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.meter = NewMeter(holdings, t.shared.Now())
-	t.shared.Update(func(c *Core) { c.Hold(t.id, holdings) })
+	if unmeasured {
+		t.meter = NewMeter(holdings, t.shared.Now())
+	}
+	t.meter.Hold(holdings)
+	t.shared.Update(func(c *Core) {
+		c.Hold(t.id, holdings)
+		c.Metered(t.id, t.meter)
+	})
 }
 
 // openShards closes all others.

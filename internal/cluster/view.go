@@ -46,9 +46,9 @@ type View struct {
 	Awaited bool
 	// Stale are the lanes that lack a recent checkpoint, and whose mirrors this node is to keep up: see stale.go.
 	Stale []format.LaneID
-	// Open asks for a new lane, and Spare are those that new topics should not use.
-	Open  bool
-	Spare []format.LaneID
+	// Layout is what the catalog needs to open lanes and place new partitions. Open asks this node to open them.
+	Layout catalog.Layout
+	Open   bool
 
 	// Alert says that the cluster may be split: see split.go. Knock asks for one to be written.
 	Alert, Knock bool
@@ -142,9 +142,6 @@ func (v *View) Leader(p format.Partition) (owner *format.Member, leaderEpoch int
 	return nil, -1
 }
 
-// Layout is what the catalog needs to place new partitions.
-func (v *View) Layout() catalog.Layout { return catalog.Layout{Nodes: v.Able, Spare: v.Spare} }
-
 // Settled reports whether no new owner is worth waiting for.
 func (v *View) Settled() bool { return !v.Changing || v.Able == 0 }
 
@@ -155,6 +152,12 @@ func (v *View) HandedOver() bool { return len(v.Self.Claims) == 0 && v.Settled()
 func (v *View) Delivered(id format.LaneID) bool {
 	outgoing := v.Lane(id).Holdings.Moves.Outgoing
 	return outgoing == nil || v.Lane(outgoing.Lane).Holdings.Moves.HasAdopted(format.LaneSlot{Lane: id, At: outgoing.At})
+}
+
+// Unused reports whether a lane is known to hold nothing, and to have no part in a move.
+func (v *View) Unused(id format.LaneID) bool {
+	holdings := v.Lane(id).Holdings
+	return holdings != unknownHoldings && holdings.Empty() && v.Delivered(id) && len(v.Arrivals(id)) == 0
 }
 
 // Arrivals are where to read the committed releases that a lane has yet to adopt.
@@ -168,7 +171,7 @@ func (v *View) Arrivals(to format.LaneID) (due []format.LaneSlot) {
 }
 
 func (c *Core) plan() *View {
-	v := &View{Self: c.stated(), Able: len(c.able()), Open: c.balance.open, Spare: c.spareLanes(), places: c.places()}
+	v := &View{Self: c.stated(), Able: len(c.able()), Open: c.balance.open, Layout: c.layout(), places: c.places()}
 	if c.view != nil {
 		v.Serial = c.view.Serial + 1
 	}
@@ -289,8 +292,8 @@ func (c *Core) peersToDial(v *View) []*format.Member {
 	if seat := v.Self.Seat; seat.Taken && v.Lane(seat.Lane).Owner != nil {
 		dial = append(dial, v.Lane(seat.Lane).Owner)
 	}
-	if c.balance.receiver != nil {
-		dial = append(dial, c.balance.receiver.Member)
+	for _, receiver := range c.balance.receivers {
+		dial = append(dial, receiver.Member)
 	}
 	return dial
 }

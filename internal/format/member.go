@@ -153,6 +153,8 @@ type Claim struct {
 	Holdings       *Holdings
 	// MissedCheckpoints counts the lane's chances of a checkpoint since it last had one, up to a few.
 	MissedCheckpoints uint8
+	// Need is its Load as that counts towards the number of lanes, or zero if that is not stated.
+	Need int64
 }
 
 // A Heartbeat is a Member as it is kept in the store, for nodes that cannot hear it.
@@ -222,6 +224,7 @@ func (m *Member) tagged() []tagged {
 	return []tagged{
 		{1, MissedCheckpoints, missed, m.encodeMissedCheckpoints, m.decodeMissedCheckpoints},
 		taggedValue(3, Crews, &m.Seat, (*Encoder).seat, (*Decoder).seat),
+		{7, Crews, slices.ContainsFunc(m.Claims, func(c Claim) bool { return c.Need > 0 }), m.encodeNeeds, m.decodeNeeds},
 	}
 }
 
@@ -234,6 +237,18 @@ func (m *Member) encodeMissedCheckpoints(e *Encoder) {
 func (m *Member) decodeMissedCheckpoints(d *Decoder) {
 	for i := range m.Claims {
 		m.Claims[i].MissedCheckpoints = uint8(d.UintUpTo(math.MaxUint8))
+	}
+}
+
+func (m *Member) encodeNeeds(e *Encoder) {
+	for _, c := range m.Claims {
+		e.Uint(uint64(min(c.Need, maxLoad)))
+	}
+}
+
+func (m *Member) decodeNeeds(d *Decoder) {
+	for i := range m.Claims {
+		m.Claims[i].Need = int64(d.UintUpTo(maxLoad))
 	}
 }
 
@@ -271,7 +286,7 @@ func (e *Encoder) plainMember(m *Member) {
 		e.Uint(uint64(c.Epoch))
 		e.Node(c.Standby)
 		e.Bool(c.HandingOver)
-		e.Uint(uint64(c.Load))
+		e.Uint(uint64(min(c.Load, maxLoad)))
 		e.Bool(c.Steady)
 		e.Bool(c.Moving)
 		e.holdings(c.Holdings)
@@ -297,7 +312,7 @@ func (d *Decoder) plainMember() *Member {
 		Hears:        DecodeList(d, (*Decoder).Node),
 		CatalogSlots: d.Uint62(),
 		Claims: DecodeList(d, func(d *Decoder) Claim {
-			return Claim{d.Lane(), d.Epoch(), d.Node(), d.Bool(), int64(d.UintUpTo(maxLoad)), d.Bool(), d.Bool(), d.holdings(), 0}
+			return Claim{d.Lane(), d.Epoch(), d.Node(), d.Bool(), int64(d.UintUpTo(maxLoad)), d.Bool(), d.Bool(), d.holdings(), 0, 0}
 		}),
 		Warm: DecodeList(d, (*Decoder).Lane),
 		Reading: Reading{int64(d.UintUpTo(maxLoad)), DecodeList(d, func(d *Decoder) Appointment {

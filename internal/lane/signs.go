@@ -18,7 +18,13 @@ type Signs struct {
 	// Checkpointed says that this owner has written a checkpoint. CheckpointLate is for how long it has been trying to write the next.
 	Checkpointed   bool
 	CheckpointLate time.Duration
+	// Strained is [Owner.Strained], and ProducersPercent how full the lane's room for producers is.
+	Strained         bool
+	ProducersPercent int64
 }
+
+// Strained reports whether appends wait for anything but their own flush: for room, or behind a full window.
+func (o *Owner) Strained() bool { return o.throttled || o.WindowFull() }
 
 // Checkpoints is how an owner's checkpoints are going, for its [Signs].
 type Checkpoints struct {

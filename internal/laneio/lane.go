@@ -119,11 +119,13 @@ func (l *Lane) Confirm(shard format.Shard, done func(error)) {
 	l.step(func(o *lane.Owner) { o.ConfirmShard(shard, done) })
 }
 
-// Send is [chores.Chores.Release], in its turn. It calls starting when that has come.
+// Send is [chores.Chores.Release], in its turn. It calls starting just before the cargo is frozen.
 func (l *Lane) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest fold.Cargo, err error) {
 	l.inTurnToPack(func() {
-		starting()
-		rest, err = l.chores.Release(l.ctx, to, cargo)
+		if err = l.chores.PackAhead(l.ctx, cargo, chores.MovePackBytes); err == nil {
+			starting()
+			rest, err = l.chores.Release(l.ctx, to, cargo)
+		}
 	})
 	return rest, err
 }

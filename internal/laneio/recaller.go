@@ -124,6 +124,7 @@ func (l *Lane) reportRecall(r *producers.Recall) {
 // and at twice as many its appends wait for it to. While the write version has no spills, the tables grow.
 func (l *Lane) LimitProducers(entries, room int) {
 	l.producerRoom.Store(int64(room))
+	l.signs.producersPercent.Store(int64(100 * entries / max(1, room)))
 	if l.producersOverflow.Store(entries > 2*room && l.chores.CanSpill()); entries > room {
 		ring(l.due.spill)
 	}

@@ -9,8 +9,9 @@ import (
 
 // signs can be read without the lane's lock, which a checkpoint may hold for longer than a ping can wait.
 type signs struct {
-	since, bytes atomic.Int64
-	visited      atomic.Bool
+	since, bytes      atomic.Int64
+	visited, strained atomic.Bool
+	producersPercent  atomic.Int64
 	// packFailing and spillFailing are of those chores' last rounds. Appends have waited behind such a failure for blocked.
 	packFailing, spillFailing atomic.Bool
 	blocked                   atomic.Int64
@@ -22,6 +23,9 @@ func (s *signs) follow(o *lane.Owner) {
 	if since, bytes := o.Undecided(); int64(since) != s.since.Load() {
 		s.since.Store(int64(since))
 		s.bytes.Store(bytes)
+	}
+	if strained := o.Strained(); strained != s.strained.Load() {
+		s.strained.Store(strained)
 	}
 }
 
@@ -36,6 +40,7 @@ func (s *signs) visit() {
 func (l *Lane) TakeSigns() lane.Signs {
 	age := max(0, time.Since(l.began)-time.Duration(l.signs.since.Load()))
 	signs := lane.Signs{Lane: l.ID, Undecided: age, Bytes: l.signs.bytes.Load(), Visited: l.signs.visited.Swap(false)}
+	signs.Strained, signs.ProducersPercent = l.signs.strained.Load(), l.signs.producersPercent.Load()
 	if blocked := time.Duration(l.signs.blocked.Load()); blocked > age {
 		signs.Undecided, signs.Bytes = blocked, l.config.Tail.PackBytes()
 	}

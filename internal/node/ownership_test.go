@@ -23,7 +23,7 @@ func TestANewOwnerFilesNoCommitUnderADeletedTopic(t *testing.T) {
 	defer stop()
 	bucket := storeio.NewMemory()
 	client := storeio.NewDriver(bucket, storeio.DriverOptions{})
-	elsewhere := catalog.New(client, func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})
+	elsewhere := catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {})
 	allPlaced := func(int) int64 { return elsewhere.Snapshot().Slots() }
 	create := func() format.TopicID {
 		must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, allPlaced)))

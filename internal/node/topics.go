@@ -44,7 +44,7 @@ func (n *Node) CreateTopic(ctx context.Context, name string, partitions int32, o
 			return nil, err
 		}
 		// Lanes that have owners catch up sooner than the past is read.
-		if len(n.awaitLanes(ctx, lookBackDelay, nil)) > 0 {
+		if len(n.awaitLanes(ctx, lookBackDelay, nil, everyLane)) > 0 {
 			if history, err = n.catalog.LookBack(ctx, name, n.cluster.View().PlacedSlots); err != nil {
 				return nil, err
 			}
@@ -87,7 +87,7 @@ func (n *Node) change(ctx context.Context, plan catalog.Plan, dryRun bool) error
 // stuckLanes has, for some lanes, how much of the catalog each had committed when it was given up on.
 type stuckLanes map[format.LaneID]int64
 
-// awaitPlacement waits, within reason, until every lane has committed the catalog as it is now.
+// awaitPlacement waits, within reason, until every lane that it concerns has committed the catalog as it is now.
 // A lane that has outlasted one wait is not waited for again until it moves.
 func (n *Node) awaitPlacement(ctx context.Context) {
 	began, wait := time.Now(), placementWait
@@ -95,20 +95,34 @@ func (n *Node) awaitPlacement(ctx context.Context) {
 		wait = min(wait, time.Until(deadline)-replyMargin)
 	}
 	stuck, _ := n.stuckLanes.Load().(stuckLanes)
-	if behind := n.awaitLanes(ctx, wait, stuck); time.Since(began) >= placementWait {
+	if behind := n.awaitLanes(ctx, wait, stuck, serves); time.Since(began) >= placementWait {
 		n.stuckLanes.Store(behind)
 	}
 }
 
-// awaitLanes waits for the lanes that are not stuck, and returns all that are still behind the catalog.
-func (n *Node) awaitLanes(ctx context.Context, wait time.Duration, stuck stuckLanes) (behind stuckLanes) {
+// A laneFilter says which of the lanes that are behind a snapshot matter.
+type laneFilter func(*cluster.View, *catalog.Snapshot, format.LaneID) bool
+
+func everyLane(*cluster.View, *catalog.Snapshot, format.LaneID) bool { return true }
+
+// serves leaves out the lanes that are empty, and will stay so.
+func serves(v *cluster.View, snapshot *catalog.Snapshot, id format.LaneID) bool {
+	if !v.Unused(id) {
+		return true
+	}
+	placement := snapshot.Placement(id, v.Lane(id).Holdings.CatalogSlots)
+	return len(placement.Partitions)+len(placement.Shards) > 0
+}
+
+// awaitLanes waits for the lanes that matter and are not stuck, and returns all that matter and are still behind the catalog.
+func (n *Node) awaitLanes(ctx context.Context, wait time.Duration, stuck stuckLanes, matters laneFilter) (behind stuckLanes) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	snapshot := n.catalog.Snapshot()
 	n.await(ctx, func(v *cluster.View) (done bool) {
 		behind, done = stuckLanes{}, true
 		for id := range format.LaneID(snapshot.Lanes()) {
-			if placed := v.Lane(id).Holdings.CatalogSlots; placed < snapshot.Slots() {
+			if placed := v.Lane(id).Holdings.CatalogSlots; placed < snapshot.Slots() && matters(v, snapshot, id) {
 				before, known := stuck[id]
 				behind[id], done = placed, done && known && placed == before
 			}
@@ -138,7 +152,7 @@ func (n *Node) checkpointCatalog(ctx context.Context) {
 	n.catalog.KeepCheckpoints(ctx, watch.Round)
 }
 
-// openLanes adds a lane whenever this node has none and the cluster has none to spare.
+// openLanes adds lanes to the catalog whenever the view asks.
 func (n *Node) openLanes(ctx context.Context) {
 	for n.await(ctx, func(v *cluster.View) bool { return v.Open }) {
 		if err := n.catalog.Change(ctx, nil); err != nil && ctx.Err() == nil {

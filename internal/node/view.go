@@ -37,7 +37,7 @@ func (n *Node) watch(ctx context.Context, f func(*cluster.View)) {
 	})
 }
 
-func (n *Node) layout() catalog.Layout { return n.cluster.View().Layout() }
+func (n *Node) layout() catalog.Layout { return n.cluster.View().Layout }
 
 func (n *Node) local() cluster.Local {
 	if n.asked.Swap(false) {

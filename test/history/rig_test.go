@@ -54,7 +54,7 @@ type rig struct {
 func run(t *testing.T, story func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{T: t, bucket: storeio.NewMemory(), acked: map[format.Partition]map[int64]batch.Batch{}}
-		r.catalog = catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})
+		r.catalog = catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{} }, func() {})
 		r.must(r.bucket.Put(t.Context(), format.ClusterKey, [][]byte{format.Cluster{}.Encode()}))
 		defer func() {
 			for _, o := range r.owners {
@@ -252,7 +252,7 @@ type owner struct {
 func (r *rig) takeOver() *owner { return r.takeOverDespite(nil) }
 
 func (r *rig) takeOverDespite(f *fault) *owner {
-	o := &owner{rig: r, metrics: prometheus.NewRegistry(), link: &link{Memory: r.bucket, fault: f}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{Nodes: 1} }, func() {})}
+	o := &owner{rig: r, metrics: prometheus.NewRegistry(), link: &link{Memory: r.bucket, fault: f}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{} }, func() {})}
 	driver, logger := storeio.NewDriver(o.link, storeio.DriverOptions{}), slog.New(slog.NewTextHandler(r.Output(), nil))
 	follower := fold.NewFollower(driver, 0)
 	state, err := follower.TakeOver(r.Context(), 1, format.NewNonce())

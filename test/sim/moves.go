@@ -43,6 +43,9 @@ func (t *ownership) Send(to format.LaneID, cargo fold.Cargo, starting func()) (r
 	}
 	t.inTurnToPack(func() {
 		t.tracef("%v moves %+v from lane %d to %d", t.node, cargo, t.lane, to)
+		if err = t.chores.PackAhead(t.ctx, cargo, t.scenario.packBytes/4); err != nil {
+			return
+		}
 		starting()
 		t.ambushMove()
 		if t.count(moveCalledOff, t.strikes(whims, 0.05)) {
@@ -136,7 +139,7 @@ func (w *world) moveAtRandom(n *node) {
 	}
 }
 
-// openLanes adds a lane whenever this node has none and the cluster has none to spare.
+// openLanes adds lanes to the catalog whenever the view asks.
 func (n *node) openLanes() {
 	for n.waitFor(lane.Never, &n.changed, func() bool { return n.view().Open }) {
 		n.count(laneOpened, n.catalog.Commit(background, []catalog.Plan{nil})[0] == nil)

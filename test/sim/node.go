@@ -256,7 +256,7 @@ func (n *node) refreshCatalog() {
 	}
 }
 
-func (n *node) layout() catalog.Layout { return n.view().Layout() }
+func (n *node) layout() catalog.Layout { return n.view().Layout }
 
 func (n *node) placeOnLanes() {
 	for _, id := range slices.Sorted(maps.Keys(n.ownerships)) {
