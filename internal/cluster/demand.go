@@ -20,8 +20,8 @@ const (
 	// A shortage of lanes must last splitAfter, or splitSoon if they need direPercent of what they are worth.
 	splitAfter, splitSoon = 5 * time.Second, time.Second
 	direPercent           = 150
-	// retireAfter is how long a peak is remembered, in steps of peakGrain. Bursts that are closer keep their lanes.
-	retireAfter, peakGrain = 2 * time.Minute, 10 * time.Second
+	// retireAfter is how long a peak is remembered, in so many steps. Bursts that are closer keep their lanes.
+	retireAfter, peakSteps = 2 * time.Minute, 12
 	// The lanes that stay must leave spare one sparePerLane of a lane, and one sparePerTotal of the peak.
 	sparePerLane, sparePerTotal = 4, 40
 	// A retiring lane fills another to fullPercent of a lane's worth. Only a lane that is fuller sheds to even the load.
@@ -36,7 +36,7 @@ func (c *Core) followsLoad() bool {
 // A demand is what a node remembers of the lanes' needs, and what it last made of them.
 type demand struct {
 	short, dire lasting
-	// peaks has the highest total of each peakGrain, the newest last. The last began at peakBegan.
+	// peaks has the highest total of each step, the newest last. The last began at peakBegan.
 	peaks     []int64
 	peakBegan time.Duration
 
@@ -81,7 +81,10 @@ func (c *Core) followLoad(shares []*share) {
 	wanted := min(lanesFor(u.total), len(shares))
 	short := d.short.has(wanted > len(u.busy), c.now, splitAfter)
 	dire := d.dire.has(wanted > len(u.busy) && 100*u.total > direPercent*worth*int64(len(u.busy)), c.now, splitSoon)
-	peak, known := d.notePeak(u.total, c.now, c.self.Condition == format.Ready)
+	if c.self.Condition != format.Ready {
+		d.peaks = nil // it may know nothing of the load, or the load may be waiting for the store
+	}
+	peak, known := d.notePeak(u.total, c.now, cmp.Or(c.local.RetireAfter, retireAfter))
 	switch surplus := len(u.busy) - lanesFor(peak+max(worth/sparePerLane, peak/sparePerTotal)); {
 	case short || dire:
 		c.split(u, shares, wanted-len(u.busy))
@@ -90,17 +93,13 @@ func (c *Core) followLoad(shares []*share) {
 	}
 }
 
-// notePeak returns the highest total for retireAfter, if the node has been there to see.
-func (d *demand) notePeak(total int64, now time.Duration, attentive bool) (peak int64, known bool) {
-	const grains = int(retireAfter/peakGrain) + 1
-	if !attentive {
-		d.peaks = nil
-	}
-	if len(d.peaks) == 0 || now-d.peakBegan >= peakGrain {
-		d.peaks, d.peakBegan = append(d.peaks[max(0, len(d.peaks)+1-grains):], 0), now
+// notePeak returns the highest total for so long, if the node has been there to see.
+func (d *demand) notePeak(total int64, now, memory time.Duration) (peak int64, known bool) {
+	if len(d.peaks) == 0 || now-d.peakBegan >= memory/peakSteps {
+		d.peaks, d.peakBegan = append(d.peaks[max(0, len(d.peaks)-peakSteps):], 0), now
 	}
 	d.peaks[len(d.peaks)-1] = max(d.peaks[len(d.peaks)-1], total)
-	return slices.Max(d.peaks), len(d.peaks) == grains
+	return slices.Max(d.peaks), len(d.peaks) > peakSteps
 }
 
 // split shares so many more lanes among the busy ones. Each sheds to its own in turn, side by side

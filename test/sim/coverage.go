@@ -57,6 +57,10 @@ const (
 	laneOpened
 	loadShed
 	lanesMerged
+	laneSplit
+	laneRetired
+	laneUsedAgain
+	oneLaneLeft
 	moveCalledOff
 	moveReleased
 	moveAdopted
@@ -149,6 +153,10 @@ var PathNames = [rarePaths]string{
 	laneOpened:            "a node with no lane opens one",
 	loadShed:              "the balancer sheds load",
 	lanesMerged:           "the balancer merges lanes",
+	laneSplit:             "a lane splits for its load",
+	laneRetired:           "a lane retires for want of load",
+	laneUsedAgain:         "a lane that has retired is used again",
+	oneLaneLeft:           "an idle cluster comes down to one lane",
 	moveCalledOff:         "a move is called off after its freeze",
 	moveReleased:          "a release is committed",
 	moveAdopted:           "an adoption is committed",

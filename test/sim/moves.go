@@ -37,10 +37,7 @@ func (t *ownership) sendMoves(v *cluster.View) {
 }
 
 func (t *ownership) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest fold.Cargo, err error) {
-	if shed := t.view().Lane(t.lane).Role.Shed; shed != (cluster.Shed{}) {
-		t.count(loadShed, shed.Gap > 0)
-		t.count(lanesMerged, shed.Gap == 0)
-	}
+	t.countShed(t.view().Lane(t.lane).Role.Shed)
 	t.inTurnToPack(func() {
 		t.tracef("%v moves %+v from lane %d to %d", t.node, cargo, t.lane, to)
 		if err = t.chores.PackAhead(t.ctx, cargo, t.scenario.packBytes/4); err != nil {

@@ -147,6 +147,7 @@ func (n *node) tick() {
 		WriteVersion: n.writeVersion(),
 		Store:        n.store.health(cluster.TickInterval), CatalogSlots: snapshot.Slots(), Lanes: snapshot.Lanes(), Serving: n.serving(),
 	}
+	n.tellDemand(&local)
 	local.Clients, n.clients = n.clients, cluster.Clients{}
 	for _, id := range slices.Sorted(maps.Keys(n.ownerships)) {
 		local.Owned = append(local.Owned, n.ownerships[id].takeSigns())

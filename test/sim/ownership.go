@@ -180,7 +180,7 @@ func (t *ownership) committed(c lane.Commit) {
 		t.evictPacked()
 	}
 	weighted := *c.Segment
-	weighted.Runs = slices.Repeat(weighted.Runs, t.scenario.loadWeight)
+	weighted.Runs = slices.Repeat(weighted.Runs, t.weightOfLoad())
 	c.Segment = &weighted
 	t.decisions.Committed(c)
 }

@@ -34,6 +34,7 @@ func RunFrom(first format.Version, seed uint64, trace io.Writer) (reached Covera
 	w.scenario, w.truth = w.drawScenario(), newTruth(w)
 	w.scenario.limits.Bounds, w.scenario.firstVersion = drawBounds(seed), first
 	w.scenario.sendsReleases, w.scenario.staleUnderLoad = seed%4 == 0, seed%9 == 0
+	w.scenario.demand = drawDemand(seed)
 	w.bucket = &bucket{world: w, objects: map[string]object{}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -58,6 +59,7 @@ func (w *world) play() {
 	w.after(oneOf(w, 0, time.Second), w.startClients)
 	w.after(oneOf(w, 0, 3*time.Second), w.startFaults)
 	w.planRaise()
+	w.startLulls()
 	w.runFor(w.scenario.faultyFor)
 
 	w.tracef("no more faults begin")
@@ -82,6 +84,7 @@ func (w *world) play() {
 	w.loaded = false
 	w.awaitRecovery()
 	w.runUntil(garbageBound, 4*lookInterval, w.garbage)
+	w.awaitOneLane()
 	if w.count(lanesStale, !w.scenario.has(badClocks) && w.chance(0.1)) {
 		w.awaitCalm()
 		w.failCheckpoints()

@@ -76,6 +76,7 @@ type scenario struct {
 	firstVersion format.Version
 	// loadWeight is how many batches each counts for with the balancer.
 	loadWeight int
+	demand     demand
 	// producerRoom is how many entries a lane has memory for.
 	producerRoom int
 	// auditChance is that of a cold audit just after a delete.
@@ -126,8 +127,8 @@ func (s scenario) String() string {
 			faults = append(faults, faultNames[f])
 		}
 	}
-	return fmt.Sprintf("%d nodes, %d producers, store %v to %v, limits %+v, faults for %v: %s",
-		s.nodes, s.producers, s.latency.least, s.latency.most, s.limits, s.faultyFor.Round(ms), strings.Join(faults, " "))
+	return fmt.Sprintf("%d nodes, %d producers, store %v to %v, limits %+v, lane load %d, faults for %v: %s",
+		s.nodes, s.producers, s.latency.least, s.latency.most, s.limits, s.demand.laneLoad, s.faultyFor.Round(ms), strings.Join(faults, " "))
 }
 
 // strikes reports whether a fault happens at one of its opportunities.
