@@ -83,6 +83,9 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...
 	}
 	if r.brokers = strings.Split(*otherBrokers, ","); *otherBrokers == "" {
 		r.startCluster()
+		if slices.Contains(r.nodeFlags, laneANode) {
+			r.waitToMeet()
+		}
 	}
 	r.admin = kadm.NewClient(r.connect(kgo.MetadataMinAge(pollInterval)))
 	_, err := r.admin.CreateTopic(ctx, int32(partitions), -1, nil, r.name)

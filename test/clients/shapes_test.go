@@ -84,17 +84,30 @@ func (r *rig) metric(prefix string, nodes ...*localcluster.Node) (sum float64) {
 	return sum
 }
 
+// waitToMeet returns once every node knows that all are ready, so that a new topic is spread over them all.
+func (r *rig) waitToMeet() {
+	r.Helper()
+	r.waitToShow("that all nodes are ready", func(o console.Overview) bool {
+		return len(slices.DeleteFunc(o.Nodes, func(n console.Node) bool { return n.Condition != "ready" })) == len(r.cluster.Running())
+	})
+}
+
+func (r *rig) waitToShow(what string, shows func(console.Overview) bool) {
+	r.Helper()
+	for _, node := range r.cluster.Running() {
+		r.waitFor(node.Name+" to know "+what, func() bool {
+			var o console.Overview
+			return json.Unmarshal(r.page(node, "/api/overview"), &o) == nil && shows(o)
+		})
+	}
+}
+
 // waitForCrew returns once every node knows of one lane, with all nodes in its crew.
 func (r *rig) waitForCrew() {
 	r.Helper()
-	running := r.cluster.Running()
-	for _, node := range running {
-		r.waitFor(node.Name+" to know the whole crew", func() bool {
-			var o console.Overview
-			return json.Unmarshal(r.page(node, "/api/overview"), &o) == nil &&
-				slices.ContainsFunc(o.Lanes, func(l console.Lane) bool { return l.Owner != nil && len(l.Members) == len(running)-1 })
-		})
-	}
+	r.waitToShow("the whole crew", func(o console.Overview) bool {
+		return slices.ContainsFunc(o.Lanes, func(l console.Lane) bool { return l.Owner != nil && len(l.Members) == len(r.cluster.Running())-1 })
+	})
 }
 
 // waitForEveryNodeToWork returns once each is a member or, with a lane each, owns some partitions.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,6 +94,9 @@ func startCluster(ctx context.Context, t *testing.T, config localcluster.Config)
 			}
 		}
 	})
+	if slices.Contains(config.Node.Flags, aLaneEach.Flags[0]) {
+		waitToMeet(ctx, t, cluster)
+	}
 	return cluster
 }
 

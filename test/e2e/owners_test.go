@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"driftlog/internal/console"
 	"driftlog/internal/localcluster"
 )
 
@@ -89,6 +90,17 @@ func (s shape) owners(nodes int) int {
 		return 1
 	}
 	return nodes
+}
+
+// waitToMeet returns once every node knows that all are ready. A topic that is made sooner may be
+// put on fewer lanes than there are nodes, and a light load never moves it.
+func waitToMeet(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) {
+	t.Helper()
+	for _, node := range cluster.Running() {
+		comesToShow(ctx, t, "http://"+node.HTTPAddr+"/api/overview", func(o console.Overview) bool {
+			return len(slices.DeleteFunc(o.Nodes, func(n console.Node) bool { return n.Condition != "ready" })) == len(cluster.Running())
+		})
+	}
 }
 
 // makeRoomForMembers adds a topic, since a quiet lane takes no more nodes than it has partitions.
