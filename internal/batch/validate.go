@@ -82,6 +82,11 @@ func Validate(data []byte, maxBytes int) (Batch, error) {
 	return b, nil
 }
 
+// Intact reports whether a batch that was once validated has not been damaged since. It does not look at the records.
+func (b Batch) Intact() bool {
+	return b[magicAt] == 2 && b.checksum() == binary.BigEndian.Uint32(b[checksumAt:]) && b.validateHeader() == nil
+}
+
 func (b Batch) validateHeader() error {
 	lastDelta := int32(binary.BigEndian.Uint32(b[lastDeltaAt:]))
 	switch {

@@ -37,7 +37,7 @@ func (o *Owner) Append(a *Append) {
 		return
 	}
 	c := o.cursor(a.Partition)
-	if c == nil {
+	if c == nil || a.Forwarded && a.LeaderEpoch < o.state.LeaderEpochOf(c.committed) {
 		o.Answer(a.outcome(ErrNotOwner))
 		return
 	}

@@ -54,8 +54,8 @@ type Append struct {
 	Partition format.Partition
 	// Batch has been validated. The lane borrows it until it calls Waiter.
 	Batch batch.Batch
-	// Reconnected says that the client's connection has had no ack for this partition yet. The batch
-	// before this one may then have been lost with the last connection, and be about to come again.
+	// Reconnected says that the batch before this one may have gone another way, and be about to come again: this
+	// connection has had no ack for the partition yet, or the client can have sent that batch through another node.
 	Reconnected bool
 	// Repeated says that this connection was refused the batch with ErrMidstream, and has sent no earlier
 	// one since. Clients retry from their oldest unanswered batch, so this is it.
@@ -63,6 +63,10 @@ type Append struct {
 	// RetriesLate says that the client may retry a batch after any number of later ones, as only Java does.
 	// From any other, an old sequence 0 that is not in the log is a new start, such as franz-go makes after a purge.
 	RetriesLate bool
+	// Forwarded says that another node has sent the batch, to the owner in LeaderEpoch. In a later one it is
+	// refused: that node has stopped waiting for it, and may have had later batches stored since.
+	Forwarded   bool
+	LeaderEpoch int32
 	Waiter      Waiter
 
 	recalled *producers.Recall // the last that it waited for

@@ -67,14 +67,14 @@ func (s *Stepper) Start() { s.deliverAll() }
 func (s *Stepper) Wake() { s.Step(func(*Owner) { s.deadline = Never }) }
 
 // Append is [Owner.Append] for each element. It throttles the owner if its shell is out of room.
-func (s *Stepper) Append(appends []Append) {
+func (s *Stepper) Append(appends []*Append) {
 	s.Step(func(o *Owner) {
 		if !o.throttled && !o.Ended() && s.shell.Overflowing() {
 			s.shell.AwaitRoom()
 			o.Throttle(true)
 		}
-		for i := range appends {
-			o.Append(&appends[i])
+		for _, a := range appends {
+			o.Append(a)
 		}
 	})
 }

@@ -104,7 +104,7 @@ func (l *Lane) Start() {
 func (l *Lane) Done() <-chan struct{} { return l.ctx.Done() }
 
 // Append is [lane.Owner.Append] for each element.
-func (l *Lane) Append(appends []lane.Append) {
+func (l *Lane) Append(appends []*lane.Append) {
 	l.signs.visit()
 	l.stepper.Append(appends)
 }

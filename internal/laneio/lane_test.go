@@ -92,7 +92,7 @@ func TestAPackedRunIsForgottenOnceItsBodyHasLeftTheTail(t *testing.T) {
 	l.config.Tail.Begin(l.ID, l.Epoch, l.owner.State().Next)
 	l.stepper.Start() // and start no chores
 	for sequence := range int32(4 * bodies) {
-		l.Append([]lane.Append{{Partition: payments, Batch: event(sequence), Waiter: waiter(func() {})}})
+		l.Append([]*lane.Append{{Partition: payments, Batch: event(sequence), Waiter: waiter(func() {})}})
 		must(t, l.await(t.Context(), (*lane.Owner).Confirm))
 		_, err := l.chores.Pack(t.Context(), archive.PackBytes, archive.PackBytes)
 		must(t, err)
@@ -122,6 +122,6 @@ func BenchmarkAppend(b *testing.B) {
 		}
 		binary.BigEndian.PutUint32(appends[i].Batch[53:], uint32(sequence))
 		answered.Add(1)
-		l.Append(appends[i : i+1])
+		l.Append([]*lane.Append{&appends[i]})
 	}
 }

@@ -27,22 +27,6 @@ func (n *Node) firstLane(partitions int, partition func(int) format.Partition) (
 	return l, count
 }
 
-func (n *Node) Append(appends []lane.Append) {
-	n.noteClient()
-	for len(appends) > 0 {
-		l, count := n.firstLane(len(appends), func(i int) format.Partition { return appends[i].Partition })
-		if l != nil {
-			l.Append(appends[:count])
-		} else {
-			for i := range count {
-				appends[i].Err = lane.ErrNotOwner
-				appends[i].Waiter.Done()
-			}
-		}
-		appends = appends[count:]
-	}
-}
-
 // Read serves what is live before what is only in packs.
 func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
 	n.noteClient()
@@ -130,10 +114,6 @@ func pointers[R any](requests []R) []*R {
 		all[i] = &requests[i]
 	}
 	return all
-}
-
-func (n *Node) DeleteRecords(ctx context.Context, deletions []lane.Deletion) {
-	onLanes(ctx, n, pointers(deletions), (*laneio.Lane).DeleteRecords, func(d *lane.Deletion) (format.Partition, *error) { return d.Partition, &d.Err })
 }
 
 // onLanes has each lane answer its share of some requests, side by side.

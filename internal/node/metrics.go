@@ -14,6 +14,8 @@ type metrics struct {
 	takeovers        *prometheus.CounterVec
 	moves            prometheus.Counter
 	unreadableWrites prometheus.Counter
+	forwardedBytes   prometheus.Counter
+	crossZone        *prometheus.CounterVec
 
 	steered, sentBack, sentAsOwner, sentAsRelay prometheus.Counter
 }
@@ -24,6 +26,7 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 	registry.MustRegister(hindranceCollector{n})
 	factory := promauto.With(registry)
 	n.addGauges(factory)
+	n.addAppendCounts(factory)
 	counters := func(name, help, label string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
@@ -32,6 +35,10 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 	return registry, metrics{
 		sentAsOwner: sent.WithLabelValues("owner"), sentAsRelay: sent.WithLabelValues("relay"),
 		steered: steered.WithLabelValues("relay"), sentBack: steered.WithLabelValues("owner"),
+		crossZone: counters("driftlog_cross_zone_bytes_total", "Bytes that this node has sent to nodes in other zones.", "kind"),
+		forwardedBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "driftlog_forwarded_bytes_total", Help: "Bytes that this node has sent to owners, with its clients' appends.",
+		}),
 		moves: factory.NewCounter(prometheus.CounterOpts{
 			Name: "driftlog_moved_partitions_total", Help: "Partitions that this node has released to other lanes.",
 		}),

@@ -1,7 +1,7 @@
 // Package node wires one Driftlog node together: the store, the catalog, the cluster, the lanes
 // that fall to it, their groups, and the Kafka and HTTP listeners. It decides nothing itself.
 //
-// Start with [Run]. lanes.go and ownership.go follow and own lanes as the cluster asks. log.go,
+// Start with [Run]. lanes.go and ownership.go follow and own lanes as the cluster asks. forward.go, log.go,
 // topics.go, routes.go, mirrors.go and relays.go are the parts of [kafka.Backend]. report.go, lag.go and
 // browse.go answer the console.
 package node
@@ -22,6 +22,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/forward"
 	"driftlog/internal/group"
 	"driftlog/internal/kafka"
 	"driftlog/internal/laneio"
@@ -59,6 +60,7 @@ type Node struct {
 	shards      *shard.Host
 	groups      *group.Coordinator
 	ownerships  *cluster.Ownerships
+	forwarder   *forward.Forwarder
 	source      *relay.Source // feeds this node's relays
 	relay       *relay.Relay  // holds what it relays for others
 
@@ -133,7 +135,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	defer tasks.Wait()
 	defer cancel()
 	for _, task := range []func(context.Context){
-		n.cluster.Run, n.shards.Run, n.followCatalog, n.openLanes, n.loopOnLanes, n.logChanges, n.logTroubles, n.yieldMemory,
+		n.cluster.Run, n.forward, n.shards.Run, n.followCatalog, n.openLanes, n.loopOnLanes, n.logChanges, n.logTroubles, n.yieldMemory,
 		n.prepareMirrors, n.keepMirrorsUp, n.borrowImages,
 		n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp, n.awaitRaise,
 	} {

@@ -16,6 +16,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/forward"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
 	"driftlog/internal/laneio"
@@ -139,6 +140,9 @@ func (n *Node) assembleCluster() (err error) {
 			cluster.Spans:  cluster.Answer(n.spans),
 			cluster.Browse: cluster.Answer(n.browse),
 
+			forward.Service: forward.NewServer(n.appendToLane, n.config.memory().relayed).Serve,
+			deleteService:   cluster.Answer(n.deleteForPeer),
+
 			cluster.Catalog:  cluster.Answer(n.lendCatalog),
 			cluster.Image:    cluster.Answer(n.lendImage),
 			cluster.RollCall: func(context.Context, format.NodeID, net.Conn) {},
@@ -147,6 +151,7 @@ func (n *Node) assembleCluster() (err error) {
 	if err != nil {
 		return err
 	}
+	n.forwarder = n.newForwarder()
 	n.ownerships = &cluster.Ownerships{
 		Update: n.cluster.Update, Offer: n.cluster.Offer, SendRelease: n.cluster.SendRelease,
 		Shards: n.shards, Now: n.now, Logger: n.logger, Catalog: func() lane.Catalog { return n.catalog.Snapshot() },

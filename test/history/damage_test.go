@@ -18,9 +18,10 @@ import (
 func (r *rig) leaveUnpacked(segments int, partitions ...format.Partition) (keys []string) {
 	o := r.takeOver()
 	for i := range int64(segments) {
-		appends, answers := make([]lane.Append, len(partitions)), make([]<-chan error, len(partitions))
+		appends, answers := make([]*lane.Append, len(partitions)), make([]<-chan error, len(partitions))
 		for j, p := range partitions {
-			answers[j] = o.prepare(&appends[j], p, 100, i)
+			appends[j] = new(lane.Append)
+			answers[j] = o.prepare(appends[j], p, 100, i)
 		}
 		o.Append(appends)
 		for _, answer := range answers {

@@ -296,9 +296,9 @@ func (w waiter) Done() { w() }
 
 // send appends a batch of random values, one for each timestamp, and does not wait.
 func (o *owner) send(p format.Partition, valueBytes int, timestamps ...int64) <-chan error {
-	appends := make([]lane.Append, 1)
-	answered := o.prepare(&appends[0], p, valueBytes, timestamps...)
-	o.Append(appends)
+	a := new(lane.Append)
+	answered := o.prepare(a, p, valueBytes, timestamps...)
+	o.Append([]*lane.Append{a})
 	return answered
 }
 

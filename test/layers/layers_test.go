@@ -34,6 +34,7 @@ var layers = []string{
 	"kafka",
 	"workaround",
 	"transport",
+	"forward",
 	"relay",
 	"cluster",
 	"group",

@@ -226,7 +226,7 @@ func (r *request) arrive() {
 	if t := n.ownershipOf(r.Partition); t != nil {
 		n.count(retryOfStoredBatch, r.batch.stored() && !t.superseded())
 		t.visited = true
-		t.stepper.Append(appends)
+		t.stepper.Append([]*lane.Append{r.Append})
 	} else {
 		r.Done()
 	}

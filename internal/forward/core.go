@@ -1,0 +1,355 @@
+package forward
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+const (
+	// TickInterval is how often a Core expects Tick.
+	TickInterval = 50 * time.Millisecond
+	// maxTick is the most that one tick counts for. A node that was paused has not seen others fall silent.
+	maxTick = 250 * time.Millisecond
+	// holdFor is how long an append may wait to be sent. It is a little less than a request waits for its outcome.
+	holdFor = 3 * time.Second
+	// probeInterval is how often an owner that refuses a partition is tried again, while no other is named.
+	probeInterval = 100 * time.Millisecond
+)
+
+// A Core is one node's unanswered appends, as a pure state machine. What should follow from its
+// events collects in Effects. Its callers bound its memory, since they keep each batch until it is answered.
+type Core struct {
+	// Effects are for the shell to carry out and empty after each event.
+	Effects Effects
+	Counts  Counts
+
+	routes Routes
+	// forwards is as the routes say. shared stays set once they have said so.
+	forwards, shared bool
+	returned         func(*Entry)
+	// now leaves out pauses. tickedAt is on the shell's clock.
+	now, tickedAt time.Duration
+
+	// queues has those that are not empty, and byPartition finds them.
+	queues      []*queue
+	byPartition map[format.Partition]*queue
+	peers       []*peer
+	links       uint64 // how many it has made
+}
+
+// Effects are what a Core asks of its shell.
+type Effects struct {
+	// Local go to this node's own lanes, in this order.
+	Local []Local
+	// Answered have their outcomes, and their waiters are to be told.
+	Answered []*lane.Append
+	// Dial are to be connected, Write have something for [Core.Gather], and HangUp are over.
+	Dial, Write, HangUp []*Link
+}
+
+// A Local is an append for one of this node's lanes.
+type Local struct {
+	Lane   format.LaneID
+	Append *lane.Append
+}
+
+// Counts are of appends, since the Core began.
+type Counts struct {
+	// Forwarded went to another node, and Resent went anywhere after their first time.
+	Forwarded, Resent int64
+	// Held had to wait. Refused got an error that was not an owner's.
+	Held, Refused int64
+}
+
+// An Entry is an append in its partition's queue.
+type Entry struct {
+	// copy is what a local lane gets, so that its outcome comes here first.
+	copy   lane.Append
+	client *lane.Append
+	core   *Core
+
+	queue      *queue
+	prev, next *Entry
+	arrivedAt  time.Duration
+	// out says that it is with a local lane, or on the queue's link under this ticket.
+	out    bool
+	ticket ticket
+	// sent says that some owner may have seen it.
+	sent, held bool
+}
+
+// Done is how a local lane returns the entry.
+func (e *Entry) Done() { e.core.returned(e) }
+
+// mayBeSent is the rule that keeps a batch from being stored twice.
+func (e *Entry) mayBeSent() bool { return !e.sent || e.client.Batch.Idempotent() }
+
+// A queue is one partition's unanswered appends, oldest first. All that are out have gone the same way, and none
+// is sent ahead of an older one that waits. So an owner gets them in order.
+type queue struct {
+	partition format.Partition
+	index     int // in Core.queues
+	// named is what the routes say, and to is where entries were last sent. They went by link, unless that is here.
+	named, to Destination
+	link      *Link
+
+	first, last *Entry
+	// unsent is at or before the first entry that waits.
+	unsent       *Entry
+	out, waiting int
+
+	// refused says that the owner has turned the partition away. One entry is sent at probeAt, and the rest if that is taken.
+	refused, probing bool
+	probeAt          time.Duration
+}
+
+var (
+	entryPool = sync.Pool{New: func() any { return new(Entry) }}
+	queuePool = sync.Pool{New: func() any { return new(queue) }}
+)
+
+// NewCore takes the function that local lanes are to call, which must see to [Core.Returned].
+func NewCore(routes Routes, now time.Duration, returned func(*Entry)) *Core {
+	c := &Core{returned: returned, tickedAt: now, byPartition: map[format.Partition]*queue{}}
+	c.Follow(routes)
+	return c
+}
+
+// Append takes a client's batch. It will be among the Answered once.
+func (c *Core) Append(a *lane.Append) {
+	q := c.byPartition[a.Partition]
+	if q == nil {
+		q = queuePool.Get().(*queue)
+		*q = queue{partition: a.Partition, index: len(c.queues), named: c.routes.Destination(a.Partition)}
+		c.queues, c.byPartition[a.Partition] = append(c.queues, q), q
+	}
+	e := entryPool.Get().(*Entry)
+	e.client, e.core, e.arrivedAt = a, c, c.now
+	q.push(e)
+	if c.advance(q); q.waiting > 0 {
+		c.countHeld(e)
+	}
+	c.dropIfEmpty(q)
+}
+
+// Follow takes newer routes.
+func (c *Core) Follow(routes Routes) {
+	c.routes, c.forwards, c.shared = routes, routes.Forwards(), c.shared || routes.Shared()
+	c.followPeers()
+	c.eachQueue(func(q *queue) { q.named = routes.Destination(q.partition) })
+}
+
+// Tick takes the time, on any clock that does not go back.
+func (c *Core) Tick(now time.Duration) {
+	c.now, c.tickedAt = c.now+min(now-c.tickedAt, maxTick), now
+	c.tickPeers()
+	c.eachQueue(func(q *queue) { c.refuseWaiting(q, c.now-holdFor) })
+}
+
+// Returned takes an entry that a local lane has answered.
+func (c *Core) Returned(e *Entry) { c.decided(e, outcome{e.copy.Offset, e.copy.Start, e.copy.Err}) }
+
+// Unanswered is how many partitions have appends that are.
+func (c *Core) Unanswered() int { return len(c.queues) }
+
+// eachQueue gives each an event, and then does what that allows.
+func (c *Core) eachQueue(event func(*queue)) {
+	for _, q := range slices.Backward(c.queues) {
+		event(q)
+		c.advance(q)
+		c.dropIfEmpty(q)
+	}
+}
+
+// advance sends what waits in a queue, or refuses it, unless it has to go on waiting.
+func (c *Core) advance(q *queue) {
+	if q.named.Owner != nil && !q.named.same(q.to) {
+		// What another node has is not waited for, since that may be frozen. A local lane is still reading its batches.
+		if c.withdraw(q); q.out == 0 {
+			q.to, q.refused = q.named, false
+		}
+	}
+	if q.waiting == 0 {
+		return
+	}
+	switch {
+	case q.named.Here:
+	case !c.forwards:
+		c.refuseWaiting(q, lane.Never)
+		return
+	case q.named.Owner == nil:
+		return
+	case q.link == nil && !c.attach(q):
+		return
+	}
+	switch {
+	case !q.named.same(q.to):
+	case !q.refused:
+		for q.waiting > 0 {
+			c.send(q, q.firstWaiting())
+		}
+	case q.out == 0 && c.now >= q.probeAt:
+		q.probing = true
+		c.send(q, q.firstWaiting())
+	}
+}
+
+// attach reports whether the queue has a link to its owner. If there is no hope of one, the clients had better go elsewhere.
+func (c *Core) attach(q *queue) bool {
+	switch p := c.peerFor(q.named.Owner); {
+	case p.link != nil && p.link.up && q.out == 0:
+		q.link = p.link
+	case c.lost(p):
+		c.refuseWaiting(q, lane.Never)
+	}
+	return q.link != nil
+}
+
+func (c *Core) send(q *queue, e *Entry) {
+	e.out, q.out, q.waiting = true, q.out+1, q.waiting-1
+	if !q.to.Here {
+		c.post(q.link, e)
+		return
+	}
+	c.countSent(e)
+	// The batch before this one may be on its way through another node.
+	e.copy = *e.client
+	e.copy.Waiter, e.copy.Reconnected = e, e.copy.Reconnected || c.shared
+	c.Effects.Local = append(c.Effects.Local, Local{q.to.Lane, &e.copy})
+}
+
+// withdraw takes back all that a queue has on a link. The owner may yet store what it was sent, but never after
+// a later entry: that goes to a later leader epoch, or by a newer link, and either fences this one.
+func (c *Core) withdraw(q *queue) {
+	if q.link == nil {
+		return
+	}
+	for e, next := q.first, q.first; q.out > 0; e = next {
+		if next = e.next; e.out {
+			q.link.take(e.ticket)
+			if q.recall(e); e.mayBeSent() {
+				c.countHeld(e)
+			} else {
+				c.refuse(e)
+			}
+		}
+	}
+	q.link, q.probing = nil, false
+}
+
+// decided takes an owner's answer. It is the client's too, unless the next owner may have a better one.
+func (c *Core) decided(e *Entry, o outcome) {
+	q := e.queue
+	// A gap is no news behind a batch that was turned away.
+	behindRefusal := q.refused && e != q.first && (o.err == lane.ErrOvertaking || o.err == lane.ErrMidstream)
+	if o.err == lane.ErrNotOwner {
+		q.refused, q.probeAt = c.forwards, c.now+probeInterval
+	} else if q.probing {
+		q.refused = false
+	}
+	q.probing = false
+	if (o.err == lane.ErrNotOwner || behindRefusal) && c.forwards && e.mayBeSent() {
+		q.recall(e)
+		c.countHeld(e)
+	} else {
+		c.answer(e, o)
+	}
+	c.advance(q)
+	c.dropIfEmpty(q)
+}
+
+// refuseWaiting refuses the entries that wait, and arrived by some time.
+func (c *Core) refuseWaiting(q *queue, arrivedBy time.Duration) {
+	for q.waiting > 0 && q.firstWaiting().arrivedAt <= arrivedBy {
+		c.refuse(q.firstWaiting())
+	}
+}
+
+func (c *Core) refuse(e *Entry) {
+	c.Counts.Refused++
+	c.answer(e, outcome{err: lane.ErrNotOwner})
+}
+
+func (c *Core) answer(e *Entry, o outcome) {
+	a := e.client
+	a.Offset, a.Start, a.Err = o.offset, o.start, o.err
+	c.Effects.Answered = append(c.Effects.Answered, a)
+	e.queue.remove(e)
+	*e = Entry{}
+	entryPool.Put(e)
+}
+
+func (c *Core) dropIfEmpty(q *queue) {
+	if q.first != nil {
+		return
+	}
+	last := len(c.queues) - 1
+	c.queues[last].index, c.queues[q.index] = q.index, c.queues[last]
+	c.queues = c.queues[:last]
+	delete(c.byPartition, q.partition)
+	queuePool.Put(q)
+}
+
+func (c *Core) countHeld(e *Entry) {
+	if !e.held {
+		e.held = true
+		c.Counts.Held++
+	}
+}
+
+func (c *Core) countSent(e *Entry) {
+	if e.sent {
+		c.Counts.Resent++
+	}
+	e.sent = true
+}
+
+// push adds an entry that waits.
+func (q *queue) push(e *Entry) {
+	if e.queue, e.prev = q, q.last; q.last == nil {
+		q.first = e
+	} else {
+		q.last.next = e
+	}
+	if q.last, q.waiting = e, q.waiting+1; q.waiting == 1 {
+		q.unsent = e
+	}
+}
+
+// recall makes an entry that was out wait again.
+func (q *queue) recall(e *Entry) {
+	e.out, q.out, q.waiting, q.unsent = false, q.out-1, q.waiting+1, q.first
+}
+
+// firstWaiting needs there to be one.
+func (q *queue) firstWaiting() *Entry {
+	for q.unsent.out {
+		q.unsent = q.unsent.next
+	}
+	return q.unsent
+}
+
+func (q *queue) remove(e *Entry) {
+	if e.out {
+		q.out--
+	} else {
+		q.waiting--
+	}
+	if q.unsent == e {
+		q.unsent = e.next
+	}
+	if e.prev == nil {
+		q.first = e.next
+	} else {
+		e.prev.next = e.next
+	}
+	if e.next == nil {
+		q.last = e.prev
+	} else {
+		e.next.prev = e.prev
+	}
+}

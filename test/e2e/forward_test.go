@@ -1,0 +1,241 @@
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/localcluster"
+	"driftlog/internal/localstore"
+	"driftlog/test/chaos/network"
+)
+
+// likeS3 is the latency for which the times that these tests log are meant.
+var likeS3 = localstore.Span{Min: 30 * time.Millisecond, Max: 150 * time.Millisecond}
+
+// An attached producer has one connection to one node, whatever Metadata says, and five requests in flight
+// on it. It retries nothing, so it stops at the first error.
+type attached struct {
+	topic *topic
+	node  *localcluster.Node
+
+	mu      sync.Mutex
+	acks    int
+	longest time.Duration
+	err     error
+}
+
+const attachedInFlight, attachedVersion = 5, 8
+
+func (tp *topic) attach(ctx context.Context, node *localcluster.Node) *attached {
+	id, _, err := connect(tp.t, []string{node.KafkaAddr}).ProducerID(ctx)
+	must(tp.t, err)
+	conn, err := net.Dial("tcp", node.KafkaAddr)
+	must(tp.t, err)
+	tp.t.Cleanup(func() { conn.Close() })
+	a, inFlight := &attached{topic: tp, node: node}, make(chan []*kgo.Record, attachedInFlight-1)
+	go a.send(conn, id, inFlight)
+	go func() {
+		for replies := bufio.NewReader(conn); a.failure() == nil; {
+			a.receive(replies, <-inFlight)
+		}
+	}()
+	return a
+}
+
+// send puts an event for each partition in each request.
+func (a *attached) send(conn net.Conn, id int64, inFlight chan<- []*kgo.Record) {
+	name := rand.Text()
+	for sequence := int32(0); a.failure() == nil; sequence++ {
+		var events []*kgo.Record
+		topic := kmsg.ProduceRequestTopic{Topic: a.topic.name}
+		for partition := range a.topic.partitions {
+			event := kgo.KeyStringRecord(name, fmt.Sprintf("%09d", sequence))
+			event.Partition, event.Timestamp = partition, time.Now()
+			draft := batchtest.Draft(kmsg.Record{Key: event.Key, Value: event.Value})
+			draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = id, 0, sequence
+			draft.FirstTimestamp, draft.MaxTimestamp = event.Timestamp.UnixMilli(), event.Timestamp.UnixMilli()
+			events = append(events, event)
+			topic.Partitions = append(topic.Partitions, kmsg.ProduceRequestTopicPartition{Partition: partition, Records: batchtest.Seal(draft)})
+		}
+		request := &kmsg.ProduceRequest{Version: attachedVersion, Acks: -1, Topics: []kmsg.ProduceRequestTopic{topic}}
+		conn.Write(new(kmsg.RequestFormatter).AppendRequest(nil, request, sequence)) // its reader hears of a failure
+		select {
+		case inFlight <- events:
+			time.Sleep(2 * poll)
+		case <-a.topic.t.Context().Done():
+			close(inFlight)
+			return
+		}
+	}
+}
+
+func (a *attached) receive(replies io.Reader, events []*kgo.Record) {
+	head := make([]byte, 8) // the length and the correlation id
+	_, err := io.ReadFull(replies, head)
+	response := kmsg.ProduceResponse{Version: attachedVersion}
+	if err == nil {
+		body := make([]byte, (&kbin.Reader{Src: head}).Int32()-4)
+		_, err = io.ReadFull(replies, body)
+		err = errors.Join(err, response.ReadFrom(body))
+	}
+	for i := 0; err == nil && i < len(events); i++ {
+		outcome := response.Topics[0].Partitions[i]
+		if events[i].Offset, err = outcome.BaseOffset, kerr.ErrorForCode(outcome.ErrorCode); err == nil {
+			a.topic.acknowledge(events[i])
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.err = err; err == nil && len(events) > 0 {
+		a.acks, a.longest = a.acks+1, max(a.longest, time.Since(events[0].Timestamp))
+	}
+}
+
+func (a *attached) failure() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.err
+}
+
+// wantProgress waits for more acks than were in flight. It returns the longest wait for one since it was last called.
+func wantProgress(ctx context.Context, t *testing.T, producers ...*attached) (longest time.Duration) {
+	t.Helper()
+	for _, a := range producers {
+		wanted := -1
+		eventually(ctx, t, func() error {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			if a.err != nil {
+				t.Fatalf("a producer at %s was told: %v", a.node.Name, a.err)
+			}
+			if wanted < 0 {
+				wanted = a.acks + 3*attachedInFlight
+			}
+			if longest, a.longest = max(longest, a.longest), 0; a.acks < wanted {
+				return fmt.Errorf("a producer at %s has only %d acks", a.node.Name, a.acks)
+			}
+			return nil
+		})
+	}
+	return longest.Round(time.Millisecond)
+}
+
+func TestProducersAtOtherNodesSeeNoErrorWhenAnOwnerGoes(t *testing.T) {
+	t.Parallel()
+	for name, strike := range map[string]func(*localcluster.Node){
+		"killed":     (*localcluster.Node).Kill,
+		"frozen":     (*localcluster.Node).Pause,
+		"terminated": func(n *localcluster.Node) { _ = n.Terminate() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx := begin(t)
+			cluster := startCluster(ctx, t, localcluster.Config{Nodes: 4, InMemory: true})
+			must(t, cluster.Admin.SetLatency(ctx, likeS3))
+			payments := createTopic(ctx, t, cluster.Brokers(), "payments", 8)
+			owner := ownerOf(ctx, t, cluster, payments.name)
+			var producers []*attached // one of which is at the next owner
+			for _, node := range cluster.Running() {
+				if node != owner {
+					producers = append(producers, payments.attach(ctx, node))
+				}
+			}
+			wantProgress(ctx, t, producers...)
+			strike(owner)
+			t.Logf("the longest ack took %v", wantProgress(ctx, t, producers...))
+			owner.Resume()
+			wantProgress(ctx, t, producers...)
+			payments.audit(ctx, cluster.Brokers())
+		})
+	}
+}
+
+func TestProducersSeeNoErrorWhilePartitionsMove(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true, Node: aLaneEach.Options})
+	must(t, cluster.Admin.SetLatency(ctx, likeS3))
+	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 64)
+	producers := []*attached{payments.attach(ctx, cluster.Running()[0])}
+	added, err := cluster.AddNodes(ctx, 2)
+	must(t, err)
+	producers = append(producers, payments.attach(ctx, added[0]))
+	waitForLeaders(ctx, t, cluster.Brokers(), payments.name, 3)
+	t.Logf("the longest ack took %v", wantProgress(ctx, t, producers...))
+	payments.audit(ctx, cluster.Brokers())
+}
+
+func TestAnyNodeDeletesRecords(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
+	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+	payments.produce(ctx, cluster.Brokers(), 10)
+	other := connect(t, []string{otherThan(ownerOf(ctx, t, cluster, payments.name), cluster).KafkaAddr}).SeedBrokers()[0]
+	deleteBefore := func(offset int64) kmsg.DeleteRecordsResponseTopicPartition {
+		request := kmsg.NewPtrDeleteRecordsRequest()
+		request.Topics = []kmsg.DeleteRecordsRequestTopic{{Topic: payments.name, Partitions: []kmsg.DeleteRecordsRequestTopicPartition{{Offset: offset}}}}
+		response, err := request.RequestWith(ctx, other)
+		must(t, err)
+		return response.Topics[0].Partitions[0]
+	}
+	eventually(ctx, t, func() error { return kerr.ErrorForCode(deleteBefore(4).ErrorCode) })
+	if got := deleteBefore(2); got.ErrorCode != 0 || got.LowWatermark != 4 {
+		t.Errorf("deleting before 4 and then before 2 gave %+v", got)
+	}
+	if got := deleteBefore(11); got.ErrorCode != kerr.OffsetOutOfRange.Code {
+		t.Errorf("deleting past the end gave %+v", got)
+	}
+}
+
+// The owner's peer port takes no new connections and loses the old, and its own calls still get through.
+func TestANodeThatCannotReachTheOwnerSendsItsProducersAway(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{InMemory: true})
+	owner, err := cluster.NewNode()
+	must(t, err)
+	front, err := cluster.FreeAddress()
+	must(t, err)
+	var cuts network.Network
+	proxy, err := cuts.Listen(ctx, network.Proxy{
+		Party: "owner", Address: front, Target: func() string { return owner.PeerAddr }, Caller: func(net.Conn) string { return "others" },
+	})
+	must(t, err)
+	defer proxy.Close()
+	owner.Flags = []string{"--peer-advertise", front}
+	must(t, localcluster.StartNodes(ctx, owner))
+	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 8)
+	members, err := cluster.AddNodes(ctx, 2)
+	must(t, err)
+	stranded := payments.attach(ctx, members[0])
+	wantProgress(ctx, t, stranded)
+	payments.trickle(ctx, cluster.Brokers())
+
+	cuts.Cut(network.Blackhole, network.Path{From: "others", To: "owner"})
+	cutAt := time.Now()
+	eventually(ctx, t, func() error {
+		topics, _ := admin(t, []string{members[0].KafkaAddr}).ListTopics(ctx, payments.name)
+		taken := slices.ContainsFunc(topics[payments.name].Partitions.Sorted(), func(p kadm.PartitionDetail) bool { return p.LeaderEpoch > 0 })
+		if err := stranded.failure(); !taken && !errors.Is(err, kerr.NotLeaderForPartition) {
+			return fmt.Errorf("the lane has its owner yet, and the member's producer was told: %v", err)
+		}
+		return nil
+	})
+	t.Logf("after %v the member's producer had been told: %v", time.Since(cutAt).Round(time.Millisecond), stranded.failure())
+	payments.produce(ctx, cluster.Brokers(), 100)
+	cuts.Heal(network.Path{From: "others", To: "owner"})
+	payments.audit(ctx, cluster.Brokers())
+}
