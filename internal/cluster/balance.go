@@ -87,7 +87,7 @@ func (c *Core) shares() (shares []*share) {
 		} else {
 			s.busy, s.load = append(s.busy, r), s.load+r.need()
 		}
-		s.steady = s.steady && staying && r.Steady && !r.Moving && r.Holdings.Moves.Outgoing == nil
+		s.steady = s.steady && staying && r.Steady && !r.Moving && r.Shedding.Need == 0 && r.Holdings.Moves.Outgoing == nil
 	}
 	for _, s := range shares {
 		slices.SortStableFunc(s.busy, func(a, b *laneRecord) int { return cmp.Compare(b.need(), a.need()) })

@@ -25,8 +25,6 @@ type laneRecord struct {
 	transit lasting
 	// missedBefore is what MissedCheckpoints began at when this node last took the lane: see stale.go.
 	missedBefore uint8
-	// released is what its last release took away, by its owner's statements before and after.
-	released struct{ load, need int64 }
 }
 
 var unknownHoldings = &format.Holdings{AsOf: format.Position{Epoch: format.NoEpoch}}
@@ -50,9 +48,6 @@ func (c *Core) noteClaims(statement *format.Member) {
 				continue
 			}
 			c.placesStale = c.placesStale || claim.Holdings.AsOf != r.Holdings.AsOf
-			if was, is := r.Holdings.Moves.Outgoing, claim.Holdings.Moves.Outgoing; is != nil && (was == nil || *was != *is) {
-				r.released.load, r.released.need = max(0, r.Load-claim.Load), max(0, r.Need-claim.Need)
-			}
 			r.Claim, r.owner, r.stated = claim, statement.ID, true
 		}
 	}
@@ -89,8 +84,11 @@ func (c *Core) Hold(lane format.LaneID, holdings *format.Holdings) {
 				c.awaitClientsOf(source)
 			}
 			if source := &c.lanes[i]; source.awaitsIn(lane, claim.Holdings) && !source.awaitsIn(lane, holdings) {
-				claim.Load, claim.Need = claim.Load+source.released.load, claim.Need+source.released.need
+				claim.Load, claim.Need = claim.Load+source.Shedding.Load, claim.Need+source.Shedding.Need
 			}
+		}
+		if claim.Holdings.Moves.Outgoing != nil && holdings.Moves.Outgoing == nil {
+			claim.Shedding = format.Shedding{}
 		}
 		claim.Holdings, claim.Steady, c.dirty = holdings, false, true
 	}
@@ -107,10 +105,19 @@ func (c *Core) Measured(lane format.LaneID, load int64, steady bool) {
 	}
 }
 
-// SetMoving says whether part of one of this node's lanes is frozen, to be released.
+// SetShedding says what one of this node's lanes is about to release, so that others plan as if it had.
+func (c *Core) SetShedding(lane format.LaneID, shedding format.Shedding) {
+	if claim := c.claims[lane]; claim != nil && c.hasCrews() {
+		claim.Shedding, c.dirty = shedding, true
+	}
+}
+
+// SetMoving says whether part of one of this node's lanes is frozen, to be released. If that ends with no release, nothing is being shed.
 func (c *Core) SetMoving(lane format.LaneID, moving bool) {
 	if claim := c.claims[lane]; claim != nil {
-		claim.Moving, c.dirty = moving, true
+		if claim.Moving, c.dirty = moving, true; !moving && claim.Holdings.Moves.Outgoing == nil {
+			claim.Shedding = format.Shedding{}
+		}
 	}
 }
 

@@ -17,7 +17,8 @@ import (
 // A lane that has retired stays in the catalog, empty, and is the first to be used again.
 
 const (
-	// A shortage of lanes must last splitAfter, or splitSoon if they need direPercent of what they are worth.
+	// A shortage of lanes must last splitAfter, or splitSoon if they need direPercent of what they are worth
+	// or some have just moved.
 	splitAfter, splitSoon = 5 * time.Second, time.Second
 	direPercent           = 150
 	// retireAfter is how long a peak is remembered, in so many steps. Bursts that are closer keep their lanes.
@@ -48,7 +49,7 @@ type demand struct {
 // A usage is the lanes by what they hold. One that has something on its way there is busy.
 type usage struct {
 	busy, empty []*laneRecord
-	// needs has the busy lanes', with what is on its way.
+	// needs has the busy lanes', as they will be once the moves that have begun are over.
 	needs map[format.LaneID]int64
 	total int64
 }
@@ -60,8 +61,12 @@ func (c *Core) usage() usage {
 		if !r.Holdings.Empty() {
 			u.needs[r.Lane] += r.need()
 		}
-		if to := r.Holdings.Moves.Outgoing; to != nil && int(to.Lane) < len(c.lanes) && r.awaits(&c.lanes[to.Lane]) {
-			u.needs[to.Lane] += r.released.need
+		switch to, shedding := r.Holdings.Moves.Outgoing, r.Shedding; {
+		case to != nil && int(to.Lane) < len(c.lanes) && r.awaits(&c.lanes[to.Lane]):
+			u.needs[to.Lane] += shedding.Need
+		case to == nil && shedding.Need > 0 && c.held(r):
+			u.needs[shedding.To] += shedding.Need
+			u.needs[r.Lane] -= shedding.Need
 		}
 	}
 	for i := range c.lanes {
@@ -80,7 +85,8 @@ func (c *Core) followLoad(shares []*share) {
 	lanesFor := func(need int64) int { return int(max(1, (need+worth-1)/worth)) }
 	wanted := min(lanesFor(u.total), len(shares))
 	short := d.short.has(wanted > len(u.busy), c.now, splitAfter)
-	dire := d.dire.has(wanted > len(u.busy) && 100*u.total > direPercent*worth*int64(len(u.busy)), c.now, splitSoon)
+	pressing := 100*u.total > direPercent*worth*int64(len(u.busy)) || c.now < c.balance.movingUntil
+	dire := d.dire.has(wanted > len(u.busy) && pressing, c.now, splitSoon)
 	if c.self.Condition != format.Ready {
 		d.peaks = nil // it may know nothing of the load, or the load may be waiting for the store
 	}
@@ -113,7 +119,7 @@ func (c *Core) split(u usage, shares []*share, more int) {
 			break
 		}
 		gets[slices.MaxFunc(splittable, func(a, b *laneRecord) int {
-			return cmp.Compare(a.need()/int64(gets[a.Lane]+1), b.need()/int64(gets[b.Lane]+1))
+			return cmp.Compare(u.needs[a.Lane]/int64(gets[a.Lane]+1), u.needs[b.Lane]/int64(gets[b.Lane]+1))
 		}).Lane]++
 	}
 	ready := c.host(u, shares, given)
@@ -204,19 +210,24 @@ func (h *hosts) next() *share {
 
 // retire empties so many of the lightest lanes, and at most one into each that stays. What does not fit there goes elsewhere next.
 func (c *Core) retire(u usage, surplus int) {
-	lightest := slices.Clone(u.busy)
-	slices.SortStableFunc(lightest, func(a, b *laneRecord) int {
-		// Small differences are noise, and a lane that has begun to retire should finish.
-		grain := max(1, c.local.LaneLoad/20)
+	// Small differences are noise, and should not make lanes take turns to retire.
+	full, grain := c.local.LaneLoad*fullPercent/100, max(1, c.local.LaneLoad/20)
+	lighter := func(a, b *laneRecord) int {
 		return cmp.Or(cmp.Compare(u.needs[a.Lane]/grain, u.needs[b.Lane]/grain), cmp.Compare(b.Lane, a.Lane))
-	})
-	leaving, staying := lightest[:surplus], lightest[surplus:]
+	}
+	// The partitions of a lumpy lane would fit nowhere.
+	lumpy := func(r *laneRecord) int {
+		return oneIf(r.need()/int64(max(1, len(r.Holdings.Partitions))) > full-u.total/int64(len(u.busy)))
+	}
+	ranked := slices.SortedFunc(slices.Values(u.busy), func(a, b *laneRecord) int { return cmp.Or(lumpy(a)-lumpy(b), lighter(a, b)) })
+	leaving, staying := ranked[:surplus], ranked[surplus:]
+	slices.SortFunc(staying, lighter)
 	for i, r := range leaving {
 		c.balance.retiring = append(c.balance.retiring, r.Lane)
 		if i >= len(staying) || !r.Steady || !c.held(staying[i]) {
 			continue
 		}
-		room := c.local.LaneLoad*fullPercent/100 - u.needs[staying[i].Lane]
+		room := full - u.needs[staying[i].Lane]
 		switch {
 		case r.need() <= room:
 			c.shedFrom(r, Shed{To: staying[i].Lane, Load: everything})

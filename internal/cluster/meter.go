@@ -16,6 +16,8 @@ const (
 	MeterInterval = time.Second
 	// steadyAfter is how long a lane must have been measured for its load to be acted on.
 	steadyAfter = 3 * time.Second
+	// backlogTime is left out at first: clients send a lane that has paused all that they have saved up.
+	backlogTime = time.Second
 	// meterMemory is how much of the past each Roll keeps: about five seconds' worth.
 	meterMemory = 0.8
 	// batchCost is what handling one more batch costs, as bytes.
@@ -53,6 +55,11 @@ func (m *Meter) Add(segment *format.Segment) {
 
 // Roll takes in what has been added, and lets the past fade.
 func (m *Meter) Roll(now time.Duration) {
+	if m.rolledAt-m.began < backlogTime {
+		m.rolledAt = now
+		clear(m.costs)
+		return
+	}
 	m.seconds = meterMemory * (m.seconds + (now - m.rolledAt).Seconds())
 	m.rolledAt = now
 	costs := make(map[format.Partition]float64, len(m.holdings.Partitions))
@@ -98,6 +105,15 @@ func (m *Meter) need(p format.Partition) int64 {
 		return load
 	}
 	return min(m.scale.worth, m.extra+int64(float64(load)*float64(m.scale.worth)/float64(m.scale.carried)))
+}
+
+// Shedding is what a cargo would take to another lane.
+func (m *Meter) Shedding(to format.LaneID, cargo fold.Cargo) format.Shedding {
+	shedding := format.Shedding{To: to}
+	for _, p := range cargo.Partitions {
+		shedding.Load, shedding.Need = shedding.Load+idleLoad+m.loads[p], shedding.Need+m.need(p)
+	}
+	return shedding
 }
 
 // Choose picks what to shed.

@@ -20,7 +20,8 @@ func settle(t *testing.T, lanes [][]int32, loads []int32) (_ [][]int32, moves in
 				holdings.Partitions = append(holdings.Partitions, format.HeldPartition{Partition: p})
 				segment.Runs = append(segment.Runs, format.Run{Partition: p, Bytes: loads[index]})
 			}
-			meters[i] = NewMeter(holdings, 0)
+			meters[i] = NewMeter(holdings, -backlogTime)
+			meters[i].Roll(0)
 			meters[i].Add(segment)
 			meters[i].Roll(time.Second)
 			load := meters[i].Load()

@@ -150,9 +150,12 @@ func (t *Ownership) Send(v *View) (released int, err error) {
 func (t *Ownership) Order(to format.LaneID, cargo fold.Cargo) { t.to, t.cargo = to, cargo }
 
 func (t *Ownership) release(cargo fold.Cargo) (released int, err error) {
-	setMoving := func(on bool) { t.shared.Update(func(c *Core) { c.SetMoving(t.id, on) }) }
-	rest, err := t.lane.Send(t.to, cargo, func() { setMoving(true) })
-	setMoving(false)
+	t.mu.Lock()
+	shedding := t.meter.Shedding(t.to, cargo)
+	t.mu.Unlock()
+	t.shared.Update(func(c *Core) { c.SetShedding(t.id, shedding) })
+	rest, err := t.lane.Send(t.to, cargo, func() { t.shared.Update(func(c *Core) { c.SetMoving(t.id, true) }) })
+	t.shared.Update(func(c *Core) { c.SetMoving(t.id, false) })
 	if err != nil {
 		if len(cargo.Shards) > 0 && !errors.Is(err, chores.ErrNotPacking) {
 			t.spoilt.Store(true) // a shard that has had a write refused stays closed

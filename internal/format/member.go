@@ -154,7 +154,15 @@ type Claim struct {
 	// MissedCheckpoints counts the lane's chances of a checkpoint since it last had one, up to a few.
 	MissedCheckpoints uint8
 	// Need is its Load as that counts towards the number of lanes, or zero if that is not stated.
-	Need int64
+	Need     int64
+	Shedding Shedding
+}
+
+// A Shedding is a move from when its cargo is chosen until it is finished. The zero Shedding is none.
+type Shedding struct {
+	To LaneID
+	// Load and Need are the cargo's.
+	Load, Need int64
 }
 
 // A Heartbeat is a Member as it is kept in the store, for nodes that cannot hear it.
@@ -224,7 +232,7 @@ func (m *Member) tagged() []tagged {
 	return []tagged{
 		{1, MissedCheckpoints, missed, m.encodeMissedCheckpoints, m.decodeMissedCheckpoints},
 		taggedValue(3, Crews, &m.Seat, (*Encoder).seat, (*Decoder).seat),
-		{7, Crews, slices.ContainsFunc(m.Claims, func(c Claim) bool { return c.Need > 0 }), m.encodeNeeds, m.decodeNeeds},
+		{7, Crews, slices.ContainsFunc(m.Claims, func(c Claim) bool { return c.Need > 0 || c.Shedding != Shedding{} }), m.encodeNeeds, m.decodeNeeds},
 	}
 }
 
@@ -242,13 +250,20 @@ func (m *Member) decodeMissedCheckpoints(d *Decoder) {
 
 func (m *Member) encodeNeeds(e *Encoder) {
 	for _, c := range m.Claims {
-		e.Uint(uint64(min(c.Need, maxLoad)))
+		e.Lane(c.Shedding.To)
+		for _, load := range []int64{c.Need, c.Shedding.Load, c.Shedding.Need} {
+			e.Uint(uint64(min(load, maxLoad)))
+		}
 	}
 }
 
 func (m *Member) decodeNeeds(d *Decoder) {
 	for i := range m.Claims {
-		m.Claims[i].Need = int64(d.UintUpTo(maxLoad))
+		c := &m.Claims[i]
+		c.Shedding.To = d.Lane()
+		for _, load := range []*int64{&c.Need, &c.Shedding.Load, &c.Shedding.Need} {
+			*load = int64(d.UintUpTo(maxLoad))
+		}
 	}
 }
 
@@ -312,7 +327,7 @@ func (d *Decoder) plainMember() *Member {
 		Hears:        DecodeList(d, (*Decoder).Node),
 		CatalogSlots: d.Uint62(),
 		Claims: DecodeList(d, func(d *Decoder) Claim {
-			return Claim{d.Lane(), d.Epoch(), d.Node(), d.Bool(), int64(d.UintUpTo(maxLoad)), d.Bool(), d.Bool(), d.holdings(), 0, 0}
+			return Claim{d.Lane(), d.Epoch(), d.Node(), d.Bool(), int64(d.UintUpTo(maxLoad)), d.Bool(), d.Bool(), d.holdings(), 0, 0, Shedding{}}
 		}),
 		Warm: DecodeList(d, (*Decoder).Lane),
 		Reading: Reading{int64(d.UintUpTo(maxLoad)), DecodeList(d, func(d *Decoder) Appointment {
