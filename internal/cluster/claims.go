@@ -18,7 +18,7 @@ type laneRecord struct {
 	settledAt time.Duration
 	// heldAt is when its owner was last beyond suspicion.
 	heldAt time.Duration
-	// visited is when it last had clients, here or at a neighbour.
+	// visited is when it last had clients, while this node owned it.
 	visited moment
 	// vacancy and transit are for its readers: see readers.go.
 	vacancy vacancy
@@ -64,11 +64,8 @@ func (c *Core) Observed(lane format.LaneID, epoch format.Epoch, owner format.Nod
 // Own says that this node has opened an epoch, in which the lane holds this so far.
 func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
 	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Load: c.lane(lane).Load, Need: c.lane(lane).Need, Holdings: holdings}
-	// Clients that wait on an owner that has failed may be a long time coming.
 	r := c.lane(lane)
-	if r.HandingOver {
-		c.awaitClientsOf(r)
-	}
+	c.tookOnWork()
 	r.visited = moment{}
 	c.inheritMissed(r)
 	c.SetWarm(lane, format.NoEpoch)
@@ -79,10 +76,10 @@ func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
 // it is taken to have gained what the sources of its adoptions have lost, so that the sum stays right.
 func (c *Core) Hold(lane format.LaneID, holdings *format.Holdings) {
 	if claim := c.claims[lane]; claim != nil {
+		if c.hasArrival(c.lane(lane)) {
+			c.tookOnWork()
+		}
 		for i := range c.lanes {
-			if source := &c.lanes[i]; source.awaits(c.lane(lane)) {
-				c.awaitClientsOf(source)
-			}
 			if source := &c.lanes[i]; source.awaitsIn(lane, claim.Holdings) && !source.awaitsIn(lane, holdings) {
 				claim.Load, claim.Need = claim.Load+source.Shedding.Load, claim.Need+source.Shedding.Need
 			}

@@ -8,44 +8,30 @@ import (
 	"driftlog/internal/lane"
 )
 
-// This file is the signs of a node that only clients cannot reach. To itself it looks idle, so
-// it goes by what it has reason to expect:
+// This file is whether clients should be coming to this node. One that they cannot reach looks idle
+// to itself, and so does a sound one that no client needs. So it expects them only for a reason:
 //
-//	it had clients steadily, for something that it still holds
-//	it was handed a lane, or part of one, that had them
+//	they came steadily, for something that it is still named for
+//	a neighbour has sent one here, and none has come since the node was given its work
+//	a neighbour has been asked again and again for the coordinator of one of its groups
 //	it used to get through when it called its own advertised address, and now does not
 //
-// If none come while its neighbours' still do, it is deserted. That is a guess, since they may
-// only have finished. A wrong one moves lanes that nobody is using, away and back, once: a lane
-// that has stayed idle gives the node nothing to expect. Clients that come in bursts, and stay
-// connected between them, cause one after each.
-//
-// Clients that hang up here and at a neighbour at once have finished, unless some keep asking the way.
+// Having a lane or a seat is no reason: clients keep their maps for minutes, and any node serves them.
+// deserted.go has what follows if they do not come.
 
 const (
 	// lately is how long a request shows that clients reach a node.
 	lately = 1500 * time.Millisecond
-	// desertedAfter is longer than a group member's 3 s between heartbeats, and ends before a
-	// stock franz-go asks for Metadata a second time. For the last part of it, outdoneFor, the
-	// neighbours must be better off, so that clients which all start at once move nothing.
-	desertedAfter, outdoneFor = 3500 * time.Millisecond, time.Second
-	// outaskedFor is longer than a new job takes from its first Metadata to its first append.
-	outaskedFor = 3 * time.Second
-	// insistedFor is longer than a new job's questions last, and is what a stock franz-go leaves between two.
-	insistedFor = 5 * time.Second
 	// steadyClients is how long they must have kept coming to be missed.
 	steadyClients = 2 * time.Second
 	// visitLife is how long a request shows that a lane has clients. An idle consumer makes one in 5 s.
 	visitLife = 6 * time.Second
-	// followTime is what clients are allowed, beyond desertedAfter, to find a lane that has moved.
-	followTime = 3 * time.Second
+	// followTime is what a client is allowed, beyond desertedAfter, to come where it was sent.
+	followTime = 2 * time.Second
 	// missedFor outlasts the stock timeouts, after which clients that wait in silence turn to other nodes.
 	missedFor = time.Minute
-	// A first spell ends after blindSpell with no proof, which is before its lanes would be merged.
-	// One that looks like a wrong guess ends after briefSpell.
-	briefSpell, blindSpell = 5 * time.Second, 50 * time.Second
-	// allQuiet is how long the neighbours must have had no clients either, for all to have finished.
-	allQuiet = 5 * time.Second
+	// askedAgainAfter tells a client that has failed to get somewhere from one that asks twice as it starts.
+	askedAgainAfter = time.Second
 )
 
 // Clients is what they have done at this node since the last tick.
@@ -53,13 +39,29 @@ type Clients struct {
 	// Served says that one has appended, read or kept its place in a group, or waits in a fetch.
 	// Asked says that one has asked where a topic or a group is. A health check does neither.
 	Served, Asked bool
-	// Reached says that one has asked for an offset, or to join a group. It shows that
+	// Reached says that one has asked anything else of a partition or a group. It shows that
 	// they can come, and is no reason to expect them again.
 	Reached bool
 	// Left says that a connection has closed on which one was served, and Connected that some such is open.
 	Left, Connected bool
-	// Shards has a bit for each whose groups they were members of.
+	// Shards has a bit for each whose groups they were members of. Quit says that one has left its group.
 	Shards uint64
+	Quit   bool
+	// Named, Sent and Sought are as in [Referrals].
+	Named, Sent, Sought uint64
+	// A few appends are timed. Appending says that one of them is waiting, and Quickest is the
+	// least that any has taken to be decided, or zero.
+	Appending bool
+	Quickest  time.Duration
+}
+
+// Referrals are where a node has told clients to go.
+type Referrals struct {
+	// Named has a bit for each broker id, modulo 64, that Metadata gave as a leader. Sent is the same for
+	// clients that have appended or read here, which a monitor has not.
+	Named, Sent uint64
+	// Sought has a bit for each shard whose coordinator was asked for.
+	Sought uint64
 }
 
 // A moment is when something last happened. The zero moment is never.
@@ -72,36 +74,33 @@ func (m *moment) mark(now time.Duration)          { *m = moment{true, now} }
 func (m moment) after(t time.Duration) bool       { return m.happened && m.at > t }
 func (m moment) within(d, now time.Duration) bool { return m.after(now - d) }
 
+// A doubt is how little it takes for a node to expect a client that was told of it.
+type doubt uint8
+
+const (
+	proven  doubt = iota // one has come since it was last given work
+	untried              // it takes a client that is at work elsewhere
+	suspect              // it was deserted, and came back on no proof: any will do
+)
+
+// clients is what a node remembers of its own.
 type clients struct {
-	served, asked, left moment
-	// finished says that they have all hung up, just as some did at a neighbour.
-	finished bool
-	// sought is when neighbours were first asked the way after that, and after any client came here.
-	sought moment
+	// came is served, or reached. members is when one last kept its place in a group, in one of shards.
+	served, came, asked, left, members moment
+	shards                             uint64
 	// steadySince is when they began to come with no gap of desertedAfter.
 	steadySince time.Duration
-	// awaited is when the clients of something that was handed to this node should have come.
-	awaited moment
-	// attentiveSince is when this node was last paused, or no place to send them to, or reached by one.
-	attentiveSince           time.Duration
-	outdone, outasked, quiet lasting
-	// doubted says that its last spell was no wrong guess, and ended only because all clients paused.
-	doubted bool
+	// attentiveSince is when this node was last paused, or no place to send them to, or kept one waiting.
+	attentiveSince time.Duration
+	// seat is the one that it has had since seatedAt.
+	seat     format.Seat
+	seatedAt time.Duration
 
+	doubt doubt
+	// awaited is when a client that was sent here should have come, and sought is when one first looked for a group that is here.
+	awaited, sought moment
 	// answered and unanswered are its calls to itself.
 	answered, unanswered moment
-
-	// In a spell, given are the lanes that it had, and followed says that their clients have
-	// turned up elsewhere. askedAnyway says that others never stopped asking here.
-	given                 []format.LaneID
-	followed, askedAnyway bool
-	// wasShut says that its calls to itself have failed in this spell.
-	wasShut bool
-	// late says that its clients had been elsewhere for a while before any came here.
-	late      bool
-	elsewhere lasting
-	// unproven says that nothing has shown its last spell to be more than a pause in its clients' work.
-	unproven bool
 }
 
 // CalledSelf takes the outcome of the call that the View asked for.
@@ -131,132 +130,138 @@ func (c *Core) wantsCall() bool {
 	return !c.health.signs.Served && c.othersHaveClients()
 }
 
-func (c *Core) othersHaveClients() bool {
-	return slices.ContainsFunc(c.fitNeighbours(), func(s Signs) bool { return s.Served || s.Asked })
+func (c *Core) someNeighbour(shows func(Signs) bool) bool {
+	return slices.ContainsFunc(c.fitNeighbours(format.Deserted), shows)
 }
 
+func (c *Core) othersHaveClients() bool {
+	return c.someNeighbour(func(s Signs) bool { return s.Served || s.Asked })
+}
+
+func (c *Core) othersAreAsked() bool { return c.someNeighbour(func(s Signs) bool { return s.Asked }) }
+
 func (c *Core) observeClients() {
-	k, news := &c.health.clients, c.local.Clients
+	k, news, own := &c.health.clients, c.local.Clients, &c.health.signs
 	if news.Served {
 		if !k.served.within(desertedAfter, c.now) {
 			k.steadySince = c.now
 		}
 		k.served.mark(c.now)
-		k.awaited, k.doubted = moment{}, false
-		// Or a job that comes in bursts would keep a sound node out for longer each time.
-		if h := &c.health; k.unproven && h.spell == (spell{}) && c.now-max(k.steadySince, h.fitSince) >= steadyClients {
-			k.unproven = false
-			delete(h.spells, format.Deserted)
-		}
+	}
+	if news.Served || news.Reached {
+		k.came.mark(c.now)
+		k.sought = moment{}
+	}
+	if news.Served || news.Reached || news.Asked && !c.health.desertion.askedAnyway {
+		k.doubt, k.awaited = proven, moment{}
 	}
 	if news.Asked {
 		k.asked.mark(c.now)
 	}
-	for _, l := range c.local.Owned {
-		if r := c.lane(l.Lane); l.Visited || r.Holdings.Shards&news.Shards != 0 {
-			r.visited.mark(c.now)
-		}
-	}
-	if c.health.spell.condition == format.Deserted {
-		c.weighSpell()
-	}
-	// Clients that wait for the store send no more.
-	if news.Reached || c.self.Condition != format.Ready || c.health.lag >= suspectLag.AtLeast {
-		k.attentiveSince = c.now
-	}
-	c.observeLeaving()
-	s := &c.health.signs
-	s.Served, s.Asked, s.Visited = k.served.within(lately, c.now), k.asked.within(lately, c.now), nil
-	for _, id := range sortedKeys(c.claims) {
-		if k.steady() && k.served.within(desertedAfter-outdoneFor, c.now) && c.lanes[id].visited.within(visitLife, c.now) {
-			s.Visited = append(s.Visited, id)
-		}
-	}
-	s.Missing = !s.Served && c.expectsClients() <= c.now
-}
-
-// observeLeaving tells a job that ends from a cut, which closes this node's connections alone, or none.
-// A neighbour's client may leave just then by chance, but those that were cut off go on asking.
-func (c *Core) observeLeaving() {
-	k, news, own := &c.health.clients, c.local.Clients, &c.health.signs
 	if news.Left {
 		k.left.mark(c.now)
 	}
-	own.Left = k.left.within(lately, c.now)
-	if news.Served || news.Connected {
-		k.finished = false
+	if news.Reached || news.Appending || c.self.Condition != format.Ready || c.health.lag >= suspectLag.AtLeast {
+		k.attentiveSince = c.now
 	}
-	if own.Left && !news.Connected && slices.ContainsFunc(c.fitNeighbours(), func(s Signs) bool { return s.Left }) {
-		k.finished = true
+	c.observeWork()
+	own.Served, own.Asked, own.Left = k.served.within(lately, c.now), k.asked.within(lately, c.now), k.left.within(lately, c.now)
+	own.Missing = !own.Served && c.expectsClients() <= c.now
+	own.Named, own.Sent, own.Sought = own.Named|news.Named, own.Sent|news.Sent, own.Sought|news.Sought
+}
+
+// observeWork notes what the clients came for.
+func (c *Core) observeWork() {
+	k, news := &c.health.clients, c.local.Clients
+	for _, l := range c.local.Owned {
+		if l.Visited {
+			c.lane(l.Lane).visited.mark(c.now)
+		}
 	}
 	switch {
-	case !k.finished || news.Asked || news.Reached:
-		k.sought = moment{}
-	case !k.sought.happened && c.othersAreAsked():
-		k.sought.mark(c.now)
+	case news.Quit:
+		k.members, k.shards = moment{}, 0
+	case news.Shards != 0:
+		if !k.members.within(visitLife, c.now) {
+			k.shards = 0
+		}
+		k.members.mark(c.now)
+		k.shards |= news.Shards
 	}
-}
-
-func (c *Core) othersAreAsked() bool {
-	return slices.ContainsFunc(c.fitNeighbours(), func(s Signs) bool { return s.Asked })
-}
-
-// noteVisits takes a neighbour's [Signs.Visited].
-func (c *Core) noteVisits(lanes []format.LaneID) {
-	for _, id := range lanes {
-		if int(id) < len(c.lanes) && c.claims[id] == nil {
-			c.lanes[id].visited.mark(c.now)
+	if k.seat != c.self.Seat {
+		if k.seat, k.seatedAt = c.self.Seat, c.now; k.seat.Serving {
+			c.tookOnWork()
 		}
 	}
 }
 
-// awaitClientsOf is for when this node has been handed a lane, or part of it. If the node has just
-// had clients of its own it awaits them too, since it may have given their lane in exchange.
-func (c *Core) awaitClientsOf(r *laneRecord) {
-	k := &c.health.clients
-	hasClients := r.visited.within(lately, c.now) || k.steady() && k.served.within(lately, c.now)
-	if hasClients && !k.awaited.within(missedFor, c.now) {
-		k.awaited.mark(c.now + followTime)
+// tookOnWork is for a lane, part of one, or a seat.
+func (c *Core) tookOnWork() {
+	if k := &c.health.clients; c.someNeighbour(func(s Signs) bool { return s.Served }) {
+		k.doubt = max(k.doubt, untried)
 	}
-	k.finished = k.finished && !r.visited.within(lately, c.now)
+}
+
+// noteReferrals takes those of a neighbour's ping. Its client may have got here before the ping.
+func (c *Core) noteReferrals(r Referrals) {
+	k, bit := &c.health.clients, uint64(1)<<(c.self.Broker%64)
+	if r == (Referrals{}) || k.came.within(lately, c.now) {
+		return
+	}
+	sent := (k.doubt == untried && r.Sent&bit != 0 || k.doubt == suspect && r.Named&bit != 0) && c.isNamed()
+	if r.Sought&c.ownShards() != 0 {
+		if !k.sought.within(missedFor, c.now) {
+			k.sought.mark(c.now)
+		}
+		sent = sent || k.doubt == suspect || c.now-k.sought.at >= askedAgainAfter
+	}
+	if sent && !k.awaited.within(missedFor, c.now) {
+		k.awaited.mark(c.now + followTime)
+		c.health.desertion.finished = false
+	}
+}
+
+func (c *Core) ownShards() (shards uint64) {
+	for _, claim := range c.claims {
+		shards |= claim.Holdings.Shards
+	}
+	return shards
+}
+
+// isNamed reports whether maps send clients to this node.
+func (c *Core) isNamed() bool {
+	return c.self.Seat.Serving || slices.ContainsFunc(sortedKeys(c.claims), c.servesOwn)
+}
+
+// servesOwn reports whether some clients of one of this node's lanes are sent here, and not to its members.
+func (c *Core) servesOwn(id format.LaneID) bool {
+	near := 0
+	for _, m := range c.view.Lane(id).Crew {
+		near += oneIf(m.Zone == c.self.Zone)
+	}
+	return near < ampleMembers && !c.claims[id].Holdings.Empty()
+}
+
+// missesMembers reports whether the last clients to come included members of groups that are still here.
+func (c *Core) missesMembers() bool {
+	k := &c.health.clients
+	return k.members.within(visitLife, k.served.at) && k.shards&c.ownShards() != 0
 }
 
 // expectsClients says since when, or Never.
-func (c *Core) expectsClients() (since time.Duration) {
-	k, since := &c.health.clients, lane.Never
-	if k.shut() {
+func (c *Core) expectsClients() time.Duration {
+	k := &c.health.clients
+	visited := func(id format.LaneID) bool {
+		return c.servesOwn(id) && c.lanes[id].visited.within(visitLife, k.served.at)
+	}
+	seated := k.seat.Serving && k.served.after(k.seatedAt)
+	switch steady := k.steady() && k.served.within(missedFor, c.now); {
+	case k.shut(), steady && (seated || c.missesMembers() || slices.ContainsFunc(sortedKeys(c.claims), visited)):
 		return k.served.at
+	case k.awaited.within(missedFor, c.now) && (c.isNamed() || k.sought.happened):
+		return k.awaited.at
 	}
-	for id, claim := range c.claims {
-		switch {
-		case claim.Holdings.Empty():
-		case k.doubted, k.steady() && k.served.within(missedFor, c.now) && c.lanes[id].visited.within(visitLife, k.served.at):
-			return k.served.at
-		case k.awaited.within(missedFor, c.now):
-			since = k.awaited.at
-		}
-	}
-	return since
-}
-
-func (c *Core) deserted() bool {
-	k, own, others := &c.health.clients, c.health.signs, c.fitNeighbours()
-	var served, asked, missing, unasked int
-	for _, s := range others {
-		served += oneIf(s.Served)
-		asked += oneIf(s.Asked)
-		missing += oneIf(s.Missing)
-		unasked += oneIf(s.Missing && !s.Asked)
-	}
-	waiting := own.Missing && c.now-max(c.expectsClients(), k.attentiveSince) >= desertedAfter-outdoneFor
-	// If all the traffic was here, its clients are now asking the others where to go.
-	outdone := served > 0 && served >= missing || asked > 0 && missing == 0 && !own.Asked || served+asked > 0 && k.shut()
-	// A producer whose buffer has filled with this node's events sends the others none either. That
-	// differs from its having finished only in that it keeps asking, everywhere but here.
-	outasked := asked > unasked && !own.Asked
-	first, second := k.outdone.has(waiting && outdone, c.now, outdoneFor), k.outasked.has(waiting && outasked, c.now, outaskedFor)
-	insisted := asked > 0 && k.sought.happened && c.now-k.sought.at >= insistedFor
-	return (first || second) && (!k.finished || insisted || k.shut())
+	return lane.Never
 }
 
 func oneIf(holds bool) int {
@@ -264,50 +269,4 @@ func oneIf(holds bool) int {
 		return 1
 	}
 	return 0
-}
-
-// noteDesertion is for when a spell begins. What was expected until then is forgotten.
-func (c *Core) noteDesertion() {
-	k := &c.health.clients
-	k.given, k.followed, k.askedAnyway = sortedKeys(c.claims), false, k.asked.within(desertedAfter-outdoneFor, c.now)
-	k.awaited, k.doubted, k.quiet, k.wasShut = moment{}, false, lasting{}, k.shut()
-	k.elsewhere, k.late, k.unproven = lasting{}, false, false
-	for _, id := range k.given {
-		c.lanes[id].visited = moment{}
-	}
-}
-
-// weighSpell is for each tick of one. A cut shows in an address that is shut, or in clients that
-// come back well after they turned up elsewhere.
-func (c *Core) weighSpell() {
-	k, began := &c.health.clients, c.health.spell.began
-	k.followed = k.followed || slices.ContainsFunc(k.given, func(id format.LaneID) bool { return c.lanes[id].visited.happened })
-	came := k.served.after(began) || k.asked.after(began)
-	if !came {
-		k.late = k.elsewhere.has(k.followed, c.now, steadyClients)
-	}
-	k.unproven = !k.wasShut && !(came && k.late)
-	k.quiet.has(!c.othersHaveClients(), c.now, allQuiet) // so that it runs during the least wait, not after
-}
-
-// clientsMayBeBack reports whether a deserted node is to be given work again.
-func (c *Core) clientsMayBeBack() bool {
-	k, began := &c.health.clients, c.health.spell.began
-	k.wasShut = k.wasShut || k.shut()
-	quiet := k.quiet.has(!c.othersHaveClients(), c.now, allQuiet)
-	switch lasted := c.now - began; {
-	case k.served.after(began) && (!k.shut() || k.steady()): // a stray request may have outlived its connection
-		return true
-	case k.shut():
-		return lasted >= longestSpell
-	case k.wasShut, k.asked.after(began) && !k.askedAnyway:
-		return true
-	case quiet:
-		k.doubted = k.followed
-		return true
-	case k.askedAnyway && !k.followed:
-		return lasted >= c.doubled(briefSpell)
-	default:
-		return lasted >= c.doubled(blindSpell)
-	}
 }

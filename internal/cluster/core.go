@@ -157,6 +157,7 @@ func (c *Core) Tick(now time.Duration, local Local) []Envelope {
 	if now-c.lastPing >= pingInterval {
 		c.lastPing = now
 		c.send(Everyone, Message{Digest: c.view.digest, Signs: c.health.signs})
+		c.health.signs.Referrals = Referrals{}
 	}
 	return c.Settle()
 }

@@ -127,6 +127,7 @@ func (n *network) act(node *testNode) {
 				n.epochs[lane]++
 				n.takeovers++
 				node.Own(lane, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[lane]}, Shards: 1 << lane})
+				n.redirect(lane, node)
 			}
 		}
 	}

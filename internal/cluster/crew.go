@@ -96,7 +96,7 @@ func (c *Core) crews() (crews []*crew) {
 			crews = append(crews, byLane[r.Lane])
 		}
 	}
-	able := c.able()
+	able := c.ready()
 	if !c.hasCrews() || len(crews) == 0 {
 		return nil
 	}
@@ -153,12 +153,12 @@ func reseatOne(crews []*crew) (moved bool) {
 
 // serves reports whether maps may name a node as a member of a lane's crew.
 func (m *member) serves(lane format.LaneID) bool {
-	return m.reachable && m.Condition == format.Ready && m.Seat.Serving && m.Seat.Lane == lane
+	return m.reachable && m.Condition == format.Ready && !m.Standing.Unvisited && m.Seat.Serving && m.Seat.Lane == lane
 }
 
 // preferMember makes one of a lane's members its standby, since that has the lane's data too.
 func (c *Core) preferMember(claim *format.Claim) {
-	if standby := c.members[claim.Standby]; claim.HandingOver || len(c.balance.receivers) > 0 || standby != nil && standby.serves(claim.Lane) {
+	if standby := c.members[claim.Standby]; claim.HandingOver || len(c.balance.receivers) > 0 || standby != nil && standby.serves(claim.Lane) && !standby.inReserve() {
 		return
 	}
 	for _, m := range c.neighbours() {

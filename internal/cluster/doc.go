@@ -16,7 +16,7 @@
 // # Where to start
 //
 //	what is known   core.go, from statements.go, claims.go and, when the network fails, split.go
-//	who is fit      health.go and clients.go, with trial.go
+//	who is fit      health.go, with trial.go; clients.go and deserted.go
 //	what follows    owners.go, balance.go, demand.go, readers.go and relays.go decide, and view.go shows it
 //	crews           crew.go seats the nodes that own no partitions, and map.go sends each client to some of them
 //	doing it        successor.go, and ownership.go with meter.go and need.go

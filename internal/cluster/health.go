@@ -16,7 +16,7 @@ import (
 // a condition, a test and a proof of recovery:
 //
 //	Stuck      the store leaves its segments undecided, and not its neighbours'   a trial put goes through
-//	Deserted   its clients have vanished, and its neighbours' have not            a client comes: see clients.go
+//	Deserted   its clients have vanished, and its neighbours' have not            a client comes: see deserted.go
 //
 // The rest is common. An unfit node gives up its lanes and takes none. It comes back on that
 // proof, but never before a wait that doubles with each spell of its kind. And while no neighbour is
@@ -48,10 +48,10 @@ type Signs struct {
 	TrialBytes int64
 	// Served, Asked and Left are as in [Clients], lately. Missing says that it expects clients and has none.
 	Served, Asked, Left, Missing bool
-	// Visited are those of its lanes whose clients would follow them to another node.
-	Visited []format.LaneID
-	// Unfit holds through a spell, even while the node serves for want of a better one.
-	Unfit bool
+	// Referrals are those since the last ping.
+	Referrals
+	// Spell is the condition of the one that it is in, if any, even while it serves for want of a better node.
+	Spell format.Condition
 }
 
 // health is what a node knows of its own.
@@ -62,10 +62,11 @@ type health struct {
 	lag      time.Duration
 	lagBytes int64
 	// worstAt is when signs.Lag was seen.
-	worstAt time.Duration
-	cold    lasting
-	trial   trial
-	clients clients
+	worstAt   time.Duration
+	cold      lasting
+	trial     trial
+	clients   clients
+	desertion desertion
 
 	spell spell
 	// spells counts those of each kind that have not been forgiven, and fitSince is when the last ended.
@@ -121,6 +122,7 @@ func (c *Core) observe(awake time.Duration) {
 		h.signs.Lag, h.worstAt = lag, c.now
 	}
 	c.observeClients()
+	c.observeDesertion()
 }
 
 // judge begins and ends this node's spells.
@@ -137,7 +139,8 @@ func (c *Core) judge() {
 		s.condition == format.Deserted && c.clientsMayBeBack():
 		h.spell, h.fitSince = spell{}, c.now
 	}
-	h.signs.Unfit, h.signs.TrialBytes = h.spell != spell{}, 0
+	h.signs.Spell, h.signs.TrialBytes = h.spell.condition, 0
+	c.self.Standing.Unvisited = h.spell.condition == format.Deserted && c.hasBetters()
 	if c.ownLag() >= c.length(suspectLag) && h.spell.condition != format.Stuck {
 		h.signs.TrialBytes = max(h.lagBytes, minTrialBytes)
 	}
@@ -150,7 +153,9 @@ func (c *Core) beginSpell(condition format.Condition) {
 	}
 	h.spell = spell{condition, c.now, max(h.lagBytes, minTrialBytes)}
 	h.spells[condition]++
-	c.noteDesertion()
+	if condition == format.Deserted {
+		c.beginDesertion()
+	}
 }
 
 // doubled is a wait, doubled for each earlier spell of this one's kind.
@@ -162,16 +167,23 @@ func (c *Core) doubled(wait time.Duration) time.Duration {
 }
 
 // unfit reports whether this node is to leave its work to others.
-func (c *Core) unfit() bool { return c.health.spell != spell{} && len(c.fitNeighbours()) > 0 }
+func (c *Core) unfit() bool {
+	return c.hasBetters() && (c.health.spell.condition != format.Deserted || c.health.desertion.grave)
+}
 
-// fitNeighbours returns the signs of those that could take this node's work. While some may be too
-// old to send any, or to know what an unfit node is, there is nobody to be compared with.
-func (c *Core) fitNeighbours() (signs []Signs) {
+// hasBetters reports whether this node is in a spell, and some neighbour is better off.
+func (c *Core) hasBetters() bool {
+	return c.health.spell != spell{} && len(c.fitNeighbours(c.health.spell.condition)) > 0
+}
+
+// fitNeighbours returns the signs of those that could take the work of a node in some condition. One that is only thought
+// to be deserted is better than one that is stuck. While some may be too old to send any signs, there is nobody to be compared with.
+func (c *Core) fitNeighbours(than format.Condition) (signs []Signs) {
 	if !c.local.WriteVersion.Has(format.HealthSigns) {
 		return nil
 	}
 	for _, m := range c.neighbours() {
-		if s := c.links[m.ID].signs; m.Condition == format.Ready && !s.Unfit {
+		if s := c.links[m.ID].signs; m.Condition == format.Ready && (s.Spell == 0 || s.Spell == format.Deserted && than != format.Deserted) {
 			signs = append(signs, s)
 		}
 	}
@@ -194,7 +206,7 @@ func (c *Core) stuck() bool {
 	if lag < c.length(stuckLag) {
 		return false
 	}
-	others := c.fitNeighbours()
+	others := c.fitNeighbours(format.Stuck)
 	slices.SortFunc(others, func(a, b Signs) int { return cmp.Compare(a.Lag, b.Lag) })
 	return len(others) > 0 && lag > lagFactor*others[(len(others)-1)/2].Lag
 }

@@ -72,7 +72,7 @@ func (m *Map) choose(lane format.LaneID) (chosen []choice) {
 	wanted, key := (clientConnections+lanes-1)/lanes, mix(m.client.Key, lane)
 	add := func(node *format.Member) { chosen = append(chosen, choice{node, mix(key, node.Broker)}) }
 	inZone := func(node *format.Member) bool {
-		return node != nil && m.client.Zone != "" && node.Zone == m.client.Zone
+		return node != nil && !node.Standing.Unvisited && m.client.Zone != "" && node.Zone == m.client.Zone
 	}
 	local := inZone(route.Owner) || slices.ContainsFunc(route.Crew, inZone)
 	for _, member := range route.Crew {
@@ -81,7 +81,7 @@ func (m *Map) choose(lane format.LaneID) (chosen []choice) {
 		}
 	}
 	needed, drawn := len(chosen) < min(wanted, ampleMembers), int(key%ampleMembers) >= len(route.Crew)
-	if route.Owner != nil && (!local || inZone(route.Owner)) && (needed || drawn) {
+	if route.Owner != nil && !route.Owner.Standing.Unvisited && (!local || inZone(route.Owner)) && (needed || drawn) {
 		add(route.Owner)
 	}
 	slices.SortStableFunc(chosen, func(a, b choice) int { return cmp.Compare(b.hash, a.hash) })

@@ -3,6 +3,7 @@ package cluster
 import (
 	"encoding/binary"
 	"io"
+	"math"
 	"time"
 
 	"driftlog/internal/format"
@@ -65,14 +66,19 @@ func (s Signs) encode(e *format.Encoder) {
 	e.Bool(s.Asked)
 	e.Bool(s.Left)
 	e.Bool(s.Missing)
-	format.EncodeList(e, s.Visited, (*format.Encoder).Lane)
-	e.Bool(s.Unfit)
+	e.Uint(s.Named)
+	e.Uint(s.Sent)
+	e.Uint(s.Sought)
+	e.Uint(uint64(s.Spell))
 }
 
 func decodeSigns(d *format.Decoder) Signs {
 	const maxLagMillis = 1 << 40
 	lag := time.Duration(d.UintUpTo(maxLagMillis)) * time.Millisecond
-	return Signs{lag, d.Uint62(), d.Bool(), d.Bool(), d.Bool(), d.Bool(), format.DecodeList(d, (*format.Decoder).Lane), d.Bool()}
+	return Signs{
+		Lag: lag, TrialBytes: d.Uint62(), Served: d.Bool(), Asked: d.Bool(), Left: d.Bool(), Missing: d.Bool(),
+		Referrals: Referrals{d.Uint(), d.Uint(), d.Uint()}, Spell: format.Condition(d.UintUpTo(math.MaxUint8)),
+	}
 }
 
 // Frame is whatever one node sends another at a time, with its length before it.

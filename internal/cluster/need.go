@@ -66,7 +66,7 @@ func (c *Core) observeStrain(awake time.Duration) {
 
 func (c *Core) storeIsSlow() bool {
 	lagging := func(s Signs) bool { return s.Lag >= c.length(suspectLag) }
-	return c.local.Store.Throttling || c.storeless() || slices.ContainsFunc(c.fitNeighbours(), lagging)
+	return c.local.Store.Throttling || c.storeless() || slices.ContainsFunc(c.fitNeighbours(format.Stuck), lagging)
 }
 
 func (c *Core) scale(id format.LaneID) scale {

@@ -101,17 +101,36 @@ func (c *Core) neighbours() (neighbours []*member) {
 }
 
 func (c *Core) canStandBy(id format.NodeID) bool {
-	return slices.ContainsFunc(c.neighbours(), func(m *member) bool { return m.ID == id && m.Condition == format.Ready })
+	return slices.ContainsFunc(c.possibleStandbys(), func(m *member) bool { return m.ID == id })
 }
 
-// able are the members that can take a lane, in the order of their ids.
-func (c *Core) able() (able []*member) {
+func (c *Core) possibleStandbys() []*member {
+	return sparingReserves(slices.DeleteFunc(c.neighbours(), func(m *member) bool { return m.Condition != format.Ready }))
+}
+
+// ready are the members that can take a seat, in the order of their ids.
+func (c *Core) ready() (ready []*member) {
 	for _, id := range sortedKeys(c.members) {
 		if m := c.members[id]; m.reachable && m.Condition == format.Ready {
-			able = append(able, m)
+			ready = append(ready, m)
 		}
 	}
-	return able
+	return ready
+}
+
+// able are those of them that can take a lane.
+func (c *Core) able() []*member { return sparingReserves(c.ready()) }
+
+// inReserve reports whether a member is to be given a lane only if nobody else can take it.
+func (m *member) inReserve() bool {
+	return m.Standing.Probation || m.Standing.Unvisited && len(m.Claims) == 0
+}
+
+func sparingReserves(members []*member) []*member {
+	if slices.ContainsFunc(members, func(m *member) bool { return !m.inReserve() }) {
+		return slices.DeleteFunc(members, (*member).inReserve)
+	}
+	return members
 }
 
 // chooseStandby prefers the neighbour with the least to do, then the next after us by id, so
@@ -126,9 +145,7 @@ func (c *Core) chooseStandby() format.NodeID {
 		load[r.Standby]++
 	}
 	// When a node is cut off its links time out one by one, and the last of them are no better than the first.
-	candidates := slices.DeleteFunc(c.neighbours(), func(m *member) bool {
-		return m.Condition != format.Ready || c.now-c.links[m.ID].heardAt > linkSilence/2
-	})
+	candidates := slices.DeleteFunc(c.possibleStandbys(), func(m *member) bool { return c.now-c.links[m.ID].heardAt > linkSilence/2 })
 	if len(candidates) == 0 {
 		return 0
 	}

@@ -41,7 +41,7 @@ func (c *Core) Received(from format.NodeID, m Message) {
 	}
 	if len(m.Members) == 0 {
 		l.signs = m.Signs
-		c.noteVisits(m.Signs.Visited)
+		c.noteReferrals(m.Signs.Referrals)
 		c.compareDigests(from, l, m.Digest)
 	}
 }
@@ -89,7 +89,8 @@ func (c *Core) restate() {
 		next.Claims = append(next.Claims, *c.claims[lane])
 	}
 	last := c.stated()
-	if next.Condition == last.Condition && next.Seat == last.Seat && next.CatalogSlots == last.CatalogSlots && next.Reading.Equal(last.Reading) &&
+	if next.Condition == last.Condition && next.Seat == last.Seat && next.Standing == last.Standing &&
+		next.CatalogSlots == last.CatalogSlots && next.Reading.Equal(last.Reading) &&
 		slices.Equal(next.Hears, last.Hears) && slices.Equal(next.Claims, last.Claims) && slices.Equal(next.Warm, last.Warm) {
 		return
 	}

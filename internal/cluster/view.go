@@ -187,7 +187,7 @@ func (c *Core) plan() *View {
 		} else {
 			v.Unreachable = append(v.Unreachable, m.Member)
 		}
-		if m.reachable && m.Condition == format.Deserted {
+		if m.reachable && (m.Condition == format.Deserted || m.Standing.Unvisited) {
 			v.Silent = append(v.Silent, m.Broker)
 		} else if c.alive(m) && m.Condition != format.Leaving && (m.reachable || m.Condition == format.Ready) {
 			v.Brokers = append(v.Brokers, m.Member)

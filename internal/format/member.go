@@ -83,11 +83,30 @@ type Member struct {
 	Hears        []NodeID
 	CatalogSlots int64
 	// Claims are the lanes that it owns, and Warm those that it has followed to their end, in order.
-	Claims  []Claim
-	Warm    []LaneID
-	Reading Reading
-	Seat    Seat
+	Claims   []Claim
+	Warm     []LaneID
+	Reading  Reading
+	Seat     Seat
+	Standing Standing
 }
+
+// A Standing is what a node that is Ready, or will be, has against it.
+type Standing struct {
+	// Unvisited says that clients may be unable to reach it, so they are to be sent to others.
+	Unvisited bool
+	// Behind says that its work is late, whatever the cause.
+	Behind bool
+	// Probation says that it has been slow, and is to have no more than a seat.
+	Probation bool
+}
+
+func (e *Encoder) standing(s Standing) {
+	e.Bool(s.Unvisited)
+	e.Bool(s.Behind)
+	e.Bool(s.Probation)
+}
+
+func (d *Decoder) standing() Standing { return Standing{d.Bool(), d.Bool(), d.Bool()} }
 
 // A Seat is a node's place in the crew of a lane that it does not own. The zero Seat is none.
 type Seat struct {
@@ -233,6 +252,7 @@ func (m *Member) tagged() []tagged {
 		{1, MissedCheckpoints, missed, m.encodeMissedCheckpoints, m.decodeMissedCheckpoints},
 		taggedValue(3, Crews, &m.Seat, (*Encoder).seat, (*Decoder).seat),
 		{7, Crews, slices.ContainsFunc(m.Claims, func(c Claim) bool { return c.Need > 0 || c.Shedding != Shedding{} }), m.encodeNeeds, m.decodeNeeds},
+		taggedValue(11, HealthSigns, &m.Standing, (*Encoder).standing, (*Decoder).standing),
 	}
 }
 

@@ -59,6 +59,7 @@ type produce struct {
 	partitions    []producePartition
 	appends       []lane.Append
 	undecided     atomic.Int32 // how many of them
+	began         instant      // if it is timed
 	// brokers, and the partitions' hints, are set by redirect. An overdue reply may not read them.
 	brokers hintedBrokers
 	// lastTopicName outlives the request, since the next one probably has the same.
@@ -189,6 +190,7 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 	}
 	c.RaiseCharge(c.Charged() + (p.entries()-foreseenEntries)*produceEntryBytes)
 	p.undecided.Store(int32(len(p.appends)) + 1) // the one keeps p ours until Append returns
+	p.began = p.conn.server.beginAppend()
 	c.Promise(&p.promise, p)
 	if len(p.appends) > 0 {
 		p.conn.server.backend.Append(p.appends)
@@ -235,6 +237,7 @@ func (p *produce) countDown() {
 	if p.undecided.Add(-1) > 0 {
 		return
 	}
+	p.conn.server.endAppend(p.began)
 	for i := range p.appends {
 		if errors.Is(p.appends[i].Err, lane.ErrNotOwner) {
 			go p.redirect()

@@ -51,20 +51,23 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	resp := metadataReply{kmsg.NewPtrMetadataResponse(), make([][]byte, len(topics)), true}
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
 	routes, own := s.newRouteView(), callOf(ctx).clientMap()
+	var named []Broker
 	for i, found := range topics {
 		if found.topic != nil {
 			list := s.partitionList(partitionListKey{found.topic, req.Version, onlyWrites}, req.IsFlexible())
 			resp.lists[i], resp.shared = list.encodedFor(own.picks), own.picks == nil
-			for _, broker := range list.brokers {
-				routes.list(broker)
-			}
+			named = append(named, list.brokers...)
 		}
 		topic := found.metadata()
 		topic.AuthorizedOperations = found.operations(ctx, req.IncludeTopicAuthorizedOperations)
 		resp.Topics = append(resp.Topics, topic)
 	}
-	for _, broker := range own.picked() {
+	named = append(named, own.picked()...)
+	for _, broker := range named {
 		routes.list(broker)
+	}
+	if len(req.Topics) > 0 {
+		callOf(ctx).noteNamed(named)
 	}
 	resp.AuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
 	for _, broker := range routes.brokers {

@@ -22,7 +22,7 @@ const (
 // offsetCommit holds the connection back while it looks for an unknown topic, so that a later
 // commit cannot overtake it.
 func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
-	c.conn.noteMember(req.Group)
+	c.noteMember(req.Group)
 	ctx, cancel := c.conn.storeContext()
 	defer cancel()
 	finder := s.newTopicFinder(ctx, auth.Read)

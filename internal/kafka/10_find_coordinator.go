@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/batch"
+	"driftlog/internal/format"
 )
 
 const (
@@ -38,6 +39,7 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 	c := kmsg.FindCoordinatorResponseCoordinator{Key: key, NodeID: -1, Port: -1}
 	switch kind {
 	case groupCoordinator:
+		s.config.Visits.sought.Or(1 << format.ShardOf(key))
 		if !callerOf(ctx).Allows(auth.Describe, auth.Group(key)) {
 			c.ErrorCode = codeGroupDenied
 		} else if owner, ok := s.backend.Coordinator(ctx, key); ok {

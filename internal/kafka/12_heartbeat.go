@@ -21,7 +21,7 @@ type acceptedHeartbeat struct {
 }
 
 func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
-	c.conn.noteMember(req.Group)
+	c.noteMember(req.Group)
 	beat := group.HeartbeatRequest{Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation)}
 	pending := ifAllowed(c.caller(), auth.Read, req.Group, s.config.Groups.Heartbeat, beat)
 	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {

@@ -14,7 +14,9 @@ import (
 )
 
 func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbeatRequest) {
-	c.conn.noteMember(req.Group)
+	if c.noteMember(req.Group); req.MemberEpoch < 0 {
+		raise(&s.config.Visits.quit)
+	}
 	beat := group.ConsumerHeartbeatRequest{
 		Group:            req.Group,
 		From:             identity(req.MemberID, req.InstanceID, req.MemberEpoch),

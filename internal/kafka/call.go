@@ -67,7 +67,7 @@ func (c *call) Start() error {
 }
 
 func (c *call) count() {
-	c.conn.noteRequest(c.api.key)
+	c.noteRequest()
 	c.api.requests.Inc()
 }
 

@@ -2,19 +2,29 @@ package kafka
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
 )
 
+// rememberedClients is how many of those that have been served are known again when they ask for Metadata.
+const rememberedClients = 1 << 10
+
 // Visits is what shows that clients reach this node, and have a use for it. ApiVersions, and
 // Metadata that names no topic, are left out: health checks send those.
 type Visits struct {
-	served, asked, reached, left atomic.Bool
-	shards                       atomic.Uint64
+	served, asked, reached, left, quit atomic.Bool
+	shards, named, sent, sought        atomic.Uint64
 	// polls are waiting now, and visitors are the open connections that have been served.
 	polls, visitors atomic.Int64
+	// known has the keys of served clients, each at a place that follows from it.
+	known [rememberedClients]atomic.Uint64
+
+	// The first append after each Take is timed, while timeNext is set. timed counts those that are waiting.
+	timeNext        atomic.Bool
+	timed, quickest atomic.Int64
 }
 
 // Visited is what clients have done in some span.
@@ -22,20 +32,30 @@ type Visited struct {
 	// Served says that one has appended, read, waited in a fetch or kept its place in a group.
 	// Asked says that one has asked where a topic or group is.
 	Served, Asked bool
-	// Reached says that one has asked for an offset, or to join a group.
+	// Reached says that one has asked anything else of a partition or a group.
 	Reached bool
 	// Left says that a connection has closed on which one was served, and Connected that some such is open.
 	Left, Connected bool
-	// Shards has a bit for each that has had its members' requests.
+	// Shards has a bit for each that has had its members' requests. Quit says that one has left its group.
 	Shards uint64
+	Quit   bool
+	// Named has a bit for each broker id, modulo 64, that Metadata has given for a partition, and Sent for
+	// those that it gave to clients which have been served. Sought is the shards that FindCoordinator was asked for.
+	Named, Sent, Sought uint64
+	// Appending says that a timed append is waiting. Quickest is the least that one has taken, or zero.
+	Appending bool
+	Quickest  time.Duration
 }
 
 // Take covers the time since it was last called.
 func (v *Visits) Take() Visited {
 	shards := v.shards.Swap(0)
+	raise(&v.timeNext)
 	return Visited{
 		Served: v.served.Swap(false) || shards != 0 || v.polls.Load() > 0, Asked: v.asked.Swap(false), Reached: v.reached.Swap(false),
-		Left: v.left.Swap(false), Connected: v.visitors.Load() > 0, Shards: shards,
+		Left: v.left.Swap(false), Connected: v.visitors.Load() > 0, Shards: shards, Quit: v.quit.Swap(false),
+		Named: v.named.Swap(0), Sent: v.sent.Swap(0), Sought: v.sought.Swap(0),
+		Appending: v.timed.Load() > 0, Quickest: time.Duration(v.quickest.Swap(0)),
 	}
 }
 
@@ -46,25 +66,64 @@ const (
 	gone
 )
 
-func (c *conn) noteRequest(key kmsg.Key) {
-	switch v := c.server.config.Visits; key {
+func (c *call) noteRequest() {
+	switch v := c.conn.server.config.Visits; c.api.key {
 	case kmsg.Produce, kmsg.Fetch:
 		raise(&v.served)
 		c.noteServed()
-	case kmsg.ListOffsets, kmsg.OffsetFetch, kmsg.JoinGroup, kmsg.SyncGroup:
+	case kmsg.LeaveGroup:
+		raise(&v.quit)
+		raise(&v.reached)
+	case kmsg.ListOffsets, kmsg.OffsetForLeaderEpoch, kmsg.DeleteRecords, kmsg.OffsetFetch, kmsg.JoinGroup, kmsg.SyncGroup,
+		kmsg.DescribeGroups, kmsg.ConsumerGroupDescribe, kmsg.DeleteGroups, kmsg.OffsetDelete:
 		raise(&v.reached)
 	}
 }
 
-func (c *conn) noteMember(group string) {
-	c.server.config.Visits.shards.Or(1 << format.ShardOf(group))
+func (c *call) noteMember(group string) {
+	c.conn.server.config.Visits.shards.Or(1 << format.ShardOf(group))
 	c.noteServed()
 }
 
-func (c *conn) noteServed() {
-	if c.visit.Load() == notServed && c.visit.CompareAndSwap(notServed, visiting) {
-		c.server.config.Visits.visitors.Add(1)
+func (c *call) noteServed() {
+	if v := c.conn.server.config.Visits; c.conn.visit.Load() == notServed && c.conn.visit.CompareAndSwap(notServed, visiting) {
+		v.visitors.Add(1)
+		key := clientOf(c.conn.Host(), c.clientID).Key
+		v.known[key%rememberedClients].Store(key)
 	}
+}
+
+// noteNamed is for the nodes that Metadata gives for partitions.
+func (c *call) noteNamed(brokers []Broker) {
+	var bits uint64
+	for _, broker := range brokers {
+		bits |= 1 << (broker.ID % 64)
+	}
+	v, key := c.conn.server.config.Visits, clientOf(c.conn.Host(), c.clientID).Key
+	if v.named.Or(bits); v.known[key%rememberedClients].Load() == key {
+		v.sent.Or(bits)
+	}
+}
+
+// beginAppend returns the time, if this append is to be timed, and otherwise zero.
+func (s *Server) beginAppend() instant {
+	v := s.config.Visits
+	if !v.timeNext.Load() || !v.timeNext.Swap(false) {
+		return 0
+	}
+	v.timed.Add(1)
+	return s.now()
+}
+
+func (s *Server) endAppend(began instant) {
+	if began == 0 {
+		return
+	}
+	v, took := s.config.Visits, int64(max(1, s.now()-began))
+	for least := v.quickest.Load(); (least == 0 || took < least) && !v.quickest.CompareAndSwap(least, took); {
+		least = v.quickest.Load()
+	}
+	v.timed.Add(-1)
 }
 
 func (c *conn) Closed() {

@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/format"
 )
 
 func TestOnlyAConnectionThatWasServedIsMissed(t *testing.T) {
@@ -14,7 +16,7 @@ func TestOnlyAConnectionThatWasServedIsMissed(t *testing.T) {
 			t.Helper()
 			synctest.Wait()
 			got := visits.Take()
-			if got.Shards = 0; got != want {
+			if got.Shards, got.Quickest = 0, 0; got != want {
 				t.Fatalf("after %s: %+v", after, got)
 			}
 		}
@@ -26,6 +28,10 @@ func TestOnlyAConnectionThatWasServedIsMissed(t *testing.T) {
 			ask[*kmsg.HeartbeatResponse](member, &kmsg.HeartbeatRequest{Group: ledger})
 		}
 		expect("heartbeats", Visited{Served: true, Connected: true})
+		ask[*kmsg.LeaveGroupResponse](first, &kmsg.LeaveGroupRequest{Group: ledger})
+		expect("a farewell", Visited{Reached: true, Quit: true, Connected: true})
+		ask[*kmsg.FindCoordinatorResponse](first, &kmsg.FindCoordinatorRequest{CoordinatorKey: ledger})
+		expect("a search", Visited{Asked: true, Sought: 1 << format.ShardOf(ledger), Connected: true})
 		first.Close()
 		expect("one has left", Visited{Left: true, Connected: true})
 		second.Close()

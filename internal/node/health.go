@@ -43,7 +43,7 @@ func trouble(v *cluster.View) string {
 	switch {
 	case v.Self.Condition == format.Stuck:
 		return "the store leaves this node's segments undecided, and not other nodes'; check its path to the store"
-	case v.Self.Condition == format.Deserted:
+	case v.Self.Standing.Unvisited:
 		return fmt.Sprintf("this node's clients have vanished, and other nodes' have not; check that they can reach %s", v.Self.Address())
 	case v.Stuck:
 		return "the store leaves this node's segments undecided, and no other node is known to do better"

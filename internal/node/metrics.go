@@ -74,7 +74,7 @@ func (n *Node) addGauges(factory promauto.Factory) {
 	}, n.ofView(func(v *cluster.View) float64 { return oneIf(v.Answers) }))
 	for condition, holds := range map[format.Condition]func(*cluster.View) bool{
 		format.Stuck:    func(v *cluster.View) bool { return v.Stuck },
-		format.Deserted: func(v *cluster.View) bool { return v.Self.Condition == format.Deserted },
+		format.Deserted: func(v *cluster.View) bool { return v.Self.Standing.Unvisited },
 	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "driftlog_unfit", ConstLabels: prometheus.Labels{"why": condition.String()},

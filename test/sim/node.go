@@ -183,8 +183,8 @@ func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
 		n.count(nodeYields, is == format.Yielding)
 		n.count(nodeStuck, is == format.Stuck)
 		n.count(nodeDeserted, is == format.Deserted)
-		n.count(desertedWrongly, is == format.Deserted && !n.cutFromClients())
 	}
+	n.count(desertedWrongly, view.Self.Standing.Unvisited && !old.Self.Standing.Unvisited && !n.cutFromClients())
 	for i, route := range view.Lanes {
 		if id := format.LaneID(i); route.Role != old.Lane(id).Role {
 			n.tracef("%v has the role %+v on lane %d", n, route.Role, id)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	"driftlog/internal/format"
@@ -50,7 +51,7 @@ func (w *world) reach(m *format.Member) *node {
 // anyNode tries one address, and returns nil if there is no answer from it.
 func (w *world) anyNode() *node {
 	if n := oneOf(w, w.nodes...); n.listening() && !n.paused && !n.cutFromClients() {
-		n.clients.Asked = true
+		n.clients.Asked, n.clients.Named, n.clients.Sent = true, math.MaxUint64, math.MaxUint64
 		return n
 	}
 	return nil
