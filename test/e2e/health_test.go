@@ -6,8 +6,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
 
 	"driftlog/internal/localcluster"
 	"driftlog/internal/localstore"
@@ -31,56 +34,106 @@ func waitToSay(ctx context.Context, t *testing.T, node *localcluster.Node, path,
 }
 
 func TestANodeWhoseSegmentsNeverLandGivesUpItsLaneAndComesBack(t *testing.T) {
-	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
-	sick := cluster.Nodes()[0]
-	traffic := startLoad(ctx, createTopic(ctx, t, cluster.Brokers(), "payments", 16), cluster.Brokers())
-	waitForLeaders(ctx, t, cluster.Brokers(), "payments", 2)
+	inEachShape(t, func(t *testing.T, s shape) {
+		ctx := begin(t)
+		cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true, Node: s.Options})
+		traffic := startLoad(ctx, createTopic(ctx, t, cluster.Brokers(), "payments", 16), cluster.Brokers())
+		waitForLeaders(ctx, t, cluster.Brokers(), "payments", s.owners(2))
+		sick := ownerOf(ctx, t, cluster, "payments")
 
-	must(t, cluster.Admin.SetFaults(ctx, sick.Name, localstore.Faults{BodyOver: 1400, Outage: localstore.Hang}))
-	waitToSay(ctx, t, sick, "/readyz", "segments undecided")
-	waitToSay(ctx, t, sick, "/metrics", `driftlog_unfit{why="stuck"} 1`)
-	traffic.waitForProgress(ctx)
+		must(t, cluster.Admin.SetFaults(ctx, sick.Name, localstore.Faults{BodyOver: 1400, Outage: localstore.Hang}))
+		waitToSay(ctx, t, sick, "/readyz", "segments undecided")
+		waitToSay(ctx, t, sick, "/metrics", `driftlog_unfit{why="stuck"} 1`)
+		traffic.waitForProgress(ctx)
 
-	must(t, cluster.Admin.SetFaults(ctx, sick.Name, localstore.Faults{}))
-	must(t, sick.WaitReady(ctx))
-	waitForLeaders(ctx, t, cluster.Brokers(), "payments", 2)
-	traffic.waitForProgress(ctx)
-	traffic.stop()
-	traffic.audit(ctx, cluster.Brokers())
+		must(t, cluster.Admin.SetFaults(ctx, sick.Name, localstore.Faults{}))
+		must(t, sick.WaitReady(ctx))
+		waitForLeaders(ctx, t, cluster.Brokers(), "payments", s.owners(2))
+		waitToLead(ctx, t, cluster.Brokers(), "payments", sick.KafkaAddr)
+		traffic.waitForProgress(ctx)
+		traffic.stop()
+		traffic.audit(ctx, cluster.Brokers())
+	})
 }
 
-func TestANodeThatOnlyClientsCannotReachGivesUpItsLaneAndComesBack(t *testing.T) {
-	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true})
-	seeds := cluster.Brokers()
-	victim, err := cluster.NewNode()
+// waitToLead returns once a client's map sends it to an address.
+func waitToLead(ctx context.Context, t *testing.T, brokers []string, topic, address string) {
+	t.Helper()
+	client := admin(t, brokers)
+	eventually(ctx, t, func() error {
+		view, err := client.Metadata(ctx, topic)
+		i := slices.IndexFunc(view.Brokers, func(b kadm.BrokerDetail) bool { return fmt.Sprintf("%s:%d", b.Host, b.Port) == address })
+		for _, p := range view.Topics[topic].Partitions {
+			if i >= 0 && p.Leader == view.Brokers[i].NodeID {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s leads nothing: %v", address, err)
+	})
+}
+
+// startBehindProxy adds a node whose advertised address is part of a network that can be cut.
+func startBehindProxy(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, links *network.Network) (node *localcluster.Node, address string) {
+	node, err := cluster.NewNode()
 	must(t, err)
-	address, err := cluster.FreeAddress()
+	address, err = cluster.FreeAddress()
 	must(t, err)
-	var links network.Network
 	proxy, err := links.Listen(t.Context(), network.Proxy{
-		Party: victim.Name, Address: address,
-		Target: func() string { return victim.KafkaAddr }, Caller: func(net.Conn) string { return network.Clients },
+		Party: node.Name, Address: address,
+		Target: func() string { return node.KafkaAddr }, Caller: func(net.Conn) string { return network.Clients },
 	})
 	must(t, err)
-	defer proxy.Close()
-	victim.Flags = append(victim.Flags, "--advertise", address)
-	must(t, localcluster.StartNodes(ctx, victim))
-	waitToSay(ctx, t, cluster.Nodes()[0], "/metrics", "driftlog_members 2")
-	traffic := startLoad(ctx, createTopic(ctx, t, seeds, "payments", 16), seeds)
-	waitForLeaders(ctx, t, seeds, "payments", 2)
-	traffic.waitForProgress(ctx)
-	waitToSay(ctx, t, victim, "/metrics", "driftlog_advertised_address_answers 1")
+	t.Cleanup(func() { proxy.Close() })
+	node.Flags = append(slices.Clone(node.Flags), "--advertise", address)
+	must(t, localcluster.StartNodes(ctx, node))
+	return node, address
+}
 
-	way := network.Path{From: network.Clients, To: victim.Name}
-	links.Cut(network.Reset, way)
-	waitToSay(ctx, t, victim, "/metrics", `driftlog_unfit{why="deserted"} 1`)
-	traffic.waitForProgress(ctx)
+func TestANodeThatOnlyClientsCannotReachGivesUpItsWorkAndComesBack(t *testing.T) {
+	t.Parallel()
+	// The victim starts after so many nodes and before so many more. The first to start owns a crew's lane.
+	for name, c := range map[string]struct {
+		shape
+		before, after int
+	}{
+		"one of several owners":      {aLaneEach, 1, 0},
+		"a crew's member":            {oneCrew, 1, 0},
+		"a crew's owner":             {oneCrew, 0, 1},
+		"an owner with groups alone": {oneCrew, 0, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx := begin(t)
+			cluster := startCluster(ctx, t, localcluster.Config{Nodes: c.before, InMemory: true, Node: c.Options})
+			if c.before > 0 && len(c.Flags) == 0 {
+				createTopic(ctx, t, cluster.Brokers(), "first", 1)
+				waitForLeaders(ctx, t, cluster.Brokers(), "first", 1)
+			}
+			var links network.Network
+			victim, address := startBehindProxy(ctx, t, cluster, &links)
+			if c.before == 0 {
+				waitToSay(ctx, t, victim, "/metrics", "driftlog_lanes_owned 1")
+			}
+			_, err := cluster.AddNodes(ctx, c.after)
+			must(t, err)
+			nodes := c.before + 1 + c.after
+			waitToMeet(ctx, t, cluster)
+			seeds := []string{otherThan(victim, cluster).KafkaAddr}
+			traffic := startLoad(ctx, createTopic(ctx, t, seeds, "payments", 16), seeds)
+			waitForLeaders(ctx, t, seeds, "payments", c.owners(nodes))
+			traffic.waitForProgress(ctx)
+			waitToSay(ctx, t, victim, "/metrics", "driftlog_advertised_address_answers 1")
 
-	links.Heal(way)
-	waitForLeaders(ctx, t, seeds, "payments", 2)
-	traffic.waitForProgress(ctx)
-	traffic.stop()
-	traffic.audit(ctx, seeds)
+			way := network.Path{From: network.Clients, To: victim.Name}
+			links.Cut(network.Reset, way)
+			waitToSay(ctx, t, victim, "/metrics", `driftlog_unfit{why="deserted"} 1`)
+			traffic.waitForProgress(ctx)
+
+			links.Heal(way)
+			waitForLeaders(ctx, t, seeds, "payments", c.owners(nodes))
+			waitToLead(ctx, t, seeds, "payments", address)
+			traffic.waitForProgress(ctx)
+			traffic.stop()
+			traffic.audit(ctx, seeds)
+		})
+	}
 }
