@@ -109,7 +109,7 @@ func (s *session) auditSeeks(ctx context.Context, peaks *peaks) error {
 func (s *session) auditCommits(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	groups := append([]string{history.SteadyPrefix, serverSideGroup, crashingGroup, laggardGroup}, clerks...)
+	groups := append([]string{history.SteadyPrefix, serverSideGroup, restlessGroup, crashingGroup, laggardGroup}, clerks...)
 	for _, client := range foreignClients {
 		groups = append(groups, client.group())
 	}

@@ -19,6 +19,7 @@ const (
 	crashingGroup, laggardGroup = "crashing", "laggard"
 	// serverSideGroup uses the consumer protocol of KIP-848.
 	serverSideGroup = history.SteadyPrefix + "-server-side"
+	restlessGroup   = history.SteadyPrefix + "-restless"
 
 	membersPerGroup = 2
 	commitInterval  = 500 * time.Millisecond
@@ -61,6 +62,8 @@ func (s *session) startReaders(p *phases) {
 	}
 	serverSide := p.newGroup(serverSideGroup)
 	p.readers.Go(func() { s.consume(p.life, serverSide, kgo.ServerSideBalancer()) })
+	restless := p.newGroup(restlessGroup)
+	p.readers.Go(func() { s.consume(p.life, restless, restlessly) })
 	p.readers.Go(func() { s.crashAndResume(p, laggard, laggardRest, short) })
 	p.readers.Go(func() {
 		s.follow(p.life, history.Brief, nil, kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()))

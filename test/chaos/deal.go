@@ -17,43 +17,85 @@ type Plan struct {
 	Only []string
 }
 
-func (p Plan) deck() (deck []episode, err error) {
+func (p Plan) check() error {
 	var names []string
-	for _, e := range episodes {
-		if names = append(names, e.name); len(p.Only) == 0 || slices.Contains(p.Only, e.name) {
-			deck = append(deck, slices.Repeat([]episode{e}, e.copies)...)
-		}
+	for _, e := range slices.Concat(episodes, crewEpisodes) {
+		names = append(names, e.name)
 	}
 	for _, name := range p.Only {
 		if !slices.Contains(names, name) {
-			return nil, fmt.Errorf("there is no episode %q; choose from %q", name, names)
+			return fmt.Errorf("there is no episode %q; choose from %q", name, names)
 		}
 	}
-	return deck, nil
+	return nil
 }
 
-// breakThings plays the opening, and then the deck again and again for a duration. It returns
-// when every fault is over.
-func (r *rig) breakThings(ctx context.Context, deck []episode, duration, rest time.Duration, progress io.Writer) {
-	s, dealer := &schedule{rig: r, dealt: map[string]uint64{}}, r.session.random(scheduleStream)
-	playAll := func(ctx context.Context, hand []episode, play func(*turn, episode)) bool {
-		for _, e := range shuffled(dealer, hand) {
-			if s.restoreSize(); !sleep(ctx, between(dealer, 0, 2*rest+1)) || r.life.Err() != nil {
-				return false
-			}
-			fmt.Fprintf(progress, "%s %7.1fs %5d takeovers  %s\n", time.Now().Format(time.TimeOnly), r.Now().Seconds(), r.takeovers.Load(), e.name)
-			play(&turn{s, ctx, rand.New(rand.NewPCG(dealer.Uint64(), 0))}, e)
+func (p Plan) deck(from []episode) (deck []episode) {
+	for _, e := range from {
+		if len(p.Only) == 0 || slices.Contains(p.Only, e.name) {
+			deck = append(deck, slices.Repeat([]episode{e}, e.copies)...)
 		}
-		return true
 	}
-	first, remainder := openingOf(deck)
-	more := playAll(ctx, first, func(t *turn, e episode) { e.play(t) })
-	limited, cancel := context.WithTimeout(ctx, duration)
-	defer cancel()
+	return deck
+}
+
+// A dealer deals one deck again and again.
+type dealer struct {
+	random     *rand.Rand
+	deck, hand []episode
+	// next is what is left of the round after the hand.
+	next []episode
+}
+
+func (d *dealer) deal() episode {
+	for len(d.hand) == 0 {
+		if d.hand, d.next = d.next, nil; len(d.hand) == 0 {
+			d.hand, d.next = cutDeck(d.deck)
+		}
+		d.hand = shuffled(d.random, d.hand)
+	}
+	e := d.hand[0]
+	d.hand = d.hand[1:]
+	return e
+}
+
+// breakThings plays the opening, and then the deck again and again for a duration. The crews' episodes
+// come between, and their time does not count, so they crowd no other out. It returns when every fault is over.
+func (r *rig) breakThings(ctx context.Context, plan Plan, duration time.Duration, progress io.Writer) {
+	s := &schedule{rig: r, dealt: map[string]uint64{}}
 	defer s.background.Wait()
-	for hand := remainder; more; hand = deck {
-		early, late := cutDeck(hand)
-		more = playAll(limited, early, (*turn).play) && playAll(limited, late, (*turn).play)
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	playOne := func(random *rand.Rand, e episode, play func(*turn, episode)) {
+		if s.restoreSize(); sleep(ctx, between(random, 0, 2*plan.Rest+1)) && r.life.Err() == nil {
+			fmt.Fprintf(progress, "%s %7.1fs %5d takeovers  %s\n", time.Now().Format(time.TimeOnly), r.Now().Seconds(), r.takeovers.Load(), e.name)
+			play(&turn{s, ctx, rand.New(rand.NewPCG(random.Uint64(), 0))}, e)
+		}
+	}
+	main := &dealer{random: r.random(scheduleStream), deck: plan.deck(episodes)}
+	crews := &dealer{random: r.random(crewStream), deck: plan.deck(crewEpisodes)}
+	first, remainder := openingOf(main.deck)
+	surgeAt := crews.random.IntN(len(first))
+	for i, e := range shuffled(main.random, first) {
+		if i == surgeAt {
+			s.surge()
+		}
+		playOne(main.random, e, func(t *turn, e episode) { e.play(t) })
+	}
+	main.hand, main.next = cutDeck(remainder)
+	main.hand = shuffled(main.random, main.hand)
+	if len(main.deck) == 0 {
+		main, crews = crews, main
+	}
+	deadline := r.Now() + duration
+	timer := time.AfterFunc(duration, end)
+	for ctx.Err() == nil && r.life.Err() == nil {
+		playOne(main.random, main.deal(), (*turn).play)
+		if paused := r.Now(); len(crews.deck) > 0 && crews.random.Float64() < crewShare && timer.Stop() {
+			playOne(crews.random, crews.deal(), (*turn).play)
+			deadline += r.Now() - paused
+			timer.Reset(deadline - r.Now())
+		}
 	}
 }
 

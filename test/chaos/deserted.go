@@ -22,8 +22,7 @@ const (
 	roundInterval = 250 * time.Millisecond
 )
 
-func (t *turn) cutClientsForLong() {
-	m := t.settledOwner()
+func (t *turn) cutForLong(m *member) {
 	paths := bothWays([]string{m.Name}, []string{network.Clients})
 	mend := t.cut(longClientCut, history.ClientCut, m, inTurn(t.schedule, longClientCut, []network.Cut{network.Blackhole, network.Reset}), paths)
 	t.timeRerouting(m, mend)
@@ -43,7 +42,7 @@ func (t *turn) blockSegments() {
 // appendLarge gives a node a segment that is over a packet, however quiet its producers are just now.
 func (s *session) appendLarge(ctx context.Context, node target) {
 	const knocks = 8
-	together(make([]struct{}, knocks), func(struct{}) { s.knock(ctx, node, mainPartitions) })
+	together(make([]struct{}, knocks), func(struct{}) { s.knock(ctx, node, upTo(mainPartitions)) })
 }
 
 func (t *turn) settledOwner() *member {
@@ -53,7 +52,7 @@ func (t *turn) settledOwner() *member {
 	return t.awaitOwner(history.Main, partition)
 }
 
-// timeRerouting times how long an owner's partitions are of no use to its clients. Then it ends the
+// timeRerouting times how long a node's partitions are of no use to its clients. Then it ends the
 // fault, and waits for the node to be offered to them again.
 func (t *turn) timeRerouting(m *member, mend func()) {
 	ctx, cancel := context.WithTimeout(t.ctx, pastDesertion)
@@ -70,21 +69,25 @@ func (t *turn) timeRerouting(m *member, mend func()) {
 }
 
 // reachAllWithout is a new client that appends to every partition, by way of a healthy node.
+// No client may be sent to m, and it may own nothing: its groups have no other node to go to.
 func (t *turn) reachAllWithout(m *member) history.Entry {
 	ctx, cancel := context.WithTimeout(t.life, probePatience)
 	defer cancel()
 	e := history.Entry{Kind: history.Rerouted, Node: m.Name, Asked: t.Now(), Value: mainPartitions}
-	leaders, err := t.leaders(ctx, oneOf(t.random, t.healthyTargets()...).advertised, t.nameOf(history.Main))
-	if err != nil {
+	maps, err := t.sampleMaps(ctx, oneOf(t.random, t.healthyTargets()...).advertised)
+	if address := m.kafkaProxy.Address; err != nil {
 		return e
-	} else if slices.Contains(leaders, m.kafkaProxy.Address) {
-		e.Text = "it is named as a leader"
+	} else if slices.ContainsFunc(slices.Concat(maps...), func(r route) bool { return r.leader == address || r.owner == address }) {
+		e.Text = "it is named as a leader or an owner"
 		return e
 	}
 	var mu sync.Mutex
-	together(slices.DeleteFunc(t.healthyTargets(), func(other target) bool { return !slices.Contains(leaders, other.advertised) }), func(leader target) {
-		leader.direct = leader.advertised
-		acks := t.knock(ctx, leader, mainPartitions)
+	together(t.healthyTargets(), func(leader target) {
+		led := slices.DeleteFunc(upTo(mainPartitions), func(p int32) bool { return maps[0][p].leader != leader.advertised })
+		if leader.direct = leader.advertised; len(led) == 0 {
+			return
+		}
+		acks := t.knock(ctx, leader, led)
 		mu.Lock()
 		defer mu.Unlock()
 		e.Value -= int64(len(acks))

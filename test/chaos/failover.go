@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"driftlog/internal/localstore"
@@ -36,7 +37,9 @@ type Benchmark struct {
 	Stock bool
 }
 
-// A failure takes one node's lanes from it.
+// memberSuffix ends the name of a failure that strikes a member of a crew. The others take an owner's lanes from it.
+const memberSuffix = "-member"
+
 type failure struct {
 	name   string
 	target time.Duration // for the longest gap, with the recommended settings
@@ -51,6 +54,9 @@ var failures = []failure{
 		return r.spoilStore("cut from the store", m, localstore.Faults{Outage: localstore.Hang})
 	}},
 	{"isolation", 0, func(r *rig, m *member) func() { return r.isolate(m, network.Blackhole) }},
+	{"sigterm" + memberSuffix, 750 * time.Millisecond, (*rig).sigterm},
+	{"sigkill" + memberSuffix, 1500 * time.Millisecond, (*rig).sigkill},
+	{"pause" + memberSuffix, 2500 * time.Millisecond, (*rig).sigstop},
 }
 
 // A nuisance should take no lane from anyone, but from a node that it leaves alone.
@@ -167,11 +173,16 @@ func (t *trials) measure(f failure) Stalls {
 			break
 		}
 		victim := t.awaitOwner(history.Main, t.random.Int32N(mainPartitions))
-		leaders, err := t.leaders(t.life, victim.KafkaAddr, t.nameOf(history.Main))
+		if strings.HasSuffix(f.name, memberSuffix) {
+			_, victim = (&turn{&schedule{rig: t.rig}, t.ctx, t.random}).crew()
+		}
+		routes, err := t.routes(t.life, franzClientID, victim.KafkaAddr, history.Main)
 		if !t.must(err) {
 			break
 		}
-		spared := func(partition int32) bool { return leaders[partition] != victim.kafkaProxy.Address }
+		spared := func(partition int32) bool {
+			return routes[partition].owner != victim.kafkaProxy.Address && routes[partition].leader != victim.kafkaProxy.Address
+		}
 		began := t.Now()
 		quiet = append(quiet, t.meters[0].latencies(began-leastFailure, began-time.Second, spared)...)
 		t.quietGaps = append(t.quietGaps, t.takeGaps())

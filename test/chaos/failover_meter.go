@@ -24,6 +24,8 @@ const (
 	// metadataPoll has franz-go know a frozen node's successor before its appends time out. Asked
 	// only then, its question may queue behind their retries at that same node, for many seconds.
 	metadataPoll = 500 * time.Millisecond
+	// franzClientID lets a trial ask for that client's map.
+	franzClientID = "franz-go"
 )
 
 var meterValue = bytes.Repeat([]byte("x"), meterValueBytes)
@@ -143,7 +145,7 @@ func (r *rig) sendSteadily(ctx context.Context, m *meter, rate float64, send sen
 
 func (r *rig) franzSender(ctx context.Context, m *meter, recommended bool) (sender, error) {
 	options := []kgo.Opt{
-		kgo.SeedBrokers(r.brokers()...), kgo.WithContext(ctx), kgo.DefaultProduceTopic(r.nameOf(history.Main)),
+		kgo.SeedBrokers(r.brokers()...), kgo.ClientID(franzClientID), kgo.WithContext(ctx), kgo.DefaultProduceTopic(r.nameOf(history.Main)),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.NoCompression()),
 		// A full buffer would hold back the partitions that are well.
 		kgo.MaxBufferedRecords(math.MaxInt32),

@@ -15,9 +15,9 @@ const (
 	narrowBytesPerSecond = 100_000
 )
 
-// slowNode leaves an owner alive and in touch with everyone, and late in all that it does.
-func (t *turn) slowNode() {
-	end := inTurn(t.schedule, "slow node", []func(*member) func(){t.crawl, t.narrow, t.farFromStore})(t.owner())
+// slow leaves a node alive and in touch with everyone, and late in all that it does.
+func (t *turn) slow(m *member) {
+	end := inTurn(t.schedule, "slow node", []func(*member) func(){t.crawl, t.narrow, t.farFromStore})(m)
 	sleep(t.ctx, between(t.random, longest, 2*longest))
 	end()
 }

@@ -23,6 +23,8 @@ type foreignClient struct {
 	clients.Client
 	// recommended are a producer's settings, which docs/failover.md explains.
 	recommended clients.Settings
+	// restless are added for a second producer, unless the first asks for Metadata often as it is.
+	restless clients.Settings
 }
 
 var foreignClients = map[string]foreignClient{
@@ -33,7 +35,7 @@ var foreignClients = map[string]foreignClient{
 		"retry.backoff.ms":                       "50",
 		"retry.backoff.max.ms":                   "200",
 		"reconnect.backoff.max.ms":               "500",
-	}},
+	}, clients.Settings{"metadata.max.age.ms": fmt.Sprint(restlessAge.Milliseconds())}},
 	"librdkafka": {clients.Librdkafka, clients.Settings{
 		"linger.ms":                               "400",
 		"socket.timeout.ms":                       "1000",
@@ -43,7 +45,7 @@ var foreignClients = map[string]foreignClient{
 		"retry.backoff.ms":                        "50",
 		"retry.backoff.max.ms":                    "200",
 		"reconnect.backoff.max.ms":                "500",
-	}},
+	}, nil},
 }
 
 func (c foreignClient) group() string { return history.SteadyPrefix + "-" + c.Name }
@@ -69,8 +71,13 @@ func (s *session) startForeign(p *phases, load Load) error {
 		}
 		context.AfterFunc(p.life, func() { log.Close() })
 		config := clients.Config{Brokers: s.seeds(), Topic: s.nameOf(history.Main), Log: log}
-		if err := s.startForeignProducer(p, client, config); err != nil {
+		if err := s.startForeignProducer(p, client, client.Name, config, nil); err != nil {
 			return err
+		}
+		if client.restless != nil {
+			if err := s.startForeignProducer(p, client, client.Name+"-restless", config, client.restless); err != nil {
+				return err
+			}
 		}
 		if err := s.startForeignConsumer(p, client, config); err != nil {
 			return err
@@ -79,12 +86,13 @@ func (s *session) startForeign(p *phases, load Load) error {
 	return nil
 }
 
-func (s *session) startForeignProducer(p *phases, client foreignClient, config clients.Config) error {
+func (s *session) startForeignProducer(p *phases, client foreignClient, name string, config clients.Config, more clients.Settings) error {
 	config.Settings = s.security.settings(client.Client)
-	config.Settings["client.id"] = client.Name
+	config.Settings["client.id"] = name
 	maps.Copy(config.Settings, client.recommended)
+	maps.Copy(config.Settings, more)
 	config.OnReport = func(r clients.Report) {
-		ack := history.Entry{Client: client.Name, Topic: history.Main, Partition: r.Partition, Offset: r.Offset, Event: idOfKey([]byte(r.Key))}
+		ack := history.Entry{Client: name, Topic: history.Main, Partition: r.Partition, Offset: r.Offset, Event: idOfKey([]byte(r.Key))}
 		switch {
 		case r.Kind == clients.Ack && r.Offset == clients.InferredAck && client.Name == clients.Librdkafka.Name:
 			ack.Kind = history.Inferred
@@ -92,14 +100,14 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, config c
 		case r.Kind == clients.Ack:
 			s.acked(ack)
 		default:
-			s.Record(history.Entry{Kind: history.Failed, Client: client.Name, Text: r.Key + " " + r.Error})
+			s.Record(history.Entry{Kind: history.Failed, Client: name, Text: r.Key + " " + r.Error})
 		}
 	}
 	driver, err := client.StartProducer(p.life, config)
 	if err != nil {
 		return err
 	}
-	go s.watchExit(p.writing, client.Name, driver.Driver)
+	go s.watchExit(p.writing, name, driver.Driver)
 	events := s.newSeries()
 	events.producer |= foreignProducer
 	p.writers.Go(func() {
@@ -108,7 +116,7 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, config c
 			_ = driver.Send(string(record.Key), string(record.Value)) // watchExit says why it has ended
 		})
 		if err := driver.Stop(); err != nil && p.life.Err() == nil {
-			s.Record(history.Entry{Kind: history.Failed, Client: client.Name, Text: "the producer ended: " + err.Error()})
+			s.Record(history.Entry{Kind: history.Failed, Client: name, Text: "the producer ended: " + err.Error()})
 		}
 	})
 	return nil
@@ -122,7 +130,7 @@ func (s *session) startForeignConsumer(p *phases, client foreignClient, config c
 	}
 	config.Log = io.MultiWriter(config.Log, strandingWatch{s.Recorder, g.label})
 	config.Settings = s.security.settings(client.Client)
-	config.Settings["client.id"] = client.Name
+	config.Settings["client.id"] = client.Name + "-consumer"
 	if s.rack != "" {
 		config.Settings["client.rack"] = s.rack
 	}

@@ -18,6 +18,8 @@ const (
 	steadyProducers, edgeProducers = 3, 8
 	// Shares of the load's rate. The steady producers have the rest.
 	edgeShare, briefShare = 0.15, 0.1
+	// restlessShare is on top of that.
+	restlessShare = 0.1
 
 	sendInterval = 20 * time.Millisecond
 	// A producer's rate and its hot partitions change this often.
@@ -111,6 +113,12 @@ func (s *session) startWriters(p *phases, rate float64) {
 	p.writers.Go(func() {
 		s.produce(p.writing, p.life, producer{history.Brief, briefPartitions, rate * briefShare, dialDirectly})
 	})
+	p.writers.Go(func() {
+		s.produce(p.writing, p.life, producer{history.Main, mainPartitions, rate * restlessShare, dialDirectly}, restlessly)
+	})
+	s.startStrays(p)
+	p.writers.Go(func() { s.produceSurges(p.writing) })
+	p.writers.Go(func() { s.watchShape(p.writing) })
 	p.writers.Go(func() { s.churn(p.writing) })
 	p.writers.Go(func() { s.probe(p.writing) })
 	for _, clerk := range clerks {
@@ -136,13 +144,13 @@ func (s *session) produceAtTheEdge(p *phases, rate float64) {
 }
 
 // produce is one idempotent producer. When writing ends it waits for its acks, for as long as it lives.
-func (s *session) produce(writing, life context.Context, p producer) {
+func (s *session) produce(writing, life context.Context, p producer, options ...kgo.Opt) {
 	events := s.newSeries()
 	random, name := s.random(uint64(events.producer)), events.name("producer")
 	life, end := context.WithCancel(life)
 	codec := oneOf(random, kgo.NoCompression(), kgo.GzipCompression(), kgo.SnappyCompression(), kgo.Lz4Compression(), kgo.ZstdCompression())
-	client := s.newClient(life, name, p.dial, kgo.ProducerBatchCompression(codec), kgo.ProducerLinger(between(random, 0, 50*time.Millisecond)),
-		kgo.MaxBufferedRecords(math.MaxInt32))
+	client := s.newClient(life, name, p.dial, append(options, kgo.ProducerBatchCompression(codec),
+		kgo.ProducerLinger(between(random, 0, 50*time.Millisecond)), kgo.MaxBufferedRecords(math.MaxInt32))...)
 	defer client.Close()
 	defer end()
 	s.pace(writing, random, p.rate, func(m mood) {

@@ -77,7 +77,7 @@ func (t *turn) killMemberInChurn(session, turn time.Duration, options ...kgo.Opt
 }
 
 func (t *turn) writeMortalTopic(life context.Context) {
-	client := t.newClient(life, ownClientPrefix+mortalTopic, dialDirectly, kgo.DefaultProduceTopic(t.nameOf(mortalTopic)))
+	client := t.newClient(life, t.newSeries().name(mortalTopic), dialDirectly, kgo.DefaultProduceTopic(t.nameOf(mortalTopic)))
 	defer client.Close()
 	var events []*kgo.Record
 	for partition := range int32(mortalPartitions) {

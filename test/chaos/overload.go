@@ -23,8 +23,7 @@ const (
 
 // overload sets rude clients on one node while its store is slow: some flood it with appends, some
 // stop in the middle of a large request, and some ask for all there is and never read.
-func (t *turn) overload() {
-	m := t.awaitOwner(floodTopic, 0)
+func (t *turn) overload(m *member) {
 	mend := t.spoilStore("overload", m, slowStore.faults)
 	defer mend()
 	ctx, cancel := context.WithTimeout(t.ctx, overloadLength)

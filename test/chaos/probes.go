@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +28,12 @@ var clerks = []string{"clerk-1", "clerk-2", "clerk-3", "clerk-4", "clerk-5", "cl
 
 // probe goes straight to every node, whatever its state, with the questions that a zombie would get wrong.
 func (s *session) probe(ctx context.Context) {
+	lurkers := map[string]*lurker{}
 	for sleep(ctx, probeInterval) {
 		for _, t := range s.targets() {
+			l := cmp.Or(lurkers[t.name], &lurker{positions: map[int32]kmsg.FetchRequestTopicPartition{}})
+			lurkers[t.name] = l
+			s.goProbe(func(ctx context.Context) { s.lurk(ctx, t, l) })
 			s.goProbe(func(ctx context.Context) { s.question(ctx, t) })
 			if !s.idle.Load() {
 				s.goProbe(func(ctx context.Context) { s.knockAndRead(ctx, t) })
@@ -132,11 +137,16 @@ func (s *session) recordFetched(e history.Entry, response *kmsg.FetchResponse, o
 	if len(response.Topics) == 0 || len(response.Topics[0].Partitions) == 0 {
 		return errors.New("an empty answer")
 	}
-	p := response.Topics[0].Partitions[0]
+	_, err := s.recordPartition(e, response.Topics[0].Partitions[0], offset)
+	return err
+}
+
+// recordPartition returns an error unless there is some event.
+func (s *session) recordPartition(e history.Entry, p kmsg.FetchResponseTopicPartition, offset int64) (events int, _ error) {
 	e.Kind, e.Partition, e.Offset = history.Read, p.Partition, offset
 	if p.ErrorCode != 0 {
 		s.recordAnswer(e, p.ErrorCode)
-		return kerr.ErrorForCode(p.ErrorCode)
+		return 0, kerr.ErrorForCode(p.ErrorCode)
 	}
 	records, err := recordsIn(p.RecordBatches, offset)
 	if err != nil {
@@ -144,9 +154,9 @@ func (s *session) recordFetched(e history.Entry, response *kmsg.FetchResponse, o
 	}
 	recordReads(s.Recorder, e, records)
 	if len(records) == 0 {
-		return errors.New("no events")
+		return 0, errors.New("no events")
 	}
-	return nil
+	return len(records), nil
 }
 
 // An ack is one that a knock got.
@@ -156,39 +166,64 @@ type ack struct {
 	at        time.Duration
 }
 
-// knock appends one event to each of some partitions, at a node that may or may not own them.
-func (s *session) knock(ctx context.Context, t target, partitions int) (acks []ack) {
-	events, sent := s.newSeries(), map[int32]history.EventID{}
-	topic := kmsg.ProduceRequestTopic{Topic: s.nameOf(history.Main)}
-	for _, p := range rand.Perm(mainPartitions)[:partitions] {
-		id, record := events.next(history.Main)
-		sent[int32(p)] = id
-		topic.Partitions = append(topic.Partitions, kmsg.ProduceRequestTopicPartition{Partition: int32(p), Records: batchOf(record)})
-	}
-	// Kafka promises less for acks=1, and Driftlog the same.
-	request := &kmsg.ProduceRequest{
-		Version: 12, Acks: []int16{-1, 1}[rand.N(2)], TimeoutMillis: int32(probePatience.Milliseconds()), Topics: []kmsg.ProduceRequestTopic{topic},
-	}
-	asked := s.Now()
-	response, err := ask[*kmsg.ProduceResponse](ctx, s, t.direct, request)
-	if err != nil {
-		s.Record(history.Entry{Kind: history.Refused, Node: t.name, Asked: asked, Code: history.NoAnswer, Text: err.Error()})
+func somePartitions(count int) []int32 {
+	all := upTo(mainPartitions)
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all[:count]
+}
+
+// knock appends one event to each of some partitions, at a node that may or may not own them. It
+// returns with the acks, and goes on to record whom the node then takes for their owners.
+func (s *session) knock(ctx context.Context, t target, partitions []int32) []ack {
+	request, sent := s.appendTo(partitions, s.newSeries())
+	request.Acks = []int16{-1, 1}[rand.N(2)] // Kafka promises less for acks=1, and Driftlog the same
+	about, answer := history.Entry{Node: t.name, Asked: s.Now(), Topic: history.Main}, make(chan []ack, 1)
+	s.goProbe(func(ctx context.Context) {
+		var acks []ack
+		answered := false
+		err := s.exchange(ctx, t.direct, func(response kmsg.Response) {
+			if !answered {
+				answered, acks = true, s.recordKnock(about, response, sent)
+				answer <- acks
+			} else if routes, err := routesIn(response); err == nil {
+				s.recordOwners(about, acks, routes, sent)
+			}
+		}, request, metadataRequest(s.nameOf(history.Main)))
+		if !answered {
+			s.Record(history.Entry{Kind: history.Refused, Node: t.name, Asked: about.Asked, Code: history.NoAnswer, Text: err.Error()})
+			answer <- nil
+		}
+	})
+	select {
+	case acks := <-answer:
+		return acks
+	case <-ctx.Done():
 		return nil
 	}
+}
+
+func (s *session) recordKnock(about history.Entry, response kmsg.Response, sent map[int32]history.EventID) (acks []ack) {
 	seen := map[int16]bool{}
-	for _, topic := range response.Topics {
-		for _, p := range topic.Partitions {
-			e := history.Entry{Kind: history.Refused, Node: t.name, Asked: asked, Topic: history.Main, Partition: p.Partition, Code: p.ErrorCode}
-			if p.ErrorCode == 0 {
-				e.Event, e.Offset = sent[p.Partition], p.BaseOffset
-				acks = append(acks, ack{p.Partition, p.BaseOffset, s.acked(e)})
-			} else if !seen[p.ErrorCode] {
-				s.Record(e)
-			}
-			seen[p.ErrorCode] = true
+	for _, p := range appended(response) {
+		e := about
+		if e.Kind, e.Partition, e.Code = history.Refused, p.Partition, p.ErrorCode; p.ErrorCode == 0 {
+			e.Event, e.Offset = sent[p.Partition], p.BaseOffset
+			acks = append(acks, ack{p.Partition, p.BaseOffset, s.acked(e)})
+		} else if !seen[p.ErrorCode] {
+			s.Record(e)
 		}
+		seen[p.ErrorCode] = true
 	}
 	return acks
+}
+
+func (s *session) recordOwners(e history.Entry, acks []ack, routes []route, sent map[int32]history.EventID) {
+	for _, a := range acks {
+		if owner := routes[a.partition].owner; owner != "" {
+			e.Kind, e.Partition, e.Event, e.Server = history.Routed, a.partition, sent[a.partition], s.nodeAt(owner)
+			s.Record(e)
+		}
+	}
 }
 
 // commitInTurn commits ever higher offsets for a clerk, several at a time on one connection.

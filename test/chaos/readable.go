@@ -24,16 +24,26 @@ const (
 	directAfter = 300 * time.Millisecond
 )
 
+// knockAndRead times the first ack of two knocks. One has a single partition, so that no other lane holds its ack back.
 func (s *session) knockAndRead(ctx context.Context, t target) {
-	acks, entries := s.knock(ctx, t, knockPartitions), s.healthyTargets()
-	if len(acks) == 0 || len(entries) == 0 {
+	var first atomic.Bool
+	together([]int{1, knockPartitions}, func(partitions int) {
+		if acks := s.knock(ctx, t, somePartitions(partitions)); len(acks) > 0 && !first.Swap(true) {
+			s.readAfter(acks[0])
+		}
+	})
+}
+
+func (s *session) readAfter(a ack) {
+	entries := s.healthyTargets()
+	if len(entries) == 0 {
 		return
 	}
 	entry := entries[rand.N(len(entries))]
-	if veteran, found := s.veteran(acks[0]); found && entry.isYoung(acks[0]) {
-		s.probes.Go(func() { s.timeUntilReadable(veteran, acks[0]) }) // since less is promised of a young one
+	if veteran, found := s.veteran(a); found && entry.isYoung(a) {
+		s.probes.Go(func() { s.timeUntilReadable(veteran, a) }) // since less is promised of a young one
 	}
-	s.timeUntilReadable(entry, acks[0])
+	s.timeUntilReadable(entry, a)
 }
 
 func (t target) isYoung(a ack) bool { return t.readyAt > 0 && t.readyAt > a.at-history.Recovery }
@@ -63,7 +73,8 @@ func (s *session) soundEntry(entry target, a ack) target {
 }
 
 // timeUntilReadable is a new reader every 100 ms, until one gets the event. None waits for the one
-// before it, which may have been sent to a frozen node.
+// before it, which may have been sent to a frozen node. All have one client id, and so one map:
+// that some other member could have served the event is of no use to a client.
 func (s *session) timeUntilReadable(entry target, a ack) {
 	ctx, cancel := context.WithTimeout(context.Background(), readablePatience)
 	defer cancel()
@@ -73,8 +84,9 @@ func (s *session) timeUntilReadable(entry target, a ack) {
 	var direct atomic.Int64
 	var named sync.Map
 	var lastEntry atomic.Pointer[target]
+	client := newProbeID()
 	obstacle.Store("no answer")
-	record := func(by target, server string, code int16, text string) {
+	record := func(by target, r route, code int16, text string) {
 		if s.Now() > a.at+history.ReadableBound {
 			by = *lastEntry.Load() // or one that had failed could excuse the miss, by answering first
 		}
@@ -83,7 +95,8 @@ func (s *session) timeUntilReadable(entry target, a ack) {
 			names = append(names, name.(string))
 		}
 		s.Record(history.Entry{
-			Kind: history.Readable, Node: by.name, Young: by.isYoung(a), Named: names, Server: server, Asked: a.at, Direct: time.Duration(direct.Load()),
+			Kind: history.Readable, Node: by.name, Young: by.isYoung(a), Named: names, Server: s.nodeAt(r.leader), ByMember: r.byMember(),
+			Asked: a.at, Direct: time.Duration(direct.Load()),
 			Topic: history.Main, Partition: a.partition, Offset: a.offset, Code: code, Text: fmt.Sprint(text, obstacle.Load()),
 		})
 	}
@@ -94,8 +107,8 @@ func (s *session) timeUntilReadable(entry target, a ack) {
 		by := entry
 		lastEntry.Store(&by)
 		readers.Go(func() {
-			if server, err := s.readBy(ctx, by, a, &named); err == nil {
-				served.Do(func() { record(by, server, 0, "The last obstacle: ") })
+			if r, err := s.readBy(ctx, client, by, a, &named); err == nil {
+				served.Do(func() { record(by, r, 0, "The last obstacle: ") })
 				cancel()
 			} else if ctx.Err() == nil {
 				obstacle.Store(err.Error())
@@ -103,38 +116,38 @@ func (s *session) timeUntilReadable(entry target, a ack) {
 		})
 		if s.hiding.Load() > 0 && s.Now() > a.at+directAfter && direct.Load() == 0 {
 			readers.Go(func() {
-				if s.readFrom(ctx, by.advertised, a) == nil {
+				if s.readFrom(ctx, client, by.advertised, a) == nil {
 					direct.CompareAndSwap(0, int64(s.Now()))
 				}
 			})
 		}
 	}
 	readers.Wait()
-	served.Do(func() { record(entry, "", history.NoAnswer, "It was never served: ") })
+	served.Do(func() { record(entry, route{}, history.NoAnswer, "It was never served: ") })
 }
 
 // readBy asks one node who has an event, and asks that one for it. If that is in time, it adds it to named.
-func (s *session) readBy(ctx context.Context, entry target, a ack, named *sync.Map) (server string, err error) {
-	leaders, err := s.leaders(ctx, entry.advertised, s.nameOf(history.Main))
+func (s *session) readBy(ctx context.Context, client string, entry target, a ack, named *sync.Map) (route, error) {
+	routes, err := s.routes(ctx, client, entry.advertised, history.Main)
 	if err != nil {
-		return "", err
-	} else if leaders[a.partition] == "" {
-		return "", errors.New("no node is named")
+		return route{}, err
 	}
-	if server = s.nodeAt(leaders[a.partition]); s.Now() < a.at+history.ReadableBound {
-		named.Store(server, true)
+	r := routes[a.partition]
+	if r.leader == "" {
+		return r, errors.New("no node is named")
+	} else if s.Now() < a.at+history.ReadableBound {
+		named.Store(s.nodeAt(r.leader), true)
 	}
-	if err := s.readFrom(ctx, leaders[a.partition], a); err != nil {
-		return "", fmt.Errorf("%s was named: %w", server, err)
+	if err := s.readFrom(ctx, client, r.leader, a); err != nil {
+		return r, fmt.Errorf("%s was named: %w", s.nodeAt(r.leader), err)
 	}
-	return server, nil
+	return r, nil
 }
 
-func (s *session) readFrom(ctx context.Context, address string, a ack) error {
+func (s *session) readFrom(ctx context.Context, client, address string, a ack) (err error) {
 	about := history.Entry{Node: s.nodeAt(address), Topic: history.Main, Asked: s.Now()}
-	response, err := ask[*kmsg.FetchResponse](ctx, s, address, fetchRequest(s.nameOf(history.Main), a.partition, a.offset))
-	if err != nil {
-		return err
-	}
-	return s.recordFetched(about, response, a.offset)
+	unanswered := s.exchangeAs(ctx, client, address, func(response kmsg.Response) {
+		err = s.recordFetched(about, response.(*kmsg.FetchResponse), a.offset)
+	}, fetchRequest(s.nameOf(history.Main), a.partition, a.offset))
+	return errors.Join(unanswered, err)
 }

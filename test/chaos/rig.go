@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kmsg"
-
 	"driftlog/internal/localcluster"
 	"driftlog/internal/localstore"
 	"driftlog/test/chaos/history"
@@ -21,6 +19,9 @@ import (
 
 const ownerPatience = 3 * time.Second
 
+// LaneLoad is about what the default load comes to, so that a run has one lane at some times and several at others.
+const LaneLoad = 1 << 20
+
 // A Cluster says what a rig runs.
 type Cluster struct {
 	Binary string // the driftlog program to test
@@ -28,7 +29,9 @@ type Cluster struct {
 	OlderBinary string
 	Nodes       int
 	MemoryBytes int64
-	NodeFlags   []string
+	// LaneLoadBytes is the nodes' --lane-load. An OlderBinary has no such flag, and no crews.
+	LaneLoadBytes int64
+	NodeFlags     []string
 	// Zones, if set, is how many the nodes are dealt into. Every reader is in the first.
 	Zones   int
 	Latency localstore.Span
@@ -36,6 +39,16 @@ type Cluster struct {
 	Secure bool
 	// forSpeed keeps the store in memory, and leaves connections untapped.
 	forSpeed bool
+}
+
+// lacks is what a run on this cluster must do without.
+func (c Cluster) lacks() []history.Means {
+	if c.OlderBinary != "" || c.LaneLoadBytes == 0 {
+		return []history.Means{history.Crews, history.SmallLanes}
+	} else if c.LaneLoadBytes > LaneLoad {
+		return []history.Means{history.SmallLanes}
+	}
+	return nil
 }
 
 // A rig is a local cluster with a proxy in front of every port, and the means to break it.
@@ -76,6 +89,9 @@ func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *r
 		s.rack = zoneName(0)
 	}
 	flags := append([]string{"--memory", strconv.FormatInt(config.MemoryBytes, 10)}, config.NodeFlags...)
+	if config.OlderBinary == "" {
+		flags = append([]string{"--lane-load", strconv.FormatInt(config.LaneLoadBytes, 10)}, flags...)
+	}
 	if config.Secure {
 		var more []string
 		if s.security, more, err = newSecurity(dir); err != nil {
@@ -319,54 +335,4 @@ func (r *rig) inflictAs(e history.Entry, m *member, apply func()) (heal func(und
 		r.Record(e)
 		count(-1)
 	}
-}
-
-// ownerOf returns the healthy node that is said to own a partition, or nil.
-func (r *rig) ownerOf(topic string, partition int32) *member {
-	ctx, cancel := context.WithTimeout(r.life, time.Second)
-	defer cancel()
-	healthy := r.healthy()
-	if len(healthy) == 0 {
-		return nil
-	}
-	leaders, _ := r.leaders(ctx, healthy[0].KafkaAddr, r.nameOf(topic))
-	for _, m := range healthy {
-		if int(partition) < len(leaders) && m.kafkaProxy.Address == leaders[partition] {
-			return m
-		}
-	}
-	return nil
-}
-
-// leaderEpoch is what a node says of a partition of the main topic, or -1.
-func (r *rig) leaderEpoch(m *member, partition int32) int32 {
-	ctx, cancel := context.WithTimeout(r.life, time.Second)
-	defer cancel()
-	response, err := ask[*kmsg.MetadataResponse](ctx, r.session, m.KafkaAddr, metadataRequest(r.nameOf(history.Main)))
-	if err != nil || len(response.Topics) != 1 || int(partition) >= len(response.Topics[0].Partitions) {
-		return -1
-	}
-	return response.Topics[0].Partitions[partition].LeaderEpoch
-}
-
-// awaitEpochAfter waits, within reason, for a partition to have a new owner.
-func (r *rig) awaitEpochAfter(epoch, partition int32) {
-	for deadline := time.Now().Add(ownerPatience); time.Now().Before(deadline); time.Sleep(pulseInterval) {
-		if healthy := r.healthy(); len(healthy) == 0 || r.leaderEpoch(healthy[0], partition) > epoch {
-			return
-		}
-	}
-}
-
-// awaitOwner falls back on any healthy node, since faults may leave a partition with none for long.
-func (r *rig) awaitOwner(topic string, partition int32) *member {
-	for deadline := time.Now().Add(ownerPatience); time.Now().Before(deadline); time.Sleep(pulseInterval) {
-		if m := r.ownerOf(topic, partition); m != nil {
-			return m
-		}
-	}
-	if len(r.healthy()) == 0 {
-		r.add(1) // all have crashed
-	}
-	return r.healthy()[0]
 }

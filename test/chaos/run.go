@@ -38,7 +38,7 @@ func withRig(ctx context.Context, load Load, cluster Cluster, use func(*rig) err
 	if cluster.Nodes < leastNodes {
 		return fmt.Errorf("some faults need %d nodes; give --nodes as many or more", leastNodes)
 	}
-	s, err := beginSession(load, cluster.MemoryBytes)
+	s, err := beginSession(load, cluster.MemoryBytes, cluster.lacks()...)
 	if err != nil {
 		return err
 	}
@@ -53,13 +53,12 @@ func withRig(ctx context.Context, load Load, cluster Cluster, use func(*rig) err
 // nodes and verifies its bucket. If ctx ends, only the breaking is cut short. The error is about
 // the run itself; what the cluster did is in the history.
 func Run(ctx context.Context, load Load, cluster Cluster, plan Plan, progress io.Writer) error {
-	deck, err := plan.deck()
-	if err != nil {
+	if err := plan.check(); err != nil {
 		return err
 	}
 	return withRig(ctx, load, cluster, func(r *rig) error {
 		err := r.run(ctx, load, func() {
-			r.breakThings(ctx, deck, load.Duration, plan.Rest, progress)
+			r.breakThings(ctx, plan, load.Duration, progress)
 			fmt.Fprintln(progress, "no more faults; waiting for the clients to finish")
 		})
 		if err != nil {
@@ -107,7 +106,7 @@ func (o Outside) targets() (targets []target) {
 
 // lacks is what a run on this cluster must do without.
 func (o Outside) lacks() []history.Means {
-	lacks := []history.Means{history.OwnFaults, history.Audit}
+	lacks := []history.Means{history.OwnFaults, history.Audit, history.Crews, history.SmallLanes}
 	if len(o.HTTP) == 0 {
 		return append(lacks, history.Metrics)
 	} else if o.MemoryBytes == 0 {

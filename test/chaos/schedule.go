@@ -30,8 +30,10 @@ const (
 	idleLead                 = 1500 * time.Millisecond
 	// struckEvents is how many of a writer's last acks are then read by way of every healthy node.
 	struckEvents = 2
-	// scheduleStream is a stream of draws that no producer has.
-	scheduleStream = 1 << 40
+	// crewShare is how many episodes are followed by one of the crews'.
+	crewShare = 0.4
+	// These are streams of draws that no producer has.
+	scheduleStream, crewStream = 1 << 40, 1 << 41
 )
 
 // An episode is one bit of trouble, from a sound cluster to a sound cluster. Pauses may run on
@@ -60,25 +62,28 @@ var episodes = []episode{
 	{"die with puts on their way", 2, (*turn).dieWithLatePuts},
 	{"grow and shrink", 2, (*turn).growAndShrink},
 	{"down to one node", 1, func(t *turn) { t.shrinkTo(1, pastRefusal) }},
-	{"two nodes until lanes merge", 1, func(t *turn) { t.shrinkTo(2, between(t.random, mergesBegin, mergesBegin+5*time.Second)) }},
+	{"two nodes until lanes merge", 1, func(t *turn) {
+		t.surge() // or there might be one lane already
+		t.shrinkTo(2, between(t.random, mergesBegin, mergesBegin+5*time.Second))
+	}},
 	{"replace all", 1, (*turn).replaceAll},
 	{"cut between nodes", 4, func(t *turn) { t.endure(t.cutPeers(oneOf(t.random, fullCut, oneWayCut, partialCut), t.random)) }},
 	{"isolate the instant after an ack", 2, func(t *turn) {
 		t.endure(t.strike(func(m *member) func() { return t.isolate(m, anyCut(t.random)) }))
 	}},
 	{"cut from clients", 1, (*turn).cutClients},
-	{longClientCut, 1, (*turn).cutClientsForLong},
+	{longClientCut, 1, func(t *turn) { t.cutForLong(t.settledOwner()) }},
 	{"cut from the store", 3, func(t *turn) { t.outage(t.owner(), pastRefusal) }},
 	{"one node's store is unwell", 2, func(t *turn) { t.endure(t.troubleStore(t.owner())) }},
 	{noSegments, 2, (*turn).blockSegments},
-	{"slow node", 3, (*turn).slowNode},
+	{"slow node", 3, func(t *turn) { t.slow(t.owner()) }},
 	{"the store fails by size or key", 3, (*turn).failBySizeOrKey},
 	{memberDies, 1, (*turn).killClassicMember},
 	{"a server-side member dies in churn", 1, (*turn).killServerSideMember},
 	{noDeletes.name, 1, func(t *turn) { t.failChore(noDeletes, pastRetention) }},
 	{noPacks.name, 1, func(t *turn) { t.failChore(noPacks, withoutPacks) }},
 	{noCheckpoints.name, 1, func(t *turn) { t.failChore(noCheckpoints, pastRetention) }},
-	{"overload", 1, (*turn).overload},
+	{"overload", 1, func(t *turn) { t.overload(t.awaitOwner(floodTopic, 0)) }},
 	{storeOutage, 1, func(t *turn) { t.outage(nil, between(t.random, pastRefusal, zombieSleep)) }},
 	{storeRestart, 1, (*turn).restartStore},
 }
@@ -161,10 +166,23 @@ func (t *turn) killAndReplace() {
 // strike fails a writer as soon as it has acknowledged, and times how long its last events are out of reach.
 func (t *turn) strike(fault func(*member) func()) (end func()) {
 	m := t.owner()
-	ctx, cancel := context.WithTimeout(t.life, probePatience)
-	defer cancel()
-	acks := t.knock(ctx, m.target(), mainPartitions)
-	heal := fault(m)
+	return t.strikeAfter(m, t.partitionsOf(m), func() func() { return fault(m) })
+}
+
+// partitionsOf are those that a node says it owns, in any order. If it names none, they are all.
+func (t *turn) partitionsOf(m *member) []int32 {
+	owned := partitionsOwned(t.routesBy(m, history.Main), m.kafkaProxy.Address)
+	if len(owned) == 0 {
+		return somePartitions(mainPartitions)
+	}
+	rand.Shuffle(len(owned), func(i, j int) { owned[i], owned[j] = owned[j], owned[i] })
+	return owned
+}
+
+// strikeAfter is a strike that follows one node's acks for some partitions, whoever owns them.
+func (t *turn) strikeAfter(m *member, partitions []int32, fault func() func()) (end func()) {
+	acks := t.knock(t.life, m.target(), partitions)
+	heal := fault()
 	for _, a := range acks[:min(len(acks), struckEvents)] {
 		for _, entry := range t.healthyTargets() {
 			t.probes.Go(func() { t.timeUntilReadable(entry, a) })
@@ -196,15 +214,20 @@ func (t *turn) failAllButOne() {
 	t.endure(t.strike(func(writer *member) func() {
 		others := slices.DeleteFunc(t.healthy(), func(m *member) bool { return m == writer })
 		t.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-		victims, ends := append(others[min(1, len(others)):], writer), make([]func(), len(others)+1)
-		var striking sync.WaitGroup
-		for i, m := range victims {
-			fault := oneOf(t.random, t.sigkill, t.sigstop)
-			striking.Go(func() { ends[i] = fault(m) })
-		}
-		striking.Wait()
-		return func() { together(ends[:len(victims)], func(end func()) { end() }) }
+		return t.failTogether(append(others[min(1, len(others)):], writer))
 	}))
+}
+
+// failTogether kills or freezes each of some nodes, all at once.
+func (t *turn) failTogether(victims []*member) (end func()) {
+	ends := make([]func(), len(victims))
+	var striking sync.WaitGroup
+	for i, m := range victims {
+		fault := oneOf(t.random, t.sigkill, t.sigstop)
+		striking.Go(func() { ends[i] = fault(m) })
+	}
+	striking.Wait()
+	return func() { together(ends, func(end func()) { end() }) }
 }
 
 // stutter pauses a node for about as long as others take to give up on it, so that it wakes in mid-takeover.
@@ -249,9 +272,10 @@ func (t *turn) dieWithLatePuts() {
 	t.endure(restart)
 }
 
-// growAndShrink has more nodes than lanes for long enough that partitions move, and fails an owner at about that time.
+// growAndShrink has more nodes and more load for long enough that partitions move, and fails an owner at about that time.
 func (t *turn) growAndShrink() {
 	const extra = 3
+	t.surge()
 	t.add(extra)
 	sleep(t.ctx, between(t.random, movesBegin, movesBegin+2*time.Second))
 	t.endure(oneOf(t.random, t.sigkill, t.sigstop)(t.owner()))

@@ -95,12 +95,12 @@ func (s *security) settings(client clients.Client) clients.Settings {
 	return client.WithPassword(s.ca.File, auth.ScramSHA512, secureUser, s.password)
 }
 
-func (s *security) metricsURL(address string) string {
-	metrics := url.URL{Scheme: "http", Host: address, Path: "/metrics"}
+func (s *security) httpURL(address, path string) string {
+	page := url.URL{Scheme: "http", Host: address, Path: path}
 	if s != nil {
-		metrics.User = url.UserPassword(secureUser, s.password)
+		page.User = url.UserPassword(secureUser, s.password)
 	}
-	return metrics.String()
+	return page.String()
 }
 
 // logIn authenticates a probe's connection.

@@ -59,6 +59,8 @@ type session struct {
 	producers atomic.Uint32
 	takeovers atomic.Int64
 	starved   highest // the longest delay by the machine, in nanoseconds
+	// surging is when the latest surge ends, on the history's clock.
+	surging highest
 	// hiding counts the faults in force of which [history.Entry.HidesReaders] holds.
 	hiding atomic.Int32
 	// idle stops all writing, so that faults also meet lanes with nothing in flight.
@@ -164,6 +166,11 @@ func (m mortal) Close() error {
 	m.forget()
 	return m.Conn.Close()
 }
+
+// restlessly is for clients whose maps are to change with requests in flight.
+var restlessly = kgo.MetadataMaxAge(restlessAge)
+
+const restlessAge = 200 * time.Millisecond
 
 // patiently is for clients that ask for things which take several round trips to the store.
 var patiently = kgo.RequestTimeoutOverhead(10 * time.Second)

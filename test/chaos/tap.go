@@ -18,7 +18,7 @@ const ownClientPrefix = "chaos-"
 
 func isOwn(client string) bool     { return strings.HasPrefix(client, ownClientPrefix) }
 func isForeign(client string) bool { return !isOwn(client) }
-func isProbe(client string) bool   { return client == probeClientID }
+func isProbe(client string) bool   { return strings.HasPrefix(client, probeClientPrefix) }
 
 // A tap records what clients hide from their applications: the error codes that appends get, where
 // batches begin and end, and each attempt at a commit. It wraps the client's end of a connection.

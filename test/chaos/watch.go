@@ -58,7 +58,7 @@ func (s *session) watchNode(ctx context.Context, t target) {
 
 // metricsOf finds none on a node that does not answer in full.
 func (s *session) metricsOf(ctx context.Context, t target) map[string]*dto.MetricFamily {
-	_, text := request(ctx, http.MethodGet, s.security.metricsURL(t.http))
+	_, text := request(ctx, http.MethodGet, s.security.httpURL(t.http, "/metrics"))
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(strings.NewReader(text))
 	if err != nil {

@@ -3,41 +3,57 @@ package chaos
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math/rand/v2"
 	"net"
 	"strconv"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/test/chaos/history"
 )
 
 const (
 	sizeBytes      = 4
 	maxFrameBytes  = 256 << 20
 	probeFetchSize = 64 << 10
-	// probeClientID marks the connections of probes, as ownClientPrefix does all of this package's.
-	probeClientID = ownClientPrefix + "probe"
+	// probeClientPrefix marks the connections of probes, as ownClientPrefix does all of this package's.
+	probeClientPrefix = ownClientPrefix + "probe-"
 )
+
+// newProbeID makes a probe a client of its own, with a map of its own.
+func newProbeID() string { return fmt.Sprint(probeClientPrefix, rand.Uint32()) }
+
+// connect returns a connection that has logged in, and is closed when ctx ends.
+func (s *session) connect(ctx context.Context, address string, watches func(client string) bool) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	tapped := s.tap(s.security.encrypt(conn), address, watches)
+	return tapped, s.security.logIn(ctx, tapped)
+}
 
 // exchange sends requests down a fresh connection, all at once, and hands over each answer as it
 // comes. Unlike a client it never retries or goes elsewhere, so it hears what that node has to say.
 func (s *session) exchange(ctx context.Context, address string, answered func(kmsg.Response), requests ...kmsg.Request) error {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return s.exchangeAs(ctx, newProbeID(), address, answered, requests...)
+}
+
+func (s *session) exchangeAs(ctx context.Context, client, address string, answered func(kmsg.Response), requests ...kmsg.Request) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	tapped, err := s.connect(ctx, address, isProbe)
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	tapped := s.tap(s.security.encrypt(conn), address, isProbe)
-	if err := s.security.logIn(ctx, tapped); err != nil {
-		return err
-	}
-	formatter := kmsg.NewRequestFormatter(kmsg.FormatterClientID(probeClientID))
+	formatter := kmsg.NewRequestFormatter(kmsg.FormatterClientID(client))
 	for i, request := range requests {
 		if _, err := tapped.Write(formatter.AppendRequest(nil, request, int32(i))); err != nil {
 			return err
@@ -107,8 +123,41 @@ func listOffsetsRequest(topic string, partitions int32, end int64) *kmsg.ListOff
 	return &kmsg.ListOffsetsRequest{Version: 7, ReplicaID: -1, Topics: []kmsg.ListOffsetsRequestTopic{asked}}
 }
 
+// produceRequest appends to the main topic.
+func (s *session) produceRequest(timeout time.Duration, batches ...kmsg.ProduceRequestTopicPartition) *kmsg.ProduceRequest {
+	topic := kmsg.ProduceRequestTopic{Topic: s.nameOf(history.Main), Partitions: batches}
+	return &kmsg.ProduceRequest{Version: 12, Acks: -1, TimeoutMillis: int32(timeout.Milliseconds()), Topics: []kmsg.ProduceRequestTopic{topic}}
+}
+
+// appendTo is a request with a series' next event for each of some partitions.
+func (s *session) appendTo(partitions []int32, events *series) (_ *kmsg.ProduceRequest, sent map[int32]history.EventID) {
+	sent = map[int32]history.EventID{}
+	var batches []kmsg.ProduceRequestTopicPartition
+	for _, p := range partitions {
+		id, record := events.next(history.Main)
+		sent[p], batches = id, append(batches, kmsg.ProduceRequestTopicPartition{Partition: p, Records: batchOf(record)})
+	}
+	return s.produceRequest(probePatience, batches...), sent
+}
+
+func appended(response kmsg.Response) (partitions []kmsg.ProduceResponseTopicPartition) {
+	for _, topic := range response.(*kmsg.ProduceResponse).Topics {
+		partitions = append(partitions, topic.Partitions...)
+	}
+	return partitions
+}
+
+// A producerStamp is what makes a batch idempotent.
+type producerStamp struct {
+	id       int64
+	epoch    int16
+	sequence int32
+}
+
 // batchOf is a batch of one event, with no producer id.
-func batchOf(event *kgo.Record) []byte {
+func batchOf(event *kgo.Record) []byte { return producerStamp{-1, -1, -1}.batchOf(event) }
+
+func (p producerStamp) batchOf(event *kgo.Record) []byte {
 	const lengthEnd, checksumAt, checksumEnd = 12, 17, 21
 	record := kmsg.Record{Key: event.Key, Value: event.Value}
 	for _, header := range event.Headers {
@@ -116,7 +165,7 @@ func batchOf(event *kgo.Record) []byte {
 	}
 	record.Length = int32(len(record.AppendTo(nil)) - 1) // less the length itself, which is one byte while 0
 	batch := kmsg.RecordBatch{
-		PartitionLeaderEpoch: -1, Magic: 2, ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1,
+		PartitionLeaderEpoch: -1, Magic: 2, ProducerID: p.id, ProducerEpoch: p.epoch, FirstSequence: p.sequence,
 		FirstTimestamp: event.Timestamp.UnixMilli(), MaxTimestamp: event.Timestamp.UnixMilli(),
 		NumRecords: 1, Records: record.AppendTo(nil),
 	}
@@ -133,25 +182,6 @@ func recordsIn(batches []byte, from int64) ([]*kgo.Record, error) {
 	decoded, _ := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: from},
 		&kmsg.FetchResponseTopicPartition{RecordBatches: batches}, decompressor, nil)
 	return decoded.Records, decoded.Err
-}
-
-// leaders asks one node for the address of each partition's owner. It is empty where there is none.
-func (s *session) leaders(ctx context.Context, address, topic string) ([]string, error) {
-	response, err := ask[*kmsg.MetadataResponse](ctx, s, address, metadataRequest(topic))
-	if err != nil {
-		return nil, err
-	} else if len(response.Topics) != 1 {
-		return nil, errors.New("metadata about other topics")
-	}
-	addresses := map[int32]string{}
-	for _, broker := range response.Brokers {
-		addresses[broker.NodeID] = hostPort(broker.Host, broker.Port)
-	}
-	leaders := make([]string, len(response.Topics[0].Partitions))
-	for _, p := range response.Topics[0].Partitions {
-		leaders[p.Partition] = addresses[p.Leader]
-	}
-	return leaders, kerr.ErrorForCode(response.Topics[0].ErrorCode)
 }
 
 func hostPort(host string, port int32) string { return net.JoinHostPort(host, strconv.Itoa(int(port))) }

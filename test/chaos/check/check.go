@@ -26,6 +26,8 @@ type checker struct {
 	drained    map[string]bool
 	lastDrop   map[string]history.Entry // by group
 	mortals    mortals
+	// owners has an entry for each event that a probe appended in an outage. It is empty until one is named.
+	owners map[history.EventID]string
 
 	loaded      bool
 	lacks       []history.Means
@@ -41,6 +43,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 		report: newReport(), producers: map[uint32][]event{}, partitions: map[partitionKey]*partition{},
 		readers: map[string]map[partitionKey]position{}, groups: map[groupKey]*groupPartition{},
 		drained: map[string]bool{}, lastDrop: map[string]history.Entry{}, mortals: mortals{lives: map[string]history.Entry{}},
+		owners: map[history.EventID]string{},
 	}
 	for e, err := range entries {
 		if err != nil {
@@ -71,6 +74,10 @@ func (c *checker) take(e history.Entry) {
 		c.ackInferred(e)
 	case history.Acked:
 		c.acked(e)
+	case history.Routed:
+		c.routed(e)
+	case history.CaughtUp:
+		c.caughtUp(e)
 	case history.Refused:
 		c.refused(e)
 	case history.Read, history.Audited:
@@ -115,6 +122,9 @@ func (c *checker) takeNews(e history.Entry) {
 		}
 	case history.Moved:
 		c.report.Moves += e.Value
+		c.met(PartitionsMove, true)
+	case history.Shaped:
+		c.shaped(e)
 	case history.Readable, history.Stopped:
 		c.timed = append(c.timed, e)
 	case history.Rerouted:

@@ -16,6 +16,9 @@ import (
 // a, b and c are one producer's events, of which b and c were one append. x is another's, and was never acknowledged.
 var a, b, c, x, old = history.NewEventID(1, 0), history.NewEventID(1, 1), history.NewEventID(1, 2), history.NewEventID(2, 0), history.NewEventID(3, 0)
 
+// plain and plainer are a producer's that has no idempotence.
+var plain, plainer = history.NewEventID(history.PlainProducer|4, 0), history.NewEventID(history.PlainProducer|4, 1)
+
 func s(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 
 // A story is a history whose entries have names, so that a test can doctor it.
@@ -40,8 +43,17 @@ func soundStory() story {
 		"ack b":  {Kind: history.Acked, At: s(2.1), Topic: history.Main, Event: b, Offset: 1},
 		"ack c":  {Kind: history.Acked, At: s(2.2), Topic: history.Main, Event: c, Offset: 2},
 
+		"send plain":    {Kind: history.Sent, At: s(1.5), Topic: history.Main, Event: plain},
+		"send plainer":  {Kind: history.Sent, At: s(1.6), Topic: history.Main, Event: plainer},
+		"audited plain": {Kind: history.Audited, At: s(201.1), Topic: history.Main, Partition: 9, Events: []history.EventID{plain, plainer}},
+		"audit plain":   {Kind: history.AuditEnd, At: s(202.1), Topic: history.Main, Partition: 9, Offset: 2},
+		"routed":        {Kind: history.Routed, At: s(2.05), Node: "n2", Server: "n1", Event: a},
+		"caught up":     {Kind: history.CaughtUp, Asked: s(4.15), At: s(4.16), Node: "n3", Topic: history.Main, Offset: 2},
+		"shaped":        {Kind: history.Shaped, At: s(2.25), Value: 2, Members: 2},
+		"moved":         {Kind: history.Moved, At: s(2.26), Value: 1},
+
 		"kill":     {Kind: history.Fault, Asked: s(2.3), At: s(2.3), ID: 1, Node: "n1", Effect: history.Down},
-		"readable": {Kind: history.Readable, Asked: s(2.2), At: s(3.9), Node: "n2", Topic: history.Main},
+		"readable": {Kind: history.Readable, Asked: s(2.2), At: s(3.9), Node: "n2", Topic: history.Main, ByMember: true},
 		"takeover": {Kind: history.TookOver, At: s(3.95), Node: "n2", Value: 1},
 		"read a":   {Kind: history.Read, At: s(4.0), Client: "member", Group: "steady", Topic: history.Main, Events: []history.EventID{a}},
 		"read b c": {Kind: history.Read, At: s(4.1), Client: "member", Group: "steady", Topic: history.Main, Offset: 1, Events: []history.EventID{b, c}},
@@ -102,6 +114,17 @@ func (h story) onlyAudited(events ...history.EventID) {
 
 func (h story) audits(events ...history.EventID) {
 	h["audited"].Events, h["audit"].Offset = events, int64(len(events))
+}
+
+// ackInOutageOf has n2 acknowledge x while only one node is without the store, and then name an owner.
+func (h story) ackInOutageOf(storeless, owner string, at float64) {
+	h["outage"].Node, h["send x"].At = storeless, s(at-0.5)
+	h.add(history.Entry{Kind: history.Acked, At: s(at), Node: "n2", Topic: history.Main, Event: x, Offset: 3})
+	if owner != "" {
+		h.add(history.Entry{Kind: history.Routed, At: s(at + 0.1), Node: "n2", Server: owner, Event: x})
+	}
+	h.audits(a, b, c, x)
+	h.drop("drained")
 }
 
 func (h story) judge(t *testing.T) *Report {
@@ -173,6 +196,8 @@ var violations = []struct {
 	{"an event is of another topic", Whole, func(h story) { h.audits(a, b, c, old) }},
 	{"an event is stored twice", Once, func(h story) { h.audits(a, b, c, a) }},
 	{"events change places", Ordered, func(h story) { h.onlyAudited(b, c, a) }},
+	{"an event without idempotence is stored twice", PlainAppends, func(h story) { h["audited plain"].Events[1] = plain }},
+	{"such events change places", PlainAppends, func(h story) { slices.Reverse(h["audited plain"].Events) }},
 	{"half an append is stored", Atomic, func(h story) { h.onlyAudited(a, b) }},
 	{"an append is split", Atomic, func(h story) { h.onlyAudited(a, b, x, c) }},
 
@@ -234,6 +259,16 @@ var violations = []struct {
 	{"an ack is inferred in an outage", NoFalseAcks, func(h story) {
 		h["send x"].At = s(21)
 		h.add(history.Entry{Kind: history.Inferred, At: s(22), Topic: history.Main, Event: x, Offset: -1})
+	}},
+	{"an owner without the store acknowledges", NoFalseAcks, func(h story) { h.ackInOutageOf("n2", "n2", 22) }},
+	{"a node without the store acknowledges, and names no owner", NoFalseAcks, func(h story) { h.ackInOutageOf("n2", "", 22) }},
+	{"a member passes on the ack of an owner without the store", NoFalseAcks, func(h story) { h.ackInOutageOf("n3", "n3", 22) }},
+	{"a node forwards long after it lost the store", Refuses, func(h story) { h.ackInOutageOf("n2", "n3", 27) }},
+	{"a copy passes for current", CopiesKeepUp, func(h story) { h["caught up"].Asked, h["caught up"].At = s(4.3), s(4.31) }},
+	{"it does so on waking, with its link cut", CopiesKeepUp, func(h story) {
+		h["caught up"].Asked, h["caught up"].At = s(4.3), s(9)
+		h.add(history.Entry{Kind: history.Fault, Asked: s(2), At: s(2), ID: 3, Node: "n3", Effect: history.Frozen})
+		h.add(history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 4, Effect: history.PeerCut})
 	}},
 	{"a commit is acknowledged in an outage", NoFalseAcks, func(h story) { h["commit 3"].At, h["committed 3"].At = s(22), s(23) }},
 	{"a producer is out of sequence", RetriableErrors, func(h story) { h["refused"].Code = kerr.OutOfOrderSequenceNumber.Code }},
@@ -320,13 +355,14 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 		h.add(e)
 	}
 	for name, doctor := range map[string]func(story){
-		"an unacknowledged event is stored":         func(h story) { h.audits(a, b, c, x) },
-		"an unacknowledged append is absent":        func(h story) { h.onlyAudited(a) },
-		"an unacknowledged commit lands late":       func(h story) { h.drop("committed 1"); h["resumed"].Offset = 1 },
-		"a commit is fetched as the next is made":   func(h story) { h["resumed"].Asked, h["resumed"].Offset = s(5.25), 1 },
-		"an end is asked for before the last ack":   func(h story) { h["latest"].Asked, h["latest"].Offset = s(2.15), 2 },
-		"an ack from before an outage arrives late": func(h story) { h["ack c"].At = s(22) },
-		"an ack is inferred from the next":          func(h story) { h["ack b"].Kind, h["ack b"].Offset = history.Inferred, -1 },
+		"an unacknowledged event is stored":            func(h story) { h.audits(a, b, c, x) },
+		"an unacknowledged append is absent":           func(h story) { h.onlyAudited(a) },
+		"an unacknowledged commit lands late":          func(h story) { h.drop("committed 1"); h["resumed"].Offset = 1 },
+		"a commit is fetched as the next is made":      func(h story) { h["resumed"].Asked, h["resumed"].Offset = s(5.25), 1 },
+		"an end is asked for before the last ack":      func(h story) { h["latest"].Asked, h["latest"].Offset = s(2.15), 2 },
+		"an ack from before an outage arrives late":    func(h story) { h["ack c"].At = s(22) },
+		"a node that has just lost the store forwards": func(h story) { h.ackInOutageOf("n2", "n3", 22) },
+		"an ack is inferred from the next":             func(h story) { h["ack b"].Kind, h["ack b"].Offset = history.Inferred, -1 },
 		"a member gives up when all nodes die": func(h story) {
 			h["assigned"].At, h["kill"].Node = s(3), ""
 			h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady"})

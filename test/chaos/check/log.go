@@ -139,7 +139,7 @@ func (c *checker) place(e history.Entry, id history.EventID, offset int64) *even
 	case offset < int64(len(p.cells)) && p.cells[offset].event != history.Torn && p.cells[offset].event != id:
 		c.broken(Identical, e.At, "%v@%d held event %v, and now %v (%s)", p, offset, p.cells[offset].event, id, witness())
 	case sent.partition != nil && (sent.partition != p || sent.offset != offset):
-		c.broken(Once, e.At, "event %v is at %v@%d and at %v@%d (%s)", id, sent.partition, sent.offset, p, offset, witness())
+		c.broken(ofProducer(id, Once), e.At, "event %v is at %v@%d and at %v@%d (%s)", id, sent.partition, sent.offset, p, offset, witness())
 		p.fill(offset, id)
 		p.cells[offset].audited = true // one violation is enough
 	default:
@@ -227,9 +227,9 @@ func (c *checker) checkOrder(p *partition) {
 	for offset, cell := range p.cells {
 		if id := cell.event; id != history.Torn {
 			if before := last[id.Producer()]; before > id {
-				c.broken(Ordered, c.event(id).sentAt, "%v@%d holds event %v, after %v", p, offset, id, before)
+				c.broken(ofProducer(id, Ordered), c.event(id).sentAt, "%v@%d holds event %v, after %v", p, offset, id, before)
 			} else {
-				c.kept(Ordered)
+				c.kept(ofProducer(id, Ordered))
 			}
 			last[id.Producer()] = id
 		}

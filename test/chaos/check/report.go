@@ -26,6 +26,7 @@ const (
 	Whole            Promise = "events keep their bytes"
 	Once             Promise = "no event is stored twice"
 	Ordered          Promise = "a producer's events keep their order"
+	PlainAppends     Promise = "without idempotence, no duplicate or disorder of ours"
 	Atomic           Promise = "an append is whole or absent"
 	AtLeastOnce      Promise = "a group receives every event"
 	FromCommit       Promise = "a group resumes at its commit"
@@ -41,6 +42,7 @@ const (
 	DeadMembersGo    Promise = "a dead member's partitions are read again"
 	LiveMembersStay  Promise = "churn drops no live member"
 	ReadableInTime   Promise = "readable within 2 s"
+	CopiesKeepUp     Promise = "no copy passes for current 2 s behind"
 	Refuses          Promise = "refused within 5 s without the store"
 	Unready          Promise = "not ready without the store"
 	Rerouted         Promise = "served within 10 s of a cut from clients"
@@ -55,9 +57,9 @@ const (
 )
 
 var promises = []Promise{
-	Durable, OnlyDurableReads, Dense, Rising, Identical, Whole, Once, Ordered, Atomic, AtLeastOnce, FromCommit, CommitsKept, Fresh,
+	Durable, OnlyDurableReads, Dense, Rising, Identical, Whole, Once, Ordered, PlainAppends, Atomic, AtLeastOnce, FromCommit, CommitsKept, Fresh,
 	Seeks, NothingEarly, NoFalseAcks, RetriableErrors, NoClientErrors, NoReset, NoRebalance, DeadMembersGo,
-	LiveMembersStay, ReadableInTime, Refuses, Unready,
+	LiveMembersStay, ReadableInTime, CopiesKeepUp, Refuses, Unready,
 	Rerouted, GivesWay, StuckUnready, Resumes, ExpiresInTime, StopsCleanly, NoExits, WithinMemory, BucketSound,
 }
 
@@ -77,6 +79,11 @@ type Report struct {
 	Began    time.Time
 	Duration time.Duration
 	Promises map[Promise]*Verdict
+	// Met counts the times that each case came up. Unmet are those that never did, although the run had the means.
+	Met   map[Case]int64
+	Unmet []Case
+	// Shapes counts the seconds for which there were so many owners.
+	Shapes map[int64]int
 
 	Sent, Acked, Read int64
 	Faults            map[string]int
@@ -92,7 +99,7 @@ type Report struct {
 }
 
 func newReport() *Report {
-	r := &Report{Promises: map[Promise]*Verdict{}, Faults: map[string]int{}}
+	r := &Report{Promises: map[Promise]*Verdict{}, Faults: map[string]int{}, Met: map[Case]int64{}, Shapes: map[int64]int{}}
 	for _, p := range promises {
 		r.Promises[p] = &Verdict{}
 	}
@@ -116,6 +123,14 @@ func (r *Report) Write(w io.Writer) {
 	fmt.Fprintf(w, "%s: %v, %d events sent, %d acknowledged, %d read, %d takeovers, %d moves\n",
 		r.Name, r.Duration.Round(time.Second), r.Sent, r.Acked, r.Read, r.Takeovers, r.Moves)
 	fmt.Fprintf(w, "faults: %s\n", strings.Join(faults, ", "))
+	var shapes []string
+	for _, owners := range slices.Sorted(maps.Keys(r.Shapes)) {
+		shapes = append(shapes, fmt.Sprintf("%d for %d s", owners, r.Shapes[owners]))
+	}
+	fmt.Fprintf(w, "owners: %s\n", strings.Join(shapes, ", "))
+	for _, what := range cases {
+		fmt.Fprintf(w, "%s: %d times\n", what, r.Met[what])
+	}
 	fmt.Fprintf(w, "a dead member's partitions were read again at most %v after its session\n", r.SlowestInherited.Round(time.Millisecond))
 	fmt.Fprintf(w, "a node's partitions were served again at most %v after its clients were cut off or its segments stopped landing\n", r.SlowestRerouted.Round(time.Millisecond))
 	fmt.Fprintf(w, "longest wait for an ack %v, slowest to be readable %v, most memory %d MiB, expiry seen: %v\n\n",

@@ -34,7 +34,11 @@ func (c *checker) checkAck(e history.Entry, sent *event) {
 
 // checkAcknowledgedInOutage sets an ack aside if its request was made in an outage that may still last.
 func (c *checker) checkAcknowledgedInOutage(e history.Entry, asked time.Duration) {
-	if slices.ContainsFunc(c.conditions.outages, func(f *fault) bool { return f.strikes(e.Node) && f.inner.from <= asked }) {
+	probed := e.Node != "" && e.Kind == history.Acked // and so perhaps forwarded to a node that is in one
+	if slices.ContainsFunc(c.conditions.outages, func(f *fault) bool { return (probed || f.strikes(e.Node)) && f.inner.from <= asked }) {
+		if probed {
+			c.owners[e.Event] = ""
+		}
 		e.Kind, e.Asked = ackedInOutage, asked
 		c.timed = append(c.timed, e)
 	}
@@ -47,8 +51,9 @@ func (c *checker) checkTimes() {
 	for _, e := range c.timed {
 		switch during := (span{e.Asked, e.At}); e.Kind {
 		case ackedInOutage:
-			c.expect(NoFalseAcks, !c.conditions.storeless(e.Node, during), e.At,
-				"%s%s got an ack for %s%s/%d, asked for and given while the store was out of reach", e.Client, e.Node, e.Group, e.Topic, e.Partition)
+			c.checkAckInOutage(e)
+		case history.CaughtUp:
+			c.checkCaughtUp(e)
 		case history.Acked:
 			c.within(Resumes, span{c.conditions.boundedSince(during), e.At}, resumeBound, e, "the ack of event "+e.Event.String())
 		case history.Earliest:
@@ -92,6 +97,7 @@ func (c *checker) checkReadable(e history.Entry) {
 	case e.Direct > 0 && e.Direct < e.At && c.conditions.any(during, func(f *fault) bool { return f.hidesReaders && slices.Contains(e.Named, f.node) }):
 		e.At, e.Server = e.Direct, e.Node
 	}
+	c.met(ReadFromCopy, e.ByMember && e.At-e.Asked <= readableBound)
 	c.report.SlowestReadable = max(c.report.SlowestReadable, e.At-e.Asked)
 	c.within(ReadableInTime, span{e.Asked, e.At}, readableBound, e, "reading "+partitionKey{e.Topic, e.Partition}.String())
 }

@@ -18,6 +18,18 @@ func TestAPromiseThatWasNotPutToTheTestFailsTheRun(t *testing.T) {
 	}
 }
 
+func TestARunInWhichNothingIsForwardedOrReadFromACopyFails(t *testing.T) {
+	h := soundStory()
+	h["routed"].Server, h["readable"].ByMember = "n2", false
+	if report := h.judge(t); report.Err() == nil || !slices.Equal(report.Unmet, []Case{Forwarded, ReadFromCopy}) {
+		t.Errorf("only owners served, and yet:\n%s", text(report))
+	}
+	h["began"].Lacks = []history.Means{history.Crews}
+	if err := h.judge(t).Err(); err != nil {
+		t.Errorf("without crews: %v", err)
+	}
+}
+
 func TestARunIsExcusedOnlyWhatItDeclaredAsItBegan(t *testing.T) {
 	h := soundStory()
 	h["began"].Lacks = []history.Means{history.OwnFaults, history.Audit}
@@ -25,7 +37,7 @@ func TestARunIsExcusedOnlyWhatItDeclaredAsItBegan(t *testing.T) {
 	if report := h.judge(t); !slices.Equal(report.Untested(), []Promise{Seeks}) {
 		t.Errorf("the audit that was added made no seek, and yet:\n%s", text(report))
 	}
-	h.drop("audited", "audit")
+	h.drop("audited", "audit", "audit plain")
 	if err := h.judge(t).Err(); err != nil {
 		t.Errorf("before its audit: %v", err)
 	}

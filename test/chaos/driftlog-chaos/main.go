@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"driftlog/internal/cli"
+	"driftlog/internal/cluster"
 	"driftlog/internal/localstore"
 	"driftlog/test/chaos"
 	"driftlog/test/chaos/check"
@@ -34,9 +35,9 @@ keeps the bucket. Ctrl-C ends the faults early, and goes on to the audit.`,
 		Example: "  driftlog-chaos --duration 2m\n  driftlog-chaos --seed 7 --duration 1h --clients java,librdkafka",
 		Args:    cobra.NoArgs,
 	}
-	load, cluster := addTimedLoadFlags(cmd), addClusterFlags(cmd, 256<<20)
+	load, cluster := addTimedLoadFlags(cmd), addClusterFlags(cmd, 256<<20, chaos.LaneLoad)
 	cmd.Flags().BoolVar(&cluster.Secure, "secure", false, "use TLS, SCRAM and ACLs for every client and probe")
-	cmd.Flags().IntVar(&cluster.Zones, "zones", 0, "deal the nodes into so many zones and put the readers in one, so that most reads go through relays")
+	cmd.Flags().IntVar(&cluster.Zones, "zones", 0, "deal the nodes into so many zones and put the readers in one")
 	var plan chaos.Plan
 	cmd.Flags().StringSliceVar(&plan.Only, "only", nil, "deal only the episodes with these names, once the opening has put every promise to the test")
 	cmd.Flags().DurationVar(&plan.Rest, "rest", 500*time.Millisecond, "the average time between one episode of faults and the next")
@@ -69,7 +70,7 @@ target. docs/failover.md explains the report.`,
 		Args:    cobra.NoArgs,
 	}
 	var benchmark chaos.Benchmark
-	load, cluster, flags := addLoadFlags(cmd, 10_000), addClusterFlags(cmd, 1<<30), cmd.Flags()
+	load, cluster, flags := addLoadFlags(cmd, 10_000), addClusterFlags(cmd, 1<<30, cluster.DefaultLaneLoad), cmd.Flags()
 	flags.IntVar(&benchmark.Repeats, "repeats", 10, "how many times to try each")
 	flags.StringSliceVar(&benchmark.Only, "only", nil, "some of "+strings.Join(chaos.TrialNames(), ", "))
 	flags.BoolVar(&benchmark.Stock, "stock", false, "run each client with its stock settings too")
@@ -127,7 +128,7 @@ func checkCommand(out *cli.Printer) *cobra.Command {
 
 func addTimedLoadFlags(cmd *cobra.Command) *chaos.Load {
 	load := addLoadFlags(cmd, 1500)
-	cmd.Flags().DurationVar(&load.Duration, "duration", 10*time.Minute, "how long the faults go on, not counting the opening that puts every promise to the test")
+	cmd.Flags().DurationVar(&load.Duration, "duration", 10*time.Minute, "how long the faults go on, not counting the opening that puts every promise to the test, or the crews' episodes")
 	return load
 }
 
@@ -141,10 +142,11 @@ func addLoadFlags(cmd *cobra.Command, rate float64) *chaos.Load {
 	return load
 }
 
-func addClusterFlags(cmd *cobra.Command, memoryBytes int64) *chaos.Cluster {
-	cluster, flags := &chaos.Cluster{MemoryBytes: memoryBytes, Latency: localstore.DefaultLatency}, cmd.Flags()
+func addClusterFlags(cmd *cobra.Command, memoryBytes, laneLoadBytes int64) *chaos.Cluster {
+	cluster, flags := &chaos.Cluster{MemoryBytes: memoryBytes, LaneLoadBytes: laneLoadBytes, Latency: localstore.DefaultLatency}, cmd.Flags()
 	flags.IntVar(&cluster.Nodes, "nodes", 5, "how many nodes run, as a rule")
 	flags.Var((*cli.ByteSize)(&cluster.MemoryBytes), "memory", "each node's --memory")
+	flags.Var((*cli.ByteSize)(&cluster.LaneLoadBytes), "lane-load", "the load a second that is worth a lane; 0 for a lane a node, and so no crews")
 	flags.Var(&cluster.Latency, "latency", "of the store; the time bounds are promised for the default")
 	flags.StringVar(&cluster.Binary, "binary", "", "the driftlog program to test (default: the one beside this program)")
 	flags.StringVar(&cluster.OlderBinary, "older-binary", "", "an earlier release, which the first nodes run, and a third of later ones")

@@ -42,6 +42,9 @@ type EventID uint64
 // Torn stands for bytes that no producer made.
 const Torn EventID = 0
 
+// PlainProducer marks the number of a producer that has no idempotence, one connection, and no retries.
+const PlainProducer = 1 << 30
+
 // NewEventID names a producer's n-th event, from 0. Producers count from 1.
 func NewEventID(producer, n uint32) EventID { return EventID(producer)<<32 | EventID(n) }
 
@@ -58,6 +61,7 @@ const (
 	Batched  Kind = "batched"  // Events went over the wire as one append
 	Acked    Kind = "acked"    // Event is at Offset
 	Inferred Kind = "inferred" // Event is in Partition, says a client that had only its successor acknowledged
+	Routed   Kind = "routed"   // right after its ack of Event, Node said that Server owns the partition
 	Refused  Kind = "refused"  // an append got Code
 	Read     Kind = "read"     // Events are at Offset and on; Client is set if it reads in order
 	Assigned Kind = "assigned" // Client was given partitions of Group, and may start elsewhere
@@ -77,6 +81,7 @@ const (
 	Earliest   Kind = "earliest"     // the partition was said to start at Offset
 	EpochEnd   Kind = "epoch-end"    // the leader epoch of the event at offset Value was said to end at Offset
 	OutOfRange Kind = "out-of-range" // a fetch at Offset was told so
+	CaughtUp   Kind = "caught-up"    // Node, which is not the owner, told a fetch that nothing is at Offset yet
 	NoTopic    Kind = "no-topic"     // Topic, which was made and not deleted, was called unknown
 	StaleID    Kind = "stale-id"     // Metadata gave the id of Topic, a life that had ended seconds before
 	Rerouted   Kind = "rerouted"     // a new client that cannot reach Node got no ack for Value partitions; Text is set if it was sent there
@@ -92,6 +97,7 @@ const (
 	Sampled  Kind = "sampled"  // Node's /readyz gave Code, and Value bytes were resident
 	TookOver Kind = "takeover" // Node took Value lanes
 	Moved    Kind = "moved"    // Node moved Value partitions between lanes
+	Shaped   Kind = "shaped"   // a client's map had Value owners, and so many Members of one's crew
 	Stopped  Kind = "stopped"  // Node ended on SIGTERM; Text is set unless with status 0
 	Exited   Kind = "exited"   // Node ended unasked
 	Starved  Kind = "starved"  // the machine held Text back for Value nanoseconds
@@ -133,6 +139,8 @@ type Means string
 const (
 	OwnFaults   Means = "faults of its own"
 	Audit       Means = "an audit" // which may be added later
+	Crews       Means = "crews"
+	SmallLanes  Means = "a small --lane-load"
 	Metrics     Means = "the nodes' metrics"
 	MemoryLimit Means = "the nodes' --memory"
 )
@@ -170,6 +178,9 @@ type Entry struct {
 	// Named has the nodes to which Metadata sent its readers, while ReadableBound lasted.
 	Named []string `json:"named,omitempty"`
 	// Server is the node that answered in the end, where Node only led to it.
-	Server string  `json:"server,omitempty"`
-	Lacks  []Means `json:"lacks,omitempty"`
+	Server string `json:"server,omitempty"`
+	// ByMember says that Server was not the owner.
+	ByMember bool    `json:"by_member,omitempty"`
+	Members  int     `json:"members,omitempty"`
+	Lacks    []Means `json:"lacks,omitempty"`
 }

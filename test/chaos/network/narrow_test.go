@@ -29,3 +29,22 @@ func TestANarrowPartysConnectionsShareItsBandwidthUntilItIsWidened(t *testing.T)
 		}
 	})
 }
+
+func TestADragHoldsOnlyItsOwnPathUntilItIsMended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var n Network
+		took := func(path Path) time.Duration {
+			began := time.Now()
+			n.drag(t.Context(), path, chunk{make([]byte, chunkBytes), began})
+			return time.Since(began)
+		}
+		mend := n.Slow(Drag{Delay: time.Second}, Path{"a", "b"})
+		if slow, back := took(Path{"a", "b"}), took(Path{"b", "a"}); slow != time.Second || back != 0 {
+			t.Errorf("a chunk took %v one way, and %v the other", slow, back)
+		}
+		time.AfterFunc(time.Millisecond, mend)
+		if got := took(Path{"a", "b"}); got != time.Millisecond {
+			t.Errorf("a chunk waited %v on a path that was mended", got)
+		}
+	})
+}

@@ -30,6 +30,8 @@ type Network struct {
 	changed chan struct{}
 
 	narrow sync.Map // a *link for each party that has little bandwidth
+	drags  sync.Map // a *drag for each slow Path
+	flows  sync.Map // the set of every *flow
 }
 
 // Cut cuts paths until Heal.
@@ -73,13 +75,6 @@ func (n *Network) await(ctx context.Context, wanted func(map[Path]Cut) bool) boo
 			return false
 		case <-changed:
 		}
-	}
-}
-
-func (n *Network) hold(path Path) hold {
-	return func(ctx context.Context, c chunk) {
-		n.await(ctx, func(cuts map[Path]Cut) bool { return cuts[path] == "" })
-		n.squeeze(ctx, path, len(c.bytes))
 	}
 }
 
@@ -133,5 +128,5 @@ func (n *Network) serve(ctx context.Context, caller net.Conn, proxy Proxy) {
 	if proxy.Wrap != nil {
 		near, callee = proxy.Wrap(caller, callee)
 	}
-	relay(ctx, near, callee, n.hold(forth), n.hold(back))
+	relay(ctx, near, callee, n.hold(ctx, forth, near), n.hold(ctx, back, callee))
 }

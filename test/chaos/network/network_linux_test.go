@@ -4,7 +4,9 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"testing"
+	"time"
 )
 
 // connect returns both ends of a connection from Clients to "node", through a proxy.
@@ -49,6 +51,36 @@ func TestAResetEndsOpenConnections(t *testing.T) {
 	n.Cut(Reset, Path{"node", Clients})
 	if _, err := caller.Read(make([]byte, 1)); err == nil {
 		t.Error("the connection lives")
+	}
+}
+
+func TestAStrandedConnectionEndsForItsSenderAndIsDeliveredAfterTheNext(t *testing.T) {
+	var n Network
+	old, oldCallee := connect(t, &n)
+	must(old.Write([]byte("x")))
+	must(io.ReadFull(oldCallee, make([]byte, 1)))
+	var f *flow
+	for key := range n.flows.Range {
+		if key.(*flow).path.From == Clients {
+			f = key.(*flow)
+		}
+	}
+	stranded := make(chan func())
+	go func() { stranded <- n.Strand(f.path, time.Second) }()
+	for f.stranded.Load() == nil {
+		runtime.Gosched()
+	}
+	must(old.Write([]byte("late")))
+	deliver := <-stranded
+	if _, err := old.Read(make([]byte, 1)); err == nil {
+		t.Error("the sender's connection lives")
+	}
+	next, nextCallee := connect(t, &n)
+	must(next.Write([]byte("x")))
+	must(io.ReadFull(nextCallee, make([]byte, 1)))
+	deliver()
+	if got := string(must(io.ReadAll(oldCallee))); got != "late" {
+		t.Errorf("in the end the node got %q", got)
 	}
 }
 
