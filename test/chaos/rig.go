@@ -84,7 +84,7 @@ type member struct {
 func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *rig, err error) {
 	r = &rig{session: s, config: config, spoiled: storeFaults{inForce: map[string][]*localstore.Faults{}}}
 	r.life, r.fail = context.WithCancelCause(context.WithoutCancel(ctx))
-	s.targets = r.listTargets
+	s.targets, s.mayLackCrews = r.listTargets, config.OlderBinary != ""
 	if config.Zones > 0 {
 		s.rack = zoneName(0)
 	}

@@ -54,6 +54,8 @@ type session struct {
 	frontDoor, guardedDoor string
 	rack                   string // of every reader, if the nodes have zones
 	security               *security
+	// mayLackCrews says that the cluster writes an earlier release's version.
+	mayLackCrews bool
 
 	ids       atomic.Int64 // of faults, connections and requests
 	producers atomic.Uint32
