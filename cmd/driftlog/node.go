@@ -15,11 +15,10 @@ import (
 	"driftlog/internal/console"
 	"driftlog/internal/lane"
 	"driftlog/internal/node"
-	"driftlog/internal/relay"
 )
 
 func nodeCommand() *cobra.Command {
-	config := node.Config{Limits: lane.DefaultLimits, MemoryBytes: 2 << 30, RelayAboveBytes: relay.DefaultBusyBytes, Console: console.New}
+	config := node.Config{Limits: lane.DefaultLimits, MemoryBytes: 2 << 30, Console: console.New}
 	var logLevel slog.Level
 	var logJSON bool
 	cmd := &cobra.Command{
@@ -63,7 +62,6 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.Var((*cli.ByteSize)(&config.MemoryBytes), "memory", "resident memory stays under this")
 	flags.StringVar(&config.Zone, "zone", "",
 		"this node's availability zone; readers that name it as their rack are served within it")
-	flags.Var((*cli.ByteSize)(&config.RelayAboveBytes), "relay-above", "bytes a second to readers above which a node that is busier than the rest hands some over; 0 for never")
 	flags.DurationVar(&config.Limits.FlushInterval, "flush-interval", config.Limits.FlushInterval,
 		"the time between a lane's puts: shorter acknowledges sooner and costs more")
 	flags.IntVar(&config.Limits.Window, "flush-window", config.Limits.Window, "how many of a lane's puts may be in flight; leave it alone, except to experiment")

@@ -118,7 +118,7 @@ func usageIn(families map[string]*dto.MetricFamily) Usage {
 	}
 	for _, metric := range families["driftlog_read_bytes_total"].GetMetric() {
 		usage.SentBytes += metric.GetCounter().GetValue()
-		if slices.ContainsFunc(metric.GetLabel(), func(l *dto.LabelPair) bool { return l.GetValue() == "relay" }) {
+		if slices.ContainsFunc(metric.GetLabel(), func(l *dto.LabelPair) bool { return l.GetValue() == "member" }) {
 			usage.RelayedBytes += metric.GetCounter().GetValue()
 		}
 	}

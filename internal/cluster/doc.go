@@ -17,7 +17,7 @@
 //
 //	what is known   core.go, from statements.go, claims.go and, when the network fails, split.go
 //	who is fit      health.go, with trial.go; clients.go and deserted.go
-//	what follows    owners.go, balance.go, demand.go, readers.go and relays.go decide, and view.go shows it
+//	what follows    owners.go, balance.go, demand.go and readers.go decide, and view.go shows it
 //	crews           crew.go seats the nodes that own no partitions, and map.go sends each client to some of them
 //	doing it        successor.go, and ownership.go with meter.go and need.go
 //	the shell       cluster.go; roster.go and identity.go use the store; mesh.go, service.go and inquiry.go the network

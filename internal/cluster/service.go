@@ -16,14 +16,14 @@ import (
 
 // A Service is something that one node does for another, over a connection of its own on the peer
 // port, so that its bulk never delays a ping. In TLS its name is followed by a version, as in
-// driftlog-feed/2. Both ends offer all that they may speak, and the newest that they share is chosen.
+// driftlog-copy/2. Both ends offer all that they may speak, and the newest that they share is chosen.
 type Service string
 
 // links carry a [Message] at a time, both ways.
 const links Service = "driftlog"
 
-// Feed is an owner's answers to a relay.
-const Feed Service = "driftlog-feed"
+// Feed is what an owner sends a node that keeps a copy of its lane. Release 0.1 has driftlog-feed, which is something else.
+const Feed Service = "driftlog-copy"
 
 // RollCall only shows that a node is running. The handshake is all that is said.
 const RollCall Service = "driftlog-roll-call"

@@ -90,7 +90,7 @@ func (c *Core) restate() {
 	}
 	last := c.stated()
 	if next.Condition == last.Condition && next.Seat == last.Seat && next.Standing == last.Standing &&
-		next.CatalogSlots == last.CatalogSlots && next.Reading.Equal(last.Reading) &&
+		next.CatalogSlots == last.CatalogSlots &&
 		slices.Equal(next.Hears, last.Hears) && slices.Equal(next.Claims, last.Claims) && slices.Equal(next.Warm, last.Warm) {
 		return
 	}

@@ -52,7 +52,7 @@ func (m *Mirror) ProducerEntries() int { return m.follower.Fold().(*State).Produ
 // Bare returns a copy of the state without its producers and its groups' records, for [Mirror.Seed].
 func (s *State) Bare() *State {
 	bare := NewState(s.Lane)
-	bare.Tip, bare.CatalogSlots = s.Tip, s.CatalogSlots
+	bare.Tip, bare.CatalogSlots, bare.Version = s.Tip, s.CatalogSlots, s.Version
 	bare.order, bare.history, bare.moves, bare.departed = s.order, *s.history.Snapshot(), s.moves, maps.Clone(s.departed)
 	for name, p := range s.partitions {
 		copied := &Partition{PartitionState: p.PartitionState}
@@ -68,7 +68,10 @@ func (s *State) Bare() *State {
 // A bareLoader is a mirror's [chain.Loader]. It keeps no producers and no groups, so its follower can never take over.
 type bareLoader struct{}
 
-func (bareLoader) Strip(segment *format.Segment) {
+func (bareLoader) Strip(segment *format.Segment) { Strip(segment) }
+
+// Strip takes out of a segment what a bare state does not keep.
+func Strip(segment *format.Segment) {
 	segment.ShardRecords, segment.Recalled = nil, nil
 	for i := range segment.Runs {
 		segment.Runs[i].Sequences = nil
@@ -158,11 +161,14 @@ func (m *Mirror) readReleased(ctx context.Context, image *Image) map[format.Part
 
 // Lend encodes the image for another node's [Borrow], as a checkpoint's root that is never stored.
 // It is nil for a lane that was never opened.
-func (i *Image) Lend() []byte {
-	if i.state.Next == chain.Nowhere {
+func (i *Image) Lend() []byte { return i.state.Lend() }
+
+// Lend is [Image.Lend] for a state that is bare.
+func (s *State) Lend() []byte {
+	if s.Next == chain.Nowhere {
 		return nil
 	}
-	return i.state.checkpoint().Encode()
+	return s.checkpoint().Encode()
 }
 
 // Borrow returns a state for [Mirror.Seed].

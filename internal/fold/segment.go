@@ -48,6 +48,9 @@ func (s *State) Unpacked(liveSegments int) Unpacked {
 	return Unpacked{slices.SortedFunc(maps.Keys(bytes), format.Position.Compare)[max(0, len(bytes)-1-liveSegments)], bytes}
 }
 
+// LiveFrom takes no segment before a position for live.
+func (u Unpacked) LiveFrom(at format.Position) Unpacked { return Unpacked{at, u.bytes} }
+
 // Load is for the segment of one of the lane's runs.
 func (u Unpacked) Load(lane format.LaneID, run *format.StoredRun) Load {
 	load := Load{format.LaneSlot{Lane: lane, At: run.Segment}, store.Live, int64(max(u.bytes[run.Segment], run.From+run.Bytes))}

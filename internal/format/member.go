@@ -85,7 +85,6 @@ type Member struct {
 	// Claims are the lanes that it owns, and Warm those that it has followed to their end, in order.
 	Claims   []Claim
 	Warm     []LaneID
-	Reading  Reading
 	Seat     Seat
 	Standing Standing
 }
@@ -132,28 +131,6 @@ func (m *Member) Address() string {
 		return fmt.Sprintf("[%s]:%d", m.Host, m.Port)
 	}
 	return fmt.Sprintf("%s:%d", m.Host, m.Port)
-}
-
-// A Reading is what a node says about its readers.
-type Reading struct {
-	// Sending is roughly its bytes a second to readers and relays.
-	Sending int64
-	// Relays are those that it has appointed for its partitions, in order.
-	Relays []Appointment
-}
-
-func (r Reading) Equal(other Reading) bool {
-	return r.Sending == other.Sending && slices.Equal(r.Relays, other.Relays)
-}
-
-// An Appointment lets a node serve a partition that it does not own.
-type Appointment struct {
-	Partition Partition
-	Relay     NodeID
-}
-
-func (a Appointment) Compare(b Appointment) int {
-	return cmp.Or(a.Partition.Compare(b.Partition), cmp.Compare(a.Relay, b.Relay))
 }
 
 // maxLoad keeps sums of loads from overflowing.
@@ -327,15 +304,12 @@ func (e *Encoder) plainMember(m *Member) {
 		e.holdings(c.Holdings)
 	})
 	EncodeList(e, m.Warm, (*Encoder).Lane)
-	e.Uint(uint64(m.Reading.Sending))
-	EncodeList(e, m.Reading.Relays, func(e *Encoder, a Appointment) {
-		e.Partition(a.Partition)
-		e.Node(a.Relay)
-	})
+	e.Uint(0) // release 0.1 says here what it sends its readers,
+	e.Len(0)  // and which nodes it has appointed to relay its partitions
 }
 
 func (d *Decoder) plainMember() *Member {
-	return &Member{
+	m := &Member{
 		ID:           d.Node(),
 		Version:      d.Uint(),
 		Broker:       d.Uint31(),
@@ -350,8 +324,11 @@ func (d *Decoder) plainMember() *Member {
 			return Claim{d.Lane(), d.Epoch(), d.Node(), d.Bool(), int64(d.UintUpTo(maxLoad)), d.Bool(), d.Bool(), d.holdings(), 0, 0, Shedding{}}
 		}),
 		Warm: DecodeList(d, (*Decoder).Lane),
-		Reading: Reading{int64(d.UintUpTo(maxLoad)), DecodeList(d, func(d *Decoder) Appointment {
-			return Appointment{d.Partition(), d.Node()}
-		})},
 	}
+	d.Uint()
+	for range d.Len() {
+		d.Partition()
+		d.Node()
+	}
+	return m
 }

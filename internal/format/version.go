@@ -35,7 +35,6 @@ const (
 	StoredDeadlines
 	HealthSigns
 	RollCalls
-	LongFeeds
 	MissedCheckpoints
 	Crews
 )
@@ -55,7 +54,6 @@ var features = [...]struct {
 	StoredDeadlines: {2, "a dead member's session starts afresh whenever its group's coordinator changes"},
 	HealthSigns:     {2, "a node keeps its lanes when only its own writes fail, or only its own clients cannot reach it"},
 	RollCalls:       {2, "a consumer may be sent to a coordinator that has just frozen"},
-	LongFeeds:       {2, ""},
 
 	MissedCheckpoints: {2, "while checkpoints cannot be written, reads after a failure take ever longer"},
 	Crews:             {2, "each node has a lane of its own, whatever the load, and serves only that lane's partitions"},

@@ -19,7 +19,6 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/transport"
-	"driftlog/internal/workaround"
 )
 
 const (
@@ -50,7 +49,6 @@ type fetch struct {
 	reads      []lane.Read       // one for each partition that exists
 	brokers    hintedBrokers
 	splices    []transport.Splice
-	mayKeep    bool // see errKept
 }
 
 // fetchPool keeps the arrays, since a consumer asks about the same partitions many times a second.
@@ -102,13 +100,14 @@ func (f *fetch) run() {
 	c.AwaitTurn()
 	f.maxBytes = min(f.maxBytes, max(c.conn.NextPortion(), f.minBytes))
 	session, incremental, code := c.conn.joinSession(f)
-	f.mayKeep = session == nil && c.conn.gets(workaround.Lifeline)
 	if code == 0 {
 		f.findPartitions()
+		f.steer()
+		f.nudgeStrays()
 		f.poll()
 		f.judge()
 		f.withholdRevoked()
-		f.server.backend.Sent(f.reader(), f.reads)
+		f.server.backend.Sent(f.reads)
 	}
 	f.encodeReply(code, session, incremental)
 	for _, p := range f.partitions {
@@ -137,14 +136,13 @@ func (f *fetch) findPartitions() {
 	for _, p := range f.partitions {
 		var partition format.Partition
 		partition, p.code = finder.partition(p.topic, p.index)
-		if f.nudge(p, partition); p.code == 0 {
+		if f.nudge(p); p.code == 0 {
 			f.reads = f.reads[:len(f.reads)+1]
 			p.read = &f.reads[len(f.reads)-1]
 			*p.read = lane.Read{
 				Partition: partition, LeaderEpoch: p.leaderEpoch, Offset: p.offset,
 				MaxBytes: int(max(p.maxBytes, 0)), Consumer: f.call.conn.id, Batches: p.read.Batches,
 			}
-			f.steer(p)
 		}
 	}
 }
@@ -187,9 +185,6 @@ func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
 	found.failed = len(f.reads) < len(f.partitions)
 	for i := range f.reads {
 		read := &f.reads[i]
-		if misdirected(read.Err) && f.keep(read) {
-			continue
-		}
 		found.bytes += read.Bytes
 		found.loading = found.loading || read.Loading
 		found.failed, found.served = found.failed || read.Err != nil, found.served || read.Err == nil
@@ -260,20 +255,23 @@ func (f *fetch) awaitOwners() {
 
 // judge turns the reads' errors into codes and hints.
 func (f *fetch) judge() {
+	var routes clientMap
 	for _, p := range f.partitions {
-		if p.read != nil && p.read.Err == nil && p.read.End < 0 && !f.keep(p.read) {
+		if p.read != nil && p.read.Err == nil && p.read.End < 0 {
 			p.code = codeRetry // there is no end to tell of yet
 		}
-		if p.read == nil || p.read.Err == nil || p.isKept() {
+		if p.read == nil || p.read.Err == nil {
 			continue
 		}
 		err := p.read.Err
 		p.code = partitionCode(err)
-		if misdirected(err) && f.takesHint(p.read.Partition) {
-			p.hint = f.brokers.hint(f.call.clientMap(), p.read.Partition)
-		}
 		if misdirected(err) {
-			f.sendBack(p)
+			if routes.routes == nil {
+				routes = f.call.clientMap()
+			}
+			if f.sendBack(p, routes); f.call.version >= fetchHintsVersion {
+				p.hint = f.brokers.hint(routes, p.read.Partition)
+			}
 		}
 		if errors.Is(err, format.ErrDamaged) || errors.Is(err, lane.ErrNotServed) {
 			f.server.transport.Warn("cannot serve a fetch", "partition", p.read.Partition, "offset", p.offset, "err", err)

@@ -1,7 +1,7 @@
 package kafka
 
 import (
-	"errors"
+	"math/bits"
 	"time"
 
 	"driftlog/internal/format"
@@ -9,25 +9,23 @@ import (
 	"driftlog/internal/workaround"
 )
 
-// isSteerable takes a rack as the consent of a client that is not known either way.
-func (f *fetch) isSteerable() bool {
-	c := f.call.conn
-	return f.call.version >= fetchSteeringVersion && (c.gets(workaround.AlwaysRelay) || f.zone != "" && !c.gets(workaround.NeverRelay))
-}
+// Any node serves any reader, so nothing makes one leave the wrong node. This file does: a reader that names a rack
+// is steered to a node in that zone, and any other is nudged towards the node that its map names.
 
-func (f *fetch) reader() Reader {
-	steerable := f.isSteerable()
-	return Reader{Steerable: steerable, NeedsLifeline: steerable && f.call.conn.gets(workaround.Lifeline), Zone: f.zone}
-}
+const (
+	// steerAgainAfter is how long a reader that comes back is served here. It may have been sent
+	// back, or need new metadata first, or be a client that does not follow.
+	steerAgainAfter = 3 * time.Second
+	// strayCheckInterval is how often a reader's partitions are held against its map. It is nudged at the second
+	// check in a row that it fails, the fourth, the eighth and so on: its map may differ from one address to the next.
+	strayCheckInterval = 3 * time.Second
+)
 
-// learningTime is how long librdkafka may need to take in Metadata, which it does on another thread
-// than fetches. If it is steered to a new node sooner, it does not know it, and does not go.
-const learningTime = 20 * time.Millisecond
-
-func (c *conn) noteMetadata() {
-	if c.gets(workaround.Lifeline) {
-		c.learningUpTo.Store(int64(c.server.now() + learningTime))
-	}
+// A course is what a connection remembers of where its reader should be.
+type course struct {
+	steerFrom, checkedAt instant
+	// strayChecks is how many in a row it has failed.
+	strayChecks uint
 }
 
 // A detour sends a partition's reader to another node, as its preferred read replica (KIP-392).
@@ -44,51 +42,82 @@ func (d detour) preferredReplica() int32 {
 	return d.broker
 }
 
-// steer takes back the read that was just added, if a relay is to serve it. The fetch then has
-// fewer reads than partitions, and so does not wait.
-func (f *fetch) steer(p *fetchPartition) {
-	if !f.isSteerable() || f.server.now() < instant(f.call.conn.learningUpTo.Load()) {
+func (f *fetch) takesDetours() bool {
+	return f.call.version >= fetchSteeringVersion && !f.call.conn.gets(workaround.NeverSteer)
+}
+
+// isSteerable takes a rack as the client's consent.
+func (f *fetch) isSteerable() bool { return f.zone != "" && f.takesDetours() }
+
+// steer takes back the reads that another node is to serve. The fetch then has fewer reads than partitions, and so does not wait.
+func (f *fetch) steer() {
+	course, now := &f.call.conn.course, f.server.now()
+	if !f.isSteerable() || now < course.steerFrom {
 		return
 	}
-	if relay, steered := f.server.backend.Steer(f.zone, p.read); steered {
-		p.detour = detour{true, relay, p.read.Start, p.read.End}
-		p.read, f.reads = nil, f.reads[:len(f.reads)-1]
+	f.takeBack(func(p *fetchPartition) bool {
+		broker, steered := f.server.backend.Steer(f.zone, p.read)
+		if steered {
+			p.detour, course.steerFrom = detour{true, broker, p.read.Start, p.read.End}, now+steerAgainAfter
+			f.server.metrics.steered.Inc()
+		}
+		return steered
+	})
+}
+
+// nudgeStrays refuses one partition, which makes the client ask for its map. If that has not helped, it sends back each.
+func (f *fetch) nudgeStrays() {
+	course, now := &f.call.conn.course, f.server.now()
+	if now-course.checkedAt < strayCheckInterval {
+		return
+	}
+	routes, checks, strays := f.call.clientMap(), course.strayChecks+1, 0
+	f.takeBack(func(p *fetchPartition) bool {
+		if !f.strays(routes, p.read.Partition) {
+			return false
+		}
+		if strays++; checks < 2 || bits.OnesCount(checks) > 1 || checks == 2 && strays > 1 {
+			return false
+		}
+		if p.code = codeRetry; checks > 2 {
+			f.sendBack(p, routes)
+		}
+		f.server.metrics.nudged.Inc()
+		return true
+	})
+	if course.checkedAt, course.strayChecks = now, checks; strays == 0 {
+		course.strayChecks = 0
 	}
 }
 
-// sendBack names the owner as the preferred replica, beside the error. Each client heeds one of
-// the two: Java's returns on the error, but franz-go stays until the leader changes or it is told to go.
-func (f *fetch) sendBack(p *fetchPartition) {
-	if f.call.version >= fetchSteeringVersion {
-		p.detour.broker, p.detour.taken = f.server.backend.SteeredFrom(p.read)
+func (f *fetch) strays(routes clientMap, p format.Partition) bool {
+	leader, _, known := routes.Leader(p)
+	return known && leader.ID != f.server.backend.Self().ID && !(f.isSteerable() && f.server.backend.ServesZone(f.zone, p))
+}
+
+// takeBack drops the reads of some partitions.
+func (f *fetch) takeBack(taken func(*fetchPartition) bool) {
+	kept := 0
+	for _, p := range f.partitions {
+		switch {
+		case p.read == nil:
+		case taken(p):
+			p.read = nil
+		default:
+			to := &f.reads[kept]
+			*to, *p.read, p.read = *p.read, *to, to // so that each keeps an array of its own
+			kept++
+		}
+	}
+	f.reads = f.reads[:kept]
+}
+
+// sendBack names the client's leader as the preferred replica, beside the error, unless a newer leader epoch will take
+// it there. Each client heeds one of the two: Java's returns on the error, but franz-go stays until it is told to go.
+func (f *fetch) sendBack(p *fetchPartition, routes clientMap) {
+	leader, leaderEpoch, known := routes.Leader(p.read.Partition)
+	current := p.leaderEpoch == leaderEpoch || p.leaderEpoch == lane.AnyLeaderEpoch && f.isSteerable()
+	if known && current && leader.ID != f.server.backend.Self().ID && f.takesDetours() {
+		p.detour = detour{taken: true, broker: leader.ID}
 	}
 }
-
-// errKept leaves a partition out of the reply, so that its reader asks here again. Any error would
-// send librdkafka back to the owner, and if that is frozen it would never be heard from again.
-var errKept = errors.New("the reader is kept here")
-
-func (f *fetch) lifeline(p format.Partition) (holds, ownerSilent bool) {
-	if !f.mayKeep {
-		return false, false
-	}
-	return f.server.backend.Lifeline(p)
-}
-
-// keep is for a read that would be refused.
-func (f *fetch) keep(read *lane.Read) bool {
-	holds, ownerSilent := f.lifeline(read.Partition)
-	if holds && ownerSilent {
-		read.Err = errKept
-	}
-	return holds && ownerSilent
-}
-
-// takesHint is false if the client must ask for Metadata, which frees it from a silent node. With
-// a hint it would move the one partition, and leave the others and its coordinator there.
-func (f *fetch) takesHint(p format.Partition) bool {
-	_, ownerSilent := f.lifeline(p)
-	return f.call.version >= fetchHintsVersion && !ownerSilent
-}
-
-func (p *fetchPartition) isKept() bool { return p.code == 0 && p.read != nil && p.read.Err == errKept }

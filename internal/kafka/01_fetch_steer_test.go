@@ -3,6 +3,7 @@ package kafka
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -20,17 +21,18 @@ func (c *rawClient) introduce(software, version string) {
 
 func TestNoClientIsSteeredThatMightNotComeBack(t *testing.T) {
 	s := startTCP(t)
-	s.fake.change(func() { s.fake.relayed = map[format.Partition]bool{events(0): true} })
+	s.fake.change(func() { s.fake.steered = map[format.Partition]bool{events(0): true} })
 	for _, client := range []struct {
 		software, version, rack string
 		steered                 bool
 	}{
-		{"apache-kafka-java", "4.4.0", "", true},
+		{"apache-kafka-java", "4.4.0", "", false},
+		{"apache-kafka-java", "4.4.0", "b", true},
 		{"apache-kafka-java", "2.8.2", "b", false},
 		{"kgo", "v1.22.3", "b", false},
-		{"kgo", "v1.100.0", "", true},
+		{"kgo", "v1.100.0", "b", true},
 		{"kgo", "unknown", "b", true},
-		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0", "", true},
+		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0", "b", true},
 		{"sarama", "v1.46.0", "", false},
 		{"sarama", "v1.46.0", "b", true},
 	} {
@@ -43,18 +45,23 @@ func TestNoClientIsSteeredThatMightNotComeBack(t *testing.T) {
 	}
 }
 
-func TestASteeredReaderIsToldAtOnceAndFindsTheRelayInMetadata(t *testing.T) {
+func TestASteeredReaderIsToldAtOnceAndFindsTheNodeInMetadata(t *testing.T) {
 	s := startTCP(t)
 	c := s.dial()
-	s.fake.change(func() { s.fake.relayed = map[format.Partition]bool{events(0): true} })
+	s.fake.change(func() { s.fake.steered = map[format.Partition]bool{events(0): true} })
 	s.fake.Append([]lane.Append{{Partition: events(0), Batch: eventOf(100), Waiter: ignored{}}})
 
 	c.introduce("kgo", "v1.22.4")
-	got := c.fetch(longPoll(0, 0))
+	poll, old := longPoll(0, 0), fetchRequestAt(fetchSteeringVersion-1, 0)
+	poll.Rack, old.Rack = "b", "b"
+	got := c.fetch(poll)
 	if p := got[0]; p.ErrorCode != 0 || p.PreferredReadReplica != otherBroker.ID || len(p.RecordBatches) > 0 || got[1].PreferredReadReplica != -1 {
 		t.Errorf("got %+v", got)
 	}
-	if old := c.fetch(fetchRequestAt(fetchSteeringVersion-1, 0))[0]; len(old.RecordBatches) == 0 {
+	if back := c.fetch(poll)[0]; len(back.RecordBatches) == 0 {
+		t.Errorf("a reader that came straight back got %+v", back)
+	}
+	if old := s.dial().fetch(old)[0]; len(old.RecordBatches) == 0 {
 		t.Errorf("a client that cannot be steered got %+v", old)
 	}
 
@@ -66,55 +73,38 @@ func TestASteeredReaderIsToldAtOnceAndFindsTheRelayInMetadata(t *testing.T) {
 	}
 }
 
-func TestARelaySendsAReaderBackBothWays(t *testing.T) {
+func TestARefusedReaderIsSentBackBothWays(t *testing.T) {
 	s := startTCP(t)
 	s.fake.change(func() {
-		s.fake.relaying = map[format.Partition]bool{events(0): true}
+		s.fake.crew = []Broker{otherBroker}
 		s.fake.faults[events(0)], s.fake.faults[events(1)] = lane.ErrNotOwner, lane.ErrNotOwner
 	})
-	got := s.dial().fetch(longPoll(0, 0))
-	expectCode(t, 18, got[0].ErrorCode, kerr.NotLeaderForPartition)
-	if got[0].PreferredReadReplica != otherBroker.ID || got[1].PreferredReadReplica != -1 {
+	req := longPoll(0, 0)
+	req.Rack = "b"
+	got := s.dial().fetch(req)
+	expectCode(t, 18, got[1].ErrorCode, kerr.NotLeaderForPartition)
+	if got[0].PreferredReadReplica != -1 || got[1].PreferredReadReplica != otherBroker.ID {
 		t.Errorf("got %+v", got)
 	}
 }
 
-func TestLibrdkafkaIsNotSentBackAlongItsLifelineToASilentOwner(t *testing.T) {
-	s := startTCP(t)
-	s.fake.change(func() {
-		s.fake.relaying, s.fake.lifeline.holds, s.fake.lifeline.ownerSilent = map[format.Partition]bool{events(0): true}, true, true
-		s.fake.faults[events(0)] = lane.ErrNotOwner
-	})
-	for software, want := range map[string]int{"librdkafka": 1, "apache-kafka-java": 2} {
-		c, req := s.dial(), fetchRequestAt(12, 0, 0)
-		c.introduce(software, "4.4.0")
-		if got := c.fetch(req); len(got) != want || got[1].ErrorCode != 0 {
-			t.Errorf("%s got %+v", software, got)
+func TestAReaderThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.crew = []Broker{otherBroker} }) // for all but partition 0
+		_, leaderEpoch, _ := s.fake.Leader(events(0))
+		for rack, want := range map[string][]int{"": {0, 1, 0, 2, 0, 0, 0, 2, 0}, "here": make([]int, 9)} {
+			c, req := s.dial(), fetchRequestAt(12, 0, 0, 0)
+			req.Rack = rack
+			for i := range req.Topics[0].Partitions {
+				req.Topics[0].Partitions[i].CurrentLeaderEpoch = leaderEpoch
+			}
+			for check, nudges := range want {
+				time.Sleep(strayCheckInterval)
+				got := slices.DeleteFunc(c.fetch(req), func(p kmsg.FetchResponseTopicPartition) bool { return p.ErrorCode == 0 })
+				if len(got) != nudges || nudges > 0 && (got[0].Partition != 1 || (got[0].PreferredReadReplica == otherBroker.ID) != (nudges > 1)) {
+					t.Errorf("with rack %q, check %d refuses %+v", rack, check+1, got)
+				}
+			}
 		}
-	}
-}
-
-func TestLibrdkafkaMustAskForMetadataWhenItsLifelinesOwnerIsReplaced(t *testing.T) {
-	s := startTCP(t)
-	s.fake.change(func() { s.fake.faults[events(0)] = lane.ErrNotOwner })
-	c := s.dial()
-	c.introduce("librdkafka", "2.16.1")
-	hinted := func() bool { return c.fetch(fetchRequestAt(fetchHintsVersion, 0))[0].CurrentLeader.LeaderID >= 0 }
-	if !hinted() {
-		t.Fatal("it gets no hint to begin with")
-	}
-	if s.fake.change(func() { s.fake.lifeline.ownerSilent = true }); hinted() {
-		t.Error("it got a hint")
-	}
-}
-
-func TestANudgeSparesALifeline(t *testing.T) {
-	s := startTCP(t)
-	s.fake.change(func() { s.fake.lifeline.holds = true })
-	c := s.dial()
-	c.introduce("librdkafka", "2.16.1")
-	s.silences.Add(1)
-	if got := c.fetch(fetchRequestAt(12, 0, 0)); got[0].ErrorCode != 0 || got[1].ErrorCode != codeRetry {
-		t.Errorf("got %+v", got)
-	}
+	})
 }

@@ -114,8 +114,6 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 	told := f.partitions
 	if session != nil {
 		told = session.tell(incremental)
-	} else if slices.ContainsFunc(told, (*fetchPartition).isKept) {
-		told = slices.DeleteFunc(slices.Clone(told), (*fetchPartition).isKept)
 	}
 	e := fetchEncoder{f.call.beginReply(), f.call.version, f.call.conn.gets(workaround.NoPositionEpochs), f.splices}
 	e.buf = slices.Grow(e.buf, (len(told)+1)*usualPartitionReplyBytes)

@@ -46,7 +46,6 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	// Routes that were read earlier would leave right behind a refusal that has newer ones.
 	// librdkafka can then stay with the old owner for good: see journal/strict-again.md.
 	callOf(ctx).AwaitTurn()
-	defer connOf(ctx).noteMetadata()
 
 	resp := metadataReply{kmsg.NewPtrMetadataResponse(), make([][]byte, len(topics)), true}
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
@@ -181,9 +180,9 @@ func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataRe
 		return p
 	}
 	replicas := v.list(owner)
-	for _, relay := range v.routes.Relays(partition) {
-		if !slices.Contains(replicas, relay.ID) {
-			replicas = slices.Concat(replicas, v.list(relay))
+	for _, server := range v.routes.ZoneServers(partition) {
+		if !slices.Contains(replicas, server.ID) {
+			replicas = slices.Concat(replicas, v.list(server))
 		}
 	}
 	p.Leader, p.Replicas, p.ISR = owner.ID, replicas, replicas

@@ -16,7 +16,7 @@ type Backend interface {
 	Topics
 	Routes
 	Log
-	Relaying
+	Steering
 	auth.Keeper
 }
 
@@ -67,7 +67,7 @@ type Routes interface {
 	LaneOf(p format.Partition) (lane format.LaneID, ok bool)
 	// Map says to which nodes one client goes in place of a Leader or a Server. It is nil if there are none for any client.
 	Map(client Client) Map
-	// RoutesVersion rises whenever Server or Relays may have a new answer.
+	// RoutesVersion rises whenever Server or ZoneServers may have a new answer.
 	RoutesVersion() uint64
 	// Coordinator is the owner of a group's lane, or this node for as long as that has none.
 	Coordinator(ctx context.Context, group string) (owner Broker, ok bool)
@@ -92,28 +92,14 @@ type Map interface {
 	Picked() []Broker
 }
 
-// A Reader is a consumer, as its fetch describes it.
-type Reader struct {
-	// Steerable says that it would follow to a relay, and find its way back.
-	Steerable bool
-	// NeedsLifeline says that it would lose its session if it read from one node only, and that froze.
-	NeedsLifeline bool
-	Zone          string // its rack, if any
-}
-
-// Relaying says when a reader should use another node than a partition's owner (KIP-392).
-type Relaying interface {
-	// Relays are the nodes to which a partition's readers may be steered.
-	Relays(p format.Partition) []Broker
-	// Steer is asked before a read. If it names a relay, it has set the read's Start and End.
-	Steer(zone string, read *lane.Read) (relay int32, steered bool)
-	// SteeredFrom names the owner, for a refused read whose client takes this node for its relay.
-	SteeredFrom(read *lane.Read) (owner int32, ok bool)
-	// Lifeline says whether this node relays a partition for the only owner that there is, and whether
-	// the owner for which it relayed has lately fallen silent.
-	Lifeline(p format.Partition) (holds, ownerSilent bool)
-	// Sent is told what a fetch was answered with.
-	Sent(reader Reader, reads []lane.Read)
+// Steering keeps a consumer that names a rack in that zone (KIP-392).
+type Steering interface {
+	// ZoneServers are the nodes to which a partition's readers may be steered.
+	ZoneServers(p format.Partition) []Broker
+	// Steer is asked before a read. If it names another node, it has set the read's Start and End.
+	Steer(zone string, read *lane.Read) (server int32, steered bool)
+	// ServesZone reports whether a partition's readers in a zone belong at this node.
+	ServesZone(zone string, p format.Partition) bool
 }
 
 // Log is the partitions that this node serves.
@@ -127,6 +113,8 @@ type Log interface {
 	// and starts to load what is not. It waits only to confirm an ErrOutOfRange.
 	// The channel is closed when reading again might give more.
 	Read(ctx context.Context, reads []lane.Read, maxBytes int) (changed <-chan struct{})
+	// Sent is told what a fetch was answered with.
+	Sent(reads []lane.Read)
 	// Lookup answers all the questions, sharing their round trips to the store.
 	Lookup(ctx context.Context, lookups []lane.Lookup)
 	// DeleteRecords returns once the partitions' new starts are in the store.

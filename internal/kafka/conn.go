@@ -34,8 +34,6 @@ type conn struct {
 	visit atomic.Int32
 	// produced is for [conn.onlyWrites].
 	produced atomic.Bool
-	// learningUpTo is an instant: see learningTime.
-	learningUpTo atomic.Int64
 	// acked is for [lane.Append.Reconnected].
 	acked partitionSet
 	// midstream is for [lane.Append.Repeated].
@@ -46,6 +44,7 @@ type conn struct {
 	// These belong to the fetch whose turn has come. nudges is the server's count when it last looked.
 	session *fetchSession
 	nudges  nudgeCounts
+	course  course
 
 	// lastHeartbeat is the last that the coordinator accepted, if any.
 	lastHeartbeat atomic.Pointer[acceptedHeartbeat]
@@ -53,6 +52,7 @@ type conn struct {
 
 func (s *Server) open(accepted *transport.Conn) transport.Protocol {
 	c := &conn{Conn: accepted, id: rand.Uint64(), server: s, accepted: s.now(), nudges: s.nudgeCounts()}
+	c.course.checkedAt = c.accepted
 	c.ctx = context.WithValue(s.ctx, connKey{}, c)
 	if s.config.Guard == nil {
 		c.caller.Store(auth.Unrestricted)

@@ -45,9 +45,7 @@ type fakeBackend struct {
 	settled   bool                      // AwaitOwners has been called
 	holding   bool                      // appends wait in held
 	held      []*lane.Append
-	relayed   map[format.Partition]bool         // by otherBroker, for this node
-	relaying  map[format.Partition]bool         // by this node, for otherBroker
-	lifeline  struct{ holds, ownerSilent bool } // of events(0)
+	steered   map[format.Partition]bool // to otherBroker
 	silent    []int32
 }
 
@@ -371,7 +369,7 @@ func (b *fakeBackend) Lookup(ctx context.Context, lookups []lane.Lookup) {
 	}
 }
 
-func (b *fakeBackend) Relays(p format.Partition) []Broker {
+func (b *fakeBackend) ZoneServers(p format.Partition) []Broker {
 	if _, steered := b.Steer("", &lane.Read{Partition: p}); steered {
 		return []Broker{otherBroker}
 	}
@@ -381,19 +379,9 @@ func (b *fakeBackend) Relays(p format.Partition) []Broker {
 func (b *fakeBackend) Steer(_ string, read *lane.Read) (int32, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return otherBroker.ID, b.relayed[read.Partition]
+	return otherBroker.ID, b.steered[read.Partition]
 }
 
-func (b *fakeBackend) SteeredFrom(read *lane.Read) (int32, bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return otherBroker.ID, b.relaying[read.Partition]
-}
+func (b *fakeBackend) ServesZone(zone string, _ format.Partition) bool { return zone == "here" }
 
-func (b *fakeBackend) Lifeline(p format.Partition) (holds, ownerSilent bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return p == events(0) && b.lifeline.holds, p == events(0) && b.lifeline.ownerSilent
-}
-
-func (b *fakeBackend) Sent(Reader, []lane.Read) {}
+func (b *fakeBackend) Sent([]lane.Read) {}

@@ -9,6 +9,8 @@ type metrics struct {
 	ackSeconds     prometheus.Histogram
 	requests       *prometheus.CounterVec
 	refusedBatches *prometheus.CounterVec
+
+	steered, nudged prometheus.Counter
 }
 
 // ackBuckets are finest around one store write, where a healthy node's acks are.
@@ -20,6 +22,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
 	return &metrics{
+		steered: factory.NewCounter(prometheus.CounterOpts{
+			Name: "driftlog_steered_reads_total", Help: "Readers of a partition that were sent to a node in their zone.",
+		}),
+		nudged: factory.NewCounter(prometheus.CounterOpts{
+			Name: "driftlog_nudged_reads_total", Help: "Reads that were refused to make a consumer go to the node that its map names.",
+		}),
 		ackSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "driftlog_ack_seconds",
 			Help:    "From reading a produce request until all its batches are committed.",

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"driftlog/internal/format"
 	"driftlog/internal/workaround"
 )
 
@@ -98,16 +97,12 @@ func (s *Server) nudgeUntilShutdown() {
 }
 
 // nudge refuses a partition that could have been read, if the connection is owed that. The fetch
-// then has fewer reads than partitions, and so does not wait. A lifeline is spared, since the refusal would end it.
-func (f *fetch) nudge(p *fetchPartition, partition format.Partition) {
+// then has fewer reads than partitions, and so does not wait.
+func (f *fetch) nudge(p *fetchPartition) {
 	c, nudges := f.call.conn, f.server.nudgeCounts()
 	owed := c.nudges.silences != nudges.silences && c.gets(workaround.Nudge) ||
 		c.nudges.departures != nudges.departures && c.gets(workaround.NudgeOnDeparture)
-	if p.code != 0 || !owed {
-		return
-	}
-	if holds, _ := f.lifeline(partition); !holds {
-		c.nudges = nudges
-		p.code = codeRetry
+	if p.code == 0 && owed {
+		c.nudges, p.code = nudges, codeRetry
 	}
 }

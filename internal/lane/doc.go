@@ -11,7 +11,7 @@
 //	owner.go     [Owner] joins a [chain.Owner] to a [fold.State] and to the segment being filled (draft.go)
 //	append.go    admits a batch, and recall.go holds it while the store is asked about its producer
 //	upkeep.go    what chores commit; place.go is what the catalog does, and move.go a move's freeze and adoption
-//	read.go      reads from memory, with packed.go; excerpt.go is for relays
+//	log.go       [Log] is what is committed, at an owner or a member; read.go and packed.go serve it from memory
 //	lookup.go    answers that are confirmed first: offsets, times (seek.go), ranges and deletions
 //
 // Its tests tell stories of whole lanes, and so also cover packages chain, fold, producers and chores.

@@ -15,7 +15,7 @@ import (
 type Host interface {
 	// Await gives the owner an event, and waits for its outcome.
 	Await(context.Context, func(o *Owner, done func(error))) error
-	// Sight is [Owner.Sight].
+	// Sight is [Log.Sight].
 	Sight(partition format.Partition, leaderEpoch int32) (fold.Sighting, error)
 }
 

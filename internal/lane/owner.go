@@ -40,14 +40,11 @@ const Never = chain.Never
 // When they are put, and when they count as committed, is up to the [chain.Owner] in it.
 type Owner struct {
 	*chain.Owner
-	state  *fold.State // committed
+	Log
 	limits Limits
-	// inherited are the segments that it may have to read back.
-	inherited fold.Unpacked
 
 	draft   draft
 	cursors map[format.Partition]*cursor
-	packed  packedRuns
 	gates
 	backlog
 
@@ -98,17 +95,13 @@ type Commit struct {
 // NewOwner takes the state that [fold.Follower.TakeOver] returned.
 func NewOwner(state *fold.State, limits Limits, now time.Duration) *Owner {
 	o := &Owner{
-		state: state, limits: limits, inherited: state.Unpacked(liveSegments),
-		cursors: map[format.Partition]*cursor{}, packed: packedRuns{},
+		Log: *NewLog(state), limits: limits, cursors: map[format.Partition]*cursor{},
 		gates:   gates{catalogSlots: state.CatalogSlots, dropped: map[format.TopicID]bool{}},
 		backlog: backlog{recalling: map[producerOf][]*Append{}},
 	}
 	o.Owner = chain.NewOwner(&state.Tip, content{o}, &o.limits.Limits, now)
 	return o
 }
-
-// State is the committed state. It changes with the next event.
-func (o *Owner) State() *fold.State { return o.state }
 
 // Effects returns what has collected since it was last called.
 func (o *Owner) Effects() Effects {
@@ -166,8 +159,7 @@ func (c content) Empty() bool                        { return c.o.state.Empty() 
 
 func (c content) Commit(segment *format.Segment, head, body []byte) {
 	o := c.o
-	o.packed.remember(o.state, segment)
-	if err := o.state.Apply(segment); err != nil {
+	if err := o.apply(segment); err != nil {
 		panic(fmt.Sprintf("lane %d: own segment %v does not fold: %v", o.state.Lane, segment.At, err))
 	}
 	o.retireCursors(segment)
@@ -183,7 +175,7 @@ func (c content) Commit(segment *format.Segment, head, body []byte) {
 
 func (c content) End() {
 	o := c.o
-	o.draft, o.cursors = draft{}, nil
+	o.draft, o.cursors, o.closed = draft{}, nil, true
 	for _, producer := range slices.SortedFunc(maps.Keys(o.recalling), producerOf.compare) {
 		o.parked = append(o.parked, o.recalling[producer]...)
 	}

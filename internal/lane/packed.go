@@ -9,7 +9,7 @@ import (
 	"driftlog/internal/format"
 )
 
-// packedSlots is for how long an owner remembers where packed runs were in their segments,
+// packedSlots is for how long a log remembers where packed runs were in their segments,
 // if their bodies stay in the tail: at least 45 seconds.
 const packedSlots = 2048
 
@@ -29,12 +29,17 @@ func (packed packedRuns) remember(state *fold.State, segment *format.Segment) {
 		}
 	}
 	for partition, end := range ends {
-		if p := state.Held(partition); p != nil {
-			packed[partition] = slices.Concat(packed[partition], p.Runs[:len(p.Runs)-len(format.RunsFrom(p.Runs, end))])
-		}
+		packed.keep(state, partition, end)
 	}
 	if segment.At.Slot >= packedSlots { // or else those of the epoch before are recent too
 		packed.forget(format.Position{Epoch: segment.At.Epoch, Slot: segment.At.Slot - packedSlots})
+	}
+}
+
+// keep takes those of a partition's runs that end by an offset.
+func (packed packedRuns) keep(state *fold.State, partition format.Partition, end int64) {
+	if p := state.Held(partition); p != nil {
+		packed[partition] = slices.Concat(packed[partition], p.Runs[:len(p.Runs)-len(format.RunsFrom(p.Runs, end))])
 	}
 }
 
@@ -50,7 +55,7 @@ func (packed packedRuns) forget(oldest format.Position) {
 }
 
 // ForgetPacked says that the bodies of the segments before one have left memory.
-func (o *Owner) ForgetPacked(oldest format.Position) { o.packed.forget(oldest) }
+func (l *Log) ForgetPacked(oldest format.Position) { l.packed.forget(oldest) }
 
-// PackedRuns is how many of a partition's packed runs the owner remembers.
-func (o *Owner) PackedRuns(p format.Partition) int { return len(o.packed[p]) }
+// PackedRuns is how many of a partition's packed runs are remembered.
+func (l *Log) PackedRuns(p format.Partition) int { return len(l.packed[p]) }

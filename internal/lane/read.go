@@ -25,19 +25,19 @@ type Memory interface {
 
 // Read fills in reads from memory, up to maxBytes in all. With atLeastOne, a first batch is given whatever
 // its size, or a reader could never get past it. What is out of range must go to [ConfirmOutOfRange].
-func (o *Owner) Read(memory Memory, reads []Read, maxBytes int, atLeastOne bool) (bytes int) {
+func (l *Log) Read(memory Memory, reads []Read, maxBytes int, atLeastOne bool) (bytes int) {
 	var recent recentBodies
 	for i := range reads {
 		r := &reads[i]
-		o.read(memory, r, &recent, min(maxBytes-bytes, r.MaxBytes), atLeastOne && bytes == 0)
+		l.read(memory, r, &recent, min(maxBytes-bytes, r.MaxBytes), atLeastOne && bytes == 0)
 		bytes += r.Bytes
 	}
 	return bytes
 }
 
-func (o *Owner) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, atLeastOne bool) {
+func (l *Log) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, atLeastOne bool) {
 	r.Reset()
-	p, err := o.serve(r.Partition, r.LeaderEpoch)
+	p, err := l.serve(r.Partition, r.LeaderEpoch)
 	if r.Err = err; err != nil {
 		return
 	}
@@ -50,14 +50,14 @@ func (o *Owner) read(memory Memory, r *Read, recent *recentBodies, maxBytes int,
 	}
 	runs := format.RunsFrom(p.Runs, r.Offset)
 	if len(runs) == 0 || r.Offset < runs[0].Base {
-		if root := o.state.History().Root(r.Partition); r.Offset < root.End() && !o.readPacked(memory, r, root, maxBytes, atLeastOne) {
+		if root := l.state.History().Root(r.Partition); r.Offset < root.End() && !l.readPacked(memory, r, root, maxBytes, atLeastOne) {
 			return
 		}
 	}
-	o.segments(memory).read(r, runs, recent, maxBytes, atLeastOne)
+	l.segments(memory).read(r, runs, recent, maxBytes, atLeastOne)
 }
 
-// ReadSighted is [Owner.Read] for an offset that a mirror's partition has.
+// ReadSighted is [Log.Read] for an offset that a mirror's partition has.
 func ReadSighted(memory Memory, r *Read, p *fold.Sighting, maxBytes int, atLeastOne bool) {
 	if runs := format.RunsFrom(p.Runs, r.Offset); (len(runs) == 0 || r.Offset < runs[0].Base) && r.Offset < p.Root.End() {
 		r.root = p.Root
@@ -73,7 +73,7 @@ type segments struct {
 	unpacked fold.Unpacked
 }
 
-func (o *Owner) segments(memory Memory) segments { return segments{memory, o.state.Lane, o.inherited} }
+func (l *Log) segments(memory Memory) segments { return segments{memory, l.state.Lane, l.inherited} }
 
 // batches returns a run's bytes, or nil if they are not in memory.
 func (s segments) batches(run *format.StoredRun) []byte {
@@ -92,7 +92,7 @@ func (s segments) read(r *Read, runs []format.StoredRun, recent *recentBodies, m
 		if r.Offset > runs[i].Base { // or else the batches need not be fetched into the cache twice
 			data = batch.From(data, r.Offset)
 		}
-		if !r.Take(data, maxBytes, atLeastOne) {
+		if !r.take(data, maxBytes, atLeastOne) {
 			return
 		}
 	}
@@ -113,14 +113,14 @@ func (b *recentBodies) batches(s segments, run *format.StoredRun) []byte {
 }
 
 // readPacked serves what is in a pack and also still in memory, and reports whether it gave it all.
-func (o *Owner) readPacked(memory Memory, r *Read, root *format.Root, maxBytes int, atLeastOne bool) bool {
+func (l *Log) readPacked(memory Memory, r *Read, root *format.Root, maxBytes int, atLeastOne bool) bool {
 	next := r.Offset
-	for _, run := range format.RunsFrom(o.packed[r.Partition], r.Offset) {
-		data := o.segments(memory).batches(&run)
+	for _, run := range format.RunsFrom(l.packed[r.Partition], r.Offset) {
+		data := l.segments(memory).batches(&run)
 		if data == nil || run.Base > next {
 			break
 		}
-		if !r.Take(batch.From(data, r.Offset), maxBytes, atLeastOne) {
+		if !r.take(batch.From(data, r.Offset), maxBytes, atLeastOne) {
 			return false
 		}
 		next = run.End
@@ -131,8 +131,8 @@ func (o *Owner) readPacked(memory Memory, r *Read, root *format.Root, maxBytes i
 	return next == root.End()
 }
 
-// Take adds as many of the batches as fit, and reports whether all did.
-func (r *Read) Take(data []byte, maxBytes int, atLeastOne bool) bool {
+// take adds as many of the batches as fit, and reports whether all did.
+func (r *Read) take(data []byte, maxBytes int, atLeastOne bool) bool {
 	taken := batch.Within(data, maxBytes-r.Bytes)
 	if len(taken) == 0 && r.Bytes == 0 && atLeastOne {
 		taken = batch.First(data)
@@ -155,21 +155,24 @@ func (s segments) loadAhead(runs []format.StoredRun, fetchBytes int) error {
 }
 
 // Sight copies a partition's committed state for a client that knows the given leader epoch. It may be a zombie's.
-func (o *Owner) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighting, error) {
-	if _, err := o.serve(partition, leaderEpoch); err != nil {
+func (l *Log) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighting, error) {
+	if _, err := l.serve(partition, leaderEpoch); err != nil {
 		return fold.Sighting{}, err
 	}
-	return o.state.Sight(partition, o.inherited), nil
+	return l.state.Sight(partition, l.inherited), nil
 }
 
-// serve returns a partition's committed state to a client that knows the given leader epoch.
-func (o *Owner) serve(partition format.Partition, leaderEpoch int32) (*format.PartitionState, error) {
-	p := o.state.Held(partition)
-	if p == nil || o.Ended() {
+// serve returns a partition's committed state to a client that knows the given leader epoch. An older one is
+// no danger, since no log is ever cut. Refusing it only sends a client to a new owner, and a crew keeps its clients.
+func (l *Log) serve(partition format.Partition, leaderEpoch int32) (*format.PartitionState, error) {
+	p := l.state.Held(partition)
+	if p == nil || l.closed {
 		return nil, ErrNotOwner
 	}
-	switch ours := o.state.LeaderEpochOf(p); {
+	switch ours := l.state.LeaderEpochOf(p); {
 	case leaderEpoch == AnyLeaderEpoch || leaderEpoch == ours:
+		return &p.PartitionState, nil
+	case leaderEpoch < ours && l.state.Version.Has(format.Crews):
 		return &p.PartitionState, nil
 	case leaderEpoch < ours:
 		return nil, ErrOldLeaderEpoch

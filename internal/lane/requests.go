@@ -112,15 +112,12 @@ type Read struct {
 	Loading bool
 	Err     error
 
-	// root is set by [Owner.Read] if the data at Offset is only in a pack.
+	// root is set by [Log.Read] if the data at Offset is only in a pack.
 	root *format.Root
 }
 
 // Reset forgets the outcome, but for batches that have been appended.
 func (r *Read) Reset() { r.Bytes, r.Loading, r.Err, r.root = 0, false, nil, nil }
-
-// LeaveToPacks makes r cold.
-func (r *Read) LeaveToPacks(root *format.Root) { r.root = root }
 
 // Packs is the root that a cold read has been left to.
 func (r *Read) Packs() *format.Root { return r.root }

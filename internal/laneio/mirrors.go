@@ -325,6 +325,31 @@ func (ms *Mirrors) Lookup(ctx context.Context, from format.LaneID, lookups []*la
 	}
 }
 
+// An owner's confirmation is overdue after this many round trips, but never before minConfirmWait.
+const confirmRoundTrips, minConfirmWait = 4, 500 * time.Millisecond
+
+// Back waits for an owner's answer to a confirmation. An owner confirms nothing until its puts are decided, which may
+// be never while the store serves gets. So when it is overdue, seed is called and the lane's mirror tries too.
+// If that succeeds first, its image is returned, and must give the answers.
+func (ms *Mirrors) Back(ctx context.Context, id format.LaneID, answered <-chan error, seed func()) (image *fold.Image, err error) {
+	confirmed := make(chan *fold.Image, 1)
+	overdue := time.NewTimer(max(minConfirmWait, confirmRoundTrips*ms.config.Store.Health().Latency))
+	defer overdue.Stop()
+	for image == nil {
+		select {
+		case err := <-answered:
+			return nil, err
+		case <-overdue.C:
+			seed()
+			ms.confirm(id, confirmed)
+		case image = <-confirmed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return image, nil
+}
+
 // confirm sends the image after a [fold.Mirror.Confirm], or nil if that fails. The channel must have room.
 func (ms *Mirrors) confirm(id format.LaneID, confirmed chan<- *fold.Image) {
 	ms.ask(id, func(m *mirrored) { m.confirmations = append(m.confirmations, confirmed) })

@@ -3,7 +3,6 @@ package laneio
 import (
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,12 +44,13 @@ func (l *Lane) read(reads []lane.Read, maxBytes int, atLeastOne bool) (bytes int
 	return l.owner.Read(l.config.Tail, reads, maxBytes, atLeastOne)
 }
 
-// Excerpt is [lane.Owner.Excerpt].
-func (l *Lane) Excerpt(r *lane.Read, atLeastOne bool) lane.Extent {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.owner.Excerpt(l.config.Tail, r, atLeastOne)
+// Sight is [lane.Log.Sight].
+func (l *Lane) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighting, error) {
+	return (*host)(l).Sight(partition, leaderEpoch)
 }
+
+// ConfirmLane is [chain.Owner.Confirm].
+func (l *Lane) ConfirmLane(done func(error)) { l.step(func(o *lane.Owner) { o.Confirm(done) }) }
 
 // ConfirmOutOfRange is [lane.ConfirmOutOfRange].
 func (l *Lane) ConfirmOutOfRange(ctx context.Context, reads []*lane.Read) {
@@ -112,39 +112,21 @@ func (h *host) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighti
 	return h.owner.Sight(partition, leaderEpoch)
 }
 
-// An owner's confirmation is overdue after this many round trips, but never before minConfirmWait.
-const confirmRoundTrips, minConfirmWait = 4, 500 * time.Millisecond
-
-// A backedHost is a host for one confirmation, and the questions that wait for it. An owner confirms nothing
-// until its puts are decided, which may be never while the store serves gets. So when it is overdue
-// a mirror tries too, and the first to succeed gives the answers.
+// A backedHost is a host for one confirmation, which [Mirrors.Back] backs, and the questions that wait for it.
 type backedHost struct {
 	lane  *Lane
 	image *fold.Image
 }
 
-func (h *backedHost) Await(ctx context.Context, confirm func(o *lane.Owner, done func(error))) error {
+func (h *backedHost) Await(ctx context.Context, confirm func(o *lane.Owner, done func(error))) (err error) {
 	l, mirrors := h.lane, h.lane.config.Mirrors
 	if mirrors == nil {
 		return l.await(ctx, confirm)
 	}
-	answered, confirmed := make(chan error, 1), make(chan *fold.Image, 1)
+	answered := make(chan error, 1)
 	l.step(func(o *lane.Owner) { confirm(o, func(err error) { answered <- err }) })
-	overdue := time.NewTimer(max(minConfirmWait, confirmRoundTrips*l.config.Store.Health().Latency))
-	defer overdue.Stop()
-	for h.image == nil {
-		select {
-		case err := <-answered:
-			return err
-		case <-overdue.C:
-			l.Inspect(mirrors.Seed)
-			mirrors.confirm(l.ID, confirmed)
-		case h.image = <-confirmed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
+	h.image, err = mirrors.Back(ctx, l.ID, answered, func() { l.Inspect(mirrors.Seed) })
+	return err
 }
 
 func (h *backedHost) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighting, error) {
@@ -164,6 +146,9 @@ const maxSeeksAtOnce = 64
 
 // stored is a node's [lane.Stored].
 type stored struct{ config *Config }
+
+// Stored is for lookups.
+func (c *Config) Stored() lane.Stored { return stored{c} }
 
 func (s stored) Search(ctx context.Context, searches []archive.Search) {
 	s.config.Cold.Index().Search(ctx, searches)

@@ -27,12 +27,10 @@ type Config struct {
 	Profiling   bool
 	Zone        string
 	MemoryBytes int64
-	// RelayAboveBytes is the traffic a second to readers from which on the node looks for relays.
-	RelayAboveBytes int64
-	Limits          lane.Limits
-	Twins           store.TwinPolicy
-	Security        Security
-	Logger          *slog.Logger
+	Limits      lane.Limits
+	Twins       store.TwinPolicy
+	Security    Security
+	Logger      *slog.Logger
 
 	// LaneLoadBytes is [cluster.Local.LaneLoad].
 	LaneLoadBytes int64

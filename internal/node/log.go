@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"driftlog/internal/cluster"
+	"driftlog/internal/feed"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/laneio"
@@ -42,8 +44,8 @@ func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan
 	for id, reads := range cold { // in random order, so that each lane gets its turn
 		total += n.lanes.ReadCold(id, reads, maxBytes-total, total == 0)
 		for _, r := range reads {
-			if r.Err != nil && n.laneOf(r.Partition) == nil {
-				r.Err = lane.ErrNotOwner // only the owner, with the newest root, can call a pack damaged
+			if r.Err != nil && n.laneOf(r.Partition) == nil && !n.copies.Current(id) {
+				r.Err = lane.ErrNotOwner // only a node with the newest root can call a pack damaged
 			}
 		}
 	}
@@ -54,26 +56,32 @@ func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan
 }
 
 func (n *Node) readLive(ctx context.Context, reads []lane.Read, maxBytes int) (total int) {
-	outOfRange, mirrored := map[*laneio.Lane][]*lane.Read{}, map[format.LaneID][]*lane.Read{}
-	for len(reads) > 0 {
-		l, count := n.firstLane(len(reads), func(i int) format.Partition { return reads[i].Partition })
+	outOfRange, mirrored, copied := map[*laneio.Lane][]*lane.Read{}, map[format.LaneID][]*lane.Read{}, map[format.LaneID][]*lane.Read{}
+	for view, owned := n.View(), *n.owned.Load(); len(reads) > 0; {
+		id, count := servedFrom(view, owned, &reads[0]), 1
+		for count < len(reads) && servedFrom(view, owned, &reads[count]) == id {
+			count++
+		}
+		l := owned[id]
 		if l != nil {
 			bytes, unconfirmed := l.ReadUnconfirmed(reads[:count], maxBytes-total, total == 0)
 			if total += bytes; len(unconfirmed) > 0 {
 				outOfRange[l] = append(outOfRange[l], unconfirmed...)
 			}
-		} else {
-			for i := range count {
-				n.relay.Read(&reads[i], maxBytes-total, total == 0)
-				total += reads[i].Bytes
-			}
+		} else if id != noLane {
+			total += n.copies.Read(id, reads[:count], maxBytes-total, total == 0)
 		}
 		for i := range count {
-			if r := &reads[i]; r.Err == lane.ErrNotOwner {
+			switch r := &reads[i]; {
+			case id == noLane || r.Err == lane.ErrNotOwner:
+				r.Reset()
+				r.Err = lane.ErrNotOwner
 				if from := n.readMirrored(r, maxBytes-total, total == 0); r.Err == lane.ErrOutOfRange {
 					mirrored[from] = append(mirrored[from], r)
 				}
 				total += r.Bytes
+			case l == nil && r.Err == lane.ErrOutOfRange:
+				copied[id] = append(copied[id], r)
 			}
 		}
 		reads = reads[count:]
@@ -85,17 +93,31 @@ func (n *Node) readLive(ctx context.Context, reads []lane.Read, maxBytes int) (t
 	for from, reads := range mirrored {
 		lanes.Go(func() { n.mirrors.ConfirmOutOfRange(ctx, from, reads) })
 	}
+	for id, reads := range copied {
+		lanes.Go(func() { n.copies.JudgeRanges(ctx, id, reads) })
+	}
 	lanes.Wait()
 	return total
+}
+
+// servedFrom is the lane of a read that this node takes, as its owner or from a copy, or else noLane.
+func servedFrom(view *cluster.View, owned map[format.LaneID]*laneio.Lane, r *lane.Read) format.LaneID {
+	if place, known := view.Partition(r.Partition); known && (owned[place.Lane] != nil || feed.Admits(view, place, r.LeaderEpoch)) {
+		return place.Lane
+	}
+	return noLane
 }
 
 // Lookup prefers a mirror even to a lane of this node's, which can confirm nothing if its puts hang.
 func (n *Node) Lookup(ctx context.Context, lookups []lane.Lookup) {
 	var own []*lane.Lookup
-	mirrored := map[format.LaneID][]*lane.Lookup{}
+	mirrored, copied, view := map[format.LaneID][]*lane.Lookup{}, map[format.LaneID][]*lane.Lookup{}, n.View()
 	for _, q := range pointers(lookups) {
+		place, known := view.Partition(q.Partition)
 		if from, unowned := n.unowned(q.Partition); unowned {
 			mirrored[from] = append(mirrored[from], q)
+		} else if known && feed.Copying(view) && n.laneOf(q.Partition) == nil {
+			copied[place.Lane] = append(copied[place.Lane], q)
 		} else {
 			own = append(own, q)
 		}
@@ -104,6 +126,9 @@ func (n *Node) Lookup(ctx context.Context, lookups []lane.Lookup) {
 	defer lanes.Wait()
 	for from, share := range mirrored {
 		lanes.Go(func() { n.mirrors.Lookup(ctx, from, share) })
+	}
+	for id, share := range copied {
+		lanes.Go(func() { n.copies.Lookup(ctx, id, share) })
 	}
 	onLanes(ctx, n, own, (*laneio.Lane).Lookup, func(q *lane.Lookup) (format.Partition, *error) { return q.Partition, &q.Err })
 }

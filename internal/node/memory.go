@@ -33,7 +33,7 @@ type memory struct {
 	heap int64
 	// The others are parts of the heap. What they leave is for segments on their way to the
 	// store, producer tables, connections, and garbage. If those need more, the tail gives way.
-	tail, inFlight, cold, index, spills, relayed int64
+	tail, inFlight, cold, index, spills, forwarded int64
 	// groups bounds their records. Like producer tables, they take it from the tail.
 	groups int64
 }
@@ -43,13 +43,13 @@ func (c Config) memory() memory {
 	heap := (c.MemoryBytes - programBytes) * 9 / 10
 	return memory{
 		heap: heap, tail: heap * 42 / 100, inFlight: heap * 12 / 100,
-		cold: heap * 15 / 100, index: min(heap*3/100, archive.IndexCacheBytes), relayed: heap * 10 / 100,
+		cold: heap * 15 / 100, index: min(heap*3/100, archive.IndexCacheBytes), forwarded: heap * 10 / 100,
 		groups: heap * 8 / 100, spills: heap * 3 / 100,
 	}
 }
 
 // leaps is how many mirrors may leap at once. Relays and mirrors are seldom busy together: a relay needs an owner.
-func (m memory) leaps() int { return max(2, int(m.relayed/laneio.LeapBytes)) }
+func (m memory) leaps() int { return max(2, int(m.forwarded/laneio.LeapBytes)) }
 
 // HeapBytes is the limit to give Go's runtime, so that the process stays within MemoryBytes.
 func (c Config) HeapBytes() int64 { return c.memory().heap }

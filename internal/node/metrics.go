@@ -17,7 +17,7 @@ type metrics struct {
 	forwardedBytes   prometheus.Counter
 	crossZone        *prometheus.CounterVec
 
-	steered, sentBack, sentAsOwner, sentAsRelay prometheus.Counter
+	sentAsOwner, sentAsMember prometheus.Counter
 }
 
 func newMetrics(n *Node) (*prometheus.Registry, metrics) {
@@ -30,11 +30,9 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 	counters := func(name, help, label string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
-	sent := counters("driftlog_read_bytes_total", "Batches sent to readers, as the owner or as a relay.", "as")
-	steered := counters("driftlog_steered_reads_total", "Readers of a partition sent to a relay, or back to the owner.", "to")
+	sent := counters("driftlog_read_bytes_total", "Batches sent to readers, as a lane's owner or from a copy of it.", "as")
 	return registry, metrics{
-		sentAsOwner: sent.WithLabelValues("owner"), sentAsRelay: sent.WithLabelValues("relay"),
-		steered: steered.WithLabelValues("relay"), sentBack: steered.WithLabelValues("owner"),
+		sentAsOwner: sent.WithLabelValues("owner"), sentAsMember: sent.WithLabelValues("member"),
 		crossZone: counters("driftlog_cross_zone_bytes_total", "Bytes that this node has sent to nodes in other zones.", "kind"),
 		forwardedBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "driftlog_forwarded_bytes_total", Help: "Bytes that this node has sent to owners, with its clients' appends.",
@@ -82,7 +80,6 @@ func (n *Node) addGauges(factory promauto.Factory) {
 		}, n.ofView(func(v *cluster.View) float64 { return oneIf(holds(v)) }))
 	}
 	gauge("driftlog_full_shards", "Shards of the groups that have lately had no room for a member, a commit or a new partition.", func() int { return n.shards.FullShards() })
-	gauge("driftlog_relayed_partitions", "Partitions of other nodes that this one serves.", func() int { return n.relay.Copies() })
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "driftlog_memory_limit_bytes", Help: "The --memory that process_resident_memory_bytes is to stay under.",
 	}).Set(float64(n.config.MemoryBytes))

@@ -30,6 +30,7 @@ func (n *Node) prepareMirrors(ctx context.Context) {
 				if l := (*n.owned.Load())[id]; l != nil {
 					l.Inspect(n.mirrors.Seed)
 				}
+				n.copies.Seed(id)
 				n.mirrors.Prepare(id)
 			}
 		}

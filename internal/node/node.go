@@ -2,7 +2,7 @@
 // that fall to it, their groups, and the Kafka and HTTP listeners. It decides nothing itself.
 //
 // Start with [Run]. lanes.go and ownership.go follow and own lanes as the cluster asks. forward.go, log.go,
-// topics.go, routes.go, mirrors.go and relays.go are the parts of [kafka.Backend]. report.go, lag.go and
+// topics.go, routes.go, mirrors.go and copies.go are the parts of [kafka.Backend]. report.go, lag.go and
 // browse.go answer the console.
 package node
 
@@ -21,12 +21,12 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
+	"driftlog/internal/feed"
 	"driftlog/internal/format"
 	"driftlog/internal/forward"
 	"driftlog/internal/group"
 	"driftlog/internal/kafka"
 	"driftlog/internal/laneio"
-	"driftlog/internal/relay"
 	"driftlog/internal/shard"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
@@ -61,8 +61,8 @@ type Node struct {
 	groups      *group.Coordinator
 	ownerships  *cluster.Ownerships
 	forwarder   *forward.Forwarder
-	source      *relay.Source // feeds this node's relays
-	relay       *relay.Relay  // holds what it relays for others
+	source      *feed.Source // feeds the lanes that it owns
+	copies      *feed.Copies // of those that it does not
 
 	// owned is the lanes that this node serves. It is replaced, never changed.
 	owned atomic.Pointer[map[format.LaneID]*laneio.Lane]
@@ -137,7 +137,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	for _, task := range []func(context.Context){
 		n.cluster.Run, n.forward, n.shards.Run, n.followCatalog, n.openLanes, n.loopOnLanes, n.logChanges, n.logTroubles, n.yieldMemory,
 		n.prepareMirrors, n.keepMirrorsUp, n.borrowImages,
-		n.followAppointments, n.appointRelays, n.checkpointCatalog, n.keepUp, n.awaitRaise,
+		n.copies.Run, n.checkpointCatalog, n.keepUp, n.awaitRaise,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

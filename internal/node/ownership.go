@@ -29,6 +29,7 @@ func (n *Node) own(ctx context.Context, state *fold.State) {
 	holdings := state.Holdings()
 	l := laneio.New(n.lanes, state, t)
 	t.decisions = n.ownerships.Begin(l.ID, l, holdings)
+	n.source.Begin(l)
 	n.setOwned(l.ID, l)
 	n.cluster.Update(func(c *cluster.Core) { c.Own(l.ID, holdings) })
 	l.Place(n.catalog.Snapshot())
@@ -92,13 +93,17 @@ func (n *Node) move(ctx context.Context, l *laneio.Lane, side string, step func(
 	})
 }
 
-func (t *ownership) Committed(_ *laneio.Lane, c lane.Commit) { t.decisions.Committed(c) }
+func (t *ownership) Committed(l *laneio.Lane, c lane.Commit) {
+	t.decisions.Committed(c)
+	t.node.source.Committed(l, c)
+}
 
 func (t *ownership) Ended(l *laneio.Lane, end chain.End) {
 	if end.Seal == nil {
 		l.Inspect(t.node.mirrors.Seed)
 	}
 	t.node.setOwned(l.ID, nil)
+	t.node.source.Ended(l, end)
 	t.decisions.Ended(end)
 	if end.Seal != nil {
 		t.node.logger.Info("lane released", "lane", l.ID, "epoch", l.Epoch)

@@ -97,7 +97,6 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.lanes = n.laneConfig(ctx)
 	n.mirrors = laneio.NewMirrors(n.lanes, n.config.memory().leaps())
 	n.lanes.Mirrors = n.mirrors
-	n.assembleRelay()
 	n.shards = shard.NewHost(shard.Config{
 		StoreTime: n.store.Time, WriteVersion: n.WriteVersion, MaxBytes: int(n.config.memory().groups), Logger: n.logger,
 	})
@@ -135,12 +134,12 @@ func (n *Node) assembleCluster() (err error) {
 		Report:   func(chore string) func(func() error) error { return n.lanes.Metrics.Watch(chore, n.logger).Round },
 		Released: func(head []byte) { n.ownerships.TakeRelease(head) },
 		Services: map[cluster.Service]cluster.Handler{
-			cluster.Feed:   n.source.Serve,
+			cluster.Feed:   func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.source.Serve(ctx, caller, conn) },
 			cluster.Report: cluster.Answer(n.report),
 			cluster.Spans:  cluster.Answer(n.spans),
 			cluster.Browse: cluster.Answer(n.browse),
 
-			forward.Service: forward.NewServer(n.appendToLane, n.config.memory().relayed).Serve,
+			forward.Service: forward.NewServer(n.appendToLane, n.config.memory().forwarded).Serve,
 			deleteService:   cluster.Answer(n.deleteForPeer),
 
 			cluster.Catalog:  cluster.Answer(n.lendCatalog),
@@ -152,6 +151,7 @@ func (n *Node) assembleCluster() (err error) {
 		return err
 	}
 	n.forwarder = n.newForwarder()
+	n.assembleFeeds()
 	n.ownerships = &cluster.Ownerships{
 		Update: n.cluster.Update, Offer: n.cluster.Offer, SendRelease: n.cluster.SendRelease,
 		Shards: n.shards, Now: n.now, Logger: n.logger, Catalog: func() lane.Catalog { return n.catalog.Snapshot() },

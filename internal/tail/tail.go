@@ -3,7 +3,6 @@ package tail
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,7 +137,8 @@ func (t *Tail) evict() {
 		} else {
 			t.bytes -= int64(len(t.bodies[id]))
 			delete(t.bodies, id)
-			t.order = slices.Delete(t.order, i, i+1)
+			copy(t.order[1:], t.order[:i]) // the needed ones before it are usually none
+			t.order = t.order[1:]
 		}
 	}
 }

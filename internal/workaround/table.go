@@ -11,11 +11,9 @@ const (
 	NoRacks
 	Nudge
 	NudgeOnDeparture
-	Lifeline
 	OwnersForWriters
 	LateRetries
-	NeverRelay
-	AlwaysRelay
+	NeverSteer
 )
 
 type workaround struct {
@@ -83,12 +81,6 @@ var table = []workaround{
 		code:    "kafka/nudge.go", journal: "failing-by-chance.md#nudges",
 	},
 	{
-		name: "lifeline", member: Lifeline, affects: []releases{librdkafka.from("2.10.0")},
-		problem: "A consumer that reads from one node only cannot be nudged, and loses its session if that node freezes.",
-		remedy:  "While one node owns every partition, the consumer reads two of them through another.",
-		code:    "relay/lifeline.go", journal: "a-lifeline.md",
-	},
-	{
 		name: "owners-for-writers", member: OwnersForWriters, affects: []releases{java.all(), librdkafka.all()},
 		problem: "A producer loses time if Metadata names a node that only serves readers. These clients never consume where they produce.",
 		remedy:  "On a connection that has produced, Metadata names owners only.",
@@ -101,18 +93,11 @@ var table = []workaround{
 		code:    "kafka/00_produce.go", journal: "remembering-producers.md#wrong-guesses",
 	},
 	{
-		name: "never-relay", member: NeverRelay, affects: []releases{java.before("3.4.0"), franzGo.before("1.22.4")},
+		name: "never-steer", member: NeverSteer, affects: []releases{java.before("3.4.0"), franzGo.before("1.22.4")},
 		problem:  "A consumer stays with a preferred replica that refuses it or has died: Java for 5 minutes, franz-go for 30.",
 		upstream: []link{{"KAFKA-14379", "https://github.com/apache/kafka/pull/12956"}},
-		remedy:   "It is never sent to a relay.",
+		remedy:   "It is never given a preferred replica, so it may read from outside its zone.",
 		code:     "kafka/01_fetch_steer.go", journal: "relays.md#getting-clients-to-come-back",
-	},
-	{
-		name: "always-relay", member: AlwaysRelay,
-		affects: []releases{java.from("3.4.0"), librdkafka.from("2.5.0"), franzGo.from("1.22.4")},
-		problem: "Only these are known to come back from a preferred replica.",
-		remedy:  "They may be sent to a relay even if they name no rack. A client in neither row must name one.",
-		code:    "kafka/01_fetch_steer.go", journal: "relays.md#getting-clients-to-come-back",
 	},
 
 	{
@@ -132,8 +117,8 @@ var table = []workaround{
 	{
 		name: "stray-readers", affects: []releases{librdkafka.all()},
 		problem: "A consumer can take a former owner for its preferred replica, and no error makes it leave.",
-		remedy:  "Any node names the owner, as the preferred replica, to a reader that comes with the present leader epoch.",
-		code:    "node/relays.go", journal: "librdkafka-deadlock.md#a-second-way-to-stop",
+		remedy:  "Any node serves it. If a nudge does not move it, the node names its leader as the preferred replica.",
+		code:    "kafka/01_fetch_steer.go", journal: "librdkafka-deadlock.md#a-second-way-to-stop",
 	},
 	{
 		name: "routes-in-turn", affects: []releases{librdkafka.all()},
@@ -142,9 +127,9 @@ var table = []workaround{
 		code:    "kafka/03_metadata.go", journal: "strict-again.md#what-the-new-faults-found",
 	},
 	{
-		name: "relays-are-replicas", affects: []releases{java.all()},
+		name: "servers-are-replicas", affects: []releases{java.all()},
 		problem: "A consumer goes to a preferred replica only if Metadata lists it as a replica.",
-		remedy:  "Relays are listed as replicas, and in sync.",
+		remedy:  "The nodes that serve a partition in each zone are listed as replicas, and in sync.",
 		code:    "kafka/03_metadata.go",
 	},
 	{
@@ -156,7 +141,7 @@ var table = []workaround{
 	{
 		name: "send-back-both-ways", affects: []releases{franzGo.all()},
 		problem: "A consumer stays with a preferred replica that answers NOT_LEADER_OR_FOLLOWER, unless the leader has changed.",
-		remedy:  "A relay also names the owner as the preferred replica, beside the error.",
+		remedy:  "A node that refuses it also names its leader as the preferred replica, beside the error.",
 		code:    "kafka/01_fetch_steer.go", journal: "relays.md#getting-clients-to-come-back",
 	},
 	{

@@ -19,15 +19,15 @@ func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | OwnersForWriters
 	)
 	for client, want := range map[introduction]Set{
-		{"apache-kafka-java", "3.4.0"}:                      anyJava | AlwaysRelay,
-		{"apache-kafka-java", "3.3.2"}:                      anyJava | NeverRelay,
+		{"apache-kafka-java", "3.4.0"}:                      anyJava,
+		{"apache-kafka-java", "3.3.2"}:                      anyJava | NeverSteer,
 		{"apache-kafka-java", "unknown"}:                    anyJava,
-		{"librdkafka", "2.16.1"}:                            anyLibrdkafka | AlwaysRelay | Lifeline | RepeatHeartbeat,
+		{"librdkafka", "2.16.1"}:                            anyLibrdkafka | RepeatHeartbeat,
 		{"librdkafka", "2.4.0"}:                             anyLibrdkafka,
-		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | AlwaysRelay | Lifeline | RepeatHeartbeat,
+		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | RepeatHeartbeat,
 		{"some-wrapper", "v9.0.0-librdkafka-v1.9.0"}:        anyLibrdkafka,
-		{"kgo", "v1.22.3"}:                                  Nudge | NudgeOnDeparture | NeverRelay,
-		{"kgo", "v1.100.0"}:                                 Nudge | NudgeOnDeparture | AlwaysRelay,
+		{"kgo", "v1.22.3"}:                                  Nudge | NudgeOnDeparture | NeverSteer,
+		{"kgo", "v1.100.0"}:                                 Nudge | NudgeOnDeparture,
 		{"sarama", "v1.46.0"}:                               0,
 		{"", ""}:                                            0,
 	} {
@@ -68,7 +68,7 @@ func TestAClientIsLoggedOnceAndCountedEachTime(t *testing.T) {
 		r.Recognize("kgo", "v1.22.4")
 		r.Recognize("sarama", "v1.46.0")
 	}
-	if got := log.String(); strings.Count(got, "\n") != 2 || !strings.Contains(got, "software=kgo version=v1.22.3 workarounds=nudge,nudge-on-departure,never-relay\n") {
+	if got := log.String(); strings.Count(got, "\n") != 2 || !strings.Contains(got, "software=kgo version=v1.22.3 workarounds=nudge,nudge-on-departure,never-steer\n") {
 		t.Errorf("the log has\n%s", got)
 	}
 	families, _ := registry.Gather()
@@ -76,7 +76,7 @@ func TestAClientIsLoggedOnceAndCountedEachTime(t *testing.T) {
 	for _, metric := range families[0].Metric {
 		counts[metric.Label[0].GetValue()] = metric.Counter.GetValue()
 	}
-	if got := fmt.Sprint(counts); got != "map[always-relay:3 never-relay:3 nudge:6 nudge-on-departure:6]" {
+	if got := fmt.Sprint(counts); got != "map[never-steer:3 nudge:6 nudge-on-departure:6]" {
 		t.Errorf("the counts are %s", got)
 	}
 }

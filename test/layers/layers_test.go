@@ -35,7 +35,7 @@ var layers = []string{
 	"workaround",
 	"transport",
 	"forward",
-	"relay",
+	"feed",
 	"cluster",
 	"group",
 	"shard",

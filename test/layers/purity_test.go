@@ -19,7 +19,7 @@ var pure = []string{"chain", "producers", "fold", "chores", "budget", "lane"}
 // pureFiles are the cores of packages that have their shells in them too.
 var pureFiles = []string{
 	"forward/core.go", "forward/link.go", "forward/routes.go", "forward/intake.go", "forward/wire.go",
-	"relay/copies.go", "relay/supply.go", "relay/steer.go", "relay/plan.go",
+	"feed/copy.go", "feed/supply.go", "feed/zones.go", "feed/wire.go",
 }
 
 // harmless is all that they may import from outside internal/.

@@ -110,19 +110,29 @@ var mutants = []mutant{
 		with: "batch.Search(data, 0,",
 	},
 	{
-		name: "relays: serve however late", file: "relay/copies.go",
-		text: "return now < c.currentUpTo",
-		with: "return c.currentUpTo != 0",
+		name: "copies: serve however late", file: "feed/copy.go",
+		text: "return c.Has(now - MaxStaleness)",
+		with: "return c.echoed != longAgo",
 	},
 	{
-		name: "relays: join batches across a gap", file: "relay/copies.go",
-		text: "if u.base != c.next {",
-		with: "if c.next == noOffset {",
+		name: "copies: count from when an echo arrives", file: "feed/copy.go",
+		text: "c.echoed = max(c.echoed, time.Duration(m.Number))",
+		with: "c.echoed = now",
 	},
 	{
-		name: "relays: serve an offset past the end", file: "relay/copies.go",
-		text: " || offset > c.End",
-		with: "",
+		name: "copies: answer about the latest without a confirmation", file: "feed/copy.go",
+		text: "return c.confirmed >= ticket",
+		with: "return c.log != nil",
+	},
+	{
+		name: "copies: take an earlier confirmation for a later one", file: "feed/copy.go",
+		text: "c.confirmed = max(c.confirmed, m.Number)",
+		with: "c.confirmed = c.ticket",
+	},
+	{
+		name: "copies: take a confirmation that has failed", file: "feed/supply.go",
+		text: "if s.confirming--; err == nil {",
+		with: "if s.confirming--; true {",
 	},
 	{
 		name: "mirrors: take an empty slot for the end without rechecking the checkpoint", file: "chain/leap.go",

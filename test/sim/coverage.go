@@ -92,8 +92,13 @@ const (
 	timeFound
 	deletionRefused
 	readerSteered
-	relayRead
-	relayLeftToPacks
+	copyRead
+	copyLeftToPacks
+	copyConfirmed
+	copyOutlivesFeed
+	feedAwaited
+	bodyFed
+	bodyNotFed
 	readerSentBack
 	rarePaths
 )
@@ -187,10 +192,15 @@ var PathNames = [rarePaths]string{
 	outOfRangeWithdrawn:   "an offset only seemed out of range",
 	timeFound:             "an event is found by its time",
 	deletionRefused:       "DeleteRecords is refused",
-	readerSteered:         "a reader is steered to a relay",
-	relayRead:             "an event is read from a relay",
-	relayLeftToPacks:      "a relay leaves a read to packs",
-	readerSentBack:        "a relay sends a reader back",
+	readerSteered:         "a reader is steered to a node in its zone",
+	copyRead:              "an event is read from a copy",
+	copyLeftToPacks:       "a copy leaves a read to packs",
+	copyConfirmed:         "a copy answers about the latest",
+	copyOutlivesFeed:      "a copy goes on from a new image",
+	feedAwaited:           "a reader ahead of a copy waits for the feed",
+	bodyFed:               "a body is fed",
+	bodyNotFed:            "a copy reads a body from the store",
+	readerSentBack:        "a consumer is refused, and asks for its map",
 }
 
 // Coverage is how often each path was reached.

@@ -12,10 +12,10 @@ import (
 	"driftlog/internal/budget"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
+	"driftlog/internal/feed"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
-	"driftlog/internal/relay"
 	"driftlog/internal/shard"
 	"driftlog/internal/store"
 )
@@ -49,7 +49,7 @@ type node struct {
 	groups  *group.Coordinator
 	shared  *cluster.Ownerships
 	budget  *budget.Budget
-	relays  relays
+	feeding feed.Budget
 	core    *cluster.Core // nil until the catalog has been read
 	// changed is raised when there is a new view, and answered when a lane has delivered outcomes.
 	changed, answered signal
@@ -59,6 +59,7 @@ type node struct {
 	laneLoops  map[format.LaneID]*laneLoop
 	ownerships map[format.LaneID]*ownership
 	mirrors    map[format.LaneID]*mirror
+	copies     map[format.LaneID]*heldCopy
 	askedAt    time.Duration
 	leaving    bool
 	// clients is what they have done since the last tick. They have come every second from busySince.
@@ -72,14 +73,13 @@ func (w *world) startNode(at address) {
 		process: w.newProcess(fmt.Sprintf("node%d.%d", at, len(w.processes))),
 		id:      format.NodeID(max(1, w.Uint64())), address: at, askedAt: -servingWindow,
 		redialAt: map[format.NodeID]time.Duration{}, laneLoops: map[format.LaneID]*laneLoop{}, ownerships: map[format.LaneID]*ownership{},
-		mirrors: map[format.LaneID]*mirror{},
+		mirrors: map[format.LaneID]*mirror{}, copies: map[format.LaneID]*heldCopy{},
 	}
 	n.store = &storeClient{node: n}
 	n.index = archive.Index{Client: n.store, Cache: archive.NewIndexCache(oneOf[int64](w, 0, 1<<20))}
 	if w.scenario.budgeted {
 		n.budget = budget.New(w.scenario.limits.FlushInterval, store.TwinsAuto, n.store)
 	}
-	n.relays = relays{copies: relay.NewCopies(oneOf[int64](w, 500, 1<<20)), steering: relay.NewSteering(w.scenario.busyBytes)}
 	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
 	n.catalog.SlotBytes, n.catalog.FirstVersion = n.scenario.limits.Bounds.CatalogSlotBytes, n.scenario.firstVersion
 	n.shards = shard.NewHost(shard.Config{StoreTime: n.store.Time, WriteVersion: n.writeVersion, Logger: silent})
@@ -101,15 +101,16 @@ func (n *node) run() {
 		n.failf("%v cannot found the cluster: %v", n, err)
 	}
 	n.refreshCatalog()
-	n.core = cluster.NewCore(format.Member{ID: n.id, Broker: n.address}, n.clock())
+	self := format.Member{ID: n.id, Broker: n.address}
+	if n.scenario.zoned {
+		self.Zone = zoneOf(n.address)
+	}
+	n.core = cluster.NewCore(self, n.clock())
 	n.tick()
 	n.tickShards()
 	n.spawn(n.followCatalog)
 	n.spawn(n.openLanes)
-	if n.scenario.consumers > 0 {
-		n.spawn(n.appointRelays)
-		n.spawn(n.followAppointments)
-	}
+	n.spawn(n.keepSeatCopied)
 
 	roster := &cluster.Roster{Client: n.store, View: n.view, Update: n.update, Serving: n.serving, CallSelf: n.callSelf, Logger: silent}
 	roster.Build.Newest = format.Newest

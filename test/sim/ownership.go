@@ -37,6 +37,7 @@ type ownership struct {
 	roomMade    signal
 	bodies      map[format.Position][]byte
 	loading     []format.LaneSlot
+	streams     []*stream
 
 	chores *chores.Chores
 	// checkpointDue cuts short the wait for the next checkpoint.
@@ -176,6 +177,7 @@ func (s shell) Deliver(effects lane.Effects) {
 
 func (t *ownership) committed(c lane.Commit) {
 	t.bodies[c.Segment.At] = c.Body
+	t.feed(func(s *stream) { s.Committed(t.clock(), c, &t.feeding) })
 	if len(c.Segment.Upkeep.Packs) > 0 && t.chance(0.3) {
 		t.evictPacked()
 	}
@@ -189,6 +191,7 @@ func (t *ownership) ended(end chain.End) {
 	t.tracef("%v no longer owns lane %d", t.node, t.lane)
 	t.cancel()
 	delete(t.ownerships, t.lane)
+	t.feed(func(s *stream) { s.End(end) })
 	t.decisions.Ended(end)
 	t.over.raise()
 }

@@ -139,7 +139,7 @@ func readerOf(index archive.Index, state *fold.State, p format.Partition) partit
 	return partitionReader{index: index, lane: state.Lane, state: *state.Partition(p), root: state.History().Root(p)}
 }
 
-// judgeRead checks what an owner or a relay has given, reads on in packs if it is left to them, and returns the next offset.
+// judgeRead checks what an owner or a copy has given, reads on in packs if it is left to them, and returns the next offset.
 func (n *node) judgeRead(r *lane.Read) (next int64) {
 	if next = r.Offset; r.Err != nil {
 		return next

@@ -127,6 +127,9 @@ func (w *world) startClients() {
 	for id := range w.scenario.consumers {
 		w.every(100*ms, &w.loaded, w.newConsumer(uint64(id)).fetch)
 	}
+	if w.scenario.consumers > 0 {
+		w.every(300*ms, &w.loaded, w.listOffsetsCopied)
+	}
 	if w.scenario.hasTightBounds() {
 		w.every(2*time.Second, &w.faulty, w.overreach)
 	}

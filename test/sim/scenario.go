@@ -69,9 +69,9 @@ type scenario struct {
 	staleUnderLoad bool
 	// budgeted is off as if puts were free, which keeps more of them in flight.
 	budgeted bool
-	// consumers read on and on, and are steered to relays: in their zones, and from a node that sends busyBytes a second.
+	// consumers read on and on, and if nodes are zoned are steered to those in their racks.
 	consumers int
-	busyBytes int64
+	zoned     bool
 	// firstVersion is the write version at which the cluster begins.
 	firstVersion format.Version
 	// loadWeight is how many batches each counts for with the balancer.
@@ -102,7 +102,7 @@ func (w *world) drawScenario() scenario {
 		packBytes: oneOf[int64](w, 300, 2000, 1<<20), choreGap: oneOf(w, 300*ms, 700*ms, 1500*ms),
 		merging: w.chance(0.85), loadWeight: oneOf(w, 1, 30), auditChance: 0.03, producerRoom: 1000,
 	}
-	s.budgeted, s.consumers, s.busyBytes = w.chance(0.5), oneOf(w, 0, 1, 3, 5), oneOf[int64](w, 0, 100)
+	s.budgeted, s.consumers, s.zoned = w.chance(0.5), oneOf(w, 0, 1, 3, 5), oneOf(w, false, true)
 	share := oneOf(w, 0.2, 0.4, 0.7)
 	for f := range faultKinds {
 		s.faults[f] = w.chance(share)

@@ -2,7 +2,7 @@
 // virtual time and on one thread. docs/testing.md says how to use it.
 //
 // What decides anything is production code: the chain, the lane's step, reads and lookups, its chores and
-// budget, the store's Call, the cluster's core, successor, ownership and roster, the relays, the catalog, the archive
+// budget, the store's Call, the cluster's core, successor, ownership and roster, the feeds, the catalog, the archive
 // and the groups. The simulator stands in for their shells: goroutines, timers, sockets and retry timing.
 //
 // The judge is [truth], which watches the bucket and shares none of that code.

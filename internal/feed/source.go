@@ -1,0 +1,183 @@
+package feed
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"driftlog/internal/chain"
+	"driftlog/internal/cluster"
+	"driftlog/internal/fold"
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/laneio"
+)
+
+const (
+	// silence is how long either end waits for one message, or for room to send it, before it hangs up.
+	silence = 5 * time.Second
+	// bufferBytes is a few TLS records.
+	bufferBytes = 64 << 10
+)
+
+// A Source feeds the lanes that a node owns. It is the shell around their [Supply]s.
+type Source struct {
+	view    func() *cluster.View
+	metrics *Metrics
+	began   time.Time
+
+	mu     sync.Mutex
+	budget Budget
+	lanes  map[format.LaneID]*outlets
+}
+
+// outlets are the feeds of one epoch, the oldest first, which is the order in which they get the budget.
+type outlets struct {
+	lane *laneio.Lane
+	open []*outlet
+}
+
+type outlet struct {
+	Supply
+	wake chan struct{}
+}
+
+func NewSource(view func() *cluster.View, metrics *Metrics) *Source {
+	return &Source{view: view, metrics: metrics, began: time.Now(), lanes: map[format.LaneID]*outlets{}}
+}
+
+// Begin takes a lane that has not started yet.
+func (s *Source) Begin(l *laneio.Lane) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lanes[l.ID] = &outlets{lane: l}
+}
+
+// Committed and Ended make it a [laneio.Observer].
+func (s *Source) Committed(l *laneio.Lane, c lane.Commit) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.lanes[l.ID].open {
+		if o.Committed(time.Since(s.began), c, &s.budget) {
+			s.metrics.withheld.Inc()
+		}
+		ring(o.wake)
+	}
+}
+
+func (s *Source) Ended(l *laneio.Lane, end chain.End) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.lanes[l.ID].open {
+		o.End(end)
+		ring(o.wake)
+	}
+	delete(s.lanes, l.ID)
+}
+
+// Serve is the handler of [cluster.Feed].
+func (s *Source) Serve(ctx context.Context, caller format.NodeID, conn net.Conn) {
+	asks := bufio.NewReader(conn)
+	conn.SetReadDeadline(time.Now().Add(silence))
+	ask, err := ReadAsk(asks)
+	if err != nil {
+		return
+	}
+	o := &outlet{wake: make(chan struct{}, 1)}
+	from := s.open(ask.Lane, o)
+	if from == nil {
+		return
+	}
+	defer s.change(o, func() { from.open = slices.DeleteFunc(from.open, func(other *outlet) bool { return other == o }) })
+	s.take(from.lane, o, ask)
+
+	ctx, hangUp := context.WithCancel(ctx)
+	go func() {
+		defer hangUp()
+		for {
+			conn.SetReadDeadline(time.Now().Add(silence))
+			ask, err := ReadAsk(asks)
+			if err != nil {
+				return
+			}
+			s.take(from.lane, o, ask)
+		}
+	}()
+	var image *fold.State
+	from.lane.Inspect(func(state *fold.State) { image = state.Bare() })
+	s.send(ctx, caller, conn, o, Message{Kind: Image, Head: image.Lend()})
+}
+
+// open returns nil unless this node owns the lane.
+func (s *Source) open(id format.LaneID, o *outlet) *outlets {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	from := s.lanes[id]
+	if from != nil {
+		from.open = append(from.open, o)
+	}
+	return from
+}
+
+func (s *Source) change(o *outlet, event func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	event()
+	ring(o.wake)
+}
+
+func (s *Source) take(l *laneio.Lane, o *outlet, ask Ask) {
+	var confirm bool
+	if s.change(o, func() { confirm = o.Asked(ask) }); confirm {
+		l.ConfirmLane(func(err error) { s.change(o, func() { o.Confirmed(ask.Ticket, err) }) })
+	}
+}
+
+// send writes a first message, and then all that the outlet is given.
+func (s *Source) send(ctx context.Context, to format.NodeID, conn net.Conn, o *outlet, m Message) {
+	w := bufio.NewWriterSize(conn, bufferBytes)
+	for ready, over := true, false; ; m, ready, over = s.next(o) {
+		conn.SetWriteDeadline(time.Now().Add(silence))
+		if ready {
+			written, err := m.WriteTo(w)
+			if s.count(to, written); err != nil {
+				return
+			}
+			continue
+		}
+		if w.Flush() != nil || over {
+			return
+		}
+		select {
+		case <-o.wake:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Source) next(o *outlet) (m Message, ready, over bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m, ready = o.Next()
+	return m, ready, o.Over()
+}
+
+func (s *Source) count(to format.NodeID, bytes int64) {
+	s.metrics.fed.Add(float64(bytes))
+	view := s.view()
+	if i, found := slices.BinarySearchFunc(view.Members, to, format.CompareID); found && CrossesZones(view.Self, view.Members[i]) {
+		s.metrics.crossZone.Add(float64(bytes))
+	}
+}
+
+// ring wakes whoever waits on a channel that has room for one.
+func ring(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

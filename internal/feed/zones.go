@@ -1,0 +1,93 @@
+package feed
+
+import (
+	"maps"
+	"slices"
+
+	"driftlog/internal/cluster"
+	"driftlog/internal/format"
+)
+
+// maxZoneServers bounds a lane's in one zone. Metadata lists them all as replicas, of each partition.
+const maxZoneServers = 4
+
+// CrossesZones reports whether bytes between two nodes are paid for, as far as they know.
+func CrossesZones(a, b *format.Member) bool { return a.Zone != b.Zone && a.Zone != "" && b.Zone != "" }
+
+// Zones says who serves the readers that name a zone. It follows from a view alone, so nodes agree without a word.
+type Zones struct {
+	View *cluster.View
+	// servers has each lane's, with those of a zone together.
+	servers [][]*format.Member
+}
+
+func NewZones(view *cluster.View) *Zones {
+	z, ready := &Zones{view, make([][]*format.Member, len(view.Lanes))}, map[string][]*format.Member{}
+	for _, m := range view.Members {
+		if view.Crews && m.Zone != "" && m.Condition == format.Ready {
+			ready[m.Zone] = append(ready[m.Zone], m)
+		}
+	}
+	for _, zone := range slices.Sorted(maps.Keys(ready)) {
+		for i := range view.Lanes {
+			z.servers[i] = append(z.servers[i], serversIn(zone, format.LaneID(i), &view.Lanes[i], ready[zone])...)
+		}
+	}
+	return z
+}
+
+// serversIn are a lane's members in a zone, or else its owner, or else one of the zone's nodes as a guest.
+func serversIn(zone string, lane format.LaneID, route *cluster.Route, ready []*format.Member) (servers []*format.Member) {
+	for _, m := range route.Crew {
+		if m.Zone == zone && len(servers) < maxZoneServers {
+			servers = append(servers, m)
+		}
+	}
+	switch {
+	case len(servers) > 0:
+		return servers
+	case route.Owner != nil && route.Owner.Zone == zone:
+		return []*format.Member{route.Owner}
+	}
+	// By rendezvous hashing, so a lane's readers stay where they are when other nodes come and go.
+	guest := ready[0]
+	for _, m := range ready[1:] {
+		if rank(lane, m) > rank(lane, guest) {
+			guest = m
+		}
+	}
+	return []*format.Member{guest}
+}
+
+func rank(lane format.LaneID, m *format.Member) uint64 {
+	x := (uint64(lane)<<32 | uint64(m.Broker)) * 0x9e3779b97f4a7c15
+	return (x ^ x>>29) * 0xbf58476d1ce4e5b9
+}
+
+// Servers are all to which a lane's readers may be steered.
+func (z *Zones) Servers(lane format.LaneID) []*format.Member {
+	if int(lane) >= len(z.servers) {
+		return nil
+	}
+	return z.servers[lane]
+}
+
+// Meant reports whether any of a lane's readers belong at this node.
+func (z *Zones) Meant(lane format.LaneID) bool {
+	return z.View.InCrew(lane) || slices.ContainsFunc(z.Servers(lane), func(m *format.Member) bool { return m.ID == z.View.Self.ID })
+}
+
+// Server is where a consumer in a zone should read a lane, or nil if that zone has no node. It is this node, if that will do.
+func (z *Zones) Server(lane format.LaneID, zone string, consumer uint64) *format.Member {
+	inZone, servers := func(m *format.Member) bool { return m.Zone == zone }, z.Servers(lane)
+	first, count := slices.IndexFunc(servers, inZone), 1
+	if first < 0 {
+		return nil
+	} else if inZone(z.View.Self) && z.Meant(lane) {
+		return z.View.Self
+	}
+	for first+count < len(servers) && inZone(servers[first+count]) {
+		count++
+	}
+	return servers[first+int(consumer%uint64(count))]
+}
