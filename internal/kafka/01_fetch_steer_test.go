@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -100,8 +101,9 @@ func TestAReaderThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *testing.T) {
 			}
 			for check, nudges := range want {
 				time.Sleep(strayCheckInterval)
-				got := slices.DeleteFunc(c.fetch(req), func(p kmsg.FetchResponseTopicPartition) bool { return p.ErrorCode == 0 })
-				if len(got) != nudges || nudges > 0 && (got[0].Partition != 1 || (got[0].PreferredReadReplica == otherBroker.ID) != (nudges > 1)) {
+				got := c.fetch(req)
+				maps.DeleteFunc(got, func(_ int32, p kmsg.FetchResponseTopicPartition) bool { return p.ErrorCode == 0 })
+				if len(got) != nudges || nudges > 0 && (got[1].ErrorCode != codeRetry || (got[1].PreferredReadReplica == otherBroker.ID) != (nudges > 1)) {
 					t.Errorf("with rack %q, check %d refuses %+v", rack, check+1, got)
 				}
 			}
