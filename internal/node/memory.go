@@ -48,7 +48,7 @@ func (c Config) memory() memory {
 	}
 }
 
-// leaps is how many mirrors may leap at once. Relays and mirrors are seldom busy together: a relay needs an owner.
+// leaps is how many mirrors may leap at once. They borrow the room of forwarded appends, since a leap is brief.
 func (m memory) leaps() int { return max(2, int(m.forwarded/laneio.LeapBytes)) }
 
 // HeapBytes is the limit to give Go's runtime, so that the process stays within MemoryBytes.
