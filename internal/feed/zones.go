@@ -24,7 +24,7 @@ type Zones struct {
 func NewZones(view *cluster.View) *Zones {
 	z, ready := &Zones{view, make([][]*format.Member, len(view.Lanes))}, map[string][]*format.Member{}
 	for _, m := range view.Members {
-		if view.Crews && m.Zone != "" && m.Condition == format.Ready {
+		if view.Crews && m.Zone != "" && m.Condition == format.Ready && !m.Standing.Unvisited {
 			ready[m.Zone] = append(ready[m.Zone], m)
 		}
 	}
