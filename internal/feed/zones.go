@@ -46,7 +46,7 @@ func serversIn(zone string, lane format.LaneID, route *cluster.Route, ready []*f
 	switch {
 	case len(servers) > 0:
 		return servers
-	case route.Owner != nil && route.Owner.Zone == zone:
+	case route.Owner != nil && route.Owner.Zone == zone && !route.Owner.Standing.Unvisited:
 		return []*format.Member{route.Owner}
 	}
 	// By rendezvous hashing, so a lane's readers stay where they are when other nodes come and go.

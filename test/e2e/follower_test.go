@@ -131,7 +131,7 @@ func addNodeIn(ctx context.Context, t *testing.T, cluster *localcluster.Cluster,
 	t.Helper()
 	node, err := cluster.NewNode()
 	must(t, err)
-	node.Flags = []string{"--zone", zone}
+	node.Flags = slices.Concat(node.Flags, []string{"--zone", zone})
 	must(t, localcluster.StartNodes(ctx, node))
 	return node
 }
