@@ -31,9 +31,10 @@ type Usage struct {
 	ResidentBytes float64
 	StoreRequests map[string]float64 // by op
 	Segments      float64            // the puts that flushes won
-	// SentBytes are the batches sent to readers, and RelayedBytes those of them that other nodes own.
-	SentBytes, RelayedBytes float64
-	counts                  [counters]float64
+	// SentBytes are the batches sent to readers, and CopiedBytes those of them that other nodes own.
+	SentBytes, CopiedBytes float64
+	CrossZoneBytes         float64
+	counts                 [counters]float64
 }
 
 // A counter is one of a node's counts that tell of catch-up.
@@ -119,8 +120,11 @@ func usageIn(families map[string]*dto.MetricFamily) Usage {
 	for _, metric := range families["driftlog_read_bytes_total"].GetMetric() {
 		usage.SentBytes += metric.GetCounter().GetValue()
 		if slices.ContainsFunc(metric.GetLabel(), func(l *dto.LabelPair) bool { return l.GetValue() == "member" }) {
-			usage.RelayedBytes += metric.GetCounter().GetValue()
+			usage.CopiedBytes += metric.GetCounter().GetValue()
 		}
+	}
+	for _, metric := range families["driftlog_cross_zone_bytes_total"].GetMetric() {
+		usage.CrossZoneBytes += metric.GetCounter().GetValue()
 	}
 	for _, metric := range families["driftlog_store_requests_total"].GetMetric() {
 		labels := map[string]string{}
@@ -161,7 +165,8 @@ func (r *run) totals() totals {
 // plus adds the counts of a node's earlier lives.
 func (u Usage) plus(earlier Usage) Usage {
 	u.CPUSeconds, u.Segments = u.CPUSeconds+earlier.CPUSeconds, u.Segments+earlier.Segments
-	u.SentBytes, u.RelayedBytes = u.SentBytes+earlier.SentBytes, u.RelayedBytes+earlier.RelayedBytes
+	u.SentBytes, u.CopiedBytes = u.SentBytes+earlier.SentBytes, u.CopiedBytes+earlier.CopiedBytes
+	u.CrossZoneBytes += earlier.CrossZoneBytes
 	for c, count := range earlier.counts {
 		u.counts[c] += count
 	}

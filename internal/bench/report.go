@@ -95,11 +95,12 @@ type Cost struct {
 
 // A NodeCost is one node's part.
 type NodeCost struct {
-	Cores              float64            `json:"cores"`
-	PeakResidentMiB    float64            `json:"peak_resident_mib"`
-	SentMBPerSecond    float64            `json:"sent_to_readers_mb_per_s,omitempty"`
-	RelayedMBPerSecond float64            `json:"relayed_mb_per_s,omitempty"` // of that
-	RequestsPerSecond  map[string]float64 `json:"store_requests_per_s,omitempty"`
+	Cores                float64            `json:"cores"`
+	PeakResidentMiB      float64            `json:"peak_resident_mib"`
+	SentMBPerSecond      float64            `json:"sent_to_readers_mb_per_s,omitempty"`
+	CopiedMBPerSecond    float64            `json:"from_copies_mb_per_s,omitempty"` // of that
+	CrossZoneMBPerSecond float64            `json:"to_other_zones_mb_per_s,omitempty"`
+	RequestsPerSecond    map[string]float64 `json:"store_requests_per_s,omitempty"`
 }
 
 // latencies are of the measured window, or of the quiet time before it.
@@ -157,11 +158,12 @@ func (u *usageLog) nodeCosts(seconds float64) (nodes []NodeCost) {
 	for i, last := range u.last {
 		first := u.first[i]
 		node := NodeCost{
-			Cores:              ratio(last.CPUSeconds-first.CPUSeconds, seconds),
-			PeakResidentMiB:    u.peakResident[i] / (1 << 20),
-			SentMBPerSecond:    ratio(last.SentBytes-first.SentBytes, seconds) / 1e6,
-			RelayedMBPerSecond: ratio(last.RelayedBytes-first.RelayedBytes, seconds) / 1e6,
-			RequestsPerSecond:  map[string]float64{},
+			Cores:                ratio(last.CPUSeconds-first.CPUSeconds, seconds),
+			PeakResidentMiB:      u.peakResident[i] / (1 << 20),
+			SentMBPerSecond:      ratio(last.SentBytes-first.SentBytes, seconds) / 1e6,
+			CopiedMBPerSecond:    ratio(last.CopiedBytes-first.CopiedBytes, seconds) / 1e6,
+			CrossZoneMBPerSecond: ratio(last.CrossZoneBytes-first.CrossZoneBytes, seconds) / 1e6,
+			RequestsPerSecond:    map[string]float64{},
 		}
 		for op, count := range last.StoreRequests {
 			node.RequestsPerSecond[op] = ratio(count-first.StoreRequests[op], seconds)
@@ -252,7 +254,10 @@ func (c *Cost) print(row func(name, format string, args ...any)) {
 	for i, node := range c.Nodes {
 		var requests strings.Builder
 		if node.SentMBPerSecond > 0 {
-			fmt.Fprintf(&requests, ", %.0f MB/s to readers (%.0f as a relay)", node.SentMBPerSecond, node.RelayedMBPerSecond)
+			fmt.Fprintf(&requests, ", %.0f MB/s to readers (%.0f from copies)", node.SentMBPerSecond, node.CopiedMBPerSecond)
+		}
+		if node.CrossZoneMBPerSecond > 0 {
+			fmt.Fprintf(&requests, ", %.2f MB/s to other zones", node.CrossZoneMBPerSecond)
 		}
 		for _, op := range slices.Sorted(maps.Keys(node.RequestsPerSecond)) {
 			fmt.Fprintf(&requests, ", %.1f %s/s", node.RequestsPerSecond[op], op)

@@ -86,6 +86,7 @@ type Light struct {
 type Cluster struct {
 	Nodes         int           `yaml:"nodes"`
 	Cores         int           `yaml:"cores"` // a node; 0 leaves nodes unpinned
+	Zones         int           `yaml:"zones"` // over which the nodes are spread; 0 for none
 	Memory        string        `yaml:"memory"`
 	NodeFlags     string        `yaml:"node_flags"`
 	StoreFlags    string        `yaml:"store_flags"`     // of "driftlog store", whose latency is 30 to 150 ms otherwise

@@ -7,6 +7,7 @@ import (
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/laneio"
 )
 
 // readsPerLock bounds how long a fetch of many partitions keeps the feed waiting.
@@ -54,12 +55,13 @@ func (cs *Copies) read(k *kept, reads []lane.Read, maxBytes int, atLeastOne bool
 	return way, bytes
 }
 
-// readMirrored gives the copy's bounds while the mirror has none, so that a fetch can end without an error.
+// readMirrored gives the copy's bounds while the mirror has none, so that a fetch can end without an error. Old ones would deceive.
 func (cs *Copies) readMirrored(k *kept, r *lane.Read, maxBytes int, atLeastOne bool) {
 	if !k.seeded.Swap(true) {
 		cs.Seed(k.id)
 	}
-	if cs.lanes.Mirrors.Read(r, k.id, maxBytes, atLeastOne); r.Loading && r.End < 0 {
+	recent := func(c *Copy) bool { return c.Has(cs.now() - laneio.MaxBoundsAge) }
+	if cs.lanes.Mirrors.Read(r, k.id, maxBytes, atLeastOne); r.Loading && r.End < 0 && k.is(recent) {
 		if p, err := k.sight(r.Partition, lane.AnyLeaderEpoch); err == nil && p.Start <= r.Offset && r.Offset <= p.End {
 			r.Start, r.End = p.Start, p.End
 		}

@@ -21,6 +21,8 @@ const (
 	leapAfter = time.Second
 	// maxImageAge is how old a look may be for a reader at the end to be told that there is no more.
 	maxImageAge = 400 * time.Millisecond
+	// MaxBoundsAge is how old it may be for a fetch that has waited in vain to end without an error.
+	MaxBoundsAge = 1600 * time.Millisecond
 	// lookPatience is how long readers wait for a look before they are told to try another node.
 	lookPatience, lookTimeout = 1200 * time.Millisecond, 10 * time.Second
 	// keepUnwanted is how long a mirror that nobody wants keeps its memory. It sends no request meanwhile.
@@ -283,11 +285,11 @@ func (ms *Mirrors) look(ctx context.Context, mirror *fold.Mirror, leap, confirm 
 // leader epoch, which guards against a log that was cut. While the partition is being looked for,
 // the read is Loading and its End is -1. What is out of range must go to ConfirmOutOfRange.
 func (ms *Mirrors) Read(r *lane.Read, from format.LaneID, maxBytes int, atLeastOne bool) {
-	var late, stuck bool
+	var late, old, stuck bool
 	p, found := fold.Trace(r.Partition, from, r.Offset, func(id format.LaneID) (image *fold.Image) {
 		ms.ask(id, func(m *mirrored) {
 			m.wanted, image = true, m.image
-			late = late || time.Since(m.lookedAt) > maxImageAge
+			late, old = late || time.Since(m.lookedAt) > maxImageAge, old || time.Since(m.lookedAt) > MaxBoundsAge
 			stuck = stuck || !m.owedSince.IsZero() && time.Since(m.owedSince) > lookPatience
 		})
 		return image
@@ -301,7 +303,7 @@ func (ms *Mirrors) Read(r *lane.Read, from format.LaneID, maxBytes int, atLeastO
 		}
 	case stuck || !found && !late:
 		r.Err = lane.ErrNotOwner
-	case !found || late && r.Offset > p.End:
+	case !found || late && r.Offset > p.End || old && r.Offset == p.End:
 		r.Start, r.End, r.Loading = -1, -1, true
 	case r.Offset == p.End:
 		r.Loading = late

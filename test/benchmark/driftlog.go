@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"driftlog/internal/bench"
@@ -43,7 +44,9 @@ func (r *rig) runDriftlog(ctx context.Context, w bench.Workload) (*bench.Report,
 		if err != nil {
 			return nil, err
 		}
-		node.CPUs = cores
+		if node.CPUs = cores; shape.Zones > 0 {
+			node.Flags = slices.Concat(node.Flags, []string{fmt.Sprint("--zone=zone-", len(nodes)%shape.Zones)})
+		}
 		nodes = append(nodes, &node.Process)
 		target.Brokers = append(target.Brokers, node.KafkaAddr)
 		target.Meters = append(target.Meters, bench.MetricsMeter(node.HTTPAddr))

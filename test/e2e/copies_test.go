@@ -101,7 +101,7 @@ func TestACopyReadsOldDataFromTheStore(t *testing.T) {
 	eventually(ctx, t, func() error {
 		reader.audit(ctx)
 		usage, err := bench.MetricsMeter(guest.HTTPAddr).Read(ctx)
-		if err == nil && usage.RelayedBytes > 0 {
+		if err == nil && usage.CopiedBytes > 0 {
 			return nil
 		}
 		reader.mu.Lock()

@@ -1,4 +1,4 @@
-about: One partition and twelve groups. Relays should leave no node with much more than a third of the reads.
+about: One partition and twelve groups. Its crew should leave no node with much more than a third of the reads.
 partitions: 1
 rate: 10000
 producers: 20
