@@ -5,7 +5,7 @@ topic_config:
 warmup: 5s
 duration: 30s
 producers: 64
-light: {producers: 0, per_connection: 1}
+light: {producers: 0, per_connection: 1, route: map, timeout: 1s, metadata_age: 5m}
 linger: 10ms
 event_bytes: 1000
 keys: 1000000

@@ -54,6 +54,7 @@ func (r *run) startGroup(g *group) error {
 		}
 		m.lag.Store(unknownLag)
 		client, err := r.newClient(
+			kgo.ClientID(fmt.Sprint("member-", m.number)),
 			kgo.ConsumerGroup(g.name),
 			kgo.ConsumeTopics(r.topic),
 			kgo.BlockRebalanceOnPoll(),

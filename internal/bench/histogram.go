@@ -70,13 +70,16 @@ func (h *histogram) reset() {
 
 // shareWithin is the fraction of the latencies that are no longer than the limit.
 func (h *histogram) shareWithin(limit time.Duration) float64 {
-	all, within := h.merged(), int64(0)
-	for _, bar := range all.Distribution() {
+	return ratio(float64(h.countWithin(limit)), float64(h.merged().TotalCount()))
+}
+
+func (h *histogram) countWithin(limit time.Duration) (within int64) {
+	for _, bar := range h.merged().Distribution() {
 		if bar.From <= limit.Microseconds() {
 			within += bar.Count
 		}
 	}
-	return ratio(float64(within), float64(all.TotalCount()))
+	return within
 }
 
 // Percentiles summarise latencies.

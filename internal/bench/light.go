@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,17 +16,22 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-const (
-	// maxInFlight is Kafka's limit for an idempotent client: requests on a connection, and so
-	// batches of a partition.
-	maxInFlight = 5
-	// lightTimeout is for dialling, and for each answer after the one before. It is about what RecommendedOptions give franz-go.
-	lightTimeout = time.Second
-)
+// maxInFlight is Kafka's limit for an idempotent client: requests on a connection, and so batches of a partition.
+const maxInFlight = 5
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A lightClient carries a few light producers over one connection to each broker.
+// A swarm is what the light clients of a process have in common.
+type swarm struct {
+	Light
+	topic       string
+	partitions  int32
+	partitioner kgo.TopicPartitioner
+	ids         *kgo.Client // gets their producer ids
+	counts      *setbackCounts
+}
+
+// A lightClient carries a light producer, or a few. It has its own client id, Metadata and connections.
 //
 // A franz-go client holds about half a megabyte for a topic of 512 partitions, and 40,000 do not
 // fit. This one keeps only what is unacknowledged, and still does all that an idempotent client
@@ -34,9 +40,15 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 //
 // One goroutine has all of its state. Others send it functions.
 type lightClient struct {
-	routes *routes
+	*swarm
+	format *kmsg.RequestFormatter
 	inbox  chan func()
 	closed chan struct{}
+
+	brokers []string // as Metadata last listed them
+	routes  routes
+	refresh refresh
+	aging   *time.Timer
 
 	queues map[int32]*queue // of the partitions that have something unacknowledged
 	links  map[string]*link // by address
@@ -75,10 +87,12 @@ type queue struct {
 	failures int
 }
 
-func newLightClient(routes *routes) *lightClient {
+func (s *swarm) newClient(id string, brokers []string) *lightClient {
 	const inboxLength = 64
 	c := &lightClient{
-		routes: routes, inbox: make(chan func(), inboxLength), closed: make(chan struct{}),
+		swarm: s, format: kmsg.NewRequestFormatter(kmsg.FormatterClientID(id)),
+		inbox: make(chan func(), inboxLength), closed: make(chan struct{}),
+		brokers: brokers, routes: newRoutes(s.Route, id, s.partitions),
 		queues: map[int32]*queue{}, links: map[string]*link{},
 	}
 	go c.run()
@@ -86,10 +100,12 @@ func newLightClient(routes *routes) *lightClient {
 }
 
 func (c *lightClient) run() {
-	for c.links != nil {
-		(<-c.inbox)()
+	c.refreshWhenOld(rand.N(c.MetadataAge))
+	for (<-c.inbox)(); c.links != nil; (<-c.inbox)() {
 		c.send()
+		c.askIfWanted()
 	}
+	c.aging.Stop()
 	close(c.closed)
 }
 
@@ -120,7 +136,7 @@ func (c *lightClient) Close() {
 }
 
 func (p *lightProducer) askForID(ctx context.Context) error {
-	response, err := kmsg.NewPtrInitProducerIDRequest().RequestWith(ctx, p.routes.client)
+	response, err := kmsg.NewPtrInitProducerIDRequest().RequestWith(ctx, p.ids)
 	if err == nil {
 		err = kerr.ErrorForCode(response.ErrorCode)
 	}
@@ -159,7 +175,7 @@ func (p *lightProducer) TryProduce(_ context.Context, record *kgo.Record, promis
 			answer(r, err)
 		}
 	}
-	partition := p.routes.partitionOf(record)
+	partition := int32(p.partitioner.Partition(record, int(p.partitions)))
 	record.Partition = partition
 	b := &lightBatch{record, promise, p.encode(record)}
 	p.sequences[partition]++
@@ -202,7 +218,7 @@ func (c *lightClient) send() {
 			return
 		}
 		for l, batches := range requests {
-			l.send(c.routes.topic, batches)
+			c.produce(l, batches)
 		}
 	}
 }
@@ -213,11 +229,12 @@ func (c *lightClient) linkFor(partition int32, q *queue) *link {
 	if q.failing || q.sent == len(q.batches) || q.failures > 0 && q.inFlight > 0 {
 		return nil
 	}
-	address := c.routes.leader(partition)
-	if c.links[address] == nil {
-		c.links[address] = c.dial(address)
+	address := c.routes.of(partition)
+	if address == "" {
+		c.refresh.wanted = true
+		return nil
 	}
-	l := c.links[address]
+	l := c.linkTo(address)
 	if q.inFlight > 0 && q.link != l {
 		return nil // or it could overtake them
 	}
@@ -229,11 +246,15 @@ func (c *lightClient) linkFor(partition int32, q *queue) *link {
 
 // answered takes the answer to a link's oldest request.
 func (c *lightClient) answered(l *link, response *kmsg.ProduceResponse) {
-	batches := l.takeOldest()
+	batches := c.takeOldest(l)
 	for _, topic := range response.Topics {
 		for _, p := range topic.Partitions {
 			if i := slices.IndexFunc(batches, func(b *lightBatch) bool { return b.record.Partition == p.Partition }); i >= 0 {
-				c.routes.takeHint(p, response.Brokers)
+				if p.ErrorCode != 0 {
+					c.counts.refusals.Add(1)
+					c.routes.refused(p, response.Brokers)
+					c.refresh.wanted = true
+				}
 				batches[i].record.Offset = p.BaseOffset
 				c.settle(batches[i], kerr.ErrorForCode(p.ErrorCode))
 				batches = slices.Delete(batches, i, i+1)
@@ -247,8 +268,18 @@ func (c *lightClient) answered(l *link, response *kmsg.ProduceResponse) {
 
 // broke fails all that was sent on a link, or was waiting for it to connect.
 func (c *lightClient) broke(l *link) {
+	if c.links[l.address] != l {
+		return // it was closed for want of use
+	}
 	delete(c.links, l.address)
 	l.hangUp()
+	c.counts.brokenConnections.Add(1)
+	c.routes.forget(l.address)
+	c.refresh.wanted = true
+	lostMetadata := slices.ContainsFunc(l.requests, func(batches []*lightBatch) bool { return batches == nil })
+	if lostMetadata || len(c.links) == 0 && !c.refresh.resting {
+		c.rest()
+	}
 	for _, b := range slices.Concat(l.requests...) {
 		c.settle(b, kerr.NetworkException)
 	}
@@ -281,6 +312,5 @@ func (c *lightClient) settle(b *lightBatch, err error) {
 
 func (c *lightClient) retryLater(q *queue) {
 	q.failing, q.sent, q.failures = true, 0, q.failures+1
-	c.routes.askAgain()
 	time.AfterFunc(quickBackoff(q.failures), func() { c.do(func() { q.failing = false }) })
 }

@@ -145,6 +145,7 @@ type totals struct {
 	at          time.Duration
 	acked, read int64
 	ownCPU      float64
+	setbacks    Setbacks
 }
 
 func (r *run) eventsRead() (events int64) {
@@ -155,7 +156,7 @@ func (r *run) eventsRead() (events int64) {
 }
 
 func (r *run) totals() totals {
-	t := totals{at: r.now(), acked: r.acked.Load(), read: r.eventsRead()}
+	t := totals{at: r.now(), acked: r.acked.Load(), read: r.eventsRead(), setbacks: r.setbacks.read()}
 	if own, err := ProcessMeter(os.Getpid()).Read(context.Background()); err == nil {
 		t.ownCPU = own.CPUSeconds
 	}

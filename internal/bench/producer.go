@@ -78,6 +78,9 @@ func (r *run) newProducer(index int, client appender) *producer {
 	return p
 }
 
+// producerID is a client id. Each client has its own, and so its own map.
+func producerID(index int) string { return fmt.Sprint("producer-", index) }
+
 func (r *run) connectLight(ctx context.Context, indexes []int) error {
 	if len(indexes) == 0 {
 		return nil
@@ -87,15 +90,11 @@ func (r *run) connectLight(ctx context.Context, indexes []int) error {
 		return err
 	}
 	context.AfterFunc(r.pollCtx, client.Close)
-	routes, err := newRoutes(ctx, client, r.topic, r.Partitions)
-	if err != nil {
-		return err
-	}
-	r.polling.Go(func() { routes.keepFresh(r.pollCtx) })
+	swarm := &swarm{r.Light, r.topic, r.Partitions, kgo.StickyKeyPartitioner(nil).ForTopic(r.topic), client, &r.setbacks}
 	connecting, ctx := errgroup.WithContext(ctx)
 	connecting.SetLimit(connectsAtOnce)
 	for sharing := range slices.Chunk(indexes, r.Light.PerConnection) {
-		shared := newLightClient(routes)
+		shared := swarm.newClient(producerID(sharing[0]), r.allBrokers)
 		for _, index := range sharing {
 			light := &lightProducer{lightClient: shared, sequences: make([]int32, r.Partitions)}
 			if light.lifetime = r.Light.Lifetime; light.lifetime > 0 {
@@ -122,6 +121,7 @@ func (r *run) connectReal(ctx context.Context, indexes []int, brokers int) error
 		kgo.RecordPartitioner(kgo.StickyKeyPartitioner(nil)),
 		kgo.MaxBufferedRecords(max(1, maxBufferedBytes/r.EventBytes/max(1, len(indexes)))),
 		kgo.UnknownTopicRetries(-1),
+		kgo.WithHooks(&r.setbacks),
 	}
 	tight, err := filesAreTight(len(indexes), brokers)
 	if err != nil {
@@ -133,7 +133,7 @@ func (r *run) connectReal(ctx context.Context, indexes []int, brokers int) error
 	connecting, connectCtx := errgroup.WithContext(ctx)
 	connecting.SetLimit(connectsAtOnce)
 	for _, index := range indexes {
-		client, err := r.newClient(options...)
+		client, err := r.newClient(append(slices.Clip(options), kgo.ClientID(producerID(index)))...)
 		if err != nil {
 			return err
 		}
@@ -187,8 +187,15 @@ func (p *producer) generate(ctx context.Context) {
 }
 
 func (p *producer) after(due time.Duration) time.Duration {
-	rate := p.run.rateAt(due) / float64(p.run.Producers)
-	return due + time.Duration(p.random.ExpFloat64()/rate*float64(time.Second))
+	// The rate is looked at again each step, or a producer would sleep through a rise in it.
+	const step = 250 * time.Millisecond
+	for events := p.random.ExpFloat64(); ; due += step {
+		rate := p.run.rateAt(due) / float64(p.run.Producers)
+		if wait := events / rate; wait <= step.Seconds() {
+			return due + time.Duration(wait*float64(time.Second))
+		}
+		events -= rate * step.Seconds()
+	}
 }
 
 func (p *producer) send(due time.Duration) {
@@ -214,6 +221,9 @@ func (c *appendCall) finish(record *kgo.Record, err error) {
 		r.acked.Add(1)
 		if gap := r.checker.ack(record, c.event, c.due, now); r.measures(c.due) {
 			noteLongest(&r.longestAckGap, gap)
+			if r.probeNext.Load() && r.probeNext.Swap(false) {
+				r.startProbe(record, c.event)
+			}
 		}
 	} else {
 		r.failed.Add(1)

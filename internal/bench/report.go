@@ -14,6 +14,8 @@ import (
 const (
 	gigabyte        = 1e9
 	secondsPerMonth = 30 * 24 * 3600
+	// dollarsPerCore is a month of one.
+	dollarsPerCore = 30
 	// maxOwnLateness is the p99 of the generator's lateness beyond which a run is suspect.
 	maxOwnLateness = 20 * time.Millisecond
 )
@@ -35,10 +37,14 @@ type Report struct {
 	Ack Percentiles `json:"ack"`
 	// RealAck is the franz-go clients' part of Ack, if there are light producers too.
 	RealAck             Percentiles `json:"real_ack,omitzero"`
+	AckedWithin500ms    float64     `json:"acked_within_500ms"`
 	AckedWithin1s       float64     `json:"acked_within_1s"`
 	AckedWithin2s       float64     `json:"acked_within_2s"`
 	LongestAckGapMillis Figure      `json:"longest_ack_gap_ms"`
 	DueToRead           Percentiles `json:"due_to_read"`
+	Readable            *Readable   `json:"readable,omitempty"`
+	Setbacks            Setbacks    `json:"setbacks"`
+	Owners              Owners      `json:"owners"`
 	Replays             []Replay    `json:"replays,omitempty"`
 
 	Quiet    *Quiet    `json:"quiet,omitempty"`
@@ -91,6 +97,11 @@ type Cost struct {
 	CoreSecondsPerGBAppended float64    `json:"core_s_per_gb_appended"`
 	CoreSecondsPerGBRead     float64    `json:"core_s_per_gb_read"`
 	DollarsPerMonth          float64    `json:"dollars_per_month"` // for store requests
+	RequestsPerSecond        float64    `json:"store_requests_per_s"`
+	// PutsPerSecond includes listings, which cost the same.
+	PutsPerSecond float64 `json:"puts_and_lists_per_s"`
+	// BillPerMonth is the requests and the cores that were used.
+	BillPerMonth float64 `json:"bill_per_month"`
 }
 
 // A NodeCost is one node's part.
@@ -104,16 +115,19 @@ type NodeCost struct {
 }
 
 // latencies are of the measured window, or of the quiet time before it.
-type latencies struct{ ack, realAck, dueToRead, lateness, barePuts, quietAck, quietDueToRead histogram }
+type latencies struct {
+	ack, realAck, dueToRead, lateness, barePuts, quietAck, quietDueToRead, readable histogram
+}
 
 func (l *latencies) all() []*histogram {
-	return []*histogram{&l.ack, &l.realAck, &l.dueToRead, &l.lateness, &l.barePuts, &l.quietAck, &l.quietDueToRead}
+	return []*histogram{&l.ack, &l.realAck, &l.dueToRead, &l.lateness, &l.barePuts, &l.quietAck, &l.quietDueToRead, &l.readable}
 }
 
 func (l *latencies) fill(report *Report, w Workload) {
 	report.Ack, report.RealAck = l.ack.percentiles(), l.realAck.percentiles()
 	report.DuePerSecond = float64(report.Ack.Count) / w.Duration.Seconds()
 	report.AckedWithin1s, report.AckedWithin2s = l.ack.shareWithin(time.Second), l.ack.shareWithin(2*time.Second)
+	report.AckedWithin500ms, report.Readable = l.ack.shareWithin(time.Second/2), l.readability()
 	report.DueToRead, report.Lateness = l.dueToRead.percentiles(), l.lateness.percentiles()
 	report.R, report.Quiet = l.unit(report, w.MaxR), l.quiet(report)
 }
@@ -140,6 +154,7 @@ func (r *run) fill(report *Report) {
 	report.Replays, report.BarePutBytes = r.replays(), r.barePutBytes.Load()
 	report.Laggers, report.Cold, report.Throttle = r.laggers(), r.usage.cold(), r.usage.throttle(r.Cluster.Throttle, seconds)
 	report.Cost = costOf(r.usage.nodeCosts(seconds), report, r.Workload)
+	report.Setbacks = last.setbacks.plus(first.setbacks, -1)
 	report.BenchCores = ratio(last.ownCPU-first.ownCPU, seconds)
 	report.Acked, report.Failed, report.Repeats = r.acked.Load(), r.failed.Load(), r.repeats.Load()
 	report.Checked = r.eventsRead() + report.Repeats
@@ -182,8 +197,12 @@ func costOf(nodes []NodeCost, report *Report, w Workload) *Cost {
 		cost.Cores += node.Cores
 		for op, perSecond := range node.RequestsPerSecond {
 			cost.DollarsPerMonth += perSecond * secondsPerMonth * dollarsPerMillion[op] / 1e6
+			if cost.RequestsPerSecond += perSecond; dollarsPerMillion[op] == dollarsPerMillion["put"] {
+				cost.PutsPerSecond += perSecond
+			}
 		}
 	}
+	cost.BillPerMonth = cost.DollarsPerMonth + dollarsPerCore*cost.Cores
 	eventGB := float64(w.EventBytes) / gigabyte
 	cost.EventsPerCoreSecond = ratio(report.AckedPerSecond, cost.Cores)
 	cost.CoreSecondsPerGBAppended = ratio(cost.Cores, report.AckedPerSecond*eventGB)
@@ -217,14 +236,19 @@ func (r *Report) Write(w io.Writer, asJSON bool) error {
 	row("create topic", "%.0f ms", r.CreateTopicMillis)
 	row("events/s", "%.0f due, %.0f acked, %.0f read", r.DuePerSecond, r.AckedPerSecond, r.ReadPerSecond)
 	row("ack", "%v", r.Ack)
-	row("", "%.3f%% within 1 s, %.3f%% within 2 s; longest gap on a partition %.0f ms",
-		100*r.AckedWithin1s, 100*r.AckedWithin2s, r.LongestAckGapMillis)
+	row("", "%.3f%% within 0.5 s, %.3f%% within 1 s, %.3f%% within 2 s; longest gap on a partition %.0f ms",
+		100*r.AckedWithin500ms, 100*r.AckedWithin1s, 100*r.AckedWithin2s, r.LongestAckGapMillis)
 	if r.RealAck.Count > 0 {
 		row("franz-go's acks", "%v", r.RealAck)
 	}
 	if r.DueToRead.Count > 0 {
 		row("due to read", "%v", r.DueToRead)
 	}
+	if r.Readable != nil {
+		row("ack to readable", "%v; %d of %d probes took over 2 s", r.Readable.Percentiles, r.Readable.Late, r.Readable.Count)
+	}
+	row("producers met", "%v", r.Setbacks)
+	row("busy lanes", "%v", r.Owners)
 	r.printCatchUp(row)
 	if r.Bucket != nil {
 		r.Bucket.print(row)
@@ -267,7 +291,8 @@ func (c *Cost) print(row func(name, format string, args ...any)) {
 	row("node CPU", "%.2f cores: %.0f events per core-second; %.2f core-seconds per GB appended, or %.2f per GB read",
 		c.Cores, c.EventsPerCoreSecond, c.CoreSecondsPerGBAppended, c.CoreSecondsPerGBRead)
 	if c.DollarsPerMonth > 0 {
-		row("store requests", "$%.0f a month at S3's prices", c.DollarsPerMonth)
+		row("store requests", "%.1f a second, of which %.1f are puts and lists: $%.0f a month at S3's prices", c.RequestsPerSecond, c.PutsPerSecond, c.DollarsPerMonth)
+		row("whole bill", "$%.0f a month, with cores at $%d", c.BillPerMonth, dollarsPerCore)
 	}
 }
 

@@ -1,119 +1,124 @@
 package bench
 
 import (
-	"context"
-	"fmt"
-	"math/rand/v2"
+	"cmp"
 	"net"
 	"slices"
-	"sync/atomic"
-	"time"
+	"strconv"
 
-	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
+// A Route is how a light client picks the node for a partition's appends.
+type Route string
+
 const (
-	// minMetadataAge is as in RecommendedOptions.
-	minMetadataAge = 100 * time.Millisecond
-	// metadataTimeout is short because another broker can be asked instead.
-	metadataTimeout = 750 * time.Millisecond
+	// ByMap goes to the leader that Metadata names to this client, as any Kafka client does.
+	ByMap Route = "map"
+	// ByOwner goes straight to the lane's owner, which is a partition's first replica.
+	ByOwner Route = "owner"
+	// ByGateways sends everything to two nodes, chosen by hash, which forward it.
+	ByGateways Route = "gateways"
+
+	gatewaysPerClient = 2
 )
 
-// routes are where a topic's partitions are. All the light producers of a process share them, so
-// brokers get fewer metadata requests than so many separate clients would send.
+// routes are where one client sends each of a topic's partitions. They take eight bytes a
+// partition and hold no pointer there, because a process has thousands.
 type routes struct {
-	client      *kgo.Client
-	topic       string
-	partitioner kgo.TopicPartitioner
-	leaders     []atomic.Pointer[leader] // by partition
-	stale       chan struct{}
+	by       Route
+	clientID string
+	// addresses are all that it has ever been told of, after "" for none.
+	addresses  []string
+	partitions []route
 }
 
-type leader struct {
-	address string
-	epoch   int32
+type route struct{ address, epoch int32 }
+
+func newRoutes(by Route, clientID string, partitions int32) routes {
+	return routes{by: by, clientID: clientID, addresses: []string{""}, partitions: make([]route, partitions)}
 }
 
-// newRoutes waits until every partition has a leader.
-func newRoutes(ctx context.Context, client *kgo.Client, topic string, partitions int32) (*routes, error) {
-	r := &routes{
-		client: client, topic: topic, partitioner: kgo.StickyKeyPartitioner(nil).ForTopic(topic),
-		leaders: make([]atomic.Pointer[leader], partitions), stale: make(chan struct{}, 1),
+// of is "" if Metadata must be asked first.
+func (r *routes) of(partition int32) string { return r.addresses[r.partitions[partition].address] }
+
+func (r *routes) number(host string, port int32) int32 {
+	address := net.JoinHostPort(host, strconv.Itoa(int(port)))
+	if i := slices.Index(r.addresses, address); i >= 0 {
+		return int32(i)
 	}
-	for r.refresh(ctx) < len(r.leaders) {
-		if !sleep(ctx, minMetadataAge) {
-			return nil, fmt.Errorf("topic %s never had a leader for each partition: %w", topic, ctx.Err())
-		}
-	}
-	return r, nil
+	r.addresses = append(r.addresses, address)
+	return int32(len(r.addresses) - 1)
 }
 
-func (r *routes) partitionOf(record *kgo.Record) int32 {
-	return int32(r.partitioner.Partition(record, len(r.leaders)))
+func (r *routes) uses(address string) bool {
+	return slices.ContainsFunc(r.partitions, func(p route) bool { return r.addresses[p.address] == address })
 }
 
-func (r *routes) leader(partition int32) string { return r.leaders[partition].Load().address }
-
-func (r *routes) askAgain() {
-	select {
-	case r.stale <- struct{}{}:
-	default:
-	}
-}
-
-// keepFresh asks for metadata whenever a producer has had to retry, until the context ends.
-func (r *routes) keepFresh(ctx context.Context) {
-	for sleep(ctx, minMetadataAge) {
-		select {
-		case <-r.stale:
-			r.refresh(ctx)
-		case <-ctx.Done():
+// forget makes a node's partitions wait for Metadata, as franz-go does when a connection breaks.
+func (r *routes) forget(address string) {
+	for i, p := range r.partitions {
+		if r.addresses[p.address] == address {
+			r.partitions[i].address = 0
 		}
 	}
 }
 
-// refresh asks any one broker, and returns for how many partitions it named a leader.
-func (r *routes) refresh(ctx context.Context) (led int) {
-	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
-	defer cancel()
-	brokers := r.client.DiscoveredBrokers()
-	if len(brokers) == 0 {
-		brokers = r.client.SeedBrokers()
+// learn takes a Metadata reply, and returns the brokers in it. Like Java's client, it ignores a
+// leader from an earlier epoch than it knows.
+func (r *routes) learn(reply *kmsg.MetadataResponse) (brokers []string) {
+	numbers := make(map[int32]int32, len(reply.Brokers))
+	for _, b := range reply.Brokers {
+		numbers[b.NodeID] = r.number(b.Host, b.Port)
+		brokers = append(brokers, r.addresses[numbers[b.NodeID]])
 	}
-	request := kmsg.NewPtrMetadataRequest()
-	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &r.topic}}
-	response, err := request.RequestWith(ctx, brokers[rand.IntN(len(brokers))])
-	if err != nil || len(response.Topics) != 1 {
-		return 0
+	if len(reply.Topics) != 1 || len(brokers) == 0 {
+		return brokers
 	}
-	for _, p := range response.Topics[0].Partitions {
-		if i := slices.IndexFunc(response.Brokers, func(b kmsg.MetadataResponseBroker) bool { return b.NodeID == p.Leader }); i >= 0 {
-			r.learn(p.Partition, response.Brokers[i].Host, response.Brokers[i].Port, p.LeaderEpoch)
-			led++
+	gateways := r.gatewaysAmong(brokers)
+	for _, p := range reply.Topics[0].Partitions {
+		if p.Partition < 0 || int(p.Partition) >= len(r.partitions) {
+			continue
+		}
+		known := &r.partitions[p.Partition]
+		switch {
+		case r.by == ByGateways:
+			known.address = gateways[int(p.Partition)%len(gateways)]
+		case p.Leader < 0:
+			known.address = 0
+		case p.LeaderEpoch < known.epoch:
+		case r.by == ByOwner && len(p.Replicas) > 0:
+			*known = route{numbers[p.Replicas[0]], p.LeaderEpoch}
+		default:
+			*known = route{numbers[p.Leader], p.LeaderEpoch}
 		}
 	}
-	return led
+	return brokers
 }
 
-func (r *routes) takeHint(p kmsg.ProduceResponseTopicPartition, brokers []kmsg.ProduceResponseBroker) {
+// gatewaysAmong hashes by rendezvous, so that a node that comes or goes moves only its own clients.
+func (r *routes) gatewaysAmong(brokers []string) (numbers []int32) {
+	if r.by != ByGateways {
+		return nil
+	}
+	ranked := slices.SortedFunc(slices.Values(brokers), func(a, b string) int {
+		return cmp.Compare(xxhash.Sum64String(r.clientID+a), xxhash.Sum64String(r.clientID+b))
+	})
+	for _, address := range ranked[:min(gatewaysPerClient, len(ranked))] {
+		numbers = append(numbers, int32(slices.Index(r.addresses, address)))
+	}
+	return numbers
+}
+
+// refused follows a refusal's hint if that is of a later epoch, and otherwise waits for Metadata.
+// A hint names the leader of the client's map, so only those who go by that can use it.
+func (r *routes) refused(p kmsg.ProduceResponseTopicPartition, brokers []kmsg.ProduceResponseBroker) {
+	known := &r.partitions[p.Partition]
+	known.address = 0
 	for _, b := range brokers {
-		if p.ErrorCode != 0 && b.NodeID == p.CurrentLeader.LeaderID {
-			r.learn(p.Partition, b.Host, b.Port, p.CurrentLeader.LeaderEpoch)
-		}
-	}
-}
-
-// learn ignores a leader from an earlier epoch than is known, as Java's client does.
-func (r *routes) learn(partition int32, host string, port, epoch int32) {
-	if partition < 0 || int(partition) >= len(r.leaders) {
-		return
-	}
-	told := &leader{net.JoinHostPort(host, fmt.Sprint(port)), epoch}
-	for {
-		known := r.leaders[partition].Load()
-		if known != nil && known.epoch > epoch || r.leaders[partition].CompareAndSwap(known, told) {
-			return
+		if r.by == ByMap && b.NodeID == p.CurrentLeader.LeaderID && p.CurrentLeader.LeaderEpoch > known.epoch {
+			*known = route{r.number(b.Host, b.Port), p.CurrentLeader.LeaderEpoch}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -52,6 +53,8 @@ type run struct {
 	topic string
 	start atomic.Pointer[time.Time]
 	keys  zipf
+	// allBrokers are those that the cluster had at the start.
+	allBrokers []string
 
 	producers   []*producer
 	groups      []*group // the live ones, the late ones, and then those that lag
@@ -67,13 +70,18 @@ type run struct {
 	waiting, acked, failed, repeats atomic.Int64
 	longestAckGap, barePutBytes     atomic.Int64
 	clientErrors                    errorCounts
+	setbacks                        setbackCounts
+
+	owners    atomic.Int64 // of the topic's partitions, lately; only the first share asks
+	probeNext atomic.Bool
+	probing   sync.WaitGroup
 }
 
 // Run makes a topic, puts the workload on it, and deletes it, unless the run is a share. An error means that there is no
 // measurement: wrong answers and failed appends are in the report.
 func Run(ctx context.Context, w Workload, target Target) (*Report, error) {
-	if !target.Share.whole() && target.Share.Of <= w.ReadingShares {
-		return nil, fmt.Errorf("%d shares only read, which leaves none of %d to produce", w.ReadingShares, target.Share.Of)
+	if others := w.ReadingShares + w.sharesThatWatch(); !target.Share.whole() && target.Share.Of <= others {
+		return nil, fmt.Errorf("%d shares only read or watch, which leaves none of %d to produce", others, target.Share.Of)
 	}
 	r := newRun(w, target)
 	client, err := kgo.NewClient(append(slices.Clip(r.Security), kgo.SeedBrokers(r.Brokers...), kgo.MetadataMinAge(pollInterval))...)
@@ -85,6 +93,9 @@ func Run(ctx context.Context, w Workload, target Target) (*Report, error) {
 	brokers, err := admin.ListBrokers(ctx)
 	if err != nil {
 		return nil, err
+	}
+	for _, broker := range brokers {
+		r.allBrokers = append(r.allBrokers, net.JoinHostPort(broker.Host, fmt.Sprint(broker.Port)))
 	}
 	report := &Report{Workload: w.Name, Brokers: len(brokers)}
 	if report.CreateTopicMillis, err = r.createTopic(ctx, admin); err != nil {
@@ -177,7 +188,7 @@ func (r *run) drive(ctx context.Context, admin *kadm.Client, report *Report) (er
 	if err := r.connectProducers(setupCtx, brokers); err != nil {
 		return err
 	}
-	if err := r.load(ctx, brokers); err != nil {
+	if err := r.load(ctx, admin, report); err != nil {
 		return err
 	}
 	if r.ListBucket && r.Store != nil {
@@ -191,7 +202,7 @@ func (r *run) drive(ctx context.Context, admin *kadm.Client, report *Report) (er
 }
 
 // load runs the warm-up and the measured window.
-func (r *run) load(ctx context.Context, brokers int) error {
+func (r *run) load(ctx context.Context, admin *kadm.Client, report *Report) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	runtime.GC() // so that the next one is as far off as it can be
 	if !r.Share.whole() {
@@ -215,7 +226,13 @@ func (r *run) load(ctx context.Context, brokers int) error {
 		return err
 	})
 	if r.Store != nil && r.Cluster.Throttle == 0 { // or bare puts would take what is being shared out
-		tasks.Go(func() error { r.measureR(window, brokers); return nil })
+		tasks.Go(func() error { r.measureR(window, report.Brokers); return nil })
+	}
+	if r.Share.Index == 0 {
+		tasks.Go(func() error { report.Owners = r.countOwners(window, admin); return nil })
+	}
+	if r.Probes > 0 {
+		tasks.Go(func() error { r.sampleAcks(window); return nil })
 	}
 	if r.Disturb != nil {
 		tasks.Go(func() error {
@@ -268,6 +285,7 @@ func (r *run) stopClients() {
 	for r.waiting.Load() > 0 { // a closed client fails its appends in the background
 		time.Sleep(time.Millisecond)
 	}
+	r.probing.Wait()
 }
 
 func (r *run) cleanUp(ctx context.Context, admin *kadm.Client) {
@@ -291,6 +309,12 @@ func (r *run) showProgress(ctx context.Context) {
 		recent := r.recentAck.percentiles()
 		r.recentAck.reset()
 		phase := fmt.Sprintf("ack p50 %.0f  p99 %.0f  max %.0f ms", recent.P50, recent.P99, recent.Max)
+		if owners := r.owners.Load(); owners > 0 {
+			phase += fmt.Sprint("  owners ", owners)
+		}
+		if since := now.setbacks.plus(last.setbacks, -1); since.Refusals+since.BrokenConnections > 0 {
+			phase += fmt.Sprint("  ", since)
+		}
 		if !r.measures(last.at) {
 			phase += "  warming up"
 		}

@@ -28,7 +28,7 @@ func (s Share) whole() bool { return s.Of == 0 }
 
 // hasProducer and hasMember report whether a client, by its number in the whole run, falls to this share.
 func (r *run) hasProducer(number int) bool {
-	return r.Share.whole() || number%(r.Share.Of-r.ReadingShares) == r.Share.Index
+	return r.Share.whole() || r.sharesThatWatch()+number%r.sharesThatProduce() == r.Share.Index
 }
 
 func (r *run) hasMember(number int) bool {
@@ -41,7 +41,21 @@ func (r *run) sharesThatRead() int {
 	if r.Share.whole() {
 		return 1
 	}
-	return cmp.Or(r.ReadingShares, r.Share.Of)
+	return cmp.Or(r.ReadingShares, r.Share.Of-r.sharesThatWatch())
+}
+
+func (r *run) sharesThatProduce() int {
+	if r.Share.whole() {
+		return 1
+	}
+	return r.Share.Of - r.ReadingShares - r.sharesThatWatch()
+}
+
+func (w *Workload) sharesThatWatch() int {
+	if w.WatchingShare {
+		return 1
+	}
+	return 0
 }
 
 // An outcome is one share's file.
@@ -92,7 +106,7 @@ func Merge(files []io.Reader) (*Report, error) {
 func merge(outcomes []outcome) *Report {
 	w, first := outcomes[0].Workload, outcomes[0].Report
 	report := &Report{
-		Workload: w.Name, Brokers: first.Brokers, CreateTopicMillis: first.CreateTopicMillis,
+		Workload: w.Name, Brokers: first.Brokers, CreateTopicMillis: first.CreateTopicMillis, Owners: first.Owners,
 		Replays: make([]Replay, len(w.LateGroups)), Laggers: make([]Lagger, len(w.LaggingGroups)),
 		ClientErrors: map[string]int64{},
 	}
@@ -121,6 +135,7 @@ func (r *Report) add(share *Report) {
 	r.AckedPerSecond += share.AckedPerSecond
 	r.ReadPerSecond += share.ReadPerSecond
 	r.BenchCores += share.BenchCores
+	r.Setbacks = r.Setbacks.plus(share.Setbacks, 1)
 	r.Acked, r.Failed = r.Acked+share.Acked, r.Failed+share.Failed
 	r.Checked, r.Repeats = r.Checked+share.Checked, r.Repeats+share.Repeats
 	r.LongestAckGapMillis = max(r.LongestAckGapMillis, share.LongestAckGapMillis)

@@ -36,6 +36,8 @@ type Workload struct {
 	Burst    Burst         `yaml:"burst"`
 	Warmup   time.Duration `yaml:"warmup"`
 	Duration time.Duration `yaml:"duration"` // of the measured window, which follows the warm-up
+	// Ramp is how much of the warm-up's start the rate takes to climb, evenly, from nothing.
+	Ramp time.Duration `yaml:"ramp"`
 	// Quiet is how much of the warm-up's end is timed apart, to compare the window with.
 	Quiet time.Duration `yaml:"quiet"`
 
@@ -52,6 +54,10 @@ type Workload struct {
 	// ReadingShares is how many of a run's last shares have all the groups and no producer.
 	// With 0, every share has some of each.
 	ReadingShares int `yaml:"reading_shares"`
+	// WatchingShare leaves a run's first share with no clients, so that it measures R from an idle machine.
+	WatchingShare bool `yaml:"watching_share"`
+	// Probes is how many acks a second are followed by a new reader, to time how soon they are readable.
+	Probes float64 `yaml:"probes"`
 	// LateGroups each start this long into the measured window, and replay from the beginning.
 	// Those that are due after its end start when the load does end.
 	LateGroups []time.Duration `yaml:"late_groups"`
@@ -80,6 +86,11 @@ type Light struct {
 	PerConnection int `yaml:"per_connection"` // how many share their connections
 	// Lifetime is how long each keeps its producer id, as if it were then replaced. 0 is for ever.
 	Lifetime time.Duration `yaml:"lifetime"`
+	Route    Route         `yaml:"route"`
+	// Timeout is for dialling, and for each answer after the one before.
+	Timeout time.Duration `yaml:"timeout"`
+	// MetadataAge is how often each asks for Metadata when nothing goes wrong.
+	MetadataAge time.Duration `yaml:"metadata_age"`
 }
 
 // A Cluster is for whoever starts one for the workload. [Run] looks only at its Throttle.
@@ -172,6 +183,12 @@ func (w *Workload) validate() error {
 		return errors.New("quiet must fit in the warmup, and lagging_groups be above 0")
 	case w.Light.Producers < 0 || w.Light.Producers > w.Producers || w.Light.PerConnection < 1:
 		return errors.New("light.producers must be from 0 to producers, and light.per_connection at least 1")
+	case !slices.Contains([]Route{ByMap, ByOwner, ByGateways}, w.Light.Route):
+		return errors.New("light.route must be map, owner or gateways")
+	case w.Light.Timeout <= 0 || w.Light.MetadataAge <= 0:
+		return errors.New("light.timeout and light.metadata_age must be above 0")
+	case w.Ramp < 0 || w.Ramp > w.Warmup || w.Probes < 0:
+		return errors.New("ramp must fit in the warmup, and probes cannot be negative")
 	case w.EventBytes < stampBytes:
 		return fmt.Errorf("event_bytes must be at least %d", stampBytes)
 	case w.Members > int(w.Partitions):
@@ -194,6 +211,9 @@ func (w *Workload) allGroups() int { return w.Groups + len(w.LateGroups) + len(w
 func (w *Workload) rateAt(t time.Duration) float64 {
 	if start := w.Warmup + w.Burst.At; t >= start && t < start+w.Burst.For {
 		return w.Burst.Rate
+	}
+	if t < w.Ramp {
+		return w.Rate * float64(max(t, time.Millisecond)) / float64(w.Ramp)
 	}
 	return w.Rate
 }

@@ -1,11 +1,15 @@
 about: Kestrel at full size, from many machines (docs/scaling.md). The target is ack p99 within 1.4 R.
 rate: 600000
 producers: 40000
-light: {producers: 39800, per_connection: 4}
+light: {producers: 39800, per_connection: 1}
 linger: 0s
 groups: 12
 members: 48
-warmup: 60s
+watching_share: true
+probes: 50
+ramp: 60s
+warmup: 90s
 duration: 10m
-topic_config: {retention.ms: 900000}
-cluster: {nodes: 48}
+max_r: 0s
+topic_config: {retention.ms: 3600000}
+cluster: {nodes: 56}
