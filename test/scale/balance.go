@@ -23,7 +23,7 @@ const takeoverLogged, moveLogged = "lane taken", "partitions released"
 // growAndShrink goes from 3 nodes to 12 and back, under load.
 func growAndShrink(ctx context.Context, r *rig) error {
 	const few, many, maxStallMillis = 3, 12, 1000
-	if err := r.start(ctx, few, "--memory", "1GiB"); err != nil {
+	if err := r.start(ctx, few, "--memory", "1GiB", aLaneEach); err != nil {
 		return err
 	}
 	var putsBefore float64
@@ -98,7 +98,7 @@ func (r *rig) busiestOverMean(ctx context.Context) float64 {
 	before, _ := r.admin.ListEndOffsets(ctx)
 	sleep(ctx, sampleTime)
 	after, _ := r.admin.ListEndOffsets(ctx)
-	leaders, _ := r.leaders(ctx)
+	leaders, _ := r.owners(ctx)
 	events, total, most := map[string]int64{}, int64(0), int64(0)
 	after.Each(func(end kadm.ListedOffset) {
 		if start, known := before.Lookup(end.Topic, end.Partition); known && start.Err == nil && end.Err == nil {
@@ -112,13 +112,13 @@ func (r *rig) busiestOverMean(ctx context.Context) float64 {
 // hotPartitions gives 40% of the traffic to four partitions of one lane.
 func hotPartitions(ctx context.Context, r *rig) error {
 	const nodes, partitions, hotCount, hotShare, rate = 8, 512, 4, 0.4, 20_000
-	if err := r.start(ctx, nodes, "--memory", "1GiB"); err != nil {
+	if err := r.start(ctx, nodes, "--memory", "1GiB", aLaneEach); err != nil {
 		return err
 	}
 	if err := r.createTopic(ctx, partitions); err != nil {
 		return err
 	}
-	leaders, err := r.leaders(ctx)
+	leaders, err := r.owners(ctx)
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func hotPartitions(ctx context.Context, r *rig) error {
 		r.client.Produce(loading, record, nil)
 	})
 	took, err := await(ctx, patience, func() bool {
-		leaders, _ := r.leaders(ctx)
+		leaders, _ := r.owners(ctx)
 		owners := map[string]bool{"": true}
 		for _, partition := range hot {
 			owners[leaders[partition]] = true
@@ -152,11 +152,11 @@ func hotPartitions(ctx context.Context, r *rig) error {
 	return nil
 }
 
-// constantChurn kills or pauses a node every ten seconds. Each fault should cost one takeover, and
-// one hand-over when the node is back. Nothing should move between lanes.
+// constantChurn kills or pauses a node every ten seconds, of eight that have a few lanes. Each fault should cost
+// one takeover and one hand-over at most. Nothing should move between lanes.
 func constantChurn(ctx context.Context, r *rig) error {
 	const nodes, interval, outage = 8, 10 * time.Second, 4 * time.Second
-	if err := r.start(ctx, nodes, "--memory", "1GiB"); err != nil {
+	if err := r.start(ctx, nodes, "--memory", "1GiB", "--lane-load", "14MiB"); err != nil {
 		return err
 	}
 	_, err := r.bench(ctx, func(window context.Context) error {

@@ -101,7 +101,7 @@ func planMachine(r *rig, cores []int, nodes int) (machine, error) {
 func (m machine) capacity(ctx context.Context, size int) (float64, error) {
 	clusters := slices.Repeat([]rig{m.blank}, len(m.nodeCores)*nodesPerCore/size)
 	defer together(clusters, func(_ int, c *rig) error { c.stop(); return nil })
-	options := localcluster.Options{Flags: []string{"--memory", "512MiB"}, Env: []string{"GOMAXPROCS=1"}}
+	options := localcluster.Options{Flags: []string{"--memory", "512MiB", aLaneEach}, Env: []string{"GOMAXPROCS=1"}}
 	if err := together(clusters, func(i int, c *rig) error {
 		return c.startOn(ctx, m.storeCores, m.place(i*size, size), options)
 	}); err != nil {

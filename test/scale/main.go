@@ -19,17 +19,23 @@ import (
 )
 
 var scenarios = map[string]func(context.Context, *rig) error{
-	"grow":        growAndShrink,
-	"hot":         hotPartitions,
-	"churn":       constantChurn,
-	"pairs":       twentyMillionPairs,
-	"newcomers":   producersComeAndGo,
-	"turnover":    producersAreReplaced,
-	"connections": manyConnections,
-	"nodes":       manyNodes,
-	"linear":      linearThroughput,
-	"soak":        soak,
-	"wide":        wideTopic,
+	"grow":             growAndShrink,
+	"hot":              hotPartitions,
+	"churn":            constantChurn,
+	"pairs":            twentyMillionPairs,
+	"newcomers":        producersComeAndGo,
+	"turnover":         producersAreReplaced,
+	"connections":      manyConnections,
+	"nodes":            manyNodes,
+	"linear":           linearThroughput,
+	"soak":             soak,
+	"quiet-bill":       quietBill,
+	"hundredfold":      hundredfold,
+	"owner-kill":       ownerKilled,
+	"owner-freeze":     ownerFrozen,
+	"join-return-stop": joinReturnStop,
+	"routes":           compareRoutes,
+	"wide":             wideTopic,
 }
 
 func main() {
@@ -48,6 +54,7 @@ func run(ctx context.Context) error {
 	pflag.StringVar(&r.logDir, "log-dir", ".cache/scale", "where each cluster leaves a folder with its processes' output")
 	pflag.IntSliceVar(&r.sizes, "sizes", nil, `the clusters that "nodes" and "linear" try, in place of their own`)
 	pflag.DurationVar(&r.soakTime, "soak-time", time.Hour, `how long "soak" lasts; it runs only when it is named`)
+	pflag.BoolVar(&r.verbose, "verbose", false, "show each second of a load, and its whole report")
 	pflag.Parse()
 	names, all := pflag.Args(), slices.Sorted(maps.Keys(scenarios))
 	if len(names) == 0 {

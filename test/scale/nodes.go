@@ -75,7 +75,7 @@ func (r *rig) printFailovers(ctx context.Context) error {
 	var stalls []time.Duration
 	takeovers := r.logged(takeoverLogged)
 	for partition := range int32(kills) {
-		leaders, err := r.leaders(ctx)
+		leaders, err := r.owners(ctx)
 		if err != nil {
 			return err
 		}

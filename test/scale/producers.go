@@ -23,7 +23,7 @@ const (
 // each appended to 512 partitions.
 func twentyMillionPairs(ctx context.Context, r *rig) error {
 	const nodes, producers, partitions, atOnce = 4, 40_000, 512, 128
-	if err := r.start(ctx, nodes, "--memory", "2GiB"); err != nil {
+	if err := r.start(ctx, nodes, "--memory", "2GiB", aLaneEach); err != nil {
 		return err
 	}
 	if err := r.createTopic(ctx, partitions); err != nil {

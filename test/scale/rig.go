@@ -20,11 +20,14 @@ import (
 	"driftlog/internal/bench"
 	"driftlog/internal/localcluster"
 	"driftlog/internal/localstore"
+	"driftlog/internal/storeio"
 )
 
 const (
 	// topic is for the scenarios that make their own load.
 	topic = "scale"
+	// aLaneEach is for the scenarios that are about many lanes, with a load that would need only one.
+	aLaneEach = "--lane-load=0"
 	// patience bounds each wait for a cluster to form or to answer.
 	patience = 3 * time.Minute
 )
@@ -34,6 +37,7 @@ type rig struct {
 	binary, logDir, scenario string
 	sizes                    []int
 	soakTime                 time.Duration
+	verbose                  bool
 	missed                   *[]string // targets, which copies of a rig share
 
 	*localcluster.Cluster
@@ -147,12 +151,31 @@ func (r *rig) bench(ctx context.Context, disturb func(context.Context) error, ch
 	for _, node := range r.Running() {
 		target.Meters = append(target.Meters, bench.MetricsMeter(node.HTTPAddr))
 	}
+	if target.Store, err = r.openStore(ctx); err != nil {
+		return nil, err
+	}
+	if r.verbose {
+		target.Progress = os.Stdout
+	}
 	report, err := bench.Run(ctx, w, target)
 	if err != nil {
 		return nil, err
 	}
+	if r.verbose {
+		_ = report.Write(os.Stdout, false) // as with any other line
+	}
 	r.printf("%s; longest stall %.0f ms", report.Summary(), report.LongestAckGapMillis)
 	return report, report.Err()
+}
+
+// openStore is for the bare puts that measure R.
+func (r *rig) openStore(ctx context.Context) (bench.Store, error) {
+	for _, entry := range r.Environment("bench") {
+		if name, value, _ := strings.Cut(entry, "="); strings.HasPrefix(name, "AWS_") {
+			os.Setenv(name, value) // the S3 client takes credentials from nowhere else
+		}
+	}
+	return storeio.Open(ctx, r.StoreURL, storeio.OpenOptions{S3Endpoint: r.StoreEndpoint})
 }
 
 func (r *rig) printf(format string, args ...any) { fmt.Printf(r.scenario+": "+format+"\n", args...) }
@@ -198,15 +221,19 @@ func (r *rig) logged(message string) (count int) {
 	return count
 }
 
-// leaders gives the address of each partition's owner, in a cluster with one topic.
-func (r *rig) leaders(ctx context.Context) (map[int32]string, error) {
+// owners gives the address of each partition's owner, in a cluster with one topic.
+func (r *rig) owners(ctx context.Context) (map[int32]string, error) {
 	metadata, err := r.admin.Metadata(ctx)
-	addresses, leaders := map[int32]string{}, map[int32]string{}
+	addresses, owners := map[int32]string{}, map[int32]string{}
 	for _, broker := range metadata.Brokers {
 		addresses[broker.NodeID] = fmt.Sprintf("%s:%d", broker.Host, broker.Port)
 	}
-	metadata.Topics.EachPartition(func(p kadm.PartitionDetail) { leaders[p.Partition] = addresses[p.Leader] })
-	return leaders, err
+	metadata.Topics.EachPartition(func(p kadm.PartitionDetail) {
+		if owners[p.Partition] = ""; p.Leader >= 0 {
+			owners[p.Partition] = addresses[p.Replicas[0]]
+		}
+	})
+	return owners, err
 }
 
 // await returns how long a condition took to hold.

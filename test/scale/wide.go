@@ -36,7 +36,7 @@ func wideTopic(ctx context.Context, r *rig) error {
 	for i := range min(wideNodes, len(allowed)) {
 		cores[i] = []int{allowed[len(allowed)-1-i]}
 	}
-	if err := r.startOn(ctx, nil, cores, localcluster.Options{Flags: []string{"--pprof"}, Env: []string{"GOMAXPROCS=1"}}); err != nil {
+	if err := r.startOn(ctx, nil, cores, localcluster.Options{Flags: []string{"--pprof", aLaneEach}, Env: []string{"GOMAXPROCS=1"}}); err != nil {
 		return err
 	}
 	if err := r.createTopic(ctx, widePartitions); err != nil {
