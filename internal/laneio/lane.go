@@ -64,6 +64,8 @@ type Lane struct {
 	recallComplaints                rate.Sometimes
 	// packing has room for one: the chores that write packs take turns.
 	packing chan struct{}
+	// movesWaiting counts the calls of Send that wait for their turn.
+	movesWaiting atomic.Int32
 
 	signs signs
 
@@ -121,7 +123,9 @@ func (l *Lane) Confirm(shard format.Shard, done func(error)) {
 
 // Send is [chores.Chores.Release], in its turn. It calls starting just before the cargo is frozen.
 func (l *Lane) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest fold.Cargo, err error) {
+	l.movesWaiting.Add(1)
 	l.inTurnToPack(func() {
+		l.movesWaiting.Add(-1)
 		if err = l.chores.PackAhead(l.ctx, cargo, chores.MovePackBytes); err == nil {
 			starting()
 			rest, err = l.chores.Release(l.ctx, to, cargo)

@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 const (
@@ -31,6 +32,10 @@ const (
 	// packLookInterval is how often a lane is looked at that has not asked to be packed, and so
 	// how soon a pack that failed is tried again.
 	packLookInterval = time.Second
+	// A pack leaves at packSpeedup times the rate at which the lane filled it, and so is gone before the
+	// next is half full. A slower lane's leaves at minPackBytesPerSecond.
+	packSpeedup           = 2
+	minPackBytesPerSecond = 64 << 20
 	// spillInterval is how often a lane looks for tables that are due to be gone through.
 	spillInterval = time.Second
 	// retryInterval is the longest that a chore waits after a failure.
@@ -116,7 +121,7 @@ func (l *Lane) repeat(c chore) {
 }
 
 func (l *Lane) packer() func() outcome {
-	due, tail := time.Now().Add(maxUnpackedAge), l.config.Tail
+	fillingSince, tail := time.Now(), l.config.Tail
 	var failure error
 	return func() outcome {
 		var unpackedBytes int64
@@ -124,25 +129,34 @@ func (l *Lane) packer() func() outcome {
 		l.Inspect(func(s *fold.State) { unpackedBytes, inherited = s.UnpackedBytes(), s.OldestUnpacked().Epoch < l.Epoch })
 		began := time.Now()
 		if unpackedBytes == 0 {
-			due, failure = began.Add(maxUnpackedAge), nil
+			fillingSince, failure = began, nil
 			return outcome{wait: packLookInterval}
 		}
-		if failure == nil && !inherited && began.Before(due) && !tail.WantsPack(unpackedBytes) {
+		filling := began.Sub(fillingSince)
+		if failure == nil && !inherited && filling < maxUnpackedAge && !tail.WantsPack(unpackedBytes) {
 			return outcome{wait: packLookInterval}
 		}
 		var packs int
-		l.inTurnToPack(func() { packs, failure = l.chores.Pack(l.ctx, tail.PackBytes(), tail.MaxBytes()*2/3) })
+		ctx := l.drip(float64(unpackedBytes) / filling.Seconds()).Over(l.ctx)
+		l.inTurnToPack(func() { packs, failure = l.chores.Pack(ctx, tail.PackBytes(), tail.MaxBytes()*2/3) })
 		l.signs.packFailing.Store(errors.Is(failure, store.ErrGivenUp))
 		if l.config.Metrics.packs.Add(float64(packs)); failure != nil {
 			l.sleep(packLookInterval, nil) // however much appends ask for another attempt
 			return outcome{err: failure}
 		}
 		ring(l.due.merge)
-		if due = began.Add(maxUnpackedAge); inherited {
+		if fillingSince = began; inherited {
 			return outcome{} // there may be more
 		}
 		return outcome{wait: packLookInterval}
 	}
+}
+
+// drip paces a pack of a lane that fills at some rate, unless a move waits or memory runs short.
+func (l *Lane) drip(fillBytesPerSecond float64) *storeio.Drip {
+	return storeio.NewDrip(max(packSpeedup*fillBytesPerSecond, minPackBytesPerSecond), func() bool {
+		return l.movesWaiting.Load() > 0 || l.config.Tail.Crowded()
+	})
 }
 
 func (l *Lane) merge() outcome {

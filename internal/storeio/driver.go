@@ -78,6 +78,7 @@ func (d *Driver) decide(ctx context.Context, r store.Request) store.Result {
 		}
 	}
 	f := newJob(d, r)
+	f.tap = tapFor(ctx, r)
 	d.locked(f.begin)
 	defer d.locked(f.end)
 	if r.Class == store.Flush {
@@ -175,6 +176,7 @@ func (d *Driver) exchange(ctx context.Context, r store.Request, sent instant) st
 	answer := ask(ctx, d.bucket, r)
 	var took time.Duration
 	d.locked(func(now instant) {
+		sent += tapIn(ctx).held()
 		took = now - sent
 		d.learn(now, r, sent, answer.Err)
 		if store.Decisive(answer.Err) && asked.After(d.reachedAt) {

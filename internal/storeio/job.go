@@ -47,6 +47,8 @@ type job struct {
 	turn   chan struct{}
 	// vacate gives up its place among its class's requests, if it has one.
 	vacate func()
+	// tap is for its first attempt. It may be nil.
+	tap *tap
 	// firstSent is set once resent[needed] is.
 	firstSent instant
 
@@ -68,6 +70,7 @@ type attempt struct {
 	size     int64
 	sent     instant
 	previous instant
+	tap      *tap
 	ended    context.Context // done once it is answered or cancelled
 	cancel   context.CancelFunc
 	answer   store.Answer
@@ -222,7 +225,7 @@ func (f *job) putsIfAbsent() bool { return f.call.Op == store.Claim && f.call.Ne
 
 func (f *job) unanswered() unanswered {
 	a := f.awaited
-	return unanswered{op: a.op, class: f.call.Class, size: a.size, sent: a.sent, previous: a.previous, resent: f.resent}
+	return unanswered{op: a.op, class: f.call.Class, size: a.size, sent: a.sent + a.tap.held(), previous: a.previous, resent: f.resent}
 }
 
 func (f *job) send(now instant, why reason) {
@@ -257,9 +260,10 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 	// Not the caller's context, which usually ends with the decision: see letLinger.
 	ctx, cancel := context.WithCancel(context.Background())
 	a := &attempt{kind: kind, op: r.Op, size: r.Size(), sent: now, ended: ctx, cancel: cancel}
+	a.tap, f.tap = f.tap, nil
 	f.attempts = append(f.attempts, a)
 	go func() {
-		a.answer = f.driver.exchange(ctx, r, now)
+		a.answer = f.driver.exchange(withTap(ctx, a.tap), r, now)
 		cancel()
 		select {
 		case f.answers <- a:

@@ -4,9 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"math"
 	"net"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -67,7 +67,7 @@ func withBody(ctx context.Context, body [][]byte) context.Context {
 func (t *s3Transport) Do(req *http.Request) (*http.Response, error) {
 	body, _ := req.Context().Value(bodyKey{}).([][]byte)
 	if size := store.BodyBytes(body); size > 0 {
-		req.Body, req.ContentLength = &partsReader{rest: body}, size
+		req.Body, req.ContentLength = &partsReader{rest: body, tap: tapIn(req.Context())}, size
 	}
 	resp, err := t.http.RoundTrip(req)
 	if err == nil && resp.StatusCode < http.StatusInternalServerError { // a 5xx may be a proxy's
@@ -93,9 +93,11 @@ func (t *s3Transport) storeNow() time.Time { return time.Now().Add(time.Duration
 type partsReader struct {
 	current []byte
 	rest    [][]byte
+	tap     *tap
 }
 
 func (r *partsReader) Read(p []byte) (n int, err error) {
+	defer func() { r.tap.await(int64(n)) }()
 	for n < len(p) {
 		if len(r.current) == 0 {
 			if len(r.rest) == 0 {
@@ -114,17 +116,31 @@ func (r *partsReader) Close() error { return nil }
 
 // writev sends all that is left.
 func (r *partsReader) writev(conn net.Conn) (written int64, err error) {
-	scratch := make([][]byte, 0, min(1+len(r.rest), maxWritevParts))
-	for parts := range slices.Chunk(r.rest, maxWritevParts-1) {
-		buffers := net.Buffers(append(append(scratch, r.current), parts...))
-		r.current = nil
-		n, err := buffers.WriteTo(conn)
-		if written += n; err != nil {
-			return written, err
-		}
+	limit := math.MaxInt
+	if r.tap != nil {
+		limit = dropBytes
 	}
-	r.rest = nil
-	return written, nil
+	scratch := make([][]byte, 0, min(1+len(r.rest), maxWritevParts))
+	for len(r.current)+len(r.rest) > 0 && err == nil {
+		buffers := net.Buffers(r.take(scratch, limit))
+		r.tap.await(store.BodyBytes(buffers))
+		var n int64
+		n, err = buffers.WriteTo(conn)
+		written += n
+	}
+	return written, err
+}
+
+// take fills parts with the next bytes, up to a limit.
+func (r *partsReader) take(parts [][]byte, limit int) [][]byte {
+	for limit > 0 && len(parts) < cap(parts) && len(r.current)+len(r.rest) > 0 {
+		if len(r.current) == 0 {
+			r.current, r.rest = r.rest[0], r.rest[1:]
+		}
+		n := min(limit, len(r.current))
+		parts, r.current, limit = append(parts, r.current[:n]), r.current[n:], limit-n
+	}
+	return parts
 }
 
 // A writevConn takes a body straight from its parts to the kernel. net/http offers a body to the

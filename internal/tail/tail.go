@@ -189,8 +189,17 @@ func (t *Tail) PackBytes() int64 { return min(archive.PackBytes, t.maxBytes.Load
 func (t *Tail) WantsPack(unpackedBytes int64) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return unpackedBytes >= t.PackBytes() || t.neededBytes > t.maxBytes.Load()*2/3 && t.isAboveAverage(unpackedBytes)
+	return unpackedBytes >= t.PackBytes() || t.crowded() && t.isAboveAverage(unpackedBytes)
 }
+
+// Crowded reports whether the lanes together are running out of room for what they have yet to pack.
+func (t *Tail) Crowded() bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.crowded()
+}
+
+func (t *Tail) crowded() bool { return t.neededBytes > t.maxBytes.Load()*2/3 }
 
 // Overflowing reports whether a lane's appends must wait for packing. Quiet lanes carry on.
 func (t *Tail) Overflowing(lane format.LaneID) bool {
