@@ -70,6 +70,8 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	config.LaneLoadBytes = cluster.DefaultLaneLoad
 	flags.Var((*cli.ByteSize)(&config.LaneLoadBytes), "lane-load", "the load a second, in bytes plus 1 KiB a batch, that is worth a lane; 0 for a lane a node")
 	flags.Lookup("lane-load").Hidden = true
+	flags.DurationVar(&config.RetireAfter, "retire-after", 0, "how long a peak of load keeps its lanes (default 2m)")
+	flags.Lookup("retire-after").Hidden = true
 	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: none, late, always (a busy lane's flushes at once, and half as many), or auto (always while the store has stragglers or a consumer commits in series, else late)")
 	flags.DurationVar(&config.Limits.Spills.IdleFor, "producer-expiry", config.Limits.Spills.IdleFor,
 		"how long an idle producer is kept in memory; after that its next append waits for a read from the store")

@@ -41,7 +41,7 @@ type Local struct {
 	WriteVersion format.Version
 	// LaneLoad is how much of what a [Meter] counts is worth a lane. Zero means a lane for each node.
 	LaneLoad int64
-	// RetireAfter, if set, is how long a peak keeps its lanes. The simulator cannot wait for minutes.
+	// RetireAfter, if set, is how long a peak keeps its lanes. The simulator and the fault run cannot wait for minutes.
 	RetireAfter time.Duration
 	// Serving says that some client, even a health check, has reached the node lately.
 	Serving bool

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
@@ -32,8 +33,9 @@ type Config struct {
 	Security    Security
 	Logger      *slog.Logger
 
-	// LaneLoadBytes is [cluster.Local.LaneLoad].
+	// LaneLoadBytes is [cluster.Local.LaneLoad], and RetireAfter is [cluster.Local.RetireAfter].
 	LaneLoadBytes int64
+	RetireAfter   time.Duration
 }
 
 func (c Config) validate() error {

@@ -49,6 +49,7 @@ func (n *Node) local() cluster.Local {
 		CatalogSlots: snapshot.Slots(),
 		Lanes:        snapshot.Lanes(),
 		LaneLoad:     n.config.LaneLoadBytes,
+		RetireAfter:  n.config.RetireAfter,
 		WriteVersion: n.WriteVersion(),
 		Serving:      n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
 		Clients:      cluster.Clients(n.visits.Take()),

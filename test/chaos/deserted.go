@@ -25,7 +25,7 @@ const (
 func (t *turn) cutForLong(m *member) {
 	paths := bothWays([]string{m.Name}, []string{network.Clients})
 	mend := t.cut(longClientCut, history.ClientCut, m, inTurn(t.schedule, longClientCut, []network.Cut{network.Blackhole, network.Reset}), paths)
-	t.timeRerouting(m, mend)
+	t.timeRerouting(m, true, mend)
 }
 
 // blockSegments leaves a node its heartbeats, its reads and its peers, so nothing but its work shows that it is unfit.
@@ -36,7 +36,7 @@ func (t *turn) blockSegments() {
 	})
 	mend := t.spoilStoreAs(trouble.name, history.Flushless, m, t.failing(trouble.faults))
 	t.goProbe(func(ctx context.Context) { t.appendLarge(ctx, m.target()) })
-	t.timeRerouting(m, mend)
+	t.timeRerouting(m, false, mend)
 }
 
 // appendLarge gives a node a segment that is over a packet, however quiet its producers are just now.
@@ -53,12 +53,12 @@ func (t *turn) settledOwner() *member {
 }
 
 // timeRerouting times how long a node's partitions are of no use to its clients. Then it ends the
-// fault, and waits for the node to be offered to them again.
-func (t *turn) timeRerouting(m *member, mend func()) {
+// fault, and waits for the node to be offered to them again. If mayOwn, it may keep a lane whose members serve them.
+func (t *turn) timeRerouting(m *member, mayOwn bool, mend func()) {
 	ctx, cancel := context.WithTimeout(t.ctx, pastDesertion)
 	defer cancel()
 	for ctx.Err() == nil {
-		t.Record(t.reachAllWithout(m))
+		t.Record(t.reachAllWithout(m, mayOwn))
 		sleep(ctx, roundInterval)
 	}
 	mend()
@@ -69,16 +69,22 @@ func (t *turn) timeRerouting(m *member, mend func()) {
 }
 
 // reachAllWithout is a new client that appends to every partition, by way of a healthy node.
-// No client may be sent to m, and it may own nothing: its groups have no other node to go to.
-func (t *turn) reachAllWithout(m *member) history.Entry {
+// No client may be sent to m, for a partition or for a group.
+func (t *turn) reachAllWithout(m *member, mayOwn bool) history.Entry {
 	ctx, cancel := context.WithTimeout(t.life, probePatience)
 	defer cancel()
 	e := history.Entry{Kind: history.Rerouted, Node: m.Name, Asked: t.Now(), Value: mainPartitions}
-	maps, err := t.sampleMaps(ctx, oneOf(t.random, t.healthyTargets()...).advertised)
-	if address := m.kafkaProxy.Address; err != nil {
+	entry, address := oneOf(t.random, t.healthyTargets()...).advertised, m.kafkaProxy.Address
+	maps, err := t.sampleMaps(ctx, entry)
+	if err != nil {
 		return e
-	} else if slices.ContainsFunc(slices.Concat(maps...), func(r route) bool { return r.leader == address || r.owner == address }) {
+	} else if slices.ContainsFunc(slices.Concat(maps...), func(r route) bool { return r.leader == address || r.owner == address && !mayOwn }) {
 		e.Text = "it is named as a leader or an owner"
+		return e
+	} else if coordinators, err := t.coordinators(ctx, entry); err != nil {
+		return e
+	} else if slices.Contains(coordinators, address) {
+		e.Text = "it is named as a coordinator"
 		return e
 	}
 	var mu sync.Mutex
@@ -93,6 +99,22 @@ func (t *turn) reachAllWithout(m *member) history.Entry {
 		e.Value -= int64(len(acks))
 	})
 	return e
+}
+
+// coordinators asks one node for the addresses of the clerks' and the steady groups'.
+func (s *session) coordinators(ctx context.Context, entry string) (addresses []string, _ error) {
+	request := &kmsg.FindCoordinatorRequest{Version: 4}
+	for _, group := range append([]string{history.SteadyPrefix, serverSideGroup, restlessGroup}, clerks...) {
+		request.CoordinatorKeys = append(request.CoordinatorKeys, s.nameOf(group))
+	}
+	response, err := ask[*kmsg.FindCoordinatorResponse](ctx, s, entry, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range response.Coordinators {
+		addresses = append(addresses, hostPort(c.Host, c.Port))
+	}
+	return addresses, nil
 }
 
 func (t *turn) isOffered(m *member) bool {

@@ -22,6 +22,9 @@ const ownerPatience = 3 * time.Second
 // LaneLoad is about what the default load comes to, so that a run has one lane at some times and several at others.
 const LaneLoad = 1 << 20
 
+// retireAfter lets lanes merge between faults. A node must have been well for so long, and none is for the usual minutes.
+const retireAfter = 10 * time.Second
+
 // A Cluster says what a rig runs.
 type Cluster struct {
 	Binary string // the driftlog program to test
@@ -90,7 +93,7 @@ func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *r
 	}
 	flags := append([]string{"--memory", strconv.FormatInt(config.MemoryBytes, 10)}, config.NodeFlags...)
 	if config.OlderBinary == "" {
-		flags = append([]string{"--lane-load", strconv.FormatInt(config.LaneLoadBytes, 10)}, flags...)
+		flags = append([]string{"--lane-load", strconv.FormatInt(config.LaneLoadBytes, 10), "--retire-after", retireAfter.String()}, flags...)
 	}
 	if config.Secure {
 		var more []string
