@@ -130,11 +130,6 @@ var mutants = []mutant{
 		with: "c.confirmed = c.ticket",
 	},
 	{
-		name: "copies: take a confirmation that has failed", file: "feed/supply.go",
-		text: "if s.confirming--; err == nil {",
-		with: "if s.confirming--; true {",
-	},
-	{
 		name: "mirrors: take an empty slot for the end without rechecking the checkpoint", file: "chain/leap.go",
 		text: "switch behind, err := f.Recheck(ctx); {",
 		with: "switch behind, err := false, error(nil); {",

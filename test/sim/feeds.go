@@ -99,6 +99,8 @@ type stream struct {
 	owner           *ownership
 	toOwner, toCopy pipe
 	heardAt         time.Duration
+	// slowBy is added to each message for a while, as behind a queue of bodies.
+	slowBy, slowUpTo time.Duration
 	// hungUp is the copy's doing. closed is known to it, and broken is not: nothing gets past a message that was lost.
 	hungUp, closed, broken bool
 	wake                   signal
@@ -128,7 +130,12 @@ func (c *heldCopy) followOwner(route cluster.Route) {
 
 func (s *stream) carry(p *pipe, from, to *node, arrive func()) {
 	if s.broken = s.broken || from.isCut(from, to); !s.broken {
-		p.send(from.world, from.peerDelay(), to.process, arrive)
+		if from.strikes(badPeerLinks, 0.002) {
+			s.slowBy, s.slowUpTo = from.upTo(time.Second), from.now+from.upTo(4*time.Second)
+		} else if from.now > s.slowUpTo || !from.faulty {
+			s.slowBy = 0
+		}
+		p.send(from.world, from.peerDelay()+s.slowBy, to.process, arrive)
 	}
 }
 
