@@ -46,7 +46,8 @@ One file for each decision: the problem, the options with their figures, what fa
 
 | | what was decided |
 |---|---|
-| [relays](relays.md) | A relay polls the owner, and serves readers only while its last answer is fresh. |
+| [copies](copies.md) | A member folds what its owner pushes, and is current from when it sent a ping that came back. In another zone it reads large segments from the store. |
+| [relays](relays.md) | Replaced by copies. It still has what each client does with a preferred replica. |
 | [packs-and-index](packs-and-index.md) | Segments become packs, and index pages ride inside them, so the index costs no objects. |
 | [cold-reads](cold-reads.md) | Replays go pack by pack, and neighbouring partitions share a get. |
 | [retention-and-collection](retention-and-collection.md) | An object is deleted only when committed state calls it dead, and time is the store's. |
@@ -78,7 +79,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [checking-histories](checking-histories.md) | Fault runs are judged by a fold over what clients saw, with a tap on the wire. |
 | [long-fault-runs](long-fault-runs.md) | What hours of faults, and real partitions and power cuts, found and what was done about it. |
 | [release-check](release-check.md) | The promises listed afresh, an hour of faults and a soak: what the checker missed, and what failed. |
-| [a-lifeline](a-lifeline.md) | While one node owns every partition, librdkafka reads two through another, so that it can be told if the first freezes. |
+| [a-lifeline](a-lifeline.md) | Replaced by maps. While one node owned every partition, librdkafka read two through another, so that it can be told if the first freezes. |
 | [failing-by-chance](failing-by-chance.md) | How CI could fail on a good commit: librdkafka on a frozen coordinator and the nudges that free it, KafkaJS near its limit, and cold takeovers. |
 | [words](words.md) | Each word names one thing, and four that nobody could guess are gone. |
 | [reviews](reviews.md) | What independent readers found, and whether each changed fault test is as strict as before. |
