@@ -24,7 +24,7 @@ const (
 	// readersStay is for how long after a live read more are expected.
 	readersStay = 10 * time.Second
 	// crossZoneBodyBytes cost as much to send to another zone, at $0.02 a GB, as a get does at $0.40 a million.
-	crossZoneBodyBytes = format.MaxObjectBytes
+	crossZoneBodyBytes = 20_000
 
 	longAgo = -time.Hour
 )
