@@ -139,7 +139,7 @@ func (f *Forwarder) serve(l *line) {
 	l.waiting = l.spare
 	f.mu.Unlock()
 
-	f.config.Lanes.submit(l.lane, appends)
+	f.config.Lanes.Submit(l.lane, appends)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()

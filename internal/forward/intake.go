@@ -22,8 +22,8 @@ var errFenced = errors.New("the caller has opened a newer link")
 // It keeps the appends until their waiters are told, but not the slice.
 type Lanes func(format.LaneID, []*lane.Append) (owned bool)
 
-// submit refuses the appends if their lane is not here. They are never passed on again.
-func (lanes Lanes) submit(id format.LaneID, appends []*lane.Append) {
+// Submit refuses the appends if their lane is not here. They are never passed on again.
+func (lanes Lanes) Submit(id format.LaneID, appends []*lane.Append) {
 	if !lanes(id, appends) {
 		for _, a := range appends {
 			a.Err = lane.ErrNotOwner
@@ -121,7 +121,7 @@ func (i *Inlet) Take(f *Frame) error {
 			r.Done()
 		}
 		if len(c.run) > 0 && (n+1 == len(f.requests) || f.requests[n+1].lane != r.lane) {
-			i.intake.lanes.submit(r.lane, c.run)
+			i.intake.lanes.Submit(r.lane, c.run)
 			clear(c.run)
 			c.run = c.run[:0]
 		}

@@ -79,8 +79,12 @@ func (w *world) hireClients() {
 		return
 	}
 	alive := slices.DeleteFunc(slices.Clone(w.producers), func(p *producer) bool { return p.gone })
-	if len(alive) < w.scenario.producers {
-		w.startProducer(oneOf(w, partitions...))
+	idempotent := len(slices.DeleteFunc(slices.Clone(alive), func(p *producer) bool { return p.plain }))
+	if idempotent < w.scenario.producers {
+		w.startProducer(oneOf(w, partitions...), false)
+	}
+	if len(alive)-idempotent < w.scenario.traffic.plainProducers {
+		w.startProducer(oneOf(w, partitions...), true)
 	}
 	if len(w.groups) < maxCommitters && w.chance(0.2) {
 		w.startCommitter(oneOf(w, partitions...))

@@ -14,6 +14,18 @@ const (
 	spillsSwept
 	partsBuiltOn
 	lateRequest
+	appendForwarded
+	appendHeld
+	appendResent
+	appendNotForwarded
+	mapChangedInFlight
+	plainAcknowledged
+	plainStoredUnknown
+	linkStalled
+	linkReset
+	linkFenced
+	lateForwardRefused
+	sparedAnError
 	latestAnswered
 	groupCommitted
 	ownPutReadBack
@@ -115,6 +127,18 @@ var PathNames = [rarePaths]string{
 	spillsSwept:           "a sweep finds a dead spill",
 	partsBuiltOn:          "a checkpoint needs the parts of earlier ones",
 	lateRequest:           "a request arrives after its client gave up",
+	appendForwarded:       "appends are forwarded",
+	appendHeld:            "an append is held",
+	appendResent:          "a node sends an append again",
+	appendNotForwarded:    "a ready node gives up on an append",
+	mapChangedInFlight:    "a producer has batches in flight at two nodes",
+	plainAcknowledged:     "an append without idempotence is acknowledged",
+	plainStoredUnknown:    "one gets an error, and is stored",
+	linkStalled:           "a link to an owner stalls",
+	linkReset:             "a link to an owner is reset",
+	linkFenced:            "appends come by a link that has been replaced",
+	lateForwardRefused:    "a forwarded append comes a leader epoch late",
+	sparedAnError:         "an append outlasts its owner's failure",
 	latestAnswered:        "the latest offset is given",
 	groupCommitted:        "a group's commit is acknowledged",
 	ownPutReadBack:        "a 412 turns out to be our own put",

@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/cluster"
 	"driftlog/internal/feed"
 	"driftlog/internal/format"
+	"driftlog/internal/forward"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
 	"driftlog/internal/shard"
@@ -54,6 +55,7 @@ type node struct {
 	// changed is raised when there is a new view, and answered when a lane has delivered outcomes.
 	changed, answered signal
 
+	forwarding forwarding
 	wires      []*wire
 	redialAt   map[format.NodeID]time.Duration
 	laneLoops  map[format.LaneID]*laneLoop
@@ -106,6 +108,7 @@ func (n *node) run() {
 		self.Zone = zoneOf(n.address)
 	}
 	n.core = cluster.NewCore(self, n.clock())
+	n.startForwarding()
 	n.tick()
 	n.tickShards()
 	n.spawn(n.followCatalog)
@@ -194,6 +197,7 @@ func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
 			n.laneLoop(format.LaneID(i))
 		}
 	}
+	n.after(n.lag(), func() { n.forward(func(*forward.Core) {}) })
 	n.changed.raise()
 }
 
@@ -241,6 +245,7 @@ func (n *node) exit(closesConnections bool) {
 		for _, w := range n.wires {
 			w.transmit(w.far.close)
 		}
+		n.closeTunnels()
 	}
 }
 

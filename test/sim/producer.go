@@ -8,7 +8,9 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/forward"
 	"driftlog/internal/lane"
 )
 
@@ -24,9 +26,13 @@ const (
 // A producer is an idempotent client of one partition, as Java's is. It has up to five requests
 // in flight on each connection, so new batches may go to a new owner while older ones still wait
 // at the last. Retries go one at a time, the oldest first.
+//
+// A plain one has no idempotence, and never retries. So a duplicate of its batch is a node's doing, and so is
+// any disorder among those of one connection.
 type producer struct {
 	router
-	id int64
+	id    int64
+	plain bool
 	// topic is the name that it sends, which may come to mean another topic.
 	topic       string
 	unacked     []*sentBatch
@@ -44,9 +50,14 @@ type batchID struct {
 	sequence int32
 }
 
+// idOf needs plain batches to have numbers of their own, in the place of a sequence.
+func idOf(b batch.Batch) batchID { return batchID{b.ProducerID(), b.BaseSequence()} }
+
 type sentBatch struct {
 	producer *producer
+	// An idempotent batch follows its previous. A plain one is sent once, via one connection.
 	previous *sentBatch
+	via      *connection
 	bytes    batch.Batch
 	madeAt   time.Duration
 	// offset is where the truth has it, or -1.
@@ -73,17 +84,20 @@ type connection struct {
 	broken bool
 	// midstream is the earliest batch that the node has refused on it with ErrMidstream, if any.
 	midstream *sentBatch
+	// newestStored is the number of a plain batch.
+	newestStored int32
 }
 
 type request struct {
-	*lane.Append
+	lane.Append
 	connection *connection
 	batch      *sentBatch
+	arrivedAt  time.Duration
 	answered   bool
 }
 
-func (w *world) startProducer(p format.Partition) {
-	pr := &producer{router: w.newRouter(p), id: int64(len(w.producers)), topic: w.truth.catalog.TopicByID(p.Topic).Name}
+func (w *world) startProducer(p format.Partition, plain bool) {
+	pr := &producer{router: w.newRouter(p), id: int64(len(w.producers)), plain: plain, topic: w.truth.catalog.TopicByID(p.Topic).Name}
 	if w.scenario.has(forgetting) {
 		pr.firstSequence, pr.clockRate = oneOf[int32](w, 0, 0, 17), oneOf[int64](w, 1, 1, 0, -1)
 	}
@@ -120,8 +134,12 @@ func (p *producer) newBatch() *sentBatch {
 	if p.last != nil {
 		draft.FirstSequence = p.last.bytes.BaseSequence() + p.last.bytes.Count()
 	}
+	if p.plain {
+		p.plainBatches++
+		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence, p.last = -1, -1, p.plainBatches, nil
+	}
 	p.last = &sentBatch{producer: p, previous: p.last, bytes: batchtest.Seal(draft), madeAt: p.now, offset: -1}
-	p.truth.sent[batchID{p.id, draft.FirstSequence}] = p.last
+	p.truth.sent[idOf(p.last.bytes)] = p.last
 	return p.last
 }
 
@@ -159,9 +177,31 @@ func (p *producer) pump() {
 }
 
 func (p *producer) retryLater(b *sentBatch) {
-	b.inFlight, b.retryAt = false, p.now+retryBackoff
+	if b.inFlight, b.retryAt = false, p.now+retryBackoff; b.via != nil {
+		p.forget(b)
+	}
 	p.refresh()
 	p.after(retryBackoff, p.pump)
+}
+
+func (p *producer) forget(b *sentBatch) {
+	p.unacked = slices.DeleteFunc(p.unacked, func(other *sentBatch) bool { return other == b })
+}
+
+// refresh asks any node for this producer's map, and like Java ignores an answer from an earlier leader epoch.
+func (p *producer) refresh() {
+	n := p.anyNode()
+	if n == nil {
+		return
+	}
+	view := n.view()
+	leader, epoch := view.Map(cluster.Client{Key: uint64(p.id)}).Leader(p.partition)
+	if view.Crews && p.faulty && p.chance(p.scenario.traffic.roaming) {
+		leader = oneOf(p.world, view.Brokers...)
+	}
+	if leader != nil && epoch >= p.leaderEpoch {
+		p.route, p.leaderEpoch = leader, epoch
+	}
 }
 
 // connect returns nil if there is no leader to talk to.
@@ -183,6 +223,10 @@ func (p *producer) connect() *connection {
 func (p *producer) send(c *connection, b *sentBatch) {
 	r := &request{connection: c, batch: b}
 	b.tries, b.inFlight, c.requests = b.tries+1, true, append(c.requests, r)
+	if p.plain {
+		b.via = c
+	}
+	p.count(mapChangedInFlight, slices.ContainsFunc(p.connections, func(other *connection) bool { return other != c && len(other.requests) > 0 }))
 	c.out.send(p.world, p.clientDelay(), c.node.process, r.arrive)
 	timeout := requestTimeout
 	if p.strikes(forgetting, 0.3) {
@@ -212,24 +256,18 @@ func (r *request) arrive() {
 	}
 	n.visit()
 	n.count(lateRequest, r.connection.closed)
-	appends := []lane.Append{{Partition: p.partition, Batch: r.batch.bytes, RetriesLate: true, Waiter: r, Err: lane.ErrNotOwner}}
-	r.Append = &appends[0]
+	r.Append, r.arrivedAt = lane.Append{Partition: p.partition, Batch: r.batch.bytes, RetriesLate: true, Waiter: r}, n.now
 	if first := r.connection.midstream; first != nil && r.batch.bytes.BaseSequence() <= first.bytes.BaseSequence() {
 		r.Repeated, r.connection.midstream = r.batch == first, nil
 	}
 	topic := n.TopicByName(p.topic)
 	if topic == nil || topic.ID > p.partition.Topic {
+		r.Err = lane.ErrNotOwner
 		r.Done()
 		return
 	}
 	r.Partition.Topic = topic.ID
-	if t := n.ownershipOf(r.Partition); t != nil {
-		n.count(retryOfStoredBatch, r.batch.stored() && !t.superseded())
-		t.visited = true
-		t.stepper.Append([]*lane.Append{r.Append})
-	} else {
-		r.Done()
-	}
+	n.forward(func(c *forward.Core) { c.Append(&r.Append) })
 }
 
 // Done judges the node's answer, whether or not it will reach the client.
@@ -238,10 +276,16 @@ func (r *request) Done() {
 	n.tracef("%v answers %v: offset %d, error %v", n, b, r.Offset, r.Err)
 	n.count(overtakingRefused, r.Err == lane.ErrOvertaking)
 	n.count(midstreamAccepted, r.Err == nil && r.Repeated && b.previous == nil)
+	n.count(plainAcknowledged, r.Err == nil && b.producer.plain)
+	n.count(plainStoredUnknown, r.Err != nil && b.producer.plain && b.stored())
+	spared := n.now < n.sparedUntil && slices.Contains(n.spared, n) && n.view().Crews && !b.producer.plain && !b.producer.deleted()
+	n.count(sparedAnError, spared && r.Err == nil && n.now-r.arrivedAt > 3*n.scenario.latency.most+n.scenario.limits.FlushInterval)
 	if first := r.connection.midstream; r.Err == lane.ErrMidstream && (first == nil || b.bytes.BaseSequence() < first.bytes.BaseSequence()) {
 		r.connection.midstream = b
 	}
 	switch {
+	case r.Err == lane.ErrNotOwner && spared:
+		n.failf("needless error: %v refuses %v, although only another node has failed", n, b)
 	case r.Err == nil && r.Offset != b.offset:
 		n.failf("false ack: %v acknowledges %v at offset %d of %v, but its durable offset is %d", n, b, r.Offset, r.Partition, b.offset)
 	case r.Err == nil:
@@ -266,7 +310,7 @@ func (p *producer) receive(c *connection) {
 		switch {
 		case r.Err == nil || r.Err == lane.ErrDuplicate:
 			p.count(acknowledged, true)
-			p.unacked = slices.DeleteFunc(p.unacked, func(b *sentBatch) bool { return b == r.batch })
+			p.forget(r.batch)
 		case errors.Is(r.Err, lane.ErrNotOwner) || errors.Is(r.Err, lane.ErrOvertaking) || r.Err == lane.ErrMidstream || errors.Is(r.Err, lane.ErrUnrecalled):
 			p.retryLater(r.batch)
 		case p.count(offsetsUsedUp, r.Err == lane.ErrNoMoreOffsets && p.eventsMade() >= p.scenario.limits.Bounds.Offset):

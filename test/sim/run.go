@@ -34,7 +34,7 @@ func RunFrom(first format.Version, seed uint64, trace io.Writer) (reached Covera
 	w.scenario, w.truth = w.drawScenario(), newTruth(w)
 	w.scenario.limits.Bounds, w.scenario.firstVersion = drawBounds(seed), first
 	w.scenario.sendsReleases, w.scenario.staleUnderLoad = seed%4 == 0, seed%9 == 0
-	w.scenario.demand = drawDemand(seed)
+	w.scenario.demand, w.scenario.traffic = drawDemand(seed), drawTraffic(seed)
 	w.bucket = &bucket{world: w, objects: map[string]object{}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -100,6 +100,7 @@ func (w *world) strikeOnce() {
 	i := w.IntN(len(survivors))
 	victim, partitions := survivors[i], w.truth.partitions()
 	survivors = slices.Delete(survivors, i, i+1)
+	w.spared, w.sparedUntil = survivors, w.now+readableBound
 	oneOf(w, func() { w.crash(victim) }, func() { w.replaceGently(victim) }, func() { victim.pause(2 * readableBound) })()
 	w.runUntil(readableBound, readableBound/100, func() string {
 		partitions = slices.DeleteFunc(partitions, func(p format.Partition) bool {

@@ -77,6 +77,7 @@ type scenario struct {
 	// loadWeight is how many batches each counts for with the balancer.
 	loadWeight int
 	demand     demand
+	traffic    traffic
 	// producerRoom is how many entries a lane has memory for.
 	producerRoom int
 	// auditChance is that of a cold audit just after a delete.

@@ -294,7 +294,7 @@ func (t *truth) move(segment *format.Segment) {
 // append holds the log to its promises: dense offsets, and each batch whole, once and in order.
 func (t *truth) append(p format.Partition, b batch.Batch, by ownerID) {
 	const placedBytes = 16 // the part of a batch that a node may change
-	l, sent := t.log(p), t.sent[batchID{b.ProducerID(), b.BaseSequence()}]
+	l, sent := t.log(p), t.sent[idOf(b)]
 	t.tracef("truth: %v is at offset %d of %v, by %v", sent, b.BaseOffset(), p, by)
 	switch {
 	case sent == nil || !bytes.Equal(b[placedBytes:], sent.bytes[placedBytes:]):
@@ -309,11 +309,15 @@ func (t *truth) append(p format.Partition, b batch.Batch, by ownerID) {
 		t.failf("duplicate: %v is at offsets %d and %d of %v", sent, sent.offset, l.end, p)
 	case sent.previous != nil && !sent.previous.stored():
 		t.failf("reordered: %v is stored before %v", sent, sent.previous)
+	case sent.via != nil && sent.via.newestStored > b.BaseSequence():
+		t.failf("reordered: %v is stored after a later one of its connection", sent)
 	case len(l.batches) > 0 && b.LeaderEpoch() < l.batches[len(l.batches)-1].LeaderEpoch():
 		t.failf("leader epoch falls: to %d at offset %d of %v", b.LeaderEpoch(), l.end, p)
 	}
 	t.leads(p, b.LeaderEpoch(), by)
-	sent.offset = l.end
+	if sent.offset = l.end; sent.via != nil {
+		sent.via.newestStored = b.BaseSequence()
+	}
 	l.batches, l.end = append(l.batches, storedBatch{b, t.now, l.bytesFrom(0)}), b.NextOffset()
 }
 

@@ -42,6 +42,11 @@ type world struct {
 	producers  []*producer
 	groups     []*committer
 	auditor    *node // the one that is running verify, if any
+	// plainBatches counts those made without idempotence.
+	plainBatches int32
+	// spared are nodes whose idempotent producers are to see no error for a while, though another node fails.
+	spared      []*node
+	sparedUntil time.Duration
 
 	// faulty is true for as long as faults may begin, and loaded until the clients stop.
 	faulty, loaded bool
