@@ -153,9 +153,6 @@ func (c *Core) Tick(now time.Duration) {
 // Returned takes an entry that a local lane has answered.
 func (c *Core) Returned(e *Entry) { c.decided(e, outcome{e.copy.Offset, e.copy.Start, e.copy.Err}) }
 
-// Unanswered is how many partitions have appends that are.
-func (c *Core) Unanswered() int { return len(c.queues) }
-
 // eachQueue gives each an event, and then does what that allows.
 func (c *Core) eachQueue(event func(*queue)) {
 	for _, q := range slices.Backward(c.queues) {
