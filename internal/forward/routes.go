@@ -36,7 +36,9 @@ func (d Destination) same(other Destination) bool {
 type ViewRoutes struct{ *cluster.View }
 
 func (v ViewRoutes) Forwards() bool { return v.Crews && v.Self.Condition == format.Ready }
-func (v ViewRoutes) Shared() bool   { return v.Crews && len(v.Members)+len(v.Unreachable) > 1 }
+
+// Shared does not wait for crews, since another node may hear first that the write version has been raised.
+func (v ViewRoutes) Shared() bool { return len(v.Members)+len(v.Unreachable) > 1 }
 
 func (v ViewRoutes) Reaches(id format.NodeID) bool { return v.member(id) != nil }
 

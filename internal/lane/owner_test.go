@@ -56,6 +56,22 @@ func TestASegmentPastASealIsNeverAcknowledged(t *testing.T) {
 	s.wantEnd(successor, 0)
 }
 
+func TestABatchThatWasForwardedToAnEarlierLeaderEpochIsRefused(t *testing.T) {
+	s := newStage(t)
+	s.found()
+	owner := s.successor()
+	forward := func(leaderEpoch int32) *sent {
+		b := &sent{}
+		b.Append = Append{Partition: payments, Batch: header(-1, -1, -1, 1), Forwarded: true, LeaderEpoch: leaderEpoch, Waiter: b}
+		owner.Append(&b.Append)
+		return b
+	}
+	late, current := forward(0), forward(1)
+	owner.flush()
+	s.wantError(late, ErrNotOwner)
+	s.wantOffset(current, 0)
+}
+
 func TestAPutThatLandedUnheardIsOurs(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()

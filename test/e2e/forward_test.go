@@ -2,24 +2,24 @@ package e2e
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/forward"
 	"driftlog/internal/localcluster"
 	"driftlog/internal/localstore"
 	"driftlog/test/chaos/network"
@@ -201,41 +201,65 @@ func TestAnyNodeDeletesRecords(t *testing.T) {
 	}
 }
 
-// The owner's peer port takes no new connections and loses the old, and its own calls still get through.
-func TestANodeThatCannotReachTheOwnerSendsItsProducersAway(t *testing.T) {
+// A forwardCut stalls the connections to a node's peer port that carry appends, and no others.
+type forwardCut struct {
+	net.Conn
+	cut               *sync.RWMutex
+	greeted, forwards bool
+}
+
+func (c *forwardCut) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if !c.greeted {
+		c.greeted, c.forwards = true, bytes.Contains(b[:n], []byte(forward.Service)) // TLS names it in the clear
+	}
+	if c.forwards {
+		c.cut.RLock()
+		defer c.cut.RUnlock()
+	}
+	return n, err
+}
+
+func TestAMemberThatCannotReachItsOwnerRefusesAppendsUntilItCan(t *testing.T) {
 	ctx := begin(t)
 	cluster := startCluster(ctx, t, localcluster.Config{InMemory: true})
 	owner, err := cluster.NewNode()
 	must(t, err)
 	front, err := cluster.FreeAddress()
 	must(t, err)
-	var cuts network.Network
-	proxy, err := cuts.Listen(ctx, network.Proxy{
-		Party: "owner", Address: front, Target: func() string { return owner.PeerAddr }, Caller: func(net.Conn) string { return "others" },
+	var cut sync.RWMutex
+	proxy, err := new(network.Network).Listen(ctx, network.Proxy{
+		Address: front, Target: func() string { return owner.PeerAddr }, Caller: func(net.Conn) string { return "" },
+		Wrap: func(caller, callee net.Conn) (net.Conn, net.Conn) {
+			return &forwardCut{Conn: caller, cut: &cut}, callee
+		},
 	})
 	must(t, err)
 	defer proxy.Close()
 	owner.Flags = []string{"--peer-advertise", front}
 	must(t, localcluster.StartNodes(ctx, owner))
 	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 8)
-	members, err := cluster.AddNodes(ctx, 2)
+	members, err := cluster.AddNodes(ctx, 1)
 	must(t, err)
-	stranded := payments.attach(ctx, members[0])
-	wantProgress(ctx, t, stranded)
-	payments.trickle(ctx, cluster.Brokers())
+	clientOfMember(ctx, t, cluster, payments.name)
+	stranded, direct := payments.attach(ctx, members[0]), payments.attach(ctx, owner)
+	wantProgress(ctx, t, stranded, direct)
 
-	cuts.Cut(network.Blackhole, network.Path{From: "others", To: "owner"})
+	cut.Lock()
 	cutAt := time.Now()
 	eventually(ctx, t, func() error {
-		topics, _ := admin(t, []string{members[0].KafkaAddr}).ListTopics(ctx, payments.name)
-		taken := slices.ContainsFunc(topics[payments.name].Partitions.Sorted(), func(p kadm.PartitionDetail) bool { return p.LeaderEpoch > 0 })
-		if err := stranded.failure(); !taken && !errors.Is(err, kerr.NotLeaderForPartition) {
-			return fmt.Errorf("the lane has its owner yet, and the member's producer was told: %v", err)
+		if err := stranded.failure(); !errors.Is(err, kerr.NotLeaderForPartition) {
+			return fmt.Errorf("the member's producer was told: %v", err)
 		}
 		return nil
 	})
-	t.Logf("after %v the member's producer had been told: %v", time.Since(cutAt).Round(time.Millisecond), stranded.failure())
-	payments.produce(ctx, cluster.Brokers(), 100)
-	cuts.Heal(network.Path{From: "others", To: "owner"})
+	t.Logf("the member refused after %v", time.Since(cutAt).Round(time.Millisecond))
+	payments.produce(ctx, cluster.Brokers(), 100) // which must be sent elsewhere
+	t.Logf("a client had got round it after %v", time.Since(cutAt).Round(time.Millisecond))
+	wantProgress(ctx, t, direct)
+
+	cut.Unlock()
+	clientOfMember(ctx, t, cluster, payments.name)
+	wantProgress(ctx, t, payments.attach(ctx, members[0]))
 	payments.audit(ctx, cluster.Brokers())
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // unitTests are the quick ones of the packages that are mutated.
-var unitTests = []string{"./internal/chain", "./internal/lane", "./internal/feed", "./internal/archive", "./internal/catalog", "./test/history"}
+var unitTests = []string{"./internal/chain", "./internal/lane", "./internal/forward", "./internal/feed", "./internal/archive", "./internal/catalog", "./test/history"}
 
 var (
 	failedTest = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)

@@ -130,6 +130,39 @@ var mutants = []mutant{
 		with: "c.confirmed = c.ticket",
 	},
 	{
+		name: "forwarding: send a batch without idempotence again", file: "forward/core.go",
+		text: "return !e.sent || e.client.Batch.Idempotent()",
+		with: "return true",
+	},
+	{
+		name: "forwarding: read on from a link that has been replaced", file: "forward/intake.go",
+		text: "if i.serial < c.newest {",
+		with: "if false {",
+	},
+	{
+		name: "forwarding: take a batch that was meant for an earlier leader epoch", file: "lane/append.go",
+		text: "a.Forwarded && a.LeaderEpoch <",
+		with: "false && a.LeaderEpoch <",
+	},
+	{
+		name: "forwarding: send the newest of what was held first", file: "forward/core.go",
+		text: "for q.waiting > 0 {",
+		with: `if !q.last.out {
+			c.send(q, q.last)
+		}
+		for q.waiting > 0 {`,
+	},
+	{
+		name: "maps: call a gap in a forwarded producer's batches out of order", file: "forward/wire.go",
+		text: "Reconnected: true,",
+		with: "",
+	},
+	{
+		name: "maps: call a gap out of order at the owner itself", file: "forward/core.go",
+		text: "e.copy.Reconnected || c.shared",
+		with: "e.copy.Reconnected",
+	},
+	{
 		name: "mirrors: take an empty slot for the end without rechecking the checkpoint", file: "chain/leap.go",
 		text: "switch behind, err := f.Recheck(ctx); {",
 		with: "switch behind, err := false, error(nil); {",

@@ -51,27 +51,27 @@ type forwarding struct {
 type tunnel struct {
 	link          *forward.Link
 	caller, owner *node
-	forth, back   stream
+	forth, back   way
 	inlet         *forward.Inlet
 	// Each end may be closed, and may have a write coming.
 	callerClosed, ownerClosed   bool
 	callerWriting, ownerWriting bool
 }
 
-// A stream delivers in order. What meets a cut or a stall is late and not lost, even if its sender has closed since.
-type stream struct {
+// A way delivers in order. What meets a cut or a stall is late and not lost, even if its sender has closed since.
+type way struct {
 	from, to     *node
 	queue        []func()
 	stalledUntil time.Duration
 }
 
-func (s *stream) send(arrive func()) {
+func (s *way) send(arrive func()) {
 	if s.queue = append(s.queue, arrive); len(s.queue) == 1 {
 		s.from.schedule(s.from.peerDelay(), s.to.process, s.deliver)
 	}
 }
 
-func (s *stream) deliver() {
+func (s *way) deliver() {
 	w := s.from.world
 	if w.isCut(s.from, s.to) || w.now < s.stalledUntil {
 		w.schedule(resendInterval, s.to.process, s.deliver)
@@ -104,6 +104,13 @@ func (n *node) appendToLane(id format.LaneID, appends []*lane.Append) (owned boo
 	for _, a := range appends {
 		n.count(retryOfStoredBatch, n.truth.sent[idOf(a.Batch)].stored() && !t.superseded())
 		n.count(lateForwardRefused, a.Forwarded && t.state().Held(a.Partition) != nil && a.LeaderEpoch < t.state().LeaderEpoch(a.Partition))
+		waiter := a.Waiter
+		a.Waiter = waiterFunc(func() {
+			if a.Err == nil {
+				n.truth.acknowledged(a.Partition, n.id, a.Offset+int64(a.Batch.Count()))
+			}
+			waiter.Done()
+		})
 	}
 	t.visited = true
 	t.stepper.Append(appends)
@@ -158,7 +165,7 @@ func (t *tunnel) dial() {
 	case peer.id != t.link.Owner.ID || !peer.awake():
 		t.broken()
 	default:
-		t.owner, t.forth, t.back = peer, stream{from: n, to: peer}, stream{from: peer, to: n}
+		t.owner, t.forth, t.back = peer, way{from: n, to: peer}, way{from: peer, to: n}
 		n.forwarding.tunnels, peer.forwarding.tunnels = append(n.forwarding.tunnels, t), append(peer.forwarding.tunnels, t)
 		t.write()
 	}
@@ -187,7 +194,7 @@ func (t *tunnel) gather() {
 }
 
 // transmit splits frames as their reader would.
-func (t *tunnel) transmit(s *stream, frames []byte, arrive func(forward.Header, []byte)) {
+func (t *tunnel) transmit(s *way, frames []byte, arrive func(forward.Header, []byte)) {
 	n := s.from
 	if n.count(linkStalled, n.strikes(badPeerLinks, n.scenario.traffic.linkFaults)) {
 		s.stalledUntil = n.now + n.faultLength()/3

@@ -290,7 +290,6 @@ func (r *request) Done() {
 		n.failf("false ack: %v acknowledges %v at offset %d of %v, but its durable offset is %d", n, b, r.Offset, r.Partition, b.offset)
 	case r.Err == nil:
 		n.truth.told(r.Partition, r.Start, r.Offset+int64(b.bytes.Count()))
-		n.truth.acknowledged(r.Partition, n.id, r.Offset+int64(b.bytes.Count()))
 	case r.Err == lane.ErrDuplicate && !b.stored():
 		n.failf("false ack: %v calls %v a duplicate, but it is not stored", n, b)
 	case r.Err == lane.ErrDuplicate && b.offset+int64(b.bytes.Count()) > n.truth.log(r.Partition).start:
