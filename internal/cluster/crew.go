@@ -33,6 +33,7 @@ type seating struct {
 	// fed are the lanes of which it has a current copy.
 	fed                         map[format.LaneID]bool
 	unfed, neglected, misplaced lasting
+	stranded                    bool
 }
 
 // SetFed says whether this node's copy of a lane is current.
@@ -41,6 +42,11 @@ func (c *Core) SetFed(lane format.LaneID, current bool) {
 	if c.seating.fed[lane] = current; !current {
 		delete(c.seating.fed, lane)
 	}
+}
+
+// SetStranded says whether this node has tried in vain to pass appends to the owner in whose crew it is.
+func (c *Core) SetStranded(stranded bool) {
+	c.dirty, c.seating.stranded = c.dirty || stranded != c.seating.stranded, stranded
 }
 
 func (c *Core) hasCrews() bool { return c.local.WriteVersion.Has(format.Crews) }
@@ -68,7 +74,7 @@ func (c *Core) takeSeat() {
 	r, fed := c.lane(seat.Lane), s.fed[seat.Lane]
 	unfed := s.unfed.has(!fed, c.now, staleInVacancy)
 	neglected := s.neglected.has(!fed && c.held(r) && !r.HandingOver, c.now, staleUnderOwner)
-	seat.Serving = fed || seat.Serving && !unfed && !neglected
+	seat.Serving = !s.stranded && (fed || seat.Serving && !unfed && !neglected)
 }
 
 // A crew is a lane that has partitions, and the members that it should have.

@@ -129,6 +129,9 @@ func TestClientsAreSentAwayOnlyIfOthersReachTheOwner(t *testing.T) {
 		r.append(idempotent)
 		r.owners[alice].silent = true
 		r.wait(lostAfter + TickInterval)
+		if r.core.Stranded() == unheard {
+			t.Errorf("stranded is %v", unheard)
+		}
 		if r.append(idempotent); unheard {
 			r.wantTold(errUnanswered, errUnanswered)
 			continue

@@ -24,6 +24,8 @@ type Config struct {
 	Dial   func(context.Context, *format.Member) (net.Conn, error)
 	// Sent is told of each frame.
 	Sent func(to *format.Member, bytes int)
+	// Stranded is told when [Core.Stranded] changes.
+	Stranded func(bool)
 }
 
 // Service is the one that a [Server] provides.
@@ -67,9 +69,15 @@ func (f *Forwarder) Run(ctx context.Context, routesChanged *lane.Signal) {
 	defer f.cancel()
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
-	for ctx.Err() == nil {
-		changed := routesChanged.Next()
-		f.step(func(c *Core) { c.Tick(time.Since(f.began)) })
+	for stranded := false; ctx.Err() == nil; {
+		changed, was := routesChanged.Next(), stranded
+		f.step(func(c *Core) {
+			c.Tick(time.Since(f.began))
+			stranded = c.Stranded()
+		})
+		if stranded != was {
+			f.config.Stranded(stranded)
+		}
 		select {
 		case <-changed:
 		case <-ticker.C:

@@ -166,6 +166,12 @@ func (c *Core) lost(p *peer) bool {
 	return c.now-max(p.heardAt, p.absentAt) > lostAfter || c.now-p.heardAt > holdFor
 }
 
+// Stranded reports whether this node refuses the appends of its own crew, so that maps had better not name it.
+func (c *Core) Stranded() bool {
+	owner := c.routes.Seat()
+	return owner != nil && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.ID == owner.ID && c.lost(p) })
+}
+
 func (c *Core) followPeers() {
 	for _, p := range c.peers {
 		p.expected = false

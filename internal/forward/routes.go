@@ -16,6 +16,8 @@ type Routes interface {
 	Shared() bool
 	// Reaches reports whether some node is known to hear from this one.
 	Reaches(format.NodeID) bool
+	// Seat is the owner in whose crew this node is a member, or nil.
+	Seat() *format.Member
 	// Expected are the nodes that appends are likely to go to, now or after a failure.
 	Expected() []*format.Member
 }
@@ -63,6 +65,13 @@ func (v ViewRoutes) Destination(p format.Partition) Destination {
 		to.Owner = route.Owner
 	}
 	return to
+}
+
+func (v ViewRoutes) Seat() *format.Member {
+	if !v.Self.Seat.Taken {
+		return nil
+	}
+	return v.Lane(v.Self.Seat.Lane).Owner
 }
 
 // Expected are the owner and the standby of each lane in whose crew this node is.

@@ -26,6 +26,11 @@ func (n *Node) newForwarder() *forward.Forwarder {
 		Dial: func(ctx context.Context, owner *format.Member) (net.Conn, error) {
 			return n.cluster.Call(ctx, owner, forward.Service)
 		},
+		Stranded: func(stranded bool) {
+			if n.cluster.Update(func(c *cluster.Core) { c.SetStranded(stranded) }); stranded {
+				n.logger.Warn("cannot pass appends to this crew's owner, so clients are sent elsewhere; check the path to its peer port")
+			}
+		},
 		Sent: func(to *format.Member, bytes int) {
 			if n.metrics.forwardedBytes.Add(float64(bytes)); to.Zone != n.self.Zone {
 				crossZone.Add(float64(bytes))

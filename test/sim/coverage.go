@@ -24,6 +24,7 @@ const (
 	linkStalled
 	linkReset
 	linkFenced
+	memberStranded
 	lateForwardRefused
 	sparedAnError
 	latestAnswered
@@ -137,6 +138,7 @@ var PathNames = [rarePaths]string{
 	linkStalled:           "a link to an owner stalls",
 	linkReset:             "a link to an owner is reset",
 	linkFenced:            "appends come by a link that has been replaced",
+	memberStranded:        "a member cannot get appends to its owner",
 	lateForwardRefused:    "a forwarded append comes a leader epoch late",
 	sparedAnError:         "an append outlasts its owner's failure",
 	latestAnswered:        "the latest offset is given",

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/forward"
 	"driftlog/internal/lane"
@@ -37,9 +38,10 @@ func drawTraffic(seed uint64) traffic {
 
 // forwarding is a node's two ends of it.
 type forwarding struct {
-	core   *forward.Core
-	intake *forward.Intake
-	routes forward.ViewRoutes
+	core     *forward.Core
+	intake   *forward.Intake
+	routes   forward.ViewRoutes
+	stranded bool
 	// local are on their way into the node's lanes, by a step that submitting says is under way.
 	local      []forward.Local
 	submitting bool
@@ -93,6 +95,10 @@ func (n *node) startForwarding() {
 
 func (n *node) tickForwarding() {
 	n.forward(func(c *forward.Core) { c.Tick(n.clock()) })
+	if f := &n.forwarding; f.stranded != f.core.Stranded() {
+		f.stranded = n.count(memberStranded, !f.stranded)
+		n.update(func(c *cluster.Core) { c.SetStranded(f.stranded) })
+	}
 	n.after(forward.TickInterval, n.tickForwarding)
 }
 
