@@ -33,6 +33,7 @@ type commit struct{ began, ended time.Duration }
 func (w *world) startCommitter(p format.Partition) {
 	c := &committer{world: w, name: fmt.Sprintf("group-%d", w.IntN(1000)*10+len(w.groups)), partition: p, commits: []commit{{}}}
 	w.groups = append(w.groups, c)
+	w.every(requestTimeout/2, &w.loaded, c.lookAgain)
 	w.every(4*w.scenario.appendGap, &w.loaded, func() {
 		if n := c.coordinator(); n != nil {
 			serve := oneOf(w, c.commit, c.fetch)
@@ -44,10 +45,20 @@ func (w *world) startCommitter(p format.Partition) {
 	})
 }
 
+// lookAgain is what a client does while its requests time out.
+func (c *committer) lookAgain() {
+	if lost := c.reach(c.route); lost != nil && lost.cutFromClients() {
+		if n := c.anyNode(); n != nil {
+			n.clients.Sought |= 1 << format.ShardOf(c.name)
+		}
+	}
+}
+
 // coordinator is often out of date.
 func (c *committer) coordinator() *node {
 	if n := c.anyNode(); n != nil && (c.reach(c.route) == nil || c.chance(0.3)) {
 		c.route = n.view().Coordinator(format.ShardOf(c.name))
+		n.clients.Sought |= 1 << format.ShardOf(c.name)
 	}
 	return c.reach(c.route)
 }

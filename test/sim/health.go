@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
@@ -111,6 +112,8 @@ func (w *world) spoilOnce() {
 	victim, witness := running[i], running[(i+1)%len(running)]
 	var counters []*int
 	var bound time.Duration
+	// keepsLanes is for an owner whose clients its members can serve. It is held to being named to none.
+	keepsLanes := func() bool { return false }
 	switch {
 	case w.scenario.has(blindStore):
 		spot := w.IntN(stopEverySegment)
@@ -121,6 +124,7 @@ func (w *world) spoilOnce() {
 		w.after(0, func() { t.step(func(o *lane.Owner) { o.Keep(format.Upkeep{}, func(error) {}) }) })
 	case w.scenario.has(clientCuts):
 		counters, bound = w.clientCutOf(victim), desertedBound
+		keepsLanes = func() bool { return victim.view().Self.Standing.Unvisited && !witness.names(victim) }
 	default:
 		return
 	}
@@ -129,7 +133,7 @@ func (w *world) spoilOnce() {
 	}
 	w.runUntil(bound, lookInterval, func() string {
 		for _, p := range w.truth.partitions() {
-			if owner, _ := witness.view().Leader(p); owner == nil || owner.ID == victim.id {
+			if owner, _ := witness.view().Leader(p); owner == nil || owner.ID == victim.id && !keepsLanes() {
 				return fmt.Sprintf("%v is not served without %v", p, victim)
 			}
 		}
@@ -137,7 +141,7 @@ func (w *world) spoilOnce() {
 	})
 	w.count(unfitNodeReplaced, true)
 	for end := w.now + shunnedFor; w.now < end; w.runFor(lookInterval) {
-		if len(victim.ownerships) > 0 {
+		if len(victim.ownerships) > 0 && !keepsLanes() {
 			w.failf("no progress: %v has a lane again, and is as unfit as before", victim)
 		}
 	}
@@ -146,6 +150,21 @@ func (w *world) spoilOnce() {
 	}
 	w.awaitRecovery()
 	w.awaitCalm()
+}
+
+// names reports whether a node would send any of many clients to another, for a partition or for a group.
+func (n *node) names(other *node) bool {
+	const clients = 64
+	is := func(m *format.Member) bool { return m != nil && m.ID == other.id }
+	for key := range uint64(clients) {
+		m := n.view().Map(cluster.Client{Key: key})
+		for _, p := range n.truth.partitions() {
+			if leader, _ := m.Leader(p); is(leader) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(n.world.groups, func(c *committer) bool { return is(n.view().Coordinator(format.ShardOf(c.name))) })
 }
 
 // busy says that clients have kept coming to the node, and still do, some of them for what it owns.
