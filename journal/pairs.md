@@ -52,7 +52,7 @@ Each cell is the median p50, then the three p99s in ms, then the median of thous
 ## The choice: the store decides
 
 `--twins auto`, the default, uses late twins until the store shows a **straggler**: a flush that took twice the 90th percentile,
-and was overtaken by a put sent a whole round trip after it. A queue or a stall delays all puts alike and so makes none, which matters,
+and whose own twin came in a whole round trip sooner. A queue or a stall delays the twin too and so makes none, which matters,
 since pairs would feed a queue. Each straggler turns pairs on for 400 answers, and up to 2,000 can be saved. So a store with 1% in
 the tail is paired nearly always, and a stray one costs nine seconds of a p99 that is 8 ms worse.
 
@@ -84,5 +84,5 @@ Three minutes of `driftlog chaos --node-flag=--twins=always`, with 149 takeovers
 ## Not known
 
 Pairs rest on two puts to one key having independent latencies. That is true of the local store by construction, and unmeasured on
-S3, where the two may also draw a 409. If they straggle together, `auto` does not notice, and costs 23 ms at most and the bytes.
+S3, where the two may also draw a 409. If they straggle together, `auto` sends no pairs.
 A put that hangs for good is never answered, and so is not counted as a straggler; its late twin still rescues it.

@@ -168,7 +168,7 @@ func (d *Driver) now() (now instant) {
 }
 
 // exchange makes one attempt, and learns from it even if its request has been decided meanwhile.
-func (d *Driver) exchange(ctx context.Context, r store.Request, sent instant) store.Answer {
+func (d *Driver) exchange(ctx context.Context, r store.Request, a *attempt) store.Answer {
 	if r.Op != store.Get && r.Op != store.Delete {
 		d.billed.Add(1)
 	}
@@ -176,9 +176,9 @@ func (d *Driver) exchange(ctx context.Context, r store.Request, sent instant) st
 	answer := ask(ctx, d.bucket, r)
 	var took time.Duration
 	d.locked(func(now instant) {
-		sent += tapIn(ctx).held()
+		sent := a.sent + a.tap.held()
 		took = now - sent
-		d.learn(now, r, sent, answer.Err)
+		d.learn(now, unanswered{op: r.Op, class: r.Class, size: a.size, sent: sent, outrunAt: a.outrunAt}, answer.Err)
 		if store.Decisive(answer.Err) && asked.After(d.reachedAt) {
 			d.reachedAt = asked
 		}
@@ -188,27 +188,26 @@ func (d *Driver) exchange(ctx context.Context, r store.Request, sent instant) st
 }
 
 // learn is called with the lock held.
-func (d *Driver) learn(now instant, r store.Request, sent instant, err error) {
+func (d *Driver) learn(now instant, a unanswered, err error) {
 	throttled := errors.Is(err, store.ErrThrottled)
 	if !throttled && !store.Decisive(err) {
 		return
 	}
 	d.scheduler.advance(now)
-	d.scheduler.pacer.observe(sent, throttled)
+	d.scheduler.pacer.observe(a.sent, throttled)
 	if throttled {
 		d.resender.throttled(now)
 		return
 	}
-	size := r.Size()
-	d.resender.answered(now, unanswered{op: r.Op, class: r.Class, size: size, sent: sent})
-	if bandOf(size) == 0 {
-		d.smallLatency.add(now - sent)
+	d.resender.answered(now, a)
+	if bandOf(a.size) == 0 {
+		d.smallLatency.add(now - a.sent)
 	}
-	if r.Class == store.Flush {
-		d.silences[directionOf(r.Op)].answered(d.clock)
+	if a.class == store.Flush {
+		d.silences[directionOf(a.op)].answered(d.clock)
 	}
-	if r.Class == store.Flush && r.Op == store.Claim {
-		d.scheduler.window.flushed(sent)
+	if a.class == store.Flush && a.op == store.Claim {
+		d.scheduler.window.flushed(a.sent)
 	}
 }
 

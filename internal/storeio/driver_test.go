@@ -185,6 +185,19 @@ func TestAStallOfTheWholeStoreIsNotStraggling(t *testing.T) {
 	})
 }
 
+// The way to one of the store's machines is full. Other keys are answered meanwhile, but a twin goes the same way.
+func TestAQueueThatHoldsTwinsUpTooIsNotStraggling(t *testing.T) {
+	inRig(t, storeio.DriverOptions{}, func(r rig) {
+		r.bucket.queueKey("queued", time.Now().Add(time.Second))
+		queued := r.driver.Start(r.Context(), claim("queued"))
+		r.wantWon(append(r.flush(40), queued)...)
+		time.Sleep(time.Second)
+		if r.driver.Health().Straggling {
+			t.Error("the store counts as straggling")
+		}
+	})
+}
+
 func TestTwinsStopWhenTheStoreThrottles(t *testing.T) {
 	inRig(t, storeio.DriverOptions{Twins: store.TwinsAlways}, func(r rig) {
 		r.bucket.first(store.Get, fate{refusal: store.ErrThrottled})

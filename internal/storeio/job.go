@@ -74,6 +74,7 @@ type attempt struct {
 	ended    context.Context // done once it is answered or cancelled
 	cancel   context.CancelFunc
 	answer   store.Answer
+	outrunAt instant // guarded by the Driver's lock
 }
 
 func newJob(d *Driver, r store.Request) *job {
@@ -263,7 +264,7 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 	a.tap, f.tap = f.tap, nil
 	f.attempts = append(f.attempts, a)
 	go func() {
-		a.answer = f.driver.exchange(withTap(ctx, a.tap), r, now)
+		a.answer = f.driver.exchange(withTap(ctx, a.tap), r, a)
 		cancel()
 		select {
 		case f.answers <- a:
@@ -322,7 +323,10 @@ func (f *job) letLinger() {
 	d := f.driver
 	for _, a := range f.attempts {
 		charge, room := max(a.size, 0)+connectionBytes, false
-		d.locked(func(instant) {
+		d.locked(func(now instant) {
+			if a.sent == f.firstSent {
+				a.outrunAt = now
+			}
 			if room = d.lingeringBytes+charge <= maxLingeringBytes; room {
 				d.lingeringBytes += charge
 			}

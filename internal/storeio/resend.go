@@ -78,6 +78,8 @@ type unanswered struct {
 	previous instant
 	// resent counts the request's attempts by their reason.
 	resent [reasons]int
+	// outrunAt is when another attempt decided the request, if this one was its first.
+	outrunAt instant
 }
 
 // twinCredit is how much of the savings a may spend. Catching up leaves half to flushes.
@@ -103,12 +105,12 @@ func (r *resender) answered(now instant, a unanswered) {
 	r.spentTwins = max(0, r.spentTwins-twinsPerAnswer)
 }
 
-// straggled reports whether an attempt was slow by itself: it took two round trips, and one that
-// was sent a whole round trip later came in first. A queue or a stall delays all attempts alike,
-// and pairs would only add to it.
+// straggled reports whether an attempt was slow by itself: it took two round trips, and its twin came
+// in a whole round trip sooner. A queue or a stall on the way to a key delays the twin too, even
+// while other keys are answered, and pairs would only add to it.
 func (r *resender) straggled(now instant, a unanswered) bool {
 	usual := max(minLate, r.latencies[directionOf(a.op)].high(a.size))
-	return now > a.sent+2*usual && r.overtaken[directionOf(a.op)] > a.sent+usual
+	return now > a.sent+2*usual && a.outrunAt > 0 && now > a.outrunAt+usual
 }
 
 func (r *resender) throttled(now instant) { r.twinsFrom = now + twinHoliday }

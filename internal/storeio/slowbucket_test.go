@@ -29,12 +29,13 @@ type slowBucket struct {
 	*storeio.Memory
 	latency time.Duration
 
-	mu       sync.Mutex
-	fateOf   func(op store.Op, nth int) fate
-	attempts map[store.Op]int
-	stuckKey string
-	underWay int
-	peak     int
+	mu         sync.Mutex
+	fateOf     func(op store.Op, nth int) fate
+	attempts   map[store.Op]int
+	stuckKey   string
+	stuckUntil time.Time
+	underWay   int
+	peak       int
 }
 
 func newSlowBucket(latency time.Duration) *slowBucket {
@@ -63,10 +64,13 @@ func (b *slowBucket) first(op store.Op, fates ...fate) {
 func (b *slowBucket) heal() { b.first(store.Get) }
 
 // stickKey makes the attempts at one key hang.
-func (b *slowBucket) stickKey(key string) {
+func (b *slowBucket) stickKey(key string) { b.queueKey(key, time.Now().Add(hang.before)) }
+
+// queueKey holds them until a time.
+func (b *slowBucket) queueKey(key string, until time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.stuckKey = key
+	b.stuckKey, b.stuckUntil = key, until
 }
 
 func (b *slowBucket) count(op store.Op) int {
@@ -86,7 +90,7 @@ func (b *slowBucket) attempt(ctx context.Context, op store.Op, key string, apply
 	b.mu.Lock()
 	f := b.fateOf(op, b.attempts[op])
 	if key != "" && key == b.stuckKey {
-		f = hang
+		f = fate{before: time.Until(b.stuckUntil)}
 	}
 	b.attempts[op]++
 	b.underWay++
