@@ -76,7 +76,7 @@ the client's debug log showed another race:
 
 It does obey a preferred replica. Only a node that had relayed the partition in that leader epoch used to name one. Now any node
 names the owner to a reader that comes with the present leader epoch, since such a reader cannot be taking it for the owner.
-After that the test passed 80 times in 80. `TestAReaderThatStraysToANodeThatNeverRelayedIsSentToTheOwner` checks the node's part.
+After that the test passed 80 times in 80. `TestAReaderThatStraysIsServedAndThenSentToItsLeader` checks the node's part.
 
 ## A partition that it fetches after giving it up
 

@@ -75,7 +75,7 @@ Someone else again checked the changes above, and four more.
 | Eight for Sarama after a node's death | **No, and still so.** It took 361 s, so it fails the first limit, and only cheaper fresh answers can mend that. Load and checks are unchanged. |
 | `TestReplaysShareGetsWithinTheirMemory` is deterministic | Yes, stricter: latencies span the same 30-150 ms, two bounds fell (1,000 to 600 gets a GB, 1,700 to 1,200), and two cases are new. The seed is not a lucky one: with `-replay-seeds 4 -count 2` all 36 cases pass, with the same figures twice. It passes with its earlier 50 MiB fetches too. |
 | In chaos, franz-go's members dial through `bench.Patient` | **Weaker.** No check changed, but the client did, after the run had failed, and the promise is now narrower: with its own dialer franz-go does rebalance when several nodes die at once (three times in 16 minutes of one run). The guarantee now says so. That left no plain member tested against even one death, so `TestAPlainMemberOutlivesItsCoordinatorWithoutARebalance` is new (40 of 40 runs). |
-| `TestARelayReadsOldDataFromTheStore` waits for an owner before it adds the relay | Yes. That only sets the scene, in which the second node must not be the owner. Its checks and limit are the same. |
+| `TestACopyReadsOldDataFromTheStore` waits for an owner before it adds the relay | Yes. That only sets the scene, in which the second node must not be the owner. Its checks and limit are the same. |
 | An ack that librdkafka infers has no offset, and is checked where its event is read | **Not quite.** It was judged at the end, when outages have been forgotten, so "no ack without the store" missed it. That is now checked at once. The event must still be stored, once and in order. |
 
 Two fixes had no test, and now have one that fails without them: `TestOneDateInTheFutureExpiresNothing` and
