@@ -21,14 +21,6 @@ func (n *Node) laneOf(p format.Partition) *laneio.Lane {
 	return nil
 }
 
-// firstLane is the laneOf the first of some partitions, and how many in a row have the same.
-func (n *Node) firstLane(partitions int, partition func(int) format.Partition) (l *laneio.Lane, count int) {
-	for l, count = n.laneOf(partition(0)), 1; count < partitions && n.laneOf(partition(count)) == l; {
-		count++
-	}
-	return l, count
-}
-
 // Read serves what is live before what is only in packs.
 func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
 	n.noteClient()
