@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -85,6 +86,9 @@ func startCluster(ctx context.Context, t *testing.T, config localcluster.Config)
 	cluster, err := localcluster.Start(ctx, config)
 	must(t, err)
 	t.Cleanup(func() {
+		if t.Failed() {
+			logRefusals(t, cluster)
+		}
 		if err := cluster.Stop(); err != nil {
 			t.Error(err)
 		}
@@ -98,6 +102,18 @@ func startCluster(ctx context.Context, t *testing.T, config localcluster.Config)
 		waitToMeet(ctx, t, cluster)
 	}
 	return cluster
+}
+
+var refusals = regexp.MustCompile(`(?m)^driftlog_(kafka_refused|\w+_appends)\w*_total.* [1-9].*$`)
+
+// logRefusals shows why appends were not taken, which no log says.
+func logRefusals(t *testing.T, cluster *localcluster.Cluster) {
+	for _, node := range cluster.Running() {
+		briefly, cancel := context.WithTimeout(context.Background(), time.Second) // it may be frozen
+		metrics, _ := get(briefly, "http://"+node.HTTPAddr+"/metrics")
+		cancel()
+		t.Logf("%s counts %q", node.Name, refusals.FindAllString(metrics, -1))
+	}
 }
 
 // replaceNodes kills every node, and starts others at new addresses.
