@@ -85,6 +85,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [reviews](reviews.md) | What independent readers found, and whether each changed fault test is as strict as before. |
 | [strict-again](strict-again.md) | Each weakened fault test is restored, or pinned on its client. An untested promise or a missed target fails the run. |
 | [the-rig-apart](the-rig-apart.md) | The fault rig is `driftlog-chaos`, and no part of the binary that users run. |
+| [suites-under-crews](suites-under-crews.md) | Each fault test with real processes runs on one crew and on a lane a node, and strikes owners and members in turn. |
 | [local-store](local-store.md) | The stand-in for S3 keeps bytes outside the heap, so that it is never what a benchmark measures. |
 | [keeping-the-bench-out-of-its-figures](keeping-the-bench-out-of-its-figures.md) | The load generator times itself, and says when it was late. |
 | [a-run-from-many-machines](a-run-from-many-machines.md) | Acks and reads on different machines are compared by sums over blocks of offsets. What each large run found. |

@@ -62,7 +62,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 		resp.Topics = append(resp.Topics, topic)
 	}
 	named = append(named, own.picked()...)
-	for _, broker := range named {
+	for _, broker := range slices.Concat(named, callOf(ctx).lingering()) {
 		routes.list(broker)
 	}
 	if len(req.Topics) > 0 {

@@ -47,6 +47,7 @@ type fakeBackend struct {
 	held      []*lane.Append
 	steered   map[format.Partition]bool // to otherBroker
 	silent    []int32
+	idle      []Broker // listed, and leading nothing
 }
 
 func newFakeBackend() *fakeBackend {
@@ -189,8 +190,13 @@ func (b *fakeBackend) DeleteTopic(_ context.Context, id format.TopicID) error {
 
 func (b *fakeBackend) ClusterID() string                                  { return "fake" }
 func (b *fakeBackend) Self() Broker                                       { return b.self }
-func (b *fakeBackend) Brokers() []Broker                                  { return []Broker{b.self} }
 func (b *fakeBackend) Coordinator(context.Context, string) (Broker, bool) { return b.self, true }
+
+func (b *fakeBackend) Brokers() []Broker {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return append([]Broker{b.self}, b.idle...)
+}
 
 func (b *fakeBackend) Silent() []int32 {
 	b.mu.Lock()

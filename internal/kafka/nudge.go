@@ -32,21 +32,43 @@ func (s *Server) nudgeCounts() nudgeCounts {
 }
 
 // lastListed says when each node was last among the brokers.
-type lastListed map[int32]instant
+type lastListed map[int32]listing
+
+type listing struct {
+	Broker
+	at instant
+}
 
 // departed returns the nodes that were among the brokers lately, and are no longer.
 func (l lastListed) departed(brokers []Broker, now instant) (ids []int32) {
 	for _, b := range brokers {
-		l[b.ID] = now
+		l[b.ID] = listing{b, now}
 	}
-	for id, at := range l {
-		if now-at > departureMemory {
+	for id, last := range l {
+		if now-last.at > departureMemory {
 			delete(l, id)
-		} else if at < now {
+		} else if last.at < now {
 			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+func (l lastListed) brokers() (all []Broker) {
+	for _, id := range slices.Sorted(maps.Keys(l)) {
+		all = append(all, l[id].Broker)
+	}
+	return all
+}
+
+// lingering are the nodes that Metadata lists, with no partitions, after they have gone. kafka-go fails an append
+// for good if one reply takes away both the partition's leader and that node. It names neither its software nor
+// itself, and asks every 6 s at most, so it has moved its partitions by the time that the node is left out.
+func (c *call) lingering() []Broker {
+	if recent := c.conn.server.recentBrokers.Load(); recent != nil && c.clientID == "" {
+		return *recent
+	}
+	return nil
 }
 
 // A nudgeSchedule calls for one nudge each time that a node falls silent, and puts off any that
@@ -93,6 +115,7 @@ func (s *Server) nudgeUntilShutdown() {
 		if departures.due(listed.departed(s.backend.Brokers(), now), now) {
 			s.departures.Add(1)
 		}
+		s.recentBrokers.Store(new(listed.brokers()))
 	}
 }
 

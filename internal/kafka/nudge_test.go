@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/lane"
 )
@@ -68,6 +69,27 @@ func TestNudgesWaitForTheTakeoverAndAreSpacedOut(t *testing.T) {
 			t.Errorf("%s: nudges at %v, want %v", name, got, test.want)
 		}
 	}
+}
+
+func TestANodeThatHasGoneLingersInMetadataOnlyForANamelessClient(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		listed := func(clientID string) int {
+			c, req := s.dial(), &kmsg.MetadataRequest{Version: 1, Topics: []kmsg.MetadataRequestTopic{}}
+			c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, req, 1))
+			return len(receive[*kmsg.MetadataResponse](c, req).Brokers)
+		}
+		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		time.Sleep(time.Second)
+		s.fake.change(func() { s.fake.idle = nil })
+		const kafkaGoAsksWithin = 6 * time.Second
+		time.Sleep(kafkaGoAsksWithin)
+		if nameless, named := listed(""), listed("till"); nameless != 2 || named != 1 {
+			t.Errorf("a nameless client is told of %d nodes, and another of %d", nameless, named)
+		}
+		if time.Sleep(departureMemory); listed("") != 1 {
+			t.Error("it lingers for good")
+		}
+	})
 }
 
 func TestEachDepartureCallsForOneNudge(t *testing.T) {

@@ -53,6 +53,8 @@ type Server struct {
 	partitionLists partitionLists
 	// These count the times that consumers were to be nudged, by cause.
 	silences, departures atomic.Uint32
+	// recentBrokers are for [call.lingering].
+	recentBrokers atomic.Pointer[[]Broker]
 
 	ctx        context.Context // ends with Shutdown
 	background sync.WaitGroup

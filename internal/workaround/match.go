@@ -33,6 +33,7 @@ var (
 	librdkafka = client{"librdkafka", isLibrdkafka, []string{"librdkafka", "confluent-kafka"}}
 	franzGo    = client{"franz-go", named("kgo"), []string{"kgo"}}
 	sarama     = client{name: "Sarama"}
+	kafkaGo    = client{name: "kafka-go"}
 )
 
 func named(name string) func(software, version string) bool {

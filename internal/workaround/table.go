@@ -175,6 +175,12 @@ var table = []workaround{
 		code:    "kafka/12_heartbeat.go", journal: "other-peoples-clients.md#fresh-answers-are-slow-for-clients-that-ask-one-at-a-time",
 	},
 	{
+		name: "lingering-brokers", affects: []releases{kafkaGo.all()},
+		problem: "A writer may fail an append for good, with BROKER_NOT_AVAILABLE, if one Metadata reply takes away both a partition's leader and that node.",
+		remedy:  "For a client with no `client.id`, which is kafka-go's default, Metadata lists a node for 13 s after it has gone.",
+		code:    "kafka/nudge.go", journal: "suites-under-crews.md#what-the-suites-found",
+	},
+	{
 		name: "max-timestamp", affects: []releases{sarama.all()},
 		problem:  "Some releases do not fill in a batch's greatest timestamp, which lookups by time need.",
 		upstream: []link{{"Sarama 3108", "https://github.com/IBM/sarama/pull/3108"}},

@@ -1,0 +1,23 @@
+# The suites under crews
+
+Tests with real processes took Metadata's leader for the lane's owner, and three nodes for three lanes. Neither holds now. Left alone they
+would have passed while killing members and never an owner, or while no partition ever moved.
+
+**Options.** Run everything with `--lane-load 0`, which tests what few users run. Run everything on the defaults, which never has a
+second lane. Or run each fault test in every shape that reaches other code, which we do:
+
+| shape | who is struck | what only it reaches |
+|---|---|---|
+| one crew | the owner | a takeover of all partitions and groups at once, with members holding appends |
+| one crew | a member | clients lose their leader, and no epoch changes |
+| a lane a node | an owner | clients lose their leader and its lane together; lanes are handed back |
+
+A rig finds the owner as the partition's first replica, or as a group's coordinator. No limit, workload or timing changed.
+
+## What the suites found
+
+- **kafka-go fails an append for good** if a Metadata reply drops a broker while a request for it is being routed: it forgets the
+  broker's connections a moment before it publishes the new leaders. The window grows on a busy machine, and we saw it once. Nodes now go on
+  listing a departed node to clients with no `client.id`, so the leaders move first.
+- **A hang in one run of a hundred** (5 of 480) of `TestAnIdleMemberFindsItsNextCoordinator` was its set-up. A topic that is made before the
+  nodes have met lands on one lane, and a light load never spreads it. Rigs that want a lane a node now wait for the nodes to meet.
