@@ -82,10 +82,9 @@ func TestClientsWorkThroughMembersAlone(t *testing.T) {
 		r.waitFor("the group to commit everything", r.committedToEnd)
 		r.stop(first, second)
 		r.wantStored(len(acks))
-		for _, name := range []string{"driftlog_forwarded_bytes_total", readAsMember} {
-			if bytes := r.metric(name, r.cluster.Running()...); bytes < eventsPerLoad*valueBytes {
-				t.Errorf("%s is only %v", name, bytes)
-			}
+		owner := r.coordinator()
+		if asked, read := r.metric(`driftlog_kafka_requests_total{api="Produce"}`, owner), r.metric(readBytes, owner); asked+read > 0 {
+			t.Errorf("the owner itself took %v Produce requests, and sent readers %v bytes", asked, read)
 		}
 	})
 }

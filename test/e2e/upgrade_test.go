@@ -251,8 +251,6 @@ func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
 	m.wantStatus(format.Newest, len(nodes))
 	m.succeeds(binary, "upgrade --json", `"raised":false`)
 	carryOn()
-	m.awaitOneCrew()
-	carryOn()
 	m.wantNoComplaints()
 
 	must(t, nodes[0].Terminate())
@@ -261,7 +259,6 @@ func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
 		t.Fatalf("an old node after the raise: %v", err)
 	}
 	m.swap(nodes[0], binary)
-	m.awaitOneCrew()
 	carryOn()
 
 	traffic.stop()
@@ -273,6 +270,31 @@ func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
 		t.Errorf("a group's member was given its partitions %d times, and read %d events", assignments.Load(), read.Load())
 	}
 	t.Logf("%d events were acknowledged and read", len(payments.acknowledged()))
+}
+
+func TestUpgradeMergesALightLoadsLanesOnlyAfterTheRaise(t *testing.T) {
+	m := startMixed(t)
+	nodes := m.addNodes(3)
+	m.awaitMetric("driftlog_members 3\n", nodes...)
+	payments := createTopic(m.ctx, t, m.Brokers(), "payments", 24)
+	payments.trickle(m.ctx, m.Brokers())
+	reader := payments.follow(m.ctx, m.Brokers())
+	assignments, read := m.joinGroup(payments)
+	for _, node := range nodes {
+		m.swap(node, binary)
+		m.awaitMetric("driftlog_lanes_owned 1\n", nodes...)
+	}
+	m.wantNothingForwarded()
+	m.raise()
+	m.awaitOneCrew()
+	payments.produce(m.ctx, m.Brokers(), 100)
+	reader.audit(m.ctx)
+	payments.audit(m.ctx, m.Brokers())
+	m.succeeds(binary, "verify", "")
+	m.wantNoComplaints()
+	if assignments.Load() != 1 || read.Load() == 0 {
+		t.Errorf("a group's member was given its partitions %d times, and read %d events", assignments.Load(), read.Load())
+	}
 }
 
 func TestUpgradeLeavesAnOldNodeThatSleptThroughItNothingToServe(t *testing.T) {
