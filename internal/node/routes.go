@@ -21,7 +21,6 @@ func (n *Node) ClusterID() string  { return n.clusterID }
 func (n *Node) Self() kafka.Broker { return broker(&n.self) }
 
 func (n *Node) Brokers() []kafka.Broker {
-	n.noteClient()
 	var brokers []kafka.Broker
 	for _, m := range n.cluster.View().Brokers {
 		brokers = append(brokers, broker(m))
@@ -53,6 +52,7 @@ func (n *Node) LaneOf(p format.Partition) (format.LaneID, bool) {
 }
 
 func (n *Node) Map(client kafka.Client) kafka.Map {
+	n.noteClient()
 	if view := n.cluster.View(); !view.SameForAll() {
 		return clientMap{view.Map(cluster.Client(client))}
 	}
