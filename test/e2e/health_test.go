@@ -111,6 +111,7 @@ func TestANodeThatOnlyClientsCannotReachGivesUpItsWorkAndComesBack(t *testing.T)
 			var links network.Network
 			victim, address := startBehindProxy(ctx, t, cluster, &links)
 			if c.before == 0 {
+				createTopic(ctx, t, cluster.Brokers(), "first", 1) // for an empty cluster has no lane
 				waitToSay(ctx, t, victim, "/metrics", "driftlog_lanes_owned 1")
 			}
 			_, err := cluster.AddNodes(ctx, c.after)
