@@ -93,11 +93,14 @@ func (b *Budget) pair(now time.Time, f Flush) (paired bool, wait time.Duration) 
 	if health.Throttling || b.twins == store.TwinsNone || b.twins == store.TwinsLate {
 		return false, 0
 	}
-	// A busy lane pays by flushing half as often. It cannot where flushes are too far apart already:
-	// by the interval, or because lanes are taking turns.
+	// Whoever has set a long interval wants a small bill, and waits for the interval more than for the store.
+	if 2*b.interval > maxBudgetWait {
+		return false, 0
+	}
+	// A busy lane pays by flushing half as often. It cannot while lanes are taking turns.
 	saved := now.Sub(b.paidUntil)
 	busy := f.Waiters >= minPairedWaiters && b.bytesPerSecond <= maxPairedBytesPerSecond
-	if busy && saved >= 0 && 2*b.interval <= maxBudgetWait && (health.Straggling || b.twins == store.TwinsAlways) {
+	if busy && saved >= 0 && (health.Straggling || b.twins == store.TwinsAlways) {
 		return true, 2 * b.interval
 	}
 	// A consumer that makes one commit after another goes at the pace of the puts, and a pair is

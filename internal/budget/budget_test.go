@@ -131,6 +131,13 @@ func TestSerialCommitsArePairedOnlyOutOfSavings(t *testing.T) {
 	}
 }
 
+func TestALongIntervalPaysForNoPairs(t *testing.T) {
+	budget := New(500*time.Millisecond, store.TwinsAuto, spender{billed: func() int64 { return 0 }})
+	if paired, _ := budget.Spend(time.UnixMilli(0), commits(0)); paired {
+		t.Error("a commit was put twice")
+	}
+}
+
 func TestThePolicyAndTheStoresHealthSayWhichFlushesArePaired(t *testing.T) {
 	straggling := store.Health{Straggling: true}
 	for name, c := range map[string]struct {
