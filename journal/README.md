@@ -36,6 +36,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [readable](readable.md) | Any node serves a lane's readers from the store while it has no owner, and Metadata is encoded once for all who ask. |
 | [stale-lanes](stale-lanes.md) | While a lane's checkpoints fail, a few nodes keep their mirrors of it up, and a new node borrows one. |
 | [moves](moves.md) | A partition moves by a release in one chain and an adoption in another, and its data stays. |
+| [lanes-by-load](lanes-by-load.md) | There are as few busy lanes as the load allows. They split within seconds, and retire two minutes after the peak. |
 | [catalog](catalog.md) | A node keeps nothing of a deleted topic, and starts from a checkpoint of the catalog. |
 | [names-and-a-damaged-lane](names-and-a-damaged-lane.md) | Each deletion points at the one before it in its class, so the chain can say whether a name is free. |
 | [groups](groups.md) | A group's state changes at once, and each reply waits for the chain. |

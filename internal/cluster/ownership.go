@@ -154,7 +154,11 @@ func (t *Ownership) release(cargo fold.Cargo) (released int, err error) {
 	shedding := t.meter.Shedding(t.to, cargo)
 	t.mu.Unlock()
 	t.shared.Update(func(c *Core) { c.SetShedding(t.id, shedding) })
-	rest, err := t.lane.Send(t.to, cargo, func() { t.shared.Update(func(c *Core) { c.SetMoving(t.id, true) }) })
+	var frozenAt time.Duration
+	rest, err := t.lane.Send(t.to, cargo, func() {
+		frozenAt = t.shared.Now()
+		t.shared.Update(func(c *Core) { c.SetMoving(t.id, true) })
+	})
 	t.shared.Update(func(c *Core) { c.SetMoving(t.id, false) })
 	if err != nil {
 		if len(cargo.Shards) > 0 && !errors.Is(err, chores.ErrNotPacking) {
@@ -163,7 +167,8 @@ func (t *Ownership) release(cargo fold.Cargo) (released int, err error) {
 		return 0, err
 	}
 	t.cargo, released = rest, len(cargo.Partitions)-len(rest.Partitions)
-	t.shared.Logger.Info("partitions released", "lane", t.id, "to", t.to, "partitions", released, "shards", len(cargo.Shards)-len(rest.Shards))
+	t.shared.Logger.Info("partitions released", "lane", t.id, "to", t.to, "partitions", released, "shards", len(cargo.Shards)-len(rest.Shards),
+		"frozen", (t.shared.Now() - frozenAt).Round(time.Millisecond))
 	return released, nil
 }
 

@@ -154,6 +154,9 @@ func (v *View) Delivered(id format.LaneID) bool {
 	return outgoing == nil || v.Lane(outgoing.Lane).Holdings.Moves.HasAdopted(format.LaneSlot{Lane: id, At: outgoing.At})
 }
 
+// BusyLanes counts those that have partitions.
+func (v *View) BusyLanes() int { return v.busyLanes }
+
 // Unused reports whether a lane is known to hold nothing, and to have no part in a move.
 func (v *View) Unused(id format.LaneID) bool {
 	holdings := v.Lane(id).Holdings

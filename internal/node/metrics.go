@@ -62,6 +62,7 @@ func (n *Node) addGauges(factory promauto.Factory) {
 	gauge("driftlog_write_version", "The cluster's write version, which \"driftlog upgrade\" raises.", func() int { return int(n.WriteVersion()) })
 	gauge("driftlog_newest_version", "The newest version that this node's build reads.", func() int { return int(format.Newest) })
 	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
+	gauge("driftlog_lanes_busy", "Lanes that have partitions. The bill for requests follows their number.", func() int { return n.cluster.View().BusyLanes() })
 	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Members) })
 	gauge("driftlog_lanes_without_owner", "Lanes for which this node knows no live owner.", n.lanesWithoutOwner)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
