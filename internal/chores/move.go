@@ -3,6 +3,7 @@ package chores
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -25,10 +26,13 @@ const (
 )
 
 // ErrMoveUnfinished means that the lane's last release has not been adopted yet.
-var ErrMoveUnfinished = errors.New("the lane's last move is not finished")
+var ErrMoveUnfinished = fmt.Errorf("%w: the lane's last is not finished", ErrNotFrozen)
 
-// ErrNotPacking refuses a move before it has frozen anything, because its pack would fail as the last did.
-var ErrNotPacking = errors.New("the lane cannot pack")
+// ErrNotFrozen is in every refusal of a move that has stopped no client.
+var ErrNotFrozen = errors.New("the move has not begun")
+
+// ErrNotPacking refuses a move because its pack would fail as the last did.
+var ErrNotPacking = fmt.Errorf("%w: the lane cannot pack", ErrNotFrozen)
 
 // PackAhead packs a cargo while it still takes appends, so that Release has little to pack while it is frozen.
 // It does not trouble with leftBytes or less. It takes turns with Pack.
@@ -76,7 +80,7 @@ func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo fold.Cargo
 	case cargo.Empty() || to == c.lane:
 		return fold.Cargo{}, nil
 	case bytes > room: // and so its clients are not stopped for nothing
-		return rest, format.Within("a parcel", bytes, room)
+		return rest, fmt.Errorf("%w: %w", ErrNotFrozen, format.Within("a parcel", bytes, room))
 	case c.packFailed && unpacked && len(cargo.Partitions) > 0:
 		return rest, ErrNotPacking
 	}

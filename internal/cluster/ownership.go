@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -149,7 +150,13 @@ func (t *Ownership) Send(v *View) (released int, err error) {
 // Order says what Send is to move next, in as many releases as that takes. It belongs to Send's task.
 func (t *Ownership) Order(to format.LaneID, cargo fold.Cargo) { t.to, t.cargo = to, cargo }
 
+// release sends shards after all partitions, and apart from them. They then wait for no pack, and a
+// pack that fails does not cost the lane its epoch.
 func (t *Ownership) release(cargo fold.Cargo) (released int, err error) {
+	var later []format.Shard
+	if len(cargo.Partitions) > 0 {
+		later, cargo.Shards = cargo.Shards, nil
+	}
 	t.mu.Lock()
 	shedding := t.meter.Shedding(t.to, cargo)
 	t.mu.Unlock()
@@ -161,12 +168,12 @@ func (t *Ownership) release(cargo fold.Cargo) (released int, err error) {
 	})
 	t.shared.Update(func(c *Core) { c.SetMoving(t.id, false) })
 	if err != nil {
-		if len(cargo.Shards) > 0 && !errors.Is(err, chores.ErrNotPacking) {
+		if len(cargo.Shards) > 0 && !errors.Is(err, chores.ErrNotFrozen) {
 			t.spoilt.Store(true) // a shard that has had a write refused stays closed
 		}
 		return 0, err
 	}
-	t.cargo, released = rest, len(cargo.Partitions)-len(rest.Partitions)
+	t.cargo, released = fold.Cargo{Partitions: rest.Partitions, Shards: slices.Concat(rest.Shards, later)}, len(cargo.Partitions)-len(rest.Partitions)
 	t.shared.Logger.Info("partitions released", "lane", t.id, "to", t.to, "partitions", released, "shards", len(cargo.Shards)-len(rest.Shards),
 		"frozen", (t.shared.Now() - frozenAt).Round(time.Millisecond))
 	return released, nil

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/chores"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
@@ -101,5 +102,20 @@ func TestALaneIsReleasedAfterAMoveOfItsShardsFails(t *testing.T) {
 	}
 	if ownership.Obey(view); !l.released {
 		t.Error("the lane is kept, and its frozen shard would stay closed")
+	}
+}
+
+func TestALaneIsKeptIfAMoveFailsBeforeItsShardsAreFrozen(t *testing.T) {
+	for cargo, err := range map[*fold.Cargo]error{
+		{Partitions: []format.Partition{{}}, Shards: []format.Shard{0}}: errors.New("no pack"),
+		{Shards: []format.Shard{0}}:                                     chores.ErrNotFrozen,
+	} {
+		l, view := &stubLane{sendErr: err}, viewWith(Role{Action: Keep})
+		ownership := newOwnerships().Begin(0, l, &format.Holdings{Shards: 1})
+		ownership.Order(1, *cargo)
+		_, _ = ownership.Send(view)
+		if ownership.Obey(view); l.released {
+			t.Errorf("the lane is handed over after %v, and its next owner would fail in the same way", err)
+		}
 	}
 }
