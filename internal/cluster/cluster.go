@@ -35,6 +35,8 @@ type Config struct {
 	Local func() Local
 	// CallSelf reports whether the node answers at the address that clients are told.
 	CallSelf func(context.Context) bool
+	// Compute keeps the processors busy for a moment, and reports whether it got the use of them.
+	Compute func() (keptPace bool)
 	// Offered takes what a lane's owner sends to its standby. It must not block.
 	Offered func(lane format.LaneID, object []byte)
 	// Released is [Ownerships.TakeRelease].
@@ -93,7 +95,7 @@ func (c *Cluster) Run(ctx context.Context) {
 	tasks.Go(func() { c.keepTime(ctx) })
 	roster := &Roster{
 		Client: c.config.Store, View: c.View, Update: c.Update, Logger: c.config.Logger, Report: c.config.Report,
-		Serving: c.serving.Load, CallSelf: c.config.CallSelf, Build: c.config.Build,
+		Serving: c.serving.Load, CallSelf: c.config.CallSelf, Compute: c.config.Compute, Build: c.config.Build,
 	}
 	tasks.Go(func() {
 		roster.Listener().Run(ctx)
@@ -161,6 +163,7 @@ func (c *Cluster) received(from format.NodeID, m Message) {
 	case len(m.Release) > 0:
 		c.config.Released(m.Release)
 	default:
+		m.Arrived = time.Since(c.began)
 		c.Update(func(core *Core) { core.Received(from, m) })
 	}
 }

@@ -46,6 +46,8 @@ type Local struct {
 	// Serving says that some client, even a health check, has reached the node lately.
 	Serving bool
 	Clients Clients
+	// ClientBytes counts all that has gone to them or come from them.
+	ClientBytes int64
 	// Owned has the signs of the lanes that it owns.
 	Owned []lane.Signs
 }
@@ -78,6 +80,7 @@ type Core struct {
 	unsent []*format.Member // news for the next Tick to flood
 	// dirty asks for a new plan at once, and news for one at the next Tick.
 	dirty, news, placesStale bool
+	pings                    int
 	lastPing, lastPlan       time.Duration
 	view                     *View
 }
@@ -155,11 +158,18 @@ func (c *Core) Tick(now time.Duration, local Local) []Envelope {
 	c.flood(c.unsent, c.self.ID)
 	c.unsent = nil
 	if now-c.lastPing >= pingInterval {
-		c.lastPing = now
-		c.send(Everyone, Message{Digest: c.view.digest, Signs: c.health.signs})
-		c.health.signs.Referrals = Referrals{}
+		c.ping()
 	}
 	return c.Settle()
+}
+
+func (c *Core) ping() {
+	ping := Message{Digest: c.view.digest, Signs: c.health.signs}
+	if c.lastPing, c.pings = c.now, c.pings+1; c.pings%pingsPerProbe == 0 {
+		ping.Probe = c.now
+	}
+	c.send(Everyone, ping)
+	c.health.signs.Referrals = Referrals{}
 }
 
 // Settle acts on the events so far, without waiting for a Tick.

@@ -16,7 +16,7 @@
 // # Where to start
 //
 //	what is known   core.go, from statements.go, claims.go and, when the network fails, split.go
-//	who is fit      health.go, with trial.go; clients.go and deserted.go
+//	who is fit      health.go, with trial.go; clients.go and deserted.go; delays.go and slow.go
 //	what follows    owners.go, balance.go, demand.go and readers.go decide, and view.go shows it
 //	crews           crew.go seats the nodes that own no partitions, and map.go sends each client to some of them
 //	doing it        successor.go, and ownership.go with meter.go and need.go

@@ -17,6 +17,7 @@ import (
 //
 //	Stuck      the store leaves its segments undecided, and not its neighbours'   a trial put goes through
 //	Deserted   its clients have vanished, and its neighbours' have not            a client comes: see deserted.go
+//	Slow       its work is late, and its neighbours' is not                       it does as much again: see slow.go
 //
 // The rest is common. An unfit node gives up its lanes and takes none. It comes back on that
 // proof, but never before a wait that doubles with each spell of its kind. And while no neighbour is
@@ -44,6 +45,10 @@ const (
 type Signs struct {
 	// Lag is the longest that the store has lately left one of its slots, or its trial, undecided.
 	Lag time.Duration
+	// Delays are those of its last window, in which it sent clients, or got from them, so many bytes a second. Latency is the store's.
+	Delays
+	Sending int64
+	Latency time.Duration
 	// TrialBytes, if set, asks for a trial of that size.
 	TrialBytes int64
 	// Served, Asked and Left are as in [Clients], lately. Missing says that it expects clients and has none.
@@ -67,6 +72,8 @@ type health struct {
 	trial     trial
 	clients   clients
 	desertion desertion
+	window    window
+	slowness  slowness
 
 	spell spell
 	// spells counts those of each kind that have not been forgiven, and fitSince is when the last ended.
@@ -123,14 +130,16 @@ func (c *Core) observe(awake time.Duration) {
 	}
 	c.observeClients()
 	c.observeDesertion()
+	c.observeDelays(awake)
 }
 
 // judge begins and ends this node's spells.
 func (c *Core) judge() {
 	h := &c.health
+	c.judgePace()
 	stuck, deserted := c.stuck(), c.deserted()
 	switch s := h.spell; {
-	case s.condition != format.Stuck && stuck:
+	case s.condition != format.Stuck && stuck && c.self.Condition != format.Slow:
 		c.beginSpell(format.Stuck)
 	case s == spell{} && deserted:
 		c.beginSpell(format.Deserted)
@@ -139,7 +148,7 @@ func (c *Core) judge() {
 		s.condition == format.Deserted && c.clientsMayBeBack():
 		h.spell, h.fitSince = spell{}, c.now
 	}
-	h.signs.Spell, h.signs.TrialBytes = h.spell.condition, 0
+	h.signs.Spell, h.signs.TrialBytes = h.spell.condition, h.slowness.putBytes
 	c.self.Standing.Unvisited = h.spell.condition == format.Deserted && c.hasBetters()
 	if c.ownLag() >= c.length(suspectLag) && h.spell.condition != format.Stuck {
 		h.signs.TrialBytes = max(h.lagBytes, minTrialBytes)
@@ -160,7 +169,11 @@ func (c *Core) beginSpell(condition format.Condition) {
 
 // doubled is a wait, doubled for each earlier spell of this one's kind.
 func (c *Core) doubled(wait time.Duration) time.Duration {
-	for i := 1; i < c.health.spells[c.health.spell.condition] && wait < longestSpell; i++ {
+	return doubled(wait, c.health.spells[c.health.spell.condition])
+}
+
+func doubled(wait time.Duration, times int) time.Duration {
+	for i := 1; i < times && wait < longestSpell; i++ {
 		wait *= 2
 	}
 	return min(wait, longestSpell)
@@ -168,7 +181,13 @@ func (c *Core) doubled(wait time.Duration) time.Duration {
 
 // unfit reports whether this node is to leave its work to others.
 func (c *Core) unfit() bool {
-	return c.hasBetters() && (c.health.spell.condition != format.Deserted || c.health.desertion.grave)
+	switch c.health.spell.condition {
+	case format.Deserted:
+		return c.hasBetters() && c.health.desertion.grave
+	case format.Slow:
+		return c.hasBetters() && c.isSpared()
+	}
+	return c.hasBetters()
 }
 
 // hasBetters reports whether this node is in a spell, and some neighbour is better off.
@@ -230,6 +249,8 @@ func (c *Core) planHealth(v *View) {
 		}
 	}
 	v.TrialBytes = min(v.TrialBytes, maxTrialBytes)
+	v.Proof, _ = c.wantedProof()
+	v.Delays = h.signs.Delays
 	v.Lag, v.Stuck = h.lag, h.lag >= c.length(stuckLag) || h.spell.condition == format.Stuck
 	v.CallSelf, v.Answers = c.wantsCall(), h.clients.answered.happened && !h.clients.shut()
 }

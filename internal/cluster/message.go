@@ -15,9 +15,11 @@ const maxFrameBytes = format.MaxHeadBytes + 16<<20
 // A Message goes from one node to another. With nothing but a Digest and Signs, it is a ping.
 type Message struct {
 	// Digest sums up the statements that the sender has, so that a lost one is noticed.
-	Digest  uint64
-	Signs   Signs
-	Members []*format.Member
+	Digest uint64
+	Signs  Signs
+	// Probe is a ping's time by its sender's clock, if that wants it back at once as an Echo. Arrived is not sent: the receiver's shell sets it.
+	Probe, Echo, Arrived time.Duration
+	Members              []*format.Member
 	// Offer is for [chain.Follower.Offer], from Lane's owner to its standby. The Core never sees it.
 	Lane  format.LaneID
 	Offer []byte
@@ -39,6 +41,7 @@ func (m Message) frame(spoken format.Version) []byte {
 		e.Uint(m.Digest)
 		if spoken.Has(format.HealthSigns) {
 			m.Signs.encode(e)
+			encodeDurations(e, m.Probe, m.Echo)
 		}
 		format.EncodeList(e, m.Members, func(e *format.Encoder, m *format.Member) { e.Member(m, spoken) })
 		e.Lane(m.Lane)
@@ -51,7 +54,7 @@ func readMessage(r io.Reader, spoken format.Version) (Message, error) {
 	return ReadFrame(r, func(d *format.Decoder) Message {
 		m := Message{Digest: d.Uint()}
 		if spoken.Has(format.HealthSigns) {
-			m.Signs = decodeSigns(d)
+			m.Signs, m.Probe, m.Echo = decodeSigns(d), decodeDuration(d), decodeDuration(d)
 		}
 		m.Members = format.DecodeList(d, func(d *format.Decoder) *format.Member { return d.Member(spoken) })
 		m.Lane, m.Offer, m.Release = d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())
@@ -60,7 +63,8 @@ func readMessage(r io.Reader, spoken format.Version) (Message, error) {
 }
 
 func (s Signs) encode(e *format.Encoder) {
-	e.Uint(uint64(s.Lag.Milliseconds()))
+	encodeDurations(e, s.Lag, s.Latency, s.Stalled, s.Link, s.Put, s.Append, s.Unfed)
+	e.Uint(uint64(s.Sending))
 	e.Uint(uint64(s.TrialBytes))
 	e.Bool(s.Served)
 	e.Bool(s.Asked)
@@ -73,12 +77,26 @@ func (s Signs) encode(e *format.Encoder) {
 }
 
 func decodeSigns(d *format.Decoder) Signs {
-	const maxLagMillis = 1 << 40
-	lag := time.Duration(d.UintUpTo(maxLagMillis)) * time.Millisecond
+	const maxSending = 1 << 40
 	return Signs{
-		Lag: lag, TrialBytes: d.Uint62(), Served: d.Bool(), Asked: d.Bool(), Left: d.Bool(), Missing: d.Bool(),
+		Lag: decodeDuration(d), Latency: decodeDuration(d),
+		Delays:     Delays{decodeDuration(d), decodeDuration(d), decodeDuration(d), decodeDuration(d), decodeDuration(d)},
+		Sending:    int64(d.UintUpTo(maxSending)),
+		TrialBytes: d.Uint62(), Served: d.Bool(), Asked: d.Bool(), Left: d.Bool(), Missing: d.Bool(),
 		Referrals: Referrals{d.Uint(), d.Uint(), d.Uint()}, Spell: format.Condition(d.UintUpTo(math.MaxUint8)),
 	}
+}
+
+// encodeDurations rounds up, since zero means none.
+func encodeDurations(e *format.Encoder, durations ...time.Duration) {
+	for _, d := range durations {
+		e.Uint(uint64((d + time.Microsecond - 1).Microseconds()))
+	}
+}
+
+func decodeDuration(d *format.Decoder) time.Duration {
+	const maxMicroseconds = 1 << 50
+	return time.Duration(d.UintUpTo(maxMicroseconds)) * time.Microsecond
 }
 
 // Frame is whatever one node sends another at a time, with its length before it.

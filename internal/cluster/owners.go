@@ -54,8 +54,11 @@ func (c *Core) decide() {
 	c.judge()
 	c.self.Condition = c.condition()
 	warmUp, unwilling := map[format.Condition]time.Duration{
-		format.Leaving: leavingWarmUp, format.Deserted: desertedWarmUp, format.Yielding: 0, format.Stuck: 0,
+		format.Leaving: leavingWarmUp, format.Deserted: desertedWarmUp, format.Yielding: 0, format.Stuck: 0, format.Slow: 0,
 	}[c.self.Condition]
+	if !unwilling && c.self.Standing.Probation && slices.ContainsFunc(c.possibleStandbys(), func(m *member) bool { return !m.inReserve() }) {
+		warmUp, unwilling = desertedWarmUp, true
+	}
 	overdue := c.unwilling.has(unwilling, c.now, warmUp)
 	for _, id := range sortedKeys(c.claims) {
 		claim := c.claims[id]
@@ -123,7 +126,7 @@ func (c *Core) able() []*member { return sparingReserves(c.ready()) }
 
 // inReserve reports whether a member is to be given a lane only if nobody else can take it.
 func (m *member) inReserve() bool {
-	return m.Standing.Probation || m.Standing.Unvisited && len(m.Claims) == 0
+	return m.Standing.Probation || (m.Standing.Unvisited || m.Standing.Behind) && len(m.Claims) == 0
 }
 
 func sparingReserves(members []*member) []*member {
@@ -260,7 +263,8 @@ func (c *Core) ownersRole(r *laneRecord, claim *format.Claim) Role {
 	}
 	switch {
 	case r.Epoch > claim.Epoch || c.local.Store.Silence > c.length(giveUpSilence),
-		claim.HandingOver && c.health.lag >= c.length(stuckLag):
+		claim.HandingOver && c.health.lag >= c.length(stuckLag),
+		c.self.Condition == format.Slow && c.now-c.unwilling.since >= slowHandOver:
 		role.Action = Abandon
 	case claim.HandingOver:
 		role.Action = HandOver

@@ -100,7 +100,7 @@ func (c *Core) reader(v *View, r *laneRecord, successor format.NodeID) *format.M
 		return v.Self
 	}
 	inReach := slices.DeleteFunc(slices.Clone(v.Members), func(m *format.Member) bool {
-		return m != v.Self && (m.Condition == format.Leaving || m.Condition == format.Deserted || m.Standing.Unvisited)
+		return m != v.Self && (m.Condition == format.Leaving || isShunned(m))
 	})
 	return slices.MinFunc(inReach, func(a, b *format.Member) int { return cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)) })
 }

@@ -39,8 +39,9 @@ type Roster struct {
 	View    func() *View
 	Update  func(event func(*Core))
 	Serving func() bool
-	// CallSelf is that of [Config].
+	// CallSelf and Compute are those of [Config].
 	CallSelf func(context.Context) bool
+	Compute  func() bool
 	Logger   *slog.Logger
 	// Report returns what runs the rounds of a chore, and reports their failures. It may be nil.
 	Report func(chore string) func(round func() error) error
@@ -79,7 +80,7 @@ func (r *Roster) Join(ctx context.Context) []Task {
 		{r.reported("clear-members", r.clearDead), quietInterval, quietInterval},
 		{r.reported("read-members", r.readUnreachable), lane.Never, alertBeatInterval},
 		{r.knock, lane.Never, 0},
-		{r.trial, trialInterval, trialInterval},
+		{r.tryOut, trialInterval, trialInterval},
 		{r.callSelf, trialInterval, trialInterval},
 	}
 }

@@ -17,6 +17,7 @@ type link struct {
 	difference   uint64
 	differenceAt time.Duration
 	signs        Signs // from its last ping
+	echoes       echoes
 }
 
 // Received takes a message from a peer.
@@ -27,7 +28,12 @@ func (c *Core) Received(from format.NodeID, m Message) {
 		c.links[from], c.dirty = l, true
 		c.sendEverything(from)
 	}
-	l.heardAt = c.now
+	if l.heardAt = c.now; m.Echo != 0 {
+		l.echoes.add(m.Arrived - m.Echo)
+		return
+	} else if m.Probe != 0 {
+		c.send(from, Message{Echo: m.Probe})
+	}
 	var news []*format.Member
 	for _, statement := range m.Members {
 		if c.learn(statement) {

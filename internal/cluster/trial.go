@@ -8,7 +8,7 @@ import (
 	"driftlog/internal/store"
 )
 
-// This file is the two things that a node tries out, when its View asks: see health.go.
+// This file is the things that a node tries out, when its View asks: see health.go.
 
 // trialInterval is the least time between two trials, or two calls.
 const trialInterval = time.Second
@@ -16,21 +16,56 @@ const trialInterval = time.Second
 // trialBody is never written to, so its pages take no memory.
 var trialBody [maxTrialBytes]byte
 
-// trial does to an object of its own what an owner and a follower do to a segment. Its class keeps
+// trial does what an owner and a follower do to a segment. Its class keeps
 // a trial that hangs from counting as the store's silence.
-func (r *Roster) trial(ctx context.Context) {
-	view := r.View()
-	if view.TrialBytes == 0 {
-		return
-	}
-	key := format.TrialKey(view.Self.ID)
+func (r *Roster) trial(ctx context.Context, key string, bytes int64) {
 	r.Update((*Core).TrialBegan)
 	put := store.Do(ctx, r.Client, store.Request{
-		Op: store.Claim, Class: store.Live, Key: key, Body: [][]byte{format.EncodeTrial(), trialBody[:view.TrialBytes]}, Range: store.Range{Length: 1},
+		Op: store.Claim, Class: store.Live, Key: key, Body: [][]byte{format.EncodeTrial(), trialBody[:bytes]}, Range: store.Range{Length: 1},
 	})
 	get := store.Do(ctx, r.Client, store.Request{Op: store.Get, Class: store.Live, Key: key, Range: store.Range{Length: minTrialBytes}})
 	if put.Err == nil && get.Err == nil {
 		r.Update((*Core).TrialEnded)
+	}
+}
+
+// prove moves its bytes in parts side by side, as a node's work does. All the parts are one object.
+func (r *Roster) prove(ctx context.Context, key string, proof Proof) {
+	parts := (proof.Bytes + maxTrialBytes - 1) / maxTrialBytes
+	put := func(bytes int64) store.Request {
+		return store.Request{Op: store.Put, Body: [][]byte{format.EncodeTrial(), trialBody[:bytes]}}
+	}
+	times := func(count int64, request store.Request) {
+		request.Class, request.Key = store.Live, key
+		var pending []store.Pending
+		for range count {
+			pending = append(pending, r.Client.Start(ctx, request))
+		}
+		done := true
+		for _, p := range pending {
+			done = p.Wait().Err == nil && done
+		}
+		r.Update(func(c *Core) { c.ProofPartEnded(done) })
+	}
+	r.Update((*Core).ProofBegan)
+	times(1, put(0))
+	times(parts, put(proof.Bytes/parts))
+	times(parts, store.Request{Op: store.Get, Range: store.Range{Length: proof.Bytes / parts}})
+	keptPace := !proof.Computes || r.Compute()
+	r.Update(func(c *Core) { c.ProofEnded(keptPace) })
+}
+
+// tryOut makes the trial or the proof that is wanted, on an object of the node's own.
+func (r *Roster) tryOut(ctx context.Context) {
+	view := r.View()
+	key := format.TrialKey(view.Self.ID)
+	switch {
+	case view.Proof != Proof{}:
+		r.prove(ctx, key, view.Proof)
+	case view.TrialBytes > 0:
+		r.trial(ctx, key, view.TrialBytes)
+	default:
+		return
 	}
 	// Not waited for, so that deletes which fail hold up no trial. The next one gives this up.
 	if r.stopClearing != nil {

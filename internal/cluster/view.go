@@ -59,6 +59,9 @@ type View struct {
 	// TrialBytes and CallSelf ask for what is in trial.go, and Answers says that the last call got through.
 	TrialBytes        int64
 	CallSelf, Answers bool
+	// Proof is asked for too. Delays are this node's.
+	Proof  Proof
+	Delays Delays
 	// Dial are the peers to keep a connection to.
 	Dial []*format.Member
 
@@ -190,7 +193,7 @@ func (c *Core) plan() *View {
 		} else {
 			v.Unreachable = append(v.Unreachable, m.Member)
 		}
-		if m.reachable && (m.Condition == format.Deserted || m.Standing.Unvisited) {
+		if m.reachable && isShunned(m.Member) {
 			v.Silent = append(v.Silent, m.Broker)
 		} else if c.alive(m) && m.Condition != format.Leaving && (m.reachable || m.Condition == format.Ready) {
 			v.Brokers = append(v.Brokers, m.Member)
@@ -210,6 +213,11 @@ func (c *Core) plan() *View {
 	v.Brokers = slices.CompactFunc(v.Brokers, func(a, b *format.Member) bool { return a.Broker == b.Broker })
 	v.Alert, v.Knock, v.Dial = c.now < c.alertUntil, c.knock.wanted && !c.knock.landed, c.peersToDial(v)
 	return v
+}
+
+// isShunned reports whether clients are to be kept from a node that may yet answer them.
+func isShunned(m *format.Member) bool {
+	return m.Condition == format.Deserted || m.Condition == format.Slow || m.Standing.Unvisited
 }
 
 func (c *Core) alive(m *member) bool { return m.reachable || c.beating(m) }

@@ -60,10 +60,11 @@ const (
 	Leaving   Condition = 4
 	Stuck     Condition = 5 // the store leaves its segments undecided, and not other nodes'
 	Deserted  Condition = 6 // its clients have vanished, and other nodes' have not
+	Slow      Condition = 7 // its work is late, and other nodes' is not
 )
 
 func (c Condition) String() string {
-	return [...]string{"starting", "ready", "storeless", "yielding", "leaving", "stuck", "deserted"}[c]
+	return [...]string{"starting", "ready", "storeless", "yielding", "leaving", "stuck", "deserted", "slow"}[c]
 }
 
 // A Member is a node's statement about itself. Only that node makes new versions of it; others
@@ -317,7 +318,7 @@ func (d *Decoder) plainMember() *Member {
 		Port:         d.Uint31(),
 		Zone:         d.Text(),
 		PeerAddress:  d.Text(),
-		Condition:    Condition(d.UintUpTo(uint64(Deserted))),
+		Condition:    Condition(d.UintUpTo(uint64(Slow))),
 		Hears:        DecodeList(d, (*Decoder).Node),
 		CatalogSlots: d.Uint62(),
 		Claims: DecodeList(d, func(d *Decoder) Claim {

@@ -94,6 +94,12 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return s.transport.Shutdown(ctx)
 }
 
+// HangUp resets every client's connection. New ones are still taken.
+func (s *Server) HangUp() { s.transport.HangUp() }
+
+// Bytes counts those of all requests and replies so far.
+func (s *Server) Bytes() int64 { return s.transport.Bytes() }
+
 type instant = transport.Instant
 
 func (s *Server) now() instant { return s.transport.Now() }

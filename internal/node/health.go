@@ -5,16 +5,71 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"runtime"
+	"sync"
+	"syscall"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka"
 )
 
 // callTimeout is how long a node waits for itself to answer.
 const callTimeout = 1500 * time.Millisecond
+
+const (
+	// computeTime spans several periods of a container's CPU quota.
+	computeTime = 300 * time.Millisecond
+	// shedAfter lets a slow node hand its lanes over, and refuse the clients that its answers can reach.
+	shedAfter = 2 * time.Second
+)
+
+// compute keeps two threads busy, and reports whether they got a third of the time that they asked for.
+func compute() (keptPace bool) {
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	threads, began, before := min(2, runtime.GOMAXPROCS(0)), time.Now(), used()
+	var spinning sync.WaitGroup
+	for range threads {
+		spinning.Go(func() {
+			for time.Since(began) < computeTime {
+				runtime.Gosched()
+			}
+		})
+	}
+	spinning.Wait()
+	return 3*(used()-before) >= time.Duration(threads)*time.Since(began)
+}
+
+// shedClients hangs up on them once in each spell of being slow. Its refusals may be queued behind
+// seconds of other replies, and a client that is reset asks another node for Metadata at once.
+func (n *Node) shedClients(ctx context.Context, server *kafka.Server) {
+	slow := func(v *cluster.View) bool { return v.Self.Condition == format.Slow }
+	for n.await(ctx, slow) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(shedAfter):
+		}
+		if slow(n.cluster.View()) {
+			server.HangUp()
+		}
+		n.await(ctx, func(v *cluster.View) bool { return v.Self.Condition == format.Ready })
+	}
+}
+
+func (n *Node) clientBytes() int64 {
+	if server := n.server.Load(); server != nil {
+		return server.Bytes()
+	}
+	return 0
+}
 
 // callSelf reports whether anything answers at the address that clients are told.
 func (n *Node) callSelf(ctx context.Context) (answered bool) {
@@ -43,10 +98,14 @@ func trouble(v *cluster.View) string {
 	switch {
 	case v.Self.Condition == format.Stuck:
 		return "the store leaves this node's segments undecided, and not other nodes'; check its path to the store"
+	case v.Self.Condition == format.Slow:
+		return "this node's work is late, and other nodes' is not; check its network and its CPU"
 	case v.Self.Standing.Unvisited:
 		return fmt.Sprintf("this node's clients have vanished, and other nodes' have not; check that they can reach %s", v.Self.Address())
 	case v.Stuck:
 		return "the store leaves this node's segments undecided, and no other node is known to do better"
+	case v.Self.Standing.Probation:
+		return "this node has been slow, and gets no lane until it has shown that it keeps up; if that lasts, check its path to the store"
 	}
 	return ""
 }
@@ -58,7 +117,7 @@ func (n *Node) logTroubles(ctx context.Context) {
 		switch last = trouble(v); {
 		case last == was:
 		case last != "":
-			n.logger.Warn("unfit for work", "why", last, "lanes", len(v.Self.Claims))
+			n.logger.Warn("unfit for work", "why", last, "lanes", len(v.Self.Claims), "delays", fmt.Sprintf("%+v", v.Delays))
 		case v.Self.Condition == format.Ready:
 			n.logger.Info("back at work")
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
 
@@ -88,7 +89,7 @@ func (n *Node) readyz(w http.ResponseWriter, r *http.Request) {
 	case time.Since(health.Reached) > staleAnswer.At(health.Latency):
 		http.Error(w, "the store has answered nothing recent, as after a pause", http.StatusServiceUnavailable)
 	// A deserted node stays ready: a load balancer that sends it clients is how it learns that they can come.
-	case n.cluster.View().Stuck:
+	case n.cluster.View().Stuck, n.cluster.View().Self.Condition == format.Slow:
 		http.Error(w, cmp.Or(trouble(n.cluster.View()), "stuck"), http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -74,11 +76,24 @@ func (n *Node) addGauges(factory promauto.Factory) {
 	for condition, holds := range map[format.Condition]func(*cluster.View) bool{
 		format.Stuck:    func(v *cluster.View) bool { return v.Stuck },
 		format.Deserted: func(v *cluster.View) bool { return v.Self.Standing.Unvisited },
+		format.Slow:     func(v *cluster.View) bool { return v.Self.Standing.Probation },
 	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "driftlog_unfit", ConstLabels: prometheus.Labels{"why": condition.String()},
-			Help: "Whether this node is stuck (its segments do not land) or deserted (its clients have vanished, and other nodes' have not).",
+			Help: "Whether this node is stuck (its segments do not land), deserted (its clients have vanished, and other nodes' have not) or slow (it has been late, and has not got all its work back).",
 		}, n.ofView(func(v *cluster.View) float64 { return oneIf(holds(v)) }))
+	}
+	for of, delay := range map[string]func(cluster.Delays) time.Duration{
+		"stalled": func(d cluster.Delays) time.Duration { return d.Stalled },
+		"link":    func(d cluster.Delays) time.Duration { return d.Link },
+		"put":     func(d cluster.Delays) time.Duration { return d.Put },
+		"append":  func(d cluster.Delays) time.Duration { return d.Append },
+		"unfed":   func(d cluster.Delays) time.Duration { return d.Unfed },
+	} {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "driftlog_delay_seconds", ConstLabels: prometheus.Labels{"of": of},
+			Help: "What this node compares with its neighbours to tell whether it is slow, over the last second.",
+		}, n.ofView(func(v *cluster.View) float64 { return delay(v.Delays).Seconds() }))
 	}
 	gauge("driftlog_full_shards", "Shards of the groups that have lately had no room for a member, a commit or a new partition.", func() int { return n.shards.FullShards() })
 	factory.NewGauge(prometheus.GaugeOpts{

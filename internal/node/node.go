@@ -91,6 +91,7 @@ type Node struct {
 	asked   atomic.Bool
 	askedAt atomic.Int64
 	visits  kafka.Visits
+	server  atomic.Pointer[kafka.Server]
 }
 
 // Run is a node's life. When the context ends it hands over its lanes and returns nil.
@@ -155,6 +156,8 @@ func (n *Node) serve(stop context.Context, started func()) error {
 		n.leave(server)
 		return <-n.shutOut
 	}
+	n.server.Store(server)
+	tasks.Go(func() { n.shedClients(ctx, server) })
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(n.listeners.kafka) }()
 	n.serving.Store(true)

@@ -53,6 +53,7 @@ func (n *Node) local() cluster.Local {
 		WriteVersion: n.WriteVersion(),
 		Serving:      n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
 		Clients:      cluster.Clients(n.visits.Take()),
+		ClientBytes:  n.clientBytes(),
 	}
 	for _, l := range *n.owned.Load() {
 		local.Owned = append(local.Owned, l.TakeSigns())

@@ -12,6 +12,9 @@ type Health struct {
 	ReadSilence time.Duration
 	// Latency is the 90th percentile of recent small requests.
 	Latency time.Duration
+	// Claims counts the urgent puts-if-absent that have won, and LastClaim is how long the last one took.
+	Claims    int64
+	LastClaim time.Duration
 	// Straggling says that single flushes have lately been far slower than those around them.
 	Straggling bool
 	// Throttling says that the store has just refused a request with a 503.

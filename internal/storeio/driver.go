@@ -42,6 +42,8 @@ type Driver struct {
 	dispatchTimer  *time.Timer
 	silences       [directions]silence
 	smallLatency   latencyBand // of reads and writes together
+	claims         int64
+	lastClaim      time.Duration
 	lingeringBytes int64
 	reachedAt      time.Time
 	undecided      [classes]map[*job]struct{}
@@ -142,6 +144,7 @@ func (d *Driver) Health() (h store.Health) {
 	d.locked(func(now instant) {
 		h.Straggling, h.Throttling = d.resender.stragglingFor > 0, now < d.resender.twinsFrom
 		h.Latency, h.Reached = cmp.Or(d.smallLatency.high, assumedLatency), d.reachedAt
+		h.Claims, h.LastClaim = d.claims, d.lastClaim
 		for dir := range directions {
 			h.Silence = max(h.Silence, d.silences[dir].length(d.clock))
 		}
@@ -202,6 +205,9 @@ func (d *Driver) learn(now instant, a unanswered, err error) {
 	d.resender.answered(now, a)
 	if bandOf(a.size) == 0 {
 		d.smallLatency.add(now - a.sent)
+	}
+	if a.op == store.Claim && err == nil && (a.class == store.Flush || a.class == store.Live) {
+		d.claims, d.lastClaim = d.claims+1, now-a.sent
 	}
 	if a.class == store.Flush {
 		d.silences[directionOf(a.op)].answered(d.clock)

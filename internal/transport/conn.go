@@ -116,7 +116,9 @@ func (c *Conn) finishLocked() {
 }
 
 // Close closes the connection at once. Calls in flight run on, and their replies are discarded.
-func (c *Conn) Close() {
+func (c *Conn) Close() { c.close(false) }
+
+func (c *Conn) close(reset bool) {
 	c.mu.Lock()
 	wasClosed, unanswered := c.closed, c.first != nil || !c.pastGreeting.Load()
 	c.closed = true
@@ -126,7 +128,7 @@ func (c *Conn) Close() {
 	if wasClosed {
 		return
 	}
-	if unanswered && c.server.isStopping() {
+	if reset || unanswered && c.server.isStopping() {
 		c.socket.reset()
 	} else {
 		c.socket.close()

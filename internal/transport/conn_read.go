@@ -169,7 +169,7 @@ func (c *Conn) startNext() error {
 }
 
 func (c *Conn) start(next *Call, p preamble) error {
-	c.server.metrics.bytesIn.Add(float64(SizeBytes + p.frameBytes))
+	c.server.bytesIn.Add(int64(SizeBytes + p.frameBytes))
 	if !p.Greeting && !c.pastGreeting.Load() {
 		c.pastGreeting.Store(true)
 	}

@@ -78,7 +78,7 @@ func (c *Conn) sendNow() int {
 		c.abandonOutbox()
 		return 0
 	}
-	c.server.metrics.bytesOut.Add(float64(n))
+	c.server.bytesOut.Add(int64(n))
 	whole, left := 0, n
 	for ; whole < len(c.outbox) && left >= len(c.outbox[whole]); whole++ {
 		left -= len(c.outbox[whole])

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -18,13 +20,15 @@ func (s *Server) Usage() Usage {
 	return Usage{s.connections(), s.memory.waiting(), s.memory.inUse(), s.onTrust.inUse() + s.onTrial.inUse(), s.kept.inUse()}
 }
 
+// Bytes counts those of all requests and replies so far.
+func (s *Server) Bytes() int64 { return s.bytesIn.Load() + s.bytesOut.Load() }
+
 // CountDropped is for a connection that the protocol will Finish because of its client.
 func (s *Server) CountDropped(reason string) { s.metrics.dropped.WithLabelValues(reason).Inc() }
 
 type metrics struct {
-	dropped           *prometheus.CounterVec
-	bytesIn, bytesOut prometheus.Counter
-	turnedAway        prometheus.Counter
+	dropped    *prometheus.CounterVec
+	turnedAway prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, s *Server) *metrics {
@@ -38,13 +42,16 @@ func newMetrics(registerer prometheus.Registerer, s *Server) *metrics {
 	gauge("driftlog_kafka_connections", "Open client connections.", s.connections)
 	gauge("driftlog_kafka_memory_bytes", "Memory charged for requests and replies in flight.", s.memory.inUse)
 	gauge("driftlog_kafka_paused_connections", "Connections that wait for memory before they are read.", s.paused)
+	total := func(name, help string, count *atomic.Int64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(count.Load()) })
+	}
+	total("driftlog_kafka_received_bytes_total", "Bytes of requests.", &s.bytesIn)
+	total("driftlog_kafka_sent_bytes_total", "Bytes of replies.", &s.bytesOut)
 	return &metrics{
 		dropped: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "driftlog_kafka_dropped_connections_total",
 			Help: "Connections that the node closed.",
 		}, []string{"reason"}),
-		bytesIn:    counter("driftlog_kafka_received_bytes_total", "Bytes of requests."),
-		bytesOut:   counter("driftlog_kafka_sent_bytes_total", "Bytes of replies."),
 		turnedAway: counter("driftlog_kafka_turned_away_total", "Clients refused at the connection limit."),
 	}
 }

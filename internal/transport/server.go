@@ -54,7 +54,8 @@ type Server struct {
 	delayed  delayedReplies
 	started  time.Time
 	// congestedUntil is an instant. See portion.go.
-	congestedUntil atomic.Int64
+	congestedUntil    atomic.Int64
+	bytesIn, bytesOut atomic.Int64
 
 	// memory is charged for everything in flight.
 	memory *allowance
@@ -210,6 +211,13 @@ func (s *Server) Shutdown(ctx context.Context) (err error) {
 	s.cancel()
 	s.background.Wait()
 	return err
+}
+
+// HangUp resets every connection, which also throws away what the kernel has yet to send on it.
+func (s *Server) HangUp() {
+	for _, c := range s.allConns() {
+		c.close(true)
+	}
 }
 
 func (s *Server) stop() []net.Listener {

@@ -1,0 +1,169 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// This file is how late a node's work is, second by second, and whether that is its own fault.
+// slow.go has what follows if it is.
+
+const (
+	// delayWindow is what each of the Delays is measured over, not counting pauses.
+	delayWindow = time.Second
+	// Every pingsPerProbe-th ping asks for an echo.
+	pingsPerProbe = 3
+
+	// A delay counts once it is lateFactor times the neighbours', and its own margin more. Each margin
+	// costs a client about half of a usual ack, and is above what a crowded machine does to all.
+	lateFactor              = 2
+	stalledMargin           = 300 * time.Millisecond
+	linkMargin              = 50 * time.Millisecond
+	putMargin, appendMargin = 100 * time.Millisecond, 100 * time.Millisecond
+	unfedMargin             = 300 * time.Millisecond
+)
+
+// Delays are those of one window. A queue that never empties shows in the quickest of what went through it,
+// and a store's stragglers do not, so Put and Append are the least. They are zero if there was none.
+type Delays struct {
+	// Stalled is how much of the window the node's ticks were overdue.
+	Stalled time.Duration
+	// Link is the mean round trip to whichever peer had the best, so one slow peer does not count against it.
+	Link time.Duration
+	// Put is of a segment or a trial, and Append is from a client's request to its outcome.
+	Put, Append time.Duration
+	// Unfed is for how long it served a copy that was stale, under an owner that was there.
+	Unfed time.Duration
+}
+
+// A window is the Delays so far.
+type window struct {
+	Delays
+	awake time.Duration
+	// waited is for how much of it some append was waiting.
+	waited time.Duration
+	// putBytes is the size of the largest slot that was seen undecided.
+	putBytes int64
+	// began, claims and clientBytes are the time and the counts of [Local] as it began, or at the last tick.
+	began               time.Duration
+	claims, clientBytes int64
+}
+
+// echoes are a link's round trips in this window.
+type echoes struct{ sum, count time.Duration }
+
+func (e *echoes) add(roundTrip time.Duration) {
+	e.sum, e.count = e.sum+min(max(roundTrip, 1), delayWindow), e.count+1
+}
+
+// least ignores zero, which is no sample.
+func least(a, b time.Duration) time.Duration {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
+
+// observeDelays takes a tick's news, after so much time awake.
+func (c *Core) observeDelays(awake time.Duration) {
+	h, w, seat := &c.health, &c.health.window, c.self.Seat
+	w.awake, w.Stalled = w.awake+awake, w.Stalled+max(0, awake-TickInterval)
+	if store := c.local.Store; store.Claims != w.claims {
+		w.claims, w.Put = store.Claims, least(w.Put, store.LastClaim)
+	}
+	w.putBytes, w.Append = max(w.putBytes, h.lagBytes), least(w.Append, c.local.Clients.Quickest)
+	if c.local.Clients.Appending {
+		w.waited += awake
+	}
+	if seat.Serving && !c.seating.fed[seat.Lane] && c.held(c.lane(seat.Lane)) {
+		w.Unfed += awake
+	}
+	if w.awake >= delayWindow {
+		c.closeWindow()
+		c.weighWindow()
+		*w = window{began: c.now, claims: w.claims, clientBytes: c.local.ClientBytes}
+	}
+}
+
+func (c *Core) closeWindow() {
+	w, own := &c.health.window, &c.health.signs
+	for _, l := range c.links {
+		if l.echoes.count > 0 {
+			w.Link, l.echoes = least(w.Link, l.echoes.sum/l.echoes.count), echoes{}
+		}
+	}
+	if w.Append == 0 && w.waited == w.awake {
+		w.Append = w.waited
+	}
+	own.Delays, own.Latency = w.Delays, c.local.Store.Latency
+	own.Sending = (c.local.ClientBytes - w.clientBytes) * 1000 / (c.now - w.began).Milliseconds()
+}
+
+// median is the lower one of the figures that some nodes have, or zero if none has one.
+func median[T ~int64](signs []Signs, of func(Signs) T) T {
+	var figures []T
+	for _, s := range signs {
+		if figure := of(s); figure > 0 {
+			figures = append(figures, figure)
+		}
+	}
+	if len(figures) == 0 {
+		return 0
+	}
+	slices.Sort(figures)
+	return figures[(len(figures)-1)/2]
+}
+
+// A lateness says in which ways a node is worse off than its neighbours.
+type lateness struct {
+	// itself is in whatever it does, and toStore is only in its puts.
+	itself, toStore bool
+}
+
+func (c *Core) lateness() (late lateness) {
+	own, others := c.health.signs, c.fitNeighbours(format.Slow)
+	// A sign that is there to be compared only when it is bad has no samples that are zero.
+	stalled, unfed := func(s Signs) time.Duration { return s.Stalled + 1 }, func(s Signs) time.Duration { return s.Unfed + 1 }
+	outdone := func(by []Signs, margin time.Duration, of func(Signs) time.Duration) bool {
+		usual := median(by, of)
+		return usual > 0 && of(own) > lateFactor*usual+margin
+	}
+	late.itself = outdone(others, stalledMargin, stalled) || outdone(others, linkMargin, func(s Signs) time.Duration { return s.Link })
+	if len(c.claims) > 0 {
+		late.toStore = !c.local.Store.Throttling && outdone(others, putMargin, func(s Signs) time.Duration { return s.Put })
+	} else if owner, members, known := c.crewSigns(); known {
+		late.itself = late.itself || outdone(members, unfedMargin, unfed) ||
+			outdone(append(members, owner), appendMargin+owner.Put+owner.Link+owner.Stalled, func(s Signs) time.Duration { return s.Append })
+	}
+	return late
+}
+
+// crewSigns are those of the nodes that share this member's owner, and so its delays. They are not known if it is in doubt.
+func (c *Core) crewSigns() (owner Signs, members []Signs, known bool) {
+	seat := c.self.Seat
+	if !seat.Taken {
+		return owner, nil, false
+	}
+	r := c.lane(seat.Lane)
+	for _, m := range c.neighbours() {
+		if s := c.links[m.ID].signs; m.ID == r.owner {
+			owner, known = s, c.held(r) && !r.HandingOver && !m.Standing.Behind
+		} else if m.Seat.Taken && m.Seat.Lane == seat.Lane {
+			members = append(members, s)
+		}
+	}
+	return owner, members, known
+}
+
+// usualLatency is the store's as the neighbours find it. A node's own would follow its own trouble.
+func (c *Core) usualLatency() time.Duration {
+	return median(c.fitNeighbours(format.Slow), func(s Signs) time.Duration { return s.Latency })
+}
+
+// wantsComparison reports whether this node's puts are so late that its neighbours should make some too.
+func (c *Core) wantsComparison() bool {
+	usual := c.usualLatency()
+	return len(c.claims) > 0 && usual > 0 && c.health.signs.Put > usual+putMargin
+}
