@@ -44,7 +44,9 @@ type Target struct {
 	Disturb func(context.Context) error
 	// Progress gets a line a second.
 	Progress io.Writer
-	Share    Share
+	// EachSecond gets the acks of each in the measured window.
+	EachSecond func(ack Percentiles)
+	Share      Share
 }
 
 type run struct {
@@ -317,6 +319,8 @@ func (r *run) showProgress(ctx context.Context) {
 		}
 		if !r.measures(last.at) {
 			phase += "  warming up"
+		} else if r.EachSecond != nil {
+			r.EachSecond(recent)
 		}
 		r.logf("%3.0f of %.0f s  acked %7.0f/s  read %8.0f/s  waiting %6d  failed %d  %s",
 			now.at.Seconds(), r.end().Seconds(), float64(now.acked-last.acked)/seconds,

@@ -35,6 +35,7 @@ const (
 // A rig is one cluster at a time, and a client of it that names its partitions itself.
 type rig struct {
 	binary, logDir, scenario string
+	role                     string
 	sizes                    []int
 	soakTime                 time.Duration
 	verbose                  bool
@@ -59,6 +60,21 @@ func (r *rig) start(ctx context.Context, nodes int, flags ...string) error {
 
 // startOn starts a node for each list of cores. An empty list pins nothing.
 func (r *rig) startOn(ctx context.Context, storeCores []int, nodeCores [][]int, options localcluster.Options) error {
+	if err := r.startStore(ctx, storeCores, options); err != nil {
+		return err
+	}
+	for _, cores := range nodeCores {
+		node, err := r.NewNode()
+		if err != nil {
+			return err
+		}
+		node.CPUs = cores
+	}
+	return r.startNodes(ctx)
+}
+
+// startStore makes a cluster whose nodes will have some options.
+func (r *rig) startStore(ctx context.Context, storeCores []int, options localcluster.Options) error {
 	if err := os.MkdirAll(r.logDir, 0o755); err != nil {
 		return err
 	}
@@ -70,16 +86,11 @@ func (r *rig) startOn(ctx context.Context, storeCores []int, nodeCores [][]int, 
 		Binary: r.binary, Dir: dir, InMemory: true, Latency: localstore.DefaultLatency,
 		Node: options, Store: localcluster.Options{CPUs: storeCores},
 	})
-	if err != nil {
-		return err
-	}
-	for _, cores := range nodeCores {
-		node, err := r.NewNode()
-		if err != nil {
-			return err
-		}
-		node.CPUs = cores
-	}
+	return err
+}
+
+// startNodes returns once all have met.
+func (r *rig) startNodes(ctx context.Context) (err error) {
 	if err := localcluster.StartNodes(ctx, r.Nodes()...); err != nil {
 		return err
 	}
@@ -87,7 +98,7 @@ func (r *rig) startOn(ctx context.Context, storeCores []int, nodeCores [][]int, 
 		return err
 	}
 	r.admin = kadm.NewClient(r.client)
-	nodes := len(nodeCores)
+	nodes := len(r.Nodes())
 	_, err = await(ctx, patience, func() bool { return r.sum("driftlog_members") == float64(nodes*nodes) })
 	return err
 }
