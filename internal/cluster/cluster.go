@@ -74,6 +74,7 @@ func New(config Config) (*Cluster, error) {
 		connected:    func(peer format.NodeID) { c.Update(func(core *Core) { core.Connected(peer) }) },
 		disconnected: func(peer format.NodeID) { c.Update(func(core *Core) { core.Disconnected(peer) }) },
 		received:     c.received,
+		now:          func() time.Duration { return time.Since(c.began) },
 		sentBytes: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "driftlog_peer_sent_bytes_total", Help: "Bytes of messages to other nodes: pings, statements, and headers for standbys.",
 		}),
@@ -163,7 +164,6 @@ func (c *Cluster) received(from format.NodeID, m Message) {
 	case len(m.Release) > 0:
 		c.config.Released(m.Release)
 	default:
-		m.Arrived = time.Since(c.began)
 		c.Update(func(core *Core) { core.Received(from, m) })
 	}
 }

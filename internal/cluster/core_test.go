@@ -21,6 +21,8 @@ type network struct {
 	takeovers int
 	// busy are the lanes that have clients.
 	busy map[format.LaneID]bool
+	// roundTrip, if set, is what two nodes measure between them. Messages arrive at once all the same.
+	roundTrip func(a, b *testNode) time.Duration
 }
 
 type testNode struct {
@@ -99,6 +101,9 @@ func (n *network) deliver(from *testNode, envelopes []Envelope) {
 		}
 		for _, e := range envelopes {
 			if e.To == to.id || e.To == Everyone {
+				if e.Message.Echo != 0 && n.roundTrip != nil {
+					e.Message.Arrived = e.Message.Echo + n.roundTrip(from, to)
+				}
 				to.Received(from.id, e.Message)
 			}
 		}

@@ -35,6 +35,7 @@ type mesh struct {
 	self         format.NodeID
 	tls          *tls.Config
 	writeVersion func() format.Version
+	now          func() time.Duration // by the core's clock
 	// These are called with no lock held.
 	connected, disconnected func(peer format.NodeID)
 	received                func(from format.NodeID, m Message)
@@ -132,7 +133,7 @@ func (m *mesh) greet(conn *tls.Conn) (format.NodeID, error) {
 	return peer, conn.SetDeadline(time.Time{})
 }
 
-// serve reads a connection until it breaks or falls silent.
+// serve reads a connection until it breaks, falls silent or falls behind.
 func (m *mesh) serve(ctx context.Context, conn *tls.Conn, peer, dialler format.NodeID) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -148,7 +149,10 @@ func (m *mesh) serve(ctx context.Context, conn *tls.Conn, peer, dialler format.N
 		if err != nil {
 			break
 		}
-		m.received(peer, message)
+		message.Arrived = m.now()
+		if m.received(peer, message); message.IsStale() {
+			break
+		}
 	}
 	if m.remove(peer, w) {
 		m.disconnected(peer)

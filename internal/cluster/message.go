@@ -27,6 +27,10 @@ type Message struct {
 	Release []byte
 }
 
+// IsStale reports whether a connection is better made anew. Behind a long queue it would
+// go on showing that its peer lives, and bring word that the peer has given up only much later.
+func (m Message) IsStale() bool { return m.Echo != 0 && m.Arrived-m.Echo > wireSilence }
+
 // Everyone addresses every peer to which there is a connection, heard lately or not.
 const Everyone format.NodeID = 0
 

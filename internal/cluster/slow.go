@@ -78,8 +78,12 @@ type proof struct {
 // weighWindow is for the end of each.
 func (c *Core) weighWindow() {
 	s, standing := &c.health.slowness, &c.self.Standing
+	most := slowAt
+	if c.health.spell.condition == format.Slow {
+		most = lateWeight // it has no work that a lull could hide
+	}
 	if s.late = c.lateness(); s.late != (lateness{}) {
-		s.arrears = min(s.arrears+lateWeight, slowAt)
+		s.arrears = min(s.arrears+lateWeight, most)
 	} else {
 		s.arrears = max(s.arrears-1, 0)
 	}
@@ -199,14 +203,14 @@ func (c *Core) wantedProof() (_ Proof, transfer time.Duration) {
 	return Proof{max(bytes, minTrialBytes), c.health.spell.condition == format.Slow}, transfer
 }
 
-// ProofBegan is for the one that the View asked for. ProofPartEnded follows for its small put and for
-// each transfer, with whether the store did as it was asked, and then ProofEnded, with whether the computing kept pace.
+// ProofBegan is for the one that the View asked for. ProofPartEnded follows for its small put and for each transfer,
+// until one fails, with whether the store did as it was asked. ProofEnded says whether the computing kept pace.
 func (c *Core) ProofBegan() {
 	_, transfer := c.wantedProof()
 	c.health.slowness.proof = proof{running: true, at: c.now, limit: transfer, sound: true, passed: true}
 }
 
-func (c *Core) ProofPartEnded(done bool) {
+func (c *Core) ProofPartEnded(done bool) (goOn bool) {
 	p, latency := &c.health.slowness.proof, c.usualLatency()
 	if latency == 0 {
 		latency = c.local.Store.Latency
@@ -217,6 +221,7 @@ func (c *Core) ProofPartEnded(done bool) {
 		p.passed = p.passed && done && took <= p.limit+2*latency
 	}
 	p.at, p.parts = c.now, p.parts+1
+	return p.sound && p.passed
 }
 
 func (c *Core) ProofEnded(keptPace bool) {

@@ -35,7 +35,7 @@ func (r *Roster) prove(ctx context.Context, key string, proof Proof) {
 	put := func(bytes int64) store.Request {
 		return store.Request{Op: store.Put, Body: [][]byte{format.EncodeTrial(), trialBody[:bytes]}}
 	}
-	times := func(count int64, request store.Request) {
+	times := func(count int64, request store.Request) (goOn bool) {
 		request.Class, request.Key = store.Live, key
 		var pending []store.Pending
 		for range count {
@@ -45,12 +45,13 @@ func (r *Roster) prove(ctx context.Context, key string, proof Proof) {
 		for _, p := range pending {
 			done = p.Wait().Err == nil && done
 		}
-		r.Update(func(c *Core) { c.ProofPartEnded(done) })
+		r.Update(func(c *Core) { goOn = c.ProofPartEnded(done) })
+		return goOn
 	}
 	r.Update((*Core).ProofBegan)
-	times(1, put(0))
-	times(parts, put(proof.Bytes/parts))
-	times(parts, store.Request{Op: store.Get, Range: store.Range{Length: proof.Bytes / parts}})
+	if times(1, put(0)) && times(parts, put(proof.Bytes/parts)) {
+		times(parts, store.Request{Op: store.Get, Range: store.Range{Length: proof.Bytes / parts}})
+	}
 	keptPace := !proof.Computes || r.Compute()
 	r.Update(func(c *Core) { c.ProofEnded(keptPace) })
 }

@@ -44,6 +44,8 @@ const (
 	nodeDeserted
 	desertedWrongly
 	unfitNodeReplaced
+	nodeSlow
+	slowNodeReplaced
 	packed
 	packsMerged
 	packsRewritten
@@ -158,6 +160,8 @@ var PathNames = [rarePaths]string{
 	nodeDeserted:          "a node finds itself deserted",
 	desertedWrongly:       "it does so while clients can reach it",
 	unfitNodeReplaced:     "a calm cluster does without an unfit node",
+	nodeSlow:              "a node finds itself slow",
+	slowNodeReplaced:      "a calm cluster does without a slow owner",
 	packed:                "segments are packed",
 	packsMerged:           "packs are merged",
 	packsRewritten:        "a sparse pack is rewritten",

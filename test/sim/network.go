@@ -103,7 +103,7 @@ func (w *wire) close() {
 
 func (w *wire) transmit(arrive func()) {
 	if n, peer := w.node, w.far.node; !n.isCut(n, peer) {
-		w.out.send(n.world, n.peerDelay(), peer.process, arrive)
+		w.out.send(n.world, n.peerDelay()+n.drag.peers+peer.drag.peers, peer.process, arrive)
 	}
 }
 
@@ -117,7 +117,9 @@ func (n *node) send(e cluster.Envelope) {
 
 func (w *wire) receive(m cluster.Message) {
 	if !w.closed {
-		w.heardAt = w.node.clock()
-		w.node.received(w.far.node.id, m)
+		w.heardAt, m.Arrived = w.node.clock(), w.node.clock()
+		if w.node.received(w.far.node.id, m); m.IsStale() {
+			w.close()
+		}
 	}
 }

@@ -64,6 +64,7 @@ type node struct {
 	copies     map[format.LaneID]*heldCopy
 	askedAt    time.Duration
 	leaving    bool
+	drag       drag
 	// clients is what they have done since the last tick. They have come every second from busySince.
 	clients                  cluster.Clients
 	busySince, laneVisitedAt time.Duration
@@ -115,7 +116,7 @@ func (n *node) run() {
 	n.spawn(n.openLanes)
 	n.spawn(n.keepSeatCopied)
 
-	roster := &cluster.Roster{Client: n.store, View: n.view, Update: n.update, Serving: n.serving, CallSelf: n.callSelf, Logger: silent}
+	roster := &cluster.Roster{Client: n.store, View: n.view, Update: n.update, Serving: n.serving, CallSelf: n.callSelf, Compute: func() bool { return true }, Logger: silent}
 	roster.Build.Newest = format.Newest
 	n.spawn(func() {
 		roster.Listener().Run(background)
@@ -186,6 +187,7 @@ func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
 		n.count(nodeStoreless, is == format.Storeless)
 		n.count(nodeYields, is == format.Yielding)
 		n.count(nodeStuck, is == format.Stuck)
+		n.count(nodeSlow, is == format.Slow)
 		n.count(nodeDeserted, is == format.Deserted)
 	}
 	n.count(desertedWrongly, view.Self.Standing.Unvisited && !old.Self.Standing.Unvisited && !n.cutFromClients())

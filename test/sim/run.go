@@ -35,6 +35,7 @@ func RunFrom(first format.Version, seed uint64, trace io.Writer) (reached Covera
 	w.scenario.limits.Bounds, w.scenario.firstVersion = drawBounds(seed), first
 	w.scenario.sendsReleases, w.scenario.staleUnderLoad = seed%4 == 0, seed%9 == 0
 	w.scenario.demand, w.scenario.traffic = drawDemand(seed), drawTraffic(seed)
+	w.scenario.slows = seed%7 == 0
 	w.bucket = &bucket{world: w, objects: map[string]object{}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -68,7 +69,9 @@ func (w *world) play() {
 	w.awaitRecovery()
 	w.awaitRaise()
 	w.awaitCalm()
-	w.spoilOnce()
+	if w.spoilOnce(); w.scenario.slows {
+		w.slowOnce()
+	}
 	w.strikeOnce()
 	if w.count(oneNodeLeft, !w.scenario.has(badClocks) && w.chance(0.25)) {
 		w.awaitRecovery()

@@ -67,6 +67,8 @@ type scenario struct {
 	sendsReleases bool
 	// staleUnderLoad fails checkpoints while the clients still write, so what piles up must go within garbageBound.
 	staleUnderLoad bool
+	// slows makes a node slow once the cluster is calm, which takes a minute or two.
+	slows bool
 	// budgeted is off as if puts were free, which keeps more of them in flight.
 	budgeted bool
 	// consumers read on and on, and if nodes are zoned are steered to those in their racks.

@@ -36,6 +36,9 @@ type storeClient struct {
 	blind [len(blindSpots)]int
 	// billed counts its urgent puts and lists. Chores are left out, since they are far busier here than in life.
 	billed int64
+	// claims and lastClaim are those of [store.Health].
+	claims    int64
+	lastClaim time.Duration
 }
 
 // A silence is how long urgent reads, or writes, have gone without a decisive answer.
@@ -63,7 +66,7 @@ func (c *storeClient) Health() store.Health {
 
 // health is asked at every tick, which is what silences are measured in.
 func (c *storeClient) health(tick time.Duration) store.Health {
-	health := store.Health{Latency: c.scenario.latency.most}
+	health := store.Health{Latency: c.scenario.latency.most + c.drag.store, Claims: c.claims, LastClaim: c.lastClaim}
 	for i := range c.silences {
 		s := &c.silences[i]
 		if s.length += tick; s.waiting == 0 {
@@ -141,7 +144,7 @@ func (f *pendingSlot) retryIn(d time.Duration) {
 }
 
 func (f *pendingSlot) patience() time.Duration {
-	usual := f.scenario.latency.most
+	usual := f.scenario.latency.most + f.drag.store
 	if f.scenario.has(twins) && f.rounds < 4 && f.chance(0.2) {
 		return f.between(0, usual)
 	}
@@ -170,10 +173,16 @@ func (f *pendingSlot) send() {
 			return // otherwise the late one is a duplicate
 		}
 	}
-	f.world.after(f.halfTrip(), func() {
+	sent := f.clock()
+	f.world.after(f.halfTrip()+f.drag.store, func() {
 		if answer, answered := f.exchange(r); answered {
 			at := f.bucket.Time()
-			f.schedule(f.halfTrip(), f.process, func() { f.observe(attempt, answer, at) })
+			f.schedule(f.halfTrip(), f.process, func() {
+				if r.Op == store.Claim && answer.Err == nil {
+					f.claims, f.lastClaim = f.claims+1, f.clock()-sent
+				}
+				f.observe(attempt, answer, at)
+			})
 		}
 	})
 }
