@@ -24,7 +24,7 @@ const (
 	// At behindAt it says so, and is given no lane. At slowAt it gives up, or on probation at behindAt.
 	behindAt, slowAt = 2 * lateWeight, 4 * lateWeight
 	// A lane is overloaded above overloadPercent of the most that any has carried on time. That
-	// excuses its crew for overloadGrace, in which more lanes should open.
+	// keeps its crew at work for overloadGrace, in which more lanes should open.
 	overloadPercent, overloadGrace = 110, 30 * time.Second
 	// One node in slowShare may be Slow, and fewer than half may be that or on probation. One always may.
 	slowShare = 4
@@ -106,7 +106,7 @@ func (c *Core) judgePace() {
 	if standing.Probation {
 		limit = behindAt
 	}
-	if c.overloaded() {
+	if s.late.itself && c.overloaded() {
 		grace = overloadGrace
 	}
 	due := s.behind.has(standing.Behind, c.now, grace) && s.arrears >= limit && !slow

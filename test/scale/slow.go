@@ -115,7 +115,7 @@ func (r *rig) slowOne(ctx context.Context, role slowRole, strike slowness) error
 		return err
 	}
 	r.judgeSlowness(role.name, p99s)
-	const fall = "condition changed\" from=ready to=slow"
+	const fall = "to=slow"
 	r.printf("%s: %s; nodes became slow %d times, and %.0f are still held to have been", role.name, victim.Name, r.logged(fall), r.sum(`driftlog_unfit{why="slow"}`))
 	return report.Err()
 }
