@@ -13,6 +13,8 @@ import (
 const (
 	// A calm cluster takes all lanes from a slow node within slowBound, and is then watched for slowFor.
 	slowBound, slowFor = 15 * time.Second, 45 * time.Second
+	// fewestPuts is two in every three seconds of slowBound.
+	fewestPuts = 10
 	// restoredBound is for the node to have all its standing again: a spell, a probation, and their proofs.
 	restoredBound = time.Minute
 )
@@ -37,20 +39,18 @@ func (w *world) slowOnce() {
 		n.drag = d
 	}
 	victim, alone := running[i], len(victims) == 1
-	if alone {
-		w.runUntil(slowBound, lookInterval, func() string {
-			if len(victim.ownerships) > 0 {
-				return fmt.Sprintf("%v is slow, and has a lane", victim)
-			}
-			return ""
-		})
+	puts := victim.store.claims
+	w.runFor(slowBound)
+	// An owner whose lanes take next to no appends has nothing to show that the store is far.
+	if alone && len(victim.ownerships) > 0 && (d.peers > 0 || victim.store.claims-puts >= fewestPuts) {
+		w.failf("no progress: %v has been slow for %v, and has a lane", victim, slowBound)
 	}
-	w.count(slowNodeReplaced, alone && onProbation(victim))
+	replaced := w.count(slowNodeReplaced, alone && onProbation(victim))
 	for end := w.now + slowFor; w.now < end; w.runFor(lookInterval) {
 		for _, n := range running {
-			if self := n.view().Self; (n != victim || !alone) && onProbation(n) {
+			if (n != victim || !alone) && onProbation(n) {
 				w.failf("no progress: %v is held to be slow, and is no worse off than others", n)
-			} else if n == victim && alone && onProbation(n) && (len(n.ownerships) > 0 || d.peers > 0 && self.Condition != format.Slow) {
+			} else if n == victim && replaced && (len(n.ownerships) > 0 || d.peers > 0 && n.view().Self.Condition != format.Slow) {
 				w.failf("no progress: %v has work again, and is as slow as before", n)
 			}
 		}
