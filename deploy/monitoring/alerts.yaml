@@ -72,6 +72,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: 'The nodes have had a newer build for a day. Unless you mean to go back, run "driftlog upgrade".'}
 
+      # A long takeover costs a few, once.
+      - alert: DriftlogCannotForward
+        expr: rate(driftlog_unforwarded_appends_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps refusing appends that it cannot get to their owner."}
+
       - alert: DriftlogSlowAcks
         expr: histogram_quantile(0.99, sum by (le) (rate(driftlog_ack_seconds_bucket[5m]))) > 1
         for: 10m

@@ -1,6 +1,9 @@
 // Which nodes are the crew of which lane, and how that has changed.
 import {bar, byId, bytes, count, duration, el, fill, plural} from "./dom.js";
 
+// A link to an owner carries a little even with no appends.
+const idleLinkBytes = 1000;
+
 // controlsFor gives a node's buttons, which only the demo has.
 export function showCluster({Nodes, Lanes, Takeovers}, controlsFor) {
   const lanes = Lanes ?? [], orphans = lanes.filter(lane => lane.Owner === null);
@@ -34,7 +37,7 @@ function nodeCard(node, lanes, controls) {
     node.Condition === "out of reach" && el("p.note", "Dead, paused or cut off. Once its lanes are sealed, it can acknowledge nothing."),
     lanes.filter(lane => lane.Owner === node.Broker).map(laneChip),
     lanes.filter(serves).map(lane => memberChip(lane, node)),
-    node.Forwarding > 0 && el("p.note", `Forwards ${bytes(node.Forwarding)} a second`),
+    node.Forwarding >= idleLinkBytes && el("p.note", `Forwards ${bytes(node.Forwarding)} a second`),
     standing.length > 0 && el("p.note", `Standby for lane ${standing.join(", ")}`),
     controls);
 }
