@@ -31,20 +31,20 @@ A fetch that waits in vain ends without an error only if the end that it reports
 ## Another zone: fed, or from the store
 
 A get costs $0.40 a million, and as much as 20 KB sent to another zone. So there is a third option, which is to feed only the segments below that size.
-All three ran side by side for 30 s, with two members in other zones than the owner's:
+All three ran side by side for 30 s, twice, with two members in other zones than the owner's:
 
 `make bench WORKLOAD=baseline SET='cluster.cores=0 cluster.zones=3 cluster.memory=512MiB producers=16 partitions=64 rate=RATE'`
 
-| events/s | bodies | ack p99, ms | due-to-read p50 / p99, ms | fed across zones, MB/s | gets/s for segments | both, $ a month |
-|--:|---|--:|--:|--:|--:|--:|
-| 300 | all fed | 230 | 154 / 229 | 0.67 | 0 | 35 |
-| 300 | all from the store | 226 | 226 / 357 | 0.02 | 87 | 93 |
-| 300 | **by size** | 231 | 152 / 248 | 0.65 | 0 | 34 |
-| 10,000 | all fed | 542 | 235 / 599 | 21.2 | 0 | 1,117 |
-| 10,000 | all from the store | 473 | 323 / 674 | 0.19 | 89 | 104 |
-| 10,000 | **by size** | 519 | 333 / 698 | 0.28 | 80 | 99 |
+| events/s | bodies | ack p99, ms | due-to-read p50 | p99 | fed across zones, MB/s | gets/s for segments | both, $ a month |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| 300 | all fed | 230, 185 | 154, 134 | 229, 185 | 0.67 | 0 | 35 |
+| 300 | all from the store | 226, 185 | 226, 212 | 357, 318 | 0.02 | 87 | 93 |
+| 300 | **by size** | 231, 186 | 152, 133 | 248, 186 | 0.65 | 0 | 34 |
+| 10,000 | all fed | 542, 1,156 | 235, 224 | 599, 1,375 | 21.2 | 0 | 1,117 |
+| 10,000 | all from the store | 473, 535 | 323, 326 | 674, 725 | 0.19 | 89 | 104 |
+| 10,000 | **by size** | 519, 471 | 333, 321 | 698, 634 | 0.28 | 80 | 99 |
 
-These are single runs on a machine at a load of 40 to 140, so compare the latencies within a rate, and only roughly. The bytes and gets do not depend on that.
+The machine had 32 cores and a load of 40 to 240, so at the higher rate only the medians can be compared. Bytes and gets are from the first run, and the second was alike.
 At Kestrel's 600 MB/s, feeding one member of each crew in each of two other zones would cost $63,000 a month, and the gets for 16 lanes $1,500.
 The price is one get in each event's way to such a reader, so a due-to-read p99 of 2 R is not to be expected there.
 
