@@ -57,8 +57,9 @@ func (c *lightClient) told(l *link, reply *kmsg.MetadataResponse) {
 	if brokers := c.routes.learn(reply); len(brokers) > 0 {
 		c.brokers = brokers
 	}
+	whole := !c.routes.uses("")
 	for address, other := range c.links {
-		if other.conn != nil && len(other.requests) == 0 && !c.routes.uses(address) && len(c.links) > 1 {
+		if whole && other.conn != nil && len(other.requests) == 0 && !c.routes.uses(address) {
 			delete(c.links, address)
 			other.hangUp()
 		}

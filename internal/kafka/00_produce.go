@@ -215,6 +215,10 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		return errZstdTooEarly
 	}
 	name := format.Partition{Topic: topic.ID, Index: partition.index}
+	if p.conn.straying.nudges(p.call, name, valid) {
+		p.conn.server.metrics.nudgedProducers.Inc()
+		return errStray
+	}
 	p.appends = append(p.appends, lane.Append{
 		Partition:   name,
 		Batch:       valid,

@@ -65,6 +65,8 @@ type Routes interface {
 	Server(topic *catalog.Topic, index int32) (server Broker, leaderEpoch int32, ok bool)
 	// LaneOf is the lane that has a partition, unless that is not known or it is between two.
 	LaneOf(p format.Partition) (lane format.LaneID, ok bool)
+	// InCrew reports whether this node owns a lane, or has its seat there.
+	InCrew(lane format.LaneID) bool
 	// Map says to which nodes one client goes in place of a Leader or a Server. It is nil if there are none for any client.
 	Map(client Client) Map
 	// RoutesVersion rises whenever Server or ZoneServers may have a new answer.

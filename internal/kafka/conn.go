@@ -29,6 +29,7 @@ type conn struct {
 	// The reader's own.
 	login    login
 	clientID string
+	straying straying
 
 	// visit is its part in the server's [Visits].
 	visit atomic.Int32

@@ -217,6 +217,8 @@ func (b *fakeBackend) Server(topic *catalog.Topic, index int32) (Broker, int32, 
 
 func (b *fakeBackend) LaneOf(format.Partition) (format.LaneID, bool) { return 0, true }
 
+func (b *fakeBackend) InCrew(format.LaneID) bool { return false }
+
 func (b *fakeBackend) Map(client Client) Map {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -10,7 +10,7 @@ type metrics struct {
 	requests       *prometheus.CounterVec
 	refusedBatches *prometheus.CounterVec
 
-	steered, nudged prometheus.Counter
+	steered, nudged, nudgedProducers prometheus.Counter
 }
 
 // ackBuckets are finest around one store write, where a healthy node's acks are.
@@ -27,6 +27,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		nudged: factory.NewCounter(prometheus.CounterOpts{
 			Name: "driftlog_nudged_reads_total", Help: "Reads that were refused to make a consumer go to the node that its map names.",
+		}),
+		nudgedProducers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "driftlog_nudged_appends_total", Help: "Batches that were refused to make a producer go to the nodes that its map names.",
 		}),
 		ackSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "driftlog_ack_seconds",

@@ -51,6 +51,8 @@ func (n *Node) LaneOf(p format.Partition) (format.LaneID, bool) {
 	return place.Lane, known
 }
 
+func (n *Node) InCrew(lane format.LaneID) bool { return n.cluster.View().InCrew(lane) }
+
 func (n *Node) Map(client kafka.Client) kafka.Map {
 	n.noteClient()
 	if view := n.cluster.View(); !view.SameForAll() {

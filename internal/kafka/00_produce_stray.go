@@ -1,0 +1,68 @@
+package kafka
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+)
+
+// Any node takes any append, so nothing tells a producer that its map is out of date, and it would keep that for five
+// minutes. After a split each of its requests would then span several lanes and wait for the slowest, at nodes
+// that have other work. So one batch is refused, with the code that makes it ask for Metadata, and with no hint,
+// which would spare it that. Only an idempotent batch is, since its retry is certain and keeps its place.
+
+const (
+	// strayLookInterval is how often a producer's request is held against its map.
+	strayLookInterval = time.Second
+	// strayGrace is how long it must go on straying. A stock franz-go asks for Metadata only once in 5 s,
+	// and its map is by then older than that. Up to half as much again is added, or all would ask at once.
+	strayGrace = 5 * time.Second
+	// A node in the right crew costs the client nothing, and a failure's changes are often undone. So that waits longer.
+	strayGraceInCrew = 30 * time.Second
+	// After a nudge the connection is left alone for strayRest, and four times as long after each
+	// that follows, up to maxStrayRest. Its client may have reasons of its own.
+	strayRest, maxStrayRest = 5 * time.Second, 5 * time.Minute
+)
+
+var errStray = refusal{codeRetry, "this client's map is out of date"}
+
+// A straying is what a connection remembers of appends that its client's map sends elsewhere.
+type straying struct {
+	lookAt instant
+	// noted is set while lane is one whose appends were seen to stray.
+	noted bool
+	lane  format.LaneID
+	rest  time.Duration
+}
+
+// nudges reports whether to refuse a batch.
+func (s *straying) nudges(c *call, p format.Partition, b batch.Batch) bool {
+	now, backend := c.Arrived(), c.conn.server.backend
+	if now < s.lookAt || !b.Idempotent() || b.BaseSequence() == 0 {
+		return false
+	}
+	lane, placed := backend.LaneOf(p)
+	if s.noted = s.noted && now < s.lookAt+strayGrace; !placed || s.noted && lane != s.lane {
+		return false
+	}
+	leader, _, known := c.clientMap().Leader(p)
+	switch {
+	case !known || leader.ID == backend.Self().ID:
+		if !s.noted {
+			s.lookAt, s.rest = now+strayLookInterval, s.rest-min(s.rest, strayLookInterval)
+		}
+		return false
+	case s.noted:
+		s.rest = min(max(4*s.rest, strayRest), maxStrayRest)
+		s.noted, s.lookAt = false, now+s.rest
+		return true
+	}
+	grace := strayGrace
+	if backend.InCrew(lane) {
+		grace = strayGraceInCrew
+	}
+	s.noted, s.lane, s.lookAt = true, lane, now+grace+rand.N(grace/2)
+	return false
+}
