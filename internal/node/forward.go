@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -17,6 +18,9 @@ import (
 
 // deleteService is DeleteRecords, from a node that does not own the partitions.
 const deleteService cluster.Service = "driftlog-delete"
+
+// producersGoneAfter outlasts an ack, which a producer may wait for before it sends more.
+const producersGoneAfter = 300 * time.Millisecond
 
 func (n *Node) newForwarder() *forward.Forwarder {
 	crossZone := n.metrics.crossZone.WithLabelValues("append")
@@ -72,6 +76,18 @@ func (n *Node) appendToLane(id format.LaneID, appends []*lane.Append) (owned boo
 		l.Append(appends)
 	}
 	return l != nil
+}
+
+// sendProducersAway is for a node that is leaving. It goes on refusing appends for as long as they come, because a
+// refusal says where to go instead. A client that finds its connection closed dials again, and backs off.
+func (n *Node) sendProducersAway(ctx context.Context) {
+	if v := n.cluster.View(); !v.Crews || v.Able == 0 || n.now()-time.Duration(n.askedAt.Load()) >= servingWindow {
+		return
+	}
+	for refused := int64(-1); refused != n.forwarder.Counts().Refused && ctx.Err() == nil; {
+		refused = n.forwarder.Counts().Refused
+		sleep(ctx, producersGoneAfter)
+	}
 }
 
 // A deletion is a [lane.Deletion] between nodes.

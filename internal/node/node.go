@@ -33,7 +33,7 @@ import (
 )
 
 // A node that is told to stop exits within two seconds: this long for its lanes to find new
-// owners, and then this long to answer what is in flight.
+// owners and its producers other nodes, and then this long to answer what is in flight.
 const handOverTimeout, drainTimeout = 1200 * time.Millisecond, 500 * time.Millisecond
 
 // A Node is one running process. It implements [kafka.Backend].
@@ -208,6 +208,7 @@ func (n *Node) leave(server *kafka.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
 	n.await(ctx, (*cluster.View).HandedOver)
+	n.sendProducersAway(ctx)
 
 	ctx, cancel = context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()

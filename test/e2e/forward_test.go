@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -262,4 +263,54 @@ func TestAMemberThatCannotReachItsOwnerRefusesAppendsUntilItCan(t *testing.T) {
 	clientOfMember(ctx, t, cluster, payments.name)
 	wantProgress(ctx, t, payments.attach(ctx, members[0]))
 	payments.audit(ctx, cluster.Brokers())
+}
+
+// Without a refusal that names another node, a stock franz-go finds out only by failing to dial, and backs off.
+func TestAMemberThatIsStoppedSendsItsProducersAwayFirst(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true})
+	must(t, cluster.Admin.SetLatency(ctx, likeS3))
+	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 8)
+	id, member := clientOfMember(ctx, t, cluster, payments.name)
+	var failures connectionFailures
+	client, err := kgo.NewClient(kgo.SeedBrokers(otherThan(member, cluster).KafkaAddr), kgo.ClientID(id), kgo.WithHooks(&failures),
+		kgo.DefaultProduceTopic(payments.name), kgo.RecordPartitioner(kgo.ManualPartitioner()))
+	must(t, err)
+	t.Cleanup(client.Close)
+	stock := &producer{Client: client, topic: payments, name: id}
+	inBackground(ctx, t, func(ctx context.Context) {
+		stock.send(ctx)
+		time.Sleep(poll / 2)
+	})
+	awaitAcks := func(more int) {
+		wanted := len(payments.acknowledged()) + more
+		eventually(ctx, t, func() error {
+			if acked := len(payments.acknowledged()); acked < wanted {
+				return fmt.Errorf("only %d acks", acked)
+			}
+			return nil
+		})
+	}
+	awaitAcks(600) // which takes longer than franz-go leaves between two requests for Metadata
+	before, stoppedAt := len(payments.acknowledged()), time.Now()
+	must(t, member.Terminate())
+	t.Logf("the member exited after %v", time.Since(stoppedAt).Round(time.Millisecond))
+	awaitAcks(100)
+
+	payments.mu.Lock()
+	var longest time.Duration
+	for i, event := range payments.acked[before:] {
+		longest = max(longest, payments.ackedAt[before+i].Sub(event.Timestamp))
+	}
+	payments.mu.Unlock()
+	t.Logf("the longest ack took %v, and %d requests met a closed connection", longest.Round(time.Millisecond), failures.Load())
+	payments.audit(ctx, cluster.Brokers())
+}
+
+type connectionFailures struct{ atomic.Int32 }
+
+func (f *connectionFailures) OnBrokerE2E(_ kgo.BrokerMetadata, key int16, e2e kgo.BrokerE2E) {
+	if key == kmsg.Produce.Int16() && e2e.Err() != nil {
+		f.Add(1)
+	}
 }
