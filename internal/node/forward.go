@@ -79,7 +79,7 @@ func (n *Node) appendToLane(id format.LaneID, appends []*lane.Append) (owned boo
 }
 
 // sendProducersAway is for a node that is leaving. It goes on refusing appends for as long as they come, because a
-// refusal says where to go instead. A client that finds its connection closed dials again, and backs off.
+// refusal makes a client ask where to go. One that finds its connection closed dials again, and backs off.
 func (n *Node) sendProducersAway(ctx context.Context) {
 	if v := n.cluster.View(); !v.Crews || v.Able == 0 || n.now()-time.Duration(n.askedAt.Load()) >= servingWindow {
 		return

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,7 +31,7 @@ import (
 var likeS3 = localstore.Span{Min: 30 * time.Millisecond, Max: 150 * time.Millisecond}
 
 // An attached producer has one connection to one node, whatever Metadata says, and five requests in flight
-// on it. It retries nothing, so it stops at the first error.
+// on it. It retries nothing, so it stops at the first error. If it is only told to look at its map, it begins afresh.
 type attached struct {
 	topic *topic
 	node  *localcluster.Node
@@ -43,26 +44,49 @@ type attached struct {
 
 const attachedInFlight, attachedVersion = 5, 8
 
+var errNudged = errors.New("map is out of date")
+
 func (tp *topic) attach(ctx context.Context, node *localcluster.Node) *attached {
-	id, _, err := connect(tp.t, []string{node.KafkaAddr}).ProducerID(ctx)
-	must(tp.t, err)
-	conn, err := net.Dial("tcp", node.KafkaAddr)
-	must(tp.t, err)
-	tp.t.Cleanup(func() { conn.Close() })
-	a, inFlight := &attached{topic: tp, node: node}, make(chan []*kgo.Record, attachedInFlight-1)
-	go a.send(conn, id, inFlight)
+	a := &attached{topic: tp, node: node}
 	go func() {
-		for replies := bufio.NewReader(conn); a.failure() == nil; {
-			a.receive(replies, <-inFlight)
+		err := errNudged
+		for err == errNudged {
+			err = a.run(ctx)
 		}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.err = err
 	}()
 	return a
 }
 
+// run is the life of one producer id, and of its connection.
+func (a *attached) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	client, _ := kgo.NewClient(kgo.SeedBrokers(a.node.KafkaAddr)) // which fails only for its options
+	id, _, err := client.ProducerID(ctx)
+	if client.Close(); err != nil {
+		return err
+	}
+	conn, err := net.Dial("tcp", a.node.KafkaAddr)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	inFlight := make(chan []*kgo.Record, attachedInFlight-2) // the sender and the receiver each have one more
+	go a.send(ctx, conn, id, inFlight)
+	for replies := bufio.NewReader(conn); err == nil; {
+		err = a.receive(replies, <-inFlight)
+	}
+	return err
+}
+
 // send puts an event for each partition in each request.
-func (a *attached) send(conn net.Conn, id int64, inFlight chan<- []*kgo.Record) {
+func (a *attached) send(ctx context.Context, conn net.Conn, id int64, inFlight chan<- []*kgo.Record) {
+	defer close(inFlight)
 	name := rand.Text()
-	for sequence := int32(0); a.failure() == nil; sequence++ {
+	for sequence := int32(0); ctx.Err() == nil; sequence++ {
 		var events []*kgo.Record
 		topic := kmsg.ProduceRequestTopic{Topic: a.topic.name}
 		for partition := range a.topic.partitions {
@@ -79,14 +103,12 @@ func (a *attached) send(conn net.Conn, id int64, inFlight chan<- []*kgo.Record) 
 		select {
 		case inFlight <- events:
 			time.Sleep(2 * poll)
-		case <-a.topic.t.Context().Done():
-			close(inFlight)
-			return
+		case <-ctx.Done():
 		}
 	}
 }
 
-func (a *attached) receive(replies io.Reader, events []*kgo.Record) {
+func (a *attached) receive(replies io.Reader, events []*kgo.Record) error {
 	head := make([]byte, 8) // the length and the correlation id
 	_, err := io.ReadFull(replies, head)
 	response := kmsg.ProduceResponse{Version: attachedVersion}
@@ -99,13 +121,16 @@ func (a *attached) receive(replies io.Reader, events []*kgo.Record) {
 		outcome := response.Topics[0].Partitions[i]
 		if events[i].Offset, err = outcome.BaseOffset, kerr.ErrorForCode(outcome.ErrorCode); err == nil {
 			a.topic.acknowledge(events[i])
+		} else if outcome.ErrorMessage != nil && strings.Contains(*outcome.ErrorMessage, errNudged.Error()) {
+			err = errNudged
 		}
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.err = err; err == nil && len(events) > 0 {
+	if err == nil && len(events) > 0 {
 		a.acks, a.longest = a.acks+1, max(a.longest, time.Since(events[0].Timestamp))
 	}
+	return err
 }
 
 func (a *attached) failure() error {
@@ -265,7 +290,7 @@ func TestAMemberThatCannotReachItsOwnerRefusesAppendsUntilItCan(t *testing.T) {
 	payments.audit(ctx, cluster.Brokers())
 }
 
-// Without a refusal that names another node, a stock franz-go finds out only by failing to dial, and backs off.
+// Without a refusal, a stock franz-go finds out only by failing to dial, and backs off.
 func TestAMemberThatIsStoppedSendsItsProducersAwayFirst(t *testing.T) {
 	ctx := begin(t)
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true})
@@ -292,9 +317,14 @@ func TestAMemberThatIsStoppedSendsItsProducersAwayFirst(t *testing.T) {
 		})
 	}
 	awaitAcks(600) // which takes longer than franz-go leaves between two requests for Metadata
+	last := payments.attach(ctx, member)
+	wantProgress(ctx, t, last)
 	before, stoppedAt := len(payments.acknowledged()), time.Now()
 	must(t, member.Terminate())
 	t.Logf("the member exited after %v", time.Since(stoppedAt).Round(time.Millisecond))
+	if err := last.failure(); !errors.Is(err, kerr.NotLeaderForPartition) {
+		t.Errorf("a producer at the member was told: %v", err)
+	}
 	awaitAcks(100)
 
 	payments.mu.Lock()
