@@ -1,12 +1,78 @@
-# Direct connections, or one node that forwards
+# Any node takes any append
 
-## The problem
+## The choice
+
+Producers used to connect to the owners, and a first version of forwarding lost to that ([below](#the-first-comparison)). Kestrel at full size overturned it.
+All of a hot partition's requests reach one machine, and no move can help. With 40,000 a second to one partition, ack p99 was 958, 16,843 and 22,594 ms
+direct, and 557 to 1,226 ms forwarded by five nodes (`c336161`, 15 machines). Forwarding also parts the number of lanes, which sets the bill, from the number of nodes.
+
+So every append now goes through package `forward`, on the one Kafka port, and the owner's own clients are no exception. Which node a client uses is up to its
+[map](../docs/crews.md). Direct connections and gateways are only other maps.
+
+## How it works
+
+A node keeps each partition's unanswered appends in a queue. All of a queue that is out has gone the same way, and nothing is sent ahead of what waits.
+When the way fails, the node takes back what is out and sends it on in order. Three things keep a late copy from doing harm:
+
+- **The owner recognises an idempotent batch.** No other is sent twice, even after a refusal: ErrNotOwner does not say whether a batch was stored.
+- **A newer link fences an older one.** No append goes on a link until the owner has answered its hello, so the owner need remember only links that are open.
+- **A batch names its leader epoch,** and a later one refuses it. Otherwise a batch that was stuck on its way to A could be stored after its
+  successors at B, once the partition was back at A. Sequences prevent that too, but not every producer has them.
+
+| question | what was chosen, and what was not |
+|---|---|
+| Who holds a batch's memory during a write? | The writer copies up to 256 KiB into its own buffer. Writing from clients' buffers would save the copy, but TLS copies anyway, and a write to a frozen owner would pin them. And what has not been copied has surely not been sent. |
+| When is a frozen owner given up? | When the view names another, without waiting for the link. A local lane is waited for, since it still reads the batches. |
+| An owner refuses, and no other is named yet | One batch is tried every 100 ms. Sending the whole queue again would be 16,000 batches a try, 0.4 s into a move of the hottest partition. |
+| Is a silent link dead, or its owner full? | The owner writes every 100 ms while it is reading or waiting for memory. Answering pings alone would make backpressure look like a cut. |
+| When are clients sent away? | After 1.2 s without an owner that other nodes hear. One that nobody hears is about to be replaced, so its appends are held for 3 s. |
+| When is a gap "out of order"? | Never, once a node has known of another. A time limit would need a bound on how long a batch can be on its way. The price is that a client with a true gap retries until its own timeout. |
+
+## Figures
+
+`go test ./internal/forward -run - -bench Append -benchtime 120000x -cpu 4` sends 40,000 appends of 1 KB a second to a lane that does nothing, over TLS on loopback.
+It counts the CPU of both ends, less that of the load alone. The machine was shared.
+
+| | CPU an append | allocations |
+|---|---|---|
+| to the node's own lane | 1 to 3 µs | none |
+| to another node | 7 to 10 µs | none |
+
+Most of that is system calls and waking goroutines, a thousand times a second. Frames are gathered for 1 ms at most, and a quiet link waits for nothing.
+
+`go test ./test/e2e -v -run 'TestProducers(At|See)|TestAMemberThat'` logs these, on a store that takes 30 to 150 ms. They are a few runs each, on a crowded machine.
+
+| | the longest ack at another node | errors |
+|---|---|---|
+| the owner is killed | 0.71 to 0.92 s | none |
+| it is frozen | 1.31 to 1.59 s | none |
+| it is stopped | 0.32 to 0.44 s | none |
+| partitions move | 0.49 to 0.67 s | none |
+
+## Wrong guesses
+
+- **That a node need excuse gaps only once it knows of crews.** The simulator raised the write version, and one node forwarded a batch before the owner
+  had heard. The producer's next, sent to the owner itself, was called out of order.
+- **That a member which cannot reach its owner would leave the maps anyway,** because its feed would fail too. An owner that takes no new connections
+  goes on feeding over an old one. The member now says so itself.
+- **That a member could simply hang up when it is stopped,** having no lane to hand over. A client then dials it again, and backs off. So it first refuses
+  appends for as long as they come, and a stock franz-go's longest ack is 0.2 to 0.3 s. A refusal's hint does not help: clients follow only a newer leader epoch.
+  So one that has asked for Metadata within franz-go's 5 s still waits out the rest of them.
+
+## What is left
+
+A producer without idempotence that has several requests in flight can have two batches acknowledged out of order, when its map changes between them.
+Order was never promised to it, but with direct connections that took an error. No node can tell that two such batches are from one producer.
+
+## The first comparison
+
+### The problem
 
 A producer connects to every owner, so 40,000 producers are 40,000 connections on each node. If each
 talked to one node, which passed its appends on, they would be 40,000 in all. We expected the hop and
 the coupling to cost latency. On one machine that guess was wrong, and on separate ones it was right by 8 ms.
 
-## What was built
+### What was built
 
 Commit `c336161` has forwarding, first built in `4c9aa03`, and the next takes it out. With `--forward-listen`, a node serves a
 second port on which it is the only broker and leads everything. Appends go on in order, over one
@@ -17,7 +83,7 @@ There, `go run ./test/scale direct-kill` (or `forwarded-`, `-pause`) runs six no
 producers of 15 events a second, with one group checking every event. It measures 8 quiet seconds,
 fails one node, and measures 10 more. Everything shared one otherwise idle 32-core machine.
 
-## Figures
+### Figures
 
 `4c9aa03` applied cleanly to `59adee0`. These are six runs a side there, in turn: three with a kill and three with a pause.
 
@@ -59,7 +125,7 @@ and not thirty, so under stress it sends fewer and larger ones, which probably i
 The first table is still not clean. Nodes and bench shared a machine, and 90,000 sockets cost the bench two cores more than 15,000.
 Part of direct's tail, and of its readers' delay, may be the bench's.
 
-## On separate machines
+### On separate machines
 
 On one machine the producers and their 90,000 sockets compete with the nodes. So the comparison was made once more, with ten nodes, four load
 machines and the store each on their own: 15,000 producers, 60,000 events/s and twelve groups. One run a side had 40 quiet seconds, and then
@@ -74,11 +140,9 @@ machines and the store each on their own: 15,000 producers, 60,000 events/s and 
 
 This time the hop does show, as 8 ms. The load is a quarter of the other's, so this does not prove that direct's long tail there was the bench's.
 
-## The choice
+### The choice then
 
-Direct stays the default. On separate machines it has the better p99 for two thirds of the CPU, and it is the only one that serves
+Direct stayed the default. On separate machines it has the better p99 for two thirds of the CPU, and it is the only one that serves
 consumers and admin tools too: forwarding as built is a second port for producers alone.
 
-Forwarding gets past a failure sooner, was steadier on a crowded machine, and is the way past a limit on open files. Its code is
-commit `c336161`, and reverting `8514858` brings it back as a setting. It would first need the two ports to share one limit on connections and
-memory, the second port's metrics, its drain on SIGTERM and its closing when the bucket is emptied, and `Append.Reconnected` passed on to the owner.
+Forwarding got past a failure sooner, was steadier on a crowded machine, and was the way past a limit on open files. That version is commit `c336161`.

@@ -46,10 +46,14 @@ type Forwarder struct {
 
 // A line is the appends on their way into a local lane. One goroutine at a time takes them there, so that they stay in order.
 type line struct {
-	lane           format.LaneID
-	waiting, spare []*lane.Append
+	lane format.LaneID
+	// going belong to that goroutine, while served is set.
+	going, waiting []*lane.Append
 	served         bool
 }
+
+// advance is called with the lock held.
+func (l *line) advance() { l.going, l.waiting = l.waiting, l.going }
 
 // A connection is the shell of a [Link].
 type connection struct {
@@ -122,6 +126,9 @@ func (f *Forwarder) step(event func(*Core)) {
 			l.served, unserved = true, append(unserved, l)
 		}
 	}
+	for _, l := range unserved {
+		l.advance()
+	}
 	answered := append(make([]*lane.Append, 0, 8), effects.Answered...)
 	effects.Local, effects.Answered = emptied(effects.Local), emptied(effects.Answered)
 	f.mu.Unlock()
@@ -142,16 +149,11 @@ func emptied[E any](s []E) []E {
 // serve takes a line's appends into their lane. Any that come meanwhile are left to a goroutine
 // of their own, because the caller has its connections to read.
 func (f *Forwarder) serve(l *line) {
-	f.mu.Lock()
-	appends := l.waiting
-	l.waiting = l.spare
-	f.mu.Unlock()
-
-	f.config.Lanes.Submit(l.lane, appends)
-
+	f.config.Lanes.Submit(l.lane, l.going)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if l.spare, l.served = emptied(appends), len(l.waiting) > 0; l.served {
+	if l.going, l.served = emptied(l.going), len(l.waiting) > 0; l.served {
+		l.advance()
 		go f.serve(l)
 	}
 }
