@@ -26,6 +26,8 @@ const (
 	// A lane is overloaded above overloadPercent of the most that any has carried on time. That
 	// keeps its crew at work for overloadGrace, in which more lanes should open.
 	overloadPercent, overloadGrace = 110, 30 * time.Second
+	// minOverload is the least load that could be too much for a sound node.
+	minOverload = DefaultLaneLoad / 16
 	// One node in slowShare may be Slow, and fewer than half may be that or on probation. One always may.
 	slowShare = 4
 
@@ -141,7 +143,7 @@ func (c *Core) overloaded() bool {
 	if c.self.Seat.Taken {
 		load = c.lane(c.self.Seat.Lane).Load
 	}
-	return 100*load > overloadPercent*c.health.slowness.carried
+	return load >= minOverload && 100*load > overloadPercent*c.health.slowness.carried
 }
 
 // mayFall reports whether the cluster can spare this node from its lanes, or else wholly.
