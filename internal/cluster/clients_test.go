@@ -130,6 +130,18 @@ func TestACoordinatorThatClientsCannotReachGivesUpItsLane(t *testing.T) {
 	}
 }
 
+func TestNoMapNamesAnOwnerThatHasLeftThemWhenItsLastMemberGoes(t *testing.T) {
+	n, owner := busyCrew(t, 2)
+	owner.local.Clients.Served = false
+	n.pass(10 * time.Second)
+	member := n.nodes[1]
+	member.SetStranded(true)
+	member.Settle()
+	if leader, _ := member.View().Map(Client{}).Leader(format.Partition{}); leader != nil {
+		t.Fatalf("clients are sent to %v", leader.Broker)
+	}
+}
+
 func TestAnOwnerThatHasLeftTheMapsGivesUpItsLaneOnceThatNeedsItsClients(t *testing.T) {
 	n, owner := busyCrew(t, 3)
 	owner.local.Clients.Served = false

@@ -186,6 +186,9 @@ func (c *Core) planCrews(v *View) {
 	for i := range v.Lanes {
 		route := &v.Lanes[i]
 		slices.SortStableFunc(route.Crew, func(a, b *format.Member) int { return cmp.Compare(a.Broker, b.Broker) })
+		if route.Owner != nil && route.Owner.Standing.Unvisited && len(route.Crew) == 0 {
+			route.Owner = nil // it is about to give the lane up, and clients are better kept waiting
+		}
 		if len(route.Holdings.Partitions) > 0 {
 			v.busyLanes++
 		}

@@ -32,6 +32,7 @@ func (w *world) newConsumer(id uint64) *consumer {
 func (c *consumer) refresh() {
 	if n := c.anyNode(); n != nil {
 		if leader, epoch := n.view().Map(c.client).Leader(c.partition); leader != nil && epoch >= c.leaderEpoch {
+			n.refer(leader)
 			c.server, c.leaderEpoch = leader, epoch
 		}
 	}

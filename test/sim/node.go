@@ -190,6 +190,9 @@ func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
 		n.count(nodeSlow, is == format.Slow)
 		n.count(nodeDeserted, is == format.Deserted)
 	}
+	if standing := view.Self.Standing; standing != old.Self.Standing {
+		n.tracef("%v stands as %+v", n, standing)
+	}
 	n.count(desertedWrongly, view.Self.Standing.Unvisited && !old.Self.Standing.Unvisited && !n.cutFromClients())
 	for i, route := range view.Lanes {
 		if id := format.LaneID(i); route.Role != old.Lane(id).Role {

@@ -200,7 +200,7 @@ func (p *producer) refresh() {
 		leader = oneOf(p.world, view.Brokers...)
 	}
 	if leader != nil && epoch >= p.leaderEpoch {
-		n.clients.Named, n.clients.Sent = n.clients.Named|1<<leader.Broker, n.clients.Sent|1<<leader.Broker
+		n.refer(leader)
 		p.route, p.leaderEpoch = leader, epoch
 	}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"time"
 
 	"driftlog/internal/format"
@@ -33,9 +32,15 @@ func (r *router) deleted() bool { return r.truth.catalog.Deleted(r.partition.Top
 func (r *router) refresh() {
 	if n := r.anyNode(); n != nil {
 		if leader, epoch := n.view().Leader(r.partition); leader != nil && epoch >= r.leaderEpoch {
+			n.refer(leader)
 			r.route, r.leaderEpoch = leader, epoch
 		}
 	}
+}
+
+// refer notes that the node has sent a client to another.
+func (n *node) refer(to *format.Member) {
+	n.clients.Named, n.clients.Sent = n.clients.Named|1<<to.Broker, n.clients.Sent|1<<to.Broker
 }
 
 func (r *router) leader() *node { return r.reach(r.route) }
@@ -51,7 +56,7 @@ func (w *world) reach(m *format.Member) *node {
 // anyNode tries one address, and returns nil if there is no answer from it.
 func (w *world) anyNode() *node {
 	if n := oneOf(w, w.nodes...); n.listening() && !n.paused && !n.cutFromClients() {
-		n.clients.Asked, n.clients.Named, n.clients.Sent = true, math.MaxUint64, math.MaxUint64
+		n.clients.Asked = true
 		return n
 	}
 	return nil
