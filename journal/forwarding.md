@@ -40,7 +40,7 @@ It counts the CPU of both ends, less that of the load alone. The machine was sha
 
 Most of that is system calls and waking goroutines, a thousand times a second. Frames are gathered for 1 ms at most, and a quiet link waits for nothing.
 
-`go test ./test/e2e -v -run 'TestProducers(At|See)|TestAMemberThat'` logs these, on a store that takes 30 to 150 ms. They are a few runs each, on a crowded machine.
+`go test ./test/e2e -v -run 'Producers(At|See)'` logs these, on a store that takes 30 to 150 ms. They are a few runs each, on a crowded machine.
 
 | | the longest ack at another node | errors |
 |---|---|---|

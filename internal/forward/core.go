@@ -225,7 +225,8 @@ func (c *Core) withdraw(q *queue) {
 	if q.link == nil {
 		return
 	}
-	for e, next := q.first, q.first; q.out > 0; e = next {
+	var next *Entry
+	for e := q.first; q.out > 0; e = next {
 		if next = e.next; e.out {
 			q.link.take(e.ticket)
 			if q.recall(e); e.mayBeSent() {

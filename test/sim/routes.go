@@ -28,16 +28,6 @@ func (w *world) newRouter(p format.Partition) router { return router{world: w, p
 
 func (r *router) deleted() bool { return r.truth.catalog.Deleted(r.partition.Topic) }
 
-// refresh asks any node, and like Java ignores an answer from an earlier leader epoch.
-func (r *router) refresh() {
-	if n := r.anyNode(); n != nil {
-		if leader, epoch := n.view().Leader(r.partition); leader != nil && epoch >= r.leaderEpoch {
-			n.refer(leader)
-			r.route, r.leaderEpoch = leader, epoch
-		}
-	}
-}
-
 // refer notes that the node has sent a client to another.
 func (n *node) refer(to *format.Member) {
 	n.clients.Named, n.clients.Sent = n.clients.Named|1<<to.Broker, n.clients.Sent|1<<to.Broker
