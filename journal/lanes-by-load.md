@@ -15,7 +15,8 @@ of five lanes' worth needs one lane. A small node is strained by less than a lan
 Each of these changes the one number, so the plan knows of none of them.
 
 **Strain is remembered for half an hour.** If it counted only while it lasted, the split would end it, the lanes would merge two minutes later, and it would
-come back. It can at most double a node's need, and is ignored while the store throttles or neighbours lag too: an owner then carries less
+come back. It counts if appends wait for packing or behind a full window, or if the owner is late and is not merely a slow node.
+It can at most quadruple a node's need, and is ignored while the store throttles or neighbours lag too: an owner then carries less
 because of the store, and more lanes would make more puts.
 
 **Up in seconds, down in minutes** (`demand.go`). A shortage must last 5 s, or 1 s if it is by half or lanes have just moved. A lane retires only if the
@@ -30,7 +31,7 @@ partitions on one lane, with 7.6 million producer entries.
 **A retiring lane is poured into several others.** Merging two of 17 lanes at 90% would make one of 180%, which then needs a dozen moves.
 
 **A cargo is packed before it is frozen**, at most twice, and what is left goes in packs of 4 MiB, side by side. Before, clients waited for all that
-the cargo had unpacked, which can be 128 MiB.
+the cargo had unpacked, which can be 128 MiB. A release carries 130,000 producers' entries at most: with four times as many, a split under `swarm` kept acks waiting for up to 2.6 s.
 
 ## Wrong guesses
 
@@ -48,5 +49,5 @@ FIGURES
 ## What is left
 
 - A load of 16 lanes' worth exactly may add a 17th, which stays until the total has been under 15.6 for two minutes.
-- Lanes are not weighed by their nodes' cores. A node that is too small shows that only by strain, and an owner that is short of CPU alone shows none.
+- Lanes are not weighed by their nodes' cores. A node that is too small shows that only by strain.
 - An empty lane keeps an owner, which gets its next slot every 10 s and lets go of its packs. It also takes one put for each change of the catalog, which nobody waits for.

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// A parcel is chosen to fill one parcelShare of its room, about 12 MB, because it goes on
-	// growing until it is frozen and packed.
+	// A parcel is chosen to fill one parcelShare of its room at most, because it goes on growing until it is frozen and packed.
 	parcelShare = 4
+	// parcelBytes is about 130,000 producers' entries. Its partitions are frozen while two owners write, read and fold it.
+	parcelBytes = 3 << 20
 	// packsAhead bounds the rounds of PackAhead. The second has only what came during the first.
 	packsAhead = 2
 	// MovePackBytes is small, so that what a frozen cargo waits for is put side by side.
@@ -34,9 +35,10 @@ var ErrNotFrozen = errors.New("the move has not begun")
 // ErrNotPacking refuses a move because its pack would fail as the last did.
 var ErrNotPacking = fmt.Errorf("%w: the lane cannot pack", ErrNotFrozen)
 
-// PackAhead packs a cargo while it still takes appends, so that Release has little to pack while it is frozen.
+// PackAhead packs a cargo's first parcel while it still takes appends, so that Release has little to pack while it is frozen.
 // It does not trouble with leftBytes or less. It takes turns with Pack.
 func (c *Chores) PackAhead(ctx context.Context, cargo fold.Cargo, leftBytes int64) error {
+	c.inspect(func(s *fold.State) { cargo, _, _ = c.firstParcel(s, cargo) })
 	for range packsAhead {
 		s, unpacked := c.snapshotOf(cargo), int64(0)
 		for _, p := range s.partitions {
@@ -52,6 +54,10 @@ func (c *Chores) PackAhead(ctx context.Context, cargo fold.Cargo, leftBytes int6
 		}
 	}
 	return nil
+}
+
+func (c *Chores) firstParcel(s *fold.State, cargo fold.Cargo) (first, rest fold.Cargo, bytes int) {
+	return s.FirstParcel(cargo, min(parcelBytes, c.host.Bounds.ParcelRoom()/parcelShare))
 }
 
 func (c *Chores) snapshotOf(cargo fold.Cargo) snapshot {
@@ -72,7 +78,7 @@ func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo fold.Cargo
 	room := c.host.Bounds.ParcelRoom()
 	c.inspect(func(s *fold.State) {
 		unfinished, unpacked = s.Moves().Outgoing != nil, s.UnpackedBytes() > 0
-		cargo, rest, bytes = s.FirstParcel(cargo, room/parcelShare)
+		cargo, rest, bytes = c.firstParcel(s, cargo)
 	})
 	switch {
 	case unfinished:

@@ -380,3 +380,16 @@ func TestAtTheOldestWriteVersionEachNodeHasALane(t *testing.T) {
 	n.pass(time.Minute)
 	n.wantBusy(3, 3)
 }
+
+func TestAnOwnerThatIsLateUnderANewLoadAsksForAnotherLane(t *testing.T) {
+	n := newPaced(t, 4)
+	owner := n.owner(0)
+	for _, node := range n.nodes {
+		node.local.LaneLoad = DefaultLaneLoad
+	}
+	n.load, n.drags[owner] = DefaultLaneLoad/2, drag{crawls: true}
+	n.play(10 * time.Second)
+	if carried := owner.scale(0).carried; carried >= n.load {
+		t.Errorf("under a load of %d, it takes itself to carry %d", n.load, carried)
+	}
+}

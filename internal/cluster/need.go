@@ -18,10 +18,12 @@ import (
 const (
 	// strainedFor is how long appends must have waited, less the time for which they did not.
 	strainedFor = 2 * time.Second
-	// A node is taken to carry carriedPercent of the load that strained it, but half a lane's worth at least.
+	// A node is taken to carry carriedPercent of the load that strained it, but one smallest of a lane's worth at least.
 	// It remembers for strainMemory, or its lanes would merge and strain it again.
-	carriedPercent = 80
-	strainMemory   = 30 * time.Minute
+	carriedPercent, smallest = 80, 4
+	strainMemory             = 30 * time.Minute
+	// lateFor is longer than a slow node takes to give up its lanes, if the cluster can spare it.
+	lateFor = 10 * time.Second
 	// crowdedPercent of the room for producers is a lane's worth.
 	crowdedPercent = 75
 )
@@ -46,7 +48,7 @@ func (r *laneRecord) need() int64 { return cmp.Or(r.Need, r.Load) }
 // observeStrain takes a tick's news, after so much time awake. More lanes are no cure for a store that is slow for all.
 func (c *Core) observeStrain(awake time.Duration) {
 	s := &c.balance.strain
-	if !slices.ContainsFunc(c.local.Owned, func(l lane.Signs) bool { return l.Strained }) || c.storeIsSlow() {
+	if !c.strained() || c.storeIsSlow() {
 		s.lasted = max(0, s.lasted-awake)
 		return
 	}
@@ -58,10 +60,17 @@ func (c *Core) observeStrain(awake time.Duration) {
 		load += claim.Load
 	}
 	// A node that is strained by far less is not small but ill, which is for health.go.
-	if s.lasted = 0; load >= c.local.LaneLoad/4 {
+	if s.lasted = 0; load >= c.local.LaneLoad/smallest {
 		s.carried = load * carriedPercent / 100
 		s.learnt.mark(c.now)
 	}
+}
+
+// strained also holds for an owner that is short of processor, which holds nothing back and is only late: see slow.go.
+func (c *Core) strained() bool {
+	pace := &c.health.slowness
+	late := pace.late.itself && pace.behind.holds && (c.overloaded() || c.now-pace.behind.since >= lateFor)
+	return late || slices.ContainsFunc(c.local.Owned, func(l lane.Signs) bool { return l.Strained })
 }
 
 func (c *Core) storeIsSlow() bool {
@@ -75,7 +84,7 @@ func (c *Core) scale(id format.LaneID) scale {
 	}
 	s := scale{worth: c.local.LaneLoad, carried: c.local.LaneLoad}
 	if strain := c.balance.strain; strain.learnt.within(strainMemory, c.now) {
-		s.carried = min(max(strain.carried, (s.worth+1)/2), s.worth)
+		s.carried = min(max(strain.carried, s.worth/smallest, 1), s.worth)
 	}
 	for _, l := range c.local.Owned {
 		if l.Lane == id {

@@ -157,10 +157,7 @@ func (t *Ownership) release(cargo fold.Cargo) (released int, err error) {
 	if len(cargo.Partitions) > 0 {
 		later, cargo.Shards = cargo.Shards, nil
 	}
-	t.mu.Lock()
-	shedding := t.meter.Shedding(t.to, cargo)
-	t.mu.Unlock()
-	t.shared.Update(func(c *Core) { c.SetShedding(t.id, shedding) })
+	t.announce(t.to, cargo)
 	var frozenAt time.Duration
 	rest, err := t.lane.Send(t.to, cargo, func() {
 		frozenAt = t.shared.Now()
@@ -177,6 +174,13 @@ func (t *Ownership) release(cargo fold.Cargo) (released int, err error) {
 	t.shared.Logger.Info("partitions released", "lane", t.id, "to", t.to, "partitions", released, "shards", len(cargo.Shards)-len(rest.Shards),
 		"frozen", (t.shared.Now() - frozenAt).Round(time.Millisecond))
 	return released, nil
+}
+
+// announce tells the cluster what is going to another lane.
+func (t *Ownership) announce(to format.LaneID, cargo fold.Cargo) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.shared.Update(func(c *Core) { c.SetShedding(t.id, t.meter.Shedding(to, cargo)) })
 }
 
 // Receive does the destination's part of the moves that are due. One that fails holds up no other.
@@ -197,6 +201,11 @@ func (t *Ownership) Committed(c lane.Commit) {
 	t.shared.Offer(t.id, c.Head)
 	if release := c.Segment.Upkeep.Release; release != nil {
 		t.shared.SendRelease(release.To, c.Head) // ahead of the statement that makes it due
+		var parcel fold.Cargo                    // which may be only part of the cargo
+		for _, moved := range release.Parcel.Partitions {
+			parcel.Partitions = append(parcel.Partitions, moved.State.Partition)
+		}
+		t.announce(release.To, parcel)
 	}
 	if c.Holdings != nil {
 		t.hold(c.Holdings, len(c.Segment.Upkeep.Adoptions) > 0)
