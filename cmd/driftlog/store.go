@@ -29,7 +29,8 @@ func storeCommand() *cobra.Command {
 	config := localstore.Config{Latency: localstore.DefaultLatency}
 	var listen string
 	var inMemory bool
-	var parts []string
+	var parts, apartParts []string
+	var apart string
 	cmd := &cobra.Command{
 		Use:     "store",
 		Short:   "Run the local store, a stand-in for S3",
@@ -38,7 +39,7 @@ func storeCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if len(parts) > 0 {
-				return runStoreRouter(cmd, listen, parts)
+				return runStoreRouter(cmd, listen, parts, apart, apartParts)
 			}
 			if inMemory == (config.Dir != "") {
 				return errors.New("say where objects go: either --dir DIR or --in-memory")
@@ -52,6 +53,8 @@ func storeCommand() *cobra.Command {
 	flags.StringVar(&config.Dir, "dir", "", "keep objects in this directory")
 	flags.BoolVar(&inMemory, "in-memory", false, "keep objects in memory, for benchmarks")
 	flags.StringSliceVar(&parts, "parts", nil, "keep nothing, and spread keys over the stores at these endpoints")
+	flags.StringVar(&apart, "apart", "", "with --parts: send keys with this prefix to --apart-parts instead")
+	flags.StringSliceVar(&apartParts, "apart-parts", nil, "see --apart")
 	flags.Var(&config.Latency, "latency", "the time that a request takes")
 	flags.StringSliceVar(&config.Buckets, "bucket", []string{localstore.DefaultBucket}, "buckets that exist from the start")
 	flags.BoolVar(&config.StrictBuckets, "strict-buckets", false, "answer NoSuchBucket, rather than make a bucket on first use")
@@ -94,10 +97,15 @@ func runStore(cmd *cobra.Command, listen string, config localstore.Config) error
 	return errors.Join(server.Serve(cmd.Context(), listener), server.Close())
 }
 
-func runStoreRouter(cmd *cobra.Command, listen string, parts []string) error {
+func runStoreRouter(cmd *cobra.Command, listen string, parts []string, apart string, apartParts []string) error {
 	router, err := localstore.NewRouter(parts)
 	if err != nil {
 		return fmt.Errorf("--parts: %w", err)
+	}
+	if apart != "" {
+		if err := router.KeepApart(apart, apartParts); err != nil {
+			return fmt.Errorf("--apart-parts: %w", err)
+		}
 	}
 	listener, err := net.Listen("tcp", listen)
 	if err != nil {

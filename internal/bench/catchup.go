@@ -102,7 +102,11 @@ func (r *Report) printCatchUp(row func(name, format string, args ...any)) {
 		row("live due to read", sideBySide, q.DueToRead.P99, r.DueToRead.P99, q.DueToReadP99By, q.DueToRead.Max, r.DueToRead.Max)
 	}
 	for _, replay := range r.Replays {
-		row("late group", "caught up in %.1f s, at %.0f MB/s", replay.Seconds, replay.MegabytesPerSecond)
+		outcome := "caught up in"
+		if replay.Unfinished {
+			outcome = "WAS STILL BEHIND after"
+		}
+		row("late group", "%s %.1f s, at %.0f MB/s", outcome, replay.Seconds, replay.MegabytesPerSecond)
 	}
 	for _, lagger := range r.Laggers {
 		row(fmt.Sprintf("%.0f s behind", lagger.LagSeconds), "longest stall %.0f ms", lagger.LongestStallMillis)

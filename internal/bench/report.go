@@ -83,10 +83,12 @@ type Replay struct {
 	Seconds            float64 `json:"s"` // joining included
 	Megabytes          float64 `json:"mb"`
 	MegabytesPerSecond float64 `json:"mb_per_s"`
+	// Unfinished says that it was still behind when the run ended. What it had read by then is checked.
+	Unfinished bool `json:"unfinished,omitempty"`
 }
 
-func newReplay(seconds, megabytes float64) Replay {
-	return Replay{seconds, megabytes, ratio(megabytes, seconds)}
+func newReplay(seconds, megabytes float64, unfinished bool) Replay {
+	return Replay{seconds, megabytes, ratio(megabytes, seconds), unfinished}
 }
 
 // Cost is what the nodes used. Each figure per core-second or per GB is charged all their CPU.
@@ -164,7 +166,11 @@ func (r *run) fill(report *Report) {
 
 func (r *run) replays() (replays []Replay) {
 	for _, g := range r.lateGroups() {
-		replays = append(replays, newReplay(max(0, g.caughtUp-g.started).Seconds(), float64(g.replayed)*float64(r.EventBytes)/1e6))
+		until, events := g.caughtUp, g.replayed
+		if until == 0 {
+			until, events = r.now(), g.read.Load()
+		}
+		replays = append(replays, newReplay((until-g.started).Seconds(), float64(events)*float64(r.EventBytes)/1e6, g.caughtUp == 0))
 	}
 	return replays
 }

@@ -266,6 +266,10 @@ func (r *run) drain(ctx context.Context) error {
 		if waiting+unread == 0 && (r.Share.whole() || still > shareQuiet || r.onlyProduces()) || still > drainPatience {
 			return nil
 		}
+		if r.MaxDrain > 0 && r.now() > r.end()+r.MaxDrain {
+			r.logf("max_drain is over: %d appends unanswered, %d events unread", waiting, unread)
+			return nil
+		}
 		if r.now()-shownAt >= time.Second {
 			shownAt = r.now()
 			r.logf("draining: %d appends unanswered, %d events unread", waiting, unread)

@@ -125,7 +125,7 @@ func merge(outcomes []outcome) *Report {
 	}
 	joined.fill(report, w)
 	report.Cost = costOf(nodes, report, w)
-	auditOutcomes(&verdicts, outcomes, report.Failed)
+	auditOutcomes(&verdicts, outcomes, report)
 	report.Wrong = verdicts.wrong
 	return report
 }
@@ -147,19 +147,23 @@ func (r *Report) add(share *Report) {
 		r.Laggers[i] = Lagger{lagger.LagSeconds, max(r.Laggers[i].LongestStallMillis, lagger.LongestStallMillis)}
 	}
 	for i, replay := range share.Replays {
-		r.Replays[i] = newReplay(max(r.Replays[i].Seconds, replay.Seconds), r.Replays[i].Megabytes+replay.Megabytes)
+		r.Replays[i] = newReplay(max(r.Replays[i].Seconds, replay.Seconds), r.Replays[i].Megabytes+replay.Megabytes, r.Replays[i].Unfinished || replay.Unfinished)
 	}
 }
 
-func auditOutcomes(v *verdicts, outcomes []outcome, failed int64) {
-	w := outcomes[0].Workload
+func auditOutcomes(v *verdicts, outcomes []outcome, report *Report) {
+	w, failed := outcomes[0].Workload, report.Failed
+	unfinished := make([]bool, w.allGroups())
+	for i, replay := range report.Replays {
+		unfinished[w.Groups+i] = replay.Unfinished && w.MaxDrain > 0
+	}
 	var neverAcked int64
 	for partition := range int(w.Partitions) {
 		var shares []history
 		for _, o := range outcomes {
 			shares = append(shares, o.Histories[partition])
 		}
-		neverAcked += auditTallies(v, partition, w.allGroups(), shares)
+		neverAcked += auditTallies(v, partition, unfinished, shares)
 	}
 	if neverAcked > failed {
 		v.wrongf("%d events were read that were never acknowledged, but only %d appends failed", neverAcked, failed)

@@ -120,14 +120,15 @@ func (t *tally) histories() (all []history) {
 
 // auditTallies checks one partition over all shares. An append that failed may be in the log, and
 // its block's sums then cannot agree: it returns how many such events the groups read.
-func auditTallies(v *verdicts, partition, groups int, shares []history) (neverAcked int64) {
+// unfinished has an entry for each group, and excuses one that was cut short from the blocks that it had not finished.
+func auditTallies(v *verdicts, partition int, unfinished []bool, shares []history) (neverAcked int64) {
 	acks := map[int64]ackSum{}
 	for _, h := range shares {
 		for block, sum := range h.Acks {
 			acks[block] = ackSum{acks[block].Count + sum.Count, acks[block].Sum + sum.Sum}
 		}
 	}
-	for group := range groups {
+	for group := range unfinished {
 		var stretches []stretch
 		for _, h := range shares {
 			stretches = append(stretches, h.Reads[group]...)
@@ -136,6 +137,9 @@ func auditTallies(v *verdicts, partition, groups int, shares []history) (neverAc
 		var extra int64
 		for _, block := range slices.Sorted(maps.Keys(acks)) {
 			acked, read := acks[block], reads[block]
+			if unfinished[group] && read.Count < acked.Count && reads[block+1].Count == 0 {
+				continue
+			}
 			// What a skip left out has been reported with the skip. Any further shortfall has not.
 			if read.Count+skippedIn(block, skips) < acked.Count || read.Count == acked.Count && read.Sum != acked.Sum {
 				v.wrongf("partition %d: the %d events that group %d read from offset %d on are not the %d acknowledged there",

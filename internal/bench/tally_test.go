@@ -93,6 +93,6 @@ func audited(play func(shares)) WrongAnswers {
 	play(s)
 	w := Workload{Partitions: 1, Groups: 1}
 	v := newVerdicts(1)
-	auditOutcomes(&v, []outcome{{Workload: w, Histories: s[0].histories()}, {Histories: s[1].histories()}}, 0)
+	auditOutcomes(&v, []outcome{{Workload: w, Histories: s[0].histories()}, {Histories: s[1].histories()}}, &Report{})
 	return v.wrong
 }

@@ -38,6 +38,8 @@ type Workload struct {
 	Duration time.Duration `yaml:"duration"` // of the measured window, which follows the warm-up
 	// Ramp is how much of the warm-up's start the rate takes to climb, evenly, from nothing.
 	Ramp time.Duration `yaml:"ramp"`
+	// MaxDrain bounds the wait for the last acks and reads, after the load. With 0 it lasts while anything moves.
+	MaxDrain time.Duration `yaml:"max_drain"`
 	// Quiet is how much of the warm-up's end is timed apart, to compare the window with.
 	Quiet time.Duration `yaml:"quiet"`
 

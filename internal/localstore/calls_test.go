@@ -132,6 +132,16 @@ func TestListingsAreInKeyOrderAtAnyPageSize(t *testing.T) {
 		must(t, err)
 		listsInKeyOrder(t, startOn(t, Config{}, func(http.Handler) *httptest.Server { return httptest.NewServer(router) }))
 	})
+	t.Run("with a prefix apart", func(t *testing.T) {
+		apart := start(t, Config{})
+		router, err := NewRouter([]string{start(t, Config{}).web.URL})
+		must(t, err)
+		must(t, router.KeepApart("b/1", []string{apart.web.URL}))
+		listsInKeyOrder(t, startOn(t, Config{}, func(http.Handler) *httptest.Server { return httptest.NewServer(router) }))
+		if got := apart.list(&s3.ListObjectsV2Input{}); strings.Join(got, " ") != "b/1/x b/1/y" {
+			t.Errorf("%q are apart", got)
+		}
+	})
 }
 
 func listsInKeyOrder(t *testing.T, f *fixture) {
@@ -144,6 +154,7 @@ func listsInKeyOrder(t *testing.T, f *fixture) {
 		{"", "", "", "a b b. b/1/x b/1/y b/2 b0 c/1"},
 		{"", "/", "", "a b b. b/ b0 c/"},
 		{"b/", "/", "", "b/1/ b/2"},
+		{"b/1/", "", "", "b/1/x b/1/y"},
 		{"b", "", "b/1/x", "b/1/y b/2 b0"},
 		{"c", "", "a", "c/1"},
 		{"a", "", "b", ""},

@@ -34,35 +34,74 @@ const (
 // to every part and takes as long as the slowest. A listing is then no snapshot, as on S3: it has
 // each object that was there throughout. Counters are each part's own.
 type Router struct {
-	parts     []*url.URL
-	transport *http.Transport
-	proxy     *httputil.ReverseProxy
+	parts []*url.URL
+	// Keys that begin with apartPrefix live in apartParts instead.
+	apartPrefix string
+	apartParts  []*url.URL
+	transport   *http.Transport
+	proxy       *httputil.ReverseProxy
 }
 
 // NewRouter takes the parts' endpoints. Every router of a store must be given them in the same order.
 func NewRouter(endpoints []string) (*Router, error) {
 	r := &Router{transport: &http.Transport{MaxIdleConnsPerHost: maxIdleConnsPerPart, DisableCompression: true}}
-	for _, endpoint := range endpoints {
-		part, err := url.Parse(endpoint)
-		if err != nil || part.Scheme != "http" || part.Host == "" {
-			return nil, fmt.Errorf("%q is not an endpoint such as http://HOST:PORT", endpoint)
-		}
-		r.parts = append(r.parts, part)
-	}
-	if len(r.parts) == 0 {
-		return nil, errors.New("a router needs at least one part")
+	var err error
+	if r.parts, err = parseParts(endpoints); err != nil {
+		return nil, err
 	}
 	r.proxy = &httputil.ReverseProxy{
 		Transport:  r.transport,
 		BufferPool: &routerBuffers{},
 		ErrorLog:   log.New(io.Discard, "", 0),
 		Rewrite: func(p *httputil.ProxyRequest) {
-			p.SetURL(r.parts[xxhash.Sum64String(p.In.URL.Path)%uint64(len(r.parts))])
+			parts := r.parts
+			if _, key, _ := strings.Cut(p.In.URL.Path[1:], "/"); r.isApart(key) {
+				parts = r.apartParts
+			}
+			p.SetURL(parts[xxhash.Sum64String(p.In.URL.Path)%uint64(len(parts))])
 		},
 		// A 502 would be a kind of failure that no part has.
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { resetConnection(w) },
 	}
 	return r, nil
+}
+
+func parseParts(endpoints []string) (parts []*url.URL, _ error) {
+	for _, endpoint := range endpoints {
+		part, err := url.Parse(endpoint)
+		if err != nil || part.Scheme != "http" || part.Host == "" {
+			return nil, fmt.Errorf("%q is not an endpoint such as http://HOST:PORT", endpoint)
+		}
+		parts = append(parts, part)
+	}
+	if len(parts) == 0 {
+		return nil, errors.New("a router needs at least one part")
+	}
+	return parts, nil
+}
+
+// KeepApart gives the keys with a prefix parts of their own, which calls about other keys do not wait for.
+// It must be called before Serve.
+func (r *Router) KeepApart(prefix string, endpoints []string) (err error) {
+	r.apartPrefix = prefix
+	r.apartParts, err = parseParts(endpoints)
+	return err
+}
+
+func (r *Router) isApart(key string) bool {
+	return r.apartParts != nil && strings.HasPrefix(key, r.apartPrefix)
+}
+
+// partsFor are those that a call about many keys, or none, may concern.
+func (r *Router) partsFor(req *request, body []byte) []*url.URL {
+	switch prefix := req.query.Get("prefix"); {
+	case req.kind == List && r.isApart(prefix):
+		return r.apartParts
+	case req.kind == List && !strings.HasPrefix(r.apartPrefix, prefix),
+		req.query.Has("delete") && !bytes.Contains(body, []byte(r.apartPrefix)):
+		return r.parts
+	}
+	return slices.Concat(r.parts, r.apartParts)
 }
 
 // Serve serves listener until ctx ends.
@@ -81,7 +120,7 @@ func (r *Router) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 		r.proxy.ServeHTTP(w, in)
 		return
 	}
-	answers, err := r.askAll(in)
+	answers, err := r.askAll(req, in)
 	if err != nil {
 		resetConnection(w)
 	}
@@ -93,16 +132,17 @@ func (r *Router) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 }
 
 // askAll sends a request to every part. Deleting a key where it is not does no harm.
-func (r *Router) askAll(in *http.Request) ([]*answer, error) {
+func (r *Router) askAll(req *request, in *http.Request) ([]*answer, error) {
 	body, err := io.ReadAll(io.LimitReader(in.Body, maxDocumentBytes))
 	if err != nil {
 		return nil, err
 	}
 	query := in.URL.Query()
 	query.Del("encoding-type") // listings are joined in the order of the true keys
-	answers := make([]*answer, len(r.parts))
+	parts := r.partsFor(req, body)
+	answers := make([]*answer, len(parts))
 	asking, ctx := errgroup.WithContext(in.Context())
-	for i, part := range r.parts {
+	for i, part := range parts {
 		asking.Go(func() (err error) {
 			target := url.URL{Scheme: part.Scheme, Host: part.Host, Path: in.URL.Path, RawQuery: query.Encode()}
 			answers[i], err = r.ask(ctx, in, target, body)

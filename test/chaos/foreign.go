@@ -28,24 +28,8 @@ type foreignClient struct {
 }
 
 var foreignClients = map[string]foreignClient{
-	"java": {clients.Java, clients.Settings{
-		"request.timeout.ms":                     "1000",
-		"socket.connection.setup.timeout.ms":     "1000",
-		"socket.connection.setup.timeout.max.ms": "1000",
-		"retry.backoff.ms":                       "50",
-		"retry.backoff.max.ms":                   "200",
-		"reconnect.backoff.max.ms":               "500",
-	}, clients.Settings{"metadata.max.age.ms": fmt.Sprint(restlessAge.Milliseconds())}},
-	"librdkafka": {clients.Librdkafka, clients.Settings{
-		"linger.ms":                               "400",
-		"socket.timeout.ms":                       "1000",
-		"socket.connection.setup.timeout.ms":      "1000",
-		"topic.metadata.refresh.interval.ms":      "250",
-		"topic.metadata.refresh.fast.interval.ms": "50",
-		"retry.backoff.ms":                        "50",
-		"retry.backoff.max.ms":                    "200",
-		"reconnect.backoff.max.ms":                "500",
-	}, nil},
+	"java":       {clients.Java, clients.Java.Recommended, clients.Settings{"metadata.max.age.ms": fmt.Sprint(restlessAge.Milliseconds())}},
+	"librdkafka": {clients.Librdkafka, clients.Librdkafka.Recommended, nil},
 }
 
 func (c foreignClient) group() string { return history.SteadyPrefix + "-" + c.Name }

@@ -2,6 +2,7 @@
 // a test or a fault run can treat them alike. README.md has the contract, and drivers/ the programs.
 //
 // It works only inside a checkout of the repository, and fetches the clients into .cache/clients there.
+// Elsewhere, DRIFTLOG_CLIENTS must name a copy of that folder.
 package clients
 
 import (
@@ -26,6 +27,8 @@ type Client struct {
 	Cooperative Settings
 	// Static says that the driver takes "group.instance.id".
 	Static bool
+	// Recommended are the settings for a producer that docs/failover.md explains, if it has any.
+	Recommended Settings
 
 	folder  string                    // of its installation, which is also a target of drivers/Makefile
 	command func(dir string) []string // given that folder's path
@@ -40,6 +43,16 @@ var (
 		Name: "confluent-kafka", Idempotent: true, Codecs: allCodecs, Static: true,
 		Cooperative: Settings{"partition.assignment.strategy": "cooperative-sticky"},
 		folder:      "python", command: python("drive_confluent_kafka.py"),
+		Recommended: Settings{
+			"linger.ms":                               "400",
+			"socket.timeout.ms":                       "1000",
+			"socket.connection.setup.timeout.ms":      "1000",
+			"topic.metadata.refresh.interval.ms":      "250",
+			"topic.metadata.refresh.fast.interval.ms": "50",
+			"retry.backoff.ms":                        "50",
+			"retry.backoff.max.ms":                    "200",
+			"reconnect.backoff.max.ms":                "500",
+		},
 	}
 	FranzGo = Client{
 		Name: "franz-go", Idempotent: true, Codecs: allCodecs, Static: true, Cooperative: Settings{},
@@ -66,6 +79,14 @@ func java(version string) Client {
 		Name: "java-" + version, Idempotent: true, Codecs: allCodecs, Static: true,
 		Cooperative: Settings{"partition.assignment.strategy": "org.apache.kafka.clients.consumer.CooperativeStickyAssignor"},
 		folder:      "java-" + version, command: func(dir string) []string { return jvm(dir, "Driver") },
+		Recommended: Settings{
+			"request.timeout.ms":                     "1000",
+			"socket.connection.setup.timeout.ms":     "1000",
+			"socket.connection.setup.timeout.max.ms": "1000",
+			"retry.backoff.ms":                       "50",
+			"retry.backoff.max.ms":                   "200",
+			"reconnect.backoff.max.ms":               "500",
+		},
 	}
 }
 
@@ -109,6 +130,9 @@ var installations sync.Map
 
 // install brings a folder of .cache/clients up to date, and returns its path.
 func install(folder string) (string, error) {
+	if copied := os.Getenv("DRIFTLOG_CLIENTS"); copied != "" {
+		return filepath.Join(copied, folder), nil
+	}
 	once, _ := installations.LoadOrStore(folder, sync.OnceValues(func() (string, error) {
 		root, err := repositoryRoot()
 		if err != nil {

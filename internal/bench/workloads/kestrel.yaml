@@ -4,7 +4,7 @@ producers: 40000
 light: {producers: 39800, per_connection: 1}
 linger: 0s
 groups: 12
-members: 48
+members: 14
 watching_share: true
 probes: 50
 ramp: 60s
@@ -12,4 +12,4 @@ warmup: 90s
 duration: 10m
 max_r: 0s
 topic_config: {retention.ms: 3600000}
-cluster: {nodes: 56}
+cluster: {nodes: 76}
