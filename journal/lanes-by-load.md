@@ -19,7 +19,8 @@ come back. It counts if appends wait for packing or behind a full window, or if 
 It can at most quadruple a node's need, and is ignored while the store throttles or neighbours lag too: an owner then carries less
 because of the store, and more lanes would make more puts.
 
-**Up in seconds, down in minutes** (`demand.go`). A shortage must last 5 s, or 1 s if it is by half or lanes have just moved. A lane retires only if the
+**Up in seconds, down in minutes** (`demand.go`). A shortage must last 5 s, or 1 s if it is by half or lanes have just moved. A meter forgets faster after a surge, and
+nothing splits for 15 s after an outage of the store, whose backlog looks like one. A lane retires only if the
 highest total of the last two minutes would have fitted in the rest, with a quarter of a lane to spare, or 2.5% in a large cluster. A margin of 25% of the total
 would keep 20 lanes for Kestrel after one burst. Going by the peak, and not by how long a surplus has lasted, keeps a brief dip from emptying many lanes at once.
 

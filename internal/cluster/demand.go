@@ -21,6 +21,8 @@ const (
 	// or some have just moved.
 	splitAfter, splitSoon = 5 * time.Second, time.Second
 	direPercent           = 150
+	// catchUpTime is how long after an outage of the store the load is mostly its backlog.
+	catchUpTime = 15 * time.Second
 	// retireAfter is how long a peak is remembered, in so many steps. Bursts that are closer keep their lanes.
 	retireAfter, peakSteps = 2 * time.Minute, 12
 	// The lanes that stay must leave spare one sparePerLane of a lane, and one sparePerTotal of the peak.
@@ -37,6 +39,7 @@ func (c *Core) followsLoad() bool {
 // A demand is what a node remembers of the lanes' needs, and what it last made of them.
 type demand struct {
 	short, dire lasting
+	storeless   moment
 	// peaks has the highest total of each step, the newest last. The last began at peakBegan.
 	peaks     []int64
 	peakBegan time.Duration
@@ -84,9 +87,13 @@ func (c *Core) followLoad(shares []*share) {
 	d, u, worth := &c.balance.demand, c.usage(), c.local.LaneLoad
 	lanesFor := func(need int64) int { return int(max(1, (need+worth-1)/worth)) }
 	wanted := min(lanesFor(u.total), len(shares))
-	short := d.short.has(wanted > len(u.busy), c.now, splitAfter)
+	if c.storeless() {
+		d.storeless.mark(c.now)
+	}
+	lacking := wanted > len(u.busy) && !d.storeless.within(catchUpTime, c.now)
+	short := d.short.has(lacking, c.now, splitAfter)
 	pressing := 100*u.total > direPercent*worth*int64(len(u.busy)) || c.now < c.balance.movingUntil
-	dire := d.dire.has(wanted > len(u.busy) && pressing, c.now, splitSoon)
+	dire := d.dire.has(lacking && pressing, c.now, splitSoon)
 	if c.self.Condition != format.Ready {
 		d.peaks = nil // it may know nothing of the load, or the load may be waiting for the store
 	}

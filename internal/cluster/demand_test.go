@@ -316,6 +316,23 @@ func TestALoadNearALanesWorthOrInBurstsMovesNothing(t *testing.T) {
 	}
 }
 
+func TestTheBacklogOfAnOutageOpensNoLane(t *testing.T) {
+	n := newLoaded(t, 2, zipf(512))
+	n.total = 0.8
+	n.pass(30 * time.Second)
+	for _, phase := range []struct {
+		total   float64
+		silence time.Duration
+	}{{0, time.Second}, {1.6, 0}, {0.8, 0}, {0.8, 0}, {0.8, 0}, {0.8, 0}} {
+		for _, node := range n.nodes {
+			node.local.Store.Silence = phase.silence
+		}
+		n.total = phase.total
+		n.pass(7 * time.Second)
+	}
+	n.wantBusy(1, 1)
+}
+
 func TestAHugePartitionNeedsOneLane(t *testing.T) {
 	n := newLoaded(t, 6, []float64{0.9, 0.025, 0.025, 0.025, 0.025})
 	n.total = 5

@@ -20,6 +20,8 @@ const (
 	backlogTime = time.Second
 	// meterMemory is how much of the past each Roll keeps: about five seconds' worth.
 	meterMemory = 0.8
+	// After a surge, to more than a lane's worth and surgeFactor times the load, only surgeMemory of that is kept.
+	surgeFactor, surgeMemory = 2, 0.25
 	// batchCost is what handling one more batch costs, as bytes.
 	batchCost = 1 << 10
 	// idleLoad is counted for each partition, so that idle ones are spread too.
@@ -29,18 +31,17 @@ const (
 // A Meter measures the load of one lane's partitions, until the lane adopts others, of which it knows nothing.
 type Meter struct {
 	holdings        *format.Holdings
-	costs           map[format.Partition]float64
-	seconds         float64 // that the costs are for
 	began, rolledAt time.Duration
-	// loads are as of the last Roll.
-	loads map[format.Partition]int64
+	// costs are since the last Roll. loads are as of then, and count as much as so many seconds of costs.
+	costs, loads map[format.Partition]int64
+	seconds      float64
 	// scale is that of the last weighing, and extra each partition's part of what their loads fell short of its least.
 	scale scale
 	extra int64
 }
 
 func NewMeter(holdings *format.Holdings, now time.Duration) *Meter {
-	return &Meter{holdings: holdings, costs: map[format.Partition]float64{}, began: now, rolledAt: now}
+	return &Meter{holdings: holdings, costs: map[format.Partition]int64{}, began: now, rolledAt: now}
 }
 
 // Hold takes holdings that have gained only new partitions, if any.
@@ -49,28 +50,30 @@ func (m *Meter) Hold(holdings *format.Holdings) { m.holdings = holdings }
 // Add counts a committed segment.
 func (m *Meter) Add(segment *format.Segment) {
 	for _, run := range segment.Runs {
-		m.costs[run.Partition] += float64(int(run.Bytes) + batchCost*len(run.Sequences))
+		m.costs[run.Partition] += int64(int(run.Bytes) + batchCost*len(run.Sequences))
 	}
 }
 
 // Roll takes in what has been added, and lets the past fade.
 func (m *Meter) Roll(now time.Duration) {
-	if m.rolledAt-m.began < backlogTime {
-		m.rolledAt = now
-		clear(m.costs)
+	defer clear(m.costs)
+	elapsed, backlog := max(now-m.rolledAt, MeterInterval/2).Seconds(), m.rolledAt-m.began < backlogTime
+	if m.rolledAt = now; backlog {
 		return
 	}
-	m.seconds = meterMemory * (m.seconds + (now - m.rolledAt).Seconds())
-	m.rolledAt = now
-	costs := make(map[format.Partition]float64, len(m.holdings.Partitions))
-	m.loads = make(map[format.Partition]int64, len(m.holdings.Partitions))
-	for _, held := range m.holdings.Partitions {
-		if p := held.Partition; m.costs[p] > 0 {
-			costs[p] = meterMemory * m.costs[p]
-			m.loads[p] = int64(costs[p] / max(m.seconds, MeterInterval.Seconds()/2))
-		}
+	var cost int64
+	for _, c := range m.costs {
+		cost += c
 	}
-	m.costs = costs
+	if worth := m.scale.worth; worth > 0 && float64(cost)/elapsed > float64(max(worth, surgeFactor*m.Load())) {
+		m.seconds *= surgeMemory
+	}
+	loads := make(map[format.Partition]int64, len(m.holdings.Partitions))
+	for _, held := range m.holdings.Partitions {
+		p := held.Partition
+		loads[p] = int64((float64(m.loads[p])*m.seconds + float64(m.costs[p])) / (m.seconds + elapsed))
+	}
+	m.loads, m.seconds = loads, meterMemory*(m.seconds+elapsed)
 }
 
 // Steady reports whether the lane has been measured for long enough.
