@@ -8,8 +8,8 @@ members: 14
 watching_share: true
 probes: 50
 ramp: 60s
-warmup: 90s
+warmup: 2m
 duration: 10m
 max_r: 0s
 topic_config: {retention.ms: 3600000}
-cluster: {nodes: 76}
+cluster: {nodes: 78}
