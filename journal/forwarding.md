@@ -55,6 +55,9 @@ Most of that is system calls and waking goroutines, a thousand times a second. F
   had heard. The producer's next, sent to the owner itself, was called out of order.
 - **That a member which cannot reach its owner would leave the maps anyway,** because its feed would fail too. An owner that takes no new connections
   goes on feeding over an old one. The member now says so itself.
+- **That a late copy is harmless, since the owner recognises it.** In the simulator a member woke after 13 s and passed on what was in its sockets. The owner
+  searched its log for each batch, and the producer's live batches waited 8 s behind that. Before crews, the node that woke had refused them. Now a node
+  passes on nothing from before a pause of over a second, and a batch that the producer's entry can judge does not wait for a search.
 - **That a member could simply hang up when it is stopped,** having no lane to hand over. A client then dials it again, and backs off. So it first refuses
   appends for as long as they come, and a stock franz-go's longest ack is 0.2 to 0.3 s. A refusal's hint does not help: clients follow only a newer leader epoch.
   So one that has asked for Metadata within franz-go's 5 s still waits out the rest of them.

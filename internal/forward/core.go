@@ -12,8 +12,11 @@ import (
 const (
 	// TickInterval is how often a Core expects Tick.
 	TickInterval = 50 * time.Millisecond
-	// maxTick is the most that one tick counts for. A node that was paused has not seen others fall silent.
-	maxTick = 250 * time.Millisecond
+	// maxGap is the most that the time between two events counts for. A node that was paused has not seen others fall silent.
+	maxGap = 250 * time.Millisecond
+	// After longPause a node's clients may have gone on elsewhere. What it has of theirs, and what it reads from its
+	// sockets within backlogTime, is not passed on: the owner would have to search its log for each such batch.
+	longPause, backlogTime = time.Second, 500 * time.Millisecond
 	// holdFor is how long an append may wait to be sent. It is a little less than a request waits for its outcome.
 	holdFor = 3 * time.Second
 	// probeInterval is how often an owner that refuses a partition is tried again, while no other is named.
@@ -31,8 +34,8 @@ type Core struct {
 	// forwards is as the routes say. shared stays set once they have said so.
 	forwards, shared bool
 	returned         func(*Entry)
-	// now leaves out pauses. tickedAt is on the shell's clock.
-	now, tickedAt time.Duration
+	// now leaves out pauses. observedAt is on the shell's clock. Entries that arrived by staleBy are from before a long pause.
+	now, observedAt, staleBy time.Duration
 
 	// queues has those that are not empty, and byPartition finds them.
 	queues      []*queue
@@ -114,8 +117,8 @@ var (
 
 // NewCore takes the function that local lanes are to call, which must see to [Core.Returned].
 func NewCore(routes Routes, now time.Duration, returned func(*Entry)) *Core {
-	c := &Core{returned: returned, tickedAt: now, byPartition: map[format.Partition]*queue{}}
-	c.Follow(routes)
+	c := &Core{returned: returned, observedAt: now, staleBy: -1, byPartition: map[format.Partition]*queue{}}
+	c.Observe(routes, now)
 	return c
 }
 
@@ -136,16 +139,22 @@ func (c *Core) Append(a *lane.Append) {
 	c.dropIfEmpty(q)
 }
 
-// Follow takes newer routes.
-func (c *Core) Follow(routes Routes) {
+// Observe comes before each event. It takes the newest routes, and the time on any clock that does not go back.
+func (c *Core) Observe(routes Routes, now time.Duration) {
+	gap := now - c.observedAt
+	if c.now, c.observedAt = c.now+min(gap, maxGap), now; gap > longPause {
+		c.staleBy = c.now + backlogTime
+	}
+	if routes == c.routes {
+		return
+	}
 	c.routes, c.forwards, c.shared = routes, routes.Forwards(), c.shared || routes.Shared()
 	c.followPeers()
 	c.eachQueue(func(q *queue) { q.named = routes.Destination(q.partition) })
 }
 
-// Tick takes the time, on any clock that does not go back.
-func (c *Core) Tick(now time.Duration) {
-	c.now, c.tickedAt = c.now+min(now-c.tickedAt, maxTick), now
+// Tick does what has come due.
+func (c *Core) Tick() {
 	c.tickPeers()
 	c.eachQueue(func(q *queue) { c.refuseWaiting(q, c.now-holdFor) })
 }
@@ -170,10 +179,12 @@ func (c *Core) advance(q *queue) {
 			q.to, q.refused = q.named, false
 		}
 	}
-	if q.waiting == 0 {
-		return
+	if !q.named.Here {
+		c.refuseWaiting(q, c.staleBy)
 	}
 	switch {
+	case q.waiting == 0:
+		return
 	case q.named.Here:
 	case !c.forwards:
 		c.refuseWaiting(q, lane.Never)

@@ -144,13 +144,28 @@ func TestClientsAreSentAwayOnlyIfOthersReachTheOwner(t *testing.T) {
 	}
 }
 
-func TestAPauseOfItsOwnMakesANodeGiveUpNothing(t *testing.T) {
+func TestAPauseOfItsOwnMakesANodeGiveUpNoLink(t *testing.T) {
 	r := newRig(t, routes{owner: alice})
 	r.append(plain)
 	r.now += time.Minute
 	r.wait(TickInterval)
 	r.answer(alice, nil)
 	r.wantTold(nil)
+}
+
+func TestWhatANodeFindsAfterALongPauseGoesNoFurtherThanItsOwnLanes(t *testing.T) {
+	r := newRig(t, routes{owner: self})
+	r.append(idempotent)
+	r.now += 2 * longPause
+	r.follow(routes{owner: self})
+	r.append(idempotent)
+	r.wantAt(self, 0, 1)
+	r.wait(backlogTime + TickInterval)
+	r.append(idempotent)
+	r.follow(routes{owner: alice, leaderEpoch: 1})
+	r.answer(self, lane.ErrNotOwner, lane.ErrNotOwner, lane.ErrNotOwner)
+	r.wantAt(alice, 2)
+	r.wantTold(lane.ErrNotOwner, lane.ErrNotOwner, errUnanswered)
 }
 
 func TestALinkIsOpenedAheadAndClosedOnceItIsOfNoUse(t *testing.T) {

@@ -76,7 +76,7 @@ func (f *Forwarder) Run(ctx context.Context, routesChanged *lane.Signal) {
 	for stranded := false; ctx.Err() == nil; {
 		changed, was := routesChanged.Next(), stranded
 		f.step(func(c *Core) {
-			c.Tick(time.Since(f.began))
+			c.Tick()
 			stranded = c.Stranded()
 		})
 		if stranded != was {
@@ -109,9 +109,7 @@ func (f *Forwarder) Counts() Counts {
 // step gives the core one event under the newest routes, and carries out what follows from it.
 func (f *Forwarder) step(event func(*Core)) {
 	f.mu.Lock()
-	if routes := f.config.Routes(); routes != f.core.routes {
-		f.core.Follow(routes)
-	}
+	f.core.Observe(f.config.Routes(), time.Since(f.began))
 	event(f.core)
 	effects := &f.core.Effects
 	f.tendLinks(effects)

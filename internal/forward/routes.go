@@ -7,7 +7,7 @@ import (
 	"driftlog/internal/format"
 )
 
-// Routes are what a node knows of the cluster at one moment. They never change.
+// Routes are what a node knows of the cluster at one moment. They never change, and can be compared.
 type Routes interface {
 	Destination(format.Partition) Destination
 	// Forwards reports whether this node may hold appends, and pass them to others.

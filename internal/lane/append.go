@@ -98,14 +98,14 @@ func (o *Owner) cursor(p format.Partition) *cursor {
 
 // admit reports whether an idempotent batch is its producer's next. If not, it sees to the answer.
 func (o *Owner) admit(c *cursor, a *Append) bool {
-	if o.waitBehind(a) {
-		return false
-	}
 	sequence := producers.SequenceOf(a.Batch, c.end)
 	ahead, isAhead := c.producers[sequence.Producer]
 	last, inTable := &ahead.Producer, true
 	if !isAhead {
 		last = c.committed.Producers.Find(sequence.Producer)
+	}
+	if o.waitBehind(a, last, sequence) {
+		return false
 	}
 	var spill format.SpillRef
 	if last == nil {

@@ -29,8 +29,12 @@ func (o *Owner) recall(a *Append, spill format.SpillRef, before int64) {
 func (o *Owner) leaderEpochOf(p format.Partition) int32 { return o.State().LeaderEpoch(p) }
 
 // waitBehind reports whether an earlier append of the same producer waits, and then makes this one wait too.
-func (o *Owner) waitBehind(a *Append) bool {
+// One that the producer's entry can judge does not: what waits may be a copy that its client has long forgotten.
+func (o *Owner) waitBehind(a *Append, last *format.Producer, sequence format.Sequence) bool {
 	if len(o.recalling) == 0 {
+		return false
+	}
+	if verdict, _ := producers.Judge(last, sequence); last != nil && last.Epoch == sequence.Epoch && verdict != producers.OldRetry {
 		return false
 	}
 	producer := producerOf{a.Partition, a.Batch.ProducerID()}

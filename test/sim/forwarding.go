@@ -40,7 +40,6 @@ func drawTraffic(seed uint64) traffic {
 type forwarding struct {
 	core     *forward.Core
 	intake   *forward.Intake
-	routes   forward.ViewRoutes
 	stranded bool
 	// local are on their way into the node's lanes, by a step that submitting says is under way.
 	local      []forward.Local
@@ -88,13 +87,13 @@ func (s *way) deliver() {
 
 func (n *node) startForwarding() {
 	f := &n.forwarding
-	f.routes, f.intake = forward.ViewRoutes{View: n.view()}, forward.NewIntake(n.appendToLane)
-	f.core = forward.NewCore(f.routes, n.clock(), func(e *forward.Entry) { n.forward(func(c *forward.Core) { c.Returned(e) }) })
+	f.intake = forward.NewIntake(n.appendToLane)
+	f.core = forward.NewCore(forward.ViewRoutes{View: n.view()}, n.clock(), func(e *forward.Entry) { n.forward(func(c *forward.Core) { c.Returned(e) }) })
 	n.tickForwarding()
 }
 
 func (n *node) tickForwarding() {
-	n.forward(func(c *forward.Core) { c.Tick(n.clock()) })
+	n.forward((*forward.Core).Tick)
 	if f := &n.forwarding; f.stranded != f.core.Stranded() {
 		f.stranded = n.count(memberStranded, !f.stranded)
 		n.update(func(c *cluster.Core) { c.SetStranded(f.stranded) })
@@ -126,16 +125,13 @@ func (n *node) appendToLane(id format.LaneID, appends []*lane.Append) (owned boo
 // forward gives the core one event under the newest view, and carries out what follows from it.
 func (n *node) forward(event func(*forward.Core)) {
 	f := &n.forwarding
-	before := f.core.Counts
-	if f.routes.View != n.view() {
-		f.routes.View = n.view()
-		f.core.Follow(f.routes)
-	}
+	before, routes := f.core.Counts, forward.ViewRoutes{View: n.view()}
+	f.core.Observe(routes, n.clock())
 	event(f.core)
 	n.count(appendForwarded, f.core.Counts.Forwarded > before.Forwarded)
 	n.count(appendHeld, f.core.Counts.Held > before.Held)
 	n.count(appendResent, f.core.Counts.Resent > before.Resent)
-	n.count(appendNotForwarded, f.core.Counts.Refused > before.Refused && f.routes.Forwards())
+	n.count(appendNotForwarded, f.core.Counts.Refused > before.Refused && routes.Forwards())
 
 	effects := f.core.Effects
 	f.core.Effects, f.local = forward.Effects{}, append(f.local, effects.Local...)
