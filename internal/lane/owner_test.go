@@ -72,6 +72,19 @@ func TestABatchThatWasForwardedToAnEarlierLeaderEpochIsRefused(t *testing.T) {
 	s.wantOffset(current, 0)
 }
 
+func TestALateCopyOfAnOldBatchHoldsUpNoNewOne(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	const batches = 2 * format.RetryWindow
+	for sequence := range int32(batches) {
+		owner.commit(sequence)
+	}
+	late := owner.event(1)
+	s.wantOffset(owner.commit(batches), batches)
+	s.wantError(late, errUnanswered)
+	s.wantOffset(owner.finish(late), 1)
+}
+
 func TestAPutThatLandedUnheardIsOurs(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
