@@ -46,8 +46,8 @@ Most of that is system calls and waking goroutines, a thousand times a second. F
 |---|---|---|
 | the owner is killed | 0.71 to 0.92 s | none |
 | it is frozen | 1.31 to 1.59 s | none |
-| it is stopped | 0.32 to 0.44 s | none |
-| partitions move | 0.49 to 0.67 s | none |
+| it is stopped | 0.29 to 0.44 s | none |
+| partitions move | 0.49 to 0.86 s | none |
 
 ## Wrong guesses
 
@@ -59,7 +59,7 @@ Most of that is system calls and waking goroutines, a thousand times a second. F
   searched its log for each batch, and the producer's live batches waited 8 s behind that. Before crews, the node that woke had refused them. Now a node
   passes on nothing from before a pause of over a second, and a batch that the producer's entry can judge does not wait for a search.
 - **That a member could simply hang up when it is stopped,** having no lane to hand over. A client then dials it again, and backs off. So it first refuses
-  appends for as long as they come, and a stock franz-go's longest ack is 0.2 to 0.3 s. A refusal's hint does not help: clients follow only a newer leader epoch.
+  appends for as long as they come, and a stock franz-go's longest ack is 0.2 to 0.4 s. A refusal's hint does not help: clients follow only a newer leader epoch.
   So one that has asked for Metadata within franz-go's 5 s still waits out the rest of them.
 
 ## What is left

@@ -325,7 +325,7 @@ func TestAMemberThatIsStoppedSendsItsProducersAwayFirst(t *testing.T) {
 	if err := last.failure(); !errors.Is(err, kerr.NotLeaderForPartition) {
 		t.Errorf("a producer at the member was told: %v", err)
 	}
-	awaitAcks(100)
+	awaitAcks(600)
 
 	payments.mu.Lock()
 	var longest time.Duration
