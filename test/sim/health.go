@@ -170,9 +170,6 @@ func (n *node) names(other *node) bool {
 // busy says that clients have kept coming to the node, and still do, some of them for what it owns.
 func (n *node) busy() bool {
 	const busyFor = 3 * time.Second
-	if n.view().Self.Standing.Unvisited { // by an earlier cut, and about to notice that it is over
-		return false
-	}
 	return n.leads() && n.clock()-n.askedAt < time.Second/2 && n.clock()-n.laneVisitedAt < busyFor && n.askedAt-n.busySince > busyFor
 }
 
