@@ -18,8 +18,7 @@ const lurkStride = 4
 // answers, so it hears if a copy that has fallen behind still passes for the whole partition.
 type lurker struct {
 	mu sync.Mutex
-	// positions have the leader epoch at which the node named another owner. If the node has
-	// become the owner since, it refuses that epoch.
+	// positions have the leader epoch at which the node last named another owner.
 	positions map[int32]kmsg.FetchRequestTopicPartition
 }
 
@@ -28,13 +27,17 @@ func (s *session) lurk(ctx context.Context, t target, l *lurker) {
 	l.mu.Lock()
 	positions := maps.Clone(l.positions)
 	l.mu.Unlock()
+	// Nothing is promised of an owner's high watermark, and it may have frozen before it could say that it is one.
+	maps.DeleteFunc(positions, func(p int32, at kmsg.FetchRequestTopicPartition) bool {
+		return s.lastOwned(t.advertised, p).Load() > int64(at.CurrentLeaderEpoch)
+	})
 	fetch := fetchRequest(s.nameOf(history.Main), 0, 0)
 	fetch.Topics[0].Partitions = slices.Collect(maps.Values(positions))
 	about := history.Entry{Node: t.name, Topic: history.Main, Asked: s.Now()}
 	_ = s.exchange(ctx, t.direct, func(response kmsg.Response) { // no answer is never a stale one
 		fetched, isFetch := response.(*kmsg.FetchResponse)
 		if !isFetch {
-			routes, _ := routesIn(response)
+			routes, _ := s.routesIn(response)
 			l.follow(s, routes, t.advertised)
 			return
 		}

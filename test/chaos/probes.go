@@ -185,7 +185,7 @@ func (s *session) knock(ctx context.Context, t target, partitions []int32) []ack
 			if !answered {
 				answered, acks = true, s.recordKnock(about, response, sent)
 				answer <- acks
-			} else if routes, err := routesIn(response); err == nil {
+			} else if routes, err := s.routesIn(response); err == nil {
 				s.recordOwners(about, acks, routes, sent)
 			}
 		}, request, metadataRequest(s.nameOf(history.Main)))

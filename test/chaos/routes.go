@@ -29,12 +29,12 @@ func (r route) byMember() bool { return r.leader != "" && r.leader != r.owner }
 
 // routes asks one node for a client's map of a topic.
 func (s *session) routes(ctx context.Context, client, address, topic string) (routes []route, err error) {
-	unanswered := s.exchangeAs(ctx, client, address, func(response kmsg.Response) { routes, err = routesIn(response) }, metadataRequest(s.nameOf(topic)))
+	unanswered := s.exchangeAs(ctx, client, address, func(response kmsg.Response) { routes, err = s.routesIn(response) }, metadataRequest(s.nameOf(topic)))
 	return routes, errors.Join(unanswered, err)
 }
 
 // routesIn relies on a partition's first replica being its owner.
-func routesIn(answer kmsg.Response) ([]route, error) {
+func (s *session) routesIn(answer kmsg.Response) ([]route, error) {
 	response := answer.(*kmsg.MetadataResponse)
 	if len(response.Topics) != 1 {
 		return nil, errors.New("metadata about other topics")
@@ -50,7 +50,21 @@ func routesIn(answer kmsg.Response) ([]route, error) {
 			routes[p.Partition].owner = addresses[p.Replicas[0]]
 		}
 	}
+	for p, r := range routes {
+		if *response.Topics[0].Topic == s.nameOf(history.Main) {
+			s.lastOwned(r.owner, int32(p)).raise(int64(r.epoch))
+		}
+	}
 	return routes, kerr.ErrorForCode(response.Topics[0].ErrorCode)
+}
+
+// lastOwned is the highest leader epoch at which any node has said that an address owns a partition of the main topic.
+func (s *session) lastOwned(address string, partition int32) *highest {
+	epochs, known := s.owned.Load(address)
+	if !known {
+		epochs, _ = s.owned.LoadOrStore(address, new([mainPartitions]highest))
+	}
+	return &epochs.(*[mainPartitions]highest)[partition]
 }
 
 // sampleMaps asks one node for several new clients' maps of the main topic.

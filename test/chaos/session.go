@@ -71,6 +71,8 @@ type session struct {
 	sightings [mainPartitions]atomic.Pointer[kgo.Record]
 	// ends has, for the same, the offset after the last that was acknowledged.
 	ends [mainPartitions]highest
+	// owned is for lastOwned.
+	owned sync.Map
 	// probes are waited for before the history is closed.
 	probes sync.WaitGroup
 }
