@@ -75,11 +75,7 @@ func (r *rig) breakThings(ctx context.Context, plan Plan, duration time.Duration
 	main := &dealer{random: r.random(scheduleStream), deck: plan.deck(episodes)}
 	crews := &dealer{random: r.random(crewStream), deck: plan.deck(crewEpisodes)}
 	first, remainder := openingOf(main.deck)
-	surgeAt := crews.random.IntN(len(first))
-	for i, e := range shuffled(main.random, first) {
-		if i == surgeAt {
-			s.surge()
-		}
+	for _, e := range shuffled(main.random, first) {
 		playOne(main.random, e, func(t *turn, e episode) { e.play(t) })
 	}
 	main.hand, main.next = cutDeck(remainder)

@@ -9,7 +9,7 @@
 // driftlog-chaos/ is the command, and run.go has the ways in.
 // schedule.go and faults_crew.go list every episode of trouble, and deal.go puts them in order.
 //
-//	the load     session.go and load.go; consumers.go, churn.go, strays.go and foreign.go are more of its clients
+//	the load     session.go, load.go and tide.go; consumers.go, churn.go, strays.go and foreign.go are more of its clients
 //	its record   event.go makes events, and tap.go overhears connections
 //	questions    probes.go, copies.go and watch.go during a run, audit.go after it; wire.go asks one node
 //	             directly, and routes.go tells an owner from the node that a client is sent to

@@ -17,8 +17,6 @@ import (
 const (
 	// queueLead is long enough for appends to pile up behind a link, and too short for anyone to give it up.
 	queueLead = 150 * time.Millisecond
-	// surgeLength outlasts the time in which lanes follow the load.
-	surgeLength = 35 * time.Second
 	// pastStale is long enough to see that a member without its owner stops serving.
 	pastStale = history.ReadableBound + 1500*time.Millisecond
 	// slowLinkBytesPerSecond is less than a member needs for its copy.
@@ -34,6 +32,7 @@ var crewEpisodes = []episode{
 	{"break a member's links in mid-stream", 3, (*turn).breakLinks},
 	{"freeze a member with appends in its queues", 2, (*turn).freezeWithQueues},
 	{"owner and standby fail together", 2, (*turn).failWithStandby},
+	{"a node fails as lanes split", 2, (*turn).failInMove},
 	{"a member is unwell", 4, (*turn).troubleMember},
 	{"a member's long cut from clients", 1, func(t *turn) {
 		t.crew()
@@ -210,16 +209,10 @@ func (t *turn) troubleMember() {
 	})(m)
 }
 
-// surge adds a batch for every partition to each of the load's rounds, through later episodes. That is
-// worth several of the rig's lanes, so they open, and merge again once it is over.
-func (s *session) surge() { s.surging.raise(int64(s.Now() + surgeLength)) }
-
-func (s *session) produceSurges(writing context.Context) {
-	for sleep(writing, retryPause) {
-		if left := time.Duration(s.surging.Load()) - s.Now(); left > 0 {
-			ctx, cancel := context.WithTimeout(writing, left)
-			s.producePlainly(ctx, anyBroker(s.healthyTargets()), func() []int32 { return upTo(mainPartitions) })
-			cancel()
-		}
-	}
+// failInMove fails an owner, or a node that may be about to become one, at about the time that lanes split.
+func (t *turn) failInMove() {
+	t.surge()
+	sleep(t.ctx, between(t.random, movesBegin/2, movesBegin))
+	owner := t.owner()
+	t.endure(t.failTogether([]*member{oneOf(t.random, owner, t.another(owner))}))
 }

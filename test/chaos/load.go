@@ -117,7 +117,7 @@ func (s *session) startWriters(p *phases, rate float64) {
 		s.produce(p.writing, p.life, producer{history.Main, mainPartitions, rate * restlessShare, dialDirectly}, restlessly)
 	})
 	s.startStrays(p)
-	p.writers.Go(func() { s.produceSurges(p.writing) })
+	p.writers.Go(func() { s.tide(p.writing) })
 	p.writers.Go(func() { s.watchShape(p.writing) })
 	p.writers.Go(func() { s.churn(p.writing) })
 	p.writers.Go(func() { s.probe(p.writing) })

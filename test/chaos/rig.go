@@ -19,12 +19,6 @@ import (
 
 const ownerPatience = 3 * time.Second
 
-// LaneLoad is about what the default load comes to, so that a run has one lane at some times and several at others.
-const LaneLoad = 1 << 20
-
-// retireAfter lets lanes merge between faults. A node must have been well for so long, and none is for the usual minutes.
-const retireAfter = 10 * time.Second
-
 // A Cluster says what a rig runs.
 type Cluster struct {
 	Binary string // the driftlog program to test

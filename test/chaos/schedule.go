@@ -31,7 +31,7 @@ const (
 	// struckEvents is how many of a writer's last acks are then read by way of every healthy node.
 	struckEvents = 2
 	// crewShare is how many episodes are followed by one of the crews'.
-	crewShare = 0.4
+	crewShare = 0.3
 	// These are streams of draws that no producer has.
 	scheduleStream, crewStream = 1 << 40, 1 << 41
 )

@@ -189,7 +189,10 @@ func (s *session) createTopics(ctx context.Context) error {
 		label      string
 		partitions int32
 		settings   map[string]*string
-	}{{history.Main, mainPartitions, nil}, {history.Brief, briefPartitions, brief}, {floodTopic, 1, brief}, {mortalTopic, mortalPartitions, nil}} {
+	}{
+		{history.Main, mainPartitions, nil}, {history.Brief, briefPartitions, brief}, {floodTopic, 1, brief},
+		{mortalTopic, mortalPartitions, nil}, {ballastTopic, ballastPartitions, brief},
+	} {
 		_, err := admin.CreateTopic(ctx, topic.partitions, -1, topic.settings, s.nameOf(topic.label))
 		if errors.Is(err, kerr.TopicAlreadyExists) {
 			return fmt.Errorf("this cluster has the topics of %s already: choose another --seed", s.Began.Text)
