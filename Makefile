@@ -162,7 +162,7 @@ bench-store: ## Measure the store client: CPU, outages, twins and priorities (ab
 CHAOS_FLAGS ?= --clients java,librdkafka
 
 .PHONY: chaos
-chaos: build-chaos ## Break a cluster for ten minutes and check every promise (needs Linux, Java 17, Maven, Python)
+chaos: build-chaos ## Break a cluster for a quarter of an hour and check every promise (needs Linux, Java 17, Maven, Python)
 	rm -rf .cache/chaos
 	./driftlog-chaos --dir .cache/chaos $(CHAOS_FLAGS)
 

@@ -54,8 +54,12 @@ The refused partition costs librdkafka its 500 ms back-off. These lost on a read
 | An unknown preferred replica. | The same back-off, and a line in its log. |
 | Close the connection. | It would look again, but requests in flight fail, and with TLS every consumer shakes hands at once. |
 
-A node that left, or whose connection to this one closed, causes no nudge, since its clients saw the same. In a large cluster, a node
+A node that left, or whose connection to this one closed, causes no nudge for Java or librdkafka, since its clients saw the same. In a large cluster, a node
 with no link to a killed one cannot tell, and nudges. None does so more than once in 5 s. A fetch pays one atomic load for each partition.
+
+**A nudge when a node departs.** Kills and stops first caused no nudge, since clients see those for themselves. But a franz-go member of the consumer protocol (KIP-848) forgets a dead coordinator
+only when a commit fails there, or when Metadata leaves that node out. One that committed nothing, and read from another node, kept dialling its stopped coordinator ([seed 2004](release-check.md#what-failed)).
+So franz-go is also nudged when a node is killed or leaves. Such a member had no heartbeat for 45 s before, and for 2.2 to 2.5 s after (`TestAnIdleMemberFindsItsNextCoordinator`).
 
 **What is left.** A consumer that reads only from the frozen node has no fetch to refuse. By its source, librdkafka before 2.10 keeps its coordinator.
 

@@ -100,19 +100,21 @@ func upTo(count int) (numbers []int32) {
 }
 
 // watchShape records how many owners there are, and the largest crew that one client is told of.
+// It waits for two clients to be told of the same owners, since each member stands in for one that is missing.
 func (s *session) watchShape(ctx context.Context) {
-	for sleep(ctx, shapeInterval) {
-		s.goProbe(func(ctx context.Context) {
-			routes, _ := s.routes(ctx, newProbeID(), anyBroker(s.healthyTargets()), history.Main)
-			crews := crewsIn(routes)
-			e := history.Entry{Kind: history.Shaped, Value: int64(len(crews))}
-			for _, members := range crews {
-				e.Members = max(e.Members, len(members))
-			}
-			if len(crews) > 0 {
-				s.Record(e)
-			}
-		})
+	for before := []route(nil); sleep(ctx, shapeInterval); {
+		asking, cancel := context.WithTimeout(ctx, shapeInterval)
+		routes, _ := s.routes(asking, newProbeID(), anyBroker(s.healthyTargets()), history.Main)
+		cancel()
+		crews := crewsIn(routes)
+		e := history.Entry{Kind: history.Shaped, Value: int64(len(crews))}
+		for _, members := range crews {
+			e.Members = max(e.Members, len(members))
+		}
+		if len(crews) > 0 && slices.EqualFunc(before, routes, func(a, b route) bool { return a.owner == b.owner }) {
+			s.Record(e)
+		}
+		before = routes
 	}
 }
 

@@ -186,15 +186,19 @@ func (s *session) wander(p *phases) {
 	}
 }
 
-func (w *wanderer) register() error {
-	ctx, cancel := context.WithTimeout(w.life, wanderPatience)
+func (w *wanderer) register() (err error) {
+	w.next, err = w.newProducer(w.life, anyBroker(w.targets()))
+	return err
+}
+
+func (s *session) newProducer(ctx context.Context, address string) (producerStamp, error) {
+	ctx, cancel := context.WithTimeout(ctx, wanderPatience)
 	defer cancel()
-	response, err := ask[*kmsg.InitProducerIDResponse](ctx, w.session, anyBroker(w.targets()), &kmsg.InitProducerIDRequest{Version: 2})
+	response, err := ask[*kmsg.InitProducerIDResponse](ctx, s, address, &kmsg.InitProducerIDRequest{Version: 2})
 	if err != nil {
-		return err
+		return producerStamp{}, err
 	}
-	w.next = producerStamp{id: response.ProducerID, epoch: response.ProducerEpoch}
-	return kerr.ErrorForCode(response.ErrorCode)
+	return producerStamp{id: response.ProducerID, epoch: response.ProducerEpoch}, kerr.ErrorForCode(response.ErrorCode)
 }
 
 func (w *wanderer) newParcel() *parcel {

@@ -34,31 +34,53 @@ func (s *session) surge() { s.surging.raise(int64(s.Now() + surgeLength)) }
 
 // tide begins low, and is high before the opening is over.
 func (s *session) tide(ctx context.Context) {
-	random := s.random(tideStream)
+	random, b := s.random(tideStream), &ballast{session: s}
 	for levels := []int{lowTide, highTide}; ctx.Err() == nil; levels = []int{halfTide, lowTide, lowTide, oneOf(random, halfTide, highTide), highTide} {
 		for _, level := range levels {
 			for ends := s.Now() + between(random, shortestTide, longestTide); s.Now() < ends && sleep(ctx, ballastInterval); {
 				if time.Duration(s.surging.Load()) > s.Now() {
-					s.sendBallast(highTide)
+					b.send(ctx, highTide)
 				} else {
-					s.sendBallast(level)
+					b.send(ctx, level)
 				}
 			}
 		}
 	}
 }
 
-func (s *session) sendBallast(requests int) {
-	if requests == 0 || s.idle.Load() {
+// A ballast is idempotent, since such a batch counts for a KiB however small it is. It never retries:
+// at any trouble it starts afresh, as a new producer at another node.
+type ballast struct {
+	*session
+	line *line
+	next producerStamp
+}
+
+func (b *ballast) send(ctx context.Context, requests int) {
+	if requests == 0 || b.idle.Load() || (b.line == nil || b.line.life.Err() != nil) && b.start(ctx) != nil {
 		return
 	}
-	topic, batch := kmsg.ProduceRequestTopic{Topic: s.nameOf(ballastTopic)}, batchOf(&kgo.Record{Timestamp: time.Now()})
-	for _, p := range upTo(ballastPartitions) {
-		topic.Partitions = append(topic.Partitions, kmsg.ProduceRequestTopicPartition{Partition: p, Records: batch})
+	l := b.line
+	for range requests {
+		request, batch := b.produceRequest(wanderPatience), b.next.batchOf(&kgo.Record{Timestamp: time.Now()})
+		b.next.sequence++
+		topic := &request.Topics[0]
+		for _, p := range upTo(ballastPartitions) {
+			topic.Topic, topic.Partitions = b.nameOf(ballastTopic), append(topic.Partitions, kmsg.ProduceRequestTopicPartition{Partition: p, Records: batch})
+		}
+		overdue := time.AfterFunc(wanderPatience, l.hangUp)
+		l.send(request, func(response kmsg.Response) {
+			if overdue.Stop(); slices.ContainsFunc(appended(response), func(p kmsg.ProduceResponseTopicPartition) bool { return p.ErrorCode != 0 }) {
+				l.hangUp()
+			}
+		})
 	}
-	request := s.produceRequest(probePatience)
-	request.Topics[0] = topic
-	s.goProbe(func(ctx context.Context) {
-		_ = s.exchange(ctx, anyBroker(s.healthyTargets()), func(kmsg.Response) {}, slices.Repeat([]kmsg.Request{request}, requests)...) // only its weight matters
-	})
+}
+
+func (b *ballast) start(ctx context.Context) (err error) {
+	address := anyBroker(b.healthyTargets())
+	if b.next, err = b.newProducer(ctx, address); err == nil {
+		b.line, err = b.openLine(ctx, newProbeID(), address)
+	}
+	return err
 }

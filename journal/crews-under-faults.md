@@ -1,0 +1,3 @@
+# Crews under faults
+
+## librdkafka and two faults in a row
