@@ -1,6 +1,6 @@
 // Package batch reads Kafka's record batches (magic 2), which Driftlog stores and serves as
-// the client sent them. Only the base offset and the leader epoch are ever changed, and the
-// batch's own checksum covers neither.
+// the client sent them. Only the base offset and the leader epoch are changed, and the batch's
+// own checksum covers neither. A topic may ask for more: see rewrite.go and deflate.go.
 //
 //	0            8        12             16      17    21           23
 //	| base offset | length | leader epoch | magic | CRC | attributes | last offset delta |

@@ -108,6 +108,8 @@ type inflater struct {
 func (in *inflater) open(codec Codec, data []byte) (_ io.Reader, err error) {
 	in.compressed.Reset(data)
 	switch codec {
+	case Uncompressed:
+		return &in.compressed, nil
 	case Gzip:
 		return &in.gzip, in.gzip.Reset(&in.compressed)
 	case Snappy:

@@ -34,7 +34,7 @@ func Previews(previews []Preview, data []byte, from int64, maxEvents int, maxByt
 				if offset < from {
 					r.skip(r.varint(), math.MaxInt64)
 				} else if p := r.preview(maxBytes); r.err == nil {
-					p.Offset, p.Timestamp = offset, p.Timestamp+b.firstTimestamp()
+					p.Offset, p.Timestamp = offset, b.timestampOf(p.Timestamp)
 					previews = append(previews, p)
 				}
 			}

@@ -30,7 +30,7 @@ func (r *recordReader) walk(b Batch, visit visitor) error {
 		if r.err != nil {
 			return r.err
 		}
-		if !visit(index, b.firstTimestamp()+timestampDelta) {
+		if !visit(index, b.timestampOf(timestampDelta)) {
 			return nil
 		}
 	}

@@ -39,9 +39,11 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Codec is how the batch's records are compressed.
 func (b Batch) Codec() Codec { return Codec(b.attributes() & codecMask) }
 
-func (b Batch) attributes() uint16    { return binary.BigEndian.Uint16(b[attributesAt:]) }
-func (b Batch) firstTimestamp() int64 { return int64(binary.BigEndian.Uint64(b[firstTimestampAt:])) }
-func (b Batch) checksum() uint32      { return crc32.Checksum(b[attributesAt:], castagnoli) }
+// FirstTimestamp is always the producer's.
+func (b Batch) FirstTimestamp() int64 { return int64(binary.BigEndian.Uint64(b[firstTimestampAt:])) }
+
+func (b Batch) attributes() uint16 { return binary.BigEndian.Uint16(b[attributesAt:]) }
+func (b Batch) checksum() uint32   { return crc32.Checksum(b[attributesAt:], castagnoli) }
 
 // Validate checks that data is exactly one batch that every consumer can read, and that its
 // records take exactly the offsets that its header claims. It never waits unless the batch is
@@ -63,6 +65,8 @@ func Validate(data []byte, maxBytes int) (Batch, error) {
 		return nil, fmt.Errorf("%w: %d > %d", ErrTooLarge, len(b), maxBytes)
 	case b.checksum() != binary.BigEndian.Uint32(b[checksumAt:]):
 		return nil, fmt.Errorf("%w: wrong checksum", ErrCorrupt)
+	case b.LogAppendTime():
+		return nil, fmt.Errorf("%w: a producer may not set LogAppendTime", ErrInvalid)
 	}
 	if err := b.validateHeader(); err != nil {
 		return nil, err
@@ -76,8 +80,7 @@ func Validate(data []byte, maxBytes int) (Batch, error) {
 		return nil, err
 	}
 	if newest != b.MaxTimestamp() {
-		binary.BigEndian.PutUint64(b[maxTimestampAt:], uint64(newest))
-		binary.BigEndian.PutUint32(b[checksumAt:], b.checksum())
+		b.SetMaxTimestamp(newest)
 	}
 	return b, nil
 }
@@ -92,8 +95,6 @@ func (b Batch) validateHeader() error {
 	switch {
 	case b.attributes()&(transactionalFlag|controlFlag) != 0:
 		return ErrTransactional
-	case b.attributes()&logAppendTimeFlag != 0:
-		return fmt.Errorf("%w: a producer may not set LogAppendTime", ErrInvalid)
 	case b.Count() < 1 || lastDelta != b.Count()-1:
 		return fmt.Errorf("%w: %d records, with a last offset delta of %d", ErrInvalid, b.Count(), lastDelta)
 	case b.ProducerID() < -1 || b.Idempotent() && (b.ProducerEpoch() < 0 || b.BaseSequence() < 0):

@@ -99,7 +99,7 @@ func (c *Catalog) WriteCheckpoint(ctx context.Context) error {
 func (s *Snapshot) Checkpoint() *format.CatalogCheckpoint {
 	c := &format.CatalogCheckpoint{
 		Slots: s.slots, Lanes: s.lanes, Shards: s.shards, LastTopic: s.lastID, PartitionsMade: int64(s.placed),
-		DeletedBy: s.deletedBy[:], Access: s.Policy().AsChange(), Version: s.version,
+		DeletedBy: s.deletedBy[:], Access: s.Policy().AsChange(), Version: s.version, Overrides: s.overrides,
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.byID)) {
 		t := s.byID[id]
@@ -115,7 +115,9 @@ func restore(object []byte) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	all := &format.CatalogSlot{Lanes: c.Lanes, Shards: c.Shards, Changes: []format.CatalogChange{{Action: format.ChangeAccess, Access: c.Access}}}
+	all := &format.CatalogSlot{Lanes: c.Lanes, Shards: c.Shards, Changes: []format.CatalogChange{
+		{Action: format.ChangeAccess, Access: c.Access}, {Action: format.ConfigureCluster, Overrides: c.Overrides},
+	}}
 	for _, t := range c.Topics {
 		if len(t.MadeIn) != len(t.Lanes) {
 			return nil, format.Damaged("does not say when each partition of topic %d was made", t.ID)

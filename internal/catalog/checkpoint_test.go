@@ -42,6 +42,7 @@ func furnish(t testing.TB, c *Catalog) {
 	for _, plan := range []Plan{
 		create("payments", 2, 0), create("refunds", 3, 0), Grow(1, 4), Delete(2),
 		Configure(1, func(overrides map[string]string) { overrides["retention.ms"] = "10000" }),
+		setForCluster("num.partitions", "3"),
 		func(*Snapshot, []format.LaneID) (format.CatalogChange, error) {
 			return format.CatalogChange{Action: format.ChangeAccess, Access: access}, nil
 		},

@@ -40,6 +40,9 @@ var legalName = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
 // IsLegalName reports whether a topic could have this name.
 func IsLegalName(name string) bool { return legalName.MatchString(name) && name != "." && name != ".." }
 
+// DefaultPartitions stands for the number in the cluster's settings.
+const DefaultPartitions = -1
+
 // Create plans a new topic. placedSlots says how much of the catalog each of the first so many
 // lanes has committed. Only the plan can ask, because the caller's catalog may lack some lanes.
 func Create(name string, uuid [16]byte, partitions int32, overrides map[string]string, placedSlots func(lanes int) int64) Plan {
@@ -56,7 +59,11 @@ func Create(name string, uuid [16]byte, partitions int32, overrides map[string]s
 		if err := s.admitOverrides(nil, overrides); err != nil {
 			return change, err
 		}
-		if err := s.spread(&change, partitions, lanes); err != nil {
+		total := partitions
+		if total == DefaultPartitions {
+			total = s.ClusterSettings().Partitions
+		}
+		if err := s.spread(&change, total, lanes); err != nil {
 			return change, err
 		}
 		if deletedBy := s.deletedBy[format.NameClass(name)]; deletedBy > 0 && deletedBy > placedSlots(s.Lanes()) {
@@ -88,7 +95,10 @@ func (s *Snapshot) admitOverrides(old, overrides map[string]string) error {
 	if growth := bytesOf(overrides) - bytesOf(old); growth > 0 && s.overridesBytes+growth > maxOverridesBytes {
 		return fmt.Errorf("%w: the settings of all topics together may have %d bytes", ErrBadSetting, maxOverridesBytes)
 	}
-	_, err := ParseSettings(overrides)
+	settings, err := ParseSettings(overrides)
+	if err == nil && settings.RewritesBatches() {
+		return s.WriteVersion().Require(format.RewrittenBatches)
+	}
 	return err
 }
 

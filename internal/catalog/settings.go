@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"time"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/format"
 )
 
@@ -15,6 +17,19 @@ type Settings struct {
 	RetentionMillis int64 // Unlimited keeps events forever
 	RetentionBytes  int64 // for each partition, or Unlimited
 	MaxBatchBytes   int
+	// LogAppendTime gives events the time of their append, in place of their producer's.
+	LogAppendTime bool
+	// Recompress stores every batch in Codec, whatever its producer used.
+	Recompress bool
+	Codec      batch.Codec
+}
+
+// RewritesBatches reports whether a batch may be stored otherwise than it was sent.
+func (s Settings) RewritesBatches() bool { return s.LogAppendTime || s.Recompress }
+
+// codecs has the values of compression.type, but for "producer".
+var codecs = map[string]batch.Codec{
+	"uncompressed": batch.Uncompressed, "gzip": batch.Gzip, "snappy": batch.Snappy, "lz4": batch.LZ4, "zstd": batch.Zstd,
 }
 
 // Unlimited switches a retention setting off.
@@ -23,22 +38,38 @@ const Unlimited = -1
 // MaxBatchBytes is the most that max.message.bytes may be.
 const MaxBatchBytes = format.MaxBodyBytes
 
-// A Setting describes one topic setting, under Kafka's name for it.
-type Setting struct {
+// A Setting describes one of a topic's [Settings] or of the [ClusterSettings], under Kafka's name for it.
+type Setting[Of any] struct {
 	Name, Default, Doc string
-	apply              func(s *Settings, value string) error
+	apply              func(s *Of, value string) error
 }
 
 // KnownSettings are the settings that a topic reports, in the order of their names.
-var KnownSettings = []Setting{
-	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", only("delete")},
-	{"compression.type", "producer", "Only producer: batches keep their bytes.", only("producer")},
-	{"max.message.bytes", "1048588", "The largest batch, as sent.", func(s *Settings, value string) error {
+var KnownSettings = []Setting[Settings]{
+	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", func(_ *Settings, value string) error {
+		if value != "delete" {
+			return errors.New(`compacted topics are not supported, so it can only be "delete"`)
+		}
+		return nil
+	}},
+	{"compression.type", "producer", "The codec that batches are stored in; producer keeps each one's own.", func(s *Settings, value string) error {
+		if s.Codec, s.Recompress = codecs[value]; !s.Recompress && value != "producer" {
+			return errors.New("want producer, uncompressed, gzip, snappy, lz4 or zstd")
+		}
+		return nil
+	}},
+	{"max.message.bytes", "1048588", "The largest batch, both as sent and as stored.", func(s *Settings, value string) error {
 		n, err := parseInRange(value, 0, MaxBatchBytes)
 		s.MaxBatchBytes = int(n)
 		return err
 	}},
-	{"message.timestamp.type", "CreateTime", "Only CreateTime: batches keep their bytes.", only("CreateTime")},
+	{"message.timestamp.type", "CreateTime", "Whose clock an event's timestamp is from: the producer's, or with LogAppendTime the owner's.",
+		func(s *Settings, value string) error {
+			if s.LogAppendTime = value == "LogAppendTime"; !s.LogAppendTime && value != "CreateTime" {
+				return errors.New("want CreateTime or LogAppendTime")
+			}
+			return nil
+		}},
 	{"retention.bytes", "-1", "How much of each partition to keep at least; -1 for no limit.", func(s *Settings, value string) (err error) {
 		s.RetentionBytes, err = parseInRange(value, Unlimited, 1<<63-1)
 		return err
@@ -64,32 +95,26 @@ var ignoredSettings = []string{
 
 // ParseSettings applies overrides to the defaults. Its error wraps ErrBadSetting.
 func ParseSettings(overrides map[string]string) (Settings, error) {
+	return parse(KnownSettings, ignoredSettings, overrides)
+}
+
+func parse[Of any](known []Setting[Of], ignored []string, overrides map[string]string) (Of, error) {
+	var settings, none Of
 	for _, name := range slices.Sorted(maps.Keys(overrides)) {
-		known := slices.ContainsFunc(KnownSettings, func(s Setting) bool { return s.Name == name })
-		if !known && !slices.Contains(ignoredSettings, name) {
-			return Settings{}, fmt.Errorf("%w: %q is not known", ErrBadSetting, name)
+		if !slices.ContainsFunc(known, func(s Setting[Of]) bool { return s.Name == name }) && !slices.Contains(ignored, name) {
+			return none, fmt.Errorf("%w: %q is not supported", ErrBadSetting, name)
 		}
 	}
-	var settings Settings
-	for _, setting := range KnownSettings {
+	for _, setting := range known {
 		value, given := overrides[setting.Name]
 		if !given {
 			value = setting.Default
 		}
 		if err := setting.apply(&settings, value); err != nil {
-			return Settings{}, fmt.Errorf("%w: %s=%s: %v", ErrBadSetting, setting.Name, value, err)
+			return none, fmt.Errorf("%w: %s=%s: %v", ErrBadSetting, setting.Name, value, err)
 		}
 	}
 	return settings, nil
-}
-
-func only(supported string) func(*Settings, string) error {
-	return func(_ *Settings, value string) error {
-		if value != supported {
-			return fmt.Errorf("only %q is supported", supported)
-		}
-		return nil
-	}
 }
 
 func parseInRange(value string, least, most int64) (int64, error) {

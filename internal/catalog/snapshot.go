@@ -1,5 +1,5 @@
 // Package catalog keeps the topics, their settings, the first lane of each partition and shard,
-// the users and ACLs, and the write version.
+// the users and ACLs, the cluster's settings, and the write version.
 //
 // The catalog is one chain of slots that any node extends by put-if-absent. Slots are never
 // deleted, so a slot that is empty is the end, and what a node knows is always a prefix of the truth.
@@ -37,6 +37,8 @@ type Snapshot struct {
 	// partitions counts those that exist, and overridesBytes their topics' settings.
 	partitions, overridesBytes int
 	policy                     *auth.Policy
+	// overrides are the cluster's settings. They are nil if there are none.
+	overrides map[string]string
 }
 
 // Slots is the catalog's length.
@@ -131,6 +133,8 @@ func (s *Snapshot) applyChange(c format.CatalogChange) (err error) {
 			return format.Damaged("raises the write version from %d to %d", s.WriteVersion(), c.Version)
 		}
 		s.version = c.Version
+	case format.ConfigureCluster:
+		return s.configureCluster(c.Overrides)
 	case format.ChangeAccess:
 	default:
 		return s.changeTopic(c)

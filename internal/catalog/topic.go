@@ -31,5 +31,5 @@ var (
 	ErrUnknownTopic  = errors.New("no such topic")
 	ErrBadName       = errors.New("illegal topic name")
 	ErrBadPartitions = errors.New("illegal number of partitions")
-	ErrBadSetting    = errors.New("illegal topic setting")
+	ErrBadSetting    = errors.New("illegal setting")
 )

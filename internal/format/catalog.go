@@ -33,9 +33,11 @@ const (
 	DeleteTopic    CatalogAction = 3 // has Name and EarlierDeletedBy, except in format 1
 	ChangeAccess   CatalogAction = 4 // uses only Access
 	RaiseVersion   CatalogAction = 5 // has the new write Version, and may have an Access.Security that begins with it
+	// ConfigureCluster replaces the cluster's Overrides, and uses nothing else.
+	ConfigureCluster CatalogAction = 6
 )
 
-// A CatalogChange is one change to one topic, to the users and ACLs, or to the write version.
+// A CatalogChange is one change to one topic, to the users and ACLs, to the cluster's settings, or to the write version.
 type CatalogChange struct {
 	Action CatalogAction
 	Topic  TopicID
@@ -71,7 +73,7 @@ func (s *CatalogSlot) Encode() []byte {
 }
 
 // securityTag is even: a node that did not know it would open a secured cluster.
-const earlierDeletionsTag, securityTag, versionTag = 1, 2, 4
+const earlierDeletionsTag, securityTag, versionTag, overridesTag = 1, 2, 4, 6
 
 func (s *CatalogSlot) tagged() []tagged {
 	setsSecurity := func(c CatalogChange) bool { return c.Action == ChangeAccess && c.Access.Security != nil }
@@ -136,6 +138,10 @@ func (e *Encoder) catalogChange(c CatalogChange) {
 		e.version(c.Version)
 		encodeOptional(e, c.Access.Security, (*Encoder).security)
 		return
+	case ConfigureCluster:
+		e.uses(ClusterSettings)
+		e.overrides(c.Overrides)
+		return
 	}
 	e.Topic(c.Topic)
 	e.Raw(c.UUID[:])
@@ -146,12 +152,14 @@ func (e *Encoder) catalogChange(c CatalogChange) {
 }
 
 func (d *Decoder) catalogChange() CatalogChange {
-	action := CatalogAction(d.UintUpTo(uint64(RaiseVersion)))
+	action := CatalogAction(d.UintUpTo(uint64(ConfigureCluster)))
 	switch action {
 	case ChangeAccess:
 		return CatalogChange{Action: action, Access: d.accessChange()}
 	case RaiseVersion:
 		return CatalogChange{Action: action, Version: d.version(), Access: AccessChange{Security: decodeOptional(d, (*Decoder).security)}}
+	case ConfigureCluster:
+		return CatalogChange{Action: action, Overrides: d.overrides()}
 	}
 	return CatalogChange{
 		Action:     action,
@@ -196,6 +204,8 @@ type CatalogCheckpoint struct {
 	// Access makes the users and ACLs from nothing.
 	Access  AccessChange
 	Version Version
+	// Overrides are the cluster's settings.
+	Overrides map[string]string
 }
 
 // A CatalogTopic is a topic that exists.
@@ -227,6 +237,7 @@ func (c *CatalogCheckpoint) tagged() []tagged {
 	return []tagged{
 		taggedValue(securityTag, SecurityRecord, &c.Access.Security, (*Encoder).security, (*Decoder).security),
 		taggedVersion(versionTag, &c.Version),
+		{overridesTag, ClusterSettings, len(c.Overrides) > 0, func(e *Encoder) { e.overrides(c.Overrides) }, func(d *Decoder) { c.Overrides = d.overrides() }},
 	}
 }
 

@@ -37,6 +37,8 @@ const (
 	RollCalls
 	MissedCheckpoints
 	Crews
+	ClusterSettings
+	RewrittenBatches
 )
 
 // features says since when each may be used, and what an operator has to live with until then.
@@ -57,6 +59,8 @@ var features = [...]struct {
 
 	MissedCheckpoints: {2, "while checkpoints cannot be written, reads after a failure take ever longer"},
 	Crews:             {2, "each node has a lane of its own, whatever the load, and serves only that lane's partitions"},
+	ClusterSettings:   {2, "topics are not created on first use"},
+	RewrittenBatches:  {2, "a topic cannot have LogAppendTime, or a compression.type of its own"},
 }
 
 // Since is the first version that has the feature.

@@ -160,7 +160,9 @@ func (c *Core) Tick() {
 }
 
 // Returned takes an entry that a local lane has answered.
-func (c *Core) Returned(e *Entry) { c.decided(e, outcome{e.copy.Offset, e.copy.Start, e.copy.Err}) }
+func (c *Core) Returned(e *Entry) {
+	c.decided(e, outcome{e.copy.Offset, e.copy.Start, e.copy.AppendTime, e.copy.Err})
+}
 
 // eachQueue gives each an event, and then does what that allows.
 func (c *Core) eachQueue(event func(*queue)) {
@@ -285,7 +287,7 @@ func (c *Core) refuse(e *Entry) {
 
 func (c *Core) answer(e *Entry, o outcome) {
 	a := e.client
-	a.Offset, a.Start, a.Err = o.offset, o.start, o.err
+	a.Offset, a.Start, a.AppendTime, a.Err = o.offset, o.start, o.appendTime, o.err
 	c.Effects.Answered = append(c.Effects.Answered, a)
 	e.queue.remove(e)
 	*e = Entry{}

@@ -173,7 +173,7 @@ type request struct {
 }
 
 func (r *request) Done() {
-	r.frame.inlet.answer(r.ticket, outcome{r.Offset, r.Start, r.Err})
+	r.frame.inlet.answer(r.ticket, outcome{r.Offset, r.Start, r.AppendTime, r.Err})
 	r.frame.Release()
 }
 

@@ -16,14 +16,14 @@ import (
 //	frame    4 length of the body | 4 count of its items | body
 //	hello    8 serial                       the caller's first body, which the owner answers with an empty one
 //	request  8 ticket | 4 lane | 4 leader epoch | 4 topic | 4 partition | 1 flags | batch
-//	outcome  8 ticket | 8 offset | 8 start | 1 code | with a code: 1 length | message, unless it is the usual one
+//	outcome  8 ticket | 8 offset | 8 start | 8 append time | 1 code | with a code: 1 length | message, unless it is the usual one
 //
 // An empty frame from the caller is a ping, and one from the owner says that it is reading.
 const (
 	// HeaderBytes is the size of what precedes a frame's body.
 	HeaderBytes = 8
 
-	helloBytes, requestBytes, outcomeBytes = 8, 25, 25
+	helloBytes, requestBytes, outcomeBytes = 8, 25, 33
 	maxMessageBytes                        = 255
 	// maxBodyBytes allows for the largest batch, at the end of a full frame.
 	maxBodyBytes = GatherBytes + requestBytes + format.MaxBodyBytes
@@ -137,12 +137,13 @@ func cutRequest(b []byte, r *request) (rest []byte, whole bool) {
 
 // An outcome is what became of an append.
 type outcome struct {
-	offset, start int64
-	err           error
+	offset, start, appendTime int64
+	err                       error
 }
 
 func appendOutcome(b []byte, t ticket, o outcome) []byte {
 	b = wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(b, uint64(t)), uint64(o.offset)), uint64(o.start))
+	b = wire.AppendUint64(b, uint64(o.appendTime))
 	if o.err == nil {
 		return append(b, 0)
 	}
@@ -155,6 +156,7 @@ func cutOutcome(b []byte) (t ticket, o outcome, rest []byte, whole bool) {
 		return 0, o, nil, false
 	}
 	t, o.offset, o.start = ticket(wire.Uint64(b)), int64(wire.Uint64(b[8:])), int64(wire.Uint64(b[16:]))
+	o.appendTime = int64(wire.Uint64(b[24:]))
 	code, rest := b[outcomeBytes-1], b[outcomeBytes:]
 	if code == 0 {
 		return t, o, rest, true

@@ -15,9 +15,9 @@ const (
 	expiryInterval = time.Minute
 	// minExpiryGap is between two expiry passes that count as two. Each new owner makes one at once.
 	minExpiryGap = expiryInterval / 2
-	// commitRetention is how long an empty group keeps its commits. Kafka's 7 days would lose
+	// CommitRetention is how long an empty group keeps its commits. Kafka's 7 days would lose
 	// the place of a group whose events, kept for 14, are all still there.
-	commitRetention = 30 * 24 * time.Hour
+	CommitRetention = 30 * 24 * time.Hour
 	// bareGroupRetention is how long a group with no members and no commits is still listed.
 	bareGroupRetention = 10 * time.Minute
 )
@@ -178,7 +178,7 @@ func (m *machine) expireOld() {
 }
 
 func (g *group) abandonedBy(storeTime time.Time) bool {
-	retention := commitRetention
+	retention := CommitRetention
 	if len(g.commits) == 0 {
 		retention = bareGroupRetention
 	}

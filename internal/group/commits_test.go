@@ -186,10 +186,10 @@ func TestAGroupIsDroppedOnlyAfterAMonthOfKnownIdleness(t *testing.T) {
 	r.takeOver()
 	answer(r, r.commit(outsider, payments(0), 5))
 	r.storeTime = known
-	wantEqual(r, expireAfter(2*commitRetention), 1)
-	wantEqual(r, expireAfter(commitRetention-time.Hour), 1)
+	wantEqual(r, expireAfter(2*CommitRetention), 1)
+	wantEqual(r, expireAfter(CommitRetention-time.Hour), 1)
 	answer(r, r.commit(outsider, payments(0), 5))
-	wantEqual(r, expireAfter(commitRetention-time.Hour), 1)
+	wantEqual(r, expireAfter(CommitRetention-time.Hour), 1)
 	wantEqual(r, expireAfter(2*time.Hour), 0)
 	wantEqual(r, len(r.stored), 0)
 }
@@ -198,7 +198,7 @@ func TestOneDateInTheFutureDropsNoCommits(t *testing.T) {
 	r := newRig(t)
 	r.pass(expiryInterval)
 	answer(r, r.commit(outsider, payments(0), 5))
-	for _, step := range []time.Duration{2 * commitRetention, -2 * commitRetention} {
+	for _, step := range []time.Duration{2 * CommitRetention, -2 * CommitRetention} {
 		r.storeTime = r.storeTime.Add(step)
 		r.pass(expiryInterval)
 	}
@@ -209,7 +209,7 @@ func TestAGroupWithMembersIsNeverDropped(t *testing.T) {
 	r := newRig(t)
 	leader, follower := r.stablePair("", "")
 	answer(r, r.commit(leader, payments(0), 5))
-	r.storeTime = r.storeTime.Add(2 * commitRetention)
+	r.storeTime = r.storeTime.Add(2 * CommitRetention)
 	r.passWithHeartbeats(2*expiryInterval, leader, follower)
 	wantEqual(r, len(answer(r, r.fetch())), 1)
 }

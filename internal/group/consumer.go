@@ -14,7 +14,7 @@ const (
 	// Under the consumer protocol the coordinator sets these two. A partition changes hands in
 	// up to two heartbeats, and ours are cheap, so they come five times as often as Kafka's.
 	ConsumerHeartbeatInterval = time.Second
-	consumerSessionTimeout    = 45 * time.Second
+	ConsumerSessionTimeout    = 45 * time.Second
 
 	// settlingTime is how long a member that is slow to settle keeps all that it has after a gain.
 	// It is several times what finding its offsets takes, and less than one of Kafka's heartbeats.
@@ -143,7 +143,7 @@ func (c *consumer) subscribedTopics() (map[string]bool, error) {
 
 func (c *consumer) add(member *consumerMember) {
 	c.enrol(member.id, member.instance, member)
-	member.watch = c.watch(member.id, consumerSessionTimeout)
+	member.watch = c.watch(member.id, ConsumerSessionTimeout)
 	c.hold(member, member.assigned, member.revoking)
 }
 

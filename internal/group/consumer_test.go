@@ -118,9 +118,9 @@ func TestTheOthersInheritFromOneThatLeavesOrFallsSilent(t *testing.T) {
 	wantEqual(r, a.beat(), 6)
 
 	c := r.newReader("c")
-	r.pass(consumerSessionTimeout / 2)
+	r.pass(ConsumerSessionTimeout / 2)
 	c.beat()
-	r.pass(consumerSessionTimeout / 2)
+	r.pass(ConsumerSessionTimeout / 2)
 	wantEqual(r, c.beat(), 6)
 }
 

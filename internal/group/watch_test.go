@@ -382,7 +382,7 @@ func TestStoringADeadlineTakesNoMoreOfAShardsRoom(t *testing.T) {
 }
 
 func TestAWrongDateCostsASessionOnlyAFailover(t *testing.T) {
-	for _, jump := range []time.Duration{commitRetention, -commitRetention} {
+	for _, jump := range []time.Duration{CommitRetention, -CommitRetention} {
 		r := newRig(t)
 		leader, follower := r.stablePair("", "")
 		r.passWithHeartbeats(quietTime+noteInterval, follower)

@@ -60,6 +60,8 @@ type produce struct {
 	appends       []lane.Append
 	undecided     atomic.Int32 // how many of them
 	began         instant      // if it is timed
+	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
+	stamps, outOfMemory bool
 	// brokers, and the partitions' hints, are set by redirect. An overdue reply may not read them.
 	brokers hintedBrokers
 	// lastTopicName outlives the request, since the next one probably has the same.
@@ -82,6 +84,8 @@ type producePartition struct {
 	append  *lane.Append // otherwise; its outcome may be read once decided is set
 	decided atomic.Bool
 	hint    leaderHint
+	// originalTime is a retry's append time: see 00_produce_rewrite.go.
+	originalTime int64
 }
 
 var producePool = sync.Pool{New: func() any { return new(produce) }}
@@ -157,13 +161,13 @@ func (p *produce) eachTopic(yield func(topicRef, []producePartition) bool) {
 	}
 }
 
-// mayWait reports whether the request needs the catalog refreshed, or a turn to decompress.
+// mayWait reports whether the request needs the catalog refreshed, or a turn to decompress or compress.
 func (p *produce) mayWait(s *Server) bool {
 	for ref, partitions := range p.eachTopic {
 		topic := s.cachedTopic(ref)
 		for i := range partitions {
 			b := batch.First(partitions[i].records)
-			if !hasPartition(topic, partitions[i].index) || b != nil && b.Codec() != batch.Uncompressed {
+			if !hasPartition(topic, partitions[i].index) || b != nil && (b.Codec() != batch.Uncompressed || recompresses(topic, b)) {
 				return true
 			}
 		}
@@ -219,6 +223,11 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		p.conn.server.metrics.nudgedProducers.Inc()
 		return errStray
 	}
+	if topic.Settings.RewritesBatches() {
+		if valid, err = p.rewrite(valid, topic, name); err != nil {
+			return err
+		}
+	}
 	p.appends = append(p.appends, lane.Append{
 		Partition:   name,
 		Batch:       valid,
@@ -248,6 +257,13 @@ func (p *produce) countDown() {
 			return
 		}
 	}
+	if p.stamps && slices.ContainsFunc(p.appends, lacksAppendTime) {
+		go func() {
+			p.findOriginalTimes()
+			p.finish()
+		}()
+		return
+	}
 	p.finish()
 }
 
@@ -275,6 +291,7 @@ func (p *produce) redirect() {
 			}
 		}
 	}
+	p.findOriginalTimes()
 	p.finish()
 }
 
@@ -332,15 +349,16 @@ func (partition *producePartition) outcome() (offset, start int64, err error) {
 	}
 }
 
-func (p *produce) encodeOutcomes(withHints bool) {
+// encodeOutcomes reads what is found out after the outcomes only if that work is finished.
+func (p *produce) encodeOutcomes(finished bool) {
 	e := p.call.beginReply()
 	e.length(len(p.topics))
 	for ref, partitions := range p.eachTopic {
 		e.topic(ref)
 		e.length(len(partitions))
 		for i := range partitions {
-			partitions[i].encodeOutcome(&e, p.version)
-			if withHints {
+			partitions[i].encodeOutcome(&e, p.version, finished)
+			if finished {
 				e.hintTag(0, partitions[i].hint)
 			} else {
 				e.noTags()
@@ -351,7 +369,7 @@ func (p *produce) encodeOutcomes(withHints bool) {
 	if p.version >= 1 {
 		e.int32(0) // throttle time
 	}
-	if withHints {
+	if finished {
 		e.brokersTag(p.brokers, p.conn)
 	} else {
 		e.noTags()
@@ -359,13 +377,13 @@ func (p *produce) encodeOutcomes(withHints bool) {
 	p.call.EndReply(e.buf, nil)
 }
 
-func (partition *producePartition) encodeOutcome(e *encoder, version int16) {
+func (partition *producePartition) encodeOutcome(e *encoder, version int16, finished bool) {
 	offset, start, err := partition.outcome()
 	e.int32(partition.index)
 	e.int16(partitionCode(err))
 	e.int64(offset)
 	if version >= 2 {
-		e.int64(-1) // log append time: events keep their producer's
+		e.int64(partition.appendTime(err, finished))
 	}
 	if version >= 5 {
 		e.int64(start)

@@ -136,6 +136,9 @@ func (f *fetch) findPartitions() {
 	for _, p := range f.partitions {
 		var partition format.Partition
 		partition, p.code = finder.partition(p.topic, p.index)
+		if p.code == 0 && f.call.version < fetchZstdVersion && storesZstd(finder.last) {
+			p.code = kerr.UnsupportedCompressionType.Code
+		}
 		if f.nudge(p); p.code == 0 {
 			f.reads = f.reads[:len(f.reads)+1]
 			p.read = &f.reads[len(f.reads)-1]

@@ -1,4 +1,4 @@
-// Metadata, v0 to v13. Topics are never created by being asked about. A partition's leader is the
+// Metadata, v0 to v13. It creates topics on first use (03_metadata_create.go). A partition's leader is the
 // client's node in its lane's crew (maps.go). Its replicas are the lane's owner, always first, then that leader,
 // and the nodes that serve it in other zones, since Java's client is steered only to a replica. All are
 // called in sync, so that no tool reports a partition as under-replicated.
@@ -35,6 +35,9 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 		}
 		if topics = s.findTopics(ctx, refs); len(refs) > 0 {
 			raise(&s.config.Visits.asked)
+		}
+		if req.AllowAutoTopicCreation || req.Version < optionalCreationVersion {
+			s.createMissing(ctx, topics)
 		}
 	}
 	onlyWrites := connOf(ctx).onlyWrites()

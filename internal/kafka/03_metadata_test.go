@@ -66,8 +66,9 @@ func TestAClientThatExpectsAnotherNodeIsToldToStartAfresh(t *testing.T) {
 	}
 }
 
-func TestMetadataReadsTheCatalogBeforeItDeniesATopicAndCreatesNone(t *testing.T) {
+func TestMetadataReadsTheCatalogBeforeItDeniesATopic(t *testing.T) {
 	s := startTCP(t)
+	s.setForCluster("auto.create.topics.enable", "false")
 	s.fake.CreateTopic(t.Context(), "new", 1, nil, false)
 	c := s.dial()
 	for version := range int16(14) {
@@ -186,7 +187,7 @@ func TestGroupsHaveACoordinatorAndTransactionsAreRefusedForGood(t *testing.T) {
 		ask[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorType: transactionCoordinator}).ErrorCode,
 		ask[*kmsg.InitProducerIDResponse](c, &kmsg.InitProducerIDRequest{TransactionalID: new("t")}).ErrorCode,
 	} {
-		expectCode(t, "transaction", code, kerr.TransactionalIDAuthorizationFailed)
+		expectCode(t, "transaction", code, kerr.UnsupportedVersion)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
+	"driftlog/internal/workaround"
 )
 
 const (
@@ -48,7 +49,11 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 			c.ErrorCode = kerr.CoordinatorNotAvailable.Code
 		}
 	case transactionCoordinator:
-		c.ErrorCode, c.ErrorMessage = codeNoTransactions, new(batch.ErrTransactional.Error())
+		if self := s.backend.Self(); connOf(ctx).gets(workaround.UnsupportedFeature) { // InitProducerId refuses it
+			c.NodeID, c.Host, c.Port = self.ID, self.Host, self.Port
+		} else {
+			c.ErrorCode, c.ErrorMessage = codeUnsupported, new(batch.ErrTransactional.Error())
+		}
 	default:
 		c.ErrorCode, c.ErrorMessage = kerr.InvalidRequest.Code, new("only consumer groups are supported")
 	}

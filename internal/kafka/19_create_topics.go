@@ -9,11 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/catalog"
 )
-
-// defaultPartitions is Kafka's.
-const defaultPartitions = 1
 
 func (s *Server) createTopics(ctx context.Context, req *kmsg.CreateTopicsRequest) kmsg.Response {
 	resp := kmsg.NewPtrCreateTopicsResponse()
@@ -31,16 +27,17 @@ func (s *Server) createTopics(ctx context.Context, req *kmsg.CreateTopicsRequest
 	return resp
 }
 
+func mayCreate(caller *auth.Session, topic string) bool {
+	return caller.Allows(auth.Create, auth.Cluster) || caller.Allows(auth.Create, auth.Topic(topic))
+}
+
 func (s *Server) createTopic(ctx context.Context, asked kmsg.CreateTopicsRequestTopic, dryRun bool, outcome *kmsg.CreateTopicsResponseTopic) error {
-	caller := callerOf(ctx)
-	if !caller.Allows(auth.Create, auth.Cluster) && !caller.Allows(auth.Create, auth.Topic(asked.Topic)) {
+	if !mayCreate(callerOf(ctx), asked.Topic) {
 		return errTopicDenied
 	}
 	partitions := asked.NumPartitions
 	if len(asked.ReplicaAssignment) > 0 {
 		partitions = int32(len(asked.ReplicaAssignment))
-	} else if partitions == -1 {
-		partitions = defaultPartitions
 	}
 	overrides := make(map[string]string)
 	for _, config := range asked.Configs {
@@ -56,8 +53,8 @@ func (s *Server) createTopic(ctx context.Context, asked kmsg.CreateTopicsRequest
 	if !dryRun {
 		outcome.TopicID = topic.UUID
 	}
-	outcome.NumPartitions, outcome.ReplicationFactor = partitions, 1
-	for _, config := range describeSettings(catalog.KnownSettings, overrides) {
+	outcome.NumPartitions, outcome.ReplicationFactor = topic.Partitions(), 1
+	for _, config := range describeTopic(overrides) {
 		outcome.Configs = append(outcome.Configs,
 			kmsg.CreateTopicsResponseTopicConfig{Name: config.Name, Value: config.Value, Source: int8(config.Source)})
 	}

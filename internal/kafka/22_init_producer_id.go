@@ -9,17 +9,20 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/workaround"
 )
 
-// codeNoTransactions is the one refusal that every client's transactional producer gives up on.
-// The more fitting codes make some of them retry for ever.
-var codeNoTransactions = kerr.TransactionalIDAuthorizationFailed.Code
+// codeUnsupportedFeature is librdkafka's own: "Required feature not supported by broker". Of Kafka's
+// codes, it gives up only on those that speak of ACLs, fencing or the transaction's timeout.
+const codeUnsupportedFeature = -165
 
 func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDRequest) kmsg.Response {
 	resp := &kmsg.InitProducerIDResponse{ProducerID: -1, ProducerEpoch: -1}
 	// Some clients send an empty id for none.
 	if req.TransactionalID != nil && *req.TransactionalID != "" {
-		resp.ErrorCode = codeNoTransactions
+		if resp.ErrorCode = codeUnsupported; connOf(ctx).gets(workaround.UnsupportedFeature) {
+			resp.ErrorCode = codeUnsupportedFeature
+		}
 		return resp
 	}
 	if caller := callerOf(ctx); !caller.Allows(auth.IdempotentWrite, auth.Cluster) && !caller.AllowsSome(auth.Write, kmsg.ACLResourceTypeTopic) {

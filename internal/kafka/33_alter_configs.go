@@ -1,10 +1,11 @@
-// AlterConfigs, v0 to v2: a topic's overrides are replaced by those given.
+// AlterConfigs, v0 to v2: the overrides of a topic, or of the cluster, are replaced by those given.
 
 package kafka
 
 import (
 	"context"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
@@ -29,13 +30,35 @@ func (s *Server) alterConfigs(ctx context.Context, req *kmsg.AlterConfigsRequest
 	return resp
 }
 
+var (
+	errOneBroker    = refusal{kerr.InvalidConfig.Code, "settings for one broker are not supported: a node has flags, and the cluster's are set with --entity-default"}
+	errGroupSetting = refusal{kerr.InvalidConfig.Code, "settings for one group are not supported"}
+)
+
 func (s *Server) configure(finder *topicFinder, key resourceKey, dryRun bool, edit func(overrides map[string]string)) error {
-	if key.kind != kmsg.ConfigResourceTypeTopic {
-		return errNotConfigurable
+	if err := key.check(finder.caller, auth.AlterConfigs); err != nil {
+		return err
+	}
+	switch {
+	case key.kind == kmsg.ConfigResourceTypeGroupConfig:
+		return unlessNothingIsSet(edit, errGroupSetting)
+	case key.kind == kmsg.ConfigResourceTypeBroker && key.name != "":
+		return unlessNothingIsSet(edit, errOneBroker)
+	case key.kind == kmsg.ConfigResourceTypeBroker:
+		return s.backend.ConfigureCluster(finder.ctx, edit, dryRun)
 	}
 	topic, err := finder.newest(topicRef{name: key.name})
 	if err != nil {
 		return err
 	}
 	return s.backend.ConfigureTopic(finder.ctx, topic.ID, edit, dryRun)
+}
+
+// unlessNothingIsSet is for what can have no overrides. Tools still delete some, as kafka-reassign-partitions does its throttles.
+func unlessNothingIsSet(edit func(overrides map[string]string), refused error) error {
+	overrides := map[string]string{}
+	if edit(overrides); len(overrides) == 0 {
+		return nil
+	}
+	return refused
 }

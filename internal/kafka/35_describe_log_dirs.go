@@ -18,13 +18,13 @@ import (
 const logDirName = "/store"
 
 func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsRequest) kmsg.Response {
-	if !callerOf(ctx).Allows(auth.Describe, auth.Cluster) {
+	finder, denied := s.newClusterFinder(ctx, auth.Describe)
+	if denied != nil {
 		return &kmsg.DescribeLogDirsResponse{ErrorCode: errClusterDenied.code}
 	}
 	dir := kmsg.NewDescribeLogDirsResponseDir()
 	dir.Dir = logDirName
-	questions := lookups{finder: s.newTopicFinder(ctx, auth.Describe)}
-	questions.finder.caller = auth.Unrestricted // as in Kafka, describing the cluster covers every topic's size
+	questions := lookups{finder: finder}
 	size := lane.Lookup{Question: lane.Size, LeaderEpoch: lane.AnyLeaderEpoch}
 	wanted := askedPartitions(req)
 	for _, topic := range s.backend.AllTopics() {

@@ -222,8 +222,9 @@ func TestEachAPINeedsJustWhatKafkasDoes(t *testing.T) {
 	all(auth.Read, group, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup)
 	all(auth.Describe, group, kmsg.FindCoordinator, kmsg.DescribeGroups, kmsg.ConsumerGroupDescribe)
 	all(auth.Delete, group, kmsg.DeleteGroups)
-	all(auth.Describe, auth.Cluster, kmsg.DescribeLogDirs, kmsg.DescribeACLs, kmsg.DescribeUserSCRAMCredentials)
-	all(auth.Alter, auth.Cluster, kmsg.CreateACLs, kmsg.DeleteACLs, kmsg.AlterUserSCRAMCredentials)
+	all(auth.Describe, auth.Cluster, kmsg.DescribeLogDirs, kmsg.ListPartitionReassignments, kmsg.DescribeACLs, kmsg.DescribeUserSCRAMCredentials)
+	all(auth.Alter, auth.Cluster, kmsg.CreateACLs, kmsg.DeleteACLs, kmsg.AlterUserSCRAMCredentials, kmsg.ElectLeaders, kmsg.AlterPartitionAssignments)
+	all(auth.DescribeConfigs, auth.Cluster, kmsg.ListConfigResources)
 	for key, acls := range needs {
 		t.Run(key.Name(), func(t *testing.T) {
 			guarded(t, func(t *testing.T, s *testServer) {

@@ -9,7 +9,7 @@ import (
 
 var (
 	errRepeated    = refusal{kerr.InvalidRequest.Code, "the request names this more than once"}
-	errNullSetting = refusal{kerr.InvalidConfig.Code, "a topic setting needs a value"}
+	errNullSetting = refusal{kerr.InvalidConfig.Code, "a setting needs a value"}
 )
 
 // repeats returns the keys that more than one item has. Kafka refuses all such items.

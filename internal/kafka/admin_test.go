@@ -101,10 +101,6 @@ func TestSettingsAreChangedAndDescribed(t *testing.T) {
 	expect(admin.AlterTopicConfigsState(t.Context(), []kadm.AlterConfig{{Name: "segment.ms", Value: new("5")}}, "events"))(
 		nil, map[string]string{"segment.ms": "5"})
 	change(kadm.DeleteConfig, "segment.ms", "")(nil, nil)
-
-	if brokers, err := admin.DescribeBrokerConfigs(t.Context(), 1); err != nil || len(brokers[0].Configs) != len(brokerSettings) {
-		t.Errorf("%+v, %v", brokers, err)
-	}
 }
 
 func TestLogDirsGiveTheSizesOfTheNodesOwnPartitions(t *testing.T) {

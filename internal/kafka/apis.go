@@ -36,6 +36,10 @@ func servedAPIs() []api {
 		{kmsg.DescribeConfigs, 0, 4, concurrent((*Server).describeConfigs)},
 		{kmsg.AlterConfigs, 0, 2, admin((*Server).alterConfigs)},
 		{kmsg.IncrementalAlterConfigs, 0, 1, admin((*Server).incrementalAlterConfigs)},
+		{kmsg.ListConfigResources, 0, 1, concurrent((*Server).listConfigResources)},
+		{kmsg.ElectLeaders, 0, 2, concurrent((*Server).electLeaders)},
+		{kmsg.AlterPartitionAssignments, 0, 1, concurrent((*Server).alterPartitionReassignments)},
+		{kmsg.ListPartitionReassignments, 0, 0, concurrent((*Server).listPartitionReassignments)},
 
 		{kmsg.SASLHandshake, 0, 1, loggingIn((*Server).saslHandshake)},
 		{kmsg.SASLAuthenticate, 0, 2, loggingIn((*Server).saslAuthenticate)},

@@ -33,12 +33,17 @@ type Topics interface {
 	// CatchUp returns at once, unless this node has been paused. Then it first tries to refresh.
 	CatchUp(ctx context.Context)
 
+	// ClusterSettings is as of the catalog that this node knows.
+	ClusterSettings() catalog.ClusterSettings
+
 	// These validate their arguments, and with dryRun do only that. They return once the
 	// change is in the store, and in force on the lanes or the context is nearly over.
 	CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error)
+	CreateOnFirstUse(ctx context.Context, name string) error
 	GrowTopic(ctx context.Context, id format.TopicID, partitions int32, dryRun bool) error
 	// ConfigureTopic calls edit on a copy of the newest overrides, again if it loses a race.
 	ConfigureTopic(ctx context.Context, id format.TopicID, edit func(overrides map[string]string), dryRun bool) error
+	ConfigureCluster(ctx context.Context, edit func(overrides map[string]string), dryRun bool) error
 	DeleteTopic(ctx context.Context, id format.TopicID) error
 }
 

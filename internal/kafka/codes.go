@@ -15,6 +15,9 @@ import (
 // refreshes its metadata and tries again with the same sequence, epoch and position.
 var codeRetry = kerr.NotLeaderForPartition.Code
 
+// codeUnsupported refuses what Driftlog does not have. An ACL failure never stands in for it.
+var codeUnsupported = kerr.UnsupportedVersion.Code
+
 type errorCode struct {
 	err  error
 	code *kerr.Error
@@ -47,6 +50,7 @@ var adminCodes = []errorCode{
 	{catalog.ErrBadPartitions, kerr.InvalidPartitions},
 	{catalog.ErrBadSetting, kerr.InvalidConfig},
 	{format.ErrTooLarge, kerr.PolicyViolation},
+	{format.ErrNotRaised, kerr.InvalidConfig},
 }
 
 func codeIn(codes []errorCode, err error, otherwise int16) int16 {

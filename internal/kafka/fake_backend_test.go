@@ -34,6 +34,10 @@ type fakeBackend struct {
 	policy      atomic.Pointer[auth.Policy]
 	fixedRoutes atomic.Uint64
 
+	overrides map[string]string // the cluster's
+	firstUses atomic.Int32
+	creating  chan struct{} // if set, CreateOnFirstUse waits until it is closed
+
 	unseen    map[string]bool // topics that only RefreshTopics reveals
 	storeDown bool
 	faults    map[format.Partition]error
@@ -133,6 +137,9 @@ func (b *fakeBackend) RefreshTopics(ctx context.Context) error {
 func (b *fakeBackend) CatchUp(context.Context) {}
 
 func (b *fakeBackend) CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error) {
+	if partitions == catalog.DefaultPartitions {
+		partitions = b.ClusterSettings().Partitions
+	}
 	switch err := b.RefreshTopics(ctx); {
 	case err != nil:
 		return nil, err
@@ -146,6 +153,34 @@ func (b *fakeBackend) CreateTopic(ctx context.Context, name string, partitions i
 	topic := &catalog.Topic{Name: name, UUID: fakeUUID(name), Lanes: make([]format.LaneID, partitions), Overrides: overrides}
 	b.change(func() { b.lastID++; topic.ID = b.lastID })
 	return topic, b.store(topic, dryRun)
+}
+
+func (b *fakeBackend) CreateOnFirstUse(ctx context.Context, name string) error {
+	if b.firstUses.Add(1); b.creating != nil {
+		select {
+		case <-b.creating:
+		case <-ctx.Done():
+		}
+	}
+	_, err := b.CreateTopic(ctx, name, catalog.DefaultPartitions, nil, false)
+	return err
+}
+
+func (b *fakeBackend) ClusterSettings() catalog.ClusterSettings {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	settings, _ := catalog.ParseClusterSettings(b.overrides)
+	return settings
+}
+
+func (b *fakeBackend) ConfigureCluster(_ context.Context, edit func(map[string]string), dryRun bool) error {
+	overrides := maps.Collect(maps.All(b.ClusterSettings().Overrides))
+	edit(overrides)
+	_, err := catalog.ParseClusterSettings(overrides)
+	if err == nil && !dryRun {
+		b.change(func() { b.overrides = overrides })
+	}
+	return err
 }
 
 func (b *fakeBackend) store(topic *catalog.Topic, dryRun bool) (err error) {

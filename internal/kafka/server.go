@@ -32,6 +32,9 @@ type Config struct {
 	Guard *auth.Guard
 	// WriteVersion is the cluster's, for ApiVersions to tell. It may be nil.
 	WriteVersion func() format.Version
+	// Listen is the address that clients' connections come in on, and TLS and SASL what they need there. DescribeConfigs tells.
+	Listen    string
+	TLS, SASL bool
 	// Visits is where the server notes that clients reach it.
 	Visits  *Visits
 	Logger  *slog.Logger
@@ -51,6 +54,7 @@ type Server struct {
 	metrics        *metrics
 	recognizer     *workaround.Recognizer
 	partitionLists partitionLists
+	firstUses      firstUses
 	// These count the times that consumers were to be nudged, by cause.
 	silences, departures atomic.Uint32
 	// recentBrokers are for [call.lingering].
@@ -91,6 +95,7 @@ func (s *Server) Serve(listener net.Listener) error { return s.transport.Serve(l
 // it has in flight is answered. If ctx ends first, it closes the rest and returns ctx's error.
 func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.background.Wait()
+	defer s.firstUses.wait()
 	return s.transport.Shutdown(ctx)
 }
 

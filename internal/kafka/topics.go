@@ -50,6 +50,14 @@ func (s *Server) newTopicFinder(ctx context.Context, needs auth.Operation) *topi
 	return &topicFinder{server: s, ctx: ctx, caller: callerOf(ctx), needs: needs}
 }
 
+// newClusterFinder is for a request that needs a right on the cluster, which then covers every topic.
+func (s *Server) newClusterFinder(ctx context.Context, needs auth.Operation) (finder *topicFinder, denied error) {
+	if !callerOf(ctx).Allows(needs, auth.Cluster) {
+		return nil, errClusterDenied
+	}
+	return &topicFinder{server: s, ctx: ctx, caller: auth.Unrestricted}, nil
+}
+
 // cachedTopicFinder never waits.
 func (c *conn) cachedTopicFinder(needs auth.Operation) topicFinder {
 	return topicFinder{server: c.server, caller: c.caller.Load(), needs: needs, refreshed: true}

@@ -14,6 +14,8 @@ type cursor struct {
 	committed *fold.Partition
 	end       int64
 	drafted   []*Append
+	// appendTime is the latest that a batch was given. It does not go back, even if the clock does.
+	appendTime int64
 	// producers are those that have a batch that is not committed yet.
 	producers map[int64]uncommitted
 
@@ -53,6 +55,10 @@ func (o *Owner) Append(a *Append) {
 	}
 	if a.Batch.Idempotent() && !o.admit(c, a) {
 		return
+	}
+	if a.Batch.LogAppendTime() {
+		c.appendTime = max(c.appendTime, a.ClockMillis)
+		a.AppendTime = c.appendTime
 	}
 	a.Offset = c.end
 	c.end += int64(a.Batch.Count())
@@ -192,7 +198,7 @@ func (o *Owner) answerRetry(c *cursor, a *Append, original int64) {
 // to each node, so it may store any number here before it retries one that an earlier owner stored.
 func (o *Owner) placeOldRetry(c *cursor, a *Append, last *format.Producer, spill format.SpillRef) {
 	name := producers.NameOf(a.Batch)
-	if i := slices.IndexFunc(c.placed, func(b producers.PlacedBatch) bool { return b.BatchName == name }); i >= 0 {
+	if i := slices.IndexFunc(c.placed, func(b producers.PlacedBatch) bool { return b.Is(name) }); i >= 0 {
 		o.answerRetry(c, a, c.placed[i].Offset)
 		return
 	}

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math"
 	"slices"
 
 	"driftlog/internal/batch"
@@ -34,12 +35,15 @@ func (d *draft) cut(segment *format.Segment) []byte {
 	body := make([]byte, 0, d.bytes)
 	sequences := make([]format.Sequence, 0, d.batches)
 	for _, c := range d.cursors {
-		run := format.Run{Partition: c.committed.Partition, Base: c.drafted[0].Offset, MaxTimestamp: c.drafted[0].Batch.MaxTimestamp()}
+		run := format.Run{Partition: c.committed.Partition, Base: c.drafted[0].Offset, MaxTimestamp: math.MinInt64}
 		from, firstSequence, leaderEpoch := len(body), len(sequences), int32(segment.At.Epoch)+c.committed.EpochShift
 		for _, a := range c.drafted {
 			body = append(body, a.Batch...)
-			batch.Batch(body[len(body)-len(a.Batch):]).Place(a.Offset, leaderEpoch)
-			run.MaxTimestamp = max(run.MaxTimestamp, a.Batch.MaxTimestamp())
+			stored := batch.Batch(body[len(body)-len(a.Batch):])
+			if stored.Place(a.Offset, leaderEpoch); stored.LogAppendTime() {
+				stored.SetMaxTimestamp(a.AppendTime)
+			}
+			run.MaxTimestamp = max(run.MaxTimestamp, stored.MaxTimestamp())
 			if a.Batch.Idempotent() {
 				sequences = append(sequences, producers.SequenceOf(a.Batch, a.Offset))
 			}

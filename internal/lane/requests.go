@@ -67,6 +67,8 @@ type Append struct {
 	// refused: that node has stopped waiting for it, and may have had later batches stored since.
 	Forwarded   bool
 	LeaderEpoch int32
+	// ClockMillis is the owner's Unix time as it takes the batch. It is set only if that has LogAppendTime.
+	ClockMillis int64
 	Waiter      Waiter
 
 	recalled *producers.Recall // the last that it waited for
@@ -74,7 +76,9 @@ type Append struct {
 	// The outcome, set before Waiter is called.
 	Offset int64 // of the batch's first event
 	Start  int64 // of the partition
-	Err    error
+	// AppendTime is what a batch with LogAppendTime was given. It is 0 for a retry, whose original has it.
+	AppendTime int64
+	Err        error
 }
 
 // outcome is an answer to the append, which takes no memory of its own.

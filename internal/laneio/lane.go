@@ -108,6 +108,11 @@ func (l *Lane) Done() <-chan struct{} { return l.ctx.Done() }
 // Append is [lane.Owner.Append] for each element.
 func (l *Lane) Append(appends []*lane.Append) {
 	l.signs.visit()
+	for _, a := range appends {
+		if a.Batch.LogAppendTime() {
+			a.ClockMillis = time.Now().UnixMilli()
+		}
+	}
 	l.stepper.Append(appends)
 }
 

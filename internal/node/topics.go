@@ -35,18 +35,32 @@ func (n *Node) RefreshTopics(ctx context.Context) error { return n.catalog.Refre
 
 func (n *Node) CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error) {
 	uuid := format.NewNonce()
+	err := n.create(ctx, name, dryRun, func(placedSlots func(int) int64) catalog.Plan {
+		return catalog.Create(name, uuid, partitions, overrides, placedSlots)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return n.created(name, uuid, partitions, overrides)
+}
+
+func (n *Node) CreateOnFirstUse(ctx context.Context, name string) error {
+	return n.create(ctx, name, false, func(placedSlots func(int) int64) catalog.Plan {
+		return catalog.CreateOnFirstUse(name, format.NewNonce(), placedSlots)
+	})
+}
+
+// create tries a plan for a new topic until its name is free.
+func (n *Node) create(ctx context.Context, name string, dryRun bool, plan func(placedSlots func(int) int64) catalog.Plan) error {
 	for history := (catalog.NameHistory{}); ; {
-		err := n.change(ctx, catalog.Create(name, uuid, partitions, overrides, history.Placed(n.cluster.View().PlacedSlots)), dryRun)
-		if err == nil {
-			return n.created(name, uuid, partitions, overrides)
-		}
+		err := n.change(ctx, plan(history.Placed(n.cluster.View().PlacedSlots)), dryRun)
 		if !errors.Is(err, catalog.ErrNameInUse) || ctx.Err() != nil {
-			return nil, err
+			return err
 		}
 		// Lanes that have owners catch up sooner than the past is read.
 		if len(n.awaitLanes(ctx, lookBackDelay, nil, everyLane)) > 0 {
 			if history, err = n.catalog.LookBack(ctx, name, n.cluster.View().PlacedSlots); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
@@ -56,6 +70,9 @@ func (n *Node) CreateTopic(ctx context.Context, name string, partitions int32, o
 func (n *Node) created(name string, uuid [16]byte, partitions int32, overrides map[string]string) (*catalog.Topic, error) {
 	if topic := n.TopicByUUID(uuid); topic != nil {
 		return topic, nil
+	}
+	if partitions == catalog.DefaultPartitions {
+		partitions = n.ClusterSettings().Partitions
 	}
 	settings, err := catalog.ParseSettings(overrides)
 	return &catalog.Topic{Name: name, Lanes: make([]format.LaneID, partitions), Overrides: overrides, Settings: settings}, err
@@ -71,6 +88,14 @@ func (n *Node) ConfigureTopic(ctx context.Context, id format.TopicID, edit func(
 
 func (n *Node) DeleteTopic(ctx context.Context, id format.TopicID) error {
 	return n.change(ctx, catalog.Delete(id), false)
+}
+
+func (n *Node) ClusterSettings() catalog.ClusterSettings {
+	return n.catalog.Snapshot().ClusterSettings()
+}
+
+func (n *Node) ConfigureCluster(ctx context.Context, edit func(map[string]string), dryRun bool) error {
+	return n.change(ctx, catalog.ConfigureCluster(edit), dryRun)
 }
 
 func (n *Node) change(ctx context.Context, plan catalog.Plan, dryRun bool) error {

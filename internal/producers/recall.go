@@ -2,6 +2,7 @@ package producers
 
 import (
 	"errors"
+	"math"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
@@ -38,7 +39,29 @@ type Recall struct {
 // A BatchName tells a batch from any other that its producer could send with the same sequence.
 type BatchName struct {
 	format.Sequence // with no offset
-	maxTimestamp    int64
+	firstTimestamp  int64
+	// maxTimestamp is anyTime under LogAppendTime, where a retry does not know its original's.
+	maxTimestamp int64
+}
+
+// anyTime is earlier than every other, so a search for such a batch passes over nothing for its age.
+const anyTime = math.MinInt64
+
+// Is reports whether two names are of one batch. Its topic may have changed its kind of timestamp in between.
+func (n BatchName) Is(other BatchName) bool {
+	return n.Sequence == other.Sequence && n.firstTimestamp == other.firstTimestamp && (n.maxTimestamp == other.maxTimestamp || !n.timed(other))
+}
+
+// madeBefore goes by the producer's clock.
+func (n BatchName) madeBefore(other BatchName) bool {
+	if n.timed(other) {
+		return n.maxTimestamp < other.maxTimestamp
+	}
+	return n.firstTimestamp < other.firstTimestamp
+}
+
+func (n BatchName) timed(other BatchName) bool {
+	return n.maxTimestamp != anyTime && other.maxTimestamp != anyTime
 }
 
 // A PlacedBatch is one that is in the log.
@@ -47,8 +70,13 @@ type PlacedBatch struct {
 	Offset int64
 }
 
-// NameOf is the same for a batch and for its retries.
-func NameOf(b batch.Batch) BatchName { return BatchName{SequenceOf(b, 0), b.MaxTimestamp()} }
+// NameOf is the same for a batch and for its retries, whatever their codecs and times of append.
+func NameOf(b batch.Batch) BatchName {
+	if b.LogAppendTime() {
+		return BatchName{SequenceOf(b, 0), b.FirstTimestamp(), anyTime}
+	}
+	return BatchName{SequenceOf(b, 0), b.FirstTimestamp(), b.MaxTimestamp()}
+}
 
 // A Finding is what the log has of a batch.
 type Finding uint8

@@ -41,7 +41,7 @@ type Log struct {
 // Search looks for the batch in the log.
 //
 // A retry has its original's timestamps, so the index that serves seeks by time usually leads straight
-// there. But timestamps are the producers', and may all be the same. Sequences do rise with offsets,
+// there. But timestamps are the producers', and may all be the same, or else the topic has LogAppendTime. Sequences do rise with offsets,
 // so the search then strides back from the producer's last batch, and halves what is left.
 func (r *Recall) Search(ctx context.Context, current func() (Log, error)) {
 	s := search{Recall: r, hi: r.Before}
@@ -114,14 +114,14 @@ func (s *search) look(data []byte) {
 		data = data[len(b):]
 		switch stored := NameOf(b); {
 		case stored.Producer != wanted.Producer || stored.Epoch != wanted.Epoch:
-		case stored == wanted:
+		case stored.Is(wanted):
 			s.Finding, s.Offset, s.hi = Original, b.BaseOffset(), 0
 		case wrap(wanted.First-stored.First) < stored.Count:
 			s.Finding, s.hi = OtherBatch, 0
 		case wrap(stored.First-wanted.First) > math.MaxInt32/2:
 			s.lo = max(s.lo, b.NextOffset())
 		default:
-			if s.hi = min(s.hi, b.BaseOffset()); s.Finding == NoBatch && stored.maxTimestamp >= wanted.maxTimestamp {
+			if s.hi = min(s.hi, b.BaseOffset()); s.Finding == NoBatch && !stored.madeBefore(wanted) {
 				s.Finding = LaterBatch
 			}
 			s.Followers = slices.Insert(s.Followers, s.followersBefore(b.BaseOffset()), PlacedBatch{stored, b.BaseOffset()})

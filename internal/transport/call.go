@@ -12,6 +12,8 @@ type Call struct {
 
 	frame   *buffer // nil once the protocol has freed it, or a promise has it
 	charged int     // to the server's memory
+	// besideFrame is the part of that which a promise takes over with the frame.
+	besideFrame int
 
 	// encoded is the reply, which is empty if there is none to send. A reply that has splices
 	// is in pieces instead, some of which are parts of encoded.

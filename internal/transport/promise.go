@@ -28,9 +28,21 @@ type Occasion struct {
 	Places int
 }
 
+// ChargeBesideFrame accounts for what has been made of the frame, and is kept as long by the promise
+// that must follow. If there is far too little memory it charges nothing, and reports false.
+func (c *Call) ChargeBesideFrame(bytes int) (charged bool) {
+	before := c.charged
+	if !c.RaiseCharge(before + bytes) {
+		c.LowerCharge(before)
+		return false
+	}
+	c.besideFrame += bytes
+	return true
+}
+
 // Promise hands the call, its frame and the frame's charge to p, which is usually a field of work.
 func (c *Call) Promise(p *Promise, work Work) {
-	*p = Promise{conn: c.conn, call: c, work: work, frame: c.frame, charged: cap(c.frame.bytes)}
+	*p = Promise{conn: c.conn, call: c, work: work, frame: c.frame, charged: cap(c.frame.bytes) + c.besideFrame}
 	c.frame, c.charged = nil, c.charged-p.charged
 	p.conn.mu.Lock()
 	c.promise = p

@@ -14,6 +14,7 @@ const (
 	OwnersForWriters
 	LateRetries
 	NeverSteer
+	UnsupportedFeature
 )
 
 type workaround struct {
@@ -98,6 +99,12 @@ var table = []workaround{
 		upstream: []link{{"KAFKA-14379", "https://github.com/apache/kafka/pull/12956"}},
 		remedy:   "It is never given a preferred replica, so it may read from outside its zone.",
 		code:     "kafka/01_fetch_steer.go", journal: "relays.md#getting-clients-to-come-back",
+	},
+	{
+		name: "unsupported-feature", member: UnsupportedFeature, affects: []releases{librdkafka.all()},
+		problem: "A transactional producer retries UNSUPPORTED_VERSION until its call times out, or for ever.",
+		remedy:  "InitProducerId gets librdkafka's own code for \"Required feature not supported by broker\", which is fatal.",
+		code:    "kafka/22_init_producer_id.go", journal: "what-clients-assume.md#refusing-transactions",
 	},
 
 	{

@@ -16,7 +16,7 @@ import (
 func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 	const (
 		anyJava       = NoRacks | Nudge | OwnersForWriters | LateRetries
-		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | OwnersForWriters
+		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | OwnersForWriters | UnsupportedFeature
 	)
 	for client, want := range map[introduction]Set{
 		{"apache-kafka-java", "3.4.0"}:                      anyJava,

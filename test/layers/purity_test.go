@@ -43,6 +43,7 @@ var excused = map[string][]string{
 	"format/names.go":    {"crypto/rand"},  // for NewNonce
 	"producers/table.go": {"hash/maphash"}, // nothing that can be seen depends on its seed
 	"batch/inflate.go":   {"runtime", "github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
+	"batch/deflate.go":   {"github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
 }
 
 // coldReader is the one file with a clock that a pure package can reach. Package chain cannot.

@@ -23,6 +23,12 @@ func newFranzClient(j job, options ...kgo.Opt) (*kgo.Client, error) {
 	if j.settings["group.protocol"] == "consumer" {
 		options = append(options, kgo.ServerSideBalancer())
 	}
+	if id, ok := j.settings["transactional.id"]; ok {
+		options = append(options, kgo.TransactionalID(id))
+	}
+	if j.settings["allow.auto.create.topics"] == "true" {
+		options = append(options, kgo.AllowAutoTopicCreation())
+	}
 	return kgo.NewClient(options...)
 }
 
@@ -32,6 +38,11 @@ func produceWithFranz(j job) error {
 		return err
 	}
 	defer client.Close()
+	if j.settings["transactional.id"] != "" {
+		if err := client.BeginTransaction(); err != nil {
+			return err
+		}
+	}
 	for key, value := range input() {
 		client.Produce(context.Background(), kgo.KeySliceRecord(key, value), func(r *kgo.Record, err error) {
 			reportDelivery(r.Key, r.Partition, r.Offset, err)

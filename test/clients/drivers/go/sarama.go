@@ -21,6 +21,7 @@ func produceWithSarama(j job) error {
 	if err := config.Producer.Compression.UnmarshalText([]byte(cmp.Or(j.settings["compression.type"], "none"))); err != nil {
 		return err
 	}
+	config.Producer.Transaction.ID = j.settings["transactional.id"]
 	producer, err := sarama.NewAsyncProducer(j.brokers, config)
 	if err != nil {
 		return err

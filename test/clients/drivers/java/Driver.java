@@ -45,6 +45,9 @@ public final class Driver {
     private static void produce(String topic, Properties settings) throws IOException {
         settings.putIfAbsent("enable.idempotence", "true");
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            if (settings.containsKey("transactional.id")) {
+                producer.initTransactions();
+            }
             for (String line; (line = INPUT.readLine()) != null; ) {
                 String[] event = line.split(" ", 2);
                 producer.send(new ProducerRecord<>(topic, event[0], event[1]), (ack, error) -> {

@@ -48,10 +48,12 @@ async function produce() {
   const initialRetryTime = settings['retry.initialRetryTime']
   const producer = kafka.producer({
     idempotent: true,
+    transactionalId: settings['transactional.id'],
     createPartitioner: notingPartitioner(keysByPartition),
     ...(initialRetryTime && { retry: { initialRetryTime: Number(initialRetryTime) } }),
   })
   await producer.connect()
+  if (settings['transactional.id']) await producer.transaction()
   const queue = []
   let sent = Promise.resolve()
   for await (const line of createInterface({ input: process.stdin })) {

@@ -43,6 +43,8 @@ def send_input(producer, topic):
 
 def produce(brokers, topic, settings):
     producer = Producer({"bootstrap.servers": brokers, "enable.idempotence": True, "error_cb": report_if_fatal, **settings})
+    if "transactional.id" in settings:
+        producer.init_transactions()
     sender = threading.Thread(target=send_input, args=(producer, topic))
     sender.start()
     while sender.is_alive():

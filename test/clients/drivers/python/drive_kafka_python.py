@@ -25,6 +25,8 @@ def send(producer, topic, key, value):
 
 def produce(brokers, topic, settings):
     producer = KafkaProducer(bootstrap_servers=brokers.split(","), enable_idempotence=True, **as_keywords(settings))
+    if "transactional.id" in settings:
+        producer.init_transactions()
     for key, value in map(parse_event, sys.stdin.buffer):
         send(producer, topic, key, value)
     producer.flush()

@@ -1,0 +1,102 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"driftlog/internal/format"
+)
+
+// maxFirstUsePartitions leaves some of MaxPartitions to administrators, whatever names clients ask for.
+const maxFirstUsePartitions = MaxPartitions * 9 / 10
+
+// ClusterSettings are those that Kafka's tools set as the default for all brokers.
+type ClusterSettings struct {
+	// CreateOnFirstUse lets Metadata create the topics that it names.
+	CreateOnFirstUse bool
+	// Partitions is for a topic that is created without a number.
+	Partitions int32
+	// Overrides are the settings that were given, by their Kafka names.
+	Overrides map[string]string
+}
+
+const createOnFirstUseName = "auto.create.topics.enable"
+
+var knownClusterSettings = []Setting[ClusterSettings]{
+	{createOnFirstUseName, "true", "Whether a topic is created when a client first asks for it.", func(s *ClusterSettings, value string) error {
+		if s.CreateOnFirstUse = strings.EqualFold(value, "true"); !s.CreateOnFirstUse && !strings.EqualFold(value, "false") {
+			return errors.New("want true or false")
+		}
+		return nil
+	}},
+	{"num.partitions", "1", "For a topic that is created without a number.", func(s *ClusterSettings, value string) error {
+		n, err := parseInRange(value, 1, MaxPartitions)
+		s.Partitions = int32(n)
+		return err
+	}},
+}
+
+// Known describes each setting. Its default is the one in force, which the write version may have changed.
+func (s ClusterSettings) Known() []Setting[ClusterSettings] {
+	known := slices.Clone(knownClusterSettings)
+	if _, given := s.Overrides[createOnFirstUseName]; !given {
+		known[0].Default = strconv.FormatBool(s.CreateOnFirstUse)
+	}
+	return known
+}
+
+// ParseClusterSettings applies overrides to the defaults. Its error wraps ErrBadSetting.
+func ParseClusterSettings(overrides map[string]string) (ClusterSettings, error) {
+	settings, err := parse(knownClusterSettings, nil, overrides)
+	settings.Overrides = overrides
+	return settings, err
+}
+
+// ClusterSettings creates nothing on first use while the write version has no way to turn that off.
+// The empty catalog has no version yet, and its first slot will have the newest.
+func (s *Snapshot) ClusterSettings() ClusterSettings {
+	settings, _ := ParseClusterSettings(s.overrides) // as the fold has checked
+	settings.CreateOnFirstUse = settings.CreateOnFirstUse && (s.slots == 0 || s.WriteVersion().Has(format.ClusterSettings))
+	return settings
+}
+
+func (s *Snapshot) configureCluster(overrides map[string]string) error {
+	if _, err := ParseClusterSettings(overrides); err != nil {
+		return format.Damaged("%v", err)
+	}
+	if s.overrides = overrides; len(overrides) == 0 {
+		s.overrides = nil
+	}
+	return nil
+}
+
+// ConfigureCluster plans new settings for the cluster, by editing a copy of its overrides.
+func ConfigureCluster(edit func(overrides map[string]string)) Plan {
+	return func(s *Snapshot, _ []format.LaneID) (format.CatalogChange, error) {
+		change := format.CatalogChange{Action: format.ConfigureCluster, Overrides: cloneMap(s.overrides)}
+		edit(change.Overrides)
+		if _, err := ParseClusterSettings(change.Overrides); err != nil {
+			return change, err
+		}
+		return change, s.WriteVersion().Require(format.ClusterSettings)
+	}
+}
+
+// CreateOnFirstUse is [Create] with the defaults. It goes by the settings that its slot follows, so none lands
+// after the change that turns it off: that is refused with ErrUnknownTopic.
+func CreateOnFirstUse(name string, uuid [16]byte, placedSlots func(lanes int) int64) Plan {
+	create := Create(name, uuid, DefaultPartitions, nil, placedSlots)
+	return func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
+		switch settings := s.ClusterSettings(); {
+		case s.byName[name] != nil:
+		case !settings.CreateOnFirstUse:
+			return format.CatalogChange{}, ErrUnknownTopic
+		case s.partitions+int(settings.Partitions) > maxFirstUsePartitions:
+			return format.CatalogChange{}, fmt.Errorf("%w: first use may bring all topics together to %d", ErrBadPartitions, maxFirstUsePartitions)
+		}
+		return create(s, lanes)
+	}
+}
