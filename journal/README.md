@@ -32,6 +32,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [tail-discovery](tail-discovery.md) | A lane's end is found by listing one checkpoint key, and reading the slots after it side by side. |
 | [membership](membership.md) | An owner is gone when no path of links leads to it and its chain has stopped. |
 | [health](health.md) | A node that is up and useless judges itself against its neighbours, and gives up its lanes. Only a standby at a lane's end is warm. |
+| [slow nodes](slow-nodes.md) | A node whose work is late gives it up, and gets a seat and then a lane back on proof. One that misses its clients first only leaves the maps. |
 | [three-hundred-nodes](three-hundred-nodes.md) | Only a few nodes dial or watch a lost one, so that a large cluster does not feed its own storm. |
 | [readable](readable.md) | Any node serves a lane's readers from the store while it has no owner, and Metadata is encoded once for all who ask. |
 | [stale-lanes](stale-lanes.md) | While a lane's checkpoints fail, a few nodes keep their mirrors of it up, and a new node borrows one. |

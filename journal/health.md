@@ -9,7 +9,7 @@ It also saw a lane handed to a node that had just started, which left it without
 ## One mechanism
 
 A node judges itself by what comes of its work, against its neighbours ([health.go](../internal/cluster/health.go)). If it is unfit it gives up its lanes and
-takes none. It comes back on proof, after a wait that doubles, and serves anyway while no neighbour is fit. A slow node can be a third test of the same kind.
+takes none. It comes back on proof, after a wait that doubles, and serves anyway while no neighbour is fit. [slow-nodes.md](slow-nodes.md) adds a third test, and says what crews changed in the second.
 
 | choice | the other way, and why not |
 |---|---|

@@ -147,7 +147,10 @@ func TestAnOwnerThatHasLeftTheMapsGivesUpItsLaneOnceThatNeedsItsClients(t *testi
 	owner.local.Clients.Served = false
 	n.pass(10 * time.Second)
 	n.wantNamed(owner, false, format.Ready)
+	if n.nodes[1].View().Coordinator(0) != nil {
+		t.Fatal("groups are sent to it")
+	}
 	n.tell(n.nodes[1], Referrals{Sought: 1})
-	n.pass(lately + 300*time.Millisecond)
+	n.pass(300 * time.Millisecond)
 	n.wantNamed(owner, false, format.Deserted)
 }

@@ -105,8 +105,7 @@ func (c *Core) beginDesertion() {
 func (c *Core) weighSpell() {
 	k, d, began := &c.health.clients, &c.health.desertion, c.health.spell.began
 	alone := func(id format.LaneID) bool { return len(c.view.Lane(id).Crew) == 0 }
-	sought := k.sought.happened && c.now-k.sought.at >= lately && k.sought.within(missedFor, c.now)
-	d.grave = d.grave || k.shut() || sought || slices.ContainsFunc(sortedKeys(c.claims), alone)
+	d.grave = d.grave || k.shut() || k.sought.within(missedFor, c.now) || slices.ContainsFunc(sortedKeys(c.claims), alone)
 	d.wasShut = d.wasShut || k.shut()
 	if !d.lookedFor.happened && c.othersAreAsked() {
 		d.lookedFor.mark(c.now)

@@ -141,6 +141,7 @@ func TestASlowNodeGivesUpItsWorkUntilItIsSoundAndThenGetsASeatBeforeALane(t *tes
 		"a member's appends": {1, drag{append: 300 * time.Millisecond, narrow: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			n := newPaced(t, 5)
 			victim := n.nodes[c.victim]
 			n.drags[victim] = c.drag
@@ -169,7 +170,7 @@ func TestANodeThatIsSlowOnlyToTheStoreGivesUpItsLaneAndServesAsAMember(t *testin
 	n := newPaced(t, 3)
 	victim := n.nodes[0]
 	n.drags[victim] = farStore
-	n.play(2 * longestSpell)
+	n.play(longestSpell + time.Minute)
 	n.wantOnProbation(victim)
 	if n.wantNamed(victim, true, format.Ready); n.lateFor > 7*time.Second {
 		t.Fatalf("clients were served late for %v", n.lateFor)
@@ -243,7 +244,6 @@ func TestALoadThatMakesEachOwnerLateDoesNotEmptyTheCluster(t *testing.T) {
 				t.Fatalf("of %d nodes, %d are slow and %d on probation", nodes, slow, fallen)
 			}
 		}
-		t.Log(nodes, n.takeovers)
 	}
 }
 

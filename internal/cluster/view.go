@@ -127,10 +127,10 @@ func (v *View) Partition(p format.Partition) (Place, bool) {
 	return place, known && !place.released
 }
 
-// Coordinator is the owner of a shard's lane, or nil.
+// Coordinator is the owner of a shard's lane, or nil. One that clients may be unable to reach gives the lane up when it hears of the question.
 func (v *View) Coordinator(shard format.Shard) *format.Member {
 	for _, route := range v.Lanes {
-		if route.Owner != nil && route.Holdings.Shards&(1<<shard) != 0 {
+		if route.Owner != nil && !route.Owner.Standing.Unvisited && route.Holdings.Shards&(1<<shard) != 0 {
 			return route.Owner
 		}
 	}

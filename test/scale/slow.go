@@ -23,6 +23,7 @@ const (
 	slowAfter, slowFor, soundFor = 15 * time.Second, 60 * time.Second, 45 * time.Second
 	// The ack p99 of every second must be within slowRise of the quiet one, from slowRecovery on.
 	slowRecovery, slowRise = 15 * time.Second, 1.5
+	handOverMillis         = 500
 	// narrowBytesPerSecond is 60 Mbit/s, a tenth of what the machines of the first run at full size had.
 	narrowBytesPerSecond = 7_500_000
 	// A node with a tenth of its CPU runs for crawlRun, and is then stopped nine times as long.
@@ -115,15 +116,17 @@ func (r *rig) slowOne(ctx context.Context, role slowRole, strike slowness) error
 		return err
 	}
 	r.judgeSlowness(role.name, p99s)
-	const fall = "to=slow"
-	r.printf("%s: %s; nodes became slow %d times, and %.0f are still held to have been", role.name, victim.Name, r.logged(fall), r.sum(`driftlog_unfit{why="slow"}`))
+	unfit := r.sum("driftlog_unfit")
+	r.target(unfit == 0, "none", "%s: %v after %s was sound again, %.0f nodes were unfit", role.name, soundFor, victim.Name, unfit)
 	return report.Err()
 }
 
-// judgeSlowness takes the median second before the fault as quiet. A second with no ack is late.
+// judgeSlowness takes the median second before the fault as quiet. A second with no ack is late. Once the node is
+// sound it may be handed a lane, for which its partitions are allowed a stall.
 func (r *rig) judgeSlowness(role string, p99s []float64) {
 	before := int(slowAfter / time.Second)
-	quiet, since := slices.Sorted(slices.Values(p99s[:before]))[before/2], p99s[before:]
+	end := before + int(slowFor/time.Second)
+	quiet, since, sound := slices.Sorted(slices.Values(p99s[:before]))[before/2], p99s[before:end], slices.Max(p99s[end:])
 	var late []int
 	for second, p99 := range since {
 		if p99 == 0 || p99 > slowRise*quiet {
@@ -134,6 +137,7 @@ func (r *rig) judgeSlowness(role string, p99s []float64) {
 	r.target(len(late) == 0 || late[len(late)-1] <= int(slowRecovery/time.Second), "none after 15 s",
 		"%s: ack p99 was %.0f ms, at worst %.0f, and from 15 s on at most %.0f; the seconds over 1.5 times were %v",
 		role, quiet, slices.Max(since), slices.Max(after), late)
+	r.target(sound <= quiet+handOverMillis, "0.5 s more", "%s: as it came back, at most %.0f ms", role, sound)
 }
 
 // startBehindProxies makes all that a node sends or gets, to clients, peers and the store, pass one place where it can be narrowed.
