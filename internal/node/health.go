@@ -20,12 +20,8 @@ import (
 // callTimeout is how long a node waits for itself to answer.
 const callTimeout = 1500 * time.Millisecond
 
-const (
-	// computeTime spans several periods of a container's CPU quota.
-	computeTime = 300 * time.Millisecond
-	// shedAfter lets a slow node hand its lanes over, and refuse the clients that its answers can reach.
-	shedAfter = 2 * time.Second
-)
+// computeTime spans several periods of a container's CPU quota.
+const computeTime = 300 * time.Millisecond
 
 // compute keeps two threads busy, and reports whether they got a third of the time that they asked for.
 func compute() (keptPace bool) {
@@ -47,20 +43,13 @@ func compute() (keptPace bool) {
 	return 3*(used()-before) >= time.Duration(threads)*time.Since(began)
 }
 
-// shedClients hangs up on them once in each spell of being slow. Its refusals may be queued behind
-// seconds of other replies, and a client that is reset asks another node for Metadata at once.
+// shedClients hangs up on them once in each spell of being slow, when its lanes are gone. Its refusals, and the news
+// that it has given up, may be queued behind seconds of replies. A client that is reset asks another node for Metadata at once.
 func (n *Node) shedClients(ctx context.Context, server *kafka.Server) {
-	slow := func(v *cluster.View) bool { return v.Self.Condition == format.Slow }
-	for n.await(ctx, slow) {
-		select {
-		case <-ctx.Done():
+	for n.await(ctx, func(v *cluster.View) bool { return v.Self.Condition == format.Slow && len(v.Self.Claims) == 0 }) {
+		if server.HangUp(); !n.await(ctx, func(v *cluster.View) bool { return v.Self.Condition == format.Ready }) {
 			return
-		case <-time.After(shedAfter):
 		}
-		if slow(n.cluster.View()) {
-			server.HangUp()
-		}
-		n.await(ctx, func(v *cluster.View) bool { return v.Self.Condition == format.Ready })
 	}
 }
 

@@ -109,6 +109,9 @@ func (r *rig) slowOne(ctx context.Context, role slowRole, strike slowness) error
 		victim = r.Nodes()[i]
 		slow, cancel := context.WithTimeout(window, slowFor)
 		defer cancel()
+		if r.verbose {
+			go r.showDelays(slow, victim)
+		}
 		return strike(slow, r, &links, victim)
 	}
 	report, err := bench.Run(ctx, w, target)
@@ -119,6 +122,18 @@ func (r *rig) slowOne(ctx context.Context, role slowRole, strike slowness) error
 	unfit := r.sum("driftlog_unfit")
 	r.target(unfit == 0, "none", "%s: %v after %s was sound again, %.0f nodes were unfit", role.name, soundFor, victim.Name, unfit)
 	return report.Err()
+}
+
+func (r *rig) showDelays(ctx context.Context, victim *localcluster.Node) {
+	for nodes := r.Nodes(); sleep(ctx, time.Second); {
+		line, sound := "delays in ms, beside a sound node's:", nodes[(slices.Index(nodes, victim)+1)%len(nodes)]
+		own, other := scrape(victim), scrape(sound)
+		for _, of := range []string{"stalled", "link", "put", "append", "unfed"} {
+			series := fmt.Sprintf("driftlog_delay_seconds{of=%q}", of)
+			line += fmt.Sprintf("  %s %.0f (%.0f)", of, 1000*own.sum(series), 1000*other.sum(series))
+		}
+		r.printf("%s", line)
+	}
 }
 
 // judgeSlowness takes the median second before the fault as quiet. A second with no ack is late. Once the node is
