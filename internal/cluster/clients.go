@@ -49,10 +49,10 @@ type Clients struct {
 	Quit   bool
 	// Named, Sent and Sought are as in [Referrals].
 	Named, Sent, Sought uint64
-	// A few appends are timed. Appending says that one of them is waiting, and Quickest is the
-	// least that any has taken to be decided, or zero.
-	Appending bool
-	Quickest  time.Duration
+	// A few appends are timed. Appending says that one of them is waiting, and AppendTook is how
+	// long the last took to be decided, or zero.
+	Appending  bool
+	AppendTook time.Duration
 }
 
 // Referrals are where a node has told clients to go.

@@ -23,10 +23,11 @@ const (
 	linkMargin              = 50 * time.Millisecond
 	putMargin, appendMargin = 100 * time.Millisecond, 100 * time.Millisecond
 	unfedMargin             = 300 * time.Millisecond
+	// congestedMargin is for a link that is only just too narrow. It doubles the p99 while medians have risen by this.
+	congestedMargin = 40 * time.Millisecond
 )
 
-// Delays are those of one window. A queue that never empties shows in the quickest of what went through it,
-// and a store's stragglers do not, so Put and Append are the least. They are zero if there was none.
+// Delays are those of one window. Put and Append are medians, in which a store's stragglers do not show, or zero if there was none.
 type Delays struct {
 	// Stalled is how much of the window the node's ticks were overdue.
 	Stalled time.Duration
@@ -42,6 +43,8 @@ type Delays struct {
 type window struct {
 	Delays
 	awake time.Duration
+	// puts and appends have a sample for each tick in which one ended.
+	puts, appends []time.Duration
 	// waited is for how much of it some append was waiting.
 	waited time.Duration
 	// putBytes is the size of the largest slot that was seen undecided.
@@ -71,9 +74,12 @@ func (c *Core) observeDelays(awake time.Duration) {
 	h, w, seat := &c.health, &c.health.window, c.self.Seat
 	w.awake, w.Stalled = w.awake+awake, w.Stalled+max(0, awake-TickInterval)
 	if store := c.local.Store; store.Claims != w.claims {
-		w.claims, w.Put = store.Claims, least(w.Put, store.LastClaim)
+		w.claims, w.puts = store.Claims, append(w.puts, store.LastClaim)
 	}
-	w.putBytes, w.Append = max(w.putBytes, h.lagBytes), least(w.Append, c.local.Clients.Quickest)
+	if took := c.local.Clients.AppendTook; took > 0 {
+		w.appends = append(w.appends, took)
+	}
+	w.putBytes = max(w.putBytes, h.lagBytes)
 	if c.local.Clients.Appending {
 		w.waited += awake
 	}
@@ -94,7 +100,7 @@ func (c *Core) closeWindow() {
 			w.Link, l.echoes = least(w.Link, l.echoes.sum/l.echoes.count), echoes{}
 		}
 	}
-	if w.Append == 0 && w.waited == w.awake {
+	if w.Put, w.Append = middle(w.puts), middle(w.appends); w.Append == 0 && w.waited == w.awake {
 		w.Append = w.waited
 	}
 	own.Delays, own.Latency = w.Delays, c.local.Store.Latency
@@ -109,6 +115,10 @@ func median[T ~int64](signs []Signs, of func(Signs) T) T {
 			figures = append(figures, figure)
 		}
 	}
+	return middle(figures)
+}
+
+func middle[T ~int64](figures []T) T {
 	if len(figures) == 0 {
 		return 0
 	}
@@ -124,18 +134,25 @@ type lateness struct {
 
 func (c *Core) lateness() (late lateness) {
 	own, others := c.health.signs, c.fitNeighbours(format.Slow)
-	// A sign that is there to be compared only when it is bad has no samples that are zero.
+	// Zero would be no sample, which for the first two it is not.
 	stalled, unfed := func(s Signs) time.Duration { return s.Stalled + 1 }, func(s Signs) time.Duration { return s.Unfed + 1 }
-	outdone := func(by []Signs, margin time.Duration, of func(Signs) time.Duration) bool {
+	link, put := func(s Signs) time.Duration { return s.Link }, func(s Signs) time.Duration { return s.Put }
+	appends := func(s Signs) time.Duration { return s.Append }
+	over := func(by []Signs, factor, margin time.Duration, of func(Signs) time.Duration) bool {
 		usual := median(by, of)
-		return usual > 0 && of(own) > lateFactor*usual+margin
+		return usual > 0 && of(own) > factor*usual+margin
 	}
-	late.itself = outdone(others, stalledMargin, stalled) || outdone(others, linkMargin, func(s Signs) time.Duration { return s.Link })
-	if len(c.claims) > 0 {
-		late.toStore = !c.local.Store.Throttling && outdone(others, putMargin, func(s Signs) time.Duration { return s.Put })
+	// Among nodes with the same work, two small delays that agree count as much as one large one.
+	congested := func(alike []Signs, work func(Signs) time.Duration) bool {
+		alike = slices.DeleteFunc(slices.Clone(alike), func(s Signs) bool { return work(s) == 0 })
+		return over(alike, lateFactor, linkMargin/5, link) && over(alike, 1, congestedMargin, work)
+	}
+	late.itself = over(others, lateFactor, stalledMargin, stalled) || over(others, lateFactor, linkMargin, link)
+	if len(c.claims) > 0 && !c.local.Store.Throttling {
+		late.toStore, late.itself = over(others, lateFactor, putMargin, put), late.itself || congested(others, put)
 	} else if owner, members, known := c.crewSigns(); known {
-		late.itself = late.itself || outdone(members, unfedMargin, unfed) ||
-			outdone(append(members, owner), appendMargin+owner.Put+owner.Link+owner.Stalled, func(s Signs) time.Duration { return s.Append })
+		late.itself = late.itself || over(members, lateFactor, unfedMargin, unfed) || congested(members, appends) ||
+			over(append(members, owner), lateFactor, appendMargin+owner.Link+owner.Stalled, appends)
 	}
 	return late
 }

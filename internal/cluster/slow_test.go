@@ -74,7 +74,7 @@ func (n *paced) workOn(node *testNode, d drag) {
 		local.Owned = []lane.Signs{{Checkpointed: true}}
 		node.Measured(0, n.load, true)
 	} else if behind := n.dragOf(owner); owner != nil && node.self.Seat.Serving {
-		local.Clients.Quickest = usualPut + behind.put + behind.append + 2*(behind.link+d.link) + d.append
+		local.Clients.AppendTook = usualPut + behind.put + behind.append + 2*(behind.link+d.link) + d.append
 	}
 	node.SetFed(0, node.View().InCrew(0))
 }
@@ -134,11 +134,12 @@ func TestASlowNodeGivesUpItsWorkUntilItIsSoundAndThenGetsASeatBeforeALane(t *tes
 		victim int
 		drag
 	}{
-		"an owner's link":    {0, narrowLink},
-		"an owner's CPU":     {0, drag{crawls: true}},
-		"a member's link":    {1, narrowLink},
-		"a member's CPU":     {1, drag{crawls: true}},
-		"a member's appends": {1, drag{append: 300 * time.Millisecond, narrow: true}},
+		"an owner's link":            {0, narrowLink},
+		"an owner's CPU":             {0, drag{crawls: true}},
+		"a member's link":            {1, narrowLink},
+		"a member's CPU":             {1, drag{crawls: true}},
+		"a member's link, only just": {1, drag{link: 10 * time.Millisecond, append: 40 * time.Millisecond, narrow: true}},
+		"a member's appends":         {1, drag{append: 300 * time.Millisecond, narrow: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -23,8 +23,8 @@ type Visits struct {
 	known [rememberedClients]atomic.Uint64
 
 	// The first append after each Take is timed, while timeNext is set. timed counts those that are waiting.
-	timeNext        atomic.Bool
-	timed, quickest atomic.Int64
+	timeNext    atomic.Bool
+	timed, took atomic.Int64
 }
 
 // Visited is what clients have done in some span.
@@ -42,9 +42,9 @@ type Visited struct {
 	// Named has a bit for each broker id, modulo 64, that Metadata has given for a partition, and Sent for
 	// those that it gave to clients which have been served. Sought is the shards that FindCoordinator was asked for.
 	Named, Sent, Sought uint64
-	// Appending says that a timed append is waiting. Quickest is the least that one has taken, or zero.
-	Appending bool
-	Quickest  time.Duration
+	// Appending says that a timed append is waiting. AppendTook is how long the last took, or zero.
+	Appending  bool
+	AppendTook time.Duration
 }
 
 // Take covers the time since it was last called.
@@ -55,7 +55,7 @@ func (v *Visits) Take() Visited {
 		Served: v.served.Swap(false) || shards != 0 || v.polls.Load() > 0, Asked: v.asked.Swap(false), Reached: v.reached.Swap(false),
 		Left: v.left.Swap(false), Connected: v.visitors.Load() > 0, Shards: shards, Quit: v.quit.Swap(false),
 		Named: v.named.Swap(0), Sent: v.sent.Swap(0), Sought: v.sought.Swap(0),
-		Appending: v.timed.Load() > 0, Quickest: time.Duration(v.quickest.Swap(0)),
+		Appending: v.timed.Load() > 0, AppendTook: time.Duration(v.took.Swap(0)),
 	}
 }
 
@@ -116,14 +116,10 @@ func (s *Server) beginAppend() instant {
 }
 
 func (s *Server) endAppend(began instant) {
-	if began == 0 {
-		return
+	if v := s.config.Visits; began != 0 {
+		v.took.Store(int64(max(1, s.now()-began)))
+		v.timed.Add(-1)
 	}
-	v, took := s.config.Visits, int64(max(1, s.now()-began))
-	for least := v.quickest.Load(); (least == 0 || took < least) && !v.quickest.CompareAndSwap(least, took); {
-		least = v.quickest.Load()
-	}
-	v.timed.Add(-1)
 }
 
 func (c *conn) Closed() {

@@ -16,7 +16,7 @@ func TestOnlyAConnectionThatWasServedIsMissed(t *testing.T) {
 			t.Helper()
 			synctest.Wait()
 			got := visits.Take()
-			if got.Shards, got.Quickest = 0, 0; got != want {
+			if got.Shards, got.AppendTook = 0, 0; got != want {
 				t.Fatalf("after %s: %+v", after, got)
 			}
 		}
