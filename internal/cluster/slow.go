@@ -40,7 +40,7 @@ const (
 	proofInterval = 10 * time.Second
 	// A proof moves proofFactor times what a neighbour does in proofTime, within that time and two round trips.
 	// If that is over maxProofBytes the time is less, down to minProofTime.
-	proofFactor, proofTime, minProofTime = 3, 500 * time.Millisecond, 150 * time.Millisecond
+	proofFactor, proofTime, minProofTime = 2, 500 * time.Millisecond, 150 * time.Millisecond
 	maxProofBytes                        = 4 * maxTrialBytes
 )
 
@@ -54,6 +54,7 @@ type Proof struct {
 // slowness is a node's record.
 type slowness struct {
 	arrears int
+	windows int // that were not late
 	late    lateness
 	behind  lasting
 	// carried is the highest load that any lane has had under an owner that was on time.
@@ -84,14 +85,18 @@ func (c *Core) weighWindow() {
 	if c.health.spell.condition == format.Slow {
 		most = lateWeight // it has no work that a lull could hide
 	}
+	// An owner with few appends has windows with no put, which say little for it.
+	untested := s.putBytes > 0 && s.arrears > 0 && len(c.claims) > 0 && c.health.signs.Put == 0
 	if s.late = c.lateness(); s.late != (lateness{}) {
 		s.arrears = min(s.arrears+lateWeight, most)
-	} else {
+	} else if s.windows++; !untested || s.windows%lateWeight == 0 {
 		s.arrears = max(s.arrears-1, 0)
 	}
 	standing.Behind = s.arrears >= behindAt || standing.Behind && s.arrears > lateWeight
-	if s.putBytes = 0; c.wantsComparison() {
+	if c.wantsComparison() {
 		s.putBytes = max(c.health.window.putBytes, minTrialBytes)
+	} else if !untested {
+		s.putBytes = 0
 	}
 	for i := range c.lanes {
 		if r := &c.lanes[i]; c.held(r) && !c.members[r.owner].Standing.Behind && (r.owner != c.self.ID || s.arrears == 0) {

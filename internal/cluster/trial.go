@@ -49,10 +49,22 @@ func (r *Roster) prove(ctx context.Context, key string, proof Proof) {
 		return goOn
 	}
 	r.Update((*Core).ProofBegan)
-	if times(1, put(0)) && times(parts, put(proof.Bytes/parts)) {
-		times(parts, store.Request{Op: store.Get, Range: store.Range{Length: proof.Bytes / parts}})
+	var late []string
+	switch {
+	case !times(1, put(0)):
+		late = append(late, "small put")
+	case !times(parts, put(proof.Bytes/parts)):
+		late = append(late, "upload")
+	case !times(parts, store.Request{Op: store.Get, Range: store.Range{Length: proof.Bytes / parts}}):
+		late = append(late, "download")
 	}
 	keptPace := !proof.Computes || r.Compute()
+	if !keptPace {
+		late = append(late, "computing")
+	}
+	if late != nil {
+		r.Logger.Info("still too slow for more work", "at", late, "bytes", proof.Bytes)
+	}
 	r.Update(func(c *Core) { c.ProofEnded(keptPace) })
 }
 
