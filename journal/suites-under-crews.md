@@ -16,6 +16,10 @@ A rig finds the owner as the partition's first replica, or as a group's coordina
 
 ## What the suites found
 
+- **A producer that had met a cluster of one node never heard of the others.** A move used to refuse its next batch, which made it ask for
+  Metadata. Now the old owner forwards, so when that node was killed the producer had no address left, in every run. A producer is now
+  nudged when all the other nodes came after it did. That must not wait for the look at its map, which comes
+  only every 30 s while its node is in the crew. One without idempotence is not, and learns of new nodes only when its Metadata is five minutes old.
 - **kafka-go fails an append for good** if a Metadata reply drops a broker while a request for it is being routed: it forgets the
   broker's connections a moment before it publishes the new leaders. The window grows on a busy machine, and we saw it once. Nodes now go on
   listing a departed node to clients with no `client.id`, so the leaders move first.

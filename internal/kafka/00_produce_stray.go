@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"driftlog/internal/batch"
@@ -12,6 +13,9 @@ import (
 // minutes. After a split each of its requests would then span several lanes and wait for the slowest, at nodes
 // that have other work. So one batch is refused, with the code that makes it ask for Metadata, and with no hint,
 // which would spare it that. Only an idempotent batch is, since its retry is certain and keeps its place.
+//
+// The same is done for a producer that came before all the other nodes that there are now, whatever its map.
+// It may have no other address that answers, and would wait for ever if this node died.
 
 const (
 	// strayLookInterval is how often a producer's request is held against its map.
@@ -35,12 +39,42 @@ type straying struct {
 	noted bool
 	lane  format.LaneID
 	rest  time.Duration
+	// introducedAt is when the client was last made to hear of other nodes.
+	introducedAt instant
+}
+
+// othersSince is when the first of the other brokers came, or 0 if every client has been told of one, or there is none.
+func (s *Server) othersSince(listed lastListed, brokers []Broker) (since instant) {
+	first := s.firstListed.Load()
+	for _, b := range brokers {
+		switch came := listed[b.ID].since; {
+		case b.ID == s.backend.Self().ID:
+		case first == nil || slices.Contains(*first, b):
+			return 0
+		case since == 0 || came < since:
+			since = came
+		}
+	}
+	return since
+}
+
+// knowsNoOtherNode allows for a client that asks for Metadata on one connection, and then appends on another.
+func (s *straying) knowsNoOtherNode(c *conn, now instant) bool {
+	since := instant(c.server.othersCameAt.Load())
+	return since > s.introducedAt && c.accepted < since+strayLookInterval && now > c.accepted+strayGrace
 }
 
 // nudges reports whether to refuse a batch.
 func (s *straying) nudges(c *call, p format.Partition, b batch.Batch) bool {
 	now, backend := c.Arrived(), c.conn.server.backend
-	if now < s.lookAt || !b.Idempotent() || b.BaseSequence() == 0 {
+	if !b.Idempotent() || b.BaseSequence() == 0 {
+		return false
+	}
+	if s.knowsNoOtherNode(c.conn, now) {
+		s.introducedAt = now
+		return true
+	}
+	if now < s.lookAt {
 		return false
 	}
 	lane, placed := backend.LaneOf(p)

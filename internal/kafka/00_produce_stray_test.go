@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"driftlog/internal/batch/batchtest"
 )
 
@@ -30,6 +32,36 @@ func TestAnIdempotentProducerThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *t
 		}
 		if inPlace, plain := nudges(0, idempotent), nudges(1, eventOf(10)); len(inPlace)+len(plain) > 0 {
 			t.Errorf("one in its place was nudged at %v, and a plain one at %v", inPlace, plain)
+		}
+	})
+}
+
+func TestAProducerThatKnowsOnlyThisNodeIsNudgedOnceAnotherJoins(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		draft := batchtest.Draft(batchtest.Events(nil)...)
+		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 1
+		nudges := func(c *rawClient) (count int) {
+			for range 20 {
+				if time.Sleep(time.Second / 2); c.produce(produceRequest(11, "events", batchtest.Seal(draft)))[0].ErrorCode != 0 {
+					count++
+				}
+			}
+			return count
+		}
+		time.Sleep(time.Minute)
+		ask[*kmsg.MetadataResponse](s.dial(), &kmsg.MetadataRequest{Version: 1, Topics: []kmsg.MetadataRequestTopic{}})
+		early := s.dial()
+		before := nudges(early)
+		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		if after, late := nudges(early), nudges(s.dial()); before != 0 || after != 1 || late != 0 {
+			t.Errorf("it was nudged %d times before and %d after, and a later producer %d", before, after, late)
+		}
+		third := Broker{ID: 77}
+		s.fake.change(func() { s.fake.idle = []Broker{otherBroker, third} })
+		joined := nudges(early)
+		s.fake.change(func() { s.fake.idle = []Broker{third} })
+		if replaced := nudges(early); joined != 0 || replaced != 1 {
+			t.Errorf("it was nudged %d times when a third node joined, and %d when the second had gone", joined, replaced)
 		}
 	})
 }

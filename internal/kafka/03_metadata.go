@@ -72,6 +72,9 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 		callOf(ctx).noteNamed(named)
 	}
 	resp.AuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
+	if s.firstListed.Load() == nil {
+		s.firstListed.CompareAndSwap(nil, new(routes.brokers))
+	}
 	for _, broker := range routes.brokers {
 		rack := nullIfEmpty(connOf(ctx).routeRack(broker))
 		resp.Brokers = append(resp.Brokers, kmsg.MetadataResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: rack})

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -31,18 +32,18 @@ func (s *Server) nudgeCounts() nudgeCounts {
 	return nudgeCounts{s.silences.Load(), s.departures.Load()}
 }
 
-// lastListed says when each node was last among the brokers.
+// lastListed says when each node was first and last among the brokers.
 type lastListed map[int32]listing
 
 type listing struct {
 	Broker
-	at instant
+	since, at instant
 }
 
 // departed returns the nodes that were among the brokers lately, and are no longer.
 func (l lastListed) departed(brokers []Broker, now instant) (ids []int32) {
 	for _, b := range brokers {
-		l[b.ID] = listing{b, now}
+		l[b.ID] = listing{b, cmp.Or(l[b.ID].since, now), now}
 	}
 	for id, last := range l {
 		if now-last.at > departureMemory {
@@ -108,13 +109,14 @@ func (s *Server) nudgeUntilShutdown() {
 			return
 		case <-ticker.C:
 		}
-		now := s.now()
+		now, brokers := s.now(), s.backend.Brokers()
 		if silences.due(s.backend.Silent(), now) {
 			s.silences.Add(1)
 		}
-		if departures.due(listed.departed(s.backend.Brokers(), now), now) {
+		if departures.due(listed.departed(brokers, now), now) {
 			s.departures.Add(1)
 		}
+		s.othersCameAt.Store(int64(s.othersSince(listed, brokers)))
 		s.recentBrokers.Store(new(listed.brokers()))
 	}
 }

@@ -57,6 +57,9 @@ type Server struct {
 	firstUses      firstUses
 	// These count the times that consumers were to be nudged, by cause.
 	silences, departures atomic.Uint32
+	// firstListed are the brokers in the first reply to Metadata, and othersCameAt is [Server.othersSince].
+	firstListed  atomic.Pointer[[]Broker]
+	othersCameAt atomic.Int64
 	// recentBrokers are for [call.lingering].
 	recentBrokers atomic.Pointer[[]Broker]
 
