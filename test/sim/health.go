@@ -112,7 +112,7 @@ func (w *world) spoilOnce() {
 	victim, witness := running[i], running[(i+1)%len(running)]
 	var counters []*int
 	var bound time.Duration
-	// keepsLanes is for an owner whose clients its members can serve, or whose lanes have retired. It is held to being named to none.
+	// keepsLanes is for an owner whose clients its members can serve. It is held to being named to none.
 	keepsLanes := func() bool { return false }
 	switch {
 	case w.scenario.has(blindStore):
@@ -124,11 +124,7 @@ func (w *world) spoilOnce() {
 		w.after(0, func() { t.step(func(o *lane.Owner) { o.Keep(format.Upkeep{}, func(error) {}) }) })
 	case w.scenario.has(clientCuts):
 		counters, bound = w.clientCutOf(victim), desertedBound
-		keepsLanes = func() bool {
-			self := victim.view().Self
-			holds := slices.ContainsFunc(self.Claims, func(c format.Claim) bool { return !c.Holdings.Empty() })
-			return (self.Standing.Unvisited || !holds) && !witness.names(victim)
-		}
+		keepsLanes = func() bool { return victim.view().Self.Standing.Unvisited && !witness.names(victim) }
 	default:
 		return
 	}
@@ -140,6 +136,9 @@ func (w *world) spoilOnce() {
 			if owner, _ := witness.view().Leader(p); owner == nil || owner.ID == victim.id && !keepsLanes() {
 				return fmt.Sprintf("%v is not served without %v", p, victim)
 			}
+		}
+		if len(victim.ownerships) > 0 && !keepsLanes() { // its partitions may only have moved
+			return fmt.Sprintf("%v still has a lane", victim)
 		}
 		return ""
 	})
