@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,10 +21,14 @@ import (
 // callTimeout is how long a node waits for itself to answer.
 const callTimeout = 1500 * time.Millisecond
 
-// computeTime spans several periods of a container's CPU quota.
-const computeTime = 300 * time.Millisecond
+const (
+	// computeTime spans several periods of a container's CPU quota, and a wait of throttled is the rest of one.
+	computeTime, throttled = 300 * time.Millisecond, 50 * time.Millisecond
+	// computeShare is low, since a machine that is crowded for all its nodes is no reason to keep one out.
+	computeShare = 6
+)
 
-// compute keeps two threads busy, and reports whether they got a third of the time that they asked for.
+// compute keeps two threads busy, and reports whether they got their share of the time, and were not stopped for half of it.
 func compute() (keptPace bool) {
 	used := func() time.Duration {
 		var usage syscall.Rusage
@@ -32,15 +37,21 @@ func compute() (keptPace bool) {
 	}
 	threads, began, before := min(2, runtime.GOMAXPROCS(0)), time.Now(), used()
 	var spinning sync.WaitGroup
+	var stopped atomic.Int64
 	for range threads {
 		spinning.Go(func() {
-			for time.Since(began) < computeTime {
-				runtime.Gosched()
+			for last := time.Duration(0); last < computeTime; runtime.Gosched() {
+				now := time.Since(began)
+				if now-last >= throttled {
+					stopped.Add(int64(now - last))
+				}
+				last = now
 			}
 		})
 	}
 	spinning.Wait()
-	return 3*(used()-before) >= time.Duration(threads)*time.Since(began)
+	asked := time.Duration(threads) * time.Since(began)
+	return computeShare*(used()-before) >= asked && 2*time.Duration(stopped.Load()) < asked
 }
 
 // shedClients hangs up on them once in each spell of being slow, when its lanes are gone. Its refusals, and the news
