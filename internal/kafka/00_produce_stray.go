@@ -34,14 +34,20 @@ var errStray = refusal{codeRetry, "this client's map is out of date"}
 
 // A straying is what a connection remembers of appends that its client's map sends elsewhere.
 type straying struct {
-	lookAt instant
-	// noted is set while lane is one whose appends were seen to stray.
-	noted bool
-	lane  format.LaneID
-	rest  time.Duration
+	lookedAt, lookAt, nudgedAt instant
+	outsideCrew, inCrew        strayNote
+	rest                       time.Duration
 	// introducedAt is when the client was last made to hear of other nodes.
 	introducedAt instant
 }
+
+// A strayNote is a lane whose appends were seen to stray. One more, in the last strayGrace before until, is refused.
+type strayNote struct {
+	lane  format.LaneID
+	until instant
+}
+
+func (n strayNote) due(now instant) bool { return now < n.until && now >= n.until-strayGrace }
 
 // othersSince is when the first of the other brokers came, or 0 if every client has been told of one, or there is none.
 func (s *Server) othersSince(listed lastListed, brokers []Broker) (since instant) {
@@ -74,29 +80,35 @@ func (s *straying) nudges(c *call, p format.Partition, b batch.Batch) bool {
 		s.introducedAt = now
 		return true
 	}
-	if now < s.lookAt {
+	if !s.looks(now) {
 		return false
 	}
 	lane, placed := backend.LaneOf(p)
-	if s.noted = s.noted && now < s.lookAt+strayGrace; !placed || s.noted && lane != s.lane {
+	if leader, _, known := c.clientMap().Leader(p); !placed || !known || leader.ID == backend.Self().ID {
 		return false
 	}
-	leader, _, known := c.clientMap().Leader(p)
-	switch {
-	case !known || leader.ID == backend.Self().ID:
-		if !s.noted {
-			s.lookAt, s.rest = now+strayLookInterval, s.rest-min(s.rest, strayLookInterval)
-		}
-		return false
-	case s.noted:
-		s.rest = min(max(4*s.rest, strayRest), maxStrayRest)
-		s.noted, s.lookAt = false, now+s.rest
-		return true
-	}
-	grace := strayGrace
+	note, grace := &s.outsideCrew, strayGrace
 	if backend.InCrew(lane) {
-		grace = strayGraceInCrew
+		note, grace = &s.inCrew, strayGraceInCrew
 	}
-	s.noted, s.lane, s.lookAt = true, lane, now+grace+rand.N(grace/2)
-	return false
+	if now >= note.until {
+		*note = strayNote{lane, now + grace + rand.N(grace/2) + strayGrace}
+	}
+	if !note.due(now) || note.lane != lane {
+		return false
+	}
+	if now > s.nudgedAt+s.rest+2*strayGraceInCrew {
+		s.rest = 0 // the last nudge helped
+	}
+	s.rest = min(max(4*s.rest, strayRest), maxStrayRest)
+	s.outsideCrew, s.inCrew, s.lookedAt, s.nudgedAt, s.lookAt = strayNote{}, strayNote{}, 0, now, now+s.rest
+	return true
+}
+
+// looks reports whether the request that came at some instant is to be held against the map, batch by batch.
+func (s *straying) looks(now instant) bool {
+	if now >= s.lookAt {
+		s.lookedAt, s.lookAt = now, now+strayLookInterval
+	}
+	return now == s.lookedAt || s.outsideCrew.due(now) || s.inCrew.due(now)
 }

@@ -36,6 +36,20 @@ func TestAnIdempotentProducerThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *t
 	})
 }
 
+func TestAStrayIsFoundBehindBatchesThatAreInTheirPlace(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.crew = []Broker{otherBroker} })
+		draft := batchtest.Draft(batchtest.Events(nil)...)
+		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 1
+		c, req := s.dial(), produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))
+		for began := time.Now(); c.produce(req)[1].ErrorCode == 0; time.Sleep(time.Second / 10) {
+			if time.Since(began) > 2*strayGrace {
+				t.Fatal("it was not nudged")
+			}
+		}
+	})
+}
+
 func TestAProducerThatKnowsOnlyThisNodeIsNudgedOnceAnotherJoins(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		draft := batchtest.Draft(batchtest.Events(nil)...)

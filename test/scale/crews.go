@@ -221,7 +221,7 @@ func (r *rig) measureRoute(ctx context.Context, route bench.Route) error {
 		}
 		return nil
 	}, "rate=37500", "producers=2500", "light.producers=2500", "light.route="+string(route), "light.metadata_age=10s",
-		"warmup=45s", "quiet=15s", fmt.Sprint("duration=", 4*interval), "topic_config.retention.ms=60000")
+		"warmup=40s", "quiet=15s", fmt.Sprint("duration=", 4*interval), "topic_config.retention.ms=60000")
 	if err != nil {
 		return err
 	}
