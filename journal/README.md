@@ -22,6 +22,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [memory-and-stalled-clients](memory-and-stalled-clients.md) | Stalled clients wait for memory behind each other, and not in front of those that work. |
 | [three-packages-at-the-front](three-packages-at-the-front.md) | Sockets, APIs and workarounds for clients are apart. A request that is too large for a node is read as a stream. |
 | [forwarding](forwarding.md) | Any node takes any append, and holds it while the lane changes hands. Direct connections were cheaper, until one hot partition met 40,000 of them. |
+| [seats-and-maps](seats-and-maps.md) | Each node picks its own seat, and each client is told of about four nodes. A stale map cost more than a hop. |
 | [store-client-cpu](store-client-cpu.md) | Bodies go to the store by `writev`, with no copy. |
 | [credentials-and-checksums](credentials-and-checksums.md) | Credentials are renewed from half of their life on, by attempts that overlap. Each put has a CRC32C, and an overdue request is logged. |
 
