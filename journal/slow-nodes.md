@@ -34,7 +34,7 @@ sound node near its limit cannot pass them either. A node that is late only to t
 ## Overload
 
 An overloaded owner is late too, beside members that are not. Three things keep that from spreading. A lane that carries 10% more than any has carried on time
-gets 30 s, in which lanes open. Nothing moves if over a quarter of the others are behind. And at most a quarter are slow, and under half on probation.
+gets 30 s, in which lanes open, and so does a node that is getting a third of its CPU: without that, members dropped out in the overload scenario. Nothing moves if over a quarter of the others are behind. And at most a quarter are slow, and under half on probation.
 When each owner in turn is made late for ten minutes, and passes every proof, eight nodes hand the lane on about 20 times, and never have more than three out.
 
 ## Measured

@@ -48,6 +48,8 @@ type Local struct {
 	Clients Clients
 	// ClientBytes counts all that has gone to them or come from them.
 	ClientBytes int64
+	// Computed is the CPU time that the process has had, divided among the processors that it may use.
+	Computed time.Duration
 	// Owned has the signs of the lanes that it owns.
 	Owned []lane.Signs
 }

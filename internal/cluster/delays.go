@@ -49,8 +49,8 @@ type window struct {
 	waited time.Duration
 	// putBytes is the size of the largest slot that was seen undecided.
 	putBytes int64
-	// began, claims and clientBytes are the time and the counts of [Local] as it began, or at the last tick.
-	began               time.Duration
+	// began, computed, claims and clientBytes are the time and the counts of [Local] as it began, or at the last tick.
+	began, computed     time.Duration
 	claims, clientBytes int64
 }
 
@@ -89,7 +89,7 @@ func (c *Core) observeDelays(awake time.Duration) {
 	if w.awake >= delayWindow {
 		c.closeWindow()
 		c.weighWindow()
-		*w = window{began: c.now, claims: w.claims, clientBytes: c.local.ClientBytes}
+		*w = window{began: c.now, claims: w.claims, clientBytes: c.local.ClientBytes, computed: c.local.Computed}
 	}
 }
 
@@ -100,9 +100,13 @@ func (c *Core) closeWindow() {
 			w.Link, l.echoes = least(w.Link, l.echoes.sum/l.echoes.count), echoes{}
 		}
 	}
+	if w.Link == 0 && len(c.links) > 0 && c.local.WriteVersion.Has(format.HealthSigns) {
+		w.Link = w.awake // no echo has come back
+	}
 	if w.Put, w.Append = middle(w.puts), middle(w.appends); w.Append == 0 && w.waited == w.awake {
 		w.Append = w.waited
 	}
+	c.health.slowness.busy = busyShare*(c.local.Computed-w.computed) >= c.now-w.began
 	own.Delays, own.Latency = w.Delays, c.local.Store.Latency
 	own.Sending = (c.local.ClientBytes - w.clientBytes) * 1000 / (c.now - w.began).Milliseconds()
 }

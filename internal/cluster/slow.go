@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
 	"driftlog/internal/format"
@@ -26,6 +27,8 @@ const (
 	// A lane is overloaded above overloadPercent of the most that any has carried on time. That
 	// keeps its crew at work for overloadGrace, in which more lanes should open.
 	overloadPercent, overloadGrace = 110, 30 * time.Second
+	// So is a node that gets one part in busyShare of its processors' time, or more. One that is starved does not.
+	busyShare = 3
 	// minOverload is the least load that could be too much for a sound node.
 	minOverload = DefaultLaneLoad / 16
 	// One node in slowShare may be Slow, and fewer than half may be that or on probation. One always may.
@@ -57,12 +60,14 @@ type slowness struct {
 	windows int // that were not late
 	late    lateness
 	behind  lasting
-	// carried is the highest load that any lane has had under an owner that was on time.
+	busy    bool
+	// carried is the highest load that any lane has had while all nodes were on time.
 	carried int64
 	// putBytes is the size of the puts that it would like its neighbours to try.
 	putBytes int64
 
-	// falls counts the times that it has given up, and stepAt is when it last took a step either way.
+	// falls counts the times that it has given up, and stepAt is when it last took a step either way. rose says that it was up.
+	rose   bool
 	falls  int
 	stepAt time.Duration
 	proof  proof
@@ -98,9 +103,10 @@ func (c *Core) weighWindow() {
 	} else if !untested {
 		s.putBytes = 0
 	}
-	for i := range c.lanes {
-		if r := &c.lanes[i]; c.held(r) && !c.members[r.owner].Standing.Behind && (r.owner != c.self.ID || s.arrears == 0) {
-			s.carried = max(s.carried, r.Load)
+	behind := func(m *format.Member) bool { return m.Standing.Behind && !m.Standing.Probation }
+	if s.arrears == 0 && !slices.ContainsFunc(c.view.Members, behind) {
+		for i := range c.lanes {
+			s.carried = max(s.carried, c.lanes[i].Load)
 		}
 	}
 	c.dirty = true
@@ -125,7 +131,7 @@ func (c *Core) judgePace() {
 		c.fall()
 	case !standing.Probation || !c.hasProved():
 	case slow:
-		h.spell, h.fitSince, s.stepAt, s.arrears = spell{}, c.now, c.now, 0
+		h.spell, h.fitSince, s.stepAt, s.arrears, s.rose = spell{}, c.now, c.now, 0, true
 	default:
 		standing.Probation, s.stepAt = false, c.now
 	}
@@ -136,7 +142,8 @@ func (c *Core) fall() {
 	if !c.self.Standing.Probation && c.now-s.stepAt > forgetSlowAfter {
 		s.falls = 0
 	}
-	c.self.Standing.Probation, s.falls, s.stepAt, s.arrears = true, s.falls+1, c.now, 0
+	s.falls += oneIf(!c.self.Standing.Probation || s.rose) // to fall further is no relapse
+	c.self.Standing.Probation, s.rose, s.stepAt, s.arrears = true, false, c.now, 0
 	c.balance.strain = strain{} // which was no measure of its size
 }
 
@@ -148,7 +155,7 @@ func (c *Core) overloaded() bool {
 	if c.self.Seat.Taken {
 		load = c.lane(c.self.Seat.Lane).Load
 	}
-	return load >= minOverload && 100*load > overloadPercent*c.health.slowness.carried
+	return c.health.slowness.busy || load >= minOverload && 100*load > overloadPercent*c.health.slowness.carried
 }
 
 // mayFall reports whether the cluster can spare this node from its lanes, or else wholly.

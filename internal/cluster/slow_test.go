@@ -211,6 +211,14 @@ func TestATroubleThatAllShareOrThatPassesMovesNothing(t *testing.T) {
 				n.play(18 * time.Second)
 			}
 		},
+		"a member that uses all its CPU, for 20 s": func(n *paced) {
+			n.drags[n.nodes[1]] = farLink
+			for range 20 * time.Second / TickInterval {
+				n.nodes[1].local.Computed += TickInterval
+				n.play(TickInterval)
+			}
+			clear(n.drags)
+		},
 		"more load than a lane has carried, for 20 s": func(n *paced) {
 			n.drags[n.nodes[0]] = narrowLink
 			n.play(time.Second)

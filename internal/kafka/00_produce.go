@@ -250,7 +250,7 @@ func (p *produce) countDown() {
 	if p.undecided.Add(-1) > 0 {
 		return
 	}
-	p.conn.server.endAppend(p.began)
+	p.conn.server.endAppend(p.began, p.appends)
 	for i := range p.appends {
 		if errors.Is(p.appends[i].Err, lane.ErrNotOwner) {
 			go p.redirect()

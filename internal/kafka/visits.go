@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/lane"
 )
 
 // rememberedClients is how many of those that have been served are known again when they ask for Metadata.
@@ -115,10 +116,14 @@ func (s *Server) beginAppend() instant {
 	return s.now()
 }
 
-func (s *Server) endAppend(began instant) {
-	if v := s.config.Visits; began != 0 {
+// endAppend takes no time from a refusal, which would make a node that serves nobody look quick.
+func (s *Server) endAppend(began instant, appends []lane.Append) {
+	if began == 0 {
+		return
+	}
+	v := s.config.Visits
+	if v.timed.Add(-1); len(appends) > 0 && appends[0].Err == nil {
 		v.took.Store(int64(max(1, s.now()-began)))
-		v.timed.Add(-1)
 	}
 }
 

@@ -28,14 +28,15 @@ const (
 	computeShare = 6
 )
 
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // compute keeps two threads busy, and reports whether they got their share of the time, and were not stopped for half of it.
 func compute() (keptPace bool) {
-	used := func() time.Duration {
-		var usage syscall.Rusage
-		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
-	threads, began, before := min(2, runtime.GOMAXPROCS(0)), time.Now(), used()
+	threads, began, before := min(2, runtime.GOMAXPROCS(0)), time.Now(), cpuTime()
 	var spinning sync.WaitGroup
 	var stopped atomic.Int64
 	for range threads {
@@ -51,7 +52,7 @@ func compute() (keptPace bool) {
 	}
 	spinning.Wait()
 	asked := time.Duration(threads) * time.Since(began)
-	return computeShare*(used()-before) >= asked && 2*time.Duration(stopped.Load()) < asked
+	return computeShare*(cpuTime()-before) >= asked && 2*time.Duration(stopped.Load()) < asked
 }
 
 // shedClients hangs up on them once in each spell of being slow, when its lanes are gone. Its refusals, and the news

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"driftlog/internal/catalog"
@@ -54,6 +55,7 @@ func (n *Node) local() cluster.Local {
 		Serving:      n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
 		Clients:      cluster.Clients(n.visits.Take()),
 		ClientBytes:  n.clientBytes(),
+		Computed:     cpuTime() / time.Duration(runtime.GOMAXPROCS(0)),
 	}
 	for _, l := range *n.owned.Load() {
 		local.Owned = append(local.Owned, l.TakeSigns())
