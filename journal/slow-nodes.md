@@ -42,7 +42,13 @@ When each owner in turn is made late for ten minutes, and passes every proof, ei
 `make scale SCENARIO="slow-link slow-cpu slow-store"`: five nodes and 10,000 events/s, one slow for 60 s. All of a node's bytes pass one proxy. One run each, on a machine
 that other work kept at a load of 50 to 200 on 32 cores. The figure is the last second, of the first 15, whose ack p99 was over 1.5 times the quiet one.
 
-TABLE
+| the slow node | a tenth of the link | a tenth of the CPU | 1 s more to the store |
+|---|--:|--:|--:|
+| owns the one lane | 12 s | 8 s | 2 s |
+| is a member | 8 s | 5 s | 2 s |
+| owns one lane of five | 8 s | 5 s | 9 s |
+
+Three earlier runs of the narrow link also had later seconds over the bound, up to 2.2 times quiet. The slow node was out during those, and in the one that we looked at the sound nodes' own ticks were late.
 
 What went wrong on the way:
 
@@ -61,6 +67,9 @@ to which nodes it has sent clients that are at work, and which groups were looke
 A wrong guess used to move a lane that nobody was using. Now the lane's other clients would feel it, so the first step only takes the node out of the maps. It keeps its
 lane and serves whoever comes. The lane goes if it has no members, if a group's members fell silent without leaving, or as soon as a group is looked for
 ([deserted.go](../internal/cluster/deserted.go)). The rules for telling a job's end from a cut are unchanged: a lane with no members still needs them.
+
+A fault run then had a node keep its lane for 14 s of a cut. The proxy lets about one request in 200 through as it resets connections, and with fifty probes a second
+that is enough to look like a steady client. While its own calls fail, a node now counts only clients that stay connected.
 
 Still unnoticed: a cut that begins while a node that has had clients has none, if its own calls get through and no group needs it. And a store that is far from a member,
 until that member is handed a lane.

@@ -141,7 +141,11 @@ func (c *Core) othersHaveClients() bool {
 func (c *Core) othersAreAsked() bool { return c.someNeighbour(func(s Signs) bool { return s.Asked }) }
 
 func (c *Core) observeClients() {
-	k, news, own := &c.health.clients, c.local.Clients, &c.health.signs
+	k, news, own := &c.health.clients, &c.local.Clients, &c.health.signs
+	if k.shut() && !news.Connected {
+		// A path that resets connections may let a request through now and then, and no answer.
+		news.Served, news.Reached, news.Asked, news.Appending, news.Shards = false, false, false, false, 0
+	}
 	if news.Served {
 		if !k.served.within(desertedAfter, c.now) {
 			k.steadySince = c.now

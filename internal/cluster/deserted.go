@@ -120,7 +120,7 @@ func (c *Core) weighSpell() {
 func (c *Core) clientsMayBeBack() bool {
 	k, d, began := &c.health.clients, &c.health.desertion, c.health.spell.began
 	switch lasted := c.now - began; {
-	case k.shut(): // a stray request may have outlived its connection
+	case k.shut():
 		return k.steady() || lasted >= longestSpell
 	case k.came.after(began), d.wasShut, k.asked.after(began) && !d.askedAnyway, d.quiet.has(!c.othersHaveClients(), c.now, allQuiet):
 		return true

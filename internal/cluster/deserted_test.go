@@ -75,6 +75,18 @@ func TestAStrayRequestDoesNotBringBackANodeWhoseAddressIsShut(t *testing.T) {
 	n.wantIdleFor(victim, time.Minute)
 }
 
+func TestStrayRequestsDoNotKeepANodeWhoseAddressIsShutAtWork(t *testing.T) {
+	n := busyNetwork(t, 3, 0, 1, 2)
+	victim := n.owner(0)
+	victim.cut, victim.shut = true, true
+	for range 4 {
+		n.run(2500 * time.Millisecond)
+		victim.local.Clients.Served = true
+		n.deliver(victim, victim.Tick(n.now, victim.local))
+	}
+	n.wantEvenlyOwned(n.but(victim)...)
+}
+
 func TestACutThatEndsJustAfterTheNodeHasYieldedEndsItsSpell(t *testing.T) {
 	n := busyNetwork(t, 3, 0, 1, 2)
 	victim := n.owner(0)
