@@ -48,14 +48,14 @@ func inEachRole(t *testing.T, test func(*testing.T, shape, role)) {
 func (r *rig) busiestMember() (busiest *localcluster.Node) {
 	r.Helper()
 	owner, most := r.coordinator(), 0.0
-	for _, node := range r.cluster.Running() {
-		if served := r.metric(readAsMember, node); node != owner && served > most {
-			busiest, most = node, served
+	r.waitFor("a member to serve a reader", func() bool { // one that asks for its offsets one at a time begins at the owner
+		for _, node := range r.cluster.Running() {
+			if served := r.metric(readAsMember, node); node != owner && served > most {
+				busiest, most = node, served
+			}
 		}
-	}
-	if busiest == nil {
-		r.Fatal("no member has served a reader")
-	}
+		return busiest != nil
+	})
 	return busiest
 }
 
