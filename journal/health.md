@@ -43,7 +43,7 @@ What went wrong on the way:
   its requests went uncounted. Questions about offsets and joins now do count, but those two nodes had none. What they had seen was connections closing.
   That alone proves nothing: the fault run's proxy closes them in good order too. But a job closes them at several nodes at once, and a cut at one. Lest
   a neighbour's client have left by chance, the node still yields if only others are asked the way, 5 s apart. A client that keeps its connections and says
-  nothing still looks like one that is cut off. The simulator has no connections, so only the core's own tests have this rule.
+  nothing still looks like one that is cut off. In the simulator they hang up only once, as the load ends.
 - **What those moves showed of aiokafka 0.14.** It overlooks a group's error in OffsetFetch, takes that for no commit, and resets its position. It is now given
   the error for each partition too. And if its coordinator moves just as it closes, it retries its last commit for ever. We have no cure for that.
 

@@ -93,6 +93,13 @@ func (n *node) visit() {
 	n.askedAt, n.clients.Served = n.clock(), true
 }
 
+// hangUp is clients that have finished closing their connections, at each node that has lately served them.
+func (w *world) hangUp() {
+	for _, n := range w.runningNodes() {
+		n.clients.Left = n.serving()
+	}
+}
+
 func (t *ownership) takeSigns() lane.Signs {
 	since, bytes := t.owner.Undecided()
 	signs := lane.Signs{Lane: t.lane, Undecided: max(0, t.clock()-since), Bytes: bytes, Visited: t.visited}
