@@ -25,7 +25,7 @@ groups:
         expr: avg_over_time(driftlog_unfit[5m]) > 0.5
         labels: {severity: warning}
         for: 1m
-        annotations: {summary: "{{ $labels.instance }} is {{ $labels.why }}, and of no use to clients. Its log says what to check."}
+        annotations: {summary: "{{ $labels.instance }} is {{ $labels.why }}, and has given up some or all of its work. Its log says what to check."}
 
       # Old data is meant to wait while the store throttles. A caller with a deadline keeps the oldest request young, hence the count.
       - alert: DriftlogStoreRequestStuck
