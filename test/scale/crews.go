@@ -27,6 +27,7 @@ func quietBill(ctx context.Context, r *rig) error {
 // hundredfold multiplies the load at one instant, and later takes that away again.
 func hundredfold(ctx context.Context, r *rig) error {
 	const rate, rises, lasts, after = 3000, 5 * time.Second, 50 * time.Second, 4 * time.Minute
+	bench.SpareTheCollector() // or collecting a backlog would make the clients time out
 	if err := r.start(ctx, 8, "--memory", "2GiB"); err != nil {
 		return err
 	}

@@ -59,6 +59,7 @@ func run(ctx context.Context) error {
 	pflag.DurationVar(&r.soakTime, "soak-time", time.Hour, `how long "soak" lasts; it runs only when it is named`)
 	pflag.BoolVar(&r.verbose, "verbose", false, "show each second of a load, and its whole report")
 	pflag.StringVar(&r.role, "role", "", `the only node that the "slow" scenarios strike: owner, member or one-of-five`)
+	pflag.StringArrayVar(&r.overrides, "set", nil, "change a field of a scenario's workload, as FIELD=VALUE")
 	pflag.Parse()
 	names, all := pflag.Args(), slices.Sorted(maps.Keys(scenarios))
 	if len(names) == 0 {

@@ -38,6 +38,7 @@ type rig struct {
 	role                     string
 	sizes                    []int
 	soakTime                 time.Duration
+	overrides                []string
 	verbose                  bool
 	missed                   *[]string // targets, which copies of a rig share
 
@@ -154,7 +155,7 @@ func onePerPartition(partitions int) (records []*kgo.Record) {
 
 // bench runs the baseline workload, with changes, and calls disturb as its measured window opens.
 func (r *rig) bench(ctx context.Context, disturb func(context.Context) error, changes ...string) (*bench.Report, error) {
-	w, err := bench.LoadWorkload("baseline", changes...)
+	w, err := bench.LoadWorkload("baseline", slices.Concat(changes, r.overrides)...)
 	if err != nil {
 		return nil, err
 	}
