@@ -23,5 +23,9 @@ A rig finds the owner as the partition's first replica, or as a group's coordina
 - **kafka-go fails an append for good** if a Metadata reply drops a broker while a request for it is being routed: it forgets the
   broker's connections a moment before it publishes the new leaders. The window grows on a busy machine, and we saw it once. Nodes now go on
   listing a departed node to clients with no `client.id`, so the leaders move first.
+- **librdkafka did not join its group** in 4 of 69 starts beside a restarting node. It asks one node about its topics, and its coordinator
+  about none. If that second reply leaves the first node out, the first request is dropped and never sent again. The node was usually one
+  that had taken itself for deserted for a second, since its last client had just left and a new one had asked elsewhere. Replies
+  about no topics now list departed nodes too. Replies about topics must not: that is what frees the client from a frozen node.
 - **A hang in one run of a hundred** (5 of 480) of `TestAnIdleMemberFindsItsNextCoordinator` was its set-up. A topic that is made before the
   nodes have met lands on one lane, and a light load never spreads it. Rigs that want a lane a node now wait for the nodes to meet.

@@ -65,7 +65,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 		resp.Topics = append(resp.Topics, topic)
 	}
 	named = append(named, own.picked()...)
-	for _, broker := range slices.Concat(named, callOf(ctx).lingering()) {
+	for _, broker := range slices.Concat(named, callOf(ctx).lingering(len(topics) == 0)) {
 		routes.list(broker)
 	}
 	if len(req.Topics) > 0 {

@@ -62,11 +62,16 @@ func (l lastListed) brokers() (all []Broker) {
 	return all
 }
 
-// lingering are the nodes that Metadata lists, with no partitions, after they have gone. kafka-go fails an append
-// for good if one reply takes away both the partition's leader and that node. It names neither its software nor
-// itself, and asks every 6 s at most, so it has moved its partitions by the time that the node is left out.
-func (c *call) lingering() []Broker {
-	if recent := c.conn.server.recentBrokers.Load(); recent != nil && c.clientID == "" {
+// lingering are the nodes that Metadata lists, with no partitions, after they have gone.
+//
+// kafka-go fails an append for good if one reply takes away both the partition's leader and that node. It names neither
+// its software nor itself, and asks every 6 s at most, so it has moved its partitions by the time that the node is left out.
+//
+// librdkafka asks for no topics on each new connection, and drops the requests that it has at any node which that reply
+// leaves out. If one was for the topics of a group that it is joining, it does not ask again for five minutes.
+func (c *call) lingering(noTopics bool) []Broker {
+	wanted := c.clientID == "" || noTopics && c.conn.gets(workaround.SpareJoins)
+	if recent := c.conn.server.recentBrokers.Load(); recent != nil && wanted {
 		return *recent
 	}
 	return nil

@@ -71,7 +71,7 @@ func TestNudgesWaitForTheTakeoverAndAreSpacedOut(t *testing.T) {
 	}
 }
 
-func TestANodeThatHasGoneLingersInMetadataOnlyForANamelessClient(t *testing.T) {
+func TestANodeThatHasGoneLingersInMetadataOnlyForClientsThatNeedIt(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		listed := func(clientID string) int {
 			c, req := s.dial(), &kmsg.MetadataRequest{Version: 1, Topics: []kmsg.MetadataRequestTopic{}}
@@ -85,6 +85,13 @@ func TestANodeThatHasGoneLingersInMetadataOnlyForANamelessClient(t *testing.T) {
 		time.Sleep(kafkaGoAsksWithin)
 		if nameless, named := listed(""), listed("till"); nameless != 2 || named != 1 {
 			t.Errorf("a nameless client is told of %d nodes, and another of %d", nameless, named)
+		}
+		joining := s.dial()
+		joining.introduce("librdkafka", "2.16.1")
+		for want, topics := range map[int][]kmsg.MetadataRequestTopic{2: {}, 1: {{Topic: new("events")}}} {
+			if got := ask[*kmsg.MetadataResponse](joining, &kmsg.MetadataRequest{Version: 1, Topics: topics}).Brokers; len(got) != want {
+				t.Errorf("librdkafka asks about %d topics, and is told of %v", len(topics), got)
+			}
 		}
 		if time.Sleep(departureMemory); listed("") != 1 {
 			t.Error("it lingers for good")

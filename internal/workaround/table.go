@@ -8,6 +8,7 @@ const (
 	SlowRevocation
 	RepeatOffsetFetch
 	RepeatHeartbeat
+	SpareJoins
 	NoRacks
 	Nudge
 	NudgeOnDeparture
@@ -58,6 +59,12 @@ var table = []workaround{
 		problem: "After NOT_COORDINATOR, a classic member sends no heartbeat until its next is due, so each change of coordinator costs it 3 s of its session.",
 		remedy:  "When the coordinator has moved, Heartbeat gets KAFKA_STORAGE_ERROR, after which it is sent again at once.",
 		code:    "kafka/12_heartbeat.go", journal: "a-lifeline.md#refused-heartbeats",
+	},
+	{
+		name: "spare-joins", member: SpareJoins, affects: []releases{librdkafka.from("2.10.0")},
+		problem: "A consumer does not join its group for 5 minutes if a reply leaves out the node that it has just asked about its topics.",
+		remedy:  "Metadata for no topics lists a node for 13 s after it has gone.",
+		code:    "kafka/nudge.go", journal: "suites-under-crews.md#what-the-suites-found",
 	},
 	{
 		name: "no-racks", member: NoRacks, affects: []releases{java.all(), librdkafka.all()},
