@@ -59,3 +59,21 @@ func TestAnOldRetryIsFoundWhateverTimeItsOriginalWasGiven(t *testing.T) {
 	owner.Append(&afresh.Append)
 	s.wantError(owner.finish(afresh), ErrOutOfOrder) // new events under an old sequence
 }
+
+// The original has an earlier time than its retry, so the index by time leads past it.
+func TestAnOldRetryIsFoundOnceItsTopicHasCreateTimeAgain(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	const batches = 4 * format.RetryWindow
+	for sequence := range int32(batches) {
+		owner.finish(owner.timed(sequence, int64(100+sequence)))
+		if sequence == batches/2 {
+			_, err := owner.newChores(nil).Pack(t.Context(), 1<<20, 1<<20)
+			s.must(err)
+		}
+	}
+	for _, sequence := range []int32{batches/2 + 2, 1} { // in a segment, and in a pack
+		s.wantOffset(owner.finish(owner.timed(sequence, 0)), int64(sequence))
+	}
+	s.wantEnd(owner, batches)
+}

@@ -25,7 +25,9 @@ const (
 type search struct {
 	*Recall
 	lo, hi int64
-	log    Log
+	// since is the earliest time that the batch is taken to have.
+	since int64
+	log   Log
 }
 
 // A Log is a partition's committed batches, as of one moment.
@@ -43,9 +45,22 @@ type Log struct {
 // A retry has its original's timestamps, so the index that serves seeks by time usually leads straight
 // there. But timestamps are the producers', and may all be the same, or else the topic has LogAppendTime. Sequences do rise with offsets,
 // so the search then strides back from the producer's last batch, and halves what is left.
+//
+// An original that was given LogAppendTime may be older than its retry, if the topic has gone back to CreateTime. So a batch
+// that its producer's entry vouches for is looked for at any time too, before it is called missing.
 func (r *Recall) Search(ctx context.Context, current func() (Log, error)) {
-	s := search{Recall: r, hi: r.Before}
-	r.Finding = NoBatch
+	r.searchSince(ctx, current, r.Batch.maxTimestamp)
+	if missed := r.Finding == NoBatch || r.Finding == LaterBatch; missed && r.Err == nil && !r.Lost && r.Batch.maxTimestamp != anyTime {
+		again := *r
+		if again.searchSince(ctx, current, anyTime); again.Finding == Original || again.Err != nil {
+			*r = again
+		}
+	}
+}
+
+func (r *Recall) searchSince(ctx context.Context, current func() (Log, error), since int64) {
+	s := search{Recall: r, hi: r.Before, since: since}
+	r.Finding, r.Followers = NoBatch, nil
 	for range maxSearchAttempts {
 		if s.log, r.Err = current(); r.Err != nil {
 			return
@@ -81,7 +96,7 @@ func (s *search) narrow(ctx context.Context) (err error) {
 // lookFrom reads the next few chunks or runs that are not older than the batch, and returns the offset after them.
 func (s *search) lookFrom(ctx context.Context, offset int64) (next int64, err error) {
 	if offset < s.log.Root.End() {
-		chunks, next, err := s.log.Index.Since(ctx, s.log.Root, offset, s.Batch.maxTimestamp, SearchReadAhead)
+		chunks, next, err := s.log.Index.Since(ctx, s.log.Root, offset, s.since, SearchReadAhead)
 		if err != nil {
 			return 0, err
 		}
@@ -100,7 +115,7 @@ func (s *search) lookFrom(ctx context.Context, offset int64) (next int64, err er
 			next = run.Base
 			break
 		}
-		if run.MaxTimestamp >= s.Batch.maxTimestamp {
+		if run.MaxTimestamp >= s.since {
 			runs = append(runs, run)
 		}
 	}
