@@ -9,18 +9,22 @@ type Event struct {
 }
 
 // Search finds, in valid batches, the first event from an offset on whose timestamp is at least
-// the given one. It may wait for its turn to decompress.
+// the given one. It may wait for its turn to decompress. A node with more memory may have taken
+// a batch that this one cannot open. The answer is then that batch's start: too early, but never too late.
 func Search(data []byte, from, timestamp int64) (event Event, found bool) {
 	for b := First(data); b != nil && !found; b = First(data) {
 		data = data[len(b):]
 		if b.NextOffset() <= from || b.MaxTimestamp() < timestamp {
 			continue
 		}
-		_ = eachRecord(b, func(index int32, at int64) bool { // a valid batch cannot fail
+		err := eachRecord(b, func(index int32, at int64) bool {
 			event = Event{b.BaseOffset() + int64(index), at, b.LeaderEpoch()}
 			found = event.Offset >= from && at >= timestamp
 			return !found
 		})
+		if err != nil {
+			return Event{max(from, b.BaseOffset()), b.MaxTimestamp(), b.LeaderEpoch()}, true
+		}
 	}
 	return event, found
 }
@@ -36,12 +40,15 @@ func MaxTimestampFrom(data []byte, from int64) int64 {
 			greatest = max(greatest, b.MaxTimestamp())
 			continue
 		}
-		_ = eachRecord(b, func(index int32, at int64) bool {
+		err := eachRecord(b, func(index int32, at int64) bool {
 			if b.BaseOffset()+int64(index) >= from {
 				greatest = max(greatest, at)
 			}
 			return true
 		})
+		if err != nil {
+			greatest = max(greatest, b.MaxTimestamp())
+		}
 	}
 	return greatest
 }

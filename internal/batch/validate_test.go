@@ -233,3 +233,17 @@ func BenchmarkValidate(b *testing.B) {
 		})
 	}
 }
+
+// A node with more memory may have taken a batch that this one cannot decompress.
+func TestSearchPassesOverNoBatchThatItCannotOpen(t *testing.T) {
+	const first = batchtest.FirstTimestamp
+	draft := batchtest.Draft(batchtest.Events(make([]byte, batch.MaxInflatedBytes), []byte("next"))...)
+	b := batchtest.Seal(batchtest.Compress(draft, batch.Zstd))
+	b.Place(100, 0)
+	if e, found := batch.Search(b, 101, first); !found || e.Offset != 101 {
+		t.Errorf("found %v: %+v", found, e)
+	}
+	if greatest := batch.MaxTimestampFrom(b, 101); greatest != b.MaxTimestamp() {
+		t.Errorf("the greatest timestamp is %d", greatest)
+	}
+}
