@@ -187,8 +187,8 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 			partition := &partitions[i]
 			if topic, code := finder.topicWith(ref, partition.index); topic == nil {
 				partition.refused = topicError(code)
-			} else {
-				partition.refused = p.accept(partition, topic)
+			} else if partition.refused = p.accept(partition, topic); partition.refused != nil {
+				c.conn.midstream.forget(format.Partition{Topic: topic.ID, Index: partition.index})
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"maps"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -55,7 +56,18 @@ func (m *midstreamBatches) refused(p format.Partition, b batch.Batch, now instan
 	m.any.Store(true)
 }
 
-// repeats must be asked of every batch that arrives.
+// forget is for a batch that goes to no lane. It may be older than any of its partition's that have been refused.
+func (m *midstreamBatches) forget(p format.Partition) {
+	if !m.any.Load() {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.first, func(s stream, _ int32) bool { return s.partition == p })
+	m.any.Store(len(m.first) > 0)
+}
+
+// repeats must be asked of every other batch that arrives.
 func (m *midstreamBatches) repeats(p format.Partition, b batch.Batch) bool {
 	if !m.any.Load() {
 		return false

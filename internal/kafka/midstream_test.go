@@ -7,6 +7,8 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/transport"
 )
 
 func sequenced(first int32) batch.Batch {
@@ -59,4 +61,25 @@ func TestAProducerThatIsMidstreamInThousandsOfPartitionsGetsIntoThemAll(t *testi
 	if len(waiting) > 0 {
 		t.Errorf("%d partitions still refuse it", len(waiting))
 	}
+}
+
+// If it did, it would be stored first, and the one before it refused for good.
+func TestABatchDoesNotRepeatBehindOneThatTheNodeHadNoRoomFor(t *testing.T) {
+	inVirtualTime(t, smallNode, func(t *testing.T, s *testServer) {
+		s.allowLargeBatches()
+		c, large := s.dial(), eventOf(transport.MinMemoryBytes*3/4)
+		second := format.Partition{Topic: s.fake.TopicByName("large").ID, Index: 1}
+		s.fake.change(func() { s.fake.faults[second] = lane.ErrMidstream })
+		c.produce(produceRequest(13, "large", large, large)) // the second is left out
+		c.produce(produceRequest(13, "large", eventOf(10), sequenced(1)))
+		c.produce(produceRequest(13, "large", large, large))
+		s.fake.change(func() { s.fake.holding = true })
+		c.send(produceRequest(13, "large", eventOf(10), sequenced(1)))
+		s.eventually("both are with the lanes", func() bool { return s.fake.heldAppends() == 2 })
+		s.fake.change(func() {
+			if s.fake.held[1].Repeated {
+				t.Error("it is taken for its producer's oldest")
+			}
+		})
+	})
 }
