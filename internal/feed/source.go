@@ -28,6 +28,8 @@ type Source struct {
 	view    func() *cluster.View
 	metrics *Metrics
 	began   time.Time
+	// imaging is held while an image is made, which takes several times the memory of the image itself.
+	imaging sync.Mutex
 
 	mu     sync.Mutex
 	budget Budget
@@ -38,6 +40,8 @@ type Source struct {
 type outlets struct {
 	lane *laneio.Lane
 	open []*outlet
+	// nextImage is shared by the feeds that open before it is begun. After a takeover a whole crew's come at once.
+	nextImage func() []byte
 }
 
 type outlet struct {
@@ -87,7 +91,7 @@ func (s *Source) Serve(ctx context.Context, caller format.NodeID, conn net.Conn)
 		return
 	}
 	o := &outlet{wake: make(chan struct{}, 1)}
-	from := s.open(ask.Lane, o)
+	from, image := s.open(ask.Lane, o)
 	if from == nil {
 		return
 	}
@@ -106,20 +110,31 @@ func (s *Source) Serve(ctx context.Context, caller format.NodeID, conn net.Conn)
 			s.take(from.lane, o, ask)
 		}
 	}()
-	var image *fold.State
-	from.lane.Inspect(func(state *fold.State) { image = state.Bare() })
-	s.send(ctx, caller, conn, o, Message{Kind: Image, Head: image.Lend()})
+	s.send(ctx, caller, conn, o, Message{Kind: Image, Head: image()})
 }
 
 // open returns nil unless this node owns the lane.
-func (s *Source) open(id format.LaneID, o *outlet) *outlets {
+func (s *Source) open(id format.LaneID, o *outlet) (from *outlets, image func() []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	from := s.lanes[id]
-	if from != nil {
-		from.open = append(from.open, o)
+	if from = s.lanes[id]; from == nil {
+		return nil, nil
 	}
-	return from
+	if from.open = append(from.open, o); from.nextImage == nil {
+		from.nextImage = sync.OnceValue(func() []byte { return s.makeImage(from) })
+	}
+	return from, from.nextImage
+}
+
+func (s *Source) makeImage(from *outlets) []byte {
+	s.imaging.Lock()
+	defer s.imaging.Unlock()
+	s.mu.Lock()
+	from.nextImage = nil // a feed that opens from now on may miss a commit that this one lacks
+	s.mu.Unlock()
+	var bare *fold.State
+	from.lane.Inspect(func(state *fold.State) { bare = state.Bare() })
+	return bare.Lend()
 }
 
 func (s *Source) change(o *outlet, event func()) {
