@@ -77,6 +77,11 @@ func (v *View) DoubtsCatalog(slots int64, earlier *View) bool {
 	return v.CatalogSlots > slots || len(v.Members) != len(earlier.Members)
 }
 
+// AllHaveRead reports whether every node that is ready, and in reach, has so many of the catalog's slots.
+func (v *View) AllHaveRead(slots int64) bool {
+	return !slices.ContainsFunc(v.Members, func(m *format.Member) bool { return m.Condition == format.Ready && m.CatalogSlots < slots })
+}
+
 // A Route is where one lane is.
 type Route struct {
 	// Owner is nil if clients have nowhere to go for now.

@@ -12,6 +12,7 @@ import (
 )
 
 func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsRequest) kmsg.Response {
+	s.backend.CatchUp(ctx) // an owner takes this node's word for the client's rights
 	resp := &kmsg.DeleteRecordsResponse{Topics: make([]kmsg.DeleteRecordsResponseTopic, len(req.Topics))}
 	finder := s.newTopicFinder(ctx, auth.Delete)
 	var deletions []lane.Deletion

@@ -156,7 +156,7 @@ func (n *Node) checkAdmission() {
 	}
 }
 
-// ChangePolicy implements [auth.Keeper]. It returns once the lanes' owners enforce the change.
+// ChangePolicy implements [auth.Keeper]. It returns once the nodes enforce the change.
 func (n *Node) ChangePolicy(ctx context.Context, plan func(*auth.Policy) format.AccessChange) error {
 	err := n.catalog.ChangePolicy(ctx, plan)
 	if err == nil {

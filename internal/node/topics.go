@@ -18,6 +18,8 @@ const (
 	catalogPatience = 5 * time.Second
 	// placementWait bounds how long a change waits to be in force, if a lane has no owner.
 	placementWait = 10 * time.Second
+	// memberWait outlasts the borrowing of a peer's catalog, by a node that cannot read it from the store.
+	memberWait = 2 * pausedAfter
 	// lookBackDelay is how long a name that may be in use waits for the lanes, before its past is read.
 	lookBackDelay = 500 * time.Millisecond
 	// replyMargin is left of a caller's time, to tell it that the change is made.
@@ -113,16 +115,21 @@ func (n *Node) change(ctx context.Context, plan catalog.Plan, dryRun bool) error
 type stuckLanes map[format.LaneID]int64
 
 // awaitPlacement waits, within reason, until every lane that it concerns has committed the catalog as it is now.
-// A lane that has outlasted one wait is not waited for again until it moves.
+// A lane that has outlasted one wait is not waited for again until it moves. It also waits for every node that is
+// ready to have read so far, since the node that a client talks to is what applies its ACLs and its topic's settings.
 func (n *Node) awaitPlacement(ctx context.Context) {
 	began, wait := time.Now(), placementWait
 	if deadline, ok := ctx.Deadline(); ok {
 		wait = min(wait, time.Until(deadline)-replyMargin)
 	}
+	members, cancel := context.WithTimeout(ctx, min(wait, memberWait))
+	defer cancel()
+	slots := n.catalog.Snapshot().Slots()
 	stuck, _ := n.stuckLanes.Load().(stuckLanes)
 	if behind := n.awaitLanes(ctx, wait, stuck, serves); time.Since(began) >= placementWait {
 		n.stuckLanes.Store(behind)
 	}
+	n.await(members, func(v *cluster.View) bool { return !v.Crews || v.AllHaveRead(slots) })
 }
 
 // A laneFilter says which of the lanes that are behind a snapshot matter.

@@ -12,14 +12,21 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"driftlog/internal/auth/localca"
+	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/format"
 	"driftlog/internal/localcluster"
+	"driftlog/internal/localstore"
 )
 
 const rootPassword = "correct-horse-battery-staple"
@@ -135,6 +142,83 @@ func TestUsersAndACLsTakeEffectOnOpenConnectionsAndOutliveTheNodes(t *testing.T)
 	})
 	s.connect(kgo.SASL(plain.Auth{User: rootPassword, Pass: password}.AsMechanism())).Ping(s.ctx)
 	s.wantNoSecretInLogs(password, rootPassword)
+}
+
+var slowCatalog = localstore.Faults{KeyContains: format.CatalogPrefix, Delay: localstore.Span{Min: 400 * time.Millisecond, Max: 400 * time.Millisecond}}
+
+// It is a member that checks its clients' rights, and the owner takes its word.
+func TestARevocationIsInForceAtAMemberOnceItsRequestReturns(t *testing.T) {
+	s := startSecured(t, "--sasl", "scram-sha-512,plain")
+	s.asRoot("topic create payments -p 4")
+	login := kgo.SASL(plain.Auth{User: "checkout", Pass: s.addUser("checkout")}.AsMechanism())
+	s.asRoot("acl allow checkout --topic payments --operation write")
+	appendAt := func(broker *kgo.Broker) error {
+		answer, err := (&kmsg.ProduceRequest{Acks: -1, Topics: []kmsg.ProduceRequestTopic{
+			{Topic: "payments", Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batchtest.Of([]byte("paid"))}}},
+		}}).RequestWith(s.ctx, broker)
+		if err != nil {
+			return err
+		}
+		return kerr.ErrorForCode(answer.Topics[0].Partitions[0].ErrorCode)
+	}
+	for _, slow := range s.Running() { // one of which is the member
+		producer := s.at(slow, login)
+		eventually(s.ctx, t, func() error { return appendAt(producer) })
+		must(t, s.Admin.SetFaults(s.ctx, slow.Name, slowCatalog))
+		s.deny(s.at(otherThan(slow, s.Cluster), kgo.SASL(plain.Auth{User: "root", Pass: rootPassword}.AsMechanism())), kmsg.ACLOperationWrite)
+		if err := appendAt(producer); !errors.Is(err, kerr.TopicAuthorizationFailed) {
+			t.Errorf("an append at %s got %v", slow.Name, err)
+		}
+		must(t, s.Admin.Heal(s.ctx))
+		s.asRoot("acl remove *")
+	}
+}
+
+func TestAMemberThatWakesPassesOnNoDeletionThatWasForbiddenMeanwhile(t *testing.T) {
+	s := startSecured(t, "--sasl", "scram-sha-512,plain")
+	s.asRoot("topic create payments -p 4")
+	s.asRoot("acl allow janitor --topic payments --operation delete")
+	root := kgo.SASL(plain.Auth{User: "root", Pass: rootPassword}.AsMechanism())
+	view, err := kadm.NewClient(s.connect(root)).Metadata(s.ctx, "payments")
+	must(t, err)
+	owner := runningNode(s.Cluster, view.Brokers, ownerID(view.Topics["payments"].Partitions[0]))
+	member := otherThan(owner, s.Cluster)
+	janitor := s.at(member, kgo.SASL(plain.Auth{User: "janitor", Pass: s.addUser("janitor")}.AsMechanism()))
+	deleteAll := func() error {
+		answer, err := (&kmsg.DeleteRecordsRequest{Topics: []kmsg.DeleteRecordsRequestTopic{
+			{Topic: "payments", Partitions: []kmsg.DeleteRecordsRequestTopicPartition{{Offset: -1}}},
+		}}).RequestWith(s.ctx, janitor)
+		if err != nil {
+			return err
+		}
+		return kerr.ErrorForCode(answer.Topics[0].Partitions[0].ErrorCode)
+	}
+	eventually(s.ctx, t, deleteAll)
+
+	member.Pause()
+	must(t, s.Admin.SetFaults(s.ctx, member.Name, slowCatalog))
+	s.deny(s.at(owner, root), kmsg.ACLOperationDelete)
+	time.AfterFunc(2500*time.Millisecond, member.Resume)
+	for err = deleteAll(); errors.Is(err, kerr.NotLeaderForPartition); {
+		err = deleteAll()
+	}
+	if !errors.Is(err, kerr.TopicAuthorizationFailed) {
+		t.Errorf("the deletion got %v", err)
+	}
+}
+
+// at is for raw requests to one node.
+func (s *secured) at(node *localcluster.Node, login kgo.Opt) *kgo.Broker {
+	return s.connect(login, kgo.SeedBrokers(node.KafkaAddr), kgo.MaxVersions(kversion.V3_0_0())).SeedBrokers()[0]
+}
+
+func (s *secured) deny(root *kgo.Broker, operation kmsg.ACLOperation) {
+	answer, err := (&kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
+		ResourceType: kmsg.ACLResourceTypeTopic, ResourceName: "payments", ResourcePatternType: kmsg.ACLResourcePatternTypeLiteral,
+		Principal: "User:*", Host: "*", Operation: operation, PermissionType: kmsg.ACLPermissionTypeDeny,
+	}}}).RequestWith(s.ctx, root)
+	must(s.t, err)
+	must(s.t, kerr.ErrorForCode(answer.Results[0].ErrorCode))
 }
 
 func (s *secured) wantNoSecretInLogs(secrets ...string) {
