@@ -50,7 +50,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	// librdkafka can then stay with the old owner for good: see journal/strict-again.md.
 	callOf(ctx).AwaitTurn()
 
-	resp := metadataReply{kmsg.NewPtrMetadataResponse(), make([][]byte, len(topics)), true}
+	resp := metadataReply{kmsg.NewPtrMetadataResponse(), make([][]byte, len(topics)), true, s.awaitMapTurn(topics)}
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
 	routes, own := s.newRouteView(), callOf(ctx).clientMap()
 	var named []Broker

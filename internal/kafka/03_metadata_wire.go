@@ -19,6 +19,27 @@ import (
 // minSharedBytes is the least that is worth a piece of its own in a reply.
 const minSharedBytes = 4 << 10
 
+const (
+	// A reply with a map is charged for only once it is made, and until then takes mappedPartitionBytes for each partition.
+	// So those of manyPartitions or more take turns. A smaller one is done before others can pile up beside it.
+	mappedPartitionBytes, manyPartitions = 128, 2048
+)
+
+// awaitMapTurn returns what ends the turn. Nothing in a turn waits for a client, a peer or the store.
+func (s *Server) awaitMapTurn(topics []foundTopic) (end func()) {
+	partitions := 0
+	for _, found := range topics {
+		if found.topic != nil {
+			partitions += int(found.topic.Partitions())
+		}
+	}
+	bytes := int64(min(partitions*mappedPartitionBytes, s.transport.MaxCost()))
+	if partitions < manyPartitions || s.mapTurns.Acquire(s.ctx, bytes) != nil {
+		return func() {}
+	}
+	return func() { s.mapTurns.Release(bytes) }
+}
+
 // A partitionList is a topic's partitions as one version of Metadata has them, and the nodes that they name.
 type partitionList struct {
 	partitionListKey
@@ -131,7 +152,8 @@ type metadataReply struct {
 	*kmsg.MetadataResponse
 	lists [][]byte // one for each topic; empty for one that has an error
 	// shared says that other replies have the same lists, so they take none of this one's memory.
-	shared bool
+	shared  bool
+	endTurn func()
 }
 
 func (r metadataReply) encodeReply(c *call) {

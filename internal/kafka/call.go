@@ -110,6 +110,7 @@ func (c *call) reply(resp kmsg.Response) {
 	resp.SetVersion(c.version)
 	if metadata, encodesItself := resp.(metadataReply); encodesItself {
 		metadata.encodeReply(c)
+		metadata.endTurn()
 	} else if encoded := resp.AppendTo(c.beginReply().buf); encoded != nil {
 		c.EndReply(encoded, nil)
 	} else {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
@@ -54,6 +55,7 @@ type Server struct {
 	metrics        *metrics
 	recognizer     *workaround.Recognizer
 	partitionLists partitionLists
+	mapTurns       *semaphore.Weighted
 	firstUses      firstUses
 	// These count the times that consumers were to be nudged, by cause.
 	silences, departures atomic.Uint32
@@ -85,7 +87,7 @@ func NewServer(backend Backend, config Config) *Server {
 		MemoryBytes: int(config.MemoryBytes), MaxConnections: config.MaxConnections, IdleTimeout: config.IdleTimeout,
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
-	s.ctx = s.transport.Context()
+	s.ctx, s.mapTurns = s.transport.Context(), semaphore.NewWeighted(int64(s.transport.MaxCost()))
 	s.background.Go(s.nudgeUntilShutdown)
 	return s
 }

@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -175,6 +179,38 @@ func TestOneRequestCreatesGrowsAndDeletesHundredsOfTopics(t *testing.T) {
 	must(t, errors.Join(err, grown.Error()))
 	deleted, err := admin.DeleteTopics(ctx, names...)
 	must(t, errors.Join(err, deleted.Error()))
+}
+
+// Each client has a map of its own, so the replies share nothing.
+func TestACrowdThatAsksAboutEveryPartitionIsAnsweredWithinMemory(t *testing.T) {
+	const memoryBytes, topics, partitions, clients = 384 << 20, 10, 9999, 200
+	ctx := begin(t)
+	options := localcluster.Options{Flags: []string{fmt.Sprintf("--memory=%dMiB", memoryBytes>>20)}, Env: []string{"GOMAXPROCS=3"}}
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true, Node: options})
+	createTopic(ctx, t, cluster.Brokers(), "payments", 8)
+	member := memberOf(ctx, t, cluster, "payments")
+	for i := range topics {
+		createTopic(ctx, t, cluster.Brokers(), fmt.Sprint("wide-", i), partitions)
+	}
+	var crowd sync.WaitGroup
+	var answered atomic.Int32
+	for i := range clients {
+		conn, err := net.Dial("tcp", member.KafkaAddr)
+		must(t, err)
+		context.AfterFunc(ctx, func() { conn.Close() })
+		crowd.Go(func() {
+			conn.Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID(fmt.Sprint(i))).AppendRequest(nil, &kmsg.MetadataRequest{Version: 9}, 0))
+			size := make([]byte, 4)
+			io.ReadFull(conn, size)
+			if read, _ := io.CopyN(io.Discard, conn, int64((&kbin.Reader{Src: size}).Int32())); read > topics*partitions {
+				answered.Add(1)
+			}
+		})
+	}
+	crowd.Wait()
+	if peak := peakResidentBytes(member); peak > memoryBytes || answered.Load() == 0 {
+		t.Errorf("it took %d MiB, and answered %d", peak>>20, answered.Load())
+	}
 }
 
 // peakResidentBytes is 0 where the system does not say.
