@@ -72,13 +72,13 @@ func TestTheDemoSurvivesItsButtonsInABrowser(t *testing.T) {
 	page.comesTo(`text("#health") == "3 nodes · 1 lane · healthy" && /fraud-scoring.*Stable/.test(text("#groups")) && /ledger/.test(text("#groups"))`)
 	page.comesTo(`$("#ack-plot polyline").points.length > 10 && /\$[1-9]/.test(text("#bill .figure")) && $("#topics .heat")`)
 
-	const wholeCrew = `/2 members/.test(text(".owned")) && /member and standby/.test(text("#nodes")) && /Forwards/.test(text("#nodes"))`
+	const wholeCrew = `/2 members/.test(text(".owned")) && /member and standby/.test(text("#nodes"))`
 	page.comesTo(wholeCrew)
 
 	page.click(".node:has(.owned) .controls :nth-child(2)") // freeze
 	page.comesTo(`/owner lost/.test(text("#takeovers")) && /out of reach/.test(text("#nodes")) && /every lane has an owner/.test(text("#health"))`)
 	page.screenshot("frozen")
-	page.comesTo(`text("#health") == "3 nodes · 1 lane · healthy" && ` + wholeCrew)
+	page.comesTo(`text("#health") == "3 nodes · 1 lane · healthy" && /Forwards/.test(text("#nodes")) && ` + wholeCrew)
 	page.screenshot("healthy")
 
 	page.click(".node:has(.member) .controls :nth-child(1)") // kill
