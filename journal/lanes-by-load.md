@@ -45,7 +45,18 @@ the cargo had unpacked, which can be 128 MiB. A release carries 130,000 producer
 
 ## Figures
 
-FIGURES
+One run each of `make bench`, on a machine that other work kept full, so the counts hold and the times are upper bounds.
+
+| | |
+|---|---|
+| Eight nodes, 3,000 events/s | one lane; 45.6 puts and lists a second in all |
+| A node with no lane | 0.2 puts and lists and 1.6 gets a second: $4.30 a month |
+| Kestrel's shape at a hundredth: 20 nodes, 6,000 one-event batches a second, `--lane-load 960KiB` | 15 lanes after 23 s and 16 after 30; still 16 after a kill; no move in the last 140 s; $9,330 a month |
+| Its releases, from the freeze to the commit | 280 to 810 ms, most under 520. The adoption takes one more put. |
+| Three nodes, 100 events/s, `--flush-interval` of 23, 100 and 500 ms | $580, $146 and $41 a month, at an ack p99 of 183, 256 and 784 ms |
+
+With 100 nodes the third row would be $9,670, and with a 17th lane over $10,000. A node that fails every 3 s has been tried only in the
+unit tests' model, where 16 lanes stay and nothing moves. The smaller releases and the faster meter have not been timed under a heavy load.
 
 ## What is left
 
