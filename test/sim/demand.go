@@ -26,14 +26,22 @@ type demand struct {
 // counts for 4 KiB a second, and a producer for 2 to 1,000 more.
 func drawDemand(seed uint64) demand {
 	r := rand.New(rand.NewPCG(seed, 0xde))
-	loads := []int64{0, 0, 0, 0, 8 << 10, 24 << 10, 64 << 10, 64 << 10, 512 << 10, cluster.DefaultLaneLoad}
-	return demand{laneLoad: loads[r.IntN(len(loads))], retireAfter: time.Duration(1+r.IntN(4)) * time.Second}
+	loads := []int64{0, 0, 0, 0, 8 << 10, 24 << 10, 64 << 10, 128 << 10, 128 << 10, cluster.DefaultLaneLoad}
+	return demand{laneLoad: loads[r.IntN(len(loads))], retireAfter: time.Duration(1+r.IntN(4)) * time.Second / 2}
 }
 
-// startLulls makes the load seem to come and go.
+// startLulls makes the load seem to come and go. Some seeds go on for long enough for it to come back.
 func (w *world) startLulls() {
-	if d := &w.scenario.demand; d.laneLoad > 0 {
-		w.every(8*time.Second, &w.faulty, func() { d.lull = !d.lull })
+	const period = 9 * time.Second
+	d := &w.scenario.demand
+	if d.laneLoad == 0 {
+		return
+	}
+	if d.laneLoad >= 64<<10 && d.laneLoad < cluster.DefaultLaneLoad && w.scenario.loadWeight > 1 && w.chance(0.5) {
+		w.scenario.faultyFor += 3 * period
+	}
+	for at := period; at < w.scenario.faultyFor; at += period {
+		w.after(at, func() { d.lull = !d.lull })
 	}
 }
 
