@@ -37,6 +37,7 @@ type partitionTally struct {
 type ackSum struct {
 	Count int64
 	Sum   uint32
+	End   int64 // above every offset that is counted
 }
 
 // A stretch is a run of offsets in one block, which a group read without a break.
@@ -76,7 +77,7 @@ func (t *tally) ack(r *kgo.Record, event fingerprint, due, now time.Duration) (g
 		sum = &ackSum{}
 		p.acks[r.Offset/blockOffsets] = sum
 	}
-	sum.Count, sum.Sum = sum.Count+1, sum.Sum+term(r.Offset, event)
+	sum.Count, sum.Sum, sum.End = sum.Count+1, sum.Sum+term(r.Offset, event), max(sum.End, r.Offset+1)
 	gap, p.lastAck = now-max(due, p.lastAck), max(p.lastAck, now)
 	return gap
 }
@@ -125,7 +126,7 @@ func auditTallies(v *verdicts, partition int, unfinished []bool, shares []histor
 	acks := map[int64]ackSum{}
 	for _, h := range shares {
 		for block, sum := range h.Acks {
-			acks[block] = ackSum{acks[block].Count + sum.Count, acks[block].Sum + sum.Sum}
+			acks[block] = ackSum{acks[block].Count + sum.Count, acks[block].Sum + sum.Sum, max(acks[block].End, sum.End)}
 		}
 	}
 	for group := range unfinished {
@@ -134,11 +135,17 @@ func auditTallies(v *verdicts, partition int, unfinished []bool, shares []histor
 			stretches = append(stretches, h.Reads[group]...)
 		}
 		reads, skips := joinStretches(v, partition, group, stretches)
-		var extra int64
+		var extra, end int64
+		for _, read := range reads {
+			end = max(end, read.End)
+		}
 		for _, block := range slices.Sorted(maps.Keys(acks)) {
 			acked, read := acks[block], reads[block]
-			if unfinished[group] && read.Count < acked.Count && reads[block+1].Count == 0 {
-				continue
+			if end < acked.End { // and so nothing can be said of this block's sums
+				if !unfinished[group] {
+					v.wrongf("partition %d: group %d stopped at offset %d, and never received the acknowledged offset %d", partition, group, end, acked.End-1)
+				}
+				break
 			}
 			// What a skip left out has been reported with the skip. Any further shortfall has not.
 			if read.Count+skippedIn(block, skips) < acked.Count || read.Count == acked.Count && read.Sum != acked.Sum {
@@ -174,7 +181,7 @@ func joinStretches(v *verdicts, partition, group int, stretches []stretch) (sums
 			repeated = 0
 		}
 		sum := sums[s.From/blockOffsets]
-		sum.Count, sum.Sum = sum.Count+s.To-s.From-repeated, sum.Sum+s.Sum
+		sum.Count, sum.Sum, sum.End = sum.Count+s.To-s.From-repeated, sum.Sum+s.Sum, s.To
 		for _, term := range last.Terms[int64(len(last.Terms))-repeated:] {
 			sum.Sum -= term
 		}
