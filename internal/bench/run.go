@@ -44,9 +44,16 @@ type Target struct {
 	Disturb func(context.Context) error
 	// Progress gets a line a second.
 	Progress io.Writer
-	// EachSecond gets the acks of each in the measured window.
-	EachSecond func(ack Percentiles)
+	// EachSecond is called for each in the measured window.
+	EachSecond func(Second)
 	Share      Share
+}
+
+// A Second is the appends that were answered in one, and how many were unanswered at its end.
+type Second struct {
+	Ack            Percentiles
+	AckedPerSecond float64
+	Waiting        int64
 }
 
 type run struct {
@@ -324,7 +331,7 @@ func (r *run) showProgress(ctx context.Context) {
 		if !r.measures(last.at) {
 			phase += "  warming up"
 		} else if r.EachSecond != nil {
-			r.EachSecond(recent)
+			r.EachSecond(Second{recent, float64(now.acked-last.acked) / seconds, r.waiting.Load()})
 		}
 		r.logf("%3.0f of %.0f s  acked %7.0f/s  read %8.0f/s  waiting %6d  failed %d  %s",
 			now.at.Seconds(), r.end().Seconds(), float64(now.acked-last.acked)/seconds,

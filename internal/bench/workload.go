@@ -36,7 +36,7 @@ type Workload struct {
 	Burst    Burst         `yaml:"burst"`
 	Warmup   time.Duration `yaml:"warmup"`
 	Duration time.Duration `yaml:"duration"` // of the measured window, which follows the warm-up
-	// Ramp is how much of the warm-up's start the rate takes to climb, evenly, from nothing.
+	// Ramp is how much of the run's start the rate takes to climb, evenly, from nothing.
 	Ramp time.Duration `yaml:"ramp"`
 	// MaxDrain bounds the wait for the last acks and reads, after the load. With 0 it lasts while anything moves.
 	MaxDrain time.Duration `yaml:"max_drain"`
@@ -189,8 +189,8 @@ func (w *Workload) validate() error {
 		return errors.New("light.route must be map, owner or gateways")
 	case w.Light.Timeout <= 0 || w.Light.MetadataAge <= 0:
 		return errors.New("light.timeout and light.metadata_age must be above 0")
-	case w.Ramp < 0 || w.Ramp > w.Warmup || w.Probes < 0:
-		return errors.New("ramp must fit in the warmup, and probes cannot be negative")
+	case w.Ramp < 0 || w.Ramp > w.end() || w.Probes < 0:
+		return errors.New("ramp must fit in the run, and probes cannot be negative")
 	case w.EventBytes < stampBytes:
 		return fmt.Errorf("event_bytes must be at least %d", stampBytes)
 	case w.Members > int(w.Partitions):

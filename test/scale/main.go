@@ -31,6 +31,8 @@ var scenarios = map[string]func(context.Context, *rig) error{
 	"slow-link":        slowNode(narrowLink),
 	"slow-cpu":         slowNode(tenthOfTheCPU),
 	"slow-store":       slowNode(farFromTheStore),
+	"overload":         overload,
+	"reconnect":        reconnect,
 	"soak":             soak,
 	"quiet-bill":       quietBill,
 	"hundredfold":      hundredfold,
@@ -58,8 +60,8 @@ func run(ctx context.Context) error {
 	pflag.IntSliceVar(&r.sizes, "sizes", nil, `the clusters that "nodes" and "linear" try, in place of their own`)
 	pflag.DurationVar(&r.soakTime, "soak-time", time.Hour, `how long "soak" lasts; it runs only when it is named`)
 	pflag.BoolVar(&r.verbose, "verbose", false, "show each second of a load, and its whole report")
-	pflag.StringVar(&r.role, "role", "", `the only node that the "slow" scenarios strike: owner, member or one-of-five`)
 	pflag.StringArrayVar(&r.overrides, "set", nil, "change a field of a scenario's workload, as FIELD=VALUE")
+	pflag.StringVar(&r.role, "role", "", `the only node that the "slow" scenarios strike: owner, member or one-of-five; or the only limit that "overload" meets: requests, bytes or links`)
 	pflag.Parse()
 	names, all := pflag.Args(), slices.Sorted(maps.Keys(scenarios))
 	if len(names) == 0 {

@@ -91,10 +91,10 @@ func (r *rig) slowOne(ctx context.Context, role slowRole, strike slowness) error
 	}
 	var mu sync.Mutex
 	var p99s []float64 // of each second of the measured window
-	target := bench.Target{Brokers: brokers, EachSecond: func(ack bench.Percentiles) {
+	target := bench.Target{Brokers: brokers, EachSecond: func(s bench.Second) {
 		mu.Lock()
 		defer mu.Unlock()
-		p99s = append(p99s, float64(ack.P99))
+		p99s = append(p99s, float64(s.Ack.P99))
 	}}
 	if r.verbose {
 		target.Progress = os.Stdout

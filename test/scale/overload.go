@@ -1,0 +1,245 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"driftlog/internal/bench"
+	"driftlog/internal/localcluster"
+	"driftlog/test/chaos/network"
+)
+
+// Both scenarios first find what a small cluster can carry, by raising the load until it falls behind.
+// Then they try a new one.
+
+const (
+	// Throughput is judged over spanSeconds at a time. It must be keptShare of the best, unless less was wanted.
+	spanSeconds, keptShare = 5, 0.8
+	// recoverySeconds after the backlog has cleared, every second's ack p99 must be within recoveredRise of the quiet one.
+	recoverySeconds, recoveredRise = 10, 1.5
+	// calmSeconds come before the trouble.
+	calmSeconds = 8
+	// climbTime is how long the load would take to reach a limit's ceiling.
+	climbTime = 60 * time.Second
+	// linkBytesPerSecond is each way, for all of a node's connections.
+	linkBytesPerSecond = 30e6
+	overloadedMiB      = 512
+)
+
+// A limit is what a cluster runs out of first.
+type limit struct {
+	name  string
+	start func(context.Context, *rig) (brokers []string, err error)
+	// ceiling is a rate that it cannot carry.
+	ceiling float64
+	load    []string
+}
+
+var limits = []limit{
+	{"requests", onOneCore, 120_000, []string{"producers=4000", "light.producers=3980", "linger=0s", "event_bytes=100", "partitions=16", "groups=1"}},
+	{"bytes", onOneCore, 300_000, []string{"producers=32", "partitions=64", "groups=4"}},
+	{"links", onNarrowLinks, 30_000, []string{"producers=32", "partitions=64", "groups=1"}},
+}
+
+// onOneCore has three nodes share one, so that the generator can offer twice what they take.
+func onOneCore(ctx context.Context, r *rig) (brokers []string, err error) {
+	const nodes, generatorCores = 3, 5
+	allowed := localcluster.AllowedCores()
+	if len(allowed) < generatorCores+2 {
+		return nil, fmt.Errorf("this needs %d cores", generatorCores+2)
+	}
+	options := localcluster.Options{Flags: []string{"--memory", fmt.Sprint(overloadedMiB, "MiB"), "--pprof"}, Env: []string{"GOMAXPROCS=1"}}
+	if err := r.startOn(ctx, allowed[1:2], slices.Repeat([][]int{allowed[:1]}, nodes), options); err != nil {
+		return nil, err
+	}
+	runtime.GOMAXPROCS(generatorCores)
+	return r.Brokers(), localcluster.PinSelf(allowed[2:])
+}
+
+func onNarrowLinks(ctx context.Context, r *rig) (brokers []string, err error) {
+	links := new(network.Network)
+	brokers, err = r.startBehindProxies(ctx, links, []string{"--memory", fmt.Sprint(overloadedMiB, "MiB"), "--pprof"})
+	for _, node := range r.Running() {
+		links.Narrow(node.Name, linkBytesPerSecond)
+	}
+	return brokers, err
+}
+
+// overload offers twice what the cluster can carry for 20 s, and a quarter of it before and after.
+func overload(ctx context.Context, r *rig) error {
+	for _, l := range limits {
+		if r.role != "" && r.role != l.name {
+			continue
+		}
+		best, err := r.bestThroughput(ctx, l)
+		if err != nil {
+			return fmt.Errorf("%s: %w", l.name, err)
+		}
+		// At keptShare, the backlog takes 44 s to clear.
+		err = r.tryTrouble(ctx, l, best, nil, fmt.Sprint("rate=", best/4), fmt.Sprint("burst.rate=", 2*best),
+			fmt.Sprintf("burst.at=%ds", calmSeconds), "burst.for=20s", fmt.Sprintf("duration=%ds", calmSeconds+20+44+recoverySeconds+3))
+		if err != nil {
+			return fmt.Errorf("%s: %w", l.name, err)
+		}
+	}
+	return nil
+}
+
+// reconnect breaks every client's connections at once, in a cluster that has little to spare.
+func reconnect(ctx context.Context, r *rig) error {
+	const busy = 0.7
+	l := limits[0]
+	best, err := r.bestThroughput(ctx, l)
+	if err != nil {
+		return err
+	}
+	cut := func(window context.Context) error {
+		sleep(window, calmSeconds*time.Second)
+		broken, err := breakConnections(r.Brokers())
+		r.printf("broke %d connections", broken)
+		return err
+	}
+	return r.tryTrouble(ctx, l, best, cut, fmt.Sprint("rate=", busy*best), fmt.Sprintf("duration=%ds", calmSeconds+30))
+}
+
+// breakConnections shuts down this process's sockets that lead to some addresses.
+func breakConnections(addresses []string) (broken int, err error) {
+	files, err := os.ReadDir("/proc/self/fd")
+	for _, file := range files {
+		fd, _ := strconv.Atoi(file.Name())
+		peer, _ := syscall.Getpeername(fd) // most are not sockets, or have closed since
+		if p, ok := peer.(*syscall.SockaddrInet4); ok && slices.Contains(addresses, (&net.TCPAddr{IP: p.Addr[:], Port: p.Port}).String()) {
+			if syscall.Shutdown(fd, syscall.SHUT_RDWR) == nil {
+				broken++
+			}
+		}
+	}
+	return broken, err
+}
+
+// onCluster runs a load against a new cluster, and calls ended before that is stopped.
+func (r *rig) onCluster(ctx context.Context, l limit, target bench.Target, ended func(), changes ...string) (*bench.Report, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer r.stop()
+	defer localcluster.PinSelf(localcluster.AllowedCores())
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	bench.SpareTheCollector()
+	w, err := bench.LoadWorkload("baseline", slices.Concat(l.load, []string{"topic_config.retention.ms=600000"}, changes)...)
+	if err != nil {
+		return nil, err
+	}
+	if target.Brokers, err = l.start(ctx, r); err != nil {
+		return nil, err
+	}
+	// Nodes take their seats, so that the first maps name them all.
+	if err := r.createTopic(ctx, len(target.Brokers)); err != nil {
+		return nil, err
+	}
+	if _, err := await(ctx, patience, func() bool { return r.sum("driftlog_current_copies") == float64(len(target.Brokers)-1) }); err != nil {
+		return nil, err
+	}
+	if r.verbose {
+		target.Progress = os.Stdout
+	}
+	defer ended()
+	return bench.Run(ctx, w, target)
+}
+
+// bestThroughput is the most that was acknowledged in a span, while the load climbed.
+func (r *rig) bestThroughput(ctx context.Context, l limit) (best float64, err error) {
+	const behindSeconds = 2
+	climbing, behind := context.WithCancel(ctx)
+	defer behind()
+	var seconds []bench.Second
+	target := bench.Target{EachSecond: func(s bench.Second) {
+		if seconds = append(seconds, s); len(seconds) >= spanSeconds {
+			best = max(best, meanAcked(seconds[len(seconds)-spanSeconds:]))
+			if float64(s.Waiting) > behindSeconds*best {
+				behind()
+			}
+		}
+	}}
+	_, err = r.onCluster(climbing, l, target, func() {}, fmt.Sprint("rate=", l.ceiling), "warmup=0s", fmt.Sprint("ramp=", climbTime), fmt.Sprint("duration=", climbTime))
+	if climbing.Err() == nil {
+		return 0, errors.Join(err, fmt.Errorf("the cluster never fell behind, at up to %.0f events/s", l.ceiling))
+	}
+	r.printf("%s: at best %.0f events/s", l.name, best)
+	return math.Round(best), ctx.Err()
+}
+
+func meanAcked(span []bench.Second) (mean float64) {
+	for _, s := range span {
+		mean += s.AckedPerSecond / float64(len(span))
+	}
+	return mean
+}
+
+// tryTrouble takes a load whose trouble begins after calmSeconds.
+func (r *rig) tryTrouble(ctx context.Context, l limit, best float64, disturb func(context.Context) error, changes ...string) error {
+	var seconds []bench.Second
+	var residentMiB float64
+	target := bench.Target{Disturb: disturb, EachSecond: func(s bench.Second) { seconds = append(seconds, s) }}
+	report, err := r.onCluster(ctx, l, target, func() {
+		for _, node := range r.Running() {
+			residentMiB = max(residentMiB, peakResidentMiB(node.Pid()))
+		}
+		takeovers, spells := r.logged(takeoverLogged), r.logged("unfit for work")
+		r.target(takeovers+spells == 0 && residentMiB <= overloadedMiB, fmt.Sprint("none, within ", overloadedMiB),
+			"%s: %d takeovers and %d spells of being unfit; a node took %.0f MiB at most", l.name, takeovers, spells, residentMiB)
+	}, changes...)
+	if err != nil {
+		return err
+	}
+	r.judgeThroughput(l.name, best, seconds)
+	r.judgeRecovery(l.name, seconds)
+	r.printf("%s: producers met %v", l.name, report.Setbacks)
+	return report.Err()
+}
+
+func peakResidentMiB(pid int) float64 {
+	process, _ := procfs.NewProc(pid)
+	status, _ := process.NewStatus() // a node that has gone fails the run anyway
+	return float64(status.VmHWM) / (1 << 20)
+}
+
+func (r *rig) judgeThroughput(name string, best float64, seconds []bench.Second) {
+	kept := 1.0
+	for end := calmSeconds + spanSeconds; end <= len(seconds); end++ {
+		acked := meanAcked(seconds[end-spanSeconds : end])
+		wanted := acked + float64(seconds[end-1].Waiting)/spanSeconds
+		kept = min(kept, acked/min(best, wanted))
+	}
+	r.target(kept >= keptShare, "80%", "%s: in its worst %d s it kept %.0f%% of its best throughput, or of what was wanted", name, spanSeconds, 100*kept)
+}
+
+// judgeRecovery takes the backlog as cleared once less than a second of it is left for good.
+func (r *rig) judgeRecovery(name string, seconds []bench.Second) {
+	var p99s []float64
+	for _, s := range seconds[:calmSeconds] {
+		p99s = append(p99s, float64(s.Ack.P99))
+	}
+	quiet, rate := slices.Sorted(slices.Values(p99s))[calmSeconds/2], meanAcked(seconds[:calmSeconds])
+	var cleared, recovered int
+	for i, s := range seconds[calmSeconds:] {
+		if float64(s.Waiting) > rate {
+			cleared = i + 1
+		}
+		if s.Ack.P99 == 0 || float64(s.Ack.P99) > recoveredRise*quiet {
+			recovered = i + 1
+		}
+	}
+	r.target(recovered <= cleared+recoverySeconds && cleared+recoverySeconds < len(seconds)-calmSeconds, "within 10 s of that",
+		"%s: the backlog had cleared after %d s, and ack p99 was back within 1.5 times %.0f ms after %d s", name, cleared, quiet, recovered)
+}
