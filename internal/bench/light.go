@@ -29,6 +29,18 @@ type swarm struct {
 	partitioner kgo.TopicPartitioner
 	ids         *kgo.Client // gets their producer ids
 	counts      *setbackCounts
+	warmingUp   func() bool
+}
+
+// warmupTimeout is Java's default. A ramp is far steeper than any real load's, and a storm of
+// timeouts that it set off would outlast the warm-up.
+const warmupTimeout = 30 * time.Second
+
+func (s *swarm) timeout() time.Duration {
+	if s.warmingUp() {
+		return max(s.Timeout, warmupTimeout)
+	}
+	return s.Timeout
 }
 
 // A lightClient carries a light producer, or a few. It has its own client id, Metadata and connections.
@@ -238,7 +250,7 @@ func (c *lightClient) linkFor(partition int32, q *queue) *link {
 	if q.inFlight > 0 && q.link != l {
 		return nil // or it could overtake them
 	}
-	if q.link = l; l.conn == nil || len(l.requests) == maxInFlight {
+	if q.link = l; l.conn == nil || len(l.requests) == maxInFlight || !l.throttledUntil.IsZero() {
 		return nil
 	}
 	return l
@@ -247,6 +259,7 @@ func (c *lightClient) linkFor(partition int32, q *queue) *link {
 // answered takes the answer to a link's oldest request.
 func (c *lightClient) answered(l *link, response *kmsg.ProduceResponse) {
 	batches := c.takeOldest(l)
+	c.throttle(l, time.Duration(response.ThrottleMillis)*time.Millisecond)
 	for _, topic := range response.Topics {
 		for _, p := range topic.Partitions {
 			if i := slices.IndexFunc(batches, func(b *lightBatch) bool { return b.record.Partition == p.Partition }); i >= 0 {

@@ -30,6 +30,22 @@ type link struct {
 	conn    net.Conn // nil while dialling
 	// requests are in flight, oldest first. One with no batches is for Metadata.
 	requests [][]*lightBatch
+	// throttledUntil is when the broker has said that it may be sent appends again. It is zero once that has come.
+	throttledUntil time.Time
+}
+
+// throttle waits as Java's client and franz-go do (KIP-219).
+func (c *lightClient) throttle(l *link, wait time.Duration) {
+	if until := time.Now().Add(wait); wait > 0 && until.After(l.throttledUntil) {
+		l.throttledUntil = until
+		time.AfterFunc(wait, func() {
+			c.do(func() {
+				if l.throttledUntil.Equal(until) {
+					l.throttledUntil = time.Time{}
+				}
+			})
+		})
+	}
 }
 
 func (c *lightClient) linkTo(address string) *link {
@@ -40,7 +56,7 @@ func (c *lightClient) linkTo(address string) *link {
 	c.links[address] = l
 	go func() {
 		// Keep-alives of so many idle connections would be a load of their own. Java's are two hours apart.
-		dialer := net.Dialer{Timeout: c.Timeout, KeepAlive: -1}
+		dialer := net.Dialer{Timeout: c.timeout(), KeepAlive: -1}
 		if conn, err := dialer.Dial("tcp", address); err == nil {
 			defer conn.Close()
 			if c.do(func() { l.conn = conn }) {
@@ -121,7 +137,7 @@ func (c *lightClient) produce(l *link, batches []*lightBatch) {
 // request does not wait for the broker: five small requests fit in a socket's buffer.
 func (c *lightClient) request(l *link, request kmsg.Request, batches []*lightBatch) {
 	if l.requests = append(l.requests, batches); len(l.requests) == 1 {
-		l.conn.SetDeadline(time.Now().Add(c.Timeout))
+		l.conn.SetDeadline(time.Now().Add(c.timeout()))
 	}
 	if err := writeRequest(l.conn, c.format, request); err != nil {
 		l.hangUp() // and so the listener reports it
@@ -138,7 +154,7 @@ func (c *lightClient) takeOldest(l *link) (batches []*lightBatch) {
 	l.requests = l.requests[:len(l.requests)-1]
 	var deadline time.Time
 	if len(l.requests) > 0 {
-		deadline = time.Now().Add(c.Timeout)
+		deadline = time.Now().Add(c.timeout())
 	}
 	l.conn.SetDeadline(deadline)
 	return batches
