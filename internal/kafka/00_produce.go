@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -314,15 +315,16 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 			p.conn.acked.add(p.partitions[i].append.Partition)
 		}
 	}
-	sendAt = now
-	if !failed && p.acks != 0 {
+	// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
+	sendAt, throttle := now, s.transport.Respite()
+	if !failed && p.acks != 0 && throttle == 0 {
 		sendAt = p.conn.spacing.sendTime(p.ack(on))
 	}
 	if !failed {
 		s.metrics.ackSeconds.Observe((sendAt - p.call.Arrived()).Seconds())
 	}
 	if p.acks != 0 {
-		p.encodeOutcomes(!on.Overdue)
+		p.encodeOutcomes(!on.Overdue, throttle)
 	}
 	// A closed connection is all that can tell a producer that wants no acks to look for the owner again.
 	return sendAt, failed && p.acks == 0
@@ -350,7 +352,7 @@ func (partition *producePartition) outcome() (offset, start int64, err error) {
 }
 
 // encodeOutcomes reads what is found out after the outcomes only if that work is finished.
-func (p *produce) encodeOutcomes(finished bool) {
+func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
 	e := p.call.beginReply()
 	e.length(len(p.topics))
 	for ref, partitions := range p.eachTopic {
@@ -367,7 +369,7 @@ func (p *produce) encodeOutcomes(finished bool) {
 		e.noTags()
 	}
 	if p.version >= 1 {
-		e.int32(0) // throttle time
+		e.int32(int32(throttle.Milliseconds())) // which clients wait out before their next request (KIP-219)
 	}
 	if finished {
 		e.brokersTag(p.brokers, p.conn)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -42,6 +43,9 @@ func newMetrics(registerer prometheus.Registerer, s *Server) *metrics {
 	gauge("driftlog_kafka_connections", "Open client connections.", s.connections)
 	gauge("driftlog_kafka_memory_bytes", "Memory charged for requests and replies in flight.", s.memory.inUse)
 	gauge("driftlog_kafka_paused_connections", "Connections that wait for memory before they are read.", s.paused)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "driftlog_kafka_throttle_seconds", Help: "How long producers are asked to wait, because the node is short of processor.",
+	}, func() float64 { return time.Duration(s.pressure.respite.Load()).Seconds() })
 	total := func(name, help string, count *atomic.Int64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(count.Load()) })
 	}

@@ -52,6 +52,7 @@ type Server struct {
 	metrics  *metrics
 	warnings rate.Sometimes
 	delayed  delayedReplies
+	pressure pressure
 	started  time.Time
 	// congestedUntil is an instant. See portion.go.
 	congestedUntil    atomic.Int64
@@ -100,6 +101,7 @@ func NewServer(config Config) *Server {
 	s.metrics = newMetrics(config.Metrics, s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(s.checkUntilShutdown)
+	s.background.Go(s.watchPressure)
 	return s
 }
 
@@ -127,11 +129,19 @@ func (s *Server) Serve(listener net.Listener) error {
 	if sockets == nil {
 		return err
 	}
+	lobby := &lobby{arrived: make(chan struct{}, 1)}
+	var admitting sync.WaitGroup
+	defer admitting.Wait()
+	defer close(lobby.arrived)
+	admitting.Go(func() { lobby.empty(func(conn net.Conn) { s.admit(conn, sockets) }) })
 	for {
 		accepted, err := listener.Accept()
 		switch {
+		case err == nil && s.connections()+lobby.size() >= s.config.MaxConnections:
+			s.turnAway(accepted)
 		case err == nil:
-			s.admit(accepted, sockets)
+			resetOnClose(accepted, true)
+			lobby.enter(accepted)
 		case s.isStopping():
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -154,14 +164,13 @@ func (s *Server) register(listener net.Listener) (socketMaker, error) {
 	return s.socketsFor(listener)
 }
 
+func (s *Server) turnAway(accepted net.Conn) {
+	s.metrics.turnedAway.Inc()
+	s.Warn("turning clients away: add nodes, or raise the open-file limit or, with TLS, the memory", "connections", s.config.MaxConnections)
+	accepted.Close()
+}
+
 func (s *Server) admit(accepted net.Conn, sockets socketMaker) {
-	if s.connections() >= s.config.MaxConnections {
-		s.metrics.turnedAway.Inc()
-		s.Warn("turning clients away: add nodes, or raise the open-file limit or, with TLS, the memory", "connections", s.config.MaxConnections)
-		accepted.Close()
-		return
-	}
-	resetOnClose(accepted, true)
 	c := newConn(s, accepted)
 	c.protocol = s.config.Open(c)
 	var err error

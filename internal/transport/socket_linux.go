@@ -135,3 +135,18 @@ func (s *polledSocket) end(linger unix.Linger) {
 	signal(s.readable)
 	signal(s.writable)
 }
+
+// hasHungUp reports whether the client has closed its end, even if what it sent before is unread.
+func hasHungUp(conn net.Conn) (hungUp bool) {
+	tcp, isTCP := bare(conn).(*net.TCPConn)
+	if !isTCP {
+		return false
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // fails only if it is closed already
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+			hungUp = ready > 0
+		})
+	}
+	return hungUp
+}

@@ -32,6 +32,9 @@ const (
 	// roundInterval is the most that a request waits for its round. An idle poller wakes at once.
 	roundInterval  = time.Millisecond
 	maxRoundEvents = 512
+	// After eventsPerTurn, all other work has a turn. Requests that have been read must be finished
+	// before more are: they wait for the processor a dozen times on their way to the store and back.
+	eventsPerTurn  = 32
 	coresPerPoller = 4
 )
 
@@ -46,7 +49,7 @@ func (s *Server) socketsFor(listener net.Listener) (socketMaker, error) {
 			return nil, err
 		}
 		pollers[i] = p
-		s.background.Go(func() { p.run(s.ctx) })
+		s.background.Go(func() { p.run(s.ctx, &s.pressure) })
 	}
 	accepted := 0
 	return func(conn net.Conn) (socket, error) {
@@ -134,15 +137,17 @@ func (p *poller) dispatch(event unix.EpollEvent) {
 	}
 }
 
-func (p *poller) run(ctx context.Context) {
+func (p *poller) run(ctx context.Context, pressure *pressure) {
 	defer p.close()
 	context.AfterFunc(ctx, func() { p.doorbell.Close() })
 	events := make([]unix.EpollEvent, maxRoundEvents)
 	for ctx.Err() == nil {
 		began := time.Now()
 		ready := readyEvents(p.epoll, events)
-		for _, event := range ready {
-			p.dispatch(event)
+		for i, event := range ready {
+			if p.dispatch(event); (i+1)%eventsPerTurn == 0 {
+				runtime.Gosched()
+			}
 		}
 		if len(ready) == 0 {
 			if err := p.awaitDoorbell(events); err != nil && ctx.Err() == nil {
@@ -150,6 +155,8 @@ func (p *poller) run(ctx context.Context) {
 			}
 		} else if len(ready) < len(events) {
 			time.Sleep(roundInterval - time.Since(began))
+		} else {
+			pressure.backlogged.Store(true)
 		}
 	}
 }
