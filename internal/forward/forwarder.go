@@ -14,14 +14,17 @@ import (
 )
 
 // gatherFor is the least time between two frames on a link, unless the first was full. A quiet link waits for nothing.
-const gatherFor = time.Millisecond
+// A frame costs its owner more than the appends in it, so in a large crew each member adds gatherPerMember.
+const gatherFor, gatherPerMember = time.Millisecond, 400 * time.Microsecond
 
 // Config is what a Forwarder needs of its node.
 type Config struct {
 	// Routes returns the newest, and must not block.
 	Routes func() Routes
 	Lanes  Lanes
-	Dial   func(context.Context, *format.Member) (net.Conn, error)
+	// Members is how many this node's crew has.
+	Members func() int
+	Dial    func(context.Context, *format.Member) (net.Conn, error)
 	// Sent is told of each frame.
 	Sent func(to *format.Member, bytes int)
 	// Stranded is told when [Core.Stranded] changes.
@@ -214,11 +217,15 @@ func (f *Forwarder) write(ctx context.Context, l *Link, c *connection, conn net.
 		}
 		f.config.Sent(l.Owner, len(frame))
 		if len(frame) < GatherBytes {
-			time.Sleep(gatherFor - time.Since(gatheredAt))
+			time.Sleep(f.frameGap() - time.Since(gatheredAt))
 		} else if cap(frame) > maxPooledBytes {
 			frame = nil
 		}
 	}
+}
+
+func (f *Forwarder) frameGap() time.Duration {
+	return max(gatherFor, time.Duration(f.config.Members())*gatherPerMember)
 }
 
 func readHeader(r io.Reader, buffer []byte) (Header, error) {

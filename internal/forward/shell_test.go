@@ -68,7 +68,8 @@ func connected(t testing.TB, owner *format.Member, l *slowLane, memoryBytes int6
 	}()
 	var always Routes = &routes{owner: owner}
 	f := New(Config{
-		Routes: func() Routes { return always }, Lanes: l.append, Sent: func(*format.Member, int) {}, Stranded: func(bool) {},
+		Members: func() int { return 1 },
+		Routes:  func() Routes { return always }, Lanes: l.append, Sent: func(*format.Member, int) {}, Stranded: func(bool) {},
 		Dial: func(ctx context.Context, _ *format.Member) (net.Conn, error) {
 			return (&tls.Dialer{Config: secured}).DialContext(ctx, "tcp", listener.Addr().String())
 		},

@@ -27,6 +27,10 @@ func (n *Node) newForwarder() *forward.Forwarder {
 	return forward.New(forward.Config{
 		Routes: func() forward.Routes { return forward.ViewRoutes{View: n.cluster.View()} },
 		Lanes:  n.appendToLane,
+		Members: func() int {
+			view := n.cluster.View()
+			return len(view.Lane(view.Self.Seat.Lane).Crew)
+		},
 		Dial: func(ctx context.Context, owner *format.Member) (net.Conn, error) {
 			return n.cluster.Call(ctx, owner, forward.Service)
 		},
