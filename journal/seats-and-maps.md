@@ -42,6 +42,9 @@ must not wait behind megabytes. A lane's standby is one of its members if it has
 
 ## Wrong guesses
 
+- **"Any cluster can begin with one lane."** A crew could have 31 members at first. On separate machines, one owner with only nine was using two of its three free cores at 18,000 events/s,
+  and was full at 55,000. Its split then took 25 to 35 s, while the load doubled, and the cluster collapsed. Now a crew has nine at most, and a cluster keeps a lane for every five nodes, up to 16.
+  So a large idle cluster pays for lanes that it does not need yet, about as much as for its cores.
 - **"A stale map costs only a hop."** After a lane split, producers kept their maps for five minutes, since nothing refused them. Each request then spanned all lanes, and waited
   for the slowest: `fan-out` had a p99 of 267 ms, against 227 once they were nudged. And a producer that had met a cluster of one node never heard of another, so it was lost when that node died.
 - **"A hint will move a client."** Clients ignore a hint that has no newer leader epoch, and a change of crew made none.

@@ -233,7 +233,7 @@ func evenLoad(shares []*share, own *share) (_ Shed, severe bool) {
 // for each node, those are all but the empty ones whose node has another.
 func (c *Core) layout() catalog.Layout {
 	if c.followsLoad() {
-		return catalog.Layout{Lanes: c.balance.lanes, Takers: c.takers()}
+		return c.layoutByLoad()
 	}
 	spare := map[format.LaneID]bool{}
 	shares := c.shares()

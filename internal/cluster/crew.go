@@ -15,8 +15,8 @@ import (
 // So a member that cannot reach its owner drops out of every node's maps by its own word.
 
 const (
-	// maxMembers bounds the headers that an owner sends, in a large cluster with few lanes.
-	maxMembers = 31
+	// maxMembers bounds what an owner feeds. With nine, one of four cores was busy at half a lane's worth.
+	maxMembers = 9
 	// memberLoad is the least that is worth a member, unless there is a partition for it.
 	memberLoad = 1 << 20
 	// A member goes to another crew only if the nodes there are this many percent as busy as those it leaves would be.

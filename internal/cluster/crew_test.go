@@ -49,6 +49,13 @@ func (n *crewed) pass(d time.Duration) {
 	}
 }
 
+// withLaneLoad returns a node whose lanes follow the load.
+func (n *crewed) withLaneLoad() *testNode {
+	n.nodes[0].local.LaneLoad = DefaultLaneLoad
+	n.pass(time.Second)
+	return n.nodes[0]
+}
+
 func (n *crewed) wantMembers(want ...int) {
 	n.Helper()
 	for _, node := range n.running() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 )
 
@@ -13,6 +14,9 @@ import (
 //
 //	the lanes need more than they are worth    the neediest split, onto empty lanes at nodes with no busy one
 //	fewer would have done, for minutes         the lightest retire, into the others
+//
+// A large cluster also keeps a lane for every few nodes. One owner cannot feed them all, and would be
+// overrun by the load that they are there for before it could split.
 //
 // A lane that has retired stays in the catalog, empty, and is the first to be used again.
 
@@ -29,12 +33,17 @@ const (
 	sparePerLane, sparePerTotal = 4, 40
 	// A retiring lane fills another to fullPercent of a lane's worth. Only a lane that is fuller sheds to even the load.
 	fullPercent = 110
+	// Whatever the load, there is a lane for each crewNodes, up to mostKeptLanes.
+	crewNodes, mostKeptLanes = 5, 16
 )
 
 // followsLoad holds before the catalog's first slot too, so that a new cluster begins with one lane.
 func (c *Core) followsLoad() bool {
 	return c.local.LaneLoad > 0 && (c.hasCrews() || c.local.CatalogSlots == 0)
 }
+
+// keptLanes is the fewest that a cluster has. Up to ten nodes have one.
+func keptLanes(nodes int) int { return min(max(1, (nodes-1)/crewNodes), mostKeptLanes) }
 
 // A demand is what a node remembers of the lanes' needs, and what it last made of them.
 type demand struct {
@@ -86,7 +95,8 @@ func (c *Core) usage() usage {
 func (c *Core) followLoad(shares []*share) {
 	d, u, worth := &c.balance.demand, c.usage(), c.local.LaneLoad
 	lanesFor := func(need int64) int { return int(max(1, (need+worth-1)/worth)) }
-	wanted := min(lanesFor(u.total), len(shares))
+	kept := keptLanes(len(shares))
+	wanted := min(max(lanesFor(u.total), kept), len(shares))
 	if c.storeless() {
 		d.storeless.mark(c.now)
 	}
@@ -97,7 +107,7 @@ func (c *Core) followLoad(shares []*share) {
 	if c.self.Condition != format.Ready {
 		d.peaks = nil // it may know nothing of the load, or the load may be waiting for the store
 	}
-	peak, known := d.notePeak(u.total, c.now, cmp.Or(c.local.RetireAfter, retireAfter))
+	peak, known := d.notePeak(max(u.total, int64(kept-1)*worth), c.now, cmp.Or(c.local.RetireAfter, retireAfter))
 	switch surplus := len(u.busy) - lanesFor(peak+max(worth/sparePerLane, peak/sparePerTotal)); {
 	case short || dire:
 		c.split(u, shares, wanted-len(u.busy))
@@ -244,12 +254,19 @@ func (c *Core) retire(u usage, surplus int) {
 	}
 }
 
-// takers are the lanes that get new partitions.
-func (c *Core) takers() (takers []format.LaneID) {
+// layoutByLoad gives new partitions to the busy lanes, and to as many others as the cluster keeps.
+func (c *Core) layoutByLoad() catalog.Layout {
+	var takers []format.LaneID
 	for _, r := range c.lanes {
 		if !r.Holdings.Empty() && !slices.Contains(c.balance.retiring, r.Lane) {
 			takers = append(takers, r.Lane)
 		}
 	}
-	return takers
+	for id, kept := format.LaneID(0), keptLanes(len(c.able())); len(takers) < kept; id++ {
+		if !slices.Contains(takers, id) {
+			takers = append(takers, id)
+		}
+	}
+	slices.Sort(takers)
+	return catalog.Layout{Lanes: max(c.balance.lanes, int(slices.Max(takers))+1), Takers: takers}
 }

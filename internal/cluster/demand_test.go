@@ -264,6 +264,24 @@ func TestLanesFollowALoadUpAndDownAndAreUsedAgain(t *testing.T) {
 	}
 }
 
+func TestALargeClusterKeepsALaneForEveryFewNodes(t *testing.T) {
+	n := newLoaded(t, 21, zipf(512))
+	n.total = 0.075
+	n.pass(30 * time.Second)
+	n.wantBusy(4, 4)
+	releases := n.releases
+	n.nodes[20].stopped = true
+	n.pass(retireAfter / 2)
+	n.join()
+	n.pass(retireAfter + time.Minute)
+	if n.wantBusy(4, 4); n.releases > releases {
+		t.Errorf("a node's absence caused %d moves", n.releases-releases)
+	}
+	if layout := newCrewed(t, 21).withLaneLoad().View().Layout; layout.Lanes != 4 || len(layout.Takers) != 4 {
+		t.Errorf("a new cluster's first topic would go to %+v", layout)
+	}
+}
+
 func TestKestrelKeepsSixteenLanesWhileNodesFail(t *testing.T) {
 	n := newLoaded(t, 24, zipf(512))
 	n.total = 15.3
