@@ -221,7 +221,9 @@ func (c *Core) noteReferrals(r Referrals) {
 	}
 	if sent && !k.awaited.within(missedFor, c.now) {
 		k.awaited.mark(c.now + followTime)
-		c.health.desertion.finished = false
+		if d := &c.health.desertion; d.finished { // so this client alone is expected, and has its full time
+			d.finished, k.steadySince = false, k.served.at
+		}
 	}
 }
 

@@ -184,6 +184,22 @@ func TestAJobThatHangsUpEverywhereMovesNothingThoughTheNextIsSlowToStart(t *test
 	n.wantTakeovers(0)
 }
 
+func TestAGroupThatStartsAsAJobEndsHasItsFullTimeToCome(t *testing.T) {
+	n := busyNetwork(t, 2, 0, 1)
+	n.busy[0] = false
+	for _, node := range n.nodes {
+		node.left = true
+	}
+	for range 2 {
+		n.run(2 * time.Second)
+		n.owner(1).told = Referrals{Sought: 1}
+	}
+	n.run(desertedAfter)
+	n.busy[0] = true
+	n.run(time.Minute)
+	n.wantTakeovers(0)
+}
+
 func TestANodeThatIsOnlyAskedForOffsetsKeepsItsLane(t *testing.T) {
 	n := busyNetwork(t, 3, 0, 1, 2)
 	n.busy[0], n.owner(0).reached = false, true
