@@ -311,6 +311,35 @@ Tried, and sound:
 
 ACLs on mirrored reads, TLS, and groups under churn were only read.
 
+## Breaking crews and rewritten batches
+
+An independent review, by reading and with real processes, on a crowded machine. Each figure is of one run.
+
+| found | now |
+|---|---|
+| A request that revoked an ACL returned once the owners had it, but it is members that check rights. One whose catalog came 0.4 s late still took appends. | A change to the catalog also waits, for up to 4 s, for every node that is ready. |
+| A member that was frozen during a revocation passed on DeleteRecords when it woke. | It reads the catalog first. |
+| Each client's map makes its Metadata reply its own, and a reply was charged for only once it was made. With 100,000 partitions, 200 clients took a node of 384 MiB to 636. | Replies of 2,048 partitions or more take turns. |
+| Each feed made its own image. Four members that joined a lane of 100,000 partitions took its owner from 148 to 397 MiB. | Feeds that open together share one, and images are made in turn: from 172 to 237. |
+| A new producer's first batch found no room twice, and its second was then taken for its oldest. The first would have been refused for good. | A batch that reaches no lane makes the connection forget what it refused in that partition. |
+| With LogAppendTime turned off again, an old retry from a producer whose clock is ahead was called out of order. | A search that finds nothing is repeated without the time. |
+| A search by time passed over a batch that a larger node had taken, and this one could not decompress. | It answers with that batch's start. |
+
+Found and left:
+
+- A member that wakes applies its old ACLs to fetches and appends, until it has read the catalog or borrowed a peer's.
+- By reading: a retry is recompressed as its topic is now. If that is too large it gets MESSAGE_TOO_LARGE, though its original is stored.
+  And if the producer's spill is lost too, a retry after LogAppendTime is still looked for by time.
+- By reading: clients that are slow to take large Metadata replies fill the memory for requests, and the next such reply closes its connection.
+
+Tried, and sound:
+
+- Two runs of 80 s on five nodes of 192 MiB, one with moves, under kills, stops, pauses and gets that hung. A topic of 1,500 partitions changed its codec and
+  its kind of timestamp every second, and had each of 711,150 events once and in order. acks=0 stored none twice or out of order. A topic that was
+  deleted, made again and grown without pause gave no old event, and there was no stale answer after 341 deletions of records, each through any node.
+- Batches of 16 MiB from a node of 1 GiB to one of 128 MiB, as owner and as member: that one reached 107 MiB.
+- Three nodes of 128 MiB whose packs were refused for 20 s under load: 112 MiB at most, and every event in order afterwards.
+
 ## Left
 
 - The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a
