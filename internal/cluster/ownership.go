@@ -23,6 +23,7 @@ type OwnedLane interface {
 
 	Pulse(on bool)
 	CheckpointSoon()
+	RaiseLeaderEpochs(done func(error))
 	HandOver()
 	Abandon()
 
@@ -61,6 +62,9 @@ type Ownership struct {
 
 	// spoilt asks for the lane to be handed over, because only a new epoch will open its shards afresh.
 	spoilt atomic.Bool
+	// raiseDue asks for new leader epochs, and raiseFrom is the earliest time for that.
+	raiseDue  atomic.Bool
+	raiseFrom atomic.Int64
 	// head is the newest committed segment's.
 	head atomic.Pointer[[]byte]
 
@@ -69,6 +73,7 @@ type Ownership struct {
 	// Only Obey touches these.
 	pulsing bool
 	standby format.NodeID
+	obeyed  *View
 	// cargo is what is still to be sent. Only Send's task touches these.
 	cargo fold.Cargo
 	to    format.LaneID
@@ -98,11 +103,41 @@ func (t *Ownership) Obey(v *View) {
 		t.standby = role.Standby
 		t.greetStandby()
 	}
+	if t.obeyed != nil && v.sendsClientsOn(t.obeyed, t.id) {
+		t.raiseDue.Store(true)
+	}
+	t.obeyed = v
+	t.raiseIfDue()
 	switch {
 	case role.Action == Abandon:
 		t.lane.Abandon()
 	case role.Action == HandOver || t.spoilt.Load():
 		t.lane.HandOver()
+	}
+}
+
+// minRaiseInterval bounds the leader epochs that flapping nodes can cause. Each has consumers check their positions.
+const minRaiseInterval = 2 * time.Second
+
+// sendsClientsOn reports whether a node has fallen silent since an earlier view, or a member of a lane's crew has begun
+// to leave. Any lane's partition may be the one by which a client is told of a silent node.
+func (v *View) sendsClientsOn(earlier *View, id format.LaneID) bool {
+	leaves := func(member *format.Member) bool {
+		i, known := slices.BinarySearchFunc(v.Members, member.ID, format.CompareID)
+		return known && v.Members[i].Condition == format.Leaving
+	}
+	isNew := func(broker int32) bool { return !slices.Contains(earlier.Silent, broker) }
+	return v.Crews && (slices.ContainsFunc(v.Silent, isNew) || slices.ContainsFunc(earlier.Lane(id).Crew, leaves))
+}
+
+func (t *Ownership) raiseIfDue() {
+	if now := t.shared.Now(); int64(now) >= t.raiseFrom.Load() && t.raiseDue.Swap(false) {
+		t.raiseFrom.Store(int64(now + minRaiseInterval))
+		t.lane.RaiseLeaderEpochs(func(err error) {
+			if err != nil {
+				t.raiseDue.Store(true)
+			}
+		})
 	}
 }
 
@@ -118,6 +153,7 @@ func (t *Ownership) greetStandby() {
 
 // Measure tells the cluster the lane's load.
 func (t *Ownership) Measure() {
+	t.raiseIfDue()
 	// Under the lock, so that a load is never stated for holdings that have replaced its own.
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -16,6 +16,7 @@ import (
 
 // A stubLane notes what its ownership asks of it. Each release takes one partition.
 type stubLane struct {
+	raises []func(error)
 	OwnedLane
 	checkpoints int
 	released    bool
@@ -23,9 +24,10 @@ type stubLane struct {
 	sendErr     error
 }
 
-func (l *stubLane) Inspect(f func(*fold.State)) { f(fold.NewState(0)) }
-func (l *stubLane) CheckpointSoon()             { l.checkpoints++ }
-func (l *stubLane) HandOver()                   { l.released = true }
+func (l *stubLane) Inspect(f func(*fold.State))        { f(fold.NewState(0)) }
+func (l *stubLane) CheckpointSoon()                    { l.checkpoints++ }
+func (l *stubLane) RaiseLeaderEpochs(done func(error)) { l.raises = append(l.raises, done) }
+func (l *stubLane) HandOver()                          { l.released = true }
 
 func (l *stubLane) Send(_ format.LaneID, cargo fold.Cargo, starting func()) (fold.Cargo, error) {
 	if starting(); l.sendErr != nil {

@@ -49,7 +49,7 @@ func (s *State) Empty() bool { return len(s.partitions)+len(s.shards) == 0 }
 // ChangesHoldings reports whether a segment changes what [State.Holdings] returns.
 func ChangesHoldings(segment *format.Segment) bool {
 	u := &segment.Upkeep
-	return segment.Placement.CatalogSlots > 0 || u.Release != nil || len(u.Adoptions) > 0 || u.Finished != nil
+	return segment.Placement.CatalogSlots > 0 || u.Raise || u.Release != nil || len(u.Adoptions) > 0 || u.Finished != nil
 }
 
 // Departures are the partitions that have left and whose packs may still be here, in order.
@@ -94,7 +94,8 @@ func (s *State) release(r *format.Release) error {
 		if p == nil {
 			continue // its topic has been dropped since, which the destination will learn
 		}
-		if len(p.Runs) > 0 || p.Start != moved.State.Start || p.End != moved.State.End || s.history.Root(name).End() != moved.Root.End() {
+		if len(p.Runs) > 0 || p.Start != moved.State.Start || p.End != moved.State.End || s.history.Root(name).End() != moved.Root.End() ||
+			moved.LeaderEpoch < s.LeaderEpochOf(p) {
 			return format.Damaged("releases partition %v as it no longer is", name)
 		}
 		delete(s.partitions, name)

@@ -94,7 +94,7 @@ func (s *State) Shards() []format.Shard { return slices.Sorted(maps.Keys(s.shard
 func (s *State) Records(shard format.Shard) map[string][]byte { return maps.Clone(s.shards[shard]) }
 
 // LeaderEpoch is what Kafka's protocol calls the count of a partition's owners. It rises
-// with every takeover and every move. The partition must be on the lane.
+// with every takeover and every move, and when the owner raises it. The partition must be on the lane.
 func (s *State) LeaderEpoch(p format.Partition) int32 { return s.LeaderEpochOf(s.partitions[p]) }
 
 // LeaderEpochOf is LeaderEpoch, for a partition that has been looked up.

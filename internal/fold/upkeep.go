@@ -49,6 +49,11 @@ func (s *State) applyUpkeep(u format.Upkeep) error {
 	if u.Swept {
 		s.sweptTo = u.SweptTo
 	}
+	if u.Raise {
+		for _, p := range s.partitions {
+			p.EpochShift++
+		}
+	}
 	return nil
 }
 

@@ -145,6 +145,8 @@ type Upkeep struct {
 	// large lane takes hours, and would never end if each owner began again.
 	Swept   bool
 	SweptTo string
+	// Raise adds one to the leader epoch of every partition on the lane, from the next segment on.
+	Raise bool
 
 	// The rest are for moves, and take effect in this order. LetGo releases the roots of departed
 	// partitions, and Finished names the outgoing release, once that has been adopted.

@@ -92,6 +92,7 @@ func (s *Segment) tagged() []tagged {
 		taggedList(4, ProducerSpills, &s.Upkeep.Spills, (*Encoder).spillNotice, (*Decoder).spillNotice),
 		taggedSpills(6, moved),
 		taggedVersion(8, &s.Placement.Version),
+		taggedValue(10, Crews, &s.Upkeep.Raise, (*Encoder).Bool, (*Decoder).Bool),
 	}
 }
 

@@ -180,6 +180,8 @@ func (c *Core) advance(q *queue) {
 		if c.withdraw(q); q.out == 0 {
 			q.to, q.refused = q.named, false
 		}
+	} else if q.named.Owner != nil && q.named.LeaderEpoch != q.to.LeaderEpoch {
+		q.to, q.probeAt = q.named, c.now
 	}
 	if !q.named.Here {
 		c.refuseWaiting(q, c.staleBy)

@@ -30,8 +30,9 @@ type Destination struct {
 	LeaderEpoch int32
 }
 
+// same leaves out the leader epoch, which an owner may raise. It answers all that it has been sent in any case.
 func (d Destination) same(other Destination) bool {
-	return d.Owner != nil && other.Owner != nil && d.Owner.ID == other.Owner.ID && d.Lane == other.Lane && d.LeaderEpoch == other.LeaderEpoch
+	return d.Owner != nil && other.Owner != nil && d.Owner.ID == other.Owner.ID && d.Lane == other.Lane
 }
 
 // ViewRoutes are the Routes that follow from a view.

@@ -39,7 +39,7 @@ func (o *Owner) Append(a *Append) {
 		return
 	}
 	c := o.cursor(a.Partition)
-	if c == nil || a.Forwarded && a.LeaderEpoch < o.state.LeaderEpochOf(c.committed) {
+	if c == nil || a.Forwarded && a.LeaderEpoch < o.heldSince(a.Partition) {
 		o.Answer(a.outcome(ErrNotOwner))
 		return
 	}

@@ -26,7 +26,7 @@ func (d *draft) changesLane() bool {
 }
 
 // cut empties the draft into a segment. It copies the clients' batches into a body, the only time that their bytes are copied.
-func (d *draft) cut(segment *format.Segment) []byte {
+func (d *draft) cut(segment *format.Segment, raisesAhead int32) []byte {
 	segment.Runs, segment.Recalled, segment.ShardRecords, segment.Placement = make([]format.Run, 0, len(d.cursors)), d.recalled, d.groups, d.placement
 	if d.upkeep != nil {
 		segment.Upkeep = *d.upkeep
@@ -36,7 +36,7 @@ func (d *draft) cut(segment *format.Segment) []byte {
 	sequences := make([]format.Sequence, 0, d.batches)
 	for _, c := range d.cursors {
 		run := format.Run{Partition: c.committed.Partition, Base: c.drafted[0].Offset, MaxTimestamp: math.MinInt64}
-		from, firstSequence, leaderEpoch := len(body), len(sequences), int32(segment.At.Epoch)+c.committed.EpochShift
+		from, firstSequence, leaderEpoch := len(body), len(sequences), int32(segment.At.Epoch)+c.committed.EpochShift+raisesAhead
 		for _, a := range c.drafted {
 			body = append(body, a.Batch...)
 			stored := batch.Batch(body[len(body)-len(a.Batch):])

@@ -52,6 +52,7 @@ func (o *Owner) Adopt(a format.Adoption, catalog Catalog, done func(error)) {
 func (o *Owner) forgetReleased(r *format.Release) {
 	for _, moved := range r.Parcel.Partitions {
 		delete(o.cursors, moved.State.Partition)
+		delete(o.raises.since, moved.State.Partition)
 	}
 	o.frozen, o.frozenShards = nil, nil
 }

@@ -45,6 +45,7 @@ type Owner struct {
 
 	draft   draft
 	cursors map[format.Partition]*cursor
+	raises  raises
 	gates
 	backlog
 
@@ -154,11 +155,21 @@ func (o *Owner) makeRoom(headBytes, bodyBytes int) error {
 type content struct{ o *Owner }
 
 func (c content) Drafted() (changes bool, bytes int) { return c.o.draft.changesLane(), c.o.draft.bytes }
-func (c content) Cut(segment *format.Segment) []byte { return c.o.draft.cut(segment) }
 func (c content) Empty() bool                        { return c.o.state.Empty() }
+
+func (c content) Cut(segment *format.Segment) []byte {
+	body := c.o.draft.cut(segment, c.o.raises.uncommitted)
+	if segment.Upkeep.Raise {
+		c.o.raises.uncommitted++
+	}
+	return body
+}
 
 func (c content) Commit(segment *format.Segment, head, body []byte) {
 	o := c.o
+	if segment.Upkeep.Raise {
+		o.noteRaise()
+	}
 	if err := o.apply(segment); err != nil {
 		panic(fmt.Sprintf("lane %d: own segment %v does not fold: %v", o.state.Lane, segment.At, err))
 	}

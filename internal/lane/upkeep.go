@@ -45,6 +45,7 @@ func (o *Owner) keep(u format.Upkeep) {
 	}
 	draft.LetGo, draft.Adoptions = append(draft.LetGo, u.LetGo...), append(draft.Adoptions, u.Adoptions...)
 	draft.Finished, draft.Release = cmp.Or(u.Finished, draft.Finished), cmp.Or(u.Release, draft.Release)
+	draft.Raise = draft.Raise || u.Raise
 	if u.Swept {
 		draft.Swept, draft.SweptTo = true, u.SweptTo
 	}

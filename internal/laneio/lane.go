@@ -161,6 +161,11 @@ func (l *Lane) Place(catalog lane.Catalog) {
 // CheckpointSoon is for a new standby, which then has few slots to read: see [chain.Follower.FarBehind].
 func (l *Lane) CheckpointSoon() { ring(l.due.checkpoint) }
 
+// RaiseLeaderEpochs is [lane.Owner.RaiseLeaderEpochs].
+func (l *Lane) RaiseLeaderEpochs(done func(error)) {
+	l.step(func(o *lane.Owner) { o.RaiseLeaderEpochs(done) })
+}
+
 // Pulse is [chain.Owner.Pulse].
 func (l *Lane) Pulse(on bool) { l.step(func(o *lane.Owner) { o.Pulse(on) }) }
 

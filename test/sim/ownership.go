@@ -195,3 +195,7 @@ func (t *ownership) ended(end chain.End) {
 	t.decisions.Ended(end)
 	t.over.raise()
 }
+
+func (t *ownership) RaiseLeaderEpochs(done func(error)) {
+	t.step(func(o *lane.Owner) { o.RaiseLeaderEpochs(done) })
+}
