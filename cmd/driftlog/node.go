@@ -60,6 +60,8 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "what other nodes are told, if not --peer-listen")
 	flags.StringVar(&config.HTTP, "http", "", "where to serve the console, /healthz, /readyz and /metrics (default: nowhere)")
 	flags.Var((*cli.ByteSize)(&config.MemoryBytes), "memory", "resident memory stays under this")
+	flags.BoolVar(&config.HealthyBootstrap, "healthy-bootstrap", false,
+		"clients bootstrap from a name that drops a silent node within a second, so Java producers may be sent back to it")
 	flags.StringVar(&config.Zone, "zone", "",
 		"this node's availability zone; readers that name it as their rack are served within it")
 	flags.DurationVar(&config.Limits.FlushInterval, "flush-interval", config.Limits.FlushInterval,

@@ -63,7 +63,7 @@ type produce struct {
 	began         instant      // if it is timed
 	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
 	stamps, outOfMemory bool
-	// brokers, and the partitions' hints, are set by redirect. An overdue reply may not read them.
+	// brokers, and the partitions' hints, are set by nudge and redirect. An overdue reply may not read them.
 	brokers hintedBrokers
 	// lastTopicName outlives the request, since the next one probably has the same.
 	lastTopicName string
@@ -220,7 +220,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		return errZstdTooEarly
 	}
 	name := format.Partition{Topic: topic.ID, Index: partition.index}
-	if p.conn.straying.nudges(p.call, name, valid) {
+	if p.nudge(partition, name, valid) {
 		p.conn.server.metrics.nudgedProducers.Inc()
 		return errStray
 	}
@@ -291,6 +291,9 @@ func (p *produce) redirect() {
 				p.partitions[i].hint = hint
 			}
 		}
+	}
+	if len(p.brokers) > 0 && s.hasCrews() && p.conn.gets(workaround.StandIns) && !p.conn.gets(workaround.HintsOnAcks) {
+		p.brokers.standIn(routes, []int32{s.backend.Self().ID}) // if it is leaving, franz-go's other partitions go too
 	}
 	p.findOriginalTimes()
 	p.finish()

@@ -139,7 +139,7 @@ func (f *fetch) findPartitions() {
 		if p.code == 0 && f.call.version < fetchZstdVersion && storesZstd(finder.last) {
 			p.code = kerr.UnsupportedCompressionType.Code
 		}
-		if f.nudge(p); p.code == 0 {
+		if f.nudge(p, partition); p.code == 0 {
 			f.reads = f.reads[:len(f.reads)+1]
 			p.read = &f.reads[len(f.reads)-1]
 			*p.read = lane.Read{

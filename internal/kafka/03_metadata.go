@@ -23,6 +23,8 @@ import (
 // clients that ask for nothing else must find the other nodes while this one has no store.
 const listingRefreshTimeout = 500 * time.Millisecond
 
+const rebootstrapVersion = 13
+
 func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.Response {
 	s.backend.CatchUp(ctx)
 	var topics []foundTopic
@@ -52,6 +54,9 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 
 	resp := metadataReply{kmsg.NewPtrMetadataResponse(), make([][]byte, len(topics)), true, s.awaitMapTurn(topics)}
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
+	if req.Version >= rebootstrapVersion && connOf(ctx).owesRebootstrap() {
+		resp.ErrorCode = kerr.RebootstrapRequired.Code // a client that is set not to do that reads the rest
+	}
 	routes, own := s.newRouteView(), callOf(ctx).clientMap()
 	var named []Broker
 	for i, found := range topics {

@@ -30,11 +30,15 @@ type conn struct {
 	login    login
 	clientID string
 	straying straying
+	// toldOfSilences is the server's count when its producer was last nudged.
+	toldOfSilences uint32
 
 	// visit is its part in the server's [Visits].
 	visit atomic.Int32
 	// produced is for [conn.onlyWrites].
 	produced atomic.Bool
+	// rebootstrappedAt is for [conn.owesRebootstrap].
+	rebootstrappedAt atomic.Uint32
 	// acked is for [lane.Append.Reconnected].
 	acked partitionSet
 	// midstream is for [lane.Append.Repeated].
@@ -53,7 +57,8 @@ type conn struct {
 
 func (s *Server) open(accepted *transport.Conn) transport.Protocol {
 	c := &conn{Conn: accepted, id: rand.Uint64(), server: s, accepted: s.now(), nudges: s.nudgeCounts()}
-	c.course.checkedAt = c.accepted
+	c.course.checkedAt, c.toldOfSilences = c.accepted, c.nudges.silences
+	c.rebootstrappedAt.Store(c.nudges.silences)
 	c.ctx = context.WithValue(s.ctx, connKey{}, c)
 	if s.config.Guard == nil {
 		c.caller.Store(auth.Unrestricted)

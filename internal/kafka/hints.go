@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"slices"
 
 	"driftlog/internal/format"
 )
@@ -21,7 +20,7 @@ type hintedBrokers []Broker
 
 func (h *hintedBrokers) hint(routes clientMap, p format.Partition) leaderHint {
 	leader, leaderEpoch, ok := routes.Leader(p)
-	if ok && !slices.Contains(*h, leader) {
+	if ok && !hasID(*h, leader.ID) {
 		*h = append(*h, leader)
 	}
 	return leaderHint{ok, leader.ID, leaderEpoch}

@@ -29,13 +29,15 @@ func clientOf(host, clientID string) Client {
 // A clientMap is the routes as one client is told them.
 type clientMap struct {
 	routes Routes
+	client Client
 	picks  Map // nil if it is sent to the owners
 }
 
 func (c *call) clientMap() clientMap { return c.conn.mapFor(c.clientID) }
 
 func (c *conn) mapFor(clientID string) clientMap {
-	return clientMap{c.server.backend, c.server.backend.Map(clientOf(c.Host(), clientID))}
+	client := clientOf(c.Host(), clientID)
+	return clientMap{c.server.backend, client, c.server.backend.Map(client)}
 }
 
 // Leader is [Routes.Leader] for this client.

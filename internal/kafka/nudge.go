@@ -6,24 +6,30 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
 	"driftlog/internal/workaround"
 )
 
-// A node that freezes closes no connection, and a consumer asks for Metadata only when a request
-// fails. So it waits out its timeouts there, though the lanes have long had new owners, and
-// librdkafka loses its session. The living nodes therefore nudge it: each refuses one partition of
-// one fetch, with the code that makes it look again. See journal/failing-by-chance.md.
-// franz-go needs the same when a node departs in any other way: only Metadata makes it forget a coordinator.
+// Any node serves any partition, and a client asks for Metadata only when a request fails. So a client that should go
+// elsewhere is nudged: one partition of one request is refused, with the code that makes it look again. There are two causes.
+//
+// Its map may be out of date, which each connection finds out for itself (00_produce_stray.go and 01_fetch_steer.go).
+//
+// Or a node may have fallen silent, which is this file. A frozen node closes no connection, so its clients would wait
+// out their timeouts, and might ask it for Metadata too. The nudge therefore names a stand-in for it (standin.go), or has
+// Java start again from its seeds. franz-go's consumers are also nudged when a node departs in any other way, since
+// they would never forget a coordinator. See journal/leaving-a-frozen-node.md.
 
 const (
-	// nudgeDelay is about what a takeover needs, so that any node's Metadata has the news by then.
-	nudgeDelay = 1500 * time.Millisecond
+	// nudgeDelay is about what is left of a takeover when a silence is noticed, so that any node's Metadata has the news.
+	nudgeDelay = time.Second
 	// minNudgeInterval bounds the Metadata requests that flapping nodes can cause.
 	minNudgeInterval = 5 * time.Second
 	// silencePollInterval is how often the silent nodes are looked at.
 	silencePollInterval = 100 * time.Millisecond
 	// departureMemory outlasts the longest that a nudge is put off.
-	departureMemory = 2 * (nudgeDelay + minNudgeInterval)
+	departureMemory = 13 * time.Second
 )
 
 type nudgeCounts struct{ silences, departures uint32 }
@@ -115,10 +121,13 @@ func (s *Server) nudgeUntilShutdown() {
 		case <-ticker.C:
 		}
 		now, brokers := s.now(), s.backend.Brokers()
+		departed := listed.departed(brokers, now)
 		if silences.due(s.backend.Silent(), now) {
+			s.absent.Store(&departed)
 			s.silences.Add(1)
 		}
-		if departures.due(listed.departed(brokers, now), now) {
+		if departures.due(departed, now) {
+			s.absent.Store(&departed)
 			s.departures.Add(1)
 		}
 		s.othersCameAt.Store(int64(s.othersSince(listed, brokers)))
@@ -128,11 +137,50 @@ func (s *Server) nudgeUntilShutdown() {
 
 // nudge refuses a partition that could have been read, if the connection is owed that. The fetch
 // then has fewer reads than partitions, and so does not wait.
-func (f *fetch) nudge(p *fetchPartition) {
+func (f *fetch) nudge(p *fetchPartition, partition format.Partition) {
 	c, nudges := f.call.conn, f.server.nudgeCounts()
 	owed := c.nudges.silences != nudges.silences && c.gets(workaround.Nudge) ||
 		c.nudges.departures != nudges.departures && c.gets(workaround.NudgeOnDeparture)
-	if p.code == 0 && owed {
-		c.nudges, p.code = nudges, codeRetry
+	if p.code != 0 || !owed {
+		return
 	}
+	c.nudges, p.code = nudges, codeRetry
+	if f.call.version >= fetchHintsVersion && c.gets(workaround.StandIns) {
+		routes := f.call.clientMap()
+		p.hint = f.brokers.hint(routes, partition)
+		f.brokers.standIn(routes, c.server.absentIDs())
+	}
+}
+
+// nudge reports whether to refuse a batch. Only an idempotent one is, since its retry is certain and keeps its place.
+func (p *produce) nudge(partition *producePartition, name format.Partition, b batch.Batch) bool {
+	c, s := p.conn, p.conn.server
+	silences := s.silences.Load()
+	if silences == c.toldOfSilences {
+		return c.straying.nudges(p.call, name, b)
+	}
+	if _, _, owned := s.backend.Leader(name); !owned {
+		return false // its next leader epoch is still to come
+	}
+	hints := p.version >= produceHintsVersion && c.gets(workaround.StandIns) && s.hasCrews()
+	refuses := b.Idempotent() && (hints && !c.gets(workaround.HintsOnAcks) || c.rebootstraps())
+	if c.toldOfSilences = silences; hints && (refuses || c.gets(workaround.HintsOnAcks)) {
+		routes := p.call.clientMap()
+		partition.hint = p.brokers.hint(routes, name)
+		p.brokers.standIn(routes, s.absentIDs())
+	}
+	return refuses
+}
+
+// rebootstraps is true of a client that can be made to leave a silent node only by starting again from its seeds (KIP-1102).
+// If one of those could be the silent node, all its partitions might stall and not just some.
+func (c *conn) rebootstraps() bool {
+	return c.server.config.HealthyBootstrap && c.gets(workaround.Rebootstrap)
+}
+
+// owesRebootstrap is true once after each silence, on a producer's connection. A consumer would rebalance its group.
+// The client closes only the connections that it has Metadata for, so this must come before any that leaves the node out.
+func (c *conn) owesRebootstrap() bool {
+	silences := c.server.silences.Load()
+	return c.rebootstraps() && c.produced.Load() && c.rebootstrappedAt.Swap(silences) != silences
 }

@@ -36,6 +36,8 @@ type Config struct {
 	// Listen is the address that clients' connections come in on, and TLS and SASL what they need there. DescribeConfigs tells.
 	Listen    string
 	TLS, SASL bool
+	// HealthyBootstrap says that clients' seeds lead only to nodes that answer.
+	HealthyBootstrap bool
 	// Visits is where the server notes that clients reach it.
 	Visits  *Visits
 	Logger  *slog.Logger
@@ -57,8 +59,10 @@ type Server struct {
 	partitionLists partitionLists
 	mapTurns       *semaphore.Weighted
 	firstUses      firstUses
-	// These count the times that consumers were to be nudged, by cause.
+	// These count the times that clients were to be nudged, by cause.
 	silences, departures atomic.Uint32
+	// absent are for [Server.absentIDs].
+	absent atomic.Pointer[[]int32]
 	// firstListed are the brokers in the first reply to Metadata, and othersCameAt is [Server.othersSince].
 	firstListed  atomic.Pointer[[]Broker]
 	othersCameAt atomic.Int64

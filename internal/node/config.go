@@ -21,6 +21,8 @@ type Config struct {
 	Listen, Advertise string
 	// PeerListen defaults to any free port on Listen's host.
 	PeerListen, PeerAdvertise string
+	// HealthyBootstrap is [kafka.Config.HealthyBootstrap].
+	HealthyBootstrap bool
 	// HTTP is off if empty.
 	HTTP string
 	// Console makes the pages that are served there, if there are to be any.

@@ -150,7 +150,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 
 	server := kafka.NewServer(n, kafka.Config{
 		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Guard: n.guard, MaxConnections: n.config.maxConnections(),
-		Visits: &n.visits, WriteVersion: n.WriteVersion, Logger: n.logger, Metrics: n.registry,
+		HealthyBootstrap: n.config.HealthyBootstrap, Visits: &n.visits, WriteVersion: n.WriteVersion, Logger: n.logger, Metrics: n.registry,
 		Listen: n.listeners.kafka.Addr().String(), TLS: n.config.Security.TLS.Cert != "", SASL: len(n.config.Security.Mechanisms) > 0,
 	})
 	if !n.admitted.Load() {

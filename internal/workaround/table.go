@@ -12,6 +12,9 @@ const (
 	NoRacks
 	Nudge
 	NudgeOnDeparture
+	StandIns
+	HintsOnAcks
+	Rebootstrap
 	OwnersForWriters
 	LateRetries
 	NeverSteer
@@ -87,6 +90,25 @@ var table = []workaround{
 		problem: "A member of the consumer protocol that commits nothing keeps dialling a stopped coordinator, and loses its session.",
 		remedy:  "It is also nudged when a node is killed or leaves.",
 		code:    "kafka/nudge.go", journal: "failing-by-chance.md#nudges",
+	},
+	{
+		name: "stand-ins", member: StandIns, affects: []releases{librdkafka.all(), franzGo.all()},
+		problem: "A client waits 20 to 60 s for requests that it has sent to a frozen node, and may ask that node for Metadata.",
+		remedy: "A nudge gives the silent broker's id a living node's address (KIP-951). franz-go heeds that only on a refusal with a " +
+			"newer leader epoch, so owners raise their epochs, and each node refuses one idempotent batch.",
+		code: "kafka/standin.go", journal: "leaving-a-frozen-node.md",
+	},
+	{
+		name: "hints-on-acks", member: HintsOnAcks, affects: []releases{librdkafka.all()},
+		problem: "A refusal makes an idempotent producer back off, but it reads a hint on any reply.",
+		remedy:  "It is told of a stand-in on an ack, and nothing is refused.",
+		code:    "kafka/nudge.go", journal: "leaving-a-frozen-node.md",
+	},
+	{
+		name: "rebootstrap", member: Rebootstrap, affects: []releases{java.from("4.0.0")},
+		problem: "A producer waits 30 s for requests that it has sent to a frozen node, whatever Metadata says.",
+		remedy:  "With `--healthy-bootstrap`, one batch is refused, and its next Metadata gets REBOOTSTRAP_REQUIRED (KIP-1102).",
+		code:    "kafka/nudge.go", journal: "leaving-a-frozen-node.md#java",
 	},
 	{
 		name: "owners-for-writers", member: OwnersForWriters, affects: []releases{java.all(), librdkafka.all()},
