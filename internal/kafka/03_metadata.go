@@ -42,6 +42,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 			s.createMissing(ctx, topics)
 		}
 	}
+	connOf(ctx).awaitNews(ctx)
 	onlyWrites := connOf(ctx).onlyWrites()
 	if onlyWrites {
 		awaitOwners(ctx)
@@ -85,6 +86,28 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 		resp.Brokers = append(resp.Brokers, kmsg.MetadataResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: rack})
 	}
 	return resp
+}
+
+const (
+	// newsTime is about how long a node's death takes to reach all others.
+	newsTime = 150 * time.Millisecond
+	// rareMetadataInterval is how often a stock franz-go can ask.
+	rareMetadataInterval = 5 * time.Second
+)
+
+// awaitNews holds an answer that the client will have to live with. It asks the moment that a connection breaks, which is
+// before this node knows why. One that is starting, or that asks often, is not kept waiting.
+func (c *conn) awaitNews(ctx context.Context) {
+	if !c.gets(workaround.AwaitNews) || !c.discovered.Load() || !c.server.hasCrews() {
+		return
+	}
+	now := c.server.now()
+	if last := instant(c.askedAt.Swap(int64(now))); last == 0 || now-last >= rareMetadataInterval {
+		select {
+		case <-time.After(newsTime):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // onlyWrites is true of a client that has no use for a node that only serves readers, and that

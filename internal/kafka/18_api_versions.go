@@ -15,6 +15,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 		c.version, resp.ErrorCode = 0, kerr.UnsupportedVersion.Code
 	} else {
 		resp.ErrorCode = s.checkIdentity(req)
+		c.conn.discovered.Store(req.ClusterID != nil)
 		c.conn.workarounds.Store(uint32(s.recognizer.Recognize(req.ClientSoftwareName, req.ClientSoftwareVersion)))
 	}
 	for _, a := range s.apis {

@@ -37,6 +37,9 @@ type conn struct {
 	visit atomic.Int32
 	// produced is for [conn.onlyWrites].
 	produced atomic.Bool
+	// discovered says that the client had this address from Metadata. It and askedAt are for [conn.awaitNews].
+	discovered atomic.Bool
+	askedAt    atomic.Int64
 	// rebootstrappedAt is for [conn.owesRebootstrap].
 	rebootstrappedAt atomic.Uint32
 	// acked is for [lane.Append.Reconnected].

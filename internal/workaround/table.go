@@ -15,6 +15,7 @@ const (
 	StandIns
 	HintsOnAcks
 	Rebootstrap
+	AwaitNews
 	OwnersForWriters
 	LateRetries
 	NeverSteer
@@ -109,6 +110,12 @@ var table = []workaround{
 		problem: "A producer waits 30 s for requests that it has sent to a frozen node, whatever Metadata says.",
 		remedy:  "With `--healthy-bootstrap`, one batch is refused, and its next Metadata gets REBOOTSTRAP_REQUIRED (KIP-1102).",
 		code:    "kafka/nudge.go", journal: "leaving-a-frozen-node.md#java",
+	},
+	{
+		name: "await-news", member: AwaitNews, affects: []releases{franzGo.all()},
+		problem: "It asks for Metadata the moment that a node dies, before others know. If the answer names that node, it waits 5 s to ask again.",
+		remedy:  "Metadata is held for 150 ms, unless it is asked of a seed, or was asked on that connection in the last 5 s.",
+		code:    "kafka/03_metadata.go", journal: "leaving-a-frozen-node.md#kills-and-stops",
 	},
 	{
 		name: "owners-for-writers", member: OwnersForWriters, affects: []releases{java.all(), librdkafka.all()},
