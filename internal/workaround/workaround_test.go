@@ -16,9 +16,11 @@ import (
 func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 	const (
 		anyJava       = NoRacks | Nudge | OwnersForWriters | LateRetries
-		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | OwnersForWriters | UnsupportedFeature
+		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | OwnersForWriters | UnsupportedFeature | StandIns | HintsOnAcks
+		anyFranzGo    = Nudge | NudgeOnDeparture | StandIns | AwaitNews
 	)
 	for client, want := range map[introduction]Set{
+		{"apache-kafka-java", "4.4.0"}:                      anyJava | Rebootstrap,
 		{"apache-kafka-java", "3.4.0"}:                      anyJava,
 		{"apache-kafka-java", "3.3.2"}:                      anyJava | NeverSteer,
 		{"apache-kafka-java", "unknown"}:                    anyJava,
@@ -26,8 +28,8 @@ func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 		{"librdkafka", "2.4.0"}:                             anyLibrdkafka,
 		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | RepeatHeartbeat | SpareJoins,
 		{"some-wrapper", "v9.0.0-librdkafka-v1.9.0"}:        anyLibrdkafka,
-		{"kgo", "v1.22.3"}:                                  Nudge | NudgeOnDeparture | NeverSteer,
-		{"kgo", "v1.100.0"}:                                 Nudge | NudgeOnDeparture,
+		{"kgo", "v1.22.3"}:                                  anyFranzGo | NeverSteer,
+		{"kgo", "v1.100.0"}:                                 anyFranzGo,
 		{"sarama", "v1.46.0"}:                               0,
 		{"", ""}:                                            0,
 	} {
@@ -68,7 +70,7 @@ func TestAClientIsLoggedOnceAndCountedEachTime(t *testing.T) {
 		r.Recognize("kgo", "v1.22.4")
 		r.Recognize("sarama", "v1.46.0")
 	}
-	if got := log.String(); strings.Count(got, "\n") != 2 || !strings.Contains(got, "software=kgo version=v1.22.3 workarounds=nudge,nudge-on-departure,never-steer\n") {
+	if got := log.String(); strings.Count(got, "\n") != 2 || !strings.Contains(got, "software=kgo version=v1.22.3 workarounds=nudge,nudge-on-departure,stand-ins,await-news,never-steer\n") {
 		t.Errorf("the log has\n%s", got)
 	}
 	families, _ := registry.Gather()
@@ -76,7 +78,7 @@ func TestAClientIsLoggedOnceAndCountedEachTime(t *testing.T) {
 	for _, metric := range families[0].Metric {
 		counts[metric.Label[0].GetValue()] = metric.Counter.GetValue()
 	}
-	if got := fmt.Sprint(counts); got != "map[never-steer:3 nudge:6 nudge-on-departure:6]" {
+	if got := fmt.Sprint(counts); got != "map[await-news:6 never-steer:3 nudge:6 nudge-on-departure:6 stand-ins:6]" {
 		t.Errorf("the counts are %s", got)
 	}
 }
