@@ -127,7 +127,6 @@ func (s *Server) nudgeUntilShutdown() {
 			s.silences.Add(1)
 		}
 		if departures.due(departed, now) {
-			s.absent.Store(&departed)
 			s.departures.Add(1)
 		}
 		s.othersCameAt.Store(int64(s.othersSince(listed, brokers)))
@@ -139,13 +138,13 @@ func (s *Server) nudgeUntilShutdown() {
 // then has fewer reads than partitions, and so does not wait.
 func (f *fetch) nudge(p *fetchPartition, partition format.Partition) {
 	c, nudges := f.call.conn, f.server.nudgeCounts()
-	owed := c.nudges.silences != nudges.silences && c.gets(workaround.Nudge) ||
-		c.nudges.departures != nudges.departures && c.gets(workaround.NudgeOnDeparture)
-	if p.code != 0 || !owed {
+	silence := c.nudges.silences != nudges.silences && c.gets(workaround.Nudge)
+	departure := c.nudges.departures != nudges.departures && c.gets(workaround.NudgeOnDeparture)
+	if p.code != 0 || !silence && !departure {
 		return
 	}
-	c.nudges, p.code = nudges, codeRetry
-	if f.call.version >= fetchHintsVersion && c.gets(workaround.StandIns) {
+	// A hint would keep franz-go from asking for Metadata at once, which is the quicker way if no node is silent.
+	if c.nudges, p.code = nudges, codeRetry; silence && f.call.version >= fetchHintsVersion && c.gets(workaround.StandIns) {
 		routes := f.call.clientMap()
 		p.hint = f.brokers.hint(routes, partition)
 		f.brokers.standIn(routes, c.server.absentIDs())

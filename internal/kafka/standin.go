@@ -13,7 +13,7 @@ import (
 // drop their connections to the silent one, and send all that was waiting there to its stand-in, which serves it as any
 // node would. Their next Metadata has the true addresses again.
 
-// absentIDs are the brokers that had departed by the last nudge.
+// absentIDs are the brokers that had departed by the last nudge for a silence.
 func (s *Server) absentIDs() []int32 {
 	if absent := s.absent.Load(); absent != nil && s.hasCrews() {
 		return *absent
