@@ -121,3 +121,30 @@ func TestALaneIsKeptIfAMoveFailsBeforeItsShardsAreFrozen(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderEpochsAreRaisedWhenClientsMustLeaveANode(t *testing.T) {
+	ownerships, l, now := newOwnerships(), &stubLane{}, time.Duration(0)
+	ownerships.Now = func() time.Duration { return now }
+	ownership, member := ownerships.Begin(0, l, &format.Holdings{}), &format.Member{ID: 2}
+	obey := func(why string, want int, condition format.Condition, silent ...int32) {
+		t.Helper()
+		v := viewWith(Role{Action: Keep})
+		if v.Crews, v.Silent, v.Members = true, silent, []*format.Member{{ID: member.ID, Condition: condition}}; condition == format.Ready {
+			v.Lanes[0].Crew = v.Members
+		}
+		if ownership.Obey(v); len(l.raises) != want {
+			t.Fatalf("%s: %d raises, want %d", why, len(l.raises), want)
+		}
+	}
+	obey("a silence from before the takeover", 0, format.Ready, 7)
+	obey("a new silence", 1, format.Ready, 7, 8)
+	obey("another, too soon", 1, format.Ready, 7, 8, 9)
+	now += minRaiseInterval
+	obey("the one that was put off", 2, format.Ready, 7, 8, 9)
+	now += minRaiseInterval
+	obey("no news", 2, format.Ready, 8)
+	l.raises[1](errors.New("moving"))
+	obey("one that failed", 3, format.Ready, 8)
+	now += minRaiseInterval
+	obey("a member leaves", 4, format.Leaving, 8)
+}

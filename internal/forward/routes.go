@@ -27,12 +27,13 @@ type Destination struct {
 	Owner       *format.Member
 	Here        bool
 	Lane        format.LaneID
+	Epoch       format.Epoch
 	LeaderEpoch int32
 }
 
 // same leaves out the leader epoch, which an owner may raise. It answers all that it has been sent in any case.
 func (d Destination) same(other Destination) bool {
-	return d.Owner != nil && other.Owner != nil && d.Owner.ID == other.Owner.ID && d.Lane == other.Lane
+	return d.Owner != nil && other.Owner != nil && d.Owner.ID == other.Owner.ID && d.Lane == other.Lane && d.Epoch == other.Epoch
 }
 
 // ViewRoutes are the Routes that follow from a view.
@@ -59,7 +60,7 @@ func (v ViewRoutes) Destination(p format.Partition) Destination {
 		return Destination{}
 	}
 	route := v.Lane(place.Lane)
-	to := Destination{Lane: place.Lane, LeaderEpoch: place.LeaderEpoch}
+	to := Destination{Lane: place.Lane, Epoch: route.Holdings.AsOf.Epoch, LeaderEpoch: place.LeaderEpoch}
 	if route.Role.Action == cluster.Keep {
 		to.Owner, to.Here = v.Self, true
 	} else if route.Owner != nil && route.Owner.ID != v.Self.ID {

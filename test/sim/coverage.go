@@ -26,6 +26,7 @@ const (
 	linkFenced
 	memberStranded
 	lateForwardRefused
+	leaderEpochsRaised
 	sparedAnError
 	latestAnswered
 	groupCommitted
@@ -142,6 +143,7 @@ var PathNames = [rarePaths]string{
 	linkFenced:            "appends come by a link that has been replaced",
 	memberStranded:        "a member cannot get appends to its owner",
 	lateForwardRefused:    "a forwarded append comes a leader epoch late",
+	leaderEpochsRaised:    "an owner raises its leader epochs",
 	sparedAnError:         "an append outlasts its owner's failure",
 	latestAnswered:        "the latest offset is given",
 	groupCommitted:        "a group's commit is acknowledged",

@@ -234,6 +234,7 @@ func (t *truth) fold(segment *format.Segment, body []byte) {
 		key := format.SlotKey(segment.Lane, at)
 		t.setAside[key] = t.count(segmentSetAside, t.unserved[key])
 	}
+	t.count(leaderEpochsRaised, segment.Upkeep.Raise)
 	t.move(segment)
 	for _, p := range segment.Placement.Partitions {
 		t.arrive(p, segment.Lane)
