@@ -5,6 +5,7 @@ package clients
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -54,6 +55,36 @@ func TestLibrdkafkaOutlivesTheOnlyOwnerFreezingWithoutARebalance(t *testing.T) {
 		t.Errorf("the consumer gave up %d partitions", lost)
 	}
 	r.stop(consumer)
+}
+
+// Each member may ask the frozen node for Metadata, or for its next coordinator. Only a stand-in ends that wait.
+func TestLibrdkafkaOutlivesAFrozenMemberAndThenItsCoordinatorWithoutARebalance(t *testing.T) {
+	const members, partitionsEach = 4, 24
+	r := newRig(t, members*partitionsEach, func(r *rig) { r.firstNodes = 4 })
+	r.must(Librdkafka.Install())
+	var consumers []*recorder
+	for range members {
+		consumers = append(consumers, r.startConsumer(Librdkafka, nil))
+	}
+	r.waitForEqualShares(consumers...)
+	r.waitToRead(r.produce(FranzGo, loadOf("early", eventsPerLoad), nil), consumers...)
+	gaveUp := func() (count int) {
+		for _, consumer := range consumers {
+			count += consumer.gaveUp()
+		}
+		return count
+	}
+	before, coordinator := gaveUp(), r.coordinator()
+
+	r.freeze(r.someMember())
+	time.Sleep(2 * time.Second) // in which they are nudged
+	coordinator.Kill()
+	r.brokers = slices.DeleteFunc(r.brokers, func(address string) bool { return address == coordinator.KafkaAddr })
+	r.waitToRead(r.produce(FranzGo, loadOf("late", eventsPerLoad), nil), consumers...)
+	r.waitFor("the group to commit everything", r.committedToEnd)
+	if lost := gaveUp() - before; lost > 0 {
+		t.Errorf("the consumers gave up %d partitions", lost)
+	}
 }
 
 // freeze returns once the admin, and clients that start later, cannot be sent to that node.
