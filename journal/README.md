@@ -85,6 +85,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [crews-under-faults](crews-under-faults.md) | The fault run tells owners from members, strikes both, and opens and merges lanes with a tide. What it found. |
 | [what-clients-assume](what-clients-assume.md) | Topics on first use, LogAppendTime and recompression, and how each client is told that there are no transactions. |
 | [a-lifeline](a-lifeline.md) | Replaced by maps. While one node owned every partition, librdkafka read two through another, so that it can be told if the first freezes. |
+| [leaving-a-frozen-node](leaving-a-frozen-node.md) | Living nodes give a silent broker a stand-in, under a leader epoch that is raised in the chain. Java is told to bootstrap again. |
 | [failing-by-chance](failing-by-chance.md) | How CI could fail on a good commit: librdkafka on a frozen coordinator and the nudges that free it, KafkaJS near its limit, and cold takeovers. |
 | [words](words.md) | Each word names one thing, and four that nobody could guess are gone. |
 | [reviews](reviews.md) | What independent readers found, and whether each changed fault test is as strict as before. |

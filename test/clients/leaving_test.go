@@ -71,7 +71,8 @@ func testLeaving(t *testing.T, s shape, role role, strike func(*rig, *localclust
 			sent++
 		}
 	}
-	settle := func() (acks []Report) {
+	settle := func() {
+		var acks []Report
 		for _, producer := range producers {
 			r.waitFor("every ack", func() bool { return len(producer.all(Ack, Failure)) == sent })
 			acks = append(acks, producer.all(Ack)...)
@@ -79,7 +80,6 @@ func testLeaving(t *testing.T, s shape, role role, strike func(*rig, *localclust
 		for _, consumer := range consumers {
 			r.waitToRead(acks, consumer)
 		}
-		return acks
 	}
 	sendFor(time.Second)
 	settle()
@@ -92,25 +92,19 @@ func testLeaving(t *testing.T, s shape, role role, strike func(*rig, *localclust
 	sendFor(beforeAnyTimeout / 2)
 	<-struck
 
-	ackedAt := map[string]int64{}
-	for _, ack := range settle() {
-		ackedAt[ack.Key] = ack.UnixMillis
-	}
-	longest := func(reports []Report, since func(key string) int64) (millis int64) {
+	settle()
+	longest := func(reports []Report, from Client) (millis int64) {
 		for _, report := range reports {
-			if report.UnixMillis > struckAt {
-				millis = max(millis, report.UnixMillis-since(report.Key))
+			sentAt, err := strconv.ParseInt(strings.TrimPrefix(report.Key, from.Name+"-"), 10, 64)
+			if err == nil && report.UnixMillis > struckAt {
+				millis = max(millis, report.UnixMillis-sentAt)
 			}
 		}
 		return millis
 	}
 	for i, client := range stock {
-		ack := longest(producers[i].all(Ack), func(key string) int64 {
-			sentAt, _ := strconv.ParseInt(key[strings.LastIndex(key, "-")+1:], 10, 64)
-			return sentAt
-		})
-		read := longest(consumers[i].all(Event), func(key string) int64 { return ackedAt[key] })
-		t.Logf("%s: the longest ack took %d ms, and the longest read %d ms after its ack", client.Name, ack, read)
+		ack, read := longest(producers[i].all(Ack), client), longest(consumers[i].all(Event), client)
+		t.Logf("%s %s: at most %d ms from sending to the ack, and %d ms to reading", t.Name(), client.Name, ack, read)
 		if max(ack, read) > beforeAnyTimeout.Milliseconds() || consumers[i].gaveUp() > 0 {
 			t.Errorf("%s waited for a timeout, or its group rebalanced (%d partitions given up)", client.Name, consumers[i].gaveUp())
 		}
