@@ -15,6 +15,9 @@ what was waiting to the new address. So 1 s after a node falls silent, each othe
 - A node that misses more nodes than it has left names no stand-in. It may be the one that is cut off, and would draw every client to itself.
 - A wrong guess moves a client to a node that serves it just as well. Its next Metadata has the true addresses.
 
+A node that is cut off from all but the store proves that it lives, by its heartbeats, and so did not count as silent. Stock franz-go waited over 40 s on it.
+It counts now, once it has yielded.
+
 Consumers get the same hint on the nudge that they had before. That nudge alone sent them to a random broker for Metadata, which was at times the frozen one.
 
 ## A true leader epoch

@@ -119,15 +119,17 @@ func (t *Ownership) Obey(v *View) {
 // minRaiseInterval bounds the leader epochs that flapping nodes can cause. Each has consumers check their positions.
 const minRaiseInterval = 2 * time.Second
 
-// sendsClientsOn reports whether a node has fallen silent since an earlier view, or a member of a lane's crew has begun
+// sendsClientsOn reports whether a broker has fallen silent since an earlier view, or a member of a lane's crew has begun
 // to leave. Any lane's partition may be the one by which a client is told of a silent node.
 func (v *View) sendsClientsOn(earlier *View, id format.LaneID) bool {
 	leaves := func(member *format.Member) bool {
 		i, known := slices.BinarySearchFunc(v.Members, member.ID, format.CompareID)
 		return known && v.Members[i].Condition == format.Leaving
 	}
-	isNew := func(broker int32) bool { return !slices.Contains(earlier.Silent, broker) }
-	return v.Crews && (slices.ContainsFunc(v.Silent, isNew) || slices.ContainsFunc(earlier.Lane(id).Crew, leaves))
+	falls := func(broker *format.Member) bool {
+		return slices.Contains(v.Silent, broker.Broker) && !slices.Contains(earlier.Silent, broker.Broker)
+	}
+	return v.Crews && (slices.ContainsFunc(earlier.Brokers, falls) || slices.ContainsFunc(earlier.Lane(id).Crew, leaves))
 }
 
 func (t *Ownership) raiseIfDue() {

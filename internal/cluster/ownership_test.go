@@ -129,6 +129,7 @@ func TestLeaderEpochsAreRaisedWhenClientsMustLeaveANode(t *testing.T) {
 	obey := func(why string, want int, condition format.Condition, silent ...int32) {
 		t.Helper()
 		v := viewWith(Role{Action: Keep})
+		v.Brokers = []*format.Member{{Broker: 7}, {Broker: 8}, {Broker: 9}}
 		if v.Crews, v.Silent, v.Members = true, silent, []*format.Member{{ID: member.ID, Condition: condition}}; condition == format.Ready {
 			v.Lanes[0].Crew = v.Members
 		}
@@ -142,7 +143,7 @@ func TestLeaderEpochsAreRaisedWhenClientsMustLeaveANode(t *testing.T) {
 	now += minRaiseInterval
 	obey("the one that was put off", 2, format.Ready, 7, 8, 9)
 	now += minRaiseInterval
-	obey("no news", 2, format.Ready, 8)
+	obey("a stranger", 2, format.Ready, 8, 10)
 	l.raises[1](errors.New("moving"))
 	obey("one that failed", 3, format.Ready, 8)
 	now += minRaiseInterval

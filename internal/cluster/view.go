@@ -28,7 +28,7 @@ type View struct {
 	// Brokers are the nodes that clients may be sent to, by broker id.
 	Brokers []*format.Member
 	// Silent are the broker ids of nodes on which clients may be waiting in vain: those that are
-	// deserted, or gone and were not seen to leave or to hang up.
+	// deserted, or gone or cut off alone, and were not seen to leave or to hang up.
 	Silent []int32
 	// Members are all that this node knows of and can reach, by id. Unreachable are the rest,
 	// with its former neighbours first, because not all their heartbeats may be read.
@@ -202,7 +202,7 @@ func (c *Core) plan() *View {
 			v.Silent = append(v.Silent, m.Broker)
 		} else if c.alive(m) && m.Condition != format.Leaving && (m.reachable || m.Condition == format.Ready) {
 			v.Brokers = append(v.Brokers, m.Member)
-		} else if !c.alive(m) && m.Condition != format.Leaving && !m.hungUp {
+		} else if m.Condition != format.Leaving && !m.hungUp {
 			v.Silent = append(v.Silent, m.Broker)
 		}
 	}

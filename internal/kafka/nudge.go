@@ -161,7 +161,7 @@ func (p *produce) nudge(partition *producePartition, name format.Partition, b ba
 	if _, _, owned := s.backend.Leader(name); !owned {
 		return false // its next leader epoch is still to come
 	}
-	hints := p.version >= produceHintsVersion && c.gets(workaround.StandIns) && s.hasCrews()
+	hints := p.version >= produceHintsVersion && c.gets(workaround.StandIns) && len(s.absentIDs()) > 0
 	refuses := b.Idempotent() && (hints && !c.gets(workaround.HintsOnAcks) || c.rebootstraps())
 	if c.toldOfSilences = silences; hints && (refuses || c.gets(workaround.HintsOnAcks)) {
 		routes := p.call.clientMap()
@@ -174,7 +174,7 @@ func (p *produce) nudge(partition *producePartition, name format.Partition, b ba
 // rebootstraps is true of a client that can be made to leave a silent node only by starting again from its seeds (KIP-1102).
 // If one of those could be the silent node, all its partitions might stall and not just some.
 func (c *conn) rebootstraps() bool {
-	return c.server.config.HealthyBootstrap && c.gets(workaround.Rebootstrap)
+	return c.server.config.HealthyBootstrap && c.gets(workaround.Rebootstrap) && len(c.server.absentIDs()) > 0
 }
 
 // owesRebootstrap is true once after each silence, on a producer's connection. A consumer would rebalance its group.
