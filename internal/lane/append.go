@@ -168,7 +168,7 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 func (o *Owner) knowsSpilled(c *cursor, a *Append, spill format.SpillRef) bool {
 	switch r := a.recalled; {
 	case r == nil || !r.Holds(spill, o.leaderEpochOf(a.Partition)) || r.Lost && r.Batch != producers.NameOf(a.Batch):
-		o.recall(a, spill, c.end)
+		o.recall(c, a, spill, c.end)
 	case r.Err != nil:
 		o.turnAway(c, a, ErrUnrecalled)
 	case r.Lost && r.Finding != producers.NoBatch:
@@ -198,8 +198,8 @@ func (o *Owner) answerRetry(c *cursor, a *Append, original int64) {
 // to each node, so it may store any number here before it retries one that an earlier owner stored.
 func (o *Owner) placeOldRetry(c *cursor, a *Append, last *format.Producer, spill format.SpillRef) {
 	name := producers.NameOf(a.Batch)
-	if i := slices.IndexFunc(c.placed, func(b producers.PlacedBatch) bool { return b.Is(name) }); i >= 0 {
-		o.answerRetry(c, a, c.placed[i].Offset)
+	if offset, known := c.placeOf(name); known {
+		o.answerRetry(c, a, offset)
 		return
 	}
 	if last.Offset >= c.committed.End {
@@ -215,7 +215,7 @@ func (o *Owner) placeOldRetry(c *cursor, a *Append, last *format.Producer, spill
 	}
 	switch r := a.recalled; {
 	case r == nil || r.Batch != name || r.Finding == producers.NotSearched && r.Err == nil:
-		o.recall(a, spill, last.Offset+1)
+		o.recall(c, a, spill, last.Offset+1)
 	case r.Err != nil:
 		o.turnAway(c, a, ErrUnrecalled)
 	default:

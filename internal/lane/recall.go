@@ -2,6 +2,7 @@ package lane
 
 import (
 	"cmp"
+	"slices"
 
 	"driftlog/internal/format"
 	"driftlog/internal/producers"
@@ -19,11 +20,22 @@ func (p producerOf) compare(q producerOf) int {
 	return cmp.Or(p.partition.Compare(q.partition), cmp.Compare(p.id, q.id))
 }
 
-// recall makes an append wait for the store.
-func (o *Owner) recall(a *Append, spill format.SpillRef, before int64) {
+// recall makes an append wait for the store. The log is not searched for a batch whose place is known.
+func (o *Owner) recall(c *cursor, a *Append, spill format.SpillRef, before int64) {
+	r := &producers.Recall{Partition: a.Partition, Batch: producers.NameOf(a.Batch), Spill: spill, Before: before, LeaderEpoch: o.leaderEpochOf(a.Partition)}
+	if offset, known := c.placeOf(r.Batch); known {
+		r.Finding, r.Offset = producers.Original, offset
+	}
 	o.recalling[producerOf{a.Partition, a.Batch.ProducerID()}] = []*Append{a}
-	o.recalls = append(o.recalls, &producers.Recall{Partition: a.Partition, Batch: producers.NameOf(a.Batch), Spill: spill, Before: before,
-		LeaderEpoch: o.leaderEpochOf(a.Partition)})
+	o.recalls = append(o.recalls, r)
+}
+
+// placeOf gives the offset of a batch that a search has come across.
+func (c *cursor) placeOf(name producers.BatchName) (offset int64, known bool) {
+	if i := slices.IndexFunc(c.placed, func(b producers.PlacedBatch) bool { return b.Is(name) }); i >= 0 {
+		return c.placed[i].Offset, true
+	}
+	return 0, false
 }
 
 func (o *Owner) leaderEpochOf(p format.Partition) int32 { return o.State().LeaderEpoch(p) }

@@ -414,6 +414,26 @@ func TestASearchReadsLittleOfALogWhoseTimestampsAreAllTheSame(t *testing.T) {
 	}
 }
 
+func TestOneSearchServesAllTheRetriesOfASpilledProducer(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	work := owner.newChores(nil)
+	for sequence := range int32(2 * format.RetryWindow) {
+		owner.commit(sequence)
+	}
+	owner.spillAll(work, DefaultLimits.Spills)
+	s.wantOffset(owner.finish(owner.event(1)), 1)
+	for _, sequence := range []int32{1, 2, 3} {
+		retry := owner.event(sequence)
+		r := owner.recalls[0]
+		if owner.recalls = nil; work.Recall(t.Context(), r) {
+			t.Fatalf("the log is searched again for batch %d", sequence)
+		}
+		owner.Recalled(r)
+		s.wantOffset(owner.finish(retry), int64(sequence))
+	}
+}
+
 func TestARewriteOfItsSpillDoesNotMakeAnAppendAskAgain(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()

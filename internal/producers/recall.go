@@ -29,7 +29,7 @@ type Recall struct {
 	Entry  *format.Producer
 	Lost   bool
 	Damage error
-	// Finding is what the log has, and Offset where.
+	// Finding is what the log has, and Offset where. The owner may know that from an earlier search.
 	Finding   Finding
 	Offset    int64
 	Followers []PlacedBatch
@@ -104,7 +104,7 @@ func (r *Recall) Consult(read func() (*format.Spill, error)) (search bool) {
 	switch {
 	case errors.Is(err, format.ErrDamaged):
 		r.Lost, r.Damage = true, err
-		return true
+		return r.Finding == NotSearched
 	case err != nil:
 		r.Err = err
 		return false
@@ -112,5 +112,5 @@ func (r *Recall) Consult(read func() (*format.Spill, error)) (search bool) {
 	r.Entry = spill.Find(r.Batch.Producer)
 	r.Lost = r.Entry == nil && r.Spill.Partial
 	verdict, _ := Judge(r.Entry, r.Batch.Sequence)
-	return r.Lost || verdict == OldRetry
+	return r.Finding == NotSearched && (r.Lost || verdict == OldRetry)
 }
