@@ -36,6 +36,9 @@ import (
 // owners and its producers other nodes, and then this long to answer what is in flight.
 const handOverTimeout, drainTimeout = 1200 * time.Millisecond, 500 * time.Millisecond
 
+// refusingTimeout is shorter, since one producer that ignores refusals would use it up at every stop.
+const refusingTimeout = 900 * time.Millisecond
+
 // A Node is one running process. It implements [kafka.Backend].
 type Node struct {
 	config    Config
@@ -208,8 +211,10 @@ func (n *Node) leave(server *kafka.Server) {
 	n.cluster.Update((*cluster.Core).Leave)
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
+	refusing, stop := context.WithTimeout(ctx, refusingTimeout)
+	defer stop()
 	n.await(ctx, (*cluster.View).HandedOver)
-	n.sendProducersAway(ctx)
+	n.sendProducersAway(refusing)
 
 	ctx, cancel = context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
