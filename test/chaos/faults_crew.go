@@ -82,9 +82,16 @@ func (t *turn) press(owner, m *member) (stop func()) {
 
 func (t *turn) strikeMember() {
 	owner, m := t.crew()
-	fault := inTurn(t.schedule, "member fails", []func(*member) func(){t.sigkill, t.sigstop, t.sigterm})
+	fault := inTurn(t.schedule, "member fails", []func(*member) func(){t.sigkill, t.sigstop, t.beginSigterm})
 	defer t.press(owner, m)()
 	t.endure(t.strikeAfter(m, t.partitionsOf(owner), func() func() { return fault(m) }))
+}
+
+// beginSigterm does not wait for the node to exit, since the time of its last acks is running.
+func (r *rig) beginSigterm(m *member) (restart func()) {
+	exited := make(chan func(), 1)
+	go func() { exited <- r.sigterm(m) }()
+	return func() { (<-exited)() }
 }
 
 func (t *turn) strikeBehindMember() {
