@@ -60,7 +60,7 @@ func pump(ctx context.Context, from, to net.Conn, hold hold) {
 	}()
 	for c := range chunks {
 		hold(ctx, c)
-		if len(c.bytes) > 0 {
+		if len(c.bytes) > 0 && ctx.Err() == nil { // a reset ends the hold before it closes the connections
 			_, _ = to.Write(c.bytes) // if that end is gone, the other direction says so
 		}
 	}
