@@ -43,12 +43,27 @@ A run now has about 230 takeovers where it had 330 to 410, since a failed member
 
 - Before there was forwarding, the producer that sends each batch to another node got OUT_OF_ORDER_SEQUENCE_NUMBER within 5 s. It has not since.
 - A stopping node went on refusing appends for as long as they came. The probes never stop, so most stops took 1.8 s of the 2 s allowed. It now refuses for 0.9 s at most.
-- A member that was cut off from clients by resets stayed in maps for 10.8 s. The rig's proxy lets about one request in 170 through such a cut, and we infer that those passed for clients.
-  A node whose address is shut now counts only clients that stay connected. The proxy is as it was.
+- A member that was cut off from clients by resets stayed in maps for 10.8 s. The rig's proxy let about one request in 170 through such a cut, and we infer that those passed for clients.
+  A node whose address is shut now counts only clients that stay connected. Later the proxy was mended too.
 
 ## The runs
 
-RUNS
+All were on a shared 32-core machine, at a load average of 50 to 320. **None lost, repeated, reordered or altered an event,** and no group rebalanced without an excuse.
+Bounds of time cannot be judged well there: the checker excuses 250 ms at most, and the nodes often waited half of the time for a core.
+
+| commit | seed, `--duration`, options | takeovers | partitions moved | acknowledged | verdict on 36 promises |
+|---|---|--:|--:|--:|---|
+| dfb2a31 | 11, 10m | 230 | 1,024 | 1,654,796 | **the cut from clients above** |
+| dfb2a31 | 12, 10m, `--secure --zones 2` | 233 | 1,203 | 1,496,341 | **one read took 2.5 s,** while its nodes waited two thirds of the time for a core |
+| after the first two fixes | 13, 150s, only members' faults | 41 | 431 | 301,285 | all kept |
+| the same | 2001, 10m, `--secure --zones 2` | 208 | 1,320 | 1,333,258 | **73 reads were late,** about half while another test hogged every core, and the rest while nodes waited over half of the time for one |
+| 4ecf1d9 | 14, 150s, only overloads, zombies and splits | 103 | 576 | 452,898 | all kept |
+
+All had Java and librdkafka. Shorter runs while the rig was being built kept every promise of safety too, once there was forwarding. Two things may yet fail a run on a quiet machine:
+
+- **A partition that moves just after the store has throttled.** In another run, events that were acknowledged 0.4 s after a throttle and 1.1 s before their move took up to 2.5 s to be served. We infer that the new owner
+  read them from the release's pack as old data, which is paced for a while after a throttle. Not fixed.
+- **Memory under overload** reached 231, 236 and 242 MiB of 256 in three overloads, and stayed under 220 in the others.
 
 ## librdkafka and two faults in a row
 
