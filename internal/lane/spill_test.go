@@ -434,6 +434,25 @@ func TestOneSearchServesAllTheRetriesOfASpilledProducer(t *testing.T) {
 	}
 }
 
+func TestASearchReadsNothingThatCameAfterASpilledProducersLastBatch(t *testing.T) {
+	const own, others = 2 * format.RetryWindow, 200
+	s := newStage(t)
+	owner := s.found()
+	for sequence := range int32(own) {
+		owner.commit(sequence)
+	}
+	for sequence := range int32(others) {
+		owner.finish(owner.send(8, 0, sequence, 1))
+	}
+	owner.spillAll(owner.newChores(nil), DefaultLimits.Spills)
+	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: own}}}))
+	requests := 0
+	s.before = func(store.Request) { requests++ }
+	if s.wantError(owner.finish(owner.retryLate(1)), ErrDuplicate); requests > 4 {
+		t.Errorf("it took %d requests", requests)
+	}
+}
+
 func TestARewriteOfItsSpillDoesNotMakeAnAppendAskAgain(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()

@@ -112,5 +112,8 @@ func (r *Recall) Consult(read func() (*format.Spill, error)) (search bool) {
 	r.Entry = spill.Find(r.Batch.Producer)
 	r.Lost = r.Entry == nil && r.Spill.Partial
 	verdict, _ := Judge(r.Entry, r.Batch.Sequence)
+	if verdict == OldRetry {
+		r.Before = min(r.Before, r.Entry.Offset+1) // or the search would read all that others have written since
+	}
 	return r.Finding == NotSearched && (r.Lost || verdict == OldRetry)
 }
