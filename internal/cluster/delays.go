@@ -183,8 +183,8 @@ func (c *Core) usualLatency() time.Duration {
 	return median(c.fitNeighbours(format.Slow), func(s Signs) time.Duration { return s.Latency })
 }
 
-// wantsComparison reports whether this node's puts are so late that its neighbours should make some too.
+// wantsComparison reports whether this node's puts, or its other requests, are so late that its neighbours should make some puts too.
 func (c *Core) wantsComparison() bool {
-	usual := c.usualLatency()
-	return len(c.claims) > 0 && usual > 0 && c.health.signs.Put > usual+putMargin
+	own, usual := c.health.signs, c.usualLatency()
+	return len(c.claims) > 0 && usual > 0 && (own.Put > usual+putMargin || own.Latency > lateFactor*usual+putMargin && !c.local.Store.Throttling)
 }

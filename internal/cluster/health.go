@@ -243,6 +243,8 @@ func (c *Core) planHealth(v *View) {
 		v.TrialBytes = h.spell.bytes
 	case c.onTrial():
 		v.TrialBytes = minTrialBytes
+	case h.slowness.samples && len(c.claims) > 0:
+		v.TrialBytes, v.TrialPutsOnly = h.slowness.putBytes, true
 	default:
 		for _, l := range c.links {
 			v.TrialBytes = max(v.TrialBytes, l.signs.TrialBytes)

@@ -24,6 +24,8 @@ const (
 	lateWeight = 4
 	// At behindAt it says so, and is given no lane. At slowAt it gives up, or on probation at behindAt.
 	behindAt, slowAt = 2 * lateWeight, 4 * lateWeight
+	// amplePuts is how many a window needs for its owner to be judged by its clients' appends alone.
+	amplePuts = 4
 	// A lane is overloaded above overloadPercent of the most that any has carried on time. That
 	// keeps its crew at work for overloadGrace, in which more lanes should open.
 	overloadPercent, overloadGrace = 110, 30 * time.Second
@@ -63,8 +65,9 @@ type slowness struct {
 	busy    bool
 	// carried is the highest load that any lane has had while all nodes were on time.
 	carried int64
-	// putBytes is the size of the puts that it would like its neighbours to try.
+	// putBytes is the size of the puts that it would like its neighbours to try. It samples them too if it has few of its own.
 	putBytes int64
+	samples  bool
 
 	// falls counts the times that it has given up, and stepAt is when it last took a step either way. rose says that it was up.
 	rose   bool
@@ -103,6 +106,7 @@ func (c *Core) weighWindow() {
 	} else if !untested {
 		s.putBytes = 0
 	}
+	s.samples = s.putBytes > 0 && len(c.health.window.puts) < amplePuts
 	behind := func(m *format.Member) bool { return m.Standing.Behind && !m.Standing.Probation }
 	if s.arrears == 0 && !slices.ContainsFunc(c.view.Members, behind) {
 		for i := range c.lanes {

@@ -26,6 +26,7 @@ type paced struct {
 	*crewed
 	drags map[*testNode]drag
 	load  int64
+	idle  bool // the owner has nothing to put
 	// proofAt is when each running proof's next part ends, and lateFor how long some client has been served late.
 	proofAt map[*testNode]time.Duration
 	lateFor time.Duration
@@ -67,7 +68,7 @@ func (n *paced) play(d time.Duration) {
 func (n *paced) workOn(node *testNode, d drag) {
 	owner, local := n.owner(0), &node.local
 	local.Owned, local.Clients = nil, Clients{}
-	if node == owner || node.View().TrialBytes > 0 && n.now%trialInterval == 0 {
+	if node == owner && !n.idle || node.View().TrialBytes > 0 && n.now%trialInterval == 0 {
 		local.Store.Claims, local.Store.LastClaim = local.Store.Claims+1, usualPut+d.put
 	}
 	if node == owner {
@@ -176,6 +177,19 @@ func TestANodeThatIsSlowOnlyToTheStoreGivesUpItsLaneAndServesAsAMember(t *testin
 	if n.wantNamed(victim, true, format.Ready); n.lateFor > 7*time.Second {
 		t.Fatalf("clients were served late for %v", n.lateFor)
 	}
+	n.wantTakeovers(1)
+}
+
+func TestAnOwnerWithNoAppendsFindsOutThatItsStoreIsFar(t *testing.T) {
+	n := newPaced(t, 3)
+	victim := n.nodes[0]
+	n.idle = true
+	if n.play(5 * time.Second); victim.View().TrialBytes > 0 {
+		t.Fatal("it makes trials for no reason")
+	}
+	n.drags[victim], victim.local.Store.Latency = farStore, storeLatency+farStore.put
+	n.play(9 * time.Second)
+	n.wantOnProbation(victim)
 	n.wantTakeovers(1)
 }
 

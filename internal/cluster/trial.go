@@ -16,15 +16,17 @@ const trialInterval = time.Second
 // trialBody is never written to, so its pages take no memory.
 var trialBody [maxTrialBytes]byte
 
-// trial does what an owner and a follower do to a segment. Its class keeps
+// trial does what an owner and a follower do to a segment, or only the first, for a sample in each window. Its class keeps
 // a trial that hangs from counting as the store's silence.
-func (r *Roster) trial(ctx context.Context, key string, bytes int64) {
+func (r *Roster) trial(ctx context.Context, key string, bytes int64, putsOnly bool) {
 	r.Update((*Core).TrialBegan)
-	put := store.Do(ctx, r.Client, store.Request{
+	result := store.Do(ctx, r.Client, store.Request{
 		Op: store.Claim, Class: store.Live, Key: key, Body: [][]byte{format.EncodeTrial(), trialBody[:bytes]}, Range: store.Range{Length: 1},
 	})
-	get := store.Do(ctx, r.Client, store.Request{Op: store.Get, Class: store.Live, Key: key, Range: store.Range{Length: minTrialBytes}})
-	if put.Err == nil && get.Err == nil {
+	if result.Err == nil && !putsOnly {
+		result = store.Do(ctx, r.Client, store.Request{Op: store.Get, Class: store.Live, Key: key, Range: store.Range{Length: minTrialBytes}})
+	}
+	if result.Err == nil {
 		r.Update((*Core).TrialEnded)
 	}
 }
@@ -76,7 +78,7 @@ func (r *Roster) tryOut(ctx context.Context) {
 	case view.Proof != Proof{}:
 		r.prove(ctx, key, view.Proof)
 	case view.TrialBytes > 0:
-		r.trial(ctx, key, view.TrialBytes)
+		r.trial(ctx, key, view.TrialBytes, view.TrialPutsOnly)
 	default:
 		return
 	}

@@ -56,9 +56,9 @@ type View struct {
 	// cannot count on the store for its segments, whether or not another node can.
 	Lag   time.Duration
 	Stuck bool
-	// TrialBytes and CallSelf ask for what is in trial.go, and Answers says that the last call got through.
-	TrialBytes        int64
-	CallSelf, Answers bool
+	// TrialBytes, TrialPutsOnly and CallSelf ask for what is in trial.go, and Answers says that the last call got through.
+	TrialBytes                       int64
+	TrialPutsOnly, CallSelf, Answers bool
 	// Proof is asked for too. Delays are this node's.
 	Proof  Proof
 	Delays Delays
