@@ -29,3 +29,10 @@ A rig finds the owner as the partition's first replica, or as a group's coordina
   about no topics now list departed nodes too. Replies about topics must not: that is what frees the client from a frozen node.
 - **A hang in one run of a hundred** (5 of 480) of `TestAnIdleMemberFindsItsNextCoordinator` was its set-up. A topic that is made before the
   nodes have met lands on one lane, and a light load never spreads it. Rigs that want a lane a node now wait for the nodes to meet.
+
+## Still open
+
+- **KafkaJS is close to its test's limit of 240 s**, as it commits one partition at a time: 176 s before crews, and 173 to 213 s now. On a machine
+  with eight times more runnable threads than cores, two of its three runs timed out.
+- **kafka-go once spent all ten attempts on a dead member** on that machine, and failed 78 appends. It asks for Metadata on a timer of up to 6 s, and
+  its attempts last 7.4 s. We think that one refresh went to the dead node, and have not shown that.
