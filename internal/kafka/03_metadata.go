@@ -55,6 +55,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 
 	resp := metadataReply{kmsg.NewPtrMetadataResponse(), make([][]byte, len(topics)), true, s.awaitMapTurn(topics)}
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
+	unannounced := connOf(ctx).unannounced() // first, since a node leaves these only once its rebootstrap is owed
 	if req.Version >= rebootstrapVersion && connOf(ctx).owesRebootstrap() {
 		resp.ErrorCode = kerr.RebootstrapRequired.Code // a client that is set not to do that reads the rest
 	}
@@ -76,6 +77,9 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	}
 	if len(req.Topics) > 0 {
 		callOf(ctx).noteNamed(named)
+	}
+	for _, broker := range unannounced {
+		routes.list(broker)
 	}
 	resp.AuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
 	if s.firstListed.Load() == nil {

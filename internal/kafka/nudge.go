@@ -106,6 +106,12 @@ func (n *nudgeSchedule) due(silent []int32, now instant) bool {
 	return true
 }
 
+// owes reports whether a node's nudge is still to come.
+func (n *nudgeSchedule) owes(id int32) bool {
+	dueAt, silent := n.dueAt[id]
+	return silent && n.last < dueAt
+}
+
 func newNudgeSchedule() *nudgeSchedule {
 	return &nudgeSchedule{dueAt: make(map[int32]instant), last: -minNudgeInterval}
 }
@@ -129,6 +135,7 @@ func (s *Server) nudgeUntilShutdown() {
 		if departures.due(departed, now) {
 			s.departures.Add(1)
 		}
+		s.unannounced.Store(new(slices.DeleteFunc(listed.brokers(), func(b Broker) bool { return !silences.owes(b.ID) })))
 		s.othersCameAt.Store(int64(s.othersSince(listed, brokers)))
 		s.recentBrokers.Store(new(listed.brokers()))
 	}
@@ -177,8 +184,16 @@ func (c *conn) rebootstraps() bool {
 	return c.server.config.HealthyBootstrap && c.gets(workaround.Rebootstrap) && len(c.server.absentIDs()) > 0
 }
 
+// unannounced are silent nodes that Metadata must go on listing, since the client's rebootstrap is still to come and closes
+// only the connections that it has Metadata for. Another node's nudge may have sent it here before this node's is due.
+func (c *conn) unannounced() []Broker {
+	if silent := c.server.unannounced.Load(); silent != nil && c.server.config.HealthyBootstrap && c.gets(workaround.Rebootstrap) && c.produced.Load() {
+		return *silent
+	}
+	return nil
+}
+
 // owesRebootstrap is true once after each silence, on a producer's connection. A consumer would rebalance its group.
-// The client closes only the connections that it has Metadata for, so this must come before any that leaves the node out.
 func (c *conn) owesRebootstrap() bool {
 	silences := c.server.silences.Load()
 	return c.rebootstraps() && c.produced.Load() && c.rebootstrappedAt.Swap(silences) != silences

@@ -63,6 +63,8 @@ type Server struct {
 	silences, departures atomic.Uint32
 	// absent are for [Server.absentIDs].
 	absent atomic.Pointer[[]int32]
+	// unannounced are for [conn.unannounced].
+	unannounced atomic.Pointer[[]Broker]
 	// firstListed are the brokers in the first reply to Metadata, and othersCameAt is [Server.othersSince].
 	firstListed  atomic.Pointer[[]Broker]
 	othersCameAt atomic.Int64

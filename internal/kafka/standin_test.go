@@ -84,3 +84,23 @@ func TestAStandInAnswersForABrokerOnlyWhileThatIsAbsent(t *testing.T) {
 		expectCode(t, "once it is back", greet(otherBroker.ID), kerr.RebootstrapRequired)
 	})
 }
+
+func TestJavaIsToldOfASilentNodeUntilItIsToldToRebootstrap(t *testing.T) {
+	inVirtualTime(t, Config{HealthyBootstrap: true}, func(t *testing.T, s *testServer) {
+		c := s.dial()
+		c.introduce("apache-kafka-java", "4.4.0")
+		c.append(eventOf(10))
+		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		time.Sleep(time.Second)
+		s.fake.change(func() { s.fake.idle, s.fake.silent = nil, []int32{otherBroker.ID} })
+		for began := time.Now(); ; {
+			time.Sleep(2 * silencePollInterval)
+			resp := ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 13})
+			if resp.ErrorCode == kerr.RebootstrapRequired.Code {
+				return
+			} else if len(resp.Brokers) != 2 || time.Since(began) > 2*nudgeDelay {
+				t.Fatalf("after %v it is told of %d nodes, and not to rebootstrap", time.Since(began), len(resp.Brokers))
+			}
+		}
+	})
+}
