@@ -50,7 +50,7 @@ Nothing in a hint or in Metadata makes Java close a connection. From 4.0, REBOOT
 is refused, and the Metadata request that follows gets that code. Consumers never do, since they would rebalance.
 
 Four runs of 33 still took 30 s. One node's nudge had sent the producer to another whose own was not yet due, and that Metadata left the frozen node out.
-The rebootstrap then closed every connection but that one. So a node lists a silent broker for these producers until its own nudge. None of the next 18 was slow.
+The rebootstrap then closed every connection but that one. So a node lists a silent broker for these producers until its own nudge. None of the next 42 was slow.
 
 If the frozen node is among its seeds, it may pick that one: 17 of 60 producers did in a prototype, and then all their partitions stalled for 30 s.
 A node cannot see what a client bootstraps from. So this is off unless the operator gives `--healthy-bootstrap`, and without that a Java producer is left alone.
