@@ -93,13 +93,6 @@ func (n *node) visit() {
 	n.askedAt, n.clients.Served = n.clock(), true
 }
 
-// hangUp is clients that have finished closing their connections, at each node that has lately served them.
-func (w *world) hangUp() {
-	for _, n := range w.runningNodes() {
-		n.clients.Left = n.serving()
-	}
-}
-
 func (t *ownership) takeSigns() lane.Signs {
 	since, bytes := t.owner.Undecided()
 	signs := lane.Signs{Lane: t.lane, Undecided: max(0, t.clock()-since), Bytes: bytes, Visited: t.visited}
@@ -119,7 +112,7 @@ func (w *world) spoilOnce() {
 	victim, witness := running[i], running[(i+1)%len(running)]
 	var counters []*int
 	var bound time.Duration
-	// keepsLanes is for an owner whose clients its members can serve. It is held to being named to none.
+	// keepsLanes is for an owner whose clients its members can serve. All must have another node to go to.
 	keepsLanes := func() bool { return false }
 	switch {
 	case w.scenario.has(blindStore):
@@ -131,7 +124,7 @@ func (w *world) spoilOnce() {
 		w.after(0, func() { t.step(func(o *lane.Owner) { o.Keep(format.Upkeep{}, func(error) {}) }) })
 	case w.scenario.has(clientCuts):
 		counters, bound = w.clientCutOf(victim), desertedBound
-		keepsLanes = func() bool { return victim.view().Self.Standing.Unvisited && !witness.names(victim) }
+		keepsLanes = func() bool { return victim.view().Self.Standing.Unvisited && witness.servesWithout(victim) }
 	default:
 		return
 	}
@@ -162,19 +155,20 @@ func (w *world) spoilOnce() {
 	w.awaitCalm()
 }
 
-// names reports whether a node would send any of many clients to another, for a partition or for a group.
-func (n *node) names(other *node) bool {
+// servesWithout reports whether a node has somewhere to send each of many clients, for every partition and group, and
+// that is never some other node.
+func (n *node) servesWithout(other *node) bool {
 	const clients = 64
-	is := func(m *format.Member) bool { return m != nil && m.ID == other.id }
+	fails := func(m *format.Member) bool { return m == nil || m.ID == other.id }
 	for key := range uint64(clients) {
 		m := n.view().Map(cluster.Client{Key: key})
 		for _, p := range n.truth.partitions() {
-			if leader, _ := m.Leader(p); is(leader) {
-				return true
+			if leader, _ := m.Leader(p); fails(leader) {
+				return false
 			}
 		}
 	}
-	return slices.ContainsFunc(n.world.groups, func(c *committer) bool { return is(n.view().Coordinator(format.ShardOf(c.name))) })
+	return !slices.ContainsFunc(n.world.groups, func(c *committer) bool { return fails(n.view().Coordinator(format.ShardOf(c.name))) })
 }
 
 // busy says that clients have kept coming to the node, and still do, some of them for what it owns.

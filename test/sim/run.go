@@ -85,7 +85,6 @@ func (w *world) play() {
 
 	w.tracef("the clients stop")
 	w.loaded = false
-	w.hangUp()
 	w.awaitRecovery()
 	w.runUntil(garbageBound, 4*lookInterval, w.garbage)
 	w.awaitOneLane()

@@ -13,8 +13,6 @@ import (
 const (
 	// A calm cluster takes all lanes from a slow node within slowBound, and is then watched for slowFor.
 	slowBound, slowFor = 15 * time.Second, 45 * time.Second
-	// loadSettles lets the meters catch up with a lull that has ended, which would pass for overload.
-	loadSettles = 15 * time.Second
 	// fewestPuts is two in every three seconds of slowBound.
 	fewestPuts = 10
 	// restoredBound is for the node to have all its standing again: a spell, a probation, and their proofs.
@@ -26,7 +24,6 @@ type drag struct{ store, peers time.Duration }
 
 // slowOnce slows one busy owner of a calm cluster, or else the store for all, which must move nothing.
 func (w *world) slowOnce() {
-	w.runFor(loadSettles)
 	running := w.runningNodes()
 	i := slices.IndexFunc(running, (*node).busy)
 	onProbation := func(n *node) bool { return n.view().Self.Standing.Probation }
