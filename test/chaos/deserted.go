@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -69,7 +70,7 @@ func (t *turn) timeRerouting(m *member, mayOwn bool, mend func()) {
 }
 
 // reachAllWithout is a new client that appends to every partition, by way of a healthy node.
-// No client may be sent to m, for a partition or for a group.
+// No client may be sent to m, for a partition or for a group, and each group must be served where it is sent.
 func (t *turn) reachAllWithout(m *member, mayOwn bool) history.Entry {
 	ctx, cancel := context.WithTimeout(t.life, probePatience)
 	defer cancel()
@@ -86,6 +87,8 @@ func (t *turn) reachAllWithout(m *member, mayOwn bool) history.Entry {
 	} else if slices.Contains(coordinators, address) {
 		e.Text = "it is named as a coordinator"
 		return e
+	} else if !t.coordinate(ctx, coordinators) {
+		return e
 	}
 	var mu sync.Mutex
 	together(t.healthyTargets(), func(leader target) {
@@ -101,10 +104,24 @@ func (t *turn) reachAllWithout(m *member, mayOwn bool) history.Entry {
 	return e
 }
 
-// coordinators asks one node for the addresses of the clerks' and the steady groups'.
+var watchedGroups = append([]string{history.SteadyPrefix, serverSideGroup, restlessGroup}, clerks...)
+
+// coordinate reports whether each of watchedGroups is served at its address. A node that knows of no coordinator names itself.
+func (s *session) coordinate(ctx context.Context, addresses []string) bool {
+	var served atomic.Int32
+	together(upTo(len(addresses)), func(i int32) {
+		response, err := ask[*kmsg.OffsetFetchResponse](ctx, s, addresses[i], s.offsetFetchRequest(watchedGroups[i], 1))
+		if err == nil && response.ErrorCode == 0 {
+			served.Add(1)
+		}
+	})
+	return int(served.Load()) == len(watchedGroups)
+}
+
+// coordinators asks one node for the address of each of watchedGroups'.
 func (s *session) coordinators(ctx context.Context, entry string) (addresses []string, _ error) {
 	request := &kmsg.FindCoordinatorRequest{Version: 4}
-	for _, group := range append([]string{history.SteadyPrefix, serverSideGroup, restlessGroup}, clerks...) {
+	for _, group := range watchedGroups {
 		request.CoordinatorKeys = append(request.CoordinatorKeys, s.nameOf(group))
 	}
 	response, err := ask[*kmsg.FindCoordinatorResponse](ctx, s, entry, request)
