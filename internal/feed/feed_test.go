@@ -293,6 +293,15 @@ func TestACopyOutlastsItsOwnerAndNeverGoesBack(t *testing.T) {
 	}
 }
 
+func TestACopyDoesNotServeAnOffsetPastItsEnd(t *testing.T) {
+	s := newScene(t)
+	s.connect()
+	s.appendEvent()
+	if s.deliver(); s.read(1, 0).Err != nil || s.read(2, 0).Err != lane.ErrOutOfRange {
+		t.Errorf("at the end it gives %+v, and past it %+v", s.read(1, 0), s.read(2, 0))
+	}
+}
+
 func TestSegmentsThatTheImageHasAreSkippedAndAGapIsRefused(t *testing.T) {
 	s := newScene(t)
 	s.appendEvent()

@@ -120,6 +120,19 @@ var mutants = []mutant{
 		with: "c.echoed = now",
 	},
 	{
+		name: "copies: go on across the gap between two feeds", file: "feed/copy.go",
+		text: "c.log = c.log.Followed(state)",
+		with: "",
+	},
+	{
+		name: "copies: serve an offset past the end", file: "feed/copy.go",
+		text: "live = live || !r.Cold()",
+		with: `if r.Err == lane.ErrOutOfRange && r.Offset > r.End {
+			r.Err = nil
+		}
+		live = live || !r.Cold()`,
+	},
+	{
 		name: "copies: answer about the latest without a confirmation", file: "feed/copy.go",
 		text: "return c.confirmed >= ticket",
 		with: "return c.log != nil",
