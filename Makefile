@@ -179,5 +179,6 @@ bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes an
 FAILOVER_FLAGS ?= --clients java,librdkafka --stock
 
 .PHONY: failover
-failover: build-chaos ## Measure how long appends stall when a node fails (docs/failover.md; about half an hour)
+failover: build-chaos ## Measure how long appends stall when a node fails (docs/failover.md; about an hour)
 	./driftlog-chaos failover $(FAILOVER_FLAGS)
+	./driftlog-chaos failover $(FAILOVER_FLAGS) --lane-load 0

@@ -172,7 +172,7 @@ func TestANodeThatIsSlowOnlyToTheStoreGivesUpItsLaneAndServesAsAMember(t *testin
 	n := newPaced(t, 3)
 	victim := n.nodes[0]
 	n.drags[victim] = farStore
-	n.play(longestSpell + time.Minute)
+	n.play(2 * longestSpell)
 	n.wantOnProbation(victim)
 	if n.wantNamed(victim, true, format.Ready); n.lateFor > 7*time.Second {
 		t.Fatalf("clients were served late for %v", n.lateFor)

@@ -151,7 +151,7 @@ func (t *trials) run() (report FailoverReport) {
 		report.Clients = append(report.Clients, m.name)
 	}
 	for _, f := range failures {
-		if t.includes(f.name) {
+		if hasVictim := !strings.HasSuffix(f.name, memberSuffix) || t.config.LaneLoadBytes > 0; hasVictim && t.includes(f.name) {
 			report.Failures = append(report.Failures, t.measure(f))
 		}
 	}

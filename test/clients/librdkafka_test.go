@@ -12,21 +12,23 @@ import (
 // The deadlock itself is a race that one consumer loses about once in an hour of faults. It takes an
 // OffsetForLeaderEpoch request, so this wants none, whether a position came from a batch or a commit.
 func TestLibrdkafkaNeverSendsTheRequestThatCanDeadlockIt(t *testing.T) {
-	r := newRig(t, manyPartitions)
-	r.must(Librdkafka.Install())
-	r.produce(Librdkafka, loadOf("early", eventsPerLoad), nil)
-	r.commitEndsOfEvenPartitions()
-	consumer := r.startConsumer(Librdkafka, Settings{"debug": "protocol"})
-	r.waitForEqualShares(consumer)
-	r.waitFor("the group to commit everything", r.committedToEnd)
+	inEachShape(t, func(t *testing.T, s shape) {
+		r := newRig(t, manyPartitions, s)
+		r.must(Librdkafka.Install())
+		r.produce(Librdkafka, loadOf("early", eventsPerLoad), nil)
+		r.commitEndsOfEvenPartitions()
+		consumer := r.startConsumer(Librdkafka, Settings{"debug": "protocol"})
+		r.waitForEqualShares(consumer)
+		r.waitFor("the group to commit everything", r.committedToEnd)
 
-	r.coordinator().Kill()
-	r.waitToRead(r.produce(Librdkafka, loadOf("late", eventsPerLoad), nil), consumer)
-	r.stop(consumer)
-	log := consumer.log.String()
-	if asked := strings.Count(log, "Sent OffsetForLeaderEpochRequest"); asked > 0 || !strings.Contains(log, "Sent FetchRequest") {
-		t.Errorf("its log has %d such requests, or shows no requests at all", asked)
-	}
+		r.coordinator().Kill()
+		r.waitToRead(r.produce(Librdkafka, loadOf("late", eventsPerLoad), nil), consumer)
+		r.stop(consumer)
+		log := consumer.log.String()
+		if asked := strings.Count(log, "Sent OffsetForLeaderEpochRequest"); asked > 0 || !strings.Contains(log, "Sent FetchRequest") {
+			t.Errorf("its log has %d such requests, or shows no requests at all", asked)
+		}
+	})
 }
 
 // commitEndsOfEvenPartitions commits with leader epochs, as a member with another client would.

@@ -35,6 +35,8 @@ var likeS3 = localstore.Span{Min: 30 * time.Millisecond, Max: 150 * time.Millise
 type attached struct {
 	topic *topic
 	node  *localcluster.Node
+	// ends counts the connections that it has given up.
+	ends atomic.Int32
 
 	mu      sync.Mutex
 	acks    int
@@ -50,7 +52,7 @@ func (tp *topic) attach(ctx context.Context, node *localcluster.Node) *attached 
 	a := &attached{topic: tp, node: node}
 	go func() {
 		err := errNudged
-		for err == errNudged {
+		for ; err == errNudged; a.ends.Add(1) {
 			err = a.run(ctx)
 		}
 		a.mu.Lock()
@@ -186,6 +188,11 @@ func TestProducersAtOtherNodesSeeNoErrorWhenAnOwnerGoes(t *testing.T) {
 			t.Logf("the longest ack took %v", wantProgress(ctx, t, producers...))
 			owner.Resume()
 			wantProgress(ctx, t, producers...)
+			for _, a := range producers {
+				if a.ends.Load() > 0 {
+					t.Errorf("a producer at %s was nudged", a.node.Name)
+				}
+			}
 			payments.audit(ctx, cluster.Brokers())
 		})
 	}

@@ -152,17 +152,28 @@ func hotPartitions(ctx context.Context, r *rig) error {
 	return nil
 }
 
-// constantChurn kills or pauses a node every ten seconds, of eight that have a few lanes. Each fault should cost
-// one takeover and one hand-over at most. Nothing should move between lanes.
+// constantChurn kills or pauses a node every ten seconds, of eight that have a lane each and then of eight that have a few.
+// A fault should cost an owner one takeover and one hand-over at most, and a member none. Nothing should move between lanes.
 func constantChurn(ctx context.Context, r *rig) error {
+	if err := r.churn(ctx, aLaneEach); err != nil {
+		return err
+	}
+	r.stop()
+	return r.churn(ctx, "--lane-load=14MiB")
+}
+
+func (r *rig) churn(ctx context.Context, laneLoad string) error {
 	const nodes, interval, outage = 8, 10 * time.Second, 4 * time.Second
-	if err := r.start(ctx, nodes, "--memory", "1GiB", "--lane-load", "14MiB"); err != nil {
+	if err := r.start(ctx, nodes, "--memory", "1GiB", laneLoad); err != nil {
 		return err
 	}
 	_, err := r.bench(ctx, func(window context.Context) error {
-		faults, takeovers, moves := 0, r.logged(takeoverLogged), r.logged(moveLogged)
+		faults, atOwners, takeovers, moves := 0, 0, r.logged(takeoverLogged), r.logged(moveLogged)
 		for ; sleep(window, interval-outage); faults++ {
 			node := r.Nodes()[rand.IntN(nodes)]
+			if scrape(node).sum("driftlog_lanes_owned") > 0 {
+				atOwners++
+			}
 			if faults%2 == 0 {
 				node.Pause()
 				sleep(ctx, outage)
@@ -176,8 +187,9 @@ func constantChurn(ctx context.Context, r *rig) error {
 			}
 		}
 		takeovers, moves = r.logged(takeoverLogged)-takeovers, r.logged(moveLogged)-moves
-		r.target(takeovers <= 2*faults && moves == 0, "two for a fault, and no move",
-			"%d faults: %d takeovers and hand-overs, %d moves, %.0f lanes on %d nodes", faults, takeovers, moves, r.sum("driftlog_lanes_owned"), nodes)
+		r.target(takeovers <= 2*atOwners && moves == 0, "two for an owner's fault, and no move",
+			"%d faults, %d of them at owners: %d takeovers and hand-overs, %d moves, %.0f lanes on %d nodes",
+			faults, atOwners, takeovers, moves, r.sum("driftlog_lanes_owned"), nodes)
 		return nil
 	}, "rate=20000", "warmup=40s", "duration=3m", "topic_config.retention.ms=60000")
 	return err
