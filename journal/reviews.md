@@ -340,6 +340,45 @@ Tried, and sound:
 - Batches of 16 MiB from a node of 1 GiB to one of 128 MiB, as owner and as member: that one reached 107 MiB.
 - Three nodes of 128 MiB whose packs were refused for 20 s under load: 112 MiB at most, and every event in order afterwards.
 
+## The tests since crews
+
+An independent review judged every change to tests, checkers, rigs and promises from 0837374 on. It read them, and ran what it restored:
+800 seeds, two mutants, one short fault run, and two tests with real processes. It did not run `churn`, `nodes` or `make failover`.
+
+**Weaker, so these do not stand:**
+
+| change | what was lost | now |
+|---|---|---|
+| 4a1d10c: the simulator's clients hang up as the load ends | It followed a failed seed, 6949. Clients that fall silent and stay connected are the harder case, and a real one. There one producer was stuck on an old retry, and two sound nodes gave up their lanes. | They fall silent again. |
+| 787f063: a node that is cut from clients may keep its lane | The design allows that. But it was enough that nobody was *named*, so a partition with no leader or a group with no coordinator passed. | Each must have another node. |
+| 88e48aa, cc66e58: the same in the fault run | A node that knows of no coordinator names itself, which passed. | Each group must answer an OffsetFetch where it is sent. |
+| 866c928: the simulator waits 15 s before it slows a node | It spared a load that has just come back, which the promise does not. | No wait. |
+| c5270c3: a pinned producer begins afresh when it is nudged | That is fair after a move. But an owner's failure could have cost an error and a connection unseen. | There a nudge fails the test. |
+| d73206a: the relays' mutants | "A gap" and "an offset past the end" had no successors. | Both have, and are caught. |
+| e798a86: `churn` has a few lanes | Most faults struck members, and were still allowed two takeovers. | It runs with a lane a node too, and only an owner's fault is allowed any. |
+| `nodes`, `make failover` and librdkafka's deadlock, on the new default | They came to have one lane or few. Cuts met one owner, and "other lanes" were none. | `nodes` has a lane a node, and the others run both ways. |
+| 736c26b: a unit test watches a slow node for 11 minutes | It was 20. | 20. |
+
+**These stand:**
+
+| change | verdict |
+|---|---|
+| A true gap gets a retriable error, once there has been a second node | As strict. The promise is that no fault gives OUT_OF_ORDER_SEQUENCE_NUMBER, and that now covers changes of map. A gap got the same after any takeover. The cost is that a client with a true gap waits out its delivery timeout. |
+| 3a9967b, 45f9aad, f98f643, b33cd60, 65f8fc5, f17519e: the simulator | Stricter. There are more faults, checks and paths to reach, within the same bounds. Four seeds in ten keep a lane a node. |
+| d73206a, acfdbb0, c92ad85: readers at members | As strict, with the same 600 ms. The tests of lifelines and of steering by load went with those mechanisms, and their outcomes are still tested with real clients. |
+| 28f7834, d4dffe7 | Weaker, but f96ce24 and f17519e had undone them. |
+| 8675cd1: a slow owner needs ten puts | Fair: the promise is for appends in most seconds. It excused one of 200 such seeds, which had no put at all. |
+| 736c26b: the slow scenarios allow 0.5 s as the node returns | Fair: that is the target for any node that returns. |
+| c0f3398, be5b27c, 1660417, 7764b37, 0b8e288, 8894962, 47e65f8: shapes and roles | Stricter. What ran with a lane a node still does, and runs again on a crew's owner and member. |
+| The fault run: a node without the store may pass on an owner's ack for 5 s | As strict. The ack is judged at its owner, and at the node itself if it names none. |
+| The fault run: the tide, the crews' episodes, lurkers (8684ec9), 571d291 | Stricter. Their time is on top, and an owner's high watermark was never promised. |
+| 0ad381e: a reset lets nothing through | As strict. The leak had found a bug, which was fixed first and has a unit test. |
+| The upgrade test of relays | As strict for events. Reading in one's zone is lost until the raise, and the documents say so. |
+| guarantees.md | The new conditions follow from forwarding, or from a topic's own settings. librdkafka's known miss is older than crews, and no checker excuses it. |
+| Unit tests | Moved, renamed or added. Two expectations changed with the behaviour: first use, and the code for transactions. |
+
+**One promise said too much.** "An idempotent producer at another node sees no error" is untrue on the wire for franz-go, since 80b50e8. It is now a known miss.
+
 ## Left
 
 - The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a
