@@ -39,8 +39,6 @@ type Host struct {
 	// Body returns a committed segment's body if it is in memory, and Loaded puts one there.
 	Body   func(format.Position) []byte
 	Loaded func(format.Position, []byte)
-	// Spill is [producers.ReadSpill], which the host may cache.
-	Spill func(context.Context, format.Partition, format.SpillRef) (*format.Spill, error)
 	// HeldUp reports whether appends are waiting for packing. It may be nil.
 	HeldUp func() bool
 }

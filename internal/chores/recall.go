@@ -10,11 +10,6 @@ import (
 	"driftlog/internal/store"
 )
 
-// Recall is [producers.Recall.Consult].
-func (c *Chores) Recall(ctx context.Context, r *producers.Recall) (search bool) {
-	return r.Consult(func() (*format.Spill, error) { return c.host.Spill(ctx, r.Partition, r.Spill) })
-}
-
 // Search is [producers.Recall.Search].
 func (c *Chores) Search(ctx context.Context, r *producers.Recall) {
 	r.Search(ctx, func() (log producers.Log, err error) {

@@ -9,7 +9,6 @@ import (
 	"driftlog/internal/chores"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/producers"
 	"driftlog/internal/store"
 )
 
@@ -61,9 +60,6 @@ func (a *actor) host(frozen func()) chores.Host {
 			return a.freeze(cargo)
 		},
 		Body: func(format.Position) []byte { return nil }, Loaded: func(format.Position, []byte) {},
-		Spill: func(ctx context.Context, p format.Partition, ref format.SpillRef) (*format.Spill, error) {
-			return producers.ReadSpill(ctx, a.stage, store.Live, p, ref)
-		},
 	}
 }
 

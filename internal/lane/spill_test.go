@@ -25,11 +25,17 @@ func (a *actor) answerRecalls() {
 	work := a.newChores(nil)
 	for a.collect(); len(a.recalls) > 0; a.collect() {
 		r := a.recalls[0]
-		if a.recalls = a.recalls[1:]; work.Recall(a.stage.Context(), r) {
+		if a.recalls = a.recalls[1:]; a.consult(r) {
 			work.Search(a.stage.Context(), r)
 		}
 		a.Recalled(r)
 	}
+}
+
+func (a *actor) consult(r *producers.Recall) (search bool) {
+	return r.Consult(func() (*format.Spill, error) {
+		return producers.ReadSpill(a.stage.Context(), a.stage, store.Live, r.Partition, r.Spill)
+	})
 }
 
 // finish gives appends all that they wait for.
@@ -426,7 +432,7 @@ func TestOneSearchServesAllTheRetriesOfASpilledProducer(t *testing.T) {
 	for _, sequence := range []int32{1, 2, 3} {
 		retry := owner.event(sequence)
 		r := owner.recalls[0]
-		if owner.recalls = nil; work.Recall(t.Context(), r) {
+		if owner.recalls = nil; owner.consult(r) {
 			t.Fatalf("the log is searched again for batch %d", sequence)
 		}
 		owner.Recalled(r)
@@ -484,7 +490,7 @@ func TestARetryIsAnsweredAlthoughItsSpillIsRewrittenDuringEverySearch(t *testing
 	retry := owner.event(1)
 	for other := int64(100); len(owner.recalls) > 0 && other < 110; other++ {
 		r := owner.recalls[0]
-		if owner.recalls = owner.recalls[1:]; work.Recall(t.Context(), r) {
+		if owner.recalls = owner.recalls[1:]; owner.consult(r) {
 			work.Search(t.Context(), r)
 			owner.finish(owner.send(other, 0, 0, 1))
 			owner.spillAll(work, DefaultLimits.Spills)

@@ -52,6 +52,7 @@ type Lane struct {
 
 	config              Config
 	observer            Observer
+	consultations       consultations
 	ctx                 context.Context // ends with the epoch
 	cancel              context.CancelFunc
 	began               time.Time
@@ -192,7 +193,7 @@ func (s shell) Unlock()                      { s.l.mu.Unlock() }
 func (s shell) Now() time.Duration           { return time.Since(s.l.began) }
 func (s shell) SetTimer(d time.Duration)     { s.l.timer.Reset(d) }
 func (s shell) Overflowing() bool            { return s.l.overflowing() }
-func (s shell) Recall(r *producers.Recall)   { go s.l.recall(r) }
+func (s shell) Recall(r *producers.Recall)   { s.l.recall(r) }
 func (s shell) Deliver(effects lane.Effects) { s.l.deliver(effects) }
 
 func (s shell) Send(r store.Request, decided func(store.Result)) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/sync/singleflight"
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
@@ -29,7 +28,6 @@ const (
 // A Recaller is the spills that a node has read lately, and its turns to read more. Its lanes share one.
 type Recaller struct {
 	client          store.Client
-	loads           singleflight.Group
 	loading, search chan struct{}
 
 	mu        sync.Mutex
@@ -49,16 +47,14 @@ func NewRecaller(client store.Client, maxBytes int64) *Recaller {
 	return r
 }
 
-// spill is for [chores.Host.Spill]. All who want one at the same time share a get.
-func (r *Recaller) spill(_ context.Context, p format.Partition, ref format.SpillRef) (*format.Spill, error) {
+func (r *Recaller) spill(name spillName) (*format.Spill, error) {
 	r.mu.Lock()
-	spill, known := r.spills.Get(spillName{p, ref})
+	spill, known := r.spills.Get(name)
 	r.mu.Unlock()
 	if known {
 		return spill, nil
 	}
-	loaded, err, _ := r.loads.Do(ref.Key(p), func() (any, error) { return r.load(spillName{p, ref}) })
-	return loaded.(*format.Spill), err
+	return r.load(name)
 }
 
 func (r *Recaller) load(name spillName) (*format.Spill, error) {
@@ -82,27 +78,77 @@ func (r *Recaller) load(name spillName) (*format.Spill, error) {
 	return spill, nil
 }
 
-// recall has the store answer, on a goroutine of its own.
+// consultations are the recalls that wait for each spill. The callers of the appends bound them.
+type consultations struct {
+	mu      sync.Mutex
+	waiting map[spillName][]*producers.Recall
+}
+
+// join reports whether the recall is the first to wait for its spill.
+func (c *consultations) join(name spillName, r *producers.Recall) (first bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting == nil {
+		c.waiting = map[spillName][]*producers.Recall{}
+	}
+	c.waiting[name] = append(c.waiting[name], r)
+	return len(c.waiting[name]) == 1
+}
+
+func (c *consultations) take(name spillName) []*producers.Recall {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer delete(c.waiting, name)
+	return c.waiting[name]
+}
+
+// recall has the store answer, and does not wait. All that want one spill share a goroutine and one reading of it.
+// With one each, those that ran late would find it pushed out of the cache by the others', and read it again.
 func (l *Lane) recall(r *producers.Recall) {
+	if name := (spillName{r.Partition, r.Spill}); r.Spill.Producers == 0 {
+		go l.search(r)
+	} else if l.consultations.join(name, r) {
+		go l.consult(name)
+	}
+}
+
+func (l *Lane) consult(name spillName) {
+	spill, err := l.config.Recaller.spill(name)
+	var answered []*producers.Recall
+	for _, r := range l.consultations.take(name) {
+		if r.Consult(func() (*format.Spill, error) { return spill, err }) {
+			go l.search(r)
+		} else {
+			answered = append(answered, r)
+		}
+	}
+	l.recalled("spill", answered...)
+}
+
+func (l *Lane) search(r *producers.Recall) {
 	ctx, cancel := context.WithTimeout(l.ctx, searchTimeout)
 	defer cancel()
-	source := "spill"
-	if turns := l.config.Recaller.search; l.chores.Recall(ctx, r) {
-		source = "log"
-		turns <- struct{}{}
-		l.chores.Search(ctx, r)
-		<-turns
-	}
-	l.config.Metrics.recalls.WithLabelValues(source).Inc()
-	var current bool // or else the spill has been rewritten and deleted meanwhile
+	l.config.Recaller.search <- struct{}{}
+	l.chores.Search(ctx, r)
+	<-l.config.Recaller.search
+	l.recalled("log", r)
+}
+
+// recalled gives the owner its answers.
+func (l *Lane) recalled(source string, recalls ...*producers.Recall) {
+	l.config.Metrics.recalls.WithLabelValues(source).Add(float64(len(recalls)))
+	var current []*producers.Recall // the others' spills have been rewritten and deleted meanwhile
 	l.step(func(o *lane.Owner) {
-		if p := o.State().Held(r.Partition); p != nil && !o.Ended() {
-			spill, _ := p.Spills.Find(r.Batch.Producer)
-			current = r.Spill.Producers == 0 || r.Spill == spill
+		for _, r := range recalls {
+			if p := o.State().Held(r.Partition); p != nil && !o.Ended() {
+				if spill, _ := p.Spills.Find(r.Batch.Producer); r.Spill.Producers == 0 || r.Spill == spill {
+					current = append(current, r)
+				}
+			}
+			o.Recalled(r)
 		}
-		o.Recalled(r)
 	})
-	if current {
+	for _, r := range current {
 		l.reportRecall(r)
 	}
 }

@@ -19,10 +19,6 @@ func (t *ownership) startChores() {
 		State: t.state(), Lock: contendedLock{t.process}, Commit: t.commit, Freeze: t.freeze,
 		Body:   func(at format.Position) []byte { return t.bodies[at] },
 		Loaded: func(at format.Position, body []byte) { t.bodies[at] = body },
-		Spill: func(ctx context.Context, p format.Partition, ref format.SpillRef) (*format.Spill, error) {
-			t.count(spillRead, true)
-			return producers.ReadSpill(ctx, store.Impatient(t.index.Client), store.Live, p, ref)
-		},
 		HeldUp: func() bool {
 			return t.blights.strike(store.Request{Op: store.Get, Key: format.SlotKey(t.lane, t.state().OldestUnpacked())}) != nil
 		},
@@ -60,7 +56,11 @@ func (t *ownership) recall(r *producers.Recall) {
 	for t.chores == nil { // the ownership is waiting for the lock, to make them
 		t.wait(ms)
 	}
-	if t.count(logSearched, t.chores.Recall(t.ctx, r)) {
+	read := func() (*format.Spill, error) {
+		t.count(spillRead, true)
+		return producers.ReadSpill(t.ctx, store.Impatient(t.index.Client), store.Live, r.Partition, r.Spill)
+	}
+	if t.count(logSearched, r.Consult(read)) {
 		t.chores.Search(t.ctx, r)
 	}
 	t.step(func(o *lane.Owner) { o.Recalled(r) })
