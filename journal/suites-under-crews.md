@@ -30,9 +30,27 @@ A rig finds the owner as the partition's first replica, or as a group's coordina
 - **A hang in one run of a hundred** (5 of 480) of `TestAnIdleMemberFindsItsNextCoordinator` was its set-up. A topic that is made before the
   nodes have met lands on one lane, and a light load never spreads it. Rigs that want a lane a node now wait for the nodes to meet.
 
+## kafka-go and its one source of Metadata
+
+It once spent all ten attempts on a dead member, and failed 78 appends. Its source shows how. It asks for Metadata on one connection, by a
+random timer of up to 6 s, and a request that fails waits for the next turn. Its attempts last 7.4 s. If the node that dies is both a leader and
+the one that it asks, it needs two turns, and those take too long 15% of the time. With three nodes that is one death in twenty, by arithmetic.
+
+No reply makes it ask sooner. Holding its request until something changes would need 4.6 s, which breaks any client with a shorter `MetadataTTL`.
+But any node takes any append, so **a node never names itself to kafka-go**, if another can serve the lane. A death then costs it a leader or a turn, and not both.
+That goes by a request for all topics with no `client.id`, so a `Transport` that has one is not helped. Nor is one in a cluster without crews.
+
+## Retries of a flood of producers
+
+`TestAFloodOfNewProducers…/64_partitions` had retries refused on a busy machine. Each of a request's 10,000 batches had a goroutine to read its
+spill, and the cache holds a few of the 64. Those that ran late read theirs again. Now all that wait for a spill share one goroutine and one reading.
+
+| two cores, one run each | a request, which has 3.5 s | the node's peak, of 128 MiB |
+|---|--:|--:|
+| before | 3.0 s | 118 MiB |
+| after | 0.24 s | 82 MiB |
+
 ## Still open
 
 - **KafkaJS is close to its test's limit of 240 s**, as it commits one partition at a time: 176 s before crews, and 173 to 213 s now. On a machine
   with eight times more runnable threads than cores, two of its three runs timed out.
-- **kafka-go once spent all ten attempts on a dead member** on that machine, and failed 78 appends. It asks for Metadata on a timer of up to 6 s, and
-  its attempts last 7.4 s. We think that one refresh went to the dead node, and have not shown that.

@@ -46,6 +46,27 @@ func (v *View) SameForAll() bool {
 	return !slices.ContainsFunc(v.Lanes, func(r Route) bool { return len(r.Crew) > 0 })
 }
 
+// Deputies are other nodes that will take a lane's appends in place of this one: its members, or else
+// its owner, or else the owners of other lanes.
+func (v *View) Deputies(lane format.LaneID) []*format.Member {
+	if !v.Crews {
+		return nil
+	}
+	var owners []*format.Member
+	for _, route := range v.Lanes {
+		owners = append(owners, route.Owner)
+	}
+	unfit := func(m *format.Member) bool {
+		return m == nil || m.ID == v.Self.ID || m.Condition != format.Ready || isShunned(m)
+	}
+	for _, nodes := range [][]*format.Member{slices.Clone(v.Lane(lane).Crew), {v.Lane(lane).Owner}, owners} {
+		if nodes = slices.DeleteFunc(nodes, unfit); len(nodes) > 0 {
+			return nodes
+		}
+	}
+	return nil
+}
+
 // Pick is the client's node for a partition of a lane. It is nil if the lane has no members.
 func (m *Map) Pick(lane format.LaneID, p format.Partition) (picked *format.Member) {
 	if int(lane) >= len(m.view.Lanes) || len(m.view.Lanes[lane].Crew) == 0 {

@@ -66,9 +66,10 @@ func (f *fetch) steer() {
 }
 
 // nudgeStrays refuses one partition, which makes the client ask for its map. If that has not helped, it sends back each.
+// A nameless client may have been deflected to this node.
 func (f *fetch) nudgeStrays() {
 	course, now := &f.call.conn.course, f.server.now()
-	if now-course.checkedAt < strayCheckInterval {
+	if now-course.checkedAt < strayCheckInterval || f.call.isNameless() {
 		return
 	}
 	routes, checks, strays := f.call.clientMap(), course.strayChecks+1, 0

@@ -59,19 +59,19 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	if req.Version >= rebootstrapVersion && connOf(ctx).owesRebootstrap() {
 		resp.ErrorCode = kerr.RebootstrapRequired.Code // a client that is set not to do that reads the rest
 	}
-	routes, own := s.newRouteView(), callOf(ctx).clientMap()
+	routes, own, away := s.newRouteView(), callOf(ctx).clientMap(), callOf(ctx).deflection(req)
 	var named []Broker
 	for i, found := range topics {
 		if found.topic != nil {
 			list := s.partitionList(partitionListKey{found.topic, req.Version, onlyWrites}, req.IsFlexible())
-			resp.lists[i], resp.shared = list.encodedFor(own.picks), own.picks == nil
+			resp.lists[i], resp.shared = list.encodedFor(own.picks, away), own.picks == nil && away == nil
 			named = append(named, list.brokers...)
 		}
 		topic := found.metadata()
 		topic.AuthorizedOperations = found.operations(ctx, req.IncludeTopicAuthorizedOperations)
 		resp.Topics = append(resp.Topics, topic)
 	}
-	named = append(named, own.picked()...)
+	named = slices.Concat(named, own.picked(), away.brokers())
 	for _, broker := range slices.Concat(named, callOf(ctx).lingering(len(topics) == 0)) {
 		routes.list(broker)
 	}

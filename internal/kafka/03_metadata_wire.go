@@ -58,9 +58,9 @@ type listedRoute struct {
 	replicas       []int32
 }
 
-// encodedFor returns the shared bytes if there is no map.
-func (l partitionList) encodedFor(picks Map) []byte {
-	if picks == nil {
+// encodedFor returns the shared bytes if there is neither a map nor a deflection.
+func (l partitionList) encodedFor(picks Map, away *deflection) []byte {
+	if picks == nil && away == nil {
 		return l.encoded
 	}
 	const memberBytes = 8 // as a replica, and in sync
@@ -70,7 +70,7 @@ func (l partitionList) encodedFor(picks Map) []byte {
 	for i, route := range l.routes {
 		p := kmsg.MetadataResponseTopicPartition{Partition: int32(i), LeaderEpoch: route.leaderEpoch}
 		picked := false
-		if route.placed {
+		if route.placed && picks != nil {
 			p.Leader, picked = picks.Pick(route.lane, format.Partition{Topic: l.topic.ID, Index: p.Partition})
 		}
 		switch replicas = append(replicas[:0], route.replicas...); {
@@ -82,6 +82,11 @@ func (l partitionList) encodedFor(picks Map) []byte {
 			replicas = append(replicas[:0], p.Leader)
 		case !slices.Contains(replicas, p.Leader):
 			replicas = append(replicas, p.Leader)
+		}
+		if leader := p.Leader; route.placed {
+			if p.Leader = away.leader(leader, route.lane, p.Partition); p.Leader != leader && !slices.Contains(replicas, p.Leader) {
+				replicas = append(replicas, p.Leader)
+			}
 		}
 		p.Replicas, p.ISR = replicas, replicas
 		e.metadataPartition(&p, l.version)

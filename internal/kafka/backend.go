@@ -74,6 +74,8 @@ type Routes interface {
 	InCrew(lane format.LaneID) bool
 	// Map says to which nodes one client goes in place of a Leader or a Server. It is nil if there are none for any client.
 	Map(client Client) Map
+	// Deputies are other nodes that will take a lane's appends in place of this one. There may be none.
+	Deputies(lane format.LaneID) []Broker
 	// RoutesVersion rises whenever Server or ZoneServers may have a new answer.
 	RoutesVersion() uint64
 	// Coordinator is the owner of a group's lane, or this node for as long as that has none.

@@ -54,6 +54,12 @@ type fakeBackend struct {
 	idle      []Broker // listed, and leading nothing
 }
 
+func (f *fakeBackend) Deputies(format.LaneID) []Broker {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.idle
+}
+
 func newFakeBackend() *fakeBackend {
 	return &fakeBackend{
 		self: Broker{ID: 1, Host: "self", Port: 9092}, topics: map[string]*catalog.Topic{},

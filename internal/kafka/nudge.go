@@ -76,7 +76,7 @@ func (l lastListed) brokers() (all []Broker) {
 // librdkafka asks for no topics on each new connection, and drops the requests that it has at any node which that reply
 // leaves out. If one was for the topics of a group that it is joining, it does not ask again for five minutes.
 func (c *call) lingering(noTopics bool) []Broker {
-	wanted := c.clientID == "" || noTopics && c.conn.gets(workaround.SpareJoins)
+	wanted := c.isNameless() || noTopics && c.conn.gets(workaround.SpareJoins)
 	if recent := c.conn.server.recentBrokers.Load(); recent != nil && wanted {
 		return *recent
 	}

@@ -99,6 +99,27 @@ func TestANodeThatHasGoneLingersInMetadataOnlyForClientsThatNeedIt(t *testing.T)
 	})
 }
 
+func TestANamelessClientIsNotSentToTheNodeThatItAsks(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		leader := func(clientID string) int32 {
+			c, req := s.dial(), &kmsg.MetadataRequest{Version: 8}
+			c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, req, 1))
+			p := receive[*kmsg.MetadataResponse](c, req).Topics[0].Partitions[0]
+			if p.Replicas[0] != s.fake.self.ID || !slices.Contains(p.Replicas, p.Leader) {
+				t.Errorf("%q is told of leader %d and replicas %v", clientID, p.Leader, p.Replicas)
+			}
+			return p.Leader
+		}
+		if alone := leader(""); alone != s.fake.self.ID {
+			t.Errorf("a node with no deputy names %d", alone)
+		}
+		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		if nameless, named := leader(""), leader("till"); nameless != otherBroker.ID || named != s.fake.self.ID {
+			t.Errorf("a nameless client is sent to %d, and another to %d", nameless, named)
+		}
+	})
+}
+
 func TestEachDepartureCallsForOneNudge(t *testing.T) {
 	var got []instant
 	schedule, listed := newNudgeSchedule(), lastListed{}

@@ -20,12 +20,17 @@ func broker(m *format.Member) kafka.Broker {
 func (n *Node) ClusterID() string  { return n.clusterID }
 func (n *Node) Self() kafka.Broker { return broker(&n.self) }
 
-func (n *Node) Brokers() []kafka.Broker {
-	var brokers []kafka.Broker
-	for _, m := range n.cluster.View().Brokers {
-		brokers = append(brokers, broker(m))
+func brokers(members []*format.Member) (all []kafka.Broker) {
+	for _, m := range members {
+		all = append(all, broker(m))
 	}
-	return brokers
+	return all
+}
+
+func (n *Node) Brokers() []kafka.Broker { return brokers(n.cluster.View().Brokers) }
+
+func (n *Node) Deputies(lane format.LaneID) []kafka.Broker {
+	return brokers(n.cluster.View().Deputies(lane))
 }
 
 func (n *Node) Silent() []int32 { return n.cluster.View().Silent }

@@ -224,6 +224,12 @@ var table = []workaround{
 		code:    "kafka/nudge.go", journal: "suites-under-crews.md#what-the-suites-found",
 	},
 	{
+		name: "deflection", affects: []releases{kafkaGo.all()},
+		problem: "A writer may spend all its attempts on a dead leader, if that is also the node that it asks for Metadata.",
+		remedy:  "For a client with no `client.id` that asks about all topics, a node names others as leaders in place of itself.",
+		code:    "kafka/deflection.go", journal: "suites-under-crews.md#kafka-go-and-its-one-source-of-metadata",
+	},
+	{
 		name: "max-timestamp", affects: []releases{sarama.all()},
 		problem:  "Some releases do not fill in a batch's greatest timestamp, which lookups by time need.",
 		upstream: []link{{"Sarama 3108", "https://github.com/IBM/sarama/pull/3108"}},
