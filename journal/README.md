@@ -95,5 +95,6 @@ One file for each decision: the problem, the options with their figures, what fa
 | [local-store](local-store.md) | The stand-in for S3 keeps bytes outside the heap, so that it is never what a benchmark measures. |
 | [keeping-the-bench-out-of-its-figures](keeping-the-bench-out-of-its-figures.md) | The load generator times itself, and says when it was late. |
 | [a-run-from-many-machines](a-run-from-many-machines.md) | Acks and reads on different machines are compared by sums over blocks of offsets. What each large run found. |
+| [crews-measured](crews-measured.md) | Each bench client has its own map. That showed that producers never heard of a new one, so they are nudged. |
 | [linear-scaling](linear-scaling.md) | Capacity at 4 to 64 nodes is measured with small nodes, and every size fills the machine alike. |
 | [reconnect-storms](reconnect-storms.md) | A stale hang-up made a reader spin, and load machines ran out of ports. |
