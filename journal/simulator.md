@@ -109,3 +109,17 @@ Four were in the simulator, whose bounds stay as they were:
 - **Seed 14161.** It called a cluster recovered in the instant before a node began to leave, and then read from a replacement that had not started.
 - **Seeds 10021 and 13137.** It left a gap after each small pack, and was still catching up 60 s after the clients had stopped. A real lane
   packs inherited segments without a gap. Now the simulator does too, but only when idle, so that backlogs still arise under load.
+
+## Three more, under crews
+
+All were slowness. Two need a producer whose entry has been spilled, and whose retry is older than its last five batches.
+
+- **Seeds 8080 and 6949: retries took over 15 s.** A search notes the batches that it passes, but a spilled producer's retry was searched for before those notes
+  were looked at. Each copy of each retry paid for a search, and live batches waited behind them (`TestOneSearchServesAllTheRetriesOfASpilledProducer`).
+  6949 showed as two sound nodes that were deserted, since that producer was the only client left, and was at first put down to the simulator's clients.
+- **Seed 3527: the same, for batches that had been deleted.** The search began at the log's end, not at the producer's last batch, and with nothing of
+  that producer's to halve by it read everything: 402 requests in the unit test, now at most 4 (`TestASearchReadsNothingThatCameAfterASpilledProducersLastBatch`).
+- **Seeds 5551 and 10584: a node whose store was far still had its lane after 15 s.** It judged itself by its clients' appends, which were few. Now its other requests
+  raise the suspicion too, and it makes trial puts of its own (`TestAnOwnerWithNoAppendsFindsOutThatItsStoreIsFar`). So the check no longer excuses an owner with few puts.
+
+Left as it is: a spilled producer's live batch waits for a search that is under way for one of its retries.

@@ -15,7 +15,7 @@ Each second a node measures five delays ([delays.go](../internal/cluster/delays.
 |---|---|---|
 | time for which its ticks were overdue | too little CPU | all neighbours |
 | mean round trip to its *best* peer | a full link, or a long run queue. A slow peer spoils only one of its links. | all neighbours |
-| median put of a segment | a far store, or a narrow path to it | other owners, and members that it asks for a trial of that size |
+| median put of a segment | a far store, or a narrow path to it | other owners, and members that it asks for a trial of that size. With few appends it makes trials too. |
 | median append, at a member | whatever its clients meet | its own crew, which has the same owner; not while that owner is behind |
 | time for which its copy was stale | a feed that does not get through | the other members |
 
