@@ -13,8 +13,6 @@ import (
 const (
 	// A calm cluster takes all lanes from a slow node within slowBound, and is then watched for slowFor.
 	slowBound, slowFor = 15 * time.Second, 45 * time.Second
-	// fewestPuts is two in every three seconds of slowBound.
-	fewestPuts = 10
 	// restoredBound is for the node to have all its standing again: a spell, a probation, and their proofs.
 	restoredBound = time.Minute
 )
@@ -39,10 +37,8 @@ func (w *world) slowOnce() {
 		n.drag = d
 	}
 	victim, alone := running[i], len(victims) == 1
-	puts := victim.store.claims
 	w.runFor(slowBound)
-	// An owner whose lanes take next to no appends has nothing to show that the store is far.
-	if alone && len(victim.ownerships) > 0 && (d.peers > 0 || victim.store.claims-puts >= fewestPuts) {
+	if alone && len(victim.ownerships) > 0 {
 		w.failf("no progress: %v has been slow for %v, and has a lane", victim, slowBound)
 	}
 	replaced := w.count(slowNodeReplaced, alone && onProbation(victim))
