@@ -285,7 +285,7 @@ func (r *request) Done() {
 		r.connection.midstream = b
 	}
 	switch {
-	case r.Err == lane.ErrNotOwner && spared:
+	case r.Err == lane.ErrNotOwner && spared && !r.outlived():
 		n.failf("needless error: %v refuses %v, although only another node has failed", n, b)
 	case r.Err == nil && r.Offset != b.offset:
 		n.failf("false ack: %v acknowledges %v at offset %d of %v, but its durable offset is %d", n, b, r.Offset, r.Partition, b.offset)
@@ -300,6 +300,13 @@ func (r *request) Done() {
 		r.answered = true
 		b.producer.receive(r.connection)
 	})
+}
+
+// outlived holds for a late copy of a batch that is acknowledged, which nobody waits for and the node has held for as long as it promises.
+func (r *request) outlived() bool {
+	const heldFor = 3 * time.Second
+	p := r.batch.producer
+	return r.connection.closed && !slices.Contains(p.unacked, r.batch) && p.now-r.arrivedAt >= heldFor
 }
 
 // receive takes a connection's answers, which come in the order of its requests.
