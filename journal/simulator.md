@@ -110,9 +110,9 @@ Four were in the simulator, whose bounds stay as they were:
 - **Seeds 10021 and 13137.** It left a gap after each small pack, and was still catching up 60 s after the clients had stopped. A real lane
   packs inherited segments without a gap. Now the simulator does too, but only when idle, so that backlogs still arise under load.
 
-## Three more, under crews
+## More, under crews
 
-All were slowness. Two need a producer whose entry has been spilled, and whose retry is older than its last five batches.
+All were slowness. The first two need a producer whose entry has been spilled, and whose retry is older than its last five batches.
 
 - **Seeds 8080 and 6949: retries took over 15 s.** A search notes the batches that it passes, but a spilled producer's retry was searched for before those notes
   were looked at. Each copy of each retry paid for a search, and live batches waited behind them (`TestOneSearchServesAllTheRetriesOfASpilledProducer`).
@@ -121,5 +121,10 @@ All were slowness. Two need a producer whose entry has been spilled, and whose r
   that producer's to halve by it read everything: 402 requests in the unit test, now at most 4 (`TestASearchReadsNothingThatCameAfterASpilledProducersLastBatch`).
 - **Seeds 5551 and 10584: a node whose store was far still had its lane after 15 s.** It judged itself by its clients' appends, which were few. Now its other requests
   raise the suspicion too, and it makes trial puts of its own (`TestAnOwnerWithNoAppendsFindsOutThatItsStoreIsFar`). So the check no longer excuses an owner with few puts.
+- **Seeds 7778 and 9668: a group had no coordinator 10 s after a cut from clients.** An owner that had left the maps kept its shards until some group asked, and these
+  asked seldom. It now gives them up after 8 s anyway, so a wrong guess that lasts so long costs a hand-over (`TestAnOwnerThatHasLeftTheMapsGivesUpItsShardsInTimeThoughNoGroupAsks`).
+
+One was the simulator's. In **seed 7463** a late copy of an acknowledged batch, on a closed connection, had waited 3 s for a search when its owner froze. The member refused it, and that
+was called turning a producer away. To send such copies on would only load the next owner. The check now passes over a request for which all three hold, and no other.
 
 Left as it is: a spilled producer's live batch waits for a search that is under way for one of its retries.

@@ -65,7 +65,7 @@ so not even a lane's clients follow it. Having been given work is therefore no l
 to which nodes it has sent clients that are at work, and which groups were looked for ([clients.go](../internal/cluster/clients.go)).
 
 A wrong guess used to move a lane that nobody was using. Now the lane's other clients would feel it, so the first step only takes the node out of the maps. It keeps its
-lane and serves whoever comes. The lane goes if it has no members, if a group's members fell silent without leaving, or as soon as a group is looked for
+lane and serves whoever comes. The lane goes if it has no members, if a group's members fell silent without leaving, as soon as a group is looked for, or after 8 s if it has shards
 ([deserted.go](../internal/cluster/deserted.go)). The rules for telling a job's end from a cut are unchanged: a lane with no members still needs them.
 
 A fault run then had a node keep its lane for 14 s of a cut. The proxy lets about one request in 200 through as it resets connections, and with fifty probes a second

@@ -62,7 +62,11 @@ func TestANodeWhoseClientsVanishLeavesTheMapsAndKeepsItsSeatOrLane(t *testing.T)
 		if claim := owner.claims[0]; claim.HandingOver || claim.Standby == node.id || len(n.nodes[2].View().Silent) != 1 {
 			t.Fatalf("the lane is %+v, and silent are %v", claim, n.nodes[2].View().Silent)
 		}
-		n.pass(blindSpell / 2)
+		if node == owner {
+			n.pass(shardsWait - desertedAfter - time.Second)
+		} else {
+			n.pass(blindSpell / 2)
+		}
 		n.wantNamed(node, false, format.Ready)
 		node.local.Clients.Served = true
 		n.pass(3 * replanInterval)
@@ -133,7 +137,7 @@ func TestACoordinatorThatClientsCannotReachGivesUpItsLane(t *testing.T) {
 func TestNoMapNamesAnOwnerThatHasLeftThemWhenItsLastMemberGoes(t *testing.T) {
 	n, owner := busyCrew(t, 2)
 	owner.local.Clients.Served = false
-	n.pass(10 * time.Second)
+	n.pass(shardsWait - time.Second)
 	member := n.nodes[1]
 	member.SetStranded(true)
 	member.Settle()
@@ -145,12 +149,19 @@ func TestNoMapNamesAnOwnerThatHasLeftThemWhenItsLastMemberGoes(t *testing.T) {
 func TestAnOwnerThatHasLeftTheMapsGivesUpItsLaneOnceThatNeedsItsClients(t *testing.T) {
 	n, owner := busyCrew(t, 3)
 	owner.local.Clients.Served = false
-	n.pass(10 * time.Second)
+	n.pass(shardsWait - time.Second)
 	n.wantNamed(owner, false, format.Ready)
 	if n.nodes[1].View().Coordinator(0) != nil {
 		t.Fatal("groups are sent to it")
 	}
 	n.tell(n.nodes[1], Referrals{Sought: 1})
 	n.pass(300 * time.Millisecond)
+	n.wantNamed(owner, false, format.Deserted)
+}
+
+func TestAnOwnerThatHasLeftTheMapsGivesUpItsShardsInTimeThoughNoGroupAsks(t *testing.T) {
+	n, owner := busyCrew(t, 3)
+	owner.local.Clients.Served = false
+	n.pass(shardsWait + 300*time.Millisecond)
 	n.wantNamed(owner, false, format.Deserted)
 }

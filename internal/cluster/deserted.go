@@ -12,7 +12,7 @@ import (
 // that it is Unvisited. Maps leave it out, and it keeps its seat or its lanes, and serves whoever comes.
 //
 // It gives those up only if the spell is grave: it has a lane with no members, or a group that is missed or
-// looked for, or its own address is shut.
+// looked for, or its own address is shut. It also does once its shards have been without a coordinator for long.
 
 const (
 	// desertedAfter is longer than a group member's 3 s between heartbeats, and ends before a
@@ -26,6 +26,8 @@ const (
 	// A first spell ends after blindSpell with no proof, which is before its lanes would be merged.
 	// One that looks like a wrong guess ends after briefSpell.
 	briefSpell, blindSpell = 5 * time.Second, 50 * time.Second
+	// No member can serve a node's groups, so it gives them up once it has missed clients for shardsWait, asked for or not.
+	shardsWait = 8 * time.Second
 	// allQuiet is how long the neighbours must have had no clients either, for all to have finished.
 	allQuiet = 5 * time.Second
 )
@@ -38,7 +40,8 @@ type desertion struct {
 	finished  bool
 	insisting moment
 
-	grave bool
+	grave       bool
+	missedSince time.Duration
 	// askedAnyway says that some never stopped asking here, so that asking proves nothing.
 	askedAnyway bool
 	// lookedFor is when neighbours were first asked the way in the spell, and wasShut says that the node's calls to itself have failed in it.
@@ -95,7 +98,7 @@ func (c *Core) beginDesertion() {
 	k := &c.health.clients
 	// A member that is deserted a second time leaves its seat to one that is of use.
 	relapsed := k.doubt == suspect && len(c.claims) == 0
-	c.health.desertion = desertion{grave: relapsed || c.missesMembers(), askedAnyway: k.asked.within(desertedAfter-outdoneFor, c.now)}
+	c.health.desertion = desertion{grave: relapsed || c.missesMembers(), missedSince: c.expectsClients(), askedAnyway: k.asked.within(desertedAfter-outdoneFor, c.now)}
 	k.doubt, k.awaited, k.steadySince = suspect, moment{}, c.now
 	c.weighSpell()
 }
@@ -105,7 +108,8 @@ func (c *Core) beginDesertion() {
 func (c *Core) weighSpell() {
 	k, d, began := &c.health.clients, &c.health.desertion, c.health.spell.began
 	alone := func(id format.LaneID) bool { return len(c.view.Lane(id).Crew) == 0 }
-	d.grave = d.grave || k.shut() || k.sought.within(missedFor, c.now) || slices.ContainsFunc(sortedKeys(c.claims), alone)
+	overdue := c.ownShards() != 0 && !d.askedAnyway && c.now-d.missedSince >= shardsWait && c.othersHaveClients()
+	d.grave = d.grave || overdue || k.shut() || k.sought.within(missedFor, c.now) || slices.ContainsFunc(sortedKeys(c.claims), alone)
 	d.wasShut = d.wasShut || k.shut()
 	if !d.lookedFor.happened && c.othersAreAsked() {
 		d.lookedFor.mark(c.now)
