@@ -42,7 +42,7 @@ That goes by a request for all topics with no `client.id`, so a `Transport` that
 
 ## Retries of a flood of producers
 
-`TestAFloodOfNewProducers…/64_partitions` had retries refused on a busy machine. Each of a request's 10,000 batches had a goroutine to read its
+The flood of new producers in `test/e2e`, on 64 partitions, had retries refused on a busy machine. Each of a request's 10,000 batches had a goroutine to read its
 spill, and the cache holds a few of the 64. Those that ran late read theirs again. Now all that wait for a spill share one goroutine and one reading.
 
 | two cores, one run each | a request, which has 3.5 s | the node's peak, of 128 MiB |
