@@ -50,7 +50,18 @@ spill, and the cache holds a few of the 64. Those that ran late read theirs agai
 | before | 3.0 s | 118 MiB |
 | after | 0.24 s | 82 MiB |
 
-## Still open
+## KafkaJS and scraps
 
-- **KafkaJS is close to its test's limit of 240 s**, as it commits one partition at a time: 176 s before crews, and 173 to 213 s now. On a machine
-  with eight times more runnable threads than cores, two of its three runs timed out.
+Its test has 240 s, and took up to 222 s when an owner died. On a machine with eight times more runnable threads than cores it timed out. We took the
+cost of its commits for the cause, but it was their number. A read stops at a pack that is still loading, and again where the packs end. So after its
+restart KafkaJS got each of 512 small backlogs in two or three scraps, and it commits after every one. Members suffer most, as they have fewer bodies in memory.
+
+Now such a fetch is **topped up**: its reads go on from where they stopped, within its own `maxWait` and 3 s. That is only for a reader that is new or has been away
+for 3 s, with 16 unfinished reads or more, and up to 4 MiB. Java, librdkafka and franz-go are left out: a scrap costs them nothing, and the wait would.
+
+| the owner dies, beside other tests | runs |
+|---|---|
+| before | 206, 208, 218, 222 s |
+| after | 171, 174 s |
+
+The other two shapes take 171 to 181 s, as they did. What is left is three passes of commits and [its own back-offs](failing-by-chance.md#kafkajs-near-its-limit).

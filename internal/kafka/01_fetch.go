@@ -105,6 +105,7 @@ func (f *fetch) run() {
 		f.steer()
 		f.nudgeStrays()
 		f.poll()
+		f.topUp()
 		f.judge()
 		f.withholdRevoked()
 		f.server.backend.Sent(f.reads)

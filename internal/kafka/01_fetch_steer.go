@@ -26,6 +26,8 @@ type course struct {
 	steerFrom, checkedAt instant
 	// strayChecks is how many in a row it has failed.
 	strayChecks uint
+	// answeredAt is when its last fetch ended, for [fetch.topUp].
+	answeredAt instant
 }
 
 // A detour sends a partition's reader to another node, as its preferred read replica (KIP-392).

@@ -34,6 +34,7 @@ var (
 	franzGo    = client{"franz-go", named("kgo"), []string{"kgo"}}
 	sarama     = client{name: "Sarama"}
 	kafkaGo    = client{name: "kafka-go"}
+	kafkaJS    = client{name: "KafkaJS"}
 )
 
 func named(name string) func(software, version string) bool {

@@ -230,6 +230,12 @@ var table = []workaround{
 		code:    "kafka/deflection.go", journal: "suites-under-crews.md#kafka-go-and-its-one-source-of-metadata",
 	},
 	{
+		name: "top-up", affects: []releases{kafkaJS.all()},
+		problem: "A consumer commits after each partition's part of a fetch, and waits, so a backlog that comes in scraps takes several times as long.",
+		remedy:  "For a client that is in no row of the first table, and is new or has been away, a fetch of many partitions waits up to 3 s for the rest of them.",
+		code:    "kafka/01_fetch_topup.go", journal: "suites-under-crews.md#kafkajs-and-scraps",
+	},
+	{
 		name: "max-timestamp", affects: []releases{sarama.all()},
 		problem:  "Some releases do not fill in a batch's greatest timestamp, which lookups by time need.",
 		upstream: []link{{"Sarama 3108", "https://github.com/IBM/sarama/pull/3108"}},
