@@ -141,6 +141,28 @@ func TestMapsSpreadEachPartitionOverTheMembersAndAllNodesAgree(t *testing.T) {
 	}
 }
 
+func TestANodesDeputiesAreTheOtherMembersOrElseTheOwner(t *testing.T) {
+	n := newCrewed(t, 3, 1<<20)
+	want := func(asked int, want ...int32) {
+		t.Helper()
+		var got []int32
+		for _, deputy := range n.nodes[asked].View().Deputies(0) {
+			got = append(got, deputy.Broker)
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("node %d has deputies %v, want %v", asked, got, want)
+		}
+	}
+	want(0, 1, 2)
+	want(1, 2)
+	n.nodes[2].stopped = true
+	n.pass(time.Second)
+	want(1, 0)
+	n.nodes[1].stopped = true
+	n.pass(time.Second)
+	want(0)
+}
+
 func TestAClientStaysInItsZoneIfTheCrewHasANodeThere(t *testing.T) {
 	n := newCrewed(t, 5, 1<<20)
 	view := n.nodes[0].View()
