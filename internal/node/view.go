@@ -60,6 +60,9 @@ func (n *Node) local() cluster.Local {
 	for _, l := range *n.owned.Load() {
 		local.Owned = append(local.Owned, l.TakeSigns())
 	}
+	if took := local.Clients.AppendTook; took > 0 && len(local.Owned) == 0 {
+		n.store.Forwarded(took)
+	}
 	return local
 }
 

@@ -139,6 +139,15 @@ func (d *Driver) Time() time.Time { return d.bucket.Time() }
 // Billed counts the attempts so far at puts and lists, which cost twelve times what a get does.
 func (d *Driver) Billed() int64 { return d.billed.Load() }
 
+// Forwarded is how long an append has just taken, at a node that makes no flushes. Catching up gives
+// way to such appends as it would to flushes. It is to be called about as often as those are made.
+func (d *Driver) Forwarded(took time.Duration) {
+	d.locked(func(now instant) {
+		d.scheduler.advance(now)
+		d.scheduler.window.flushed(now - took)
+	})
+}
+
 // Health is cheap enough to ask on every tick.
 func (d *Driver) Health() (h store.Health) {
 	d.locked(func(now instant) {
