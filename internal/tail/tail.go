@@ -20,6 +20,9 @@ const (
 	// fit in a share of the Tail, or they would push each other out. So one that hangs stops no others.
 	minLoads, maxLoads = 2, 64
 	loadsDivisor       = 4
+	// maxLiveBytes are on their way for live readers, who are not paced. It carries a full lane at the store's
+	// usual latency. Where the store or the network is full, more would only queue in front of flushes.
+	maxLiveBytes = 16 << 20
 	// LoadTimeout is how long one is waited for, and FailureMemory how long readers are
 	// given its error before it is tried again.
 	LoadTimeout   = 10 * time.Second
@@ -268,7 +271,11 @@ func (t *Tail) Load(load fold.Load) error {
 
 func (t *Tail) admits(load fold.Load) bool {
 	count, bytes := t.loading[load.Class], t.loadingBytes[load.Class]+load.Bytes
-	return count < minLoads || count < maxLoads && bytes <= t.maxBytes.Load()/loadsDivisor
+	room := t.maxBytes.Load() / loadsDivisor
+	if load.Class == store.Live {
+		room = min(room, maxLiveBytes)
+	}
+	return count < minLoads || count < maxLoads && bytes <= room
 }
 
 func (t *Tail) loaded(load fold.Load, body []byte, err error) {
