@@ -16,7 +16,8 @@ import (
 // processor, so a proof is work: see [Proof]. Every relapse doubles each wait.
 //
 // Overload makes nodes late too, and to take one away would make it worse. So a node bears with a load that
-// no lane has yet been seen to carry, or a trouble that many have, and only so many may be out at once.
+// no lane has yet been seen to carry, with the clients of a member that has gone, or with a trouble that
+// many have, and only so many may be out at once.
 
 const (
 	// A late window adds lateWeight to a node's arrears, and any other takes one away. So a node that
@@ -31,6 +32,8 @@ const (
 	overloadPercent, overloadGrace = 110, 30 * time.Second
 	// So is a node that gets one part in busyShare of its processors' time, or more. One that is starved does not.
 	busyShare = 3
+	// So does the loss of a member, for bereftFor: its clients come here, and are slow to go back.
+	bereftFor = time.Minute
 	// minOverload is the least load that could be too much for a sound node.
 	minOverload = DefaultLaneLoad / 16
 	// One node in slowShare may be Slow, and fewer than half may be that or on probation. One always may.
@@ -65,6 +68,9 @@ type slowness struct {
 	busy    bool
 	// carried is the highest load that any lane has had while all nodes were on time.
 	carried int64
+	// mates is how many other nodes serve its crew's clients, and bereft when that last fell under a heavy load.
+	mates  int
+	bereft moment
 	// putBytes is the size of the puts that it would like its neighbours to try. It samples them too if it has few of its own.
 	putBytes int64
 	samples  bool
@@ -113,7 +119,24 @@ func (c *Core) weighWindow() {
 			s.carried = max(s.carried, c.lanes[i].Load)
 		}
 	}
+	c.countMates()
 	c.dirty = true
+}
+
+func (c *Core) countMates() {
+	s, mates, load := &c.health.slowness, 0, int64(0)
+	for i, route := range c.view.Lanes {
+		if id := format.LaneID(i); c.view.InCrew(id) {
+			load = max(load, c.lane(id).Load)
+			for _, m := range route.Crew {
+				mates += oneIf(m.ID != c.self.ID)
+			}
+		}
+	}
+	if mates < s.mates && load >= minOverload {
+		s.bereft.mark(c.now)
+	}
+	s.mates = mates
 }
 
 // judgePace takes the steps down and up.
@@ -123,7 +146,7 @@ func (c *Core) judgePace() {
 	if standing.Probation {
 		limit = behindAt
 	}
-	if s.late.itself && c.overloaded() {
+	if s.late.itself && (c.overloaded() || s.bereft.within(bereftFor, c.now)) {
 		grace = overloadGrace
 	}
 	due := s.behind.has(standing.Behind, c.now, grace) && s.arrears >= limit && !slow
