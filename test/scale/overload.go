@@ -136,7 +136,7 @@ func (r *rig) onCluster(ctx context.Context, l limit, target bench.Target, ended
 	defer localcluster.PinSelf(localcluster.AllowedCores())
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	bench.SpareTheCollector()
-	w, err := bench.LoadWorkload("baseline", slices.Concat(l.load, []string{"topic_config.retention.ms=600000"}, changes)...)
+	w, err := bench.LoadWorkload("baseline", slices.Concat(l.load, []string{"topic_config.retention.ms=600000"}, changes, r.overrides)...)
 	if err != nil {
 		return nil, err
 	}
