@@ -195,7 +195,8 @@ func (r *rig) tryTrouble(ctx context.Context, l limit, best float64, disturb fun
 		for _, node := range r.Running() {
 			residentMiB = max(residentMiB, peakResidentMiB(node.Pid()))
 		}
-		takeovers, spells := r.logged(takeoverLogged), r.logged("unfit for work")
+		const laneOpened = " epoch=0 as="
+		takeovers, spells := r.logged(takeoverLogged)-r.logged(laneOpened), r.logged("unfit for work")
 		r.target(takeovers+spells == 0 && residentMiB <= overloadedMiB, fmt.Sprint("none, within ", overloadedMiB),
 			"%s: %d takeovers and %d spells of being unfit; a node took %.0f MiB at most", l.name, takeovers, spells, residentMiB)
 	}, changes...)
