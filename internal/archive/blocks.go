@@ -34,9 +34,9 @@ type blocks struct {
 func (m *blocks) has(chunk format.Ref) bool { return m.byPlace[placeOf(chunk)] != nil }
 
 // hasRoom is always true if nothing is pinned, so that no chunk is too large to be read.
-func (m *blocks) hasRoom(bytes int64) bool {
+func (m *blocks) hasRoom(bytes, withinBytes int64) bool {
 	pinned := m.usedBytes - m.unusedBytes
-	return pinned == 0 || pinned+bytes <= m.maxBytes
+	return pinned == 0 || pinned+bytes <= withinBytes
 }
 
 // add makes a block that is loading, and pins it for the load.

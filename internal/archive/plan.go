@@ -116,9 +116,12 @@ func (r *Reader) shorten(c *cursor, keep int) {
 	}
 }
 
+// oldBytes is the memory up to which replays get their turns.
+func (r *Reader) oldBytes() int64 { return r.blocks.maxBytes - r.blocks.maxBytes/reserveDivisor }
+
 // shareBytes is the memory up to which a replay starts gets. The last one may take it a third over.
 func (r *Reader) shareBytes() int64 {
-	return r.blocks.maxBytes * getsPerShare / (getsPerShare + 1) / int64(max(2, len(r.replays)))
+	return r.oldBytes() * getsPerShare / (getsPerShare + 1) / int64(max(2, len(r.replays)))
 }
 
 func (r *Reader) getBytes() int64 { return min(maxGetBytes, r.shareBytes()/getsPerShare) }
@@ -132,7 +135,7 @@ func (r *Reader) patience() time.Duration {
 
 // plan reads ahead until a replay has its share, or has to wait.
 func (r *Reader) plan(p *replay, now time.Time) {
-	if slices.Contains(r.starved, p) {
+	if r.feedLive(p, now); slices.Contains(r.starved, p) {
 		return
 	}
 	for p.heldBytes <= r.shareBytes() {
@@ -227,8 +230,7 @@ func (r *Reader) fail(c *cursor, err error) {
 // It reports false if the replay has to wait.
 func (r *Reader) feed(c *cursor, itsTurn bool, now time.Time) bool {
 	p := c.replay
-	if b := r.blocks.byPlace[placeOf(c.chunks[0])]; b != nil {
-		r.hold(c, b, now)
+	if r.holdKnown(c, now) {
 		return true
 	}
 	get := r.coalesce(c, now)
@@ -238,19 +240,33 @@ func (r *Reader) feed(c *cursor, itsTurn bool, now time.Time) bool {
 	if p.heldUp = get.lacksFellow && now.Sub(p.heldUpSince) < r.patience(); p.heldUp {
 		return false
 	}
-	if !itsTurn || !r.makeRoom(get.bytes, p) {
+	if !itsTurn || !r.makeRoom(get.bytes, r.oldBytes(), p) {
 		if !slices.Contains(r.starved, p) {
 			r.starved = append(r.starved, p)
 		}
 		return false
 	}
-	r.loadChunks(get.chunks)
+	r.start(get, c.section, now)
+	return true
+}
+
+// holdKnown reports whether a cursor's next chunk was in memory, or on its way.
+func (r *Reader) holdKnown(c *cursor, now time.Time) bool {
+	b := r.blocks.byPlace[placeOf(c.chunks[0])]
+	if b != nil {
+		r.hold(c, b, now)
+	}
+	return b != nil
+}
+
+// start sends a get that was planned from a section.
+func (r *Reader) start(get plannedGet, section format.Ref, now time.Time) {
+	r.loadChunks(get.chunks, r.classFor(section))
 	for i, chunk := range get.chunks {
 		for _, taker := range get.takers[i] {
 			r.hold(taker, r.blocks.byPlace[placeOf(chunk)], now)
 		}
 	}
-	return true
 }
 
 // A plannedGet is chunks of one pack, in order, and the cursors that will hold each.
@@ -323,7 +339,7 @@ func (r *Reader) arrivedAt(partition format.Partition, chunk format.Ref, plannin
 // expectsFellow reports whether a section will soon be wanted by a replay that looks like another
 // member of the waiting cursor's group, in that it does not read that cursor's partition.
 func (r *Reader) expectsFellow(section format.Section, waiting *cursor, now time.Time) bool {
-	if len(waiting.replay.cursors) < minCursorsToWait {
+	if len(waiting.replay.cursors) < minCursorsToWait || r.live(waiting.section) {
 		return false
 	}
 	if len(waiting.blocks) > 0 && now.Sub(waiting.replay.began) < joinTime {
@@ -336,16 +352,16 @@ func (r *Reader) expectsFellow(section format.Section, waiting *cursor, now time
 }
 
 // makeRoom takes memory back from replays that got more than their share before others came.
-func (r *Reader) makeRoom(bytes int64, asking *replay) bool {
+func (r *Reader) makeRoom(bytes, withinBytes int64, asking *replay) bool {
 	allowed := r.shareBytes() + r.getBytes()
 	for _, p := range r.inOrder() {
-		for p != asking && p.heldBytes > allowed && !r.blocks.hasRoom(bytes) {
+		for p != asking && p.heldBytes > allowed && !r.blocks.hasRoom(bytes, withinBytes) {
 			if !r.dropNewestPack(p) {
 				break
 			}
 		}
 	}
-	return r.blocks.hasRoom(bytes)
+	return r.blocks.hasRoom(bytes, withinBytes)
 }
 
 // dropNewestPack gives up what a replay would have read last, for all its cursors alike so that

@@ -56,7 +56,7 @@ type Fetch struct {
 }
 
 // A Reader serves a node's reads of packs, within a memory budget of its own. It never blocks
-// its caller. plan.go decides what to load.
+// its caller. plan.go decides what to load, and recent.go what may not wait.
 type Reader struct {
 	ctx   context.Context
 	index Index
@@ -72,6 +72,8 @@ type Reader struct {
 	ticking  bool
 	wakes    []func() // to call once the lock is released
 	counters ReaderStats
+	// livePaidUpTo is when the live gets so far would have been sent, at one every liveInterval.
+	livePaidUpTo time.Time
 }
 
 // A pieceLoad is a page or a head that is on its way, or has just failed.
@@ -275,7 +277,7 @@ func (r *Reader) loadPiece(p *replay, ref format.Ref) error {
 	if load == nil {
 		load = &pieceLoad{}
 		r.pieces[at] = load
-		get := r.get(ref)
+		get := r.get(ref, r.classFor(ref))
 		go func() {
 			piece, err := openPiece(ref, get.Wait())
 			r.pieceLoaded(at, piece, err)
@@ -307,17 +309,17 @@ func (r *Reader) pieceLoaded(at place, piece *piece, err error) {
 }
 
 // loadChunks gets chunks of one pack, in order, with one request.
-func (r *Reader) loadChunks(chunks []format.Ref) {
+func (r *Reader) loadChunks(chunks []format.Ref, class store.Class) {
 	span, last := chunks[0], chunks[len(chunks)-1]
 	span.Length = last.At + last.Length - span.At
 	loading := make([]*block, len(chunks))
 	for i, chunk := range chunks {
 		loading[i] = r.blocks.add(chunk)
 	}
-	get, began := r.get(span), time.Now()
+	get, began := r.get(span, class), time.Now()
 	go func() {
 		got, loaded := get.Wait(), make([]block, len(chunks))
-		resolver := NewResolver(store.Impatient(r.index.Client), store.CatchUp)
+		resolver := NewResolver(store.Impatient(r.index.Client), class)
 		for i, chunk := range chunks {
 			batches, err := resolver.open(r.ctx, chunk, cut(got, chunk.At-span.At, chunk.Length))
 			// A copy, or the slowest partition's block would keep the whole span alive.
@@ -345,8 +347,8 @@ func (r *Reader) chunksLoaded(loading []*block, loaded []block, took time.Durati
 }
 
 // get is impatient, or a pack that is never served would keep memory and requests from other readers for good.
-func (r *Reader) get(ref format.Ref) store.Pending {
+func (r *Reader) get(ref format.Ref, class store.Class) store.Pending {
 	r.counters.Gets++
 	r.counters.ReadBytes += ref.Length
-	return store.Impatient(r.index.Client).Start(r.ctx, getRequest(ref, store.CatchUp))
+	return store.Impatient(r.index.Client).Start(r.ctx, getRequest(ref, class))
 }

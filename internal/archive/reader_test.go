@@ -32,6 +32,7 @@ type consumer struct {
 // nanosecond. So under synctest no two things happen at once, and a run is the same every time.
 func (l *testLane) newReader(memoryBytes int64) *Reader {
 	var nextTurn time.Time
+	l.store.now = l.store.now.Add(time.Minute) // so its packs are old
 	l.store.latency = func(r store.Request) time.Duration {
 		random := rand.New(rand.NewPCG(l.seed, uint64(format.Checksum(fmt.Append(nil, r.Key, r.Range)))))
 		queued := max(0, time.Until(nextTurn))

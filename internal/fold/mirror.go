@@ -10,10 +10,6 @@ import (
 	"driftlog/internal/store"
 )
 
-// mirroredLiveSegments is how many segments are read back without pacing. A mirror's readers have waited
-// longer than a new owner's.
-const mirroredLiveSegments = 96
-
 // A Mirror folds a lane for its readers alone, and writes nothing. So it needs no owner, and works
 // on a store that refuses every put.
 //
@@ -131,7 +127,7 @@ func (m *Mirror) show(ctx context.Context, short bool, failure error) error {
 	state, last := m.follower.Fold().(*State), m.image
 	image := last
 	if last == nil || last.state.Next.Before(state.Next) {
-		image = &Image{state: state.Bare(), unpacked: state.Unpacked(mirroredLiveSegments)}
+		image = &Image{state: state.Bare(), unpacked: state.Unpacked()}
 	}
 	switch {
 	case image.state.moves.Outgoing == nil || image.released != nil:

@@ -36,8 +36,12 @@ type Unpacked struct {
 	bytes    map[format.Position]int32
 }
 
-// Unpacked takes the last so many segments for live.
-func (s *State) Unpacked(liveSegments int) Unpacked {
+// LiveSegments is how many of a lane's last are read back without pacing: over 2 s of a busy lane, within
+// which an event is to be readable. A reader that is further behind than that must not crowd out flushes.
+const LiveSegments = 96
+
+// Unpacked takes the last LiveSegments for live.
+func (s *State) Unpacked() Unpacked {
 	bytes := map[format.Position]int32{s.Next: 0}
 	for _, p := range s.partitions {
 		for i := range p.Runs {
@@ -45,7 +49,7 @@ func (s *State) Unpacked(liveSegments int) Unpacked {
 			bytes[run.Segment] = max(bytes[run.Segment], run.From+run.Bytes)
 		}
 	}
-	return Unpacked{slices.SortedFunc(maps.Keys(bytes), format.Position.Compare)[max(0, len(bytes)-1-liveSegments)], bytes}
+	return Unpacked{slices.SortedFunc(maps.Keys(bytes), format.Position.Compare)[max(0, len(bytes)-1-LiveSegments)], bytes}
 }
 
 // LiveFrom takes no segment before a position for live.

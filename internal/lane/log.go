@@ -17,7 +17,7 @@ type Log struct {
 }
 
 func NewLog(state *fold.State) *Log {
-	return &Log{state: state, inherited: state.Unpacked(liveSegments), packed: packedRuns{}}
+	return &Log{state: state, inherited: state.Unpacked(), packed: packedRuns{}}
 }
 
 // State is the committed state. It changes with the next segment.
@@ -46,8 +46,8 @@ func (l *Log) Followed(later *fold.State) *Log {
 // Fold takes the next segment that another node has committed. Its body need not be in memory.
 // After an error the log must not be used.
 func (l *Log) Fold(segment *format.Segment) error {
-	if at := segment.At; at.Slot >= liveSegments {
-		l.inherited = l.inherited.LiveFrom(format.Position{Epoch: at.Epoch, Slot: at.Slot - liveSegments})
+	if at := segment.At; at.Slot >= fold.LiveSegments {
+		l.inherited = l.inherited.LiveFrom(format.Position{Epoch: at.Epoch, Slot: at.Slot - fold.LiveSegments})
 	}
 	return l.apply(segment)
 }

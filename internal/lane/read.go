@@ -10,9 +10,6 @@ const (
 	// readAheadRuns is how many of a partition's segments are loaded when the first is not in memory, unless
 	// fewer hold readAheadFetches of what its reader asks for. More would be pushed out before they were read.
 	readAheadRuns, readAheadFetches = 32, 2
-	// liveSegments is how many of the last owner's are read back without pacing: 0.75 s of a busy
-	// lane. A reader that is further behind than that must not crowd out flushes.
-	liveSegments = 32
 )
 
 // Memory is the bodies of committed segments that a node has at hand.
