@@ -85,7 +85,8 @@ func TestEventsThatWereJustPackedAreReadAtOnceAfterAThrottle(t *testing.T) {
 					l.packEach(partitions, 200_000)
 				}
 				l.store.now = l.store.now.Add(time.Minute)
-				l.packEach(partitions, 1000)
+				l.append(part(partitions-1), 200_000, 0)
+				l.packEach(partitions-1, 1000)
 				r, all := l.readerAfterAThrottle(t.Context(), 2<<20), consumers(l)
 				live, began, took := all[0], time.Now(), time.Duration(0)
 				live.each = func() {
