@@ -78,11 +78,15 @@ func (o *Owner) Throttle(on bool) {
 	if o.throttled = on; on {
 		return
 	}
-	parked := o.parked
-	o.parked = nil
-	for _, a := range parked {
+	for _, a := range o.unpark() {
 		o.Append(a)
 	}
+}
+
+// unpark ends a throttle, and returns the appends that are to be made again.
+func (o *Owner) unpark() (parked []*Append) {
+	parked, o.parked, o.throttled = o.parked, nil, false
+	return parked
 }
 
 // cursor returns nil if the partition takes no appends here.

@@ -42,6 +42,8 @@ type Owner struct {
 	*chain.Owner
 	Log
 	limits Limits
+	// cutBytes is the bodies of the segments that are cut, and not yet committed.
+	cutBytes int64
 
 	draft   draft
 	cursors map[format.Partition]*cursor
@@ -151,6 +153,13 @@ func (o *Owner) makeRoom(headBytes, bodyBytes int) error {
 	return nil
 }
 
+// UncommittedBytes is the bodies that the appends accepted so far will add to memory. The draft's part is
+// rounded down, so that the figure changes seldom.
+func (o *Owner) UncommittedBytes() int64 {
+	const grain = 1 << 20
+	return o.cutBytes + int64(o.draft.bytes/grain*grain)
+}
+
 // content is an Owner as its chain sees it: a [chain.Content].
 type content struct{ o *Owner }
 
@@ -159,6 +168,7 @@ func (c content) Empty() bool                        { return c.o.state.Empty() 
 
 func (c content) Cut(segment *format.Segment) []byte {
 	body := c.o.draft.cut(segment, c.o.raises.uncommitted)
+	c.o.cutBytes += int64(len(body))
 	if segment.Upkeep.Raise {
 		c.o.raises.uncommitted++
 	}
@@ -167,6 +177,7 @@ func (c content) Cut(segment *format.Segment) []byte {
 
 func (c content) Commit(segment *format.Segment, head, body []byte) {
 	o := c.o
+	o.cutBytes -= int64(len(body))
 	if segment.Upkeep.Raise {
 		o.noteRaise()
 	}

@@ -67,20 +67,24 @@ func (s *Stepper) Start() { s.deliverAll() }
 func (s *Stepper) Wake() { s.Step(func(*Owner) { s.deadline = Never }) }
 
 // Append is [Owner.Append] for each element. It throttles the owner if its shell is out of room.
-func (s *Stepper) Append(appends []*Append) {
-	s.Step(func(o *Owner) {
-		if !o.throttled && !o.Ended() && s.shell.Overflowing() {
-			s.shell.AwaitRoom()
-			o.Throttle(true)
-		}
-		for _, a := range appends {
-			o.Append(a)
-		}
-	})
-}
+func (s *Stepper) Append(appends []*Append) { s.Step(func(o *Owner) { s.admit(o, appends) }) }
 
-// Resume ends a throttle.
-func (s *Stepper) Resume() { s.Step(func(o *Owner) { o.Throttle(false) }) }
+// Resume ends a throttle, for as many of the waiting appends as there is room for.
+func (s *Stepper) Resume() { s.Step(func(o *Owner) { s.admit(o, o.unpark()) }) }
+
+// admit asks about room again as it takes some, since the appends may be all that a node has in flight.
+func (s *Stepper) admit(o *Owner, appends []*Append) {
+	asked := int64(-1)
+	for _, a := range appends {
+		if bytes := o.UncommittedBytes(); bytes != asked && !o.throttled && !o.Ended() {
+			if asked = bytes; s.shell.Overflowing() {
+				s.shell.AwaitRoom()
+				o.Throttle(true)
+			}
+		}
+		o.Append(a)
+	}
+}
 
 // Step gives the owner one event, and carries out what follows from it.
 func (s *Stepper) Step(event func(*Owner)) {

@@ -74,6 +74,8 @@ type Lane struct {
 	owner   *lane.Owner
 	timer   *time.Timer
 	stepper *lane.Stepper
+	// expectedBytes is what the Tail was last told to expect. Most steps do not change it.
+	expectedBytes int64
 }
 
 // New takes the state that [fold.Follower.TakeOver] returned. Until Start the lane takes events but
@@ -192,7 +194,6 @@ func (s shell) Lock()                        { s.l.mu.Lock() }
 func (s shell) Unlock()                      { s.l.mu.Unlock() }
 func (s shell) Now() time.Duration           { return time.Since(s.l.began) }
 func (s shell) SetTimer(d time.Duration)     { s.l.timer.Reset(d) }
-func (s shell) Overflowing() bool            { return s.l.overflowing() }
 func (s shell) Recall(r *producers.Recall)   { s.l.recall(r) }
 func (s shell) Deliver(effects lane.Effects) { s.l.deliver(effects) }
 
@@ -205,14 +206,28 @@ func (s shell) Stepped(effects lane.Effects) {
 	s.l.keepInTail(effects)
 }
 
+func (s shell) Overflowing() bool {
+	s.l.expect()
+	return s.l.overflowing()
+}
+
 func (s shell) AwaitRoom() {
 	s.l.config.Metrics.throttles.Inc()
 	go s.l.awaitRoom()
 }
 
+// expect has the Tail make room for what is not committed yet. The lock is held.
+func (l *Lane) expect() {
+	if bytes := l.owner.UncommittedBytes(); bytes != l.expectedBytes {
+		l.expectedBytes = bytes
+		l.config.Tail.Expect(l.ID, l.Epoch, bytes)
+	}
+}
+
 // keepInTail runs under the lock, so that no reader sees a run before its body.
 func (l *Lane) keepInTail(effects lane.Effects) {
 	tail := l.config.Tail
+	l.expect()
 	for _, c := range effects.Commits {
 		tail.Keep(format.LaneSlot{Lane: l.ID, At: c.Segment.At}, c.Body)
 		if len(c.Segment.Upkeep.Packs)+len(c.Segment.Upkeep.Trims)+len(c.Segment.Placement.Dropped) > 0 {

@@ -104,6 +104,34 @@ func TestAPackedRunIsForgottenOnceItsBodyHasLeftTheTail(t *testing.T) {
 	})
 }
 
+func TestABurstOfAppendsIsAcceptedOnlyAsPackingMakesRoom(t *testing.T) {
+	const tailBytes, batchBytes, batches = 4 << 20, 1 << 20, 16
+	l := found(t, tailBytes, new(endings))
+	defer l.Abandon()
+	l.config.Tail.Begin(l.ID, l.Epoch, l.owner.State().Next)
+	l.stepper.Start() // and start no chores
+	var burst []*lane.Append
+	answered := make(chan struct{}, batches)
+	for sequence := range int32(batches) {
+		b := append(event(sequence), make([]byte, batchBytes-batch.HeaderBytes)...)
+		binary.BigEndian.PutUint32(b[8:], batchBytes-12)
+		burst = append(burst, &lane.Append{Partition: payments, Batch: b, Waiter: waiter(func() { answered <- struct{}{} })})
+	}
+	for l.Append(burst); len(answered) < batches; {
+		must(t, l.await(t.Context(), (*lane.Owner).Confirm))
+		if unpacked := l.config.Tail.UnpackedBytes(); unpacked > tailBytes+batchBytes {
+			t.Fatalf("%d bytes wait to be packed", unpacked)
+		}
+		_, err := l.chores.Pack(t.Context(), archive.PackBytes, archive.PackBytes)
+		must(t, err)
+	}
+	for i, a := range burst {
+		if a.Err != nil || a.Offset != int64(i) {
+			t.Errorf("batch %d got offset %d: %v", i, a.Offset, a.Err)
+		}
+	}
+}
+
 // BenchmarkAppend is the way of a batch from Append to its answer, with a store that takes no time.
 func BenchmarkAppend(b *testing.B) {
 	l := found(b, 1<<20, new(endings))

@@ -31,8 +31,9 @@ type memory struct {
 	// heap is where Go's collector starts to work harder. The rest is the program's code, and
 	// slack for the collector being late.
 	heap int64
-	// The others are parts of the heap. What they leave is for segments on their way to the
-	// store, producer tables, connections, and garbage. If those need more, the tail gives way.
+	// The others are parts of the heap. The tail's includes segments on their way to the store, which are
+	// copies of what inFlight and forwarded hold. What they all leave is for producer tables, connections,
+	// and garbage. If those need more, the tail gives way.
 	tail, inFlight, cold, index, spills, forwarded int64
 	// groups bounds their records. Like producer tables, they take it from the tail.
 	groups int64
@@ -84,7 +85,7 @@ func (n *Node) yieldMemory(ctx context.Context) {
 		runtimemetrics.Read(samples)
 		if cycles, live := samples[0].Value.Uint64(), int64(samples[1].Value.Uint64()); cycles != seen {
 			seen = cycles
-			tail.Resize(memory.tailWithin(live - tail.Bytes()))
+			tail.Resize(memory.tailWithin(live - tail.TakenBytes()))
 		}
 	}
 }

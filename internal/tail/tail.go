@@ -33,8 +33,8 @@ const (
 // share one. A body that is not here, because an earlier owner wrote it or newer ones have
 // pushed it out, is loaded from the store.
 //
-// Bodies that are not in a pack yet are never pushed out, so packing reads nothing back. If they
-// alone fill the Tail, appends wait.
+// Bodies that are not in a pack yet are never pushed out, so packing reads nothing back. Those on their
+// way to the store have their room already. If these two kinds alone fill the Tail, appends wait.
 type Tail struct {
 	// Changed is raised when a read may give more than it did.
 	Changed lane.Signal
@@ -49,9 +49,9 @@ type Tail struct {
 	bodies map[format.LaneSlot][]byte
 	order  []format.LaneSlot // oldest first
 	bytes  int64
-	// needs are those of the lanes that the node owns, and neededBytes their sum.
-	needs       map[format.LaneID]*need
-	neededBytes int64
+	// needs are those of the lanes that the node owns, and neededBytes and expectedBytes their sums.
+	needs                      map[format.LaneID]*need
+	neededBytes, expectedBytes int64
 	// loads has nil for those under way, and the error of those that failed.
 	loads   map[format.LaneSlot]error
 	loading map[store.Class]int
@@ -64,6 +64,8 @@ type need struct {
 	epoch format.Epoch
 	from  format.Position
 	bytes int64
+	// expectedBytes are those that it has yet to commit.
+	expectedBytes int64
 }
 
 func New(driver *storeio.Driver, maxBytes int64, logger *slog.Logger) *Tail {
@@ -93,6 +95,13 @@ func (t *Tail) Bytes() int64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.bytes
+}
+
+// TakenBytes is how much it holds or expects.
+func (t *Tail) TakenBytes() int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.bytes + t.expectedBytes
 }
 
 // Keep must be given only committed segments: a slot past a closing seal may hold garbage.
@@ -133,7 +142,7 @@ func (t *Tail) neededBy(id format.LaneSlot) *need {
 
 // evict drops the oldest bodies that are not needed, but never the newest: someone waits for it.
 func (t *Tail) evict() {
-	room := t.maxBytes.Load() - t.loadingBytes[store.Live] - t.loadingBytes[store.CatchUp]
+	room := t.maxBytes.Load() - t.expectedBytes - t.loadingBytes[store.Live] - t.loadingBytes[store.CatchUp]
 	for i := 0; t.bytes > max(room, t.neededBytes) && i < len(t.order)-1; {
 		if id := t.order[i]; t.neededBy(id) != nil {
 			i++
@@ -159,6 +168,17 @@ func (t *Tail) NeedFrom(lane format.LaneID, from format.Position) {
 	})
 }
 
+// Expect says how many bytes an owner has on their way to the store.
+func (t *Tail) Expect(lane format.LaneID, epoch format.Epoch, bytes int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if n := t.needs[lane]; n != nil && n.epoch == epoch {
+		t.expectedBytes += bytes - n.expectedBytes
+		n.expectedBytes = bytes
+		t.evict()
+	}
+}
+
 func (t *Tail) NeedNone(lane format.LaneID, epoch format.Epoch) {
 	t.changeNeeds(func() {
 		if n := t.needs[lane]; n != nil && n.epoch == epoch {
@@ -171,9 +191,10 @@ func (t *Tail) changeNeeds(change func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	change()
-	t.neededBytes = 0
+	t.neededBytes, t.expectedBytes = 0, 0
 	for _, n := range t.needs {
 		n.bytes = 0
+		t.expectedBytes += n.expectedBytes
 	}
 	for _, id := range t.order {
 		if n := t.neededBy(id); n != nil {
@@ -209,7 +230,7 @@ func (t *Tail) Overflowing(lane format.LaneID) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	n := t.needs[lane]
-	return t.neededBytes > t.maxBytes.Load() && n != nil && t.isAboveAverage(n.bytes)
+	return t.neededBytes+t.expectedBytes > t.maxBytes.Load() && n != nil && t.isAboveAverage(n.bytes+n.expectedBytes)
 }
 
 func (t *Tail) isAboveAverage(bytes int64) bool {

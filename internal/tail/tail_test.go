@@ -38,3 +38,21 @@ func TestSegmentsOnTheirWayFromTheStoreTakeTheirRoomInTheTail(t *testing.T) {
 		}
 	}
 }
+
+func TestSegmentsOnTheirWayToTheStoreTakeTheirRoomInTheTail(t *testing.T) {
+	const maxBytes, epoch = 64 << 20, 1
+	tail, body := New(nil, maxBytes, slog.New(slog.DiscardHandler)), make([]byte, 1<<20)
+	tail.Begin(0, epoch, format.Position{Epoch: epoch, Slot: 32})
+	for slot := range format.Slot(64) {
+		tail.Keep(format.LaneSlot{At: format.Position{Epoch: epoch, Slot: slot}}, body)
+	}
+	if tail.Expect(0, epoch, 20<<20); tail.Bytes() != 44<<20 || tail.Overflowing(0) {
+		t.Errorf("packed bodies did not give way: %d bytes are left", tail.Bytes())
+	}
+	if tail.Expect(0, epoch, 40<<20); tail.Bytes() != 32<<20 || !tail.Overflowing(0) {
+		t.Errorf("appends do not wait, beside %d bytes", tail.Bytes())
+	}
+	if tail.Begin(0, epoch+1, format.Position{Epoch: epoch}); tail.Overflowing(0) {
+		t.Error("the last epoch's segments still have room")
+	}
+}
