@@ -83,6 +83,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [long-fault-runs](long-fault-runs.md) | What hours of faults, and real partitions and power cuts, found and what was done about it. |
 | [release-check](release-check.md) | The promises listed afresh, an hour of faults and a soak: what the checker missed, and what failed. |
 | [crews-under-faults](crews-under-faults.md) | The fault run tells owners from members, strikes both, and opens and merges lanes with a tide. What it found. |
+| [recent-packs](recent-packs.md) | A pack of the last 5 s is read as live, within a bound. Segments on their way to the store take their room in the tail. |
 | [what-clients-assume](what-clients-assume.md) | Topics on first use, LogAppendTime and recompression, and how each client is told that there are no transactions. |
 | [a-lifeline](a-lifeline.md) | Replaced by maps. While one node owned every partition, librdkafka read two through another, so that it can be told if the first freezes. |
 | [leaving-a-frozen-node](leaving-a-frozen-node.md) | Living nodes give a silent broker a stand-in, under a leader epoch that is raised in the chain. Java is told to bootstrap again. |

@@ -26,7 +26,7 @@ one that took the lane.
 - **Packing gets 40 requests a second whatever the pace**, about what a lane writes, so reading back at most doubles what is
   unpacked. Weights inside a node cannot do this, because the leftover is being used by other nodes. They hear of it as 503s.
 - The packer keeps 32 gets waiting and not 128, so another lane's pack queues for under a second.
-- Only the last 32 inherited segments are read as live. Older ones are catch-up.
+- Only the last 32 inherited segments are read as live. Older ones are catch-up. ([Now 96.](recent-packs.md))
 
 | `storm-kill` | ack p99 | longest gap on a partition | refused a second | leftover used |
 |---|---|---|---|---|

@@ -59,10 +59,10 @@ Bounds of time cannot be judged well there: the checker excuses 250 ms at most, 
 | the same | 2001, 10m, `--secure --zones 2` | 208 | 1,320 | 1,333,258 | **73 reads were late,** about half while another test hogged every core, and the rest while nodes waited over half of the time for one |
 | 4ecf1d9 | 14, 150s, only overloads, zombies and splits | 103 | 576 | 452,898 | all kept |
 
-All had Java and librdkafka. Shorter runs while the rig was being built kept every promise of safety too, once there was forwarding. Two things may yet fail a run on a quiet machine:
+All had Java and librdkafka. Shorter runs while the rig was being built kept every promise of safety too, once there was forwarding. Two things could have failed a run on a quiet machine, and [both have since been fixed](recent-packs.md):
 
 - **A partition that moves just after the store has throttled.** In another run, events that were acknowledged 0.4 s after a throttle and 1.1 s before their move took up to 2.5 s to be served. We infer that the new owner
-  read them from the release's pack as old data, which is paced for a while after a throttle. Not fixed.
+  read them from the release's pack as old data, which is paced for a while after a throttle.
 - **Memory under overload** reached 231, 236 and 242 MiB of 256 in three overloads, and stayed under 220 in the others.
 
 ## librdkafka and two faults in a row
