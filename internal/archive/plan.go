@@ -261,7 +261,7 @@ func (r *Reader) holdKnown(c *cursor, now time.Time) bool {
 
 // start sends a get that was planned from a section.
 func (r *Reader) start(get plannedGet, section format.Ref, now time.Time) {
-	r.loadChunks(get.chunks, r.classFor(section))
+	r.loadChunks(get.chunks, r.classFor(section, now))
 	for i, chunk := range get.chunks {
 		for _, taker := range get.takers[i] {
 			r.hold(taker, r.blocks.byPlace[placeOf(chunk)], now)
@@ -339,7 +339,7 @@ func (r *Reader) arrivedAt(partition format.Partition, chunk format.Ref, plannin
 // expectsFellow reports whether a section will soon be wanted by a replay that looks like another
 // member of the waiting cursor's group, in that it does not read that cursor's partition.
 func (r *Reader) expectsFellow(section format.Section, waiting *cursor, now time.Time) bool {
-	if len(waiting.replay.cursors) < minCursorsToWait || r.live(waiting.section) {
+	if len(waiting.replay.cursors) < minCursorsToWait || r.live(waiting.section, now) {
 		return false
 	}
 	if len(waiting.blocks) > 0 && now.Sub(waiting.replay.began) < joinTime {

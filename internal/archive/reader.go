@@ -277,7 +277,7 @@ func (r *Reader) loadPiece(p *replay, ref format.Ref) error {
 	if load == nil {
 		load = &pieceLoad{}
 		r.pieces[at] = load
-		get := r.get(ref, r.classFor(ref))
+		get := r.get(ref, r.classFor(ref, time.Now()))
 		go func() {
 			piece, err := openPiece(ref, get.Wait())
 			r.pieceLoaded(at, piece, err)

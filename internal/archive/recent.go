@@ -22,16 +22,15 @@ const (
 )
 
 // live reports whether a get of what is below a ref would now be a live one.
-func (r *Reader) live(ref format.Ref) bool {
-	return ref.Stamp >= r.index.Client.Time().Add(-recentFor).UnixMilli() && time.Until(r.livePaidUpTo) < liveBurst*liveInterval
+func (r *Reader) live(ref format.Ref, now time.Time) bool {
+	return ref.Stamp >= r.index.Client.Time().Add(-recentFor).UnixMilli() && r.livePaidUpTo.Sub(now) < liveBurst*liveInterval
 }
 
 // classFor counts a get of what is below a ref.
-func (r *Reader) classFor(ref format.Ref) store.Class {
-	if !r.live(ref) {
+func (r *Reader) classFor(ref format.Ref, now time.Time) store.Class {
+	if !r.live(ref, now) {
 		return store.CatchUp
 	}
-	now := time.Now()
 	r.livePaidUpTo = now.Add(max(0, r.livePaidUpTo.Sub(now)) + liveInterval)
 	return store.Live
 }
@@ -43,10 +42,10 @@ func (r *Reader) feedLive(p *replay, now time.Time) {
 		if len(c.blocks) > 0 || p.heldBytes > 2*r.shareBytes() {
 			continue
 		}
-		if refs := after(c.root.Refs, c.frontier); len(refs) == 0 || !r.live(refs[0]) {
+		if refs := after(c.root.Refs, c.frontier); len(refs) == 0 || !r.live(refs[0], now) {
 			continue
 		}
-		if r.locate(c); len(c.chunks) == 0 || !r.live(c.section) || r.holdKnown(c, now) {
+		if r.locate(c); len(c.chunks) == 0 || !r.live(c.section, now) || r.holdKnown(c, now) {
 			continue
 		}
 		if get := r.coalesce(c, now); r.makeRoom(get.bytes, r.blocks.maxBytes, p) {
