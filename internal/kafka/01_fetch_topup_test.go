@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -48,9 +49,12 @@ func TestAFetchOfScrapsIsToppedUp(t *testing.T) {
 				if waited := time.Since(began); waited != test.waits {
 					t.Errorf("it waited %v", waited)
 				}
+				s.fake.mu.Lock()
+				logs := maps.Clone(s.fake.logs)
+				s.fake.mu.Unlock()
 				for i, p := range got {
 					var want []byte
-					if log := s.fake.logs[events(int32(i))]; i == 0 || test.whole {
+					if log := logs[events(int32(i))]; i == 0 || test.whole {
 						if want = slices.Concat(log...); p.HighWatermark != int64(len(log)) {
 							t.Errorf("partition %d ends at %d", i, p.HighWatermark)
 						}
