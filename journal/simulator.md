@@ -123,6 +123,8 @@ All were slowness. The first two need a producer whose entry has been spilled, a
   raise the suspicion too, and it makes trial puts of its own (`TestAnOwnerWithNoAppendsFindsOutThatItsStoreIsFar`). So the check no longer excuses an owner with few puts.
 - **Seeds 7778 and 9668: a group had no coordinator 10 s after a cut from clients.** An owner that had left the maps kept its shards until some group asked, and these
   asked seldom. It now gives them up after 8 s anyway, so a wrong guess that lasts so long costs a hand-over (`TestAnOwnerThatHasLeftTheMapsGivesUpItsShardsInTimeThoughNoGroupAsks`).
+- **Seed 497: a slow owner kept its lane.** Its crew had lost a member, which excused it for 30 s though that member had next to no clients. The excuse now needs
+  nodes that serve 5 MiB/s (`TestTheLossOfAMemberExcusesASlowNodeOnlyIfNodesServeManyClients`).
 
 One was the simulator's. In **seed 7463** a late copy of an acknowledged batch, on a closed connection, had waited 3 s for a search when its owner froze. The member refused it, and that
 was called turning a producer away. To send such copies on would only load the next owner. The check now passes over a request for which all three hold, and no other.

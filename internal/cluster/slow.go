@@ -133,7 +133,9 @@ func (c *Core) countMates() {
 			}
 		}
 	}
-	if mates < s.mates && load >= minOverload {
+	// The clients that come are about as many as a node has. A lane's load does not say how many that is.
+	served := max(c.health.signs.Sending, median(c.fitNeighbours(format.Slow), func(s Signs) int64 { return s.Sending }))
+	if mates < s.mates && min(load, served) >= minOverload {
 		s.bereft.mark(c.now)
 	}
 	s.mates = mates

@@ -253,6 +253,27 @@ func TestATroubleThatAllShareOrThatPassesMovesNothing(t *testing.T) {
 	}
 }
 
+func TestTheLossOfAMemberExcusesASlowNodeOnlyIfNodesServeManyClients(t *testing.T) {
+	for sending, excused := range map[int64]bool{minOverload / 10: false, 2 * minOverload: true} {
+		n := newPaced(t, 5)
+		serve := func(seconds int) {
+			for range seconds {
+				for _, node := range n.nodes {
+					node.local.ClientBytes += sending
+				}
+				n.play(time.Second)
+			}
+		}
+		serve(3)
+		n.nodes[4].SetStranded(true)
+		serve(3)
+		n.drags[n.nodes[1]] = farLink
+		if serve(10); n.nodes[1].View().Self.Standing.Probation == excused {
+			t.Errorf("at %d bytes a second, it is excused: %v", sending, !excused)
+		}
+	}
+}
+
 func TestALoadThatMakesEachOwnerLateDoesNotEmptyTheCluster(t *testing.T) {
 	for nodes, most := range map[int]int{3: 1, 8: 3} {
 		n := newPaced(t, nodes)
