@@ -58,6 +58,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [lasting-store-errors](lasting-store-errors.md) | A chore gives up a request that keeps failing, and each chore runs by itself. |
 | [store-priorities](store-priorities.md) | The lower classes of request slow down at a 503, and go in volleys. |
 | [catching-up-on-a-full-network](catching-up-on-a-full-network.md) | Gets of old data keep to a window of bytes, which shrinks when flushes are late. |
+| [pacing-packs](pacing-packs.md) | A pack leaves at twice the rate at which its lane fills. What else held up a busy lane on separate machines. |
 | [a-kill-in-a-storm](a-kill-in-a-storm.md) | A new standby waits for a checkpoint, so that a takeover's reads do not starve flushes. |
 
 ## Running it
@@ -99,3 +100,4 @@ One file for each decision: the problem, the options with their figures, what fa
 | [crews-measured](crews-measured.md) | Each bench client has its own map. That showed that producers never heard of a new one, so they are nudged. |
 | [linear-scaling](linear-scaling.md) | Capacity at 4 to 64 nodes is measured with small nodes, and every size fills the machine alike. |
 | [reconnect-storms](reconnect-storms.md) | A stale hang-up made a reader spin, and load machines ran out of ports. |
+| [overload](overload.md) | A node that is short of processor throttles producers, and admits the newest connections first. A flood of bytes still collapses. |

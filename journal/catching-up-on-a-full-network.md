@@ -47,5 +47,5 @@ So it cost the late group nothing: it had been losing its own bytes to timeouts.
 ## What it does not cover
 
 - A reader that is behind but within a node's memory needs no get, and is slowed only by the [size of its replies](a-run-from-many-machines.md#readers-that-never-catch-up).
-- A node that appends nothing has no signal, and does not hold back for other nodes' flushes.
+- A node that neither flushes nor [forwards](pacing-packs.md#two-lanes-of-kestrel) has no signal, and does not hold back for other nodes' flushes.
 - If flushes are late for another reason, catching up slows too, until that has become usual.
