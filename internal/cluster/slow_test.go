@@ -302,3 +302,27 @@ func TestANodeOnProbationTakesALaneThatNobodyElseCan(t *testing.T) {
 	}
 	n.wantTakeovers(2)
 }
+
+func TestAMemberThatTakesOnAnothersClientsIsGivenTimeToCarryThem(t *testing.T) {
+	n := newPaced(t, 8)
+	serve := func(d time.Duration) {
+		for range d / time.Second {
+			for _, node := range n.nodes {
+				node.local.ClientBytes += 2 * minOverload
+			}
+			n.play(time.Second)
+		}
+	}
+	gone, burdened := n.nodes[1], n.nodes[2]
+	n.drags[gone] = narrowLink
+	if serve(8 * time.Second); !gone.unfit() {
+		t.Fatal("the first member has not given up")
+	}
+	n.drags[burdened] = drag{append: 300 * time.Millisecond, narrow: true}
+	if serve(overloadGrace - 5*time.Second); burdened.self.Standing.Probation {
+		t.Fatal("the second gave up too")
+	}
+	if serve(15 * time.Second); !burdened.self.Standing.Probation {
+		t.Fatal("the second is borne with for ever")
+	}
+}
