@@ -129,4 +129,7 @@ All were slowness. The first two need a producer whose entry has been spilled, a
 One was the simulator's. In **seed 7463** a late copy of an acknowledged batch, on a closed connection, had waited 3 s for a search when its owner froze. The member refused it, and that
 was called turning a producer away. To send such copies on would only load the next owner. The check now passes over a request for which all three hold, and no other.
 
+With fewer lanes, the mutant that *takes a page that cannot be read for one that leads nowhere* had outlived about 4,000 seeds, and so might have outlived CI's. One seed in 53 now
+aims at tall indexes whose pages cannot be read, and about one in 20 of those catches it.
+
 Left as it is: a spilled producer's live batch waits for a search that is under way for one of its retries.

@@ -80,6 +80,9 @@ func (w *world) startNode(at address) {
 	}
 	n.store = &storeClient{node: n}
 	n.index = archive.Index{Client: n.store, Cache: archive.NewIndexCache(oneOf[int64](w, 0, 1<<20))}
+	if w.scenario.uncached {
+		n.index.Cache = archive.NewIndexCache(0)
+	}
 	if w.scenario.budgeted {
 		n.budget = budget.New(w.scenario.limits.FlushInterval, store.TwinsAuto, n.store)
 	}

@@ -36,6 +36,9 @@ func RunFrom(first format.Version, seed uint64, trace io.Writer) (reached Covera
 	w.scenario.sendsReleases, w.scenario.staleUnderLoad = seed%4 == 0, seed%9 == 0
 	w.scenario.demand, w.scenario.traffic = drawDemand(seed), drawTraffic(seed)
 	w.scenario.slows = seed%7 == 0
+	if seed%53 == 0 {
+		w.scenario.aimAtIndexes()
+	}
 	w.bucket = &bucket{world: w, objects: map[string]object{}}
 	defer func() {
 		if cause := recover(); cause != nil {

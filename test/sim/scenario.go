@@ -63,6 +63,8 @@ type scenario struct {
 	choreGap               time.Duration
 	// merging is off as if packs were large, which lets indexes grow tall.
 	merging bool
+	// uncached leaves every node without a cache for indexes, and not only half of them.
+	uncached bool
 	// sendsReleases is off as if every such message were lost, so that each adoption needs the store's copy.
 	sendsReleases bool
 	// staleUnderLoad fails checkpoints while the clients still write, so what piles up must go within garbageBound.
@@ -119,6 +121,13 @@ func (w *world) drawScenario() scenario {
 		s.producerRoom, s.producers = oneOf(w, 0, 3, s.producerRoom), s.producers+w.IntN(6)
 	}
 	return s
+}
+
+// aimAtIndexes makes them grow tall while their pages may be unreadable, which by chance is too rare.
+func (s *scenario) aimAtIndexes() {
+	s.merging, s.uncached, s.faults[blights], s.intensity = false, true, true, max(s.intensity, 1)
+	s.packBytes, s.choreGap, s.appendGap = 300, 300*ms, min(s.appendGap, 200*ms)
+	s.latency, s.faultyFor = span{ms, 10 * ms}, max(s.faultyFor, 45*time.Second)
 }
 
 func (s *scenario) has(f fault) bool { return s.faults[f] }
