@@ -342,7 +342,7 @@ Tried, and sound:
 
 ## The tests since crews
 
-An independent review judged every change to tests, checkers, rigs and promises from 0837374 on. It read them, and ran what it restored:
+An independent review judged every change to tests, checkers, rigs and promises from 0837374 to 4a56177. It read them, and ran what it restored:
 800 seeds, two mutants, one short fault run, and two tests with real processes. It did not run `churn`, `nodes` or `make failover`.
 
 **Weaker, so these do not stand:**
@@ -357,6 +357,8 @@ An independent review judged every change to tests, checkers, rigs and promises 
 | d73206a: the relays' mutants | "A gap" and "an offset past the end" had no successors. | Both have, and are caught. |
 | e798a86: `churn` has a few lanes | Most faults struck members, and were still allowed two takeovers. | It runs with a lane a node too, and only an owner's fault is allowed any. |
 | `nodes`, `make failover` and librdkafka's deadlock, on the new default | They came to have one lane or few. Cuts met one owner, and "other lanes" were none. | `nodes` has a lane a node, and the others run both ways. |
+| 73ac6f4: the bench excuses a late group that `max_drain` cuts short | A group that never got the last events passed. | It fails the run, and is told apart from one that read other events (ee073ef). |
+| cc54000: light producers wait 30 s during the warm-up | It reached every light workload, and so requests that were in flight as a test froze a node. | Only a warm-up with a `ramp`. So a run of `kestrel` does not show that its ramp holds with 1 s timeouts. |
 | 736c26b: a unit test watches a slow node for 11 minutes | It was 20. | 20. |
 
 **These stand:**
@@ -367,7 +369,7 @@ An independent review judged every change to tests, checkers, rigs and promises 
 | 3a9967b, 45f9aad, f98f643, b33cd60, 65f8fc5, f17519e: the simulator | Stricter. There are more faults, checks and paths to reach, within the same bounds. Four seeds in ten keep a lane a node. |
 | d73206a, acfdbb0, c92ad85: readers at members | As strict, with the same 600 ms. The tests of lifelines and of steering by load went with those mechanisms, and their outcomes are still tested with real clients. |
 | 28f7834, d4dffe7 | Weaker, but f96ce24 and f17519e had undone them. |
-| 8675cd1: a slow owner needs ten puts | Fair: the promise is for appends in most seconds. It excused one of 200 such seeds, which had no put at all. |
+| 8675cd1: a slow owner needs ten puts | Fair, since the promise is for appends in most seconds. d529c3c has dropped it all the same. |
 | 736c26b: the slow scenarios allow 0.5 s as the node returns | Fair: that is the target for any node that returns. |
 | c0f3398, be5b27c, 1660417, 7764b37, 0b8e288, 8894962, 47e65f8: shapes and roles | Stricter. What ran with a lane a node still does, and runs again on a crew's owner and member. |
 | The fault run: a node without the store may pass on an owner's ack for 5 s | As strict. The ack is judged at its owner, and at the node itself if it names none. |
@@ -375,9 +377,14 @@ An independent review judged every change to tests, checkers, rigs and promises 
 | 0ad381e: a reset lets nothing through | As strict. The leak had found a bug, which was fixed first and has a unit test. |
 | The upgrade test of relays | As strict for events. Reading in one's zone is lost until the raise, and the documents say so. |
 | guarantees.md | The new conditions follow from forwarding, or from a topic's own settings. librdkafka's known miss is older than crews, and no checker excuses it. |
+| cf09f5a: a late copy may be refused after 3 s | As strict. Its batch is acknowledged and its connection closed, so no client can see the refusal. |
+| 03ea3d6: three unit tests look at 7 s, not 10 or 25 | Stricter. They had asserted that an owner out of the maps keeps its groups past the promised 10 s, which the restored check showed. |
+| 4a56177, 730f630, ee073ef, 8b3438a, 49fa654 | Stricter or as strict: harsher seeds, a new lane is no takeover, a truer message, a connection for each producer, and a new test. |
+| 69a408a: a run's machines keep freed pages | No check changed, but resident memory there is no test of `--memory`. |
 | Unit tests | Moved, renamed or added. Two expectations changed with the behaviour: first use, and the code for transactions. |
 
-**One promise said too much.** "An idempotent producer at another node sees no error" is untrue on the wire for franz-go, since 80b50e8. It is now a known miss.
+**Two new promises said too much.** "An idempotent producer at another node sees no error" is untrue on the wire for franz-go, since 80b50e8. And since 949b936 and edb28e4,
+a slow node that is busy, or whose crew has just lost a member, may take 30 s more than the 15. Both are now known misses.
 
 ## Left
 

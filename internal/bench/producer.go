@@ -90,7 +90,7 @@ func (r *run) connectLight(ctx context.Context, indexes []int) error {
 		return err
 	}
 	context.AfterFunc(r.pollCtx, client.Close)
-	swarm := &swarm{r.Light, r.topic, r.Partitions, kgo.StickyKeyPartitioner(nil).ForTopic(r.topic), client, &r.setbacks, func() bool { return !r.measures(r.now()) }}
+	swarm := &swarm{r.Light, r.topic, r.Partitions, kgo.StickyKeyPartitioner(nil).ForTopic(r.topic), client, &r.setbacks, func() bool { return r.Ramp > 0 && !r.measures(r.now()) }}
 	connecting, ctx := errgroup.WithContext(ctx)
 	connecting.SetLimit(connectsAtOnce)
 	for sharing := range slices.Chunk(indexes, r.Light.PerConnection) {

@@ -83,7 +83,7 @@ type Replay struct {
 	Seconds            float64 `json:"s"` // joining included
 	Megabytes          float64 `json:"mb"`
 	MegabytesPerSecond float64 `json:"mb_per_s"`
-	// Unfinished says that it was still behind when the run ended. What it had read by then is checked.
+	// Unfinished says that it was still behind when the run ended.
 	Unfinished bool `json:"unfinished,omitempty"`
 }
 

@@ -153,17 +153,13 @@ func (r *Report) add(share *Report) {
 
 func auditOutcomes(v *verdicts, outcomes []outcome, report *Report) {
 	w, failed := outcomes[0].Workload, report.Failed
-	unfinished := make([]bool, w.allGroups())
-	for i, replay := range report.Replays {
-		unfinished[w.Groups+i] = replay.Unfinished && w.MaxDrain > 0
-	}
 	var neverAcked int64
 	for partition := range int(w.Partitions) {
 		var shares []history
 		for _, o := range outcomes {
 			shares = append(shares, o.Histories[partition])
 		}
-		neverAcked += auditTallies(v, partition, unfinished, shares)
+		neverAcked += auditTallies(v, partition, w.allGroups(), shares)
 	}
 	if neverAcked > failed {
 		v.wrongf("%d events were read that were never acknowledged, but only %d appends failed", neverAcked, failed)

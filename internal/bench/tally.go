@@ -121,15 +121,14 @@ func (t *tally) histories() (all []history) {
 
 // auditTallies checks one partition over all shares. An append that failed may be in the log, and
 // its block's sums then cannot agree: it returns how many such events the groups read.
-// unfinished has an entry for each group, and excuses one that was cut short from the blocks that it had not finished.
-func auditTallies(v *verdicts, partition int, unfinished []bool, shares []history) (neverAcked int64) {
+func auditTallies(v *verdicts, partition, groups int, shares []history) (neverAcked int64) {
 	acks := map[int64]ackSum{}
 	for _, h := range shares {
 		for block, sum := range h.Acks {
 			acks[block] = ackSum{acks[block].Count + sum.Count, acks[block].Sum + sum.Sum, max(acks[block].End, sum.End)}
 		}
 	}
-	for group := range unfinished {
+	for group := range groups {
 		var stretches []stretch
 		for _, h := range shares {
 			stretches = append(stretches, h.Reads[group]...)
@@ -142,9 +141,7 @@ func auditTallies(v *verdicts, partition int, unfinished []bool, shares []histor
 		for _, block := range slices.Sorted(maps.Keys(acks)) {
 			acked, read := acks[block], reads[block]
 			if end < acked.End { // and so nothing can be said of this block's sums
-				if !unfinished[group] {
-					v.wrongf("partition %d: group %d stopped at offset %d, and never received the acknowledged offset %d", partition, group, end, acked.End-1)
-				}
+				v.wrongf("partition %d: group %d stopped at offset %d, and never received the acknowledged offset %d", partition, group, end, acked.End-1)
 				break
 			}
 			// What a skip left out has been reported with the skip. Any further shortfall has not.
