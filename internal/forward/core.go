@@ -304,6 +304,7 @@ func (c *Core) dropIfEmpty(q *queue) {
 	c.queues[last].index, c.queues[q.index] = q.index, c.queues[last]
 	c.queues = c.queues[:last]
 	delete(c.byPartition, q.partition)
+	*q = queue{} // or the pool would keep its link alive, and all that leads from there
 	queuePool.Put(q)
 }
 

@@ -30,6 +30,9 @@ const (
 	minReplays  = 3
 	// One in raiseShare is run again from the oldest write version.
 	raiseShare = 5
+	// Worlds share the pools of the code under test, and through what they once took from those keep one another
+	// from being collected. So after seedsAtAStretch all of them are left to end.
+	seedsAtAStretch = 500
 )
 
 func TestMain(m *testing.M) {
@@ -39,20 +42,23 @@ func TestMain(m *testing.M) {
 
 // eachSeed runs seeds on every core, until they are done or too many have failed.
 func eachSeed(t *testing.T, count uint64, run func(seed uint64) error) {
-	var started atomic.Uint64
 	var failures atomic.Int64
-	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for i := started.Add(1) - 1; i < count && failures.Load() < *maxFailures; i = started.Add(1) - 1 {
-				if err := run(*firstSeed + i); err != nil {
-					failures.Add(1)
-					t.Errorf("%v\n\tfor its trace: make sim-trace SEED=%d", err, *firstSeed+i)
+	for from := uint64(0); from < count; from += seedsAtAStretch {
+		var started atomic.Uint64
+		var workers sync.WaitGroup
+		next, end := func() uint64 { return from + started.Add(1) - 1 }, min(from+seedsAtAStretch, count)
+		for range runtime.GOMAXPROCS(0) {
+			workers.Go(func() {
+				for i := next(); i < end && failures.Load() < *maxFailures; i = next() {
+					if err := run(*firstSeed + i); err != nil {
+						failures.Add(1)
+						t.Errorf("%v\n\tfor its trace: make sim-trace SEED=%d", err, *firstSeed+i)
+					}
 				}
-			}
-		})
+			})
+		}
+		workers.Wait()
 	}
-	workers.Wait()
 }
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
