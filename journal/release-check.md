@@ -2,7 +2,8 @@
 
 Someone who wrote none of the system listed its promises afresh, held the checker to that list, and ran an hour of faults beside an
 hour's soak. **No event was lost, repeated, reordered or altered.** Someone else did it again after the last changes, and that still held.
-But **neither hour kept every promise.** [The second](#the-second-hour) found a malformed Fetch reply, which is fixed, and two rare misses, of which one is now rarer still. The final code kept every promise for 27 minutes.
+But **neither hour kept every promise.** [The second](#the-second-hour) found a malformed Fetch reply, which is fixed, and two rare misses, of which one is now rarer still. That round's final code kept every promise for 27 minutes.
+The latest check is [the one with crews](#with-crews), whose three runs all lost nothing, and all missed some bound of time.
 
 ## What the checker missed
 
@@ -229,3 +230,73 @@ and closed its proxies. So that run has no audit, and says nothing of loss. "No 
 - "A dead member is gone within its session and 8.5 s": the checker allows 15 s until its partitions are read. Seed 1008 took 8.6 s.
 - Both checkers read the same history, in which the rig has already turned each event's bytes into an id. Loss and partial batches are looked for in the main topic alone.
 - Some promises get few trials. Seed 1006 judged one cut from clients, two nodes whose segments never land, and four partitions of dead members.
+
+## With crews
+
+An independent check of 360681b, by someone who wrote none of it: three default fault runs with Java and librdkafka, on separate machines of eight cores.
+The seeds were fixed beforehand, and none was run twice. **All three failed, on promises of time.** No event was lost, repeated, reordered or altered,
+and no group rebalanced without an excuse.
+
+| seed | options | takeovers | moves | acknowledged | slowest to be readable | verdict on 36 promises |
+|---|---|--:|--:|--:|--:|---|
+| 3001 | | 282 | 1,689 | 1,578,620 | 1.412 s | 34 kept. **A node whose segments never landed became ready, and took a lane.** |
+| 3002 | `--secure --zones 2` | 234 | 1,052 | 1,456,614 | **11.1 s** | 34 kept. **222 of 7,925 probes were late, and 247 fetches were told of no more events.** |
+| 2001 | `--secure --zones 2` | 264 | 1,400 | 1,307,402 | **10.9 s** | 35 kept. **472 of 7,142 probes were late.** |
+
+Another 75 late probes, 35 such fetches and one slow stop were put down to a starved machine. The checker left 1,447 probes unjudged, or 6%, and excused one rebalance in each run.
+
+### The brief's promises, by a second checker
+
+A new throw-away program that shares no code with the checker caught all 14 errors that were planted in earlier histories. It then took the three audits' 3,971,210 events for the truth.
+
+| looked for | among | found |
+|---|--:|---|
+| a lost event, or an ack at a wrong offset or with none | 4,342,634 acks | none; librdkafka inferred two more acks, and both events are stored |
+| a gap, a duplicate or disorder | 3,971,210 events | none |
+| a partial batch | 587,644 batches sent | none |
+| readers that differ, or a member that skips | 31,927,262 events read | none; all seven groups of each run got every acknowledged event |
+| a stale commit, or a stale latest offset | 17,541 and 1,345,788 answers | none |
+| an ack during an outage of the store | 67,464 events sent in one | none, nor any commit; 1,642 probes were refused, all within 3 s |
+| a copy that hid an acknowledged event | 35,141 empty fetches | none for 2 s; **29 for over 600 ms**, and the longest for 1.03 s |
+| an event that was not readable within 2 s | 24,388 probes | 837, below |
+
+| late probes | when |
+|--:|---|
+| 31 | the store was not answering reads as usual |
+| 13 | the node that was asked was new, or had had a fault |
+| 30 | Metadata named a node that was slow or cut off from clients. They took 2.2 to 4.2 s, and only a direct read was in time, which no stock client makes. |
+| **763** | within the promise's conditions, all in the two secure runs |
+
+The steady groups, which keep their connections and meet every fault, got 0.4 to 5.2% of their events more than 2 s after the ack, and the last after 33 s.
+
+### What failed with crews
+
+None of these was fixed at 360681b.
+
+**Seed 3001: a trial passed without a put.** Deletes were failing for all nodes when one node's segments stopped landing, for 15 s. It gave up its lane after 3 s, as it should.
+But 2 s later it was ready again, and it took another lane, which it held for 3 s and could not write. It became ready once more before the fault ended. The machine was not busy.
+
+A node's trials all use one key, and its log shows that it could not delete that object. A late put is sent again with a read-back beside it.
+We infer that the read-back found an earlier trial's object, which begins with the same bytes, and took it for this one's. We did not reproduce it.
+
+**Seeds 3002 and 2001: reads were late in bursts of up to 20 s.** All but one of the 763 came while the eight cores were less than a fifth idle, which they were for 9% and 19% of those runs.
+In the longest bursts the rig's own timers were late too. The rig feeds such a burst, since a late probe starts another reader every 100 ms, each with two handshakes of TLS and SCRAM.
+So these runs do not show whether the cluster would have kept the bound with cores to spare. But [before crews](#after-the-reviews-fixes), runs with these options
+kept it on machines of this size, under a lighter load. No full run with these options has yet [kept this promise with crews](crews-under-faults.md#the-runs).
+
+**Seed 3002: ListOffsets ran ahead of Fetch for 5.5 s.** The store refused large puts from all nodes. Every node said that one partition ended at 14,110, while all five that did not own it told
+fetches that nothing was at 14,108. The events between were stored, and were read once the fault had ended. The first of them was acknowledged only then.
+The promise counts from the ack, and by that measure the second checker found no miss. The rig's checker counts from any answer that shows the event, and was not changed.
+An owner whose segments do not land answers ListOffsets [from the store](../docs/failover.md#reading-without-an-owner), so we infer that it saw a segment there that it had not committed and fed.
+
+**Copies were over 600 ms behind.** [The crews' page](../docs/crews.md#what-a-consumer-can-count-on-at-a-member) says that a member never is, and the rig's checker does not judge that.
+Seed 3001 had 16 of the 29 cases, up to 0.76 s. The 13 that we looked at each met a frozen node or a cut. The history does not say whether those nodes were members, or were reading from the store.
+
+### What the rig does not judge of crews
+
+All that the [earlier runs did not bear on](#what-these-runs-do-not-bear-on) still applies. So do these:
+
+- That a producer at a member sees no refusal and keeps its connection when the owner fails. The checker allows any retriable error.
+- The other times on the crews' page: holding for 3 s, refusing after 1.2 s, leaving the maps within 1.1 s, and nudging after 3 to 6 s. Nor that a client stays in its zone.
+- That a slow node gives up its work within 15 s, and the stalls of stock clients on a frozen node. The Java and librdkafka producers here have the recommended settings.
+- More than five nodes for long, a crew of nine, and a cluster that has nodes of release 0.1.
