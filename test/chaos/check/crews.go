@@ -68,9 +68,9 @@ func (c *checker) checkAckInOutage(e history.Entry) {
 	}
 }
 
-// caughtUp sets an answer aside if it leaves out an event that had been known of for too long.
+// caughtUp sets an answer aside if it leaves out an event that had been acknowledged or read for too long.
 func (c *checker) caughtUp(e history.Entry) {
-	ends := c.partition(e).ends
+	ends := c.partition(e).seen
 	n := sort.Search(len(ends), func(i int) bool { return ends[i].value > e.Offset })
 	if n == len(ends) || e.Asked-ends[n].at <= readableBound {
 		c.kept(CopiesKeepUp)

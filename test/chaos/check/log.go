@@ -36,8 +36,9 @@ func compareKeys(a, b partitionKey) int {
 type partition struct {
 	partitionKey
 	cells []cell
-	// ends says how far some client knew the log to reach, by each time.
-	ends highWater
+	// ends says how far some client knew the log to reach, by each time. seen counts only acks and reads:
+	// a lookup through the store can also show a put that has landed, before its owner learns of that.
+	ends, seen highWater
 	// audited says that the audit got to the end, which is auditEnd.
 	audited  bool
 	auditEnd int64
@@ -153,6 +154,7 @@ func (c *checker) place(e history.Entry, id history.EventID, offset int64) *even
 		sent.partition, sent.offset = p, offset
 		p.fill(offset, id)
 		p.ends.raise(e.At, offset+1)
+		p.seen.raise(e.At, offset+1)
 		return sent
 	}
 	return nil
