@@ -18,6 +18,7 @@ takes none. It comes back on proof, after a wait that doubles, and serves anyway
 | A node that lags for 1 s asks its neighbours for a trial put of that size. | An idle neighbour has no lag, and so looks well. If large puts failed for all, one busy lane would visit every node in turn. |
 | A trial made for a neighbour neither counts against a node nor asks for more. | On a slow link, trials would keep each other going for ever. |
 | The trial's key is under `segments/`, and it is a put-if-absent and a get. | A heartbeat padded to size would pass a fault that goes by key or by kind. |
+| Each trial has a nonce, and one that finds an earlier trial at its key must overwrite it. | They were all alike. While deletes failed, a hung put was read back, found the last trial and counted as won, so a stuck node came back after each wait (chaos seed 3001). |
 | A node that cannot catch up with a lane for 2 s puts itself on trial. | To call it unfit at once would let one damaged lane disable each heir in turn. For what the trial misses, a lane now has two rescuers after 2 s, and up to six. The only one used to be chosen by a hash, and could be the heir that could not read. |
 
 Only the chosen ways were built. The review's reproduction now has its ack after 3.5 s. In fault runs with five nodes, large puts that failed

@@ -49,6 +49,7 @@ type Roster struct {
 	// Each of these belongs to one task.
 	beats        uint64
 	lastKnock    []byte
+	trials       uint64 // the nonce of the last
 	stopClearing context.CancelFunc
 	// dead are the keys that list has found for clearDead.
 	dead atomic.Pointer[[]string]

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"driftlog/internal/format"
@@ -20,9 +21,13 @@ var trialBody [maxTrialBytes]byte
 // a trial that hangs from counting as the store's silence.
 func (r *Roster) trial(ctx context.Context, key string, bytes int64, putsOnly bool) {
 	r.Update((*Core).TrialBegan)
-	result := store.Do(ctx, r.Client, store.Request{
-		Op: store.Claim, Class: store.Live, Key: key, Body: [][]byte{format.EncodeTrial(), trialBody[:bytes]}, Range: store.Range{Length: 1},
-	})
+	r.trials++
+	body := [][]byte{binary.BigEndian.AppendUint64(format.EncodeTrial(), r.trials), trialBody[:bytes]}
+	result := store.Do(ctx, r.Client, store.Request{Op: store.Claim, Class: store.Live, Key: key, Body: body, Range: store.Range{Length: 1}})
+	if result.Err == nil && !result.Won {
+		// An earlier trial was never deleted. A read alone can find that out, so no put need have got through.
+		result = store.Do(ctx, r.Client, store.Request{Op: store.Put, Class: store.Live, Key: key, Body: body})
+	}
 	if result.Err == nil && !putsOnly {
 		result = store.Do(ctx, r.Client, store.Request{Op: store.Get, Class: store.Live, Key: key, Range: store.Range{Length: minTrialBytes}})
 	}
