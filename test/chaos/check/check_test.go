@@ -355,10 +355,15 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 		h.add(e)
 	}
 	for name, doctor := range map[string]func(story){
-		"an unacknowledged event is stored":            func(h story) { h.audits(a, b, c, x) },
-		"an unacknowledged append is absent":           func(h story) { h.onlyAudited(a) },
-		"an unacknowledged commit lands late":          func(h story) { h.drop("committed 1"); h["resumed"].Offset = 1 },
-		"a commit is fetched as the next is made":      func(h story) { h["resumed"].Asked, h["resumed"].Offset = s(5.25), 1 },
+		"an unacknowledged event is stored":       func(h story) { h.audits(a, b, c, x) },
+		"an unacknowledged append is absent":      func(h story) { h.onlyAudited(a) },
+		"an unacknowledged commit lands late":     func(h story) { h.drop("committed 1"); h["resumed"].Offset = 1 },
+		"a commit is fetched as the next is made": func(h story) { h["resumed"].Asked, h["resumed"].Offset = s(5.25), 1 },
+		"only a lookup has shown what a copy lacks": func(h story) {
+			h.onlyAudited(a, b, c)
+			h["caught up"].Asked, h["caught up"].At = s(9), s(9.01)
+			h.add(history.Entry{Kind: history.Latest, Asked: s(6.0), At: s(6.1), Topic: history.Main, Offset: 3})
+		},
 		"an end is asked for before the last ack":      func(h story) { h["latest"].Asked, h["latest"].Offset = s(2.15), 2 },
 		"an ack from before an outage arrives late":    func(h story) { h["ack c"].At = s(22) },
 		"a node that has just lost the store forwards": func(h story) { h.ackInOutageOf("n2", "n3", 22) },
