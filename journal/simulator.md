@@ -135,4 +135,4 @@ aims at tall indexes whose pages cannot be read, and about one in 20 of those ca
 Left as it is: a spilled producer's live batch waits for a search that is under way for one of its retries.
 
 **A full run on 32 cores ran out of memory at 130 GB.** What was live grew with the seeds, and fell to almost nothing once no world was running. The likely link is
-the forwarder's pools, which are all that worlds share: one keeps a stale pointer to what a later one takes. Seeds now run 500 at a stretch, in under 5 GB.
+the forwarder's pools, which are all that worlds share: one keeps a stale pointer to what a later one takes. Seeds now run 500 at a stretch, in 4 to 8 GB.
