@@ -292,6 +292,20 @@ An owner whose segments do not land answers ListOffsets [from the store](../docs
 **Copies were over 600 ms behind.** [The crews' page](../docs/crews.md#what-a-consumer-can-count-on-at-a-member) says that a member never is, and the rig's checker does not judge that.
 Seed 3001 had 16 of the 29 cases, up to 0.76 s. The 13 that we looked at each met a frozen node or a cut. The history does not say whether those nodes were members, or were reading from the store.
 
+### After that check's fixes
+
+The trial that passed without a put was fixed in 41fb1bb. The rig's check of copies now counts from acks and reads, as the promise does, and an independent review found it as strict as the promise.
+These runs are of 41fb1bb. They were made by one of the code's authors, and judged by the rig's checker alone.
+
+| seed | options | machine | acknowledged | slowest to be readable | verdict on 36 promises |
+|---|---|---|--:|--:|---|
+| 3001 | | 8 cores of its own | 1,572,605 | 1.146 s | all kept |
+| 3003 | | the same | 1,451,366 | 1.347 s | all kept |
+| 2001 | `--secure --zones 2` | 32 cores, at a load of 40 to 80 | 1,280,889 | **8.3 s** | 35 kept. **89 of 7,454 probes were late.** |
+
+In both runs of seed 2001 the first late reads came at 215 to 216 s, just after a node was cut off from clients. So that fault is the likely start of a burst, whatever then feeds it.
+The next step is that episode alone with those options, on an idle machine. Starved nodes also yield their lanes and take them back within 400 ms, which makes a burst worse.
+
 ### What the rig does not judge of crews
 
 All that the [earlier runs did not bear on](#what-these-runs-do-not-bear-on) still applies. So do these:
