@@ -303,8 +303,9 @@ These runs are of 41fb1bb. They were made by one of the code's authors, and judg
 | 3003 | | the same | 1,451,366 | 1.347 s | all kept |
 | 2001 | `--secure --zones 2` | 32 cores, at a load of 40 to 80 | 1,280,889 | **8.3 s** | 35 kept. **89 of 7,454 probes were late.** |
 
-In both runs of seed 2001 the first late reads came at 215 to 216 s, just after a node was cut off from clients. So that fault is the likely start of a burst, whatever then feeds it.
-The next step is that episode alone with those options, on an idle machine. Starved nodes also yield their lanes and take them back within 400 ms, which makes a burst worse.
+Both runs of seed 2001 had a burst from about 215 s on, but under different faults, so that is probably chance. In the second, the rig and the store were themselves kept waiting for a core
+for 7 and 5 of the 14 s around its start. So no such run has had cores to spare yet. The next step is one on an idle machine, with the rig's SCRAM key derived once.
+Starved nodes also yield their lanes and take them back within 400 ms, which makes a burst worse.
 
 ### What the rig does not judge of crews
 
