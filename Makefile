@@ -9,8 +9,14 @@ TAGS := $(shell scripts/build-tags)
 # Go calls an input hung after 10 s, so a run no longer than that can find no hang.
 FUZZTIME ?= 15s
 
+# Unlike getconf, nproc heeds taskset, by which .ci/run gives each target cores of its own.
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+
 # Tests that each start a cluster spend most of their time waiting, so even two cores can take a few.
-CLUSTERS_AT_ONCE ?= $(shell echo $$((4 + $$(getconf _NPROCESSORS_ONLN) / 3)))
+CLUSTERS_AT_ONCE ?= $(shell echo $$((2 + $(CORES))))
+
+# Go calls a whole package hung after so many minutes. Below twelve cores fewer tests run at once, so the minutes are stretched.
+timeout = -timeout $(shell echo $$(($(CORES) < 12 ? $(1) * 12 / $(CORES) : $(1))))m
 
 .DEFAULT_GOAL := help
 
@@ -28,11 +34,11 @@ build-chaos: build ## Build ./driftlog-chaos too, the fault rig, which tests the
 
 .PHONY: test
 test: ## Run the tests that need only Go
-	go test ./...
+	go test $(call timeout,10) ./...
 
 .PHONY: race
 race: ## Run the same tests under the race detector (needs a C compiler)
-	go test -race ./...
+	go test -race $(call timeout,10) ./...
 
 .PHONY: check
 check: ## Check formatting, vet, staticcheck and that go.mod is tidy
@@ -55,7 +61,7 @@ WORKLOAD ?= smoke
 ROUNDS ?= 2
 KAFKA_LIBS := .cache/kafka-server
 BENCHMARK = go run ./test/benchmark --workload '$(WORKLOAD)' $(addprefix --set ,$(SET)) \
-	--node-binary '$(NODE_BINARY)' --node-flags '$(NODE_FLAGS)' $(BENCH_FLAGS)
+	--node-binary '$(NODE_BINARY)' --node-flags '$(NODE_FLAGS)' --producers '$(PRODUCERS)' $(BENCH_FLAGS)
 
 .PHONY: bench
 bench: build ## Start a cluster and run WORKLOAD on it (docs/benchmarks.md)
@@ -63,7 +69,8 @@ bench: build ## Start a cluster and run WORKLOAD on it (docs/benchmarks.md)
 
 .PHONY: bench-kafka
 bench-kafka: build $(KAFKA_LIBS) ## Run WORKLOAD on Apache Kafka and on Driftlog in turn (needs Java 17 and Maven)
-	@$(BENCHMARK) --kafka-libs $(KAFKA_LIBS) --rounds $(ROUNDS)
+	@$(BENCHMARK) --kafka-libs $(KAFKA_LIBS) --rounds $(ROUNDS) \
+		--record docs/performance/runs.tsv --commit $(shell git describe --always --dirty --exclude "*")
 
 $(KAFKA_LIBS): test/benchmark/kafka/pom.xml
 	rm -rf $@ $@.partial
@@ -71,15 +78,15 @@ $(KAFKA_LIBS): test/benchmark/kafka/pom.xml
 	mv $@.partial $@
 
 .PHONY: scale
-scale: build ## Measure growing, shrinking, many producers, connections and nodes, or only SCENARIO (docs/scaling.md)
-	@go run ./test/scale $(SCENARIO)
+scale: build ## Measure growing, shrinking, many producers, connections and nodes, or only SCENARIO (docs/scenarios.md)
+	@go run ./test/scale --old-binary $(OLD_DRIFTLOG) $(SCENARIO)
 
 .PHONY: soak
 soak: build ## See that memory, goroutines, descriptors and the bucket level off in an hour of churn
 	@go run ./test/scale soak
 
 .PHONY: spec
-spec: ## Model-check the lane protocol and moves (needs spin and a C compiler)
+spec: ## Model-check the lane protocol, moves and transactions (needs spin and a C compiler)
 	spec/run
 
 SEEDS ?= 10000
@@ -90,6 +97,10 @@ SIM_TEST ?= Promises
 sim: ## Simulate SEEDS (10000) clusters and their faults, from SEED on (docs/testing.md)
 	go test ./test/sim -count 1 -v -timeout 3h -seeds $(SEEDS) -first $(SEED)
 
+.PHONY: sim-fresh
+sim-fresh: ## The same from a seed drawn at random, which fails only on safety
+	go test ./test/sim -count 1 -v -timeout 3h -seeds $(SEEDS) -safety-only -first $(strip $(shell od -An -N4 -tu4 /dev/urandom))
+
 .PHONY: sim-trace
 sim-trace: ## Write all that happens in SEED to .cache/sim.trace
 	@mkdir -p .cache
@@ -99,10 +110,17 @@ sim-trace: ## Write all that happens in SEED to .cache/sim.trace
 mutants: ## Break one rule at a time in the real code, and show which tests catch it
 	go test ./test/mutants -tags mutants -count 1 -v -timeout 3h
 
+# With no package named, go test also shows what passing tests print, which is their expected failures.
 .PHONY: test-clients
 test-clients: ## Run other people's Kafka clients against a cluster (needs Java 17, Maven, Python, Node.js, kcat)
 	@mkdir -p .cache/clients
-	go test -tags clients -count 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 40m -artifacts -outputdir $(abspath .cache/clients) ./test/clients
+	go test -C test/clients -tags clients -count 1 -parallel $(CLUSTERS_AT_ONCE) $(call timeout,40) -artifacts -outputdir $(abspath .cache/clients)
+
+# These tests mostly wait for the applications' own timeouts, so a core can take one.
+.PHONY: test-apps
+test-apps: ## Run Kafka Streams, Flink, Connect and others through faults, and count exactly (needs Java 17, Maven, Python)
+	rm -rf .cache/apps && mkdir -p .cache/apps
+	go test -C test/apps -tags apps -count 1 -v -parallel $(CLUSTERS_AT_ONCE) $(call timeout,20) -artifacts -outputdir $(abspath .cache/apps)
 
 .PHONY: test-console
 test-console: ## Drive the console in headless Chromium, and leave screenshots in .cache/console
@@ -110,10 +128,11 @@ test-console: ## Drive the console in headless Chromium, and leave screenshots i
 	go test -tags chromium -count 1 -run InABrowser -artifacts -outputdir $(abspath .cache/console) ./test/e2e
 
 HELM_VERSION := v4.3.2
+HELM_PACKAGE := helm.sh/helm/v4/cmd/helm@$(HELM_VERSION)
 HELM := $(CURDIR)/.cache/helm-$(HELM_VERSION)/helm
 
 $(HELM):
-	GOBIN=$(@D) go install helm.sh/helm/v4/cmd/helm@$(HELM_VERSION)
+	GOBIN=$(@D) go install $(HELM_PACKAGE)
 
 .PHONY: test-deploy
 test-deploy: $(HELM) ## Check deploy/ as far as can be without a container engine (needs promtool and docker-compose)
@@ -135,23 +154,30 @@ $(OLD_DRIFTLOG):
 	go build -C $(@D)/source -buildvcs=false -o $@ ./cmd/driftlog
 	rm -rf $(@D)/source
 
+scale: $(OLD_DRIFTLOG)
+
 .PHONY: test-upgrade
 test-upgrade: $(OLD_DRIFTLOG) ## Upgrade, roll back and raise a cluster of release 0.1 under load (needs git history)
 	OLD_DRIFTLOG=$(OLD_DRIFTLOG) go test -tags upgrade -count 1 -v -run TestUpgrade ./test/e2e
 
 .PHONY: test-zombies
-test-zombies: ## Pause an owner at every step of packing, retention and collection
+test-zombies: ## Pause an owner at every step of packing, cleaning, retention and collection
 	go test -count 1 -run ZombieAtAnyStep ./test/history -stride 1
 
 VERSITYGW_VERSION := v1.8.0
+VERSITYGW_PACKAGE := github.com/versity/versitygw/cmd/versitygw@$(VERSITYGW_VERSION)
 VERSITYGW := $(CURDIR)/.cache/versitygw-$(VERSITYGW_VERSION)/versitygw
 
 $(VERSITYGW):
-	GOBIN=$(@D) go install github.com/versity/versitygw/cmd/versitygw@$(VERSITYGW_VERSION)
+	GOBIN=$(@D) go install $(VERSITYGW_PACKAGE)
 
 .PHONY: test-versitygw
 test-versitygw: $(VERSITYGW) ## Run the tests named for versitygw, an S3 server that we did not write
 	VERSITYGW=$(VERSITYGW) go test -tags versitygw -count=1 -run Versitygw ./internal/storeio/ ./test/...
+
+.PHONY: download-tools
+download-tools: ## Download the sources of helm, versitygw and staticcheck, and build nothing
+	for tool in $(HELM_PACKAGE) $(VERSITYGW_PACKAGE) $(STATICCHECK); do go install -n $$tool >/dev/null 2>&1 || exit; done
 
 .PHONY: bench-store
 bench-store: ## Measure the store client: CPU, outages, twins and priorities (about 15 minutes)
@@ -161,15 +187,31 @@ bench-store: ## Measure the store client: CPU, outages, twins and priorities (ab
 
 CHAOS_FLAGS ?= --clients java,librdkafka
 
+# A change must keep every promise under this schedule of faults. It is not changed to make a run pass.
+CHAOS_SEED ?= 3001
+
 .PHONY: chaos
 chaos: build-chaos ## Break a cluster for a quarter of an hour and check every promise (needs Linux, Java 17, Maven, Python)
 	rm -rf .cache/chaos
-	./driftlog-chaos --dir .cache/chaos $(CHAOS_FLAGS)
+	./driftlog-chaos --seed $(CHAOS_SEED) --dir .cache/chaos $(CHAOS_FLAGS)
+
+.PHONY: chaos-fresh
+chaos-fresh: build-chaos ## The same with a seed drawn at random, which fails only on safety
+	rm -rf .cache/chaos-fresh
+	./driftlog-chaos --safety-only --dir .cache/chaos-fresh $(CHAOS_FLAGS)
 
 .PHONY: chaos-secure
 chaos-secure: build-chaos ## The same for two minutes, with TLS, SCRAM and ACLs
 	rm -rf .cache/chaos-secure
 	./driftlog-chaos --secure --duration 2m --dir .cache/chaos-secure $(CHAOS_FLAGS)
+
+# This seed was chosen before the first run, and is not changed either.
+CHAOS_FEATURES_SEED ?= 1601
+
+.PHONY: chaos-features
+chaos-features: build-chaos ## The same for about six minutes, with transactions and compacted topics too
+	rm -rf .cache/chaos-features
+	./driftlog-chaos --features transactions,compaction --seed $(CHAOS_FEATURES_SEED) --duration 2m30s --dir .cache/chaos-features $(CHAOS_FLAGS)
 
 .PHONY: bench-archive
 bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes and 10 GB)
@@ -180,5 +222,9 @@ FAILOVER_FLAGS ?= --clients java,librdkafka --stock
 
 .PHONY: failover
 failover: build-chaos ## Measure how long appends stall when a node fails (docs/failover.md; about an hour)
-	./driftlog-chaos failover $(FAILOVER_FLAGS)
-	./driftlog-chaos failover $(FAILOVER_FLAGS) --lane-load 0
+	./driftlog-chaos failover $(FAILOVER_FLAGS); first=$$?; \
+		./driftlog-chaos failover $(FAILOVER_FLAGS) --lane-load 0 && exit $$first
+
+.PHONY: order
+order: ## Judge the order of every client without idempotence while a cluster grows (timed, so it needs an idle machine)
+	go test -C test/clients -tags clients -count 1 -v -parallel 1 -timeout 20m -run WithoutIdempotenceKeepTheirOrder -timed

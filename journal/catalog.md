@@ -66,3 +66,25 @@ Then a second node was started nine times on that bucket, with the local store a
 With a topic every second, ten times the soak's rate, the two nodes had 61,953 heap objects at minute 15 and 62,490 at minute 24, some 540 topics later.
 That run of 27 minutes failed on heap bytes, because the cache of old data, which is bounded, did not fill until minute 18. It also made no move at all:
 each change of the catalog restarts a lane's meter, which needs 3 s, so at that rate lanes are handed over but partitions are not balanced.
+
+## A share of memory
+
+The catalog had fixed bounds only: 100,000 partitions, 64 MiB of settings, and 200,000 ACLs and credentials of up to 3 KB each. Together those allow over 1 GB, on a node of any size.
+
+| option | |
+|---|---|
+| Charge it, and let other things give way. | The tail already gives way to whatever is live. But nothing can be dropped from a catalog, so it needs a bound as well. |
+| A bound in the cluster's settings. | All nodes would agree on it. But it is one more setting, and its default would have to suit the smallest node. |
+| **The node that makes a change refuses it past a quarter of its own heap.** | Chosen. It changes no format. A node with less memory than the others is not protected. |
+
+The weights come from filling a node of 256 MiB, whose share is 51 MB, until it refused.
+
+| filled with | live heap afterwards | most resident memory |
+|---|--:|--:|
+| 36,000 topics | 31 MB | 132 MiB |
+| 27,000 topics with names of 240 bytes | 41 MB | 134 MiB |
+| 22,200 topics with nine settings each | 36 MB | 142 MiB |
+| 100,000 partitions, which weigh 40 MB | 32 MB | 185 MiB |
+| 25 MB of settings | 28 MB, and 67 during a checkpoint | 214 MiB |
+
+Text counted twice in those runs. After the last, it counts four times.

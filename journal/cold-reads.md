@@ -12,7 +12,7 @@ The reader (`internal/archive/plan.go`) keeps a cursor for each partition that a
 **pack by pack, oldest first**. Each get takes along the neighbours whose cursors have reached that pack, whoever they belong
 to, up to 8 MiB. So read-ahead stays in step however the client consumes. A partition with nothing to read for 2 s goes first.
 
-What a cursor has yet to pass is pinned, and each replay has an equal share of the memory. Nothing that has been read ahead is
+What a cursor has yet to pass is pinned, and each replay has [a share](#shares-by-weight) of the memory. Nothing that has been read ahead is
 evicted, except to give a newcomer its share. So short memory makes gets wait, and never repeats them.
 
 ## What went wrong on the way
@@ -76,8 +76,30 @@ That test once failed on a busy machine. Virtual time does not order goroutines,
 over maps depended on the order. Now a get's latency is a hash of the get, to the nanosecond, and the reader keeps lists. Three runs
 print the same figures, and `-replay-seeds N` tries other latencies: the second seed found the last row above.
 
+## Shares by weight
+
+With stock clients, late groups could read more slowly than the log grew. We suspected the stock 1 MiB a partition, and that was wrong: one reader of a
+40 MB/s partition caught up at 249 MB/s. The cause was the equal share. A replay reads about its share in each round trip to the store, and thirty members
+on a node of 1 GiB had 2.9 MB each. That is some 20 MB/s, for the member with the hot partition too, while the others had more than they could use.
+
+Now a quarter of the memory is shared equally, and the rest by how much of a pack each replay's partitions fill. So members gain on the log at about the same pace.
+Weighing by backlog was not built: a group that is a minute behind would get nothing beside one that is three days behind.
+
+`make bench WORKLOAD=baseline SET='stock_clients=true partitions=128 zipf_exponent=2 rate=60000 producers=8 groups=0 members=10 cluster.nodes=1 cluster.cores=0
+cluster.memory=1GiB topic_config.retention.ms=600000'`, on six cores of a shared machine, one run each. The hottest partition gets about 36 MB/s.
+
+| | equal shares | by weight |
+|---|---|---|
+| `late_groups=[20s,24s,28s] duration=60s`: caught up in | 39, 35 and 31 s | 24, 20 and 16 s |
+| six groups, from 10 s and 4 s apart, `duration=70s` | 40 to 57 s, and none until the last was nearly there | 6 to 26 s |
+| that run's ack p99 | 230 ms | 236 ms |
+| its gets, and gets per GB | 193 a second, 655 | 150 a second, 853 |
+
+A get is smaller for members with quiet partitions. There are fewer in all, since groups leave the packs sooner.
+
 ## Limits
 
 - A reader that falls out of memory waits one round trip, for a chunk; the packer leaves each head in the cache.
 - A load that lands wakes every fetch on the node that waits for packs, though no live one.
+- Catching up [gives way](catching-up-on-a-full-network.md) to late appends, whatever makes them late. Under constant faults that may still hold a late group back, which we have not measured.
 - Members that are more than eight packs apart do not share gets.

@@ -22,7 +22,7 @@ work kept at a load of about 26. Variants other than the first and the one chose
 **The gain is from the rounds, not from epoll.** Saving system calls and goroutines bought next to nothing; waking once for
 fifteen requests doubled the rate. An append can do nothing before its lane's next flush, so the half millisecond that it
 waits is small beside a put. 4 ms would gain a tenth more, for up to 4 ms on every request and on every refill of a socket.
-Raw system calls are within the noise, and need `unsafe`.
+Raw system calls were within the noise here, and [were adopted later](against-01.md).
 
 What is left is mostly the kernel: in a profile, 1.15 of 2.42 s were the one `writev` per reply, which on loopback also
 delivers the packet and wakes the client. Reading took 0.13 s, and decoding, validating and queueing 0.22 s. The path
@@ -30,7 +30,7 @@ allocates nothing (0.01 a request).
 
 **How it stays one design.** The poller itself does only what cannot wait: a small, uncompressed produce to a known topic,
 with memory free. For anything else it starts a goroutine on the ordinary blocking loop, which parks the connection again
-when it is drained. Other systems, and any listener that is not bare TCP (so TLS), run that loop alone on a `streamSocket`.
+when it is drained. Other systems run that loop alone on a `streamSocket`, as TLS did [at first](tls.md).
 The tests of connections run on both.
 
 **Traps.**

@@ -1,5 +1,7 @@
 # Copies: a crew's members serve its readers
 
+A copy has since become the [replica](one-replica.md), which the store advances too. The feed is as this page has it.
+
 ## The problem
 
 With [crews](../docs/crews.md), a client's leader is any node of the crew, for fetches and ListOffsets alike. A [relay](relays.md) could

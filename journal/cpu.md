@@ -37,3 +37,19 @@ outside the lock, the core would have to hand out a segment whose checksums are 
 ## Not tried
 
 The reply's system call is the largest item left, and only batching across sockets, as io_uring does, would shrink it.
+
+## The price of TLS
+
+This is how it stood before [TLS was put on the poller](tls.md).
+With TLS to clients and HTTPS to the store, the nodes should use at most 1.25 times the processor of plain text. **Both workloads miss that,** and `swarm` by more than the 1.45 that was reported earlier.
+These are three runs of each in turn, at 8d67b29 on an otherwise idle machine of 32 cores. Every run kept its rate, and none had a failed append or a wrong answer.
+
+    make bench WORKLOAD=swarm SET='cluster.tls=true warmup=8s duration=15s'    # and false, and fan-out
+
+| | the nodes' cores, in plain text | with TLS | by the medians | events a core-second |
+|---|---|---|---|---|
+| `swarm` | 3.21, 2.63, 2.86 | 4.94, 4.84, 4.80 | **1.69 times**; 1.54 to 1.84 by round | 20,954 and 12,402 |
+| `fan-out` | 5.49, 4.78, 5.33 | 8.28, 8.06, 8.29 | **1.55 times**; 1.51 to 1.69 by round | 28,182 and 18,128 |
+
+The bench called itself overloaded in three of `swarm`'s six runs and one of `fan-out`'s, so we give no latencies. The round of `swarm` in which it did not has the highest ratio.
+The runs are short, and were not profiled. The 1.45 was not measured again beside them, so they do not show that TLS has become dearer.

@@ -94,3 +94,11 @@ It is not the only slow one: in the next ten-minute run (seed 225735829) a node 
 
 That change dealt the simulator's seeds anew, and 3449 failed. A node had created a topic and died 10 ms later, and the other would not
 have heard of it until its next poll, up to 5 s on. Nodes now read the catalog whenever a member comes or goes. With that switched on from the moment of the death, the seed passes.
+
+## Two failures that are not mended
+
+One run of CI at 3ba970e failed both fault runs. Both had passed at 1bcb7e2, half an hour before. Other tests were running on the machine at idle priority when each broke, which may have played a part. Neither was run again.
+
+- **A node that woke passed `--memory`** (`chaos-fresh`, seed 86652930). Three seconds after a long freeze it had 267 MiB of its 256, during the episode of a slow node. We have not found what held the memory.
+- **A librdkafka group rebalanced** (`chaos`, seed 3001). All nodes were replaced while an earlier one was still frozen. The consumer went back to its seed, got no answer to ApiVersions five times in a row, and lost its session
+  before it reached a living node. Its events were up to 47 s late. We infer that the seed was the frozen node. It knew of none of the new nodes, so the cure may be to tell readers of new nodes before the last old one goes.

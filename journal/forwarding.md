@@ -22,7 +22,7 @@ When the way fails, the node takes back what is out and sends it on in order. Th
 | question | what was chosen, and what was not |
 |---|---|
 | Who holds a batch's memory during a write? | The writer copies up to 256 KiB into its own buffer. Writing from clients' buffers would save the copy, but TLS copies anyway, and a write to a frozen owner would pin them. And what has not been copied has surely not been sent. |
-| When is a frozen owner given up? | When the view names another, without waiting for the link. A local lane is waited for, since it still reads the batches. |
+| When is a frozen owner given up? | When the view names another, without waiting for the link. One that is still heard has 0.9 s to answer [batches without idempotence](order-across-routes.md#a-doubt-with-no-fault). A local lane is waited for, since it still reads the batches. |
 | An owner refuses, and no other is named yet | One batch is tried every 100 ms. Sending the whole queue again would be 16,000 batches a try, 0.4 s into a move of the hottest partition. |
 | Is a silent link dead, or its owner full? | The owner writes every 100 ms while it is reading or waiting for memory. Answering pings alone would make backpressure look like a cut. |
 | When are clients sent away? | After 1.2 s without an owner that other nodes hear. One that nobody hears is about to be replaced, so its appends are held for 3 s. |
@@ -62,10 +62,10 @@ Most of that is system calls and waking goroutines, a thousand times a second. F
   appends for as long as they come, and a stock franz-go's longest ack is 0.2 to 0.4 s. A refusal's hint does not help: clients follow only a newer leader epoch.
   So one that has asked for Metadata within franz-go's 5 s still waits out the rest of them.
 
-## What is left
+## What was left
 
-A producer without idempotence that has several requests in flight can have two batches acknowledged out of order, when its map changes between them.
-Order was never promised to it, but with direct connections that took an error. No node can tell that two such batches are from one producer.
+A producer without idempotence could have two batches acknowledged out of order when its map changed between them, and a true gap was retriable for ever.
+See [order across routes](order-across-routes.md) and [answers to appends](answers-to-appends.md).
 
 ## The first comparison
 

@@ -1,5 +1,7 @@
 # Nodes that are up, and no use
 
+[fitness.md](fitness.md) has since replaced much of this.
+
 ## The problem
 
 A node was alive if its peers heard it and the store answered it. An independent review showed two that were both, and kept their lanes: one
@@ -8,7 +10,7 @@ It also saw a lane handed to a node that had just started, which left it without
 
 ## One mechanism
 
-A node judges itself by what comes of its work, against its neighbours ([health.go](../internal/cluster/health.go)). If it is unfit it gives up its lanes and
+A node judges itself by what comes of its work, against its neighbours. If it is unfit it gives up its lanes and
 takes none. It comes back on proof, after a wait that doubles, and serves anyway while no neighbour is fit. [slow-nodes.md](slow-nodes.md) adds a third test, and says what crews changed in the second.
 
 | choice | the other way, and why not |

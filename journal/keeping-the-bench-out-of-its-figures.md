@@ -38,6 +38,24 @@ On a quiet machine that took the lateness p99 of `kestrel-rate` from 14 ms to 5,
 (10 ms without, 7 and 11 with), and it is off. What mattered more was the virtual machine: the first runs on a fresh one were 2.5
 and 7.9 s late, and none was once its memory had been written to beforehand.
 
+## The stall of 0.45 s
+
+Now and then the generator ran half a second late, mostly in Kafka's swarms. A line of progress now names such a second, and with `GODEBUG=gctrace=1` every one but the load's first
+held a collection. A franz-go client keeps 0.45 MB for 512 partitions, so marking 2,000 of them costs about a core-second, on cores that the clients nearly fill. In a trace of one,
+goroutines stood runnable for up to 257 ms. `GOGC=1000` leaves room for about 40 s of a swarm. That covers 5 s of warm-up and 30 s of window, but not Kafka's 45 s of warm-up.
+
+All with half the swarm and TLS:
+
+| | the generator was late by |
+|---|---|
+| Go's own pacing, with `GOGC=200` to have three collections in 30 s | 186, 290 and 300 ms |
+| The collector off, and collections begun by hand, far from its goal | 185 and 291 ms |
+| The same, with one collection in the 15 s after Kafka's warm-up | 944 ms, and 286 at p99 |
+| **A collection 2 s before the timed part** | 8 ms at most in the timed part |
+
+We had guessed that Go starts too late, so that producers must stop and help it. The second row shows that it makes no difference: the work is the same, and has to be done somewhere.
+So it is done while nothing is timed. A swarm that is timed for over 40 s still meets one collection in each 40. In a minute's run that left the p99 of lateness at 1.7 ms, and took p99.9 to 45.
+
 ## 4,000 producers in 20,000 files
 
 Four nodes need 16,000 connections for appends, and franz-go opens about two more a client for metadata and its producer id.
@@ -64,4 +82,4 @@ The others were taken before packing ran in the node.
 
 `make bench-kafka WORKLOAD=baseline ROUNDS=1`: Kafka 11,500 events per core-second and ack p99 1,739 ms (579 ms in a quieter
 run). With `SET='rate=2000 duration=10s'`: Kafka's ack p50 / p99 21 / 88 ms, Driftlog's 131 / 182 ms. Kafka's settings were
-chosen by reasoning and have not been swept.
+chosen by reasoning, and [swept later](against-kafka.md).

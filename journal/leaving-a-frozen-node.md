@@ -4,15 +4,17 @@ A frozen node closes no connection. A client with no settings waited 30 to 60 s 
 in 1.4 s. It will not send a batch again while the first request is open, so a living node has to make it drop that connection.
 Under crews it talks to several nodes, and any of them can serve any partition.
 
-## Stand-ins
+Who is told, and when, has since [changed](one-nudge.md).
+
+## Aliases
 
 A hint (KIP-951) lists brokers' addresses. If an address has changed, franz-go and librdkafka close their connections to that broker, and send
-what was waiting to the new address. So 1 s after a node falls silent, each other node gives its id the address of a **stand-in**, once on each connection.
+what was waiting to the new address. So 1 s after a node falls silent, each other node gives its id the address of an **alias**, once on each connection.
 
-- All nodes choose the same stand-in for a client, by hash. Otherwise each hint would break its connection again.
-- The hint lists every living node too, in case the client still has one of them at an earlier stand-in.
-- franz-go names the broker that it expects in ApiVersions (KIP-1242). A stand-in accepts that id while the broker is absent.
-- A node that misses more nodes than it has left names no stand-in. It may be the one that is cut off, and would draw every client to itself.
+- All nodes choose the same alias for a client, by hash. Otherwise each hint would break its connection again.
+- The hint lists every living node too, in case the client still has one of them at an earlier alias.
+- franz-go names the broker that it expects in ApiVersions (KIP-1242). An alias accepts that id while the broker is absent.
+- A node that misses more nodes than it has left names no alias. It may be the one that is cut off, and would draw every client to itself.
 - A wrong guess moves a client to a node that serves it just as well. Its next Metadata has the true addresses.
 
 A node that is cut off from all but the store proves that it lives, by its heartbeats, and so did not count as silent. Stock franz-go waited over 40 s on it.
@@ -60,10 +62,10 @@ Every Java producer starts again, even one that never used the silent node. In a
 ## Kills and stops
 
 A killed member cost franz-go 5.3 s in one run of two. It asks for Metadata the moment that its connection breaks, and the node that it asked had not yet heard.
-The next dial is refused, and after that only Metadata releases those partitions: no stand-in can help. It may ask again after 5 s.
+The next dial is refused, and after that only Metadata releases those partitions: no alias can help. It may ask again after 5 s.
 So such a request is now held for 150 ms. A client that is starting, or that asks often, is not held.
 
-A member that is stopped refuses its producers with a hint. Its owner now raises the epochs for that, and the member names a stand-in for itself.
+A member that is stopped refuses its producers with a hint. Its owner now raises the epochs for that, and the member names an alias for itself.
 
 A wrong guess: we first gave the hint to franz-go's consumers after a kill or a stop too. A hint keeps it from asking for Metadata at once, and one read took 5 s.
 
@@ -71,6 +73,6 @@ A wrong guess: we first gave the hint to franz-go's consumers after a kill or a 
 
 [docs/failover.md](../docs/failover.md#clients-with-no-settings) has the figures, and the clients that cannot be reached.
 
-Two fault tests stay eased, since nothing here bears on them. franz-go's members still dial through `bench.Patient`: two refused dials in a row end a session,
-and no node hears of them. Java's consumer is still excused after every node that it knew has gone. A frozen coordinator is not excused, and
+Two fault tests stayed eased, since nothing here bears on them, and were [narrowed later](strict-again.md#three-more-on-group-members). franz-go's members still dialled through `bench.Patient`: two refused dials in a row end a session,
+and no node hears of them. Java's consumer was still excused after every node that it knew has gone. A frozen coordinator is not excused, and
 `TestLibrdkafkaOutlivesAFrozenMemberAndThenItsCoordinatorWithoutARebalance` now deals the two faults that cost librdkafka its session.

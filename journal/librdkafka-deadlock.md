@@ -60,6 +60,21 @@ core-seconds a GB against 0.76 (medians of five). With 16 KB batches the differe
 
 `TestLibrdkafkaNeverSendsTheRequestThatCanDeadlockIt` kills a node under the real client, and counted 170 such requests without the fix.
 
+**Commits keep their epochs for those who only look.** Hiding them from every librdkafka client made a committed epoch read back as -1. Now they are hidden only from a request that names partitions,
+and asks for stable offsets or comes from a member, which is how a consumer starts. A connection that has itself committed an epoch is told them too. A consumer's `committed()` is the same on the wire as its start,
+so it still gets -1 for an epoch that another client committed.
+
+Kafka gives the epoch there, and we looked again for a way to. `TestLibrdkafkaAsksForCommitsAlikeToLookAndToStart` shows that `committed()` and `assign()` send the same bytes. These lost on a reading of the client's source:
+
+| option | |
+|---|---|
+| Tell the epoch to a consumer that is not a member. | One that is assigned its partitions by hand would start with it, and could deadlock for as long as a partition has no new event. |
+| Hide it only in a member's first request after an assignment. | A program that calls `committed()` when it is assigned partitions, as many do, asks first. The start comes second. |
+| Tell it, and then wipe it from the position with an empty batch. | That is a batch that nobody wrote, and the client answers a fetch with no events in it by doubling its fetch size. |
+| Tell it to releases before 2.10, which have no deadlock. | It helps no current release. |
+
+The -1 costs a program nothing here: an epoch serves only to find out that a log was cut, and none is. The deadlock stops a consumer for good. The admin client's `list_consumer_group_offsets` does get the epoch.
+
 **What is left.** librdkafka is known by the name and version that it gives in ApiVersions. A program that replaces both, or that
 seeks to an offset with a leader epoch of its own, can still deadlock.
 
@@ -97,4 +112,12 @@ Instead a librdkafka member of the consumer protocol is asked to give up nothing
 | fetched partitions that it had given up | 22 | 0 |
 | a commit went back | 2 | 0 |
 
-A store that takes longer than that, or a takeover within those seconds, can still open the gap. Classic groups are as they were.
+**Classic groups** have the same gap, under eager and cooperative assignors alike. There the news comes as REBALANCE_IN_PROGRESS, so for 3 s after its
+SyncGroup is answered such a member's heartbeats succeed, and the rebalance gives everyone that much longer to join. Both protocols use `internal/group/settling.go`.
+It delays only a rebalance that begins within 3 s of the last, as the second round of a cooperative one does, and by one stock heartbeat at most.
+
+`TestLibrdkafkaFetchesNoPartitionThatItHasGivenUp` holds the real client's ListOffsets in a proxy while a second member joins. With the 3 s set to 0, it failed
+30 runs of 30, ten for each kind of group, and with them it passed all 30. We first slowed the store in place of a proxy, but then nodes gave up their lanes.
+
+We looked for something better than a time. The coordinator cannot see the questions, which go to the partitions' leaders. And the node that has one cannot
+help, since any answer to it, or none, starts the partition again. So a store that takes longer than 3 s, or a takeover within those seconds, can still open the gap.

@@ -37,3 +37,17 @@ memory peaked at 738 MiB.
 - Fetch sessions belong to their connection and have a sixteenth of the budget. Without room, a fetch goes without one.
 - Decompression has its own bound: a turn for each core, up to 8 MiB a batch, and one more turn, up to 64 MiB, in which bombs
   wait for each other.
+
+## Who has stalled
+
+**Problem.** On a busy machine, eight clients that each asked forty times for every topic were disconnected as stalled. They were reading, but took over a second
+to decode the first answer. Any client that paused for a second was dropped as soon as anyone waited for its room, even if the wait was for other calls' work.
+Three more rules blamed clients wrongly. The clock ran while the node itself had no processor. Progress was seen only when a write went through, and Linux
+wakes a writer when a third of its socket has drained, which is up to 1.3 MB. And a queue for any share of memory cut the time of clients that held another.
+
+**Options.** More time for everyone starves newcomers for as long behind clients that never read. `TCP_NOTSENT_LOWAT` shows progress in small steps, but wakes
+the writer of every large fetch that much more often.
+
+**Now.** A client gets less than 30 s only if what it holds is what someone waits for. In a room, that means that the untaken replies alone keep the next call out.
+Even then only a newcomer cuts a pause short: clients that ask again and again wait up to 10 s for each other. Before the check blames a client it asks the kernel
+how much has been delivered, and whether the bytes are waiting for the node instead. A heavy reply's shared bytes are charged to its room, and are no longer copied.

@@ -62,7 +62,7 @@ does not change. The first version let the budget set that wait. It gained 6 ms 
 a node made 50.1 a second, as it spent its savings too.
 
 `--twins always` pairs within the same limits whatever the store does, for those who want the median. `late` never does.
-One kind of quiet lane is paired too: that of [a consumer which commits in series](failing-by-chance.md#kafkajs-near-its-limit).
+A lane whose [members wait on their commits](commits.md) sends more twins still.
 
 ## As built
 

@@ -8,6 +8,8 @@ Yet a batch must never overtake its predecessor, which may be sitting in a pause
 
 ## Which refusal
 
+*This section has been replaced by [one rule](answers-to-appends.md#a-true-gap).*
+
 The first design had a node remember each batch that it refused, and refuse its successors in the
 same way. That misses the predecessor that went to *another* node, and it is state to bound. It turned
 out not to be needed. With [one exception](reviews.md), an owner never refuses an append for a passing reason: overload makes clients
@@ -44,7 +46,7 @@ Twenty million entries must fit in 100 bytes each, with the last five batches of
 |---|---|
 | five (sequence, count, offset) triples in a Go map | over 130 (counted) |
 | counts, 32-bit distances back from the newest offset: 64 bytes, in a Go map | 83 to 167, with the map's load (counted) |
-| **the same in a slice, with an open-addressing index of 32-bit positions** | **70 to 91**; `TestAProducerCostsUnderAHundredBytes` checks every size |
+| **the same in a slice, with an open-addressing index of 32-bit positions** | **70 to 91**; [digests](answers-to-appends.md) have since made that 85 to 99 |
 
 The slice has no pointers for the collector to follow, and a checkpoint copies it with one memmove.
 

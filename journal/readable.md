@@ -7,7 +7,7 @@ store, and the checker left about 40% of its probes unjudged. An independent rev
 ## Any node can read a lane
 
 A segment in the unbroken run after a checkpoint is committed, whoever seals later. So a node can fold a lane and serve it with no owner and
-no put: a *mirror* (`internal/fold/mirror.go`). It may be late, never wrong. An answer that claims to be the latest takes a look that began after the question, and
+no put: a *mirror*, which has since become part of the [replica](one-replica.md). It may be late, never wrong. An answer that claims to be the latest takes a look that began after the question, and
 then the listing of rule 3. The two must be in that order, or a slot could be collected between them.
 
 | option | |

@@ -315,3 +315,19 @@ All that the [earlier runs did not bear on](#what-these-runs-do-not-bear-on) sti
 - The other times on the crews' page: holding for 3 s, refusing after 1.2 s, leaving the maps within 1.1 s, and nudging after 3 to 6 s. Nor that a client stays in its zone.
 - That a slow node gives up its work within 15 s, and the stalls of stock clients on a frozen node. The Java and librdkafka producers here have the recommended settings.
 - More than five nodes for long, a crew of nine, and a cluster that has nodes of release 0.1.
+
+## With one nudge and quicker takeovers
+
+An independent recorder ran franz-go against six nodes on separate machines, at about 5,000 events/s, through kills, power cuts, pauses, cuts and a slow store.
+
+| commit | seconds | faults | acks | probes later than 2 s | groups' events later than 2 s |
+|---|--:|--:|--:|--:|--:|
+| c1e94c1 | 465 | 30 | 2.4 million | 9 of about 7,600 | 5.9% |
+| 53c10ba | 465 | 30 | 2.4 million | 9 of about 7,600 | 6.5% |
+| f9495dd | 260 | 16 | 1.4 million | 0 of 4,528 | 7.3% |
+
+No promise of safety was broken, and `verify` passed each time. The late probes that it printed all followed a cut from clients, while Metadata still named that node. The worst took 3.5 s, and the short run had no such cut.
+The groups' figures excuse nothing, not even faults of the store, and most late events followed a slow commit. The worst took 18.7 s.
+
+Without idempotence, franz-go reported NOT_LEADER_OR_FOLLOWER or LEADER_NOT_AVAILABLE for some events that were stored. A tap on the wire showed that no node had refused them: the client assigns those errors itself.
+It did not check retention, deletion, seeks, TLS, zones, other clients, memory or overload.

@@ -386,6 +386,45 @@ An independent review judged every change to tests, checkers, rigs and promises 
 **Two new promises said too much.** "An idempotent producer at another node sees no error" is untrue on the wire for franz-go, since 80b50e8. And since 949b936 and edb28e4,
 a slow node that is busy, or whose crew has just lost a member, may take 30 s more than the 15. Both are now known misses.
 
+## The tests since the false ack
+
+Three independent reviews judged the changes to tests and promises that came with the fixes for a false ack and for overload. The first two found fourteen that were weaker, and those were restored, but for the first row here.
+
+| change | verdict |
+|---|---|
+| The simulator's clients move 10 MiB/s at most. With 200 MiB/s it failed. | **Weaker than it was for a while, and not restored.** A node that moves over 90 MB/s is never found slow. That is a defect of the system, and still open. |
+| Producers without idempotence had no timestamps that run backwards at the clock's pace | Weaker. They are back, and [the system was changed](order-across-routes.md#wrong-guesses). |
+| While an owner is cut from clients, others could have nowhere to go for 2 s | Weaker. Now only a partition or a group that no lane is known to hold may, and only while something moves. That is still an allowance which the test once lacked. |
+| librdkafka's lateness under pauses is an expected failure, like the others' | It stands, as a check that was mended and fails on time. The bound is the same. Java's lost member is excused there too, which is more than time. |
+| An owner that no map or group names need not notice that it is cut from clients (seed 8776) | Fair, since nobody is sent there. But the 10 s began anew if it was named later, and lanes needed no owners. Both are restored. |
+| A batch without idempotence that was turned away is sent again | As strict. The review found that answers in reverse order could reorder two, which is fixed. |
+
+The fault run's "no ack without the store" fired in one short run of seed 7004 that had little but faults of the store. A node answered a request 3 ms after it had lost its lane, and then named no owner for two of its partitions,
+so their acks were held against the node itself. They were probably another owner's, and the events were in the log. In a run of seed 3001 it fired for a partition that another node owned, and was about to release.
+The checker is unchanged. But where a node names no owner, the rig now records the one that it named before the append, if the leader epoch is the same and no node has named another.
+
+## The tests since stock clients and Kestrel's quarter
+
+The two weaker checks of the table above are restored: the simulator's clients move 200 MiB/s again, and partitions in transit keep a node. Only a topic that is made during a cut has 2 s to reach a lane.
+Java's lost member is no longer excused. Three more reviews judged the changes since.
+
+| change | verdict |
+|---|---|
+| A test of maps no longer asserted that partitions have no error | Weaker. Restored. |
+| A flood of every link let any owner stop serving in its seat | Weaker. Only a member that owned nothing may now become an owner. |
+| No test showed that a connection which was just used survives a newcomer | Weaker. Restored. |
+| A batch that is a second late was no longer refused to producers with one id | Weaker, though the review before had shown that refusal to harm bystanders. [The rule](order-across-routes.md#clients-that-a-refusal-harms) now satisfies both. |
+| One nudge in place of five dropped the checks of a wrong node id, of flapping and of departures | Weaker. Restored. |
+| Commits may cost three times a node's budget of puts, and not once | Weaker, and meant: it is [the price of quicker commits](commits.md). A tester saw 3.5 times with 100 such members. |
+| The rigs' proxy, the generator's backlog, the late probes' readers, and light producers that behave as franz-go | As strict. The test of light producers counts no dials, so it cannot see a storm of them. |
+
+**"No ack without the store" still gave false alarms.** It fired for seed 774360854, and this time the history shows why. A node without the store forwarded three appends to a healthy owner, which stored them. The replies waited about a second for
+other partitions of the same requests. By then that owner was handing its lane over, so the node named nobody and was blamed itself. Two repairs were judged weaker, and dropped: going by the owners that other nodes had named,
+and asking the node itself while it had the append. The check now goes by [the store's own record](store-as-witness.md).
+
+The reviews also found that a member's pause made all its later batches seem young to the owner. A tester with real processes found healthy connections being reset for memory, once with a duplicate,
+and a large group that could never sync. All three are fixed.
+
 ## Left
 
 - The bench counted a skip that retention caused like any other. It still fails the run, and now says how many skips ended at a
@@ -393,3 +432,20 @@ a slow node that is busy, or whose crew has just lost a member, may take 30 s mo
 - Sarama's one unexplained retry stays unexplained. Retries are safe.
 - Only an owner's memory turns producers away, not its standby's.
 - 64 silent callers can hold a peer port's handshakes for a second at a time. Keep that port private.
+
+## A check on separate machines
+
+An independent check, with a checker of its own, ran six nodes with TLS under 35 faults, with franz-go, Java and librdkafka. It did so at 48e9e71, and again at fd692f0 with transactions and compaction beside them.
+Each had about 12.5 million acks, and neither found a lost, changed or falsely acknowledged event.
+
+| | 48e9e71 | fd692f0 |
+|---|--:|--:|
+| events that librdkafka without retries stored twice, [some at planned stops](planned-changes.md) | 63 | 0 |
+| events that reached a live group after 2 s: franz-go, Java, librdkafka | 0.56%, 2.2%, 0.05% | 0.02%, 0.04%, 0.0001% |
+| new readers that waited over 2 s, of about 20,000 | 0 | 0 |
+| sends that Java with `order=fenced` had in doubt at seven planned stops | 92 | 133 |
+| transactions that were torn, lost or read after an abort, of 14,056 | | 0 |
+| compacted keys with a wrong last value, of 8,225 | | 0 |
+
+The late events that were left followed an outage of the store, four owners failing at once, and a cut from clients. The fence's sends in doubt are not mended.
+One small change to a node came after the second check: a pass takes less of a long log.

@@ -12,7 +12,7 @@ questions are left: which nodes help which lane, and which of them a client is t
 |---|---|
 | Each owner appoints its members, as it did relays | Owners pick the same idle node at once. And only a member knows that it cannot reach its owner. |
 | Hash nodes onto lanes, weighted by load | It needs no statement, but with three or four nodes to a lane chance leaves some lanes with none. Every change of load moves somebody. |
-| **Each node picks its own seat, and states it** | Every node works out the whole seating from the seats stated so far, and takes only its own. Seats stay put until a move is worth 25%, for 15 s. |
+| **Each node picks its own seat, and states it** | Every node works out the whole seating from the seats stated so far, and takes only its own. Seats stay put until a move is worth 15% (at first 25%, which left equal lanes with five members and three), for 15 s. That time does not run while the member's owner is late or full, since its load is then only what gets through: the simulator's flood of every link moved a member, and its clients, with seed 48. |
 
 These were weighed on paper; only the last was built. A seat is named in maps only while its node says that it is fed. So a member that is cut from its owner
 leaves every node's maps by its own word, in about 1.1 s.

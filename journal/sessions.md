@@ -81,6 +81,13 @@ go test -tags clients ./test/clients -run DeadMembers -v -churn-fault pause -chu
 No live member was dropped in these runs. The pauses are as cruel as we could make them: one node of three is always frozen, and the next freezes
 in the instant that the last wakes.
 
+**The test now holds these figures to the promised 53.5 s,** where it used to print them. With a kill every 20 s, twelve runs took 46.3 to 49.6 s. With a pause every 20 s, librdkafka
+and franz-go kept to it in eight runs of eight, and of four runs Java took 63.3 s in one and 82.5 s in another, and lost a live member in a third. That pause begins 40 s after the death and ends at 60 s. A Java member
+that is in touch when it begins waits on that connection for up to 30 s, whatever other nodes tell it, so it cannot take the partitions. We found nothing that a node could do about it short of
+making the member start again from its seeds, which rebalances its group. So that, and the others' lateness under pauses, are the expected failure `dead-member-under-pauses`.
+librdkafka was held to the bound at first. Then its classic group took 103.9 s in a run of CI, the first such miss on record, though [it had been late](deputies.md) under KIP-848.
+We do not know the cause, but it is not new. Of ten more runs, nine took 48 to 49 s and one 144.6 s. At 145381b nine took 49 s, and one had not ended in four minutes.
+
 ## Calling a coordinator before naming it
 
 With only the rules above, Java never finished under those pauses. The node that woke told it to look again, and the others named the one that had
@@ -92,13 +99,32 @@ just frozen, since they need about a second to notice. It went from one frozen n
 | calls the coordinator first, and says "try again" if it is silent | 223 s and a live member dropped | 67 s and a live member dropped |
 | **calls first, and holds the answer until there is a successor** | 49.8 s | 203.5 s |
 
-The second looked like the obvious fix. But Java asks again every 100 ms, and sooner or later asks the frozen node. A call is a TLS handshake on the peer
-port, and serves for 100 ms. A node that stays in the view after 3 s of silence is named anyway, since the cut may be between the two nodes alone.
+The second looked like the obvious fix. But Java asks again every 100 ms, and sooner or later asks the frozen node. A call was a TLS handshake on the peer
+port, and is now [a ping](deputies.md#what-went). It serves for 100 ms. A node that stays in the view after 2.5 s of silence is named anyway, since the cut may be between the two nodes alone.
 
 **What is left.** Java may still put its first question to the frozen node. In one run its log showed that twice in a row, and a member out of touch for
 62 s. It survived by the two rules, but would not have if another member had been in touch at its deadline. This is also where the slow runs above
 lose their time, as far as that log shows: the dead member's partitions are waiting for a live one that has not come. And a classic Java member whose JoinGroup is
 waiting on a node that never wakes waits for its whole rebalance timeout, by its source. It is then dropped, as it was before.
+
+## Staying at a node that answers
+
+Java's logs under those pauses showed a pattern. A member waited 20 s on the frozen coordinator. When that woke it said NOT_COORDINATOR, the member went to the
+next, and the next was frozen in turn just before the dead member's deadline. On the way it could ask a frozen node, and two such waits in a row cost it its session.
+
+The node that woke can serve the group as a [deputy](deputies.md). So while some node is frozen, and for 5 s after that or after its own pause, a node sends no member home. It also answers a Java member's
+failed heartbeat or commit with COORDINATOR_LOAD_IN_PROGRESS, which Java repeats where it is. After 5 s of failures on one connection the member is sent away, since this node may be the one at fault.
+
+| with a pause every 20 s, on five busy cores | Java's runs within 53.5 s | the others took |
+|---|--:|---|
+| the member stays for 5 s after the node wakes | 3 of 12 | 63 to 102 s |
+| and a node that wakes does not take the frozen one for killed, though their connection has closed | 4 of 8 | 61 to 62 s |
+| **and the member stays through the moment between one freeze and the news of the next** | 6 of 6 | |
+
+In the last row librdkafka and franz-go kept to the bound in twelve runs of twelve. In six later runs one classic librdkafka group took 104.5 s, and we still do not know why. No run lost a live member, so the test fails on that again, and no longer ends the pauses at 107 s.
+
+Lateness is still excused. In the second row's logs a Java member had asked the frozen node for Metadata, on a connection with nothing in flight, and then fetched its new partitions there until it woke.
+A node cannot end that wait. A member of any client that reads only from the frozen node hears nothing either. Neither cause is pinned in a test of its own yet.
 
 ## librdkafka asks for its commits once
 

@@ -122,9 +122,11 @@ All were slowness. The first two need a producer whose entry has been spilled, a
 - **Seeds 5551 and 10584: a node whose store was far still had its lane after 15 s.** It judged itself by its clients' appends, which were few. Now its other requests
   raise the suspicion too, and it makes trial puts of its own (`TestAnOwnerWithNoAppendsFindsOutThatItsStoreIsFar`). So the check no longer excuses an owner with few puts.
 - **Seeds 7778 and 9668: a group had no coordinator 10 s after a cut from clients.** An owner that had left the maps kept its shards until some group asked, and these
-  asked seldom. It now gives them up after 8 s anyway, so a wrong guess that lasts so long costs a hand-over (`TestAnOwnerThatHasLeftTheMapsGivesUpItsShardsInTimeThoughNoGroupAsks`).
-- **Seed 497: a slow owner kept its lane.** Its crew had lost a member, which excused it for 30 s though that member had next to no clients. The excuse now needs
-  nodes that serve 5 MiB/s (`TestTheLossOfAMemberExcusesASlowNodeOnlyIfNodesServeManyClients`).
+  asked seldom. It then gave them up after 8 s anyway. Now a deputy serves them at once (`TestACoordinatorThatClientsCannotReachHasItsGroupsSentElsewhere`).
+- **Seed 497: a slow owner kept its lane.** Its crew had lost a member in the last minute, which excused it for 30 s. Our first fix kept that excuse for nodes that serve 5 MiB/s, and only hid the
+  seed: simulated nodes reported no bytes at all. An independent review found that. Now a seed draws 16 KiB to 200 MiB a second, and with 10 MiB for all, 497 was again the one failure among the 714 seeds
+  of the first 5,000 that slow a node. So the excuse is gone (`TestASlowNodeGivesUpInTimeThoughItsCrewHasJustLostAMember`). It was meant to keep a member from falling under a departed mate's clients.
+  That can happen again, and what bounds it is the quota: a quarter of the nodes (`TestTheClientsOfSlowMembersDoNotTopplePastTheQuota`).
 
 One was the simulator's. In **seed 7463** a late copy of an acknowledged batch, on a closed connection, had waited 3 s for a search when its owner froze. The member refused it, and that
 was called turning a producer away. To send such copies on would only load the next owner. The check now passes over a request for which all three hold, and no other.

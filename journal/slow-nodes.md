@@ -1,5 +1,7 @@
 # Slow nodes, and deserted ones under crews
 
+[fitness.md](fitness.md) has since replaced much of this.
+
 ## The problem
 
 At full size, one node's link was cut to 60 Mbit/s. It lost its lane, had a full share again in 20 s, kept it, and took the cluster's ack p99 to 24 s.
@@ -9,7 +11,7 @@ Crews also broke the second of those tests, which assumed that clients come to a
 
 ## Who is late
 
-Each second a node measures five delays ([delays.go](../internal/cluster/delays.go)), and its pings carry them. It is late if one is twice its neighbours', and a margin more.
+Each second a node measures five delays, and its pings carry them. It is late if one is twice its neighbours', and a margin more.
 
 | delay | shows | compared with |
 |---|---|---|
@@ -26,7 +28,7 @@ with forty puts in flight it follows the store's worst tail, which a neighbour's
 
 ## Coming back
 
-A slow node has nothing, then a seat, then may have a lane ([slow.go](../internal/cluster/slow.go)). Each step needs a wait that doubles with each relapse, and a proof:
+A slow node has nothing, then a seat, then may have a lane. Each step needs a wait that doubles with each relapse, and a proof:
 a small put in the neighbours' time, a second's worth of a neighbour's traffic to the store and back in about half of that, and before the first step 0.3 s of computing.
 The neighbours do not make the same proof for comparison, since 32 MB would hold up their own clients. The transfers are let off after ten minutes, because a
 sound node near its limit cannot pass them either. A node that is late only to the store keeps its seat.
@@ -62,11 +64,10 @@ What went wrong on the way:
 
 An owner with three members has no clients, and a new member has none until maps are refreshed, which can take five minutes. An old owner goes on forwarding,
 so not even a lane's clients follow it. Having been given work is therefore no longer a reason to expect clients. Being *named* is: a neighbour's pings say
-to which nodes it has sent clients that are at work, and which groups were looked for ([clients.go](../internal/cluster/clients.go)).
+to which nodes it has sent clients that are at work, and which groups were looked for.
 
 A wrong guess used to move a lane that nobody was using. Now the lane's other clients would feel it, so the first step only takes the node out of the maps. It keeps its
-lane and serves whoever comes. The lane goes if it has no members, if a group's members fell silent without leaving, as soon as a group is looked for, or after 8 s if it has shards
-([deserted.go](../internal/cluster/deserted.go)). The rules for telling a job's end from a cut are unchanged: a lane with no members still needs them.
+lane and serves whoever comes. The lane goes if it has no members, if a group's members fell silent without leaving, as soon as a group is looked for, or after 8 s if it has shards. The rules for telling a job's end from a cut are unchanged: a lane with no members still needs them.
 
 A fault run then had a node keep its lane for 14 s of a cut. The proxy lets about one request in 200 through as it resets connections, and with fifty probes a second
 that is enough to look like a steady client. While its own calls fail, a node now counts only clients that stay connected.

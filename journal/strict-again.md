@@ -38,7 +38,7 @@ The losers were judged by reading, and not built. The run now asks every node, a
 
 ## The client's fault, pinned
 
-Neither test in `test/clients/own_faults_test.go` has a node in it. Each fails once its client is mended.
+No test in `test/clients/own_faults_test.go` has a node in it. Each fails once its client is mended.
 
 **KafkaJS** sends events again, under new sequences, to a broker that is merely slow, if another broker fails meanwhile. Our first scripted
 pair of brokers did not show it: KafkaJS asked the slow one for Metadata, and so waited for it. With five it does. Its 5 s wait is now set only in the
@@ -47,6 +47,20 @@ test that kills a node.
 **The front door** skipped every unhealthy node, for every client. Against a seed that accepts and says nothing, stock librdkafka tried again
 every 10 s, and stock Java every 30 s. Two of Java's waits outlast its session, and no node is in touch with it meanwhile. So Java's consumer alone
 is spared nodes that are frozen or cut off from clients. Every other client may be sent to any running node.
+
+### Three more, on group members
+
+`test/clients/own_faults_groups_test.go` has scripted brokers that do nothing wrong, but for those that die.
+
+**franz-go** looks for its coordinator at a broker picked by chance, and at one more if that refuses the dial. After two refusals a classic member leaves its group, and no living broker has heard from it.
+With seven of eight brokers dead it gives up more often than not, and with one dead it does not. `bench.Patient` passed every refusal off as a timeout, for every member, so no member in a fault run met even one
+death as a user's would. Now only a second refusal in a row is hidden, and only from classic members. We could have excused the rebalance in the checker instead, by the error's text. But a node that kept naming a dead
+coordinator ends in the same text, and would have been excused too.
+
+**Java** joins anew once every broker that it knew is gone, though the coordinator has kept its place. It was excused for 40 s after it said so, whatever had made it. Now a node must really have gone just before, and it has 10 s.
+It keeps the 40 only while another fault, such as a frozen node, may be holding it up.
+
+**Sarama** asks three questions of each partition as it starts, and never has two under way on a connection. [No node can answer those sooner](commits.md#questions-in-series) than the store does.
 
 ## The simulator's releases
 
@@ -90,11 +104,11 @@ All on 32 cores that were shared, with a load average of 30 to 130.
 | the change | what became of it |
 |---|---|
 | Ten minutes for three clients; five for KafkaJS | Four again, before this. |
-| Eight minutes for Sarama after a node's death | **Still eased.** It needs cheaper fresh answers. |
+| Eight minutes for Sarama after a node's death | Pinned on the client, and cut to 378 s: the usual 240, and 30 ms for each question in series. It takes 176 to 285 s. |
 | KafkaJS waits 5 s to retry | Pinned on the client, and kept only where a node dies. |
 | A forgotten member was excused, or hidden by a later complaint | Restored. It now fails the run when it happens. |
-| Java is excused for 40 s after it starts from its seeds | **Still eased.** |
-| franz-go's members dial through `bench.Patient` | **Still eased.** |
+| Java is excused for 40 s after it starts from its seeds | [Pinned on the client](#three-more-on-group-members), and cut to 10 s after nodes have gone. |
+| franz-go's members dial through `bench.Patient` | Restored, but for a classic member's second refusal in a row, which is pinned on the client. |
 | librdkafka may wait its session out on a frozen node | Taken out before this. [The miss is still there.](failing-by-chance.md#librdkafka-and-a-frozen-coordinator) |
 | The front door skips unhealthy nodes | Restored, but for Java's consumer and silent nodes, which is pinned on the client. |
 | DUPLICATE_SEQUENCE_NUMBER is allowed on the wire | Forbidden. A retry always gets its offset. |

@@ -19,7 +19,7 @@ use seven, and no stored byte has changed.
 
 Left for transactions to add, since nothing would use it yet: an epoch for a shard, to name a part by. The clock that survives a takeover
 (`group/clock.go`) is still the groups' own. To tell other nodes only of what is committed, a machine can keep a ticket, and answer it
-with the news: that answer is held like any other.
+with the news: that answer is held like any other. [coordinating-transactions](coordinating-transactions.md) says what came of these.
 
 ## Evidence
 

@@ -20,3 +20,11 @@ this release's fixes (spill and mirror). A word that belongs to one package, suc
 
 The renaming went by type information and changed no logic. No stored byte, flag or metric changed, and nor did a node's log lines, which
 operators may match on: a hand-over is still logged as "lane released". Earlier entries of this journal keep the words of their time.
+
+## Member and stand-in
+
+"Member" came to mean a node, a node's statement, a node of a crew and a consumer. It is now a node of a crew, and a consumer is a *group member* wherever the two could be confused, as in Kafka. `format.Member` is `format.Statement`,
+a view has `Nodes`, and a node logs "node in reach". Its chores for heartbeats are `list-heartbeats` and the like. The keys under `members/` and the metric `driftlog_members` keep their names, since both builds use them during an upgrade,
+and the fault rig still has a type `member` for its nodes. A stand-in is only what a pack has for a lost segment.
+
+Others still have several meanings, told apart only by their package: a *probe* (of fitness, of a chain's next slot, of a link), a *window* (of admission, of gets, of a client's requests) and a *link*.

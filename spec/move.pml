@@ -2,6 +2,8 @@
  * Moves: one partition travels between lanes while owners change and its topic is deleted.
  * The steps are those of internal/fold/move.go: release, adopt, finish.
  *
+ * A release may also be for a second lane, which adopts other partitions from it.
+ *
  * lane.pml shows that a lane is one sequence of records, of which a zombie's never become part. So
  * here a lane is its committed state, and the records that its owner has in flight.
  *
@@ -31,14 +33,17 @@ bool name_free; /* the deletion is complete */
  * Releases are numbered from 1, in the order of their commits. That stands for their positions in
  * their lanes, which are only ever compared within one lane.
  */
-typedef Release { byte from; byte to; byte offset }
+typedef Release { byte from; byte to; byte also; byte offset }
 Release releases[MOVES + 1];
 byte released; /* how many */
+
+#define third(a, b) (0 + 1 + 2 - (a) - (b))
 
 inline announce(source, record) {
 	released++;
 	releases[released].from = source;
-	releases[released].to = record.number;
+	releases[released].to = record.number % LANES;
+	releases[released].also = (record.number < LANES -> NONE : third(source, record.number % LANES));
 	releases[released].offset = record.offset
 }
 
@@ -48,7 +53,7 @@ mtype = { PLACE, APPEND, RELEASE, ADOPT, ADOPT_NOTHING, FINISH };
 
 typedef Record {
 	mtype kind;
-	byte number; /* PLACE: catalog slots. RELEASE: the destination. ADOPT, ADOPT_NOTHING: the release. */
+	byte number; /* PLACE: catalog slots. RELEASE: the destination, plus LANES if the third lane has a part too. ADOPT, ADOPT_NOTHING: the release. */
 	byte offset  /* APPEND: the event's. RELEASE: the partition's next. */
 }
 
@@ -208,6 +213,7 @@ inline adopt() {
 		:: may_believe_topic_exists -> cut(ADOPT, heard, 0)
 		:: catalog_slots == DELETED -> cut(ADOPT_NOTHING, heard, 0)
 		fi
+	:: heard <= released && releases[heard].also == lane -> cut(ADOPT_NOTHING, heard, 0)
 	:: else
 	fi;
 	heard = 0
@@ -215,10 +221,15 @@ inline adopt() {
 
 #define unfinished (committed[lane].outgoing)
 
-#ifdef WITHOUT_WAITING_FOR_ADOPTION
+#define has_its_part(l) has_adopted(committed[l], unfinished)
+#define is_shared       (releases[unfinished].also != NONE)
+
+#if defined(WITHOUT_WAITING_FOR_ADOPTION)
 #define may_finish (unfinished != 0)
+#elif defined(WITHOUT_WAITING_FOR_EVERY_DESTINATION)
+#define may_finish (unfinished != 0 && (has_its_part(releases[unfinished].to) || is_shared && has_its_part(releases[unfinished].also)))
 #else
-#define may_finish (unfinished != 0 && has_adopted(committed[releases[unfinished].to], unfinished))
+#define may_finish (unfinished != 0 && has_its_part(releases[unfinished].to) && (!is_shared || has_its_part(releases[unfinished].also)))
 #endif
 
 proctype Lane(byte lane) {
@@ -235,6 +246,7 @@ proctype Lane(byte lane) {
 	:: d_step { has_turn && may_freeze -> frozen_at = committed[lane].next_offset }
 	:: d_step { may_release -> release((lane + 1) % LANES) }
 	:: d_step { may_release -> release((lane + 2) % LANES) }
+	:: d_step { may_release && released == 0 -> release((lane + 1) % LANES + LANES) }
 	:: atomic { has_room -> adopt() }
 	:: d_step { has_room && may_finish && !flying(FINISH) -> cut(FINISH, 0, 0) }
 	:: d_step { has_turn && in_flight > 0 -> commit() }

@@ -19,6 +19,7 @@ func aclCommand() *cobra.Command {
 		Long:  "Manage Kafka ACLs. With authentication on, what no ACL allows is denied, and a denial wins." + bucketHelp,
 		Example: `  driftlog acl allow checkout --topic payments --operation write
   driftlog acl allow ledger --topic payments --group ledger --operation read
+  driftlog acl allow ledger --transactional-id ledger- --prefixed --operation write
   driftlog acl deny '*' --topic audit. --prefixed --operation delete
   driftlog acl remove ledger --topic payments`,
 	}
@@ -31,17 +32,18 @@ func aclCommand() *cobra.Command {
 
 // aclFlags name ACLs. To list and remove, whatever is left out matches anything.
 type aclFlags struct {
-	topics, groups, operations []string
-	cluster, prefixed          bool
-	host                       string
+	topics, groups, ids, operations []string
+	cluster, prefixed               bool
+	host                            string
 }
 
 func addACLFlags(cmd *cobra.Command) *aclFlags {
 	f, flags := &aclFlags{}, cmd.Flags()
 	flags.StringSliceVar(&f.topics, "topic", nil, "topics' names, or * for all")
 	flags.StringArrayVar(&f.groups, "group", nil, "a group's name, or * for all (repeatable)")
+	flags.StringArrayVar(&f.ids, "transactional-id", nil, "a transactional id, or * for all (repeatable)")
 	flags.BoolVar(&f.cluster, "cluster", false, "the cluster itself: users, ACLs, metrics")
-	flags.BoolVar(&f.prefixed, "prefixed", false, "the names of topics and groups are prefixes")
+	flags.BoolVar(&f.prefixed, "prefixed", false, "the names are prefixes")
 	flags.StringSliceVar(&f.operations, "operation", nil, "read, write, create, delete, alter, describe, describe-configs, alter-configs or all")
 	flags.StringVar(&f.host, "host", "", "the client's IP address (default: any)")
 	return f
@@ -62,6 +64,9 @@ func (f *aclFlags) resources() (resources []aclFilter) {
 	}
 	for _, name := range f.groups {
 		add(auth.Group(name), f.prefixed)
+	}
+	for _, name := range f.ids {
+		add(auth.TransactionalID(name), f.prefixed)
 	}
 	if f.cluster {
 		add(auth.Cluster, false)
@@ -101,7 +106,7 @@ func aclAddCommand(f *accessFlags, name, short string, permission kmsg.ACLPermis
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		filters, err := named.filters(args)
 		if err != nil || named.resources() == nil || named.operations == nil {
-			return cmp.Or(err, errors.New("give --operation, and --topic, --group or --cluster"))
+			return cmp.Or(err, errors.New("give --operation, and --topic, --group, --transactional-id or --cluster"))
 		}
 		req, rows := kmsg.NewPtrCreateACLsRequest(), []aclRow{}
 		for _, filter := range filters {

@@ -26,7 +26,6 @@ type benchFlags struct {
 	workload              string
 	overrides, metrics    []string
 	pids                  []int
-	stockClients          bool
 	share, start, outcome string
 	bucket                bucketFlags
 }
@@ -45,7 +44,6 @@ func benchCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVarP(&f.workload, "workload", "w", "smoke", "a workload's name, or a file")
 	flags.StringArrayVar(&f.overrides, "set", nil, "change a field of the workload, as FIELD=VALUE (repeatable)")
-	flags.BoolVar(&f.stockClients, "stock-clients", false, "use franz-go's own timeouts, not the recommended ones")
 	f.bucket.add(flags, "the nodes' store, to measure R with bare puts under bench/")
 	flags.StringSliceVar(&f.metrics, "metrics", nil, "the nodes' --http addresses, for their CPU, memory and store requests")
 	flags.IntSliceVar(&f.pids, "pids", nil, "other brokers' process ids on this machine, for their CPU and memory")
@@ -72,7 +70,6 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	w.StockClients = w.StockClients || f.stockClients
 	target := bench.Target{Brokers: f.brokers, Meters: f.meters(), Progress: cmd.ErrOrStderr()}
 	if target.Security, err = f.security.options(); err != nil {
 		return err

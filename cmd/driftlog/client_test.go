@@ -199,7 +199,7 @@ func benchChecksEveryEvent(s shell) {
 		s.t.Fatal(err)
 	}
 	const groups = 3
-	if report.Ack.Count == 0 || report.Ack.Count >= report.Acked || report.Failed != 0 ||
+	if report.Ack.Count == 0 || report.Ack.Count >= report.Acked || report.StartAck.Count <= report.Ack.Count || report.Failed != 0 ||
 		report.Checked-report.Repeats != groups*report.Acked || report.DueToRead.Count != 2*report.Ack.Count {
 		s.t.Errorf("got %s", out)
 	}

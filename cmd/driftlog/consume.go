@@ -37,6 +37,7 @@ type consumeFlags struct {
 	group, format string
 	count         int
 	exitAtEnd     bool
+	committed     bool
 }
 
 func consumeCommand() *cobra.Command {
@@ -57,6 +58,7 @@ func consumeCommand() *cobra.Command {
 	flags.StringVarP(&f.group, "group", "g", "", "read as a member of this group, and commit what was printed")
 	flags.IntVarP(&f.count, "num", "n", 0, "exit after this many events")
 	flags.BoolVarP(&f.exitAtEnd, "exit", "e", false, "exit after the events that are there now")
+	flags.BoolVar(&f.committed, "committed", false, "leave out transactions that have aborted, and wait for those that are open")
 	flags.StringVarP(&f.format, "format", "f", `%v\n`, "how to print an event")
 	cmd.RunE = func(cmd *cobra.Command, topics []string) error {
 		err := f.run(cmd.Context(), topics, cmd.OutOrStdout())
@@ -118,8 +120,11 @@ func (f *consumeFlags) run(ctx context.Context, topics []string, out io.Writer) 
 }
 
 func (c *consumer) options() []kgo.Opt {
-	// Another cluster's partition may end in a transaction's marker, which --exit has to see.
+	// A partition may end in a transaction's marker, which --exit has to see.
 	options := []kgo.Opt{kgo.KeepControlRecords(), kgo.ConsumeStartOffset(c.from.forConsumer())}
+	if c.committed {
+		options = append(options, kgo.FetchIsolationLevel(kgo.ReadCommitted()))
+	}
 	if c.group != "" {
 		options = append(options, kgo.ConsumerGroup(c.group), kgo.AutoCommitMarks())
 	}

@@ -111,6 +111,8 @@ Try this in another terminal:
 
 Any node serves any partition. Each node's http address is a console of the whole cluster,
 which shows each lane's owner and the members of its crew.
+An ack takes a round trip to the store, so one producer needs large batches to be fast. Give
+kafka-producer-perf-test "--command-property batch.size=1000000 linger.ms=20".
 Logs are in %[4]s. Ctrl-C stops everything.
 `, program, brokers, nodes[len(nodes)-1].Pid(), cluster.LogDir())
 }

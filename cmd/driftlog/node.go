@@ -11,10 +11,10 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/batch"
 	"driftlog/internal/cli"
-	"driftlog/internal/cluster"
 	"driftlog/internal/console"
 	"driftlog/internal/lane"
 	"driftlog/internal/node"
+	"driftlog/internal/placement"
 )
 
 func nodeCommand() *cobra.Command {
@@ -69,12 +69,16 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IntVar(&config.Limits.Window, "flush-window", config.Limits.Window, "how many of a lane's puts may be in flight; leave it alone, except to experiment")
 	flags.IntVar(&config.Limits.SavedFlushes, "flush-savings", config.Limits.SavedFlushes,
 		"how many flushes a quiet lane saves up, to make without waiting")
-	config.LaneLoadBytes = cluster.DefaultLaneLoad
+	config.LaneLoadBytes = placement.DefaultLaneLoad
 	flags.Var((*cli.ByteSize)(&config.LaneLoadBytes), "lane-load", "the load a second, in bytes plus 1 KiB a batch, that is worth a lane; 0 for a lane a node")
 	flags.Lookup("lane-load").Hidden = true
+	flags.IntVar(&config.FirstLanes, "first-lanes", 0, "the most lanes that a new cluster begins with (default as many as it may have)")
+	flags.Lookup("first-lanes").Hidden = true
 	flags.DurationVar(&config.RetireAfter, "retire-after", 0, "how long a peak of load keeps its lanes (default 2m)")
 	flags.Lookup("retire-after").Hidden = true
-	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: none, late, always (a busy lane's flushes at once, and half as many), or auto (always while the store has stragglers or a consumer commits in series, else late)")
+	flags.IntVar(&config.MaxConnections, "max-connections", 0, "the most clients' connections (default as many as files and memory allow)")
+	flags.Lookup("max-connections").Hidden = true
+	flags.Var(&config.Twins, "twins", "when to send a request to the store a second time: none, late, always (a busy lane's flushes at once, and half as many), or auto (always while the store has stragglers, else late); the last two also send flushes three times while a consumer waits on its commits")
 	flags.DurationVar(&config.Limits.Spills.IdleFor, "producer-expiry", config.Limits.Spills.IdleFor,
 		"how long an idle producer is kept in memory; after that its next append waits for a read from the store")
 }

@@ -96,10 +96,10 @@ func statusOf(metadata kadm.Metadata) status {
 
 // ownerOf is -1 if there is none. The leader is only the node of the owner's crew that this client is sent to.
 func ownerOf(p kadm.PartitionDetail) int32 {
-	if p.Leader < 0 || len(p.Replicas) == 0 {
+	if p.Leader < 0 || len(p.ISR) == 0 {
 		return -1
 	}
-	return p.Replicas[0]
+	return p.ISR[0]
 }
 
 // addVersions does not wait long for a node that has failed. One of release 0.1 names no version.

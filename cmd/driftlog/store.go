@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -8,11 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"driftlog/internal/localstore"
 )
 
-const storeHelp = `Run the local store: a stand-in for S3 that is slow, and fails on request.
+const storeHelp = `Run the local store: an imitation of S3 that is slow, and fails on request.
 
 Any S3 client can use it with path-style requests and any credentials. A client is known by its
 access key id. Counters and faults are under /_admin/, for one client or all:
@@ -28,12 +31,13 @@ with --parts, which holds nothing and sends each key to its part.`
 func storeCommand() *cobra.Command {
 	config := localstore.Config{Latency: localstore.DefaultLatency}
 	var listen string
+	var secure storeTLS
 	var inMemory bool
 	var parts, apartParts []string
 	var apart string
 	cmd := &cobra.Command{
 		Use:     "store",
-		Short:   "Run the local store, a stand-in for S3",
+		Short:   "Run the local store, an imitation of S3",
 		Example: "  driftlog store --dir objects --latency 30ms..150ms",
 		Long:    storeHelp,
 		Args:    cobra.NoArgs,
@@ -44,12 +48,14 @@ func storeCommand() *cobra.Command {
 			if inMemory == (config.Dir != "") {
 				return errors.New("say where objects go: either --dir DIR or --in-memory")
 			}
-			return runStore(cmd, listen, config)
+			return runStore(cmd, listen, secure, config)
 		},
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&listen, "listen", "127.0.0.1:9000", "the address to serve on")
+	flags.StringVar(&secure.listen, "tls-listen", "", "serve HTTPS too, on this address")
+	flags.StringVar(&secure.file, "tls-cert", "", "a file with the certificate for that, and its key")
 	flags.StringVar(&config.Dir, "dir", "", "keep objects in this directory")
 	flags.BoolVar(&inMemory, "in-memory", false, "keep objects in memory, for benchmarks")
 	flags.StringSliceVar(&parts, "parts", nil, "keep nothing, and spread keys over the stores at these endpoints")
@@ -60,6 +66,8 @@ func storeCommand() *cobra.Command {
 	flags.BoolVar(&config.StrictBuckets, "strict-buckets", false, "answer NoSuchBucket, rather than make a bucket on first use")
 	flags.StringVar(&config.AccessKey, "access-key", "", "refuse access key ids that do not begin with this")
 	flags.DurationVar(&config.ClockSkew, "clock-skew", 0, "run the store's clock this far ahead")
+	flags.StringVar(&config.CopyDir, "copy-dir", "", "for tests: leave a copy of each object in this directory as it is stored")
+	flags.StringVar(&config.CopyKeys, "copy-keys", "", "with --copy-dir: copy only objects with this in their keys")
 	flags.Uint64Var(&config.Seed, "seed", 1, "the seed of latencies and faults")
 	addStoreFaultFlags(flags, &config.Faults)
 	return cmd
@@ -83,7 +91,25 @@ func addStoreFaultFlags(flags *pflag.FlagSet, f *localstore.Faults) {
 	flags.StringVar((*string)(&f.Outage), "outage", "", `start out of reach: "hang" or "reset"`)
 }
 
-func runStore(cmd *cobra.Command, listen string, config localstore.Config) error {
+// storeTLS is a second address, so that counters and faults need no certificate.
+type storeTLS struct{ listen, file string }
+
+func (s storeTLS) serve(ctx context.Context, server *localstore.Server) error {
+	if s.listen == "" {
+		return nil
+	}
+	pair, err := tls.LoadX509KeyPair(s.file, s.file)
+	if err != nil {
+		return fmt.Errorf("--tls-cert: %w", err)
+	}
+	listener, err := tls.Listen("tcp", s.listen, &tls.Config{Certificates: []tls.Certificate{pair}})
+	if err != nil {
+		return fmt.Errorf("%w; choose another address with --tls-listen", err)
+	}
+	return server.Serve(ctx, listener)
+}
+
+func runStore(cmd *cobra.Command, listen string, secure storeTLS, config localstore.Config) error {
 	server, err := localstore.New(config)
 	if err != nil {
 		return err
@@ -94,7 +120,10 @@ func runStore(cmd *cobra.Command, listen string, config localstore.Config) error
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "The local store is at http://%s, with %d objects and a latency of %s.\n",
 		listener.Addr(), server.Stats().Objects, config.Latency)
-	return errors.Join(server.Serve(cmd.Context(), listener), server.Close())
+	serving, ctx := errgroup.WithContext(cmd.Context())
+	serving.Go(func() error { return server.Serve(ctx, listener) })
+	serving.Go(func() error { return secure.serve(ctx, server) })
+	return errors.Join(serving.Wait(), server.Close())
 }
 
 func runStoreRouter(cmd *cobra.Command, listen string, parts []string, apart string, apartParts []string) error {

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"driftlog/internal/cli"
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/roster"
 )
 
 // An upgrade is what the command found, and what it did.
@@ -74,13 +74,13 @@ func raise(ctx context.Context, bucket bucketFlags, dryRun bool) (u upgrade, err
 	if catalog.Snapshot().Slots() == 0 {
 		return u, fmt.Errorf("there is no cluster in %s; a new one begins at the newest version", bucket.url)
 	}
-	census, err := cluster.TakeCensus(ctx, client)
+	census, err := roster.TakeCensus(ctx, client)
 	if err != nil {
 		return u, err
 	}
 	u = upgrade{WriteVersion: catalog.Snapshot().WriteVersion(), Newest: format.Newest, Nodes: []nodeBuild{}}
 	for _, h := range census {
-		u.Nodes = append(u.Nodes, nodeBuild{h.Member.Broker, h.Member.Address(), h.Build.Newest})
+		u.Nodes = append(u.Nodes, nodeBuild{h.Statement.Broker, h.Statement.Address(), h.Build.Newest})
 	}
 	security, refusal := census.Allows(u.WriteVersion, u.Newest)
 	switch u.RecordsSecurity = security.Authenticates(); {

@@ -20,7 +20,6 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot reach the store, and refuses appends."}
 
-      # A node whose only client has finished is deserted for 50 s.
       - alert: DriftlogNodeUnfit
         expr: avg_over_time(driftlog_unfit[5m]) > 0.5
         labels: {severity: warning}
@@ -115,7 +114,7 @@ groups:
         expr: driftlog_full_shards > 0
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has no room for some consumer groups to grow. Its log names one."}
+        annotations: {summary: "{{ $labels.instance }} has no room for some consumer groups or transactions to grow. Its log names one."}
 
       - alert: DriftlogGroupFallingBehind
         expr: |

@@ -118,6 +118,7 @@ func appendBatch(data []byte, base int64, valueBytes int, timestamps ...int64) [
 	b := data[start:]
 	binary.BigEndian.PutUint64(b, uint64(base))
 	binary.BigEndian.PutUint32(b[8:], uint32(len(b)-12))
+	binary.BigEndian.PutUint32(b[23:], uint32(len(timestamps)-1))
 	binary.BigEndian.PutUint64(b[27:], uint64(timestamps[0]))
 	binary.BigEndian.PutUint64(b[35:], uint64(greatest))
 	binary.BigEndian.PutUint32(b[57:], uint32(len(timestamps)))
@@ -159,8 +160,8 @@ func (l *testLane) takeOver(epoch format.Epoch) {
 	d := format.NewDecoder(e.Buf)
 	l.history = Restore(d.History())
 	l.must(d.Finish())
-	l.packer = NewPacker(Index{l.store, NewIndexCache(0)}, 0, epoch)
-	l.keeper = Keeper{Index: Index{l.store, NewIndexCache(IndexCacheBytes)}, Epoch: epoch}
+	l.packer = NewPacker(Index{Client: l.store, Cache: NewIndexCache(0)}, 0, epoch)
+	l.keeper = Keeper{Index: Index{Client: l.store, Cache: NewIndexCache(IndexCacheBytes)}, Epoch: epoch}
 }
 
 func (l *testLane) must(err error) {
@@ -175,11 +176,11 @@ func (l *testLane) retentionOf(p format.Partition) Retention {
 	if r, set := l.retention[p.Topic]; set {
 		return r
 	}
-	return Retention{-1, -1}
+	return Retention{Millis: -1, Bytes: -1}
 }
 
 func (l *testLane) append(p format.Partition, valueBytes int, timestamps ...int64) {
-	l.unpacked = append(l.unpacked, Run{p, appendBatch(nil, l.ends[p], valueBytes, timestamps...)})
+	l.unpacked = append(l.unpacked, Run{Partition: p, Batches: appendBatch(nil, l.ends[p], valueBytes, timestamps...)})
 	l.ends[p] += int64(len(timestamps))
 }
 
@@ -247,7 +248,7 @@ func (l *testLane) sweep() (err error) {
 // rewrite does so to the packs that the last sweep found sparse.
 func (l *testLane) rewrite() error {
 	for _, old := range l.sparse {
-		runs, err := l.keeper.Salvage(l.Context(), &l.history, old, func(format.Partition) bool { return true })
+		runs, _, err := l.keeper.Salvage(l.Context(), &l.history, old, func(format.Partition) bool { return true }, false)
 		if err != nil {
 			return err
 		}
@@ -267,7 +268,7 @@ func (l *testLane) checkReadable() map[string]bool {
 	packs := map[string]bool{}
 	for _, root := range l.history.Roots() {
 		var next int64
-		l.must(Index{l.store, NewIndexCache(0)}.run(l.Context(), store.Live, func(w *walk) {
+		l.must(Index{Client: l.store, Cache: NewIndexCache(0)}.run(l.Context(), store.Live, func(w *walk) {
 			next = l.starts[root.Partition]
 			w.visit(root, next, func(ref format.Ref) step {
 				if packs[ref.Pack.Key()] = true; ref.Level > format.ChunkLevel {
@@ -325,7 +326,7 @@ func (l *testLane) packZipf(packs int, packBytes int64) {
 			for ; float64(len(data)) < share*float64(packBytes); l.ends[part(i)]++ {
 				data = appendBatch(data, l.ends[part(i)], valueBytes, 0)
 			}
-			l.unpacked = append(l.unpacked, Run{part(i), data})
+			l.unpacked = append(l.unpacked, Run{Partition: part(i), Batches: data})
 		}
 		l.must(l.pack(packBytes))
 		l.store.now = l.store.now.Add(4 * time.Second)

@@ -12,7 +12,7 @@ import (
 
 // A fortnight is one of eight lanes after 14 days at 600,000 events a second: 90 TB in 64
 // partitions. Its roots and pages are real. Heads are made again whenever they are read, and a
-// chunk is a stand-in of one small batch, which is only there in every probedPacks-th pack.
+// chunk is a sample of one small batch, which is only there in every probedPacks-th pack.
 type fortnight struct {
 	*testStore
 	history History
@@ -52,18 +52,18 @@ func newFortnight(packs int64) *fortnight {
 	return f
 }
 
-func standIn(chunk format.Ref) []byte { return appendBatch(nil, chunk.End-1, 0, chunk.MaxTimestamp) }
+func sample(chunk format.Ref) []byte { return appendBatch(nil, chunk.End-1, 0, chunk.MaxTimestamp) }
 
 func (f *fortnight) pack(number int64) *format.Pack {
 	pack := &format.Pack{ID: format.PackID{Number: number}, Stamp: 1.8e12 + number*millisPerPack}
-	length := int64(len(standIn(format.Ref{})))
+	length := int64(len(sample(format.Ref{})))
 	for i, count := range f.chunks {
 		chunks := make([]format.Ref, count)
 		for j := range chunks {
 			base := (number*count + int64(j)) * eventsPerChunk
 			chunks[j] = format.Ref{Base: base, End: base + eventsPerChunk, Length: length, Bytes: length, MaxTimestamp: pack.Stamp + int64(j)}
 			if number%probedPacks == 0 {
-				chunks[j].Checksum = format.Checksum(standIn(chunks[j]))
+				chunks[j].Checksum = format.Checksum(sample(chunks[j]))
 			}
 		}
 		pack.Sections = append(pack.Sections, format.Section{Partition: part(i), Refs: chunks})
@@ -80,7 +80,7 @@ func (f *fortnight) Start(ctx context.Context, r store.Request) store.Pending {
 		data = pack.Head()
 		for _, section := range pack.Sections {
 			for _, chunk := range section.Refs {
-				data = append(data, standIn(chunk)...)
+				data = append(data, sample(chunk)...)
 			}
 		}
 		data = data[r.Range.Offset:][:r.Range.Length]
@@ -99,7 +99,7 @@ func (f *fortnight) seek(t testing.TB, random *rand.Rand, packs int64) (trips in
 	for _, search := range []Search{{Root: root, Timestamp: want.MaxTimestamp}, {Root: root, Start: want.End - 1}} {
 		f.trips = 0
 		searches := []Search{search}
-		Index{f, NewIndexCache(IndexCacheBytes)}.Search(t.Context(), searches)
+		Index{Client: f, Cache: NewIndexCache(IndexCacheBytes)}.Search(t.Context(), searches)
 		if got := searches[0]; got.Err != nil || got.Event.Offset != want.End-1 {
 			t.Fatalf("found %+v, %v; want offset %d", got.Event, got.Err, want.End-1)
 		}

@@ -5,7 +5,9 @@
 // that finding one takes four round trips at two million packs, and that bytes which are not
 // what was written are an error that names their key.
 //
-// [History] is pure, and part of a lane's state. [Packer] and [Keeper] are sequential procedures
+// In a compacted topic, a [Pass] may also drop an event that a later one of its key supersedes.
+//
+// [History] is pure, and part of a lane's state. [Packer], [Keeper] and Pass are sequential procedures
 // over a store.Client, which return records for the lane to commit and delete only what a
 // committed History calls dead. [Reader] serves old data from memory of its own.
 package archive
@@ -58,7 +60,7 @@ func (h *History) AddPack(notice format.PackNotice, held func(format.Partition) 
 	h.next.Number++
 	for _, entry := range notice.Entries {
 		root := h.edit(entry.Partition)
-		if held(entry.Partition) && entry.Ref.End > root.KeptFrom {
+		if held(entry.Partition) && entry.Ref.End > root.LogFrom() {
 			root.Refs = replace(root.Refs, entry.Ref)
 			h.Adopt(root)
 		}
@@ -68,9 +70,15 @@ func (h *History) AddPack(notice format.PackNotice, held func(format.Partition) 
 // Free folds a trim's second mark.
 func (h *History) Free(p format.Partition, offset int64) {
 	if root := h.edit(p); offset > root.KeptFrom {
-		root.KeptFrom, root.Refs = offset, after(root.Refs, offset)
-		h.Adopt(root)
+		root.KeptFrom = offset
+		h.keep(root)
 	}
+}
+
+// keep adopts a root, less the refs that keep nothing alive.
+func (h *History) keep(root *format.Root) {
+	root.Refs, root.Base.Refs = after(root.Refs, root.LogFrom()), after(root.Base.Refs, root.KeptFrom)
+	h.Adopt(root)
 }
 
 // Drop forgets a partition. The packs that only it needed are left to the sweep.

@@ -25,7 +25,7 @@ const (
 // A Keeper retires the packs of one lane.
 //
 // There is one rule. A pack is dead if its notice can no longer come, and no root points at it
-// from the released offset on. That covers packs that have expired, been merged or rewritten, or lost their
+// from the released offset on. That covers packs that have expired, been merged, cleaned or rewritten, or lost their
 // topic, and those that a crash or a zombie never announced. A pack that is dead in one committed
 // History is dead in all later ones, so a Keeper that has lost its lane still does no harm.
 type Keeper struct {
@@ -102,7 +102,14 @@ func (w *walk) startBySize(root *format.Root, log Log) int64 {
 		return log.Start
 	}
 	keep := log.Retention.Bytes - log.UnpackedBytes
-	for refs := root.Refs; ; {
+	refs := root.Refs
+	if root.CleanTo() > 0 {
+		var done bool
+		if refs, done = w.counted(root); !done {
+			return log.Start
+		}
+	}
+	for {
 		last := len(refs) - 1
 		for ; last >= 0 && keep > refs[last].Bytes; last-- {
 			keep -= refs[last].Bytes
@@ -121,6 +128,25 @@ func (w *walk) startBySize(root *format.Root, log Log) int64 {
 		}
 		refs = children
 	}
+}
+
+// counted returns refs that add up to what a root with a base holds, or a little less. It opens those of which a part does not count.
+func (w *walk) counted(root *format.Root) (refs []format.Ref, done bool) {
+	var from int64
+	done = w.visit(root, 0, func(ref format.Ref) step {
+		if ref.End > root.CleanTo() {
+			from = max(from, root.CleanTo())
+		}
+		if ref.Base < from {
+			if ref.Level > format.ChunkLevel {
+				return enter
+			}
+			ref.Base, ref.Bytes = from, 0
+		}
+		refs, from = append(refs, ref), ref.End
+		return pass
+	})
+	return refs, done
 }
 
 // free passes the sections that end by start, and adds their packs to packs while there is room.
@@ -228,8 +254,8 @@ func (k Keeper) decided(h *History, id format.PackID) bool {
 func (w *walk) needs(h *History, pack *format.Pack) bool {
 	return slices.ContainsFunc(pack.Sections, func(s format.Section) bool {
 		root, last := h.Root(s.Partition), s.Refs[len(s.Refs)-1].End-1
-		found := false
-		done := w.visit(root, last, func(ref format.Ref) step {
+		found := inBase(root, pack.ID, last+1)
+		done := found || w.visitLog(root, last, func(ref format.Ref) step {
 			if found = ref.Pack == pack.ID; found || ref.Base > last || ref.Level == format.SectionLevel {
 				return stop
 			}

@@ -16,7 +16,7 @@ import (
 
 func TestTopicsWithDifferentRetentionDoNotShareAPack(t *testing.T) {
 	l := newTestLane(t)
-	l.retention[1], l.retention[2], l.retention[3] = Retention{20_000, -1}, Retention{10_000, -1}, Retention{20_000, -1}
+	l.retention[1], l.retention[2], l.retention[3] = Retention{Millis: 20_000, Bytes: -1}, Retention{Millis: 10_000, Bytes: -1}, Retention{Millis: 20_000, Bytes: -1}
 	for topic := range format.TopicID(3) {
 		l.append(format.Partition{Topic: topic + 1}, 10, 0)
 	}
@@ -71,7 +71,7 @@ func TestAPackThatADepartedPartitionNeedsIsNotRewritten(t *testing.T) {
 	l.must(l.pack(PackBytes))
 	l.history.Free(part(0), 1)
 	l.must(l.sweep())
-	if runs, err := l.keeper.Salvage(t.Context(), &l.history, l.sparse[0], func(format.Partition) bool { return false }); err != nil || runs != nil {
+	if runs, _, err := l.keeper.Salvage(t.Context(), &l.history, l.sparse[0], func(format.Partition) bool { return false }, false); err != nil || runs != nil {
 		t.Fatalf("got %d runs, and %v", len(runs), err)
 	}
 }

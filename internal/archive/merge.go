@@ -109,6 +109,9 @@ func chooseSources(sources []source, retention Retention) []source {
 	if retention.Millis >= 0 {
 		span = min(span, retention.Millis/mergeSpansPerRetention)
 	}
+	if retention.Cleaning.On { // its oldest is cleaned with its newest too
+		span = min(span, retention.Cleaning.Overdue().Milliseconds()/mergeSpansPerRetention)
+	}
 	var bytes int64
 	var merges uint8
 	alike := 0
@@ -154,7 +157,7 @@ func (p *Packer) readSources(ctx context.Context, sources []source) (runs []Run,
 				if err := check(chunk, data); err != nil {
 					return nil, err
 				}
-				runs = append(runs, Run{partition, data.Data})
+				runs = append(runs, Run{partition, data.Data, format.AbortsIn(head.aborts[partition], chunk.Base, chunk.End)})
 			}
 		}
 	}

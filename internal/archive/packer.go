@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
@@ -21,8 +20,6 @@ const (
 	chunkBytes = 256 << 10
 	// fanOut is the number of refs in a page. Two levels of pages reach two million packs.
 	fanOut = 128
-	// clockGrain is how far the store's clock, as a Date header shows it, may be behind.
-	clockGrain = time.Second
 )
 
 // A Run is consecutive committed batches of one partition, or a [format.StandIn] for them, in
@@ -30,13 +27,18 @@ const (
 type Run struct {
 	Partition format.Partition
 	Batches   []byte
+	// Aborts are those whose markers are among them.
+	Aborts []format.Abort
 }
 
 // Retention says how much of a partition to keep. A negative field sets no limit.
-type Retention struct{ Millis, Bytes int64 }
+type Retention struct {
+	Millis, Bytes int64
+	Cleaning      Cleaning
+}
 
 // A kind is the partitions that may share a pack: those that expire together. With no time limit
-// that is one topic's, or a deleted topic's bytes could stay for as long as its neighbours did.
+// that is one topic's, or a deleted topic's bytes could stay for as long as its neighbours did. Cleaning is such a limit.
 type kind struct {
 	Retention
 	topic format.TopicID
@@ -44,7 +46,7 @@ type kind struct {
 
 func kindOf(p format.Partition, retention func(format.Partition) Retention) kind {
 	k := kind{Retention: retention(p)}
-	if k.Millis < 0 {
+	if k.Millis < 0 && !k.Cleaning.On {
 		k.topic = p.Topic
 	}
 	return k
@@ -74,7 +76,7 @@ func (p *Packer) Pack(ctx context.Context, h *History, runs []Run, retention fun
 	if now.IsZero() {
 		return nil, errors.New("the store has not said what time it is")
 	}
-	stamp := now.Add(clockGrain).UnixMilli()
+	stamp := now.Add(store.DateGrain).UnixMilli()
 
 	h = h.Snapshot()
 	type started struct {
@@ -121,7 +123,7 @@ func (p *Packer) start(ctx context.Context, runs []Run, stamp int64, index index
 	notice, pages := index(pack, head)
 	// A reader that falls out of the tail then waits only for a chunk.
 	if written, err := format.DecodePack(head); err == nil {
-		p.index.Cache.add(place{pack: pack.ID}, &piece{sections: written.Sections})
+		p.index.Cache.add(place{pack: pack.ID}, &piece{sections: written.Sections, aborts: written.Aborts})
 	}
 	body := slices.Concat([][]byte{head}, batches, pages)
 	return notice, p.index.Client.Start(ctx, store.Request{Op: store.Put, Class: store.Pack, Key: pack.ID.Key(), Body: body})
@@ -168,7 +170,7 @@ func divide(runs []Run, targetBytes int64) (shares [][]Run) {
 func layOut(runs []Run) (pack *format.Pack, batches [][]byte) {
 	partitions := groupBy(runs, func(r Run) format.Partition { return r.Partition })
 	slices.SortFunc(partitions, func(a, b []Run) int { return a[0].Partition.Compare(b[0].Partition) })
-	pack, batches = &format.Pack{}, make([][]byte, 0, len(runs))
+	pack, batches = &format.Pack{Aborts: abortsOf(runs)}, make([][]byte, 0, len(runs))
 	for _, runs := range partitions {
 		var closed, chunks []format.Ref
 		for _, run := range runs {
@@ -233,6 +235,7 @@ func index(pack *format.Pack, head []byte, merges uint8,
 	for _, section := range pack.Sections {
 		ref := summarize(section.Refs)
 		ref.Level, ref.Merges, ref.Stamp = format.SectionLevel, merges, pack.Stamp
+		ref.AbortReach = ReachOf(pack.Aborts[section.Partition], ref.End)
 		ref.Pack, ref.Length, ref.Checksum = pack.ID, int64(len(head)), headChecksum
 		notice.Entries = append(notice.Entries, format.PackEntry{Partition: section.Partition, Ref: climb(&writer, section.Partition, ref)})
 	}
@@ -257,7 +260,9 @@ func (w *pageWriter) add(p format.Partition, children []format.Ref) format.Ref {
 func summarize(refs []format.Ref) format.Ref {
 	sum := format.Ref{Level: refs[0].Level + 1, Base: refs[0].Base, End: refs[len(refs)-1].End, MaxTimestamp: math.MinInt64}
 	for _, ref := range refs {
-		sum.Bytes += ref.Bytes
+		if sum.Bytes += ref.Bytes; ref.AbortReach > 0 {
+			sum.AbortReach = max(sum.AbortReach, ref.AbortReach+sum.End-ref.End)
+		}
 		sum.MaxTimestamp, sum.Stamp = max(sum.MaxTimestamp, ref.MaxTimestamp), max(sum.Stamp, ref.Stamp)
 	}
 	return sum

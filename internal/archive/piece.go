@@ -47,6 +47,7 @@ func check(ref format.Ref, got store.Result) error {
 // A piece is what a ref points at, checked and decoded: a page, a pack's head, or a chunk.
 type piece struct {
 	sections []format.Section // in partition order; a page has one
+	aborts   map[format.Partition][]format.Abort
 	batches  []byte
 	err      error // if it could not be read
 }
@@ -61,7 +62,7 @@ func openPiece(ref format.Ref, got store.Result) (*piece, error) {
 		if err != nil {
 			return nil, format.InObject(ref.Pack.Key(), err)
 		}
-		return &piece{sections: pack.Sections}, nil
+		return &piece{sections: pack.Sections, aborts: pack.Aborts}, nil
 	}
 	page, err := format.DecodePage(got.Data)
 	if err != nil {
@@ -91,6 +92,9 @@ func (c *piece) memoryBytes() int64 {
 	size := entryBytes + len(c.sections)*int(unsafe.Sizeof(format.Section{}))
 	for _, s := range c.sections {
 		size += cap(s.Refs) * int(unsafe.Sizeof(format.Ref{}))
+	}
+	for _, aborts := range c.aborts {
+		size += int(unsafe.Sizeof(format.Section{})) + cap(aborts)*int(unsafe.Sizeof(format.Abort{}))
 	}
 	return int64(size)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 // A pack holds only a few hundred kilobytes of an average partition, so a replay is cheap only
@@ -18,6 +19,8 @@ const (
 	maxGetBytes = 8 << 20
 	// getsPerShare is how many gets a replay can have under way even when memory is short.
 	getsPerShare = 3
+	// evenPart of the memory is shared out equally, and the rest by weight. That is averaged over weighedSections.
+	evenPart, weighedSections = 0.25, 4
 	// maxAheadBytes is how far one partition is read ahead: 400 MB/s at 150 ms a get.
 	maxAheadBytes = 64 << 20
 	// headsAhead is how many packs' heads are read before their chunks are wanted.
@@ -36,16 +39,22 @@ const (
 	joinTime = 500 * time.Millisecond
 )
 
+// fellowWait is how long a replay waits for a fellow in one pack.
+var fellowWait = store.Wait{RoundTrips: 8, AtLeast: time.Second}
+
 // A replay is one consumer's way through one lane's packs.
 type replay struct {
 	id              ReplayID
 	cursors         map[format.Partition]*cursor
 	order           []*cursor // the same, the oldest first
 	heldBytes       int64
+	weight          int64 // of all its cursors
 	fetches         int
 	began, lastRead time.Time
 	maxIdle         time.Duration
 	wake            func()
+	// lacksAborts says that it has batches to give once a page or a head has come.
+	lacksAborts bool
 	// heldUp says that it waits for a fellow, as it has done in the pack heldUpIn since heldUpSince.
 	heldUp      bool
 	heldUpIn    format.PackID
@@ -64,6 +73,8 @@ type cursor struct {
 	offset, frontier int64
 	heldBytes        int64
 	fedAt            time.Time
+	// weight is about how large its sections have lately been.
+	weight int64
 
 	// section is the one at the frontier. Once its pack's head is known, chunks are the rest of it.
 	section format.Ref
@@ -72,6 +83,8 @@ type cursor struct {
 	// err is why that section cannot be found.
 	err        error
 	failedWith *format.Root
+	// aborts is a search that has had to wait.
+	aborts abortSearch
 }
 
 // failure is why there is nothing to read at the cursor's offset, if waiting will not help.
@@ -120,25 +133,34 @@ func (r *Reader) shorten(c *cursor, keep int) {
 func (r *Reader) oldBytes() int64 { return r.blocks.maxBytes - r.blocks.maxBytes/reserveDivisor }
 
 // shareBytes is the memory up to which a replay starts gets. The last one may take it a third over.
-func (r *Reader) shareBytes() int64 {
-	return r.oldBytes() * getsPerShare / (getsPerShare + 1) / int64(max(2, len(r.replays)))
+//
+// A replay reads about its share in each round trip, and must outrun its partitions' producers. So most of
+// the memory goes by how much of a pack those partitions fill. Nobody has over half, which leaves room for a newcomer.
+func (r *Reader) shareBytes(p *replay) int64 {
+	part := 1 / float64(len(r.replays))
+	if r.weight > 0 {
+		part = evenPart*part + (1-evenPart)*float64(p.weight)/float64(r.weight)
+	}
+	return int64(float64(r.oldBytes()*getsPerShare/(getsPerShare+1)) * min(part, 0.5))
 }
 
-func (r *Reader) getBytes() int64 { return min(maxGetBytes, r.shareBytes()/getsPerShare) }
+func (r *Reader) getBytes(p *replay) int64 { return min(maxGetBytes, r.shareBytes(p)/getsPerShare) }
+
+// weigh changes a cursor's weight, and the sums that it is part of.
+func (r *Reader) weigh(c *cursor, change int64) {
+	c.weight, c.replay.weight, r.weight = c.weight+change, c.replay.weight+change, r.weight+change
+}
 
 // patience grows when gets queue. Under a throttle a fellow takes long to come, and going on
 // without it would spend scarce requests on small gets.
-func (r *Reader) patience() time.Duration {
-	const getTimes, least, most = 8, time.Second, 10 * time.Second
-	return min(max(getTimes*r.getTime, least), most)
-}
+func (r *Reader) patience() time.Duration { return min(fellowWait.At(r.getTime), store.Patience) }
 
 // plan reads ahead until a replay has its share, or has to wait.
 func (r *Reader) plan(p *replay, now time.Time) {
 	if r.feedLive(p, now); slices.Contains(r.starved, p) {
 		return
 	}
-	for p.heldBytes <= r.shareBytes() {
+	for p.heldBytes <= r.shareBytes(p) {
 		c := r.neediest(p, now)
 		if c == nil || !r.feed(c, len(r.starved) == 0, now) {
 			return
@@ -203,6 +225,11 @@ func (r *Reader) locate(c *cursor) bool {
 		return false
 	}
 	c.section, w.err = sections[0], nil // trouble further on is reported when the cursor gets there
+	if c.weight == 0 {
+		r.weigh(c, c.section.Bytes)
+	} else {
+		r.weigh(c, (c.section.Bytes-c.weight)/weighedSections)
+	}
 	for _, section := range sections[1:] {
 		w.open(section)
 	}
@@ -280,7 +307,7 @@ type plannedGet struct {
 
 // coalesce extends a get from a cursor's next chunk through its neighbours' sections.
 func (r *Reader) coalesce(first *cursor, now time.Time) (get plannedGet) {
-	wasted, limit := int64(0), r.getBytes()
+	wasted, limit := int64(0), r.getBytes(first.replay)
 	sections, start := r.reachBack(first, limit/2)
 	for _, section := range sections {
 		var takers []*cursor
@@ -291,7 +318,7 @@ func (r *Reader) coalesce(first *cursor, now time.Time) (get plannedGet) {
 			if len(get.chunks) > 0 && chunk.At+chunk.Length-start > limit {
 				return get
 			}
-			takers = append(slices.Clip(takers), r.arrivedAt(section.Partition, chunk, first.replay)...)
+			takers = append(slices.Clip(takers), r.arrivedAt(section.Partition, chunk, first)...)
 			if r.blocks.has(chunk) {
 				takers = nil
 			}
@@ -315,7 +342,7 @@ func (r *Reader) reachBack(c *cursor, maxBytes int64) (sections []format.Section
 	for ; first > 0 && start == all[first].Refs[0].At; first-- {
 		chunks := all[first-1].Refs
 		i := slices.IndexFunc(chunks, func(chunk format.Ref) bool {
-			return len(r.arrivedAt(all[first-1].Partition, chunk, c.replay)) > 0
+			return len(r.arrivedAt(all[first-1].Partition, chunk, c)) > 0
 		})
 		if i < 0 || c.chunks[0].At-chunks[i].At > maxBytes || slices.ContainsFunc(chunks[i:], r.blocks.has) {
 			break
@@ -326,14 +353,24 @@ func (r *Reader) reachBack(c *cursor, maxBytes int64) (sections []format.Section
 }
 
 // arrivedAt returns the cursors whose frontier is in a chunk, and that have room for it.
-func (r *Reader) arrivedAt(partition format.Partition, chunk format.Ref, planning *replay) (cursors []*cursor) {
+func (r *Reader) arrivedAt(partition format.Partition, chunk format.Ref, planning *cursor) (cursors []*cursor) {
 	for _, c := range r.cursors[partition] {
-		hasRoom := c.heldBytes <= maxAheadBytes && (c.replay == planning || c.replay.heldBytes <= r.shareBytes())
-		if hasRoom && chunk.Base <= c.frontier && c.frontier < chunk.End {
+		hasRoom := c.heldBytes <= maxAheadBytes && (c.replay == planning.replay || c.replay.heldBytes <= r.shareBytes(c.replay))
+		if hasRoom && chunk.Base <= c.frontier && c.frontier < chunk.End && c.leadsTo(chunk, planning.frontier < planning.root.CleanTo()) {
 			cursors = append(cursors, c)
 		}
 	}
 	return cursors
+}
+
+// leadsTo reports whether a chunk with the offset at the cursor's frontier is what its root has there, or has the same batches.
+// Any chunk of the log has, but the partition may have other cursors that are at another version of its base.
+func (c *cursor) leadsTo(chunk format.Ref, ofBase bool) bool {
+	if c.frontier >= c.root.CleanTo() {
+		return !ofBase
+	}
+	refs := after(c.root.Base.Refs, c.frontier)
+	return len(refs) > 0 && refs[0].Pack == chunk.Pack
 }
 
 // expectsFellow reports whether a section will soon be wanted by a replay that looks like another
@@ -353,8 +390,8 @@ func (r *Reader) expectsFellow(section format.Section, waiting *cursor, now time
 
 // makeRoom takes memory back from replays that got more than their share before others came.
 func (r *Reader) makeRoom(bytes, withinBytes int64, asking *replay) bool {
-	allowed := r.shareBytes() + r.getBytes()
 	for _, p := range r.inOrder() {
+		allowed := r.shareBytes(p) + r.getBytes(p)
 		for p != asking && p.heldBytes > allowed && !r.blocks.hasRoom(bytes, withinBytes) {
 			if !r.dropNewestPack(p) {
 				break

@@ -12,16 +12,13 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/timing"
 )
 
 const (
 	// maxIdle is how long a replay keeps its memory after its last read. One that comes back
 	// within maxSlowIdle is a slow consumer, and gets twice as long as it was away, up to that.
 	maxIdle, maxSlowIdle = 5 * time.Second, time.Minute
-	// tickInterval is how often waiting and idle replays are looked at.
-	tickInterval = 100 * time.Millisecond
-	// failureMemory is how long a page or a head that could not be read is not asked for again.
-	failureMemory = time.Second
 )
 
 // A ReplayID tells apart the sequences of fetches that share a Reader.
@@ -36,12 +33,16 @@ type Read struct {
 	Root     *format.Root
 	Offset   int64
 	MaxBytes int
+	// Stable, unless it is 0, is an offset at which the batches stop. AbortsBefore asks for the aborts that concern them and have earlier markers.
+	Stable, AbortsBefore int64
 
 	// Batches is appended to. Each element is whole batches, in memory that never changes.
 	// With no batches and no error, the data is on its way or the fetch was full.
 	Batches [][]byte
 	Bytes   int
-	Err     error
+	// Aborts is appended to as well.
+	Aborts []format.Abort
+	Err    error
 }
 
 // A Fetch is all that one consumer wants from one lane's packs for now.
@@ -66,6 +67,7 @@ type Reader struct {
 	replays  map[ReplayID]*replay
 	lapsed   map[ReplayID]time.Time // when each of those that were dropped last read
 	cursors  map[format.Partition][]*cursor
+	weight   int64     // of all replays
 	starved  []*replay // those that wait for memory, in the order in which they get it
 	pieces   map[place]*pieceLoad
 	getTime  time.Duration // that chunks have lately taken to come, queueing included
@@ -76,9 +78,10 @@ type Reader struct {
 	livePaidUpTo time.Time
 }
 
-// A pieceLoad is a page or a head that is on its way, or has just failed.
+// A pieceLoad is a page or a head that is on its way, or has just come or failed.
 type pieceLoad struct {
 	waiting []*replay
+	piece   *piece
 	err     error
 }
 
@@ -119,7 +122,7 @@ func (r *Reader) Read(f Fetch) {
 	defer r.unlock()
 	now := time.Now()
 	p := r.replay(f.Replay, now)
-	p.lastRead, p.wake = now, nil
+	p.lastRead, p.wake, p.lacksAborts = now, nil, false
 	r.follow(p, f.Reads, now)
 	r.plan(p, now)
 	r.feedStarved(now)
@@ -161,7 +164,7 @@ func (r *Reader) replay(id ReplayID, now time.Time) *replay {
 	}
 	if !r.ticking {
 		r.ticking = true
-		time.AfterFunc(tickInterval, r.tick)
+		time.AfterFunc(timing.Tick, r.tick)
 	}
 	return r.replays[id]
 }
@@ -191,7 +194,7 @@ func (r *Reader) tick() {
 	r.feedStarved(now)
 	maps.DeleteFunc(r.lapsed, func(_ ReplayID, lastRead time.Time) bool { return now.Sub(lastRead) > maxSlowIdle })
 	if r.ticking = len(r.replays)+len(r.lapsed) > 0; r.ticking {
-		time.AfterFunc(tickInterval, r.tick)
+		time.AfterFunc(timing.Tick, r.tick)
 	}
 }
 
@@ -208,6 +211,11 @@ func (r *Reader) follow(p *replay, reads []Read, now time.Time) {
 		}
 		c.named, c.offset = p.fetches, read.Offset
 		if c.root != read.Root {
+			// The new root may have forgotten the aborts that hide events in what was read ahead.
+			if c.root != nil && c.root.Base.Version != read.Root.Base.Version {
+				r.rewind(c)
+				c.aborts = abortSearch{}
+			}
 			c.root, c.err = read.Root, nil
 		}
 		for len(c.blocks) > 0 && c.blocks[0].ref.End <= c.offset {
@@ -228,6 +236,7 @@ func (r *Reader) follow(p *replay, reads []Read, now time.Time) {
 
 func (r *Reader) drop(c *cursor) {
 	r.rewind(c)
+	r.weigh(c, -c.weight)
 	delete(c.replay.cursors, c.partition)
 	r.cursors[c.partition] = slices.DeleteFunc(r.cursors[c.partition], func(other *cursor) bool { return other == c })
 	if len(r.cursors[c.partition]) == 0 {
@@ -242,20 +251,45 @@ func (r *Reader) serve(c *cursor, read *Read, maxBytes int, atLeastOne bool) {
 		return // the fetch names this partition twice
 	}
 	if err := c.failure(); err != nil {
-		// The pack may have been merged into another since it was asked for, so a failure counts
-		// only if it comes again from the same root.
-		if c.failedWith == c.root {
-			read.Err = err
-		} else {
-			r.wake(c.replay)
-		}
-		c.failedWith = c.root
+		r.report(c, read, err)
 		r.rewind(c)
 		return
 	}
+	had := len(read.Batches)
+	c.give(read, maxBytes, atLeastOne)
+	if read.Bytes > 0 && read.Offset >= read.Root.CleanTo() && read.Offset < read.AbortsBefore && !r.findAborts(c, read, batch.Next(read.Batches, 0)) {
+		read.Batches, read.Bytes = slices.Delete(read.Batches, had, len(read.Batches)), 0
+	}
+}
+
+// report counts a failure only if it comes again from the same root. The pack may have been merged into another since it was asked for.
+func (r *Reader) report(c *cursor, read *Read, err error) {
+	if c.failedWith == c.root {
+		read.Err = err
+	} else {
+		r.wake(c.replay)
+	}
+	c.failedWith = c.root
+}
+
+func (c *cursor) give(read *Read, maxBytes int, atLeastOne bool) {
 	offset := read.Offset
 	for _, b := range c.blocks {
 		rest := batch.From(b.batches, offset)
+		// A read ends with the base, which has no aborts, and before a batch of which a pass has replaced the beginning.
+		if first := batch.First(rest); offset > read.Offset && (offset == c.root.CleanTo() || first != nil && first.BaseOffset() < offset) {
+			return
+		}
+		if read.Stable > 0 && b.ref.End > read.Stable {
+			rest = batch.Before(rest, read.Stable)
+		}
+		whole := len(rest)
+		if offset < c.root.CleanTo() { // several clients stall at an empty batch
+			if rest = batch.NotEmpty(rest); len(rest) == 0 && whole > 0 {
+				offset = b.ref.End
+				continue
+			}
+		}
 		some := batch.Within(rest, max(0, maxBytes-read.Bytes))
 		if len(some) == 0 && read.Bytes == 0 && atLeastOne {
 			some = batch.First(rest)
@@ -263,7 +297,7 @@ func (r *Reader) serve(c *cursor, read *Read, maxBytes int, atLeastOne bool) {
 		if len(some) > 0 {
 			read.Batches, read.Bytes = append(read.Batches, some), read.Bytes+len(some)
 		}
-		if len(some) == 0 || len(some) < len(rest) {
+		if len(some) == 0 || len(some) < whole {
 			return
 		}
 		offset = b.ref.End // the next block overlaps this one if there was a merge in between
@@ -293,18 +327,20 @@ func (r *Reader) pieceLoaded(at place, piece *piece, err error) {
 	r.mu.Lock()
 	defer r.unlock()
 	load := r.pieces[at]
-	if load.err = err; err == nil {
+	if load.piece, load.err = piece, err; err == nil {
 		r.index.Cache.add(at, piece)
 		delete(r.pieces, at)
 	} else {
-		time.AfterFunc(failureMemory, func() {
+		time.AfterFunc(store.RetrySoon, func() {
 			r.mu.Lock()
 			defer r.unlock()
 			delete(r.pieces, at)
 		})
 	}
 	for _, p := range load.waiting {
-		r.plan(p, time.Now())
+		if r.plan(p, time.Now()); p.lacksAborts {
+			r.wake(p)
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func (l *testLane) newReader(memoryBytes int64) *Reader {
 		nextTurn = time.Now().Add(queued + l.getInterval)
 		return queued + 30*time.Millisecond + time.Duration(random.Int64N(int64(120*time.Millisecond)))
 	}
-	return NewReader(l.Context(), Index{l.store, NewIndexCache(IndexCacheBytes)}, memoryBytes)
+	return NewReader(l.Context(), Index{Client: l.store, Cache: NewIndexCache(IndexCacheBytes)}, memoryBytes)
 }
 
 // consumerAt reads the partitions that wants accepts, from the start of one of their sections.
@@ -206,6 +206,31 @@ func TestReplaysShareGetsWithinTheirMemory(t *testing.T) {
 				t.Errorf("%s: over %v or %v", c.name, c.maxGetsPerGB, c.maxAmplification)
 			}
 		})
+	}
+}
+
+func TestTheReaderOfAHotPartitionIsNotHeldToTheShareOfThoseWithQuietOnes(t *testing.T) {
+	l := newTestLane(t)
+	l.packZipf(4, 64<<20)
+	var took [2]time.Duration
+	shares := zipfShares()
+	bySize := slices.Sorted(slices.Values(shares))
+	reader := func(rank int) *consumer {
+		return l.consumerAt(0, func(i int) bool { return shares[i] == bySize[rank] })
+	}
+	for i, others := range []int{0, 30} {
+		synctest.Test(t, func(t *testing.T) {
+			l.TB = t
+			consumers := []*consumer{reader(len(shares) - 1)}
+			consumers[0].late = time.Second // when they have their shares
+			for other := range others {
+				consumers = append(consumers, reader(other))
+			}
+			took[i] = l.replayAll(l.newReader(96<<20), consumers...)[0] - consumers[0].late
+		})
+	}
+	if t.Logf("it took %v alone, and %v among others", took[0], took[1]); took[1] > 2*took[0] {
+		t.Fail()
 	}
 }
 

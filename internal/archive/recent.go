@@ -39,7 +39,7 @@ func (r *Reader) classFor(ref format.Ref, now time.Time) store.Class {
 // It allows for a replay whose share is taken by its other partitions.
 func (r *Reader) feedLive(p *replay, now time.Time) {
 	for _, c := range p.order {
-		if len(c.blocks) > 0 || p.heldBytes > 2*r.shareBytes() {
+		if len(c.blocks) > 0 || p.heldBytes > 2*r.shareBytes(p) {
 			continue
 		}
 		if refs := after(c.root.Refs, c.frontier); len(refs) == 0 || !r.live(refs[0], now) {

@@ -33,7 +33,7 @@ func (l *testLane) readerAfterAThrottle(ctx context.Context, memoryBytes int64) 
 		gets.Go(func() { store.Do(ctx, driver, store.Request{Op: store.Get, Class: store.Pack, Key: "none"}) })
 	}
 	gets.Wait()
-	return NewReader(ctx, Index{driver, NewIndexCache(IndexCacheBytes)}, memoryBytes)
+	return NewReader(ctx, Index{Client: driver, Cache: NewIndexCache(IndexCacheBytes)}, memoryBytes)
 }
 
 // packEach writes one pack, with a batch for each of the first partitions.

@@ -21,7 +21,7 @@ func (h *History) isSparse(pack *format.Pack) bool {
 	var kept, keptFrom int64
 	for _, section := range pack.Sections {
 		sum := summarize(section.Refs)
-		if root := h.Root(section.Partition); root != nil && sum.End > root.KeptFrom {
+		if root := h.Root(section.Partition); root != nil && sum.End > root.LogFrom() || inBase(root, pack.ID, sum.End) {
 			kept += sum.Bytes
 		} else {
 			keptFrom += sum.Bytes
@@ -31,8 +31,8 @@ func (h *History) isSparse(pack *format.Pack) bool {
 }
 
 // Salvage reads, up to about maxRewriteBytes, the sections of a pack that h still points at.
-// It reads none if one of them may not be replaced.
-func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, replaceable func(format.Partition) bool) (runs []Run, err error) {
+// Pinned says that one of them may not be replaced. It then reads the others only if another lane can see to that one.
+func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, replaceable func(format.Partition) bool, shared bool) (runs []Run, pinned bool, err error) {
 	var needed []format.Section
 	err = k.run(ctx, func(w *walk) {
 		needed = slices.DeleteFunc(slices.Clone(pack.Sections), func(s format.Section) bool {
@@ -40,23 +40,26 @@ func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, repl
 			return !found
 		})
 	})
-	if err != nil || slices.ContainsFunc(needed, func(s format.Section) bool { return !replaceable(s.Partition) }) {
-		return nil, err
+	all := len(needed)
+	needed = slices.DeleteFunc(needed, func(s format.Section) bool { return !replaceable(s.Partition) })
+	if pinned = len(needed) < all; err != nil || pinned && !shared {
+		return nil, pinned, err
 	}
 	var chunks []format.Ref
 	var bytes int64
 	for i := 0; i < len(needed) && bytes < maxRewriteBytes; i++ {
 		for _, chunk := range needed[i].Refs {
-			chunks, runs, bytes = append(chunks, chunk), append(runs, Run{Partition: needed[i].Partition}), bytes+chunk.Length
+			run := Run{Partition: needed[i].Partition, Aborts: format.AbortsIn(pack.Aborts[needed[i].Partition], chunk.Base, chunk.End)}
+			chunks, runs, bytes = append(chunks, chunk), append(runs, run), bytes+chunk.Length
 		}
 	}
 	for i, got := range k.getChunks(ctx, chunks) {
 		if err := check(chunks[i], got); err != nil {
-			return nil, err
+			return nil, pinned, err
 		}
 		runs[i].Batches = got.Data
 	}
-	return runs, nil
+	return runs, pinned, nil
 }
 
 // getChunks reads chunks of one pack, in order, with one get for those that touch.
@@ -85,8 +88,8 @@ func (k Keeper) getChunks(ctx context.Context, chunks []format.Ref) (results []s
 // pathTo returns the pages from the root down to the section that holds offset, and whether that
 // section is in the given pack.
 func (w *walk) pathTo(root *format.Root, offset int64, pack format.PackID) (pages [][]format.Ref, found bool) {
-	w.visit(root, offset, func(ref format.Ref) step {
-		if ref.Base > offset || offset < root.KeptFrom {
+	w.visitLog(root, offset, func(ref format.Ref) step {
+		if ref.Base > offset || offset < root.LogFrom() {
 			return stop
 		}
 		if ref.Level == format.SectionLevel {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -10,7 +11,7 @@ import (
 	"driftlog/internal/store"
 )
 
-// maxSearchesAtOnce bounds the memory of searches, each of which reads a chunk.
+// maxSearchesAtOnce bounds the pages and heads that one call of Search holds, and its gets.
 const maxSearchesAtOnce = 128
 
 // A Search asks for the first packed event, from Start on, whose timestamp is at least Timestamp.
@@ -27,25 +28,75 @@ type Search struct {
 	Err   error
 }
 
-// Search answers searches, sharing their round trips.
+// A probe is a search that has come down to a chunk.
+type probe struct {
+	*Search
+	chunk format.Ref
+}
+
+// Search answers searches, sharing their round trips. It changes their questions as it narrows them down.
 func (x Index) Search(ctx context.Context, searches []Search) {
-	for some := range slices.Chunk(searches, maxSearchesAtOnce) {
-		// A client is waiting for a few small reads, so they do not queue behind replays.
-		_ = x.run(ctx, store.Live, func(w *walk) {
-			for i := range some {
-				if s := &some[i]; !s.Found && s.Err == nil {
-					if !s.Greatest || w.raise(s) {
-						w.search(s)
-					}
-					s.Err, w.err = w.err, nil // one partition's damage does not fail the others
-				}
-			}
-		})
+	var plain []Search
+	var of []*Search
+	for i := range searches {
+		s := &searches[i]
+		if s.Root.CleanTo() == 0 {
+			plain, of = append(plain, *s), append(of, s)
+			continue
+		}
+		for _, some := range stretches(s.Root, s.Start) {
+			plain, of = append(plain, Search{Root: some.root, Start: some.from, Timestamp: s.Timestamp, Greatest: s.Greatest}), append(of, s)
+		}
+	}
+	x.searchPlain(ctx, plain)
+	for i, answer := range plain {
+		switch s := of[i]; {
+		case s.Root.CleanTo() == 0:
+			*s = answer
+		case s.Err != nil || s.Found && !s.Greatest:
+		case answer.Err != nil:
+			s.Err = answer.Err
+		case answer.Found && (!s.Found || answer.Event.Timestamp > s.Event.Timestamp):
+			s.Event, s.Found = answer.Event, true
+		}
 	}
 }
 
-// search goes straight down, unless the events that drew it into a ref are all before Start.
-func (w *walk) search(s *Search) {
+// searchPlain is for roots that have no base.
+func (x Index) searchPlain(ctx context.Context, searches []Search) {
+	for some := range slices.Chunk(searches, maxSearchesAtOnce) {
+		for probes := x.descend(ctx, some); len(probes) > 0; probes = x.descend(ctx, some) {
+			x.readChunks(ctx, probes)
+		}
+	}
+}
+
+// descend finds the next chunk for each search that is not over.
+func (x Index) descend(ctx context.Context, searches []Search) (probes []probe) {
+	// A client is waiting for a few small reads, so they do not queue behind replays.
+	_ = x.run(ctx, store.Live, func(w *walk) {
+		probes = probes[:0]
+		for i := range searches {
+			if s := &searches[i]; !s.Found && s.Err == nil {
+				if chunk, found := w.nextChunk(s); found {
+					probes = append(probes, probe{s, chunk})
+				}
+				s.Err, w.err = w.err, nil // one partition's damage does not fail the others
+			}
+		}
+	})
+	return probes
+}
+
+// nextChunk goes straight down, unless the events that drew it into a ref are all before Start.
+func (w *walk) nextChunk(s *Search) (chunk format.Ref, found bool) {
+	if s.Greatest {
+		cut, done := w.raise(s)
+		if !done || cut.Length > 0 {
+			return cut, done
+		}
+		s.Greatest = false
+	}
 	w.visit(s.Root, s.Start, func(ref format.Ref) step {
 		switch {
 		case ref.MaxTimestamp < s.Timestamp:
@@ -53,19 +104,14 @@ func (w *walk) search(s *Search) {
 		case ref.Level > format.ChunkLevel:
 			return enter
 		}
-		chunk := w.open(ref)
-		if chunk == nil {
-			return wait
-		}
-		if s.Event, s.Found = batch.Search(chunk.batches, s.Start, s.Timestamp); s.Found {
-			return stop
-		}
-		return pass
+		chunk, found = ref, true
+		return stop
 	})
+	return chunk, found
 }
 
-// raise opens only what Start cuts in two, and only if that might hold the greatest timestamp.
-func (w *walk) raise(s *Search) (done bool) {
+// raise opens only what Start cuts in two, and only if that might hold the greatest timestamp. If that is a chunk, it is left to the caller.
+func (w *walk) raise(s *Search) (cut format.Ref, done bool) {
 	greatest := int64(math.MinInt64)
 	if s.Root != nil {
 		for _, ref := range after(s.Root.Refs, s.Start) {
@@ -78,22 +124,73 @@ func (w *walk) raise(s *Search) (done bool) {
 		switch {
 		case ref.Base >= s.Start || ref.MaxTimestamp <= greatest:
 			greatest = max(greatest, ref.MaxTimestamp)
-			return pass
 		case ref.Level > format.ChunkLevel:
 			return enter
+		default:
+			cut = ref
 		}
-		chunk := w.open(ref)
-		if chunk == nil {
-			return wait
-		}
-		greatest = max(greatest, batch.MaxTimestampFrom(chunk.batches, s.Start))
 		return pass
 	})
 	if done {
 		s.Timestamp = max(s.Timestamp, greatest)
 	}
-	return done
+	return cut, done
 }
+
+// readChunks has as many on their way as there is memory for, and keeps none once it has looked at it.
+// It waits for memory only while it holds none, so searches cannot deadlock.
+func (x Index) readChunks(ctx context.Context, probes []probe) {
+	wanted := groupBy(probes, func(p probe) place { return placeOf(p.chunk) })
+	memory := cmp.Or[Memory](x.Chunks, unbounded{})
+	resolver, gets := NewResolver(x.Client, store.Live), []store.Pending(nil)
+	for ; len(wanted) > 0; wanted = wanted[1:] {
+		chunk := wanted[0][0].chunk
+		if len(gets) == 0 {
+			if err := memory.Take(ctx, chunk.Length); err != nil {
+				tell(wanted[0], nil, err)
+				continue
+			}
+			gets = append(gets, x.Client.Start(ctx, getRequest(chunk, store.Live)))
+		}
+		for len(gets) < len(wanted) && memory.TryTake(wanted[len(gets)][0].chunk.Length) {
+			gets = append(gets, x.Client.Start(ctx, getRequest(wanted[len(gets)][0].chunk, store.Live)))
+		}
+		batches, err := resolver.open(ctx, chunk, gets[0].Wait())
+		tell(wanted[0], batches, err)
+		gets[0], gets = nil, gets[1:]
+		memory.Give(chunk.Length)
+	}
+}
+
+// tell takes searches past a chunk that they have in common.
+func tell(probes []probe, batches []byte, err error) {
+	for _, p := range probes {
+		switch {
+		case err != nil:
+			p.Err = err
+		case p.Greatest:
+			p.Timestamp, p.Greatest = max(p.Timestamp, batch.MaxTimestampFrom(batches, p.Start)), false
+		default:
+			if p.Event, p.Found = batch.Search(batches, p.Start, p.Timestamp); !p.Found {
+				p.Start = p.chunk.End
+			}
+		}
+	}
+}
+
+// Memory is what all a node's searches share for the chunks that they read, whoever has asked: a client, a peer or the console.
+// Take must give any number of bytes in the end, unless its context ends.
+type Memory interface {
+	Take(ctx context.Context, bytes int64) error
+	TryTake(bytes int64) bool
+	Give(bytes int64)
+}
+
+type unbounded struct{}
+
+func (unbounded) Take(context.Context, int64) error { return nil }
+func (unbounded) TryTake(int64) bool                { return true }
+func (unbounded) Give(int64)                        {}
 
 // Since returns the batches of the next few chunks, from the one that holds an offset, that have
 // an event with a timestamp or a later one. Next is the offset after them.

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -42,5 +44,45 @@ func TestSearchesAgreeWithReadingEveryEvent(t *testing.T) {
 		if got.Err != nil || got.Found != (skipped >= 0) || got.Found && (got.Event.Offset != want || got.Event.Timestamp != timestamps[want]) {
 			t.Fatalf("%+v: got %+v, want offset %d", s, got, want)
 		}
+	}
+}
+
+// A tightMemory notes the most that was taken at once. With one caller, Take need never wait.
+type tightMemory struct{ bytes, used, peak int64 }
+
+func (m *tightMemory) Take(_ context.Context, bytes int64) error {
+	if m.used > 0 {
+		return errors.New("it waits for memory while it holds some")
+	}
+	m.used, m.peak = bytes, max(m.peak, bytes)
+	return nil
+}
+
+func (m *tightMemory) TryTake(bytes int64) bool {
+	if m.used+bytes > m.bytes {
+		return false
+	}
+	m.used += bytes
+	m.peak = max(m.peak, m.used)
+	return true
+}
+
+func (m *tightMemory) Give(bytes int64) { m.used -= bytes }
+
+func TestSearchesReadNoMoreChunksAtOnceThanTheirMemoryHolds(t *testing.T) {
+	const partitions, valueBytes = 40, 100_000
+	l := newTestLane(t)
+	for p := range partitions {
+		l.append(part(p), valueBytes, 7)
+	}
+	l.must(l.pack(PackBytes))
+	searches, memory, index := make([]Search, partitions), &tightMemory{bytes: 3.5 * valueBytes}, l.keeper.Index
+	for p := range searches {
+		searches[p] = Search{Root: l.history.Root(part(p)), Timestamp: 1}
+	}
+	index.Chunks = memory
+	index.Search(t.Context(), searches)
+	if slices.ContainsFunc(searches, func(s Search) bool { return !s.Found }) || memory.used != 0 || memory.peak < 3*valueBytes || memory.peak > memory.bytes {
+		t.Errorf("%+v, with %+v", searches, memory)
 	}
 }

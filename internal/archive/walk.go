@@ -77,9 +77,22 @@ const (
 	wait              // end the visit, which lacks a piece
 )
 
-// visit shows a visitor, in offset order, the refs that hold offset or later ones.
+// visit shows a visitor, in offset order, the refs that hold offset or later ones: the base's, and then the log's.
 func (w *walk) visit(root *format.Root, offset int64, visitor func(format.Ref) step) (done bool) {
-	return root == nil || w.visitRefs(root.Partition, root.Refs, max(offset, root.KeptFrom), visitor) != wait
+	if offset < root.CleanTo() {
+		offset = max(offset, root.KeptFrom)
+		for refs := after(root.Base.Refs, offset); len(refs) > 0; offset, refs = refs[0].End, refs[1:] {
+			if next := w.visitRefs(root.Partition, refs[:1], offset, visitor); next != pass {
+				return next != wait
+			}
+		}
+	}
+	return w.visitLog(root, offset, visitor)
+}
+
+// visitLog leaves out the base.
+func (w *walk) visitLog(root *format.Root, offset int64, visitor func(format.Ref) step) (done bool) {
+	return root == nil || w.visitRefs(root.Partition, root.Refs, max(offset, root.LogFrom()), visitor) != wait
 }
 
 func (w *walk) visitRefs(p format.Partition, refs []format.Ref, offset int64, visitor func(format.Ref) step) step {
@@ -117,6 +130,8 @@ func (w *walk) sections(root *format.Root, offset int64, limit int) (sections []
 type Index struct {
 	Client store.Client
 	Cache  *IndexCache
+	// Chunks may be nil.
+	Chunks Memory
 }
 
 // run repeats a walk until it lacks nothing, at one round trip a repeat. An error means that
@@ -154,11 +169,14 @@ func (x Index) open(ctx context.Context, resolver *Resolver, ref format.Ref, got
 // EachSection shows a visitor every section that a root keeps alive, in order, for an audit.
 // Before the sections below a page it shows the page, and in place of them if it is missing or wrong.
 func (x Index) EachSection(ctx context.Context, root *format.Root, visitor func(format.Ref, error)) {
+	for _, ref := range root.Base.Refs {
+		visitor(ref, nil)
+	}
 	x.eachSection(ctx, root, root.Refs, visitor)
 }
 
 func (x Index) eachSection(ctx context.Context, root *format.Root, refs []format.Ref, visitor func(format.Ref, error)) {
-	refs = after(refs, root.KeptFrom)
+	refs = after(refs, root.LogFrom())
 	children, failures := make([][]format.Ref, len(refs)), make([]error, len(refs))
 	_ = x.run(ctx, store.CatchUp, func(w *walk) { // each page has its own error
 		for i, ref := range refs {
@@ -171,7 +189,7 @@ func (x Index) eachSection(ctx context.Context, root *format.Root, refs []format
 	for i, ref := range refs {
 		if children[i] == nil {
 			visitor(ref, failures[i])
-		} else if sum := summarize(children[i]); sum.Bytes != ref.Bytes || sum.MaxTimestamp != ref.MaxTimestamp || sum.Stamp != ref.Stamp {
+		} else if sum := summarize(children[i]); sum.Bytes != ref.Bytes || sum.MaxTimestamp != ref.MaxTimestamp || sum.Stamp != ref.Stamp || sum.AbortReach != ref.AbortReach {
 			visitor(ref, format.InObject(ref.Pack.Key(), format.Damaged("a page does not add up to its ref")))
 		} else {
 			visitor(ref, nil)

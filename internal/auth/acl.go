@@ -54,6 +54,11 @@ var Cluster = Resource{kmsg.ACLResourceTypeCluster, "kafka-cluster"}
 func Topic(name string) Resource { return Resource{kmsg.ACLResourceTypeTopic, name} }
 func Group(name string) Resource { return Resource{kmsg.ACLResourceTypeGroup, name} }
 
+// TransactionalID is what a producer needs Write on, to run transactions.
+func TransactionalID(name string) Resource {
+	return Resource{kmsg.ACLResourceTypeTransactionalId, name}
+}
+
 // Principal is what ACLs call a user, or the subject of a certificate. It may be that already.
 func Principal(name string) string { return userPrefix + strings.TrimPrefix(name, userPrefix) }
 
@@ -66,8 +71,9 @@ func (o Operations) Has(op Operation) bool { return o&(1<<op) != 0 }
 
 // meaningful is the operations that each type of resource has.
 var meaningful = map[ResourceType]Operations{
-	kmsg.ACLResourceTypeTopic: 1<<Read | 1<<Write | 1<<Create | 1<<Delete | 1<<Alter | 1<<Describe | 1<<DescribeConfigs | 1<<AlterConfigs,
-	kmsg.ACLResourceTypeGroup: 1<<Read | 1<<Delete | 1<<Describe | 1<<DescribeConfigs | 1<<AlterConfigs,
+	kmsg.ACLResourceTypeTopic:           1<<Read | 1<<Write | 1<<Create | 1<<Delete | 1<<Alter | 1<<Describe | 1<<DescribeConfigs | 1<<AlterConfigs,
+	kmsg.ACLResourceTypeGroup:           1<<Read | 1<<Delete | 1<<Describe | 1<<DescribeConfigs | 1<<AlterConfigs,
+	kmsg.ACLResourceTypeTransactionalId: 1<<Write | 1<<Describe,
 	kmsg.ACLResourceTypeCluster: 1<<Create | 1<<Alter | 1<<Describe | 1<<DescribeConfigs | 1<<AlterConfigs |
 		1<<IdempotentWrite | 1<<kmsg.ACLOperationClusterAction,
 }

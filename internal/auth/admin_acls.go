@@ -52,11 +52,15 @@ func (d *draft) find(f filter) (found []format.ACL, err error) {
 	return found, nil
 }
 
-func (d *draft) describeACLs(req *kmsg.DescribeACLsRequest) kmsg.Response {
-	found, err := d.find(filter{
+func filterOf(req *kmsg.DescribeACLsRequest) filter {
+	return filter{
 		ResourceType: req.ResourceType, ResourceName: req.ResourceName, ResourcePatternType: req.ResourcePatternType,
 		Principal: req.Principal, Host: req.Host, Operation: req.Operation, PermissionType: req.PermissionType,
-	})
+	}
+}
+
+func (d *draft) describeACLs(req *kmsg.DescribeACLsRequest) kmsg.Response {
+	found, err := d.find(filterOf(req))
 	resp := kmsg.NewPtrDescribeACLsResponse()
 	resp.ErrorCode, resp.ErrorMessage = outcome(err)
 	places := map[format.ACL]int{}

@@ -36,8 +36,8 @@ func (f CertificateFiles) load() (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A resumed session would outlive the trust in its client's CA.
-	config := &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12, SessionTicketsDisabled: true}
+	// Sessions can be resumed. crypto/tls then checks the client's chain again, against the CAs that are trusted by then.
+	config := &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true}
 	if f.ClientCA != "" {
 		config.ClientCAs, err = LoadCAs(f.ClientCA)
 	}

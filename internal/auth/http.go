@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// passwordWait is how long an HTTP request may wait for a turn to have its password hashed.
-const passwordWait = 5 * time.Second
+// LoginTimeout is how long a client has to say who it is, with its TLS handshake and its wait for a turn to have its password hashed.
+const LoginTimeout = 10 * time.Second
 
 type sessionKey struct{}
 
@@ -53,7 +53,7 @@ func (g *Guard) byRequest(r *http.Request) (*Session, error) {
 	}
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	if user, password, given := r.BasicAuth(); given && len(g.Mechanisms()) > 0 {
-		ctx, cancel := context.WithTimeout(r.Context(), passwordWait)
+		ctx, cancel := context.WithTimeout(r.Context(), LoginTimeout)
 		defer cancel()
 		return g.ByPassword(ctx, user, password, host)
 	}

@@ -9,6 +9,7 @@ package auth
 import (
 	"cmp"
 	"iter"
+	"unsafe"
 
 	"github.com/tidwall/btree"
 
@@ -21,6 +22,7 @@ type Policy struct {
 	credentials *btree.BTreeG[format.Credential]
 	acls        *btree.BTreeG[format.ACL]
 	security    format.Security
+	bytes       int
 }
 
 // EmptyPolicy has no users and allows nothing.
@@ -37,29 +39,46 @@ var EmptyPolicy = &Policy{
 
 // With returns the policy after a change. It refuses one that [Administer] would not have made.
 func (p *Policy) With(change format.AccessChange) (*Policy, error) {
-	next := &Policy{p.credentials.Copy(), p.acls.Copy(), p.security}
+	next := &Policy{p.credentials.Copy(), p.acls.Copy(), p.security, p.bytes}
 	if change.Security != nil {
 		next.security = *change.Security
 	}
 	for _, credential := range change.Forgotten {
-		next.credentials.Delete(credential)
+		next.bytes -= credentialBytes(next.credentials.Delete(credential))
 	}
 	for _, credential := range change.Stored {
 		if err := checkCredential(credential); err != nil {
 			return nil, err
 		}
-		next.credentials.Set(credential)
+		next.bytes += credentialBytes(credential, true) - credentialBytes(next.credentials.Set(credential))
 	}
 	for _, acl := range change.Revoked {
-		next.acls.Delete(acl)
+		next.bytes -= aclBytes(next.acls.Delete(acl))
 	}
 	for _, acl := range change.Granted {
 		if err := checkACL(acl); err != nil {
 			return nil, err
 		}
-		next.acls.Set(acl)
+		next.bytes += aclBytes(acl, true) - aclBytes(next.acls.Set(acl))
 	}
 	return next, nil
+}
+
+// Bytes is about the memory that the policy takes.
+func (p *Policy) Bytes() int { return p.bytes }
+
+func credentialBytes(c format.Credential, exists bool) int {
+	if !exists {
+		return 0
+	}
+	return int(unsafe.Sizeof(c)) + len(c.User) + len(c.Salt) + len(c.StoredKey) + len(c.ServerKey)
+}
+
+func aclBytes(acl format.ACL, exists bool) int {
+	if !exists {
+		return 0
+	}
+	return int(unsafe.Sizeof(acl)) + len(acl.Principal) + len(acl.Host) + len(acl.Name)
 }
 
 // AsChange is the change that makes the policy from [EmptyPolicy].

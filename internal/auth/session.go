@@ -44,6 +44,26 @@ func (g *Guard) sessionFor(credential format.Credential, host string) *Session {
 
 func (s *Session) Principal() string { return s.principal }
 
+// Identity is what another node needs for [Guard.Vouched]. It is empty while authentication is off.
+func (s *Session) Identity() (principal, host string) {
+	if s == Unrestricted {
+		return "", ""
+	}
+	return s.principal, s.host
+}
+
+// Vouched is the session, for one request, of a client that has proved who it is to another node.
+// It is nil if that node authenticates its clients, and this one does not.
+func (g *Guard) Vouched(principal, host string) *Session {
+	switch {
+	case principal == "":
+		return Unrestricted
+	case g == nil:
+		return nil
+	}
+	return &Session{guard: g, principal: principal, host: host}
+}
+
 // Allows reports whether the newest policy lets the client do this.
 func (s *Session) Allows(op Operation, r Resource) bool {
 	return s == Unrestricted || s.operations(r).Has(op)
@@ -70,6 +90,20 @@ func (s *Session) Ended(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return !s.catchUp() || s.credential == nil && now.After(s.expires)
+}
+
+// Bytes is about what the session's verdicts take.
+func (s *Session) Bytes() (bytes int) {
+	const verdictBytes = 72
+	if s == nil || s == Unrestricted {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for r := range s.verdicts {
+		bytes += verdictBytes + len(r.Name)
+	}
+	return bytes
 }
 
 func (s *Session) operations(r Resource) Operations {

@@ -27,8 +27,10 @@ func (b Batch) BaseSequence() int32  { return int32(binary.BigEndian.Uint32(b[53
 func (b Batch) Count() int32         { return int32(binary.BigEndian.Uint32(b[57:])) }
 func (b Batch) LeaderEpoch() int32   { return int32(binary.BigEndian.Uint32(b[lengthEnd:])) }
 
-// NextOffset is the offset after the batch's last.
-func (b Batch) NextOffset() int64 { return b.BaseOffset() + int64(b.Count()) }
+func (b Batch) lastDelta() int32 { return int32(binary.BigEndian.Uint32(b[lastDeltaAt:])) }
+
+// NextOffset is the offset after the batch's last. A batch of a base has more offsets than events.
+func (b Batch) NextOffset() int64 { return b.BaseOffset() + int64(b.lastDelta()) + 1 }
 
 // Idempotent reports whether the batch carries a producer id and a sequence.
 func (b Batch) Idempotent() bool { return b.ProducerID() >= 0 }
@@ -57,7 +59,7 @@ var noLeaderEpoch = []byte{0xff, 0xff, 0xff, 0xff}
 // WithoutLeaderEpochs returns pieces that read as the runs of batches do, but with no leader epoch
 // in any batch. It neither copies nor changes the runs, which other readers share.
 func WithoutLeaderEpochs(runs [][]byte) [][]byte {
-	pieces := make([][]byte, 0, len(runs)+2*countIn(runs))
+	pieces := make([][]byte, 0, len(runs)+2*CountIn(runs))
 	for _, run := range runs {
 		from, at := 0, 0
 		for b := First(run); b != nil; b = First(run[at:]) {
@@ -69,7 +71,8 @@ func WithoutLeaderEpochs(runs [][]byte) [][]byte {
 	return pieces
 }
 
-func countIn(runs [][]byte) (batches int) {
+// CountIn is how many batches the runs hold.
+func CountIn(runs [][]byte) (batches int) {
 	for _, run := range runs {
 		for b := First(run); b != nil; b = First(run) {
 			run, batches = run[len(b):], batches+1

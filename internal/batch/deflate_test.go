@@ -29,7 +29,7 @@ func TestABatchGoesFromAnyCodecToAnyOtherAndKeepsItsRecords(t *testing.T) {
 				what := fmt.Sprintf("%s, from %d to %d", size, from, to)
 				got, err := batch.Recompress(sent, to, 16<<20)
 				if err == nil {
-					_, err = batch.Validate(got, 16<<20)
+					_, _, err = batch.Validate(got, 16<<20)
 				}
 				if err != nil {
 					t.Fatalf("%s: %v", what, err)
@@ -52,7 +52,7 @@ func TestABatchThatOutgrowsItsBoundIsRefusedAndSpoilsNoOther(t *testing.T) {
 			t.Errorf("to %d: %v", to, err)
 		}
 		small, err := batch.Recompress(batchtest.Of([]byte("paid")), to, 100<<10)
-		if _, invalid := batch.Validate(small, 100<<10); err != nil || invalid != nil {
+		if _, _, invalid := batch.Validate(small, 100<<10); err != nil || invalid != nil {
 			t.Errorf("the next, to %d: %v, %v", to, err, invalid)
 		}
 	}

@@ -1,9 +1,6 @@
 package batch
 
-import (
-	"encoding/binary"
-	"math"
-)
+import "encoding/binary"
 
 // maxPreviewHeaders bounds how many of an event's headers a preview has.
 const maxPreviewHeaders = 16
@@ -13,6 +10,30 @@ type Preview struct {
 	Offset, Timestamp int64
 	Key, Value        Excerpt
 	Headers           [][2]Excerpt // name and value
+	// Producer is set for an event of a transaction, and for a marker. Standing then says which it is.
+	Producer int64    `json:",omitempty"`
+	Standing Standing `json:",omitempty"`
+}
+
+// A Standing is where an event is in its transaction. [Previews] calls every event Unstable, since a batch does not say.
+type Standing string
+
+const (
+	Unstable     Standing = "not yet stable"
+	Committed    Standing = "committed"
+	Aborted      Standing = "aborted"
+	CommitMarker Standing = "commit marker"
+	AbortMarker  Standing = "abort marker"
+)
+
+func (b Batch) standing() Standing {
+	switch {
+	case !b.Control():
+		return Unstable
+	case b.Commits():
+		return CommitMarker
+	}
+	return AbortMarker
 }
 
 // An Excerpt is the start of some bytes. Their Length is -1 if they are null.
@@ -30,11 +51,12 @@ func Previews(previews []Preview, data []byte, from int64, maxEvents int, maxByt
 		earlier := len(previews)
 		read := func(r *recordReader) error {
 			previews = previews[:earlier]
-			for offset := b.BaseOffset(); offset < b.NextOffset() && len(previews) < maxEvents && r.err == nil; offset++ {
-				if offset < from {
-					r.skip(r.varint(), math.MaxInt64)
-				} else if p := r.preview(maxBytes); r.err == nil {
-					p.Offset, p.Timestamp = offset, b.timestampOf(p.Timestamp)
+			for left := b.Count(); left > 0 && len(previews) < maxEvents && r.err == nil; left-- {
+				if p := r.preview(from-b.BaseOffset(), maxBytes); r.err == nil && b.BaseOffset()+p.Offset >= from {
+					p.Offset, p.Timestamp = b.BaseOffset()+p.Offset, b.timestampOf(p.Timestamp)
+					if b.Transactional() {
+						p.Producer, p.Standing = b.ProducerID(), b.standing()
+					}
 					previews = append(previews, p)
 				}
 			}
@@ -49,13 +71,16 @@ func Previews(previews []Preview, data []byte, from int64, maxEvents int, maxByt
 	return previews
 }
 
-// preview reads one record. The key and the headers get an eighth of maxBytes each.
-func (r *recordReader) preview(maxBytes int64) (p Preview) {
+// preview reads one record, or only its deltas if it is before one. The key and the headers get an eighth of maxBytes each.
+func (r *recordReader) preview(fromDelta, maxBytes int64) (p Preview) {
 	length := r.varint()
 	end := r.position + length
 	r.skip(1, end) // attributes
 	p.Timestamp = r.varlong(binary.MaxVarintLen64)
-	r.varint() // offset delta
+	if p.Offset = r.varint(); p.Offset < fromDelta {
+		r.skip(end-r.position, end)
+		return p
+	}
 	p.Key, p.Value = r.excerpt(maxBytes/8, end), r.excerpt(maxBytes*3/4, end)
 	headerBytes := maxBytes / 8 / maxPreviewHeaders
 	for range min(r.varint(), maxPreviewHeaders) {

@@ -1,6 +1,9 @@
 package batch
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // LogAppendTime reports whether every event in the batch has its MaxTimestamp, which is the time of the append.
 func (b Batch) LogAppendTime() bool { return b.attributes()&logAppendTimeFlag != 0 }
@@ -27,4 +30,12 @@ func (b Batch) timestampOf(delta int64) int64 {
 		return b.MaxTimestamp()
 	}
 	return b.FirstTimestamp() + delta
+}
+
+// Header is a copy of the batch without its records. It is [Batch.Intact], but not fit to be stored.
+func (b Batch) Header() Batch {
+	header := slices.Clone(b[:HeaderBytes])
+	binary.BigEndian.PutUint32(header[8:], HeaderBytes-lengthEnd)
+	header.seal()
+	return header
 }

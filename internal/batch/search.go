@@ -17,9 +17,9 @@ func Search(data []byte, from, timestamp int64) (event Event, found bool) {
 		if b.NextOffset() <= from || b.MaxTimestamp() < timestamp {
 			continue
 		}
-		err := eachRecord(b, func(index int32, at int64) bool {
-			event = Event{b.BaseOffset() + int64(index), at, b.LeaderEpoch()}
-			found = event.Offset >= from && at >= timestamp
+		_, err := eachRecord(b, func(r outline) bool {
+			event = Event{b.BaseOffset() + r.offsetDelta, r.timestamp, b.LeaderEpoch()}
+			found = event.Offset >= from && r.timestamp >= timestamp
 			return !found
 		})
 		if err != nil {
@@ -40,9 +40,9 @@ func MaxTimestampFrom(data []byte, from int64) int64 {
 			greatest = max(greatest, b.MaxTimestamp())
 			continue
 		}
-		err := eachRecord(b, func(index int32, at int64) bool {
-			if b.BaseOffset()+int64(index) >= from {
-				greatest = max(greatest, at)
+		_, err := eachRecord(b, func(r outline) bool {
+			if b.BaseOffset()+r.offsetDelta >= from {
+				greatest = max(greatest, r.timestamp)
 			}
 			return true
 		})

@@ -15,7 +15,6 @@ var (
 	// ErrInvalid means that the client made something that breaks the format's rules.
 	ErrInvalid        = errors.New("invalid batch")
 	ErrOldFormat      = errors.New("only the record format of Kafka 0.11 and later (magic 2) is supported")
-	ErrTransactional  = errors.New("transactions are not supported")
 	ErrTooLarge       = errors.New("batch is larger than the topic's max.message.bytes")
 	ErrInflatesTooFar = fmt.Errorf("batch decompresses to more than the node has memory for, or than %d bytes", MaxInflatedBytes)
 )
@@ -51,38 +50,51 @@ func (b Batch) checksum() uint32   { return crc32.Checksum(b[attributesAt:], cas
 //
 // Lookups by time trust the header's max timestamp, and some clients (Sarama) do not fill it
 // in. So a wrong one is corrected in place, with the checksum, as Kafka does.
-func Validate(data []byte, maxBytes int) (Batch, error) {
+//
+// It also returns the [Batch.Digest].
+func Validate(data []byte, maxBytes int) (valid Batch, digest uint32, err error) {
+	valid, digest, _, err = Examine(data, maxBytes)
+	return valid, digest, err
+}
+
+// Examine is [Validate], and also says whether some event has no key.
+func Examine(data []byte, maxBytes int) (valid Batch, digest uint32, keyless bool, err error) {
 	if len(data) > magicAt && data[magicAt] != 2 {
-		return nil, ErrOldFormat
+		return nil, 0, false, ErrOldFormat
 	}
 	b := First(data)
 	switch {
 	case len(data) == 0 || b != nil && len(b) < len(data):
-		return nil, fmt.Errorf("%w: a request must hold exactly one for each partition", ErrInvalid)
+		return nil, 0, false, fmt.Errorf("%w: a request must hold exactly one for each partition", ErrInvalid)
 	case b == nil:
-		return nil, fmt.Errorf("%w: its length disagrees with its bytes", ErrCorrupt)
+		return nil, 0, false, fmt.Errorf("%w: its length disagrees with its bytes", ErrCorrupt)
 	case len(b) > maxBytes:
-		return nil, fmt.Errorf("%w: %d > %d", ErrTooLarge, len(b), maxBytes)
+		return nil, 0, false, TooLarge(len(b), maxBytes)
 	case b.checksum() != binary.BigEndian.Uint32(b[checksumAt:]):
-		return nil, fmt.Errorf("%w: wrong checksum", ErrCorrupt)
+		return nil, 0, false, fmt.Errorf("%w: wrong checksum", ErrCorrupt)
 	case b.LogAppendTime():
-		return nil, fmt.Errorf("%w: a producer may not set LogAppendTime", ErrInvalid)
+		return nil, 0, false, fmt.Errorf("%w: a producer may not set LogAppendTime", ErrInvalid)
 	}
 	if err := b.validateHeader(); err != nil {
-		return nil, err
+		return nil, 0, false, err
 	}
 	newest := int64(math.MinInt64)
-	err := eachRecord(b, func(_ int32, timestamp int64) bool {
-		newest = max(newest, timestamp)
+	digest, err = eachRecord(b, func(r outline) bool {
+		newest, keyless = max(newest, r.timestamp), keyless || r.keyless
 		return true
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, false, err
 	}
 	if newest != b.MaxTimestamp() {
 		b.SetMaxTimestamp(newest)
 	}
-	return b, nil
+	return b, digest, keyless, nil
+}
+
+// TooLarge is an [ErrTooLarge] with the figures.
+func TooLarge(bytes, maxBytes int) error {
+	return fmt.Errorf("%w: %d > %d", ErrTooLarge, bytes, maxBytes)
 }
 
 // Intact reports whether a batch that was once validated has not been damaged since. It does not look at the records.
@@ -91,10 +103,12 @@ func (b Batch) Intact() bool {
 }
 
 func (b Batch) validateHeader() error {
-	lastDelta := int32(binary.BigEndian.Uint32(b[lastDeltaAt:]))
+	lastDelta := b.lastDelta()
 	switch {
-	case b.attributes()&(transactionalFlag|controlFlag) != 0:
-		return ErrTransactional
+	case b.Control():
+		return fmt.Errorf("%w: a producer may not write a control batch", ErrInvalid)
+	case b.Transactional() && !b.Idempotent():
+		return fmt.Errorf("%w: it is transactional, and has no producer id", ErrInvalid)
 	case b.Count() < 1 || lastDelta != b.Count()-1:
 		return fmt.Errorf("%w: %d records, with a last offset delta of %d", ErrInvalid, b.Count(), lastDelta)
 	case b.ProducerID() < -1 || b.Idempotent() && (b.ProducerEpoch() < 0 || b.BaseSequence() < 0):

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"testing"
 
@@ -52,10 +53,54 @@ func TestValidBatchesKeepTheirBytes(t *testing.T) {
 	for name, pack := range packings {
 		for _, records := range [][]kmsg.Record{varied(), manySmall} {
 			sent := batchtest.Seal(pack(batchtest.Draft(records...)))
-			got, err := batch.Validate(bytes.Clone(sent), len(sent))
+			got, _, err := batch.Validate(bytes.Clone(sent), len(sent))
 			if err != nil || !bytes.Equal(got, sent) {
 				t.Errorf("%s: changed or refused: %v", name, err)
 			}
+		}
+	}
+}
+
+func TestADigestGoesByKeysValuesAndHeadersAlone(t *testing.T) {
+	digestOf := func(draft kmsg.RecordBatch) uint32 {
+		b, digest, err := batch.Validate(batchtest.Seal(draft), noLimit)
+		if err != nil || digest != b.Digest() {
+			t.Fatalf("Validate gives %x and %v, and Digest %x", digest, err, b.Digest())
+		}
+		return digest
+	}
+	original := digestOf(batchtest.Draft(varied()...))
+	for name, pack := range packings {
+		records := varied()
+		records[1].TimestampDelta64 += 1000
+		draft := batchtest.Draft(records...)
+		if draft.FirstTimestamp++; digestOf(pack(draft)) != original {
+			t.Errorf("a later retry with %s has another digest", name)
+		}
+	}
+	for name, change := range map[string]func(r []kmsg.Record){
+		"a value's last byte": func(r []kmsg.Record) { r[1].Value[len(r[1].Value)-1]++ },
+		"null for empty":      func(r []kmsg.Record) { r[3].Value = nil },
+		"a key for a value":   func(r []kmsg.Record) { r[2].Key, r[2].Value = nil, r[2].Key },
+		"a header":            func(r []kmsg.Record) { r[2].Headers[0].Key = "c" },
+	} {
+		records := varied()
+		if change(records); digestOf(batchtest.Draft(records...)) == original {
+			t.Errorf("%s does not change it", name)
+		}
+	}
+}
+
+func TestDigestsTellApartEventsThatEndInTheirOwnChecksums(t *testing.T) {
+	for _, polynomial := range []uint32{crc32.Castagnoli, crc32.IEEE} {
+		seen := map[uint32]bool{}
+		for i := range uint32(1000) {
+			value := binary.BigEndian.AppendUint32([]byte("payment"), i)
+			value = binary.LittleEndian.AppendUint32(value, crc32.Checksum(value, crc32.MakeTable(polynomial)))
+			seen[batch.Batch(batchtest.Of(value)).Digest()] = true
+		}
+		if len(seen) != 1000 {
+			t.Errorf("1,000 events have %d digests", len(seen))
 		}
 	}
 }
@@ -66,28 +111,28 @@ func TestBatchesThatBreakTheRulesAreRefusedInEveryCodec(t *testing.T) {
 		spoil func(*draft)
 		want  error
 	}{
-		"counts too many":     {func(d *draft) { d.NumRecords++; d.LastOffsetDelta++ }, batch.ErrInvalid},
-		"counts too few":      {func(d *draft) { d.NumRecords--; d.LastOffsetDelta-- }, batch.ErrInvalid},
-		"counts none":         {func(d *draft) { *d = batchtest.Draft() }, batch.ErrInvalid},
-		"last delta too high": {func(d *draft) { d.LastOffsetDelta++ }, batch.ErrInvalid},
-		"a gap in the deltas": {func(d *draft) { *d = batchtest.Draft(kmsg.Record{}, kmsg.Record{OffsetDelta: 2}) }, batch.ErrInvalid},
-		"a repeated delta":    {func(d *draft) { *d = batchtest.Draft(kmsg.Record{}, kmsg.Record{}) }, batch.ErrInvalid},
-		"cut short":           {func(d *draft) { d.Records = d.Records[:1000] }, batch.ErrInvalid},
-		"a trailing byte":     {func(d *draft) { d.Records = append(d.Records, 0) }, batch.ErrInvalid},
-		"a wrong length":      {func(d *draft) { d.Records[0] += 2 }, batch.ErrInvalid},
-		"log append time":     {func(d *draft) { d.Attributes = 0x08 }, batch.ErrInvalid},
-		"transactional":       {func(d *draft) { d.Attributes = 0x10 }, batch.ErrTransactional},
-		"control":             {func(d *draft) { d.Attributes = 0x20 }, batch.ErrTransactional},
-		"negative id":         {func(d *draft) { d.ProducerID = -2 }, batch.ErrInvalid},
-		"no epoch":            {func(d *draft) { d.ProducerID, d.FirstSequence = 1, 0 }, batch.ErrInvalid},
-		"no sequence":         {func(d *draft) { d.ProducerID, d.ProducerEpoch = 1, 0 }, batch.ErrInvalid},
-		"old magic":           {func(d *draft) { d.Magic = 1 }, batch.ErrOldFormat},
+		"counts too many":               {func(d *draft) { d.NumRecords++; d.LastOffsetDelta++ }, batch.ErrInvalid},
+		"counts too few":                {func(d *draft) { d.NumRecords--; d.LastOffsetDelta-- }, batch.ErrInvalid},
+		"counts none":                   {func(d *draft) { *d = batchtest.Draft() }, batch.ErrInvalid},
+		"last delta too high":           {func(d *draft) { d.LastOffsetDelta++ }, batch.ErrInvalid},
+		"a gap in the deltas":           {func(d *draft) { *d = batchtest.Draft(kmsg.Record{}, kmsg.Record{OffsetDelta: 2}) }, batch.ErrInvalid},
+		"a repeated delta":              {func(d *draft) { *d = batchtest.Draft(kmsg.Record{}, kmsg.Record{}) }, batch.ErrInvalid},
+		"cut short":                     {func(d *draft) { d.Records = d.Records[:1000] }, batch.ErrInvalid},
+		"a trailing byte":               {func(d *draft) { d.Records = append(d.Records, 0) }, batch.ErrInvalid},
+		"a wrong length":                {func(d *draft) { d.Records[0] += 2 }, batch.ErrInvalid},
+		"log append time":               {func(d *draft) { d.Attributes = 0x08 }, batch.ErrInvalid},
+		"transactional, of no producer": {func(d *draft) { d.Attributes = 0x10 }, batch.ErrInvalid},
+		"control":                       {func(d *draft) { d.Attributes = 0x20 }, batch.ErrInvalid},
+		"negative id":                   {func(d *draft) { d.ProducerID = -2 }, batch.ErrInvalid},
+		"no epoch":                      {func(d *draft) { d.ProducerID, d.FirstSequence = 1, 0 }, batch.ErrInvalid},
+		"no sequence":                   {func(d *draft) { d.ProducerID, d.ProducerEpoch = 1, 0 }, batch.ErrInvalid},
+		"old magic":                     {func(d *draft) { d.Magic = 1 }, batch.ErrOldFormat},
 	}
 	for packing, pack := range packings {
 		for name, flaw := range flaws {
 			d := batchtest.Draft(varied()...)
 			flaw.spoil(&d)
-			if _, err := batch.Validate(batchtest.Seal(pack(d)), noLimit); !errors.Is(err, flaw.want) {
+			if _, _, err := batch.Validate(batchtest.Seal(pack(d)), noLimit); !errors.Is(err, flaw.want) {
 				t.Errorf("%s, %s: got %v, want %v", packing, name, err, flaw.want)
 			}
 		}
@@ -109,7 +154,7 @@ func TestBytesThatAreNotOneWholeBatchAreRefused(t *testing.T) {
 		"a flipped bit": {flipped, noLimit, batch.ErrCorrupt},
 		"too large":     {good, len(good) - 1, batch.ErrTooLarge},
 	} {
-		if _, err := batch.Validate(c.data, c.maxBytes); !errors.Is(err, c.want) {
+		if _, _, err := batch.Validate(c.data, c.maxBytes); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}
@@ -119,13 +164,13 @@ func TestWhatOtherClientsCouldNotDecompressIsRefused(t *testing.T) {
 	for codec := int16(1); codec <= 7; codec++ {
 		draft := batchtest.Draft(varied()...)
 		draft.Attributes = codec
-		if _, err := batch.Validate(batchtest.Seal(draft), noLimit); !errors.Is(err, batch.ErrInvalid) {
+		if _, _, err := batch.Validate(batchtest.Seal(draft), noLimit); !errors.Is(err, batch.ErrInvalid) {
 			t.Errorf("plain records marked as codec %d: got %v", codec, err)
 		}
 	}
 	draft := batchtest.Draft(varied()...)
 	draft.Attributes, draft.Records = int16(batch.Snappy), s2.Encode(nil, draft.Records)
-	if _, err := batch.Validate(batchtest.Seal(draft), noLimit); !errors.Is(err, batch.ErrInvalid) {
+	if _, _, err := batch.Validate(batchtest.Seal(draft), noLimit); !errors.Is(err, batch.ErrInvalid) {
 		t.Errorf("S2 marked as snappy: got %v", err)
 	}
 }
@@ -138,7 +183,7 @@ func TestBombsAreRefusedButLargeBatchesAreNot(t *testing.T) {
 			if name == "none" {
 				continue
 			}
-			if _, err := batch.Validate(batchtest.Seal(pack(draft)), noLimit); !errors.Is(err, want) {
+			if _, _, err := batch.Validate(batchtest.Seal(pack(draft)), noLimit); !errors.Is(err, want) {
 				t.Errorf("%s, %d events: got %v, want %v", name, eventsOf4MiB, err, want)
 			}
 		}
@@ -151,7 +196,7 @@ func TestAWrongMaxTimestampIsCorrected(t *testing.T) {
 		for _, claimed := range []int64{-1, batchtest.FirstTimestamp + 1000} {
 			wrong := right
 			wrong.MaxTimestamp = claimed
-			if got, err := batch.Validate(batchtest.Seal(wrong), noLimit); err != nil || !bytes.Equal(got, batchtest.Seal(right)) {
+			if got, _, err := batch.Validate(batchtest.Seal(wrong), noLimit); err != nil || !bytes.Equal(got, batchtest.Seal(right)) {
 				t.Errorf("%s, claiming %d: not corrected: %v", name, claimed, err)
 			}
 		}
@@ -183,11 +228,11 @@ func FuzzValidate(f *testing.F) {
 		f.Add(draft.Records, draft.Attributes, draft.NumRecords)
 	}
 	f.Fuzz(func(t *testing.T, records []byte, attributes int16, count int32) {
-		_, _ = batch.Validate(bytes.Clone(records), noLimit)
+		_, _, _ = batch.Validate(bytes.Clone(records), noLimit)
 
 		draft := batchtest.Draft()
 		draft.Records, draft.Attributes, draft.NumRecords, draft.LastOffsetDelta = records, attributes, count, count-1
-		b, err := batch.Validate(batchtest.Seal(draft), noLimit)
+		b, _, err := batch.Validate(batchtest.Seal(draft), noLimit)
 		if err != nil {
 			return
 		}
@@ -226,7 +271,7 @@ func BenchmarkValidate(b *testing.B) {
 			b.SetBytes(int64(len(draft.Records)))
 			b.ReportAllocs()
 			for b.Loop() {
-				if _, err := batch.Validate(sealed, noLimit); err != nil {
+				if _, _, err := batch.Validate(sealed, noLimit); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -26,13 +26,13 @@ const (
 	usualSegmentRate = 40
 )
 
-// measureR times bare puts of a segment's size through the measured window.
+// measureR times bare puts of a segment's size through the measured window, and apart from that through the quiet time before it.
 func (r *run) measureR(window context.Context, brokers int) {
-	if !sleep(window, r.Warmup) {
+	if !sleep(window, r.Warmup-r.Quiet) {
 		return
 	}
 	segmentRate := r.usage.segmentRate()
-	if segmentRate == 0 {
+	if segmentRate == 0 || r.Warmup == 0 {
 		segmentRate = float64(usualSegmentRate * brokers)
 	}
 	body := make([]byte, max(r.EventBytes, int(r.Rate*float64(r.EventBytes)/segmentRate)))
@@ -64,6 +64,8 @@ func (r *run) putUntilDone(window context.Context, key string, body []byte) {
 		cancel()
 		if err != nil {
 			r.clientErrors.add("bare put", err)
+		} else if !r.measures(r.now()) {
+			r.quietBarePuts.record(0, time.Since(began))
 		} else {
 			r.barePuts.record(0, time.Since(began))
 		}

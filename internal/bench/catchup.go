@@ -12,15 +12,17 @@ const paceEvents = 2000
 type Quiet struct {
 	Ack            Percentiles `json:"ack"`
 	DueToRead      Percentiles `json:"due_to_read"`
+	R              *Unit       `json:"r,omitempty"`
 	AckP99By       Figure      `json:"ack_p99_grew_by"`
 	DueToReadP99By Figure      `json:"due_to_read_p99_grew_by"`
 }
 
-func (l *latencies) quiet(report *Report) *Quiet {
+func (l *latencies) quiet(report *Report, maxR time.Duration) *Quiet {
 	q := &Quiet{Ack: l.quietAck.percentiles(), DueToRead: l.quietDueToRead.percentiles()}
 	if q.Ack.Count == 0 {
 		return nil
 	}
+	q.R = newUnit(l.quietBarePuts.percentiles(), maxR, q.Ack, q.DueToRead)
 	q.AckP99By = Figure(ratio(float64(report.Ack.P99), float64(q.Ack.P99)))
 	q.DueToReadP99By = Figure(ratio(float64(report.DueToRead.P99), float64(q.DueToRead.P99)))
 	return q
@@ -97,9 +99,12 @@ func growth(from, to []Usage, c counter) (sum float64) {
 
 func (r *Report) printCatchUp(row func(name, format string, args ...any)) {
 	if q := r.Quiet; q != nil {
-		const sideBySide = "p99 %.1f ms when quiet, %.1f ms during catch-up: %.2f times; max %.0f and %.0f ms"
+		const sideBySide = "p99 %.1f ms when quiet, %.1f ms after that: %.2f times; max %.0f and %.0f ms"
 		row("live ack", sideBySide, q.Ack.P99, r.Ack.P99, q.AckP99By, q.Ack.Max, r.Ack.Max)
 		row("live due to read", sideBySide, q.DueToRead.P99, r.DueToRead.P99, q.DueToReadP99By, q.DueToRead.Max, r.DueToRead.Max)
+		if q.R != nil {
+			row("when quiet", "R = %.1f ms; ack %v, p99 = %.2f R; due-to-read p99 = %.2f R", q.R.Millis, q.Ack, q.R.AckP99, q.R.DueToReadP99)
+		}
 	}
 	for _, replay := range r.Replays {
 		outcome := "caught up in"

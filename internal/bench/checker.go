@@ -2,14 +2,32 @@ package bench
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-// maxWrongAnswers is how many are described. All are counted.
-const maxWrongAnswers = 20
+// maxWrongAnswers is how many are described in the order in which they came, and maxOfAKind how many of each kind. All are counted.
+const maxWrongAnswers, maxOfAKind = 20, 5
+
+// A WrongKind keeps many wrong answers of one cause from hiding a few of another. docs/benchmarks.md explains each.
+type WrongKind string
+
+const (
+	mismatch   WrongKind = "mismatch"
+	badAck     WrongKind = "bad_ack"
+	disordered WrongKind = "disordered"
+	unsent     WrongKind = "unsent"
+	hole       WrongKind = "hole"
+	skipped    WrongKind = "skipped"
+	wentBack   WrongKind = "went_back"
+	truncated  WrongKind = "truncated"
+	unfinished WrongKind = "unfinished"
+)
 
 // A checker is told all that clients hear. It is a [ledger] in a whole run, and a [tally] in a share.
 type checker interface {
@@ -23,7 +41,7 @@ type checker interface {
 	read(group int, records []*kgo.Record, events []fingerprint) (repeats int)
 	// leftUncommitted says that a group may go on to read again the last that it read of a partition.
 	leftUncommitted(group int, partition int32)
-	wrongf(format string, args ...any)
+	wrongf(kind WrongKind, format string, args ...any)
 	add(WrongAnswers)
 	// audit makes the checks that must wait until every producer and group has stopped.
 	audit() WrongAnswers
@@ -31,10 +49,33 @@ type checker interface {
 
 // WrongAnswers are the broken promises that a run saw.
 type WrongAnswers struct {
-	Count int64    `json:"count"`
-	First []string `json:"first,omitempty"`
+	Count  int64                 `json:"count"`
+	First  []string              `json:"first,omitempty"`
+	ByKind map[WrongKind]OfAKind `json:"by_kind,omitempty"`
+	// UncheckedBlocks counts those that a merge could compare with the acks only by their counts: see [auditTallies].
+	UncheckedBlocks int64 `json:"unchecked_blocks,omitempty"`
 	// Expired counts the skips that ended at a partition's first offset, as those do that retention causes.
 	Expired int64 `json:"expired,omitempty"`
+}
+
+// OfAKind are the wrong answers of one kind.
+type OfAKind struct {
+	Count int64    `json:"count"`
+	First []string `json:"first"`
+}
+
+func (w WrongAnswers) kinds() []WrongKind { return slices.Sorted(maps.Keys(w.ByKind)) }
+
+// String is like "0 wrong" or "229 wrong (1 mismatch, 228 unfinished)".
+func (w WrongAnswers) String() string {
+	if w.Count == 0 {
+		return "0 wrong"
+	}
+	var counts []string
+	for _, kind := range w.kinds() {
+		counts = append(counts, fmt.Sprint(w.ByKind[kind].Count, " ", kind))
+	}
+	return fmt.Sprintf("%d wrong (%s)", w.Count, strings.Join(counts, ", "))
 }
 
 // verdicts are what every checker keeps apart from its partitions.
@@ -48,11 +89,12 @@ type verdicts struct {
 }
 
 func newVerdicts(producers int) verdicts {
-	return verdicts{producers: producers, unanswered: map[fingerprint]bool{}}
+	return verdicts{producers: producers, unanswered: map[fingerprint]bool{}, wrong: WrongAnswers{ByKind: map[WrongKind]OfAKind{}}}
 }
 
-func (v *verdicts) wrongf(format string, args ...any) {
-	v.add(WrongAnswers{Count: 1, First: []string{fmt.Sprintf(format, args...)}})
+func (v *verdicts) wrongf(kind WrongKind, format string, args ...any) {
+	described := []string{fmt.Sprintf(format, args...)}
+	v.add(WrongAnswers{Count: 1, First: described, ByKind: map[WrongKind]OfAKind{kind: {1, described}}})
 }
 
 func (v *verdicts) add(more WrongAnswers) {
@@ -60,7 +102,16 @@ func (v *verdicts) add(more WrongAnswers) {
 	defer v.mu.Unlock()
 	v.wrong.Count += more.Count
 	v.wrong.Expired += more.Expired
-	v.wrong.First = append(v.wrong.First, more.First[:min(len(more.First), maxWrongAnswers-len(v.wrong.First))]...)
+	v.wrong.UncheckedBlocks += more.UncheckedBlocks
+	v.wrong.First = appendUpTo(maxWrongAnswers, v.wrong.First, more.First)
+	for kind, these := range more.ByKind {
+		those := v.wrong.ByKind[kind]
+		v.wrong.ByKind[kind] = OfAKind{those.Count + these.Count, appendUpTo(maxOfAKind, those.First, these.First)}
+	}
+}
+
+func appendUpTo(most int, first, more []string) []string {
+	return append(first, more[:min(len(more), most-len(first))]...)
 }
 
 func (v *verdicts) fail(event fingerprint) {
@@ -87,11 +138,11 @@ func (o *order) check(v *verdicts, r *kgo.Record) {
 	}
 	s := stampOf(r.Value)
 	if s.sequence == 0 || int(s.producer) >= v.producers {
-		v.wrongf("partition %d: offset %d holds something that no producer sent", r.Partition, r.Offset)
+		v.wrongf(unsent, "partition %d: offset %d holds something that no producer sent", r.Partition, r.Offset)
 		return
 	}
 	if last := o.lastSequence[s.producer]; s.sequence <= last {
-		v.wrongf("partition %d: offset %d holds producer %d's event %d after its event %d (stored twice, or out of order)",
+		v.wrongf(disordered, "partition %d: offset %d holds producer %d's event %d after its event %d (stored twice, or out of order)",
 			r.Partition, r.Offset, s.producer, s.sequence, last)
 	}
 	o.lastSequence[s.producer] = s.sequence

@@ -1,20 +1,16 @@
 package bench
 
 import (
-	"context"
-	"errors"
 	"math"
 	"math/rand/v2"
-	"net"
-	"syscall"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-// RecommendedOptions are the franz-go settings to use with Driftlog. A lane is taken over in about
-// a second, but a stock client waits 20 s for a silent node, 5 s between metadata requests and
-// up to 5 s between retries.
+// RecommendedOptions are the short timeouts with which failovers are measured. A lane is taken over in about a second, but a
+// stock client that no other node can nudge waits 20 s for a silent one. They make an overload worse, so users
+// are no longer advised to set them: see docs/failover.md.
 func RecommendedOptions() []kgo.Opt {
 	return []kgo.Opt{
 		// A produce request is given up after the sum of these two; most others after the overhead.
@@ -32,24 +28,6 @@ func RecommendedOptions() []kgo.Opt {
 	}
 }
 
-// Patient wraps the dial function of a franz-go group member. franz-go retries a dial that times
-// out, but if two in a row are refused while it looks for its coordinator, as when several nodes
-// have just stopped, it leaves its group and makes that rebalance. So refusals pass for timeouts.
-func Patient(dial func(ctx context.Context, network, address string) (net.Conn, error)) func(context.Context, string, string) (net.Conn, error) {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if failure, ok := errors.AsType[*net.OpError](err); ok && errors.Is(err, syscall.ECONNREFUSED) {
-			failure.Err = passing{failure.Err}
-		}
-		return conn, err
-	}
-}
-
-type passing struct{ error }
-
-func (p passing) Unwrap() error { return p.error }
-func (passing) Timeout() bool   { return true }
-
 // quickBackoff is 25 to 50 ms at first and never over 250 ms.
 func quickBackoff(failures int) time.Duration {
 	limit := time.Duration(min(max(failures, 1), 5)) * 50 * time.Millisecond
@@ -57,12 +35,12 @@ func quickBackoff(failures int) time.Duration {
 }
 
 func (r *run) newClient(options ...kgo.Opt) (*kgo.Client, error) {
-	all := []kgo.Opt{kgo.SeedBrokers(r.Brokers...), kgo.DisableClientMetrics()}
+	all := []kgo.Opt{kgo.SeedBrokers(r.Brokers...)}
 	all = append(all, r.Security...)
 	if !r.StockClients {
 		all = append(all, RecommendedOptions()...)
 		// Or a broker that dies during a connection's first request, with no reset, is taken for a missing password.
-		all = append(all, kgo.AlwaysRetryEOF())
+		all = append(all, kgo.AlwaysRetryEOF(), kgo.DisableClientMetrics())
 	}
 	return kgo.NewClient(append(all, options...)...)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,11 +50,11 @@ type member struct {
 func (r *run) startGroup(g *group) error {
 	for i := range r.Members {
 		m := &member{run: r, group: g, number: g.index*r.Members + i, position: map[int32]int64{}, behind: map[int32]int64{}}
-		if !r.hasMember(m.number) {
+		if !r.hasMember(i*r.allGroups() + g.index) {
 			continue
 		}
 		m.lag.Store(unknownLag)
-		client, err := r.newClient(
+		client, err := r.newClient(append(r.readOptions(),
 			kgo.ClientID(fmt.Sprint("member-", m.number)),
 			kgo.ConsumerGroup(g.name),
 			kgo.ConsumeTopics(r.topic),
@@ -61,7 +62,7 @@ func (r *run) startGroup(g *group) error {
 			kgo.OnPartitionsAssigned(m.gain),
 			kgo.OnPartitionsRevoked(m.handOver),
 			kgo.OnPartitionsLost(m.lose),
-		)
+		)...)
 		if err != nil {
 			return err
 		}
@@ -178,7 +179,7 @@ func (r *run) unread(g *group) (events int64) {
 
 func (m *member) noteError(_ string, partition int32, err error) {
 	if loss := new(kgo.ErrDataLoss); errors.As(err, &loss) {
-		m.run.checker.wrongf("partition %d: group %d: %v", partition, m.group.index, err)
+		m.run.checker.wrongf(truncated, "partition %d: group %d: %v", partition, m.group.index, err)
 		return
 	}
 	m.run.clientErrors.add("read", err)
@@ -190,7 +191,7 @@ func (m *member) check(records []*kgo.Record, now time.Duration) {
 	m.events = m.events[:0]
 	for _, record := range records {
 		if known && record.Offset < position {
-			r.checker.wrongf("partition %d: group %d went back from offset %d to %d without a rebalance",
+			r.checker.wrongf(wentBack, "partition %d: group %d went back from offset %d to %d without a rebalance",
 				partition, m.group.index, position, record.Offset)
 		}
 		position, known = record.Offset+1, true
@@ -200,11 +201,16 @@ func (m *member) check(records []*kgo.Record, now time.Duration) {
 
 	repeats := r.checker.read(m.group.index, records, m.events)
 	r.repeats.Add(int64(repeats))
-	m.group.read.Add(int64(len(records) - repeats))
+	if records = records[repeats:]; r.transacts() {
+		records = slices.DeleteFunc(records, isMarker)
+	}
+	m.group.read.Add(int64(len(records)))
 	if m.group.live {
-		m.recordLatencies(records[repeats:], now)
+		m.recordLatencies(records, now)
 	}
 }
+
+func isMarker(record *kgo.Record) bool { return record.Attrs.IsControl() }
 
 func (m *member) recordLatencies(records []*kgo.Record, now time.Duration) {
 	m.latencies = m.latencies[:0]

@@ -70,11 +70,14 @@ func (h *histogram) reset() {
 
 // shareWithin is the fraction of the latencies that are no longer than the limit.
 func (h *histogram) shareWithin(limit time.Duration) float64 {
-	return ratio(float64(h.countWithin(limit)), float64(h.merged().TotalCount()))
+	all := h.merged() // once, since more may come meanwhile
+	return ratio(float64(countWithin(all, limit)), float64(all.TotalCount()))
 }
 
-func (h *histogram) countWithin(limit time.Duration) (within int64) {
-	for _, bar := range h.merged().Distribution() {
+func (h *histogram) countWithin(limit time.Duration) int64 { return countWithin(h.merged(), limit) }
+
+func countWithin(all *hdrhistogram.Histogram, limit time.Duration) (within int64) {
+	for _, bar := range all.Distribution() {
 		if bar.From <= limit.Microseconds() {
 			within += bar.Count
 		}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -21,6 +22,8 @@ const (
 type ledger struct {
 	verdicts
 	partitions []partitionLedger
+	// markers is the most offsets that transactions can have taken for their ends.
+	markers atomic.Int64
 }
 
 type partitionLedger struct {
@@ -64,7 +67,7 @@ func witness(entry *fingerprint, event fingerprint) bool {
 
 func (l *ledger) ack(r *kgo.Record, event fingerprint, due, now time.Duration) (gap time.Duration) {
 	if r.Offset < 0 {
-		l.wrongf("partition %d: an append was acknowledged with offset %d", r.Partition, r.Offset)
+		l.wrongf(badAck, "partition %d: an append was acknowledged with offset %d", r.Partition, r.Offset)
 		return 0
 	}
 	p := &l.partitions[r.Partition]
@@ -72,9 +75,9 @@ func (l *ledger) ack(r *kgo.Record, event fingerprint, due, now time.Duration) (
 	defer p.mu.Unlock()
 	entry := p.at(r.Offset)
 	if *entry&acknowledged != 0 {
-		l.wrongf("partition %d: offset %d was acknowledged twice", r.Partition, r.Offset)
+		l.wrongf(badAck, "partition %d: offset %d was acknowledged twice", r.Partition, r.Offset)
 	} else if !witness(entry, event) {
-		l.wrongf("partition %d: offset %d was read as one event and acknowledged for another", r.Partition, r.Offset)
+		l.wrongf(mismatch, "partition %d: offset %d was read as one event and acknowledged for another", r.Partition, r.Offset)
 	}
 	*entry |= acknowledged
 	p.acks++
@@ -93,12 +96,15 @@ func (l *ledger) read(group int, records []*kgo.Record, events []fingerprint) (r
 		if next := p.next[group]; r.Offset < next {
 			repeats++
 		} else if r.Offset > next {
-			l.wrongf("partition %d: group %d skipped from offset %d to %d (lost, or expired before it was read)",
+			l.wrongf(skipped, "partition %d: group %d skipped from offset %d to %d (lost, or expired before it was read)",
 				partition, group, next, r.Offset)
 		}
 		p.next[group] = max(p.next[group], r.Offset+1)
+		if isMarker(r) {
+			continue
+		}
 		if !witness(p.at(r.Offset), events[i]) {
-			l.wrongf("partition %d: group %d read another event at offset %d than was acknowledged or read there",
+			l.wrongf(mismatch, "partition %d: group %d read another event at offset %d than was acknowledged or read there",
 				partition, group, r.Offset)
 		}
 		p.order.check(&l.verdicts, r)
@@ -127,13 +133,13 @@ func (l *ledger) audit() WrongAnswers {
 		neverAcked += max(0, p.ackedEnd-p.acks)
 		for group, next := range p.next {
 			if next < p.ackedEnd {
-				l.wrongf("partition %d: group %d never received the acknowledged offsets %d to %d", i, group, next, p.ackedEnd-1)
+				l.wrongf(unfinished, "partition %d: group %d never received the acknowledged offsets %d to %d", i, group, next, p.ackedEnd-1)
 			}
 		}
 		l.auditUnacknowledged(i)
 	}
-	if neverAcked > sentUnanswered {
-		l.wrongf("offsets are not dense: %d were never acknowledged, but only %d appends went unanswered", neverAcked, sentUnanswered)
+	if neverAcked > sentUnanswered+l.markers.Load() {
+		l.wrongf(hole, "offsets are not dense: %d were never acknowledged, but only %d appends went unanswered", neverAcked, sentUnanswered)
 	}
 	return l.wrong
 }
@@ -145,7 +151,7 @@ func (l *ledger) auditUnacknowledged(partition int) {
 				continue
 			}
 			if !l.unanswered[entry] {
-				l.wrongf("partition %d: offset %d was read, but is neither an acknowledged append nor a failed one",
+				l.wrongf(unsent, "partition %d: offset %d was read, but is neither an acknowledged append nor a failed one",
 					partition, number*pageOffsets+int64(i))
 			}
 			delete(l.unanswered, entry)

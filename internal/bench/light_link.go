@@ -2,94 +2,283 @@ package bench
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 const (
-	// produceVersion has leader hints. All three still name topics, and have tagged fields.
-	produceVersion, metadataVersion, fetchVersion = 11, 9, 12
+	// These are franz-go's newest. An older broker gets its own.
+	apiVersionsVersion, produceVersion, metadataVersion = 5, 13, 13
 	// maxAnswerBytes is far above the answer for every partition of a topic.
 	maxAnswerBytes = 16 << 20
 	// answerBufferBytes holds a usual answer. It is small because there are so many links.
 	answerBufferBytes = 256
+	// dialsAfterReset is how often franz-go dials a broker that resets the connection at once.
+	dialsAfterReset = 3
 )
 
-var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var (
+	errBrokerGone    = errors.New("the broker has left, or has another address")
+	errUnknownBroker = errors.New("the broker is not in Metadata")
+	errFirstEOF      = errors.New("the broker closed a new connection without an answer")
 
-// A link is a lightClient's connection to one broker.
-type link struct {
+	requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// passes reports whether franz-go just tries again after an error. After any other it wants Metadata first.
+func passes(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	refused := ok && failure.Op == "dial" && !failure.Timeout()
+	return !refused && err != errUnknownBroker && err != errFirstEOF
+}
+
+// A broker is an id at an address. If the address changes, it is gone and there is another.
+type broker struct {
+	id      int32 // negative for a seed
 	address string
-	conn    net.Conn // nil while dialling
-	// requests are in flight, oldest first. One with no batches is for Metadata.
-	requests [][]*lightBatch
-	// throttledUntil is when the broker has said that it may be sent appends again. It is zero once that has come.
-	throttledUntil time.Time
+	gone    bool
+	// As in franz-go, Metadata is never asked for on the connection that has the appends.
+	appends, lookups *link
 }
 
-// throttle waits as Java's client and franz-go do (KIP-219).
-func (c *lightClient) throttle(l *link, wait time.Duration) {
-	if until := time.Now().Add(wait); wait > 0 && until.After(l.throttledUntil) {
-		l.throttledUntil = until
-		time.AfterFunc(wait, func() {
-			c.do(func() {
-				if l.throttledUntil.Equal(until) {
-					l.throttledUntil = time.Time{}
-				}
-			})
-		})
+// A link takes requests to a broker in order, on one connection after another.
+type link struct {
+	to                 *broker
+	session            *session // nil unless it is connected
+	dialling           bool
+	unwritten, written []*request
+}
+
+// A session is a connection that has got past ApiVersions.
+type session struct {
+	net.Conn
+	produceVersion, metadataVersion int16
+	answered                        bool
+	usedAt, throttledUntil          time.Time
+}
+
+type request struct {
+	message func(*session) kmsg.Request
+	timeout time.Duration
+	done    func(kmsg.Response, error)
+}
+
+// drop closes a broker's connections. It does not reach one that is still being made, and nor does franz-go.
+func (b *broker) drop() {
+	b.gone = true
+	for _, l := range []*link{b.appends, b.lookups} {
+		if l != nil && l.session != nil {
+			l.session.Close()
+		}
 	}
 }
 
-func (c *lightClient) linkTo(address string) *link {
-	if l := c.links[address]; l != nil {
-		return l
+func (c *lightClient) issue(to *broker, on **link, r *request) {
+	if *on == nil {
+		*on = &link{to: to}
 	}
-	l := &link{address: address}
-	c.links[address] = l
-	go func() {
-		// Keep-alives of so many idle connections would be a load of their own. Java's are two hours apart.
-		dialer := net.Dialer{Timeout: c.timeout(), KeepAlive: -1}
-		if conn, err := dialer.Dial("tcp", address); err == nil {
-			defer conn.Close()
-			if c.do(func() { l.conn = conn }) {
-				c.listen(l, conn)
+	(*on).unwritten = append((*on).unwritten, r)
+	c.write(*on)
+}
+
+// write does not wait for the broker: five small requests fit in a socket's buffer.
+func (c *lightClient) write(l *link) {
+	for len(l.unwritten) > 0 && !l.dialling {
+		switch s, now := l.session, time.Now(); {
+		case s == nil && l.to.gone:
+			takeFirst(&l.unwritten).done(nil, errBrokerGone)
+		case s == nil:
+			c.dial(l)
+		case now.Before(s.throttledUntil):
+			return
+		default:
+			r := takeFirst(&l.unwritten)
+			if l.written, s.usedAt = append(l.written, r), now; len(l.written) == 1 {
+				s.SetDeadline(now.Add(r.timeout))
+			}
+			if writeRequest(s, c.format, r.message(s)) != nil {
+				s.Close() // and so the listener reports it
 			}
 		}
-		c.do(func() { c.broke(l) })
+	}
+}
+
+func takeFirst[T any](queue *[]T) T {
+	first := (*queue)[0]
+	*queue = slices.Delete(*queue, 0, 1)
+	return first
+}
+
+func (c *lightClient) dial(l *link) {
+	hello := kmsg.NewPtrApiVersionsRequest()
+	hello.Version, hello.ClientSoftwareName, hello.ClientSoftwareVersion = apiVersionsVersion, c.software, c.softwareVersion
+	if l.to.id >= 0 && c.clusterID != nil {
+		hello.ClusterID, hello.NodeID = c.clusterID, l.to.id // KIP-1242
+	}
+	l.dialling = true
+	go func() {
+		s, err := c.connect(l.to.address, hello)
+		if err != nil {
+			c.do(func() { c.dialled(l, nil, err) })
+			return
+		}
+		defer context.AfterFunc(c.ctx, func() { s.Close() })()
+		c.do(func() { c.dialled(l, s, nil) })
+		err = c.listen(l, s)
+		s.Close()
+		c.do(func() { c.broke(l, s, err) })
 	}()
-	return l
+}
+
+func (c *lightClient) connect(address string, hello *kmsg.ApiVersionsRequest) (*session, error) {
+	for tries := 1; ; tries++ {
+		conn, err := c.dialer(c.ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		s := &session{Conn: plainClosing{conn}}
+		stop := context.AfterFunc(c.ctx, func() { s.Close() })
+		err = c.greet(s, hello)
+		if stop(); err == nil {
+			return s, nil
+		}
+		if s.Close(); !errors.Is(err, syscall.ECONNRESET) || tries == dialsAfterReset {
+			return nil, err
+		}
+	}
+}
+
+// plainClosing closes the socket under TLS, whose own farewell could wait for a frozen broker.
+type plainClosing struct{ net.Conn }
+
+func (c plainClosing) Close() error {
+	if secure, ok := c.Conn.(interface{ NetConn() net.Conn }); ok {
+		return secure.NetConn().Close()
+	}
+	return c.Conn.Close()
+}
+
+func (c *lightClient) greet(s *session, hello *kmsg.ApiVersionsRequest) error {
+	s.SetDeadline(time.Now().Add(c.lookupTimeout))
+	defer s.SetDeadline(time.Time{})
+	versions, err := exchange[*kmsg.ApiVersionsResponse](s, c.format, hello)
+	if err != nil {
+		return c.onFirstRead(err)
+	}
+	if versions.ErrorCode == kerr.UnsupportedVersion.Code && hello.Version > 0 {
+		hello.Version--
+		return c.greet(s, hello)
+	}
+	for _, api := range versions.ApiKeys {
+		switch kmsg.Key(api.ApiKey) {
+		case kmsg.Produce:
+			s.produceVersion = min(produceVersion, api.MaxVersion)
+		case kmsg.Metadata:
+			s.metadataVersion = min(metadataVersion, api.MaxVersion)
+		}
+	}
+	return kerr.ErrorForCode(versions.ErrorCode)
+}
+
+// onFirstRead takes an orderly close for a wrong setting, as stock franz-go does.
+func (s *swarm) onFirstRead(err error) error {
+	if errors.Is(err, io.EOF) && !s.retriesEOF {
+		return errFirstEOF
+	}
+	return err
+}
+
+// dialled fails one request for a dial that has failed. The next has a dial of its own.
+func (c *lightClient) dialled(l *link, s *session, err error) {
+	if errors.Is(err, kerr.RebootstrapRequired) && !l.to.gone {
+		c.listBrokers(nil)
+		c.wantMetadataNow()
+	}
+	switch l.dialling = false; {
+	case err != nil:
+		c.counts.brokenConnections.Add(1)
+		takeFirst(&l.unwritten).done(nil, err)
+	case l.to.gone:
+		s.Close()
+	default:
+		l.session = s
+	}
+	c.write(l)
 }
 
 // listen passes on answers until the connection breaks or one is overdue.
-func (c *lightClient) listen(l *link, conn net.Conn) {
-	for r, open := bufio.NewReaderSize(conn, answerBufferBytes), true; open; {
+func (c *lightClient) listen(l *link, s *session) error {
+	for r := bufio.NewReaderSize(s, answerBufferBytes); ; {
 		answer, err := readAnswer(r)
 		if err != nil {
-			return
+			return err
 		}
-		switch answer := answer.(type) {
-		case *kmsg.ProduceResponse:
-			open = c.do(func() { c.answered(l, answer) })
-		case *kmsg.MetadataResponse:
-			open = c.do(func() { c.told(l, answer) })
-		}
+		c.do(func() { c.answered(l, s, answer) })
 	}
 }
 
-// writeRequest gives the request's key as its correlation id. Answers come in order, so all that
+func (c *lightClient) answered(l *link, s *session, answer kmsg.Response) {
+	if l.session != s || len(l.written) == 0 {
+		return
+	}
+	r, now := takeFirst(&l.written), time.Now()
+	if s.answered, s.usedAt = true, now; len(l.written) > 0 {
+		s.SetDeadline(now.Add(l.written[0].timeout))
+	} else {
+		s.SetDeadline(time.Time{})
+	}
+	millis, _ := answer.(kmsg.ThrottleResponse).Throttle() // KIP-219
+	if wait := time.Duration(millis) * time.Millisecond; wait > 0 && now.Add(wait).After(s.throttledUntil) {
+		s.throttledUntil = now.Add(wait)
+		c.after(wait, func() { c.write(l) })
+	}
+	r.done(answer, nil)
+}
+
+// broke fails all that was written on a connection.
+func (c *lightClient) broke(l *link, s *session, err error) {
+	if l.session != s {
+		return // it was closed for want of use
+	}
+	if !s.answered {
+		err = c.onFirstRead(err)
+	}
+	lost := l.written
+	if l.session, l.written = nil, nil; len(lost) > 0 || !l.to.gone {
+		c.counts.brokenConnections.Add(1)
+	}
+	for _, r := range lost {
+		r.done(nil, err)
+	}
+	c.write(l)
+}
+
+// closeIfIdle closes a connection that has not been used since some time.
+func (l *link) closeIfIdle(since time.Time) {
+	if l != nil && l.session != nil && len(l.written)+len(l.unwritten) == 0 && !l.session.usedAt.After(since) {
+		l.session.Close()
+		l.session = nil
+	}
+}
+
+// writeRequest gives the request's key and version as its correlation id. Answers come in order, so all that
 // [readAnswer] needs from that is what to decode.
 func writeRequest(w io.Writer, format *kmsg.RequestFormatter, request kmsg.Request) error {
 	buffer := requestBuffers.Get().(*[]byte)
 	defer requestBuffers.Put(buffer)
-	*buffer = format.AppendRequest((*buffer)[:0], request, int32(request.Key()))
+	*buffer = format.AppendRequest((*buffer)[:0], request, int32(request.Key())<<16|int32(request.GetVersion()))
 	_, err := w.Write(*buffer)
 	return err
 }
@@ -107,61 +296,28 @@ func readAnswer(r io.Reader) (answer kmsg.Response, err error) {
 	if _, err := io.ReadFull(r, frame.Src); err != nil {
 		return nil, err
 	}
-	switch key := kmsg.Key(frame.Int32()); key {
-	case kmsg.Produce:
-		answer = &kmsg.ProduceResponse{Version: produceVersion}
-	case kmsg.Metadata:
-		answer = &kmsg.MetadataResponse{Version: metadataVersion}
-	case kmsg.Fetch:
-		answer = &kmsg.FetchResponse{Version: fetchVersion}
-	default:
-		return nil, fmt.Errorf("an answer with correlation id %d", key)
+	key, version := kmsg.Key(frame.Int16()), frame.Int16()
+	if !slices.Contains([]kmsg.Key{kmsg.Produce, kmsg.Metadata, kmsg.Fetch, kmsg.ApiVersions}, key) {
+		return nil, fmt.Errorf("an answer to a request with key %d", key)
 	}
-	kmsg.SkipTags(&frame)
+	answer = key.Response()
+	switch answer.SetVersion(version); {
+	case key != kmsg.ApiVersions && answer.IsFlexible():
+		kmsg.SkipTags(&frame)
+	case key == kmsg.ApiVersions && len(frame.Src) > 1 && int16(frame.Src[1]) == kerr.UnsupportedVersion.Code:
+		answer.SetVersion(0)
+	}
 	return answer, answer.ReadFrom(frame.Src)
 }
 
-func (c *lightClient) produce(l *link, batches []*lightBatch) {
-	const allReplicas = -1
-	request := kmsg.ProduceRequest{
-		Version: produceVersion, Acks: allReplicas, TimeoutMillis: int32(c.Timeout.Milliseconds()),
-		Topics: []kmsg.ProduceRequestTopic{{Topic: c.topic}},
+// exchange makes one request on a connection that has no other.
+func exchange[Answer kmsg.Response](conn net.Conn, format *kmsg.RequestFormatter, request kmsg.Request) (none Answer, _ error) {
+	if err := writeRequest(conn, format, request); err != nil {
+		return none, err
 	}
-	for _, b := range batches {
-		request.Topics[0].Partitions = append(request.Topics[0].Partitions,
-			kmsg.ProduceRequestTopicPartition{Partition: b.record.Partition, Records: b.encoded})
+	response, err := readAnswer(conn)
+	if answer, ok := response.(Answer); ok || err != nil {
+		return answer, err
 	}
-	c.request(l, &request, batches)
-}
-
-// request does not wait for the broker: five small requests fit in a socket's buffer.
-func (c *lightClient) request(l *link, request kmsg.Request, batches []*lightBatch) {
-	if l.requests = append(l.requests, batches); len(l.requests) == 1 {
-		l.conn.SetDeadline(time.Now().Add(c.timeout()))
-	}
-	if err := writeRequest(l.conn, c.format, request); err != nil {
-		l.hangUp() // and so the listener reports it
-	}
-}
-
-// takeOldest returns nothing if the broker has answered more than it was asked.
-func (c *lightClient) takeOldest(l *link) (batches []*lightBatch) {
-	if len(l.requests) == 0 {
-		return nil
-	}
-	batches = l.requests[0]
-	l.requests[copy(l.requests, l.requests[1:])] = nil
-	l.requests = l.requests[:len(l.requests)-1]
-	var deadline time.Time
-	if len(l.requests) > 0 {
-		deadline = time.Now().Add(c.timeout())
-	}
-	l.conn.SetDeadline(deadline)
-	return batches
-}
-
-func (l *link) hangUp() {
-	if l.conn != nil {
-		l.conn.Close()
-	}
+	return none, errors.New("an answer to another request")
 }

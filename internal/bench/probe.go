@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +18,8 @@ const (
 	readableBound = 2 * time.Second
 	// probePatience is well past the bound, to show by how much that was missed.
 	probePatience = 6 * time.Second
+	// A probe's requests name the topic, and need no ApiVersions.
+	probeMetadataVersion, probeFetchVersion = 9, 12
 )
 
 // Readable is how long sampled events took from their ack until a new reader had them.
@@ -82,21 +84,24 @@ func (p probe) timeSince(acked time.Time) time.Duration {
 
 func (p probe) read(ctx context.Context) error {
 	r := p.run
-	metadata, err := ask[*kmsg.MetadataResponse](ctx, r.allBrokers[rand.IntN(len(r.allBrokers))], p.format,
-		&kmsg.MetadataRequest{Version: metadataVersion, Topics: []kmsg.MetadataRequestTopic{{Topic: &r.topic}}})
+	metadata, err := ask[*kmsg.MetadataResponse](ctx, p, r.allBrokers[rand.IntN(len(r.allBrokers))],
+		&kmsg.MetadataRequest{Version: probeMetadataVersion, Topics: []kmsg.MetadataRequestTopic{{Topic: &r.topic}}})
 	if err != nil {
 		return err
 	}
 	routes := newRoutes(ByMap, "", r.Partitions)
-	if routes.learn(metadata); routes.of(p.partition) == "" {
+	routes.learn(metadata, func(int32) {})
+	route := routes.partitions[p.partition]
+	named := slices.IndexFunc(metadata.Brokers, func(b kmsg.MetadataResponseBroker) bool { return b.NodeID == route.broker })
+	if !route.known || named < 0 {
 		return errors.New("no node is named")
 	}
 	partition := kmsg.NewFetchRequestTopicPartition()
 	partition.Partition, partition.FetchOffset, partition.PartitionMaxBytes = p.partition, p.offset, 1
 	fetch := kmsg.NewPtrFetchRequest()
-	fetch.Version, fetch.MinBytes, fetch.MaxWaitMillis = fetchVersion, 1, int32(pollInterval.Milliseconds())
+	fetch.Version, fetch.MinBytes, fetch.MaxWaitMillis = probeFetchVersion, 1, int32(pollInterval.Milliseconds())
 	fetch.Topics = []kmsg.FetchRequestTopic{{Topic: r.topic, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
-	answer, err := ask[*kmsg.FetchResponse](ctx, routes.of(p.partition), p.format, fetch)
+	answer, err := ask[*kmsg.FetchResponse](ctx, p, addressOf(metadata.Brokers[named].Host, metadata.Brokers[named].Port), fetch)
 	if err != nil {
 		return err
 	}
@@ -113,25 +118,19 @@ func (p probe) check(answer *kmsg.FetchResponse) error {
 		return errors.New("it was not served")
 	}
 	if first := fetched.Records[0]; first.Offset != p.offset || fingerprintOf(first) != p.event {
-		p.run.checker.wrongf("partition %d: a new reader got another event at offset %d than was acknowledged there", p.partition, p.offset)
+		p.run.checker.wrongf(mismatch, "partition %d: a new reader got another event at offset %d than was acknowledged there", p.partition, p.offset)
 	}
 	return nil
 }
 
 // ask makes one request on a connection of its own.
-func ask[Answer kmsg.Response](ctx context.Context, address string, format *kmsg.RequestFormatter, request kmsg.Request) (none Answer, _ error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+func ask[Answer kmsg.Response](ctx context.Context, p probe, address string, request kmsg.Request) (none Answer, _ error) {
+	conn, err := p.run.dialer(ctx, "tcp", address)
 	if err != nil {
 		return none, err
 	}
+	conn = plainClosing{conn}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if err := writeRequest(conn, format, request); err != nil {
-		return none, err
-	}
-	response, err := readAnswer(conn)
-	if answer, ok := response.(Answer); ok || err != nil {
-		return answer, err
-	}
-	return none, errors.New("an answer to another request")
+	return exchange[Answer](conn, p.format, request)
 }

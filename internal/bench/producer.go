@@ -16,9 +16,6 @@ import (
 )
 
 const (
-	// maxBufferedBytes bounds what all producers together hold for a cluster that has stalled.
-	// An event that does not fit is a failed append: waiting for room would close the loop.
-	maxBufferedBytes = 2 << 30
 	// connectsAtOnce spares the cluster a storm of connections that no workload asked for.
 	connectsAtOnce = 256
 	// napsPerLinger bounds how often a busy producer wakes. What that makes late is counted.
@@ -33,13 +30,14 @@ const (
 type producer struct {
 	run      *run
 	index    int
-	client   appender
+	client   Appender
 	random   *rand.Rand
 	sequence uint32
 }
 
-// An appender is a franz-go client or a [lightProducer].
-type appender interface {
+// An Appender is a franz-go client, a [lightProducer], or what [Target.NewProducer] gives.
+// TryProduce never waits, and Close fails whatever is unanswered.
+type Appender interface {
 	TryProduce(context.Context, *kgo.Record, func(*kgo.Record, error))
 	Close()
 }
@@ -69,10 +67,29 @@ func (r *run) connectProducers(ctx context.Context, brokers int) error {
 	if err := r.connectLight(ctx, light); err != nil {
 		return err
 	}
+	if r.NewProducer != nil {
+		return r.connectOthers(ctx, real)
+	}
 	return r.connectReal(ctx, real, brokers)
 }
 
-func (r *run) newProducer(index int, client appender) *producer {
+func (r *run) connectOthers(ctx context.Context, indexes []int) error {
+	for _, index := range indexes {
+		client, err := r.NewProducer(r.topic, producerID(index))
+		if err != nil {
+			return err
+		}
+		r.newProducer(index, client).send(beforeLoad)
+	}
+	for r.waiting.Load() > 0 {
+		if !sleep(ctx, pollInterval) {
+			return fmt.Errorf("the producers' first appends got no answer: %w", ctx.Err())
+		}
+	}
+	return nil
+}
+
+func (r *run) newProducer(index int, client Appender) *producer {
 	p := &producer{run: r, index: index, client: client, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	r.producers = append(r.producers, p)
 	return p
@@ -90,11 +107,11 @@ func (r *run) connectLight(ctx context.Context, indexes []int) error {
 		return err
 	}
 	context.AfterFunc(r.pollCtx, client.Close)
-	swarm := &swarm{r.Light, r.topic, r.Partitions, kgo.StickyKeyPartitioner(nil).ForTopic(r.topic), client, &r.setbacks, func() bool { return r.Ramp > 0 && !r.measures(r.now()) }}
+	swarm := newSwarm(r.Workload, r.topic, r.Brokers, client, &r.setbacks)
 	connecting, ctx := errgroup.WithContext(ctx)
 	connecting.SetLimit(connectsAtOnce)
 	for sharing := range slices.Chunk(indexes, r.Light.PerConnection) {
-		shared := swarm.newClient(producerID(sharing[0]), r.allBrokers)
+		shared := swarm.newClient(producerID(sharing[0]))
 		for _, index := range sharing {
 			light := &lightProducer{lightClient: shared, sequences: make([]int32, r.Partitions)}
 			if light.lifetime = r.Light.Lifetime; light.lifetime > 0 {
@@ -117,11 +134,12 @@ func (r *run) connectReal(ctx context.Context, indexes []int, brokers int) error
 	options := []kgo.Opt{
 		kgo.DefaultProduceTopic(r.topic),
 		kgo.ProducerLinger(r.Linger),
-		kgo.ProducerBatchCompression(kgo.NoCompression()),
-		kgo.RecordPartitioner(kgo.StickyKeyPartitioner(nil)),
-		kgo.MaxBufferedRecords(max(1, maxBufferedBytes/r.EventBytes/max(1, len(indexes)))),
-		kgo.UnknownTopicRetries(-1),
+		kgo.MaxBufferedRecords(max(1, r.MaxBufferedMiB<<20/r.EventBytes/max(1, len(indexes)))),
 		kgo.WithHooks(&r.setbacks),
+	}
+	if !r.StockClients {
+		options = append(options, kgo.ProducerBatchCompression(kgo.NoCompression()),
+			kgo.RecordPartitioner(kgo.StickyKeyPartitioner(nil)), kgo.UnknownTopicRetries(-1))
 	}
 	tight, err := filesAreTight(len(indexes), brokers)
 	if err != nil {
@@ -133,14 +151,14 @@ func (r *run) connectReal(ctx context.Context, indexes []int, brokers int) error
 	connecting, connectCtx := errgroup.WithContext(ctx)
 	connecting.SetLimit(connectsAtOnce)
 	for _, index := range indexes {
-		client, err := r.newClient(append(slices.Clip(options), kgo.ClientID(producerID(index)))...)
+		client, err := r.newClient(slices.Concat(options, r.transactionOptions(index), []kgo.Opt{kgo.ClientID(producerID(index))})...)
 		if err != nil {
 			return err
 		}
 		p := r.newProducer(index, client)
 		connecting.Go(func() error {
-			p.send(beforeLoad)
-			return client.Flush(connectCtx)
+			_, err := p.transact(connectCtx, beforeLoad, 1)
+			return err
 		})
 	}
 	if err := connecting.Wait(); err != nil {
@@ -170,6 +188,10 @@ func filesAreTight(producers, brokers int) (bool, error) {
 // generate sends each event when it is due. If it falls behind it skips nothing.
 func (p *producer) generate(ctx context.Context) {
 	r := p.run
+	if r.Transactions.Events > 0 {
+		p.generateTransactions(ctx)
+		return
+	}
 	for due := p.after(0); due < r.end(); due = p.after(due) {
 		now := r.now()
 		for ; now < due && ctx.Err() == nil; now = r.now() {
@@ -179,7 +201,7 @@ func (p *producer) generate(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		if r.measures(due) {
+		if noteLongest(&r.recentLateness, now-due); r.measures(due) {
 			r.lateness.record(p.index, now-due)
 		}
 		p.send(due)
@@ -233,6 +255,9 @@ func (c *appendCall) finish(record *kgo.Record, err error) {
 		}
 	}
 	r.recentAck.record(c.producer.index, latency)
+	if c.due != beforeLoad && c.due < r.Workload.Start {
+		r.startAck.record(c.producer.index, latency)
+	}
 	if r.measures(c.due) {
 		r.ack.record(c.producer.index, latency)
 		if r.Light.Producers > 0 && !r.isLight(c.producer.index) {

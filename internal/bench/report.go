@@ -35,6 +35,8 @@ type Report struct {
 	ReadPerSecond  float64 `json:"read_per_s"`
 
 	Ack Percentiles `json:"ack"`
+	// StartAck is of the events that were due as the load began: see [Workload.Start].
+	StartAck Percentiles `json:"start_ack"`
 	// RealAck is the franz-go clients' part of Ack, if there are light producers too.
 	RealAck             Percentiles `json:"real_ack,omitzero"`
 	AckedWithin500ms    float64     `json:"acked_within_500ms"`
@@ -42,6 +44,7 @@ type Report struct {
 	AckedWithin2s       float64     `json:"acked_within_2s"`
 	LongestAckGapMillis Figure      `json:"longest_ack_gap_ms"`
 	DueToRead           Percentiles `json:"due_to_read"`
+	Commits             *Commits    `json:"commits,omitempty"`
 	Readable            *Readable   `json:"readable,omitempty"`
 	Setbacks            Setbacks    `json:"setbacks"`
 	Owners              Owners      `json:"owners"`
@@ -116,26 +119,25 @@ type NodeCost struct {
 	RequestsPerSecond    map[string]float64 `json:"store_requests_per_s,omitempty"`
 }
 
-// latencies are of the measured window, or of the quiet time before it.
+// latencies are of the measured window, of the quiet time before it, or of the start.
 type latencies struct {
-	ack, realAck, dueToRead, lateness, barePuts, quietAck, quietDueToRead, readable histogram
+	ack, startAck, realAck, dueToRead, lateness, barePuts, quietAck, quietDueToRead, quietBarePuts, readable histogram
 }
 
 func (l *latencies) all() []*histogram {
-	return []*histogram{&l.ack, &l.realAck, &l.dueToRead, &l.lateness, &l.barePuts, &l.quietAck, &l.quietDueToRead, &l.readable}
+	return []*histogram{&l.ack, &l.realAck, &l.dueToRead, &l.lateness, &l.barePuts, &l.quietAck, &l.quietDueToRead, &l.quietBarePuts, &l.readable, &l.startAck}
 }
 
 func (l *latencies) fill(report *Report, w Workload) {
-	report.Ack, report.RealAck = l.ack.percentiles(), l.realAck.percentiles()
+	report.Ack, report.StartAck, report.RealAck = l.ack.percentiles(), l.startAck.percentiles(), l.realAck.percentiles()
 	report.DuePerSecond = float64(report.Ack.Count) / w.Duration.Seconds()
 	report.AckedWithin1s, report.AckedWithin2s = l.ack.shareWithin(time.Second), l.ack.shareWithin(2*time.Second)
 	report.AckedWithin500ms, report.Readable = l.ack.shareWithin(time.Second/2), l.readability()
 	report.DueToRead, report.Lateness = l.dueToRead.percentiles(), l.lateness.percentiles()
-	report.R, report.Quiet = l.unit(report, w.MaxR), l.quiet(report)
+	report.R, report.Quiet = newUnit(l.barePuts.percentiles(), w.MaxR, report.Ack, report.DueToRead), l.quiet(report, w.MaxR)
 }
 
-func (l *latencies) unit(report *Report, maxR time.Duration) *Unit {
-	puts := l.barePuts.percentiles()
+func newUnit(puts Percentiles, maxR time.Duration, ack, dueToRead Percentiles) *Unit {
 	if puts.P99 == 0 {
 		return nil
 	}
@@ -143,13 +145,14 @@ func (l *latencies) unit(report *Report, maxR time.Duration) *Unit {
 	if maxR > 0 {
 		unit = min(unit, millis(maxR))
 	}
-	return &Unit{puts, unit, report.Ack.P99 / unit, report.DueToRead.P99 / unit}
+	return &Unit{puts, unit, ack.P99 / unit, dueToRead.P99 / unit}
 }
 
 func (r *run) fill(report *Report) {
 	first, last := r.usage.firstTotals, r.usage.lastTotals
 	seconds := (last.at - first.at).Seconds()
 	r.latencies.fill(report, r.Workload)
+	report.Commits = r.commits(report.R)
 	report.AckedPerSecond = ratio(float64(last.acked-first.acked), seconds)
 	report.ReadPerSecond = ratio(float64(last.read-first.read), seconds)
 	report.LongestAckGapMillis = millis(time.Duration(r.longestAckGap.Load()))
@@ -229,7 +232,7 @@ func (w WrongAnswers) Err() error {
 	if w.Count == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d wrong answers; the first: %s", w.Count, w.First[0])
+	return fmt.Errorf("of the answers, %v; the first: %s", w, w.First[0])
 }
 
 // Write writes the report as one line of JSON, or for a person, ending in [Report.Summary].
@@ -244,8 +247,13 @@ func (r *Report) Write(w io.Writer, asJSON bool) error {
 	row("ack", "%v", r.Ack)
 	row("", "%.3f%% within 0.5 s, %.3f%% within 1 s, %.3f%% within 2 s; longest gap on a partition %.0f ms",
 		100*r.AckedWithin500ms, 100*r.AckedWithin1s, 100*r.AckedWithin2s, r.LongestAckGapMillis)
+	row("ack at the start", "%v", r.StartAck)
 	if r.RealAck.Count > 0 {
 		row("franz-go's acks", "%v", r.RealAck)
+	}
+	if c := r.Commits; c != nil {
+		row("commit", "%v; %.0f a second", c.Percentiles, c.PerSecond)
+		row("last ack to commit", "%v", c.Ending)
 	}
 	if r.DueToRead.Count > 0 {
 		row("due to read", "%v", r.DueToRead)
@@ -273,8 +281,13 @@ func (r *Report) Write(w io.Writer, asJSON bool) error {
 	if r.Wrong.Expired > 0 {
 		row("expired", "%d of the %d wrong answers are skips to a partition's first offset: readers fell behind retention", r.Wrong.Expired, r.Wrong.Count)
 	}
-	for _, wrong := range r.Wrong.First {
-		row("WRONG", "%s", wrong)
+	if r.Wrong.UncheckedBlocks > 0 {
+		row("unchecked", "%d blocks of offsets hold failed appends that could not be found, and were compared with the acks only by their counts", r.Wrong.UncheckedBlocks)
+	}
+	for _, kind := range r.Wrong.kinds() {
+		for _, wrong := range r.Wrong.ByKind[kind].First {
+			row("WRONG", "%s: %s", kind, wrong)
+		}
 	}
 	fmt.Fprintln(table, r.Summary())
 	return table.Flush()
@@ -315,13 +328,19 @@ func (r *Report) Summary() string {
 		read += fmt.Sprintf(" = %.2f x quiet", r.Quiet.DueToReadP99By)
 	}
 	parts := []string{fmt.Sprintf("%s: %.0f events/s", r.Workload, r.AckedPerSecond), ack}
+	if r.Commits != nil {
+		parts = append(parts, r.Commits.summary())
+	}
 	if r.DueToRead.Count > 0 {
 		parts = append(parts, read)
+	}
+	if r.StartAck.Count > 0 {
+		parts = append(parts, fmt.Sprintf("ack p99 at the start %.1f ms", r.StartAck.P99))
 	}
 	if r.Cost != nil {
 		parts = append(parts, fmt.Sprintf("%.0f events per core-second", r.Cost.EventsPerCoreSecond))
 	}
-	parts = append(parts, fmt.Sprintf("%d failed, %d wrong", r.Failed, r.Wrong.Count))
+	parts = append(parts, fmt.Sprintf("%d failed, %v", r.Failed, r.Wrong))
 	if r.Lateness.P99 > millis(maxOwnLateness) {
 		parts = append(parts, fmt.Sprintf("BENCH OVERLOADED (its own p99 lateness is %.0f ms)", r.Lateness.P99))
 	}

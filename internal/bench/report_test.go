@@ -40,7 +40,7 @@ func TestAFailedAppendFailsTheRun(t *testing.T) {
 func TestASlowStoreDoesNotFlatterAFigureInR(t *testing.T) {
 	var l latencies
 	l.barePuts.record(0, time.Second)
-	if unit := l.unit(&Report{Ack: Percentiles{P99: 310}}, 155*time.Millisecond); unit.AckP99 != 2 {
+	if unit := newUnit(l.barePuts.percentiles(), 155*time.Millisecond, Percentiles{P99: 310}, Percentiles{}); unit.AckP99 != 2 {
 		t.Errorf("got %+v", unit)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"unique"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -16,7 +17,7 @@ type Route string
 const (
 	// ByMap goes to the leader that Metadata names to this client, as any Kafka client does.
 	ByMap Route = "map"
-	// ByOwner goes straight to the lane's owner, which is a partition's first replica.
+	// ByOwner goes straight to the lane's owner, which is a partition's first in-sync replica.
 	ByOwner Route = "owner"
 	// ByGateways sends everything to two nodes, chosen by hash, which forward it.
 	ByGateways Route = "gateways"
@@ -24,101 +25,76 @@ const (
 	gatewaysPerClient = 2
 )
 
-// routes are where one client sends each of a topic's partitions. They take eight bytes a
-// partition and hold no pointer there, because a process has thousands.
+// routes are where one client sends each of a topic's partitions. They hold no pointer there, because a process has thousands.
 type routes struct {
-	by       Route
-	clientID string
-	// addresses are all that it has ever been told of, after "" for none.
-	addresses  []string
+	by         Route
+	clientID   string
+	topicID    [16]byte
 	partitions []route
 }
 
-type route struct{ address, epoch int32 }
+type route struct {
+	broker, epoch int32
+	known         bool
+	// proven is set by an ack from that broker. Until then the partition has one batch in flight.
+	proven bool
+	// rewinds counts the Metadata replies in a row that had an earlier epoch.
+	rewinds uint8
+}
+
+// maxRewinds is how many of those franz-go ignores.
+const maxRewinds = 5
 
 func newRoutes(by Route, clientID string, partitions int32) routes {
-	return routes{by: by, clientID: clientID, addresses: []string{""}, partitions: make([]route, partitions)}
+	return routes{by: by, clientID: clientID, partitions: make([]route, partitions)}
 }
 
-// of is "" if Metadata must be asked first.
-func (r *routes) of(partition int32) string { return r.addresses[r.partitions[partition].address] }
-
-func (r *routes) number(host string, port int32) int32 {
-	address := net.JoinHostPort(host, strconv.Itoa(int(port)))
-	if i := slices.Index(r.addresses, address); i >= 0 {
-		return int32(i)
-	}
-	r.addresses = append(r.addresses, address)
-	return int32(len(r.addresses) - 1)
+func addressOf(host string, port int32) string {
+	return unique.Make(net.JoinHostPort(host, strconv.Itoa(int(port)))).Value()
 }
 
-func (r *routes) uses(address string) bool {
-	return slices.ContainsFunc(r.partitions, func(p route) bool { return r.addresses[p.address] == address })
+func (r *routes) uses(broker int32) bool {
+	return slices.ContainsFunc(r.partitions, func(p route) bool { return p.broker == broker })
 }
 
-// forget makes a node's partitions wait for Metadata, as franz-go does when a connection breaks.
-func (r *routes) forget(address string) {
-	for i, p := range r.partitions {
-		if r.addresses[p.address] == address {
-			r.partitions[i].address = 0
-		}
+// learn takes a Metadata reply, and reports whether it could use every partition. One that has no leader, or one
+// from an earlier epoch, stays where it was. For the others it calls updated.
+func (r *routes) learn(reply *kmsg.MetadataResponse, updated func(partition int32)) (whole bool) {
+	if len(reply.Topics) != 1 || len(reply.Brokers) == 0 {
+		return false
 	}
-}
-
-// learn takes a Metadata reply, and returns the brokers in it. Like Java's client, it ignores a
-// leader from an earlier epoch than it knows.
-func (r *routes) learn(reply *kmsg.MetadataResponse) (brokers []string) {
-	numbers := make(map[int32]int32, len(reply.Brokers))
-	for _, b := range reply.Brokers {
-		numbers[b.NodeID] = r.number(b.Host, b.Port)
-		brokers = append(brokers, r.addresses[numbers[b.NodeID]])
-	}
-	if len(reply.Topics) != 1 || len(brokers) == 0 {
-		return brokers
-	}
-	gateways := r.gatewaysAmong(brokers)
-	for _, p := range reply.Topics[0].Partitions {
+	topic, gateways, used := reply.Topics[0], r.gatewaysAmong(reply.Brokers), 0
+	for _, p := range topic.Partitions {
 		if p.Partition < 0 || int(p.Partition) >= len(r.partitions) {
 			continue
 		}
-		known := &r.partitions[p.Partition]
+		known, next := &r.partitions[p.Partition], route{broker: p.Leader, epoch: p.LeaderEpoch, known: true}
 		switch {
 		case r.by == ByGateways:
-			known.address = gateways[int(p.Partition)%len(gateways)]
+			next.broker, next.epoch = gateways[int(p.Partition)%len(gateways)].NodeID, 0
 		case p.Leader < 0:
-			known.address = 0
-		case p.LeaderEpoch < known.epoch:
-		case r.by == ByOwner && len(p.Replicas) > 0:
-			*known = route{numbers[p.Replicas[0]], p.LeaderEpoch}
-		default:
-			*known = route{numbers[p.Leader], p.LeaderEpoch}
+			continue
+		case p.LeaderEpoch < known.epoch && known.rewinds < maxRewinds:
+			known.rewinds++
+			continue
+		case r.by == ByOwner && len(p.ISR) > 0:
+			next.broker = p.ISR[0]
 		}
+		next.proven = known.proven && next.broker == known.broker && next.epoch == known.epoch
+		*known, r.topicID, used = next, topic.TopicID, used+1
+		updated(p.Partition)
 	}
-	return brokers
+	return used == len(r.partitions)
 }
 
 // gatewaysAmong hashes by rendezvous, so that a node that comes or goes moves only its own clients.
-func (r *routes) gatewaysAmong(brokers []string) (numbers []int32) {
+func (r *routes) gatewaysAmong(brokers []kmsg.MetadataResponseBroker) []kmsg.MetadataResponseBroker {
 	if r.by != ByGateways {
 		return nil
 	}
-	ranked := slices.SortedFunc(slices.Values(brokers), func(a, b string) int {
-		return cmp.Compare(xxhash.Sum64String(r.clientID+a), xxhash.Sum64String(r.clientID+b))
-	})
-	for _, address := range ranked[:min(gatewaysPerClient, len(ranked))] {
-		numbers = append(numbers, int32(slices.Index(r.addresses, address)))
+	rank := func(b kmsg.MetadataResponseBroker) uint64 {
+		return xxhash.Sum64String(r.clientID + addressOf(b.Host, b.Port))
 	}
-	return numbers
-}
-
-// refused follows a refusal's hint if that is of a later epoch, and otherwise waits for Metadata.
-// A hint names the leader of the client's map, so only those who go by that can use it.
-func (r *routes) refused(p kmsg.ProduceResponseTopicPartition, brokers []kmsg.ProduceResponseBroker) {
-	known := &r.partitions[p.Partition]
-	known.address = 0
-	for _, b := range brokers {
-		if r.by == ByMap && b.NodeID == p.CurrentLeader.LeaderID && p.CurrentLeader.LeaderEpoch > known.epoch {
-			*known = route{r.number(b.Host, b.Port), p.CurrentLeader.LeaderEpoch}
-		}
-	}
+	ranked := slices.SortedFunc(slices.Values(brokers), func(a, b kmsg.MetadataResponseBroker) int { return cmp.Compare(rank(a), rank(b)) })
+	return ranked[:min(gatewaysPerClient, len(ranked))]
 }

@@ -40,6 +40,8 @@ type Target struct {
 	Security []kgo.Opt // TLS and SASL, for every client
 	Meters   []Meter   // one for each node
 	Store    Store     // the nodes' store, to measure R
+	// NewProducer makes a producer of another library, in place of each franz-go one.
+	NewProducer func(topic, clientID string) (Appender, error)
 	// Disturb runs beside the measured window, from its start, and its context ends with it.
 	Disturb func(context.Context) error
 	// Progress gets a line a second.
@@ -64,6 +66,7 @@ type run struct {
 	keys  zipf
 	// allBrokers are those that the cluster had at the start.
 	allBrokers []string
+	dialer     dialer
 
 	producers   []*producer
 	groups      []*group // the live ones, the late ones, and then those that lag
@@ -74,7 +77,10 @@ type run struct {
 	checker checker
 	usage   *usageLog
 	latencies
-	recentAck histogram // since the last line of progress
+	commit, ending histogram // see [Commits]
+	// These two are since the last line of progress.
+	recentAck      histogram
+	recentLateness atomic.Int64
 	// These count from the first event.
 	waiting, acked, failed, repeats atomic.Int64
 	longestAckGap, barePutBytes     atomic.Int64
@@ -92,12 +98,16 @@ func Run(ctx context.Context, w Workload, target Target) (*Report, error) {
 	if others := w.ReadingShares + w.sharesThatWatch(); !target.Share.whole() && target.Share.Of <= others {
 		return nil, fmt.Errorf("%d shares only read or watch, which leaves none of %d to produce", others, target.Share.Of)
 	}
+	if w.Transactions.Events > 0 && (!target.Share.whole() || target.NewProducer != nil) {
+		return nil, errors.New("a workload with transactions runs whole, and with franz-go's producers")
+	}
 	r := newRun(w, target)
 	client, err := kgo.NewClient(append(slices.Clip(r.Security), kgo.SeedBrokers(r.Brokers...), kgo.MetadataMinAge(pollInterval))...)
 	if err != nil {
 		return nil, err
 	}
 	defer client.Close()
+	r.dialer = dialerOf(client)
 	admin := kadm.NewClient(client)
 	brokers, err := admin.ListBrokers(ctx)
 	if err != nil {
@@ -136,7 +146,7 @@ func newRun(w Workload, target Target) *run {
 	if r.Share.whole() {
 		r.checker = newLedger(w.Partitions, w.Producers, w.allGroups())
 	} else {
-		r.checker, r.topic = newTally(w.Partitions, w.Producers), fmt.Sprintf("bench-%08x", r.Share.Start.Unix())
+		r.checker, r.topic = newTally(w.Partitions, w.Producers, w.Groups), fmt.Sprintf("bench-%08x", r.Share.Start.Unix())
 	}
 	r.startClock()
 	r.pollCtx, r.stopPolling = context.WithCancel(context.Background())
@@ -226,6 +236,7 @@ func (r *run) load(ctx context.Context, admin *kadm.Client, report *Report) erro
 	for _, p := range r.producers {
 		tasks.Go(func() error { p.generate(ctx); return nil })
 	}
+	tasks.Go(func() error { r.collectBeforeTiming(window); return nil })
 	tasks.Go(func() error { r.meter(ctx); return nil })
 	tasks.Go(func() error { r.showProgress(window); return nil })
 	tasks.Go(func() (err error) {
@@ -319,14 +330,20 @@ func (r *run) showProgress(ctx context.Context) {
 	for sleep(ctx, time.Second) {
 		now := r.totals()
 		seconds := (now.at - last.at).Seconds()
-		recent := r.recentAck.percentiles()
+		recent, timely := r.recentAck.percentiles(), r.recentAck.shareWithin(time.Second)
 		r.recentAck.reset()
 		phase := fmt.Sprintf("ack p50 %.0f  p99 %.0f  max %.0f ms", recent.P50, recent.P99, recent.Max)
+		if recent.Count > 0 && timely < 1 {
+			phase += fmt.Sprintf("  over 1 s %.1f%%", 100*(1-timely))
+		}
 		if owners := r.owners.Load(); owners > 0 {
 			phase += fmt.Sprint("  owners ", owners)
 		}
 		if since := now.setbacks.plus(last.setbacks, -1); since.Refusals+since.BrokenConnections > 0 {
 			phase += fmt.Sprint("  ", since)
+		}
+		if late := millis(time.Duration(r.recentLateness.Swap(0))); late > millis(maxOwnLateness) {
+			phase += fmt.Sprintf("  generator %.0f ms late", late)
 		}
 		if !r.measures(last.at) {
 			phase += "  warming up"

@@ -56,7 +56,7 @@ func (o Owners) String() string {
 	return fmt.Sprintf("%d to %d, and %d at the end", o.Least, o.Most, o.Last)
 }
 
-// countOwners asks every second, until the window ends. A partition's first replica is its owner.
+// countOwners asks every second, until the window ends. A partition's first in-sync replica is its owner.
 func (r *run) countOwners(window context.Context, admin *kadm.Client) (counted Owners) {
 	for sleep(window, time.Second) {
 		ctx, cancel := context.WithTimeout(window, time.Second)
@@ -64,8 +64,8 @@ func (r *run) countOwners(window context.Context, admin *kadm.Client) (counted O
 		cancel()
 		owners := map[int32]bool{}
 		metadata.Topics.EachPartition(func(p kadm.PartitionDetail) {
-			if p.Leader >= 0 && len(p.Replicas) > 0 {
-				owners[p.Replicas[0]] = true
+			if p.Leader >= 0 && len(p.ISR) > 0 {
+				owners[p.ISR[0]] = true
 			}
 		})
 		n := len(owners)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ type Share struct {
 func (s Share) whole() bool { return s.Of == 0 }
 
 // hasProducer and hasMember report whether a client, by its number in the whole run, falls to this share.
+// Groups tend to assign alike, so members are counted across groups first. Or one share would read the hottest partition for all of them.
 func (r *run) hasProducer(number int) bool {
 	return r.Share.whole() || r.sharesThatWatch()+number%r.sharesThatProduce() == r.Share.Index
 }
@@ -66,10 +68,17 @@ type outcome struct {
 	Report     *Report
 	Histograms []*hdrhistogram.Snapshot // in the order of [latencies.all]
 	Histories  []history                // by partition
+	Unanswered []fingerprint            // the appends that failed after being sent
+	Sketch     sketch
+}
+
+func (t *tally) outcome() outcome {
+	return outcome{Histories: t.histories(), Unanswered: slices.Collect(maps.Keys(t.unanswered)), Sketch: t.sketch}
 }
 
 func (r *run) writeOutcome(report *Report) error {
-	o := outcome{r.Share.Index, r.Share.Of, r.topic, r.Workload, report, nil, r.checker.(*tally).histories()}
+	o := r.checker.(*tally).outcome()
+	o.Index, o.Of, o.Topic, o.Workload, o.Report = r.Share.Index, r.Share.Of, r.topic, r.Workload, report
 	for _, h := range r.latencies.all() {
 		o.Histograms = append(o.Histograms, h.merged().Export())
 	}
@@ -153,15 +162,25 @@ func (r *Report) add(share *Report) {
 
 func auditOutcomes(v *verdicts, outcomes []outcome, report *Report) {
 	w, failed := outcomes[0].Workload, report.Failed
+	for _, o := range outcomes {
+		for _, event := range o.Unanswered {
+			v.fail(event)
+		}
+	}
 	var neverAcked int64
+	foundAll := findFailed(v, outcomes)
 	for partition := range int(w.Partitions) {
 		var shares []history
 		for _, o := range outcomes {
 			shares = append(shares, o.Histories[partition])
 		}
-		neverAcked += auditTallies(v, partition, w.allGroups(), shares)
+		var foundTo int64
+		if foundAll {
+			foundTo = readTo(partition%max(1, w.Groups), shares)
+		}
+		neverAcked += auditTallies(v, partition, w.allGroups(), shares, foundTo)
 	}
 	if neverAcked > failed {
-		v.wrongf("%d events were read that were never acknowledged, but only %d appends failed", neverAcked, failed)
+		v.wrongf(unsent, "%d events were read that were never acknowledged, but only %d appends failed", neverAcked, failed)
 	}
 }

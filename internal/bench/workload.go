@@ -40,16 +40,22 @@ type Workload struct {
 	Ramp time.Duration `yaml:"ramp"`
 	// MaxDrain bounds the wait for the last acks and reads, after the load. With 0 it lasts while anything moves.
 	MaxDrain time.Duration `yaml:"max_drain"`
+	// Start is how much of the load's beginning is timed apart, whether or not it is warm-up.
+	Start time.Duration `yaml:"start"`
 	// Quiet is how much of the warm-up's end is timed apart, to compare the window with.
 	Quiet time.Duration `yaml:"quiet"`
 
 	Producers    int           `yaml:"producers"`
 	Light        Light         `yaml:"light"`
+	Transactions Transactions  `yaml:"transactions"`
 	Linger       time.Duration `yaml:"linger"`
 	EventBytes   int           `yaml:"event_bytes"`
 	Keys         int           `yaml:"keys"`
 	ZipfExponent float64       `yaml:"zipf_exponent"`
-	StockClients bool          `yaml:"stock_clients"` // leave out RecommendedOptions
+	StockClients bool          `yaml:"stock_clients"` // false gives them RecommendedOptions
+	// MaxBufferedMiB bounds what all franz-go producers together hold for a cluster that has stalled.
+	// An event that does not fit is a failed append: waiting for room would close the loop.
+	MaxBufferedMiB int `yaml:"max_buffered_mib"`
 
 	Groups  int `yaml:"groups"` // that read live
 	Members int `yaml:"members"`
@@ -89,7 +95,7 @@ type Light struct {
 	// Lifetime is how long each keeps its producer id, as if it were then replaced. 0 is for ever.
 	Lifetime time.Duration `yaml:"lifetime"`
 	Route    Route         `yaml:"route"`
-	// Timeout is for dialling, and for each answer after the one before.
+	// Timeout is for each answer after the one before. Stock clients have franz-go's instead.
 	Timeout time.Duration `yaml:"timeout"`
 	// MetadataAge is how often each asks for Metadata when nothing goes wrong.
 	MetadataAge time.Duration `yaml:"metadata_age"`
@@ -100,6 +106,7 @@ type Cluster struct {
 	Nodes         int           `yaml:"nodes"`
 	Cores         int           `yaml:"cores"` // a node; 0 leaves nodes unpinned
 	Zones         int           `yaml:"zones"` // over which the nodes are spread; 0 for none
+	TLS           bool          `yaml:"tls"`   // between clients and nodes, and between nodes and the store
 	Memory        string        `yaml:"memory"`
 	NodeFlags     string        `yaml:"node_flags"`
 	StoreFlags    string        `yaml:"store_flags"`     // of "driftlog store", whose latency is 30 to 150 ms otherwise
@@ -175,8 +182,8 @@ func (w *Workload) override(setting string) error {
 
 func (w *Workload) validate() error {
 	switch {
-	case w.Partitions < 1 || w.Producers < 1 || w.Keys < 1 || w.Members < 1:
-		return errors.New("partitions, producers, keys and members must each be at least 1")
+	case w.Partitions < 1 || w.Producers < 1 || w.Keys < 1 || w.Members < 1 || w.MaxBufferedMiB < 1:
+		return errors.New("partitions, producers, keys, members and max_buffered_mib must each be at least 1")
 	case w.Rate <= 0 || w.Duration <= 0 || w.Burst.For > 0 && w.Burst.Rate <= 0:
 		return errors.New("rate, duration and a burst's rate must be above 0")
 	case w.Warmup < 0 || w.Groups < 0 || w.ReadingShares < 0:
@@ -189,6 +196,10 @@ func (w *Workload) validate() error {
 		return errors.New("light.route must be map, owner or gateways")
 	case w.Light.Timeout <= 0 || w.Light.MetadataAge <= 0:
 		return errors.New("light.timeout and light.metadata_age must be above 0")
+	case w.Transactions.Events < 0 || !slices.Contains([]Protocol{Newest, BeforeKIP890, NoProtocol}, w.Transactions.Protocol):
+		return errors.New("transactions.events cannot be negative, and transactions.protocol must be newest, old or none")
+	case w.Transactions.Events > 0 && (w.Light.Producers > 0 || w.Ramp > 0 || w.Burst.For > 0):
+		return errors.New("transactions go with no light producers, ramp or burst")
 	case w.Ramp < 0 || w.Ramp > w.end() || w.Probes < 0:
 		return errors.New("ramp must fit in the run, and probes cannot be negative")
 	case w.EventBytes < stampBytes:

@@ -88,3 +88,20 @@ func TestValuesDoNotCompress(t *testing.T) {
 		t.Errorf("%d bytes compress to %d", raw, packed.Len())
 	}
 }
+
+func TestALongWarmUpsGarbageIsCollectedWhileNothingIsTimed(t *testing.T) {
+	for overrides, want := range map[string]time.Duration{"warmup=5s": 0, "warmup=45s": 43 * time.Second, "warmup=90s quiet=60s": 28 * time.Second} {
+		w, err := LoadWorkload("swarm", strings.Fields(overrides)...)
+		if at, found := w.lastCollection(); err != nil || found != (want > 0) || found && at != want {
+			t.Errorf("with %s it is at %v (%t, %v)", overrides, at, found, err)
+		}
+	}
+}
+
+func TestOnlyWorkloadsWithFaultsHaveShortTimeouts(t *testing.T) {
+	for _, name := range WorkloadNames() {
+		if w, _ := LoadWorkload(name); w.StockClients == (w.Cluster.KillBusiestAt > 0 || w.Cluster.Throttle > 0 || w.Cluster.StoreFlags != "") {
+			t.Errorf("%s has stock_clients: %t", name, w.StockClients)
+		}
+	}
+}

@@ -1,4 +1,5 @@
-// Package budget shares out the puts that a node may make in a second, and decides which flushes go as pairs. It is pure.
+// Package budget shares out the puts that a node may make in a second, and decides which flushes get twins at once.
+// Its [Window] says how many bytes may be under way. It is pure.
 package budget
 
 import (
@@ -25,11 +26,16 @@ const (
 	minPairedWaiters = 8
 	// Above maxPairedBytesPerSecond, moving segments of twice the size, twice, costs about what pairs gain.
 	maxPairedBytesPerSecond = 60e6
+
+	// hurriedTwins makes the first of a flush's puts land in 55 ms at the median, where one takes 90. A third would gain 6.
+	hurriedTwins = 2
+	// A get costs a twelfth of a put.
+	hurriedTwinsOfGet = 3
 )
 
 // A Budget holds all of a node's puts and lists to the rate that its flush interval stands for.
 // Nothing is ever refused: whatever else is spent, by a second lane or on the heartbeats of an
-// alert, is made up for by flushing later. The nil Budget has no limit.
+// alert, is made up for by flushing later. Only the twins of a [Budget.Hurry] are on top. The nil Budget has no limit.
 type Budget struct {
 	spender  Spender
 	twins    store.TwinPolicy
@@ -43,6 +49,8 @@ type Budget struct {
 	// size would not do: a burst would be sent singly, just when most events depend on it.
 	bytesPerSecond float64
 	lastFlush      time.Time
+	hurriedUntil   time.Time
+	hurriedPuts    int64
 }
 
 // A Spender is what a Budget needs of the node's store client.
@@ -60,51 +68,99 @@ func New(flushInterval time.Duration, twins store.TwinPolicy, spender Spender) *
 
 // A Flush is a put of a slot.
 type Flush struct {
-	// Bytes is the size of its body, Records the groups' records in its head, and Waiters how many wait for it.
-	Bytes, Records, Waiters int
-	// Idle is for how long its lane had nothing in flight before it, or [chain.Never] if it still has.
-	Idle time.Duration
+	// Bytes is the size of its body, and Waiters how many wait for it.
+	Bytes, Waiters int
+	// Commits says that its lane has lately served a group, and Late that its puts have lately been late.
+	Commits, Late bool
 }
 
-// Spend pays for a flush that is about to be sent, and for all since the last. It returns whether to
-// send it as a pair, and how long that lane should wait before its next. Each waits behind what the
-// others have spent, so they take turns.
-func (b *Budget) Spend(now time.Time, f Flush) (paired bool, wait time.Duration) {
+// A Plan is how to send a flush, and when its lane may make the next.
+type Plan struct {
+	// Twins are sent at once, beside the put.
+	Twins int
+	// Wait is the time until the next flush, and CommitWait until one that a group waits for.
+	Wait, CommitWait time.Duration
+}
+
+// Hurry says that a group's member is waiting on one commit, or one question about its commits, after another, and so reads no faster than the store answers.
+// Until the given time, lanes with groups send each flush three times at once. A commit waits for every flush ahead
+// of it, so it would not do to hurry only its own. The node then makes up to three times its puts. See journal/commits.md.
+func (b *Budget) Hurry(until time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.hurriedUntil = until
+}
+
+// TwinsOfGet is for a get that such a member's answer may be waiting for. Gets are cheap, and no part of the budget.
+func (b *Budget) TwinsOfGet(now time.Time) int {
 	if b == nil {
-		return false, 0
+		return 0
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if now.Before(b.hurriedUntil) && b.mayTwin(b.spender.Health()) {
+		return hurriedTwinsOfGet
+	}
+	return 0
+}
+
+// HurriedPuts counts those that hurrying has added to the budget.
+func (b *Budget) HurriedPuts() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.hurriedPuts
+}
+
+// Spend pays for a flush that is about to be sent, and for all since the last. Each lane waits behind what the
+// others have spent, so they take turns.
+func (b *Budget) Spend(now time.Time, f Flush) (plan Plan) {
+	if b == nil {
+		return Plan{}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.bytesPerSecond = b.bytesPerSecond*math.Exp(min(b.lastFlush.Sub(now).Seconds(), 0)) + float64(f.Bytes)
 	requests := max(b.spender.Billed()-b.charged, 0) + 1
-	if paired, wait = b.pair(now, f); paired {
-		requests++
+	twins, hurried := b.twinsFor(now, f)
+	if b.charged += requests + int64(twins); hurried {
+		b.hurriedPuts += int64(twins)
+	} else {
+		requests += int64(twins)
 	}
-	b.charged += requests
 	debt := max(b.paidUntil.Sub(now), -budgetSavings) + time.Duration(requests)*b.price
 	b.paidUntil, b.lastFlush = now.Add(min(debt, maxDebt)), now
-	return paired, min(max(wait, debt), maxBudgetWait)
+
+	owed := min(max(debt, 0), maxBudgetWait)
+	plan = Plan{Twins: twins, Wait: owed, CommitWait: owed}
+	// Twins are paid for by flushing half as often. In a hurry that saves up flushes, so a commit's can leave at once.
+	if twins > 0 {
+		if plan.Wait = max(owed, 2*b.interval); !hurried {
+			plan.CommitWait = plan.Wait
+		}
+	}
+	return plan
 }
 
-// pair is the one place that decides whether a flush is put twice at once. If so, it also says how
-// long the lane must then wait, to pay for the second put. See journal/pairs.md.
-func (b *Budget) pair(now time.Time, f Flush) (paired bool, wait time.Duration) {
+// twinsFor is the one place that decides whether a flush is put more than once at once. See journal/pairs.md.
+func (b *Budget) twinsFor(now time.Time, f Flush) (twins int, hurried bool) {
 	health := b.spender.Health()
-	if health.Throttling || b.twins == store.TwinsNone || b.twins == store.TwinsLate {
-		return false, 0
+	if !b.mayTwin(health) {
+		return 0, false
 	}
-	// Whoever has set a long interval wants a small bill, and waits for the interval more than for the store.
-	if 2*b.interval > maxBudgetWait {
-		return false, 0
+	// On a fast store twins would gain a few milliseconds, and on a full link they would lose.
+	worthwhile := health.Latency > 2*b.interval && !f.Late && hurriedTwins*b.bytesPerSecond <= maxPairedBytesPerSecond
+	if f.Commits && now.Before(b.hurriedUntil) && worthwhile {
+		return hurriedTwins, true
 	}
-	// A busy lane pays by flushing half as often. It cannot while lanes are taking turns.
-	saved := now.Sub(b.paidUntil)
+	// A busy lane cannot pay for a pair while lanes are taking turns.
 	busy := f.Waiters >= minPairedWaiters && b.bytesPerSecond <= maxPairedBytesPerSecond
-	if busy && saved >= 0 && (health.Straggling || b.twins == store.TwinsAlways) {
-		return true, 2 * b.interval
+	if busy && !now.Before(b.paidUntil) && (health.Straggling || b.twins == store.TwinsAlways) {
+		return 1, false
 	}
-	// A consumer that makes one commit after another goes at the pace of the puts, and a pair is
-	// faster than one put. That is paid for from savings.
-	serial := f.Bytes == 0 && f.Records > 0 && f.Idle < b.interval
-	return serial && saved >= 2*b.price, 0
+	return 0, false
+}
+
+// mayTwin is false for a long interval too. Whoever has set one wants a small bill, and waits for the interval more than for the store.
+func (b *Budget) mayTwin(health store.Health) bool {
+	return !health.Throttling && b.twins != store.TwinsNone && b.twins != store.TwinsLate && 2*b.interval <= maxBudgetWait
 }

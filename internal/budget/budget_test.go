@@ -17,8 +17,8 @@ type spender struct {
 func (s spender) Billed() int64        { return s.billed() }
 func (s spender) Health() store.Health { return s.health }
 
-// commits is a flush with nothing but a group's records.
-func commits(idle time.Duration) Flush { return Flush{Records: 1, Idle: idle} }
+// plain is a store that is slow enough to hurry on.
+var plain = store.Health{Latency: 138 * time.Millisecond}
 
 // interval is the default.
 const interval = 23 * time.Millisecond
@@ -32,7 +32,7 @@ func flushFor(lanes, otherPutsPerSecond int) []float64 {
 	for ; now < seconds*1000; now++ {
 		for lane := range next {
 			if now >= next[lane] {
-				_, wait := budget.Spend(time.UnixMilli(now), Flush{Idle: chain.Never})
+				wait := budget.Spend(time.UnixMilli(now), Flush{}).Wait
 				next[lane] = now + max(wait, interval).Milliseconds()
 				flushes, rates[lane] = flushes+1, rates[lane]+1.0/seconds
 			}
@@ -89,11 +89,9 @@ func TestPairsArePaidForByFlushingLessOften(t *testing.T) {
 					continue
 				}
 				events := 1 + c.eventsPerMs*int(now-last[lane])
-				paired, wait := budget.Spend(time.UnixMilli(now), Flush{Waiters: events, Bytes: events * c.eventSize, Idle: chain.Never})
-				last[lane], next[lane] = now, now+max(wait, c.interval).Milliseconds()
-				if flushes++; paired {
-					pairs++
-				}
+				plan := budget.Spend(time.UnixMilli(now), Flush{Waiters: events, Bytes: events * c.eventSize})
+				last[lane], next[lane] = now, now+max(plan.Wait, c.interval).Milliseconds()
+				flushes, pairs = flushes+1, pairs+int64(plan.Twins)
 			}
 		}
 		share, rate := float64(pairs)/float64(flushes), float64(flushes+pairs)/seconds
@@ -103,60 +101,77 @@ func TestPairsArePaidForByFlushingLessOften(t *testing.T) {
 	}
 }
 
-func TestSerialCommitsArePairedOnlyOutOfSavings(t *testing.T) {
-	const seconds = 60
-	for name, c := range map[string]struct {
-		roundTripMs int64
-		interval    time.Duration
-		idle        time.Duration
-		least, most float64 // share of pairs
-	}{
-		"serial commits":  {70, interval, 0, 0.99, 1},
-		"other commits":   {70, interval, chain.Never, 0, 0},
-		"a fast store":    {5, interval, 0, 0, 0.15},
-		"a long interval": {70, 250 * time.Millisecond, 0, 0, 1},
-	} {
-		var flushes, pairs int64
-		budget := New(c.interval, store.TwinsAuto, spender{billed: func() int64 { return flushes + pairs }})
-		for now := int64(0); now < seconds*1000; flushes++ { // in milliseconds
-			paired, wait := budget.Spend(time.UnixMilli(now), commits(c.idle))
-			if now += max(c.roundTripMs, max(wait, c.interval).Milliseconds()); paired {
-				pairs++
+func TestAHurryAtMostTriplesTheBudget(t *testing.T) {
+	const seconds, lanes = 60, 2
+	var puts int64
+	budget := New(interval, store.TwinsAuto, spender{func() int64 { return puts }, plain})
+	budget.Hurry(time.Unix(seconds, 0))
+	var next [lanes]int64
+	for now := range int64(seconds * 1000) { // in milliseconds
+		for lane := range next {
+			if now >= next[lane] {
+				plan := budget.Spend(time.UnixMilli(now), Flush{Commits: true})
+				puts, next[lane] = puts+1+int64(plan.Twins), now+max(plan.CommitWait, interval).Milliseconds()
 			}
 		}
-		share, rate := float64(pairs)/float64(flushes), float64(flushes+pairs)/seconds
-		if share < c.least || share > c.most || rate > 1/c.interval.Seconds()+otherPutsPerSecond+0.5 {
-			t.Errorf("%s: %.0f%% of flushes were pairs, and there were %.1f puts a second", name, 100*share, rate)
+	}
+	if rate := puts / seconds; rate < 3*47 || rate > 3*50 || budget.HurriedPuts() != puts*2/3 {
+		t.Errorf("%d puts a second, and %d of %d are counted as hurried", rate, budget.HurriedPuts(), puts)
+	}
+}
+
+func TestAHurryIsOnlyForLanesWithCommitsWhileItLastsAndWhereItHelps(t *testing.T) {
+	hurried := Plan{Twins: hurriedTwins, Wait: 2 * interval}
+	for name, c := range map[string]struct {
+		interval time.Duration
+		health   store.Health
+		atMs     int64
+		flush    Flush
+		want     Plan
+	}{
+		"commits":         {interval, plain, 0, Flush{Commits: true}, hurried},
+		"afterwards":      {interval, plain, 1000, Flush{Commits: true}, Plan{}},
+		"another lane":    {interval, plain, 0, Flush{}, Plan{}},
+		"late puts":       {interval, plain, 0, Flush{Commits: true, Late: true}, Plan{}},
+		"many bytes":      {interval, plain, 0, Flush{Commits: true, Bytes: 40e6}, Plan{}},
+		"a fast store":    {interval, store.Health{Latency: 14 * time.Millisecond}, 0, Flush{Commits: true}, Plan{}},
+		"a long interval": {60 * time.Millisecond, plain, 0, Flush{Commits: true}, Plan{}},
+	} {
+		budget := New(c.interval, store.TwinsAuto, spender{func() int64 { return 0 }, c.health})
+		budget.Hurry(time.UnixMilli(1000))
+		if got := budget.Spend(time.UnixMilli(c.atMs), c.flush); got != c.want {
+			t.Errorf("%s: %+v, want %+v", name, got, c.want)
 		}
 	}
 }
 
-func TestALongIntervalPaysForNoPairs(t *testing.T) {
-	budget := New(500*time.Millisecond, store.TwinsAuto, spender{billed: func() int64 { return 0 }})
-	if paired, _ := budget.Spend(time.UnixMilli(0), commits(0)); paired {
-		t.Error("a commit was put twice")
-	}
-}
-
-func TestThePolicyAndTheStoresHealthSayWhichFlushesArePaired(t *testing.T) {
-	straggling := store.Health{Straggling: true}
+func TestThePolicyAndTheStoresHealthSayWhichFlushesHaveTwins(t *testing.T) {
+	straggling := store.Health{Latency: plain.Latency, Straggling: true}
 	for name, c := range map[string]struct {
-		twins        store.TwinPolicy
-		health       store.Health
-		busy, serial bool
+		twins         store.TwinPolicy
+		health        store.Health
+		busy, hurried int
 	}{
-		"auto":             {store.TwinsAuto, store.Health{}, false, true},
-		"auto, stragglers": {store.TwinsAuto, straggling, true, true},
-		"always":           {store.TwinsAlways, store.Health{}, true, true},
-		"always, 503s":     {store.TwinsAlways, store.Health{Straggling: true, Throttling: true}, false, false},
-		"late":             {store.TwinsLate, straggling, false, false},
-		"none":             {store.TwinsNone, straggling, false, false},
+		"auto":             {store.TwinsAuto, plain, 0, 2},
+		"auto, stragglers": {store.TwinsAuto, straggling, 1, 2},
+		"always":           {store.TwinsAlways, plain, 1, 2},
+		"always, 503s":     {store.TwinsAlways, store.Health{Latency: plain.Latency, Straggling: true, Throttling: true}, 0, 0},
+		"late":             {store.TwinsLate, straggling, 0, 0},
+		"none":             {store.TwinsNone, straggling, 0, 0},
 	} {
 		budget := New(interval, c.twins, spender{func() int64 { return 0 }, c.health})
-		busy, _ := budget.Spend(time.UnixMilli(0), Flush{Waiters: minPairedWaiters, Bytes: 1, Idle: chain.Never})
-		serial, _ := budget.Spend(time.UnixMilli(100), commits(0))
-		if busy != c.busy || serial != c.serial {
-			t.Errorf("%s: a busy flush is paired: %v, and a serial commit: %v", name, busy, serial)
+		busy := budget.Spend(time.UnixMilli(0), Flush{Waiters: minPairedWaiters, Bytes: 1}).Twins
+		budget.Hurry(time.UnixMilli(1000))
+		if hurried := budget.Spend(time.UnixMilli(100), Flush{Commits: true}).Twins; busy != c.busy || hurried != c.hurried {
+			t.Errorf("%s: a busy flush has %d twins, and a hurried one %d", name, busy, hurried)
 		}
+	}
+}
+
+func TestGetsHaveTwinsOnlyInAHurry(t *testing.T) {
+	budget := New(interval, store.TwinsAuto, spender{func() int64 { return 0 }, plain})
+	budget.Hurry(time.UnixMilli(1000))
+	if during, after := budget.TwinsOfGet(time.UnixMilli(0)), budget.TwinsOfGet(time.UnixMilli(1000)); during != hurriedTwinsOfGet || after != 0 {
+		t.Errorf("%d twins during it, and %d after", during, after)
 	}
 }

@@ -57,5 +57,5 @@ func (c *Catalog) propose(base *Snapshot, plans []Plan, nonce format.Nonce) (*fo
 			return &format.CatalogSlot{}, slices.Repeat([]error{err}, len(plans))
 		}
 	}
-	return base.propose(plans, c.layout(), nonce, c.SlotBytes, c.FirstVersion)
+	return base.propose(plans, c.layout(), nonce, c.SlotBytes, c.MemoryBytes, c.FirstVersion)
 }

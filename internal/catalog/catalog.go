@@ -1,13 +1,14 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/pause"
 	"driftlog/internal/store"
 )
 
@@ -16,14 +17,14 @@ const (
 	maxReadAhead = 256
 	// maxChangesPerSlot keeps a slot small.
 	maxChangesPerSlot = 256
-	// roundTimeout bounds one round of reads or writes. Those who share it have their own deadlines.
-	roundTimeout = 30 * time.Second
 )
 
 // A Catalog is one node's copy, and its way to extend the chain.
 type Catalog struct {
 	// SlotBytes bounds a slot. A test may lower it before the first change.
 	SlotBytes int
+	// MemoryBytes bounds [Snapshot.Bytes] for this node's changes, unless it is 0. Set it before the first.
+	MemoryBytes int
 	// FirstVersion is the write version of a catalog that this one begins. A test may lower that too.
 	FirstVersion format.Version
 
@@ -38,6 +39,7 @@ type Catalog struct {
 
 	refreshes rounds[struct{}]
 	changes   rounds[Plan]
+	checks    rounds[Plan]
 
 	checkpointDue chan struct{}
 }
@@ -50,6 +52,7 @@ func New(client store.Client, layout func() Layout, changed func()) *Catalog {
 		client: client, layout: layout, changed: changed, checkpointDue: make(chan struct{}, 1),
 	}
 	c.snapshot.Store(&Snapshot{})
+	c.checks.run, c.checks.limit = c.checkEach, 1
 	c.refreshes.run = func(ctx context.Context, waiting []struct{}) []error {
 		return slices.Repeat([]error{c.ReadToEnd(ctx)}, len(waiting))
 	}
@@ -65,15 +68,34 @@ func (c *Catalog) Refresh(ctx context.Context) error { return c.refreshes.join(c
 
 // Change commits a plan, or returns its refusal of the newest catalog. A nil plan only makes
 // sure that the layout's lanes exist. If the context ends first, the change may still be made.
-func (c *Catalog) Change(ctx context.Context, plan Plan) error { return c.changes.join(ctx, plan) }
+//
+// The context and its permit are checked each time that the plan has been made. A put that lands after
+// either has run out can win only the slot after the catalog that the plan saw.
+func (c *Catalog) Change(ctx context.Context, plan Plan) error {
+	if plan == nil {
+		return c.changes.join(ctx, nil)
+	}
+	return c.changes.join(ctx, func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
+		change, err := plan(s, lanes)
+		return change, cmp.Or(pause.PermitOf(ctx).Check(), ctx.Err(), err)
+	})
+}
 
 // Check returns what Change would, and changes nothing.
 func (c *Catalog) Check(ctx context.Context, plan Plan) error {
 	if err := c.Refresh(ctx); err != nil {
 		return err
 	}
-	_, refusals := c.propose(c.Snapshot(), []Plan{plan}, format.Nonce{})
-	return refusals[0]
+	return c.checks.join(ctx, plan)
+}
+
+// checkEach takes one plan at a time, since each is tried on a copy of the whole catalog.
+func (c *Catalog) checkEach(_ context.Context, plans []Plan) (outcomes []error) {
+	for _, plan := range plans {
+		_, refusals := c.propose(c.Snapshot(), []Plan{plan}, format.Nonce{})
+		outcomes = append(outcomes, refusals[0])
+	}
+	return outcomes
 }
 
 // Commit is one round of Change, as a sequential procedure. It takes as many slots as the plans need.

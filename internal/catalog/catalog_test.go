@@ -7,8 +7,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/pause"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 )
@@ -56,6 +58,23 @@ func TestOfRacingNodesExactlyOneCreatesEachTopic(t *testing.T) {
 	fresh := open(client, 1)
 	if err := fresh.Refresh(t.Context()); err != nil || len(created) != topics || len(fresh.Snapshot().Topics()) != topics {
 		t.Fatalf("%d creations gave %d topics: %v", len(created), len(fresh.Snapshot().Topics()), err)
+	}
+}
+
+func TestAChangeThatLosesItsSlotDuringAPauseIsNotPlannedIntoTheNext(t *testing.T) {
+	client, now := newClient(), time.Unix(1, 0)
+	c, other := open(client, 1), open(client, 1)
+	mustChange(t, c, create("payments", 1, 0))
+	ctx, plans := pause.With(t.Context(), pause.NewWatch(func() time.Time { return now }).Permit(now)), 0
+	mustChange(t, other, create("refunds", 1, 0))
+	err := c.Change(ctx, func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
+		if plans++; plans == 2 {
+			now = now.Add(2 * pause.Long)
+		}
+		return Delete(1)(s, lanes)
+	})
+	if err != pause.ErrOld || c.Snapshot().TopicByName("payments") == nil {
+		t.Errorf("after %d plans it gave %v", plans, err)
 	}
 }
 
@@ -142,7 +161,7 @@ func TestIllegalChangesAreRefusedAndStoreNothing(t *testing.T) {
 		{create("a", 1<<31-1, 0), ErrBadPartitions},
 		{Grow(1, 4), ErrBadPartitions},
 		{Delete(2), ErrUnknownTopic},
-		{Create("a", format.NewNonce(), 1, map[string]string{"cleanup.policy": "compact"}, nil), ErrBadSetting},
+		{Create("a", format.NewNonce(), 1, map[string]string{"cleanup.policy": "shred"}, nil), ErrBadSetting},
 		{Create("a", format.NewNonce(), 1, map[string]string{"retention": "1"}, nil), ErrBadSetting},
 	} {
 		if err := c.Change(t.Context(), test.plan); !errors.Is(err, test.want) || c.Snapshot().Slots() != 1 {
@@ -167,4 +186,35 @@ func TestNoProducerIDIsGivenTwice(t *testing.T) {
 		}
 	}
 	askers.Wait()
+}
+
+func TestATopicIsCompactedOnlyAfterTheRaiseAndTheCatalogRemembersThatItWas(t *testing.T) {
+	client := newClient()
+	c := open(client, 1)
+	c.FirstVersion = format.Oldest
+	mustChange(t, c, create("payments", 1, 0))
+	set := func(name, value string) Plan {
+		return Configure(1, func(overrides map[string]string) { overrides[name] = value })
+	}
+	mustChange(t, c, set("min.cleanable.dirty.ratio", "half")) // as release 0.1 allowed
+	mustChange(t, c, set("retention.ms", "10000"))
+	wantRefusal(t, c, set("cleanup.policy", "compact"), ErrBadSetting)
+	mustChange(t, c, set("min.cleanable.dirty.ratio", "0.1"))
+	wantRefusal(t, c, set("cleanup.policy", "compact"), format.ErrNotRaised)
+	mustChange(t, c, Raising(format.Newest, format.Security{}))
+
+	for _, step := range []struct {
+		policy string
+		millis int64
+		cleans bool
+	}{{"compact", Unlimited, true}, {"delete, compact", 10000, true}, {"delete", 10000, false}} {
+		mustChange(t, c, set("cleanup.policy", step.policy))
+		if got := c.Snapshot().Retention(1); got.Millis != step.millis || got.Cleaning.On != step.cleans {
+			t.Errorf("%s gives %+v", step.policy, got)
+		}
+	}
+	restored, err := restore(c.Snapshot().Checkpoint().Encode())
+	if err != nil || !restored.TopicByID(1).EverCompacted {
+		t.Errorf("a checkpoint forgets it: %v", err)
+	}
 }

@@ -14,8 +14,7 @@ const (
 	// slotsPerCheckpoint is few enough for a new node to read those after the newest in one trip.
 	slotsPerCheckpoint = 32
 	// keptCheckpoints leaves one to fall back on. After that there is the chain.
-	keptCheckpoints      = 2
-	checkpointRetryDelay = time.Minute
+	keptCheckpoints = 2
 )
 
 // readAfresh takes three trips to the store however long the chain is, if it has a recent checkpoint.
@@ -70,7 +69,7 @@ func (c *Catalog) KeepCheckpoints(ctx context.Context, report func(attempt func(
 		case <-retry:
 		}
 		if retry = nil; report(func() error { return c.WriteCheckpoint(ctx) }) != nil {
-			retry = time.After(checkpointRetryDelay)
+			retry = time.After(store.RetryLater)
 		}
 	}
 }
@@ -104,6 +103,9 @@ func (s *Snapshot) Checkpoint() *format.CatalogCheckpoint {
 	for _, id := range slices.Sorted(maps.Keys(s.byID)) {
 		t := s.byID[id]
 		c.Topics = append(c.Topics, format.CatalogTopic{ID: id, UUID: t.UUID, Name: t.Name, Lanes: t.Lanes, MadeIn: t.madeIn, Overrides: t.Overrides})
+		if t.EverCompacted {
+			c.EverCompacted = append(c.EverCompacted, id)
+		}
 	}
 	return c
 }
@@ -135,6 +137,12 @@ func restore(object []byte) (*Snapshot, error) {
 	}
 	for _, t := range c.Topics {
 		s.byID[t.ID].madeIn = t.MadeIn
+	}
+	for _, id := range c.EverCompacted {
+		if s.byID[id] == nil {
+			return nil, format.Damaged("says that topic %d was compacted, and does not have it", id)
+		}
+		s.byID[id].EverCompacted = true
 	}
 	s.version = c.Version
 	s.slots, s.lastID, s.placed, s.deletedBy = c.Slots, c.LastTopic, int(c.PartitionsMade), [format.NameClasses]int64(c.DeletedBy)

@@ -57,7 +57,7 @@ func churn(t *testing.T, c *Catalog, topics int) {
 		name := fmt.Sprint("topic-", c.Snapshot().Slots())
 		mustChange(t, c, create(name, 2, allPlaced))
 		mustChange(t, c, Delete(c.Snapshot().TopicByName(name).ID))
-		time.Sleep(roundTimeout)
+		time.Sleep(30 * time.Second)
 	}
 }
 
@@ -142,7 +142,7 @@ func TestDamagedCheckpointsAreReadAroundAndReplaced(t *testing.T) {
 				t.Errorf("read %d slots with %d checkpoints damaged", read, damaged)
 			}
 			go second.KeepCheckpoints(t.Context(), unreported)
-			time.Sleep(roundTimeout)
+			time.Sleep(30 * time.Second)
 			if _, read := startBeside(t, first); read > slotsPerCheckpoint {
 				t.Errorf("the next node read %d slots", read)
 			}
@@ -163,7 +163,7 @@ func FuzzRestore(f *testing.F) {
 			return
 		}
 		s.Placement(0, 1)
-		s.propose([]Plan{Grow(1, 5), Delete(1), create("payments", 3, allPlaced)}, Layout{}, format.Nonce{}, format.MaxHeadBytes, format.Newest)
+		s.propose([]Plan{Grow(1, 5), Delete(1), create("payments", 3, allPlaced)}, Layout{}, format.Nonce{}, format.MaxHeadBytes, 0, format.Newest)
 		if _, err := restore(s.Checkpoint().Encode()); err != nil {
 			t.Fatal(err)
 		}

@@ -10,7 +10,7 @@ import (
 	"driftlog/internal/format"
 )
 
-// maxFirstUsePartitions leaves some of MaxPartitions to administrators, whatever names clients ask for.
+// maxFirstUsePartitions leaves some of MaxPartitions to administrators, whatever names clients ask for. So it is with memory.
 const maxFirstUsePartitions = MaxPartitions * 9 / 10
 
 // ClusterSettings are those that Kafka's tools set as the default for all brokers.
@@ -96,6 +96,10 @@ func CreateOnFirstUse(name string, uuid [16]byte, placedSlots func(lanes int) in
 			return format.CatalogChange{}, ErrUnknownTopic
 		case s.partitions+int(settings.Partitions) > maxFirstUsePartitions:
 			return format.CatalogChange{}, fmt.Errorf("%w: first use may bring all topics together to %d", ErrBadPartitions, maxFirstUsePartitions)
+		default:
+			if err := s.within(s.room/10*9, weigh(name, int(settings.Partitions), nil)); err != nil {
+				return format.CatalogChange{}, err
+			}
 		}
 		return create(s, lanes)
 	}

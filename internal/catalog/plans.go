@@ -96,10 +96,15 @@ func (s *Snapshot) admitOverrides(old, overrides map[string]string) error {
 		return fmt.Errorf("%w: the settings of all topics together may have %d bytes", ErrBadSetting, maxOverridesBytes)
 	}
 	settings, err := ParseSettings(overrides)
-	if err == nil && settings.RewritesBatches() {
+	switch {
+	case err != nil:
+		return err
+	case settings.Cleaning.On:
+		return s.WriteVersion().Require(format.Compaction)
+	case settings.RewritesBatches():
 		return s.WriteVersion().Require(format.RewrittenBatches)
 	}
-	return err
+	return nil
 }
 
 func bytesOf(overrides map[string]string) (bytes int) {
@@ -153,7 +158,7 @@ func deal(count, first int, lanes []format.LaneID) []format.LaneID {
 
 // propose makes the next slot from the plans that are accepted, and says why each other is not.
 // It stops before the first that must wait for another slot. It opens lanes until there are as many as the layout asks for.
-func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slotBytes int, first format.Version) (*format.CatalogSlot, []error) {
+func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slotBytes, memoryBytes int, first format.Version) (*format.CatalogSlot, []error) {
 	slot := &format.CatalogSlot{Slot: s.Slots(), Nonce: nonce, Lanes: int32(min(max(s.Lanes(), layout.Lanes, 1), format.MaxLanes))}
 	lanes := slices.DeleteFunc(slices.Clone(layout.Takers), func(lane format.LaneID) bool { return int32(lane) >= slot.Lanes })
 	if len(lanes) == 0 {
@@ -163,7 +168,7 @@ func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slot
 		slot.Shards = deal(format.Shards, 0, lanes)
 	}
 	scratch, refusals := s.clone(), make([]error, len(plans))
-	if s.Slots() == 0 && first > format.Oldest {
+	if scratch.room = memoryBytes; s.Slots() == 0 && first > format.Oldest {
 		slot.Changes, scratch.version = []format.CatalogChange{{Action: format.RaiseVersion, Version: first}}, first
 	}
 	emptyRoom := slotBytes - len(slot.Encode())
@@ -173,6 +178,9 @@ func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slot
 			continue
 		}
 		change, err := plan(scratch, lanes)
+		if err == nil {
+			err = scratch.admit(change)
+		}
 		bytes := change.Bytes()
 		if refusals[i] = cmp.Or(err, format.Within("the change", bytes, emptyRoom)); refusals[i] != nil {
 			continue

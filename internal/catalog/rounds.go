@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"sync"
+
+	"driftlog/internal/store"
 )
 
 // rounds lets callers share trips to the store. Each is served by a round that begins after it
@@ -47,7 +49,7 @@ func (r *rounds[T]) serve() {
 		for i, c := range callers {
 			items[i] = c.item
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), roundTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), store.LongPatience)
 		for i, err := range r.run(ctx, items) {
 			callers[i].done <- err
 		}

@@ -6,8 +6,10 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 )
@@ -22,6 +24,18 @@ type Settings struct {
 	// Recompress stores every batch in Codec, whatever its producer used.
 	Recompress bool
 	Codec      batch.Codec
+	// Deletes says that cleanup.policy has delete. Without it the retention settings count for nothing.
+	Deletes  bool
+	Cleaning archive.Cleaning
+}
+
+// Retention is what the settings ask of a topic's packs.
+func (s Settings) Retention() archive.Retention {
+	r := archive.Retention{Millis: Unlimited, Bytes: Unlimited, Cleaning: s.Cleaning}
+	if s.Deletes {
+		r.Millis, r.Bytes = s.RetentionMillis, s.RetentionBytes
+	}
+	return r
 }
 
 // RewritesBatches reports whether a batch may be stored otherwise than it was sent.
@@ -46,9 +60,16 @@ type Setting[Of any] struct {
 
 // KnownSettings are the settings that a topic reports, in the order of their names.
 var KnownSettings = []Setting[Settings]{
-	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", func(_ *Settings, value string) error {
-		if value != "delete" {
-			return errors.New(`compacted topics are not supported, so it can only be "delete"`)
+	{"cleanup.policy", "delete", "What goes: old events (delete), all but each key's last (compact), or both.", func(s *Settings, value string) error {
+		for policy := range strings.SplitSeq(value, ",") {
+			switch strings.TrimSpace(policy) {
+			case "delete":
+				s.Deletes = true
+			case "compact":
+				s.Cleaning.On = true
+			default:
+				return errors.New("want delete, compact or compact,delete")
+			}
 		}
 		return nil
 	}},
@@ -58,6 +79,16 @@ var KnownSettings = []Setting[Settings]{
 		}
 		return nil
 	}},
+	cleaningSetting("delete.retention.ms", "86400000", "How long a tombstone stays once the values that it deletes are gone.",
+		func(c *archive.Cleaning, value string) (err error) {
+			c.TombstoneMillis, err = parseInRange(value, 0, 1<<63-1)
+			return err
+		}),
+	cleaningSetting("max.compaction.lag.ms", "9223372036854775807", "After how long an event is cleaned, however short the log; a day at most.",
+		func(c *archive.Cleaning, value string) (err error) {
+			c.MaxLagMillis, err = parseInRange(value, 1, 1<<63-1)
+			return err
+		}),
 	{"max.message.bytes", "1048588", "The largest batch, both as sent and as stored.", func(s *Settings, value string) error {
 		n, err := parseInRange(value, 0, MaxBatchBytes)
 		s.MaxBatchBytes = int(n)
@@ -70,6 +101,20 @@ var KnownSettings = []Setting[Settings]{
 			}
 			return nil
 		}},
+	cleaningSetting("min.cleanable.dirty.ratio", "0.5", "How much of a partition must be uncleaned for a pass to begin.",
+		func(c *archive.Cleaning, value string) (err error) {
+			if c.DirtyRatio, err = strconv.ParseFloat(value, 64); err != nil || !(c.DirtyRatio >= 0 && c.DirtyRatio <= 1) {
+				return errors.New("want a number from 0 to 1")
+			}
+			return nil
+		}),
+	cleaningSetting("min.compaction.lag.ms", "0", "How long an event is safe from cleaning; a minute at least, unless max.compaction.lag.ms is less.",
+		func(c *archive.Cleaning, value string) (err error) {
+			c.MinLagMillis, err = parseInRange(value, 0, c.MaxLagMillis)
+			return err
+		}),
+	// Tools expect every topic to have this one. Any value has always been accepted, so catalogs may hold any.
+	{"min.insync.replicas", "1", "Has no effect: the store does the replicating.", func(*Settings, string) error { return nil }},
 	{"retention.bytes", "-1", "How much of each partition to keep at least; -1 for no limit.", func(s *Settings, value string) (err error) {
 		s.RetentionBytes, err = parseInRange(value, Unlimited, 1<<63-1)
 		return err
@@ -81,14 +126,23 @@ var KnownSettings = []Setting[Settings]{
 		}},
 }
 
-// ignoredSettings tune Kafka's disks, replicas and cleaner. Scripts written for Kafka set them,
+// cleaningSetting is looked at only in a compacted topic. Release 0.1 took any value, so the catalog may hold any for another.
+func cleaningSetting(name, byDefault, doc string, apply func(*archive.Cleaning, string) error) Setting[Settings] {
+	return Setting[Settings]{name, byDefault, doc, func(s *Settings, value string) error {
+		if !s.Cleaning.On {
+			return nil
+		}
+		return apply(&s.Cleaning, value)
+	}}
+}
+
+// ignoredSettings tune Kafka's disks and replicas. Scripts written for Kafka set them,
 // so they are accepted and remembered.
 var ignoredSettings = []string{
-	"delete.retention.ms", "file.delete.delay.ms", "flush.messages", "flush.ms",
+	"file.delete.delay.ms", "flush.messages", "flush.ms",
 	"follower.replication.throttled.replicas", "index.interval.bytes",
 	"leader.replication.throttled.replicas", "local.retention.bytes", "local.retention.ms",
-	"max.compaction.lag.ms", "message.downconversion.enable", "message.format.version",
-	"min.cleanable.dirty.ratio", "min.compaction.lag.ms", "min.insync.replicas", "preallocate",
+	"message.downconversion.enable", "message.format.version", "preallocate",
 	"remote.storage.enable", "segment.bytes", "segment.index.bytes", "segment.jitter.ms",
 	"segment.ms", "unclean.leader.election.enable",
 }

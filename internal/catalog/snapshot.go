@@ -36,7 +36,9 @@ type Snapshot struct {
 	placed int
 	// partitions counts those that exist, and overridesBytes their topics' settings.
 	partitions, overridesBytes int
-	policy                     *auth.Policy
+	// topicsBytes is their part of [Snapshot.Bytes]. room bounds that, and is set only in the copy that plans are made on.
+	topicsBytes, room int
+	policy            *auth.Policy
 	// overrides are the cluster's settings. They are nil if there are none.
 	overrides map[string]string
 }
@@ -153,6 +155,7 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 		s.lastID = c.Topic
 	case c.Action != format.CreateTopic && old != nil:
 		t = *old
+		s.topicsBytes -= old.bytes()
 	default:
 		return format.Damaged("makes an impossible change to topic %d", c.Topic)
 	}
@@ -171,7 +174,7 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 			return format.Damaged("%v", err)
 		}
 		s.overridesBytes += bytesOf(c.Overrides) - bytesOf(t.Overrides)
-		t.Overrides, t.Settings = c.Overrides, settings
+		t.Overrides, t.Settings, t.EverCompacted = c.Overrides, settings, t.EverCompacted || settings.Cleaning.On
 	case format.DeleteTopic:
 		if c.Name != "" && (c.Name != t.Name || c.EarlierDeletedBy != s.deletedBy[format.NameClass(t.Name)]) {
 			return format.Damaged("is wrong about the name of topic %d, or the deletion before it", c.Topic)
@@ -185,6 +188,7 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 		return nil
 	}
 	s.byID[t.ID], s.byName[t.Name], s.byUUID[t.UUID] = &t, &t, &t
+	s.topicsBytes += t.bytes()
 	return nil
 }
 
@@ -194,5 +198,5 @@ func (s *Snapshot) Retention(id format.TopicID) archive.Retention {
 	if topic == nil {
 		return archive.Retention{Millis: Unlimited, Bytes: Unlimited}
 	}
-	return archive.Retention{Millis: topic.Settings.RetentionMillis, Bytes: topic.Settings.RetentionBytes}
+	return topic.Settings.Retention()
 }

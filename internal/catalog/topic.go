@@ -17,6 +17,8 @@ type Topic struct {
 	Overrides map[string]string
 	// Settings are the overrides applied to the defaults.
 	Settings Settings
+	// EverCompacted says that its offsets may have gaps, whatever its cleanup.policy is now.
+	EverCompacted bool
 
 	// madeIn is the catalog slot that made each partition.
 	madeIn []int64

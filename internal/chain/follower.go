@@ -120,8 +120,9 @@ func (f *Follower) Offer(object []byte) error {
 //
 // An empty slot may have been collected. CatchUp rechecks the checkpoint when it has evidence
 // of that, and TakeOver always does.
-func (f *Follower) CatchUp(ctx context.Context) (progress Progress, err error) {
-	lead := firstProbes
+func (f *Follower) CatchUp(ctx context.Context) (Progress, error) { return f.catchUp(ctx, firstProbes) }
+
+func (f *Follower) catchUp(ctx context.Context, lead int) (progress Progress, err error) {
 	if f.state == nil {
 		if err := f.reload(ctx); err != nil {
 			return progress, err

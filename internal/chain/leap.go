@@ -141,11 +141,13 @@ func (f *Follower) readHeads(ctx context.Context, positions []format.Position) e
 // Confirm is a CatchUp after which the fold has all that was committed when it was called: the next
 // slot was found empty or sealed, and no later epoch open. By rule 3 that proves nothing until a
 // listing, begun after it, shows no checkpoint past that slot.
-func (f *Follower) Confirm(ctx context.Context) error {
-	for doubted := Nowhere; ; {
-		if _, err := f.CatchUp(ctx); err != nil {
+// It expects about so many new slots, and calls folded when it has them, ahead of that listing.
+func (f *Follower) Confirm(ctx context.Context, slots int, folded func()) error {
+	for doubted := Nowhere; ; slots = 0 {
+		if _, err := f.catchUp(ctx, firstProbes+min(slots, coldProbes)); err != nil {
 			return err
 		}
+		folded()
 		switch behind, err := f.Recheck(ctx); {
 		case err != nil:
 			return err

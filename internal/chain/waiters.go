@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"driftlog/internal/format"
 )
 
@@ -75,3 +77,16 @@ func (o *Owner) Drain(done func(error)) {
 
 // Waiting is how many outcomes wait for the draft.
 func (o *Owner) Waiting() int { return len(o.draft.waiters) }
+
+// Dismiss answers some of those who wait for slots that have been cut. The slots may be committed all the same.
+func (o *Owner) Dismiss(err error, which func(Waiter) bool) {
+	for _, f := range o.pending {
+		f.waiters = slices.DeleteFunc(f.waiters, func(w Outcome) bool {
+			dismissed := which(w.Waiter)
+			if dismissed {
+				o.Answer(Outcome{w.Waiter, err})
+			}
+			return dismissed
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"driftlog/internal/archive"
 	"driftlog/internal/chain"
@@ -74,6 +75,11 @@ type Chores struct {
 	inheritedListed bool
 	// sweepStep is how many packs the next Sweep looks at.
 	sweepStep int
+	// hintsFrom is the key after which Reclaim goes on, and noHints says that it last found none.
+	hintsFrom string
+	noHints   bool
+	// resting has the partitions whose last pass failed, and when they may have another.
+	resting map[format.Partition]time.Time
 
 	// mu guards what one chore leaves for another.
 	mu sync.Mutex
@@ -95,6 +101,7 @@ func New(host Host) *Chores {
 		host: host, client: host.Index.Client, lane: lane, epoch: epoch, sweepStep: firstSweepPacks,
 		packer:   archive.NewPacker(host.Index, lane, epoch),
 		readBack: readBack{limit: firstReadBack}, attempted: chain.Nowhere, collected: format.Position{Epoch: epoch},
+		resting: map[format.Partition]time.Time{},
 	}
 	c.spiller.Client, c.spiller.StillNeeds = c.client, c.stillNeeds
 	return c
@@ -112,6 +119,7 @@ type snapshot struct {
 	history    *archive.History
 	departed   []format.Departure
 	retentions map[format.TopicID]archive.Retention
+	version    format.Version
 }
 
 func (c *Chores) inspect(f func(*fold.State)) {
@@ -122,7 +130,7 @@ func (c *Chores) inspect(f func(*fold.State)) {
 
 func (c *Chores) snapshot() (s snapshot) {
 	c.inspect(func(state *fold.State) {
-		s.history, s.departed = state.History().Snapshot(), state.Departures()
+		s.history, s.departed, s.version = state.History().Snapshot(), state.Departures(), state.Version
 		for _, p := range state.Partitions() {
 			s.partitions = append(s.partitions, state.Held(p).PartitionState)
 		}
@@ -138,8 +146,13 @@ func (c *Chores) snapshot() (s snapshot) {
 // have deleted that meanwhile, or another lane, if its topic is deleted. It is damage only if a state
 // that was committed after the first miss leads to it too. A zombie cannot get such a state.
 func (c *Chores) afresh(ctx context.Context, step func(snapshot) error) error {
+	return c.retried(ctx, func() error { return step(c.snapshot()) })
+}
+
+// retried is afresh for a step that looks at the state itself.
+func (c *Chores) retried(ctx context.Context, step func() error) error {
 	for missed := map[string]bool{}; ; {
-		err := step(c.snapshot())
+		err := step()
 		keys := missingIn(err)
 		if len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return missed[key] }) {
 			return err
@@ -201,8 +214,11 @@ func (s snapshot) ownHistory() *archive.History {
 
 // rewritable is the roots in which a pack's sections may be replaced. That replaces the pages above
 // them too, and the lanes that a partition has left still read those that it had when it came here.
-// A section that ends later than that is below none of them.
+// They copy the new root, if the write version lets them. If not, a section must end later than that, and so be below none of them.
 func (s snapshot) rewritable(pack *format.Pack) *archive.History {
+	if s.version.Has(format.Compaction) {
+		return s.ownHistory()
+	}
 	ends := map[format.Partition]int64{}
 	for _, section := range pack.Sections {
 		ends[section.Partition] = section.Refs[len(section.Refs)-1].End
@@ -220,6 +236,7 @@ func (s snapshot) rewritable(pack *format.Pack) *archive.History {
 type unpackedRun struct {
 	partition format.Partition
 	*format.StoredRun
+	aborts []format.Abort
 }
 
 // Pack moves the oldest runs, up to about maxBytes, into packs of about packBytes.
@@ -254,7 +271,8 @@ func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes
 	bySegment := map[format.Position][]unpackedRun{}
 	for _, p := range s.partitions {
 		for i := range p.Runs {
-			bySegment[p.Runs[i].Segment] = append(bySegment[p.Runs[i].Segment], unpackedRun{p.Partition, &p.Runs[i]})
+			run := &p.Runs[i]
+			bySegment[run.Segment] = append(bySegment[run.Segment], unpackedRun{p.Partition, run, format.AbortsIn(p.Parts.Aborts, run.Base, run.End)})
 		}
 	}
 	segments := slices.SortedFunc(maps.Keys(bySegment), format.Position.Compare)
@@ -278,7 +296,7 @@ func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes
 	var runs []archive.Run
 	for i, at := range segments {
 		for _, run := range bySegment[at] {
-			runs = append(runs, archive.Run{Partition: run.partition, Batches: c.packable(run, bodies[i])})
+			runs = append(runs, archive.Run{Partition: run.partition, Batches: c.packable(run, bodies[i]), Aborts: run.aborts})
 		}
 	}
 	notices, err := c.packer.Pack(ctx, s.history, runs, s.retention, packBytes)
@@ -321,7 +339,7 @@ func (c *Chores) announceOne(ctx context.Context, notice format.PackNotice, fail
 	return c.announce(ctx, upkeep, failure)
 }
 
-// Rewrite copies some of what is left of a sparse pack, and deletes the pack if that was all.
+// Rewrite copies some of what is left of a sparse pack, and deletes the pack if that was all. What departed partitions have there it leaves to their lanes.
 // It reports whether there is more to do.
 func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (deleted int, more bool, err error) {
 	var old *format.Pack
@@ -336,7 +354,11 @@ func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (delete
 	var notice format.PackNotice
 	err = c.afresh(ctx, func(s snapshot) error {
 		rewritable := s.rewritable(old)
-		runs, err := c.keeper(s).Salvage(ctx, s.history, old, func(p format.Partition) bool { return rewritable.Root(p) != nil })
+		shared := s.version.Has(format.Compaction)
+		runs, pinned, err := c.keeper(s).Salvage(ctx, s.history, old, func(p format.Partition) bool { return rewritable.Root(p) != nil }, shared)
+		if err == nil && pinned && shared && old.ID.Lane == c.lane {
+			err = c.keeper(s).Hint(ctx, old.ID)
+		}
 		if err == nil && len(runs) > 0 {
 			inTurnToPack(func() {
 				notice, err = c.packer.Rewrite(ctx, c.snapshot().rewritable(old), old, runs)
@@ -349,7 +371,7 @@ func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (delete
 		deleted, err = c.bury(ctx, []format.PackID{old.ID})
 	}
 	c.locked(func() {
-		if err != nil || deleted > 0 || len(notice.Entries) == 0 {
+		if err != nil || deleted > 0 || len(notice.Entries) == 0 || old.ID.Lane != c.lane { // Reclaim finds what is left of that
 			c.sparse = slices.DeleteFunc(c.sparse, func(pack *format.Pack) bool { return pack == old })
 		}
 		more = len(c.sparse) > 0

@@ -108,15 +108,19 @@ func (c *Chores) Sweep(ctx context.Context) (deleted int, done bool, err error) 
 		return err
 	})
 	c.sweepStep = sweepPacks
-	c.locked(func() {
-		c.sparse = appendUpTo(sweepPacks, c.sparse, slices.DeleteFunc(swept.Sparse, func(found *format.Pack) bool {
-			return slices.ContainsFunc(c.sparse, func(pack *format.Pack) bool { return pack.ID == found.ID })
-		}))
-	})
+	c.leaveForRewrite(swept.Sparse)
 	if swept.To != from {
 		err = errors.Join(err, c.host.Commit(ctx, format.Upkeep{Swept: true, SweptTo: swept.To}))
 	}
 	return deleted, swept.To == "", err
+}
+
+func (c *Chores) leaveForRewrite(sparse []*format.Pack) {
+	c.locked(func() {
+		c.sparse = appendUpTo(sweepPacks, c.sparse, slices.DeleteFunc(sparse, func(found *format.Pack) bool {
+			return slices.ContainsFunc(c.sparse, func(pack *format.Pack) bool { return pack.ID == found.ID })
+		}))
+	})
 }
 
 // SweepChain does for the lane's segments and checkpoints what Sweep does for its packs, in one call.

@@ -2,6 +2,7 @@
 //
 //	chores.go     packs, merges, rewrites and expires; inherited.go reads back an earlier owner's segments
 //	collect.go    writes checkpoints, and deletes what is behind them
+//	clean.go      makes passes over compacted partitions
 //	move.go       releases partitions and shards to another lane
 //	spill.go      moves idle producers to the store, and recall.go asks after them
 package chores

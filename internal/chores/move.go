@@ -37,7 +37,12 @@ var ErrNotPacking = fmt.Errorf("%w: the lane cannot pack", ErrNotFrozen)
 
 // PackAhead packs a cargo's first parcel while it still takes appends, so that Release has little to pack while it is frozen.
 // It does not trouble with leftBytes or less. It takes turns with Pack.
+//
+// It leaves alone a cargo for several lanes. That follows a load which has multiplied, and may be filling the lane as fast as it can pack.
 func (c *Chores) PackAhead(ctx context.Context, cargo fold.Cargo, leftBytes int64) error {
+	if len(cargo.Detours()) > 0 {
+		return nil
+	}
 	c.inspect(func(s *fold.State) { cargo, _, _ = c.firstParcel(s, cargo) })
 	for range packsAhead {
 		s, unpacked := c.snapshotOf(cargo), int64(0)
@@ -70,21 +75,24 @@ func (c *Chores) snapshotOf(cargo fold.Cargo) snapshot {
 	return s
 }
 
-// Release sends another lane as much of the cargo as one record can carry, and returns the rest.
+// Release sends as much of the cargo as one record can carry, to a lane or where its itinerary says, and returns the rest.
 // It writes a pack, so it takes turns with Pack.
 func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo fold.Cargo) (rest fold.Cargo, err error) {
 	var unfinished, unpacked bool
 	var bytes int
+	var version format.Version
 	room := c.host.Bounds.ParcelRoom()
 	c.inspect(func(s *fold.State) {
-		unfinished, unpacked = s.Moves().Outgoing != nil, s.UnpackedBytes() > 0
+		unfinished, unpacked, version = s.Moves().Outgoing != nil, s.UnpackedBytes() > 0, s.Version
 		cargo, rest, bytes = c.firstParcel(s, cargo)
 	})
 	switch {
 	case unfinished:
 		return rest, ErrMoveUnfinished
-	case cargo.Empty() || to == c.lane:
+	case cargo.Empty() || to == c.lane || slices.Contains(cargo.Detours(), c.lane):
 		return fold.Cargo{}, nil
+	case len(cargo.Detours()) > 0 && !version.Has(format.SplitReleases):
+		return rest, fmt.Errorf("%w: %w", ErrNotFrozen, version.Require(format.SplitReleases))
 	case bytes > room: // and so its clients are not stopped for nothing
 		return rest, fmt.Errorf("%w: %w", ErrNotFrozen, format.Within("a parcel", bytes, room))
 	case c.packFailed && unpacked && len(cargo.Partitions) > 0:
@@ -95,7 +103,7 @@ func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo fold.Cargo
 	}
 	upkeep, err := c.wrap(ctx, to, cargo)
 	if err == nil {
-		if err = format.Within("a parcel", upkeep.Release.Parcel.Bytes(), room); err != nil {
+		if err = format.Within("a parcel", upkeep.Release.Bytes(), room); err != nil {
 			upkeep.Release = nil
 			err = errors.Join(err, c.host.Commit(ctx, upkeep))
 		}
@@ -117,12 +125,12 @@ func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo fold.Cargo) (
 	for _, notice := range upkeep.Packs {
 		s.history.AddPack(notice, func(format.Partition) bool { return true })
 	}
-	release := &format.Release{To: to}
+	var parcel format.Parcel
 	for _, p := range s.partitions {
-		p.Runs = nil
+		p.Runs, p.Parts = nil, p.Parts.Packed(p.End)
 		c.inspect(func(state *fold.State) {
 			if held := state.Held(p.Partition); held != nil {
-				release.Parcel.Partitions = append(release.Parcel.Partitions, format.MovedPartition{
+				parcel.Partitions = append(parcel.Partitions, format.MovedPartition{
 					State: p, LeaderEpoch: state.LeaderEpoch(p.Partition),
 					Root: s.history.Root(p.Partition), Producers: held.Producers.Since(p.Partition, 0),
 				})
@@ -131,48 +139,87 @@ func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo fold.Cargo) (
 	}
 	for _, shard := range cargo.Shards {
 		c.inspect(func(state *fold.State) {
-			release.Parcel.Shards = append(release.Parcel.Shards, format.ShardState{Shard: shard, Records: state.Records(shard)})
+			parcel.Shards = append(parcel.Shards, format.ShardState{Shard: shard, Records: state.Records(shard)})
 		})
 	}
-	upkeep.Release = release
+	upkeep.Release = cargo.Release(parcel, to)
 	return upkeep, nil
 }
 
 // LetGo gives up the packs that departed partitions no longer need. It asks the newest checkpoint
 // of the lane that each went to, which has either the partition or, if that has moved on, a root
 // that it keeps in the same way. Both are committed, and never ahead of the truth.
+//
+// A root that has been cleaned or rewritten there has a higher version, and takes the place of this lane's.
 func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
 	s := c.snapshot()
 	history, went := s.history, map[format.LaneID][]format.Partition{}
 	for _, d := range s.departed {
-		if root := history.Root(d.Partition); root != nil && len(root.Refs) > 0 {
+		if root := history.Root(d.Partition); root != nil && len(root.Refs)+len(root.Base.Refs) > 0 {
 			went[d.To] = append(went[d.To], d.Partition)
 		}
 	}
 	var logs []archive.Log
+	var upkeep format.Upkeep
 	for _, to := range slices.Sorted(maps.Keys(went)) {
 		theirs, failure := newestHistory(ctx, c.client, to)
 		err = errors.Join(err, failure)
 		for _, p := range went[to] {
-			if root := theirs.Root(p); root != nil && root.KeptFrom > history.Root(p).KeptFrom {
+			if root := theirs.Root(p); root != nil && root.NewerThan(history.Root(p)) {
+				upkeep.Copies = append(upkeep.Copies, root)
+			} else if root != nil && root.KeptFrom > history.Root(p).KeptFrom {
 				logs = append(logs, archive.Log{Partition: p, Start: root.KeptFrom, Retention: archive.Retention{Millis: -1, Bytes: -1}})
 			}
 		}
 	}
-	if len(logs) == 0 {
+	if len(logs)+len(upkeep.Copies) == 0 {
 		return 0, err
 	}
 	// This is only to find the packs. If other lanes have deleted pages that lead to them, a sweep will.
 	_, freed, _ := c.keeper(s).Expire(ctx, history, logs, c.client.Time())
-	var upkeep format.Upkeep
+	for _, root := range upkeep.Copies {
+		freed = appendUpTo(maxLeftFor, freed, c.keeper(s).Dropped(ctx, history.Root(root.Partition), root))
+	}
+	slices.SortFunc(freed, format.PackID.Compare)
 	for _, log := range logs {
 		upkeep.LetGo = append(upkeep.LetGo, format.Trim{Partition: log.Partition, Start: log.Start, KeptFrom: log.Start})
 	}
 	if err := c.host.Commit(ctx, upkeep); err != nil {
 		return 0, err
 	}
-	deleted, failure := c.bury(ctx, freed)
+	deleted, failure := c.bury(ctx, slices.Compact(freed))
 	return deleted, errors.Join(err, failure)
+}
+
+// Reclaim looks through the hints that packs are sparse. It leaves for Rewrite those in which partitions that have come
+// here still have events, and reports whether there are any. Its lane's own it deletes once the others have done the same.
+func (c *Chores) Reclaim(ctx context.Context) (deleted int, found bool, err error) {
+	var wanted bool
+	c.inspect(func(s *fold.State) {
+		wanted = s.Version.Has(format.Compaction) && (!c.noHints || len(s.Moves().Adopted)+len(s.Departures()) > 0)
+	})
+	if !wanted {
+		return 0, false, nil
+	}
+	var packs []*format.Pack
+	packs, c.hintsFrom, err = archive.Keeper{Index: c.host.Index}.Hinted(ctx, c.hintsFrom)
+	c.noHints = err == nil && len(packs) == 0
+	if len(packs) == 0 {
+		return 0, false, err
+	}
+	var pinned []*format.Pack
+	unread := c.afresh(ctx, func(s snapshot) (err error) {
+		pinned, err = c.keeper(s).Pinned(ctx, s.ownHistory(), packs)
+		return err
+	})
+	found = len(pinned) > 0
+	c.leaveForRewrite(pinned)
+	var suspects []format.PackID
+	for _, pack := range packs {
+		suspects = append(suspects, pack.ID)
+	}
+	deleted, failure := c.bury(ctx, suspects)
+	return deleted, found, errors.Join(err, unread, failure)
 }
 
 // newestHistory is empty if the lane has no checkpoint, or has just replaced it.

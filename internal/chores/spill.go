@@ -52,6 +52,7 @@ func (c *Chores) Spill(ctx context.Context, limits producers.SpillLimits, room i
 			rewrites, more = rewrites[:i], true
 		}
 	}
+	noneInDoubt := c.spiller.settled == c.spiller.Next
 	written, err := c.spiller.Write(ctx, rewrites, limits)
 	var upkeep format.Upkeep
 	for _, table := range tables {
@@ -62,6 +63,9 @@ func (c *Chores) Spill(ctx context.Context, limits producers.SpillLimits, room i
 		}
 	}
 	if len(upkeep.Spills) == 0 {
+		if noneInDoubt {
+			c.spiller.settled = c.spiller.Next // a put that was given up may have landed
+		}
 		return more && len(rewrites) == 0, err
 	}
 	if failure := c.host.Commit(ctx, upkeep); failure != nil {

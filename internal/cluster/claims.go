@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/placement"
+	"driftlog/internal/routing"
 )
 
 // This file is what the core knows of each lane, and what its own node tells it about them.
@@ -18,21 +20,17 @@ type laneRecord struct {
 	settledAt time.Duration
 	// heldAt is when its owner was last beyond suspicion.
 	heldAt time.Duration
-	// visited is when it last had clients, while this node owned it.
-	visited moment
 	// vacancy and transit are for its readers: see readers.go.
 	vacancy vacancy
-	transit lasting
+	transit placement.Lasting
 	// missedBefore is what MissedCheckpoints began at when this node last took the lane: see stale.go.
 	missedBefore uint8
 }
 
-var unknownHoldings = &format.Holdings{AsOf: format.Position{Epoch: format.NoEpoch}}
-
 // lane returns a lane's record, making records for it and all before it if need be.
 func (c *Core) lane(id format.LaneID) *laneRecord {
 	for len(c.lanes) <= int(id) {
-		claim := format.Claim{Lane: format.LaneID(len(c.lanes)), Epoch: format.NoEpoch, Holdings: unknownHoldings}
+		claim := format.Claim{Lane: format.LaneID(len(c.lanes)), Epoch: format.NoEpoch, Holdings: routing.UnknownHoldings}
 		c.lanes = append(c.lanes, laneRecord{Claim: claim, settledAt: c.now, heldAt: c.now})
 	}
 	if id < 0 {
@@ -41,7 +39,7 @@ func (c *Core) lane(id format.LaneID) *laneRecord {
 	return &c.lanes[id]
 }
 
-func (c *Core) noteClaims(statement *format.Member) {
+func (c *Core) noteClaims(statement *format.Statement) {
 	for _, claim := range statement.Claims {
 		if r := c.lane(claim.Lane); claim.Epoch >= r.Epoch {
 			if claim.Holdings.AsOf.Before(r.Holdings.AsOf) {
@@ -56,36 +54,26 @@ func (c *Core) noteClaims(statement *format.Member) {
 // Observed takes an open record that was read in the store.
 func (c *Core) Observed(lane format.LaneID, epoch format.Epoch, owner format.NodeID) {
 	if r := c.lane(lane); epoch > r.Epoch {
-		r.Claim = format.Claim{Lane: lane, Epoch: epoch, Load: r.Load, Need: r.Need, Holdings: r.Holdings, MissedCheckpoints: r.MissedCheckpoints}
+		r.Claim = format.Claim{Lane: lane, Epoch: epoch, Load: r.Load, Holdings: r.Holdings, MissedCheckpoints: r.MissedCheckpoints}
 		r.owner, r.stated, c.dirty = owner, false, true
 	}
 }
 
 // Own says that this node has opened an epoch, in which the lane holds this so far.
 func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
-	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Load: c.lane(lane).Load, Need: c.lane(lane).Need, Holdings: holdings}
+	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Load: c.lane(lane).Load, Holdings: holdings}
 	r := c.lane(lane)
-	c.tookOnWork()
-	r.visited = moment{}
+	c.fitness.TookOnWork()
 	c.inheritMissed(r)
 	c.SetWarm(lane, format.NoEpoch)
 	c.dirty = true
 }
 
-// Hold says that what one of this node's lanes holds has changed. Until it has been measured again,
-// it is taken to have gained what the sources of its adoptions have lost, so that the sum stays right.
+// Hold says that what one of this node's lanes holds has changed.
 func (c *Core) Hold(lane format.LaneID, holdings *format.Holdings) {
 	if claim := c.claims[lane]; claim != nil {
 		if c.hasArrival(c.lane(lane)) {
-			c.tookOnWork()
-		}
-		for i := range c.lanes {
-			if source := &c.lanes[i]; source.awaitsIn(lane, claim.Holdings) && !source.awaitsIn(lane, holdings) {
-				claim.Load, claim.Need = claim.Load+source.Shedding.Load, claim.Need+source.Shedding.Need
-			}
-		}
-		if claim.Holdings.Moves.Outgoing != nil && holdings.Moves.Outgoing == nil {
-			claim.Shedding = format.Shedding{}
+			c.fitness.TookOnWork()
 		}
 		claim.Holdings, claim.Steady, c.dirty = holdings, false, true
 	}
@@ -97,24 +85,15 @@ func (c *Core) Measured(lane format.LaneID, load int64, steady bool) {
 	if claim == nil || !steady {
 		return
 	}
-	if !claim.Steady || c.worthStating(claim.Load, load) {
+	if !claim.Steady || c.settings().WorthStating(claim.Load, load) {
 		claim.Load, claim.Steady, c.dirty = load, true, true
 	}
 }
 
-// SetShedding says what one of this node's lanes is about to release, so that others plan as if it had.
-func (c *Core) SetShedding(lane format.LaneID, shedding format.Shedding) {
-	if claim := c.claims[lane]; claim != nil && c.hasCrews() {
-		claim.Shedding, c.dirty = shedding, true
-	}
-}
-
-// SetMoving says whether part of one of this node's lanes is frozen, to be released. If that ends with no release, nothing is being shed.
+// SetMoving says whether part of one of this node's lanes is frozen, to be released.
 func (c *Core) SetMoving(lane format.LaneID, moving bool) {
 	if claim := c.claims[lane]; claim != nil {
-		if claim.Moving, c.dirty = moving, true; !moving && claim.Holdings.Moves.Outgoing == nil {
-			claim.Shedding = format.Shedding{}
-		}
+		claim.Moving, c.dirty = moving, true
 	}
 }
 

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/fitness"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/links"
+	"driftlog/internal/routing"
 )
 
 // busyCrew has one lane with all the shards, whose members have had clients for a while, as has its owner if maps name it.
@@ -16,20 +19,20 @@ func busyCrew(t *testing.T, nodes int) (n *crewed, owner *testNode) {
 	holdings := *owner.claims[0].Holdings
 	holdings.AsOf.Slot, holdings.Shards = 1, 1<<format.Shards-1
 	owner.Hold(0, &holdings)
-	owner.local.Owned = []lane.Signs{{Visited: true, Checkpointed: true}}
+	owner.local.Owned = []lane.Signs{{Checkpointed: true}}
 	for _, node := range n.nodes {
-		node.local.Clients.Served = node != owner || nodes <= ampleMembers
+		node.local.Clients.Served = node != owner || nodes <= routing.AmpleMembers
 	}
 	n.pass(5 * time.Second)
 	return n, owner
 }
 
 // tell has a node give a client one answer.
-func (n *crewed) tell(node *testNode, r Referrals) {
+func (n *crewed) tell(node *testNode, r fitness.Referrals) {
 	k := &node.local.Clients
-	k.Asked, k.Named, k.Sent, k.Sought = true, r.Named, r.Sent, r.Sought
+	k.Asked, k.Referrals = true, r
 	n.pass(TickInterval)
-	k.Asked, k.Named, k.Sent, k.Sought = false, 0, 0, 0
+	k.Asked, k.Referrals = false, fitness.Referrals{}
 }
 
 // wantNamed checks whether another node's maps send anybody to a node, and the condition that it states.
@@ -41,32 +44,28 @@ func (n *crewed) wantNamed(node *testNode, want bool, condition format.Condition
 	}
 }
 
-func (n *crewed) wantNoSpellFor(d time.Duration) {
+func (n *crewed) wantAllVisitedFor(d time.Duration) {
 	n.Helper()
 	for end := n.now + d; n.now < end; n.pass(TickInterval) {
-		if i := slices.IndexFunc(n.nodes, func(node *testNode) bool { return node.health.spell != spell{} }); i >= 0 {
-			n.Fatalf("at %v node %d is in a spell: %v", n.now, i, n.nodes[i].health.spell.condition)
+		if i := slices.IndexFunc(n.nodes, func(node *testNode) bool { return node.self.Unvisited }); i >= 0 {
+			n.Fatalf("at %v node %d has left the maps", n.now, i)
 		}
 	}
 }
 
-var everyBroker = Referrals{Named: 1<<64 - 1}
+var everyBroker = fitness.Referrals{Named: 1<<64 - 1}
 
 func TestANodeWhoseClientsVanishLeavesTheMapsAndKeepsItsSeatOrLane(t *testing.T) {
 	for victim := range 2 {
 		n, owner := busyCrew(t, 3)
 		node := n.nodes[victim]
 		node.local.Clients.Served = false
-		n.pass(desertedAfter + 300*time.Millisecond)
+		n.pass(missedAfter + 300*time.Millisecond)
 		n.wantNamed(node, false, format.Ready)
 		if claim := owner.claims[0]; claim.HandingOver || claim.Standby == node.id || len(n.nodes[2].View().Silent) != 1 {
 			t.Fatalf("the lane is %+v, and silent are %v", claim, n.nodes[2].View().Silent)
 		}
-		if node == owner {
-			n.pass(shardsWait - desertedAfter - time.Second)
-		} else {
-			n.pass(blindSpell / 2)
-		}
+		n.pass(blindSpell / 2)
 		n.wantNamed(node, false, format.Ready)
 		node.local.Clients.Served = true
 		n.pass(3 * replanInterval)
@@ -75,14 +74,20 @@ func TestANodeWhoseClientsVanishLeavesTheMapsAndKeepsItsSeatOrLane(t *testing.T)
 }
 
 func TestAnOwnerWhoseMembersTakeAllItsClientsIsNotDeserted(t *testing.T) {
-	n, owner := busyCrew(t, 1+ampleMembers)
-	owner.local.Clients = Clients{Served: true, Shards: 1} // some have old maps, and a group
-	n.wantNoSpellFor(time.Minute)
-	owner.local.Clients = Clients{Reached: true, Quit: true}
+	n, owner := busyCrew(t, 1+routing.AmpleMembers)
+	owner.local.Clients = fitness.Clients{Served: true, Grouped: true} // some have old maps, and a group
+	n.wantAllVisitedFor(time.Minute)
+	owner.local.Clients = fitness.Clients{Reached: true, Quit: true}
 	n.pass(TickInterval)
-	owner.local.Clients = Clients{}
-	n.tell(n.nodes[1], Referrals{Named: 1, Sent: 1, Sought: 1}) // a tool looks its coordinator up
-	n.wantNoSpellFor(3 * time.Minute)
+	owner.local.Clients = fitness.Clients{}
+	n.tell(n.nodes[1], fitness.Referrals{Named: 1, Sent: 1, Sought: 1}) // a tool looks its coordinator up
+	n.wantAllVisitedFor(3 * time.Minute)
+}
+
+func TestCommitsThroughDeputiesAloneMakeAnOwnerExpectNobody(t *testing.T) {
+	n, owner := busyCrew(t, 1+routing.AmpleMembers)
+	owner.local.Clients = fitness.Clients{Grouped: true}
+	n.wantAllVisitedFor(time.Minute)
 }
 
 func TestANewMemberIsDesertedOnlyIfAClientAtWorkIsSentToItAndDoesNotCome(t *testing.T) {
@@ -90,11 +95,11 @@ func TestANewMemberIsDesertedOnlyIfAClientAtWorkIsSentToItAndDoesNotCome(t *test
 	added := n.add()
 	for range 20 {
 		n.tell(n.nodes[1], everyBroker) // a monitor
-		n.wantNoSpellFor(15 * time.Second)
+		n.wantAllVisitedFor(15 * time.Second)
 	}
 	n.wantNamed(added, true, format.Ready)
-	n.tell(n.nodes[1], Referrals{Sent: 1 << added.self.Broker})
-	n.pass(followTime + desertedAfter + 300*time.Millisecond)
+	n.tell(n.nodes[1], fitness.Referrals{Sent: 1 << added.self.Broker})
+	n.pass(followTime + missedAfter + 300*time.Millisecond)
 	n.wantNamed(added, false, format.Ready)
 }
 
@@ -102,66 +107,53 @@ func TestAMemberThatComesBackStillCutOffLeavesAgainOnceAnyClientIsToldOfIt(t *te
 	n, _ := busyCrew(t, 5)
 	victim := n.nodes[4]
 	victim.local.Clients.Served = false
-	n.pass(desertedAfter + blindSpell + time.Second)
-	n.wantNoSpellFor(time.Minute)
+	n.pass(missedAfter + blindSpell + time.Second)
+	n.wantAllVisitedFor(time.Minute)
 	n.tell(n.nodes[1], everyBroker)
-	n.pass(followTime + desertedAfter + 300*time.Millisecond)
-	n.wantNamed(victim, false, format.Deserted)
+	n.pass(followTime + missedAfter + 300*time.Millisecond)
+	n.wantNamed(victim, false, format.Ready)
 }
 
-func TestACoordinatorThatClientsCannotReachGivesUpItsLane(t *testing.T) {
+func TestACoordinatorThatClientsCannotReachHasItsGroupsSentElsewhere(t *testing.T) {
 	for name, cut := range map[string]func(*crewed, *testNode){
 		"its members fall silent": func(n *crewed, owner *testNode) {
-			owner.local.Clients = Clients{Served: true, Shards: 1}
+			owner.local.Clients = fitness.Clients{Served: true, Grouped: true}
 			n.pass(5 * time.Second)
-			owner.local.Clients = Clients{}
-			n.pass(desertedAfter)
+			owner.local.Clients = fitness.Clients{}
+			n.pass(missedAfter)
+		},
+		"its last clients fall silent, while its groups commit through deputies": func(n *crewed, owner *testNode) {
+			owner.local.Clients = fitness.Clients{Served: true}
+			n.pass(5 * time.Second)
+			owner.local.Clients = fitness.Clients{Grouped: true}
+			n.pass(missedAfter)
 		},
 		"a new group keeps looking for it": func(n *crewed, _ *testNode) {
-			n.tell(n.nodes[1], Referrals{Sought: 1})
-			n.pass(askedAgainAfter + pingInterval)
-			n.tell(n.nodes[2], Referrals{Sought: 1})
-			n.pass(followTime + desertedAfter)
+			n.tell(n.nodes[1], fitness.Referrals{Sought: 1})
+			n.pass(time.Second + links.PingInterval)
+			n.tell(n.nodes[2], fitness.Referrals{Sought: 1})
+			n.pass(followTime + missedAfter)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, owner := busyCrew(t, 5)
 			cut(n, owner)
-			if n.pass(desertedWarmUp + 300*time.Millisecond); !owner.claims[0].HandingOver {
-				t.Fatal("it keeps its lane")
+			n.pass(300 * time.Millisecond)
+			if named := n.nodes[1].View().Coordinator(0); named == nil || named.ID == owner.id || owner.claims[0].HandingOver {
+				t.Fatalf("groups are sent to %v, and the lane is %+v", named, owner.claims[0])
 			}
 		})
 	}
 }
 
-func TestNoMapNamesAnOwnerThatHasLeftThemWhenItsLastMemberGoes(t *testing.T) {
+func TestAnOwnerThatHasLeftTheMapsHasDeputiesWhenItsLastMemberGoes(t *testing.T) {
 	n, owner := busyCrew(t, 2)
 	owner.local.Clients.Served = false
-	n.pass(shardsWait - time.Second)
+	n.pass(2 * missedAfter)
 	member := n.nodes[1]
-	member.SetStranded(true)
-	member.Settle()
-	if leader, _ := member.View().Map(Client{}).Leader(format.Partition{}); leader != nil {
-		t.Fatalf("clients are sent to %v", leader.Broker)
+	n.unfed[member] = true
+	n.pass(time.Second)
+	if leader, _ := member.View().Map(routing.Client{}).Leader(format.Partition{}); member.self.Seat.Serving || leader == nil || leader.ID != member.id {
+		t.Fatalf("clients are sent to %v", leader)
 	}
-}
-
-func TestAnOwnerThatHasLeftTheMapsGivesUpItsLaneOnceThatNeedsItsClients(t *testing.T) {
-	n, owner := busyCrew(t, 3)
-	owner.local.Clients.Served = false
-	n.pass(shardsWait - time.Second)
-	n.wantNamed(owner, false, format.Ready)
-	if n.nodes[1].View().Coordinator(0) != nil {
-		t.Fatal("groups are sent to it")
-	}
-	n.tell(n.nodes[1], Referrals{Sought: 1})
-	n.pass(300 * time.Millisecond)
-	n.wantNamed(owner, false, format.Deserted)
-}
-
-func TestAnOwnerThatHasLeftTheMapsGivesUpItsShardsInTimeThoughNoGroupAsks(t *testing.T) {
-	n, owner := busyCrew(t, 3)
-	owner.local.Clients.Served = false
-	n.pass(shardsWait + 300*time.Millisecond)
-	n.wantNamed(owner, false, format.Deserted)
 }

@@ -13,6 +13,11 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/links"
+	"driftlog/internal/mesh"
+	"driftlog/internal/pause"
+	"driftlog/internal/roster"
+	"driftlog/internal/routing"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 )
@@ -20,18 +25,20 @@ import (
 // Config is what a Cluster needs from its node.
 type Config struct {
 	// Self has the node's ID, broker id and addresses.
-	Self       format.Member
+	Self       format.Statement
 	Build      format.Build
 	PeerSecret [32]byte
 	Listener   net.Listener
 	Store      *storeio.Driver
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
-	// Report is the [Roster]'s.
+	// Pauses gives each service's context its permit.
+	Pauses *pause.Watch
+	// Report is the [roster.Roster]'s.
 	Report func(chore string) func(round func() error) error
 	// WriteVersion must not block.
 	WriteVersion func() format.Version
-	// Local is asked at every tick.
+	// Local is asked at every tick. Its Moved leaves out the peers.
 	Local func() Local
 	// CallSelf reports whether the node answers at the address that clients are told.
 	CallSelf func(context.Context) bool
@@ -39,20 +46,20 @@ type Config struct {
 	Compute func() (keptPace bool)
 	// Offered takes what a lane's owner sends to its standby. It must not block.
 	Offered func(lane format.LaneID, object []byte)
-	// Released is [Ownerships.TakeRelease].
+	// Released is [roles.Ownerships.TakeRelease].
 	Released func(head []byte)
-	Services map[Service]Handler
+	Services map[mesh.Service]mesh.Handler
 }
 
 // A Cluster is the shell around a [Core]: its clock, its connections and its part of the store.
 type Cluster struct {
 	// Changed is raised when there is a new View.
 	Changed lane.Signal
+	Mesh    *mesh.Mesh
 
 	config Config
-	mesh   *mesh
 	began  time.Time
-	view   atomic.Pointer[View]
+	view   atomic.Pointer[routing.View]
 	// serving is [Local.Serving], as of the last tick.
 	serving atomic.Bool
 
@@ -60,56 +67,46 @@ type Cluster struct {
 	core *Core
 }
 
-func New(config Config) (*Cluster, error) {
-	secured, err := peerTLS(config.PeerSecret)
-	if err != nil {
-		return nil, err
-	}
-	c := &Cluster{config: config, began: time.Now(), core: NewCore(config.Self, 0)}
+func New(config Config) (c *Cluster, err error) {
+	c = &Cluster{config: config, began: time.Now(), core: NewCore(config.Self, 0)}
 	c.view.Store(c.core.View())
-	c.mesh = &mesh{
-		self:         config.Self.ID,
-		tls:          secured,
-		writeVersion: config.WriteVersion,
-		connected:    func(peer format.NodeID) { c.Update(func(core *Core) { core.Connected(peer) }) },
-		disconnected: func(peer format.NodeID) { c.Update(func(core *Core) { core.Disconnected(peer) }) },
-		received:     c.received,
-		now:          func() time.Duration { return time.Since(c.began) },
-		sentBytes: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+	c.Mesh, err = mesh.New(mesh.Config{
+		Self: config.Self.ID, Secret: config.PeerSecret, Pauses: config.Pauses, WriteVersion: config.WriteVersion, Services: config.Services,
+		Connected:    func(peer format.NodeID) { c.Update(func(core *Core) { core.Connected(peer) }) },
+		Disconnected: func(peer format.NodeID) { c.Update(func(core *Core) { core.Disconnected(peer) }) },
+		Received:     c.received,
+		Now:          func() time.Duration { return time.Since(c.began) },
+		SentBytes: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "driftlog_peer_sent_bytes_total", Help: "Bytes of messages to other nodes: pings, statements, and headers for standbys.",
 		}),
-		services: config.Services,
-		wires:    map[format.NodeID][]*wire{},
-		dialling: map[format.NodeID]bool{},
-	}
-	return c, nil
+	})
+	return c, err
 }
 
 // View is the newest. It takes no lock.
-func (c *Cluster) View() *View { return c.view.Load() }
+func (c *Cluster) View() *routing.View { return c.view.Load() }
 
 // Run takes part in the cluster until the context ends.
 func (c *Cluster) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { c.mesh.accept(ctx, c.config.Listener) })
+	tasks.Go(func() { c.Mesh.Accept(ctx, c.config.Listener) })
 	tasks.Go(func() { c.keepTime(ctx) })
-	roster := &Roster{
-		Client: c.config.Store, View: c.View, Update: c.Update, Logger: c.config.Logger, Report: c.config.Report,
-		Serving: c.serving.Load, CallSelf: c.config.CallSelf, Compute: c.config.Compute, Build: c.config.Build,
-	}
+	own := NewTasks(c.Update, c.config.CallSelf, c.config.Compute)
+	own.Client, own.Build, own.View, own.Serving = c.config.Store, c.config.Build, c.View, c.serving.Load
+	own.Logger, own.Report = c.config.Logger, c.config.Report
 	tasks.Go(func() {
-		roster.Listener().Run(ctx)
-		c.repeat(ctx, roster.Listener())
+		own.Listener().Run(ctx)
+		c.repeat(ctx, own.Listener())
 	})
-	for _, task := range roster.Join(ctx) {
+	for _, task := range own.Join(ctx) {
 		tasks.Go(func() { c.repeat(ctx, task) })
 	}
 }
 
 // repeat runs a task until the context ends.
-func (c *Cluster) repeat(ctx context.Context, task Task) {
-	ticker := time.NewTicker(pingInterval)
+func (c *Cluster) repeat(ctx context.Context, task roster.Task) {
+	ticker := time.NewTicker(links.PingInterval)
 	defer ticker.Stop()
 	for last := time.Now(); ; {
 		select {
@@ -126,13 +123,13 @@ func (c *Cluster) repeat(ctx context.Context, task Task) {
 
 // Forget deletes this node's heartbeat, so that new nodes do not look for it.
 func (c *Cluster) Forget(ctx context.Context) {
-	key := format.MemberKey(c.config.Self.ID)
+	key := format.HeartbeatKey(c.config.Self.ID)
 	store.Do(ctx, c.config.Store, store.Request{Op: store.Delete, Class: store.Flush, Key: key, Keys: []string{key, format.TrialKey(c.config.Self.ID)}})
 }
 
 // Update gives the core an event. The View reflects it when Update returns.
 func (c *Cluster) Update(event func(*Core)) {
-	c.step(func(core *Core) []Envelope {
+	c.step(func(core *Core) []links.Envelope {
 		event(core)
 		return core.Settle()
 	})
@@ -141,7 +138,7 @@ func (c *Cluster) Update(event func(*Core)) {
 // Offer sends a lane's standby something for [chain.Follower.Offer].
 func (c *Cluster) Offer(id format.LaneID, object []byte) {
 	if standby := c.View().Lane(id).Role.Standby; standby != 0 {
-		c.mesh.send(Envelope{To: standby, Message: Message{Lane: id, Offer: object}})
+		c.Mesh.Send(links.Envelope{To: standby, Message: links.Message{Lane: id, Offer: object}})
 	}
 }
 
@@ -153,11 +150,11 @@ func (c *Cluster) SendRelease(to format.LaneID, head []byte) {
 	case owner.ID == c.config.Self.ID:
 		c.config.Released(head)
 	default:
-		c.mesh.send(Envelope{To: owner.ID, Message: Message{Release: head}})
+		c.Mesh.Send(links.Envelope{To: owner.ID, Message: links.Message{Release: head}})
 	}
 }
 
-func (c *Cluster) received(from format.NodeID, m Message) {
+func (c *Cluster) received(from format.NodeID, m links.Message) {
 	switch {
 	case len(m.Offer) > 0:
 		c.config.Offered(m.Lane, m.Offer)
@@ -173,9 +170,10 @@ func (c *Cluster) keepTime(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		local := c.config.Local()
+		local.Moved += c.Mesh.Moved()
 		c.serving.Store(local.Serving)
-		c.step(func(core *Core) []Envelope { return core.Tick(time.Since(c.began), local) })
-		c.mesh.keep(ctx, c.View().Dial)
+		c.step(func(core *Core) []links.Envelope { return core.Tick(time.Since(c.began), local) })
+		c.Mesh.Keep(ctx, c.View().Dial)
 		select {
 		case <-ctx.Done():
 			return
@@ -185,10 +183,10 @@ func (c *Cluster) keepTime(ctx context.Context) {
 }
 
 // step queues messages under the lock, so that they leave in order.
-func (c *Cluster) step(advance func(*Core) []Envelope) {
+func (c *Cluster) step(advance func(*Core) []links.Envelope) {
 	c.mu.Lock()
 	for _, envelope := range advance(c.core) {
-		c.mesh.send(envelope)
+		c.Mesh.Send(envelope)
 	}
 	view := c.core.View()
 	old := c.view.Swap(view)

@@ -5,32 +5,23 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/fitness"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/links"
+	"driftlog/internal/pause"
+	"driftlog/internal/placement"
+	"driftlog/internal/presence"
+	"driftlog/internal/routing"
 	"driftlog/internal/store"
+	"driftlog/internal/timing"
 )
 
 const (
 	// TickInterval is how often the core expects Tick.
 	TickInterval = 25 * time.Millisecond
-	pingInterval = 100 * time.Millisecond
-	// linkSilence is how long a peer may be quiet before it is no longer heard.
-	linkSilence = 400 * time.Millisecond
-	// A gap between ticks of more than hiccup is our own stall, not the peers' silence. After
-	// one of more than longPause they may have stopped expecting us.
-	hiccup, longPause = 200 * time.Millisecond, 2 * time.Second
-	// joinWait is how long a new node tries to reach listed members before it acts alone.
-	joinWait = 500 * time.Millisecond
-	// forgetAfter is how long an unreachable member is remembered after the last sign of it.
-	forgetAfter = 30 * time.Second
-	// resyncAfter is how long two neighbours may disagree before one sends all that it knows.
-	resyncAfter, membersPerResyncWait = time.Second, 10
 	// replanInterval bounds how late the passing of time alone changes the view.
-	replanInterval = 100 * time.Millisecond
-	// fewMembers is the most for which each statement is acted on, and passed on, at once. A plan
-	// costs as much as there are members, and so many more statements come, that beyond this they
-	// wait for a Tick.
-	fewMembers = 32
+	replanInterval = 4 * TickInterval
 )
 
 // Local is what a node knows about itself, from outside this package.
@@ -39,17 +30,23 @@ type Local struct {
 	CatalogSlots int64
 	Lanes        int
 	WriteVersion format.Version
-	// LaneLoad is how much of what a [Meter] counts is worth a lane. Zero means a lane for each node.
-	LaneLoad int64
-	// RetireAfter, if set, is how long a peak keeps its lanes. The simulator and the fault run cannot wait for minutes.
+	// LaneLoad, FirstLanes and RetireAfter are those of [placement.Settings].
+	LaneLoad    int64
+	FirstLanes  int
 	RetireAfter time.Duration
 	// Serving says that some client, even a health check, has reached the node lately.
 	Serving bool
-	Clients Clients
-	// ClientBytes counts all that has gone to them or come from them.
-	ClientBytes int64
-	// Computed is the CPU time that the process has had, divided among the processors that it may use.
-	Computed time.Duration
+	Clients fitness.Clients
+	// Crowding and WideClients are as in [format.Statement].
+	Crowding    uint8
+	WideClients []uint32
+	// Moved, Computed and Reading are as in [fitness.Work].
+	Moved             int64
+	Computed, Reading time.Duration
+	// Pressed is as in [fitness.Work].
+	Pressed bool
+	// ShortOfMemory says that what cannot be dropped leaves the tail no more than its least.
+	ShortOfMemory bool
 	// Owned has the signs of the lanes that it owns.
 	Owned []lane.Signs
 }
@@ -59,148 +56,129 @@ type Local struct {
 type Core struct {
 	now   time.Duration
 	local Local
-	self  format.Member // as it will next be stated
-	// members includes this node, as last stated.
-	members map[format.NodeID]*member
-	links   map[format.NodeID]*link
-	lanes   []laneRecord
-	claims  map[format.LaneID]*format.Claim
+	self  format.Statement // as it will next be stated
+	links *links.Table
+	nodes *presence.Table
+
+	lanes  []laneRecord
+	claims map[format.LaneID]*format.Claim
 	// warm has the epoch to whose end each lane has been followed.
 	warm map[format.LaneID]format.Epoch
 
-	listed, leaving bool
-	listedAt        time.Duration
-	alertUntil      time.Duration
-	knock           knock
-	balance         balance
-	health          health
-	seating         seating
-	// unwilling is since when this node has wanted to be rid of its lanes.
-	unwilling lasting
+	leaving bool
+	balance balance
+	fitness fitness.Judge
+	seating seating
+	// unwilling is since when this node has wanted to be rid of its lanes, and cold since when it has been behind one that it follows.
+	unwilling, cold placement.Lasting
 
-	outbox []Envelope
-	unsent []*format.Member // news for the next Tick to flood
-	// dirty asks for a new plan at once, and news for one at the next Tick.
-	dirty, news, placesStale bool
-	pings                    int
-	lastPing, lastPlan       time.Duration
-	view                     *View
-}
-
-type member struct {
-	*format.Member
-	reachable bool
-	// since is when reachable last changed, and seen the last sign of the member from anywhere.
-	since, seen time.Duration
-	// met says that it has been reachable since this node was last out of touch, and so will
-	// have noticed losing us.
-	met bool
-	// hungUp says that its connection closed, rather than fell silent.
-	hungUp bool
-	// adjacent says that it had a link to this node when it went out of reach.
-	adjacent bool
-
-	// The rest is from its heartbeats in the store, read while it is not reachable.
-	beat    uint64
-	beats   int // how many different ones, each within beatLife of the last
-	beatAt  time.Duration
-	serving bool
+	// dirty asks for a new plan.
+	dirty, placesStale bool
+	lastPlan           time.Duration
+	view               *routing.View
 }
 
 // NewCore starts a node's picture from its own ID and addresses.
-func NewCore(self format.Member, now time.Duration) *Core {
+func NewCore(self format.Statement, now time.Duration) *Core {
 	c := &Core{
 		now:     now,
 		self:    self,
-		members: map[format.NodeID]*member{self.ID: {Member: &self}},
-		links:   map[format.NodeID]*link{},
+		links:   links.NewTable(now),
 		claims:  map[format.LaneID]*format.Claim{},
 		warm:    map[format.LaneID]format.Epoch{},
-		seating: seating{fed: map[format.LaneID]bool{}},
+		seating: seating{fed: map[format.LaneID]bool{}, reserves: map[format.LaneID]format.NodeID{}},
 		dirty:   true,
 	}
+	c.nodes = presence.NewTable(self, c.links, now)
 	c.Settle()
 	return c
 }
 
 // View is the picture as of the last Tick or Settle.
-func (c *Core) View() *View { return c.view }
+func (c *Core) View() *routing.View { return c.view }
 
 // Leave makes this node hand its lanes over and take no more.
 func (c *Core) Leave() { c.leaving, c.dirty = true, true }
 
 // Tick lets time pass.
-func (c *Core) Tick(now time.Duration, local Local) []Envelope {
+func (c *Core) Tick(now time.Duration, local Local) []links.Envelope {
 	gap := now - c.now
 	c.now = now
-	c.dirty = c.dirty || c.news || now-c.lastPlan >= replanInterval || local.CatalogSlots != c.local.CatalogSlots
+	c.dirty = c.dirty || now-c.lastPlan >= replanInterval || local.CatalogSlots != c.local.CatalogSlots
+	c.dirty = c.dirty || !slices.Equal(local.WideClients, c.local.WideClients)
 	c.local = local
-	c.dirty = c.dirty || c.storeless() != (c.self.Condition == format.Storeless)
-	if gap > longPause || c.storeless() {
-		c.loseTouch()
-	}
-	for _, peer := range sortedKeys(c.links) {
-		switch l := c.links[peer]; {
-		case gap > hiccup:
-			l.heardAt += gap
-		case now-l.heardAt > linkSilence:
-			delete(c.links, peer)
-			c.dirty = true
-		}
-	}
-	if gap > hiccup {
+	c.nodes.Tick(now, c.view.Fitness.Delays.Link, local.Store.Latency, local.Store.Silence > c.length(store.Silent))
+	if gap > timing.Hiccup {
 		for i := range c.lanes {
 			c.lanes[i].heldAt += gap
 		}
-		c.health.clients.attentiveSince = now
+		c.fitness.Paused(now)
 	}
-	c.observe(min(gap, hiccup))
-	c.observeStrain(min(gap, hiccup))
+	if gap > pause.Long {
+		c.seating.wakingUntil, c.dirty = now+pause.Backlog, true
+	}
+	c.judge(min(gap, timing.Hiccup))
 	c.observeCheckpoints()
-	c.flood(c.unsent, c.self.ID)
-	c.unsent = nil
-	if now-c.lastPing >= pingInterval {
-		c.ping()
-	}
+	c.links.Ping(c.nodes.Digest(), c.fitness.Ping)
 	return c.Settle()
 }
 
-func (c *Core) ping() {
-	ping := Message{Digest: c.view.digest, Signs: c.health.signs}
-	if c.lastPing, c.pings = c.now, c.pings+1; c.pings%pingsPerProbe == 0 {
-		ping.Probe = c.now
+// Received takes a message from a peer.
+func (c *Core) Received(from format.NodeID, m links.Message) {
+	for _, statement := range c.nodes.Received(from, m) {
+		c.noteClaims(statement)
 	}
-	c.send(Everyone, ping)
-	c.health.signs.Referrals = Referrals{}
+	if m.Echo != 0 {
+		c.fitness.Echoed(from, m.Arrived-m.Echo)
+	} else if m.IsPing() {
+		c.fitness.Referred(m.Signs.Referrals, c.self.Broker)
+	}
 }
 
+// ReadHeartbeat takes another node's heartbeat from the store.
+func (c *Core) ReadHeartbeat(h format.Heartbeat) {
+	if c.nodes.ReadHeartbeat(h) {
+		c.noteClaims(h.Statement)
+	}
+}
+
+// These events are for the [presence.Table] alone.
+
+func (c *Core) Connected(peer format.NodeID)    { c.nodes.Connected(peer) }
+func (c *Core) Disconnected(peer format.NodeID) { c.nodes.Disconnected(peer) }
+func (c *Core) Listed()                         { c.nodes.Listed() }
+func (c *Core) Knocked()                        { c.nodes.Knocked() }
+func (c *Core) KnockLanded()                    { c.nodes.KnockLanded() }
+
 // Settle acts on the events so far, without waiting for a Tick.
-func (c *Core) Settle() []Envelope {
-	if c.dirty {
-		c.dirty, c.news, c.lastPlan = false, false, c.now
+func (c *Core) Settle() []links.Envelope {
+	if c.dirty || c.nodes.Changed() {
+		c.dirty, c.lastPlan = false, c.now
 		c.lane(format.LaneID(c.local.Lanes - 1))
 		c.restate()
-		c.findReachable()
+		c.nodes.Settle()
 		c.decide()
 		c.restate()
 		c.view = c.plan()
 	}
-	outbox := c.outbox
-	c.outbox = nil
-	return outbox
+	return c.links.Outbox()
 }
 
-// loseTouch is for when others may have given this node up, and so stopped proving to it that they live.
-func (c *Core) loseTouch() {
-	for _, m := range c.members {
-		m.met = false
+// restate makes a new version of this node's statement, if it has changed.
+func (c *Core) restate() {
+	next := c.self
+	next.WideClients = c.local.WideClients
+	next.CatalogSlots = c.local.CatalogSlots
+	if c.hasCrews() {
+		next.HangUps = c.nodes.HangUps()
 	}
-	c.knock = knock{}
-	c.raiseAlert()
+	next.Warm = slices.DeleteFunc(sortedKeys(c.warm), func(id format.LaneID) bool { return !c.isWarm(id) })
+	for _, lane := range sortedKeys(c.claims) {
+		next.Claims = append(next.Claims, *c.claims[lane])
+	}
+	if c.nodes.State(next) {
+		c.noteClaims(c.nodes.Self())
+	}
 }
 
-func (c *Core) raiseAlert() { c.alertUntil = c.now + c.length(alertPeriod) }
-
-func (c *Core) storeless() bool { return c.local.Store.Silence > c.length(storelessSilence) }
-
-func sortedKeys[K ~int32 | ~uint64, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }
+func sortedKeys[V any](m map[format.LaneID]V) []format.LaneID { return slices.Sorted(maps.Keys(m)) }

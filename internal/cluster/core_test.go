@@ -7,12 +7,19 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/links"
+	"driftlog/internal/mesh"
+	"driftlog/internal/presence"
+	"driftlog/internal/roster"
+	"driftlog/internal/routing"
 	"driftlog/internal/store"
 )
 
 // A network is cores in virtual time. Its lanes go to whoever the cores say, with no store to
 // object, so a test sees what the cores would try.
 type network struct {
+	// anyLeft says that some node has been unvisited.
+	anyLeft bool
 	*testing.T
 	now       time.Duration
 	nodes     []*testNode
@@ -27,10 +34,10 @@ type network struct {
 
 type testNode struct {
 	*Core
-	id      format.NodeID
-	local   Local
-	stopped bool
-	beats   uint64
+	id               format.NodeID
+	local            Local
+	stopped, probing bool
+	beats            uint64
 	ailments
 }
 
@@ -47,9 +54,11 @@ func newNetwork(t *testing.T, nodes int) *network {
 	return n
 }
 
-func (n *network) add() *testNode {
-	id := format.NodeID(mix(uint64(len(n.nodes)), int32(1)))
-	node := &testNode{Core: NewCore(format.Member{ID: id, Broker: int32(len(n.nodes))}, n.now), id: id}
+func (n *network) add() *testNode { return n.addAs(int32(len(n.nodes))) }
+
+func (n *network) addAs(broker int32) *testNode {
+	id := format.NodeID(format.Mix(uint64(len(n.nodes)), int32(1)))
+	node := &testNode{Core: NewCore(format.Statement{ID: id, Broker: broker}, n.now), id: id}
 	n.nodes = append(n.nodes, node)
 	n.readHeartbeats(node)
 	node.Listed()
@@ -59,7 +68,7 @@ func (n *network) add() *testNode {
 func (n *network) readHeartbeats(node *testNode) {
 	for _, other := range n.nodes {
 		if other != node {
-			node.ReadHeartbeat(format.Heartbeat{Member: other.View().Self, Beat: other.beats, Serving: other.local.Serving})
+			node.ReadHeartbeat(format.Heartbeat{Statement: other.View().Self, Beat: other.beats, Serving: other.local.Serving})
 		}
 	}
 }
@@ -81,26 +90,27 @@ func (n *network) run(d time.Duration) {
 			node.local.Store.Latency = storeLatency
 			n.work(node)
 			n.deliver(node, node.Tick(n.now, node.local))
-			if node.View().Alert && n.now%alertBeatInterval == 0 {
+			if node.View().Alert && n.now%roster.AlertBeatInterval == 0 {
 				node.beats++
 				n.readHeartbeats(node)
 			}
 			node.KnockLanded()
 			n.act(node)
+			n.anyLeft = n.anyLeft || node.self.Unvisited
 		}
 	}
 }
 
-func (n *network) deliver(from *testNode, envelopes []Envelope) {
+func (n *network) deliver(from *testNode, envelopes []links.Envelope) {
 	dials := func(a, b *testNode) bool {
-		return slices.ContainsFunc(a.View().Dial, func(m *format.Member) bool { return m.ID == b.id })
+		return slices.ContainsFunc(a.View().Dial, func(m *format.Statement) bool { return m.ID == b.id })
 	}
 	for _, to := range n.running() {
 		if to == from || n.cuts[[2]format.NodeID{from.id, to.id}] || len(envelopes) == 0 || !dials(from, to) && !dials(to, from) {
 			continue
 		}
 		for _, e := range envelopes {
-			if e.To == to.id || e.To == Everyone {
+			if e.To == to.id || e.To == links.Everyone {
 				if e.Message.Echo != 0 && n.roundTrip != nil {
 					e.Message.Arrived = e.Message.Echo + n.roundTrip(from, to)
 				}
@@ -119,11 +129,11 @@ func (n *network) act(node *testNode) {
 			continue
 		}
 		switch role := route.Role; role.Action {
-		case Follow:
+		case routing.Follow:
 			node.SetWarm(lane, role.Epoch)
-		case HandOver, Abandon:
+		case routing.HandOver, routing.Abandon:
 			node.Disown(lane)
-		case Watch, Take:
+		case routing.Watch, routing.Take:
 			if owner != nil {
 				node.Observed(lane, n.epochs[lane], owner.id)
 				node.SetWarm(lane, n.epochs[lane])
@@ -211,6 +221,26 @@ func TestAFrozenNodeIsSilentAndOneThatHungUpIsNot(t *testing.T) {
 	}
 }
 
+// Only a node's neighbours see it hang up. The others must not take its successor at that address for frozen.
+func TestARestartedNodeIsNotSilentUntilItFreezes(t *testing.T) {
+	n := newNetwork(t, 3)
+	witness, killed := n.nodes[0], n.nodes[1]
+	killed.stopped = true
+	n.run(2 * time.Second)
+	restarted := n.addAs(killed.View().Self.Broker)
+	n.run(2 * time.Second)
+	for _, node := range n.running() {
+		if got := node.View().Silent; len(got) > 0 {
+			t.Errorf("broker %d finds %v silent", node.View().Self.Broker, got)
+		}
+	}
+	restarted.stopped = true
+	n.run(2 * time.Second)
+	if got := witness.View().Silent; !slices.Contains(got, restarted.View().Self.Broker) {
+		t.Errorf("after it froze, silent are %v", got)
+	}
+}
+
 func TestAnEmptyLaneIsTakenOverAsFastAsAnyOnceSomethingIsReleasedToIt(t *testing.T) {
 	n := newNetwork(t, 3)
 	source, dead := n.owner(0), n.owner(1)
@@ -222,7 +252,7 @@ func TestAnEmptyLaneIsTakenOverAsFastAsAnyOnceSomethingIsReleasedToIt(t *testing
 	idle := patience()
 	source.Hold(0, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[0], Slot: 1}, Moves: format.Moves{Outgoing: &format.LaneSlot{Lane: 1}}})
 	source.Settle()
-	if awaited := patience(); idle <= longPatience.At(storeLatency) || awaited != shortPatience.At(storeLatency) {
+	if awaited := patience(); idle <= LongPatience.At(storeLatency) || awaited != ShortPatience.At(storeLatency) {
 		t.Fatalf("the successor waits %v, and %v after the release", idle, awaited)
 	}
 }
@@ -259,7 +289,7 @@ func TestAnIsolatedNodeYieldsToItsStandbyAtTheFirstHeartbeatThatMissesIt(t *test
 		for _, other := range n.nodes {
 			n.cut(isolated, other)
 		}
-		n.run(linkSilence + 2*alertBeatInterval)
+		n.run(links.Silence + 2*roster.AlertBeatInterval)
 		if condition := isolated.View().Self.Condition; condition != format.Yielding {
 			t.Fatalf("it is still %v", condition)
 		}
@@ -292,10 +322,10 @@ func TestALateHeartbeatOfANodeLongDeadDoesNotMakeTheLastOneYield(t *testing.T) {
 	dead.stopped = true // after it has proved its life, and while it has a peer
 	n.run(time.Second)
 	clear(n.cuts)
-	n.run(2 * alertPeriod.At(storeLatency))
+	n.run(2 * presence.AlertPeriod.At(storeLatency))
 	dead.beats++ // a put that was in flight lands
 	other.stopped = true
-	n.run(linkSilence + 3*alertBeatInterval)
+	n.run(links.Silence + 3*roster.AlertBeatInterval)
 	n.wantEvenlyOwned()
 }
 
@@ -318,7 +348,7 @@ func TestANodeThatLosesAllOfManyDoesNotWatchEveryLane(t *testing.T) {
 	for range 5 * time.Second / TickInterval {
 		n.run(TickInterval)
 		for _, r := range isolated.lanes {
-			if r.Standby != isolated.id && isolated.View().Lane(r.Lane).Role.Action == Watch {
+			if r.Standby != isolated.id && isolated.View().Lane(r.Lane).Role.Action == routing.Watch {
 				t.Fatalf("at %v it watches lane %d", n.now, r.Lane)
 			}
 		}
@@ -355,12 +385,12 @@ func TestALaneThatEachNodeLeavesToTheOtherIsRescued(t *testing.T) {
 
 func TestTheLivingFindEachOtherAmongManyDead(t *testing.T) {
 	n := &network{T: t}
-	for range 5 * strangersDialled {
+	for range 5 * presence.StrangersDialled {
 		n.add().stopped = true
 	}
 	a, b := n.add(), n.add()
-	n.run(forgetAfter / 3)
-	if len(a.View().Members) != 2 || len(b.View().Members) != 2 {
+	n.run(presence.ForgetAfter / 3)
+	if len(a.View().Nodes) != 2 || len(b.View().Nodes) != 2 {
 		t.Fatal("the two that run have not met")
 	}
 }
@@ -368,23 +398,23 @@ func TestTheLivingFindEachOtherAmongManyDead(t *testing.T) {
 func TestLinksStayFewAsTheClusterGrows(t *testing.T) {
 	n := newNetwork(t, 30)
 	for _, node := range n.nodes {
-		if len(node.links) > 3*linksWanted {
-			t.Fatalf("a node has %d links", len(node.links))
+		if len(node.links.Peers()) > 3*presence.LinksWanted {
+			t.Fatalf("a node has %d links", len(node.links.Peers()))
 		}
 	}
 }
 
 func TestLosingOneOfManyTroublesOnlyAFew(t *testing.T) {
 	n := newNetwork(t, 40)
-	n.run(alertPeriod.At(storeLatency))
+	n.run(presence.AlertPeriod.At(storeLatency))
 	lost := n.nodes[0]
 	lost.stopped = true
 	n.run(2 * time.Second)
 	dialling := slices.DeleteFunc(n.running(), func(node *testNode) bool {
-		return !slices.ContainsFunc(node.View().Dial, func(m *format.Member) bool { return m.ID == lost.id })
+		return !slices.ContainsFunc(node.View().Dial, func(m *format.Statement) bool { return m.ID == lost.id })
 	})
 	alert := slices.DeleteFunc(n.running(), func(node *testNode) bool { return !node.View().Alert })
-	if len(dialling) > 3*linksWanted || len(alert) > 3*linksWanted {
+	if len(dialling) > 3*presence.LinksWanted || len(alert) > 3*presence.LinksWanted {
 		t.Errorf("%d nodes dial it, and %d are on alert", len(dialling), len(alert))
 	}
 	n.wantTakeovers(1)
@@ -392,7 +422,7 @@ func TestLosingOneOfManyTroublesOnlyAFew(t *testing.T) {
 
 func TestOneOfManyThatIsIsolatedYieldsAndTakesNothing(t *testing.T) {
 	n := newNetwork(t, 40)
-	n.run(alertPeriod.At(storeLatency))
+	n.run(presence.AlertPeriod.At(storeLatency))
 	for _, other := range n.nodes[1:] {
 		n.cut(n.nodes[0], other)
 	}
@@ -402,11 +432,16 @@ func TestOneOfManyThatIsIsolatedYieldsAndTakesNothing(t *testing.T) {
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add(Message{Digest: 1, Members: []*format.Member{{ID: 2, Hears: []format.NodeID{1}, Claims: []format.Claim{{Lane: 1, Holdings: &format.Holdings{}}}}}}.frame(format.Newest))
-	f.Add(Message{Lane: 1, Offer: []byte("head")}.frame(format.Newest))
+	for _, m := range []links.Message{
+		{Digest: 1, Statements: []*format.Statement{{ID: 2, Hears: []format.NodeID{1}, Claims: []format.Claim{{Lane: 1, Holdings: &format.Holdings{}}}}}},
+		{Lane: 1, Offer: []byte("head")},
+	} {
+		f.Add(mesh.Frame(func(e *format.Encoder) { m.Encode(e, format.Newest) }))
+	}
+	decode := func(d *format.Decoder) links.Message { return links.DecodeMessage(d, format.Newest) }
 	f.Fuzz(func(_ *testing.T, body []byte) {
-		if m, err := readMessage(bytes.NewReader(body), format.Newest); err == nil {
-			core := NewCore(format.Member{ID: 1}, 0)
+		if m, err := mesh.ReadFrame(bytes.NewReader(body), decode); err == nil {
+			core := NewCore(format.Statement{ID: 1}, 0)
 			core.Listed()
 			core.Received(2, m)
 			core.Tick(TickInterval, Local{})

@@ -6,34 +6,43 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/placement"
+	"driftlog/internal/presence"
+	"driftlog/internal/routing"
 )
 
 // This file is who helps an owner with its clients. A node that owns no partitions takes a seat in the
 // crew of one lane. Every node works out the same seating from the same statements, and takes only its own seat.
 //
 // A seat is stated as serving once the node's copy of the lane is current, and only then do maps name it.
-// So a member that cannot reach its owner drops out of every node's maps by its own word.
+// A member that cannot reach its owner drops out of every node's maps by its own word: see [fitness.Judge.KeepsSeat].
 
 const (
 	// maxMembers bounds what an owner feeds. With nine, one of four cores was busy at half a lane's worth.
 	maxMembers = 9
 	// memberLoad is the least that is worth a member, unless there is a partition for it.
 	memberLoad = 1 << 20
-	// A member goes to another crew only if the nodes there are this many percent as busy as those it leaves would be.
-	reseatPercent = 125
-	// It waits so long first, or reseatSoon if that crew has no member. A crew that has lost one usually gets it back.
-	reseatAfter, reseatSoon = 15 * time.Second, 2 * time.Second
-	// A seat stops serving once its copy has been stale for so long under one owner, or for
-	// staleInVacancy in all, which outlasts a takeover.
-	staleUnderOwner, staleInVacancy = 500 * time.Millisecond, 2500 * time.Millisecond
+	// A member goes to another crew only if the nodes there are this many percent as busy as those it leaves would be. That evens out
+	// equal lanes with five members and three, or six and four, and is more than twice what a stated load may be off by.
+	reseatPercent = 115
+	// Loads come and go, so it waits so long first, or until the load is steady if that crew has no member. It does not wait if that crew is
+	// much the smaller, and is new or has just lost a member.
+	reseatAfter = 15 * time.Second
 )
 
 // seating is what a node knows of its own seat.
 type seating struct {
+	// sizes has the most members that each crew has had lately.
+	sizes map[format.LaneID]size
 	// fed are the lanes of which it has a current copy.
-	fed                         map[format.LaneID]bool
-	unfed, neglected, misplaced lasting
-	stranded                    bool
+	fed map[format.LaneID]bool
+	// unreserved is since when some row has lacked a reserve.
+	misplaced, unreserved placement.Lasting
+	stranded              bool
+	// reserves has the reserve of each lane that has one, as of the last plan.
+	reserves map[format.LaneID]format.NodeID
+	// wakingUntil is when it stops refusing appends, after a pause.
+	wakingUntil time.Duration
 }
 
 // SetFed says whether this node's copy of a lane is current.
@@ -54,47 +63,78 @@ func (c *Core) hasCrews() bool { return c.local.WriteVersion.Has(format.Crews) }
 // takeSeat sets the seat that this node will state.
 func (c *Core) takeSeat() {
 	s, seat := &c.seating, &c.self.Seat
-	crews := c.crews()
+	crews, unseat := c.crews()
+	s.noteLosses(crews, c.now)
+	clear(s.reserves)
+	for _, k := range crews {
+		s.reserves[k.Lane] = k.reserve
+	}
+	if s.unreserved.Has(unseat != 0, c.now, unseatAfter) && unseat == c.self.ID && c.mayBeReserve() && !c.fitness.OwnerIsStrained() {
+		crews = nil
+	}
 	own := func(k *crew) bool { return slices.Contains(k.members, c.self.ID) }
 	stays := func(k *crew) bool { return seat.Taken && k.Lane == seat.Lane }
 	i := slices.IndexFunc(crews, own)
 	if i < 0 || c.self.Condition != format.Ready {
-		*seat, s.misplaced = format.Seat{}, lasting{}
+		*seat, s.misplaced = format.Seat{}, placement.Lasting{}
 		return
 	}
 	wait := reseatAfter
-	if !slices.ContainsFunc(crews, stays) {
+	if present := slices.IndexFunc(crews, stays); present < 0 {
 		*seat, wait = format.Seat{}, 0
+	} else if crews[i].depleted && crews[i].stated+1 < crews[present].stated {
+		wait = 0 // clients are choosing among the few that it has, and every crew gets a connection from each
 	} else if crews[i].stated == 0 {
-		wait = reseatSoon
+		wait = placement.SteadyAfter
 	}
-	if s.misplaced.has(!stays(crews[i]), c.now, wait) {
-		*seat, s.misplaced = format.Seat{Taken: true, Lane: crews[i].Lane}, lasting{}
+	// A strained lane's load is only what gets through, so it says nothing of which crew is the needier.
+	if s.misplaced.Has(!stays(crews[i]) && (wait == 0 || !c.fitness.OwnerIsStrained()), c.now, wait) {
+		*seat, s.misplaced = format.Seat{Taken: true, Lane: crews[i].Lane}, placement.Lasting{}
 	}
-	r, fed := c.lane(seat.Lane), s.fed[seat.Lane]
-	unfed := s.unfed.has(!fed, c.now, staleInVacancy)
-	neglected := s.neglected.has(!fed && c.held(r) && !r.HandingOver, c.now, staleUnderOwner)
-	seat.Serving = !s.stranded && (fed || seat.Serving && !unfed && !neglected)
+	seat.Serving = s.fed[seat.Lane] && !s.stranded || seat.Serving && c.fitness.KeepsSeat()
+	seat.Serving = seat.Serving && c.now >= s.wakingUntil
 }
 
 // A crew is a lane that has partitions, and the members that it should have.
 type crew struct {
 	*laneRecord
 	members []format.NodeID
-	// stated is how many have their seats there already.
-	stated int
+	reserve format.NodeID
+	// stated is how many have their seats there already, and depleted says that there were more.
+	stated   int
+	depleted bool
+}
+
+type size struct {
+	members int
+	at      time.Duration
+}
+
+// noteLosses marks the crews that have fewer members than at some time in the last reseatAfter. A new one counts as having lost them all.
+func (s *seating) noteLosses(crews []*crew, now time.Duration) {
+	sizes := make(map[format.LaneID]size, len(crews))
+	for _, k := range crews {
+		most := cmp.Or(s.sizes[k.Lane], size{maxMembers, now})
+		if k.depleted = k.stated < most.members && now-most.at < reseatAfter; !k.depleted {
+			most = size{k.stated, now}
+		}
+		sizes[k.Lane] = most
+	}
+	s.sizes = sizes
 }
 
 // burden is the load on each of the crew's nodes, if it had so many more members.
-func (k *crew) burden(more int) int64 { return max(k.Load, idleLoad) / int64(1+len(k.members)+more) }
+func (k *crew) burden(more int) int64 {
+	return max(k.Load, placement.IdleLoad) / int64(1+len(k.members)+more)
+}
 
 // hasRoom reports whether the lane has work for another member. One quiet partition is served by its owner alone.
 func (k *crew) hasRoom() bool {
 	return len(k.members) < min(maxMembers, max(len(k.Holdings.Partitions)-1, int(k.Load/memberLoad)))
 }
 
-// crews seats the free nodes in proportion to the lanes' loads, and moves as few as it can.
-func (c *Core) crews() (crews []*crew) {
+// crews seats the free nodes in proportion to the lanes' loads, and moves as few as it can. If a reserve is lacking, it names the member that should become one.
+func (c *Core) crews() (crews []*crew, unseat format.NodeID) {
 	byLane, owners := map[format.LaneID]*crew{}, map[format.NodeID]bool{}
 	for i := range c.lanes {
 		if r := &c.lanes[i]; len(r.Holdings.Partitions) > 0 {
@@ -102,12 +142,14 @@ func (c *Core) crews() (crews []*crew) {
 			crews = append(crews, byLane[r.Lane])
 		}
 	}
-	able := c.ready()
+	able := c.able()
 	if !c.hasCrews() || len(crews) == 0 {
-		return nil
+		return nil, 0
 	}
 	var unseated []format.NodeID
+	free := 0
 	for _, m := range able {
+		free += oneIf(!owners[m.ID])
 		switch k := byLane[m.Seat.Lane]; {
 		case owners[m.ID]:
 		case m.Seat.Taken && k != nil && len(k.members) < maxMembers:
@@ -116,6 +158,7 @@ func (c *Core) crews() (crews []*crew) {
 			unseated = append(unseated, m.ID)
 		}
 	}
+	unseated, lacking := c.keepReserves(crews, free, unseated)
 	for _, id := range unseated {
 		if k := neediest(crews); k != nil {
 			k.members = append(k.members, id)
@@ -124,7 +167,10 @@ func (c *Core) crews() (crews []*crew) {
 	for moves := 0; moves < len(able) && reseatOne(crews); {
 		moves++
 	}
-	return crews
+	if from := easiest(crews); lacking > 0 && from != nil {
+		unseat = from.members[from.loosest()]
+	}
+	return crews, unseat
 }
 
 // neediest is the crew with room whose nodes are the busiest, or nil.
@@ -137,66 +183,65 @@ func neediest(crews []*crew) (found *crew) {
 	return found
 }
 
-// reseatOne moves a member from the crew that can best spare one to the neediest, if that is worth it.
-func reseatOne(crews []*crew) (moved bool) {
-	var from *crew
+// easiest is the crew that can best do without a member, or nil.
+func easiest(crews []*crew) (found *crew) {
 	for _, k := range crews {
-		if len(k.members) > 0 && (from == nil || k.burden(-1) < from.burden(-1)) {
-			from = k
+		if len(k.members) > 0 && (found == nil || k.burden(-1) < found.burden(-1)) {
+			found = k
 		}
 	}
-	to := neediest(crews)
+	return found
+}
+
+// loosest is the index of the member that is the first to go.
+func (k *crew) loosest() int {
+	last := len(k.members) - 1
+	return last - oneIf(last > 0 && k.members[last] == k.Standby)
+}
+
+// reseatOne moves a member from the easiest crew to the neediest, if that is worth it.
+func reseatOne(crews []*crew) (moved bool) {
+	from, to := easiest(crews), neediest(crews)
 	if from == nil || to == nil || 100*to.burden(0) <= reseatPercent*from.burden(-1) {
 		return false
 	}
-	last := len(from.members) - 1
-	if last > 0 && from.members[last] == from.Standby {
-		last--
-	}
-	to.members, from.members = append(to.members, from.members[last]), slices.Delete(from.members, last, last+1)
+	i := from.loosest()
+	to.members, from.members = append(to.members, from.members[i]), slices.Delete(from.members, i, i+1)
 	return true
 }
 
 // serves reports whether maps may name a node as a member of a lane's crew.
-func (m *member) serves(lane format.LaneID) bool {
-	return m.reachable && m.Condition == format.Ready && !m.Standing.Unvisited && m.Seat.Serving && m.Seat.Lane == lane
-}
-
-// preferMember makes one of a lane's members its standby, since that has the lane's data too.
-func (c *Core) preferMember(claim *format.Claim) {
-	if standby := c.members[claim.Standby]; claim.HandingOver || len(c.balance.receivers) > 0 || standby != nil && standby.serves(claim.Lane) && !standby.inReserve() {
-		return
-	}
-	for _, m := range c.neighbours() {
-		if m.serves(claim.Lane) && c.canStandBy(m.ID) && c.now-c.links[m.ID].heardAt <= linkSilence/2 {
-			claim.Standby = m.ID
-			return
-		}
-	}
+func serves(m *presence.Node, lane format.LaneID) bool {
+	return m.Reachable && m.Condition == format.Ready && !m.Unvisited && m.Seat.Serving && m.Seat.Lane == lane
 }
 
 // planCrews needs the view's members and its lanes' owners.
-func (c *Core) planCrews(v *View) {
+func (c *Core) planCrews(v *routing.View) {
 	v.Crews = c.hasCrews()
-	for _, m := range v.Members {
-		if lane := m.Seat.Lane; int(lane) < len(v.Lanes) && c.members[m.ID].serves(lane) && m != v.Lanes[lane].Owner {
+	for _, m := range v.Nodes {
+		if lane := m.Seat.Lane; int(lane) < len(v.Lanes) && serves(c.nodes.Node(m.ID), lane) && m != v.Lanes[lane].Owner {
 			v.Lanes[lane].Crew = append(v.Lanes[lane].Crew, m)
 		}
 	}
 	for i := range v.Lanes {
 		route := &v.Lanes[i]
-		slices.SortStableFunc(route.Crew, func(a, b *format.Member) int { return cmp.Compare(a.Broker, b.Broker) })
-		if route.Owner != nil && route.Owner.Standing.Unvisited && len(route.Crew) == 0 {
-			route.Owner = nil // it is about to give the lane up, and clients are better kept waiting
+		if route.Owner != nil && route.Owner.Unvisited && len(route.Crew) == 0 {
+			route.Crew = deputiesOf(v.Nodes, format.LaneID(i))
 		}
+		slices.SortStableFunc(route.Crew, func(a, b *format.Statement) int { return cmp.Compare(a.Broker, b.Broker) })
 		if len(route.Holdings.Partitions) > 0 {
-			v.busyLanes++
+			v.BusyLanes++
 		}
 	}
 }
 
-// InCrew reports whether this node owns a lane, or has its seat there.
-func (v *View) InCrew(lane format.LaneID) bool {
-	owns := slices.ContainsFunc(v.Self.Claims, func(claim format.Claim) bool { return claim.Lane == lane })
-	return owns || v.Self.Seat.Taken && v.Self.Seat.Lane == lane
+// deputiesOf are the nodes that serve a lane's clients, as if they had seats there, while those can reach none of its crew.
+func deputiesOf(nodes []*format.Statement, lane format.LaneID) []*format.Statement {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(m *format.Statement) bool { return m.Condition != format.Ready || m.Unvisited })
+	outOfTouch := func(m *format.Statement) bool { return m.Seat.Taken && m.Seat.Lane == lane }
+	if others := slices.DeleteFunc(slices.Clone(nodes), outOfTouch); len(others) > 0 {
+		nodes = others
+	}
+	slices.SortFunc(nodes, func(a, b *format.Statement) int { return cmp.Compare(format.Mix(a.ID, lane), format.Mix(b.ID, lane)) })
+	return nodes[:min(len(nodes), routing.AmpleMembers)]
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/placement"
+	"driftlog/internal/routing"
 )
 
 const crewPartitions = 64
@@ -51,7 +54,7 @@ func (n *crewed) pass(d time.Duration) {
 
 // withLaneLoad returns a node whose lanes follow the load.
 func (n *crewed) withLaneLoad() *testNode {
-	n.nodes[0].local.LaneLoad = DefaultLaneLoad
+	n.nodes[0].local.LaneLoad = placement.DefaultLaneLoad
 	n.pass(time.Second)
 	return n.nodes[0]
 }
@@ -74,7 +77,7 @@ func TestFreeNodesTakeSeatsInProportionToTheLoad(t *testing.T) {
 	n.wantMembers(5, 3, 1)
 	for lane, owner := range n.nodes[:3] {
 		standby := owner.View().Lanes[lane].Role.Standby
-		if !slices.ContainsFunc(owner.View().Lanes[lane].Crew, func(m *format.Member) bool { return m.ID == standby }) {
+		if !slices.ContainsFunc(owner.View().Lanes[lane].Crew, func(m *format.Statement) bool { return m.ID == standby }) {
 			t.Errorf("lane %d's standby is not one of its members", lane)
 		}
 	}
@@ -83,28 +86,79 @@ func TestFreeNodesTakeSeatsInProportionToTheLoad(t *testing.T) {
 	n.pass(reseatAfter - time.Second)
 	n.wantMembers(5, 3, 1)
 	n.pass(3 * time.Second)
-	n.wantMembers(2, 3, 4) // one more move would gain too little
+	n.wantMembers(1, 3, 5)
 }
 
-func TestAMemberOutOfTouchLeavesTheMapsSoonerThanOneWhoseOwnerHasFailed(t *testing.T) {
+func TestNoMemberLeavesAFullOwnerBecauseLessGetsThrough(t *testing.T) {
+	n := newCrewed(t, 6, 40<<20, 40<<20)
+	n.wantMembers(2, 2)
+	n.nodes[0].local.Owned = []lane.Signs{{HoldsBack: true, Checkpointed: true}}
+	n.nodes[0].Measured(0, 10<<20, true)
+	n.pass(2 * reseatAfter)
+	n.wantMembers(2, 2)
+	n.nodes[0].local.Owned = nil
+	n.pass(2 * reseatAfter)
+	n.wantMembers(1, 3)
+}
+
+func TestACrewThatLosesMembersGetsOneFromAnotherAtOnce(t *testing.T) {
+	n := newCrewed(t, 12, 40<<20, 40<<20)
+	n.wantMembers(5, 5)
+	stop := func() {
+		view := n.nodes[0].View().Lanes[0]
+		i := slices.IndexFunc(n.nodes, func(node *testNode) bool { return node.self.ID == view.Crew[0].ID })
+		n.nodes[i].stopped = true
+		n.pass(2 * time.Second)
+	}
+	stop()
+	n.wantMembers(4, 5) // a move would gain nothing
+	stop()
+	stop()
+	n.wantMembers(3, 4)
+}
+
+func TestALaneThatOpensAMomentLaterGetsItsMembersAtOnce(t *testing.T) {
+	n := newCrewed(t, 10, 40<<20)
+	n.loads = append(n.loads, 40<<20)
+	holdings := &format.Holdings{Partitions: []format.HeldPartition{{Partition: format.Partition{Topic: 1}}}}
+	n.nodes[1].Own(1, holdings)
+	n.nodes[1].Measured(1, 40<<20, true)
+	n.pass(time.Second)
+	n.wantMembers(4, 4)
+}
+
+func TestAMemberLeavesTheMapsOnlyForATroubleOfItsOwn(t *testing.T) {
+	const alone, shared, news = 500 * time.Millisecond, 2400 * time.Millisecond, 2 * replanInterval
 	n := newCrewed(t, 5, 1<<20)
 	n.unfed[n.nodes[4]] = true
-	n.pass(staleUnderOwner + 2*replanInterval)
+	n.pass(alone + news)
 	n.wantMembers(3)
 
+	n.nodes[0].local.Owned = []lane.Signs{{HoldsBack: true, Checkpointed: true}}
+	for _, node := range n.nodes {
+		n.unfed[node] = true
+	}
+	n.pass(time.Minute)
+	n.wantMembers(3)
+
+	// Under an owner that is well, they must have lost their way to it, and its clients had better go there.
+	n.nodes[0].local.Owned = nil
+	n.pass(2*time.Second + shared + news)
+	n.wantMembers(0)
+
+	clear(n.unfed)
+	n.pass(news)
 	n.nodes[0].stopped = true
-	n.pass(staleInVacancy - 2*replanInterval)
-	if n.wantMembers(3); n.nodes[1].View().Awaited {
+	n.pass(10 * time.Second)
+	if n.wantMembers(4); n.nodes[1].View().Awaited {
 		t.Error("clients that have members to go to are kept waiting")
 	}
-	n.pass(4 * replanInterval)
-	n.wantMembers(0)
 }
 
 // leaders are the broker ids that each of many clients is told for each partition of the first lane.
-func leaders(v *View, zone string) (all [][]int32) {
+func leaders(v *routing.View, zone string) (all [][]int32) {
 	for key := range uint64(1000) {
-		m, told := v.Map(Client{key, zone}), []int32{}
+		m, told := v.Map(routing.Client{Key: key, Zone: zone}), []int32{}
 		for i := range int32(crewPartitions) {
 			leader, _ := m.Leader(format.Partition{Index: i})
 			told = append(told, leader.Broker)
@@ -119,7 +173,7 @@ func TestMapsSpreadEachPartitionOverTheMembersAndAllNodesAgree(t *testing.T) {
 	before, clients := leaders(n.nodes[0].View(), ""), map[int32]int{}
 	for _, told := range before {
 		clients[told[0]]++
-		if nodes := slices.Compact(slices.Sorted(slices.Values(told))); len(nodes) != clientConnections || nodes[0] == 0 {
+		if nodes := slices.Compact(slices.Sorted(slices.Values(told))); len(nodes) != routing.ClientConnections || nodes[0] == 0 {
 			t.Fatalf("a client is sent to %v", nodes)
 		}
 	}

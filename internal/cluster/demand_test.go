@@ -11,6 +11,8 @@ import (
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/placement"
+	"driftlog/internal/routing"
 )
 
 // A loaded network has partitions with traffic, which its lanes meter and move as an [Ownership] does.
@@ -21,10 +23,8 @@ type loaded struct {
 	// shares are the partitions' parts of total, which is in lanes' worths.
 	shares []float64
 	total  float64
-	// carries is the most that a node takes in, if set. With more it is strained.
+	// carries is the most that a node takes in, if set.
 	carries float64
-	// entries is how much of a node's room for producers each partition takes.
-	entries float64
 	// moved counts each partition's moves, and releases those of all.
 	moved    map[format.Partition]int
 	releases int
@@ -32,13 +32,20 @@ type loaded struct {
 
 type loadedLane struct {
 	holdings *format.Holdings
-	meter    *Meter
+	meter    *placement.Meter
 	owner    *testNode
 	// cargo is being moved, and the next step is due at nextStep.
 	cargo    fold.Cargo
 	to       format.LaneID
+	release  *format.Release
 	nextStep time.Duration
 }
+
+// retireAfter is how long lanes outlast their load.
+const retireAfter = 2 * time.Minute
+
+// meterStep is as near to the real one as the model's steps come.
+const meterStep = 3 * replanInterval
 
 // moveStep is how long each of a move's three steps takes.
 const moveStep = 400 * time.Millisecond
@@ -77,7 +84,7 @@ func newLoaded(t *testing.T, nodes int, shares []float64) *loaded {
 func (n *loaded) join() {
 	node := n.add()
 	node.self.Zone = fmt.Sprint("zone-", len(n.nodes)%3)
-	node.local = Local{LaneLoad: DefaultLaneLoad, WriteVersion: format.Newest}
+	node.local = Local{LaneLoad: placement.DefaultLaneLoad, WriteVersion: format.Newest}
 }
 
 func (n *loaded) pass(d time.Duration) {
@@ -102,24 +109,24 @@ func (n *loaded) serve(node *testNode, id format.LaneID) {
 	l, role := n.lanes[id], node.View().Lane(id).Role
 	node.SetFed(id, node.View().InCrew(id))
 	switch role.Action {
-	case Ignore:
+	case routing.Ignore:
 		node.SetWarm(id, format.NoEpoch)
-	case Follow:
+	case routing.Follow:
 		node.SetWarm(id, role.Epoch)
-	case HandOver, Abandon:
+	case routing.HandOver, routing.Abandon:
 		node.Disown(id)
-	case Watch, Take:
+	case routing.Watch, routing.Take:
 		if n.owner(id) == nil {
 			n.epochs[id]++
 			n.takeovers++
 			l.owner, l.holdings = node, n.next(id)
-			l.meter = NewMeter(l.holdings, n.now)
+			l.meter = placement.NewMeter(l.holdings, n.now)
 			node.Own(id, l.holdings)
 		}
-	case Keep:
+	case routing.Keep:
 		n.traffic(id)
 		if n.now >= l.nextStep {
-			n.move(id, role.Shed)
+			n.move(id, node.View().Lane(id).Shed)
 		}
 	}
 }
@@ -130,19 +137,18 @@ func (n *loaded) traffic(id format.LaneID) {
 	if n.carries > 0 && offered > n.carries {
 		taken = n.carries / offered
 	}
-	percent := int64(100 * n.entries * float64(len(l.holdings.Partitions)))
-	l.owner.local.Owned = append(l.owner.local.Owned, lane.Signs{Lane: id, Strained: taken < 1, ProducersPercent: percent})
-	if n.now%MeterInterval != 0 {
+	l.owner.local.Owned = append(l.owner.local.Owned, lane.Signs{Lane: id})
+	if n.now%meterStep != 0 {
 		return
 	}
 	noise := 0.95 + n.Float64()/10
 	for _, p := range l.holdings.Partitions {
-		bytes := n.shares[p.Partition.Index] * n.total * taken * noise * DefaultLaneLoad
+		bytes := n.shares[p.Partition.Index] * n.total * taken * noise * meterStep.Seconds() * placement.DefaultLaneLoad
 		segment.Runs = append(segment.Runs, format.Run{Partition: p.Partition, Bytes: int32(bytes)})
 	}
 	l.meter.Add(segment)
 	l.meter.Roll(n.now)
-	l.owner.Metered(id, l.meter)
+	l.owner.Measured(id, l.meter.Load(), l.meter.Steady())
 }
 
 func (n *loaded) load(l *loadedLane) (load float64) {
@@ -165,41 +171,46 @@ func (n *loaded) hold(id format.LaneID, h *format.Holdings) {
 	l.holdings, l.nextStep = h, n.now+moveStep
 	l.meter.Hold(h)
 	l.owner.Hold(id, h)
-	l.owner.Metered(id, l.meter)
+	l.owner.Measured(id, l.meter.Load(), l.meter.Steady())
 }
 
-func (n *loaded) move(id format.LaneID, shed Shed) {
+func (n *loaded) move(id format.LaneID, shed placement.Shed) {
 	l, v := n.lanes[id], n.lanes[id].owner.View()
 	switch h, arrivals := n.next(id), v.Arrivals(id); {
 	case len(arrivals) > 0:
-		cargo := n.lanes[arrivals[0].Lane].cargo
-		for _, p := range cargo.Partitions {
+		parcel := n.lanes[arrivals[0].Lane].release.For(id)
+		for _, moved := range parcel.Partitions {
+			p := moved.State.Partition
 			n.moved[p]++
 			h.Partitions = append(h.Partitions, format.HeldPartition{Partition: p, LeaderEpoch: int32(n.moved[p])})
 		}
-		for _, shard := range cargo.Shards {
-			h.Shards |= 1 << shard
+		for _, shard := range parcel.Shards {
+			h.Shards |= 1 << shard.Shard
 		}
 		h.Moves.Adopted = append(slices.DeleteFunc(h.Moves.Adopted, func(s format.LaneSlot) bool { return s.Lane == arrivals[0].Lane }), arrivals[0])
 		slices.SortFunc(h.Moves.Adopted, func(a, b format.LaneSlot) int { return int(a.Lane - b.Lane) })
-		l.meter = NewMeter(h, n.now)
+		l.meter = placement.NewMeter(h, n.now)
 		n.hold(id, h)
 	case h.Moves.Outgoing != nil:
 		if v.Delivered(id) {
-			h.Moves.Outgoing, l.cargo = nil, fold.Cargo{}
+			h.Moves.Outgoing, h.Moves.AlsoTo, l.cargo = nil, nil, fold.Cargo{}
 			n.hold(id, h)
 		}
 	case !l.cargo.Empty():
 		h.Partitions = slices.DeleteFunc(h.Partitions, func(p format.HeldPartition) bool { return slices.Contains(l.cargo.Partitions, p.Partition) })
-		for _, shard := range l.cargo.Shards {
-			h.Shards &^= 1 << shard
+		var parcel format.Parcel
+		for _, p := range l.cargo.Partitions {
+			parcel.Partitions = append(parcel.Partitions, format.MovedPartition{State: format.PartitionState{Partition: p}})
 		}
-		h.Moves.Outgoing = &format.LaneSlot{Lane: l.to, At: h.AsOf}
+		for _, shard := range l.cargo.Shards {
+			h.Shards, parcel.Shards = h.Shards&^(1<<shard), append(parcel.Shards, format.ShardState{Shard: shard})
+		}
+		l.release = l.cargo.Release(parcel, l.to)
+		h.Moves.Outgoing, h.Moves.AlsoTo = &format.LaneSlot{Lane: l.release.To, At: h.AsOf}, l.release.Destinations()[1:]
 		n.releases++
 		n.hold(id, h)
-	case shed != Shed{}:
-		l.cargo, l.to, l.nextStep = l.meter.Choose(shed), shed.To, n.now+moveStep
-		l.owner.SetShedding(id, l.meter.Shedding(l.to, l.cargo))
+	case !shed.None():
+		l.cargo, l.to, l.nextStep = l.meter.Choose(shed), shed.To[0], n.now+moveStep
 	}
 }
 
@@ -264,31 +275,120 @@ func TestLanesFollowALoadUpAndDownAndAreUsedAgain(t *testing.T) {
 	}
 }
 
-func TestALargeClusterKeepsALaneForEveryFewNodes(t *testing.T) {
-	n := newLoaded(t, 21, zipf(512))
-	n.total = 0.075
-	n.pass(30 * time.Second)
-	n.wantBusy(4, 4)
-	releases := n.releases
-	n.nodes[20].stopped = true
-	n.pass(retireAfter / 2)
-	n.join()
-	n.pass(retireAfter + time.Minute)
-	if n.wantBusy(4, 4); n.releases > releases {
-		t.Errorf("a node's absence caused %d moves", n.releases-releases)
+func TestANewClusterBeginsAtItsCeiling(t *testing.T) {
+	for nodes, lanes := range map[int]int{1: 1, 6: 6, 24: 4} {
+		if layout := newCrewed(t, nodes).withLaneLoad().View().Layout; layout.Lanes != lanes || len(layout.Takers) != lanes {
+			t.Errorf("the first topic of %d nodes would go to %+v", nodes, layout)
+		}
 	}
-	if layout := newCrewed(t, 21).withLaneLoad().View().Layout; layout.Lanes != 4 || len(layout.Takers) != 4 {
-		t.Errorf("a new cluster's first topic would go to %+v", layout)
+	if layout := newCrewed(t, 6, 0).withLaneLoad().View().Layout; layout.Lanes != 1 {
+		t.Errorf("a quiet cluster's next topic would go to %+v", layout)
 	}
 }
 
-func TestKestrelKeepsSixteenLanesWhileNodesFail(t *testing.T) {
-	n := newLoaded(t, 24, zipf(512))
-	n.total = 15.3
-	n.pass(30 * time.Second)
-	n.wantBusy(16, 17)
+func TestALoadThatMultipliesIsSpreadByOneRelease(t *testing.T) {
+	n := newLoaded(t, 6, zipf(512))
+	for range 2 {
+		n.total = 0.1
+		n.pass(retireAfter + time.Minute)
+		n.wantBusy(1, 1)
+		releases := n.releases
+		n.total, n.carries = 20, 10
+		n.pass(3 * time.Second)
+		n.wantBusy(6, 6)
+		n.wantNoneAbove(3.5)
+		if n.pass(time.Minute); n.releases != releases+1 {
+			t.Errorf("it took %d releases", n.releases-releases)
+		}
+	}
+}
+
+func TestARestartOfAllNodesKeepsTheLanesAndSpreadsThem(t *testing.T) {
+	n := newLoaded(t, 6, zipf(512))
+	n.total = 20
 	n.pass(time.Minute)
-	n.wantNoneAbove(1.35)
+	releases, takeovers := n.releases, n.takeovers
+	for _, node := range n.nodes {
+		node.stopped = true
+	}
+	for range 6 {
+		n.join()
+	}
+	n.pass(3 * time.Second)
+	n.wantBusy(6, 6)
+	if n.pass(retireAfter + time.Minute); n.releases > releases || n.takeovers > takeovers+2*6 {
+		t.Errorf("it took %d releases and %d takeovers", n.releases-releases, n.takeovers-takeovers)
+	}
+}
+
+func TestANodeThatComesBackFirstHandsOverAllItsSurplusAtOnce(t *testing.T) {
+	const nodes = 12
+	n := newLoaded(t, nodes, zipf(512))
+	n.total = 20
+	n.pass(time.Minute)
+	for _, node := range n.nodes {
+		node.stopped = true
+	}
+	releases := n.releases
+	for _, more := range []int{1, 1, nodes - 2} {
+		for range more {
+			n.join()
+		}
+		first, share := n.running()[0], nodes/len(n.running())
+		var began, ended time.Duration
+		for had, end := len(first.claims), n.now+10*time.Second; n.now < end; n.pass(replanInterval) {
+			if len(first.claims) >= had {
+				began = n.now
+			} else if len(first.claims) > share {
+				ended = n.now
+			}
+		}
+		if n.wantEvenlyOwned(); ended-began > 3*replanInterval {
+			t.Errorf("with %d nodes, it took %v from its first hand-over to its last", len(n.running()), ended-began)
+		}
+	}
+	if n.wantBusy(nodes, nodes); n.releases > releases {
+		t.Errorf("it took %d releases", n.releases-releases)
+	}
+}
+
+func TestNodesThatAreAddedUnderLoadMergeNoLane(t *testing.T) {
+	n := newLoaded(t, 12, zipf(512))
+	n.total = 20
+	n.pass(time.Minute)
+	n.wantBusy(12, 12)
+	n.wantStill(func() {
+		for range 9 {
+			n.join()
+		}
+		n.pass(retireAfter + time.Minute)
+	})
+}
+
+func TestAtTheCeilingLanesAreStillEvenedByLoad(t *testing.T) {
+	shares := slices.Repeat([]float64{1.0 / 256}, 256)
+	n := newLoaded(t, 4, shares)
+	n.total = 20
+	n.pass(time.Minute)
+	shares[0] = 0.5
+	n.pass(time.Minute)
+	n.wantBusy(4, 4)
+	n.wantNoneAbove(n.total * 0.55)
+}
+
+func TestIdlePartitionsOpenNoLane(t *testing.T) {
+	n := newLoaded(t, 3, zipf(5120))
+	n.total = 0.6
+	n.wantStill(func() { n.pass(20 * time.Second) })
+}
+
+func TestAQuarterOfKestrelKeepsFourLanesWhileNodesFail(t *testing.T) {
+	n := newLoaded(t, 24, zipf(512))
+	n.total = 30
+	n.pass(30 * time.Second)
+	n.wantBusy(4, 4)
+	n.pass(time.Minute)
+	n.wantNoneAbove(1.1 * n.total / 4)
 	releases := n.releases
 	for i := range 24 {
 		n.nodes[i].stopped = true
@@ -296,7 +396,7 @@ func TestKestrelKeepsSixteenLanesWhileNodesFail(t *testing.T) {
 		n.pass(3 * time.Second)
 	}
 	n.pass(5 * time.Second)
-	if n.wantBusy(16, 17); n.releases > releases {
+	if n.wantBusy(4, 4); n.releases > releases {
 		t.Errorf("the failures caused %d moves", n.releases-releases)
 	}
 }
@@ -334,7 +434,7 @@ func TestALoadNearALanesWorthOrInBurstsMovesNothing(t *testing.T) {
 	}
 }
 
-func TestTheBacklogOfAnOutageOpensNoLane(t *testing.T) {
+func TestALaneThatTheBacklogOfAnOutageOpensIsMergedAgain(t *testing.T) {
 	n := newLoaded(t, 2, zipf(512))
 	n.total = 0.8
 	n.pass(30 * time.Second)
@@ -348,13 +448,15 @@ func TestTheBacklogOfAnOutageOpensNoLane(t *testing.T) {
 		n.total = phase.total
 		n.pass(7 * time.Second)
 	}
+	n.total = 0.7
+	n.pass(retireAfter + 30*time.Second)
 	n.wantBusy(1, 1)
 }
 
 func TestAHugePartitionNeedsOneLane(t *testing.T) {
 	n := newLoaded(t, 6, []float64{0.9, 0.025, 0.025, 0.025, 0.025})
 	n.total = 5
-	n.pass(time.Minute)
+	n.pass(retireAfter + time.Minute)
 	n.wantBusy(2, 2)
 	n.wantStill(func() { n.pass(5 * time.Minute) })
 }
@@ -375,37 +477,6 @@ func TestANodeThatJoinsGetsWorkOnlyIfLanesAreShort(t *testing.T) {
 	})
 }
 
-func TestSmallNodesGetMoreLanesAndKeepThem(t *testing.T) {
-	n := newLoaded(t, 6, zipf(512))
-	n.total, n.carries = 1.6, 0.7
-	n.pass(time.Minute)
-	n.wantBusy(3, 4)
-	n.wantNoneAbove(n.carries)
-	n.pass(3 * time.Minute)
-	n.wantStill(func() { n.pass(5 * time.Minute) })
-}
-
-func TestAStoreThatThrottlesOpensNoLane(t *testing.T) {
-	n := newLoaded(t, 3, zipf(512))
-	for _, node := range n.nodes {
-		node.local.Store.Throttling = true
-	}
-	n.total, n.carries = 0.9, 0.7
-	n.wantStill(func() { n.pass(time.Minute) })
-}
-
-func TestProducersThatFillAnOwnersMemoryOpenLanes(t *testing.T) {
-	n := newLoaded(t, 8, zipf(512))
-	n.total, n.entries = 0.1, 3.5/512
-	n.pass(time.Minute)
-	n.wantBusy(5, 5)
-	for id, l := range n.lanes {
-		if full := n.entries * float64(len(l.holdings.Partitions)); full > 1 {
-			t.Errorf("lane %d's producers take %.2f of their room", id, full)
-		}
-	}
-}
-
 func TestAtTheOldestWriteVersionEachNodeHasALane(t *testing.T) {
 	n := newLoaded(t, 3, zipf(512))
 	for _, node := range n.nodes {
@@ -416,15 +487,19 @@ func TestAtTheOldestWriteVersionEachNodeHasALane(t *testing.T) {
 	n.wantBusy(3, 3)
 }
 
-func TestAnOwnerThatIsLateUnderANewLoadAsksForAnotherLane(t *testing.T) {
-	n := newPaced(t, 4)
-	owner := n.owner(0)
-	for _, node := range n.nodes {
-		node.local.LaneLoad = DefaultLaneLoad
-	}
-	n.load, n.drags[owner] = DefaultLaneLoad/2, drag{crawls: true}
-	n.play(10 * time.Second)
-	if carried := owner.scale(0).carried; carried >= n.load {
-		t.Errorf("under a load of %d, it takes itself to carry %d", n.load, carried)
+func TestAMildImbalanceMustLastAndASevereOneNeedNot(t *testing.T) {
+	for load, patience := range map[int64]time.Duration{16 << 20: 3 * time.Minute, 40 << 20: 2 * time.Second} {
+		n := newNetwork(t, 3)
+		for i, node := range n.nodes {
+			for id, claim := range node.claims {
+				node.Hold(id, &format.Holdings{AsOf: claim.Holdings.AsOf, Partitions: make([]format.HeldPartition, 2)})
+				node.Measured(id, []int64{load, 10 << 20, 10 << 20}[i], true)
+			}
+		}
+		n.run(patience - time.Second)
+		early := n.nodes[0].balance.Shed
+		if n.run(2 * time.Second); !early.None() || n.nodes[0].balance.Shed.None() {
+			t.Errorf("with a load of %d, it shed %+v before %v and %+v after", load, early, patience, n.nodes[0].balance.Shed)
+		}
 	}
 }

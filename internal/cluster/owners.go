@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/fitness"
 	"driftlog/internal/format"
+	"driftlog/internal/presence"
+	"driftlog/internal/routing"
 	"driftlog/internal/store"
 )
 
@@ -13,53 +16,26 @@ import (
 // only on its own part, so none plans for the others.
 
 const (
-	// A node that must be rid of its lanes serves them while their standbys catch up, but not for
-	// longer than this: half of what a node that is leaving has, or what a deserted one can spare.
-	leavingWarmUp, desertedWarmUp = 600 * time.Millisecond, 2 * time.Second
+	// LeaveWithin is how long a node that is leaving has for its lanes to find new owners. For up to half of that it
+	// serves them while their standbys catch up.
+	LeaveWithin = 1200 * time.Millisecond
+	// slowHandOver is how long a slow node may take over its last puts, before it leaves them to its heir.
+	slowHandOver = 1500 * time.Millisecond
 	// maxRescuers bounds the nodes that load a lane which none of them can take.
 	maxRescuers = 6
 )
 
-// An Action is what a node should do about a lane.
-type Action uint8
-
-const (
-	Ignore   Action = iota
-	Follow          // be the standby
-	Watch           // take over if the chain stalls
-	Take            // the owner has said that it is gone
-	Keep            // own it
-	HandOver        // hand it to the standby
-	Abandon         // stop at once
-)
-
-func (r Action) String() string {
-	return [...]string{"ignore", "follow", "watch", "take", "keep", "hand over", "abandon"}[r]
-}
-
-// A Role is an Action, and what goes with it.
-type Role struct {
-	Action Action
-	// Epoch is the one that the role is about.
-	Epoch format.Epoch
-	// Patience is how long a watched chain must stall. Zero means that a stall proves nothing yet.
-	Patience store.Wait
-	// Standby is to be sent the headers of a lane that this node owns.
-	Standby format.NodeID
-	Shed    Shed
-}
-
 // decide sets this node's condition, and what it will do with the lanes that it owns.
 func (c *Core) decide() {
-	c.judge()
-	c.self.Condition = c.condition()
-	warmUp, unwilling := map[format.Condition]time.Duration{
-		format.Leaving: leavingWarmUp, format.Deserted: desertedWarmUp, format.Yielding: 0, format.Stuck: 0, format.Slow: 0,
-	}[c.self.Condition]
-	if !unwilling && c.self.Standing.Probation && slices.ContainsFunc(c.possibleStandbys(), func(m *member) bool { return !m.inReserve() }) {
-		warmUp, unwilling = desertedWarmUp, true
+	verdict := c.fitness.Verdict()
+	c.self.Condition, c.self.Unvisited, c.self.Shut = c.condition(verdict), verdict.Unvisited, verdict.Shut
+	if c.local.WriteVersion.Has(format.HealthSigns) {
+		c.self.Crowding = c.local.Crowding
 	}
-	overdue := c.unwilling.has(unwilling, c.now, warmUp)
+	warmUp, unwilling := map[format.Condition]time.Duration{
+		format.Leaving: LeaveWithin / 2, format.Yielding: 0, format.Stuck: 0, format.Slow: 0,
+	}[c.self.Condition]
+	overdue := c.unwilling.Has(unwilling, c.now, warmUp)
 	for _, id := range sortedKeys(c.claims) {
 		claim := c.claims[id]
 		if !claim.HandingOver && !c.canStandBy(claim.Standby) {
@@ -67,73 +43,45 @@ func (c *Core) decide() {
 			claim.Standby = cmp.Or(c.chooseStandby(), claim.Standby)
 		}
 		if !unwilling {
-			c.preferMember(claim)
+			c.chooseHeir(claim)
 		}
-		worthWaiting := c.canStandBy(claim.Standby) && !slices.Contains(c.members[claim.Standby].Warm, id)
+		worthWaiting := c.canStandBy(claim.Standby) && !slices.Contains(c.nodes.Node(claim.Standby).Warm, id)
 		claim.HandingOver = claim.HandingOver || overdue || unwilling && !worthWaiting
 	}
 	c.rebalance()
 	c.takeSeat()
 }
 
-func (c *Core) condition() format.Condition {
-	joined := c.listed && (len(c.members) == 1 || len(c.neighbours()) > 0 || c.now-c.listedAt > joinWait)
+func (c *Core) condition(verdict fitness.Verdict) format.Condition {
 	switch {
 	case c.leaving:
 		return format.Leaving
-	case c.self.Condition == format.Starting && !joined:
+	case c.self.Condition == format.Starting && !c.nodes.Joined():
 		return format.Starting
-	case c.storeless():
+	case verdict.Storeless:
 		return format.Storeless
-	case c.outranked():
+	case c.nodes.Outranked(c.self.Condition == format.Yielding, c.local.Serving):
 		return format.Yielding
-	case c.unfit():
-		return c.health.spell.condition
 	}
-	return format.Ready
-}
-
-// neighbours are the members with which a link works both ways.
-func (c *Core) neighbours() (neighbours []*member) {
-	for _, id := range sortedKeys(c.links) {
-		if m := c.members[id]; m != nil && slices.Contains(m.Hears, c.self.ID) {
-			neighbours = append(neighbours, m)
-		}
-	}
-	return neighbours
+	return verdict.Condition
 }
 
 func (c *Core) canStandBy(id format.NodeID) bool {
-	return slices.ContainsFunc(c.possibleStandbys(), func(m *member) bool { return m.ID == id })
+	return slices.ContainsFunc(c.possibleStandbys(), func(m *presence.Node) bool { return m.ID == id })
 }
 
-func (c *Core) possibleStandbys() []*member {
-	return sparingReserves(slices.DeleteFunc(c.neighbours(), func(m *member) bool { return m.Condition != format.Ready }))
+func (c *Core) possibleStandbys() []*presence.Node {
+	return slices.DeleteFunc(c.nodes.Neighbours(), func(m *presence.Node) bool { return m.Condition != format.Ready })
 }
 
-// ready are the members that can take a seat, in the order of their ids.
-func (c *Core) ready() (ready []*member) {
-	for _, id := range sortedKeys(c.members) {
-		if m := c.members[id]; m.reachable && m.Condition == format.Ready {
-			ready = append(ready, m)
+// able are the nodes that can take a lane or a seat, in the order of their ids.
+func (c *Core) able() (able []*presence.Node) {
+	for _, m := range c.nodes.All() {
+		if m.Reachable && m.Condition == format.Ready {
+			able = append(able, m)
 		}
 	}
-	return ready
-}
-
-// able are those of them that can take a lane.
-func (c *Core) able() []*member { return sparingReserves(c.ready()) }
-
-// inReserve reports whether a member is to be given a lane only if nobody else can take it.
-func (m *member) inReserve() bool {
-	return m.Standing.Probation || (m.Standing.Unvisited || m.Standing.Behind) && len(m.Claims) == 0
-}
-
-func sparingReserves(members []*member) []*member {
-	if slices.ContainsFunc(members, func(m *member) bool { return !m.inReserve() }) {
-		return slices.DeleteFunc(members, (*member).inReserve)
-	}
-	return members
+	return able
 }
 
 // chooseStandby prefers the neighbour with the least to do, then the next after us by id, so
@@ -147,19 +95,18 @@ func (c *Core) chooseStandby() format.NodeID {
 		load[r.owner]++
 		load[r.Standby]++
 	}
-	// When a node is cut off its links time out one by one, and the last of them are no better than the first.
-	candidates := slices.DeleteFunc(c.possibleStandbys(), func(m *member) bool { return c.now-c.links[m.ID].heardAt > linkSilence/2 })
+	candidates := slices.DeleteFunc(c.possibleStandbys(), func(m *presence.Node) bool { return !c.links.Fresh(m.ID) })
 	if len(candidates) == 0 {
 		return 0
 	}
-	return slices.MinFunc(candidates, func(a, b *member) int {
+	return slices.MinFunc(candidates, func(a, b *presence.Node) int {
 		return cmp.Or(cmp.Compare(load[a.ID], load[b.ID]), cmp.Compare(a.ID-c.self.ID, b.ID-c.self.ID))
 	}).ID
 }
 
 // claimed reports whether a lane's owner, by its newest statement, still has it.
 func (c *Core) claimed(r *laneRecord) bool {
-	owner := c.members[r.owner]
+	owner := c.nodes.Node(r.owner)
 	return owner != nil && slices.ContainsFunc(owner.Claims, func(claim format.Claim) bool {
 		return claim.Lane == r.Lane && claim.Epoch == r.Epoch
 	})
@@ -167,42 +114,8 @@ func (c *Core) claimed(r *laneRecord) bool {
 
 // held reports whether a lane's owner is beyond suspicion.
 func (c *Core) held(r *laneRecord) bool {
-	return c.claimed(r) && c.members[r.owner].reachable && c.members[r.owner].Condition != format.Storeless
+	return c.claimed(r) && c.nodes.Node(r.owner).Reachable && c.nodes.Node(r.owner).Condition != format.Storeless
 }
-
-// successors names, for each lane that is not held, who is next in line: its standby if that is able,
-// and otherwise the able node with the fewest lanes. An empty one goes where it would be of use.
-func (c *Core) successors() map[format.LaneID]format.NodeID {
-	successors := map[format.LaneID]format.NodeID{}
-	shares, lonely := c.shares(), c.lonely()
-	var hosts *hosts
-	if c.followsLoad() {
-		hosts = c.newHosts(shares, c.usage())
-		hosts.free = slices.DeleteFunc(hosts.free, func(s *share) bool { return s.lanes() > 0 })
-	}
-	for i := range c.lanes {
-		r := &c.lanes[i]
-		switch {
-		case c.held(r) || len(shares) == 0:
-		case slices.ContainsFunc(shares, func(s *share) bool { return s.ID == r.Standby }):
-			successors[r.Lane] = r.Standby
-		case lonely:
-		case r.Holdings.Empty() && hosts != nil && len(hosts.free) > 0:
-			successors[r.Lane] = hosts.next().ID
-		default:
-			successor := slices.MinFunc(shares, func(a, b *share) int {
-				return cmp.Or(cmp.Compare(len(a.busy), len(b.busy)), cmp.Compare(a.lanes(), b.lanes()), cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)))
-			})
-			successors[r.Lane], successor.busy = successor.ID, append(successor.busy, r)
-		}
-	}
-	return successors
-}
-
-// lonely reports whether this node has lost all of many members. It is then most likely the one
-// that was paused or cut off, and would load every lane in the cluster for nothing. If it is in
-// fact the last, it rescues them.
-func (c *Core) lonely() bool { return len(c.members) > linksWanted+1 && len(c.neighbours()) == 0 }
 
 // rescues reports whether this node is to act as a lane's successor because no other has. Nodes may
 // know different things of a lane whose owner is gone, and each then leave it to another. So the
@@ -216,30 +129,39 @@ func (c *Core) rescues(r *laneRecord) bool {
 	if waits == 0 {
 		return false
 	}
-	ahead := slices.DeleteFunc(c.able(), func(m *member) bool { return mix(m.ID, r.Lane) >= mix(c.self.ID, r.Lane) })
+	ahead := slices.DeleteFunc(c.able(), func(m *presence.Node) bool { return format.Mix(m.ID, r.Lane) >= format.Mix(c.self.ID, r.Lane) })
 	return len(ahead) < min(1+waits, maxRescuers)
 }
 
-func (c *Core) role(r *laneRecord, successor format.NodeID) Role {
+func (c *Core) role(r *laneRecord, successor format.NodeID) routing.Role {
 	if claim := c.claims[r.Lane]; claim != nil {
 		return c.ownersRole(r, claim)
 	}
-	owner := c.members[r.owner]
+	owner := c.nodes.Node(r.owner)
 	switch {
 	case successor != c.self.ID && r.Standby == c.self.ID && !c.leaving:
-		return Role{Action: Follow, Epoch: r.Epoch}
+		return routing.Role{Action: routing.Follow, Epoch: r.Epoch, Fading: c.fades(owner)}
 	case successor != c.self.ID:
-		return Role{}
+		return routing.Role{}
 	case r.stated && owner != nil && !c.claimed(r):
-		return Role{Action: Take, Epoch: r.Epoch}
-	case !c.expectsUs(owner):
-		return Role{Action: Watch, Epoch: r.Epoch}
-	case r.Holdings != unknownHoldings && r.Holdings.Empty() && !c.hasArrival(r):
-		return Role{Action: Watch, Epoch: r.Epoch, Patience: emptyPatience}
-	case owner != nil && (owner.hungUp || owner.reachable && r.stated):
-		return Role{Action: Watch, Epoch: r.Epoch, Patience: shortPatience}
+		return routing.Role{Action: routing.Take, Epoch: r.Epoch}
+	case !c.nodes.ExpectsUs(owner):
+		return routing.Role{Action: routing.Watch, Epoch: r.Epoch}
+	case owner != nil && owner.HungUp && !owner.Behind && c.nodes.LostAlone(owner):
+		return routing.Role{Action: routing.Take, Epoch: r.Epoch}
+	case r.Holdings != routing.UnknownHoldings && r.Holdings.Empty() && !c.hasArrival(r):
+		return routing.Role{Action: routing.Watch, Epoch: r.Epoch, Patience: emptyPatience}
+	case owner != nil && (owner.HungUp || owner.Reachable && r.stated):
+		return routing.Role{Action: routing.Watch, Epoch: r.Epoch, Patience: ShortPatience}
+	case owner != nil && !owner.Behind && c.nodes.LostAlone(owner):
+		return routing.Role{Action: routing.Watch, Epoch: r.Epoch, Patience: ShortPatience, Fading: true}
 	}
-	return Role{Action: Watch, Epoch: r.Epoch, Patience: longPatience}
+	return routing.Role{Action: routing.Watch, Epoch: r.Epoch, Patience: LongPatience}
+}
+
+// fades reports whether an owner that was on time has stopped being heard here. Other nodes may not have given it up yet.
+func (c *Core) fades(owner *presence.Node) bool {
+	return owner != nil && !owner.Behind && !owner.HungUp && owner.Reachable && (!c.links.Has(owner.ID) || !c.links.Fresh(owner.ID))
 }
 
 // hasArrival reports whether a release waits for a lane to adopt it. Its readers wait too, so the
@@ -249,33 +171,19 @@ func (c *Core) hasArrival(r *laneRecord) bool {
 }
 
 // awaits reports whether a lane has made a release that another has yet to adopt.
-func (r *laneRecord) awaits(to *laneRecord) bool { return r.awaitsIn(to.Lane, to.Holdings) }
-
-func (r *laneRecord) awaitsIn(to format.LaneID, theirs *format.Holdings) bool {
-	release := r.Holdings.Moves.Outgoing
-	return release != nil && release.Lane == to && !theirs.Moves.HasAdopted(format.LaneSlot{Lane: r.Lane, At: release.At})
+func (r *laneRecord) awaits(to *laneRecord) bool {
+	return r.Holdings.Moves.Awaits(r.Lane, to.Lane, to.Holdings.Moves)
 }
 
-func (c *Core) ownersRole(r *laneRecord, claim *format.Claim) Role {
-	role := Role{Action: Keep, Epoch: claim.Epoch, Standby: claim.Standby}
-	if c.balance.from == r.Lane {
-		role.Shed = c.balance.shed
-	}
+func (c *Core) ownersRole(r *laneRecord, claim *format.Claim) routing.Role {
+	role := routing.Role{Action: routing.Keep, Epoch: claim.Epoch, Standby: claim.Standby}
 	switch {
-	case r.Epoch > claim.Epoch || c.local.Store.Silence > c.length(giveUpSilence),
-		claim.HandingOver && c.health.lag >= c.length(stuckLag),
-		c.self.Condition == format.Slow && c.now-c.unwilling.since >= slowHandOver:
-		role.Action = Abandon
+	case r.Epoch > claim.Epoch || c.fitness.Verdict().Storeless && c.local.Store.Silence > c.length(store.GiveUp),
+		claim.HandingOver && c.fitness.Verdict().Stuck,
+		c.self.Condition == format.Slow && c.now-c.unwilling.Since >= slowHandOver:
+		role.Action = routing.Abandon
 	case claim.HandingOver:
-		role.Action = HandOver
+		role.Action = routing.HandOver
 	}
 	return role
-}
-
-// mix is a hash of two numbers that every node agrees on.
-func mix[A, B ~uint64 | ~int32](a A, b B) uint64 {
-	x := uint64(a) ^ (uint64(b)+1)*0x9e3779b97f4a7c15
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
 }

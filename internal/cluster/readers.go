@@ -6,10 +6,15 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/links"
+	"driftlog/internal/placement"
+	"driftlog/internal/routing"
+	"driftlog/internal/store"
+	"driftlog/internal/timing"
 )
 
 // This file is who serves a partition's readers while it has no owner. Any node can, from a
-// [fold.Mirror], and so needs nobody's leave.
+// replica, and so needs nobody's leave.
 //
 // Metadata names one leader for readers and writers alike. Writers are best kept waiting for the
 // next owner, so a reader is named only once an ordinary change of hands would be over.
@@ -18,12 +23,8 @@ const (
 	// readersWait is from the failure, as far as that can be told. It leaves the node that is
 	// named time to fail too, and another to serve within two seconds of the first failure.
 	readersWait = 900 * time.Millisecond
-	// prepareAfter spares the store a mirror for each hand-over.
+	// prepareAfter spares the store a look for each hand-over.
 	prepareAfter = 300 * time.Millisecond
-	// transitWait is readersWait for a release. An adoption takes one put.
-	transitWait = 500 * time.Millisecond
-	// fewReaders is the most members of which each may mirror a lane for its own clients.
-	fewReaders = 8
 )
 
 // A vacancy is a time in which a lane has no owner to send clients to, or none that lasts.
@@ -31,24 +32,26 @@ type vacancy struct {
 	open bool
 	// began is about when the first owner failed, and filled when there last came to be one.
 	began  time.Duration
-	filled lasting
+	filled placement.Lasting
 	// successor is the first that was next in line.
 	successor format.NodeID
+	// plannedUntil is how long it passes for a hand-over, if the last owner gave the lane up in good health.
+	plannedUntil time.Duration
 }
 
-func (c *Core) planReaders(v *View, successors map[format.LaneID]format.NodeID) {
+func (c *Core) planReaders(v *routing.View, successors map[format.LaneID]format.NodeID) {
 	overdue := false
 	for i := range v.Lanes {
 		r, route := &c.lanes[i], &v.Lanes[i]
 		// An owner that fails at once does not give readers a second wait.
-		if r.vacancy.filled.has(route.Owner != nil, c.now, changeOfHands) {
+		if r.vacancy.filled.Has(route.Owner != nil, c.now, changeOfHands) {
 			r.vacancy.open = false
 		} else if route.Owner == nil {
 			c.planVacancy(v, r, route, successors[r.Lane])
 		}
 		inTransit := !v.Delivered(r.Lane)
-		route.Overdue = r.transit.has(inTransit, c.now, transitWait)
-		route.Mirror = route.Mirror || route.Overdue && c.claims[r.Lane] != nil && c.now-r.transit.since < changeOfHands
+		route.Overdue = r.transit.Has(inTransit, c.now, timing.Brief) // an adoption takes one put
+		route.Prepare = route.Prepare || route.Overdue && c.claims[r.Lane] != nil && c.now-r.transit.Since < changeOfHands
 
 		// The rest is over when its owner has committed a segment or two.
 		busy := r.Moving || route.Holdings.CatalogSlots != v.CatalogSlots
@@ -59,9 +62,12 @@ func (c *Core) planReaders(v *View, successors map[format.LaneID]format.NodeID) 
 	v.Awaited = v.Awaited && !overdue
 }
 
-func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, successor format.NodeID) {
+func (c *Core) planVacancy(v *routing.View, r *laneRecord, route *routing.Route, successor format.NodeID) {
 	if !r.vacancy.open {
 		r.vacancy.open, r.vacancy.began, r.vacancy.successor = true, c.now-c.unnoticed(r), 0
+		if r.transit.Holds { // the readers of what it released have been waiting since then
+			r.vacancy.began = min(r.vacancy.began, max(r.transit.Since, c.now-readersWait))
+		}
 	}
 	successor = cmp.Or(successor, r.Standby) // an owner that is giving the lane up still holds it
 	r.vacancy.successor = cmp.Or(r.vacancy.successor, successor)
@@ -69,90 +75,65 @@ func (c *Core) planVacancy(v *View, r *laneRecord, route *Route, successor forma
 	if lasted >= readersWait {
 		route.Reader = reader
 	}
+	if c.view != nil && c.view.Lane(r.Lane).Owner != nil && c.handedOver(c.view.Lane(r.Lane).Owner.ID) {
+		r.vacancy.plannedUntil = c.now + changeOfHands
+	}
+	if c.now < r.vacancy.plannedUntil {
+		route.Heir = reader
+	}
 	if len(r.Holdings.Partitions) == 0 && v.Delivered(r.Lane) {
 		return
 	}
 	v.Awaited = v.Awaited || lasted < readersWait && len(route.Crew) == 0
-	soon := (reader == v.Self || slices.Contains(route.Crew, v.Self)) && lasted >= prepareAfter || len(v.Members) <= fewReaders && lasted >= readersWait
+	soon := (reader == v.Self || slices.Contains(route.Crew, v.Self)) && lasted >= prepareAfter || len(v.Nodes) <= routing.FewReaders && lasted >= readersWait
 	// A node that has lost all of many others waits for readers to come, as it waits to take their lanes.
-	route.Mirror = soon && lasted < readersWait+changeOfHands && (successor == c.self.ID || !c.lonely())
+	route.Prepare = soon && lasted < readersWait+changeOfHands && (successor == c.self.ID || !c.nodes.Lonely())
+}
+
+// handedOver reports whether the node that has just ceased to be a lane's owner did so by plan.
+func (c *Core) handedOver(was format.NodeID) bool {
+	owner := c.nodes.Node(was)
+	return owner != nil && (owner.Condition == format.Leaving || owner.Condition == format.Ready && owner.Reachable)
 }
 
 // unnoticed is how long an owner that has just been given up has probably served no reader.
 func (c *Core) unnoticed(r *laneRecord) time.Duration {
-	if owner := c.members[r.owner]; c.claimed(r) && !owner.reachable && !owner.hungUp {
-		return linkSilence
+	if owner := c.nodes.Node(r.owner); c.claimed(r) && !owner.Reachable && !owner.HungUp {
+		return links.Silence
 	}
 	return 0
 }
 
 // reader is the lane's successor, where writers will want to be. After a second failure it is this
-// node, which its clients are known to reach. But hundreds of nodes must not all mirror one lane,
+// node, which its clients are known to reach. But hundreds of nodes must not all read one lane,
 // so in a large cluster it is one that they agree on.
-func (c *Core) reader(v *View, r *laneRecord, successor format.NodeID) *format.Member {
-	few, next := len(v.Members) <= fewReaders, c.members[successor]
+func (c *Core) reader(v *routing.View, r *laneRecord, successor format.NodeID) *format.Statement {
+	few, next := len(v.Nodes) <= routing.FewReaders, c.nodes.Node(successor)
 	switch {
-	case next != nil && next.reachable && next.Condition == format.Ready && (successor == r.vacancy.successor || !few):
-		return next.Member
-	case c.local.Store.ReadSilence > c.length(storelessSilence):
+	case next != nil && next.Reachable && next.Condition == format.Ready && (successor == r.vacancy.successor || !few):
+		return next.Statement
+	case c.local.Store.ReadSilence > c.length(store.Silent):
 		return nil
 	case few:
 		return v.Self
 	}
-	inReach := slices.DeleteFunc(slices.Clone(v.Members), func(m *format.Member) bool {
-		return m != v.Self && (m.Condition == format.Leaving || isShunned(m))
+	inReach := slices.DeleteFunc(slices.Clone(v.Nodes), func(m *format.Statement) bool {
+		return m != v.Self && (m.Condition == format.Leaving || routing.IsShunned(m))
 	})
-	return slices.MinFunc(inReach, func(a, b *format.Member) int { return cmp.Compare(mix(a.ID, r.Lane), mix(b.ID, r.Lane)) })
+	return slices.MinFunc(inReach, func(a, b *format.Statement) int {
+		return cmp.Compare(format.Mix(a.ID, r.Lane), format.Mix(b.ID, r.Lane))
+	})
 }
 
 // keepReleased adds the partitions that are between lanes, at the lane that they left.
-func (c *Core) keepReleased(places map[format.Partition]Place) {
+func (c *Core) keepReleased(places map[format.Partition]routing.Place) {
 	if c.view == nil || !slices.ContainsFunc(c.lanes, func(r laneRecord) bool { return r.Holdings.Moves.Outgoing != nil }) {
 		return
 	}
-	for p, place := range c.view.places {
+	for p, place := range c.view.Places {
 		if _, held := places[p]; !held && c.lanes[place.Lane].Holdings.Moves.Outgoing != nil {
-			place.released = true
+			place.Released = true
 			places[p] = place
 		}
-	}
-}
-
-// Server is where to send a partition's clients: to its owner, or else to a node that will serve
-// its readers. It may be nil. First is the lane on which the catalog put the partition.
-func (v *View) Server(p format.Partition, first format.LaneID) (server *format.Member, leaderEpoch int32) {
-	place, known := v.places[p]
-	if !known {
-		return v.readerOfUnknown(first), -1
-	}
-	if route := v.Lane(place.Lane); !place.released || route.Overdue {
-		return cmp.Or(route.Owner, route.Reader), place.LeaderEpoch
-	}
-	return nil, place.LeaderEpoch
-}
-
-// readerOfUnknown is for a partition whose owner failed before this node heard that it had it.
-func (v *View) readerOfUnknown(first format.LaneID) *format.Member {
-	reader := v.Lane(first).Reader
-	for i := 0; reader == nil && i < len(v.Lanes); i++ {
-		if route := &v.Lanes[i]; route.Overdue {
-			reader = cmp.Or(route.Owner, route.Reader)
-		} else if route.Holdings == unknownHoldings {
-			reader = route.Reader
-		}
-	}
-	return reader
-}
-
-// Unowned reports whether any node may serve a partition's readers, and at which lane to start looking for it.
-func (v *View) Unowned(p format.Partition, first format.LaneID) (from format.LaneID, unowned bool) {
-	place, known := v.places[p]
-	switch route := v.Lane(place.Lane); {
-	case !known:
-		return first, v.readerOfUnknown(first) != nil
-	case place.released:
-		return place.Lane, route.Overdue
-	default:
-		return place.Lane, route.Reader != nil
 	}
 }

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/fitness"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/routing"
+	"driftlog/internal/store"
 )
 
 const usualPut = 40 * time.Millisecond
@@ -17,7 +20,11 @@ type drag struct {
 	link, put, append time.Duration
 	// crawls lets it run at one tick in four.
 	crawls bool
-	// narrow makes link and put apply only while it has work, and its proofs' transfers late. hidden lets those pass too.
+	// holdsBack is an owner that admits no more, and hangs a member none of whose appends ends.
+	holdsBack, hangs bool
+	// unfed is a member whose feed does not keep up with the lane. If it starves, its reads from the store do not either.
+	unfed, starves bool
+	// narrow makes link and put apply only while it has work, and leaves it a tenth of the bandwidth. hidden lets its probes pass all the same.
 	narrow, hidden bool
 }
 
@@ -25,15 +32,16 @@ type drag struct {
 type paced struct {
 	*crewed
 	drags map[*testNode]drag
-	load  int64
-	idle  bool // the owner has nothing to put
-	// proofAt is when each running proof's next part ends, and lateFor how long some client has been served late.
-	proofAt map[*testNode]time.Duration
+	// Each node moves so many bytes a second while it has work, and has a link that can take bandwidth.
+	rate, bandwidth int64
+	idle            bool // the owner has nothing to put
+	// probeAt is when each running probe ends, and lateFor how long some client has been served late.
+	probeAt map[*testNode]time.Duration
 	lateFor time.Duration
 }
 
 func newPaced(t *testing.T, nodes int) *paced {
-	n := &paced{crewed: newCrewed(t, nodes, 10<<20), drags: map[*testNode]drag{}, load: 10 << 20, proofAt: map[*testNode]time.Duration{}}
+	n := &paced{crewed: newCrewed(t, nodes, 10<<20), drags: map[*testNode]drag{}, rate: 10 << 20, bandwidth: 100 << 20, probeAt: map[*testNode]time.Duration{}}
 	n.epochs, n.roundTrip = []format.Epoch{0}, func(a, b *testNode) time.Duration { return 2 * (n.dragOf(a).link + n.dragOf(b).link) }
 	n.play(5 * time.Second)
 	return n
@@ -54,7 +62,7 @@ func (n *paced) play(d time.Duration) {
 			late = late || d != drag{} && (len(node.claims) > 0 || node.self.Seat.Serving && d != drag{put: d.put})
 			if !d.crawls || n.now%(4*TickInterval) == 0 {
 				n.workOn(node, d)
-				n.prove(node)
+				n.probe(node)
 				n.deliver(node, node.Tick(n.now, node.local))
 				n.changeHands(node)
 			}
@@ -67,43 +75,51 @@ func (n *paced) play(d time.Duration) {
 
 func (n *paced) workOn(node *testNode, d drag) {
 	owner, local := n.owner(0), &node.local
-	local.Owned, local.Clients = nil, Clients{}
-	if node == owner && !n.idle || node.View().TrialBytes > 0 && n.now%trialInterval == 0 {
+	local.Owned, local.Clients = nil, fitness.Clients{}
+	if node == owner && !n.idle {
 		local.Store.Claims, local.Store.LastClaim = local.Store.Claims+1, usualPut+d.put
 	}
+	if node == owner || node.self.Seat.Serving {
+		local.Moved += n.rate / int64(time.Second/TickInterval)
+	}
 	if node == owner {
-		local.Owned = []lane.Signs{{Checkpointed: true}}
-		node.Measured(0, n.load, true)
+		local.Owned = []lane.Signs{{Checkpointed: true, HoldsBack: d.holdsBack}}
+		node.Measured(0, 10<<20, true)
 	} else if behind := n.dragOf(owner); owner != nil && node.self.Seat.Serving {
 		local.Clients.AppendTook = usualPut + behind.put + behind.append + 2*(behind.link+d.link) + d.append
 	}
-	node.SetFed(0, node.View().InCrew(0))
+	if d.hangs && node.self.Seat.Serving {
+		local.Clients = fitness.Clients{Appending: true}
+	}
+	if local.Reading = 0; d.starves {
+		local.Reading = 1500 * time.Millisecond
+	}
+	node.SetFed(0, node.View().InCrew(0) && !d.unfed)
 }
 
-func (n *paced) prove(node *testNode) {
-	d, p := n.drags[node], &node.health.slowness.proof
-	switch {
-	case !p.running && node.View().Proof != Proof{}:
-		node.ProofBegan()
-		n.proofAt[node] = n.now + usualPut + n.dragOf(node).put
-	case !p.running || n.now < n.proofAt[node]:
-	case p.parts == 3:
-		node.ProofEnded(!d.crawls)
-	default:
-		node.ProofPartEnded(true)
-		if n.proofAt[node] = n.now + storeLatency; d.narrow && !d.hidden {
-			n.proofAt[node] += time.Second
-		}
+func (n *paced) probe(node *testNode) {
+	d, bandwidth := n.drags[node], n.bandwidth
+	if d.narrow && !d.hidden {
+		bandwidth /= 10
+	}
+	if probe := node.fitness.Verdict().Probe; probe.Bytes > 0 {
+		node.fitness.ProbeBegan(probe)
+		node.probing, n.probeAt[node] = true, n.now+usualPut+n.dragOf(node).put+store.TransferTime(probe.Bytes, float64(bandwidth))
+	} else if node.probing && n.now >= n.probeAt[node] {
+		node.local.Store.Claims, node.local.Store.LastClaim = node.local.Store.Claims+1, usualPut+n.dragOf(node).put
+		node.probing = false
+		node.fitness.ProbeStepped()
+		node.fitness.ProbeEnded(!d.crawls)
 	}
 }
 
 func (n *paced) changeHands(node *testNode) {
 	switch route := node.View().Lane(0); route.Role.Action {
-	case Follow:
+	case routing.Follow:
 		node.SetWarm(0, route.Epoch)
-	case HandOver, Abandon:
+	case routing.HandOver, routing.Abandon:
 		node.Disown(0)
-	case Take:
+	case routing.Take:
 		if n.owner(0) == nil {
 			holdings := *route.Holdings
 			n.epochs[0]++
@@ -115,11 +131,11 @@ func (n *paced) changeHands(node *testNode) {
 	n.deliver(node, node.Settle())
 }
 
-func (n *paced) wantOnProbation(want ...*testNode) {
+func (n *paced) wantSlow(want ...*testNode) {
 	n.Helper()
 	for i, node := range n.nodes {
-		if is := node.View().Self.Standing.Probation; is != slices.Contains(want, node) {
-			n.Fatalf("at %v node %d is on probation: %v", n.now, i, is)
+		if is := node.View().Self.Condition == format.Slow; is != slices.Contains(want, node) {
+			n.Fatalf("at %v node %d is slow: %v", n.now, i, is)
 		}
 	}
 }
@@ -130,13 +146,14 @@ var (
 	farStore   = drag{put: time.Second}
 )
 
-func TestASlowNodeGivesUpItsWorkUntilItIsSoundAndThenGetsASeatBeforeALane(t *testing.T) {
+func TestASlowNodeGivesUpItsWorkUntilItIsSound(t *testing.T) {
 	for name, c := range map[string]struct {
 		victim int
 		drag
 	}{
 		"an owner's link":            {0, narrowLink},
 		"an owner's CPU":             {0, drag{crawls: true}},
+		"an owner's store":           {0, farStore},
 		"a member's link":            {1, narrowLink},
 		"a member's CPU":             {1, drag{crawls: true}},
 		"a member's link, only just": {1, drag{link: 10 * time.Millisecond, append: 40 * time.Millisecond, narrow: true}},
@@ -148,52 +165,65 @@ func TestASlowNodeGivesUpItsWorkUntilItIsSoundAndThenGetsASeatBeforeALane(t *tes
 			victim := n.nodes[c.victim]
 			n.drags[victim] = c.drag
 			n.play(longestSpell - time.Minute)
-			n.wantOnProbation(victim)
+			n.wantSlow(victim)
 			n.wantNamed(victim, false, format.Slow)
 			if n.wantTakeovers(1 - c.victim); n.lateFor > 5500*time.Millisecond || len(n.nodes[2].View().Silent) != 1 {
 				t.Fatalf("clients were served late for %v", n.lateFor)
 			}
 
 			delete(n.drags, victim)
-			for end := n.now + proofInterval + 2*time.Second; victim.unfit() && n.now < end; {
-				n.play(TickInterval)
-			}
-			n.play(firstProbation - time.Second)
-			if n.wantNamed(victim, true, format.Ready); n.owner(0).claims[0].Standby == victim.id || n.nodes[2].View().Able != 4 {
-				t.Fatal("it is counted on for a lane")
-			}
-			n.play(2 * time.Second)
-			n.wantOnProbation()
+			n.play(10 * time.Second)
+			n.wantNamed(victim, true, format.Ready)
+			n.wantSlow()
 		})
 	}
 }
 
-func TestANodeThatIsSlowOnlyToTheStoreGivesUpItsLaneAndServesAsAMember(t *testing.T) {
-	n := newPaced(t, 3)
-	victim := n.nodes[0]
-	n.drags[victim] = farStore
-	n.play(2 * longestSpell)
-	n.wantOnProbation(victim)
-	if n.wantNamed(victim, true, format.Ready); n.lateFor > 7*time.Second {
-		t.Fatalf("clients were served late for %v", n.lateFor)
+func TestAMemberWhoseAppendsNeverEndLosesItsClients(t *testing.T) {
+	for _, c := range []struct {
+		nodes int
+		owner drag
+	}{{2, drag{}}, {4, drag{}}, {4, drag{holdsBack: true}}} {
+		n := newPaced(t, c.nodes)
+		n.drags[n.nodes[0]], n.drags[n.nodes[1]] = c.owner, drag{hangs: true}
+		n.play(6 * time.Second)
+		n.wantNamed(n.nodes[1], false, format.Slow)
+		n.wantTakeovers(0)
 	}
-	n.wantTakeovers(1)
+}
+
+func TestAMemberThatAloneCannotGetItsLaneIsSlow(t *testing.T) {
+	n := newPaced(t, 5)
+	n.drags[n.nodes[1]] = drag{unfed: true}
+	n.play(20 * time.Second)
+	n.wantSlow()
+	n.drags[n.nodes[1]] = drag{unfed: true, starves: true}
+	n.play(6 * time.Second)
+	n.wantSlow(n.nodes[1])
+
+	n = newPaced(t, 5)
+	for _, member := range n.nodes[1:3] {
+		n.drags[member] = drag{unfed: true, starves: true}
+	}
+	n.play(20 * time.Second)
+	n.wantSlow() // it may be their owner's fault
 }
 
 func TestAnOwnerWithNoAppendsFindsOutThatItsStoreIsFar(t *testing.T) {
 	n := newPaced(t, 3)
 	victim := n.nodes[0]
 	n.idle = true
-	if n.play(5 * time.Second); victim.View().TrialBytes > 0 {
-		t.Fatal("it makes trials for no reason")
+	clear(n.probeAt)
+	if n.play(5 * time.Second); len(n.probeAt) > 0 {
+		t.Fatal("it makes probes for no reason")
 	}
 	n.drags[victim], victim.local.Store.Latency = farStore, storeLatency+farStore.put
 	n.play(9 * time.Second)
-	n.wantOnProbation(victim)
+	n.wantSlow(victim)
 	n.wantTakeovers(1)
 }
 
-func TestANodeThatPassesItsProofAndFallsBehindAgainIsTriedEverLessOftenAndBriefly(t *testing.T) {
+func TestANodeThatPassesItsProbeAndFallsBehindAgainIsTriedEverLessOftenAndBriefly(t *testing.T) {
 	n := newPaced(t, 5)
 	d := narrowLink
 	d.hidden = true
@@ -225,20 +255,20 @@ func TestATroubleThatAllShareOrThatPassesMovesNothing(t *testing.T) {
 				n.play(18 * time.Second)
 			}
 		},
-		"a member that uses all its CPU, for 20 s": func(n *paced) {
+		"a member that uses all its CPU": func(n *paced) {
 			n.drags[n.nodes[1]] = farLink
-			for range 20 * time.Second / TickInterval {
+			for range 5 * time.Minute / TickInterval {
 				n.nodes[1].local.Computed += TickInterval
 				n.play(TickInterval)
+				n.wantSlow()
 			}
 			clear(n.drags)
 		},
-		"more load than a lane has carried, for 20 s": func(n *paced) {
-			n.drags[n.nodes[0]] = narrowLink
-			n.play(time.Second)
-			n.load *= 2
-			n.play(19 * time.Second)
-			clear(n.drags)
+		"an owner that fills a link like the others'": func(n *paced) {
+			n.drags[n.nodes[0]], n.bandwidth = drag{link: 50 * time.Millisecond, put: time.Second}, n.rate
+		},
+		"a full owner that keeps one member waiting longer than the rest": func(n *paced) {
+			n.drags[n.nodes[0]], n.drags[n.nodes[1]] = drag{holdsBack: true, append: time.Second}, drag{append: 2 * time.Second}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -246,56 +276,49 @@ func TestATroubleThatAllShareOrThatPassesMovesNothing(t *testing.T) {
 			begin(n)
 			for range 120 {
 				n.play(time.Second)
-				n.wantOnProbation()
+				n.wantSlow()
 			}
 			n.wantTakeovers(0)
 		})
 	}
 }
 
-func TestTheLossOfAMemberExcusesASlowNodeOnlyIfNodesServeManyClients(t *testing.T) {
-	for sending, excused := range map[int64]bool{minOverload / 10: false, 2 * minOverload: true} {
+func TestASlowNodeGivesUpInTimeThoughItsCrewHasJustLostAMember(t *testing.T) {
+	for _, rate := range []int64{512 << 10, 10 << 20} {
 		n := newPaced(t, 5)
-		serve := func(seconds int) {
-			for range seconds {
-				for _, node := range n.nodes {
-					node.local.ClientBytes += sending
-				}
-				n.play(time.Second)
-			}
-		}
-		serve(3)
+		n.rate = rate
 		n.nodes[4].SetStranded(true)
-		serve(3)
+		n.play(3 * time.Second)
 		n.drags[n.nodes[1]] = farLink
-		if serve(10); n.nodes[1].View().Self.Standing.Probation == excused {
-			t.Errorf("at %d bytes a second, it is excused: %v", sending, !excused)
-		}
+		n.play(10 * time.Second)
+		n.wantSlow(n.nodes[1])
+	}
+}
+
+func (n *paced) wantQuotaKept() {
+	n.Helper()
+	slow := slices.DeleteFunc(n.running(), func(node *testNode) bool { return node.self.Condition != format.Slow })
+	if len(slow) > max(1, len(n.nodes)/4) {
+		n.Fatalf("of %d nodes, %d are slow", len(n.nodes), len(slow))
 	}
 }
 
 func TestALoadThatMakesEachOwnerLateDoesNotEmptyTheCluster(t *testing.T) {
-	for nodes, most := range map[int]int{3: 1, 8: 3} {
+	for _, nodes := range []int{3, 8} {
 		n := newPaced(t, nodes)
 		for end := n.now + 10*time.Minute; n.now < end; n.play(TickInterval) {
 			clear(n.drags)
 			n.drags[n.owner(0)] = drag{link: 50 * time.Millisecond, put: time.Second}
-			var slow, fallen int
-			for _, node := range n.nodes {
-				slow, fallen = slow+oneIf(node.unfit()), fallen+oneIf(node.self.Standing.Probation)
-			}
-			if slow > max(1, nodes/slowShare) || fallen > most {
-				t.Fatalf("of %d nodes, %d are slow and %d on probation", nodes, slow, fallen)
-			}
+			n.wantQuotaKept()
 		}
 	}
 }
 
-func TestANodeOnProbationTakesALaneThatNobodyElseCan(t *testing.T) {
+func TestASlowNodeTakesALaneThatNobodyElseCan(t *testing.T) {
 	n := newPaced(t, 2)
 	n.drags[n.nodes[0]] = farStore
 	n.play(10 * time.Second)
-	n.wantOnProbation(n.nodes[0])
+	n.wantSlow(n.nodes[0])
 	n.nodes[1].Leave()
 	if n.play(5 * time.Second); n.owner(0) != n.nodes[0] {
 		t.Fatal("the lane has no owner")
@@ -303,26 +326,32 @@ func TestANodeOnProbationTakesALaneThatNobodyElseCan(t *testing.T) {
 	n.wantTakeovers(2)
 }
 
-func TestAMemberThatTakesOnAnothersClientsIsGivenTimeToCarryThem(t *testing.T) {
+func TestTheClientsOfSlowMembersDoNotTopplePastTheQuota(t *testing.T) {
 	n := newPaced(t, 8)
-	serve := func(d time.Duration) {
-		for range d / time.Second {
-			for _, node := range n.nodes {
-				node.local.ClientBytes += 2 * minOverload
-			}
+	n.drags[n.nodes[1]] = narrowLink
+	for _, burdened := range n.nodes[2:] {
+		for range 8 {
 			n.play(time.Second)
+			n.wantQuotaKept()
 		}
+		n.drags[burdened] = drag{append: 300 * time.Millisecond, narrow: true}
 	}
-	gone, burdened := n.nodes[1], n.nodes[2]
-	n.drags[gone] = narrowLink
-	if serve(8 * time.Second); !gone.unfit() {
+	if n.nodes[1].self.Condition != format.Slow {
 		t.Fatal("the first member has not given up")
 	}
-	n.drags[burdened] = drag{append: 300 * time.Millisecond, narrow: true}
-	if serve(overloadGrace - 5*time.Second); burdened.self.Standing.Probation {
-		t.Fatal("the second gave up too")
-	}
-	if serve(15 * time.Second); !burdened.self.Standing.Probation {
-		t.Fatal("the second is borne with for ever")
+}
+
+func TestANodeIsFoundSlowWhateverItMoves(t *testing.T) {
+	for _, rate := range []int64{200 << 20, 1 << 30} {
+		for bandwidth, slow := range map[int64]bool{rate: false, 4 * rate: true} {
+			n := newPaced(t, 5)
+			n.rate, n.bandwidth = rate, bandwidth
+			n.drags[n.nodes[0]] = drag{link: 50 * time.Millisecond, put: time.Second}
+			if n.play(10 * time.Second); slow {
+				n.wantSlow(n.nodes[0])
+			} else {
+				n.wantSlow()
+			}
+		}
 	}
 }

@@ -7,24 +7,24 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/routing"
 )
 
 // This file is who keeps up with a stale lane: one whose checkpoints are not being written. A cold
-// mirror of it has ever more slots to read, and soon more than its readers can wait for. So its owner
+// replica of it has ever more slots to read, and soon more than its readers can wait for. So its owner
 // says so, and the nodes that might be asked to serve them read those slots as they come. One that
 // comes late borrows what another has read.
 
 const (
-	// A lane misses a checkpoint with each new owner, and for each missAfter that one is late.
+	// A lane misses a checkpoint with each new owner, and for each KeepUpInterval that one is late.
 	// Owners that come and go therefore hide nothing, and one hand-over or one slow put costs nothing.
-	missAfter   = 2 * time.Second
 	staleMisses = 3
-	// maxStale bounds the memory of a node's mirrors. It is asked for about fewReaders at most,
+	// maxStale bounds the memory of a node's replicas. It is asked for about FewReaders at most,
 	// unless there are far more lanes than nodes.
 	maxStale = 32
-	// KeepUpInterval is how often such a mirror leaps. It then has less to read than a sound lane's cold one.
+	// KeepUpInterval is how often such a replica leaps. It then has less to read than a sound lane's cold one.
 	KeepUpInterval = 2 * time.Second
-	// BorrowAfter is how long since it was last at the end a mirror is better off with a peer's image.
+	// BorrowAfter is how long since it was last at the end a replica is better off with a peer's image.
 	BorrowAfter = 10 * time.Second
 )
 
@@ -45,7 +45,7 @@ func (c *Core) countMissed(signs lane.Signs) {
 	if claim == nil || !c.local.WriteVersion.Has(format.MissedCheckpoints) {
 		return
 	}
-	missed := int64(signs.CheckpointLate / missAfter)
+	missed := int64(signs.CheckpointLate / KeepUpInterval)
 	if !signs.Checkpointed {
 		missed += int64(c.lane(signs.Lane).missedBefore)
 	}
@@ -55,7 +55,7 @@ func (c *Core) countMissed(signs lane.Signs) {
 }
 
 // planStale goes by what was last stated, so a lane stays stale while it has no owner.
-func (c *Core) planStale(v *View) {
+func (c *Core) planStale(v *routing.View) {
 	for i := range c.lanes {
 		r := &c.lanes[i]
 		hasReaders := len(r.Holdings.Partitions) > 0 || r.Holdings.Moves.Outgoing != nil
@@ -63,25 +63,18 @@ func (c *Core) planStale(v *View) {
 			v.Stale = append(v.Stale, r.Lane)
 		}
 	}
-	slices.SortFunc(v.Stale, func(a, b format.LaneID) int { return cmp.Compare(mix(c.self.ID, a), mix(c.self.ID, b)) })
+	slices.SortFunc(v.Stale, func(a, b format.LaneID) int { return cmp.Compare(format.Mix(c.self.ID, a), format.Mix(c.self.ID, b)) })
 	v.Stale = v.Stale[:min(len(v.Stale), maxStale)]
 }
 
-// amongReaders reports whether this node is one of the first fewReaders that [Core.reader] would
+// amongReaders reports whether this node is one of the first FewReaders that [Core.reader] would
 // name after the successor, which follows the lane anyway. No segment is thus read by more than those.
-func (c *Core) amongReaders(v *View, id format.LaneID) bool {
-	own, before := mix(c.self.ID, id), 0
-	for i := 0; i < len(v.Members) && before < fewReaders; i++ {
-		if mix(v.Members[i].ID, id) < own {
+func (c *Core) amongReaders(v *routing.View, id format.LaneID) bool {
+	own, before := format.Mix(c.self.ID, id), 0
+	for i := 0; i < len(v.Nodes) && before < routing.FewReaders; i++ {
+		if format.Mix(v.Nodes[i].ID, id) < own {
 			before++
 		}
 	}
-	return before < fewReaders
-}
-
-// Lenders are the peers that keep up with a stale lane, or did before this node came.
-func (v *View) Lenders(id format.LaneID) []*format.Member {
-	peers := slices.DeleteFunc(slices.Clone(v.Members), func(m *format.Member) bool { return m.ID == v.Self.ID })
-	slices.SortFunc(peers, func(a, b *format.Member) int { return cmp.Compare(mix(a.ID, id), mix(b.ID, id)) })
-	return peers[:min(len(peers), fewReaders)]
+	return before < routing.FewReaders
 }

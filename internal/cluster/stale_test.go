@@ -7,6 +7,8 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/links"
+	"driftlog/internal/routing"
 )
 
 func (n *network) failCheckpoints(node *testNode) {
@@ -27,7 +29,7 @@ func TestNodesKeepUpWithALaneForAsLongAsItsCheckpointsFail(t *testing.T) {
 	n := newNetwork(t, 4)
 	owner, _, _ := n.withPayments()
 	n.failCheckpoints(owner)
-	n.run(staleMisses*missAfter - time.Second)
+	n.run(staleMisses*KeepUpInterval - time.Second)
 	n.wantKeepers(0)
 	n.run(2 * time.Second)
 	n.wantKeepers(4)
@@ -40,9 +42,9 @@ func TestANewNodeKeepsUpAtOnceAndGoesOnWithoutTheOwner(t *testing.T) {
 	n := newNetwork(t, 3)
 	owner, _, _ := n.withPayments()
 	n.failCheckpoints(owner)
-	n.run(staleMisses*missAfter + time.Second)
+	n.run(staleMisses*KeepUpInterval + time.Second)
 	n.add()
-	n.run(2 * pingInterval)
+	n.run(2 * links.PingInterval)
 	n.wantKeepers(4)
 	owner.stopped = true
 	n.runWithoutTakeovers(2 * changeOfHands)
@@ -66,11 +68,11 @@ func TestOwnersThatComeAndGoWithoutACheckpointMakeALaneStale(t *testing.T) {
 }
 
 func TestInALargeClusterAFewKeepUpAndTheReaderIsOne(t *testing.T) {
-	n := newNetwork(t, 3*fewReaders)
+	n := newNetwork(t, 3*routing.FewReaders)
 	owner, _, third := n.withPayments()
 	n.failCheckpoints(owner)
-	n.run(staleMisses*missAfter + time.Second)
-	n.wantKeepers(fewReaders)
+	n.run(staleMisses*KeepUpInterval + time.Second)
+	n.wantKeepers(routing.FewReaders)
 	reader := third.reader(third.View(), third.lane(0), 0)
 	if node := n.nodes[reader.Broker]; !slices.Contains(node.View().Stale, 0) {
 		t.Fatal("the node that would be named does not keep up")
@@ -84,7 +86,7 @@ func TestMissedCheckpointsAreNotStatedBeforeTheWriteVersionHasThem(t *testing.T)
 	n := newNetwork(t, 2)
 	owner, _, _ := n.withPayments()
 	owner.Tick(n.now, Local{WriteVersion: format.Oldest, Owned: []lane.Signs{{CheckpointLate: time.Hour}}})
-	if err := format.Oldest.Check(format.Heartbeat{Member: owner.View().Self}.Encode()); err != nil {
+	if err := format.Oldest.Check(format.Heartbeat{Statement: owner.View().Self}.Encode()); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,7 @@ type console struct {
 	surveys  singleflight.Group
 	latest   atomic.Pointer[survey]
 	browsing chan struct{}
+	choosing sync.Mutex
 }
 
 // New is for [node.Config.Console].
@@ -72,10 +74,17 @@ func (c *console) overview(w http.ResponseWriter, r *http.Request) {
 		}
 		return c.latest.Load(), nil
 	})
-	overview := shared.(*survey).overview(c.node.View(), c.node.Catalog())
+	writeJSON(w, c.overviewFor(shared.(*survey), auth.SessionOf(r.Context())))
+}
+
+// overviewFor works for one visitor at a time, since it has a row for every topic and group until it has chosen among them.
+func (c *console) overviewFor(s *survey, visitor *auth.Session) *Overview {
+	c.choosing.Lock()
+	defer c.choosing.Unlock()
+	overview := s.overview(c.node.View(), c.node.Catalog())
 	overview.Cluster = c.node.ClusterID()
-	overview.showTo(auth.SessionOf(r.Context()))
-	writeJSON(w, overview)
+	overview.showTo(visitor)
+	return overview
 }
 
 // showTo leaves only what a visitor may know of, and no more than a page can show.
@@ -87,7 +96,7 @@ func (o *Overview) showTo(visitor *auth.Session) {
 		return !visitor.Allows(auth.Describe, auth.Group(g.Name)) || g.Topic != "" && hidden(g.Topic)
 	})
 	o.Omitted = max(0, len(o.Topics)-maxRows) + max(0, len(o.Groups)-maxRows)
-	o.Topics, o.Groups = o.Topics[:min(len(o.Topics), maxRows)], o.Groups[:min(len(o.Groups), maxRows)]
+	o.Topics, o.Groups = slices.Clone(o.Topics[:min(len(o.Topics), maxRows)]), slices.Clone(o.Groups[:min(len(o.Groups), maxRows)])
 }
 
 // events answers ?topic=NAME&partition=N with &offset=N, or &time=UNIX_MILLIS.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/node"
+	"driftlog/internal/routing"
 )
 
 const hottestShown, takeoversShown = 5, 6
@@ -79,7 +79,7 @@ type Group struct {
 	Lag                int64
 }
 
-func (s *survey) overview(view *cluster.View, topics *catalog.Snapshot) *Overview {
+func (s *survey) overview(view *routing.View, topics *catalog.Snapshot) *Overview {
 	o := &Overview{Points: s.points, Nodes: s.nodes(view), Lanes: s.lanes(view), Takeovers: s.takeovers(view), Groups: s.groups(view, topics)}
 	for _, topic := range topics.Topics() {
 		o.Topics = append(o.Topics, s.topic(topic))
@@ -93,10 +93,10 @@ func (s *survey) overview(view *cluster.View, topics *catalog.Snapshot) *Overvie
 func magnitude[N int64 | float64](n N) int { return bits.Len64(uint64(n)) / 3 }
 
 // nodes leaves out those that have left, or whose address another has now.
-func (s *survey) nodes(view *cluster.View) (nodes []Node) {
+func (s *survey) nodes(view *routing.View) (nodes []Node) {
 	listed := map[int32]bool{}
-	for i, m := range slices.Concat(view.Members, view.Unreachable) {
-		reachable := i < len(view.Members)
+	for i, m := range slices.Concat(view.Nodes, view.Unreachable) {
+		reachable := i < len(view.Nodes)
 		if listed[m.Broker] || !reachable && m.Condition == format.Leaving {
 			continue
 		}
@@ -117,9 +117,9 @@ func (s *survey) nodes(view *cluster.View) (nodes []Node) {
 	return nodes
 }
 
-func (s *survey) lanes(view *cluster.View) (lanes []Lane) {
+func (s *survey) lanes(view *routing.View) (lanes []Lane) {
 	brokers := map[format.NodeID]*int32{}
-	for _, m := range view.Members {
+	for _, m := range view.Nodes {
 		brokers[m.ID] = &m.Broker
 	}
 	for id, route := range view.Lanes {
@@ -142,8 +142,8 @@ func (s *survey) lanes(view *cluster.View) (lanes []Lane) {
 	return lanes
 }
 
-func (s *survey) takeovers(view *cluster.View) (all []Takeover) {
-	for _, m := range view.Members {
+func (s *survey) takeovers(view *routing.View) (all []Takeover) {
+	for _, m := range view.Nodes {
 		for _, takeover := range s.reports[m.ID].Takeovers {
 			all = append(all, Takeover{takeover, m.Broker})
 		}
@@ -168,10 +168,10 @@ func (s *survey) topic(topic *catalog.Topic) Topic {
 }
 
 // groups believes only a group's coordinator, for a zombie may speak of it too.
-func (s *survey) groups(view *cluster.View, topics *catalog.Snapshot) (rows []Group) {
+func (s *survey) groups(view *routing.View, topics *catalog.Snapshot) (rows []Group) {
 	for id, report := range s.reports {
 		for _, g := range report.Groups {
-			if coordinator := view.Coordinator(format.ShardOf(g.Group)); coordinator == nil || coordinator.ID != id {
+			if coordinator := view.ShardOwner(format.ShardOf(g.Group)); coordinator == nil || coordinator.ID != id {
 				continue
 			}
 			row := Group{Name: g.Group, State: g.State, Members: g.Members}

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/node"
+	"driftlog/internal/routing"
 )
 
 func reportOf(id format.NodeID, end int64, puts, quickAcks, allAcks float64) node.Report {
@@ -55,10 +55,10 @@ func TestBytesThatCrossZonesAreBilledAndEachNodesForwardingShown(t *testing.T) {
 	passing := func(id format.NodeID, forwarded, crossed float64) node.Report {
 		return node.Report{Node: id, Figures: map[string]float64{"driftlog_forwarded_bytes_total": forwarded, "driftlog_cross_zone_bytes_total": crossed}}
 	}
-	owner, member := &format.Member{ID: 1, Broker: 1}, &format.Member{ID: 2, Broker: 2}
-	view := &cluster.View{
-		Members: []*format.Member{owner, member},
-		Lanes:   []cluster.Route{{Owner: owner, Crew: []*format.Member{member}, Holdings: &format.Holdings{}}},
+	owner, member := &format.Statement{ID: 1, Broker: 1}, &format.Statement{ID: 2, Broker: 2}
+	view := &routing.View{
+		Nodes: []*format.Statement{owner, member},
+		Lanes: []routing.Route{{Owner: owner, Crew: []*format.Statement{member}, Holdings: &format.Holdings{}}},
 	}
 	s := surveys([]node.Report{passing(1, 0, 7), passing(2, 5, 0)}, []node.Report{passing(1, 0, 7+3<<20), passing(2, 5+1<<20, 1<<20)})
 	o := s.overview(view, &catalog.Snapshot{})
@@ -78,7 +78,7 @@ func FuzzReports(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		var rounds [][]node.Report
 		if json.Unmarshal(data, &rounds) == nil {
-			surveys(rounds...).overview(&cluster.View{Members: []*format.Member{{ID: 1}}}, &catalog.Snapshot{})
+			surveys(rounds...).overview(&routing.View{Nodes: []*format.Statement{{ID: 1}}}, &catalog.Snapshot{})
 		}
 	})
 }

@@ -1,19 +1,12 @@
-// Package feed lets nodes serve the readers of a lane that they do not own.
+// Package feed carries a lane from its owner to the nodes that serve its readers.
 //
-// A node keeps a copy of the lane from its owner's feed: an image of the lane's state, and then each segment as it
-// is committed. Bodies go in the node's tail. One that was not sent is read from the store, so a slow node never
-// holds up its owner.
-//
-// A copy has only what is committed, so it can be late but not wrong. It serves readers only while it is known,
-// by this node's own clock, to have had everything 600 ms ago. An answer about the latest waits for the owner
-// to confirm that it still owns the lane, behind all that it has committed.
+// A feed is an image of the lane's state, and then each segment as it is committed. A body that was not sent is
+// read from the store, so a slow node never holds up its owner. The other end sends pings and tickets, whose
+// answers come behind all that has been committed, and so tell it how recent its log is.
 //
 // # Where to start
 //
 //	wire.go    what the two ends say
-//	supply.go  [Supply] is the owner's end of one feed, and source.go its shell
-//	copy.go    [Copy] is the other end; copies.go, follow.go and serve.go are its shell
-//	zones.go   who serves the readers that name a zone
-//
-// Those that are not shells are pure, and the simulator runs them.
+//	supply.go  [Supply] is the owner's end of one feed, which is pure, and source.go its shell
+//	link.go    [Link] is the other end's connection
 package feed

@@ -9,23 +9,22 @@ import (
 	"time"
 
 	"driftlog/internal/chain"
-	"driftlog/internal/cluster"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/laneio"
+	"driftlog/internal/routing"
+	"driftlog/internal/timing"
 )
 
 const (
-	// silence is how long either end waits for one message, or for room to send it, before it hangs up.
-	silence = 5 * time.Second
 	// bufferBytes is a few TLS records.
 	bufferBytes = 64 << 10
 )
 
 // A Source feeds the lanes that a node owns. It is the shell around their [Supply]s.
 type Source struct {
-	view    func() *cluster.View
+	view    func() *routing.View
 	metrics *Metrics
 	began   time.Time
 	// imaging is held while an image is made, which takes several times the memory of the image itself.
@@ -49,7 +48,7 @@ type outlet struct {
 	wake chan struct{}
 }
 
-func NewSource(view func() *cluster.View, metrics *Metrics) *Source {
+func NewSource(view func() *routing.View, metrics *Metrics) *Source {
 	return &Source{view: view, metrics: metrics, began: time.Now(), lanes: map[format.LaneID]*outlets{}}
 }
 
@@ -82,10 +81,10 @@ func (s *Source) Ended(l *laneio.Lane, end chain.End) {
 	delete(s.lanes, l.ID)
 }
 
-// Serve is the handler of [cluster.Feed].
+// Serve is the handler of [mesh.Feed].
 func (s *Source) Serve(ctx context.Context, caller format.NodeID, conn net.Conn) {
 	asks := bufio.NewReader(conn)
-	conn.SetReadDeadline(time.Now().Add(silence))
+	conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
 	ask, err := ReadAsk(asks)
 	if err != nil {
 		return
@@ -102,7 +101,7 @@ func (s *Source) Serve(ctx context.Context, caller format.NodeID, conn net.Conn)
 	go func() {
 		defer hangUp()
 		for {
-			conn.SetReadDeadline(time.Now().Add(silence))
+			conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
 			ask, err := ReadAsk(asks)
 			if err != nil {
 				return
@@ -146,7 +145,7 @@ func (s *Source) change(o *outlet, event func()) {
 
 func (s *Source) take(l *laneio.Lane, o *outlet, ask Ask) {
 	var confirm bool
-	if s.change(o, func() { confirm = o.Asked(ask) }); confirm {
+	if s.change(o, func() { confirm = o.Asked(ask, l.Undecided()) }); confirm {
 		l.ConfirmLane(func(err error) { s.change(o, func() { o.Confirmed(ask.Ticket, err) }) })
 	}
 }
@@ -155,7 +154,7 @@ func (s *Source) take(l *laneio.Lane, o *outlet, ask Ask) {
 func (s *Source) send(ctx context.Context, to format.NodeID, conn net.Conn, o *outlet, m Message) {
 	w := bufio.NewWriterSize(conn, bufferBytes)
 	for ready, over := true, false; ; m, ready, over = s.next(o) {
-		conn.SetWriteDeadline(time.Now().Add(silence))
+		conn.SetWriteDeadline(time.Now().Add(timing.PeerGone))
 		if ready {
 			written, err := m.WriteTo(w)
 			if s.count(to, written); err != nil {
@@ -184,9 +183,14 @@ func (s *Source) next(o *outlet) (m Message, ready, over bool) {
 func (s *Source) count(to format.NodeID, bytes int64) {
 	s.metrics.fed.Add(float64(bytes))
 	view := s.view()
-	if i, found := slices.BinarySearchFunc(view.Members, to, format.CompareID); found && CrossesZones(view.Self, view.Members[i]) {
+	if i, found := slices.BinarySearchFunc(view.Nodes, to, format.CompareID); found && CrossesZones(view.Self, view.Nodes[i]) {
 		s.metrics.crossZone.Add(float64(bytes))
 	}
+}
+
+// CrossesZones reports whether bytes between two nodes are paid for, as far as they know.
+func CrossesZones(a, b *format.Statement) bool {
+	return a.Zone != b.Zone && a.Zone != "" && b.Zone != ""
 }
 
 // ring wakes whoever waits on a channel that has room for one.

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"encoding/binary"
 	"time"
 
 	"driftlog/internal/chain"
@@ -16,7 +17,7 @@ const (
 	maxConfirming = 256
 
 	// BudgetBytes is the bodies that a node feeds in a second, and budgetBurst how much of that it may save up.
-	BudgetBytes = 300_000_000
+	BudgetBytes = 400_000_000
 	budgetBurst = 250 * time.Millisecond
 )
 
@@ -58,16 +59,17 @@ func (s *Supply) Committed(now time.Duration, c lane.Commit, budget *Budget) (wi
 }
 
 // Asked reports whether the lane is to be confirmed now. The outcome goes to Confirmed, with the ask's ticket.
-func (s *Supply) Asked(a Ask) (confirm bool) {
+// Undecided is the age of the oldest put or probe that the store has not decided.
+func (s *Supply) Asked(a Ask, undecided time.Duration) (confirm bool) {
 	s.maxBodyBytes = a.MaxBodyBytes
-	s.push(Message{Kind: Echo, Number: int64(a.Ping)})
+	s.push(Message{Kind: Echo, Number: int64(a.Ping), Head: binary.AppendUvarint(nil, uint64(undecided/time.Millisecond))})
 	if confirm = a.Ticket > s.ticket && s.confirming < maxConfirming; confirm {
 		s.ticket, s.confirming = a.Ticket, s.confirming+1
 	}
 	return confirm
 }
 
-// Confirmed says nothing of a failure. The lane is then changing hands, and the copy will ask its next owner.
+// Confirmed says nothing of a failure. The lane is then changing hands, and the replica will ask its next owner.
 func (s *Supply) Confirmed(ticket int64, err error) {
 	if s.confirming--; err == nil {
 		s.push(Message{Kind: Confirmed, Number: ticket})

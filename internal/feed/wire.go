@@ -1,14 +1,16 @@
 package feed
 
 import (
+	"encoding/binary"
 	"io"
+	"math"
 	"time"
 
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/mesh"
 )
 
-// An Ask is all that a copy ever says. Each repeats the one before, brought up to date.
+// An Ask is all that a replica ever says. Each repeats the one before, brought up to date.
 type Ask struct {
 	Lane format.LaneID
 	// Ping is the time by the asker's clock. The owner echoes it behind all that it has committed.
@@ -20,7 +22,7 @@ type Ask struct {
 }
 
 func (a Ask) Encode() []byte {
-	return cluster.Frame(func(e *format.Encoder) {
+	return mesh.Frame(func(e *format.Encoder) {
 		e.Lane(a.Lane)
 		e.Uint(uint64(a.Ping))
 		e.Uint(uint64(a.Ticket))
@@ -29,7 +31,7 @@ func (a Ask) Encode() []byte {
 }
 
 func ReadAsk(r io.Reader) (Ask, error) {
-	return cluster.ReadFrame(r, func(d *format.Decoder) Ask {
+	return mesh.ReadFrame(r, func(d *format.Decoder) Ask {
 		return Ask{d.Lane(), time.Duration(d.Uint62()), d.Uint62(), int(d.UintUpTo(format.MaxObjectBytes))}
 	})
 }
@@ -42,7 +44,7 @@ const (
 	Image Kind = iota
 	// Segment is the next that was committed, with or without its Body. The first few may be in the image already.
 	Segment
-	// Echo has an [Ask.Ping] as its Number.
+	// Echo has an [Ask.Ping] as its Number, and [Message.Undecided] as its Head.
 	Echo
 	// Confirmed has an [Ask.Ticket] as its Number.
 	Confirmed
@@ -50,18 +52,24 @@ const (
 	Lost
 )
 
-// A Message goes from an owner to a copy. Its bytes are shared, and never change.
+// A Message goes from an owner to a replica. Its bytes are shared, and never change.
 type Message struct {
 	Kind       Kind
 	Number     int64
 	Head, Body []byte
 }
 
+// Undecided is for how long the sender of an echo had been waiting for the store. An echo that does not say means 0.
+func (m *Message) Undecided() time.Duration {
+	millis, _ := binary.Uvarint(m.Head)
+	return time.Duration(min(millis, math.MaxInt32)) * time.Millisecond
+}
+
 func (m *Message) bytes() int { return len(m.Head) + len(m.Body) }
 
 // WriteTo puts the head and the body behind the frame, as they are.
 func (m *Message) WriteTo(w io.Writer) (written int64, err error) {
-	frame := cluster.Frame(func(e *format.Encoder) {
+	frame := mesh.Frame(func(e *format.Encoder) {
 		e.Uint(uint64(m.Kind))
 		e.Uint(uint64(m.Number))
 		e.Len(len(m.Head))
@@ -79,7 +87,7 @@ func (m *Message) WriteTo(w io.Writer) (written int64, err error) {
 // ReadMessage gives the body memory of its own, since it outlives the head.
 func ReadMessage(r io.Reader) (Message, error) {
 	var headBytes, bodyBytes uint64
-	m, err := cluster.ReadFrame(r, func(d *format.Decoder) Message {
+	m, err := mesh.ReadFrame(r, func(d *format.Decoder) Message {
 		m := Message{Kind: Kind(d.UintUpTo(uint64(Lost))), Number: d.Uint62()}
 		headBytes, bodyBytes = d.UintUpTo(format.MaxObjectBytes), d.UintUpTo(format.MaxObjectBytes)
 		return m

@@ -1,8 +1,8 @@
-// Package fold is what a lane's committed segments add up to. Owners, standbys, mirrors, the simulator
+// Package fold is what a lane's committed segments add up to. Owners, standbys, replicas, the simulator
 // and verify all build a [State] in the same way, and get the same one from the same segments.
 //
 //	State        state.go, with upkeep.go and move.go; sighting.go copies one partition
 //	checkpoints  checkpoint.go, with root.go and parts.go
 //	Follower     follower.go folds a lane in order to take it over
-//	Mirror       mirror.go folds one for its readers, when no owner can serve them
+//	Trace        trace.go finds a partition through moves, and bare.go has the state that readers need
 package fold

@@ -18,6 +18,8 @@ import (
 //	adopt     in the destination, whose owner reads the release from the store.
 //	finish    in the source, once it has heard that the destination has adopted.
 //
+// One release may be for several lanes. Each adopts its own part, and the finish waits for all.
+//
 // Between the first two nobody holds it, so no two lanes ever do. Whoever owns the lanes at the
 // time carries on, because what remains to be done is in their states. A lane has one unfinished
 // release at most, and keeps that segment, so the destination need only remember the position of
@@ -27,6 +29,45 @@ import (
 type Cargo struct {
 	Partitions []format.Partition
 	Shards     []format.Shard
+	Itinerary
+}
+
+// An Itinerary has the lanes of those parts of a cargo that do not go where the rest does.
+type Itinerary struct {
+	PartitionsTo map[format.Partition]format.LaneID
+	ShardsTo     map[format.Shard]format.LaneID
+}
+
+// Detours are those lanes, in order.
+func (t Itinerary) Detours() []format.LaneID {
+	lanes := slices.AppendSeq(slices.Collect(maps.Values(t.PartitionsTo)), maps.Values(t.ShardsTo))
+	slices.Sort(lanes)
+	return slices.Compact(lanes)
+}
+
+// Release addresses a parcel. It names only lanes that get something, unless none does.
+func (t Itinerary) Release(parcel format.Parcel, restTo format.LaneID) *format.Release {
+	r := &format.Release{To: restTo, Parcel: parcel}
+	for _, p := range parcel.Partitions {
+		r.Bound = append(r.Bound, laneOr(t.PartitionsTo, p.State.Partition, restTo))
+	}
+	for _, shard := range parcel.Shards {
+		r.Bound = append(r.Bound, laneOr(t.ShardsTo, shard.Shard, restTo))
+	}
+	if len(r.Bound) > 0 {
+		r.To = r.Bound[0]
+	}
+	if len(r.Destinations()) == 1 {
+		r.Bound = nil
+	}
+	return r
+}
+
+func laneOr[K comparable](lanes map[K]format.LaneID, key K, otherwise format.LaneID) format.LaneID {
+	if lane, named := lanes[key]; named {
+		return lane
+	}
+	return otherwise
 }
 
 func (c Cargo) Empty() bool { return len(c.Partitions)+len(c.Shards) == 0 }
@@ -66,8 +107,13 @@ func (s *State) applyMoves(u format.Upkeep) error {
 			s.history.Free(trim.Partition, trim.KeptFrom)
 		}
 	}
+	for _, root := range u.Copies {
+		if _, departed := s.departed[root.Partition]; departed {
+			s.history.Copy(root)
+		}
+	}
 	if u.Finished != nil && s.moves.Outgoing != nil && *u.Finished == *s.moves.Outgoing {
-		s.moves.Outgoing = nil
+		s.moves.Outgoing, s.moves.AlsoTo = nil, nil
 	}
 	if u.Release != nil {
 		if err := s.release(u.Release); err != nil {
@@ -79,27 +125,35 @@ func (s *State) applyMoves(u format.Upkeep) error {
 			return err
 		}
 	}
+	for _, legacy := range u.Legacies {
+		if p := s.partitions[legacy.Partition]; p != nil && p.End == legacy.End {
+			p.Legacy = &legacy
+		}
+	}
 	return nil
 }
 
 // release leaves the partitions' roots in the history, where they keep this lane's packs alive.
 func (s *State) release(r *format.Release) error {
-	if s.moves.Outgoing != nil || r.To == s.Lane {
-		return format.Damaged("releases to lane %d, with a move unfinished or to itself", r.To)
+	to := r.Destinations()
+	if s.moves.Outgoing != nil || slices.Contains(to, s.Lane) {
+		return format.Damaged("releases to lanes %v, with a move unfinished or to itself", to)
 	}
-	s.moves.Outgoing = &format.LaneSlot{Lane: r.To, At: s.Next}
-	for _, moved := range r.Parcel.Partitions {
+	if s.moves.Outgoing = (&format.LaneSlot{Lane: r.To, At: s.Next}); len(to) > 1 {
+		s.moves.AlsoTo = to[1:]
+	}
+	for i, moved := range r.Parcel.Partitions {
 		name := moved.State.Partition
 		p := s.partitions[name]
 		if p == nil {
 			continue // its topic has been dropped since, which the destination will learn
 		}
 		if len(p.Runs) > 0 || p.Start != moved.State.Start || p.End != moved.State.End || s.history.Root(name).End() != moved.Root.End() ||
-			moved.LeaderEpoch < s.LeaderEpochOf(p) {
+			s.history.Root(name).Version() != moved.Root.Version() || moved.LeaderEpoch < s.LeaderEpochOf(p) {
 			return format.Damaged("releases partition %v as it no longer is", name)
 		}
 		delete(s.partitions, name)
-		s.departed[name] = r.To
+		s.departed[name] = r.LaneOf(i)
 	}
 	for _, shard := range r.Parcel.Shards {
 		delete(s.shards, shard.Shard)
@@ -123,7 +177,7 @@ func (s *State) adopt(a format.Adoption) error {
 		}
 		p := &Partition{PartitionState: moved.State, Producers: producers.Adopt(moved.Producers, Seconds(s.ClockMillis))}
 		p.PlacedIn, p.AdoptedAt, p.EpochShift = format.NoEpoch, p.End, moved.LeaderEpoch+1-int32(s.Next.Epoch)
-		p.Epochs = slices.Clip(p.Epochs)
+		p.Epochs, p.Parts.Aborts = slices.Clip(p.Epochs), slices.Clip(p.Parts.Aborts)
 		s.partitions[name] = p
 		delete(s.departed, name)
 		if moved.Root != nil {
@@ -143,6 +197,7 @@ func (s *State) adopt(a format.Adoption) error {
 // FirstParcel takes about so many bytes, or else one partition or shard, and says how many it took.
 // It leaves out what is not on the lane.
 func (s *State) FirstParcel(cargo Cargo, targetBytes int) (first, rest Cargo, bytes int) {
+	first.Itinerary, rest.Itinerary = cargo.Itinerary, cargo.Itinerary
 	choose := func(size func() int) *Cargo {
 		if !rest.Empty() {
 			return &rest
@@ -172,7 +227,7 @@ func (s *State) FirstParcel(cargo Cargo, targetBytes int) (first, rest Cargo, by
 // parcelBytes is about what a partition takes in a parcel, where it has no runs.
 func (s *State) parcelBytes(p *Partition) int {
 	moved := format.MovedPartition{State: p.PartitionState, Root: s.history.Root(p.Partition)}
-	moved.State.Runs = nil
+	moved.State.Runs, moved.State.Parts = nil, p.Parts.Packed(p.End)
 	return format.Parcel{Partitions: []format.MovedPartition{moved}}.Bytes() + producerBytes*p.Producers.Len()
 }
 
@@ -181,22 +236,36 @@ func (s *State) parcelBytes(p *Partition) int {
 //
 // Sent is the head of some committed segment, or nil. If it is that slot's, it saves the read.
 func ReadRelease(ctx context.Context, client store.Client, from format.LaneSlot, to format.LaneID, sent []byte) (format.Adoption, error) {
-	decode := func(head []byte) (format.Adoption, error) {
+	upkeep, err := readRelease(ctx, client, from, to, sent)
+	if err != nil {
+		return format.Adoption{}, err
+	}
+	a, adopted := format.Adoption{From: from, Parcel: upkeep.Release.For(to)}, map[format.Partition]bool{}
+	for _, moved := range a.Parcel.Partitions {
+		adopted[moved.State.Partition] = true
+	}
+	a.Legacies = slices.DeleteFunc(upkeep.Legacies, func(l format.Legacy) bool { return !adopted[l.Partition] })
+	return a, nil
+}
+
+// readRelease returns the upkeep that has the whole of it.
+func readRelease(ctx context.Context, client store.Client, from format.LaneSlot, to format.LaneID, sent []byte) (*format.Upkeep, error) {
+	decode := func(head []byte) (*format.Upkeep, error) {
 		segment, err := format.DecodeSegment(head)
 		if err != nil {
-			return format.Adoption{}, err
+			return nil, err
 		}
-		if release := segment.Upkeep.Release; segment.Lane == from.Lane && segment.At == from.At && release != nil && release.To == to {
-			return format.Adoption{From: from, Parcel: release.Parcel}, nil
+		if release := segment.Upkeep.Release; segment.Lane == from.Lane && segment.At == from.At && release != nil && slices.Contains(release.Destinations(), to) {
+			return &segment.Upkeep, nil
 		}
-		return format.Adoption{}, format.Damaged("is not a release to lane %d", to)
+		return nil, format.Damaged("is not a release to lane %d", to)
 	}
-	if adoption, err := decode(sent); err == nil {
-		return adoption, nil
+	if upkeep, err := decode(sent); err == nil {
+		return upkeep, nil
 	}
 	key := format.SlotKey(from.Lane, from.At)
-	adoption, err := chain.Decode(store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: key, Impatient: true}), decode)
-	return adoption, format.InObject(key, err)
+	upkeep, err := chain.Decode(store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: key, Impatient: true}), decode)
+	return upkeep, format.InObject(key, err)
 }
 
 // producerBytes is about what one takes in a parcel.

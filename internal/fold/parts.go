@@ -57,13 +57,16 @@ func writeProducers(ctx context.Context, client store.Client, bounds format.Boun
 	}
 	w := partWriter{ctx: ctx, client: client, own: format.CheckpointParts{Next: root.Next}, lane: root.Lane, divides: root.Version.Has(format.PartSeries)}
 	ends := map[format.Partition]int64{}
+	// Appends wait for the lock, and fresh memory is slow. So tables are copied into one buffer, and from there once the lock is free.
+	var buffer []format.Producer
 	for _, p := range root.Partitions {
 		var changed format.ProducerTable
 		lock.Lock()
 		if current := state.partitions[p.Partition]; current != nil {
-			changed, ends[p.Partition] = current.Producers.Since(p.Partition, last.ends[p.Partition]), p.End
+			changed, ends[p.Partition] = current.Producers.SinceInto(buffer, p.Partition, last.ends[p.Partition]), p.End
 		}
 		lock.Unlock()
+		buffer, changed.Producers = changed.Producers, append([]format.Producer(nil), changed.Producers...)
 		w.add(changed)
 	}
 	if inRoot && w.own.Parts == 0 {

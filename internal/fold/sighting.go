@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"driftlog/internal/archive"
 	"driftlog/internal/format"
 )
 
@@ -21,13 +22,5 @@ func (s *State) Sight(p format.Partition, unpacked Unpacked) Sighting {
 
 // Bytes errs on the high side, by what has expired within the first ref or run.
 func (p *Sighting) Bytes() int64 {
-	total := format.BytesOf(p.Runs)
-	if p.Root != nil {
-		for _, ref := range p.Root.Refs {
-			if ref.End > p.Start {
-				total += ref.Bytes
-			}
-		}
-	}
-	return total
+	return format.BytesOf(p.Runs) + archive.PackedBytes(p.Root, p.Start)
 }

@@ -38,6 +38,8 @@ type State struct {
 type Partition struct {
 	format.PartitionState
 	Producers producers.Table
+	// Legacy is nil unless one has been folded since the last run. No checkpoint has it.
+	Legacy *format.Legacy
 }
 
 // NewState is the state of a lane that has never been opened.
@@ -141,11 +143,17 @@ func (s *State) applyRun(run *format.Run, from int32) error {
 	if epoch, n := s.LeaderEpoch(run.Partition), len(p.Epochs); n == 0 || p.Epochs[n-1].LeaderEpoch != epoch {
 		p.Epochs = append(p.Epochs[max(0, n+1-maxEpochStarts):], format.EpochStart{LeaderEpoch: epoch, Offset: run.Base})
 	}
+	if run.ChangesParts() {
+		var err error
+		if p.Parts, err = p.Parts.After(run); err != nil {
+			return err
+		}
+	}
 	p.End += run.Count
 	p.Runs = append(p.Runs, format.StoredRun{
 		Base: run.Base, End: p.End, MaxTimestamp: run.MaxTimestamp, Segment: s.Next, From: from, Bytes: run.Bytes,
 	})
-	s.unpackedBytes += int64(run.Bytes)
+	s.unpackedBytes, p.Legacy = s.unpackedBytes+int64(run.Bytes), nil
 	for _, sequence := range run.Sequences {
 		p.Producers.Record(sequence, Seconds(s.ClockMillis))
 	}

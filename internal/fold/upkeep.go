@@ -23,6 +23,15 @@ func (s *State) OldestUnpacked() format.Position {
 
 // applyUpkeep skips partitions that are gone: chores work from a state that is a moment old.
 func (s *State) applyUpkeep(u format.Upkeep) error {
+	for _, notice := range u.Bases {
+		if s.partitions[notice.Partition] == nil {
+			continue
+		}
+		if packed := s.history.Root(notice.Partition).End(); notice.Base.End > packed {
+			return format.Damaged("cleans partition %v up to %d, which is packed up to %d", notice.Partition, notice.Base.End, packed)
+		}
+		s.history.Rebase(notice)
+	}
 	for _, notice := range u.Packs {
 		if err := s.applyPack(notice); err != nil {
 			return err
@@ -70,15 +79,19 @@ func (s *State) applyPack(notice format.PackNotice) error {
 			return format.Damaged("packs offsets %d to %d of partition %v, which is packed up to %d of %d",
 				ref.Base, ref.End-1, entry.Partition, packed, p.End)
 		}
+		if ref.Base < p.AdoptedAt && ref.End <= packed && ref.End > root.LogFrom() && s.Version.Has(format.Compaction) {
+			s.history.Rewritten(entry.Partition)
+		}
 		s.dropRuns(p, entry.Ref.End)
 	}
 	s.history.AddPack(notice, func(p format.Partition) bool { return s.partitions[p] != nil })
 	return nil
 }
 
-// dropRuns forgets the runs that end by an offset.
+// dropRuns forgets the runs that end by an offset, and most of their aborts.
 func (s *State) dropRuns(p *Partition, offset int64) {
 	kept := format.RunsFrom(p.Runs, offset)
+	p.Parts = p.Parts.Packed(offset)
 	if dropped := p.Runs[:len(p.Runs)-len(kept)]; len(dropped) > 0 {
 		s.unpackedBytes -= format.BytesOf(dropped)
 		p.Runs = append([]format.StoredRun(nil), kept...) // so that the old array can be freed
@@ -97,9 +110,9 @@ func (s *State) applySpills(notices []format.SpillNotice) {
 
 // Retains reports whether any of a run's events may still be read, here or on a lane that they have moved to.
 func (s *State) Retains(run format.Run) bool {
-	if p := s.partitions[run.Partition]; p != nil {
-		return run.Base+run.Count > p.Start
-	}
 	root := s.history.Root(run.Partition)
-	return root != nil && max(run.Base, root.KeptFrom) < min(run.Base+run.Count, root.End())
+	if p := s.partitions[run.Partition]; p != nil {
+		return run.Base+run.Count > max(p.Start, root.CleanTo())
+	}
+	return max(run.Base, root.LogFrom()) < min(run.Base+run.Count, root.End())
 }

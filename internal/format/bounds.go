@@ -103,9 +103,9 @@ func decodes(head []byte, kind Kind) (err error) {
 // What things add to a segment's head, at most.
 const (
 	// bareHeadBytes is for the fields that every segment has, and the lengths of its lists.
-	bareHeadBytes = 160
+	bareHeadBytes = 166
 	// BatchHeadBytes is for a batch's sequence, and a run of its own.
-	BatchHeadBytes = 88
+	BatchHeadBytes = 92
 	// recordHeadBytes is for a group record's shard and lengths.
 	recordHeadBytes = 11
 )
@@ -144,10 +144,13 @@ func (b Bounds) ParcelRoom() int {
 }
 
 // Bytes is what a parcel adds to the head that has its release or its adoption, tagged sections included.
-func (p Parcel) Bytes() int {
+func (p Parcel) Bytes() int { return (&Release{Parcel: p}).Bytes() }
+
+// Bytes is that of its parcel, and of where each thing in that goes.
+func (r *Release) Bytes() int {
 	var e Encoder
-	e.parcel(p)
-	e.tagged((&Segment{Upkeep: Upkeep{Release: &Release{Parcel: p}}}).tagged())
+	e.parcel(r.Parcel)
+	e.tagged((&Segment{Upkeep: Upkeep{Release: r}}).tagged())
 	return len(e.Buf)
 }
 
@@ -179,6 +182,8 @@ func (u Upkeep) Divide(headBytes int) ([]Upkeep, error) {
 	switch {
 	case len(u.SetAside) > 0: // before their stand-ins, or the segments could be collected
 		first.SetAside, u.SetAside = halves(u.SetAside)
+	case len(u.Bases) > 0: // before their packs are announced, or a sweep could take those for orphans
+		first.Bases, u.Bases = halves(u.Bases)
 	case len(u.Packs) > 0:
 		first.Packs, u.Packs = halves(u.Packs)
 	case len(u.Trims) > 0:
@@ -187,6 +192,8 @@ func (u Upkeep) Divide(headBytes int) ([]Upkeep, error) {
 		first.Spills, u.Spills = halves(u.Spills)
 	case len(u.LetGo) > 0:
 		first.LetGo, u.LetGo = halves(u.LetGo)
+	case len(u.Copies) > 0:
+		first.Copies, u.Copies = halves(u.Copies)
 	}
 	if first.HeadBytes() == 0 || u.HeadBytes() == 0 {
 		return nil, tooLarge

@@ -25,7 +25,7 @@ func TestWhatCouldNotBeReadBackFailsTheCheck(t *testing.T) {
 		"a place in a run": {overflowed.Encode()},
 		"an epoch":         {Open{Epoch: math.MaxInt32}.Encode()},
 		"a lane":           {(&CatalogSlot{Lanes: MaxLanes + 1}).Encode()},
-		"a leader epoch":   {Heartbeat{Member: &Member{Claims: []Claim{{Holdings: &Holdings{Partitions: []HeldPartition{{LeaderEpoch: -1}}}}}}}.Encode()},
+		"a leader epoch":   {Heartbeat{Statement: &Statement{Claims: []Claim{{Holdings: &Holdings{Partitions: []HeldPartition{{LeaderEpoch: -1}}}}}}}.Encode()},
 	} {
 		if err := DefaultBounds.Check(parts); !errors.Is(err, ErrTooLarge) && !errors.Is(err, ErrDamaged) {
 			t.Errorf("%s that is too large gives %v", name, err)
@@ -43,7 +43,7 @@ func TestTheLargestValuesTakeNoMoreOfAHeadThanIsSetAside(t *testing.T) {
 	}
 	segment.Runs = []Run{{
 		Partition: Partition{math.MaxInt32, math.MaxInt32}, Base: most / 2, Count: most, MaxTimestamp: math.MinInt64, Bytes: MaxBodyBytes,
-		Sequences: []Sequence{{math.MaxInt64, math.MaxInt16, math.MaxInt32, math.MaxInt32, most}},
+		Sequences: []Sequence{{math.MaxInt64, math.MaxInt16, math.MaxInt32, math.MaxInt32, 1, most}},
 	}}
 	if added := len(segment.Head()) - bare; added+lengthBytes > BatchHeadBytes {
 		t.Errorf("a batch adds %d bytes", added)

@@ -73,7 +73,7 @@ func (s *CatalogSlot) Encode() []byte {
 }
 
 // securityTag is even: a node that did not know it would open a secured cluster.
-const earlierDeletionsTag, securityTag, versionTag, overridesTag = 1, 2, 4, 6
+const earlierDeletionsTag, securityTag, versionTag, overridesTag, compactedTag = 1, 2, 4, 6, 8
 
 func (s *CatalogSlot) tagged() []tagged {
 	setsSecurity := func(c CatalogChange) bool { return c.Action == ChangeAccess && c.Access.Security != nil }
@@ -206,6 +206,8 @@ type CatalogCheckpoint struct {
 	Version Version
 	// Overrides are the cluster's settings.
 	Overrides map[string]string
+	// EverCompacted are those of the topics that have had that policy, in order.
+	EverCompacted []TopicID
 }
 
 // A CatalogTopic is a topic that exists.
@@ -238,6 +240,7 @@ func (c *CatalogCheckpoint) tagged() []tagged {
 		taggedValue(securityTag, SecurityRecord, &c.Access.Security, (*Encoder).security, (*Decoder).security),
 		taggedVersion(versionTag, &c.Version),
 		{overridesTag, ClusterSettings, len(c.Overrides) > 0, func(e *Encoder) { e.overrides(c.Overrides) }, func(d *Decoder) { c.Overrides = d.overrides() }},
+		taggedList(compactedTag, Compaction, &c.EverCompacted, (*Encoder).Topic, (*Decoder).Topic),
 	}
 }
 

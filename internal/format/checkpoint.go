@@ -44,7 +44,7 @@ type PartitionState struct {
 	Partition Partition
 	// Start is the first offset that can be read, and End the one after the last.
 	Start, End int64
-	// PlacedIn is the lane's epoch in which the partition was created, or NoEpoch if it has moved.
+	// PlacedIn is the lane's epoch in which the partition was created, or NoEpoch if it has moved. Only release 0.1 uses it.
 	PlacedIn Epoch
 	// AdoptedAt is what End was when the partition last came to this lane from another.
 	AdoptedAt int64
@@ -55,6 +55,7 @@ type PartitionState struct {
 	// Runs are those that are not in a pack yet, in order and with no gaps.
 	Runs   []StoredRun
 	Spills Spills
+	Parts  Parts
 }
 
 // An EpochStart is the first offset of a leader epoch.
@@ -90,12 +91,12 @@ type ProducerTable struct {
 const RetryWindow = 5
 
 // A Producer is one producer's last batches in one partition. There are twenty million at full
-// size, so it is laid out to fill 64 bytes.
+// size, so it is laid out to take 80 bytes.
 type Producer struct {
 	ID     int64
 	Offset int64 // of the newest batch
-	// Counts are the batches' sizes, newest first, then zeros.
-	Counts [RetryWindow]int32
+	// Digests go with Counts. One that is 0 is not known.
+	Digests [RetryWindow]uint32
 	// Back is how far before Offset each of the older batches starts.
 	Back         [RetryWindow - 1]uint32
 	NextSequence int32
@@ -103,7 +104,19 @@ type Producer struct {
 	Epoch        int16
 	// Overflowed says that this epoch had batches before those in Counts.
 	Overflowed bool
+	// Counts are the batches' sizes, newest first, then zeros.
+	Counts [RetryWindow]Count
 }
+
+// A Count is a batch's number of events. Three bytes hold any, since an event takes seven at least.
+type Count [3]byte
+
+func CountOf(events int32) Count {
+	events = min(events, 1<<24-1)
+	return Count{byte(events), byte(events >> 8), byte(events >> 16)}
+}
+
+func (c Count) Events() int32 { return int32(c[0]) | int32(c[1])<<8 | int32(c[2])<<16 }
 
 func (c *Checkpoint) Encode() []byte {
 	e := Begin(KindCheckpoint, 0)
@@ -135,6 +148,9 @@ func (c *Checkpoint) tagged() []tagged {
 		taggedSpills(2, partitions),
 		taggedList(4, PartSeries, &c.Earlier, (*Encoder).checkpointParts, (*Decoder).checkpointParts),
 		taggedVersion(6, &c.Version),
+		taggedList(8, SplitReleases, &c.Moves.AlsoTo, (*Encoder).Lane, (*Decoder).Lane),
+		taggedParts(20, partitions),
+		taggedRoots(30, c.History.Roots),
 	}
 }
 
@@ -272,7 +288,7 @@ func (e *Encoder) producer(p Producer) {
 	e.Uint(uint64(p.ID))
 	e.Uint(uint64(p.Offset))
 	for _, count := range p.Counts {
-		e.Uint(uint64(count))
+		e.Uint(uint64(count.Events()))
 	}
 	for _, back := range p.Back {
 		e.Uint(uint64(back))
@@ -280,7 +296,20 @@ func (e *Encoder) producer(p Producer) {
 	e.Uint(uint64(p.NextSequence))
 	e.Uint(uint64(p.SeenSeconds))
 	e.Uint(uint64(p.Epoch))
-	e.Bool(p.Overflowed)
+	digests := len(p.Digests)
+	for digests > 0 && p.Digests[digests-1] == 0 {
+		digests--
+	}
+	// With no digests this is the Bool of release 0.1. An entry is in too many kinds of object to have a tag in each.
+	if p.Overflowed {
+		e.Len(2*digests + 1)
+	} else {
+		e.Len(2 * digests)
+	}
+	for _, digest := range p.Digests[:digests] {
+		e.uses(Digests)
+		e.Checksum(digest)
+	}
 }
 
 func (d *Decoder) producerID() int64 { return int64(d.UintUpTo(math.MaxInt64)) }
@@ -288,7 +317,7 @@ func (d *Decoder) producerID() int64 { return int64(d.UintUpTo(math.MaxInt64)) }
 func (d *Decoder) producer() Producer {
 	p := Producer{ID: d.producerID(), Offset: d.Uint62()}
 	for i := range p.Counts {
-		p.Counts[i] = d.Uint31()
+		p.Counts[i] = CountOf(d.Uint31())
 	}
 	for i := range p.Back {
 		p.Back[i] = uint32(d.UintUpTo(math.MaxUint32))
@@ -296,6 +325,10 @@ func (d *Decoder) producer() Producer {
 	p.NextSequence = d.Uint31()
 	p.SeenSeconds = uint32(d.UintUpTo(math.MaxUint32))
 	p.Epoch = int16(d.UintUpTo(math.MaxInt16))
-	p.Overflowed = d.Bool()
+	last := d.UintUpTo(2*RetryWindow + 1)
+	p.Overflowed = last%2 == 1
+	for i := range last / 2 {
+		p.Digests[i] = d.Checksum()
+	}
 	return p
 }

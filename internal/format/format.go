@@ -53,6 +53,7 @@ const (
 	KindFragment          Kind = 18
 	KindSpill             Kind = 20
 	KindBuild             Kind = 21
+	KindSparse            Kind = 22
 )
 
 var (

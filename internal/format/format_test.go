@@ -22,13 +22,14 @@ var (
 			Finished:  &LaneSlot{Lane: 1},
 			Release:   &Release{To: 2, Parcel: Parcel{Partitions: []MovedPartition{{State: PartitionState{PlacedIn: NoEpoch, AdoptedAt: 6, EpochShift: -3}, Producers: sampleTables[0]}}}},
 			Adoptions: []Adoption{{From: LaneSlot{Lane: 4}, Parcel: Parcel{Shards: []ShardState{{Records: map[string][]byte{}}}}}},
+			Legacies:  []Legacy{{Partition{1, 2}, 6, []Trail{{1 << 63, 4, -1, true, false}}, 7}},
 		},
 		Placement: Placement{CatalogSlots: 2, Partitions: []Partition{{2, 0}}, Shards: []Shard{1}, Dropped: []TopicID{1}},
 	}
 	sampleStandIn = StandIn{LaneSlot{3, sampleSegment.At}, Partition{1, 511}, 1 << 33, 1<<33 + 4, -1}
 	sampleTables  = []ProducerTable{{
 		Partition: Partition{1, 2},
-		Producers: []Producer{{ID: 9, Offset: 20, Counts: [5]int32{1, 2}, Back: [4]uint32{2}, NextSequence: 3, SeenSeconds: 4, Epoch: 1, Overflowed: true}},
+		Producers: []Producer{{ID: 9, Offset: 20, Counts: [5]Count{{1}, {2}}, Digests: [5]uint32{7, 8}, Back: [4]uint32{2}, NextSequence: 3, SeenSeconds: 4, Epoch: 1, Overflowed: true}},
 	}}
 )
 
@@ -72,10 +73,10 @@ var samples = []sample{
 	sampleOf(Fragments{1, Position{2, 3}, 4, 5}, Fragments.Encode, DecodeFragments),
 	sampleOf(sampleStandIn, StandIn.Encode, DecodeStandIn),
 	sampleOf(Cluster{Nonce{1}, [32]byte{2}}, Cluster.Encode, DecodeCluster),
-	sampleOf(Heartbeat{Beat: 1, Serving: true, Member: &Member{
+	sampleOf(Heartbeat{Beat: 1, Serving: true, Statement: &Statement{
 		ID: 1, Version: 2, Host: "h", Condition: Leaving, Hears: []NodeID{3}, Warm: []LaneID{4},
 		Claims: []Claim{{Lane: 1, Epoch: 2, Standby: 3, HandingOver: true, Load: 4, MissedCheckpoints: 5, Holdings: &Holdings{
-			Partitions: []HeldPartition{{Partition{1, 2}, 3}}, Shards: 1 << 63, Moves: Moves{&LaneSlot{Lane: 1}, []LaneSlot{{2, Position{3, 4}}}},
+			Partitions: []HeldPartition{{Partition{1, 2}, 3}}, Shards: 1 << 63, Moves: Moves{&LaneSlot{Lane: 1}, []LaneID{5, 6}, []LaneSlot{{2, Position{3, 4}}}},
 		}}},
 	}}, Heartbeat.Encode, DecodeHeartbeat),
 }

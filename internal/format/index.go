@@ -43,7 +43,12 @@ type Ref struct {
 	MaxTimestamp int64
 	// Stamp is the greatest [Pack.Stamp] among them.
 	Stamp int64
+	// AbortReach is how far before End the earliest of the aborts begins whose markers are among them. It is 0 if there are none.
+	AbortReach int64
 }
+
+// reachFlag says that a stored ref has an AbortReach. It takes a bit that Merges never needs.
+const reachFlag = 0x8
 
 // Check returns an error unless data is what r points at.
 func (r Ref) Check(data []byte) error {
@@ -56,7 +61,13 @@ func (r Ref) Check(data []byte) error {
 // ref writes most fields as a difference from the ref before, which halves a checkpoint.
 // Differences may overflow; so do the sums that undo them.
 func (e *Encoder) ref(r, before Ref) {
-	e.Raw([]byte{byte(r.Level)<<4 | r.Merges})
+	if nibbles := byte(r.Level)<<4 | r.Merges; r.AbortReach == 0 {
+		e.Raw([]byte{nibbles})
+	} else {
+		e.uses(Transactions)
+		e.Raw([]byte{nibbles | reachFlag})
+		e.Uint(uint64(r.AbortReach))
+	}
 	e.Checksum(r.Checksum)
 	e.Lane(r.Pack.Lane)
 	e.Uint(uint64(r.Pack.Epoch))
@@ -72,7 +83,9 @@ func (e *Encoder) ref(r, before Ref) {
 
 func (d *Decoder) ref(before Ref) (r Ref) {
 	nibbles := d.Raw(1)[0]
-	r.Level, r.Merges = Level(nibbles>>4), nibbles&0xf
+	if r.Level, r.Merges = Level(nibbles>>4), nibbles&(reachFlag-1); nibbles&reachFlag != 0 {
+		r.AbortReach = d.Uint62()
+	}
 	r.Checksum = d.Checksum()
 	r.Pack = PackID{d.Lane(), d.Epoch(), before.Pack.Number + d.Int()}
 	r.At, r.Length = d.Uint62(), int64(d.Uint31())
@@ -138,6 +151,10 @@ type Root struct {
 	KeptFrom int64
 	// Refs are in offset order, the tallest first. They have gaps only before the log's start.
 	Refs []Ref
+	// Base is empty unless the partition has been compacted. Refs are then only the log after it.
+	Base Base
+	// Rewrites counts the times that a lane has replaced refs which the partition had when it came there.
+	Rewrites int64
 }
 
 // End is the offset after the last packed event, or KeptFrom if that is later.
@@ -146,7 +163,7 @@ func (r *Root) End() int64 {
 	case r == nil:
 		return 0
 	case len(r.Refs) == 0:
-		return r.KeptFrom
+		return r.LogFrom()
 	}
 	return r.Refs[len(r.Refs)-1].End
 }

@@ -21,6 +21,7 @@ import (
 //	checkpoint-parts/LANE/EPOCH/SLOT/PART    their producer tables, and fragments of their roots, if large
 //	producers/TOPIC/PARTITION/EPOCH-NUMBER   spills of idle producers
 //	packs/LANE/SPREAD/EPOCH-NUMBER           packs, with the index pages in them
+//	sparse/packs/...                         mostly dead packs that moves left     only hints
 //
 // A ~ marks a number that is counted down from its maximum, so that a listing of one key finds
 // the newest, however many there are. S3 throttles by prefix, and each lane has its own.
@@ -31,8 +32,9 @@ const (
 	CatalogCheckpointsPrefix = "catalog-checkpoints/"
 	IDBlocksPrefix           = "ids/"
 	BrokersPrefix            = "brokers/"
-	MembersPrefix            = "members/"
+	HeartbeatsPrefix         = "members/"
 	EpochsPrefix             = "epochs/"
+	SparsePrefix             = "sparse/"
 	// TrialsPrefix is among the segments, so that what a store or a proxy does to those it does to a trial.
 	TrialsPrefix = "segments/trials/"
 )
@@ -41,9 +43,9 @@ func CatalogKey(slot int64) string { return fmt.Sprintf("%s%012d", CatalogPrefix
 func IDBlockKey(block int64) string {
 	return fmt.Sprintf("%s%019d", IDBlocksPrefix, math.MaxInt64-block)
 }
-func BrokerKey(id int32) string    { return fmt.Sprintf("%s%010d", BrokersPrefix, id) }
-func TrialKey(node NodeID) string  { return TrialsPrefix + node.String() }
-func MemberKey(node NodeID) string { return MembersPrefix + node.String() }
+func BrokerKey(id int32) string       { return fmt.Sprintf("%s%010d", BrokersPrefix, id) }
+func TrialKey(node NodeID) string     { return TrialsPrefix + node.String() }
+func HeartbeatKey(node NodeID) string { return HeartbeatsPrefix + node.String() }
 
 // CatalogCheckpointKey is for the fold of the catalog's first so many slots.
 func CatalogCheckpointKey(slots int64) string {
@@ -122,10 +124,10 @@ func ParseIDBlockKey(key string) (block int64, err error) {
 	return math.MaxInt64 - block, nil
 }
 
-// ParseMemberKey is the inverse of MemberKey.
-func ParseMemberKey(key string) (NodeID, error) {
+// ParseHeartbeatKey is the inverse of HeartbeatKey.
+func ParseHeartbeatKey(key string) (NodeID, error) {
 	var id uint64
-	if _, err := fmt.Sscanf(key, MembersPrefix+"%x", &id); err != nil {
+	if _, err := fmt.Sscanf(key, HeartbeatsPrefix+"%x", &id); err != nil {
 		return 0, strayKey(key)
 	}
 	return NodeID(id), nil

@@ -1,15 +1,50 @@
 package format
 
-// A Release takes partitions and shards off a lane, for another to adopt.
+import "slices"
+
+// A Release takes partitions and shards off a lane, for others to adopt.
 type Release struct {
 	To     LaneID
 	Parcel Parcel
+	// Bound has the lane of each of the parcel's partitions, and then of each shard. It is empty if all go to To.
+	Bound []LaneID
+}
+
+// Destinations are the lanes that must adopt it: To, and then the others in order.
+func (r *Release) Destinations() []LaneID {
+	others := slices.Compact(slices.Sorted(slices.Values(r.Bound)))
+	return append([]LaneID{r.To}, slices.DeleteFunc(others, func(lane LaneID) bool { return lane == r.To })...)
+}
+
+// LaneOf is where the parcel's partition at an index goes. The shards are counted after the partitions.
+func (r *Release) LaneOf(i int) LaneID {
+	if len(r.Bound) == 0 {
+		return r.To
+	}
+	return r.Bound[i]
+}
+
+// For is one lane's part of the parcel.
+func (r *Release) For(lane LaneID) (part Parcel) {
+	for i, p := range r.Parcel.Partitions {
+		if r.LaneOf(i) == lane {
+			part.Partitions = append(part.Partitions, p)
+		}
+	}
+	for i, shard := range r.Parcel.Shards {
+		if r.LaneOf(len(r.Parcel.Partitions)+i) == lane {
+			part.Shards = append(part.Shards, shard)
+		}
+	}
+	return part
 }
 
 // An Adoption puts on a lane what the release in another lane's slot took off it.
 type Adoption struct {
 	From   LaneSlot
 	Parcel Parcel
+	// Legacies came with the release. They are written as [Upkeep.Legacies], if there is room.
+	Legacies []Legacy
 }
 
 // A LaneSlot is a lane and a position. Which lane the position is in depends on the field.
@@ -46,6 +81,8 @@ type Moves struct {
 	// Outgoing has the lane's last release until that is known to be adopted: the lane that it
 	// names, and its position in this one. A lane makes no other release meanwhile.
 	Outgoing *LaneSlot
+	// AlsoTo are the other lanes that must adopt their parts of it, in order.
+	AlsoTo []LaneID
 	// Adopted has, for each lane that has sent this one anything, the position of the last
 	// release adopted. Since releases come one at a time, any up to there is a repeat. In lane order.
 	Adopted []LaneSlot
@@ -78,6 +115,19 @@ type HeldPartition struct {
 // Empty reports whether the lane has nothing that a client could want.
 func (h *Holdings) Empty() bool { return len(h.Partitions) == 0 && h.Shards == 0 }
 
+// Destinations are the lanes that the unfinished release is for, if there is one.
+func (m Moves) Destinations() []LaneID {
+	if m.Outgoing == nil {
+		return nil
+	}
+	return append([]LaneID{m.Outgoing.Lane}, m.AlsoTo...)
+}
+
+// Awaits reports whether these, the moves of one lane, have a release that another has yet to adopt.
+func (m Moves) Awaits(from, to LaneID, theirs Moves) bool {
+	return m.Outgoing != nil && (m.Outgoing.Lane == to || slices.Contains(m.AlsoTo, to)) && !theirs.HasAdopted(LaneSlot{from, m.Outgoing.At})
+}
+
 // HasAdopted reports whether a release has been adopted here.
 func (m Moves) HasAdopted(release LaneSlot) bool {
 	for _, last := range m.Adopted {
@@ -93,14 +143,26 @@ func (e *Encoder) release(r *Release) {
 	e.parcel(r.Parcel)
 }
 
-func (d *Decoder) release() *Release { return &Release{d.Lane(), d.parcel()} }
+func (d *Decoder) release() *Release { return &Release{To: d.Lane(), Parcel: d.parcel()} }
+
+// taggedBound takes a release that may be nil.
+func taggedBound(tag uint64, r *Release) tagged {
+	encode := func(e *Encoder) { EncodeList(e, r.Bound, (*Encoder).Lane) }
+	return tagged{tag, SplitReleases, r != nil && len(r.Bound) > 0, encode, func(d *Decoder) {
+		if bound := DecodeList(d, (*Decoder).Lane); r != nil && len(bound) == len(r.Parcel.Partitions)+len(r.Parcel.Shards) {
+			r.Bound = bound
+		} else {
+			d.stop(Damaged("names %d destinations, which is not one for each thing released", len(bound)))
+		}
+	}}
+}
 
 func (e *Encoder) adoption(a Adoption) {
 	e.laneSlot(&a.From)
 	e.parcel(a.Parcel)
 }
 
-func (d *Decoder) adoption() Adoption { return Adoption{*d.laneSlot(), d.parcel()} }
+func (d *Decoder) adoption() Adoption { return Adoption{From: *d.laneSlot(), Parcel: d.parcel()} }
 
 func (e *Encoder) laneSlot(s *LaneSlot) {
 	e.Lane(s.Lane)
@@ -134,7 +196,7 @@ func (e *Encoder) moves(m Moves) {
 }
 
 func (d *Decoder) moves() Moves {
-	return Moves{decodeOptional(d, (*Decoder).laneSlot), DecodeList(d, func(d *Decoder) LaneSlot { return *d.laneSlot() })}
+	return Moves{Outgoing: decodeOptional(d, (*Decoder).laneSlot), Adopted: DecodeList(d, func(d *Decoder) LaneSlot { return *d.laneSlot() })}
 }
 
 func (e *Encoder) departure(p Departure) {

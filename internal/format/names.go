@@ -109,3 +109,11 @@ func (d *Decoder) Topic() TopicID       { return TopicID(d.Uint31()) }
 func (d *Decoder) Node() NodeID         { return NodeID(d.Uint()) }
 func (d *Decoder) Shard() Shard         { return Shard(d.UintUpTo(Shards - 1)) }
 func (d *Decoder) Nonce() Nonce         { return Nonce(d.Raw(len(Nonce{}))) }
+
+// Mix is a hash of two numbers that every node, of every release, agrees on.
+func Mix[A, B ~uint64 | ~int32](a A, b B) uint64 {
+	x := uint64(a) ^ (uint64(b)+1)*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

@@ -34,6 +34,21 @@ func ParsePackKey(key string) (id PackID, ok bool) {
 	return id, err == nil && id.Key() == key
 }
 
+// SparseKey is that of the hint that a pack is mostly dead.
+func (id PackID) SparseKey() string { return SparsePrefix + id.Key() }
+
+// ParseSparseKey is the inverse of [PackID.SparseKey].
+func ParseSparseKey(key string) (id PackID, ok bool) {
+	return ParsePackKey(strings.TrimPrefix(key, SparsePrefix))
+}
+
+// SparseHint is all that is in one: its key says the rest.
+func SparseHint() []byte {
+	e := Begin(KindSparse, 0)
+	e.uses(Compaction)
+	return e.Object()
+}
+
 // Compare orders the packs of one lane by age.
 func (id PackID) Compare(other PackID) int {
 	return cmp.Or(cmp.Compare(id.Lane, other.Lane), cmp.Compare(id.Epoch, other.Epoch), cmp.Compare(id.Number, other.Number))
@@ -66,6 +81,8 @@ type Pack struct {
 	// pack had been appended.
 	Stamp    int64
 	Sections []Section
+	// Aborts are those whose markers are in each section.
+	Aborts map[Partition][]Abort
 }
 
 // A Section is consecutive refs of one partition: chunks in a pack's head, and sections or
@@ -91,8 +108,11 @@ func (p *Pack) Head() []byte {
 			e.Int(chunk.MaxTimestamp)
 		})
 	})
+	e.tagged(p.tagged())
 	return e.Object()
 }
+
+func (p *Pack) tagged() []tagged { return []tagged{taggedAborts(20, p)} }
 
 // DecodePack reads a pack's head. The body may be missing.
 func DecodePack(object []byte) (*Pack, error) {
@@ -111,6 +131,7 @@ func DecodePack(object []byte) (*Pack, error) {
 			return chunk
 		})}
 	})
+	d.tagged(p.tagged())
 	for i, s := range p.Sections {
 		if len(s.Refs) == 0 || i > 0 && p.Sections[i-1].Partition.Compare(s.Partition) >= 0 {
 			d.Fail("the section of %v is empty or out of order", s.Partition)
@@ -136,6 +157,8 @@ func (d *Decoder) chunkAfter(before Ref) Ref {
 // Upkeep is the records in a segment that move events into packs and give them up, and that move
 // partitions and shards between lanes.
 type Upkeep struct {
+	// Bases take effect first. A base's new pack also has a notice in Packs, with no entries.
+	Bases []BaseNotice
 	Packs []PackNotice
 	// SetAside are segments for whose runs the packs have stand-ins. They are never collected.
 	SetAside []Position
@@ -150,10 +173,14 @@ type Upkeep struct {
 
 	// The rest are for moves, and take effect in this order. LetGo releases the roots of departed
 	// partitions, and Finished names the outgoing release, once that has been adopted.
+	// Copies replace those roots with later versions.
 	LetGo     []Trim
+	Copies    []*Root
 	Finished  *LaneSlot
 	Release   *Release
 	Adoptions []Adoption
+	// Legacies go with a release, an adoption or a hand-over.
+	Legacies []Legacy
 }
 
 func (e *Encoder) upkeep(u Upkeep) {

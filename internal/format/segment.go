@@ -36,6 +36,9 @@ type Run struct {
 	Bytes        int32
 	Checksum     uint32
 	Sequences    []Sequence // one for each idempotent batch, in order
+	// Opened and Markers are the parts of transactions that it begins and ends, each in order.
+	Opened  []OpenPart
+	Markers []Marker
 }
 
 // A Sequence says who sent a batch, which is what recognises its retry.
@@ -43,7 +46,9 @@ type Sequence struct {
 	Producer     int64
 	Epoch        int16
 	First, Count int32
-	Offset       int64 // of the batch; stored relative to the run's Base
+	// Digest is of the batch's events. It is 0 unless the write version has [Digests].
+	Digest uint32
+	Offset int64 // of the batch; stored relative to the run's Base
 }
 
 // A Placement is what the catalog's slots, up to CatalogSlots, mean for one lane. A lane takes
@@ -59,7 +64,7 @@ type Placement struct {
 
 // Head encodes the segment's envelope and header.
 func (s *Segment) Head() []byte {
-	const bytesPerRun, bytesPerSequence = 32, 12
+	const bytesPerRun, bytesPerSequence = 32, 16
 	hint := 128
 	for _, run := range s.Runs {
 		hint += bytesPerRun + bytesPerSequence*len(run.Sequences)
@@ -92,8 +97,46 @@ func (s *Segment) tagged() []tagged {
 		taggedList(4, ProducerSpills, &s.Upkeep.Spills, (*Encoder).spillNotice, (*Decoder).spillNotice),
 		taggedSpills(6, moved),
 		taggedVersion(8, &s.Placement.Version),
+		taggedList(9, Crews, &s.Upkeep.Legacies, (*Encoder).legacy, (*Decoder).legacy),
 		taggedValue(10, Crews, &s.Upkeep.Raise, (*Encoder).Bool, (*Decoder).Bool),
+		taggedDigests(11, s.Runs),
+		taggedBound(12, s.Upkeep.Release),
+		taggedRunParts(20, s.Runs),
+		taggedParts(22, moved),
+		taggedList(30, Compaction, &s.Upkeep.Bases, (*Encoder).baseNotice, (*Decoder).baseNotice),
+		taggedCopies(32, &s.Upkeep.Copies),
+		taggedRoots(34, s.Upkeep.movedRoots()),
 	}
+}
+
+// taggedDigests has one for each of the runs' sequences, in order.
+func taggedDigests(tag uint64, runs []Run) tagged {
+	digests := func(yield func(*uint32) bool) {
+		for i := range runs {
+			for j := range runs[i].Sequences {
+				if !yield(&runs[i].Sequences[j].Digest) {
+					return
+				}
+			}
+		}
+	}
+	field := tagged{tag: tag, feature: Digests}
+	for digest := range digests {
+		if field.set = *digest != 0; field.set {
+			break
+		}
+	}
+	field.encode = func(e *Encoder) {
+		for digest := range digests {
+			e.Checksum(*digest)
+		}
+	}
+	field.decode = func(d *Decoder) {
+		for digest := range digests {
+			*digest = d.Checksum()
+		}
+	}
+	return field
 }
 
 // DecodeSegment reads a segment's head. The body may be missing.
@@ -202,7 +245,13 @@ func (d *Decoder) run() Run {
 // The first byte of a group record's key is its kind. These are the kinds of [StoredDeadlines].
 const WatchRecordKind, ClockRecordKind = 6, 7
 
+// The kinds from one of these to the other are those of [Transactions].
+const FirstTransactionKind, LastTransactionKind = 8, 18
+
 func (e *Encoder) shardRecord(r ShardRecord) {
+	if len(r.Value) > 0 && r.Key != "" && r.Key[0] >= FirstTransactionKind && r.Key[0] <= LastTransactionKind {
+		e.uses(Transactions)
+	}
 	if len(r.Value) > 0 && r.Key != "" && (r.Key[0] == WatchRecordKind || r.Key[0] == ClockRecordKind) {
 		e.uses(StoredDeadlines)
 	}

@@ -90,7 +90,7 @@ type RecalledProducer struct {
 }
 
 // RecalledHeadBytes is the most that one adds to a segment's head.
-const RecalledHeadBytes = 96
+const RecalledHeadBytes = 116
 
 // SpillsPrefix begins the key of every spill. They go by partition, so that a move leaves them as they are.
 const SpillsPrefix = "producers/"
@@ -113,7 +113,7 @@ func ParseSpillKey(key string) (p Partition, r SpillRef, ok bool) {
 
 // EncodeSpill takes producers in the order of their ids.
 func EncodeSpill(p Partition, ref SpillRef, producers []Producer) []byte {
-	const usualProducerBytes = 24
+	const usualProducerBytes = 44
 	e := Begin(KindSpill, usualProducerBytes*len(producers))
 	e.uses(ProducerSpills)
 	e.Partition(p)
@@ -124,7 +124,7 @@ func EncodeSpill(p Partition, ref SpillRef, producers []Producer) []byte {
 	return e.Object()
 }
 
-// A Spill stays encoded, at a third of the memory, and has an index of every few producers.
+// A Spill stays encoded, at half the memory, and has an index of every few producers.
 type Spill struct {
 	Partition Partition
 	Ref       SpillRef

@@ -34,11 +34,14 @@ const (
 	NamedDeletions
 	StoredDeadlines
 	HealthSigns
-	RollCalls
 	MissedCheckpoints
 	Crews
 	ClusterSettings
 	RewrittenBatches
+	Compaction
+	Digests
+	SplitReleases
+	Transactions
 )
 
 // features says since when each may be used, and what an operator has to live with until then.
@@ -55,12 +58,15 @@ var features = [...]struct {
 	NamedDeletions:  {2, ""},
 	StoredDeadlines: {2, "a dead member's session starts afresh whenever its group's coordinator changes"},
 	HealthSigns:     {2, "a node keeps its lanes when only its own writes fail, or only its own clients cannot reach it"},
-	RollCalls:       {2, "a consumer may be sent to a coordinator that has just frozen"},
 
 	MissedCheckpoints: {2, "while checkpoints cannot be written, reads after a failure take ever longer"},
-	Crews:             {2, "each node has a lane of its own, whatever the load, and serves only that lane's partitions"},
+	Crews:             {2, "each node has a lane of its own, whatever the load, and serves only that lane's partitions and groups; a consumer may be sent to a coordinator that has just frozen"},
 	ClusterSettings:   {2, "topics are not created on first use"},
 	RewrittenBatches:  {2, "a topic cannot have LogAppendTime, or a compression.type of its own"},
+	Compaction:        {2, "a topic cannot be compacted, and a pack that is mostly dead stays for as long as a partition that has moved has events in it"},
+	Digests:           {2, "each retry waits for its original to be read and compared, and may be stored again if that has been deleted"},
+	SplitReleases:     {2, ""},
+	Transactions:      {2, "there are no transactions"},
 }
 
 // Since is the first version that has the feature.

@@ -17,7 +17,7 @@ func TestEachFeatureThatIsStoredFailsTheCheckUntilTheRaise(t *testing.T) {
 		"security":         (&CatalogSlot{Changes: []CatalogChange{{Action: ChangeAccess, Access: AccessChange{Security: &Security{}}}}}).Encode(),
 		"a named deletion": (&CatalogSlot{Changes: []CatalogChange{{Action: DeleteTopic, Name: "payments"}}}).Encode(),
 		"a deadline":       (&Segment{ShardRecords: []ShardRecord{{Key: string(rune(WatchRecordKind)), Value: []byte{1}}}}).Head(),
-		"a new condition":  Heartbeat{Member: &Member{Condition: Deserted}}.Encode(),
+		"a new condition":  Heartbeat{Statement: &Statement{Condition: Slow}}.Encode(),
 	} {
 		if before, after := Oldest.Check(head), Version(2).Check(head); !errors.Is(before, ErrNotRaised) || after != nil {
 			t.Errorf("%s: %v before, and %v after", name, before, after)
@@ -33,7 +33,7 @@ func TestTheRaiseIsInTheNewVersionAndPassesTheCheckOfTheOld(t *testing.T) {
 }
 
 func TestAHeartbeatTellsOfItsBuildWhereTheFirstReleaseDoesNotLook(t *testing.T) {
-	plain := Heartbeat{Member: &Member{ID: 1}}
+	plain := Heartbeat{Statement: &Statement{ID: 1}}
 	told := plain
 	told.Build = Build{Newest: Newest + 1, Offered: Security{Passwords: true}}
 	object := told.Encode()

@@ -7,20 +7,14 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/links"
+	"driftlog/internal/pause"
+	"driftlog/internal/timing"
 )
 
 const (
-	// TickInterval is how often a Core expects Tick.
-	TickInterval = 50 * time.Millisecond
-	// maxGap is the most that the time between two events counts for. A node that was paused has not seen others fall silent.
-	maxGap = 250 * time.Millisecond
-	// After longPause a node's clients may have gone on elsewhere. What it has of theirs, and what it reads from its
-	// sockets within backlogTime, is not passed on: the owner would have to search its log for each such batch.
-	longPause, backlogTime = time.Second, 500 * time.Millisecond
 	// holdFor is how long an append may wait to be sent. It is a little less than a request waits for its outcome.
 	holdFor = 3 * time.Second
-	// probeInterval is how often an owner that refuses a partition is tried again, while no other is named.
-	probeInterval = 100 * time.Millisecond
 )
 
 // A Core is one node's unanswered appends, as a pure state machine. What should follow from its
@@ -31,9 +25,11 @@ type Core struct {
 	Counts  Counts
 
 	routes Routes
-	// forwards is as the routes say. shared stays set once they have said so.
-	forwards, shared bool
-	returned         func(*Entry)
+	// forwards is as the routes say.
+	forwards bool
+	returned func(*Entry)
+	// began is the time at which the shell's clock was zero.
+	began time.Time
 	// now leaves out pauses. observedAt is on the shell's clock. Entries that arrived by staleBy are from before a long pause.
 	now, observedAt, staleBy time.Duration
 
@@ -52,6 +48,8 @@ type Effects struct {
 	Answered []*lane.Append
 	// Dial are to be connected, Write have something for [Core.Gather], and HangUp are over.
 	Dial, Write, HangUp []*Link
+	// Swept are the producers whose connections an owner has shut out. It will take any that they make from now on for new.
+	Swept []int64
 }
 
 // A Local is an append for one of this node's lanes.
@@ -70,9 +68,9 @@ type Counts struct {
 
 // An Entry is an append in its partition's queue.
 type Entry struct {
-	// copy is what a local lane gets, so that its outcome comes here first.
-	copy   lane.Append
 	client *lane.Append
+	// waiter is the client's, while the entry stands in for it at a local lane, so that the outcome comes here first.
+	waiter lane.Waiter
 	core   *Core
 
 	queue      *queue
@@ -81,15 +79,22 @@ type Entry struct {
 	// out says that it is with a local lane, or on the queue's link under this ticket.
 	out    bool
 	ticket ticket
-	// sent says that some owner may have seen it.
-	sent, held bool
+	// sent says that some owner may have seen it, and inDoubt that one may have taken it.
+	sent, inDoubt, held bool
+	// turnedAway says that every owner that has seen it has answered that it stored nothing, and overtaken that a later one may have been stored.
+	turnedAway, overtaken bool
 }
 
 // Done is how a local lane returns the entry.
 func (e *Entry) Done() { e.core.returned(e) }
 
 // mayBeSent is the rule that keeps a batch from being stored twice.
-func (e *Entry) mayBeSent() bool { return !e.sent || e.client.Batch.Idempotent() }
+func (e *Entry) mayBeSent() bool { return !e.sent || e.turnedAway || e.client.Batch.Idempotent() }
+
+func (e *Entry) sameConnection(other *Entry) bool {
+	a, b := &e.client.Sender, &other.client.Sender
+	return a.Client == b.Client && a.Connection == b.Connection
+}
 
 // A queue is one partition's unanswered appends, oldest first. All that are out have gone the same way, and none
 // is sent ahead of an older one that waits. So an owner gets them in order.
@@ -108,6 +113,8 @@ type queue struct {
 	// refused says that the owner has turned the partition away. One entry is sent at probeAt, and the rest if that is taken.
 	refused, probing bool
 	probeAt          time.Duration
+	// drainBy is how long the last owner's answers are waited for, or zero.
+	drainBy time.Duration
 }
 
 var (
@@ -116,8 +123,8 @@ var (
 )
 
 // NewCore takes the function that local lanes are to call, which must see to [Core.Returned].
-func NewCore(routes Routes, now time.Duration, returned func(*Entry)) *Core {
-	c := &Core{returned: returned, observedAt: now, staleBy: -1, byPartition: map[format.Partition]*queue{}}
+func NewCore(routes Routes, began time.Time, now time.Duration, returned func(*Entry)) *Core {
+	c := &Core{returned: returned, began: began, observedAt: now, staleBy: -1, byPartition: map[format.Partition]*queue{}}
 	c.Observe(routes, now)
 	return c
 }
@@ -142,13 +149,15 @@ func (c *Core) Append(a *lane.Append) {
 // Observe comes before each event. It takes the newest routes, and the time on any clock that does not go back.
 func (c *Core) Observe(routes Routes, now time.Duration) {
 	gap := now - c.observedAt
-	if c.now, c.observedAt = c.now+min(gap, maxGap), now; gap > longPause {
-		c.staleBy = c.now + backlogTime
+	// After a long pause a node's clients may have gone on elsewhere. What it has of theirs, and what it then finds in
+	// its sockets, is not passed on: the owner would have to search its log for each such batch.
+	if c.now, c.observedAt = c.now+min(gap, timing.Hiccup), now; gap > pause.Long {
+		c.staleBy = c.now + pause.Backlog
 	}
 	if routes == c.routes {
 		return
 	}
-	c.routes, c.forwards, c.shared = routes, routes.Forwards(), c.shared || routes.Shared()
+	c.routes, c.forwards = routes, routes.Forwards()
 	c.followPeers()
 	c.eachQueue(func(q *queue) { q.named = routes.Destination(q.partition) })
 }
@@ -161,7 +170,8 @@ func (c *Core) Tick() {
 
 // Returned takes an entry that a local lane has answered.
 func (c *Core) Returned(e *Entry) {
-	c.decided(e, outcome{e.copy.Offset, e.copy.Start, e.copy.AppendTime, e.copy.Err})
+	e.client.Waiter = e.waiter
+	c.decided(e, outcomeOf(e.client))
 }
 
 // eachQueue gives each an event, and then does what that allows.
@@ -176,9 +186,11 @@ func (c *Core) eachQueue(event func(*queue)) {
 // advance sends what waits in a queue, or refuses it, unless it has to go on waiting.
 func (c *Core) advance(q *queue) {
 	if q.named.Owner != nil && !q.named.same(q.to) {
-		// What another node has is not waited for, since that may be frozen. A local lane is still reading its batches.
-		if c.withdraw(q); q.out == 0 {
-			q.to, q.refused = q.named, false
+		if !c.drains(q) {
+			c.withdraw(q)
+		}
+		if q.out == 0 { // a local lane is always waited for, since it is still reading its batches
+			q.to, q.refused, q.drainBy = q.named, false, 0
 		}
 	} else if q.named.Owner != nil && q.named.LeaderEpoch != q.to.LeaderEpoch {
 		q.to, q.probeAt = q.named, c.now
@@ -210,6 +222,20 @@ func (c *Core) advance(q *queue) {
 	}
 }
 
+// drains reports whether a queue waits for the answers of an owner that the routes no longer name. News of a move or a hand-over
+// can outrun them, and a batch without idempotence has no other way to its outcome. An owner that nobody hears is not waited for.
+func (c *Core) drains(q *queue) bool {
+	if q.link == nil || q.out == 0 || !c.routes.Reaches(q.link.Owner.ID) {
+		return false
+	}
+	for e := q.first; e != nil && q.drainBy == 0; e = e.next {
+		if e.out && !e.mayBeSent() {
+			q.drainBy = c.now + linkSilence
+		}
+	}
+	return c.now < q.drainBy
+}
+
 // attach reports whether the queue has a link to its owner. If there is no hope of one, the clients had better go elsewhere.
 func (c *Core) attach(q *queue) bool {
 	switch p := c.peerFor(q.named.Owner); {
@@ -228,10 +254,9 @@ func (c *Core) send(q *queue, e *Entry) {
 		return
 	}
 	c.countSent(e)
-	// The batch before this one may be on its way through another node.
-	e.copy = *e.client
-	e.copy.Waiter, e.copy.Reconnected = e, e.copy.Reconnected || c.shared
-	c.Effects.Local = append(c.Effects.Local, Local{q.to.Lane, &e.copy})
+	e.client.Renew()
+	e.waiter, e.client.Waiter = e.client.Waiter, e
+	c.Effects.Local = append(c.Effects.Local, Local{q.to.Lane, e.client})
 }
 
 // withdraw takes back all that a queue has on a link. The owner may yet store what it was sent, but never after
@@ -243,6 +268,7 @@ func (c *Core) withdraw(q *queue) {
 	var next *Entry
 	for e := q.first; q.out > 0; e = next {
 		if next = e.next; e.out {
+			e.inDoubt = e.inDoubt || e.ticket < q.link.gathered
 			q.link.take(e.ticket)
 			if q.recall(e); e.mayBeSent() {
 				c.countHeld(e)
@@ -257,10 +283,12 @@ func (c *Core) withdraw(q *queue) {
 // decided takes an owner's answer. It is the client's too, unless the next owner may have a better one.
 func (c *Core) decided(e *Entry, o outcome) {
 	q := e.queue
+	e.inDoubt = e.inDoubt || o.inDoubt
+	e.turnedAway = o.err == lane.ErrNotOwner && !e.inDoubt && !e.overtaken
 	// A gap is no news behind a batch that was turned away.
 	behindRefusal := q.refused && e != q.first && (o.err == lane.ErrOvertaking || o.err == lane.ErrMidstream)
 	if o.err == lane.ErrNotOwner {
-		q.refused, q.probeAt = c.forwards, c.now+probeInterval
+		q.refused, q.probeAt = c.forwards, c.now+links.PingInterval
 	} else if q.probing {
 		q.refused = false
 	}
@@ -287,9 +315,25 @@ func (c *Core) refuse(e *Entry) {
 	c.answer(e, outcome{err: lane.ErrNotOwner})
 }
 
+// refuseOvertaken is for an entry that may have been stored. Older ones that were turned away would now come after it, and only sequences could tell.
+// That matters only within a connection. An owner that waits for stragglers takes those of different ones in any order.
+func (c *Core) refuseOvertaken(e *Entry) {
+	var next *Entry
+	for older := e.queue.first; older != e; older = next {
+		next, older.overtaken = older.next, older.overtaken || older.sameConnection(e)
+		if older.overtaken && older.turnedAway && !older.out && !older.client.Batch.Idempotent() {
+			c.refuse(older)
+		}
+	}
+}
+
 func (c *Core) answer(e *Entry, o outcome) {
+	if o.err == nil || e.inDoubt {
+		c.refuseOvertaken(e)
+	}
 	a := e.client
 	a.Offset, a.Start, a.AppendTime, a.Err = o.offset, o.start, o.appendTime, o.err
+	a.InDoubt = e.inDoubt && o.err != nil
 	c.Effects.Answered = append(c.Effects.Answered, a)
 	e.queue.remove(e)
 	*e = Entry{}
@@ -319,7 +363,7 @@ func (c *Core) countSent(e *Entry) {
 	if e.sent {
 		c.Counts.Resent++
 	}
-	e.sent = true
+	e.sent, e.turnedAway = true, false
 }
 
 // push adds an entry that waits.

@@ -1,9 +1,10 @@
 // Package forward takes a node's appends to their lanes' owners, which may be the node itself, and holds them
 // while a lane or a partition changes hands.
 //
-// It promises that the appends which a node takes for a partition are stored in that order, if at all. Only the owner
+// It promises that the appends which a node takes from a producer for a partition are stored in that order, if at all. Only the owner
 // decides their outcomes. An idempotent batch may be sent any number of times, since the owner recognises it. Any other is
-// sent at most once, and gets an error if what became of it is not known.
+// sent again only if its owner stored nothing of it or of a later one, and gets an error if what became of it is not known.
+// An error always says whether the batch may be stored all the same.
 //
 // # Where to start
 //

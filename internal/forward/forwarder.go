@@ -8,9 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/mesh"
+	"driftlog/internal/timing"
 )
 
 // gatherFor is the least time between two frames on a link, unless the first was full. A quiet link waits for nothing.
@@ -24,15 +25,17 @@ type Config struct {
 	Lanes  Lanes
 	// Members is how many this node's crew has.
 	Members func() int
-	Dial    func(context.Context, *format.Member) (net.Conn, error)
+	Dial    func(context.Context, *format.Statement) (net.Conn, error)
 	// Sent is told of each frame.
-	Sent func(to *format.Member, bytes int)
+	Sent func(to *format.Statement, bytes int)
+	// HangUpOn is told of each of [Effects.Swept], and must not block.
+	HangUpOn func(producerID int64)
 	// Stranded is told when [Core.Stranded] changes.
 	Stranded func(bool)
 }
 
 // Service is the one that a [Server] provides.
-const Service cluster.Service = "driftlog-forward"
+const Service mesh.Service = "driftlog-forward"
 
 // A Forwarder is the shell around a [Core]: its lock, its clock and its connections. Callers step
 // on their own goroutines, so an append for a local lane usually waits in no queue.
@@ -67,14 +70,14 @@ type connection struct {
 func New(config Config) *Forwarder {
 	f := &Forwarder{config: config, began: time.Now(), lines: map[format.LaneID]*line{}}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
-	f.core = NewCore(config.Routes(), 0, func(e *Entry) { f.step(func(c *Core) { c.Returned(e) }) })
+	f.core = NewCore(config.Routes(), f.began, 0, func(e *Entry) { f.step(func(c *Core) { c.Returned(e) }) })
 	return f
 }
 
 // Run keeps time until the context ends, and then closes the links.
 func (f *Forwarder) Run(ctx context.Context, routesChanged *lane.Signal) {
 	defer f.cancel()
-	ticker := time.NewTicker(TickInterval)
+	ticker := time.NewTicker(timing.Tick)
 	defer ticker.Stop()
 	for stranded := false; ctx.Err() == nil; {
 		changed, was := routesChanged.Next(), stranded
@@ -131,9 +134,13 @@ func (f *Forwarder) step(event func(*Core)) {
 		l.advance()
 	}
 	answered := append(make([]*lane.Append, 0, 8), effects.Answered...)
-	effects.Local, effects.Answered = emptied(effects.Local), emptied(effects.Answered)
+	swept := effects.Swept
+	effects.Local, effects.Answered, effects.Swept = emptied(effects.Local), emptied(effects.Answered), nil
 	f.mu.Unlock()
 
+	for _, producerID := range swept {
+		f.config.HangUpOn(producerID)
+	}
 	for _, l := range unserved {
 		f.serve(l)
 	}

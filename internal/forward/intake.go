@@ -1,8 +1,11 @@
 package forward
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,9 +15,6 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
-
-// BeatInterval is how often an owner writes to a link that it is reading, with outcomes or without.
-const BeatInterval = 100 * time.Millisecond
 
 var errFenced = errors.New("the caller has opened a newer link")
 
@@ -35,6 +35,8 @@ func (lanes Lanes) Submit(id format.LaneID, appends []*lane.Append) {
 // An Intake is the owner's end of all links. It is safe for concurrent use.
 type Intake struct {
 	lanes Lanes
+	now   func() time.Time
+	began time.Time
 
 	mu      sync.Mutex
 	callers map[format.NodeID]*caller
@@ -43,7 +45,9 @@ type Intake struct {
 // A caller is a node that has links open. It need not be remembered for longer: a link that is opened
 // late, after a newer one has come and gone, carries nothing, since its hello is not answered in time.
 type caller struct {
-	open int // guarded by Intake.mu
+	// open and last, which is the newest of them or nil, are guarded by Intake.mu.
+	open int
+	last *Inlet
 
 	// mu is held while a frame goes into the lanes, so that none of an older link's can follow a newer one's.
 	mu     sync.Mutex
@@ -67,8 +71,9 @@ type Inlet struct {
 	due bool
 }
 
-func NewIntake(lanes Lanes) *Intake {
-	return &Intake{lanes: lanes, callers: map[format.NodeID]*caller{}}
+// NewIntake takes the clock that the lanes go by.
+func NewIntake(lanes Lanes, now func() time.Time) *Intake {
+	return &Intake{lanes: lanes, now: now, began: now(), callers: map[format.NodeID]*caller{}}
 }
 
 // Open takes the body of a link's first frame, and fences the caller's older links. The shell is
@@ -81,8 +86,10 @@ func (in *Intake) Open(from format.NodeID, hello []byte, wake func()) (*Inlet, e
 	if in.callers[from] == nil {
 		in.callers[from] = new(caller)
 	}
-	i := &Inlet{intake: in, from: from, caller: in.callers[from], serial: wire.Uint64(hello), wake: wake, frames: beginFrame(nil), due: true}
-	i.caller.open++
+	i := &Inlet{intake: in, from: from, caller: in.callers[from], serial: wire.Uint64(hello), wake: wake, frames: beginOutcomes(nil), due: true}
+	if i.caller.open++; i.caller.last == nil || i.caller.last.serial < i.serial {
+		i.caller.last = i
+	}
 	in.mu.Unlock()
 
 	i.caller.mu.Lock()
@@ -91,10 +98,32 @@ func (in *Intake) Open(from format.NodeID, hello []byte, wake func()) (*Inlet, e
 	return i, nil
 }
 
+// HangUpOn tells every caller that a producer has been swept. That goes by the links, with a reading of
+// the clock, since a connection that is made before a caller's next reading looks as old as its last.
+func (in *Intake) HangUpOn(producerID int64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, id := range slices.SortedFunc(maps.Keys(in.callers), cmp.Compare) {
+		if i := in.callers[id].last; i != nil {
+			i.answer(sweptTicket, outcome{offset: producerID})
+		}
+	}
+}
+
+// Drained reports whether every caller has hung up.
+func (in *Intake) Drained() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return len(in.callers) == 0
+}
+
 // Close is called once, after the last Take.
 func (i *Inlet) Close() {
 	i.intake.mu.Lock()
 	defer i.intake.mu.Unlock()
+	if i.caller.last == i {
+		i.caller.last = nil
+	}
 	if i.caller.open--; i.caller.open == 0 {
 		delete(i.intake.callers, i.from)
 	}
@@ -133,16 +162,25 @@ func (i *Inlet) Take(f *Frame) error {
 func (i *Inlet) Gather(buffer []byte) (frames []byte) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	endFrame(i.frames[i.last:], i.count)
-	frames, i.frames, i.last, i.count, i.due = i.frames, beginFrame(buffer), 0, 0, false
+	i.endOutcomes()
+	frames, i.frames, i.last, i.count, i.due = i.frames, beginOutcomes(buffer[:0]), 0, 0, false
 	return frames
+}
+
+func beginOutcomes(frames []byte) []byte {
+	return append(frames, make([]byte, HeaderBytes+clockBytes)...)
+}
+
+func (i *Inlet) endOutcomes() {
+	frame := endFrame(i.frames[i.last:], i.count)
+	wire.PutUint64(frame[HeaderBytes:], uint64(i.intake.now().Sub(i.intake.began)))
 }
 
 func (i *Inlet) answer(t ticket, o outcome) {
 	i.mu.Lock()
 	if len(i.frames)-i.last >= GatherBytes {
-		endFrame(i.frames[i.last:], i.count)
-		i.last, i.count, i.frames = len(i.frames), 0, append(i.frames, make([]byte, HeaderBytes)...)
+		i.endOutcomes()
+		i.last, i.count, i.frames = len(i.frames), 0, beginOutcomes(i.frames)
 	}
 	woken := i.due
 	i.frames, i.count, i.due = appendOutcome(i.frames, t, o), i.count+1, true
@@ -173,7 +211,7 @@ type request struct {
 }
 
 func (r *request) Done() {
-	r.frame.inlet.answer(r.ticket, outcome{r.Offset, r.Start, r.AppendTime, r.Err})
+	r.frame.inlet.answer(r.ticket, outcomeOf(&r.Append))
 	r.frame.Release()
 }
 
@@ -230,7 +268,7 @@ func (f *Frame) decode(i *Inlet) error {
 	rest, whole := f.Body, true
 	for n := range f.requests {
 		r := &f.requests[n]
-		if rest, whole = cutRequest(rest, r); !whole {
+		if rest, whole = i.cutRequest(rest, r); !whole {
 			return errDamaged
 		}
 		if r.frame = f; !r.Batch.Intact() {

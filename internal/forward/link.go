@@ -5,25 +5,22 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/links"
+	"driftlog/internal/timing"
 )
 
 const (
-	// pingInterval is the longest that a link goes without a frame. The owner answers within [BeatInterval].
-	pingInterval = 200 * time.Millisecond
 	// linkSilence is how long an owner may say nothing before its link is replaced.
 	linkSilence = 900 * time.Millisecond
 	// lostAfter is how long a node tries in vain to reach an owner that others hear. It allows for one new link.
-	lostAfter      = linkSilence + 300*time.Millisecond
-	redialInterval = 100 * time.Millisecond
-	// linkIdleFor is how long a link is kept that has had no appends and expects none.
-	linkIdleFor = time.Minute
+	lostAfter = linkSilence + 300*time.Millisecond
 	// GatherBytes is where a frame ends, after the batch that reaches it.
 	GatherBytes = 256 << 10
 )
 
 // A peer is another node that appends go to, or soon may.
 type peer struct {
-	*format.Member
+	*format.Statement
 	link     *Link // nil between two
 	expected bool
 	// absentAt is when no node was last known to hear it.
@@ -32,7 +29,7 @@ type peer struct {
 
 // A Link is one connection to an owner.
 type Link struct {
-	Owner *format.Member
+	Owner *format.Statement
 	// Shell is the shell's to use.
 	Shell any
 
@@ -44,6 +41,7 @@ type Link struct {
 	// due says that the shell has been asked to write, and has not yet found nothing to gather.
 	due, ping        bool
 	heardAt, wroteAt time.Duration
+	clock            ownerClock
 
 	// entries has each at its ticket less base, or nil once it is not out. Those before gathered have been written.
 	entries        []*Entry
@@ -88,7 +86,7 @@ func (c *Core) Gather(l *Link, buffer []byte) (frame []byte) {
 	}
 	for ; l.gathered < l.end() && len(frame) < GatherBytes; l.gathered++ {
 		if e := l.entries[l.gathered-l.base]; e != nil {
-			frame, count = appendRequest(frame, e.ticket, e.queue.to, e.client), count+1
+			frame, count = appendRequest(frame, e.ticket, e.queue.to, e.client, l.clock, c.began.Add(c.observedAt)), count+1
 			c.Counts.Forwarded++
 			c.countSent(e)
 		}
@@ -106,14 +104,24 @@ func (c *Core) Received(l *Link, body []byte) error {
 	if l.over {
 		return nil
 	}
+	if len(body) < clockBytes {
+		c.Broken(l)
+		return errDamaged
+	}
 	l.heardAt, l.peer.heardAt = c.now, c.now
+	l.clock.heard(c.began.Add(c.observedAt), time.Duration(wire.Uint64(body)))
+	body = body[clockBytes:]
 	if !l.up {
 		l.up = true
 		c.eachQueue(func(*queue) {})
 	}
 	for len(body) > 0 {
 		t, o, rest, whole := cutOutcome(body)
-		if body = rest; !whole || t >= l.gathered {
+		if body = rest; whole && t == sweptTicket {
+			l.clock.keepNewest()
+			c.Effects.Swept = append(c.Effects.Swept, o.offset)
+			continue
+		} else if !whole || t >= l.gathered {
 			c.Broken(l)
 			return errDamaged
 		}
@@ -140,10 +148,10 @@ func (c *Core) Broken(l *Link) {
 }
 
 // peerFor sees that there is a link to a node, or soon will be.
-func (c *Core) peerFor(m *format.Member) *peer {
+func (c *Core) peerFor(m *format.Statement) *peer {
 	i := slices.IndexFunc(c.peers, func(p *peer) bool { return p.ID == m.ID })
 	if i < 0 {
-		i, c.peers = len(c.peers), append(c.peers, &peer{Member: m, heardAt: c.now})
+		i, c.peers = len(c.peers), append(c.peers, &peer{Statement: m, heardAt: c.now})
 	}
 	p := c.peers[i]
 	p.wantedAt = c.now
@@ -152,9 +160,9 @@ func (c *Core) peerFor(m *format.Member) *peer {
 }
 
 func (c *Core) dial(p *peer) {
-	if p.link == nil && c.now >= p.dialAt {
+	if p.link == nil && c.now >= p.dialAt && !c.routes.Retired(p.ID) {
 		c.links++
-		p.link, p.dialAt = &Link{Owner: p.Member, peer: p, serial: c.links, heardAt: c.now}, c.now+redialInterval
+		p.link, p.dialAt = &Link{Owner: p.Statement, peer: p, serial: c.links, heardAt: c.now}, c.now+links.PingInterval
 		c.Effects.Dial = append(c.Effects.Dial, p.link)
 		c.wake(p.link)
 	}
@@ -202,11 +210,13 @@ func (c *Core) tickPeers() {
 }
 
 func (c *Core) tickLink(l *Link) {
-	if c.now-l.heardAt > linkSilence || len(l.entries) == 0 && c.now-l.peer.wantedAt > linkIdleFor {
+	// A node that is being stopped waits for its callers to hang up, so that each has had all its answers.
+	useless := len(l.entries) == 0 && (c.now-l.peer.wantedAt > timing.KeepIdle || c.routes.Retired(l.Owner.ID))
+	if useless || c.now-l.heardAt > linkSilence {
 		c.Broken(l)
 		return
 	}
-	if l.up && c.now-l.wroteAt >= pingInterval {
+	if l.up && c.now-l.wroteAt >= timing.KeepAlive {
 		l.ping = true
 		c.wake(l)
 	}

@@ -3,8 +3,8 @@ package forward
 import (
 	"slices"
 
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/routing"
 )
 
 // Routes are what a node knows of the cluster at one moment. They never change, and can be compared.
@@ -12,19 +12,19 @@ type Routes interface {
 	Destination(format.Partition) Destination
 	// Forwards reports whether this node may hold appends, and pass them to others.
 	Forwards() bool
-	// Shared reports whether a producer's batches may have come through more than one node.
-	Shared() bool
 	// Reaches reports whether some node is known to hear from this one.
 	Reaches(format.NodeID) bool
+	// Retired reports whether a node is being stopped, and has handed over all that it had.
+	Retired(format.NodeID) bool
 	// Seat is the owner in whose crew this node is a member, or nil.
-	Seat() *format.Member
+	Seat() *format.Statement
 	// Expected are the nodes that appends are likely to go to, now or after a failure.
-	Expected() []*format.Member
+	Expected() []*format.Statement
 }
 
 // A Destination is where a partition's appends go. Owner is nil if that is nowhere for now.
 type Destination struct {
-	Owner       *format.Member
+	Owner       *format.Statement
 	Here        bool
 	Lane        format.LaneID
 	Epoch       format.Epoch
@@ -37,18 +37,22 @@ func (d Destination) same(other Destination) bool {
 }
 
 // ViewRoutes are the Routes that follow from a view.
-type ViewRoutes struct{ *cluster.View }
+type ViewRoutes struct{ *routing.View }
 
-func (v ViewRoutes) Forwards() bool { return v.Crews && v.Self.Condition == format.Ready }
+func (v ViewRoutes) Forwards() bool {
+	return v.Crews && v.Self.Condition == format.Ready && !v.Fitness.Refusing
+}
 
-// Shared does not wait for crews, since another node may hear first that the write version has been raised.
-func (v ViewRoutes) Shared() bool { return len(v.Members)+len(v.Unreachable) > 1 }
+func (v ViewRoutes) Reaches(id format.NodeID) bool { return v.node(id) != nil }
 
-func (v ViewRoutes) Reaches(id format.NodeID) bool { return v.member(id) != nil }
+func (v ViewRoutes) Retired(id format.NodeID) bool {
+	m := v.node(id)
+	return m != nil && m.Condition == format.Leaving && len(m.Claims) == 0
+}
 
-func (v ViewRoutes) member(id format.NodeID) *format.Member {
-	if i, found := slices.BinarySearchFunc(v.Members, id, format.CompareID); found {
-		return v.Members[i]
+func (v ViewRoutes) node(id format.NodeID) *format.Statement {
+	if i, found := slices.BinarySearchFunc(v.Nodes, id, format.CompareID); found {
+		return v.Nodes[i]
 	}
 	return nil
 }
@@ -61,7 +65,7 @@ func (v ViewRoutes) Destination(p format.Partition) Destination {
 	}
 	route := v.Lane(place.Lane)
 	to := Destination{Lane: place.Lane, Epoch: route.Holdings.AsOf.Epoch, LeaderEpoch: place.LeaderEpoch}
-	if route.Role.Action == cluster.Keep {
+	if route.Role.Action == routing.Keep {
 		to.Owner, to.Here = v.Self, true
 	} else if route.Owner != nil && route.Owner.ID != v.Self.ID {
 		to.Owner = route.Owner
@@ -69,7 +73,7 @@ func (v ViewRoutes) Destination(p format.Partition) Destination {
 	return to
 }
 
-func (v ViewRoutes) Seat() *format.Member {
+func (v ViewRoutes) Seat() *format.Statement {
 	if !v.Self.Seat.Taken {
 		return nil
 	}
@@ -77,17 +81,17 @@ func (v ViewRoutes) Seat() *format.Member {
 }
 
 // Expected are the owner and the standby of each lane in whose crew this node is.
-func (v ViewRoutes) Expected() (expected []*format.Member) {
+func (v ViewRoutes) Expected() (expected []*format.Statement) {
 	for i, route := range v.Lanes {
 		if route.Owner == nil || len(route.Holdings.Partitions) == 0 || !v.InCrew(format.LaneID(i)) {
 			continue
 		}
 		expected = append(expected, route.Owner)
 		for _, claim := range route.Owner.Claims {
-			if standby := v.member(claim.Standby); standby != nil && claim.Lane == format.LaneID(i) {
+			if standby := v.node(claim.Standby); standby != nil && claim.Lane == format.LaneID(i) {
 				expected = append(expected, standby)
 			}
 		}
 	}
-	return slices.DeleteFunc(expected, func(m *format.Member) bool { return m.ID == v.Self.ID })
+	return slices.DeleteFunc(expected, func(m *format.Statement) bool { return m.ID == v.Self.ID })
 }

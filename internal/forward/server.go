@@ -10,10 +10,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"driftlog/internal/format"
+	"driftlog/internal/links"
+	"driftlog/internal/timing"
 )
-
-// callerSilence is how long a caller may send nothing, or read nothing. It may hold memory for half a frame meanwhile.
-const callerSilence = 3 * time.Second
 
 // A Server is the shell around an [Intake]. It reads no more from its links while their appends fill its memory.
 type Server struct {
@@ -23,7 +22,21 @@ type Server struct {
 }
 
 func NewServer(lanes Lanes, memoryBytes int64) *Server {
-	return &Server{intake: NewIntake(lanes), memory: semaphore.NewWeighted(memoryBytes), memoryBytes: int(memoryBytes)}
+	return &Server{intake: NewIntake(lanes, time.Now), memory: semaphore.NewWeighted(memoryBytes), memoryBytes: int(memoryBytes)}
+}
+
+// HangUpOn is [Intake.HangUpOn].
+func (s *Server) HangUpOn(producerID int64) { s.intake.HangUpOn(producerID) }
+
+// Drain is for a node that has handed over its lanes. It waits until its callers have all their answers, and hang up.
+func (s *Server) Drain(ctx context.Context) {
+	for !s.intake.Drained() {
+		select {
+		case <-time.After(timing.Tick):
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // A reader knows whether its link is getting on.
@@ -45,7 +58,7 @@ func (r *reader) Read(b []byte) (int, error) {
 func (s *Server) Serve(ctx context.Context, caller format.NodeID, conn net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn.SetReadDeadline(time.Now().Add(callerSilence))
+	conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
 	hello, err := readFrame(conn, nil)
 	if err != nil {
 		return
@@ -89,13 +102,13 @@ func (s *Server) take(ctx context.Context, inlet *Inlet, r io.Reader, h Header, 
 // answer writes outcomes as they come. Between them it says that the link is being read, or that the
 // owner is what holds it up. So silence means that the caller's frames do not get here.
 func answer(ctx context.Context, inlet *Inlet, r *reader, due <-chan struct{}) {
-	beats := time.NewTicker(BeatInterval)
+	beats := time.NewTicker(links.PingInterval)
 	defer beats.Stop()
 	var frames []byte
-	for write, silentBeats := true, 0; silentBeats < int(callerSilence/BeatInterval); {
+	for write, silentBeats := true, 0; silentBeats < int(timing.PeerGone/links.PingInterval); {
 		if write {
 			frames = inlet.Gather(frames)
-			r.conn.SetWriteDeadline(time.Now().Add(callerSilence))
+			r.conn.SetWriteDeadline(time.Now().Add(timing.PeerGone))
 			if _, err := r.conn.Write(frames); err != nil {
 				return
 			}

@@ -17,6 +17,7 @@ import (
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/links"
 )
 
 // A slowLane commits what it has whenever it is told to.
@@ -48,7 +49,7 @@ func (l *slowLane) commit() (bytes int) {
 }
 
 // connected returns a forwarder whose appends all go to a lane: its own, or one that it reaches over TLS.
-func connected(t testing.TB, owner *format.Member, l *slowLane, memoryBytes int64) *Forwarder {
+func connected(t testing.TB, owner *format.Statement, l *slowLane, memoryBytes int64) *Forwarder {
 	_, key, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
@@ -69,8 +70,8 @@ func connected(t testing.TB, owner *format.Member, l *slowLane, memoryBytes int6
 	var always Routes = &routes{owner: owner}
 	f := New(Config{
 		Members: func() int { return 1 },
-		Routes:  func() Routes { return always }, Lanes: l.append, Sent: func(*format.Member, int) {}, Stranded: func(bool) {},
-		Dial: func(ctx context.Context, _ *format.Member) (net.Conn, error) {
+		Routes:  func() Routes { return always }, Lanes: l.append, Sent: func(*format.Statement, int) {}, Stranded: func(bool) {},
+		Dial: func(ctx context.Context, _ *format.Statement) (net.Conn, error) {
 			return (&tls.Dialer{Config: secured}).DialContext(ctx, "tcp", listener.Addr().String())
 		},
 	})
@@ -85,7 +86,7 @@ func (c *countdown) Done() { c.Add(-1) }
 func TestEachCallersAppendsKeepTheirOrderWithinTheOwnersMemory(t *testing.T) {
 	const callers, each, memoryBytes = 4, 2000, 1 << 20
 	event := batchtest.Of(make([]byte, 1000))
-	for _, owner := range []*format.Member{self, alice} {
+	for _, owner := range []*format.Statement{self, alice} {
 		var l slowLane
 		var left countdown
 		left.Store(callers * each)
@@ -123,7 +124,7 @@ func TestAnOwnerWithNoRoomKeepsItsLinks(t *testing.T) {
 		appends[i] = lane.Append{Partition: payments, Batch: batchtest.Of(make([]byte, GatherBytes)), Waiter: &left}
 	}
 	f.Append(appends)
-	for time.Sleep(lostAfter + BeatInterval); left.Load() > 0; time.Sleep(time.Millisecond) {
+	for time.Sleep(lostAfter + links.PingInterval); left.Load() > 0; time.Sleep(time.Millisecond) {
 		l.commit()
 	}
 	if counts := f.Counts(); counts.Refused > 0 {
@@ -136,7 +137,7 @@ func TestAnOwnerWithNoRoomKeepsItsLinks(t *testing.T) {
 func BenchmarkAppend(b *testing.B) {
 	const perSecond, flushInterval = 40_000, 23 * time.Millisecond
 	event := batchtest.Of(make([]byte, 1000))
-	for name, owner := range map[string]*format.Member{"bare": nil, "local": self, "forwarded": alice} {
+	for name, owner := range map[string]*format.Statement{"bare": nil, "local": self, "forwarded": alice} {
 		b.Run(name, func(b *testing.B) {
 			var l slowLane
 			var left countdown

@@ -27,7 +27,7 @@ func (ListRequest) apply(m *machine, ticket shard.Ticket) error {
 	return nil
 }
 
-// A DeleteRequest deletes an empty group and its commits. Its answer is a struct{}.
+// A DeleteRequest deletes an empty group and its commits, unless a transaction has offsets in it. Its answer is a struct{}.
 type DeleteRequest struct{ Group string }
 
 func (r DeleteRequest) apply(m *machine, ticket shard.Ticket) error {
@@ -35,7 +35,7 @@ func (r DeleteRequest) apply(m *machine, ticket shard.Ticket) error {
 	if err != nil {
 		return err
 	}
-	if !g.membership.empty() {
+	if !g.membership.empty() || len(g.parts) > 0 {
 		return kerr.NonEmptyGroup
 	}
 	g.drop()

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"driftlog/internal/chain"
 )
 
 func BenchmarkHeartbeat(b *testing.B) {
@@ -64,7 +66,7 @@ func BenchmarkTimeUntilGone(b *testing.B) {
 				dying := c.every(stockHeartbeat, beats[1])
 				c.run(c.upTo(time.Minute))
 				dying.act()
-				dying.at = never
+				dying.at = chain.Never
 				c.chain.finishAll()
 				times = append(times, c.timeUntilGone(ids[1]))
 			}

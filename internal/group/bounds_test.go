@@ -5,6 +5,9 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
 	"driftlog/internal/shard"
@@ -41,7 +44,7 @@ func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
 	answer(r, r.Commit(CommitRequest{other, outsider, commits}))
 
 	r.topics.create("refunds", 1000)
-	r.pass(2 * topicCheckInterval)
+	r.pass(2 * ConsumerHeartbeatInterval)
 	wantEqual(r, len(answer(r, ask[ConsumerDescription](r.Coordinator, testGroup, ConsumerDescribeRequest{testGroup})).Members[0].Target), 6)
 	for range 2 { // the first may be for the commits that did not fit
 		logged.Reset()
@@ -51,7 +54,7 @@ func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
 	wantEqual(r, strings.Count(logged.String(), "group="+testGroup), 1)
 
 	answer(r, ask[struct{}](r.Coordinator, other, DeleteRequest{other}))
-	r.pass(2 * topicCheckInterval)
+	r.pass(2 * ConsumerHeartbeatInterval)
 	wantEqual(r, a.beat(), 1006)
 	r.pass(2 * shard.ShortageInterval)
 	wantEqual(r, r.FullShards(), 0)
@@ -66,4 +69,26 @@ func TestTheLastGenerationIsFollowedByOneThatLoads(t *testing.T) {
 	r.takeOver()
 	b.beat()
 	wantEqual(r, b.Generation, 1)
+}
+
+func TestCommitsThatTheStoreDoesNotTakeAreBounded(t *testing.T) {
+	r := newRig(t)
+	r.maxBytes = 1 << 20
+	r.takeOver()
+	r.pass(time.Second)
+	var last shard.Pending[[]error]
+	for offset := range int64(4 * r.maxBytes / maxMetadataBytes) {
+		last = r.Commit(CommitRequest{testGroup, outsider, []Commit{{Partition: payments(0), Offset: offset, Metadata: strings.Repeat("x", maxMetadataBytes)}}})
+	}
+	waiting := 0
+	for _, call := range r.chain.calls {
+		for _, record := range call.records {
+			waiting += len(record.Value)
+		}
+	}
+	if waiting > r.maxBytes+maxMetadataBytes {
+		t.Errorf("%d bytes wait for the store", waiting)
+	}
+	wantRefusal(r, last, kerr.CoordinatorLoadInProgress)
+	wantEqual(r, answer(r, r.commit(outsider, payments(0), 7)), []error{nil})
 }

@@ -61,6 +61,7 @@ type classicMember struct {
 
 	*watch                  // its task is to join or to sync
 	join, sync shard.Ticket // its waiting requests, or zero; not stored
+	settling
 }
 
 // An offer is a member id that a client was told to join again with.
@@ -238,10 +239,11 @@ type HeartbeatRequest struct {
 func (r HeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 	m.hear(r.Group, r.From.Member)
 	c := m.classicGroup(r.Group)
-	if _, err := c.currentMember(r.From); err != nil {
+	member, err := c.currentMember(r.From)
+	if err != nil {
 		return err
 	}
-	if c.phase == joining {
+	if c.phase == joining && member.settlesIn(m.now) == 0 {
 		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Err: kerr.RebalanceInProgress})
 	} else {
 		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: struct{}{}})

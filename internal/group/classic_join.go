@@ -55,7 +55,9 @@ func (r JoinRequest) apply(m *machine, ticket shard.Ticket) error {
 	if err := r.validate(); err != nil {
 		return err
 	}
-	m.hear(r.Group, r.From.Member)
+	if m.hear(r.Group, r.From.Member); m.state.Backlogged() {
+		return kerr.CoordinatorLoadInProgress
+	}
 	c := m.classicGroup(r.Group)
 	if c.membership != c && !c.membership.empty() || !c.compatible(r) {
 		return kerr.InconsistentGroupProtocol
@@ -70,7 +72,7 @@ func (r JoinRequest) apply(m *machine, ticket shard.Ticket) error {
 
 func (r JoinRequest) validate() error {
 	switch {
-	case !validGroupName(r.Group):
+	case !ValidName(r.Group):
 		return kerr.InvalidGroupID
 	case r.SessionTimeout < minSessionTimeout || r.SessionTimeout > maxSessionTimeout:
 		return kerr.InvalidSessionTimeout

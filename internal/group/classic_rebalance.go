@@ -29,10 +29,10 @@ func (c *classic) callToJoin() {
 	}
 }
 
-// enter returns how long members have for their part.
+// enter returns how long members have for their part. One that is settling will hear of it late.
 func (c *classic) enter(phase phase) (timeout time.Duration) {
 	for _, member := range c.members {
-		timeout = max(timeout, member.rebalanceTimeout)
+		timeout = max(timeout, member.settlesIn(c.machine.now)+member.rebalanceTimeout)
 	}
 	c.phase, c.phaseDeadline = phase, c.after(timeout)
 	return timeout
@@ -117,6 +117,7 @@ type SyncRequest struct {
 	// These two are checked if they are not empty.
 	ProtocolType, Protocol string
 	Assignments            map[string][]byte // by member id
+	SlowToSettle           bool              // as in a [ConsumerHeartbeatRequest]
 }
 
 // Synced tells a member its assignment.
@@ -144,7 +145,7 @@ func (r SyncRequest) apply(m *machine, ticket shard.Ticket) error {
 		return kerr.UnknownServerError // as Kafka says of a group too large to store
 	}
 	c.refuseSync(member, kerr.RebalanceInProgress)
-	member.sync = ticket
+	member.sync, member.slow = ticket, r.SlowToSettle
 	c.synced++
 	member.suspendSession()
 	member.endTask()
@@ -181,6 +182,7 @@ func (c *classic) assign(assignments map[string][]byte) {
 
 func (c *classic) answerSync(member *classicMember) {
 	c.machine.answer(member.sync, Synced{c.protocolType, c.protocol, member.assignment})
+	member.gain(c.machine.now) // under an eager assignor, even partitions that it had are new to it
 	c.endSync(member)
 }
 

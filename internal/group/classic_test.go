@@ -297,3 +297,24 @@ func TestAnOfferThatATakeoverMayHaveLostHoldsNobodyUp(t *testing.T) {
 	r.pass(gatherDelay)
 	answer(r, joining)
 }
+
+func TestAClassicMemberThatIsSlowToSettleHearsOfARebalanceLateAndLosesNoTimeToJoin(t *testing.T) {
+	r := newRig(t)
+	leader, slow := r.joinedPair("", "")
+	synced := r.Sync(SyncRequest{Group: testGroup, From: slow, SlowToSettle: true})
+	r.passWithHeartbeats(settlingTime, leader) // its time runs from the answer
+	answer(r, r.sync(leader, leader, slow))
+	answer(r, synced)
+
+	newcomer := r.join(Identity{})
+	wantRefusal(r, r.heartbeat(leader), kerr.RebalanceInProgress)
+	r.join(leader)
+	r.pass(settlingTime - maxTickGap)
+	answer(r, r.heartbeat(slow))
+	r.pass(maxTickGap)
+	wantRefusal(r, r.heartbeat(slow), kerr.RebalanceInProgress)
+
+	r.passWithHeartbeats(rebalanceTimeout-time.Second, slow)
+	wantWaiting(r, newcomer)
+	wantEqual(r, answer(r, r.join(slow)).Generation, slow.Generation+1)
+}

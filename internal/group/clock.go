@@ -3,7 +3,9 @@ package group
 import (
 	"time"
 
+	"driftlog/internal/chain"
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 const (
@@ -14,10 +16,6 @@ const (
 	// maxTakeoverGap is the most time that one change of owner may bring: a noteInterval, the
 	// slowest failover, and a little. The rest of a longer gap was an outage.
 	maxTakeoverGap = 4 * time.Second
-
-	// The store's dates are in whole seconds, and as old as its last answer. A clock's own date
-	// is left to run while it is no further than this behind them, or ahead.
-	maxDateLag, maxDateLead = 2 * time.Second, time.Minute
 )
 
 // A clock is a shard's own time, on which all its deadlines lie. It runs while the shard has an
@@ -49,7 +47,8 @@ func (c *clock) resume(storeTime time.Time) {
 
 func (c *clock) advance(by time.Duration, storeTime time.Time) {
 	c.now, c.date = c.now+by, c.date.Add(by)
-	if lag := storeTime.Sub(c.date); lag > maxDateLag || lag < -maxDateLead {
+	// The store's dates are rounded, and as old as its last answer. A clock's own is left to run while that explains the difference.
+	if lag := storeTime.Sub(c.date); lag > 2*store.DateGrain || lag < -store.MaxDateAge {
 		c.date = storeTime
 	}
 }
@@ -76,7 +75,7 @@ func encodeInstant(e *format.Encoder, at time.Duration) { e.Uint(uint64(at.Milli
 
 // decodeInstant leaves room to add any timeout.
 func decodeInstant(d *format.Decoder) time.Duration {
-	return time.Duration(d.UintUpTo(uint64(never/2/time.Millisecond))) * time.Millisecond
+	return time.Duration(d.UintUpTo(uint64(chain.Never/2/time.Millisecond))) * time.Millisecond
 }
 
 func encodeDate(e *format.Encoder, date time.Time) { e.Int(date.UnixMilli()) }

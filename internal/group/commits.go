@@ -29,6 +29,8 @@ type Commit struct {
 	Offset      int64
 	LeaderEpoch int32
 	Metadata    string
+	// Unstable takes the place of the offset, in the answer to a fetch that asks for stable ones.
+	Unstable bool `cbor:",omitempty"`
 }
 
 // A CommitRequest stores commits. Its answer is an []error, one for each.
@@ -45,7 +47,9 @@ func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
 	if m.groups[r.Group] == nil && r.From.Generation >= 0 {
 		return kerr.GroupIDNotFound
 	}
-	m.hear(r.Group, r.From.Member)
+	if m.hear(r.Group, r.From.Member); m.state.Swamped() {
+		return kerr.CoordinatorLoadInProgress
+	}
 	g := m.group(r.Group)
 	if r.From.Generation >= 0 || !g.membership.empty() {
 		if err := g.membership.admitCommit(r.From, r.Commits); err != nil {
@@ -77,6 +81,7 @@ func (g *group) commit(commit Commit) error {
 	}
 	g.commits[commit.Partition] = commit
 	g.machine.state.Put(key, value)
+	g.supersede(commit.Partition, len(g.pending[commit.Partition]))
 	return nil
 }
 
@@ -87,6 +92,8 @@ type FetchRequest struct {
 	From       Identity
 	All        bool
 	Partitions []format.Partition
+	// Stable asks to be told of the partitions in which a transaction has an offset pending.
+	Stable bool
 }
 
 func (r FetchRequest) apply(m *machine, ticket shard.Ticket) error {
@@ -96,11 +103,15 @@ func (r FetchRequest) apply(m *machine, ticket shard.Ticket) error {
 	}
 	partitions := r.Partitions
 	if r.All {
-		partitions = slices.SortedFunc(maps.Keys(g.commits), format.Partition.Compare)
+		partitions = slices.AppendSeq(slices.Collect(maps.Keys(g.commits)), maps.Keys(g.pending))
+		slices.SortFunc(partitions, format.Partition.Compare)
+		partitions = slices.Compact(partitions)
 	}
-	var commits []Commit
+	commits := slices.Grow([]Commit(nil), min(len(partitions), len(g.commits)))
 	for _, p := range partitions {
-		if commit, ok := g.commits[p]; ok {
+		if r.Stable && len(g.pending[p]) > 0 {
+			commits = append(commits, Commit{Partition: p, Offset: -1, LeaderEpoch: -1, Unstable: true})
+		} else if commit, ok := g.commits[p]; ok {
 			commits = append(commits, commit)
 		}
 	}
@@ -130,6 +141,7 @@ func (r DeleteCommitsRequest) apply(m *machine, ticket shard.Ticket) error {
 			errs[i] = kerr.GroupSubscribedToTopic
 		} else {
 			g.dropCommit(p)
+			g.supersede(p, len(g.pending[p]))
 		}
 	}
 	m.answer(ticket, errs)
@@ -182,5 +194,5 @@ func (g *group) abandonedBy(storeTime time.Time) bool {
 	if len(g.commits) == 0 {
 		retention = bareGroupRetention
 	}
-	return g.idleSince != 0 && storeTime.After(time.Unix(g.idleSince, 0).Add(retention))
+	return g.idleSince != 0 && len(g.parts) == 0 && storeTime.After(time.Unix(g.idleSince, 0).Add(retention))
 }

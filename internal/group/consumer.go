@@ -15,13 +15,6 @@ const (
 	// up to two heartbeats, and ours are cheap, so they come five times as often as Kafka's.
 	ConsumerHeartbeatInterval = time.Second
 	ConsumerSessionTimeout    = 45 * time.Second
-
-	// settlingTime is how long a member that is slow to settle keeps all that it has after a gain.
-	// It is several times what finding its offsets takes, and less than one of Kafka's heartbeats.
-	settlingTime = 3 * time.Second
-
-	// topicCheckInterval is how soon a group notices a topic that was made, grown or deleted.
-	topicCheckInterval = time.Second
 )
 
 // consumer is a group under the ConsumerGroupHeartbeat protocol of KIP-848.
@@ -38,7 +31,7 @@ type consumer struct {
 	topics         map[string]topicShape // by name, as of the targets
 	nextTopicCheck time.Duration
 	// matches remembers the names that each pattern matched while matchedAt was the newest topic.
-	matches   map[string][]string
+	matches   map[string]matching
 	matchedAt format.TopicID
 }
 
@@ -57,15 +50,15 @@ type consumerMember struct {
 
 	*watch // its task is to revoke
 
-	// Not stored:
-	settledAt time.Duration // it is asked to give up nothing before this
-	informed  bool          // this owner has sent it its assignment
+	settling
+
+	informed bool // this owner has sent it its assignment; not stored
 }
 
 func newConsumer(g *group) *consumer {
 	return &consumer{
 		group: g, roster: newRoster[consumerMember](),
-		held: map[TopicPartition]bool{}, matches: map[string][]string{},
+		held: map[TopicPartition]bool{}, matches: map[string]matching{},
 	}
 }
 
@@ -234,7 +227,7 @@ func (c *consumer) reconcile(member *consumerMember, owned *Assignment) {
 		return
 	}
 	if surplus := member.assigned.without(member.target); mayOwn(surplus) {
-		if c.machine.now >= member.settledAt {
+		if member.settlesIn(c.machine.now) == 0 {
 			c.hold(member, member.assigned.without(surplus), surplus)
 		}
 		return

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -23,10 +24,9 @@ type ConsumerHeartbeatRequest struct {
 	Group  string
 	From   Identity
 	Client Client
-	// MaySee limits the topics that a pattern matches, unless it is nil.
-	MaySee func(topic string) bool
-	// SlowToSettle is for a client that goes on fetching a partition which is revoked while it
-	// looks for its first offset. See journal/librdkafka-deadlock.md.
+	// MaySee limits the topics that a pattern matches, unless it is nil. The owner sets it from the caller's ACLs.
+	MaySee func(topic string) bool `cbor:"-"`
+	// SlowToSettle asks that the member keep new partitions for a while: see settling.go.
 	SlowToSettle bool
 
 	// Each of these is nil, or zero, if it is as in the last request.
@@ -75,7 +75,7 @@ func (r ConsumerHeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 func (r ConsumerHeartbeatRequest) validate() error {
 	epoch := r.From.Generation
 	switch {
-	case !validGroupName(r.Group), anyTooLong(r.From.Member, r.From.Instance, r.Rack),
+	case !ValidName(r.Group), anyTooLong(r.From.Member, r.From.Instance, r.Rack),
 		epoch < AwayEpoch,
 		epoch != JoinEpoch && r.From.Member == "",
 		epoch == JoinEpoch && (!r.complete() || len(*r.Owned) > 0):
@@ -158,7 +158,7 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 		return kerr.FencedMemberEpoch
 	}
 	member.restartSession()
-	sameSight := member.pattern == "" || member.subscription.equal(c.screen(member.subscription, r.MaySee))
+	sameSight := member.pattern == "" || !c.tooCostly(member.subscription) && member.subscription.equal(c.screen(member.subscription, r.MaySee))
 	if r.routine() && sameSight && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
 		c.machine.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: Standing{Member: member.id, Epoch: member.epoch}})
 		return nil
@@ -189,8 +189,14 @@ func (c *consumer) update(member *consumerMember, r ConsumerHeartbeatRequest) (e
 	if updated.subscription, err = member.subscription.updatedBy(r); err != nil {
 		return err
 	}
+	if c.tooCostly(updated.subscription) {
+		return kerr.InvalidRegularExpression
+	}
 	updated.subscription = c.screen(updated.subscription, r.MaySee)
-	if !c.hasRoomFor(memberKey(consumerMemberRecord, c.name, member.id), encodeConsumerMember(&updated)) {
+	switch key, value := memberKey(consumerMemberRecord, c.name, member.id), encodeConsumerMember(&updated); {
+	case c.machine.state.Backlogged() && !bytes.Equal(value, c.machine.state.Get(key)):
+		return kerr.CoordinatorLoadInProgress
+	case !c.hasRoomFor(key, value):
 		return kerr.GroupMaxSizeReached
 	}
 	*member = updated
@@ -201,8 +207,8 @@ func (c *consumer) update(member *consumerMember, r ConsumerHeartbeatRequest) (e
 func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, ticket shard.Ticket) {
 	assigned := member.assigned
 	c.reconcile(member, r.Owned)
-	if r.SlowToSettle && len(member.assigned.without(assigned)) > 0 {
-		member.settledAt = c.machine.now + settlingTime
+	if member.slow = r.SlowToSettle; len(member.assigned.without(assigned)) > 0 {
+		member.gain(c.machine.now)
 	}
 	newEpoch := member.epoch != r.From.Generation
 	if newEpoch {

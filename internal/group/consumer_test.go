@@ -128,7 +128,7 @@ func TestARoutineConsumerHeartbeatTouchesNoStore(t *testing.T) {
 	r := newRig(t)
 	a, _ := r.reconciledPair("")
 	wantEqual(r, a.sendBare().Ready(), true)
-	r.pass(5 * topicCheckInterval)
+	r.pass(5 * ConsumerHeartbeatInterval)
 	wantEqual(r, answer(r, a.sendBare()), Standing{Member: "a", Epoch: a.Generation})
 }
 
@@ -138,7 +138,7 @@ func TestAMemberSurvivesLostRepliesButNotAWrongEpoch(t *testing.T) {
 	a.beat()
 	for partitions := 7; partitions <= 8; partitions++ {
 		r.topics.TopicByName("payments").Lanes = make([]format.LaneID, partitions)
-		r.pass(topicCheckInterval)
+		r.pass(ConsumerHeartbeatInterval)
 		a.send()
 		r.chain.storeOne()
 		r.takeOver()
@@ -190,11 +190,11 @@ func TestAPatternFollowsTopicsAsTheyComeAndGo(t *testing.T) {
 
 	r.topics.create("repayments", 1)
 	r.topics.create("payouts", 2)
-	r.pass(topicCheckInterval)
+	r.pass(ConsumerHeartbeatInterval)
 	wantEqual(r, a.beat(), 8)
 
 	r.topics.delete("payouts")
-	r.pass(topicCheckInterval)
+	r.pass(ConsumerHeartbeatInterval)
 	wantEqual(r, a.beat(), 6)
 }
 
@@ -207,12 +207,12 @@ func TestAPatternCoversOnlyWhatItsMemberMaySee(t *testing.T) {
 	wantEqual(r, a.beat(), 2)
 
 	r.takeOver()
-	r.pass(topicCheckInterval)
+	r.pass(ConsumerHeartbeatInterval)
 	wantEqual(r, r.newReader("b").beat(), 6) // the new owner shares none of them with a
 	a.beat()
 
 	r.topics.create("payroll", 1)
-	r.pass(topicCheckInterval)
+	r.pass(ConsumerHeartbeatInterval)
 	wantEqual(r, a.beat(), 2)
 	visible = append(visible, "payroll")
 	a.accept(answer(r, r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: a.Identity, MaySee: a.maySee})))

@@ -3,20 +3,12 @@ package group
 import (
 	"cmp"
 	"maps"
-	"regexp"
-	"regexp/syntax"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
 	"driftlog/internal/shard"
-)
-
-const (
-	maxPatternBytes = 4096
-	// maxPatternSteps bounds a pattern's compiled size, which repeats such as x{1000} multiply.
-	maxPatternSteps = 10_000
 )
 
 // A subscription is all that a member has to say about its target.
@@ -57,22 +49,6 @@ func (s subscription) updatedBy(r ConsumerHeartbeatRequest) (subscription, error
 
 func sortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
 
-// compilePattern returns nil if the pattern is wrong or too large.
-func compilePattern(pattern string) *regexp.Regexp {
-	if len(pattern) > maxPatternBytes {
-		return nil
-	}
-	parsed, err := syntax.Parse(pattern, syntax.Perl)
-	if err != nil {
-		return nil
-	}
-	if program, err := syntax.Compile(parsed.Simplify()); err != nil || len(program.Inst) > maxPatternSteps {
-		return nil
-	}
-	whole, _ := regexp.Compile("^(?:" + pattern + ")$")
-	return whole
-}
-
 // topicNames are the names that a subscription covers, sorted. Some may have no topic.
 func (c *consumer) topicNames(s subscription) []string {
 	switch {
@@ -81,18 +57,18 @@ func (c *consumer) topicNames(s subscription) []string {
 	case s.screened:
 		return sortedSet(slices.Concat(s.names, s.visible))
 	}
-	return sortedSet(slices.Concat(s.names, c.matched(s.pattern)))
+	return sortedSet(slices.Concat(s.names, c.matched(s.pattern).names))
 }
 
 // screen narrows a pattern to what its member may see now.
 func (c *consumer) screen(s subscription, maySee func(topic string) bool) subscription {
 	if s.screened, s.visible = s.pattern != "" && maySee != nil, nil; s.screened {
-		s.visible = slices.DeleteFunc(sortedSet(c.matched(s.pattern)), func(name string) bool { return !maySee(name) })
+		s.visible = slices.DeleteFunc(sortedSet(c.matched(s.pattern).names), func(name string) bool { return !maySee(name) })
 	}
 	return s
 }
 
-func (c *consumer) matched(pattern string) []string {
+func (c *consumer) matched(pattern string) matching {
 	matched, known := c.matches[pattern]
 	if !known {
 		matched = c.match(pattern)
@@ -101,13 +77,21 @@ func (c *consumer) matched(pattern string) []string {
 	return matched
 }
 
-func (c *consumer) match(pattern string) []string {
+func (c *consumer) match(pattern string) matching {
+	program := compilePattern(pattern)
+	if program == nil {
+		return matching{}
+	}
 	names := sortedKeys(c.topics) // which this node's catalog may not have reached yet
 	for _, topic := range c.machine.topics.AllTopics() {
 		names = append(names, topic.Name)
 	}
-	compiled := compilePattern(pattern)
-	return slices.DeleteFunc(names, func(name string) bool { return compiled == nil || !compiled.MatchString(name) })
+	return matchAll(program, names)
+}
+
+// tooCostly may come true of a subscription as topics are made. Its member must then be told, or it would miss some unawares.
+func (c *consumer) tooCostly(s subscription) bool {
+	return s.pattern != "" && c.matched(s.pattern).tooCostly
 }
 
 // A topicShape is what assigning needs to know of a topic.
@@ -117,9 +101,9 @@ type topicShape struct {
 	partitions int32
 }
 
-// checkTopics brings the subscribed topics up to date, and says whether they changed.
+// checkTopics brings the subscribed topics up to date, and says whether they changed. Members could not hear of that more often than their heartbeats.
 func (c *consumer) checkTopics() bool {
-	c.nextTopicCheck = c.after(topicCheckInterval)
+	c.nextTopicCheck = c.after(ConsumerHeartbeatInterval)
 	c.machine.noteNewestTopic()
 	if c.matchedAt != c.machine.newestTopic || len(c.matches) > len(c.members) {
 		clear(c.matches)

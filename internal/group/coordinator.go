@@ -5,8 +5,14 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/deputy"
 	"driftlog/internal/format"
+	"driftlog/internal/part"
 	"driftlog/internal/shard"
 )
 
@@ -22,14 +28,22 @@ type Config struct {
 	Topics Topics
 	// Seed makes member ids repeatable, for a simulator. It is called whenever a shard opens. Leave it nil.
 	Seed func() [32]byte
+	// Deputy takes requests to other nodes' shards. Without one, they get NOT_COORDINATOR.
+	Deputy *deputy.Router
+	// Lists says which shards are in [Coordinator.List]. The default is those that are open.
+	Lists func(format.Shard) bool
+	// Send takes a message for a transaction's shard. It is called in a shard's turn, and must only queue it.
+	Send func(part.Message)
+	// Now is the clock of [part.Connection]. The default is the node's.
+	Now func() time.Time
 }
 
-// A Coordinator serves the groups of the shards that are open on this node. Requests for any other
-// get NOT_COORDINATOR. No method waits, unless it takes a context, and requests take effect in
-// the order of the calls.
+// A Coordinator serves every group: from its shard if that is open on this node, and otherwise as its owner's
+// deputy. No method waits, unless it takes a context, and a group's requests take effect in the order of the calls.
 type Coordinator struct {
 	config   Config
 	machines shard.Machines[*machine]
+	origin   *deputy.Origin
 }
 
 // NewCoordinator makes groups a tenant of the host's shards.
@@ -37,10 +51,19 @@ func NewCoordinator(host *shard.Host, config Config) *Coordinator {
 	if config.Seed == nil {
 		config.Seed = randomSeed
 	}
-	return &Coordinator{config, shard.Admit(host, shard.Tenant[*machine]{
+	if config.Lists == nil {
+		config.Lists = host.IsOpen
+	}
+	if config.Send == nil {
+		config.Send = func(part.Message) {}
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	return &Coordinator{config: config, origin: &deputy.Origin{Caller: auth.Unrestricted}, machines: shard.Admit(host, shard.Tenant[*machine]{
 		FirstKind: firstKind, LastKind: lastKind, Charge: recordBytes,
 		Load: func(state *shard.State, now shard.Time) (*machine, error) {
-			return newMachine(state, now, config.Topics, config.Seed())
+			return newMachine(state, now, config)
 		},
 	})}
 }
@@ -48,6 +71,12 @@ func NewCoordinator(host *shard.Host, config Config) *Coordinator {
 func randomSeed() (seed [32]byte) {
 	rand.Read(seed[:])
 	return seed
+}
+
+// For returns the same coordinator for one client's request, which gets NOT_COORDINATOR if its permit has run out.
+// That is checked in its turn at the shard, so nothing that is acknowledged after a pause comes before it.
+func (c *Coordinator) For(origin *deputy.Origin) *Coordinator {
+	return &Coordinator{c.config, c.machines, origin}
 }
 
 // Topics is the catalog by which commits are named.
@@ -68,6 +97,10 @@ func (c *Coordinator) Leave(r LeaveRequest) shard.Pending[[]error] {
 }
 
 func (c *Coordinator) Commit(r CommitRequest) shard.Pending[[]error] {
+	return ask[[]error](c, r.Group, r)
+}
+
+func (c *Coordinator) Pend(r PendRequest) shard.Pending[[]error] {
 	return ask[[]error](c, r.Group, r)
 }
 
@@ -99,10 +132,25 @@ func (c *Coordinator) ConsumerDescribe(r ConsumerDescribeRequest) shard.Pending[
 	return ask[ConsumerDescription](c, r.Group, r)
 }
 
-// List returns the groups of every open shard, by name.
+// Hear takes messages from transactions' shards, for groups of one shard. They are dropped unless that is open here.
+func (c *Coordinator) Hear(id format.Shard, messages ...part.Message) {
+	c.machines.Tell(id, func(m *machine) {
+		for _, message := range messages {
+			m.hearOfPart(message)
+		}
+	})
+}
+
+// List returns the groups of the shards that this node lists, by name.
 func (c *Coordinator) List(ctx context.Context) ([]Listing, error) {
+	var asked []shard.Pending[[]Listing]
+	for id := range format.Shard(format.Shards) {
+		if c.config.Lists(id) {
+			asked = append(asked, askShard[[]Listing](c, id, ListRequest{}))
+		}
+	}
 	var all []Listing
-	for _, pending := range shard.AskAll[[]Listing](c.machines, ListRequest{}.apply) {
+	for _, pending := range asked {
 		listings, err := pending.Wait(ctx)
 		if err != nil {
 			return nil, err
@@ -114,5 +162,30 @@ func (c *Coordinator) List(ctx context.Context) ([]Listing, error) {
 }
 
 func ask[Answer any](c *Coordinator, group string, request Request) shard.Pending[Answer] {
-	return shard.Ask[Answer](c.machines, format.ShardOf(group), request.apply)
+	return askShard[Answer](c, format.ShardOf(group), request)
+}
+
+func askShard[Answer any](c *Coordinator, id format.Shard, request Request) shard.Pending[Answer] {
+	if c.config.Deputy.Takes(id) {
+		return deputy.Ask[Answer](c.config.Deputy, id, c.origin, encodeRequest(request))
+	}
+	return askHere[Answer](c, id, request)
+}
+
+func askHere[Answer any](c *Coordinator, id format.Shard, request Request) shard.Pending[Answer] {
+	origin := c.origin
+	if beat, is := request.(ConsumerHeartbeatRequest); is && origin.Caller != auth.Unrestricted {
+		beat.MaySee = func(topic string) bool { return origin.Caller.Allows(auth.Describe, auth.Topic(topic)) }
+		request = beat
+	}
+	if pend, is := request.(PendRequest); is {
+		pend.connection = origin.Connection
+		request = pend
+	}
+	return shard.Ask[Answer](c.machines, id, func(m *machine, ticket shard.Ticket) error {
+		if origin.Permit.Check() != nil {
+			return kerr.NotCoordinator
+		}
+		return request.apply(m, ticket)
+	})
 }

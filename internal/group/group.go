@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
+	"driftlog/internal/part"
 	"driftlog/internal/shard"
 )
 
@@ -86,6 +87,9 @@ type group struct {
 	generation int32 // the consumer protocol calls it the group epoch
 	commits    map[format.Partition]Commit
 	membership membership
+	// pending has, for each partition, the offsets that wait for an outcome, oldest first. parts are those that they are in.
+	pending map[format.Partition][]*pendingCommit
+	parts   map[part.Producer]*openPart
 	// idleSince is the store's time, in Unix seconds, of the last use of a group with no members.
 	// It is zero while there are members, or if that time was not known.
 	idleSince int64
@@ -111,6 +115,7 @@ type membership interface {
 	subscribedTopics() (map[string]bool, error)
 	listing() Listing
 	size() int
+	extent() Extent
 
 	// encode writes its share of the group's record.
 	encode(e *format.Encoder)
@@ -130,7 +135,8 @@ func (m *machine) group(name string) *group {
 	return g
 }
 
-func validGroupName(name string) bool { return name != "" && !anyTooLong(name) }
+// ValidName reports whether a group can have members, or offsets in a transaction.
+func ValidName(name string) bool { return name != "" && !anyTooLong(name) }
 
 // save records the group's own fields, if they have changed.
 func (g *group) save() {

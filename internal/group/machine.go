@@ -3,12 +3,12 @@ package group
 import (
 	"encoding/hex"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/chain"
 	"driftlog/internal/format"
 	"driftlog/internal/shard"
 )
@@ -22,8 +22,6 @@ const (
 	maxNameBytes     = 1024    // of a group, member, instance, rack or protocol
 	maxMetadataBytes = 4096    // of a commit, as in Kafka
 )
-
-const never = time.Duration(math.MaxInt64)
 
 // Catalog is this node's view of the topics, which may be behind but never goes back.
 // A lookup returns nil for a topic that is deleted or not known yet.
@@ -54,6 +52,8 @@ type machine struct {
 	// version is the write version, as of the last tick.
 	version format.Version
 
+	parts parts
+
 	clock
 	noteDue    bool          // at the next tick, whether or not its turn has come
 	wake       time.Duration // no group has a deadline before this
@@ -65,9 +65,9 @@ type machine struct {
 
 // newMachine loads a shard's committed records. Member ids are drawn from the seed, which must
 // differ for each owner.
-func newMachine(state *shard.State, now shard.Time, topics Catalog, seed [32]byte) (*machine, error) {
+func newMachine(state *shard.State, now shard.Time, config Config) (*machine, error) {
 	m := &machine{
-		state: state, topics: topics, random: rand.NewChaCha8(seed),
+		state: state, topics: config.Topics, random: rand.NewChaCha8(config.Seed()), parts: newParts(config),
 		groups: map[string]*group{}, storeTime: now.Store, version: now.Version, noteDue: true,
 	}
 	return m, m.load()
@@ -81,6 +81,7 @@ func (m *machine) Tick(now shard.Time) {
 	if m.now >= m.wake {
 		m.wakeGroups()
 	}
+	m.tickParts()
 	if m.now >= m.nextExpiry {
 		m.nextExpiry = m.now + expiryInterval
 		m.expireOld()
@@ -92,7 +93,7 @@ func (m *machine) Tick(now shard.Time) {
 }
 
 func (m *machine) wakeGroups() {
-	m.wake = never
+	m.wake = chain.Never
 	var due []string
 	for name, g := range m.groups {
 		if g.wake <= m.now {
@@ -104,7 +105,7 @@ func (m *machine) wakeGroups() {
 	slices.Sort(due)
 	for _, name := range due {
 		g := m.groups[name]
-		g.wake = never
+		g.wake = chain.Never
 		g.membership.tick()
 	}
 }
@@ -121,7 +122,7 @@ func (m *machine) refuse(ticket shard.Ticket, err error) {
 func recordBytes(key string, value []byte) int {
 	size := shard.RecordBytes(key, value)
 	switch recordKind(key[0]) {
-	case watchRecord, clockRecord:
+	case watchRecord, clockRecord, termRecord:
 		return 0
 	case offerRecord, classicMemberRecord, consumerMemberRecord:
 		return size + len(key) + maxTimersBytes + shard.RecordOverheadBytes

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/part"
 )
 
 // A recordKind is the first field of a key. The numbers are stored, and never change.
@@ -19,6 +20,9 @@ import (
 //	5 group, member              instance, rack, client, timeout, subscription, epochs, assignments
 //	6 group, member              the deadlines of its session and its task, while they run
 //	7                            the shard's clock, while anything depends on it
+//	8 group, part                the producer whose transaction it is
+//	9 group, part, partition     its place among the partition's pending offsets, and then as 2
+//	10                           the shard's term, once it has had a part
 //
 // Each commit and member has a record of its own, so that a change costs what it changes.
 // A group's own record sorts, and so loads, before its others.
@@ -32,12 +36,15 @@ const (
 	consumerMemberRecord recordKind = 5
 	watchRecord          recordKind = format.WatchRecordKind
 	clockRecord          recordKind = format.ClockRecordKind
+	partRecord           recordKind = format.FirstTransactionKind
+	pendingRecord        recordKind = 9
+	termRecord           recordKind = 10
 )
 
 // The kinds that are kept for groups. A shard's other tenants have other first bytes in their keys.
 const firstKind, lastKind = 1, 15
 
-const clockKey = string(rune(clockRecord))
+const clockKey, termKey = string(rune(clockRecord)), string(rune(termRecord))
 
 // recordVersion is the newest that this build reads, and the one that it writes.
 const recordVersion = 1
@@ -105,6 +112,10 @@ func (m *machine) loadRecord(rawKey string, rawValue []byte) error {
 		m.clock.resume(m.storeTime)
 		return value.Finish()
 	}
+	if rawKey == termKey {
+		m.parts.term = part.Term(value.UintUpTo(math.MaxInt32 - 1))
+		return value.Finish()
+	}
 	kind, name := recordKind(key.UintUpTo(math.MaxUint8)), key.Text()
 	g := m.groups[name]
 	switch {
@@ -117,6 +128,10 @@ func (m *machine) loadRecord(rawKey string, rawValue []byte) error {
 	case kind == commitRecord:
 		p := key.Partition()
 		g.commits[p] = decodeCommit(value, p)
+	case kind == partRecord:
+		g.loadPart(key, value)
+	case kind == pendingRecord:
+		g.loadPending(key, value)
 	case kind == watchRecord:
 		if w := g.watches[key.Text()]; w != nil {
 			w.load(value)
@@ -153,7 +168,10 @@ func decodeGroup(d *format.Decoder, g *group) {
 }
 
 func encodeCommit(commit Commit) []byte {
-	e := beginValue()
+	return appendCommit(beginValue(), commit)
+}
+
+func appendCommit(e *format.Encoder, commit Commit) []byte {
 	e.Int(commit.Offset)
 	e.Int(int64(commit.LeaderEpoch))
 	e.Text(commit.Metadata)

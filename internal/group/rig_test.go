@@ -12,6 +12,7 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/part"
 	"driftlog/internal/shard"
 )
 
@@ -39,6 +40,7 @@ type rig struct {
 	storeTime time.Time
 	opens     uint32
 	version   format.Version
+	sent      []part.Message
 	// These are for the next owner.
 	maxBytes int
 	logger   *slog.Logger
@@ -71,7 +73,9 @@ func (r *rig) open(chain shard.Chain) owner {
 		MaxBytes:     r.maxBytes, Logger: r.logger,
 	})
 	seed := func() [32]byte { return [32]byte{byte(r.opens), byte(r.opens >> 8)} }
-	o := owner{host, NewCoordinator(host, Config{Topics: r.topics, Seed: seed})}
+	o := owner{host, NewCoordinator(host, Config{
+		Topics: r.topics, Seed: seed, Send: func(m part.Message) { r.sent = append(r.sent, m) }, Now: func() time.Time { return r.storeTime },
+	})}
 	o.Open(testShard, maps.Clone(r.stored), chain)
 	return o
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"driftlog/internal/chain"
 	"driftlog/internal/format"
 	"driftlog/internal/shard"
 )
@@ -70,7 +71,7 @@ func (c *churn) step() {
 		c.chain.calls = nil
 		c.opensAt, c.endsAt = c.now+c.gap(), c.now+c.turn
 		for _, member := range c.members {
-			if member.unanswered && member.at != never {
+			if member.unanswered && member.at != chain.Never {
 				member.at = c.now
 			}
 		}
@@ -192,7 +193,7 @@ func TestADeadMemberIsGoneInItsSessionHoweverOftenTheOwnerChanges(t *testing.T) 
 	forEachPair(t, churnTurns, func(c *churn, ids [2]string, members [2]*churnMember) {
 		c.run(c.upTo(time.Minute))
 		members[1].act()
-		members[1].at = never
+		members[1].at = chain.Never
 		c.chain.finishAll()
 		died := c.now
 		c.run(stockSession - time.Second - slowestFailover - churnStep)
@@ -206,7 +207,7 @@ func TestADeadMemberIsGoneInItsSessionHoweverOftenTheOwnerChanges(t *testing.T) 
 
 func TestTheHeartbeatsOfOthersAreEnoughToExpelADeadMember(t *testing.T) {
 	forEachPair(t, churnTurns, func(c *churn, ids [2]string, members [2]*churnMember) {
-		members[1].at = never
+		members[1].at = chain.Never
 		c.wantBetween("gone", c.timeUntilGone(ids[1]), stockSession-time.Second, stockSession+lateness)
 	})
 }
@@ -241,7 +242,7 @@ func TestAGroupThatWaitedOnTwoFrozenOwnersInARowLosesNobody(t *testing.T) {
 			c.step()
 		}
 		c.run(2*frozenWait - time.Second)
-		c.endsAt = never
+		c.endsAt = chain.Never
 		c.run(stockSession)
 		wantEqual(c.rig, []bool{c.isStored(ids[0]), c.isStored(ids[1])}, []bool{true, true})
 	})
@@ -252,14 +253,14 @@ func TestAnOutageCostsASilentMemberOnlyAFailover(t *testing.T) {
 		const silent, outage = 20 * time.Second, 10 * time.Minute
 		c.endsAt, c.gap = silent, func() time.Duration { return outage }
 		members[1].act()
-		members[1].at = never
+		members[1].at = chain.Never
 		c.wantBetween("gone", c.timeUntilGone(ids[1])-outage, stockSession-maxTakeoverGap, stockSession+stockHeartbeat)
 	})
 }
 
 func TestAGroupThatHasWhollyDiedIsEmptyToWhoeverAsks(t *testing.T) {
 	forEachPair(t, churnTurns[1:], func(c *churn, ids [2]string, members [2]*churnMember) {
-		members[0].at, members[1].at = never, never
+		members[0].at, members[1].at = chain.Never, chain.Never
 		c.run(stockSession + overrun)
 		wantEqual(c.rig, c.listings()[0].State, "Empty")
 	})
@@ -267,7 +268,7 @@ func TestAGroupThatHasWhollyDiedIsEmptyToWhoeverAsks(t *testing.T) {
 
 func TestAGroupThatHasWhollyDiedIsForgottenThoughNobodyAsks(t *testing.T) {
 	forEachPair(t, churnTurns[1:2], func(c *churn, ids [2]string, members [2]*churnMember) {
-		members[0].at, members[1].at = never, never
+		members[0].at, members[1].at = chain.Never, chain.Never
 		c.wantBetween("gone", c.timeUntilGone(ids[0]), stockSession, stockSession+maxOverdue+lateness)
 		c.run(bareGroupRetention + 3*expiryInterval)
 		wantEqual(c.rig, len(c.stored), 0)
@@ -401,7 +402,7 @@ func TestDeadlinesAreStoredOnlyWhileTheWriteVersionHasThem(t *testing.T) {
 		stored := func() []bool {
 			return []bool{c.stored[memberKey(watchRecord, testGroup, ids[1])] != nil, c.stored[clockKey] != nil}
 		}
-		c.version, c.endsAt, members[1].at = format.Oldest, never, never
+		c.version, c.endsAt, members[1].at = format.Oldest, chain.Never, chain.Never
 		c.run(3 * quietTime)
 		wantEqual(c.rig, stored(), []bool{false, false})
 		c.version = format.Newest

@@ -2,6 +2,8 @@
 // not compress without them; the old record formats that they carry are refused.
 //
 // acks=1 waits for the store just as acks=all does.
+//
+// A batch that may be stored in spite of an error gets REQUEST_TIMED_OUT. Clients take any other code to mean that it is not.
 
 package kafka
 
@@ -19,6 +21,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/part"
 	"driftlog/internal/transport"
 	"driftlog/internal/workaround"
 )
@@ -33,11 +36,16 @@ const (
 	// foreseenEntries are covered by a request's cost. Any more are charged once they are seen.
 	foreseenEntries   = 4
 	maxProduceEntries = 1 << 15
+
+	// A timeout that is too short for any append is meant for replication, and not for the client's own wait.
+	leastPatience = 500 * time.Millisecond
 )
 
 var (
 	errBadAcks        = refusal{kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all"}
 	errZstdTooEarly   = refusal{kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later"}
+	errNoKey          = refusal{kerr.InvalidRecord.Code, "every event of a compacted topic needs a key"}
+	errUndecided      = refusal{codeInDoubt, errStoreSilent.Error()}
 	errTooManyEntries = errors.New("too many topics and partitions")
 )
 
@@ -50,23 +58,26 @@ func produceCost(frameBytes int) int {
 type produce struct {
 	promise  transport.Promise
 	conn     *conn
-	call     *call // for EncodeReply alone, once the lanes have the batches
+	call     *call  // for EncodeReply alone, once the lanes have the batches
+	writer   writer // for nudge
 	version  int16
 	clientID string
 
-	acks          int16
-	transactional bool
-	topics        []produceTopic
-	partitions    []producePartition
-	appends       []lane.Append
-	undecided     atomic.Int32 // how many of them
-	began         instant      // if it is timed
+	acks       int16
+	patience   time.Duration
+	topics     []produceTopic
+	partitions []producePartition
+	appends    []lane.Append
+	undecided  atomic.Int32 // how many of them
+	began      instant      // if it is timed
 	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
 	stamps, outOfMemory bool
 	// brokers, and the partitions' hints, are set by nudge and redirect. An overdue reply may not read them.
 	brokers hintedBrokers
 	// lastTopicName outlives the request, since the next one probably has the same.
 	lastTopicName string
+	// transactionalID is empty if there is none.
+	transactionalID string
 }
 
 type produceTopic struct {
@@ -81,10 +92,12 @@ type producePartition struct {
 	// leftOutBytes is the size of a batch that was not kept: see 00_produce_abridge.go.
 	leftOutBytes int
 
-	refused error        // before it reached a lane
-	append  *lane.Append // otherwise; its outcome may be read once decided is set
+	refused error        // before it reached a lane, or unless the lane knows it for a retry
+	append  *lane.Append // its outcome may be read once decided is set
 	decided atomic.Bool
 	hint    leaderHint
+	// gapSince is for [gaps.refused].
+	gapSince instant
 	// originalTime is a retry's append time: see 00_produce_rewrite.go.
 	originalTime int64
 }
@@ -94,7 +107,7 @@ var producePool = sync.Pool{New: func() any { return new(produce) }}
 // Ready decodes a Produce request, and reports false if it needs to wait for anything or is at fault as a whole.
 func (c *call) Ready() bool {
 	body, err := c.readHeader()
-	if err != nil {
+	if err != nil || c.conn.server.backend.Behind() {
 		return false
 	}
 	c.decoded = producePool.Get().(*produce)
@@ -107,6 +120,9 @@ func (p *produce) submitAtOnce(c *call) {
 }
 
 func (s *Server) startProduce(c *call, body []byte) error {
+	if !c.awaitRoomForEntries(body) {
+		return nil
+	}
 	p := producePool.Get().(*produce)
 	if err := p.decode(c, body); err != nil {
 		p.recycle()
@@ -128,9 +144,12 @@ func (s *Server) startProduce(c *call, body []byte) error {
 func (p *produce) decode(c *call, body []byte) error {
 	const minTopicBytes, minPartitionBytes = 2, 6
 	d := decoder{rest: body, flexible: c.flexible()}
-	p.transactional = c.version >= 3 && len(d.nullableText()) > 0
+	if c.version >= 3 {
+		id := d.nullableText()
+		p.transactionalID = string(id[:min(len(id), part.MaxIDBytes+1)]) // which is enough to refuse it
+	}
 	p.acks = d.int16()
-	d.int32() // the timeout, which is for replication
+	p.patience = patienceOf(p.acks, d.int32())
 	for range d.count(minTopicBytes) {
 		topic := produceTopic{ref: d.topic(c.version >= produceTopicIDVersion, p.lastTopicName)}
 		topic.partitions = d.count(minPartitionBytes)
@@ -147,6 +166,27 @@ func (p *produce) decode(c *call, body []byte) error {
 	}
 	d.skipTags()
 	return d.err()
+}
+
+// Patience is for the beginning of a Produce request.
+func (c *conn) Patience(beginning []byte) time.Duration {
+	d := decoder{rest: beginning}
+	api, version := c.server.apis[d.int16()], d.int16() // which Plan has checked
+	d.int32()
+	d.nullableText()
+	d.flexible = version >= api.firstFlexible
+	if d.skipTags(); version >= 3 {
+		d.nullableText()
+	}
+	return patienceOf(d.int16(), d.int32()) // which are 0 if they are cut off
+}
+
+// patienceOf takes the timeout that a request states. A client that wants no ack would not know to send again.
+func patienceOf(acks int16, timeoutMillis int32) time.Duration {
+	if acks == 0 || timeoutMillis <= 0 {
+		return transport.Endless
+	}
+	return max(leastPatience, time.Duration(timeoutMillis)*time.Millisecond)
 }
 
 func (p *produce) entries() int { return len(p.topics) + len(p.partitions) }
@@ -179,17 +219,22 @@ func (p *produce) mayWait(s *Server) bool {
 // submit gives the lanes every batch that is fit for them.
 func (p *produce) submit(c *call, finder *topicFinder) {
 	if !c.conn.produced.Load() {
-		c.conn.produced.Store(true)
+		if c.conn.produced.Store(true); c.conn.widens() {
+			c.conn.noteWidth(clientOf(c.conn.Host(), c.clientID))
+		}
 	}
 	p.conn, p.call, p.version, p.clientID = c.conn, c, c.version, c.clientID
 	p.appends = slices.Grow(p.appends, len(p.partitions))
+	forbidden := p.forbidden()
 	for ref, partitions := range p.eachTopic {
 		for i := range partitions {
 			partition := &partitions[i]
-			if topic, code := finder.topicWith(ref, partition.index); topic == nil {
+			if forbidden != nil {
+				partition.refused = forbidden
+			} else if topic, code := finder.topicWith(ref, partition.index); topic == nil {
 				partition.refused = topicError(code)
-			} else if partition.refused = p.accept(partition, topic); partition.refused != nil {
-				c.conn.midstream.forget(format.Partition{Topic: topic.ID, Index: partition.index})
+			} else if partition.refused = p.accept(partition, topic); partition.append == nil {
+				c.conn.gaps.forget(format.Partition{Topic: topic.ID, Index: partition.index})
 			}
 		}
 	}
@@ -207,39 +252,63 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	switch {
 	case p.acks < -1 || p.acks > 1:
 		return errBadAcks
-	case p.transactional:
-		return batch.ErrTransactional
 	case partition.leftOutBytes > 0:
-		return p.conn.refuseLeftOut(topic, partition.index, partition.leftOutBytes)
+		return p.conn.refuseLeftOut(topic, partition.leftOutBytes)
 	}
-	valid, err := batch.Validate(partition.records, topic.Settings.MaxBatchBytes)
+	valid, digest, keyless, err := batch.Examine(partition.records, len(partition.records))
 	if err != nil {
 		return err
+	}
+	if valid.Transactional() != (p.transactionalID != "") {
+		return errHalfTransactional
 	}
 	if valid.Codec() == batch.Zstd && p.version < produceZstdVersion {
 		return errZstdTooEarly
 	}
 	name := format.Partition{Topic: topic.ID, Index: partition.index}
+	if p.call.oldAppend() {
+		if p.version >= produceHintsVersion && p.conn.asksSeldom() {
+			partition.hint = p.brokers.hint(p.call.clientMap(), name)
+		}
+		return errOldAppend
+	}
 	if p.nudge(partition, name, valid) {
 		p.conn.server.metrics.nudgedProducers.Inc()
 		return errStray
 	}
-	if topic.Settings.RewritesBatches() {
-		if valid, err = p.rewrite(valid, topic, name); err != nil {
-			return err
+	a := lane.Append{Partition: name, Batch: valid, Digest: digest, Waiter: partition, RetriesLate: p.conn.gets(workaround.LateRetries)}
+	if len(valid) > topic.Settings.MaxBatchBytes {
+		err = batch.TooLarge(len(valid), topic.Settings.MaxBatchBytes)
+	} else if keyless && topic.Settings.Cleaning.On {
+		err = errNoKey
+	} else if topic.Settings.RewritesBatches() {
+		a.Batch, err = p.rewrite(valid, topic)
+	}
+	switch {
+	case err == errNoRoom || err != nil && !valid.Idempotent():
+		return err
+	case err != nil:
+		a.Batch, a.OnlyRetry = valid.Header(), true
+	}
+	if valid.Idempotent() {
+		partition.gapSince, a.Repeated = p.conn.gaps.repeats(name, valid)
+		a.Insisted = a.Repeated && p.call.Arrived()-partition.gapSince >= gapPatience
+	} else {
+		a.Sender = p.call.sender(valid, p.acks)
+	}
+	if p.transactionalID != "" {
+		a.TransactionalID, a.RaisesEpochs, a.Sender.Connected = p.transactionalID, p.version >= produceRaisesEpochsVersion, p.conn.origin.since
+		if !a.RaisesEpochs && p.conn.gets(workaround.EarlyHangUp) {
+			p.conn.server.transactors.join(p.conn, valid.ProducerID())
 		}
 	}
-	p.appends = append(p.appends, lane.Append{
-		Partition:   name,
-		Batch:       valid,
-		Waiter:      partition,
-		Reconnected: !p.conn.acked.has(name),
-		Repeated:    p.conn.midstream.repeats(name, valid),
-		RetriesLate: p.conn.gets(workaround.LateRetries),
-	})
+	p.appends = append(p.appends, a)
 	partition.append = &p.appends[len(p.appends)-1]
-	return nil
+	return err
 }
+
+// asksSeldom is true of franz-go. After a refusal with no hint it waits for Metadata, for up to 5 s. After any hint it tries again soon.
+func (c *conn) asksSeldom() bool { return c.gets(workaround.AwaitNews) }
 
 // Done is how a lane says that the partition's append has its outcome.
 func (partition *producePartition) Done() {
@@ -287,20 +356,20 @@ func (p *produce) redirect() {
 	for i := range p.partitions {
 		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) && p.version >= produceHintsVersion {
 			// A partition that is about to move is still said to be here. One that has just come is news.
-			if hint := p.brokers.hint(routes, a.Partition); hint.id != s.backend.Self().ID || ownerless[a.Partition] {
+			if hint := p.brokers.hint(routes, a.Partition); hint.id != s.backend.Self().ID || ownerless[a.Partition] || p.conn.asksSeldom() {
 				p.partitions[i].hint = hint
 			}
 		}
 	}
-	if len(p.brokers) > 0 && s.hasCrews() && p.conn.gets(workaround.StandIns) && !p.conn.gets(workaround.HintsOnAcks) {
-		p.brokers.standIn(routes, []int32{s.backend.Self().ID}) // if it is leaving, franz-go's other partitions go too
+	if len(p.brokers) > 0 && p.conn.takesAliases() && !p.conn.gets(workaround.HintsOnAcks) {
+		p.brokers.alias(routes, s.roll.Load(), []absence{{Broker: s.backend.Self()}}) // if it is leaving, franz-go's other partitions go too
 	}
 	p.findOriginalTimes()
 	p.finish()
 }
 
 func (p *produce) finish() {
-	p.promise.Keep()
+	p.promise.Keep(!slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.Err == nil }))
 	p.recycle()
 }
 
@@ -309,19 +378,19 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 	s, now, failed := p.conn.server, on.Now, false
 	for i := range p.partitions {
 		if _, _, err := p.partitions[i].outcome(); err != nil {
-			failed = true
-			if errors.Is(err, lane.ErrMidstream) {
-				p.conn.midstream.refused(p.partitions[i].append.Partition, p.partitions[i].append.Batch, now)
-			}
+			failed, last = true, last || errors.Is(err, lane.ErrOldRoute)
+			p.partitions[i].noteFailure(err, now)
 			s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(partitionCode(err)).Message).Inc()
 		} else {
-			p.conn.acked.add(p.partitions[i].append.Partition)
+			p.conn.gaps.forget(p.partitions[i].append.Partition)
 		}
 	}
 	// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
-	sendAt, throttle := now, s.transport.Respite()
+	sendAt, throttle := now, s.transport.Respite(p.patience)
 	if !failed && p.acks != 0 && throttle == 0 {
-		sendAt = p.conn.spacing.sendTime(p.ack(on))
+		a := p.ack(on)
+		sendAt = p.conn.spacing.sendTime(a)
+		p.conn.watchWindow(p.clientID, a, sendAt)
 	}
 	if !failed {
 		s.metrics.ackSeconds.Observe((sendAt - p.call.Arrived()).Seconds())
@@ -330,13 +399,23 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 		p.encodeOutcomes(!on.Overdue, throttle)
 	}
 	// A closed connection is all that can tell a producer that wants no acks to look for the owner again.
-	return sendAt, failed && p.acks == 0
+	return sendAt, last || failed && p.acks == 0
+}
+
+func (partition *producePartition) noteFailure(err error, now instant) {
+	switch a, gaps := partition.append, &partition.produce.conn.gaps; {
+	case a == nil:
+	case errors.Is(err, lane.ErrMidstream) || errors.Is(err, lane.ErrOvertaking):
+		gaps.refused(a.Partition, a.Batch, partition.gapSince, now)
+	default:
+		gaps.forget(a.Partition)
+	}
 }
 
 func (p *produce) ack(on transport.Occasion) ack {
 	a := ack{arrived: p.call.Arrived(), committed: on.Now, inFlight: on.Places, batches: len(p.appends)}
 	for i := range p.appends {
-		a.largestBatch = max(a.largestBatch, len(p.appends[i].Batch))
+		a.largestBatch, a.partition = max(a.largestBatch, len(p.appends[i].Batch)), uint32(p.appends[i].Partition.Index)
 	}
 	return a
 }
@@ -346,7 +425,13 @@ func (partition *producePartition) outcome() (offset, start int64, err error) {
 	case a == nil:
 		return -1, -1, partition.refused
 	case !partition.decided.Load():
-		return -1, -1, errStoreSilent
+		return -1, -1, errUndecided
+	case errors.Is(a.Err, lane.ErrNoRetry):
+		return -1, -1, partition.refused
+	case a.TransactionalID != "" && (errors.Is(a.Err, lane.ErrPartClosed) || errors.Is(a.Err, lane.ErrOutOfOrder)):
+		return -1, -1, abortable(a)
+	case a.InDoubt && partitionCode(a.Err) == codeRetry:
+		return -1, -1, refusal{codeInDoubt, a.Err.Error()}
 	case a.Err != nil:
 		return -1, -1, a.Err
 	default:
@@ -375,7 +460,7 @@ func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
 		e.int32(int32(throttle.Milliseconds())) // which clients wait out before their next request (KIP-219)
 	}
 	if finished {
-		e.brokersTag(p.brokers, p.conn)
+		e.brokersTag(p.hintedWidely(), p.conn)
 	} else {
 		e.noTags()
 	}

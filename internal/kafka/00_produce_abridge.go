@@ -14,7 +14,6 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
-	"driftlog/internal/format"
 )
 
 // A Produce request may be larger than all the node's memory for requests. If its connection were
@@ -45,17 +44,15 @@ func (c *call) Abridge(frame *io.LimitedReader) ([]byte, error) {
 	return a.kept, nil
 }
 
-func (c *conn) refuseLeftOut(topic *catalog.Topic, index int32, bytes int) error {
+func (c *conn) refuseLeftOut(topic *catalog.Topic, bytes int) error {
 	switch limit := c.server.transport.MaxCost(); {
 	case bytes > topic.Settings.MaxBatchBytes:
-		return fmt.Errorf("%w: %d > %d", batch.ErrTooLarge, bytes, topic.Settings.MaxBatchBytes)
+		return batch.TooLarge(bytes, topic.Settings.MaxBatchBytes)
 	case bytes > limit:
 		c.server.transport.Warn("refusing a batch that is too large for this node's memory: raise --memory, or lower the topic's max.message.bytes",
 			"topic", topic.Name, "bytes", bytes, "limit", limit, "client", c.Host())
 		return refusal{kerr.MessageTooLarge.Code, fmt.Sprintf("batch is larger than this node has memory for: %d > %d", bytes, limit)}
 	}
-	// The partition's next batches may be on their way, and must not be called out of order.
-	c.acked.remove(format.Partition{Topic: topic.ID, Index: index})
 	return errNoRoom
 }
 

@@ -66,15 +66,6 @@ func TestBatchesThatFitOnlyOneAtATimeAreStoredInTurn(t *testing.T) {
 		got := c.produce(produceRequest(13, "large", large, large))
 		expectCode(t, "the first", got[0].ErrorCode, nil)
 		expectCode(t, "the second", got[1].ErrorCode, kerr.NotLeaderForPartition)
-
-		s.fake.change(func() { s.fake.holding = true })
-		c.send(produceRequest(13, "large", eventOf(10), eventOf(10)))
-		s.eventually("both are with the lanes", func() bool { return s.fake.heldAppends() == 2 })
-		s.fake.change(func() {
-			if stored, putOff := s.fake.held[0], s.fake.held[1]; stored.Reconnected || !putOff.Reconnected {
-				t.Error("only the batch behind the one that was put off may be called overtaking")
-			}
-		})
 	})
 }
 

@@ -31,7 +31,7 @@ func storesZstd(topic *catalog.Topic) bool {
 }
 
 // rewrite makes a valid batch what its topic asks for.
-func (p *produce) rewrite(b batch.Batch, topic *catalog.Topic, partition format.Partition) (_ batch.Batch, err error) {
+func (p *produce) rewrite(b batch.Batch, topic *catalog.Topic) (_ batch.Batch, err error) {
 	if recompresses(topic, b) {
 		// A small request can inflate to any size. What there is no memory for now is sent again, as in 00_produce_abridge.go.
 		if !p.outOfMemory {
@@ -41,7 +41,6 @@ func (p *produce) rewrite(b batch.Batch, topic *catalog.Topic, partition format.
 			p.outOfMemory = !p.call.ChargeBesideFrame(cap(b))
 		}
 		if p.outOfMemory {
-			p.conn.acked.remove(partition)
 			return nil, errNoRoom
 		}
 	}

@@ -13,10 +13,10 @@ func TestAnIdempotentProducerThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *t
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.crew = []Broker{otherBroker} }) // for all but partition 0
 		nudges := func(partition int32, batch []byte) (at []time.Duration) {
-			c, req := s.dial(), produceRequest(11, "events", batch)
+			c, req := s.dialAs("kgo", "v1.22.4"), produceRequest(11, "events", batch)
 			req.Topics[0].Partitions[0].Partition = partition
 			for began := time.Now(); time.Since(began) < 90*time.Second; time.Sleep(time.Second / 2) {
-				if got := c.produce(req)[0]; got.ErrorCode == codeRetry && got.CurrentLeader.LeaderID <= 0 {
+				if got := c.produce(req)[0]; got.ErrorCode == codeRetry && isOnlyTheFirstHinted(len(at), got.CurrentLeader) {
 					at = append(at, time.Since(began))
 				} else if got.ErrorCode != 0 {
 					t.Fatalf("got %+v", got)
@@ -36,12 +36,17 @@ func TestAnIdempotentProducerThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *t
 	})
 }
 
+// isOnlyTheFirstHinted wants a hint that moves nothing, after which franz-go does not wait for Metadata. Older releases do not ask for it then.
+func isOnlyTheFirstHinted(earlier int, hint kmsg.ProduceResponseTopicPartitionCurrentLeader) bool {
+	return earlier == 0 && hint.LeaderID == otherBroker.ID && hint.LeaderEpoch == 0 || earlier > 0 && hint.LeaderID <= 0
+}
+
 func TestAStrayIsFoundBehindBatchesThatAreInTheirPlace(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.crew = []Broker{otherBroker} })
 		draft := batchtest.Draft(batchtest.Events(nil)...)
 		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 1
-		c, req := s.dial(), produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))
+		c, req := s.dialAs("kgo", "v1.22.4"), produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))
 		for began := time.Now(); c.produce(req)[1].ErrorCode == 0; time.Sleep(time.Second / 10) {
 			if time.Since(began) > 2*strayGrace {
 				t.Fatal("it was not nudged")
@@ -64,10 +69,10 @@ func TestAProducerThatKnowsOnlyThisNodeIsNudgedOnceAnotherJoins(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		ask[*kmsg.MetadataResponse](s.dial(), &kmsg.MetadataRequest{Version: 1, Topics: []kmsg.MetadataRequestTopic{}})
-		early := s.dial()
+		early := s.dialAs("kgo", "v1.22.4")
 		before := nudges(early)
 		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
-		if after, late := nudges(early), nudges(s.dial()); before != 0 || after != 1 || late != 0 {
+		if after, late := nudges(early), nudges(s.dialAs("kgo", "v1.22.4")); before != 0 || after != 1 || late != 0 {
 			t.Errorf("it was nudged %d times before and %d after, and a later producer %d", before, after, late)
 		}
 		third := Broker{ID: 77}
@@ -78,4 +83,32 @@ func TestAProducerThatKnowsOnlyThisNodeIsNudgedOnceAnotherJoins(t *testing.T) {
 			t.Errorf("it was nudged %d times when a third node joined, and %d when the second had gone", joined, replaced)
 		}
 	})
+}
+
+func TestAClientThatIsNotKnownToRetrySafelyIsNeverRefusedAGoodBatch(t *testing.T) {
+	for _, software := range []string{"", "sarama", "kafka-python"} {
+		inVirtualTime(t, Config{HealthyBootstrap: true}, func(t *testing.T, s *testServer) {
+			draft := batchtest.Draft(batchtest.Events(nil)...)
+			draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 1
+			c, req := s.dialAs(software, "1.0.0"), produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))
+			for _, cause := range []func(){
+				func() { s.fake.idle = []Broker{otherBroker} },
+				func() { s.fake.idle, s.fake.crew = nil, []Broker{otherBroker} },
+				func() { s.fake.crew, s.fake.silent = nil, []int32{otherBroker.ID} },
+			} {
+				s.fake.change(cause)
+				for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Second / 2) {
+					if got := c.produce(req); got[0].ErrorCode != 0 || got[1].ErrorCode != 0 {
+						t.Fatalf("%q got %+v", software, got)
+					}
+				}
+			}
+		})
+	}
+}
+
+func (s *testServer) dialAs(software, version string) *rawClient {
+	c := s.dial()
+	c.introduce(software, version)
+	return c
 }

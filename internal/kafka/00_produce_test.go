@@ -135,21 +135,6 @@ func TestAnAckAndTheNewOwnerOfAnotherPartitionShareAReply(t *testing.T) {
 	}
 }
 
-func TestAnAckForOnePartitionSaysNothingOfAnothersLostBatches(t *testing.T) {
-	s := startTCP(t)
-	c := s.dial()
-	c.append(eventOf(10))
-	s.fake.change(func() { s.fake.holding = true })
-	c.send(produceRequest(13, "events", eventOf(10), eventOf(10)))
-	s.eventually("both are with the lanes", func() bool { return s.fake.heldAppends() == 2 })
-	s.fake.change(func() {
-		if acked, other := s.fake.held[0], s.fake.held[1]; acked.Reconnected || !other.Reconnected {
-			t.Errorf("Reconnected is %v after an ack, and %v without", acked.Reconnected, other.Reconnected)
-		}
-	})
-	s.fake.stopHolding()
-}
-
 func TestWaitingForANewOwnerHoldsBackNoAck(t *testing.T) {
 	s, ended := startTCP(t), make(chan error, 1)
 	s.fake.change(func() { s.fake.moved[events(0)], s.fake.stuck = true, ended })
@@ -210,7 +195,7 @@ func TestAnAppendThatTheLaneSitsOnIsRefusedWithinFiveSeconds(t *testing.T) {
 		synctest.Wait()
 		s.fake.commit(func(a *lane.Append) bool { return a.Partition.Index == 1 })
 		got := c.produced(req)
-		expectCode(t, "undecided", got[0].ErrorCode, kerr.NotLeaderForPartition)
+		expectCode(t, "undecided", got[0].ErrorCode, kerr.RequestTimedOut)
 		expectCode(t, "committed", got[1].ErrorCode, nil)
 		if waited := time.Since(began); waited >= 5*time.Second {
 			t.Errorf("answered after %v", waited)

@@ -1,12 +1,12 @@
 // Fetch, v4 to v18. Earlier versions cannot carry the record format that is stored.
 //
 // A fetch reads only when every earlier reply on its connection has been sent, so a connection
-// keeps at most one reply's worth of the lanes' memory alive. There are no transactions, so both
-// isolation levels see the same.
+// keeps at most one reply's worth of the lanes' memory alive.
 
 package kafka
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -25,7 +25,6 @@ const (
 	fetchStorageErrorVersion = 6
 	fetchHintsVersion        = 16
 
-	maxFetchWait = time.Minute
 	// loadWait is how long a fetch that has nothing yet waits for data that is on its way from
 	// the store, even if the client asked for less. It is under the shortest usual request timeout.
 	loadWait = 750 * time.Millisecond
@@ -49,6 +48,7 @@ type fetch struct {
 	reads      []lane.Read       // one for each partition that exists
 	brokers    hintedBrokers
 	splices    []transport.Splice
+	routes     clientMap // once [reader.strays] has needed it
 }
 
 // fetchPool keeps the arrays, since a consumer asks about the same partitions many times a second.
@@ -58,8 +58,8 @@ var fetchPool = sync.Pool{New: func() any { return new(fetch) }}
 type fetchPartition struct {
 	fetchKey
 	fetchPosition
-	// toldStart and toldEnd are what the session's client last heard, or -1.
-	toldStart, toldEnd int64
+	// told is what the session's client last heard.
+	told offsets
 
 	// The outcome of the fetch at hand.
 	read   *lane.Read
@@ -67,6 +67,13 @@ type fetchPartition struct {
 	hint   leaderHint
 	detour detour
 }
+
+// offsets are a partition's first, its last stable one, and the one after its last.
+type offsets struct{ start, stable, end int64 }
+
+var noOffsets = offsets{-1, -1, -1}
+
+func offsetsOf(r *lane.Read) offsets { return offsets{r.Start, r.Stable(), r.End} }
 
 type fetchKey struct {
 	topic topicRef
@@ -98,22 +105,27 @@ func (s *Server) startFetch(c *call, body []byte) error {
 func (f *fetch) run() {
 	c := f.call
 	c.AwaitTurn()
+	c.conn.fetchedAt.Store(0)
 	f.maxBytes = min(f.maxBytes, max(c.conn.NextPortion(), f.minBytes))
 	session, incremental, code := c.conn.joinSession(f)
 	if code == 0 {
 		f.findPartitions()
 		f.steer()
-		f.nudgeStrays()
+		f.nudge()
+		f.allowForBacklogs()
 		f.poll()
+		f.noteBacklogs()
 		f.topUp()
 		f.judge()
 		f.withholdRevoked()
 		f.server.backend.Sent(f.reads)
+		code = f.refuseWhole()
 	}
 	f.encodeReply(code, session, incremental)
 	for _, p := range f.partitions {
 		p.read, p.code, p.hint, p.detour = nil, 0, leaderHint{}, detour{}
 	}
+	c.conn.fetchedAt.Store(int64(f.server.now()))
 	f.recycle()
 	c.Answer()
 }
@@ -140,12 +152,12 @@ func (f *fetch) findPartitions() {
 		if p.code == 0 && f.call.version < fetchZstdVersion && storesZstd(finder.last) {
 			p.code = kerr.UnsupportedCompressionType.Code
 		}
-		if f.nudge(p, partition); p.code == 0 {
+		if p.code == 0 {
 			f.reads = f.reads[:len(f.reads)+1]
 			p.read = &f.reads[len(f.reads)-1]
 			*p.read = lane.Read{
 				Partition: partition, LeaderEpoch: p.leaderEpoch, Offset: p.offset,
-				MaxBytes: int(max(p.maxBytes, 0)), Consumer: f.call.conn.id, Batches: p.read.Batches,
+				MaxBytes: int(max(p.maxBytes, 0)), Consumer: f.call.conn.id, Committed: f.committed, Batches: p.read.Batches,
 			}
 		}
 	}
@@ -155,10 +167,11 @@ func (f *fetch) findPartitions() {
 func (f *fetch) poll() {
 	f.server.config.Visits.polls.Add(1)
 	defer f.server.config.Visits.polls.Add(-1)
-	awaitedOwners, lastChance := false, false
+	awaitedOwners, lastChance, charged := false, false, f.call.Charged()
 	for {
 		changed, found := f.readAll()
 		switch patience := f.patience(found); {
+		case !f.chargeForPieces(charged, found.bytes):
 		case found.misdirected && !found.served && !awaitedOwners:
 			// If a lane is changing hands, the answer is either this node or a useful hint.
 			awaitedOwners = true
@@ -168,7 +181,15 @@ func (f *fetch) poll() {
 			return
 		default:
 			f.dropBatches()
-			lastChance = !f.await(changed, patience)
+			if found.loading {
+				lastChance = !f.await(context.Background(), changed, patience)
+			} else {
+				// Java and librdkafka ask where to go, and where to resume, on the connections that they fetch on.
+				f.call.conn.Hold(context.Background(), func(held context.Context) { lastChance = !f.await(held, changed, patience) })
+			}
+			if f.server.roll.Load().isNews() {
+				f.nudge()
+			}
 		}
 	}
 }
@@ -179,18 +200,24 @@ type findings struct {
 	failed, misdirected, loading bool
 	// served says that some partition is this node's, and should not wait for the others.
 	served bool
+	// endless says that some partition has no end to tell of yet. An answer would have to give it an error.
+	endless bool
 }
 
 func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
 	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()
 	f.dropBatches()
+	waited := f.server.now() - f.call.Arrived()
+	for i := range f.reads {
+		f.reads[i].Waited = waited
+	}
 	changed = f.server.backend.Read(ctx, f.reads, f.maxBytes)
 	found.failed = len(f.reads) < len(f.partitions)
 	for i := range f.reads {
 		read := &f.reads[i]
 		found.bytes += read.Bytes
-		found.loading = found.loading || read.Loading
+		found.loading, found.endless = found.loading || read.Loading, found.endless || read.Loading && read.End < 0
 		found.failed, found.served = found.failed || read.Err != nil, found.served || read.Err == nil
 		found.misdirected = found.misdirected || misdirected(read.Err)
 	}
@@ -205,7 +232,7 @@ func (f *fetch) dropBatches() {
 	for i := range f.reads {
 		read := &f.reads[i]
 		clear(read.Batches)
-		read.Batches, read.Bytes, read.Loading, read.Err = read.Batches[:0], 0, false, nil
+		read.Batches, read.Bytes, read.Aborts, read.Loading, read.Err = read.Batches[:0], 0, nil, false, nil
 	}
 }
 
@@ -217,6 +244,8 @@ func (f *fetch) patience(found findings) time.Duration {
 		return 0
 	case found.bytes == 0 && found.loading:
 		return max(f.maxWait, loadWait) - waited
+	case found.endless && waited < loadWait:
+		return loadWait - waited
 	case found.bytes >= f.minBytes || f.isBehind():
 		return 0
 	}
@@ -228,7 +257,7 @@ func (f *fetch) isBehind() bool {
 	for i := range f.reads {
 		if read := &f.reads[i]; read.Bytes > 0 && len(read.Batches) > 0 {
 			last := read.Batches[len(read.Batches)-1]
-			if len(batch.From(last, read.End-1)) == 0 {
+			if len(batch.From(last, read.Limit()-1)) == 0 {
 				return true
 			}
 		}
@@ -237,13 +266,17 @@ func (f *fetch) isBehind() bool {
 }
 
 // await reports false if the fetch must be answered now, though it has time left.
-func (f *fetch) await(changed <-chan struct{}, patience time.Duration) bool {
+// A nudge does not wait for its next fetch: the node that is absent may have the only partitions with anything to read.
+func (f *fetch) await(ctx context.Context, changed <-chan struct{}, patience time.Duration) bool {
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	select {
 	case <-changed:
 		return true
+	case <-f.server.roll.Load().news:
+		return true
 	case <-timer.C:
+	case <-ctx.Done():
 	case <-f.call.conn.Ending():
 	case <-f.call.conn.Hurry():
 	}
@@ -286,25 +319,27 @@ func (f *fetch) judge() {
 	}
 }
 
-// withholdRevoked asks again, since a long poll can outlast the client's right to read.
+// withholdRevoked asks again, since a long poll can outlast the client's right to read, and a pause.
 func (f *fetch) withholdRevoked() {
 	if f.server.config.Guard == nil {
 		return
 	}
-	finder := f.call.conn.cachedTopicFinder(auth.Read)
+	caughtUp, finder := f.call.conn.caughtUp(), f.call.conn.cachedTopicFinder(auth.Read)
 	for _, p := range f.partitions {
-		if _, code := finder.partition(p.topic, p.index); code == codeTopicDenied {
+		if _, code := finder.partition(p.topic, p.index); !caughtUp {
+			p.code, p.hint, p.detour = codeRetry, leaderHint{}, detour{}
+		} else if code == codeTopicDenied {
 			p.code, p.hint, p.detour = code, leaderHint{}, detour{}
 		}
 	}
 }
 
 // outcome is what to tell the client. After an error it is no offsets and no batches.
-func (p *fetchPartition) outcome() (start, end int64, batches [][]byte) {
+func (p *fetchPartition) outcome() (_ offsets, batches [][]byte) {
 	if p.code != 0 {
-		return -1, -1, nil
+		return noOffsets, nil
 	} else if p.detour.taken {
-		return p.detour.start, p.detour.end, nil
+		return p.detour.offsets, nil
 	}
-	return p.read.Start, p.read.End, p.read.Batches
+	return offsetsOf(p.read), p.read.Batches
 }

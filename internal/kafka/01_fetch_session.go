@@ -80,7 +80,7 @@ func (c *conn) updateSession(f *fetch) bool {
 			c.endSession()
 			return false
 		}
-		added := &fetchPartition{fetchKey: wanted.fetchKey, fetchPosition: wanted.fetchPosition, toldStart: -1, toldEnd: -1}
+		added := &fetchPartition{fetchKey: wanted.fetchKey, fetchPosition: wanted.fetchPosition, told: noOffsets}
 		s.byKey[added.fetchKey], s.partitions = added, append(s.partitions, added)
 		s.charged += added.sessionBytes()
 	}
@@ -122,11 +122,11 @@ func (s *fetchSession) tell(incremental bool) []*fetchPartition {
 	told := make([]*fetchPartition, 0, len(s.partitions))
 	served := 0
 	for i, p := range s.partitions {
-		start, end, batches := p.outcome()
-		if !incremental || p.code != 0 || p.detour.taken || len(batches) > 0 || start != p.toldStart || end != p.toldEnd {
+		now, batches := p.outcome()
+		if !incremental || p.code != 0 || p.detour.taken || len(batches) > 0 || now != p.told {
 			told = append(told, p)
 		}
-		if p.toldStart, p.toldEnd = start, end; len(batches) > 0 {
+		if p.told = now; len(batches) > 0 {
 			served = i + 1
 		}
 	}

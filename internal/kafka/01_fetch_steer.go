@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"math/bits"
 	"time"
 
 	"driftlog/internal/format"
@@ -9,32 +8,28 @@ import (
 	"driftlog/internal/workaround"
 )
 
-// Any node serves any reader, so nothing makes one leave the wrong node. This file does: a reader that names a rack
-// is steered to a node in that zone, and any other is nudged towards the node that its map names.
+// A reader that names a rack is steered to a node in that zone.
 
-const (
-	// steerAgainAfter is how long a reader that comes back is served here. It may have been sent
-	// back, or need new metadata first, or be a client that does not follow.
-	steerAgainAfter = 3 * time.Second
-	// strayCheckInterval is how often a reader's partitions are held against its map. It is nudged at the second
-	// check in a row that it fails, the fourth, the eighth and so on: its map may differ from one address to the next.
-	strayCheckInterval = 3 * time.Second
-)
+// steerAgainAfter is how long a reader that comes back is served here. It may have been sent
+// back, or need new metadata first, or be a client that does not follow.
+const steerAgainAfter = 3 * time.Second
 
-// A course is what a connection remembers of where its reader should be.
+// A course is what a connection remembers of its reader's fetches.
 type course struct {
-	steerFrom, checkedAt instant
-	// strayChecks is how many in a row it has failed.
-	strayChecks uint
+	steerFrom instant
 	// answeredAt is when its last fetch ended, for [fetch.topUp].
 	answeredAt instant
+	// inVain is for [fetch.refuseWhole].
+	inVain bool
+	// backlogs are the partitions on which it is behind, for [fetch.allowForBacklogs].
+	backlogs []format.Partition
 }
 
 // A detour sends a partition's reader to another node, as its preferred read replica (KIP-392).
 type detour struct {
-	taken      bool
-	broker     int32
-	start, end int64 // of the partition, since it is not read
+	taken   bool
+	broker  int32
+	offsets offsets // of the partition, since it is not read
 }
 
 func (d detour) preferredReplica() int32 {
@@ -60,42 +55,11 @@ func (f *fetch) steer() {
 	f.takeBack(func(p *fetchPartition) bool {
 		broker, steered := f.server.backend.Steer(f.zone, p.read)
 		if steered {
-			p.detour, course.steerFrom = detour{true, broker, p.read.Start, p.read.End}, now+steerAgainAfter
+			p.detour, course.steerFrom = detour{true, broker, offsetsOf(p.read)}, now+steerAgainAfter
 			f.server.metrics.steered.Inc()
 		}
 		return steered
 	})
-}
-
-// nudgeStrays refuses one partition, which makes the client ask for its map. If that has not helped, it sends back each.
-// A nameless client may have been deflected to this node.
-func (f *fetch) nudgeStrays() {
-	course, now := &f.call.conn.course, f.server.now()
-	if now-course.checkedAt < strayCheckInterval || f.call.isNameless() {
-		return
-	}
-	routes, checks, strays := f.call.clientMap(), course.strayChecks+1, 0
-	f.takeBack(func(p *fetchPartition) bool {
-		if !f.strays(routes, p.read.Partition) {
-			return false
-		}
-		if strays++; checks < 2 || bits.OnesCount(checks) > 1 || checks == 2 && strays > 1 {
-			return false
-		}
-		if p.code = codeRetry; checks > 2 {
-			f.sendBack(p, routes)
-		}
-		f.server.metrics.nudged.Inc()
-		return true
-	})
-	if course.checkedAt, course.strayChecks = now, checks; strays == 0 {
-		course.strayChecks = 0
-	}
-}
-
-func (f *fetch) strays(routes clientMap, p format.Partition) bool {
-	leader, _, known := routes.Leader(p)
-	return known && leader.ID != f.server.backend.Self().ID && !(f.isSteerable() && f.server.backend.ServesZone(f.zone, p))
 }
 
 // takeBack drops the reads of some partitions.

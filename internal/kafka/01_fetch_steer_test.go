@@ -93,19 +93,26 @@ func TestAReaderThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.crew = []Broker{otherBroker} }) // for all but partition 0
 		_, leaderEpoch, _ := s.fake.Leader(events(0))
-		for rack, want := range map[string][]int{"": {0, 1, 0, 2, 0, 0, 0, 2, 0}, "here": make([]int, 9)} {
+		for rack, want := range map[string][]int{"": {1, 2, 2}, "here": nil} {
 			c, req := s.dial(), fetchRequestAt(12, 0, 0, 0)
 			req.Rack = rack
 			for i := range req.Topics[0].Partitions {
 				req.Topics[0].Partitions[i].CurrentLeaderEpoch = leaderEpoch
 			}
-			for check, nudges := range want {
-				time.Sleep(strayCheckInterval)
+			var refusals []int
+			var at []time.Duration
+			for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Second / 2) {
 				got := c.fetch(req)
-				maps.DeleteFunc(got, func(_ int32, p kmsg.FetchResponseTopicPartition) bool { return p.ErrorCode == 0 })
-				if len(got) != nudges || nudges > 0 && (got[1].ErrorCode != codeRetry || (got[1].PreferredReadReplica == otherBroker.ID) != (nudges > 1)) {
-					t.Errorf("with rack %q, check %d refuses %+v", rack, check+1, got)
+				if maps.DeleteFunc(got, func(_ int32, p kmsg.FetchResponseTopicPartition) bool { return p.ErrorCode == 0 }); len(got) == 0 {
+					continue
 				}
+				if got[1].ErrorCode != codeRetry || (got[1].PreferredReadReplica == otherBroker.ID) != (len(got) > 1) {
+					t.Errorf("with rack %q, nudge %d refuses %+v", rack, len(at)+1, got)
+				}
+				refusals, at = append(refusals, len(got)), append(at, time.Since(began))
+			}
+			if !slices.Equal(refusals, want) || len(at) > 0 && (at[0] < strayGraceOfReader || at[0] > 2*strayGraceOfReader || at[1]-at[0] < strayRest || at[2]-at[1] < 4*strayRest) {
+				t.Errorf("with rack %q, %v partitions are refused at %v", rack, refusals, at)
 			}
 		}
 	})

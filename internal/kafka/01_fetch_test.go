@@ -118,6 +118,24 @@ func TestALongPollWaitsForMinBytesOrItsTime(t *testing.T) {
 	})
 }
 
+func TestALongPollHoldsBackNoOtherAnswer(t *testing.T) {
+	for _, question := range []kmsg.Request{&kmsg.MetadataRequest{Version: 12}, &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: "ledger"}} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			c, req, began := s.dial(), longPoll(0), time.Now()
+			c.send(req)
+			time.Sleep(time.Second)
+			c.send(question)
+			if got := c.fetched(req)[0]; got.ErrorCode != 0 || time.Since(began) != time.Second {
+				t.Errorf("before %T, the fetch got code %d after %v", question, got.ErrorCode, time.Since(began))
+			}
+			receive[kmsg.Response](c, question)
+			if c.fetch(req); time.Since(began) != 21*time.Second {
+				t.Errorf("after %T, the next fetch ended at %v", question, time.Since(began))
+			}
+		})
+	}
+}
+
 func TestLoadingIsWaitedForOnlyWhenNothingElseIsReady(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		c, began := s.dial(), time.Now()

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"context"
 	"time"
 
 	"driftlog/internal/batch"
@@ -25,7 +26,7 @@ func (f *fetch) topUp() {
 	c, course := f.call, &f.call.conn.course
 	away := course.answeredAt == 0 || c.Arrived()-course.answeredAt >= maxTopUpWait
 	defer func() { course.answeredAt = f.server.now() }()
-	if !away || c.conn.workarounds.Load() != 0 || len(f.reads) < len(f.partitions) {
+	if !away || !c.conn.inNoRow() || len(f.reads) < len(f.partitions) {
 		return
 	}
 	charged, deadline := c.Charged(), c.Arrived()+min(f.maxWait, maxTopUpWait)
@@ -37,7 +38,7 @@ func (f *fetch) topUp() {
 			return
 		}
 		changed, gained, ok := f.readOn(scraps, room)
-		if !ok || !gained && !f.await(changed, deadline-f.server.now()) {
+		if !ok || !gained && !f.await(context.Background(), changed, deadline-f.server.now()) {
 			return
 		}
 	}
@@ -51,7 +52,7 @@ func (f *fetch) scraps() (scraps []*lane.Read, held int) {
 		if r.Err != nil || r.Bytes > r.MaxBytes/2 {
 			return nil, 0
 		}
-		if held += r.Bytes; nextOffset(r) < r.End {
+		if held += r.Bytes; nextOffset(r) < r.Limit() && len(r.Aborts) == 0 { // lists of two moments need not agree
 			scraps = append(scraps, r)
 		}
 	}
@@ -62,7 +63,7 @@ func (f *fetch) scraps() (scraps []*lane.Read, held int) {
 func (f *fetch) readOn(scraps []*lane.Read, room int) (changed <-chan struct{}, gained, ok bool) {
 	sequels := make([]lane.Read, len(scraps))
 	for i, r := range scraps {
-		sequels[i] = lane.Read{Partition: r.Partition, LeaderEpoch: r.LeaderEpoch, Offset: nextOffset(r), MaxBytes: r.MaxBytes - r.Bytes, Consumer: r.Consumer}
+		sequels[i] = lane.Read{Partition: r.Partition, LeaderEpoch: r.LeaderEpoch, Offset: nextOffset(r), MaxBytes: r.MaxBytes - r.Bytes, Consumer: r.Consumer, Committed: r.Committed}
 	}
 	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()
@@ -72,9 +73,13 @@ func (f *fetch) readOn(scraps []*lane.Read, room int) (changed <-chan struct{}, 
 		if room -= sequel.Bytes; sequel.Err != nil || sequel.Bytes > sequel.MaxBytes || room < 0 {
 			return nil, gained, false // the next fetch will meet that
 		}
+		if r.Bytes > 0 && sequel.Bytes > 0 && batch.First(sequel.Batches[0]).BaseOffset() < sequel.Offset {
+			continue // a pass has stopped inside that batch, and no reply has an offset twice
+		}
 		if sequel.Bytes > 0 {
+			stable := max(r.Stable(), sequel.Stable())
 			r.Batches, r.Bytes, r.End = append(r.Batches, sequel.Batches...), r.Bytes+sequel.Bytes, max(r.End, sequel.End)
-			gained = true
+			r.Unstable, r.Aborts, gained = r.End-stable, sequel.Aborts, true
 		}
 		ok = ok || sequel.Bytes > 0 || sequel.Loading
 	}
@@ -83,11 +88,8 @@ func (f *fetch) readOn(scraps []*lane.Read, room int) (changed <-chan struct{}, 
 
 // nextOffset is the first that a read does not have.
 func nextOffset(r *lane.Read) int64 {
-	next := r.Offset
-	if r.Bytes > 0 {
-		for rest := r.Batches[len(r.Batches)-1]; batch.First(rest) != nil; rest = rest[len(batch.First(rest)):] {
-			next = batch.First(rest).NextOffset()
-		}
+	if r.Bytes == 0 {
+		return r.Offset
 	}
-	return next
+	return batch.Next(r.Batches, r.Offset)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftlog/internal/batch"
+	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/transport"
 	"driftlog/internal/workaround"
@@ -17,6 +18,8 @@ const (
 	minFetchPartitionBytes = 16
 	// maxZoneBytes bounds what a client can make the node remember.
 	maxZoneBytes = 255
+	// readCommitted is an isolation level.
+	readCommitted = 1
 )
 
 // A fetchRequest is the part of a Fetch request that concerns a consumer.
@@ -24,6 +27,7 @@ type fetchRequest struct {
 	maxWait                 time.Duration
 	minBytes, maxBytes      int
 	sessionID, sessionEpoch int32
+	committed               bool   // the isolation level
 	zone                    string // the client's rack
 	wanted                  []fetchPartition
 	forgotten               []fetchKey
@@ -34,9 +38,9 @@ func (r *fetchRequest) decode(body []byte, version int16, flexible bool) error {
 	if version <= 14 {
 		d.int32() // replica id
 	}
-	r.maxWait = min(time.Duration(d.int32())*time.Millisecond, maxFetchWait)
+	r.maxWait = min(time.Duration(d.int32())*time.Millisecond, maxClientWait)
 	r.minBytes, r.maxBytes = int(d.int32()), int(max(d.int32(), 0))
-	d.take(1) // isolation level
+	r.committed = slices.Equal(d.take(1), []byte{readCommitted})
 	r.sessionEpoch = noSessionEpoch
 	if version >= fetchSessionVersion {
 		r.sessionID, r.sessionEpoch = d.int32(), d.int32()
@@ -112,7 +116,9 @@ type fetchEncoder struct {
 func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool) {
 	const usualPartitionReplyBytes = 48
 	told := f.partitions
-	if session != nil {
+	if code != 0 {
+		told, session = nil, nil
+	} else if session != nil {
 		told = session.tell(incremental)
 	}
 	e := fetchEncoder{f.call.beginReply(), f.call.version, f.call.conn.gets(workaround.NoPositionEpochs), f.splices}
@@ -151,15 +157,24 @@ func runsOfOneTopic(partitions []*fetchPartition) (runs [][]*fetchPartition) {
 }
 
 func (e *fetchEncoder) partition(p *fetchPartition) {
-	start, end, batches := p.outcome()
+	offsets, batches := p.outcome()
 	e.int32(p.index)
 	e.int16(p.code)
-	e.int64(end) // high watermark
-	e.int64(end) // last stable offset
+	e.int64(offsets.end) // high watermark
+	e.int64(offsets.stable)
 	if e.version >= 5 {
-		e.int64(start)
+		e.int64(offsets.start)
 	}
-	e.length(0) // aborted transactions
+	var aborts []format.Abort
+	if len(batches) > 0 {
+		aborts = inOrderMet(p.read.Aborts, batches)
+	}
+	e.length(len(aborts))
+	for _, abort := range aborts {
+		e.int64(abort.Producer)
+		e.int64(abort.First)
+		e.noTags()
+	}
 	if e.version >= fetchSteeringVersion {
 		e.int32(p.detour.preferredReplica())
 	}

@@ -30,6 +30,21 @@ var specialQuestions = map[int64]lane.Question{
 	earliestLocalTimestamp: lane.Earliest,
 }
 
+// seekBytes stands for a seek's share of the memory for chunks, which [archive.Index.Search] bounds by itself.
+// It keeps a crowd of seeks waiting where their timeouts have not begun.
+const seekBytes = 32 << 10
+
+func (s *Server) weighSeeks(_ *call, req *kmsg.ListOffsetsRequest) (bytes int) {
+	for _, topic := range req.Topics {
+		for _, asked := range topic.Partitions {
+			if asked.Timestamp >= 0 || asked.Timestamp == maxTimestamp {
+				bytes += seekBytes
+			}
+		}
+	}
+	return s.upToRoom(bytes)
+}
+
 func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) kmsg.Response {
 	resp := &kmsg.ListOffsetsResponse{Topics: make([]kmsg.ListOffsetsResponseTopic, len(req.Topics))}
 	questions := lookups{finder: s.newTopicFinder(ctx, auth.Describe)}
@@ -37,7 +52,7 @@ func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) 
 		partitions := make([]kmsg.ListOffsetsResponseTopicPartition, len(topic.Partitions))
 		resp.Topics[i] = kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: partitions}
 		for j, asked := range topic.Partitions {
-			questions.askOffset(topic.Topic, asked, func(answer lane.Lookup, code int16) {
+			questions.askOffset(topic.Topic, asked, req.IsolationLevel == readCommitted, func(answer lane.Lookup, code int16) {
 				partitions[j] = kmsg.ListOffsetsResponseTopicPartition{
 					Partition: asked.Partition, ErrorCode: code,
 					Offset: answer.Offset, Timestamp: answer.Timestamp, LeaderEpoch: positionEpoch(ctx, answer.Epoch),
@@ -49,8 +64,8 @@ func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) 
 	return resp
 }
 
-func (l *lookups) askOffset(topic string, asked kmsg.ListOffsetsRequestTopicPartition, answer func(lane.Lookup, int16)) {
-	lookup := lane.Lookup{LeaderEpoch: asked.CurrentLeaderEpoch}
+func (l *lookups) askOffset(topic string, asked kmsg.ListOffsetsRequestTopicPartition, committed bool, answer func(lane.Lookup, int16)) {
+	lookup := lane.Lookup{LeaderEpoch: asked.CurrentLeaderEpoch, Committed: committed}
 	switch question, special := specialQuestions[asked.Timestamp]; {
 	case special:
 		lookup.Question = question

@@ -1,7 +1,7 @@
 // Metadata, v0 to v13. It creates topics on first use (03_metadata_create.go). A partition's leader is the
-// client's node in its lane's crew (maps.go). Its replicas are the lane's owner, always first, then that leader,
-// and the nodes that serve it in other zones, since Java's client is steered only to a replica. All are
-// called in sync, so that no tool reports a partition as under-replicated.
+// client's node in its lane's crew (maps.go). Its replicas are that leader, first, since tools take the first for the
+// preferred one; the lane's owner; and the nodes that serve it in other zones, since Java's client is steered only to a
+// replica. All are called in sync, so that no tool reports a partition as under-replicated. That list begins with the owner.
 
 package kafka
 
@@ -16,20 +16,40 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/timing"
 	"driftlog/internal/workaround"
 )
 
-// listingRefreshTimeout is short because a list of all topics is still of use when it is stale:
-// clients that ask for nothing else must find the other nodes while this one has no store.
-const listingRefreshTimeout = 500 * time.Millisecond
-
 const rebootstrapVersion = 13
 
-func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.Response {
-	s.backend.CatchUp(ctx)
+func asksForAll(req *kmsg.MetadataRequest) bool {
+	return req.Topics == nil || req.Version == 0 && len(req.Topics) == 0
+}
+
+func (s *Server) weighMetadata(_ *call, req *kmsg.MetadataRequest) (bytes int) {
+	weigh := func(name string, partitions int32) {
+		bytes += metadataTopicBytes + len(name) + int(partitions)*metadataPartitionBytes
+	}
+	if asksForAll(req) {
+		for _, topic := range s.backend.AllTopics() {
+			weigh(topic.Name, topic.Partitions())
+		}
+	}
+	req.Topics = withoutRepeats(req.Topics, func(t kmsg.MetadataRequestTopic) topicRef { return nameOrID(t.Topic, t.TopicID) })
+	for _, asked := range req.Topics {
+		if topic := s.cachedTopic(nameOrID(asked.Topic, asked.TopicID)); topic != nil {
+			weigh(topic.Name, topic.Partitions())
+		} else {
+			weigh(orEmpty(asked.Topic), 0)
+		}
+	}
+	return bytes
+}
+
+func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) (respond func() kmsg.Response) {
 	var topics []foundTopic
-	if req.Topics == nil || req.Version == 0 && len(req.Topics) == 0 {
-		topics = s.findAllTopics(ctx)
+	if asksForAll(req) {
+		s.refreshIfPossible(ctx)
 	} else {
 		refs := make([]topicRef, len(req.Topics))
 		for i, topic := range req.Topics {
@@ -51,32 +71,54 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	}
 	// Routes that were read earlier would leave right behind a refusal that has newer ones.
 	// librdkafka can then stay with the old owner for good: see journal/strict-again.md.
-	callOf(ctx).AwaitTurn()
+	callOf(ctx).ClaimTurn()
+	return func() kmsg.Response {
+		if asksForAll(req) {
+			topics = s.visibleTopics(ctx)
+		}
+		connOf(ctx).closeSeed()
+		return s.describeRoutes(ctx, req, topics, onlyWrites)
+	}
+}
 
-	resp := metadataReply{kmsg.NewPtrMetadataResponse(), make([][]byte, len(topics)), true, s.awaitMapTurn(topics)}
+func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, topics []foundTopic, onlyWrites bool) kmsg.Response {
+	resp := metadataReply{MetadataResponse: kmsg.NewPtrMetadataResponse(), topics: make([]listedTopic, len(topics))}
 	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
-	unannounced := connOf(ctx).unannounced() // first, since a node leaves these only once its rebootstrap is owed
-	if req.Version >= rebootstrapVersion && connOf(ctx).owesRebootstrap() {
+	rebootstrap, unannounced := callOf(ctx).owesRebootstrap()
+	if rebootstrap {
 		resp.ErrorCode = kerr.RebootstrapRequired.Code // a client that is set not to do that reads the rest
 	}
 	routes, own, away := s.newRouteView(), callOf(ctx).clientMap(), callOf(ctx).deflection(req)
+	view := picture{own.picks, away, routes.brokers, callOf(ctx).wideMapFor(req, own.client)}
+	resp.shared = view.sameForAll()
 	var named []Broker
-	for i, found := range topics {
-		if found.topic != nil {
-			list := s.partitionList(partitionListKey{found.topic, req.Version, onlyWrites}, req.IsFlexible())
-			resp.lists[i], resp.shared = list.encodedFor(own.picks, away), own.picks == nil && away == nil
-			named = append(named, list.brokers...)
+	seen := map[int32]bool{}
+	for i := range topics {
+		found := &topics[i]
+		resp.topics[i] = listedTopic{foundTopic: found, operations: found.operations(ctx, req.IncludeTopicAuthorizedOperations)}
+		if found.topic == nil {
+			continue
 		}
-		topic := found.metadata()
-		topic.AuthorizedOperations = found.operations(ctx, req.IncludeTopicAuthorizedOperations)
-		resp.Topics = append(resp.Topics, topic)
+		list := s.partitionList(partitionListKey{found.topic, partitionLayout(req.Version), onlyWrites}, req.IsFlexible())
+		resp.topics[i].partitions = list.encodedFor(view)
+		for _, broker := range list.brokers {
+			if !seen[broker.ID] {
+				seen[broker.ID], named = true, append(named, broker)
+			}
+		}
+	}
+	if own.picks != nil {
+		named = callOf(ctx).withoutShut(named, len(req.Topics))
 	}
 	named = slices.Concat(named, own.picked(), away.brokers())
-	for _, broker := range slices.Concat(named, callOf(ctx).lingering(len(topics) == 0)) {
+	for _, broker := range slices.Concat(named, callOf(ctx).lingering(req, len(topics) == 0)) {
 		routes.list(broker)
 	}
 	if len(req.Topics) > 0 {
 		callOf(ctx).noteNamed(named)
+	}
+	if callOf(ctx).asksAnyBroker(len(req.Topics)) {
+		unannounced = append(unannounced, callOf(ctx).keptAliases()...)
 	}
 	for _, broker := range unannounced {
 		routes.list(broker)
@@ -85,7 +127,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 	if s.firstListed.Load() == nil {
 		s.firstListed.CompareAndSwap(nil, new(routes.brokers))
 	}
-	for _, broker := range routes.brokers {
+	for _, broker := range view.wide.listed(routes.brokers) {
 		rack := nullIfEmpty(connOf(ctx).routeRack(broker))
 		resp.Brokers = append(resp.Brokers, kmsg.MetadataResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: rack})
 	}
@@ -95,8 +137,6 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) kmsg.R
 const (
 	// newsTime is about how long a node's death takes to reach all others.
 	newsTime = 150 * time.Millisecond
-	// rareMetadataInterval is how often a stock franz-go can ask.
-	rareMetadataInterval = 5 * time.Second
 )
 
 // awaitNews holds an answer that the client will have to live with. It asks the moment that a connection breaks, which is
@@ -106,7 +146,7 @@ func (c *conn) awaitNews(ctx context.Context) {
 		return
 	}
 	now := c.server.now()
-	if last := instant(c.askedAt.Swap(int64(now))); last == 0 || now-last >= rareMetadataInterval {
+	if last := instant(c.askedAt.Swap(int64(now))); last == 0 || now-last >= timing.MetadataGap {
 		select {
 		case <-time.After(newsTime):
 		case <-ctx.Done():
@@ -133,6 +173,14 @@ type foundTopic struct {
 	code  int16
 }
 
+// name is empty for an id that no topic has.
+func (f foundTopic) name() string {
+	if f.topic != nil {
+		return f.topic.Name
+	}
+	return f.ref.name
+}
+
 func (f foundTopic) operations(ctx context.Context, asked bool) int32 {
 	if f.topic == nil {
 		return operationsOmitted
@@ -141,15 +189,16 @@ func (f foundTopic) operations(ctx context.Context, asked bool) int32 {
 }
 
 func (s *Server) refreshIfPossible(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, listingRefreshTimeout)
+	// A stale list is still of use: clients that ask for nothing else must find the other nodes while this one has no store.
+	ctx, cancel := context.WithTimeout(ctx, timing.Brief)
 	defer cancel()
 	_ = s.backend.RefreshTopics(ctx) // what is known already will do
 }
 
-func (s *Server) findAllTopics(ctx context.Context) (found []foundTopic) {
-	s.refreshIfPossible(ctx)
-	caller := callerOf(ctx)
-	for _, topic := range s.backend.AllTopics() {
+func (s *Server) visibleTopics(ctx context.Context) []foundTopic {
+	caller, all := callerOf(ctx), s.backend.AllTopics()
+	found := make([]foundTopic, 0, len(all))
+	for _, topic := range all {
 		if caller.Allows(auth.Describe, auth.Topic(topic.Name)) {
 			found = append(found, foundTopic{ref: topicRef{name: topic.Name}, topic: topic})
 		}
@@ -211,10 +260,16 @@ func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataRe
 	if v.onlyOwners {
 		owner, leaderEpoch, ok = v.routes.Leader(partition)
 	}
+	if !ok {
+		// A reply waits for one change, but may be made in the middle of the next.
+		if interim, itsEpoch, planned := v.routes.Interim(partition); planned {
+			owner, leaderEpoch, ok = interim, itsEpoch, true
+		}
+	}
 	p := kmsg.MetadataResponseTopicPartition{Partition: index, Leader: -1, LeaderEpoch: leaderEpoch}
 	if !ok {
-		standIn := v.list(v.routes.Self()) // see racks.go
-		p.ErrorCode, p.Replicas, p.ISR = kerr.LeaderNotAvailable.Code, standIn, standIn
+		self := v.list(v.routes.Self()) // see racks.go
+		p.ErrorCode, p.Replicas, p.ISR = kerr.LeaderNotAvailable.Code, self, self
 		return p
 	}
 	replicas := v.list(owner)
@@ -225,18 +280,4 @@ func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataRe
 	}
 	p.Leader, p.Replicas, p.ISR = owner.ID, replicas, replicas
 	return p
-}
-
-// metadata leaves out the partitions.
-func (f foundTopic) metadata() kmsg.MetadataResponseTopic {
-	t := kmsg.NewMetadataResponseTopic()
-	if f.topic == nil {
-		t.ErrorCode, t.TopicID = f.code, f.ref.id
-		if !f.ref.byID {
-			t.Topic = &f.ref.name
-		}
-		return t
-	}
-	t.Topic, t.TopicID = &f.topic.Name, f.topic.UUID
-	return t
 }

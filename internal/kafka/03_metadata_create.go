@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/pause"
 )
 
 // Topics are created on first use. However many clients ask for a name, a node makes one attempt at a time,
@@ -24,7 +25,7 @@ const (
 	// maxCreations is the names that a node is creating at once, and maxCreationWaiters the requests that wait
 	// for them. Any more are told to try again.
 	maxCreations, maxCreationWaiters = 256, 256
-	// creationWait leaves the rest of storeTimeout to the reply.
+	// creationWait leaves the rest of timing.Request to the reply.
 	creationWait = 2 * time.Second
 )
 
@@ -61,7 +62,7 @@ func (s *Server) createMissing(ctx context.Context, topics []foundTopic) {
 			found.code = codeTopicDenied
 		default:
 			found.code = kerr.LeaderNotAvailable.Code
-			if c := s.beginCreating(found.ref.name); c != nil {
+			if c := s.beginCreating(found.ref.name, pause.PermitOf(ctx)); c != nil {
 				begun[found] = c
 			}
 		}
@@ -87,7 +88,7 @@ func (s *Server) createMissing(ctx context.Context, topics []foundTopic) {
 }
 
 // beginCreating joins the attempt that is under way, if there is one. It returns nil if there is no room for another.
-func (s *Server) beginCreating(name string) *creation {
+func (s *Server) beginCreating(name string, permit *pause.Permit) *creation {
 	u := &s.firstUses
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -100,7 +101,7 @@ func (s *Server) beginCreating(name string) *creation {
 	c := &creation{done: make(chan struct{})}
 	u.byName[name] = c
 	u.running.Go(func() {
-		c.refused = s.createOnFirstUse(name)
+		c.refused = s.createOnFirstUse(name, permit)
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		delete(u.byName, name)
@@ -109,11 +110,11 @@ func (s *Server) beginCreating(name string) *creation {
 	return c
 }
 
-func (s *Server) createOnFirstUse(name string) (refused bool) {
+func (s *Server) createOnFirstUse(name string, permit *pause.Permit) (refused bool) {
 	if s.backend.TopicByName(name) != nil { // by the attempt before
 		return false
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, defaultAdminTimeout)
+	ctx, cancel := context.WithTimeout(pause.With(s.ctx, permit), defaultAdminTimeout)
 	defer cancel()
 	err := s.backend.CreateOnFirstUse(ctx, name)
 	switch code, _ := adminOutcome(err); {

@@ -59,7 +59,7 @@ func TestAClientThatExpectsAnotherNodeIsToldToStartAfresh(t *testing.T) {
 	c := startTCP(t).dial()
 	for want, req := range map[*kerr.Error]*kmsg.ApiVersionsRequest{
 		nil:                      {Version: 5, ClusterID: new("fake"), NodeID: 1},
-		kerr.RebootstrapRequired: {Version: 5, ClusterID: new("fake"), NodeID: 2},
+		kerr.RebootstrapRequired: {Version: 5, ClusterID: new("another"), NodeID: 1},
 		kerr.InvalidRequest:      {Version: 5, NodeID: 1},
 	} {
 		expectCode(t, req, ask[*kmsg.ApiVersionsResponse](c, req).ErrorCode, want)
@@ -176,8 +176,9 @@ func TestOffsetForLeaderEpochGivesTheEndOrARetriableError(t *testing.T) {
 	expectCode(t, "moved", got[1].ErrorCode, kerr.NotLeaderForPartition)
 }
 
-func TestGroupsHaveACoordinatorAndTransactionsAreRefusedForGood(t *testing.T) {
-	c := startTCP(t).dial()
+func TestGroupsHaveACoordinatorAndTransactionsAreRefusedBeforeTheUpgrade(t *testing.T) {
+	s := startOn(t, Config{WriteVersion: func() format.Version { return format.Oldest }}, listenTCP(t))
+	c := s.dial()
 	one := ask[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{CoordinatorKey: "g"})
 	many := ask[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{Version: 6, CoordinatorKeys: []string{"g", "h"}})
 	if one.NodeID != 1 || len(many.Coordinators) != 2 || many.Coordinators[1].Key != "h" || many.Coordinators[1].NodeID != 1 {
@@ -232,4 +233,22 @@ func TestAClientThatOnlyWritesIsNotSentToANodeThatOnlyServesReaders(t *testing.T
 			c.append(eventOf(10))
 		}
 	}
+}
+
+func TestAPartitionHasALeaderInTheMiddleOfAPlannedChange(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() {
+			s.fake.ownerless = map[format.Partition]bool{events(1): true}
+			s.fake.inTransit = s.fake.ownerless
+		})
+		writer := s.dialAs("apache-kafka-java", "4.4.0")
+		writer.append(eventOf(10))
+		for _, c := range []*rawClient{s.dial(), writer} {
+			resp := ask[*kmsg.MetadataResponse](c, metadataRequest(12, "events"))
+			listed := slices.ContainsFunc(resp.Brokers, func(b kmsg.MetadataResponseBroker) bool { return b.NodeID == otherBroker.ID })
+			if p := resp.Topics[0].Partitions[1]; p.ErrorCode != 0 || p.Leader != otherBroker.ID || !listed {
+				t.Errorf("%+v, of %+v", p, resp.Brokers)
+			}
+		}
+	})
 }

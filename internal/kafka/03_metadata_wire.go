@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -19,26 +20,8 @@ import (
 // minSharedBytes is the least that is worth a piece of its own in a reply.
 const minSharedBytes = 4 << 10
 
-const (
-	// A reply with a map is charged for only once it is made, and until then takes mappedPartitionBytes for each partition.
-	// So those of manyPartitions or more take turns. A smaller one is done before others can pile up beside it.
-	mappedPartitionBytes, manyPartitions = 128, 2048
-)
-
-// awaitMapTurn returns what ends the turn. Nothing in a turn waits for a client, a peer or the store.
-func (s *Server) awaitMapTurn(topics []foundTopic) (end func()) {
-	partitions := 0
-	for _, found := range topics {
-		if found.topic != nil {
-			partitions += int(found.topic.Partitions())
-		}
-	}
-	bytes := int64(min(partitions*mappedPartitionBytes, s.transport.MaxCost()))
-	if partitions < manyPartitions || s.mapTurns.Acquire(s.ctx, bytes) != nil {
-		return func() {}
-	}
-	return func() { s.mapTurns.Release(bytes) }
-}
+// These are what a reply takes while it is made. A partition is encoded for the client's map, and then copied.
+const metadataTopicBytes, metadataPartitionBytes = 160, 96
 
 // A partitionList is a topic's partitions as one version of Metadata has them, and the nodes that they name.
 type partitionList struct {
@@ -58,37 +41,76 @@ type listedRoute struct {
 	replicas       []int32
 }
 
-// encodedFor returns the shared bytes if there is neither a map nor a deflection.
-func (l partitionList) encodedFor(picks Map, away *deflection) []byte {
-	if picks == nil && away == nil {
+// A picture is how partitions are shown to one client, by whichever API it asks.
+type picture struct {
+	picks Map         // nil if it is sent to the owners
+	away  *deflection // may be nil
+	// brokers are some that the reply lists, in the order of their ids.
+	brokers []Broker
+	wide    wideMap
+}
+
+func (c *call) picture() picture {
+	return picture{picks: c.clientMap().picks, brokers: c.conn.server.backend.Brokers()}
+}
+
+func (v picture) sameForAll() bool { return v.picks == nil && v.away == nil && v.wide.nodes == nil }
+
+// show fills in a partition of a list, and uses its slices again.
+func (v picture) show(p *kmsg.MetadataResponseTopicPartition, l *partitionList, index int32) {
+	route, picked := &l.routes[index], false
+	p.Partition, p.LeaderEpoch, p.ErrorCode = index, route.leaderEpoch, 0
+	if route.placed && v.picks != nil {
+		p.Leader, picked = v.picks.Pick(route.lane, format.Partition{Topic: l.topic.ID, Index: index})
+	}
+	switch p.ISR = append(p.ISR[:0], route.replicas...); {
+	case !picked && route.served:
+		p.Leader = p.ISR[0]
+	case !picked:
+		p.Leader, p.ErrorCode, p.Replicas = -1, kerr.LeaderNotAvailable.Code, append(p.Replicas[:0], p.ISR...)
+		return
+	case !route.served:
+		p.ISR = append(p.ISR[:0], p.Leader)
+	}
+	if route.placed {
+		p.Leader = v.away.leader(p.Leader, route.lane, index)
+	}
+	if !slices.Contains(p.ISR, p.Leader) {
+		p.ISR = append(p.ISR, p.Leader)
+	} else if len(p.ISR) == 1 && v.picks != nil {
+		p.ISR = v.withSecond(p.ISR)
+	}
+	p.Replicas = append(p.Replicas[:0], p.Leader)
+	for _, id := range p.ISR {
+		if id != p.Leader {
+			p.Replicas = append(p.Replicas, id)
+		}
+	}
+}
+
+// withSecond gives a partition that its owner leads as many replicas as one that a member leads. Any node would serve it.
+func (v picture) withSecond(only []int32) []int32 {
+	for _, broker := range v.brokers {
+		if broker.ID != only[0] {
+			return append(only, broker.ID)
+		}
+	}
+	return only
+}
+
+// encodedFor returns the shared bytes if it can.
+func (l partitionList) encodedFor(v picture) []byte {
+	if v.sameForAll() {
 		return l.encoded
 	}
 	const memberBytes = 8 // as a replica, and in sync
 	e := encoder{buf: make([]byte, 0, len(l.encoded)+memberBytes*len(l.routes)), flexible: l.flexible}
 	e.length(len(l.routes))
-	var replicas []int32
-	for i, route := range l.routes {
-		p := kmsg.MetadataResponseTopicPartition{Partition: int32(i), LeaderEpoch: route.leaderEpoch}
-		picked := false
-		if route.placed && picks != nil {
-			p.Leader, picked = picks.Pick(route.lane, format.Partition{Topic: l.topic.ID, Index: p.Partition})
-		}
-		switch replicas = append(replicas[:0], route.replicas...); {
-		case !picked && route.served:
-			p.Leader = replicas[0]
-		case !picked:
-			p.Leader, p.ErrorCode = -1, kerr.LeaderNotAvailable.Code
-		case !route.served:
-			replicas = append(replicas[:0], p.Leader)
-		case !slices.Contains(replicas, p.Leader):
-			replicas = append(replicas, p.Leader)
-		}
-		if leader := p.Leader; route.placed {
-			if p.Leader = away.leader(leader, route.lane, p.Partition); p.Leader != leader && !slices.Contains(replicas, p.Leader) {
-				replicas = append(replicas, p.Leader)
-			}
-		}
-		p.Replicas, p.ISR = replicas, replicas
+	var p kmsg.MetadataResponseTopicPartition
+	ids := v.wide.dealer(l.topic.ID)
+	for index := range int32(len(l.routes)) {
+		v.show(&p, &l, index)
+		ids.deal(&p)
 		e.metadataPartition(&p, l.version)
 	}
 	return e.buf
@@ -99,12 +121,48 @@ type partitionLists struct {
 	mu     sync.Mutex // held while one is made, so that it is made once
 	routes uint64
 	lists  map[partitionListKey]partitionList
+	bytes  int
 }
 
 type partitionListKey struct {
 	topic      *catalog.Topic // which never changes
-	version    int16
+	version    int16          // from partitionLayout
 	onlyOwners bool
+}
+
+// shown is for the APIs that describe a few partitions at a time.
+func (s *Server) shown(v picture, topic *catalog.Topic, index int32) (p kmsg.MetadataResponseTopicPartition) {
+	list := s.partitionList(partitionListKey{topic: topic, version: partitionLayout(math.MaxInt16)}, true)
+	v.show(&p, &list, index)
+	return p
+}
+
+// partitionLayout is the first version that encodes a partition as this one does.
+func partitionLayout(version int16) int16 {
+	for _, first := range [...]int16{9, 7, 5} {
+		if version >= first {
+			return first
+		}
+	}
+	return 0
+}
+
+func (l partitionList) bytes() int {
+	const entryBytes, routeBytes, brokerBytes = 256, 40, 56
+	return entryBytes + cap(l.encoded) + len(l.routes)*routeBytes + cap(l.brokers)*brokerBytes
+}
+
+// keep makes room by forgetting lists at random, since clients can ask for every topic in several versions.
+func (l *partitionLists) keep(list partitionList, maxBytes int) {
+	l.bytes += list.bytes()
+	for key, old := range l.lists {
+		if l.bytes <= maxBytes {
+			break
+		}
+		delete(l.lists, key)
+		l.bytes -= old.bytes()
+	}
+	l.lists[list.partitionListKey] = list
 }
 
 func (s *Server) partitionList(key partitionListKey, flexible bool) partitionList {
@@ -112,7 +170,7 @@ func (s *Server) partitionList(key partitionListKey, flexible bool) partitionLis
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if routes := s.backend.RoutesVersion(); routes != l.routes || l.lists == nil {
-		l.routes, l.lists = routes, map[partitionListKey]partitionList{}
+		l.routes, l.lists, l.bytes = routes, map[partitionListKey]partitionList{}, 0
 	}
 	list, known := l.lists[key]
 	if !known {
@@ -124,11 +182,11 @@ func (s *Server) partitionList(key partitionListKey, flexible bool) partitionLis
 		for index := range topic.Partitions() {
 			p := routes.partition(topic, index)
 			e.metadataPartition(&p, key.version)
-			lane, placed := s.backend.LaneOf(format.Partition{Topic: topic.ID, Index: index})
+			lane, placed := s.backend.CrewOf(format.Partition{Topic: topic.ID, Index: index})
 			listed[index] = listedRoute{lane, placed, p.ErrorCode == 0, p.LeaderEpoch, p.Replicas}
 		}
 		list = partitionList{key, flexible, e.buf, routes.brokers, listed}
-		l.lists[key] = list
+		l.keep(list, s.transport.MaxCost()/2)
 	}
 	return list
 }
@@ -152,13 +210,33 @@ func (e *encoder) metadataPartition(p *kmsg.MetadataResponseTopicPartition, vers
 	e.noTags()
 }
 
-// A metadataReply is a response whose topics have their partitions in lists. It encodes itself.
+// A metadataReply is a response that has its topics apart. It encodes itself.
 type metadataReply struct {
 	*kmsg.MetadataResponse
-	lists [][]byte // one for each topic; empty for one that has an error
-	// shared says that other replies have the same lists, so they take none of this one's memory.
-	shared  bool
-	endTurn func()
+	topics []listedTopic
+	// shared says that other replies have the same partitions, so they take none of this one's memory.
+	shared bool
+}
+
+type listedTopic struct {
+	*foundTopic
+	operations int32
+	partitions []byte // empty if there is an error
+}
+
+func (r metadataReply) splices(t listedTopic) bool {
+	return r.shared && len(t.partitions) >= minSharedBytes
+}
+
+// size is a little more than the topics take in the reply's own buffer.
+func (r metadataReply) size() (bytes int) {
+	const fixedBytes = 32
+	for _, t := range r.topics {
+		if bytes += fixedBytes + len(t.name()); !r.splices(t) {
+			bytes += len(t.partitions)
+		}
+	}
+	return bytes + fixedBytes
 }
 
 func (r metadataReply) encodeReply(c *call) {
@@ -182,10 +260,11 @@ func (r metadataReply) encodeReply(c *call) {
 	if r.Version >= 1 {
 		e.int32(r.ControllerID)
 	}
-	e.length(len(r.Topics))
+	e.buf = slices.Grow(e.buf, r.size())
+	e.length(len(r.topics))
 	var splices []transport.Splice
-	for i := range r.Topics {
-		splices = r.encodeTopic(&e, &r.Topics[i], r.lists[i], splices)
+	for _, t := range r.topics {
+		splices = r.encodeTopic(&e, t, splices)
 	}
 	if r.Version >= 8 && r.Version <= 10 {
 		e.int32(r.AuthorizedOperations)
@@ -197,29 +276,33 @@ func (r metadataReply) encodeReply(c *call) {
 	c.EndReply(e.buf, splices)
 }
 
-func (r metadataReply) encodeTopic(e *encoder, t *kmsg.MetadataResponseTopic, partitions []byte, splices []transport.Splice) []transport.Splice {
-	e.int16(t.ErrorCode)
-	if t.Topic == nil && r.Version >= 12 {
+func (r metadataReply) encodeTopic(e *encoder, t listedTopic, splices []transport.Splice) []transport.Splice {
+	code, id := t.code, t.ref.id
+	if t.topic != nil {
+		code, id = 0, t.topic.UUID
+	}
+	e.int16(code)
+	if t.topic == nil && t.ref.byID && r.Version >= 12 {
 		e.textLength(-1)
 	} else {
-		e.text(orEmpty(t.Topic))
+		e.text(t.name())
 	}
 	if r.Version >= 10 {
-		e.buf = append(e.buf, t.TopicID[:]...)
+		e.buf = append(e.buf, id[:]...)
 	}
 	if r.Version >= 1 {
 		e.buf = append(e.buf, 0) // not internal
 	}
 	switch {
-	case len(partitions) == 0:
+	case len(t.partitions) == 0:
 		e.length(0)
-	case len(partitions) < minSharedBytes || !r.shared:
-		e.buf = append(e.buf, partitions...)
+	case r.splices(t):
+		splices = append(splices, transport.Splice{At: len(e.buf), Pieces: [][]byte{t.partitions}})
 	default:
-		splices = append(splices, transport.Splice{At: len(e.buf), Pieces: [][]byte{partitions}})
+		e.buf = append(e.buf, t.partitions...)
 	}
 	if r.Version >= 8 {
-		e.int32(t.AuthorizedOperations)
+		e.int32(t.operations)
 	}
 	e.noTags()
 	return splices

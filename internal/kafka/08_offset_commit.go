@@ -4,7 +4,8 @@ package kafka
 
 import (
 	"errors"
-	"reflect"
+	"sync/atomic"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -14,15 +15,19 @@ import (
 )
 
 const (
+	commitEpochVersion   = 6
 	groupNotFoundVersion = 9
 	// commitsByIDVersion names topics by id, in OffsetFetch too.
 	commitsByIDVersion = 10
+
+	// commitBytes is for a commit's part of the response, and for its record, which also has the group's name.
+	commitBytes = 192
 )
 
 // offsetCommit holds the connection back while it looks for an unknown topic, so that a later
 // commit cannot overtake it.
 func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
-	c.noteMember(req.Group)
+	c.noteMember()
 	ctx, cancel := c.conn.storeContext()
 	defer cancel()
 	finder := s.newTopicFinder(ctx, auth.Read)
@@ -36,6 +41,9 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 		for i, asked := range topic.Partitions {
 			p, code := finder.partition(ref, asked.Partition)
 			outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, groupTopicCode(code)
+			if asked.LeaderEpoch > noLeaderEpoch && req.Version >= commitEpochVersion {
+				c.conn.ownEpochs.Store(true)
+			}
 			if code == 0 {
 				codes = append(codes, &outcomes[i].ErrorCode)
 				commit.Commits = append(commit.Commits, group.Commit{
@@ -46,13 +54,22 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 		resp.Topics = append(resp.Topics, kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, TopicID: topic.TopicID, Partitions: outcomes})
 	}
 
-	c.RaiseCharge(c.Charged() + footprint(reflect.ValueOf(req))) // for the response and the records
-	version := req.Version
-	pending := ifAllowed(c.caller(), auth.Read, req.Group, s.config.Groups.Commit, commit)
+	// This is within what the request was admitted with.
+	c.RaiseCharge(c.Charged() + footprintOf(req).bytes() + len(commit.Commits)*(commitBytes+len(req.Group)))
+	version, permit, unnamed := req.Version, c.permit, c.conn.unnamed.Load()
+	serial := c.conn.committing.begin(s.now())
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Commit, commit)
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
+		if c.conn.committing.end(); serial && err == nil {
+			s.hurry(commit.Group)
+		}
 		if errors.Is(err, kerr.GroupIDNotFound) && version < groupNotFoundVersion {
 			err = kerr.IllegalGeneration
 		}
+		if errors.Is(err, kerr.NotCoordinator) && unnamed && permit.Check() != nil {
+			err = kerr.CoordinatorLoadInProgress // or KafkaJS would give up its partitions over a pause
+		}
+		err = c.conn.staying(err)
 		for i, code := range codes {
 			if *code = groupCode(err); err == nil {
 				*code = groupCode(errs[i])
@@ -60,4 +77,29 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 		}
 		return resp
 	})
+}
+
+// serialCommitPeriod is the longest from one commit to the next, for a member that waits on them. Those that commit
+// by a timer do so less often, and so does any member of a cluster that is overloaded.
+const serialCommitPeriod = 400 * time.Millisecond
+
+// committing is what one connection's commits, and a member's questions about them, have shown.
+type committing struct {
+	lastAt     atomic.Int64
+	unanswered atomic.Int32
+}
+
+// begin reports whether a commit came soon after the last, and yet after that was answered.
+func (c *committing) begin(now instant) (serial bool) {
+	last := instant(c.lastAt.Swap(int64(now)))
+	return c.unanswered.Add(1) == 1 && last > 0 && now-last < serialCommitPeriod
+}
+
+func (c *committing) end() { c.unanswered.Add(-1) }
+
+// hurry does nothing at a deputy, whose own flushes nobody is waiting on.
+func (s *Server) hurry(group string) {
+	if owner, _ := s.backend.Home(group); s.config.Hurry != nil && owner.ID == s.backend.Self().ID {
+		s.config.Hurry(time.Now().Add(serialCommitPeriod))
+	}
 }

@@ -1,4 +1,4 @@
-// OffsetFetch, v0 to v10. There are no transactions, so every commit is stable.
+// OffsetFetch, v0 to v10.
 
 package kafka
 
@@ -33,57 +33,103 @@ type (
 
 var noCommit = group.Commit{Offset: -1, LeaderEpoch: noLeaderEpoch}
 
-func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) kmsg.Response {
+// askedGroups has each group once.
+func askedGroups(req *kmsg.OffsetFetchRequest) []askedGroup {
 	if req.Version < manyGroupsVersion {
-		return singleGroupResponse(req, s.fetchCommits(ctx, []askedGroup{singleGroup(req)}, false)[0])
+		return []askedGroup{singleGroup(req)}
 	}
-	return &kmsg.OffsetFetchResponse{Groups: s.fetchCommits(ctx, req.Groups, req.Version >= commitsByIDVersion)}
+	req.Groups = withoutRepeats(req.Groups, func(g askedGroup) string { return g.Group })
+	return req.Groups
+}
+
+func (s *Server) weighCommits(_ *call, req *kmsg.OffsetFetchRequest) (bytes int) {
+	for _, asked := range askedGroups(req) {
+		commits := s.config.Groups.CommitsExtent(asked.Group)
+		if asked.Topics != nil {
+			commits.Items = 0 // the request has them
+		}
+		bytes += weightOf(commits.Items, commits.Bytes)
+	}
+	return bytes
+}
+
+// weighWaitingCommits is for the coordinator's answers, which share their metadata with its state.
+func (s *Server) weighWaitingCommits(req *kmsg.OffsetFetchRequest) (bytes int) {
+	const commitBytes = 64 // with the name of its partition, in an array that has grown
+	for _, asked := range askedGroups(req) {
+		if bytes += itemBytes; asked.Topics == nil {
+			bytes += commitBytes * s.config.Groups.CommitsExtent(asked.Group).Items
+		}
+		for _, topic := range asked.Topics {
+			bytes += commitBytes * len(topic.Partitions)
+		}
+	}
+	return bytes
+}
+
+func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) (respond func() kmsg.Response) {
+	groups, byID := askedGroups(req), req.Version >= commitsByIDVersion
+	c := connOf(ctx)
+	serial := c.committing.begin(s.now())
+	commits, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable)
+	// Sarama and aiokafka ask about one partition after another as they start. A monitor may too, and is in no hurry.
+	if c.committing.end(); serial && c.member.Load() && len(groups) == 1 && errs[0] == nil {
+		s.hurry(groups[0].Group)
+	}
+	return func() kmsg.Response {
+		outcomes := make([]kmsg.OffsetFetchResponseGroup, len(groups))
+		for i, asked := range groups {
+			outcomes[i] = kmsg.OffsetFetchResponseGroup{Group: asked.Group, ErrorCode: connOf(ctx).repeatingCode(workaround.RepeatOffsetFetch, errs[i])}
+			if errs[i] == nil && asked.Topics == nil {
+				outcomes[i].Topics = s.allCommits(callerOf(ctx), commits[i])
+			} else if errs[i] == nil {
+				outcomes[i].Topics = s.askedCommits(callerOf(ctx), asked, byID, commits[i])
+			}
+			if asked.Topics != nil && connOf(ctx).hidesCommittedEpochs(req.RequireStable) {
+				hideEpochs(outcomes[i].Topics)
+			}
+		}
+		if req.Version < manyGroupsVersion {
+			return singleGroupResponse(req, outcomes[0])
+		}
+		return &kmsg.OffsetFetchResponse{Groups: outcomes}
+	}
 }
 
 // fetchCommits must read the catalog, or a name could bring the commits of a topic that has been
 // deleted and made again. It asks the coordinator meanwhile, and again only if a name has moved.
-func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID bool) []kmsg.OffsetFetchResponseGroup {
-	groups = withoutRepeats(groups, func(g askedGroup) string { return g.Group })
+func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID, stable bool) (commits [][]group.Commit, errs []error) {
 	caller := callerOf(ctx)
 	requests := make([]group.FetchRequest, len(groups))
 	pending := make([]shard.Pending[[]group.Commit], len(groups))
 	for i, asked := range groups {
-		requests[i] = s.commitsRequest(asked, byID)
-		pending[i] = ifAllowed(caller, auth.Describe, asked.Group, s.config.Groups.Fetch, requests[i])
+		requests[i] = s.commitsRequest(asked, byID, stable)
+		pending[i] = ifAllowed(caller, auth.Describe, asked.Group, callOf(ctx).groups().Fetch, requests[i])
 	}
 	refreshErr := s.backend.RefreshTopics(ctx)
 
-	outcomes := make([]kmsg.OffsetFetchResponseGroup, len(groups))
+	commits, errs = make([][]group.Commit, len(groups)), make([]error, len(groups))
 	for i, asked := range groups {
-		if again := s.commitsRequest(asked, byID); !slices.Equal(again.Partitions, requests[i].Partitions) {
-			pending[i] = ifAllowed(caller, auth.Describe, asked.Group, s.config.Groups.Fetch, again)
+		if again := s.commitsRequest(asked, byID, stable); !slices.Equal(again.Partitions, requests[i].Partitions) {
+			pending[i] = ifAllowed(caller, auth.Describe, asked.Group, callOf(ctx).groups().Fetch, again)
 		}
-		commits, err := pending[i].Wait(ctx)
-		if err == nil {
-			err = refreshErr
-		}
-		outcomes[i] = kmsg.OffsetFetchResponseGroup{Group: asked.Group, ErrorCode: connOf(ctx).repeatingCode(workaround.RepeatOffsetFetch, err)}
-		if err == nil && asked.Topics == nil {
-			outcomes[i].Topics = s.allCommits(caller, commits)
-		} else if err == nil {
-			outcomes[i].Topics = s.askedCommits(caller, asked, byID, commits)
-		}
-		tellPositionEpochs(ctx, outcomes[i].Topics)
+		commits[i], errs[i] = pending[i].Wait(ctx)
+		errs[i] = cmp.Or(errs[i], refreshErr)
 	}
-	return outcomes
+	return commits, errs
 }
 
-func tellPositionEpochs(ctx context.Context, topics []fetchedTopic) {
+func hideEpochs(topics []fetchedTopic) {
 	for _, topic := range topics {
-		for i, p := range topic.Partitions {
-			topic.Partitions[i].LeaderEpoch = positionEpoch(ctx, p.LeaderEpoch)
+		for i := range topic.Partitions {
+			topic.Partitions[i].LeaderEpoch = noLeaderEpoch
 		}
 	}
 }
 
-func (s *Server) commitsRequest(asked askedGroup, byID bool) group.FetchRequest {
+func (s *Server) commitsRequest(asked askedGroup, byID, stable bool) group.FetchRequest {
 	fetch := group.FetchRequest{
-		Group: asked.Group, From: identity(orEmpty(asked.MemberID), nil, asked.MemberEpoch), All: asked.Topics == nil,
+		Group: asked.Group, From: identity(orEmpty(asked.MemberID), nil, asked.MemberEpoch), All: asked.Topics == nil, Stable: stable,
 	}
 	for _, t := range asked.Topics {
 		if topic := s.cachedTopic(topicRef{t.Topic, t.TopicID, byID}); topic != nil {
@@ -92,6 +138,8 @@ func (s *Server) commitsRequest(asked askedGroup, byID bool) group.FetchRequest 
 			}
 		}
 	}
+	slices.SortFunc(fetch.Partitions, format.Partition.Compare)
+	fetch.Partitions = slices.Compact(fetch.Partitions) // or an owner would send its deputy a copy of the commit for each repeat
 	return fetch
 }
 
@@ -146,7 +194,11 @@ func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool,
 }
 
 func fetchedCommit(index int32, commit group.Commit) fetchedPartition {
-	return fetchedPartition{Partition: index, Offset: commit.Offset, LeaderEpoch: commit.LeaderEpoch, Metadata: &commit.Metadata}
+	fetched := fetchedPartition{Partition: index, Offset: commit.Offset, LeaderEpoch: commit.LeaderEpoch, Metadata: &commit.Metadata}
+	if commit.Unstable {
+		fetched.ErrorCode = kerr.UnstableOffsetCommit.Code
+	}
+	return fetched
 }
 
 func singleGroup(req *kmsg.OffsetFetchRequest) askedGroup {

@@ -1,16 +1,16 @@
-// FindCoordinator, v0 to v6. Only groups have one: the owner of their lane.
+// FindCoordinator, v0 to v6. A group's or a transactional id's is the owner of its shard's lane, or its deputy. Any other node serves them too.
 
 package kafka
 
 import (
 	"context"
+	"net"
+	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/batch"
-	"driftlog/internal/format"
 	"driftlog/internal/workaround"
 )
 
@@ -38,24 +38,34 @@ func (s *Server) findCoordinator(ctx context.Context, req *kmsg.FindCoordinatorR
 
 func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.FindCoordinatorResponseCoordinator {
 	c := kmsg.FindCoordinatorResponseCoordinator{Key: key, NodeID: -1, Port: -1}
-	switch kind {
-	case groupCoordinator:
-		s.config.Visits.sought.Or(1 << format.ShardOf(key))
-		if !callerOf(ctx).Allows(auth.Describe, auth.Group(key)) {
-			c.ErrorCode = codeGroupDenied
-		} else if owner, ok := s.backend.Coordinator(ctx, key); ok {
-			c.NodeID, c.Host, c.Port = owner.ID, owner.Host, owner.Port
+	switch caller := callerOf(ctx); {
+	case kind != groupCoordinator && kind != transactionCoordinator:
+		c.ErrorCode, c.ErrorMessage = kerr.InvalidRequest.Code, new("only consumer groups and transactions are supported")
+	case kind == groupCoordinator && !caller.Allows(auth.Describe, auth.Group(key)):
+		c.ErrorCode = codeGroupDenied
+	case kind == transactionCoordinator && !caller.Allows(auth.Describe, auth.TransactionalID(key)):
+		c.ErrorCode = codeTransactionDenied
+	case kind == transactionCoordinator && s.transactionsRefusal() != nil && !connOf(ctx).gets(workaround.UnsupportedFeature): // else InitProducerId refuses it
+		c.ErrorCode, c.ErrorMessage = codeUnsupported, new("transactions are not supported yet: "+s.transactionsRefusal().Error())
+	default:
+		if named, ok := s.backend.Coordinator(ctx, key); ok {
+			c.NodeID, c.Host, c.Port, c.ErrorMessage = named.ID, named.Host, named.Port, s.deputyNote(named, key)
+			s.config.Visits.sought.Or(1 << (named.ID % 64))
 		} else {
 			c.ErrorCode = kerr.CoordinatorNotAvailable.Code
 		}
-	case transactionCoordinator:
-		if self := s.backend.Self(); connOf(ctx).gets(workaround.UnsupportedFeature) { // InitProducerId refuses it
-			c.NodeID, c.Host, c.Port = self.ID, self.Host, self.Port
-		} else {
-			c.ErrorCode, c.ErrorMessage = codeUnsupported, new(batch.ErrTransactional.Error())
-		}
-	default:
-		c.ErrorCode, c.ErrorMessage = kerr.InvalidRequest.Code, new("only consumer groups are supported")
 	}
 	return c
+}
+
+// deputyNote tells whoever looks into a group that the node which is named is not its owner. Clients ignore a message that comes with no error.
+func (s *Server) deputyNote(named Broker, group string) *string {
+	switch owner, _ := s.backend.Home(group); owner.ID {
+	case named.ID:
+		return nil
+	case -1:
+		return new("the group has no owner just now")
+	default:
+		return new("the group's owner is " + net.JoinHostPort(owner.Host, strconv.Itoa(int(owner.Port))))
+	}
 }

@@ -17,7 +17,12 @@ const (
 	skipAssignmentVersion   = 9
 )
 
-func (s *Server) joinGroup(c *call, req *kmsg.JoinGroupRequest) {
+func (s *Server) weighJoin(c *call, req *kmsg.JoinGroupRequest) int {
+	members := s.config.Groups.JoinedExtent(c.joinOf(req))
+	return weightOf(members.Items, members.Bytes)
+}
+
+func (c *call) joinOf(req *kmsg.JoinGroupRequest) group.JoinRequest {
 	join := group.JoinRequest{
 		Group:             req.Group,
 		From:              identity(req.MemberID, req.InstanceID, group.NoGeneration),
@@ -29,12 +34,18 @@ func (s *Server) joinGroup(c *call, req *kmsg.JoinGroupRequest) {
 		CanSkipAssignment: req.Version >= skipAssignmentVersion,
 	}
 	for _, protocol := range req.Protocols {
-		// A copy, so that a member does not pin the whole request.
-		join.Protocols = append(join.Protocols, group.Protocol{Name: protocol.Name, Metadata: bytes.Clone(protocol.Metadata)})
+		join.Protocols = append(join.Protocols, group.Protocol{Name: protocol.Name, Metadata: protocol.Metadata})
 	}
-	member := req.MemberID
-	pending := ifAllowed(c.caller(), auth.Read, req.Group, s.config.Groups.Join, join)
-	replyAfterRebalance(s, c, pending, func(joined group.Joined, err error) kmsg.Response {
+	return join
+}
+
+func (s *Server) joinGroup(c *call, req *kmsg.JoinGroupRequest) {
+	join, member := c.joinOf(req), req.MemberID
+	for i := range join.Protocols {
+		join.Protocols[i].Metadata = bytes.Clone(join.Protocols[i].Metadata) // so that a member does not pin the whole request
+	}
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Join, join)
+	respond := func(joined group.Joined, err error) kmsg.Response {
 		switch {
 		case err != nil:
 			return &kmsg.JoinGroupResponse{ErrorCode: groupCode(err), Generation: group.NoGeneration, MemberID: member}
@@ -42,7 +53,12 @@ func (s *Server) joinGroup(c *call, req *kmsg.JoinGroupRequest) {
 			return &kmsg.JoinGroupResponse{ErrorCode: kerr.MemberIDRequired.Code, Generation: group.NoGeneration, MemberID: joined.Member}
 		}
 		return joinedResponse(joined)
-	})
+	}
+	if c.HasRoom() { // which it may not keep through a rebalance, if one has begun since it was weighed
+		replyWhenStored(s, c, pending, respond)
+	} else {
+		replyAfterRebalance(c, pending, respond)
+	}
 }
 
 func joinedResponse(joined group.Joined) kmsg.Response {

@@ -5,6 +5,7 @@ package kafka
 import (
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
@@ -12,7 +13,7 @@ import (
 	"driftlog/internal/workaround"
 )
 
-// maxHeartbeatDelay is how long other requests may stand in for a member's heartbeats.
+// maxHeartbeatDelay is how long other requests may count as a group member's heartbeats.
 const maxHeartbeatDelay = 5 * time.Minute
 
 type acceptedHeartbeat struct {
@@ -21,14 +22,19 @@ type acceptedHeartbeat struct {
 }
 
 func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
-	c.noteMember(req.Group)
+	c.noteMember()
+	c.conn.member.Store(true)
+	if c.sendsHome(req.Group) {
+		c.reply(&kmsg.HeartbeatResponse{ErrorCode: c.conn.repeatingCode(workaround.RepeatHeartbeat, kerr.NotCoordinator)})
+		return
+	}
 	beat := group.HeartbeatRequest{Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation)}
-	pending := ifAllowed(c.caller(), auth.Read, req.Group, s.config.Groups.Heartbeat, beat)
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Heartbeat, beat)
 	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {
 		if err == nil {
 			c.conn.lastHeartbeat.Store(&acceptedHeartbeat{beat, s.now()})
 		}
-		return &kmsg.HeartbeatResponse{ErrorCode: c.conn.repeatingCode(workaround.RepeatHeartbeat, err)}
+		return &kmsg.HeartbeatResponse{ErrorCode: c.conn.repeatingCode(workaround.RepeatHeartbeat, c.conn.staying(err))}
 	})
 }
 
@@ -38,10 +44,10 @@ func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 // Sarama asks them for one partition at a time, and its heartbeats wait in line behind them. With a
 // hundred partitions its session would end before it had begun to read, again and again.
 func asHeartbeat(h handler) handler {
-	return handler{h.cost, func(s *Server, c *call, body []byte) error {
+	return handler{cost: h.cost, start: func(s *Server, c *call, body []byte) error {
 		if last := c.conn.lastHeartbeat.Load(); last != nil && s.now()-last.at < maxHeartbeatDelay {
 			// The member gets any news from its next real one.
-			ifAllowed(c.caller(), auth.Read, last.request.Group, s.config.Groups.Heartbeat, last.request)
+			ifAllowed(c.caller(), auth.Read, last.request.Group, c.groups().Heartbeat, last.request)
 		}
 		return h.start(s, c, body)
 	}}

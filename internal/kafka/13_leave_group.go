@@ -22,7 +22,7 @@ func (s *Server) leaveGroup(ctx context.Context, req *kmsg.LeaveGroupRequest) km
 	for _, member := range req.Members {
 		leave.Members = append(leave.Members, identity(member.MemberID, member.InstanceID, group.NoGeneration))
 	}
-	errs, err := ifAllowed(callerOf(ctx), auth.Read, req.Group, s.config.Groups.Leave, leave).Wait(ctx)
+	errs, err := ifAllowed(callerOf(ctx), auth.Read, req.Group, callOf(ctx).groups().Leave, leave).Wait(ctx)
 	if err == nil && req.Version < manyLeaversVersion {
 		err = errs[0]
 	}

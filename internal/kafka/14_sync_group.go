@@ -9,19 +9,26 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/group"
+	"driftlog/internal/workaround"
 )
 
+func (s *Server) weighSync(_ *call, req *kmsg.SyncGroupRequest) int {
+	return weightOf(0, s.config.Groups.SyncedBytes(req.Group, identity(req.MemberID, req.InstanceID, req.Generation)))
+}
+
 func (s *Server) syncGroup(c *call, req *kmsg.SyncGroupRequest) {
+	c.conn.member.Store(true)
 	sync := group.SyncRequest{
 		Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation),
 		ProtocolType: orEmpty(req.ProtocolType), Protocol: orEmpty(req.Protocol),
-		Assignments: make(map[string][]byte, len(req.GroupAssignment)),
+		Assignments:  make(map[string][]byte, len(req.GroupAssignment)),
+		SlowToSettle: c.conn.gets(workaround.SlowRevocation),
 	}
 	for _, assigned := range req.GroupAssignment {
 		sync.Assignments[assigned.MemberID] = bytes.Clone(assigned.MemberAssignment) // as in joinGroup
 	}
-	pending := ifAllowed(c.caller(), auth.Read, req.Group, s.config.Groups.Sync, sync)
-	replyAfterRebalance(s, c, pending, func(synced group.Synced, err error) kmsg.Response {
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Sync, sync)
+	replyAfterRebalance(c, pending, func(synced group.Synced, err error) kmsg.Response {
 		return &kmsg.SyncGroupResponse{
 			ErrorCode: groupCode(err), MemberAssignment: synced.Assignment,
 			ProtocolType: nullIfEmpty(synced.ProtocolType), Protocol: nullIfEmpty(synced.Protocol),

@@ -17,10 +17,14 @@ import (
 // deadGroupIsErrorVersion is the first in which a missing group is more than a state.
 const deadGroupIsErrorVersion = 6
 
+func (s *Server) weighClassicGroups(_ *call, req *kmsg.DescribeGroupsRequest) int {
+	return s.weighMembers(req.Groups)
+}
+
 func (s *Server) describeGroups(ctx context.Context, req *kmsg.DescribeGroupsRequest) kmsg.Response {
 	resp := kmsg.NewPtrDescribeGroupsResponse()
 	askAboutEach(ctx, req.Groups, func(name string) shard.Pending[group.Description] {
-		return ifAllowed(callerOf(ctx), auth.Describe, name, s.config.Groups.Describe, group.DescribeRequest{Group: name})
+		return ifAllowed(callerOf(ctx), auth.Describe, name, callOf(ctx).groups().Describe, group.DescribeRequest{Group: name})
 	}, func(name string, description group.Description, err error) {
 		outcome := kmsg.DescribeGroupsResponseGroup{
 			Group: name, State: description.State, ProtocolType: description.ProtocolType, Protocol: description.Protocol,

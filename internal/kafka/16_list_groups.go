@@ -1,4 +1,4 @@
-// ListGroups, v0 to v5. A node lists the groups that it coordinates; clients ask every node.
+// ListGroups, v0 to v5. A node lists the groups for which FindCoordinator names it; clients ask every node.
 
 package kafka
 
@@ -13,9 +13,14 @@ import (
 	"driftlog/internal/auth"
 )
 
+func (s *Server) weighGroups(*call, *kmsg.ListGroupsRequest) int {
+	groups := s.config.Groups.ListExtent()
+	return weightOf(groups.Items, groups.Bytes)
+}
+
 func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) kmsg.Response {
 	s.backend.AwaitOwners(ctx)
-	listings, err := s.config.Groups.List(ctx)
+	listings, err := callOf(ctx).groups().List(ctx)
 	if err != nil {
 		// Clients retry a listing on this code, and not on NOT_COORDINATOR.
 		return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}

@@ -22,8 +22,6 @@ import (
 const (
 	// A stranger is a client that has not yet proved who it is. Its frames fit the inbox.
 	maxStrangerFrameBytes = transport.InboxBytes / 2
-	// loginTimeout is from the accept, and so covers the TLS handshake too.
-	loginTimeout = 10 * time.Second
 )
 
 var errOutOfTurn = errors.New("a SASL request out of turn")
@@ -50,6 +48,13 @@ func (c *conn) screenStranger(key kmsg.Key, frameBytes int) error {
 		return fmt.Errorf("a frame of %d bytes before authentication", frameBytes)
 	}
 	return nil
+}
+
+// settleCaller rules SASL out once a certificate has let a request in. So a request has one caller from its start to its answer.
+func (c *conn) settleCaller(key kmsg.Key) {
+	if c.server.config.Guard != nil && c.caller.Load() != nil && key != kmsg.ApiVersions && key != kmsg.SASLHandshake {
+		c.login.begun = true
+	}
 }
 
 // loggingIn is inOrder for a stranger, who must not hold the server's memory while it waits.
@@ -98,7 +103,7 @@ func (c *conn) stepLogin(message []byte) ([]byte, error) {
 	if c.login.step == nil {
 		return nil, errOutOfTurn
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, c.accepted+loginTimeout-s.now())
+	ctx, cancel := context.WithTimeout(s.ctx, c.accepted+auth.LoginTimeout-s.now())
 	defer cancel()
 	reply, session, err := c.login.step(ctx, message)
 	if session != nil || err != nil {
@@ -133,12 +138,18 @@ func (c *call) stepBareLogin() {
 	c.Answer()
 }
 
-// CheckDeadlines ends the connection of a client that is too slow to log in, or whose session is over.
+// CheckDeadlines ends the connection of a client that is too slow to log in, whose session is over, or that has gone elsewhere.
+// It also charges for the two things that a connection remembers more of as it goes.
 func (c *conn) CheckDeadlines(now instant) {
+	c.SetStateBytes(c.gaps.bytes() + c.caller.Load().Bytes())
 	switch session := c.caller.Load(); {
-	case session == nil && now-c.accepted > loginTimeout:
+	case session == nil && now-c.accepted > auth.LoginTimeout:
 		c.Drop("not authenticated in time")
 	case session != nil && session.Ended(time.Now()):
 		c.Drop("credential revoked or expired")
+	case c.isForsaken():
+		c.Reset("this node is cut off")
+	case c.isStale():
+		c.Reset("silent since this node was cut off")
 	}
 }

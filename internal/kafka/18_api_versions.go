@@ -15,19 +15,27 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 		c.version, resp.ErrorCode = 0, kerr.UnsupportedVersion.Code
 	} else {
 		resp.ErrorCode = s.checkIdentity(req)
+		c.conn.unnamed.Store(req.ClientSoftwareName == "")
 		c.conn.discovered.Store(req.ClusterID != nil)
 		c.conn.workarounds.Store(uint32(s.recognizer.Recognize(req.ClientSoftwareName, req.ClientSoftwareVersion)))
+		c.conn.wakeAgain()
 	}
-	for _, a := range s.apis {
-		if a != nil {
-			resp.ApiKeys = append(resp.ApiKeys,
-				kmsg.ApiVersionsResponseApiKey{ApiKey: a.key.Int16(), MinVersion: a.minVersion, MaxVersion: a.maxVersion})
-		}
-	}
+	c.greeted(req.ClientSoftwareName)
+	resp.ApiKeys = s.apiKeys
 	if s.config.WriteVersion != nil {
 		tellVersions(resp, s.config.WriteVersion())
 	}
 	c.reply(resp)
+}
+
+// keys are the same in every reply, which shares them.
+func (t *apiTable) keys() (keys []kmsg.ApiVersionsResponseApiKey) {
+	for _, a := range t {
+		if a != nil {
+			keys = append(keys, kmsg.ApiVersionsResponseApiKey{ApiKey: a.key.Int16(), MinVersion: a.minVersion, MaxVersion: a.maxVersion})
+		}
+	}
+	return keys
 }
 
 // tellVersions uses the write version as the epoch too, since it only rises.
@@ -35,14 +43,22 @@ func tellVersions(resp *kmsg.ApiVersionsResponse, write format.Version) {
 	resp.SupportedFeatures = []kmsg.ApiVersionsResponseSupportedFeature{{Name: format.KafkaFeature, MinVersion: int16(format.Oldest), MaxVersion: int16(format.Newest)}}
 	resp.FinalizedFeatures = []kmsg.ApiVersionsResponseFinalizedFeature{{Name: format.KafkaFeature, MinVersionLevel: int16(write), MaxVersionLevel: int16(write)}}
 	resp.FinalizedFeaturesEpoch = int64(write)
+
+	// Clients that see this give each transaction an epoch of its own (KIP-890).
+	const feature, level = "transaction.version", 2
+	resp.SupportedFeatures = append(resp.SupportedFeatures, kmsg.ApiVersionsResponseSupportedFeature{Name: feature, MinVersion: level, MaxVersion: level})
+	if write.Has(format.Transactions) {
+		resp.FinalizedFeatures = append(resp.FinalizedFeatures, kmsg.ApiVersionsResponseFinalizedFeature{Name: feature, MinVersionLevel: level, MaxVersionLevel: level})
+	}
 }
 
-// checkIdentity tells a client whose metadata has led it to the wrong node to start afresh (KIP-1242).
+// checkIdentity tells a client whose metadata has led it to the wrong cluster to start afresh (KIP-1242). Any node may be
+// another's alias, even of one that it never knew, and a client that starts afresh may pick a frozen seed.
 func (s *Server) checkIdentity(req *kmsg.ApiVersionsRequest) int16 {
 	switch {
 	case (req.ClusterID == nil) != (req.NodeID == -1):
 		return kerr.InvalidRequest.Code
-	case req.ClusterID != nil && (*req.ClusterID != s.backend.ClusterID() || !s.answersFor(req.NodeID)):
+	case req.ClusterID != nil && (*req.ClusterID != s.backend.ClusterID() || req.NodeID != s.backend.Self().ID && !s.hasCrews()):
 		return kerr.RebootstrapRequired.Code
 	}
 	return 0

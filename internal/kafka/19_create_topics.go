@@ -9,7 +9,17 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/catalog"
 )
+
+// weighCreations is for the settings in the reply, and for partitions, which even a dry run places.
+func (s *Server) weighCreations(_ *call, req *kmsg.CreateTopicsRequest) (bytes int) {
+	const partitionBytes = 32
+	for _, asked := range req.Topics {
+		bytes += int(max(asked.NumPartitions, 0)) * partitionBytes
+	}
+	return s.upToRoom(bytes) + weightOf(len(req.Topics)*len(catalog.KnownSettings), 0)
+}
 
 func (s *Server) createTopics(ctx context.Context, req *kmsg.CreateTopicsRequest) kmsg.Response {
 	resp := kmsg.NewPtrCreateTopicsResponse()

@@ -5,6 +5,7 @@ package kafka
 import (
 	"context"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
@@ -12,7 +13,6 @@ import (
 )
 
 func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsRequest) kmsg.Response {
-	s.backend.CatchUp(ctx) // an owner takes this node's word for the client's rights
 	resp := &kmsg.DeleteRecordsResponse{Topics: make([]kmsg.DeleteRecordsResponseTopic, len(req.Topics))}
 	finder := s.newTopicFinder(ctx, auth.Delete)
 	var deletions []lane.Deletion
@@ -22,6 +22,9 @@ func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsReque
 		resp.Topics[i] = kmsg.DeleteRecordsResponseTopic{Topic: topic.Topic, Partitions: partitions}
 		for j, asked := range topic.Partitions {
 			partition, code := finder.partition(topicRef{name: topic.Topic}, asked.Partition)
+			if known := s.backend.TopicByName(topic.Topic); code == 0 && known != nil && !known.Settings.Deletes {
+				code = kerr.PolicyViolation.Code // it would take keys' last values
+			}
 			partitions[j] = kmsg.DeleteRecordsResponseTopicPartition{Partition: asked.Partition, LowWatermark: -1, ErrorCode: code}
 			if code == 0 {
 				deletions = append(deletions, lane.Deletion{Partition: partition, Before: asked.Offset})

@@ -1,4 +1,4 @@
-// InitProducerId, v0 to v5. A producer that asks again gets a new id, as it does from Kafka.
+// InitProducerId, v0 to v5. A producer with no transactional id that asks again gets a new id, as it does from Kafka.
 
 package kafka
 
@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/transaction"
 	"driftlog/internal/workaround"
 )
 
@@ -20,8 +21,9 @@ func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDReq
 	resp := &kmsg.InitProducerIDResponse{ProducerID: -1, ProducerEpoch: -1}
 	// Some clients send an empty id for none.
 	if req.TransactionalID != nil && *req.TransactionalID != "" {
-		if resp.ErrorCode = codeUnsupported; connOf(ctx).gets(workaround.UnsupportedFeature) {
-			resp.ErrorCode = codeUnsupportedFeature
+		epoch, code := s.initTransactions(ctx, req)
+		if resp.ErrorCode = code; code == 0 {
+			resp.ProducerID, resp.ProducerEpoch = epoch.ProducerID, epoch.Number
 		}
 		return resp
 	}
@@ -36,4 +38,26 @@ func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDReq
 	}
 	resp.ProducerID, resp.ProducerEpoch = id, 0
 	return resp
+}
+
+func (s *Server) initTransactions(ctx context.Context, req *kmsg.InitProducerIDRequest) (epoch transaction.Epoch, code int16) {
+	const resumingVersion, knowsFencedVersion = 3, 4
+	c, init := callOf(ctx), transaction.InitRequest{ID: *req.TransactionalID, Timeout: fromMillis(req.TransactionTimeoutMillis), From: transaction.NoEpoch}
+	switch {
+	case !c.caller().Allows(auth.Write, auth.TransactionalID(init.ID)):
+		return epoch, codeTransactionDenied
+	case s.transactionsRefusal() != nil && c.conn.gets(workaround.UnsupportedFeature):
+		return epoch, codeUnsupportedFeature
+	case s.transactionsRefusal() != nil:
+		return epoch, codeUnsupported
+	}
+	if req.Version >= resumingVersion && req.ProducerID >= 0 {
+		init.From = transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch}
+	}
+	var err error
+	if init.Spare, err = s.backend.NewProducerID(ctx); err != nil {
+		return epoch, kerr.CoordinatorLoadInProgress.Code
+	}
+	epoch, err = c.transactions().Init(init).Wait(ctx)
+	return epoch, c.conn.transactionCode(err, req.Version >= knowsFencedVersion)
 }

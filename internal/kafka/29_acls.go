@@ -20,3 +20,11 @@ func aboutACLs(op auth.Operation) handler {
 		return callerOf(ctx).Administer(ctx, s.backend, op, req)
 	})
 }
+
+// weighPolicy is for users too. Whoever may alter the cluster may describe it.
+func (s *Server) weighPolicy(c *call, req kmsg.Request) int {
+	if !c.caller().Allows(auth.Describe, auth.Cluster) {
+		return 0
+	}
+	return weightOf(s.backend.Policy().Extent(req))
+}

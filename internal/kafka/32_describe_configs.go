@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -35,13 +36,14 @@ var groupSettings = []fixedSetting{
 var brokerSettings = slices.Concat([]fixedSetting{
 	{Name: "default.replication.factor", Default: "1", Doc: "The store does the replicating."},
 	{Name: "delete.topic.enable", Default: "true", Doc: "Topics may be deleted."},
-	{Name: "min.insync.replicas", Default: "1", Doc: "The store does the replicating."},
 	{Name: "offsets.retention.minutes", Default: strconv.Itoa(int(group.CommitRetention.Minutes())), Doc: "How long an empty group keeps its commits."},
 }, asBrokers(groupSettings), asBrokers(catalog.KnownSettings))
 
 // brokerNames has what Kafka calls the default for a topic's setting, or a group's.
 var brokerNames = map[string]string{
 	"cleanup.policy": "log.cleanup.policy", "max.message.bytes": "message.max.bytes", "message.timestamp.type": "log.message.timestamp.type",
+	"delete.retention.ms": "log.cleaner.delete.retention.ms", "min.cleanable.dirty.ratio": "log.cleaner.min.cleanable.ratio",
+	"max.compaction.lag.ms": "log.cleaner.max.compaction.lag.ms", "min.compaction.lag.ms": "log.cleaner.min.compaction.lag.ms",
 	"retention.bytes": "log.retention.bytes", "retention.ms": "log.retention.ms",
 	"consumer.heartbeat.interval.ms": "group.consumer.heartbeat.interval.ms", "consumer.session.timeout.ms": "group.consumer.session.timeout.ms",
 }
@@ -79,16 +81,35 @@ func (k resourceKey) check(caller *auth.Session, op auth.Operation) error {
 	return nil
 }
 
+func (s *Server) weighDescribedConfigs(_ *call, req *kmsg.DescribeConfigsRequest) (bytes int) {
+	req.Resources = withoutRepeats(req.Resources, func(r kmsg.DescribeConfigsRequestResource) resourceKey {
+		return resourceKey{r.ResourceType, r.ResourceName}
+	})
+	for _, asked := range req.Resources {
+		bytes += s.weighSettings(resourceKey{asked.ResourceType, asked.ResourceName})
+	}
+	return bytes
+}
+
+// weighSettings counts each twice, for its synonym and its documentation.
+func (s *Server) weighSettings(key resourceKey) (bytes int) {
+	known, overrides := len(groupSettings), map[string]string(nil)
+	if key.kind == kmsg.ConfigResourceTypeBroker {
+		known, overrides = len(brokerSettings), s.backend.ClusterSettings().Overrides
+	} else if topic := s.backend.TopicByName(key.name); topic != nil && key.kind == kmsg.ConfigResourceTypeTopic {
+		known, overrides = len(catalog.KnownSettings), topic.Overrides
+	}
+	for name, value := range overrides {
+		bytes += weightOf(1, len(name)+len(value))
+	}
+	return 2 * (bytes + weightOf(known, 0))
+}
+
 func (s *Server) describeConfigs(ctx context.Context, req *kmsg.DescribeConfigsRequest) kmsg.Response {
 	resp := kmsg.NewPtrDescribeConfigsResponse()
 	finder := s.newTopicFinder(ctx, auth.DescribeConfigs)
-	seen := make(map[resourceKey]bool)
-	for _, asked := range req.Resources {
+	for _, asked := range req.Resources { // which have no repeats since they were weighed
 		key := resourceKey{asked.ResourceType, asked.ResourceName}
-		if seen[key] {
-			continue
-		}
-		seen[key] = true
 		outcome := kmsg.DescribeConfigsResponseResource{ResourceType: key.kind, ResourceName: key.name}
 		settings, err := s.settingsOf(key, finder)
 		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
@@ -196,6 +217,8 @@ func withValue(setting describedSetting, name, value string, source kmsg.ConfigS
 	setting.IsDefault, setting.ConfigType = source == kmsg.ConfigSourceDefaultConfig, kmsg.ConfigTypeString
 	if _, err := strconv.ParseInt(value, 10, 64); err == nil {
 		setting.ConfigType = kmsg.ConfigTypeLong
+	} else if strings.HasSuffix(name, ".ratio") {
+		setting.ConfigType = kmsg.ConfigTypeDouble
 	} else if value == "true" || value == "false" {
 		setting.ConfigType = kmsg.ConfigTypeBoolean
 	}

@@ -17,6 +17,15 @@ import (
 
 const logDirName = "/store"
 
+func (s *Server) weighLogDirs(_ *call, req *kmsg.DescribeLogDirsRequest) (bytes int) {
+	if req.Topics == nil {
+		for _, topic := range s.backend.AllTopics() {
+			bytes += weightOf(int(topic.Partitions()), len(topic.Name))
+		}
+	}
+	return bytes
+}
+
 func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsRequest) kmsg.Response {
 	finder, denied := s.newClusterFinder(ctx, auth.Describe)
 	if denied != nil {

@@ -15,7 +15,7 @@ import (
 func (s *Server) deleteGroups(ctx context.Context, req *kmsg.DeleteGroupsRequest) kmsg.Response {
 	resp := kmsg.NewPtrDeleteGroupsResponse()
 	askAboutEach(ctx, req.Groups, func(name string) shard.Pending[struct{}] {
-		return ifAllowed(callerOf(ctx), auth.Delete, name, s.config.Groups.Delete, group.DeleteRequest{Group: name})
+		return ifAllowed(callerOf(ctx), auth.Delete, name, callOf(ctx).groups().Delete, group.DeleteRequest{Group: name})
 	}, func(name string, _ struct{}, err error) {
 		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: groupCode(err)})
 	})

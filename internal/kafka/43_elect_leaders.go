@@ -1,5 +1,5 @@
-// ElectLeaders, v0 to v2. A lane's owner is its partitions' first replica, and so is always the preferred
-// leader. Nodes replace a lost one by themselves. So there is never an election to hold.
+// ElectLeaders, v0 to v2. A client's leader is always shown to it as the first replica, which is the preferred
+// one. Nodes replace a lost owner by themselves. So there is never an election to hold.
 
 package kafka
 

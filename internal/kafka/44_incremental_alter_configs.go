@@ -23,6 +23,14 @@ var listSettings = map[string]string{
 	"leader.replication.throttled.replicas":   "",
 }
 
+// weighAlteredConfigs is for the overrides that there are already, since a change is stored with all of them.
+func (s *Server) weighAlteredConfigs(_ *call, req *kmsg.IncrementalAlterConfigsRequest) (bytes int) {
+	for _, asked := range req.Resources {
+		bytes += s.weighSettings(resourceKey{asked.ResourceType, asked.ResourceName})
+	}
+	return s.upToRoom(bytes)
+}
+
 func (s *Server) incrementalAlterConfigs(ctx context.Context, req *kmsg.IncrementalAlterConfigsRequest) kmsg.Response {
 	resp := kmsg.NewPtrIncrementalAlterConfigsResponse()
 	finder := s.newTopicFinder(ctx, auth.AlterConfigs)

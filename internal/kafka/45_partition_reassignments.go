@@ -33,12 +33,12 @@ func (s *Server) alterPartitionReassignments(ctx context.Context, req *kmsg.Alte
 	if resp.ErrorCode, resp.ErrorMessage = adminOutcome(denied); denied != nil {
 		return resp
 	}
-	routes := s.newRouteView()
+	view := callOf(ctx).picture()
 	for _, asked := range req.Topics {
 		topic := kmsg.AlterPartitionAssignmentsResponseTopic{Topic: asked.Topic}
 		for _, partition := range asked.Partitions {
 			outcome := kmsg.AlterPartitionAssignmentsResponseTopicPartition{Partition: partition.Partition}
-			outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(reassign(finder, routes, asked.Topic, partition))
+			outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(s.reassign(finder, view, asked.Topic, partition))
 			topic.Partitions = append(topic.Partitions, outcome)
 		}
 		resp.Topics = append(resp.Topics, topic)
@@ -46,14 +46,14 @@ func (s *Server) alterPartitionReassignments(ctx context.Context, req *kmsg.Alte
 	return resp
 }
 
-// reassign accepts the replicas that DescribeTopicPartitions gives, since those need no change.
-func reassign(finder *topicFinder, routes *routeView, name string, asked kmsg.AlterPartitionAssignmentsRequestTopicPartition) error {
+// reassign accepts the replicas that DescribeTopicPartitions gives this client, since those need no change.
+func (s *Server) reassign(finder *topicFinder, view picture, name string, asked kmsg.AlterPartitionAssignmentsRequestTopicPartition) error {
 	switch topic, code := finder.topicWith(topicRef{name: name}, asked.Partition); {
 	case topic == nil:
 		return topicError(code)
 	case asked.Replicas == nil:
 		return errNothingToCancel
-	case !slices.Equal(asked.Replicas, routes.partition(topic, asked.Partition).Replicas):
+	case !slices.Equal(asked.Replicas, s.shown(view, topic, asked.Partition).Replicas):
 		return errNoReassignment
 	}
 	return nil

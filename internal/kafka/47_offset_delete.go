@@ -30,7 +30,7 @@ func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest
 		}
 		resp.Topics = append(resp.Topics, kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic, Partitions: outcomes})
 	}
-	errs, err := ifAllowed(callerOf(ctx), auth.Delete, req.Group, s.config.Groups.DeleteCommits, deletion).Wait(ctx)
+	errs, err := ifAllowed(callerOf(ctx), auth.Delete, req.Group, callOf(ctx).groups().DeleteCommits, deletion).Wait(ctx)
 	if err != nil {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}
 	}

@@ -13,9 +13,23 @@ import (
 	"driftlog/internal/workaround"
 )
 
+// weighStanding lets a heartbeat that says nothing new go ahead. That brings an assignment only once for each change.
+func (s *Server) weighStanding(_ *call, req *kmsg.ConsumerGroupHeartbeatRequest) int {
+	if req.RebalanceTimeoutMillis <= 0 && req.Topics == nil {
+		return 0
+	}
+	assignment := s.config.Groups.AssignmentExtent(req.Group, req.MemberID)
+	return weightOf(assignment.Items, assignment.Bytes)
+}
+
 func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbeatRequest) {
-	if c.noteMember(req.Group); req.MemberEpoch < 0 {
+	c.conn.member.Store(true)
+	if c.noteMember(); req.MemberEpoch < 0 {
 		raise(&s.config.Visits.quit)
+	}
+	if req.MemberEpoch > group.JoinEpoch && c.sendsHome(req.Group) {
+		c.reply(standingResponse(group.Standing{}, kerr.NotCoordinator))
+		return
 	}
 	beat := group.ConsumerHeartbeatRequest{
 		Group:            req.Group,
@@ -38,14 +52,13 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 		beat.Owned = new(group.NewAssignment(owned))
 	}
 	caller := c.caller()
-	if caller != auth.Unrestricted {
-		beat.MaySee = func(topic string) bool { return caller.Allows(auth.Describe, auth.Topic(topic)) }
-	}
 	if caller.Allows(auth.Read, auth.Group(req.Group)) && !mayDescribeAll(caller, beat.Topics) {
 		c.reply(standingResponse(group.Standing{}, kerr.TopicAuthorizationFailed))
 		return
 	}
-	replyWhenStored(s, c, ifAllowed(caller, auth.Read, req.Group, s.config.Groups.ConsumerHeartbeat, beat), standingResponse)
+	replyWhenStored(s, c, ifAllowed(caller, auth.Read, req.Group, c.groups().ConsumerHeartbeat, beat), func(standing group.Standing, err error) kmsg.Response {
+		return standingResponse(standing, c.conn.staying(err))
+	})
 }
 
 func mayDescribeAll(caller *auth.Session, topics []string) bool {

@@ -17,10 +17,14 @@ import (
 
 const consumerMemberType = 1 // as opposed to a classic member, which a group here never mixes in
 
+func (s *Server) weighConsumerGroups(_ *call, req *kmsg.ConsumerGroupDescribeRequest) int {
+	return s.weighMembers(req.Groups)
+}
+
 func (s *Server) consumerGroupDescribe(ctx context.Context, req *kmsg.ConsumerGroupDescribeRequest) kmsg.Response {
 	resp := kmsg.NewPtrConsumerGroupDescribeResponse()
 	askAboutEach(ctx, req.Groups, func(name string) shard.Pending[group.ConsumerDescription] {
-		return ifAllowed(callerOf(ctx), auth.Describe, name, s.config.Groups.ConsumerDescribe, group.ConsumerDescribeRequest{Group: name})
+		return ifAllowed(callerOf(ctx), auth.Describe, name, callOf(ctx).groups().ConsumerDescribe, group.ConsumerDescribeRequest{Group: name})
 	}, func(name string, description group.ConsumerDescription, err error) {
 		if s.namesHiddenTopic(callerOf(ctx), description) {
 			description, err = group.ConsumerDescription{}, kerr.TopicAuthorizationFailed

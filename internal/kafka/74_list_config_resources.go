@@ -13,6 +13,13 @@ import (
 	"driftlog/internal/auth"
 )
 
+func (s *Server) weighConfigResources(*call, *kmsg.ListConfigResourcesRequest) (bytes int) {
+	for _, topic := range s.backend.AllTopics() {
+		bytes += metadataTopicBytes + weightOf(0, len(topic.Name))
+	}
+	return bytes
+}
+
 func (s *Server) listConfigResources(ctx context.Context, req *kmsg.ListConfigResourcesRequest) kmsg.Response {
 	resp := kmsg.NewPtrListConfigResourcesResponse()
 	if !callerOf(ctx).Allows(auth.DescribeConfigs, auth.Cluster) {

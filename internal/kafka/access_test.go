@@ -126,7 +126,7 @@ func (c *rawClient) errorCodes(req kmsg.Request) []int16 {
 }
 
 func isDenial(code int16) bool {
-	return code == codeTopicDenied || code == codeGroupDenied || code == errClusterDenied.code
+	return code == codeTopicDenied || code == codeGroupDenied || code == codeTransactionDenied || code == errClusterDenied.code
 }
 
 var loginAPIs = []kmsg.Key{kmsg.ApiVersions, kmsg.SASLHandshake, kmsg.SASLAuthenticate}
@@ -169,6 +169,8 @@ func TestEveryAPIRefusesAnUnauthorisedClient(t *testing.T) {
 				refused = true // as in Kafka, any user may know the brokers
 			case *kmsg.ListGroupsResponse:
 				refused = len(resp.Groups) == 0
+			case *kmsg.ListTransactionsResponse:
+				refused = len(resp.TransactionStates) == 0
 			case *kmsg.DescribeLogDirsResponse:
 				refused = len(resp.Dirs) == 0
 			}

@@ -13,7 +13,7 @@ import (
 func TestCreateTopicsJudgesEachTopicByItself(t *testing.T) {
 	s := startTCP(t)
 	type asked = kmsg.CreateTopicsRequestTopic
-	compacted := []kmsg.CreateTopicsRequestTopicConfig{{Name: "cleanup.policy", Value: new("compact")}}
+	compacted := []kmsg.CreateTopicsRequestTopicConfig{{Name: "cleanup.policy", Value: new("compact,shred")}}
 	cases := []struct {
 		topic      asked
 		partitions int32
@@ -97,7 +97,8 @@ func TestSettingsAreChangedAndDescribed(t *testing.T) {
 	change(kadm.SetConfig, "retention.ms", "10000")(nil, retention)
 	change(kadm.SetConfig, "retention.ms", "soon")(kerr.InvalidConfig, retention)
 	change(kadm.AppendConfig, "retention.ms", "1")(kerr.InvalidConfig, retention)
-	change(kadm.AppendConfig, "cleanup.policy", "compact")(kerr.InvalidConfig, retention)
+	change(kadm.AppendConfig, "cleanup.policy", "shred")(kerr.InvalidConfig, retention)
+	change(kadm.AppendConfig, "cleanup.policy", "compact")(nil, map[string]string{"retention.ms": "10000", "cleanup.policy": "delete,compact"})
 	expect(admin.AlterTopicConfigsState(t.Context(), []kadm.AlterConfig{{Name: "segment.ms", Value: new("5")}}, "events"))(
 		nil, map[string]string{"segment.ms": "5"})
 	change(kadm.DeleteConfig, "segment.ms", "")(nil, nil)

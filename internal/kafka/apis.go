@@ -4,71 +4,81 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"reflect"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/pause"
+	"driftlog/internal/timing"
 	"driftlog/internal/transport"
 )
 
 // servedAPIs is all that is advertised, and all that is answered.
 func servedAPIs() []api {
 	return []api{
-		{kmsg.Produce, 0, 13, handler{produceCost, (*Server).startProduce}},
-		{kmsg.Fetch, 4, 18, handler{fetchCost, (*Server).startFetch}},
-		{kmsg.ListOffsets, 1, 11, asHeartbeat(concurrent((*Server).listOffsets))},
-		{kmsg.OffsetForLeaderEpoch, 0, 4, concurrent((*Server).offsetForLeaderEpoch)},
-		{kmsg.InitProducerID, 0, 5, concurrent((*Server).initProducerID)},
+		{kmsg.Produce, 0, 13, appends, handler{cost: produceCost, start: (*Server).startProduce}},
+		{kmsg.Fetch, 4, 18, reads, handler{cost: fetchCost, start: (*Server).startFetch}},
+		{kmsg.ListOffsets, 1, 11, reads, asHeartbeat(weighed(concurrent((*Server).listOffsets), (*Server).weighSeeks))},
+		{kmsg.OffsetForLeaderEpoch, 0, 4, reads, concurrent((*Server).offsetForLeaderEpoch)},
 
-		{kmsg.ApiVersions, 0, 5, inOrder((*Server).apiVersions)},
-		{kmsg.Metadata, 0, 13, concurrent((*Server).metadata)},
-		{kmsg.DescribeCluster, 0, 2, concurrent((*Server).describeCluster)},
-		{kmsg.DescribeTopicPartitions, 0, 0, concurrent((*Server).describeTopicPartitions)},
-		{kmsg.DescribeLogDirs, 0, 4, concurrent((*Server).describeLogDirs)},
+		{kmsg.InitProducerID, 0, 5, changesOrRefuses, concurrent((*Server).initProducerID)},
+		{kmsg.AddPartitionsToTxn, 0, 3, changesOrRefuses, inOrder((*Server).addPartitionsToTxn)},
+		{kmsg.AddOffsetsToTxn, 0, 4, changesOrRefuses, inOrder((*Server).addOffsetsToTxn)},
+		{kmsg.TxnOffsetCommit, 0, 6, changesOrRefuses, inOrder((*Server).txnOffsetCommit)},
+		{kmsg.EndTxn, 0, 5, changesOrRefuses, inOrder((*Server).endTxn)},
+		{kmsg.DescribeTransactions, 0, 0, reads, weighed(concurrent((*Server).describeTransactions), (*Server).weighParts)},
+		{kmsg.ListTransactions, 0, 2, reads, weighed(concurrent((*Server).listTransactions), (*Server).weighTransactions)},
 
-		{kmsg.CreateTopics, 0, 7, admin((*Server).createTopics)},
-		{kmsg.DeleteTopics, 0, 6, admin((*Server).deleteTopics)},
-		{kmsg.DeleteRecords, 0, 2, admin((*Server).deleteRecords)},
-		{kmsg.CreatePartitions, 0, 3, admin((*Server).createPartitions)},
-		{kmsg.DescribeConfigs, 0, 4, concurrent((*Server).describeConfigs)},
-		{kmsg.AlterConfigs, 0, 2, admin((*Server).alterConfigs)},
-		{kmsg.IncrementalAlterConfigs, 0, 1, admin((*Server).incrementalAlterConfigs)},
-		{kmsg.ListConfigResources, 0, 1, concurrent((*Server).listConfigResources)},
-		{kmsg.ElectLeaders, 0, 2, concurrent((*Server).electLeaders)},
-		{kmsg.AlterPartitionAssignments, 0, 1, concurrent((*Server).alterPartitionReassignments)},
-		{kmsg.ListPartitionReassignments, 0, 0, concurrent((*Server).listPartitionReassignments)},
+		{kmsg.ApiVersions, 0, 5, reads, inOrder((*Server).apiVersions)},
+		{kmsg.Metadata, 0, 13, changesOrRefuses, counted(weighed(staged((*Server).metadata), (*Server).weighMetadata), (*census).metadata)}, // it can create topics
+		{kmsg.DescribeCluster, 0, 2, reads, concurrent((*Server).describeCluster)},
+		{kmsg.DescribeTopicPartitions, 0, 0, reads, weighed(concurrent((*Server).describeTopicPartitions), (*Server).weighPage)},
+		{kmsg.DescribeProducers, 0, 0, reads, weighed(concurrent((*Server).describeProducers), (*Server).weighProducers)},
+		{kmsg.DescribeLogDirs, 0, 4, reads, weighed(concurrent((*Server).describeLogDirs), (*Server).weighLogDirs)},
 
-		{kmsg.SASLHandshake, 0, 1, loggingIn((*Server).saslHandshake)},
-		{kmsg.SASLAuthenticate, 0, 2, loggingIn((*Server).saslAuthenticate)},
-		{kmsg.DescribeUserSCRAMCredentials, 0, 0, aboutUsers(auth.Describe)},
-		{kmsg.AlterUserSCRAMCredentials, 0, 0, aboutUsers(auth.Alter)},
-		{kmsg.DescribeClientQuotas, 0, 1, concurrent((*Server).describeClientQuotas)},
-		{kmsg.DescribeACLs, 1, 3, aboutACLs(auth.Describe)},
-		{kmsg.CreateACLs, 1, 3, aboutACLs(auth.Alter)},
-		{kmsg.DeleteACLs, 1, 3, aboutACLs(auth.Alter)},
+		{kmsg.CreateTopics, 0, 7, changes, weighed(admin((*Server).createTopics), (*Server).weighCreations)},
+		{kmsg.DeleteTopics, 0, 6, changes, admin((*Server).deleteTopics)},
+		{kmsg.DeleteRecords, 0, 2, changesOrRefuses, admin((*Server).deleteRecords)},
+		{kmsg.CreatePartitions, 0, 3, changes, admin((*Server).createPartitions)},
+		{kmsg.DescribeConfigs, 0, 4, reads, counted(weighed(concurrent((*Server).describeConfigs), (*Server).weighDescribedConfigs), (*census).describeConfigs)},
+		{kmsg.AlterConfigs, 0, 2, changes, admin((*Server).alterConfigs)},
+		{kmsg.IncrementalAlterConfigs, 0, 1, changes, weighed(admin((*Server).incrementalAlterConfigs), (*Server).weighAlteredConfigs)},
+		{kmsg.ListConfigResources, 0, 1, reads, weighed(concurrent((*Server).listConfigResources), (*Server).weighConfigResources)},
+		{kmsg.ElectLeaders, 0, 2, reads, concurrent((*Server).electLeaders)},                             // it elects nobody
+		{kmsg.AlterPartitionAssignments, 0, 1, reads, concurrent((*Server).alterPartitionReassignments)}, // it moves nothing
+		{kmsg.ListPartitionReassignments, 0, 0, reads, concurrent((*Server).listPartitionReassignments)},
 
-		{kmsg.FindCoordinator, 0, 6, concurrent((*Server).findCoordinator)},
-		{kmsg.JoinGroup, 0, 9, inOrder((*Server).joinGroup)},
-		{kmsg.SyncGroup, 0, 5, inOrder((*Server).syncGroup)},
-		{kmsg.Heartbeat, 0, 4, inOrder((*Server).heartbeat)},
-		{kmsg.LeaveGroup, 0, 5, concurrent((*Server).leaveGroup)},
-		{kmsg.OffsetCommit, 0, 10, inOrder((*Server).offsetCommit)},
-		{kmsg.OffsetFetch, 0, 10, asHeartbeat(concurrent((*Server).offsetFetch))},
-		{kmsg.OffsetDelete, 0, 0, concurrent((*Server).offsetDelete)},
-		{kmsg.ListGroups, 0, 5, concurrent((*Server).listGroups)},
-		{kmsg.DescribeGroups, 0, 6, concurrent((*Server).describeGroups)},
-		{kmsg.DeleteGroups, 0, 3, concurrent((*Server).deleteGroups)},
-		{kmsg.ConsumerGroupHeartbeat, 0, 1, inOrder((*Server).consumerGroupHeartbeat)},
-		{kmsg.ConsumerGroupDescribe, 0, 1, concurrent((*Server).consumerGroupDescribe)},
+		{kmsg.SASLHandshake, 0, 1, reads, loggingIn((*Server).saslHandshake)},
+		{kmsg.SASLAuthenticate, 0, 2, reads, loggingIn((*Server).saslAuthenticate)},
+		{kmsg.DescribeUserSCRAMCredentials, 0, 0, reads, weighed(aboutUsers(auth.Describe), (*Server).weighPolicy)},
+		{kmsg.AlterUserSCRAMCredentials, 0, 0, changes, aboutUsers(auth.Alter)},
+		{kmsg.DescribeClientQuotas, 0, 1, reads, concurrent((*Server).describeClientQuotas)},
+		{kmsg.DescribeACLs, 1, 3, reads, weighed(aboutACLs(auth.Describe), (*Server).weighPolicy)},
+		{kmsg.CreateACLs, 1, 3, changes, aboutACLs(auth.Alter)},
+		{kmsg.DeleteACLs, 1, 3, changes, weighed(aboutACLs(auth.Alter), (*Server).weighPolicy)},
+
+		{kmsg.FindCoordinator, 0, 6, reads, concurrent((*Server).findCoordinator)},
+		{kmsg.JoinGroup, 0, 9, changesOrRefuses, counted(weighed(inOrder((*Server).joinGroup), (*Server).weighJoin), (*census).joinGroup)},
+		{kmsg.SyncGroup, 0, 5, changesOrRefuses, counted(weighed(inOrder((*Server).syncGroup), (*Server).weighSync), (*census).syncGroup)},
+		{kmsg.Heartbeat, 0, 4, reads, inOrder((*Server).heartbeat)}, // it only shows that a member was alive
+		{kmsg.LeaveGroup, 0, 5, changesOrRefuses, concurrent((*Server).leaveGroup)},
+		{kmsg.OffsetCommit, 0, 10, changesOrRefuses, inOrder((*Server).offsetCommit)},
+		{kmsg.OffsetFetch, 0, 10, reads, asHeartbeat(weighed(stagedWith((*Server).weighWaitingCommits, (*Server).offsetFetch), (*Server).weighCommits))},
+		{kmsg.OffsetDelete, 0, 0, changesOrRefuses, concurrent((*Server).offsetDelete)},
+		{kmsg.ListGroups, 0, 5, reads, weighed(concurrent((*Server).listGroups), (*Server).weighGroups)},
+		{kmsg.DescribeGroups, 0, 6, reads, weighed(concurrent((*Server).describeGroups), (*Server).weighClassicGroups)},
+		{kmsg.DeleteGroups, 0, 3, changesOrRefuses, concurrent((*Server).deleteGroups)},
+		{kmsg.ConsumerGroupHeartbeat, 0, 1, changesOrRefuses, weighed(inOrder((*Server).consumerGroupHeartbeat), (*Server).weighStanding)},
+		{kmsg.ConsumerGroupDescribe, 0, 1, reads, weighed(concurrent((*Server).consumerGroupDescribe), (*Server).weighConsumerGroups)},
 	}
 }
 
 type api struct {
 	key                    kmsg.Key
 	minVersion, maxVersion int16
+	effect                 effect
 	handler                handler
 }
 
@@ -79,6 +89,8 @@ type handler struct {
 	// start runs in the connection's order, and holds later requests back until it returns.
 	// Unless it returns an error, which ends the connection, it owns the call and must answer.
 	start func(s *Server, c *call, body []byte) error
+	// counted says that start refuses a request that takes more than it is charged.
+	counted bool
 }
 
 // A servedAPI is an api, with what a connection needs at hand.
@@ -123,7 +135,8 @@ const (
 	goroutineBytes = 8 << 10
 
 	defaultAdminTimeout = 30 * time.Second
-	maxAdminTimeout     = 2 * time.Minute
+	// maxClientWait bounds the wait that any request may ask for.
+	maxClientWait = 2 * time.Minute
 )
 
 func decodedCost(frameBytes int) int { return goroutineBytes + maxDecodedRatio*frameBytes }
@@ -133,13 +146,15 @@ func decodedCost(frameBytes int) int { return goroutineBytes + maxDecodedRatio*f
 // that memory itself, since the wait may be long.
 func inOrder[Request kmsg.Request](handle func(*Server, *call, Request)) handler {
 	return decoding(func(s *Server, c *call, req Request) {
-		c.LowerChargeAfter(transport.CallBytes, func() { handle(s, c, req) })
+		if c.awaitRoomInOrder(req) {
+			c.LowerChargeAfter(transport.CallBytes, func() { handle(s, c, req) })
+		}
 	})
 }
 
 // concurrent is for requests that may wait for the store, and whose order does not matter.
 func concurrent[Request kmsg.Request](handle func(*Server, context.Context, Request) kmsg.Response) handler {
-	return withTimeout(func(kmsg.Request) time.Duration { return storeTimeout }, handle)
+	return withTimeout(func(kmsg.Request) time.Duration { return timing.Request }, handle)
 }
 
 // admin is concurrent, with the timeout that the client asks for.
@@ -152,30 +167,40 @@ func adminTimeout(req kmsg.Request) time.Duration {
 	if !ok || timed.Timeout() <= 0 {
 		return defaultAdminTimeout
 	}
-	return min(max(time.Duration(timed.Timeout())*time.Millisecond, storeTimeout), maxAdminTimeout)
+	return min(max(time.Duration(timed.Timeout())*time.Millisecond, timing.Request), maxClientWait)
 }
 
 func withTimeout[Request kmsg.Request](timeout func(kmsg.Request) time.Duration,
 	handle func(*Server, context.Context, Request) kmsg.Response) handler {
-	// A handler builds a few things for each one that it is asked about.
-	const workingRatio = 4
 	return decoding(func(s *Server, c *call, req Request) {
-		c.LowerCharge(goroutineBytes + workingRatio*footprint(reflect.ValueOf(req)))
+		asked := footprintOf(req)
+		awaitRoom, admitted := c.admit(req, asked.bytes(), transport.Weight{Bytes: asked.weight()})
+		if !admitted {
+			return
+		}
 		go func() {
+			if !awaitRoom(0) {
+				return
+			}
 			ctx, cancel := context.WithTimeout(c.conn.ctx, timeout(req))
 			defer cancel()
-			c.reply(handle(s, context.WithValue(ctx, callKey{}, c), req))
+			c.replyUnlessOld(handle(s, c.within(ctx), req))
 		}()
 	})
 }
 
 type callKey struct{}
 
+// within returns the context for the call's handler.
+func (c *call) within(ctx context.Context) context.Context {
+	return pause.With(context.WithValue(ctx, callKey{}, c), c.permit)
+}
+
 // callOf is for a concurrent handler.
 func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 
 func decoding[Request kmsg.Request](start func(*Server, *call, Request)) handler {
-	return handler{decodedCost, func(s *Server, c *call, body []byte) error {
+	return handler{cost: decodedCost, start: func(s *Server, c *call, body []byte) error {
 		req := c.api.key.Request()
 		req.SetVersion(c.version)
 		// kmsg points into what it decodes, and the frame goes back to its pool.
@@ -186,29 +211,4 @@ func decoding[Request kmsg.Request](start func(*Server, *call, Request)) handler
 		start(s, c, req.(Request))
 		return nil
 	}}
-}
-
-// footprint estimates the memory that a decoded request points to.
-func footprint(v reflect.Value) (bytes int) {
-	const mapEntryBytes = 384
-	switch v.Kind() {
-	case reflect.String:
-		bytes = v.Len()
-	case reflect.Map:
-		bytes = v.Len() * mapEntryBytes
-	case reflect.Pointer:
-		if !v.IsNil() {
-			bytes = int(v.Type().Elem().Size()) + footprint(v.Elem())
-		}
-	case reflect.Slice:
-		bytes = v.Cap() * int(v.Type().Elem().Size())
-		for i := range v.Len() {
-			bytes += footprint(v.Index(i))
-		}
-	case reflect.Struct:
-		for i := range v.NumField() {
-			bytes += footprint(v.Field(i))
-		}
-	}
-	return bytes
 }

@@ -11,7 +11,8 @@ import (
 
 // A Backend is the rest of the node, as the protocol sees it. Methods that take a context may
 // wait for the store. An error that is not one of lane's or catalog's means that the store did
-// not answer in time, or that an object is damaged; the client may retry.
+// not answer in time, or that an object is damaged; the client may retry. Those that change
+// anything check the context's [pause.Permit] once they have settled what to change.
 type Backend interface {
 	Topics
 	Routes
@@ -26,14 +27,17 @@ type Topics interface {
 	// TopicByName and TopicByUUID return nil if this node knows no such topic. They take no lock.
 	TopicByName(name string) *catalog.Topic
 	TopicByUUID(uuid [16]byte) *catalog.Topic
-	// AllTopics is in the order of their names.
+	// AllTopics is in the order of their names. It is shared, and nobody may change it.
 	AllTopics() []*catalog.Topic
 	// RefreshTopics returns once this node knows all that was in the catalog when it was called.
 	RefreshTopics(ctx context.Context) error
-	// CatchUp returns at once, unless this node has been paused. Then it first tries to refresh.
-	CatchUp(ctx context.Context)
+	// Behind reports whether this node has been paused, and must CatchUp before it serves a request. It takes no lock.
+	Behind() bool
+	// CatchUp returns nil once this node may judge clients by the catalog that it has. It gives up by itself.
+	CatchUp(ctx context.Context) error
 
-	// ClusterSettings is as of the catalog that this node knows.
+	// Policy and ClusterSettings are as of the catalog that this node knows.
+	Policy() *auth.Policy
 	ClusterSettings() catalog.ClusterSettings
 
 	// These validate their arguments, and with dryRun do only that. They return once the
@@ -62,29 +66,61 @@ type Routes interface {
 	Self() Broker
 	// Brokers are the live nodes, in the order of their ids.
 	Brokers() []Broker
-	// Silent are the ids of nodes that dropped out of Brokers without closing their connections, or that clients cannot reach.
-	Silent() []int32
+	// Nodes has them too, with more that is of the same moment.
+	Nodes() Nodes
 	// Leader is the owner of a partition's lane. If no live one is known, only the epoch is set.
 	Leader(p format.Partition) (owner Broker, leaderEpoch int32, ok bool)
 	// Server is Leader for Metadata. If a partition has had no owner for too long, it is a node that serves its readers.
 	Server(topic *catalog.Topic, index int32) (server Broker, leaderEpoch int32, ok bool)
+	// Interim is for Metadata too. It is a node that holds a partition's appends while a move or a hand-over leaves it no owner.
+	Interim(p format.Partition) (interim Broker, leaderEpoch int32, ok bool)
 	// LaneOf is the lane that has a partition, unless that is not known or it is between two.
 	LaneOf(p format.Partition) (lane format.LaneID, ok bool)
+	// CrewOf is the lane whose crew serves a partition: the one that has it, or has just released it.
+	CrewOf(p format.Partition) (lane format.LaneID, ok bool)
 	// InCrew reports whether this node owns a lane, or has its seat there.
 	InCrew(lane format.LaneID) bool
 	// Map says to which nodes one client goes in place of a Leader or a Server. It is nil if there are none for any client.
 	Map(client Client) Map
+	// WideNodes are the ids of all that a client's map leads to, in order, if any node wants that map to be wide. Otherwise there are none.
+	WideNodes(client Client) []int32
 	// Deputies are other nodes that will take a lane's appends in place of this one. There may be none.
 	Deputies(lane format.LaneID) []Broker
 	// RoutesVersion rises whenever Server or ZoneServers may have a new answer.
 	RoutesVersion() uint64
-	// Coordinator is the owner of a group's lane, or this node for as long as that has none.
-	Coordinator(ctx context.Context, group string) (owner Broker, ok bool)
+	// Coordinator is the owner of a group's lane or its deputy, or this node for as long as the lane has no owner.
+	Coordinator(ctx context.Context, group string) (named Broker, ok bool)
+	// Home is that owner, or has the id -1. direct says that it is another node, and is the one that Coordinator names.
+	Home(group string) (owner Broker, direct bool)
 	// AwaitOwners returns at once unless a lane is changing hands. Then it waits for the new
 	// owner, for under a second, which spares the client a wrong answer and a back-off.
 	AwaitOwners(ctx context.Context)
 	// AwaitServers is the same for a client that can do with a Server.
 	AwaitServers(ctx context.Context)
+}
+
+// Nodes is the cluster at one moment. It never changes.
+type Nodes struct {
+	Brokers []Broker
+	// Silent are the ids of nodes that dropped out of Brokers without closing their connections, or that clients cannot reach.
+	// Shunned are those of them that have said so themselves.
+	Silent, Shunned []int32
+	// Crews has one for each lane that has partitions.
+	Crews []Crew
+	// LeaderEpoch is -1 for a partition that is not known.
+	LeaderEpoch func(format.Partition) int32
+}
+
+// A Crew is the nodes that serve one lane's clients at one moment, by their ids. It is small, and may be kept for minutes.
+type Crew struct {
+	Lane format.LaneID
+	// Owner is -1 if there is none.
+	Owner   int32
+	Members []int32
+	// Crowding is how full the members are, and then the owner. Maps go by that too.
+	Crowding []uint8
+	// For are those that a client's map has.
+	For func(Client) []int32
 }
 
 // A Client is whom a Map is for. Key is a hash of its address and its id, and Zone is empty unless it has named one.
@@ -128,4 +164,6 @@ type Log interface {
 	Lookup(ctx context.Context, lookups []lane.Lookup)
 	// DeleteRecords returns once the partitions' new starts are in the store.
 	DeleteRecords(ctx context.Context, deletions []lane.Deletion)
+	// CallRolls has the partitions' owners list their producers.
+	CallRolls(ctx context.Context, rolls []lane.Roll)
 }

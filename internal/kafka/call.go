@@ -6,6 +6,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/deputy"
+	"driftlog/internal/pause"
 	"driftlog/internal/transport"
 )
 
@@ -18,8 +20,14 @@ type call struct {
 	version       int16
 	correlationID int32
 	clientID      string
+	// permit is nil unless the request changes something, and is no Produce.
+	permit *pause.Permit
+	// origin is nil until the call has asked a shard.
+	origin *deputy.Origin
 	// decoded passes from Ready to Start.
 	decoded *produce
+	// weigh is from [weighed], or nil.
+	weigh func(*Server, *call, kmsg.Request) int
 	// leftOut is from Abridge.
 	leftOut []leftOutBatch
 }
@@ -35,6 +43,9 @@ func (c *conn) NewRequest() transport.Request {
 func (c *call) Recycle() {
 	if c.decoded != nil {
 		c.decoded.recycle()
+	}
+	if c.origin != nil {
+		c.origin.Close()
 	}
 	*c = call{Call: c.Call}
 	callPool.Put(c)
@@ -52,12 +63,16 @@ func (c *call) Start() error {
 		p.submitAtOnce(c)
 		return nil
 	}
+	if !c.conn.caughtUp() {
+		c.hangUp(reasonBehind)
+		return nil
+	}
 	if c.conn.login.bare {
 		c.stepBareLogin()
 		return nil
 	}
 	body, err := c.readHeader()
-	if c.count(); err == nil {
+	if c.count(); err == nil && c.grantPermit() {
 		err = c.api.handler.start(s, c, body)
 	}
 	if err != nil {
@@ -78,6 +93,7 @@ func (c *call) readHeader() (body []byte, err error) {
 	d := decoder{rest: c.Frame()}
 	c.api, c.version = c.conn.server.apis[d.int16()], d.int16() // which Plan has checked
 	c.correlationID = d.int32()
+	c.conn.origin.traits.Asked(c.correlationID)
 	if clientID := d.nullableText(); string(clientID) != c.conn.clientID {
 		c.clientID = string(clientID)
 		if len(clientID) <= maxKeptClientIDBytes {
@@ -106,15 +122,35 @@ func (c *call) beginReply() encoder {
 }
 
 // reply answers the call. It does not block.
+//
+// A large response that was not weighed, such as the members for a group's leader, is mostly pointers to what the node has
+// anyway. It is encoding that copies it, so that waits for room.
 func (c *call) reply(resp kmsg.Response) {
+	if _, weighed := resp.(metadataReply); !weighed && !c.HasRoom() {
+		if f := footprintOf(resp); c.conn.server.transport.Heavy(workingRatio * f.bytes()) {
+			c.RaiseCharge(goroutineBytes + f.structure)
+			go func() {
+				if c.AwaitRoom(transport.Weight{Bytes: workingRatio * f.bytes(), Brief: true}) {
+					c.encodeAndAnswer(resp)
+				}
+			}()
+			return
+		}
+	}
+	c.encodeAndAnswer(resp)
+}
+
+func (c *call) encodeAndAnswer(resp kmsg.Response) {
 	resp.SetVersion(c.version)
 	if metadata, encodesItself := resp.(metadataReply); encodesItself {
 		metadata.encodeReply(c)
-		metadata.endTurn()
 	} else if encoded := resp.AppendTo(c.beginReply().buf); encoded != nil {
 		c.EndReply(encoded, nil)
 	} else {
 		c.conn.Drop("a reply does not fit its version")
+	}
+	if c.origin != nil { // now, since the client may be slow to take the reply
+		c.origin.Close()
 	}
 	c.ChargeForReply()
 	c.Answer()

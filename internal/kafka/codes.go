@@ -15,7 +15,11 @@ import (
 // refreshes its metadata and tries again with the same sequence, epoch and position.
 var codeRetry = kerr.NotLeaderForPartition.Code
 
-// codeUnsupported refuses what Driftlog does not have. An ACL failure never stands in for it.
+// codeInDoubt takes its place for a batch that may be stored all the same. Clients retry it too, if need be at the
+// same node, which then passes the batch on or sends them elsewhere.
+var codeInDoubt = kerr.RequestTimedOut.Code
+
+// codeUnsupported refuses what Driftlog does not have. An ACL failure is never given instead.
 var codeUnsupported = kerr.UnsupportedVersion.Code
 
 type errorCode struct {
@@ -36,7 +40,6 @@ var partitionCodes = []errorCode{
 
 	{batch.ErrCorrupt, kerr.CorruptMessage},
 	{batch.ErrInvalid, kerr.InvalidRecord},
-	{batch.ErrTransactional, kerr.InvalidRecord},
 	{batch.ErrOldFormat, kerr.UnsupportedForMessageFormat},
 	{batch.ErrTooLarge, kerr.MessageTooLarge},
 	{batch.ErrInflatesTooFar, kerr.MessageTooLarge},
@@ -49,6 +52,7 @@ var adminCodes = []errorCode{
 	{catalog.ErrBadName, kerr.InvalidTopicException},
 	{catalog.ErrBadPartitions, kerr.InvalidPartitions},
 	{catalog.ErrBadSetting, kerr.InvalidConfig},
+	{catalog.ErrFull, kerr.PolicyViolation},
 	{format.ErrTooLarge, kerr.PolicyViolation},
 	{format.ErrNotRaised, kerr.InvalidConfig},
 }

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/format"
+	"driftlog/internal/part"
+	"driftlog/internal/timing"
 	"driftlog/internal/transport"
 	"driftlog/internal/workaround"
 )
@@ -25,13 +27,18 @@ type conn struct {
 	caller atomic.Pointer[auth.Session]
 	// workarounds is the [workaround.Set] that its ApiVersions matched.
 	workarounds atomic.Uint32
+	// unnamed says that its ApiVersions was too old to name its software, as KafkaJS's and kafka-go's are.
+	unnamed atomic.Bool
 
 	// The reader's own.
 	login    login
 	clientID string
-	straying straying
-	// toldOfSilences is the server's count when its producer was last nudged.
-	toldOfSilences uint32
+	writing  bearing
+	origin   origin
+	// home is for [call.sendsHome].
+	home *int32
+	// introducedAt is for [conn.knowsNoOtherNode].
+	introducedAt instant
 
 	// visit is its part in the server's [Visits].
 	visit atomic.Int32
@@ -40,28 +47,49 @@ type conn struct {
 	// discovered says that the client had this address from Metadata. It and askedAt are for [conn.awaitNews].
 	discovered atomic.Bool
 	askedAt    atomic.Int64
-	// rebootstrappedAt is for [conn.owesRebootstrap].
-	rebootstrappedAt atomic.Uint32
-	// acked is for [lane.Append.Reconnected].
-	acked partitionSet
-	// midstream is for [lane.Append.Repeated].
-	midstream midstreamBatches
-	// spacing belongs to [produce.EncodeReply].
+	// fetchedAt is when its last fetch was answered, or 0 if one is under way. It is for [conn.isStale].
+	fetchedAt atomic.Int64
+	// seeded is for [conn.closeSeed].
+	seeded atomic.Bool
+	// plain says that it has appended without idempotence.
+	plain atomic.Bool
+	// These are guarded by the lock of the server's [senders].
+	joined      *namesakes
+	leftSenders bool
+	// transactor is its place among the server's [transactors].
+	transactor transactor
+	// gaps is for [lane.Append.Repeated].
+	gaps gaps
+	// These belong to [produce.EncodeReply].
 	spacing spacing
+	window  windowWatch
+	// widening is for wide.go.
+	widening widening
 
-	// These belong to the fetch whose turn has come. nudges is the server's count when it last looked.
-	session *fetchSession
-	nudges  nudgeCounts
-	course  course
+	// These belong to the fetch, or the Metadata request, whose turn has come.
+	session         *fetchSession
+	reading, asking bearing
+	course          course
 
+	// member says that it has taken part in a group, and ownEpochs that it has committed a leader epoch. They are for [conn.hidesCommittedEpochs].
+	member, ownEpochs atomic.Bool
+	// renewed is for [conn.renew].
+	renewed atomic.Pointer[part.Connection]
+	// committing tells whether it waits on its commits.
+	committing committing
+	// failingSince is for [conn.staying].
+	failingSince atomic.Int64
+	// alarm is for 24_add_to_txn_wake.go.
+	alarm atomic.Pointer[time.Timer]
 	// lastHeartbeat is the last that the coordinator accepted, if any.
 	lastHeartbeat atomic.Pointer[acceptedHeartbeat]
 }
 
 func (s *Server) open(accepted *transport.Conn) transport.Protocol {
-	c := &conn{Conn: accepted, id: rand.Uint64(), server: s, accepted: s.now(), nudges: s.nudgeCounts()}
-	c.course.checkedAt, c.toldOfSilences = c.accepted, c.nudges.silences
-	c.rebootstrappedAt.Store(c.nudges.silences)
+	c := &conn{Conn: accepted, id: rand.Uint64(), server: s, accepted: s.now()}
+	c.origin.since = accepted.NotBefore()
+	c.writing = newBearing(s.roll.Load())
+	c.reading, c.asking = c.writing, c.writing
 	c.ctx = context.WithValue(s.ctx, connKey{}, c)
 	if s.config.Guard == nil {
 		c.caller.Store(auth.Unrestricted)
@@ -86,46 +114,30 @@ func (c *conn) Plan(frameBytes int, opening []byte) (plan transport.Plan, err er
 		return plan, err
 	}
 	plan = transport.Plan{Cost: api.handler.cost(frameBytes), Bulk: api.key == kmsg.Produce, Greeting: api.key == kmsg.ApiVersions}
-	if tooLarge := plan.Cost > c.server.transport.MaxCost(); tooLarge && api.key == kmsg.Produce {
+	switch most := c.server.transport.MaxCost(); {
+	case plan.Cost <= most:
+	case api.key == kmsg.Produce:
 		plan.Cost, plan.Abridge = produceCost(0), true
-	} else if tooLarge {
-		return plan, fmt.Errorf("a %s request of %d bytes is too large for this node's memory", api.key.Name(), frameBytes)
+	case api.handler.counted && frameBytes <= most/countedDivisor:
+		plan.Cost = most
+	default:
+		return plan, tooLarge(api, frameBytes)
 	}
 	if c.caller.Load() == nil {
-		return plan, c.screenStranger(api.key, frameBytes)
+		err = c.screenStranger(api.key, frameBytes)
 	}
-	return plan, nil
+	c.settleCaller(api.key)
+	c.noteAwake(api.key)
+	return plan, err
 }
 
 // gets reports whether the client is one of those that a workaround is for.
 func (c *conn) gets(w workaround.Set) bool { return workaround.Set(c.workarounds.Load()).Has(w) }
 
+// inNoRow is true of a client that is not known, or only for how its batches are kept in order.
+func (c *conn) inNoRow() bool { return !c.gets(^workaround.ForOrder) }
+
 // storeContext bounds a wait for the store.
 func (c *conn) storeContext() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(c.ctx, storeTimeout)
-}
-
-// A partitionSet has a bit for each partition of a topic of 512. Beyond that, partitions share them.
-type partitionSet [8]atomic.Uint64
-
-func (s *partitionSet) place(p format.Partition) (word *atomic.Uint64, bit uint64) {
-	const topicStride = 67 // keeps small topics apart
-	i := uint(p.Topic)*topicStride + uint(p.Index)
-	return &s[i/64%uint(len(s))], 1 << (i % 64)
-}
-
-func (s *partitionSet) has(p format.Partition) bool {
-	word, bit := s.place(p)
-	return word.Load()&bit != 0
-}
-
-func (s *partitionSet) add(p format.Partition) {
-	if word, bit := s.place(p); word.Load()&bit == 0 {
-		word.Or(bit)
-	}
-}
-
-func (s *partitionSet) remove(p format.Partition) {
-	word, bit := s.place(p)
-	word.And(^bit)
+	return context.WithTimeout(c.ctx, timing.Request)
 }

@@ -18,7 +18,7 @@ type deflection struct {
 }
 
 // isNameless is true of kafka-go's Transport, unless that has been given a client.id.
-func (c *call) isNameless() bool { return c.clientID == "" && c.conn.workarounds.Load() == 0 }
+func (c *call) isNameless() bool { return c.clientID == "" && c.conn.inNoRow() }
 
 // deflection is nil unless the request is like kafka-go's, which is for all topics.
 func (c *call) deflection(req *kmsg.MetadataRequest) *deflection {

@@ -14,9 +14,10 @@
 //
 // The other files are what the APIs share:
 //
-//	connections   server.go, visits.go
+//	connections   server.go, visits.go, woken.go
 //	producers     spacing.go for acks, midstream.go
 //	encoding      wire.go, for Produce, Fetch and Metadata; the rest use kmsg
 //	answers       topics.go, admin.go, groups.go, lookups.go, access.go, maps.go, hints.go, codes.go
-//	workarounds   nudge.go, positions.go, racks.go
+//	failures      nudge.go, absences.go, alias.go
+//	workarounds   positions.go, racks.go
 package kafka

@@ -16,6 +16,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/pause"
 )
 
 const fakeLeaderEpoch = 3
@@ -24,12 +25,19 @@ var otherBroker = Broker{ID: 2, Host: "other", Port: 9092, Zone: "b"}
 
 // A fakeBackend is one node that keeps its topics in memory. Tests steer it through change.
 type fakeBackend struct {
-	crew        []Broker
-	mu          sync.Mutex
-	self        Broker
-	topics      map[string]*catalog.Topic
-	lastID      format.TopicID
-	logs        map[format.Partition][][]byte
+	wide WideClients
+	// catchUp is set while the node is behind.
+	catchUp atomic.Pointer[func() error]
+
+	crew   []Broker
+	mu     sync.Mutex
+	self   Broker
+	topics map[string]*catalog.Topic
+	lastID format.TopicID
+	logs   map[format.Partition][][]byte
+	// unstable is how many of each log's last offsets are, and aborts are told with any batches.
+	unstable    int64
+	aborts      []format.Abort
 	changed     chan struct{}
 	policy      atomic.Pointer[auth.Policy]
 	fixedRoutes atomic.Uint64
@@ -38,26 +46,34 @@ type fakeBackend struct {
 	firstUses atomic.Int32
 	creating  chan struct{} // if set, CreateOnFirstUse waits until it is closed
 
-	unseen    map[string]bool // topics that only RefreshTopics reveals
-	storeDown bool
-	faults    map[format.Partition]error
-	loading   map[format.Partition]bool
-	moved     map[format.Partition]bool // to otherBroker, by the time that AwaitOwners returns
-	ownerless map[format.Partition]bool
-	mirrored  map[format.Partition]bool // by otherBroker
-	stuck     chan error                // if set, AwaitOwners waits for its context, and says why that ended
-	settled   bool                      // AwaitOwners has been called
-	holding   bool                      // appends wait in held
-	held      []*lane.Append
-	steered   map[format.Partition]bool // to otherBroker
-	silent    []int32
-	idle      []Broker // listed, and leading nothing
+	unseen                  map[string]bool // topics that only RefreshTopics reveals
+	storeDown               bool
+	faults                  map[format.Partition]error
+	loading                 map[format.Partition]bool
+	moved                   map[format.Partition]bool // to otherBroker, by the time that AwaitOwners returns
+	ownerless               map[format.Partition]bool
+	inTransit               map[format.Partition]bool // of those, and held by otherBroker
+	mirrored                map[format.Partition]bool // by otherBroker
+	stuck                   chan error                // if set, AwaitOwners waits for its context, and says why that ended
+	settled                 bool                      // AwaitOwners has been called
+	holding                 bool                      // appends wait in held
+	held                    []*lane.Append
+	steered                 map[format.Partition]bool // to otherBroker
+	silent, shunned, spared []int32
+	raises                  int32
+	idle                    []Broker // listed, and leading nothing
 }
 
 func (f *fakeBackend) Deputies(format.LaneID) []Broker {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.idle
+}
+
+func (f *fakeBackend) Interim(p format.Partition) (Broker, int32, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return otherBroker, fakeLeaderEpoch, f.inTransit[p]
 }
 
 func newFakeBackend() *fakeBackend {
@@ -140,7 +156,9 @@ func (b *fakeBackend) RefreshTopics(ctx context.Context) error {
 	return err
 }
 
-func (b *fakeBackend) CatchUp(context.Context) {}
+func (b *fakeBackend) Behind() bool { return b.catchUp.Load() != nil }
+
+func (b *fakeBackend) CatchUp(context.Context) error { return (*b.catchUp.Load())() }
 
 func (b *fakeBackend) CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error) {
 	if partitions == catalog.DefaultPartitions {
@@ -149,6 +167,8 @@ func (b *fakeBackend) CreateTopic(ctx context.Context, name string, partitions i
 	switch err := b.RefreshTopics(ctx); {
 	case err != nil:
 		return nil, err
+	case pause.PermitOf(ctx).Check() != nil:
+		return nil, pause.ErrOld
 	case !catalog.IsLegalName(name):
 		return nil, catalog.ErrBadName
 	case b.TopicByName(name) != nil:
@@ -231,6 +251,7 @@ func (b *fakeBackend) DeleteTopic(_ context.Context, id format.TopicID) error {
 
 func (b *fakeBackend) ClusterID() string                                  { return "fake" }
 func (b *fakeBackend) Self() Broker                                       { return b.self }
+func (b *fakeBackend) Home(string) (Broker, bool)                         { return b.self, false }
 func (b *fakeBackend) Coordinator(context.Context, string) (Broker, bool) { return b.self, true }
 
 func (b *fakeBackend) Brokers() []Broker {
@@ -239,10 +260,18 @@ func (b *fakeBackend) Brokers() []Broker {
 	return append([]Broker{b.self}, b.idle...)
 }
 
-func (b *fakeBackend) Silent() []int32 {
+// Nodes has one crew, of all that are listed. Each client's map has them all, but for the spared.
+func (b *fakeBackend) Nodes() Nodes {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.silent
+	crew, epoch, spared := Crew{Owner: b.self.ID}, fakeLeaderEpoch+b.raises, b.spared
+	for _, member := range b.idle {
+		crew.Members = append(crew.Members, member.ID)
+	}
+	crew.For = func(Client) []int32 {
+		return slices.DeleteFunc(append([]int32{crew.Owner}, crew.Members...), func(id int32) bool { return slices.Contains(spared, id) })
+	}
+	return Nodes{append([]Broker{b.self}, b.idle...), b.silent, b.shunned, []Crew{crew}, func(format.Partition) int32 { return epoch }}
 }
 
 func (b *fakeBackend) Server(topic *catalog.Topic, index int32) (Broker, int32, bool) {
@@ -256,6 +285,7 @@ func (b *fakeBackend) Server(topic *catalog.Topic, index int32) (Broker, int32, 
 	return b.Leader(p)
 }
 
+func (b *fakeBackend) CrewOf(format.Partition) (format.LaneID, bool) { return 0, true }
 func (b *fakeBackend) LaneOf(format.Partition) (format.LaneID, bool) { return 0, true }
 
 func (b *fakeBackend) InCrew(format.LaneID) bool { return false }
@@ -302,7 +332,7 @@ func (b *fakeBackend) Leader(p format.Partition) (Broker, int32, bool) {
 	if b.moved[p] {
 		return otherBroker, fakeLeaderEpoch + 1, b.settled
 	}
-	return b.self, fakeLeaderEpoch, true
+	return b.self, fakeLeaderEpoch + b.raises, true
 }
 
 func (b *fakeBackend) NewProducerID(ctx context.Context) (int64, error) { return 7, b.roundTrip(ctx) }
@@ -377,9 +407,12 @@ func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) <
 		if read.Err == nil && (read.Offset < 0 || read.Offset > read.End) {
 			read.Err = lane.ErrOutOfRange
 		}
+		if read.Unstable = min(b.unstable, read.End); read.Committed {
+			read.Aborts = b.aborts
+		}
 		for _, stored := range b.logs[read.Partition] {
 			fits := total == 0 || total+len(stored) <= maxBytes && read.Bytes+len(stored) <= read.MaxBytes
-			if read.Err != nil || read.Loading || !fits {
+			if read.Err != nil || read.Loading || !fits || batch.Batch(stored).BaseOffset() >= read.Limit() {
 				break
 			}
 			if batch.Batch(stored).NextOffset() > read.Offset {
@@ -391,8 +424,15 @@ func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) <
 }
 
 // DeleteRecords deletes nothing. Its answer shows what was asked.
+// CallRolls knows one producer, whose transaction is open from the offset that is the partition's index.
+func (b *fakeBackend) CallRolls(_ context.Context, rolls []lane.Roll) {
+	for i := range rolls {
+		rolls[i].Producers = []lane.Enrolled{{ID: 7, Epoch: 1, LastSequence: 2, OpenFrom: int64(rolls[i].Partition.Index)}}
+	}
+}
+
 func (b *fakeBackend) DeleteRecords(ctx context.Context, deletions []lane.Deletion) {
-	err := b.roundTrip(ctx)
+	err := cmp.Or(b.roundTrip(ctx), pause.PermitOf(ctx).Check())
 	for i := range deletions {
 		deletions[i].Start, deletions[i].Err = deletions[i].Before, err
 	}
@@ -434,3 +474,10 @@ func (b *fakeBackend) Steer(_ string, read *lane.Read) (int32, bool) {
 func (b *fakeBackend) ServesZone(zone string, _ format.Partition) bool { return zone == "here" }
 
 func (b *fakeBackend) Sent([]lane.Read) {}
+
+func (b *fakeBackend) WideNodes(client Client) []int32 {
+	if !slices.Contains(b.wide.Keys(), uint32(client.Key)) {
+		return nil
+	}
+	return []int32{b.Self().ID}
+}

@@ -10,6 +10,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 	"driftlog/internal/shard"
+	"driftlog/internal/transaction"
 )
 
 func (b *fakeBackend) TopicByID(id format.TopicID) *catalog.Topic { return b.copyOf(id) }
@@ -21,14 +22,16 @@ func (b *fakeBackend) TopicDeleted(format.TopicID) bool { return false }
 type fakeGroups struct {
 	*shard.Host
 	*group.Coordinator
-	mu     sync.Mutex
-	stored [format.Shards]map[string][]byte
-	turn   int
+	transactions *transaction.Coordinator
+	mu           sync.Mutex
+	stored       [format.Shards]map[string][]byte
+	turn         int
 }
 
 func newFakeGroups(topics group.Topics) *fakeGroups {
 	host := shard.NewHost(shard.Config{StoreTime: time.Now})
 	g := &fakeGroups{Host: host, Coordinator: group.NewCoordinator(host, group.Config{Topics: topics})}
+	g.transactions = transaction.NewCoordinator(host, transaction.Config{})
 	for shard := range g.stored {
 		g.stored[shard] = map[string][]byte{}
 	}

@@ -9,10 +9,62 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
+	"driftlog/internal/deputy"
 	"driftlog/internal/group"
 	"driftlog/internal/shard"
 	"driftlog/internal/workaround"
 )
+
+// groups is the coordinator, for as long as the call and its permit last.
+func (c *call) groups() *group.Coordinator { return c.conn.server.config.Groups.For(c.shardOrigin()) }
+
+func (c *call) shardOrigin() *deputy.Origin {
+	if c.origin == nil {
+		c.origin = &deputy.Origin{Permit: c.permit, Caller: c.caller(), Gone: c.conn.Ending()}
+	}
+	return c.origin
+}
+
+// sendsHome reports whether to refuse a heartbeat, so that its member finds the owner of its group. Served here for good, it would
+// lose its session to a freeze of this node, where after the owner's it is waited for. A member that comes back is served.
+func (c *call) sendsHome(name string) bool {
+	if c.conn.server.mayHaveFrozenNode() {
+		return false
+	}
+	owner, direct := c.conn.server.backend.Home(name)
+	known := c.conn.home != nil && *c.conn.home == owner.ID
+	if !known {
+		c.conn.home = new(owner.ID)
+	}
+	return direct && !known && c.caller().Allows(auth.Read, auth.Group(name))
+}
+
+// stayPatience outlasts a takeover. After that it may be this node that cannot reach the owner.
+const stayPatience = 5 * time.Second
+
+// mayHaveFrozenNode reports whether a member that looked for its coordinator might ask a node that will not answer, while
+// this one can serve it. A node that has just woken does not know yet.
+func (s *Server) mayHaveFrozenNode() bool {
+	r := s.roll.Load()
+	woke := time.Since(s.config.Pauses.WokeAt()) < stayPatience
+	return s.hasCrews() && r.absenceOf(s.backend.Self().ID) == nil && (woke || r.at < r.uneasyUntil)
+}
+
+// staying takes the outcome of a heartbeat or a commit. If that would have Java look for its coordinator at a bad time,
+// Java is told to try again here. Any node serves any group, and nothing ends its wait for a frozen one.
+func (c *conn) staying(err error) error {
+	if code := groupCode(err); code != kerr.NotCoordinator.Code && code != kerr.CoordinatorNotAvailable.Code {
+		c.failingSince.Store(0)
+		return err
+	}
+	now := c.server.now()
+	c.failingSince.CompareAndSwap(0, int64(now))
+	if c.gets(workaround.StayAtDeputy) && now-instant(c.failingSince.Load()) < stayPatience && c.server.mayHaveFrozenNode() {
+		return kerr.CoordinatorLoadInProgress
+	}
+	return err
+}
 
 // groupCode is for the outcome of a request to the coordinator. Any other fault, such as a
 // store that does not answer, makes the client find the coordinator again and retry.
@@ -60,9 +112,11 @@ func replyWhenStored[Answer any](s *Server, c *call, pending shard.Pending[Answe
 }
 
 // replyAfterRebalance answers a call that waits for other members, for as long as they may take.
-// The coordinator keeps one such call for each member, which bounds their memory.
-func replyAfterRebalance[Answer any](s *Server, c *call, pending shard.Pending[Answer], respond func(Answer, error) kmsg.Response) {
-	go func() { c.reply(respond(pending.Wait(s.ctx))) }()
+// The coordinator keeps one such call for each member, which bounds their memory. It ends with its connection.
+func replyAfterRebalance[Answer any](c *call, pending shard.Pending[Answer], respond func(Answer, error) kmsg.Response) {
+	go func() {
+		c.reply(respond(pending.WaitUntil(c.conn.Ending(), kerr.NotCoordinator)))
+	}()
 }
 
 // askAboutEach asks about each named group once, so that they share a round trip to the store.
@@ -77,6 +131,15 @@ func askAboutEach[Answer any](ctx context.Context, names []string,
 		answer, err := pending[i].Wait(ctx)
 		take(name, answer, err)
 	}
+}
+
+// weighMembers is for the descriptions of some groups.
+func (s *Server) weighMembers(names []string) (bytes int) {
+	for _, name := range withoutRepeats(slices.Clone(names), func(name string) string { return name }) {
+		members := s.config.Groups.MembersExtent(name)
+		bytes += weightOf(members.Items, members.Bytes)
+	}
+	return bytes
 }
 
 // withoutRepeats keeps a small request from asking for one large answer many times over.

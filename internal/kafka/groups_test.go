@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/timing"
+
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -242,7 +244,7 @@ func TestACommitThatMustReadTheCatalogIsNotOvertaken(t *testing.T) {
 		c := s.dial()
 		first, second := commitRequest(9, "events", 1), commitRequest(9, "events", 2)
 		c.write(append(c.frame(first), c.frame(second)...))
-		time.Sleep(storeTimeout / 2)
+		time.Sleep(timing.Request / 2)
 		s.fake.change(func() { s.fake.storeDown = false })
 		receive[*kmsg.OffsetCommitResponse](c, first)
 		receive[*kmsg.OffsetCommitResponse](c, second)
@@ -259,7 +261,7 @@ func TestATopicThatIsMadeAgainHasNoCommitsEvenOnANodeThatIsBehind(t *testing.T) 
 		s.fake.change(func() { s.fake.storeDown = true })
 		again := *s.fake.TopicByName("events")
 		again.ID++
-		time.AfterFunc(storeTimeout/2, func() {
+		time.AfterFunc(timing.Request/2, func() {
 			s.fake.change(func() { s.fake.topics["events"], s.fake.storeDown = &again, false })
 		})
 		if offset, code := c.committed(9, "events"); offset != -1 || code != 0 {

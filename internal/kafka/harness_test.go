@@ -2,11 +2,15 @@ package kafka
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +21,7 @@ import (
 
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
+	"driftlog/internal/pause"
 	"driftlog/internal/transport"
 )
 
@@ -26,12 +31,14 @@ const patience = 2 * time.Minute
 // A testServer has the topic "events", of four partitions. When its test ends, it checks that
 // every byte of the budgets has been given back.
 type testServer struct {
+	trusting *tls.Config // for franz-go, if it needs TLS
 	*Server
 	t       testing.TB
 	fake    *fakeBackend
 	groups  *fakeGroups
 	address string
 	connect func() (net.Conn, error)
+	asleep  atomic.Bool
 }
 
 func events(index int32) format.Partition { return format.Partition{Topic: 1, Index: index} }
@@ -47,7 +54,8 @@ func startServer(t testing.TB, config Config, listener net.Listener, connect fun
 	config.Logger = slog.New(slog.DiscardHandler)
 	groups := newFakeGroups(fake)
 	config.Groups = groups.Coordinator
-	s := &testServer{NewServer(fake, config), t, fake, groups, listener.Addr().String(), connect}
+	config.Transactions = groups.transactions
+	s := &testServer{Server: NewServer(fake, config), t: t, fake: fake, groups: groups, address: listener.Addr().String(), connect: connect}
 	served := make(chan error)
 	go func() { served <- s.Serve(listener) }()
 	t.Cleanup(func() {
@@ -63,13 +71,13 @@ func startServer(t testing.TB, config Config, listener net.Listener, connect fun
 		}
 		s.eventually("all memory is given back", func() bool {
 			usage := s.transport.Usage()
-			return usage.InFlightBytes+usage.PacedBytes+usage.KeptBytes == 0
+			return usage.InFlightBytes+usage.PacedBytes+usage.KeptBytes+usage.RoomBytes+usage.ConnectionBytes == 0
 		})
 	})
 	return s
 }
 
-// A plainListener hides that a listener is TCP, as TLS would.
+// A plainListener hides that a listener is TCP.
 type plainListener struct{ net.Listener }
 
 func listenTCP(t testing.TB) net.Listener {
@@ -86,17 +94,32 @@ func startOn(t testing.TB, config Config, listener net.Listener) *testServer {
 
 func startTCP(t testing.TB) *testServer { return startOn(t, Config{}, listenTCP(t)) }
 
-// onBothSockets runs a test over TCP, with the poller and without it.
+// onBothSockets runs a test over TCP, with the poller and without it, and with TLS on the poller.
 func onBothSockets(t *testing.T, config Config, test func(*testing.T, *testServer)) {
 	t.Run("polled", func(t *testing.T) { test(t, startOn(t, config, listenTCP(t))) })
 	t.Run("stream", func(t *testing.T) { test(t, startOn(t, config, plainListener{listenTCP(t)})) })
+	t.Run("polled TLS", func(t *testing.T) {
+		web := httptest.NewTLSServer(nil) // for its certificate
+		web.Close()
+		trusting, listener := web.Client().Transport.(*http.Transport).TLSClientConfig, listenTCP(t).(*net.TCPListener)
+		s := startServer(t, config, transport.WithTLS(listener, &tls.Config{Certificates: web.TLS.Certificates}),
+			func() (net.Conn, error) {
+				conn, err := net.Dial("tcp", listener.Addr().String())
+				return tls.Client(conn, trusting), err
+			})
+		trusting.ServerName, s.trusting = "127.0.0.1", trusting
+		test(t, s)
+	})
 }
 
 // inVirtualTime runs a test over pipes, which have no buffers, with a clock that skips waits.
 func inVirtualTime(t *testing.T, config Config, test func(*testing.T, *testServer)) {
 	synctest.Test(t, func(t *testing.T) {
 		listener := &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}
-		test(t, startServer(t, config, listener, listener.connect))
+		config.Pauses = pause.NewWatch(time.Now)
+		s := startServer(t, config, listener, listener.connect)
+		go s.keepAwake()
+		test(t, s)
 	})
 }
 
@@ -138,6 +161,9 @@ func (s *testServer) eventually(what string, holds func() bool) {
 }
 
 func (s *testServer) franz(options ...kgo.Opt) *kgo.Client {
+	if s.trusting != nil {
+		options = append(options, kgo.DialTLSConfig(s.trusting))
+	}
 	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(s.address))...)
 	if err != nil {
 		s.t.Fatal(err)

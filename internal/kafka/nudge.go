@@ -1,200 +1,164 @@
 package kafka
 
 import (
-	"cmp"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	"driftlog/internal/batch"
 	"driftlog/internal/format"
-	"driftlog/internal/workaround"
+	"driftlog/internal/timing"
 )
 
-// Any node serves any partition, and a client asks for Metadata only when a request fails. So a client that should go
-// elsewhere is nudged: one partition of one request is refused, with the code that makes it look again. There are two causes.
+// Any node serves any partition, and a client asks for Metadata only when a request fails. So each connection is asked one
+// question, by [bearing.check]: does this client's map lead only to living nodes, and here? If it does not, the client is
+// nudged. As a rule that means that one partition of one request is refused, with the code that makes it look again.
 //
-// Its map may be out of date, which each connection finds out for itself (00_produce_stray.go and 01_fetch_steer.go).
-//
-// Or a node may have fallen silent, which is this file. A frozen node closes no connection, so its clients would wait
-// out their timeouts, and might ask it for Metadata too. The nudge therefore names a stand-in for it (standin.go), or has
-// Java start again from its seeds. franz-go's consumers are also nudged when a node departs in any other way, since
-// they would never forget a coordinator. See journal/leaving-a-frozen-node.md.
+// A frozen node closes no connection, so its clients would wait out their timeouts, and might ask it for Metadata too.
+// The nudge therefore names an alias for it (alias.go), or has Java start again from its seeds. See journal/one-nudge.md.
 
 const (
-	// nudgeDelay is about what is left of a takeover when a silence is noticed, so that any node's Metadata has the news.
-	nudgeDelay = time.Second
-	// minNudgeInterval bounds the Metadata requests that flapping nodes can cause.
-	minNudgeInterval = 5 * time.Second
-	// silencePollInterval is how often the silent nodes are looked at.
-	silencePollInterval = 100 * time.Millisecond
-	// departureMemory outlasts the longest that a nudge is put off.
-	departureMemory = 13 * time.Second
+	// silenceDelay keeps a node that has only stalled from losing its clients. By then all other nodes know of it too.
+	silenceDelay = 500 * time.Millisecond
+	// rebootstrapDelay is how long a bootstrap name has to drop a silent node.
+	rebootstrapDelay = time.Second
+	// raisePatience is how long after an absence a producer's nudge waits for a new leader epoch. A reader's waits half
+	// as long, since it can be served without an owner.
+	raisePatience = 2 * time.Second
+
+	// strayLookInterval is how often a request is held against its client's map.
+	strayLookInterval = time.Second
+	// strayGrace is how long a producer must go on straying. A stock franz-go asks for Metadata only once in 5 s,
+	// and its map is by then older than that. Up to half as much again is added, or all would ask at once.
+	strayGrace = timing.MetadataGap
+	// A member of the right crew costs a producer nothing, so that waits longer, and the handshakes are spread more thinly. But until
+	// its clients have come, a member that is back is of no use to its mates.
+	// A member that has become the owner does not wait for this to shed its clients.
+	strayGraceInCrew = 2 * strayGrace
+	// A reader at the wrong node costs that node a replica, and can ask at any time.
+	strayGraceOfReader = 3 * time.Second
+	// After a nudge the connection is left alone for strayRest, and four times as long after each
+	// that follows, until it would ask by itself. Its client may have reasons of its own.
+	strayRest = timing.MetadataGap
 )
 
-type nudgeCounts struct{ silences, departures uint32 }
+// A fault is what is wrong with a client's map.
+type fault uint8
 
-func (s *Server) nudgeCounts() nudgeCounts {
-	return nudgeCounts{s.silences.Load(), s.departures.Load()}
+const (
+	noFault fault = iota
+	// leadsToSilent and leadsToGone are for an absent node. One that is gone has closed its connections.
+	leadsToSilent
+	leadsToGone
+	// leadsElsewhere is for a partition that the client should have taken to another node.
+	leadsElsewhere
+)
+
+// A traveller is what the question needs to know of a producer or a reader.
+type traveller interface {
+	// minds says how long after it began the client should hear of an absence, if at all.
+	minds(a *absence) (delay time.Duration, ok bool)
+	// needs reports whether the client may have a use for an absent node.
+	needs(a *absence) bool
+	// heeds reports whether a nudge on this partition would do its work yet.
+	heeds(a *absence, p format.Partition, age time.Duration) bool
+	// strays says for how long the client may bring a partition here, if it belongs elsewhere.
+	strays(p format.Partition, lane format.LaneID) (grace time.Duration, ok bool)
+	// takesAliases reports whether a nudge can give it another address for a broker.
+	takesAliases() bool
 }
 
-// lastListed says when each node was first and last among the brokers.
-type lastListed map[int32]listing
+// A bearing is what a connection remembers of where its producer, or its reader, should be.
+type bearing struct {
+	// settled is the roll by which every absence that was due had been dealt with, and told that of the last nudge for one.
+	settled, told instant
 
-type listing struct {
-	Broker
-	since, at instant
+	lookedAt, lookAt, nudgedAt instant
+	// notes has one for a short grace, and one for a long.
+	notes [2]strayNote
+	rest  time.Duration
 }
 
-// departed returns the nodes that were among the brokers lately, and are no longer.
-func (l lastListed) departed(brokers []Broker, now instant) (ids []int32) {
-	for _, b := range brokers {
-		l[b.ID] = listing{b, cmp.Or(l[b.ID].since, now), now}
+// A strayNote is a lane that was seen to stray. If it does so again between two times, the client is nudged.
+type strayNote struct {
+	lane        format.LaneID
+	from, until instant
+}
+
+func (n strayNote) due(now instant) bool { return n.from <= now && now < n.until }
+
+// newBearing takes a client that has just come to know of the absences so far.
+func newBearing(r *roll) bearing { return bearing{settled: r.at, told: r.at} }
+
+// check is asked about each partition of a request. It finds a fault when the client is to be nudged for it, and then not again.
+func (b *bearing) check(t traveller, s *Server, p format.Partition, now instant) fault {
+	r := s.roll.Load()
+	found := b.absent(t, r, p)
+	if found == noFault && b.strayed(t, s.backend, p, now) {
+		// It would ask any node for Metadata, so it first hears of those that are silent.
+		untold := func(a absence) bool { return a.silent && a.since > b.told && r.at-a.since < mapMemory }
+		if !slices.ContainsFunc(r.absences, untold) || !t.takesAliases() {
+			return leadsElsewhere
+		}
+		found, b.rest, b.lookAt = leadsToSilent, b.rest/4, now
 	}
-	for id, last := range l {
-		if now-last.at > departureMemory {
-			delete(l, id)
-		} else if last.at < now {
-			ids = append(ids, id)
+	if found != noFault {
+		b.told, b.notes = r.at, [2]strayNote{} // it is about to have a new map
+	}
+	return found
+}
+
+// absent looks at the absences that have fallen due since it last settled them.
+func (b *bearing) absent(t traveller, r *roll, p format.Partition) (found fault) {
+	waits := false
+	for i := len(r.absences) - 1; i >= 0 && r.absences[i].since+rebootstrapDelay > b.settled; i-- {
+		a := &r.absences[i]
+		delay, minds := t.minds(a)
+		switch due := a.since + delay; {
+		case !minds || due <= b.settled || due > r.at || !t.needs(a):
+		case !t.heeds(a, p, r.at-a.since):
+			waits = waits || a.silent || r.at-a.since < raisePatience // one that is gone, the client finds out by itself
+		case a.silent:
+			found = leadsToSilent
+		case found == noFault:
+			found = leadsToGone
 		}
 	}
-	return ids
-}
-
-func (l lastListed) brokers() (all []Broker) {
-	for _, id := range slices.Sorted(maps.Keys(l)) {
-		all = append(all, l[id].Broker)
+	if found != noFault || !waits {
+		b.settled = r.at
 	}
-	return all
+	return found
 }
 
-// lingering are the nodes that Metadata lists, with no partitions, after they have gone.
-//
-// kafka-go fails an append for good if one reply takes away both the partition's leader and that node. It names neither
-// its software nor itself, and asks every 6 s at most, so it has moved its partitions by the time that the node is left out.
-//
-// librdkafka asks for no topics on each new connection, and drops the requests that it has at any node which that reply
-// leaves out. If one was for the topics of a group that it is joining, it does not ask again for five minutes.
-func (c *call) lingering(noTopics bool) []Broker {
-	wanted := c.isNameless() || noTopics && c.conn.gets(workaround.SpareJoins)
-	if recent := c.conn.server.recentBrokers.Load(); recent != nil && wanted {
-		return *recent
+func (b *bearing) strayed(t traveller, routes Routes, p format.Partition, now instant) bool {
+	if now >= b.lookAt {
+		b.lookedAt, b.lookAt = now, now+strayLookInterval
 	}
-	return nil
-}
-
-// A nudgeSchedule calls for one nudge each time that a node falls silent, and puts off any that
-// would come too soon after the last.
-type nudgeSchedule struct {
-	dueAt map[int32]instant // for each silent node
-	last  instant
-}
-
-func (n *nudgeSchedule) due(silent []int32, now instant) bool {
-	maps.DeleteFunc(n.dueAt, func(id int32, _ instant) bool { return !slices.Contains(silent, id) })
-	owed := false
-	for _, id := range silent {
-		if _, known := n.dueAt[id]; !known {
-			n.dueAt[id] = now + nudgeDelay
-		}
-		owed = owed || n.last < n.dueAt[id] && n.dueAt[id] <= now
-	}
-	if !owed || now-n.last < minNudgeInterval {
+	if now != b.lookedAt && !b.notes[0].due(now) && !b.notes[1].due(now) {
 		return false
 	}
-	n.last = now
+	lane, placed := routes.LaneOf(p)
+	grace, strays := t.strays(p, lane)
+	if !placed || !strays {
+		return false
+	}
+	note := &b.notes[grace/strayGraceInCrew]
+	if now >= note.until {
+		from := now + grace + rand.N(grace/2+1)
+		*note = strayNote{lane, from, from + strayGrace}
+	}
+	if !note.due(now) || note.lane != lane {
+		return false
+	}
+	if now > b.nudgedAt+b.rest+2*strayGraceInCrew {
+		b.rest = 0 // the last nudge helped
+	}
+	b.rest = min(max(4*b.rest, strayRest), timing.MetadataAge)
+	b.notes, b.lookedAt, b.nudgedAt, b.lookAt = [2]strayNote{}, 0, now, now+b.rest
 	return true
 }
 
-// owes reports whether a node's nudge is still to come.
-func (n *nudgeSchedule) owes(id int32) bool {
-	dueAt, silent := n.dueAt[id]
-	return silent && n.last < dueAt
-}
-
-func newNudgeSchedule() *nudgeSchedule {
-	return &nudgeSchedule{dueAt: make(map[int32]instant), last: -minNudgeInterval}
-}
-
-func (s *Server) nudgeUntilShutdown() {
-	silences, departures, listed := newNudgeSchedule(), newNudgeSchedule(), lastListed{}
-	ticker := time.NewTicker(silencePollInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		now, brokers := s.now(), s.backend.Brokers()
-		departed := listed.departed(brokers, now)
-		if silences.due(s.backend.Silent(), now) {
-			s.absent.Store(&departed)
-			s.silences.Add(1)
-		}
-		if departures.due(departed, now) {
-			s.departures.Add(1)
-		}
-		s.unannounced.Store(new(slices.DeleteFunc(listed.brokers(), func(b Broker) bool { return !silences.owes(b.ID) })))
-		s.othersCameAt.Store(int64(s.othersSince(listed, brokers)))
-		s.recentBrokers.Store(new(listed.brokers()))
-	}
-}
-
-// nudge refuses a partition that could have been read, if the connection is owed that. The fetch
-// then has fewer reads than partitions, and so does not wait.
-func (f *fetch) nudge(p *fetchPartition, partition format.Partition) {
-	c, nudges := f.call.conn, f.server.nudgeCounts()
-	silence := c.nudges.silences != nudges.silences && c.gets(workaround.Nudge)
-	departure := c.nudges.departures != nudges.departures && c.gets(workaround.NudgeOnDeparture)
-	if p.code != 0 || !silence && !departure {
-		return
-	}
-	// A hint would keep franz-go from asking for Metadata at once, which is the quicker way if no node is silent.
-	if c.nudges, p.code = nudges, codeRetry; silence && f.call.version >= fetchHintsVersion && c.gets(workaround.StandIns) {
-		routes := f.call.clientMap()
-		p.hint = f.brokers.hint(routes, partition)
-		f.brokers.standIn(routes, c.server.absentIDs())
-	}
-}
-
-// nudge reports whether to refuse a batch. Only an idempotent one is, since its retry is certain and keeps its place.
-func (p *produce) nudge(partition *producePartition, name format.Partition, b batch.Batch) bool {
-	c, s := p.conn, p.conn.server
-	silences := s.silences.Load()
-	if silences == c.toldOfSilences {
-		return c.straying.nudges(p.call, name, b)
-	}
-	if _, _, owned := s.backend.Leader(name); !owned {
-		return false // its next leader epoch is still to come
-	}
-	hints := p.version >= produceHintsVersion && c.gets(workaround.StandIns) && len(s.absentIDs()) > 0
-	refuses := b.Idempotent() && (hints && !c.gets(workaround.HintsOnAcks) || c.rebootstraps())
-	if c.toldOfSilences = silences; hints && (refuses || c.gets(workaround.HintsOnAcks)) {
-		routes := p.call.clientMap()
-		partition.hint = p.brokers.hint(routes, name)
-		p.brokers.standIn(routes, s.absentIDs())
-	}
-	return refuses
-}
-
-// rebootstraps is true of a client that can be made to leave a silent node only by starting again from its seeds (KIP-1102).
-// If one of those could be the silent node, all its partitions might stall and not just some.
-func (c *conn) rebootstraps() bool {
-	return c.server.config.HealthyBootstrap && c.gets(workaround.Rebootstrap) && len(c.server.absentIDs()) > 0
-}
-
-// unannounced are silent nodes that Metadata must go on listing, since the client's rebootstrap is still to come and closes
-// only the connections that it has Metadata for. Another node's nudge may have sent it here before this node's is due.
-func (c *conn) unannounced() []Broker {
-	if silent := c.server.unannounced.Load(); silent != nil && c.server.config.HealthyBootstrap && c.gets(workaround.Rebootstrap) && c.produced.Load() {
-		return *silent
-	}
-	return nil
-}
-
-// owesRebootstrap is true once after each silence, on a producer's connection. A consumer would rebalance its group.
-func (c *conn) owesRebootstrap() bool {
-	silences := c.server.silences.Load()
-	return c.rebootstraps() && c.produced.Load() && c.rebootstrappedAt.Swap(silences) != silences
+// raised reports whether a partition has an owner, and a newer leader epoch than any that was told before an absence.
+func (a *absence) raised(routes Routes, p format.Partition) bool {
+	_, epoch, owned := routes.Leader(p)
+	return owned && a.epochs != nil && epoch > a.epochs(p)
 }

@@ -17,15 +17,14 @@ func TestASilentNodeCostsAKnownConsumerOnePartitionOfOneFetch(t *testing.T) {
 		known, unknown := s.dial(), s.dial()
 		known.introduce("librdkafka", "2.16.1")
 		unknown.introduce("sarama", "v1.46.0")
-		s.fake.change(func() { s.fake.silent = []int32{otherBroker.ID} })
-		time.Sleep(nudgeDelay + time.Second)
+		s.silence(otherBroker)
 
 		got := known.fetch(longPoll(0, 0))
 		expectCode(t, "the nudge", got[0].ErrorCode, kerr.NotLeaderForPartition)
 		if got[1].ErrorCode != 0 || len(got[1].RecordBatches) == 0 {
 			t.Errorf("the other partition got %+v", got[1])
 		}
-		time.Sleep(2 * minNudgeInterval)
+		time.Sleep(10 * time.Second)
 		for _, c := range []*rawClient{known, unknown} {
 			if got := c.fetch(longPoll(0, 0)); got[0].ErrorCode != 0 || got[1].ErrorCode != 0 {
 				t.Errorf("got %+v", got)
@@ -34,40 +33,97 @@ func TestASilentNodeCostsAKnownConsumerOnePartitionOfOneFetch(t *testing.T) {
 	})
 }
 
-func TestNudgesWaitForTheTakeoverAndAreSpacedOut(t *testing.T) {
-	type silence struct {
-		broker      int32
-		from, until instant
-	}
-	const second = time.Second
+func TestAFetchThatIsWaitingIsNudgedAsSoonAsThatIsDue(t *testing.T) {
+	const raiseTime = 2 * rollInterval
 	for name, test := range map[string]struct {
-		silences []silence
-		want     []instant
+		shunned []int32
+		want    time.Duration
+	}{"a node that may have stalled": {nil, silenceDelay}, "a node that has said so": {[]int32{otherBroker.ID}, raiseTime}} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+			c, req := s.dialAs("kgo", "v1.22.4"), longPoll(0, 0)
+			time.Sleep(time.Second + rollInterval/2)
+			c.send(req)
+			time.Sleep(time.Second)
+			s.fake.change(func() { s.fake.idle, s.fake.silent, s.fake.shunned = nil, []int32{otherBroker.ID}, test.shunned })
+			began := time.Now()
+			time.AfterFunc(raiseTime, func() { s.fake.change(func() { s.fake.raises++ }) })
+			expectCode(t, name, c.fetched(req)[0].ErrorCode, kerr.NotLeaderForPartition)
+			if took := time.Since(began); took < test.want || took > test.want+rollInterval {
+				t.Errorf("%s: the nudge came after %v, want %v", name, took, test.want)
+			}
+		})
+	}
+}
+
+// franz-go would take a hint for the whole answer, and go on waiting at the silent nodes.
+func TestAReaderGetsNoHintFromANodeThatCanNameNoAlias(t *testing.T) {
+	for want, silent := range map[bool][]Broker{true: {otherBroker}, false: {otherBroker, {ID: 3}}} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			c := s.dialAs("kgo", "v1.22.4")
+			s.silence(silent...)
+			got := c.fetch(fetchRequestAt(18, 0))[0]
+			if expectCode(t, "the nudge", got.ErrorCode, kerr.NotLeaderForPartition); got.CurrentLeader.LeaderID >= 0 != want {
+				t.Errorf("with %d silent, the hint is %+v", len(silent), got.CurrentLeader)
+			}
+		})
+	}
+}
+
+func TestEachAbsenceCallsForOneNudge(t *testing.T) {
+	type spell struct {
+		broker      int32
+		from, until time.Duration
+	}
+	const second, soon = time.Second, relapseTime / 2
+	for name, test := range map[string]struct {
+		silences, departures []spell
+		want                 []time.Duration
 	}{
-		"a short pause": {[]silence{{2, 0, second}}, nil},
-		"a long pause":  {[]silence{{2, 0, time.Hour}}, []instant{nudgeDelay}},
-		"two nodes":     {[]silence{{2, 0, time.Hour}, {3, second, time.Hour}}, []instant{nudgeDelay, nudgeDelay + minNudgeInterval}},
+		"a short pause": {silences: []spell{{2, 0, silenceDelay - rollInterval}}},
+		"a long pause":  {silences: []spell{{2, 0, time.Hour}}, want: []time.Duration{silenceDelay}},
+		"two nodes":     {silences: []spell{{2, 0, time.Hour}, {3, second, time.Hour}}, want: []time.Duration{silenceDelay, second + silenceDelay}},
 		"a node that flaps": {
-			[]silence{{2, 0, 2 * second}, {2, 3 * second, 5 * second}, {2, 6 * second, 8 * second}},
-			[]instant{nudgeDelay, 6*second + nudgeDelay},
+			silences: []spell{{2, 0, 2 * second}, {2, 4 * second, 6 * second}, {2, 8 * second, 10 * second}},
+			want:     []time.Duration{silenceDelay, 4*second + silenceDelay, 8*second + silenceDelay},
 		},
+		"a node that relapses": {
+			silences: []spell{{2, 0, 2 * second}, {2, 2*second + soon, 5 * second}, {2, 5*second + soon, 8 * second}},
+			want:     []time.Duration{silenceDelay, 2*second + soon, 5*second + soon},
+		},
+		"two departures": {departures: []spell{{3, 0, time.Hour}, {2, second, time.Hour}}, want: []time.Duration{silenceDelay, second + silenceDelay}},
 	} {
-		var got []instant
-		schedule := newNudgeSchedule()
-		for now := instant(0); now < time.Minute; now += silencePollInterval {
-			var silent []int32
-			for _, s := range test.silences {
-				if s.from <= now && now < s.until {
-					silent = append(silent, s.broker)
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			c := s.dialAs("kgo", "v1.22.4")
+			var got []time.Duration
+			time.Sleep(rollInterval / 2) // each step is between two rolls
+			for now := -second; now < time.Minute; now += rollInterval {
+				s.fake.change(func() {
+					s.fake.idle, s.fake.silent = nil, nil
+					for _, id := range []int32{2, 3} {
+						holds := func(p spell) bool { return p.broker == id && p.from <= now && now < p.until }
+						if slices.ContainsFunc(test.silences, holds) {
+							s.fake.silent = append(s.fake.silent, id)
+						} else if !slices.ContainsFunc(test.departures, holds) {
+							s.fake.idle = append(s.fake.idle, Broker{ID: id})
+						}
+					}
+					if slices.ContainsFunc(slices.Concat(test.silences, test.departures), func(p spell) bool { return p.from == now }) {
+						s.fake.raises++
+					}
+				})
+				time.Sleep(rollInterval)
+				if c.fetch(fetchRequestAt(12, 0))[0].ErrorCode != 0 {
+					got = append(got, now)
 				}
 			}
-			if schedule.due(silent, now) {
-				got = append(got, now)
+			if !slices.Equal(got, test.want) {
+				t.Errorf("%s: nudges at %v, want %v", name, got, test.want)
 			}
-		}
-		if !slices.Equal(got, test.want) {
-			t.Errorf("%s: nudges at %v, want %v", name, got, test.want)
-		}
+			if time.Sleep(absenceMemory); len(s.roll.Load().absences) > 0 {
+				t.Errorf("%s: %+v are remembered", name, s.roll.Load().absences)
+			}
+		})
 	}
 }
 
@@ -93,7 +149,7 @@ func TestANodeThatHasGoneLingersInMetadataOnlyForClientsThatNeedIt(t *testing.T)
 				t.Errorf("librdkafka asks about %d topics, and is told of %v", len(topics), got)
 			}
 		}
-		if time.Sleep(departureMemory); listed("") != 1 {
+		if time.Sleep(lingerTime); listed("") != 1 {
 			t.Error("it lingers for good")
 		}
 	})
@@ -105,7 +161,7 @@ func TestANamelessClientIsNotSentToTheNodeThatItAsks(t *testing.T) {
 			c, req := s.dial(), &kmsg.MetadataRequest{Version: 8}
 			c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, req, 1))
 			p := receive[*kmsg.MetadataResponse](c, req).Topics[0].Partitions[0]
-			if p.Replicas[0] != s.fake.self.ID || !slices.Contains(p.Replicas, p.Leader) {
+			if p.ISR[0] != s.fake.self.ID || p.Replicas[0] != p.Leader {
 				t.Errorf("%q is told of leader %d and replicas %v", clientID, p.Leader, p.Replicas)
 			}
 			return p.Leader
@@ -118,20 +174,4 @@ func TestANamelessClientIsNotSentToTheNodeThatItAsks(t *testing.T) {
 			t.Errorf("a nameless client is sent to %d, and another to %d", nameless, named)
 		}
 	})
-}
-
-func TestEachDepartureCallsForOneNudge(t *testing.T) {
-	var got []instant
-	schedule, listed := newNudgeSchedule(), lastListed{}
-	for now := instant(0); now < time.Minute; now += silencePollInterval {
-		brokers := []Broker{{ID: 1}, {ID: 2}, {ID: 3}}
-		brokers = brokers[:max(1, 3-int(now/time.Second))]
-		if schedule.due(listed.departed(brokers, now), now) {
-			got = append(got, now)
-		}
-	}
-	first := time.Second + nudgeDelay
-	if want := []instant{first, first + minNudgeInterval}; !slices.Equal(got, want) || len(listed) != 1 {
-		t.Errorf("nudges at %v, want %v; %d nodes are remembered", got, want, len(listed))
-	}
 }

@@ -34,7 +34,7 @@ func TestAFrameThatCannotBeAnsweredClosesOnlyItsConnection(t *testing.T) {
 			"oversized":                 withSize(transport.MaxFrameBytes+1, frameOf(produceRequest(13, "events"), 2)),
 			"too large to decode":       withSize(50<<20, metadata),
 			"unknown API":               []byte("\x00\x00\x00\x0a\x7f\x00\x00\x00\x00\x00\x00\x02\xff\xff"),
-			"API that is not served":    frameOf(kmsg.NewPtrEndTxnRequest(), 2),
+			"API that is not served":    frameOf(kmsg.NewPtrWriteTxnMarkersRequest(), 2),
 			"version that is too old":   frameOf(fetchRequestAt(3, 0), 2),
 			"version that is too new":   frameOf(produceRequest(14, "events"), 2),
 			"produce that is cut short": cutShort(produceRequest(13, "events", eventOf(10))),
@@ -167,12 +167,30 @@ func TestAClientThatStallsOrIdlesIsDroppedInTheEnd(t *testing.T) {
 	})
 }
 
-func TestClientsBeyondTheLimitAreTurnedAway(t *testing.T) {
-	onBothSockets(t, Config{MaxConnections: 1}, func(t *testing.T, s *testServer) {
+func TestAConnectionThatWasJustUsedDoesNotGiveWayToANewcomer(t *testing.T) {
+	inVirtualTime(t, Config{MaxConnections: 1}, func(t *testing.T, s *testServer) {
 		first := s.dial()
 		first.append(eventOf(10))
 		s.dial().expectClosed()
 		first.append(eventOf(10))
+	})
+}
+
+func TestClientsBeyondTheLimitAreTurnedAway(t *testing.T) {
+	onBothSockets(t, Config{MaxConnections: 1}, func(t *testing.T, s *testServer) {
+		first, req := s.dial(), produceRequest(13, "events", eventOf(10))
+		first.append(eventOf(10))
+		poll := longPoll(1)
+		poll.MaxWaitMillis = int32(patience.Milliseconds())
+		first.send(poll) // so that it is in use, however slow the test is
+		s.eventually("the poll waits", func() bool { return s.config.Visits.polls.Load() == 1 })
+		if second, err := s.connect(); err == nil { // or it was reset already
+			(&rawClient{Conn: second, t: t}).expectClosed()
+			second.Close()
+		}
+		first.send(req)
+		first.fetched(poll)
+		expectCode(t, "append", first.produced(req)[0].ErrorCode, nil)
 		first.Close()
 		s.eventually("the place is free", func() bool { return s.transport.Usage().Connections == 0 })
 		s.dial().append(eventOf(10))

@@ -23,3 +23,10 @@ func positionEpoch(ctx context.Context, leaderEpoch int32) int32 {
 	}
 	return leaderEpoch
 }
+
+// hidesCommittedEpochs is true if the commits of named partitions may be where a librdkafka consumer is about to start. Its
+// consumers ask for stable offsets unless they read uncommitted, and its admin client does not. A program that commits
+// epochs of its own has positions with epochs anyway, and expects them back.
+func (c *conn) hidesCommittedEpochs(requireStable bool) bool {
+	return c.gets(workaround.NoPositionEpochs) && (requireStable || c.member.Load()) && !c.ownEpochs.Load()
+}

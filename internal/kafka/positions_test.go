@@ -35,12 +35,43 @@ func TestOnlyLibrdkafkaIsGivenPositionsWithNoLeaderEpoch(t *testing.T) {
 			t.Errorf("%+v fetched\n%x, want\n%x", client, got, want)
 		}
 		listed := c.listOffset(7, earliestTimestamp)
-		committed := ask[*kmsg.OffsetFetchResponse](c, &kmsg.OffsetFetchRequest{Version: 7, Group: ledger}).Topics[0].Partitions[0]
+		committed := c.firstCommit(true)
 		if got := []int32{listed.LeaderEpoch, committed.LeaderEpoch}; !slices.Equal(got, []int32{client.want, client.want}) {
 			t.Errorf("%+v: ListOffsets and OffsetFetch gave leader epochs %v", client, got)
 		}
 		if routed := ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 12}).Topics[0].Partitions[0]; routed.LeaderEpoch != fakeLeaderEpoch {
 			t.Errorf("%+v cannot tell stale routes by leader epoch %d", client, routed.LeaderEpoch)
+		}
+	}
+}
+
+func (c *rawClient) firstCommit(requireStable bool) kmsg.OffsetFetchResponseTopicPartition {
+	asked := []kmsg.OffsetFetchRequestTopic{{Topic: "events", Partitions: []int32{0}}}
+	req := &kmsg.OffsetFetchRequest{Version: 7, Group: ledger, Topics: asked, RequireStable: requireStable}
+	return ask[*kmsg.OffsetFetchResponse](c, req).Topics[0].Partitions[0]
+}
+
+func TestLibrdkafkaReadsACommittedEpochBackUnlessAConsumerWouldStartFromAnothers(t *testing.T) {
+	s := startWithGroups(t)
+	dial := func() *rawClient {
+		c := s.dial()
+		c.introduce("librdkafka", "2.16.1")
+		return c
+	}
+	committer, member := dial(), dial()
+	partitions := []kmsg.OffsetCommitRequestTopicPartition{{Offset: 3, LeaderEpoch: fakeLeaderEpoch}}
+	ask[*kmsg.OffsetCommitResponse](committer, &kmsg.OffsetCommitRequest{
+		Version: 8, Group: ledger, Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "events", Partitions: partitions}},
+	})
+	ask[*kmsg.HeartbeatResponse](member, &kmsg.HeartbeatRequest{Version: 3, Group: ledger, MemberID: "gone"})
+	for who, epochs := range map[string][2]int32{
+		"the committer":                   {committer.firstCommit(true).LeaderEpoch, fakeLeaderEpoch},
+		"an admin client":                 {dial().firstCommit(false).LeaderEpoch, fakeLeaderEpoch},
+		"a consumer":                      {dial().firstCommit(true).LeaderEpoch, noLeaderEpoch},
+		"a member that reads uncommitted": {member.firstCommit(false).LeaderEpoch, noLeaderEpoch},
+	} {
+		if epochs[0] != epochs[1] {
+			t.Errorf("%s got epoch %d, want %d", who, epochs[0], epochs[1])
 		}
 	}
 }

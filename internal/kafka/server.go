@@ -10,27 +10,37 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/semaphore"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
+	"driftlog/internal/pause"
 	"driftlog/internal/shard"
+	"driftlog/internal/timing"
+	"driftlog/internal/transaction"
 	"driftlog/internal/transport"
 	"driftlog/internal/workaround"
 )
 
 // Config tunes a Server. Its zero value works.
 type Config struct {
-	// These three are as in [transport.Config]. Fetch sessions count as memory.
-	MemoryBytes    int64
-	MaxConnections int
-	IdleTimeout    time.Duration
-	// Groups serves consumer groups. Close its shards before Shutdown, which otherwise waits for
-	// their rebalances. The default coordinates none.
-	Groups *group.Coordinator
+	// These seven are as in [transport.Config]. Fetch sessions count as memory.
+	Window          transport.Window
+	Outpaced        func() bool
+	MemoryBytes     int64
+	ConnectionBytes int64
+	MaxConnections  int
+	IdleTimeout     time.Duration
+	linger          func(close func())
+	// Groups serves consumer groups, and Transactions transactional ids. The defaults coordinate none.
+	Groups       *group.Coordinator
+	Transactions *transaction.Coordinator
 	// Guard authenticates clients. Without one, anyone may do anything.
 	Guard *auth.Guard
+	// Pauses are the process's. It may be nil.
+	Pauses *pause.Watch
 	// WriteVersion is the cluster's, for ApiVersions to tell. It may be nil.
 	WriteVersion func() format.Version
 	// Listen is the address that clients' connections come in on, and TLS and SASL what they need there. DescribeConfigs tells.
@@ -38,38 +48,35 @@ type Config struct {
 	TLS, SASL bool
 	// HealthyBootstrap says that clients' seeds lead only to nodes that answer.
 	HealthyBootstrap bool
+	// Hurry is told that a member of one of this node's groups will be waiting on its commits until then. It may be nil.
+	Hurry func(until time.Time)
+	// Wide is where the server notes who should have a wide map.
+	Wide *WideClients
 	// Visits is where the server notes that clients reach it.
 	Visits  *Visits
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
 
-// storeTimeout bounds a request's wait for the store. With a sweep's delay on top, a client
-// hears within five seconds that the store is unreachable.
-const storeTimeout = 3500 * time.Millisecond
-
 // A Server answers Kafka clients.
 type Server struct {
+	senders        senders
+	transactors    transactors
 	backend        Backend
 	config         Config
 	transport      *transport.Server
 	apis           apiTable
+	apiKeys        []kmsg.ApiVersionsResponseApiKey
 	metrics        *metrics
 	recognizer     *workaround.Recognizer
 	partitionLists partitionLists
-	mapTurns       *semaphore.Weighted
 	firstUses      firstUses
-	// These count the times that clients were to be nudged, by cause.
-	silences, departures atomic.Uint32
-	// absent are for [Server.absentIDs].
-	absent atomic.Pointer[[]int32]
-	// unannounced are for [conn.unannounced].
-	unannounced atomic.Pointer[[]Broker]
-	// firstListed are the brokers in the first reply to Metadata, and othersCameAt is [Server.othersSince].
-	firstListed  atomic.Pointer[[]Broker]
-	othersCameAt atomic.Int64
-	// recentBrokers are for [call.lingering].
-	recentBrokers atomic.Pointer[[]Broker]
+	named          namedProducers
+	sleepers       sleepers
+	largeCharges   *semaphore.Weighted
+	// roll is never nil. firstListed are the brokers in the first reply to Metadata.
+	roll        atomic.Pointer[roll]
+	firstListed atomic.Pointer[[]Broker]
 
 	ctx        context.Context // ends with Shutdown
 	background sync.WaitGroup
@@ -78,8 +85,10 @@ type Server struct {
 // NewServer returns a Server that runs until Shutdown.
 func NewServer(backend Backend, config Config) *Server {
 	config.Visits = cmp.Or(config.Visits, new(Visits))
+	config.Wide = cmp.Or(config.Wide, new(WideClients))
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Groups = cmp.Or(config.Groups, group.NewCoordinator(shard.NewHost(shard.Config{}), group.Config{}))
+	config.Transactions = cmp.Or(config.Transactions, transaction.NewCoordinator(shard.NewHost(shard.Config{}), transaction.Config{}))
 
 	s := &Server{
 		backend:    backend,
@@ -87,14 +96,19 @@ func NewServer(backend Backend, config Config) *Server {
 		metrics:    newMetrics(config.Metrics),
 		recognizer: workaround.NewRecognizer(config.Logger, config.Metrics),
 	}
+	s.senders.byKey = map[uint64]*namesakes{}
+	s.transactors.byID = map[int64]map[*conn]bool{}
 	s.apis = newAPITable(servedAPIs(), s.metrics)
+	s.apiKeys = s.apis.keys()
 	s.transport = transport.NewServer(transport.Config{
-		Open: s.open, PromiseTimeout: storeTimeout,
-		MemoryBytes: int(config.MemoryBytes), MaxConnections: config.MaxConnections, IdleTimeout: config.IdleTimeout,
+		Open: s.open, PromiseTimeout: timing.Request, Window: config.Window, Outpaced: config.Outpaced, WokeAt: config.Pauses.WokeAt,
+		MemoryBytes: int(config.MemoryBytes), ConnectionBytes: int(config.ConnectionBytes),
+		MaxConnections: config.MaxConnections, IdleTimeout: config.IdleTimeout, Linger: config.linger,
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
-	s.ctx, s.mapTurns = s.transport.Context(), semaphore.NewWeighted(int64(s.transport.MaxCost()))
-	s.background.Go(s.nudgeUntilShutdown)
+	s.ctx, s.largeCharges = s.transport.Context(), semaphore.NewWeighted(int64(s.largeChargesBytes()))
+	s.roll.Store(&roll{news: make(chan struct{})})
+	s.background.Go(s.keepRoll)
 	return s
 }
 
@@ -113,9 +127,38 @@ func (s *Server) Shutdown(ctx context.Context) error {
 // HangUp resets every client's connection. New ones are still taken.
 func (s *Server) HangUp() { s.transport.HangUp() }
 
+// Charge is a [deputy.Memory], from that of requests in flight. Large charges cannot wait for room as heavy calls do,
+// so they share a quarter of it, and a crowd of them keeps out neither heartbeats nor appends.
+func (s *Server) Charge(bytes int) (release func()) {
+	if !s.transport.Heavy(bytes) {
+		return s.transport.Charge(bytes)
+	}
+	share := min(bytes, s.largeChargesBytes())
+	if !s.largeCharges.TryAcquire(int64(share)) {
+		return nil
+	}
+	charged := s.transport.Charge(share)
+	if charged == nil {
+		s.largeCharges.Release(int64(share))
+		return nil
+	}
+	return func() {
+		charged()
+		s.largeCharges.Release(int64(share))
+	}
+}
+
+func (s *Server) largeChargesBytes() int { return s.transport.MaxCost() / 4 }
+
 // Bytes counts those of all requests and replies so far.
 func (s *Server) Bytes() int64 { return s.transport.Bytes() }
 
 type instant = transport.Instant
 
 func (s *Server) now() instant { return s.transport.Now() }
+
+// Crowding is [transport.Server.Crowding].
+func (s *Server) Crowding() int { return s.transport.Crowding() }
+
+// Pressed is [transport.Server.Pressed].
+func (s *Server) Pressed() bool { return s.transport.Pressed() }

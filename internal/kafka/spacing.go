@@ -38,6 +38,8 @@ type ack struct {
 	// inFlight counts the connection's requests, with this one.
 	inFlight              int
 	batches, largestBatch int
+	// partition is the index of its last batch's.
+	partition uint32
 }
 
 // sendTime returns when to send an ack.

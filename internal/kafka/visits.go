@@ -6,7 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/format"
+	"driftlog/internal/fitness"
 	"driftlog/internal/lane"
 )
 
@@ -16,8 +16,8 @@ const rememberedClients = 1 << 10
 // Visits is what shows that clients reach this node, and have a use for it. ApiVersions, and
 // Metadata that names no topic, are left out: health checks send those.
 type Visits struct {
-	served, asked, reached, left, quit atomic.Bool
-	shards, named, sent, sought        atomic.Uint64
+	served, asked, reached, left, grouped, quit atomic.Bool
+	named, sent, sought                         atomic.Uint64
 	// polls are waiting now, and visitors are the open connections that have been served.
 	polls, visitors atomic.Int64
 	// known has the keys of served clients, each at a place that follows from it.
@@ -28,37 +28,19 @@ type Visits struct {
 	timed, took atomic.Int64
 }
 
-// Visited is what clients have done in some span.
-type Visited struct {
-	// Served says that one has appended, read, waited in a fetch or kept its place in a group.
-	// Asked says that one has asked where a topic or group is.
-	Served, Asked bool
-	// Reached says that one has asked anything else of a partition or a group.
-	Reached bool
-	// Left says that a connection has closed on which one was served, and Connected that some such is open.
-	Left, Connected bool
-	// Shards has a bit for each that has had its members' requests. Quit says that one has left its group.
-	Shards uint64
-	Quit   bool
-	// Named has a bit for each broker id, modulo 64, that Metadata has given for a partition, and Sent for
-	// those that it gave to clients which have been served. Sought is the shards that FindCoordinator was asked for.
-	Named, Sent, Sought uint64
-	// Appending says that a timed append is waiting. AppendTook is how long the last took, or zero.
-	Appending  bool
-	AppendTook time.Duration
-}
-
 // Take covers the time since it was last called.
-func (v *Visits) Take() Visited {
-	shards := v.shards.Swap(0)
+func (v *Visits) Take() fitness.Clients {
 	raise(&v.timeNext)
-	return Visited{
-		Served: v.served.Swap(false) || shards != 0 || v.polls.Load() > 0, Asked: v.asked.Swap(false), Reached: v.reached.Swap(false),
-		Left: v.left.Swap(false), Connected: v.visitors.Load() > 0, Shards: shards, Quit: v.quit.Swap(false),
-		Named: v.named.Swap(0), Sent: v.sent.Swap(0), Sought: v.sought.Swap(0),
+	return fitness.Clients{
+		Served: v.served.Swap(false) || v.polls.Load() > 0, Asked: v.asked.Swap(false), Reached: v.reached.Swap(false),
+		Left: v.left.Swap(false), Connected: v.visitors.Load() > 0, Grouped: v.grouped.Swap(false), Quit: v.quit.Swap(false),
+		Referrals: fitness.Referrals{Named: v.named.Swap(0), Sent: v.sent.Swap(0), Sought: v.sought.Swap(0)},
 		Appending: v.timed.Load() > 0, AppendTook: time.Duration(v.took.Swap(0)),
 	}
 }
+
+// NotePassedCommit is for one that came through a deputy. It shows that a group of this node's is at work, and not that clients reach it.
+func (v *Visits) NotePassedCommit() { raise(&v.grouped) }
 
 // These are the stages of [conn.visit].
 const (
@@ -81,8 +63,10 @@ func (c *call) noteRequest() {
 	}
 }
 
-func (c *call) noteMember(group string) {
-	c.conn.server.config.Visits.shards.Or(1 << format.ShardOf(group))
+func (c *call) noteMember() {
+	v := c.conn.server.config.Visits
+	raise(&v.served)
+	raise(&v.grouped)
 	c.noteServed()
 }
 
@@ -116,18 +100,20 @@ func (s *Server) beginAppend() instant {
 	return s.now()
 }
 
-// endAppend takes no time from a refusal, which would make a node that serves nobody look quick.
+// endAppend takes no time from a refusal to serve, which would make a node that serves nobody look quick.
 func (s *Server) endAppend(began instant, appends []lane.Append) {
 	if began == 0 {
 		return
 	}
 	v := s.config.Visits
-	if v.timed.Add(-1); len(appends) > 0 && appends[0].Err == nil {
+	if v.timed.Add(-1); len(appends) > 0 && appends[0].Err != lane.ErrNotOwner {
 		v.took.Store(int64(max(1, s.now()-began)))
 	}
 }
 
 func (c *conn) Closed() {
+	c.server.senders.leave(c)
+	c.server.transactors.leave(c)
 	if v := c.server.config.Visits; c.visit.Swap(gone) == visiting {
 		v.visitors.Add(-1)
 		raise(&v.left)

@@ -18,6 +18,7 @@ func (a *actor) timed(sequence int32, clockMillis int64) *sent {
 	if s.Batch.SetMaxTimestamp(int64(madeAt + sequence)); clockMillis != 0 {
 		s.Batch.AskForAppendTime()
 	}
+	s.Digest = s.Batch.Digest()
 	a.Append(&s.Append)
 	a.collect()
 	return s

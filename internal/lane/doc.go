@@ -10,8 +10,10 @@
 //	step.go      [Stepper] gives an Owner each event, within the node's budget of puts
 //	owner.go     [Owner] joins a [chain.Owner] to a [fold.State] and to the segment being filled (draft.go)
 //	append.go    admits a batch, and recall.go holds it while the store is asked about its producer
+//	parts.go     a transaction's batches and its marker; parts_messages.go is what its shard says and hears
 //	upkeep.go    what chores commit; place.go is what the catalog does, and move.go a move's freeze and adoption
 //	log.go       [Log] is what is committed, at an owner or a member; read.go and packed.go serve it from memory
+//	roll.go      lists a partition's producers
 //	lookup.go    answers that are confirmed first: offsets, times (seek.go), ranges and deletions
 //
 // Its tests tell stories of whole lanes, and so also cover packages chain, fold, producers and chores.

@@ -26,7 +26,7 @@ func (d *draft) changesLane() bool {
 }
 
 // cut empties the draft into a segment. It copies the clients' batches into a body, the only time that their bytes are copied.
-func (d *draft) cut(segment *format.Segment, raisesAhead int32) []byte {
+func (d *draft) cut(segment *format.Segment, raisesAhead int32, version format.Version) []byte {
 	segment.Runs, segment.Recalled, segment.ShardRecords, segment.Placement = make([]format.Run, 0, len(d.cursors)), d.recalled, d.groups, d.placement
 	if d.upkeep != nil {
 		segment.Upkeep = *d.upkeep
@@ -44,12 +44,18 @@ func (d *draft) cut(segment *format.Segment, raisesAhead int32) []byte {
 				stored.SetMaxTimestamp(a.AppendTime)
 			}
 			run.MaxTimestamp = max(run.MaxTimestamp, stored.MaxTimestamp())
-			if a.Batch.Idempotent() {
-				sequences = append(sequences, producers.SequenceOf(a.Batch, a.Offset))
+			if !a.Batch.Idempotent() || stored.Control() {
+				continue
+			}
+			if version.Has(format.Digests) {
+				sequences = append(sequences, producers.SequenceOf(a.Batch, a.Digest, a.Offset))
+			} else {
+				sequences = append(sequences, producers.SequenceOf(a.Batch, 0, a.Offset))
 			}
 		}
 		run.Count, run.Sequences = c.end-run.Base, sequences[firstSequence:]
 		run.Bytes, run.Checksum = int32(len(body)-from), format.Checksum(body[from:])
+		run.Opened, run.Markers, c.opened, c.markers = c.opened, c.markers, nil, nil
 		segment.Runs = append(segment.Runs, run)
 		clear(c.drafted)
 		c.drafted = c.drafted[:0]

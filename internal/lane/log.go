@@ -5,8 +5,8 @@ import (
 	"driftlog/internal/format"
 )
 
-// A Log is what a lane has committed, and the way to its bytes. An [Owner] has one, and so has each node that
-// keeps a copy of the lane, so they all serve readers alike. Its reads may run side by side.
+// A Log is what a lane has committed, and the way to its bytes. An [Owner] has one, and so has each
+// replica of the lane, so they all serve readers alike. Its reads may run side by side.
 type Log struct {
 	state *fold.State
 	// inherited are the segments that it may have to read back.

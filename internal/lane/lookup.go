@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/pause"
 )
 
 // The answers here claim to be the latest, so each waits for a confirmation first. They are
@@ -30,24 +31,6 @@ func confirmed(ctx context.Context, host Host) Finder {
 	return host.Sight
 }
 
-// Mirrored finds partitions that have been on a lane, as they were at some moment after this call. It has
-// each lane on the way confirmed once: confirm is [fold.Mirror.Confirm], and returns the image or nil.
-func Mirrored(from format.LaneID, confirm func(format.LaneID) *fold.Image) Finder {
-	images := map[format.LaneID]*fold.Image{}
-	once := func(lane format.LaneID) *fold.Image {
-		if _, asked := images[lane]; !asked {
-			images[lane] = confirm(lane)
-		}
-		return images[lane]
-	}
-	return func(partition format.Partition, _ int32) (fold.Sighting, error) {
-		if p, found := fold.Trace(partition, from, fold.NoOffset, once); found {
-			return p, nil
-		}
-		return fold.Sighting{}, ErrNotOwner
-	}
-}
-
 // ConfirmOutOfRange judges the reads again after one round trip for all, and gives them no batches.
 // A zombie's end is behind the truth, and a reader told so would reset its position.
 func ConfirmOutOfRange(ctx context.Context, host Host, reads []*Read) {
@@ -63,7 +46,7 @@ func (find Finder) JudgeRanges(reads []*Read) {
 		if r.Err = err; err != nil {
 			continue
 		}
-		if r.Start, r.End = p.Start, p.End; r.Offset < p.Start || r.Offset > p.End {
+		if r.SetRange(&p.PartitionState); r.Offset < p.Start || r.Offset > p.End {
 			r.Err = ErrOutOfRange
 		}
 	}
@@ -84,6 +67,8 @@ func (find Finder) LookUp(ctx context.Context, stored Stored, lookups []*Lookup)
 		case q.Err != nil:
 		case q.Question == Earliest:
 			q.Offset, q.Epoch = p.Start, epochAt(&p.PartitionState, p.LeaderEpoch, p.Start)
+		case q.Question == Latest && q.Committed:
+			q.Offset, q.Epoch = p.Stable(), p.LeaderEpoch
 		case q.Question == Latest:
 			q.Offset, q.Epoch = p.End, p.LeaderEpoch
 		case q.Question == EndOfEpoch:
@@ -97,24 +82,35 @@ func (find Finder) LookUp(ctx context.Context, stored Stored, lookups []*Lookup)
 	seekTimes(ctx, stored, byTime, find)
 }
 
+// LookBack answers a question about a leader epoch that has ended, and reports whether it was one. That needs no confirmation:
+// a state that has a later epoch has all of this one. Consumers ask after every failure, and read nothing until they hear.
+func (find Finder) LookBack(q *Lookup) bool {
+	if q.Question != EndOfEpoch {
+		return false
+	}
+	p, err := find(q.Partition, q.LeaderEpoch)
+	if err != nil || q.Argument >= int64(p.LeaderEpoch) {
+		return false
+	}
+	q.Timestamp, q.Err = -1, nil
+	q.Offset, q.Epoch = endOfEpoch(&p.PartitionState, p.LeaderEpoch, q.Argument)
+	return true
+}
+
 // DeleteRecords moves partitions' starts forward, and returns once that is committed.
 func DeleteRecords(ctx context.Context, host Host, deletions []*Deletion) {
 	failure := host.Await(ctx, (*Owner).Confirm)
 	var upkeep format.Upkeep
 	for _, d := range deletions {
 		p, err := host.Sight(d.Partition, AnyLeaderEpoch)
-		switch d.Start = max(p.Start, d.Before); {
-		case err != nil:
-			d.Err = err
-		case d.Before == AllEvents:
-			d.Start = p.End
-		case d.Before < 0 || d.Before > p.End:
-			d.Err = ErrOutOfRange
-		}
+		before, outOfRange := d.Within(p.End)
+		d.Start, d.Err = max(p.Start, before), cmp.Or(err, outOfRange)
 		if d.Err == nil && d.Start > p.Start {
 			upkeep.Trims = append(upkeep.Trims, format.Trim{Partition: d.Partition, Start: d.Start})
 		}
 	}
+	// The trims are offsets by now, so after a later pause they take no event that is not there yet.
+	failure = cmp.Or(failure, pause.PermitOf(ctx).Check())
 	if failure == nil && len(upkeep.Trims) > 0 {
 		failure = host.Await(ctx, func(o *Owner, done func(error)) { o.Keep(upkeep, done) })
 	}

@@ -3,11 +3,13 @@ package lane
 import (
 	"context"
 	"testing"
+	"time"
 
 	"driftlog/internal/archive"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/pause"
 	"driftlog/internal/store"
 )
 
@@ -86,5 +88,27 @@ func TestASeekFindsNoDeletedEvent(t *testing.T) {
 	s.must(owner.deleteBefore(1).Err)
 	if q := owner.lookUp(AtTime, 0); q.Err != nil || q.Offset != 1 {
 		t.Errorf("it gave %d and %v", q.Offset, q.Err)
+	}
+}
+
+// A drowsy is an owner that is paused while it waits for its first answer, and keeps its lane.
+type drowsy struct {
+	asked
+	now *time.Time
+}
+
+func (d drowsy) Await(ctx context.Context, event func(*Owner, func(error))) error {
+	*d.now = d.now.Add(2 * pause.Long)
+	return d.asked.Await(ctx, event)
+}
+
+func TestADeletionThatAPauseOvertakesDeletesNothing(t *testing.T) {
+	s, now := newStage(t), time.Unix(1, 0)
+	owner := s.found()
+	owner.commit(0)
+	ctx := pause.With(s.Context(), pause.NewWatch(func() time.Time { return now }).Permit(now))
+	d := &Deletion{Partition: payments, Before: AllEvents}
+	if DeleteRecords(ctx, drowsy{asked{owner}, &now}, []*Deletion{d}); d.Err != pause.ErrOld || owner.State().Partition(payments).Start != 0 {
+		t.Errorf("it gave %v, and the partition starts at %d", d.Err, owner.State().Partition(payments).Start)
 	}
 }

@@ -13,7 +13,6 @@ import (
 // It lasts until the cargo is released or another Freeze, of nothing for instance, replaces it.
 // It is not in the chain: a new owner starts with nothing frozen.
 func (o *Owner) Freeze(cargo fold.Cargo, done func(error)) {
-	o.turnedAway = o.turnedAway || len(o.frozen) > 0
 	o.frozen, o.frozenShards = map[format.Partition]bool{}, cargo.Shards
 	for _, p := range cargo.Partitions {
 		o.frozen[p] = true
@@ -41,7 +40,7 @@ func (o *Owner) Adopt(a format.Adoption, catalog Catalog, done func(error)) {
 		return catalog.Deleted(p.State.Partition.Topic)
 	})
 	upkeep := format.Upkeep{Adoptions: []format.Adoption{a}}
-	if o.state.Version.Check((&format.Segment{Upkeep: upkeep}).Head()) != nil {
+	if o.state.Version.Check((&format.Segment{Upkeep: upkeep}).Head()) != nil || len(a.Legacies) > 0 && !o.state.Version.Has(format.Crews) {
 		o.Answer(chain.Tell(done, errVersionBehind))
 		return
 	}

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 
@@ -75,6 +76,10 @@ func (a *actor) release(to format.LaneID, frozen func()) format.LaneSlot {
 }
 
 func (a *actor) adopt(from format.LaneSlot, catalog catalogOf) {
+	if a.catalogSlots == 0 { // as a node does for each lane that it owns
+		a.Place(format.Placement{CatalogSlots: 1, Version: a.stage.version})
+		a.flush()
+	}
 	adoption, err := fold.ReadRelease(a.stage.Context(), a.stage, from, a.State().Lane, nil)
 	a.stage.must(err)
 	a.stage.must(a.await(func(done func(error)) { a.Adopt(adoption, catalog, done) }))
@@ -162,4 +167,41 @@ func TestAMoveThatIsCalledOffPutsNoProducerOutOfOrder(t *testing.T) {
 	next := owner.event(2)
 	s.wantOffset(owner.commit(1), 1)
 	s.wantError(next, ErrOvertaking)
+}
+
+func TestOneReleaseGivesEachOfSeveralLanesItsPart(t *testing.T) {
+	s := newStage(t)
+	source := s.found()
+	source.commit(0)
+	source.Write([]format.ShardRecord{{Key: "ledger", Value: []byte{1}}}, func(error) {})
+	cargo := fold.Cargo{Partitions: []format.Partition{payments}, Shards: []format.Shard{0}}
+	cargo.ShardsTo = map[format.Shard]format.LaneID{0: 2}
+	_, err := source.newChores(func() {}).Release(t.Context(), 1, cargo)
+	s.must(err)
+	source.checkpoint()
+	moves := s.successor().State().Moves()
+	if to := moves.Destinations(); !slices.Equal(to, []format.LaneID{1, 2}) {
+		t.Fatalf("the move would be finished once the lanes %v had adopted", to)
+	}
+	for _, id := range moves.Destinations() {
+		destination := s.takeOver(fold.NewFollower(s, id))
+		state := destination.State()
+		awaited := moves.Awaits(0, id, state.Moves())
+		destination.adopt(format.LaneSlot{Lane: 0, At: moves.Outgoing.At}, catalogOf{slots: 1})
+		if !awaited || moves.Awaits(0, id, state.Moves()) || (state.Held(payments) != nil) != (id == 1) || state.HasShard(0) != (id == 2) {
+			t.Errorf("lane %d was awaited: %v, and holds %+v", id, awaited, state.Holdings())
+		}
+	}
+}
+
+func TestAFrozenPartitionTakesNoBase(t *testing.T) {
+	s := newStage(t)
+	source := s.found()
+	source.release(1, func() {
+		notice := format.BaseNotice{Partition: payments, Base: format.Base{Version: 1}}
+		s.must(source.await(func(done func(error)) { source.Keep(format.Upkeep{Bases: []format.BaseNotice{notice}}, done) }))
+		if version := source.State().History().Root(payments).Version(); version != 0 {
+			t.Fatalf("its base is at version %d", version)
+		}
+	})
 }

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"driftlog/internal/chain"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/part"
 	"driftlog/internal/producers"
 )
 
@@ -18,6 +20,8 @@ type Limits struct {
 	chain.Limits
 	Bounds format.Bounds
 	Spills producers.SpillLimits
+	// RouteBytes is for the clients without idempotence that have lately appended. Up to four times as much may be taken.
+	RouteBytes int
 }
 
 // DefaultLimits keep a node's flushes under 44 a second, which leaves room for its other
@@ -31,7 +35,15 @@ var DefaultLimits = Limits{
 	},
 	Bounds: format.DefaultBounds,
 	Spills: producers.SpillLimits{IdleFor: 15 * time.Minute, KeepFor: 7 * 24 * time.Hour, Producers: 1 << 15},
+
+	RouteBytes: 16 << 20,
 }
+
+// leastWindow is how many bytes may be uncommitted however late the puts are.
+func (l *Limits) leastWindow() int64 { return int64(max(l.SegmentBytes/8, 1)) }
+
+// leastCut is the smallest that segments are cut for being late. Below it, a put's time is mostly the round trip.
+func (l *Limits) leastCut() int64 { return int64(l.SegmentBytes / 64) }
 
 // Never is a deadline that does not come.
 const Never = chain.Never
@@ -44,10 +56,22 @@ type Owner struct {
 	limits Limits
 	// cutBytes is the bodies of the segments that are cut, and not yet committed.
 	cutBytes int64
+	// cutAt is the size that a draft of several batches does not pass, if that is less than its bounds.
+	cutAt int64
+	// groupsAwait is the last slot that a shard has waited for, and groupsUntil how long the lane counts as one that serves groups.
+	groupsAwait format.Position
+	groupsUntil time.Duration
+	// committedAt is when a slot last committed.
+	committedAt time.Duration
 
 	draft   draft
 	cursors map[format.Partition]*cursor
 	raises  raises
+	clients clients
+	reuses  reuses
+	parts   parts
+	// now is the time of the present step, and arrivedAt when a partition last came to this owner.
+	now, arrivedAt time.Duration
 	gates
 	backlog
 
@@ -64,9 +88,6 @@ type gates struct {
 	// frozen and frozenShards are about to be released.
 	frozen       map[format.Partition]bool
 	frozenShards []format.Shard
-	// turnedAway says that batches were refused for a reason that has passed: their partition was
-	// frozen and then not released.
-	turnedAway bool
 }
 
 // A backlog is the appends that have been neither accepted nor refused.
@@ -76,6 +97,8 @@ type backlog struct {
 	// parked are those that came while throttled, in order.
 	parked    []*Append
 	throttled bool
+	// refusing says that none is taken, or kept waiting.
+	refusing bool
 }
 
 // Effects are what an Owner asks of its driver.
@@ -85,6 +108,8 @@ type Effects struct {
 	Recalls []*producers.Recall
 	// Commits have been folded into the state, in this order. They come before the outcomes.
 	Commits []Commit
+	// Messages are for the shards of transactions, whose answers come to [Owner.Hear].
+	Messages []part.Message
 }
 
 // A Commit is a segment that is now part of the lane for good.
@@ -98,17 +123,21 @@ type Commit struct {
 // NewOwner takes the state that [fold.Follower.TakeOver] returned.
 func NewOwner(state *fold.State, limits Limits, now time.Duration) *Owner {
 	o := &Owner{
-		Log: *NewLog(state), limits: limits, cursors: map[format.Partition]*cursor{},
+		Log: *NewLog(state), limits: limits, cutAt: math.MaxInt64, cursors: map[format.Partition]*cursor{}, now: now, arrivedAt: now,
 		gates:   gates{catalogSlots: state.CatalogSlots, dropped: map[format.TopicID]bool{}},
 		backlog: backlog{recalling: map[producerOf][]*Append{}},
 	}
 	o.Owner = chain.NewOwner(&state.Tip, content{o}, &o.limits.Limits, now)
+	for _, p := range state.Partitions() {
+		o.inheritParts(p)
+	}
 	return o
 }
 
 // Effects returns what has collected since it was last called.
 func (o *Owner) Effects() Effects {
-	effects := Effects{o.Owner.Effects(), o.recalls, o.commits}
+	effects := Effects{Effects: o.Owner.Effects(), Recalls: o.recalls, Commits: o.commits}
+	effects.Messages = o.takeMessages(&effects.Effects)
 	o.recalls, o.commits = nil, nil
 	return effects
 }
@@ -127,6 +156,7 @@ func (o *Owner) Write(records []format.ShardRecord, done func(error)) {
 		return
 	}
 	o.draft.groups, o.draft.headBytes = append(o.draft.groups, records...), o.draft.headBytes+headBytes
+	o.noteGroups()
 	o.Await(chain.Tell(done, nil))
 }
 
@@ -136,8 +166,11 @@ func (o *Owner) ConfirmShard(shard format.Shard, done func(error)) {
 		o.Answer(chain.Tell(done, ErrNotOwner))
 		return
 	}
+	o.noteGroups()
 	o.Confirm(done)
 }
+
+func (o *Owner) noteGroups() { o.groupsAwait, o.groupsUntil = o.Drafting(), o.now+time.Second }
 
 // makeRoom sees that the draft can take so many more bytes of head and of body, by cutting it if it
 // is full. So whatever is accepted keeps its order, and no backlog makes a segment too large.
@@ -148,6 +181,8 @@ func (o *Owner) makeRoom(headBytes, bodyBytes int) error {
 		return cmp.Or(format.Within("a record", headBytes, headRoom), format.Within("a batch", bodyBytes, bodyRoom))
 	}
 	if o.draft.headBytes+headBytes > headRoom || o.draft.bytes+bodyBytes > bodyRoom {
+		o.Cut()
+	} else if o.draft.bytes > 0 && bodyBytes > 0 && int64(o.draft.bytes+bodyBytes) > o.cutAt {
 		o.Cut()
 	}
 	return nil
@@ -167,7 +202,7 @@ func (c content) Drafted() (changes bool, bytes int) { return c.o.draft.changesL
 func (c content) Empty() bool                        { return c.o.state.Empty() }
 
 func (c content) Cut(segment *format.Segment) []byte {
-	body := c.o.draft.cut(segment, c.o.raises.uncommitted)
+	body := c.o.draft.cut(segment, c.o.raises.uncommitted, c.o.state.Version)
 	c.o.cutBytes += int64(len(body))
 	if segment.Upkeep.Raise {
 		c.o.raises.uncommitted++
@@ -177,7 +212,7 @@ func (c content) Cut(segment *format.Segment) []byte {
 
 func (c content) Commit(segment *format.Segment, head, body []byte) {
 	o := c.o
-	o.cutBytes -= int64(len(body))
+	o.cutBytes, o.committedAt = o.cutBytes-int64(len(body)), o.now
 	if segment.Upkeep.Raise {
 		o.noteRaise()
 	}
@@ -188,6 +223,10 @@ func (c content) Commit(segment *format.Segment, head, body []byte) {
 	if release := segment.Upkeep.Release; release != nil {
 		o.forgetReleased(release)
 	}
+	if len(segment.Upkeep.Adoptions) > 0 {
+		o.arrivedAt = o.now
+	}
+	o.followParts(segment)
 	commit := Commit{Segment: segment, Head: head, Body: body}
 	if fold.ChangesHoldings(segment) {
 		commit.Holdings = o.state.Holdings()
@@ -202,5 +241,7 @@ func (c content) End() {
 		o.parked = append(o.parked, o.recalling[producer]...)
 	}
 	clear(o.recalling)
+	o.dropParts(func(format.Partition) bool { return true })
+	o.releaseDue(Never)
 	o.Throttle(false) // which refuses what is parked
 }

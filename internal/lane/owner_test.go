@@ -140,20 +140,19 @@ func TestWhatNoFaultCanCauseIsRefusedForGood(t *testing.T) {
 		owner.commit(sequence)
 	}
 	owner.send(8, 3, 0, 1)
-	gap, overlap, oldEpoch := owner.event(9), owner.send(7, 0, 5, 2), owner.send(8, 2, 0, 1)
+	gap := owner.sendAs(Append{Batch: header(7, 0, 9, 1), Repeated: true, Insisted: true})
+	overlap, oldEpoch := owner.send(7, 0, 5, 2), owner.send(8, 2, 0, 1)
 	owner.flush()
 	s.wantError(gap, ErrOutOfOrder)
 	s.wantError(overlap, ErrOutOfOrder)
 	s.wantError(oldEpoch, ErrOldProducerEpoch)
 }
 
-func TestAGapOnANewConnectionMayBeABatchThatWasLostWithTheOldOne(t *testing.T) {
+func TestAGapMayBeABatchThatIsStillToComeUntilItsClientInsists(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
 	owner.commit(0)
-	early := &sent{}
-	early.Append = Append{Partition: payments, Batch: owner.event(2).Batch, Waiter: early, Reconnected: true}
-	owner.Append(&early.Append)
+	early := owner.sendAs(Append{Batch: header(7, 0, 2, 1), Repeated: true})
 	owner.flush()
 	s.wantError(early, ErrOvertaking)
 	s.wantOffset(owner.commit(1), 1)
@@ -164,7 +163,9 @@ func TestAZombieNeverSaysOutOfOrder(t *testing.T) {
 	zombie := s.found()
 	zombie.commit(0)
 	s.successor().commit(1)
-	s.wantError(zombie.commit(2), ErrNotOwner)
+	next := zombie.sendAs(Append{Batch: header(7, 0, 2, 1), Repeated: true, Insisted: true})
+	zombie.flush()
+	s.wantError(next, ErrNotOwner)
 }
 
 func TestSequencesWrapAround(t *testing.T) {

@@ -38,6 +38,33 @@ func TestBatchesBehindARaiseHaveTheNewLeaderEpochAndNoneIsRefused(t *testing.T) 
 	}
 }
 
+func TestOnlyALeaderEpochWhoseEndIsCommittedIsAnsweredWithoutAConfirmation(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	endOf := func(epoch int64) int64 {
+		q := Lookup{Partition: payments, LeaderEpoch: AnyLeaderEpoch, Question: EndOfEpoch, Argument: epoch}
+		if !Finder(owner.Owner.Sight).LookBack(&q) {
+			return -1
+		}
+		return q.Offset
+	}
+	owner.event(0)
+	owner.RaiseLeaderEpochs(func(err error) { s.must(err) })
+	raise := owner.tick()
+	if got := endOf(0); got != -1 {
+		t.Errorf("with the raise in flight, epoch 0 ends at %d", got)
+	}
+	owner.decide(raise)
+	owner.event(1)
+	owner.decide(owner.tick())
+	if ended, current := endOf(0), endOf(1); ended != 1 || current != -1 {
+		t.Errorf("epoch 0 ends at %d, and the current one at %d", ended, current)
+	}
+	if Finder(owner.Owner.Sight).LookBack(&Lookup{Partition: payments, LeaderEpoch: AnyLeaderEpoch, Question: Latest}) {
+		t.Error("it gave the latest offset")
+	}
+}
+
 func TestNoLeaderEpochIsRaisedUnderAReleaseOrWithoutCrews(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()

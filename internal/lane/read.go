@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"driftlog/internal/archive"
 	"driftlog/internal/batch"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
@@ -38,12 +39,14 @@ func (l *Log) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, a
 	if r.Err = err; err != nil {
 		return
 	}
-	r.Start, r.End = p.Start, p.End
-	if r.Offset < p.Start || r.Offset > p.End {
+	if r.SetRange(p); r.Offset < p.Start || r.Offset > p.End {
 		r.Err = ErrOutOfRange
 	}
-	if r.Err != nil || r.Offset == p.End {
+	if r.Err != nil || r.Offset >= r.Limit() {
 		return
+	}
+	if r.Committed && len(p.Parts.Aborts) > 0 {
+		defer r.addAborts(p.Parts)
 	}
 	runs := format.RunsFrom(p.Runs, r.Offset)
 	if len(runs) == 0 || r.Offset < runs[0].Base {
@@ -54,12 +57,44 @@ func (l *Log) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, a
 	l.segments(memory).read(r, runs, recent, maxBytes, atLeastOne)
 }
 
-// ReadSighted is [Log.Read] for an offset that a mirror's partition has.
+// ReadSighted is [Log.Read] for an offset that a partition has, wherever it was found.
 func ReadSighted(memory Memory, r *Read, p *fold.Sighting, maxBytes int, atLeastOne bool) {
+	if r.Committed && len(p.Parts.Aborts) > 0 {
+		defer r.addAborts(p.Parts)
+	}
 	if runs := format.RunsFrom(p.Runs, r.Offset); (len(runs) == 0 || r.Offset < runs[0].Base) && r.Offset < p.Root.End() {
 		r.root = p.Root
 	} else {
 		segments{memory, p.Lane, p.Unpacked}.read(r, runs, new(recentBodies), maxBytes, atLeastOne)
+	}
+}
+
+// addAborts completes a read from memory. A cold one keeps the parts until it has its batches.
+func (r *Read) addAborts(parts format.Parts) {
+	if r.Cold() {
+		r.parts = new(parts)
+	} else if r.Bytes > 0 {
+		r.Aborts = format.AppendAborts(r.Aborts, parts.Aborts, r.Offset, batch.Next(r.Batches, 0))
+	}
+}
+
+// OfPacks is what a cold read asks of package archive.
+func (r *Read) OfPacks() archive.Read {
+	cold := archive.Read{Root: r.root, Offset: r.Offset, MaxBytes: r.MaxBytes, Batches: r.Batches}
+	if r.Limit() < r.End {
+		cold.Stable = r.Limit()
+	}
+	if r.parts != nil {
+		cold.AbortsBefore = r.parts.AbortsFrom
+	}
+	return cold
+}
+
+// TakeCold takes the answer to that.
+func (r *Read) TakeCold(cold *archive.Read) {
+	r.Batches, r.Bytes, r.Aborts, r.Err, r.Loading = cold.Batches, cold.Bytes, cold.Aborts, cold.Err, cold.Bytes == 0 && cold.Err == nil
+	if r.parts != nil && r.Bytes > 0 {
+		r.Aborts = format.AppendAborts(r.Aborts, r.parts.Aborts, r.Offset, batch.Next(r.Batches, 0))
 	}
 }
 
@@ -78,7 +113,7 @@ func (s segments) batches(run *format.StoredRun) []byte {
 }
 
 func (s segments) read(r *Read, runs []format.StoredRun, recent *recentBodies, maxBytes int, atLeastOne bool) {
-	for i := range runs {
+	for i := 0; i < len(runs) && runs[i].Base < r.Limit(); i++ {
 		data := recent.batches(s, &runs[i])
 		if data == nil {
 			if err := s.loadAhead(runs[i:], r.MaxBytes); r.Bytes == 0 {
@@ -89,7 +124,7 @@ func (s segments) read(r *Read, runs []format.StoredRun, recent *recentBodies, m
 		if r.Offset > runs[i].Base { // or else the batches need not be fetched into the cache twice
 			data = batch.From(data, r.Offset)
 		}
-		if !r.take(data, maxBytes, atLeastOne) {
+		if !r.take(data, runs[i].End, maxBytes, atLeastOne) {
 			return
 		}
 	}
@@ -111,13 +146,21 @@ func (b *recentBodies) batches(s segments, run *format.StoredRun) []byte {
 
 // readPacked serves what is in a pack and also still in memory, and reports whether it gave it all.
 func (l *Log) readPacked(memory Memory, r *Read, root *format.Root, maxBytes int, atLeastOne bool) bool {
+	if r.Committed && r.Offset < l.state.Partition(r.Partition).Parts.AbortsFrom {
+		r.root = root // only the packs have its aborts
+		return false
+	}
+	if r.Offset < root.CleanTo() { // what has been cleaned away is not to be seen at some nodes, and the aborts in it are forgotten
+		r.root = root
+		return false
+	}
 	next := r.Offset
 	for _, run := range format.RunsFrom(l.packed[r.Partition], r.Offset) {
 		data := l.segments(memory).batches(&run)
 		if data == nil || run.Base > next {
 			break
 		}
-		if !r.take(batch.From(data, r.Offset), maxBytes, atLeastOne) {
+		if !r.take(batch.From(data, r.Offset), run.End, maxBytes, atLeastOne) {
 			return false
 		}
 		next = run.End
@@ -128,8 +171,12 @@ func (l *Log) readPacked(memory Memory, r *Read, root *format.Root, maxBytes int
 	return next == root.End()
 }
 
-// take adds as many of the batches as fit, and reports whether all did.
-func (r *Read) take(data []byte, maxBytes int, atLeastOne bool) bool {
+// take adds as many as fit of some batches that end at an offset, and reports whether all did.
+func (r *Read) take(data []byte, end int64, maxBytes int, atLeastOne bool) bool {
+	whole := len(data)
+	if end > r.Limit() {
+		data = batch.Before(data, r.Limit())
+	}
 	taken := batch.Within(data, maxBytes-r.Bytes)
 	if len(taken) == 0 && r.Bytes == 0 && atLeastOne {
 		taken = batch.First(data)
@@ -138,7 +185,7 @@ func (r *Read) take(data []byte, maxBytes int, atLeastOne bool) bool {
 		r.Batches = append(r.Batches, taken)
 		r.Bytes += len(taken)
 	}
-	return len(taken) == len(data)
+	return len(taken) == whole
 }
 
 // loadAhead returns the first run's error, if it has one.

@@ -8,8 +8,8 @@ import (
 	"driftlog/internal/producers"
 )
 
-// maxPlaced bounds [cursor.placed]. Forgetting one costs another search.
-const maxPlaced = 256
+// maxFound bounds [cursor.found]. Forgetting one costs another search.
+const maxFound = 256
 
 type producerOf struct {
 	partition format.Partition
@@ -20,22 +20,43 @@ func (p producerOf) compare(q producerOf) int {
 	return cmp.Or(p.partition.Compare(q.partition), cmp.Compare(p.id, q.id))
 }
 
-// recall makes an append wait for the store. The log is not searched for a batch whose place is known.
+// recall makes an append wait for the store. The log is not searched for a batch that a search has told of.
 func (o *Owner) recall(c *cursor, a *Append, spill format.SpillRef, before int64) {
-	r := &producers.Recall{Partition: a.Partition, Batch: producers.NameOf(a.Batch), Spill: spill, Before: before, LeaderEpoch: o.leaderEpochOf(a.Partition)}
-	if offset, known := c.placeOf(r.Batch); known {
-		r.Finding, r.Offset = producers.Original, offset
-	}
+	r := &producers.Recall{Partition: a.Partition, Batch: producers.NameOf(a.Batch, a.Digest), Spill: spill, Before: before, LeaderEpoch: o.leaderEpochOf(a.Partition)}
+	r.Finding, r.Offset = c.findingOf(r.Batch)
 	o.recalling[producerOf{a.Partition, a.Batch.ProducerID()}] = []*Append{a}
 	o.recalls = append(o.recalls, r)
 }
 
-// placeOf gives the offset of a batch that a search has come across.
-func (c *cursor) placeOf(name producers.BatchName) (offset int64, known bool) {
-	if i := slices.IndexFunc(c.placed, func(b producers.PlacedBatch) bool { return b.Is(name) }); i >= 0 {
-		return c.placed[i].Offset, true
+// A found batch is one that a search has come across, or has shown that the log does not have.
+type found struct {
+	producers.PlacedBatch
+	finding producers.Finding
+}
+
+// findingOf gives the offset too, if the log has the batch.
+func (c *cursor) findingOf(name producers.BatchName) (_ producers.Finding, offset int64) {
+	if i := slices.IndexFunc(c.found, func(b found) bool { return b.Is(name) }); i >= 0 {
+		return c.found[i].finding, c.found[i].Offset
 	}
-	return 0, false
+	return producers.NotSearched, 0
+}
+
+// remember keeps what a search has found, since the batch's client may have given up waiting, and be about to ask again.
+func (c *cursor) remember(r *producers.Recall) {
+	for _, follower := range r.Followers {
+		c.found = append(c.found, found{follower, producers.Original})
+	}
+	switch asked := (producers.PlacedBatch{BatchName: r.Batch, Offset: r.Offset}); {
+	case r.Finding == producers.Original:
+		c.found = append(c.found, found{asked, r.Finding})
+	case r.Finding == producers.NotSearched || r.Err != nil || r.Lost:
+	case r.Finding == producers.OtherBatch:
+		c.found = append(c.found, found{asked, r.Finding})
+	default: // its producer's entry is past it, so it will never be new, even if that entry is lost
+		c.found = append(c.found, found{asked, producers.LaterBatch})
+	}
+	c.found = c.found[max(0, len(c.found)-maxFound):]
 }
 
 func (o *Owner) leaderEpochOf(p format.Partition) int32 { return o.State().LeaderEpoch(p) }
@@ -46,7 +67,7 @@ func (o *Owner) waitBehind(a *Append, last *format.Producer, sequence format.Seq
 	if len(o.recalling) == 0 {
 		return false
 	}
-	if verdict, _ := producers.Judge(last, sequence); last != nil && last.Epoch == sequence.Epoch && verdict != producers.OldRetry {
+	if verdict, _ := producers.Judge(last, sequence); last != nil && last.Epoch == sequence.Epoch && !verdict.NeedsLog() {
 		return false
 	}
 	producer := producerOf{a.Partition, a.Batch.ProducerID()}
@@ -63,11 +84,7 @@ func (o *Owner) Recalled(r *producers.Recall) {
 	waiting := o.recalling[producer]
 	delete(o.recalling, producer)
 	if c := o.cursors[r.Partition]; c != nil {
-		found := r.Followers
-		if r.Finding == producers.Original { // its client may have given up waiting, and be about to ask again
-			found = append(found, producers.PlacedBatch{BatchName: r.Batch, Offset: r.Offset})
-		}
-		c.placed = append(c.placed[max(0, len(c.placed)+len(found)-maxPlaced):], found...)
+		c.remember(r)
 	}
 	for _, a := range waiting {
 		a.recalled = r

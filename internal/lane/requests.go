@@ -2,6 +2,7 @@ package lane
 
 import (
 	"errors"
+	"time"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/chain"
@@ -12,18 +13,27 @@ import (
 
 // Errors that a client may retry.
 var (
-	// ErrNotOwner means that this node does not own the lane, or has just lost it. An append
-	// that gets it may still have been stored; an idempotent retry finds out.
+	// ErrNotOwner means that this node does not own the lane, or has just lost it. [Append.InDoubt]
+	// says whether the batch may be stored all the same.
 	ErrNotOwner = chain.ErrNotOwner
 	// ErrOvertaking refuses a batch whose predecessor has not been accepted yet.
 	ErrOvertaking = errors.New("an earlier batch of this producer is missing")
 	// ErrMidstream refuses the first batch that a partition has of a producer, if its sequence is not 0.
 	// It is accepted once it is [Append.Repeated].
 	ErrMidstream = errors.New("the producer is new to this partition: send its oldest unanswered batch again")
+	// ErrOldRoute refuses a batch without idempotence that a later one may have overtaken, by way of another node,
+	// and a transactional one that may be of a transaction that was aborted.
+	// Its connection is to be closed, since a new one has nothing older on its way.
+	ErrOldRoute = errors.New("this client has appended through another node since it connected")
+	// ErrExpired refuses a batch that has waited too long for room, or for the store. Another owner would do no better, so a member passes it on.
+	ErrExpired = errors.New("the lane could not store the batch in time")
 	// ErrUnrecalled refuses a batch that may be a retry, because the store did not say whether it is.
 	ErrUnrecalled = errors.New("the producer's earlier batches could not be read from the store")
-	// ErrNoMoreOffsets refuses every batch once a partition has had 2⁶² events. One may be a retry,
-	// so it must not say that nothing was stored.
+	// ErrUnenlisted refuses a transactional batch that has waited too long for its transaction's shard.
+	ErrUnenlisted = errors.New("the transaction's coordinator did not answer in time")
+	// ErrTooManyParts refuses a transaction's first batch until others have ended.
+	ErrTooManyParts = errors.New("the partition or its lane has too many open transactions")
+	// ErrNoMoreOffsets refuses every batch once a partition has had 2⁶² events. One may be a retry.
 	ErrNoMoreOffsets = errors.New("the partition has used all its offsets")
 	// ErrNotServed means that the store keeps failing the request for what was to be read.
 	ErrNotServed = store.ErrGivenUp
@@ -42,6 +52,10 @@ var (
 	ErrTooLate = errors.New("later batches of this producer were stored first")
 	// ErrOldProducerEpoch refuses a batch from an epoch that its producer has left.
 	ErrOldProducerEpoch = errors.New("producer epoch is out of date")
+	// ErrPartClosed refuses a batch whose transaction has ended, or was refused by its shard. Its producer must abort.
+	ErrPartClosed = errors.New("the batch's transaction is not open")
+	// ErrNoRetry answers an [Append.OnlyRetry] that has no original.
+	ErrNoRetry = errors.New("the batch has not been stored before")
 	// ErrOutOfRange refuses a read before a partition's start or after its end.
 	ErrOutOfRange = errors.New("offset out of range")
 )
@@ -54,14 +68,20 @@ type Append struct {
 	Partition format.Partition
 	// Batch has been validated. The lane borrows it until it calls Waiter.
 	Batch batch.Batch
-	// Reconnected says that the batch before this one may have gone another way, and be about to come again: this
-	// connection has had no ack for the partition yet, or the client can have sent that batch through another node.
-	Reconnected bool
-	// Repeated says that this connection was refused the batch with ErrMidstream, and has sent no earlier
-	// one since. Clients retry from their oldest unanswered batch, so this is it.
-	Repeated bool
+	// Digest is the [batch.Batch.Digest].
+	Digest uint32
+	// Sender is set for a batch without idempotence. A transactional one has only its Connected.
+	Sender Sender
+	// TransactionalID is set if the batch is transactional. RaisesEpochs says that each of its transactions has an epoch of its own (KIP-890).
+	TransactionalID string
+	RaisesEpochs    bool
+	// OnlyRetry says that the topic's settings forbid the batch, of which only the header is here. Earlier ones may have let it in.
+	OnlyRetry bool
+	// Repeated says that this connection was refused the batch with ErrMidstream or ErrOvertaking, and has sent no earlier
+	// one since. Clients retry from their oldest unanswered batch, so this is it. Insisted says that this has gone on for a while.
+	Repeated, Insisted bool
 	// RetriesLate says that the client may retry a batch after any number of later ones, as only Java does.
-	// From any other, an old sequence 0 that is not in the log is a new start, such as franz-go makes after a purge.
+	// It never gives a sequence to two batches either, so one whose original has been deleted is a retry. From any other it is not.
 	RetriesLate bool
 	// Forwarded says that another node has sent the batch, to the owner in LeaderEpoch. In a later one it is
 	// refused: that node has stopped waiting for it, and may have had later batches stored since.
@@ -72,6 +92,7 @@ type Append struct {
 	Waiter      Waiter
 
 	recalled *producers.Recall // the last that it waited for
+	cameAt   time.Duration     // on the owner's clock
 
 	// The outcome, set before Waiter is called.
 	Offset int64 // of the batch's first event
@@ -79,6 +100,15 @@ type Append struct {
 	// AppendTime is what a batch with LogAppendTime was given. It is 0 for a retry, whose original has it.
 	AppendTime int64
 	Err        error
+	// InDoubt goes with an error, and says that the batch may be stored all the same, now or later. A client that
+	// is not told so may give its sequence to another batch.
+	InDoubt bool
+}
+
+// Renew undoes all that a lane has done to the append, which can then be given to another.
+func (a *Append) Renew() {
+	a.ClockMillis, a.recalled, a.cameAt = 0, nil, 0
+	a.Offset, a.Start, a.AppendTime, a.Err, a.InDoubt = 0, 0, 0, nil, false
 }
 
 // outcome is an answer to the append, which takes no memory of its own.
@@ -86,10 +116,16 @@ func (a *Append) outcome(err error) chain.Outcome {
 	return chain.Outcome{Waiter: (*waitingAppend)(a), Err: err}
 }
 
+// doubtful is an outcome for a batch that is, or may be, on its way into the log.
+func (a *Append) doubtful(err error) chain.Outcome {
+	a.InDoubt = true
+	return a.outcome(err)
+}
+
 type waitingAppend Append
 
 func (a *waitingAppend) Answer(err error) {
-	a.Err = err
+	a.Err, a.InDoubt = err, a.InDoubt && err != nil
 	a.Waiter.Done()
 }
 
@@ -105,6 +141,10 @@ type Read struct {
 	MaxBytes    int
 	// Consumer is the same in all the reads that come over one connection.
 	Consumer uint64
+	// Waited is how long ago its reader asked.
+	Waited time.Duration
+	// Committed is the isolation level read_committed: the batches stop at [Read.Stable], and come with their Aborts.
+	Committed bool
 
 	// Batches is appended to, so that its array can be used again. Each element is one or
 	// more whole batches in shared memory that never changes.
@@ -112,16 +152,39 @@ type Read struct {
 	Bytes   int
 	// Start and End are the partition's first offset and the one after its last.
 	Start, End int64
+	// Unstable is how many offsets there are from the first of an open transaction up to End.
+	Unstable int64
+	Aborts   []format.Abort
 	// Loading says that the data at Offset is on its way from the store.
 	Loading bool
 	Err     error
 
 	// root is set by [Log.Read] if the data at Offset is only in a pack.
 	root *format.Root
+	// parts are of the same moment as that root, if the read is Committed and there have been aborts.
+	parts *format.Parts
 }
 
 // Reset forgets the outcome, but for batches that have been appended.
-func (r *Read) Reset() { r.Bytes, r.Loading, r.Err, r.root = 0, false, nil, nil }
+func (r *Read) Reset() {
+	r.Bytes, r.Unstable, r.Aborts, r.Loading, r.Err, r.root, r.parts = 0, 0, nil, false, nil, nil, nil
+}
+
+// SetRange tells the read of its partition's offsets.
+func (r *Read) SetRange(p *format.PartitionState) {
+	r.Start, r.End, r.Unstable = p.Start, p.End, p.End-p.Stable()
+}
+
+// Stable is the partition's last stable offset.
+func (r *Read) Stable() int64 { return r.End - r.Unstable }
+
+// Limit is the offset before which its reader may see events.
+func (r *Read) Limit() int64 {
+	if r.Committed {
+		return r.Stable()
+	}
+	return r.End
+}
 
 // Packs is the root that a cold read has been left to.
 func (r *Read) Packs() *format.Root { return r.root }
@@ -141,6 +204,17 @@ type Deletion struct {
 // AllEvents stands for a partition's end.
 const AllEvents = -1
 
+// Within is the offset before which events are to go, in a partition with this end.
+func (d *Deletion) Within(end int64) (before int64, err error) {
+	switch {
+	case d.Before == AllEvents:
+		return end, nil
+	case d.Before < 0 || d.Before > end:
+		return d.Before, ErrOutOfRange
+	}
+	return d.Before, nil
+}
+
 // A Question is something to find out about a partition's offsets.
 type Question uint8
 
@@ -159,6 +233,8 @@ type Lookup struct {
 	LeaderEpoch int32
 	Question    Question
 	Argument    int64
+	// Committed is the isolation level read_committed, for which the log ends at its last stable offset.
+	Committed bool
 
 	Offset    int64 // -1 if there is no such event
 	Timestamp int64 // -1 unless the question was about time

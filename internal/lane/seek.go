@@ -56,7 +56,7 @@ func trySeeks(ctx context.Context, stored Stored, lookups []*Lookup, find Finder
 		if q.Err == nil && s.Err == nil && !s.Found {
 			searchUnpacked(ctx, stored, &views[i], s)
 		}
-		if q.Err = errors.Join(q.Err, s.Err); q.Err == nil && s.Found {
+		if q.Err = errors.Join(q.Err, s.Err); q.Err == nil && s.Found && (!q.Committed || s.Event.Offset < views[i].Stable()) {
 			q.Offset, q.Timestamp, q.Epoch = s.Event.Offset, s.Event.Timestamp, s.Event.LeaderEpoch
 		}
 	})

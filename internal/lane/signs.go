@@ -9,22 +9,22 @@ import (
 // Signs are how an owner's work is going, for its node to judge itself by.
 type Signs struct {
 	Lane format.LaneID
-	// Undecided is the age of the oldest put or probe that the store has not decided, and Bytes its size.
+	// Undecided is for how long the lane has committed nothing while a put or a probe waited, and Bytes is all that waits.
 	// Appends that wait for a pack or a spill which the store will not take count as one such put.
 	Undecided time.Duration
 	Bytes     int64
-	// Visited says that a client has appended or read since they were last taken.
-	Visited bool
+	// HoldsBack says that appends wait for anything but their own flush.
+	HoldsBack bool
 	// Checkpointed says that this owner has written a checkpoint. CheckpointLate is for how long it has been trying to write the next.
 	Checkpointed   bool
 	CheckpointLate time.Duration
-	// Strained is [Owner.Strained], and ProducersPercent how full the lane's room for producers is.
-	Strained         bool
-	ProducersPercent int64
 }
 
-// Strained reports whether appends wait for anything but their own flush: for room, or behind a full window.
-func (o *Owner) Strained() bool { return o.throttled || o.WindowFull() }
+// Progress is since when the owner has waited for the store, or Never, for how many bytes, and whether appends wait for it in turn.
+func (o *Owner) Progress() (since time.Duration, bytes int64, holdsBack bool) {
+	since, bytes = o.Undecided()
+	return max(since, o.committedAt), max(bytes, o.cutBytes), o.throttled || o.WindowFull()
+}
 
 // Checkpoints is how an owner's checkpoints are going, for its [Signs].
 type Checkpoints struct {

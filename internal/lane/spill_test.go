@@ -214,6 +214,32 @@ func TestSpillsMoveWithTheirPartition(t *testing.T) {
 	s.wantOffset(successor.finish(successor.event(0)), 0)
 }
 
+// A leaky store gives up every put, which lands all the same.
+type leaky struct{ *stage }
+
+func (l leaky) Start(ctx context.Context, r store.Request) store.Pending {
+	if r.Op != store.Put {
+		return l.stage.Start(ctx, r)
+	}
+	l.stage.Start(ctx, r).Wait()
+	return decided{Err: store.ErrGivenUp}
+}
+
+func TestASpillThatLandedAfterItWasGivenUpIsSwept(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	host := owner.host(nil)
+	host.Index.Client = leaky{s}
+	work := chores.New(host)
+	if _, err := work.Spill(t.Context(), DefaultLimits.Spills, 0); !errors.Is(err, store.ErrGivenUp) {
+		t.Fatal(err)
+	}
+	if deleted, err := work.SweepSpills(t.Context()); deleted != 1 || err != nil {
+		t.Fatalf("deleted %d, %v", deleted, err)
+	}
+}
+
 func TestAZombieSweepsNoSpillOfItsSuccessor(t *testing.T) {
 	s := newStage(t)
 	zombie := s.found()
@@ -312,6 +338,7 @@ func TestASpillIsKeptForAsLongAsItsEventsAre(t *testing.T) {
 func (a *actor) repeat(sequence int32) *sent {
 	s := &sent{}
 	s.Append = Append{Partition: payments, Batch: header(7, 0, sequence, 1), Waiter: s, Repeated: true}
+	s.Digest = s.Batch.Digest()
 	a.Append(&s.Append)
 	a.collect()
 	return s
@@ -321,6 +348,7 @@ func (a *actor) repeat(sequence int32) *sent {
 func (a *actor) retryLate(sequence int32) *sent {
 	s := &sent{}
 	s.Append = Append{Partition: payments, Batch: header(7, 0, sequence, 1), Waiter: s, RetriesLate: true}
+	s.Digest = s.Batch.Digest()
 	a.Append(&s.Append)
 	a.collect()
 	return s
@@ -365,15 +393,18 @@ func TestNewEventsWithOldSequencesAreNeverAcknowledged(t *testing.T) {
 	afresh := func() *sent {
 		again := &sent{}
 		again.Append = Append{Partition: payments, Batch: header(7, 0, 0, 1), Waiter: again}
-		binary.BigEndian.PutUint64(again.Batch[35:], 1) // a later timestamp
+		binary.BigEndian.PutUint64(again.Batch[27:], 1) // a later timestamp
+		binary.BigEndian.PutUint64(again.Batch[35:], 1)
+		again.Digest = again.Batch.Digest()
 		owner.Append(&again.Append)
 		return owner.finish(again)
 	}
 	s.wantError(afresh(), ErrOutOfOrder)
 	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 3}}}))
 	s.wantError(afresh(), ErrOutOfOrder)
-	s.wantError(owner.finish(owner.event(1)), ErrDuplicate) // a true retry, of what has been deleted
-	// With the old timestamps too, only the kind of client tells a new start from a retry of the first batch.
+	// With the original gone, only the kind of client tells a new start from a retry.
+	s.wantError(owner.finish(owner.event(1)), ErrOutOfOrder)
+	s.wantError(owner.finish(owner.retryLate(1)), ErrDuplicate)
 	s.wantError(owner.finish(owner.event(0)), ErrOutOfOrder)
 	s.wantError(owner.finish(owner.retryLate(0)), ErrDuplicate)
 }
@@ -499,4 +530,40 @@ func TestARetryIsAnsweredAlthoughItsSpillIsRewrittenDuringEverySearch(t *testing
 		owner.collect()
 	}
 	s.wantOffset(retry, 1)
+}
+
+// Each try that times out stays in the queue. If each had a search of its own, a slow store would never get to the newest.
+func TestOneSearchServesAllTheRetriesOfABatchThatHasBeenDeleted(t *testing.T) {
+	for _, spilled := range []bool{false, true} {
+		s := newStage(t)
+		owner := s.found()
+		work := owner.newChores(nil)
+		for sequence := range int32(2 * format.RetryWindow) {
+			owner.commit(sequence)
+		}
+		s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 3}}}))
+		if spilled {
+			owner.spillAll(work, DefaultLimits.Spills)
+		}
+		var tries []*sent
+		for range 4 {
+			tries = append(tries, owner.retryLate(1), owner.retryLate(2))
+		}
+		searches := 0
+		for ; len(owner.recalls) > 0; owner.collect() {
+			r := owner.recalls[0]
+			if owner.recalls = owner.recalls[1:]; owner.consult(r) {
+				searches++
+				work.Search(s.Context(), r)
+			}
+			owner.Recalled(r)
+		}
+		if searches != 2 {
+			t.Errorf("spilled %v: two batches took %d searches", spilled, searches)
+		}
+		for _, try := range tries {
+			s.wantError(owner.finish(try), ErrDuplicate)
+		}
+		s.wantError(owner.finish(owner.event(1)), ErrOutOfOrder) // what is remembered is the log, and not the answer
+	}
 }

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"driftlog/internal/chain"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/part"
 	"driftlog/internal/producers"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
@@ -22,6 +24,7 @@ var payments = format.Partition{Topic: 1}
 // A stage is a store that decides each request on the spot, so that a test can tell a story one
 // step at a time. It implements store.Client.
 type stage struct {
+	version format.Version
 	*testing.T
 	bucket store.Bucket
 	nodes  format.NodeID
@@ -55,6 +58,7 @@ func (s *stage) must(err error) {
 func (s *stage) found() *actor { return s.foundAt(format.Newest) }
 
 func (s *stage) foundAt(v format.Version) *actor {
+	s.version = v
 	a := s.takeOver(fold.NewFollower(s, 0))
 	a.Place(format.Placement{CatalogSlots: 1, Partitions: []format.Partition{payments}, Shards: []format.Shard{0}, Version: v})
 	a.flush()
@@ -83,7 +87,10 @@ type actor struct {
 	requests []chain.Request
 	recalls  []*producers.Recall
 	heads    [][]byte
-	end      *chain.End
+	said     []part.Message
+	// bodies, unless it is nil, keeps those that are committed.
+	bodies bodies
+	end    *chain.End
 }
 
 func (a *actor) collect() {
@@ -91,8 +98,11 @@ func (a *actor) collect() {
 	a.requests = append(a.requests, effects.Requests...)
 	a.recalls = append(a.recalls, effects.Recalls...)
 	for _, c := range effects.Commits {
-		a.heads = append(a.heads, c.Head)
+		if a.heads = append(a.heads, c.Head); a.bodies != nil {
+			a.bodies[format.LaneSlot{Lane: c.Segment.Lane, At: c.Segment.At}] = c.Body
+		}
 	}
+	a.said = append(a.said, effects.Messages...)
 	for _, outcome := range effects.Outcomes {
 		outcome.Deliver()
 	}
@@ -161,6 +171,16 @@ func header(producer int64, epoch int16, sequence, count int32) batch.Batch {
 func (a *actor) sendTo(p format.Partition, producer int64, epoch int16, sequence, count int32) *sent {
 	s := &sent{}
 	s.Append = Append{Partition: p, Batch: header(producer, epoch, sequence, count), Waiter: s}
+	s.Digest = s.Batch.Digest()
+	a.Append(&s.Append)
+	a.collect()
+	return s
+}
+
+// sendAs sends a batch to payments, with whatever else is set.
+func (a *actor) sendAs(what Append) *sent {
+	s := &sent{Append: what}
+	s.Partition, s.Waiter, s.Digest = payments, s, cmp.Or(s.Digest, s.Batch.Digest())
 	a.Append(&s.Append)
 	a.collect()
 	return s

@@ -21,6 +21,7 @@ func (o *Owner) Keep(u format.Upkeep, done func(error)) {
 	}
 	for _, share := range shares {
 		o.keep(share)
+		o.bequeathMoved(share)
 	}
 	o.Await(chain.Tell(done, nil))
 }
@@ -33,6 +34,11 @@ func (o *Owner) keep(u format.Upkeep) {
 	}
 	draft := o.draft.upkeep
 	draft.Packs, draft.SetAside = append(draft.Packs, u.Packs...), append(draft.SetAside, u.SetAside...)
+	for _, notice := range u.Bases {
+		if !o.frozen[notice.Partition] { // or this lane would delete packs that the release's base still names
+			draft.Bases = append(draft.Bases, notice)
+		}
+	}
 	for _, trim := range u.Trims {
 		if !o.frozen[trim.Partition] { // or its release would carry a start that is out of date
 			draft.Trims = append(draft.Trims, trim)
@@ -44,6 +50,7 @@ func (o *Owner) keep(u format.Upkeep) {
 		}
 	}
 	draft.LetGo, draft.Adoptions = append(draft.LetGo, u.LetGo...), append(draft.Adoptions, u.Adoptions...)
+	draft.Copies = append(draft.Copies, u.Copies...)
 	draft.Finished, draft.Release = cmp.Or(u.Finished, draft.Finished), cmp.Or(u.Release, draft.Release)
 	draft.Raise = draft.Raise || u.Raise
 	if u.Swept {

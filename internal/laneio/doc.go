@@ -3,5 +3,4 @@
 //
 //	lane.go      [Lane] is one epoch, and read.go how it is read
 //	schedule.go  runs its chores, and watch.go reports on them; recaller.go is for its producers
-//	mirrors.go   [Mirrors] serves readers whose lane has no owner that can
 package laneio

@@ -17,6 +17,7 @@ import (
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/part"
 	"driftlog/internal/producers"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
@@ -34,8 +35,10 @@ type Config struct {
 	Budget   *budget.Budget
 	Logger   *slog.Logger
 	Recaller *Recaller
-	// Mirrors confirm answers when an owner cannot. It may be nil.
-	Mirrors *Mirrors
+	// Cleaner may be nil, and then nothing is compacted.
+	Cleaner *Cleaner
+	// Send takes messages to the shards of transactions. It must not block, and may be nil.
+	Send func([]part.Message)
 }
 
 // An Observer hears what happens on a lane: in order, one call at a time, with no lock held.
@@ -68,6 +71,9 @@ type Lane struct {
 	// movesWaiting counts the calls of Send that wait for their turn.
 	movesWaiting atomic.Int32
 
+	// packRound is nil unless appends are to give way to one.
+	packRound atomic.Pointer[packRound]
+
 	signs signs
 
 	mu      sync.RWMutex
@@ -88,7 +94,7 @@ func New(config Config, state *fold.State, observer Observer) *Lane {
 	l.owner = lane.NewOwner(state, config.Limits, 0)
 	l.stepper = lane.NewStepper(l.owner, shell{l}, config.Budget, l.began)
 	l.signs.follow(l.owner)
-	l.chores, l.recallComplaints.Interval = l.newChores(), complaintInterval
+	l.chores, l.recallComplaints.Interval = l.newChores(), store.ComplaintInterval
 	l.producerRoom.Store(math.MaxInt32)
 	l.timer = time.AfterFunc(lane.Never, l.stepper.Wake)
 	return l
@@ -110,13 +116,21 @@ func (l *Lane) Done() <-chan struct{} { return l.ctx.Done() }
 
 // Append is [lane.Owner.Append] for each element.
 func (l *Lane) Append(appends []*lane.Append) {
-	l.signs.visit()
 	for _, a := range appends {
 		if a.Batch.LogAppendTime() {
 			a.ClockMillis = time.Now().UnixMilli()
 		}
 	}
 	l.stepper.Append(appends)
+}
+
+// Hear is [lane.Owner.Hear] for each element.
+func (l *Lane) Hear(messages []part.Message) {
+	l.step(func(o *lane.Owner) {
+		for _, m := range messages {
+			o.Hear(m)
+		}
+	})
 }
 
 // Write is [lane.Owner.Write].
@@ -134,6 +148,9 @@ func (l *Lane) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest f
 	l.movesWaiting.Add(1)
 	l.inTurnToPack(func() {
 		l.movesWaiting.Add(-1)
+		if err = l.packInherited(); err != nil {
+			return
+		}
 		if err = l.chores.PackAhead(l.ctx, cargo, chores.MovePackBytes); err == nil {
 			starting()
 			rest, err = l.chores.Release(l.ctx, to, cargo)
@@ -171,6 +188,9 @@ func (l *Lane) RaiseLeaderEpochs(done func(error)) {
 
 // Pulse is [chain.Owner.Pulse].
 func (l *Lane) Pulse(on bool) { l.step(func(o *lane.Owner) { o.Pulse(on) }) }
+
+// Refuse is [lane.Owner.Refuse].
+func (l *Lane) Refuse(on bool) { l.step(func(o *lane.Owner) { o.Refuse(on) }) }
 
 // HandOver is [chain.Owner.HandOver].
 func (l *Lane) HandOver() { l.step((*lane.Owner).HandOver) }
@@ -210,6 +230,8 @@ func (s shell) Overflowing() bool {
 	s.l.expect()
 	return s.l.overflowing()
 }
+
+func (s shell) PackRoom() int64 { return s.l.packRoom() }
 
 func (s shell) AwaitRoom() {
 	s.l.config.Metrics.throttles.Inc()
@@ -259,6 +281,9 @@ func (l *Lane) deliver(effects lane.Effects) {
 			l.config.Logger.Error("a segment cannot be read, and is set aside: run driftlog verify, and restore it", "key", format.SlotKey(l.ID, at))
 		}
 		readable = readable || len(c.Segment.Runs) > 0 || c.Holdings != nil
+	}
+	if len(effects.Messages) > 0 && l.config.Send != nil {
+		l.config.Send(effects.Messages)
 	}
 	effects.Conclude(func(end chain.End) {
 		l.cancel()

@@ -59,7 +59,11 @@ func must(t testing.TB, err error) {
 
 // found opens a lane with one partition, in a store in memory. It does not start it.
 func found(t testing.TB, tailBytes int64, observer Observer) *Lane {
-	driver, logger := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{}), slog.New(slog.DiscardHandler)
+	return foundIn(t, storeio.NewMemory(), tailBytes, observer)
+}
+
+func foundIn(t testing.TB, bucket store.Bucket, tailBytes int64, observer Observer) *Lane {
+	driver, logger := storeio.NewDriver(bucket, storeio.DriverOptions{}), slog.New(slog.DiscardHandler)
 	config := Config{
 		Store: driver, Tail: tail.New(driver, tailBytes, logger), Limits: lane.DefaultLimits, Logger: logger, Topics: keepAll{},
 		Cold: archive.NewReader(t.Context(), archive.Index{Client: driver, Cache: archive.NewIndexCache(1 << 20)}, 1<<20),
@@ -152,4 +156,76 @@ func BenchmarkAppend(b *testing.B) {
 		answered.Add(1)
 		l.Append([]*lane.Append{&appends[i]})
 	}
+}
+
+// heirOf returns the next owner of a lane whose last has left a batch of a MiB in each of so many segments, and packed none.
+func heirOf(t *testing.T, segments int32, tailBytes int64) *Lane {
+	const batchBytes = 1 << 20
+	old := found(t, 1<<30, new(endings))
+	state, err := fold.NewFollower(old.config.Store, 0).TakeOver(t.Context(), 2, format.NewNonce())
+	must(t, err)
+	old.Abandon()
+	old = New(old.config, state, new(endings))
+	old.stepper.Start() // and start no chores
+	old.step(func(o *lane.Owner) {
+		o.Place(format.Placement{CatalogSlots: 1, Partitions: []format.Partition{payments}})
+	})
+	must(t, old.await(t.Context(), (*lane.Owner).Confirm))
+	for sequence := range segments {
+		b := append(event(sequence), make([]byte, batchBytes-batch.HeaderBytes)...)
+		binary.BigEndian.PutUint32(b[8:], batchBytes-12)
+		answered := make(chan struct{})
+		a := &lane.Append{Partition: payments, Batch: b, Waiter: waiter(func() { close(answered) })}
+		old.Append([]*lane.Append{a})
+		<-answered
+		must(t, a.Err)
+	}
+	old.Abandon()
+	state, err = fold.NewFollower(old.config.Store, 0).TakeOver(t.Context(), 3, format.NewNonce())
+	must(t, err)
+	config := old.config
+	config.Tail = tail.New(config.Store, tailBytes, config.Logger)
+	return New(config, state, new(endings))
+}
+
+// Appends may fill the tail meanwhile, and what is read back cannot be dropped until it is packed.
+func TestAnHeirReadsBackLittleAtATimeForItsPacksAndItsMoves(t *testing.T) {
+	const segments, tailBytes, mostBytes = 40, 12 << 20, 5 << 20
+	for name, work := range map[string]func(*Lane){
+		"packs": func(l *Lane) {
+			for pack := l.packer(); pack().wait == 0; {
+			}
+		},
+		"a move": func(l *Lane) {
+			_, err := l.Send(1, fold.Cargo{Partitions: []format.Partition{payments}}, func() {})
+			must(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := heirOf(t, segments, tailBytes)
+			defer l.Abandon()
+			var most int64
+			l.config.Tail.Begin(l.ID, l.Epoch, l.owner.State().OldestUnpacked())
+			l.stepper = lane.NewStepper(l.owner, peakShell{shell{l}, &most}, l.config.Budget, l.began)
+			l.timer = time.AfterFunc(lane.Never, l.stepper.Wake)
+			l.stepper.Start()
+			work(l)
+			l.Inspect(func(s *fold.State) {
+				if s.UnpackedBytes() > 0 || most == 0 || most > mostBytes {
+					t.Errorf("it has held %d bytes at once, and left %d unpacked", most, s.UnpackedBytes())
+				}
+			})
+		})
+	}
+}
+
+// A peakShell notes the most that the tail has had to keep.
+type peakShell struct {
+	shell
+	most *int64
+}
+
+func (s peakShell) Stepped(effects lane.Effects) {
+	*s.most = max(*s.most, s.l.config.Tail.UnpackedBytes())
+	s.shell.Stepped(effects)
 }

@@ -14,12 +14,15 @@ import (
 
 // Metrics count a node's packing, collection and reads of old data.
 type Metrics struct {
-	packs, throttles, looks prometheus.Counter
-	deleted, failures       *prometheus.CounterVec
-	recalls                 *prometheus.CounterVec
-	recallFailures          prometheus.Counter
-	written                 *prometheus.CounterVec
-	watches                 *watches
+	packs, throttles  prometheus.Counter
+	deleted, failures *prometheus.CounterVec
+	recalls           *prometheus.CounterVec
+	recallFailures    prometheus.Counter
+	written           *prometheus.CounterVec
+	watches           *watches
+
+	passes, passReadBytes, passWrittenBytes, droppedEvents prometheus.Counter
+	dirtyBytes                                             prometheus.Gauge
 }
 
 // NewMetrics takes a nil registerer if they are not to be shown.
@@ -49,9 +52,15 @@ func NewMetrics(registerer prometheus.Registerer, tail *tail.Tail, cold *archive
 		recallFailures: with.NewCounter(counter("producer_recall_failures", "Such looks that met a missing or damaged object, or a store that did not answer.")),
 		packs:          with.NewCounter(counter("packs", "Packs written from segments.")),
 		throttles:      with.NewCounter(counter("pack_throttles", "Times that appends had to wait for packing, or for producers to be spilled.")),
-		looks:          with.NewCounter(counter("mirror_looks", "Looks at a lane in the store, for readers that its owner cannot serve, or while its checkpoints fail.")),
-		deleted:        with.NewCounterVec(counter("chore_deleted_objects", "Objects deleted, by chore."), []string{"chore"}),
-		failures:       with.NewCounterVec(counter("chore_failures", "Rounds of chores that failed, for a missing or damaged object or for a request that the store would not serve."), []string{"chore", "cause"}),
+
+		passes:           with.NewCounter(counter("compaction_passes", "Passes over compacted partitions that have reached their end.")),
+		passReadBytes:    with.NewCounter(counter("compaction_read_bytes", "Bytes that passes have read.")),
+		passWrittenBytes: with.NewCounter(counter("compaction_written_bytes", "Bytes that passes have put in bases.")),
+		droppedEvents:    with.NewCounter(counter("compaction_dropped_events", "Superseded or aborted events, markers and tombstones that passes have left out.")),
+		dirtyBytes:       with.NewGauge(prometheus.GaugeOpts{Name: "driftlog_compaction_due_bytes", Help: "Uncleaned bytes of the partitions that are due for a pass."}),
+
+		deleted:  with.NewCounterVec(counter("chore_deleted_objects", "Objects deleted, by chore."), []string{"chore"}),
+		failures: with.NewCounterVec(counter("chore_failures", "Rounds of chores that failed, for a missing or damaged object or for a request that the store would not serve."), []string{"chore", "cause"}),
 	}
 }
 

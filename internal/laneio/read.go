@@ -18,24 +18,24 @@ const readsPerLock = 64
 // Read fills in reads from memory, up to maxBytes in all. With atLeastOne, a first batch is given
 // whatever its size, or a reader could never get past it.
 func (l *Lane) Read(ctx context.Context, reads []lane.Read, maxBytes int, atLeastOne bool) (bytes int) {
-	bytes, outOfRange := l.ReadUnconfirmed(reads, maxBytes, atLeastOne)
-	l.ConfirmOutOfRange(ctx, outOfRange)
-	return bytes
-}
-
-// ReadUnconfirmed is the part of Read that never waits. It is for a fetch that spans lanes, which
-// must pass what is out of range to ConfirmOutOfRange.
-func (l *Lane) ReadUnconfirmed(reads []lane.Read, maxBytes int, atLeastOne bool) (bytes int, outOfRange []*lane.Read) {
-	l.signs.visit()
-	for some := range slices.Chunk(reads, readsPerLock) {
-		bytes += l.read(some, maxBytes-bytes, atLeastOne && bytes == 0)
-	}
+	bytes = l.ReadUnconfirmed(reads, maxBytes, atLeastOne)
+	var outOfRange []*lane.Read
 	for i := range reads {
 		if reads[i].Err == lane.ErrOutOfRange {
 			outOfRange = append(outOfRange, &reads[i])
 		}
 	}
-	return bytes, outOfRange
+	lane.ConfirmOutOfRange(ctx, (*host)(l), outOfRange)
+	return bytes
+}
+
+// ReadUnconfirmed is the part of Read that never waits. It is for a fetch that spans lanes, which
+// must pass what is out of range to [lane.ConfirmOutOfRange].
+func (l *Lane) ReadUnconfirmed(reads []lane.Read, maxBytes int, atLeastOne bool) (bytes int) {
+	for some := range slices.Chunk(reads, readsPerLock) {
+		bytes += l.read(some, maxBytes-bytes, atLeastOne && bytes == 0)
+	}
+	return bytes
 }
 
 func (l *Lane) read(reads []lane.Read, maxBytes int, atLeastOne bool) (bytes int) {
@@ -52,19 +52,26 @@ func (l *Lane) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighti
 // ConfirmLane is [chain.Owner.Confirm].
 func (l *Lane) ConfirmLane(done func(error)) { l.step(func(o *lane.Owner) { o.Confirm(done) }) }
 
-// ConfirmOutOfRange is [lane.ConfirmOutOfRange].
-func (l *Lane) ConfirmOutOfRange(ctx context.Context, reads []*lane.Read) {
-	lane.ConfirmOutOfRange(ctx, &backedHost{lane: l}, reads)
-}
-
 // Lookup is [lane.LookUp].
 func (l *Lane) Lookup(ctx context.Context, lookups []*lane.Lookup) {
-	lane.LookUp(ctx, &backedHost{lane: l}, stored{&l.config}, lookups)
+	lane.LookUp(ctx, (*host)(l), stored{&l.config}, lookups)
 }
 
 // DeleteRecords is [lane.DeleteRecords].
 func (l *Lane) DeleteRecords(ctx context.Context, deletions []*lane.Deletion) {
 	lane.DeleteRecords(ctx, (*host)(l), deletions)
+}
+
+// CallRolls is [lane.Log.CallRoll] for each, after one confirmation for all.
+func (l *Lane) CallRolls(ctx context.Context, rolls []*lane.Roll) {
+	err := l.await(ctx, (*lane.Owner).Confirm)
+	for _, r := range rolls {
+		if r.Err = err; err == nil {
+			l.mu.RLock()
+			l.owner.CallRoll(r)
+			l.mu.RUnlock()
+		}
+	}
 }
 
 // Spans is for operators. Unlike a Lookup it is not confirmed, and so may be a zombie's.
@@ -88,12 +95,11 @@ func (c *Config) ReadCold(id format.LaneID, reads []*lane.Read, maxBytes int, at
 		MaxBytes: maxBytes, AtLeastOne: atLeastOne, Wake: c.Tail.ChangedOrLoaded.Raise,
 	}
 	for i, r := range reads {
-		fetch.Reads[i] = archive.Read{Root: r.Packs(), Offset: r.Offset, MaxBytes: r.MaxBytes, Batches: r.Batches}
+		fetch.Reads[i] = r.OfPacks()
 	}
 	c.Cold.Read(fetch)
-	for i, cold := range fetch.Reads {
-		r := reads[i]
-		r.Batches, r.Bytes, r.Err, r.Loading = cold.Batches, cold.Bytes, cold.Err, cold.Bytes == 0 && cold.Err == nil
+	for i, r := range reads {
+		r.TakeCold(&fetch.Reads[i])
 		bytes += r.Bytes
 	}
 	return bytes
@@ -110,35 +116,6 @@ func (h *host) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighti
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	return h.owner.Sight(partition, leaderEpoch)
-}
-
-// A backedHost is a host for one confirmation, which [Mirrors.Back] backs, and the questions that wait for it.
-type backedHost struct {
-	lane  *Lane
-	image *fold.Image
-}
-
-func (h *backedHost) Await(ctx context.Context, confirm func(o *lane.Owner, done func(error))) (err error) {
-	l, mirrors := h.lane, h.lane.config.Mirrors
-	if mirrors == nil {
-		return l.await(ctx, confirm)
-	}
-	answered := make(chan error, 1)
-	l.step(func(o *lane.Owner) { confirm(o, func(err error) { answered <- err }) })
-	h.image, err = mirrors.Back(ctx, l.ID, answered, func() { l.Inspect(mirrors.Seed) })
-	return err
-}
-
-func (h *backedHost) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighting, error) {
-	// The owner still says whether the client has come to the right node.
-	p, err := (*host)(h.lane).Sight(partition, leaderEpoch)
-	if err != nil || h.image == nil {
-		return p, err
-	}
-	if p, held := h.image.Sight(partition); held {
-		return p, nil
-	}
-	return fold.Sighting{}, lane.ErrNotOwner
 }
 
 // maxSeeksAtOnce bounds the seeks of one request that are reading segments.

@@ -13,14 +13,11 @@ import (
 	"driftlog/internal/lane"
 	"driftlog/internal/producers"
 	"driftlog/internal/store"
-	"driftlog/internal/tail"
 )
 
 const (
 	// maxSpillsLoading and maxSearches bound the memory that a node's recalls take.
 	maxSpillsLoading, maxSearches = 16, 2
-	// searchTimeout is how long a search may take. Its client has long since asked again.
-	searchTimeout = time.Minute
 	// spillSweepInterval is for the puts of zombies. A takeover, a failure or a deleted topic brings a sweep sooner.
 	spillSweepInterval = 24 * time.Hour
 )
@@ -60,7 +57,7 @@ func (r *Recaller) spill(name spillName) (*format.Spill, error) {
 func (r *Recaller) load(name spillName) (*format.Spill, error) {
 	r.loading <- struct{}{}
 	defer func() { <-r.loading }()
-	ctx, cancel := context.WithTimeout(context.Background(), tail.LoadTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), store.Patience)
 	defer cancel()
 	spill, err := producers.ReadSpill(ctx, r.client, store.Live, name.partition, name.ref)
 	if err != nil {
@@ -126,7 +123,7 @@ func (l *Lane) consult(name spillName) {
 }
 
 func (l *Lane) search(r *producers.Recall) {
-	ctx, cancel := context.WithTimeout(l.ctx, searchTimeout)
+	ctx, cancel := context.WithTimeout(l.ctx, store.LongPatience)
 	defer cancel()
 	l.config.Recaller.search <- struct{}{}
 	l.chores.Search(ctx, r)
@@ -170,7 +167,6 @@ func (l *Lane) reportRecall(r *producers.Recall) {
 // and at twice as many its appends wait for it to. While the write version has no spills, the tables grow.
 func (l *Lane) LimitProducers(entries, room int) {
 	l.producerRoom.Store(int64(room))
-	l.signs.producersPercent.Store(int64(100 * entries / max(1, room)))
 	if l.producersOverflow.Store(entries > 2*room && l.chores.CanSpill()); entries > room {
 		ring(l.due.spill)
 	}
@@ -178,20 +174,20 @@ func (l *Lane) LimitProducers(entries, room int) {
 
 // spiller also sweeps, since only it knows which of its spills may yet be committed.
 func (l *Lane) spiller() func() outcome {
-	sweepDue := time.Now().Add(minSweepInterval)
+	sweepDue := time.Now().Add(store.RetryLater)
 	return func() (o outcome) {
 		more, err := l.chores.Spill(l.ctx, l.config.Limits.Spills, int(l.producerRoom.Load()))
 		l.signs.spillFailing.Store(errors.Is(err, store.ErrGivenUp))
-		if o = (outcome{err: err, wait: spillInterval}); err != nil {
-			l.sleep(spillInterval, nil) // however short memory is
-			sweepDue = time.Now().Add(min(time.Until(sweepDue), minSweepInterval))
+		if o = (outcome{err: err, wait: lookInterval}); err != nil {
+			l.sleep(store.RetrySoon, nil) // however short memory is
+			sweepDue = time.Now().Add(min(time.Until(sweepDue), store.RetryLater))
 		} else if more {
 			o.wait = 0
 		}
 		if now := time.Now(); now.After(sweepDue) || l.topicDropped.Swap(false) {
 			deleted, failure := l.chores.SweepSpills(l.ctx)
 			if o.deleted, o.err, sweepDue = deleted, errors.Join(err, failure), now.Add(spillSweepInterval); failure != nil {
-				sweepDue = now.Add(retryInterval)
+				sweepDue = now.Add(store.RetryLater)
 			}
 		}
 		return o

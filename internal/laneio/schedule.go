@@ -3,22 +3,22 @@ package laneio
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/chores"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
+	"driftlog/internal/timing"
 )
 
 const (
-	// settleTime is how long a new owner leaves the store to its clients before it packs,
-	// expires and checkpoints what it inherited. It is short, so that owners that come and go still do so.
-	settleTime = time.Second
 	// maxUnpackedAge is when a quiet lane packs. With expiryInterval it lets a retention.ms of
 	// 10 s take effect within 45.
 	maxUnpackedAge = 25 * time.Second
@@ -27,21 +27,23 @@ const (
 	expiryInterval     = 5 * time.Second
 	// letGoInterval is how often a lane asks after the partitions that have left it.
 	letGoInterval = 30 * time.Second
-	// Sweeps come soon after a takeover or the loss of a topic, and then ever more rarely.
-	minSweepInterval, maxSweepInterval = 15 * time.Second, time.Hour
-	// packLookInterval is how often a lane is looked at that has not asked to be packed, and so
-	// how soon a pack that failed is tried again.
-	packLookInterval = time.Second
+	// Sweeps come soon after a takeover, a failure or the loss of a topic, and then ever more rarely.
+	maxSweepInterval = time.Hour
+	// lookInterval is how often a lane is looked at for what is due to be packed or spilled.
+	lookInterval = time.Second
 	// A pack leaves at packSpeedup times the rate at which the lane filled it, and so is gone before the
 	// next is half full. A slower lane's leaves at minPackBytesPerSecond.
 	packSpeedup           = 2
 	minPackBytesPerSecond = 64 << 20
-	// spillInterval is how often a lane looks for tables that are due to be gone through.
-	spillInterval = time.Second
-	// retryInterval is the longest that a chore waits after a failure.
-	retryInterval = 15 * time.Second
-	// throttleInterval is how often a throttled lane asks if other lanes have made room.
-	throttleInterval = 50 * time.Millisecond
+	// A pack is as large as one connection carries in packTime, and a round is made of as many as it takes, side by side.
+	// An owner's first are of firstPackBytes, since it has yet to see what a connection carries.
+	packTime                       = 4 * time.Second
+	firstPackBytes, leastPackBytes = 16 << 20, chores.MovePackBytes
+	// Such a round frees nothing until it ends, and appends wait meanwhile. So it takes on only this part of the tail.
+	slowRoundDivisor = 3
+	// packDebtPercent of the tail may be waiting to leave in packs. It is over a pack's third, and under the half
+	// at which a round of packs, and what comes meanwhile, would fill the tail and stop all appends.
+	packDebtPercent = 45
 )
 
 // A chore is one kind of background work. Each has a goroutine, so none waits behind another.
@@ -85,20 +87,22 @@ func (l *Lane) newChores() *chores.Chores {
 	})
 }
 
-// startChores runs [chores.Chores] until the epoch ends.
+// startChores runs [chores.Chores] until the epoch ends. A new owner leaves the store to its clients' backlog before it
+// packs, expires and checkpoints what it inherited. That is short, so owners that come and go still do those.
 func (l *Lane) startChores() {
 	for _, c := range []chore{
-		{"pack", settleTime, l.due.pack, l.packer()},
+		{"pack", timing.Backlog, l.due.pack, l.packer()},
 		{"merge", lane.Never, l.due.merge, l.merge},
-		{"checkpoint", 2 * settleTime, l.due.checkpoint, l.checkpointer()},
+		{"checkpoint", 2 * timing.Backlog, l.due.checkpoint, l.checkpointer()},
 		{"collect", lane.Never, l.due.collect, l.collector()},
-		{"expire", settleTime, l.due.expire, l.expire},
+		{"expire", timing.Backlog, l.due.expire, l.expire},
 		{"bury", lane.Never, l.due.bury, l.bury},
-		{"let-go", settleTime, nil, l.letGo},
-		{"sweep", minSweepInterval, l.due.sweep, l.sweep},
-		{"sweep-chain", minSweepInterval, l.due.sweepChain, l.sweepChain},
+		{"let-go", timing.Backlog, nil, l.letGo},
+		{"sweep", store.RetryLater, l.due.sweep, l.sweep},
+		{"sweep-chain", store.RetryLater, l.due.sweepChain, l.sweepChain},
 		{"rewrite", lane.Never, l.due.rewrite, l.rewrite},
-		{"spill", settleTime, l.due.spill, l.spiller()},
+		{"clean", timing.Backlog, nil, l.clean},
+		{"spill", timing.Backlog, l.due.spill, l.spiller()},
 	} {
 		go l.repeat(c)
 	}
@@ -114,7 +118,7 @@ func (l *Lane) repeat(c chore) {
 			watch.End(o.deleted, o.err)
 		}
 		if o.err != nil {
-			wait = min(wait, retryInterval)
+			wait = min(wait, store.RetryLater)
 		}
 	}
 }
@@ -122,6 +126,7 @@ func (l *Lane) repeat(c chore) {
 func (l *Lane) packer() func() outcome {
 	fillingSince, tail := time.Now(), l.config.Tail
 	var failure error
+	size := packSize(firstPackBytes)
 	return func() outcome {
 		var unpackedBytes int64
 		var inherited bool
@@ -129,33 +134,114 @@ func (l *Lane) packer() func() outcome {
 		began := time.Now()
 		if unpackedBytes == 0 {
 			fillingSince, failure = began, nil
-			return outcome{wait: packLookInterval}
+			return outcome{wait: lookInterval}
 		}
 		filling := began.Sub(fillingSince)
-		if failure == nil && !inherited && filling < maxUnpackedAge && !tail.WantsPack(unpackedBytes) {
-			return outcome{wait: packLookInterval}
+		if failure == nil && !inherited && filling < l.chores.Urgency(maxUnpackedAge, true) && !tail.WantsPack(unpackedBytes) {
+			return outcome{wait: lookInterval}
 		}
 		var packs int
-		ctx := l.drip(float64(unpackedBytes) / filling.Seconds()).Over(l.ctx)
-		l.inTurnToPack(func() { packs, failure = l.chores.Pack(ctx, tail.PackBytes(), tail.MaxBytes()*2/3) })
+		drip := l.drip(unpackedBytes, filling, size)
+		l.inTurnToPack(func() {
+			roundBytes := tail.RoundBytes(inherited)
+			if int64(size) < tail.PackBytes() {
+				roundBytes = min(roundBytes, tail.MaxBytes()/slowRoundDivisor)
+			}
+			round := &packRound{drip: drip, began: time.Now(), bytes: min(unpackedBytes, roundBytes), filling: filling}
+			// Holding appends back is no help to a pack that fails, or that must first read an earlier owner's segments.
+			if failure == nil && !inherited {
+				l.packRound.Store(round)
+				defer l.packRound.Store(nil)
+			}
+			packs, failure = l.chores.Pack(drip.Over(l.ctx), min(int64(size), tail.PackBytes()), roundBytes)
+			if failure == nil && !inherited {
+				size = size.after(round.bytes, packs, time.Since(round.began))
+			}
+		})
 		l.signs.packFailing.Store(errors.Is(failure, store.ErrGivenUp))
-		if l.config.Metrics.packs.Add(float64(packs)); failure != nil {
-			l.sleep(packLookInterval, nil) // however much appends ask for another attempt
+		if l.config.Metrics.packs.Add(float64(packs)); drip.Patience > 0 && errors.Is(failure, context.DeadlineExceeded) {
+			size, failure = leastPackBytes, nil
+			l.sweeps.hurry(l.due.sweep)
+			return outcome{}
+		} else if failure != nil {
+			l.sleep(store.RetrySoon, nil) // however much appends ask for another attempt
 			return outcome{err: failure}
 		}
 		ring(l.due.merge)
 		if fillingSince = began; inherited {
 			return outcome{} // there may be more
 		}
-		return outcome{wait: packLookInterval}
+		return outcome{wait: lookInterval}
 	}
 }
 
-// drip paces a pack of a lane that fills at some rate, unless a move waits or memory runs short.
-func (l *Lane) drip(fillBytesPerSecond float64) *storeio.Drip {
-	return storeio.NewDrip(max(packSpeedup*fillBytesPerSecond, minPackBytesPerSecond), func() bool {
-		return l.movesWaiting.Load() > 0 || l.config.Tail.Crowded()
-	})
+// A packSize is how many bytes to aim for in one pack.
+type packSize int64
+
+// after is the size for the next round. Packs that were smaller than they might have been show only that larger ones would do.
+func (s packSize) after(bytes int64, packs int, took time.Duration) packSize {
+	carried := packSize(min(float64(bytes)/float64(max(packs, 1))*packTime.Seconds()/took.Seconds(), archive.PackBytes))
+	if took <= packTime {
+		return max(carried, s)
+	}
+	return max(min(carried, s), leastPackBytes)
+}
+
+// packInherited comes before a move, which would otherwise read back all that an earlier owner has left, however much that is.
+// It is called in the turn to pack.
+func (l *Lane) packInherited() error {
+	for tail := l.config.Tail; !l.signs.packFailing.Load(); {
+		var tooMuch bool
+		l.Inspect(func(s *fold.State) {
+			tooMuch = s.OldestUnpacked().Epoch < l.Epoch && s.UnpackedBytes()-tail.UnpackedBytesOf(l.ID) > tail.RoundBytes(true)
+		})
+		if !tooMuch {
+			break
+		}
+		packs, err := l.chores.Pack(l.ctx, tail.PackBytes(), tail.RoundBytes(true))
+		if l.config.Metrics.packs.Add(float64(packs)); err != nil || packs == 0 {
+			return errors.Join(chores.ErrNotPacking, err)
+		}
+	}
+	return nil
+}
+
+// drip paces the packs of bytes that took so long to come, unless a move or appends wait, or memory runs short.
+// Packs that take twice their time are given up, if smaller ones could go side by side instead.
+func (l *Lane) drip(bytes int64, filling time.Duration, size packSize) *storeio.Drip {
+	rate := max(packSpeedup*float64(bytes)/filling.Seconds(), minPackBytesPerSecond)
+	drip := storeio.NewDrip(rate, l.awaitsPacks)
+	if min(int64(size), bytes, l.config.Tail.PackBytes()) > 3*leastPackBytes {
+		drip.Patience = 2*packTime + store.TransferTime(bytes, rate)
+	}
+	return drip
+}
+
+func (l *Lane) awaitsPacks() bool {
+	return l.movesWaiting.Load() > 0 || l.signs.holdsBack.Load() || l.config.Tail.Crowded()
+}
+
+// A packRound is the packs that are on their way. Its bytes took so long to come.
+type packRound struct {
+	drip    *storeio.Drip
+	began   time.Time
+	bytes   int64
+	filling time.Duration
+}
+
+// left is how many of its bytes count as gone. Buffers on the way can take them all at once, and appends that came in as fast
+// would take the link from them, and then stand still. So they count no faster than they came.
+func (r *packRound) left(elapsed time.Duration) int64 {
+	return min(r.drip.Sent(), int64(float64(r.bytes)*min(elapsed.Seconds()/max(r.filling, 1).Seconds(), 1)))
+}
+
+// packRoom lets appends in only as fast as packs leave, once those have fallen behind.
+func (l *Lane) packRoom() int64 {
+	round, tail := l.packRound.Load(), l.config.Tail
+	if round == nil {
+		return math.MaxInt64
+	}
+	return tail.MaxBytes()*packDebtPercent/100 - (tail.UnpackedBytesOf(l.ID) - round.left(time.Since(round.began)))
 }
 
 func (l *Lane) merge() outcome {
@@ -211,7 +297,11 @@ func (l *Lane) bury() outcome {
 
 func (l *Lane) letGo() outcome {
 	deleted, err := l.chores.LetGo(l.ctx)
-	return l.leftToSweep(outcome{deleted, err, letGoInterval})
+	more, sparse, failure := l.chores.Reclaim(l.ctx)
+	if sparse {
+		ring(l.due.rewrite)
+	}
+	return l.leftToSweep(outcome{deleted + more, errors.Join(err, failure), letGoInterval})
 }
 
 // leftToSweep is for a chore that leaves packs behind if it fails.
@@ -231,7 +321,7 @@ func (l *Lane) sweep() outcome {
 	case deleted > 0 && err == nil:
 		return outcome{deleted: deleted}
 	}
-	return l.leftToSweep(outcome{deleted, err, minSweepInterval})
+	return l.leftToSweep(outcome{deleted, err, store.RetryLater})
 }
 
 func (l *Lane) sweepChain() outcome {
@@ -265,7 +355,7 @@ type sweepTimer struct {
 // pause is how long to wait after a sweep. Only that chore calls it.
 func (t *sweepTimer) pause(failure error) time.Duration {
 	if t.interval = min(2*t.interval, maxSweepInterval); !t.slow.Swap(true) || failure != nil {
-		t.interval = minSweepInterval
+		t.interval = store.RetryLater
 	}
 	return t.interval
 }
@@ -279,7 +369,7 @@ func (t *sweepTimer) restart(wake chan<- struct{}) {
 // hurry has a sweep begin soon.
 func (t *sweepTimer) hurry(wake chan<- struct{}) {
 	if t.slow.Swap(false) {
-		time.AfterFunc(minSweepInterval, func() { t.restart(wake) })
+		time.AfterFunc(store.RetryLater, func() { t.restart(wake) })
 	}
 }
 
@@ -295,9 +385,9 @@ func (l *Lane) overflowing() bool {
 }
 
 func (l *Lane) awaitRoom() {
-	for l.overflowing() && l.sleep(throttleInterval, nil) {
+	for l.overflowing() && l.sleep(timing.Tick, nil) {
 		if l.signs.packFailing.Load() || l.signs.spillFailing.Load() {
-			l.signs.blocked.Add(int64(throttleInterval))
+			l.signs.blocked.Add(int64(timing.Tick))
 		}
 	}
 	l.signs.blocked.Store(0)

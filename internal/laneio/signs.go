@@ -9,9 +9,10 @@ import (
 
 // signs can be read without the lane's lock, which a checkpoint may hold for longer than a ping can wait.
 type signs struct {
-	since, bytes      atomic.Int64
-	visited, strained atomic.Bool
-	producersPercent  atomic.Int64
+	since atomic.Int64
+	// These are [lane.Owner.Progress].
+	waitingSince, bytes atomic.Int64
+	holdsBack           atomic.Bool
 	// packFailing and spillFailing are of those chores' last rounds. Appends have waited behind such a failure for blocked.
 	packFailing, spillFailing atomic.Bool
 	blocked                   atomic.Int64
@@ -20,27 +21,26 @@ type signs struct {
 }
 
 func (s *signs) follow(o *lane.Owner) {
-	if since, bytes := o.Undecided(); int64(since) != s.since.Load() {
+	// The hot path rarely writes.
+	if since, _ := o.Undecided(); int64(since) != s.since.Load() {
 		s.since.Store(int64(since))
-		s.bytes.Store(bytes)
 	}
-	if strained := o.Strained(); strained != s.strained.Load() {
-		s.strained.Store(strained)
+	if since, bytes, holdsBack := o.Progress(); int64(since) != s.waitingSince.Load() || bytes != s.bytes.Load() || holdsBack != s.holdsBack.Load() {
+		s.waitingSince.Store(int64(since))
+		s.bytes.Store(bytes)
+		s.holdsBack.Store(holdsBack)
 	}
 }
 
-// visit is on the hot path, so it rarely writes.
-func (s *signs) visit() {
-	if !s.visited.Load() {
-		s.visited.Store(true)
-	}
+// Undecided is the age of the oldest put or probe that the store has not decided.
+func (l *Lane) Undecided() time.Duration {
+	return max(0, time.Since(l.began)-time.Duration(l.signs.since.Load()))
 }
 
 // TakeSigns takes no lock.
 func (l *Lane) TakeSigns() lane.Signs {
-	age := max(0, time.Since(l.began)-time.Duration(l.signs.since.Load()))
-	signs := lane.Signs{Lane: l.ID, Undecided: age, Bytes: l.signs.bytes.Load(), Visited: l.signs.visited.Swap(false)}
-	signs.Strained, signs.ProducersPercent = l.signs.strained.Load(), l.signs.producersPercent.Load()
+	age := max(0, time.Since(l.began)-time.Duration(l.signs.waitingSince.Load()))
+	signs := lane.Signs{Lane: l.ID, Undecided: age, Bytes: l.signs.bytes.Load(), HoldsBack: l.signs.holdsBack.Load()}
 	if blocked := time.Duration(l.signs.blocked.Load()); blocked > age {
 		signs.Undecided, signs.Bytes = blocked, l.config.Tail.PackBytes()
 	}

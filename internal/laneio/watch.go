@@ -11,16 +11,10 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/store"
 )
 
-const (
-	// complaintInterval is the least time between two lines in the log about one chore of one lane.
-	complaintInterval = 30 * time.Second
-	// stuckAfter is when a round that has not ended gets a line too.
-	stuckAfter = 5 * time.Minute
-
-	causeDamage, causeStore = "damage", "store"
-)
+const causeDamage, causeStore = "damage", "store"
 
 // A Watch reports on one chore, of a lane or of the node, in the log and in the metrics.
 // Its methods are called by the chore's own goroutine.
@@ -28,7 +22,6 @@ type Watch struct {
 	metrics    *Metrics
 	name       string
 	logger     *slog.Logger
-	stuck      *time.Timer
 	complained time.Time
 	// since is when the first round began that has not succeeded, or zero. The watches' lock guards it.
 	since time.Time
@@ -37,7 +30,6 @@ type Watch struct {
 // Watch begins to report on a chore.
 func (m *Metrics) Watch(chore string, logger *slog.Logger) *Watch {
 	w := &Watch{metrics: m, name: chore, logger: logger.With("chore", chore)}
-	w.stuck = time.AfterFunc(lane.Never, func() { w.logger.Warn("a chore is stuck", "for", stuckAfter) })
 	// An alert on a rise needs the zero before it.
 	m.failures.WithLabelValues(chore, causeDamage)
 	m.failures.WithLabelValues(chore, causeStore)
@@ -47,7 +39,6 @@ func (m *Metrics) Watch(chore string, logger *slog.Logger) *Watch {
 
 // Begin says that a round starts.
 func (w *Watch) Begin() {
-	w.stuck.Reset(stuckAfter)
 	w.metrics.watches.locked(func() {
 		if w.since.IsZero() {
 			w.since = time.Now()
@@ -57,7 +48,6 @@ func (w *Watch) Begin() {
 
 // End says what came of it. To have lost the lane is no failure.
 func (w *Watch) End(deleted int, err error) {
-	w.stuck.Stop()
 	w.metrics.deleted.WithLabelValues(w.name).Add(float64(deleted))
 	if err == nil || errors.Is(err, lane.ErrNotOwner) || errors.Is(err, context.Canceled) {
 		w.metrics.watches.locked(func() { w.since = time.Time{} })
@@ -68,7 +58,7 @@ func (w *Watch) End(deleted int, err error) {
 		cause, level = causeDamage, slog.LevelError
 	}
 	w.metrics.failures.WithLabelValues(w.name, cause).Inc()
-	if time.Since(w.complained) >= complaintInterval {
+	if time.Since(w.complained) >= store.ComplaintInterval {
 		w.complained = time.Now()
 		w.logger.Log(context.Background(), level, "a chore failed, and will be tried again", "err", err)
 	}
@@ -84,7 +74,6 @@ func (w *Watch) Round(round func() error) error {
 
 // Close says that there will be no more rounds.
 func (w *Watch) Close() {
-	w.stuck.Stop()
 	w.metrics.watches.locked(func() { delete(w.metrics.watches.open, w) })
 }
 

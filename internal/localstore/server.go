@@ -1,4 +1,4 @@
-// Package localstore is a stand-in for a cloud object store: an HTTP server that speaks enough of
+// Package localstore imitates a cloud object store: an HTTP server that speaks enough of
 // S3's path-style API for the AWS SDKs to use it unchanged, and that is slow and fails on request.
 //
 // Every call is linearizable, put-if-absent and listings included. On disk, a change is neither
@@ -37,6 +37,9 @@ type Config struct {
 	// AccessKey is what every access key id must begin with. The rest of an id tells clients apart.
 	AccessKey string
 	ClockSkew time.Duration
+
+	// CopyDir, if set, gets a copy of each object that is stored under a key with CopyKeys in it. See [TakeCopies].
+	CopyDir, CopyKeys string
 }
 
 // A Server is the store, as an http.Handler. It serves the admin API as well.
@@ -75,6 +78,9 @@ func New(config Config) (*Server, error) {
 			return nil, err
 		}
 		s.objects = newObjects(d, found)
+	}
+	if config.CopyDir != "" {
+		s.objects.medium = witness{s.objects.medium, config.CopyDir, config.CopyKeys}
 	}
 	return s, nil
 }

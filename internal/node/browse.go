@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"driftlog/internal/batch"
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
-	"driftlog/internal/laneio"
+	"driftlog/internal/mesh"
 )
 
 const (
@@ -35,7 +35,9 @@ type Seek struct {
 // A Page is some of a partition's events, from the offset From.
 type Page struct {
 	Start, End, From int64
-	Events           []batch.Preview
+	// Stable is the last stable offset.
+	Stable int64
+	Events []batch.Preview
 }
 
 // Browse reads a page from whichever node owns the partition.
@@ -44,27 +46,26 @@ func (n *Node) Browse(ctx context.Context, seek Seek) (Page, error) {
 	if owner == nil {
 		return Page{}, errNoOwner
 	}
-	return ask(ctx, n, owner, cluster.Browse, n.browse, seek)
+	return ask(ctx, n, owner, mesh.Browse, n.browse, seek)
 }
 
 func (n *Node) browse(ctx context.Context, seek Seek) (Page, error) {
-	l := n.laneOf(seek.Partition)
-	if l == nil {
+	if n.reads.Owner(seek.Partition) == nil {
 		return Page{}, errNoOwner
 	}
-	page, err := locate(ctx, l, seek)
+	page, err := n.locate(ctx, seek)
 	for next := page.From; err == nil && next < page.End && len(page.Events) < PageEvents; {
-		changed := n.lanes.Tail.ChangedOrLoaded.Next()
-		reads := []lane.Read{{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Offset: next, MaxBytes: pageReadBytes, Consumer: browser}}
-		r := &reads[0]
-		if l.Read(ctx, reads, pageReadBytes, true); r.Cold() {
-			n.lanes.ReadCold(l.ID, []*lane.Read{r}, pageReadBytes, true)
-		}
+		reads := []lane.Read{{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Offset: next, MaxBytes: pageReadBytes, Consumer: browser, Committed: next < page.Stable}}
+		r, changed := &reads[0], n.reads.Read(ctx, reads, pageReadBytes)
+		earlier := len(page.Events)
 		for _, data := range r.Batches {
 			page.Events = batch.Previews(page.Events, data, next, PageEvents, previewBytes)
 		}
+		if r.Committed {
+			settle(page.Events[earlier:], r.Aborts)
+		}
 		read := next
-		if next, err = page.From+int64(len(page.Events)), r.Err; err == nil && next == read {
+		if next, err = batch.Next(r.Batches, next), r.Err; err == nil && next == read {
 			select {
 			case <-changed:
 			case <-ctx.Done():
@@ -75,17 +76,35 @@ func (n *Node) browse(ctx context.Context, seek Seek) (Page, error) {
 	return page, err
 }
 
+// settle says of stable events how their transactions ended.
+func settle(events []batch.Preview, aborts []format.Abort) {
+	for i := range events {
+		e := &events[i]
+		hides := func(a format.Abort) bool {
+			return a.Producer == e.Producer && a.First <= e.Offset && e.Offset < a.Marker
+		}
+		if e.Standing == batch.Unstable && slices.ContainsFunc(aborts, hides) {
+			e.Standing = batch.Aborted
+		} else if e.Standing == batch.Unstable {
+			e.Standing = batch.Committed
+		}
+	}
+}
+
 // locate returns a page that has no events yet.
-func locate(ctx context.Context, l *laneio.Lane, seek Seek) (Page, error) {
-	question := func(q lane.Question) *lane.Lookup {
-		return &lane.Lookup{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Question: q}
+func (n *Node) locate(ctx context.Context, seek Seek) (Page, error) {
+	question := func(q lane.Question) lane.Lookup {
+		return lane.Lookup{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Question: q}
 	}
-	start, end, timed := question(lane.Earliest), question(lane.Latest), question(lane.AtTime)
-	lookups := []*lane.Lookup{start, end}
+	lookups := []lane.Lookup{question(lane.Earliest), question(lane.Latest), question(lane.Latest), question(lane.AtTime)}
+	start, stable, end, timed := &lookups[0], &lookups[1], &lookups[2], &lookups[3]
+	stable.Committed = true
 	if seek.Millis != nil {
-		timed.Argument, lookups = *seek.Millis, append(lookups, timed)
+		timed.Argument = *seek.Millis
+	} else {
+		lookups = lookups[:3]
 	}
-	l.Lookup(ctx, lookups)
+	n.reads.Lookup(ctx, lookups)
 	from := seek.Offset
 	switch {
 	case seek.Millis != nil && timed.Offset < 0:
@@ -95,6 +114,6 @@ func locate(ctx context.Context, l *laneio.Lane, seek Seek) (Page, error) {
 	case from < 0:
 		from += end.Offset
 	}
-	page := Page{Start: start.Offset, End: end.Offset, From: min(max(from, start.Offset), end.Offset)}
-	return page, cmp.Or(start.Err, end.Err, timed.Err)
+	page := Page{Start: start.Offset, End: end.Offset, Stable: stable.Offset, From: min(max(from, start.Offset), end.Offset)}
+	return page, cmp.Or(start.Err, stable.Err, end.Err, timed.Err)
 }

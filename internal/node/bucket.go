@@ -7,14 +7,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
-)
-
-const (
-	// startPatience is how long a starting node lets clients wait. They hear within five seconds
-	// that it cannot reach the store, as they would from a running one.
-	startPatience = 3500 * time.Millisecond
-	// bucketWatchInterval bounds for how long a node writes to a bucket that has been emptied.
-	bucketWatchInterval = 5 * time.Second
+	"driftlog/internal/timing"
 )
 
 // hangUpWhileStarting sends clients on to other nodes if the start takes long. It has no Kafka error
@@ -24,7 +17,7 @@ func (n *Node) hangUpWhileStarting() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var task sync.WaitGroup
 	task.Go(func() {
-		for wait := startPatience; sleep(ctx, wait); wait = proofRetryDelay {
+		for wait := timing.Request; sleep(ctx, wait); wait = timing.Tick {
 			for conn, err := listener.AcceptTCP(); err == nil; conn, err = listener.AcceptTCP() {
 				_ = conn.SetLinger(0) // fails only if the client has gone
 				conn.Close()
@@ -42,7 +35,7 @@ func (n *Node) hangUpWhileStarting() (stop func()) {
 // watchBucket closes replaced if the bucket is emptied or swapped for another. Every slot is free
 // there, so an owner would go on acknowledging events that no other node could find.
 func (n *Node) watchBucket(ctx context.Context, replaced chan<- struct{}) {
-	for sleep(ctx, bucketWatchInterval) {
+	for sleep(ctx, pollInterval) {
 		result := store.Do(ctx, n.store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
 		record, damage := format.DecodeCluster(result.Data)
 		if result.Err == nil && (!result.Found || damage == nil && record.PeerSecret != n.secret) {

@@ -35,9 +35,12 @@ type Config struct {
 	Security    Security
 	Logger      *slog.Logger
 
-	// LaneLoadBytes is [cluster.Local.LaneLoad], and RetireAfter is [cluster.Local.RetireAfter].
+	// LaneLoadBytes, FirstLanes and RetireAfter are those of [placement.Settings].
 	LaneLoadBytes int64
+	FirstLanes    int
 	RetireAfter   time.Duration
+	// MaxConnections, if set, is fewer clients than files and memory would allow.
+	MaxConnections int
 }
 
 func (c Config) validate() error {

@@ -14,32 +14,30 @@ import (
 	"driftlog/internal/forward"
 	"driftlog/internal/lane"
 	"driftlog/internal/laneio"
+	"driftlog/internal/mesh"
 )
 
 // deleteService is DeleteRecords, from a node that does not own the partitions.
-const deleteService cluster.Service = "driftlog-delete"
-
-// producersGoneAfter outlasts an ack, which a producer may wait for before it sends more.
-const producersGoneAfter = 300 * time.Millisecond
+const deleteService mesh.Service = "driftlog-delete"
 
 func (n *Node) newForwarder() *forward.Forwarder {
 	crossZone := n.metrics.crossZone.WithLabelValues("append")
 	return forward.New(forward.Config{
 		Routes: func() forward.Routes { return forward.ViewRoutes{View: n.cluster.View()} },
-		Lanes:  n.appendToLane,
+		Lanes:  n.appendToLane, HangUpOn: n.hangUpOn,
 		Members: func() int {
 			view := n.cluster.View()
 			return len(view.Lane(view.Self.Seat.Lane).Crew)
 		},
-		Dial: func(ctx context.Context, owner *format.Member) (net.Conn, error) {
-			return n.cluster.Call(ctx, owner, forward.Service)
+		Dial: func(ctx context.Context, owner *format.Statement) (net.Conn, error) {
+			return n.cluster.Mesh.Call(ctx, owner, forward.Service)
 		},
 		Stranded: func(stranded bool) {
 			if n.cluster.Update(func(c *cluster.Core) { c.SetStranded(stranded) }); stranded {
 				n.logger.Warn("cannot pass appends to this crew's owner, so clients are sent elsewhere; check the path to its peer port")
 			}
 		},
-		Sent: func(to *format.Member, bytes int) {
+		Sent: func(to *format.Statement, bytes int) {
 			if n.metrics.forwardedBytes.Add(float64(bytes)); to.Zone != n.self.Zone {
 				crossZone.Add(float64(bytes))
 			}
@@ -58,6 +56,8 @@ func (n *Node) addAppendCounts(factory promauto.Factory) {
 	}
 	counter("driftlog_forwarded_appends_total", "Batches that this node has sent to owners.",
 		func(c forward.Counts) int64 { return c.Forwarded })
+	counter("driftlog_forwarded_group_requests_total", "Requests about groups and transactions that this node has sent to their shards' owners.",
+		func(forward.Counts) int64 { return n.deputy.Passed() })
 	counter("driftlog_held_appends_total", "Batches that had to wait at this node, for an owner or for a link to one.",
 		func(c forward.Counts) int64 { return c.Held })
 	counter("driftlog_resent_appends_total", "Idempotent batches that this node has sent again, so that their clients saw no error.",
@@ -72,6 +72,8 @@ func (n *Node) Append(appends []lane.Append) {
 	n.noteClient()
 	n.forwarder.Append(appends)
 }
+
+func (n *Node) NewProducerID(ctx context.Context) (int64, error) { return n.producerIDs.New(ctx) }
 
 // appendToLane is [forward.Lanes].
 func (n *Node) appendToLane(id format.LaneID, appends []*lane.Append) (owned bool) {
@@ -90,7 +92,7 @@ func (n *Node) sendProducersAway(ctx context.Context) {
 	}
 	for refused := int64(-1); refused != n.forwarder.Counts().Refused && ctx.Err() == nil; {
 		refused = n.forwarder.Counts().Refused
-		sleep(ctx, producersGoneAfter)
+		sleep(ctx, n.budget.PutTarget()) // a producer may wait for an ack before it sends more
 	}
 }
 
@@ -103,39 +105,85 @@ type deletion struct {
 
 // DeleteRecords asks each owner for its share, side by side.
 func (n *Node) DeleteRecords(ctx context.Context, deletions []lane.Deletion) {
+	atOwners(ctx, n, pointers(deletions), func(d *lane.Deletion) format.Partition { return d.Partition }, n.deleteAt, n.deleteHere)
+}
+
+func (n *Node) deleteHere(ctx context.Context, deletions []*lane.Deletion) {
+	atOwnLanes(ctx, n, deletions, func(d *lane.Deletion) (format.Partition, *error) { return d.Partition, &d.Err }, (*laneio.Lane).DeleteRecords)
+}
+
+// atOwners gives each other owner its share of some requests, side by side. The rest are for this node.
+func atOwners[R any](ctx context.Context, n *Node, requests []*R, partitionOf func(*R) format.Partition,
+	there func(context.Context, *format.Statement, []*R), here func(context.Context, []*R)) {
 	routes := forward.ViewRoutes{View: n.cluster.View()}
-	var own []*lane.Deletion
-	shares := map[*format.Member][]*lane.Deletion{}
-	for _, d := range pointers(deletions) {
-		if to := routes.Destination(d.Partition); to.Owner != nil && !to.Here && routes.Forwards() {
-			shares[to.Owner] = append(shares[to.Owner], d)
+	var own []*R
+	shares := map[*format.Statement][]*R{}
+	for _, r := range requests {
+		if to := routes.Destination(partitionOf(r)); to.Owner != nil && !to.Here && routes.Forwards() {
+			shares[to.Owner] = append(shares[to.Owner], r)
 		} else {
-			own = append(own, d)
+			own = append(own, r)
 		}
 	}
 	var owners sync.WaitGroup
 	defer owners.Wait()
 	for owner, share := range shares {
-		owners.Go(func() { n.deleteAt(ctx, owner, share) })
+		owners.Go(func() { there(ctx, owner, share) })
 	}
-	n.deleteHere(ctx, own)
+	here(ctx, own)
 }
 
-func (n *Node) deleteHere(ctx context.Context, deletions []*lane.Deletion) {
-	onLanes(ctx, n, deletions, (*laneio.Lane).DeleteRecords, func(d *lane.Deletion) (format.Partition, *error) { return d.Partition, &d.Err })
+// atOwnLanes gives each of this node's lanes its share, side by side, and refuses the rest.
+func atOwnLanes[R any](ctx context.Context, n *Node, requests []*R, fields func(*R) (format.Partition, *error), do func(*laneio.Lane, context.Context, []*R)) {
+	shares := map[*laneio.Lane][]*R{}
+	for _, r := range requests {
+		p, err := fields(r)
+		if l := n.reads.Owner(p); l != nil {
+			shares[l] = append(shares[l], r)
+		} else {
+			*err = lane.ErrNotOwner
+		}
+	}
+	var lanes sync.WaitGroup
+	for l, share := range shares {
+		lanes.Go(func() { do(l, ctx, share) })
+	}
+	lanes.Wait()
 }
 
-func (n *Node) deleteAt(ctx context.Context, owner *format.Member, deletions []*lane.Deletion) {
+func (n *Node) deleteAt(ctx context.Context, owner *format.Statement, deletions []*lane.Deletion) {
+	if deletions = n.pin(ctx, deletions); len(deletions) == 0 {
+		return
+	}
 	var question, answer []deletion
 	for _, d := range deletions {
 		question = append(question, deletion{Partition: d.Partition, Before: d.Before})
 	}
-	err := n.cluster.Ask(ctx, owner, deleteService, question, &answer)
+	err := n.cluster.Mesh.Ask(ctx, owner, deleteService, question, &answer)
 	for i, d := range deletions {
 		if d.Err = lane.ErrNotOwner; err == nil && len(answer) == len(deletions) {
 			d.Start, d.Err = answer[i].Start, answer[i].Failure.Err()
 		}
 	}
+}
+
+// pin holds deletions to their partitions' present ends, and returns those that stand. However long one then
+// takes to reach the owner, it deletes no event that is appended from now on.
+func (n *Node) pin(ctx context.Context, deletions []*lane.Deletion) (pinned []*lane.Deletion) {
+	ends := make([]lane.Lookup, len(deletions))
+	for i, d := range deletions {
+		ends[i] = lane.Lookup{Partition: d.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Question: lane.Latest}
+	}
+	n.Lookup(ctx, ends)
+	for i, d := range deletions {
+		if d.Err = ends[i].Err; d.Err == nil {
+			d.Before, d.Err = d.Within(ends[i].Offset)
+		}
+		if d.Err == nil {
+			pinned = append(pinned, d)
+		}
+	}
+	return pinned
 }
 
 // deleteForPeer answers deleteAt.
@@ -149,4 +197,12 @@ func (n *Node) deleteForPeer(ctx context.Context, asked []deletion) ([]deletion,
 		asked[i].Start, asked[i].Failure = d.Start, forward.FailureOf(d.Err)
 	}
 	return asked, nil
+}
+
+func pointers[R any](requests []R) []*R {
+	all := make([]*R, len(requests))
+	for i := range requests {
+		all[i] = &requests[i]
+	}
+	return all
 }

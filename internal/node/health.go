@@ -13,13 +13,12 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/cluster"
+	"driftlog/internal/fitness"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka"
+	"driftlog/internal/routing"
+	"driftlog/internal/store"
 )
-
-// callTimeout is how long a node waits for itself to answer.
-const callTimeout = 1500 * time.Millisecond
 
 const (
 	// computeTime spans several periods of a container's CPU quota, and a wait of throttled is the rest of one.
@@ -58,8 +57,8 @@ func compute() (keptPace bool) {
 // shedClients hangs up on them once in each spell of being slow, when its lanes are gone. Its refusals, and the news
 // that it has given up, may be queued behind seconds of replies. A client that is reset asks another node for Metadata at once.
 func (n *Node) shedClients(ctx context.Context, server *kafka.Server) {
-	for n.await(ctx, func(v *cluster.View) bool { return v.Self.Condition == format.Slow && len(v.Self.Claims) == 0 }) {
-		if server.HangUp(); !n.await(ctx, func(v *cluster.View) bool { return v.Self.Condition == format.Ready }) {
+	for n.await(ctx, func(v *routing.View) bool { return v.Self.Condition == format.Slow && len(v.Self.Claims) == 0 }) {
+		if server.HangUp(); !n.await(ctx, func(v *routing.View) bool { return v.Self.Condition == format.Ready }) {
 			return
 		}
 	}
@@ -72,9 +71,19 @@ func (n *Node) clientBytes() int64 {
 	return 0
 }
 
+// readingFor is the age of the oldest get that a reader may be waiting for.
+func (n *Node) readingFor() (age time.Duration) {
+	for _, class := range []store.Class{store.Live, store.CatchUp} {
+		if oldest, waiting := n.store.Oldest(class); waiting && oldest.Op == store.Get {
+			age = max(age, oldest.Age)
+		}
+	}
+	return age
+}
+
 // callSelf reports whether anything answers at the address that clients are told.
 func (n *Node) callSelf(ctx context.Context) (answered bool) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fitness.CallTimeout)
 	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.self.Address())
 	if err != nil {
@@ -95,30 +104,28 @@ func (n *Node) callSelf(ctx context.Context) (answered bool) {
 }
 
 // trouble says what is wrong with this node's work, if anything.
-func trouble(v *cluster.View) string {
+func trouble(v *routing.View) string {
 	switch {
 	case v.Self.Condition == format.Stuck:
-		return "the store leaves this node's segments undecided, and not other nodes'; check its path to the store"
+		return "the store leaves this node's segments undecided or its reads unanswered, and not other nodes'; check its path to the store"
 	case v.Self.Condition == format.Slow:
-		return "this node's work is late, and other nodes' is not; check its network and its CPU"
-	case v.Self.Standing.Unvisited:
-		return fmt.Sprintf("this node's clients have vanished, and other nodes' have not; check that they can reach %s", v.Self.Address())
-	case v.Stuck:
+		return "this node's work is late, and other nodes have shown that they could do it on time; check its network and its CPU"
+	case v.Self.Shut: // a node that only guesses that clients cannot reach it says nothing
+		return fmt.Sprintf("this node's clients have vanished, and it no longer answers at its own address; check that they can reach %s", v.Self.Address())
+	case v.Fitness.Stuck:
 		return "the store leaves this node's segments undecided, and no other node is known to do better"
-	case v.Self.Standing.Probation:
-		return "this node has been slow, and gets no lane until it has shown that it keeps up; if that lasts, check its path to the store"
 	}
 	return ""
 }
 
 func (n *Node) logTroubles(ctx context.Context) {
 	last := ""
-	n.watch(ctx, func(v *cluster.View) {
+	n.watch(ctx, func(v *routing.View) {
 		was := last
 		switch last = trouble(v); {
 		case last == was:
 		case last != "":
-			n.logger.Warn("unfit for work", "why", last, "lanes", len(v.Self.Claims), "delays", fmt.Sprintf("%+v", v.Delays))
+			n.logger.Warn("unfit for work", "why", last, "lanes", len(v.Self.Claims), "delays", fmt.Sprintf("%+v", v.Fitness.Delays))
 		case v.Self.Condition == format.Ready:
 			n.logger.Info("back at work")
 		}

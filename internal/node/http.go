@@ -2,8 +2,10 @@ package node
 
 import (
 	"cmp"
+	"container/list"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"sync/atomic"
@@ -21,10 +23,6 @@ import (
 // what peers are told, because a load balancer is slow to change its mind again.
 var unreadySilence = store.Wait{RoundTrips: 2, AtLeast: 2 * time.Second}
 
-// staleAnswer is the age at which an answer no longer shows that the store can be reached. A node
-// that is awake asks something every second.
-var staleAnswer = store.Wait{RoundTrips: 2, Plus: 3500 * time.Millisecond}
-
 // maxHeaderBytes is ample for a browser, and little for a stranger to make us hold.
 const maxHeaderBytes = 16 << 10
 
@@ -38,25 +36,38 @@ func (n *Node) serveHTTP() (stop func()) {
 	mux.HandleFunc("GET /readyz", n.readyz)
 	// Lag is kept out of the node's own registry, so that gathering that never asks another node.
 	lag := prometheus.NewRegistry()
-	lag.MustRegister(lagCollector{n})
+	lag.MustRegister(&lagCollector{node: n})
 	scrape := promhttp.HandlerFor(prometheus.Gatherers{n.registry, lag}, promhttp.HandlerOpts{})
 	// A node that may not serve the cluster, or does not know yet, shows only that.
 	hindered := prometheus.NewRegistry()
 	hindered.MustRegister(hindranceCollector{n})
-	mux.Handle("GET /metrics", either(&n.admitted, n.guard.Require(auth.Describe, auth.Cluster, scrape), promhttp.HandlerFor(hindered, promhttp.HandlerOpts{})))
+	mux.Handle("GET /metrics", either(&n.admitted, n.require(auth.Describe, auth.Cluster, inTurns(scrape)), inTurns(promhttp.HandlerFor(hindered, promhttp.HandlerOpts{}))))
 	unready := http.HandlerFunc(n.explainHindrance)
 	if n.config.Console != nil {
-		mux.Handle("/", either(&n.admitted, n.guard.Require(auth.Describe, auth.Cluster, either(&n.serving, n.config.Console(n), unready)), unready))
+		mux.Handle("/", either(&n.admitted, n.require(auth.Describe, auth.Cluster, either(&n.serving, inTurns(n.config.Console(n)), unready)), unready))
 	}
 	if n.config.Profiling {
 		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-			mux.Handle("/debug/pprof/"+path, either(&n.admitted, n.guard.Require(auth.Alter, auth.Cluster, handler), unready))
+			mux.Handle("/debug/pprof/"+path, either(&n.admitted, n.require(auth.Alter, auth.Cluster, handler), unready))
 		}
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: auth.LoginTimeout, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes}
+	server.ConnState = (&visitors{places: map[net.Conn]*list.Element{}}).note
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug) // strangers' failed handshakes
 	go server.Serve(n.listeners.http)
 	return func() { server.Close() }
+}
+
+// require is [auth.Guard.Require], by the users and ACLs of after any pause.
+func (n *Node) require(op auth.Operation, resource auth.Resource, next http.Handler) http.Handler {
+	guarded := n.guard.Require(op, resource, next)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := n.CatchUp(r.Context()); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		guarded.ServeHTTP(w, r)
+	})
 }
 
 func either(condition *atomic.Bool, then, otherwise http.Handler) http.Handler {
@@ -84,12 +95,12 @@ func (n *Node) readyz(w http.ResponseWriter, r *http.Request) {
 	switch health := n.store.Health(); {
 	case !n.serving.Load():
 		n.explainHindrance(w, r)
-	case health.Silence > unreadySilence.At(health.Latency):
+	case health.Silence > unreadySilence.At(health.Latency), n.cluster.View().Fitness.Refusing:
 		n.unready(w, fmt.Sprintf("the store has not answered for %v", health.Silence.Round(time.Second)))
-	case time.Since(health.Reached) > staleAnswer.At(health.Latency):
+	case time.Since(health.Reached) > store.GiveUp.At(health.Latency): // a node that is awake asks something every second
 		http.Error(w, "the store has answered nothing recent, as after a pause", http.StatusServiceUnavailable)
 	// A deserted node stays ready: a load balancer that sends it clients is how it learns that they can come.
-	case n.cluster.View().Stuck, n.cluster.View().Self.Condition == format.Slow:
+	case n.cluster.View().Fitness.Stuck, n.cluster.View().Self.Condition == format.Slow:
 		http.Error(w, cmp.Or(trouble(n.cluster.View()), "stuck"), http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")

@@ -8,11 +8,12 @@ import (
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
+	"driftlog/internal/mesh"
 )
 
 // maxLagSeries bounds a node's series, since clients choose groups' names. The largest are kept.
@@ -47,20 +48,30 @@ func (s Spans) Lag(g group.Summary) map[format.TopicID]int64 {
 
 // A lagCollector gives the lag of the groups that this node coordinates. At each scrape it asks
 // the owners of their partitions, so a node that has no groups asks nobody.
-type lagCollector struct{ node *Node }
+type lagCollector struct {
+	node *Node
+	// gathering is shared by scrapes that overlap, since it copies every commit.
+	gathering singleflight.Group
+}
 
 var lagDescription = prometheus.NewDesc("driftlog_group_lag_events",
 	"Retained events that a group has yet to commit. Only its coordinator has the series.", []string{"group", "topic"}, nil)
 
-func (c lagCollector) Describe(descriptions chan<- *prometheus.Desc) { descriptions <- lagDescription }
+func (c *lagCollector) Describe(descriptions chan<- *prometheus.Desc) { descriptions <- lagDescription }
 
-func (c lagCollector) Collect(metrics chan<- prometheus.Metric) {
-	n := c.node
-	if !n.serving.Load() {
+func (c *lagCollector) Collect(metrics chan<- prometheus.Metric) {
+	if !c.node.serving.Load() {
 		return
 	}
+	shared, _, _ := c.gathering.Do("", func() (any, error) { return c.node.lags(), nil })
+	for _, metric := range shared.([]prometheus.Metric) {
+		metrics <- metric
+	}
+}
+
+func (n *Node) lags() (metrics []prometheus.Metric) {
 	groups, spans := n.groups.Summaries(), Spans{}
-	for _, answer := range askEach(context.Background(), n, n.ownersFor(groups), cluster.Spans, n.spans) {
+	for _, answer := range askEach(context.Background(), n, n.ownersFor(groups), mesh.Spans, n.spans) {
 		spans.Add(answer)
 	}
 	lags := map[[2]string]int64{} // by labels, which two names that are not UTF-8 may share
@@ -75,13 +86,14 @@ func (c lagCollector) Collect(metrics chan<- prometheus.Metric) {
 		return cmp.Or(cmp.Compare(lags[b], lags[a]), slices.Compare(a[:], b[:]))
 	})
 	for _, labels := range largest[:min(len(largest), maxLagSeries)] {
-		metrics <- prometheus.MustNewConstMetric(lagDescription, prometheus.GaugeValue, float64(lags[labels]), labels[:]...)
+		metrics = append(metrics, prometheus.MustNewConstMetric(lagDescription, prometheus.GaugeValue, float64(lags[labels]), labels[:]...))
 	}
+	return metrics
 }
 
 // ownersFor returns the owners of the partitions in which some groups have commits.
-func (n *Node) ownersFor(groups []group.Summary) []*format.Member {
-	view, owners := n.View(), map[format.NodeID]*format.Member{}
+func (n *Node) ownersFor(groups []group.Summary) []*format.Statement {
+	view, owners := n.View(), map[format.NodeID]*format.Statement{}
 	for _, g := range groups {
 		for _, commit := range g.Commits {
 			if owner, _ := view.Leader(commit.Partition); owner != nil {

@@ -8,26 +8,25 @@ import (
 	"driftlog/internal/cluster"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/roles"
+	"driftlog/internal/routing"
+	"driftlog/internal/store"
 )
 
 const (
 	// maxQueuedOffers is several seconds of a busy lane. Those dropped are read from the store.
 	maxQueuedOffers = 256
-	// stepTimeout bounds one catch-up or takeover, so that a role that has changed is noticed.
-	stepTimeout = time.Minute
-	// failureDelay is the pause after a lane could not be followed or moved, as when an object is damaged.
-	failureDelay = time.Second
 )
 
 // loopOnLanes runs a goroutine for each lane on which this node has a role.
 func (n *Node) loopOnLanes(ctx context.Context) {
 	var laneLoops sync.WaitGroup
 	defer laneLoops.Wait()
-	n.watch(ctx, func(v *cluster.View) {
+	n.watch(ctx, func(v *routing.View) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for i, route := range v.Lanes {
-			if id := format.LaneID(i); route.Role.Action != cluster.Ignore && n.offers[id] == nil {
+			if id := format.LaneID(i); route.Role.Action != routing.Ignore && n.offers[id] == nil {
 				offers := make(chan []byte, maxQueuedOffers)
 				n.offers[id] = offers
 				laneLoops.Go(func() { n.loopOnLane(ctx, id, offers) })
@@ -58,11 +57,11 @@ func (n *Node) loopOnLane(ctx context.Context, id format.LaneID, offers <-chan [
 
 // follow returns the lane's state if it takes the lane over, and nil if its role ends.
 func (n *Node) follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *fold.State {
-	successor := cluster.NewSuccessor(n.store, id, n.self.ID, n.now, format.NewNonce)
+	successor := roles.NewSuccessor(n.store, id, n.self.ID, n.now, format.NewNonce)
 	for ctx.Err() == nil {
 		changed := n.cluster.Changed.Next()
 		role := n.cluster.View().Lane(id).Role
-		if role.Action == cluster.Ignore {
+		if role.Action == routing.Ignore {
 			return nil
 		}
 		// After the role, so that the seal is here if its owner's statement is.
@@ -86,18 +85,18 @@ func (n *Node) follow(ctx context.Context, id format.LaneID, offers <-chan []byt
 	return nil
 }
 
-func (n *Node) takeOffer(successor *cluster.Successor, object []byte) {
+func (n *Node) takeOffer(successor *roles.Successor, object []byte) {
 	if err := successor.Offer(object); err != nil {
 		n.logger.Error("cannot fold what a lane's owner sent", "err", err)
 	}
 }
 
-// step is [cluster.Successor.Step], with a pause after a failure.
-func (n *Node) step(ctx context.Context, id format.LaneID, successor *cluster.Successor, role cluster.Role) (won *fold.State) {
-	stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
+// step is [roles.Successor.Step], with a pause after a failure.
+func (n *Node) step(ctx context.Context, id format.LaneID, successor *roles.Successor, role routing.Role) (won *fold.State) {
+	stepCtx, cancel := context.WithTimeout(ctx, store.LongPatience) // so that a role that has changed is noticed
 	defer cancel()
-	if state := successor.State(); state != nil && role.Action != cluster.Follow {
-		n.mirrors.Seed(state) // this step may never end, if the store takes no puts
+	if state := successor.State(); state != nil && role.Action != routing.Follow {
+		n.replicas.Offer(state) // this step may never end, if the store takes no puts
 	}
 	won, err := successor.Step(stepCtx, role, n.store.Health().Latency)
 	if won != nil {
@@ -108,7 +107,7 @@ func (n *Node) step(ctx context.Context, id format.LaneID, successor *cluster.Su
 	if err != nil && ctx.Err() == nil {
 		n.cluster.Update(successor.Report)
 		n.logger.Error("cannot follow a lane", "lane", id, "err", err)
-		sleep(ctx, failureDelay)
+		sleep(ctx, store.RetrySoon)
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ type listeners struct {
 }
 
 // open binds the node's ports, and returns the addresses that others are to use.
-func (l *listeners) open(c Config) (self format.Member, err error) {
+func (l *listeners) open(c Config) (self format.Statement, err error) {
 	listen := func(flag, address string) (listener net.Listener) {
 		if err == nil {
 			if listener, err = net.Listen("tcp", address); err != nil {

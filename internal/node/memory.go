@@ -5,9 +5,12 @@ import (
 	runtimemetrics "runtime/metrics"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftlog/internal/archive"
 	"driftlog/internal/fold"
 	"driftlog/internal/laneio"
+	"driftlog/internal/replica"
 )
 
 const (
@@ -19,9 +22,11 @@ const (
 	// overshoot to twice that, and those of the lanes that it follows take about as much again.
 	producersDivisor = 8
 	// producerBytes is what an entry takes, at most.
-	producerBytes = 91
+	producerBytes = 99
 	// producersWorkBytes is for the copies that a checkpoint's part and a round of spills make, however small the heap.
 	producersWorkBytes = 32 << 20
+	// maxPassBytes has a map of fifteen million keys.
+	maxPassBytes = 512 << 20
 	// yieldInterval is short because a collection's figure is stale as soon as the tail changes.
 	yieldInterval = 100 * time.Millisecond
 )
@@ -37,6 +42,15 @@ type memory struct {
 	tail, inFlight, cold, index, spills, forwarded int64
 	// groups bounds their records. Like producer tables, they take it from the tail.
 	groups int64
+	// seeks is for the chunks that seeks by time read. It too comes from the tail, and so does the room
+	// for heavy requests, which is three quarters of inFlight.
+	seeks int64
+	// connections is the most that they take. Idle ones have two thirds of it, and all of it comes from the tail.
+	connections int64
+	// routes is a lane's [lane.Limits.RouteBytes], and catalog bounds the topics, users and ACLs. They come from the tail too.
+	routes, catalog int64
+	// pass is for the one that cleans a compacted partition, and comes from the tail while there is one.
+	pass int64
 }
 
 func (c Config) memory() memory {
@@ -45,12 +59,29 @@ func (c Config) memory() memory {
 	return memory{
 		heap: heap, tail: heap * 42 / 100, inFlight: heap * 12 / 100,
 		cold: heap * 15 / 100, index: min(heap*3/100, archive.IndexCacheBytes), forwarded: heap * 10 / 100,
-		groups: heap * 8 / 100, spills: heap * 3 / 100,
+		groups: heap * 8 / 100, spills: heap * 3 / 100, seeks: heap * 8 / 100, connections: heap * 30 / 100,
+		routes: heap / 100, catalog: heap * 25 / 100, pass: min(heap*8/100, maxPassBytes),
 	}
 }
 
-// leaps is how many mirrors may leap at once. They borrow the room of forwarded appends, since a leap is brief.
-func (m memory) leaps() int { return max(2, int(m.forwarded/laneio.LeapBytes)) }
+// sharedMemory is an [archive.Memory]. Whoever needs more than all of it has it alone.
+type sharedMemory struct {
+	bytes int64
+	free  *semaphore.Weighted
+}
+
+func newSharedMemory(bytes int64) sharedMemory {
+	return sharedMemory{bytes, semaphore.NewWeighted(bytes)}
+}
+
+func (m sharedMemory) Take(ctx context.Context, bytes int64) error {
+	return m.free.Acquire(ctx, min(bytes, m.bytes))
+}
+func (m sharedMemory) TryTake(bytes int64) bool { return m.free.TryAcquire(min(bytes, m.bytes)) }
+func (m sharedMemory) Give(bytes int64)         { m.free.Release(min(bytes, m.bytes)) }
+
+// leaps is how many replicas may leap at once. They borrow the room of forwarded appends, since a leap is brief.
+func (m memory) leaps() int { return max(2, int(m.forwarded/replica.LeapBytes)) }
 
 // HeapBytes is the limit to give Go's runtime, so that the process stays within MemoryBytes.
 func (c Config) HeapBytes() int64 { return c.memory().heap }
@@ -85,7 +116,9 @@ func (n *Node) yieldMemory(ctx context.Context) {
 		runtimemetrics.Read(samples)
 		if cycles, live := samples[0].Value.Uint64(), int64(samples[1].Value.Uint64()); cycles != seen {
 			seen = cycles
-			tail.Resize(memory.tailWithin(live - tail.TakenBytes()))
+			room := memory.tailWithin(live - tail.TakenBytes())
+			tail.Resize(room)
+			n.shortOfMemory.Store(room <= memory.tail/leastTailDivisor)
 		}
 	}
 }

@@ -7,13 +7,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"driftlog/internal/cluster"
+	"driftlog/internal/fitness"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/routing"
 )
 
 type metrics struct {
 	takeovers        *prometheus.CounterVec
+	transactions     *prometheus.CounterVec
 	moves            prometheus.Counter
 	unreadableWrites prometheus.Counter
 	forwardedBytes   prometheus.Counter
@@ -29,6 +31,7 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 	factory := promauto.With(registry)
 	n.addGauges(factory)
 	n.addAppendCounts(factory)
+	n.addTransactionCounts(factory)
 	counters := func(name, help, label string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
@@ -45,6 +48,8 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 		unreadableWrites: factory.NewCounter(prometheus.CounterOpts{
 			Name: "driftlog_unreadable_writes_total", Help: "Objects that were not written, because they could not have been read back.",
 		}),
+		transactions: counters("driftlog_transactions_total",
+			"Transactions that have ended in this node's shards: committed, aborted by their producer, or fenced by a timeout or a new producer.", "outcome"),
 		takeovers: counters("driftlog_takeovers_total",
 			"Lanes taken over, by this node's role at the time: watch if the owner was lost, follow or take if it gave the lane up.", "role"),
 	}
@@ -64,38 +69,40 @@ func (n *Node) addGauges(factory promauto.Factory) {
 	gauge("driftlog_write_version", "The cluster's write version, which \"driftlog upgrade\" raises.", func() int { return int(n.WriteVersion()) })
 	gauge("driftlog_newest_version", "The newest version that this node's build reads.", func() int { return int(format.Newest) })
 	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
-	gauge("driftlog_lanes_busy", "Lanes that have partitions. The bill for requests follows their number.", func() int { return n.cluster.View().BusyLanes() })
-	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Members) })
+	gauge("driftlog_lanes_busy", "Lanes that have partitions. The bill for requests follows their number.", func() int { return n.cluster.View().BusyLanes })
+	gauge("driftlog_members", "Nodes that this one can reach, itself included.", func() int { return len(n.cluster.View().Nodes) })
 	gauge("driftlog_lanes_without_owner", "Lanes for which this node knows no live owner.", n.lanesWithoutOwner)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "driftlog_undecided_slot_seconds", Help: "The age of the oldest slot of this node's lanes that the store has not decided.",
-	}, n.ofView(func(v *cluster.View) float64 { return v.Lag.Seconds() }))
+		Name: "driftlog_undecided_slot_seconds", Help: "For how long one of this node's lanes has committed nothing while a slot was undecided.",
+	}, n.ofView(func(v *routing.View) float64 { return v.Fitness.Lag.Seconds() }))
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "driftlog_advertised_address_answers", Help: "Whether this node got through when it last called its own --advertise address.",
-	}, n.ofView(func(v *cluster.View) float64 { return oneIf(v.Answers) }))
-	for condition, holds := range map[format.Condition]func(*cluster.View) bool{
-		format.Stuck:    func(v *cluster.View) bool { return v.Stuck },
-		format.Deserted: func(v *cluster.View) bool { return v.Self.Standing.Unvisited },
-		format.Slow:     func(v *cluster.View) bool { return v.Self.Standing.Probation },
+	}, n.ofView(func(v *routing.View) float64 { return oneIf(v.Fitness.Answers) }))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "driftlog_unvisited", Help: "Whether maps leave this node out, because its clients have stopped coming and other nodes' have not. They may only have finished.",
+	}, n.ofView(func(v *routing.View) float64 { return oneIf(v.Self.Unvisited) }))
+	for why, holds := range map[string]func(*routing.View) bool{
+		"stuck":    func(v *routing.View) bool { return v.Fitness.Stuck },
+		"deserted": func(v *routing.View) bool { return v.Self.Shut },
+		"slow":     func(v *routing.View) bool { return v.Self.Condition == format.Slow },
 	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "driftlog_unfit", ConstLabels: prometheus.Labels{"why": condition.String()},
-			Help: "Whether this node is stuck (its segments do not land), deserted (its clients have vanished, and other nodes' have not) or slow (it has been late, and has not got all its work back).",
-		}, n.ofView(func(v *cluster.View) float64 { return oneIf(holds(v)) }))
+			Name: "driftlog_unfit", ConstLabels: prometheus.Labels{"why": why},
+			Help: "Whether this node is stuck (its segments do not land), deserted (its clients have vanished, and its own address has stopped answering) or slow (it is late, and other nodes could do its work on time).",
+		}, n.ofView(func(v *routing.View) float64 { return oneIf(holds(v)) }))
 	}
-	for of, delay := range map[string]func(cluster.Delays) time.Duration{
-		"stalled": func(d cluster.Delays) time.Duration { return d.Stalled },
-		"link":    func(d cluster.Delays) time.Duration { return d.Link },
-		"put":     func(d cluster.Delays) time.Duration { return d.Put },
-		"append":  func(d cluster.Delays) time.Duration { return d.Append },
-		"unfed":   func(d cluster.Delays) time.Duration { return d.Unfed },
+	for of, delay := range map[string]func(fitness.Delays) time.Duration{
+		"stalled": func(d fitness.Delays) time.Duration { return d.Stalled },
+		"link":    func(d fitness.Delays) time.Duration { return d.Link },
+		"put":     func(d fitness.Delays) time.Duration { return d.Put },
+		"append":  func(d fitness.Delays) time.Duration { return d.Append },
 	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "driftlog_delay_seconds", ConstLabels: prometheus.Labels{"of": of},
 			Help: "What this node compares with its neighbours to tell whether it is slow, over the last second.",
-		}, n.ofView(func(v *cluster.View) float64 { return delay(v.Delays).Seconds() }))
+		}, n.ofView(func(v *routing.View) float64 { return delay(v.Fitness.Delays).Seconds() }))
 	}
-	gauge("driftlog_full_shards", "Shards of the groups that have lately had no room for a member, a commit or a new partition.", func() int { return n.shards.FullShards() })
+	gauge("driftlog_full_shards", "Shards that have lately had no room for a group member, a commit, a new partition or a transaction.", func() int { return n.shards.FullShards() })
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "driftlog_memory_limit_bytes", Help: "The --memory that process_resident_memory_bytes is to stay under.",
 	}).Set(float64(n.config.MemoryBytes))
@@ -108,7 +115,7 @@ func oneIf(holds bool) float64 {
 	return 0
 }
 
-func (n *Node) ofView(value func(*cluster.View) float64) func() float64 {
+func (n *Node) ofView(value func(*routing.View) float64) func() float64 {
 	return func() float64 {
 		if !n.serving.Load() {
 			return 0

@@ -1,9 +1,9 @@
 // Package node wires one Driftlog node together: the store, the catalog, the cluster, the lanes
 // that fall to it, their groups, and the Kafka and HTTP listeners. It decides nothing itself.
 //
-// Start with [Run]. lanes.go and ownership.go follow and own lanes as the cluster asks. forward.go, log.go,
-// topics.go, routes.go, mirrors.go and copies.go are the parts of [kafka.Backend]. report.go, lag.go and
-// browse.go answer the console.
+// Start with [Run]. lanes.go and ownership.go follow and own lanes as the cluster asks. forward.go,
+// topics.go, routes.go, deputy.go and steering.go are the parts of [kafka.Backend]. report.go, lag.go and
+// browse.go answer the console, and transactions.go joins shards to the owners of their transactions' parts.
 package node
 
 import (
@@ -19,22 +19,32 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/budget"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
+	"driftlog/internal/courier"
+	"driftlog/internal/deputy"
 	"driftlog/internal/feed"
 	"driftlog/internal/format"
 	"driftlog/internal/forward"
 	"driftlog/internal/group"
 	"driftlog/internal/kafka"
 	"driftlog/internal/laneio"
+	"driftlog/internal/pause"
+	"driftlog/internal/reading"
+	"driftlog/internal/replica"
+	"driftlog/internal/roles"
+	"driftlog/internal/routing"
 	"driftlog/internal/shard"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
+	"driftlog/internal/transaction"
+	"driftlog/internal/transport"
 )
 
-// A node that is told to stop exits within two seconds: this long for its lanes to find new
+// A node that is told to stop exits within two seconds: [cluster.LeaveWithin] for its lanes to find new
 // owners and its producers other nodes, and then this long to answer what is in flight.
-const handOverTimeout, drainTimeout = 1200 * time.Millisecond, 500 * time.Millisecond
+const drainTimeout = 500 * time.Millisecond
 
 // refusingTimeout is shorter, since one producer that ignores refusals would use it up at every stop.
 const refusingTimeout = 900 * time.Millisecond
@@ -47,25 +57,29 @@ type Node struct {
 	metrics   metrics
 	began     time.Time
 	listeners listeners
-	self      format.Member
+	self      format.Statement
 	clusterID string
 	secret    [32]byte
 	guard     *auth.Guard // nil if authentication is off
 
-	store       *storeio.Driver
-	catalog     *catalog.Catalog
-	producerIDs *catalog.ProducerIDs
-	cluster     *cluster.Cluster
-	lanes       laneio.Config // what they share
-	mirrors     *laneio.Mirrors
-	insistence  insistence
-	rollCalls   rollCalls
-	shards      *shard.Host
-	groups      *group.Coordinator
-	ownerships  *cluster.Ownerships
-	forwarder   *forward.Forwarder
-	source      *feed.Source // feeds the lanes that it owns
-	copies      *feed.Copies // of those that it does not
+	store        *storeio.Driver
+	budget       *budget.Budget
+	catalog      *catalog.Catalog
+	producerIDs  *catalog.ProducerIDs
+	cluster      *cluster.Cluster
+	lanes        laneio.Config // what they share
+	sortedTopics sortedTopics
+	shards       *shard.Host
+	groups       *group.Coordinator
+	transactions *transaction.Coordinator
+	courier      *courier.Courier
+	deputy       *deputy.Router
+	ownerships   *roles.Ownerships
+	forwarder    *forward.Forwarder
+	forwarded    *forward.Server
+	source       *feed.Source      // feeds the lanes that it owns
+	replicas     *replica.Replicas // of those that it does not
+	reads        *reading.Router
 
 	// owned is the lanes that this node serves. It is replaced, never changed.
 	owned atomic.Pointer[map[format.LaneID]*laneio.Lane]
@@ -75,16 +89,22 @@ type Node struct {
 	// takeovers are the last few that this node made.
 	takeovers []Takeover
 
+	// nodes is for [Node.Nodes].
+	nodes atomic.Pointer[knownNodes]
+
 	stuckLanes atomic.Value // of that type
 	// versionSeen is the newest write version in any lane that the node has taken.
 	versionSeen atomic.Uint32
 
 	// admitted says that the node can read the catalog, and meets the cluster's security. When that ends, shutOut gets the reason.
 	admitted atomic.Bool
-	shutOut  chan error
+	// shortOfMemory is as in [cluster.Local].
+	shortOfMemory atomic.Bool
+	shutOut       chan error
 
-	// keptUpAt is when keepUp last ran, and catchingUp is the wait of a node that was paused since.
-	keptUpAt   atomic.Int64
+	pauses *pause.Watch
+	// caughtUpAt is when the last catching up began, of those that count. catchingUp is the one that is under way.
+	caughtUpAt atomic.Int64
 	catchingUp singleflight.Group
 
 	serving atomic.Bool // once the Kafka listener is
@@ -94,6 +114,7 @@ type Node struct {
 	asked   atomic.Bool
 	askedAt atomic.Int64
 	visits  kafka.Visits
+	wide    kafka.WideClients
 	server  atomic.Pointer[kafka.Server]
 }
 
@@ -104,6 +125,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	defer n.watchForPauses()()
 	var bucket store.Bucket
 	err := n.waitFor("the store's credentials", func() (err error) {
 		bucket, err = storeio.Open(ctx, config.Store, storeio.OpenOptions{S3Endpoint: config.S3Endpoint, Logger: n.logger, Metrics: n.registry})
@@ -140,20 +162,21 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	defer cancel()
 	for _, task := range []func(context.Context){
 		n.cluster.Run, n.forward, n.shards.Run, n.followCatalog, n.openLanes, n.loopOnLanes, n.logChanges, n.logTroubles, n.yieldMemory,
-		n.prepareMirrors, n.keepMirrorsUp, n.borrowImages,
-		n.copies.Run, n.checkpointCatalog, n.keepUp, n.awaitRaise,
+		n.replicas.Run, n.borrowImages, n.passRequests, n.courier.Run, n.checkpointCatalog, n.keepUp, n.awaitRaise,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}
-	n.waitFor("the list of members, and links to them", func() error {
-		n.await(stop, func(v *cluster.View) bool { return v.Self.Condition != format.Starting })
+	n.waitFor("the list of nodes, and links to them", func() error {
+		n.await(stop, func(v *routing.View) bool { return v.Self.Condition != format.Starting })
 		return nil
 	})
 	started()
 
 	server := kafka.NewServer(n, kafka.Config{
-		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Guard: n.guard, MaxConnections: n.config.maxConnections(),
-		HealthyBootstrap: n.config.HealthyBootstrap, Visits: &n.visits, WriteVersion: n.WriteVersion, Logger: n.logger, Metrics: n.registry,
+		Window: budget.NewWindow(transport.LeastWindowBytes, n.lanes.Budget.Target), MaxConnections: n.config.MaxConnections,
+		Outpaced:    func() bool { return n.View().Fitness.Outpaced },
+		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Transactions: n.transactions, Guard: n.guard, Pauses: n.pauses, ConnectionBytes: n.config.memory().connections,
+		HealthyBootstrap: n.config.HealthyBootstrap, Visits: &n.visits, Wide: &n.wide, Hurry: n.lanes.Budget.Hurry, WriteVersion: n.WriteVersion, Logger: n.logger, Metrics: n.registry,
 		Listen: n.listeners.kafka.Addr().String(), TLS: n.config.Security.TLS.Cert != "", SASL: len(n.config.Security.Mechanisms) > 0,
 	})
 	if !n.admitted.Load() {
@@ -209,11 +232,11 @@ func (n *Node) retire(server *kafka.Server, reason error) {
 // leave keeps answering until the lanes have new owners, so that clients can be told where to go.
 func (n *Node) leave(server *kafka.Server) {
 	n.cluster.Update((*cluster.Core).Leave)
-	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), cluster.LeaveWithin)
 	defer cancel()
 	refusing, stop := context.WithTimeout(ctx, refusingTimeout)
 	defer stop()
-	n.await(ctx, (*cluster.View).HandedOver)
+	n.await(ctx, (*routing.View).HandedOver)
 	n.sendProducersAway(refusing)
 
 	ctx, cancel = context.WithTimeout(context.Background(), drainTimeout)
@@ -221,6 +244,7 @@ func (n *Node) leave(server *kafka.Server) {
 	var last sync.WaitGroup
 	last.Go(func() { n.cluster.Forget(ctx) })
 	last.Go(func() { server.Shutdown(ctx) })
+	last.Go(func() { n.forwarded.Drain(ctx) })
 	last.Wait()
 	n.logger.Info("stopped")
 }

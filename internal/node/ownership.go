@@ -12,12 +12,16 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/laneio"
+	"driftlog/internal/placement"
+	"driftlog/internal/roles"
+	"driftlog/internal/routing"
+	"driftlog/internal/store"
 )
 
-// An ownership is the shell around a [cluster.Ownership]: its goroutines and its timers. It implements [laneio.Observer].
+// An ownership is the shell around a [roles.Ownership]: its goroutines and its timers. It implements [laneio.Observer].
 type ownership struct {
 	node      *Node
-	decisions *cluster.Ownership
+	decisions *roles.Ownership
 	over      chan struct{}
 }
 
@@ -41,7 +45,7 @@ func (n *Node) own(ctx context.Context, state *fold.State) {
 	tasks.Go(func() { n.move(ctx, l, "release", t.send) })
 	tasks.Go(func() { n.move(ctx, l, "adopt", t.decisions.Receive) })
 	tasks.Go(func() {
-		for sleep(ctx, cluster.MeterInterval) {
+		for sleep(ctx, placement.MeterInterval) {
 			t.decisions.Measure()
 		}
 	})
@@ -72,20 +76,20 @@ func (n *Node) setOwned(id format.LaneID, l *laneio.Lane) {
 	n.owned.Store(&owned)
 }
 
-func (t *ownership) send(v *cluster.View) error {
+func (t *ownership) send(v *routing.View) error {
 	released, err := t.decisions.Send(v)
 	t.node.metrics.moves.Add(float64(released))
 	return err
 }
 
 // move takes one side's steps of moves, and pauses after one that has failed.
-func (n *Node) move(ctx context.Context, l *laneio.Lane, side string, step func(*cluster.View) error) {
+func (n *Node) move(ctx context.Context, l *laneio.Lane, side string, step func(*routing.View) error) {
 	watch := n.lanes.Metrics.Watch(side, n.logger.With("lane", l.ID))
 	defer watch.Close()
-	n.watch(ctx, func(v *cluster.View) {
+	n.watch(ctx, func(v *routing.View) {
 		for {
 			err := watch.Round(func() error { return step(v) })
-			if err == nil || errors.Is(err, lane.ErrNotOwner) || !sleep(ctx, failureDelay) {
+			if err == nil || errors.Is(err, lane.ErrNotOwner) || !sleep(ctx, store.RetrySoon) {
 				return
 			}
 			v = n.cluster.View()
@@ -99,9 +103,7 @@ func (t *ownership) Committed(l *laneio.Lane, c lane.Commit) {
 }
 
 func (t *ownership) Ended(l *laneio.Lane, end chain.End) {
-	if end.Seal == nil {
-		l.Inspect(t.node.mirrors.Seed)
-	}
+	l.Inspect(t.node.replicas.Offer)
 	t.node.setOwned(l.ID, nil)
 	t.node.source.Ended(l, end)
 	t.decisions.Ended(end)

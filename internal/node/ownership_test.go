@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/cluster"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/routing"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 )
@@ -39,7 +39,7 @@ func TestANewOwnerFilesNoCommitUnderADeletedTopic(t *testing.T) {
 	must(t, err)
 	state.CatalogSlots = elsewhere.Snapshot().Slots() // as the last owner committed
 	tasks.Go(func() { n.own(ctx, state) })
-	n.await(ctx, func(v *cluster.View) bool { return len(v.Self.Claims) > 0 })
+	n.await(ctx, func(v *routing.View) bool { return len(v.Self.Claims) > 0 })
 	if got := n.TopicByName("payments").ID; got != current {
 		t.Errorf("the node serves the lane with topic %d for the name, which is now topic %d's", got, current)
 	}

@@ -9,16 +9,16 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/cluster"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
+	"driftlog/internal/mesh"
+	"driftlog/internal/routing"
+	"driftlog/internal/timing"
 )
 
 const (
-	// surveyTimeout is how long a node that has just frozen can hold up a page or a scrape.
-	surveyTimeout = 600 * time.Millisecond
 	// maxTakeoversKept is how many a node can tell of.
 	maxTakeoversKept = 16
 )
@@ -51,33 +51,33 @@ type Takeover struct {
 }
 
 // View is this node's picture of the cluster.
-func (n *Node) View() *cluster.View { return n.cluster.View() }
+func (n *Node) View() *routing.View { return n.cluster.View() }
 
 // Catalog is as much of it as this node has read.
 func (n *Node) Catalog() *catalog.Snapshot { return n.catalog.Snapshot() }
 
 // Survey returns the reports of the nodes in reach, without those that do not answer in time.
 func (n *Node) Survey(ctx context.Context) []Report {
-	return askEach(ctx, n, n.View().Members, cluster.Report, n.report)
+	return askEach(ctx, n, n.View().Nodes, mesh.Report, n.report)
 }
 
-// ask puts a question to a member, which may be this node. local is the function behind the service.
-func ask[Q, A any](ctx context.Context, n *Node, m *format.Member, service cluster.Service,
+// ask puts a question to a node, which may be this one. local is the function behind the service.
+func ask[Q, A any](ctx context.Context, n *Node, m *format.Statement, service mesh.Service,
 	local func(context.Context, Q) (A, error), question Q) (answer A, err error) {
 	if m.ID == n.self.ID {
 		return local(ctx, question)
 	}
-	err = n.cluster.Ask(ctx, m, service, question, &answer)
+	err = n.cluster.Mesh.Ask(ctx, m, service, question, &answer)
 	return answer, err
 }
 
-func askEach[A any](ctx context.Context, n *Node, members []*format.Member, service cluster.Service,
+func askEach[A any](ctx context.Context, n *Node, nodes []*format.Statement, service mesh.Service,
 	local func(context.Context, struct{}) (A, error)) (answers []A) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.PeerAnswer)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, m := range members {
+	for _, m := range nodes {
 		asking.Go(func() {
 			if answer, err := ask(ctx, n, m, service, local, struct{}{}); err == nil {
 				mu.Lock()
@@ -128,10 +128,10 @@ func (n *Node) spans(context.Context, struct{}) (all []lane.Span, _ error) {
 	return all, nil
 }
 
-func (n *Node) noteTakeover(state *fold.State, action cluster.Action) {
+func (n *Node) noteTakeover(state *fold.State, action routing.Action) {
 	n.metrics.takeovers.WithLabelValues(action.String()).Inc()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	takeover := Takeover{time.Now(), state.Lane, state.Next.Epoch, action == cluster.Watch}
+	takeover := Takeover{time.Now(), state.Lane, state.Next.Epoch, action == routing.Watch}
 	n.takeovers = append(n.takeovers[max(0, len(n.takeovers)+1-maxTakeoversKept):], takeover)
 }

@@ -5,23 +5,23 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka"
+	"driftlog/internal/routing"
 )
 
 // ownerWait is short of the one-second request timeout that clients are advised to use.
 const ownerWait = 700 * time.Millisecond
 
-func broker(m *format.Member) kafka.Broker {
+func broker(m *format.Statement) kafka.Broker {
 	return kafka.Broker{ID: m.Broker, Host: m.Host, Port: m.Port, Zone: m.Zone}
 }
 
 func (n *Node) ClusterID() string  { return n.clusterID }
 func (n *Node) Self() kafka.Broker { return broker(&n.self) }
 
-func brokers(members []*format.Member) (all []kafka.Broker) {
-	for _, m := range members {
+func brokers(nodes []*format.Statement) (all []kafka.Broker) {
+	for _, m := range nodes {
 		all = append(all, broker(m))
 	}
 	return all
@@ -33,7 +33,54 @@ func (n *Node) Deputies(lane format.LaneID) []kafka.Broker {
 	return brokers(n.cluster.View().Deputies(lane))
 }
 
-func (n *Node) Silent() []int32 { return n.cluster.View().Silent }
+func (n *Node) Nodes() kafka.Nodes {
+	view := n.cluster.View()
+	if known := n.nodes.Load(); known != nil && known.serial == view.Serial {
+		return known.Nodes
+	}
+	nodes := kafka.Nodes{Brokers: brokers(view.Brokers), Silent: view.Silent, LeaderEpoch: func(p format.Partition) int32 {
+		_, leaderEpoch := view.Leader(p)
+		return leaderEpoch
+	}}
+	for _, m := range view.Nodes {
+		if routing.IsShunned(m) {
+			nodes.Shunned = append(nodes.Shunned, m.Broker)
+		}
+	}
+	maps := view.OnlyMaps()
+	for lane, route := range view.Lanes {
+		if len(route.Holdings.Partitions) > 0 {
+			nodes.Crews = append(nodes.Crews, crew(maps, format.LaneID(lane)))
+		}
+	}
+	n.nodes.Store(&knownNodes{nodes, view.Serial})
+	return nodes
+}
+
+// knownNodes are those of one view.
+type knownNodes struct {
+	kafka.Nodes
+	serial uint64
+}
+
+func crew(view *routing.View, lane format.LaneID) kafka.Crew {
+	ids := func(members []*format.Statement) (all []int32) {
+		for _, m := range members {
+			all = append(all, m.Broker)
+		}
+		return all
+	}
+	route := view.Lane(lane)
+	k := kafka.Crew{Lane: lane, Owner: -1, Members: ids(route.Crew)}
+	for _, m := range route.Crew {
+		k.Crowding = append(k.Crowding, m.Crowding)
+	}
+	if route.Owner != nil {
+		k.Owner, k.Crowding = route.Owner.Broker, append(k.Crowding, route.Owner.Crowding)
+	}
+	k.For = func(client kafka.Client) []int32 { return ids(view.Map(routing.Client(client)).Nodes(lane)) }
+	return k
+}
 
 func (n *Node) Leader(p format.Partition) (kafka.Broker, int32, bool) {
 	owner, leaderEpoch := n.cluster.View().Leader(p)
@@ -51,8 +98,21 @@ func (n *Node) Server(topic *catalog.Topic, index int32) (kafka.Broker, int32, b
 	return broker(server), leaderEpoch, true
 }
 
+func (n *Node) Interim(p format.Partition) (kafka.Broker, int32, bool) {
+	interim, leaderEpoch := n.cluster.View().Interim(p)
+	if interim == nil {
+		return kafka.Broker{}, leaderEpoch, false
+	}
+	return broker(interim), leaderEpoch, true
+}
+
 func (n *Node) LaneOf(p format.Partition) (format.LaneID, bool) {
 	place, known := n.cluster.View().Partition(p)
+	return place.Lane, known
+}
+
+func (n *Node) CrewOf(p format.Partition) (format.LaneID, bool) {
+	place, known := n.cluster.View().Places[p]
 	return place.Lane, known
 }
 
@@ -61,13 +121,17 @@ func (n *Node) InCrew(lane format.LaneID) bool { return n.cluster.View().InCrew(
 func (n *Node) Map(client kafka.Client) kafka.Map {
 	n.noteClient()
 	if view := n.cluster.View(); !view.SameForAll() {
-		return clientMap{view.Map(cluster.Client(client))}
+		return clientMap{view.Map(routing.Client(client))}
 	}
 	return nil
 }
 
+func (n *Node) WideNodes(client kafka.Client) []int32 {
+	return n.cluster.View().WideNodes(routing.Client(client))
+}
+
 // A clientMap is a [kafka.Map].
-type clientMap struct{ m *cluster.Map }
+type clientMap struct{ m *routing.Map }
 
 func (c clientMap) Pick(lane format.LaneID, p format.Partition) (int32, bool) {
 	if picked := c.m.Pick(lane, p); picked != nil {
@@ -85,26 +149,13 @@ func (c clientMap) Picked() (brokers []kafka.Broker) {
 
 func (n *Node) RoutesVersion() uint64 { return n.cluster.View().Serial }
 
-func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, bool) {
-	// A group may come before any topic, and so before any lane.
-	if n.catalog.Snapshot().Slots() == 0 && n.change(ctx, nil, false) != nil {
-		return kafka.Broker{}, false
-	}
-	if owner := n.awakeCoordinator(ctx, format.ShardOf(group)); owner != nil {
-		return broker(owner), true
-	}
-	// We will answer "not the coordinator", which every client retries. franz-go gives up its
-	// session if "none is available" follows a failure to dial, as it does after a node's death.
-	return n.Self(), true
-}
-
-func (n *Node) AwaitOwners(ctx context.Context) { n.awaitBriefly(ctx, (*cluster.View).Settled) }
+func (n *Node) AwaitOwners(ctx context.Context) { n.awaitBriefly(ctx, (*routing.View).Settled) }
 
 func (n *Node) AwaitServers(ctx context.Context) {
-	n.awaitBriefly(ctx, func(v *cluster.View) bool { return !v.Awaited })
+	n.awaitBriefly(ctx, func(v *routing.View) bool { return !v.Awaited })
 }
 
-func (n *Node) awaitBriefly(ctx context.Context, satisfied func(*cluster.View) bool) {
+func (n *Node) awaitBriefly(ctx context.Context, satisfied func(*routing.View) bool) {
 	if !satisfied(n.cluster.View()) {
 		ctx, cancel := context.WithTimeout(ctx, ownerWait)
 		defer cancel()

@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
+	"driftlog/internal/transport"
 )
 
 // Security is a node's flags for TLS and authentication. The zero value has neither.
@@ -43,15 +44,6 @@ func (s Security) validate() error {
 	return nil
 }
 
-// maxConnections is 0 for no limit of ours. A TLS connection has a goroutine and buffers, even while idle.
-func (c Config) maxConnections() int {
-	const tlsConnectionBytes, heapPercent = 20 << 10, 20
-	if c.Security.TLS.Cert == "" {
-		return 0
-	}
-	return int(c.HeapBytes() * heapPercent / 100 / tlsConnectionBytes)
-}
-
 // secure puts TLS on the listeners and makes the guard, as far as the flags ask for them.
 func (n *Node) secure(ctx context.Context) error {
 	s, l := n.config.Security, &n.listeners
@@ -76,7 +68,7 @@ func (n *Node) secure(ctx context.Context) error {
 		return fmt.Errorf("TLS: %w", err)
 	}
 	go certificates.Follow(ctx, n.logger)
-	l.kafka = tls.NewListener(l.kafka, certificates.ServerConfig(len(s.Mechanisms) == 0))
+	l.kafka = transport.WithTLS(l.bareKafka, certificates.ServerConfig(len(s.Mechanisms) == 0))
 	if s.HTTPTLS && l.http != nil {
 		l.http = tls.NewListener(l.http, certificates.ServerConfig(false)) // probes have no certificate
 	}

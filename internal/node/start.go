@@ -9,6 +9,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"driftlog/internal/archive"
@@ -17,20 +19,21 @@ import (
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/forward"
-	"driftlog/internal/group"
 	"driftlog/internal/lane"
 	"driftlog/internal/laneio"
+	"driftlog/internal/mesh"
+	"driftlog/internal/pause"
+	"driftlog/internal/roles"
+	"driftlog/internal/roster"
 	"driftlog/internal/shard"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 	"driftlog/internal/tail"
 )
 
-// proofRetryDelay is the pause between attempts to reach the store at start.
-const proofRetryDelay = 250 * time.Millisecond
-
 func newNode(config Config) *Node {
 	n := &Node{config: config, logger: config.Logger, began: time.Now(), offers: map[format.LaneID]chan []byte{}, shutOut: make(chan error, 1)}
+	n.pauses = pause.NewWatch(time.Now)
 	n.owned.Store(&map[format.LaneID]*laneio.Lane{})
 	n.askedAt.Store(int64(-servingWindow))
 	n.registry, n.metrics = newMetrics(n)
@@ -44,11 +47,29 @@ func (n *Node) attach(bucket store.Bucket) (err error) {
 	}
 	n.self.ID = format.NodeID(max(1, rand.Uint64()))
 	n.store = storeio.NewDriver(bucket, storeio.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Metrics: n.registry, Logger: n.logger})
-	n.catalog = catalog.New(n.store, n.layout, func() {
+	n.budget = budget.New(n.config.Limits.FlushInterval, n.config.Twins, n.store)
+	n.catalog = catalog.New(hurriedGets{n.store, n.budget}, n.layout, func() {
 		n.checkAdmission()
 		n.placeOnLanes()
 	}).ForNode(n.config.Security.offered())
+	n.catalog.MemoryBytes = int(n.config.memory().catalog)
+	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "driftlog_catalog_fullness", Help: "What the topics, users and ACLs take of their share of this node's memory. At 1 it adds no more.",
+	}, func() float64 { return float64(n.catalog.Snapshot().Bytes()) / float64(n.catalog.MemoryBytes) })
 	return nil
+}
+
+// hurriedGets is the catalog's way to the store. A group member's question about its commits waits for the catalog too.
+type hurriedGets struct {
+	store.Client
+	budget *budget.Budget
+}
+
+func (h hurriedGets) Start(ctx context.Context, r store.Request) store.Pending {
+	if r.Op == store.Get {
+		r.Twins = h.budget.TwinsOfGet(time.Now())
+	}
+	return h.Client.Start(ctx, r)
 }
 
 // checkWrite keeps out of the bucket what some node could not read back. Each writer has seen to that,
@@ -87,7 +108,7 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 		if n.stepFailed(err); attempt == 0 {
 			n.logger.Warn("waiting for the store; if this lasts, check --store and --s3-endpoint", "err", err)
 		}
-		sleep(ctx, proofRetryDelay)
+		sleep(ctx, storeio.MaxBackoff)
 	}
 }
 
@@ -95,21 +116,19 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 func (n *Node) assemble(ctx context.Context) error {
 	n.producerIDs = catalog.NewProducerIDs(n.store)
 	n.lanes = n.laneConfig(ctx)
-	n.mirrors = laneio.NewMirrors(n.lanes, n.config.memory().leaps())
-	n.lanes.Mirrors = n.mirrors
 	n.shards = shard.NewHost(shard.Config{
 		StoreTime: n.store.Time, WriteVersion: n.WriteVersion, MaxBytes: int(n.config.memory().groups), Logger: n.logger,
 	})
-	n.groups = group.NewCoordinator(n.shards, group.Config{Topics: n})
+	n.assembleTenants()
 
 	var record format.Cluster
 	reads, readsCtx := errgroup.WithContext(ctx)
 	reads.Go(func() (err error) {
-		record, err = cluster.Found(readsCtx, n.store)
+		record, err = roster.Found(readsCtx, n.store)
 		return err
 	})
 	reads.Go(func() (err error) {
-		n.self.Broker, err = cluster.ClaimBrokerID(readsCtx, n.store, n.self.Address())
+		n.self.Broker, err = roster.ClaimBrokerID(readsCtx, n.store, n.self.Address())
 		return err
 	})
 	reads.Go(func() error {
@@ -127,32 +146,36 @@ func (n *Node) assemble(ctx context.Context) error {
 }
 
 func (n *Node) assembleCluster() (err error) {
+	n.forwarded = forward.NewServer(n.appendToLane, n.config.memory().forwarded)
 	n.cluster, err = cluster.New(cluster.Config{
-		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer,
+		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer, Pauses: n.pauses,
 		Build: format.Build{Newest: format.Newest, Offered: n.config.Security.offered()}, WriteVersion: n.WriteVersion,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered, CallSelf: n.callSelf, Compute: compute,
 		Report:   func(chore string) func(func() error) error { return n.lanes.Metrics.Watch(chore, n.logger).Round },
 		Released: func(head []byte) { n.ownerships.TakeRelease(head) },
-		Services: map[cluster.Service]cluster.Handler{
-			cluster.Feed:   func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.source.Serve(ctx, caller, conn) },
-			cluster.Report: cluster.Answer(n.report),
-			cluster.Spans:  cluster.Answer(n.spans),
-			cluster.Browse: cluster.Answer(n.browse),
+		Services: map[mesh.Service]mesh.Handler{
+			mesh.Feed:   func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.source.Serve(ctx, caller, conn) },
+			mesh.Report: mesh.Answer(n.report),
+			mesh.Spans:  mesh.Answer(n.spans),
+			mesh.Browse: mesh.Answer(n.browse),
 
-			forward.Service: forward.NewServer(n.appendToLane, n.config.memory().forwarded).Serve,
-			deleteService:   cluster.Answer(n.deleteForPeer),
+			forward.Service: n.forwarded.Serve,
+			deputyService:   n.deputyServer().Serve,
+			partsService:    n.courier.Serve,
+			deleteService:   mesh.Answer(n.deleteForPeer),
+			rollService:     mesh.Answer(n.callRollsForPeer),
 
-			cluster.Catalog:  cluster.Answer(n.lendCatalog),
-			cluster.Image:    cluster.Answer(n.lendImage),
-			cluster.RollCall: func(context.Context, format.NodeID, net.Conn) {},
+			mesh.Catalog: mesh.Answer(n.lendCatalog),
+			mesh.Image:   mesh.Answer(n.lendImage),
 		},
 	})
 	if err != nil {
 		return err
 	}
+	n.cluster.Mesh.TakeErrand = n.courier.TakeErrand
 	n.forwarder = n.newForwarder()
-	n.assembleFeeds()
-	n.ownerships = &cluster.Ownerships{
+	n.assembleReads()
+	n.ownerships = &roles.Ownerships{
 		Update: n.cluster.Update, Offer: n.cluster.Offer, SendRelease: n.cluster.SendRelease,
 		Shards: n.shards, Now: n.now, Logger: n.logger, Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
 	}
@@ -161,13 +184,19 @@ func (n *Node) assembleCluster() (err error) {
 
 func (n *Node) laneConfig(ctx context.Context) laneio.Config {
 	memory := n.config.memory()
+	limits := n.config.Limits
+	limits.RouteBytes = int(memory.routes)
 	tail := tail.New(n.store, memory.tail, n.logger)
-	cold := archive.NewReader(ctx, archive.Index{Client: n.store, Cache: archive.NewIndexCache(memory.index)}, memory.cold)
+	index := archive.Index{Client: n.store, Cache: archive.NewIndexCache(memory.index), Chunks: newSharedMemory(memory.seeks)}
+	cold := archive.NewReader(ctx, index, memory.cold)
+	promauto.With(n.registry).NewCounterFunc(prometheus.CounterOpts{
+		Name: "driftlog_store_hurried_puts_total", Help: "Puts beyond the node's budget, for group members that wait on their commits.",
+	}, func() float64 { return float64(n.budget.HurriedPuts()) })
 	return laneio.Config{
 		Store: n.store, Tail: tail, Cold: cold, Topics: n,
-		Metrics: laneio.NewMetrics(n.registry, tail, cold), Limits: n.config.Limits, Logger: n.logger,
-		Budget: budget.New(n.config.Limits.FlushInterval, n.config.Twins, n.store),
+		Metrics: laneio.NewMetrics(n.registry, tail, cold), Limits: limits, Logger: n.logger,
+		Budget: n.budget, Send: n.sendMessages,
 
-		Recaller: laneio.NewRecaller(n.store, memory.spills),
+		Recaller: laneio.NewRecaller(n.store, memory.spills), Cleaner: laneio.NewCleaner(memory.pass),
 	}
 }

@@ -3,32 +3,49 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/routing"
+	"driftlog/internal/store"
+	"driftlog/internal/timing"
 )
 
 const (
-	// catalogPollInterval is for when no peer says that the catalog has grown.
-	catalogPollInterval = 2 * time.Second
-	// catalogPatience is how long a new owner waits for the slots that its lane has taken.
+	// pollInterval is how often a node looks in the store for what no peer may tell it: that the catalog has grown, or the bucket been emptied.
+	pollInterval = 2 * time.Second
+	// catalogPatience is how long a node is given to get the catalog's newest slots, from a slow store or else from a peer.
 	catalogPatience = 5 * time.Second
 	// placementWait bounds how long a change waits to be in force, if a lane has no owner.
 	placementWait = 10 * time.Second
-	// memberWait outlasts the borrowing of a peer's catalog, by a node that cannot read it from the store.
-	memberWait = 2 * pausedAfter
-	// lookBackDelay is how long a name that may be in use waits for the lanes, before its past is read.
-	lookBackDelay = 500 * time.Millisecond
 	// replyMargin is left of a caller's time, to tell it that the change is made.
 	replyMargin = 200 * time.Millisecond
 )
 
 func (n *Node) TopicByName(name string) *catalog.Topic { return n.catalog.Snapshot().TopicByName(name) }
 func (n *Node) TopicByUUID(id [16]byte) *catalog.Topic { return n.catalog.Snapshot().TopicByUUID(id) }
-func (n *Node) AllTopics() []*catalog.Topic            { return n.catalog.Snapshot().Topics() }
+func (n *Node) Policy() *auth.Policy                   { return n.catalog.Snapshot().Policy() }
+
+// sortedTopics are one snapshot's, so that a crowd which lists them shares one array.
+type sortedTopics struct {
+	mu     sync.Mutex
+	of     *catalog.Snapshot
+	topics []*catalog.Topic
+}
+
+func (n *Node) AllTopics() []*catalog.Topic {
+	s := &n.sortedTopics
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if snapshot := n.catalog.Snapshot(); snapshot != s.of {
+		s.of, s.topics = snapshot, snapshot.Topics()
+	}
+	return s.topics
+}
 
 func (n *Node) TopicByID(id format.TopicID) *catalog.Topic { return n.catalog.Snapshot().TopicByID(id) }
 func (n *Node) TopicDeleted(id format.TopicID) bool        { return n.catalog.Snapshot().Deleted(id) }
@@ -60,7 +77,7 @@ func (n *Node) create(ctx context.Context, name string, dryRun bool, plan func(p
 			return err
 		}
 		// Lanes that have owners catch up sooner than the past is read.
-		if len(n.awaitLanes(ctx, lookBackDelay, nil, everyLane)) > 0 {
+		if len(n.awaitLanes(ctx, timing.Brief, nil, everyLane)) > 0 {
 			if history, err = n.catalog.LookBack(ctx, name, n.cluster.View().PlacedSlots); err != nil {
 				return err
 			}
@@ -122,23 +139,23 @@ func (n *Node) awaitPlacement(ctx context.Context) {
 	if deadline, ok := ctx.Deadline(); ok {
 		wait = min(wait, time.Until(deadline)-replyMargin)
 	}
-	members, cancel := context.WithTimeout(ctx, min(wait, memberWait))
+	nodes, cancel := context.WithTimeout(ctx, min(wait, catalogPatience))
 	defer cancel()
 	slots := n.catalog.Snapshot().Slots()
 	stuck, _ := n.stuckLanes.Load().(stuckLanes)
 	if behind := n.awaitLanes(ctx, wait, stuck, serves); time.Since(began) >= placementWait {
 		n.stuckLanes.Store(behind)
 	}
-	n.await(members, func(v *cluster.View) bool { return !v.Crews || v.AllHaveRead(slots) })
+	n.await(nodes, func(v *routing.View) bool { return !v.Crews || v.AllHaveRead(slots) })
 }
 
 // A laneFilter says which of the lanes that are behind a snapshot matter.
-type laneFilter func(*cluster.View, *catalog.Snapshot, format.LaneID) bool
+type laneFilter func(*routing.View, *catalog.Snapshot, format.LaneID) bool
 
-func everyLane(*cluster.View, *catalog.Snapshot, format.LaneID) bool { return true }
+func everyLane(*routing.View, *catalog.Snapshot, format.LaneID) bool { return true }
 
 // serves leaves out the lanes that are empty, and will stay so.
-func serves(v *cluster.View, snapshot *catalog.Snapshot, id format.LaneID) bool {
+func serves(v *routing.View, snapshot *catalog.Snapshot, id format.LaneID) bool {
 	if !v.Unused(id) {
 		return true
 	}
@@ -151,7 +168,7 @@ func (n *Node) awaitLanes(ctx context.Context, wait time.Duration, stuck stuckLa
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	snapshot := n.catalog.Snapshot()
-	n.await(ctx, func(v *cluster.View) (done bool) {
+	n.await(ctx, func(v *routing.View) (done bool) {
 		behind, done = stuckLanes{}, true
 		for id := range format.LaneID(snapshot.Lanes()) {
 			if placed := v.Lane(id).Holdings.CatalogSlots; placed < snapshot.Slots() && matters(v, snapshot, id) {
@@ -167,8 +184,8 @@ func (n *Node) awaitLanes(ctx context.Context, wait time.Duration, stuck stuckLa
 // followCatalog reads the catalog when there may be more of it, and now and then regardless.
 func (n *Node) followCatalog(ctx context.Context) {
 	for earlier := n.cluster.View(); ctx.Err() == nil; {
-		poll, cancel := context.WithTimeout(ctx, catalogPollInterval)
-		n.await(poll, func(v *cluster.View) bool { return v.DoubtsCatalog(n.catalog.Snapshot().Slots(), earlier) })
+		poll, cancel := context.WithTimeout(ctx, pollInterval)
+		n.await(poll, func(v *routing.View) bool { return v.DoubtsCatalog(n.catalog.Snapshot().Slots(), earlier) })
 		earlier = n.cluster.View()
 		if err := n.refreshCatalog(ctx); err != nil && ctx.Err() == nil {
 			n.logger.Error("cannot read the catalog", "err", err)
@@ -186,11 +203,11 @@ func (n *Node) checkpointCatalog(ctx context.Context) {
 
 // openLanes adds lanes to the catalog whenever the view asks.
 func (n *Node) openLanes(ctx context.Context) {
-	for n.await(ctx, func(v *cluster.View) bool { return v.Open }) {
+	for n.await(ctx, func(v *routing.View) bool { return v.Open }) {
 		if err := n.catalog.Change(ctx, nil); err != nil && ctx.Err() == nil {
 			n.logger.Warn("cannot open a lane", "err", err)
 		}
-		sleep(ctx, failureDelay)
+		sleep(ctx, store.RetrySoon)
 	}
 }
 

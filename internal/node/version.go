@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/routing"
 )
 
 // reminderInterval is how often a node says that the write version could be higher.
@@ -27,14 +27,14 @@ func (n *Node) noteVersion(v format.Version) {
 
 // awaitRaise reminds the operator until the write version is the newest.
 func (n *Node) awaitRaise(ctx context.Context) {
-	if !n.await(ctx, func(*cluster.View) bool { return n.catalog.Snapshot().Slots() > 0 }) { // its first slot says where it begins
+	if !n.await(ctx, func(*routing.View) bool { return n.catalog.Snapshot().Slots() > 0 }) { // its first slot says where it begins
 		return
 	}
 	for was := n.catalog.Snapshot().WriteVersion(); was < format.Newest; {
 		n.logger.Warn(`the write version is older than this build's; once every node has the build and you will not go back, run "driftlog upgrade"`,
 			"write_version", was, "newest", format.Newest, "until_then", strings.Join(was.Drawbacks(), "; "))
 		waiting, cancel := context.WithTimeout(ctx, reminderInterval)
-		raised := n.await(waiting, func(*cluster.View) bool { return n.catalog.Snapshot().WriteVersion() > was })
+		raised := n.await(waiting, func(*routing.View) bool { return n.catalog.Snapshot().WriteVersion() > was })
 		if cancel(); ctx.Err() != nil {
 			return
 		}

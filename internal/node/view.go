@@ -8,6 +8,8 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/routing"
+	"driftlog/internal/transport"
 )
 
 // This file is the node's side of the cluster: what it waits for there, and what it says of itself.
@@ -16,7 +18,7 @@ import (
 const servingWindow = 2 * time.Second
 
 // await reports whether the view came to satisfy a condition before the context ended.
-func (n *Node) await(ctx context.Context, satisfied func(*cluster.View) bool) bool {
+func (n *Node) await(ctx context.Context, satisfied func(*routing.View) bool) bool {
 	for {
 		changed := n.cluster.Changed.Next()
 		if satisfied(n.cluster.View()) {
@@ -31,8 +33,8 @@ func (n *Node) await(ctx context.Context, satisfied func(*cluster.View) bool) bo
 }
 
 // watch calls f with the view, and with each new one until the context ends.
-func (n *Node) watch(ctx context.Context, f func(*cluster.View)) {
-	n.await(ctx, func(v *cluster.View) bool {
+func (n *Node) watch(ctx context.Context, f func(*routing.View)) {
+	n.await(ctx, func(v *routing.View) bool {
 		f(v)
 		return false
 	})
@@ -46,17 +48,25 @@ func (n *Node) local() cluster.Local {
 	}
 	snapshot := n.catalog.Snapshot()
 	local := cluster.Local{
-		Store:        n.store.Health(),
-		CatalogSlots: snapshot.Slots(),
-		Lanes:        snapshot.Lanes(),
-		LaneLoad:     n.config.LaneLoadBytes,
-		RetireAfter:  n.config.RetireAfter,
-		WriteVersion: n.WriteVersion(),
-		Serving:      n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
-		Clients:      cluster.Clients(n.visits.Take()),
-		ClientBytes:  n.clientBytes(),
-		Computed:     cpuTime() / time.Duration(runtime.GOMAXPROCS(0)),
+		Store:         n.store.Health(),
+		CatalogSlots:  snapshot.Slots(),
+		Lanes:         snapshot.Lanes(),
+		LaneLoad:      n.config.LaneLoadBytes,
+		FirstLanes:    n.config.FirstLanes,
+		RetireAfter:   n.config.RetireAfter,
+		WriteVersion:  n.WriteVersion(),
+		Serving:       n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
+		Clients:       n.visits.Take(),
+		WideClients:   n.wide.Keys(),
+		Reading:       n.readingFor(),
+		ShortOfMemory: n.shortOfMemory.Load(),
+		Computed:      cpuTime() / time.Duration(runtime.GOMAXPROCS(0)),
 	}
+	if server := n.server.Load(); server != nil {
+		local.Crowding = uint8(server.Crowding() * format.MaxCrowding / transport.MaxCrowding)
+		local.Pressed = server.Pressed()
+	}
+	local.Moved = local.Store.Moved + n.clientBytes()
 	for _, l := range *n.owned.Load() {
 		local.Owned = append(local.Owned, l.TakeSigns())
 	}
@@ -73,26 +83,26 @@ func (n *Node) noteClient() {
 	}
 }
 
-// logChanges tells the operator of this node's condition and of the members that come and go.
+// logChanges tells the operator of this node's condition and of the nodes that come and go.
 func (n *Node) logChanges(ctx context.Context) {
-	condition, members := format.Starting, map[format.NodeID]*format.Member{}
-	n.watch(ctx, func(v *cluster.View) {
+	condition, nodes := format.Starting, map[format.NodeID]*format.Statement{}
+	n.watch(ctx, func(v *routing.View) {
 		if was := condition; was != v.Self.Condition {
 			if condition = v.Self.Condition; was != format.Starting {
 				n.logger.Info("condition changed", "from", was.String(), "to", condition.String())
 			}
 		}
-		current := map[format.NodeID]*format.Member{}
-		for _, m := range v.Members {
-			if current[m.ID] = m; members[m.ID] == nil && m.ID != n.self.ID {
-				n.logger.Info("member in reach", "broker", m.Broker, "kafka", m.Address())
+		current := map[format.NodeID]*format.Statement{}
+		for _, m := range v.Nodes {
+			if current[m.ID] = m; nodes[m.ID] == nil && m.ID != n.self.ID {
+				n.logger.Info("node in reach", "broker", m.Broker, "kafka", m.Address())
 			}
 		}
-		for id, m := range members {
+		for id, m := range nodes {
 			if current[id] == nil {
-				n.logger.Info("member out of reach", "broker", m.Broker, "kafka", m.Address())
+				n.logger.Info("node out of reach", "broker", m.Broker, "kafka", m.Address())
 			}
 		}
-		members = current
+		nodes = current
 	})
 }

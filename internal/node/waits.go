@@ -9,10 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/store"
+	"driftlog/internal/timing"
 )
-
-// A step of the start is logged once it has taken firstStepWarning, and then every stepWarningInterval.
-const firstStepWarning, stepWarningInterval = 5 * time.Second, 30 * time.Second
 
 // A hindrance is why a node does not serve. Anyone may learn all of it but err.
 type hindrance struct {
@@ -28,7 +26,7 @@ func (n *Node) stopServing(reason, detail string) {
 	n.serving.Store(false)
 }
 
-// waitFor does one step of the start, and sees that the log and /readyz say what it waits for.
+// waitFor does one step of the start, and sees that /readyz says what it waits for. So does the log, once clients are being turned away.
 func (n *Node) waitFor(awaited string, do func() error) error {
 	n.hindrance.Store(&hindrance{reason: "starting", detail: "starting: waiting for " + awaited, since: n.began})
 	ctx, done := context.WithCancel(context.Background())
@@ -36,7 +34,7 @@ func (n *Node) waitFor(awaited string, do func() error) error {
 	defer warnings.Wait()
 	defer done()
 	warnings.Go(func() {
-		for wait := firstStepWarning; sleep(ctx, wait); wait = stepWarningInterval {
+		for wait := timing.Request; sleep(ctx, wait); wait = store.ComplaintInterval {
 			n.logger.Warn("still starting", "waiting_for", awaited, "after", n.now().Round(time.Second), "why", n.storeTrouble(true))
 		}
 	})

@@ -25,7 +25,7 @@ type Recall struct {
 	// Overtaken says that a batch of the producer has been accepted since.
 	Overtaken bool
 
-	// Entry is what the spill has. If that is or may have been lost, the log stands in for it.
+	// Entry is what the spill has. If that is or may have been lost, the log is searched instead.
 	Entry  *format.Producer
 	Lost   bool
 	Damage error
@@ -47,9 +47,10 @@ type BatchName struct {
 // anyTime is earlier than every other, so a search for such a batch passes over nothing for its age.
 const anyTime = math.MinInt64
 
-// Is reports whether two names are of one batch. Its topic may have changed its kind of timestamp in between.
+// Is reports whether two names are of one batch. A producer that begins its sequences again may
+// well begin with the same events, so sequence 0 must also have its original's time.
 func (n BatchName) Is(other BatchName) bool {
-	return n.Sequence == other.Sequence && n.firstTimestamp == other.firstTimestamp && (n.maxTimestamp == other.maxTimestamp || !n.timed(other))
+	return n.Sequence == other.Sequence && (n.First != 0 || n.firstTimestamp == other.firstTimestamp)
 }
 
 // madeBefore goes by the producer's clock.
@@ -71,11 +72,11 @@ type PlacedBatch struct {
 }
 
 // NameOf is the same for a batch and for its retries, whatever their codecs and times of append.
-func NameOf(b batch.Batch) BatchName {
+func NameOf(b batch.Batch, digest uint32) BatchName {
 	if b.LogAppendTime() {
-		return BatchName{SequenceOf(b, 0), b.FirstTimestamp(), anyTime}
+		return BatchName{SequenceOf(b, digest, 0), b.FirstTimestamp(), anyTime}
 	}
-	return BatchName{SequenceOf(b, 0), b.FirstTimestamp(), b.MaxTimestamp()}
+	return BatchName{SequenceOf(b, digest, 0), b.FirstTimestamp(), b.MaxTimestamp()}
 }
 
 // A Finding is what the log has of a batch.
@@ -112,8 +113,8 @@ func (r *Recall) Consult(read func() (*format.Spill, error)) (search bool) {
 	r.Entry = spill.Find(r.Batch.Producer)
 	r.Lost = r.Entry == nil && r.Spill.Partial
 	verdict, _ := Judge(r.Entry, r.Batch.Sequence)
-	if verdict == OldRetry {
+	if verdict.NeedsLog() {
 		r.Before = min(r.Before, r.Entry.Offset+1) // or the search would read all that others have written since
 	}
-	return r.Finding == NotSearched && (r.Lost || verdict == OldRetry)
+	return r.Finding == NotSearched && (r.Lost || verdict.NeedsLog())
 }

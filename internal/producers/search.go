@@ -65,7 +65,7 @@ func (r *Recall) searchSince(ctx context.Context, current func() (Log, error), s
 		if s.log, r.Err = current(); r.Err != nil {
 			return
 		}
-		s.lo = max(s.lo, s.log.Start)
+		s.lo = max(s.lo, s.log.Start, s.log.Root.CleanTo())
 		if r.Err = s.narrow(ctx); r.Err == nil || ctx.Err() != nil {
 			return
 		}
@@ -127,9 +127,9 @@ func (s *search) look(data []byte) {
 	wanted := s.Batch
 	for b := batch.First(data); b != nil; b = batch.First(data) {
 		data = data[len(b):]
-		switch stored := NameOf(b); {
-		case stored.Producer != wanted.Producer || stored.Epoch != wanted.Epoch:
-		case stored.Is(wanted):
+		switch stored := NameOf(b, 0); { // a digest may take decompression, so it is worked out only where it counts
+		case stored.Producer != wanted.Producer || stored.Epoch != wanted.Epoch || b.Control():
+		case stored.First == wanted.First && NameOf(b, b.Digest()).Is(wanted):
 			s.Finding, s.Offset, s.hi = Original, b.BaseOffset(), 0
 		case wrap(wanted.First-stored.First) < stored.Count:
 			s.Finding, s.hi = OtherBatch, 0
@@ -139,8 +139,10 @@ func (s *search) look(data []byte) {
 			if s.hi = min(s.hi, b.BaseOffset()); s.Finding == NoBatch && !stored.madeBefore(wanted) {
 				s.Finding = LaterBatch
 			}
-			s.Followers = slices.Insert(s.Followers, s.followersBefore(b.BaseOffset()), PlacedBatch{stored, b.BaseOffset()})
-			s.Followers = s.Followers[:min(len(s.Followers), maxFollowers)]
+			if before := s.followersBefore(b.BaseOffset()); before < maxFollowers {
+				s.Followers = slices.Insert(s.Followers, before, PlacedBatch{NameOf(b, b.Digest()), b.BaseOffset()})
+				s.Followers = s.Followers[:min(len(s.Followers), maxFollowers)]
+			}
 		}
 	}
 }

@@ -107,9 +107,10 @@ func (t *Idle) Rewrites(limits SpillLimits) (worthwhile []Rewrite) {
 }
 
 // Forgettable is the offset below which all events have left the log, and were spilled before a time.
+// It stops at an open part, whose producer must stay known.
 func (t *Idle) Forgettable(before time.Time) (below int64) {
 	for _, ref := range t.Spills.Refs {
-		if ref.Below <= t.Start && ref.Stamp < before.UnixMilli() {
+		if ref.Below <= t.Start && (len(t.Parts.Open) == 0 || ref.Below <= t.Parts.Open[0].First) && ref.Stamp < before.UnixMilli() {
 			below = max(below, ref.Below)
 		}
 	}

@@ -10,8 +10,8 @@ import (
 
 // A Table is one partition's idempotent producers. Those that fall idle are spilled (spill.go).
 //
-// It is a dense slice with an open-addressing index, at most 91 bytes an entry. A Go map of the
-// same entries takes up to 165, and cannot be copied for a checkpoint with one memmove.
+// It is a dense slice with an open-addressing index, under 100 bytes an entry. A Go map of the
+// same entries takes up to 200, and cannot be copied for a checkpoint with one memmove.
 type Table struct {
 	entries []format.Producer
 	index   []uint32 // one more than a position in entries, or 0; its length is a power of two
@@ -24,21 +24,18 @@ var indexSeed = maphash.MakeSeed()
 
 // Since has the entries whose last batch is at an offset or later.
 func (t *Table) Since(of format.Partition, since int64) format.ProducerTable {
-	return format.ProducerTable{Partition: of, ForgottenBelow: t.forgottenBelow, Producers: t.since(since)}
+	return t.SinceInto(nil, of, since)
 }
 
-// since copies the entries whose last batch is at an offset or later.
-func (t *Table) since(offset int64) []format.Producer {
-	if offset == 0 {
-		return slices.Clone(t.entries)
-	}
-	var changed []format.Producer
+// SinceInto copies them into a buffer, which it replaces if that might be too small.
+func (t *Table) SinceInto(buffer []format.Producer, of format.Partition, since int64) format.ProducerTable {
+	changed := slices.Grow(buffer[:0], len(t.entries))
 	for i := range t.entries {
-		if t.entries[i].Offset >= offset {
+		if t.entries[i].Offset >= since {
 			changed = append(changed, t.entries[i])
 		}
 	}
-	return changed
+	return format.ProducerTable{Partition: of, ForgottenBelow: t.forgottenBelow, Producers: changed}
 }
 
 // Find returns nil for an unknown id. The entry moves when the table changes.
@@ -88,6 +85,9 @@ func (t *Table) replace(known *format.Producer, entry format.Producer) {
 		}
 		return
 	}
+	if len(t.entries) == cap(t.entries) { // append would leave a quarter spare
+		t.entries = append(make([]format.Producer, 0, len(t.entries)+len(t.entries)/10+4), t.entries...)
+	}
 	if t.entries = append(t.entries, entry); len(t.entries)*4 >= len(t.index)*3 {
 		t.reindex()
 	} else {
@@ -104,6 +104,9 @@ func (t *Table) DropSpilled(spills format.Spills) {
 		t.reindex()
 	}
 }
+
+// Last returns up to so many of the entries that were added last. The caller must not keep or change them.
+func (t *Table) Last(most int) []format.Producer { return t.entries[max(0, len(t.entries)-most):] }
 
 // Len is the number of entries.
 func (t *Table) Len() int { return len(t.entries) }

@@ -1,5 +1,5 @@
 // Package shard keeps state machines in the shards of a node's lanes. Consumer groups are one such
-// [Tenant]. Each tenant has a machine in every open shard, and keys of its own there.
+// [Tenant], and transactional ids another. Each tenant has a machine in every open shard, and keys of its own there.
 //
 // A machine is pure. It is loaded from its committed records when the shard opens, gets requests and
 // ticks one at a time, and is thrown away when the shard closes. It acts only through its [State].
@@ -8,6 +8,7 @@
 // leaves only when every record made up to that reply is committed and the shard is known to have
 // been ours after the request came. So a client never sees what a takeover could forget, nor a
 // zombie's idea of the latest. The records of one request or tick are committed all or none.
+// A machine that speaks to other nodes keeps the same rule through [State.Afterwards].
 //
 // # Where to start
 //

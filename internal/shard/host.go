@@ -8,14 +8,17 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/timing"
 )
 
 const (
-	tickInterval = 50 * time.Millisecond
 	// ShortageInterval is how often full shards are logged and counted. A tenant that waits for
 	// room must note that at least so often.
 	ShortageInterval = 10 * time.Second
 )
+
+// backlogDivisor gives the part of [Config.MaxBytes] that may be uncommitted before a host is backlogged.
+const backlogDivisor = 4
 
 // Config is what a Host needs from its node.
 type Config struct {
@@ -37,6 +40,8 @@ type Host struct {
 	total time.Duration
 
 	fullShards atomic.Int64
+	// uncommittedBytes is the records that the chains have yet to answer for.
+	uncommittedBytes atomic.Int64
 }
 
 // NewHost returns one with no tenant, and no shard open.
@@ -51,7 +56,7 @@ func NewHost(config Config) *Host {
 
 // Run lets time pass for the open shards until ctx ends.
 func (h *Host) Run(ctx context.Context) {
-	ticker := time.NewTicker(tickInterval)
+	ticker := time.NewTicker(timing.Tick)
 	defer ticker.Stop()
 	for last := time.Now(); ; {
 		select {
@@ -70,14 +75,14 @@ func (h *Host) Tick(elapsed time.Duration) {
 	h.total += elapsed
 	now := h.now()
 	now.Elapsed, now.Total = elapsed, h.total
-	spareBytes := h.config.MaxBytes
+	spareBytes, shards := h.config.MaxBytes, 0
 	for s := range h.opened {
-		s.inspect(func(c *contents) { spareBytes -= c.bytes })
+		s.inspect(func(c *contents) { spareBytes, shards = spareBytes-c.bytes, shards+1 })
 	}
 	// Each shard has some room of its own, so that one client cannot stop them all.
 	ownBytes := h.config.MaxBytes / int(format.Shards) / 2
 	for s := range h.opened {
-		s.tick(now, spareBytes, ownBytes)
+		s.tick(now, spareBytes, shards, ownBytes)
 	}
 	if now.Every(ShortageInterval) {
 		h.reportShortages()
@@ -92,7 +97,7 @@ func (h *Host) reportShortages() {
 		s.inspect(func(c *contents) { who, bytes, c.noRoomFor = c.noRoomFor, c.bytes, slog.Attr{} })
 		if who.Key != "" {
 			full++
-			h.config.Logger.Warn("a shard of the groups is full: new members and commits are refused, and new partitions wait to be assigned",
+			h.config.Logger.Warn("a shard of the groups is full: new members, commits and transactions are refused, and new partitions wait to be assigned",
 				"shard", int(s.id), who, "bytes", bytes, "max_bytes", MaxBytes, "max_bytes_of_all_shards", h.config.MaxBytes)
 		}
 	}
@@ -101,6 +106,10 @@ func (h *Host) reportShortages() {
 
 // FullShards is how many have lately had no room for something.
 func (h *Host) FullShards() int { return int(h.fullShards.Load()) }
+
+func (h *Host) backlog() float64 {
+	return float64(h.uncommittedBytes.Load()) / float64(h.config.MaxBytes)
+}
 
 func (h *Host) now() Time { return Time{Store: h.config.StoreTime(), Version: h.config.WriteVersion()} }
 
@@ -114,7 +123,13 @@ func (h *Host) Open(id format.Shard, records map[string][]byte, chain Chain) {
 		h.Close(id)
 		return
 	}
-	h.replace(id, &openShard{id: id, chain: chain, contents: loaded, waiting: map[Ticket]*waiter{}})
+	h.replace(id, &openShard{id: id, chain: chain, host: h, contents: loaded, waiting: map[Ticket]*waiter{}})
+}
+
+// IsOpen reports whether a shard is served just now.
+func (h *Host) IsOpen(id format.Shard) bool {
+	s := h.shards[id].Load()
+	return s != nil && s.isOpen()
 }
 
 // Close stops serving a shard. Every request that waits on it gets NOT_COORDINATOR.

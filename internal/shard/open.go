@@ -13,6 +13,7 @@ import (
 type openShard struct {
 	id    format.Shard
 	chain Chain
+	host  *Host
 
 	mu         sync.Mutex
 	contents   *contents // nil once closed
@@ -46,12 +47,23 @@ func (s *openShard) handle(tenant int, apply func(Machine, Ticket) error) <-chan
 		return reply
 	}
 	s.lastTicket++
+	c.backlog = s.host.backlog()
 	s.waiting[s.lastTicket] = &waiter{reply, stepToCome}
 	if err := apply(c.machines[tenant], s.lastTicket); err != nil {
 		c.out.held = append(c.out.held, Reply{Ticket: s.lastTicket, Err: err})
 	}
 	s.carryOut(c.takeOutput())
 	return reply
+}
+
+func (s *openShard) tell(tenant int, apply func(Machine)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.contents; c != nil {
+		c.backlog = s.host.backlog()
+		apply(c.machines[tenant])
+		s.carryOut(c.takeOutput())
+	}
 }
 
 // inspect does nothing once the shard is closed.
@@ -63,12 +75,13 @@ func (s *openShard) inspect(look func(*contents)) {
 	}
 }
 
-// tick also lets the shard grow by spareBytes, or to ownBytes, until the next.
-func (s *openShard) tick(now Time, spareBytes, ownBytes int) {
+// tick also lets the shard grow by spareBytes, which so many shards share, or to ownBytes, until the next.
+func (s *openShard) tick(now Time, spareBytes, shards, ownBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.contents; c != nil {
 		c.maxBytes = min(max(c.bytes+spareBytes, ownBytes), MaxBytes)
+		c.shareBytes = min(max(c.bytes+spareBytes/max(shards, 1), ownBytes), MaxBytes)
 		for _, machine := range c.machines {
 			machine.Tick(now)
 		}
@@ -79,7 +92,7 @@ func (s *openShard) tick(now Time, spareBytes, ownBytes int) {
 // carryOut is called with mu held, and lets go of it around each call to the chain.
 func (s *openShard) carryOut(out output) {
 	s.send(out.soft)
-	if len(out.records) > 0 || len(out.held) > 0 {
+	if len(out.records) > 0 || len(out.held) > 0 || len(out.afterwards) > 0 {
 		s.outbox = append(s.outbox, out)
 	}
 	if s.draining {
@@ -108,14 +121,26 @@ func (s *openShard) beginStep(held []Reply) step {
 }
 
 func (s *openShard) submit(step step, out output) {
+	var bytes int64
+	for _, record := range out.records {
+		bytes += int64(RecordBytes(record.Key, record.Value))
+	}
+	s.host.uncommittedBytes.Add(bytes)
 	done := func(err error) {
-		if err != nil {
+		if s.host.uncommittedBytes.Add(-bytes); err != nil {
 			s.closeFrom(step) // the machines are ahead of the store, and cannot be wound back
 			return
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.send(out.held)
+		if c := s.contents; c != nil && len(out.afterwards) > 0 {
+			c.awaited -= len(out.afterwards)
+			for _, do := range out.afterwards {
+				do()
+			}
+			s.send(c.takeOutput().soft)
+		}
 	}
 	if len(out.records) > 0 {
 		s.chain.Write(out.records, done)

@@ -15,6 +15,8 @@ const (
 	MaxBytes = format.MaxHeadBytes / 3
 	// RecordOverheadBytes is what a record takes in memory beside its key and value.
 	RecordOverheadBytes = 64
+
+	maxAwaited = 4096
 )
 
 // RecordBytes is the usual [Tenant.Charge].
@@ -31,7 +33,7 @@ type Reply struct {
 }
 
 // A State is a machine's records and its way to reply. It may be used only while the machine is
-// being loaded, asked or ticked.
+// being loaded, asked, told or ticked.
 type State struct {
 	tenant   *Tenant[Machine]
 	contents *contents
@@ -93,6 +95,17 @@ func (s *State) HasRoom(growth int) bool {
 	return growth <= 0 || s.contents.bytes+growth <= s.contents.maxBytes
 }
 
+// HasShare is HasRoom if the host's other shards all grow by as much. It is for what is spread evenly over them, and is to leave room for others.
+func (s *State) HasShare(growth int) bool { return s.contents.bytes+growth <= s.contents.shareBytes }
+
+// Backlogged says that the host has many records that are not committed yet. Room bounds only a key's newest
+// value, so a machine must then put off whatever a client could rewrite without end, and is not charged for.
+func (s *State) Backlogged() bool { return s.contents.backlog > 1.0/backlogDivisor }
+
+// Swamped says that there are more such records than requests could be charged for. A request's charge ends when it
+// times out, and its records wait on for the store. So a machine must then put off the rest of its clients' changes too.
+func (s *State) Swamped() bool { return s.contents.backlog > 1 }
+
 // NoteNoRoom sees that the operator is told who was refused room, or made to wait for it.
 // Nothing else shows that a shard is full.
 func (s *State) NoteNoRoom(who slog.Attr) { s.contents.noRoomFor = who }
@@ -110,6 +123,19 @@ func (s *State) ReplySoftly(reply Reply) {
 	}
 }
 
+// ReplyNow is for a reply that rests only on what [State.Afterwards] has shown to be committed.
+func (s *State) ReplyNow(reply Reply) { s.contents.out.soft = append(s.contents.out.soft, reply) }
+
+// Afterwards calls do when a reply that was made now could leave, or never if the shard closes first.
+// It is how a machine learns what it may tell other nodes. do has the shard's turn, and may use only ReplyNow of the State.
+func (s *State) Afterwards(do func()) {
+	s.contents.out.afterwards = append(s.contents.out.afterwards, do)
+	s.contents.awaited++
+}
+
+// Congested says that many calls of Afterwards wait for the store. A machine must then ignore what will be asked again.
+func (s *State) Congested() bool { return s.contents.awaited >= maxAwaited }
+
 // contents is one shard's records and machines. It has no lock or clock, and is thrown away when
 // its chain fails.
 type contents struct {
@@ -120,8 +146,14 @@ type contents struct {
 	bytes   int
 	// maxBytes is less than MaxBytes while the node is short of memory.
 	maxBytes int
+	// shareBytes is the same, with only an even share of what the node has to spare.
+	shareBytes int
+	// backlog is the host's uncommitted records, as a part of [Config.MaxBytes] and as of the request at hand.
+	backlog float64
 	// noRoomFor has no key unless someone has lacked room. The host clears it.
 	noRoomFor slog.Attr
+	// awaited counts the calls of [State.Afterwards] that are still to be carried out.
+	awaited int
 
 	out output
 }
@@ -132,6 +164,8 @@ type output struct {
 	records []format.ShardRecord
 	// held are to be sent once records are written or, if there are none, after a Confirm.
 	held []Reply
+	// afterwards are to be called as held are sent.
+	afterwards []func()
 	// soft may be sent at once.
 	soft []Reply
 }
@@ -141,7 +175,7 @@ func load(id format.Shard, records map[string][]byte, tenants []*Tenant[Machine]
 	if records == nil {
 		records = map[string][]byte{}
 	}
-	c := &contents{id: id, records: records, maxBytes: MaxBytes}
+	c := &contents{id: id, records: records, maxBytes: MaxBytes, shareBytes: MaxBytes}
 	for key, value := range records {
 		i := slices.IndexFunc(tenants, func(t *Tenant[Machine]) bool { return t.owns(key) })
 		if i < 0 {

@@ -74,20 +74,24 @@ func Ask[Answer any, M Machine](in Machines[M], id format.Shard, apply func(M, T
 	return Pending[Answer]{s.handle(in.index, func(m Machine, ticket Ticket) error { return apply(m.(M), ticket) })}
 }
 
-// AskAll is [Ask] of every open shard.
-func AskAll[Answer any, M Machine](in Machines[M], apply func(M, Ticket) error) (asked []Pending[Answer]) {
-	for s := range in.host.opened {
-		if s.isOpen() {
-			asked = append(asked, Ask[Answer](in, s.id, apply))
-		}
+// Tell is Ask for what has no answer. It does nothing unless the shard is open.
+func (in Machines[M]) Tell(id format.Shard, apply func(M)) {
+	if s := in.host.shards[id].Load(); s != nil {
+		s.tell(in.index, func(m Machine) { apply(m.(M)) })
 	}
-	return asked
 }
 
 // Inspect shows the machine of every open shard, and must not change it. That costs no round trip
 // to the store, and so what is seen may be ahead of the store, or a zombie's.
 func (in Machines[M]) Inspect(look func(M)) {
 	for s := range in.host.opened {
+		s.inspect(func(c *contents) { look(c.machines[in.index].(M)) })
+	}
+}
+
+// InspectShard is Inspect for one shard. It does nothing unless that is open.
+func (in Machines[M]) InspectShard(id format.Shard, look func(M)) {
+	if s := in.host.shards[id].Load(); s != nil {
 		s.inspect(func(c *contents) { look(c.machines[in.index].(M)) })
 	}
 }
@@ -102,17 +106,28 @@ func Refused[Answer any](err *kerr.Error) Pending[Answer] {
 	return Pending[Answer]{reply}
 }
 
+// Expect is an answer that comes from another node. reply is called once, and does not wait.
+func Expect[Answer any]() (pending Pending[Answer], reply func(Answer, error)) {
+	replies := make(chan Reply, 1)
+	return Pending[Answer]{replies}, func(answer Answer, err error) { replies <- Reply{Answer: answer, Err: err} }
+}
+
 // Ready says whether Wait would return at once.
 func (p Pending[Answer]) Ready() bool { return len(p.reply) > 0 }
 
 // Wait returns the answer, or a *kerr.Error. If ctx ends first the request may still take effect.
-func (p Pending[Answer]) Wait(ctx context.Context) (answer Answer, err error) {
+func (p Pending[Answer]) Wait(ctx context.Context) (Answer, error) {
+	return p.WaitUntil(ctx.Done(), kerr.CoordinatorNotAvailable)
+}
+
+// WaitUntil is Wait, with another error for when it gives up.
+func (p Pending[Answer]) WaitUntil(stop <-chan struct{}, stopped *kerr.Error) (answer Answer, err error) {
 	var reply Reply
 	select {
 	case reply = <-p.reply:
-	case <-ctx.Done():
+	case <-stop:
 		if !p.Ready() {
-			return answer, kerr.CoordinatorNotAvailable
+			return answer, stopped
 		}
 		reply = <-p.reply
 	}

@@ -12,9 +12,18 @@ type Health struct {
 	ReadSilence time.Duration
 	// Latency is the 90th percentile of recent small requests.
 	Latency time.Duration
+	// ReadLatency is the same for reads alone, if that is less.
+	ReadLatency time.Duration
+	// LatestLatency is the lesser of the last two small requests, and so the first to show that the store has become slow.
+	LatestLatency time.Duration
 	// Claims counts the urgent puts-if-absent that have won, and LastClaim is how long the last one took.
 	Claims    int64
 	LastClaim time.Duration
+	// Moved counts the bytes of the attempts that have been answered. Those of others may have got no further than a socket.
+	Moved int64
+	// Attempts counts the small, urgent ones that have been sent, and Lost those of them that had no answer within a second.
+	// A twin hides that from the request, and Latency shows it only seconds later.
+	Attempts, Lost int64
 	// Straggling says that single flushes have lately been far slower than those around them.
 	Straggling bool
 	// Throttling says that the store has just refused a request with a 503.

@@ -92,8 +92,8 @@ type Request struct {
 	// Body is in parts, so that nothing is copied to join them. It must never change.
 	// The first part of a Claim's body must hold its nonce: it is what a read-back compares.
 	Body [][]byte
-	// Paired starts a Claim as a pair: the twin of its first attempt is sent at once.
-	Paired bool
+	// Twins is how many twins of the first attempt are sent at once, unless the class is paced. One makes a pair.
+	Twins int
 	// Impatient has it given up, with [ErrGivenUp], if the store keeps failing it. See [Call.Spent].
 	Impatient bool
 	// Range is what a Get reads, and what a lost Claim returns of the winner.

@@ -46,7 +46,9 @@ func newFleet(b *testing.B, nodes, segmentBytes int, opts storeio.DriverOptions,
 
 func (f fleet) segment() store.Request {
 	r := claim(fmt.Sprintf("slot/%x", rand.Text()))
-	r.Body, r.Paired = append(r.Body, f.payload), f.paired
+	if r.Body = append(r.Body, f.payload); f.paired {
+		r.Twins = 1
+	}
 	return r
 }
 

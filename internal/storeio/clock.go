@@ -3,10 +3,9 @@ package storeio
 import (
 	"sync"
 	"time"
-)
 
-// maxAnswerAge is how much older than the newest an answer may be dated, and merely have been slow.
-const maxAnswerAge = time.Minute
+	"driftlog/internal/store"
+)
 
 // A storeClock is the store's time, as the dates of its answers show it.
 //
@@ -28,9 +27,9 @@ func (c *storeClock) note(date time.Time) {
 	switch {
 	case date.After(c.newest):
 		c.previous, c.newest = c.newest, date
-	case c.newest.Sub(date) <= maxAnswerAge:
+	case c.newest.Sub(date) <= store.MaxDateAge:
 		c.previous = c.newest // confirmed
-	case doubted || !c.previous.IsZero() && c.previous.Sub(date) <= maxAnswerAge:
+	case doubted || !c.previous.IsZero() && c.previous.Sub(date) <= store.MaxDateAge:
 		c.previous, c.newest = date, date
 	default:
 		c.doubted = true

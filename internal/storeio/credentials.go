@@ -6,16 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"driftlog/internal/store"
+
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-)
-
-const (
-	// renewalTimeout bounds one attempt to get credentials.
-	renewalTimeout = 15 * time.Second
-	// Attempts do not wait for each other. They are a quarter of the time that is left apart, within these bounds.
-	minRenewalGap, maxRenewalGap = time.Second, 30 * time.Second
 )
 
 // A renewer has the credentials that requests are signed with. A request never waits for new ones:
@@ -78,11 +73,12 @@ func (r *renewer) refused(gap time.Duration) (expiring bool) {
 
 func (r *renewer) left() time.Duration { return r.current.Expires.Sub(r.storeNow()) }
 
-// renewIfDue begins once half of the credentials' life is over. The lock is held.
+// renewIfDue begins once half of the credentials' life is over. Attempts do not wait for each other, and are a
+// quarter of the time that is left apart. The lock is held.
 func (r *renewer) renewIfDue() {
 	gap := r.doubt
 	if left := r.left(); r.current.CanExpire && left <= time.Since(r.fetchedAt) {
-		if early := min(max(left/4, minRenewalGap), maxRenewalGap); gap == 0 || early < gap {
+		if early := min(max(left/4, store.RetrySoon), store.RetryLater); gap == 0 || early < gap {
 			gap = early
 		}
 	}
@@ -93,7 +89,7 @@ func (r *renewer) renewIfDue() {
 }
 
 func (r *renewer) renew(began time.Time) {
-	ctx, cancel := context.WithTimeout(context.Background(), renewalTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), store.Patience)
 	defer cancel()
 	fresh, err := r.fetch(ctx)
 	if err != nil {
@@ -116,7 +112,7 @@ func (r *renewer) renew(began time.Time) {
 func (r *renewer) failed(err error) {
 	r.renewals.WithLabelValues("error").Inc()
 	r.mu.Lock()
-	expires, warn := r.current.Expires, time.Since(r.warnedAt) >= complaintInterval
+	expires, warn := r.current.Expires, time.Since(r.warnedAt) >= store.ComplaintInterval
 	if warn {
 		r.warnedAt = time.Now()
 	}

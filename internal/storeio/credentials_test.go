@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"driftlog/internal/store"
+
 	"github.com/aws/aws-sdk-go-v2/aws"
 )
 
@@ -67,7 +69,7 @@ func TestNoRequestWaitsForCredentialsOrGetsExpiredOnes(t *testing.T) {
 				if calls := s.calls.Load(); calls > 3*lives+50 {
 					t.Errorf("%d renewals in %d lives", calls, lives)
 				}
-				time.Sleep(renewalTimeout)
+				time.Sleep(store.Patience)
 			})
 		})
 	}

@@ -19,8 +19,12 @@ const (
 // A Drip lets bodies out at a steady rate, which they share. A large body that is sent as fast as
 // it can go fills the queues of the network and the store, and flushes wait behind it.
 type Drip struct {
+	// Patience, if it is set before the first put, is how long each may take. One that takes longer ends with [context.DeadlineExceeded].
+	Patience time.Duration
+
 	bytesPerSecond float64
 	hurried        func() bool
+	sent           atomic.Int64
 
 	mu   sync.Mutex
 	next time.Time
@@ -36,9 +40,12 @@ type dripKey struct{}
 // Over returns a context whose puts keep to the drip. Only a put's first attempt does: the next is late already.
 func (d *Drip) Over(ctx context.Context) context.Context { return context.WithValue(ctx, dripKey{}, d) }
 
+// Sent is how many bytes it has let out.
+func (d *Drip) Sent() int64 { return d.sent.Load() }
+
 // delay books a drop, and returns how long it must wait.
 func (d *Drip) delay(now time.Time, bytes int64) time.Duration {
-	if d.hurried() {
+	if d.sent.Add(bytes); d.hurried() {
 		return 0
 	}
 	d.mu.Lock()

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/store"
+	"driftlog/internal/timing"
 )
 
 // DriverOptions tune a Driver. The zero value is what a node uses, without metrics or a log.
@@ -34,6 +35,9 @@ type Driver struct {
 	logger  *slog.Logger
 	places  [classes]chan struct{} // semaphores of maxRequests
 	billed  atomic.Int64
+	moved   atomic.Int64
+	// attempts and lost are those of [store.Health].
+	attempts, lost atomic.Int64
 
 	mu             sync.Mutex
 	clock          awakeClock
@@ -80,7 +84,11 @@ func (d *Driver) decide(ctx context.Context, r store.Request) store.Result {
 		}
 	}
 	f := newJob(d, r)
-	f.tap = tapFor(ctx, r)
+	if f.tap = tapFor(ctx, r); f.tap != nil && f.tap.drip.Patience > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.tap.drip.Patience)
+		defer cancel()
+	}
 	d.locked(f.begin)
 	defer d.locked(f.end)
 	if r.Class == store.Flush {
@@ -105,7 +113,7 @@ func (d *Driver) dispatch(now instant) {
 	if d.scheduler.idle() || d.dispatchTimer != nil {
 		return
 	}
-	d.dispatchTimer = time.AfterFunc(min(max(d.scheduler.wait(now), time.Millisecond), pollInterval), func() {
+	d.dispatchTimer = time.AfterFunc(min(max(d.scheduler.wait(now), time.Millisecond), timing.Tick), func() {
 		d.locked(func(now instant) {
 			d.dispatchTimer = nil
 			d.dispatch(now)
@@ -153,7 +161,10 @@ func (d *Driver) Health() (h store.Health) {
 	d.locked(func(now instant) {
 		h.Straggling, h.Throttling = d.resender.stragglingFor > 0, now < d.resender.twinsFrom
 		h.Latency, h.Reached = cmp.Or(d.smallLatency.high, assumedLatency), d.reachedAt
-		h.Claims, h.LastClaim = d.claims, d.lastClaim
+		h.ReadLatency = min(h.Latency, d.resender.latencies[reading].high(0))
+		h.LatestLatency = d.smallLatency.latest()
+		h.Claims, h.LastClaim, h.Moved = d.claims, d.lastClaim, d.moved.Load()
+		h.Attempts, h.Lost = d.attempts.Load(), d.lost.Load()
 		for dir := range directions {
 			h.Silence = max(h.Silence, d.silences[dir].length(d.clock))
 		}
@@ -184,8 +195,15 @@ func (d *Driver) exchange(ctx context.Context, r store.Request, a *attempt) stor
 	if r.Op != store.Get && r.Op != store.Delete {
 		d.billed.Add(1)
 	}
+	if !paced(r.Class) && r.Op != store.Delete && bandOf(a.size) == 0 {
+		d.attempts.Add(1)
+		defer time.AfterFunc(lostAttempt.AtLeast, func() { d.lost.Add(1) }).Stop()
+	}
 	asked := time.Now()
 	answer := ask(ctx, d.bucket, r)
+	if store.Decisive(answer.Err) {
+		d.moved.Add(store.BodyBytes(r.Body) + int64(len(answer.Data)))
+	}
 	var took time.Duration
 	d.locked(func(now instant) {
 		sent := a.sent + a.tap.held()

@@ -167,7 +167,7 @@ func TestTheStoreCountsAsStragglingForAWhileAfterAStraggler(t *testing.T) {
 func TestAPairedClaimIsWonInOneRoundTripThoughOnePutHangs(t *testing.T) {
 	inRig(t, storeio.DriverOptions{}, func(r rig) {
 		request := claim("slot")
-		request.Paired = true
+		request.Twins = 1
 		r.bucket.first(store.Claim, hang)
 		r.wantWonWithin(roundTrip, r.driver.Start(r.Context(), request))
 		r.wantAttempts(store.Claim, 2, 2)
@@ -366,7 +366,9 @@ func TestExactlyOneClaimWinsThroughEveryFault(t *testing.T) {
 		driver := storeio.NewDriver(open(t, localURL, endpoint), storeio.DriverOptions{Twins: policy})
 		for slot := range slots {
 			r := claim(fmt.Sprint("slot/", slot))
-			r.Paired = policy == store.TwinsAlways
+			if policy == store.TwinsAlways {
+				r.Twins = 1
+			}
 			requests[slot], started[slot] = append(requests[slot], r), append(started[slot], driver.Start(t.Context(), r))
 		}
 	}

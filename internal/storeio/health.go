@@ -4,13 +4,10 @@ import (
 	"time"
 
 	"driftlog/internal/store"
+	"driftlog/internal/timing"
 )
 
 const (
-	// Every waiting request reads the clock this often.
-	pollInterval = 50 * time.Millisecond
-	// So a gap longer than this between two readings is a pause, or idleness.
-	maxClockStep = 4 * pollInterval
 	// A wait shorter than this is only a request under way.
 	minSilence = 300 * time.Millisecond
 	// A silence outlasts its requests by this much, so that a caller who gives up and asks
@@ -21,14 +18,14 @@ const (
 // An instant is a reading of an awakeClock.
 type instant = time.Duration
 
-// An awakeClock stops while the process is paused, so that a pause is not blamed on the store.
+// An awakeClock stops while the process is paused, so that a pause is not blamed on the store. Every waiting request reads it at each tick.
 type awakeClock struct {
 	wall time.Time
 	now  instant
 }
 
 func (c *awakeClock) read(wall time.Time) instant {
-	c.now += min(wall.Sub(c.wall), maxClockStep)
+	c.now += min(wall.Sub(c.wall), timing.Hiccup)
 	c.wall = wall
 	return c.now
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftlog/internal/store"
+	"driftlog/internal/timing"
 )
 
 const (
@@ -19,10 +20,9 @@ const (
 	maxAttemptAge         = 2 * time.Minute
 	slowestBytesPerSecond = 100e3
 
-	// After its first failure a request is retried at once. The longest wait bounds how long the
-	// end of an outage goes unnoticed.
-	minBackoff = 10 * time.Millisecond
-	maxBackoff = 200 * time.Millisecond
+	// After its first failure a request is retried at once. The wait then doubles up to MaxBackoff, which
+	// bounds how long the end of an outage goes unnoticed.
+	MaxBackoff = 200 * time.Millisecond
 
 	// Attempts that outlive their request get this long to finish, since cancelling one closes
 	// its connection. They hold their bodies meanwhile, so there is a limit to them all.
@@ -75,6 +75,9 @@ type attempt struct {
 	cancel   context.CancelFunc
 	answer   store.Answer
 	outrunAt instant // guarded by the Driver's lock
+	// movedAt is when its motion was last seen.
+	motion  motion
+	movedAt instant
 }
 
 func newJob(d *Driver, r store.Request) *job {
@@ -108,7 +111,7 @@ func (f *job) end(instant) {
 
 func (f *job) run(ctx context.Context) store.Result {
 	defer f.leave()
-	timer := time.NewTimer(pollInterval)
+	timer := time.NewTimer(timing.Tick)
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		if f.spent() {
@@ -181,7 +184,7 @@ func (f *job) sendNext() time.Duration {
 	d.locked(func(t instant) { now = t })
 	switch {
 	case now < f.retryAt:
-		return min(f.retryAt-now, pollInterval)
+		return min(f.retryAt-now, timing.Tick)
 	case paced(f.call.Class):
 		f.queued = true
 		d.locked(func(now instant) {
@@ -190,8 +193,10 @@ func (f *job) sendNext() time.Duration {
 		})
 	default:
 		f.send(now, needed)
-		if f.call.Paired && f.resent[needed] == 1 && f.putsIfAbsent() {
-			f.launch(now, store.Send, twin)
+		if f.resent[needed] == 1 {
+			for range f.call.Twins {
+				f.launch(now, f.call.Next(), twin)
+			}
 		}
 	}
 	return f.step()
@@ -204,6 +209,12 @@ func (f *job) resend() time.Duration {
 	var why reason
 	var due bool
 	d.locked(func(t instant) {
+		if a := f.awaited; a.motion.seen() {
+			// A store that is still taking a body is not silent. One that fails each attempt takes its body at once.
+			if a.movedAt = t; f.call.Class == store.Flush && t-a.sent >= minSilence {
+				d.silences[directionOf(a.op)].answered(d.clock)
+			}
+		}
 		now, dueAt = t, d.resender.dueAt(f.unanswered())
 		if why, due = d.resender.resend(now, f.unanswered()); due && paced(f.call.Class) {
 			d.scheduler.pacer.take()
@@ -217,16 +228,16 @@ func (f *job) resend() time.Duration {
 		f.send(now, why)
 		return f.step()
 	case now < dueAt:
-		return min(dueAt-now, pollInterval)
+		return min(dueAt-now, timing.Tick)
 	}
-	return pollInterval
+	return timing.Tick
 }
 
 func (f *job) putsIfAbsent() bool { return f.call.Op == store.Claim && f.call.Next() == store.Send }
 
 func (f *job) unanswered() unanswered {
 	a := f.awaited
-	return unanswered{op: a.op, class: f.call.Class, size: a.size, sent: a.sent + a.tap.held(), previous: a.previous, resent: f.resent}
+	return unanswered{op: a.op, class: f.call.Class, size: a.size, sent: max(a.sent+a.tap.held(), a.movedAt), previous: a.previous, resent: f.resent}
 }
 
 func (f *job) send(now instant, why reason) {
@@ -264,7 +275,7 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 	a.tap, f.tap = f.tap, nil
 	f.attempts = append(f.attempts, a)
 	go func() {
-		a.answer = f.driver.exchange(withTap(ctx, a.tap), r, a)
+		a.answer = f.driver.exchange(withMotion(withTap(ctx, a.tap), &a.motion), r, a)
 		cancel()
 		select {
 		case f.answers <- a:
@@ -314,7 +325,7 @@ func backoff(failures int) time.Duration {
 	if failures == 0 {
 		return 0
 	}
-	longest := min(minBackoff<<min(failures-1, maxDoublings), maxBackoff)
+	longest := MaxBackoff >> max(maxDoublings-failures, 0)
 	return longest/2 + rand.N(longest/2)
 }
 

@@ -18,7 +18,7 @@ const (
 	// samples are dropped, or a quiet node would go by them for a minute.
 	recoverySamples = 6
 	recoveryFactor  = 4
-	// assumedLatency stands in before the first answer.
+	// assumedLatency is used before the first answer.
 	assumedLatency = 250 * time.Millisecond
 	// assumedBytesPerSecond is about half of what S3 gives a connection.
 	assumedBytesPerSecond = 50e6
@@ -59,6 +59,14 @@ func (b *latencyBand) add(took time.Duration) {
 	b.high = sorted[len(sorted)*9/10]
 }
 
+// latest is the lesser of the last two samples, so that one straggler does not show in it.
+func (b *latencyBand) latest() time.Duration {
+	if len(b.recent) < 2 {
+		return 0
+	}
+	return slices.Min(b.recent[len(b.recent)-2:])
+}
+
 func (b *latencyBand) keepLast(n int) { b.recent = slices.Delete(b.recent, 0, len(b.recent)-n) }
 
 // high is the 90th percentile for a size. A higher one would be set by the very tail that twins
@@ -71,5 +79,10 @@ func (l *latencies) high(size int64) time.Duration {
 	case bandOf(size) == 0:
 		return max(b.high, assumedLatency)
 	}
-	return max(b.high, l.high(0)+store.TransferTime(size, assumedBytesPerSecond))
+	return max(b.high, l.guess(size))
+}
+
+// guess is what a size should take, by what small requests do.
+func (l *latencies) guess(size int64) time.Duration {
+	return l.high(0) + store.TransferTime(size, assumedBytesPerSecond)
 }

@@ -15,8 +15,6 @@ const (
 	overdueAfter = 10 * time.Second
 	// So is one that has failed this often when its caller's deadline comes, however short that is.
 	overdueFailures = 3
-	// complaintInterval is the least time between two log lines about one kind of trouble.
-	complaintInterval = 30 * time.Second
 )
 
 var errNoTurn = errors.New("it waits for its turn, behind more urgent requests")
@@ -78,7 +76,7 @@ func (f *job) complain() {
 	var undecided int
 	d.locked(func(now instant) {
 		if due = now >= d.nextComplaint[class][op]; due {
-			d.nextComplaint[class][op] = now + complaintInterval
+			d.nextComplaint[class][op] = now + store.ComplaintInterval
 			w, undecided = f.wait(now), len(d.undecided[class])
 		}
 	})

@@ -19,7 +19,6 @@ const (
 	// the time that it hears, and is cut deeper. Then it stays level for a while.
 	cutFactor         = 0.75
 	climbingCutFactor = 0.5
-	levelTime         = time.Second
 
 	// Growth is the share by which the pace rises in a second. Each cut divides it by growthCut,
 	// which closes in on the limit in two or three touches, and then it doubles every growthDoubling.
@@ -74,7 +73,7 @@ func fade(elapsed, memory time.Duration) float64 {
 
 func (p *pacer) growth() float64 {
 	switch since := p.now - p.cutAt; {
-	case since < levelTime:
+	case since < easeTime:
 		return 0
 	case p.rate < p.plateau:
 		return climbGrowth

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -22,14 +21,8 @@ const (
 	// A store that lists in any other order shows five keys sorted once in 120 times.
 	probeKeys   = 5
 	probeRacers = 3
-	// A store that leaves one round of the proof undecided for this long is unreachable.
-	proofRoundTimeout = 15 * time.Second
-	// So is one that fails this many attempts in a row, as when nothing listens at the endpoint.
+	// A store that fails this many attempts in a row is unreachable, as when nothing listens at the endpoint.
 	maxProofFailures = 4 * probeKeys * probeRacers
-	// Tidying up after a failed proof must not keep its verdict waiting.
-	proofTidyTimeout = time.Second
-	// Nor may deletes that fail keep a node from starting. Its chores will report them.
-	passedTidyTimeout = 3 * time.Second
 )
 
 // Prove checks, in three round trips, that the store honours put-if-absent, reads what was
@@ -57,11 +50,8 @@ func Prove(ctx context.Context, bucket store.Bucket) error {
 	if err == nil {
 		err = p.inspect(ctx)
 	}
-	patience := passedTidyTimeout
-	if err != nil {
-		patience = proofTidyTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	// Deletes that fail must not keep the verdict waiting. A node's chores will report them.
+	ctx, cancel := context.WithTimeout(ctx, lingerTime)
 	defer cancel()
 	_, tidyErr := p.round(ctx, []store.Request{{Op: store.Delete, Keys: append(p.keys, p.damaged)}})
 	if err == nil && errors.Is(tidyErr, ErrMisconfigured) {
@@ -80,7 +70,7 @@ type proof struct {
 
 // round has the store decide all the requests at once.
 func (p *proof) round(ctx context.Context, requests []store.Request) ([]store.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, proofRoundTimeout)
+	ctx, cancel := context.WithTimeout(ctx, store.Patience)
 	defer cancel()
 	var started []store.Pending
 	for _, r := range requests {

@@ -7,8 +7,11 @@ import (
 	"driftlog/internal/store"
 )
 
-// minLate is the least wait for an attempt. Below it, lateness is more often this machine's scheduler than the store.
+// minLate is the least that counts as late. Below it, lateness is more often this machine's scheduler than the store.
 const minLate = 25 * time.Millisecond
+
+// easeTime is how long a node holds back after a sign that the store has too much to do: it sends no twins, and its pace stays level.
+const easeTime = time.Second
 
 // These go by the 90th percentile for an attempt's size and direction.
 var (
@@ -22,8 +25,11 @@ const (
 	// Each answer earns a tenth of a twin. The savings cover a full window of flushes.
 	twinsPerAnswer = 0.1
 	maxSavedTwins  = 64
-	// No twins are sent for this long after a 503.
-	twinHoliday = time.Second
+
+	// Large requests that are slow one after another share a full link, or a store that is slow with every byte. A second attempt would only add to that,
+	// and the first cannot be seen to move once buffers on the way have taken it. So for easeTime they get no twin,
+	// and for crowdedWait those that can wait are given as long before they count as lost. A pack of full size always is.
+	crowdedAfter, crowdedWait = 3, 10 * time.Second
 
 	// The store counts as straggling while one flush in 400 does, which is where pairs begin to beat
 	// late twins. So each straggler counts for that many answers, and the sum bridges the gaps
@@ -35,7 +41,6 @@ const (
 	maxDoublings = 5
 	// While nothing is answered, one attempt goes out this often; large ones less often.
 	scoutInterval       = 100 * time.Millisecond
-	maxScoutInterval    = time.Second
 	scoutBytesPerSecond = 10e6
 )
 
@@ -65,6 +70,9 @@ type resender struct {
 	spentTwins    float64
 	twinsFrom     instant
 	stragglingFor int // in answers to flushes
+	// slowInARow counts large attempts, and crowdedAt is when that was last enough, or 0.
+	slowInARow [directions]int
+	crowdedAt  [directions]instant
 }
 
 // An unanswered is a request's newest attempt.
@@ -100,6 +108,13 @@ func (r *resender) answered(now instant, a unanswered) {
 			r.stragglingFor = min(r.stragglingFor+answersPerStraggler, maxStragglingFor)
 		}
 	}
+	if dir := directionOf(a.op); a.size < smallBytes {
+		// It says nothing of bytes.
+	} else if now-a.sent <= 2*r.latencies[dir].guess(a.size) {
+		r.slowInARow[dir] = 0
+	} else if r.slowInARow[dir]++; r.slowInARow[dir] >= crowdedAfter {
+		r.crowdedAt[dir] = now
+	}
 	r.latencies[directionOf(a.op)].add(a.size, now-a.sent)
 	r.overtaken[directionOf(a.op)] = max(r.overtaken[directionOf(a.op)], a.sent)
 	r.spentTwins = max(0, r.spentTwins-twinsPerAnswer)
@@ -113,14 +128,25 @@ func (r *resender) straggled(now instant, a unanswered) bool {
 	return now > a.sent+2*usual && a.outrunAt > 0 && now > a.outrunAt+usual
 }
 
-func (r *resender) throttled(now instant) { r.twinsFrom = now + twinHoliday }
+func (r *resender) throttled(now instant) { r.twinsFrom = now + easeTime }
 
 func (r *resender) timeoutAt(a unanswered) instant {
 	wait := lostAttempt.At(r.latencies[directionOf(a.op)].high(a.size))
 	if paced(a.class) {
 		wait <<= min(a.resent[timeout], maxDoublings)
+		if at := r.crowded(a); at > 0 && a.sent < at+crowdedWait && a.op == store.Put {
+			wait = max(wait, crowdedWait)
+		}
 	}
 	return a.sent + wait
+}
+
+// crowded is when requests like a were last found to be, or 0.
+func (r *resender) crowded(a unanswered) instant {
+	if a.size < smallBytes {
+		return 0
+	}
+	return r.crowdedAt[directionOf(a.op)]
 }
 
 // dueAt is the earliest that a is worth another attempt.
@@ -131,6 +157,9 @@ func (r *resender) dueAt(a unanswered) instant {
 	late := lateAttempt.At(r.latencies[directionOf(a.op)].high(a.size))
 	// After two twins, the request is more likely large or stuck than unlucky.
 	late <<= min(max(a.resent[twin]-1, 0), maxDoublings)
+	if at := r.crowded(a); at > 0 {
+		late = max(late, at+easeTime-a.sent)
+	}
 	return min(max(a.sent+late, r.twinsFrom), r.timeoutAt(a))
 }
 
@@ -146,7 +175,7 @@ func (r *resender) resend(now instant, a unanswered) (reason, bool) {
 		r.spentTwins++
 		return twin, true
 	case !overtaken && now >= r.nextScout[directionOf(a.op)]:
-		gap := min(max(scoutInterval, store.TransferTime(a.size, scoutBytesPerSecond)), maxScoutInterval)
+		gap := min(max(scoutInterval, store.TransferTime(a.size, scoutBytesPerSecond)), lostAttempt.AtLeast)
 		r.nextScout[directionOf(a.op)] = now + gap
 		return scout, true
 	}

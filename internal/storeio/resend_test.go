@@ -40,6 +40,25 @@ func TestLatenessDependsOnSize(t *testing.T) {
 	}
 }
 
+func TestLargePutsThatAreAllSlowAreNotSentAgainSoSoon(t *testing.T) {
+	const now = time.Minute
+	var r resender
+	segment := unanswered{op: store.Claim, size: 1 << 20, sent: now}
+	pack, small := unanswered{op: store.Put, class: store.Pack, size: 4 << 20, sent: now}, unanswered{op: store.Claim, sent: now}
+	for range crowdedAfter {
+		if r.dueAt(pack) >= now+crowdedWait {
+			t.Fatal("a straggler or two have made the store crowded")
+		}
+		r.answered(now, unanswered{op: store.Claim, size: 256 << 10, sent: now - time.Second})
+	}
+	if r.dueAt(segment) < now+easeTime || r.dueAt(pack) < now+crowdedWait || r.dueAt(small) >= now+easeTime {
+		t.Errorf("a segment is due after %v, a pack after %v, and a small put after %v", r.dueAt(segment)-now, r.dueAt(pack)-now, r.dueAt(small)-now)
+	}
+	if pack.sent += crowdedWait; r.dueAt(pack) >= pack.sent+crowdedWait {
+		t.Errorf("long afterwards, a pack is due after %v", r.dueAt(pack)-pack.sent)
+	}
+}
+
 func TestAPauseIsNoSilence(t *testing.T) {
 	start := time.Unix(1e9, 0)
 	clock := awakeClock{wall: start}

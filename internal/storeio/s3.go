@@ -227,13 +227,13 @@ func (b *s3Bucket) explain(err error) error {
 	case code == "RequestTimeTooSkewed":
 		return errSkewed
 	case slices.Contains(expiredCodes, code):
-		if b.renewer != nil && b.renewer.refused(minRenewalGap) {
+		if b.renewer != nil && b.renewer.refused(store.RetrySoon) {
 			return fmt.Errorf("the store answers %s, and new credentials have been asked for", code)
 		}
 		return misconfigured("it answers %s: get a new AWS_SESSION_TOKEN, or use credentials that can be renewed", code)
 	case status == http.StatusForbidden || status == http.StatusUnauthorized || slices.Contains(credentialCodes, code):
 		if b.renewer != nil {
-			b.renewer.refused(maxRenewalGap) // the key may have been rotated, or the session revoked
+			b.renewer.refused(store.RetryLater) // the key may have been rotated, or the session revoked
 		}
 		return misconfigured("it answers %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
 			"and that they may put, get, list and delete in bucket %q", code, b.name)

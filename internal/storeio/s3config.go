@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"time"
 
+	"driftlog/internal/store"
+
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
@@ -29,21 +31,21 @@ type awsChain struct {
 
 func newAWSChain(endpoint string) (awsChain, error) {
 	if endpoint == "" {
-		return awsChain{firstTimeout: renewalTimeout}, nil
+		return awsChain{firstTimeout: store.Patience}, nil
 	}
 	u, err := url.Parse(endpoint)
 	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return awsChain{}, misconfigured("%q is no endpoint: pass --s3-endpoint http://HOST:PORT", endpoint)
 	}
 	if u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback() {
-		return awsChain{metadataService: imds.ClientDisabled, firstTimeout: renewalTimeout}, nil
+		return awsChain{metadataService: imds.ClientDisabled, firstTimeout: store.Patience}, nil
 	}
 	return awsChain{firstTimeout: endpointCredentialsTimeout}, nil
 }
 
 func (c awsChain) load(ctx context.Context) (aws.Config, error) {
 	// The SDK's cache keeps a caller's deadline from its requests, so they need their own.
-	client := awshttp.NewBuildableClient().WithTimeout(renewalTimeout)
+	client := awshttp.NewBuildableClient().WithTimeout(store.Patience)
 	cfg, err := config.LoadDefaultConfig(ctx,
 		config.WithEC2IMDSClientEnableState(c.metadataService), config.WithLogger(logging.Nop{}),
 		config.WithDefaultRegion(defaultRegion), config.WithHTTPClient(client),

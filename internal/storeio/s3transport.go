@@ -1,6 +1,7 @@
 package storeio
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 
 	"driftlog/internal/store"
+	"driftlog/internal/tlsio"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 )
@@ -22,9 +24,10 @@ const (
 	maxIdleConns = 1024
 	// S3 closes a connection after about 20 idle seconds. Closing first avoids a race with it.
 	idleConnTimeout = 15 * time.Second
-	dialTimeout     = 10 * time.Second
 	// maxWritevParts is Linux's IOV_MAX.
 	maxWritevParts = 1024
+	// A socket may take socketBytes at once, so the writes of a smaller body tell nothing of how it is getting on.
+	socketBytes = 4 << 20
 )
 
 // An s3Transport carries the SDK's requests, one to a connection, so that no request ever waits
@@ -38,18 +41,17 @@ type s3Transport struct {
 
 // newS3Transport keeps the TLS settings of the SDK's own client, which has read AWS_CA_BUNDLE.
 func newS3Transport(configured aws.HTTPClient) *s3Transport {
-	var tlsConfig *tls.Config
+	tlsConfig := new(tls.Config)
 	if client, ok := configured.(*awshttp.BuildableClient); ok {
-		tlsConfig = client.GetTransport().TLSClientConfig.Clone()
+		tlsConfig = cmp.Or(client.GetTransport().TLSClientConfig.Clone(), tlsConfig)
 	}
-	if tlsConfig != nil {
-		tlsConfig.NextProtos = nil // no HTTP/2
-	}
+	tlsConfig.NextProtos = nil // no HTTP/2
 	return &s3Transport{http: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         dialWritev,
-		TLSClientConfig:     tlsConfig,
-		TLSHandshakeTimeout: dialTimeout,
+		DialTLSContext:      tlsDialer{tlsConfig}.dial,
+		TLSClientConfig:     tlsConfig, // for a tunnel through a proxy
+		TLSHandshakeTimeout: store.Patience,
 		MaxIdleConnsPerHost: maxIdleConns,
 		IdleConnTimeout:     idleConnTimeout,
 		DisableCompression:  true,
@@ -67,11 +69,18 @@ func withBody(ctx context.Context, body [][]byte) context.Context {
 func (t *s3Transport) Do(req *http.Request) (*http.Response, error) {
 	body, _ := req.Context().Value(bodyKey{}).([][]byte)
 	if size := store.BodyBytes(body); size > 0 {
-		req.Body, req.ContentLength = &partsReader{rest: body, tap: tapIn(req.Context())}, size
+		parts := &partsReader{rest: body, tap: tapIn(req.Context())}
+		if size > socketBytes {
+			parts.motion = motionIn(req.Context())
+		}
+		req.Body, req.ContentLength = parts, size
 	}
 	resp, err := t.http.RoundTrip(req)
 	if err == nil && resp.StatusCode < http.StatusInternalServerError { // a 5xx may be a proxy's
 		t.noteDate(resp.Header.Get("Date"))
+	}
+	if err == nil && resp.ContentLength > dropBytes {
+		resp.Body = movingBody{resp.Body, motionIn(req.Context())}
 	}
 	return resp, err
 }
@@ -94,10 +103,17 @@ type partsReader struct {
 	current []byte
 	rest    [][]byte
 	tap     *tap
+	motion  *motion
+}
+
+// let returns when so many bytes may leave.
+func (r *partsReader) let(bytes int64) {
+	r.tap.await(bytes)
+	r.motion.note(bytes)
 }
 
 func (r *partsReader) Read(p []byte) (n int, err error) {
-	defer func() { r.tap.await(int64(n)) }()
+	defer func() { r.let(int64(n)) }()
 	for n < len(p) {
 		if len(r.current) == 0 {
 			if len(r.rest) == 0 {
@@ -117,13 +133,13 @@ func (r *partsReader) Close() error { return nil }
 // writev sends all that is left.
 func (r *partsReader) writev(conn net.Conn) (written int64, err error) {
 	limit := math.MaxInt
-	if r.tap != nil {
+	if r.tap != nil || r.motion != nil {
 		limit = dropBytes
 	}
 	scratch := make([][]byte, 0, min(1+len(r.rest), maxWritevParts))
 	for len(r.current)+len(r.rest) > 0 && err == nil {
 		buffers := net.Buffers(r.take(scratch, limit))
-		r.tap.await(store.BodyBytes(buffers))
+		r.let(store.BodyBytes(buffers))
 		var n int64
 		n, err = buffers.WriteTo(conn)
 		written += n
@@ -144,12 +160,12 @@ func (r *partsReader) take(parts [][]byte, limit int) [][]byte {
 }
 
 // A writevConn takes a body straight from its parts to the kernel. net/http offers a body to the
-// connection's ReadFrom, inside a LimitedReader of its length. Under TLS, or should net/http
+// connection's ReadFrom, inside a LimitedReader of its length. Should net/http
 // change, the body is read and copied as usual.
 type writevConn struct{ net.Conn }
 
 func dialWritev(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
+	dialer := net.Dialer{Timeout: store.Patience}
 	conn, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
@@ -166,4 +182,24 @@ func (c writevConn) ReadFrom(r io.Reader) (int64, error) {
 		}
 	}
 	return io.Copy(c.Conn, r)
+}
+
+// A tlsDialer makes connections that send a body in few system calls, by their ReadFrom.
+type tlsDialer struct{ config *tls.Config }
+
+func (d tlsDialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := dialWritev(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	config := d.config.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address) // which has just been dialled
+	ctx, cancel := context.WithTimeout(ctx, store.Patience)
+	defer cancel()
+	secured := tlsio.Client(conn, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return secured, nil
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftlog/internal/store"
+	"driftlog/internal/timing"
 )
 
 const classes = store.Collect + 1
@@ -123,7 +124,7 @@ func (s *scheduler[W]) wait(now instant) time.Duration {
 	case s.ready(store.Pack):
 		return min(s.pacer.wait(), s.packDue-now)
 	case !s.anyReady():
-		return pollInterval / 5 // or until a get ends
+		return timing.Tick / 5 // or until a get ends
 	}
 	return s.pacer.wait()
 }

@@ -19,9 +19,8 @@ const (
 	// Flushes are judged in rounds, by the latency that three in four of a round keep to. A tail
 	// of slow requests hardly moves that, and a queue moves it at once.
 	roundLength = 16
-	// A round is late at this percentage of the usual, but never within minQueueDelay of it.
+	// A round is late at this percentage of the usual, but never within minLate of it.
 	lateRoundPercent = 130
-	minQueueDelay    = 20 * time.Millisecond
 	// The usual is taken over usualRounds. Until there have been firstRounds, any round counts.
 	firstRounds, usualRounds = 6, 64
 
@@ -57,7 +56,7 @@ func newWindow() window { return window{bytes: startWindowBytes, cutAt: -calmAft
 func (w *window) advance(now instant) {
 	elapsed := now - w.now
 	w.now = now
-	w.peak = max(w.peak*fade(elapsed, levelTime), float64(w.inFlight))
+	w.peak = max(w.peak*fade(elapsed, easeTime), float64(w.inFlight))
 	growth := min(creepGrowth*math.Exp2((now-w.cutAt).Seconds()/creepDoubling.Seconds()), climbGrowth)
 	w.bytes = min(w.bytes*math.Exp(growth*elapsed.Seconds()), max(startWindowBytes, headroom*w.peak))
 }
@@ -103,5 +102,5 @@ func (w *window) judge(latency time.Duration) {
 }
 
 func lateAfter(usual time.Duration) time.Duration {
-	return max(usual*lateRoundPercent/100, usual+minQueueDelay)
+	return max(usual*lateRoundPercent/100, usual+minLate)
 }

@@ -23,10 +23,6 @@ const (
 	// maxLiveBytes are on their way for live readers, who are not paced. It carries a full lane at the store's
 	// usual latency. Where the store or the network is full, more would only queue in front of flushes.
 	maxLiveBytes = 16 << 20
-	// LoadTimeout is how long one is waited for, and FailureMemory how long readers are
-	// given its error before it is tried again.
-	LoadTimeout   = 10 * time.Second
-	FailureMemory = time.Second
 )
 
 // A Tail is the bodies of a node's most recent segments, which serve live reads. All its lanes
@@ -208,6 +204,17 @@ func (t *Tail) changeNeeds(change func()) {
 // PackBytes leaves room for a pack that is being written, the next, and some that is packed.
 func (t *Tail) PackBytes() int64 { return min(archive.PackBytes, t.maxBytes.Load()/3) }
 
+// RoundBytes is the most that one round of a lane's packs may take on. What an earlier owner wrote must be read
+// back even while appends fill the Tail, so all of a node's lanes together take no more of that than one pack's third.
+func (t *Tail) RoundBytes(inherited bool) int64 {
+	if !inherited {
+		return t.maxBytes.Load() * 2 / 3
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.maxBytes.Load() / 3 / int64(max(len(t.needs), 1))
+}
+
 // WantsPack reports whether a lane with so much unpacked should pack now: it has enough, or the
 // lanes together are running out of room and it has no less than the average.
 func (t *Tail) WantsPack(unpackedBytes int64) bool {
@@ -242,6 +249,16 @@ func (t *Tail) UnpackedBytes() int64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.neededBytes
+}
+
+// UnpackedBytesOf is one lane's part of that.
+func (t *Tail) UnpackedBytesOf(lane format.LaneID) int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if n := t.needs[lane]; n != nil {
+		return n.bytes
+	}
+	return 0
 }
 
 // Body returns nil if it is not in memory.
@@ -281,7 +298,7 @@ func (t *Tail) Load(load fold.Load) error {
 	t.loading[class]++
 	t.loadingBytes[class] += load.Bytes
 	t.evict()
-	ctx, cancel := context.WithTimeout(context.Background(), LoadTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), store.Patience)
 	t.store.Go(ctx, fold.SegmentRequest(id, class), func(result store.Result) {
 		cancel()
 		body, err := fold.SegmentBody(id, result)
@@ -324,5 +341,5 @@ func (t *Tail) loaded(load fold.Load, body []byte, err error) {
 		t.logger.Error("cannot read a segment", "err", err)
 	}
 	t.Changed.Raise()
-	time.AfterFunc(FailureMemory, forget)
+	time.AfterFunc(store.RetrySoon, forget)
 }

@@ -23,6 +23,7 @@ type allowance struct {
 type allowanceWaiter struct {
 	bytes   int
 	granted chan struct{}
+	sequel  bool
 }
 
 // tryTake takes bytes unless that means waiting, or passing someone who waits.
@@ -38,13 +39,19 @@ func (b *allowance) tryTake(bytes int) bool {
 
 // take waits for bytes. It takes nothing, and reports false, if giveUp is closed first.
 func (b *allowance) take(bytes int, giveUp <-chan struct{}) bool {
+	return b.takeAs(false, bytes, giveUp)
+}
+
+// takeAs is take. A sequel is from a client that has just had a turn, and so is no newcomer. Otherwise
+// a crowd that comes straight back would bury those that are.
+func (b *allowance) takeAs(sequel bool, bytes int, giveUp <-chan struct{}) bool {
 	if b.tryTake(bytes) {
 		return true
 	}
 	if bytes > b.capacity {
 		return false
 	}
-	waiter := &allowanceWaiter{bytes, make(chan struct{})}
+	waiter := &allowanceWaiter{bytes, make(chan struct{}), sequel}
 	b.mu.Lock()
 	place := b.waiters.PushBack(waiter)
 	b.grantLocked()
@@ -98,10 +105,7 @@ func (b *allowance) give(bytes int) {
 
 func (b *allowance) grantLocked() {
 	for b.waiters.Len() > 0 {
-		place, sign := b.waiters.Front(), 1
-		if b.owedToBack > 0 {
-			place, sign = b.waiters.Back(), -1
-		}
+		place, sign := b.nextLocked()
 		waiter := place.Value.(*allowanceWaiter)
 		if b.used+waiter.bytes > b.capacity {
 			return
@@ -112,6 +116,36 @@ func (b *allowance) grantLocked() {
 		close(waiter.granted)
 	}
 	b.owedToBack = 0
+}
+
+func (b *allowance) nextLocked() (place *list.Element, sign int) {
+	if b.owedToBack > 0 {
+		return b.newcomerLocked(), -1
+	}
+	return b.waiters.Front(), 1
+}
+
+// A logjam says who cannot be served until some bytes are given back, whatever the other holders do.
+type logjam struct{ anyone, newcomer bool }
+
+func (b *allowance) jammedBy(bytes int) logjam {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waiters.Len() == 0 {
+		return logjam{}
+	}
+	if next, _ := b.nextLocked(); bytes+next.Value.(*allowanceWaiter).bytes <= b.capacity {
+		return logjam{}
+	}
+	return logjam{anyone: true, newcomer: !b.newcomerLocked().Value.(*allowanceWaiter).sequel}
+}
+
+func (b *allowance) newcomerLocked() *list.Element {
+	place := b.waiters.Back()
+	for place.Value.(*allowanceWaiter).sequel && place.Prev() != nil {
+		place = place.Prev()
+	}
+	return place
 }
 
 func (b *allowance) inUse() int {

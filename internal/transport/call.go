@@ -8,12 +8,22 @@ type Call struct {
 	conn    *Conn
 	request Request
 	places  int
+	began   Instant
 	arrived Instant
+	age     Age
 
 	frame   *buffer // nil once the protocol has freed it, or a promise has it
 	charged int     // to the server's memory
 	// besideFrame is the part of that which a promise takes over with the frame.
 	besideFrame int
+	// pass is a bulk call's, until it is answered.
+	pass pass
+	// room is nil unless the call is heavy. It is set under conn.mu.
+	room      *allowance
+	roomBytes int
+	// sequel says that it came right behind another heavy call. jammedAt is when its reply was first seen to keep others waiting.
+	sequel   bool
+	jammedAt Instant
 
 	// encoded is the reply, which is empty if there is none to send. A reply that has splices
 	// is in pieces instead, some of which are parts of encoded.
@@ -23,13 +33,18 @@ type Call struct {
 	// Guarded by conn.mu.
 	next     *Call
 	answered bool
+	ready    bool     // to answer, as soon as its turn comes
 	promise  *Promise // until its reply is encoded
+	promised bool
 }
 
 // keptReplyBytes is the most that a recycled call holds on to.
 const keptReplyBytes = 256
 
 func (c *Call) call() *Call { return c }
+
+// Began is when the first of the request was read.
+func (c *Call) Began() Instant { return c.began }
 
 // Arrived is when the whole request had been read.
 func (c *Call) Arrived() Instant { return c.arrived }
@@ -65,6 +80,16 @@ func (c *Call) RaiseCharge(bytes int) (tolerable bool) {
 	tolerable = c.conn.server.memory.overdraw(bytes - c.charged)
 	c.charged = bytes
 	return tolerable
+}
+
+// Charge accounts for memory that no call of this server's has, such as a request from another node.
+// It does not wait. If there is far too little it charges nothing, and returns nil.
+func (s *Server) Charge(bytes int) (release func()) {
+	if !s.memory.overdraw(bytes) {
+		s.memory.give(bytes)
+		return nil
+	}
+	return func() { s.memory.give(bytes) }
 }
 
 // LowerChargeAfter is LowerCharge for work that needs the memory until it returns, and may answer the call before that.
@@ -109,13 +134,19 @@ func (c *Call) ReplyCost() int {
 	return CallBytes + cap(c.encoded) + len(c.pieces)*pieceBytes
 }
 
-// ChargeForReply is for a reply whose size nothing foresaw. If there is no memory for a large one, it ends the connection.
+// ChargeForReply leaves the call charged for its reply alone: to its room, if it has one. A room also
+// pays for the reply's splices, which must then keep nothing alive but themselves, and are never copied.
 func (c *Call) ChargeForReply() {
-	c.LowerCharge(c.ReplyCost())
-	if !c.RaiseCharge(c.ReplyCost()) && len(c.encoded) > strideBytes {
-		c.conn.Drop("no memory for a reply")
+	charge := c.ReplyCost()
+	if c.room != nil {
+		c.keepRoom(charge - CallBytes + c.splicedBytes())
+		charge = CallBytes
 	}
+	c.LowerCharge(charge)
+	c.RaiseCharge(charge)
 }
+
+func (c *Call) splicedBytes() int { return max(totalBytes(c.pieces)-len(c.encoded), 0) }
 
 // Answer sends the reply, if there is one, in its turn. It does not wait.
 func (c *Call) Answer() {
@@ -129,6 +160,10 @@ func (c *Call) Answer() {
 func (c *Call) free() {
 	c.FreeFrame()
 	c.conn.server.memory.give(c.charged)
+	c.conn.server.gate.leave(pass{bytes: c.pass.bytes})
+	if c.room != nil {
+		c.keepRoom(0)
+	}
 	kept := c.encoded[:0]
 	if cap(kept) > keptReplyBytes {
 		kept = nil

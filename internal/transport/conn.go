@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A Conn is one client's connection. It has at most one reader and one writer at a time, and
@@ -20,12 +21,22 @@ type Conn struct {
 	ending, hurry chan struct{}
 	// reading and writing measure the pace of a client that keeps us waiting.
 	reading, writing pace
+	tab              tab
+	// These are the check's own.
+	delivery   delivery
+	stateBytes int
+	// admitting says that a request waits for the server, or is being read into its memory.
+	admitting atomic.Bool
 	// pastGreeting says that a request has been started that is no [Plan.Greeting].
 	pastGreeting atomic.Bool
 
 	// The reader's own.
-	inbox        inbox
-	largestFrame int // that the client has delivered
+	inbox         inbox
+	largestFrame  int       // that the client has delivered
+	age           Age       // of its next request
+	entrance      *entrance // of the bulk frame that is arriving
+	readerCharged bool
+	appends       bool // its last request was bulk
 
 	// The writer's own: what has been taken from calls and not yet sent.
 	outbox [][]byte
@@ -38,12 +49,14 @@ type Conn struct {
 	mu sync.Mutex
 	// first to last are the calls that are not yet fully written, in the order of arrival.
 	first, last *Call
+	heavy       *Call                 // the one among them that has had BeginHeavy, if any
 	places      int                   // that those calls take, of MaxPlaces
 	shortened   sync.Cond             // the queue, or else the connection is closed
 	holds       []*context.CancelFunc // see Hold
 	hasWriter   bool
-	lastCall    Instant
-	finishing   bool // the connection closes when the queue is empty
+	lastCall    Instant // when one last came, or the queue emptied
+	finishing   bool    // the connection closes when the queue is empty
+	parting     bool    // and by way of part
 	closed      bool
 }
 
@@ -51,6 +64,7 @@ func newConn(s *Server, accepted net.Conn) *Conn {
 	c := &Conn{
 		server:   s,
 		host:     accepted.RemoteAddr().String(),
+		tab:      tab{all: s.tabs},
 		ending:   make(chan struct{}),
 		hurry:    make(chan struct{}, 1),
 		lastCall: s.Now(),
@@ -65,6 +79,9 @@ func newConn(s *Server, accepted net.Conn) *Conn {
 
 // Host is the client's.
 func (c *Conn) Host() string { return c.host }
+
+// NotBefore is the earliest that the connection can have been made. It may be called only while the server opens it.
+func (c *Conn) NotBefore() time.Time { return c.age.NotBefore }
 
 // TLS is nil without TLS.
 func (c *Conn) TLS() *tls.ConnectionState {
@@ -115,6 +132,28 @@ func (c *Conn) finishLocked() {
 	}
 }
 
+// part ends a connection whose client is to send again all that has no answer, and nothing else. The last replies
+// have left together, so it cannot send a refused batch elsewhere while a later one is still undecided here.
+// To close a socket with unread requests would reset it, and the client could lose acks that it had yet to read.
+func (c *Conn) part() {
+	c.socket.closeWrite()
+	if linger := c.server.config.Linger; linger != nil {
+		linger(c.Close)
+	} else {
+		time.AfterFunc(lingerTime, c.Close)
+	}
+}
+
+// awaitsPromisesLocked is true of a parting connection whose last replies are not all there yet.
+func (c *Conn) awaitsPromisesLocked() bool {
+	for call := c.first; c.parting && call != nil; call = call.next {
+		if call.promised && !call.answered {
+			return true
+		}
+	}
+	return false
+}
+
 // Close closes the connection at once. Calls in flight run on, and their replies are discarded.
 func (c *Conn) Close() { c.close(false) }
 
@@ -133,15 +172,21 @@ func (c *Conn) close(reset bool) {
 	} else {
 		c.socket.close()
 	}
+	c.tab.settle()
 	c.protocol.Closed()
 	c.server.forget(c)
 }
 
 // Drop closes the connection of a client that costs too much.
-func (c *Conn) Drop(reason string) {
+func (c *Conn) Drop(reason string) { c.drop(reason, false) }
+
+// Reset is Drop for a client that should try again: see [resetOnClose].
+func (c *Conn) Reset(reason string) { c.drop(reason, true) }
+
+func (c *Conn) drop(reason string, reset bool) {
 	c.server.CountDropped(reason)
 	c.server.Warn("closing a client's connection", "client", c.host, "reason", reason)
-	c.Close()
+	c.close(reset)
 }
 
 // refuse ends the connection for a request that the protocol has no way to answer.

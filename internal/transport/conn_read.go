@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 )
 
 const preambleBytes = SizeBytes + OpeningBytes
@@ -41,6 +42,9 @@ type preamble struct {
 	Plan
 }
 
+// gateBytes is what a bulk frame takes of the window.
+func (p preamble) gateBytes() int64 { return int64(max(p.Cost, p.frameBytes, 1)) }
+
 func (p Plan) places() int {
 	switch {
 	case p.Abridge:
@@ -56,13 +60,21 @@ type badRequest struct{ error }
 
 // serve starts the connection's requests, waiting for whatever it must, until the connection
 // is parked or ends.
-func (c *Conn) serve() {
-	var err error
+func (c *Conn) serve() { c.serveAfter(nil) }
+
+// readAndServe is serve for a connection that was postponed.
+func (c *Conn) readAndServe() {
+	err := c.inbox.fill(c.socket.readNow)
+	c.admitting.Store(false)
+	c.serveAfter(err)
+}
+
+func (c *Conn) serveAfter(err error) {
 	for err == nil {
 		switch {
 		case len(c.inbox.unread) > 0:
 			err = c.startNext()
-		case c.park():
+		case c.park() || c.server.tabs.postpones(c):
 			return
 		default:
 			err = c.inbox.fill(c.socket.readNow)
@@ -73,30 +85,47 @@ func (c *Conn) serve() {
 
 // serveReady is called for a parked connection that has bytes to read. It never waits: it
 // starts the small bulk requests that are most of a server's work, and leaves all else to serve.
-func (c *Conn) serveReady() {
+// The bytes may have been ready for so long.
+func (c *Conn) serveReady(unseen time.Duration) {
+	if c.server.tabs.postpones(c) {
+		return
+	}
 	err := c.inbox.fill(c.socket.readNow)
 	for started := true; started && err == nil; {
-		started, err = c.startAtOnce()
+		started, err = c.startAtOnce(unseen)
 	}
 	switch {
 	case err != nil:
 		c.stopReading(err)
 	case len(c.inbox.unread) > 0 || !c.park():
+		c.chargeReader()
 		go c.serve()
 	}
 }
 
 func (c *Conn) park() bool {
-	c.inbox.free()
+	c.freeReader()
 	return c.socket.park(c)
 }
 
-var errFinishing = errors.New("the connection is finishing")
+func (c *Conn) freeReader() {
+	if c.inbox.free(); c.readerCharged {
+		c.readerCharged = false
+		c.tab.borrow(-readerBytes)
+	}
+}
+
+var (
+	errFinishing = errors.New("the connection is finishing")
+	errNoMemory  = errors.New(reasonNoMemory)
+)
 
 func (c *Conn) stopReading(err error) {
-	c.inbox.free()
+	c.freeReader()
 	if bad, ok := errors.AsType[badRequest](err); ok {
 		c.refuse(bad)
+	} else if errors.Is(err, errNoMemory) {
+		c.Reset(reasonNoMemory)
 	} else if err != errFinishing {
 		c.Close()
 	}
@@ -117,16 +146,21 @@ func (c *Conn) readPreamble() (p preamble, err error) {
 
 // startAtOnce starts the next request if it is bulk and needs no waiting of any kind.
 // Otherwise it leaves the inbox as it was.
-func (c *Conn) startAtOnce() (started bool, err error) {
+func (c *Conn) startAtOnce(unseen time.Duration) (started bool, err error) {
 	unread := c.inbox.unread
 	if len(unread) < preambleBytes || len(unread) < SizeBytes+c.inbox.frameBytes() {
 		return false, nil
 	}
 	p, err := c.readPreamble()
-	if err != nil || !p.Bulk || !c.server.memory.tryTake(p.Cost) {
+	if err != nil || !p.Bulk || !c.server.gate.tryEnter(p.gateBytes(), c.server.Now(), unseen) {
+		return false, nil
+	}
+	if !c.server.memory.tryTake(p.Cost) {
+		c.server.gate.leave(pass{bytes: p.gateBytes()})
 		return false, nil
 	}
 	next := c.newCall(p, p.Cost)
+	next.began, next.pass = next.arrived, pass{bytes: p.gateBytes(), since: max(next.arrived-unseen, 1)}
 	next.frame = newBuffer(p.frameBytes)
 	copy(next.frame.bytes, unread[SizeBytes:])
 	if !next.request.Ready() || !c.enqueue(next) {
@@ -139,6 +173,8 @@ func (c *Conn) startAtOnce() (started bool, err error) {
 
 // startNext reads and starts the request that has begun to arrive.
 func (c *Conn) startNext() error {
+	c.chargeReader()
+	began := c.server.Now()
 	if err := c.awaitInbox(SizeBytes); err != nil {
 		return err
 	}
@@ -152,16 +188,18 @@ func (c *Conn) startNext() error {
 	if err := c.awaitInbox(min(SizeBytes+p.frameBytes, InboxBytes)); err != nil {
 		return err
 	}
+	c.admitting.Store(true)
+	defer c.admitting.Store(false)
 	c.awaitPlaces(p.places())
 	read := c.readCall
-	if p.Abridge {
-		read = c.readAbridged
+	if p.Bulk {
+		read = c.readBulk
 	}
 	next, err := read(p)
 	if err != nil {
 		return err
 	}
-	if !c.enqueue(next) {
+	if next.began = began; !c.enqueue(next) {
 		next.free()
 		return errFinishing
 	}
@@ -173,6 +211,8 @@ func (c *Conn) start(next *Call, p preamble) error {
 	if !p.Greeting && !c.pastGreeting.Load() {
 		c.pastGreeting.Store(true)
 	}
+	c.appends = p.Bulk
+	c.date(next)
 	if err := next.request.Start(); err != nil {
 		next.Answer()
 		return badRequest{err}
@@ -180,12 +220,66 @@ func (c *Conn) start(next *Call, p preamble) error {
 	return nil
 }
 
-// awaitInbox holds no memory of the allowance's, so only the idle timeout limits it.
+// awaitInbox holds no memory of the allowance's, so only the idle timeout and [tabs.trim] limit it.
 func (c *Conn) awaitInbox(want int) (err error) {
+	if len(c.inbox.unread) >= want {
+		return nil
+	}
+	c.tab.partRequest.Store(int64(c.server.Now()))
+	defer c.tab.partRequest.Store(0)
 	for len(c.inbox.unread) < want && err == nil {
 		err = c.inbox.fill(c.socket.read)
 	}
 	return err
+}
+
+// readBulk waits at the gate, and then reads the frame. It ends the connection of a client that has given up meanwhile.
+func (c *Conn) readBulk(p preamble) (next *Call, err error) {
+	g, bytes := &c.server.gate, p.gateBytes()
+	if !g.tryEnter(bytes, c.server.Now(), 0) && !c.awaitGate(bytes) {
+		return nil, errFinishing
+	}
+	if len(c.inbox.unread) < SizeBytes+p.frameBytes {
+		c.entrance = g.entering(bytes)
+	}
+	if p.Abridge {
+		next, err = c.readAbridged(p)
+	} else {
+		next, err = c.readCall(p)
+	}
+	c.entrance.end()
+	if c.entrance = nil; err != nil {
+		g.leave(pass{bytes: bytes})
+		return nil, err
+	}
+	next.pass = pass{bytes: bytes, since: next.arrived}
+	growStack(0)
+	return next, nil
+}
+
+// growStack makes room for an append's way into its lane. A new goroutine's stack would otherwise grow at the far end of that,
+// under the lane's lock, where moving its twenty frames took 2% of a busy node's processor.
+//
+//go:noinline
+func growStack(at int) byte {
+	var room [6 << 10]byte
+	return room[at]
+}
+
+func (c *Conn) awaitGate(bytes int64) (admitted bool) {
+	g, patience := &c.server.gate, c.protocol.Patience(c.inbox.unread[SizeBytes:])
+	if admitted = g.enter(bytes, patience, c.ending); admitted && (patience == Endless || !c.socket.hasHungUp()) {
+		return true
+	} else if admitted {
+		g.leave(pass{bytes: bytes})
+	}
+	select {
+	case <-c.ending:
+	default:
+		c.server.CountDropped("gave up waiting")
+		c.Finish()
+	}
+	return false
 }
 
 // readCall waits for memory, which is the server's back-pressure, and reads the whole frame.
@@ -201,6 +295,7 @@ func (c *Conn) readCall(p preamble) (*Call, error) {
 			return nil, errFinishing
 		}
 		defer share.give(reserved)
+		c.reading.share.Store(share)
 	}
 	// Bulk requests that wait must not keep the others out, such as reads and heartbeats.
 	admitted := arrived && !p.Bulk && s.memory.tryTakeReserve(reserved)
@@ -230,6 +325,7 @@ func (c *Conn) readAbridged(p preamble) (*Call, error) {
 		return nil, errFinishing
 	}
 	defer s.onTrial.give(reserved)
+	c.reading.share.Store(s.onTrial)
 	if !s.memory.take(reserved, c.ending) {
 		return nil, errFinishing
 	}
@@ -258,6 +354,7 @@ type pacedReader struct {
 func (r *pacedReader) Read(p []byte) (n int, err error) {
 	if n, r.err = r.conn.socket.read(p); r.err == nil {
 		r.conn.reading.advance(n, r.conn.server.Now())
+		r.conn.entrance.advance(n)
 	}
 	return n, r.err
 }

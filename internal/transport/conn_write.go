@@ -46,26 +46,31 @@ func (c *Conn) turnOver(sent int) (taken int, sharesMemory bool) {
 	for range sent {
 		done := c.first
 		c.first, c.places = done.next, c.places-done.places
+		if done == c.heavy {
+			c.heavy = nil
+		}
 		done.free()
 	}
-	for next := c.first; next != nil && next.answered; next = next.next {
+	for next, waits := c.first, c.awaitsPromisesLocked(); !waits && next != nil && next.answered; next = next.next {
 		taken++
 		if next.pieces != nil {
 			c.outbox, next.pieces = append(c.outbox, next.pieces...), nil
-			sharesMemory = true
+			sharesMemory = sharesMemory || next.room == nil
 		} else if len(next.encoded) > 0 {
 			c.outbox = append(c.outbox, next.encoded)
 		}
 	}
 	if c.first == nil {
-		c.last = nil
+		c.last, c.lastCall = nil, c.server.Now()
 	}
 	c.hasWriter = taken > 0
 	c.shortened.Broadcast()
 	c.forgetIfOverLocked()
-	finished := c.finishing && c.first == nil
+	finished, parting := c.finishing && c.first == nil, c.parting
 	c.mu.Unlock()
-	if finished {
+	if finished && parting {
+		c.part()
+	} else if finished {
 		c.Close()
 	}
 	return taken, sharesMemory
@@ -108,6 +113,8 @@ func (c *Conn) abandonOutbox() {
 // sendSlowly empties the outbox at the client's pace. The check ends a wait that is too long.
 func (c *Conn) sendSlowly(sharesMemory bool) {
 	s := c.server
+	c.tab.borrow(stackBytes)
+	defer c.tab.borrow(-stackBytes)
 	c.writing.begin(s.Now())
 	defer c.writing.end()
 	defer c.noteWrite(s.Now())
@@ -128,23 +135,38 @@ func (c *Conn) sendUntil(stop <-chan struct{}) {
 	}
 }
 
+// sendCopy goes on sending while it waits for the memory, which it may then not need.
 func (c *Conn) sendCopy() {
-	s := c.server
-	size := totalBytes(c.outbox)
-	patience, cancel := context.WithTimeout(s.ctx, MaxPinTime)
-	defer cancel()
-	for _, b := range []*allowance{s.onTrial, s.memory} {
-		if !b.take(size, patience.Done()) {
+	s, size := c.server, totalBytes(c.outbox)
+	waiting, stopWaiting := context.WithTimeout(s.ctx, MaxPinTime)
+	granted := make(chan bool)
+	go func() {
+		taken := s.onTrial.take(size, waiting.Done())
+		if taken && !s.memory.take(size, waiting.Done()) {
+			s.onTrial.give(size)
+			taken = false
+		}
+		stopWaiting()
+		granted <- taken
+	}()
+	c.sendUntil(waiting.Done())
+	if stopWaiting(); !<-granted {
+		if len(c.outbox) > 0 {
 			c.emptyOutbox()
 			c.Drop("no memory for a slow reader")
-			return
 		}
-		defer b.give(size)
+		return
 	}
-	rest := bytes.Join(c.outbox, nil)
-	c.emptyOutbox()
-	c.outbox = append(c.outbox, rest)
-	c.sendUntil(nil)
+	defer s.onTrial.give(size)
+	defer s.memory.give(size)
+	c.writing.share.Store(s.onTrial)
+	defer c.writing.share.Store(nil)
+	if len(c.outbox) > 0 {
+		rest := bytes.Join(c.outbox, nil)
+		c.emptyOutbox()
+		c.outbox = append(c.outbox, rest)
+		c.sendUntil(nil)
+	}
 }
 
 // AwaitTurn returns once every earlier reply on the connection has been sent or discarded.

@@ -7,16 +7,15 @@ import (
 
 // The check enforces every connection's deadlines, which spares each request a timer.
 const (
-	// While anyone waits for memory, clients that sit on it get much less time.
-	pressedCheckInterval = 100 * time.Millisecond
-	pressedStallTimeout  = 400 * time.Millisecond
+	// While anyone waits for some memory, the clients that sit on that get much less time.
+	pressedStallTimeout = 400 * time.Millisecond
 	// Then, too, replies may not pile up behind a long wait, such as a JoinGroup's.
 	pressedPileTimeout = 10 * time.Second
 	pilePlaces         = 4 * placesOfOtherCall
 )
 
 func (s *Server) checkUntilShutdown() {
-	ticker := time.NewTicker(pressedCheckInterval)
+	ticker := time.NewTicker(lookInterval)
 	defer ticker.Stop()
 	var checked Instant
 	for {
@@ -25,25 +24,27 @@ func (s *Server) checkUntilShutdown() {
 			return
 		case <-ticker.C:
 		}
-		now, shortOfMemory := s.Now(), s.memory.waiting() > 0
-		pressed := s.paused() > 0
-		if pressed || now-checked >= CheckInterval {
+		now := s.Now()
+		if s.paused() > 0 || s.awaitingRoom() > 0 || s.tabs.areWanted() || now-checked >= CheckInterval {
 			checked = now
-			for _, c := range s.allConns() {
-				c.check(now, pressed, shortOfMemory)
+			conns := s.allConns()
+			shortOfMemory, logjams := s.memory.waiting() > 0, s.logjams(conns)
+			for _, c := range conns {
+				c.check(now, shortOfMemory, logjams)
 				c.protocol.CheckDeadlines(now)
 			}
+			s.tabs.trim(conns, now)
+			s.crowded.Store(int32(s.crowding.step(now, s.config.Outpaced != nil && s.config.Outpaced())))
 		}
 	}
 }
 
-func (c *Conn) check(now Instant, pressed, shortOfMemory bool) {
+func (c *Conn) check(now Instant, shortOfMemory bool, logjams map[*allowance]logjam) {
+	notSending, notTaking := c.stalledFor(now)
 	c.mu.Lock()
 	idle := c.first == nil && now-c.lastCall > c.server.config.IdleTimeout
 	piled := c.first != nil && now-c.first.arrived > pressedPileTimeout && c.places > pilePlaces
-	if c.first != nil {
-		c.lastCall = now
-	}
+	hogsRoom := c.hogsRoomLocked(now, notTaking, logjams)
 	for next := c.first; next != nil && now-next.arrived > c.server.config.PromiseTimeout; next = next.next {
 		if next.promise != nil {
 			next.promise.answerLocked(true)
@@ -51,11 +52,12 @@ func (c *Conn) check(now Instant, pressed, shortOfMemory bool) {
 	}
 	c.unlockAndWrite()
 
-	stalled := max(c.reading.stalledFor(now), c.writing.stalledFor(now))
+	hogsMemory := notSending > pressedStallTimeout && (shortOfMemory || c.reading.holdsWhatIsWanted()) ||
+		notTaking > pressedStallTimeout && (shortOfMemory || c.writing.holdsWhatIsWanted())
 	switch {
 	case idle:
 		c.Close()
-	case stalled > StallTimeout || pressed && stalled > pressedStallTimeout:
+	case max(notSending, notTaking) > StallTimeout || hogsMemory || hogsRoom:
 		c.Drop("stalled")
 	case shortOfMemory && piled:
 		c.Drop("replies piled up")
@@ -64,11 +66,44 @@ func (c *Conn) check(now Instant, pressed, shortOfMemory bool) {
 	}
 }
 
+// stalledFor is how long the client has kept a request and a reply waiting. The paces alone would blame it for too much. They stand still
+// while the node is short of processor, and a writer is woken only when a third of its socket has drained, which can be over a megabyte.
+func (c *Conn) stalledFor(now Instant) (notSending, notTaking time.Duration) {
+	notSending, notTaking = c.reading.stalledFor(now), c.writing.stalledFor(now)
+	if max(notSending, notTaking) < lookInterval {
+		return 0, 0
+	}
+	seen, known := c.socket.traffic()
+	if !known {
+		return notSending, notTaking
+	}
+	if seen.unread {
+		notSending = 0
+	}
+	if !seen.undelivered || seen.deliveredBytes >= c.delivery.bytes+strideBytes {
+		c.delivery = delivery{seen.deliveredBytes, now}
+	}
+	return notSending, min(notTaking, now-c.delivery.at)
+}
+
+// A delivery is when the kernel last showed that a client was taking its replies, and how much it had then.
+type delivery struct {
+	bytes uint64
+	at    Instant
+}
+
 // A pace is how long a client has kept a transfer waiting. Only a whole stride counts as
 // progress, so that a trickle cannot hold memory for ever.
 type pace struct {
 	since atomic.Int64 // an instant, or 0 if there is no such transfer
 	moved int
+	// share is the one that the transfer has room in, if any.
+	share atomic.Pointer[allowance]
+}
+
+func (p *pace) holdsWhatIsWanted() bool {
+	share := p.share.Load()
+	return share != nil && share.waiting() > 0
 }
 
 const strideBytes = 32 << 10

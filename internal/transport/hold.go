@@ -24,15 +24,25 @@ func (c *Conn) Hold(ctx context.Context, wait func(context.Context)) {
 	c.holds = slices.DeleteFunc(c.holds, func(hold *context.CancelFunc) bool { return hold == &cancel })
 }
 
+// ClaimTurn is AwaitTurn for a call that will then answer at once. So it ends the holds before it, as its reply would.
+func (c *Call) ClaimTurn() {
+	c.conn.mu.Lock()
+	c.ready = true
+	c.conn.endHoldsIfBlockingLocked()
+	c.conn.mu.Unlock()
+	c.AwaitTurn()
+}
+
 func (c *Conn) endHoldsIfBlockingLocked() {
 	waiting := false
 	for call := c.first; call != nil && len(c.holds) > 0; call = call.next {
-		if waiting = waiting || !call.answered; waiting && call.answered {
+		if waiting && (call.answered || call.ready) {
 			for _, cancel := range c.holds {
 				(*cancel)()
 			}
 			c.holds = nil
 		}
+		waiting = waiting || !call.answered
 	}
 }
 

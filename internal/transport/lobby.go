@@ -26,13 +26,14 @@ type lobby struct {
 
 type arrival struct {
 	conn net.Conn
-	at   time.Time
+	// It was accepted at one time, and cannot have been made before the other.
+	at, notBefore time.Time
 }
 
-func (l *lobby) enter(conn net.Conn) {
+func (l *lobby) enter(conn net.Conn, notBefore time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting.PushBack(arrival{conn, time.Now()})
+	l.waiting.PushBack(&arrival{conn, time.Now(), notBefore})
 	signal(l.arrived)
 }
 
@@ -43,7 +44,7 @@ func (l *lobby) size() int {
 }
 
 // take returns nil if nobody waits. It closes those that it finds to have been given up.
-func (l *lobby) take(end func(*list.List) *list.Element) net.Conn {
+func (l *lobby) take(end func(*list.List) *list.Element) *arrival {
 	for {
 		l.mu.Lock()
 		place := end(&l.waiting)
@@ -51,17 +52,17 @@ func (l *lobby) take(end func(*list.List) *list.Element) net.Conn {
 			l.mu.Unlock()
 			return nil
 		}
-		a := l.waiting.Remove(place).(arrival)
+		a := l.waiting.Remove(place).(*arrival)
 		l.mu.Unlock()
 		if time.Since(a.at) < staleAfter || !hasHungUp(a.conn) {
-			return a.conn
+			return a
 		}
 		bare(a.conn).Close()
 	}
 }
 
 // empty admits connections until arrived is closed, and none waits.
-func (l *lobby) empty(admit func(net.Conn)) {
+func (l *lobby) empty(admit func(*arrival)) {
 	for range l.arrived {
 		for oldest := l.take((*list.List).Front); oldest != nil; oldest = l.take((*list.List).Front) {
 			admit(oldest)

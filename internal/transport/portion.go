@@ -15,8 +15,6 @@ const (
 	maxPortionBytes                    = 16 << 20
 	// slowReply is well under the shortest usual timeout, because the socket still has to drain.
 	slowReply = 150 * time.Millisecond
-	// slowMemory is how long "lately" is.
-	slowMemory = 5 * time.Second
 )
 
 // A portion is how large one connection's next reply to a reader may be.
@@ -53,7 +51,7 @@ func (c *Conn) UsedPortion(bytes int) { c.portion.lastBytes = bytes }
 func (c *Conn) noteWrite(began Instant) {
 	if now := c.server.Now(); now-began > slowReply {
 		c.portion.slow.Store(true)
-		c.server.congestedUntil.Store(int64(now + slowMemory))
+		c.server.congestedUntil.Store(int64(now + lately))
 	}
 }
 

@@ -9,13 +9,14 @@ type Promise struct {
 	work    Work
 	frame   *buffer
 	charged int
+	pass    pass // guarded by conn.mu
 }
 
 // Work is what a Promise waits for.
 type Work interface {
 	// EncodeReply is called once, with the connection's lock held. It may use the call's
 	// BeginReply and EndReply, which nothing else may do. sendAt is now, or a little later.
-	// last finishes the connection.
+	// last finishes the connection. If there is a reply, the connection parts: see [Conn.part].
 	EncodeReply(Occasion) (sendAt Instant, last bool)
 }
 
@@ -42,20 +43,24 @@ func (c *Call) ChargeBesideFrame(bytes int) (charged bool) {
 
 // Promise hands the call, its frame and the frame's charge to p, which is usually a field of work.
 func (c *Call) Promise(p *Promise, work Work) {
-	*p = Promise{conn: c.conn, call: c, work: work, frame: c.frame, charged: cap(c.frame.bytes) + c.besideFrame}
-	c.frame, c.charged = nil, c.charged-p.charged
+	*p = Promise{conn: c.conn, call: c, work: work, pass: c.pass, frame: c.frame, charged: cap(c.frame.bytes) + c.besideFrame}
+	c.frame, c.pass, c.charged = nil, pass{}, c.charged-p.charged
 	p.conn.mu.Lock()
-	c.promise = p
+	c.promise, c.promised = p, true
 	p.conn.mu.Unlock()
 }
 
 // Keep is called once, when the work is done. It answers the call, unless that was overdue, and frees
-// the frame. It does not wait.
-func (p *Promise) Keep() {
+// the frame. It does not wait. The time of work that has failed shows nothing of how much the server can do.
+func (p *Promise) Keep(failed bool) {
 	p.conn.mu.Lock()
+	if failed {
+		p.pass.since = 0
+	}
 	if p.call != nil {
 		p.answerLocked(false)
 	}
+	p.conn.server.gate.leave(p.pass)
 	p.conn.unlockAndWrite()
 	p.frame.free()
 	p.conn.server.memory.give(p.charged)
@@ -67,6 +72,10 @@ func (p *Promise) answerLocked(overdue bool) {
 	sendAt, last := p.work.EncodeReply(Occasion{now, overdue, p.conn.places})
 	if last {
 		p.conn.finishLocked()
+		p.conn.parting = p.conn.parting || len(c.encoded) > 0
+	}
+	if overdue {
+		s.gate.setAside(&p.pass)
 	}
 	c.promise, p.call = nil, nil
 	c.answered = sendAt == now || !s.delayed.add(c, now, sendAt)

@@ -1,6 +1,9 @@
 package transport
 
-import "io"
+import (
+	"io"
+	"time"
+)
 
 // A Protocol gives meaning to one connection's frames. Only the connection's reader calls Plan
 // and NewRequest, and it may be serving other connections too, so they never wait.
@@ -8,6 +11,8 @@ type Protocol interface {
 	// Plan decides from a frame's size and its first OpeningBytes, or fewer if that is all, whether
 	// it is read. An error ends the connection. It may be asked about one frame twice.
 	Plan(frameBytes int, opening []byte) (Plan, error)
+	// Patience is how long the client of a Bulk frame that begins so says that it will wait for the reply, or [Endless].
+	Patience(beginning []byte) time.Duration
 	// NewRequest returns one with an unused Call.
 	NewRequest() Request
 	// CheckDeadlines is called at least every CheckInterval, for the protocol's own deadlines.
@@ -16,13 +21,16 @@ type Protocol interface {
 	Closed()
 }
 
+// Endless is the patience of a client that states none, or wants its request carried out even if it hangs up.
+const Endless = 365 * 24 * time.Hour
+
 // A Plan is how a frame is to be read.
 type Plan struct {
 	// Cost is the most memory that the request can take. It is charged before the frame is read.
 	Cost int
 	// Bulk is for the requests that are most of a server's work, and have short replies. More of
 	// them may be in flight, and they start without a goroutine if they are Ready. They may not use
-	// the memory that is reserved for the others.
+	// the memory that is reserved for the others, and they alone wait at the gate.
 	Bulk bool
 	// Abridge is for a frame that is too large to hold. [Request.Abridge] reads it, and Cost leaves it out.
 	// It is the only request in flight on its connection.

@@ -24,24 +24,34 @@ type Config struct {
 	Open func(*Conn) Protocol
 	// PromiseTimeout is how long after its arrival a request's [Promise] is overdue.
 	PromiseTimeout time.Duration
-	// MemoryBytes bounds requests and replies in flight, and what connections keep. The default is 256 MiB.
+	// Window bounds the bulk requests in flight by what is answered in time. Without one, only memory does.
+	Window Window
+	// Outpaced, if set, reports whether other servers would serve some of its clients sooner. It must not wait.
+	Outpaced func() bool
+	// MemoryBytes bounds requests and replies in flight, and what connections keep. Heavy calls have three quarters as much again.
+	// The default is 256 MiB.
 	MemoryBytes int
-	// MaxConnections is how many clients are served at once, and at most the process's
-	// open-file limit, less room for its other connections.
+	// ConnectionBytes bounds what connections take beside that. The default is 1 GiB.
+	ConnectionBytes int
+	// MaxConnections is how many clients are served at once. It is at most what ConnectionBytes allows, and
+	// the process's open-file limit less room for its other connections.
 	MaxConnections int
 	// IdleTimeout closes a connection that has nothing in flight. The default is Kafka's.
 	IdleTimeout time.Duration
-	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	// Linger is given the closing of a connection that parts. The default does it after lingerTime.
+	Linger func(close func())
+	// WokeAt is when the process's last pause ended, for [Call.Age].
+	WokeAt  func() time.Time
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 const (
-	defaultMemoryBytes = 256 << 20
-	defaultIdleTimeout = 10 * time.Minute
-	maxReservedFiles   = 2048
+	defaultMemoryBytes     = 256 << 20
+	defaultConnectionBytes = 1 << 30
+	defaultIdleTimeout     = 10 * time.Minute
+	maxReservedFiles       = 2048
 
-	// acceptRetryDelay is the pause after a failure to accept, such as for want of files.
-	acceptRetryDelay = 50 * time.Millisecond
 	// warningInterval keeps what clients can provoke from flooding the log.
 	warningInterval = time.Second
 )
@@ -52,8 +62,11 @@ type Server struct {
 	metrics  *metrics
 	warnings rate.Sometimes
 	delayed  delayedReplies
-	pressure pressure
+	gate     gate
 	started  time.Time
+	// crowded is the level of crowding.
+	crowding crowding
+	crowded  atomic.Int32
 	// congestedUntil is an instant. See portion.go.
 	congestedUntil    atomic.Int64
 	bytesIn, bytesOut atomic.Int64
@@ -66,6 +79,10 @@ type Server struct {
 	onTrust, onTrial *allowance
 	// kept is apart because it lasts as long as a connection.
 	kept *allowance
+	// tabs is for the connections themselves.
+	tabs *tabs
+	// These are for heavy calls. See room.go.
+	brief, lasting *rooms
 
 	ctx        context.Context // ends with Shutdown
 	cancel     context.CancelFunc
@@ -84,6 +101,9 @@ func NewServer(config Config) *Server {
 	config.MaxConnections = min(cmp.Or(config.MaxConnections, math.MaxInt), connectionsWithinFileLimit())
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.WokeAt == nil {
+		config.WokeAt = func() time.Time { return time.Time{} }
+	}
 
 	keptBytes := config.MemoryBytes / 16
 	inFlightBytes := config.MemoryBytes - keptBytes
@@ -95,13 +115,16 @@ func NewServer(config Config) *Server {
 		onTrust:  &allowance{capacity: inFlightBytes / 4},
 		onTrial:  &allowance{capacity: inFlightBytes / 4},
 		kept:     &allowance{capacity: keptBytes},
+		brief:    newRooms(config.MemoryBytes),
+		lasting:  newRooms(config.MemoryBytes),
 		conns:    make(map[*Conn]struct{}),
 		emptied:  make(chan struct{}),
 	}
+	s.gate.now, s.gate.window = s.Now, cmp.Or[Window](config.Window, noWindow{})
+	s.tabs = newTabs(cmp.Or(config.ConnectionBytes, defaultConnectionBytes), s.Now)
 	s.metrics = newMetrics(config.Metrics, s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(s.checkUntilShutdown)
-	s.background.Go(s.watchPressure)
 	return s
 }
 
@@ -122,33 +145,33 @@ func connectionsWithinFileLimit() int {
 }
 
 // Serve accepts clients until Shutdown, and then returns nil. The listener may be of any kind,
-// such as TLS; plain TCP is the cheapest.
+// but plain TCP and [WithTLS]'s are the cheapest.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
 	sockets, err := s.register(listener)
 	if sockets == nil {
 		return err
 	}
+	limit := min(s.config.MaxConnections, int(s.tabs.capacity-s.tabs.capacity/idleDivisor)/idleBytesOf(listener))
 	lobby := &lobby{arrived: make(chan struct{}, 1)}
 	var admitting sync.WaitGroup
 	defer admitting.Wait()
 	defer close(lobby.arrived)
-	admitting.Go(func() { lobby.empty(func(conn net.Conn) { s.admit(conn, sockets) }) })
-	for {
-		accepted, err := listener.Accept()
+	admitting.Go(func() { lobby.empty(func(a *arrival) { s.admit(a.conn, a.notBefore, sockets) }) })
+	for backlog := backlogOf(listener); ; {
+		accepted, notBefore, err := backlog.accept()
 		switch {
-		case err == nil && s.connections()+lobby.size() >= s.config.MaxConnections:
-			s.turnAway(accepted)
+		case err == nil && !s.makeRoom(accepted, s.connections()+lobby.size(), limit):
 		case err == nil:
 			resetOnClose(accepted, true)
-			lobby.enter(accepted)
+			lobby.enter(accepted, notBefore)
 		case s.isStopping():
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:
 			s.Warn("cannot accept a client", "err", err)
-			time.Sleep(acceptRetryDelay)
+			time.Sleep(lookInterval) // out of files, most likely
 		}
 	}
 }
@@ -164,27 +187,25 @@ func (s *Server) register(listener net.Listener) (socketMaker, error) {
 	return s.socketsFor(listener)
 }
 
-func (s *Server) turnAway(accepted net.Conn) {
-	s.metrics.turnedAway.Inc()
-	s.Warn("turning clients away: add nodes, or raise the open-file limit or, with TLS, the memory", "connections", s.config.MaxConnections)
-	accepted.Close()
-}
-
-func (s *Server) admit(accepted net.Conn, sockets socketMaker) {
+func (s *Server) admit(accepted net.Conn, notBefore time.Time, sockets socketMaker) {
 	c := newConn(s, accepted)
+	c.age.NotBefore = notBefore
 	c.protocol = s.config.Open(c)
 	var err error
 	if c.socket, err = sockets(accepted); err != nil {
 		s.Warn("cannot accept a client", "err", err)
 		return
 	}
+	c.tab.keep(c.socket.chargeTo(&c.tab))
 	s.mu.Lock()
 	stopping := s.stopping
 	if !stopping {
 		s.conns[c] = struct{}{}
+		s.gate.respite.connections.Store(int64(len(s.conns)))
 	}
 	s.mu.Unlock()
 	if stopping {
+		c.tab.settle()
 		c.socket.reset()
 		return
 	}
@@ -195,6 +216,7 @@ func (s *Server) forget(c *Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.conns, c)
+	s.gate.respite.connections.Store(int64(len(s.conns)))
 	if s.stopping && len(s.conns) == 0 {
 		close(s.emptied)
 	}
@@ -260,11 +282,19 @@ func (s *Server) allConns() []*Conn {
 // paused is how many connections wait for memory.
 func (s *Server) paused() int { return s.memory.waiting() + s.onTrust.waiting() + s.onTrial.waiting() }
 
+// awaitingRoom is how many heavy calls wait for memory.
+func (s *Server) awaitingRoom() int { return s.brief.waiting() + s.lasting.waiting() }
+
+func (s *Server) roomInUse() int { return s.brief.inUse() + s.lasting.inUse() }
+
 // An Instant is the time since the server started. It is never 0, which stands for none.
 type Instant = time.Duration
 
 // Now is the clock of every Instant.
 func (s *Server) Now() Instant { return time.Since(s.started) + 1 }
+
+// TimeOf is the time at which the clock showed an Instant.
+func (s *Server) TimeOf(i Instant) time.Time { return s.started.Add(i - 1) }
 
 // Warn logs what clients can provoke, and so leaves most of a flood out.
 func (s *Server) Warn(message string, args ...any) {

@@ -17,9 +17,10 @@ func (echo) Plan(frameBytes int, _ []byte) (Plan, error) {
 	return Plan{Cost: CallBytes + FrameCost(frameBytes), Bulk: true}, nil
 }
 
-func (e echo) NewRequest() Request  { return &echoRequest{echo: e} }
-func (echo) CheckDeadlines(Instant) {}
-func (echo) Closed()                {}
+func (e echo) NewRequest() Request         { return &echoRequest{echo: e} }
+func (echo) Patience([]byte) time.Duration { return time.Minute }
+func (echo) CheckDeadlines(Instant)        {}
+func (echo) Closed()                       {}
 
 type echoRequest struct {
 	Call
@@ -61,12 +62,12 @@ func TestAnOverduePromiseIsAnsweredInItsTurnAndKeepsItsFrame(t *testing.T) {
 		s := NewServer(Config{Open: func(*Conn) Protocol { return protocol }, PromiseTimeout: time.Second})
 		defer s.Shutdown(t.Context())
 		client, accepted := net.Pipe()
-		s.admit(accepted, newStreamSocket)
+		s.admit(accepted, time.Now(), newStreamSocket)
 
 		client.Write(framed("first", "", "x"))
 		first, second, third := <-protocol.started, <-protocol.started, <-protocol.started
-		third.promise.Keep()
-		second.promise.Keep()
+		third.promise.Keep(false)
+		second.promise.Keep(false)
 		want := framed("late", "", "x")
 		got := make([]byte, len(want))
 		if _, err := io.ReadFull(client, got); err != nil || string(got) != string(want) {
@@ -76,7 +77,7 @@ func TestAnOverduePromiseIsAnsweredInItsTurnAndKeepsItsFrame(t *testing.T) {
 		if synctest.Wait(); s.Usage().InFlightBytes != FrameCost(len("first")) || string(first.said) != "first" {
 			t.Errorf("the frame is %q, and the server has %+v", first.said, s.Usage())
 		}
-		if first.promise.Keep(); s.Usage().InFlightBytes != 0 {
+		if first.promise.Keep(false); s.Usage().InFlightBytes != 0 {
 			t.Errorf("the server still has %+v", s.Usage())
 		}
 	})

@@ -2,20 +2,33 @@ package transport
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
+	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
 // A socket carries a connection's bytes. It has one reader and one writer at a time, and anyone
 // may close it, which ends their waits.
 type socket interface {
+	// chargeTo comes first. It returns what an idle connection takes, and the socket adds anything more to the tab.
+	chargeTo(*tab) (idleBytes int)
 	// park is called when nothing is half read. If it reports true, the caller is no longer the
 	// reader, and c.serveReady will be called when there are bytes. Otherwise there may be some now.
 	park(c *Conn) bool
 	// read waits for at least one byte; readNow may return none.
 	read(p []byte) (int, error)
 	readNow(p []byte) (int, error)
+	// empty reports whether all that had come when it was called has been read. It does not wait.
+	empty() bool
+	// failed reports whether the next read is known to give an error, and nothing else.
+	failed() bool
+	// hasHungUp reports whether the client is known to have closed its end.
+	hasHungUp() bool
+	// traffic does not wait, and anyone may call it.
+	traffic() (seen traffic, known bool)
 
 	// writeNow sends as much as it can without waiting.
 	writeNow(pieces [][]byte) (int, error)
@@ -23,9 +36,19 @@ type socket interface {
 	// closed first.
 	awaitRoom(stop <-chan struct{}) bool
 
+	// closeWrite ends the stream to the client, behind all that writeNow has taken.
+	closeWrite()
 	// close ends the connection in good order, and reset as the process's death would.
 	close()
 	reset()
+}
+
+// traffic is what the kernel knows of a connection.
+type traffic struct {
+	// deliveredBytes is all that the client's machine has acknowledged.
+	deliveredBytes uint64
+	// unread says that bytes wait for the node, and undelivered that some wait for the client.
+	unread, undelivered bool
 }
 
 // resetOnClose chooses what the kernel does to a connection whose descriptor is closed, as
@@ -41,7 +64,10 @@ func resetOnClose(conn net.Conn, reset bool) {
 
 func bare(conn net.Conn) net.Conn {
 	if secured, isTLS := conn.(*tls.Conn); isTLS {
-		return secured.NetConn()
+		conn = secured.NetConn()
+	}
+	if g, rationed := conn.(*greeter); rationed {
+		return g.Conn
 	}
 	return conn
 }
@@ -50,9 +76,11 @@ func bare(conn net.Conn) net.Conn {
 type socketMaker func(net.Conn) (socket, error)
 
 // A streamSocket works on any net.Conn and any system, at the price of a goroutine for each
-// connection and a copy of each reply. TLS needs both anyway.
+// connection and a copy of each reply.
 type streamSocket struct {
-	conn net.Conn
+	conn    net.Conn
+	tab     *tab
+	greeter *greeter // nil without TLS
 
 	// What the wait for the next request gave.
 	head    [preambleBytes]byte
@@ -64,22 +92,52 @@ type streamSocket struct {
 	mu       sync.Mutex
 	writing  bool
 	writeErr error
+	// endsAfter says that the write under way is the last.
+	endsAfter bool
 }
 
 const (
-	streamWriteBytes = 64 << 10
-	// lingerTime is how long a closed streamSocket's last write may take.
+	// With what TLS adds, streamWriteBytes still fit the 64 KiB that the kernel handles as one packet. shortWriteBytes is for while the tabs are short.
+	streamWriteBytes, shortWriteBytes = 62 << 10, 4 << 10
+	// recordBytes is the most that TLS encrypts at a time, into a buffer of its own.
+	recordBytes = 16 << 10
+	// lingerTime is how long the last bytes of a connection have to reach its client.
 	lingerTime = time.Second
 )
+
+// writeBytes is how much of a reply a socket may copy at a time.
+func (ts *tabs) writeBytes() int {
+	if ts.haveReader(0) {
+		return streamWriteBytes
+	}
+	return shortWriteBytes
+}
 
 func newStreamSocket(conn net.Conn) (socket, error) {
 	return &streamSocket{conn: conn, written: make(chan struct{}, 1)}, nil
 }
 
+func (s *streamSocket) chargeTo(t *tab) int {
+	if secured, isTLS := s.conn.(*tls.Conn); isTLS {
+		s.greeter, _ = secured.NetConn().(*greeter)
+	}
+	if s.tab = t; s.greeter != nil {
+		s.greeter.tab = t
+	}
+	return streamBytes
+}
+
+func (s *streamSocket) receive(p []byte) (n int, err error) {
+	if n, err = s.conn.Read(p); n > 0 && s.greeter != nil {
+		s.greeter.delivered()
+	}
+	return n, err
+}
+
 func (s *streamSocket) park(*Conn) bool {
-	if s.readErr == nil {
+	if s.readErr == nil && len(s.unread) == 0 {
 		var n int
-		n, s.readErr = s.conn.Read(s.head[:])
+		n, s.readErr = s.receive(s.head[:])
 		s.unread = s.head[:n]
 	}
 	return false
@@ -96,12 +154,36 @@ func (s *streamSocket) readNow(p []byte) (int, error) {
 
 func (s *streamSocket) read(p []byte) (n int, err error) {
 	if s.readErr == nil {
-		if n, s.readErr = s.conn.Read(p); n > 0 {
+		if n, s.readErr = s.receive(p); n > 0 {
 			return n, nil
 		}
 	}
 	return 0, s.readErr
 }
+
+// empty also looks into TLS's buffer, by a read that is too late to go any further. It keeps what it finds for the next request.
+func (s *streamSocket) empty() bool {
+	if raw, ok := bare(s.conn).(syscall.Conn); len(s.unread) > 0 || s.readErr != nil || ok && readable(raw) {
+		return false
+	}
+	s.conn.SetReadDeadline(time.Unix(1, 0))
+	n, err := s.receive(s.head[:])
+	if s.unread = s.head[:n]; !errors.Is(err, os.ErrDeadlineExceeded) {
+		s.readErr = err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.writeErr != net.ErrClosed { // or else the deadline is close's
+		s.conn.SetReadDeadline(time.Time{})
+	}
+	return n == 0
+}
+
+func (s *streamSocket) failed() bool { return s.readErr != nil && len(s.unread) == 0 }
+
+func (s *streamSocket) hasHungUp() bool { return hasHungUp(s.conn) }
+
+func (s *streamSocket) traffic() (traffic, bool) { return trafficOf(s.conn) }
 
 func (s *streamSocket) writeNow(pieces [][]byte) (int, error) {
 	s.mu.Lock()
@@ -109,24 +191,30 @@ func (s *streamSocket) writeNow(pieces [][]byte) (int, error) {
 	if s.writing || s.writeErr != nil || len(pieces) == 0 {
 		return 0, s.writeErr
 	}
-	size := 0
-	for i := 0; i < len(pieces) && size < streamWriteBytes; i++ {
+	size, most := 0, s.tab.all.writeBytes()
+	for i := 0; i < len(pieces) && size < most; i++ {
 		size += len(pieces[i])
 	}
-	staged := newBuffer(min(size, streamWriteBytes))
+	staged := newBuffer(min(size, most))
 	for i, rest := 0, staged.bytes; len(rest) > 0; i++ {
 		rest = rest[copy(rest, pieces[i]):]
 	}
 	size, s.writing = len(staged.bytes), true
+	s.tab.borrow(stagedCost(staged))
 	go s.write(staged)
 	return size, nil
 }
 
+func stagedCost(staged *buffer) int {
+	return stackBytes + cap(staged.bytes) + min(len(staged.bytes), recordBytes)
+}
+
 func (s *streamSocket) write(staged *buffer) {
 	_, err := s.conn.Write(staged.bytes)
+	s.tab.borrow(-stagedCost(staged))
 	staged.free()
 	s.mu.Lock()
-	closed := s.writeErr != nil
+	closed, ends := s.writeErr != nil, s.endsAfter
 	if s.writing = false; !closed {
 		s.writeErr = err
 	}
@@ -134,7 +222,18 @@ func (s *streamSocket) write(staged *buffer) {
 	signal(s.written)
 	if closed {
 		s.conn.Close()
+	} else if ends {
+		s.closeWrite()
 	}
+}
+
+func (s *streamSocket) closeWrite() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if tcp, isTCP := bare(s.conn).(*net.TCPConn); isTCP && !s.writing {
+		_ = tcp.CloseWrite() // fails only if it is closed already
+	}
+	s.endsAfter = true
 }
 
 func (s *streamSocket) awaitRoom(stop <-chan struct{}) bool { return await(s.written, stop) }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,13 +27,13 @@ type polledSocket struct {
 
 	mu     sync.Mutex
 	parked *Conn
+	rung   bool // readable may hold a token; to ask the channel would cost each request a cache miss
 	hungUp bool // the end of the stream is there to read, and will bring no edge of its own
 }
 
-// maxWritePieces is the kernel's IOV_MAX.
-const maxWritePieces = 1024
+func (s *polledSocket) chargeTo(*tab) int { return polledBytes }
 
-func (s *polledSocket) notify(events uint32) {
+func (s *polledSocket) notify(events uint32, unseen time.Duration) {
 	const broken = unix.EPOLLERR | unix.EPOLLHUP
 	if events&(unix.EPOLLOUT|broken) != 0 && s.wantsRoom.Load() {
 		signal(s.writable)
@@ -44,21 +45,29 @@ func (s *polledSocket) notify(events uint32) {
 	parked := s.parked
 	s.parked, s.hungUp = nil, s.hungUp || events&(unix.EPOLLRDHUP|broken) != 0
 	if parked == nil {
-		signal(s.readable)
+		s.ringLocked()
 	}
 	s.mu.Unlock()
 	if parked != nil {
-		parked.serveReady()
+		parked.serveReady(unseen)
 	}
+}
+
+func (s *polledSocket) ringLocked() {
+	s.rung = true
+	signal(s.readable)
 }
 
 func (s *polledSocket) park(c *Conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	select {
-	case <-s.readable:
-		return false
-	default:
+	if s.rung {
+		s.rung = false
+		select {
+		case <-s.readable:
+			return false
+		default:
+		}
 	}
 	if !s.drained || s.hungUp {
 		return false
@@ -73,7 +82,7 @@ func (s *polledSocket) readNow(p []byte) (int, error) {
 	if s.fd < 0 {
 		return 0, net.ErrClosed
 	}
-	n, err := unix.Read(s.fd, p)
+	n, err := readNow(s.fd, p)
 	s.drained = n < len(p)
 	switch {
 	case err == unix.EAGAIN:
@@ -95,6 +104,26 @@ func (s *polledSocket) read(p []byte) (int, error) {
 	}
 }
 
+func (s *polledSocket) empty() bool {
+	s.fdMu.RLock()
+	defer s.fdMu.RUnlock()
+	return s.fd >= 0 && !readableFD(s.fd)
+}
+
+func (s *polledSocket) failed() bool { return false }
+
+func (s *polledSocket) hasHungUp() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.hungUp
+}
+
+func (s *polledSocket) traffic() (traffic, bool) {
+	s.fdMu.RLock()
+	defer s.fdMu.RUnlock()
+	return trafficOfFD(s.fd)
+}
+
 func (s *polledSocket) writeNow(pieces [][]byte) (sent int, err error) {
 	s.fdMu.RLock()
 	defer s.fdMu.RUnlock()
@@ -103,7 +132,7 @@ func (s *polledSocket) writeNow(pieces [][]byte) (sent int, err error) {
 	}
 	for len(pieces) > 0 {
 		some := pieces[:min(len(pieces), maxWritePieces)]
-		n, err := unix.Writev(s.fd, some)
+		n, err := writeNow(s.fd, some)
 		if err == unix.EAGAIN {
 			break
 		} else if err != nil {
@@ -122,6 +151,12 @@ func (s *polledSocket) awaitRoom(stop <-chan struct{}) bool {
 	return mayHaveMissedEdge || await(s.writable, stop)
 }
 
+func (s *polledSocket) closeWrite() {
+	s.fdMu.RLock()
+	defer s.fdMu.RUnlock()
+	_ = unix.Shutdown(s.fd, unix.SHUT_WR) // fails only if it is closed already
+}
+
 func (s *polledSocket) close() { s.end(unix.Linger{}) }
 func (s *polledSocket) reset() { s.end(unix.Linger{Onoff: 1}) }
 
@@ -132,12 +167,17 @@ func (s *polledSocket) end(linger unix.Linger) {
 	unix.Close(s.fd)
 	s.fd = -1
 	s.fdMu.Unlock()
-	signal(s.readable)
+	s.mu.Lock()
+	s.ringLocked()
+	s.mu.Unlock()
 	signal(s.writable)
 }
 
 // hasHungUp reports whether the client has closed its end, even if what it sent before is unread.
 func hasHungUp(conn net.Conn) (hungUp bool) {
+	if w, polled := conn.(*wire); polled {
+		return w.socket.hasHungUp()
+	}
 	tcp, isTCP := bare(conn).(*net.TCPConn)
 	if !isTCP {
 		return false
@@ -149,4 +189,23 @@ func hasHungUp(conn net.Conn) (hungUp bool) {
 		})
 	}
 	return hungUp
+}
+
+func trafficOf(conn net.Conn) (seen traffic, known bool) {
+	if tcp, isTCP := bare(conn).(*net.TCPConn); isTCP {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { seen, known = trafficOfFD(int(fd)) }) // fails only if it is closed already
+		}
+	}
+	return seen, known
+}
+
+func trafficOfFD(fd int) (seen traffic, known bool) {
+	info, infoErr := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	unread, inErr := unix.IoctlGetUint32(fd, unix.SIOCINQ)
+	undelivered, outErr := unix.IoctlGetUint32(fd, unix.SIOCOUTQ)
+	if infoErr != nil || inErr != nil || outErr != nil {
+		return seen, false
+	}
+	return traffic{info.Bytes_acked, unread > 0, undelivered > 0}, true
 }

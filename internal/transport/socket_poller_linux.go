@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -24,8 +25,8 @@ type poller struct {
 	doorbell *os.File
 
 	mu      sync.Mutex
-	sockets map[int32]*polledSocket
-	adopted int32 // the last socket's serial, which may wrap
+	sockets []*polledSocket // by descriptor
+	adopted int32           // the last socket's serial, which may wrap
 }
 
 const (
@@ -38,8 +39,15 @@ const (
 	coresPerPoller = 4
 )
 
+func idleBytesOf(listener net.Listener) int {
+	if _, plain := listener.(*net.TCPListener); plain {
+		return polledBytes
+	}
+	return streamBytes
+}
+
 func (s *Server) socketsFor(listener net.Listener) (socketMaker, error) {
-	if _, plain := listener.(*net.TCPListener); !plain {
+	if backlogOf(listener).tcp == nil {
 		return newStreamSocket, nil
 	}
 	pollers := make([]*poller, max(1, runtime.GOMAXPROCS(0)/coresPerPoller))
@@ -49,13 +57,26 @@ func (s *Server) socketsFor(listener net.Listener) (socketMaker, error) {
 			return nil, err
 		}
 		pollers[i] = p
-		s.background.Go(func() { p.run(s.ctx, &s.pressure) })
+		s.background.Go(func() { p.run(s.ctx) })
 	}
+	growFileTable(pollers[0].epoll, min(s.config.MaxConnections, int(s.tabs.capacity)/idleBytesOf(listener)))
 	accepted := 0
 	return func(conn net.Conn) (socket, error) {
 		accepted++
-		return pollers[accepted%len(pollers)].adopt(conn.(*net.TCPConn))
+		p := pollers[accepted%len(pollers)]
+		if secured, isTLS := conn.(*tls.Conn); isTLS {
+			return p.adoptTLS(secured)
+		}
+		return p.adopt(conn.(*net.TCPConn))
 	}, nil
+}
+
+// growFileTable makes room for so many descriptors at once. Linux doubles a process's table whenever that is full, and
+// nothing can be opened or accepted meanwhile. That took 30 to 115 ms each time, just as a crowd of clients came.
+func growFileTable(open, files int) {
+	if last, err := unix.FcntlInt(uintptr(open), unix.F_DUPFD_CLOEXEC, files); err == nil { // or else it grows later
+		unix.Close(last)
+	}
 }
 
 func newPoller() (*poller, error) {
@@ -70,7 +91,7 @@ func newPoller() (*poller, error) {
 	}
 	// NewFile gives a descriptor to the runtime to wait on only if it is non-blocking.
 	err = errors.Join(unix.SetNonblock(bell, true), control(bell, unix.EPOLL_CTL_ADD, epoll, unix.EPOLLONESHOT))
-	p := &poller{epoll: epoll, doorbell: os.NewFile(uintptr(bell), "doorbell"), sockets: make(map[int32]*polledSocket)}
+	p := &poller{epoll: epoll, doorbell: os.NewFile(uintptr(bell), "doorbell")}
 	if err != nil {
 		p.close()
 		return nil, err
@@ -115,48 +136,54 @@ func (p *poller) adopt(conn *net.TCPConn) (socket, error) {
 		return nil, os.NewSyscallError("epoll_ctl", err)
 	}
 	s := &polledSocket{poller: p, serial: p.adopted, fd: fd, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1)}
-	p.sockets[int32(fd)] = s
+	p.sockets = append(p.sockets, make([]*polledSocket, max(fd+1-len(p.sockets), 0))...)
+	p.sockets[fd] = s
 	return s, nil
 }
 
 func (p *poller) forget(fd int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.sockets, int32(fd))
+	if fd >= 0 {
+		p.sockets[fd] = nil
+	}
 }
 
 // dispatch drops an event whose socket has closed since the round began, even if its descriptor
 // has a new user. A live socket that took it for its own hang-up would never be parked again,
 // and its reader would spin.
-func (p *poller) dispatch(event unix.EpollEvent) {
+func (p *poller) dispatch(event unix.EpollEvent, unseen time.Duration) {
 	p.mu.Lock()
 	s := p.sockets[event.Fd]
 	p.mu.Unlock()
 	if s != nil && s.serial == event.Pad {
-		s.notify(event.Events)
+		s.notify(event.Events, unseen)
 	}
 }
 
-func (p *poller) run(ctx context.Context, pressure *pressure) {
+func (p *poller) run(ctx context.Context) {
 	defer p.close()
 	context.AfterFunc(ctx, func() { p.doorbell.Close() })
 	events := make([]unix.EpollEvent, maxRoundEvents)
-	for ctx.Err() == nil {
+	// A poller that is short of processor has a queue in its sockets. That counts as part of each request's time,
+	// so the window shrinks until the queue is at the gate instead. All that was ready by caughtUp has been seen.
+	for caughtUp := time.Now(); ctx.Err() == nil; {
 		began := time.Now()
-		ready := readyEvents(p.epoll, events)
+		ready, unseen := readyEvents(p.epoll, events), began.Sub(caughtUp)
 		for i, event := range ready {
-			if p.dispatch(event); (i+1)%eventsPerTurn == 0 {
+			if p.dispatch(event, unseen); (i+1)%eventsPerTurn == 0 {
 				runtime.Gosched()
+				unseen = time.Since(caughtUp)
 			}
 		}
 		if len(ready) == 0 {
 			if err := p.awaitDoorbell(events); err != nil && ctx.Err() == nil {
 				panic(fmt.Sprintf("transport: cannot wait for clients: %v", err))
 			}
+			caughtUp = time.Now()
 		} else if len(ready) < len(events) {
+			caughtUp = began
 			time.Sleep(roundInterval - time.Since(began))
-		} else {
-			pressure.backlogged.Store(true)
 		}
 	}
 }
@@ -178,9 +205,9 @@ func (p *poller) awaitDoorbell(scratch []unix.EpollEvent) error {
 
 // readyEvents does not wait.
 func readyEvents(epoll int, events []unix.EpollEvent) []unix.EpollEvent {
-	n, err := unix.EpollWait(epoll, events, 0)
+	n, err := pollNow(epoll, events)
 	if err != nil && err != unix.EINTR {
 		panic(fmt.Sprintf("transport: epoll_wait: %v", err))
 	}
-	return events[:max(n, 0)]
+	return events[:n]
 }

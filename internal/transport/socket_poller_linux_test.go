@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"fmt"
 	"net"
+	"os"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +28,7 @@ func TestAHangUpDoesNotPassToADescriptorsNextUser(t *testing.T) {
 	_, live := adoptOne(t, p)
 	defer live.close()
 	events[0].Fd = int32(live.fd) // as it is whenever the kernel hands out the same number
-	p.dispatch(events[0])
+	p.dispatch(events[0], 0)
 
 	for range 2 {
 		live.readNow(make([]byte, 1))
@@ -57,4 +60,23 @@ func adoptOne(t *testing.T, p *poller) (net.Conn, *polledSocket) {
 		t.Fatal(err)
 	}
 	return client, adopted.(*polledSocket)
+}
+
+func TestTheTableOfFilesHasGrownBeforeClientsCome(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	s := NewServer(Config{MaxConnections: 5000})
+	defer s.Shutdown(t.Context())
+	if _, err := s.register(listener); err != nil {
+		t.Fatal(err)
+	}
+	status, _ := os.ReadFile("/proc/self/status")
+	_, size, _ := strings.Cut(string(status), "FDSize:")
+	var files int
+	if fmt.Sscan(size, &files); files < s.config.MaxConnections {
+		t.Errorf("it has room for %d of %d", files, s.config.MaxConnections)
+	}
 }

@@ -171,7 +171,11 @@ func (c *laneAudit) decodeSlot(at format.Position, object []byte) (s slot) {
 			At: int64(headBytes) + int64(from), Length: int64(run.Bytes), Checksum: run.Checksum,
 			Base: run.Base, End: run.Base + run.Count, MaxTimestamp: run.MaxTimestamp,
 		}
-		if err := checkBatches(object, run.Partition, ref); err != nil {
+		err := checkBatches(object, run.Partition, ref)
+		if err == nil {
+			err = checkParts(&run, object[ref.At:][:ref.Length])
+		}
+		if err != nil {
 			s.err, s.badRuns = err, append(s.badRuns, from)
 		}
 		from += run.Bytes
@@ -197,7 +201,7 @@ func (c *laneAudit) loadCheckpoints(objects []store.Object) (states []*fold.Stat
 }
 
 // olderAndNewest takes what loadCheckpoints returned. Nothing is collected until there are two
-// checkpoints, so till then the start of the chain stands in for the older.
+// checkpoints, so till then the start of the chain counts as the older.
 func (c *laneAudit) olderAndNewest(states []*fold.State) (older, newest *fold.State) {
 	switch len(states) {
 	case 0:

@@ -20,7 +20,12 @@ type pack struct {
 	sections     []uint64 // the hash of each one's extent
 	badChunks    []extent
 	standIns     []format.StandIn
-	needed       bool
+	// reaches has the [format.Ref.AbortReach] of each section that has aborts.
+	reaches        map[format.Partition]int64
+	unlistedAborts []extent
+	// cleaned says that some batch has more offsets than events, and produced that some has a producer.
+	cleaned, produced bool
+	needed            bool
 }
 
 // An extent is some offsets of a partition.
@@ -55,8 +60,15 @@ func (a *audit) checkPack(key string, object []byte) *pack {
 	for _, section := range head.Sections {
 		chunks := section.Refs
 		p.sections = append(p.sections, extent{section.Partition, chunks[0].Base, chunks[len(chunks)-1].End}.hash())
+		aborts := head.Aborts[section.Partition]
+		if len(aborts) > 0 {
+			if p.reaches == nil {
+				p.reaches = map[format.Partition]int64{}
+			}
+			p.reaches[section.Partition] = archive.ReachOf(aborts, chunks[len(chunks)-1].End)
+		}
 		for _, chunk := range chunks {
-			if err := p.checkChunk(object, section.Partition, chunk); err != nil {
+			if err := p.checkChunk(object, section.Partition, chunk, format.AbortsIn(aborts, chunk.Base, chunk.End)); err != nil {
 				a.problem(key, err)
 				p.badChunks = append(p.badChunks, extent{section.Partition, chunk.Base, chunk.End})
 			}
@@ -75,12 +87,20 @@ func (a *audit) checkPack(key string, object []byte) *pack {
 }
 
 // checkChunk notes a stand-in, which is followed only if a partition still needs it.
-func (p *pack) checkChunk(object []byte, partition format.Partition, chunk format.Ref) error {
+func (p *pack) checkChunk(object []byte, partition format.Partition, chunk format.Ref, aborts []format.Abort) error {
 	size := int64(len(object))
 	data := object[min(chunk.At, size):min(chunk.At+chunk.Length, size)]
 	s, err := format.DecodeStandIn(data)
 	if err != nil || chunk.Check(data) != nil || (extent{s.Partition, s.Base, s.End}) != (extent{partition, chunk.Base, chunk.End}) {
-		return checkBatches(object, partition, chunk)
+		if err := checkBatches(object, partition, chunk); err != nil {
+			return err
+		}
+		for b, rest := batch.First(data), data; b != nil; b = batch.First(rest) {
+			rest = rest[len(b):]
+			p.cleaned = p.cleaned || b.NextOffset()-b.BaseOffset() != int64(b.Count())
+			p.produced = p.produced || (b.Idempotent() || b.Transactional()) && !b.Control()
+		}
+		return p.checkAborts(partition, aborts, data)
 	}
 	p.standIns = append(p.standIns, s)
 	return nil
@@ -112,6 +132,7 @@ func checkBatches(object []byte, p format.Partition, ref format.Ref) error {
 type trail struct {
 	*laneAudit
 	p          *format.PartitionState
+	cleanTo    int64
 	suspicions []suspicion
 }
 
@@ -122,7 +143,10 @@ func (t *trail) suspect(key string, err error, base, end int64) {
 
 // checkEvents follows a partition from its start to its end, or up to an offset: through packs, then segments.
 func (c *laneAudit) checkEvents(p *format.PartitionState, root *format.Root, upTo int64) []suspicion {
-	t, next := &trail{laneAudit: c, p: p}, p.Start
+	t, next := &trail{laneAudit: c, p: p, cleanTo: root.CleanTo()}, p.Start
+	if topic := c.catalog.TopicByID(p.Partition.Topic); t.cleanTo > 0 && (topic == nil || !topic.EverCompacted) {
+		t.suspect(format.CheckpointsPrefix(c.id), format.Damaged("has a base for a topic that was never compacted"), 0, t.cleanTo)
+	}
 	follows := func(base, end int64) {
 		if base > next {
 			t.suspect(format.CheckpointsPrefix(c.id), format.Damaged("leads to no object for some offsets"), next, base)
@@ -135,12 +159,16 @@ func (c *laneAudit) checkEvents(p *format.PartitionState, root *format.Root, upT
 		root = &shorter
 	}
 	c.eachSection(root, func(ref format.Ref, err error) {
+		from := ref.Base
+		if ref.End > t.cleanTo {
+			from = max(from, t.cleanTo)
+		}
 		switch {
-		case ref.Base >= upTo:
+		case from >= upTo:
 		case err == nil && ref.Level > format.SectionLevel:
 			c.need(ref.Pack)
 		default:
-			follows(ref.Base, ref.End)
+			follows(from, ref.End)
 			t.checkSection(ref, err)
 		}
 	})
@@ -197,17 +225,23 @@ func (t *trail) checkSection(ref format.Ref, err error) {
 	if err == nil && (found.headChecksum != ref.Checksum || !slices.Contains(found.sections, extent{p.Partition, ref.Base, ref.End}.hash())) {
 		err = format.Damaged("not the pack that the index of partition %v describes", p.Partition)
 	}
+	if inBase := ref.End <= t.cleanTo; err == nil && inBase && found.produced {
+		err = format.Damaged("is in the base of partition %v, and has producers' batches", p.Partition)
+	} else if err == nil && !inBase && found.cleaned {
+		err = format.Damaged("is in the log of partition %v, and has gaps", p.Partition)
+	}
 	if err != nil {
 		lose(err, ref.Base, ref.End)
 		return
 	}
+	t.checkListedAborts(found, ref)
 	for _, chunk := range found.badChunks {
 		if chunk.partition == p.Partition {
 			lose(format.ErrDamaged, chunk.base, chunk.end)
 		}
 	}
 	for _, s := range found.standIns {
-		if s.Partition != p.Partition || s.End <= p.Start {
+		if s.Partition != p.Partition || s.End <= max(p.Start, t.cleanTo) {
 			continue
 		}
 		if _, err := t.resolver.Follow(t.ctx, s); err != nil {

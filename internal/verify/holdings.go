@@ -140,6 +140,7 @@ func (c *laneAudit) checkPartition(r *round, p *format.PartitionState, root *for
 	if !c.counted[p.Partition] {
 		c.counted[p.Partition] = true
 		c.report.Partitions++
+		c.report.OpenParts += len(p.Parts.Open)
 		c.report.Events += p.End - p.Start
 	}
 	r.found[s] = slices.Concat(r.found[s], c.checkEvents(p, root, upTo), c.checkSpills(p, earlier))
@@ -183,13 +184,14 @@ func (c *laneAudit) checkOutgoing(r *round) {
 		}}
 		return
 	}
-	if int(outgoing.Lane) < len(c.chains) {
-		to := c.chains[outgoing.Lane]
-		if !to.whole || to.state.Holdings().Moves.HasAdopted(format.LaneSlot{Lane: c.id, At: outgoing.At}) {
-			return
+	for _, id := range segment.Upkeep.Release.Destinations() {
+		if int(id) >= len(c.chains) || c.chains[id].whole && c.state.Moves().Awaits(c.id, id, c.chains[id].state.Moves()) {
+			c.checkInTransit(r, segment.Upkeep.Release.For(id))
 		}
 	}
-	parcel := segment.Upkeep.Release.Parcel
+}
+
+func (c *laneAudit) checkInTransit(r *round, parcel format.Parcel) {
 	for _, moved := range parcel.Partitions {
 		if p := moved.State.Partition; !c.catalog.Deleted(p.Topic) {
 			r.partitions[p]++

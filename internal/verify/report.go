@@ -18,9 +18,11 @@ const maxMissingNamed = 100
 type Report struct {
 	Lanes      int   `json:"lanes"`
 	Partitions int   `json:"partitions"`
-	Events     int64 `json:"events"` // retained
+	Events     int64 `json:"events"` // retained, counting gaps
 	Objects    int   `json:"objects"`
 	Bytes      int64 `json:"bytes"`
+	// OpenParts counts each open transaction once for each of its partitions.
+	OpenParts int `json:"open_parts,omitempty"`
 	// DeadPacks are those that nothing points at. A running node deletes them.
 	DeadPacks int       `json:"dead_packs"`
 	Problems  []Problem `json:"problems"`
@@ -86,6 +88,9 @@ func (r *Report) Write(w io.Writer) {
 	}
 	for _, doubt := range r.Doubts {
 		fmt.Fprintf(w, "note: %s\n", doubt)
+	}
+	if r.OpenParts > 0 {
+		fmt.Fprintf(w, "note: %d parts of transactions are open, and read_committed stops at each partition's first\n", r.OpenParts)
 	}
 	fmt.Fprintf(w, "%s events in %d partitions on %d lanes; read %s objects (%s), of which %d are dead packs; %d missing or damaged\n",
 		humanize.Comma(r.Events), r.Partitions, r.Lanes, humanize.Comma(int64(r.Objects)), humanize.Bytes(uint64(r.Bytes)), r.DeadPacks, len(r.Problems))

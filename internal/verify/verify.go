@@ -2,7 +2,7 @@
 //
 // It reads every object, folds each lane's chain as a node would, and follows every partition's
 // index. It promises that if it finds no problem, each offset from a partition's start to its end
-// can be read and has the bytes that were written; and that otherwise it names each missing or
+// can be read and has the bytes that were written, or is a gap in a compacted topic's base; and that otherwise it names each missing or
 // damaged object, with the offsets that it held as far as the rest of the bucket tells them.
 // It writes nothing.
 //

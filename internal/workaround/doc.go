@@ -6,5 +6,5 @@
 // matched what its client said in ApiVersions, and the code that a row names asks that set.
 // Rows that are safe for any client, or whose client cannot be told in time, apply to all.
 //
-// table.go is the table, match.go recognises clients, and recognizer.go logs and counts them.
+// table.go is the table, match.go and traits.go recognise clients, and recognizer.go logs and counts them.
 package workaround

@@ -1,8 +1,8 @@
 package workaround
 
 import (
-	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -26,15 +26,18 @@ type client struct {
 	is func(software, version string) bool
 	// versionedAs has the starts of those names that come with the library's own version.
 	versionedAs []string
+	// looks tells it where it does not give its name.
+	looks func(*Traits) bool
 }
 
 var (
-	java       = client{"Java", named("apache-kafka-java"), []string{"apache-kafka-java"}}
-	librdkafka = client{"librdkafka", isLibrdkafka, []string{"librdkafka", "confluent-kafka"}}
-	franzGo    = client{"franz-go", named("kgo"), []string{"kgo"}}
-	sarama     = client{name: "Sarama"}
-	kafkaGo    = client{name: "kafka-go"}
-	kafkaJS    = client{name: "KafkaJS"}
+	java        = client{"Java", named("apache-kafka-java"), []string{"apache-kafka-java"}, looksLikeJava}
+	librdkafka  = client{"librdkafka", isLibrdkafka, []string{"librdkafka", "confluent-kafka"}, nil}
+	franzGo     = client{"franz-go", named("kgo"), []string{"kgo"}, nil}
+	sarama      = client{name: "Sarama", is: named("sarama"), looks: looksLikeSarama}
+	kafkaGo     = client{name: "kafka-go", looks: looksLikeKafkaGo}
+	kafkaJS     = client{name: "KafkaJS", looks: looksLikeKafkaJS}
+	kafkaPython = client{name: "kafka-python", is: named("kafka-python")}
 )
 
 func named(name string) func(software, version string) bool {
@@ -61,17 +64,24 @@ func (r releases) include(software, version string) bool {
 	if r.from == "" && r.before == "" {
 		return r.client.is != nil && r.client.is(software, version)
 	}
+	if !slices.ContainsFunc(r.client.versionedAs, func(name string) bool { return strings.HasPrefix(software, name) }) {
+		return false
+	}
 	given := numbersOf(version)
-	ownVersion := slices.ContainsFunc(r.client.versionedAs, func(name string) bool { return strings.HasPrefix(software, name) })
-	return ownVersion && given != nil && slices.Compare(given, numbersOf(r.from)) >= 0 &&
+	return given != nil && slices.Compare(given, numbersOf(r.from)) >= 0 &&
 		(r.before == "" || slices.Compare(given, numbersOf(r.before)) < 0)
 }
 
 // numbersOf returns nil unless the version starts with three numbers.
 func numbersOf(version string) []int {
-	numbers := make([]int, 3)
-	if _, err := fmt.Sscanf(strings.TrimPrefix(version, "v"), "%d.%d.%d", &numbers[0], &numbers[1], &numbers[2]); err != nil {
-		return nil
+	numbers, rest := make([]int, 3), strings.TrimPrefix(version, "v")
+	for i := range numbers {
+		after := strings.TrimLeft(rest, "0123456789")
+		number, err := strconv.Atoi(rest[:len(rest)-len(after)])
+		if err != nil {
+			return nil
+		}
+		numbers[i], rest = number, strings.TrimPrefix(after, ".")
 	}
 	return numbers
 }

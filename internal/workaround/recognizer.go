@@ -46,9 +46,7 @@ func (r *Recognizer) Recognize(software, version string) Set {
 	if matched == 0 {
 		return 0
 	}
-	for _, name := range matched.names() {
-		r.matches.WithLabelValues(name).Inc()
-	}
+	r.count(matched)
 	client := introduction{shorten(software), shorten(version)}
 	first, last := r.remember(client)
 	if first {
@@ -59,6 +57,19 @@ func (r *Recognizer) Recognize(software, version string) Set {
 		r.logger.Warn("clients have given too many names and versions: workarounds for any more are counted, but not logged")
 	}
 	return matched
+}
+
+// RecognizeBy returns, and counts, the workarounds for a producer without idempotence that has given no name.
+func (r *Recognizer) RecognizeBy(traits *Traits) Set {
+	matched := traits.match()
+	r.count(matched)
+	return matched
+}
+
+func (r *Recognizer) count(matched Set) {
+	for _, name := range matched.names() {
+		r.matches.WithLabelValues(name).Inc()
+	}
 }
 
 // remember reports whether the client is new and was given a place, and whether that was the last.

@@ -12,15 +12,29 @@ const (
 	NoRacks
 	Nudge
 	NudgeOnDeparture
-	StandIns
+	NudgeProducer
+	Aliases
 	HintsOnAcks
 	Rebootstrap
+	CloseSeed
+	StayAtDeputy
 	AwaitNews
 	OwnersForWriters
 	LateRetries
 	NeverSteer
 	UnsupportedFeature
+	WideMaps
+	NoFence
+	NumberedByRequest
+	NumberedByTime
+	LargerFetches
+	WakeOffsets
+	SteadyRetries
+	EarlyHangUp
 )
+
+// ForOrder are the rows for producers without idempotence.
+const ForOrder = NoFence | NumberedByRequest | NumberedByTime
 
 type workaround struct {
 	name string // in the log, the metric and the documents
@@ -42,14 +56,15 @@ var table = []workaround{
 		name: "no-position-epochs", member: NoPositionEpochs, affects: []releases{librdkafka.all()},
 		problem:  "Since 2.10, a consumer can deadlock for good if a node dies while it asks that node whether the log was cut.",
 		upstream: []link{{"librdkafka 5476", "https://github.com/confluentinc/librdkafka/issues/5476"}},
-		remedy:   "Events, listed offsets and commits come with no leader epoch, so it never asks. No log here is ever cut.",
-		code:     "kafka/positions.go", journal: "librdkafka-deadlock.md",
+		remedy: "A consumer's events, listed offsets and commits come with no leader epoch, so it never asks. No log here is ever cut. " +
+			"Commits keep theirs for an admin client, and for a consumer that commits epochs itself.",
+		code: "kafka/positions.go", journal: "librdkafka-deadlock.md",
 	},
 	{
 		name: "slow-revocation", member: SlowRevocation, affects: []releases{librdkafka.all()},
-		problem: "Under KIP-848, a consumer goes on fetching a partition that is revoked while it looks for its first offset.",
-		remedy:  "It is asked to give up nothing for 3 s after it gains a partition.",
-		code:    "group/consumer_heartbeat.go", journal: "librdkafka-deadlock.md#a-partition-that-it-fetches-after-giving-it-up",
+		problem: "A consumer goes on fetching a partition that is revoked while it looks for its first offset.",
+		remedy:  "It is asked to give up nothing for 3 s after it gains a partition. A classic member hears of a rebalance only then.",
+		code:    "group/settling.go", journal: "librdkafka-deadlock.md#a-partition-that-it-fetches-after-giving-it-up",
 	},
 	{
 		name: "repeat-offset-fetch", member: RepeatOffsetFetch, affects: []releases{librdkafka.all()},
@@ -66,9 +81,10 @@ var table = []workaround{
 	},
 	{
 		name: "spare-joins", member: SpareJoins, affects: []releases{librdkafka.from("2.10.0")},
-		problem: "A consumer does not join its group for 5 minutes if a reply leaves out the node that it has just asked about its topics.",
-		remedy:  "Metadata for no topics lists a node for 13 s after it has gone.",
-		code:    "kafka/nudge.go", journal: "suites-under-crews.md#what-the-suites-found",
+		problem: "A consumer does not join its group for 5 minutes if a reply leaves out the node that it has just asked about its topics. " +
+			"A producer sends the requests that it had there again, even with `retries=0`.",
+		remedy: "Metadata for no topics, and all of a producer's, lists a node for 13 s after it has gone. A silent one is at its alias.",
+		code:   "kafka/absences.go", journal: "suites-under-crews.md#what-the-suites-found",
 	},
 	{
 		name: "no-racks", member: NoRacks, affects: []releases{java.all(), librdkafka.all()},
@@ -83,38 +99,87 @@ var table = []workaround{
 	{
 		name: "nudge", member: Nudge, affects: []releases{java.all(), librdkafka.all(), franzGo.all()},
 		problem: "A consumer asks for Metadata only when a request fails, so it waits out its timeouts on a frozen node.",
-		remedy:  "Each other node answers one partition of one fetch with NOT_LEADER_OR_FOLLOWER, though it still serves it.",
-		code:    "kafka/nudge.go", journal: "failing-by-chance.md#nudges",
+		remedy:  "If that node was in its map or owned a lane, each other node answers one partition of one fetch with NOT_LEADER_OR_FOLLOWER, though it still serves it.",
+		code:    "kafka/01_fetch_nudge.go", journal: "failing-by-chance.md#nudges",
 	},
 	{
 		name: "nudge-on-departure", member: NudgeOnDeparture, affects: []releases{franzGo.all()},
 		problem: "A member of the consumer protocol that commits nothing keeps dialling a stopped coordinator, and loses its session.",
-		remedy:  "It is also nudged when a node is killed or leaves.",
-		code:    "kafka/nudge.go", journal: "failing-by-chance.md#nudges",
+		remedy:  "It is nudged when any node falls silent, is killed or leaves.",
+		code:    "kafka/01_fetch_nudge.go", journal: "failing-by-chance.md#nudges",
 	},
 	{
-		name: "stand-ins", member: StandIns, affects: []releases{librdkafka.all(), franzGo.all()},
+		// A client belongs here only if its source shows that it sends the refused batch again, alone, unchanged and in its place, as often as it takes.
+		name: "nudge-producer", member: NudgeProducer, affects: []releases{java.all(), librdkafka.all(), franzGo.all()},
+		problem: "A producer keeps its Metadata for minutes unless a request fails. These clients are known to retry a refused batch safely, which KafkaJS does not.",
+		remedy: "When it should go to other nodes, one idempotent batch gets NOT_LEADER_OR_FOLLOWER. No other client is refused a batch that " +
+			"could be stored: it is served where it is, until it asks for Metadata by itself.",
+		code: "kafka/00_produce_nudge.go", journal: "whom-to-refuse.md",
+	},
+	{
+		name: "aliases", member: Aliases, affects: []releases{librdkafka.all(), franzGo.all()},
 		problem: "A client waits 20 to 60 s for requests that it has sent to a frozen node, and may ask that node for Metadata.",
 		remedy: "A nudge gives the silent broker's id a living node's address (KIP-951). franz-go heeds that only on a refusal with a " +
-			"newer leader epoch, so owners raise their epochs, and each node refuses one idempotent batch.",
-		code: "kafka/standin.go", journal: "leaving-a-frozen-node.md",
+			"newer leader epoch, so owners raise their epochs, and each node refuses one idempotent batch of those whose maps led there. " +
+			"Its Metadata keeps the alias for 13 s, and leaves out an owner that clients cannot reach, though that is a replica.",
+		code: "kafka/alias.go", journal: "leaving-a-frozen-node.md",
 	},
 	{
 		name: "hints-on-acks", member: HintsOnAcks, affects: []releases{librdkafka.all()},
 		problem: "A refusal makes an idempotent producer back off, but it reads a hint on any reply.",
-		remedy:  "It is told of a stand-in on an ack, and nothing is refused.",
-		code:    "kafka/nudge.go", journal: "leaving-a-frozen-node.md",
+		remedy:  "It is told of an alias on an ack, and nothing is refused. Without idempotence it gets one only for a silent node.",
+		code:    "kafka/00_produce_nudge.go", journal: "leaving-a-frozen-node.md",
+	},
+	{
+		// Older releases take two brokers at one address for one whose id has changed.
+		name: "wide-maps", member: WideMaps, affects: []releases{librdkafka.from("2.10.0")},
+		problem: "An idempotent producer sends one partition a request, and five requests at a time to a broker, so on hundreds of partitions its events wait for seconds.",
+		remedy: "Once that holds it back, its Metadata lists its nodes under 64 broker ids in all, and it opens a connection for each. " +
+			"Do not set `allow.auto.create.topics=false` on a producer: nodes tell it from a consumer by that.",
+		code: "kafka/wide.go", journal: "wide-maps.md",
+	},
+	{
+		name: "larger-fetches", member: LargerFetches, affects: []releases{java.all(), librdkafka.all(), franzGo.all()},
+		problem: "A consumer reads at most 1 MiB of a partition in each round trip, so on a hot partition it catches up slowly, or never.",
+		remedy: "If it asks for exactly that default, the partitions on which it is behind share 7 MiB more a reply, within `fetch.max.bytes`. " +
+			"Set `max.partition.fetch.bytes` to any other value, and that is kept to.",
+		code: "kafka/01_fetch_backlog.go", journal: "hot-partitions.md",
+	},
+	{
+		name: "steady-retries", member: SteadyRetries, affects: []releases{franzGo.all()},
+		problem: "A consumer doubles its wait, up to 5 s, each time that a partition is refused, so it is late when an outage ends.",
+		remedy: "From the second fetch in a row that a node can neither serve nor send elsewhere, it waits 0.5 s and answers FETCH_SESSION_TOPIC_ID_ERROR. " +
+			"The client logs \"topic id issues\", which is harmless, looks at Metadata, and fetches again at once.",
+		code: "kafka/01_fetch_again.go", journal: "late-readers.md#after-an-outage-or-a-cut",
+	},
+	{
+		name: "early-hang-up", member: EarlyHangUp, affects: []releases{java.all(), librdkafka.all()},
+		problem: "Without KIP-890, a producer's batches are refused on the connections that it had before an abort. It then backs off, and librdkafka stalls if it aborts meanwhile.",
+		remedy:  "Those connections are closed while it waits for AddPartitionsToTxn, so it sends its next batch on a new one, and nothing is refused.",
+		code:    "kafka/00_produce_hang_up.go", journal: "after-an-abort.md",
 	},
 	{
 		name: "rebootstrap", member: Rebootstrap, affects: []releases{java.from("4.0.0")},
 		problem: "A producer waits 30 s for requests that it has sent to a frozen node, whatever Metadata says.",
 		remedy:  "With `--healthy-bootstrap`, one batch is refused, and its next Metadata gets REBOOTSTRAP_REQUIRED (KIP-1102).",
-		code:    "kafka/nudge.go", journal: "leaving-a-frozen-node.md#java",
+		code:    "kafka/00_produce_nudge.go", journal: "leaving-a-frozen-node.md#java",
+	},
+	{
+		name: "close-seed", member: CloseSeed, affects: []releases{java.from("4.4.0")},
+		problem: "It keeps the connection that it bootstrapped on, and uses that for the next rebootstrap, even if the node has since frozen.",
+		remedy:  "With `--healthy-bootstrap`, that connection is closed once it has had its Metadata. The client logs \"Node -1 disconnected\".",
+		code:    "kafka/00_produce_nudge.go", journal: "one-nudge.md#java",
+	},
+	{
+		name: "stay-at-deputy", member: StayAtDeputy, affects: []releases{java.from("3.0.0")},
+		problem: "A member that looks for its coordinator may ask a frozen node, and waits 30 s there. Twice in a row costs it its session.",
+		remedy:  "While a node is silent, and after its own pause, a node answers a heartbeat or commit that fails with COORDINATOR_LOAD_IN_PROGRESS, for up to 5 s. The member stays, and is served.",
+		code:    "kafka/groups.go", journal: "sessions.md#staying-at-a-node-that-answers",
 	},
 	{
 		name: "await-news", member: AwaitNews, affects: []releases{franzGo.all()},
 		problem: "It asks for Metadata the moment that a node dies, before others know. If the answer names that node, it waits 5 s to ask again.",
-		remedy:  "Metadata is held for 150 ms, unless it is asked of a seed, or was asked on that connection in the last 5 s.",
+		remedy:  "Metadata is held for 150 ms, unless it is asked of a seed, or was asked on that connection in the last 5 s. A node that refuses it after a pause gives a hint, so that it does not wait for Metadata.",
 		code:    "kafka/03_metadata.go", journal: "leaving-a-frozen-node.md#kills-and-stops",
 	},
 	{
@@ -138,9 +203,34 @@ var table = []workaround{
 	},
 	{
 		name: "unsupported-feature", member: UnsupportedFeature, affects: []releases{librdkafka.all()},
-		problem: "A transactional producer retries UNSUPPORTED_VERSION until its call times out, or for ever.",
+		problem: "Before `driftlog upgrade`, a transactional producer retries UNSUPPORTED_VERSION until its call times out, or for ever.",
 		remedy:  "InitProducerId gets librdkafka's own code for \"Required feature not supported by broker\", which is fatal.",
 		code:    "kafka/22_init_producer_id.go", journal: "what-clients-assume.md#refusing-transactions",
+	},
+	{
+		name: "wake-offsets", member: WakeOffsets, affects: []releases{librdkafka.from("2.10.0")},
+		problem:  "Once its group's coordinator has left Metadata, `send_offsets_to_transaction` hangs until one of the producer's connections opens or closes, whatever its timeout.",
+		upstream: []link{{"librdkafka 5511", "https://github.com/confluentinc/librdkafka/issues/5511"}},
+		remedy:   "If its transaction has no offsets 2 s after AddOffsetsToTxn, that connection is closed. For 13 s after that, or after a node has gone while transactions are open, so are new connections that stay silent for 4 s. The client connects again, and its transaction goes on.",
+		code:     "kafka/24_add_to_txn_wake.go", journal: "applications.md#librdkafka-waits-for-a-coordinator-that-it-has-dropped",
+	},
+	{
+		name: "no-fence", member: NoFence, affects: []releases{java.all(), librdkafka.all(), kafkaPython.all(), kafkaJS.all(), franzGo.all(), sarama.all(), kafkaGo.all()},
+		problem: "Without idempotence, the first four may send a refused batch again behind later ones, and KafkaJS stored ones too. The others never use two nodes for a partition at once, so a refusal would only cost them time or attempts.",
+		remedy:  "When its map changes, its batches wait for up to 1 s for those on the old route. It is refused only a batch that seems overtaken already, by its arrival or its timestamp.",
+		code:    "lane/routes_spared.go", journal: "order-across-routes.md#clients-that-a-refusal-harms",
+	},
+	{
+		name: "numbered-by-request", member: NumberedByRequest, affects: []releases{java.all()},
+		problem: "It has no fence, but its correlation ids count across all its connections.",
+		remedy:  "A straggler that comes after the wait is refused if its id is lower than that of a stored batch. Producers on one machine need different `client.id`s for that.",
+		code:    "kafka/00_produce_sender.go", journal: "order-across-routes.md#clients-that-a-refusal-harms",
+	},
+	{
+		name: "numbered-by-time", member: NumberedByTime, affects: []releases{librdkafka.all(), kafkaPython.all(), franzGo.all(), sarama.all()},
+		problem: "It has no fence, and only its timestamps tell which of two batches is the earlier.",
+		remedy:  "The same, by each batch's first timestamp.",
+		code:    "kafka/00_produce_sender.go", journal: "order-across-routes.md#clients-that-a-refusal-harms",
 	},
 
 	{
@@ -190,7 +280,7 @@ var table = []workaround{
 	{
 		name: "reset-connections", affects: []releases{franzGo.all()},
 		problem: "It takes an orderly close during a connection's first request for a missing password, and fails its appends.",
-		remedy:  "A node that dies, or stops with requests unanswered, resets its connections.",
+		remedy:  "A node that dies, stops with requests unanswered, or has no room for a connection, resets it.",
 		code:    "transport/socket.go", journal: "strict-again.md#the-clients-fault-that-was-ours",
 	},
 	{
@@ -202,8 +292,8 @@ var table = []workaround{
 	{
 		name: "always-a-coordinator", affects: []releases{franzGo.all()},
 		problem: "A member gives up its session if COORDINATOR_NOT_AVAILABLE follows a failure to dial.",
-		remedy:  "While a group has no coordinator, a node names itself, and then answers NOT_COORDINATOR.",
-		code:    "node/routes.go",
+		remedy:  "While a group has no coordinator, a node names itself, and then holds its requests or answers NOT_COORDINATOR.",
+		code:    "node/deputy.go",
 	},
 	{
 		name: "leave-without-instance", affects: []releases{franzGo.all()},
@@ -221,7 +311,7 @@ var table = []workaround{
 		name: "lingering-brokers", affects: []releases{kafkaGo.all()},
 		problem: "A writer may fail an append for good, with BROKER_NOT_AVAILABLE, if one Metadata reply takes away both a partition's leader and that node.",
 		remedy:  "For a client with no `client.id`, which is kafka-go's default, Metadata lists a node for 13 s after it has gone.",
-		code:    "kafka/nudge.go", journal: "suites-under-crews.md#what-the-suites-found",
+		code:    "kafka/absences.go", journal: "suites-under-crews.md#what-the-suites-found",
 	},
 	{
 		name: "deflection", affects: []releases{kafkaGo.all()},
@@ -234,6 +324,13 @@ var table = []workaround{
 		problem: "A consumer commits after each partition's part of a fetch, and waits, so a backlog that comes in scraps takes several times as long.",
 		remedy:  "For a client that is in no row of the first table, and is new or has been away, a fetch of many partitions waits up to 3 s for the rest of them.",
 		code:    "kafka/01_fetch_topup.go", journal: "suites-under-crews.md#kafkajs-and-scraps",
+	},
+	{
+		name: "keep-transaction-connection", affects: []releases{kafkaJS.all()},
+		problem: "A transactional producer repeats neither EndTxn nor TxnOffsetCommit if its connection is closed, as Driftlog does after an abort or a change of coordinator.",
+		remedy: "TxnOffsetCommit v1 gets NOT_COORDINATOR instead, once. EndTxn is taken on any connection if the `clientId` contains `kafkajs`, as the default does: " +
+			"keep that in the name, or a commit may fail after a takeover or a move.",
+		code: "kafka/transactions.go", journal: "coordinating-transactions.md#clients",
 	},
 	{
 		name: "max-timestamp", affects: []releases{sarama.all()},

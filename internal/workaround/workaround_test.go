@@ -13,24 +13,31 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
+// A crowd's connections all ask at once.
+func TestRecognisingAClientTakesLittleMemory(t *testing.T) {
+	if allocations := testing.AllocsPerRun(10, func() { match("kgo", "v1.22.4") }); allocations > 8 {
+		t.Errorf("it makes %v allocations", allocations)
+	}
+}
+
 func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 	const (
-		anyJava       = NoRacks | Nudge | OwnersForWriters | LateRetries
-		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | OwnersForWriters | UnsupportedFeature | StandIns | HintsOnAcks
-		anyFranzGo    = Nudge | NudgeOnDeparture | StandIns | AwaitNews
+		anyJava       = NoRacks | Nudge | NudgeProducer | OwnersForWriters | LateRetries | NoFence | NumberedByRequest | LargerFetches | EarlyHangUp
+		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | NudgeProducer | OwnersForWriters | UnsupportedFeature | Aliases | HintsOnAcks | NoFence | NumberedByTime | LargerFetches | EarlyHangUp
+		anyFranzGo    = Nudge | NudgeOnDeparture | NudgeProducer | Aliases | AwaitNews | NoFence | NumberedByTime | LargerFetches | SteadyRetries
 	)
 	for client, want := range map[introduction]Set{
-		{"apache-kafka-java", "4.4.0"}:                      anyJava | Rebootstrap,
-		{"apache-kafka-java", "3.4.0"}:                      anyJava,
-		{"apache-kafka-java", "3.3.2"}:                      anyJava | NeverSteer,
+		{"apache-kafka-java", "4.4.0"}:                      anyJava | Rebootstrap | CloseSeed | StayAtDeputy,
+		{"apache-kafka-java", "3.4.0"}:                      anyJava | StayAtDeputy,
+		{"apache-kafka-java", "3.3.2"}:                      anyJava | StayAtDeputy | NeverSteer,
 		{"apache-kafka-java", "unknown"}:                    anyJava,
-		{"librdkafka", "2.16.1"}:                            anyLibrdkafka | RepeatHeartbeat | SpareJoins,
+		{"librdkafka", "2.16.1"}:                            anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets,
 		{"librdkafka", "2.4.0"}:                             anyLibrdkafka,
-		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | RepeatHeartbeat | SpareJoins,
+		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets,
 		{"some-wrapper", "v9.0.0-librdkafka-v1.9.0"}:        anyLibrdkafka,
 		{"kgo", "v1.22.3"}:                                  anyFranzGo | NeverSteer,
 		{"kgo", "v1.100.0"}:                                 anyFranzGo,
-		{"sarama", "v1.46.0"}:                               0,
+		{"sarama", "v1.46.0"}:                               NoFence | NumberedByTime,
 		{"", ""}:                                            0,
 	} {
 		if got := match(client.software, client.version); got != want {
@@ -48,7 +55,7 @@ func TestEveryRowIsWhole(t *testing.T) {
 		}
 		names[w.name], members = true, members|w.member
 		for _, r := range w.affects {
-			if w.member != 0 && r.client.is == nil {
+			if w.member != 0 && r.client.is == nil && (r.client.looks == nil || !ForOrder.Has(w.member)) {
 				t.Errorf("%s: %s cannot be recognised", w.name, r.client.name)
 			}
 			if end := r.from + r.before; end != "" && numbersOf(end) == nil {
@@ -68,9 +75,9 @@ func TestAClientIsLoggedOnceAndCountedEachTime(t *testing.T) {
 	for range 3 {
 		r.Recognize("kgo", "v1.22.3")
 		r.Recognize("kgo", "v1.22.4")
-		r.Recognize("sarama", "v1.46.0")
+		r.Recognize("mine", "v1.46.0")
 	}
-	if got := log.String(); strings.Count(got, "\n") != 2 || !strings.Contains(got, "software=kgo version=v1.22.3 workarounds=nudge,nudge-on-departure,stand-ins,await-news,never-steer\n") {
+	if got := log.String(); strings.Count(got, "\n") != 2 || !strings.Contains(got, "software=kgo version=v1.22.3 workarounds=nudge,nudge-on-departure,nudge-producer,aliases,larger-fetches,steady-retries,await-news,never-steer,no-fence,numbered-by-time\n") {
 		t.Errorf("the log has\n%s", got)
 	}
 	families, _ := registry.Gather()
@@ -78,7 +85,7 @@ func TestAClientIsLoggedOnceAndCountedEachTime(t *testing.T) {
 	for _, metric := range families[0].Metric {
 		counts[metric.Label[0].GetValue()] = metric.Counter.GetValue()
 	}
-	if got := fmt.Sprint(counts); got != "map[await-news:6 never-steer:3 nudge:6 nudge-on-departure:6 stand-ins:6]" {
+	if got := fmt.Sprint(counts); got != "map[aliases:6 await-news:6 larger-fetches:6 never-steer:3 no-fence:6 nudge:6 nudge-on-departure:6 nudge-producer:6 numbered-by-time:6 steady-retries:6]" {
 		t.Errorf("the counts are %s", got)
 	}
 }

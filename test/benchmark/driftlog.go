@@ -27,17 +27,24 @@ func (r *rig) runDriftlog(ctx context.Context, w bench.Workload) (*bench.Report,
 	if shape.Cores > 0 {
 		node.Env = []string{fmt.Sprint("GOMAXPROCS=", shape.Cores)} // also where they cannot be pinned
 	}
+	if shape.TLS {
+		if r.security, err = newSecurity(dir); err != nil {
+			return nil, err
+		}
+	}
+	node.Flags, node.Env = append(node.Flags, r.security.nodeFlags...), append(node.Env, r.security.nodeEnv...)
+	storeFlags := append(strings.Fields(fmt.Sprint("--rate-limit ", shape.Throttle, " ", shape.StoreFlags)), r.security.storeFlags...)
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
 		Binary: r.binary, Dir: dir, Node: node,
 		InMemory: true, Latency: localstore.DefaultLatency,
-		Store: localcluster.Options{Flags: strings.Fields(fmt.Sprint("--rate-limit ", shape.Throttle, " ", shape.StoreFlags)), CPUs: r.cores.others},
+		Store: localcluster.Options{Flags: storeFlags, CPUs: r.cores.others},
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer cluster.Stop() // how a cluster stops is no part of the measurement
 
-	var target bench.Target
+	target := bench.Target{Security: r.security.client}
 	var nodes nodeSet
 	for _, cores := range r.cores.nodes {
 		node, err := cluster.NewNode()
@@ -55,7 +62,7 @@ func (r *rig) runDriftlog(ctx context.Context, w bench.Workload) (*bench.Report,
 	if err := localcluster.StartNodes(ctx, cluster.Nodes()...); err != nil {
 		return nil, err
 	}
-	if err := awaitBrokers(ctx, target.Brokers, nodes); err != nil {
+	if err := awaitBrokers(ctx, target.Brokers, nodes, target.Security...); err != nil {
 		return nil, err
 	}
 	if target.Store, err = openStore(ctx, cluster); err != nil {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/pflag"
@@ -19,9 +20,12 @@ import (
 type rig struct {
 	binary, nodeBinary, nodeFlags string
 	kafkaLibs, kafkaDir           string
-	logDir                        string
+	logDir, recordIn, commit      string
+	producers                     string
+	overrides                     []string
 	json, row                     bool
 	cores                         corePlan
+	security                      security
 }
 
 func main() {
@@ -37,19 +41,24 @@ func main() {
 func run(ctx context.Context) error {
 	var r rig
 	name := pflag.String("workload", "smoke", "a workload's name, or a file")
-	overrides := pflag.StringArray("set", nil, "change a field of the workload, as FIELD=VALUE")
+	pflag.StringArrayVar(&r.overrides, "set", nil, "change a field of the workload, as FIELD=VALUE")
 	rounds := pflag.Int("rounds", 2, "how often each side of a comparison runs")
 	pflag.StringVar(&r.binary, "binary", "./driftlog", "the program that runs the store and the nodes")
 	pflag.StringVar(&r.nodeBinary, "node-binary", "", "another program for the nodes, such as an old commit's")
 	pflag.StringVar(&r.nodeFlags, "node-flags", "", "flags for every node, after the workload's")
+	pflag.StringVar(&r.producers, "producers", "", "java or librdkafka in place of franz-go, and then any NAME=VALUE of that library's")
 	pflag.StringVar(&r.kafkaLibs, "kafka-libs", "", "compare with the Apache Kafka whose jars are in this folder")
+	kafkaSettings := pflag.StringArray("kafka-settings", []string{""}, "brokers' NAME=VALUE and Java's -FLAG, apart by spaces; each round runs Kafka once for each use of this")
+	sweep := pflag.Bool("sweep", false, "take those from each line of test/benchmark/kafka/sweep")
+	pflag.StringVar(&r.recordIn, "record", "", "add each run of a comparison to this table")
+	pflag.StringVar(&r.commit, "commit", "Driftlog", "what that table calls the nodes")
 	pflag.StringVar(&r.kafkaDir, "kafka-dir", "/dev/shm", "where Kafka keeps its logs: a tmpfs")
 	pflag.StringVar(&r.logDir, "log-dir", ".cache/bench", "where each run leaves a folder with its processes' output")
 	pflag.BoolVar(&r.json, "json", false, "print each report as a line of JSON")
 	pflag.BoolVar(&r.row, "row", false, "print each report as a row of a table")
 	pflag.Parse()
 
-	w, err := bench.LoadWorkload(*name, *overrides...)
+	w, err := bench.LoadWorkload(*name, r.overrides...)
 	if err != nil {
 		return err
 	}
@@ -58,7 +67,10 @@ func run(ctx context.Context) error {
 	}
 	bench.SpareTheCollector()
 	if r.kafkaLibs != "" {
-		return r.compare(ctx, w, *rounds)
+		if *sweep {
+			*kafkaSettings = sweptSettings()
+		}
+		return r.compare(ctx, w, *rounds, *kafkaSettings)
 	}
 	_, err = r.runDriftlog(ctx, w)
 	return err
@@ -77,6 +89,13 @@ func (r *rig) newLogDir(name string) (string, error) {
 // measure runs the workload on nodes that are up, and prints the report.
 func (r *rig) measure(ctx context.Context, w bench.Workload, target bench.Target, nodes nodeSet) (*bench.Report, error) {
 	target.Progress = os.Stderr
+	if r.producers != "" {
+		library, err := newLibrary(strings.Fields(r.producers), target.Brokers, r.security.caFile, w)
+		if err != nil {
+			return nil, err
+		}
+		target.NewProducer = library.newProducer
+	}
 	var killed int
 	if at := w.Cluster.KillBusiestAt; at > 0 {
 		target.Disturb = func(window context.Context) (err error) {

@@ -86,11 +86,11 @@ func (nodes nodeSet) kill() {
 }
 
 // awaitBrokers waits until every node knows of all the others, so that a new topic spreads over all.
-func awaitBrokers(ctx context.Context, addresses []string, nodes nodeSet) error {
+func awaitBrokers(ctx context.Context, addresses []string, nodes nodeSet, security ...kgo.Opt) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for _, address := range addresses {
-		for knownBrokers(ctx, address) < len(addresses) {
+		for knownBrokers(ctx, address, security) < len(addresses) {
 			if err := cmp.Or(nodes.crashed(0), ctx.Err()); err != nil {
 				return fmt.Errorf("waiting for %s to know of %d brokers: %w", address, len(addresses), err)
 			}
@@ -100,8 +100,8 @@ func awaitBrokers(ctx context.Context, addresses []string, nodes nodeSet) error 
 	return nil
 }
 
-func knownBrokers(ctx context.Context, address string) int {
-	client, err := kgo.NewClient(kgo.SeedBrokers(address))
+func knownBrokers(ctx context.Context, address string, security []kgo.Opt) int {
+	client, err := kgo.NewClient(append([]kgo.Opt{kgo.SeedBrokers(address)}, security...)...)
 	if err != nil {
 		return 0
 	}

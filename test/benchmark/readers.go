@@ -48,6 +48,7 @@ func (r *rig) runApart(ctx context.Context, w bench.Workload, target bench.Targe
 		reader := exec.CommandContext(ctx, r.binary, "bench", "--workload", workload,
 			"--brokers", strings.Join(target.Brokers, ","), "--start", start.Format(time.RFC3339Nano),
 			"--share", fmt.Sprintf("%d/%d", i, len(outcomes)), "--outcome", file)
+		reader.Args = append(reader.Args, r.security.benchFlags...)
 		shares.Go(func() (err error) {
 			outcomes[i], err = outcomeOf(reader, file)
 			return err

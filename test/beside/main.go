@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
+	"driftlog/internal/auth"
 	"driftlog/test/clients"
 )
 
@@ -34,6 +36,7 @@ var kinds = []clients.Client{clients.Java, clients.Librdkafka}
 type run struct {
 	brokers          []string
 	topic, logDir    string
+	ca               string
 	warmup, duration time.Duration
 	record           *record
 }
@@ -44,6 +47,7 @@ func main() {
 	pflag.DurationVar(&r.warmup, "warmup", 15*time.Second, "how long the clients have to start, before events are timed")
 	pflag.DurationVar(&r.duration, "duration", time.Minute, "how long events are timed")
 	pflag.StringVar(&r.logDir, "log-dir", os.TempDir(), "where the clients' own logs go")
+	pflag.StringVar(&r.ca, "tls-ca", "", "connect with TLS, and trust the CA in this PEM file")
 	install := pflag.Bool("install", false, "only fetch the clients")
 	pflag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -91,7 +95,15 @@ func (r *run) run(ctx context.Context) error {
 }
 
 func (r *run) createTopic(ctx context.Context) error {
-	client, err := kgo.NewClient(kgo.SeedBrokers(r.brokers...))
+	options := []kgo.Opt{kgo.SeedBrokers(r.brokers...)}
+	if r.ca != "" {
+		roots, err := auth.LoadCAs(r.ca)
+		if err != nil {
+			return err
+		}
+		options = append(options, kgo.DialTLSConfig(&tls.Config{RootCAs: roots}))
+	}
+	client, err := kgo.NewClient(options...)
 	if err != nil {
 		return err
 	}
@@ -100,15 +112,19 @@ func (r *run) createTopic(ctx context.Context) error {
 	return err
 }
 
-func (r *run) config(ctx context.Context, id string, onReport func(clients.Report)) (clients.Config, error) {
+// config keeps the stock settings.
+func (r *run) config(ctx context.Context, kind clients.Client, id string, onReport func(clients.Report)) (clients.Config, error) {
 	log, err := os.Create(filepath.Join(r.logDir, id+".log"))
 	context.AfterFunc(ctx, func() { log.Close() })
-	return clients.Config{Brokers: r.brokers, Topic: r.topic, Settings: clients.Settings{"client.id": id}, OnReport: onReport, Log: log}, err
+	settings := clients.Settings{"client.id": id}
+	if r.ca != "" {
+		maps.Copy(settings, kind.WithTLS(r.ca))
+	}
+	return clients.Config{Brokers: r.brokers, Topic: r.topic, Settings: settings, OnReport: onReport, Log: log}, err
 }
 
-// consume keeps the stock settings.
 func (r *run) consume(ctx context.Context, kind clients.Client, id string) (*clients.Driver, error) {
-	config, err := r.config(ctx, id, func(report clients.Report) { r.record.consumed(kind.Name, report) })
+	config, err := r.config(ctx, kind, id, func(report clients.Report) { r.record.consumed(kind.Name, report) })
 	if err != nil {
 		return nil, err
 	}
@@ -116,11 +132,10 @@ func (r *run) consume(ctx context.Context, kind clients.Client, id string) (*cli
 }
 
 func (r *run) produce(ctx, loading context.Context, kind clients.Client, id string) error {
-	config, err := r.config(ctx, id, r.record.answered)
+	config, err := r.config(ctx, kind, id, r.record.answered)
 	if err != nil {
 		return err
 	}
-	maps.Copy(config.Settings, kind.Recommended)
 	producer, err := kind.StartProducer(ctx, config)
 	if err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 
 // audit reads back all that the cluster holds. Nothing may be writing.
 func (s *session) audit(ctx context.Context) {
-	together([]func(context.Context) error{s.auditEvents, s.auditCommits, s.auditExpiry}, func(part func(context.Context) error) {
+	together([]func(context.Context) error{s.auditEvents, s.auditCommits, s.auditExpiry, s.auditFeatures}, func(part func(context.Context) error) {
 		if err := part(ctx); err != nil {
 			s.Record(history.Entry{Kind: history.Stuck, Text: "the audit: " + err.Error()})
 		}

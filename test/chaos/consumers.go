@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/bench"
 	"driftlog/test/chaos/history"
 )
 
@@ -94,7 +93,7 @@ func (s *session) consume(life context.Context, g *group, options ...kgo.Opt) {
 			s.Record(history.Entry{Kind: history.Assigned, Client: read.Client, Group: g.label})
 			g.started.Store(true)
 		}))
-	client := s.newClient(life, read.Client, bench.Patient(dialDirectly), append(options, fromTheStart...)...)
+	client := s.newClient(life, read.Client, memberDialer(g.label == serverSideGroup), append(options, fromTheStart...)...)
 	defer client.CloseAllowingRebalance()
 	for life.Err() == nil {
 		s.poll(life, client, read, func(last *kgo.Record) {

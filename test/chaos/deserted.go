@@ -54,7 +54,7 @@ func (t *turn) settledOwner() *member {
 }
 
 // timeRerouting times how long a node's partitions are of no use to its clients. Then it ends the
-// fault, and waits for the node to be offered to them again. If mayOwn, it may keep a lane whose members serve them.
+// fault, and waits for the node to be offered to them again. If mayOwn, it may keep a lane whose clients other nodes serve.
 func (t *turn) timeRerouting(m *member, mayOwn bool, mend func()) {
 	ctx, cancel := context.WithTimeout(t.ctx, pastDesertion)
 	defer cancel()
@@ -137,6 +137,11 @@ func (s *session) coordinators(ctx context.Context, entry string) (addresses []s
 func (t *turn) isOffered(m *member) bool {
 	ctx, cancel := context.WithTimeout(t.life, time.Second)
 	defer cancel()
+	for _, metric := range t.metricsOf(ctx, m.target())["driftlog_unvisited"].GetMetric() {
+		if metric.GetGauge().GetValue() > 0 {
+			return false // it stays among the brokers meanwhile
+		}
+	}
 	// Asked of another node, since each names itself.
 	others := slices.DeleteFunc(t.healthyTargets(), func(other target) bool { return other.name == m.Name })
 	response, err := ask[*kmsg.MetadataResponse](ctx, t.session, oneOf(t.random, others...).advertised, metadataRequest(t.nameOf(history.Main)))

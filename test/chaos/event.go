@@ -20,6 +20,8 @@ const (
 	timestampSpan = 100 * 365 * 24 * time.Hour
 	// foreignProducer marks the producers whose drivers send only a key and a value.
 	foreignProducer = 1 << 31
+	// clockedProducer marks those that stamp each event with the time of sending, as clients do unless they are told otherwise.
+	clockedProducer = 1 << 28
 )
 
 // eventOf makes an event from its id alone, so that any reader can check every byte and a history
@@ -55,7 +57,8 @@ func idOfRecord(record *kgo.Record) history.EventID {
 	if id.Producer()&foreignProducer != 0 {
 		return id
 	}
-	if want := eventOf(id); !record.Timestamp.Equal(want.Timestamp) || !reflect.DeepEqual(record.Headers, want.Headers) {
+	want := eventOf(id)
+	if id.Producer()&clockedProducer == 0 && !record.Timestamp.Equal(want.Timestamp) || !reflect.DeepEqual(record.Headers, want.Headers) {
 		return history.Torn
 	}
 	return id
@@ -97,5 +100,9 @@ func (s *series) next(topic string) (history.EventID, *kgo.Record) {
 	id := history.NewEventID(s.producer, s.sent)
 	s.sent++
 	s.recorder.Record(history.Entry{Kind: history.Sent, Topic: topic, Event: id})
-	return id, eventOf(id)
+	record := eventOf(id)
+	if s.producer&clockedProducer != 0 {
+		record.Timestamp = time.Now()
+	}
+	return id, record
 }

@@ -124,6 +124,20 @@ func (t *turn) failing(some localstore.Faults) localstore.Faults {
 	return some
 }
 
+const slowPuts = "puts land after their appends were refused"
+
+// slowPuts has every put take longer than a node may keep a producer waiting. The fault lasts until the last of them has landed.
+func (t *turn) slowPuts() {
+	const delay = 6 * time.Second
+	faults := &localstore.Faults{Kinds: puts, Delay: span(delay, delay)}
+	heal := t.inflictAs(history.Entry{Text: "slow puts", Effect: history.StoreTrouble, ReadsWell: true}, nil, func() { t.toggle(localstore.Everyone, faults) })
+	sleep(t.ctx, pastRefusal)
+	heal(func() {
+		t.toggle(localstore.Everyone, faults)
+		sleep(t.life, delay)
+	})
+}
+
 // failBySizeOrKey leaves most of the store's requests well, so that a node's own checks of it pass.
 func (t *turn) failBySizeOrKey() {
 	trouble := inTurn(t.schedule, "size or key", []storeTrouble{

@@ -35,6 +35,8 @@ type Load struct {
 	Rate     float64 // events a second, on average
 	// Foreign names other people's clients that join in.
 	Foreign []string
+	// Features add clients and topics of their own, and change nothing for the others.
+	Features []history.Feature
 	// Dir is for their logs.
 	Dir string
 }
@@ -66,6 +68,9 @@ func (s *session) run(ctx context.Context, load Load, meanwhile func()) error {
 	if err := s.startForeign(p, load); err != nil {
 		return err
 	}
+	if err := s.startFeatures(p, load); err != nil {
+		return err
+	}
 	s.await(ctx, "the groups' first reads", func() { p.awaitGroups(func(g *group) bool { return g.started.Load() }) })
 	sleep(ctx, warmUp)
 	s.Record(history.Entry{Kind: history.Loaded})
@@ -74,6 +79,7 @@ func (s *session) run(ctx context.Context, load Load, meanwhile func()) error {
 	stopWriting()
 	s.await(life, "the producers' last appends", p.writers.Wait)
 	s.await(life, "the groups' last reads", func() { p.awaitGroups(s.hasReadAll) })
+	s.awaitStable(life)
 	for _, g := range p.groups {
 		s.Record(history.Entry{Kind: history.Drained, Group: g.label})
 	}
@@ -117,6 +123,7 @@ func (s *session) startWriters(p *phases, rate float64) {
 		s.produce(p.writing, p.life, producer{history.Main, mainPartitions, rate * restlessShare, dialDirectly}, restlessly)
 	})
 	s.startStrays(p)
+	s.startMapped(p)
 	p.writers.Go(func() { s.tide(p.writing) })
 	p.writers.Go(func() { s.watchShape(p.writing) })
 	p.writers.Go(func() { s.churn(p.writing) })

@@ -212,7 +212,10 @@ func (s *session) recordKnock(about history.Entry, response kmsg.Response, sent 
 		} else if !seen[p.ErrorCode] {
 			s.Record(e)
 		}
-		seen[p.ErrorCode] = true
+		if seen[p.ErrorCode] = true; p.ErrorCode != 0 {
+			e.Kind, e.Event = history.Abandoned, sent[p.Partition]
+			s.Record(e)
+		}
 	}
 	return acks
 }

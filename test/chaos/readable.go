@@ -22,7 +22,37 @@ const (
 	readablePatience = 6 * time.Second
 	// directAfter is how long a reader goes only where Metadata says, whatever the faults.
 	directAfter = 300 * time.Millisecond
+	// maxWaiting is how many of one event's readers may wait at one node. Each costs a connection and, with --secure, a login.
+	// Without a limit a short stall starts so many that they keep the machine stalled, which no client would do.
+	maxWaiting = 3
 )
+
+var errCrowded = errors.New("enough readers are waiting there")
+
+// A readerCrowd counts the readers of one event that wait for each kind of answer from each node.
+type readerCrowd struct {
+	mu      sync.Mutex
+	waiting map[string]int
+}
+
+// ask puts a question, unless too many of its kind are unanswered.
+func (c *readerCrowd) ask(kind string, question func() error) error {
+	if !c.add(kind, 1) {
+		return errCrowded
+	}
+	defer c.add(kind, -1)
+	return question()
+}
+
+func (c *readerCrowd) add(kind string, change int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	fits := c.waiting[kind]+change <= maxWaiting
+	if fits {
+		c.waiting[kind] += change
+	}
+	return fits
+}
 
 // knockAndRead times the first ack of two knocks. One has a single partition, so that no other lane holds its ack back.
 func (s *session) knockAndRead(ctx context.Context, t target) {
@@ -73,7 +103,7 @@ func (s *session) soundEntry(entry target, a ack) target {
 }
 
 // timeUntilReadable is a new reader every 100 ms, until one gets the event. None waits for the one
-// before it, which may have been sent to a frozen node. All have one client id, and so one map:
+// before it, which may have been sent to a frozen node, but only so many wait at one node. All have one client id, and so one map:
 // that some other member could have served the event is of no use to a client.
 func (s *session) timeUntilReadable(entry target, a ack) {
 	ctx, cancel := context.WithTimeout(context.Background(), readablePatience)
@@ -84,7 +114,7 @@ func (s *session) timeUntilReadable(entry target, a ack) {
 	var direct atomic.Int64
 	var named sync.Map
 	var lastEntry atomic.Pointer[target]
-	client := newProbeID()
+	client, waiting := newProbeID(), &readerCrowd{waiting: map[string]int{}}
 	obstacle.Store("no answer")
 	record := func(by target, r route, code int16, text string) {
 		if s.Now() > a.at+history.ReadableBound {
@@ -107,16 +137,16 @@ func (s *session) timeUntilReadable(entry target, a ack) {
 		by := entry
 		lastEntry.Store(&by)
 		readers.Go(func() {
-			if r, err := s.readBy(ctx, client, by, a, &named); err == nil {
+			if r, err := s.readBy(ctx, client, by, a, &named, waiting); err == nil {
 				served.Do(func() { record(by, r, 0, "The last obstacle: ") })
 				cancel()
-			} else if ctx.Err() == nil {
+			} else if ctx.Err() == nil && !errors.Is(err, errCrowded) {
 				obstacle.Store(err.Error())
 			}
 		})
 		if s.hiding.Load() > 0 && s.Now() > a.at+directAfter && direct.Load() == 0 {
 			readers.Go(func() {
-				if s.readFrom(ctx, client, by.advertised, a) == nil {
+				if waiting.ask("directly "+by.advertised, func() error { return s.readFrom(ctx, client, by.advertised, a) }) == nil {
 					direct.CompareAndSwap(0, int64(s.Now()))
 				}
 			})
@@ -127,8 +157,12 @@ func (s *session) timeUntilReadable(entry target, a ack) {
 }
 
 // readBy asks one node who has an event, and asks that one for it. If that is in time, it adds it to named.
-func (s *session) readBy(ctx context.Context, client string, entry target, a ack, named *sync.Map) (route, error) {
-	routes, err := s.routes(ctx, client, entry.advertised, history.Main)
+func (s *session) readBy(ctx context.Context, client string, entry target, a ack, named *sync.Map, waiting *readerCrowd) (route, error) {
+	var routes []route
+	err := waiting.ask("routes of "+entry.advertised, func() (err error) {
+		routes, err = s.routes(ctx, client, entry.advertised, history.Main)
+		return err
+	})
 	if err != nil {
 		return route{}, err
 	}
@@ -138,7 +172,7 @@ func (s *session) readBy(ctx context.Context, client string, entry target, a ack
 	} else if s.Now() < a.at+history.ReadableBound {
 		named.Store(s.nodeAt(r.leader), true)
 	}
-	if err := s.readFrom(ctx, client, r.leader, a); err != nil {
+	if err := waiting.ask(r.leader, func() error { return s.readFrom(ctx, client, r.leader, a) }); err != nil {
 		return r, fmt.Errorf("%s was named: %w", s.nodeAt(r.leader), err)
 	}
 	return r, nil

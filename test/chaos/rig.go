@@ -34,13 +34,15 @@ type Cluster struct {
 	Latency localstore.Span
 	// Secure has every client and probe use TLS and SCRAM.
 	Secure bool
-	// forSpeed keeps the store in memory, and leaves connections untapped.
+	// forSpeed keeps the store in memory, and leaves it unwatched and connections untapped.
 	forSpeed bool
 }
 
 // lacks is what a run on this cluster must do without.
 func (c Cluster) lacks() []history.Means {
-	if c.OlderBinary != "" || c.LaneLoadBytes == 0 {
+	if c.OlderBinary != "" {
+		return []history.Means{history.Crews, history.SmallLanes, history.OneRelease}
+	} else if c.LaneLoadBytes == 0 {
 		return []history.Means{history.Crews, history.SmallLanes}
 	} else if c.LaneLoadBytes > LaneLoad {
 		return []history.Means{history.SmallLanes}
@@ -55,6 +57,8 @@ type rig struct {
 	config  Cluster
 	network network.Network
 	spoiled storeFaults
+	// finishLandings is nil in a rig that is for speed.
+	finishLandings func() error
 	// life ends with the rig, or at the first thing that goes wrong with the rig itself.
 	life context.Context
 	fail context.CancelCauseFunc
@@ -87,7 +91,7 @@ func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *r
 	}
 	flags := append([]string{"--memory", strconv.FormatInt(config.MemoryBytes, 10)}, config.NodeFlags...)
 	if config.OlderBinary == "" {
-		flags = append([]string{"--lane-load", strconv.FormatInt(config.LaneLoadBytes, 10), "--retire-after", retireAfter.String()}, flags...)
+		flags = append([]string{"--lane-load", strconv.FormatInt(config.LaneLoadBytes, 10), "--first-lanes", "1", "--retire-after", retireAfter.String()}, flags...)
 	}
 	if config.Secure {
 		var more []string
@@ -96,11 +100,21 @@ func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *r
 		}
 		flags = append(flags, more...)
 	}
+	var store localcluster.Options
+	var landed *landings
+	if !config.forSpeed {
+		if landed, store.Flags, err = newLandings(s, dir); err != nil {
+			return nil, err
+		}
+	}
 	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: config.Binary, Dir: dir, Latency: config.Latency, InMemory: config.forSpeed, Node: localcluster.Options{Flags: flags},
+		Binary: config.Binary, Dir: dir, Latency: config.Latency, InMemory: config.forSpeed, Store: store, Node: localcluster.Options{Flags: flags},
 	})
 	if err != nil {
 		return nil, err
+	}
+	if landed != nil {
+		r.finishLandings = landed.watch(r.must)
 	}
 	go s.watchSelf(r.life)
 	go s.watchStore(r.life, r.StoreEndpoint+"/"+localstore.DefaultBucket, config.Latency.Max)
@@ -117,7 +131,10 @@ func (r *rig) close() error {
 	err := context.Cause(r.life)
 	together(r.running(), r.kill)
 	r.fail(nil)
-	return errors.Join(err, r.Stop())
+	if err = errors.Join(err, r.Stop()); r.finishLandings != nil {
+		return errors.Join(err, r.finishLandings())
+	}
+	return err
 }
 
 // must is for what the rig needs in order to work, as opposed to what the cluster promises.
@@ -183,7 +200,7 @@ func (r *rig) add(count int) {
 			node.Flags = append(node.Flags, "--zone", zoneName(len(r.Nodes())%r.config.Zones))
 		}
 		m := &member{Node: node, peerProxy: network.Proxy{Party: node.Name, Address: peer, Target: always(node.PeerAddr), Caller: r.callingNode}}
-		m.kafkaProxy = network.Proxy{Party: node.Name, Address: kafka, Target: always(node.KafkaAddr), Caller: someClient, Wrap: r.tapForeign}
+		m.kafkaProxy = network.Proxy{Party: node.Name, Address: kafka, Target: always(node.KafkaAddr), Caller: someClient, Wrap: r.tapForeign(kafka)}
 		added = append(added, m)
 	}
 	together(added, r.start)
@@ -213,11 +230,13 @@ func (r *rig) openDoor(skips func(target) bool) (address string) {
 	return address
 }
 
-func (r *rig) tapForeign(caller, callee net.Conn) (net.Conn, net.Conn) {
-	if r.config.forSpeed {
-		return caller, callee
+func (r *rig) tapForeign(address string) func(caller, callee net.Conn) (net.Conn, net.Conn) {
+	return func(caller, callee net.Conn) (net.Conn, net.Conn) {
+		if r.config.forSpeed {
+			return caller, callee
+		}
+		return r.security.decrypt(caller), r.tap(r.security.encrypt(callee), address, isForeign)
 	}
-	return r.security.decrypt(caller), r.tap(r.security.encrypt(callee), "", isForeign)
 }
 
 func (r *rig) callingNode(conn net.Conn) string {

@@ -33,7 +33,7 @@ func (s *session) routes(ctx context.Context, client, address, topic string) (ro
 	return routes, errors.Join(unanswered, err)
 }
 
-// routesIn relies on a partition's first replica being its owner.
+// routesIn relies on a partition's first in-sync replica being its owner.
 func (s *session) routesIn(answer kmsg.Response) ([]route, error) {
 	response := answer.(*kmsg.MetadataResponse)
 	if len(response.Topics) != 1 {
@@ -46,8 +46,8 @@ func (s *session) routesIn(answer kmsg.Response) ([]route, error) {
 	routes := make([]route, len(response.Topics[0].Partitions))
 	for _, p := range response.Topics[0].Partitions {
 		routes[p.Partition] = route{leader: addresses[p.Leader], epoch: p.LeaderEpoch}
-		if p.ErrorCode == 0 && len(p.Replicas) > 0 {
-			routes[p.Partition].owner = addresses[p.Replicas[0]]
+		if p.ErrorCode == 0 && len(p.ISR) > 0 {
+			routes[p.Partition].owner = addresses[p.ISR[0]]
 		}
 	}
 	for p, r := range routes {

@@ -25,10 +25,15 @@ func beginSession(load Load, memoryBytes int64, lacks ...history.Means) (*sessio
 			return nil, err
 		}
 	}
+	for _, feature := range load.Features {
+		if feature != history.Transactions && feature != history.Compaction {
+			return nil, fmt.Errorf("there is no feature %q; choose from %s and %s", feature, history.Transactions, history.Compaction)
+		}
+	}
 	if err := os.MkdirAll(load.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	began := history.Entry{Text: fmt.Sprintf("chaos-%d", load.Seed), Value: memoryBytes, Lacks: lacks}
+	began := history.Entry{Text: fmt.Sprintf("chaos-%d", load.Seed), Value: memoryBytes, Lacks: lacks, Features: load.Features}
 	recorder, err := history.Create(filepath.Join(load.Dir, HistoryFile), began)
 	return &session{Recorder: recorder, seed: load.Seed}, err
 }

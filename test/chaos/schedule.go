@@ -86,11 +86,12 @@ var episodes = []episode{
 	{"overload", 1, func(t *turn) { t.overload(t.awaitOwner(floodTopic, 0)) }},
 	{storeOutage, 1, func(t *turn) { t.outage(nil, between(t.random, pastRefusal, zombieSleep)) }},
 	{storeRestart, 1, (*turn).restartStore},
+	{slowPuts, 1, (*turn).slowPuts},
 }
 
 // opening names the episodes that some promise needs in order to be put to the test. Every run
 // begins with them, on a busy cluster and a sound store, before its duration starts to count.
-var opening = []string{noSegments, "terminate and restart", "kill the instant after an ack", "cut from the store", memberDies, longClientCut}
+var opening = []string{noSegments, "terminate and restart", "kill the instant after an ack", "cut from the store", memberDies, longClientCut, slowPuts}
 
 // These episodes have the whole store to themselves.
 const storeOutage, storeRestart = "store outage", "store restart"

@@ -19,6 +19,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/auth/localca"
+	"driftlog/test/chaos/history"
 	"driftlog/test/clients"
 )
 
@@ -46,11 +47,15 @@ func (r *rig) admitClients() error {
 	if r.security == nil {
 		return nil
 	}
-	for _, args := range [][]string{
+	commands := [][]string{
 		{"user", "set", secureUser, "--password-stdin"},
 		{"acl", "allow", secureUser, "--prefixed", "--topic", r.nameOf(""), "--group", r.nameOf(""), "--operation", "all"},
 		{"acl", "allow", secureUser, "--cluster", "--operation", "describe"},
-	} {
+	}
+	if r.has(history.Transactions) {
+		commands = append(commands, []string{"acl", "allow", secureUser, "--prefixed", "--transactional-id", r.nameOf(""), "--operation", "all"})
+	}
+	for _, args := range commands {
 		cmd := exec.CommandContext(r.life, cmp.Or(r.config.OlderBinary, r.Store.Binary), append(args, "--store", r.StoreURL, "--s3-endpoint", r.StoreEndpoint)...)
 		cmd.Env, cmd.Stdin = r.Environment("operator"), strings.NewReader(r.security.password)
 		if output, err := cmd.CombinedOutput(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -53,12 +54,15 @@ type session struct {
 	// frontDoor, if set, is an address that leads to any node, and guardedDoor one that leads to none that is silent.
 	frontDoor, guardedDoor string
 	rack                   string // of every reader, if the nodes have zones
-	security               *security
+	// featureLog takes the logs of the features' transactional franz-go clients.
+	featureLog io.Writer
+	security   *security
 	// mayLackCrews says that the cluster writes an earlier release's version.
 	mayLackCrews bool
 
 	ids       atomic.Int64 // of faults, connections and requests
 	producers atomic.Uint32
+	authors   atomic.Uint32 // the features' producers, which have numbers of their own
 	takeovers atomic.Int64
 	starved   highest // the longest delay by the machine, in nanoseconds
 	// surging is when the latest surge ends, on the history's clock.
@@ -139,6 +143,14 @@ var dialDirectly dialer = new(net.Dialer).DialContext
 // newClient makes a franz-go client with the recommended settings. When life ends it is cut off
 // without a word, as by a crash.
 func (s *session) newClient(life context.Context, id string, dial dialer, options ...kgo.Opt) *kgo.Client {
+	client, err := kgo.NewClient(s.clientOptions(life, id, dial, options)...)
+	if err != nil {
+		panic(err) // the options are all constants of this package
+	}
+	return client
+}
+
+func (s *session) clientOptions(life context.Context, id string, dial dialer, options []kgo.Opt) []kgo.Opt {
 	tapped := func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
@@ -148,16 +160,12 @@ func (s *session) newClient(life context.Context, id string, dial dialer, option
 		}
 		return s.tap(s.security.encrypt(mortal{conn, context.AfterFunc(life, func() { conn.Close() })}), address, isOwn), nil
 	}
-	client, err := kgo.NewClient(slices.Concat(bench.RecommendedOptions(), []kgo.Opt{
+	return slices.Concat(bench.RecommendedOptions(), []kgo.Opt{
 		kgo.SeedBrokers(s.seeds()...), kgo.ClientID(id), kgo.Dialer(tapped), kgo.WithContext(life),
 		kgo.DisableClientMetrics(), kgo.Rack(s.rack), kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		// A proxy accepts a connection before it knows whether it can pass it on.
 		kgo.AlwaysRetryEOF(),
-	}, s.security.options(), options)...)
-	if err != nil {
-		panic(err) // the options are all constants of this package
-	}
-	return client
+	}, s.security.options(), options)
 }
 
 // A mortal connection is closed when its client's life ends, and is then not kept in memory until that.
@@ -179,20 +187,22 @@ const restlessAge = 200 * time.Millisecond
 // patiently is for clients that ask for things which take several round trips to the store.
 var patiently = kgo.RequestTimeoutOverhead(10 * time.Second)
 
+type topicPlan struct {
+	label      string
+	partitions int32
+	settings   map[string]*string
+}
+
 func (s *session) createTopics(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	admin := kadm.NewClient(s.newClient(ctx, ownClientPrefix+"admin", dialDirectly, patiently))
 	defer admin.Close()
 	brief := map[string]*string{"retention.ms": new(strconv.FormatInt(history.BriefRetention.Milliseconds(), 10))}
-	for _, topic := range []struct {
-		label      string
-		partitions int32
-		settings   map[string]*string
-	}{
+	for _, topic := range append([]topicPlan{
 		{history.Main, mainPartitions, nil}, {history.Brief, briefPartitions, brief}, {floodTopic, 1, brief},
 		{mortalTopic, mortalPartitions, nil}, {ballastTopic, ballastPartitions, brief},
-	} {
+	}, s.featureTopics()...) {
 		_, err := admin.CreateTopic(ctx, topic.partitions, -1, topic.settings, s.nameOf(topic.label))
 		if errors.Is(err, kerr.TopicAlreadyExists) {
 			return fmt.Errorf("this cluster has the topics of %s already: choose another --seed", s.Began.Text)

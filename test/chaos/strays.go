@@ -132,12 +132,21 @@ func (s *session) producePlainly(writing context.Context, address string, partit
 		request, sent := s.appendTo(partitions(), events)
 		l.send(request, func(response kmsg.Response) {
 			for _, p := range appended(response) {
-				if p.ErrorCode == 0 { // and the tap has the refusals
-					s.acked(history.Entry{Client: l.client, Topic: history.Main, Partition: p.Partition, Offset: p.BaseOffset, Event: sent[p.Partition]})
-				}
+				s.recordOnlyAnswer(l.client, p, sent[p.Partition])
 			}
 		})
 	}
+}
+
+// recordOnlyAnswer is for an event that is sent once, whatever its answer.
+func (s *session) recordOnlyAnswer(client string, p kmsg.ProduceResponseTopicPartition, id history.EventID) history.Entry {
+	e := history.Entry{Kind: history.Abandoned, Client: client, Topic: history.Main, Partition: p.Partition, Offset: p.BaseOffset, Event: id, Code: p.ErrorCode}
+	if p.ErrorCode == 0 {
+		s.acked(e)
+	} else {
+		s.Record(e)
+	}
+	return e
 }
 
 // A wanderer is an idempotent producer whose map changes with every batch: each goes to any node at all.

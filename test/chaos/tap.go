@@ -3,8 +3,10 @@ package chaos
 import (
 	"encoding/binary"
 	"net"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -14,14 +16,14 @@ import (
 
 // ownClientPrefix opens the client ids of this process, whose connections are tapped where they
 // are dialled. Other clients' are tapped at the proxies.
-const ownClientPrefix = "chaos-"
+const ownClientPrefix = history.OwnClientPrefix
 
 func isOwn(client string) bool     { return strings.HasPrefix(client, ownClientPrefix) }
 func isForeign(client string) bool { return !isOwn(client) }
 func isProbe(client string) bool   { return strings.HasPrefix(client, probeClientPrefix) }
 
 // A tap records what clients hide from their applications: the error codes that appends get, where
-// batches begin and end, and each attempt at a commit. It wraps the client's end of a connection.
+// batches begin and end, each attempt at a commit, and long waits for a fetch. It wraps the client's end of a connection.
 type tap struct {
 	net.Conn
 	session *session
@@ -33,6 +35,8 @@ type tap struct {
 
 	mu      sync.Mutex
 	waiting map[int32]question // by correlation id
+	// fetched are the partitions of the connection's fetch session.
+	fetched map[int32]bool
 }
 
 type question struct {
@@ -42,7 +46,7 @@ type question struct {
 }
 
 func (s *session) tap(conn net.Conn, address string, watches func(client string) bool) net.Conn {
-	return &tap{Conn: conn, session: s, id: s.ids.Add(1), address: address, watches: watches, waiting: map[int32]question{}}
+	return &tap{Conn: conn, session: s, id: s.ids.Add(1), address: address, watches: watches, waiting: map[int32]question{}, fetched: map[int32]bool{}}
 }
 
 func (t *tap) Write(bytes []byte) (int, error) {
@@ -54,6 +58,20 @@ func (t *tap) Read(bytes []byte) (int, error) {
 	n, err := t.Conn.Read(bytes)
 	t.responses.feed(bytes[:n], t.answered)
 	return n, err
+}
+
+func (t *tap) Close() error {
+	t.mu.Lock()
+	for correlation, q := range t.waiting {
+		if t.endWait(q); q.Key() == kmsg.Fetch.Int16() {
+			delete(t.waiting, correlation)
+		} else if q.entry.Kind == history.Answered {
+			t.recordCode(q, history.NoAnswer)
+			delete(t.waiting, correlation)
+		}
+	}
+	t.mu.Unlock()
+	return t.Conn.Close()
 }
 
 // A framer splits a stream into Kafka's frames.
@@ -70,16 +88,25 @@ func (f *framer) feed(bytes []byte, whole func(frame []byte)) {
 	}
 }
 
+var tappedKeys = []kmsg.Key{kmsg.Produce, kmsg.Fetch, kmsg.OffsetCommit, kmsg.OffsetFetch}
+
 func (t *tap) asked(frame []byte) {
 	reader := kbin.Reader{Src: frame}
 	key, version, correlation, client := kmsg.Key(reader.Int16()), reader.Int16(), reader.Int32(), reader.NullableString()
-	if key != kmsg.Produce && key != kmsg.OffsetCommit && key != kmsg.OffsetFetch || client == nil || !t.watches(*client) {
+	if client == nil || !t.watches(*client) {
+		return
+	}
+	if isOfFeature(*client) {
+		t.awaitCodes(key, version, correlation, *client)
+		return
+	}
+	if !slices.Contains(tappedKeys, key) {
 		return
 	}
 	q := question{key.Request(), history.Entry{Client: *client, Conn: t.id, ID: t.session.ids.Add(1), Asked: t.session.Now()}}
 	if isProbe(*client) {
-		if key == kmsg.Produce {
-			return // a knock records itself
+		if key == kmsg.Produce || key == kmsg.Fetch {
+			return // which probes record themselves
 		}
 		q.entry.Client, q.entry.Node = "", t.session.nodeAt(t.address)
 	}
@@ -93,6 +120,38 @@ func (t *tap) asked(frame []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.waiting[correlation] = q
+	if fetch, isFetch := q.Request.(*kmsg.FetchRequest); isFetch {
+		t.followSession(fetch)
+	}
+}
+
+// followSession needs t.mu. It leaves out the topic, since groups read only one.
+func (t *tap) followSession(fetch *kmsg.FetchRequest) {
+	if fetch.SessionEpoch <= 0 {
+		clear(t.fetched)
+	}
+	for _, topic := range fetch.ForgottenTopics {
+		for _, p := range topic.Partitions {
+			delete(t.fetched, p)
+		}
+	}
+	for _, topic := range fetch.Topics {
+		for _, p := range topic.Partitions {
+			t.fetched[p.Partition] = true
+		}
+	}
+}
+
+// endWait needs t.mu. It records a fetch that has taken well over the time for which it asked to be held.
+func (t *tap) endWait(q question) {
+	fetch, isFetch := q.Request.(*kmsg.FetchRequest)
+	if !isFetch || t.session.Now()-q.entry.Asked < time.Duration(fetch.MaxWaitMillis)*time.Millisecond+retryPause {
+		return
+	}
+	e := history.Entry{Kind: history.Waited, Client: q.entry.Client, Asked: q.entry.Asked, Node: t.session.nodeAt(t.address)}
+	for e.Partition = range t.fetched {
+		t.session.Record(e)
+	}
 }
 
 func (t *tap) recordRequest(q question) {
@@ -127,13 +186,18 @@ func (t *tap) answered(frame []byte) {
 	t.mu.Lock()
 	q, found := t.waiting[correlation]
 	delete(t.waiting, correlation)
+	t.endWait(q)
 	t.mu.Unlock()
-	if !found {
+	if !found || q.Key() == kmsg.Fetch.Int16() {
 		return
 	}
 	response, err := decodeResponse(frame, q.Request)
 	if err != nil {
 		t.session.Record(history.Entry{Kind: history.Failed, Client: q.entry.Client, Text: "an answer that does not decode: " + err.Error()})
+		return
+	}
+	if isOfFeature(q.entry.Client) {
+		t.recordCodes(q, response)
 		return
 	}
 	switch response := response.(type) {

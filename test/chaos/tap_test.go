@@ -2,6 +2,9 @@ package chaos
 
 import (
 	"encoding/binary"
+	"errors"
+	"math"
+	"net"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -56,6 +59,36 @@ func TestTheTapTellsAcknowledgedCommitsFromRefusedOnes(t *testing.T) {
 		&kmsg.OffsetCommitResponse{Topics: []kmsg.OffsetCommitResponseTopic{{Partitions: answered}}})
 	if len(got) != 3 || got[1].Offset != 20 || got[2].Kind != history.Committed || got[2].Partition != 2 || got[2].ID != got[1].ID {
 		t.Errorf("recorded %+v", got)
+	}
+}
+
+func TestTheTapRecordsALongWaitForEachPartitionOfAFetchSession(t *testing.T) {
+	dir := t.TempDir()
+	s, err := beginSession(Load{Dir: dir}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.targets = Outside{}.targets
+	conn, _ := net.Pipe()
+	tap := s.tap(conn, "n1", isForeign).(*tap)
+	opening, next := fetchRequest("t", 1, 0), fetchRequest("t", 3, 0)
+	opening.Topics = append(opening.Topics, fetchRequest("t", 2, 0).Topics...)
+	next.SessionEpoch, next.ForgottenTopics = 1, []kmsg.FetchRequestForgottenTopic{{Partitions: []int32{2}}}
+	opening.MaxWaitMillis, next.MaxWaitMillis = math.MaxInt32, -1000 // so the one is never overdue, and the other is at once
+	for i, request := range []kmsg.Request{opening, next} {
+		tap.requests.feed(kmsg.NewRequestFormatter(kmsg.FormatterClientID("java")).AppendRequest(nil, request, int32(i)), tap.asked)
+	}
+	if err := errors.Join(tap.Close(), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	var partitions []int32
+	for e := range history.Entries(filepath.Join(dir, HistoryFile)) {
+		if e.Kind == history.Waited && e.Node == "n1" {
+			partitions = append(partitions, e.Partition)
+		}
+	}
+	if slices.Sort(partitions); !slices.Equal(partitions, []int32{1, 3}) {
+		t.Errorf("waits for partitions %v", partitions)
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// LaneLoad is more than the default load comes to, so that at low tide there is one lane.
 	LaneLoad = 3 << 20
+	// AmpleLaneLoad is more than any run comes to, so that there is always one.
+	AmpleLaneLoad = 80 << 20
 	// retireAfter lets lanes merge between faults. A node must have been well for so long, and none is for the usual minutes.
 	retireAfter = 10 * time.Second
 

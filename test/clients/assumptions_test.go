@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"archive/zip"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+
+	"driftlog/internal/format"
 )
 
 // kafka-go's writer is left out because its driver, like its default, asks for no topic.
@@ -19,7 +22,7 @@ func TestAProducerCreatesItsTopicOnFirstUse(t *testing.T) {
 		r := newRig(t, 1)
 		r.name += "-unborn"
 		var settings Settings
-		if client.Name == FranzGo.Name {
+		if client.is(FranzGo.Name) {
 			settings = Settings{"allow.auto.create.topics": "true"}
 		}
 		r.waitToRead(r.produce(client, loadOf("first", 100), settings), r.startConsumer(FranzGo, nil))
@@ -43,24 +46,6 @@ func TestEveryClientReadsWhatATopicHasRewritten(t *testing.T) {
 			acks = append(acks, r.produce(client, loadOf(codec, 100), settings)...)
 		}
 		r.waitToRead(acks, r.startConsumer(client, nil))
-	})
-}
-
-func TestATransactionalProducerIsToldThatItIsNotSupported(t *testing.T) {
-	unsupported := regexp.MustCompile(`(?i)not supported|unsupported`)
-	forEachClient(t, func(c Client) bool { return c.Idempotent }, func(t *testing.T, client Client) {
-		r := newRig(t, 1)
-		producer := r.startProducer(client, Settings{"transactional.id": "ledger"})
-		producer.stopped = true
-		if producer.Stop() == nil {
-			t.Fatal("it set up transactions")
-		}
-		lines := strings.Split(strings.TrimSpace(producer.log.String()), "\n")
-		said := strings.Join(lines[max(0, len(lines)-30):], "\n")
-		if !unsupported.MatchString(said) || strings.Contains(strings.ToLower(said), "authoriz") {
-			t.Errorf("it said:\n%s", said)
-		}
-		t.Log(regexp.MustCompile(`(?i).*(not supported|unsupported).*`).FindAllString(said, -1))
 	})
 }
 
@@ -103,11 +88,9 @@ func TestToolsFindNothingToElectOrReassign(t *testing.T) {
 func TestToolsAreToldWhatIsNotSupported(t *testing.T) {
 	r := newRig(t, 1)
 	for _, command := range [][]string{
-		{"TopicCommand", "--create", "--topic", "compacted", "--config", "cleanup.policy=compact"},
 		{"ConfigCommand", "--alter", "--entity-type", "clients", "--entity-name", "ledger", "--add-config", "producer_byte_rate=1000"},
 		{"ConfigCommand", "--alter", "--entity-type", "groups", "--entity-name", "ledger", "--add-config", "consumer.session.timeout.ms=50000"},
 		{"DelegationTokenCommand", "--describe", "--command-config", os.DevNull},
-		{"TransactionsCommand", "list"},
 	} {
 		said := r.refusedTool(command[0], command[1:]...)
 		if r.wantMatch(said, `not support`); strings.Contains(strings.ToLower(said), "authoriz") {
@@ -123,4 +106,35 @@ func (r *rig) refusedTool(class string, args ...string) string {
 	r.must(err)
 	said, _ := cmd.CombinedOutput() // some exit with 0 even so
 	return string(said)
+}
+
+// beforeTheUpgrade starts the nodes on a bucket that release 0.1 wrote. They form no crews there.
+func beforeTheUpgrade(r *rig) {
+	bucket, err := zip.OpenReader(fmt.Sprintf("../e2e/testdata/format-%d.zip", format.Oldest))
+	r.must(err)
+	defer bucket.Close()
+	dir := r.TempDir()
+	r.must(os.CopyFS(dir, bucket))
+	r.storeURL, r.nodeFlags = "file://"+dir, append(r.nodeFlags, laneANode)
+}
+
+func TestATransactionalProducerIsToldThatItIsNotSupportedBeforeTheUpgrade(t *testing.T) {
+	unsupported := regexp.MustCompile(`(?i)not supported|unsupported`)
+	forEachClient(t, func(c Client) bool { return c.Idempotent }, func(t *testing.T, client Client) {
+		r := newRig(t, 1, beforeTheUpgrade)
+		producer := r.startProducer(client, Settings{"transactional.id": "ledger"})
+		producer.stopped = true
+		if producer.Stop() == nil {
+			t.Fatal("it set up transactions")
+		}
+		lines := strings.Split(strings.TrimSpace(producer.log.String()), "\n")
+		said := strings.Join(lines[max(0, len(lines)-30):], "\n")
+		if !unsupported.MatchString(said) || strings.Contains(strings.ToLower(said), "authoriz") {
+			t.Errorf("it said:\n%s", said)
+		}
+		if client.is(Librdkafka.Name) {
+			r.wantMatch(said, `code=_UNSUPPORTED_FEATURE,val=-165`)
+		}
+		t.Log(regexp.MustCompile(`(?i).*(not supported|unsupported).*`).FindAllString(said, -1))
+	})
 }

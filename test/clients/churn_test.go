@@ -3,8 +3,11 @@
 package clients
 
 import (
+	"cmp"
 	"context"
 	"flag"
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -18,54 +21,77 @@ import (
 
 // journal/sessions.md has this test's figures for each of these.
 var (
-	churnFault = flag.String("churn-fault", "kill", "how a group's coordinator is replaced: kill, terminate or pause")
+	churnFault = flag.String("churn-fault", "", "replace every group's coordinator in this way alone: kill, terminate or pause")
 	churnEvery = flag.Duration("churn-every", 20*time.Second, "how often a group's coordinator is replaced")
 )
 
-// The members have their stock session of 45 s, so no coordinator lasts for one.
+// deadMemberBound is the stock session of 45 s and the 8.5 s that docs/guarantees.md allows beyond it.
+const deadMemberBound = 53500 * time.Millisecond
+
+// frozenCoordinatorMiss is among the known misses in docs/guarantees.md.
+const frozenCoordinatorMiss = "dead-member-under-pauses"
+
+// The members have their stock session, so no coordinator lasts for one.
 func TestADeadMembersPartitionsAreReadAgainWhileItsCoordinatorKeepsChanging(t *testing.T) {
-	inEachShape(t, func(t *testing.T, s shape) {
-		t.Parallel()
-		for protocol, settings := range map[string]Settings{"classic": nil, "consumer": consumerProtocol(nil)} {
-			t.Run(protocol, func(t *testing.T) {
-				forEachClient(t, speaksConsumerProtocol, func(t *testing.T, client Client) {
-					r := newRig(t, fewPartitions, s)
-					first, second, dead := r.startConsumer(client, settings), r.startConsumer(client, settings), r.startConsumer(client, settings)
-					r.waitForEqualShares(first, second, dead)
-					r.writeEverywhere()
-					before := r.memberIDs(protocol)
-
-					churn := r.newChurn()
-					r.waitFor("the first change of coordinator", func() bool { return churn.turn() > 0 })
-					dead.stopped = true
-					dead.Kill()
-					died, changes := time.Now(), churn.changes
-					r.waitFor("the others to read every partition", func() bool {
-						churn.turn()
-						return readSince(died.Add(time.Second), first, second) == fewPartitions
-					})
-					t.Logf("every partition is read again after %.1f s and %d changes", time.Since(died).Seconds(), churn.changes-changes)
-
-					churn.heal()
-					after := r.memberIDs(protocol)
-					if len(after) != 2 || slices.ContainsFunc(after, func(id string) bool { return !slices.Contains(before, id) }) {
-						t.Errorf("a live member was dropped: the group had %q, and has %q", before, after)
-					}
-				})
-			})
-		}
-	})
+	inEachShape(t, func(t *testing.T, s shape) { testChurn(t, s, cmp.Or(*churnFault, "kill"), speaksConsumerProtocol) })
+	if *churnFault == "" {
+		t.Run("paused", func(t *testing.T) { testChurn(t, oneCrew, "pause", speaksConsumerProtocol) })
+	}
 }
 
-// readSince counts the partitions.
-func readSince(since time.Time, consumers ...*recorder) int {
-	read := map[int32]bool{}
+func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
+	t.Parallel()
+	for protocol, settings := range map[string]Settings{"classic": nil, "consumer": consumerProtocol(nil)} {
+		t.Run(protocol, func(t *testing.T) {
+			forEachClient(t, able, func(t *testing.T, client Client) {
+				r := newRig(t, fewPartitions, s)
+				first, second, dead := r.startConsumer(client, settings), r.startConsumer(client, settings), r.startConsumer(client, settings)
+				r.waitForEqualShares(first, second, dead)
+				r.writeEverywhere()
+				before := r.memberIDs(protocol)
+
+				churn := r.newChurn(fault)
+				r.waitFor("the first change of coordinator", func() bool { return churn.turn() > 0 })
+				dead.stopped = true
+				dead.Kill()
+				died, changes := time.Now(), churn.changes
+				var readAgain map[int32]time.Time
+				r.waitFor("the others to read every partition", func() bool {
+					churn.turn()
+					readAgain = firstReadSince(died.Add(time.Second), first, second)
+					return len(readAgain) == fewPartitions
+				})
+				took := slices.MaxFunc(slices.Collect(maps.Values(readAgain)), time.Time.Compare).Sub(died)
+				figure := fmt.Sprintf("every partition is read again after %.1f s and %d changes, and %v is promised", took.Seconds(), churn.changes-changes, deadMemberBound)
+				switch {
+				case took <= deadMemberBound:
+					t.Log(figure)
+				case fault == "pause": // a live member may have put a question to the frozen node, or read from that alone
+					fmt.Printf("expected failure: %s: %s: %s\n", frozenCoordinatorMiss, t.Name(), figure)
+				default:
+					t.Error(figure)
+				}
+
+				churn.heal()
+				after := r.memberIDs(protocol)
+				if len(after) != 2 || slices.ContainsFunc(after, func(id string) bool { return !slices.Contains(before, id) }) {
+					t.Errorf("a live member was dropped: the group had %q, and has %q", before, after)
+				}
+			})
+		})
+	}
+}
+
+// firstReadSince is by partition.
+func firstReadSince(since time.Time, consumers ...*recorder) map[int32]time.Time {
+	first := map[int32]time.Time{}
 	for _, event := range eventsOf(consumers) {
-		if event.UnixMillis > since.UnixMilli() {
-			read[event.Partition] = true
+		at := time.UnixMilli(event.UnixMillis)
+		if earlier, read := first[event.Partition]; at.After(since) && (!read || at.Before(earlier)) {
+			first[event.Partition] = at
 		}
 	}
-	return len(read)
+	return first
 }
 
 // writeEverywhere appends to each partition four times a second, until the test ends.
@@ -102,16 +128,17 @@ func (r *rig) memberIDs(protocol string) (ids []string) {
 // A churn fails the group's coordinator again and again. A paused one sleeps until the next turn.
 type churn struct {
 	*rig
+	fault   string
 	next    time.Time
 	changes int
 	paused  *localcluster.Node
 }
 
-func (r *rig) newChurn() *churn {
+func (r *rig) newChurn(fault string) *churn {
 	if r.cluster == nil {
 		r.Skip("it needs a cluster of its own")
 	}
-	return &churn{rig: r}
+	return &churn{rig: r, fault: fault}
 }
 
 // turn replaces the coordinator if that is due, and returns how often it has.
@@ -124,9 +151,9 @@ func (c *churn) turn() int {
 		return c.changes
 	}
 	c.heal()
-	c.Logf("%s: %s %s", time.Now().Format("15:04:05.000"), *churnFault, coordinator.KafkaAddr)
+	c.Logf("%s: %s %s", time.Now().Format("15:04:05.000"), c.fault, coordinator.KafkaAddr)
 	c.next, c.changes = time.Now().Add(*churnEvery), c.changes+1
-	switch *churnFault {
+	switch c.fault {
 	case "pause":
 		c.paused = coordinator
 		coordinator.Pause()
@@ -147,7 +174,7 @@ func (c *churn) heal() {
 	}
 }
 
-// currentCoordinator is the node that answers for the group, or nil.
+// currentCoordinator is the node that answers for the group and names itself for it, or nil. Any node would answer.
 func (c *churn) currentCoordinator() *localcluster.Node {
 	// Unlike a description, this tells the coordinator nothing of who is waiting for the group.
 	request := kmsg.NewPtrOffsetFetchRequest()
@@ -160,9 +187,13 @@ func (c *churn) currentCoordinator() *localcluster.Node {
 		client, err := kgo.NewClient(kgo.SeedBrokers(node.KafkaAddr))
 		c.must(err)
 		response, err := request.RequestWith(ctx, client.SeedBrokers()[0])
+		var found *kmsg.FindCoordinatorResponse
+		if err == nil && response.Groups[0].ErrorCode == 0 {
+			found, err = (&kmsg.FindCoordinatorRequest{CoordinatorKeys: []string{c.name}}).RequestWith(ctx, client.SeedBrokers()[0])
+		}
 		client.Close()
 		cancel()
-		if err == nil && response.Groups[0].ErrorCode == 0 {
+		if err == nil && found != nil && fmt.Sprintf("%s:%d", found.Coordinators[0].Host, found.Coordinators[0].Port) == node.KafkaAddr {
 			return node
 		}
 	}

@@ -60,18 +60,34 @@ var (
 	}
 )
 
-// All returns every client that has a driver.
+// oldSarama is the last release under Shopify's name. It runs without idempotence, as is its default: with that, any retry can fail an assertion of its own.
+const oldSarama = "sarama-1.38.1"
+
+// All returns every client that has a driver. Of the main ones it has the newest release, and the oldest that is still widely run.
 func All() []Client {
 	oldest := java("2.0.1")
 	oldest.Codecs, oldest.Cooperative, oldest.Static = []string{"gzip", "snappy", "lz4"}, nil, false
 	return []Client{
-		Java, Librdkafka, FranzGo, java("3.9.2"), java("2.8.2"), oldest,
+		Java, Librdkafka, FranzGo, java("3.9.2"), java("2.8.2"), oldest, Librdkafka.release("2.0.2"), FranzGo.release("1.18.1"),
+		{Name: oldSarama, Codecs: oldest.Codecs, folder: oldSarama, command: golang("sarama")},
 		{Name: "sarama", Idempotent: true, Codecs: allCodecs, folder: "go", command: golang("sarama")},
 		{Name: "kafka-go", Codecs: allCodecs, folder: "go", command: golang("kafka-go")},
 		{Name: "kafka-python", Idempotent: true, Codecs: allCodecs, folder: "python", command: python("drive_kafka_python.py")},
 		{Name: "aiokafka", Idempotent: true, Codecs: allCodecs, folder: "python", command: python("drive_aiokafka.py")},
 		{Name: "kafkajs", Idempotent: true, Codecs: []string{"gzip"}, folder: "node", command: node},
 	}
+}
+
+// release returns an old release of the client, which has a target of its own in drivers/Makefile.
+func (c Client) release(version string) Client {
+	c.Name += "-" + version
+	c.folder = c.Name
+	return c
+}
+
+// is reports whether the client is any release of a library.
+func (c Client) is(library string) bool {
+	return c.Name == library || strings.HasPrefix(c.Name, library+"-")
 }
 
 func java(version string) Client {
@@ -115,6 +131,9 @@ func (c Client) Install() error {
 	return err
 }
 
+// Folder installs the client, and returns where its jars or its Python are.
+func (c Client) Folder() (string, error) { return install(c.folder) }
+
 // KafkaTool returns a command that runs one of Apache Kafka's own tools, such as "TopicCommand".
 func KafkaTool(ctx context.Context, class string, args ...string) (*exec.Cmd, error) {
 	dir, err := install("tools-4.4.0")
@@ -128,8 +147,10 @@ func KafkaTool(ctx context.Context, class string, args ...string) (*exec.Cmd, er
 // installations holds a func() (string, error) for each folder, which runs once.
 var installations sync.Map
 
-// install brings a folder of .cache/clients up to date, and returns its path.
-func install(folder string) (string, error) {
+func install(folder string) (string, error) { return Make("test/clients/drivers", folder) }
+
+// Make brings a folder of .cache/clients up to date by the Makefile in a folder of the repository, and returns its path.
+func Make(source, folder string) (string, error) {
 	if copied := os.Getenv("DRIFTLOG_CLIENTS"); copied != "" {
 		return filepath.Join(copied, folder), nil
 	}
@@ -140,8 +161,12 @@ func install(folder string) (string, error) {
 		}
 		out := filepath.Join(root, ".cache", "clients")
 		dir := filepath.Join(out, folder)
-		build := exec.Command("make", "--silent", "OUT="+out, filepath.Join(dir, "ready"))
-		build.Dir = filepath.Join(root, "test", "clients", "drivers")
+		if err := os.MkdirAll(out, 0o755); err != nil {
+			return "", err
+		}
+		// Fault runs and tests may be installing the same client at once.
+		build := exec.Command("flock", dir+".lock", "make", "--silent", "OUT="+out, filepath.Join(dir, "ready"))
+		build.Dir = filepath.Join(root, source)
 		if output, err := build.CombinedOutput(); err != nil {
 			return "", fmt.Errorf("install %s: %w\n%s", folder, err, output)
 		}

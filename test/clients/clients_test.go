@@ -14,21 +14,33 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/localcluster"
+	"driftlog/internal/localstore"
 )
 
 const (
 	manyPartitions = 512
 	fewPartitions  = 12
 	eventsPerLoad  = 3000
+	// saramaQuestions is how many it asks of each partition as it starts: for the commit, the end and the beginning.
+	saramaQuestions = 3
 )
 
-// patienceWith is longer for Sarama alone, which is a known miss. It asks about one partition at a time, and
-// each request takes a round trip to the store, so each of its three joins takes up to two minutes.
+// patienceWith is longer for Sarama alone, by the store's quickest answer for each question that it asks in
+// series as it joins. No node could save it that: see TestSaramaAsksAboutOnePartitionAtATime.
 func patienceWith(client Client) time.Duration {
 	if client.Name == "sarama" {
-		return 2 * patience
+		const joins = 3 // at first, after the death, and to resume
+		return patience + joins*saramaQuestions*manyPartitions*localstore.DefaultLatency.Min
 	}
 	return patience
+}
+
+// manyPartitionsFor spares an old Sarama those minutes, which the newest has already shown.
+func manyPartitionsFor(client Client) int {
+	if client.Name == oldSarama {
+		return 2 * fewPartitions
+	}
+	return manyPartitions
 }
 
 // settingsAcrossADeath are a producer's stock ones, but for a fault of KafkaJS's own: see own_faults_test.go.
@@ -39,9 +51,17 @@ func settingsAcrossADeath(client Client) Settings {
 	return nil
 }
 
+// excusedAcrossADeath is the start of an error that a consumer reports whatever the living nodes do.
+func excusedAcrossADeath(client Client) string {
+	if client.Name == "franz-go-1.18.1" { // it does not retry a refused connection to its coordinator, and joins anew
+		return "unable to join group session: unable to dial"
+	}
+	return ""
+}
+
 func TestGroupSharesATopicAndResumesFromItsCommits(t *testing.T) {
 	forEachClient(t, anyClient, func(t *testing.T, client Client) {
-		r := newRig(t, manyPartitions)
+		r := newRig(t, manyPartitionsFor(client))
 		first, second := r.startConsumer(client, nil), r.startConsumer(client, nil)
 		r.waitForEqualShares(first, second)
 		acks := r.produce(client, loadOf("early", eventsPerLoad), nil)
@@ -58,8 +78,9 @@ func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
 	inEachRole(t, func(t *testing.T, s shape, victim role) {
 		const eventsPerSecond, acksPerPhase = 300, 1500
 		forEachClient(t, anyClient, func(t *testing.T, client Client) {
-			r := newRigWithin(t, manyPartitions, patienceWith(client), s)
+			r := newRigWithin(t, manyPartitionsFor(client), patienceWith(client), s)
 			consumer, producer := r.startConsumer(client, nil), r.startProducer(client, settingsAcrossADeath(client))
+			consumer.excused = excusedAcrossADeath(client)
 			r.waitForEqualShares(consumer)
 			stopSending := r.keepSending(producer, Load{Name: "steady", PerSecond: eventsPerSecond, ValueBytes: valueBytes})
 			r.waitFor("events to flow", func() bool { return len(consumer.all(Event)) >= acksPerPhase })

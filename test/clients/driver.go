@@ -64,24 +64,31 @@ func (c Client) start(ctx context.Context, mode string, config Config) (*Driver,
 		command = append(command, name+"="+value)
 	}
 	d := &Driver{cmd: exec.CommandContext(ctx, command[0], command[1:]...), done: make(chan struct{})}
-	d.cmd.Stderr = config.Log
-	if d.input, err = d.cmd.StdinPipe(); err != nil {
+	if err := d.launch(config.Log, func(output io.Reader) error { return readReports(output, config.OnReport) }); err != nil {
 		return nil, err
 	}
-	output, err := d.cmd.StdoutPipe()
-	if err != nil {
-		return nil, err
-	}
-	if err := d.cmd.Start(); err != nil {
-		return nil, err
-	}
-	go d.run(output, config.OnReport)
 	return d, nil
 }
 
-func (d *Driver) run(output io.Reader, onReport func(Report)) {
+func (d *Driver) launch(log io.Writer, read func(output io.Reader) error) (err error) {
+	d.cmd.Stderr = log
+	if d.input, err = d.cmd.StdinPipe(); err != nil {
+		return err
+	}
+	output, err := d.cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := d.cmd.Start(); err != nil {
+		return err
+	}
+	go d.run(output, read)
+	return nil
+}
+
+func (d *Driver) run(output io.Reader, read func(output io.Reader) error) {
 	defer close(d.done)
-	err := readReports(output, onReport)
+	err := read(output)
 	if err != nil {
 		_ = d.cmd.Process.Kill() // it may have exited already
 	}
@@ -135,6 +142,8 @@ type Load struct {
 	Count      int     // 0 for no end
 	PerSecond  float64 // 0 for as fast as the client takes them
 	ValueBytes int     // a value is its key, repeated until it is at least this long
+	// OnSend, unless it is nil, is called just before each event is handed to the driver.
+	OnSend func(key string)
 }
 
 // Key is that of the n-th event, from 0.
@@ -153,6 +162,9 @@ func (p Producer) Run(ctx context.Context, load Load) (sent int, err error) {
 	}
 	for ; (load.Count == 0 || sent < load.Count) && pace.Wait(ctx) == nil; sent++ {
 		key := load.Key(sent)
+		if load.OnSend != nil {
+			load.OnSend(key)
+		}
 		if err := p.Send(key, load.Value(key)); err != nil {
 			return sent, err
 		}

@@ -57,7 +57,7 @@ func TestLibrdkafkaOutlivesTheOnlyOwnerFreezingWithoutARebalance(t *testing.T) {
 	r.stop(consumer)
 }
 
-// Each member may ask the frozen node for Metadata, or for its next coordinator. Only a stand-in ends that wait.
+// Each member may ask the frozen node for Metadata, or for its next coordinator. Only an alias ends that wait.
 func TestLibrdkafkaOutlivesAFrozenMemberAndThenItsCoordinatorWithoutARebalance(t *testing.T) {
 	const members, partitionsEach = 4, 24
 	r := newRig(t, members*partitionsEach, func(r *rig) { r.firstNodes = 4 })

@@ -5,6 +5,7 @@ package clients
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
@@ -84,8 +86,24 @@ func storedByKafkaJS(t *testing.T, settings Settings, events int) (stored int) {
 func TestAStockJavaConsumerWaitsOverHalfItsSessionForASilentSeed(t *testing.T) {
 	t.Parallel()
 	const session = 45 * time.Second
+	if waited := waitOnASilentSeed(t, Java); waited < session/2 {
+		t.Errorf("it tried again after %v", waited)
+	}
+}
+
+// The fault run does not allow for this one: it is part of the expected failure "live groups get events within 2 s". The wait
+// is api.version.request.timeout.ms, in rd_kafka_ApiVersionRequest. A client that has lost all its nodes has no other connection.
+func TestAStockLibrdkafkaConsumerWaitsTenSecondsForASilentSeed(t *testing.T) {
+	t.Parallel()
+	if waited := waitOnASilentSeed(t, Librdkafka); waited < 5*time.Second { // a busy machine may be late in accepting the first
+		t.Errorf("it tried again after %v", waited)
+	}
+}
+
+// waitOnASilentSeed is the time between a consumer's first two connections to an address that answers nothing.
+func waitOnASilentSeed(t *testing.T, client Client) time.Duration {
 	seed := listen(t)
-	consumer, err := Java.StartConsumer(t.Context(), "ledger", Config{Brokers: []string{seed.Addr().String()}, Topic: "payments", OnReport: func(Report) {}})
+	consumer, err := client.StartConsumer(t.Context(), "ledger", Config{Brokers: []string{seed.Addr().String()}, Topic: "payments", OnReport: func(Report) {}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -103,9 +121,7 @@ func TestAStockJavaConsumerWaitsOverHalfItsSessionForASilentSeed(t *testing.T) {
 		defer conn.Close()
 		dialled[i] = time.Now()
 	}
-	if waited := dialled[1].Sub(dialled[0]); waited < session/2 {
-		t.Errorf("it tried again after %v", waited)
-	}
+	return dialled[1].Sub(dialled[0])
 }
 
 // Allowed for by the fault run, which makes its topic again with a new client for each attempt. The
@@ -138,6 +154,163 @@ func TestFranzGoKeepsToAControllerThatHasFrozen(t *testing.T) {
 	if err == nil || asked.Load() != 1 {
 		t.Errorf("it asked the healthy broker %d times, and ended with: %v", asked.Load(), err)
 	}
+}
+
+// Part of the expected failure "live groups get events within 2 s". One goroutine, updateMetadataLoop, both asks for Metadata and
+// applies hints (kip951move.maybeBeginMove). While it waits on a silent broker, nothing that another broker says moves a partition.
+func TestStockFranzGoAsksNobodyElseWhileItWaitsForASilentBrokersMetadata(t *testing.T) {
+	t.Parallel()
+	frozen, healthy := listen(t), listen(t)
+	var brokers []kmsg.MetadataResponseBroker
+	for id, listener := range []net.Listener{frozen, healthy} {
+		brokers = append(brokers, kmsg.MetadataResponseBroker{NodeID: int32(id), Host: "127.0.0.1", Port: int32(listener.Addr().(*net.TCPAddr).Port)})
+	}
+	var asked atomic.Int32
+	go serveKafka(healthy, func(request kmsg.Request) kmsg.Response {
+		if request.Key() == kmsg.ApiVersions.Int16() {
+			return &kmsg.ApiVersionsResponse{ApiKeys: []kmsg.ApiVersionsResponseApiKey{{ApiKey: kmsg.Metadata.Int16(), MaxVersion: 6}}}
+		}
+		asked.Add(1)
+		return &kmsg.MetadataResponse{Brokers: brokers, Topics: []kmsg.MetadataResponseTopic{{Topic: new("payments")}}}
+	})
+	client, err := kgo.NewClient(kgo.SeedBrokers(healthy.Addr().String()), kgo.MaxVersions(kversion.V2_3_0()), kgo.ConsumeTopics("payments"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(pollInterval) {
+			client.ForceMetadataRefresh() // as a refused fetch does
+		}
+	}()
+	conn, err := frozen.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	before := asked.Load()
+	if time.Sleep(2 * time.Second); asked.Load() != before { // it waits for 10 s
+		t.Errorf("it asked the healthy broker %d more times", asked.Load()-before)
+	}
+}
+
+// Allowed for by lostItsCommit. The coordinator dies, and the other broker names it once more, as nodes do until the takeover.
+// franz-go 1.18.1 retries a refused dial only if its cached coordinator has changed meanwhile. kafka-python's await_ready
+// raises, and sender.py then looks for a coordinator without queueing the request again. The newest franz-go shows that a client can get through.
+func TestTwoClientsLoseACommitIfTheyCannotDialItsCoordinator(t *testing.T) {
+	loses := map[string]bool{"franz-go-1.18.1": true, "kafka-python": true}
+	forEachClient(t, func(c Client) bool { return loses[c.Name] || c.Name == FranzGo.Name }, func(t *testing.T, client Client) {
+		t.Parallel()
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		b := startTransactionBrokers(t, func() int16 { return 0 })
+		r := &rig{T: t, ctx: ctx, name: "payments", brokers: []string{b.seed}}
+		producer := r.startProducer(client, Settings{"transactional.id": "ledger"})
+		r.transact(producer, "doubtful")
+		b.killCoordinator()
+		producer.stopped = true
+		r.must(Producer{producer.Driver}.Send("end", "commit"))
+		r.waitFor("the commit, or its loss", func() bool { return b.ends.Load() > 0 || lostItsCommit(client, producer.log.String()) })
+		if loses[client.Name] {
+			time.Sleep(5 * time.Second) // many of its back-offs
+		}
+		if lost := b.ends.Load() == 0; lost != loses[client.Name] {
+			t.Errorf("the new coordinator got %d EndTxn requests", b.ends.Load())
+		}
+	})
+}
+
+// Allowed for by the fault run, whose script then repeats the call, and counts that. abort_transaction purges the queues once, and then
+// flushes. A batch that was in flight and gets a retriable error goes back to its queue, where it is neither sent nor purged.
+func TestLibrdkafkaStrandsABatchThatIsRefusedDuringAnAbort(t *testing.T) {
+	t.Parallel()
+	for code, wantRepeats := range map[int16]int64{0: 0, kerr.NotLeaderForPartition.Code: 1} {
+		arrived := make(chan struct{}, 16)
+		b := startTransactionBrokers(t, func() int16 {
+			arrived <- struct{}{}
+			time.Sleep(3 * time.Second) // a slow answer alone is not the symptom
+			return code
+		})
+		script, err := Librdkafka.StartScript(t.Context(), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer script.Kill()
+		h := script.Open(Settings{"bootstrap.servers": b.seed, "producer.transactional.id": "ledger"}, func(ScriptReport) {})
+		_, initErr := h.Call(t.Context(), "init")
+		_, beginErr := h.Call(t.Context(), "begin")
+		if err := errors.Join(initErr, beginErr); err != nil {
+			t.Fatal(err)
+		}
+		h.Tell("send", "payments", 0, "name", 1, "key", "value")
+		<-arrived
+		if repeats, err := h.Call(t.Context(), "abort"); err != nil || repeats != wantRepeats || len(arrived) > 0 || b.ends.Load() != 1 {
+			t.Errorf("after code %d, it repeated its abort %d times, its batch %d times, and sent %d EndTxn requests: %v", code, repeats, len(arrived), b.ends.Load(), err)
+		}
+	}
+}
+
+// transactionBrokers are a seed that leads the one partition, and a coordinator whose place it takes.
+type transactionBrokers struct {
+	seed string
+	// killCoordinator closes its connections and its port.
+	killCoordinator func()
+	// ends counts the EndTxn requests that were answered.
+	ends atomic.Int32
+}
+
+func startTransactionBrokers(t *testing.T, produce func() (code int16)) *transactionBrokers {
+	seed, coordinator := listen(t), listen(t)
+	var brokers []kmsg.MetadataResponseBroker
+	for id, listener := range []net.Listener{seed, coordinator} {
+		brokers = append(brokers, kmsg.MetadataResponseBroker{NodeID: int32(id), Host: "127.0.0.1", Port: int32(listener.Addr().(*net.TCPAddr).Port)})
+	}
+	b := &transactionBrokers{seed: seed.Addr().String()}
+	life, die := context.WithCancel(t.Context())
+	var askedSince atomic.Int32
+	answer := func(request kmsg.Request) kmsg.Response {
+		switch request := request.(type) {
+		case *kmsg.ApiVersionsRequest:
+			versions := &kmsg.ApiVersionsResponse{}
+			for key, newest := range map[kmsg.Key]int16{
+				kmsg.Produce: 7, kmsg.Fetch: 10, kmsg.Metadata: 7, kmsg.FindCoordinator: 2, kmsg.InitProducerID: 1, kmsg.AddPartitionsToTxn: 1, kmsg.EndTxn: 1,
+			} {
+				versions.ApiKeys = append(versions.ApiKeys, kmsg.ApiVersionsResponseApiKey{ApiKey: key.Int16(), MaxVersion: newest})
+			}
+			return versions
+		case *kmsg.MetadataRequest:
+			partitions := []kmsg.MetadataResponseTopicPartition{{Replicas: []int32{0}, ISR: []int32{0}}}
+			return &kmsg.MetadataResponse{Brokers: brokers, Topics: []kmsg.MetadataResponseTopic{{Topic: new("payments"), Partitions: partitions}}}
+		case *kmsg.FindCoordinatorRequest:
+			named := brokers[1]
+			if life.Err() != nil && askedSince.Add(1) > 1 {
+				named = brokers[0]
+			}
+			return &kmsg.FindCoordinatorResponse{NodeID: named.NodeID, Host: named.Host, Port: named.Port}
+		case *kmsg.AddPartitionsToTxnRequest:
+			return &kmsg.AddPartitionsToTxnResponse{Topics: []kmsg.AddPartitionsToTxnResponseTopic{{Topic: "payments", Partitions: make([]kmsg.AddPartitionsToTxnResponseTopicPartition, 1)}}}
+		case *kmsg.ProduceRequest:
+			return &kmsg.ProduceResponse{Topics: []kmsg.ProduceResponseTopic{{Topic: request.Topics[0].Topic, Partitions: []kmsg.ProduceResponseTopicPartition{{ErrorCode: produce()}}}}}
+		case *kmsg.EndTxnRequest:
+			b.ends.Add(1)
+			return &kmsg.EndTxnResponse{}
+		}
+		return &kmsg.InitProducerIDResponse{ProducerID: 1}
+	}
+	go serveKafka(seed, answer)
+	var open sync.WaitGroup
+	open.Go(func() {
+		for conn, err := coordinator.Accept(); err == nil; conn, err = coordinator.Accept() {
+			context.AfterFunc(life, func() { conn.Close() })
+			open.Go(func() { serveRequests(conn, conn, answer) })
+		}
+	})
+	b.killCoordinator = func() {
+		coordinator.Close()
+		die()
+		open.Wait()
+	}
+	return b
 }
 
 // startScriptedBrokers starts brokers that each lead one partition of any topic, and know just
@@ -185,25 +358,33 @@ func listen(t *testing.T) net.Listener {
 	return listener
 }
 
-// serveKafka speaks only versions that have no tagged fields.
 func serveKafka(listener net.Listener, answer func(kmsg.Request) kmsg.Response) {
 	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-		go func() {
-			defer conn.Close()
-			for size := uint32(0); binary.Read(conn, binary.BigEndian, &size) == nil; {
-				frame, _ := io.ReadAll(io.LimitReader(conn, int64(size)))
-				header := kbin.Reader{Src: frame}
-				request, version, correlation, _ := kmsg.RequestForKey(header.Int16()), header.Int16(), header.Int32(), header.NullableString()
-				if request.SetVersion(version); request.ReadFrom(header.Src) != nil {
-					return
-				}
-				response := answer(request)
-				if response == nil {
-					return
-				}
-				response.SetVersion(version)
-				_, _ = conn.Write(kbin.AppendBytes(nil, response.AppendTo(kbin.AppendInt32(nil, correlation)))) // the next read fails too
+		go serveRequests(conn, conn, answer)
+	}
+}
+
+// serveRequests ends the connection if there is no answer.
+func serveRequests(input io.Reader, conn net.Conn, answer func(kmsg.Request) kmsg.Response) {
+	defer conn.Close()
+	for size := uint32(0); binary.Read(input, binary.BigEndian, &size) == nil; {
+		frame, _ := io.ReadAll(io.LimitReader(input, int64(size)))
+		header := kbin.Reader{Src: frame}
+		request, version, correlation, _ := kmsg.RequestForKey(header.Int16()), header.Int16(), header.Int32(), header.NullableString()
+		reply := kbin.AppendInt32(nil, correlation)
+		if request.SetVersion(version); request.IsFlexible() {
+			if kmsg.SkipTags(&header); request.Key() != kmsg.ApiVersions.Int16() {
+				reply = append(reply, 0)
 			}
-		}()
+		}
+		if request.ReadFrom(header.Src) != nil {
+			return
+		}
+		response := answer(request)
+		if response == nil {
+			return
+		}
+		response.SetVersion(version)
+		_, _ = conn.Write(kbin.AppendBytes(nil, response.AppendTo(reply))) // the next read fails too
 	}
 }

@@ -4,6 +4,7 @@ package clients
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -20,10 +21,29 @@ type recorder struct {
 	*Driver
 	name    string
 	stopped bool
-	log     strings.Builder // may be read once the driver has ended
+	excused string    // unless it is empty, errors that begin so are no complaint
+	log     sharedLog // which is whole once the driver has ended
 
 	mu      sync.Mutex
 	reports []Report
+}
+
+// A sharedLog may be read while it is written.
+type sharedLog struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (l *sharedLog) Write(b []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(b)
+}
+
+func (l *sharedLog) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.String()
 }
 
 func (r *rig) startDriver(role string, settings Settings, start func(Config) (*Driver, error)) *recorder {
@@ -40,6 +60,11 @@ func (r *rig) startDriver(role string, settings Settings, start func(Config) (*D
 }
 
 func (r *rig) startProducer(client Client, settings Settings) *recorder {
+	if client.Name == oldSarama {
+		all := Settings{"enable.idempotence": "false"}
+		maps.Copy(all, settings)
+		settings = all
+	}
 	return r.startDriver("producer", settings, func(config Config) (*Driver, error) {
 		producer, err := client.StartProducer(r.ctx, config)
 		return producer.Driver, err
@@ -60,7 +85,8 @@ func (r *rig) stop(drivers ...*recorder) {
 		if err := driver.Stop(); err != nil {
 			r.Fatalf("%s: %v", driver.name, err)
 		}
-		if bad := append(driver.all(Failure), driver.all(Reset)...); len(bad) > 0 {
+		failures := slices.DeleteFunc(driver.all(Failure), func(f Report) bool { return driver.excused != "" && strings.HasPrefix(f.Error, driver.excused) })
+		if bad := append(failures, driver.all(Reset)...); len(bad) > 0 {
 			r.Fatalf("%s reported %d errors and resets, such as %+v", driver.name, len(bad), bad[0])
 		}
 	}
@@ -102,10 +128,12 @@ func (rec *recorder) all(kinds ...Kind) (found []Report) {
 	return found
 }
 
-func (rec *recorder) died() bool {
+func (rec *recorder) died() bool { return rec.ended() && !rec.stopped }
+
+func (rec *recorder) ended() bool {
 	select {
 	case <-rec.Exited():
-		return !rec.stopped
+		return true
 	default:
 		return false
 	}

@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -24,7 +25,10 @@ import (
 	"driftlog/internal/localstore"
 )
 
-var otherBrokers = flag.String("brokers", "", "test the tests: run them against these brokers, such as Apache Kafka's")
+var (
+	otherBrokers = flag.String("brokers", "", "test the tests: run them against these brokers, such as Apache Kafka's")
+	otherBuild   = flag.String("driftlog", "", "test the tests: run them against this binary, such as one from before a fix")
+)
 
 const (
 	// patience ends a test that would hang. It is well beyond every client's default timeouts.
@@ -47,6 +51,10 @@ func TestMain(m *testing.M) {
 	if output, err := exec.Command("go", "build", "-o", driftlog, "driftlog/cmd/driftlog").CombinedOutput(); err != nil {
 		log.Panicf("build driftlog: %v\n%s", err, output)
 	}
+	// Clusters begin as a quiet one comes to be, with one lane and its crew, and no test's load opens a second unless it
+	// gives --lane-load. Flags override the environment, and release 0.1 ignores it.
+	os.Setenv("DRIFTLOG_FIRST_LANES", "1")
+	os.Setenv("DRIFTLOG_LANE_LOAD", "80MiB")
 	m.Run()
 }
 
@@ -63,6 +71,7 @@ type rig struct {
 	drivers    []*recorder
 	firstNodes int
 	nodeFlags  []string
+	storeURL   string    // if the cluster is not a new one
 	security   []kgo.Opt // for the admin client
 }
 
@@ -107,8 +116,8 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...
 func (r *rig) startCluster() {
 	var err error
 	r.cluster, err = localcluster.Start(r.ctx, localcluster.Config{
-		Binary: driftlog, Dir: r.TempDir(), Nodes: r.firstNodes, InMemory: true, Node: localcluster.Options{Flags: r.nodeFlags},
-		Latency: localstore.Span{Min: 30 * time.Millisecond, Max: 150 * time.Millisecond},
+		Binary: cmp.Or(*otherBuild, driftlog), Dir: r.TempDir(), Nodes: r.firstNodes, InMemory: true, Node: localcluster.Options{Flags: r.nodeFlags},
+		Latency: localstore.Span{Min: 30 * time.Millisecond, Max: 150 * time.Millisecond}, StoreURL: r.storeURL,
 	})
 	r.must(err)
 	r.brokers = r.cluster.Brokers()
@@ -186,11 +195,12 @@ func (r *rig) committedToEnd() bool {
 
 // forEachClient runs a test for every client that is able to take it.
 func forEachClient(t *testing.T, able func(Client) bool, test func(*testing.T, Client)) {
+	forEachOf(t, slices.DeleteFunc(All(), func(c Client) bool { return !able(c) }), test)
+}
+
+func forEachOf(t *testing.T, clients []Client, test func(*testing.T, Client)) {
 	t.Parallel()
-	for _, client := range All() {
-		if !able(client) {
-			continue
-		}
+	for _, client := range clients {
 		t.Run(client.Name, func(t *testing.T) {
 			if err := client.Install(); err != nil {
 				t.Fatal(err)

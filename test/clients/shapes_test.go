@@ -17,7 +17,7 @@ import (
 	"driftlog/internal/localcluster"
 )
 
-// A shape is how a rig's nodes share the work. By default so light a load has one lane, with every node in its crew.
+// A shape is how a rig's nodes share the work. Unless it says otherwise there is one lane, with every node in its crew.
 type shape = func(*rig)
 
 func withNodeFlags(flags ...string) func(*rig) {
@@ -125,7 +125,7 @@ func (r *rig) waitForEveryNodeToWork() {
 			if partition.Leader < 0 {
 				return false
 			}
-			owners[partition.Replicas[0]] = true
+			owners[partition.ISR[0]] = true
 		}
 		if err != nil || len(owners) != wanted {
 			return false

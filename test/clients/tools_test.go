@@ -4,6 +4,7 @@ package clients
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -22,10 +23,28 @@ func TestTopicCommand(t *testing.T) {
 	described := topics("--describe")
 	r.wantMatch(described, `PartitionCount: 5\s.*Configs: .*retention.ms=3600000`)
 	r.wantMatch(described, `Partition: 4\s+Leader: \d+\s+Replicas: \d+`)
-	r.wantMatch(topics("--describe", "--unavailable-partitions"), `^$`)
+	for _, trouble := range []string{"--unavailable-partitions", "--under-replicated-partitions", "--under-min-isr-partitions"} {
+		r.wantMatch(topics("--describe", trouble), `^$`)
+	}
+	if atMin := topics("--describe", "--at-min-isr-partitions"); strings.Contains(atMin, "Exception") {
+		t.Error(atMin)
+	}
 	topics("--delete")
 	if listed := r.tool("TopicCommand", "--list"); strings.Contains(listed, name) {
 		t.Errorf("a deleted topic is listed:\n%s", listed)
+	}
+}
+
+func TestToolsSeeTheLeaderAsTheFirstOfTwoReplicas(t *testing.T) {
+	r := newRig(t, fewPartitions)
+	for pattern, described := range map[string]string{
+		`Leader: (\d+)\s+Replicas: (\d+),\d+\s+Isr: \d+,\d+\s`: r.tool("TopicCommand", "--describe", "--topic", r.name),
+		`leader (\d+), replicas: (\d+),\d+, isrs: \d+,\d+\s`:   r.kcat("", "-L", "-t", r.name),
+	} {
+		lines := regexp.MustCompile(pattern).FindAllStringSubmatch(described, -1)
+		if len(lines) != fewPartitions || slices.ContainsFunc(lines, func(ids []string) bool { return ids[1] != ids[2] }) {
+			t.Error(described)
+		}
 	}
 }
 

@@ -75,7 +75,7 @@ func TestWriteFixture(t *testing.T) {
 		t.Fatalf("only %d spills are left", len(spills))
 	}
 	// Heartbeats would send later nodes to whatever has these ports then.
-	must(t, os.RemoveAll(filepath.Join(dir, format.MembersPrefix)))
+	must(t, os.RemoveAll(filepath.Join(dir, format.HeartbeatsPrefix)))
 	var packed bytes.Buffer
 	archive := zip.NewWriter(&packed)
 	must(t, archive.AddFS(os.DirFS(dir)))

@@ -20,10 +20,13 @@ type follower struct {
 	topic  *topic
 	client *kgo.Client
 
-	mu      sync.Mutex
-	log     map[int32][]*kgo.Record
-	readAt  map[*kgo.Record]time.Time
-	servers map[int32]string // the address from which each partition last came
+	mu     sync.Mutex
+	log    map[int32][]*kgo.Record
+	readAt map[*kgo.Record]time.Time
+
+	// The client takes serversMu for every batch, so it must not be the lock that an audit holds.
+	serversMu sync.Mutex
+	servers   map[int32]string // the address from which each partition last came
 }
 
 func (tp *topic) follow(ctx context.Context, brokers []string, options ...kgo.Opt) *follower {
@@ -57,23 +60,23 @@ func inBackground(ctx context.Context, t *testing.T, step func(context.Context))
 }
 
 func (f *follower) OnFetchBatchRead(from kgo.BrokerMetadata, _ string, partition int32, _ kgo.FetchBatchMetrics) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.serversMu.Lock()
+	defer f.serversMu.Unlock()
 	f.servers[partition] = net.JoinHostPort(from.Host, fmt.Sprint(from.Port))
 }
 
 func (f *follower) servedBy() []string {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.serversMu.Lock()
+	defer f.serversMu.Unlock()
 	return slices.Collect(maps.Values(f.servers))
 }
 
 // waitToBeServedBy returns once new events of every partition have come from one of the nodes.
 func (f *follower) waitToBeServedBy(ctx context.Context, nodes ...*localcluster.Node) {
 	f.topic.t.Helper()
-	f.mu.Lock()
+	f.serversMu.Lock()
 	clear(f.servers)
-	f.mu.Unlock()
+	f.serversMu.Unlock()
 	eventually(ctx, f.topic.t, func() error {
 		servers := slices.DeleteFunc(f.servedBy(), func(server string) bool {
 			return !slices.ContainsFunc(nodes, func(n *localcluster.Node) bool { return n.KafkaAddr == server })
@@ -93,7 +96,7 @@ func (f *follower) audit(ctx context.Context) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		for _, sent := range acked {
-			if read := f.log[sent.Partition]; sent.Offset >= int64(len(read)) || describe(read[sent.Offset]) != describe(sent) {
+			if read := f.log[sent.Partition]; sent.Offset >= int64(len(read)) || !sameEvent(read[sent.Offset], sent) {
 				return fmt.Errorf("%s is not among the %d events that were read", describe(sent), len(read))
 			}
 		}

@@ -76,6 +76,11 @@ func (a *attached) run(ctx context.Context) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
+	// A client that gives no name is never nudged.
+	conn.Write(new(kmsg.RequestFormatter).AppendRequest(nil, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "librdkafka", ClientSoftwareVersion: "2.16.1"}, 0))
+	if _, err := readReply(conn); err != nil {
+		return err
+	}
 	inFlight := make(chan []*kgo.Record, attachedInFlight-2) // the sender and the receiver each have one more
 	go a.send(ctx, conn, id, inFlight)
 	for replies := bufio.NewReader(conn); err == nil; {
@@ -110,14 +115,20 @@ func (a *attached) send(ctx context.Context, conn net.Conn, id int64, inFlight c
 	}
 }
 
-func (a *attached) receive(replies io.Reader, events []*kgo.Record) error {
+func readReply(replies io.Reader) (body []byte, err error) {
 	head := make([]byte, 8) // the length and the correlation id
-	_, err := io.ReadFull(replies, head)
+	if _, err = io.ReadFull(replies, head); err == nil {
+		body = make([]byte, (&kbin.Reader{Src: head}).Int32()-4)
+		_, err = io.ReadFull(replies, body)
+	}
+	return body, err
+}
+
+func (a *attached) receive(replies io.Reader, events []*kgo.Record) error {
+	body, err := readReply(replies)
 	response := kmsg.ProduceResponse{Version: attachedVersion}
 	if err == nil {
-		body := make([]byte, (&kbin.Reader{Src: head}).Int32()-4)
-		_, err = io.ReadFull(replies, body)
-		err = errors.Join(err, response.ReadFrom(body))
+		err = response.ReadFrom(body)
 	}
 	for i := 0; err == nil && i < len(events); i++ {
 		outcome := response.Topics[0].Partitions[i]
@@ -281,8 +292,15 @@ func TestAMemberThatCannotReachItsOwnerRefusesAppendsUntilItCan(t *testing.T) {
 	cut.Lock()
 	cutAt := time.Now()
 	eventually(ctx, t, func() error {
-		if err := stranded.failure(); !errors.Is(err, kerr.NotLeaderForPartition) {
+		if err := stranded.failure(); !errors.Is(err, kerr.NotLeaderForPartition) && !errors.Is(err, kerr.RequestTimedOut) {
 			return fmt.Errorf("the member's producer was told: %v", err)
+		}
+		return nil
+	})
+	// Those that were on their way are in doubt. Only the other code makes Java and librdkafka look for another node.
+	eventually(ctx, t, func() error {
+		if _, err := routeTo(t, members[0]).send(ctx, inSequence(0, []byte("next"))); !errors.Is(err, kerr.NotLeaderForPartition) {
+			return fmt.Errorf("its next batch was told: %v", err)
 		}
 		return nil
 	})

@@ -17,7 +17,7 @@ import (
 	"driftlog/internal/localcluster"
 )
 
-// The members in chaos runs dial through bench.Patient. This one has franz-go's own dialer.
+// The classic members in chaos runs have a second refusal in a row hidden from them. This one has franz-go's own dialer.
 func TestAPlainMemberOutlivesItsCoordinatorWithoutARebalance(t *testing.T) {
 	inEachShape(t, func(t *testing.T, s shape) {
 		const group, partitions, events = "ledger", 6, 60

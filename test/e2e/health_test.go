@@ -72,6 +72,18 @@ func waitToLead(ctx context.Context, t *testing.T, brokers []string, topic, addr
 	})
 }
 
+// waitToCoordinate returns once groups are sent to an address.
+func waitToCoordinate(ctx context.Context, t *testing.T, brokers []string, address string) {
+	t.Helper()
+	eventually(ctx, t, func() error {
+		found := admin(t, brokers).FindGroupCoordinators(ctx, "ledger")["ledger"]
+		if named := fmt.Sprintf("%s:%d", found.Host, found.Port); named != address {
+			return fmt.Errorf("groups are sent to %s: %v", named, found.Err)
+		}
+		return nil
+	})
+}
+
 // startBehindProxy adds a node whose advertised address is part of a network that can be cut.
 func startBehindProxy(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, links *network.Network) (node *localcluster.Node, address string) {
 	node, err := cluster.NewNode()
@@ -127,11 +139,17 @@ func TestANodeThatOnlyClientsCannotReachGivesUpItsWorkAndComesBack(t *testing.T)
 			way := network.Path{From: network.Clients, To: victim.Name}
 			links.Cut(network.Reset, way)
 			waitToSay(ctx, t, victim, "/metrics", `driftlog_unfit{why="deserted"} 1`)
-			traffic.waitForProgress(ctx)
+			if traffic.waitForProgress(ctx); c.before == 0 {
+				waitToSay(ctx, t, victim, "/metrics", "driftlog_lanes_owned 1")
+			}
 
 			links.Heal(way)
 			waitForLeaders(ctx, t, seeds, "payments", c.owners(nodes))
-			waitToLead(ctx, t, seeds, "payments", address)
+			if waitToSay(ctx, t, victim, "/metrics", "driftlog_unvisited 0"); c.after < 3 {
+				waitToLead(ctx, t, seeds, "payments", address)
+			} else { // it has kept its lane, and its members take all of that lane's clients
+				waitToCoordinate(ctx, t, seeds, address)
+			}
 			traffic.waitForProgress(ctx)
 			traffic.stop()
 			traffic.audit(ctx, seeds)

@@ -42,6 +42,10 @@ func TestMain(m *testing.M) {
 	if said, err := exec.Command("go", "build", "-C", repository, "-o", binary, "./cmd/driftlog").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("go build: %v\n%s", err, said))
 	}
+	// Clusters begin as a quiet one comes to be, with one lane and its crew, and no test's load opens a second unless it
+	// gives --lane-load. Flags override the environment, and release 0.1 ignores it.
+	os.Setenv("DRIFTLOG_FIRST_LANES", "1")
+	os.Setenv("DRIFTLOG_LANE_LOAD", "80MiB")
 	m.Run()
 }
 

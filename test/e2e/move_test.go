@@ -64,3 +64,33 @@ func TestLanesOpenUnderLoadAndRetireWithoutIt(t *testing.T) {
 	replaceNodes(ctx, t, cluster, nodes)
 	traffic.audit(ctx, cluster.Brokers())
 }
+
+func TestANewClusterBeginsWithALaneANodeAndAQuietOneSplitsBackOntoThem(t *testing.T) {
+	const nodes = 4
+	ctx := begin(t)
+	flags := []string{"--first-lanes=0", "--lane-load=64KiB", "--retire-after=5s"}
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: nodes, InMemory: true, Node: localcluster.Options{Flags: flags}})
+	waitToMeet(ctx, t, cluster)
+	payments, client := createTopic(ctx, t, cluster.Brokers(), "payments", 16), admin(t, cluster.Brokers())
+	ownedBy := func(want int) func() error {
+		return func() error {
+			topics, err := client.ListTopics(ctx, payments.name)
+			owners := map[int32]bool{}
+			topics.EachPartition(func(p kadm.PartitionDetail) { owners[ownerID(p)] = true })
+			if err != nil || len(owners) != want || owners[-1] {
+				return fmt.Errorf("the owners are %v, want %d: %v", owners, want, err)
+			}
+			return nil
+		}
+	}
+	eventually(ctx, t, ownedBy(nodes)) // with no load at all
+	eventually(ctx, t, ownedBy(1))
+
+	reader, traffic := payments.follow(ctx, cluster.Brokers()), startLoad(ctx, payments, cluster.Brokers())
+	eventually(ctx, t, ownedBy(nodes))
+	traffic.waitForProgress(ctx)
+	traffic.stop()
+	reader.audit(ctx)
+	replaceNodes(ctx, t, cluster, nodes)
+	traffic.audit(ctx, cluster.Brokers())
+}

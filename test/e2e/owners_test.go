@@ -16,14 +16,14 @@ import (
 	"driftlog/internal/localcluster"
 )
 
-// A partition's leader differs from client to client. Its lane's owner is its first replica.
+// A partition's leader differs from client to client. Its lane's owner is its first in-sync replica.
 
 // ownerID is -1 if the partition has no leader.
 func ownerID(p kadm.PartitionDetail) int32 {
-	if p.Leader < 0 || len(p.Replicas) == 0 {
+	if p.Leader < 0 || len(p.ISR) == 0 {
 		return -1
 	}
-	return p.Replicas[0]
+	return p.ISR[0]
 }
 
 // runningNode returns nil if no running node is that broker.
@@ -78,7 +78,7 @@ func waitForLeaders(ctx context.Context, t *testing.T, brokers []string, topic s
 type shape struct{ localcluster.Options }
 
 var (
-	// oneCrew is the default: one lane, with every node in its crew.
+	// oneCrew is what TestMain sets: one lane, with every node in its crew.
 	oneCrew = shape{}
 	// aLaneEach is what a heavy load leads to.
 	aLaneEach = shape{localcluster.Options{Flags: []string{"--lane-load=0"}}}

@@ -132,3 +132,68 @@ func TestAMemberKeepsAReaderAtTheEndAndServesItWhatComesNext(t *testing.T) {
 		return err
 	})
 }
+
+// The segment lands, and its owner never hears so. No other node would do better, so the owner keeps its lane.
+func TestANodeServesEveryEventThatItsListOffsetsHasCounted(t *testing.T) {
+	t.Parallel()
+	for name, nodes := range map[string]int{"at the owner": 1, "at a member": 2} {
+		t.Run(name, func(t *testing.T) {
+			ctx := begin(t)
+			cluster := startCluster(ctx, t, localcluster.Config{Nodes: nodes, InMemory: true})
+			payments, node := createTopic(ctx, t, cluster.Brokers(), "payments", 2), cluster.Nodes()[0]
+			if nodes > 1 {
+				node = memberOf(ctx, t, cluster, payments.name)
+			}
+			reader, producer := pin(ctx, t, node, payments.name), connect(t, cluster.Brokers(), kgo.RecordPartitioner(kgo.ManualPartitioner()))
+			must(t, producer.ProduceSync(ctx, &kgo.Record{Topic: payments.name}).FirstErr())
+
+			unanswered := localstore.Faults{Kinds: []localstore.Kind{localstore.Put}, KeyContains: "segments/", ErrorAfterShare: 1}
+			must(t, cluster.Admin.SetFaults(ctx, localstore.Everyone, unanswered))
+			producer.Produce(ctx, &kgo.Record{Topic: payments.name}, nil)
+			eventually(ctx, t, func() error {
+				if latest, err := reader.latest(ctx, t); err != nil || latest < 2 {
+					return fmt.Errorf("the latest offset is %d: %v", latest, err)
+				}
+				return nil
+			})
+			eventually(ctx, t, func() error {
+				got := reader.fetch(ctx, t, 1)
+				if got.ErrorCode == 0 && got.HighWatermark < 2 {
+					t.Fatalf("ListOffsets gave 2, and then Fetch says that the partition ends at %d", got.HighWatermark)
+				} else if len(got.RecordBatches) == 0 {
+					return fmt.Errorf("the event is not served: %v", kerr.ErrorForCode(got.ErrorCode))
+				}
+				return nil
+			})
+		})
+	}
+}
+
+// Its last put may have landed, and then the other node's readers have seen more.
+func TestAnOwnerThatNoLongerNamesItselfDoesNotSayThatThereIsNothingMore(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
+	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
+	payments.produce(ctx, cluster.Brokers(), 1)
+	waitToMeet(ctx, t, cluster)
+	owner := ownerOf(ctx, t, cluster, payments.name)
+	reader, metadata := pin(ctx, t, owner, payments.name), kmsg.NewPtrMetadataRequest()
+
+	noClaims := localstore.Faults{Kinds: []localstore.Kind{localstore.Put}, KeyContains: "segments/", Outage: localstore.Hang}
+	must(t, cluster.Admin.SetFaults(ctx, otherThan(owner, cluster).Name, noClaims))
+	must(t, cluster.Admin.SetFaults(ctx, owner.Name, localstore.Faults{Outage: localstore.Hang}))
+	eventually(ctx, t, func() error {
+		answer, err := metadata.RequestWith(ctx, reader)
+		must(t, err)
+		if p := answer.Topics[0].Partitions[0]; p.ErrorCode == 0 && p.ISR[0] == ownerID(reader.route) {
+			return errors.New("it still names itself as the owner")
+		}
+		return nil
+	})
+	if got := reader.fetch(ctx, t, 1); got.ErrorCode == 0 && got.HighWatermark == 1 {
+		t.Fatal("it says that there is nothing more")
+	}
+	if got := reader.fetch(ctx, t, 0); len(got.RecordBatches) == 0 {
+		t.Fatalf("it does not serve what it has: %v", kerr.ErrorForCode(got.ErrorCode))
+	}
+}

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -140,6 +142,14 @@ func (tp *topic) audit(ctx context.Context, brokers []string) (events int) {
 		events += len(held)
 	}
 	return events
+}
+
+// sameEvent compares all that describe shows, and is quick enough to be asked of a long log again and again.
+func sameEvent(a, b *kgo.Record) bool {
+	sameBytes := func(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
+	return a.Partition == b.Partition && a.Offset == b.Offset && a.Timestamp.UnixMilli() == b.Timestamp.UnixMilli() &&
+		sameBytes(a.Key, b.Key) && sameBytes(a.Value, b.Value) &&
+		slices.EqualFunc(a.Headers, b.Headers, func(a, b kgo.RecordHeader) bool { return a.Key == b.Key && sameBytes(a.Value, b.Value) })
 }
 
 // describe tells a null apart from what is empty.

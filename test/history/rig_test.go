@@ -36,6 +36,8 @@ import (
 const (
 	latency   = 50 * time.Millisecond
 	tailBytes = 1 << 20
+	// passBytes makes a base's packs 8 KiB, and its map 545 keys.
+	passBytes = 32 << 10
 	// settled is long enough for a lane that has fallen idle to pack and collect.
 	settled = 90 * time.Second
 )
@@ -247,22 +249,26 @@ type owner struct {
 	metrics *prometheus.Registry
 	tail    *tail.Tail
 	catalog *catalog.Catalog // its own, which may be behind
+	// enlisted has the last Enlist of each producer.
+	enlisted sync.Map
 }
 
 func (r *rig) takeOver() *owner { return r.takeOverDespite(nil) }
 
-func (r *rig) takeOverDespite(f *fault) *owner {
+func (r *rig) takeOverDespite(f *fault) *owner { return r.takeOverLane(0, f) }
+
+func (r *rig) takeOverLane(id format.LaneID, f *fault) *owner {
 	o := &owner{rig: r, metrics: prometheus.NewRegistry(), link: &link{Memory: r.bucket, fault: f}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{} }, func() {})}
 	driver, logger := storeio.NewDriver(o.link, storeio.DriverOptions{}), slog.New(slog.NewTextHandler(r.Output(), nil))
-	follower := fold.NewFollower(driver, 0)
+	follower := fold.NewFollower(driver, id)
 	state, err := follower.TakeOver(r.Context(), 1, format.NewNonce())
 	r.must(err)
 	o.tail = tail.New(driver, tailBytes, logger)
 	cold := archive.NewReader(r.Context(), archive.Index{Client: driver, Cache: archive.NewIndexCache(1 << 20)}, tailBytes)
 	o.config = laneio.Config{
-		Recaller: laneio.NewRecaller(driver, 1<<20),
-		Store:    driver, Tail: o.tail, Cold: cold, Topics: o,
-		Metrics: laneio.NewMetrics(o.metrics, o.tail, cold), Limits: lane.DefaultLimits, Logger: logger,
+		Recaller: laneio.NewRecaller(driver, 1<<20), Cleaner: laneio.NewCleaner(passBytes),
+		Store: driver, Tail: o.tail, Cold: cold, Topics: o,
+		Metrics: laneio.NewMetrics(o.metrics, o.tail, cold), Limits: lane.DefaultLimits, Logger: logger, Send: o.enlist,
 	}
 	o.Lane = laneio.New(o.config, state, o)
 	r.owners = append(r.owners, o)
@@ -278,10 +284,7 @@ func (o *owner) RefreshTopics(ctx context.Context) error { return o.catalog.Refr
 func (o *owner) TopicDeleted(id format.TopicID) bool { return o.rig.catalog.Snapshot().Deleted(id) }
 
 func (o *owner) Retention(id format.TopicID) archive.Retention {
-	if topic := o.catalog.Snapshot().TopicByID(id); topic != nil {
-		return archive.Retention{Millis: topic.Settings.RetentionMillis, Bytes: topic.Settings.RetentionBytes}
-	}
-	return archive.Retention{Millis: catalog.Unlimited, Bytes: catalog.Unlimited}
+	return o.catalog.Snapshot().Retention(id)
 }
 
 func (o *owner) place() {
@@ -311,7 +314,7 @@ func (o *owner) prepare(a *lane.Append, p format.Partition, valueBytes int, time
 	for i, at := range timestamps {
 		events[i].TimestampDelta64 = at - batchtest.FirstTimestamp
 	}
-	b, err := batch.Validate(batchtest.Seal(batchtest.Draft(events...)), math.MaxInt32)
+	b, _, err := batch.Validate(batchtest.Seal(batchtest.Draft(events...)), math.MaxInt32)
 	o.rig.must(err)
 	answered := make(chan error, 1)
 	*a = lane.Append{Partition: p, Batch: b, Waiter: waiter(func() {

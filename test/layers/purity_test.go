@@ -14,19 +14,21 @@ import (
 
 // pure are the packages that have no clock, socket, file, goroutine or randomness of their own, so that
 // the simulator can run them from a seed. Whatever they import from internal/ is held to the same.
-var pure = []string{"chain", "producers", "fold", "chores", "budget", "lane"}
+var pure = []string{"chain", "producers", "fold", "chores", "budget", "fitness", "lane", "links", "pause", "placement", "presence"}
 
 // pureFiles are the cores of packages that have their shells in them too.
 var pureFiles = []string{
 	"forward/core.go", "forward/link.go", "forward/routes.go", "forward/intake.go", "forward/wire.go",
-	"feed/copy.go", "feed/supply.go", "feed/zones.go", "feed/wire.go",
+	"routing/view.go", "routing/map.go", "routing/readers.go", "routing/deputy.go", "routing/role.go",
+	"feed/supply.go", "feed/wire.go",
+	"replica/replica.go", "replica/feed.go", "replica/store.go", "replica/read.go", "replica/set.go", "replica/zones.go",
 }
 
 // harmless is all that they may import from outside internal/.
 var harmless = []string{
 	"bytes", "cmp", "container/list", "context", "encoding/binary", "errors", "fmt", "hash/crc32", "hash/fnv", "io",
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "sync", "sync/atomic", "time", "unsafe",
-	"github.com/twmb/franz-go/pkg/kmsg",
+	"github.com/cespare/xxhash/v2", "github.com/twmb/franz-go/pkg/kmsg",
 }
 
 // impure are the names in those packages, and in ours, that they may not use.
@@ -42,6 +44,7 @@ var impure = map[string][]string{
 var excused = map[string][]string{
 	"format/names.go":    {"crypto/rand"},  // for NewNonce
 	"producers/table.go": {"hash/maphash"}, // nothing that can be seen depends on its seed
+	"archive/keys.go":    {"crypto/sha256"},
 	"batch/inflate.go":   {"runtime", "github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
 	"batch/deflate.go":   {"github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
 }

@@ -3,10 +3,12 @@
 package mutants
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -15,15 +17,17 @@ import (
 	"testing"
 )
 
-const (
-	// maxSeeds is what `make sim` runs. A mutant's run ends at its first failure.
-	maxSeeds = "10000"
-	// maxTestsNamed keeps a row of the table short.
-	maxTestsNamed = 2
-)
+// maxSeeds is what `make sim` runs. A mutant's run ends at its first failure, whichever seed that is.
+const maxSeeds = "10000"
 
-// unitTests are the quick ones of the packages that are mutated.
-var unitTests = []string{"./internal/chain", "./internal/lane", "./internal/forward", "./internal/feed", "./internal/archive", "./internal/catalog", "./test/history"}
+// noOverlay builds the code as it is.
+const noOverlay = ""
+
+// unitTests are those of the packages that are mutated, the quickest first.
+var unitTests = []string{
+	"./internal/chain", "./internal/feed", "./internal/replica", "./internal/catalog", "./internal/forward", "./internal/lane", "./internal/archive", "./test/history",
+	"./internal/transaction", "./internal/group",
+}
 
 var (
 	failedTest = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
@@ -32,22 +36,36 @@ var (
 
 // TestEveryMutantIsCaught prints the table in docs/testing.md.
 func TestEveryMutantIsCaught(t *testing.T) {
-	table := "| the mistake | first seed | the simulator says | unit tests that fail |\n|---|--:|---|---|\n"
-	for _, m := range mutants {
+	var all []mutant
+	var simulations []string
+	for _, s := range suites {
+		all, simulations = append(all, s.mutants...), append(simulations, slices.Repeat([]string{s.simulation}, len(s.mutants))...)
+	}
+	rows := make([]string, len(all))
+	t.Cleanup(func() {
+		fmt.Print("| the mistake | first seed | the simulator says | the first unit test that fails |\n|---|--:|---|---|\n", strings.Join(rows, ""))
+	})
+	for i, m := range all {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			overlay := m.overlay(t)
-			tests := failingTests(goTest(t, overlay, unitTests...))
-			seed, verdict := firstFailure(goTest(t, overlay, "./test/sim", "-run", "Promises", "-seeds", maxSeeds, "-failures", "1"))
-			if tests == "" {
+			test := firstFailingTest(t, overlay, cmp.Or(m.likeliest, "./internal/"+path.Dir(m.file)))
+			if test == "" {
 				t.Error("no unit test catches it")
 			}
+			if simulations[i] == "" {
+				rows[i] = fmt.Sprintf("| %s | | | `%s` |\n", m.name, test)
+				return
+			}
+			seed, verdict := firstFailure(goTest(t, overlay, "./test/sim", "-run", simulations[i], "-seeds", maxSeeds, "-failures", "1"))
 			if verdict == "" {
 				t.Errorf("none of %s seeds catches it", maxSeeds)
+			} else if _, anyway := firstFailure(goTest(t, noOverlay, "./test/sim", "-run", simulations[i], "-first", strconv.Itoa(seed), "-seeds", "1")); anyway != "" {
+				t.Errorf("no earlier seed catches it, and seed %d fails without it too: %s", seed, anyway)
 			}
-			table += fmt.Sprintf("| %s | %d | %s | %s |\n", m.name, seed, verdict, tests)
+			rows[i] = fmt.Sprintf("| %s | %d | %s | `%s` |\n", m.name, seed, verdict, test)
 		})
 	}
-	fmt.Print(table)
 }
 
 // overlay returns the path of a file for go's -overlay.
@@ -78,16 +96,18 @@ func goTest(t *testing.T, overlay string, args ...string) string {
 	return string(output)
 }
 
-func failingTests(output string) string {
-	var names []string
-	for _, match := range failedTest.FindAllStringSubmatch(output, -1) {
-		names = append(names, "`"+match[1]+"`")
+// firstFailingTest builds and runs nothing past that test. It begins with the mutated package, as the likeliest.
+func firstFailingTest(t *testing.T, overlay, mutated string) string {
+	packages := slices.Clone(unitTests)
+	if i := slices.Index(packages, mutated); i > 0 {
+		packages = slices.Insert(slices.Delete(packages, i, i+1), 0, mutated)
 	}
-	slices.Sort(names)
-	if more := len(names) - maxTestsNamed; more > 0 {
-		names = append(names[:maxTestsNamed], fmt.Sprintf("and %d more", more))
+	for _, name := range packages {
+		if match := failedTest.FindStringSubmatch(goTest(t, overlay, "-failfast", name)); match != nil {
+			return match[1]
+		}
 	}
-	return strings.Join(names, ", ")
+	return ""
 }
 
 // firstFailure is the same on any machine, because seeds start in order and all that start are finished.

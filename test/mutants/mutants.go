@@ -6,7 +6,17 @@ package mutants
 type mutant struct {
 	name, file string
 	text, with string
+	// likeliest is the package whose tests are tried first, if that is not the file's own.
+	likeliest string
 }
+
+// A suite is mutants, and the test of the simulator that must catch them, if one can.
+type suite struct {
+	simulation string
+	mutants    []mutant
+}
+
+var suites = []suite{{"Promises", mutants}, {"Atomic", partMutants}, {"Atomic", transactionMutants}, {"LastValue", compactionMutants}, {"", unsimulatedMutants}}
 
 var mutants = []mutant{
 	{
@@ -41,6 +51,11 @@ var mutants = []mutant{
 		name: "rule 4: collect what is not packed", file: "chores/collect.go",
 		text: "needed = s.OldestUnpacked()",
 		with: "needed = s.Next",
+	},
+	{
+		name: "pauses: delete records for a request from before one", file: "lane/lookup.go",
+		text: "cmp.Or(failure, pause.PermitOf(ctx).Check())",
+		with: "cmp.Or(failure, pause.PermitOf(context.Background()).Check())",
 	},
 	{
 		name: "deduplication: store a retry again", file: "producers/verdict.go",
@@ -110,41 +125,66 @@ var mutants = []mutant{
 		with: "batch.Search(data, 0,",
 	},
 	{
-		name: "copies: serve however late", file: "feed/copy.go",
-		text: "return c.Has(now - MaxStaleness)",
-		with: "return c.echoed != longAgo",
+		name: "replicas: say that there is nothing more however late", file: "replica/read.go",
+		text: "case age <= MaxAge:",
+		with: "case age < time.Hour/2:",
 	},
 	{
-		name: "copies: count from when an echo arrives", file: "feed/copy.go",
-		text: "c.echoed = max(c.echoed, time.Duration(m.Number))",
-		with: "c.echoed = now",
+		name: "replicas: count from when an echo arrives", file: "replica/feed.go",
+		text: "r.feed.echoed = max(r.feed.echoed, time.Duration(m.Number))",
+		with: "r.feed.echoed = now",
 	},
 	{
-		name: "copies: go on across the gap between two feeds", file: "feed/copy.go",
-		text: "c.log = c.log.Followed(state)",
+		name: "replicas: count from when a look ends", file: "replica/store.go",
+		text: "r.had(began)",
+		with: "r.had(max(began, shell.Now()))",
+	},
+	{
+		name: "replicas: go on across the gap between two feeds", file: "lane/shared.go",
+		text: "s.log = s.log.Followed(bare)",
 		with: "",
 	},
 	{
-		name: "copies: serve an offset past the end", file: "feed/copy.go",
-		text: "live = live || !r.Cold()",
-		with: `if r.Err == lane.ErrOutOfRange && r.Offset > r.End {
-			r.Err = nil
+		name: "replicas: go back to an owner that is behind the store", file: "lane/shared.go",
+		text: "s.log.state.Next.Before(bare.Next)",
+		with: "s.log.state.Next.Epoch <= bare.Next.Epoch",
+	},
+	{
+		name: "replicas: serve an offset past the end", file: "replica/read.go",
+		text: "live = live || !read.Cold()",
+		with: `if read.Err == lane.ErrOutOfRange && read.Offset > read.End {
+			read.Err = nil
 		}
-		live = live || !r.Cold()`,
+		live = live || !read.Cold()`,
 	},
 	{
-		name: "copies: answer about the latest without a confirmation", file: "feed/copy.go",
-		text: "return c.confirmed >= ticket",
-		with: "return c.log != nil",
+		name: "replicas: answer about the latest without a confirmation", file: "replica/replica.go",
+		text: "return r.confirmed >= ticket",
+		with: "return r.log.Next() != chain.Nowhere",
 	},
 	{
-		name: "copies: take an earlier confirmation for a later one", file: "feed/copy.go",
-		text: "c.confirmed = max(c.confirmed, m.Number)",
-		with: "c.confirmed = c.ticket",
+		name: "replicas: take an earlier confirmation for a later one", file: "replica/feed.go",
+		text: "r.confirmed = max(r.confirmed, m.Number)",
+		with: "r.confirmed = r.ticket",
+	},
+	{
+		name: "replicas: take an earlier look for a later question", file: "replica/store.go",
+		text: "max(r.confirmed, ticket)",
+		with: "r.ticket",
+	},
+	{
+		name: "replicas: serve from an owner that is behind its own answers", file: "replica/set.go",
+		text: "ahead = owned.Next.Before(next)",
+		with: "ahead = owned.Next.Epoch < next.Epoch",
+	},
+	{
+		name: "replicas: take a confirmation that has failed", file: "feed/supply.go",
+		text: "if s.confirming--; err == nil {",
+		with: "if s.confirming--; true {",
 	},
 	{
 		name: "forwarding: send a batch without idempotence again", file: "forward/core.go",
-		text: "return !e.sent || e.client.Batch.Idempotent()",
+		text: "return !e.sent || e.turnedAway || e.client.Batch.Idempotent()",
 		with: "return true",
 	},
 	{
@@ -166,29 +206,59 @@ var mutants = []mutant{
 		for q.waiting > 0 {`,
 	},
 	{
-		name: "maps: call a gap in a forwarded producer's batches out of order", file: "forward/wire.go",
-		text: "Reconnected: true,",
+		name: "maps: call a gap out of order before its client insists", file: "lane/append.go",
+		text: "if a.Insisted {",
+		with: "if true {",
+	},
+	{
+		name: "maps: take a batch from the route that its client has left", file: "lane/routes_fence.go",
+		text: "f.ended = max(f.ended, f.routes[i].leaves)",
 		with: "",
 	},
 	{
-		name: "maps: call a gap out of order at the owner itself", file: "forward/core.go",
-		text: "e.copy.Reconnected || c.shared",
-		with: "e.copy.Reconnected",
+		name: "maps: forget the routes of an earlier owner", file: "lane/append.go",
+		text: "if committed.End > 0 {",
+		with: "if false {",
 	},
 	{
-		name: "mirrors: take an empty slot for the end without rechecking the checkpoint", file: "chain/leap.go",
+		name: "maps: take a spared client's batch whatever shows it to be late", file: "lane/routes_evidence.go",
+		text: "if h.Sender.Unacked || e.excuses(b) {",
+		with: "if true {",
+	},
+	{
+		name: "doubt: deny a batch that a lost lane had taken", file: "lane/append.go",
+		text: "o.Await(a.doubtful(nil))",
+		with: "o.Await(a.outcome(nil))",
+	},
+	{
+		name: "doubt: deny a batch that was sent to an earlier owner", file: "forward/core.go",
+		text: "e.inDoubt || e.ticket < q.link.gathered",
+		with: "e.inDoubt",
+	},
+	{
+		name: "deduplication: take other events for a retry", file: "producers/verdict.go",
+		text: "case last.Digests[i] == s.Digest:",
+		with: "default:",
+	},
+	{
+		name: "replicas: take an empty slot for the end without rechecking the checkpoint", file: "chain/leap.go",
 		text: "switch behind, err := f.Recheck(ctx); {",
 		with: "switch behind, err := false, error(nil); {",
 	},
 	{
-		name: "mirrors: answer from a release that has been adopted", file: "fold/mirror.go",
-		text: "released && !image.state.moves.HasAdopted(source.release())",
-		with: "released",
+		name: "replicas: answer from a release that has been adopted", file: "fold/trace.go",
+		text: "source.released && !t.moves.HasAdopted(source.release)",
+		with: "source.released",
 	},
 	{
 		name: "moves: adopt a release again", file: "fold/move.go",
 		text: "if s.moves.HasAdopted(a.From) {",
 		with: "if s.moves.HasAdopted(a.From) && len(a.Parcel.Partitions) > 0 && s.partitions[a.Parcel.Partitions[0].State.Partition] != nil {",
+	},
+	{
+		name: "moves: finish once the first destination has adopted", file: "format/move.go",
+		text: "return append([]LaneID{m.Outgoing.Lane}, m.AlsoTo...)",
+		with: "return []LaneID{m.Outgoing.Lane}",
 	},
 	{
 		name: "moves: take appends while releasing", file: "lane/append.go",
@@ -217,7 +287,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "retention: trust the store's clock to the millisecond", file: "archive/packer.go",
-		text: "now.Add(clockGrain)",
+		text: "now.Add(store.DateGrain)",
 		with: "now",
 	},
 	{

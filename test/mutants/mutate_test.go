@@ -27,7 +27,9 @@ func (m mutant) apply(t *testing.T) (path, mutated string) {
 }
 
 func TestEveryMutantStillApplies(t *testing.T) {
-	for _, m := range mutants {
-		m.apply(t)
+	for _, s := range suites {
+		for _, m := range s.mutants {
+			m.apply(t)
+		}
 	}
 }

@@ -17,13 +17,16 @@ import (
 // sampleTime is how long a rate is measured over.
 const sampleTime = 4 * time.Second
 
-// What nodes log when a lane or some partitions change hands.
-const takeoverLogged, moveLogged = "lane taken", "partitions released"
+// What nodes log when a lane or some partitions change hands, and when they give up their work.
+const takeoverLogged, moveLogged, spellLogged = "lane taken", "partitions released", "unfit for work"
+
+// laneOpened is in those lines of takeoverLogged that are no takeovers.
+const laneOpened = " epoch=0 as="
 
 // growAndShrink goes from 3 nodes to 12 and back, under load.
 func growAndShrink(ctx context.Context, r *rig) error {
 	const few, many, maxStallMillis = 3, 12, 1000
-	if err := r.start(ctx, few, "--memory", "1GiB", aLaneEach); err != nil {
+	if err := r.start(ctx, few, "--memory", "1GiB"); err != nil {
 		return err
 	}
 	var putsBefore float64
@@ -93,8 +96,12 @@ func (r *rig) putRate(ctx context.Context) float64 {
 	return float64(puts()-before) / sampleTime.Seconds()
 }
 
-// busiestOverMean compares nodes by the events that their partitions take, as a client sees them.
+// busiestOverMean compares nodes by the events that their partitions take, as a client sees them. Where
+// only a few own partitions, it compares them by the bytes that clients send to each.
 func (r *rig) busiestOverMean(ctx context.Context) float64 {
+	if !r.laneEach {
+		return r.mostReceivedOverMean(ctx)
+	}
 	before, _ := r.admin.ListEndOffsets(ctx)
 	sleep(ctx, sampleTime)
 	after, _ := r.admin.ListEndOffsets(ctx)
@@ -109,10 +116,26 @@ func (r *rig) busiestOverMean(ctx context.Context) float64 {
 	return float64(most) * float64(len(r.Running())) / float64(total)
 }
 
-// hotPartitions gives 40% of the traffic to four partitions of one lane.
+func (r *rig) mostReceivedOverMean(ctx context.Context) float64 {
+	const series = "driftlog_kafka_received_bytes_total"
+	nodes, before := r.Running(), []float64{}
+	for _, node := range nodes {
+		before = append(before, scrape(node).sum(series))
+	}
+	sleep(ctx, sampleTime)
+	var most, total float64
+	for i, node := range nodes {
+		received := scrape(node).sum(series) - before[i]
+		most, total = max(most, received), total+received
+	}
+	return most * float64(len(nodes)) / total
+}
+
+// hotPartitions gives 40% of the traffic to four partitions of one lane. With a lane a node they must be parted.
+// With default settings one lane may carry them all, and only what their producer sees is judged.
 func hotPartitions(ctx context.Context, r *rig) error {
 	const nodes, partitions, hotCount, hotShare, rate = 8, 512, 4, 0.4, 20_000
-	if err := r.start(ctx, nodes, "--memory", "1GiB", aLaneEach); err != nil {
+	if err := r.start(ctx, nodes, "--memory", "1GiB"); err != nil {
 		return err
 	}
 	if err := r.createTopic(ctx, partitions); err != nil {
@@ -126,30 +149,44 @@ func hotPartitions(ctx context.Context, r *rig) error {
 	loading, stop := context.WithCancel(ctx)
 	defer stop()
 	value := make([]byte, 1000)
+	var acks acks
+	client := r.client
 	go atRate(loading, rate, func() {
 		record := &kgo.Record{Partition: rand.Int32N(partitions), Value: value}
 		if rand.Float64() < hotShare {
 			record.Partition = hot[rand.IntN(hotCount)]
 		}
-		r.client.Produce(loading, record, nil)
+		client.Produce(loading, record, acks.await())
 	})
-	took, err := await(ctx, patience, func() bool {
-		leaders, _ := r.owners(ctx)
-		owners := map[string]bool{"": true}
-		for _, partition := range hot {
-			owners[leaders[partition]] = true
+	if r.laneEach {
+		if err := r.awaitApart(ctx, hot); err != nil {
+			return err
 		}
-		return len(owners) == hotCount+1
-	})
-	if err != nil {
-		return err
 	}
-	r.target(took <= 30*time.Second, "30 s", "they were apart after %v", took)
 	for range 3 {
 		sleep(ctx, 20*time.Second-sampleTime)
 		r.printf("20 s later the busiest has %.2f times the mean, after %d moves", r.busiestOverMean(ctx), r.logged(moveLogged))
 	}
-	return nil
+	longest, err := acks.longest()
+	if !r.laneEach {
+		r.target(longest <= time.Second, "1 s", "on %.0f lanes, the longest ack took %v", r.sum("driftlog_lanes_owned"), longest)
+	}
+	return err
+}
+
+func (r *rig) awaitApart(ctx context.Context, partitions []int32) error {
+	took, err := await(ctx, patience, func() bool {
+		leaders, _ := r.owners(ctx)
+		owners := map[string]bool{"": true}
+		for _, partition := range partitions {
+			owners[leaders[partition]] = true
+		}
+		return len(owners) == len(partitions)+1
+	})
+	if err == nil {
+		r.target(took <= 30*time.Second, "30 s", "they were apart after %v", took)
+	}
+	return err
 }
 
 // constantChurn kills or pauses a node every ten seconds, of eight that have a lane each and then of eight that have a few.

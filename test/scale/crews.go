@@ -10,12 +10,12 @@ import (
 	"driftlog/internal/localcluster"
 )
 
-// quietBill is a cluster with far more nodes than its load needs.
+// quietBill is a cluster with far more nodes than its load needs, once the lanes that it began with have merged.
 func quietBill(ctx context.Context, r *rig) error {
 	if err := r.start(ctx, 8, "--memory", "1GiB"); err != nil {
 		return err
 	}
-	report, err := r.bench(ctx, nil, "rate=3000", "warmup=15s", "duration=45s")
+	report, err := r.bench(ctx, nil, "rate=3000", "warmup=3m", "duration=45s")
 	if err != nil {
 		return err
 	}
@@ -28,7 +28,7 @@ func quietBill(ctx context.Context, r *rig) error {
 func hundredfold(ctx context.Context, r *rig) error {
 	const rate, rises, lasts, after = 3000, 5 * time.Second, 50 * time.Second, 4 * time.Minute
 	bench.SpareTheCollector() // or collecting a backlog would make the clients time out
-	if err := r.start(ctx, 8, "--memory", "2GiB"); err != nil {
+	if err := r.start(ctx, 8, "--memory", "2GiB", "--first-lanes", "1"); err != nil {
 		return err
 	}
 	report, err := r.bench(ctx, func(window context.Context) error {
@@ -127,7 +127,7 @@ func (r *rig) failOwners(ctx context.Context, fail outage, maxAckMillis bench.Fi
 			}
 			sleep(window, time.Second)
 			return fail(ctx, owner, 4*time.Second)
-		}, "rate=6000", "producers=400", "light.producers=380", "light.timeout=30s", "stock_clients=true", "probes=20", "warmup=3s", "duration=8s")
+		}, "rate=6000", "producers=400", "light.producers=380", "stock_clients=true", "probes=20", "warmup=3s", "duration=8s")
 		if err != nil {
 			return err
 		}

@@ -1,17 +1,19 @@
 // Scale measures, with many processes on one machine, how a cluster follows its size and its load,
-// and what producers, connections and nodes cost. It is what "make scale" runs: see docs/scaling.md.
+// and what producers, connections and nodes cost. It is what "make scale" runs: see docs/scenarios.md.
 //
-// It prints figures beside their targets, and fails if one is missed, once all scenarios have run.
+// It prints figures beside their targets, and fails if one is missed that is no known miss, once all scenarios have run.
 // A wrong answer, a failed append, a crash or a leak fails it at once.
 package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,29 +21,71 @@ import (
 )
 
 var scenarios = map[string]func(context.Context, *rig) error{
-	"grow":             growAndShrink,
-	"hot":              hotPartitions,
-	"churn":            constantChurn,
-	"pairs":            twentyMillionPairs,
+	"grow":             bothWays(growAndShrink),
+	"hot":              bothWays(hotPartitions),
+	"churn":            fromOneCrew(constantChurn),
+	"pairs":            bothWays(twentyMillionPairs),
 	"newcomers":        producersComeAndGo,
 	"turnover":         producersAreReplaced,
 	"connections":      manyConnections,
-	"nodes":            manyNodes,
+	"nodes":            bothWays(manyNodes),
 	"linear":           linearThroughput,
-	"slow-link":        slowNode(narrowLink),
-	"slow-cpu":         slowNode(tenthOfTheCPU),
-	"slow-store":       slowNode(farFromTheStore),
-	"overload":         overload,
-	"reconnect":        reconnect,
+	"slow-link":        fromOneCrew(slowNode(narrowLink)),
+	"slow-cpu":         fromOneCrew(slowNode(tenthOfTheCPU)),
+	"slow-store":       fromOneCrew(slowNode(farFromTheStore)),
+	"slow-for-all":     bothWays(storeSlowForAll),
+	"overload":         overload(hastyClients, 2),
+	"overload-stock":   overload(stockClients, 2, 5),
+	"reconnect":        reconnect(hastyClients),
+	"reconnect-stock":  reconnect(stockClients),
+	"sudden":           suddenLoad(false),
+	"sudden-restart":   suddenLoad(true),
+	"sudden-quiet":     suddenLoadAfterQuiet,
+	"store-away":       storeAway,
+	"kestrel":          strictKestrel.run,
+	"kestrel-eased":    easedKestrel.run,
+	"kestrel-crew":     fromOneCrew(kestrelCrew),
+	"logins":           manyLogins,
+	"compaction":       compactedTable,
 	"soak":             soak,
 	"quiet-bill":       quietBill,
 	"hundredfold":      hundredfold,
-	"owner-kill":       ownerKilled,
-	"owner-freeze":     ownerFrozen,
-	"join-return-stop": joinReturnStop,
-	"routes":           compareRoutes,
-	"wide":             wideTopic,
+	"owner-kill":       fromOneCrew(ownerKilled),
+	"owner-freeze":     fromOneCrew(ownerFrozen),
+	"join-return-stop": fromOneCrew(joinReturnStop),
+	"routes":           fromOneCrew(compareRoutes),
+	"wide":             bothWays(wideTopic),
 }
+
+// bothWays runs a scenario with the settings that users get, and then with a lane for each node.
+func bothWays(scenario func(context.Context, *rig) error) func(context.Context, *rig) error {
+	return func(ctx context.Context, r *rig) (err error) {
+		for _, lanes := range []string{"default", "each"} {
+			if r.onlyLanes != "" && r.onlyLanes != lanes {
+				continue
+			}
+			way := *r
+			way.scenario, way.laneEach = r.scenario+"-"+lanes, lanes == "each"
+			if failure := scenario(ctx, &way); failure != nil {
+				err = errors.Join(err, fmt.Errorf("--lanes %s: %w", lanes, failure))
+			}
+			way.stop()
+		}
+		return err
+	}
+}
+
+// fromOneCrew is for a scenario that is about members, which a small cluster has only while it is quiet.
+// Its clusters begin with one lane, and open another for each 80 MiB/s unless it gives --lane-load.
+func fromOneCrew(scenario func(context.Context, *rig) error) func(context.Context, *rig) error {
+	return func(ctx context.Context, r *rig) error {
+		r.env = []string{"DRIFTLOG_FIRST_LANES=1", "DRIFTLOG_LANE_LOAD=80MiB"}
+		defer func() { r.env = nil }()
+		return scenario(ctx, r)
+	}
+}
+
+func needsHosts(scenario string) bool { return strings.HasPrefix(scenario, "kestrel") }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -54,18 +98,31 @@ func main() {
 }
 
 func run(ctx context.Context) error {
-	r := rig{missed: new([]string)}
+	r := rig{misses: new(misses)}
 	pflag.StringVar(&r.binary, "binary", "./driftlog", "the program that runs the store and the nodes")
+	pflag.StringVar(&r.nodeBinary, "node-binary", "", "another program for the nodes alone, such as an older release")
+	pflag.StringVar(&r.oldBinary, "old-binary", "", `release 0.1, which "sudden", "sudden-restart" and "store-away" run first and are judged against`)
+	pflag.Float64SliceVar(&r.floods, "times", nil, `how many times its capacity the "overload" scenarios offer a cluster, in place of their own`)
+	pflag.Float64Var(&r.best, "best", 0, `that capacity in events a second, in place of a search for it; give --role too`)
 	pflag.StringVar(&r.logDir, "log-dir", ".cache/scale", "where each cluster leaves a folder with its processes' output")
-	pflag.IntSliceVar(&r.sizes, "sizes", nil, `the clusters that "nodes" and "linear" try, in place of their own`)
+	pflag.IntSliceVar(&r.sizes, "sizes", nil, `the clusters that "nodes", "linear" and "kestrel" try, the MiB of a node in "store-away", the clients of "logins" or the partitions of "compaction", in place of their own`)
 	pflag.DurationVar(&r.soakTime, "soak-time", time.Hour, `how long "soak" lasts; it runs only when it is named`)
 	pflag.BoolVar(&r.verbose, "verbose", false, "show each second of a load, and its whole report")
 	pflag.StringArrayVar(&r.overrides, "set", nil, "change a field of a scenario's workload, as FIELD=VALUE")
-	pflag.StringVar(&r.role, "role", "", `the only node that the "slow" scenarios strike: owner, member or one-of-five; or the only limit that "overload" meets: requests, bytes or links`)
+	pflag.StringVar(&r.role, "role", "", `the only node that the "slow" scenarios strike: owner, member or one-of-five; the only limit that "overload" meets: requests, bytes or links; or the only trouble of "slow-for-all"`)
+	pflag.StringVar(&r.onlyLanes, "lanes", "", `for the scenarios that run with default settings and then with a lane a node, only one of those: default or each`)
 	pflag.Parse()
+	if !slices.Contains([]string{"", "default", "each"}, r.onlyLanes) {
+		return errors.New("--lanes is default or each")
+	}
 	names, all := pflag.Args(), slices.Sorted(maps.Keys(scenarios))
 	if len(names) == 0 {
-		names = slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == "soak" })
+		names = slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == "soak" || needsHosts(name) })
+	}
+	if slices.ContainsFunc(names, needsHosts) {
+		if err := enterOwnNetwork(ctx); err != nil {
+			return fmt.Errorf("kestrel needs Linux's network namespaces: %w", err)
+		}
 	}
 	for _, name := range names {
 		if scenarios[name] == nil {

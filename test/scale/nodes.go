@@ -25,7 +25,7 @@ func manyNodes(ctx context.Context, r *rig) error {
 func (r *rig) measureSize(ctx context.Context, nodes int) error {
 	// The proportion is 5,120 partitions to 300 nodes.
 	partitions, began := nodes*5120/300, time.Now()
-	if err := r.start(ctx, nodes, "--memory", "128MiB", aLaneEach); err != nil {
+	if err := r.start(ctx, nodes, "--memory", "128MiB"); err != nil {
 		return err
 	}
 	formed := time.Now()

@@ -49,7 +49,7 @@ type limit struct {
 var limits = []limit{
 	{"requests", onOneCore, 120_000, []string{"producers=4000", "light.producers=3980", "linger=0s", "event_bytes=100", "partitions=16", "groups=1"}},
 	{"bytes", onOneCore, 300_000, []string{"producers=32", "partitions=64", "groups=4"}},
-	{"links", onNarrowLinks, 30_000, []string{"producers=32", "partitions=64", "groups=1"}},
+	{"links", onNarrowLinks, 100_000, []string{"producers=32", "partitions=64", "groups=1"}},
 }
 
 // onOneCore has three nodes share one, so that the generator can offer twice what they take.
@@ -76,41 +76,65 @@ func onNarrowLinks(ctx context.Context, r *rig) (brokers []string, err error) {
 	return brokers, err
 }
 
-// overload offers twice what the cluster can carry for 20 s, and a quarter of it before and after.
-func overload(ctx context.Context, r *rig) error {
-	for _, l := range limits {
-		if r.role != "" && r.role != l.name {
-			continue
+// hastyClients keep the scenarios' usual settings, and so time out after about a second. Like stockClients, they keep their whole backlog.
+var hastyClients = []string{"max_buffered_mib=32768"}
+
+// overload offers so many times what the cluster can carry for 20 s, and a quarter of it before and after.
+func overload(clients []string, floods ...float64) func(context.Context, *rig) error {
+	return func(ctx context.Context, r *rig) (err error) {
+		times := floods
+		if len(r.floods) > 0 {
+			times = r.floods
 		}
-		best, err := r.bestThroughput(ctx, l)
-		if err != nil {
-			return fmt.Errorf("%s: %w", l.name, err)
+		for _, l := range limits {
+			if r.role == "" || r.role == l.name {
+				l.load = slices.Concat(l.load, clients)
+				err = errors.Join(err, r.flood(ctx, l, times))
+			}
 		}
-		// At keptShare, the backlog takes 44 s to clear.
-		err = r.tryTrouble(ctx, l, best, nil, fmt.Sprint("rate=", best/4), fmt.Sprint("burst.rate=", 2*best),
-			fmt.Sprintf("burst.at=%ds", calmSeconds), "burst.for=20s", fmt.Sprintf("duration=%ds", calmSeconds+20+44+recoverySeconds+3))
-		if err != nil {
-			return fmt.Errorf("%s: %w", l.name, err)
+		return err
+	}
+}
+
+func (r *rig) flood(ctx context.Context, l limit, floods []float64) error {
+	const floodSeconds, calmShare = 20, 0.25
+	best, err := r.bestThroughput(ctx, l)
+	if err != nil {
+		return fmt.Errorf("%s: %w", l.name, err)
+	}
+	for _, times := range floods {
+		l := l
+		l.name = fmt.Sprint(l.name, " x", times)
+		// At keptShare, the backlog of twice the capacity takes 44 s to clear.
+		clearSeconds := int(math.Ceil(floodSeconds * (times - keptShare) / (keptShare - calmShare)))
+		failure := r.tryTrouble(ctx, l, best, nil, fmt.Sprint("rate=", calmShare*best),
+			fmt.Sprintf("burst={rate: %f, at: %ds, for: %ds}", times*best, calmSeconds, floodSeconds),
+			fmt.Sprintf("duration=%ds", calmSeconds+floodSeconds+clearSeconds+recoverySeconds+3))
+		if failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", l.name, failure))
 		}
 	}
-	return nil
+	return err
 }
 
 // reconnect breaks every client's connections at once, in a cluster that has little to spare.
-func reconnect(ctx context.Context, r *rig) error {
-	const busy = 0.7
-	l := limits[0]
-	best, err := r.bestThroughput(ctx, l)
-	if err != nil {
-		return err
+func reconnect(clients []string) func(context.Context, *rig) error {
+	return func(ctx context.Context, r *rig) error {
+		const busy = 0.7
+		l := limits[0]
+		l.load = slices.Concat(l.load, clients)
+		best, err := r.bestThroughput(ctx, l)
+		if err != nil {
+			return err
+		}
+		cut := func(window context.Context) error {
+			sleep(window, calmSeconds*time.Second)
+			broken, err := breakConnections(r.Brokers())
+			r.printf("broke %d connections", broken)
+			return err
+		}
+		return r.tryTrouble(ctx, l, best, cut, fmt.Sprint("rate=", busy*best), fmt.Sprintf("duration=%ds", calmSeconds+30))
 	}
-	cut := func(window context.Context) error {
-		sleep(window, calmSeconds*time.Second)
-		broken, err := breakConnections(r.Brokers())
-		r.printf("broke %d connections", broken)
-		return err
-	}
-	return r.tryTrouble(ctx, l, best, cut, fmt.Sprint("rate=", busy*best), fmt.Sprintf("duration=%ds", calmSeconds+30))
 }
 
 // breakConnections shuts down this process's sockets that lead to some addresses.
@@ -136,18 +160,20 @@ func (r *rig) onCluster(ctx context.Context, l limit, target bench.Target, ended
 	defer localcluster.PinSelf(localcluster.AllowedCores())
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	bench.SpareTheCollector()
-	w, err := bench.LoadWorkload("baseline", slices.Concat(l.load, []string{"topic_config.retention.ms=600000"}, changes, r.overrides)...)
+	w, err := bench.LoadWorkload("baseline", slices.Concat(shortTimeouts, l.load, []string{"topic_config.retention.ms=600000"}, changes, r.overrides)...)
 	if err != nil {
 		return nil, err
 	}
 	if target.Brokers, err = l.start(ctx, r); err != nil {
 		return nil, err
 	}
-	// Nodes take their seats, so that the first maps name them all.
+	// Nodes take their seats, or in release 0.1 their lanes, so that the first maps name them all.
 	if err := r.createTopic(ctx, len(target.Brokers)); err != nil {
 		return nil, err
 	}
-	if _, err := await(ctx, patience, func() bool { return r.sum("driftlog_current_copies") == float64(len(target.Brokers)-1) }); err != nil {
+	if _, err := await(ctx, patience, func() bool {
+		return r.sum("driftlog_current_copies")+r.sum("driftlog_lanes_owned") >= float64(len(target.Brokers))
+	}); err != nil {
 		return nil, err
 	}
 	if r.verbose {
@@ -160,6 +186,9 @@ func (r *rig) onCluster(ctx context.Context, l limit, target bench.Target, ended
 // bestThroughput is the most that was acknowledged in a span, while the load climbed.
 func (r *rig) bestThroughput(ctx context.Context, l limit) (best float64, err error) {
 	const behindSeconds = 2
+	if r.best > 0 {
+		return r.best, nil
+	}
 	climbing, behind := context.WithCancel(ctx)
 	defer behind()
 	var seconds []bench.Second
@@ -189,14 +218,10 @@ func meanAcked(span []bench.Second) (mean float64) {
 // tryTrouble takes a load whose trouble begins after calmSeconds.
 func (r *rig) tryTrouble(ctx context.Context, l limit, best float64, disturb func(context.Context) error, changes ...string) error {
 	var seconds []bench.Second
-	var residentMiB float64
 	target := bench.Target{Disturb: disturb, EachSecond: func(s bench.Second) { seconds = append(seconds, s) }}
 	report, err := r.onCluster(ctx, l, target, func() {
-		for _, node := range r.Running() {
-			residentMiB = max(residentMiB, peakResidentMiB(node.Pid()))
-		}
-		const laneOpened = " epoch=0 as="
-		takeovers, spells := r.logged(takeoverLogged)-r.logged(laneOpened), r.logged("unfit for work")
+		residentMiB := r.mostResidentMiB()
+		takeovers, spells := r.logged(takeoverLogged)-r.logged(laneOpened), r.logged(spellLogged)
 		r.target(takeovers+spells == 0 && residentMiB <= overloadedMiB, fmt.Sprint("none, within ", overloadedMiB),
 			"%s: %d takeovers and %d spells of being unfit; a node took %.0f MiB at most", l.name, takeovers, spells, residentMiB)
 	}, changes...)
@@ -209,10 +234,14 @@ func (r *rig) tryTrouble(ctx context.Context, l limit, best float64, disturb fun
 	return report.Err()
 }
 
-func peakResidentMiB(pid int) float64 {
-	process, _ := procfs.NewProc(pid)
-	status, _ := process.NewStatus() // a node that has gone fails the run anyway
-	return float64(status.VmHWM) / (1 << 20)
+// mostResidentMiB is the highest peak among the nodes that are running.
+func (r *rig) mostResidentMiB() (most float64) {
+	for _, node := range r.Running() {
+		process, _ := procfs.NewProc(node.Pid())
+		status, _ := process.NewStatus() // a node that has gone fails the run anyway
+		most = max(most, float64(status.VmHWM)/mebibyte)
+	}
+	return most
 }
 
 func (r *rig) judgeThroughput(name string, best float64, seconds []bench.Second) {

@@ -23,7 +23,7 @@ const (
 // each appended to 512 partitions.
 func twentyMillionPairs(ctx context.Context, r *rig) error {
 	const nodes, producers, partitions, atOnce = 4, 40_000, 512, 128
-	if err := r.start(ctx, nodes, "--memory", "2GiB", aLaneEach); err != nil {
+	if err := r.start(ctx, nodes, "--memory", "2GiB"); err != nil {
 		return err
 	}
 	if err := r.createTopic(ctx, partitions); err != nil {
@@ -54,11 +54,14 @@ func twentyMillionPairs(ctx context.Context, r *rig) error {
 }
 
 func (r *rig) benchQuietAndWithAKill(ctx context.Context) (reports []*bench.Report, err error) {
-	victim := r.Nodes()[0]
-	for _, disturb := range []func(context.Context) error{nil, func(window context.Context) error {
+	var victim *localcluster.Node
+	for _, disturb := range []func(context.Context) error{nil, func(window context.Context) (err error) {
 		sleep(window, 5*time.Second)
+		if victim, err = r.find(window, anOwner); err != nil {
+			return err
+		}
 		victim.Kill()
-		r.printf("killed a node")
+		r.printf("killed an owner")
 		return nil
 	}} {
 		report, err := r.bench(ctx, disturb, "rate=30000", "warmup=20s", "duration=30s", "topic_config.retention.ms=60000")
@@ -73,8 +76,11 @@ func (r *rig) benchQuietAndWithAKill(ctx context.Context) (reports []*bench.Repo
 	if err := victim.Restart(ctx); err != nil {
 		return nil, err
 	}
-	took, err := await(ctx, patience, func() bool { return scrape(victim).sum("driftlog_lanes_owned") > 0 })
-	r.printf("its replacement had loaded a lane and taken it after %v", took)
+	took, err := await(ctx, patience, func() bool {
+		figures := scrape(victim)
+		return figures.sum("driftlog_lanes_owned") > 0 || !r.laneEach && figures.sum("driftlog_current_copies") > 0
+	})
+	r.printf("its replacement had loaded a lane and was at work after %v", took)
 	return reports, err
 }
 

@@ -35,17 +35,24 @@ const (
 // A rig is one cluster at a time, and a client of it that names its partitions itself.
 type rig struct {
 	binary, logDir, scenario string
-	role                     string
+	nodeBinary, oldBinary    string
+	floods                   []float64
+	best                     float64
+	role, onlyLanes          string
+	laneEach                 bool     // every cluster is started with aLaneEach
+	env                      []string // for every node
 	sizes                    []int
 	soakTime                 time.Duration
 	overrides                []string
 	verbose                  bool
-	missed                   *[]string // targets, which copies of a rig share
+	misses                   *misses // which copies of a rig share
 
 	*localcluster.Cluster
-	tls    *tls.Config // nil for plain connections
-	client *kgo.Client
-	admin  *kadm.Client
+	tls     *tls.Config // nil for plain connections
+	hasUser bool        // nodes ask for the password of loginUser
+	client  *kgo.Client
+	admin   *kadm.Client
+	unpin   func() // gives this process its cores back
 }
 
 func (r *rig) sizesOr(usual ...int) []int {
@@ -83,6 +90,10 @@ func (r *rig) startStore(ctx context.Context, storeCores []int, options localclu
 	if err != nil {
 		return err
 	}
+	options.Env = slices.Concat(r.env, options.Env)
+	if options.Binary = r.nodeBinary; r.laneEach {
+		options.Flags = append(slices.Clip(options.Flags), aLaneEach)
+	}
 	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: r.binary, Dir: dir, InMemory: true, Latency: localstore.DefaultLatency,
 		Node: options, Store: localcluster.Options{CPUs: storeCores},
@@ -92,6 +103,11 @@ func (r *rig) startStore(ctx context.Context, storeCores []int, options localclu
 
 // startNodes returns once all have met.
 func (r *rig) startNodes(ctx context.Context) (err error) {
+	if r.hasUser {
+		if err := r.setUser(ctx); err != nil {
+			return err
+		}
+	}
 	if err := localcluster.StartNodes(ctx, r.Nodes()...); err != nil {
 		return err
 	}
@@ -112,7 +128,10 @@ func (r *rig) stop() {
 		r.KillNodes()
 		_ = r.Stop() // how a cluster stops is no part of the measurement
 	}
-	r.Cluster, r.tls, r.client = nil, nil, nil
+	if r.unpin != nil {
+		r.unpin()
+	}
+	r.Cluster, r.tls, r.client, r.unpin, r.hasUser = nil, nil, nil, nil, false
 }
 
 func (r *rig) newClient(more ...kgo.Opt) (*kgo.Client, error) {
@@ -155,7 +174,7 @@ func onePerPartition(partitions int) (records []*kgo.Record) {
 
 // bench runs the baseline workload, with changes, and calls disturb as its measured window opens.
 func (r *rig) bench(ctx context.Context, disturb func(context.Context) error, changes ...string) (*bench.Report, error) {
-	w, err := bench.LoadWorkload("baseline", slices.Concat(changes, r.overrides)...)
+	w, err := bench.LoadWorkload("baseline", slices.Concat(shortTimeouts, changes, r.overrides)...)
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +224,7 @@ type metrics string
 
 // scrape finds nothing on a node that does not answer.
 func scrape(node *localcluster.Node) metrics {
-	response, err := http.Get("http://" + node.HTTPAddr + "/metrics")
+	response, err := http.Get("http://" + loginUser + ":" + loginPassword + "@" + node.HTTPAddr + "/metrics") // most nodes need neither
 	if err != nil {
 		return ""
 	}
@@ -242,7 +261,7 @@ func (r *rig) owners(ctx context.Context) (map[int32]string, error) {
 	}
 	metadata.Topics.EachPartition(func(p kadm.PartitionDetail) {
 		if owners[p.Partition] = ""; p.Leader >= 0 {
-			owners[p.Partition] = addresses[p.Replicas[0]]
+			owners[p.Partition] = addresses[p.ISR[0]]
 		}
 	})
 	return owners, err

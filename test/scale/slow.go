@@ -85,7 +85,7 @@ func (r *rig) slowOne(ctx context.Context, role slowRole, strike slowness) error
 	if err != nil {
 		return err
 	}
-	w, err := bench.LoadWorkload("baseline", "rate=10000", "producers=16", "partitions=128", fmt.Sprint("duration=", slowAfter+slowFor+soundFor))
+	w, err := bench.LoadWorkload("baseline", shortTimeouts[0], "rate=10000", "producers=16", "partitions=128", fmt.Sprint("duration=", slowAfter+slowFor+soundFor))
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (r *rig) showDelays(ctx context.Context, victim *localcluster.Node) {
 	for nodes := r.Nodes(); sleep(ctx, time.Second); {
 		line, sound := "delays in ms, beside a sound node's:", nodes[(slices.Index(nodes, victim)+1)%len(nodes)]
 		own, other := scrape(victim), scrape(sound)
-		for _, of := range []string{"stalled", "link", "put", "append", "unfed"} {
+		for _, of := range []string{"stalled", "link", "put", "append"} {
 			series := fmt.Sprintf("driftlog_delay_seconds{of=%q}", of)
 			line += fmt.Sprintf("  %s %.0f (%.0f)", of, 1000*own.sum(series), 1000*other.sum(series))
 		}

@@ -2,9 +2,8 @@ package main
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"io"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -36,7 +35,7 @@ func wideTopic(ctx context.Context, r *rig) error {
 	for i := range min(wideNodes, len(allowed)) {
 		cores[i] = []int{allowed[len(allowed)-1-i]}
 	}
-	if err := r.startOn(ctx, nil, cores, localcluster.Options{Flags: []string{"--pprof", aLaneEach}, Env: []string{"GOMAXPROCS=1"}}); err != nil {
+	if err := r.startOn(ctx, nil, cores, localcluster.Options{Flags: []string{"--pprof"}, Env: []string{"GOMAXPROCS=1"}}); err != nil {
 		return err
 	}
 	if err := r.createTopic(ctx, widePartitions); err != nil {
@@ -55,21 +54,32 @@ func wideTopic(ctx context.Context, r *rig) error {
 			r.client.TryProduce(ctx, &kgo.Record{Partition: rand.N[int32](widePartitions), Value: make([]byte, 200)}, nil)
 		})
 	})
-	for _, fault := range slices.Repeat([]string{"kill", "pause"}, 3) {
-		if err := r.failAndRead(ctx, crowd, fault); err != nil {
-			return err
+	for _, kind := range []victim{anOwner, aMember, anOwner} {
+		for _, fault := range []string{"kill", "pause"} {
+			if err := r.failAndRead(ctx, crowd, kind, fault); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (r *rig) failAndRead(ctx context.Context, crowd *crowd, fault string) error {
+// failAndRead fails the partition's owner, or else the node that readers are sent to. With a lane a node those are the same.
+func (r *rig) failAndRead(ctx context.Context, crowd *crowd, kind victim, fault string) error {
 	const settling = 6 * time.Second
 	cpu, answers := r.sum("process_cpu_seconds_total"), crowd.answers.Load()
 	sleep(ctx, settling)
 	cpu, answers = r.sum("process_cpu_seconds_total")-cpu, crowd.answers.Load()-answers
 	event := &kgo.Record{Partition: rand.N[int32](widePartitions)}
 	writer, err := leaderBy(ctx, r.Brokers()[0], event.Partition)
+	if kind == anOwner {
+		var owners map[int32]string
+		owners, err = r.owners(ctx)
+		writer = owners[event.Partition]
+	}
+	if err == nil && r.nodeAt(writer) == nil {
+		err = fmt.Errorf("no node is named for partition %d", event.Partition)
+	}
 	if err = errors.Join(err, r.client.ProduceSync(ctx, event).FirstErr()); err != nil {
 		return err
 	}
@@ -159,24 +169,13 @@ func leaderBy(ctx context.Context, entry string, partition int32) (address strin
 	return "", errors.New("no leader is named")
 }
 
-// exchange makes one request of a flexible version, on a connection of its own.
+// exchange makes one request, on a connection of its own.
 func exchange(ctx context.Context, address string, request kmsg.Request, response kmsg.Response) error {
-	const headerBytes = 5 // the correlation id, and no tags
 	conn, err := net.Dial("tcp", address)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	var length uint32
-	if _, err := conn.Write(new(kmsg.RequestFormatter).AppendRequest(nil, request, 0)); err != nil {
-		return err
-	} else if err := binary.Read(conn, binary.BigEndian, &length); err != nil {
-		return err
-	}
-	frame := make([]byte, length)
-	if _, err := io.ReadFull(conn, frame); err != nil {
-		return err
-	}
-	return response.ReadFrom(frame[headerBytes:])
+	return converse(conn, request, response)
 }

@@ -48,7 +48,7 @@ func (w *world) administer() {
 
 // planChange returns nil to leave a topic as it is.
 func (n *node) planChange(name string) catalog.Plan {
-	topic, retention := n.TopicByName(name), n.someRetention()
+	topic, retention := n.TopicByName(name), n.withCleaning(n.someRetention())
 	switch {
 	case topic == nil:
 		history := must(n.catalog.LookBack(background, name, n.view().PlacedSlots))
@@ -79,13 +79,15 @@ func (w *world) hireClients() {
 		return
 	}
 	alive := slices.DeleteFunc(slices.Clone(w.producers), func(p *producer) bool { return p.gone })
-	idempotent := len(slices.DeleteFunc(slices.Clone(alive), func(p *producer) bool { return p.plain }))
-	if idempotent < w.scenario.producers {
-		w.startProducer(oneOf(w, partitions...), false)
+	keep := func(kind producerKind, count int) {
+		if len(slices.DeleteFunc(slices.Clone(alive), func(p *producer) bool { return p.producerKind != kind })) < count {
+			w.startProducer(oneOf(w, partitions...), kind)
+		}
 	}
-	if len(alive)-idempotent < w.scenario.traffic.plainProducers {
-		w.startProducer(oneOf(w, partitions...), true)
-	}
+	keep(producerKind{}, w.scenario.producers)
+	keep(producerKind{plain: true}, w.scenario.traffic.plainProducers)
+	keep(producerKind{plain: true, routed: true}, w.scenario.traffic.routed)
+	keep(producerKind{quits: true}, w.scenario.traffic.quitters)
 	if len(w.groups) < maxCommitters && w.chance(0.2) {
 		w.startCommitter(oneOf(w, partitions...))
 	}

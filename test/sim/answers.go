@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"driftlog/internal/archive"
 	"driftlog/internal/batch/batchtest"
@@ -13,6 +14,7 @@ import (
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/pause"
 	"driftlog/internal/store"
 )
 
@@ -22,16 +24,16 @@ import (
 type question struct {
 	*node
 	// of is what in the node answers, for the trace.
-	of          string
-	partition   format.Partition
-	log         *log
-	start, end  int64
-	leaderEpoch int32
+	of                 string
+	partition          format.Partition
+	log                *log
+	start, stable, end int64
+	leaderEpoch        int32
 }
 
 func (n *node) question(p format.Partition, of string) question {
 	l := n.truth.log(p)
-	return question{n, of, p, l, l.toldStart, l.toldEnd, l.toldLeaderEpoch}
+	return question{n, of, p, l, l.toldStart, l.toldStable, l.toldEnd, l.toldLeaderEpoch}
 }
 
 func (q question) lookup(what lane.Question, argument int64) *lane.Lookup {
@@ -56,9 +58,12 @@ type bounds struct {
 func (q question) listOffsets(lookUp func([]*lane.Lookup)) *bounds {
 	earliest, latest := q.lookup(lane.Earliest, 0), q.lookup(lane.Latest, 0)
 	epochEnd := q.lookup(lane.EndOfEpoch, q.Int64N(1+int64(q.leaderEpoch)))
-	if lookUp([]*lane.Lookup{earliest, latest, epochEnd}); earliest.Err != nil || latest.Err != nil {
+	lookups := []*lane.Lookup{earliest, latest, epochEnd}
+	judgeStable := q.askStable(&lookups)
+	if lookUp(lookups); earliest.Err != nil || latest.Err != nil {
 		return nil
 	}
+	judgeStable()
 	q.judgeBounds(earliest.Offset, latest.Offset)
 	if q.log.toldLeaderEpoch = max(q.log.toldLeaderEpoch, latest.Epoch); latest.Epoch < q.leaderEpoch {
 		q.failf("leader epoch falls: %v%s gives %d for %v, after others gave %d", q.node, q.of, latest.Epoch, q.partition, q.leaderEpoch)
@@ -148,7 +153,7 @@ func (q question) judgeSeek(answer *lane.Lookup) {
 
 func (q question) judgeNoneSince(timestamp, upTo int64) {
 	for offset := q.log.start; offset < upTo; offset++ {
-		if q.log.timestampAt(offset) >= timestamp {
+		if !q.log.cleanedAway(offset) && q.log.timestampAt(offset) >= timestamp {
 			q.failf("wrong seek: %v passes over offset %d of %v, which is from time %d or later", q.node, offset, q.partition, timestamp)
 		}
 	}
@@ -160,14 +165,19 @@ func (l *log) timestampAt(offset int64) int64 {
 	return b.MaxTimestamp() - (b.NextOffset() - 1 - offset)
 }
 
-func (t *ownership) deleteRecords(p format.Partition) {
+func (w *world) askToDelete() {
+	sentAt := w.now
+	w.askOwner(func(t *ownership, p format.Partition) { t.deleteRecords(p, sentAt) })
+}
+
+func (t *ownership) deleteRecords(p format.Partition, sentAt time.Duration) {
 	held := t.fresh(p)
 	if held == nil || held.start == held.end {
 		return
 	}
 	q, within := t.question(p, ""), held.end-t.Int64N(held.end-held.start)
 	d := &lane.Deletion{Partition: p, Before: oneOf(t.world, within, within, within, within, lane.AllEvents, held.end+2)}
-	lane.DeleteRecords(t.ctx, &deleter{ownership: t, log: q.log, before: d.Before}, []*lane.Deletion{d})
+	lane.DeleteRecords(pause.With(t.ctx, t.permit(sentAt)), &deleter{ownership: t, log: q.log, before: d.Before, sentAt: sentAt}, []*lane.Deletion{d})
 	t.tracef("%v deletes %v before %d, and starts at %d: %v", t.node, p, d.Before, d.Start, d.Err)
 	if t.count(deletionRefused, d.Err == lane.ErrOutOfRange) && d.Before <= q.end {
 		t.failf("stale answer: %v cannot delete %v before %d, after others said that it ends at %d", t.node, p, d.Before, q.end)
@@ -180,17 +190,19 @@ func (t *ownership) deleteRecords(p format.Partition) {
 	}
 }
 
-// A deleter is the host of one DeleteRecords. It lets events go only if they are there once that is confirmed.
+// A deleter is the host of one DeleteRecords. It lets events go only if they are there once that is confirmed,
+// and the node has not woken from a long pause since it was sent.
 type deleter struct {
 	*ownership
 	log       *log
 	before    int64
+	sentAt    time.Duration
 	confirmed bool
 }
 
 func (d *deleter) Await(ctx context.Context, event func(*lane.Owner, func(error))) error {
 	err := d.ownership.Await(ctx, event)
-	if before := d.before; err == nil && !d.confirmed && before <= d.log.end {
+	if before := d.before; err == nil && !d.confirmed && d.node.wokeAt <= d.sentAt && before <= d.log.end {
 		if before == lane.AllEvents {
 			before = d.log.end
 		}

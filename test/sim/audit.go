@@ -7,7 +7,6 @@ import (
 	"driftlog/internal/archive"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/group"
 	"driftlog/internal/shard"
 	"driftlog/internal/verify"
 )
@@ -62,27 +61,25 @@ func (w *world) auditLive() {
 	})
 }
 
-// finishMoves adds a state of its own for each release that has not been adopted.
+// finishMoves adds a state of its own for each part of a release that has not been adopted.
 func (w *world) finishMoves(states []*fold.State) []*fold.State {
 	for _, source := range states {
-		outgoing := source.Holdings().Moves.Outgoing
-		if outgoing == nil {
-			continue
+		for _, id := range source.Moves().Destinations() {
+			from, to := format.LaneSlot{Lane: source.Lane, At: source.Moves().Outgoing.At}, states[id]
+			if to.Moves().HasAdopted(from) {
+				continue
+			}
+			adoption, err := fold.ReadRelease(background, w.bucket, from, to.Lane, nil)
+			if err != nil {
+				w.failf("lost events: a release cannot be read: %v", err)
+			}
+			limbo := fold.NewState(to.Lane)
+			upkeep := format.Upkeep{Adoptions: []format.Adoption{adoption}}
+			if err := limbo.Apply(&format.Segment{Lane: to.Lane, At: limbo.Next, Upkeep: upkeep}); err != nil {
+				w.failf("lost events: a release cannot be adopted: %v", err)
+			}
+			states = append(states, limbo)
 		}
-		from, to := format.LaneSlot{Lane: source.Lane, At: outgoing.At}, states[outgoing.Lane]
-		if to.Holdings().Moves.HasAdopted(from) {
-			continue
-		}
-		adoption, err := fold.ReadRelease(background, w.bucket, from, to.Lane, nil)
-		if err != nil {
-			w.failf("lost events: a release cannot be read: %v", err)
-		}
-		limbo := fold.NewState(to.Lane)
-		upkeep := format.Upkeep{Adoptions: []format.Adoption{adoption}}
-		if err := limbo.Apply(&format.Segment{Lane: to.Lane, At: limbo.Next, Upkeep: upkeep}); err != nil {
-			w.failf("lost events: a release cannot be adopted: %v", err)
-		}
-		states = append(states, limbo)
 	}
 	return states
 }
@@ -100,6 +97,7 @@ func (w *world) auditPartition(p format.Partition, states []*fold.State) {
 			w.failf("lost events: %v holds offsets %d to %d, but the bucket has %d to %d and gives them up to %d: %v",
 				p, l.start, l.end, reader.state.Start, reader.state.End, next, err)
 		}
+		w.auditParts(reader)
 	}
 	if holders > 1 || holders == 0 && l.end > 0 {
 		w.failf("lost events: %v is on %d lanes", p, holders)
@@ -107,16 +105,7 @@ func (w *world) auditPartition(p format.Partition, states []*fold.State) {
 }
 
 func (c *committer) audit(states []*fold.State) {
-	id := format.ShardOf(c.name)
-	var records map[string][]byte
-	for _, state := range states {
-		if held := state.Records(id); held != nil {
-			records = held
-		}
-	}
-	host := shard.NewHost(shard.Config{StoreTime: func() time.Time { return time.Time{} }, Logger: silent})
-	groups := group.NewCoordinator(host, group.Config{})
-	host.Open(id, records, unopposed{})
+	groups := loadShard(format.ShardOf(c.name), states).groups
 	c.check("the bucket", must(groups.Fetch(c.fetchRequest()).Wait(background)), c.newest)
 }
 
@@ -134,9 +123,12 @@ func (w *world) garbage() string {
 	}
 	for _, p := range w.truth.partitions() {
 		l, settings := w.truth.log(p), w.truth.catalog.TopicByID(p.Topic).Settings
-		if settings.RetentionMillis >= 0 && l.start < l.end {
+		if settings.Deletes && settings.RetentionMillis >= 0 && l.start < l.end {
 			return fmt.Sprintf("%v keeps offsets %d to %d beyond %v", p, l.start, l.end, time.Duration(settings.RetentionMillis)*ms)
 		}
+	}
+	if leftover := w.uncleaned(); leftover != "" {
+		return leftover
 	}
 	report, states := w.audit()
 	if report.DeadPacks > 0 {

@@ -30,7 +30,7 @@ func (t *ownership) startChores() {
 	t.repeatChores(t.checkpoint, &t.checkpointDue)
 	t.repeatChore("collect", segmentsCollected, t.chores.Collect, &t.checkpointWritten)
 	t.repeatChore("expire", packsFreed, t.chores.Expire)
-	t.repeatChore("bury", packsExpired, t.chores.Bury)
+	t.repeatChore("bury", packsExpired, t.chores.Bury, &t.packsFreed)
 	t.repeatChore("let go of", packsLetGo, t.chores.LetGo)
 	t.repeatChore("sweep", garbageSwept, t.halfAsOften(func(ctx context.Context) (int, error) {
 		deleted, _, err := t.chores.Sweep(ctx)
@@ -43,6 +43,7 @@ func (t *ownership) startChores() {
 	})
 	t.repeatChore("spill", spillsSwept, t.spill)
 	t.repeatChores(t.throttle)
+	t.startCleaning()
 }
 
 func (t *ownership) spill(ctx context.Context) (deleted int, err error) {
@@ -93,17 +94,20 @@ func (t *ownership) inTurnToPack(chore func()) {
 	t.packed.raise()
 }
 
+const mostPacksInARound = 256
+
 // pack leaves gaps under load, so that backlogs arise. Once the clients have stopped it leaves none
-// while it has inherited segments, as a real lane never does.
+// while it has inherited segments, or more than its largest round can take. A real lane would take all of that in one.
 func (t *ownership) pack() {
 	for again := true; again; {
 		t.inTurnToPack(func() { again = t.writePacks() })
-		again = again && !t.loaded && !t.owner.Ended() && t.state().OldestUnpacked().Epoch < t.epoch
+		again = again && !t.loaded && !t.owner.Ended() &&
+			(t.state().OldestUnpacked().Epoch < t.epoch || t.state().UnpackedBytes() > mostPacksInARound*t.scenario.packBytes)
 	}
 }
 
 func (t *ownership) writePacks() (wrote bool) {
-	packs, err := t.chores.Pack(t.ctx, t.scenario.packBytes, t.scenario.packBytes*oneOf[int64](t.world, 4, 16, 256))
+	packs, err := t.chores.Pack(t.ctx, t.scenario.packBytes, t.scenario.packBytes*oneOf[int64](t.world, 4, 16, mostPacksInARound))
 	t.choreDone("pack", packed, packs, err)
 	t.packWritten.raise()
 	return packs > 0 && err == nil

@@ -4,28 +4,28 @@ import (
 	"errors"
 	"time"
 
-	"driftlog/internal/cluster"
-	"driftlog/internal/feed"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/replica"
+	"driftlog/internal/routing"
 )
 
-// copyLag is the promise: a copy that serves a reader has all that its owner had acknowledged so long ago.
-const copyLag = 600 * time.Millisecond
+// replicaLag is the promise: a replica that is current, or that says that there is nothing more, has all that its owner had acknowledged so long ago.
+const replicaLag = 600 * time.Millisecond
 
 // A consumer reads one partition on and on, where its map says or it is steered, and now and then seeks or strays.
 type consumer struct {
 	*world
-	client      cluster.Client
+	client      routing.Client
 	rack        string
 	partition   format.Partition
 	leaderEpoch int32
 	offset      int64
-	server      *format.Member
+	server      *format.Statement
 }
 
 func (w *world) newConsumer(id uint64) *consumer {
-	return &consumer{world: w, client: cluster.Client{Key: id}, rack: oneOf(w, "", zoneOf(0), zoneOf(1), zoneOf(2))}
+	return &consumer{world: w, client: routing.Client{Key: id}, rack: oneOf(w, "", zoneOf(0), zoneOf(1), zoneOf(2))}
 }
 
 // refresh asks any node, and like Java ignores an answer from an earlier leader epoch.
@@ -52,7 +52,7 @@ func (c *consumer) fetch() {
 	if n := oneOf(c.world, c.nodes...); c.chance(0.02) && n.listening() {
 		c.server = n.view().Self
 	}
-	reads := []lane.Read{{Partition: c.partition, LeaderEpoch: c.leaderEpoch, Offset: c.offset, MaxBytes: oneOf(c.world, 1, 1<<20)}}
+	reads := []lane.Read{{Partition: c.partition, LeaderEpoch: c.leaderEpoch, Offset: c.offset, MaxBytes: oneOf(c.world, 1, 1<<20), Committed: c.readsCommitted()}}
 	if n := c.reach(c.server); n != nil && (!n.paused || c.chance(0.3)) && c.chance(0.98) {
 		c.ask(n, func() { c.fetchAt(n, reads) })
 	} else {
@@ -63,13 +63,15 @@ func (c *consumer) fetch() {
 func (c *consumer) fetchAt(n *node, reads []lane.Read) {
 	r := &reads[0]
 	place, known := n.view().Partition(r.Partition)
-	if t := n.ownershipOf(r.Partition); t != nil {
+	if t := n.ownershipOf(r.Partition); t != nil && !n.count(replicaAheadOfOwner, n.replicas.Ahead(t.lane)) {
 		t.visited = true
 		t.owner.Read(t, reads, r.MaxBytes, true)
-	} else if r.Err = lane.ErrNotOwner; known && feed.Admits(n.view(), place, r.LeaderEpoch) {
-		if held := n.useCopy(place.Lane); held != nil {
-			held.read(reads)
-		}
+		n.judgeListed(t.lane, r)
+	} else if t != nil {
+		t.visited = true
+		n.readReplica(t.lane, reads)
+	} else if r.Err = lane.ErrNotOwner; known && replica.Admits(n.view(), place, r.LeaderEpoch) {
+		n.readReplica(place.Lane, reads)
 	}
 	switch next := n.judgeRead(r); {
 	case r.Partition != c.partition || r.Err == errAwaited:
@@ -86,7 +88,7 @@ func (c *consumer) fetchAt(n *node, reads []lane.Read) {
 }
 
 func (c *consumer) steer(n *node, id format.LaneID) {
-	server := feed.NewZones(n.view()).Server(id, c.rack, c.client.Key)
+	server := n.replicas.Zones().Server(id, c.rack, c.client.Key)
 	if c.count(readerSteered, server != nil && server.ID != n.id) {
 		if c.server = server; server.Zone != c.rack {
 			c.failf("wrong zone: %v steers a reader in %s to %s", n, c.rack, server.Zone)
@@ -97,65 +99,61 @@ func (c *consumer) steer(n *node, id format.LaneID) {
 // errAwaited is a fetch that ends with nothing to tell.
 var errAwaited = errors.New("the reader is kept waiting")
 
-// read refuses what a node would serve from a mirror, since those are judged by themselves.
-func (c *heldCopy) read(reads []lane.Read) {
-	n, r := c.node, &reads[0]
-	switch c.Way(n.clock(), n.view()) {
-	case feed.Awaiting:
+func (n *node) readReplica(id format.LaneID, reads []lane.Read) {
+	r := &reads[0]
+	switch n.replicas.Read(id, reads, r.MaxBytes, true); {
+	case r.Err == lane.ErrOutOfRange:
+		n.judgeRange(id, r)
+	case r.Err == nil && r.End < 0:
 		r.Err = errAwaited
-	case feed.FromCopy:
-		if c.Read(n.clock(), reads, r.MaxBytes, true); r.Err == lane.ErrOutOfRange {
-			c.judgeRange(r)
-		} else if r.Err == nil {
-			c.judgeLag(r)
-		}
+	case r.Err == nil:
+		n.tracef("%v's replica serves %v from offset %d, of %d to %d", n, r.Partition, r.Offset, r.Start, r.End)
+		n.count(replicaRead, r.Bytes > 0)
+		n.count(replicaLeftToPacks, r.Cold())
+		n.judgeLag(id, r)
+		n.judgeListed(id, r)
 	}
 }
 
-func (c *heldCopy) judgeLag(r *lane.Read) {
-	n := c.node
-	n.tracef("%v's copy serves %v from offset %d, of %d to %d", n, r.Partition, r.Offset, r.Start, r.End)
-	if end := n.truth.log(r.Partition).acknowledgedBy(c.State().Owner, n.now-copyLag); r.End < end && !n.scenario.has(badClocks) {
-		n.failf("stale copy: %v says that %v ends at %d, and its owner acknowledged up to %d over %v ago", n, r.Partition, r.End, end, copyLag)
+func (n *node) judgeLag(id format.LaneID, r *lane.Read) {
+	end := n.truth.log(r.Partition).acknowledgedBy(n.replicaDrivers[id].Tip().Owner, n.now-replicaLag)
+	if r.End < end && (r.Offset == r.End || n.replicas.Age(id) <= replica.MaxAge) && !n.scenario.has(badClocks) {
+		n.failf("stale replica: %v says that %v ends at %d, and its owner acknowledged up to %d over %v ago", n, r.Partition, r.End, end, replicaLag)
 	}
-	n.count(copyRead, r.Bytes > 0)
-	n.count(copyLeftToPacks, r.Cold())
+}
+
+func (n *node) judgeListed(id format.LaneID, r *lane.Read) {
+	if end := n.listed[listing{id, r.Partition}]; r.Err == nil && r.Offset == r.End && r.End < end {
+		n.failf("listed and not served: %v says that %v ends at %d, after it gave %d as the latest", n, r.Partition, r.End, end)
+	}
 }
 
 // judgeRange may tell a consumer that its offset is out of range, which would make it skip or repeat events.
-func (c *heldCopy) judgeRange(r *lane.Read) {
-	n := c.node
-	q, asked := n.question(r.Partition, "'s copy"), n.clock()
-	c.await(feed.MaxStaleness, func() bool { return c.Has(asked) })
-	if lane.Finder(c.Sight).JudgeRanges([]*lane.Read{r}); r.Err != lane.ErrOutOfRange {
+func (n *node) judgeRange(id format.LaneID, r *lane.Read) {
+	q := n.question(r.Partition, "'s replica")
+	if len(n.replicas.Overtake(background, id, []*lane.Read{r})) == 0 {
 		n.count(feedAwaited, r.Err == nil)
 		return
 	}
-	find, confirmed := c.confirmed()
-	if r.Err = errAwaited; !confirmed {
-		return
-	}
-	if find.JudgeRanges([]*lane.Read{r}); r.Err != nil && r.Err != lane.ErrOutOfRange {
+	if n.replicas.Confirmed(background, id).JudgeRanges([]*lane.Read{r}); r.Err != nil && r.Err != lane.ErrOutOfRange {
 		return
 	}
 	if q.judgeBounds(r.Start, r.End); (r.Err == nil) != (r.Start <= r.Offset && r.Offset <= r.End) {
-		n.failf("wrong range: %v's copy holds offsets %d to %d of %v, and answers %v for %d", n, r.Start, r.End, r.Partition, r.Err, r.Offset)
+		n.failf("wrong range: %v's replica holds offsets %d to %d of %v, and answers %v for %d", n, r.Start, r.End, r.Partition, r.Err, r.Offset)
 	}
 }
 
-// listOffsetsCopied asks any node that does not own a partition, paused or not.
-func (w *world) listOffsetsCopied() {
+// listOffsetsAtReplica asks any node that does not own a partition, paused or not.
+func (w *world) listOffsetsAtReplica() {
 	partitions, n := w.truth.partitions(), oneOf(w, w.nodes...)
 	if len(partitions) == 0 || !n.listening() {
 		return
 	}
 	p := oneOf(w, partitions...)
 	w.ask(n, func() {
-		if place, known := n.view().Partition(p); known && n.useCopy(place.Lane) != nil {
-			q := n.question(p, "'s copy")
-			if find, confirmed := n.copies[place.Lane].confirmed(); confirmed {
-				n.count(copyConfirmed, q.listOffsets(func(lookups []*lane.Lookup) { find.LookUp(background, stored{node: n}, lookups) }) != nil)
-			}
+		if place, known := n.view().Partition(p); known && replica.Follows(n.view()) && n.ownerships[place.Lane] == nil {
+			q := n.question(p, "'s replica")
+			n.count(replicaConfirmed, n.listOffsetsFrom(q, n.replicas.Confirmed(background, place.Lane)))
 		}
 	})
 }

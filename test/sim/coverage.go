@@ -21,6 +21,8 @@ const (
 	mapChangedInFlight
 	plainAcknowledged
 	plainStoredUnknown
+	oldRouteRefused
+	reuseRefused
 	linkStalled
 	linkReset
 	linkFenced
@@ -93,12 +95,13 @@ const (
 	offsetsUsedUp
 	rootInFragments
 	cargoDivided
+	releasedToSeveral
 	parcelTooLarge
 	changesDivided
 	changeTooLarge
-	mirrorRead
-	mirrorConfirmed
-	mirrorInTransit
+	tracedRead
+	tracedConfirmed
+	tracedInTransit
 	oneNodeLeft
 	lanesStale
 	appendsThrottled
@@ -108,10 +111,12 @@ const (
 	timeFound
 	deletionRefused
 	readerSteered
-	copyRead
-	copyLeftToPacks
-	copyConfirmed
-	copyOutlivesFeed
+	replicaRead
+	replicaLeftToPacks
+	replicaConfirmed
+	replicaOutlivesFeed
+	lateFeedMadeUp
+	replicaAheadOfOwner
 	feedAwaited
 	bodyFed
 	bodyNotFed
@@ -138,6 +143,8 @@ var PathNames = [rarePaths]string{
 	mapChangedInFlight:    "a producer has batches in flight at two nodes",
 	plainAcknowledged:     "an append without idempotence is acknowledged",
 	plainStoredUnknown:    "one gets an error, and is stored",
+	oldRouteRefused:       "one is refused, since another node has had a later one",
+	reuseRefused:          "a sequence that was given up on is used again, and refused",
 	linkStalled:           "a link to an owner stalls",
 	linkReset:             "a link to an owner is reset",
 	linkFenced:            "appends come by a link that has been replaced",
@@ -209,13 +216,14 @@ var PathNames = [rarePaths]string{
 	recordsTooLarge:       "a shard's records fit in no segment",
 	offsetsUsedUp:         "a partition has used all its offsets",
 	rootInFragments:       "a checkpoint's root is in fragments",
+	releasedToSeveral:     "a release is for several lanes",
 	cargoDivided:          "a cargo takes several releases",
 	parcelTooLarge:        "a parcel fits in no segment",
 	changesDivided:        "the catalog's changes take several slots",
 	changeTooLarge:        "a change fits in no catalog slot",
-	mirrorRead:            "an event is read from a mirror",
-	mirrorConfirmed:       "a mirror gives the latest offset",
-	mirrorInTransit:       "a mirror answers for a partition between lanes",
+	tracedRead:            "an event is read with no owner",
+	tracedConfirmed:       "the store confirms the latest offset",
+	tracedInTransit:       "a replica answers for a partition between lanes",
 	lanesStale:            "no checkpoint can be written for long",
 	oneNodeLeft:           "one node is left, and can put nothing",
 	appendsThrottled:      "appends wait for room",
@@ -225,13 +233,15 @@ var PathNames = [rarePaths]string{
 	timeFound:             "an event is found by its time",
 	deletionRefused:       "DeleteRecords is refused",
 	readerSteered:         "a reader is steered to a node in its zone",
-	copyRead:              "an event is read from a copy",
-	copyLeftToPacks:       "a copy leaves a read to packs",
-	copyConfirmed:         "a copy answers about the latest",
-	copyOutlivesFeed:      "a copy goes on from a new image",
-	feedAwaited:           "a reader ahead of a copy waits for the feed",
+	replicaRead:           "an event is read from a replica",
+	replicaLeftToPacks:    "a replica leaves a read to packs",
+	replicaConfirmed:      "a replica answers about the latest",
+	replicaOutlivesFeed:   "a replica goes on from a new image",
+	lateFeedMadeUp:        "the store makes up for a late feed",
+	replicaAheadOfOwner:   "an owner serves from its replica",
+	feedAwaited:           "a reader ahead of a replica waits for the feed",
 	bodyFed:               "a body is fed",
-	bodyNotFed:            "a copy reads a body from the store",
+	bodyNotFed:            "a replica reads a body from the store",
 	readerSentBack:        "a consumer is refused, and asks for its map",
 }
 

@@ -5,10 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/forward"
 	"driftlog/internal/lane"
+	"driftlog/internal/links"
+	"driftlog/internal/timing"
 )
 
 // This file stands in for the shells of package forward.
@@ -20,6 +23,9 @@ const (
 	socketFrames = 6
 )
 
+// clockZero is the time at which any process's clock shows zero.
+var clockZero = time.UnixMilli(batchtest.FirstTimestamp)
+
 // A traffic is how a seed's producers behave, and the links that carry their appends.
 type traffic struct {
 	// plainProducers have no idempotence. They are in addition to the others.
@@ -28,12 +34,16 @@ type traffic struct {
 	roaming float64
 	// linkFaults is the share of frames at which a link stalls or is reset, while peer links are bad.
 	linkFaults float64
+	// quitters are idempotent producers that give up on a batch, and use its sequence again. They are in addition too.
+	quitters int
+	// routed have no idempotence either, and their order holds from one connection to the next.
+	routed int
 }
 
 // drawTraffic has a source of its own, so the rest of a scenario is as it would be without it.
 func drawTraffic(seed uint64) traffic {
 	random := rand.New(rand.NewPCG(seed, 14))
-	return traffic{random.IntN(3), []float64{0, 0.3, 1}[random.IntN(3)], []float64{0.003, 0.03}[random.IntN(2)]}
+	return traffic{random.IntN(3), []float64{0, 0.3, 1}[random.IntN(3)], []float64{0.003, 0.03}[random.IntN(2)], random.IntN(3) / 2, random.IntN(2)}
 }
 
 // forwarding is a node's two ends of it.
@@ -87,8 +97,8 @@ func (s *way) deliver() {
 
 func (n *node) startForwarding() {
 	f := &n.forwarding
-	f.intake = forward.NewIntake(n.appendToLane)
-	f.core = forward.NewCore(forward.ViewRoutes{View: n.view()}, n.clock(), func(e *forward.Entry) { n.forward(func(c *forward.Core) { c.Returned(e) }) })
+	f.intake = forward.NewIntake(n.appendToLane, func() time.Time { return clockZero.Add(n.clock()) })
+	f.core = forward.NewCore(forward.ViewRoutes{View: n.view()}, clockZero, n.clock(), func(e *forward.Entry) { n.forward(func(c *forward.Core) { c.Returned(e) }) })
 	n.tickForwarding()
 }
 
@@ -98,7 +108,7 @@ func (n *node) tickForwarding() {
 		f.stranded = n.count(memberStranded, !f.stranded)
 		n.update(func(c *cluster.Core) { c.SetStranded(f.stranded) })
 	}
-	n.after(forward.TickInterval, n.tickForwarding)
+	n.after(timing.Tick, n.tickForwarding)
 }
 
 func (n *node) appendToLane(id format.LaneID, appends []*lane.Append) (owned bool) {
@@ -107,14 +117,25 @@ func (n *node) appendToLane(id format.LaneID, appends []*lane.Append) (owned boo
 		return false
 	}
 	for _, a := range appends {
+		if a.TransactionalID != "" {
+			continue
+		}
+		done := n.compute(n.scenario.capacity.perAppend)
 		n.count(retryOfStoredBatch, n.truth.sent[idOf(a.Batch)].stored() && !t.superseded())
 		n.count(lateForwardRefused, a.Forwarded && t.state().Held(a.Partition) != nil && a.LeaderEpoch < t.state().LeaderEpoch(a.Partition))
+		if sent := n.truth.sent[idOf(a.Batch)]; !t.state().Version.Has(format.Digests) {
+			sent.undigested = true
+		}
 		waiter := a.Waiter
 		a.Waiter = waiterFunc(func() {
 			if a.Err == nil {
 				n.truth.acknowledged(a.Partition, n.id, a.Offset+int64(a.Batch.Count()))
 			}
-			waiter.Done()
+			if done > n.now {
+				n.schedule(done-n.now, n.process, waiter.Done)
+			} else {
+				waiter.Done()
+			}
 		})
 	}
 	t.visited = true
@@ -145,6 +166,9 @@ func (n *node) forward(event func(*forward.Core)) {
 	}
 	for _, l := range effects.HangUp {
 		l.Shell.(*tunnel).closeCaller()
+	}
+	for _, producerID := range effects.Swept {
+		n.hangUpOn(producerID)
 	}
 	if !f.submitting {
 		for f.submitting = true; len(f.local) > 0; f.local = f.local[1:] {
@@ -202,6 +226,9 @@ func (t *tunnel) transmit(s *way, frames []byte, arrive func(forward.Header, []b
 		s.stalledUntil = n.now + n.faultLength()/3
 		n.tracef("FAULT the link from %v to %v stalls until %v", t.caller, t.owner, s.stalledUntil)
 	}
+	if n.scenario.planned && len(s.queue) == 0 && n.chance(0.1) {
+		s.stalledUntil = n.now + resendInterval/2 // as when a busy node is late to read it
+	}
 	if n.count(linkReset, n.strikes(badPeerLinks, n.scenario.traffic.linkFaults)) {
 		n.tracef("FAULT the link from %v to %v is reset", t.caller, t.owner)
 		t.caller.after(n.peerDelay(), t.broken) // and the owner still reads what it has been sent
@@ -210,6 +237,9 @@ func (t *tunnel) transmit(s *way, frames []byte, arrive func(forward.Header, []b
 		h := must(forward.ParseHeader(frames))
 		body := frames[forward.HeaderBytes:][:h.BodyBytes]
 		frames = frames[forward.HeaderBytes+h.BodyBytes:]
+		if h.Count > 0 && s == &t.forth {
+			n.upload(n.scenario.capacity.weigh(len(body))) // which holds up the member's other traffic
+		}
 		s.send(func() { arrive(h, body) })
 	}
 }
@@ -228,7 +258,7 @@ func (t *tunnel) take(h forward.Header, body []byte) {
 			t.owner.count(linkFenced, h.Count > 0)
 			t.closeOwner()
 		}
-		t.owner.after(t.owner.between(0, forward.BeatInterval), t.answer)
+		t.owner.after(t.owner.between(0, links.PingInterval), t.answer)
 	}
 }
 

@@ -20,7 +20,7 @@ type committer struct {
 	*world
 	name      string
 	partition format.Partition
-	route     *format.Member
+	route     *format.Statement
 	// commits is by value. The first stands for having none.
 	commits []commit
 	// newest is the latest beginning of a commit that some client knows to be stored.
@@ -36,29 +36,54 @@ func (w *world) startCommitter(p format.Partition) {
 	w.every(requestTimeout/2, &w.loaded, c.lookAgain)
 	w.every(4*w.scenario.appendGap, &w.loaded, func() {
 		if n := c.coordinator(); n != nil {
-			serve := oneOf(w, c.commit, c.fetch)
+			commits := oneOf(w, true, false)
 			w.ask(n, func() {
-				n.clients.Shards |= 1 << format.ShardOf(c.name)
-				serve(n)
+				n.clients.Grouped = true
+				c.passOn(n, commits)
 			})
 		}
 	})
+}
+
+// passOn stands for package deputy, which has sockets and timers and does not run here: a
+// node that lacks the shard sends the request, once, to the owner that its view names.
+func (c *committer) passOn(n *node, commits bool) {
+	id, serve := format.ShardOf(c.name), c.fetch
+	if commits {
+		serve = c.commit
+	}
+	if owner := c.reach(n.view().ShardOwner(id)); owner != nil && owner != n && n.view().Crews && !n.shards.IsOpen(id) {
+		c.schedule(time.Millisecond, owner.process, func() {
+			owner.clients.Grouped = owner.clients.Grouped || commits
+			owner.spawn(func() { serve(owner) })
+		})
+	} else {
+		serve(n)
+	}
 }
 
 // lookAgain is what a client does while its requests time out.
 func (c *committer) lookAgain() {
 	if lost := c.reach(c.route); lost != nil && lost.cutFromClients() {
 		if n := c.anyNode(); n != nil {
-			n.clients.Sought |= 1 << format.ShardOf(c.name)
+			c.seek(n)
 		}
 	}
+}
+
+// seek is FindCoordinator.
+func (c *committer) seek(n *node) *format.Statement {
+	named := n.view().Coordinator(format.ShardOf(c.name))
+	if named != nil {
+		n.clients.Sought |= 1 << named.Broker
+	}
+	return named
 }
 
 // coordinator is often out of date.
 func (c *committer) coordinator() *node {
 	if n := c.anyNode(); n != nil && (c.reach(c.route) == nil || c.chance(0.3)) {
-		c.route = n.view().Coordinator(format.ShardOf(c.name))
-		n.clients.Sought |= 1 << format.ShardOf(c.name)
+		c.route = c.seek(n)
 	}
 	return c.reach(c.route)
 }

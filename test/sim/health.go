@@ -8,17 +8,19 @@ import (
 	"strings"
 	"time"
 
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/routing"
 	"driftlog/internal/store"
 )
 
 // This file is the faults that leave a node up, and in touch with its peers and its heartbeat.
 
 const (
-	// A calm cluster takes all lanes from a node whose segments do not land, or that clients cannot reach, within these.
+	// A calm cluster does without a node whose segments do not land, or that clients cannot reach, within these.
 	stuckBound, desertedBound = 5 * time.Second, 10 * time.Second
+	// mapsSampled is how many clients' maps are looked at.
+	mapsSampled = 64
 	// shunnedFor is how long it is then watched for taking one again.
 	shunnedFor = 15 * time.Second
 	// packetBytes is more than any heartbeat. Segments are smaller here than in life, and count as larger.
@@ -94,8 +96,8 @@ func (n *node) visit() {
 }
 
 func (t *ownership) takeSigns() lane.Signs {
-	since, bytes := t.owner.Undecided()
-	signs := lane.Signs{Lane: t.lane, Undecided: max(0, t.clock()-since), Bytes: bytes, Visited: t.visited}
+	since, bytes, holdsBack := t.owner.Progress()
+	signs := lane.Signs{Lane: t.lane, Undecided: max(0, t.clock()-since), Bytes: t.scenario.capacity.weigh(int(bytes)), HoldsBack: holdsBack}
 	if t.checkpoints.Show(&signs, t.clock()); t.visited {
 		t.visited, t.laneVisitedAt = false, t.clock()
 	}
@@ -112,7 +114,8 @@ func (w *world) spoilOnce() {
 	victim, witness := running[i], running[(i+1)%len(running)]
 	var counters []*int
 	var bound time.Duration
-	// keepsLanes is for an owner whose clients its members can serve. All must have another node to go to.
+	var nascent []format.Partition
+	// keepsLanes is for an owner whose clients others can serve. All must have another node to go to.
 	keepsLanes := func() bool { return false }
 	switch {
 	case w.scenario.has(blindStore):
@@ -124,14 +127,19 @@ func (w *world) spoilOnce() {
 		w.after(0, func() { t.step(func(o *lane.Owner) { o.Keep(format.Upkeep{}, func(error) {}) }) })
 	case w.scenario.has(clientCuts):
 		counters, bound = w.clientCutOf(victim), desertedBound
-		keepsLanes = func() bool { return victim.view().Self.Standing.Unvisited && witness.servesWithout(victim) }
+		keepsLanes = func() bool { return victim.view().Self.Unvisited && witness.servesWithout(victim, nascent...) }
 	default:
 		return
 	}
 	for _, counter := range counters {
 		*counter = 1
 	}
-	w.runUntil(bound, lookInterval, func() string {
+	cutAt := w.now
+	if cannotTell := victim.cutFromClients() && len(counters) == 1; cannotTell && w.staysUnneeded(victim, witness) {
+		w.heal(counters)
+		return
+	}
+	w.runUntil(bound-(w.now-cutAt), lookInterval, func() string {
 		for _, p := range w.truth.partitions() {
 			if owner, _ := witness.view().Leader(p); owner == nil || owner.ID == victim.id && !keepsLanes() {
 				return fmt.Sprintf("%v is not served without %v", p, victim)
@@ -143,11 +151,35 @@ func (w *world) spoilOnce() {
 		return ""
 	})
 	w.count(unfitNodeReplaced, true)
+	// A partition is in the truth once the catalog's put has landed, which no node can know yet. So one that is created
+	// meanwhile has a moment to come to a lane. Once the witness has placed it, it is held to the same as the others.
+	placeBy := map[format.Partition]time.Duration{}
+	for _, p := range w.truth.partitions() {
+		placeBy[p] = 0
+	}
 	for end := w.now + shunnedFor; w.now < end; w.runFor(lookInterval) {
+		nascent = nil
+		for _, p := range w.truth.partitions() {
+			if _, placed := witness.view().Places[p]; placed {
+				placeBy[p] = 0
+			} else if _, seen := placeBy[p]; !seen {
+				placeBy[p] = w.now + readableBound
+			}
+			if w.now < placeBy[p] {
+				nascent = append(nascent, p)
+			}
+		}
 		if len(victim.ownerships) > 0 && !keepsLanes() {
-			w.failf("no progress: %v has a lane again, and is as unfit as before", victim)
+			w.failf("no progress: %v has a lane, and is as unfit as before", victim)
+		}
+		if victim.cutFromClients() && (!victim.view().Self.Unvisited || slices.ContainsFunc(witness.named(), victim.is)) {
+			w.failf("no progress: clients are sent to %v again, and it is as cut off as before", victim)
 		}
 	}
+	w.heal(counters)
+}
+
+func (w *world) heal(counters []*int) {
 	for _, counter := range counters {
 		*counter = 0
 	}
@@ -155,20 +187,45 @@ func (w *world) spoilOnce() {
 	w.awaitCalm()
 }
 
+// staysUnneeded is for an owner whose members have had all of its clients since before the cut. They must have somewhere else
+// to go at every look, with no time allowed. If one has not, or the owner finds out after all, the usual checks take over.
+func (w *world) staysUnneeded(victim, witness *node) bool {
+	unowned := func(p format.Partition) bool {
+		owner, _ := witness.view().Leader(p)
+		return owner == nil
+	}
+	wereOwned := false
+	for cutAt := w.now; w.now < cutAt+desertedBound+shunnedFor; w.runFor(lookInterval) {
+		wereOwned = wereOwned || !slices.ContainsFunc(w.truth.partitions(), unowned)
+		if victim.view().Self.Unvisited || !witness.servesWithout(victim) || !wereOwned && w.now >= cutAt+desertedBound {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(w.truth.partitions(), unowned)
+}
+
 // servesWithout reports whether a node has somewhere to send each of many clients, for every partition and group, and
 // that is never some other node.
-func (n *node) servesWithout(other *node) bool {
-	const clients = 64
-	fails := func(m *format.Member) bool { return m == nil || m.ID == other.id }
-	for key := range uint64(clients) {
-		m := n.view().Map(cluster.Client{Key: key})
+func (n *node) servesWithout(other *node, except ...format.Partition) bool {
+	return !slices.ContainsFunc(n.named(except...), func(m *format.Statement) bool { return m == nil || other.is(m) })
+}
+
+func (n *node) is(m *format.Statement) bool { return m != nil && m.ID == n.id }
+
+// named is where a node sends each of many clients, for every partition and group.
+func (n *node) named(except ...format.Partition) (named []*format.Statement) {
+	for key := range uint64(mapsSampled) {
+		m := n.view().Map(routing.Client{Key: key})
 		for _, p := range n.truth.partitions() {
-			if leader, _ := m.Leader(p); fails(leader) {
-				return false
+			if leader, _ := m.Leader(p); !slices.Contains(except, p) {
+				named = append(named, leader)
 			}
 		}
 	}
-	return !slices.ContainsFunc(n.world.groups, func(c *committer) bool { return fails(n.view().Coordinator(format.ShardOf(c.name))) })
+	for _, c := range n.world.groups {
+		named = append(named, n.view().Coordinator(format.ShardOf(c.name)))
+	}
+	return named
 }
 
 // busy says that clients have kept coming to the node, and still do, some of them for what it owns.

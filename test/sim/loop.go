@@ -9,6 +9,8 @@ import (
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/roles"
+	"driftlog/internal/routing"
 )
 
 const (
@@ -54,18 +56,18 @@ func (t *laneLoop) offered(object []byte) {
 	}
 }
 
-func (t *laneLoop) role() cluster.Role {
+func (t *laneLoop) role() routing.Role {
 	route := t.view().Lane(t.lane)
 	if t.now < t.usurpUntil {
-		return cluster.Role{Action: cluster.Take, Epoch: route.Epoch}
+		return routing.Role{Action: routing.Take, Epoch: route.Epoch}
 	}
 	return route.Role
 }
 
 // follow returns the lane's state if it takes the lane over, and nil if its role ends.
 func (t *laneLoop) follow() *fold.State {
-	successor := cluster.NewSuccessor(t.store, t.lane, t.id, t.clock, t.nonce)
-	for role := t.role(); role.Action != cluster.Ignore; role = t.role() {
+	successor := roles.NewSuccessor(t.store, t.lane, t.id, t.clock, t.nonce)
+	for role := t.role(); role.Action != routing.Ignore; role = t.role() {
 		for _, object := range t.offers {
 			t.mustWork("follow", successor.Offer(object))
 		}
@@ -82,16 +84,19 @@ func (t *laneLoop) follow() *fold.State {
 	return nil
 }
 
-func (t *laneLoop) step(successor *cluster.Successor, role cluster.Role) (won *fold.State) {
+func (t *laneLoop) step(successor *roles.Successor, role routing.Role) (won *fold.State) {
 	ctx, cancel := context.WithCancel(background)
 	defer cancel()
 	t.after(stepTimeout, cancel)
 	handedOver, wasWarm := successor.HandedOver(), successor.State() != nil
+	if state := successor.State(); state != nil && role.Action != routing.Follow {
+		t.replicas.Offer(state)
+	}
 	won, err := successor.Step(ctx, role, t.scenario.latency.most)
 	t.mustWork("follow", err)
 	if won != nil {
 		t.count(handOver, handedOver)
-		t.count(stalledChainTaken, !handedOver && role.Action == cluster.Watch && won.Next.Epoch > 0)
+		t.count(stalledChainTaken, !handedOver && role.Action == routing.Watch && won.Next.Epoch > 0)
 		return won
 	}
 	t.count(checkpointPassedSeal, wasWarm && successor.State() == nil)

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/cluster"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/routing"
 )
 
 // failureDelay is the real node's pause after a step of a move that has failed.
@@ -25,9 +25,9 @@ type order struct {
 }
 
 // sendMoves has the ownership follow a whim, if the balancer wants nothing of it.
-func (t *ownership) sendMoves(v *cluster.View) {
+func (t *ownership) sendMoves(v *routing.View) {
 	if route := v.Lane(t.lane); route.Holdings.Moves.Outgoing == nil {
-		if route.Role.Shed == (cluster.Shed{}) && !t.whim.cargo.Empty() && t.whim.to != t.lane {
+		if route.Shed.None() && !t.whim.cargo.Empty() && t.whim.to != t.lane {
 			t.decisions.Order(t.whim.to, t.whim.cargo)
 		}
 		t.whim = order{}
@@ -37,7 +37,7 @@ func (t *ownership) sendMoves(v *cluster.View) {
 }
 
 func (t *ownership) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest fold.Cargo, err error) {
-	t.countShed(t.view().Lane(t.lane).Role.Shed)
+	t.countShed(t.view().Lane(t.lane).Shed)
 	t.inTurnToPack(func() {
 		t.tracef("%v moves %+v from lane %d to %d", t.node, cargo, t.lane, to)
 		if err = t.chores.PackAhead(t.ctx, cargo, t.scenario.packBytes/4); err != nil {
@@ -52,6 +52,7 @@ func (t *ownership) Send(to format.LaneID, cargo fold.Cargo, starting func()) (r
 		}
 	})
 	t.count(moveReleased, err == nil)
+	t.count(releasedToSeveral, err == nil && len(t.state().Moves().AlsoTo) > 0)
 	t.count(cargoDivided, err == nil && !rest.Empty())
 	t.count(parcelTooLarge, errors.Is(err, format.ErrTooLarge))
 	return rest, err
@@ -134,6 +135,25 @@ func (w *world) moveAtRandom(n *node) {
 			t.whim.cargo.Shards = append(t.whim.cargo.Shards, shard)
 		}
 	}
+	for _, shard := range w.transactionShards() {
+		if w.chance(0.4) && !slices.Contains(t.whim.cargo.Shards, shard) {
+			t.whim.cargo.Shards = append(t.whim.cargo.Shards, shard)
+		}
+	}
+	if t.state().Version.Has(format.SplitReleases) {
+		t.whim.cargo.Itinerary = fold.Itinerary{PartitionsTo: scatter(t, t.whim.cargo.Partitions), ShardsTo: scatter(t, t.whim.cargo.Shards)}
+	}
+}
+
+// scatter sends some things to lanes of their own.
+func scatter[T comparable](t *ownership, things []T) map[T]format.LaneID {
+	lanes := map[T]format.LaneID{}
+	for _, thing := range things {
+		if to := format.LaneID(t.IntN(t.truth.catalog.Lanes())); to != t.lane && t.chance(0.5) {
+			lanes[thing] = to
+		}
+	}
+	return lanes
 }
 
 // openLanes adds lanes to the catalog whenever the view asks.

@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/links"
 )
 
 // These are the real mesh's.
@@ -18,12 +19,13 @@ const (
 type pipe struct {
 	queue    []func()
 	idleFrom time.Duration
+	turn     turn
 }
 
 // send runs an arrival in a process, or outside any if that is nil.
 func (p *pipe) send(w *world, delay time.Duration, to *process, arrive func()) {
 	p.queue, p.idleFrom = append(p.queue, arrive), max(p.idleFrom, w.now+delay)
-	w.schedule(p.idleFrom-w.now, to, func() {
+	w.scheduleIn(p.turn, p.idleFrom-w.now, to, func() {
 		next := p.queue[0]
 		p.queue = p.queue[1:]
 		next()
@@ -103,19 +105,19 @@ func (w *wire) close() {
 
 func (w *wire) transmit(arrive func()) {
 	if n, peer := w.node, w.far.node; !n.isCut(n, peer) {
-		w.out.send(n.world, n.peerDelay()+n.drag.peers+peer.drag.peers, peer.process, arrive)
+		w.out.send(n.world, n.peerDelay()+n.upload(0)+n.drag.peers+peer.drag.peers, peer.process, arrive)
 	}
 }
 
-func (n *node) send(e cluster.Envelope) {
+func (n *node) send(e links.Envelope) {
 	for _, w := range n.wires {
-		if (e.To == cluster.Everyone || e.To == w.far.node.id) && !n.strikes(badPeerLinks, 0.05) {
+		if (e.To == links.Everyone || e.To == w.far.node.id) && !n.strikes(badPeerLinks, 0.05) {
 			w.transmit(func() { w.far.receive(e.Message) })
 		}
 	}
 }
 
-func (w *wire) receive(m cluster.Message) {
+func (w *wire) receive(m links.Message) {
 	if !w.closed {
 		w.heardAt, m.Arrived = w.node.clock(), w.node.clock()
 		if w.node.received(w.far.node.id, m); m.IsStale() {

@@ -13,12 +13,20 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/feed"
+	"driftlog/internal/fitness"
 	"driftlog/internal/format"
 	"driftlog/internal/forward"
 	"driftlog/internal/group"
 	"driftlog/internal/lane"
+	"driftlog/internal/links"
+	"driftlog/internal/replica"
+	"driftlog/internal/roles"
+	"driftlog/internal/roster"
+	"driftlog/internal/routing"
 	"driftlog/internal/shard"
 	"driftlog/internal/store"
+	"driftlog/internal/timing"
+	"driftlog/internal/transaction"
 )
 
 // These are the real node's.
@@ -26,6 +34,7 @@ const (
 	rosterInterval      = 100 * time.Millisecond
 	catalogPollInterval = 5 * time.Second
 	handOverTimeout     = 1200 * time.Millisecond
+	drainTimeout        = 500 * time.Millisecond
 	servingWindow       = 2 * time.Second
 )
 
@@ -46,28 +55,37 @@ type node struct {
 	store   *storeClient
 	index   archive.Index
 	catalog *catalog.Catalog
+	untold  bool // it reads the catalog only when its own work makes it
 	shards  *shard.Host
 	groups  *group.Coordinator
-	shared  *cluster.Ownerships
+	shared  *roles.Ownerships
 	budget  *budget.Budget
 	feeding feed.Budget
 	core    *cluster.Core // nil until the catalog has been read
+	// coordinator is nil unless the run has transactions.
+	coordinator *transaction.Coordinator
 	// changed is raised when there is a new view, and answered when a lane has delivered outcomes.
 	changed, answered signal
 
-	forwarding forwarding
-	wires      []*wire
-	redialAt   map[format.NodeID]time.Duration
-	laneLoops  map[format.LaneID]*laneLoop
-	ownerships map[format.LaneID]*ownership
-	mirrors    map[format.LaneID]*mirror
-	copies     map[format.LaneID]*heldCopy
-	askedAt    time.Duration
-	leaving    bool
-	drag       drag
+	forwarding     forwarding
+	wires          []*wire
+	redialAt       map[format.NodeID]time.Duration
+	laneLoops      map[format.LaneID]*laneLoop
+	ownerships     map[format.LaneID]*ownership
+	replicas       *replica.Set
+	replicaDrivers map[format.LaneID]*replicaDriver
+	// listed has the furthest ends that its replicas have given as the latest.
+	listed  map[listing]int64
+	askedAt time.Duration
+	leaving bool
+	drag    drag
+	// Its link has been booked for moved bytes in all, and is taken until linkFreeAt.
+	moved      int64
+	linkFreeAt time.Duration
 	// clients is what they have done since the last tick. They have come every second from busySince.
-	clients                  cluster.Clients
+	clients                  fitness.Clients
 	busySince, laneVisitedAt time.Duration
+	clientBytes              int64
 }
 
 // startNode starts a process at an address that has none running.
@@ -76,7 +94,7 @@ func (w *world) startNode(at address) {
 		process: w.newProcess(fmt.Sprintf("node%d.%d", at, len(w.processes))),
 		id:      format.NodeID(max(1, w.Uint64())), address: at, askedAt: -servingWindow,
 		redialAt: map[format.NodeID]time.Duration{}, laneLoops: map[format.LaneID]*laneLoop{}, ownerships: map[format.LaneID]*ownership{},
-		mirrors: map[format.LaneID]*mirror{}, copies: map[format.LaneID]*heldCopy{},
+		listed: map[listing]int64{},
 	}
 	n.store = &storeClient{node: n}
 	n.index = archive.Index{Client: n.store, Cache: archive.NewIndexCache(oneOf[int64](w, 0, 1<<20))}
@@ -89,8 +107,9 @@ func (w *world) startNode(at address) {
 	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
 	n.catalog.SlotBytes, n.catalog.FirstVersion = n.scenario.limits.Bounds.CatalogSlotBytes, n.scenario.firstVersion
 	n.shards = shard.NewHost(shard.Config{StoreTime: n.store.Time, WriteVersion: n.writeVersion, Logger: silent})
-	n.groups = group.NewCoordinator(n.shards, group.Config{Topics: n, Seed: func() [32]byte { return [32]byte{byte(w.Uint32())} }})
-	n.shared = &cluster.Ownerships{
+	n.groups = group.NewCoordinator(n.shards, group.Config{Topics: n, Send: n.tell, Now: n.date, Seed: w.seed})
+	n.coordinate()
+	n.shared = &roles.Ownerships{
 		Update: n.update, Offer: n.offer, SendRelease: n.sendRelease, Shards: n.shards, Now: n.clock, Logger: silent,
 		Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
 	}
@@ -103,11 +122,11 @@ func (w *world) startNode(at address) {
 }
 
 func (n *node) run() {
-	if _, err := cluster.Found(background, n.store); err != nil {
+	if _, err := roster.Found(background, n.store); err != nil {
 		n.failf("%v cannot found the cluster: %v", n, err)
 	}
 	n.refreshCatalog()
-	self := format.Member{ID: n.id, Broker: n.address}
+	self := format.Statement{ID: n.id, Broker: n.address}
 	if n.scenario.zoned {
 		self.Zone = zoneOf(n.address)
 	}
@@ -117,20 +136,21 @@ func (n *node) run() {
 	n.tickShards()
 	n.spawn(n.followCatalog)
 	n.spawn(n.openLanes)
-	n.spawn(n.keepSeatCopied)
+	n.tendReplicas()
 
-	roster := &cluster.Roster{Client: n.store, View: n.view, Update: n.update, Serving: n.serving, CallSelf: n.callSelf, Compute: func() bool { return true }, Logger: silent}
-	roster.Build.Newest = format.Newest
+	tasks := cluster.NewTasks(n.update, n.callSelf, func() bool { return true })
+	tasks.Client, tasks.View, tasks.Serving, tasks.Logger = n.store, n.view, n.serving, silent
+	tasks.Build.Newest = format.Newest
 	n.spawn(func() {
-		roster.Listener().Run(background)
-		n.repeat(roster.Listener())
+		tasks.Listener().Run(background)
+		n.repeat(tasks.Listener())
 	})
-	for _, task := range roster.Join(background) {
+	for _, task := range tasks.Join(background) {
 		n.spawn(func() { n.repeat(task) })
 	}
 }
 
-func (n *node) repeat(task cluster.Task) {
+func (n *node) repeat(task roster.Task) {
 	for last := n.clock(); ; {
 		if n.wait(rosterInterval); task.Due(n.clock()-last, n.view()) {
 			last = n.clock()
@@ -147,16 +167,21 @@ func (n *node) listening() bool {
 }
 
 func (n *node) serving() bool       { return n.clock()-n.askedAt < servingWindow }
-func (n *node) view() *cluster.View { return n.core.View() }
+func (n *node) view() *routing.View { return n.core.View() }
 
 func (n *node) tick() {
 	snapshot := n.catalog.Snapshot()
 	local := cluster.Local{
 		WriteVersion: n.writeVersion(),
 		Store:        n.store.health(cluster.TickInterval), CatalogSlots: snapshot.Slots(), Lanes: snapshot.Lanes(), Serving: n.serving(),
+		Computed: n.computed(), Moved: n.uploaded(),
 	}
+	if local.Serving {
+		n.clientBytes += n.scenario.demand.clientBytesPerSecond * cluster.TickInterval.Milliseconds() / 1000
+	}
+	local.Moved += n.clientBytes
 	n.tellDemand(&local)
-	local.Clients, n.clients = n.clients, cluster.Clients{}
+	local.Clients, n.clients = n.clients, fitness.Clients{}
 	for _, id := range slices.Sorted(maps.Keys(n.ownerships)) {
 		local.Owned = append(local.Owned, n.ownerships[id].takeSigns())
 	}
@@ -177,7 +202,7 @@ func (n *node) update(event func(*cluster.Core)) {
 	n.settled(old, n.core.Settle())
 }
 
-func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
+func (n *node) settled(old *routing.View, outbox []links.Envelope) {
 	for _, envelope := range outbox {
 		n.send(envelope)
 	}
@@ -191,17 +216,17 @@ func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
 		n.count(nodeYields, is == format.Yielding)
 		n.count(nodeStuck, is == format.Stuck)
 		n.count(nodeSlow, is == format.Slow)
-		n.count(nodeDeserted, is == format.Deserted)
 	}
-	if standing := view.Self.Standing; standing != old.Self.Standing {
-		n.tracef("%v stands as %+v", n, standing)
+	if view.Self.Unvisited != old.Self.Unvisited {
+		n.tracef("%v is unvisited: %v", n, view.Self.Unvisited)
+		n.count(nodeDeserted, view.Self.Unvisited)
+		n.count(desertedWrongly, view.Self.Unvisited && !n.cutFromClients())
 	}
-	n.count(desertedWrongly, view.Self.Standing.Unvisited && !old.Self.Standing.Unvisited && !n.cutFromClients())
 	for i, route := range view.Lanes {
 		if id := format.LaneID(i); route.Role != old.Lane(id).Role {
 			n.tracef("%v has the role %+v on lane %d", n, route.Role, id)
 		}
-		if route.Role.Action != cluster.Ignore {
+		if route.Role.Action != routing.Ignore {
 			n.laneLoop(format.LaneID(i))
 		}
 	}
@@ -211,17 +236,17 @@ func (n *node) settled(old *cluster.View, outbox []cluster.Envelope) {
 
 func (n *node) offer(id format.LaneID, object []byte) {
 	if standby := n.view().Lane(id).Role.Standby; standby != 0 {
-		n.send(cluster.Envelope{To: standby, Message: cluster.Message{Lane: id, Offer: object}})
+		n.send(links.Envelope{To: standby, Message: links.Message{Lane: id, Offer: object}})
 	}
 }
 
 func (n *node) sendRelease(to format.LaneID, head []byte) {
 	if owner := n.view().Lane(to).Owner; owner != nil && n.scenario.sendsReleases {
-		n.send(cluster.Envelope{To: owner.ID, Message: cluster.Message{Release: head}})
+		n.send(links.Envelope{To: owner.ID, Message: links.Message{Release: head}})
 	}
 }
 
-func (n *node) received(from format.NodeID, m cluster.Message) {
+func (n *node) received(from format.NodeID, m links.Message) {
 	switch {
 	case len(m.Release) > 0:
 		n.shared.TakeRelease(m.Release)
@@ -239,6 +264,9 @@ func (n *node) leave() {
 	n.spawn(func() {
 		n.update((*cluster.Core).Leave)
 		n.waitFor(handOverTimeout, &n.changed, func() bool { return n.view().HandedOver() })
+		for range drainTimeout / timing.Tick {
+			n.waitFor(timing.Tick, &n.changed, n.forwarding.intake.Drained)
+		}
 		n.after(0, func() { n.exit(true) })
 	})
 }
@@ -261,6 +289,9 @@ func (n *node) followCatalog() {
 	for earlier := n.view(); ; {
 		n.waitFor(catalogPollInterval, &n.changed, func() bool { return n.view().DoubtsCatalog(n.catalog.Snapshot().Slots(), earlier) })
 		earlier = n.view()
+		for n.untold {
+			n.wait(lookInterval)
+		}
 		n.refreshCatalog()
 	}
 }

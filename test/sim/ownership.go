@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -12,16 +13,19 @@ import (
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/placement"
 	"driftlog/internal/producers"
+	"driftlog/internal/roles"
+	"driftlog/internal/routing"
 	"driftlog/internal/store"
 )
 
-// An ownership is one node's epoch of a lane. It stands in for laneio.Lane: it is a [lane.Host] and a [cluster.OwnedLane].
+// An ownership is one node's epoch of a lane. It stands in for laneio.Lane: it is a [lane.Host] and a [roles.OwnedLane].
 type ownership struct {
 	*laneLoop
 	epoch     format.Epoch
 	owner     *lane.Owner
-	decisions *cluster.Ownership
+	decisions *roles.Ownership
 	ctx       context.Context
 	cancel    context.CancelFunc
 	over      signal
@@ -42,8 +46,8 @@ type ownership struct {
 	chores *chores.Chores
 	// checkpointDue cuts short the wait for the next checkpoint.
 	checkpointDue signal
-	// These do so for the next merge and the next collection.
-	packWritten, checkpointWritten signal
+	// These do so for the next merge, the next collection, and the burial of what a pass has freed.
+	packWritten, checkpointWritten, packsFreed signal
 	// packing is held by the chore that may write packs, and packed raised when it is let go.
 	packing bool
 	packed  signal
@@ -59,7 +63,7 @@ func (laneLoop *laneLoop) own(state *fold.State) {
 	t.tracef("%v owns lane %d in epoch %d", t.node, t.lane, t.epoch)
 	t.owner = lane.NewOwner(state, t.scenario.limits, t.clock())
 	t.ctx, t.cancel = context.WithCancel(background)
-	t.stepper = lane.NewStepper(t.owner, shell{t}, t.budget, time.Unix(0, 0))
+	t.stepper = lane.NewStepper(t.owner, shell{t}, t.budget, clockZero)
 	t.stepper.Start()
 	holdings := state.Holdings()
 	t.decisions = t.shared.Begin(t.lane, t, holdings)
@@ -69,12 +73,12 @@ func (laneLoop *laneLoop) own(state *fold.State) {
 	t.startChores()
 	t.spawn(t.measure)
 	t.spawn(func() { t.whileOwner(t.sendMoves) })
-	t.spawn(func() { t.whileOwner(func(v *cluster.View) { t.pauseIfHeldUp(t.decisions.Receive(v)) }) })
+	t.spawn(func() { t.whileOwner(func(v *routing.View) { t.pauseIfHeldUp(t.decisions.Receive(v)) }) })
 	t.whileOwner(t.decisions.Obey)
 }
 
 // whileOwner calls f for each new view, until the epoch ends.
-func (t *ownership) whileOwner(f func(*cluster.View)) {
+func (t *ownership) whileOwner(f func(*routing.View)) {
 	for !t.owner.Ended() {
 		view := t.view()
 		if f(view); view == t.view() && !t.owner.Ended() {
@@ -84,7 +88,7 @@ func (t *ownership) whileOwner(f func(*cluster.View)) {
 }
 
 func (t *ownership) measure() {
-	for !t.waitFor(cluster.MeterInterval, &t.over, t.owner.Ended) {
+	for !t.waitFor(placement.MeterInterval, &t.over, t.owner.Ended) {
 		t.decisions.Measure()
 	}
 }
@@ -100,6 +104,7 @@ func (t *ownership) place() {
 
 func (t *ownership) Inspect(f func(*fold.State)) { f(t.state()) }
 func (t *ownership) Pulse(on bool)               { t.step(func(o *lane.Owner) { o.Pulse(on) }) }
+func (t *ownership) Refuse(on bool)              { t.step(func(o *lane.Owner) { o.Refuse(on) }) }
 func (t *ownership) CheckpointSoon()             { t.checkpointDue.raise() }
 func (t *ownership) HandOver()                   { t.step((*lane.Owner).HandOver) }
 func (t *ownership) Abandon()                    { t.step((*lane.Owner).Abandon) }
@@ -137,6 +142,7 @@ func (shell) Unlock()                      {}
 func (shell) Stepped(lane.Effects)         {}
 func (s shell) Now() time.Duration         { return s.clock() }
 func (s shell) Overflowing() bool          { return s.overflowing }
+func (shell) PackRoom() int64              { return math.MaxInt64 }
 func (s shell) Recall(r *producers.Recall) { s.spawn(func() { s.recall(r) }) }
 
 func (s shell) SetTimer(d time.Duration) {
@@ -169,6 +175,9 @@ func (s shell) Deliver(effects lane.Effects) {
 	for _, c := range effects.Commits {
 		t.committed(c)
 	}
+	for _, m := range effects.Messages {
+		t.tell(m)
+	}
 	effects.Conclude(t.ended)
 	if len(effects.Outcomes) > 0 || effects.End != nil {
 		t.answered.raise()
@@ -190,6 +199,7 @@ func (t *ownership) committed(c lane.Commit) {
 func (t *ownership) ended(end chain.End) {
 	t.tracef("%v no longer owns lane %d", t.node, t.lane)
 	t.cancel()
+	t.replicas.Offer(t.state())
 	delete(t.ownerships, t.lane)
 	t.feed(func(s *stream) { s.End(end) })
 	t.decisions.Ended(end)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftlog/internal/lane"
+	"driftlog/internal/pause"
 )
 
 // A process has a clock of its own, and may be paused or killed between any two of its events.
@@ -19,8 +20,12 @@ type process struct {
 	rate float64
 
 	paused, dead bool
-	held         []func() // the events that came while it was paused
-	tasks        []*task
+	// wokeAt is the true time at which its last long pause ended.
+	wokeAt time.Duration
+	held   []func() // the events that came while it was paused
+	tasks  []*task
+	// Its processor has been booked for so long in all, and is taken until busyUntil.
+	booked, busyUntil time.Duration
 }
 
 func (w *world) newProcess(name string) *process {
@@ -52,6 +57,9 @@ func (p *process) pause(d time.Duration) {
 	reading := p.clock()
 	p.world.after(d, func() {
 		p.tracef("%v wakes", p)
+		if d > pause.Long {
+			p.wokeAt = p.now
+		}
 		if p.paused = false; clockStops {
 			p.skew += reading - p.clock()
 		}
@@ -61,6 +69,20 @@ func (p *process) pause(d time.Duration) {
 		}
 		p.held = nil
 	})
+}
+
+// permit is for a request that was sent at some true time. Its watch has a clock that only a pause since then moves.
+func (p *process) permit(sentAt time.Duration) *pause.Permit {
+	var began time.Time
+	var begun bool
+	watch := pause.NewWatch(func() time.Time {
+		if begun && p.wokeAt > sentAt {
+			return began.Add(2 * pause.Long)
+		}
+		return began
+	})
+	begun = true
+	return watch.Permit(began)
 }
 
 // kill must not be called from one of the process's own tasks.

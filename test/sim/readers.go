@@ -71,15 +71,16 @@ type partitionReader struct {
 func (r partitionReader) read(base, end int64, show func(data []byte, inPack bool)) (err error) {
 	if r.root != nil && base < r.root.End() {
 		r.index.EachSection(background, r.root, func(section format.Ref, failure error) {
-			if err == nil && section.End > base && section.Base < end {
+			if err == nil && section.End > base && max(base, section.Base) < end {
 				if err = failure; err == nil && section.Level == format.SectionLevel {
 					err = r.readSection(section, base, end, show)
+					base = section.End // the next may begin earlier, if a pass has stopped inside it
 				}
 			}
 		})
 	}
 	for _, run := range r.state.Runs {
-		if err == nil && run.End > base && run.Base < end {
+		if err == nil && run.End > base && max(base, run.Base) < end {
 			err = r.readRun(run, show)
 		}
 	}
@@ -139,13 +140,16 @@ func readerOf(index archive.Index, state *fold.State, p format.Partition) partit
 	return partitionReader{index: index, lane: state.Lane, state: *state.Partition(p), root: state.History().Root(p)}
 }
 
-// judgeRead checks what an owner or a copy has given, reads on in packs if it is left to them, and returns the next offset.
+// judgeRead checks what an owner or a replica has given, reads on in packs if it is left to them, and returns the next offset.
 func (n *node) judgeRead(r *lane.Read) (next int64) {
 	if next = r.Offset; r.Err != nil {
 		return next
 	}
 	if n.truth.told(r.Partition, r.Start, r.End); r.Offset < r.Start || r.Offset > r.End {
 		n.failf("wrong range: %v holds offsets %d to %d of %v, and serves %d", n, r.Start, r.End, r.Partition, r.Offset)
+	}
+	if r.Committed {
+		return n.judgeCommitted(r)
 	}
 	for _, data := range r.Batches {
 		next = n.truth.shown(r.Partition, next, data)

@@ -20,7 +20,7 @@ func (n *node) ownershipOf(p format.Partition) *ownership {
 type router struct {
 	*world
 	partition   format.Partition
-	route       *format.Member
+	route       *format.Statement
 	leaderEpoch int32
 }
 
@@ -29,14 +29,14 @@ func (w *world) newRouter(p format.Partition) router { return router{world: w, p
 func (r *router) deleted() bool { return r.truth.catalog.Deleted(r.partition.Topic) }
 
 // refer notes that the node has sent a client to another.
-func (n *node) refer(to *format.Member) {
+func (n *node) refer(to *format.Statement) {
 	n.clients.Named, n.clients.Sent = n.clients.Named|1<<to.Broker, n.clients.Sent|1<<to.Broker
 }
 
 func (r *router) leader() *node { return r.reach(r.route) }
 
 // reach returns whichever node now listens at a member's address, or nil.
-func (w *world) reach(m *format.Member) *node {
+func (w *world) reach(m *format.Statement) *node {
 	if m == nil || !w.nodes[m.Broker].listening() {
 		return nil
 	}

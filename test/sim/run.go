@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/lane"
 )
 
 // Bounds on progress, in virtual time.
@@ -26,12 +27,49 @@ const (
 )
 
 // Run simulates one seed. It writes what happens to trace, unless that is nil.
-func Run(seed uint64, trace io.Writer) (Coverage, error) { return RunFrom(format.Newest, seed, trace) }
+func Run(seed uint64, trace io.Writer) (Coverage, error) {
+	reached, err := RunFrom(format.Newest, seed, trace)
+	if err == nil {
+		err = runAimed(seed, trace)
+	}
+	return reached, err
+}
+
+// runAimed gives some seeds a second, short run at a race that chance reaches about once in 10,000.
+func runAimed(seed uint64, trace io.Writer) error {
+	const aimShare = 50
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), tracer: trace, faulty: true, loaded: true}
+	w.scenario = w.drawScenario()
+	s := &w.scenario
+	s.limits.Bounds, s.firstVersion, s.nodes = lane.DefaultLimits.Bounds, format.Newest, 3
+	switch seed % aimShare {
+	case 1: // a batch is stuck on its way to an owner while its partition goes away and comes back
+		s.faults, s.faultGap, s.intensity = [faultKinds]bool{cuts: true, whims: true}, 3*time.Second, 1
+		s.latency, s.appendGap, s.traffic = span{ms, 10 * ms}, 200*ms, traffic{plainProducers: 8, roaming: 1}
+	case 2: // a member asks for the latest offsets of an owner that is slow to learn of its successor
+		s.faults, s.faultGap, s.intensity = [faultKinds]bool{usurpers: true, lostAnswers: true, heavyTail: true}, 2*time.Second, 3
+		s.latency, s.appendGap, s.limits.Window, s.consumers = span{30 * ms, 150 * ms}, 60*ms, 1, 1
+		s.demand, s.traffic = demand{laneLoad: ampleLaneLoad, firstLanes: 1, retireAfter: time.Second}, traffic{roaming: 0.3}
+		s.limits.Bounds.HeadBytes, s.limits.Bounds.BodyBytes, s.limits.Bounds.CatalogSlotBytes = 2000, 500, 200 // so clients overreach, and owners hand over
+	default:
+		return nil
+	}
+	_, err := w.run(seed, func() {
+		w.startNodes()
+		w.startClients()
+		w.startFaults()
+		if s.has(usurpers) {
+			w.every(20*ms, &w.faulty, w.listOffsetsAtReplica)
+		}
+		w.runFor(s.faultyFor)
+	})
+	return err
+}
 
 // RunFrom is Run for a cluster that begins at a write version, which is raised at some time if it is an old one.
 func RunFrom(first format.Version, seed uint64, trace io.Writer) (reached Coverage, err error) {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), tracer: trace, faulty: true, loaded: true}
-	w.scenario, w.truth = w.drawScenario(), newTruth(w)
+	w.scenario = w.drawScenario()
 	w.scenario.limits.Bounds, w.scenario.firstVersion = drawBounds(seed), first
 	w.scenario.sendsReleases, w.scenario.staleUnderLoad = seed%4 == 0, seed%9 == 0
 	w.scenario.demand, w.scenario.traffic = drawDemand(seed), drawTraffic(seed)
@@ -39,7 +77,28 @@ func RunFrom(first format.Version, seed uint64, trace io.Writer) (reached Covera
 	if seed%53 == 0 {
 		w.scenario.aimAtIndexes()
 	}
-	w.bucket = &bucket{world: w, objects: map[string]object{}}
+	return w.run(seed, w.play)
+}
+
+// RunPlanned simulates a cluster in which nothing fails: nodes join and are stopped, and partitions move. No batch may be left in doubt.
+func RunPlanned(seed uint64, trace io.Writer) error {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), tracer: trace, faulty: true, loaded: true}
+	w.scenario = w.drawScenario()
+	s := &w.scenario
+	s.planned, s.faults, s.faultGap = true, [faultKinds]bool{whims: true, resizing: true}, 3*time.Second
+	s.limits, s.producerRoom, s.firstVersion = lane.DefaultLimits, 1000, format.Newest
+	s.demand, s.traffic = drawDemand(seed), traffic{plainProducers: 3, roaming: 0.3, routed: 1}
+	_, err := w.run(seed, func() {
+		w.startNodes()
+		w.startClients()
+		w.startFaults()
+		w.runFor(20 * time.Second)
+	})
+	return err
+}
+
+func (w *world) run(seed uint64, play func()) (reached Coverage, err error) {
+	w.truth, w.bucket = newTruth(w), &bucket{world: w, objects: map[string]object{}}
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("seed %d, at %v: %s\n\t%v", seed, w.now.Round(ms), asViolation(cause), w.scenario)
@@ -51,15 +110,19 @@ func RunFrom(first format.Version, seed uint64, trace io.Writer) (reached Covera
 		reached = w.reached
 	}()
 	w.tracef("seed %d: %v", seed, w.scenario)
-	w.play()
+	play()
 	return reached, nil
 }
 
-func (w *world) play() {
+func (w *world) startNodes() {
 	w.size = w.scenario.nodes
 	for at := range address(w.size) {
 		w.startNode(at)
 	}
+}
+
+func (w *world) play() {
+	w.startNodes()
 	w.after(oneOf(w, 0, time.Second), w.startClients)
 	w.after(oneOf(w, 0, 3*time.Second), w.startFaults)
 	w.planRaise()
@@ -135,7 +198,7 @@ func (w *world) startClients() {
 		w.every(100*ms, &w.loaded, w.newConsumer(uint64(id)).fetch)
 	}
 	if w.scenario.consumers > 0 {
-		w.every(300*ms, &w.loaded, w.listOffsetsCopied)
+		w.every(300*ms, &w.loaded, w.listOffsetsAtReplica)
 	}
 	if w.scenario.hasTightBounds() {
 		w.every(2*time.Second, &w.faulty, w.overreach)
@@ -143,10 +206,10 @@ func (w *world) startClients() {
 	if w.chance(0.5) {
 		w.every(time.Second, &w.loaded, w.auditLive)
 	}
-	w.every(oneOf(w, 500*ms, 3*time.Second), &w.loaded, func() { w.askMirror((*node).fetchMirrored) })
-	w.every(oneOf(w, 300*ms, 2*time.Second), &w.loaded, func() { w.askMirror((*node).listOffsetsMirrored) })
+	w.every(oneOf(w, 500*ms, 3*time.Second), &w.loaded, func() { w.askAnyNode((*node).fetchTraced) })
+	w.every(oneOf(w, 300*ms, 2*time.Second), &w.loaded, func() { w.askAnyNode((*node).listOffsetsTraced) })
 	if w.scenario.has(deletions) {
-		w.every(2*time.Second, &w.loaded, func() { w.askOwner((*ownership).deleteRecords) })
+		w.every(2*time.Second, &w.loaded, w.askToDelete)
 	}
 }
 
@@ -162,7 +225,7 @@ func (w *world) unrecovered(sentBy time.Duration) string {
 		return "a node is down"
 	}
 	for _, n := range running {
-		if !n.awake() || n.leaving || n.view().Self.Condition != format.Ready || len(n.view().Members) != len(running) {
+		if !n.awake() || n.leaving || n.view().Self.Condition != format.Ready || len(n.view().Nodes) != len(running) {
 			return fmt.Sprintf("%v is not ready, or does not reach all the others", n)
 		}
 	}

@@ -51,6 +51,8 @@ var faultNames = strings.Fields(`heavyTail refusals lostAnswers lateWrites twins
 // A scenario is what a seed makes of all that can vary between runs.
 type scenario struct {
 	faults [faultKinds]bool
+	// planned says that none of them is a failure.
+	planned bool
 	// intensity scales how often faults strike, and faultGap is the usual time between those of a kind.
 	intensity           float64
 	faultGap, faultyFor time.Duration
@@ -58,6 +60,8 @@ type scenario struct {
 	nodes, producers       int
 	latency                span
 	clientDelay, appendGap time.Duration
+	requestTimeout         time.Duration
+	capacity               capacity
 	limits                 lane.Limits
 	packBytes              int64
 	choreGap               time.Duration
@@ -102,10 +106,10 @@ func (w *world) drawScenario() scenario {
 			Limits: chain.Limits{
 				FlushInterval: oneOf(w, 5*ms, 23*ms, 100*ms), Window: oneOf(w, 1, 2, 4, 64), SegmentBytes: oneOf(w, 200, 8<<20),
 			},
-			Spills: lane.DefaultLimits.Spills,
+			Spills: lane.DefaultLimits.Spills, RouteBytes: oneOf(w, 300, 1<<20, 1<<20),
 		},
 		packBytes: oneOf[int64](w, 300, 2000, 1<<20), choreGap: oneOf(w, 300*ms, 700*ms, 1500*ms),
-		merging: w.chance(0.85), loadWeight: oneOf(w, 1, 30), auditChance: 0.03, producerRoom: 1000,
+		merging: w.chance(0.85), loadWeight: oneOf(w, 1, 30), auditChance: 0.03, producerRoom: 1000, requestTimeout: requestTimeout,
 	}
 	s.budgeted, s.consumers, s.zoned = w.chance(0.5), oneOf(w, 0, 1, 3, 5), oneOf(w, false, true)
 	share := oneOf(w, 0.2, 0.4, 0.7)

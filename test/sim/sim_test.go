@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"flag"
 	"fmt"
+	"io"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -20,6 +22,7 @@ var (
 	firstSeed   = flag.Uint64("first", 1, "the first seed")
 	traceTo     = flag.String("trace", "", "write the first seed's trace to this file")
 	maxFailures = flag.Int64("failures", 5, "stop after so many seeds have failed")
+	safetyOnly  = flag.Bool("safety-only", false, "only report a seed that ends for lack of progress")
 )
 
 const (
@@ -30,6 +33,8 @@ const (
 	minReplays  = 3
 	// One in raiseShare is run again from the oldest write version.
 	raiseShare = 5
+	// No more than plannedSeeds are run without failures.
+	plannedSeeds = 300
 	// Worlds share the pools of the code under test, and through what they once took from those keep one another
 	// from being collected. So after seedsAtAStretch all of them are left to end.
 	seedsAtAStretch = 500
@@ -39,6 +44,11 @@ func TestMain(m *testing.M) {
 	debug.SetGCPercent(800) // a world is small, and makes garbage fast
 	m.Run()
 }
+
+var noProgress = regexp.MustCompile(`^seed \d+, at [^:]+: no progress: `)
+
+// lacksProgress reports whether a run missed a bound on time. Any other failure counts as one of safety.
+func lacksProgress(err error) bool { return err != nil && noProgress.MatchString(err.Error()) }
 
 // eachSeed runs seeds on every core, until they are done or too many have failed.
 func eachSeed(t *testing.T, count uint64, run func(seed uint64) error) {
@@ -50,7 +60,9 @@ func eachSeed(t *testing.T, count uint64, run func(seed uint64) error) {
 		for range runtime.GOMAXPROCS(0) {
 			workers.Go(func() {
 				for i := next(); i < end && failures.Load() < *maxFailures; i = next() {
-					if err := run(*firstSeed + i); err != nil {
+					if err := run(*firstSeed + i); *safetyOnly && lacksProgress(err) {
+						t.Logf("%v\n\tfor its trace: make sim-trace SEED=%d", err, *firstSeed+i)
+					} else if err != nil {
 						failures.Add(1)
 						t.Errorf("%v\n\tfor its trace: make sim-trace SEED=%d", err, *firstSeed+i)
 					}
@@ -63,7 +75,10 @@ func eachSeed(t *testing.T, count uint64, run func(seed uint64) error) {
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
 	if *traceTo != "" {
-		writeTrace(t, format.Newest)
+		writeTrace(t, func(trace io.Writer) error {
+			_, err := Run(*firstSeed, trace)
+			return err
+		})
 		return
 	}
 	var mu sync.Mutex
@@ -91,7 +106,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 
 func TestARaiseOfTheWriteVersionIsSafeThroughFaults(t *testing.T) {
 	if *traceTo != "" {
-		writeTrace(t, format.Oldest)
+		writeTrace(t, runFrom(format.Oldest))
 		return
 	}
 	eachSeed(t, max(1, *seeds/raiseShare), func(seed uint64) error {
@@ -102,7 +117,27 @@ func TestARaiseOfTheWriteVersionIsSafeThroughFaults(t *testing.T) {
 	})
 }
 
-func writeTrace(t *testing.T, first format.Version) {
+func TestAPlannedChangeLeavesNoBatchInDoubt(t *testing.T) {
+	if *traceTo != "" {
+		writeTrace(t, func(trace io.Writer) error { return RunPlanned(*firstSeed, trace) })
+		return
+	}
+	eachSeed(t, min(*seeds, plannedSeeds), func(seed uint64) error {
+		if err := RunPlanned(seed, nil); err != nil {
+			return fmt.Errorf("%w\n\twith SIM_TEST=Planned", err)
+		}
+		return nil
+	})
+}
+
+func runFrom(first format.Version) func(io.Writer) error {
+	return func(trace io.Writer) error {
+		_, err := RunFrom(first, *firstSeed, trace)
+		return err
+	}
+}
+
+func writeTrace(t *testing.T, run func(io.Writer) error) {
 	file, err := os.Create(*traceTo)
 	if err != nil {
 		t.Fatal(err)
@@ -110,7 +145,7 @@ func writeTrace(t *testing.T, first format.Version) {
 	defer file.Close()
 	trace := bufio.NewWriter(file)
 	defer trace.Flush()
-	if _, err := RunFrom(first, *firstSeed, trace); err != nil {
+	if err := run(trace); err != nil {
 		t.Error(err)
 	}
 }
@@ -127,4 +162,22 @@ func TestOneSeedGivesOneTrace(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestOverloadMovesNoLaneAndNoClient(t *testing.T) { testFloods(t, false, Link, Processor) }
+
+func TestOverloadOfEveryLinkMovesNoLane(t *testing.T) { testFloods(t, true, Link) }
+
+func testFloods(t *testing.T, everyNode bool, limits ...Limit) {
+	for _, limit := range limits {
+		for _, times := range []float64{2, 5} {
+			t.Run(fmt.Sprintf("%v/%v", limit, times), func(t *testing.T) {
+				if *traceTo != "" {
+					writeTrace(t, func(trace io.Writer) error { return Flood(limit, times, everyNode, *firstSeed, trace) })
+					return
+				}
+				eachSeed(t, max(minReplays, *seeds/replayShare), func(seed uint64) error { return Flood(limit, times, everyNode, seed, nil) })
+			})
+		}
+	}
 }

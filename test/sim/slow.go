@@ -13,7 +13,7 @@ import (
 const (
 	// A calm cluster takes all lanes from a slow node within slowBound, and is then watched for slowFor.
 	slowBound, slowFor = 15 * time.Second, 45 * time.Second
-	// restoredBound is for the node to have all its standing again: a spell, a probation, and their proofs.
+	// restoredBound is for the node to have its work again: the rest of a spell, and a probe.
 	restoredBound = time.Minute
 )
 
@@ -24,8 +24,8 @@ type drag struct{ store, peers time.Duration }
 func (w *world) slowOnce() {
 	running := w.runningNodes()
 	i := slices.IndexFunc(running, (*node).busy)
-	onProbation := func(n *node) bool { return n.view().Self.Standing.Probation }
-	if len(running) < 3 || i < 0 || w.scenario.has(badClocks) || !w.writesNewest() || slices.ContainsFunc(running, onProbation) {
+	isSlow := func(n *node) bool { return n.view().Self.Condition == format.Slow }
+	if len(running) < 3 || i < 0 || w.scenario.has(badClocks) || !w.writesNewest() || slices.ContainsFunc(running, isSlow) {
 		return
 	}
 	victims, d := running[i:i+1], oneOf(w, drag{store: time.Second}, drag{peers: 60 * ms})
@@ -41,12 +41,12 @@ func (w *world) slowOnce() {
 	if alone && len(victim.ownerships) > 0 {
 		w.failf("no progress: %v has been slow for %v, and has a lane", victim, slowBound)
 	}
-	replaced := w.count(slowNodeReplaced, alone && onProbation(victim))
+	replaced := w.count(slowNodeReplaced, alone && isSlow(victim))
 	for end := w.now + slowFor; w.now < end; w.runFor(lookInterval) {
 		for _, n := range running {
-			if (n != victim || !alone) && onProbation(n) {
+			if (n != victim || !alone) && isSlow(n) {
 				w.failf("no progress: %v is held to be slow, and is no worse off than others", n)
-			} else if n == victim && replaced && (len(n.ownerships) > 0 || d.peers > 0 && n.view().Self.Condition != format.Slow) {
+			} else if n == victim && replaced && (len(n.ownerships) > 0 || !isSlow(n)) {
 				w.failf("no progress: %v has work again, and is as slow as before", n)
 			}
 		}
@@ -56,8 +56,8 @@ func (w *world) slowOnce() {
 		n.drag = drag{}
 	}
 	w.runUntil(restoredBound, lookInterval, func() string {
-		if onProbation(victim) {
-			return fmt.Sprintf("%v is sound, and on probation", victim)
+		if isSlow(victim) {
+			return fmt.Sprintf("%v is sound, and held to be slow", victim)
 		}
 		return ""
 	})

@@ -39,6 +39,8 @@ type storeClient struct {
 	// claims and lastClaim are those of [store.Health].
 	claims    int64
 	lastClaim time.Duration
+	// flushLeavesAt is when the last segment will have passed a link that has a capacity.
+	flushLeavesAt time.Duration
 }
 
 // A silence is how long urgent reads, or writes, have gone without a decisive answer.
@@ -69,6 +71,9 @@ func (c *storeClient) health(tick time.Duration) store.Health {
 	health := store.Health{Latency: c.scenario.latency.most + c.drag.store, Claims: c.claims, LastClaim: c.lastClaim}
 	for i := range c.silences {
 		s := &c.silences[i]
+		if i == writes && c.now < c.flushLeavesAt {
+			s.length = 0 // its bytes are still moving
+		}
 		if s.length += tick; s.waiting == 0 {
 			s.length = 0
 		} else if s.length >= minSilence {
@@ -109,6 +114,8 @@ type pendingSlot struct {
 	done   func(store.Result) // nil once it has been called
 	rounds int
 	began  time.Duration
+	// leavesAt is when its last attempt will have passed the node's link.
+	leavesAt time.Duration
 }
 
 func (c *storeClient) begin(ctx context.Context, r store.Request, done func(store.Result)) {
@@ -135,10 +142,12 @@ func (f *pendingSlot) retryIn(d time.Duration) {
 		case f.call.Spent(f.now - f.began):
 			f.finish(store.Result{Err: fmt.Errorf("%s: %w", describe(f.call.Request), store.ErrGivenUp)})
 		default:
-			if f.send(); f.count(flushPaired, f.call.Paired && f.rounds == 1) {
-				f.send()
+			if f.send(); f.count(flushPaired, f.call.Twins > 0 && f.rounds == 1) {
+				for range f.call.Twins {
+					f.send()
+				}
 			}
-			f.retryIn(f.patience())
+			f.retryIn(max(0, f.leavesAt-f.now) + f.patience())
 		}
 	})
 }
@@ -174,7 +183,11 @@ func (f *pendingSlot) send() {
 		}
 	}
 	sent := f.clock()
-	f.world.after(f.halfTrip()+f.drag.store, func() {
+	f.leavesAt = f.now + f.upload(f.scenario.capacity.bulkOf(r))
+	if kindOf(r) == format.KindSegment {
+		f.flushLeavesAt = max(f.flushLeavesAt, f.leavesAt)
+	}
+	f.world.after(f.leavesAt-f.now+f.halfTrip()+f.drag.store, func() {
 		if answer, answered := f.exchange(r); answered {
 			at := f.bucket.Time()
 			f.schedule(f.halfTrip(), f.process, func() {

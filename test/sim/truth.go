@@ -29,8 +29,8 @@ type truth struct {
 	topics map[format.TopicID]*topicHistory
 	// sent is every batch that a producer has made.
 	sent map[batchID]*sentBatch
-	// unadopted has the key of each release that is still to be adopted.
-	unadopted map[string]bool
+	// unadopted has the lanes that have yet to adopt each release, by its key.
+	unadopted map[string][]format.LaneID
 	// unserved has each key whose get has met a blight or a blind spot, and setAside those of them that a lane has set aside.
 	unserved, setAside map[string]bool
 }
@@ -48,9 +48,11 @@ type log struct {
 	release format.LaneSlot
 
 	batches    []storedBatch
+	base       trueBase
 	start, end int64
 	// toldStart and toldEnd are the greatest that any node has given away in an answer.
 	toldStart, toldEnd int64
+	toldStable         int64
 	toldLeaderEpoch    int32
 	// acks are those that nodes have given, in order.
 	acks []ack
@@ -90,7 +92,7 @@ func newTruth(w *world) *truth {
 	return &truth{
 		world: w, catalog: &catalog.Snapshot{}, first: map[string][]byte{}, chains: map[format.LaneID]*trueChain{},
 		logs: map[format.Partition]*log{}, topics: map[format.TopicID]*topicHistory{}, sent: map[batchID]*sentBatch{},
-		unadopted: map[string]bool{}, unserved: map[string]bool{}, setAside: map[string]bool{},
+		unadopted: map[string][]format.LaneID{}, unserved: map[string]bool{}, setAside: map[string]bool{},
 	}
 }
 
@@ -163,7 +165,7 @@ func (t *truth) landed(key string, object []byte) {
 
 // deleted is told of every object that goes. A destination that has been sent its release would not miss it.
 func (t *truth) deleted(key string) {
-	if t.unadopted[key] {
+	if len(t.unadopted[key]) > 0 {
 		t.failf("deleted early: %s is a release that has not been adopted", key)
 	}
 }
@@ -220,6 +222,7 @@ func (t *truth) fold(segment *format.Segment, body []byte) {
 		}
 		body = body[run.Bytes:]
 	}
+	t.foldBases(segment)
 	for _, trim := range segment.Upkeep.Trims {
 		if t.log(trim.Partition).lane == segment.Lane {
 			t.trim(trim.Partition, trim.Start)
@@ -249,7 +252,7 @@ func (t *truth) fold(segment *format.Segment, body []byte) {
 // retainsAnyOf reports whether any event of a committed segment is still in its partition.
 func (t *truth) retainsAnyOf(key string) bool {
 	return slices.ContainsFunc(must(format.DecodeSegment(t.first[key])).Runs, func(run format.Run) bool {
-		return !t.catalog.Deleted(run.Partition.Topic) && t.log(run.Partition).start < run.Base+run.Count
+		return !t.catalog.Deleted(run.Partition.Topic) && t.log(run.Partition).asSent() < run.Base+run.Count
 	})
 }
 
@@ -274,15 +277,17 @@ func (t *truth) reuseName(name string) {
 // move takes a partition off its lane at a release, and onto another at the first adoption of that.
 func (t *truth) move(segment *format.Segment) {
 	if release := segment.Upkeep.Release; release != nil {
-		t.unadopted[format.SlotKey(segment.Lane, segment.At)] = true
+		t.unadopted[format.SlotKey(segment.Lane, segment.At)] = release.Destinations()
 		for _, moved := range release.Parcel.Partitions {
 			t.tracef("truth: lane %d releases %v at %v", segment.Lane, moved.State.Partition, segment.At)
+			t.noteRelease(&moved.State)
 			l := t.log(moved.State.Partition)
 			l.lane, l.release = noLane, format.LaneSlot{Lane: segment.Lane, At: segment.At}
 		}
 	}
 	for _, adoption := range segment.Upkeep.Adoptions {
-		delete(t.unadopted, format.SlotKey(adoption.From.Lane, adoption.From.At))
+		key := format.SlotKey(adoption.From.Lane, adoption.From.At)
+		t.unadopted[key] = slices.DeleteFunc(t.unadopted[key], func(lane format.LaneID) bool { return lane == segment.Lane })
 		for _, moved := range adoption.Parcel.Partitions {
 			if l := t.log(moved.State.Partition); l.lane == noLane && l.release == adoption.From {
 				t.tracef("truth: lane %d adopts %v at %v", segment.Lane, moved.State.Partition, segment.At)
@@ -295,6 +300,10 @@ func (t *truth) move(segment *format.Segment) {
 // append holds the log to its promises: dense offsets, and each batch whole, once and in order.
 func (t *truth) append(p format.Partition, b batch.Batch, by ownerID) {
 	const placedBytes = 16 // the part of a batch that a node may change
+	if b.Transactional() {
+		t.appendTransactional(p, b, by)
+		return
+	}
 	l, sent := t.log(p), t.sent[idOf(b)]
 	t.tracef("truth: %v is at offset %d of %v, by %v", sent, b.BaseOffset(), p, by)
 	switch {
@@ -312,12 +321,17 @@ func (t *truth) append(p format.Partition, b batch.Batch, by ownerID) {
 		t.failf("reordered: %v is stored before %v", sent, sent.previous)
 	case sent.via != nil && sent.via.newestStored > b.BaseSequence():
 		t.failf("reordered: %v is stored after a later one of its connection", sent)
+	case sent.producer.routed && sent.overtaken():
+		t.failf("reordered: %v is stored after a later one that went another way", sent)
+	case sent.denials == sent.tries:
+		t.failf("false denial: %v is stored, and its producer has been told that it is not", sent)
 	case len(l.batches) > 0 && b.LeaderEpoch() < l.batches[len(l.batches)-1].LeaderEpoch():
 		t.failf("leader epoch falls: to %d at offset %d of %v", b.LeaderEpoch(), l.end, p)
 	}
 	t.leads(p, b.LeaderEpoch(), by)
-	if sent.offset = l.end; sent.via != nil {
-		sent.via.newestStored = b.BaseSequence()
+	sent.producer.storedBatches++
+	if sent.offset, sent.storedAs = l.end, sent.producer.storedBatches; sent.via != nil {
+		sent.via.newestStored, sent.producer.stored = b.BaseSequence(), append(sent.producer.stored, sent)
 	}
 	l.batches, l.end = append(l.batches, storedBatch{b, t.now, l.bytesFrom(0)}), b.NextOffset()
 }
@@ -344,6 +358,9 @@ func (t *truth) trim(p format.Partition, start int64) {
 	newest := l.from(start - 1)[0]
 	for _, s := range t.topics[p.Topic].settings {
 		age := min(s.until, t.now) - newest.at
+		if !s.Deletes {
+			continue
+		}
 		if t.count(trimmedByAge, s.RetentionMillis >= 0 && age.Milliseconds() >= s.RetentionMillis) ||
 			t.count(trimmedBySize, s.RetentionBytes >= 0 && l.bytesFrom(start) >= s.RetentionBytes) {
 			return
@@ -355,7 +372,7 @@ func (t *truth) trim(p format.Partition, start int64) {
 // shown checks batches that a node or an audit has read from an offset, and returns the next.
 func (t *truth) shown(p format.Partition, offset int64, data []byte) (next int64) {
 	l := t.log(p)
-	data = batch.From(data, offset)
+	offset, data = t.shownOfBase(l, offset, batch.From(data, offset))
 	for _, stored := range l.from(offset) {
 		if !bytes.HasPrefix(data, stored.Batch) {
 			break

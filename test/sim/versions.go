@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/cluster"
 	"driftlog/internal/format"
+	"driftlog/internal/roster"
 )
 
 // All simulated nodes are of one build. What is tested is that they write nothing too new, and
@@ -37,7 +37,7 @@ func (w *world) raise() {
 		return
 	}
 	w.ask(n, func() {
-		census, err := cluster.TakeCensus(background, n.store)
+		census, err := roster.TakeCensus(background, n.store)
 		if err == nil {
 			_, err = census.Allows(n.writeVersion(), format.Newest)
 		}

@@ -9,6 +9,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -42,6 +43,10 @@ type world struct {
 	producers  []*producer
 	groups     []*committer
 	auditor    *node // the one that is running verify, if any
+	// transactions is nil unless the run has them.
+	transactions *transactions
+	// compaction is nil unless the run has compacted topics.
+	compaction *compaction
 	// plainBatches counts those made without idempotence.
 	plainBatches int32
 	// spared are nodes whose idempotent producers are to see no error for a while, though another node fails.
@@ -89,12 +94,19 @@ func (w *world) nonce() (n format.Nonce) {
 	return n
 }
 
+func (w *world) seed() (seed [32]byte) {
+	binary.LittleEndian.PutUint32(seed[:], w.Uint32())
+	return seed
+}
+
 // after schedules something that happens outside any node.
 func (w *world) after(d time.Duration, do func()) { w.schedule(d, nil, do) }
 
-func (w *world) schedule(d time.Duration, in *process, do func()) {
+func (w *world) schedule(d time.Duration, in *process, do func()) { w.scheduleIn(shortTurn, d, in, do) }
+
+func (w *world) scheduleIn(turn turn, d time.Duration, in *process, do func()) {
 	w.scheduled++
-	w.agenda.push(event{at: w.now + d, order: w.scheduled, in: in, do: do})
+	w.agenda.push(event{at: w.now + d, order: w.scheduled, in: in, do: do, turn: turn})
 }
 
 // every repeats an action, at random gaps of about the given one, for as long as a flag is set.
@@ -117,6 +129,11 @@ func (w *world) runFor(d time.Duration) {
 		case e.in.dead:
 		case e.in.paused:
 			e.in.held = append(e.in.held, e.do)
+		case e.in.busyUntil > w.now && e.turn != hadTurn:
+			if e.at = e.in.busyUntil; e.turn == shortTurn {
+				e.at, e.turn = min(e.at, w.now+runQueue), hadTurn
+			}
+			w.agenda.push(e)
 		default:
 			e.do()
 		}
@@ -141,6 +158,7 @@ type event struct {
 	order uint64
 	in    *process // or nil
 	do    func()
+	turn  turn
 }
 
 func (e *event) before(other *event) bool {

@@ -1,6 +1,6 @@
 // Sockets measures a network with nothing else on it, to tell its limits from Driftlog's.
 // Start it on each machine at about the same time. Each takes in whatever comes, and sends as fast
-// as it can to the addresses that it is given. See docs/scaling.md.
+// as it can to the addresses that it is given. See journal/kestrel-runs.md.
 package main
 
 import (

@@ -3,4 +3,5 @@ rate: 150000
 producers: 200
 duration: 60s
 max_r: 0s
+stock_clients: false # its target is for short timeouts
 cluster: {store_flags: --tail-share 0.01 --tail-delay 500ms..2s --transfer-mbps 90}

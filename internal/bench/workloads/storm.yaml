@@ -5,4 +5,5 @@ quiet: 60s
 duration: 40s
 topic_config: {retention.ms: 3600000}
 late_groups: [0s, 4s, 8s]
+stock_clients: false # its target is for short timeouts
 cluster: {nodes: 3, memory: 1536MiB, throttle: 200}

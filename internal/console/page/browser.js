@@ -26,19 +26,21 @@ async function read(seek) {
   const events = page.Events ?? [];
   byId("events").replaceChildren(...events.map(eventRow));
   byId("range").textContent = page.error?.message ??
-    (page.Start === page.End ? "The partition is empty." : `The partition holds offsets ${count(page.Start)} to ${count(page.End - 1)}.`);
+    (page.Start === page.End ? "The partition is empty." : `The partition holds offsets ${count(page.Start)} to ${count(page.End - 1)}.`) +
+    (page.Stable < page.End ? ` An open transaction holds read_committed at ${count(page.Stable)}.` : "");
   Object.assign(byId("older"), {disabled: !(page.From > page.Start), onclick: () => read({offset: Math.max(0, page.From - pageEvents)})});
-  Object.assign(byId("newer"), {disabled: Boolean(page.error), onclick: () => read({offset: page.From + events.length})});
+  Object.assign(byId("newer"), {disabled: Boolean(page.error), onclick: () => read({offset: events.length ? events.at(-1).Offset + 1 : page.End})});
 }
 
 function eventRow(event) {
-  const value = show(event.Value), key = show(event.Key), when = new Date(event.Timestamp);
+  const marker = event.Standing?.endsWith("marker"), standing = event.Standing ? el("span.note", {title: `producer ${event.Producer}`}, `${event.Standing} `) : null;
+  const value = marker ? "" : show(event.Value), key = marker ? "" : show(event.Key), when = new Date(event.Timestamp);
   const headers = (event.Headers ?? []).map(([name, content]) => `${show(name)}: ${show(content)}\n`).join("");
   return el("tr",
     el("td.number", String(event.Offset)),
     el("td", isNaN(when) ? String(event.Timestamp) : `${when.toLocaleString("sv")}.${String(when.getMilliseconds()).padStart(3, "0")}`),
     el("td", {title: key}, key),
-    el("td", el("details", el("summary", value.slice(0, 300)), el("pre", headers && `${headers}\n`, value))));
+    el("td", el("details", el("summary", standing, value.slice(0, 300)), el("pre", headers && `${headers}\n`, value))));
 }
 
 // show gives text as it is, but for characters that could disguise it, and anything else in hex.

@@ -1,64 +1,54 @@
-"""Times many of librdkafka's producers. The arguments are described in ./run."""
+"""Appends the bench's events with librdkafka. ../producers.go describes the arguments, the input and the output."""
 
-import itertools
-import math
-import multiprocessing
+import functools
 import os
-import random
+import select
+import struct
 import sys
-import time
 
 from confluent_kafka import Producer
 
-KEYS, EVENT_BYTES, ZIPF_EXPONENT = 1_000_000, 1000, 0.99
-WARMUP, WINDOW, DRAIN = 15, 20, 5
-# Each producer is a thread a broker, and one interpreter must poll them all within a millisecond or so.
-PRODUCERS_PER_PROCESS = 250
+HEADER, ANSWER = struct.Struct(">IIII"), struct.Struct(">Iiq")
+POLL_SECONDS = 0.001
 
 
-def load(settings, topic, count, rate):
-    """Returns how long after it was due each event of the window was acknowledged."""
-    producers = [Producer(settings) for _ in range(count)]
-    for producer in producers:
-        producer.list_topics(topic)
-    weights = list(itertools.accumulate(rank**-ZIPF_EXPONENT for rank in range(1, KEYS + 1)))
-    keys = itertools.cycle(random.choices(range(KEYS), cum_weights=weights, k=KEYS))
-    value, latencies = os.urandom(EVENT_BYTES), []
+def answer(ticket, error, event):
+    offset = None if error else event.offset()
+    sys.stdout.buffer.write(ANSWER.pack(ticket, -1, -1) if offset is None else ANSWER.pack(ticket, event.partition(), offset))
 
-    def send(due):
-        def acknowledged(error, _):
-            if not error and index is not None:
-                latencies[index] = time.monotonic() - due
 
-        index = None
-        if due >= start + WARMUP:
-            index = len(latencies)
-            latencies.append(math.inf)
+def main(topic, *pairs):
+    settings, producers, unsent = dict(pair.split("=", 1) for pair in pairs), {}, b""
+
+    def send(at):
+        """Returns where the next event begins, or None if this one is not whole yet or the library has no room for it."""
+        if len(unsent) < at + HEADER.size:
+            return None
+        ticket, id_bytes, key_bytes, value_bytes = HEADER.unpack_from(unsent, at)
+        key = at + HEADER.size + id_bytes
+        value, end = key + key_bytes, key + key_bytes + value_bytes
+        if len(unsent) < end:
+            return None
+        if (client_id := unsent[key - id_bytes : key]) not in producers:
+            producers[client_id] = Producer({**settings, "client.id": client_id.decode()})
         try:
-            random.choice(producers).produce(topic, value, str(next(keys)), on_delivery=acknowledged)
+            producers[client_id].produce(topic, unsent[value:end], unsent[key:value], on_delivery=functools.partial(answer, ticket))
         except BufferError:
-            pass  # it stays infinitely late
+            return None
+        return end
 
-    due = start = time.monotonic()
-    while (now := time.monotonic()) < start + WARMUP + WINDOW + DRAIN:
-        while due < min(now, start + WARMUP + WINDOW):
-            send(due)
-            due += random.expovariate(rate)
-        for producer in producers:
+    while True:
+        if select.select([0] if len(unsent) < 4 << 20 else [], [], [], POLL_SECONDS)[0]:
+            if not (more := os.read(0, 1 << 20)):
+                return
+            unsent += more
+        at = 0
+        while end := send(at):
+            at = end
+        unsent = unsent[at:]
+        for producer in producers.values():
             producer.poll(0)
-        time.sleep(0.001)
-    return latencies
+        sys.stdout.buffer.flush()
 
 
-def main(brokers, topic, count, rate, *pairs):
-    settings = {"bootstrap.servers": brokers, "enable.idempotence": True, **dict(pair.split("=") for pair in pairs)}
-    processes = math.ceil(int(count) / PRODUCERS_PER_PROCESS)
-    with multiprocessing.Pool(processes) as pool:
-        shares = pool.starmap(load, [(settings, topic, int(count) // processes, float(rate) / processes)] * processes, chunksize=1)
-    latencies = sorted(itertools.chain(*shares))
-    p50, p99 = (1000 * latencies[len(latencies) * percent // 100] for percent in (50, 99))
-    print(f"{len(latencies) // WINDOW} events/s, ack p50 {p50:.0f} ms, p99 {p99:.0f} ms, {latencies.count(math.inf)} failed or unanswered")
-
-
-if __name__ == "__main__":
-    main(*sys.argv[1:])
+main(*sys.argv[1:])

@@ -1,5 +1,5 @@
 // Package check judges a history against each promise in docs/guarantees.md. It knows nothing of
-// how Driftlog works, and would judge any Kafka cluster the same way.
+// how Driftlog works, and would judge any Kafka cluster the same way, given a record of what its store took.
 //
 // Promises of safety hold whatever the faults. A promise of time holds under conditions, which
 // are all in conditions.go; an observation outside them is counted, and not judged.
@@ -21,20 +21,25 @@ type checker struct {
 	partitions map[partitionKey]*partition
 	batches    [][]history.EventID
 	inferred   []history.Entry // acks with no offset, which wait for the audit to find one
-	readers    map[string]map[partitionKey]position
-	groups     map[groupKey]*groupPartition
-	drained    map[string]bool
-	lastDrop   map[string]history.Entry // by group
-	mortals    mortals
-	// owners has an entry for each event that a probe appended in an outage. It is empty until one is named.
-	owners map[history.EventID]string
+	// abandoned are the events that were said not to be stored, and reused the acks under their sequences.
+	abandoned, reused []history.Entry
+	readers           map[string]map[partitionKey]position
+	groups            map[groupKey]*groupPartition
+	drained           map[string]bool
+	lastDrop          map[string]history.Entry // by group
+	mortals           mortals
+	deliveries        deliveries
+	commits           map[commitKey]*proof
+	features          *features
 
 	loaded      bool
+	loadedAt    time.Duration
 	lacks       []history.Means
 	memoryBytes int64
 	conditions  conditions
 	// timed waits for the end, when every fault around it is known.
 	timed, rerouted []history.Entry
+	lags            []lag
 }
 
 // History checks a whole history. The error is about reading it; violations are in the Report.
@@ -43,8 +48,9 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 		report: newReport(), producers: map[uint32][]event{}, partitions: map[partitionKey]*partition{},
 		readers: map[string]map[partitionKey]position{}, groups: map[groupKey]*groupPartition{},
 		drained: map[string]bool{}, lastDrop: map[string]history.Entry{}, mortals: mortals{lives: map[string]history.Entry{}},
-		owners: map[history.EventID]string{},
+		commits: map[commitKey]*proof{}, deliveries: deliveries{groupOf: map[string]string{}, lives: map[string]span{}},
 	}
+	c.features = newFeatures(c)
 	for e, err := range entries {
 		if err != nil {
 			return nil, err
@@ -53,12 +59,18 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 	}
 	c.placeInferred()
 	c.checkLogs()
+	c.checkProofs()
+	c.checkAbandoned()
+	c.checkReused()
 	c.checkGaps()
 	c.checkBatches()
 	c.checkGroups()
 	c.mortals.check(c)
 	c.checkTimes()
+	c.checkLags()
+	c.checkDeliveries()
 	c.checkRerouting()
+	c.features.check()
 	c.report.exempt(c.lacks)
 	return c.report, nil
 }
@@ -75,11 +87,21 @@ func (c *checker) take(e history.Entry) {
 	case history.Acked:
 		c.acked(e)
 	case history.Routed:
-		c.routed(e)
+		c.met(Forwarded, e.Server != e.Node)
+	case history.Landed:
+		c.landed(e)
 	case history.CaughtUp:
 		c.caughtUp(e)
 	case history.Refused:
 		c.refused(e)
+	case history.Abandoned:
+		if !history.MayBeStored(e.Code) {
+			c.abandoned = append(c.abandoned, e)
+		}
+	case history.Reused:
+		c.reused = append(c.reused, e)
+	case history.Overtaken:
+		c.kept(MappedOrder)
 	case history.Read, history.Audited:
 		c.read(e)
 	case history.AuditEnd:
@@ -92,6 +114,9 @@ func (c *checker) take(e history.Entry) {
 		c.groupPartition(e).take(c, e)
 	case history.Latest, history.Earliest, history.EpochEnd, history.OutOfRange, history.NoTopic, history.StaleID:
 		c.answered(e)
+	case history.Begun, history.Wrote, history.Stored, history.Offered, history.Fenced, history.Committing, history.Ended,
+		history.AbortRepeated, history.Scanned, history.Stable, history.GroupAt, history.Answered:
+		c.features.take(e)
 	default:
 		c.takeNews(e)
 	}
@@ -102,8 +127,11 @@ func (c *checker) takeNews(e history.Entry) {
 	switch e.Kind {
 	case history.Began:
 		c.memoryBytes, c.report.Name, c.report.Began, c.lacks = e.Value, e.Text, e.Wall, e.Lacks
+		c.report.use(e.Features)
 	case history.Loaded:
-		c.loaded = true
+		c.loaded, c.loadedAt = true, e.At
+	case history.Waited:
+		c.deliveries.waits = append(c.deliveries.waits, e)
 	case history.Dropped, history.Stranded:
 		c.dropped(e)
 		c.mortals.take(c, e)
@@ -144,6 +172,7 @@ func (c *checker) takeNews(e history.Entry) {
 
 func (c *checker) sampled(e history.Entry) {
 	c.timed = append(c.timed, e)
+	c.deliveries.sampled(e)
 	c.kept(NoExits)
 	c.report.PeakResidentBytes = max(c.report.PeakResidentBytes, e.Value)
 	if c.memoryBytes > 0 && e.Value > 0 {

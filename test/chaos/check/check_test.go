@@ -19,6 +19,16 @@ var a, b, c, x, old = history.NewEventID(1, 0), history.NewEventID(1, 1), histor
 // plain and plainer are a producer's that has no idempotence.
 var plain, plainer = history.NewEventID(history.PlainProducer|4, 0), history.NewEventID(history.PlainProducer|4, 1)
 
+// early and late are from one that also follows its map. The first was overtaken, and refused.
+var early, late = mappedEvent(0), mappedEvent(1)
+
+func mappedEvent(n uint32) history.EventID {
+	return history.NewEventID(history.PlainProducer|history.MappedProducer|5, n)
+}
+
+// quit was given up by an idempotent producer, which used its sequence for next.
+var quit, next = history.NewEventID(6, 0), history.NewEventID(6, 1)
+
 func s(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 
 // A story is a history whose entries have names, so that a test can doctor it.
@@ -48,9 +58,32 @@ func soundStory() story {
 		"audited plain": {Kind: history.Audited, At: s(201.1), Topic: history.Main, Partition: 9, Events: []history.EventID{plain, plainer}},
 		"audit plain":   {Kind: history.AuditEnd, At: s(202.1), Topic: history.Main, Partition: 9, Offset: 2},
 		"routed":        {Kind: history.Routed, At: s(2.05), Node: "n2", Server: "n1", Event: a},
-		"caught up":     {Kind: history.CaughtUp, Asked: s(4.15), At: s(4.16), Node: "n3", Topic: history.Main, Offset: 2},
+		"caught up":     {Kind: history.CaughtUp, Asked: s(2.75), At: s(2.76), Node: "n3", Topic: history.Main, Offset: 2},
+		"at the end":    {Kind: history.CaughtUp, Asked: s(9.5), At: s(9.51), Node: "n3", Topic: history.Main, Offset: 3},
 		"shaped":        {Kind: history.Shaped, At: s(2.25), Value: 2, Members: 2},
 		"moved":         {Kind: history.Moved, At: s(2.26), Value: 1},
+
+		"land old":   {Kind: history.Landed, Asked: s(0.35), At: s(0.45), Events: []history.EventID{old}},
+		"land a b c": {Kind: history.Landed, Asked: s(1.9), At: s(2.02), Events: []history.EventID{a, b, c}},
+		"land 1":     {Kind: history.Landed, Asked: s(5.05), At: s(5.15), Group: "steady", Offset: 1},
+		"land 3":     {Kind: history.Landed, Asked: s(5.25), At: s(5.26), Group: "steady", Offset: 3},
+		"land late":  {Kind: history.Landed, Asked: s(12.2), At: s(12.25), Events: []history.EventID{late}},
+		"land next":  {Kind: history.Landed, Asked: s(13.25), At: s(13.35), Events: []history.EventID{next}},
+
+		"send early":    {Kind: history.Sent, At: s(12.0), Topic: history.Main, Event: early},
+		"send late":     {Kind: history.Sent, At: s(12.1), Topic: history.Main, Event: late},
+		"ack late":      {Kind: history.Acked, At: s(12.3), Topic: history.Main, Partition: 8, Event: late},
+		"early refused": {Kind: history.Abandoned, At: s(12.4), Topic: history.Main, Partition: 8, Event: early, Code: kerr.NotLeaderForPartition.Code},
+		"overtaken":     {Kind: history.Overtaken, At: s(12.5), Topic: history.Main, Partition: 8, Event: early},
+		"send quit":     {Kind: history.Sent, At: s(13.0), Topic: history.Main, Event: quit},
+		"gave up":       {Kind: history.Abandoned, At: s(13.1), Topic: history.Main, Partition: 8, Event: quit, Code: kerr.NotLeaderForPartition.Code},
+		"send next":     {Kind: history.Sent, At: s(13.2), Topic: history.Main, Event: next},
+		"ack next":      {Kind: history.Acked, At: s(13.3), Topic: history.Main, Partition: 8, Event: next, Offset: 1},
+		"reused":        {Kind: history.Reused, At: s(13.4), Topic: history.Main, Partition: 8, Event: next, Offset: 1},
+		"start 8":       {Kind: history.Resumed, Asked: s(0.11), At: s(0.13), Group: "steady", Partition: 8, Offset: noCommit},
+		"read 8":        {Kind: history.Read, At: s(13.5), Client: "member", Group: "steady", Topic: history.Main, Partition: 8, Events: []history.EventID{late, next}},
+		"audited 8":     {Kind: history.Audited, At: s(201.2), Topic: history.Main, Partition: 8, Events: []history.EventID{late, next}},
+		"audit 8":       {Kind: history.AuditEnd, At: s(202.2), Topic: history.Main, Partition: 8, Offset: 2},
 
 		"kill":     {Kind: history.Fault, Asked: s(2.3), At: s(2.3), ID: 1, Node: "n1", Effect: history.Down},
 		"readable": {Kind: history.Readable, Asked: s(2.2), At: s(3.9), Node: "n2", Topic: history.Main, ByMember: true},
@@ -116,15 +149,44 @@ func (h story) audits(events ...history.EventID) {
 	h["audited"].Events, h["audit"].Offset = events, int64(len(events))
 }
 
-// ackInOutageOf has n2 acknowledge x while only one node is without the store, and then name an owner.
-func (h story) ackInOutageOf(storeless, owner string, at float64) {
+// commitInOutageOf has n2 acknowledge a probe's commit, which is never of an offset that was committed before,
+// while only one node is without the store. It lands so long after the ack, unless that is never.
+func (h story) commitInOutageOf(storeless string, at, lands float64) {
+	h["outage"].Node = storeless
+	h.add(history.Entry{Kind: history.Commit, At: s(at - 0.5), ID: 99, Conn: 99, Node: "n2", Group: "steady", Offset: 4})
+	h.add(history.Entry{Kind: history.Committed, At: s(at), ID: 99, Node: "n2", Group: "steady"})
+	if lands != never {
+		h.add(history.Entry{Kind: history.Landed, Asked: s(at + lands), At: s(at + lands + 0.1), Group: "steady", Offset: 4})
+	}
+}
+
+// ackInOutageOf does the same for x, and has n2 then name an owner, unless that is empty.
+func (h story) ackInOutageOf(storeless, owner string, at, lands float64) {
 	h["outage"].Node, h["send x"].At = storeless, s(at-0.5)
 	h.add(history.Entry{Kind: history.Acked, At: s(at), Node: "n2", Topic: history.Main, Event: x, Offset: 3})
 	if owner != "" {
 		h.add(history.Entry{Kind: history.Routed, At: s(at + 0.1), Node: "n2", Server: owner, Event: x})
 	}
+	if lands != never {
+		h.add(history.Entry{Kind: history.Landed, Asked: s(at + lands), At: s(at + lands + 0.1), Events: []history.EventID{x}})
+	}
 	h.audits(a, b, c, x)
 	h.drop("drained")
+}
+
+// These are when something lands, in seconds from its ack.
+const inTime, onceHealed, never = -0.05, 9, 0
+
+// landsLast has an event turn up at the end of the partition that late and next are in.
+func (h story) landsLast(id history.EventID) {
+	h["audited 8"].Events, h["audit 8"].Offset = []history.EventID{late, next, id}, 3
+}
+
+// listsAhead has only a node's ListOffsets show an event, at 6.1 s, which n3 then denies to a fetch.
+func (h story) listsAhead(node string, fetched float64) {
+	h.onlyAudited(a, b, c)
+	h["caught up"].Asked, h["caught up"].At = s(fetched), s(fetched+0.01)
+	h.add(history.Entry{Kind: history.Latest, Asked: s(6.0), At: s(6.1), Node: node, Topic: history.Main, Offset: 3})
 }
 
 func (h story) judge(t *testing.T) *Report {
@@ -155,7 +217,7 @@ func TestASoundHistoryTestsEveryPromiseAndKeepsIt(t *testing.T) {
 	report := soundStory().judge(t)
 	for p, verdict := range report.Promises {
 		if verdict.Checked == 0 || verdict.Broken > 0 {
-			t.Errorf("%s: %v %v", p, verdict, verdict.Examples)
+			t.Errorf("%s: %+v", p, verdict)
 		}
 	}
 }
@@ -198,6 +260,19 @@ var violations = []struct {
 	{"events change places", Ordered, func(h story) { h.onlyAudited(b, c, a) }},
 	{"an event without idempotence is stored twice", PlainAppends, func(h story) { h["audited plain"].Events[1] = plain }},
 	{"such events change places", PlainAppends, func(h story) { slices.Reverse(h["audited plain"].Events) }},
+	{"an overtaken event is acknowledged too", MappedOrder, func(h story) {
+		h["early refused"].Kind, h["early refused"].Code, h["early refused"].Offset = history.Acked, 0, 2
+		h.landsLast(early)
+	}},
+	{"a producer that follows its map has an event stored twice", PlainAppends, func(h story) { h.landsLast(late) }},
+	{"an append that was refused is stored", NotStored, func(h story) { h.landsLast(early) }},
+	{"it was refused for the store's sake", NotStored, func(h story) { h["early refused"].Code = kerr.KafkaStorageError.Code; h.landsLast(early) }},
+	{"an event is acknowledged at the offset of one that was given up", ReusedSequences, func(h story) {
+		h["read 8"].Events[1], h["audited 8"].Events[1] = quit, quit
+	}},
+	{"that one had been read by then", ReusedSequences, func(h story) {
+		h["read 8"].At, h["read 8"].Events[1], h["audited 8"].Events[1] = s(13.25), quit, quit
+	}},
 	{"half an append is stored", Atomic, func(h story) { h.onlyAudited(a, b) }},
 	{"an append is split", Atomic, func(h story) { h.onlyAudited(a, b, x, c) }},
 
@@ -227,6 +302,14 @@ var violations = []struct {
 		h["assigned"].At, h["kill"].Node = s(3), ""
 		h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady", Code: kerr.UnknownMemberID.Code})
 		h.add(history.Entry{Kind: history.Dropped, At: s(2.6), Group: "steady"})
+	}},
+	{"a group rebalances long after its member was stranded", NoRebalance, func(h story) {
+		h["assigned"].At = s(13)
+		h.add(history.Entry{Kind: history.Stranded, At: s(2.5), Group: "steady"})
+	}},
+	{"a member starts from its seeds though no node has gone", NoRebalance, func(h story) {
+		h["assigned"].At = s(2)
+		h.add(history.Entry{Kind: history.Stranded, At: s(1.5), Group: "steady"})
 	}},
 	{"a member gives up when one node dies", NoRebalance, func(h story) {
 		h["assigned"].At = s(3)
@@ -260,17 +343,38 @@ var violations = []struct {
 		h["send x"].At = s(21)
 		h.add(history.Entry{Kind: history.Inferred, At: s(22), Topic: history.Main, Event: x, Offset: -1})
 	}},
-	{"an owner without the store acknowledges", NoFalseAcks, func(h story) { h.ackInOutageOf("n2", "n2", 22) }},
-	{"a node without the store acknowledges, and names no owner", NoFalseAcks, func(h story) { h.ackInOutageOf("n2", "", 22) }},
-	{"a member passes on the ack of an owner without the store", NoFalseAcks, func(h story) { h.ackInOutageOf("n3", "n3", 22) }},
-	{"a node forwards long after it lost the store", Refuses, func(h story) { h.ackInOutageOf("n2", "n3", 27) }},
+	{"an owner without the store acknowledges", NoFalseAcks, func(h story) { h.ackInOutageOf("n2", "n2", 22, onceHealed) }},
+	{"a node without the store acknowledges, and names no owner", NoFalseAcks, func(h story) { h.ackInOutageOf("n2", "", 22, never) }},
+	{"a member passes on the ack of an owner without the store", NoFalseAcks, func(h story) { h.ackInOutageOf("n3", "n3", 22, onceHealed) }},
+	{"a node without the store acknowledges, and names a healthy owner", NoFalseAcks, func(h story) { h.ackInOutageOf("n2", "n3", 22, 0.05) }},
+	{"an append is acknowledged just before it lands, with no fault", NoFalseAcks, func(h story) { h["land a b c"].Asked = s(2.001) }},
+	{"it is acknowledged again once it has", NoFalseAcks, func(h story) {
+		h["land a b c"].Asked = s(2.001)
+		h.add(history.Entry{Kind: history.Acked, At: s(2.15), Topic: history.Main, Event: a})
+	}},
+	{"an ack is inferred before its event lands", NoFalseAcks, func(h story) {
+		h["ack a"].Kind, h["ack a"].Offset, h["land a b c"].Asked = history.Inferred, -1, s(2.001)
+	}},
+	{"only another event has landed", NoFalseAcks, func(h story) { h["land a b c"].Events[0] = x }},
+	{"a commit is acknowledged just before it lands, with no fault", NoFalseAcks, func(h story) { h["land 1"].Asked = s(5.101) }},
+	{"only another partition's commit has landed", NoFalseAcks, func(h story) { h["land 3"].Partition = 1 }},
+	{"the store's record is missing", NoFalseAcks, func(h story) { h.drop("land old", "land a b c", "land 1", "land 3", "land late", "land next") }},
+	{"a node forwards long after it lost the store", Refuses, func(h story) { h.ackInOutageOf("n2", "n3", 27, inTime) }},
 	{"a copy passes for current", CopiesKeepUp, func(h story) { h["caught up"].Asked, h["caught up"].At = s(4.3), s(4.31) }},
 	{"it does so on waking, with its link cut", CopiesKeepUp, func(h story) {
 		h["caught up"].Asked, h["caught up"].At = s(4.3), s(9)
 		h.add(history.Entry{Kind: history.Fault, Asked: s(2), At: s(2), ID: 3, Node: "n3", Effect: history.Frozen})
 		h.add(history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 4, Effect: history.PeerCut})
 	}},
+	{"a copy is over 600 ms behind", CopiesAreClose, func(h story) { h["caught up"].Asked, h["caught up"].At = s(2.85), s(2.86) }},
+	{"a node denies what it has itself just listed", ListedIsServed, func(h story) { h.listsAhead("n3", 6.2) }},
+	{"a node denies what another listed long ago", ListedIsServed, func(h story) { h.listsAhead("n2", 8.2) }},
+	{"a live group gets an event late", DeliveredInTime, func(h story) { h.deliversLate() }},
 	{"a commit is acknowledged in an outage", NoFalseAcks, func(h story) { h["commit 3"].At, h["committed 3"].At = s(22), s(23) }},
+	{"an owner without the store acknowledges a commit", NoFalseAcks, func(h story) { h.commitInOutageOf("n2", 22, never) }},
+	{"a deputy without the store has become the owner", NoFalseAcks, func(h story) { h.commitInOutageOf("n2", 22, onceHealed) }},
+	{"a deputy passes on the ack of an owner without the store", NoFalseAcks, func(h story) { h.commitInOutageOf("n3", 22, onceHealed) }},
+	{"a deputy serves long after it lost the store", Refuses, func(h story) { h.commitInOutageOf("n2", 27, inTime) }},
 	{"a producer is out of sequence", RetriableErrors, func(h story) { h["refused"].Code = kerr.OutOfOrderSequenceNumber.Code }},
 	{"a retry gets no offset", RetriableErrors, func(h story) { h["refused"].Code = kerr.DuplicateSequenceNumber.Code }},
 	{"a producer is unknown", RetriableErrors, func(h story) { h["refused"].Code = kerr.UnknownProducerID.Code }},
@@ -350,31 +454,37 @@ func TestEachViolationIsCaught(t *testing.T) {
 }
 
 func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
-	late := func(h story, e history.Entry) {
+	readLate := func(h story, e history.Entry) {
 		h["readable"].At = s(4.5)
 		h.add(e)
 	}
 	for name, doctor := range map[string]func(story){
-		"an unacknowledged event is stored":       func(h story) { h.audits(a, b, c, x) },
-		"an unacknowledged append is absent":      func(h story) { h.onlyAudited(a) },
-		"an unacknowledged commit lands late":     func(h story) { h.drop("committed 1"); h["resumed"].Offset = 1 },
-		"a commit is fetched as the next is made": func(h story) { h["resumed"].Asked, h["resumed"].Offset = s(5.25), 1 },
-		"only a lookup has shown what a copy lacks": func(h story) {
-			h.onlyAudited(a, b, c)
-			h["caught up"].Asked, h["caught up"].At = s(9), s(9.01)
-			h.add(history.Entry{Kind: history.Latest, Asked: s(6.0), At: s(6.1), Topic: history.Main, Offset: 3})
-		},
-		"an end is asked for before the last ack":      func(h story) { h["latest"].Asked, h["latest"].Offset = s(2.15), 2 },
-		"an ack from before an outage arrives late":    func(h story) { h["ack c"].At = s(22) },
-		"a node that has just lost the store forwards": func(h story) { h.ackInOutageOf("n2", "n3", 22) },
-		"an ack is inferred from the next":             func(h story) { h["ack b"].Kind, h["ack b"].Offset = history.Inferred, -1 },
+		"an unacknowledged event is stored":              func(h story) { h.audits(a, b, c, x) },
+		"an unacknowledged append is absent":             func(h story) { h.onlyAudited(a) },
+		"an overtaken event that timed out is stored":    func(h story) { h["early refused"].Code = kerr.RequestTimedOut.Code; h.landsLast(early) },
+		"a deputy without the store passes on an ack":    func(h story) { h.commitInOutageOf("n2", 22, inTime) },
+		"an unacknowledged commit lands late":            func(h story) { h.drop("committed 1"); h["resumed"].Offset = 1 },
+		"a commit is fetched as the next is made":        func(h story) { h["resumed"].Asked, h["resumed"].Offset = s(5.25), 1 },
+		"another node has just listed what a copy lacks": func(h story) { h.listsAhead("n2", 8) },
+		"a node lists an end while it answers a fetch":   func(h story) { h.listsAhead("n3", 6.095) },
+		"an end is asked for before the last ack":        func(h story) { h["latest"].Asked, h["latest"].Offset = s(2.15), 2 },
+		"an ack from before an outage arrives late":      func(h story) { h["ack c"].At = s(22) },
+		"a node that has just lost the store forwards":   func(h story) { h.ackInOutageOf("n2", "n3", 22, inTime) },
+		"it names no owner afterwards":                   func(h story) { h.ackInOutageOf("n2", "", 22, inTime) },
+		"it has itself become the owner by then":         func(h story) { h.ackInOutageOf("n2", "n2", 22, inTime) },
+		"an ack is inferred from the next":               func(h story) { h["ack b"].Kind, h["ack b"].Offset = history.Inferred, -1 },
 		"a member gives up when all nodes die": func(h story) {
 			h["assigned"].At, h["kill"].Node = s(3), ""
 			h.add(history.Entry{Kind: history.Dropped, At: s(2.5), Group: "steady"})
 		},
 		"a member has lost every node that it knew": func(h story) {
-			h["assigned"].At = s(33)
+			h["assigned"].At = s(12)
 			h.add(history.Entry{Kind: history.Stranded, At: s(2.5), Group: "steady"})
+		},
+		"it then waits at a seed that has just been frozen": func(h story) {
+			h["assigned"].At = s(33)
+			h.add(history.Entry{Kind: history.Stranded, At: s(2.5), Group: "steady"},
+				history.Entry{Kind: history.Fault, Asked: s(2.6), At: s(2.6), ID: 3, Node: "n4", Effect: history.Frozen})
 		},
 		"a frozen node does not refuse": func(h story) {
 			h["refused"].At = s(29)
@@ -385,15 +495,15 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 			h.add(history.Entry{Kind: history.Starved, Asked: s(3), At: s(3.5), Value: int64(s(0.5)), Text: "n3"})
 		},
 		"a read is late after two failures, by way of a node that has just started": func(h story) {
-			late(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.Down})
+			readLate(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.Down})
 			h["readable"].Young = true
 		},
 		"a read is served by the node that was asked, while clients are cut off from another": func(h story) {
-			late(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.ClientCut})
+			readLate(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Node: "n3", Effect: history.ClientCut})
 			h["readable"].Direct, h["readable"].Named = s(4), []string{"n3"}
 		},
 		"a read is late on a slow store": func(h story) {
-			late(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Effect: history.StoreTrouble})
+			readLate(h, history.Entry{Kind: history.Fault, Asked: s(3), At: s(3), ID: 3, Effect: history.StoreTrouble})
 		},
 	} {
 		h := soundStory()

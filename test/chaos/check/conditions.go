@@ -33,6 +33,11 @@ type fault struct {
 
 func (f *fault) strikes(node string) bool { return f.node == "" || f.node == node }
 
+// hidesANode says that clients may find a node gone.
+func (f *fault) hidesANode() bool {
+	return slices.Contains([]history.Effect{history.Down, history.Frozen, history.ClientCut, history.Isolated, history.Unknown}, f.effect)
+}
+
 // unbounded says that no other time is promised while the fault lasts: the store itself is unwell, no
 // node is left, or clients are cut off from one, which deserted.go judges.
 func (f *fault) unbounded() bool {

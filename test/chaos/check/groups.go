@@ -18,7 +18,7 @@ const (
 	noCommit = -1
 	// rejoinTime is how long after a member gave up its session a rebalance is put down to that.
 	rejoinTime = 10 * time.Second
-	// strandedTime adds a stock client's wait for a seed that has just been frozen.
+	// strandedTime adds a stock client's wait for a request that another fault holds up, as at a seed that has just been frozen.
 	strandedTime = rejoinTime + 30*time.Second
 )
 
@@ -33,6 +33,8 @@ type groupPartition struct {
 	groupKey
 	// received is where the unbroken run of events that members got ends.
 	received int64
+	// delivered says when it first got that far.
+	delivered highWater
 	// starts has the offsets that OffsetFetch has answered, and when it last did.
 	starts   map[int64]time.Duration
 	byOffset map[int64][]*commit
@@ -75,6 +77,7 @@ func (g *groupPartition) take(c *checker, e history.Entry) {
 			if len(g.newest) == 0 || g.newest[len(g.newest)-1].asked < w.asked {
 				g.newest = append(g.newest, w)
 			}
+			c.commitProof(g.groupKey, w.offset).ack(e.At)
 			c.checkAcknowledgedInOutage(e, w.asked)
 		}
 	case history.Resumed:
@@ -118,12 +121,22 @@ func (c *checker) assigned(e history.Entry) {
 	drop := c.lastDrop[e.Group]
 	switch {
 	case !strings.HasPrefix(e.Group, history.SteadyPrefix):
-	case drop.Kind == history.Stranded && e.At-drop.At < strandedTime, e.At-drop.At < rejoinTime && c.gaveUpByItself(drop):
+	case c.stranded(drop, e.At), e.At-drop.At < rejoinTime && c.gaveUpByItself(drop):
 		c.report.Promises[NoRebalance].Unbound++
 	case c.loaded:
 		c.broken(NoRebalance, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",
 			e.Group, drop.At.Seconds(), cmp.Or(drop.Text, "none"))
 	}
+}
+
+// stranded says that faults left a member with no node that it knew, and that it has had no time since to join anew. Java then does
+// so whatever the cluster says: see TestAJavaMemberJoinsAnewOnceEveryBrokerThatItKnewIsGone.
+func (c *checker) stranded(drop history.Entry, now time.Duration) bool {
+	if drop.Kind != history.Stranded || !c.conditions.any(span{drop.At - recovery, drop.At}, (*fault).hidesANode) {
+		return false
+	}
+	heldUp := c.conditions.any(span{drop.At, now}, func(f *fault) bool { return f.effect != history.Down || f.unbounded() })
+	return now-drop.At < rejoinTime || heldUp && now-drop.At < strandedTime
 }
 
 // gaveUpByItself says that a member left because faults hid its coordinator. No fault excuses a
@@ -161,6 +174,8 @@ func (c *checker) follow(e history.Entry) {
 		g := c.groupPartition(e)
 		c.expect(AtLeastOnce, e.Offset <= g.received, e.At, "group %s skipped %v@%d up to %d", e.Group, p, g.received, e.Offset)
 		g.received = max(g.received, end)
+		g.delivered.raise(e.At, end)
+		c.deliveries.groupOf[e.Client] = e.Group
 	}
 }
 

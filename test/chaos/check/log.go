@@ -19,6 +19,7 @@ type event struct {
 	sentAt, ackedAt time.Duration
 	partition       *partition // where it was first seen, if it was
 	offset          int64
+	proof           proof
 }
 
 type partitionKey struct {
@@ -39,6 +40,9 @@ type partition struct {
 	// ends says how far some client knew the log to reach, by each time. seen counts only acks and reads:
 	// a lookup through the store can also show a put that has landed, before its owner learns of that.
 	ends, seen highWater
+	// listedEnds counts only ListOffsets, and listedBy only that of one node.
+	listedEnds highWater
+	listedBy   map[string]highWater
 	// audited says that the audit got to the end, which is auditEnd.
 	audited  bool
 	auditEnd int64
@@ -70,6 +74,14 @@ func (h highWater) before(t time.Duration) int64 {
 	return 0
 }
 
+// passed says when it first rose above a value, which may be never.
+func (h highWater) passed(value int64) time.Duration {
+	if n := sort.Search(len(h), func(i int) bool { return h[i].value > value }); n < len(h) {
+		return h[n].at
+	}
+	return forever
+}
+
 func (c *checker) partition(e history.Entry) *partition {
 	key := partitionKey{e.Topic, e.Partition}
 	if c.partitions[key] == nil {
@@ -95,6 +107,9 @@ func (c *checker) sent(e history.Entry) {
 func (c *checker) acked(e history.Entry) {
 	c.report.Acked++
 	c.kept(NoClientErrors)
+	if sent := c.event(e.Event); sent != nil {
+		sent.proof.ack(e.At)
+	}
 	if sent := c.place(e, e.Event, e.Offset); sent != nil {
 		sent.ackedAt = e.At
 		c.checkAck(e, sent)
@@ -178,6 +193,7 @@ func (c *checker) auditEnded(e history.Entry) {
 func (c *checker) ackInferred(e history.Entry) {
 	c.inferred = append(c.inferred, e)
 	if sent := c.event(e.Event); sent != nil {
+		sent.proof.ack(e.At)
 		c.checkAcknowledgedInOutage(e, sent.sentAt)
 	}
 }
@@ -199,6 +215,7 @@ func (c *checker) checkLogs() {
 	for _, key := range slices.SortedFunc(maps.Keys(c.partitions), compareKeys) {
 		p := c.partitions[key]
 		c.checkOrder(p)
+		c.checkMappedOrder(p)
 		if p.audited {
 			c.checkAudit(p)
 		} else if c.report.Audited && key.topic == history.Main {
@@ -227,7 +244,7 @@ func (c *checker) checkGaps() {
 func (c *checker) checkOrder(p *partition) {
 	last := map[uint32]history.EventID{}
 	for offset, cell := range p.cells {
-		if id := cell.event; id != history.Torn {
+		if id := cell.event; id != history.Torn && id.Producer()&history.MappedProducer == 0 {
 			if before := last[id.Producer()]; before > id {
 				c.broken(ofProducer(id, Ordered), c.event(id).sentAt, "%v@%d holds event %v, after %v", p, offset, id, before)
 			} else {
@@ -282,6 +299,7 @@ func (c *checker) answered(e history.Entry) {
 	case history.Latest:
 		c.expect(Fresh, e.Offset >= known, e.At, "%s says that %v ends at %d; it had reached %d", e.Node, p, e.Offset, known)
 		p.ends.raise(e.At, e.Offset)
+		p.listed(e)
 	case history.EpochEnd:
 		c.expect(Fresh, e.Offset > e.Value, e.At, "%s says that the leader epoch of %v@%d ends at %d", e.Node, p, e.Value, e.Offset)
 	case history.OutOfRange:

@@ -27,6 +27,9 @@ const (
 	Once             Promise = "no event is stored twice"
 	Ordered          Promise = "a producer's events keep their order"
 	PlainAppends     Promise = "without idempotence, no duplicate or disorder of ours"
+	MappedOrder      Promise = "without idempotence, acks keep their order when the map changes"
+	NotStored        Promise = "an append refused as not stored never appears"
+	ReusedSequences  Promise = "a producer that gave up gets no false ack"
 	Atomic           Promise = "an append is whole or absent"
 	AtLeastOnce      Promise = "a group receives every event"
 	FromCommit       Promise = "a group resumes at its commit"
@@ -43,6 +46,9 @@ const (
 	LiveMembersStay  Promise = "churn drops no live member"
 	ReadableInTime   Promise = "readable within 2 s"
 	CopiesKeepUp     Promise = "no copy passes for current 2 s behind"
+	DeliveredInTime  Promise = "live groups get events within 2 s"
+	CopiesAreClose   Promise = "no copy passes for current 600 ms behind"
+	ListedIsServed   Promise = "ListOffsets does not run ahead of Fetch"
 	Refuses          Promise = "refused within 5 s without the store"
 	Unready          Promise = "not ready without the store"
 	Rerouted         Promise = "served within 10 s of a cut from clients"
@@ -57,9 +63,10 @@ const (
 )
 
 var promises = []Promise{
-	Durable, OnlyDurableReads, Dense, Rising, Identical, Whole, Once, Ordered, PlainAppends, Atomic, AtLeastOnce, FromCommit, CommitsKept, Fresh,
+	Durable, OnlyDurableReads, Dense, Rising, Identical, Whole, Once, Ordered, PlainAppends, MappedOrder,
+	NotStored, ReusedSequences, Atomic, AtLeastOnce, FromCommit, CommitsKept, Fresh,
 	Seeks, NothingEarly, NoFalseAcks, RetriableErrors, NoClientErrors, NoReset, NoRebalance, DeadMembersGo,
-	LiveMembersStay, ReadableInTime, CopiesKeepUp, Refuses, Unready,
+	LiveMembersStay, ReadableInTime, DeliveredInTime, CopiesKeepUp, CopiesAreClose, ListedIsServed, Refuses, Unready,
 	Rerouted, GivesWay, StuckUnready, Resumes, ExpiresInTime, StopsCleanly, NoExits, WithinMemory, BucketSound,
 }
 
@@ -68,17 +75,26 @@ type Verdict struct {
 	Checked, Broken int64
 	// Unbound ones were outside the promise's conditions. Starved ones were late, by less than the machine was.
 	Unbound, Starved int64
-	Examples         []string
+	// Worst is the longest time that broke it, if it is a promise of time.
+	Worst    time.Duration `json:",omitempty"`
+	Examples []string
 	// Lacked is what the run said, as it began, that it would do without, if the promise needs that.
 	Lacked history.Means `json:",omitempty"`
 }
 
 // A Report is the judgement of a history.
 type Report struct {
+	// crashed is the part of StopsCleanly that is not a matter of time.
+	crashed bool
+	// promises and cases are those of every run, and of its features.
+	promises []Promise
+	cases    []Case
+
 	Name     string
 	Began    time.Time
 	Duration time.Duration
 	Promises map[Promise]*Verdict
+	Gate     Gate
 	// Met counts the times that each case came up. Unmet are those that never did, although the run had the means.
 	Met   map[Case]int64
 	Unmet []Case
@@ -91,15 +107,22 @@ type Report struct {
 	// Audited says that the history has an audit, without which a loss can go unseen.
 	Audited, SawExpiry           bool
 	LongestWait, SlowestReadable time.Duration
+	// SlowestDelivery is the longest that a live group waited for an acknowledged event, whatever the conditions.
+	SlowestDelivery time.Duration
 	// SlowestInherited is the longest that a dead member's partition went unread after its session.
 	SlowestInherited time.Duration
 	// SlowestRerouted is the longest that the partitions of a node cut off from clients went unserved.
 	SlowestRerouted   time.Duration
 	PeakResidentBytes int64
+	// RepeatedAborts are those in which librdkafka stranded a batch, each with how many more calls it took.
+	RepeatedAborts []string `json:",omitempty"`
+	// Transactions counts them by outcome. LongestUnstable is the longest that a stable offset stood still, short of the end.
+	Transactions    map[history.Outcome]int64 `json:",omitempty"`
+	LongestUnstable time.Duration             `json:",omitempty"`
 }
 
 func newReport() *Report {
-	r := &Report{Promises: map[Promise]*Verdict{}, Faults: map[string]int{}, Met: map[Case]int64{}, Shapes: map[int64]int{}}
+	r := &Report{promises: promises, cases: cases, Promises: map[Promise]*Verdict{}, Faults: map[string]int{}, Met: map[Case]int64{}, Shapes: map[int64]int{}}
 	for _, p := range promises {
 		r.Promises[p] = &Verdict{}
 	}
@@ -111,7 +134,7 @@ func (r *Report) clock(at time.Duration) string { return r.Began.Add(at).Format(
 
 // Broken lists the promises that were not kept.
 func (r *Report) Broken() []Promise {
-	return slices.DeleteFunc(slices.Clone(promises), func(p Promise) bool { return r.Promises[p].Broken == 0 })
+	return slices.DeleteFunc(slices.Clone(r.promises), func(p Promise) bool { return r.Promises[p].Broken == 0 })
 }
 
 // Write prints the report for people.
@@ -128,32 +151,44 @@ func (r *Report) Write(w io.Writer) {
 		shapes = append(shapes, fmt.Sprintf("%d for %d s", owners, r.Shapes[owners]))
 	}
 	fmt.Fprintf(w, "owners: %s\n", strings.Join(shapes, ", "))
-	for _, what := range cases {
+	for _, what := range r.cases {
 		fmt.Fprintf(w, "%s: %d times\n", what, r.Met[what])
+	}
+	if len(r.Transactions) > 0 {
+		fmt.Fprintf(w, "transactions: %v; a stable offset stood still for %v at most\n",
+			strings.Trim(strings.TrimPrefix(fmt.Sprint(r.Transactions), "map"), "[]"), r.LongestUnstable.Round(time.Millisecond))
+		fmt.Fprintf(w, "aborts that were repeated because librdkafka had stranded a batch: %d %q\n", len(r.RepeatedAborts), r.RepeatedAborts)
 	}
 	fmt.Fprintf(w, "a dead member's partitions were read again at most %v after its session\n", r.SlowestInherited.Round(time.Millisecond))
 	fmt.Fprintf(w, "a node's partitions were served again at most %v after its clients were cut off or its segments stopped landing\n", r.SlowestRerouted.Round(time.Millisecond))
+	fmt.Fprintf(w, "live groups got every event at most %v after its ack, whatever the faults\n", r.SlowestDelivery.Round(time.Millisecond))
 	fmt.Fprintf(w, "longest wait for an ack %v, slowest to be readable %v, most memory %d MiB, expiry seen: %v\n\n",
 		r.LongestWait.Round(time.Millisecond), r.SlowestReadable.Round(time.Millisecond), r.PeakResidentBytes>>20, r.SawExpiry)
 
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROMISE\tCHECKED\tVERDICT")
-	for _, p := range promises {
-		fmt.Fprintf(table, "%s\t%d\t%v\n", p, r.Promises[p].Checked, r.Promises[p])
+	for _, p := range r.promises {
+		fmt.Fprintf(table, "%s\t%d\t%s\n", p, r.Promises[p].Checked, r.Promises[p].describe(r.Gate.breach(p)))
 	}
 	table.Flush()
 	for _, p := range r.Broken() {
-		fmt.Fprintf(w, "\nBROKEN: %s\n  %s\n", p, strings.Join(r.Promises[p].Examples, "\n  "))
+		fmt.Fprintf(w, "\n%s: %s\n  %s\n", r.Gate.breach(p), p, strings.Join(r.Promises[p].Examples, "\n  "))
+	}
+	if r.Gate.SafetyOnly {
+		fmt.Fprintln(w, "\nOnly the promises of safety, and that clients finish, decide whether this run fails.")
 	}
 	if !r.Audited {
 		fmt.Fprintln(w, "\nThis history has no audit, so a loss may be unseen: run \"driftlog-chaos audit\".")
 	}
 }
 
-func (v *Verdict) String() string {
+func (v *Verdict) describe(breach string) string {
 	text := "kept"
 	if v.Broken > 0 {
-		text = fmt.Sprintf("BROKEN %d times", v.Broken)
+		text = fmt.Sprintf("%s %d times", breach, v.Broken)
+		if v.Worst > 0 {
+			text += fmt.Sprintf(" (%.2g%%), the worst %v", 100*float64(v.Broken)/float64(v.Checked), v.Worst.Round(time.Millisecond))
+		}
 	} else if v.Checked == 0 {
 		text = "NOT PUT TO THE TEST"
 		if v.Lacked != "" {

@@ -34,11 +34,7 @@ func (c *checker) checkAck(e history.Entry, sent *event) {
 
 // checkAcknowledgedInOutage sets an ack aside if its request was made in an outage that may still last.
 func (c *checker) checkAcknowledgedInOutage(e history.Entry, asked time.Duration) {
-	probed := e.Node != "" && e.Kind == history.Acked // and so perhaps forwarded to a node that is in one
-	if slices.ContainsFunc(c.conditions.outages, func(f *fault) bool { return (probed || f.strikes(e.Node)) && f.inner.from <= asked }) {
-		if probed {
-			c.owners[e.Event] = ""
-		}
+	if slices.ContainsFunc(c.conditions.outages, func(f *fault) bool { return f.strikes(e.Node) && f.inner.from <= asked }) {
 		e.Kind, e.Asked = ackedInOutage, asked
 		c.timed = append(c.timed, e)
 	}
@@ -52,8 +48,6 @@ func (c *checker) checkTimes() {
 		switch during := (span{e.Asked, e.At}); e.Kind {
 		case ackedInOutage:
 			c.checkAckInOutage(e)
-		case history.CaughtUp:
-			c.checkCaughtUp(e)
 		case history.Acked:
 			c.within(Resumes, span{c.conditions.boundedSince(during), e.At}, resumeBound, e, "the ack of event "+e.Event.String())
 		case history.Earliest:
@@ -105,6 +99,7 @@ func (c *checker) checkReadable(e history.Entry) {
 func (c *checker) checkStop(e history.Entry) {
 	if e.Text != "" {
 		c.broken(StopsCleanly, e.At, "%s", e.Text)
+		c.report.crashed = true
 		return
 	}
 	c.within(StopsCleanly, span{e.Asked, e.At}, stopBound, e, "stopping")
@@ -118,6 +113,7 @@ func (c *checker) within(p Promise, took span, bound time.Duration, e history.En
 	} else if starved := c.conditions.starvation(took, e.Node, e.Server); late <= starved {
 		c.report.Promises[p].Starved++
 	} else {
+		c.report.Promises[p].Worst = max(c.report.Promises[p].Worst, late+bound)
 		c.broken(p, e.At, "%s%s: %s took %v, of which the machine explains %v. %s",
 			e.Client, e.Node, what, (late + bound).Round(time.Millisecond), starved.Round(time.Millisecond), e.Text)
 	}

@@ -1,8 +1,6 @@
 package check
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"driftlog/test/chaos/history"
@@ -11,11 +9,15 @@ import (
 // needs lists the promises that a run cannot put to the test without some means. Every other
 // promise must be, in every run.
 var needs = map[history.Means][]Promise{
-	history.OwnFaults:   {NoFalseAcks, DeadMembersGo, LiveMembersStay, ReadableInTime, Refuses, Unready, Rerouted, GivesWay, StuckUnready, StopsCleanly, BucketSound},
-	history.Audit:       {Durable, OnlyDurableReads, Atomic, Seeks},
+	history.OwnFaults: {
+		MappedOrder, NotStored, ReusedSequences, NoFalseAcks, DeadMembersGo, LiveMembersStay,
+		ReadableInTime, DeliveredInTime, Refuses, Unready, Rerouted, GivesWay, StuckUnready, StopsCleanly, BucketSound,
+	},
+	history.Audit:       {Durable, OnlyDurableReads, Atomic, Seeks, NoHang, OffsetsWithEvents, BankTotal},
 	history.Metrics:     {NoRebalance, NoExits, WithinMemory},
 	history.MemoryLimit: {WithinMemory},
-	history.Crews:       {CopiesKeepUp},
+	history.OneRelease:  {MappedOrder, NotStored, ReusedSequences},
+	history.Crews:       {CopiesKeepUp, CopiesAreClose, ListedIsServed},
 }
 
 // casesNeed is the same for cases.
@@ -31,29 +33,17 @@ func (r *Report) exempt(lacks []history.Means) {
 			continue
 		}
 		for _, p := range needs[means] {
-			r.Promises[p].Lacked = means
+			if verdict := r.Promises[p]; verdict != nil {
+				verdict.Lacked = means
+			}
 		}
 	}
-	r.Unmet = slices.DeleteFunc(slices.Clone(cases), func(what Case) bool { return r.Met[what] > 0 || slices.Contains(lacks, casesNeed[what]) })
+	r.Unmet = slices.DeleteFunc(slices.Clone(r.cases), func(what Case) bool { return r.Met[what] > 0 || slices.Contains(lacks, casesNeed[what]) })
 }
 
 // Untested lists the promises that no observation bore on, although the run had the means.
 func (r *Report) Untested() []Promise {
-	return slices.DeleteFunc(slices.Clone(promises), func(p Promise) bool {
+	return slices.DeleteFunc(slices.Clone(r.promises), func(p Promise) bool {
 		return r.Promises[p].Checked > 0 || r.Promises[p].Lacked != ""
 	})
-}
-
-// Err is nil only if every promise was put to the test and kept, and every case came up.
-func (r *Report) Err() (err error) {
-	if broken := r.Broken(); len(broken) > 0 {
-		err = fmt.Errorf("promises were broken: %q", broken)
-	}
-	if untested := r.Untested(); len(untested) > 0 {
-		err = errors.Join(err, fmt.Errorf("promises were not put to the test: %q", untested))
-	}
-	if len(r.Unmet) > 0 {
-		err = errors.Join(err, fmt.Errorf("it never happened that: %q", r.Unmet))
-	}
-	return err
 }

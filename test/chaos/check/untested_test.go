@@ -37,8 +37,17 @@ func TestARunIsExcusedOnlyWhatItDeclaredAsItBegan(t *testing.T) {
 	if report := h.judge(t); !slices.Equal(report.Untested(), []Promise{Seeks}) {
 		t.Errorf("the audit that was added made no seek, and yet:\n%s", text(report))
 	}
-	h.drop("audited", "audit", "audit plain")
+	h.drop("audited", "audit", "audit plain", "audited 8", "audit 8")
 	if err := h.judge(t).Err(); err != nil {
 		t.Errorf("before its audit: %v", err)
+	}
+}
+
+func TestOrderAndRefusalsAreUntestedUnlessAnEventIsOvertakenRefusedAndGivenUp(t *testing.T) {
+	h := soundStory()
+	h.drop("overtaken", "gave up", "reused")
+	h["early refused"].Code = history.NoAnswer
+	if report := h.judge(t); report.Err() == nil || !slices.Equal(report.Untested(), []Promise{MappedOrder, NotStored, ReusedSequences}) {
+		t.Errorf("none of that happened, and yet:\n%s", text(report))
 	}
 }

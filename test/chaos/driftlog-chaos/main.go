@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"driftlog/internal/cli"
-	"driftlog/internal/cluster"
 	"driftlog/internal/localstore"
 	"driftlog/test/chaos"
 	"driftlog/test/chaos/check"
@@ -41,7 +40,7 @@ keeps the bucket. Ctrl-C ends the faults early, and goes on to the audit.`,
 	var plan chaos.Plan
 	cmd.Flags().StringSliceVar(&plan.Only, "only", nil, "deal only the episodes with these names, once the opening has put every promise to the test")
 	cmd.Flags().DurationVar(&plan.Rest, "rest", 500*time.Millisecond, "the average time between one episode of faults and the next")
-	out := cli.AddPrinter(cmd)
+	gate, out := addGateFlags(cmd), cli.AddPrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := prepareRun(cmd, load, cluster); err != nil {
 			return err
@@ -49,12 +48,12 @@ keeps the bucket. Ctrl-C ends the faults early, and goes on to the audit.`,
 		if err := chaos.Run(cmd.Context(), *load, *cluster, plan, cmd.ErrOrStderr()); err != nil {
 			return err
 		}
-		if err := judge(out, filepath.Join(load.Dir, chaos.HistoryFile)); err != nil {
+		if err := judge(out, *gate, filepath.Join(load.Dir, chaos.HistoryFile)); err != nil {
 			return fmt.Errorf("%w; the seed is %d, and the logs and the bucket are in %s", err, load.Seed, load.Dir)
 		}
 		return os.RemoveAll(filepath.Join(load.Dir, "store"))
 	}
-	cmd.AddCommand(failoverCommand(out), recordCommand(out), auditCommand(out), checkCommand(out))
+	cmd.AddCommand(failoverCommand(out), crowdCommand(out), recordCommand(out), auditCommand(out), checkCommand(out))
 	return cli.Root(cmd)
 }
 
@@ -70,7 +69,7 @@ target. docs/failover.md explains the report.`,
 		Args:    cobra.NoArgs,
 	}
 	var benchmark chaos.Benchmark
-	load, cluster, flags := addLoadFlags(cmd, 10_000), addClusterFlags(cmd, 1<<30, cluster.DefaultLaneLoad), cmd.Flags()
+	load, cluster, flags := addLoadFlags(cmd, 10_000), addClusterFlags(cmd, 1<<30, chaos.AmpleLaneLoad), cmd.Flags()
 	flags.IntVar(&benchmark.Repeats, "repeats", 10, "how many times to try each")
 	flags.StringSliceVar(&benchmark.Only, "only", nil, "some of "+strings.Join(chaos.TrialNames(), ", "))
 	flags.BoolVar(&benchmark.Stock, "stock", false, "run each client with its stock settings too")
@@ -84,6 +83,37 @@ target. docs/failover.md explains the report.`,
 	return cmd
 }
 
+func crowdCommand(out *cli.Printer) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "crowd",
+		Short: "Measure what a failure costs each of many small producers with stock settings",
+		Long: `Run a crowd of producers that send 15 events a second each, and a consumer of each kind, all with stock
+settings. Fail one node at a time, or with --every one after another, and report each producer's
+longest ack. docs/failover.md explains the report.`,
+		Example: "  driftlog-chaos crowd --only pause,sigkill --clients java,librdkafka\n  driftlog-chaos crowd --nodes 10 --only pause,pause-member --every 2s --repeats 30",
+		Args:    cobra.NoArgs,
+	}
+	var crowd chaos.Crowd
+	load, cluster, flags := addLoadFlags(cmd, 0), addClusterFlags(cmd, 256<<20, chaos.AmpleLaneLoad), cmd.Flags()
+	flags.Lookup("rate").Hidden = true
+	flags.IntVar(&crowd.Repeats, "repeats", 3, "how many times to try each, or with --every how many failures in all")
+	flags.StringSliceVar(&crowd.Only, "only", nil, "some of the failures that the failover command has")
+	flags.IntVar(&crowd.Franz, "franz", 60, "how many producers use franz-go")
+	flags.IntVar(&crowd.Foreign, "foreign", 6, "how many use each of --clients")
+	flags.DurationVar(&crowd.Lasting, "lasting", 6*time.Second, "how long a node stays failed")
+	flags.DurationVar(&crowd.Every, "every", 0, "fail a node so often, without waiting for the last to come back")
+	flags.DurationVar(&crowd.Rest, "rest", 7*time.Second, "the quiet before each trial")
+	flags.BoolVar(&crowd.Logs, "logs", false, "keep each client's own log")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := prepareRun(cmd, load, cluster); err != nil {
+			return err
+		}
+		report, err := chaos.FailoverOfCrowd(cmd.Context(), *load, *cluster, crowd, cmd.ErrOrStderr())
+		return errors.Join(err, out.Print(report, report.Write))
+	}
+	return cmd
+}
+
 func recordCommand(out *cli.Printer) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "record",
@@ -92,7 +122,7 @@ func recordCommand(out *cli.Printer) *cobra.Command {
 the faults. They must be over by the end of --duration. Then replace the nodes, and run "driftlog-chaos audit".`,
 		Args: cobra.NoArgs,
 	}
-	load, cluster := addTimedLoadFlags(cmd), addOutsideFlags(cmd)
+	load, cluster, gate := addTimedLoadFlags(cmd), addOutsideFlags(cmd), addGateFlags(cmd)
 	cmd.Flags().StringSliceVar(&cluster.HTTP, "metrics", nil, "the nodes' --http addresses in the order of --brokers, for takeovers and memory")
 	cmd.Flags().Var((*cli.ByteSize)(&cluster.MemoryBytes), "memory", "the nodes' --memory, to hold them to it")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -102,33 +132,47 @@ the faults. They must be over by the end of --duration. Then replace the nodes, 
 		if err := chaos.Record(cmd.Context(), *load, *cluster); err != nil {
 			return err
 		}
-		return judge(out, filepath.Join(load.Dir, chaos.HistoryFile))
+		return judge(out, *gate, filepath.Join(load.Dir, chaos.HistoryFile))
 	}
 	return cmd
 }
 
 func auditCommand(out *cli.Printer) *cobra.Command {
 	cmd := &cobra.Command{Use: "audit HISTORY", Short: "Add what a cluster holds now to a history, and check that", Args: cobra.ExactArgs(1)}
-	cluster := addOutsideFlags(cmd)
+	cluster, gate := addOutsideFlags(cmd), addGateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := chaos.Audit(cmd.Context(), args[0], *cluster); err != nil {
 			return err
 		}
-		return judge(out, args[0])
+		return judge(out, *gate, args[0])
 	}
 	return cmd
 }
 
 func checkCommand(out *cli.Printer) *cobra.Command {
-	return &cobra.Command{
-		Use: "check HISTORY", Short: "Check a history again", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return judge(out, args[0]) },
-	}
+	cmd := &cobra.Command{Use: "check HISTORY", Short: "Check a history again", Args: cobra.ExactArgs(1)}
+	gate := addGateFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error { return judge(out, *gate, args[0]) }
+	return cmd
+}
+
+func addGateFlags(cmd *cobra.Command) *check.Gate {
+	gate := &check.Gate{}
+	cmd.Flags().BoolVar(&gate.SafetyOnly, "safety-only", false, "report every promise, but fail only on those of safety, or if clients do not finish")
+	cmd.Flags().BoolVar(&gate.Strict, "strict", false, "fail on the expected failures too, which docs/guarantees.md lists as known misses")
+	cmd.MarkFlagsMutuallyExclusive("safety-only", "strict")
+	return gate
 }
 
 func addTimedLoadFlags(cmd *cobra.Command) *chaos.Load {
 	load := addLoadFlags(cmd, 1500)
 	cmd.Flags().DurationVar(&load.Duration, "duration", 10*time.Minute, "how long the faults go on, not counting the opening that puts every promise to the test, or the crews' episodes")
+	cmd.Flags().Func("features", "use transactions, compaction or both too, apart by a comma", func(names string) error {
+		for name := range strings.SplitSeq(names, ",") {
+			load.Features = append(load.Features, history.Feature(name))
+		}
+		return nil
+	})
 	return load
 }
 
@@ -192,10 +236,11 @@ func prepareLoad(cmd *cobra.Command, load *chaos.Load) (err error) {
 	return nil
 }
 
-func judge(out *cli.Printer, path string) error {
+func judge(out *cli.Printer, gate check.Gate, path string) error {
 	report, err := check.History(history.Entries(path))
 	if err != nil {
 		return err
 	}
+	report.Gate = gate
 	return errors.Join(out.Print(report, report.Write), report.Err())
 }

@@ -7,6 +7,8 @@ package history
 import (
 	"fmt"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 )
 
 // The topics of a run. Each life of the topic that is deleted and made again has a label of its own.
@@ -20,6 +22,9 @@ const (
 	// ExpiryBound is how long after its time an event may still be there.
 	ExpiryBound = time.Minute
 )
+
+// OwnClientPrefix opens the client ids of the tool's own process.
+const OwnClientPrefix = "chaos-"
 
 // SteadyPrefix opens the names of groups whose members never come or go.
 const SteadyPrefix = "steady"
@@ -36,14 +41,20 @@ const ReadableBound, Recovery = 2 * time.Second, 3 * time.Second
 // NoAnswer is the Code of a request that timed out or lost its connection.
 const NoAnswer = -2
 
+// MayBeStored reports whether clients take an error for an append to leave its fate open. They take any other to mean "not stored".
+func MayBeStored(code int16) bool {
+	return code == NoAnswer || code == kerr.RequestTimedOut.Code || code == kerr.NotEnoughReplicasAfterAppend.Code
+}
+
 // An EventID names an event, and determines all of its bytes.
 type EventID uint64
 
 // Torn stands for bytes that no producer made.
 const Torn EventID = 0
 
-// PlainProducer marks the number of a producer that has no idempotence, one connection, and no retries.
-const PlainProducer = 1 << 30
+// PlainProducer marks the number of a producer that has no idempotence and no retries. It has one connection,
+// unless MappedProducer marks it too: then it has one to each node that its Metadata names.
+const PlainProducer, MappedProducer = 1 << 30, 1 << 29
 
 // NewEventID names a producer's n-th event, from 0. Producers count from 1.
 func NewEventID(producer, n uint32) EventID { return EventID(producer)<<32 | EventID(n) }
@@ -67,7 +78,12 @@ const (
 	Assigned Kind = "assigned" // Client was given partitions of Group, and may start elsewhere
 	Dropped  Kind = "dropped"  // Client lost its session in Group, for the reason in Text
 	Stranded Kind = "stranded" // every node that a member of Group knew is gone, and it starts from its seeds
+	Waited   Kind = "waited"   // Client's fetch of Partition was long unanswered by Node; At it was answered or given up
 	Failed   Kind = "failed"   // Client gave its application the error in Text
+
+	Abandoned Kind = "abandoned" // Event got Code and is not sent again; no earlier answer for it was MayBeStored
+	Reused    Kind = "reused"    // Event was acknowledged at Offset, under the sequence of one that was abandoned
+	Overtaken Kind = "overtaken" // Event got Code on an old route, after a later event had its ack on a new one
 
 	Member   Kind = "member"   // Client has the id in Text, in a mortal Group
 	Orphaned Kind = "orphaned" // Client died while it held Partition; its session is Value nanoseconds
@@ -94,6 +110,7 @@ const (
 	Loaded   Kind = "loaded"   // every client is at work
 	Fault    Kind = "fault"    // ID, called Text, took Effect on Node (or on all) between Asked and At
 	Healed   Kind = "healed"   // fault ID ended between Asked and At
+	Landed   Kind = "landed"   // at Asked the store took a segment with Events, under the key in Text, or with Group's commit of Offset
 	Sampled  Kind = "sampled"  // Node's /readyz gave Code, and Value bytes were resident
 	TookOver Kind = "takeover" // Node took Value lanes
 	Moved    Kind = "moved"    // Node moved Value partitions between lanes
@@ -141,6 +158,7 @@ const (
 	Audit       Means = "an audit" // which may be added later
 	Crews       Means = "crews"
 	SmallLanes  Means = "a small --lane-load"
+	OneRelease  Means = "nodes of one release"
 	Metrics     Means = "the nodes' metrics"
 	MemoryLimit Means = "the nodes' --memory"
 )
@@ -183,4 +201,20 @@ type Entry struct {
 	ByMember bool    `json:"by_member,omitempty"`
 	Members  int     `json:"members,omitempty"`
 	Lacks    []Means `json:"lacks,omitempty"`
+
+	// Features are in the Began entry, and the rest in those of features.go.
+	Features  []Feature `json:"features,omitempty"`
+	Key       string    `json:"key,omitempty"`
+	Tombstone bool      `json:"tombstone,omitempty"`
+	Source    EventID   `json:"source,omitempty"`
+	Offsets   []int64   `json:"offsets,omitempty"`
+	Outcome   Outcome   `json:"outcome,omitempty"`
+	// Contested says, as a transaction begins, that a rival may fence it at any time: its successor, its own late InitProducerId, or a rebalance.
+	Contested bool `json:"contested,omitempty"`
+	// Recovered says that after the error in Text, the same client aborted the transaction.
+	Recovered bool `json:"recovered,omitempty"`
+	// Uncommitted says that a reader did not ask for committed events alone.
+	Uncommitted bool `json:"uncommitted,omitempty"`
+	// Final marks what the audit found.
+	Final bool `json:"final,omitempty"`
 }

@@ -23,20 +23,37 @@ const (
 // DialEdge connects over a bad link. A round trip takes 80 ms. Now and then the link breaks with
 // an answer on its way, or with a request on its way that then arrives seconds after its retries.
 func DialEdge(ctx context.Context, network, address string) (net.Conn, error) {
+	return dialBadLink(ctx, network, address, lateness{spared: 1, share: lateRequestShare, most: maxLateness})
+}
+
+// DialStraggling is DialEdge with many more late requests, which arrive while the next few are being made.
+// It spares those with which a client logs in.
+func DialStraggling(ctx context.Context, network, address string) (net.Conn, error) {
+	return dialBadLink(ctx, network, address, lateness{spared: 6, share: 0.2, most: 1500 * time.Millisecond})
+}
+
+// lateness says which of a connection's requests are late.
+type lateness struct {
+	spared int
+	share  float64
+	most   time.Duration
+}
+
+func dialBadLink(ctx context.Context, network, address string, late lateness) (net.Conn, error) {
 	callee, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
 	client, caller := net.Pipe()
-	asked := false
+	asked := 0
 	forth := func(ctx context.Context, c chunk) {
 		delay := edgeDelay
 		// The first request is spared, or clients would take the node for one that wants TLS.
-		if asked && rand.Float64() < lateRequestShare {
+		if asked >= late.spared && rand.Float64() < late.share {
 			caller.Close()
-			delay = rand.N(maxLateness)
+			delay = rand.N(late.most)
 		}
-		asked = true
+		asked++
 		sleepUntil(ctx, c.readAt.Add(delay))
 	}
 	answered := false

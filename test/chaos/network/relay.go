@@ -58,10 +58,14 @@ func pump(ctx context.Context, from, to net.Conn, hold hold) {
 			}
 		}
 	}()
+	var gone error // if that end is, the other direction says so
 	for c := range chunks {
+		if gone != nil {
+			c.bytes = nil // its reset would have stopped the sender, so these take no bandwidth
+		}
 		hold(ctx, c)
 		if len(c.bytes) > 0 && ctx.Err() == nil { // a reset ends the hold before it closes the connections
-			_, _ = to.Write(c.bytes) // if that end is gone, the other direction says so
+			_, gone = to.Write(c.bytes)
 		}
 	}
 	to.Close()

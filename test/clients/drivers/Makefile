@@ -12,6 +12,12 @@ $(OUT)/java-%/ready: java/pom.xml java/Driver.java
 	javac -nowarn -classpath '$(@D)/*' -d $(@D) java/Driver.java
 	touch $@
 
+$(OUT)/script-java-%/ready: java/pom.xml java/Script.java
+	rm -rf $(@D) && mkdir -p $(@D)
+	$(MVN) -Dkafka.version=$* -DoutputDirectory=$(@D)
+	javac -nowarn -classpath '$(@D)/*' -d $(@D) java/Script.java
+	touch $@
+
 $(OUT)/tools-%/ready: java/pom.xml
 	rm -rf $(@D) && mkdir -p $(@D)
 	$(MVN) -Dkafka.version=$* -DoutputDirectory=$(@D) --activate-profiles tools
@@ -28,6 +34,22 @@ $(OUT)/node/ready: $(wildcard node/*)
 	cd $(@D) && npm ci --silent
 	touch $@
 
-$(OUT)/go/ready: $(wildcard go/*)
+$(OUT)/go/ready: $(wildcard go/*.go go/go.*)
 	go build -C go -o $(@D)/driver .
+	touch $@
+
+# Old releases have the same drivers. Each Go one has its own module file, in go/old.
+
+$(OUT)/franz-go-%/ready: go/old/franz-go-%.mod go/main.go go/franz.go
+	go build -C go -modfile old/$(<F) -o $(@D)/driver main.go franz.go
+	touch $@
+
+$(OUT)/sarama-%/ready: go/old/sarama-%.mod go/main.go go/sarama.go
+	go build -C go -modfile old/$(<F) -o $(@D)/driver main.go sarama.go
+	touch $@
+
+$(OUT)/confluent-kafka-%/ready: python/contract.py python/drive_confluent_kafka.py
+	python3 -m venv $(@D)
+	$(@D)/bin/pip install --quiet --disable-pip-version-check confluent-kafka==$*
+	cp $^ $(@D)
 	touch $@

@@ -2,11 +2,19 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
+	"strconv"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
+
+func init() { libraries["franz-go"] = modes{"produce": produceWithFranz, "consume": consumeWithFranz} }
+
+// consumerProtocol is nil in an old release.
+var consumerProtocol kgo.Opt
 
 var franzCodecs = map[string]kgo.CompressionCodec{
 	"gzip": kgo.GzipCompression(), "snappy": kgo.SnappyCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
@@ -21,7 +29,10 @@ func newFranzClient(j job, options ...kgo.Opt) (*kgo.Client, error) {
 		options = append(options, kgo.InstanceID(id))
 	}
 	if j.settings["group.protocol"] == "consumer" {
-		options = append(options, kgo.ServerSideBalancer())
+		options = append(options, consumerProtocol)
+	}
+	if j.settings["enable.idempotence"] == "false" {
+		options = append(options, kgo.DisableIdempotentWrite())
 	}
 	if id, ok := j.settings["transactional.id"]; ok {
 		options = append(options, kgo.TransactionalID(id))
@@ -38,17 +49,34 @@ func produceWithFranz(j job) error {
 		return err
 	}
 	defer client.Close()
-	if j.settings["transactional.id"] != "" {
+	transactional := j.settings["transactional.id"] != ""
+	if transactional {
 		if err := client.BeginTransaction(); err != nil {
 			return err
 		}
 	}
 	for key, value := range input() {
-		client.Produce(context.Background(), kgo.KeySliceRecord(key, value), func(r *kgo.Record, err error) {
+		if ctx := context.Background(); transactional && string(key) == "end" {
+			if err := errors.Join(client.Flush(ctx), client.EndTransaction(ctx, string(value) == "commit"), client.BeginTransaction()); err != nil {
+				return err
+			}
+			continue
+		}
+		ctx, cancel := deliveryContext(j)
+		client.Produce(ctx, kgo.KeySliceRecord(key, value), func(r *kgo.Record, err error) {
+			cancel()
 			reportDelivery(r.Key, r.Partition, r.Offset, err)
 		})
 	}
 	return client.Flush(context.Background())
+}
+
+// deliveryContext is how an application usually bounds its wait for one event.
+func deliveryContext(j job) (context.Context, context.CancelFunc) {
+	if millis, err := strconv.Atoi(j.settings["delivery.timeout.ms"]); err == nil {
+		return context.WithTimeout(context.Background(), time.Duration(millis)*time.Millisecond)
+	}
+	return context.Background(), func() {}
 }
 
 func consumeWithFranz(j job) error {

@@ -11,6 +11,10 @@ import (
 	"github.com/segmentio/kafka-go"
 )
 
+func init() {
+	libraries["kafka-go"] = modes{"produce": produceWithKafkaGo, "consume": consumeWithKafkaGo}
+}
+
 const commitInterval = time.Second
 
 func produceWithKafkaGo(j job) error {

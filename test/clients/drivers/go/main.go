@@ -22,14 +22,10 @@ type job struct {
 	settings map[string]string
 }
 
-var modes = map[string]func(job) error{
-	"franz-go produce": produceWithFranz,
-	"franz-go consume": consumeWithFranz,
-	"sarama produce":   produceWithSarama,
-	"sarama consume":   consumeWithSarama,
-	"kafka-go produce": produceWithKafkaGo,
-	"kafka-go consume": consumeWithKafkaGo,
-}
+// A library is added by its own file, so that an old release can be built without the others: see ../Makefile.
+var libraries = map[string]modes{}
+
+type modes map[string]func(job) error
 
 func main() {
 	args := os.Args[1:]
@@ -38,7 +34,7 @@ func main() {
 		name, value, _ := strings.Cut(pair, "=")
 		j.settings[name] = value
 	}
-	if err := modes[args[0]+" "+args[1]](j); err != nil {
+	if err := libraries[args[0]][args[1]](j); err != nil {
 		log.Fatal(err)
 	}
 }

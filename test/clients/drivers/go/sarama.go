@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"log"
 	"sync"
 	"time"
@@ -11,13 +12,16 @@ import (
 
 const rejoinPause = 100 * time.Millisecond
 
-func init() { sarama.Logger = log.Default() }
+func init() {
+	libraries["sarama"] = modes{"produce": produceWithSarama, "consume": consumeWithSarama}
+	sarama.Logger = log.Default()
+}
 
 func produceWithSarama(j job) error {
 	config := sarama.NewConfig()
 	config.Producer.Return.Successes = true
 	// Sarama refuses to be idempotent without the other two.
-	config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1
+	config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = j.settings["enable.idempotence"] != "false", sarama.WaitForAll, 1
 	if err := config.Producer.Compression.UnmarshalText([]byte(cmp.Or(j.settings["compression.type"], "none"))); err != nil {
 		return err
 	}
@@ -39,7 +43,22 @@ func produceWithSarama(j job) error {
 			undecided.Done()
 		}
 	}()
+	if producer.IsTransactional() {
+		if err := producer.BeginTxn(); err != nil {
+			return err
+		}
+	}
 	for key, value := range input() {
+		if producer.IsTransactional() && string(key) == "end" {
+			end := producer.AbortTxn
+			if undecided.Wait(); string(value) == "commit" {
+				end = producer.CommitTxn
+			}
+			if err := errors.Join(end(), producer.BeginTxn()); err != nil {
+				return err
+			}
+			continue
+		}
 		undecided.Add(1)
 		producer.Input() <- &sarama.ProducerMessage{Topic: j.topic, Key: sarama.ByteEncoder(key), Value: sarama.ByteEncoder(value)}
 	}

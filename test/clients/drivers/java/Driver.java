@@ -45,11 +45,23 @@ public final class Driver {
     private static void produce(String topic, Properties settings) throws IOException {
         settings.putIfAbsent("enable.idempotence", "true");
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-            if (settings.containsKey("transactional.id")) {
+            boolean transactional = settings.containsKey("transactional.id");
+            if (transactional) {
                 producer.initTransactions();
+                producer.beginTransaction();
             }
             for (String line; (line = INPUT.readLine()) != null; ) {
                 String[] event = line.split(" ", 2);
+                if (transactional && event[0].equals("end")) {
+                    producer.flush();
+                    if (event[1].equals("commit")) {
+                        producer.commitTransaction();
+                    } else {
+                        producer.abortTransaction();
+                    }
+                    producer.beginTransaction();
+                    continue;
+                }
                 producer.send(new ProducerRecord<>(topic, event[0], event[1]), (ack, error) -> {
                     if (error != null) {
                         report("error", "key", event[0], "error", error.toString());

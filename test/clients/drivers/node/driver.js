@@ -18,7 +18,7 @@ const report = (kind, fields) => console.log(JSON.stringify({ kind, unix_ms: Dat
 function notingPartitioner(keysByPartition) {
   const choose = Partitioners.DefaultPartitioner()
   return () => request => {
-    const partition = choose(request)
+    const partition = choose(settings['partitioner.ignore.keys'] ? { ...request, message: {} } : request)
     keysByPartition.set(partition, (keysByPartition.get(partition) ?? new Set()).add(request.message.key))
     return partition
   }
@@ -45,21 +45,26 @@ async function send(producer, messages, keysByPartition) {
 // KafkaJS has no queue of its own: each send carries what arrived during the one before.
 async function produce() {
   const keysByPartition = new Map()
-  const initialRetryTime = settings['retry.initialRetryTime']
+  const retry = Object.entries(settings).filter(([name]) => name.startsWith('retry.'))
+    .map(([name, value]) => [name.slice('retry.'.length), Number(value)])
   const producer = kafka.producer({
-    idempotent: true,
+    idempotent: settings['enable.idempotence'] !== 'false',
     transactionalId: settings['transactional.id'],
     createPartitioner: notingPartitioner(keysByPartition),
-    ...(initialRetryTime && { retry: { initialRetryTime: Number(initialRetryTime) } }),
+    ...(retry.length > 0 && { retry: Object.fromEntries(retry) }),
   })
   await producer.connect()
-  if (settings['transactional.id']) await producer.transaction()
+  let transaction = settings['transactional.id'] && await producer.transaction()
   const queue = []
   let sent = Promise.resolve()
   for await (const line of createInterface({ input: process.stdin })) {
     const [key, value] = line.split(' ')
-    if (queue.push({ key, value }) === 1) {
-      sent = sent.then(() => send(producer, queue.splice(0), keysByPartition))
+    if (transaction && key === 'end') {
+      await sent
+      await (value === 'commit' ? transaction.commit() : transaction.abort())
+      transaction = await producer.transaction()
+    } else if (queue.push({ key, value }) === 1) {
+      sent = sent.then(() => send(transaction || producer, queue.splice(0), keysByPartition))
     }
   }
   await sent

@@ -20,12 +20,22 @@ def run(produce, consume):
 
 def as_keywords(settings):
     """Turns session.timeout.ms="6000" into session_timeout_ms=6000."""
-    return {name.replace(".", "_"): int(value) if value.isdigit() else value for name, value in settings.items()}
+    booleans = {"true": True, "false": False}
+    return {name.replace(".", "_"): int(value) if value.isdigit() else booleans.get(value, value) for name, value in settings.items()}
 
 
 def parse_event(line):
     key, value = line.rstrip(b"\n").split(b" ", 1)
     return key, value
+
+
+def end_transaction(producer, how):
+    producer.flush()
+    if how == b"commit":
+        producer.commit_transaction()
+    else:
+        producer.abort_transaction()
+    producer.begin_transaction()
 
 
 def watch_input():

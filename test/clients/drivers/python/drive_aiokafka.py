@@ -27,9 +27,16 @@ def report_delivery(key, future):
 
 
 async def produce(brokers, topic, settings):
-    async with AIOKafkaProducer(bootstrap_servers=brokers, enable_idempotence=True, **as_keywords(settings)) as producer:
+    async with AIOKafkaProducer(bootstrap_servers=brokers, **as_keywords({"enable.idempotence": "true", **settings})) as producer:
+        if transactional := "transactional.id" in settings:
+            await producer.begin_transaction()
         while line := await asyncio.to_thread(sys.stdin.buffer.readline):
             key, value = parse_event(line)
+            if transactional and key == b"end":
+                await producer.flush()
+                await (producer.commit_transaction() if value == b"commit" else producer.abort_transaction())
+                await producer.begin_transaction()
+                continue
             delivery = await producer.send(topic, value, key)
             delivery.add_done_callback(functools.partial(report_delivery, key))
         await producer.flush()

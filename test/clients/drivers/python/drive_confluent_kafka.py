@@ -6,7 +6,7 @@ import time
 
 from confluent_kafka import Consumer, Producer
 
-from contract import parse_event, report, report_partitions, run, watch_input
+from contract import end_transaction, parse_event, report, report_partitions, run, watch_input
 
 POLL_SECONDS = 0.1
 
@@ -31,8 +31,11 @@ def report_if_fatal(error):
         report("error", error=str(error))
 
 
-def send_input(producer, topic):
+def send_input(producer, topic, transactional):
     for key, value in map(parse_event, sys.stdin.buffer):
+        if transactional and key == b"end":
+            end_transaction(producer, value)
+            continue
         while True:
             try:
                 producer.produce(topic, value, key, on_delivery=report_delivery)
@@ -45,7 +48,8 @@ def produce(brokers, topic, settings):
     producer = Producer({"bootstrap.servers": brokers, "enable.idempotence": True, "error_cb": report_if_fatal, **settings})
     if "transactional.id" in settings:
         producer.init_transactions()
-    sender = threading.Thread(target=send_input, args=(producer, topic))
+        producer.begin_transaction()
+    sender = threading.Thread(target=send_input, args=(producer, topic, "transactional.id" in settings))
     sender.start()
     while sender.is_alive():
         producer.poll(POLL_SECONDS)

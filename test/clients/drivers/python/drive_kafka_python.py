@@ -4,7 +4,7 @@ import sys
 
 from kafka import ConsumerRebalanceListener, KafkaConsumer, KafkaProducer
 
-from contract import as_keywords, parse_event, report, report_partitions, run, watch_input
+from contract import as_keywords, end_transaction, parse_event, report, report_partitions, run, watch_input
 
 POLL_MS = 100
 
@@ -24,11 +24,15 @@ def send(producer, topic, key, value):
 
 
 def produce(brokers, topic, settings):
-    producer = KafkaProducer(bootstrap_servers=brokers.split(","), enable_idempotence=True, **as_keywords(settings))
+    producer = KafkaProducer(bootstrap_servers=brokers.split(","), **as_keywords({"enable.idempotence": "true", **settings}))
     if "transactional.id" in settings:
         producer.init_transactions()
+        producer.begin_transaction()
     for key, value in map(parse_event, sys.stdin.buffer):
-        send(producer, topic, key, value)
+        if "transactional.id" in settings and key == b"end":
+            end_transaction(producer, value)
+        else:
+            send(producer, topic, key, value)
     producer.flush()
     producer.close()
 

@@ -1,0 +1,63 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// Only the lane that wrote a pack knows when it is sparse, and only the lane that has a partition can replace its section.
+// So the first leaves a hint in the store, and every lane that has taken part in a move looks through those. A hint decides
+// nothing: one that is wrong costs a copy, and one that is lost is left again by the next sweep.
+
+// Hint asks other lanes to rewrite their partitions' sections of a pack.
+func (k Keeper) Hint(ctx context.Context, pack format.PackID) error {
+	return store.Do(ctx, k.Client, store.Request{Op: store.Put, Class: store.Collect, Key: pack.SparseKey(), Body: [][]byte{format.SparseHint()}}).Err
+}
+
+// Hinted returns the heads of some packs that have hints, from those after a key, and the key to go on from. It deletes the hints of packs that have gone.
+func (k Keeper) Hinted(ctx context.Context, afterKey string) (packs []*format.Pack, next string, err error) {
+	const limit = 8 * maxHeadsLoading
+	listed := store.Do(ctx, k.Client, store.Request{Op: store.List, Class: store.Collect, Key: format.SparsePrefix, After: afterKey, Limit: limit})
+	if listed.Err != nil {
+		return nil, afterKey, listed.Err
+	}
+	var spent []string
+	var failures []error
+	for some := range slices.Chunk(listed.Objects, maxHeadsLoading) {
+		var ids []format.PackID
+		for _, object := range some {
+			if id, ok := format.ParseSparseKey(object.Key); ok {
+				ids = append(ids, id)
+			}
+		}
+		read, failed := k.readHeads(ctx, ids)
+		packs, failures = append(packs, read...), append(failures, failed...)
+		for _, id := range ids {
+			if len(failed) == 0 && !slices.ContainsFunc(read, func(pack *format.Pack) bool { return pack.ID == id }) {
+				spent = append(spent, id.SparseKey())
+			}
+		}
+	}
+	if len(listed.Objects) == limit {
+		next = listed.Objects[limit-1].Key
+	}
+	_, err = store.DeleteAll(ctx, k.Client, spent)
+	return packs, next, errors.Join(append(failures[:min(len(failures), maxFailuresNamed)], err)...)
+}
+
+// Pinned returns those of the packs that have a section which h points at.
+func (k Keeper) Pinned(ctx context.Context, h *History, packs []*format.Pack) (pinned []*format.Pack, err error) {
+	err = k.run(ctx, func(w *walk) {
+		pinned = slices.DeleteFunc(slices.Clone(packs), func(pack *format.Pack) bool {
+			return !slices.ContainsFunc(pack.Sections, func(s format.Section) bool {
+				_, found := w.pathTo(h.Root(s.Partition), summarize(s.Refs).End-1, pack.ID)
+				return found
+			})
+		})
+	})
+	return pinned, err
+}

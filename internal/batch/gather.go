@@ -1,0 +1,222 @@
+package batch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// gatheredBytes is about how many bytes of records a [Gatherer] puts in a batch, before it compresses them.
+const gatheredBytes = 256 << 10
+
+// A Record is one event of a stored batch. Its memory is good only until the next is read.
+type Record struct {
+	Offset int64
+	// Key is nil if it has none.
+	Key []byte
+	// Tombstone says that it has a key and a null value.
+	Tombstone bool
+
+	// created is its producer's timestamp, and content its key, value and headers as they are encoded.
+	created    int64
+	attributes byte
+	content    []byte
+}
+
+// Each shows visit the batch's records from an offset on, each once, until it returns false. It may wait for its turn to decompress.
+func (b Batch) Each(from int64, visit func(*Record) (more bool)) error {
+	read := func(r *recordReader) error {
+		var record Record
+		var scratch []byte
+		// Its deltas may have grown in a base, and a record that was let in must stay readable.
+		maxBytes := r.maxBytes + 2*binary.MaxVarintLen64
+		for range b.Count() {
+			length := r.varint()
+			if r.position+length > maxBytes {
+				return ErrInflatesTooFar
+			}
+			if !record.parse(b, r.take(length, &scratch)) {
+				r.refuse("a record is cut short or garbled")
+				return r.err
+			}
+			if record.Offset < from {
+				continue
+			}
+			if from = record.Offset + 1; !visit(&record) {
+				break
+			}
+		}
+		return nil
+	}
+	if b.Codec() == Uncompressed {
+		return read(&recordReader{window: b[HeaderBytes:], maxBytes: int64(len(b))})
+	}
+	return readCompressed(b, read)
+}
+
+// take returns the next n bytes, or fewer if there are no more.
+func (r *recordReader) take(n int64, scratch *[]byte) (taken []byte) {
+	if n < 0 {
+		return nil
+	}
+	if r.position += n; n <= int64(len(r.window)) {
+		taken, r.window = r.window[:n], r.window[n:]
+		return taken
+	}
+	taken = slices.Grow((*scratch)[:0], int(n))
+	for r.refill(); len(r.window) > 0; r.refill() {
+		some := min(len(r.window), int(n)-len(taken))
+		if taken, r.window = append(taken, r.window[:some]...), r.window[some:]; len(taken) == int(n) {
+			*scratch = taken
+			return taken
+		}
+	}
+	return nil
+}
+
+// parse takes a record without its length, and reports whether it has all that comes before the value.
+func (r *Record) parse(b Batch, data []byte) (ok bool) {
+	if len(data) == 0 {
+		return false
+	}
+	r.attributes, data, ok = data[0], data[1:], true
+	next := func() int64 {
+		value, size := binary.Varint(data)
+		ok, data = ok && size > 0, data[max(size, 0):]
+		return value
+	}
+	r.created = b.FirstTimestamp() + next()
+	r.Offset = b.BaseOffset() + next()
+	r.content, r.Key = data, nil
+	if length := next(); length > int64(len(data)) {
+		return false
+	} else if length >= 0 {
+		r.Key, data = data[:length], data[length:]
+	}
+	r.Tombstone = next() < 0 && r.Key != nil
+	return ok
+}
+
+// A Gatherer makes the batches of a base from the events that survive. They keep their offsets, timestamps, content and codec,
+// and have no producer. Each batch covers the gap before it, so they meet end to end. None has a gap after its
+// last record, which some clients never get past.
+type Gatherer struct {
+	// Next is the offset after its last event, or where it is to begin.
+	Next int64
+	// Events is how many it has, and Bytes about their size.
+	Events, Bytes int64
+
+	done []Batch
+	// open is the batch that is being filled. It is not compressed yet, and is empty if there is none.
+	open  Batch
+	count uint32
+}
+
+// Add takes a record of a batch. It must not be before Next. A marker stays a batch of its own, and its producer's.
+func (g *Gatherer) Add(from Batch, r *Record) {
+	if len(g.open) > 0 && !g.fits(from, r) {
+		g.close()
+	}
+	if len(g.open) == 0 {
+		g.skipTo(r.Offset-math.MaxInt32+1, from.LeaderEpoch())
+		g.begin(from.attributes()&(codecMask|logAppendTimeFlag), r.created, math.MinInt64)
+		if from.Control() {
+			copy(g.open[attributesAt:lastDeltaAt], from[attributesAt:])
+			copy(g.open[43:57], from[43:])
+		}
+	}
+	var deltas [2 * binary.MaxVarintLen64]byte
+	head := binary.AppendVarint(binary.AppendVarint(deltas[:0], r.created-g.open.FirstTimestamp()), r.Offset-g.open.BaseOffset())
+	had := len(g.open)
+	g.open = binary.AppendVarint(g.open, int64(1+len(head)+len(r.content)))
+	g.open = append(append(append(g.open, r.attributes), head...), r.content...)
+
+	timestamp := from.timestampOf(r.created - from.FirstTimestamp())
+	binary.BigEndian.PutUint64(g.open[maxTimestampAt:], uint64(max(g.open.MaxTimestamp(), timestamp)))
+	g.open.Place(g.open.BaseOffset(), from.LeaderEpoch())
+	g.Next, g.count, g.Events, g.Bytes = r.Offset+1, g.count+1, g.Events+1, g.Bytes+int64(len(g.open)-had)
+}
+
+// fits keeps both deltas within 32 bits, which is all that some clients read.
+func (g *Gatherer) fits(from Batch, r *Record) bool {
+	b, age := g.open, r.created-g.open.FirstTimestamp()
+	return len(b) < gatheredBytes && len(r.content) < gatheredBytes && !b.Control() && !from.Control() &&
+		b.Codec() == from.Codec() && b.LogAppendTime() == from.LogAppendTime() && (!b.LogAppendTime() || b.MaxTimestamp() == from.MaxTimestamp()) &&
+		r.Offset-b.BaseOffset() < math.MaxInt32 && age == int64(int32(age))
+}
+
+// Finish returns its batches, which reach Next. The Gatherer goes on from there.
+func (g *Gatherer) Finish() []Batch {
+	if len(g.open) > 0 {
+		g.close()
+	}
+	done := g.done
+	g.done, g.Events, g.Bytes = nil, 0, 0
+	return done
+}
+
+// skipTo covers with empty batches a gap that is too long for a delta. No client is sent those: see [NotEmpty].
+func (g *Gatherer) skipTo(end int64, leaderEpoch int32) {
+	const noTimestamp = -1
+	for g.Next < end {
+		g.begin(0, noTimestamp, noTimestamp)
+		g.open.Place(g.Next, leaderEpoch)
+		g.Next = min(end, g.Next+math.MaxInt32)
+		g.close()
+	}
+}
+
+func (g *Gatherer) begin(attributes uint16, firstTimestamp, maxTimestamp int64) {
+	const noProducer = "\xff\xff\xff\xff\xff\xff\xff\xff" + "\xff\xff" + "\xff\xff\xff\xff" // id, epoch and sequence
+	b := append(g.open[:0], make([]byte, HeaderBytes)...)
+	b.Place(g.Next, 0)
+	b[magicAt] = 2
+	binary.BigEndian.PutUint16(b[attributesAt:], attributes)
+	binary.BigEndian.PutUint64(b[firstTimestampAt:], uint64(firstTimestamp))
+	binary.BigEndian.PutUint64(b[maxTimestampAt:], uint64(maxTimestamp))
+	copy(b[43:], noProducer)
+	g.open, g.count, g.Bytes = b, 0, g.Bytes+HeaderBytes
+}
+
+func (g *Gatherer) close() {
+	binary.BigEndian.PutUint32(g.open[lastDeltaAt:], uint32(g.Next-1-g.open.BaseOffset()))
+	binary.BigEndian.PutUint32(g.open[57:], g.count)
+	b := deflated(g.open)
+	binary.BigEndian.PutUint32(b[8:], uint32(len(b)-lengthEnd))
+	b.seal()
+	g.done, g.Bytes = append(g.done, b), g.Bytes+int64(len(b)-len(g.open))
+	if g.open = g.open[:0]; cap(g.open) > keptOutputBytes {
+		g.open = nil
+	}
+}
+
+// deflated returns a copy of a batch whose records have yet to be put in its codec.
+func deflated(b Batch) Batch {
+	if b.Codec() == Uncompressed {
+		return bytes.Clone(b)
+	}
+	d := deflaters.Get().(*deflater)
+	defer d.recycle()
+	d.output.bytes, d.output.maxBytes = append(d.output.bytes[:0], b[:HeaderBytes]...), math.MaxInt
+	sink := d.open(b.Codec())
+	for some := range slices.Chunk(b[HeaderBytes:], inflateBufferBytes) {
+		_, _ = sink.Write(some) // only its output could fail it
+	}
+	if err := sink.Close(); err != nil {
+		panic("batch: a codec has failed in memory: " + err.Error())
+	}
+	return bytes.Clone(d.output.bytes)
+}
+
+// NotEmpty returns the first stretch of batches that have records.
+func NotEmpty(data []byte) []byte {
+	for b := First(data); b != nil && b.Count() == 0; b = First(data) {
+		data = data[len(b):]
+	}
+	size := 0
+	for b := First(data); b != nil && b.Count() > 0; b = First(data[size:]) {
+		size += len(b)
+	}
+	return data[:size]
+}

@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/format"
+)
+
+// Every node keeps the whole catalog, and can drop none of it. So a node makes no change that would take the catalog
+// past its share of that node's memory. See journal/catalog.md.
+
+// These are what a node takes for each, beside its text: in the catalog, in its copies, in the lanes and in the view.
+const topicBytes, partitionBytes, settingBytes = 1024, 400, 64
+
+// textCopies allows for a checkpoint, while it is encoded and written.
+const textCopies = 4
+
+// ErrFull refuses a change for which a node has no room.
+var ErrFull error = auth.Refusal{Code: kerr.PolicyViolation, Reason: "the topics, users and ACLs fill their share of a node's memory: delete some, or raise --memory on every node"}
+
+// Bytes is about what the snapshot costs a node.
+func (s *Snapshot) Bytes() int { return s.topicsBytes + textCopies*s.Policy().Bytes() }
+
+func weigh(name string, partitions int, overrides map[string]string) int {
+	return topicBytes + partitions*partitionBytes + len(overrides)*settingBytes + textCopies*(len(name)+bytesOf(overrides))
+}
+
+func (t *Topic) bytes() int { return weigh(t.Name, len(t.Lanes), t.Overrides) }
+
+// admit lets in any change that takes no more room, so a catalog that is too large can always be mended.
+func (s *Snapshot) admit(c format.CatalogChange) error {
+	growth := len(c.Lanes) * partitionBytes
+	switch c.Action {
+	case format.CreateTopic:
+		growth = weigh(c.Name, len(c.Lanes), c.Overrides)
+	case format.ConfigureTopic:
+		growth = weigh("", 0, c.Overrides) - weigh("", 0, s.byID[c.Topic].Overrides)
+	case format.ChangeAccess:
+		if next, err := s.Policy().With(c.Access); err == nil {
+			growth = textCopies * (next.Bytes() - s.Policy().Bytes())
+		}
+	}
+	return s.within(s.room, growth)
+}
+
+func (s *Snapshot) within(room, growth int) error {
+	if room > 0 && growth > 0 && s.Bytes()+growth > room {
+		return fmt.Errorf("%w (%d bytes)", ErrFull, room)
+	}
+	return nil
+}

@@ -1,0 +1,22 @@
+// Package fitness tells a node that is ill from one that is only full. It is pure.
+//
+// A node judges only itself, by what comes of its work, and only against its neighbours, whose pings
+// carry their [Signs]. To take work from a full node would make things worse, so lateness alone proves
+// nothing: half of its neighbours must show that they could do the work, by a [Probe] that they make meanwhile.
+//
+//	storeless   the store has not answered for 0.7 s, and its neighbours' probes land   its standbys take its lanes
+//	stuck       it has got nothing done for 3 s, and its neighbours' probes land     it gives up all its work
+//	slow        it is late, and their probes move twice its bytes                    likewise, if the cluster can spare it
+//	unvisited   its clients have vanished, and its neighbours' have not              it only leaves the maps
+//
+// The first ends with any answer. The next two end when the node passes the probe that its neighbours did, after a wait that doubles with each relapse.
+// While no neighbour is fit, a node serves as well as it can.
+//
+// # Where to start
+//
+//	judge.go    when a spell begins and ends
+//	delays.go   whether a node is late
+//	probe.go    what a node tries out, for itself or for a neighbour
+//	seat.go     when a member that has lost touch with its owner leaves the maps
+//	visits.go   whether clients can reach a node
+package fitness

@@ -1,0 +1,36 @@
+package kafka
+
+import "driftlog/internal/transport"
+
+// A request's entries are charged for once they are decoded, since its size says little of their number. That will not
+// do for one with tens of thousands in a few bytes each, so those are counted first, and wait for room like any heavy request.
+
+// awaitRoomForEntries reports false if the call is over.
+func (c *call) awaitRoomForEntries(body []byte) bool {
+	const minTopicBytes, minPartitionBytes = 2, 6
+	s := c.conn.server.transport
+	if !s.Large(len(body) / minTopicBytes * produceEntryBytes) {
+		return true
+	}
+	d, entries := decoder{rest: body, flexible: c.flexible()}, 0
+	if c.version >= 3 {
+		d.nullableText()
+	}
+	d.take(2 + 4) // acks and timeout
+	for range d.count(minTopicBytes) {
+		if entries++; c.version >= produceTopicIDVersion {
+			d.uuid()
+		} else {
+			d.text()
+		}
+		for range d.count(minPartitionBytes) {
+			entries++
+			d.int32()
+			d.bytes()
+			d.skipTags()
+		}
+		d.skipTags()
+	}
+	bytes := min(entries, maxProduceEntries) * produceEntryBytes
+	return !s.Large(bytes) || c.AwaitRoom(transport.Weight{Bytes: bytes})
+}

@@ -1,0 +1,92 @@
+package kafka
+
+import (
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/workaround"
+)
+
+// A reader is a consumer, as a [traveller] (nudge.go).
+type reader fetch
+
+// nudge takes back one read, if the client's map is at fault. The fetch then has fewer reads than partitions, and so does not
+// wait. A reader that strays in spite of that is sent back from each such partition.
+func (f *fetch) nudge() {
+	b, r, now := &f.call.conn.reading, (*reader)(f), f.server.now()
+	strays := func(p *fetchPartition) bool {
+		_, astray := r.strays(p.read.Partition, 0)
+		return astray
+	}
+	for _, first := range f.partitions {
+		if first.read == nil {
+			continue
+		}
+		found := b.check(r, f.server, first.read.Partition, now)
+		if found == noFault {
+			continue
+		}
+		routes, insists := f.call.clientMap(), found == leadsElsewhere && b.rest > strayRest
+		// A hint keeps franz-go from asking for Metadata at once, which is the quicker way unless it has an alias.
+		if found == leadsToSilent && r.takesAliases() {
+			if f.brokers.aliasAbsent(routes, f.server.roll.Load(), func(*absence) bool { return true }); len(f.brokers) > 0 {
+				first.hint = f.brokers.hint(routes, first.read.Partition)
+			}
+		}
+		f.takeBack(func(p *fetchPartition) bool {
+			if p != first && !(insists && strays(p)) {
+				return false
+			}
+			if p.code = codeRetry; insists {
+				f.sendBack(p, routes)
+			}
+			f.server.metrics.nudged.Inc()
+			return true
+		})
+		return
+	}
+	if now == b.lookedAt && !slices.ContainsFunc(f.partitions, func(p *fetchPartition) bool { return p.read != nil && strays(p) }) {
+		b.notes, b.rest = [2]strayNote{}, 0 // a fetch has all its partitions, so the reader is on course
+	}
+}
+
+func (r *reader) takesAliases() bool {
+	return r.call.version >= fetchHintsVersion && r.call.conn.takesAliases()
+}
+
+func (r *reader) minds(a *absence) (time.Duration, bool) {
+	c := r.call.conn
+	if !a.silent {
+		return silenceDelay, c.gets(workaround.NudgeOnDeparture)
+	}
+	if a.declared {
+		return 0, c.gets(workaround.Nudge)
+	}
+	return a.doubt(), c.gets(workaround.Nudge)
+}
+
+// needs allows for what a fetch does not show: the reader's coordinator, and where it has been steered. franz-go
+// also puts its questions to any node that it knows of.
+func (r *reader) needs(a *absence) bool {
+	c := r.call
+	return a.owned() || r.zone != "" || c.conn.gets(workaround.NudgeOnDeparture) || a.strikes(clientOf(c.conn.Host(), c.clientID))
+}
+
+// heeds waits for the takeover, so that any node's Metadata has the news, and for the leader epoch that franz-go needs.
+func (r *reader) heeds(a *absence, p format.Partition, age time.Duration) bool {
+	return a.raised(r.server.backend, p) || age >= raisePatience/2
+}
+
+// strays spares a nameless client, which may have been deflected to this node.
+func (r *reader) strays(p format.Partition, _ format.LaneID) (time.Duration, bool) {
+	if r.call.isNameless() {
+		return 0, false
+	}
+	if r.routes.routes == nil {
+		r.routes = r.call.clientMap()
+	}
+	leader, _, known := r.routes.Leader(p)
+	backend := r.server.backend
+	return strayGraceOfReader, known && leader.ID != backend.Self().ID && !((*fetch)(r).isSteerable() && backend.ServesZone(r.zone, p))
+}

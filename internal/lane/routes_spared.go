@@ -1,0 +1,121 @@
+package lane
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+)
+
+// A client that has several batches in flight, and retries, puts a refused one behind later ones. So a refusal cannot mend
+// its order, and the fence would break it now and then with no fault. Only waiting helps, in the order of its timestamps.
+// It is refused only a batch that is overtaken already, as its number shows, or other evidence: routes_evidence.go.
+
+const (
+	// maxWays is how many of a client's connections are remembered for a partition.
+	maxWays = 4
+	// Timestamps that have gone back on a connection put no batch ahead of another for the next untimedBatches.
+	untimedBatches = 16
+)
+
+// A sparedOrder is one client's batches in one partition.
+type sparedOrder struct {
+	evidence
+	// ways has the one in use at its end. That began with the number since, and has come to newest.
+	ways          []way
+	since, newest int64
+
+	// These are of batches as they come, where those above are of batches as they are taken.
+	last          way
+	lastTimestamp int64
+	untimed       int
+	settledAt     time.Duration
+}
+
+// A way is a connection.
+type way struct {
+	node       format.NodeID
+	connection time.Duration
+	// doubted says that it began with a lower number than the way before had, so it may be another producer's.
+	doubted bool
+}
+
+func (s *sparedOrder) find(a *Append) int {
+	return slices.IndexFunc(s.ways, func(w way) bool { return w.node == a.Sender.Node && w.connection == a.Sender.Connection })
+}
+
+// place holds every batch for a while after one has come through another node than the last, or the partition has come here.
+// Producers with one id and two maps keep that up, and any of them may be changing its route.
+func (s *sparedOrder) place(o *Owner, c *cursor, a *Append, held []heldBatch) (index int, waits bool) {
+	came, timestamp := way{node: a.Sender.Node, connection: a.Sender.Connection}, a.Batch.FirstTimestamp()
+	if c.fence > 0 {
+		s.settledAt = max(s.settledAt, c.fence+maxStragglerWait)
+	}
+	switch {
+	case len(s.ways)+len(held) > 0 && came.node != s.last.node:
+		s.settledAt = o.now + maxStragglerWait
+	case came == s.last && timestamp < s.lastTimestamp:
+		s.untimed = untimedBatches
+	}
+	s.last, s.lastTimestamp, s.untimed = came, timestamp, max(s.untimed-1, 0)
+	if s.late(o, c, heldBatch{Append: a, since: o.now}) {
+		return 0, false
+	}
+	waits = o.now < s.settledAt
+	for index = len(held); index > 0; index-- {
+		switch h := held[index-1]; {
+		case h.Sender.Node == came.node && h.Sender.Connection == came.connection:
+			return index, waits
+		case s.untimed == 0 && timestamp != h.Batch.FirstTimestamp():
+			if timestamp > h.Batch.FirstTimestamp() {
+				return index, waits
+			}
+		case s.takes(came.node) && h.Sender.Node != came.node: // with nothing else to go by, the old route is first
+			waits = false
+		default:
+			return index, waits
+		}
+	}
+	return 0, waits
+}
+
+func (s *sparedOrder) takes(node format.NodeID) bool {
+	return len(s.ways) > 0 && s.ways[len(s.ways)-1].node == node
+}
+
+func (s *sparedOrder) overtaken(a *Append) bool {
+	i := s.find(a)
+	return a.Sender.Numbered && a.Sender.Number <= s.since && i >= 0 && i < len(s.ways)-1 && !s.ways[i].doubted
+}
+
+func (s *sparedOrder) late(o *Owner, c *cursor, h heldBatch) bool {
+	s.learn(o, c, h)
+	return s.overtaken(h.Append) || s.refuses(o, c, h)
+}
+
+func (s *sparedOrder) pass(o *Owner, c *cursor, h heldBatch) bool {
+	if s.late(o, c, h) {
+		return false
+	}
+	s.note(o.trailOf(h))
+	a := h.Append
+	number := a.Sender.Number
+	if !a.Sender.Numbered {
+		number = math.MinInt64
+	}
+	if i := s.find(a); i < 0 || i < len(s.ways)-1 {
+		w := way{a.Sender.Node, a.Sender.Connection, len(s.ways) > 0 && number < s.newest || i >= 0 && s.ways[i].doubted}
+		if i >= 0 || len(s.ways) == maxWays {
+			s.ways = slices.Delete(s.ways, max(i, 0), max(i, 0)+1)
+		}
+		s.ways, s.since = append(s.ways, w), number
+	}
+	s.newest = number
+	return true
+}
+
+func (s *sparedOrder) bytes() int {
+	const clientBytes, wayBytes, trailBytes = 256, 24, 64
+	return clientBytes + cap(s.ways)*wayBytes + cap(s.trails)*trailBytes
+}

@@ -1,0 +1,103 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"driftlog/internal/format"
+	"driftlog/internal/timing"
+	"driftlog/internal/tlsio"
+)
+
+// A Service is something that one node does for another, over a connection of its own on the peer
+// port, so that its bulk never delays a ping. In TLS its name is followed by a version, as in
+// driftlog-copy/2. Both ends offer all that they may speak, and the newest that they share is chosen.
+type Service string
+
+// linkService carries a [links.Message] at a time, both ways.
+const linkService Service = "driftlog"
+
+// Feed is what an owner sends a node that keeps a copy of its lane. Release 0.1 has driftlog-feed, which is something else.
+const Feed Service = "driftlog-copy"
+
+// A Handler serves one caller. The connection is closed when it returns, or the context ends.
+type Handler func(ctx context.Context, caller format.NodeID, conn net.Conn)
+
+// Call connects to a peer's service.
+func (m *Mesh) Call(ctx context.Context, peer *format.Statement, service Service) (net.Conn, error) {
+	conn, err := m.connect(ctx, peer, m.offering(service))
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+// offering leaves out the versions before the write version. A node that has only those cannot follow the cluster.
+func (m *Mesh) offering(services ...Service) *tls.Config {
+	config, oldest := m.tls.Clone(), m.config.WriteVersion()
+	for _, service := range services {
+		for v := format.Newest; v >= oldest; v-- {
+			config.NextProtos = append(config.NextProtos, fmt.Sprintf("%s/%d", service, v))
+		}
+	}
+	return config
+}
+
+func (m *Mesh) offeringAll() *tls.Config {
+	return m.offering(append(slices.Collect(maps.Keys(m.config.Services)), linkService)...)
+}
+
+func agreed(conn *tlsio.Conn) (Service, format.Version) {
+	name, number, _ := strings.Cut(conn.ConnectionState().NegotiatedProtocol, "/")
+	version, _ := strconv.Atoi(number) // it is one that this node offered
+	return Service(name), format.Version(version)
+}
+
+type countedConn struct {
+	net.Conn
+	moved *atomic.Int64
+}
+
+func (c countedConn) Read(p []byte) (int, error)  { return c.count(c.Conn.Read(p)) }
+func (c countedConn) Write(p []byte) (int, error) { return c.count(c.Conn.Write(p)) }
+
+func (c countedConn) count(n int, err error) (int, error) {
+	c.moved.Add(int64(n))
+	return n, err
+}
+
+func (m *Mesh) connect(ctx context.Context, peer *format.Statement, config *tls.Config) (*tlsio.Conn, error) {
+	dialer := net.Dialer{Timeout: timing.PeerAnswer}
+	conn, err := dialer.DialContext(ctx, "tcp", peer.PeerAddress)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })() // a frozen peer accepts, and then says nothing
+	secured := tlsio.Client(countedConn{conn, &m.moved}, config)
+	// Another process may have the address by now, even this one.
+	if answered, err := m.greet(secured); err != nil || answered != peer.ID {
+		conn.Close()
+		return nil, errors.Join(errors.New("the peer is not at its address"), err)
+	}
+	return secured, nil
+}
+
+// answer gives a caller to the service that it named, or else to the mesh.
+func (m *Mesh) answer(ctx context.Context, conn *tlsio.Conn, peer format.NodeID) {
+	service, _ := agreed(conn)
+	handler := m.config.Services[service]
+	if handler == nil {
+		m.serve(ctx, conn, peer, peer)
+		return
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	handler(ctx, peer, conn)
+}

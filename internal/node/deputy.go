@@ -1,0 +1,117 @@
+package node
+
+import (
+	"context"
+	"net"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/deputy"
+	"driftlog/internal/format"
+	"driftlog/internal/forward"
+	"driftlog/internal/group"
+	"driftlog/internal/kafka"
+	"driftlog/internal/mesh"
+	"driftlog/internal/transaction"
+)
+
+// deputyService is requests for shards, from a node that does not own them.
+const deputyService mesh.Service = "driftlog-deputy"
+
+// assembleTenants joins the coordinators to the other nodes' shards.
+func (n *Node) assembleTenants() {
+	n.deputy = deputy.NewRouter(deputy.Config{
+		Self:         n.self.ID,
+		Serves:       func() bool { return forward.ViewRoutes{View: n.View()}.Forwards() },
+		Open:         n.shards.IsOpen,
+		Owner:        func(shard format.Shard) *format.Statement { return n.View().ShardOwner(shard) },
+		CatalogSlots: func() int64 { return n.catalog.Snapshot().Slots() },
+		Dial: func(ctx context.Context, owner *format.Statement) (net.Conn, error) {
+			return n.cluster.Mesh.Call(ctx, owner, deputyService)
+		},
+		Tenant: n.takeForShard,
+		Memory: n.chargeRequest,
+	})
+	n.courier = n.newCourier()
+	n.groups = group.NewCoordinator(n.shards, group.Config{Topics: n, Deputy: n.deputy, Lists: n.listsShard, Send: n.courier.Send})
+	n.transactions = n.newTransactions()
+}
+
+// takeForShard is a [deputy.Tenant].
+func (n *Node) takeForShard(shard format.Shard, origin *deputy.Origin, body []byte) deputy.Taken {
+	if transaction.Owns(body) {
+		return n.transactions.Take(shard, origin, body)
+	}
+	return n.groups.Take(shard, origin, body)
+}
+
+// takePassed is takeForShard for what another node has passed on.
+func (n *Node) takePassed(shard format.Shard, origin *deputy.Origin, body []byte) deputy.Taken {
+	if group.Commits(body) {
+		n.visits.NotePassedCommit()
+	}
+	return n.takeForShard(shard, origin, body)
+}
+
+func (n *Node) passRequests(ctx context.Context) { n.deputy.Run(ctx, &n.cluster.Changed) }
+
+func (n *Node) deputyServer() *deputy.Server {
+	return &deputy.Server{Tenant: n.takePassed, Memory: n.chargeRequest, Pauses: n.pauses, Vouched: func(principal, host string) *auth.Session {
+		if n.Behind() {
+			return nil
+		}
+		return n.guard.Vouched(principal, host)
+	}}
+}
+
+// chargeRequest is a [deputy.Memory].
+func (n *Node) chargeRequest(bytes int) (release func()) {
+	if server := n.server.Load(); server != nil {
+		return server.Charge(bytes)
+	}
+	return nil
+}
+
+// listsShard reports whether a shard is in this node's ListGroups and ListTransactions. Clients add up all the
+// nodes' lists, and may be unable to ask an owner that has a deputy.
+func (n *Node) listsShard(shard format.Shard) bool {
+	view := n.View()
+	if named := view.Coordinator(shard); named != view.ShardOwner(shard) {
+		return named.ID == n.self.ID
+	}
+	return n.shards.IsOpen(shard)
+}
+
+// Coordinator implements [kafka.Routes].
+//
+// A stock consumer that is sent to a frozen coordinator waits 30 s there, which is most of its session, and the view names a
+// node for about a second after it has frozen. So a node has to answer before it is named. If it is silent the
+// client waits for the next, since one that had to ask again might ask the frozen node. See journal/sessions.md.
+func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, bool) {
+	// A group may come before any topic, and so before any lane.
+	if n.catalog.Snapshot().Slots() == 0 && n.change(ctx, nil, false) != nil {
+		return kafka.Broker{}, false
+	}
+	shard := format.ShardOf(group)
+	named := func() *format.Statement { return n.View().Coordinator(shard) }
+	if n.View().Crews && named() != nil {
+		n.deputy.AwaitAwake(ctx, named)
+	}
+	if named := named(); named != nil {
+		return broker(named), true
+	}
+	// franz-go gives up its session if "none is available" follows a failure to dial, as it does after a node's death.
+	return n.Self(), true
+}
+
+// Home implements [kafka.Routes].
+func (n *Node) Home(group string) (_ kafka.Broker, direct bool) {
+	view, shard := n.View(), format.ShardOf(group)
+	switch owner := view.ShardOwner(shard); {
+	case n.shards.IsOpen(shard):
+		return n.Self(), false
+	case owner == nil:
+		return kafka.Broker{ID: -1}, false
+	default:
+		return broker(owner), owner.ID != n.self.ID && view.Coordinator(shard) == owner
+	}
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+
+	"driftlog/internal/format"
+	"driftlog/internal/forward"
+	"driftlog/internal/lane"
+	"driftlog/internal/laneio"
+	"driftlog/internal/mesh"
+)
+
+// rollService is DescribeProducers, from a node that does not own the partitions.
+const rollService mesh.Service = "driftlog-roll"
+
+// A roll is a [lane.Roll] between nodes.
+type roll struct {
+	Partition format.Partition
+	MaxOthers int
+	Producers []lane.Enrolled
+	Failure   forward.Failure
+}
+
+// CallRolls asks each owner for its share, side by side.
+func (n *Node) CallRolls(ctx context.Context, rolls []lane.Roll) {
+	atOwners(ctx, n, pointers(rolls), func(r *lane.Roll) format.Partition { return r.Partition }, n.callRollsAt, n.callRollsHere)
+}
+
+func (n *Node) callRollsHere(ctx context.Context, rolls []*lane.Roll) {
+	atOwnLanes(ctx, n, rolls, func(r *lane.Roll) (format.Partition, *error) { return r.Partition, &r.Err }, (*laneio.Lane).CallRolls)
+}
+
+func (n *Node) callRollsAt(ctx context.Context, owner *format.Statement, rolls []*lane.Roll) {
+	var question, answer []roll
+	for _, r := range rolls {
+		question = append(question, roll{Partition: r.Partition, MaxOthers: r.MaxOthers})
+	}
+	err := n.cluster.Mesh.Ask(ctx, owner, rollService, question, &answer)
+	for i, r := range rolls {
+		if r.Err = lane.ErrNotOwner; err == nil && len(answer) == len(rolls) {
+			r.Producers, r.Err = answer[i].Producers, answer[i].Failure.Err()
+		}
+	}
+}
+
+// callRollsForPeer answers callRollsAt.
+func (n *Node) callRollsForPeer(ctx context.Context, asked []roll) ([]roll, error) {
+	rolls := make([]lane.Roll, len(asked))
+	for i, r := range asked {
+		rolls[i] = lane.Roll{Partition: r.Partition, MaxOthers: r.MaxOthers}
+	}
+	n.callRollsHere(ctx, pointers(rolls))
+	for i, r := range rolls {
+		asked[i].Producers, asked[i].Failure = r.Producers, forward.FailureOf(r.Err)
+	}
+	return asked, nil
+}

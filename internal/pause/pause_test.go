@@ -1,0 +1,41 @@
+package pause
+
+import (
+	"testing"
+	"time"
+)
+
+func watchAt(now *time.Time) *Watch { return NewWatch(func() time.Time { return *now }) }
+
+func TestAPermitRunsOutAtAPauseThoughNobodyElseHasNoticedIt(t *testing.T) {
+	now := time.Unix(1000, 0)
+	w := watchAt(&now)
+	before := w.Permit(now)
+	if before.Check() != nil || before.Refused() {
+		t.Fatal("it ran out with no pause")
+	}
+	now = now.Add(Long + 1)
+	if before.Check() != ErrOld || !before.Refused() {
+		t.Error("it outlasted a pause")
+	}
+	if w.Permit(now).Check() != nil || w.Permit(now.Add(-1)).Check() != ErrOld {
+		t.Error("the pause does not end where it was found")
+	}
+}
+
+func TestAProcessThatIsOnlyStarvedHasNotPaused(t *testing.T) {
+	now := time.Unix(1000, 0)
+	w := watchAt(&now)
+	permit := w.Permit(now)
+	for range 100 {
+		if now = now.Add(Long); permit.Check() != nil {
+			t.Fatalf("it ran out at %v", now)
+		}
+	}
+}
+
+func TestWorkWithoutAPermitIsNeverRefused(t *testing.T) {
+	if err := PermitOf(t.Context()).Check(); err != nil {
+		t.Error(err)
+	}
+}

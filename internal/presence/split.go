@@ -1,0 +1,185 @@
+package presence
+
+import (
+	"slices"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+	"driftlog/internal/timing"
+)
+
+// This file is what nodes learn of each other through the store, when the network fails them.
+//
+// A quiet cluster hardly uses the store for this: it must cost a few dollars a month. A node
+// that loses a node goes on alert: it writes its heartbeat often, reads those of the nodes
+// that it cannot reach, and pulses on its lanes. The node that it lost, if alive, has lost it
+// too and does the same, and each one's heartbeats keep the other alert.
+//
+// That leaves a node that the owner does not know to expect: a new one, or one that was paused
+// for long. It knocks, by rewriting one object that every node reads once a second, and gives
+// the owners time to notice before it believes a stalled chain.
+
+const (
+	// beatsToProveLife is how many different heartbeats show a node to be alive. One that
+	// has just died can show two: its last, and one that was in flight.
+	beatsToProveLife = 3
+)
+
+// KnockInterval is how often every node looks for a knock.
+const KnockInterval = time.Second
+
+var (
+	// AlertPeriod is how long a node stays alert after the last sign that the cluster is split.
+	AlertPeriod = store.Wait{RoundTrips: 4, Plus: 4400 * time.Millisecond}
+	// knockWait is how long a live owner may take to read a knock and pulse.
+	knockWait = store.Wait{RoundTrips: 4, Plus: KnockInterval, AtLeast: KnockInterval + 300*time.Millisecond}
+	// beatLife is how long a heartbeat counts for.
+	beatLife = store.Wait{RoundTrips: 4, Plus: 1400 * time.Millisecond}
+)
+
+type knock struct {
+	wanted, landed bool
+	at             time.Duration
+}
+
+// Listed says that the nodes in the store have been listed, and their heartbeats given to ReadHeartbeat.
+func (t *Table) Listed() {
+	if !t.listed {
+		t.listed, t.listedAt, t.changed = true, t.now, true
+	}
+}
+
+// ReadHeartbeat takes another node's heartbeat from the store, and reports whether its statement is news.
+func (t *Table) ReadHeartbeat(h format.Heartbeat) (news bool) {
+	heardUs := t.nodes[h.Statement.ID] != nil && slices.Contains(t.nodes[h.Statement.ID].Hears, t.self)
+	news = t.learn(h.Statement)
+	n := t.nodes[h.Statement.ID]
+	if n.Reachable || h.Beat == n.beat && n.beats > 0 {
+		return news
+	}
+	if h.Beat != n.beat {
+		n.seen = t.now
+	}
+	if n.beats > 0 {
+		t.raiseAlert()
+	}
+	if t.now-n.beatAt >= beatLife.At(t.latency) {
+		// Life is proved afresh, or one put that lands late would bring back a node long dead.
+		n.beats = 0
+	}
+	n.beat, n.beatAt, n.serving = h.Beat, t.now, h.Serving
+	if heardUs && !slices.Contains(n.Hears, t.self) {
+		// It has noticed losing us, so it outlived the link, and more beats would prove no more.
+		n.beats = beatsToProveLife
+		t.raiseAlert()
+	}
+	n.beats++
+	t.changed = true
+	return news
+}
+
+// Knocked says that some node has knocked.
+func (t *Table) Knocked() {
+	t.raiseAlert()
+	t.stirredAt, t.changed = t.now, true
+}
+
+// KnockLanded says that the knock which was due is in the store.
+func (t *Table) KnockLanded() {
+	if t.knock.wanted && !t.knock.landed {
+		t.knock.landed, t.knock.at, t.changed = true, t.now, true
+	}
+}
+
+// Watch says whose lanes this node is watching, at each plan. An owner that is not known is nil.
+func (t *Table) Watch(owners []*Node) {
+	for _, n := range owners {
+		if t.raiseAlert(); n != nil {
+			n.watchedAt = t.now
+		}
+	}
+	if t.knock.wanted = slices.ContainsFunc(owners, func(n *Node) bool { return n == nil || !n.met }); !t.knock.wanted {
+		t.knock = knock{}
+	}
+}
+
+// Alert reports whether the cluster may be split.
+func (t *Table) Alert() bool { return t.now < t.alertUntil }
+
+// Sought reports whether an unreachable node's heartbeat is worth reading on alert. One that has shown no sign for an alert's
+// length is left to the listing. Where some node is always failing, every alert would otherwise be spent on all the dead.
+func (t *Table) Sought(s *format.Statement) bool {
+	n := t.nodes[s.ID]
+	return s.Condition != format.Leaving && t.now-max(n.seen, n.watchedAt, t.stirredAt) < AlertPeriod.At(t.latency)
+}
+
+// KnockDue reports whether one is to be written.
+func (t *Table) KnockDue() bool { return t.knock.wanted && !t.knock.landed }
+
+// loseTouch is for when others may have given this node up, and so stopped proving to it that they live.
+func (t *Table) loseTouch() {
+	for _, n := range t.nodes {
+		n.met = false
+	}
+	t.knock, t.stirredAt = knock{}, t.now
+	t.raiseAlert()
+}
+
+func (t *Table) raiseAlert() { t.alertUntil = t.now + AlertPeriod.At(t.latency) }
+
+// lost goes on alert, unless this is one node of many and others will see to it. A node that
+// is cut off alone watches only its neighbours' lanes ([Table.Lonely]), and yields on their
+// heartbeats. Hundreds of nodes on alert for every crash would be a storm of requests.
+func (t *Table) lost(n *Node, reached map[format.NodeID]bool) {
+	n.adjacent = slices.Contains(n.Hears, t.self)
+	hasCompany := slices.ContainsFunc(n.Hears, func(id format.NodeID) bool { return t.nodes[id] != nil && !reached[id] })
+	if n.adjacent || hasCompany || len(t.nodes) <= fewNodes {
+		t.raiseAlert()
+	}
+}
+
+// beating reports whether a node is alive beyond our reach.
+func (t *Table) beating(n *Node) bool {
+	return !n.Reachable && n.beats >= beatsToProveLife && t.now-n.beatAt < beatLife.At(t.latency)
+}
+
+// ExpectsUs reports whether a lane's owner, if it lives, knows that it may be watched.
+func (t *Table) ExpectsUs(owner *Node) bool {
+	if t.knock.landed && t.now-t.knock.at > knockWait.At(t.latency) {
+		return true
+	}
+	return owner != nil && (owner.met || t.Replaced(owner))
+}
+
+// Replaced reports whether another process now has a node's address.
+func (t *Table) Replaced(old *Node) bool {
+	for _, n := range t.nodes {
+		if n.Reachable && n != old && n.Broker == old.Broker {
+			return true
+		}
+	}
+	return false
+}
+
+// Outranked reports whether this node is cut off from all others while one of them is better
+// placed: it has peers, or it has clients and we have none. Equals keep what they own. So does a node
+// that has just been late itself, which is then the likelier reason why nobody hears it.
+func (t *Table) Outranked(yielding, serving bool) bool {
+	if alone := len(t.Neighbours()) == 0; alone != t.alone {
+		t.alone, t.aloneAt = alone, t.now
+	}
+	if !t.alone || t.now-t.aloneAt < timing.Hiccup || t.links.Starved() && !yielding {
+		return false
+	}
+	for _, n := range t.nodes {
+		if !t.beating(n) || n.Condition != format.Ready {
+			continue
+		}
+		hasPeers := slices.ContainsFunc(n.Hears, func(id format.NodeID) bool { return id != t.self })
+		if hasPeers || n.serving && !serving {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,76 @@
+package roster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// A Census is the heartbeats of the live nodes, by address. It decides whether the write version may be raised.
+//
+// It misses a node that has been paused for longer than staleAfter, or that starts just after it. Nothing
+// that is acknowledged depends on that: such a node can read neither the catalog past the raise, nor any
+// lane that has taken it, and the other nodes no longer link to it.
+type Census []format.Heartbeat
+
+// TakeCensus fails unless it can read every recent heartbeat.
+func TakeCensus(ctx context.Context, client store.Client) (census Census, err error) {
+	listing := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.HeartbeatsPrefix, Limit: maxNodesListed})
+	if listing.Err != nil {
+		return nil, listing.Err
+	}
+	if len(listing.Objects) == maxNodesListed {
+		return nil, fmt.Errorf("there are more than %d heartbeats", maxNodesListed)
+	}
+	now := client.Time()
+	recent := slices.DeleteFunc(listing.Objects, func(o store.Object) bool {
+		_, stray := format.ParseHeartbeatKey(o.Key)
+		return stray != nil || now.Sub(o.Modified) >= staleAfter
+	})
+	gets := make([]store.Pending, len(recent))
+	for i, object := range recent {
+		gets[i] = client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: object.Key})
+	}
+	for i, get := range gets {
+		result := get.Wait()
+		if result.Err == nil && !result.Found {
+			continue // the node has left
+		}
+		heartbeat, damage := format.DecodeHeartbeat(result.Data)
+		if err := cmp.Or(result.Err, damage); err != nil {
+			return nil, format.InObject(recent[i].Key, err)
+		}
+		heartbeat.Build.Newest = max(heartbeat.Build.Newest, format.Oldest)
+		census = append(census, heartbeat)
+	}
+	slices.SortStableFunc(census, func(a, b format.Heartbeat) int { return cmp.Compare(a.Statement.Address(), b.Statement.Address()) })
+	return census, nil
+}
+
+// Allows says why the write version may not be raised from one version to another. If it may, and the
+// raise is what first lets the cluster's security be recorded, it returns the security that the nodes share.
+func (c Census) Allows(from, to format.Version) (shared format.Security, err error) {
+	for _, h := range c {
+		if h.Build.Newest < to {
+			err = errors.Join(err, fmt.Errorf("the node at %s reads only version %d: upgrade it, or if it has crashed wait %v", h.Statement.Address(), h.Build.Newest, staleAfter))
+		}
+	}
+	if err != nil || len(c) == 0 || from.Has(format.SecurityRecord) || !slices.ContainsFunc(c, authenticates) {
+		return shared, err
+	}
+	shared = c[0].Build.Offered
+	for _, h := range c[1:] {
+		if o := h.Build.Offered; o.Passwords != shared.Passwords || o.Certificates != shared.Certificates || o.TLS != shared.TLS || !slices.Equal(o.SuperUsers, shared.SuperUsers) {
+			return format.Security{}, fmt.Errorf("the nodes at %s and %s have different security flags, and the raise makes those the cluster's: restart one",
+				c[0].Statement.Address(), h.Statement.Address())
+		}
+	}
+	return shared, nil
+}
+
+func authenticates(h format.Heartbeat) bool { return h.Build.Offered.Authenticates() }

@@ -1,0 +1,27 @@
+// Package transaction coordinates transactions. Transactional ids are a tenant of package shard, as groups are.
+//
+// A transaction is the parts that its id has enlisted, and one record commits them all. The shard then tells each
+// part's owner, in the messages of package part. It promises:
+//
+//   - It tells only of enlistments and outcomes that are committed, and confirms its lane before it refuses a part.
+//     A part that has been refused while it was open is never enlisted. So a zombie can be late, but not wrong.
+//   - An abort that the producer did not ask for raises the epoch, in the same record.
+//   - An outcome names its part, and is kept and repeated until that part's marker is committed.
+//
+// Under KIP-890 each transaction has an epoch of its own, and that is enough. Before it, consecutive
+// transactions look alike, and three more rules keep a late request of one out of the next:
+//
+//   - EndTxn is answered once each part's owner has heard the outcome.
+//   - EndTxn must come on the connection that carried the last one, or on one that was made since.
+//   - After an abort, nothing is enlisted from a place until that has been swept.
+//
+// Everything but waiting requests is in the records, so a takeover or a move aborts nothing. Errors are Kafka's own.
+//
+// # Where to start
+//
+//	requests.go     what producers ask
+//	parts.go        what parts' owners say, and are told
+//	machine.go      one shard's ids, their deadlines and their expiry; records.go is what it stores
+//	admin.go        what operators ask
+//	coordinator.go  the way in
+package transaction

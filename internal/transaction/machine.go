@@ -1,0 +1,286 @@
+package transaction
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/format"
+	"driftlog/internal/part"
+	"driftlog/internal/pause"
+	"driftlog/internal/shard"
+	"driftlog/internal/timing"
+)
+
+const (
+	// MaxTimeout is Flink's default, where Kafka allows a quarter of it.
+	MaxTimeout = time.Hour
+	// Retention is how long an idle id is kept, as in Kafka. A shard that is short of room keeps it for MaxTimeout.
+	Retention      = 7 * 24 * time.Hour
+	expiryInterval = 30 * time.Second
+
+	// maxWaiters bounds the requests that wait on one id, and maxWait ends each just before its caller would give up.
+	maxWaiters = 16
+	maxWait    = timing.Request - part.Retry
+
+	// spentEpoch is never given to a producer, so that a timeout can always raise the epoch.
+	spentEpoch = math.MaxInt16
+)
+
+// A machine is the transactional ids of one open shard.
+type machine struct {
+	state  *shard.State
+	config *Config
+	random *rand.ChaCha8
+	ids    map[string]*id
+	// busy are those that have parts or waiters.
+	busy map[string]*id
+	// idBytes is what the ids' own records are charged.
+	idBytes int
+
+	version format.Version
+	// now is this owner's ticks, without its pauses. The next owner carries a deadline over by the store's clock.
+	now       time.Duration
+	storeTime time.Time // zero if unknown
+	// dated is the store's time as it was known at datedAt, by [Config.Now].
+	dated, datedAt time.Time
+	// expiredAt is the store's time at the last expiry pass.
+	expiredAt  time.Time
+	nextExpiry time.Duration
+}
+
+// An Epoch is one epoch of one producer id.
+type Epoch struct {
+	ProducerID int64
+	Number     int16
+}
+
+// NoEpoch is what a producer has before its first InitRequest.
+var NoEpoch = Epoch{-1, -1}
+
+// An outcome's number is stored.
+type outcome uint8
+
+const (
+	undecided outcome = iota
+	committed
+	aborted
+	// fenced is an abort that the producer did not ask for.
+	fenced
+)
+
+// An id is one transactional id.
+type id struct {
+	machine *machine
+	name    string
+
+	current Epoch
+	// previous is the epoch before, if the same producer may go on from it. Otherwise it is NoEpoch.
+	previous Epoch
+	// last is the outcome of the last transaction, and lastEpoch the epoch that it had.
+	last      outcome
+	lastEpoch Epoch
+	// serial numbers the transaction that is open, or comes next. A part with a lower one is committed, unless its record says otherwise.
+	serial  int64
+	timeout time.Duration
+	// usedAt is the store's time of its last use, in Unix minutes. It is zero if that time was not known.
+	usedAt int64
+	// tainted says that a transaction of this epoch has aborted, so only the places in swept may have parts.
+	tainted bool
+
+	parts map[part.Name]*enlistment
+	// swept is true for a place once its record is committed.
+	swept map[part.Place]bool
+
+	// The rest is this owner's.
+	gate part.Gate
+	// nonce is in the sweeps that count.
+	nonce uint64
+	// quiet says that this owner has had no AddRequest since it recorded the last outcome.
+	quiet   bool
+	waiters []*waiter
+	wake    time.Duration // nothing is due before this
+}
+
+// A waiter is a request that waits for other nodes.
+type waiter struct {
+	ticket shard.Ticket
+	answer any
+	// ready may rest only on what is committed.
+	ready func() bool
+	// places are those that it waits to have swept, and sweepAt is when they are asked again.
+	places         []part.Place
+	sweepAt, until time.Duration
+}
+
+func newMachine(state *shard.State, now shard.Time, config *Config) (*machine, error) {
+	m := &machine{
+		state: state, config: config, random: rand.NewChaCha8(config.Seed()),
+		ids: map[string]*id{}, busy: map[string]*id{}, version: now.Version, storeTime: now.Store,
+	}
+	m.noteDate()
+	return m, m.load()
+}
+
+// Tick lets time pass.
+func (m *machine) Tick(now shard.Time) {
+	m.now += min(now.Elapsed, pause.Long)
+	m.storeTime, m.version = now.Store, now.Version
+	m.noteDate()
+	for _, t := range sorted(m.busy, func(t *id) bool { return t.wake <= m.now }) {
+		t.tick()
+	}
+	if m.now >= m.nextExpiry {
+		m.nextExpiry = m.now + expiryInterval
+		m.expireIdle()
+	}
+}
+
+// date is the store's time, carried on since its last answer, which may be from before a pause. A part that was dated
+// by that answer would be timed out early by the next owner. It runs a little slow, so that newer answers always catch it up.
+func (m *machine) date() time.Time {
+	if m.dated.IsZero() {
+		return m.dated
+	}
+	passed := m.config.Now().Sub(m.datedAt)
+	return m.dated.Add(passed - passed/100)
+}
+
+// noteDate also gives up a date that must have been wrong.
+func (m *machine) noteDate() {
+	if ahead := m.date().Sub(m.storeTime); ahead <= 0 || ahead > MaxTimeout {
+		m.dated, m.datedAt = m.storeTime, m.config.Now()
+	}
+}
+
+func sorted(ids map[string]*id, wanted func(*id) bool) (some []*id) {
+	for _, t := range ids {
+		if wanted(t) {
+			some = append(some, t)
+		}
+	}
+	slices.SortFunc(some, func(a, b *id) int { return cmp.Compare(a.name, b.name) })
+	return some
+}
+
+func (t *id) tick() {
+	m := t.machine
+	t.wake = never
+	for _, e := range t.sortedParts() {
+		switch {
+		case e.due > m.now:
+			t.wakeAt(e.due)
+		case m.gone(e.name.Place):
+			t.forget(e)
+		default:
+			t.pursue(e)
+		}
+	}
+	t.dismiss(func(w *waiter) bool { return w.until <= m.now })
+	for _, w := range t.waiters {
+		if w.sweepAt <= m.now {
+			t.sweep(w)
+		}
+		t.wakeAt(min(w.sweepAt, w.until))
+	}
+	t.settle()
+}
+
+func (t *id) wakeAt(at time.Duration) {
+	t.wake, t.machine.busy[t.name] = min(t.wake, at), t
+}
+
+func (t *id) sortedParts() []*enlistment {
+	return slices.SortedFunc(maps.Values(t.parts), func(a, b *enlistment) int { return a.name.Compare(b.name) })
+}
+
+func (t *id) allParts(are func(*enlistment) bool) bool {
+	for _, e := range t.parts {
+		if !are(e) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *id) wait(w *waiter) {
+	w.until = t.machine.now + maxWait
+	t.waiters = append(t.waiters, w)
+	t.sweep(w)
+	t.wakeAt(w.sweepAt)
+}
+
+// answerOnce answers when all that has been recorded so far is committed, and every part meets a condition.
+func (t *id) answerOnce(ticket shard.Ticket, answer any, done func(*enlistment) bool) {
+	var stored bool
+	t.wait(&waiter{ticket: ticket, answer: answer, ready: func() bool { return stored && t.allParts(done) }})
+	t.machine.state.Afterwards(func() {
+		stored = true
+		t.settle()
+	})
+}
+
+// settle answers the waiters that are ready.
+func (t *id) settle() {
+	t.waiters = slices.DeleteFunc(t.waiters, func(w *waiter) bool {
+		ready := w.ready()
+		if ready {
+			t.machine.state.ReplyNow(shard.Reply{Ticket: w.ticket, Answer: w.answer})
+		}
+		return ready
+	})
+	if len(t.parts)+len(t.waiters) == 0 && t.machine.busy[t.name] == t {
+		delete(t.machine.busy, t.name)
+	}
+}
+
+// dismiss has some waiters' clients ask again.
+func (t *id) dismiss(which func(*waiter) bool) {
+	t.waiters = slices.DeleteFunc(t.waiters, func(w *waiter) bool {
+		if which(w) {
+			t.machine.state.ReplyNow(shard.Reply{Ticket: w.ticket, Err: kerr.ConcurrentTransactions})
+		}
+		return which(w)
+	})
+}
+
+// hasRoom also sees that the operator is told if there is none.
+func (m *machine) hasRoom(name string, growth int) bool {
+	room := m.state.HasRoom(growth)
+	if !room {
+		m.state.NoteNoRoom(slog.String("transactional_id", name))
+	}
+	return room
+}
+
+func (m *machine) minutes() int64 { return max(m.storeTime.Unix()/60, 0) }
+
+// expireIdle takes the word of two passes, so that one answer with a wrong date drops nothing. Flink makes an id for each
+// checkpoint. So that those never crowd out the groups, the oldest go early while ids take over a third of the room that is left to them.
+func (m *machine) expireIdle() {
+	by := min(m.minutes(), m.expiredAt.Unix()/60)
+	m.expiredAt = m.storeTime
+	idleFor := func(t *id) time.Duration {
+		return time.Duration(min(max(by-t.usedAt-1, 0), math.MaxInt32/16)) * time.Minute
+	}
+	crowded := func() bool { return !m.state.HasShare(2 * m.idBytes) }
+	due := func(t *id) bool { return idleFor(t) > Retention || idleFor(t) > MaxTimeout && crowded() }
+
+	idle := sorted(m.ids, func(t *id) bool { return m.busy[t.name] == nil && (t.usedAt == 0 || due(t)) })
+	slices.SortStableFunc(idle, func(a, b *id) int { return cmp.Compare(a.usedAt, b.usedAt) })
+	for _, t := range idle {
+		if t.usedAt == 0 {
+			t.save()
+		} else if due(t) {
+			t.forgetSweeps()
+			t.put(nil)
+			delete(m.ids, t.name)
+		}
+	}
+}

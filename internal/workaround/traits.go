@@ -1,0 +1,70 @@
+package workaround
+
+// Traits tell some clients that do not name their software, by how a connection began and by its first batch without idempotence.
+// Only the rows for such batches go by them. test/clients/order_test.go holds them against the real ones.
+type Traits struct {
+	// Named says that the client has named its software, so the rest is not needed.
+	Named bool
+
+	// first is the connection's first correlation id. greeting is one more than the version of its ApiVersions, or 0.
+	begun    bool
+	first    int32
+	greeting int16
+	// counted says that the Produce request's correlation id is a later one.
+	counted bool
+	produce int16
+	blanks  blanks
+}
+
+// blanks are what a client puts into the fields of a batch that mean nothing without idempotence.
+type blanks struct {
+	leaderEpoch   int32
+	producerEpoch int16
+	sequence      int32
+}
+
+// Asked is told of each request.
+func (t *Traits) Asked(correlationID int32) {
+	if !t.begun {
+		t.begun, t.first = true, correlationID
+	}
+}
+
+// Greeted is told of ApiVersions.
+func (t *Traits) Greeted(version int16, software string) {
+	t.greeting, t.Named = version+1, software != ""
+}
+
+// Produced is told of the first batch.
+func (t *Traits) Produced(version int16, correlationID, leaderEpoch int32, producerEpoch int16, sequence int32) {
+	t.produce, t.counted, t.blanks = version, correlationID > t.first, blanks{leaderEpoch, producerEpoch, sequence}
+}
+
+func (t *Traits) match() (matched Set) {
+	for _, w := range table {
+		for _, r := range w.affects {
+			if r.client.looks != nil && r.client.looks(t) {
+				matched |= w.member
+			}
+		}
+	}
+	return matched & ForOrder
+}
+
+// Java names itself from 2.4.
+func looksLikeJava(t *Traits) bool {
+	return t.greeting > 1 && t.counted && t.produce <= 7 && t.blanks == blanks{-1, -1, -1}
+}
+
+// Sarama names itself unless it is set up for Kafka before 2.4, as its old releases are by default.
+func looksLikeSarama(t *Traits) bool {
+	return t.greeting == 0 && t.first == 0 && t.produce <= 7 && t.blanks == blanks{0, -1, 0}
+}
+
+func looksLikeKafkaGo(t *Traits) bool {
+	return t.greeting == 1 && t.first == 1 && t.counted && t.blanks == blanks{-1, -1, -1}
+}
+
+func looksLikeKafkaJS(t *Traits) bool {
+	return t.first == 0 && t.produce == 7 && t.blanks.leaderEpoch == 0 && t.blanks.producerEpoch == 0 && t.blanks.sequence == 0
+}

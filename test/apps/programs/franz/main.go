@@ -1,0 +1,56 @@
+// Command franz copies payments in a consume-transform-produce loop. It aborts every seventh transaction, and does that work again.
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+func main() {
+	for {
+		// A session fails if it happens to ask a dead node for its coordinator twice in a row.
+		err := runSession(context.Background())
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			log.Fatal(err)
+		}
+		log.Print("starting a new session: ", err)
+	}
+}
+
+func runSession(ctx context.Context) error {
+	session, err := kgo.NewGroupTransactSession(
+		kgo.SeedBrokers(strings.Split(os.Args[1], ",")...), kgo.TransactionalID(os.Args[2]),
+		kgo.ConsumerGroup("app"), kgo.ConsumeTopics("payments"), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
+		kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, func() string { return time.Now().Format("15:04:05.000 ") })),
+	)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	for transaction := 1; ; transaction++ {
+		payments := session.PollFetches(ctx)
+		payments.EachError(func(_ string, _ int32, err error) { log.Print(err) })
+		var copies []*kgo.Record
+		for payment := range payments.RecordsAll() {
+			copies = append(copies, &kgo.Record{Topic: "copies", Key: bytes.Fields(payment.Value)[1], Value: payment.Value})
+		}
+		if err := session.Begin(); err != nil {
+			return err
+		}
+		err := session.ProduceSync(ctx, copies...).FirstErr()
+		if err != nil {
+			log.Print("must abort: ", err)
+		}
+		if _, err := session.End(ctx, err == nil && transaction%7 != 0); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package check
+
+import (
+	"time"
+
+	"driftlog/test/chaos/history"
+)
+
+// This file judges the answers of nodes that do not own a partition, when they say that it has no more events.
+
+// copyBound is how far behind docs/crews.md lets a member be.
+const copyBound = 600 * time.Millisecond
+
+// A lag is an answer that left out an event which had been known of for too long. Its Asked is when that became known.
+type lag struct {
+	history.Entry
+	promise Promise
+	bound   time.Duration
+}
+
+// listed takes the end that ListOffsets gave.
+func (p *partition) listed(e history.Entry) {
+	if p.listedBy == nil {
+		p.listedBy = map[string]highWater{}
+	}
+	ends := p.listedBy[e.Node]
+	ends.raise(e.At, e.Offset)
+	p.listedBy[e.Node] = ends
+	p.listedEnds.raise(e.At, e.Offset)
+}
+
+// caughtUp holds a node to its own ListOffsets at once, as Kafka's leader is. Another node's counts as an ack would.
+func (c *checker) caughtUp(e history.Entry) {
+	p := c.partition(e)
+	c.noteLag(e, CopiesKeepUp, p.seen, readableBound)
+	c.noteLag(e, CopiesAreClose, p.seen, copyBound)
+	if own := p.listedBy[e.Node]; own.passed(e.Offset) < e.Asked {
+		verdict, ahead := c.report.Promises[ListedIsServed], e.Asked-own.passed(e.Offset)
+		verdict.Worst = max(verdict.Worst, ahead)
+		c.broken(ListedIsServed, e.At, "%s says that nothing is at %v@%d, and had itself listed a later end %v before",
+			e.Node, p, e.Offset, ahead.Round(time.Millisecond))
+	} else if p.listedEnds.before(e.Asked) > 0 {
+		c.noteLag(e, ListedIsServed, p.listedEnds, readableBound)
+	}
+}
+
+func (c *checker) noteLag(e history.Entry, p Promise, known highWater, bound time.Duration) {
+	e.Asked, e.At = known.passed(e.Offset), e.Asked
+	if e.At-e.Asked <= bound {
+		c.kept(p)
+	} else {
+		c.lags = append(c.lags, lag{e, p, bound})
+	}
+}
+
+// checkLags holds a node to its bounds whatever has befallen it or its links, since it can always
+// refuse. Only one that reads from an unwell store may be late without knowing.
+func (c *checker) checkLags() {
+	for _, l := range c.lags {
+		during := span{l.Asked, l.At}
+		if c.conditions.any(during, func(f *fault) bool {
+			return f.effect == history.Unknown || f.strikes(l.Node) && f.effect == history.StoreTrouble && !f.readsWell
+		}) {
+			c.report.Promises[l.promise].Unbound++
+		} else {
+			c.within(l.promise, during, l.bound, l.Entry, "owning up to more of "+c.partition(l.Entry).String())
+		}
+	}
+}

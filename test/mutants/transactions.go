@@ -1,0 +1,160 @@
+package mutants
+
+// These break the shard's half of a transaction, and a group's. The rules are those of journal/modelling-transactions.md.
+var transactionMutants = []mutant{
+	{
+		name: "transactions, rule 1: acknowledge offsets before their part is enlisted", file: "group/parts.go",
+		text: "for p.enlisted && len(p.waiters) > 0",
+		with: "for len(p.waiters) > 0",
+	},
+	{
+		name: "transactions, rule 1: answer for offsets before they are committed", file: "group/parts.go",
+		text: " && p.waiters[0].stored {",
+		with: " {",
+	},
+	{
+		name: "transactions, rule 2: tell of an enlistment before it is committed", file: "transaction/parts.go",
+		text: "t.savePart(e)\n\tt.machine.state.Afterwards(func() {",
+		with: "t.savePart(e)\n\tfunc(now func()) { now() }(func() {",
+	},
+	{
+		name: "transactions, rule 2: tell of an outcome before it is committed", file: "transaction/requests.go",
+		text: "t.machine.state.Afterwards(func() {",
+		with: "func(now func()) { now() }(func() {",
+	},
+	{
+		name: "transactions, rule 2: refuse a part without a confirmation", file: "transaction/parts.go",
+		text: "m.state.Afterwards(func() { m.config.Send(refusal) })",
+		with: "m.config.Send(refusal)",
+	},
+	{
+		name: "transactions, rule 2: answer EndTxn from memory", file: "transaction/machine.go",
+		text: "return stored && t.allParts(done)",
+		with: "return (stored || t.last == committed) && t.allParts(done)",
+	},
+	{
+		name: "transactions, rule 2: answer any request before its records are committed", file: "transaction/machine.go",
+		text: "t.machine.state.Afterwards(",
+		with: "func(now func()) { now() }(",
+	},
+	{
+		name: "transactions, rule 3: enlist a part of an old epoch", file: "transaction/parts.go",
+		text: "if t.admit(from) != nil {",
+		with: "if t == nil {",
+	},
+	{
+		name: "transactions, rule 4: time out in the same epoch", file: "transaction/parts.go",
+		text: "t.fence()",
+		with: "t.end(fenced)",
+	},
+	{
+		name: "transactions, rule 4: time out a part without looking for it", file: "transaction/parts.go",
+		text: "case kind == part.Closed:",
+		with: "case kind == part.Closed && e.outcome == undecided:\n\t\tt.fence()\n\t\tt.save()\n\tcase kind == part.Closed:",
+	},
+	{
+		name: "transactions, rule 5: take a group's inherited part for enlisted", file: "group/pending.go",
+		text: "g.addPart(name, producer).inherited = true",
+		with: "g.addPart(name, producer).enlisted = true",
+	},
+	{
+		name: "transactions, rule 5: add offsets to an inherited part", file: "group/pending.go",
+		text: "p != nil && p.inherited && !p.enlisted",
+		with: "false",
+	},
+	{
+		name: "transactions, rule 6: forget an outcome once it is heard", file: "transaction/parts.go",
+		text: "e.heard = true",
+		with: "t.forget(e)",
+	},
+	{
+		name: "transactions, rule 6: give a group's parts the names of an earlier owner's", file: "group/parts.go",
+		text: "m.state.Put(termKey, e.Buf)",
+		with: "",
+	},
+	{
+		name: "transactions, rule 6: take an aborted part for a committed one after a takeover", file: "transaction/requests.go",
+		text: "o != committed {",
+		with: "false {",
+	},
+	{
+		name: "transactions, rule 6: say that a group's part is closed before that is committed", file: "group/parts.go",
+		text: "ps.send(message.Answer(part.Heard, ps.term))",
+		with: "ps.send(message.Answer(part.Closed, ps.term))",
+	},
+	{
+		name: "transactions, rule 6: let a new owner take a committed part for an open one", file: "transaction/records.go",
+		text: "case e.serial < t.serial:",
+		with: "case false:",
+	},
+	{
+		name: "transactions, rule 7: answer EndTxn before the parts' owners have heard", file: "transaction/requests.go",
+		text: "e.outcome == undecided || e.heard",
+		with: "true",
+	},
+	{
+		name: "transactions, rule 7: count a zombie's having heard", file: "transaction/parts.go",
+		text: " && message.Term >= e.term",
+		with: "",
+	},
+	{
+		name: "transactions, rule 8: take EndTxn from an old connection", file: "transaction/requests.go",
+		text: "case !r.SentOnce && !t.gate.Pass(on, m.config.Now()):",
+		with: "case false:",
+	},
+	{
+		name: "transactions, rule 8: trust old connections after a takeover", file: "transaction/records.go",
+		text: "gate := part.Gate{At: m.config.Now()}",
+		with: "gate := part.Gate{}",
+	},
+	{
+		name: "transactions, rule 8: take offsets from an old connection", file: "group/pending.go",
+		text: "case !m.parts.admit(gateOf(r.Producer), r.connection):",
+		with: "case false:",
+	},
+	{
+		name: "transactions, rule 9: sweep nothing after an abort", file: "transaction/requests.go",
+		text: "t.tainted = true",
+		with: "",
+	},
+	{
+		name: "transactions, rule 9: forget an abort in a takeover", file: "transaction/records.go",
+		text: "e.Bool(t.tainted)",
+		with: "e.Bool(false)",
+	},
+	{
+		name: "transactions, rule 9: count an earlier abort's sweep", file: "transaction/parts.go",
+		text: " || message.Nonce != t.nonce",
+		with: "",
+	},
+	{
+		name: "transactions, rule 9: enlist a part from a place that is not swept", file: "transaction/parts.go",
+		text: "t.tainted && !swept {",
+		with: "t.tainted && !swept && false {",
+	},
+	{
+		name: "transactions, rule 9: let a group's sweep spare the connections", file: "group/parts.go",
+		text: "ps.setGate(gateOf(message.Producer), part.Gate{At: ps.now()})",
+		with: "",
+	},
+	{
+		name: "transactions, rule 9: count a sweep from before a refusal", file: "transaction/parts.go",
+		text: "t.nonce = m.random.Uint64() //",
+		with: "//",
+	},
+	{
+		name: "transactions: take offsets from a member that has been replaced", file: "group/pending.go",
+		text: "if from == (Identity{Generation: NoGeneration}) {",
+		with: "if true {",
+	},
+	{
+		name: "transactions: give a stable offset while another is pending", file: "group/commits.go",
+		text: "if r.Stable && len(g.pending[p]) > 0 {",
+		with: "if false {",
+	},
+	{
+		name: "transactions: time out at a takeover", file: "transaction/records.go",
+		text: "e.due = t.timeout - min(max(age, 0), t.timeout)",
+		with: "e.due = min(age, 0)",
+	},
+}
