@@ -116,22 +116,25 @@ func (s *fetchSession) idOrNone() int32 {
 }
 
 // tell returns the partitions that the reply must name, and notes that the client has heard.
-// The next fetch starts after the last partition that had batches, so that a limit on the
-// reply's size cannot starve any.
+// Those that had batches go to the back. So one that got none is in the end the first with anything
+// to give, and only that one's first batch is sure to pass the reply's limits (KIP-74).
 func (s *fetchSession) tell(incremental bool) []*fetchPartition {
 	told := make([]*fetchPartition, 0, len(s.partitions))
-	served := 0
-	for i, p := range s.partitions {
+	waiting := s.partitions[:0]
+	for _, p := range s.partitions {
 		now, batches := p.outcome()
 		if !incremental || p.code != 0 || p.detour.taken || len(batches) > 0 || now != p.told {
 			told = append(told, p)
 		}
-		if p.told = now; len(batches) > 0 {
-			served = i + 1
+		if p.told = now; len(batches) == 0 {
+			waiting = append(waiting, p)
 		}
 	}
-	slices.Reverse(s.partitions[:served])
-	slices.Reverse(s.partitions[served:])
-	slices.Reverse(s.partitions)
+	s.partitions = waiting
+	for _, p := range told {
+		if _, batches := p.outcome(); len(batches) > 0 {
+			s.partitions = append(s.partitions, p)
+		}
+	}
 	return told
 }

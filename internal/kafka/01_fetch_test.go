@@ -229,6 +229,23 @@ func TestASessionsPartitionsTakeTurnsWhenTheReplyIsFull(t *testing.T) {
 	}
 }
 
+func TestALargeBatchIsServedWhileTheSessionsOtherPartitionsAlwaysHaveSomething(t *testing.T) {
+	c := startTCP(t).dial()
+	c.append(eventOf(10), eventOf(2000), eventOf(10))
+	req := incremental(0, 0, map[int32]int64{0: 0, 1: 0, 2: 0})
+	for i := range req.Topics[0].Partitions {
+		req.Topics[0].Partitions[i].PartitionMaxBytes = 1000
+	}
+	for epoch := range int32(3) {
+		resp := ask[*kmsg.FetchResponse](c, req)
+		if len(partitionsOf(resp)[1].RecordBatches) > 2000 {
+			return
+		}
+		req = incremental(resp.SessionID, epoch+1, nil)
+	}
+	t.Error("each of three partitions has had time to come first, and the large batch has not been served")
+}
+
 func TestAFetchGoesWithoutASessionWhenSessionsAreFull(t *testing.T) {
 	s := startOn(t, Config{MemoryBytes: transport.MinMemoryBytes}, listenTCP(t))
 	req := fetchRequestAt(18, make([]int64, 1000)...)

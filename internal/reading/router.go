@@ -45,7 +45,7 @@ func (rt *Router) Owner(p format.Partition) *laneio.Lane {
 // Read serves what is live before what is only in packs. The channel is closed when another call may give more.
 func (rt *Router) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
 	changed, changedOrLoaded := rt.Lanes.Tail.Changed.Next(), rt.Lanes.Tail.ChangedOrLoaded.Next()
-	total := rt.readLive(ctx, reads, maxBytes)
+	rt.readLive(ctx, reads, maxBytes)
 	cold := map[format.LaneID][]*lane.Read{}
 	for i := range reads {
 		if r := &reads[i]; r.Cold() {
@@ -53,18 +53,21 @@ func (rt *Router) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-c
 			cold[place.Lane] = append(cold[place.Lane], r)
 		}
 	}
-	for id, reads := range cold { // in random order, so that each lane gets its turn
-		total += rt.Lanes.ReadCold(id, reads, maxBytes-total, total == 0)
-		for _, r := range reads {
-			if r.Err != nil && rt.Owner(r.Partition) == nil && !rt.Replicas.Current(id) {
-				r.Err = lane.ErrNotOwner // only a node with the newest root can call a pack damaged
-			}
+	if len(cold) == 0 {
+		return changed
+	}
+	shareRoom(reads, cold, maxBytes, rt.readCold)
+	return changedOrLoaded
+}
+
+func (rt *Router) readCold(id format.LaneID, reads []*lane.Read, maxBytes int, atLeastOne bool) (bytes int) {
+	bytes = rt.Lanes.ReadCold(id, reads, maxBytes, atLeastOne)
+	for _, r := range reads {
+		if r.Err != nil && rt.Owner(r.Partition) == nil && !rt.Replicas.Current(id) {
+			r.Err = lane.ErrNotOwner // only a node with the newest root can call a pack damaged
 		}
 	}
-	if len(cold) > 0 {
-		return changedOrLoaded
-	}
-	return changed
+	return bytes
 }
 
 // A source is what answers for a partition: a lane that this node owns, or else its replica of one.
@@ -77,8 +80,8 @@ type source struct {
 
 const noLane = -1
 
-func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int) (total int) {
-	outOfRange := map[source][]*lane.Read{}
+func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int) {
+	total, outOfRange := 0, map[source][]*lane.Read{}
 	for view, owned := rt.View(), rt.Owned(); len(reads) > 0; {
 		id, count := servedFrom(view, owned, &reads[0]), 1
 		for count < len(reads) && servedFrom(view, owned, &reads[count]) == id {
@@ -118,7 +121,6 @@ func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int)
 			}
 		}
 	})
-	return total
 }
 
 // mayBeOvertaken reports whether an owner has found nothing more, while it is too unwell to name itself to clients, or the store is silent.
