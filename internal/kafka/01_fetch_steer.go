@@ -1,10 +1,12 @@
 package kafka
 
 import (
+	"slices"
 	"time"
 
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/timing"
 	"driftlog/internal/workaround"
 )
 
@@ -14,9 +16,22 @@ import (
 // back, or need new metadata first, or be a client that does not follow.
 const steerAgainAfter = 3 * time.Second
 
+// restPerAbsence is how many times longer than it was away a reader is served here, if it got nothing where it was sent.
+// That node may look well to its peers while no client can reach it.
+const restPerAbsence = 8
+
+// An errand is a read that was sent to another node.
+type errand struct {
+	fetchKey
+	offset int64
+	at     instant
+}
+
 // A course is what a connection remembers of its reader's fetches.
 type course struct {
 	steerFrom instant
+	// errand is the last one, until its partition comes back.
+	errand *errand
 	// answeredAt is when its last fetch ended, for [fetch.topUp].
 	answeredAt instant
 	// inVain is for [fetch.refuseWhole].
@@ -49,17 +64,39 @@ func (f *fetch) isSteerable() bool { return f.zone != "" && f.takesDetours() }
 // steer takes back the reads that another node is to serve. The fetch then has fewer reads than partitions, and so does not wait.
 func (f *fetch) steer() {
 	course, now := &f.call.conn.course, f.server.now()
-	if !f.isSteerable() || now < course.steerFrom {
+	if !f.isSteerable() {
+		return
+	}
+	if f.noteReturn(now); now < course.steerFrom {
 		return
 	}
 	f.takeBack(func(p *fetchPartition) bool {
 		broker, steered := f.server.backend.Steer(f.zone, p.read)
 		if steered {
 			p.detour, course.steerFrom = detour{true, broker, offsetsOf(p.read)}, now+steerAgainAfter
+			course.errand = &errand{p.fetchKey, p.offset, now}
 			f.server.metrics.steered.Inc()
 		}
 		return steered
 	})
+}
+
+// noteReturn keeps a reader here that has come back with nothing, though there was something to read.
+func (f *fetch) noteReturn(now instant) {
+	course := &f.call.conn.course
+	sent := course.errand
+	if sent == nil {
+		return
+	}
+	i := slices.IndexFunc(f.partitions, func(p *fetchPartition) bool { return p.fetchKey == sent.fetchKey && p.read != nil })
+	if i < 0 {
+		return
+	}
+	course.errand = nil
+	read := *f.partitions[i].read
+	if _, steered := f.server.backend.Steer(f.zone, &read); steered && read.Offset == sent.offset && read.Offset < read.Limit() {
+		course.steerFrom = max(course.steerFrom, now+min(restPerAbsence*(now-sent.at), timing.MetadataAge))
+	}
 }
 
 // takeBack drops the reads of some partitions.

@@ -74,6 +74,36 @@ func TestASteeredReaderIsToldAtOnceAndFindsTheNodeInMetadata(t *testing.T) {
 	}
 }
 
+func TestAReaderThatGotNothingWhereItWasSteeredIsServedHere(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.steered = map[format.Partition]bool{events(0): true} })
+		c := s.dial()
+		c.introduce("kgo", "v1.22.4")
+		steeredAfter := func(absence time.Duration, offset int64) bool {
+			time.Sleep(absence)
+			req := fetchRequestAt(12, offset)
+			req.Rack = "b"
+			return c.fetch(req)[0].PreferredReadReplica >= 0
+		}
+		const timeout = 15 * time.Second
+		if !steeredAfter(0, 0) || !steeredAfter(timeout, 0) {
+			t.Fatal("the reader of an idle partition is not steered")
+		}
+		for range 3 {
+			s.fake.Append([]lane.Append{{Partition: events(0), Batch: eventOf(100), Waiter: ignored{}}})
+		}
+		if !steeredAfter(timeout, 1) {
+			t.Fatal("a reader that was served in its zone is not steered again")
+		}
+		if steeredAfter(timeout, 1) || steeredAfter(timeout, 2) {
+			t.Error("a reader that has timed out in its zone is sent straight back there")
+		}
+		if !steeredAfter(restPerAbsence*timeout, 2) {
+			t.Error("its zone is never tried again")
+		}
+	})
+}
+
 func TestARefusedReaderIsSentBackBothWays(t *testing.T) {
 	s := startTCP(t)
 	s.fake.change(func() {

@@ -468,6 +468,7 @@ func (b *fakeBackend) ZoneServers(p format.Partition) []Broker {
 func (b *fakeBackend) Steer(_ string, read *lane.Read) (int32, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	read.End = int64(len(b.logs[read.Partition]))
 	return otherBroker.ID, b.steered[read.Partition]
 }
 
