@@ -267,7 +267,7 @@ func (r *Reader) feed(c *cursor, itsTurn bool, now time.Time) bool {
 	if p.heldUp = get.lacksFellow && now.Sub(p.heldUpSince) < r.patience(); p.heldUp {
 		return false
 	}
-	if !itsTurn || !r.makeRoom(get.bytes, r.oldBytes(), p) {
+	if !itsTurn || !r.makeRoom(get.bytes, r.oldBytes(), p, now) {
 		if !slices.Contains(r.starved, p) {
 			r.starved = append(r.starved, p)
 		}
@@ -389,11 +389,11 @@ func (r *Reader) expectsFellow(section format.Section, waiting *cursor, now time
 }
 
 // makeRoom takes memory back from replays that got more than their share before others came.
-func (r *Reader) makeRoom(bytes, withinBytes int64, asking *replay) bool {
+func (r *Reader) makeRoom(bytes, withinBytes int64, asking *replay, now time.Time) bool {
 	for _, p := range r.inOrder() {
 		allowed := r.shareBytes(p) + r.getBytes(p)
 		for p != asking && p.heldBytes > allowed && !r.blocks.hasRoom(bytes, withinBytes) {
-			if !r.dropNewestPack(p) {
+			if !r.dropNewestPack(p) && !r.dropLongestHeld(p, now) {
 				break
 			}
 		}
@@ -417,4 +417,20 @@ func (r *Reader) dropNewestPack(p *replay) (dropped bool) {
 		}
 	}
 	return dropped
+}
+
+// dropLongestHeld is for a replay whose first blocks alone are more than its share, since its consumer may never pass them.
+// It spares those that the consumer has had no time to take, and one cursor's in any case.
+func (r *Reader) dropLongestHeld(p *replay, now time.Time) (dropped bool) {
+	var oldest *cursor
+	for _, c := range p.order {
+		if len(c.blocks) > 0 && !c.blocks[0].loading() && c.heldBytes < p.heldBytes && now.Sub(c.fedAt) > maxUnfed &&
+			(oldest == nil || c.fedAt.Before(oldest.fedAt)) {
+			oldest = c
+		}
+	}
+	if oldest != nil {
+		r.rewind(oldest)
+	}
+	return oldest != nil
 }

@@ -294,6 +294,39 @@ func TestReplaysTakeTurnsWhenMemoryHoldsOnlyAFewChunks(t *testing.T) {
 	})
 }
 
+func TestConsumersThatNeverAdvanceLeaveMemoryForOneThatDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newTestLane(t)
+		const stuck, each = 8, 32
+		for i := range stuck * each {
+			l.append(part(i), 50_000, 0)
+		}
+		l.append(part(stuck*each), 200_000, 0)
+		l.must(l.pack(PackBytes))
+		r := l.newReader(4 << 20)
+		fetch := func(consumer, partitions int) (bytes int) {
+			f := Fetch{Replay: ReplayID{Consumer: uint64(consumer)}, MaxBytes: 16 << 20, AtLeastOne: true}
+			for i := range partitions {
+				f.Reads = append(f.Reads, Read{Root: l.history.Root(part(consumer*each + i)), MaxBytes: 1 << 20})
+			}
+			r.Read(f)
+			time.Sleep(100 * time.Millisecond)
+			return f.Reads[0].Bytes
+		}
+		defer time.Sleep(2 * maxSlowIdle)
+		const roundsApart = 10
+		for round := range 2 * stuck * roundsApart {
+			for consumer := range min(1+round/roundsApart, stuck) {
+				fetch(consumer, each)
+			}
+			if round >= stuck*roundsApart && fetch(stuck, 1) > 0 {
+				return
+			}
+		}
+		t.Errorf("the newcomer got nothing: %+v", r.Stats())
+	})
+}
+
 func TestAReaderCarriesOnWhenItsPacksAreMergedUnderIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newTestLane(t)
