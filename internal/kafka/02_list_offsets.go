@@ -4,12 +4,14 @@ package kafka
 
 import (
 	"context"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/lane"
+	"driftlog/internal/timing"
 )
 
 // Timestamps with a meaning of their own. We answer as a Kafka without tiered storage does: the
@@ -34,15 +36,26 @@ var specialQuestions = map[int64]lane.Question{
 // It keeps a crowd of seeks waiting where their timeouts have not begun.
 const seekBytes = 32 << 10
 
-func (s *Server) weighSeeks(_ *call, req *kmsg.ListOffsetsRequest) (bytes int) {
+func (s *Server) weighSeeks(_ *call, req *kmsg.ListOffsetsRequest) int {
+	return s.upToRoom(seeksIn(req) * seekBytes)
+}
+
+// seekTimeout allows for the rounds in which seeks read their packs. librdkafka fails a whole call if one partition
+// gets an error, and then asks for all of them again. The most is under the 10 s after which franz-go would drop a partial answer.
+func seekTimeout(req kmsg.Request) time.Duration {
+	const perSeek, atMost = 3 * time.Millisecond, 9 * time.Second
+	return min(timing.Request+time.Duration(seeksIn(req.(*kmsg.ListOffsetsRequest)))*perSeek, atMost)
+}
+
+func seeksIn(req *kmsg.ListOffsetsRequest) (seeks int) {
 	for _, topic := range req.Topics {
 		for _, asked := range topic.Partitions {
 			if asked.Timestamp >= 0 || asked.Timestamp == maxTimestamp {
-				bytes += seekBytes
+				seeks++
 			}
 		}
 	}
-	return s.upToRoom(bytes)
+	return seeks
 }
 
 func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) kmsg.Response {
