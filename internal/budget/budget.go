@@ -21,6 +21,8 @@ const (
 	maxBudgetWait = chain.PulseInterval
 	// maxDebt is so that an outage's retries are not paid for by slow acks long after.
 	maxDebt = 250 * time.Millisecond
+	// While the store rations requests, each costs rationedPrice times as much. So flushes are fewer and larger, and leave some for readers.
+	rationedPrice = 3
 
 	// With fewer waiters a flush, a lane is quiet: pairs would not replace flushes, but add to a small bill.
 	minPairedWaiters = 8
@@ -121,13 +123,14 @@ func (b *Budget) Spend(now time.Time, f Flush) (plan Plan) {
 	defer b.mu.Unlock()
 	b.bytesPerSecond = b.bytesPerSecond*math.Exp(min(b.lastFlush.Sub(now).Seconds(), 0)) + float64(f.Bytes)
 	requests := max(b.spender.Billed()-b.charged, 0) + 1
-	twins, hurried := b.twinsFor(now, f)
+	health := b.spender.Health()
+	twins, hurried := b.twinsFor(now, f, health)
 	if b.charged += requests + int64(twins); hurried {
 		b.hurriedPuts += int64(twins)
 	} else {
 		requests += int64(twins)
 	}
-	debt := max(b.paidUntil.Sub(now), -budgetSavings) + time.Duration(requests)*b.price
+	debt := max(b.paidUntil.Sub(now), -budgetSavings) + time.Duration(requests)*b.price*dearness(health)
 	b.paidUntil, b.lastFlush = now.Add(min(debt, maxDebt)), now
 
 	owed := min(max(debt, 0), maxBudgetWait)
@@ -141,9 +144,15 @@ func (b *Budget) Spend(now time.Time, f Flush) (plan Plan) {
 	return plan
 }
 
+func dearness(health store.Health) time.Duration {
+	if health.Rationed {
+		return rationedPrice
+	}
+	return 1
+}
+
 // twinsFor is the one place that decides whether a flush is put more than once at once. See journal/pairs.md.
-func (b *Budget) twinsFor(now time.Time, f Flush) (twins int, hurried bool) {
-	health := b.spender.Health()
+func (b *Budget) twinsFor(now time.Time, f Flush, health store.Health) (twins int, hurried bool) {
 	if !b.mayTwin(health) {
 		return 0, false
 	}
@@ -162,5 +171,5 @@ func (b *Budget) twinsFor(now time.Time, f Flush) (twins int, hurried bool) {
 
 // mayTwin is false for a long interval too. Whoever has set one wants a small bill, and waits for the interval more than for the store.
 func (b *Budget) mayTwin(health store.Health) bool {
-	return !health.Throttling && b.twins != store.TwinsNone && b.twins != store.TwinsLate && 2*b.interval <= maxBudgetWait
+	return !health.Throttling && !health.Rationed && b.twins != store.TwinsNone && b.twins != store.TwinsLate && 2*b.interval <= maxBudgetWait
 }

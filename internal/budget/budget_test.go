@@ -66,6 +66,30 @@ func TestAFloodOfOtherPutsDoesNotStopAChain(t *testing.T) {
 	}
 }
 
+func TestWhileTheStoreRationsRequestsFlushesAreFewerAndNotCutSmaller(t *testing.T) {
+	const seconds = 60
+	var flushes int64
+	health := plain
+	health.Rationed, health.Throttling = true, true
+	budget := New(interval, store.TwinsAlways, spender{func() int64 { return flushes }, health})
+	for now := time.Unix(0, 0); now.Unix() < seconds; {
+		plan := budget.Spend(now, Flush{Waiters: 100})
+		flushes, now = flushes+1+int64(plan.Twins), now.Add(max(plan.Wait, interval))
+	}
+	if rate := flushes / seconds; rate < 10 || rate > 17 {
+		t.Errorf("%d puts a second", rate)
+	}
+	const afterRefusals = time.Second
+	for _, window := range []*Window{NewWindow(1, budget.PutTarget), NewWindow(1, budget.Target)} {
+		for now := time.Duration(0); now < seconds*time.Second; now += interval {
+			window.Done(now, afterRefusals, 100_000, 1_000_000)
+		}
+		if !window.Open() {
+			t.Errorf("refusals have shrunk a window to %d bytes", window.Bytes())
+		}
+	}
+}
+
 func TestPairsArePaidForByFlushingLessOften(t *testing.T) {
 	const seconds = 60
 	for name, c := range map[string]struct {

@@ -30,12 +30,23 @@ func (b *Budget) PutTarget() time.Duration {
 	if b == nil {
 		return math.MaxInt64
 	}
-	health := b.spender.Health()
-	return timelyPut.At(max(health.Latency, health.LatestLatency))
+	return putTarget(b.spender.Health())
+}
+
+// putTarget allows for refusals while the store rations requests. Smaller segments would only need more of those.
+func putTarget(health store.Health) time.Duration {
+	target := timelyPut.At(max(health.Latency, health.LatestLatency))
+	if health.Rationed && health.Throttling {
+		return target + longestTransfer
+	}
+	return target
 }
 
 // Target is the same for an append. It is longer, so a lane mends its puts before any gate admits less.
-func (b *Budget) Target() time.Duration { return b.PutTarget() + besidePut + 2*b.interval }
+func (b *Budget) Target() time.Duration {
+	health := b.spender.Health()
+	return putTarget(health) + besidePut + 2*max(b.interval, min(b.interval*dearness(health), maxBudgetWait))
+}
 
 // A Window is a node's one answer to late appends: how many bytes may be under way, for each to be done within a target time.
 // It is wide open until most work has been late for a while. Then it settles at what gets done in the target time, whether

@@ -28,6 +28,8 @@ type Health struct {
 	Straggling bool
 	// Throttling says that the store has just refused a request with a 503.
 	Throttling bool
+	// Rationed says that it has refused a good part of the flushes so, and that its limit is probably still there.
+	Rationed bool
 	// Reached is when the newest request that has been answered was sent. A pause does count
 	// towards its age, even if the answer was waiting at the end of it.
 	Reached time.Time

@@ -42,6 +42,7 @@ type Driver struct {
 	mu             sync.Mutex
 	clock          awakeClock
 	resender       resender
+	ration         ration
 	scheduler      scheduler[*job]
 	dispatchTimer  *time.Timer
 	silences       [directions]silence
@@ -160,6 +161,7 @@ func (d *Driver) Forwarded(took time.Duration) {
 func (d *Driver) Health() (h store.Health) {
 	d.locked(func(now instant) {
 		h.Straggling, h.Throttling = d.resender.stragglingFor > 0, now < d.resender.twinsFrom
+		h.Rationed = d.ration.holds(now)
 		h.Latency, h.Reached = cmp.Or(d.smallLatency.high, assumedLatency), d.reachedAt
 		h.ReadLatency = min(h.Latency, d.resender.latencies[reading].high(0))
 		h.LatestLatency = d.smallLatency.latest()
@@ -225,6 +227,10 @@ func (d *Driver) learn(now instant, a unanswered, err error) {
 	}
 	d.scheduler.advance(now)
 	d.scheduler.pacer.observe(a.sent, throttled)
+	d.ration.touched(d.scheduler.pacer.cutAt)
+	if a.class == store.Flush && a.op == store.Claim {
+		d.ration.flushed(now, throttled)
+	}
 	if throttled {
 		d.resender.throttled(now)
 		return
