@@ -1,0 +1,126 @@
+# Checking the promises
+
+Someone who wrote none of the code checks [the list of promises](../docs/promises.md) from outside. This page keeps every run, the failed and void ones too. Add each later check below.
+
+## At 4149cb2
+
+Of 113 promises, 43 were broken, 48 kept and 22 not checked.
+
+### Workloads
+
+Each of the eight ran once, with its own seed, two at a time on 32 cores. Other work of low priority took 17 to 24 of those cores on average, so times are less sure than on an idle machine.
+
+```
+FAIL bad-store broken=[9,25] safe=false events=349191 ack_p99_ms=inf probes_late=0/10744 live_over_2s=0% live_max_ms=1768.8 rss_mib=214
+FAIL catch-up broken=[11,16,23] safe=true events=1565156 ack_p99_ms=78315.5 probes_late=8/13802 live_over_2s=0% live_max_ms=908.6 rss_mib=447
+PASS churn broken=[] safe=true events=497794 ack_p99_ms=14827.5 probes_late=0/29283 live_over_2s=2.118% live_max_ms=20762 rss_mib=285
+PASS freeze broken=[] safe=true events=590964 ack_p99_ms=17449 probes_late=0/29060 live_over_2s=0% live_max_ms=188.3 rss_mib=216
+PASS no-retries broken=[] safe=true events=376050 ack_p99_ms=1689.6 probes_late=0/28843 live_over_2s=0% live_max_ms=1807.7 rss_mib=247
+VOID outage broken=[] safe=true events=1015243 ack_p99_ms=49479.7 probes_late=0/12832 live_over_2s=16.679% live_max_ms=7949 rss_mib=218 (void: the harness's sends were 63 ms late at p99)
+FAIL owners-in-a-row broken=[2] safe=false events=59699 ack_p99_ms=5099.5 probes_late=0/15831 live_over_2s=2.765% live_max_ms=4654.9 rss_mib=114
+FAIL single-faults broken=[11] safe=true events=751847 ack_p99_ms=4280.3 probes_late=77/30321 live_over_2s=0.159% live_max_ms=10715.8 rss_mib=558
+```
+
+| workload | what happens |
+|---|---|
+| `bad-store` | The store is slow, ambiguous and throttled. Some producers give up after 5 s and go on. |
+| `catch-up` | Groups return to a backlog while the store takes 120 requests a second. |
+| `churn` | A kill, stop, pause or cut every few seconds, and groups that crash. |
+| `freeze` | A node of 256 MiB is frozen for 95 s, with 1,152 partitions and crowds that seek by time. |
+| `no-retries` | Producers without idempotence never retry, while nodes come and go. |
+| `outage` | The store is away for 40 s while all nodes are replaced, and later takes no writes. |
+| `owners-in-a-row` | Three owners fail within two seconds, again and again. |
+| `single-faults` | One fault at a time. Last, only clients cannot reach a node. |
+
+`outage` is void because the check's own sends were late. It broke no promise, and was not run again, since the machine was never idle. Two things were not judged: batch boundaries (8) of Java, librdkafka and franz-go 1.21,
+and the order (7) of librdkafka without idempotence, which retries whatever it is told. The workloads have no TLS, logins, zones, transactions or compaction.
+
+### Broken promises
+
+The check keeps its reports and the nodes' logs, but not the wire. So the causes are read from those and the code, and none was proved by a fix.
+
+- **N1, new, safety (9, and so 25).** In `bad-store`, 25 events of idempotent franz-go 1.21.7 with a delivery timeout of 5 s are stored twice. They are runs of neighbouring events, and the 20 that the report lists were acked
+  between 60 and 63 s, just after lanes had changed hands. Likely cause: the client gives up on a batch that was stored, and uses its sequence again. Since the fix of L1 that gets OUT_OF_ORDER_SEQUENCE_NUMBER (`lane/append.go`, `Overlapping`).
+  franz-go then raises its epoch and resets the sequences of all its partitions, so a stored batch whose ack it lacks comes again as the first of a new epoch. `noteReuse` guards only one owner, for a second.
+- **L3 (2).** In `owners-in-a-row`, idempotent librdkafka reported success with offset -1 for 12 events, each within about a second of an owner's kill. The events are stored once.
+  Likely cause, as before: a member gives an error for a batch that was stored and acks the next, from which the client infers the first.
+- **N2, new (11, 16, 23).** In `catch-up`, acks collapse before any group returns: p99 is 85 s in the quiet window, and the store refused 54,512 requests. At 145381b this workload broke only 23.
+  Likely cause: the new cluster opens three lanes at once. At about 44 puts a second each they alone pass the throttle of 120, and they do not flush less often for it. Reads of packs then wait behind flushes, for 70 s and more.
+- **P1 (11).** In `single-faults`, 77 probes were late when only clients could not reach an owner. Java and librdkafka read up to 4.6 s late, and franz-go 10.7 s.
+
+### Seen in the reports, and not judged by the check
+
+- **N3, new.** In that same cut of 20 s, franz-go with a request timeout of 1.25 s had acks of up to 21.5 s, and 8% of that window's took over a second. The lane did not move. Cause not found.
+- **P2 (54).** Stock franz-go waited 20.4 s at a node that was frozen for 20 s in `single-faults`, and 50.2 s in `freeze`, where the longest gap in acks was 48 s.
+- **P2 (53).** In `bad-store`, 6 s after the store had been slow for all nodes, one node called itself slow for a put of 5.7 s, and all three lanes were released or taken.
+- **P1 (88).** In `churn`, 4.6% of Java's events came over 2 s after their acks, and one after 20.8 s. After the outage, 14 to 19% did, by up to 7.9 s, in a void run.
+- **N4, new, slight.** Until its first topic is made, a new cluster tells clients that its write version is 1, and does not offer `transaction.version`. A client that goes by that answer uses the older protocol of transactions.
+
+### Trials
+
+An independent review left 152 trials on real processes, most of them for the bugs that it found at 145381b. They ran once, beside the workloads and at low priority, at load averages of up to 260:
+**63 passed, 74 failed, 3 were void, and 12 passed but tried only the older protocol of transactions** (N4). Every trial of a bug that had been fixed before 145381b passed.
+
+Three of the failures and two of the void runs came from set-ups that no longer fit. They took a partition's first replica for its owner, which is now the first in-sync one, or did not dial again after a node had hung up.
+With those mended, and a topic made before the features are asked for, 23 trials ran again: 20 passed, among them the 12 under KIP-890, and 3 failed (L17, H19, H25). The table counts both runs.
+
+| bug | trials | what was seen |
+|---|---|---|
+| L1 | pass | No acked event was lost in `bad-store`. But see N1. |
+| L3 | **fail** | Idempotent librdkafka reports success with offset -1. It stored nothing twice with `retries=0`. |
+| L5 | **fail** | A proxy's maintenance page counts as a stored segment: 109 of 110 acked events are lost. |
+| L8 | **fail** | One connection's requests take effect out of order: a deletion removes the event or commit sent after it in up to 20 rounds of 20, the earlier setting wins in 17, and a topic that is deleted and made again is gone. |
+| L9 | **fail** | In a rolling restart KafkaJS loses 12 acked events a producer, with or without idempotence, and without it stores 10 twice. Retries of Java and librdkafka without idempotence reorder, as on Kafka. |
+| L11 | **fail** | Late batches with `acks=0` are stored behind later ones, in four trials. With acks, only a batch that arrives with its sender's hang-up is, as on Kafka. |
+| L12 | **fail** | At an owner whose catalog is behind, a commit of 3 is acked and OffsetFetch gives 1. |
+| L13 | **fail** | librdkafka fetches revoked partitions after a slow store, and a commit goes from 7 to 1. |
+| L15 | **fail** | A wrong `Date` expires events that have 14 days, and a group's commits. |
+| L16 | **fail** | A lane that has lost its checkpoints acks at offset 0 again and deletes a pack, and `verify` passes. |
+| L17 | **fail** | Offsets of lost segments go to other events, and `verify` passes. |
+| L18 | **fail** | A new cluster in an emptied bucket refuses appends from offset 20, for the 30 s that it was tried. |
+| L19 | counted | Java and librdkafka stored 6,272 events twice under new epochs, after timeouts of their own. |
+| T1 to T8 | pass | One trial, of a producer that runs out of epochs, was void. |
+| H1 | **fail** | A partition stops at a large batch while others are busy. |
+| H2 | **fail** | librdkafka never reads a partition that it was given while the store was slow. |
+| H3 | **fail** | librdkafka holds four partitions and reads none, after an OffsetFetch timed out. |
+| H4 | **fail** | After 2,521 short-lived groups, or one user's 38 joins, another group cannot join. |
+| H5 | pass | librdkafka's group did not rebalance, and read within 53 ms. |
+| H6 | pass | One run only. |
+| H7 | **fail** | JoinGroup v2 gets no generation through seven restarts. |
+| H8 | **fail** | A consumer is steered to an unreachable node for the whole 120 s. |
+| H9 | **fail** | Returning groups do not catch up. N2 hides whether the old cause remains. |
+| H10 | **fail** | A seek by time is answered for about 2,600 of 5,120 partitions. A large event is cut off at 7 MB for a slow reader. |
+| H11 | **fail** | Malformed LZ4 and gzip batches are acked, and then stop or crash librdkafka. |
+| H13 | **fail** | franz-go's append after it purges a topic has no outcome in 130 s. |
+| H14 | **fail** | Frequent DeleteRecords holds another topic's append for 16 s. |
+| H15 | **fail** | While no pack can be put, an append has no answer in 20 s. |
+| H16 | **fail** | An unreadable spill refuses its producer for 60 s. |
+| H17 | **fail** | librdkafka without idempotence that met one node gets no ack after that node dies. |
+| H18 | **fail** | 7 of 27 clients stay at a node that has lost the store and its peers. |
+| H19 | **fail** | A node that was cut off from clients while idle, and an owner that cannot read packs, stay "ready" and keep their clients. |
+| H20 | **fail** | kafka-python, aiokafka and Java without rebootstrap do not resume after all nodes are replaced. |
+| H21 | **fail** | Behind a proxy with a fast clock, each node lists only itself. |
+| H22 | not run | Overload. See N2. |
+| H23 | **fail** | A slow upload, a Fetch behind a join, or departed clients' requests stop others for the 5 or 30 s that were allowed. |
+| H24 | **fail** | One join stops appends for 26 s. Costly patterns no longer do. |
+| H25 | **fail** | Stale sequences take another topic's median ack from 81 ms to 5.1 s. Readers that repeat old offsets starve another. |
+| H26 | **fail** | A partition that librdkafka never heard of is not handed on. |
+| H27 | **fail** | Java's `poll()` throws NotCoordinatorException in an outage. |
+| H28 | **fail** | A partition has no reader after a static member crashes in a cooperative rebalance. |
+| H29 | **fail** | librdkafka never rebalances again after its topic grew during a slow commit. |
+| S1 | **fail** | A replaced or deleted password still opens the console, and logs in with PLAIN. |
+| S2 | **fail** | A node that was cut off serves a deleted user, even DeleteRecords. An open node takes appends 45 s after the cluster is secured. |
+| S3 | **fail** | Another subject becomes the super user, and some denials are ignored. |
+| S4 | **fail** | After an upgrade with no node running, a stranger reads events and sets the administrator's password. |
+| S5 | **fail** | Silent connections keep nodes apart, and an HTTP connection stays open for 90 s. |
+| S6 | **fail** | Wrong passwords over HTTP are not logged, and a deleted administrator comes back. |
+| M2 | **fail** | Groups take a node of 256 MiB, and its successor, to 442 and 921 MiB. |
+| M3 | **fail** | History takes a node of 128 MiB to 287. |
+| M4 | **fail** | Fetch sessions take a node of 256 MiB to 257. |
+| M5 | pass | One run only. |
+| P1 | **fail** | Events take over 2 s to be readable: see above. |
+| P2 | **fail** | Clients are slow to leave a frozen node, and lanes move for no need: see above. |
+| P3 | not run | Fresh seeds of the simulator. |
+| L2, L4, H12, L6, L7, L10, L14, M1 | pass | |
+
+`verify` also fails a sound cluster that has another under its prefix, which is a false alarm.
