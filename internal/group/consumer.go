@@ -52,7 +52,9 @@ type consumerMember struct {
 
 	settling
 
-	informed bool // this owner has sent it its assignment; not stored
+	// informed says that it has told this owner that it owns just what it is assigned. An answer can be lost,
+	// and a client does not say so, so until then every answer has the assignment. It is not stored.
+	informed bool
 }
 
 func newConsumer(g *group) *consumer {

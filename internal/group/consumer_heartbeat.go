@@ -158,6 +158,9 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 		return kerr.FencedMemberEpoch
 	}
 	member.restartSession()
+	if r.Owned != nil {
+		member.informed = slices.Equal(*r.Owned, member.assigned)
+	}
 	sameSight := member.pattern == "" || !c.tooCostly(member.subscription) && member.subscription.equal(c.screen(member.subscription, r.MaySee))
 	if r.routine() && sameSight && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
 		c.machine.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: Standing{Member: member.id, Epoch: member.epoch}})
@@ -216,10 +219,12 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 	}
 	c.saveMember(member)
 
+	if r.From.Generation == JoinEpoch || !slices.Equal(assigned, member.assigned) {
+		member.informed = r.Owned != nil && slices.Equal(*r.Owned, member.assigned)
+	}
 	standing := Standing{Member: member.id, Epoch: member.epoch}
 	if newEpoch || r.complete() || !member.informed || !slices.Equal(assigned, member.assigned) {
 		standing.Assignment = new(member.assigned)
-		member.informed = true
 	}
 	if standing.Assignment == nil {
 		c.machine.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: standing})

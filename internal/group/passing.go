@@ -69,7 +69,7 @@ func (c *Coordinator) demands(id format.Shard, request Request) (parked bool, an
 	case SyncRequest:
 		return true, Extent{Bytes: c.SyncedBytes(r.Group, r.From)}
 	case ConsumerHeartbeatRequest:
-		if r.RebalanceTimeout > 0 || r.Owned != nil { // any other brings an assignment only once for each change
+		if r.RebalanceTimeout > 0 || r.Owned != nil { // any other brings an assignment only until the member has it
 			return false, c.AssignmentExtent(r.Group, r.From.Member)
 		}
 	case FetchRequest:

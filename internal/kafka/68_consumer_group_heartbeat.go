@@ -13,7 +13,7 @@ import (
 	"driftlog/internal/workaround"
 )
 
-// weighStanding lets a heartbeat that says nothing new go ahead. That brings an assignment only once for each change.
+// weighStanding lets a heartbeat that says nothing new go ahead. That brings an assignment only until its member has it.
 func (s *Server) weighStanding(_ *call, req *kmsg.ConsumerGroupHeartbeatRequest) int {
 	if req.RebalanceTimeoutMillis <= 0 && req.Topics == nil {
 		return 0
