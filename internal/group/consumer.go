@@ -15,6 +15,9 @@ const (
 	// up to two heartbeats, and ours are cheap, so they come five times as often as Kafka's.
 	ConsumerHeartbeatInterval = time.Second
 	ConsumerSessionTimeout    = 45 * time.Second
+
+	// revocationPatience is how long a member may be silent about a partition that it is to give up, and may never have heard of.
+	revocationPatience = 15 * time.Second
 )
 
 // consumer is a group under the ConsumerGroupHeartbeat protocol of KIP-848.
@@ -55,6 +58,10 @@ type consumerMember struct {
 	// informed says that it has told this owner that it owns just what it is assigned. An answer can be lost,
 	// and a client does not say so, so until then every answer has the assignment. It is not stored.
 	informed bool
+	// noticesRevocation says that its client last claimed a partition that it is now to give up, and so will acknowledge that.
+	// Any other is asked what it owns at askAt, which is zero unless it is revoking. Neither is stored.
+	noticesRevocation bool
+	askAt             time.Duration
 }
 
 func newConsumer(g *group) *consumer {
@@ -230,6 +237,7 @@ func (c *consumer) reconcile(member *consumerMember, owned *Assignment) {
 	}
 	if surplus := member.assigned.without(member.target); mayOwn(surplus) {
 		if member.settlesIn(c.machine.now) == 0 {
+			member.noticesRevocation = owned != nil || member.informed
 			c.hold(member, member.assigned.without(surplus), surplus)
 		}
 		return

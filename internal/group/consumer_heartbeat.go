@@ -161,6 +161,9 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 	if r.Owned != nil {
 		member.informed = slices.Equal(*r.Owned, member.assigned)
 	}
+	if c.mustSayWhatItOwns(member, r.Owned) {
+		return kerr.CoordinatorNotAvailable // a client's next heartbeat leaves nothing out
+	}
 	sameSight := member.pattern == "" || !c.tooCostly(member.subscription) && member.subscription.equal(c.screen(member.subscription, r.MaySee))
 	if r.routine() && sameSight && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
 		c.machine.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: Standing{Member: member.id, Epoch: member.epoch}})
@@ -175,6 +178,24 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 	}
 	c.advance(member, r, ticket)
 	return nil
+}
+
+// mustSayWhatItOwns is for a client that has missed both a partition and its revocation. That sees no change, so it
+// acknowledges none, and the partition would have no reader until its rebalance timeout.
+func (c *consumer) mustSayWhatItOwns(member *consumerMember, owned *Assignment) bool {
+	if owned != nil {
+		member.noticesRevocation = slices.ContainsFunc(member.revoking, owned.has)
+	}
+	switch now := c.machine.now; {
+	case len(member.revoking) == 0 || member.noticesRevocation:
+		member.askAt = 0
+	case member.askAt == 0:
+		member.askAt = now + revocationPatience
+	case now >= member.askAt && owned == nil:
+		member.askAt = now + revocationPatience
+		return true
+	}
+	return false
 }
 
 // routine says that the request has nothing for update to do.

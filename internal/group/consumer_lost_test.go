@@ -1,6 +1,10 @@
 package group
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+)
 
 func TestAnAssignmentIsRepeatedUntilItsMemberSaysThatItHasIt(t *testing.T) {
 	r := newRig(t)
@@ -24,4 +28,37 @@ func TestAnAssignmentIsRepeatedUntilItsMemberSaysThatItHasIt(t *testing.T) {
 
 	acknowledge.Owned = new(b.owned[:1])
 	wantEqual(r, answer(r, r.ConsumerHeartbeat(acknowledge)).Assignment, &b.owned)
+}
+
+func TestAMemberThatMissedAPartitionAndItsRevocationIsAskedWhatItOwns(t *testing.T) {
+	r := newRig(t)
+	a, b, c := r.newReader("a"), r.newReader("b"), r.newReader("c")
+	for _, reader := range []*reader{a, b, a, a} {
+		reader.beat()
+	}
+	answer(r, b.sendBare()) // it is given three, and does not hear
+	c.beat()
+	a.beat()
+	a.beat()
+	wantEqual(r, len(*answer(r, b.sendBare()).Assignment), 2)
+	answer(r, b.sendBare())
+	wantEqual(r, c.beat(), 1)
+
+	r.pass(revocationPatience)
+	wantRefusal(r, b.sendBare(), kerr.CoordinatorNotAvailable)
+	wantEqual(r, []int{a.beat(), b.beat(), c.beat()}, []int{2, 2, 2})
+}
+
+func TestAMemberThatIsOnlySlowToLetGoIsAskedNothing(t *testing.T) {
+	r := newRig(t)
+	a, b := r.newReader("a"), r.newReader("b")
+	for _, reader := range []*reader{a, a, b} {
+		reader.beat()
+	}
+	for range 2 {
+		answer(r, a.sendBare())
+	}
+	r.pass(revocationPatience)
+	answer(r, a.sendBare())
+	wantEqual(r, b.beat(), 0)
 }
