@@ -22,7 +22,11 @@ const (
 	// aiokafka speaks up to this one, and yet reads only the partitions' errors. It takes a partition
 	// that is left out to have no commit, and so repeats or skips events.
 	lastPartitionErrorVersion = 3
+	unstableVersion           = 7
 	manyGroupsVersion         = 8
+
+	// storedOffset is librdkafka's word for "ask the coordinator".
+	storedOffset = -1000
 )
 
 type (
@@ -85,6 +89,9 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 			} else if errs[i] == nil {
 				outcomes[i].Topics = s.askedCommits(callerOf(ctx), asked, byID, commits[i])
 			}
+			if req.Version >= unstableVersion && c.gets(workaround.RepeatOffsetFetch) {
+				askAgain(&outcomes[i], asked)
+			}
 			if asked.Topics != nil && connOf(ctx).hidesCommittedEpochs(req.RequireStable) {
 				hideEpochs(outcomes[i].Topics)
 			}
@@ -117,6 +124,28 @@ func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID, st
 		errs[i] = cmp.Or(errs[i], refreshErr)
 	}
 	return commits, errs
+}
+
+// askAgain is for librdkafka, which repeats no request if its assignment has changed meanwhile. It then takes up only the partitions
+// that are called unstable, and starts them at the offset beside that error, where -1 would mean auto.offset.reset.
+// Any other partition of a failed request stays in its list of open questions, which holds up all later ones.
+func askAgain(outcome *kmsg.OffsetFetchResponseGroup, asked askedGroup) {
+	if code := outcome.ErrorCode; code == kerr.KafkaStorageError.Code || code == kerr.CoordinatorLoadInProgress.Code {
+		for _, topic := range asked.Topics {
+			unanswered := fetchedTopic{Topic: topic.Topic, TopicID: topic.TopicID}
+			for _, index := range topic.Partitions {
+				unanswered.Partitions = append(unanswered.Partitions, fetchedCommit(index, group.Commit{LeaderEpoch: noLeaderEpoch, Unstable: true}))
+			}
+			outcome.Topics = append(outcome.Topics, unanswered)
+		}
+	}
+	for _, topic := range outcome.Topics {
+		for i, p := range topic.Partitions {
+			if p.ErrorCode == kerr.UnstableOffsetCommit.Code {
+				topic.Partitions[i].Offset = storedOffset
+			}
+		}
+	}
 }
 
 func hideEpochs(topics []fetchedTopic) {
@@ -229,7 +258,7 @@ func singleGroupResponse(req *kmsg.OffsetFetchRequest, fetched kmsg.OffsetFetchR
 	for _, topic := range fetched.Topics {
 		outcome := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
 		for _, p := range topic.Partitions {
-			p.ErrorCode = cmp.Or(partitionCode, p.ErrorCode)
+			p.ErrorCode = cmp.Or(p.ErrorCode, partitionCode)
 			outcome.Partitions = append(outcome.Partitions, kmsg.OffsetFetchResponseTopicPartition(p))
 		}
 		resp.Topics = append(resp.Topics, outcome)

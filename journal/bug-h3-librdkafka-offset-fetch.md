@@ -1,0 +1,18 @@
+# H3: librdkafka holds partitions and never reads them
+
+**How it showed.** Under KIP-848, after a spell of slow store, a librdkafka member had all its partitions and read none.
+
+**Cause.** It repeats a failed OffsetFetch only if its assignment has not changed meanwhile, and partitions often come in two steps. Otherwise those partitions stay in its list of open questions, and it asks no others. An OffsetFetch failed in two ways. We answered it with an error for the whole request. Or a heartbeat took longer than our interval of 1 s, which the client takes for its timeout, and it dropped the connection.
+
+**Fix.** For librdkafka only:
+
+- A failed OffsetFetch also names each partition as UNSTABLE_OFFSET_COMMIT, the one error after which the client puts a partition back in line. It keeps the offset that comes with that error, and -1 would make it start by `auto.offset.reset`. So the offset is -1000, its own constant for "ask the coordinator". A partition that really is unstable gets that offset too.
+- Its heartbeats are 5 s apart, as in Kafka. A request waits for the store for 3.5 s at most, so the answer comes in time.
+
+We did not cut the OffsetFetch's wait short. With a store that is steadily slow, none would ever be answered.
+
+**Tests.** `TestLibrdkafkaIsToldToAskAgainAboutEachPartitionOfAFailedOffsetFetch`, `TestLibrdkafkaWaitsLongerForAHeartbeatThanThatWaitsForTheStore`.
+
+**Cost.** A partition takes up to 10 s to pass between two librdkafka members, where it took 2, and such a member leaves a frozen coordinator about 4 s later. Other clients keep 1 s.
+
+**What is left.** By its source, the client still stops if a node dies with such an OffsetFetch unanswered, after the assignment has changed. No answer can help then. The application gets "Failed to fetch committed offsets".
