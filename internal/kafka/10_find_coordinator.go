@@ -48,7 +48,7 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 	case kind == transactionCoordinator && s.transactionsRefusal() != nil && !connOf(ctx).gets(workaround.UnsupportedFeature): // else InitProducerId refuses it
 		c.ErrorCode, c.ErrorMessage = codeUnsupported, new("transactions are not supported yet: "+s.transactionsRefusal().Error())
 	default:
-		if named, ok := s.backend.Coordinator(ctx, key); ok {
+		if named, ok := s.backend.Coordinator(ctx, key); ok && !(kind == groupCoordinator && s.awaitsOwner(connOf(ctx), named, key)) {
 			c.NodeID, c.Host, c.Port, c.ErrorMessage = named.ID, named.Host, named.Port, s.deputyNote(named, key)
 			s.config.Visits.sought.Or(1 << (named.ID % 64))
 		} else {
@@ -56,6 +56,14 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 		}
 	}
 	return c
+}
+
+// awaitsOwner reports whether to tell a client that there is no coordinator, where this node would name itself for want of an owner.
+// Java waits for a coordinator for as long as it takes, but poll throws once one has refused its OffsetFetch for 60 s.
+// While a node may be frozen it is better off here, since it might ask that one next.
+func (s *Server) awaitsOwner(c *conn, named Broker, group string) bool {
+	owner, _ := s.backend.Home(group)
+	return owner.ID == -1 && named.ID == s.backend.Self().ID && c.gets(workaround.StayAtDeputy) && !s.mayHaveFrozenNode()
 }
 
 // deputyNote tells whoever looks into a group that the node which is named is not its owner. Clients ignore a message that comes with no error.

@@ -28,6 +28,8 @@ type fakeBackend struct {
 	wide WideClients
 	// catchUp is set while the node is behind.
 	catchUp atomic.Pointer[func() error]
+	// noGroupOwner is set while no group has an owner.
+	noGroupOwner atomic.Bool
 
 	crew   []Broker
 	mu     sync.Mutex
@@ -251,8 +253,14 @@ func (b *fakeBackend) DeleteTopic(_ context.Context, id format.TopicID) error {
 
 func (b *fakeBackend) ClusterID() string                                  { return "fake" }
 func (b *fakeBackend) Self() Broker                                       { return b.self }
-func (b *fakeBackend) Home(string) (Broker, bool)                         { return b.self, false }
 func (b *fakeBackend) Coordinator(context.Context, string) (Broker, bool) { return b.self, true }
+
+func (b *fakeBackend) Home(string) (Broker, bool) {
+	if b.noGroupOwner.Load() {
+		return Broker{ID: -1}, false
+	}
+	return b.self, false
+}
 
 func (b *fakeBackend) Brokers() []Broker {
 	b.mu.Lock()
