@@ -41,7 +41,9 @@ func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
 	for i := range int32(shard.MaxBytes / maxMetadataBytes) {
 		commits = append(commits, Commit{Partition: payments(i), Metadata: strings.Repeat("x", maxMetadataBytes)})
 	}
-	answer(r, r.Commit(CommitRequest{other, outsider, commits}))
+	for range 2 { // a group that exists has more room
+		answer(r, r.Commit(CommitRequest{other, outsider, commits}))
+	}
 
 	r.topics.create("refunds", 1000)
 	r.pass(2 * ConsumerHeartbeatInterval)

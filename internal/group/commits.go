@@ -76,7 +76,7 @@ func (g *group) commit(commit Commit) error {
 	// An offset's encoding grows as it rises, which must not stop a group in a full shard.
 	old, replaces := g.commits[commit.Partition]
 	grows := !replaces || len(commit.Metadata) > len(old.Metadata)
-	if grows && !g.hasRoomFor(key, value) {
+	if grows && !g.hasRoomToKeep(g.machine.state.Growth(key, value)) {
 		return kerr.InvalidCommitOffsetSize
 	}
 	g.commits[commit.Partition] = commit

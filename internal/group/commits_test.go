@@ -123,6 +123,8 @@ func TestAFullShardTakesOnlyCommitsThatDoNotGrowIt(t *testing.T) {
 	errs := answer(r, r.Commit(CommitRequest{testGroup, outsider, commits}))
 	wantEqual(r, []error{errs[0], errs[1], errs[len(errs)-1]}, []error{kerr.OffsetMetadataTooLarge, nil, kerr.InvalidCommitOffsetSize})
 
+	answer(r, r.Commit(CommitRequest{testGroup, outsider, commits})) // a group that exists has more room
+
 	r.takeOver()
 	commits[1].Offset = 1 << 50
 	errs = answer(r, r.Commit(CommitRequest{testGroup, outsider, []Commit{commits[1], commits[len(commits)-1]}}))

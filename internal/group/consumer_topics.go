@@ -8,7 +8,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
-	"driftlog/internal/shard"
 )
 
 // A subscription is all that a member has to say about its target.
@@ -116,9 +115,8 @@ func (c *consumer) checkTopics() bool {
 			topics[name] = shape
 		}
 	}
-	if growth := assignmentBytes(topics) - assignmentBytes(c.topics); growth > 0 && c.machine.state.Bytes()+growth > shard.MaxBytes {
+	if growth := assignmentBytes(topics) - assignmentBytes(c.topics); growth > 0 && !c.hasRoom(growth) {
 		// Nobody has asked for the new partitions, so nobody can be refused. They wait for room.
-		c.noteNoRoom()
 		topics = maps.Clone(c.topics)
 		maps.DeleteFunc(topics, func(name string, shape topicShape) bool {
 			return !names[name] || c.machine.topics.TopicDeleted(shape.id)

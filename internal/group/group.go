@@ -162,12 +162,28 @@ func (g *group) noteUse() {
 	}
 }
 
+// need ranks the group's claim on room. The last of it is for the members of groups that have a place to resume from.
+func (g *group) need() shard.Need {
+	switch {
+	case g.machine.groups[g.name] == nil:
+		return shard.Start
+	case len(g.commits) == 0:
+		return shard.Grow
+	}
+	return shard.Resume
+}
+
 // hasRoom says whether the shard can take so many more bytes, and the group itself if it is new.
-func (g *group) hasRoom(growth int) bool {
-	if g.machine.groups[g.name] == nil {
+func (g *group) hasRoom(growth int) bool { return g.hasRoomTo(g.need(), growth) }
+
+// hasRoomToKeep is hasRoom for bytes that will outlast the members.
+func (g *group) hasRoomToKeep(growth int) bool { return g.hasRoomTo(max(g.need(), shard.Grow), growth) }
+
+func (g *group) hasRoomTo(need shard.Need, growth int) bool {
+	if need == shard.Start {
 		growth += len(g.name) + shard.RecordOverheadBytes
 	}
-	room := g.machine.state.HasRoom(growth)
+	room := g.machine.state.HasRoomTo(need, growth)
 	if !room {
 		g.noteNoRoom()
 	}

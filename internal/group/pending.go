@@ -124,7 +124,9 @@ func (p *openPart) add(commit Commit) error {
 		added.order = others[len(others)-1].order + 1
 	}
 	key, value := p.pendingKey(commit.Partition), encodePending(added)
-	if !g.hasRoomFor(key, value) {
+	old, replaces := g.commits[commit.Partition]
+	grows := !replaces || len(commit.Metadata) > len(old.Metadata)
+	if !g.hasRoomFor(key, value) || grows && !g.hasRoomToKeep(g.machine.state.Growth(key, value)) {
 		return kerr.InvalidCommitOffsetSize
 	}
 	if old := p.commits[commit.Partition]; old != nil {

@@ -12,6 +12,6 @@
 //
 // # Where to start
 //
-// tenant.go and state.go are all that a tenant sees. host.go opens, closes and ticks the shards, and
+// tenant.go, state.go and room.go are all that a tenant sees. host.go opens, closes and ticks the shards, and
 // open.go joins one of them to its [Chain].
 package shard

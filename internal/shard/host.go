@@ -39,6 +39,7 @@ type Host struct {
 	// total belongs to whoever calls Tick.
 	total time.Duration
 
+	room       room
 	fullShards atomic.Int64
 	// uncommittedBytes is the records that the chains have yet to answer for.
 	uncommittedBytes atomic.Int64
@@ -51,7 +52,7 @@ func NewHost(config Config) *Host {
 	if config.WriteVersion == nil {
 		config.WriteVersion = func() format.Version { return format.Newest }
 	}
-	return &Host{config: config}
+	return &Host{config: config, room: room{maxBytes: config.MaxBytes}}
 }
 
 // Run lets time pass for the open shards until ctx ends.
@@ -79,10 +80,8 @@ func (h *Host) Tick(elapsed time.Duration) {
 	for s := range h.opened {
 		s.inspect(func(c *contents) { spareBytes, shards = spareBytes-c.bytes, shards+1 })
 	}
-	// Each shard has some room of its own, so that one client cannot stop them all.
-	ownBytes := h.config.MaxBytes / int(format.Shards) / 2
 	for s := range h.opened {
-		s.tick(now, spareBytes, shards, ownBytes)
+		s.tick(now, spareBytes/max(shards, 1))
 	}
 	if now.Every(ShortageInterval) {
 		h.reportShortages()
@@ -97,7 +96,7 @@ func (h *Host) reportShortages() {
 		s.inspect(func(c *contents) { who, bytes, c.noRoomFor = c.noRoomFor, c.bytes, slog.Attr{} })
 		if who.Key != "" {
 			full++
-			h.config.Logger.Warn("a shard of the groups is full: new members, commits and transactions are refused, and new partitions wait to be assigned",
+			h.config.Logger.Warn("a shard of the groups is full: new groups are refused, and then new commits, members and transactions, and new partitions wait to be assigned",
 				"shard", int(s.id), who, "bytes", bytes, "max_bytes", MaxBytes, "max_bytes_of_all_shards", h.config.MaxBytes)
 		}
 	}
@@ -117,7 +116,7 @@ func (h *Host) now() Time { return Time{Store: h.config.StoreTime(), Version: h.
 // It keeps the map and does not modify the values. If a record cannot be read the shard stays
 // closed, for to serve it without would, say, send its groups back to the start of their topics.
 func (h *Host) Open(id format.Shard, records map[string][]byte, chain Chain) {
-	loaded, err := load(id, records, h.tenants, h.now())
+	loaded, err := load(id, records, h.tenants, &h.room, h.now())
 	if err != nil {
 		h.config.Logger.Error("cannot serve a shard", "shard", id, "err", err)
 		h.Close(id)

@@ -75,13 +75,12 @@ func (s *openShard) inspect(look func(*contents)) {
 	}
 }
 
-// tick also lets the shard grow by spareBytes, which so many shards share, or to ownBytes, until the next.
-func (s *openShard) tick(now Time, spareBytes, shards, ownBytes int) {
+// tick also gives the shard its share of what the node has to spare, until the next.
+func (s *openShard) tick(now Time, spareBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.contents; c != nil {
-		c.maxBytes = min(max(c.bytes+spareBytes, ownBytes), MaxBytes)
-		c.shareBytes = min(max(c.bytes+spareBytes/max(shards, 1), ownBytes), MaxBytes)
+		c.shareBytes = min(max(c.bytes+spareBytes, c.room.ownBytes()), MaxBytes)
 		for _, machine := range c.machines {
 			machine.Tick(now)
 		}
@@ -176,6 +175,9 @@ func (s *openShard) closeFrom(first step) {
 			w.reply <- Reply{Err: kerr.NotCoordinator}
 			delete(s.waiting, ticket)
 		}
+	}
+	if s.contents != nil {
+		s.contents.release()
 	}
 	s.contents, s.outbox = nil, nil
 }

@@ -65,7 +65,7 @@ func (s *State) Put(key string, value []byte) {
 	if bytes.Equal(old, value) {
 		return
 	}
-	c.bytes += s.charge(key, value) - s.charge(key, old)
+	c.grow(s.charge(key, value) - s.charge(key, old))
 	if len(value) == 0 {
 		delete(c.records, key)
 	} else {
@@ -88,12 +88,6 @@ func (s *State) charge(key string, value []byte) int {
 
 // Bytes is what all the shard's tenants are charged.
 func (s *State) Bytes() int { return s.contents.bytes }
-
-// HasRoom says whether the shard may grow by so many bytes. A full shard still takes whatever
-// does not grow it, so that what it has goes on working.
-func (s *State) HasRoom(growth int) bool {
-	return growth <= 0 || s.contents.bytes+growth <= s.contents.maxBytes
-}
 
 // HasShare is HasRoom if the host's other shards all grow by as much. It is for what is spread evenly over them, and is to leave room for others.
 func (s *State) HasShare(growth int) bool { return s.contents.bytes+growth <= s.contents.shareBytes }
@@ -144,9 +138,12 @@ type contents struct {
 
 	records map[string][]byte // as they will be once all output is committed
 	bytes   int
-	// maxBytes is less than MaxBytes while the node is short of memory.
-	maxBytes int
-	// shareBytes is the same, with only an even share of what the node has to spare.
+	// room is the host's, and counts bytes for as long as the shard is open.
+	room *room
+	// baseBytes is what bytes was when room.openings was baseOpenings.
+	baseBytes    int
+	baseOpenings int64
+	// shareBytes is how far it may grow with an even share of what the node has to spare.
 	shareBytes int
 	// backlog is the host's uncommitted records, as a part of [Config.MaxBytes] and as of the request at hand.
 	backlog float64
@@ -171,25 +168,28 @@ type output struct {
 }
 
 // load keeps the map. It refuses a key that no tenant has, as a tenant does a record that it cannot read.
-func load(id format.Shard, records map[string][]byte, tenants []*Tenant[Machine], now Time) (*contents, error) {
+func load(id format.Shard, records map[string][]byte, tenants []*Tenant[Machine], room *room, now Time) (*contents, error) {
 	if records == nil {
 		records = map[string][]byte{}
 	}
-	c := &contents{id: id, records: records, maxBytes: MaxBytes, shareBytes: MaxBytes}
+	c := &contents{id: id, records: records, room: room, shareBytes: MaxBytes}
 	for key, value := range records {
 		i := slices.IndexFunc(tenants, func(t *Tenant[Machine]) bool { return t.owns(key) })
 		if i < 0 {
+			c.release()
 			return nil, fmt.Errorf("record %q is of no kind that this build knows", key)
 		}
-		c.bytes += tenants[i].Charge(key, value)
+		c.grow(tenants[i].Charge(key, value))
 	}
 	for _, tenant := range tenants {
 		machine, err := tenant.Load(&State{tenant, c}, now)
 		if err != nil {
+			c.release()
 			return nil, err
 		}
 		c.machines = append(c.machines, machine)
 	}
+	room.openings.Add(1)
 	return c, nil
 }
 

@@ -79,10 +79,12 @@ func TestEachRequestAndEachTickIsOneWrite(t *testing.T) {
 }
 
 func TestTenantsShareOneBound(t *testing.T) {
-	n := newNode(t, 4096)
+	n := newNode(t, 1024) // the eighth that commits leave is too little for the counter
 	n.Open(home, nil, &notingChain{})
 	n.Tick(0)
-	must(t, n.commit(group.Commit{Metadata: strings.Repeat("x", 3900)}))
+	for size := 0; n.commit(group.Commit{Metadata: strings.Repeat("x", size)}) == nil; size++ {
+		continue
+	}
 	if _, err := n.add(1); !errors.Is(err, errFull) {
 		t.Fatalf("beside a large group the counter answered %v", err)
 	}

@@ -1,0 +1,70 @@
+package group
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/format"
+)
+
+// neighbours yields the names of other groups in the test's shard.
+func neighbours(yield func(string) bool) {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint("job-", i); format.ShardOf(name) == testShard && !yield(name) {
+			return
+		}
+	}
+}
+
+func TestAGroupResumesAndCommitsAfterOthersHaveTakenAllThatTheyCan(t *testing.T) {
+	const nodeBytes = 2 << 20
+	for name, successorBytes := range map[string]int{"at one node": 0, "at a successor that they overfill": nodeBytes / 2} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.maxBytes = nodeBytes
+			r.takeOver()
+			r.pass(time.Second)
+			answer(r, r.commit(outsider, payments(0), 7))
+			commit := func(group string, index int32) error {
+				return answer(r, r.Commit(CommitRequest{group, outsider, []Commit{{Partition: payments(index)}}}))[0]
+			}
+			var last string
+			for job := range neighbours {
+				if commit(job, 0) != nil {
+					break
+				}
+				last = job
+			}
+			if successorBytes > 0 {
+				r.maxBytes = successorBytes
+				r.takeOver()
+				r.pass(time.Second)
+			}
+			wantEqual(r, answer(r, r.commit(outsider, payments(1), 1)), []error{nil})
+
+			for index := int32(1); commit(last, index) == nil; index++ {
+				continue
+			}
+			leader, _ := r.stablePair("", "")
+			wantEqual(r, answer(r, r.commit(leader, payments(0), 8)), []error{nil})
+			wantEqual(r, commit(last, 1<<20), error(kerr.InvalidCommitOffsetSize))
+		})
+	}
+}
+
+func TestAShardThatClosesGivesItsRoomBack(t *testing.T) {
+	r := newRig(t)
+	r.maxBytes = 64 << 10
+	r.takeOver()
+	fill := func() (index int32) {
+		r.Open(testShard, nil, r.chain)
+		for answer(r, r.commit(outsider, payments(index), 1))[0] == nil {
+			index++
+		}
+		return index
+	}
+	wantEqual(r, fill(), fill())
+}

@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"sync/atomic"
+
+	"driftlog/internal/format"
+)
+
+// A Need ranks what asks for room. Each leaves an eighth of every bound to each need before it, so that what is new or
+// growing is refused while what is there can still be used.
+type Need int
+
+const (
+	// Resume is for what is needed to use the state that exists, and is given back afterwards.
+	Resume Need = iota
+	// Grow adds to something that exists.
+	Grow
+	// Start makes something new.
+	Start
+)
+
+const needDivisor = 8
+
+func (n Need) partOf(bytes int) int { return bytes - int(n)*(bytes/needDivisor) }
+
+// room is what all of a host's shards share.
+type room struct {
+	maxBytes int
+	bytes    atomic.Int64
+	openings atomic.Int64
+}
+
+// ownBytes is the room that each shard has whatever the others take, so that one client cannot stop them all.
+func (r *room) ownBytes() int { return r.maxBytes / int(format.Shards) / 2 }
+
+// HasRoom is [State.HasRoomTo] for [Resume].
+func (s *State) HasRoom(growth int) bool { return s.HasRoomTo(Resume, growth) }
+
+// HasRoomTo says whether the shard may grow by so many bytes. A full shard still takes whatever
+// does not grow it, so that what it has goes on working.
+func (s *State) HasRoomTo(need Need, growth int) bool {
+	return growth <= 0 || s.contents.bytes+growth <= s.contents.maxBytes(need)
+}
+
+func (c *contents) maxBytes(need Need) int {
+	r := c.room
+	bytes := max(c.bytes+need.partOf(r.maxBytes)-int(r.bytes.Load()), need.partOf(r.ownBytes()))
+	// A node cannot refuse the shards that it takes over, and they may fill it. What exists keeps its eighths on top of them.
+	if openings := r.openings.Load(); openings != c.baseOpenings {
+		c.baseBytes, c.baseOpenings = c.bytes, openings
+	}
+	if need != Start {
+		bytes = max(bytes, c.baseBytes+int(Start-need)*(r.maxBytes/int(format.Shards)/needDivisor))
+	}
+	return min(bytes, need.partOf(MaxBytes))
+}
+
+func (c *contents) grow(bytes int) {
+	c.bytes += bytes
+	c.room.bytes.Add(int64(bytes))
+}
+
+// release is for contents that are thrown away.
+func (c *contents) release() { c.grow(-c.bytes) }
