@@ -62,6 +62,10 @@ type classicMember struct {
 	*watch                  // its task is to join or to sync
 	join, sync shard.Ticket // its waiting requests, or zero; not stored
 	settling
+
+	// unstoredBytes is held in place of its record, until it is told its id with its first generation. Its client
+	// could not find that record after a takeover, and the next owner would wait a session for nobody.
+	unstoredBytes int
 }
 
 // An offer is a member id that a client was told to join again with.
@@ -175,6 +179,7 @@ func (c *classic) detach(member *classicMember, err error) {
 	c.refuseJoin(member, err)
 	c.refuseSync(member, err)
 	c.countSupport(member, -1)
+	c.stopHolding(member)
 	c.strike(member.id, member.instance)
 }
 
@@ -204,7 +209,13 @@ func (c *classic) countSupport(member *classicMember, change int) {
 	}
 }
 
+func (c *classic) stopHolding(member *classicMember) {
+	c.machine.state.Hold(-member.unstoredBytes)
+	member.unstoredBytes = 0
+}
+
 func (c *classic) saveMember(member *classicMember) {
+	c.stopHolding(member)
 	c.machine.state.Put(memberKey(classicMemberRecord, c.name, member.id), encodeClassicMember(member))
 }
 

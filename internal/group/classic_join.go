@@ -134,14 +134,20 @@ func (c *classic) offerID(r JoinRequest, ticket shard.Ticket) error {
 
 func (c *classic) joinNew(r JoinRequest, id string, ticket shard.Ticket) error {
 	member := r.asMember(id)
-	if !c.hasRoomFor(memberKey(classicMemberRecord, c.name, id), encodeClassicMember(member)) {
+	bytes := c.machine.state.Growth(memberKey(classicMemberRecord, c.name, id), encodeClassicMember(member))
+	if !c.hasRoom(bytes) {
 		return kerr.GroupMaxSizeReached
 	}
 	gathering := c.phase == vacant || c.machine.now < c.gatherUntil
 	c.withdrawOffer(id)
 	c.protocolType = r.ProtocolType
 	c.add(member)
-	c.saveMember(member)
+	if r.From.Member == "" && r.From.Instance == "" {
+		member.unstoredBytes = bytes
+		c.machine.state.Hold(bytes)
+	} else {
+		c.saveMember(member)
+	}
 	c.awaitGeneration(member, ticket)
 	if gathering {
 		c.gatherUntil = c.after(gatherDelay)

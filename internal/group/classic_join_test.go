@@ -2,6 +2,7 @@ package group
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
@@ -29,4 +30,23 @@ func TestAStaticMemberThatRestartsBetweenCooperativeRoundsBringsOnTheSecond(t *t
 		r.join(Identity{Instance: "a"})
 		wantEqual(r, r.listings()[0].State, want)
 	}
+}
+
+// Before JoinGroup v4 a client learns its id only with its generation, so after each takeover it joins as a new member.
+func TestAnOlderClientsJoinLeavesNobodyForTheNextOwnerToWaitFor(t *testing.T) {
+	r := newRig(t)
+	r.stablePair("", "") // which then die
+	for passed := time.Duration(0); passed < 3*sessionTimeout; passed += sessionTimeout / 2 {
+		r.takeOver()
+		join := r.join(Identity{})
+		if r.pass(sessionTimeout / 2); join.Ready() {
+			joined := answer(r, join)
+			bytes := r.machine().state.Bytes()
+			r.takeOver()
+			wantEqual(r, r.machine().state.Bytes(), bytes)
+			answer(r, r.sync(Identity{Member: joined.Member, Generation: joined.Generation}))
+			return
+		}
+	}
+	t.Fatal("it got no generation")
 }

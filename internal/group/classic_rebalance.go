@@ -90,6 +90,9 @@ func (c *classic) formGeneration() {
 			member.endTask()
 			continue
 		}
+		if member.unstoredBytes > 0 {
+			c.saveMember(member)
+		}
 		c.machine.answer(member.join, c.joinedBy(member))
 		member.join = 0
 		member.restartSession()

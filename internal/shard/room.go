@@ -33,6 +33,9 @@ type room struct {
 // ownBytes is the room that each shard has whatever the others take, so that one client cannot stop them all.
 func (r *room) ownBytes() int { return r.maxBytes / int(format.Shards) / 2 }
 
+// Hold charges the shard for memory that has no record, or with a negative number gives that back. Like Put it never refuses.
+func (s *State) Hold(bytes int) { s.contents.grow(bytes) }
+
 // HasRoom is [State.HasRoomTo] for [Resume].
 func (s *State) HasRoom(growth int) bool { return s.HasRoomTo(Resume, growth) }
 
