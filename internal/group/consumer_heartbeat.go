@@ -217,10 +217,14 @@ func (c *consumer) update(member *consumerMember, r ConsumerHeartbeatRequest) (e
 		return kerr.InvalidRegularExpression
 	}
 	updated.subscription = c.screen(updated.subscription, r.MaySee)
+	assigning := 0
+	if c.empty() {
+		assigning = c.bytesToAssign(updated.subscription) // a first member is better refused than left with nothing to read
+	}
 	switch key, value := memberKey(consumerMemberRecord, c.name, member.id), encodeConsumerMember(&updated); {
 	case c.machine.state.Backlogged() && !bytes.Equal(value, c.machine.state.Get(key)):
 		return kerr.CoordinatorLoadInProgress
-	case !c.hasRoomFor(key, value):
+	case !c.hasRoom(c.machine.state.Growth(key, value) + assigning):
 		return kerr.GroupMaxSizeReached
 	}
 	*member = updated

@@ -37,7 +37,10 @@ func (c *consumer) load(kind recordKind, id string, d *format.Decoder) {
 	c.add(member)
 }
 
-func (c *consumer) resume() { c.wakeAt(c.nextTopicCheck) }
+func (c *consumer) resume() {
+	c.machine.state.Hold(assignmentBytes(c.topics))
+	c.wakeAt(c.nextTopicCheck)
+}
 
 func encodeConsumerMember(member *consumerMember) []byte {
 	e := beginValue()

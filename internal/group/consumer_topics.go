@@ -123,14 +123,28 @@ func (c *consumer) checkTopics() bool {
 		})
 	}
 	changed := !maps.Equal(topics, c.topics)
+	c.machine.state.Hold(assignmentBytes(topics) - assignmentBytes(c.topics))
 	c.topics = topics
 	return changed
 }
 
-// assignmentBytes is the most that topics add to a group's records.
+// bytesToAssign is what the group would be charged for the topics that a subscription adds to it.
+func (c *consumer) bytesToAssign(s subscription) int {
+	added := map[string]topicShape{}
+	for _, name := range c.topicNames(s) {
+		if _, has := c.topics[name]; !has {
+			if shape := c.newestShape(name); shape.id != 0 {
+				added[name] = shape
+			}
+		}
+	}
+	return assignmentBytes(added)
+}
+
+// assignmentBytes is held for a group's topics. It is what they take in memory, and more than they can add to its records.
 func assignmentBytes(topics map[string]topicShape) (bytes int) {
-	// A partition is in one member's target and one's assignment, at worst each time with its topic's UUID.
-	const topicBytes, partitionBytes = 32, 2 * 20
+	// A partition is in one member's target and one's assignment, each time with its topic's UUID, and in the map of those that are held.
+	const topicBytes, partitionBytes = 32, 2*20 + 40
 	for name, shape := range topics {
 		bytes += len(name) + topicBytes + partitionBytes*int(shape.partitions)
 	}

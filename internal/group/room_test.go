@@ -68,3 +68,48 @@ func TestAShardThatClosesGivesItsRoomBack(t *testing.T) {
 	}
 	wantEqual(r, fill(), fill())
 }
+
+func TestAssignmentsAreChargedForTheirMemoryAtEveryOwner(t *testing.T) {
+	const nodeBytes, partitions, partitionBytes = 1 << 20, 1000, 60 // at the least
+	join := func(r *rig, group string) error {
+		request := r.newReader("a").request()
+		request.Group, request.Topics = group, []string{"refunds"}
+		_, err := outcome(r, r.ConsumerHeartbeat(request))
+		return err
+	}
+	for name, topicFirst := range map[string]bool{"groups come to a topic": true, "a topic comes to groups": false} {
+		t.Run(name, func(t *testing.T) {
+			r, groups := newRig(t), 0
+			r.maxBytes = nodeBytes
+			r.takeOver()
+			if topicFirst {
+				r.topics.create("refunds", partitions)
+			}
+			for group := range neighbours {
+				if join(r, group) != nil || groups == 100 {
+					break
+				}
+				groups++
+			}
+			if !topicFirst {
+				r.topics.create("refunds", partitions)
+			}
+			for range 2 {
+				r.pass(2 * ConsumerHeartbeatInterval)
+				assigned := 0
+				for _, g := range r.machine().groups {
+					assigned += len(g.membership.(*consumer).members["a"].target)
+				}
+				if assigned == 0 || assigned*partitionBytes > nodeBytes || topicFirst && assigned != groups*partitions {
+					t.Fatalf("%d groups have %d partitions", groups, assigned)
+				}
+				r.takeOver()
+			}
+
+			r.pass(ConsumerSessionTimeout + maxOverdue + time.Second)
+			empty := r.machine().state.Bytes()
+			r.takeOver()
+			wantEqual(r, empty, r.machine().state.Bytes())
+		})
+	}
+}
