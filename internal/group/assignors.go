@@ -161,18 +161,36 @@ func (b balance) moveOne() bool {
 	}
 	slices.SortStableFunc(members, b.byLoad)
 	lightest := map[[16]byte]int{}
-	for _, from := range slices.Backward(members) {
-		for i, p := range slices.Backward(b.shares[from]) {
+	var last struct { // a share has long runs of one topic
+		topic [16]byte
+		to    int
+		known bool
+	}
+	taker := func(p TopicPartition) int {
+		if !last.known || last.topic != p.Topic {
 			to, known := lightest[p.Topic]
 			if !known {
 				to = b.lightest(p.Topic)
 				lightest[p.Topic] = to
 			}
-			if len(b.shares[to])+1 < len(b.shares[from]) {
-				b.shares[from], b.shares[to] = slices.Delete(b.shares[from], i, i+1), append(b.shares[to], p)
-				return true
-			}
+			last.topic, last.to, last.known = p.Topic, to, true
 		}
+		return last.to
+	}
+	for _, from := range slices.Backward(members) {
+		share := b.shares[from]
+		movable := func(p TopicPartition) bool { return len(b.shares[taker(p)])+1 < len(share) }
+		if len(share) == 0 || !movable(share[len(share)-1]) && !slices.ContainsFunc(share, movable) {
+			continue
+		}
+		if !movable(share[len(share)-1]) { // those that must stay go to the front, so that the next moves need not pass them
+			moving := Assignment(share).filter(movable)
+			share = append(Assignment(share).filter(func(p TopicPartition) bool { return !movable(p) }), moving...)
+		}
+		p := share[len(share)-1]
+		to := taker(p)
+		b.shares[from], b.shares[to] = share[:len(share)-1], append(b.shares[to], p)
+		return true
 	}
 	return false
 }

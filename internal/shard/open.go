@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -24,6 +25,19 @@ type openShard struct {
 	outbox   []output
 	draining bool
 	lastStep step
+	closed   atomic.Bool
+
+	// verdicts wait here, in the chain's order, while mu is taken.
+	verdictsMu sync.Mutex
+	verdicts   []verdict
+}
+
+// A verdict is the chain's answer to a step.
+type verdict struct {
+	step       step
+	held       []Reply
+	afterwards []func()
+	err        error
 }
 
 // A step numbers a call to the chain.
@@ -98,7 +112,7 @@ func (s *openShard) carryOut(out output) {
 		return
 	}
 	s.draining = true
-	for len(s.outbox) > 0 {
+	for s.heedVerdicts(); len(s.outbox) > 0; s.heedVerdicts() { // no step may follow one that is known to have failed
 		next := s.outbox[0]
 		s.outbox[0], s.outbox = output{}, s.outbox[1:]
 		step := s.beginStep(next.held)
@@ -126,25 +140,53 @@ func (s *openShard) submit(step step, out output) {
 	}
 	s.host.uncommittedBytes.Add(bytes)
 	done := func(err error) {
-		if s.host.uncommittedBytes.Add(-bytes); err != nil {
-			s.closeFrom(step) // the machines are ahead of the store, and cannot be wound back
-			return
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.send(out.held)
-		if c := s.contents; c != nil && len(out.afterwards) > 0 {
-			c.awaited -= len(out.afterwards)
-			for _, do := range out.afterwards {
-				do()
-			}
-			s.send(c.takeOutput().soft)
-		}
+		s.host.uncommittedBytes.Add(-bytes)
+		s.hear(verdict{step, out.held, out.afterwards, err})
 	}
 	if len(out.records) > 0 {
 		s.chain.Write(out.records, done)
 	} else {
 		s.chain.Confirm(s.id, done)
+	}
+}
+
+// hear is called by the lane, whose appends must not wait for a machine that is busy.
+func (s *openShard) hear(v verdict) {
+	s.verdictsMu.Lock()
+	s.verdicts = append(s.verdicts, v)
+	first := len(s.verdicts) == 1
+	s.verdictsMu.Unlock()
+	if s.mu.TryLock() {
+		s.heedVerdicts()
+		s.mu.Unlock()
+	} else if first { // the others are taken with it
+		go func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.heedVerdicts()
+		}()
+	}
+}
+
+// heedVerdicts is called with mu held.
+func (s *openShard) heedVerdicts() {
+	s.verdictsMu.Lock()
+	verdicts := s.verdicts
+	s.verdicts = nil
+	s.verdictsMu.Unlock()
+	for _, v := range verdicts {
+		if v.err != nil {
+			s.closeFrom(v.step) // the machines are ahead of the store, and cannot be wound back
+			continue
+		}
+		s.send(v.held)
+		if c := s.contents; c != nil && len(v.afterwards) > 0 {
+			c.awaited -= len(v.afterwards)
+			for _, do := range v.afterwards {
+				do()
+			}
+			s.send(c.takeOutput().soft)
+		}
 	}
 }
 
@@ -157,19 +199,19 @@ func (s *openShard) send(replies []Reply) {
 	}
 }
 
-func (s *openShard) isOpen() bool {
+func (s *openShard) isOpen() bool { return !s.closed.Load() }
+
+func (s *openShard) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.contents != nil
+	s.heedVerdicts()
+	s.closeFrom(0)
 }
 
-func (s *openShard) close() { s.closeFrom(0) }
-
-// closeFrom leaves earlier steps to the chain, which in a hand-over refuses new ones while it
+// closeFrom is called with mu held. It leaves earlier steps to the chain, which in a hand-over refuses new ones while it
 // commits those. A client that had to repeat a stored deletion would hear that there is no such group.
 func (s *openShard) closeFrom(first step) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.closed.Store(true)
 	for ticket, w := range s.waiting {
 		if w.step >= first {
 			w.reply <- Reply{Err: kerr.NotCoordinator}
