@@ -41,7 +41,7 @@ type Host struct {
 
 	room       room
 	fullShards atomic.Int64
-	// uncommittedBytes is the records that the chains have yet to answer for.
+	// uncommittedBytes is the records that are in outboxes, or that the chains have yet to answer for.
 	uncommittedBytes atomic.Int64
 }
 

@@ -107,6 +107,7 @@ func (s *openShard) carryOut(out output) {
 	s.send(out.soft)
 	if len(out.records) > 0 || len(out.held) > 0 || len(out.afterwards) > 0 {
 		s.outbox = append(s.outbox, out)
+		s.host.uncommittedBytes.Add(out.bytes()) // from now, since a crowd of requests can fill the outbox faster than it drains
 	}
 	if s.draining {
 		return
@@ -134,11 +135,7 @@ func (s *openShard) beginStep(held []Reply) step {
 }
 
 func (s *openShard) submit(step step, out output) {
-	var bytes int64
-	for _, record := range out.records {
-		bytes += int64(RecordBytes(record.Key, record.Value))
-	}
-	s.host.uncommittedBytes.Add(bytes)
+	bytes := out.bytes()
 	done := func(err error) {
 		s.host.uncommittedBytes.Add(-bytes)
 		s.hear(verdict{step, out.held, out.afterwards, err})
@@ -220,6 +217,9 @@ func (s *openShard) closeFrom(first step) {
 	}
 	if s.contents != nil {
 		s.contents.release()
+	}
+	for _, out := range s.outbox {
+		s.host.uncommittedBytes.Add(-out.bytes())
 	}
 	s.contents, s.outbox = nil, nil
 }

@@ -50,3 +50,37 @@ func TestALaneDoesNotWaitForAMachineThatIsBusy(t *testing.T) {
 		t.Errorf("the shard went on after a refusal, with %d calls", len(chain.calls))
 	}
 }
+
+// A crowdedChain has more requests come while it is being given a write.
+type crowdedChain struct {
+	heldChain
+	meanwhile func()
+}
+
+func (c *crowdedChain) Write([]format.ShardRecord, func(error)) { c.meanwhile() }
+
+func TestRecordsThatAreNotYetWithTheChainCountAsBacklog(t *testing.T) {
+	const maxBytes = 64 << 10
+	n, chain := newNode(t, maxBytes), new(crowdedChain)
+	backlogged := false
+	add := func() {
+		shard.Ask[int](n.counters, home, func(c *counter, ticket shard.Ticket) error {
+			backlogged = c.state.Backlogged()
+			return c.add(1, ticket)
+		})
+	}
+	chain.meanwhile = func() {
+		for range maxBytes / shard.RecordOverheadBytes {
+			add()
+		}
+		if !backlogged {
+			t.Error("the outbox has no bound")
+		}
+		n.Open(home, nil, new(heldChain))
+	}
+	n.Open(home, nil, chain)
+	add()
+	if add(); backlogged {
+		t.Error("an outbox that was dropped still counts")
+	}
+}

@@ -167,6 +167,13 @@ type output struct {
 	soft []Reply
 }
 
+func (out output) bytes() (bytes int64) {
+	for _, record := range out.records {
+		bytes += int64(RecordBytes(record.Key, record.Value))
+	}
+	return bytes
+}
+
 // load keeps the map. It refuses a key that no tenant has, as a tenant does a record that it cannot read.
 func load(id format.Shard, records map[string][]byte, tenants []*Tenant[Machine], room *room, now Time) (*contents, error) {
 	if records == nil {
