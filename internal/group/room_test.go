@@ -1,6 +1,7 @@
 package group
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
+	"driftlog/internal/shard"
+	"driftlog/test/known"
 )
 
 // neighbours yields the names of other groups in the test's shard.
@@ -111,5 +114,24 @@ func TestAssignmentsAreChargedForTheirMemoryAtEveryOwner(t *testing.T) {
 			r.takeOver()
 			wantEqual(r, empty, r.machine().state.Bytes())
 		})
+	}
+}
+
+func TestOneGroupsMembersLeaveRoomForANewGroup(t *testing.T) {
+	r := newRig(t)
+	for greedy := range neighbours {
+		for i := range shard.MaxBytes / maxMemberBytes * 4 {
+			request := joinRequest(Identity{Instance: fmt.Sprint(i)})
+			request.Group, request.Protocols[0].Metadata = greedy, make([]byte, maxMemberBytes/4)
+			r.Join(request)
+			r.chain.finishAll()
+		}
+		break
+	}
+	switch err := answer(r, r.commit(outsider, payments(0), 1))[0]; {
+	case errors.Is(err, kerr.InvalidCommitOffsetSize):
+		known.Shows(t, "greedy-group", "the new group's commit got %v", err)
+	case err != nil:
+		t.Error(err)
 	}
 }
