@@ -12,6 +12,7 @@
 We did not cut the OffsetFetch's wait short. With a store that is steadily slow, none would ever be answered.
 
 **Tests.** `TestLibrdkafkaIsToldToAskAgainAboutEachPartitionOfAFailedOffsetFetch`, `TestLibrdkafkaWaitsLongerForAHeartbeatThanThatWaitsForTheStore`.
+We also ran 24 groups whose members came and went, through five spells in which half of all store requests took 1 to 4 s. In one run each, one group left a partition unread before the fixes of H2, H3 and H26, and none did after.
 
 **Cost.** A partition takes up to 10 s to pass between two librdkafka members, where it took 2, and such a member leaves a frozen coordinator about 4 s later. Other clients keep 1 s.
 
