@@ -7,13 +7,13 @@
 **Fix.** For librdkafka only:
 
 - A failed OffsetFetch also names each partition as UNSTABLE_OFFSET_COMMIT, the one error after which the client puts a partition back in line. It keeps the offset that comes with that error, and -1 would make it start by `auto.offset.reset`. So the offset is -1000, its own constant for "ask the coordinator". A partition that really is unstable gets that offset too.
-- Its heartbeats are 5 s apart, as in Kafka. A request waits for the store for 3.5 s at most, so the answer comes in time.
+- Its heartbeats are 3.75 s apart. A request waits for the store for 3.5 s at most, so the answer comes in time. Kafka's 5 s would pass the 4 s after which a member's silence is stored, and so cost two writes a heartbeat.
 
 We did not cut the OffsetFetch's wait short. With a store that is steadily slow, none would ever be answered.
 
 **Tests.** `TestLibrdkafkaIsToldToAskAgainAboutEachPartitionOfAFailedOffsetFetch`, `TestLibrdkafkaWaitsLongerForAHeartbeatThanThatWaitsForTheStore`.
-We also ran 24 groups whose members came and went, through five spells in which half of all store requests took 1 to 4 s. In one run each, one group left a partition unread before the fixes of H2, H3 and H26, and none did after.
+We also ran 24 groups whose members came and went, through five spells in which half of all store requests took 1 to 4 s. One group left a partition unread in one run before the fixes of H2, H3 and H26, and none did in two runs after.
 
-**Cost.** A partition takes up to 10 s to pass between two librdkafka members, where it took 2, and such a member leaves a frozen coordinator about 4 s later. Other clients keep 1 s.
+**Cost.** A partition takes up to 7.5 s to pass between two librdkafka members, where it took 2, and such a member leaves a frozen coordinator about 3 s later. Other clients keep 1 s.
 
 **What is left.** By its source, the client still stops if a node dies with such an OffsetFetch unanswered, after the assignment has changed. No answer can help then. The application gets "Failed to fetch committed offsets".

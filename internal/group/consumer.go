@@ -8,6 +8,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/shard"
+	"driftlog/internal/timing"
 )
 
 const (
@@ -15,6 +16,10 @@ const (
 	// up to two heartbeats, and ours are cheap, so they come five times as often as Kafka's.
 	ConsumerHeartbeatInterval = time.Second
 	ConsumerSessionTimeout    = 45 * time.Second
+
+	// PatientHeartbeatInterval is for a client that takes the interval for a heartbeat's timeout. It is longer than
+	// a request's wait for the store, and shorter than a silence that would be written there.
+	PatientHeartbeatInterval = (timing.Request + quietTime) / 2
 
 	// revocationPatience is how long a member may be silent about a partition that it is to give up, and may never have heard of.
 	revocationPatience = 15 * time.Second

@@ -62,3 +62,14 @@ func TestAMemberThatIsOnlySlowToLetGoIsAskedNothing(t *testing.T) {
 	answer(r, a.sendBare())
 	wantEqual(r, b.beat(), 0)
 }
+
+func TestPatientHeartbeatsTouchNoStore(t *testing.T) {
+	r := newRig(t)
+	a := r.newReader("a")
+	a.beat()
+	a.beat()
+	for range 8 {
+		r.pass(PatientHeartbeatInterval)
+		wantEqual(r, a.sendBare().Ready(), true)
+	}
+}

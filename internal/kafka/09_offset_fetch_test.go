@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"testing"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -42,7 +41,7 @@ func TestLibrdkafkaWaitsLongerForAHeartbeatThanThatWaitsForTheStore(t *testing.T
 			Version: 1, Group: "readers", MemberID: software, RebalanceTimeoutMillis: 60_000,
 			SubscribedTopicNames: []string{"events"}, Topics: []kmsg.ConsumerGroupHeartbeatRequestTopic{},
 		})
-		if interval := fromMillis(resp.HeartbeatIntervalMillis); resp.ErrorCode != 0 || (interval > timing.Request+time.Second) != want {
+		if interval := fromMillis(resp.HeartbeatIntervalMillis); resp.ErrorCode != 0 || (interval > timing.Request) != want {
 			t.Errorf("%s got code %d and an interval of %v", software, resp.ErrorCode, interval)
 		}
 	}

@@ -4,7 +4,6 @@ package kafka
 
 import (
 	"slices"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -60,15 +59,11 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 	replyWhenStored(s, c, ifAllowed(caller, auth.Read, req.Group, c.groups().ConsumerHeartbeat, beat), func(standing group.Standing, err error) kmsg.Response {
 		resp := standingResponse(standing, c.conn.staying(err))
 		if resp.ErrorCode == 0 && c.conn.gets(workaround.RepeatOffsetFetch) {
-			resp.HeartbeatIntervalMillis = int32(patientHeartbeatInterval.Milliseconds())
+			resp.HeartbeatIntervalMillis = int32(group.PatientHeartbeatInterval.Milliseconds())
 		}
 		return resp
 	})
 }
-
-// patientHeartbeatInterval is Kafka's. librdkafka takes the interval for a heartbeat's timeout, and then drops its connection with
-// any OffsetFetch on it, which it may never repeat. So it must be longer than a request's wait for the store.
-const patientHeartbeatInterval = 5 * time.Second
 
 func mayDescribeAll(caller *auth.Session, topics []string) bool {
 	return !slices.ContainsFunc(topics, func(name string) bool { return !caller.Allows(auth.Describe, auth.Topic(name)) })
