@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -88,38 +89,48 @@ func (g *Guard) ByPassword(ctx context.Context, user, password, host string) (*S
 	delay := time.NewTimer(failureDelay)
 	defer delay.Stop()
 	policy := g.config.Policy()
-	credentials := policy.credentialsOf(user)
-	for _, credential := range credentials {
-		if g.knows(credential, password) {
-			return g.sessionFor(credential, host), nil
-		}
+	credentials := g.inForce(policy, user)
+	if all(credentials, func(c format.Credential) bool { return g.knows(c, password) }) {
+		return g.sessionFor(host, credentials...), nil
 	}
 	if err := g.hashers.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	session := g.hashAndCompare(policy, credentials, password, host)
+	right := g.hashAndCompare(policy, credentials, password)
 	g.hashers.Release(1)
-	if session == nil {
+	if !right {
 		<-delay.C
 		return nil, ErrLoginFailed
 	}
-	return session, nil
+	return g.sessionFor(host, credentials...), nil
 }
 
-func (g *Guard) hashAndCompare(policy *Policy, credentials []format.Credential, password, host string) *Session {
-	for _, credential := range credentials {
+// inForce is the credentials that a password must fit: those of the SCRAM mechanisms on offer, or all if none is.
+// Kafka's tools change one and leave the other as it was, so a password that fits only one may have been replaced.
+func (g *Guard) inForce(policy *Policy, user string) []format.Credential {
+	s256, s512 := slices.Contains(g.config.Mechanisms, ScramSHA256), slices.Contains(g.config.Mechanisms, ScramSHA512)
+	return slices.DeleteFunc(policy.credentialsOf(user), func(c format.Credential) bool {
+		return s256 != s512 && s256 != (c.Mechanism == SHA256)
+	})
+}
+
+// all is false of no credentials.
+func all(credentials []format.Credential, holds func(format.Credential) bool) bool {
+	return len(credentials) > 0 && !slices.ContainsFunc(credentials, func(c format.Credential) bool { return !holds(c) })
+}
+
+func (g *Guard) hashAndCompare(policy *Policy, credentials []format.Credential, password string) bool {
+	if first, found := policy.credentials.Min(); found && len(credentials) == 0 {
+		all(g.inForce(policy, first.User), func(c format.Credential) bool { return fits(c, "") }) // an unknown user costs what a known one does
+	}
+	return all(credentials, func(c format.Credential) bool {
 		// Clients that share a password queue together, and only the first needs to hash it.
-		if g.knows(credential, password) || fits(credential, password) {
-			g.learn(credential, password)
-			return g.sessionFor(credential, host)
+		right := g.knows(c, password) || fits(c, password)
+		if right {
+			g.learn(c, password)
 		}
-	}
-	if first, found := policy.credentials.Min(); found && credentials == nil {
-		for _, credential := range policy.credentialsOf(first.User) {
-			fits(credential, "") // an unknown user costs what a known one does
-		}
-	}
-	return nil
+		return right
+	})
 }
 
 func fits(c format.Credential, password string) bool {

@@ -62,7 +62,7 @@ func (l *scramLogin) step(_ context.Context, message []byte) ([]byte, *Session, 
 	if user := l.credential.User; !proven || !l.exists || cmp.Or(l.talk.AuthzID(), user) != user {
 		return nil, nil, ErrLoginFailed
 	}
-	return []byte(reply), l.guard.sessionFor(l.credential, l.host), nil
+	return []byte(reply), l.guard.sessionFor(l.host, l.credential), nil
 }
 
 // checkDoubledNonce is the last step for librdkafka before 2.6.1, and so for most copies of kcat.

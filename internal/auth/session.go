@@ -17,9 +17,9 @@ const maxVerdicts, maxVerdictNameBytes = 64, 249
 type Session struct {
 	guard           *Guard
 	principal, host string
-	// The proof was a credential, or else a certificate that expires.
-	credential *format.Credential
-	expires    time.Time
+	// The proof was a password that fits these, or else a certificate that expires.
+	credentials []format.Credential
+	expires     time.Time
 
 	mu sync.Mutex
 	// The rest is what follows from policy, and is forgotten when the node has a newer one.
@@ -36,9 +36,9 @@ func (g *Guard) newSession(name, host string) *Session {
 	return &Session{guard: g, principal: userPrefix + name, host: host}
 }
 
-func (g *Guard) sessionFor(credential format.Credential, host string) *Session {
-	s := g.newSession(credential.User, host)
-	s.credential = &credential
+func (g *Guard) sessionFor(host string, credentials ...format.Credential) *Session {
+	s := g.newSession(credentials[0].User, host)
+	s.credentials = credentials
 	return s
 }
 
@@ -89,7 +89,7 @@ func (s *Session) Ended(now time.Time) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.catchUp() || s.credential == nil && now.After(s.expires)
+	return !s.catchUp() || s.credentials == nil && now.After(s.expires)
 }
 
 // Bytes is about what the session's verdicts take.
@@ -142,10 +142,15 @@ func (s *Session) remember(r Resource, verdict Operations) {
 func (s *Session) catchUp() bool {
 	if newest := s.guard.config.Policy(); newest != s.policy {
 		s.policy, s.verdicts, s.super = newest, nil, slices.Contains(newest.superUsers(s.guard.config.SuperUsers), s.principal)
-		if s.credential != nil {
-			stored, _ := newest.credential(s.credential.User, s.credential.Mechanism)
-			s.revoked = s.revoked || !bytes.Equal(stored.StoredKey, s.credential.StoredKey)
-		}
+		s.revoked = s.revoked || !s.standsIn(newest)
 	}
 	return !s.revoked
+}
+
+// standsIn reports whether a policy has the credentials that the client logged in by.
+func (s *Session) standsIn(p *Policy) bool {
+	return !slices.ContainsFunc(s.credentials, func(c format.Credential) bool {
+		stored, _ := p.credential(c.User, c.Mechanism)
+		return !bytes.Equal(stored.StoredKey, c.StoredKey)
+	})
 }

@@ -1,0 +1,42 @@
+package auth
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func TestAPasswordThatIsChangedForOneMechanismOpensNothingElse(t *testing.T) {
+	replace := func(mechanism int8) kmsg.Request {
+		req, _ := SetPassword("ann", "new")
+		req.Upsertions = req.Upsertions[mechanism-1:][:1]
+		return req
+	}
+	remove := func(mechanism int8) kmsg.Request {
+		return &kmsg.AlterUserSCRAMCredentialsRequest{Deletions: []kmsg.AlterUserSCRAMCredentialsRequestDeletion{{Name: "ann", Mechanism: mechanism}}}
+	}
+	for name, c := range map[string]struct {
+		offered  []string
+		change   kmsg.Request
+		old, new bool
+	}{
+		"replaced":                  {[]string{ScramSHA512, Plain}, replace(SHA512), false, true},
+		"the weaker is on offer":    {[]string{ScramSHA256}, replace(SHA256), false, true},
+		"deleted":                   {[]string{ScramSHA512}, remove(SHA512), false, false},
+		"one of two on offer":       {[]string{ScramSHA256, ScramSHA512}, replace(SHA512), false, false},
+		"only PLAIN is on offer":    {[]string{Plain}, replace(SHA256), false, false},
+		"an unused one is replaced": {[]string{ScramSHA512}, replace(SHA256), true, false},
+		"an unused one is deleted":  {[]string{ScramSHA512}, remove(SHA256), true, false},
+	} {
+		r := newRig(t)
+		r.config.Mechanisms = c.offered
+		session := r.ann()
+		r.ask(c.change)
+		_, oldErr := r.ByPassword(t.Context(), "ann", password, host)
+		_, newErr := r.ByPassword(t.Context(), "ann", "new", host)
+		if ended := session.Ended(time.Now()); (oldErr == nil) != c.old || (newErr == nil) != c.new || ended == c.old {
+			t.Errorf("%s: the old password gets %v, and the new one %v; the session has ended: %t", name, oldErr, newErr, ended)
+		}
+	}
+}
