@@ -39,7 +39,8 @@ func upgradeCommand() *cobra.Command {
 
 Until then, upgraded nodes write only what the old build reads, and you can put that back. Afterwards
 you cannot: the write version never falls, and an old build does not start. The command refuses while
-a live node is too old. It works on the bucket itself, and needs no login.`,
+a live node is too old. From version 1 it also needs a running node, whose security flags become the
+cluster's. It works on the bucket itself, and needs no login.`,
 		Example: "  driftlog upgrade --store s3://my-bucket/driftlog --dry-run\n  driftlog upgrade --store s3://my-bucket/driftlog",
 		Args:    cobra.NoArgs,
 	}
@@ -83,6 +84,9 @@ func raise(ctx context.Context, bucket bucketFlags, dryRun bool) (u upgrade, err
 		u.Nodes = append(u.Nodes, nodeBuild{h.Statement.Broker, h.Statement.Address(), h.Build.Newest})
 	}
 	security, refusal := census.Allows(u.WriteVersion, u.Newest)
+	if len(census) == 0 && !u.WriteVersion.Has(format.SecurityRecord) {
+		refusal = errors.New("no node is running, and the raise takes the cluster's security from the nodes' flags: start one first")
+	}
 	switch u.RecordsSecurity = security.Authenticates(); {
 	case refusal != nil:
 		u.Refusal = refusal.Error()

@@ -90,6 +90,16 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 	}
 }
 
+// Only the nodes' flags say whether a cluster of version 1 is secured.
+func TestTheFirstRaiseIsRefusedWhileNoNodeRuns(t *testing.T) {
+	ctx, dir := begin(t), unpack(t, "testdata/format-1.zip")
+	must(t, os.RemoveAll(filepath.Join(dir, format.HeartbeatsPrefix)))
+	said, err := exec.CommandContext(ctx, binary, "upgrade", "--json", "--store", "file://"+dir).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), `"raised":false`) || !strings.Contains(string(said), "no node is running") {
+		t.Errorf("upgrade says %s, %v", said, err)
+	}
+}
+
 func wantFixtureCommit(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) {
 	client := admin(t, cluster.Brokers())
 	var commits kadm.OffsetResponses
