@@ -1,10 +1,13 @@
 package auth
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/format"
 )
 
 func TestAPasswordThatIsChangedForOneMechanismOpensNothingElse(t *testing.T) {
@@ -39,4 +42,30 @@ func TestAPasswordThatIsChangedForOneMechanismOpensNothingElse(t *testing.T) {
 			t.Errorf("%s: the old password gets %v, and the new one %v; the session has ended: %t", name, oldErr, newErr, ended)
 		}
 	}
+}
+
+func TestOnlyWhatTakesARightAwayCountsAsALoss(t *testing.T) {
+	read := format.ACL{Principal: "User:ann", Host: "*", Resource: kmsg.ACLResourceTypeTopic, Pattern: literal, Name: "a", Operation: Read, Permission: allow}
+	for name, c := range map[string]struct {
+		change func(*rig)
+		lost   bool
+	}{
+		"another's password": {func(r *rig) { r.setPassword("bob", "new") }, false},
+		"another's denial":   {func(r *rig) { r.grant("deny User:bob * read literal a") }, false},
+		"a grant":            {func(r *rig) { r.grant("allow User:ann * read literal b") }, false},
+		"the password":       {func(r *rig) { r.setPassword("ann", "new") }, true},
+		"a denial for all":   {func(r *rig) { r.grant("deny User:* * read literal a") }, true},
+		"a revocation":       {func(r *rig) { r.apply(format.AccessChange{Revoked: []format.ACL{read}}) }, true},
+	} {
+		r := newRig(t)
+		r.apply(format.AccessChange{Granted: []format.ACL{read}})
+		session, earlier := r.ann(), r.policy.Load()
+		if c.change(r); session.HasLostRights(earlier) != c.lost {
+			t.Errorf("%s: want %t", name, c.lost)
+		}
+	}
+}
+
+func (r *rig) apply(change format.AccessChange) {
+	r.ChangePolicy(context.Background(), func(*Policy) format.AccessChange { return change })
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"driftlog/internal/format"
 )
 
@@ -92,6 +94,39 @@ func (s *Session) Ended(now time.Time) bool {
 	return !s.catchUp() || s.credentials == nil && now.After(s.expires)
 }
 
+// HasLostRights reports whether the client may now be denied something that an earlier policy allowed it.
+func (s *Session) HasLostRights(earlier *Policy) bool {
+	if s == nil || s == Unrestricted {
+		return false
+	}
+	now := s.guard.config.Policy()
+	switch {
+	case now == earlier:
+		return false
+	case !s.standsIn(now):
+		return true
+	case s.isSuperIn(now):
+		return false
+	}
+	return s.isSuperIn(earlier) || s.hasMore(allow, earlier, now) || s.hasMore(deny, now, earlier)
+}
+
+// hasMore reports whether one policy has a grant, or a denial, for the client that another lacks.
+func (s *Session) hasMore(permission kmsg.ACLPermissionType, one, other *Policy) bool {
+	for resource := range meaningful {
+		for acl := range one.aclsOf(s.principal, s.host, resource) {
+			if _, shared := other.acls.Get(acl); !shared && acl.Permission == permission {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *Session) isSuperIn(p *Policy) bool {
+	return slices.Contains(p.superUsers(s.guard.config.SuperUsers), s.principal)
+}
+
 // Bytes is about what the session's verdicts take.
 func (s *Session) Bytes() (bytes int) {
 	const verdictBytes = 72
@@ -141,7 +176,7 @@ func (s *Session) remember(r Resource, verdict Operations) {
 // catchUp moves on to the newest policy, and reports whether the session still stands.
 func (s *Session) catchUp() bool {
 	if newest := s.guard.config.Policy(); newest != s.policy {
-		s.policy, s.verdicts, s.super = newest, nil, slices.Contains(newest.superUsers(s.guard.config.SuperUsers), s.principal)
+		s.policy, s.verdicts, s.super = newest, nil, s.isSuperIn(newest)
 		s.revoked = s.revoked || !s.standsIn(newest)
 	}
 	return !s.revoked

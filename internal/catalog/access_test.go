@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -84,5 +86,20 @@ func TestTheFirstNodesSecurityStandsAndOutlivesACheckpoint(t *testing.T) {
 		if err := restored.Policy().Admits(c.node); (err == nil) != c.admitted {
 			t.Errorf("a node with %+v gets %v", c.node, err)
 		}
+	}
+}
+
+func TestANodeWithoutTheStoreFindsTheEndThroughAnother(t *testing.T) {
+	peer, cutOff := open(newClient(), 1), open(nil, 1)
+	secure(t, peer, withPasswords)
+	setPassword(t, peer, auth.Unrestricted, "root")
+	var reads time.Duration
+	read := func(ctx context.Context, slot int64) ([]byte, error) {
+		reads++
+		return peer.ReadSlot(ctx, slot)
+	}
+	asOf, err := cutOff.Confirm(t.Context(), read, func() time.Duration { return reads })
+	if err != nil || asOf != reads-1 || len(cutOff.Snapshot().Policy().Users()) != 1 {
+		t.Errorf("as of %d of %d reads it has the users %v: %v", asOf, reads, cutOff.Snapshot().Policy().Users(), err)
 	}
 }

@@ -321,10 +321,11 @@ func (f *fetch) judge() {
 
 // withholdRevoked asks again, since a long poll can outlast the client's right to read, and a pause.
 func (f *fetch) withholdRevoked() {
-	if f.server.config.Guard == nil {
+	if f.server.config.Guard == nil && !f.server.backend.InDoubt() {
 		return
 	}
-	caughtUp, finder := f.call.conn.caughtUp(), f.call.conn.cachedTopicFinder(auth.Read)
+	caughtUp := f.call.conn.caughtUp() && !f.server.backend.InDoubt()
+	finder := f.call.conn.cachedTopicFinder(auth.Read)
 	for _, p := range f.partitions {
 		if _, code := finder.partition(p.topic, p.index); !caughtUp {
 			p.code, p.hint, p.detour = codeRetry, leaderHint{}, detour{}

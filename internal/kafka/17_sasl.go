@@ -87,6 +87,8 @@ func (s *Server) saslAuthenticate(c *call, req *kmsg.SASLAuthenticateRequest) {
 		resp.ErrorCode, resp.ErrorMessage = kerr.IllegalSaslState.Code, new(err.Error())
 	case errors.Is(err, auth.ErrLoginFailed):
 		resp.ErrorCode, resp.ErrorMessage = kerr.SaslAuthenticationFailed.Code, new(err.Error())
+	case errors.Is(err, errInDoubt):
+		conn.Drop(reasonInDoubt)
 	case err != nil:
 		// Clients give up on any error code here, but try again after a closed connection.
 		conn.Drop("too many logins")
@@ -111,6 +113,9 @@ func (c *conn) stepLogin(message []byte) ([]byte, error) {
 		c.caller.Store(session)
 	}
 	if errors.Is(err, auth.ErrLoginFailed) {
+		if s.backend.InDoubt() { // the password may be a new one, and clients give up when they are told that it is wrong
+			err = errInDoubt
+		}
 		// The name is left out, since people type passwords into it.
 		s.transport.CountDropped("authentication failed")
 		s.transport.Warn("a client failed to authenticate", "client", c.Host())

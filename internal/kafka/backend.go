@@ -35,6 +35,9 @@ type Topics interface {
 	Behind() bool
 	// CatchUp returns nil once this node may judge clients by the catalog that it has. It gives up by itself.
 	CatchUp(ctx context.Context) error
+	// InDoubt reports whether this node has been without news of the catalog for too long to let anyone at events or groups.
+	// Ask it before asking for a client's rights, or the catalog could catch up in between. It takes no lock.
+	InDoubt() bool
 
 	// Policy and ClusterSettings are as of the catalog that this node knows.
 	Policy() *auth.Policy

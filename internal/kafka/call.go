@@ -22,6 +22,8 @@ type call struct {
 	clientID      string
 	// permit is nil unless the request changes something, and is no Produce.
 	permit *pause.Permit
+	// doubted says that the node was in doubt when the call started.
+	doubted bool
 	// origin is nil until the call has asked a shard.
 	origin *deputy.Origin
 	// decoded passes from Ready to Start.
@@ -58,7 +60,7 @@ func worthPooling[T any](array []T) bool { return cap(array) <= 2*len(array)+8 }
 func (c *call) Start() error {
 	s := c.conn.server
 	if p := c.decoded; p != nil {
-		c.decoded = nil
+		c.decoded, c.doubted = nil, s.backend.InDoubt()
 		c.count()
 		p.submitAtOnce(c)
 		return nil
@@ -67,12 +69,13 @@ func (c *call) Start() error {
 		c.hangUp(reasonBehind)
 		return nil
 	}
+	c.doubted = s.backend.InDoubt()
 	if c.conn.login.bare {
 		c.stepBareLogin()
 		return nil
 	}
 	body, err := c.readHeader()
-	if c.count(); err == nil && c.grantPermit() {
+	if c.count(); err == nil && c.passDoubt() && c.grantPermit() {
 		err = c.api.handler.start(s, c, body)
 	}
 	if err != nil {

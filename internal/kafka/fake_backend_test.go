@@ -25,6 +25,8 @@ var otherBroker = Broker{ID: 2, Host: "other", Port: 9092, Zone: "b"}
 
 // A fakeBackend is one node that keeps its topics in memory. Tests steer it through change.
 type fakeBackend struct {
+	inDoubt atomic.Bool
+
 	wide WideClients
 	// catchUp is set while the node is behind.
 	catchUp atomic.Pointer[func() error]
@@ -155,6 +157,8 @@ func (b *fakeBackend) RefreshTopics(ctx context.Context) error {
 	}
 	return err
 }
+
+func (b *fakeBackend) InDoubt() bool { return b.inDoubt.Load() }
 
 func (b *fakeBackend) Behind() bool { return b.catchUp.Load() != nil }
 

@@ -28,7 +28,7 @@ var errOldAppend = refusal{codeRetry, pause.ErrOld.Error()}
 // grantPermit reports false if it has hung up instead, and answered the call.
 func (c *call) grantPermit() bool {
 	if c.api.effect == changes || c.api.effect == changesOrRefuses {
-		c.permit = c.conn.server.config.Pauses.Permit(c.Age().NotBefore).Until(c.conn.leftSince(c.Arrived()))
+		c.permit = c.conn.server.config.Pauses.Permit(c.Age().NotBefore).Until(c.conn.leftSince(c.Arrived())).Until(c.rightsLapsed())
 	}
 	if c.api.effect == changes && c.permit.Check() != nil {
 		c.hangUp(reasonOld)

@@ -21,6 +21,8 @@ const (
 	Browse Service = "driftlog-browse"
 	// Catalog is for a node that cannot read it from the store.
 	Catalog Service = "driftlog-catalog"
+	// CatalogSlot has the peer read one slot from the store.
+	CatalogSlot Service = "driftlog-catalog-slot"
 	// Image is for a node whose replica of a stale lane is far behind.
 	Image Service = "driftlog-image"
 

@@ -42,6 +42,9 @@ type Page struct {
 
 // Browse reads a page from whichever node owns the partition.
 func (n *Node) Browse(ctx context.Context, seek Seek) (Page, error) {
+	if n.InDoubt() {
+		return Page{}, errInDoubt
+	}
 	owner, _ := n.View().Leader(seek.Partition)
 	if owner == nil {
 		return Page{}, errNoOwner

@@ -37,18 +37,21 @@ func (n *Node) serveHTTP() (stop func()) {
 	// Lag is kept out of the node's own registry, so that gathering that never asks another node.
 	lag := prometheus.NewRegistry()
 	lag.MustRegister(&lagCollector{node: n})
-	scrape := promhttp.HandlerFor(prometheus.Gatherers{n.registry, lag}, promhttp.HandlerOpts{})
+	// A node that is in doubt still shows its own metrics, which tell why, but nothing of other nodes.
+	scrape := n.unlessInDoubt(promhttp.HandlerFor(prometheus.Gatherers{n.registry, lag}, promhttp.HandlerOpts{}), promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	doubtful := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { n.unready(w, errInDoubt.Error()) })
 	// A node that may not serve the cluster, or does not know yet, shows only that.
 	hindered := prometheus.NewRegistry()
 	hindered.MustRegister(hindranceCollector{n})
 	mux.Handle("GET /metrics", either(&n.admitted, n.require(auth.Describe, auth.Cluster, inTurns(scrape)), inTurns(promhttp.HandlerFor(hindered, promhttp.HandlerOpts{}))))
 	unready := http.HandlerFunc(n.explainHindrance)
 	if n.config.Console != nil {
-		mux.Handle("/", either(&n.admitted, n.require(auth.Describe, auth.Cluster, either(&n.serving, inTurns(n.config.Console(n)), unready)), unready))
+		console := n.require(auth.Describe, auth.Cluster, either(&n.serving, inTurns(n.config.Console(n)), unready))
+		mux.Handle("/", either(&n.admitted, n.unlessInDoubt(console, doubtful), unready))
 	}
 	if n.config.Profiling {
 		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-			mux.Handle("/debug/pprof/"+path, either(&n.admitted, n.require(auth.Alter, auth.Cluster, handler), unready))
+			mux.Handle("/debug/pprof/"+path, either(&n.admitted, n.unlessInDoubt(n.require(auth.Alter, auth.Cluster, handler), doubtful), unready))
 		}
 	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: auth.LoginTimeout, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes}
@@ -67,6 +70,17 @@ func (n *Node) require(op auth.Operation, resource auth.Resource, next http.Hand
 			return
 		}
 		guarded.ServeHTTP(w, r)
+	})
+}
+
+// unlessInDoubt spares a node without authentication, whose console goes on showing what is wrong. [Node.Browse] keeps its events back.
+func (n *Node) unlessInDoubt(then, otherwise http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if n.guard != nil && (n.CatchUp(r.Context()) != nil || n.InDoubt()) {
+			otherwise.ServeHTTP(w, r)
+		} else {
+			then.ServeHTTP(w, r)
+		}
 	})
 }
 
@@ -99,6 +113,8 @@ func (n *Node) readyz(w http.ResponseWriter, r *http.Request) {
 		n.unready(w, fmt.Sprintf("the store has not answered for %v", health.Silence.Round(time.Second)))
 	case time.Since(health.Reached) > store.GiveUp.At(health.Latency): // a node that is awake asks something every second
 		http.Error(w, "the store has answered nothing recent, as after a pause", http.StatusServiceUnavailable)
+	case n.InDoubt():
+		n.unready(w, errInDoubt.Error())
 	// A deserted node stays ready: a load balancer that sends it clients is how it learns that they can come.
 	case n.cluster.View().Fitness.Stuck, n.cluster.View().Self.Condition == format.Slow:
 		http.Error(w, cmp.Or(trouble(n.cluster.View()), "stuck"), http.StatusServiceUnavailable)

@@ -106,6 +106,8 @@ type Node struct {
 	// caughtUpAt is when the last catching up began, of those that count. catchingUp is the one that is under way.
 	caughtUpAt atomic.Int64
 	catchingUp singleflight.Group
+	// confirmedAt is the last moment at which the node is known to have had all of the catalog.
+	confirmedAt atomic.Int64
 
 	serving atomic.Bool // once the Kafka listener is
 	// hindrance says why, while the node is not serving.
@@ -163,6 +165,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	for _, task := range []func(context.Context){
 		n.cluster.Run, n.forward, n.shards.Run, n.followCatalog, n.openLanes, n.loopOnLanes, n.logChanges, n.logTroubles, n.yieldMemory,
 		n.replicas.Run, n.borrowImages, n.passRequests, n.courier.Run, n.checkpointCatalog, n.keepUp, n.awaitRaise,
+		func(ctx context.Context) { n.dispelDoubt(ctx, n.catalog.ReadSlot, n.readSlotAtPeer) },
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -133,8 +133,8 @@ func (n *Node) assemble(ctx context.Context) error {
 	})
 	reads.Go(func() error {
 		for {
-			if err := n.catalog.Refresh(readsCtx); !errors.Is(err, context.DeadlineExceeded) {
-				return explainTooOld(err)
+			if err := n.refreshCatalog(readsCtx); !errors.Is(err, context.DeadlineExceeded) {
+				return err
 			}
 		}
 	})
@@ -165,8 +165,9 @@ func (n *Node) assembleCluster() (err error) {
 			deleteService:   mesh.Answer(n.deleteForPeer),
 			rollService:     mesh.Answer(n.callRollsForPeer),
 
-			mesh.Catalog: mesh.Answer(n.lendCatalog),
-			mesh.Image:   mesh.Answer(n.lendImage),
+			mesh.Catalog:     mesh.Answer(n.lendCatalog),
+			mesh.CatalogSlot: mesh.Answer(n.catalog.ReadSlot),
+			mesh.Image:       mesh.Answer(n.lendImage),
 		},
 	})
 	if err != nil {

@@ -54,7 +54,11 @@ func (n *Node) awaitRaise(ctx context.Context) {
 
 // refreshCatalog shuts the node out, for good, if the catalog goes on in a version that it cannot read.
 func (n *Node) refreshCatalog(ctx context.Context) error {
+	began := n.now()
 	err := explainTooOld(n.catalog.Refresh(ctx))
+	if err == nil {
+		n.confirm(began)
+	}
 	if errors.Is(err, format.ErrTooNew) && n.admitted.Swap(false) {
 		n.shutOut <- err
 	}

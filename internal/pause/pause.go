@@ -86,9 +86,13 @@ func (p *Permit) For(life time.Duration) *Permit {
 	return p
 }
 
-// Until makes a new permit also run out once its client has gone. A node that waits for the store is as late as one that is paused.
+// Until makes a new permit also run out once its client has gone, or lost its rights. A node that waits for the store is as late as one that is paused.
 func (p *Permit) Until(gone func() bool) *Permit {
-	p.gone = gone
+	if earlier := p.gone; earlier != nil {
+		p.gone = func() bool { return earlier() || gone() }
+	} else {
+		p.gone = gone
+	}
 	return p
 }
 

@@ -1,0 +1,40 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// A Source returns a slot as the store has it, by a read that begins after the call, or nothing if the slot is empty.
+type Source func(ctx context.Context, slot int64) ([]byte, error)
+
+// ReadSlot is the Source that asks the store.
+func (c *Catalog) ReadSlot(ctx context.Context, slot int64) ([]byte, error) {
+	result := store.Do(ctx, c.client, store.Request{Op: store.Get, Class: store.Flush, Key: format.CatalogKey(slot)})
+	if result.Err == nil && result.Found && len(result.Data) == 0 {
+		return nil, format.InObject(format.CatalogKey(slot), format.Damaged("has no bytes"))
+	}
+	return result.Data, result.Err
+}
+
+// Confirm reads on from a source until it finds the end, and returns a moment at which the store had no slot that the snapshot lacks.
+// Unlike Refresh it waits for no earlier read, which may be stuck.
+func (c *Catalog) Confirm(ctx context.Context, read Source, now func() time.Duration) (asOf time.Duration, err error) {
+	for {
+		base, asked := c.Snapshot(), now()
+		object, err := read(ctx, base.Slots())
+		if err != nil || len(object) == 0 {
+			return asked, err
+		}
+		slot, err := format.DecodeCatalogSlot(object)
+		if err == nil {
+			err = c.advance(base, slot)
+		}
+		if err != nil {
+			return 0, format.InObject(format.CatalogKey(base.Slots()), err)
+		}
+	}
+}

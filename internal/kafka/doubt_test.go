@@ -1,0 +1,66 @@
+package kafka
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/format"
+)
+
+func TestANodeInDoubtRefusesEventsAndChangesSoThatClientsTryAgain(t *testing.T) {
+	refusals := []int16{codeRetry, kerr.NotCoordinator.Code}
+	refused := func(codes []int16) bool { return len(codes) == 1 && slices.Contains(refusals, codes[0]) }
+	for _, key := range []kmsg.Key{kmsg.Produce, kmsg.Fetch, kmsg.DeleteRecords, kmsg.OffsetCommit, kmsg.JoinGroup} {
+		check := func(t *testing.T, s *testServer, c *rawClient) {
+			version := s.apis[key].maxVersion
+			req := requestAbout(key, version, "events")
+			if key == kmsg.Produce {
+				req = produceRequest(9, "events", eventOf(1))
+			}
+			for _, doubt := range []bool{true, false} {
+				s.fake.inDoubt.Store(doubt)
+				if codes := c.errorCodes(req); refused(codes) != doubt {
+					t.Errorf("%s got %v; in doubt: %t", key.Name(), codes, doubt)
+				}
+			}
+		}
+		guarded(t, func(t *testing.T, s *testServer) { check(t, s, s.loginAs("root")) })
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) { check(t, s, s.dial()) })
+	}
+}
+
+func TestANodeInDoubtStillLeadsClientsElsewhereAndTellsThemNothingMore(t *testing.T) {
+	guarded(t, func(t *testing.T, s *testServer) {
+		s.fake.inDoubt.Store(true)
+		c := s.loginAs("root")
+		if resp := ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 8}); len(resp.Brokers) == 0 {
+			t.Error("Metadata lists no node")
+		}
+		c.send(requestAbout(kmsg.DescribeGroups, 5, "events"))
+		c.expectClosed()
+
+		c = s.dial()
+		ask[*kmsg.SASLHandshakeResponse](c, &kmsg.SASLHandshakeRequest{Version: 1, Mechanism: auth.Plain})
+		c.send(&kmsg.SASLAuthenticateRequest{Version: 2, SASLAuthBytes: plainMessage("root", "perhaps the new password")})
+		c.expectClosed()
+	})
+}
+
+func TestAChangeThatWaitsForTheStoreIsNotMadeByARightThatHasGoneMeanwhile(t *testing.T) {
+	guarded(t, func(t *testing.T, s *testServer) {
+		right := clerkMay(auth.Create, auth.Topic("new"))
+		s.changeAccess(format.AccessChange{Granted: right})
+		c := s.loginAs("clerk")
+		s.fake.change(func() { s.fake.storeDown = true })
+		c.send(requestAbout(kmsg.CreateTopics, 7, "new"))
+		synctest.Wait()
+		s.changeAccess(format.AccessChange{Revoked: right})
+		s.fake.change(func() { s.fake.storeDown = false })
+		c.expectClosed()
+	})
+}

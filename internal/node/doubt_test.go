@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/timing"
+)
+
+func TestOnlyACatalogThatCannotBeReadLeavesANodeInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Node{logger: slog.New(slog.DiscardHandler), began: time.Now(), catalog: catalog.New(nil, nil, func() {})}
+		n.admitted.Store(true)
+		var storeTakes, peerTakes atomic.Int64
+		source := func(takes *atomic.Int64) catalog.Source {
+			return func(ctx context.Context, _ int64) ([]byte, error) {
+				sleep(ctx, time.Duration(takes.Load()))
+				return nil, ctx.Err()
+			}
+		}
+		go n.dispelDoubt(t.Context(), source(&storeTakes), source(&peerTakes))
+		doubtedWithin := func(d, store, peer time.Duration) (doubted bool) {
+			storeTakes.Store(int64(store))
+			peerTakes.Store(int64(peer))
+			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(timing.Tick) {
+				doubted = doubted || n.InDoubt()
+			}
+			return doubted
+		}
+		const never = time.Hour
+		if doubtedWithin(time.Minute, 12*time.Second, never) {
+			t.Error("a slow store left it in doubt")
+		}
+		if doubtedWithin(time.Minute, never, 0) {
+			t.Error("it was in doubt though a peer read for it")
+		}
+		if !doubtedWithin(policyLife+time.Second, never, never) {
+			t.Error("it went on without news")
+		}
+		if doubtedWithin(confirmInterval+timing.Tick, 0, never); n.InDoubt() {
+			t.Error("it is still in doubt behind reads that are stuck")
+		}
+	})
+}
