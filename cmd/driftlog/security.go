@@ -42,7 +42,7 @@ the bucket itself, and needs no node and no login. Nodes see a change within fiv
 		Example: "  driftlog security off --store s3://my-bucket/driftlog",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.edit(cmd.Context(), func(s *format.Security) error {
-				*s = format.Security{SuperUsers: s.SuperUsers} // for the nodes that still authenticate
+				*s = format.Security{SuperUsers: s.SuperUsers, ExactSubjects: s.ExactSubjects} // for the nodes that still authenticate
 				return nil
 			})
 		},
@@ -62,11 +62,17 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 	superUsers := flags.String("super-users", "", superUsersUsage)
 	logins := flags.StringSlice("logins", nil, "the `ways` in which nodes may let clients log in: password, certificate or both")
 	requireTLS := flags.Bool("require-tls", false, "nodes must serve Kafka's protocol over TLS")
+	exactSubjects := flags.Bool("exact-subjects", false, "grants and super users must name a certificate's subject in its own order, as in any new cluster")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if slices.ContainsFunc(*logins, func(way string) bool { return way != "password" && way != "certificate" }) {
 			return errors.New("--logins takes password, certificate or both")
 		}
 		return f.edit(cmd.Context(), func(s *format.Security) error {
+			if flags.Changed("exact-subjects") {
+				s.ExactSubjects = *exactSubjects
+			} else if !s.Authenticates() && len(s.SuperUsers) == 0 {
+				s.ExactSubjects = true
+			}
 			if flags.Changed("super-users") {
 				s.SuperUsers = auth.Principals(splitSuperUsers(*superUsers))
 			}
@@ -107,13 +113,16 @@ func (f *clusterSecurityFlags) edit(ctx context.Context, change func(*format.Sec
 	if s.Certificates {
 		logins = append(logins, "certificate")
 	}
-	value := map[string]any{"authentication": s.Authenticates(), "logins": logins, "tls": s.TLS, "super_users": append([]string{}, s.SuperUsers...)}
+	value := map[string]any{"authentication": s.Authenticates(), "logins": logins, "tls": s.TLS, "exact_subjects": s.ExactSubjects, "super_users": append([]string{}, s.SuperUsers...)}
 	return f.Print(value, func(w io.Writer) {
 		if !s.Authenticates() {
 			fmt.Fprintln(w, "The cluster does not require authentication.")
 			return
 		}
 		fmt.Fprintf(w, "clients log in by\t%s\nTLS is required\t%t\nsuper users\t%s\n", strings.Join(logins, " or "), s.TLS, strings.Join(s.SuperUsers, "; "))
+		if s.Certificates {
+			fmt.Fprintf(w, "exact subjects\t%t\n", s.ExactSubjects)
+		}
 	})
 }
 

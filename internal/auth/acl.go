@@ -102,9 +102,9 @@ func covers(acl format.ACL, name string) bool {
 }
 
 // operations is what some ACL allows and none denies.
-func (p *Policy) operations(principal, host string, r Resource) Operations {
+func (p *Policy) operations(who identity, r Resource) Operations {
 	var allowed, denied Operations
-	for acl := range p.aclsOf(principal, host, r.Type) {
+	for acl := range p.aclsOf(who, r.Type) {
 		switch {
 		case !covers(acl, r.Name):
 		case acl.Permission == deny:
@@ -117,9 +117,9 @@ func (p *Policy) operations(principal, host string, r Resource) Operations {
 }
 
 // allowsSome reports whether there could be a resource of the type on which the operation is allowed.
-func (p *Policy) allowsSome(principal, host string, op Operation, resource ResourceType) bool {
+func (p *Policy) allowsSome(who identity, op Operation, resource ResourceType) bool {
 	var examples []string
-	for acl := range p.aclsOf(principal, host, resource) {
+	for acl := range p.aclsOf(who, resource) {
 		if acl.Permission != allow || !operationsOf(acl).Has(op) {
 			continue
 		}
@@ -129,7 +129,7 @@ func (p *Policy) allowsSome(principal, host string, op Operation, resource Resou
 		examples = append(examples, acl.Name)
 	}
 	for _, name := range examples {
-		if p.operations(principal, host, Resource{resource, name}).Has(op) {
+		if p.operations(who, Resource{resource, name}).Has(op) {
 			return true
 		}
 	}

@@ -27,7 +27,7 @@ func (d *draft) createACLs(req *kmsg.CreateACLsRequest) kmsg.Response {
 }
 
 func (d *draft) grant(acl format.ACL) error {
-	if err := cmp.Or(d.refusal, checkACL(acl)); err != nil {
+	if err := cmp.Or(d.refusal, checkACL(acl), d.policy.checkDenial(acl)); err != nil {
 		return err
 	}
 	if _, exists := d.policy.acls.Get(acl); exists {

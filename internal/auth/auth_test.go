@@ -305,7 +305,7 @@ func BenchmarkAllows(b *testing.B) {
 	}
 	b.Run("uncached", func(b *testing.B) {
 		for b.Loop() {
-			r.policy.Load().operations("User:ann", host, Topic("payments"))
+			r.policy.Load().operations(userIdentity("ann", host), Topic("payments"))
 		}
 	})
 }

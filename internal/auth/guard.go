@@ -74,13 +74,11 @@ func (g *Guard) ByCertificate(state *tls.ConnectionState, host string) *Session 
 		return nil
 	}
 	certificate := state.VerifiedChains[0][0]
-	subject := certificate.Subject.String()
-	if subject == "" {
+	who, named := certificateIdentity(certificate, host)
+	if !named {
 		return nil
 	}
-	s := g.newSession(subject, host)
-	s.expires = certificate.NotAfter
-	return s
+	return &Session{guard: g, who: who, expires: certificate.NotAfter}
 }
 
 // ByPassword checks a password against the user's SCRAM credentials. It returns ErrLoginFailed,

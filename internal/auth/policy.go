@@ -104,19 +104,25 @@ func (p *Policy) credentialsOf(user string) (found []format.Credential) {
 }
 
 // aclsOf yields those that bear on a client and a type of resource, and looks at no other principal's.
-func (p *Policy) aclsOf(principal, host string, resource ResourceType) iter.Seq[format.ACL] {
+func (p *Policy) aclsOf(who identity, resource ResourceType) iter.Seq[format.ACL] {
 	return func(yield func(format.ACL) bool) {
 		wanted := true
-		for _, principal := range []string{principal, everyUser} {
+		scan := func(principal string, onlyDenials bool) {
 			p.acls.Ascend(format.ACL{Principal: principal, Resource: resource}, func(acl format.ACL) bool {
 				if !wanted || acl.Principal != principal || acl.Resource != resource {
 					return false
 				}
-				if acl.Host == host || acl.Host == Wildcard {
+				if coversHost(acl.Host, who.host) && (acl.Permission == deny || !onlyDenials) {
 					wanted = yield(acl)
 				}
 				return wanted
 			})
+		}
+		for _, principal := range who.grantees(p) {
+			scan(principal, false)
+		}
+		if scan(everyUser, false); who.former != "" {
+			scan(who.former, true)
 		}
 	}
 }

@@ -36,10 +36,12 @@ func (p *Policy) Admits(node format.Security) error {
 }
 
 // SecuredBy is the change that a node makes before it serves: the first that authenticates sets the cluster's security.
+// A cluster that has been secured before keeps its way of matching subjects.
 func (p *Policy) SecuredBy(node format.Security) format.AccessChange {
 	if p.security.Authenticates() || !node.Authenticates() {
 		return format.AccessChange{}
 	}
+	node.ExactSubjects = p.security.ExactSubjects || node.ExactSubjects && !p.recordsSecurity()
 	return format.AccessChange{Security: &node}
 }
 

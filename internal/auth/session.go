@@ -17,8 +17,8 @@ const maxVerdicts, maxVerdictNameBytes = 64, 249
 
 // A Session is a client that has proved who it is. A nil one has not, and may do nothing.
 type Session struct {
-	guard           *Guard
-	principal, host string
+	guard *Guard
+	who   identity
 	// The proof was a password that fits these, or else a certificate that expires.
 	credentials []format.Credential
 	expires     time.Time
@@ -32,26 +32,20 @@ type Session struct {
 }
 
 // Unrestricted is every client's session while authentication is off.
-var Unrestricted = &Session{principal: userPrefix + "ANONYMOUS"}
-
-func (g *Guard) newSession(name, host string) *Session {
-	return &Session{guard: g, principal: userPrefix + name, host: host}
-}
+var Unrestricted = &Session{who: userIdentity("ANONYMOUS", "")}
 
 func (g *Guard) sessionFor(host string, credentials ...format.Credential) *Session {
-	s := g.newSession(credentials[0].User, host)
-	s.credentials = credentials
-	return s
+	return &Session{guard: g, who: userIdentity(credentials[0].User, host), credentials: credentials}
 }
 
-func (s *Session) Principal() string { return s.principal }
+func (s *Session) Principal() string { return s.who.principals[0] }
 
 // Identity is what another node needs for [Guard.Vouched]. It is empty while authentication is off.
 func (s *Session) Identity() (principal, host string) {
 	if s == Unrestricted {
 		return "", ""
 	}
-	return s.principal, s.host
+	return s.who.encode()
 }
 
 // Vouched is the session, for one request, of a client that has proved who it is to another node.
@@ -63,7 +57,7 @@ func (g *Guard) Vouched(principal, host string) *Session {
 	case g == nil:
 		return nil
 	}
-	return &Session{guard: g, principal: principal, host: host}
+	return &Session{guard: g, who: decodeIdentity(principal, host)}
 }
 
 // Allows reports whether the newest policy lets the client do this.
@@ -81,7 +75,7 @@ func (s *Session) AllowsSome(op Operation, resource ResourceType) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.catchUp() && (s.super || s.policy.allowsSome(s.principal, s.host, op, resource))
+	return s.catchUp() && (s.super || s.policy.allowsSome(s.who, op, resource))
 }
 
 // Ended reports whether the client's password has been deleted or replaced, or its certificate has expired.
@@ -108,13 +102,14 @@ func (s *Session) HasLostRights(earlier *Policy) bool {
 	case s.isSuperIn(now):
 		return false
 	}
-	return s.isSuperIn(earlier) || s.hasMore(allow, earlier, now) || s.hasMore(deny, now, earlier)
+	return s.isSuperIn(earlier) || len(s.who.grantees(now)) < len(s.who.grantees(earlier)) ||
+		s.hasMore(allow, earlier, now) || s.hasMore(deny, now, earlier)
 }
 
 // hasMore reports whether one policy has a grant, or a denial, for the client that another lacks.
 func (s *Session) hasMore(permission kmsg.ACLPermissionType, one, other *Policy) bool {
 	for resource := range meaningful {
-		for acl := range one.aclsOf(s.principal, s.host, resource) {
+		for acl := range one.aclsOf(s.who, resource) {
 			if _, shared := other.acls.Get(acl); !shared && acl.Permission == permission {
 				return true
 			}
@@ -124,7 +119,9 @@ func (s *Session) hasMore(permission kmsg.ACLPermissionType, one, other *Policy)
 }
 
 func (s *Session) isSuperIn(p *Policy) bool {
-	return slices.Contains(p.superUsers(s.guard.config.SuperUsers), s.principal)
+	return slices.ContainsFunc(s.who.grantees(p), func(principal string) bool {
+		return slices.Contains(p.superUsers(s.guard.config.SuperUsers), principal)
+	})
 }
 
 // Bytes is about what the session's verdicts take.
@@ -158,7 +155,7 @@ func (s *Session) operations(r Resource) Operations {
 	}
 	verdict, known := s.verdicts[r]
 	if !known {
-		verdict = s.policy.operations(s.principal, s.host, r)
+		verdict = s.policy.operations(s.who, r)
 		s.remember(r, verdict)
 	}
 	return verdict

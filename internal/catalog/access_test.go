@@ -103,3 +103,15 @@ func TestANodeWithoutTheStoreFindsTheEndThroughAnother(t *testing.T) {
 		t.Errorf("as of %d of %d reads it has the users %v: %v", asOf, reads, cutOff.Snapshot().Policy().Users(), err)
 	}
 }
+
+func TestExactSubjectsAreReadBackFromTheChainAndFromACheckpoint(t *testing.T) {
+	client := newClient()
+	secure(t, open(client, 1), format.Security{Certificates: true, ExactSubjects: true})
+	reader := open(client, 1)
+	if err := reader.Refresh(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if restored, err := restore(reader.Snapshot().Checkpoint().Encode()); err != nil || !restored.Policy().Security().ExactSubjects {
+		t.Errorf("they are lost: %v", err)
+	}
+}

@@ -23,6 +23,9 @@ type Security struct {
 	TLS bool
 	// SuperUsers are the principals whom no ACL limits.
 	SuperUsers []string
+	// ExactSubjects says that no grant or super user names a certificate with its subject's parts in another order.
+	// Only the catalog has it, as a tagged field.
+	ExactSubjects bool
 }
 
 // Authenticates reports whether clients must log in.
@@ -74,7 +77,26 @@ func (e *Encoder) security(s *Security) {
 }
 
 func (d *Decoder) security() *Security {
-	return &Security{d.Bool(), d.Bool(), d.Bool(), DecodeList(d, (*Decoder).Text)}
+	return &Security{Passwords: d.Bool(), Certificates: d.Bool(), TLS: d.Bool(), SuperUsers: DecodeList(d, (*Decoder).Text)}
+}
+
+// taggedExactSubjects has a value for each change that sets the security, and comes after the field that does so.
+// It is a hint: a build that skips it knows only the other way to match.
+func taggedExactSubjects(changes func() []AccessChange) tagged {
+	each := func(do func(*Security)) {
+		for _, c := range changes() {
+			if c.Security != nil {
+				do(c.Security)
+			}
+		}
+	}
+	field := tagged{
+		tag: exactSubjectsTag, feature: SecurityRecord,
+		encode: func(e *Encoder) { each(func(s *Security) { e.Bool(s.ExactSubjects) }) },
+		decode: func(d *Decoder) { each(func(s *Security) { s.ExactSubjects = d.Bool() }) },
+	}
+	each(func(s *Security) { field.set = field.set || s.ExactSubjects })
+	return field
 }
 
 func (e *Encoder) credential(c Credential) {

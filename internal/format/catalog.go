@@ -73,13 +73,19 @@ func (s *CatalogSlot) Encode() []byte {
 }
 
 // securityTag is even: a node that did not know it would open a secured cluster.
-const earlierDeletionsTag, securityTag, versionTag, overridesTag, compactedTag = 1, 2, 4, 6, 8
+const earlierDeletionsTag, securityTag, versionTag, overridesTag, compactedTag, exactSubjectsTag = 1, 2, 4, 6, 8, 9
 
 func (s *CatalogSlot) tagged() []tagged {
 	setsSecurity := func(c CatalogChange) bool { return c.Action == ChangeAccess && c.Access.Security != nil }
 	return []tagged{
 		{earlierDeletionsTag, NamedDeletions, slices.ContainsFunc(s.Changes, CatalogChange.deletesByName), s.encodeEarlierDeletions, s.decodeEarlierDeletions},
 		{securityTag, SecurityRecord, slices.ContainsFunc(s.Changes, setsSecurity), s.encodeSecurity, s.decodeSecurity},
+		taggedExactSubjects(func() (changes []AccessChange) {
+			for _, c := range s.Changes {
+				changes = append(changes, c.Access)
+			}
+			return changes
+		}),
 	}
 }
 
@@ -241,6 +247,7 @@ func (c *CatalogCheckpoint) tagged() []tagged {
 		taggedVersion(versionTag, &c.Version),
 		{overridesTag, ClusterSettings, len(c.Overrides) > 0, func(e *Encoder) { e.overrides(c.Overrides) }, func(d *Decoder) { c.Overrides = d.overrides() }},
 		taggedList(compactedTag, Compaction, &c.EverCompacted, (*Encoder).Topic, (*Decoder).Topic),
+		taggedExactSubjects(func() []AccessChange { return []AccessChange{c.Access} }),
 	}
 }
 

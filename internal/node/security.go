@@ -90,7 +90,7 @@ func (n *Node) warnIfExposed(flag string, listener net.Listener, encrypted, take
 // admit secures the cluster if this is its first node to authenticate, and refuses to go on if the
 // node is too open for it. Nothing has been served so far, and the node has not joined.
 func (n *Node) admit(ctx context.Context) error {
-	if err := n.recordSecurity(ctx); err != nil {
+	if err := n.recordSecurity(ctx, true); err != nil {
 		return err
 	}
 	offered, policy := n.config.Security.offered(), n.catalog.Snapshot().Policy()
@@ -104,14 +104,19 @@ func (n *Node) admit(ctx context.Context) error {
 	if offered.TLS && cluster.Authenticates() && !cluster.TLS {
 		n.logger.Warn(`nodes without TLS may still serve this cluster; once all have it, run "driftlog security set --require-tls"`)
 	}
+	if offered.Certificates && !cluster.ExactSubjects {
+		n.logger.Warn(`a certificate also has the rights of a subject with the same parts in another order; see "driftlog security set --help"`)
+	}
 	n.admitted.Store(true)
 	n.checkAdmission() // the catalog may have grown just now
 	return nil
 }
 
 // recordSecurity makes the node's flags the cluster's, if that has none and has a place for them.
-func (n *Node) recordSecurity(ctx context.Context) error {
+// Subjects are matched exactly only if no earlier build has let clients in, whose names for them may be in use.
+func (n *Node) recordSecurity(ctx context.Context, exactSubjects bool) error {
 	offered := n.config.Security.offered()
+	offered.ExactSubjects = exactSubjects
 	for offered.Authenticates() && n.hasSecurityRecord() && !n.catalog.Snapshot().Policy().Security().Authenticates() {
 		err := n.catalog.ChangePolicy(ctx, func(p *auth.Policy) format.AccessChange { return p.SecuredBy(offered) })
 		if ctx.Err() != nil || err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, format.ErrNotRaised) {

@@ -43,7 +43,7 @@ func (n *Node) awaitRaise(ctx context.Context) {
 		}
 		// The raise records the flags of the nodes that it knew of, and this one may have been starting.
 		if !was.Has(format.SecurityRecord) {
-			if err := n.recordSecurity(ctx); err != nil && ctx.Err() == nil {
+			if err := n.recordSecurity(ctx, false); err != nil && ctx.Err() == nil {
 				n.logger.Error("cannot record the cluster's security", "err", err)
 			}
 		}

@@ -1,0 +1,110 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"math/big"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/format"
+)
+
+// withSubject logs in by a certificate, whose subject is written last part first. The session is the one that another node gets.
+func (r *rig) withSubject(subject string) *Session {
+	types := map[string]asn1.ObjectIdentifier{
+		"CN": {2, 5, 4, 3}, "O": {2, 5, 4, 10}, "OU": {2, 5, 4, 11}, "DC": {0, 9, 2342, 19200300, 100, 1, 25}, "emailAddress": {1, 2, 840, 113549, 1, 9, 1},
+	}
+	var names pkix.RDNSequence
+	for _, part := range slices.Backward(strings.Split(subject, ",")) {
+		kind, value, _ := strings.Cut(part, "=")
+		names = append(names, pkix.RelativeDistinguishedNameSET{{Type: types[kind], Value: value}})
+	}
+	raw, _ := asn1.Marshal(names)
+	public, key, _ := ed25519.GenerateKey(rand.Reader)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), RawSubject: raw}
+	der, _ := x509.CreateCertificate(rand.Reader, template, template, public, key)
+	certificate, err := x509.ParseCertificate(der)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return r.Vouched(r.ByCertificate(&tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{certificate}}}, host).Identity())
+}
+
+func TestASubjectWithMorePartsOrAnotherOrderGetsNoRightsOfAnother(t *testing.T) {
+	const named = "User:CN=admin,O=Kestrel"
+	for subject, want := range map[string]struct{ exact, asBefore bool }{
+		"CN=admin,O=Kestrel":                {true, true},
+		"O=Kestrel,CN=admin":                {false, true},
+		"CN=admin,CN=contractors,O=Kestrel": {false, false},
+		"CN=admin,O=Kestrel,CN=till":        {false, false},
+	} {
+		for exact, allowed := range map[bool]bool{true: want.exact, false: want.asBefore} {
+			super, granted := newRig(t), newRig(t)
+			super.apply(format.AccessChange{Security: &format.Security{Certificates: true, SuperUsers: []string{named}, ExactSubjects: exact}})
+			granted.apply(format.AccessChange{Security: &format.Security{Certificates: true, ExactSubjects: exact}})
+			granted.grant("allow " + named + " * read literal a")
+			if super.withSubject(subject).Allows(Read, Topic("a")) != allowed || granted.withSubject(subject).Allows(Read, Topic("a")) != allowed {
+				t.Errorf("%s, with exact subjects %t: want %t", subject, exact, allowed)
+			}
+		}
+	}
+}
+
+func TestADenialHoldsInEverySpellingOfASubjectNewOrOld(t *testing.T) {
+	for subject, spellings := range map[string][]string{
+		"O=Kestrel,CN=till":             {"CN=till,O=Kestrel"},
+		"CN=till,OU=a,OU=b":             {"CN=till,OU=b+OU=a"},
+		"CN=till,CN=shops":              {"CN=till"},
+		"CN=till,DC=kestrel,DC=example": nil,
+		"emailAddress=a,CN=till":        {"1.2.840.113549.1.9.1=#130161,CN=till"},
+		"CN=é":                          {`CN=\C3\A9`},
+	} {
+		for _, denied := range append(spellings, subject) {
+			r := newRig(t)
+			r.apply(format.AccessChange{Security: &format.Security{Certificates: true, ExactSubjects: true}})
+			r.grant("allow User:* * read literal a", "deny User:"+denied+" * read literal a")
+			if r.withSubject(subject).Allows(Read, Topic("a")) || !r.withSubject("CN=other").Allows(Read, Topic("a")) {
+				t.Errorf("%s is not the one that a denial of %s shuts out", subject, denied)
+			}
+		}
+	}
+}
+
+func TestADenialHoldsInEverySpellingOfAHost(t *testing.T) {
+	for _, c := range []struct {
+		denied, client string
+		holds          bool
+	}{
+		{"10.0.0.0/8", "10.0.0.1", true}, {"10.0.0.0/8", "11.0.0.1", false}, {"::ffff:10.0.0.1", "10.0.0.1", true}, {"::ffff:10.0.0.0/104", "10.0.0.1", true},
+		{"0:0:0:0:0:0:0:1", "::1", true}, {"FE80::1", "fe80::1%eth0", true}, {"::2", "::1", false},
+	} {
+		r := newRig(t)
+		r.grant("allow User:ann * read literal a", "deny User:ann "+c.denied+" read literal a")
+		if r.Vouched("User:ann", c.client).Allows(Read, Topic("a")) == c.holds {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
+func TestADenialThatCouldMatchNobodyIsRefused(t *testing.T) {
+	for denial, taken := range map[[2]string]bool{
+		{"User:ann", "till.example"}: false, {"user:ann", "*"}: false, {"User:CN=till, O=Kestrel", "*"}: false, {"User:CN = till", "*"}: false,
+		{"User:/CN=till/O=Kestrel", "*"}: false, {"User:cn=till", "*"}: false,
+		{"User:bob", "*"}: true, {`User:CN=till,O=Kestrel\, Inc.`, "*"}: true, {`User:CN=a\, b=c`, "*"}: true,
+	} {
+		resp := newRig(t).ask(&kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
+			ResourceType: kmsg.ACLResourceTypeTopic, ResourceName: "a", ResourcePatternType: literal, Principal: denial[0], Host: denial[1], Operation: Read, PermissionType: deny,
+		}}})
+		if result := resp.(*kmsg.CreateACLsResponse).Results[0]; (result.ErrorCode == 0) != taken {
+			t.Errorf("%q got %+v", denial, result)
+		}
+	}
+}
