@@ -6,6 +6,7 @@
 // # Where to start
 //
 //	mesh.go      the connections that carry links
+//	strangers.go callers who have yet to prove themselves
 //	service.go   calling a service, and agreeing on a version
 //	inquiry.go   services of one question and one answer
 //	errand.go    a few bytes for a node that cannot be called
@@ -38,8 +39,6 @@ const (
 	wireLinger = 10 * time.Second
 	// maxQueuedFrames bounds what waits for a slow peer. Every message may be lost.
 	maxQueuedFrames = 256
-	// maxHandshakes bounds what callers who have not proved themselves can cost.
-	maxHandshakes = 64
 )
 
 // Config is what a Mesh needs from its node.
@@ -94,7 +93,7 @@ func (m *Mesh) Moved() int64 { return m.moved.Load() }
 // Accept serves callers until the context ends.
 func (m *Mesh) Accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	handshakes := make(chan struct{}, maxHandshakes)
+	var unproven strangers
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -103,12 +102,12 @@ func (m *Mesh) Accept(ctx context.Context, listener net.Listener) {
 			time.Sleep(timing.KeepAlive) // out of file descriptors, most likely
 			continue
 		}
-		handshakes <- struct{}{}
+		caller := unproven.add(conn)
 		go func() {
 			permit := m.config.Pauses.Permit(time.Now()) // the caller can ask nothing before the handshake
-			secured := tlsio.Server(countedConn{conn, &m.moved}, m.offeringAll())
+			secured := tlsio.Server(countedConn{caller, &m.moved}, m.offeringAll())
 			peer, err := m.greet(secured)
-			<-handshakes
+			unproven.remove(caller)
 			if err == nil {
 				m.answer(pause.With(ctx, permit), secured, peer)
 			}

@@ -54,11 +54,18 @@ func (n *Node) serveHTTP() (stop func()) {
 			mux.Handle("/debug/pprof/"+path, either(&n.admitted, n.unlessInDoubt(n.require(auth.Alter, auth.Cluster, handler), doubtful), unready))
 		}
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: auth.LoginTimeout, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes}
-	server.ConnState = (&visitors{places: map[net.Conn]*list.Element{}}).note
+	server := newHTTPServer(mux)
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug) // strangers' failed handshakes
 	go server.Serve(n.listeners.http)
 	return func() { server.Close() }
+}
+
+// newHTTPServer gives a stranger no longer for a body than for its headers.
+func newHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadTimeout: auth.LoginTimeout, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes,
+		ConnState: (&visitors{places: map[net.Conn]*list.Element{}}).note,
+	}
 }
 
 // require is [auth.Guard.Require], by the users and ACLs of after any pause.
