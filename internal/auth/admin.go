@@ -54,15 +54,15 @@ func Administer(ctx context.Context, keeper Keeper, req kmsg.Request) kmsg.Respo
 	return Unrestricted.Administer(ctx, keeper, Alter, req)
 }
 
-// Administer answers such a request if the client may do op to the cluster. That is asked again each
-// time that the change is planned, so a node that is behind commits nothing by a right that has been taken away.
+// Administer answers such a request if the client may do op to the cluster. That is asked again of each
+// policy that the change is planned on, so nothing is committed by a right that has been taken away, even in the same slot.
 func (s *Session) Administer(ctx context.Context, keeper Keeper, op Operation, req kmsg.Request) kmsg.Response {
 	if !s.Allows(op, Cluster) {
 		return Refuse(req, errDenied)
 	}
 	var last atomic.Value
 	err := keeper.ChangePolicy(ctx, func(p *Policy) format.AccessChange {
-		if !s.Allows(op, Cluster) {
+		if !s.allowedBy(p, op, Cluster) {
 			last.Store(Refuse(req, errDenied))
 			return format.AccessChange{}
 		}

@@ -69,3 +69,25 @@ func TestOnlyWhatTakesARightAwayCountsAsALoss(t *testing.T) {
 func (r *rig) apply(change format.AccessChange) {
 	r.ChangePolicy(context.Background(), func(*Policy) format.AccessChange { return change })
 }
+
+// An aheadKeeper plans on a policy with the earlier changes of the same slot, which the node does not have yet.
+type aheadKeeper struct {
+	policy  *Policy
+	planned format.AccessChange
+}
+
+func (k *aheadKeeper) ChangePolicy(_ context.Context, plan func(*Policy) format.AccessChange) error {
+	k.planned = plan(k.policy)
+	return nil
+}
+
+func TestAnAdministratorCannotUndoItsDeletionInTheSameSlot(t *testing.T) {
+	r := newRig(t)
+	r.apply(format.AccessChange{Security: &format.Security{Passwords: true, SuperUsers: []string{"User:ann"}}})
+	deleted, _ := r.policy.Load().With(format.AccessChange{Forgotten: r.policy.Load().credentialsOf("ann")})
+	keeper := &aheadKeeper{policy: deleted}
+	req, _ := SetPassword("ann", password)
+	if r.ann().Administer(t.Context(), keeper, Alter, req); !keeper.planned.Empty() {
+		t.Error("the user is back")
+	}
+}

@@ -65,6 +65,11 @@ func (s *Session) Allows(op Operation, r Resource) bool {
 	return s == Unrestricted || s.operations(r).Has(op)
 }
 
+// allowedBy judges by a policy that the node may not have yet.
+func (s *Session) allowedBy(p *Policy, op Operation, r Resource) bool {
+	return s == Unrestricted || s.Allows(op, r) && s.standsIn(p) && (s.isSuperIn(p) || p.operations(s.who, r).Has(op))
+}
+
 // Operations is all that the client may do to a resource.
 func (s *Session) Operations(r Resource) Operations { return s.operations(r) & meaningful[r.Type] }
 
