@@ -39,22 +39,25 @@ type Config struct {
 	SuperUsers []string
 	// Secret is the same on every node, so that all of them make up the same salt for an unknown user.
 	Secret func() []byte
+	// FailedOverHTTP is told the address of each visitor whose password is not taken. It may be nil.
+	FailedOverHTTP func(host string)
 }
 
 // A Guard admits clients. A nil one means that authentication is off.
 type Guard struct {
 	config  Config
 	hashers *semaphore.Weighted
+	brake   *brake
 
 	knownKey string
 	mu       sync.Mutex
-	// known has a keyed digest of each right password that has been seen, with its credential.
-	known map[string]bool
+	// known has a keyed digest of each right password that has been seen, by its credential's stored key.
+	known map[string]string
 }
 
 func NewGuard(config Config) *Guard {
 	return &Guard{
-		config: config, knownKey: rand.Text(), known: map[string]bool{},
+		config: config, brake: newBrake(), knownKey: rand.Text(), known: map[string]string{},
 		hashers: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/coresPerHasher))),
 	}
 }
@@ -82,20 +85,33 @@ func (g *Guard) ByCertificate(state *tls.ConnectionState, host string) *Session 
 }
 
 // ByPassword checks a password against the user's SCRAM credentials. It returns ErrLoginFailed,
-// or the context's error if there was no turn to hash in time.
+// or another error if there was no turn to check it in time.
 func (g *Guard) ByPassword(ctx context.Context, user, password, host string) (*Session, error) {
+	tell, err := g.brake.await(ctx, user, host)
+	if err != nil {
+		return nil, err
+	}
 	delay := time.NewTimer(failureDelay)
 	defer delay.Stop()
 	policy := g.config.Policy()
 	credentials := g.inForce(policy, user)
+	guessed := all(credentials, g.knowsAny) // unless it is the known one
 	if all(credentials, func(c format.Credential) bool { return g.knows(c, password) }) {
+		tell(false)
 		return g.sessionFor(host, credentials...), nil
+	}
+	// A guesser need not wait for the hash to learn that this is not the known password. A crowd of new clients has no known one.
+	if guessed {
+		tell(true)
 	}
 	if err := g.hashers.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	right := g.hashAndCompare(policy, credentials, password)
 	g.hashers.Release(1)
+	if !guessed {
+		tell(!right)
+	}
 	if !right {
 		<-delay.C
 		return nil, ErrLoginFailed
@@ -145,7 +161,13 @@ func (g *Guard) knows(c format.Credential, password string) bool {
 	digest := g.digest(c, password)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.known[digest]
+	return g.known[string(c.StoredKey)] == digest
+}
+
+func (g *Guard) knowsAny(c format.Credential) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.known[string(c.StoredKey)] != ""
 }
 
 func (g *Guard) learn(c format.Credential, password string) {
@@ -155,5 +177,5 @@ func (g *Guard) learn(c format.Credential, password string) {
 	if len(g.known) == maxKnownPasswords {
 		clear(g.known)
 	}
-	g.known[digest] = true
+	g.known[string(c.StoredKey)] = digest
 }

@@ -55,7 +55,11 @@ func (g *Guard) byRequest(r *http.Request) (*Session, error) {
 	if user, password, given := r.BasicAuth(); given && len(g.Mechanisms()) > 0 {
 		ctx, cancel := context.WithTimeout(r.Context(), LoginTimeout)
 		defer cancel()
-		return g.ByPassword(ctx, user, password, host)
+		session, err := g.ByPassword(ctx, user, password, host)
+		if err != nil && g.config.FailedOverHTTP != nil {
+			g.config.FailedOverHTTP(host)
+		}
+		return session, err
 	}
 	if session := g.ByCertificate(r.TLS, host); session != nil && !session.Ended(time.Now()) {
 		return session, nil

@@ -26,6 +26,7 @@ type scramLogin struct {
 	// Known after the first message.
 	credential       format.Credential
 	exists           bool
+	user             string
 	first, challenge string
 }
 
@@ -37,6 +38,7 @@ func (g *Guard) scramLogin(mechanism int8, host string) Login {
 }
 
 func (l *scramLogin) lookUp(user string) (scram.StoredCredentials, error) {
+	l.user = user
 	policy := l.guard.config.Policy()
 	decoy := l.guard.decoy(policy, user, l.mechanism) // in either case, to take the same time
 	if l.credential, l.exists = policy.credential(user, l.mechanism); !l.exists {
@@ -49,7 +51,14 @@ func (l *scramLogin) lookUp(user string) (scram.StoredCredentials, error) {
 }
 
 // step hides the library's errors, which quote the message.
-func (l *scramLogin) step(_ context.Context, message []byte) ([]byte, *Session, error) {
+func (l *scramLogin) step(ctx context.Context, message []byte) (_ []byte, session *Session, _ error) {
+	if l.challenge != "" { // so this is the proof
+		tell, err := l.guard.brake.await(ctx, l.user, l.host)
+		if err != nil {
+			return nil, nil, err
+		}
+		defer func() { tell(session == nil) }()
+	}
 	reply, err := l.talk.Step(string(message))
 	if err == nil && !l.talk.Done() {
 		l.first, l.challenge = string(message), reply

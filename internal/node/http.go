@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -47,11 +49,11 @@ func (n *Node) serveHTTP() (stop func()) {
 	unready := http.HandlerFunc(n.explainHindrance)
 	if n.config.Console != nil {
 		console := n.require(auth.Describe, auth.Cluster, either(&n.serving, inTurns(n.config.Console(n)), unready))
-		mux.Handle("/", either(&n.admitted, n.unlessInDoubt(console, doubtful), unready))
+		mux.Handle("/", either(&n.admitted, n.byLocalName(n.unlessInDoubt(console, doubtful)), unready))
 	}
 	if n.config.Profiling {
 		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-			mux.Handle("/debug/pprof/"+path, either(&n.admitted, n.unlessInDoubt(n.require(auth.Alter, auth.Cluster, handler), doubtful), unready))
+			mux.Handle("/debug/pprof/"+path, either(&n.admitted, n.byLocalName(n.unlessInDoubt(n.require(auth.Alter, auth.Cluster, handler), doubtful)), unready))
 		}
 	}
 	server := newHTTPServer(mux)
@@ -77,6 +79,22 @@ func (n *Node) require(op auth.Operation, resource auth.Resource, next http.Hand
 			return
 		}
 		guarded.ServeHTTP(w, r)
+	})
+}
+
+// byLocalName is for a port that only loopback protects. Any site can have its own name resolve to loopback, and its page could then read the console.
+func (n *Node) byLocalName(next http.Handler) http.Handler {
+	if n.guard != nil || !n.listeners.http.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return next
+	}
+	listened, _, _ := net.SplitHostPort(n.config.HTTP)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch name := strings.ToLower((&url.URL{Host: r.Host}).Hostname()); {
+		case net.ParseIP(name) != nil, name == "localhost", strings.HasSuffix(name, ".localhost"), strings.EqualFold(name, listened), strings.EqualFold(name, n.self.Host):
+			next.ServeHTTP(w, r)
+		default:
+			http.Error(w, "without authentication, a console on loopback answers only to localhost or to an IP address", http.StatusForbidden)
+		}
 	})
 }
 

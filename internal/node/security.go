@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
@@ -53,11 +56,15 @@ func (n *Node) secure(ctx context.Context) error {
 	n.warnIfExposed("--listen", l.kafka, s.TLS.Cert != "", slices.Contains(s.Mechanisms, auth.Plain))
 	n.warnIfExposed("--http", l.http, s.HTTPTLS, len(s.Mechanisms) > 0)
 	if s.authenticates() {
+		warnings := &rate.Sometimes{First: 10, Interval: time.Second}
 		n.guard = auth.NewGuard(auth.Config{
 			Mechanisms: s.Mechanisms,
 			SuperUsers: s.offered().SuperUsers,
 			Policy:     func() *auth.Policy { return n.catalog.Snapshot().Policy() },
 			Secret:     func() []byte { return n.secret[:] },
+			FailedOverHTTP: func(host string) {
+				warnings.Do(func() { n.logger.Warn("a client failed to authenticate over HTTP", "client", host) })
+			},
 		})
 	}
 	if s.TLS.Cert == "" {

@@ -1,0 +1,13 @@
+# S6: guesses had no brake, and a deleted administrator came back
+
+| how it showed | the cause | the fix | the test |
+|---|---|---|---|
+| An administrator that kept setting its password survived its deletion. | Its change was judged by the node's policy, which lacks the earlier changes of the same slot. | It is judged by the policy that it is planned on. | `TestAnAdministratorCannotUndoItsDeletionInTheSameSlot` |
+| Passwords could be guessed as fast as connections are made. | Nothing counted failures. | A [brake](../docs/security.md#strangers) for each pair of a user and an address. | `TestGuessesAreBrakedForOneUserAtOneAddress` |
+| Wrong passwords over HTTP were not logged. | Only the Kafka port did so. | They are, with the address. | `TestAWrongPasswordOverHTTPIsReported` |
+| An open console took any Host, so a web page could read it by DNS rebinding. | Nothing looked. | On loopback it takes only local names. | `TestAnOpenConsoleOnLoopbackAnswersToNoOtherSitesName` |
+
+A brake for each address lost, since one client with an old password would stop all behind its proxy. So did one for each user, which would let anyone lock the administrator out.
+
+**The cost.** A node that authenticates takes 512 KiB for the brake. Clients that share a user and an address with one that fails over ten times a second log in slowly, or not until it stops.
+A reverse proxy before an open console on loopback must send `Host: localhost`. An open console on any other address still takes any name, since a node cannot know those that lead to it.
