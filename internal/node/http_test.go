@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,4 +55,27 @@ func TestAnOpenConsoleOnLoopbackAnswersToNoOtherSitesName(t *testing.T) {
 			t.Errorf("%+v got %d", c, w.Code)
 		}
 	}
+}
+
+func TestOnlyAFewVisitorsMayLeaveLongRequestsUnfinished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		next, server := &oneCaller{}, newHTTPServer(http.NotFoundHandler())
+		listener := &weighingListener{Listener: next}
+		visit := func(headerBytes int) (ours net.Conn) {
+			ours, next.conn = net.Pipe()
+			t.Cleanup(func() { ours.Close() })
+			server.Serve(listener)
+			io.WriteString(ours, "GET / HTTP/1.1\r\nCookie: "+strings.Repeat("x", headerBytes))
+			synctest.Wait()
+			return ours
+		}
+		slim, oldest := visit(slimBytes/2), visit(slimBytes)
+		for range maxBulky {
+			visit(slimBytes)
+		}
+		_, slimErr := io.WriteString(slim, "x")
+		if _, err := io.WriteString(oldest, "x"); err == nil || slimErr != nil {
+			t.Errorf("the oldest long one got %v, and a short one %v", err, slimErr)
+		}
+	})
 }

@@ -36,6 +36,9 @@ func (l *listeners) open(c Config) (self format.Statement, err error) {
 		return self, err
 	}
 
+	if l.http != nil {
+		l.http = &weighingListener{Listener: l.http}
+	}
 	l.bareKafka, self.Zone = l.kafka.(*net.TCPListener), c.Zone
 	if self.Host, self.Port, err = advertised(c.Advertise, l.kafka); err != nil {
 		return self, fmt.Errorf("--advertise: %w", err)

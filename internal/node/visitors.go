@@ -2,9 +2,12 @@ package node
 
 import (
 	"container/list"
+	"crypto/tls"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,6 +16,9 @@ const (
 	// maxVisitors is how many connections are kept. Beyond it the one that has been quiet for longest
 	// is closed, so that a crowd which holds its connections cannot keep a probe of /healthz out.
 	maxVisitors = 512
+	// A request of short headers takes 25 times its size once it is parsed. So only maxBulky visitors are kept
+	// that have sent more than slimBytes for one request, and the oldest makes way. A probe sends less, with its TLS handshake.
+	slimBytes, maxBulky = 4 << 10, 32
 	// maxAnswers is how many pages, and how many scrapes, are made or sent at once. The others wait.
 	maxAnswers = 8
 	// sendTimeout is how long a visitor may take to read an answer.
@@ -43,6 +49,65 @@ func (v *visitors) note(conn net.Conn, state http.ConnState) {
 	default:
 		v.byUse.MoveToBack(place)
 	}
+	if secured, isTLS := conn.(*tls.Conn); isTLS {
+		conn = secured.NetConn()
+	}
+	if c, weighed := conn.(*weighedConn); weighed && state == http.StateIdle {
+		c.read.Store(0)
+	}
+}
+
+// A weighingListener goes below any TLS.
+type weighingListener struct {
+	net.Listener
+	mu    sync.Mutex
+	bulky []*weighedConn // the oldest first
+}
+
+type weighedConn struct {
+	net.Conn
+	listener *weighingListener
+	read     atomic.Int64 // since the last answer
+}
+
+func (l *weighingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &weighedConn{Conn: conn, listener: l}, nil
+}
+
+func (c *weighedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 && c.read.Add(int64(n)) > slimBytes {
+		if oldest := c.listener.addBulky(c); oldest != nil {
+			oldest.Conn.Close()
+		}
+	}
+	return n, err
+}
+
+func (c *weighedConn) Close() error {
+	err, l := c.Conn.Close(), c.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bulky = slices.DeleteFunc(l.bulky, func(other *weighedConn) bool { return other == c })
+	return err
+}
+
+// addBulky returns the one that must make way, if any.
+func (l *weighingListener) addBulky(c *weighedConn) (oldest *weighedConn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.Contains(l.bulky, c) {
+		l.bulky = append(l.bulky, c)
+	}
+	if len(l.bulky) > maxBulky {
+		oldest = l.bulky[0]
+		l.bulky = slices.Delete(l.bulky, 0, 1)
+	}
+	return oldest
 }
 
 // inTurns has visitors wait for one of maxAnswers turns.
