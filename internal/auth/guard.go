@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,22 +39,25 @@ type Config struct {
 	SuperUsers []string
 	// Secret is the same on every node, so that all of them make up the same salt for an unknown user.
 	Secret func() []byte
+	// FailedOverHTTP is told the address of each visitor whose password is not taken. It may be nil.
+	FailedOverHTTP func(host string)
 }
 
 // A Guard admits clients. A nil one means that authentication is off.
 type Guard struct {
 	config  Config
 	hashers *semaphore.Weighted
+	brake   *brake
 
 	knownKey string
 	mu       sync.Mutex
-	// known has a keyed digest of each right password that has been seen, with its credential.
-	known map[string]bool
+	// known has a keyed digest of each right password that has been seen, by its credential's stored key.
+	known map[string]string
 }
 
 func NewGuard(config Config) *Guard {
 	return &Guard{
-		config: config, knownKey: rand.Text(), known: map[string]bool{},
+		config: config, brake: newBrake(), knownKey: rand.Text(), known: map[string]string{},
 		hashers: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/coresPerHasher))),
 	}
 }
@@ -73,53 +77,74 @@ func (g *Guard) ByCertificate(state *tls.ConnectionState, host string) *Session 
 		return nil
 	}
 	certificate := state.VerifiedChains[0][0]
-	subject := certificate.Subject.String()
-	if subject == "" {
+	who, named := certificateIdentity(certificate, host)
+	if !named {
 		return nil
 	}
-	s := g.newSession(subject, host)
-	s.expires = certificate.NotAfter
-	return s
+	return &Session{guard: g, who: who, expires: certificate.NotAfter}
 }
 
 // ByPassword checks a password against the user's SCRAM credentials. It returns ErrLoginFailed,
-// or the context's error if there was no turn to hash in time.
+// or another error if there was no turn to check it in time.
 func (g *Guard) ByPassword(ctx context.Context, user, password, host string) (*Session, error) {
+	tell, err := g.brake.await(ctx, user, host)
+	if err != nil {
+		return nil, err
+	}
 	delay := time.NewTimer(failureDelay)
 	defer delay.Stop()
 	policy := g.config.Policy()
-	credentials := policy.credentialsOf(user)
-	for _, credential := range credentials {
-		if g.knows(credential, password) {
-			return g.sessionFor(credential, host), nil
-		}
+	credentials := g.inForce(policy, user)
+	guessed := all(credentials, g.knowsAny) // unless it is the known one
+	if all(credentials, func(c format.Credential) bool { return g.knows(c, password) }) {
+		tell(false)
+		return g.sessionFor(host, credentials...), nil
+	}
+	// A guesser need not wait for the hash to learn that this is not the known password. A crowd of new clients has no known one.
+	if guessed {
+		tell(true)
 	}
 	if err := g.hashers.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	session := g.hashAndCompare(policy, credentials, password, host)
+	right := g.hashAndCompare(policy, credentials, password)
 	g.hashers.Release(1)
-	if session == nil {
+	if !guessed {
+		tell(!right)
+	}
+	if !right {
 		<-delay.C
 		return nil, ErrLoginFailed
 	}
-	return session, nil
+	return g.sessionFor(host, credentials...), nil
 }
 
-func (g *Guard) hashAndCompare(policy *Policy, credentials []format.Credential, password, host string) *Session {
-	for _, credential := range credentials {
+// inForce is the credentials that a password must fit: those of the SCRAM mechanisms on offer, or all if none is.
+// Kafka's tools change one and leave the other as it was, so a password that fits only one may have been replaced.
+func (g *Guard) inForce(policy *Policy, user string) []format.Credential {
+	s256, s512 := slices.Contains(g.config.Mechanisms, ScramSHA256), slices.Contains(g.config.Mechanisms, ScramSHA512)
+	return slices.DeleteFunc(policy.credentialsOf(user), func(c format.Credential) bool {
+		return s256 != s512 && s256 != (c.Mechanism == SHA256)
+	})
+}
+
+// all is false of no credentials.
+func all(credentials []format.Credential, holds func(format.Credential) bool) bool {
+	return len(credentials) > 0 && !slices.ContainsFunc(credentials, func(c format.Credential) bool { return !holds(c) })
+}
+
+func (g *Guard) hashAndCompare(policy *Policy, credentials []format.Credential, password string) bool {
+	if first, found := policy.credentials.Min(); found && len(credentials) == 0 {
+		all(g.inForce(policy, first.User), func(c format.Credential) bool { return fits(c, "") }) // an unknown user costs what a known one does
+	}
+	return all(credentials, func(c format.Credential) bool {
 		// Clients that share a password queue together, and only the first needs to hash it.
-		if g.knows(credential, password) || fits(credential, password) {
-			g.learn(credential, password)
-			return g.sessionFor(credential, host)
+		right := g.knows(c, password) || fits(c, password)
+		if right {
+			g.learn(c, password)
 		}
-	}
-	if first, found := policy.credentials.Min(); found && credentials == nil {
-		for _, credential := range policy.credentialsOf(first.User) {
-			fits(credential, "") // an unknown user costs what a known one does
-		}
-	}
-	return nil
+		return right
+	})
 }
 
 func fits(c format.Credential, password string) bool {
@@ -136,7 +161,13 @@ func (g *Guard) knows(c format.Credential, password string) bool {
 	digest := g.digest(c, password)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.known[digest]
+	return g.known[string(c.StoredKey)] == digest
+}
+
+func (g *Guard) knowsAny(c format.Credential) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.known[string(c.StoredKey)] != ""
 }
 
 func (g *Guard) learn(c format.Credential, password string) {
@@ -146,5 +177,5 @@ func (g *Guard) learn(c format.Credential, password string) {
 	if len(g.known) == maxKnownPasswords {
 		clear(g.known)
 	}
-	g.known[digest] = true
+	g.known[string(c.StoredKey)] = digest
 }

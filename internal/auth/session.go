@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"driftlog/internal/format"
 )
 
@@ -15,11 +17,11 @@ const maxVerdicts, maxVerdictNameBytes = 64, 249
 
 // A Session is a client that has proved who it is. A nil one has not, and may do nothing.
 type Session struct {
-	guard           *Guard
-	principal, host string
-	// The proof was a credential, or else a certificate that expires.
-	credential *format.Credential
-	expires    time.Time
+	guard *Guard
+	who   identity
+	// The proof was a password that fits these, or else a certificate that expires.
+	credentials []format.Credential
+	expires     time.Time
 
 	mu sync.Mutex
 	// The rest is what follows from policy, and is forgotten when the node has a newer one.
@@ -30,26 +32,20 @@ type Session struct {
 }
 
 // Unrestricted is every client's session while authentication is off.
-var Unrestricted = &Session{principal: userPrefix + "ANONYMOUS"}
+var Unrestricted = &Session{who: userIdentity("ANONYMOUS", "")}
 
-func (g *Guard) newSession(name, host string) *Session {
-	return &Session{guard: g, principal: userPrefix + name, host: host}
+func (g *Guard) sessionFor(host string, credentials ...format.Credential) *Session {
+	return &Session{guard: g, who: userIdentity(credentials[0].User, host), credentials: credentials}
 }
 
-func (g *Guard) sessionFor(credential format.Credential, host string) *Session {
-	s := g.newSession(credential.User, host)
-	s.credential = &credential
-	return s
-}
-
-func (s *Session) Principal() string { return s.principal }
+func (s *Session) Principal() string { return s.who.principals[0] }
 
 // Identity is what another node needs for [Guard.Vouched]. It is empty while authentication is off.
 func (s *Session) Identity() (principal, host string) {
 	if s == Unrestricted {
 		return "", ""
 	}
-	return s.principal, s.host
+	return s.who.encode()
 }
 
 // Vouched is the session, for one request, of a client that has proved who it is to another node.
@@ -61,12 +57,17 @@ func (g *Guard) Vouched(principal, host string) *Session {
 	case g == nil:
 		return nil
 	}
-	return &Session{guard: g, principal: principal, host: host}
+	return &Session{guard: g, who: decodeIdentity(principal, host)}
 }
 
 // Allows reports whether the newest policy lets the client do this.
 func (s *Session) Allows(op Operation, r Resource) bool {
 	return s == Unrestricted || s.operations(r).Has(op)
+}
+
+// allowedBy judges by a policy that the node may not have yet.
+func (s *Session) allowedBy(p *Policy, op Operation, r Resource) bool {
+	return s == Unrestricted || s.Allows(op, r) && s.standsIn(p) && (s.isSuperIn(p) || p.operations(s.who, r).Has(op))
 }
 
 // Operations is all that the client may do to a resource.
@@ -79,7 +80,7 @@ func (s *Session) AllowsSome(op Operation, resource ResourceType) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.catchUp() && (s.super || s.policy.allowsSome(s.principal, s.host, op, resource))
+	return s.catchUp() && (s.super || s.policy.allowsSome(s.who, op, resource))
 }
 
 // Ended reports whether the client's password has been deleted or replaced, or its certificate has expired.
@@ -89,7 +90,43 @@ func (s *Session) Ended(now time.Time) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.catchUp() || s.credential == nil && now.After(s.expires)
+	return !s.catchUp() || s.credentials == nil && now.After(s.expires)
+}
+
+// HasLostRights reports whether the client may now be denied something that an earlier policy allowed it.
+func (s *Session) HasLostRights(earlier *Policy) bool {
+	if s == nil || s == Unrestricted {
+		return false
+	}
+	now := s.guard.config.Policy()
+	switch {
+	case now == earlier:
+		return false
+	case !s.standsIn(now):
+		return true
+	case s.isSuperIn(now):
+		return false
+	}
+	return s.isSuperIn(earlier) || len(s.who.grantees(now)) < len(s.who.grantees(earlier)) ||
+		s.hasMore(allow, earlier, now) || s.hasMore(deny, now, earlier)
+}
+
+// hasMore reports whether one policy has a grant, or a denial, for the client that another lacks.
+func (s *Session) hasMore(permission kmsg.ACLPermissionType, one, other *Policy) bool {
+	for resource := range meaningful {
+		for acl := range one.aclsOf(s.who, resource) {
+			if _, shared := other.acls.Get(acl); !shared && acl.Permission == permission {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *Session) isSuperIn(p *Policy) bool {
+	return slices.ContainsFunc(s.who.grantees(p), func(principal string) bool {
+		return slices.Contains(p.superUsers(s.guard.config.SuperUsers), principal)
+	})
 }
 
 // Bytes is about what the session's verdicts take.
@@ -123,7 +160,7 @@ func (s *Session) operations(r Resource) Operations {
 	}
 	verdict, known := s.verdicts[r]
 	if !known {
-		verdict = s.policy.operations(s.principal, s.host, r)
+		verdict = s.policy.operations(s.who, r)
 		s.remember(r, verdict)
 	}
 	return verdict
@@ -141,11 +178,16 @@ func (s *Session) remember(r Resource, verdict Operations) {
 // catchUp moves on to the newest policy, and reports whether the session still stands.
 func (s *Session) catchUp() bool {
 	if newest := s.guard.config.Policy(); newest != s.policy {
-		s.policy, s.verdicts, s.super = newest, nil, slices.Contains(newest.superUsers(s.guard.config.SuperUsers), s.principal)
-		if s.credential != nil {
-			stored, _ := newest.credential(s.credential.User, s.credential.Mechanism)
-			s.revoked = s.revoked || !bytes.Equal(stored.StoredKey, s.credential.StoredKey)
-		}
+		s.policy, s.verdicts, s.super = newest, nil, s.isSuperIn(newest)
+		s.revoked = s.revoked || !s.standsIn(newest)
 	}
 	return !s.revoked
+}
+
+// standsIn reports whether a policy has the credentials that the client logged in by.
+func (s *Session) standsIn(p *Policy) bool {
+	return !slices.ContainsFunc(s.credentials, func(c format.Credential) bool {
+		stored, _ := p.credential(c.User, c.Mechanism)
+		return !bytes.Equal(stored.StoredKey, c.StoredKey)
+	})
 }

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -84,5 +86,32 @@ func TestTheFirstNodesSecurityStandsAndOutlivesACheckpoint(t *testing.T) {
 		if err := restored.Policy().Admits(c.node); (err == nil) != c.admitted {
 			t.Errorf("a node with %+v gets %v", c.node, err)
 		}
+	}
+}
+
+func TestANodeWithoutTheStoreFindsTheEndThroughAnother(t *testing.T) {
+	peer, cutOff := open(newClient(), 1), open(nil, 1)
+	secure(t, peer, withPasswords)
+	setPassword(t, peer, auth.Unrestricted, "root")
+	var reads time.Duration
+	read := func(ctx context.Context, slot int64) ([]byte, error) {
+		reads++
+		return peer.ReadSlot(ctx, slot)
+	}
+	asOf, err := cutOff.Confirm(t.Context(), read, func() time.Duration { return reads })
+	if err != nil || asOf != reads-1 || len(cutOff.Snapshot().Policy().Users()) != 1 {
+		t.Errorf("as of %d of %d reads it has the users %v: %v", asOf, reads, cutOff.Snapshot().Policy().Users(), err)
+	}
+}
+
+func TestExactSubjectsAreReadBackFromTheChainAndFromACheckpoint(t *testing.T) {
+	client := newClient()
+	secure(t, open(client, 1), format.Security{Certificates: true, ExactSubjects: true})
+	reader := open(client, 1)
+	if err := reader.Refresh(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if restored, err := restore(reader.Snapshot().Checkpoint().Encode()); err != nil || !restored.Policy().Security().ExactSubjects {
+		t.Errorf("they are lost: %v", err)
 	}
 }

@@ -43,7 +43,7 @@ func (n *Node) awaitRaise(ctx context.Context) {
 		}
 		// The raise records the flags of the nodes that it knew of, and this one may have been starting.
 		if !was.Has(format.SecurityRecord) {
-			if err := n.recordSecurity(ctx); err != nil && ctx.Err() == nil {
+			if err := n.recordSecurity(ctx, false); err != nil && ctx.Err() == nil {
 				n.logger.Error("cannot record the cluster's security", "err", err)
 			}
 		}
@@ -54,7 +54,11 @@ func (n *Node) awaitRaise(ctx context.Context) {
 
 // refreshCatalog shuts the node out, for good, if the catalog goes on in a version that it cannot read.
 func (n *Node) refreshCatalog(ctx context.Context) error {
+	began := n.now()
 	err := explainTooOld(n.catalog.Refresh(ctx))
+	if err == nil {
+		n.confirm(began)
+	}
 	if errors.Is(err, format.ErrTooNew) && n.admitted.Swap(false) {
 		n.shutOut <- err
 	}
