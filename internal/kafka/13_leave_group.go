@@ -3,8 +3,6 @@
 package kafka
 
 import (
-	"context"
-
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
@@ -13,8 +11,8 @@ import (
 
 const manyLeaversVersion = 3
 
-// leaveGroup cannot overtake the commit that a client sends first, for that was started in order.
-func (s *Server) leaveGroup(ctx context.Context, req *kmsg.LeaveGroupRequest) kmsg.Response {
+// leaveGroup is no barrier, so that it ends its member's JoinGroup and does not wait behind it.
+func (s *Server) leaveGroup(c *call, req *kmsg.LeaveGroupRequest) {
 	if req.Version < manyLeaversVersion {
 		req.Members = []kmsg.LeaveGroupRequestMember{{MemberID: req.MemberID}}
 	}
@@ -22,15 +20,18 @@ func (s *Server) leaveGroup(ctx context.Context, req *kmsg.LeaveGroupRequest) km
 	for _, member := range req.Members {
 		leave.Members = append(leave.Members, identity(member.MemberID, member.InstanceID, group.NoGeneration))
 	}
-	errs, err := ifAllowed(callerOf(ctx), auth.Read, req.Group, callOf(ctx).groups().Leave, leave).Wait(ctx)
-	if err == nil && req.Version < manyLeaversVersion {
-		err = errs[0]
-	}
-	resp := &kmsg.LeaveGroupResponse{ErrorCode: groupCode(err)}
-	for i, err := range errs {
-		resp.Members = append(resp.Members, kmsg.LeaveGroupResponseMember{
-			MemberID: req.Members[i].MemberID, InstanceID: req.Members[i].InstanceID, ErrorCode: groupCode(err),
-		})
-	}
-	return resp
+	c.RaiseCharge(c.Charged() + footprintOf(req).weight())
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Leave, leave)
+	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
+		if err == nil && req.Version < manyLeaversVersion {
+			err = errs[0]
+		}
+		resp := &kmsg.LeaveGroupResponse{ErrorCode: groupCode(err)}
+		for i, err := range errs {
+			resp.Members = append(resp.Members, kmsg.LeaveGroupResponseMember{
+				MemberID: req.Members[i].MemberID, InstanceID: req.Members[i].InstanceID, ErrorCode: groupCode(err),
+			})
+		}
+		return resp
+	})
 }

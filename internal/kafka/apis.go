@@ -63,7 +63,7 @@ func servedAPIs() []api {
 		{kmsg.JoinGroup, 0, 9, changesOrRefuses, counted(weighed(inOrder((*Server).joinGroup), (*Server).weighJoin), (*census).joinGroup)},
 		{kmsg.SyncGroup, 0, 5, changesOrRefuses, counted(weighed(inOrder((*Server).syncGroup), (*Server).weighSync), (*census).syncGroup)},
 		{kmsg.Heartbeat, 0, 4, reads, inOrder((*Server).heartbeat)}, // it only shows that a member was alive
-		{kmsg.LeaveGroup, 0, 5, changesOrRefuses, concurrent((*Server).leaveGroup)},
+		{kmsg.LeaveGroup, 0, 5, changesOrRefuses, inOrder((*Server).leaveGroup)},
 		{kmsg.OffsetCommit, 0, 10, changesOrRefuses, inOrder((*Server).offsetCommit)},
 		{kmsg.OffsetFetch, 0, 10, reads, asHeartbeat(weighed(stagedWith((*Server).weighWaitingCommits, (*Server).offsetFetch), (*Server).weighCommits))},
 		{kmsg.OffsetDelete, 0, 0, changesOrRefuses, concurrent((*Server).offsetDelete)},
@@ -152,7 +152,7 @@ func inOrder[Request kmsg.Request](handle func(*Server, *call, Request)) handler
 	})
 }
 
-// concurrent is for requests that may wait for the store, and whose order does not matter.
+// concurrent is for requests that may wait for the store. One that changes anything must be a barrier: see [api.isBarrier].
 func concurrent[Request kmsg.Request](handle func(*Server, context.Context, Request) kmsg.Response) handler {
 	return withTimeout(func(kmsg.Request) time.Duration { return timing.Request }, handle)
 }

@@ -113,7 +113,7 @@ func (c *conn) Plan(frameBytes int, opening []byte) (plan transport.Plan, err er
 	if err != nil {
 		return plan, err
 	}
-	plan = transport.Plan{Cost: api.handler.cost(frameBytes), Bulk: api.key == kmsg.Produce, Greeting: api.key == kmsg.ApiVersions}
+	plan = transport.Plan{Cost: api.handler.cost(frameBytes), Bulk: api.key == kmsg.Produce, Alone: api.isBarrier(), Greeting: api.key == kmsg.ApiVersions}
 	switch most := c.server.transport.MaxCost(); {
 	case plan.Cost <= most:
 	case api.key == kmsg.Produce:

@@ -53,6 +53,7 @@ type Conn struct {
 	places      int                   // that those calls take, of MaxPlaces
 	shortened   sync.Cond             // the queue, or else the connection is closed
 	holds       []*context.CancelFunc // see Hold
+	clearing    bool                  // the next request is [Plan.Alone], and waits for the queue to empty
 	hasWriter   bool
 	lastCall    Instant // when one last came, or the queue emptied
 	finishing   bool    // the connection closes when the queue is empty

@@ -47,7 +47,7 @@ func (p preamble) gateBytes() int64 { return int64(max(p.Cost, p.frameBytes, 1))
 
 func (p Plan) places() int {
 	switch {
-	case p.Abridge:
+	case p.Abridge, p.Alone:
 		return MaxPlaces
 	case p.Bulk:
 		return 1
@@ -190,7 +190,7 @@ func (c *Conn) startNext() error {
 	}
 	c.admitting.Store(true)
 	defer c.admitting.Store(false)
-	c.awaitPlaces(p.places())
+	c.awaitPlaces(p.Plan)
 	read := c.readCall
 	if p.Bulk {
 		read = c.readBulk
@@ -389,12 +389,15 @@ func (c *Conn) newCall(p preamble, charged int) *Call {
 	return next
 }
 
-func (c *Conn) awaitPlaces(places int) {
+func (c *Conn) awaitPlaces(p Plan) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.places+places > MaxPlaces && !c.finishing {
+	c.clearing = p.Alone
+	for c.places+p.places() > MaxPlaces && !c.finishing {
+		c.endHoldsIfBlockingLocked()
 		c.shortened.Wait()
 	}
+	c.clearing = false
 }
 
 // enqueue gives a call its turn to be answered, unless the connection is full or finishing.

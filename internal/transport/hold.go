@@ -8,7 +8,7 @@ import (
 )
 
 // Hold is for a reply that may get better by waiting. Replies leave in order, so wait's context
-// ends as soon as one is ready behind one that is not.
+// ends as soon as one is ready behind one that is not, or a request that is [Plan.Alone] waits for it.
 func (c *Conn) Hold(ctx context.Context, wait func(context.Context)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -36,7 +36,7 @@ func (c *Call) ClaimTurn() {
 func (c *Conn) endHoldsIfBlockingLocked() {
 	waiting := false
 	for call := c.first; call != nil && len(c.holds) > 0; call = call.next {
-		if waiting && (call.answered || call.ready) {
+		if c.clearing || waiting && (call.answered || call.ready) {
 			for _, cancel := range c.holds {
 				(*cancel)()
 			}

@@ -35,6 +35,9 @@ type Plan struct {
 	// Abridge is for a frame that is too large to hold. [Request.Abridge] reads it, and Cost leaves it out.
 	// It is the only request in flight on its connection.
 	Abridge bool
+	// Alone is for a request that is read only once all earlier ones have been answered, and is answered before the next is read.
+	// No memory is held for those that wait.
+	Alone bool
 	// Greeting is for a request that only opens a connection. At shutdown, one that has had no other is reset.
 	Greeting bool
 }

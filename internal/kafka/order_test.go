@@ -1,0 +1,103 @@
+package kafka
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+// takeTheirPlaceAtOnce is apart from the server's own list, so that an API has to be let off twice.
+var takeTheirPlaceAtOnce = []kmsg.Key{
+	kmsg.Produce, kmsg.Metadata, kmsg.OffsetCommit, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.LeaveGroup, kmsg.ConsumerGroupHeartbeat,
+	kmsg.AddPartitionsToTxn, kmsg.AddOffsetsToTxn, kmsg.TxnOffsetCommit,
+}
+
+// everyBarrier yields each version of each API that is not known to be harmless, or to keep its order in another way.
+func everyBarrier(yield func(kmsg.Key, int16) bool) {
+	for key, version := range everyVersion {
+		if !slices.Contains(harmless, key) && !slices.Contains(takeTheirPlaceAtOnce, key) && !yield(key, version) {
+			return
+		}
+	}
+}
+
+// pipeline sends the requests without waiting, and returns when the server has done all that it can.
+func (c *rawClient) pipeline(requests ...kmsg.Request) {
+	var frames []byte
+	for _, req := range requests {
+		frames = append(frames, c.frame(req)...)
+	}
+	go c.Write(frames) // a failure shows as a missing reply
+	synctest.Wait()
+}
+
+// stall makes an API's requests wait for release, as they might for the store. That does not occupy their connection's reader.
+func (s *testServer) stall(key kmsg.Key) (started *atomic.Int32, release func()) {
+	started, released, start := new(atomic.Int32), make(chan struct{}), s.apis[key].handler.start
+	s.apis[key].handler.start = func(s *Server, c *call, body []byte) error {
+		started.Add(1)
+		go func() {
+			<-released
+			_ = start(s, c, body) // a failure shows as a missing reply
+		}()
+		return nil
+	}
+	return started, func() { close(released) }
+}
+
+func TestEveryChangeWaitsForEarlierRequestsAndHoldsBackLaterOnes(t *testing.T) {
+	for key, version := range everyBarrier {
+		guarded(t, func(t *testing.T, s *testServer) {
+			started, release := s.stall(key)
+			c, event, change := s.loginAs("root"), produceRequest(13, "events", eventOf(1)), requestAbout(key, version, "other")
+			expect := func(when string, changes int32, appends int) {
+				if synctest.Wait(); started.Load() != changes || s.fake.heldAppends() != appends {
+					t.Errorf("%s v%d, %s: it was started %d times, and %d appends are under way", key.Name(), version, when, started.Load(), s.fake.heldAppends())
+				}
+			}
+			s.fake.change(func() { s.fake.holding = true })
+			c.pipeline(event, event, change, event)
+			expect("behind two appends", 0, 2)
+			s.fake.commit(func(*lane.Append) bool { return true })
+			c.produced(event)
+			c.produced(event)
+			expect("before its answer", 1, 0)
+			release()
+			receive[kmsg.Response](c, change)
+			s.fake.stopHolding()
+			expectCode(t, "the last append", c.produced(event)[0].ErrorCode, nil)
+		})
+	}
+}
+
+func TestCommitsAndAppendsOverlap(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		started, release := s.stall(kmsg.OffsetCommit)
+		defer release()
+		event, commit := produceRequest(13, "events", eventOf(1)), requestAbout(kmsg.OffsetCommit, 8, "events")
+		s.fake.change(func() { s.fake.holding = true })
+		s.dial().pipeline(event, commit, commit, event)
+		if started.Load() != 2 || s.fake.heldAppends() != 2 {
+			t.Errorf("%d commits and %d appends are under way, of two each", started.Load(), s.fake.heldAppends())
+		}
+	})
+}
+
+func TestAChangeDoesNotWaitOutAReplyThatIsOnlyHeld(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		stuck := make(chan error, 1)
+		s.fake.change(func() { s.fake.stuck, s.fake.ownerless = stuck, map[format.Partition]bool{events(0): true} })
+		s.dial().pipeline(requestAbout(kmsg.Metadata, 9, "events"), requestAbout(kmsg.DeleteTopics, 5, "events"))
+		select {
+		case <-stuck:
+		default:
+			t.Error("Metadata is still held")
+		}
+	})
+}
