@@ -37,6 +37,8 @@ type Catalog struct {
 	snapshot atomic.Pointer[Snapshot]
 	mu       sync.Mutex // held to replace the snapshot
 
+	recent recentChanges
+
 	refreshes rounds[struct{}]
 	changes   rounds[Plan]
 	checks    rounds[Plan]
@@ -69,14 +71,17 @@ func (c *Catalog) Refresh(ctx context.Context) error { return c.refreshes.join(c
 // Change commits a plan, or returns its refusal of the newest catalog. A nil plan only makes
 // sure that the layout's lanes exist. If the context ends first, the change may still be made.
 //
-// The context and its permit are checked each time that the plan has been made. A put that lands after
-// either has run out can win only the slot after the catalog that the plan saw.
+// The context, its permit and what it is bound to are checked each time that the plan has been made. A put that lands after
+// one of them has run out can win only the slot after the catalog that the plan saw.
 func (c *Catalog) Change(ctx context.Context, plan Plan) error {
 	if plan == nil {
 		return c.changes.join(ctx, nil)
 	}
 	return c.changes.join(ctx, func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
 		change, err := plan(s, lanes)
+		if err == nil {
+			err = c.overtaken(ctx, change)
+		}
 		return change, cmp.Or(pause.PermitOf(ctx).Check(), ctx.Err(), err)
 	})
 }
@@ -187,9 +192,18 @@ func readSlots(ctx context.Context, client store.Client, class store.Class, from
 func (c *Catalog) advance(base *Snapshot, slots ...*format.CatalogSlot) error {
 	next, err := base.With(slots...)
 	if err == nil {
+		c.recent.note(slots)
 		c.offer(next)
 	}
 	return err
+}
+
+// leap is advance for a checkpoint.
+func (c *Catalog) leap(next *Snapshot) {
+	if next.Slots() > c.Snapshot().Slots() {
+		c.recent.skip(next.Slots())
+		c.offer(next)
+	}
 }
 
 // offer replaces the snapshot, unless that would go back.

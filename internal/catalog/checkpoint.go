@@ -20,7 +20,7 @@ const (
 // readAfresh takes three trips to the store however long the chain is, if it has a recent checkpoint.
 func (c *Catalog) readAfresh(ctx context.Context) error {
 	newest := readCheckpoint(ctx, store.Impatient(c.client))
-	c.offer(newest)
+	c.leap(newest)
 	err := c.readForward(ctx, min(int(newest.Slots())+1, slotsPerCheckpoint))
 	// The node that should have written one has died, or what it wrote cannot be read.
 	if c.Snapshot().Slots() > newest.Slots()+slotsPerCheckpoint {
@@ -46,7 +46,7 @@ func readCheckpoint(ctx context.Context, client store.Client) *Snapshot {
 func (c *Catalog) Take(checkpoint []byte) error {
 	s, err := restore(checkpoint)
 	if err == nil {
-		c.offer(s)
+		c.leap(s)
 	}
 	return err
 }

@@ -3,6 +3,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -45,6 +46,10 @@ func (s *Server) configure(finder *topicFinder, key resourceKey, dryRun bool, ed
 	case key.kind == kmsg.ConfigResourceTypeBroker && key.name != "":
 		return unlessNothingIsSet(edit, errOneBroker)
 	case key.kind == kmsg.ConfigResourceTypeBroker:
+		// As for a topic, the right is judged by the newest ACLs.
+		if err := cmp.Or(finder.catchUp(), key.check(finder.caller, auth.AlterConfigs)); err != nil {
+			return err
+		}
 		return s.backend.ConfigureCluster(finder.ctx, edit, dryRun)
 	}
 	topic, err := finder.newest(topicRef{name: key.name})

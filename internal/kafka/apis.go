@@ -173,7 +173,7 @@ func adminTimeout(req kmsg.Request) time.Duration {
 func withTimeout[Request kmsg.Request](timeout func(kmsg.Request) time.Duration,
 	handle func(*Server, context.Context, Request) kmsg.Response) handler {
 	return decoding(func(s *Server, c *call, req Request) {
-		asked := footprintOf(req)
+		asked, bound := footprintOf(req), c.bind()
 		awaitRoom, admitted := c.admit(req, asked.bytes(), transport.Weight{Bytes: asked.weight()})
 		if !admitted {
 			return
@@ -182,7 +182,7 @@ func withTimeout[Request kmsg.Request](timeout func(kmsg.Request) time.Duration,
 			if !awaitRoom(0) {
 				return
 			}
-			ctx, cancel := context.WithTimeout(c.conn.ctx, timeout(req))
+			ctx, cancel := context.WithTimeout(bound, timeout(req)-c.timeUsed(req))
 			defer cancel()
 			c.replyUnlessOld(handle(s, c.within(ctx), req))
 		}()

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"time"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
@@ -43,6 +44,8 @@ type Topics interface {
 	Policy() *auth.Policy
 	ClusterSettings() catalog.ClusterSettings
 
+	// Bind is [catalog.Catalog.Bind].
+	Bind(ctx context.Context, arrivedAt time.Time) context.Context
 	// These validate their arguments, and with dryRun do only that. They return once the
 	// change is in the store, and in force on the lanes or the context is nearly over.
 	CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/batch"
@@ -161,6 +162,8 @@ func (b *fakeBackend) RefreshTopics(ctx context.Context) error {
 }
 
 func (b *fakeBackend) InDoubt() bool { return b.inDoubt.Load() }
+
+func (b *fakeBackend) Bind(ctx context.Context, _ time.Time) context.Context { return ctx }
 
 func (b *fakeBackend) Behind() bool { return b.catchUp.Load() != nil }
 

@@ -3,7 +3,9 @@
 package kafka
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
@@ -20,3 +22,20 @@ var overlapping = []kmsg.Key{
 // isBarrier is true of every other API that changes anything. Such a request starts when all earlier ones on
 // its connection have been answered, and no later one starts until it has been.
 func (a *api) isBarrier() bool { return a.effect != reads && !slices.Contains(overlapping, a.key) }
+
+// bind returns the context in which a request's changes to the catalog are held to what it has seen.
+func (c *call) bind() context.Context {
+	if s := c.conn.server; c.api.isBarrier() {
+		return s.backend.Bind(c.conn.ctx, time.Now().Add(c.WaitingSince()-s.now()))
+	}
+	return c.conn.ctx
+}
+
+// timeUsed is how much of its timeout a request has spent in waiting for its turn and for memory. Its client may give up
+// when that is over, and keep the connection. A late creation undoes nothing, so it has all its time.
+func (c *call) timeUsed(req kmsg.Request) time.Duration {
+	if _, states := req.(kmsg.TimeoutRequest); !states || !c.api.isBarrier() || c.api.key == kmsg.CreateTopics {
+		return 0
+	}
+	return c.conn.server.now() - c.Began()
+}

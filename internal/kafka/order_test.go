@@ -1,15 +1,20 @@
 package kafka
 
 import (
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/pause"
 )
 
 // takeTheirPlaceAtOnce is apart from the server's own list, so that an API has to be let off twice.
@@ -99,5 +104,88 @@ func TestAChangeDoesNotWaitOutAReplyThatIsOnlyHeld(t *testing.T) {
 		default:
 			t.Error("Metadata is still held")
 		}
+	})
+}
+
+// judged sends the connection's call of an API, in place of starting it, as soon as it has its permit.
+func (s *testServer) judged(key kmsg.Key) <-chan *call {
+	calls := make(chan *call, 1)
+	s.apis[key].handler.start = func(_ *Server, c *call, _ []byte) error {
+		calls <- c
+		return nil
+	}
+	s.fake.catchUp.Store(nil) // which each call loads first, so the race detector sees the order that a socket hides
+	return calls
+}
+
+func TestNoBarrierOutlivesItsCaller(t *testing.T) {
+	for key, version := range everyBarrier {
+		guarded(t, func(t *testing.T, s *testServer) {
+			calls, c := s.judged(key), s.loginAs("root")
+			c.send(requestAbout(key, version, "events"))
+			call := <-calls
+			defer call.Answer()
+			before := call.permit.Check()
+			c.Close()
+			if synctest.Wait(); before != nil || call.permit.Check() == nil {
+				t.Errorf("%s v%d has %v with its client, and %v without", key.Name(), version, before, call.permit.Check())
+			}
+		})
+	}
+}
+
+// The reader is waiting for its turn to read the next request, so only the socket can tell of the hang-up.
+func TestAHangUpIsSeenBehindRequestsThatAreNotRead(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells")
+	}
+	onBothSockets(t, Config{Pauses: pause.NewWatch(func() time.Time { return time.Time{} })}, func(t *testing.T, s *testServer) {
+		calls, c := s.judged(kmsg.DeleteRecords), s.dial()
+		c.write(slices.Concat(c.frame(requestAbout(kmsg.DeleteRecords, 2, "events")), c.frame(&kmsg.ApiVersionsRequest{})))
+		call := <-calls
+		defer call.Answer()
+		c.Close()
+		s.eventually("the permit runs out", func() bool { return call.permit.Check() != nil })
+	})
+}
+
+func TestACommitThatHasWaitedBehindABarrierDoesNotOutliveItsCaller(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		_, release := s.stall(kmsg.DeleteTopics)
+		calls, c := s.judged(kmsg.OffsetCommit), s.dial()
+		deletion, other := requestAbout(kmsg.DeleteTopics, 5, "other"), &kmsg.ApiVersionsRequest{}
+		c.pipeline(deletion, other, requestAbout(kmsg.OffsetCommit, 8, "events"))
+		time.Sleep(2 * pause.Long)
+		release()
+		call := <-calls
+		defer call.Answer()
+		c.Close()
+		if synctest.Wait(); call.permit.Check() == nil {
+			t.Error("its time was counted from when it was read")
+		}
+	})
+}
+
+func TestTheClustersSettingsAreJudgedByTheNewestACLs(t *testing.T) {
+	guarded(t, func(t *testing.T, s *testServer) {
+		s.grant(auth.AlterConfigs, auth.Cluster)
+		c, req := s.loginAs("clerk"), &kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeBroker}}}
+		s.fake.change(func() { s.fake.storeDown = true })
+		c.pipeline(req)
+		s.changeAccess(format.AccessChange{Revoked: clerkMay(auth.AlterConfigs, auth.Cluster)}) // as reading the catalog shows
+		s.fake.change(func() { s.fake.storeDown = false })
+		expectCode(t, "the change", receive[*kmsg.AlterConfigsResponse](c, req).Resources[0].ErrorCode, kerr.ClusterAuthorizationFailed)
+	})
+}
+
+func TestADeletionThatWaitsOutItsTimeoutDeletesNothing(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		_, release := s.stall(kmsg.DescribeCluster)
+		c, slow, deletion := s.dial(), &kmsg.DescribeClusterRequest{}, &kmsg.DeleteTopicsRequest{Version: 5, TimeoutMillis: 5000, TopicNames: []string{"events"}}
+		c.pipeline(slow, deletion)
+		time.Sleep(6 * time.Second)
+		release()
+		receive[kmsg.Response](c, slow)
+		expectCode(t, "the deletion", receive[*kmsg.DeleteTopicsResponse](c, deletion).Topics[0].ErrorCode, kerr.RequestTimedOut)
 	})
 }

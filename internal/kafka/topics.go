@@ -40,7 +40,7 @@ type topicFinder struct {
 	needs      auth.Operation
 	refreshed  bool
 	refreshErr error
-	mu         sync.Mutex // for newest
+	mu         sync.Mutex // for catchUp and newest
 	// The last that was found, since a topic's partitions come in a row.
 	lastRef topicRef
 	last    *catalog.Topic
@@ -113,8 +113,15 @@ func (f *topicFinder) topicWith(ref topicRef, index int32) (*catalog.Topic, int1
 	return nil, kerr.UnknownTopicOrPartition.Code
 }
 
+// catchUp is refresh for several goroutines.
+func (f *topicFinder) catchUp() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.refresh()
+}
+
 // newest is for an administrator, who must see what was just done through another node.
-// It alone may be called from several goroutines.
+// It too may be called from several goroutines.
 func (f *topicFinder) newest(ref topicRef) (*catalog.Topic, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

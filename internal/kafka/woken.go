@@ -28,7 +28,7 @@ var errOldAppend = refusal{codeRetry, pause.ErrOld.Error()}
 // grantPermit reports false if it has hung up instead, and answered the call.
 func (c *call) grantPermit() bool {
 	if c.api.effect == changes || c.api.effect == changesOrRefuses {
-		c.permit = c.conn.server.config.Pauses.Permit(c.Age().NotBefore).Until(c.conn.leftSince(c.Arrived())).Until(c.rightsLapsed())
+		c.permit = c.conn.server.config.Pauses.Permit(c.Age().NotBefore).Until(c.callerGone()).Until(c.rightsLapsed())
 	}
 	if c.api.effect == changes && c.permit.Check() != nil {
 		c.hangUp(reasonOld)
@@ -37,15 +37,19 @@ func (c *call) grantPermit() bool {
 	return true
 }
 
-// leftSince reports whether the client of a request has hung up, and has had time to go on through another node.
-// One that sends a request and does not wait for the answer still has it carried out, unless the node is that late.
-func (c *conn) leftSince(arrived instant) func() bool {
+// callerGone tells whether the client of a request has hung up, and may have gone on through another node. A barrier ends at once.
+// A commit or a LeaveGroup whose client does not wait for the answer is still carried out, unless the node is late with it.
+func (c *call) callerGone() func() bool {
+	conn, since, barrier := c.conn, c.WaitingSince(), c.api.isBarrier()
 	return func() bool {
+		if conn.server.now()-since <= pause.Long {
+			return barrier && conn.Gone()
+		}
 		select {
-		case <-c.Ending():
-			return c.server.now()-arrived > pause.Long
+		case <-conn.Ending():
+			return true
 		default:
-			return false
+			return conn.Gone()
 		}
 	}
 }
@@ -59,7 +63,7 @@ func (c *call) replyUnlessOld(resp kmsg.Response) {
 	}
 }
 
-const reasonOld, reasonBehind = "a request from before a pause", "cannot read the ACLs after a pause"
+const reasonOld, reasonBehind = "a request from before a pause, or whose client has gone", "cannot read the ACLs after a pause"
 
 func (c *call) hangUp(reason string) {
 	c.conn.Reset(reason)

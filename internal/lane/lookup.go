@@ -97,13 +97,24 @@ func (find Finder) LookBack(q *Lookup) bool {
 	return true
 }
 
-// DeleteRecords moves partitions' starts forward, and returns once that is committed.
+// DeleteRecords moves partitions' starts forward, and returns once that is committed. However long the store takes,
+// it removes no event that reaches the owner after the call.
 func DeleteRecords(ctx context.Context, host Host, deletions []*Deletion) {
-	failure := host.Await(ctx, (*Owner).Confirm)
+	given := make([]int64, len(deletions))
+	failure := host.Await(ctx, func(o *Owner, done func(error)) {
+		for i, d := range deletions {
+			given[i] = o.nextOffset(d.Partition)
+		}
+		o.Confirm(done)
+	})
+	failure = cmp.Or(failure, ctx.Err()) // its time may have run out at the same moment
 	var upkeep format.Upkeep
-	for _, d := range deletions {
+	for i, d := range deletions {
 		p, err := host.Sight(d.Partition, AnyLeaderEpoch)
-		before, outOfRange := d.Within(p.End)
+		if err == nil && given[i] < 0 {
+			err = ErrNotOwner // it has come since
+		}
+		before, outOfRange := d.Within(min(p.End, given[i]))
 		d.Start, d.Err = max(p.Start, before), cmp.Or(err, outOfRange)
 		if d.Err == nil && d.Start > p.Start {
 			upkeep.Trims = append(upkeep.Trims, format.Trim{Partition: d.Partition, Start: d.Start})
@@ -121,6 +132,17 @@ func DeleteRecords(ctx context.Context, host Host, deletions []*Deletion) {
 		}
 		d.Err = cmp.Or(failure, d.Err)
 	}
+}
+
+// nextOffset is past every event that has been accepted, committed or not. It is -1 for a partition that is not here.
+func (o *Owner) nextOffset(p format.Partition) int64 {
+	if c := o.cursors[p]; c != nil {
+		return c.end
+	}
+	if held := o.state.Held(p); held != nil {
+		return held.End
+	}
+	return -1
 }
 
 // A Span is what a partition retains.

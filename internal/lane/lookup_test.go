@@ -112,3 +112,24 @@ func TestADeletionThatAPauseOvertakesDeletesNothing(t *testing.T) {
 		t.Errorf("it gave %v, and the partition starts at %d", d.Err, owner.State().Partition(payments).Start)
 	}
 }
+
+// An overtaken is an owner that commits another event before it hears the answer to its first question.
+type overtaken struct{ asked }
+
+func (b overtaken) Await(ctx context.Context, event func(*Owner, func(error))) error {
+	err := b.asked.Await(ctx, event)
+	if b.State().Partition(payments).End == 1 {
+		b.commit(1)
+	}
+	return err
+}
+
+func TestADeletionSparesAnEventThatComesWhileItWaitsForTheStore(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	d := &Deletion{Partition: payments, Before: AllEvents}
+	if DeleteRecords(s.Context(), overtaken{asked{owner}}, []*Deletion{d}); d.Err != nil || owner.State().Partition(payments).Start != 1 {
+		t.Errorf("it gave %v, and the partition starts at %d", d.Err, owner.State().Partition(payments).Start)
+	}
+}

@@ -52,6 +52,10 @@ func (n *Node) TopicDeleted(id format.TopicID) bool        { return n.catalog.Sn
 
 func (n *Node) RefreshTopics(ctx context.Context) error { return n.catalog.Refresh(ctx) }
 
+func (n *Node) Bind(ctx context.Context, arrivedAt time.Time) context.Context {
+	return n.catalog.Bind(ctx, arrivedAt)
+}
+
 func (n *Node) CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error) {
 	uuid := format.NewNonce()
 	err := n.create(ctx, name, dryRun, func(placedSlots func(int) int64) catalog.Plan {

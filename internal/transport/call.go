@@ -9,6 +9,7 @@ type Call struct {
 	request Request
 	places  int
 	began   Instant
+	since   Instant
 	arrived Instant
 	age     Age
 
@@ -45,6 +46,9 @@ func (c *Call) call() *Call { return c }
 
 // Began is when the first of the request was read.
 func (c *Call) Began() Instant { return c.began }
+
+// WaitingSince is Began, unless the request may have been in the socket while an earlier one held the reader up. Then it is when that one began.
+func (c *Call) WaitingSince() Instant { return c.since }
 
 // Arrived is when the whole request had been read.
 func (c *Call) Arrived() Instant { return c.arrived }

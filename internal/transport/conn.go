@@ -27,6 +27,8 @@ type Conn struct {
 	stateBytes int
 	// admitting says that a request waits for the server, or is being read into its memory.
 	admitting atomic.Bool
+	// gone is closed, for those who may not take mu.
+	gone atomic.Bool
 	// pastGreeting says that a request has been started that is no [Plan.Greeting].
 	pastGreeting atomic.Bool
 
@@ -35,6 +37,7 @@ type Conn struct {
 	largestFrame  int       // that the client has delivered
 	age           Age       // of its next request
 	entrance      *entrance // of the bulk frame that is arriving
+	heldUpAt      Instant   // see [Call.WaitingSince]; 0 while it keeps up
 	readerCharged bool
 	appends       bool // its last request was bulk
 
@@ -94,6 +97,10 @@ func (c *Conn) TLS() *tls.ConnectionState {
 
 // Ending is closed once no more requests will be started.
 func (c *Conn) Ending() <-chan struct{} { return c.ending }
+
+// Gone reports whether the connection is closed, or its client has closed it behind requests that have yet to be read.
+// It does not wait, and may be called under any lock.
+func (c *Conn) Gone() bool { return c.gone.Load() || c.socket.hasHungUp() }
 
 // Hurry asks a long poll to answer now, since its memory is needed.
 func (c *Conn) Hurry() <-chan struct{} { return c.hurry }
@@ -162,6 +169,7 @@ func (c *Conn) close(reset bool) {
 	c.mu.Lock()
 	wasClosed, unanswered := c.closed, c.first != nil || !c.pastGreeting.Load()
 	c.closed = true
+	c.gone.Store(true)
 	c.finishLocked()
 	c.forgetIfOverLocked()
 	c.mu.Unlock()

@@ -90,6 +90,7 @@ func (c *Conn) serveReady(unseen time.Duration) {
 	if c.server.tabs.postpones(c) {
 		return
 	}
+	c.heldUpAt = 0 // it had read everything
 	err := c.inbox.fill(c.socket.readNow)
 	for started := true; started && err == nil; {
 		started, err = c.startAtOnce(unseen)
@@ -203,7 +204,21 @@ func (c *Conn) startNext() error {
 		next.free()
 		return errFinishing
 	}
+	defer c.noteHoldUp(began)
 	return c.start(next, p)
+}
+
+// briefHoldUp is too short to matter to the age of a request.
+const briefHoldUp = 50 * time.Millisecond
+
+// noteHoldUp is called after starting a request that the reader began at some time. A connection that keeps up never looks at its socket.
+func (c *Conn) noteHoldUp(began Instant) {
+	if c.heldUpAt == 0 && c.server.Now()-began > briefHoldUp {
+		c.heldUpAt = max(began, 1)
+	}
+	if c.heldUpAt != 0 && len(c.inbox.unread) == 0 && c.socket.empty() {
+		c.heldUpAt = 0
+	}
 }
 
 func (c *Conn) start(next *Call, p preamble) error {
@@ -212,6 +227,7 @@ func (c *Conn) start(next *Call, p preamble) error {
 		c.pastGreeting.Store(true)
 	}
 	c.appends = p.Bulk
+	next.since = cmp.Or(c.heldUpAt, next.began)
 	c.date(next)
 	if err := next.request.Start(); err != nil {
 		next.Answer()
