@@ -31,6 +31,8 @@ type Commit struct {
 	Metadata    string
 	// Unstable takes the place of the offset, in the answer to a fetch that asks for stable ones.
 	Unstable bool `cbor:",omitempty"`
+	// ByName says, in a request, that the client gave the topic's name and a node looked up its id. It is not kept.
+	ByName bool `cbor:",omitempty"`
 }
 
 // A CommitRequest stores commits. Its answer is an []error, one for each.
@@ -47,7 +49,7 @@ func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
 	if m.groups[r.Group] == nil && r.From.Generation >= 0 {
 		return kerr.GroupIDNotFound
 	}
-	if m.hear(r.Group, r.From.Member); m.state.Swamped() {
+	if m.hear(r.Group, r.From.Member); m.state.Swamped() || m.behind() {
 		return kerr.CoordinatorLoadInProgress
 	}
 	g := m.group(r.Group)
@@ -68,9 +70,22 @@ func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
 	return nil
 }
 
-func (g *group) commit(commit Commit) error {
-	if len(commit.Metadata) > maxMetadataBytes {
+// admit makes a request's commit fit to keep, or refuses it. The node that looked up its topic may have been
+// behind this one, and the name be another topic's by now.
+func (m *machine) admit(commit *Commit) error {
+	byName := commit.ByName
+	switch commit.ByName = false; {
+	case len(commit.Metadata) > maxMetadataBytes:
 		return kerr.OffsetMetadataTooLarge
+	case byName && m.topics.TopicDeleted(commit.Partition.Topic):
+		return kerr.UnknownTopicOrPartition
+	}
+	return nil
+}
+
+func (g *group) commit(commit Commit) error {
+	if err := g.machine.admit(&commit); err != nil {
+		return err
 	}
 	key, value := commitKey(g.name, commit.Partition), encodeCommit(commit)
 	// An offset's encoding grows as it rises, which must not stop a group in a full shard.

@@ -26,6 +26,8 @@ type Topics interface {
 // Config is what a Coordinator needs from its node.
 type Config struct {
 	Topics Topics
+	// Behind reports whether a lane that this node has taken has more of the catalog than Topics has. It must not wait. The default is never.
+	Behind func() bool
 	// Seed makes member ids repeatable, for a simulator. It is called whenever a shard opens. Leave it nil.
 	Seed func() [32]byte
 	// Deputy takes requests to other nodes' shards. Without one, they get NOT_COORDINATOR.
@@ -50,6 +52,9 @@ type Coordinator struct {
 func NewCoordinator(host *shard.Host, config Config) *Coordinator {
 	if config.Seed == nil {
 		config.Seed = randomSeed
+	}
+	if config.Behind == nil {
+		config.Behind = func() bool { return false }
 	}
 	if config.Lists == nil {
 		config.Lists = host.IsOpen

@@ -44,6 +44,8 @@ type Request interface {
 type machine struct {
 	state  *shard.State
 	topics Catalog
+	// behind says that a name may have passed to another topic, unknown to this node. A commit that was filed under the old one would be lost.
+	behind func() bool
 	random *rand.ChaCha8
 	groups map[string]*group
 	// newestTopic is the highest id that has been seen in the catalog.
@@ -67,7 +69,7 @@ type machine struct {
 // differ for each owner.
 func newMachine(state *shard.State, now shard.Time, config Config) (*machine, error) {
 	m := &machine{
-		state: state, topics: config.Topics, random: rand.NewChaCha8(config.Seed()), parts: newParts(config),
+		state: state, topics: config.Topics, behind: config.Behind, random: rand.NewChaCha8(config.Seed()), parts: newParts(config),
 		groups: map[string]*group{}, storeTime: now.Store, version: now.Version, noteDue: true,
 	}
 	return m, m.load()

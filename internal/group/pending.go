@@ -39,7 +39,7 @@ func (r PendRequest) apply(m *machine, ticket shard.Ticket) error {
 	switch {
 	case !ValidName(r.Group):
 		return kerr.InvalidGroupID
-	case !m.version.Has(format.Transactions), m.state.Swamped(), m.state.Congested():
+	case !m.version.Has(format.Transactions), m.state.Swamped(), m.state.Congested(), m.behind():
 		return kerr.CoordinatorLoadInProgress
 	case !m.parts.admit(gateOf(r.Producer), r.connection): // under KIP-890 too, or an abandoned request could set its own transaction back
 		return deputy.ErrOldConnection
@@ -116,8 +116,8 @@ func (g *group) addPart(name part.Name, producer part.Producer) *openPart {
 }
 
 func (p *openPart) add(commit Commit) error {
-	if len(commit.Metadata) > maxMetadataBytes {
-		return kerr.OffsetMetadataTooLarge
+	if err := p.group.machine.admit(&commit); err != nil {
+		return err
 	}
 	g, added := p.group, &pendingCommit{Commit: commit, part: p}
 	if others := g.pending[commit.Partition]; len(others) > 0 {

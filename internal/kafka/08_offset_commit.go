@@ -47,7 +47,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 			if code == 0 {
 				codes = append(codes, &outcomes[i].ErrorCode)
 				commit.Commits = append(commit.Commits, group.Commit{
-					Partition: p, Offset: asked.Offset, LeaderEpoch: asked.LeaderEpoch, Metadata: orEmpty(asked.Metadata),
+					Partition: p, Offset: asked.Offset, LeaderEpoch: asked.LeaderEpoch, Metadata: orEmpty(asked.Metadata), ByName: !ref.byID,
 				})
 			}
 		}

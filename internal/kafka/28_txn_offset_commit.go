@@ -42,7 +42,7 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 			if outcomes[i].ErrorCode = groupTopicCode(code); code == 0 {
 				codes = append(codes, &outcomes[i].ErrorCode)
 				pend.Commits = append(pend.Commits, group.Commit{
-					Partition: p, Offset: asked.Offset, LeaderEpoch: asked.LeaderEpoch, Metadata: orEmpty(asked.Metadata),
+					Partition: p, Offset: asked.Offset, LeaderEpoch: asked.LeaderEpoch, Metadata: orEmpty(asked.Metadata), ByName: !ref.byID,
 				})
 			}
 		}

@@ -32,7 +32,7 @@ func (n *Node) assembleTenants() {
 		Memory: n.chargeRequest,
 	})
 	n.courier = n.newCourier()
-	n.groups = group.NewCoordinator(n.shards, group.Config{Topics: n, Deputy: n.deputy, Lists: n.listsShard, Send: n.courier.Send})
+	n.groups = group.NewCoordinator(n.shards, group.Config{Topics: n, Behind: n.behindItsLanes, Deputy: n.deputy, Lists: n.listsShard, Send: n.courier.Send})
 	n.transactions = n.newTransactions()
 }
 

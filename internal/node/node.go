@@ -92,6 +92,9 @@ type Node struct {
 	// nodes is for [Node.Nodes].
 	nodes atomic.Pointer[knownNodes]
 
+	// laneSlots is the most of the catalog that any lane had when this node took it. It is raised under mu.
+	laneSlots atomic.Int64
+
 	stuckLanes atomic.Value // of that type
 	// versionSeen is the newest write version in any lane that the node has taken.
 	versionSeen atomic.Uint32

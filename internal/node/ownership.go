@@ -55,15 +55,22 @@ func (n *Node) own(ctx context.Context, state *fold.State) {
 	tasks.Wait()
 }
 
-// catchUpWith reads as much of the catalog as a lane has. A node that was behind it could file a
-// commit under a deleted topic whose name is in use again. That is not worth leaving a lane idle for long.
+// catchUpWith reads as much of the catalog as a lane has. That is not worth leaving a lane idle for long,
+// so if it fails the lane is served, and only commits are refused.
 func (n *Node) catchUpWith(ctx context.Context, state *fold.State) {
-	if n.catalog.Snapshot().Slots() < state.CatalogSlots {
+	n.mu.Lock()
+	n.laneSlots.Store(max(n.laneSlots.Load(), state.CatalogSlots))
+	n.mu.Unlock()
+	if n.behindItsLanes() {
 		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 		defer cancel()
 		_ = n.catalog.Refresh(ctx) // followCatalog reports a failure, and tries again
 	}
 }
+
+// behindItsLanes is [group.Config.Behind]. A name is used again only when every lane has the slot that deleted its topic,
+// so a node that has as much as its lanes knows of that deletion.
+func (n *Node) behindItsLanes() bool { return n.catalog.Snapshot().Slots() < n.laneSlots.Load() }
 
 // setOwned adds a lane, or with nil removes it.
 func (n *Node) setOwned(id format.LaneID, l *laneio.Lane) {

@@ -45,6 +45,21 @@ func TestANewOwnerFilesNoCommitUnderADeletedTopic(t *testing.T) {
 	}
 }
 
+func TestANewOwnerThatCannotReadTheCatalogKnowsThatItIsBehind(t *testing.T) {
+	ctx, bucket := t.Context(), storeio.NewMemory()
+	elsewhere := catalog.New(storeio.NewDriver(bucket, storeio.DriverOptions{}), func() catalog.Layout { return catalog.Layout{} }, func() {})
+	must(t, elsewhere.Change(ctx, nil))
+	n := assembleDeafNode(t, bucket)
+	n.catchUpWith(ctx, &fold.State{CatalogSlots: n.catalog.Snapshot().Slots() + 1}) // which the store does not give it
+	if !n.behindItsLanes() {
+		t.Error("it would take commits")
+	}
+	must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
+	if must(t, n.catalog.Refresh(ctx)); n.behindItsLanes() {
+		t.Error("it has caught up, and would still refuse commits")
+	}
+}
+
 // assembleDeafNode returns a node that has read the catalog once, and neither polls it nor has peers.
 func assembleDeafNode(t *testing.T, bucket store.Bucket) *Node {
 	t.Helper()
