@@ -254,7 +254,7 @@ func (r HeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 	if err != nil {
 		return err
 	}
-	if c.phase == joining && member.settlesIn(m.now) == 0 {
+	if c.phase == joining && member.settlesIn(m) == 0 {
 		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Err: kerr.RebalanceInProgress})
 	} else {
 		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: struct{}{}})

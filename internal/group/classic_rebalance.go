@@ -32,7 +32,7 @@ func (c *classic) callToJoin() {
 // enter returns how long members have for their part. One that is settling will hear of it late.
 func (c *classic) enter(phase phase) (timeout time.Duration) {
 	for _, member := range c.members {
-		timeout = max(timeout, member.settlesIn(c.machine.now)+member.rebalanceTimeout)
+		timeout = max(timeout, member.settlesIn(c.machine)+member.rebalanceTimeout)
 	}
 	c.phase, c.phaseDeadline = phase, c.after(timeout)
 	return timeout
@@ -185,7 +185,8 @@ func (c *classic) assign(assignments map[string][]byte) {
 
 func (c *classic) answerSync(member *classicMember) {
 	c.machine.answer(member.sync, Synced{c.protocolType, c.protocol, member.assignment})
-	member.gain(c.machine.now) // under an eager assignor, even partitions that it had are new to it
+	// Under an eager assignor, even partitions that it had are new to it. Each takes four bytes of its assignment.
+	member.gain(c.machine.now, len(member.assignment)/4, member.rebalanceTimeout)
 	c.endSync(member)
 }
 

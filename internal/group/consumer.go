@@ -241,7 +241,7 @@ func (c *consumer) reconcile(member *consumerMember, owned *Assignment) {
 		return
 	}
 	if surplus := member.assigned.without(member.target); mayOwn(surplus) {
-		if member.settlesIn(c.machine.now) == 0 {
+		if member.settlesIn(c.machine) == 0 {
 			member.noticesRevocation = owned != nil || member.informed
 			c.hold(member, member.assigned.without(surplus), surplus)
 		}

@@ -236,7 +236,7 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 	assigned := member.assigned
 	c.reconcile(member, r.Owned)
 	if member.slow = r.SlowToSettle; len(member.assigned.without(assigned)) > 0 {
-		member.gain(c.machine.now)
+		member.gain(c.machine.now, len(member.assigned), member.rebalanceTimeout)
 	}
 	newEpoch := member.epoch != r.From.Generation
 	if newEpoch {

@@ -28,6 +28,8 @@ type Config struct {
 	Topics Topics
 	// Behind reports whether a lane that this node has taken has more of the catalog than Topics has. It must not wait. The default is never.
 	Behind func() bool
+	// StoreLatency is how long a trip to the store takes at present. It must not wait. The default is no time.
+	StoreLatency func() time.Duration
 	// Seed makes member ids repeatable, for a simulator. It is called whenever a shard opens. Leave it nil.
 	Seed func() [32]byte
 	// Deputy takes requests to other nodes' shards. Without one, they get NOT_COORDINATOR.
@@ -55,6 +57,9 @@ func NewCoordinator(host *shard.Host, config Config) *Coordinator {
 	}
 	if config.Behind == nil {
 		config.Behind = func() bool { return false }
+	}
+	if config.StoreLatency == nil {
+		config.StoreLatency = func() time.Duration { return 0 }
 	}
 	if config.Lists == nil {
 		config.Lists = host.IsOpen

@@ -51,6 +51,9 @@ type machine struct {
 	// newestTopic is the highest id that has been seen in the catalog.
 	newestTopic format.TopicID
 
+	// storeLatency is for settling.go.
+	storeLatency func() time.Duration
+
 	// version is the write version, as of the last tick.
 	version format.Version
 
@@ -70,7 +73,7 @@ type machine struct {
 func newMachine(state *shard.State, now shard.Time, config Config) (*machine, error) {
 	m := &machine{
 		state: state, topics: config.Topics, behind: config.Behind, random: rand.NewChaCha8(config.Seed()), parts: newParts(config),
-		groups: map[string]*group{}, storeTime: now.Store, version: now.Version, noteDue: true,
+		groups: map[string]*group{}, storeTime: now.Store, version: now.Version, noteDue: true, storeLatency: config.StoreLatency,
 	}
 	return m, m.load()
 }

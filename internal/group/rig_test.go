@@ -42,6 +42,7 @@ type rig struct {
 	version   format.Version
 	sent      []part.Message
 	behind    bool
+	latency   time.Duration
 	// These are for the next owner.
 	maxBytes int
 	logger   *slog.Logger
@@ -76,7 +77,7 @@ func (r *rig) open(chain shard.Chain) owner {
 	seed := func() [32]byte { return [32]byte{byte(r.opens), byte(r.opens >> 8)} }
 	o := owner{host, NewCoordinator(host, Config{
 		Topics: r.topics, Seed: seed, Send: func(m part.Message) { r.sent = append(r.sent, m) }, Now: func() time.Time { return r.storeTime },
-		Behind: func() bool { return r.behind },
+		Behind: func() bool { return r.behind }, StoreLatency: func() time.Duration { return r.latency },
 	})}
 	o.Open(testShard, maps.Clone(r.stored), chain)
 	return o

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net"
+	"time"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/deputy"
@@ -32,8 +33,15 @@ func (n *Node) assembleTenants() {
 		Memory: n.chargeRequest,
 	})
 	n.courier = n.newCourier()
-	n.groups = group.NewCoordinator(n.shards, group.Config{Topics: n, Behind: n.behindItsLanes, Deputy: n.deputy, Lists: n.listsShard, Send: n.courier.Send})
+	n.groups = group.NewCoordinator(n.shards, group.Config{
+		Topics: n, Behind: n.behindItsLanes, StoreLatency: n.storeLatency, Deputy: n.deputy, Lists: n.listsShard, Send: n.courier.Send,
+	})
 	n.transactions = n.newTransactions()
+}
+
+func (n *Node) storeLatency() time.Duration {
+	health := n.store.Health()
+	return max(health.Latency, health.LatestLatency, health.Silence)
 }
 
 // takeForShard is a [deputy.Tenant].

@@ -63,7 +63,7 @@ var table = []workaround{
 	{
 		name: "slow-revocation", member: SlowRevocation, affects: []releases{librdkafka.all()},
 		problem: "A consumer goes on fetching a partition that is revoked while it looks for its first offset.",
-		remedy:  "It is asked to give up nothing for 3 s after it gains a partition. A classic member hears of a rebalance only then.",
+		remedy:  "It is asked to give up nothing for 3 s after it gains a partition, and for up to 30 s while the store is slow. A classic member hears of a rebalance only then.",
 		code:    "group/settling.go", journal: "librdkafka-deadlock.md#a-partition-that-it-fetches-after-giving-it-up",
 	},
 	{
