@@ -75,6 +75,8 @@ type Lane struct {
 	packRound atomic.Pointer[packRound]
 
 	signs signs
+	// confirmedAt is when a ConfirmLane began that has succeeded, as the time since began.
+	confirmedAt atomic.Int64
 
 	mu      sync.RWMutex
 	owner   *lane.Owner

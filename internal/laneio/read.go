@@ -3,6 +3,7 @@ package laneio
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,7 +51,24 @@ func (l *Lane) Sight(partition format.Partition, leaderEpoch int32) (fold.Sighti
 }
 
 // ConfirmLane is [chain.Owner.Confirm].
-func (l *Lane) ConfirmLane(done func(error)) { l.step(func(o *lane.Owner) { o.Confirm(done) }) }
+func (l *Lane) ConfirmLane(done func(error)) {
+	asked := time.Since(l.began)
+	l.step(func(o *lane.Owner) {
+		o.Confirm(func(err error) {
+			if err == nil {
+				l.confirmedAt.Store(int64(asked))
+			}
+			done(err)
+		})
+	})
+}
+
+// ConfirmedSince reports whether the lane is known to have been this node's after some moment.
+// That it was made then proves nothing: a pause can fall between a takeover and its Lane.
+func (l *Lane) ConfirmedSince(t time.Time) bool {
+	at := time.Duration(l.confirmedAt.Load())
+	return t.IsZero() || at > 0 && l.began.Add(at).After(t)
+}
 
 // Lookup is [lane.LookUp].
 func (l *Lane) Lookup(ctx context.Context, lookups []*lane.Lookup) {

@@ -8,6 +8,7 @@
 //
 // Each of those gives recent events from memory. For older ones it names the packs, and package archive reads them.
 // An offset that seems out of range, and any answer about the latest, waits for the same source to be confirmed.
+// So does an owner's first "nothing more" after a pause, in which it may have been replaced.
 package reading
 
 import (
@@ -19,6 +20,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/laneio"
+	"driftlog/internal/pause"
 	"driftlog/internal/replica"
 	"driftlog/internal/routing"
 )
@@ -32,6 +34,7 @@ type Router struct {
 	Owned    func() map[format.LaneID]*laneio.Lane
 	Lanes    *laneio.Config
 	Replicas *replica.Replicas
+	Pauses   *pause.Watch
 }
 
 // Owner returns nil unless this node owns the partition's lane.
@@ -81,7 +84,7 @@ type source struct {
 const noLane = -1
 
 func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int) {
-	total, outOfRange := 0, map[source][]*lane.Read{}
+	total, doubted, wokeAt := 0, map[source][]*lane.Read{}, rt.Pauses.WokeAt()
 	for view, owned := rt.View(), rt.Owned(); len(reads) > 0; {
 		id, count := servedFrom(view, owned, &reads[0]), 1
 		for count < len(reads) && servedFrom(view, owned, &reads[count]) == id {
@@ -103,13 +106,13 @@ func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int)
 					total += r.Bytes
 				}
 			}
-			if r.Err == lane.ErrOutOfRange {
-				outOfRange[from] = append(outOfRange[from], r)
+			if r.Err == lane.ErrOutOfRange || from.owned != nil && nothingMore(r) && !from.owned.ConfirmedSince(wokeAt) {
+				doubted[from] = append(doubted[from], r)
 			}
 		}
 		reads = reads[count:]
 	}
-	sideBySide(outOfRange, func(from source, reads []*lane.Read) {
+	sideBySide(doubted, func(from source, reads []*lane.Read) {
 		switch {
 		case from.owned != nil:
 			lane.ConfirmOutOfRange(ctx, rt.Replicas.Backed(from.owned), reads)
@@ -127,8 +130,10 @@ func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int)
 // Other nodes read its lane from the store then, and may have shown a put of whose fate it knows nothing.
 func mayBeOvertaken(view *routing.View, id format.LaneID, r *lane.Read) bool {
 	well := view.Self.Condition == format.Ready || view.Self.Condition == format.Leaving
-	return r.Err == nil && r.Offset >= r.Limit() && (view.Fitness.Silent || !well && view.Lane(id).Owner == nil)
+	return nothingMore(r) && (view.Fitness.Silent || !well && view.Lane(id).Owner == nil)
 }
+
+func nothingMore(r *lane.Read) bool { return r.Err == nil && r.Offset >= r.Limit() }
 
 // servedFrom is the lane of a read that this node takes, as its owner or from a replica, or else noLane.
 func servedFrom(view *routing.View, owned map[format.LaneID]*laneio.Lane, r *lane.Read) format.LaneID {
