@@ -83,6 +83,8 @@ func (s *cannedStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.Copy(io.Discard, r.Body)
 	a := s.answer.Load()
 	w.Header().Set("Content-Length", strconv.Itoa(len(a.body)))
+	w.Header().Set("ETag", `"canned"`)
+	w.Header().Set("Content-Type", "binary/octet-stream")
 	w.WriteHeader(a.status)
 	_, _ = io.WriteString(w, a.body)
 }

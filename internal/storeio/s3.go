@@ -65,7 +65,7 @@ func openS3(ctx context.Context, name, prefix string, opts OpenOptions) (store.B
 		cfg.Credentials = aws.AnonymousCredentials{}
 	}
 	b.api = s3.NewFromConfig(cfg, func(o *s3.Options) {
-		o.HTTPClient = b.transport
+		o.HTTPClient = vouchingClient{b.transport}
 		o.Logger = logging.Nop{}
 		// The SDK's retry would turn a won put into a 412 behind the back of Call.
 		o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0
@@ -104,7 +104,7 @@ func (b *s3Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMat
 
 func (b *s3Bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
 	out, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(key), Range: rangeHeader(r)})
-	if httpStatus(err) == http.StatusRequestedRangeNotSatisfiable {
+	if httpStatus(err) == http.StatusRequestedRangeNotSatisfiable && errorCode(err) == "InvalidRange" {
 		return nil, nil
 	}
 	if err != nil {
