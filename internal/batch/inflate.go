@@ -80,7 +80,7 @@ func (t *tier) read(b Batch, read func(*recordReader) error) error {
 	if err != nil {
 		return inflateError(err)
 	}
-	in.records = recordReader{source: source, buffer: in.buffer[:], maxBytes: int64(t.maxBytes)}
+	in.records = recordReader{source: source, compressed: &in.compressed, buffer: in.buffer[:], maxBytes: int64(t.maxBytes)}
 	return read(&in.records)
 }
 

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -22,6 +23,9 @@ type recordReader struct {
 	maxBytes int64     // where position must stop
 	digest   uint64    // of the keys, values and headers so far
 	err      error
+
+	// compressed is what the source has yet to read.
+	compressed *bytes.Reader
 }
 
 // An outline is what a walk learns of one record.

@@ -79,7 +79,7 @@ func Examine(data []byte, maxBytes int) (valid Batch, digest uint32, keyless boo
 		return nil, 0, false, err
 	}
 	newest := int64(math.MinInt64)
-	digest, err = eachRecord(b, func(r outline) bool {
+	digest, err = eachPortableRecord(b, func(r outline) bool {
 		newest, keyless = max(newest, r.timestamp), keyless || r.keyless
 		return true
 	})
