@@ -303,7 +303,8 @@ func (o *Owner) placeOldRetry(c *cursor, a *Append, last *format.Producer, spill
 	}
 	switch r := a.recalled; {
 	case r == nil || r.Batch != name || r.Finding == producers.NotSearched && r.Err == nil:
-		o.recall(c, a, spill, last.Offset+1)
+		verdict, _ := producers.Judge(last, name.Sequence)
+		o.recall(c, a, spill, last.Offset+1).Old = verdict == producers.OldRetry
 	case r.Err != nil:
 		o.Answer(a.doubtful(ErrUnrecalled))
 	default:

@@ -93,7 +93,9 @@ type gates struct {
 // A backlog is the appends that have been neither accepted nor refused.
 type backlog struct {
 	// recalling has those that wait for the store to tell of their producer, in order.
-	recalling map[producerOf][]*Append
+	recalling map[producerOf]*recalling
+	// searchedBytes is the size of those that wait for searches.
+	searchedBytes int
 	// parked are those that came while throttled, in order.
 	parked    []*Append
 	throttled bool
@@ -125,7 +127,7 @@ func NewOwner(state *fold.State, limits Limits, now time.Duration) *Owner {
 	o := &Owner{
 		Log: *NewLog(state), limits: limits, cutAt: math.MaxInt64, cursors: map[format.Partition]*cursor{}, now: now, arrivedAt: now,
 		gates:   gates{catalogSlots: state.CatalogSlots, dropped: map[format.TopicID]bool{}},
-		backlog: backlog{recalling: map[producerOf][]*Append{}},
+		backlog: backlog{recalling: map[producerOf]*recalling{}},
 	}
 	o.Owner = chain.NewOwner(&state.Tip, content{o}, &o.limits.Limits, now)
 	for _, p := range state.Partitions() {
@@ -238,9 +240,10 @@ func (c content) End() {
 	o := c.o
 	o.draft, o.cursors, o.closed = draft{}, nil, true
 	for _, producer := range slices.SortedFunc(maps.Keys(o.recalling), producerOf.compare) {
-		o.parked = append(o.parked, o.recalling[producer]...)
+		o.parked = append(o.parked, o.recalling[producer].waiting...)
 	}
 	clear(o.recalling)
+	o.searchedBytes = 0
 	o.dropParts(func(format.Partition) bool { return true })
 	o.releaseDue(Never)
 	o.Throttle(false) // which refuses what is parked

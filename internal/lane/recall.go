@@ -3,13 +3,32 @@ package lane
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"driftlog/internal/format"
 	"driftlog/internal/producers"
 )
 
-// maxFound bounds [cursor.found]. Forgetting one costs another search.
-const maxFound = 256
+const (
+	// maxFound bounds [cursor.found]. Forgetting one costs another search.
+	maxFound = 256
+	// maxSearchedBytes keeps the batches that wait for a lane's searches from taking the memory of other clients' requests.
+	maxSearchedBytes = 2 << 20
+)
+
+// A recalling is a question to the store, and the appends of its producer that wait for the answer, in order.
+//
+// A search of the log can take minutes, and needs none of them. So they are left in doubt if they
+// are too many or have waited too long. The search goes on, and a later try gets what it has found.
+type recalling struct {
+	*producers.Recall
+	waiting []*Append
+	// searching says that bytes, which is their size, counts against maxSearchedBytes. Once it is overdue, none waits.
+	searching, overdue bool
+	bytes              int
+	// askedAt is when the batch in question last came.
+	askedAt time.Duration
+}
 
 type producerOf struct {
 	partition format.Partition
@@ -21,11 +40,63 @@ func (p producerOf) compare(q producerOf) int {
 }
 
 // recall makes an append wait for the store. The log is not searched for a batch that a search has told of.
-func (o *Owner) recall(c *cursor, a *Append, spill format.SpillRef, before int64) {
+func (o *Owner) recall(c *cursor, a *Append, spill format.SpillRef, before int64) *producers.Recall {
 	r := &producers.Recall{Partition: a.Partition, Batch: producers.NameOf(a.Batch, a.Digest), Spill: spill, Before: before, LeaderEpoch: o.leaderEpochOf(a.Partition)}
 	r.Finding, r.Offset = c.findingOf(r.Batch)
-	o.recalling[producerOf{a.Partition, a.Batch.ProducerID()}] = []*Append{a}
+	r.RetriesLate = a.RetriesLate
+	o.recalling[a.producer()] = &recalling{Recall: r, waiting: []*Append{a}, askedAt: o.now}
 	o.recalls = append(o.recalls, r)
+	return r
+}
+
+// recallingFor returns nil if the recall has been answered, or the epoch has ended.
+func (o *Owner) recallingFor(r *producers.Recall) *recalling {
+	if w := o.recalling[producerOf{r.Partition, r.Batch.Producer}]; w != nil && w.Recall == r {
+		return w
+	}
+	return nil
+}
+
+// Searching says that a recall needs the log. It is not for a [producers.Recall.Lost] one, whose answer only those that wait can use.
+func (o *Owner) Searching(r *producers.Recall) {
+	if w := o.recallingFor(r); w != nil {
+		w.searching = true
+		o.waitAgain(w)
+	}
+}
+
+// Overdue follows Searching, once the clients of the appends that wait have been told of a timeout.
+func (o *Owner) Overdue(r *producers.Recall) {
+	if w := o.recallingFor(r); w != nil {
+		w.overdue = true
+		o.waitAgain(w)
+	}
+}
+
+// Wanted reports whether a recall's batch has come within so long.
+func (o *Owner) Wanted(r *producers.Recall, within time.Duration) bool {
+	w := o.recallingFor(r)
+	return w != nil && o.now-w.askedAt < within
+}
+
+func (o *Owner) waitAgain(w *recalling) {
+	waiting := w.waiting
+	o.searchedBytes -= w.bytes
+	w.waiting, w.bytes = nil, 0
+	for _, a := range waiting {
+		o.waitFor(w, a)
+	}
+}
+
+func (o *Owner) waitFor(w *recalling, a *Append) {
+	if w.searching {
+		if w.overdue || o.searchedBytes+len(a.Batch) > maxSearchedBytes {
+			o.Answer(a.doubtful(ErrUnrecalled))
+			return
+		}
+		w.bytes, o.searchedBytes = w.bytes+len(a.Batch), o.searchedBytes+len(a.Batch)
+	}
+	w.waiting = append(w.waiting, a)
 }
 
 // A found batch is one that a search has come across, or has shown that the log does not have.
@@ -70,19 +141,24 @@ func (o *Owner) waitBehind(a *Append, last *format.Producer, sequence format.Seq
 	if verdict, _ := producers.Judge(last, sequence); last != nil && last.Epoch == sequence.Epoch && !verdict.NeedsLog() {
 		return false
 	}
-	producer := producerOf{a.Partition, a.Batch.ProducerID()}
-	waiting, waits := o.recalling[producer]
-	if waits {
-		o.recalling[producer] = append(waiting, a)
+	w := o.recalling[a.producer()]
+	if w == nil {
+		return false
 	}
-	return waits
+	if w.Batch.Is(producers.NameOf(a.Batch, a.Digest)) {
+		w.askedAt = o.now
+	}
+	o.waitFor(w, a)
+	return true
 }
 
 // Recalled takes an answer. The appends that waited for it go ahead of any that were parked since.
 func (o *Owner) Recalled(r *producers.Recall) {
-	producer := producerOf{r.Partition, r.Batch.Producer}
-	waiting := o.recalling[producer]
-	delete(o.recalling, producer)
+	var waiting []*Append
+	if w := o.recallingFor(r); w != nil {
+		waiting, o.searchedBytes = w.waiting, o.searchedBytes-w.bytes
+		delete(o.recalling, producerOf{r.Partition, r.Batch.Producer})
+	}
 	if c := o.cursors[r.Partition]; c != nil {
 		c.remember(r)
 	}

@@ -30,6 +30,7 @@ type Recaller struct {
 	mu        sync.Mutex
 	spills    *simplelru.LRU[spillName, *format.Spill]
 	roomBytes int64
+	queues    map[format.Partition]*searchQueue
 }
 
 type spillName struct {
@@ -39,6 +40,7 @@ type spillName struct {
 
 func NewRecaller(client store.Client, maxBytes int64) *Recaller {
 	r := &Recaller{client: client, roomBytes: maxBytes, loading: make(chan struct{}, maxSpillsLoading), search: make(chan struct{}, maxSearches)}
+	r.queues = map[format.Partition]*searchQueue{}
 	// It fails only for a count of 0, and it is bytes that bound this one.
 	r.spills, _ = simplelru.NewLRU(math.MaxInt, func(_ spillName, s *format.Spill) { r.roomBytes += int64(s.MemoryBytes()) })
 	return r
@@ -120,15 +122,6 @@ func (l *Lane) consult(name spillName) {
 		}
 	}
 	l.recalled("spill", answered...)
-}
-
-func (l *Lane) search(r *producers.Recall) {
-	ctx, cancel := context.WithTimeout(l.ctx, store.LongPatience)
-	defer cancel()
-	l.config.Recaller.search <- struct{}{}
-	l.chores.Search(ctx, r)
-	<-l.config.Recaller.search
-	l.recalled("log", r)
 }
 
 // recalled gives the owner its answers.

@@ -24,6 +24,10 @@ type Recall struct {
 	LeaderEpoch int32
 	// Overtaken says that a batch of the producer has been accepted since.
 	Overtaken bool
+	// Old says that the batch is an [OldRetry], and RetriesLate that its client may wait for the answer to such a one.
+	Old, RetriesLate bool
+	// Pace, unless it is nil, is called before each read of a search. It may wait, or end the search with an error.
+	Pace func() error
 
 	// Entry is what the spill has. If that is or may have been lost, the log is searched instead.
 	Entry  *format.Producer
@@ -113,7 +117,7 @@ func (r *Recall) Consult(read func() (*format.Spill, error)) (search bool) {
 	r.Entry = spill.Find(r.Batch.Producer)
 	r.Lost = r.Entry == nil && r.Spill.Partial
 	verdict, _ := Judge(r.Entry, r.Batch.Sequence)
-	if verdict.NeedsLog() {
+	if r.Old = verdict == OldRetry; verdict.NeedsLog() {
 		r.Before = min(r.Before, r.Entry.Offset+1) // or the search would read all that others have written since
 	}
 	return r.Finding == NotSearched && (r.Lost || verdict.NeedsLog())

@@ -15,7 +15,7 @@ const (
 	SearchReadAhead = 8
 	// A search that goes back from the producer's last batch begins with firstStride offsets.
 	firstStride, strideGrowth = 64, 4
-	// maxSearchAttempts allows for objects that are packed, merged or expired under a search.
+	// maxSearchAttempts allows for objects that are packed, merged or expired under a search. It is for failures with no progress between.
 	maxSearchAttempts = 3
 	// maxFollowers is how many of the batches after the wanted one a search notes. Their retries come next.
 	maxFollowers = 16
@@ -28,6 +28,11 @@ type search struct {
 	// since is the earliest time that the batch is taken to have.
 	since int64
 	log   Log
+	// The batch is not from start up to next. The next start is a stride back from hi.
+	start, next, stride int64
+	failures            int
+	// newStarts says that a later sequence which was made earlier ends the search: see [Recall.Search].
+	newStarts bool
 }
 
 // A Log is a partition's committed batches, as of one moment.
@@ -48,20 +53,23 @@ type Log struct {
 //
 // An original that was given LogAppendTime may be older than its retry, if the topic has gone back to CreateTime. So a batch
 // that its producer's entry vouches for is looked for at any time too, before it is called missing.
+//
+// At any time, a search may have to read all that others have written between the producer's batches. A producer that has begun
+// its sequences again need not wait for that. Its batch was made after later sequences, and its client has no retries that old.
 func (r *Recall) Search(ctx context.Context, current func() (Log, error)) {
 	r.searchSince(ctx, current, r.Batch.maxTimestamp)
 	if missed := r.Finding == NoBatch || r.Finding == LaterBatch; missed && r.Err == nil && !r.Lost && r.Batch.maxTimestamp != anyTime {
 		again := *r
-		if again.searchSince(ctx, current, anyTime); again.Finding == Original || again.Err != nil {
+		if again.searchSince(ctx, current, anyTime); again.Finding == Original || again.Finding == OtherBatch || again.Err != nil {
 			*r = again
 		}
 	}
 }
 
 func (r *Recall) searchSince(ctx context.Context, current func() (Log, error), since int64) {
-	s := search{Recall: r, hi: r.Before, since: since}
+	s := search{Recall: r, hi: r.Before, since: since, stride: firstStride, newStarts: since == anyTime && r.Old && !r.RetriesLate}
 	r.Finding, r.Followers = NoBatch, nil
-	for range maxSearchAttempts {
+	for ; s.failures < maxSearchAttempts; s.failures++ {
 		if s.log, r.Err = current(); r.Err != nil {
 			return
 		}
@@ -72,23 +80,28 @@ func (r *Recall) searchSince(ctx context.Context, current func() (Log, error), s
 	}
 }
 
-func (s *search) narrow(ctx context.Context) (err error) {
-	// The batch is not from start up to next.
-	start, next := s.lo, s.lo
-	for stride := int64(firstStride); s.lo < s.hi; {
-		if next, err = s.lookFrom(ctx, next); err != nil {
+// narrow goes on from where it last failed.
+func (s *search) narrow(ctx context.Context) error {
+	for s.next = max(s.next, s.lo); s.lo < s.hi; {
+		if s.Pace != nil {
+			if err := s.Pace(); err != nil {
+				return err
+			}
+		}
+		next, err := s.lookFrom(ctx, s.next)
+		if err != nil {
 			return err
 		}
-		switch {
-		case start <= s.lo:
+		switch s.next, s.failures = next, 0; {
+		case s.start <= s.lo:
 			s.lo = max(s.lo, next)
 		case next >= s.hi:
-			s.hi = min(s.hi, start)
+			s.hi = min(s.hi, s.start)
 		default:
 			continue // nothing of the producer's so far
 		}
-		start = max(s.hi-stride, s.lo+(s.hi-s.lo)/2)
-		next, stride = start, min(stride, math.MaxInt32)*strideGrowth
+		s.start = max(s.hi-s.stride, s.lo+(s.hi-s.lo)/2)
+		s.next, s.stride = s.start, min(s.stride, math.MaxInt32)*strideGrowth
 	}
 	return nil
 }
@@ -135,6 +148,8 @@ func (s *search) look(data []byte) {
 			s.Finding, s.hi = OtherBatch, 0
 		case wrap(stored.First-wanted.First) > math.MaxInt32/2:
 			s.lo = max(s.lo, b.NextOffset())
+		case s.newStarts && stored.madeBefore(wanted):
+			s.hi = 0
 		default:
 			if s.hi = min(s.hi, b.BaseOffset()); s.Finding == NoBatch && !stored.madeBefore(wanted) {
 				s.Finding = LaterBatch

@@ -1,0 +1,52 @@
+package lane
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+	"driftlog/internal/producers"
+	"driftlog/internal/store"
+)
+
+func timed(millis uint64, b batch.Batch) batch.Batch {
+	binary.BigEndian.PutUint64(b[27:], millis)
+	binary.BigEndian.PutUint64(b[35:], millis)
+	return b
+}
+
+func TestAProducerThatBeginsAgainDoesNotWaitForTheLogToBeRead(t *testing.T) {
+	for _, logAppendTime := range []bool{false, true} {
+		s := newStage(t)
+		owner := s.found()
+		for sequence := range int32(1000) {
+			owner.finish(owner.send(8, 0, sequence, 1))
+			if sequence == 20 {
+				owner.commit(0)
+			}
+		}
+		for sequence := range int32(format.RetryWindow + 1) {
+			owner.commit(1 + sequence)
+		}
+		gets, afresh := 0, timed(1, header(7, 0, 0, 1))
+		if logAppendTime {
+			afresh.AskForAppendTime()
+		}
+		s.before = func(store.Request) { gets++ }
+		if s.wantError(owner.finish(owner.sendAs(Append{Batch: afresh})), ErrOutOfOrder); gets > 16*producers.SearchReadAhead {
+			t.Errorf("with LogAppendTime %t, it took %d gets", logAppendTime, gets)
+		}
+	}
+}
+
+// Any writer can append under another's producer id, so even Java's batch may meet a sequence that is used.
+func TestANewBatchIsRefusedIfAnOlderOneHasItsSequence(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	for sequence := range int32(2 * format.RetryWindow) {
+		owner.commit(sequence)
+	}
+	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
+	s.wantError(owner.finish(owner.sendAs(Append{Batch: timed(1, header(7, 0, 1, 1)), Digest: otherEvents, RetriesLate: true})), ErrOutOfOrder)
+}
