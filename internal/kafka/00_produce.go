@@ -45,7 +45,6 @@ var (
 	errBadAcks        = refusal{kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all"}
 	errZstdTooEarly   = refusal{kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later"}
 	errNoKey          = refusal{kerr.InvalidRecord.Code, "every event of a compacted topic needs a key"}
-	errUndecided      = refusal{codeInDoubt, errStoreSilent.Error()}
 	errTooManyEntries = errors.New("too many topics and partitions")
 )
 
@@ -100,6 +99,9 @@ type producePartition struct {
 	gapSince instant
 	// originalTime is a retry's append time: see 00_produce_rewrite.go.
 	originalTime int64
+	// answer is nil unless the connection keeps its [answers]. behindFailure and doubted are what those have said.
+	answer                 *answer
+	behindFailure, doubted bool
 }
 
 var producePool = sync.Pool{New: func() any { return new(produce) }}
@@ -240,6 +242,9 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 	}
 	c.RaiseCharge(c.Charged() + (p.entries()-foreseenEntries)*produceEntryBytes)
 	p.undecided.Store(int32(len(p.appends)) + 1) // the one keeps p ours until Append returns
+	if p.conn.gets(workaround.NoImpliedAcks) || p.conn.gets(workaround.DoubtFirst) {
+		p.conn.answers.expect(p)
+	}
 	p.began = p.conn.server.beginAppend()
 	c.Promise(&p.promise, p)
 	if len(p.appends) > 0 {
@@ -320,9 +325,12 @@ func (partition *producePartition) Done() {
 }
 
 func (p *produce) countDown() {
-	if p.undecided.Add(-1) > 0 {
-		return
+	if p.undecided.Add(-1) == 0 {
+		p.conclude()
 	}
+}
+
+func (p *produce) conclude() {
 	p.conn.server.endAppend(p.began, p.appends)
 	for i := range p.appends {
 		if errors.Is(p.appends[i].Err, lane.ErrNotOwner) {
@@ -373,6 +381,9 @@ func (p *produce) redirect() {
 
 func (p *produce) finish() {
 	p.promise.Keep(!slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.Err == nil }))
+	for i := range p.partitions {
+		p.conn.answers.give(p.partitions[i].answer, codeRetry) // if the connection has closed, no reply was encoded
+	}
 	p.recycle()
 }
 
@@ -380,10 +391,11 @@ func (p *produce) finish() {
 func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool) {
 	s, now, failed := p.conn.server, on.Now, false
 	for i := range p.partitions {
+		p.partitions[i].settle()
 		if _, _, err := p.partitions[i].outcome(); err != nil {
 			failed, last = true, last || errors.Is(err, lane.ErrOldRoute)
 			p.partitions[i].noteFailure(err, now)
-			s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(partitionCode(err)).Message).Inc()
+			s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(p.partitions[i].code(err)).Message).Inc()
 		} else {
 			p.conn.gaps.forget(p.partitions[i].append.Partition)
 		}
@@ -423,25 +435,6 @@ func (p *produce) ack(on transport.Occasion) ack {
 	return a
 }
 
-func (partition *producePartition) outcome() (offset, start int64, err error) {
-	switch a := partition.append; {
-	case a == nil:
-		return -1, -1, partition.refused
-	case !partition.decided.Load():
-		return -1, -1, errUndecided
-	case errors.Is(a.Err, lane.ErrNoRetry):
-		return -1, -1, partition.refused
-	case a.TransactionalID != "" && (errors.Is(a.Err, lane.ErrPartClosed) || errors.Is(a.Err, lane.ErrOutOfOrder)):
-		return -1, -1, abortable(a)
-	case a.InDoubt && partitionCode(a.Err) == codeRetry:
-		return -1, -1, refusal{codeInDoubt, a.Err.Error()}
-	case a.Err != nil:
-		return -1, -1, a.Err
-	default:
-		return a.Offset, a.Start, nil
-	}
-}
-
 // encodeOutcomes reads what is found out after the outcomes only if that work is finished.
 func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
 	e := p.call.beginReply()
@@ -473,7 +466,7 @@ func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
 func (partition *producePartition) encodeOutcome(e *encoder, version int16, finished bool) {
 	offset, start, err := partition.outcome()
 	e.int32(partition.index)
-	e.int16(partitionCode(err))
+	e.int16(partition.code(err))
 	e.int64(offset)
 	if version >= 2 {
 		e.int64(partition.appendTime(err, finished))

@@ -34,7 +34,7 @@ var partitionCodes = []errorCode{
 	{lane.ErrNewLeaderEpoch, kerr.UnknownLeaderEpoch},
 	{lane.ErrOutOfRange, kerr.OffsetOutOfRange},
 	{lane.ErrOutOfOrder, kerr.OutOfOrderSequenceNumber},
-	{lane.ErrDuplicate, kerr.DuplicateSequenceNumber}, // which clients take for success
+	{lane.ErrDuplicate, kerr.RequestTimedOut}, // clients would take DUPLICATE_SEQUENCE_NUMBER for success
 	{lane.ErrTooLate, kerr.InvalidRecord},
 	{lane.ErrOldProducerEpoch, kerr.InvalidProducerEpoch},
 

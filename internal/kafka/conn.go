@@ -60,6 +60,8 @@ type conn struct {
 	transactor transactor
 	// gaps is for [lane.Append.Repeated].
 	gaps gaps
+	// answers is for clients that conclude too much from them.
+	answers answers
 	// These belong to [produce.EncodeReply].
 	spacing spacing
 	window  windowWatch

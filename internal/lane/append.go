@@ -209,8 +209,6 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 		// Any partition may meet a producer in the middle of its sequences, as when its topic is made
 		// again. The batch before may also have gone astray, but then the client would not start from this one.
 		verdict = producers.InOrder
-	case verdict == producers.Unproven && original < o.firstAsSent(c) && a.RetriesLate:
-		verdict = producers.Retry
 	case verdict == producers.InOrder && o.followsReuse(a):
 		o.Answer(a.outcome(ErrOvertaking))
 		return false

@@ -46,8 +46,9 @@ var (
 var (
 	// ErrOutOfOrder refuses a batch whose sequence can never be accepted.
 	ErrOutOfOrder = errors.New("sequence out of order")
-	// ErrDuplicate says that a batch was committed, and has no offset because it has been deleted since.
-	ErrDuplicate = errors.New("batch was stored, and has been deleted since")
+	// ErrDuplicate says that a batch's sequence has been used, and that nothing is left to compare it with. That
+	// is no proof that it was stored, since any writer can use a producer's id. So its client is left in doubt.
+	ErrDuplicate = errors.New("the batch may have been stored, and deleted since")
 	// ErrTooLate refuses a batch from before the one that a partition accepted as its producer's first.
 	ErrTooLate = errors.New("later batches of this producer were stored first")
 	// ErrOldProducerEpoch refuses a batch from an epoch that its producer has left.
@@ -81,7 +82,7 @@ type Append struct {
 	// one since. Clients retry from their oldest unanswered batch, so this is it. Insisted says that this has gone on for a while.
 	Repeated, Insisted bool
 	// RetriesLate says that the client may retry a batch after any number of later ones, as only Java does.
-	// It never gives a sequence to two batches either, so one whose original has been deleted is a retry. From any other it is not.
+	// It never gives a sequence to two batches either, so one whose original has been deleted may well be a retry. From any other it is not.
 	RetriesLate bool
 	// Forwarded says that another node has sent the batch, to the owner in LeaderEpoch. In a later one it is
 	// refused: that node has stopped waiting for it, and may have had later batches stored since.

@@ -8,6 +8,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/producers"
 	"driftlog/internal/store"
+	"driftlog/test/known"
 )
 
 func timed(millis uint64, b batch.Batch) batch.Batch {
@@ -49,4 +50,26 @@ func TestANewBatchIsRefusedIfAnOlderOneHasItsSequence(t *testing.T) {
 	}
 	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
 	s.wantError(owner.finish(owner.sendAs(Append{Batch: timed(1, header(7, 0, 1, 1)), Digest: otherEvents, RetriesLate: true})), ErrOutOfOrder)
+}
+
+func TestABatchWithNothingToCompareItWithIsNotAcknowledged(t *testing.T) {
+	s := newStage(t)
+	owner := s.foundAt(format.Oldest) // whose entries have no digests
+	owner.commit(0)
+	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
+	owner.checkpoint()
+	owner = s.successor()
+	s.wantError(owner.finish(owner.sendAs(Append{Batch: header(7, 0, 0, 1), Digest: otherEvents, RetriesLate: true})), ErrDuplicate)
+}
+
+// The owner cannot tell this from a producer that heard its ack, and then had the same event again: see journal/bug-l19-new-epochs.md.
+func TestABatchThatIsSentAgainInANewEpochIsStoredOnce(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	if again := owner.finish(owner.send(7, 1, 0, 1)); again.Err == nil && again.Offset == 1 {
+		known.Shows(t, "new-epoch-duplicates", "the batch is at offsets 0 and 1")
+	} else {
+		s.wantOffset(again, 0)
+	}
 }

@@ -31,6 +31,8 @@ const (
 	WakeOffsets
 	SteadyRetries
 	EarlyHangUp
+	NoImpliedAcks
+	DoubtFirst
 )
 
 // ForOrder are the rows for producers without idempotence.
@@ -193,8 +195,22 @@ var table = []workaround{
 	{
 		name: "late-retries", member: LateRetries, affects: []releases{java.all()},
 		problem: "A producer has five requests in flight to each node, so after a takeover it may retry a batch behind any number of later ones.",
-		remedy:  "An old sequence 0 that is no longer in the log is called a duplicate. From other clients it is a new start.",
+		remedy:  "A used sequence whose batch is no longer in the log gets REQUEST_TIMED_OUT, since it may have been stored. From other clients it is a new start.",
 		code:    "kafka/00_produce.go", journal: "remembering-producers.md#wrong-guesses",
+	},
+	{
+		name: "no-implied-acks", member: NoImpliedAcks, affects: []releases{librdkafka.all()},
+		problem: "If a batch gets an error and the next one an ack, an idempotent producer reports success for both, the first with offset -1.",
+		remedy:  "The next one gets REQUEST_TIMED_OUT. The client sends both again, and is told their offsets.",
+		code:    "kafka/00_produce_answers.go", journal: "bug-l3-acks-without-offsets.md",
+	},
+	{
+		// Earlier releases give a batch up after any answer.
+		name: "doubt-first", member: DoubtFirst, affects: []releases{{client: franzGo, from: "1.20.7", before: "1.22.2"}},
+		problem:  "A producer with a deadline gives a batch up when its retry is refused, though the first try may be stored. It uses that sequence again, and then stores other batches twice.",
+		upstream: []link{{"franz-go 1484", "https://github.com/twmb/franz-go/issues/1484"}},
+		remedy:   "An idempotent batch gets NOT_LEADER_OR_FOLLOWER only after REQUEST_TIMED_OUT, which makes the client keep it past its deadline. So it goes to another node one retry later, and a nudge may not move it.",
+		code:     "kafka/00_produce_answers.go", journal: "bug-l1-false-acks.md",
 	},
 	{
 		name: "never-steer", member: NeverSteer, affects: []releases{java.before("3.4.0"), franzGo.before("1.22.4")},

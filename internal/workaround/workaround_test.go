@@ -23,7 +23,7 @@ func TestRecognisingAClientTakesLittleMemory(t *testing.T) {
 func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 	const (
 		anyJava       = NoRacks | Nudge | NudgeProducer | OwnersForWriters | LateRetries | NoFence | NumberedByRequest | LargerFetches | EarlyHangUp
-		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | NudgeProducer | OwnersForWriters | UnsupportedFeature | Aliases | HintsOnAcks | NoFence | NumberedByTime | LargerFetches | EarlyHangUp
+		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | NudgeProducer | OwnersForWriters | UnsupportedFeature | Aliases | HintsOnAcks | NoFence | NumberedByTime | LargerFetches | EarlyHangUp | NoImpliedAcks
 		anyFranzGo    = Nudge | NudgeOnDeparture | NudgeProducer | Aliases | AwaitNews | NoFence | NumberedByTime | LargerFetches | SteadyRetries
 	)
 	for client, want := range map[introduction]Set{
@@ -35,6 +35,7 @@ func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 		{"librdkafka", "2.4.0"}:                             anyLibrdkafka,
 		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets,
 		{"some-wrapper", "v9.0.0-librdkafka-v1.9.0"}:        anyLibrdkafka,
+		{"kgo", "v1.21.7"}:                                  anyFranzGo | NeverSteer | DoubtFirst,
 		{"kgo", "v1.22.3"}:                                  anyFranzGo | NeverSteer,
 		{"kgo", "v1.100.0"}:                                 anyFranzGo,
 		{"sarama", "v1.46.0"}:                               NoFence | NumberedByTime,
