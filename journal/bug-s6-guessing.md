@@ -9,5 +9,9 @@
 
 A brake for each address lost, since one client with an old password would stop all behind its proxy. So did one for each user, which would let anyone lock the administrator out.
 
-**The cost.** A node that authenticates takes 512 KiB for the brake. Clients that share a user and an address with one that fails over ten times a second log in slowly, or not until it stops.
+An independent review found two ways in which the brake refused good users. Pairs shared 65,536 accounts by chance, so guesses for many names shut out users at other addresses:
+each pair now has its own (`TestAStrangerWhoGuessesForManyNamesBrakesNobodyElsewhere`). And a login that gave up waiting counted as a wrong password, so a crowd of
+impatient clients kept the brake on for ever: it now gets its turn back (`TestLoginsThatGiveUpWaitingDoNotKeepTheBrakeOn`).
+
+**The cost.** The brake takes some tens of bytes for each pair that has lately guessed wrong. Clients that share a user and an address with one that fails over ten times a second log in slowly, or not until it stops.
 A reverse proxy before an open console on loopback must send `Host: localhost`. An open console on any other address still takes any name, since a node cannot know those that lead to it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"maps"
 	"sync"
 	"time"
 )
@@ -15,8 +16,6 @@ const (
 	maxBrakeWait = LoginTimeout / 2
 	// maxBrakeDebt bounds how long a burst of guesses is remembered.
 	maxBrakeDebt = time.Minute
-	// brakeAccounts bounds the memory. Pairs of a user and an address share one by chance.
-	brakeAccounts = 1 << 16
 )
 
 var errBraked = errors.New("too many wrong passwords for this user from this address")
@@ -30,22 +29,22 @@ type brake struct {
 
 	mu sync.Mutex
 	// paidAt is when each account's wrong guesses will have been forgotten.
-	paidAt [brakeAccounts]time.Duration
+	// A guess keeps one for only a guessInterval, so there are fewer than a few seconds bring.
+	paidAt  map[uint64]time.Duration
+	sweptAt time.Duration
 }
 
-func newBrake() *brake { return &brake{seed: maphash.MakeSeed(), began: sync.OnceValue(time.Now)} }
-
-func (b *brake) account(user, host string) *time.Duration {
-	return &b.paidAt[maphash.Comparable(b.seed, [2]string{user, host})%brakeAccounts]
+func newBrake() *brake {
+	return &brake{seed: maphash.MakeSeed(), began: sync.OnceValue(time.Now), paidAt: map[uint64]time.Duration{}}
 }
 
 // await returns once a password may be checked. The caller then tells whether it was wrong.
 func (b *brake) await(ctx context.Context, user, host string) (tell func(wrong bool), err error) {
-	account := b.account(user, host)
+	account := maphash.Comparable(b.seed, [2]string{user, host})
 	b.mu.Lock()
-	wait := *account - time.Since(b.began()) - freeGuesses*guessInterval
+	wait := b.paidAt[account] - time.Since(b.began()) - freeGuesses*guessInterval
 	if wait > 0 && wait <= maxBrakeWait {
-		*account += guessInterval // which keeps this turn
+		b.paidAt[account] += guessInterval // which keeps this turn
 	}
 	b.mu.Unlock()
 	switch {
@@ -58,17 +57,23 @@ func (b *brake) await(ctx context.Context, user, host string) (tell func(wrong b
 	case <-time.After(wait):
 		return func(wrong bool) { b.charge(account, wrong, guessInterval) }, nil
 	case <-ctx.Done():
+		b.charge(account, false, guessInterval)
 		return nil, ctx.Err()
 	}
 }
 
-// charge gives back what a right password paid ahead, so that a crowd which has it does not keep the brake on.
-func (b *brake) charge(account *time.Duration, wrong bool, paid time.Duration) {
+// charge gives back what was paid ahead unless the password was wrong, so that a crowd which has the right one does not keep the brake on.
+func (b *brake) charge(account uint64, wrong bool, paid time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if now := time.Since(b.began()); wrong {
-		*account = min(max(*account, now)+guessInterval-paid, now+maxBrakeDebt)
-	} else {
-		*account -= paid
+	now := time.Since(b.began())
+	if wrong {
+		b.paidAt[account] = min(max(b.paidAt[account], now)+guessInterval-paid, now+maxBrakeDebt)
+	} else if paid > 0 {
+		b.paidAt[account] -= paid
+	}
+	if now-b.sweptAt >= time.Second {
+		b.sweptAt = now
+		maps.DeleteFunc(b.paidAt, func(_ uint64, paidAt time.Duration) bool { return paidAt <= now })
 	}
 }

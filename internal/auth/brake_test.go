@@ -1,9 +1,11 @@
 package auth
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,9 +18,6 @@ func TestGuessesAreBrakedForOneUserAtOneAddress(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRig(t)
 			r.setPassword("bob", password)
-			for r.brake.account("ann", host) == r.brake.account("bob", host) || r.brake.account("ann", host) == r.brake.account("ann", "10.0.0.2") {
-				r.brake = newBrake()
-			}
 			r.ann()
 			guess := func() (err error) {
 				step := r.BeginLogin(mechanism, host)
@@ -65,4 +64,55 @@ func TestAWrongPasswordOverHTTPIsReported(t *testing.T) {
 	if r.Protect(http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), req); reported != host {
 		t.Errorf("reported %q", reported)
 	}
+}
+
+// flood has a pair's wrong guesses all checked at once.
+func (b *brake) flood(user, host string, guesses int) {
+	var tells []func(bool)
+	for range guesses {
+		if tell, err := b.await(context.Background(), user, host); err == nil {
+			tells = append(tells, tell)
+		}
+	}
+	for _, tell := range tells {
+		tell(true)
+	}
+}
+
+func TestAStrangerWhoGuessesForManyNamesBrakesNobodyElsewhere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const names = 2000
+		b, braked := newBrake(), 0
+		for i := range names {
+			b.flood(strconv.Itoa(i), "10.6.6.6", 2*freeGuesses)
+		}
+		for i := range names {
+			if _, err := b.await(t.Context(), strconv.Itoa(i), host); err != nil {
+				braked++
+			}
+		}
+		if braked > 0 {
+			t.Errorf("%d of %d users at another address are refused", braked, names)
+		}
+		time.Sleep(maxBrakeDebt)
+		if b.flood("ann", host, 1); len(b.paidAt) != 1 {
+			t.Errorf("%d accounts are still kept", len(b.paidAt))
+		}
+	})
+}
+
+func TestLoginsThatGiveUpWaitingDoNotKeepTheBrakeOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBrake()
+		b.flood("ann", host, freeGuesses+int(maxBrakeWait/guessInterval))
+		var err error
+		for end := time.Now().Add(2 * maxBrakeWait); time.Now().Before(end); time.Sleep(guessInterval / 4) {
+			ctx, cancel := context.WithTimeout(t.Context(), guessInterval/4)
+			_, err = b.await(ctx, "ann", host)
+			cancel()
+		}
+		if err != nil {
+			t.Errorf("long after the last wrong password: %v", err)
+		}
+	})
 }

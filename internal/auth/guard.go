@@ -105,6 +105,9 @@ func (g *Guard) ByPassword(ctx context.Context, user, password, host string) (*S
 		tell(true)
 	}
 	if err := g.hashers.Acquire(ctx, 1); err != nil {
+		if !guessed {
+			tell(false)
+		}
 		return nil, err
 	}
 	right := g.hashAndCompare(policy, credentials, password)
