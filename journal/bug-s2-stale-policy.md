@@ -21,5 +21,8 @@ A peer's help was its whole checkpoint, in one message of 16 MB and one second. 
 **The tests.** `TestOnlyACatalogThatCannotBeReadLeavesANodeInDoubt`, `TestANodeInDoubtRefusesEventsAndChangesSoThatClientsTryAgain`,
 `TestANodeInDoubtStillLeadsClientsElsewhereAndTellsThemNothingMore`, `TestAChangeThatWaitsForTheStoreIsNotMadeByARightThatHasGoneMeanwhile` and `TestANodeWithoutTheStoreFindsTheEndThroughAnother`.
 
-**The cost.** After 17 s in which no node can read the catalog, every node refuses clients, also in a cluster without authentication, and even if the rest of the store works.
+An independent review found that this refusal came before a woken node's, and so took away the hint that spares franz-go a wait for Metadata.
+It now comes second (`TestFranzGoIsStillToldWhereToGoByANodeThatWakesInDoubt`).
+
+**The cost.** A refusal in doubt has no hint, so franz-go may wait up to 5 s for Metadata after it. After 17 s in which no node can read the catalog, every node refuses clients, also in a cluster without authentication, and even if the rest of the store works.
 They may go on refusing for a second and a round trip after the store is back. A node whose reads are late sends two more gets a second. There is a new service between peers, which older builds do not offer.

@@ -271,14 +271,14 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		return errZstdTooEarly
 	}
 	name := format.Partition{Topic: topic.ID, Index: partition.index}
-	if p.call.doubted {
-		return errInDoubt
-	}
 	if p.call.oldAppend() {
 		if p.version >= produceHintsVersion && p.conn.asksSeldom() {
 			partition.hint = p.brokers.hint(p.call.clientMap(), name)
 		}
 		return errOldAppend
+	}
+	if p.call.doubted {
+		return errInDoubt
 	}
 	if p.nudge(partition, name, valid) {
 		p.conn.server.metrics.nudgedProducers.Inc()

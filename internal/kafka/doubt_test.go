@@ -64,3 +64,17 @@ func TestAChangeThatWaitsForTheStoreIsNotMadeByARightThatHasGoneMeanwhile(t *tes
 		c.expectClosed()
 	})
 }
+
+// A pause that is long enough also leaves a node in doubt.
+func TestFranzGoIsStillToldWhereToGoByANodeThatWakesInDoubt(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		c := s.dialAs("kgo", "v1.22.4")
+		c.append(eventOf(1))
+		s.pause()
+		s.fake.inDoubt.Store(true)
+		p := ask[*kmsg.ProduceResponse](c, produceRequest(produceHintsVersion, "events", eventOf(1))).Topics[0].Partitions[0]
+		if p.ErrorCode != codeRetry || p.CurrentLeader.LeaderID < 0 {
+			t.Errorf("got %d, with the hint %+v", p.ErrorCode, p.CurrentLeader)
+		}
+	})
+}
