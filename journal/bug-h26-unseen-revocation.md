@@ -4,8 +4,11 @@
 
 **Cause.** The assignment that it did hear was the one that it had all along, so it had nothing to acknowledge. The coordinator waited for it to say that it had let go.
 
-**Fix.** A member that is to give up a partition which it has not claimed, and says nothing for 15 s, has one heartbeat refused with COORDINATOR_NOT_AVAILABLE. Its next says all that it owns. Silence is never taken for consent, and a member that is only slow to let go is not asked.
+**Fix.** A member that is to give up a partition which it has not claimed, and says nothing for 15 s, is told again that it has the partition, which no other can have yet. Once it has settled it is told to give it up, and now acknowledges both. Silence is never taken for consent, its rebalance timeout runs on, and a member that is only slow to let go is left alone.
+If the partition came from an earlier owner, or its topic is gone, one heartbeat is refused with COORDINATOR_NOT_AVAILABLE instead. The next says all that the member owns.
 
-**Tests.** `TestAMemberThatMissedAPartitionAndItsRevocationIsAskedWhatItOwns`, `TestAMemberThatIsOnlySlowToLetGoIsAskedNothing`.
+The first fix always refused. [An independent review](review-break-groups.md) showed that this gave a partition two readers with no fault at all: a client that has heard of a partition does not name it until its application has taken it, and one may be busy for 15 s.
 
-**Cost.** That member looks for its coordinator once more. If it has heard of the partition, but its application has not polled for those 15 s, it does not name it. It may then hold it for one heartbeat beside its next reader, as after any failed heartbeat in Kafka.
+**Tests.** `TestAMemberThatMissedAPartitionAndItsRevocationIsToldOfBothAgain`, `TestAPartitionThatABusyMemberIsAboutToTakeGoesToNoOther`, `TestAMemberThatMissedAPartitionAndItsRevocationIsAskedWhatItOwns`, `TestAMemberIsNotToldAgainOfAPartitionThatNoLongerExists`, `TestAMemberThatIsOnlySlowToLetGoIsAskedNothing`.
+
+**Cost.** That member reads the partition for a few seconds before it hands it on. A member that is refused after a takeover, while its application is about to take the partition, may still hold it for one heartbeat beside its next reader. Any change of coordinator does that in Kafka.

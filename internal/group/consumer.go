@@ -64,9 +64,12 @@ type consumerMember struct {
 	// and a client does not say so, so until then every answer has the assignment. It is not stored.
 	informed bool
 	// noticesRevocation says that its client last claimed a partition that it is now to give up, and so will acknowledge that.
-	// Any other is asked what it owns at askAt, which is zero unless it is revoking. Neither is stored.
+	// Any other is prompted at askAt, which is zero unless it is revoking. Neither is stored.
 	noticesRevocation bool
 	askAt             time.Duration
+	// owesClaim says that this owner has given it partitions which it has yet to name. While toldAgain,
+	// its answers include those that it is to give up. Neither is stored.
+	owesClaim, toldAgain bool
 }
 
 func newConsumer(g *group) *consumer {

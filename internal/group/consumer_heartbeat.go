@@ -160,9 +160,17 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 	member.restartSession()
 	if r.Owned != nil {
 		member.informed = slices.Equal(*r.Owned, member.assigned)
+		member.owesClaim = member.owesClaim && len(member.assigned.without(*r.Owned)) > 0
 	}
-	if c.mustSayWhatItOwns(member, r.Owned) {
-		return kerr.CoordinatorNotAvailable // a client's next heartbeat leaves nothing out
+	if c.mayHaveMissedRevocation(member, r.Owned) {
+		// One that has heard, and whose application is busy, would not name a partition that it is about to take.
+		// So it is not asked, but told of the partition again, and of its revocation once it has settled.
+		exists := func(p TopicPartition) bool { return c.machine.topics.TopicByUUID(p.Topic) != nil }
+		if !member.owesClaim || !slices.ContainsFunc(member.revoking, exists) {
+			return kerr.CoordinatorNotAvailable // a client's next heartbeat leaves nothing out
+		}
+		member.gain(c.machine.now, len(member.revoking), member.rebalanceTimeout)
+		member.toldAgain, member.settledAt = true, c.machine.now+settlingTime
 	}
 	sameSight := member.pattern == "" || !c.tooCostly(member.subscription) && member.subscription.equal(c.screen(member.subscription, r.MaySee))
 	if r.routine() && sameSight && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
@@ -180,9 +188,9 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 	return nil
 }
 
-// mustSayWhatItOwns is for a client that has missed both a partition and its revocation. That sees no change, so it
+// mayHaveMissedRevocation is for a client that has missed both a partition and its revocation. That sees no change, so it
 // acknowledges none, and the partition would have no reader until its rebalance timeout.
-func (c *consumer) mustSayWhatItOwns(member *consumerMember, owned *Assignment) bool {
+func (c *consumer) mayHaveMissedRevocation(member *consumerMember, owned *Assignment) bool {
 	if owned != nil {
 		member.noticesRevocation = slices.ContainsFunc(member.revoking, owned.has)
 	}
@@ -237,6 +245,7 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 	c.reconcile(member, r.Owned)
 	if member.slow = r.SlowToSettle; len(member.assigned.without(assigned)) > 0 {
 		member.gain(c.machine.now, len(member.assigned), member.rebalanceTimeout)
+		member.owesClaim = true
 	}
 	newEpoch := member.epoch != r.From.Generation
 	if newEpoch {
@@ -250,6 +259,10 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 	standing := Standing{Member: member.id, Epoch: member.epoch}
 	if newEpoch || r.complete() || !member.informed || !slices.Equal(assigned, member.assigned) {
 		standing.Assignment = new(member.assigned)
+	}
+	member.toldAgain = member.toldAgain && len(member.revoking) > 0 && member.settlesIn(c.machine) > 0
+	if member.toldAgain { // no other member can have these yet
+		standing.Assignment = new(NewAssignment(slices.Concat(member.assigned, member.revoking)))
 	}
 	if standing.Assignment == nil {
 		c.machine.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: standing})

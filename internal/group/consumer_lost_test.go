@@ -2,6 +2,7 @@ package group
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 )
@@ -30,23 +31,67 @@ func TestAnAssignmentIsRepeatedUntilItsMemberSaysThatItHasIt(t *testing.T) {
 	wantEqual(r, answer(r, r.ConsumerHeartbeat(acknowledge)).Assignment, &b.owned)
 }
 
-func TestAMemberThatMissedAPartitionAndItsRevocationIsAskedWhatItOwns(t *testing.T) {
-	r := newRig(t)
-	a, b, c := r.newReader("a"), r.newReader("b"), r.newReader("c")
+// revokeUnclaimed leaves b to give up a partition to c, before b has said that it has it.
+func (r *rig) revokeUnclaimed() (a, b, c *reader, given Assignment) {
+	a, b, c = r.newReader("a"), r.newReader("b"), r.newReader("c")
 	for _, reader := range []*reader{a, b, a, a} {
 		reader.beat()
 	}
-	answer(r, b.sendBare()) // it is given three, and does not hear
+	given = *answer(r, b.sendBare()).Assignment
 	c.beat()
 	a.beat()
 	a.beat()
 	wantEqual(r, len(*answer(r, b.sendBare()).Assignment), 2)
 	answer(r, b.sendBare())
 	wantEqual(r, c.beat(), 1)
+	return a, b, c, given
+}
+
+func TestAMemberThatMissedAPartitionAndItsRevocationIsAskedWhatItOwns(t *testing.T) {
+	r := newRig(t)
+	a, b, c, _ := r.revokeUnclaimed()
+	r.takeOver()
+	answer(r, b.sendBare())
 
 	r.pass(revocationPatience)
 	wantRefusal(r, b.sendBare(), kerr.CoordinatorNotAvailable)
 	wantEqual(r, []int{a.beat(), b.beat(), c.beat()}, []int{2, 2, 2})
+}
+
+func TestAMemberThatMissedAPartitionAndItsRevocationIsToldOfBothAgain(t *testing.T) {
+	r := newRig(t)
+	a, b, c, given := r.revokeUnclaimed()
+
+	r.pass(revocationPatience)
+	b.accept(answer(r, b.sendBare()))
+	wantEqual(r, b.owned, given)
+	wantEqual(r, []int{b.beat(), c.beat()}, []int{3, 1}) // it settles first
+
+	r.pass(settlingTime)
+	b.accept(answer(r, b.sendBare()))
+	wantEqual(r, []int{a.beat(), b.beat(), c.beat()}, []int{2, 2, 2})
+}
+
+// A client names a partition only once its application has taken it, which that does when it next polls.
+func TestAPartitionThatABusyMemberIsAboutToTakeGoesToNoOther(t *testing.T) {
+	r := newRig(t)
+	_, b, c, _ := r.revokeUnclaimed()
+	r.pass(revocationPatience)
+	if _, err := outcome(r, b.sendBare()); err != nil {
+		answer(r, b.send())
+	}
+	wantEqual(r, c.beat(), 1)
+
+	r.pass(rebalanceTimeout - revocationPatience + time.Second) // which still bounds the wait
+	wantRefusal(r, b.sendBare(), kerr.UnknownMemberID)
+}
+
+func TestAMemberIsNotToldAgainOfAPartitionThatNoLongerExists(t *testing.T) {
+	r := newRig(t)
+	_, b, _, _ := r.revokeUnclaimed()
+	r.topics.delete("payments")
+	r.pass(revocationPatience)
+	wantRefusal(r, b.sendBare(), kerr.CoordinatorNotAvailable)
 }
 
 func TestAMemberThatIsOnlySlowToLetGoIsAskedNothing(t *testing.T) {
