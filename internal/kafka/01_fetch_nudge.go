@@ -78,13 +78,18 @@ func (r *reader) heeds(a *absence, p format.Partition, age time.Duration) bool {
 	return a.raised(r.server.backend, p) || age >= raisePatience/2
 }
 
-// strays spares a nameless client, which may have been deflected to this node.
+// strays spares a nameless client, which may have been deflected to this node, and one whose only leader this is.
 func (r *reader) strays(p format.Partition, _ format.LaneID) (time.Duration, bool) {
 	if r.call.isNameless() {
 		return 0, false
 	}
 	if r.routes.routes == nil {
-		r.routes = r.call.clientMap()
+		if r.routes = r.call.clientMap(); r.call.needsOneLeader() {
+			r.routes.atOneLeader = r.call.oneLeader().ID == r.server.backend.Self().ID
+		}
+	}
+	if r.routes.atOneLeader {
+		return 0, false
 	}
 	leader, _, known := r.routes.Leader(p)
 	backend := r.server.backend

@@ -89,7 +89,10 @@ func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, 
 		resp.ErrorCode = kerr.RebootstrapRequired.Code // a client that is set not to do that reads the rest
 	}
 	routes, own, away := s.newRouteView(), callOf(ctx).clientMap(), callOf(ctx).deflection(req)
-	view := picture{own.picks, away, routes.brokers, callOf(ctx).wideMapFor(req, own.client)}
+	view := picture{own.picks, away, routes.brokers, callOf(ctx).wideMapFor(req, own.client), nil}
+	if callOf(ctx).needsOneLeader() {
+		view.only = new(callOf(ctx).oneLeader())
+	}
 	resp.shared = view.sameForAll()
 	var named []Broker
 	seen := map[int32]bool{}
@@ -111,6 +114,9 @@ func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, 
 		named = callOf(ctx).withoutShut(named, len(req.Topics))
 	}
 	named = slices.Concat(named, own.picked(), away.brokers())
+	if view.only != nil {
+		named = append(named, *view.only)
+	}
 	for _, broker := range slices.Concat(named, callOf(ctx).lingering(req, len(topics) == 0)) {
 		routes.list(broker)
 	}

@@ -198,7 +198,7 @@ func TestPartitionsAreEncodedOnceForEachVersionOfTheRoutes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, last := s.dial(), wide.Partitions()-1
+	c, last := s.dialUnlikeKafkaJS(), wide.Partitions()-1
 	wantLeader := func(want int32) {
 		t.Helper()
 		for version := range int16(14) {

@@ -48,19 +48,25 @@ type picture struct {
 	// brokers are some that the reply lists, in the order of their ids.
 	brokers []Broker
 	wide    wideMap
+	// only leads every partition, unless it is nil.
+	only *Broker
 }
 
 func (c *call) picture() picture {
 	return picture{picks: c.clientMap().picks, brokers: c.conn.server.backend.Brokers()}
 }
 
-func (v picture) sameForAll() bool { return v.picks == nil && v.away == nil && v.wide.nodes == nil }
+func (v picture) sameForAll() bool {
+	return v.picks == nil && v.away == nil && v.wide.nodes == nil && v.only == nil
+}
 
 // show fills in a partition of a list, and uses its slices again.
 func (v picture) show(p *kmsg.MetadataResponseTopicPartition, l *partitionList, index int32) {
 	route, picked := &l.routes[index], false
 	p.Partition, p.LeaderEpoch, p.ErrorCode = index, route.leaderEpoch, 0
-	if route.placed && v.picks != nil {
+	if v.only != nil {
+		p.Leader, picked = v.only.ID, true
+	} else if route.placed && v.picks != nil {
 		p.Leader, picked = v.picks.Pick(route.lane, format.Partition{Topic: l.topic.ID, Index: index})
 	}
 	switch p.ISR = append(p.ISR[:0], route.replicas...); {
@@ -72,12 +78,12 @@ func (v picture) show(p *kmsg.MetadataResponseTopicPartition, l *partitionList, 
 	case !route.served:
 		p.ISR = append(p.ISR[:0], p.Leader)
 	}
-	if route.placed {
+	if route.placed && v.only == nil {
 		p.Leader = v.away.leader(p.Leader, route.lane, index)
 	}
 	if !slices.Contains(p.ISR, p.Leader) {
 		p.ISR = append(p.ISR, p.Leader)
-	} else if len(p.ISR) == 1 && v.picks != nil {
+	} else if len(p.ISR) == 1 && (v.picks != nil || v.only != nil) {
 		p.ISR = v.withSecond(p.ISR)
 	}
 	p.Replicas = append(p.Replicas[:0], p.Leader)

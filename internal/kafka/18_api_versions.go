@@ -16,6 +16,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 	} else {
 		resp.ErrorCode = s.checkIdentity(req)
 		c.conn.unnamed.Store(req.ClientSoftwareName == "")
+		c.conn.greeting.Store(int32(c.version) + 1)
 		c.conn.discovered.Store(req.ClusterID != nil)
 		c.conn.workarounds.Store(uint32(s.recognizer.Recognize(req.ClientSoftwareName, req.ClientSoftwareVersion)))
 		c.conn.wakeAgain()

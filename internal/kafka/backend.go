@@ -92,6 +92,8 @@ type Routes interface {
 	WideNodes(client Client) []int32
 	// Deputies are other nodes that will take a lane's appends in place of this one. There may be none.
 	Deputies(lane format.LaneID) []Broker
+	// Forwards reports whether this node takes appends for lanes that it does not own.
+	Forwards() bool
 	// RoutesVersion rises whenever Server or ZoneServers may have a new answer.
 	RoutesVersion() uint64
 	// Coordinator is the owner of a group's lane or its deputy, or this node for as long as the lane has no owner.

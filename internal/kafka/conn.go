@@ -29,6 +29,8 @@ type conn struct {
 	workarounds atomic.Uint32
 	// unnamed says that its ApiVersions was too old to name its software, as KafkaJS's and kafka-go's are.
 	unnamed atomic.Bool
+	// greeting is one more than the version of its ApiVersions, or 0.
+	greeting atomic.Int32
 
 	// The reader's own.
 	login    login

@@ -52,7 +52,7 @@ type fakeBackend struct {
 	creating  chan struct{} // if set, CreateOnFirstUse waits until it is closed
 
 	unseen                  map[string]bool // topics that only RefreshTopics reveals
-	storeDown               bool
+	storeDown, stopping     bool
 	faults                  map[format.Partition]error
 	loading                 map[format.Partition]bool
 	moved                   map[format.Partition]bool // to otherBroker, by the time that AwaitOwners returns
@@ -67,6 +67,12 @@ type fakeBackend struct {
 	silent, shunned, spared []int32
 	raises                  int32
 	idle                    []Broker // listed, and leading nothing
+}
+
+func (f *fakeBackend) Forwards() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.stopping
 }
 
 func (f *fakeBackend) Deputies(format.LaneID) []Broker {

@@ -31,13 +31,15 @@ type clientMap struct {
 	routes Routes
 	client Client
 	picks  Map // nil if it is sent to the owners
+	// atOneLeader is for [reader.strays].
+	atOneLeader bool
 }
 
 func (c *call) clientMap() clientMap { return c.conn.mapFor(c.clientID) }
 
 func (c *conn) mapFor(clientID string) clientMap {
 	client := clientOf(c.Host(), clientID)
-	return clientMap{c.server.backend, client, c.server.backend.Map(client)}
+	return clientMap{routes: c.server.backend, client: client, picks: c.server.backend.Map(client)}
 }
 
 // Leader is [Routes.Leader] for this client.

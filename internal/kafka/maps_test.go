@@ -28,7 +28,7 @@ func TestTheClientsLeaderIsTheFirstReplicaAndTheOwnerIsFirstInSync(t *testing.T)
 		}
 	}
 	for version := range int16(14) {
-		resp := ask[*kmsg.MetadataResponse](s.dial(), metadataRequest(version, "events"))
+		resp := ask[*kmsg.MetadataResponse](s.dialUnlikeKafkaJS(), metadataRequest(version, "events"))
 		for _, p := range resp.Topics[0].Partitions[:len(want)] {
 			if p.ErrorCode != 0 {
 				t.Errorf("v%d: %+v", version, p)

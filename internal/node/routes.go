@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/forward"
 	"driftlog/internal/kafka"
 	"driftlog/internal/routing"
 )
@@ -146,6 +147,8 @@ func (c clientMap) Picked() (brokers []kafka.Broker) {
 	}
 	return brokers
 }
+
+func (n *Node) Forwards() bool { return forward.ViewRoutes{View: n.cluster.View()}.Forwards() }
 
 func (n *Node) RoutesVersion() uint64 { return n.cluster.View().Serial }
 

@@ -338,6 +338,13 @@ var table = []workaround{
 		code:    "kafka/deflection.go", journal: "suites-under-crews.md#kafka-go-and-its-one-source-of-metadata",
 	},
 	{
+		name: "one-leader", affects: []releases{kafkaJS.all()},
+		problem: "If one of a `send`'s several leaders fails, a producer may drop those events and report success. If one batch of a request is refused, it sends all of them again.",
+		remedy: "For a client that asks for Metadata v6 and does not name its software, one node leads every partition, once the write version is 2. " +
+			"A node that is stopping refuses all of its request or none.",
+		code: "kafka/one_leader.go", journal: "bug-l9-kafkajs-one-leader.md",
+	},
+	{
 		name: "top-up", affects: []releases{kafkaJS.all()},
 		problem: "A consumer commits after each partition's part of a fetch, and waits, so a backlog that comes in scraps takes several times as long.",
 		remedy:  "For a client that is in no row of the first table, and is new or has been away, a fetch of many partitions waits up to 3 s for the rest of them.",

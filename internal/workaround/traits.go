@@ -1,5 +1,7 @@
 package workaround
 
+import "github.com/twmb/franz-go/pkg/kmsg"
+
 // Traits tell some clients that do not name their software, by how a connection began and by its first batch without idempotence.
 // Only the rows for such batches go by them. test/clients/order_test.go holds them against the real ones.
 type Traits struct {
@@ -67,4 +69,11 @@ func looksLikeKafkaGo(t *Traits) bool {
 
 func looksLikeKafkaJS(t *Traits) bool {
 	return t.first == 0 && t.produce == 7 && t.blanks.leaderEpoch == 0 && t.blanks.producerEpoch == 0 && t.blanks.sequence == 0
+}
+
+// MayBeKafkaJS goes by one request, and by the version of its connection's ApiVersions, which is -1 if there was none. KafkaJS sends
+// that only to its seed. It misses no connection of KafkaJS's, and is true of some other clients of Kafka 2.0 to 2.3 too.
+func MayBeKafkaJS(key kmsg.Key, version, greeting int16) bool {
+	return (greeting == -1 || greeting == 2) &&
+		(key == kmsg.Metadata && version == 6 || key == kmsg.Produce && version == 7 || key == kmsg.Fetch && version == 11)
 }

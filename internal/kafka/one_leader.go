@@ -1,0 +1,67 @@
+package kafka
+
+import (
+	"slices"
+
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+	"driftlog/internal/workaround"
+)
+
+// KafkaJS keeps the outcome of a send by broker, and not by partition. When one of several leaders fails, it sends again only to
+// those that have not answered: events that now belong to another are dropped, and the send succeeds. When one batch of a request
+// is refused, it sends all of them again. So it is told of one leader for everything, and that takes all of a request or none.
+
+var errNotWhole = refusal{codeRetry, "this node cannot take all of the request's partitions"}
+
+// needsOneLeader is true of KafkaJS's consumers too, since nothing tells them from its producers before they have Metadata.
+func (c *call) needsOneLeader() bool {
+	return c.conn.server.hasCrews() && workaround.MayBeKafkaJS(c.api.key, c.version, int16(c.conn.greeting.Load())-1)
+}
+
+// oneLeader is a node of the client's usual map, so it suits the client's zone and has room. It is a member if the map has one,
+// since an owner has other work. It changes only when the map or an owner does.
+func (c *call) oneLeader() Broker {
+	routes, client := c.conn.server.backend, clientOf(c.conn.Host(), c.clientID)
+	nodes := routes.Nodes()
+	var mapped, owners []int32
+	for _, crew := range nodes.Crews {
+		mapped, owners = append(mapped, crew.For(client)...), append(owners, crew.Owner)
+	}
+	leader, highest := routes.Self(), uint64(0)
+	for _, b := range nodes.Brokers {
+		rank := format.Mix(client.Key, b.ID)>>4 | 1
+		if !slices.Contains(nodes.Silent, b.ID) {
+			rank |= 1 << 63
+		}
+		if client.Zone != "" && b.Zone == client.Zone {
+			rank |= 1 << 62
+		}
+		if slices.Contains(mapped, b.ID) {
+			rank |= 1 << 61
+		}
+		if !slices.Contains(owners, b.ID) {
+			rank |= 1 << 60
+		}
+		if rank > highest {
+			leader, highest = b, rank
+		}
+	}
+	return leader
+}
+
+// keepWhole takes back all of a request's appends if this node would store some, and refuse those that it has to pass on.
+func (p *produce) keepWhole() {
+	routes := p.conn.server.backend
+	elsewhere := func(a lane.Append) bool { return !p.conn.server.owns(a.Partition) }
+	if len(p.appends) < 2 || !p.call.needsOneLeader() || routes.Forwards() || !slices.ContainsFunc(p.appends, elsewhere) {
+		return
+	}
+	for i := range p.partitions {
+		if partition := &p.partitions[i]; partition.append != nil {
+			partition.append, partition.refused = nil, errNotWhole
+		}
+	}
+	clear(p.appends)
+	p.appends = p.appends[:0]
+}

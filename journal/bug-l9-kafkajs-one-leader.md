@@ -1,0 +1,21 @@
+# KafkaJS reported success for events that were not stored
+
+**How it showed.** In an orderly rolling restart of three nodes, two idempotent KafkaJS producers saw no error. Of their 10,544 events, 30 were missing and 4 were stored twice.
+
+**The cause** is in the client. It keeps a send's answers by broker. When one leader fails it asks for Metadata, and sends again only to brokers that have not answered.
+Events whose partition now belongs to one that has answered are dropped. And when one batch of a request is refused, it sends the whole request again.
+
+**The fix.** Metadata names one node as the leader of every partition (`kafka/one_leader.go`), so a send is one request, and it fails or succeeds as a whole.
+That node is one of the client's usual map, and a member if the map has one. A node that is stopping used to store the batches of its own lanes and refuse the rest. It now refuses all of such a request.
+A nudge no longer touches KafkaJS's producer: that was [fixed before](whom-to-refuse.md).
+
+KafkaJS does not name its software, and greets only its seed. Its correlation ids go on across a reconnection, and its `clientId` is the user's.
+So it is known by the versions of its requests alone, which takes in a few other clients of Kafka 2.0 to 2.3. One leader does them no harm.
+
+**Tests.** `TestKafkaJSIsToldOfOneLeaderForEverything` and `TestANodeThatIsStoppingTakesAllOfARequestOfKafkaJSOrNone`.
+
+**The cost.** One KafkaJS client gets no more than one node can give. That holds for consumers too, since they look the same when they first ask, and their node keeps a replica of each lane that they read.
+We did not measure it.
+
+**What is left.** At write version 1 no node passes appends on, so there are several leaders until `driftlog upgrade`. When a node or the store fails, one lane may store its part of a request while another does not.
+KafkaJS then repeats the stored part, as it does on Kafka.
