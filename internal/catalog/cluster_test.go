@@ -59,7 +59,8 @@ func TestWhatTheFirstReleaseCouldNotFoldWaitsForTheRaise(t *testing.T) {
 	set := func(name, value string) Plan {
 		return Configure(1, func(overrides map[string]string) { overrides[name] = value })
 	}
-	plans := []Plan{setForCluster("num.partitions", "2"), set("compression.type", "lz4"), set("message.timestamp.type", "LogAppendTime")}
+	plans := []Plan{setForCluster("num.partitions", "2"), set("compression.type", "lz4"), set("message.timestamp.type", "LogAppendTime"),
+		set("require.idempotence", "true"), set("require.idempotence", "false")}
 	for _, plan := range plans {
 		wantRefusal(t, c, plan, format.ErrNotRaised)
 	}

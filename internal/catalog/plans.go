@@ -96,6 +96,10 @@ func (s *Snapshot) admitOverrides(old, overrides map[string]string) error {
 		return fmt.Errorf("%w: the settings of all topics together may have %d bytes", ErrBadSetting, maxOverridesBytes)
 	}
 	settings, err := ParseSettings(overrides)
+	// An older node could not fold the name, whatever its value.
+	if _, named := overrides[requireIdempotence]; named && err == nil {
+		err = s.WriteVersion().Require(format.RequiredIdempotence)
+	}
 	switch {
 	case err != nil:
 		return err

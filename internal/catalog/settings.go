@@ -27,6 +27,8 @@ type Settings struct {
 	// Deletes says that cleanup.policy has delete. Without it the retention settings count for nothing.
 	Deletes  bool
 	Cleaning archive.Cleaning
+	// RequiresIdempotence refuses every batch that has no producer id.
+	RequiresIdempotence bool
 }
 
 // Retention is what the settings ask of a topic's packs.
@@ -45,6 +47,8 @@ func (s Settings) RewritesBatches() bool { return s.LogAppendTime || s.Recompres
 var codecs = map[string]batch.Codec{
 	"uncompressed": batch.Uncompressed, "gzip": batch.Gzip, "snappy": batch.Snappy, "lz4": batch.LZ4, "zstd": batch.Zstd,
 }
+
+const requireIdempotence = "require.idempotence"
 
 // Unlimited switches a retention setting off.
 const Unlimited = -1
@@ -115,6 +119,13 @@ var KnownSettings = []Setting[Settings]{
 		}),
 	// Tools expect every topic to have this one. Any value has always been accepted, so catalogs may hold any.
 	{"min.insync.replicas", "1", "Has no effect: the store does the replicating.", func(*Settings, string) error { return nil }},
+	{requireIdempotence, "false", "Whether producers without idempotence are refused, so that no retry is stored twice or out of order.",
+		func(s *Settings, value string) error {
+			if s.RequiresIdempotence = strings.EqualFold(value, "true"); !s.RequiresIdempotence && !strings.EqualFold(value, "false") {
+				return errors.New("want true or false")
+			}
+			return nil
+		}},
 	{"retention.bytes", "-1", "How much of each partition to keep at least; -1 for no limit.", func(s *Settings, value string) (err error) {
 		s.RetentionBytes, err = parseInRange(value, Unlimited, 1<<63-1)
 		return err

@@ -42,6 +42,7 @@ const (
 	Digests
 	SplitReleases
 	Transactions
+	RequiredIdempotence
 )
 
 // features says since when each may be used, and what an operator has to live with until then.
@@ -67,6 +68,8 @@ var features = [...]struct {
 	Digests:           {2, "each retry waits for its original to be read and compared, and may be stored again if that has been deleted"},
 	SplitReleases:     {2, ""},
 	Transactions:      {2, "there are no transactions"},
+
+	RequiredIdempotence: {2, "a topic cannot refuse producers without idempotence"},
 }
 
 // Since is the first version that has the feature.

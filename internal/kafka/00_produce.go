@@ -45,6 +45,7 @@ var (
 	errBadAcks        = refusal{kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all"}
 	errZstdTooEarly   = refusal{kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later"}
 	errNoKey          = refusal{kerr.InvalidRecord.Code, "every event of a compacted topic needs a key"}
+	errNotIdempotent  = refusal{kerr.InvalidRecord.Code, "this topic has require.idempotence=true: turn idempotence on in the producer"}
 	errTooManyEntries = errors.New("too many topics and partitions")
 )
 
@@ -267,6 +268,9 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	}
 	if valid.Transactional() != (p.transactionalID != "") {
 		return errHalfTransactional
+	}
+	if topic.Settings.RequiresIdempotence && !valid.Idempotent() {
+		return errNotIdempotent
 	}
 	if valid.Codec() == batch.Zstd && p.version < produceZstdVersion {
 		return errZstdTooEarly
