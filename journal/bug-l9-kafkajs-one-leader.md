@@ -12,7 +12,10 @@ A nudge no longer touches KafkaJS's producer: that was [fixed before](whom-to-re
 KafkaJS does not name its software, and greets only its seed. Its correlation ids go on across a reconnection, and its `clientId` is the user's.
 So it is known by the versions of its requests alone, which takes in a few other clients of Kafka 2.0 to 2.3. One leader does them no harm.
 
-**Tests.** `TestKafkaJSIsToldOfOneLeaderForEverything` and `TestANodeThatIsStoppingTakesAllOfARequestOfKafkaJSOrNone`.
+With one leader, KafkaJS without idempotence still stored 56 events twice in that restart. Its traits included a first correlation id of 0, so on a connection that it had opened again
+it was not recognised, and the fence refused some of a request's batches. That trait is gone.
+
+**Tests.** `TestClientsWithNoNameAreKnownByTheirTraits`, `TestKafkaJSIsToldOfOneLeaderForEverything` and `TestANodeThatIsStoppingTakesAllOfARequestOfKafkaJSOrNone`.
 
 **The cost.** One KafkaJS client gets no more than one node can give. That holds for consumers too, since they look the same when they first ask, and their node keeps a replica of each lane that they read.
 We did not measure it.

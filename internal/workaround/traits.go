@@ -67,8 +67,9 @@ func looksLikeKafkaGo(t *Traits) bool {
 	return t.greeting == 1 && t.first == 1 && t.counted && t.blanks == blanks{-1, -1, -1}
 }
 
+// KafkaJS's correlation ids go on when it connects to a node again.
 func looksLikeKafkaJS(t *Traits) bool {
-	return t.first == 0 && t.produce == 7 && t.blanks.leaderEpoch == 0 && t.blanks.producerEpoch == 0 && t.blanks.sequence == 0
+	return MayBeKafkaJS(kmsg.Produce, t.produce, t.greeting-1) && t.blanks.leaderEpoch == 0 && t.blanks.producerEpoch == 0 && t.blanks.sequence == 0
 }
 
 // MayBeKafkaJS goes by one request, and by the version of its connection's ApiVersions, which is -1 if there was none. KafkaJS sends

@@ -15,6 +15,7 @@ func TestClientsWithNoNameAreKnownByTheirTraits(t *testing.T) {
 		"kafka-go":                       {0, 8, 1, 2, blanks{-1, -1, -1}, NoFence},
 		"KafkaJS":                        {none, 7, 0, 0, blanks{}, NoFence},
 		"KafkaJS at its seed":            {2, 7, 0, 2, blanks{}, NoFence},
+		"KafkaJS, connected again":       {none, 7, 115, 115, blanks{}, NoFence},
 		"one that does not greet":        {none, 8, 1, 1, blanks{-1, -1, -1}, 0},
 		"one that does not count":        {0, 8, 1, 1, blanks{-1, -1, -1}, 0},
 		"one that leaves its fields out": {none, 8, 0, 0, blanks{}, 0},
