@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -96,6 +97,18 @@ func (e *Entry) sameConnection(other *Entry) bool {
 	return a.Client == b.Client && a.Connection == b.Connection
 }
 
+// barred reports whether its connection has been refused a batch of its partition, which it may not pass (lane/pipeline.go).
+func (e *Entry) barred() bool { return e.client.Refusals.Has(e.client.Partition) }
+
+// follows reports whether an earlier entry of its connection is unanswered.
+func (e *Entry) follows() bool {
+	older := e.prev
+	for older != nil && older.client.Refusals != e.client.Refusals {
+		older = older.prev
+	}
+	return older != nil
+}
+
 // A queue is one partition's unanswered appends, oldest first. All that are out have gone the same way, and none
 // is sent ahead of an older one that waits. So an owner gets them in order.
 type queue struct {
@@ -140,7 +153,9 @@ func (c *Core) Append(a *lane.Append) {
 	e := entryPool.Get().(*Entry)
 	e.client, e.core, e.arrivedAt = a, c, c.now
 	q.push(e)
-	if c.advance(q); q.waiting > 0 {
+	if e.barred() {
+		c.refuse(e)
+	} else if c.advance(q); q.waiting > 0 {
 		c.countHeld(e)
 	}
 	c.dropIfEmpty(q)
@@ -216,9 +231,11 @@ func (c *Core) advance(q *queue) {
 		for q.waiting > 0 {
 			c.send(q, q.firstWaiting())
 		}
-	case q.out == 0 && c.now >= q.probeAt:
-		q.probing = true
-		c.send(q, q.firstWaiting())
+	case c.now >= q.probeAt:
+		for q.out == 0 && q.waiting > 0 {
+			q.probing = true
+			c.send(q, q.firstWaiting())
+		}
 	}
 }
 
@@ -248,6 +265,13 @@ func (c *Core) attach(q *queue) bool {
 }
 
 func (c *Core) send(q *queue, e *Entry) {
+	if e.barred() {
+		c.refuse(e)
+		return
+	}
+	if e.client.Refusals != nil {
+		e.client.Follows = e.follows()
+	}
 	e.out, q.out, q.waiting = true, q.out+1, q.waiting-1
 	if !q.to.Here {
 		c.post(q.link, e)
@@ -332,6 +356,9 @@ func (c *Core) answer(e *Entry, o outcome) {
 		c.refuseOvertaken(e)
 	}
 	a := e.client
+	if o.err != nil && !errors.Is(o.err, format.ErrTooLarge) {
+		a.Refusals.Add(a.Partition)
+	}
 	a.Offset, a.Start, a.AppendTime, a.Err = o.offset, o.start, o.appendTime, o.err
 	a.InDoubt = e.inDoubt && o.err != nil
 	c.Effects.Answered = append(c.Effects.Answered, a)

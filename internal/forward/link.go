@@ -221,12 +221,14 @@ func (c *Core) tickLink(l *Link) {
 		c.wake(l)
 	}
 	// An owner that has no room lets appends pile up here. Their clients are about to give up on them.
-	for t := l.gathered; t < l.end(); t = max(t+1, l.base) {
-		if e := l.entries[t-l.base]; e != nil {
-			if c.now-e.arrivedAt < holdFor {
-				break
-			}
+	for t, refused := l.gathered, false; t < l.end(); t = max(t+1, l.base) {
+		if e := l.entries[t-l.base]; e == nil {
+			continue
+		} else if c.now-e.arrivedAt >= holdFor || e.barred() {
 			c.refuse(l.take(t)) // which may leave its queue empty, until the tick gets to that
+			refused = true
+		} else if !refused {
+			break
 		}
 	}
 }

@@ -39,8 +39,8 @@ const (
 )
 
 // flagsOf are a request's, from the lowest bit. The two highest say what follows them.
-func flagsOf(a *lane.Append) [5]*bool {
-	return [...]*bool{&a.Repeated, &a.RetriesLate, &a.Insisted, &a.OnlyRetry, &a.RaisesEpochs}
+func flagsOf(a *lane.Append) [6]*bool {
+	return [...]*bool{&a.Repeated, &a.RetriesLate, &a.Insisted, &a.OnlyRetry, &a.RaisesEpochs, &a.Follows}
 }
 
 func senderFlagsOf(s *lane.Sender) [5]*bool {

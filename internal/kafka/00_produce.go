@@ -72,6 +72,8 @@ type produce struct {
 	began      instant      // if it is timed
 	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
 	stamps, outOfMemory bool
+	// piped says that it counts in its connection's [pipeline].
+	piped bool
 	// brokers, and the partitions' hints, are set by nudge and redirect. An overdue reply may not read them.
 	brokers hintedBrokers
 	// lastTopicName outlives the request, since the next one probably has the same.
@@ -96,6 +98,9 @@ type producePartition struct {
 	append  *lane.Append // its outcome may be read once decided is set
 	decided atomic.Bool
 	hint    leaderHint
+	// piped says that it is in its connection's [pipeline], and then it has a name.
+	piped bool
+	name  format.Partition
 	// gapSince is for [gaps.refused].
 	gapSince instant
 	// originalTime is a retry's append time: see 00_produce_rewrite.go.
@@ -276,7 +281,12 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		return errZstdTooEarly
 	}
 	name := format.Partition{Topic: topic.ID, Index: partition.index}
+	var refusals *lane.Refusals
+	if !valid.Idempotent() {
+		refusals = p.pipe(partition, name)
+	}
 	if p.call.oldAppend() {
+		refusals.Add(name)
 		if p.version >= produceHintsVersion && p.conn.asksSeldom() {
 			partition.hint = p.brokers.hint(p.call.clientMap(), name)
 		}
@@ -298,7 +308,10 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		a.Batch, err = p.rewrite(valid, topic)
 	}
 	switch {
-	case err == errNoRoom || err != nil && !valid.Idempotent():
+	case err == errNoRoom:
+		refusals.Add(name)
+		return err
+	case err != nil && !valid.Idempotent():
 		return err
 	case err != nil:
 		a.Batch, a.OnlyRetry = valid.Header(), true
@@ -307,7 +320,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		partition.gapSince, a.Repeated = p.conn.gaps.repeats(name, valid)
 		a.Insisted = a.Repeated && p.call.Arrived()-partition.gapSince >= gapPatience
 	} else {
-		a.Sender = p.call.sender(valid, p.acks)
+		a.Sender, a.Refusals = p.call.sender(valid, p.acks), refusals
 	}
 	if p.transactionalID != "" {
 		a.TransactionalID, a.RaisesEpochs, a.Sender.Connected = p.transactionalID, p.version >= produceRaisesEpochsVersion, p.conn.origin.since
@@ -405,6 +418,7 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 			p.conn.gaps.forget(p.partitions[i].append.Partition)
 		}
 	}
+	last = p.unpipe() || last
 	// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
 	sendAt, throttle := now, s.transport.Respite(p.patience)
 	if !failed && p.acks != 0 && throttle == 0 {

@@ -60,6 +60,8 @@ type conn struct {
 	leftSenders bool
 	// transactor is its place among the server's [transactors].
 	transactor transactor
+	// pipeline is for 00_produce_pipeline.go.
+	pipeline pipeline
 	// gaps is for [lane.Append.Repeated].
 	gaps gaps
 	// answers is for clients that conclude too much from them.

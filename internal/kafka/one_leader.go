@@ -59,6 +59,7 @@ func (p *produce) keepWhole() {
 	}
 	for i := range p.partitions {
 		if partition := &p.partitions[i]; partition.append != nil {
+			partition.append.Refusals.Add(partition.append.Partition)
 			partition.append, partition.refused = nil, errNotWhole
 		}
 	}

@@ -61,7 +61,7 @@ func (o *Owner) Append(a *Append) {
 func (o *Owner) cursorFor(a *Append) *cursor {
 	c := o.cursor(a.Partition)
 	if c == nil || a.Forwarded && a.LeaderEpoch < o.heldSince(a.Partition) {
-		o.Answer(a.outcome(ErrNotOwner))
+		o.turnAway(a, ErrNotOwner)
 		return nil
 	}
 	return c
@@ -134,7 +134,7 @@ func (o *Owner) Refuse(on bool) {
 	}
 	o.Dismiss(ErrExpired, func(w chain.Waiter) bool { _, is := w.(*waitingAppend); return is })
 	for _, a := range o.parked {
-		o.Answer(a.outcome(ErrExpired))
+		o.turnAway(a, ErrExpired)
 	}
 	o.parked = nil
 }

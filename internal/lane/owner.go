@@ -68,6 +68,7 @@ type Owner struct {
 	cursors map[format.Partition]*cursor
 	raises  raises
 	clients clients
+	broken  broken
 	reuses  reuses
 	parts   parts
 	// now is the time of the present step, and arrivedAt when a partition last came to this owner.

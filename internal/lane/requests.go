@@ -73,6 +73,10 @@ type Append struct {
 	Digest uint32
 	// Sender is set for a batch without idempotence. A transactional one has only its Connected.
 	Sender Sender
+	// Refusals are those of its connection, if it has no idempotence and wants an ack. They stay at that connection's node.
+	Refusals *Refusals
+	// Follows says that an earlier batch of its connection and partition was unanswered when its node sent this one to the owner.
+	Follows bool
 	// TransactionalID is set if the batch is transactional. RaisesEpochs says that each of its transactions has an epoch of its own (KIP-890).
 	TransactionalID string
 	RaisesEpochs    bool

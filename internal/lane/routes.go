@@ -105,10 +105,12 @@ func (o *Owner) route(c *cursor, a *Append) {
 
 func (o *Owner) pass(k *client, c *cursor, h heldBatch) {
 	a, before := h.Append, k.bytes()
-	if k.pass(o, c, h) {
+	if err := o.broken.behindRefusal(a); err != nil {
+		o.turnAway(a, err)
+	} else if k.pass(o, c, h) {
 		o.take(c, a)
 	} else {
-		o.Answer(a.outcome(ErrOldRoute))
+		o.turnAway(a, ErrOldRoute)
 	}
 	o.clients.tableOf(a).recentBytes += k.bytes() - before
 }

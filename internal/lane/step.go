@@ -125,7 +125,7 @@ func (s *Stepper) admit(o *Owner, appends []*Append) (rest []*Append) {
 	for i, a := range appends {
 		if o.refusing || o.now-a.cameAt > s.patience(&a.Sender) && !a.Batch.Idempotent() && len(appends)-i > shortQueue {
 			s.shedding = s.shedding || !o.refusing
-			o.Answer(a.outcome(ErrExpired))
+			o.turnAway(a, ErrExpired)
 			continue
 		}
 		if bytes := o.UncommittedBytes(); bytes != asked && !o.throttled && !o.Ended() {

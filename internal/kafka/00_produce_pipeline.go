@@ -1,0 +1,54 @@
+package kafka
+
+import (
+	"sync/atomic"
+
+	"driftlog/internal/format"
+	"driftlog/internal/lane"
+)
+
+// Once a batch without idempotence is refused, its connection stores no more in that partition (lane/pipeline.go). No request shows
+// whether it was sent before the client read the refusal, so the way out is a new connection, and the node closes the old one.
+// A client that has never had two requests in flight there has nothing behind the refused one, and keeps its connection.
+
+// A pipeline is what a connection knows of its requests without idempotence.
+type pipeline struct {
+	refusals   lane.Refusals
+	unanswered atomic.Int32
+	overlapped atomic.Bool
+}
+
+// pipe is for each batch without idempotence. With acks=0 any refusal closes the connection, and nothing is sent again.
+func (p *produce) pipe(partition *producePartition, name format.Partition) *lane.Refusals {
+	if p.acks == 0 {
+		return nil
+	}
+	l := &p.conn.pipeline
+	if !p.piped && l.unanswered.Add(1) > 1 {
+		l.overlapped.Store(true)
+	}
+	p.piped, partition.piped, partition.name = true, true, name
+	return &l.refusals
+}
+
+// unpipe is for the reply, and reports whether that is the connection's last. A node that would refuse the partition
+// anyway leaves the connection open, since the client has other partitions on it, and is about to take this one elsewhere.
+func (p *produce) unpipe() (last bool) {
+	if !p.piped {
+		return false
+	}
+	s, l := p.conn.server, &p.conn.pipeline
+	defer l.unanswered.Add(-1)
+	for i := range p.partitions {
+		partition := &p.partitions[i]
+		if _, _, err := partition.outcome(); err == nil || !partition.piped || !l.refusals.Has(partition.name) {
+			continue
+		}
+		if l.overlapped.Load() {
+			last = last || s.backend.Forwards() || s.owns(partition.name)
+		} else {
+			l.refusals.Remove(partition.name)
+		}
+	}
+	return last
+}
