@@ -72,8 +72,8 @@ type produce struct {
 	began      instant      // if it is timed
 	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
 	stamps, outOfMemory bool
-	// piped says that it counts in its connection's [pipeline].
-	piped bool
+	// piped says that it counts in its connection's [pipeline], and hushed in the server's [hush].
+	piped, hushed bool
 	// brokers, and the partitions' hints, are set by nudge and redirect. An overdue reply may not read them.
 	brokers hintedBrokers
 	// lastTopicName outlives the request, since the next one probably has the same.
@@ -247,6 +247,9 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 		}
 	}
 	p.keepWhole()
+	if p.hushed = p.piped && c.conn.origin.gets.Has(workaround.Hush); p.hushed {
+		c.conn.server.hush.begin()
+	}
 	c.RaiseCharge(c.Charged() + (p.entries()-foreseenEntries)*produceEntryBytes)
 	p.undecided.Store(int32(len(p.appends)) + 1) // the one keeps p ours until Append returns
 	if p.conn.gets(workaround.NoImpliedAcks) || p.conn.gets(workaround.DoubtFirst) {
@@ -421,6 +424,9 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 	last = p.unpipe() || last
 	// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
 	sendAt, throttle := now, s.transport.Respite(p.patience)
+	if p.hushed {
+		throttle = max(throttle, s.hush.end(p.conn))
+	}
 	if !failed && p.acks != 0 && throttle == 0 {
 		a := p.ack(on)
 		sendAt = p.conn.spacing.sendTime(a)

@@ -73,6 +73,7 @@ type Server struct {
 	firstUses      firstUses
 	named          namedProducers
 	sleepers       sleepers
+	hush           hush
 	largeCharges   *semaphore.Weighted
 	// roll is never nil. firstListed are the brokers in the first reply to Metadata.
 	roll        atomic.Pointer[roll]

@@ -46,6 +46,9 @@ import (
 // owners and its producers other nodes, and then this long to answer what is in flight.
 const drainTimeout = 500 * time.Millisecond
 
+// hushTimeout comes out of drainTimeout.
+const hushTimeout = drainTimeout / 2
+
 // refusingTimeout is shorter, since one producer that ignores refusals would use it up at every stop.
 const refusingTimeout = 900 * time.Millisecond
 
@@ -237,15 +240,22 @@ func (n *Node) retire(server *kafka.Server, reason error) {
 
 // leave keeps answering until the lanes have new owners, so that clients can be told where to go.
 func (n *Node) leave(server *kafka.Server) {
+	began := time.Now()
+	hushing, hushed := context.WithTimeout(context.Background(), hushTimeout)
+	defer hushed()
+	dismiss := server.Hush(hushing)
+	spent := min(time.Since(began), hushTimeout)
+
 	n.cluster.Update((*cluster.Core).Leave)
 	ctx, cancel := context.WithTimeout(context.Background(), cluster.LeaveWithin)
 	defer cancel()
 	refusing, stop := context.WithTimeout(ctx, refusingTimeout)
 	defer stop()
 	n.await(ctx, (*routing.View).HandedOver)
+	dismiss()
 	n.sendProducersAway(refusing)
 
-	ctx, cancel = context.WithTimeout(context.Background(), drainTimeout)
+	ctx, cancel = context.WithTimeout(context.Background(), drainTimeout-spent)
 	defer cancel()
 	var last sync.WaitGroup
 	last.Go(func() { n.cluster.Forget(ctx) })

@@ -27,6 +27,7 @@ const (
 	NoFence
 	NumberedByRequest
 	NumberedByTime
+	Hush
 	LargerFetches
 	WakeOffsets
 	SteadyRetries
@@ -36,7 +37,7 @@ const (
 )
 
 // ForOrder are the rows for producers without idempotence.
-const ForOrder = NoFence | NumberedByRequest | NumberedByTime
+const ForOrder = NoFence | NumberedByRequest | NumberedByTime | Hush
 
 type workaround struct {
 	name string // in the log, the metric and the documents
@@ -243,6 +244,12 @@ var table = []workaround{
 		problem: "It has no fence, but its correlation ids count across all its connections.",
 		remedy:  "A straggler that comes after the wait is refused if its id is lower than that of a stored batch. Producers on one machine need different `client.id`s for that.",
 		code:    "kafka/00_produce_sender.go", journal: "order-across-routes.md#clients-that-a-refusal-harms",
+	},
+	{
+		name: "hush", member: Hush, affects: []releases{java.all()},
+		problem: "Without idempotence, it reverses the batches that a stopping node refuses.",
+		remedy:  "Before that node refuses anything, it asks the producer to pause (KIP-219) and answers what is in flight, for up to 250 ms. It closes the connection once its lanes are elsewhere.",
+		code:    "kafka/hush.go", journal: "bug-l11-late-batches.md",
 	},
 	{
 		name: "numbered-by-time", member: NumberedByTime, affects: []releases{librdkafka.all(), kafkaPython.all(), franzGo.all(), sarama.all()},

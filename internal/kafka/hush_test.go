@@ -1,0 +1,35 @@
+package kafka
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func TestANodeThatIsToStopPausesJavaWithoutIdempotenceAndAnswersItFirst(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		java, other, req := s.dial(), s.dial(), produceRequest(13, "events", eventOf(1))
+		ask[*kmsg.ApiVersionsResponse](java, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "apache-kafka-java", ClientSoftwareVersion: "4.0.0"})
+		s.fake.change(func() { s.fake.holding = true })
+		java.send(req)
+		other.send(req)
+		synctest.Wait()
+		hushed := make(chan func(), 1)
+		go func() { hushed <- s.Hush(t.Context()) }()
+		if time.Sleep(10 * hushGap); len(hushed) > 0 {
+			t.Fatal("the node would go on to refuse appends while Java has one in flight")
+		}
+		s.fake.stopHolding()
+		for c, want := range map[*rawClient]time.Duration{java: hushThrottle, other: 0} {
+			resp := receive[*kmsg.ProduceResponse](c, req)
+			if resp.Topics[0].Partitions[0].ErrorCode != 0 || int64(resp.ThrottleMillis) != want.Milliseconds() {
+				t.Errorf("got %+v, want an ack and a pause of %v", resp, want)
+			}
+		}
+		(<-hushed)()
+		java.expectClosed()
+		other.append(eventOf(1))
+	})
+}
