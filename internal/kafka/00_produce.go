@@ -74,6 +74,8 @@ type produce struct {
 	stamps, outOfMemory bool
 	// piped says that it counts in its connection's [pipeline], and hushed in the server's [hush].
 	piped, hushed bool
+	// abandoned says that its client had hung up when it was read. Only a piped one is looked at.
+	abandoned bool
 	// brokers, and the partitions' hints, are set by nudge and redirect. An overdue reply may not read them.
 	brokers hintedBrokers
 	// lastTopicName outlives the request, since the next one probably has the same.
@@ -286,7 +288,9 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	name := format.Partition{Topic: topic.ID, Index: partition.index}
 	var refusals *lane.Refusals
 	if !valid.Idempotent() {
-		refusals = p.pipe(partition, name)
+		if refusals = p.pipe(partition, name); p.abandoned {
+			return errAbandoned
+		}
 	}
 	if p.call.oldAppend() {
 		refusals.Add(name)

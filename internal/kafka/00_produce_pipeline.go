@@ -11,6 +11,9 @@ import (
 // whether it was sent before the client read the refusal, so the way out is a new connection, and the node closes the old one.
 // A client that has never had two requests in flight there has nothing behind the refused one, and keeps its connection.
 
+// errAbandoned is for a batch whose client has given up on it, and may have had later ones stored since.
+var errAbandoned = refusal{codeRetry, "the client hung up before this batch was read"}
+
 // A pipeline is what a connection knows of its requests without idempotence.
 type pipeline struct {
 	refusals   lane.Refusals
@@ -24,8 +27,11 @@ func (p *produce) pipe(partition *producePartition, name format.Partition) *lane
 		return nil
 	}
 	l := &p.conn.pipeline
-	if !p.piped && l.unanswered.Add(1) > 1 {
-		l.overlapped.Store(true)
+	if !p.piped {
+		if l.unanswered.Add(1) > 1 {
+			l.overlapped.Store(true)
+		}
+		p.abandoned = p.conn.HungUp()
 	}
 	p.piped, partition.piped, partition.name = true, true, name
 	return &l.refusals

@@ -132,6 +132,9 @@ func (c *Conn) Finish() {
 	}
 }
 
+// HungUp reports whether the client is known to have closed its end, even if what it sent before is unread.
+func (c *Conn) HungUp() bool { return c.socket.hasHungUp() }
+
 func (c *Conn) finishLocked() {
 	if !c.finishing {
 		c.finishing = true
