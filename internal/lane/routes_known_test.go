@@ -1,0 +1,37 @@
+package lane
+
+import (
+	"testing"
+
+	"driftlog/test/known"
+)
+
+// The producer sends one batch to a node, gets a new map, and sends the next to another. The first is the slower.
+func TestNoLateBatchOfASparedClientIsStoredBehindALaterOne(t *testing.T) {
+	for name, client := range map[string]struct {
+		unacked bool
+		// rise is how much later the second batch's timestamp is.
+		rise int64
+	}{
+		"with acks=0":               {true, 2},
+		"with timestamps that fall": {false, -200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			owner := newStage(t).found()
+			old := owner.dial(1, 10)
+			next := owner.dial(1, 20)
+			old.Unacked, next.Unacked = client.unacked, client.unacked
+			old.Fragile, next.Fragile = client.unacked, client.unacked // without acks, batches have no numbers
+			old.want(owner.stamp()-300, nil)
+			old.want(owner.stamp()-300, nil)
+			made := owner.stamp()
+			second := next.send(made + client.rise)
+			owner.settle()
+			first := old.send(made)
+			owner.settle()
+			if first.Err == nil && second.Err == nil && first.Offset > second.Offset {
+				known.Shows(t, "late-batch", "the first batch is at offset %d, and the second at %d", first.Offset, second.Offset)
+			}
+		})
+	}
+}
