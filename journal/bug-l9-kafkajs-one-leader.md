@@ -15,7 +15,10 @@ So it is known by the versions of its requests alone, which takes in a few other
 With one leader, KafkaJS without idempotence still stored 56 events twice in that restart. Its traits included a first correlation id of 0, so on a connection that it had opened again
 it was not recognised, and the fence refused some of a request's batches. That trait is gone.
 
-**Tests.** `TestClientsWithNoNameAreKnownByTheirTraits`, `TestKafkaJSIsToldOfOneLeaderForEverything` and `TestANodeThatIsStoppingTakesAllOfARequestOfKafkaJSOrNone`.
+Ten were still stored twice in one of two more runs. A request that was taken just before the stop could have some batches stored, and others turned away by the hand-over.
+So a node that is to stop first refuses KafkaJS's new requests, and waits up to 250 ms for those in flight (`kafka/hush.go`). That can cost the client one more of its retries.
+
+**Tests.** `TestANodeThatIsToStopAnswersKafkaJSFirstAndTakesNoMoreOfItsRequests`, `TestClientsWithNoNameAreKnownByTheirTraits`, `TestKafkaJSIsToldOfOneLeaderForEverything` and `TestANodeThatIsStoppingTakesAllOfARequestOfKafkaJSOrNone`.
 
 **The cost.** One KafkaJS client gets no more than one node can give. That holds for consumers too, since they look the same when they first ask, and their node keeps a replica of each lane that they read.
 We did not measure it.

@@ -72,8 +72,10 @@ type produce struct {
 	began      instant      // if it is timed
 	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
 	stamps, outOfMemory bool
-	// piped says that it counts in its connection's [pipeline], and hushed in the server's [hush].
-	piped, hushed bool
+	// piped says that it counts in its connection's [pipeline], and awaited in the server's [hush].
+	piped, awaited bool
+	// pauses says that its client is to be asked to pause by a [hush].
+	pauses bool
 	// abandoned says that its client had hung up when it was read. Only a piped one is looked at.
 	abandoned bool
 	// brokers, and the partitions' hints, are set by nudge and redirect. An overdue reply may not read them.
@@ -249,9 +251,7 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 		}
 	}
 	p.keepWhole()
-	if p.hushed = p.piped && c.conn.origin.gets.Has(workaround.Hush); p.hushed {
-		c.conn.server.hush.begin()
-	}
+	p.noteForHush()
 	c.RaiseCharge(c.Charged() + (p.entries()-foreseenEntries)*produceEntryBytes)
 	p.undecided.Store(int32(len(p.appends)) + 1) // the one keeps p ours until Append returns
 	if p.conn.gets(workaround.NoImpliedAcks) || p.conn.gets(workaround.DoubtFirst) {
@@ -428,8 +428,8 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 	last = p.unpipe() || last
 	// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
 	sendAt, throttle := now, s.transport.Respite(p.patience)
-	if p.hushed {
-		throttle = max(throttle, s.hush.end(p.conn))
+	if p.awaited {
+		throttle = max(throttle, s.hush.end(p))
 	}
 	if !failed && p.acks != 0 && throttle == 0 {
 		a := p.ack(on)

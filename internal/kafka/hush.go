@@ -5,11 +5,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"driftlog/internal/workaround"
 )
 
 // A node that is stopping refuses appends, to send their producers elsewhere. Java without idempotence puts each refused batch at the head
 // of its queue, which reverses them. So before the node refuses anything, its acks ask such a producer to pause (KIP-219).
 // Once the lanes are elsewhere it closes the idle connection, and the producer asks where to go.
+// KafkaJS needs no pause: its new requests are refused whole, and those in flight are waited for (one_leader.go).
 
 const (
 	// hushThrottle outlasts a node that is stopping.
@@ -33,10 +36,17 @@ func (h *hush) begin() {
 	h.unanswered.Add(1)
 }
 
+func (p *produce) noteForHush() {
+	if p.pauses = p.piped && p.conn.origin.gets.Has(workaround.Hush); p.pauses && !p.awaited {
+		p.awaited = true
+		p.conn.server.hush.begin()
+	}
+}
+
 // end returns the pause that the reply is to ask for.
-func (h *hush) end(c *conn) time.Duration {
+func (h *hush) end(p *produce) time.Duration {
 	defer h.unanswered.Add(-1)
-	if !h.on.Load() {
+	if !h.on.Load() || !p.pauses {
 		return 0
 	}
 	h.mu.Lock()
@@ -44,11 +54,11 @@ func (h *hush) end(c *conn) time.Duration {
 	if h.paused == nil {
 		h.paused = map[*conn]bool{}
 	}
-	h.paused[c] = true
+	h.paused[p.conn] = true
 	return hushThrottle
 }
 
-// Hush is the first step of a stop. It returns once no producer that a refusal would reorder has a request here, or the context ends.
+// Hush is the first step of a stop. It returns once no producer that a refusal would harm has a request here, or the context ends.
 // dismiss closes their connections.
 func (s *Server) Hush(ctx context.Context) (dismiss func()) {
 	h := &s.hush

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
@@ -31,5 +32,27 @@ func TestANodeThatIsToStopPausesJavaWithoutIdempotenceAndAnswersItFirst(t *testi
 		(<-hushed)()
 		java.expectClosed()
 		other.append(eventOf(1))
+	})
+}
+
+func TestANodeThatIsToStopAnswersKafkaJSFirstAndTakesNoMoreOfItsRequests(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		early, req := s.dial(), produceRequest(7, "events", eventOf(1), eventOf(1))
+		s.fake.change(func() { s.fake.holding = true })
+		early.send(req)
+		synctest.Wait()
+		hushed := make(chan func(), 1)
+		go func() { hushed <- s.Hush(t.Context()) }()
+		if time.Sleep(10 * hushGap); len(hushed) > 0 {
+			t.Fatal("the node would go on to hand its lanes over in the middle of a request")
+		}
+		for _, p := range s.dial().produce(req) {
+			expectCode(t, "a later request", p.ErrorCode, kerr.NotLeaderForPartition)
+		}
+		s.fake.stopHolding()
+		for _, p := range early.produced(req) {
+			expectCode(t, "the one in flight", p.ErrorCode, nil)
+		}
+		<-hushed
 	})
 }

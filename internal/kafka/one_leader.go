@@ -50,11 +50,17 @@ func (c *call) oneLeader() Broker {
 	return leader
 }
 
-// keepWhole takes back all of a request's appends if this node would store some, and refuse those that it has to pass on.
+// keepWhole takes back all of a request's appends if this node might store some, and refuse those that it has to pass on.
+// Otherwise a node that is to stop waits for the request's answer (hush.go).
 func (p *produce) keepWhole() {
-	routes := p.conn.server.backend
-	elsewhere := func(a lane.Append) bool { return !p.conn.server.owns(a.Partition) }
-	if len(p.appends) < 2 || !p.call.needsOneLeader() || routes.Forwards() || !slices.ContainsFunc(p.appends, elsewhere) {
+	if len(p.appends) < 2 || !p.call.needsOneLeader() {
+		return
+	}
+	s := p.conn.server
+	p.awaited = true
+	s.hush.begin()
+	elsewhere := func(a lane.Append) bool { return !s.owns(a.Partition) }
+	if !s.hush.on.Load() && (s.backend.Forwards() || !slices.ContainsFunc(p.appends, elsewhere)) {
 		return
 	}
 	for i := range p.partitions {
