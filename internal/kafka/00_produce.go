@@ -76,8 +76,8 @@ type produce struct {
 	piped, awaited bool
 	// pauses says that its client is to be asked to pause by a [hush].
 	pauses bool
-	// abandoned says that its client had hung up when it was read. Only a piped one is looked at.
-	abandoned bool
+	// abandoned says that its client had hung up when it was read, and followed that another request had come. Only a piped one is looked at.
+	abandoned, followed bool
 	// brokers, and the partitions' hints, are set by nudge and redirect. An overdue reply may not read them.
 	brokers hintedBrokers
 	// lastTopicName outlives the request, since the next one probably has the same.

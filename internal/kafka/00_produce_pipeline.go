@@ -19,7 +19,12 @@ type pipeline struct {
 	refusals   lane.Refusals
 	unanswered atomic.Int32
 	overlapped atomic.Bool
+	// reprieves counts the refusals after which it stayed open, to answer a request that had come too. It belongs to [produce.EncodeReply].
+	reprieves int
 }
+
+// maxReprieves keeps a client that always has another request waiting from being refused for ever.
+const maxReprieves = 16
 
 // pipe is for each batch without idempotence. With acks=0 any refusal closes the connection, and nothing is sent again.
 func (p *produce) pipe(partition *producePartition, name format.Partition) *lane.Refusals {
@@ -28,7 +33,7 @@ func (p *produce) pipe(partition *producePartition, name format.Partition) *lane
 	}
 	l := &p.conn.pipeline
 	if !p.piped {
-		if l.unanswered.Add(1) > 1 {
+		if p.followed = p.conn.Followed(); l.unanswered.Add(1) > 1 || p.followed {
 			l.overlapped.Store(true)
 		}
 		p.abandoned = p.conn.HungUp()
@@ -55,6 +60,10 @@ func (p *produce) unpipe() (last bool) {
 		} else {
 			l.refusals.Remove(partition.name)
 		}
+	}
+	if last && p.followed && l.reprieves < maxReprieves {
+		l.reprieves++
+		return false
 	}
 	return last
 }

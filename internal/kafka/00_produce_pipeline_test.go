@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -42,4 +43,30 @@ func TestARefusalClosesAConnectionOnlyIfBatchesMayBeBehindIt(t *testing.T) {
 		}
 		c.append(eventOf(1))
 	}
+}
+
+// refuseAtOnce refuses each batch before the next request is read.
+func refuseAtOnce(appends []lane.Append) {
+	for i := range appends {
+		a := &appends[i]
+		if a.Err = lane.ErrExpired; a.Refusals.Has(a.Partition) {
+			a.Err = lane.ErrNotOwner
+		}
+		a.Refusals.Add(a.Partition)
+		a.Waiter.Done()
+	}
+}
+
+func TestRequestsThatCameWithARefusedOneAreRefusedAndAnswered(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.appendWith = refuseAtOnce })
+		c, req := s.dial(), produceRequest(13, "events", eventOf(1))
+		c.write(slices.Concat(c.frame(req), c.frame(req), c.frame(req)))
+		for _, want := range []error{lane.ErrExpired, lane.ErrNotOwner, lane.ErrNotOwner} {
+			if got := orEmpty(c.produced(req)[0].ErrorMessage); got != want.Error() {
+				t.Errorf("got %q, want %q", got, want)
+			}
+		}
+		c.expectClosed()
+	})
 }

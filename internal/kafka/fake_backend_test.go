@@ -47,6 +47,8 @@ type fakeBackend struct {
 	policy      atomic.Pointer[auth.Policy]
 	fixedRoutes atomic.Uint64
 
+	appendWith func([]lane.Append) // if set, it takes the place of Append
+
 	overrides map[string]string // the cluster's
 	firstUses atomic.Int32
 	creating  chan struct{} // if set, CreateOnFirstUse waits until it is closed
@@ -360,6 +362,11 @@ func (b *fakeBackend) NewProducerID(ctx context.Context) (int64, error) { return
 
 func (b *fakeBackend) Append(appends []lane.Append) {
 	b.mu.Lock()
+	if with := b.appendWith; with != nil {
+		b.mu.Unlock()
+		with(appends)
+		return
+	}
 	for i := range appends {
 		b.held = append(b.held, &appends[i])
 	}

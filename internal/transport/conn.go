@@ -132,6 +132,9 @@ func (c *Conn) Finish() {
 	}
 }
 
+// Followed is for [Request.Start]. It reports whether the beginning of another request has been read from the socket already.
+func (c *Conn) Followed() bool { return len(c.inbox.unread) > 0 }
+
 // HungUp reports whether the client is known to have closed its end, even if what it sent before is unread.
 func (c *Conn) HungUp() bool { return c.socket.hasHungUp() }
 
