@@ -409,6 +409,9 @@ func (p *produce) finish() {
 	for i := range p.partitions {
 		p.conn.answers.give(p.partitions[i].answer, codeRetry) // if the connection has closed, no reply was encoded
 	}
+	if p.awaited { // likewise
+		p.conn.server.hush.end(p)
+	}
 	p.recycle()
 }
 

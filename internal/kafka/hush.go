@@ -46,6 +46,7 @@ func (p *produce) noteForHush() {
 // end returns the pause that the reply is to ask for.
 func (h *hush) end(p *produce) time.Duration {
 	defer h.unanswered.Add(-1)
+	p.awaited = false
 	if !h.on.Load() || !p.pauses {
 		return 0
 	}

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,5 +55,22 @@ func TestANodeThatIsToStopAnswersKafkaJSFirstAndTakesNoMoreOfItsRequests(t *test
 			expectCode(t, "the one in flight", p.ErrorCode, nil)
 		}
 		<-hushed
+	})
+}
+
+func TestANodeThatIsToStopWaitsForNoClientThatHasGone(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.holding = true })
+		c := s.dial()
+		c.send(produceRequest(7, "events", eventOf(1), eventOf(1)))
+		synctest.Wait()
+		c.Close()
+		synctest.Wait()
+		s.fake.stopHolding()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if s.Hush(ctx); ctx.Err() != nil {
+			t.Error("it waits for a reply that will never be sent")
+		}
 	})
 }
