@@ -13,8 +13,8 @@ We ran its tests again on [the fence](order-across-routes.md), and then on the c
 | The same with `acks=0` | reordered | **reordered** |
 | A late batch of a client that is spared the fence, whose timestamps mislead | reordered | **reordered** |
 | A batch that arrives together with its sender's hang-up | 12 of 12 reordered | refused |
-| Java in a rolling restart | 23 to 58 of 10,000 events reordered, for each producer in three runs | none in three runs |
-| librdkafka in a rolling restart | 10 of 11,000 reordered, for one producer in one run of six | **not changed** |
+| Java in a rolling restart | 23 to 58 of 10,000 events reordered, for each producer in three runs | none in four runs |
+| librdkafka in a rolling restart | 10 of 11,000 reordered, for one producer in one run of seven | **not changed** |
 
 The review's test of a producer that nodes see at different addresses passed, but only because no map changed in it. That hole is open too.
 
