@@ -300,6 +300,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		return errOldAppend
 	}
 	if p.call.doubted {
+		refusals.Add(name)
 		return errInDoubt
 	}
 	if p.nudge(partition, name, valid) {
