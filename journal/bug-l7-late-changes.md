@@ -11,6 +11,7 @@ A `retention.ms` of 10 s that had failed replaced the 30 days that were set afte
 | Only the reader saw a hang-up, and it may be waiting. | The socket is asked too. | `TestAHangUpIsSeenBehindRequestsThatAreNotRead` |
 | A client can give up and its connection seem open. | A request is bound to the catalog that it saw (`internal/catalog/intent.go`). After a second it changes nothing that has been made or changed since. | `TestAChangeThatHasWaitedUndoesNoLaterOne` |
 | A request's timeout began after its wait for memory. | It includes the wait. | `TestADeletionThatWaitsOutItsTimeoutDeletesNothing` |
+| An [independent review](review-break-ordering.md): the barrier made a new wait, which counted only for the next request in line, and only if it stated a timeout. | Every deletion and setting counts it, with the reader's earlier stalls of over a second. | `TestNoDeletionOrSettingOutwaitsItsTimeoutBehindOtherRequests` |
 | An owner turned "everything" into an offset after a trip to the store. | It does so before. | `TestADeletionSparesAnEventThatComesWhileItWaitsForTheStore` |
 | The right to change the cluster's settings was judged by the node's copy of the ACLs. | The node reads the catalog first, as for a topic. | `TestTheClustersSettingsAreJudgedByTheNewestACLs` |
 
@@ -22,3 +23,4 @@ To drop connections whose requests have waited for memory would add reconnection
 
 **The cost.** A tool that sends a change and hangs up without waiting may find it not made. While the store is slow, of two changes to one subject the loser gets
 REQUEST_TIMED_OUT. So does a waiting change to any setting, user or ACL when its node catches up from a peer's checkpoint. The memory is under 1 MB.
+A change that is sent just as a long stall of its connection ends may be charged for that stall, and have to be sent again.

@@ -34,8 +34,13 @@ func (c *call) bind() context.Context {
 // timeUsed is how much of its timeout a request has spent in waiting for its turn and for memory. Its client may give up
 // when that is over, and keep the connection. A late creation undoes nothing, so it has all its time.
 func (c *call) timeUsed(req kmsg.Request) time.Duration {
-	if _, states := req.(kmsg.TimeoutRequest); !states || !c.api.isBarrier() || c.api.key == kmsg.CreateTopics {
+	if _, states := req.(kmsg.TimeoutRequest); !states && c.api.effect != changes || !c.api.isBarrier() || c.api.key == kmsg.CreateTopics {
 		return 0
 	}
-	return c.conn.server.now() - c.Began()
+	return c.Waited()
+}
+
+// outwaited is for the deletions that state no timeout and go to a shard, which heeds a permit and no context.
+func (c *call) outwaited() bool {
+	return (c.api.key == kmsg.DeleteGroups || c.api.key == kmsg.OffsetDelete) && c.Waited() > defaultAdminTimeout
 }

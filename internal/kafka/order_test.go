@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"io"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -188,4 +189,28 @@ func TestADeletionThatWaitsOutItsTimeoutDeletesNothing(t *testing.T) {
 		receive[kmsg.Response](c, slow)
 		expectCode(t, "the deletion", receive[*kmsg.DeleteTopicsResponse](c, deletion).Topics[0].ErrorCode, kerr.RequestTimedOut)
 	})
+}
+
+// Its client may have given up and kept the connection. With a request before it that is waiting too, the reader has not even begun it.
+func TestNoDeletionOrSettingOutwaitsItsTimeoutBehindOtherRequests(t *testing.T) {
+	for key, version := range everyBarrier {
+		if key == kmsg.CreateTopics || key == kmsg.InitProducerID || key == kmsg.EndTxn {
+			continue // they are neither
+		}
+		for _, between := range [][]kmsg.Request{nil, {requestAbout(kmsg.InitProducerID, 4, "other")}} {
+			guarded(t, func(t *testing.T, s *testServer) {
+				_, release := s.stall(kmsg.DescribeCluster)
+				calls, c, change := s.judged(key), s.loginAs("root"), requestAbout(key, version, "events")
+				go io.Copy(io.Discard, c)
+				c.pipeline(slices.Concat([]kmsg.Request{&kmsg.DescribeClusterRequest{}}, between, []kmsg.Request{change})...)
+				time.Sleep(adminTimeout(change) + time.Second)
+				release()
+				call := <-calls
+				defer call.Answer()
+				if call.timeUsed(change) < adminTimeout(change) && call.permit.Check() == nil {
+					t.Errorf("%s v%d, behind %d requests, may still take effect", key.Name(), version, 1+len(between))
+				}
+			})
+		}
+	}
 }

@@ -40,6 +40,9 @@ func (c *call) grantPermit() bool {
 // callerGone tells whether the client of a request has hung up, and may have gone on through another node. A barrier ends at once.
 // A commit or a LeaveGroup whose client does not wait for the answer is still carried out, unless the node is late with it.
 func (c *call) callerGone() func() bool {
+	if c.outwaited() {
+		return func() bool { return true }
+	}
 	conn, since, barrier := c.conn, c.WaitingSince(), c.api.isBarrier()
 	return func() bool {
 		if conn.server.now()-since <= pause.Long {

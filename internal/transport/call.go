@@ -1,6 +1,9 @@
 package transport
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // A Call is one request, from when it is read until its reply is written. Calls are used again:
 // whoever answers one must not touch it afterwards.
@@ -10,6 +13,7 @@ type Call struct {
 	places  int
 	began   Instant
 	since   Instant
+	stalled time.Duration
 	arrived Instant
 	age     Age
 
@@ -49,6 +53,10 @@ func (c *Call) Began() Instant { return c.began }
 
 // WaitingSince is Began, unless the request may have been in the socket while an earlier one held the reader up. Then it is when that one began.
 func (c *Call) WaitingSince() Instant { return c.since }
+
+// Waited is the time since Began, and that of the reader's long stalls since it last found the socket empty.
+// Short ones are left out, or they would add up for ever on a connection that is merely busy.
+func (c *Call) Waited() time.Duration { return c.conn.server.Now() - c.began + c.stalled }
 
 // Arrived is when the whole request had been read.
 func (c *Call) Arrived() Instant { return c.arrived }

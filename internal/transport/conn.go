@@ -34,10 +34,11 @@ type Conn struct {
 
 	// The reader's own.
 	inbox         inbox
-	largestFrame  int       // that the client has delivered
-	age           Age       // of its next request
-	entrance      *entrance // of the bulk frame that is arriving
-	heldUpAt      Instant   // see [Call.WaitingSince]; 0 while it keeps up
+	largestFrame  int           // that the client has delivered
+	age           Age           // of its next request
+	entrance      *entrance     // of the bulk frame that is arriving
+	heldUpAt      Instant       // see [Call.WaitingSince]; 0 while it keeps up
+	stalled       time.Duration // since then: see [Call.Waited]
 	readerCharged bool
 	appends       bool // its last request was bulk
 

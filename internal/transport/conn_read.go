@@ -90,7 +90,7 @@ func (c *Conn) serveReady(unseen time.Duration) {
 	if c.server.tabs.postpones(c) {
 		return
 	}
-	c.heldUpAt = 0 // it had read everything
+	c.heldUpAt, c.stalled = 0, 0 // it had read everything
 	err := c.inbox.fill(c.socket.readNow)
 	for started := true; started && err == nil; {
 		started, err = c.startAtOnce(unseen)
@@ -211,13 +211,20 @@ func (c *Conn) startNext() error {
 // briefHoldUp is too short to matter to the age of a request.
 const briefHoldUp = 50 * time.Millisecond
 
+// longStall is longer than a request holds its reader up while the store is well.
+const longStall = time.Second
+
 // noteHoldUp is called after starting a request that the reader began at some time. A connection that keeps up never looks at its socket.
 func (c *Conn) noteHoldUp(began Instant) {
-	if c.heldUpAt == 0 && c.server.Now()-began > briefHoldUp {
+	took := c.server.Now() - began
+	if c.heldUpAt == 0 && took > briefHoldUp {
 		c.heldUpAt = max(began, 1)
 	}
+	if took > longStall {
+		c.stalled += took
+	}
 	if c.heldUpAt != 0 && len(c.inbox.unread) == 0 && c.socket.empty() {
-		c.heldUpAt = 0
+		c.heldUpAt, c.stalled = 0, 0
 	}
 }
 
@@ -227,7 +234,7 @@ func (c *Conn) start(next *Call, p preamble) error {
 		c.pastGreeting.Store(true)
 	}
 	c.appends = p.Bulk
-	next.since = cmp.Or(c.heldUpAt, next.began)
+	next.since, next.stalled = cmp.Or(c.heldUpAt, next.began), c.stalled
 	c.date(next)
 	if err := next.request.Start(); err != nil {
 		next.Answer()
