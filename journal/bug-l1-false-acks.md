@@ -14,4 +14,11 @@ We refuse that as out of order, and the client begins a new epoch on *all* its p
 **Tests.** `TestFranzGoIsRefusedOnlyABatchThatItKnowsToBeInDoubt`. `TestEveryAnswerToAnAppendClaimsOnlyWhatIsKnown` is the table of every outcome, and of what each client concludes from it.
 
 **Cost.** franz-go 1.20.7 to 1.22.1 goes to another node one retry later, and keeps a refused batch past its deadline. A nudge is a single refusal, so it may not move these releases: they can wait out their own timeouts at a frozen node.
-Earlier releases give a batch up after any answer, so no answer protects them: see [L19](bug-l19-new-epochs.md).
+
+**Earlier releases** give a batch up after any error. An independent review found that they keep one that the reply does not mention: they log an error, ask for Metadata, and send it again. So from 1.18.1, which is the
+oldest whose source was read, an idempotent batch is left out of the reply in place of either code. The tests are `TestOldFranzGoHearsNothingOfABatchThatItMustSendAgain` and `TestAProducerThatGivesUpAndGoesOnGetsNoFalseAck`.
+These releases now keep a batch past its deadline too. They get no hints, so they may wait up to 5 s for Metadata after a move, and wait out their own timeouts at a frozen node.
+
+**Later connections.** The same review found that 1.18.1 and 1.20.7 send ApiVersions only on their first connection to a broker, so the connection that carried a retry often had no workaround at all. A node now remembers these
+clients by host and `client.id` ([00_produce_greeters.go](../internal/kafka/00_produce_greeters.go)): `TestFranzGoIsProtectedOnAConnectionWhereItDoesNotNameItself`. It cannot know one that greeted only an earlier process
+with the same broker id and address, or whose Produce is capped below v9.

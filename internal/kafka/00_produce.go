@@ -112,6 +112,8 @@ type producePartition struct {
 	// answer is nil unless the connection keeps its [answers]. behindFailure and doubted are what those have said.
 	answer                 *answer
 	behindFailure, doubted bool
+	// withheld says that the reply does not mention it.
+	withheld bool
 }
 
 var producePool = sync.Pool{New: func() any { return new(produce) }}
@@ -231,6 +233,7 @@ func (p *produce) mayWait(s *Server) bool {
 // submit gives the lanes every batch that is fit for them.
 func (p *produce) submit(c *call, finder *topicFinder) {
 	if !c.conn.produced.Load() {
+		c.recallGreeter()
 		if c.conn.produced.Store(true); c.conn.widens() {
 			c.conn.noteWidth(clientOf(c.conn.Host(), c.clientID))
 		}
@@ -474,8 +477,11 @@ func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
 	e.length(len(p.topics))
 	for ref, partitions := range p.eachTopic {
 		e.topic(ref)
-		e.length(len(partitions))
+		e.length(mentioned(partitions))
 		for i := range partitions {
+			if partitions[i].withheld {
+				continue
+			}
 			partitions[i].encodeOutcome(&e, p.version, finished)
 			if finished {
 				e.hintTag(0, partitions[i].hint)

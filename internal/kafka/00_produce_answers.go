@@ -45,13 +45,26 @@ func (partition *producePartition) outcome() (offset, start int64, err error) {
 // code is for the batch's outcome. A refusal speaks for one attempt, and no node knows of the earlier ones. A client
 // that would take it to cover those too is put in doubt first. It remembers that, whatever it is told later.
 func (partition *producePartition) code(err error) int16 {
-	code, p := partitionCode(err), partition.produce
-	if code == codeRetry && p.transactionalID == "" && p.conn.gets(workaround.DoubtFirst) && !partition.doubted {
-		if b := batch.First(partition.records); b == nil || b.Idempotent() { // nil if it was left out
-			return codeInDoubt
-		}
+	code := partitionCode(err)
+	if code == codeRetry && partition.produce.conn.gets(workaround.DoubtFirst) && !partition.doubted && partition.mayLoseItsSequence() {
+		return codeInDoubt
 	}
 	return code
+}
+
+// mayLoseItsSequence reports whether franz-go, if it gave the batch up, would give its sequence to the next.
+func (partition *producePartition) mayLoseItsSequence() bool {
+	b := batch.First(partition.records) // nil if it was left out
+	return partition.produce.transactionalID == "" && (b == nil || b.Idempotent())
+}
+
+func mentioned(partitions []producePartition) (count int) {
+	for i := range partitions {
+		if !partitions[i].withheld {
+			count++
+		}
+	}
+	return count
 }
 
 // settle comes before the reply is encoded.
@@ -60,6 +73,11 @@ func (partition *producePartition) settle() {
 		partition.behindFailure, partition.doubted = all.past(a)
 		_, _, err := partition.outcome()
 		all.give(a, partition.code(err))
+	}
+	if partition.produce.conn.gets(workaround.NoRefusals) { // it keeps a batch only for as long as it hears nothing of it
+		_, _, err := partition.outcome()
+		code := partitionCode(err)
+		partition.withheld = (code == codeRetry || code == codeInDoubt) && partition.mayLoseItsSequence()
 	}
 }
 

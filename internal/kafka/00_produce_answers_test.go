@@ -215,3 +215,59 @@ func TestFranzGoIsRefusedOnlyABatchThatItKnowsToBeInDoubt(t *testing.T) {
 		}
 	})
 }
+
+func TestOldFranzGoHearsNothingOfABatchThatItMustSendAgain(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		c := s.dialAs("kgo", "v1.18.1")
+		s.fake.change(func() { s.fake.holding = true })
+		for _, try := range []struct {
+			outcome       error
+			inDoubt, told bool
+		}{
+			{lane.ErrNotOwner, true, false},
+			{lane.ErrNotOwner, false, false}, // an earlier try may be stored
+			{lane.ErrOutOfOrder, false, true},
+			{nil, false, true},
+		} {
+			req := produceRequest(11, "events", sequenced(0))
+			c.send(req)
+			s.decide(0, try.outcome, try.inDoubt)
+			if got := c.produced(req); (len(got) == 1) != try.told {
+				t.Errorf("after %v (in doubt: %t) it is told %+v", try.outcome, try.inDoubt, got)
+			}
+		}
+
+		req := produceRequest(11, "events", sequenced(1), sequenced(2))
+		c.send(req)
+		s.decide(2, nil, false)
+		if got := c.produced(req); len(got) != 1 || got[0].Partition != 1 || got[0].BaseOffset != 2 {
+			t.Errorf("of a batch that is overdue and one that is stored, it is told %+v", got)
+		}
+	})
+}
+
+func TestFranzGoIsProtectedOnAConnectionWhereItDoesNotNameItself(t *testing.T) {
+	for release, want := range map[string][]int16{"v1.18.1": nil, "v1.20.7": {codeInDoubt}, "v1.22.4": {codeRetry}} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			s.dialAs("kgo", release).Close()
+			s.fake.change(func() { s.fake.holding = true })
+			refusals := func(c *rawClient, version int16) (codes []int16) {
+				req := produceRequest(version, "events", sequenced(0))
+				c.send(req)
+				s.decide(0, lane.ErrExpired, false)
+				for _, partition := range c.produced(req) {
+					codes = append(codes, partition.ErrorCode)
+				}
+				return codes
+			}
+			if got := refusals(s.dial(), 11); !slices.Equal(got, want) {
+				t.Errorf("%s gets %v, not %v", release, got, want)
+			}
+			for namesake, got := range map[string][]int16{"an old one": refusals(s.dial(), 7), "one with a name": refusals(s.dialNamed("other"), 11)} {
+				if !slices.Equal(got, []int16{codeRetry}) {
+					t.Errorf("beside %s, %s of the same host and id gets %v", release, namesake, got)
+				}
+			}
+		})
+	}
+}

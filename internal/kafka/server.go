@@ -69,6 +69,7 @@ type Server struct {
 	apiKeys        []kmsg.ApiVersionsResponseApiKey
 	metrics        *metrics
 	recognizer     *workaround.Recognizer
+	greeters       greeters
 	partitionLists partitionLists
 	firstUses      firstUses
 	named          namedProducers

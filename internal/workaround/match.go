@@ -67,21 +67,25 @@ func (r releases) include(software, version string) bool {
 	if !slices.ContainsFunc(r.client.versionedAs, func(name string) bool { return strings.HasPrefix(software, name) }) {
 		return false
 	}
-	given := numbersOf(version)
-	return given != nil && slices.Compare(given, numbersOf(r.from)) >= 0 &&
-		(r.before == "" || slices.Compare(given, numbersOf(r.before)) < 0)
+	given, told := numbersOf(version)
+	from, _ := numbersOf(r.from)
+	before, ends := numbersOf(r.before)
+	return told && slices.Compare(given[:], from[:]) >= 0 && (!ends || slices.Compare(given[:], before[:]) < 0)
 }
 
-// numbersOf returns nil unless the version starts with three numbers.
-func numbersOf(version string) []int {
-	numbers, rest := make([]int, 3), strings.TrimPrefix(version, "v")
+// numbersOf reports false unless the version starts with three numbers.
+func numbersOf(version string) (numbers [3]int, ok bool) {
+	if version == "" {
+		return numbers, false
+	}
+	rest := strings.TrimPrefix(version, "v")
 	for i := range numbers {
 		after := strings.TrimLeft(rest, "0123456789")
 		number, err := strconv.Atoi(rest[:len(rest)-len(after)])
 		if err != nil {
-			return nil
+			return [3]int{}, false
 		}
 		numbers[i], rest = number, strings.TrimPrefix(after, ".")
 	}
-	return numbers
+	return numbers, true
 }

@@ -34,6 +34,7 @@ const (
 	EarlyHangUp
 	NoImpliedAcks
 	DoubtFirst
+	NoRefusals
 )
 
 // ForOrder are the rows for producers without idempotence.
@@ -206,7 +207,12 @@ var table = []workaround{
 		code:    "kafka/00_produce_answers.go", journal: "bug-l3-acks-without-offsets.md",
 	},
 	{
-		// Earlier releases give a batch up after any answer.
+		name: "no-refusals", member: NoRefusals, affects: []releases{{client: franzGo, from: "1.18.1", before: "1.20.7"}},
+		problem: "A producer with a deadline gives a batch up after any error, even REQUEST_TIMED_OUT. It uses that sequence again, and then stores other batches twice.",
+		remedy:  "An idempotent batch that is to be sent again is left out of the reply. The client logs an error, keeps the batch past its deadline, and asks for Metadata. It gets no hints, so it may wait 5 s after a move, and a nudge may not move it.",
+		code:    "kafka/00_produce_answers.go", journal: "bug-l1-false-acks.md",
+	},
+	{
 		name: "doubt-first", member: DoubtFirst, affects: []releases{{client: franzGo, from: "1.20.7", before: "1.22.2"}},
 		problem:  "A producer with a deadline gives a batch up when its retry is refused, though the first try may be stored. It uses that sequence again, and then stores other batches twice.",
 		upstream: []link{{"franz-go 1484", "https://github.com/twmb/franz-go/issues/1484"}},

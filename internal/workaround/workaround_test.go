@@ -35,6 +35,7 @@ func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 		{"librdkafka", "2.4.0"}:                             anyLibrdkafka,
 		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets,
 		{"some-wrapper", "v9.0.0-librdkafka-v1.9.0"}:        anyLibrdkafka,
+		{"kgo", "v1.18.1"}:                                  anyFranzGo | NeverSteer | NoRefusals,
 		{"kgo", "v1.21.7"}:                                  anyFranzGo | NeverSteer | DoubtFirst,
 		{"kgo", "v1.22.3"}:                                  anyFranzGo | NeverSteer,
 		{"kgo", "v1.100.0"}:                                 anyFranzGo,
@@ -59,8 +60,10 @@ func TestEveryRowIsWhole(t *testing.T) {
 			if w.member != 0 && r.client.is == nil && (r.client.looks == nil || !ForOrder.Has(w.member)) {
 				t.Errorf("%s: %s cannot be recognised", w.name, r.client.name)
 			}
-			if end := r.from + r.before; end != "" && numbersOf(end) == nil {
-				t.Errorf("%s: %q is no version", w.name, end)
+			for _, end := range []string{r.from, r.before} {
+				if _, ok := numbersOf(end); end != "" && !ok {
+					t.Errorf("%s: %q is no version", w.name, end)
+				}
 			}
 		}
 		if _, err := os.Stat("../" + w.code); err != nil {

@@ -63,7 +63,13 @@ func TestAProducerThatGivesUpAndGoesOnGetsNoFalseAck(t *testing.T) {
 		for n := range 3 {
 			last = r.sendOne(producer, fmt.Sprint("after-", n), valueBytes)
 		}
-		r.wantEachAtItsOffset(producer.all(Ack))
+		stored := r.wantEachAtItsOffset(producer.all(Ack))
+		for _, failure := range producer.all(Failure) {
+			// It would give the sequence to the next, and then send its other partitions' batches again in a new epoch.
+			if client.Name == "franz-go-1.18.1" && slices.Contains(stored, failure.Key) {
+				t.Errorf("%s is stored, and was given up with %s", failure.Key, failure.Error)
+			}
+		}
 		// It needs a new producer: see docs/compatibility.md.
 		if last.Kind != Ack && !among("kafkajs")(client) {
 			t.Errorf("the store is well again, and the third event since got %s", last.Error)
@@ -96,8 +102,8 @@ func (r *rig) sendOne(producer *recorder, key string, bytes int) (outcome Report
 	return outcome
 }
 
-// wantEachAtItsOffset is for a topic with one partition. It also wants no event to be there twice.
-func (r *rig) wantEachAtItsOffset(acks []Report) {
+// wantEachAtItsOffset is for a topic with one partition. It also wants no event to be there twice, and returns the partition's keys.
+func (r *rig) wantEachAtItsOffset(acks []Report) (stored []string) {
 	r.Helper()
 	var end int64
 	r.waitFor("the partition's end", func() bool {
@@ -105,7 +111,6 @@ func (r *rig) wantEachAtItsOffset(acks []Report) {
 		end = ends[r.name][0].Offset
 		return err == nil && ends.Error() == nil
 	})
-	var stored []string
 	for reader := r.connect(kgo.ConsumeTopics(r.name)); int64(len(stored)) < end; {
 		fetches := reader.PollFetches(r.ctx)
 		r.must(fetches.Err())
@@ -119,4 +124,5 @@ func (r *rig) wantEachAtItsOffset(acks []Report) {
 	if len(slices.Compact(slices.Sorted(slices.Values(stored)))) < len(stored) {
 		r.Errorf("an event is stored twice: %q", stored)
 	}
+	return stored
 }

@@ -1,0 +1,56 @@
+package kafka
+
+import (
+	"sync"
+
+	"driftlog/internal/workaround"
+)
+
+// franz-go up to 1.20.7 names itself only on its first connection to a broker. But it is on a later one that it retries a
+// batch whose answer was lost. So a node remembers such clients, by their host and client.id.
+
+const (
+	// forLaterConnections are the workarounds without which such a connection may store events twice.
+	forLaterConnections = workaround.DoubtFirst | workaround.NoRefusals
+	maxGreeters         = 1 << 14
+	// Other clients that do not greet use older versions than this. One of those must not be taken for its namesake, since
+	// it might read a reply that leaves a batch out as a success.
+	leastUngreetedProduceVersion = 9
+)
+
+type greeters struct {
+	mu    sync.Mutex
+	byKey map[uint64]workaround.Set
+}
+
+// rememberGreeter follows ApiVersions.
+func (c *call) rememberGreeter() {
+	needs, g := workaround.Set(c.conn.workarounds.Load())&forLaterConnections, &c.conn.server.greeters
+	if needs == 0 {
+		return
+	}
+	key := clientOf(c.conn.Host(), c.clientID).Key
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.byKey == nil {
+		g.byKey = map[uint64]workaround.Set{}
+	}
+	if len(g.byKey) == maxGreeters && g.byKey[key] == 0 {
+		for other := range g.byKey {
+			delete(g.byKey, other)
+			break
+		}
+	}
+	g.byKey[key] |= needs
+}
+
+// recallGreeter is for a connection's first Produce.
+func (c *call) recallGreeter() {
+	if c.version < leastUngreetedProduceVersion || c.conn.origin.traits.Named || c.conn.unnamed.Load() {
+		return
+	}
+	key, g := clientOf(c.conn.Host(), c.clientID).Key, &c.conn.server.greeters
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	c.conn.workarounds.Or(uint32(g.byKey[key]))
+}
