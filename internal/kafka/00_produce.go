@@ -34,7 +34,8 @@ const (
 	// produceEntryBytes is what each topic and each partition of a request takes, with its reply.
 	produceEntryBytes = 256
 	// foreseenEntries are covered by a request's cost. Any more are charged once they are seen.
-	foreseenEntries   = 4
+	foreseenEntries = 4
+	// maxProduceEntries is what any node takes. One with more memory takes more: see [Server.roomForEntries].
 	maxProduceEntries = 1 << 15
 
 	// A timeout that is too short for any append is meant for replication, and not for the client's own wait.
@@ -69,6 +70,7 @@ type produce struct {
 	partitions []producePartition
 	appends    []lane.Append
 	undecided  atomic.Int32 // how many of them
+	room       int32        // for entries, if that has been awaited
 	began      instant      // if it is timed
 	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
 	stamps, outOfMemory bool
@@ -138,6 +140,7 @@ func (s *Server) startProduce(c *call, body []byte) error {
 		return nil
 	}
 	p := producePool.Get().(*produce)
+	p.room = int32(s.roomForEntries())
 	if err := p.decode(c, body); err != nil {
 		p.recycle()
 		return err
@@ -167,7 +170,7 @@ func (p *produce) decode(c *call, body []byte) error {
 	for range d.count(minTopicBytes) {
 		topic := produceTopic{ref: d.topic(c.version >= produceTopicIDVersion, p.lastTopicName)}
 		topic.partitions = d.count(minPartitionBytes)
-		if p.entries()+1+topic.partitions > maxProduceEntries {
+		if p.entries()+1+topic.partitions > max(maxProduceEntries, int(p.room)) {
 			return errTooManyEntries
 		}
 		p.topics, p.lastTopicName = append(p.topics, topic), topic.ref.name

@@ -1,9 +1,17 @@
 package kafka
 
-import "driftlog/internal/transport"
+import (
+	"driftlog/internal/catalog"
+	"driftlog/internal/transport"
+)
 
 // A request's entries are charged for once they are decoded, since its size says little of their number. That will not
 // do for one with tens of thousands in a few bytes each, so those are counted first, and wait for room like any heavy request.
+
+// roomForEntries is how many fit in the room for large requests, up to every partition of a cluster with a topic for each.
+func (s *Server) roomForEntries() int {
+	return max(maxProduceEntries, min(s.transport.LargeRoomBytes()/produceEntryBytes, 2*catalog.MaxPartitions))
+}
 
 // awaitRoomForEntries reports false if the call is over.
 func (c *call) awaitRoomForEntries(body []byte) bool {
@@ -31,6 +39,6 @@ func (c *call) awaitRoomForEntries(body []byte) bool {
 		}
 		d.skipTags()
 	}
-	bytes := min(entries, maxProduceEntries) * produceEntryBytes
+	bytes := min(entries, c.conn.server.roomForEntries()) * produceEntryBytes
 	return !s.Large(bytes) || c.AwaitRoom(transport.Weight{Bytes: bytes})
 }

@@ -42,6 +42,9 @@ func (s *Server) Heavy(bytes int) bool { return bytes > s.config.MemoryBytes/lig
 // Large reports whether it waits with the largest calls.
 func (s *Server) Large(bytes int) bool { return bytes > s.config.MemoryBytes/smallDivisor }
 
+// LargeRoomBytes is the most that a call can be given room for.
+func (s *Server) LargeRoomBytes() int { return s.lasting.large.capacity }
+
 func (s *Server) roomFor(w Weight) *allowance {
 	rooms := s.lasting
 	if w.Brief {
