@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"testing"
 
@@ -21,8 +23,10 @@ func TestASmallNodeAnswersAProduceOfVeryManyPartitions(t *testing.T) {
 	inVirtualTime(t, Config{MemoryBytes: 16 << 20}, func(t *testing.T, s *testServer) {
 		c := s.dial()
 		c.send(produceRequest(13, "events", slices.Repeat([][]byte{eventOf(1)}, maxProduceEntries)...))
-		if _, err := readFrame(c); err != nil {
+		if _, err := readFrame(c); errors.Is(err, io.EOF) {
 			known.Shows(t, "wide-produce", "%v", err)
+		} else if err != nil {
+			t.Error(err)
 		}
 	})
 }
