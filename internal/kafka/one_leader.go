@@ -50,10 +50,19 @@ func (c *call) oneLeader() Broker {
 	return leader
 }
 
+// repeatsWhole reports whether the client may be KafkaJS, and will send again what is refused. Its batches show more than its
+// versions do: Java and franz-go leave the leader epoch at -1, and Sarama without idempotence is known by its traits.
+func (p *produce) repeatsWhole() bool {
+	if p.acks == 0 || !p.call.needsOneLeader() || p.conn.origin.gets.Has(workaround.NumberedByTime) {
+		return false
+	}
+	return !slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.Batch.LeaderEpoch() == -1 })
+}
+
 // keepWhole takes back all of a request's appends if this node might store some, and refuse those that it has to pass on.
 // Otherwise a node that is to stop waits for the request's answer (hush.go).
 func (p *produce) keepWhole() {
-	if len(p.appends) < 2 || !p.call.needsOneLeader() {
+	if len(p.appends) < 2 || !p.repeatsWhole() {
 		return
 	}
 	s := p.conn.server

@@ -3,10 +3,13 @@ package kafka
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
 )
 
@@ -52,5 +55,63 @@ func TestANodeThatIsStoppingTakesAllOfARequestOfKafkaJSOrNone(t *testing.T) {
 		if p.ErrorCode != 0 || p.BaseOffset != 0 {
 			t.Errorf("with its own partitions alone: %+v", p)
 		}
+	}
+}
+
+func TestANodeThatIsAboutToStopRefusesNoWholeRequestForNothing(t *testing.T) {
+	made := func(leaderEpoch int32, producer int64, blank int16) []byte {
+		draft := batchtest.Draft(batchtest.Events([]byte("event"))...)
+		draft.PartitionLeaderEpoch, draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = leaderEpoch, producer, blank, max(int32(blank), leaderEpoch)
+		return batchtest.Seal(draft)
+	}
+	for name, test := range map[string]struct {
+		greets bool
+		acks   int16
+		batch  []byte
+		stored bool
+	}{
+		"KafkaJS":                   {false, -1, made(0, -1, 0), false},
+		"KafkaJS with idempotence":  {true, -1, made(0, 9, 0), false},
+		"KafkaJS with acks=0":       {false, 0, made(0, -1, 0), true},
+		"Java 2.3":                  {true, -1, made(-1, -1, -1), true},
+		"Java 2.3 with idempotence": {true, -1, made(-1, 9, 0), true},
+		"Sarama for Kafka 2.1":      {false, 1, made(0, -1, -1), true},
+	} {
+		check := func(t *testing.T, s *testServer) {
+			s.Hush(t.Context())
+			s.fake.change(func() { s.fake.holding = true })
+			defer s.fake.stopHolding()
+			c, req, id := s.dial(), produceRequest(7, "events", test.batch, test.batch), int32(0)
+			if req.Acks = test.acks; test.greets {
+				ask[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 2})
+				id = 100
+			}
+			c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("till")).AppendRequest(nil, req, id))
+			if time.Sleep(hushGap); (s.fake.heldAppends() == 2) != test.stored {
+				t.Errorf("%d of its two batches are taken", s.fake.heldAppends())
+			}
+		}
+		t.Run(name, func(t *testing.T) { inVirtualTime(t, Config{}, check) })
+	}
+}
+
+// Java 2.0 is given one leader too. Its fetches are v8, and KafkaJS's are v11.
+func TestNoReaderIsSentAwayFromItsOneLeader(t *testing.T) {
+	for version, spared := range map[int16]bool{8: true, 11: true, 12: false} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			s.fake.change(func() { s.fake.moved, s.fake.settled = map[format.Partition]bool{events(1): true}, true })
+			c, nudges := s.dial(), s.metrics.nudged
+			ask[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 2})
+			if leader := ask[*kmsg.MetadataResponse](c, metadataRequest(6, "events")).Topics[0].Partitions[1].Leader; leader != s.fake.self.ID {
+				t.Fatalf("its one leader is %d", leader)
+			}
+			for range 3 * strayGraceOfReader / strayLookInterval {
+				c.fetch(fetchRequestAt(version, 0, 0))
+				time.Sleep(strayLookInterval)
+			}
+			if got := testutil.ToFloat64(nudges); (got == 0) != spared {
+				t.Errorf("Fetch v%d was nudged %v times", version, got)
+			}
+		})
 	}
 }
