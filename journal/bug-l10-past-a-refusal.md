@@ -15,8 +15,9 @@ The log then has a hole, and a retry lands behind later events. Later work made 
 A connection that has never had two such requests in flight is not closed, and its next batch is taken. Otherwise kafka-go, Sarama and KafkaJS would spend an attempt on each closed connection.
 So a client's very first overlap is missed if the second request is on the wire just as the refusal is. That looks exactly like a client that has read the refusal and gone on.
 An error that no retry can mend, such as MESSAGE_TOO_LARGE, stops nothing, as on Kafka.
+A batch that is refused because the store did not say whether its topic exists stops all partitions of a connection that pipelines, since its own has no name yet.
 
-**Tests.** `TestNoBatchGoesToTheNextOwnerPastARefusedOneOfItsConnection`, `TestNoBatchIsStoredPastOneThatWaitedTooLongForAnOwner`, `TestAnOwnerThatTurnsABatchAwayTakesNoneThatFollowsIt`,
+**Tests.** `TestNoBatchIsStoredPastOneThatANodeInDoubtRefused`, `TestNoBatchIsStoredPastOneWhoseTopicCouldNotBeLookedUp`, `TestNoBatchGoesToTheNextOwnerPastARefusedOneOfItsConnection`, `TestNoBatchIsStoredPastOneThatWaitedTooLongForAnOwner`, `TestAnOwnerThatTurnsABatchAwayTakesNoneThatFollowsIt`,
 `TestRequestsThatCameWithARefusedOneAreRefusedAndAnswered` and `TestARefusalClosesAConnectionOnlyIfBatchesMayBeBehindIt`. The simulator's producers have no such connections, so it does not try this rule.
 
 **The cost.** After a failure, such a producer is refused all that it had in flight for the partition, and must connect again. Requests that the node had not read yet fail with the connection.

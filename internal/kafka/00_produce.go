@@ -250,7 +250,9 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 			if forbidden != nil {
 				partition.refused = forbidden
 			} else if topic, code := finder.topicWith(ref, partition.index); topic == nil {
-				partition.refused = topicError(code)
+				if partition.refused = topicError(code); code == codeRetry {
+					p.pipeUnnamed(partition)
+				}
 			} else if partition.refused = p.accept(partition, topic); partition.append == nil {
 				c.conn.gaps.forget(format.Partition{Topic: topic.ID, Index: partition.index})
 			}

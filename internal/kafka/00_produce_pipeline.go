@@ -3,6 +3,7 @@ package kafka
 import (
 	"sync/atomic"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
@@ -19,6 +20,8 @@ type pipeline struct {
 	refusals   lane.Refusals
 	unanswered atomic.Int32
 	overlapped atomic.Bool
+	// adrift says that a batch was refused before its partition had a name, so that all are barred. It belongs to the reader.
+	adrift bool
 	// reprieves counts the refusals after which it stayed open, to answer a request that had come too. It belongs to [produce.EncodeReply].
 	reprieves int
 }
@@ -39,7 +42,17 @@ func (p *produce) pipe(partition *producePartition, name format.Partition) *lane
 		p.abandoned = p.conn.HungUp()
 	}
 	p.piped, partition.piped, partition.name = true, true, name
+	if l.adrift {
+		l.refusals.Add(name)
+	}
 	return &l.refusals
+}
+
+// pipeUnnamed is for a batch that is refused because the store did not say whether its topic exists.
+func (p *produce) pipeUnnamed(partition *producePartition) {
+	if b := batch.First(partition.records); b != nil && !b.Idempotent() && p.pipe(partition, format.Partition{}) != nil {
+		p.conn.pipeline.adrift = p.conn.pipeline.overlapped.Load()
+	}
 }
 
 // unpipe is for the reply, and reports whether that is the connection's last. A node that would refuse the partition

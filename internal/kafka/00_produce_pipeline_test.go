@@ -70,3 +70,47 @@ func TestRequestsThatCameWithARefusedOneAreRefusedAndAnswered(t *testing.T) {
 		c.expectClosed()
 	})
 }
+
+// takeUnlessBarred does what a forwarder does when its owner is well.
+func takeUnlessBarred(appends []lane.Append) {
+	for i := range appends {
+		a := &appends[i]
+		if a.Refusals.Has(a.Partition) {
+			a.Err = lane.ErrNotOwner
+		}
+		a.Waiter.Done()
+	}
+}
+
+func TestNoBatchIsStoredPastOneThatANodeInDoubtRefused(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.appendWith = takeUnlessBarred })
+		c, req := s.dial(), produceRequest(13, "events", eventOf(1))
+		first, second := c.frame(req), c.frame(req)
+		s.fake.inDoubt.Store(true)
+		c.write(slices.Concat(first, second[:2]))
+		expectCode(t, "in doubt", c.produced(req)[0].ErrorCode, kerr.NotLeaderForPartition)
+		s.fake.inDoubt.Store(false)
+		c.write(second[2:])
+		expectCode(t, "behind that", c.produced(req)[0].ErrorCode, kerr.NotLeaderForPartition)
+		c.expectClosed()
+		s.dial().append(eventOf(1))
+	})
+}
+
+func TestNoBatchIsStoredPastOneWhoseTopicCouldNotBeLookedUp(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() {
+			s.fake.appendWith, s.fake.unseen, s.fake.storeDown = takeUnlessBarred, map[string]bool{"events": true}, true
+		})
+		c, req := s.dial(), produceRequest(9, "events", eventOf(1))
+		first, second := c.frame(req), c.frame(req)
+		c.write(slices.Concat(first, second[:2]))
+		expectCode(t, "with no store", c.produced(req)[0].ErrorCode, kerr.NotLeaderForPartition)
+		s.fake.change(func() { s.fake.storeDown = false })
+		c.write(second[2:])
+		expectCode(t, "behind that", c.produced(req)[0].ErrorCode, kerr.NotLeaderForPartition)
+		c.expectClosed()
+		s.dial().append(eventOf(1))
+	})
+}
