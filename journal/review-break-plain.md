@@ -1,6 +1,6 @@
 # An independent review of the fixes for producers without idempotence
 
-It read the fixes of [L9](bug-l9-kafkajs-one-leader.md), [L10](bug-l10-past-a-refusal.md) and [L11](bug-l11-late-batches.md), and `require.idempotence`, and tried them with unit tests. It ran no real client.
+It read the fixes of [L9](bug-l9-kafkajs-one-leader.md), [L10](bug-l10-past-a-refusal.md) and [L11](bug-l11-late-batches.md), and `require.idempotence`, and tried them with unit tests.
 
 ## Found, and fixed
 
