@@ -7,7 +7,7 @@
 **Fix.** A member that is to give up a partition which it has not claimed, and says nothing for 15 s, is told again that it has the partition, which no other can have yet. Once it has settled it is told to give it up, and now acknowledges both. Silence is never taken for consent, its rebalance timeout runs on, and a member that is only slow to let go is left alone.
 If the partition came from an earlier owner, or its topic is gone, one heartbeat is refused with COORDINATOR_NOT_AVAILABLE instead. The next says all that the member owns.
 
-The first fix always refused. [An independent review](review-break-groups.md) showed that this gave a partition two readers with no fault at all: a client that has heard of a partition does not name it until its application has taken it, and one may be busy for 15 s.
+The first fix always refused. [An independent review](review-of-groups.md) showed that this gave a partition two readers with no fault at all: a client that has heard of a partition does not name it until its application has taken it, and one may be busy for 15 s.
 
 **Tests.** `TestAMemberThatMissedAPartitionAndItsRevocationIsToldOfBothAgain`, `TestAPartitionThatABusyMemberIsAboutToTakeGoesToNoOther`, `TestAMemberThatMissedAPartitionAndItsRevocationIsAskedWhatItOwns`, `TestAMemberIsNotToldAgainOfAPartitionThatNoLongerExists`, `TestAMemberThatIsOnlySlowToLetGoIsAskedNothing`.
 

@@ -10,7 +10,7 @@ That node is one of the client's usual map, and a member if the map has one. A n
 A nudge no longer touches KafkaJS's producer: that was [fixed before](whom-to-refuse.md).
 
 KafkaJS does not name its software, and greets only its seed. Its correlation ids go on across a reconnection, and its `clientId` is the user's.
-So it is known by the versions of its requests alone, which takes in a few other clients of Kafka 2.0 to 2.3. An [independent review](review-break-plain.md) found that
+So it is known by the versions of its requests alone, which takes in a few other clients of Kafka 2.0 to 2.3. An [independent review](review-of-plain.md) found that
 this harmed them in two ways, which are mended: only a request whose batches look like KafkaJS's, and that wants an ack, is refused whole, and a consumer of Kafka 2.0 is not nudged away from its one leader.
 
 With one leader, KafkaJS without idempotence still stored 56 events twice in that restart. Its traits included a first correlation id of 0, so on a connection that it had opened again
