@@ -91,12 +91,15 @@ func (f *follower) waitToBeServedBy(ctx context.Context, nodes ...*localcluster.
 // audit waits until it has read all that is acknowledged, each event once and at its offset.
 func (f *follower) audit(ctx context.Context) {
 	f.topic.t.Helper()
-	acked := f.topic.acknowledged()
+	// The reader needs the lock for every batch. It only appends, so each event is compared once, and with the lock free.
+	unchecked := f.topic.acknowledged()
 	eventually(ctx, f.topic.t, func() error {
 		f.mu.Lock()
-		defer f.mu.Unlock()
-		for _, sent := range acked {
-			if read := f.log[sent.Partition]; sent.Offset >= int64(len(read)) || !sameEvent(read[sent.Offset], sent) {
+		log := maps.Clone(f.log)
+		f.mu.Unlock()
+		for ; len(unchecked) > 0; unchecked = unchecked[1:] {
+			sent := unchecked[0]
+			if read := log[sent.Partition]; sent.Offset >= int64(len(read)) || !sameEvent(read[sent.Offset], sent) {
 				return fmt.Errorf("%s is not among the %d events that were read", describe(sent), len(read))
 			}
 		}
