@@ -32,6 +32,8 @@ const (
 	// missedFor outlasts the stock timeouts, after which clients that wait in silence turn to other nodes. With no
 	// sign of them, a node stays out of the maps for as long, the first time.
 	missedFor = time.Minute
+	// reconnectPause is the longest that a stock client waits to connect again. librdkafka's wait doubles with each hang-up.
+	reconnectPause = 10 * time.Second
 
 	// A node calls itself as soon as it has had no client for hush, and then every callInterval. A live reader leaves no such gap.
 	hush, callInterval = 200 * time.Millisecond, time.Second
@@ -49,6 +51,8 @@ type Clients struct {
 	Reached bool
 	// Left says that a connection has closed on which one was served, and Connected that some such is open.
 	Left, Connected bool
+	// Dismissed says that the node itself has closed the last such connection, and wants its client to make another.
+	Dismissed bool
 	// Grouped says that one has kept its place in a group, here or by a commit through a deputy, and Quit that one has left its group.
 	Grouped, Quit bool
 	Referrals
@@ -101,8 +105,10 @@ type visits struct {
 	// steadySince is when clients began to come with no gap of missedAfter, and attentiveSince
 	// when this node was last paused, or no place to send them to, or kept one waiting.
 	steadySince, attentiveSince time.Duration
-	named                       bool
-	doubt                       doubt
+	// dueBack is when the clients that it dismissed will have waited out their own pause. Silence until then is its own doing.
+	dueBack time.Duration
+	named   bool
+	doubt   doubt
 	// finished says that the clients have all hung up, just as some did at a neighbour. A job's end does that, and a cut does not.
 	finished                            bool
 	outdone, outasked, insisting, quiet moment
@@ -215,6 +221,11 @@ func (j *Judge) observeVisits() {
 	if news.Left {
 		v.left.mark(now)
 	}
+	if v.shut() {
+		v.dueBack = 0
+	} else if news.Dismissed {
+		v.dueBack = now + reconnectPause
+	}
 	if news.Reached || news.Appending || !j.work.Ready || j.lag >= suspectLag.AtLeast {
 		v.attentiveSince = now
 	}
@@ -261,7 +272,7 @@ func (j *Judge) deserted() bool {
 	}
 	since, expected := j.expectedSince()
 	own.Missing = expected && !own.Served
-	waiting := own.Missing && j.now-max(since, v.attentiveSince) >= missedAfter-outdoneFor
+	waiting := own.Missing && j.now-max(since, v.attentiveSince, v.dueBack) >= missedAfter-outdoneFor
 	// If all the traffic was here, its clients are now asking the others where to go.
 	outdone := served > 0 && served >= missing || asked > 0 && missing == 0 && !own.Asked || served+asked > 0 && v.shut()
 	// A producer whose buffer has filled with this node's events sends the others none either. That

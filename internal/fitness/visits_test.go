@@ -14,8 +14,8 @@ type caller struct {
 
 // A path is how it goes with a node's clients, and with its calls to itself.
 type path struct {
-	served, answers   bool
-	callTime, overdue time.Duration
+	served, dismissed, answers bool
+	callTime, overdue          time.Duration
 }
 
 // leavesAfter is how long the node stays in the maps, up to a limit.
@@ -23,7 +23,7 @@ func (c *caller) leavesAfter(p path, limit time.Duration) time.Duration {
 	const tick, taskInterval = 25 * time.Millisecond, 100 * time.Millisecond
 	began := c.now
 	for ; c.now-began < limit && !c.Verdict().Unvisited; c.now += tick {
-		work := Work{Awake: tick, Overdue: p.overdue, Ready: true, Named: true, Clients: Clients{Served: p.served, Connected: true}}
+		work := Work{Awake: tick, Overdue: p.overdue, Ready: true, Named: true, Clients: Clients{Served: p.served, Dismissed: p.dismissed, Connected: true}}
 		c.Tick(c.now, work, Company{Nodes: 2, Neighbours: []Neighbour{{Signs: Signs{Served: true, Delays: Delays{Stalled: time.Second}}}}})
 		if c.endsAt == 0 && c.now%taskInterval == 0 && c.Verdict().CallSelf {
 			c.endsAt = c.now + p.callTime + 1
@@ -55,6 +55,22 @@ func TestANodeWhoseClientsAndOwnCallFailTogetherLeavesTheMapsWithinASecond(t *te
 		"only the call, which is odd": {path{served: true}, time.Minute, time.Minute},
 	} {
 		if got := newCaller().leavesAfter(c.path, time.Minute); got < c.from || got > c.to {
+			t.Errorf("%s: it leaves after %v, and not %v to %v", name, got, c.from, c.to)
+		}
+	}
+}
+
+func TestANodeThatHasHungUpOnItsLastClientWaitsOutThatClientsPause(t *testing.T) {
+	for name, c := range map[string]struct {
+		path
+		from, to time.Duration
+	}{
+		"it never comes back":     {path{answers: true}, reconnectPause, reconnectPause + missedAfter + hush},
+		"its own call fails, too": {path{callTime: CallTimeout}, CallTimeout, time.Second},
+	} {
+		node := newCaller()
+		node.leavesAfter(path{dismissed: true, answers: true}, time.Millisecond)
+		if got := node.leavesAfter(c.path, time.Minute); got < c.from || got > c.to {
 			t.Errorf("%s: it leaves after %v, and not %v to %v", name, got, c.from, c.to)
 		}
 	}

@@ -13,8 +13,8 @@ type transactors struct {
 
 // A transactor is guarded by transactors.mu. Only its connection's reader changes id and joined, so that reads them freely.
 type transactor struct {
-	id             int64
-	joined, closed bool
+	id                       int64
+	joined, hungUpOn, closed bool
 }
 
 // HangUpOn closes a producer's connections, once what they have in flight is answered. It does not wait.
@@ -23,6 +23,9 @@ func (s *Server) HangUpOn(producerID int64) {
 	ts.mu.Lock()
 	conns := ts.byID[producerID]
 	delete(ts.byID, producerID)
+	for c := range conns {
+		c.transactor.hungUpOn = true
+	}
 	ts.mu.Unlock()
 	for c := range conns {
 		go c.Finish() // closing a TLS connection writes to it
@@ -45,11 +48,12 @@ func (ts *transactors) join(c *conn, producerID int64) {
 	ts.byID[producerID][c], c.transactor.id, c.transactor.joined = true, producerID, true
 }
 
-func (ts *transactors) leave(c *conn) {
+func (ts *transactors) leave(c *conn) (hungUpOn bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	c.transactor.closed = true
 	ts.removeLocked(c)
+	return c.transactor.hungUpOn
 }
 
 func (ts *transactors) removeLocked(c *conn) {

@@ -16,8 +16,8 @@ const rememberedClients = 1 << 10
 // Visits is what shows that clients reach this node, and have a use for it. ApiVersions, and
 // Metadata that names no topic, are left out: health checks send those.
 type Visits struct {
-	served, asked, reached, left, grouped, quit atomic.Bool
-	named, sent, sought                         atomic.Uint64
+	served, asked, reached, left, dismissed, grouped, quit atomic.Bool
+	named, sent, sought                                    atomic.Uint64
 	// polls are waiting now, and visitors are the open connections that have been served.
 	polls, visitors atomic.Int64
 	// known has the keys of served clients, each at a place that follows from it.
@@ -33,7 +33,8 @@ func (v *Visits) Take() fitness.Clients {
 	raise(&v.timeNext)
 	return fitness.Clients{
 		Served: v.served.Swap(false) || v.polls.Load() > 0, Asked: v.asked.Swap(false), Reached: v.reached.Swap(false),
-		Left: v.left.Swap(false), Connected: v.visitors.Load() > 0, Grouped: v.grouped.Swap(false), Quit: v.quit.Swap(false),
+		Left: v.left.Swap(false), Connected: v.visitors.Load() > 0, Dismissed: v.dismissed.Swap(false),
+		Grouped: v.grouped.Swap(false), Quit: v.quit.Swap(false),
 		Referrals: fitness.Referrals{Named: v.named.Swap(0), Sent: v.sent.Swap(0), Sought: v.sought.Swap(0)},
 		Appending: v.timed.Load() > 0, AppendTook: time.Duration(v.took.Swap(0)),
 	}
@@ -113,9 +114,11 @@ func (s *Server) endAppend(began instant, appends []lane.Append) {
 
 func (c *conn) Closed() {
 	c.server.senders.leave(c)
-	c.server.transactors.leave(c)
+	hungUpOn := c.server.transactors.leave(c)
 	if v := c.server.config.Visits; c.visit.Swap(gone) == visiting {
-		v.visitors.Add(-1)
+		if v.visitors.Add(-1) == 0 && hungUpOn {
+			raise(&v.dismissed)
+		}
 		raise(&v.left)
 	}
 }

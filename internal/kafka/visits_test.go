@@ -39,3 +39,23 @@ func TestOnlyAConnectionThatWasServedIsMissed(t *testing.T) {
 		expect("that", fitness.Clients{})
 	})
 }
+
+func TestANodeKnowsWhenItHasHungUpOnItsLastClient(t *testing.T) {
+	visits := new(Visits)
+	inVirtualTime(t, Config{Visits: visits}, func(t *testing.T, s *testServer) {
+		dismisses := func() bool {
+			producer := s.dialNamed("librdkafka")
+			producer.produce(transactionalProduce(9, "ledger"))
+			s.HangUpOn(7)
+			producer.expectClosed()
+			synctest.Wait()
+			return visits.Take().Dismissed
+		}
+		if !dismisses() {
+			t.Error("it takes its own hang-up for the client's")
+		}
+		if s.dial().append(eventOf(1)); dismisses() {
+			t.Error("it expects nobody, although another client is connected")
+		}
+	})
+}
