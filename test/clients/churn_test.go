@@ -17,6 +17,7 @@ import (
 
 	"driftlog/internal/bench"
 	"driftlog/internal/localcluster"
+	"driftlog/test/known"
 )
 
 // journal/sessions.md has this test's figures for each of these.
@@ -27,9 +28,6 @@ var (
 
 // deadMemberBound is the stock session of 45 s and the 8.5 s that docs/guarantees.md allows beyond it.
 const deadMemberBound = 53500 * time.Millisecond
-
-// frozenCoordinatorMiss is among the known misses in docs/guarantees.md.
-const frozenCoordinatorMiss = "dead-member-under-pauses"
 
 // The members have their stock session, so no coordinator lasts for one.
 func TestADeadMembersPartitionsAreReadAgainWhileItsCoordinatorKeepsChanging(t *testing.T) {
@@ -67,7 +65,7 @@ func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
 				case took <= deadMemberBound:
 					t.Log(figure)
 				case fault == "pause": // a live member may have put a question to the frozen node, or read from that alone
-					fmt.Printf("expected failure: %s: %s: %s\n", frozenCoordinatorMiss, t.Name(), figure)
+					known.Shows(t, "dead-member-under-pauses", "%s", figure)
 				default:
 					t.Error(figure)
 				}

@@ -15,6 +15,7 @@ import (
 
 	"driftlog/internal/localcluster"
 	"driftlog/internal/localstore"
+	"driftlog/test/known"
 )
 
 const (
@@ -92,7 +93,10 @@ func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
 
 			r.waitToRead(acks, consumer)
 			r.waitFor("the group to commit everything", r.committedToEnd)
-			r.stop(consumer)
+			r.stop(consumer) // which fails at any other error
+			if failures := consumer.all(Failure); len(failures) > 0 {
+				known.Shows(t, "old-franz-go-rejoins", "%s", failures[0].Error)
+			}
 			if client.Idempotent {
 				r.wantSendOrder(acks)
 				r.wantStored(len(acks))

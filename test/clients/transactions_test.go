@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/localcluster"
+	"driftlog/test/known"
 )
 
 const transactionEvents = 20
@@ -140,7 +141,7 @@ func commitAndAbortAcross(t *testing.T, excused func(client Client, log string) 
 			return gaveUp || len(producer.all(Ack)) == want
 		})
 		if gaveUp {
-			t.Logf("expected failure: %s gave up on its commit, and a successor takes its id", client.Name)
+			known.Shows(t, "commit-given-up", "%s gave up on its commit, and a successor takes its id", client.Name)
 			producer.Kill()
 			successor := r.startProducer(client, settings)
 			r.transact(successor, "successor")
