@@ -260,7 +260,13 @@ func (r *rig) missing(count int) error {
 func (r *rig) catchUp(format string, args ...any) {
 	r.Helper()
 	after, began, count := fmt.Sprintf(format, args...), time.Now(), r.soFar()
-	r.waitFor("the output after "+after, func() error { return r.missing(count) })
+	r.waitFor("the output after "+after, func() error {
+		err := r.missing(count)
+		if err != nil && r.whileBehind != nil {
+			r.whileBehind()
+		}
+		return err
+	})
 	r.note("%s: caught up in %.1f s", after, time.Since(began).Seconds())
 }
 

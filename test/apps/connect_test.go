@@ -15,6 +15,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"driftlog/test/known"
 )
 
 // workerSettings has what a worker cannot start without, and commits offsets every second in place of every minute.
@@ -58,7 +60,11 @@ func testConnect(t *testing.T, exactlyOnce string, copied output) {
 
 	r.killEachNode()
 	r.freezeEachNodeShortly()
+	if exactlyOnce == "enabled" {
+		r.whileBehind = w.restartSourceThatCouldNotReadItsConfig
+	}
 	r.freezeCoordinator()
+	r.whileBehind = nil
 	r.waitForCompaction(workerTopics...)
 	for _, restart := range []func(){r.killInstances, r.killEverything} {
 		sourceDone, sinkDone := w.offsets()
@@ -183,6 +189,19 @@ func (w worker) offsets() (source int, sink map[int]int) {
 		return nil
 	})
 	return source, sink
+}
+
+// restartSourceThatCouldNotReadItsConfig does so once. A starting task allows the worker 3 s to read its config topic, and
+// the worker's clients wait 30 s for a frozen node. A task that has failed in any other way stays failed.
+func (w worker) restartSourceThatCouldNotReadItsConfig() {
+	const symptom = "org.apache.kafka.connect.errors.ConnectException: Failed to read to end of config topic"
+	var task struct{ State, Trace string }
+	w.call("GET", "/connectors/source/tasks/0/status", nil, &task)
+	if reason, _, _ := strings.Cut(task.Trace, "\n"); task.State == "FAILED" && strings.HasPrefix(reason, symptom) {
+		known.Shows(w.T, "connect-source-fails-in-a-freeze", "%s", reason)
+		w.call("POST", "/connectors/source/tasks/0/restart", nil, nil)
+		w.whileBehind = nil
+	}
 }
 
 func (w worker) wantRunning(names ...string) {
