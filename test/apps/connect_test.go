@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -61,7 +62,7 @@ func testConnect(t *testing.T, exactlyOnce string, copied output) {
 	r.killEachNode()
 	r.freezeEachNodeShortly()
 	if exactlyOnce == "enabled" {
-		r.whileBehind = w.restartSourceThatCouldNotReadItsConfig
+		r.whileBehind = w.restartSourceAfterAKnownFailure
 	}
 	r.freezeCoordinator()
 	r.whileBehind = nil
@@ -191,18 +192,28 @@ func (w worker) offsets() (source int, sink map[int]int) {
 	return source, sink
 }
 
-// restartSourceThatCouldNotReadItsConfig does so once. A starting task allows the worker 3 s to read its config topic, and
-// the worker's clients wait 30 s for a frozen node. A task that has failed in any other way stays failed.
-func (w worker) restartSourceThatCouldNotReadItsConfig() {
-	const symptom = "org.apache.kafka.connect.errors.ConnectException: Failed to read to end of config topic"
+// restartSourceAfterAKnownFailure does so once. A task that has failed in any other way stays failed.
+func (w worker) restartSourceAfterAKnownFailure() {
 	var task struct{ State, Trace string }
 	w.call("GET", "/connectors/source/tasks/0/status", nil, &task)
-	if reason, _, _ := strings.Cut(task.Trace, "\n"); task.State == "FAILED" && strings.HasPrefix(reason, symptom) {
-		known.Shows(w.T, "connect-source-fails-in-a-freeze", "%s", reason)
-		w.call("POST", "/connectors/source/tasks/0/restart", nil, nil)
-		w.whileBehind = nil
+	reason, _, _ := strings.Cut(task.Trace, "\n")
+	switch {
+	case task.State != "FAILED":
+		return
+	case strings.HasPrefix(reason, unreadConfig): // a starting task allows 3 s for that, and Java waits 30 s for a frozen node
+		known.Shows(w.T, "connect-source-cannot-start", "%s", reason)
+	case fenced.MatchString(task.Trace) && time.Now().After(w.instances[0].lapsed): // where another application would end, and be started again
+		known.Shows(w.T, "connect-source-fenced", "%s", fenced.FindString(task.Trace))
+	default:
+		return
 	}
+	w.call("POST", "/connectors/source/tasks/0/restart", nil, nil)
+	w.whileBehind = nil
 }
+
+const unreadConfig = "org.apache.kafka.connect.errors.ConnectException: Failed to read to end of config topic"
+
+var fenced = regexp.MustCompile(`Caused by: org.apache.kafka.common.errors.(ProducerFenced|InvalidProducerEpoch)Exception`)
 
 func (w worker) wantRunning(names ...string) {
 	w.waitFor("the connectors to run", func() error {
