@@ -50,20 +50,27 @@ func TestAFranzGoMemberGivesUpOnlyIfTwoBrokersRefuseIt(t *testing.T) {
 }
 
 // Allowed for by the fault run's checker, as a stranded member. The coordinator has kept the group, and accepts its heartbeats.
+// To start from its seeds the member empties its metadata, and takes that for a change of its topics if a poll begins before the
+// seed has answered. So the seed answers only then.
 func TestAJavaMemberJoinsAnewOnceEveryBrokerThatItKnewIsGone(t *testing.T) {
 	t.Parallel()
+	var log sharedLog
 	group := startScriptedGroup(t, 2, 1)
 	group.listed.Store(1)
 	consumer, err := Java.StartConsumer(t.Context(), "ledger", Config{
-		Brokers: []string{group.seed}, Topic: "payments", Settings: Settings{"heartbeat.interval.ms": "100"}, OnReport: func(Report) {},
+		Brokers: []string{group.seed}, Topic: "payments", Settings: Settings{"heartbeat.interval.ms": "100"}, OnReport: func(Report) {}, Log: &log,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer consumer.Kill()
 	group.awaitHeartbeats(t, 10)
-	before := group.joins.Load()
+	before, logged := group.joins.Load(), len(log.String())
+	group.seedHeld.Store(true)
+	defer group.seedHeld.Store(false)
 	group.kill(1)
+	group.await(t, "it to see its empty metadata", func() bool { return strings.Contains(log.String()[logged:], "cached metadata has changed") })
+	group.seedHeld.Store(false)
 	group.await(t, "it to join anew", func() bool { return group.joins.Load() > before })
 }
 
@@ -123,6 +130,8 @@ type scriptedGroup struct {
 	dead, listed                                   atomic.Int32
 	joins, heartbeats, partitionsAsked, askedAlone atomic.Int32
 	lastOffsetFetch                                atomic.Pointer[string]
+	// seedHeld keeps the seed's answers waiting.
+	seedHeld atomic.Bool
 }
 
 func startScriptedGroup(t *testing.T, brokers int, partitions int32) *scriptedGroup {
@@ -180,6 +189,9 @@ func (g *scriptedGroup) serve(id int32, conn net.Conn) {
 	serveRequests(input, conn, func(request kmsg.Request) kmsg.Response {
 		if id < g.dead.Load() {
 			return nil
+		}
+		for g.seedHeld.Load() && int(id) == len(g.listeners)-1 {
+			time.Sleep(10 * time.Millisecond)
 		}
 		switch request := request.(type) {
 		case *kmsg.OffsetFetchRequest:
