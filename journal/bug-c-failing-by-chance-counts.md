@@ -1,0 +1,1 @@
+# Failing by chance: the counts
