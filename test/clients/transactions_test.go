@@ -205,9 +205,14 @@ func TestTransactionsCommandShowsATransactionAndEndsIt(t *testing.T) {
 		r.must(err)
 		return r.run(cmd, "")
 	}
-	r.transact(r.startProducer(FranzGo, Settings{"transactional.id": r.name}), "open")
+	// The transaction cannot time out before the test does, however long Java takes to start. So only the command can end it.
+	producer := r.connect(kgo.TransactionalID(r.name), kgo.TransactionTimeout(patience), kgo.DefaultProduceTopic(r.name))
+	r.must(producer.BeginTransaction())
+	for range transactionEvents {
+		r.must(producer.ProduceSync(r.ctx, kgo.StringRecord("open")).FirstErr())
+	}
 	r.wantMatch(tool("list"), r.name+`\s+\d+\s+\d+\s+Ongoing`)
-	r.wantMatch(tool("describe", "--transactional-id", r.name), `Ongoing\s+40000\s+\d{13}\s+\d+\s+`+r.name+`-0`)
+	r.wantMatch(tool("describe", "--transactional-id", r.name), fmt.Sprintf(`Ongoing\s+%d\s+\d{13}\s+\d+\s+%s-0`, patience.Milliseconds(), r.name))
 	r.wantMatch(tool("describe-producers", "--topic", r.name, "--partition", "0"), `\s19\s+\d+\s+0\s*$`)
 	r.wantMatch(tool("find-hanging", "--topic", r.name, "--max-transaction-timeout", "0"), `^Topic[^\n]*\s*$`)
 	tool("forceTerminateTransaction", "--transactionalId", r.name)
