@@ -95,12 +95,15 @@ func (n *Node) takeOffer(successor *roles.Successor, object []byte) {
 func (n *Node) step(ctx context.Context, id format.LaneID, successor *roles.Successor, role routing.Role) (won *fold.State) {
 	stepCtx, cancel := context.WithTimeout(ctx, store.LongPatience) // so that a role that has changed is noticed
 	defer cancel()
-	if state := successor.State(); state != nil && role.Action != routing.Follow {
-		n.replicas.Offer(state) // this step may never end, if the store takes no puts
+	var owner format.NodeID
+	if state := successor.State(); state != nil {
+		if owner = state.Owner; role.Action != routing.Follow {
+			n.replicas.Offer(state) // this step may never end, if the store takes no puts
+		}
 	}
 	won, err := successor.Step(stepCtx, role, n.store.Health().Latency)
 	if won != nil {
-		n.noteTakeover(won, role.Action)
+		n.noteTakeover(won, role.Action, role.Action == routing.Watch && !gaveUp(n.View(), id, owner))
 		n.logger.Info("lane taken", "lane", id, "epoch", won.Next.Epoch, "as", role.Action.String())
 		return won
 	}

@@ -128,10 +128,16 @@ func (n *Node) spans(context.Context, struct{}) (all []lane.Span, _ error) {
 	return all, nil
 }
 
-func (n *Node) noteTakeover(state *fold.State, action routing.Action) {
+// gaveUp reports whether a lane's last owner is in reach, and has said that it owns the lane no more. A step that began
+// as a watch, as when its node had just woken, can end at the seal of a hand-over.
+func gaveUp(v *routing.View, id format.LaneID, owner format.NodeID) bool {
+	return v.Lane(id).Role.Action == routing.Take && slices.ContainsFunc(v.Nodes, func(m *format.Statement) bool { return m.ID == owner })
+}
+
+func (n *Node) noteTakeover(state *fold.State, action routing.Action, lost bool) {
 	n.metrics.takeovers.WithLabelValues(action.String()).Inc()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	takeover := Takeover{time.Now(), state.Lane, state.Next.Epoch, action == routing.Watch}
+	takeover := Takeover{time.Now(), state.Lane, state.Next.Epoch, lost}
 	n.takeovers = append(n.takeovers[max(0, len(n.takeovers)+1-maxTakeoversKept):], takeover)
 }
