@@ -14,4 +14,5 @@ The test is unchanged, and 36 runs of it then had no refusal at all.
 **Tests.** `TestANodeThatHasHungUpOnItsLastClientWaitsOutThatClientsPause` and `TestANodeKnowsWhenItHasHungUpOnItsLastClient`.
 
 **The cost.** Suppose that a node's only client has just aborted, that clients are then really cut off from the node, and that its call to its own address still gets through or never did.
-It now leaves the maps after up to 13.5 s, and not 3.5 s. A node that has other clients, or whose own call begins to fail, is as quick as before.
+It now leaves the maps after up to 13.5 s, and not 3.5 s. That holds too if other clients come within those 10 s.
+A node that had another client at the hang-up, or whose own call begins to fail, is as quick as before.

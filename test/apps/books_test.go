@@ -262,6 +262,9 @@ func (r *rig) catchUp(format string, args ...any) {
 	after, began, count := fmt.Sprintf(format, args...), time.Now(), r.soFar()
 	r.waitFor("the output after "+after, func() error {
 		err := r.missing(count)
+		if err != nil && r.thawed {
+			r.restartDelayedWorker()
+		}
 		if err != nil && r.whileBehind != nil {
 			r.whileBehind()
 		}

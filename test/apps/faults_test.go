@@ -7,11 +7,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/test/known"
 )
 
 // shortFreeze is long enough for a node to lose its lanes, and so short that its clients still await its answers when it wakes.
@@ -77,8 +81,29 @@ func (r *rig) freezeCoordinator() {
 		return r.missing(count)
 	})
 	n.Resume()
+	r.thawed = true
 	r.catchUp("%s, a coordinator, was frozen for %.0f s", n.Name, time.Since(frozen).Seconds())
+	r.thawed = false
 	r.waitForNodes()
+}
+
+// delayedWorker is the log of a Connect worker that waited a minute for the frozen node, and so left its group by itself.
+// It then takes its former self for another worker, and holds its tasks back for five minutes in case that one returns.
+var delayedWorker = regexp.MustCompile(`(?s)due to worker poll timeout has expired.*with rebalance delay: 300000`)
+
+// restartDelayedWorker does so once.
+func (r *rig) restartDelayedWorker() {
+	worker := r.instances[0]
+	if worker.Name != "worker" {
+		return
+	}
+	said, err := os.ReadFile(worker.LogPath)
+	if r.must(err); delayedWorker.Match(said) {
+		known.Shows(r.T, "connect-worker-delays-its-tasks", "it has joined anew, and has no tasks")
+		worker.Kill()
+		r.startAfresh(worker)
+		r.thawed = false
+	}
 }
 
 // coordinator is that of an open transaction, or of the group if the application has no transactions.
