@@ -1,1 +1,45 @@
 # Failing by chance: the counts
+
+The targets that start real processes ran on 11 cores, two or three at a time. That is two to three times the load that CI puts on a core, except for `order`, which had four cores to itself.
+The second runs of `test-clients` and `test-apps`, and the runs of `test`, `order` and `test-upgrade`, had this round's other fixes.
+
+| target | runs | runs that failed |
+|---|--:|--:|
+| `test-clients` | 2 | 2 |
+| `test-apps` | 2 | 1 |
+| `test`, `race`, `order`, `test-upgrade` | 1 each | 0, but for a link to this page before it was written |
+
+## Every test that failed
+
+| test | failed, before | cause | since |
+|---|---|---|---|
+| `TestAnAbortCostsTheNextTransactionNoRefusal` | In CI. Four of 18 runs had refusals. | [The cluster's](bug-c2-unvisited-after-a-hang-up.md), and fixed. | no refusal in 36 runs |
+| `TestALaneIsSeenToBeHandedBackInABrowser` | 4 of 47 | [The console's](bug-c-hand-over-listed-as-lost.md), and fixed. | 0 of 26 |
+| `TestAJavaMemberJoinsAnewOnceEveryBrokerThatItKnewIsGone` | 2 of 41 | A race in Java's client: it joins anew only if a poll begins while its metadata is empty. The scripted seed now answers only after that. | 0 of 84 |
+| `TestTransactionsCommandShowsATransactionAndEndsIt` | 1 of 2 | Three JVMs took longer to start than the transaction's 40 s. It now outlasts the test, so only the command can end it. | 0 of 1 |
+| `TestConnectKeepsItsConnectorsAndOffsets/exactly-once`, with `--first-lanes=1` | 6 of 10 | Three ways in which a worker waits on the frozen node: see below. | expected failures |
+| The same with no flags | 1 of 4 | A starved node stood still for 0.6 s, was judged slow, and was not ready again within the rig's minute. | not mended |
+| `TestARollingRestartCostsLibrdkafkaWithoutIdempotenceNoErrorAndNoDuplicate/lanes` | 3 of 5 at a load near 300, and 0 of 5 otherwise | A node closed a connection that had batches in flight, which a producer without retries reports. In two runs nodes were judged slow. We suspect the hang-up that follows a refusal in `kafka/00_produce_pipeline.go`, and have not shown it. | not mended |
+
+## Connect in the long freeze
+
+Each of the worker's clients may put a question to the frozen node, and waits 30 s or more for it. No living node hears from that client meanwhile. We did not run this against Apache Kafka.
+Each outcome has a line in `test/known/bugs.txt`. The test then restarts the task or the worker once, and still wants exact counts.
+
+| name | runs of 10 | what happens |
+|---|--:|---|
+| `connect-source-cannot-start` | 3 | The worker rejoins, and its starting task allows 3 s for a read of the config topic. |
+| `connect-source-fenced` | 1 | The task's producer waits out two requests, and its transaction times out. |
+| `connect-worker-delays-its-tasks` | 2 | The worker leaves for its own poll timeout, joins anew, and holds its tasks back for five minutes. |
+
+## Tests that were near their limits
+
+| test | limit | seen | why |
+|---|--:|--:|---|
+| KafkaJS in `TestClientsCarryOnAcrossANodesDeath` | 240 s | 162 to 170 s | [Commits in series](failing-by-chance.md#kafkajs-near-its-limit). |
+| `TestAFloodOfNewProducersIsTakenWithinMemoryAndNoneIsForgotten` | 128 MiB, 90 s | 107 to 111 MiB, 35 to 73 s | The time is processor time, and is longest under `-race`. |
+| `TestVerifyPassesARunningClusterUntilAPackIsLost` | 90 s | 63 to 67 s | It hardly varies with load, so we take it for the chores' fixed intervals. |
+| `TestStockClientsLeaveAFailedNodeBeforeTheyTimeOut` | 15 s | 5.3 s at most in the first run | franz-go asks for Metadata once in 5 s. |
+| `TestMemoryHoldsWhenCrowdsAskAboutManyTopics` | 256 MiB | 154 MiB in the run that we looked at | It passed three runs of three, and its one earlier failure is not explained. |
+
+[The two tests of C1](bug-c1-audit-starves-its-reader.md) passed in `test` and in `race`. The other tests of clients' own faults passed 18 runs each.
