@@ -19,6 +19,7 @@ The second runs of `test-clients` and `test-apps`, and the runs of `test`, `orde
 | `TestTransactionsCommandShowsATransactionAndEndsIt` | 1 of 2 | Three JVMs took longer to start than the transaction's 40 s. It now outlasts the test, so only the command can end it. | 0 of 1 |
 | `TestConnectKeepsItsConnectorsAndOffsets/exactly-once`, with `--first-lanes=1` | 6 of 10 | Three ways in which a worker waits on the frozen node: see below. | expected failures |
 | The same with no flags | 1 of 4 | A starved node stood still for 0.6 s, was judged slow, and was not ready again within the rig's minute. | not mended |
+| KafkaJS in `TestClientsCarryOnAcrossANodesDeath` | 2 of 6, both at a load near 300 | It ran out of its 240 s while its last consumer was reading. We have not told starved cores from a slower build. | not mended |
 | `TestARollingRestartCostsLibrdkafkaWithoutIdempotenceNoErrorAndNoDuplicate/lanes` | 3 of 5 at a load near 300, and 0 of 5 otherwise | A node closed a connection that had batches in flight, which a producer without retries reports. In two runs nodes were judged slow. We suspect the hang-up that follows a refusal in `kafka/00_produce_pipeline.go`, and have not shown it. | not mended |
 
 ## Connect in the long freeze
@@ -36,7 +37,7 @@ Each outcome has a line in `test/known/bugs.txt`. The test then restarts the tas
 
 | test | limit | seen | why |
 |---|--:|--:|---|
-| KafkaJS in `TestClientsCarryOnAcrossANodesDeath` | 240 s | 162 to 170 s | [Commits in series](failing-by-chance.md#kafkajs-near-its-limit). |
+| KafkaJS in `TestClientsCarryOnAcrossANodesDeath` | 240 s | 162 to 170 s in the first run | [Commits in series](failing-by-chance.md#kafkajs-near-its-limit). |
 | `TestAFloodOfNewProducersIsTakenWithinMemoryAndNoneIsForgotten` | 128 MiB, 90 s | 107 to 111 MiB, 35 to 73 s | The time is processor time, and is longest under `-race`. |
 | `TestVerifyPassesARunningClusterUntilAPackIsLost` | 90 s | 63 to 67 s | It hardly varies with load, so we take it for the chores' fixed intervals. |
 | `TestStockClientsLeaveAFailedNodeBeforeTheyTimeOut` | 15 s | 5.3 s at most in the first run | franz-go asks for Metadata once in 5 s. |
