@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -62,7 +63,8 @@ func testConnect(t *testing.T, exactlyOnce string, copied output) {
 	r.killEachNode()
 	r.freezeEachNodeShortly()
 	if exactlyOnce == "enabled" {
-		r.whileBehind = w.restartSourceAfterAKnownFailure
+		unfenced := w.staysUnfencedFor(transactionTimeout - transactionAge)
+		r.whileBehind = func() { w.restartSourceAfterAKnownFailure(unfenced.Load()) }
 	}
 	r.freezeCoordinator()
 	r.whileBehind = nil
@@ -192,8 +194,22 @@ func (w worker) offsets() (source int, sink map[int]int) {
 	return source, sink
 }
 
-// restartSourceAfterAKnownFailure does so once. A task that has failed in any other way stays failed.
-func (w worker) restartSourceAfterAKnownFailure() {
+// transactionAge is far more than the source's open transaction has had when a freeze begins.
+const transactionAge = 10 * time.Second
+
+// staysUnfencedFor is true only once that time has passed with no fence in the worker's log. A task's status cannot say when it failed.
+func (w worker) staysUnfencedFor(period time.Duration) *atomic.Bool {
+	unfenced, path := new(atomic.Bool), w.instances[0].LogPath
+	look := time.AfterFunc(period, func() {
+		log, err := os.ReadFile(path)
+		unfenced.Store(err == nil && !fenced.Match(log))
+	})
+	w.Cleanup(func() { look.Stop() })
+	return unfenced
+}
+
+// restartSourceAfterAKnownFailure does so once. A task that has failed in any other way stays failed, and so does one that was fenced too soon.
+func (w worker) restartSourceAfterAKnownFailure(mayHaveTimedOut bool) {
 	var task struct{ State, Trace string }
 	w.call("GET", "/connectors/source/tasks/0/status", nil, &task)
 	reason, _, _ := strings.Cut(task.Trace, "\n")
@@ -202,7 +218,7 @@ func (w worker) restartSourceAfterAKnownFailure() {
 		return
 	case strings.HasPrefix(reason, unreadConfig): // a starting task allows 3 s for that, and Java waits 30 s for a frozen node
 		known.Shows(w.T, "connect-source-cannot-start", "%s", reason)
-	case fenced.MatchString(task.Trace) && time.Now().After(w.instances[0].lapsed): // where another application would end, and be started again
+	case fenced.MatchString(task.Trace) && mayHaveTimedOut && time.Now().After(w.instances[0].lapsed): // where another application would end, and be started again
 		known.Shows(w.T, "connect-source-fenced", "%s", fenced.FindString(task.Trace))
 	default:
 		return
@@ -213,7 +229,7 @@ func (w worker) restartSourceAfterAKnownFailure() {
 
 const unreadConfig = "org.apache.kafka.connect.errors.ConnectException: Failed to read to end of config topic"
 
-var fenced = regexp.MustCompile(`Caused by: org.apache.kafka.common.errors.(ProducerFenced|InvalidProducerEpoch)Exception`)
+var fenced = regexp.MustCompile(`org.apache.kafka.common.errors.(ProducerFenced|InvalidProducerEpoch)Exception`)
 
 func (w worker) wantRunning(names ...string) {
 	w.waitFor("the connectors to run", func() error {
