@@ -12,6 +12,7 @@ A `retention.ms` of 10 s that had failed replaced the 30 days that were set afte
 | A client can give up and its connection seem open. | A request is bound to the catalog that it saw (`internal/catalog/intent.go`). After a second it changes nothing that has been made or changed since. | `TestAChangeThatHasWaitedUndoesNoLaterOne` |
 | A request's timeout began after its wait for memory. | It includes the wait. | `TestADeletionThatWaitsOutItsTimeoutDeletesNothing` |
 | An [independent review](review-of-ordering.md): the barrier made a new wait, which counted only for the next request in line, and only if it stated a timeout. | Every deletion and setting counts it, with the reader's earlier stalls of over a second. | `TestNoDeletionOrSettingOutwaitsItsTimeoutBehindOtherRequests` |
+| [Another](review-of-chance-failures.md): time spent unread, while connections were short of memory, was not counted. | It counts as such a stall. | `TestARequestThatIsLeftUnreadForMemoryHasWaited` |
 | An owner turned "everything" into an offset after a trip to the store. | It does so before. | `TestADeletionSparesAnEventThatComesWhileItWaitsForTheStore` |
 | The right to change the cluster's settings was judged by the node's copy of the ACLs. | The node reads the catalog first, as for a topic. | `TestTheClustersSettingsAreJudgedByTheNewestACLs` |
 

@@ -39,6 +39,7 @@ type Conn struct {
 	entrance      *entrance     // of the bulk frame that is arriving
 	heldUpAt      Instant       // see [Call.WaitingSince]; 0 while it keeps up
 	stalled       time.Duration // since then: see [Call.Waited]
+	postponedAt   Instant       // when it was last left unread for want of memory
 	readerCharged bool
 	appends       bool // its last request was bulk
 

@@ -66,6 +66,9 @@ func (c *Conn) serve() { c.serveAfter(nil) }
 func (c *Conn) readAndServe() {
 	err := c.inbox.fill(c.socket.readNow)
 	c.admitting.Store(false)
+	if len(c.inbox.unread) > 0 {
+		c.noteHoldUp(c.postponedAt)
+	}
 	c.serveAfter(err)
 }
 
@@ -214,7 +217,8 @@ const briefHoldUp = 50 * time.Millisecond
 // longStall is longer than a request holds its reader up while the store is well.
 const longStall = time.Second
 
-// noteHoldUp is called after starting a request that the reader began at some time. A connection that keeps up never looks at its socket.
+// noteHoldUp is called after starting a request that the reader began at some time, or after a postponement that began then.
+// A connection that keeps up never looks at its socket.
 func (c *Conn) noteHoldUp(began Instant) {
 	took := c.server.Now() - began
 	if c.heldUpAt == 0 && took > briefHoldUp {

@@ -101,6 +101,7 @@ func (ts *tabs) postpones(c *Conn) bool {
 	if ts.haveReader(ts.leeway(rank)) {
 		return false
 	}
+	c.postponedAt = ts.now()
 	c.admitting.Store(true)
 	ts.mu.Lock()
 	ts.unread[rank].PushBack(c)
