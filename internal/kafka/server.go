@@ -26,9 +26,10 @@ import (
 
 // Config tunes a Server. Its zero value works.
 type Config struct {
-	// These seven are as in [transport.Config]. Fetch sessions count as memory.
+	// These eight are as in [transport.Config]. Fetch sessions count as memory.
 	Window          transport.Window
 	Outpaced        func() bool
+	Pressed         func() bool
 	MemoryBytes     int64
 	ConnectionBytes int64
 	MaxConnections  int
@@ -104,7 +105,7 @@ func NewServer(backend Backend, config Config) *Server {
 	s.apiKeys = s.apis.keys()
 	s.transport = transport.NewServer(transport.Config{
 		Open: s.open, PromiseTimeout: timing.Request, Window: config.Window, Outpaced: config.Outpaced, WokeAt: config.Pauses.WokeAt,
-		MemoryBytes: int(config.MemoryBytes), ConnectionBytes: int(config.ConnectionBytes),
+		MemoryBytes: int(config.MemoryBytes), ConnectionBytes: int(config.ConnectionBytes), Pressed: config.Pressed,
 		MaxConnections: config.MaxConnections, IdleTimeout: config.IdleTimeout, Linger: config.linger,
 		Logger: config.Logger, Metrics: config.Metrics,
 	})

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// fullPercent of the heap may be live. The rest is room for garbage between collections.
+	// fullPercent of the heap may be live objects and stacks. The rest is room for garbage between collections.
 	fullPercent = 80
 	// leastTailDivisor keeps enough of the tail for packs of a useful size.
 	leastTailDivisor = 6
@@ -29,6 +29,8 @@ const (
 	maxPassBytes = 512 << 20
 	// yieldInterval is short because a collection's figure is stale as soon as the tail changes.
 	yieldInterval = 100 * time.Millisecond
+	// wakingTime lets the tail give way many times, even on a node that is short of processor.
+	wakingTime = 3 * time.Second
 )
 
 // memory is how --memory is shared out.
@@ -45,6 +47,8 @@ type memory struct {
 	// seeks is for the chunks that seeks by time read. It too comes from the tail, and so does the room
 	// for heavy requests, which is three quarters of inFlight.
 	seeks int64
+	// stacks is for the goroutines in which lookups wait on their lanes, and comes from the tail.
+	stacks int64
 	// connections is the most that they take. Idle ones have two thirds of it, and all of it comes from the tail.
 	connections int64
 	// routes is a lane's [lane.Limits.RouteBytes], and catalog bounds the topics, users and ACLs. They come from the tail too.
@@ -60,7 +64,7 @@ func (c Config) memory() memory {
 		heap: heap, tail: heap * 42 / 100, inFlight: heap * 12 / 100,
 		cold: heap * 15 / 100, index: min(heap*3/100, archive.IndexCacheBytes), forwarded: heap * 10 / 100,
 		groups: heap * 8 / 100, spills: heap * 3 / 100, seeks: heap * 8 / 100, connections: heap * 30 / 100,
-		routes: heap / 100, catalog: heap * 25 / 100, pass: min(heap*8/100, maxPassBytes),
+		stacks: heap * 8 / 100, routes: heap / 100, catalog: heap * 25 / 100, pass: min(heap*8/100, maxPassBytes),
 	}
 }
 
@@ -89,7 +93,7 @@ func (c Config) HeapBytes() int64 { return c.memory().heap }
 // InflationBytes is the process's limit for batches that are being decompressed.
 func (c Config) InflationBytes() int64 { return c.HeapBytes() / 8 }
 
-// tailWithin is what the tail may have while all else on the heap takes so much. Producer tables and
+// tailWithin is what the tail may have while all other objects and the stacks take so much. Producer tables and
 // connections cannot be dropped, but the tail is mostly a cache, so it is what gives way.
 func (m memory) tailWithin(otherBytes int64) int64 {
 	return min(m.tail, max(m.tail/leastTailDivisor, m.heap*fullPercent/100-otherBytes))
@@ -107,18 +111,51 @@ func (n *Node) limitProducers(room int) {
 	}
 }
 
-// yieldMemory shares out the room for producers, and sizes the tail after each garbage collection.
-func (n *Node) yieldMemory(ctx context.Context) {
-	memory, tail := n.config.memory(), n.lanes.Tail
-	samples := []runtimemetrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}}
-	for seen := uint64(0); sleep(ctx, yieldInterval); {
-		n.limitProducers(int((memory.heap - producersWorkBytes) / producersDivisor / producerBytes))
-		runtimemetrics.Read(samples)
-		if cycles, live := samples[0].Value.Uint64(), int64(samples[1].Value.Uint64()); cycles != seen {
-			seen = cycles
-			room := memory.tailWithin(live - tail.TakenBytes())
-			tail.Resize(room)
-			n.shortOfMemory.Store(room <= memory.tail/leastTailDivisor)
-		}
+// usage is what the runtime says of the memory that its limit is about.
+type usage struct {
+	collections uint64
+	// live is as of the last collection. total has all that the runtime has not given back.
+	live, stacks, total int64
+}
+
+func readUsage() usage {
+	samples := []runtimemetrics.Sample{
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
+	runtimemetrics.Read(samples)
+	bytes := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	return usage{collections: samples[0].Value.Uint64(), live: bytes(1), stacks: bytes(2), total: bytes(3) - bytes(4)}
+}
+
+// yieldMemory shares out the room for producers, and holds the tail and new requests to what the process takes.
+func (n *Node) yieldMemory(ctx context.Context) {
+	for last := (collection{}); sleep(ctx, yieldInterval); {
+		n.limitProducers(int((n.config.memory().heap - producersWorkBytes) / producersDivisor / producerBytes))
+		n.yieldTo(readUsage(), &last)
+	}
+}
+
+// A collection is the garbage collector's, with what it found live beside the tail.
+type collection struct {
+	number     uint64
+	otherBytes int64
+}
+
+// yieldTo counts stacks, as the runtime's limit does. They grow between collections, and no collection frees them.
+func (n *Node) yieldTo(now usage, last *collection) {
+	memory, tail := n.config.memory(), n.lanes.Tail
+	if now.collections != last.number {
+		*last = collection{now.collections, now.live - tail.TakenBytes()}
+	}
+	room := memory.tailWithin(last.otherBytes + now.stacks)
+	tail.Resize(room)
+	n.shortOfMemory.Store(room <= memory.tail/leastTailDivisor)
+	n.overHeap.Store(now.total > memory.heap)
+}
+
+// isPressed says that fewer requests should be read at once: the runtime cannot keep to its limit, or the
+// node has just woken. All that waited for it then comes at once, and sooner than the tail can give way.
+func (n *Node) isPressed() bool {
+	return n.overHeap.Load() || time.Since(n.pauses.WokeAt()) < wakingTime
 }

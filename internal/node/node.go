@@ -106,7 +106,9 @@ type Node struct {
 	admitted atomic.Bool
 	// shortOfMemory is as in [cluster.Local].
 	shortOfMemory atomic.Bool
-	shutOut       chan error
+	// overHeap says that the runtime takes more than its limit.
+	overHeap atomic.Bool
+	shutOut  chan error
 
 	pauses *pause.Watch
 	// caughtUpAt is when the last catching up began, of those that count. catchingUp is the one that is under way.
@@ -183,6 +185,7 @@ func (n *Node) serve(stop context.Context, started func()) error {
 
 	server := kafka.NewServer(n, kafka.Config{
 		Window: budget.NewWindow(transport.LeastWindowBytes, n.lanes.Budget.Target), MaxConnections: n.config.MaxConnections,
+		Pressed:     n.isPressed,
 		Outpaced:    func() bool { return n.View().Fitness.Outpaced },
 		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Transactions: n.transactions, Guard: n.guard, Pauses: n.pauses, ConnectionBytes: n.config.memory().connections,
 		HealthyBootstrap: n.config.HealthyBootstrap, Visits: &n.visits, Wide: &n.wide, Hurry: n.lanes.Budget.Hurry, WriteVersion: n.WriteVersion, Logger: n.logger, Metrics: n.registry,

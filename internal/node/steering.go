@@ -22,7 +22,7 @@ func (n *Node) assembleReads() {
 		Owned: func(id format.LaneID) *laneio.Lane { return (*n.owned.Load())[id] },
 	})
 	n.reads = &reading.Router{
-		View: n.View, Topic: n.TopicByID, Lanes: &n.lanes, Replicas: n.replicas, Pauses: n.pauses,
+		View: n.View, Topic: n.TopicByID, Lanes: &n.lanes, Replicas: n.replicas, Pauses: n.pauses, Stacks: newSharedMemory(n.config.memory().stacks),
 		Owned: func() map[format.LaneID]*laneio.Lane { return *n.owned.Load() },
 	}
 }

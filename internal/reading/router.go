@@ -15,6 +15,7 @@ import (
 	"context"
 	"sync"
 
+	"driftlog/internal/archive"
 	"driftlog/internal/catalog"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
@@ -35,6 +36,8 @@ type Router struct {
 	Lanes    *laneio.Config
 	Replicas *replica.Replicas
 	Pauses   *pause.Watch
+	// Stacks is for the goroutines in which requests wait on several lanes at once.
+	Stacks archive.Memory
 }
 
 // Owner returns nil unless this node owns the partition's lane.
@@ -112,7 +115,7 @@ func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int)
 		}
 		reads = reads[count:]
 	}
-	sideBySide(doubted, func(from source, reads []*lane.Read) {
+	sideBySide(ctx, rt.Stacks, doubted, func(from source, reads []*lane.Read) {
 		switch {
 		case from.owned != nil:
 			lane.ConfirmOutOfRange(ctx, rt.Replicas.Backed(from.owned), reads)
@@ -172,7 +175,7 @@ func (rt *Router) Lookup(ctx context.Context, lookups []lane.Lookup) {
 			q.Err = lane.ErrNotOwner
 		}
 	}
-	sideBySide(shares, func(from source, share []*lane.Lookup) {
+	sideBySide(ctx, rt.Stacks, shares, func(from source, share []*lane.Lookup) {
 		switch {
 		case from.owned != nil:
 			lane.LookUp(ctx, rt.Replicas.Backed(from.owned), rt.Lanes.Stored(), share)
@@ -189,7 +192,20 @@ func (rt *Router) Lookup(ctx context.Context, lookups []lane.Lookup) {
 	})
 }
 
-func sideBySide[K comparable, R any](shares map[K][]*R, answer func(K, []*R)) {
+// stackBytes is what a goroutine takes while it waits for a lane's confirmation, with its timer.
+const stackBytes = 8 << 10
+
+// sideBySide waits for the memory of its goroutines, which a request is not charged for: it cannot know how many lanes it touches.
+// If ctx ends first, the shares get their errors in turn.
+func sideBySide[K comparable, R any](ctx context.Context, stacks archive.Memory, shares map[K][]*R, answer func(K, []*R)) {
+	bytes := int64(len(shares)) * stackBytes
+	if len(shares) <= 1 || stacks.Take(ctx, bytes) != nil {
+		for key, share := range shares {
+			answer(key, share)
+		}
+		return
+	}
+	defer stacks.Give(bytes)
 	var all sync.WaitGroup
 	for key, share := range shares {
 		all.Go(func() { answer(key, share) })

@@ -21,7 +21,7 @@ import (
 type Age struct {
 	// NotBefore is the earliest that it can have.
 	NotBefore time.Time
-	// Resumed is when its connection's first request after the last pause was read, if NotBefore is before that pause.
+	// Resumed is when its connection's first request after the last pause was read or postponed, if NotBefore is before that pause.
 	Resumed time.Time
 }
 
@@ -30,17 +30,23 @@ func (c *Call) Age() Age { return c.age }
 
 // date is called between reading a request and starting it, so that nothing can yet have been sent in answer to its reply.
 func (c *Conn) date(next *Call) {
-	wokeAt := c.server.config.WokeAt()
-	behind := c.age.NotBefore.Before(wokeAt)
-	if behind && c.age.Resumed.Before(wokeAt) {
-		c.age.Resumed = c.server.started.Add(next.arrived)
-	}
+	behind := c.resumeAt(next.arrived)
 	next.age = c.age
 	if behind && len(c.inbox.unread) == 0 {
 		if now := time.Now(); c.socket.empty() {
 			c.age.NotBefore = now
 		}
 	}
+}
+
+// resumeAt notes that the connection has something to read, and reports whether that may be from before the last pause.
+func (c *Conn) resumeAt(now Instant) (behind bool) {
+	wokeAt := c.server.config.WokeAt()
+	behind = c.age.NotBefore.Before(wokeAt)
+	if behind && c.age.Resumed.Before(wokeAt) {
+		c.age.Resumed = c.server.started.Add(now)
+	}
+	return behind
 }
 
 // A backlog is a listener's queue in the kernel.

@@ -33,6 +33,7 @@ func (s *Server) checkUntilShutdown() {
 				c.check(now, shortOfMemory, logjams)
 				c.protocol.CheckDeadlines(now)
 			}
+			s.tabs.resume() // nothing else tells it that the process is no longer pressed
 			s.tabs.trim(conns, now)
 			s.crowded.Store(int32(s.crowding.step(now, s.config.Outpaced != nil && s.config.Outpaced())))
 		}

@@ -33,6 +33,8 @@ type Config struct {
 	MemoryBytes int
 	// ConnectionBytes bounds what connections take beside that. The default is 1 GiB.
 	ConnectionBytes int
+	// Pressed, if set, reports that the process cannot spare all of that just now. Then fewer connections are read at once. It must not wait.
+	Pressed func() bool
 	// MaxConnections is how many clients are served at once. It is at most what ConnectionBytes allows, and
 	// the process's open-file limit less room for its other connections.
 	MaxConnections int
@@ -104,6 +106,9 @@ func NewServer(config Config) *Server {
 	if config.WokeAt == nil {
 		config.WokeAt = func() time.Time { return time.Time{} }
 	}
+	if config.Pressed == nil {
+		config.Pressed = func() bool { return false }
+	}
 
 	keptBytes := config.MemoryBytes / 16
 	inFlightBytes := config.MemoryBytes - keptBytes
@@ -121,7 +126,7 @@ func NewServer(config Config) *Server {
 		emptied:  make(chan struct{}),
 	}
 	s.gate.now, s.gate.window = s.Now, cmp.Or[Window](config.Window, noWindow{})
-	s.tabs = newTabs(cmp.Or(config.ConnectionBytes, defaultConnectionBytes), s.Now)
+	s.tabs = newTabs(cmp.Or(config.ConnectionBytes, defaultConnectionBytes), s.Now, config.Pressed)
 	s.metrics = newMetrics(config.Metrics, s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(s.checkUntilShutdown)

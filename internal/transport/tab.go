@@ -29,7 +29,7 @@ const (
 
 // These are parts of [Config.ConnectionBytes]. What TLS keeps cannot be taken back, so the tabs may be over it for good.
 const (
-	// borrowedDivisor is what may always be borrowed, so that requests are read whatever connections keep.
+	// borrowedDivisor is what may always be borrowed, so that requests are read whatever connections keep, and however pressed the process is.
 	borrowedDivisor = 4
 	// leewayDivisor is how much further some may go, so that they do not wait behind a crowd: see [tabs.rankOf].
 	leewayDivisor = 8
@@ -44,6 +44,7 @@ const strangersPerSecond = 20
 type tabs struct {
 	capacity int64
 	now      func() Instant
+	pressed  func() bool
 	// borrowed is the part of used that comes back when requests end.
 	used, borrowed atomic.Int64
 
@@ -63,8 +64,8 @@ type unreadQueue struct {
 // A connection has one part of leeway for each step of its rank.
 const crowdsRank, lightRank, producersRank = 0, 1, 2
 
-func newTabs(capacity int, now func() Instant) *tabs {
-	return &tabs{capacity: int64(capacity), now: now, strangers: rate.NewLimiter(strangersPerSecond, strangersPerSecond)}
+func newTabs(capacity int, now func() Instant, pressed func() bool) *tabs {
+	return &tabs{capacity: int64(capacity), now: now, pressed: pressed, strangers: rate.NewLimiter(strangersPerSecond, strangersPerSecond)}
 }
 
 func (ts *tabs) inUse() int    { return int(ts.used.Load()) }
@@ -72,7 +73,7 @@ func (ts *tabs) areOver() bool { return ts.used.Load() > ts.capacity }
 func (ts *tabs) areFull() bool { return ts.used.Load()-ts.borrowed.Load() > keptRatio*ts.capacity }
 
 func (ts *tabs) haveReader(leeway int64) bool {
-	return ts.used.Load()+readerBytes <= ts.capacity+leeway || ts.borrowed.Load() < ts.capacity/borrowedDivisor+leeway
+	return ts.borrowed.Load() < ts.capacity/borrowedDivisor+leeway || ts.used.Load()+readerBytes <= ts.capacity+leeway && !ts.pressed()
 }
 
 func (ts *tabs) leeway(rank int) int64 { return int64(rank) * ts.capacity / leewayDivisor }
@@ -103,6 +104,7 @@ func (ts *tabs) postpones(c *Conn) bool {
 	}
 	c.postponedAt = ts.now()
 	c.admitting.Store(true)
+	c.resumeAt(ts.now())
 	ts.mu.Lock()
 	ts.unread[rank].PushBack(c)
 	ts.waiting.Add(1)

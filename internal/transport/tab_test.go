@@ -3,6 +3,7 @@ package transport
 import (
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,5 +35,35 @@ func TestAPostponedProducerKeepsItsLeeway(t *testing.T) {
 		}
 		others.settle()
 		(<-protocol.started).promise.Keep(false)
+	})
+}
+
+func TestAPressedServerReadsFewerConnectionsAndKnowsSinceWhenTheyWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 8 << 20
+		var pressed atomic.Bool
+		protocol, wokeAt := dated{ages: make(chan Age, 1), goOn: make(chan struct{})}, time.Now().Add(time.Second)
+		close(protocol.goOn)
+		s := NewServer(Config{
+			Open: func(*Conn) Protocol { return protocol }, PromiseTimeout: time.Second, ConnectionBytes: capacity,
+			Pressed: pressed.Load, WokeAt: func() time.Time { return wokeAt },
+		})
+		defer s.Shutdown(t.Context())
+		others, dialled := tab{all: s.tabs}, time.Now()
+		defer others.settle()
+		others.borrow(capacity / 2)
+		time.Sleep(time.Until(wokeAt))
+		pressed.Store(true)
+		client, accepted := net.Pipe()
+		s.admit(accepted, dialled, newStreamSocket)
+		go client.Write(framed("x"))
+		time.Sleep(2 * time.Second)
+		if len(protocol.ages) > 0 {
+			t.Fatal("it was read")
+		}
+		pressed.Store(false)
+		if age := <-protocol.ages; age.Resumed.Sub(wokeAt).Abs() > time.Millisecond {
+			t.Errorf("it passes for a connection that was silent for %v after the pause", age.Resumed.Sub(wokeAt))
+		}
 	})
 }

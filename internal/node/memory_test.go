@@ -1,0 +1,48 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"driftlog/internal/pause"
+	"driftlog/internal/storeio"
+)
+
+func TestTheTailGivesWayToStacksWithoutACollection(t *testing.T) {
+	n, last := assembleDeafNode(t, storeio.NewMemory()), collection{}
+	memory := n.config.memory()
+	now := usage{collections: 1, live: memory.heap * 30 / 100}
+	if n.yieldTo(now, &last); n.lanes.Tail.MaxBytes() != memory.tail {
+		t.Fatalf("with no stacks the tail may have %d bytes of %d", n.lanes.Tail.MaxBytes(), memory.tail)
+	}
+	now.stacks = memory.heap * 30 / 100
+	if n.yieldTo(now, &last); now.live+now.stacks+n.lanes.Tail.MaxBytes() > memory.heap*fullPercent/100 {
+		t.Errorf("the tail may have %d bytes, beside %+v in a heap of %d", n.lanes.Tail.MaxBytes(), now, memory.heap)
+	}
+}
+
+func TestANodeIsPressedWhileItsRuntimeIsOverItsLimit(t *testing.T) {
+	n, last := assembleDeafNode(t, storeio.NewMemory()), collection{}
+	n.pauses = nil // a starved test is no pause
+	for _, over := range []int64{0, 1, 0} {
+		if n.yieldTo(usage{total: n.config.HeapBytes() + over}, &last); n.isPressed() != (over > 0) {
+			t.Errorf("%d bytes over, it is pressed: %v", over, n.isPressed())
+		}
+	}
+}
+
+func TestANodeIsPressedFromTheMomentThatItWakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Node{pauses: pause.NewWatch(time.Now)}
+		if n.isPressed() {
+			t.Error("it is pressed before any pause")
+		}
+		time.Sleep(time.Minute)
+		for woke := time.Now(); time.Since(woke) < 2*wakingTime; time.Sleep(yieldInterval) {
+			if n.isPressed() != (time.Since(woke) < wakingTime) {
+				t.Fatalf("%v after it woke, it is pressed: %v", time.Since(woke), n.isPressed())
+			}
+		}
+	})
+}
