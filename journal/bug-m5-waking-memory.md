@@ -19,7 +19,8 @@ The goroutines were of two kinds. A reader had been started for each waiting con
 | before | 9,141 | 43 MiB | 215 MiB | 233 MiB | 4,656 |
 | after | 4,136 | 23 MiB | 186 MiB | 207 MiB | 5,204 |
 
-The node had 205 to 208 MiB before the freeze. The reproduction did not pass 256 MiB on the old code either, so that this was all of the 267 MiB is inferred.
+The node had 205 to 208 MiB before the freeze. Under the fault rig, a node with a full tail that woke from 100 s to a tenth of its CPU had 239 MiB before, with the collector held back, and 214 after.
+Neither passed 256 MiB on the old code, so that this was all of the 267 MiB is inferred.
 
 | option | |
 |---|---|

@@ -98,6 +98,7 @@ have heard of it until its next poll, up to 5 s on. Nodes now read the catalog w
 ## Two failures that are not mended
 
 One run of CI at 3ba970e failed both fault runs. Both had passed at 1bcb7e2, half an hour before. Other tests were running on the machine at idle priority when each broke, which may have played a part. Neither was run again.
+Since then [the first](bug-m5-waking-memory.md) has been fixed, and [the second](bug-c3-silent-seed.md) explained.
 
 - **A node that woke passed `--memory`** (`chaos-fresh`, seed 86652930). Three seconds after a long freeze it had 267 MiB of its 256, during the episode of a slow node. We have not found what held the memory.
 - **A librdkafka group rebalanced** (`chaos`, seed 3001). All nodes were replaced while an earlier one was still frozen. The consumer went back to its seed, got no answer to ApiVersions five times in a row, and lost its session

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -111,8 +110,10 @@ func (s *session) startForeignConsumer(p *phases, client foreignClient, config c
 	g := p.newGroup(client.group())
 	if client.Name == clients.Java.Name && s.guardedDoor != "" {
 		config.Brokers = []string{s.guardedDoor} // see TestAStockJavaConsumerWaitsOverHalfItsSessionForASilentSeed
+	} else if client.Name == clients.Librdkafka.Name && s.seekersDoor != "" {
+		config.Brokers = []string{s.seekersDoor}
 	}
-	config.Log = io.MultiWriter(config.Log, strandingWatch{s.Recorder, g.label})
+	config.Log = io.MultiWriter(config.Log, &logWatch{record: s.Record, client: client.Name + "-consumer", group: g.label})
 	config.Settings = s.security.settings(client.Client)
 	config.Settings["client.id"] = client.Name + "-consumer"
 	if s.rack != "" {
@@ -162,18 +163,4 @@ func awaitExit(ctx context.Context, driver *clients.Driver) error {
 		return nil
 	}
 	return fmt.Errorf("its process exited unasked: %w", cmp.Or(driver.Stop(), errors.New("status 0")))
-}
-
-// A strandingWatch reads a consumer's log. When Java starts again from its seeds it forgets the
-// topic's partitions, takes that for a change, and asks for a rebalance. Only its log tells.
-type strandingWatch struct {
-	*history.Recorder
-	group string
-}
-
-func (w strandingWatch) Write(log []byte) (int, error) {
-	if bytes.Contains(log, []byte("Rebootstrapping")) {
-		w.Record(history.Entry{Kind: history.Stranded, Group: w.group, Text: "every node that it knew is gone"})
-	}
-	return len(log), nil
 }

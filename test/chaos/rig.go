@@ -211,25 +211,6 @@ func zoneName(number int) string { return fmt.Sprint("zone-", number) }
 func always(address string) func() string { return func() string { return address } }
 func someClient(net.Conn) string          { return network.Clients }
 
-// openDoors gives clients a way to find the cluster when every node that they knew is gone. The
-// front door stands for a name that lists every running node, whatever its state.
-func (r *rig) openDoors() {
-	r.frontDoor = r.openDoor(func(target) bool { return false })
-	r.guardedDoor = r.openDoor(func(t target) bool { return t.silent })
-}
-
-func (r *rig) openDoor(skips func(target) bool) (address string) {
-	address, err := r.FreeAddress()
-	if !r.must(err) {
-		return ""
-	}
-	anyNode := func() string { return anyBroker(slices.DeleteFunc(r.targets(), skips)) }
-	if door, err := r.network.Listen(r.life, network.Proxy{Party: "front door", Address: address, Target: anyNode, Caller: someClient}); r.must(err) {
-		context.AfterFunc(r.life, func() { door.Close() })
-	}
-	return address
-}
-
 func (r *rig) tapForeign(address string) func(caller, callee net.Conn) (net.Conn, net.Conn) {
 	return func(caller, callee net.Conn) (net.Conn, net.Conn) {
 		if r.config.forSpeed {

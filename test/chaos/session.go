@@ -53,7 +53,9 @@ type session struct {
 	targets func() []target
 	// frontDoor, if set, is an address that leads to any node, and guardedDoor one that leads to none that is silent.
 	frontDoor, guardedDoor string
-	rack                   string // of every reader, if the nodes have zones
+	// seekersDoor is as frontDoor, and records where it leads.
+	seekersDoor string
+	rack        string // of every reader, if the nodes have zones
 	// featureLog takes the logs of the features' transactional franz-go clients.
 	featureLog io.Writer
 	security   *security

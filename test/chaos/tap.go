@@ -96,6 +96,9 @@ func (t *tap) asked(frame []byte) {
 	if client == nil || !t.watches(*client) {
 		return
 	}
+	if *client == seekerID {
+		t.session.Record(history.Entry{Kind: history.Requested, Client: seekerID, Node: t.session.nodeAt(t.address)})
+	}
 	if isOfFeature(*client) {
 		t.awaitCodes(key, version, correlation, *client)
 		return

@@ -28,6 +28,7 @@ type checker struct {
 	drained           map[string]bool
 	lastDrop          map[string]history.Entry // by group
 	mortals           mortals
+	seekers           seekers
 	deliveries        deliveries
 	commits           map[commitKey]*proof
 	features          *features
@@ -50,7 +51,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 		drained: map[string]bool{}, lastDrop: map[string]history.Entry{}, mortals: mortals{lives: map[string]history.Entry{}},
 		commits: map[commitKey]*proof{}, deliveries: deliveries{groupOf: map[string]string{}, lives: map[string]span{}},
 	}
-	c.features = newFeatures(c)
+	c.features, c.seekers.rejoining = newFeatures(c), map[string]bool{}
 	for e, err := range entries {
 		if err != nil {
 			return nil, err
@@ -142,6 +143,9 @@ func (c *checker) takeNews(e history.Entry) {
 	case history.Fault:
 		c.report.Faults[e.Text]++
 		c.conditions.take(e)
+		c.seekers.take(c, e)
+	case history.Dialled, history.Requested, history.SeedSilent, history.Lapsed:
+		c.seekers.take(c, e)
 	case history.Healed, history.Starved:
 		c.conditions.take(e)
 	case history.TookOver:
@@ -183,10 +187,23 @@ func (c *checker) sampled(e history.Entry) {
 func (c *checker) kept(p Promise) { c.report.Promises[p].Checked++ }
 
 func (c *checker) broken(p Promise, at time.Duration, format string, args ...any) {
+	c.brokenBy("", p, at, format, args...)
+}
+
+// brokenBy is broken for what may be the symptom of a known bug, which is named if so.
+func (c *checker) brokenBy(bug string, p Promise, at time.Duration, format string, args ...any) {
 	verdict := c.report.Promises[p]
 	verdict.Checked++
-	if verdict.Broken++; verdict.Broken <= maxExamples {
-		verdict.Examples = append(verdict.Examples, fmt.Sprintf("at %.3fs (%s): %s",
+	verdict.Broken++
+	if verdict.Breaches == nil {
+		verdict.Breaches = map[string]*Breaches{}
+	}
+	if verdict.Breaches[bug] == nil {
+		verdict.Breaches[bug] = &Breaches{}
+	}
+	alike := verdict.Breaches[bug]
+	if alike.Count++; alike.Count <= maxExamples {
+		alike.Examples = append(alike.Examples, fmt.Sprintf("at %.3fs (%s): %s",
 			at.Seconds(), c.report.clock(at), fmt.Sprintf(format, args...)))
 	}
 }

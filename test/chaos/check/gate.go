@@ -1,9 +1,13 @@
 package check
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+
+	"driftlog/test/known"
 )
 
 // ofTime lists the promises that a busy machine can break. Resumes is not among them, since it is
@@ -12,10 +16,6 @@ var ofTime = []Promise{
 	DeadMembersGo, ReadableInTime, DeliveredInTime, CopiesKeepUp, CopiesAreClose, ListedIsServed,
 	Refuses, Unready, Rerouted, GivesWay, StuckUnready, ExpiresInTime, StopsCleanly,
 }
-
-// expectedFailures are the promises that Driftlog does not keep yet: see the known misses in docs/guarantees.md.
-// They are judged as strictly as any, and must be put to the test. A promise that is gated may never be added.
-var expectedFailures = []Promise{DeliveredInTime}
 
 // A Gate says which promises decide whether a run fails. All are judged and reported, whatever it says.
 type Gate struct {
@@ -27,20 +27,38 @@ type Gate struct {
 
 func (g Gate) ignores(p Promise) bool { return g.SafetyOnly && slices.Contains(ofTime, p) }
 
-func (g Gate) expects(p Promise) bool { return !g.Strict && slices.Contains(expectedFailures, p) }
+// expects is false of a bug that has left the list.
+func (g Gate) expects(name string) (_ known.Bug, expected bool) {
+	bug, open := known.Find(name)
+	return bug, open && !g.Strict
+}
+
+// unexpected counts a promise's breaches that no open bug explains, and has an example of them.
+func (r *Report) unexpected(p Promise) (count int64, example string) {
+	breaches := r.Promises[p].Breaches
+	for _, name := range slices.Sorted(maps.Keys(breaches)) {
+		if _, expected := r.Gate.expects(name); !expected {
+			count, example = count+breaches[name].Count, cmp.Or(example, breaches[name].Examples[0])
+		}
+	}
+	return count, example
+}
 
 // breach is what a report calls it when a promise was not kept.
-func (g Gate) breach(p Promise) string {
-	if g.expects(p) {
+func (r *Report) breach(p Promise) string {
+	if count, _ := r.unexpected(p); count == 0 {
 		return "EXPECTED FAILURE"
 	}
 	return "BROKEN"
 }
 
 // Err is nil only if every promise that the Gate asks for was put to the test and kept, and every case came up.
+// Otherwise it is a summary, with a line for each thing that fails the run.
 func (r *Report) Err() (err error) {
-	if broken := slices.DeleteFunc(r.Broken(), func(p Promise) bool { return r.Gate.ignores(p) || r.Gate.expects(p) }); len(broken) > 0 {
-		err = fmt.Errorf("promises were broken: %q", broken)
+	for _, p := range slices.DeleteFunc(r.Broken(), r.Gate.ignores) {
+		if count, example := r.unexpected(p); count > 0 {
+			err = errors.Join(err, fmt.Errorf("%q was broken %d times, first %s", p, count, example))
+		}
 	}
 	if untested := slices.DeleteFunc(r.Untested(), r.Gate.ignores); len(untested) > 0 {
 		err = errors.Join(err, fmt.Errorf("promises were not put to the test: %q", untested))

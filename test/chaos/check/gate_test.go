@@ -1,7 +1,6 @@
 package check
 
 import (
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -46,25 +45,19 @@ func TestAnExpectedFailureIsReportedAndFailsOnlyAStrictRun(t *testing.T) {
 }
 
 func TestAnExpectedFailureMustStillBePutToTheTest(t *testing.T) {
-	defer func(were []Promise) { expectedFailures = were }(expectedFailures)
-	expectedFailures = []Promise{ListedIsServed}
 	h := soundStory()
-	h.drop("at the end")
-	if report := h.judge(t); report.Err() == nil || !slices.Equal(report.Untested(), []Promise{ListedIsServed}) {
-		t.Errorf("no fetch followed a ListOffsets, and yet:\n%s", text(report))
+	h.drop("drained")
+	if report := h.judge(t); report.Err() == nil || !slices.Equal(report.Untested(), []Promise{expectedOf[lateDelivery]}) {
+		t.Errorf("no group's events were timed, and yet:\n%s", text(report))
 	}
 }
 
-func TestEveryExpectedFailureIsOfTimeAndIsAKnownMiss(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/guarantees.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, misses, _ := strings.Cut(string(page), "### Known misses")
-	misses, _, _ = strings.Cut(misses, "\n#")
-	for _, p := range expectedFailures {
-		if !slices.Contains(ofTime, p) || !strings.Contains(misses, string(p)) {
-			t.Errorf("%q is expected to fail", p)
-		}
+func TestAFailedRunSaysWhatBrokeWithAnExample(t *testing.T) {
+	h := soundStory()
+	h.deliversLate()
+	h["sampled"].Value = 101 << 20
+	want := `"resident memory is under --memory" was broken 1 times, first at 26.100s (00:00:26.100): n2 has 101 MiB resident`
+	if err := h.judge(t).Err(); err == nil || err.Error() != want {
+		t.Errorf("it says: %v", err)
 	}
 }

@@ -118,13 +118,13 @@ func (c *checker) assigned(e history.Entry) {
 		at.reassigned = true
 		c.readers[e.Client][key] = at
 	}
-	drop := c.lastDrop[e.Group]
+	drop, bug := c.lastDrop[e.Group], c.seekers.rejoinedBy(e.Client)
 	switch {
 	case !strings.HasPrefix(e.Group, history.SteadyPrefix):
 	case c.stranded(drop, e.At), e.At-drop.At < rejoinTime && c.gaveUpByItself(drop):
 		c.report.Promises[NoRebalance].Unbound++
 	case c.loaded:
-		c.broken(NoRebalance, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",
+		c.brokenBy(bug, NoRebalance, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",
 			e.Group, drop.At.Seconds(), cmp.Or(drop.Text, "none"))
 	}
 }

@@ -76,10 +76,17 @@ type Verdict struct {
 	// Unbound ones were outside the promise's conditions. Starved ones were late, by less than the machine was.
 	Unbound, Starved int64
 	// Worst is the longest time that broke it, if it is a promise of time.
-	Worst    time.Duration `json:",omitempty"`
-	Examples []string
+	Worst time.Duration `json:",omitempty"`
+	// Breaches has all that Broken counts, by the known bug whose symptom they have. The rest are under "".
+	Breaches map[string]*Breaches `json:",omitempty"`
 	// Lacked is what the run said, as it began, that it would do without, if the promise needs that.
 	Lacked history.Means `json:",omitempty"`
+}
+
+// Breaches are observations that broke a promise.
+type Breaches struct {
+	Count    int64
+	Examples []string
 }
 
 // A Report is the judgement of a history.
@@ -168,11 +175,18 @@ func (r *Report) Write(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROMISE\tCHECKED\tVERDICT")
 	for _, p := range r.promises {
-		fmt.Fprintf(table, "%s\t%d\t%s\n", p, r.Promises[p].Checked, r.Promises[p].describe(r.Gate.breach(p)))
+		fmt.Fprintf(table, "%s\t%d\t%s\n", p, r.Promises[p].Checked, r.Promises[p].describe(r.breach(p)))
 	}
 	table.Flush()
 	for _, p := range r.Broken() {
-		fmt.Fprintf(w, "\n%s: %s\n  %s\n", r.Gate.breach(p), p, strings.Join(r.Promises[p].Examples, "\n  "))
+		breaches := r.Promises[p].Breaches
+		for _, name := range slices.Sorted(maps.Keys(breaches)) {
+			heading := "BROKEN: " + string(p)
+			if bug, expected := r.Gate.expects(name); expected {
+				heading = bug.Shown(fmt.Sprintf("%s, %d times", p, breaches[name].Count))
+			}
+			fmt.Fprintf(w, "\n%s\n  %s\n", heading, strings.Join(breaches[name].Examples, "\n  "))
+		}
 	}
 	if r.Gate.SafetyOnly {
 		fmt.Fprintln(w, "\nOnly the promises of safety, and that clients finish, decide whether this run fails.")

@@ -114,7 +114,7 @@ func (c *checker) within(p Promise, took span, bound time.Duration, e history.En
 		c.report.Promises[p].Starved++
 	} else {
 		c.report.Promises[p].Worst = max(c.report.Promises[p].Worst, late+bound)
-		c.broken(p, e.At, "%s%s: %s took %v, of which the machine explains %v. %s",
+		c.brokenBy(lateBy(p), p, e.At, "%s%s: %s took %v, of which the machine explains %v. %s",
 			e.Client, e.Node, what, (late + bound).Round(time.Millisecond), starved.Round(time.Millisecond), e.Text)
 	}
 }

@@ -49,7 +49,7 @@ keeps the bucket. Ctrl-C ends the faults early, and goes on to the audit.`,
 			return err
 		}
 		if err := judge(out, *gate, filepath.Join(load.Dir, chaos.HistoryFile)); err != nil {
-			return fmt.Errorf("%w; the seed is %d, and the logs and the bucket are in %s", err, load.Seed, load.Dir)
+			return fmt.Errorf("the run of seed %d failed, and its logs and bucket are in %s:\n%w", load.Seed, load.Dir, err)
 		}
 		return os.RemoveAll(filepath.Join(load.Dir, "store"))
 	}
@@ -159,7 +159,7 @@ func checkCommand(out *cli.Printer) *cobra.Command {
 func addGateFlags(cmd *cobra.Command) *check.Gate {
 	gate := &check.Gate{}
 	cmd.Flags().BoolVar(&gate.SafetyOnly, "safety-only", false, "report every promise, but fail only on those of safety, or if clients do not finish")
-	cmd.Flags().BoolVar(&gate.Strict, "strict", false, "fail on the expected failures too, which docs/guarantees.md lists as known misses")
+	cmd.Flags().BoolVar(&gate.Strict, "strict", false, "fail on the expected failures too, which test/known/bugs.txt lists")
 	cmd.MarkFlagsMutuallyExclusive("safety-only", "strict")
 	return gate
 }

@@ -81,6 +81,12 @@ const (
 	Waited   Kind = "waited"   // Client's fetch of Partition was long unanswered by Node; At it was answered or given up
 	Failed   Kind = "failed"   // Client gave its application the error in Text
 
+	// These are recorded only of librdkafka's consumer.
+	Dialled    Kind = "dialled"     // Client dialled its seed, which led to Node, or to none
+	Requested  Kind = "requested"   // Client sent Node a request
+	SeedSilent Kind = "seed-silent" // Client gave up waiting for its seed's first answer
+	Lapsed     Kind = "lapsed"      // Client's own timer ended its session in Group; Text is the line of its log
+
 	Abandoned Kind = "abandoned" // Event got Code and is not sent again; no earlier answer for it was MayBeStored
 	Reused    Kind = "reused"    // Event was acknowledged at Offset, under the sequence of one that was abandoned
 	Overtaken Kind = "overtaken" // Event got Code on an old route, after a later event had its ack on a new one

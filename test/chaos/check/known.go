@@ -1,0 +1,103 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"driftlog/test/chaos/history"
+)
+
+// This file has the symptoms of the open bugs that a fault run can show. A breach with exactly such a symptom is
+// counted and reported as any other. It fails only a strict run, for as long as test/known lists its bug.
+
+const (
+	lateDelivery = "late-delivery"
+	silentSeed   = "silent-seed"
+)
+
+// expectedOf has the one promise that each of those bugs breaks.
+var expectedOf = map[string]Promise{lateDelivery: DeliveredInTime, silentSeed: NoRebalance}
+
+// lateBy names the bug whose symptom a miss of time is, if any.
+func lateBy(p Promise) (bug string) {
+	if p == DeliveredInTime {
+		return lateDelivery
+	}
+	return ""
+}
+
+const (
+	// Stock librdkafka waits seedWait for its seed's first answer, and its session outlasts silentDials such waits.
+	seedWait, silentDials = 10 * time.Second, 4
+	// seedWaitSlack allows for its timers, which it looks at once a second, and its pause before the next dial.
+	seedWaitSlack = 2 * time.Second
+)
+
+// A seeker is a consumer with one seed. It is followed from the latest loss of all nodes on.
+type seeker struct {
+	// heard says that a node that was not frozen has had a dial or a request of its.
+	heard    bool
+	dials    int
+	timeouts []time.Duration
+}
+
+// seekers tells the sessions that were lost to a silent seed from all others.
+type seekers struct {
+	byClient map[string]*seeker // nil until all nodes are lost
+	// rejoining has the clients that have lost one so, and have not been assigned partitions since.
+	rejoining map[string]bool
+}
+
+func (s *seekers) take(c *checker, e history.Entry) {
+	if e.Kind == history.Fault && e.Effect == history.Down && e.Node == "" {
+		s.byClient = map[string]*seeker{}
+	}
+	if s.byClient == nil || e.Client == "" {
+		return
+	}
+	if s.byClient[e.Client] == nil {
+		s.byClient[e.Client] = &seeker{}
+	}
+	switch client := s.byClient[e.Client]; e.Kind {
+	case history.Dialled:
+		client.dials++
+		fallthrough
+	case history.Requested:
+		client.heard = client.heard || !c.conditions.frozen(e.Node, e.At)
+	case history.SeedSilent:
+		client.timeouts = append(client.timeouts, e.At)
+	case history.Lapsed:
+		s.rejoining[e.Client] = client.metOnlySilence() && strings.Contains(e.Text, "(broker -1,")
+		client.heard = true // one loss of all nodes explains one session
+	}
+}
+
+// metOnlySilence says that the client is in its fifth dial in a row of a frozen node, and has tried no other node.
+func (s *seeker) metOnlySilence() bool {
+	if s.heard || len(s.timeouts) != silentDials || s.dials < silentDials {
+		return false
+	}
+	for i, at := range s.timeouts[1:] {
+		if (at - s.timeouts[i] - seedWait).Abs() > seedWaitSlack {
+			return false
+		}
+	}
+	return true
+}
+
+// rejoinedBy names the bug that explains a client's new assignment, if any. It does so once.
+func (s *seekers) rejoinedBy(client string) (bug string) {
+	if !s.rejoining[client] {
+		return ""
+	}
+	delete(s.rejoining, client)
+	return silentSeed
+}
+
+// frozen says that a node was certainly stopped at a moment.
+func (c *conditions) frozen(node string, at time.Duration) bool {
+	return slices.ContainsFunc(c.faults, func(f *fault) bool {
+		return f.effect == history.Frozen && f.node == node && f.inner.covers(span{at, at})
+	})
+}
