@@ -140,3 +140,69 @@ One file for each decision: the problem, the options with their figures, what fa
 | [reconnect-storms](reconnect-storms.md) | A stale hang-up made a reader spin, and load machines ran out of ports. |
 | [overload](overload.md) | One window of bytes, at each node's sockets and in each lane, shrinks while appends are late. Packs come first, late segments are cut smaller, and handshakes take turns. |
 | [judging-transactions](judging-transactions.md) | The fault rig judges transactions and compaction by scans, apart from its other load. What it found, and how long a commit takes. |
+
+## Bugs
+
+Each says how the bug showed, its cause, its fix, its test and what the fix cost. The letters are from an independent review: L is lost data or a wrong answer,
+T transactions, H a hang, S security, M memory, P a promise of time, and C a test that failed by chance.
+
+| | |
+|---|---|
+| [bug-l1-false-acks](bug-l1-false-acks.md) | L1: franz-go gave a stored batch's sequence to another |
+| [bug-l2-used-sequences](bug-l2-used-sequences.md) | L2: a new batch with a used sequence was called a duplicate |
+| [bug-l3-acks-without-offsets](bug-l3-acks-without-offsets.md) | L3: a member denied a stored batch, and librdkafka reported offset -1 |
+| [bug-l4-retry-after-recompression](bug-l4-retry-after-recompression.md) | L4: a stored batch's retry was refused after `compression.type` changed |
+| [bug-l5-answers-in-place-of-the-store](bug-l5-answers-in-place-of-the-store.md) | L5: any HTTP 200 counted as the store's word |
+| [bug-l6-frozen-deletion](bug-l6-frozen-deletion.md) | L6: a deletion that waited in a frozen node removed later events |
+| [bug-l7-late-changes](bug-l7-late-changes.md) | L7: a deletion or a setting took effect late, with no pause |
+| [bug-l8-order-on-a-connection](bug-l8-order-on-a-connection.md) | L8: one connection's requests took effect out of order |
+| [bug-l9-kafkajs-one-leader](bug-l9-kafkajs-one-leader.md) | KafkaJS reported success for events that were not stored |
+| [bug-l10-past-a-refusal](bug-l10-past-a-refusal.md) | A batch was stored past a refused one of its connection |
+| [bug-l11-late-batches](bug-l11-late-batches.md) | A late batch is stored behind a later one |
+| [bug-l12-commit-under-a-deleted-topic](bug-l12-commit-under-a-deleted-topic.md) | L12: an acknowledged commit was filed under a deleted topic |
+| [bug-l13-revoked-while-asking](bug-l13-revoked-while-asking.md) | L13: librdkafka fetched a partition that it had given up |
+| [bug-l14-woken-owner](bug-l14-woken-owner.md) | L14: a former owner that woke said that there was nothing more |
+| [bug-l19-new-epochs](bug-l19-new-epochs.md) | L19: a batch that is sent again in a new epoch is stored twice |
+| [bug-h1-large-batch](bug-h1-large-batch.md) | H1: a partition stopped for good at a large batch |
+| [bug-h2-missed-assignment](bug-h2-missed-assignment.md) | H2: an assignment that was sent once |
+| [bug-h3-librdkafka-offset-fetch](bug-h3-librdkafka-offset-fetch.md) | H3: librdkafka holds partitions and never reads them |
+| [bug-h4-room-for-groups](bug-h4-room-for-groups.md) | H4: throw-away groups keep an existing one from resuming |
+| [bug-h7-older-joins](bug-h7-older-joins.md) | H7: a client with an old JoinGroup gets no generation |
+| [bug-h8-steered-for-ever](bug-h8-steered-for-ever.md) | H8: a consumer was steered for ever to a node that no client can reach |
+| [bug-h9-throttled-flushes](bug-h9-throttled-flushes.md) | H9: under a throttle appends collapsed, and returning groups fell further behind |
+| [bug-h10-many-seeks](bug-h10-many-seeks.md) | H10: a seek by time in thousands of partitions was never answered whole |
+| [bug-h11-unreadable-batches](bug-h11-unreadable-batches.md) | H11: batches that only Go could decompress were acknowledged |
+| [bug-h12-true-gaps](bug-h12-true-gaps.md) | H12: a true gap in sequences was retriable for ever |
+| [bug-h13-endless-searches](bug-h13-endless-searches.md) | H13, H25: a search of the log never ended, and its batches held up all appends |
+| [bug-h24-lane-waits-for-group](bug-h24-lane-waits-for-group.md) | H24: a busy group stops its lane's appends |
+| [bug-h25-old-readers](bug-h25-old-readers.md) | H25: readers that never advanced stopped all other readers of old events |
+| [bug-h26-unseen-revocation](bug-h26-unseen-revocation.md) | H26: a revocation of a partition that the member never heard of |
+| [bug-h27-java-outage](bug-h27-java-outage.md) | H27: an outage makes Java throw from poll |
+| [bug-h28-static-restart](bug-h28-static-restart.md) | H28: a static member that crashes between cooperative rounds |
+| [bug-s1-replaced-password](bug-s1-replaced-password.md) | S1: a replaced password still opened the console |
+| [bug-s2-stale-policy](bug-s2-stale-policy.md) | S2: a node that was cut off served a deleted user |
+| [bug-s3-subjects-and-hosts](bug-s3-subjects-and-hosts.md) | S3: one subject passed for another, and denials were ignored |
+| [bug-s4-offline-upgrade](bug-s4-offline-upgrade.md) | S4: an upgrade with no node running left a secured cluster open |
+| [bug-s5-strangers](bug-s5-strangers.md) | S5: silent connections to the peer ports broke the cluster up |
+| [bug-s6-guessing](bug-s6-guessing.md) | S6: guesses had no brake, and a deleted administrator came back |
+| [bug-m1-seeks-and-listings](bug-m1-seeks-and-listings.md) | M1: seeks by time, and listings of many topics, passed `--memory` |
+| [bug-m2-groups-memory](bug-m2-groups-memory.md) | M2: groups take a node past its memory, and its successor too |
+| [bug-m5-waking-memory](bug-m5-waking-memory.md) | A node that wakes passed `--memory` |
+| [bug-c1-audit-starves-its-reader](bug-c1-audit-starves-its-reader.md) | C1: an audit starved its reader |
+| [bug-c2-unvisited-after-a-hang-up](bug-c2-unvisited-after-a-hang-up.md) | C2: a node took its own hang-up for a cut from clients |
+| [bug-c3-silent-seed](bug-c3-silent-seed.md) | librdkafka's session, and a silent seed |
+| [bug-c-failing-by-chance-counts](bug-c-failing-by-chance-counts.md) | Failing by chance: the counts |
+| [bug-c-hand-over-listed-as-lost](bug-c-hand-over-listed-as-lost.md) | A hand-over to a node that had just woken was listed as "owner lost" |
+| [bug-wide-produce](bug-wide-produce.md) | A Produce request of over 32,768 topics and partitions was never answered |
+
+## Checks and reviews of those fixes
+
+| | |
+|---|---|
+| [check-of-promises](check-of-promises.md) | Checking the promises |
+| [review-of-answers](review-of-answers.md) | An independent review of the answers to appends |
+| [review-of-chance-failures](review-of-chance-failures.md) | An independent review of the fixes for failures by chance, and of five late fixes |
+| [review-of-groups](review-of-groups.md) | An independent review of the fixes to groups |
+| [review-of-ordering](review-of-ordering.md) | An independent review of the fixes for L6 to L8 and L12 to L14 |
+| [review-of-plain](review-of-plain.md) | An independent review of the fixes for producers without idempotence |
+| [review-of-security](review-of-security.md) | An independent review of the fixes for S1 to S6, H1, H8, H9, H10 and H25 |
