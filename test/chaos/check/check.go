@@ -27,6 +27,7 @@ type checker struct {
 	groups            map[groupKey]*groupPartition
 	drained           map[string]bool
 	lastDrop          map[string]history.Entry // by group
+	rejoined          map[string]time.Duration // by client: the drop that last explained its assignment
 	mortals           mortals
 	seekers           seekers
 	deliveries        deliveries
@@ -51,6 +52,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 		drained: map[string]bool{}, lastDrop: map[string]history.Entry{}, mortals: mortals{lives: map[string]history.Entry{}},
 		commits: map[commitKey]*proof{}, deliveries: deliveries{groupOf: map[string]string{}, lives: map[string]span{}},
 	}
+	c.rejoined = map[string]time.Duration{}
 	c.features, c.seekers.rejoining = newFeatures(c), map[string]bool{}
 	for e, err := range entries {
 		if err != nil {

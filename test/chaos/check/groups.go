@@ -124,7 +124,7 @@ func (c *checker) assigned(e history.Entry) {
 	case c.stranded(drop, e.At), e.At-drop.At < rejoinTime && c.gaveUpByItself(drop):
 		c.report.Promises[NoRebalance].Unbound++
 	case c.loaded:
-		c.brokenBy(bug, NoRebalance, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",
+		c.brokenBy(cmp.Or(bug, c.rejoinedAfter(drop, e)), NoRebalance, e.At, "group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s",
 			e.Group, drop.At.Seconds(), cmp.Or(drop.Text, "none"))
 	}
 }

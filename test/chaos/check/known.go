@@ -12,12 +12,13 @@ import (
 // counted and reported as any other. It fails only a strict run, for as long as test/known lists its bug.
 
 const (
-	lateDelivery = "late-delivery"
-	silentSeed   = "silent-seed"
+	lateDelivery      = "late-delivery"
+	silentSeed        = "silent-seed"
+	refusedThenSilent = "refused-then-silent"
 )
 
 // expectedOf has the one promise that each of those bugs breaks.
-var expectedOf = map[string]Promise{lateDelivery: DeliveredInTime, silentSeed: NoRebalance}
+var expectedOf = map[string]Promise{lateDelivery: DeliveredInTime, silentSeed: NoRebalance, refusedThenSilent: NoRebalance}
 
 // lateBy names the bug whose symptom a miss of time is, if any.
 func lateBy(p Promise) (bug string) {
@@ -93,6 +94,25 @@ func (s *seekers) rejoinedBy(client string) (bug string) {
 	}
 	delete(s.rejoining, client)
 	return silentSeed
+}
+
+// franzTimeout is how long the run's franz-go members wait for FindCoordinator.
+const franzTimeout = 750 * time.Millisecond
+
+// rejoinedAfter names the bug that explains a member's new assignment, if its group's last complaint was franz-go's
+// when it has asked a dead node for its coordinator, and then waited on a frozen one. It does so once for each member.
+func (c *checker) rejoinedAfter(drop, assigned history.Entry) (bug string) {
+	waited := span{drop.At - franzTimeout, drop.At}
+	refused := drop.Kind == history.Dropped && drop.Code == 0 && strings.Contains(drop.Text, "unable to dial") && strings.HasSuffix(drop.Text, "connection refused")
+	justDied := c.conditions.any(waited, func(f *fault) bool {
+		return f.effect == history.Down && f.outer.from <= waited.from && f.outer.from >= drop.At-recovery
+	})
+	frozen := c.conditions.any(waited, func(f *fault) bool { return f.effect == history.Frozen && f.inner.covers(waited) })
+	if !refused || !justDied || !frozen || assigned.At-drop.At >= rejoinTime || c.rejoined[assigned.Client] == drop.At {
+		return ""
+	}
+	c.rejoined[assigned.Client] = drop.At
+	return refusedThenSilent
 }
 
 // frozen says that a node was certainly stopped at a moment.

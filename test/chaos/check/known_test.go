@@ -25,7 +25,7 @@ func TestTheListHasExactlyTheBugsThatARunExpects(t *testing.T) {
 	}
 	for name, p := range expectedOf {
 		// A session that the client itself gave up, out of every running node's reach, is the one exception.
-		if _, open := known.Find(name); !open || !strings.Contains(misses, string(p)) || !slices.Contains(ofTime, p) && name != silentSeed {
+		if _, open := known.Find(name); !open || !strings.Contains(misses, string(p)) || !slices.Contains(ofTime, p) && name != silentSeed && name != refusedThenSilent {
 			t.Errorf("%q is expected to fail, by %s", p, name)
 		}
 	}
@@ -99,5 +99,30 @@ func TestAMemberThatMetASilentSeedMustStillResumeAtItsCommit(t *testing.T) {
 	h.add(history.Entry{Kind: history.Read, At: s(153), Client: "member", Group: "steady", Topic: history.Main, Offset: 1, Events: []history.EventID{b}})
 	if report := h.judge(t); report.Err() == nil || !slices.Contains(report.Broken(), FromCommit) {
 		t.Errorf("it went back behind its commit, and yet:\n%s", text(report))
+	}
+}
+
+func TestOnlyAMemberThatMetADeadNodeAndAFrozenOneIsExpectedToJoinAnew(t *testing.T) {
+	for name, doctor := range map[string]func(story){
+		"":                          func(story) {},
+		"no node was frozen":        func(h story) { h.drop("freeze") },
+		"it froze only just then":   func(h story) { h["freeze"].At = s(100.5) },
+		"the node died long before": func(h story) { h["death"].Asked, h["death"].At = s(97), s(97) },
+		"it gave up without a wait": func(h story) { h["gave in"].At = s(100.2) },
+		"it had another complaint":  func(h story) { h["gave in"].Text = "unable to join group session: EOF" },
+		"it rejoined long after":    func(h story) { h["rejoin"].At = s(111) },
+		"it rejoined twice": func(h story) {
+			h.add(history.Entry{Kind: history.Assigned, At: s(105), Client: "member", Group: "steady"})
+		},
+	} {
+		h := soundStory()
+		h["freeze"] = &history.Entry{Kind: history.Fault, Asked: s(96), At: s(96), ID: 30, Node: "n6", Effect: history.Frozen}
+		h["death"] = &history.Entry{Kind: history.Fault, Asked: s(100), At: s(100), ID: 31, Node: "n7", Effect: history.Down}
+		h["gave in"] = &history.Entry{Kind: history.Dropped, At: s(100.8), Client: "member", Group: "steady", Text: "unable to dial: connect: connection refused"}
+		h["rejoin"] = &history.Entry{Kind: history.Assigned, At: s(104), Client: "member", Group: "steady"}
+		doctor(h)
+		if report := h.judge(t); (report.Err() == nil) != (name == "") || !slices.Contains(report.Broken(), NoRebalance) {
+			t.Errorf("%q, and yet:\n%s", name, text(report))
+		}
 	}
 }
