@@ -4,8 +4,11 @@
 
 **Cause.** A node that knows of no owner named itself as the coordinator, and then refused. That was for franz-go, which gives up its session otherwise. Java's OffsetFetch waits for a coordinator without a limit, but fails for good at the first refusal after `default.api.timeout.ms`.
 
-**Fix.** For a group with no owner, Java gets COORDINATOR_NOT_AVAILABLE from FindCoordinator, as from Kafka. Not so while a node may be frozen: it might ask that node next, and wait 30 s. Other clients, and transactional ids, are answered as before.
+**Fix.** For a group with no owner, in which this node has refused an OffsetFetch under KIP-848, Java gets COORDINATOR_NOT_AVAILABLE from FindCoordinator, as from Kafka. Not so while a node may be frozen: it might ask that node next, and wait 30 s. Other clients, and transactional ids, are answered as before.
 
 **Test.** `TestJavaIsToldOfNoCoordinatorWhileItsGroupHasNoOwner`.
+
+**A first version** said so to every Java consumer, and `TestConsumersReadOnWhileNoLaneCanHaveAnOwner` failed in a full run of CI. After its other nodes were killed, a classic consumer found no coordinator and read nothing for four minutes.
+We infer that its `poll()` never got as far as validating its positions at their new leader, which comes after the search for a coordinator.
 
 **Cost.** None was seen.

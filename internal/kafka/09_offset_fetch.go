@@ -89,6 +89,9 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 			} else if errs[i] == nil {
 				outcomes[i].Topics = s.askedCommits(callerOf(ctx), asked, byID, commits[i])
 			}
+			if asked.MemberID != nil && asked.MemberEpoch >= 0 && kerr.IsRetriable(kerr.ErrorForCode(outcomes[i].ErrorCode)) {
+				s.refusedGroups.add(asked.Group)
+			}
 			if req.Version >= unstableVersion && c.gets(workaround.RepeatOffsetFetch) {
 				askAgain(&outcomes[i], asked)
 			}

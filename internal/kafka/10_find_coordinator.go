@@ -4,8 +4,10 @@ package kafka
 
 import (
 	"context"
+	"hash/maphash"
 	"net"
 	"strconv"
+	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -60,10 +62,46 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 
 // awaitsOwner reports whether to tell a client that there is no coordinator, where this node would name itself for want of an owner.
 // Java waits for a coordinator for as long as it takes, but poll throws once one has refused its OffsetFetch for 60 s.
-// While a node may be frozen it is better off here, since it might ask that one next.
+// That is under KIP-848. A classic member must be given one, since without it Java reads no partition whose leader has changed.
+// While a node may be frozen any member is better off here, since it might ask that one next.
 func (s *Server) awaitsOwner(c *conn, named Broker, group string) bool {
-	owner, _ := s.backend.Home(group)
-	return owner.ID == -1 && named.ID == s.backend.Self().ID && c.gets(workaround.StayAtDeputy) && !s.mayHaveFrozenNode()
+	if owner, _ := s.backend.Home(group); owner.ID != -1 {
+		s.refusedGroups.remove(group)
+		return false
+	}
+	return named.ID == s.backend.Self().ID && c.gets(workaround.StayAtDeputy) && s.refusedGroups.has(group) && !s.mayHaveFrozenNode()
+}
+
+// maxRefusedGroups bounds their memory. One that is forgotten comes back with its next refusal.
+const maxRefusedGroups = 4096
+
+// refusedGroups are those in which a member under KIP-848 has asked this node for its commits in vain.
+type refusedGroups struct {
+	mu     sync.Mutex
+	hashes map[uint64]bool
+}
+
+var groupSeed = maphash.MakeSeed()
+
+func (r *refusedGroups) add(group string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.hashes == nil || len(r.hashes) == maxRefusedGroups {
+		r.hashes = map[uint64]bool{}
+	}
+	r.hashes[maphash.String(groupSeed, group)] = true
+}
+
+func (r *refusedGroups) remove(group string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.hashes, maphash.String(groupSeed, group))
+}
+
+func (r *refusedGroups) has(group string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.hashes[maphash.String(groupSeed, group)]
 }
 
 // deputyNote tells whoever looks into a group that the node which is named is not its owner. Clients ignore a message that comes with no error.

@@ -14,6 +14,16 @@ func TestJavaIsToldOfNoCoordinatorWhileItsGroupHasNoOwner(t *testing.T) {
 		}
 		expectCode(t, "with an owner", find("apache-kafka-java", "4.4.0"), nil)
 		s.fake.noGroupOwner.Store(true)
+		askInVain := func(member *string, epoch int32) {
+			s.fake.change(func() { s.fake.storeDown = true })
+			ask[*kmsg.OffsetFetchResponse](s.dialAs("apache-kafka-java", "4.4.0"), &kmsg.OffsetFetchRequest{
+				Version: 9, Groups: []askedGroup{{Group: "readers", MemberID: member, MemberEpoch: epoch}},
+			})
+			s.fake.change(func() { s.fake.storeDown = false })
+		}
+		askInVain(nil, -1)
+		expectCode(t, "a classic member, which reads on only if it has a coordinator", find("apache-kafka-java", "4.4.0"), nil)
+		askInVain(new("member"), 1)
 		expectCode(t, "with none", find("apache-kafka-java", "4.4.0"), kerr.CoordinatorNotAvailable)
 		expectCode(t, "franz-go", find("kgo", "v1.22.4"), nil)
 		s.silence(otherBroker)

@@ -76,6 +76,7 @@ type Server struct {
 	named          namedProducers
 	sleepers       sleepers
 	hush           hush
+	refusedGroups  refusedGroups
 	largeCharges   *semaphore.Weighted
 	// roll is never nil. firstListed are the brokers in the first reply to Metadata.
 	roll        atomic.Pointer[roll]

@@ -179,7 +179,7 @@ var table = []workaround{
 	{
 		name: "stay-at-deputy", member: StayAtDeputy, affects: []releases{java.from("3.0.0")},
 		problem: "A member that looks for its coordinator may ask a frozen node, and waits 30 s there. Twice in a row costs it its session. Under KIP-848, `poll` throws once a coordinator has refused its OffsetFetch for 60 s.",
-		remedy:  "While a node is silent, and after its own pause, a node answers a heartbeat or commit that fails with COORDINATOR_LOAD_IN_PROGRESS, for up to 5 s. The member stays, and is served. At other times, a group with no owner has no coordinator for this client, which waits for one.",
+		remedy:  "While a node is silent, and after its own pause, a node answers a heartbeat or commit that fails with COORDINATOR_LOAD_IN_PROGRESS, for up to 5 s. The member stays, and is served. At other times, a group with no owner has no coordinator for a member under KIP-848 whose OffsetFetch has been refused, and it waits for one.",
 		code:    "kafka/groups.go", journal: "sessions.md#staying-at-a-node-that-answers",
 	},
 	{
