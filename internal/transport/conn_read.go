@@ -312,12 +312,12 @@ func (c *Conn) awaitGate(bytes int64) (admitted bool) {
 // readCall waits for memory, which is the server's back-pressure, and reads the whole frame.
 func (c *Conn) readCall(p preamble) (*Call, error) {
 	s := c.server
-	// A request that is larger than a whole share takes the share, which keeps it the only one,
-	// and overdraws the rest once it has arrived. Its client would send it again for ever if it were refused.
+	// A request that is larger than a whole share is charged only that much, and is the only such one.
+	// It overdraws the rest once it has arrived. Its client would send it again for ever if it were refused.
 	reserved := min(p.Cost, s.onTrial.capacity)
 	arrived := len(c.inbox.unread) >= SizeBytes+p.frameBytes
 	if !arrived {
-		share := c.shareFor(p)
+		share := c.shareFor(p).partFor(reserved)
 		if !share.take(reserved, c.ending) {
 			return nil, errFinishing
 		}
@@ -344,15 +344,16 @@ func (c *Conn) readCall(p preamble) (*Call, error) {
 	return next, nil
 }
 
-// readAbridged takes a whole share, as the largest frames do in readCall.
+// readAbridged is charged as the largest frames are in readCall.
 func (c *Conn) readAbridged(p preamble) (*Call, error) {
 	s := c.server
 	reserved := s.onTrial.capacity
-	if !s.onTrial.take(reserved, c.ending) {
+	share := s.onTrial.partFor(reserved)
+	if !share.take(reserved, c.ending) {
 		return nil, errFinishing
 	}
-	defer s.onTrial.give(reserved)
-	c.reading.share.Store(s.onTrial)
+	defer share.give(reserved)
+	c.reading.share.Store(share)
 	if !s.memory.take(reserved, c.ending) {
 		return nil, errFinishing
 	}
@@ -386,7 +387,7 @@ func (r *pacedReader) Read(p []byte) (n int, err error) {
 	return n, r.err
 }
 
-func (c *Conn) shareFor(p preamble) *allowance {
+func (c *Conn) shareFor(p preamble) *share {
 	const trustedGrowth = 8
 	if trust := c.server.onTrust; p.frameBytes <= trustedGrowth*c.largestFrame && p.Cost <= trust.capacity {
 		return trust

@@ -138,12 +138,13 @@ func (c *Conn) sendUntil(stop <-chan struct{}) {
 // sendCopy goes on sending while it waits for the memory, which it may then not need.
 func (c *Conn) sendCopy() {
 	s, size := c.server, totalBytes(c.outbox)
+	share := s.onTrial.partFor(size)
 	waiting, stopWaiting := context.WithTimeout(s.ctx, MaxPinTime)
 	granted := make(chan bool)
 	go func() {
-		taken := s.onTrial.take(size, waiting.Done())
+		taken := share.take(size, waiting.Done())
 		if taken && !s.memory.take(size, waiting.Done()) {
-			s.onTrial.give(size)
+			share.give(size)
 			taken = false
 		}
 		stopWaiting()
@@ -157,9 +158,9 @@ func (c *Conn) sendCopy() {
 		}
 		return
 	}
-	defer s.onTrial.give(size)
+	defer share.give(size)
 	defer s.memory.give(size)
-	c.writing.share.Store(s.onTrial)
+	c.writing.share.Store(share)
 	defer c.writing.share.Store(nil)
 	if len(c.outbox) > 0 {
 		rest := bytes.Join(c.outbox, nil)

@@ -99,13 +99,10 @@ type pace struct {
 	since atomic.Int64 // an instant, or 0 if there is no such transfer
 	moved int
 	// share is the one that the transfer has room in, if any.
-	share atomic.Pointer[allowance]
+	share atomic.Pointer[share]
 }
 
-func (p *pace) holdsWhatIsWanted() bool {
-	share := p.share.Load()
-	return share != nil && share.waiting() > 0
-}
+func (p *pace) holdsWhatIsWanted() bool { return p.share.Load().isWanted() }
 
 const strideBytes = 32 << 10
 

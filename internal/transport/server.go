@@ -76,9 +76,9 @@ type Server struct {
 	// memory is charged for everything in flight.
 	memory *allowance
 	// What moves at a client's pace, half read or half written, also needs room in one of these,
-	// so stalled clients can never take more than half of memory. A frame is onTrust if its
+	// so stalled clients can never take much more than half of memory. A frame is onTrust if its
 	// connection has delivered one like it before, and then does not queue with strangers.
-	onTrust, onTrial *allowance
+	onTrust, onTrial *share
 	// kept is apart because it lasts as long as a connection.
 	kept *allowance
 	// tabs is for the connections themselves.
@@ -117,8 +117,8 @@ func NewServer(config Config) *Server {
 		warnings: rate.Sometimes{First: 10, Interval: warningInterval},
 		started:  time.Now(),
 		memory:   &allowance{capacity: inFlightBytes},
-		onTrust:  &allowance{capacity: inFlightBytes / 4},
-		onTrial:  &allowance{capacity: inFlightBytes / 4},
+		onTrust:  newShare(inFlightBytes / 4),
+		onTrial:  newShare(inFlightBytes / 4),
 		kept:     &allowance{capacity: keptBytes},
 		brief:    newRooms(config.MemoryBytes),
 		lasting:  newRooms(config.MemoryBytes),

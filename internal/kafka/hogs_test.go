@@ -1,0 +1,74 @@
+package kafka
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"driftlog/test/known"
+)
+
+// What one client sends, or how slowly, must not stop the others. These servers have the memory for requests of a node with 256 MiB.
+var modestNode = Config{MemoryBytes: 24 << 20}
+
+// trickle sends a Produce request at 240 kB/s, which is too fast to count as a stall.
+func (s *testServer) trickle(bytes int) {
+	c, frame := s.dial(), frameOf(produceRequest(13, "events", eventOf(bytes)), 1)
+	go func() {
+		for part := range slices.Chunk(frame, 6000) {
+			if _, err := c.Write(part); err != nil {
+				return
+			}
+			select {
+			case <-time.After(25 * time.Millisecond):
+			case <-s.t.Context().Done():
+			}
+		}
+	}()
+}
+
+// waitOfNewcomer is how long a new connection waits for the ack of one event.
+func (s *testServer) waitOfNewcomer(bytes int) time.Duration {
+	began := time.Now()
+	expectCode(s.t, "a newcomer's append", s.dial().produce(produceRequest(13, "large", eventOf(bytes)))[0].ErrorCode, nil)
+	return time.Since(began)
+}
+
+func TestSlowUploadsDoNotStopSmallerOnes(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow     []int
+		newcomer int
+	}{
+		"larger than a share":    {[]int{10 << 20}, 1_000_000},
+		"larger than all memory": {[]int{30 << 20}, 1_000_000},
+		"and more behind it":     {[]int{10 << 20, 10 << 20, 3 << 20}, 1_000_000},
+		"a crowd of large ones":  {slices.Repeat([]int{1_300_000}, 8), 500_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, modestNode, func(t *testing.T, s *testServer) {
+				s.allowLargeBatches()
+				for _, bytes := range c.slow {
+					s.trickle(bytes)
+				}
+				time.Sleep(time.Second)
+				if waited := s.waitOfNewcomer(c.newcomer); waited > time.Second {
+					t.Errorf("the newcomer waited %v", waited)
+				}
+				if open := s.transport.Usage().Connections; open != len(c.slow)+1 {
+					t.Errorf("%d connections are left", open)
+				}
+			})
+		})
+	}
+}
+
+func TestASlowUploadDoesNotStopAnotherHugeOne(t *testing.T) {
+	inVirtualTime(t, modestNode, func(t *testing.T, s *testServer) {
+		s.allowLargeBatches()
+		s.trickle(10 << 20)
+		time.Sleep(time.Second)
+		if waited := s.waitOfNewcomer(3 << 20); waited > time.Second {
+			known.Shows(t, "slow-upload", "it waited %v", waited)
+		}
+	})
+}
