@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -69,6 +70,25 @@ func TestASlowUploadDoesNotStopAnotherHugeOne(t *testing.T) {
 		time.Sleep(time.Second)
 		if waited := s.waitOfNewcomer(3 << 20); waited > time.Second {
 			known.Shows(t, "slow-upload", "it waited %v", waited)
+		}
+	})
+}
+
+func TestABatchLargerThanAShareReachesASlowReader(t *testing.T) {
+	const size, part = 15_000_000, 60_000
+	inVirtualTime(t, modestNode, func(t *testing.T, s *testServer) {
+		s.allowLargeBatches()
+		s.waitOfNewcomer(size)
+		reader, req := s.dial(), fetchRequestAt(12, 0)
+		req.Topics[0].Topic = "large"
+		reader.send(req)
+		for got := 0; got < size; got += part {
+			if _, err := io.CopyN(io.Discard, reader, part); err != nil {
+				t.Fatalf("%v after %d bytes", err, got)
+			}
+			if time.Sleep(20 * time.Millisecond); got == size/2 && s.waitOfNewcomer(1_000_000) > time.Second {
+				t.Error("a producer waited for the reader")
+			}
 		}
 	})
 }

@@ -136,8 +136,10 @@ func (c *Conn) sendUntil(stop <-chan struct{}) {
 }
 
 // sendCopy goes on sending while it waits for the memory, which it may then not need.
+// One batch can be larger than a whole share. It is charged as such a request is while it arrives, and is the only one.
 func (c *Conn) sendCopy() {
-	s, size := c.server, totalBytes(c.outbox)
+	s := c.server
+	size := min(totalBytes(c.outbox), s.onTrial.capacity)
 	share := s.onTrial.partFor(size)
 	waiting, stopWaiting := context.WithTimeout(s.ctx, MaxPinTime)
 	granted := make(chan bool)
