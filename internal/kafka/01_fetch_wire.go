@@ -31,6 +31,7 @@ type fetchRequest struct {
 	zone                    string // the client's rack
 	wanted                  []fetchPartition
 	forgotten               []fetchKey
+	nameBytes               int // of the topics in both, each of whose partitions share one copy
 }
 
 func (r *fetchRequest) decode(body []byte, version int16, flexible bool) error {
@@ -46,7 +47,7 @@ func (r *fetchRequest) decode(body []byte, version int16, flexible bool) error {
 		r.sessionID, r.sessionEpoch = d.int32(), d.int32()
 	}
 	decodeFetchTopics(&d, version, minFetchPartitionBytes, func(topic topicRef, partitions int) {
-		r.wanted = slices.Grow(r.wanted, partitions)
+		r.wanted, r.nameBytes = slices.Grow(r.wanted, partitions), r.nameBytes+len(topic.name)
 		for range partitions {
 			key := fetchKey{topic, d.int32()}
 			r.wanted = append(r.wanted, fetchPartition{fetchKey: key, fetchPosition: decodeFetchPosition(&d, version)})
@@ -54,7 +55,7 @@ func (r *fetchRequest) decode(body []byte, version int16, flexible bool) error {
 	})
 	if version >= fetchSessionVersion {
 		decodeFetchTopics(&d, version, 4, func(topic topicRef, partitions int) {
-			r.forgotten = slices.Grow(r.forgotten, partitions)
+			r.forgotten, r.nameBytes = slices.Grow(r.forgotten, partitions), r.nameBytes+len(topic.name)
 			for range partitions {
 				r.forgotten = append(r.forgotten, fetchKey{topic, d.int32()})
 			}
@@ -94,15 +95,9 @@ func decodeFetchPosition(d *decoder, version int16) fetchPosition {
 	return position
 }
 
-func (r *fetchRequest) footprint() (bytes int) {
+func (r *fetchRequest) footprint() int {
 	const keyBytes = 48
-	for i := range r.wanted {
-		bytes += fetchPartitionBytes + len(r.wanted[i].topic.name)
-	}
-	for _, key := range r.forgotten {
-		bytes += keyBytes + len(key.topic.name)
-	}
-	return bytes
+	return len(r.wanted)*fetchPartitionBytes + len(r.forgotten)*keyBytes + r.nameBytes
 }
 
 // A fetchEncoder writes a reply whose batches stay where they are, in the lanes' memory.

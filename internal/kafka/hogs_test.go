@@ -3,8 +3,12 @@ package kafka
 import (
 	"io"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/test/known"
 )
@@ -90,5 +94,34 @@ func TestABatchLargerThanAShareReachesASlowReader(t *testing.T) {
 				t.Error("a producer waited for the reader")
 			}
 		}
+	})
+}
+
+// An append that the lane holds stands for any request that waits, such as a JoinGroup.
+func TestAWideFetchTakesNoMemoryUntilItsTurn(t *testing.T) {
+	inVirtualTime(t, modestNode, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.holding = true })
+		c, first, wide := s.dial(), produceRequest(13, "events", eventOf(10)), fetchRequestAt(12, make([]int64, 20_000)...)
+		go c.Write(slices.Concat(c.frame(first), c.frame(wide)))
+		if synctest.Wait(); s.transport.Heavy(s.transport.Usage().InFlightBytes) {
+			t.Errorf("%d bytes are charged", s.transport.Usage().InFlightBytes)
+		}
+		s.fake.stopHolding()
+		expectCode(t, "the append", c.produced(first)[0].ErrorCode, nil)
+		if got := c.fetched(wide); len(got) != 20_000 || len(got[0].RecordBatches) == 0 {
+			t.Errorf("%d partitions were answered, or the event is missing", len(got))
+		}
+	})
+}
+
+func TestAFetchIsChargedOnceForEachTopicsName(t *testing.T) {
+	inVirtualTime(t, modestNode, func(t *testing.T, s *testServer) {
+		c, poll := s.dial(), longPoll(0)
+		poll.Version, poll.ForgottenTopics = 12, []kmsg.FetchRequestForgottenTopic{{Topic: strings.Repeat("x", 32_000), Partitions: make([]int32, 17_000)}}
+		c.send(poll)
+		if synctest.Wait(); s.transport.Usage().InFlightBytes > 1<<20 {
+			t.Errorf("%d bytes are charged", s.transport.Usage().InFlightBytes)
+		}
+		c.fetched(poll)
 	})
 }

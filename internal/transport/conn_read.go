@@ -421,7 +421,7 @@ func (c *Conn) awaitPlaces(p Plan) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.clearing = p.Alone
-	for c.places+p.places() > MaxPlaces && !c.finishing {
+	for (c.places+p.places() > MaxPlaces || p.InTurn && c.first != nil) && !c.finishing {
 		c.endHoldsIfBlockingLocked()
 		c.shortened.Wait()
 	}

@@ -38,6 +38,8 @@ type Plan struct {
 	// Alone is for a request that is read only once all earlier ones have been answered, and is answered before the next is read.
 	// No memory is held for those that wait.
 	Alone bool
+	// InTurn is for a request that could do nothing but hold its memory until all earlier ones have been answered. It is read only then.
+	InTurn bool
 	// Greeting is for a request that only opens a connection. At shutdown, one that has had no other is reset.
 	Greeting bool
 }
