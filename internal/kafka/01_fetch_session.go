@@ -93,10 +93,22 @@ func (c *conn) updateSession(f *fetch) bool {
 	}
 	if len(s.byKey) < len(s.partitions) {
 		s.partitions = slices.DeleteFunc(s.partitions, func(p *fetchPartition) bool { return s.byKey[p.fetchKey] == nil })
+		s.shrink()
 	}
 	s.nextEpoch = s.nextEpoch%math.MaxInt32 + 1
 	f.partitions = s.partitions
 	return true
+}
+
+// shrink frees the room of partitions that are no longer charged for. A map never gives any back.
+func (s *fetchSession) shrink() {
+	if worthPooling(s.partitions) {
+		return
+	}
+	s.partitions, s.byKey = append([]*fetchPartition(nil), s.partitions...), make(map[fetchKey]*fetchPartition, len(s.partitions))
+	for _, p := range s.partitions {
+		s.byKey[p.fetchKey] = p
+	}
 }
 
 func (k fetchKey) sessionBytes() int { return fetchPartitionBytes + len(k.topic.name) }

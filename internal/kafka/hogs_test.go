@@ -125,3 +125,26 @@ func TestAFetchIsChargedOnceForEachTopicsName(t *testing.T) {
 		c.fetched(poll)
 	})
 }
+
+func TestAFetchSessionThatShrinksFreesWhatItIsNoLongerChargedFor(t *testing.T) {
+	const sessions, partitions, mostBytes = 100, 3000, 64 << 10 // a session that keeps its room has over 200 KB
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		req := fetchRequestAt(12, make([]int64, partitions)...)
+		req.SessionEpoch, req.ForgottenTopics = newSessionEpoch, []kmsg.FetchRequestForgottenTopic{{Topic: "events"}}
+		for p := int32(1); p < partitions; p++ {
+			req.ForgottenTopics[0].Partitions = append(req.ForgottenTopics[0].Partitions, p)
+		}
+		before, c, next := int(liveBytes()), (*rawClient)(nil), fetchRequestAt(12, 0)
+		for range sessions {
+			c = s.dial()
+			next.SessionID, next.SessionEpoch = ask[*kmsg.FetchResponse](c, req).SessionID, 1
+		}
+		if each := (int(liveBytes()) - before) / sessions; each > mostBytes {
+			t.Errorf("a session of one partition takes %d bytes", each)
+		}
+		s.dial().append(eventOf(10))
+		if got := c.fetch(next); len(got) != 1 || len(got[0].RecordBatches) == 0 {
+			t.Errorf("the session's next fetch got %+v", got)
+		}
+	})
+}
