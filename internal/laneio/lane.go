@@ -265,7 +265,7 @@ func (l *Lane) keepInTail(effects lane.Effects) {
 			l.sweepSoon()
 		}
 	}
-	if len(effects.Commits) > 0 && tail.WantsPack(l.owner.State().UnpackedBytes()) {
+	if len(effects.Commits) > 0 && tail.WantsPack(l.ID, l.owner.State().UnpackedBytes()) {
 		ring(l.due.pack)
 	}
 	if effects.End != nil {

@@ -137,7 +137,7 @@ func (l *Lane) packer() func() outcome {
 			return outcome{wait: lookInterval}
 		}
 		filling := began.Sub(fillingSince)
-		if failure == nil && !inherited && filling < l.chores.Urgency(maxUnpackedAge, true) && !tail.WantsPack(unpackedBytes) {
+		if failure == nil && !inherited && filling < l.chores.Urgency(maxUnpackedAge, true) && !tail.WantsPack(l.ID, unpackedBytes) {
 			return outcome{wait: lookInterval}
 		}
 		var packs int

@@ -216,10 +216,14 @@ func (t *Tail) RoundBytes(inherited bool) int64 {
 }
 
 // WantsPack reports whether a lane with so much unpacked should pack now: it has enough, or the
-// lanes together are running out of room and it has no less than the average.
-func (t *Tail) WantsPack(unpackedBytes int64) bool {
+// lanes together are running out of room and it has no less than the average. The bodies that it
+// keeps here count in full, even if their events have been deleted: one old run keeps all that came after it.
+func (t *Tail) WantsPack(lane format.LaneID, unpackedBytes int64) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	if n := t.needs[lane]; n != nil && unpackedBytes > 0 {
+		unpackedBytes = max(unpackedBytes, n.bytes)
+	}
 	return unpackedBytes >= t.PackBytes() || t.crowded() && t.isAboveAverage(unpackedBytes)
 }
 
