@@ -133,6 +133,11 @@ func (o *Owner) Refuse(on bool) {
 		o.Cut()
 	}
 	o.Dismiss(ErrExpired, func(w chain.Waiter) bool { _, is := w.(*waitingAppend); return is })
+	o.RefuseParked()
+}
+
+// RefuseParked gives an error to the appends that wait for room, and so frees their callers' memory. It is for when none is in sight.
+func (o *Owner) RefuseParked() {
 	for _, a := range o.parked {
 		o.turnAway(a, ErrExpired)
 	}

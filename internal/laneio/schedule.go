@@ -384,10 +384,13 @@ func (l *Lane) overflowing() bool {
 	return l.config.Tail.Overflowing(l.ID) || l.producersOverflow.Load()
 }
 
+// awaitRoom keeps appends waiting while chores are slow, but not for long once those fail. Or the node's memory for requests
+// would fill with them, and then no client would get any answer.
 func (l *Lane) awaitRoom() {
 	for l.overflowing() && l.sleep(timing.Tick, nil) {
-		if l.signs.packFailing.Load() || l.signs.spillFailing.Load() {
-			l.signs.blocked.Add(int64(timing.Tick))
+		failing := l.signs.packFailing.Load() || l.signs.spillFailing.Load()
+		if failing && time.Duration(l.signs.blocked.Add(int64(timing.Tick))) > timing.Request {
+			l.step((*lane.Owner).RefuseParked)
 		}
 	}
 	l.signs.blocked.Store(0)

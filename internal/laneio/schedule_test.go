@@ -3,15 +3,20 @@ package laneio
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"driftlog/internal/archive"
 	"driftlog/internal/batch"
+	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
+	"driftlog/internal/timing"
 )
 
 func TestAPackIsAsLargeAsAConnectionCarriesInTime(t *testing.T) {
@@ -67,4 +72,87 @@ func TestPacksThatAreTooLargeForTheStoreAreBegunAgainSmaller(t *testing.T) {
 		}
 		time.Sleep(time.Minute) // for the attempts that have lost
 	})
+}
+
+// appendMiB returns at once. The channel is closed when the append has its outcome.
+func appendMiB(l *Lane, p format.Partition, sequence int32) (*lane.Append, <-chan struct{}) {
+	b, done := append(event(sequence), make([]byte, 1<<20-batch.HeaderBytes)...), make(chan struct{})
+	binary.BigEndian.PutUint32(b[8:], 1<<20-12)
+	a := &lane.Append{Partition: p, Batch: b, Waiter: waiter(func() { close(done) })}
+	l.Append([]*lane.Append{a})
+	return a, done
+}
+
+func TestEventsThatAreDeletedBehindAnUnpackedOneDoNotFillTheTail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := found(t, 24<<20, new(endings))
+		defer l.Abandon()
+		state, quiet := l.owner.State(), format.Partition{Topic: 2}
+		must(t, state.Apply(&format.Segment{At: state.Next, Nonce: state.Nonce, Placement: format.Placement{CatalogSlots: 2, Partitions: []format.Partition{quiet}}}))
+		l = New(l.config, state, new(endings))
+		defer l.Abandon()
+		l.Start()
+		appendMiB(l, quiet, 0)
+		for sequence := range int32(48) {
+			began := time.Now()
+			a, done := appendMiB(l, payments, sequence)
+			if <-done; a.Err != nil || time.Since(began) > timing.Request {
+				t.Fatalf("append %d took %v: %v", sequence, time.Since(began), a.Err)
+			}
+			must(t, l.commit(t.Context(), format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: a.Offset + 1}}}))
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+// A packlessBucket keeps packs waiting, and then fails them if it is to.
+type packlessBucket struct {
+	*storeio.Memory
+	delay   time.Duration
+	failing *atomic.Bool
+}
+
+func (b packlessBucket) Put(ctx context.Context, key string, body [][]byte) error {
+	if strings.Contains(key, "packs/") {
+		if time.Sleep(b.delay); b.failing.Load() {
+			return errors.New("internal error")
+		}
+	}
+	return b.Memory.Put(ctx, key, body)
+}
+
+func TestAppendsAreRefusedWhilePacksFailButNotWhileTheyAreSlow(t *testing.T) {
+	for name, fails := range map[string]bool{"failing": true, "slow": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				bucket := packlessBucket{storeio.NewMemory(), 2 * timing.Request, new(atomic.Bool)}
+				if bucket.failing.Store(fails); fails {
+					bucket.delay = 0
+				}
+				l := foundIn(t, bucket, 4<<20, new(endings))
+				defer time.Sleep(time.Minute) // for the puts that are on their way
+				defer l.Abandon()
+				l.Start()
+				refusals := 0
+				for sequence := int32(0); sequence < 16; {
+					a, done := appendMiB(l, payments, sequence)
+					select {
+					case <-done:
+					case <-time.After(time.Minute):
+						t.Fatalf("append %d has no answer", sequence)
+					}
+					if a.Err == nil && a.Offset == int64(sequence) {
+						sequence++
+					} else if a.Err != lane.ErrExpired || a.InDoubt {
+						t.Fatalf("append %d got offset %d: %v", sequence, a.Offset, a.Err)
+					} else if refusals++; refusals == 3 {
+						bucket.failing.Store(false)
+					}
+				}
+				if (refusals > 0) != fails {
+					t.Errorf("%d were refused", refusals)
+				}
+			})
+		})
+	}
 }
