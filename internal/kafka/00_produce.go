@@ -40,6 +40,8 @@ const (
 
 	// A timeout that is too short for any append is meant for replication, and not for the client's own wait.
 	leastPatience = 500 * time.Millisecond
+	// maxInflating is long after a request's answer was due. It holds its memory meanwhile, and a few bytes can take long to decompress.
+	maxInflating = 10 * time.Second
 )
 
 var (
@@ -47,6 +49,7 @@ var (
 	errZstdTooEarly   = refusal{kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later"}
 	errNoKey          = refusal{kerr.InvalidRecord.Code, "every event of a compacted topic needs a key"}
 	errNotIdempotent  = refusal{kerr.InvalidRecord.Code, "this topic has require.idempotence=true: turn idempotence on in the producer"}
+	errOutstayed      = errors.New("the request's batches take too long to decompress: send this one again")
 	errTooManyEntries = errors.New("too many topics and partitions")
 )
 
@@ -72,6 +75,8 @@ type produce struct {
 	undecided  atomic.Int32 // how many of them
 	room       int32        // for entries, if that has been awaited
 	began      instant      // if it is timed
+	// inflatingSince is when the first of its compressed batches was examined.
+	inflatingSince instant
 	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
 	stamps, outOfMemory bool
 	// piped says that it counts in its connection's [pipeline], and awaited in the server's [hush].
@@ -280,6 +285,13 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	case partition.leftOutBytes > 0:
 		return p.conn.refuseLeftOut(topic, partition.leftOutBytes)
 	}
+	name := format.Partition{Topic: topic.ID, Index: partition.index}
+	if b := batch.First(partition.records); b != nil && b.Codec() != batch.Uncompressed && !p.mayInflate() {
+		if !b.Idempotent() {
+			p.pipe(partition, name).Add(name)
+		}
+		return errOutstayed
+	}
 	valid, digest, keyless, err := batch.Examine(partition.records, len(partition.records))
 	if err != nil {
 		return err
@@ -293,7 +305,6 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	if valid.Codec() == batch.Zstd && p.version < produceZstdVersion {
 		return errZstdTooEarly
 	}
-	name := format.Partition{Topic: topic.ID, Index: partition.index}
 	var refusals *lane.Refusals
 	if !valid.Idempotent() {
 		if refusals = p.pipe(partition, name); p.abandoned {
@@ -347,6 +358,17 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	p.appends = append(p.appends, a)
 	partition.append = &p.appends[len(p.appends)-1]
 	return err
+}
+
+// mayInflate is asked before each compressed batch. The first may, so a client that sends the rest again gets on.
+// A client that wants no acks may hang up as soon as it has sent them.
+func (p *produce) mayInflate() bool {
+	now := p.conn.server.now()
+	if p.inflatingSince == 0 {
+		p.inflatingSince = now
+	}
+	spent := now - p.inflatingSince
+	return spent < leastPatience || spent < maxInflating && (p.acks == 0 || !p.conn.Gone())
 }
 
 // asksSeldom is true of franz-go. After a refusal with no hint it waits for Metadata, for up to 5 s. After any hint it tries again soon.

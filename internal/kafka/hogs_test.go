@@ -10,6 +10,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/batch"
+	"driftlog/internal/batch/batchtest"
 	"driftlog/test/known"
 )
 
@@ -145,6 +147,40 @@ func TestAFetchSessionThatShrinksFreesWhatItIsNoLongerChargedFor(t *testing.T) {
 		s.dial().append(eventOf(10))
 		if got := c.fetch(next); len(got) != 1 || len(got[0].RecordBatches) == 0 {
 			t.Errorf("the session's next fetch got %+v", got)
+		}
+	})
+}
+
+// Decompressing takes no virtual time, so a wait for the catalog stands for a slow first batch.
+func TestASlowRequestsBatchesAreNotDecompressedOnceItsClientHasGone(t *testing.T) {
+	zipped := batchtest.Seal(batchtest.Compress(batchtest.Draft(batchtest.Events(make([]byte, 1000))...), batch.Gzip))
+	for _, c := range []struct {
+		gone     bool
+		acks     int16
+		examined int
+	}{{false, -1, 4}, {true, -1, 1}, {true, 0, 4}} {
+		inVirtualTime(t, modestNode, func(t *testing.T, s *testServer) {
+			s.fake.change(func() { s.fake.holding, s.fake.storeDown = true, true })
+			req := produceRequest(13, "events", zipped)
+			req.Acks, req.Topics = c.acks, slices.Concat(req.Topics, produceRequest(13, "unknown", zipped).Topics, produceRequest(13, "events", zipped, zipped, zipped).Topics)
+			s.dial().send(req)
+			if synctest.Wait(); c.gone {
+				s.transport.HangUp()
+			}
+			if time.Sleep(maxInflating); s.fake.heldAppends() != c.examined {
+				t.Errorf("%+v: the lane got %d batches", c, s.fake.heldAppends())
+			}
+		})
+	}
+}
+
+func TestNoRequestGoesOnDecompressingForLong(t *testing.T) {
+	inVirtualTime(t, modestNode, func(t *testing.T, s *testServer) {
+		p := &produce{conn: &conn{server: s.Server}}
+		for began := time.Now(); time.Since(began) < 2*maxInflating; time.Sleep(time.Second) {
+			if may := p.mayInflate(); may != (time.Since(began) < maxInflating) {
+				t.Fatalf("after %v, it may: %v", time.Since(began), may)
+			}
 		}
 	})
 }
