@@ -69,6 +69,40 @@ func TestSlowUploadsDoNotStopSmallerOnes(t *testing.T) {
 	}
 }
 
+// On the smallest node, a request of most clients' default size takes nearly half a share.
+func TestASlowUploadDoesNotStopAnotherOfTheUsualSize(t *testing.T) {
+	inVirtualTime(t, Config{MemoryBytes: 9_500 << 10}, func(t *testing.T, s *testServer) {
+		s.allowLargeBatches()
+		s.trickle(1_000_000)
+		time.Sleep(time.Second)
+		if waited := s.waitOfNewcomer(1_000_000); waited > time.Second {
+			t.Errorf("the newcomer waited %v", waited)
+		}
+	})
+}
+
+func TestTwoSlowReadersBothGetRepliesOfTheLargestSize(t *testing.T) {
+	const part = 20_000
+	inVirtualTime(t, modestNode, func(t *testing.T, s *testServer) {
+		s.allowLargeBatches()
+		size := s.transport.MaxReplyBytes() - 1000
+		s.waitOfNewcomer(size)
+		readers, req := []*rawClient{s.dial(), s.dial()}, fetchRequestAt(12, 0)
+		req.Topics[0].Topic = "large"
+		for _, reader := range readers {
+			reader.send(req)
+		}
+		for got := 0; got+part < size; got += part {
+			for _, reader := range readers {
+				if _, err := io.CopyN(io.Discard, reader, part); err != nil {
+					t.Fatalf("%v after %d bytes", err, got)
+				}
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+	})
+}
+
 func TestASlowUploadDoesNotStopAnotherHugeOne(t *testing.T) {
 	inVirtualTime(t, modestNode, func(t *testing.T, s *testServer) {
 		s.allowLargeBatches()

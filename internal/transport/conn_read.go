@@ -314,7 +314,7 @@ func (c *Conn) readCall(p preamble) (*Call, error) {
 	s := c.server
 	// A request that is larger than a whole share is charged only that much, and is the only such one.
 	// It overdraws the rest once it has arrived. Its client would send it again for ever if it were refused.
-	reserved := min(p.Cost, s.onTrial.capacity)
+	reserved := min(p.Cost, s.onTrial.mostBytes)
 	arrived := len(c.inbox.unread) >= SizeBytes+p.frameBytes
 	if !arrived {
 		share := c.shareFor(p).partFor(reserved)
@@ -347,7 +347,7 @@ func (c *Conn) readCall(p preamble) (*Call, error) {
 // readAbridged is charged as the largest frames are in readCall.
 func (c *Conn) readAbridged(p preamble) (*Call, error) {
 	s := c.server
-	reserved := s.onTrial.capacity
+	reserved := s.onTrial.mostBytes
 	share := s.onTrial.partFor(reserved)
 	if !share.take(reserved, c.ending) {
 		return nil, errFinishing
@@ -389,7 +389,7 @@ func (r *pacedReader) Read(p []byte) (n int, err error) {
 
 func (c *Conn) shareFor(p preamble) *share {
 	const trustedGrowth = 8
-	if trust := c.server.onTrust; p.frameBytes <= trustedGrowth*c.largestFrame && p.Cost <= trust.capacity {
+	if trust := c.server.onTrust; p.frameBytes <= trustedGrowth*c.largestFrame && p.Cost <= trust.mostBytes {
 		return trust
 	}
 	return c.server.onTrial

@@ -139,7 +139,7 @@ func (c *Conn) sendUntil(stop <-chan struct{}) {
 // One batch can be larger than a whole share. It is charged as such a request is while it arrives, and is the only one.
 func (c *Conn) sendCopy() {
 	s := c.server
-	size := min(totalBytes(c.outbox), s.onTrial.capacity)
+	size := min(totalBytes(c.outbox), s.onTrial.mostBytes)
 	share := s.onTrial.partFor(size)
 	waiting, stopWaiting := context.WithTimeout(s.ctx, MaxPinTime)
 	granted := make(chan bool)

@@ -76,7 +76,7 @@ type Server struct {
 	// memory is charged for everything in flight.
 	memory *allowance
 	// What moves at a client's pace, half read or half written, also needs room in one of these,
-	// so stalled clients can never take much more than half of memory. A frame is onTrust if its
+	// so stalled clients always leave three sixteenths of memory. A frame is onTrust if its
 	// connection has delivered one like it before, and then does not queue with strangers.
 	onTrust, onTrial *share
 	// kept is apart because it lasts as long as a connection.
@@ -140,7 +140,7 @@ func (s *Server) Context() context.Context { return s.ctx }
 func (s *Server) MaxCost() int { return s.config.MemoryBytes }
 
 // MaxReplyBytes is the largest reply that can be copied for a client that is slow to take it.
-func (s *Server) MaxReplyBytes() int { return min(maxPortionBytes, s.onTrial.capacity/2) }
+func (s *Server) MaxReplyBytes() int { return min(maxPortionBytes, s.onTrial.mostBytes/2) }
 
 func connectionsWithinFileLimit() int {
 	limit := syscall.Rlimit{Cur: 1024}

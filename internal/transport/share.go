@@ -2,9 +2,12 @@ package transport
 
 // A share is the memory for what moves at a client's pace. A slow client keeps its bytes for long, so none may have all of it.
 // Large transfers have a part of the share, and huge ones a part of that. Each waits for its own part first, where it holds up
-// no smaller one. Whatever the huge ones do, any other still fits.
+// no smaller one. A huge one is over half of the large ones' part, so two never fit together, and it counts for just that half.
+// So whatever the huge ones do, any other still fits.
 type share struct {
 	allowance
+	// mostBytes is the most that one transfer is charged.
+	mostBytes int
 	// within is the share that this is a part of, and part is for transfers of over partOver bytes. Either may be nil.
 	within, part *share
 	partOver     int
@@ -13,11 +16,12 @@ type share struct {
 // maxSmallBytes is more than a request of Java's or librdkafka's takes, by default.
 const maxSmallBytes = 2 << 20
 
-func newShare(capacity int) *share {
-	eighth := capacity / 8
-	whole := &share{allowance: allowance{capacity: capacity}, partOver: min(eighth, maxSmallBytes)}
-	large := &share{allowance: allowance{capacity: 7 * eighth}, within: whole, partOver: 2 * eighth}
-	whole.part, large.part = large, &share{allowance: allowance{capacity: 5 * eighth}, within: large}
+// newShare has so many bytes for large transfers, and an eighth more for small ones.
+func newShare(bytes int) *share {
+	eighth, half := bytes/8, bytes/2
+	whole := &share{allowance: allowance{capacity: bytes + eighth}, mostBytes: bytes, partOver: min(eighth, maxSmallBytes)}
+	large := &share{allowance: allowance{capacity: bytes}, within: whole, partOver: half}
+	whole.part, large.part = large, &share{allowance: allowance{capacity: half}, within: large}
 	return whole
 }
 
