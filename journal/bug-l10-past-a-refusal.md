@@ -17,6 +17,12 @@ So a client's very first overlap is missed if the second request is on the wire 
 An error that no retry can mend, such as MESSAGE_TOO_LARGE, stops nothing, as on Kafka.
 A batch that is refused because the store did not say whether its topic exists stops all partitions of a connection that pipelines, since its own has no name yet.
 
+An independent review found three more ways past a refusal:
+
+- A batch that was left out of a request too large for the node barred nothing. Now it does, unless it is idempotent (`TestNoBatchIsStoredPastOneThatWasLeftOutOfItsRequest`).
+- A second request that waited for memory did not count as being in flight (`TestNoBatchIsStoredPastARefusedOneAfterWaitingForMemory`).
+- Nor did one that was unread in the socket when the first was refused at once. The node now looks there after such a refusal (`TestNoBatchIsStoredPastARefusedOneAfterWaitingInTheSocket`).
+
 **Tests.** `TestNoBatchIsStoredPastOneThatANodeInDoubtRefused`, `TestNoBatchIsStoredPastOneWhoseTopicCouldNotBeLookedUp`, `TestNoBatchGoesToTheNextOwnerPastARefusedOneOfItsConnection`, `TestNoBatchIsStoredPastOneThatWaitedTooLongForAnOwner`, `TestAnOwnerThatTurnsABatchAwayTakesNoneThatFollowsIt`,
 `TestRequestsThatCameWithARefusedOneAreRefusedAndAnswered` and `TestARefusalClosesAConnectionOnlyIfBatchesMayBeBehindIt`. The simulator's producers have no such connections, so it does not try this rule.
 

@@ -77,6 +77,8 @@ type produce struct {
 	began      instant      // if it is timed
 	// inflatingSince is when the first of its compressed batches was examined.
 	inflatingSince instant
+	// ordinal is its place among its connection's Produce requests: see [transport.Conn.BulkBegun].
+	ordinal uint32
 	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
 	stamps, outOfMemory bool
 	// piped says that it counts in its connection's [pipeline], and awaited in the server's [hush].
@@ -102,8 +104,8 @@ type producePartition struct {
 	produce *produce
 	index   int32
 	records []byte
-	// leftOutBytes is the size of a batch that was not kept: see 00_produce_abridge.go.
-	leftOutBytes int
+	// leftOut is nil unless the batch was not kept: see 00_produce_abridge.go.
+	leftOut *leftOutBatch
 
 	refused error        // before it reached a lane, or unless the lane knows it for a retry
 	append  *lane.Append // its outcome may be read once decided is set
@@ -151,7 +153,7 @@ func (s *Server) startProduce(c *call, body []byte) error {
 		return err
 	}
 	for _, b := range c.leftOut {
-		p.partitions[b.place].leftOutBytes = b.bytes
+		p.partitions[b.place].leftOut = &b
 	}
 	finder := c.conn.cachedTopicFinder(auth.Write)
 	if p.mayWait(s) {
@@ -275,17 +277,22 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 	if len(p.appends) > 0 {
 		p.conn.server.backend.Append(p.appends)
 	}
+	p.lookBehind()
 	p.countDown()
 }
 
 func (p *produce) accept(partition *producePartition, topic *catalog.Topic) error {
+	name := format.Partition{Topic: topic.ID, Index: partition.index}
 	switch {
 	case p.acks < -1 || p.acks > 1:
 		return errBadAcks
-	case partition.leftOutBytes > 0:
-		return p.conn.refuseLeftOut(topic, partition.leftOutBytes)
+	case partition.leftOut != nil:
+		err := p.conn.refuseLeftOut(topic, partition.leftOut.bytes)
+		if err == errNoRoom && !partition.leftOut.idempotent {
+			p.pipe(partition, name).Add(name)
+		}
+		return err
 	}
-	name := format.Partition{Topic: topic.ID, Index: partition.index}
 	if b := batch.First(partition.records); b != nil && b.Codec() != batch.Uncompressed && !p.mayInflate() {
 		if !b.Idempotent() {
 			p.pipe(partition, name).Add(name)

@@ -26,7 +26,10 @@ const maxOutlineBytes = 512 << 10
 var errNoRoom = errors.New("the request is too large for this node's memory: send this batch again")
 
 // A leftOutBatch has its place among the partitions of its request.
-type leftOutBatch struct{ place, bytes int }
+type leftOutBatch struct {
+	place, bytes int
+	idempotent   bool
+}
 
 // Abridge returns a Produce request in which the batches that were skipped are empty.
 func (c *call) Abridge(frame *io.LimitedReader) ([]byte, error) {
@@ -105,10 +108,12 @@ func (a *abridger) batch() {
 	lengthAt := len(a.kept)
 	switch bytes := a.length(4); {
 	case bytes > a.room:
+		header, _ := a.from.Peek(batch.HeaderBytes)
+		idempotent := min(len(header), bytes) == batch.HeaderBytes && batch.Batch(header).Idempotent()
 		a.skip(bytes)
 		empty := encoder{buf: a.kept[:lengthAt], flexible: a.flexible}
 		empty.length(0)
-		a.kept, a.leftOut = empty.buf, append(a.leftOut, leftOutBatch{a.partitions, bytes})
+		a.kept, a.leftOut = empty.buf, append(a.leftOut, leftOutBatch{a.partitions, bytes, idempotent})
 	case bytes > 0:
 		// This is room for all that may yet be kept, so no batch is copied twice.
 		a.kept = slices.Grow(a.kept, min(a.unread(), a.room+a.outlineRoom))

@@ -39,7 +39,7 @@ func (p *produce) pipe(partition *producePartition, name format.Partition) *lane
 		if p.followed = p.conn.Followed(); l.unanswered.Add(1) > 1 || p.followed {
 			l.overlapped.Store(true)
 		}
-		p.abandoned = p.conn.HungUp()
+		p.abandoned, p.ordinal = p.conn.HungUp(), p.conn.BulkBegun()
 	}
 	p.piped, partition.piped, partition.name = true, true, name
 	if l.adrift {
@@ -48,10 +48,28 @@ func (p *produce) pipe(partition *producePartition, name format.Partition) *lane
 	return &l.refusals
 }
 
+// lookBehind is the reader's last word on a request. One that has been refused already is answered before the next is read.
+func (p *produce) lookBehind() {
+	if p.piped && p.conn.pipeline.refusals.Any() {
+		p.conn.overlaps()
+	}
+}
+
+// overlaps is for the reader, after a refusal. It also counts a request that is still in the socket.
+func (c *conn) overlaps() bool {
+	l := &c.pipeline
+	if !l.overlapped.Load() && c.Unread() {
+		l.overlapped.Store(true)
+	}
+	return l.overlapped.Load()
+}
+
 // pipeUnnamed is for a batch that is refused because the store did not say whether its topic exists.
 func (p *produce) pipeUnnamed(partition *producePartition) {
-	if b := batch.First(partition.records); b != nil && !b.Idempotent() && p.pipe(partition, format.Partition{}) != nil {
-		p.conn.pipeline.adrift = p.conn.pipeline.overlapped.Load()
+	b := batch.First(partition.records)
+	plain := b != nil && !b.Idempotent() || partition.leftOut != nil && !partition.leftOut.idempotent
+	if plain && p.pipe(partition, format.Partition{}) != nil {
+		p.conn.pipeline.adrift = p.conn.overlaps()
 	}
 }
 
@@ -63,6 +81,9 @@ func (p *produce) unpipe() (last bool) {
 	}
 	s, l := p.conn.server, &p.conn.pipeline
 	defer l.unanswered.Add(-1)
+	if p.conn.BulkBegun() != p.ordinal { // the next may be waiting for memory
+		l.overlapped.Store(true)
+	}
 	for i := range p.partitions {
 		partition := &p.partitions[i]
 		if _, _, err := partition.outcome(); err == nil || !partition.piped || !l.refusals.Has(partition.name) {

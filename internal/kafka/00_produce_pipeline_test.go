@@ -3,10 +3,12 @@ package kafka
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/lane"
+	"driftlog/internal/transport"
 )
 
 // refuseHeld does what a forwarder does when it gives up on all that it has.
@@ -112,5 +114,65 @@ func TestNoBatchIsStoredPastOneWhoseTopicCouldNotBeLookedUp(t *testing.T) {
 		expectCode(t, "behind that", c.produced(req)[0].ErrorCode, kerr.NotLeaderForPartition)
 		c.expectClosed()
 		s.dial().append(eventOf(1))
+	})
+}
+
+// A producer with idempotence needs no bar, and keeps its connection.
+func TestNoBatchIsStoredPastOneThatWasLeftOutOfItsRequest(t *testing.T) {
+	for _, idempotent := range []bool{false, true} {
+		inVirtualTime(t, smallNode, func(t *testing.T, s *testServer) {
+			s.allowLargeBatches()
+			s.fake.change(func() { s.fake.holding = true })
+			c, leftOut := s.dial(), eventOf(3<<20)
+			if idempotent {
+				clear(leftOut[43:51]) // the producer id
+			}
+			first, second := produceRequest(13, "large", eventOf(3<<20), leftOut), produceRequest(13, "large", eventOf(1), eventOf(1))
+			go c.Write(slices.Concat(c.frame(first), c.frame(second)))
+			synctest.Wait()
+			s.fake.stopHolding()
+			expectCode(t, "the batch that was left out", c.produced(first)[1].ErrorCode, kerr.NotLeaderForPartition)
+			if idempotent {
+				expectCode(t, "behind it", c.produced(second)[1].ErrorCode, nil)
+			} else {
+				c.expectClosed()
+			}
+		})
+	}
+}
+
+// The first request is larger than one read, so nothing of the second comes with it. Only a real socket shows what is unread.
+func TestNoBatchIsStoredPastARefusedOneAfterWaitingInTheSocket(t *testing.T) {
+	for name, trouble := range map[string]func(*fakeBackend){
+		"by its lane":   func(b *fakeBackend) { b.appendWith = refuseAtOnce },
+		"for its topic": func(b *fakeBackend) { b.unseen, b.storeDown = map[string]bool{"events": true}, true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startTCP(t)
+			s.fake.change(func() { trouble(s.fake) })
+			c, first, second := s.dial(), produceRequest(9, "events", eventOf(transport.InboxBytes)), produceRequest(9, "events", eventOf(1))
+			c.write(slices.Concat(c.frame(first), c.frame(second)))
+			expectCode(t, "the first", c.produced(first)[0].ErrorCode, kerr.NotLeaderForPartition)
+			s.fake.change(func() { s.fake.storeDown, s.fake.appendWith = false, takeUnlessBarred })
+			if name == "for its topic" {
+				expectCode(t, "behind that", c.produced(second)[0].ErrorCode, kerr.NotLeaderForPartition)
+			} else {
+				c.expectClosed()
+			}
+		})
+	}
+}
+
+// The first request takes all the memory, so the second is not read until that is answered.
+func TestNoBatchIsStoredPastARefusedOneAfterWaitingForMemory(t *testing.T) {
+	inVirtualTime(t, smallNode, func(t *testing.T, s *testServer) {
+		s.allowLargeBatches()
+		s.fake.change(func() { s.fake.holding = true })
+		c, req := s.dial(), produceRequest(13, "large", eventOf(3<<20))
+		go c.Write(slices.Concat(c.frame(req), c.frame(req)))
+		synctest.Wait()
+		s.refuseHeld(1)
+		expectCode(t, "the first", c.produced(req)[0].ErrorCode, kerr.NotLeaderForPartition)
+		c.expectClosed()
 	})
 }

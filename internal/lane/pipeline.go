@@ -43,6 +43,9 @@ func (r *Refusals) Remove(p format.Partition) {
 	r.any.Store(len(r.partitions) > 0)
 }
 
+// Any reports whether some partition is barred.
+func (r *Refusals) Any() bool { return r.any.Load() }
+
 // Has reports whether the connection's batches for the partition are to be refused.
 func (r *Refusals) Has(p format.Partition) bool {
 	if r == nil || !r.any.Load() {

@@ -27,6 +27,7 @@ type Conn struct {
 	stateBytes int
 	// admitting says that a request waits for the server, or is being read into its memory.
 	admitting atomic.Bool
+	bulkBegun atomic.Uint32
 	// gone is closed, for those who may not take mu.
 	gone atomic.Bool
 	// pastGreeting says that a request has been started that is no [Plan.Greeting].
@@ -136,6 +137,12 @@ func (c *Conn) Finish() {
 
 // Followed is for [Request.Start]. It reports whether the beginning of another request has been read from the socket already.
 func (c *Conn) Followed() bool { return len(c.inbox.unread) > 0 }
+
+// Unread is for [Request.Start] too. It asks the socket whether more has come.
+func (c *Conn) Unread() bool { return !c.socket.empty() }
+
+// BulkBegun changes whenever a [Plan.Bulk] request has come that may have to wait before it is started.
+func (c *Conn) BulkBegun() uint32 { return c.bulkBegun.Load() }
 
 // HungUp reports whether the client is known to have closed its end, even if what it sent before is unread.
 func (c *Conn) HungUp() bool { return c.socket.hasHungUp() }

@@ -189,6 +189,9 @@ func (c *Conn) startNext() error {
 	if err != nil {
 		return err
 	}
+	if p.Bulk {
+		c.bulkBegun.Add(1)
+	}
 	if err := c.awaitInbox(min(SizeBytes+p.frameBytes, InboxBytes)); err != nil {
 		return err
 	}
