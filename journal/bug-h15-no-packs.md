@@ -5,7 +5,7 @@
 **The cause.** Appends waited in the lane for room, and kept their requests' memory even after they had timed out. Once that was full, no further append was read.
 
 **The fix.** When appends have waited for 3.5 s behind packs or spills that have failed, the lane refuses those that wait, and each that comes, with a retriable error.
-Packs that are only slow refuse nothing.
+Packs that are only slow refuse nothing, unless a put is so slow that it is given up: after 15 s and an allowance for its size.
 
 **The test.** `TestAppendsAreRefusedWhilePacksFailButNotWhileTheyAreSlow`.
 
