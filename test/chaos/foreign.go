@@ -74,6 +74,9 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, name str
 	config.Settings["client.id"] = name
 	maps.Copy(config.Settings, client.recommended)
 	maps.Copy(config.Settings, more)
+	if client.Name == clients.Librdkafka.Name {
+		config.Log = io.MultiWriter(config.Log, &logWatch{record: s.Record, client: name})
+	}
 	config.OnReport = func(r clients.Report) {
 		ack := history.Entry{Client: name, Topic: history.Main, Partition: r.Partition, Offset: r.Offset, Event: idOfKey([]byte(r.Key))}
 		switch {

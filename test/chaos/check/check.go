@@ -28,6 +28,7 @@ type checker struct {
 	drained           map[string]bool
 	lastDrop          map[string]history.Entry // by group
 	rejoined          map[string]time.Duration // by client: the drop that last explained its assignment
+	aborting          map[string][]string      // by producer: the reports of its abort that may still come
 	mortals           mortals
 	seekers           seekers
 	deliveries        deliveries
@@ -52,7 +53,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 		drained: map[string]bool{}, lastDrop: map[string]history.Entry{}, mortals: mortals{lives: map[string]history.Entry{}},
 		commits: map[commitKey]*proof{}, deliveries: deliveries{groupOf: map[string]string{}, lives: map[string]span{}},
 	}
-	c.rejoined = map[string]time.Duration{}
+	c.rejoined, c.aborting = map[string]time.Duration{}, map[string][]string{}
 	c.features, c.seekers.rejoining = newFeatures(c), map[string]bool{}
 	for e, err := range entries {
 		if err != nil {
@@ -166,7 +167,9 @@ func (c *checker) takeNews(e history.Entry) {
 	case history.Sampled:
 		c.sampled(e)
 	case history.Failed:
-		c.broken(NoClientErrors, e.At, "%s: %s", e.Client, e.Text)
+		c.brokenBy(c.abortedBy(e), NoClientErrors, e.At, "%s: %s", e.Client, e.Text)
+	case history.QueueEmptied:
+		c.aborting[e.Client] = []string{"its process exited unasked: signal: aborted", "the producer ended: signal: aborted"}
 	case history.Exited:
 		c.broken(NoExits, e.At, "%s", e.Text)
 	case history.Stuck:

@@ -15,10 +15,11 @@ const (
 	lateDelivery      = "late-delivery"
 	silentSeed        = "silent-seed"
 	refusedThenSilent = "refused-then-silent"
+	librdkafkaAborts  = "librdkafka-aborts"
 )
 
 // expectedOf has the one promise that each of those bugs breaks.
-var expectedOf = map[string]Promise{lateDelivery: DeliveredInTime, silentSeed: NoRebalance, refusedThenSilent: NoRebalance}
+var expectedOf = map[string]Promise{lateDelivery: DeliveredInTime, silentSeed: NoRebalance, refusedThenSilent: NoRebalance, librdkafkaAborts: NoClientErrors}
 
 // lateBy names the bug whose symptom a miss of time is, if any.
 func lateBy(p Promise) (bug string) {
@@ -113,6 +114,18 @@ func (c *checker) rejoinedAfter(drop, assigned history.Entry) (bug string) {
 	}
 	c.rejoined[assigned.Client] = drop.At
 	return refusedThenSilent
+}
+
+// abortedBy names the bug that explains a client's failure, if that is its abort after the one assertion.
+// A run reports an abort when it happens and when it stops the producer, and each is explained once.
+func (c *checker) abortedBy(failure history.Entry) (bug string) {
+	due := c.aborting[failure.Client]
+	i := slices.Index(due, strings.TrimSuffix(failure.Text, " (core dumped)"))
+	if i < 0 {
+		return ""
+	}
+	c.aborting[failure.Client] = due[i+1:]
+	return librdkafkaAborts
 }
 
 // frozen says that a node was certainly stopped at a moment.

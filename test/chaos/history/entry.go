@@ -81,6 +81,9 @@ const (
 	Waited   Kind = "waited"   // Client's fetch of Partition was long unanswered by Node; At it was answered or given up
 	Failed   Kind = "failed"   // Client gave its application the error in Text
 
+	// QueueEmptied is recorded only of librdkafka's producer: Client has logged the assertion that its queue to send is not empty.
+	QueueEmptied Kind = "queue-emptied"
+
 	// These are recorded only of librdkafka's consumer.
 	Dialled    Kind = "dialled"     // Client dialled its seed, which led to Node, or to none
 	Requested  Kind = "requested"   // Client sent Node a request
