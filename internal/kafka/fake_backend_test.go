@@ -69,6 +69,8 @@ type fakeBackend struct {
 	silent, shunned, spared []int32
 	raises                  int32
 	idle                    []Broker // listed, and leading nothing
+
+	coordinator atomic.Pointer[Broker] // if it is another
 }
 
 func (f *fakeBackend) Forwards() bool {
@@ -266,9 +268,12 @@ func (b *fakeBackend) DeleteTopic(_ context.Context, id format.TopicID) error {
 	return nil
 }
 
-func (b *fakeBackend) ClusterID() string                                  { return "fake" }
-func (b *fakeBackend) Self() Broker                                       { return b.self }
-func (b *fakeBackend) Coordinator(context.Context, string) (Broker, bool) { return b.self, true }
+func (b *fakeBackend) ClusterID() string { return "fake" }
+func (b *fakeBackend) Self() Broker      { return b.self }
+
+func (b *fakeBackend) Coordinator(context.Context, string) (Broker, bool) {
+	return *cmp.Or(b.coordinator.Load(), &b.self), true
+}
 
 func (b *fakeBackend) Home(string) (Broker, bool) {
 	if b.noGroupOwner.Load() {

@@ -35,3 +35,21 @@ func TestNoLateBatchOfASparedClientIsStoredBehindALaterOne(t *testing.T) {
 		})
 	}
 }
+
+func TestNoLateBatchOfAProducerThatSharesItsIDIsStoredBehindALaterOneAfterAPlannedChange(t *testing.T) {
+	afterPlannedChanges(t, func(owner *actor, change func(...*spur) *actor) {
+		old, next := owner.dial(1, 10), owner.dial(1, 20)
+		old.Shared = true
+		old.warm()
+		made := owner.stamp()
+		owner.elapse(2 * maxStragglerWait)
+		owner = change(old, next)
+		second := next.send(owner.stamp())
+		owner.settle()
+		first := old.send(made)
+		owner.settle()
+		if first.Err == nil && second.Err == nil && first.Offset > second.Offset {
+			known.Shows(owner.stage, "late-batch", "the first batch is at offset %d, and the second at %d", first.Offset, second.Offset)
+		}
+	})
+}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"driftlog/test/known"
 )
 
 // A FailoverReport is what Failover measured.
@@ -48,7 +50,11 @@ func (r FailoverReport) Err() error {
 	for _, s := range r.Failures {
 		for client, name := range r.Clients {
 			if worst := quantile(s.gapsOf(client), 1); s.Target > 0 && worst > s.Target && !strings.HasSuffix(name, stockSuffix) {
-				missed = append(missed, fmt.Sprintf("%s stalls for %v on %s, and may for %v", name, worst, s.Name, s.Target))
+				miss := fmt.Sprintf("%s stalls for %v on %s, and may for %v", name, worst, s.Name, s.Target)
+				if name == "librdkafka" {
+					miss = known.Beside(miss, "librdkafka-stalls")
+				}
+				missed = append(missed, miss)
 			}
 		}
 	}

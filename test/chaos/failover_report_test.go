@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -24,6 +25,15 @@ func TestOneTrialPastATargetFailsAFailoverRun(t *testing.T) {
 		}
 		if c.doctor(&report); (report.Err() != nil) != c.fails {
 			t.Errorf("%s, and the verdict is %v", name, report.Err())
+		}
+	}
+}
+
+func TestAMissOfAnOpenBugIsNamedAndStillFailsAFailoverRun(t *testing.T) {
+	for client, named := range map[string]bool{"librdkafka": true, "java": false} {
+		report := FailoverReport{Clients: []string{client}, Failures: []Stalls{{Target: time.Second, Gaps: [][]time.Duration{{time.Minute}}}}}
+		if err := report.Err(); err == nil || strings.Contains(err.Error(), "open bug") != named {
+			t.Errorf("for %s the verdict is %v", client, err)
 		}
 	}
 }

@@ -7,6 +7,7 @@
 // A listed test asserts the right behaviour, as any other does. Where it meets exactly the listed symptom, it calls Shows
 // in place of t.Error. So it may pass or show that symptom, and whatever else goes wrong still fails it.
 // The fault rig is no Go test: its lines name the make target, and it prints Bug.Shown itself.
+// A target that is not in CI excuses nothing: it puts the bug's name beside the miss, with Beside.
 package known
 
 import (
@@ -57,6 +58,14 @@ func Find(name string) (_ Bug, open bool) {
 // Shown is the line that reports the bug's symptom, with what was seen of it.
 func (b Bug) Shown(seen string) string {
 	return fmt.Sprintf("expected failure %s (%s): %s", b.Name, b.Symptom, seen)
+}
+
+// Beside adds to a miss the name of the bug that has such misses, while that is open.
+func Beside(miss, name string) string {
+	if _, open := Find(name); !open {
+		return miss
+	}
+	return miss + " [see the open bug " + name + "]"
 }
 
 // Shows reports that a test has met the named bug's symptom. It fails the test unless the list has that test for that bug.

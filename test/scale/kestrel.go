@@ -183,6 +183,9 @@ func (r *rig) judgeKestrel(report *bench.Report, nodes, quietTakeovers int) {
 	}
 	r.target(report.AckedWithin1s >= 0.99, "99%", "with faults: %.2f%% were acknowledged within 1 s", 100*report.AckedWithin1s)
 	r.target(report.AckedWithin2s >= 0.999, "99.9%", "with faults: %.2f%% within 2 s, and the longest in %.0f ms", 100*report.AckedWithin2s, report.Ack.Max)
+	if probes := report.Readable; probes != nil {
+		r.target(probes.Late == 0, "none", "%d of %d probes took over 2 s to be readable", probes.Late, probes.Count)
+	}
 	for _, replay := range report.Replays {
 		r.target(!replay.Unfinished, "it catches up", "the late group read for %.0f s", replay.Seconds)
 	}

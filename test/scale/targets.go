@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"strings"
+
+	"driftlog/test/known"
 )
 
 // sameWithin is how much higher a figure may be, and still count as no higher.
@@ -18,6 +20,9 @@ var knownMisses = map[knownMiss]string{
 	{"pairs-default", "1.5 s"}:              "a takeover with full producer tables is slow",
 }
 
+// openBugs are by the first word of a scenario's name. They excuse no miss, and are only named beside it.
+var openBugs = map[string]string{"overload": "overload", "reconnect": "overload", "kestrel": "late-under-load"}
+
 type misses struct{ known, others []string }
 
 // target prints a figure beside its target, and remembers a miss.
@@ -29,6 +34,8 @@ func (r *rig) target(met bool, target, format string, args ...any) {
 		line += " KNOWN MISS: " + name
 		r.misses.known = append(r.misses.known, r.scenario+": "+line)
 	default:
+		family, _, _ := strings.Cut(r.scenario, "-")
+		line = known.Beside(line, openBugs[family])
 		r.misses.others = append(r.misses.others, r.scenario+": "+line)
 		line += " MISSED"
 	}
@@ -36,8 +43,8 @@ func (r *rig) target(met bool, target, format string, args ...any) {
 }
 
 func (r *rig) verdict() error {
-	if known := r.misses.known; len(known) > 0 {
-		fmt.Printf("%d known misses:\n  %s\n", len(known), strings.Join(known, "\n  "))
+	if excused := r.misses.known; len(excused) > 0 {
+		fmt.Printf("%d known misses:\n  %s\n", len(excused), strings.Join(excused, "\n  "))
 	}
 	if len(r.misses.others) == 0 {
 		return nil

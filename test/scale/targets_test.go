@@ -30,3 +30,13 @@ func TestAKnownMissIsCountedAndExcusesNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissOfAnOpenBugIsNamedAndStillFailsTheRun(t *testing.T) {
+	for scenario, named := range map[string]bool{"overload-stock": true, "kestrel": true, "hot": false} {
+		r := rig{scenario: scenario, misses: new(misses)}
+		r.target(false, "80%", "it kept half")
+		if err := r.verdict(); err == nil || strings.Contains(err.Error(), "open bug") != named {
+			t.Errorf("for %s the verdict is %v", scenario, err)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"driftlog/internal/format"
+	"driftlog/test/known"
 )
 
 var (
@@ -61,7 +62,7 @@ func eachSeed(t *testing.T, count uint64, run func(seed uint64) error) {
 			workers.Go(func() {
 				for i := next(); i < end && failures.Load() < *maxFailures; i = next() {
 					if err := run(*firstSeed + i); *safetyOnly && lacksProgress(err) {
-						t.Logf("%v\n\tfor its trace: make sim-trace SEED=%d", err, *firstSeed+i)
+						t.Logf("%v\n\tfor its trace: make sim-trace SEED=%d", known.Beside(err.Error(), "stalled-seeds"), *firstSeed+i)
 					} else if err != nil {
 						failures.Add(1)
 						t.Errorf("%v\n\tfor its trace: make sim-trace SEED=%d", err, *firstSeed+i)

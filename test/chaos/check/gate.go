@@ -57,7 +57,7 @@ func (r *Report) breach(p Promise) string {
 func (r *Report) Err() (err error) {
 	for _, p := range slices.DeleteFunc(r.Broken(), r.Gate.ignores) {
 		if count, example := r.unexpected(p); count > 0 {
-			err = errors.Join(err, fmt.Errorf("%q was broken %d times, first %s", p, count, example))
+			err = errors.Join(err, fmt.Errorf("%q was broken %d times, first %s", p, count, known.Beside(example, resembles(p, example))))
 		}
 	}
 	if untested := slices.DeleteFunc(r.Untested(), r.Gate.ignores); len(untested) > 0 {

@@ -29,6 +29,17 @@ func lateBy(p Promise) (bug string) {
 	return ""
 }
 
+// resembles names an open bug that has broken a promise in this way. The run fails all the same.
+func resembles(p Promise, example string) (bug string) {
+	switch {
+	case p == ReadableInTime:
+		return "late-under-load"
+	case p == NoNeedlessAborts && strings.Contains(example, "unknown broker"):
+		return "old-transactions-fail"
+	}
+	return ""
+}
+
 const (
 	// Stock librdkafka waits seedWait for its seed's first answer, and its session outlasts silentDials such waits.
 	seedWait, silentDials = 10 * time.Second, 4

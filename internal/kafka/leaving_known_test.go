@@ -1,0 +1,150 @@
+package kafka
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/lane"
+	"driftlog/test/known"
+)
+
+// A failingPath leads to otherBroker, for which the one server stands too. Once it has failed it still takes connections,
+// and what is written gets err, or is lost if that is nil.
+type failingPath struct {
+	failed atomic.Bool
+	err    error
+}
+
+type pathConn struct {
+	net.Conn
+	path *failingPath
+}
+
+func (c pathConn) Write(p []byte) (int, error) {
+	if c.path.failed.Load() {
+		return len(p), c.path.err
+	}
+	return c.Conn.Write(p)
+}
+
+func (p *failingPath) dialer(s *testServer) kgo.Opt {
+	return kgo.Dialer(func(_ context.Context, _, address string) (net.Conn, error) {
+		conn, err := s.connect()
+		if host, _, _ := net.SplitHostPort(address); host == otherBroker.Host {
+			conn = pathConn{conn, p}
+		}
+		return conn, err
+	})
+}
+
+// Partition 0 is at the living node, and partition 1 at the one that freezes. The client writes to some before, and to others too from then on.
+func TestStockFranzGoLeavesAFrozenNodeWithinThreeSeconds(t *testing.T) {
+	const promised = 3 * time.Second
+	for name, c := range map[string]struct{ before, meanwhile []int32 }{
+		"it has nothing for another node": {[]int32{0, 1}, nil},
+		"it connects after the freeze":    {[]int32{0}, []int32{0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+				s.fake.change(func() { s.fake.idle, s.fake.crew = []Broker{otherBroker}, []Broker{otherBroker} })
+				var path failingPath
+				client := s.franz(path.dialer(s), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.DefaultProduceTopic("events"))
+				send := func(partitions ...int32) {
+					for _, p := range partitions {
+						client.Produce(t.Context(), &kgo.Record{Partition: p}, nil)
+					}
+					time.Sleep(100 * time.Millisecond)
+				}
+				for range 100 {
+					send(c.before...)
+				}
+
+				path.failed.Store(true)
+				began, acked := time.Now(), make(chan error, 1)
+				client.Produce(t.Context(), &kgo.Record{Partition: 1}, func(_ *kgo.Record, err error) { acked <- err })
+				time.Sleep(silenceDelay)
+				s.fake.change(func() { s.fake.idle, s.fake.crew, s.fake.silent = nil, nil, []int32{otherBroker.ID} })
+				time.Sleep(silenceDelay / 2)
+				s.fake.change(func() { s.fake.raises++ })
+				for len(acked) == 0 {
+					if send(c.meanwhile...); time.Since(began) > time.Hour {
+						t.Fatal("it never leaves")
+					}
+				}
+				if took := time.Since(began); took > promised {
+					known.Shows(t, "stays-at-frozen", "it waited %v", took)
+				}
+				if err := <-acked; err != nil {
+					t.Error(err)
+				}
+				client.Close()
+				time.Sleep(time.Minute) // for its last requests
+			})
+		})
+	}
+}
+
+// The coordinator's calls to its own address get through, so it stays among the brokers. FindCoordinator names another node at once.
+func TestFranzGoLeavesACoordinatorWhoseConnectionsAreResetWithinTenSeconds(t *testing.T) {
+	const promised = 10 * time.Second
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		go s.groups.Run(t.Context())
+		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.coordinator.Store(&otherBroker)
+		path := failingPath{err: &net.OpError{Op: "write", Err: syscall.ECONNRESET}}
+		member := s.franzMember(path.dialer(s))
+		s.awaitShares(4, member)
+		commit := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return member.CommitRecords(ctx, &kgo.Record{Topic: "events"})
+		}
+		if err := commit(); err != nil {
+			t.Fatal(err)
+		}
+
+		path.failed.Store(true)
+		s.fake.coordinator.Store(nil)
+		for began := time.Now(); commit() != nil; time.Sleep(100 * time.Millisecond) {
+			if time.Since(began) > promised {
+				known.Shows(t, "reset-coordinator", "no commit was answered for %v", time.Since(began))
+				break
+			}
+		}
+		path.failed.Store(false)
+		member.Close()
+		time.Sleep(time.Minute) // for its last requests
+	})
+}
+
+// After a planned stop the next owner fences an old connection. Its client sends a second batch before it hears of that.
+func TestABatchThatFollowsAFencedOneIsAnswered(t *testing.T) {
+	inVirtualTime(t, smallNode, func(t *testing.T, s *testServer) {
+		c, req := s.dial(), produceRequest(13, "events", eventOf(1))
+		s.fake.change(func() { s.fake.holding = true })
+		c.send(req)
+		s.eventually("it is with the lanes", func() bool { return s.fake.heldAppends() == 1 })
+		var refused *lane.Append
+		s.fake.change(func() { refused, s.fake.held, s.fake.holding = s.fake.held[0], nil, false })
+		refused.Err = lane.ErrOldRoute
+		refused.Waiter.Done()
+		synctest.Wait()
+		go func() { _, _ = c.Conn.Write(frameOf(req, 0)) }() // a pipe has no buffer, so this waits for the node
+		synctest.Wait()
+		receive[*kmsg.ProduceResponse](c, req)
+		if _, err := readFrame(c.Conn); err == io.EOF {
+			known.Shows(t, "fenced-in-doubt", "the connection ended")
+		} else if err != nil {
+			t.Error(err)
+		}
+	})
+}
