@@ -41,6 +41,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot renew its credentials for the store."}
 
+      - alert: DriftlogStoreClockDoubted
+        expr: driftlog_store_clock_doubted == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not believe the store's clock, and lets nothing expire."}
+
       - alert: DriftlogNodeNotServing
         expr: driftlog_not_serving_seconds > 60
         labels: {severity: warning}

@@ -42,6 +42,8 @@ type Host struct {
 	Loaded func(format.Position, []byte)
 	// HeldUp reports whether appends are waiting for packing. It may be nil.
 	HeldUp func() bool
+	// Latest is the time that packs and spills are stamped with. It may be nil if the store's is never in doubt.
+	Latest func() time.Time
 }
 
 // Chores are an owner's background work, for one epoch. Each is a sequential procedure that may
@@ -97,13 +99,17 @@ func New(host Host) *Chores {
 	lane, epoch := host.State.Lane, host.State.Next.Epoch
 	host.Lock.Unlock()
 	host.Index.Client = store.Impatient(host.Index.Client)
+	stamping := host.Index
+	if host.Latest != nil {
+		stamping.Client = store.Dated(stamping.Client, host.Latest)
+	}
 	c := &Chores{
 		host: host, client: host.Index.Client, lane: lane, epoch: epoch, sweepStep: firstSweepPacks,
-		packer:   archive.NewPacker(host.Index, lane, epoch),
+		packer:   archive.NewPacker(stamping, lane, epoch),
 		readBack: readBack{limit: firstReadBack}, attempted: chain.Nowhere, collected: format.Position{Epoch: epoch},
 		resting: map[format.Partition]time.Time{},
 	}
-	c.spiller.Client, c.spiller.StillNeeds = c.client, c.stillNeeds
+	c.spiller.Client, c.spiller.StillNeeds = stamping.Client, c.stillNeeds
 	return c
 }
 

@@ -123,7 +123,7 @@ func (c *Chores) timeNotes(ctx context.Context, subjects []archive.Subject) erro
 		return upkeep
 	}
 	now := c.client.Time()
-	if len(timed(now).Bases) == 0 {
+	if now.IsZero() || len(timed(now).Bases) == 0 {
 		return nil
 	}
 	if err := c.host.Topics.RefreshTopics(ctx); err != nil {

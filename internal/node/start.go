@@ -114,7 +114,7 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 
 // assemble reads what a node must know before it answers anyone, and makes its parts.
 func (n *Node) assemble(ctx context.Context) error {
-	n.producerIDs = catalog.NewProducerIDs(n.store)
+	n.producerIDs = catalog.NewProducerIDs(store.Dated(n.store, n.store.Latest))
 	n.lanes = n.laneConfig(ctx)
 	n.shards = shard.NewHost(shard.Config{
 		StoreTime: n.store.Time, WriteVersion: n.WriteVersion, MaxBytes: int(n.config.memory().groups), Logger: n.logger,

@@ -122,9 +122,20 @@ type Result struct {
 type Client interface {
 	// Start begins a request and returns at once.
 	Start(ctx context.Context, r Request) Pending
-	// Time is [Bucket.Time].
+	// Time is [Bucket.Time], or zero while that is in doubt, which it may be at any moment.
+	// Nothing may then expire, and nothing be stamped with it.
 	Time() time.Time
 }
+
+// Dated returns a Client that tells another time.
+func Dated(c Client, now func() time.Time) Client { return dated{c, now} }
+
+type dated struct {
+	Client
+	now func() time.Time
+}
+
+func (c dated) Time() time.Time { return c.now() }
 
 // A Pending is a request that has been started.
 type Pending interface {

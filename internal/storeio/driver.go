@@ -142,9 +142,6 @@ func (p *pending) Wait() store.Result {
 	return p.result
 }
 
-// Time implements [store.Client].
-func (d *Driver) Time() time.Time { return d.bucket.Time() }
-
 // Billed counts the attempts so far at puts and lists, which cost twelve times what a get does.
 func (d *Driver) Billed() int64 { return d.billed.Load() }
 

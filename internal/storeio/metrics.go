@@ -38,6 +38,15 @@ func newMetrics(registerer prometheus.Registerer, d *Driver) metrics {
 		d.locked(func(instant) { bytes = d.scheduler.window.bytes })
 		return bytes
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "driftlog_store_clock_doubted",
+		Help: "1 while the store's Date is missing, has jumped or is far from this machine's clock. Nothing expires meanwhile.",
+	}, func() float64 {
+		if d.doubtsTime() {
+			return 1
+		}
+		return 0
+	})
 	overdue := counter("driftlog_store_overdue_requests_total",
 		"Times that a request had waited another ten seconds, or had kept failing until its deadline.", "class")
 	for class := range classes {

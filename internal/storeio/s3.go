@@ -52,6 +52,7 @@ func openS3(ctx context.Context, name, prefix string, opts OpenOptions) (store.B
 		return nil, misconfigured("%v: check the AWS_ variables and ~/.aws/config", err)
 	}
 	b := &s3Bucket{transport: newS3Transport(cfg.HTTPClient), name: name, prefix: prefix}
+	b.transport.clockCheck.logger = opts.Logger
 
 	ctx, cancel := context.WithTimeout(ctx, chain.firstTimeout)
 	defer cancel()

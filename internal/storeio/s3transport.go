@@ -33,8 +33,9 @@ const (
 // An s3Transport carries the SDK's requests, one to a connection, so that no request ever waits
 // behind another. It also notes the store's clock, and sends bodies without copying them.
 type s3Transport struct {
-	http  *http.Transport
-	clock storeClock
+	http       *http.Transport
+	clock      storeClock
+	clockCheck clockCheck
 	// ahead is how far the store's clock was ahead of this machine's at its last answer.
 	ahead atomic.Int64
 }
@@ -75,14 +76,28 @@ func (t *s3Transport) Do(req *http.Request) (*http.Response, error) {
 		}
 		req.Body, req.ContentLength = parts, size
 	}
+	sent := thisMoment()
 	resp, err := t.http.RoundTrip(req)
-	if err == nil && resp.StatusCode < http.StatusInternalServerError { // a 5xx may be a proxy's
-		t.noteDate(resp.Header.Get("Date"))
+	if err == nil {
+		t.noteAnswer(resp, sent)
 	}
 	if err == nil && resp.ContentLength > dropBytes {
 		resp.Body = movingBody{resp.Body, motionIn(req.Context())}
 	}
 	return resp, err
+}
+
+// noteAnswer lets only an answer that says what the store holds set its clock. A refusal may be of a front end whose own is wrong.
+func (t *s3Transport) noteAnswer(resp *http.Response, sent moment) {
+	switch status := resp.StatusCode; {
+	case status < http.StatusMultipleChoices, status == http.StatusNotFound, status == http.StatusPreconditionFailed:
+		t.noteDate(resp.Header.Get("Date"))
+		t.clockCheck.hear(&t.clock, sent, thisMoment())
+	case status < http.StatusInternalServerError: // a 5xx may be a proxy's
+		if date, err := http.ParseTime(resp.Header.Get("Date")); err == nil {
+			t.ahead.Store(int64(time.Until(date))) // credentials expire by the clock that refuses them
+		}
+	}
 }
 
 func (t *s3Transport) noteDate(header string) {

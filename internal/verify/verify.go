@@ -90,6 +90,9 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 		}
 	}
 	a.checkHoldings()
+	if a.err == nil && client.Time().IsZero() {
+		a.doubt("the store's Date is missing, has jumped or is far from this machine's clock; a node that finds the same lets nothing expire")
+	}
 	return &a.report, errors.Join(a.err, ctx.Err())
 }
 

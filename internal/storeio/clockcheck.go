@@ -1,0 +1,165 @@
+package storeio
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"driftlog/internal/store"
+)
+
+const (
+	// maxMachineOffset is how far this machine's clock may be from the store's, with the store's still believed.
+	maxMachineOffset = 24 * time.Hour
+	// A jump to this machine's own time is believed once it has lasted for jumpSettles.
+	jumpSettles = time.Hour
+	// Two clocks may drift apart by store.MaxDateAge in each driftInterval.
+	driftInterval = time.Hour
+)
+
+// A moment is a reading of both of this machine's clocks.
+type moment struct {
+	wall time.Time
+	// elapsed is by the monotonic one, which nobody sets.
+	elapsed time.Duration
+}
+
+var processBegan = time.Now()
+
+func thisMoment() moment {
+	now := time.Now()
+	return moment{now.Round(0), now.Sub(processBegan)}
+}
+
+// An anchor is a date of the store's, and when it was heard. The zero anchor is none.
+type anchor struct {
+	date    time.Time
+	elapsed time.Duration
+}
+
+func (a anchor) at(m moment) time.Time { return a.date.Add(m.elapsed - a.elapsed) }
+
+// bearsOut reports whether an answer may have that date, if the store's clock has run evenly since.
+func (a anchor) bearsOut(date time.Time, sent, answered moment) bool {
+	return !a.date.IsZero() && a.at(sent).Sub(date) <= store.MaxDateAge && date.Sub(a.at(answered)) <= store.MaxDateAge
+}
+
+// A clockCheck holds the store's clock against this machine's. While they cannot both be right, the time is
+// unknown, so nothing expires, and whatever is stamped gets the latest time that it may be.
+// The machine's clocks can thus only keep things for longer.
+type clockCheck struct {
+	logger *slog.Logger
+
+	mu sync.Mutex
+	// date is the store's time as of its last answer, and zero if it has never said.
+	date    time.Time
+	doubted bool
+	// believed is the clock that is gone by, and jumped another that the store has kept to since it left that.
+	believed, jumped anchor
+	complainAt       time.Duration
+}
+
+// hear takes an answer that says what the store holds.
+func (c *clockCheck) hear(clock *storeClock, sent, answered moment) {
+	c.mu.Lock()
+	c.date = clock.now()
+	date := c.date
+	c.doubted = !c.believes(sent, answered)
+	complain := c.doubted && answered.elapsed >= c.complainAt
+	if complain {
+		c.complainAt = answered.elapsed + store.ComplaintInterval
+	}
+	c.mu.Unlock()
+
+	if complain {
+		orDiscard(c.logger).Error("the store's Date is missing, has jumped or is far from this machine's clock, so nothing expires; set the wrong clock right",
+			"store_time", date, "machine_time", answered.wall)
+	}
+}
+
+func (c *clockCheck) believes(sent, answered moment) bool {
+	heard, offset := anchor{c.date, answered.elapsed}, c.date.Sub(answered.wall).Abs()
+	// An answer that took long, as across a pause, says too little of when it was dated.
+	prompt := answered.elapsed-sent.elapsed <= store.Patience
+	switch {
+	case c.believed.date.IsZero():
+		if offset > maxMachineOffset {
+			return false
+		}
+	case c.believed.bearsOut(c.date, sent, answered):
+		prompt = prompt && answered.elapsed-c.believed.elapsed >= driftInterval
+	case offset > store.MaxDateAge:
+		c.jumped = anchor{}
+		return false
+	case !c.jumped.bearsOut(c.date, sent, answered):
+		c.jumped = heard
+		return false
+	case answered.elapsed-c.jumped.elapsed < jumpSettles:
+		return false
+	}
+	if c.jumped = (anchor{}); prompt {
+		c.believed = heard
+	}
+	return true
+}
+
+// time is [store.Client.Time].
+func (c *clockCheck) time() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.doubted {
+		return time.Time{}
+	}
+	return c.date
+}
+
+// latest is [Driver.Latest]. It leaves out a date that both of the machine's clocks deny, which could keep a pack for years.
+func (c *clockCheck) latest(now moment) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	other := c.believed.at(now).Add(store.MaxDateAge)
+	switch {
+	case !c.doubted:
+		return c.date
+	case c.believed.date.IsZero():
+		other = now.wall
+	case c.date.Sub(now.wall) > maxMachineOffset:
+		return other
+	}
+	if other.After(c.date) {
+		return other
+	}
+	return c.date
+}
+
+func (c *clockCheck) doubts() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.doubted
+}
+
+// A remote bucket has a clock other than this machine's.
+type remote interface{ clockCheck() *clockCheck }
+
+func (b *s3Bucket) clockCheck() *clockCheck { return &b.transport.clockCheck }
+
+// Time implements [store.Client].
+func (d *Driver) Time() time.Time {
+	if b, has := d.bucket.(remote); has {
+		return b.clockCheck().time()
+	}
+	return d.bucket.Time()
+}
+
+// Latest is Time, or while that is in doubt the latest that it may be. It is for stamps, and nothing may be deleted by it.
+func (d *Driver) Latest() time.Time {
+	if b, has := d.bucket.(remote); has {
+		return b.clockCheck().latest(thisMoment())
+	}
+	return d.bucket.Time()
+}
+
+func (d *Driver) doubtsTime() bool {
+	b, has := d.bucket.(remote)
+	return has && b.clockCheck().doubts()
+}

@@ -1,0 +1,44 @@
+package storeio
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut(t *testing.T) {
+	const day, month = 24 * time.Hour, 30 * 24 * time.Hour
+	start := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	// An answer comes so long after the start. The store's clock and the machine's are each wrong by so much.
+	type answer struct {
+		at, store, machine time.Duration
+		believed           bool
+	}
+	for name, answers := range map[string][]answer{
+		"a long silence":            {{0, 0, 0, true}, {month, 0, 0, true}},
+		"a machine hours off":       {{0, 0, -5 * time.Hour, true}, {time.Minute, 0, -5 * time.Hour, true}},
+		"a machine's jumps":         {{0, 0, 0, true}, {time.Minute, 0, month, true}, {time.Hour, 0, -month, true}},
+		"drift":                     {{0, 0, 0, true}, {day, 40 * time.Second, 0, true}, {2 * day, 80 * time.Second, 0, true}},
+		"behind for a while":        {{0, 0, 0, true}, {time.Minute, -month, 0, false}, {day, -month, 0, false}, {2 * day, 0, 0, true}},
+		"hours ahead for a while":   {{0, 0, 0, true}, {time.Minute, 3 * time.Hour, 0, false}, {day, 3 * time.Hour, 0, false}, {2 * day, 0, 0, true}},
+		"years ahead for a while":   {{0, 0, 0, true}, {time.Minute, 100 * month, 0, false}, {time.Hour, 0, 0, true}},
+		"a date that stands still":  {{0, 0, 0, true}, {2 * time.Minute, -2 * time.Minute, 0, false}, {day, -day, 0, false}},
+		"behind from the start":     {{0, -month, 0, false}, {day, -month, 0, false}, {2 * day, 0, 0, true}},
+		"ahead from the start":      {{0, month, 0, false}, {time.Minute, 0, 0, true}},
+		"both ahead for a while":    {{0, 0, 0, true}, {time.Minute, month, month, false}, {time.Hour, month, month, false}, {2 * time.Hour, 0, 0, true}},
+		"put right, and stays so":   {{0, time.Hour, 0, true}, {time.Minute, 0, 0, false}, {time.Hour, 0, 0, false}, {2 * time.Hour, 0, 0, true}},
+		"a machine that was asleep": {{0, 0, 0, true}, {time.Minute, day, day, false}, {2 * time.Hour, day, day, true}},
+	} {
+		var c clockCheck
+		for i, a := range answers {
+			truth := start.Add(a.at)
+			now, date := moment{truth.Add(a.machine), a.at}, truth.Add(a.store)
+			c.hear(&storeClock{newest: date}, now, now)
+			if got := c.time(); a.believed && !got.Equal(date) || !a.believed && !got.IsZero() {
+				t.Errorf("%s: after answer %d the time is %v", name, i, got)
+			}
+			if stamp := c.latest(now); stamp.Before(truth) || stamp.Sub(truth) > month+day {
+				t.Errorf("%s: after answer %d, at %v, the stamp is %v", name, i, truth, stamp)
+			}
+		}
+	}
+}
