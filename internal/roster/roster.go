@@ -123,7 +123,8 @@ func (r *Roster) list(ctx context.Context) error {
 	}
 	var strangers []format.NodeID
 	var dead []string
-	view, now := r.View(), r.Client.Time()
+	view := r.View()
+	now := listedAt(listing.Objects, view.Self.ID, r.Client.Time())
 	for _, object := range listing.Objects {
 		id, err := format.ParseHeartbeatKey(object.Key)
 		switch age := now.Sub(object.Modified); {
@@ -138,6 +139,17 @@ func (r *Roster) list(ctx context.Context) error {
 	r.Update(Observer.Listed)
 	r.dead.Store(&dead)
 	return err
+}
+
+// listedAt is the time by the clock that has dated the heartbeats. An answer's date may be a proxy's, or in doubt,
+// so it counts only as far as this node's own heartbeat bears it out.
+func listedAt(heartbeats []store.Object, self format.NodeID, date time.Time) time.Time {
+	i := slices.IndexFunc(heartbeats, func(o store.Object) bool { return o.Key == format.HeartbeatKey(self) })
+	if i < 0 {
+		return time.Time{} // so that none is taken for dead
+	}
+	own := heartbeats[i].Modified
+	return own.Add(min(max(date.Sub(own), 0), quietInterval+2*store.DateGrain))
 }
 
 // clearDead is a task of its own because its class may wait for long when the store throttles.

@@ -3,6 +3,7 @@ package roster
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,4 +50,45 @@ func TestANodeJoinsAlthoughOneHeartbeatIsNeverServed(t *testing.T) {
 			t.Fatal(reported)
 		}
 	})
+}
+
+// readers notes whose heartbeats were read.
+type readers struct {
+	store.Client
+	keys []string
+}
+
+func (c *readers) Start(ctx context.Context, r store.Request) store.Pending {
+	if r.Op == store.Get {
+		c.keys = append(c.keys, r.Key)
+		r.Key = "nothing"
+	}
+	return c.Client.Start(ctx, r)
+}
+
+func TestTheLivingAreToldFromTheDeadWhateverDateTheAnswersHave(t *testing.T) {
+	for name, date := range map[string]func() time.Time{
+		"right":    time.Now,
+		"fast":     func() time.Time { return time.Now().Add(40 * time.Second) },
+		"far fast": func() time.Time { return time.Now().Add(time.Hour) },
+		"slow":     func() time.Time { return time.Now().Add(-time.Hour) },
+		"none":     func() time.Time { return time.Time{} },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client := &readers{Client: store.Dated(storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{}), date)}
+			roster := &Roster{
+				Client: client, View: func() *routing.View { return &routing.View{Self: &format.Statement{ID: 1}} },
+				Update: func(func(Observer)) {}, Serving: func() bool { return false },
+			}
+			dead, living := format.HeartbeatKey(2), format.HeartbeatKey(3)
+			roster.put(t.Context(), dead, nil)
+			time.Sleep(deleteAfter)
+			roster.put(t.Context(), living, nil)
+			time.Sleep(quietInterval)
+			roster.Join(t.Context())
+			if doomed := *roster.dead.Load(); !slices.Equal(client.keys, []string{format.HeartbeatKey(1), living}) || !slices.Equal(doomed, []string{dead, format.TrialKey(2)}) {
+				t.Errorf("%s: it read %v, and would delete %v", name, client.keys, doomed)
+			}
+		})
+	}
 }
