@@ -59,14 +59,16 @@ func (p *ProducerIDs) handOut(ctx context.Context, ids []*int64) []error {
 
 // claimBlock takes a block after the newest. Nodes that lose spread out, so that many can start at once.
 func claimBlock(ctx context.Context, client store.Client) (block int64, err error) {
-	newest := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.IDBlocksPrefix, Limit: 1})
-	if newest.Err != nil {
-		return 0, newest.Err
+	listing := store.Request{Op: store.List, Class: store.Flush, Key: format.IDBlocksPrefix, Limit: 1}
+	newest, err := store.FirstWanted(ctx, client, listing, store.Do(ctx, client, listing), func(key string) bool {
+		_, stray := format.ParseIDBlockKey(key)
+		return stray == nil
+	})
+	if newest != nil {
+		block, err = format.ParseIDBlockKey(newest.Key)
 	}
-	if len(newest.Objects) > 0 {
-		if block, err = format.ParseIDBlockKey(newest.Objects[0].Key); err != nil {
-			return 0, err
-		}
+	if err != nil {
+		return 0, err
 	}
 	for spread := int64(1); ; spread = min(4*spread, 256) {
 		nonce := format.NewNonce()

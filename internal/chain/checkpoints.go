@@ -3,7 +3,6 @@ package chain
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -34,18 +33,27 @@ func Decode[T any](result store.Result, decode func([]byte) (T, error)) (decoded
 // NewestCheckpoint finds a lane's newest checkpoint with a listing of one key. If there is none
 // it returns the position of a lane that was never opened.
 func NewestCheckpoint(ctx context.Context, client store.Client, lane format.LaneID) (format.Position, error) {
-	return newestCheckpointIn(store.Do(ctx, client, newestCheckpointRequest(lane)), lane)
+	return newestCheckpointIn(ctx, client, store.Do(ctx, client, newestCheckpointRequest(lane)), lane)
 }
 
 func newestCheckpointRequest(lane format.LaneID) store.Request {
 	return store.Request{Op: store.List, Class: store.Flush, Key: format.CheckpointsPrefix(lane), Limit: 1}
 }
 
-func newestCheckpointIn(result store.Result, lane format.LaneID) (format.Position, error) {
-	if result.Err != nil || len(result.Objects) == 0 {
-		return Nowhere, result.Err
+func newestCheckpointIn(ctx context.Context, client store.Client, listed store.Result, lane format.LaneID) (format.Position, error) {
+	return firstCheckpointIn(ctx, client, newestCheckpointRequest(lane), listed, lane, Nowhere)
+}
+
+// firstCheckpointIn passes over one checkpoint, and over keys that are not ours.
+func firstCheckpointIn(ctx context.Context, client store.Client, r store.Request, listed store.Result, lane format.LaneID, except format.Position) (format.Position, error) {
+	first, err := store.FirstWanted(ctx, client, r, listed, func(key string) bool {
+		next, stray := format.ParseCheckpointKey(lane, key)
+		return stray == nil && next != except
+	})
+	if first == nil {
+		return Nowhere, err
 	}
-	return format.ParseCheckpointKey(lane, result.Objects[0].Key)
+	return format.ParseCheckpointKey(lane, first.Key)
 }
 
 // loadNewest returns the state in the newest checkpoint, following it if it is collected meanwhile.
@@ -80,9 +88,7 @@ func loadOrOther(ctx context.Context, client store.Client, loader Loader, lane f
 	// Only the newest two have their segments. Newer ones may have come by now, and the one before be a zombie's.
 	newestTwo := newestCheckpointRequest(lane)
 	newestTwo.Limit = 2
-	listing := store.Do(ctx, client, newestTwo)
-	listing.Objects = slices.DeleteFunc(listing.Objects, func(o store.Object) bool { return o.Key == format.CheckpointKey(lane, next) })
-	if other, err := newestCheckpointIn(listing, lane); err == nil && other != Nowhere {
+	if other, err := firstCheckpointIn(ctx, client, newestTwo, store.Do(ctx, client, newestTwo), lane, next); err == nil && other != Nowhere {
 		if state, err := loader.Load(ctx, store.Impatient(client), lane, other); err == nil {
 			return state, nil
 		}

@@ -78,7 +78,7 @@ func (f *Follower) checkSeal(ctx context.Context) error {
 		}
 	}
 	// Rule 3. If we were paused, the slot may have held a segment that has since been collected.
-	newest, err := newestCheckpointIn(listing.Wait(), f.lane)
+	newest, err := newestCheckpointIn(ctx, f.client, listing.Wait(), f.lane)
 	if err == nil && f.next().Before(newest) {
 		f.state = nil
 		return ErrOvertaken

@@ -100,6 +100,9 @@ func ParseSlotKey(lane LaneID, key string) (Position, error) {
 // ParseCheckpointKey is the inverse of CheckpointKey.
 func ParseCheckpointKey(lane LaneID, key string) (Position, error) {
 	p, err := parsePosition(key, CheckpointsPrefix(lane))
+	if err == nil && key != CheckpointKey(lane, p.inverse()) {
+		err = strayKey(key)
+	}
 	return p.inverse(), err
 }
 
@@ -118,7 +121,7 @@ func parsePosition(key, prefix string) (p Position, err error) {
 
 // ParseIDBlockKey is the inverse of IDBlockKey.
 func ParseIDBlockKey(key string) (block int64, err error) {
-	if _, err := fmt.Sscanf(key, IDBlocksPrefix+"%d", &block); err != nil || block < 0 {
+	if _, err := fmt.Sscanf(key, IDBlocksPrefix+"%d", &block); err != nil || block < 0 || key != IDBlockKey(math.MaxInt64-block) {
 		return 0, strayKey(key)
 	}
 	return math.MaxInt64 - block, nil

@@ -23,3 +23,15 @@ func TestAPackThatIsWrittenWhileTheTimeIsInDoubtHasTheLatestStamp(t *testing.T) 
 		t.Errorf("its stamp is %v", time.UnixMilli(pack.Stamp))
 	}
 }
+
+func TestKeysThatAreNotOursAmongTheCheckpointsStopNoTakeover(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.checkpoint()
+	owner.commit(0)
+	prefix := format.CheckpointsPrefix(0)
+	for _, key := range []string{prefix, prefix + ".DS_Store", prefix + "1/2", format.CheckpointKey(0, format.Position{Epoch: 1}) + ".bak"} {
+		s.must(s.bucket.Put(t.Context(), key, nil))
+	}
+	s.wantEnd(s.successor(), 1)
+}

@@ -148,6 +148,23 @@ func Do(ctx context.Context, c Client, r Request) Result {
 	return c.Start(ctx, r).Wait()
 }
 
+// FirstWanted takes the result of a listing, and returns the first object that is wanted, or nil.
+// It lists on past those that are not, such as a folder's marker or somebody's copy.
+func FirstWanted(ctx context.Context, c Client, r Request, listed Result, wanted func(key string) bool) (*Object, error) {
+	for ; listed.Err == nil; listed = Do(ctx, c, r) {
+		for i, object := range listed.Objects {
+			if r.After = object.Key; wanted(object.Key) {
+				return &listed.Objects[i], nil
+			}
+		}
+		if len(listed.Objects) < r.Limit {
+			break
+		}
+		r.Limit = MaxListKeys
+	}
+	return nil, listed.Err
+}
+
 // decisive reports whether the store has said what it holds.
 func decisive(err error) bool {
 	return err == nil || errors.Is(err, ErrExists) || errors.Is(err, ErrNotFound)
