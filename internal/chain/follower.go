@@ -35,6 +35,8 @@ type Follower struct {
 	ahead map[format.Position]slot
 	// offered is the slot after the newest that an owner has said is committed.
 	offered format.Position
+	// witnessed is the slot after the newest that this node has seen committed by other means.
+	witnessed format.Position
 	// endSeen is where the last CatchUp stopped, if that slot and the next few were all empty.
 	endSeen format.Position
 }
@@ -57,7 +59,7 @@ type Progress struct {
 }
 
 func NewFollower(client store.Client, lane format.LaneID, loader Loader) *Follower {
-	return &Follower{client: client, lane: lane, loader: loader, ahead: map[format.Position]slot{}, offered: Nowhere, endSeen: Nowhere}
+	return &Follower{client: client, lane: lane, loader: loader, ahead: map[format.Position]slot{}, offered: Nowhere, witnessed: Nowhere, endSeen: Nowhere}
 }
 
 // Fold is the fold so far, or nil before the first CatchUp.
@@ -114,6 +116,13 @@ func (f *Follower) Offer(object []byte) error {
 		return nil
 	}
 	return f.fold(nil)
+}
+
+// Witness says that this node has seen every slot before next committed, as their owner or in a replica.
+func (f *Follower) Witness(next format.Position) {
+	if f.witnessed.Before(next) {
+		f.witnessed = next
+	}
 }
 
 // CatchUp reads forward until it finds an empty slot or a seal. It writes nothing.

@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -71,17 +72,24 @@ func (f *Follower) seal(ctx context.Context) error {
 // checkSeal makes sure that the seal's slot has never held a committed segment.
 func (f *Follower) checkSeal(ctx context.Context) error {
 	listing := f.client.Start(ctx, newestCheckpointRequest(f.lane))
+	past := slotsFromRequest(f.lane, f.next())
+	past.Limit = maxLead + witnessSlots // more than one takeover's seals
+	later, unread := f.client.Start(ctx, past), f.next()
 	// A standby that has watched the chain end here is spared the wait. Offers alone may have stopped long ago.
 	if f.offered.Epoch < f.next().Epoch || f.endSeen != f.next() {
 		if err := f.visit(ctx, witnessSlots, f.probeRequest, false); err != nil {
 			return err
 		}
+		unread.Slot += witnessSlots
 	}
 	// Rule 3. If we were paused, the slot may have held a segment that has since been collected.
 	newest, err := newestCheckpointIn(ctx, f.client, listing.Wait(), f.lane)
 	if err == nil && f.next().Before(newest) {
 		f.state = nil
 		return ErrOvertaken
+	}
+	if err == nil {
+		err = f.readLast(ctx, later.Wait(), unread)
 	}
 	// Or the store may have lost one. To go on would give its offsets to other events.
 	if at := f.next(); err == nil && f.knowsCommitted(at) {
@@ -92,14 +100,30 @@ func (f *Follower) checkSeal(ctx context.Context) error {
 	return err
 }
 
-// knowsCommitted reports whether an offer or a later segment shows that a slot was committed.
+// readLast reads the last of the epoch's listed segments, from some slot on. However many are lost before it, it vouches for the most.
+// As a rule there is none, and so no round trip.
+func (f *Follower) readLast(ctx context.Context, listing store.Result, from format.Position) error {
+	for _, object := range slices.Backward(listing.Objects) {
+		at, stray := format.ParseSlotKey(f.lane, object.Key)
+		if stray != nil || at.Epoch != from.Epoch || at.Before(from) || object.Size <= int64(len(format.Seal{Lane: f.lane, At: at}.Encode())) {
+			continue
+		}
+		if _, known := f.ahead[at]; known {
+			return nil
+		}
+		return f.readHeads(ctx, []format.Position{at})
+	}
+	return listing.Err
+}
+
+// knowsCommitted reports whether an offer, this node or a later segment shows that a slot was committed.
 func (f *Follower) knowsCommitted(at format.Position) bool {
 	for later, s := range f.ahead {
 		if later.Epoch == at.Epoch && !s.sealed() && s.segment.Committed > at.Slot {
 			return true
 		}
 	}
-	return f.offered.Epoch == at.Epoch && f.offered.Slot > at.Slot
+	return f.offered.Epoch == at.Epoch && f.offered.Slot > at.Slot || f.witnessed.Epoch == at.Epoch && f.witnessed.Slot > at.Slot
 }
 
 // SealNext seals only the slot that CatchUp has reached, and reports whether the owner is now
@@ -126,4 +150,14 @@ func (f *Follower) sealRequest(at format.Position) store.Request {
 	r := f.probeRequest(at)
 	r.Op, r.Body = store.Claim, [][]byte{format.Seal{Lane: f.lane, At: at}.Encode()}
 	return r
+}
+
+// Receipt is for the tip at which a hand-over ended. It puts an empty segment behind the seal, where it counts for
+// nothing but to show that all before the seal were committed. A successor's open record would, but there may be none for long.
+func (t *Tip) Receipt() store.Request {
+	at := format.Position{Epoch: t.Next.Epoch, Slot: t.Next.Slot + 1}
+	receipt := format.Segment{Lane: t.Lane, At: at, Nonce: t.Nonce, Committed: t.Next.Slot, ClockMillis: t.ClockMillis}
+	return store.Request{
+		Op: store.Claim, Class: store.Flush, Key: format.SlotKey(t.Lane, at), Body: [][]byte{receipt.Head()}, Range: store.Range{Length: format.EnvelopeBytes},
+	}
 }

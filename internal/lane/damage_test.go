@@ -1,11 +1,13 @@
 package lane
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"driftlog/internal/archive"
 	"driftlog/internal/chores"
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -34,4 +36,65 @@ func TestKeysThatAreNotOursAmongTheCheckpointsStopNoTakeover(t *testing.T) {
 		s.must(s.bucket.Put(t.Context(), key, nil))
 	}
 	s.wantEnd(s.successor(), 1)
+}
+
+// commitAndLose commits so many events, each in a segment, and deletes the first few of those.
+func (a *actor) commitAndLose(events, lost int32) {
+	var keys []string
+	for sequence := range events {
+		keys = append(keys, format.SlotKey(0, a.State().Next))
+		a.commit(sequence)
+	}
+	a.stage.must(a.stage.bucket.Delete(a.stage.Context(), keys[:lost]))
+}
+
+// wantNoTakeover tries twice, since the first try leaves seals.
+func (s *stage) wantNoTakeover(f *fold.Follower) {
+	s.Helper()
+	for range 2 {
+		if state, err := s.tryTakeOver(f); !errors.Is(err, format.ErrDamaged) {
+			s.Fatalf("the takeover gave %v, and a state: %v", err, state != nil)
+		}
+	}
+}
+
+func TestALaneIsNotTakenOverAtAGapThatALaterSegmentVouchesFor(t *testing.T) {
+	for _, lost := range []int32{6, 40, 400} {
+		s := newStage(t)
+		owner, paused := s.found(), fold.NewFollower(s, 0)
+		s.must(paused.Offer(owner.heads[0]))
+		for range 2 { // it has then watched the chain end
+			_, err := paused.CatchUp(t.Context())
+			s.must(err)
+		}
+		owner.commitAndLose(lost+1, lost)
+		s.wantNoTakeover(paused)
+		s.wantNoTakeover(fold.NewFollower(s, 0))
+	}
+}
+
+func TestALaneIsNotTakenOverShortOfWhatTheNodeHasServed(t *testing.T) {
+	s := newStage(t)
+	owner, follower := s.found(), fold.NewFollower(s, 0)
+	owner.commitAndLose(1, 1)
+	follower.Witness(owner.State().Next)
+	s.wantNoTakeover(follower)
+}
+
+func TestAReceiptShowsTheLossOfTheLastSegmentBeforeAStop(t *testing.T) {
+	for lost := range int32(2) {
+		s := newStage(t)
+		owner := s.found()
+		owner.commitAndLose(1, lost)
+		owner.HandOver()
+		owner.flush()
+		if owner.end == nil || !store.Do(t.Context(), s, owner.State().Receipt()).Won {
+			t.Fatal("there is no receipt")
+		}
+		if lost > 0 {
+			s.wantNoTakeover(fold.NewFollower(s, 0))
+		} else {
+			s.wantEnd(s.successor(), 1)
+		}
+	}
 }

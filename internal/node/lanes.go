@@ -101,6 +101,7 @@ func (n *Node) step(ctx context.Context, id format.LaneID, successor *roles.Succ
 			n.replicas.Offer(state) // this step may never end, if the store takes no puts
 		}
 	}
+	successor.Witness(n.replicas.Reached(id))
 	won, err := successor.Step(stepCtx, role, n.store.Health().Latency)
 	if won != nil {
 		n.noteTakeover(won, role.Action, role.Action == routing.Watch && !gaveUp(n.View(), id, owner))

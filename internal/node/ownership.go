@@ -23,6 +23,8 @@ type ownership struct {
 	node      *Node
 	decisions *roles.Ownership
 	over      chan struct{}
+	// handedOver is set before over is closed.
+	handedOver bool
 }
 
 // own serves a lane until its epoch ends.
@@ -52,7 +54,19 @@ func (n *Node) own(ctx context.Context, state *fold.State) {
 	context.AfterFunc(ctx, l.Abandon)
 	<-t.over
 	cancel()
+	if t.handedOver && !n.serving.Load() {
+		n.leaveReceipt(l)
+	}
 	tasks.Wait()
+}
+
+// leaveReceipt is for a node that is stopping, and may be the last to know how far a lane came.
+func (n *Node) leaveReceipt(l *laneio.Lane) {
+	var receipt store.Request
+	l.Inspect(func(state *fold.State) { receipt = state.Receipt() })
+	ctx, cancel := context.WithTimeout(context.Background(), store.Silent.At(n.store.Health().Latency))
+	defer cancel()
+	store.Do(ctx, n.store, receipt) // nothing that was acknowledged depends on it
 }
 
 // catchUpWith reads as much of the catalog as a lane has. That is not worth leaving a lane idle for long,
@@ -114,7 +128,7 @@ func (t *ownership) Ended(l *laneio.Lane, end chain.End) {
 	t.node.setOwned(l.ID, nil)
 	t.node.source.Ended(l, end)
 	t.decisions.Ended(end)
-	if end.Seal != nil {
+	if t.handedOver = end.Seal != nil; t.handedOver {
 		t.node.logger.Info("lane released", "lane", l.ID, "epoch", l.Epoch)
 	} else {
 		t.node.logger.Warn("lane lost", "lane", l.ID, "epoch", l.Epoch)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/chain"
 	"driftlog/internal/cluster"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
@@ -167,6 +168,14 @@ func (s *Set) Ahead(id format.LaneID) (ahead bool) {
 
 // Offer takes a committed state that this node had anyway, in case its lane's readers come. It keeps nothing of it but a copy.
 func (s *Set) Offer(state *fold.State) { s.use(state.Lane).offer(state) }
+
+// Reached is how far a lane's replica has come.
+func (s *Set) Reached(id format.LaneID) format.Position {
+	if r := s.get(id); r != nil {
+		return r.log.Next()
+	}
+	return chain.Nowhere
+}
 
 // Age is how long ago a lane's replica last had everything.
 func (s *Set) Age(id format.LaneID) time.Duration {

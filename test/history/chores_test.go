@@ -27,8 +27,14 @@ func TestAQuietLaneIsPackedAndItsSegmentsCollected(t *testing.T) {
 		}
 		o.Abandon()
 		successor := r.takeOver()
+		listings := func() int {
+			return successor.link.count(store.List, "packs/") + successor.link.count(store.List, "segments/")
+		}
+		if n := listings(); n != 1 {
+			r.Fatalf("%d listings to take over, which needs one past its seal", n)
+		}
 		successor.wantAll(partitions...)
-		if n := successor.link.count(store.List, "packs/") + successor.link.count(store.List, "segments/"); n > 0 {
+		if n := listings() - 1; n > 0 {
 			r.Fatalf("%d listings to serve a reader", n)
 		}
 	})
