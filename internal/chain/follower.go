@@ -31,6 +31,8 @@ type Follower struct {
 	lane   format.LaneID
 	loader Loader
 	state  Fold // nil until a checkpoint is loaded
+	// blank says that the state has come from no checkpoint and no segment.
+	blank bool
 	// ahead is what is known of slots from state.Next on.
 	ahead map[format.Position]slot
 	// offered is the slot after the newest that an owner has said is committed.
@@ -263,6 +265,7 @@ func (f *Follower) fold(open *format.Open) error {
 			return nil
 		}
 		delete(f.ahead, at)
+		f.blank = false
 		if err := f.state.Apply(s.segment); err != nil {
 			f.state = nil
 			return format.InObject(format.SlotKey(f.lane, at), err)
@@ -292,7 +295,7 @@ func (f *Follower) reload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.state = state
+	f.state, f.blank = state, state.Reached().Next == Nowhere
 	f.dropPassed()
 	return nil
 }

@@ -20,7 +20,7 @@ const (
 // Seed takes a committed state that this node had anyway, which saves reading up to it.
 func (f *Follower) Seed(state Fold) {
 	if f.state == nil || f.next().Before(state.Reached().Next) {
-		f.state = state
+		f.state, f.blank = state, state.Reached().Next == Nowhere
 		f.dropPassed()
 	}
 }

@@ -26,8 +26,17 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 			return nil, err
 		}
 	}
+	var packs store.Pending
+	if f.blank {
+		packs = f.client.Start(ctx, firstPackRequest(f.lane))
+	}
 	if f.next().Epoch != format.NoEpoch {
 		if err := f.seal(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if f.blank {
+		if err := f.checkBlank(ctx, packs.Wait()); err != nil {
 			return nil, err
 		}
 	}
@@ -47,6 +56,32 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 	state := f.state
 	f.state = nil
 	return state, state.Reached().Open(open)
+}
+
+// ErrStartLost is for a lane's checkpoints. An owner that began afresh would give every offset out again, and delete the packs.
+var ErrStartLost = format.Damaged("missing, as is the lane's first segment, though the lane has packs")
+
+func firstPackRequest(lane format.LaneID) store.Request {
+	return store.Request{Op: store.List, Class: store.Flush, Key: format.PacksPrefix(lane), Limit: 1}
+}
+
+// checkBlank makes sure that a lane which has folded to nothing never held anything. A pack has only committed
+// events, so it is a later owner's or else proof of a loss. That owner's open record would be older than the pack.
+func (f *Follower) checkBlank(ctx context.Context, packs store.Result) error {
+	pack, err := store.FirstWanted(ctx, f.client, firstPackRequest(f.lane), packs, func(key string) bool {
+		_, ours := format.ParsePackKey(key)
+		return ours
+	})
+	if pack == nil {
+		return err
+	}
+	open := store.Do(ctx, f.client, store.Request{Op: store.Get, Class: store.Flush, Key: format.OpenKey(f.lane, f.next().Epoch+1)})
+	if open.Found || open.Err != nil {
+		return open.Err
+	}
+	f.state = nil // so that a checkpoint is seen if it is put back
+	clear(f.ahead)
+	return format.InObject(format.CheckpointsPrefix(f.lane), ErrStartLost)
 }
 
 // seal fills empty slots until an unbroken run of segments ends in a seal, and folds that run.

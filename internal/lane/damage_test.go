@@ -98,3 +98,20 @@ func TestAReceiptShowsTheLossOfTheLastSegmentBeforeAStop(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneThatHasOnlyItsPacksLeftDoesNotStartAfresh(t *testing.T) {
+	for _, prefixes := range [][]string{{format.SlotsPrefix(0)}, {format.SlotsPrefix(0), format.OpensPrefix(0)}} {
+		s := newStage(t)
+		owner := s.found().tenant()
+		owner.pack(0)
+		for _, prefix := range prefixes {
+			for _, object := range store.Do(t.Context(), s, store.Request{Op: store.List, Key: prefix, Limit: store.MaxListKeys}).Objects {
+				s.must(s.bucket.Delete(t.Context(), []string{object.Key}))
+			}
+		}
+		follower := fold.NewFollower(s, 0)
+		s.wantNoTakeover(follower)
+		owner.checkpoint() // as if it were put back
+		s.wantEnd(s.takeOver(follower), 1)
+	}
+}

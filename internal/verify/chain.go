@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"driftlog/internal/chain"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -46,6 +47,11 @@ func (a *audit) checkLane(id format.LaneID) *laneAudit {
 	}
 	checkpoints := a.list(format.CheckpointsPrefix(id))
 	states := c.loadCheckpoints(checkpoints)
+	// Packs come after segments, so they are listed before them.
+	packed := len(states) == 0 && slices.ContainsFunc(a.list(format.PacksPrefix(id)), func(o store.Object) bool {
+		_, ours := format.ParsePackKey(o.Key)
+		return ours
+	})
 	parts, opens, slots := a.list(format.CheckpointPartsPrefix(id)), a.list(format.OpensPrefix(id)), a.list(format.SlotsPrefix(id))
 	a.progress = Progress{Lane: int(id), Lanes: a.report.Lanes}
 	c.expect(checkpoints, parts, opens, slots)
@@ -55,10 +61,22 @@ func (a *audit) checkLane(id format.LaneID) *laneAudit {
 	a.checkEnvelopes(parts, format.KindCheckpointPart, format.KindFragment)
 	c.checkEpochs()
 	c.foldFrom(c.olderAndNewest(states))
+	if packed && !c.hasSegment() && !c.isCollectable(format.Position{}) {
+		c.problem(format.CheckpointsPrefix(id), chain.ErrStartLost)
+	}
 	packs := a.list(format.PacksPrefix(id))
 	c.expect(packs)
 	a.readPacks(packs)
 	return c
+}
+
+func (c *laneAudit) hasSegment() bool {
+	for _, s := range c.slots {
+		if !s.sealed() {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *laneAudit) expect(listings ...[]store.Object) {

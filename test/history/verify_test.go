@@ -155,3 +155,15 @@ func (r *rig) wantOnly(key string) verify.Problem {
 	}
 	return problems[0]
 }
+
+func TestVerifyFailsALaneThatHasOnlyItsPacksLeft(t *testing.T) {
+	run(t, func(r *rig) {
+		p, o := r.topic(1)[0], r.takeOver()
+		o.append(p, 10)
+		time.Sleep(time.Minute)
+		o.Abandon()
+		time.Sleep(time.Second)
+		r.must(r.bucket.Delete(r.Context(), append(r.keys(format.CheckpointsPrefix(0)), r.keys(format.SlotsPrefix(0))...)))
+		r.wantOnly(format.CheckpointsPrefix(0))
+	})
+}
