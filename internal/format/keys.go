@@ -39,6 +39,9 @@ const (
 	TrialsPrefix = "segments/trials/"
 )
 
+// NumberedPrefixes begin the keys of the catalog's slots and of all that lanes start from, and no folder's marker or trial.
+var NumberedPrefixes = [...]string{CatalogPrefix + "0", EpochsPrefix + "0", "segments/0", "checkpoints/0", "packs/0"}
+
 func CatalogKey(slot int64) string { return fmt.Sprintf("%s%012d", CatalogPrefix, slot) }
 func IDBlockKey(block int64) string {
 	return fmt.Sprintf("%s%019d", IDBlocksPrefix, math.MaxInt64-block)
