@@ -42,6 +42,10 @@ func (f *Follower) Leap(ctx context.Context) (more bool, err error) {
 		if err := f.restart(ctx, from); err != nil {
 			return false, err
 		}
+		if f.next().Before(from) { // it has had to take the older checkpoint
+			request = slotsFromRequest(f.lane, f.next())
+			listing = f.client.Start(ctx, request)
+		}
 	}
 	for page := 1; ; page++ {
 		listed, before := listing.Wait(), f.next()
@@ -58,7 +62,7 @@ func (f *Follower) Leap(ctx context.Context) (more bool, err error) {
 }
 
 func (f *Follower) restart(ctx context.Context, checkpoint format.Position) error {
-	state, err := f.loader.Load(ctx, f.client, f.lane, checkpoint)
+	state, err := loadOrOther(ctx, f.client, f.loader, f.lane, checkpoint)
 	if errors.Is(err, ErrCollected) {
 		return f.reload(ctx)
 	} else if err == nil {

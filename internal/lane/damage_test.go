@@ -115,3 +115,18 @@ func TestALaneThatHasOnlyItsPacksLeftDoesNotStartAfresh(t *testing.T) {
 		s.wantEnd(s.takeOver(follower), 1)
 	}
 }
+
+func TestAReaderLeapsFromTheOlderCheckpointIfTheNewestIsNotServed(t *testing.T) {
+	s, gaveUp := newStage(t), false
+	owner := s.found()
+	for sequence := range int32(2) {
+		owner.commit(sequence)
+		owner.checkpoint()
+	}
+	follower := fold.NewFollower(&unserving{s, format.CheckpointKey(0, owner.State().Next), func() { gaveUp = true }}, 0)
+	owner.commit(2)
+	_, err := follower.Leap(t.Context())
+	if s.must(err); !gaveUp || follower.State().Next != owner.State().Next {
+		t.Errorf("it reached %v of %v; it gave the newest up: %v", follower.State().Next, owner.State().Next, gaveUp)
+	}
+}
