@@ -72,6 +72,7 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 	a.report.Problems, a.report.Doubts = []Problem{}, []string{}
 	checkpoints := a.list(format.CatalogCheckpointsPrefix) // before the slots, so that none is ahead of them
 	founding, slots := a.list(format.ClusterKey), a.listCatalog()
+	founding = slices.DeleteFunc(founding, func(o store.Object) bool { return o.Key != format.ClusterKey }) // another prefix may begin so
 	if a.err == nil && len(founding)+len(slots) == 0 {
 		return nil, ErrEmpty
 	}

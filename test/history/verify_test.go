@@ -167,3 +167,13 @@ func TestVerifyFailsALaneThatHasOnlyItsPacksLeft(t *testing.T) {
 		r.wantOnly(format.CheckpointsPrefix(0))
 	})
 }
+
+func TestVerifyLeavesANeighboursPrefixAlone(t *testing.T) {
+	run(t, func(r *rig) {
+		r.topic(1)
+		r.replace(format.ClusterKey+"-b/"+format.KnockKey, format.EncodeKnock(format.NewNonce()))
+		if report := r.verify(); len(report.Problems) > 0 {
+			r.Fatalf("%+v", report.Problems)
+		}
+	})
+}
