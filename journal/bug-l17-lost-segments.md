@@ -12,6 +12,7 @@ A witness ahead of the seal lost: it would be part of every hand-over, and canno
 **The tests.** `TestALaneIsNotTakenOverAtAGapThatALaterSegmentVouchesFor`, `TestALaneIsNotTakenOverShortOfWhatTheNodeHasServed` and `TestAReceiptShowsTheLossOfTheLastSegmentBeforeAStop`.
 
 **The cost.** A takeover sends one more listing, and waits for the slower of two. It takes a round trip more only if that shows a segment past the seal
-which it has not asked for. A hand-over is as it was. A node that stops makes one more put for each lane, after the hand-over.
+which it has not asked for. If the store will not list the slots, it reads the next 512 instead, after 2 s of errors or 15 s of silence
+(`TestATakeoverThatCannotListTheSlotsReadsThem`). A hand-over is as it was. A node that stops makes one more put for each lane, after the hand-over.
 
 **What is left.** A new owner does not ask other nodes what they have served. If it has seen nothing itself, and no later object remains, the loss looks like a crash.

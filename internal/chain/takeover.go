@@ -13,6 +13,9 @@ import (
 // committed. A busy owner learns of a commit about seven slots later.
 const witnessSlots = 16
 
+// unlistedSlots is how far to look if the store will not list them. A busy lane puts fewer between two checkpoints.
+const unlistedSlots = 512
+
 // ErrOvertaken means that a takeover found the lane further on than its follower knew: another
 // node has opened the next epoch, or the slots that it sealed had been collected.
 var ErrOvertaken = errors.New("the lane has moved on")
@@ -108,7 +111,7 @@ func (f *Follower) seal(ctx context.Context) error {
 func (f *Follower) checkSeal(ctx context.Context) error {
 	listing := f.client.Start(ctx, newestCheckpointRequest(f.lane))
 	past := slotsFromRequest(f.lane, f.next())
-	past.Limit = maxLead + witnessSlots // more than one takeover's seals
+	past.Limit, past.Impatient = maxLead+witnessSlots, true // more than one takeover's seals
 	later, unread := f.client.Start(ctx, past), f.next()
 	// A standby that has watched the chain end here is spared the wait. Offers alone may have stopped long ago.
 	if f.offered.Epoch < f.next().Epoch || f.endSeen != f.next() {
@@ -138,6 +141,9 @@ func (f *Follower) checkSeal(ctx context.Context) error {
 // readLast reads the last of the epoch's listed segments, from some slot on. However many are lost before it, it vouches for the most.
 // As a rule there is none, and so no round trip.
 func (f *Follower) readLast(ctx context.Context, listing store.Result, from format.Position) error {
+	if errors.Is(listing.Err, store.ErrGivenUp) {
+		return f.visit(ctx, unlistedSlots, f.probeRequest, false)
+	}
 	for _, object := range slices.Backward(listing.Objects) {
 		at, stray := format.ParseSlotKey(f.lane, object.Key)
 		if stray != nil || at.Epoch != from.Epoch || at.Before(from) || object.Size <= int64(len(format.Seal{Lane: f.lane, At: at}.Encode())) {

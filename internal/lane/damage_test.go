@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -128,5 +129,27 @@ func TestAReaderLeapsFromTheOlderCheckpointIfTheNewestIsNotServed(t *testing.T) 
 	_, err := follower.Leap(t.Context())
 	if s.must(err); !gaveUp || follower.State().Next != owner.State().Next {
 		t.Errorf("it reached %v of %v; it gave the newest up: %v", follower.State().Next, owner.State().Next, gaveUp)
+	}
+}
+
+// An unlisting store gives up the listings of slots.
+type unlisting struct{ *stage }
+
+func (u unlisting) Start(ctx context.Context, r store.Request) store.Pending {
+	if r.Op == store.List && r.Key == format.SlotsPrefix(0) && r.Impatient {
+		return decided{Err: store.ErrGivenUp}
+	}
+	return u.stage.Start(ctx, r)
+}
+
+func TestATakeoverThatCannotListTheSlotsReadsThem(t *testing.T) {
+	for _, lost := range []int32{0, 100} {
+		s := newStage(t)
+		s.found().commitAndLose(101, lost)
+		if follower := fold.NewFollower(unlisting{s}, 0); lost > 0 {
+			s.wantNoTakeover(follower)
+		} else {
+			s.wantEnd(s.takeOver(follower), 101)
+		}
 	}
 }
