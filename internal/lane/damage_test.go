@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/test/known"
 )
 
 func TestAPackThatIsWrittenWhileTheTimeIsInDoubtHasTheLatestStamp(t *testing.T) {
@@ -151,5 +152,19 @@ func TestATakeoverThatCannotListTheSlotsReadsThem(t *testing.T) {
 		} else {
 			s.wantEnd(s.takeOver(follower), 101)
 		}
+	}
+}
+
+func TestALaneIsNotTakenOverShortOfWhatAnotherNodeHasServed(t *testing.T) {
+	s := newStage(t)
+	owner, other := s.found(), fold.NewFollower(s, 0)
+	last := format.SlotKey(0, owner.State().Next)
+	owner.commit(0)
+	_, err := other.CatchUp(t.Context())
+	s.must(errors.Join(err, s.bucket.Delete(t.Context(), []string{last})))
+	if state, err := s.tryTakeOver(fold.NewFollower(s, 0)); err == nil && state.Partition(payments).End < other.State().Partition(payments).End {
+		known.Shows(t, "lost-last-segment", "the new owner's partition ends at %d", state.Partition(payments).End)
+	} else if err != nil && !errors.Is(err, format.ErrDamaged) {
+		t.Fatal(err)
 	}
 }

@@ -3,6 +3,8 @@ package storeio
 import (
 	"testing"
 	"time"
+
+	"driftlog/test/known"
 )
 
 func TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut(t *testing.T) {
@@ -40,5 +42,16 @@ func TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut(t *testing.T) {
 				t.Errorf("%s: after answer %d, at %v, the stamp is %v", name, i, truth, stamp)
 			}
 		}
+	}
+}
+
+func TestANodeThatStartsWhileTheStoreIsHoursBehindStampsNothingEarly(t *testing.T) {
+	var c clockCheck
+	now := moment{wall: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	c.hear(&storeClock{newest: now.wall.Add(-5 * time.Hour)}, now, now)
+	if early := now.wall.Sub(c.latest(now)); early == 5*time.Hour {
+		known.Shows(t, "clock-wrong-at-start", "the stamp is %v early", early)
+	} else if early > 0 {
+		t.Errorf("the stamp is %v early", early)
 	}
 }
