@@ -11,7 +11,9 @@ import (
 const (
 	// maxMachineOffset is how far this machine's clock may be from the store's, with the store's still believed.
 	maxMachineOffset = 24 * time.Hour
-	// A jump to this machine's own time is believed once it has lasted for jumpSettles.
+	// maxStandstill is how long this machine may have been stopped without either of its clocks showing it.
+	maxStandstill = 365 * 24 * time.Hour
+	// A jump to this machine's own time, or along with it, is believed once it has lasted for jumpSettles.
 	jumpSettles = time.Hour
 	// Two clocks may drift apart by store.MaxDateAge in each driftInterval.
 	driftInterval = time.Hour
@@ -35,6 +37,8 @@ func thisMoment() moment {
 type anchor struct {
 	date    time.Time
 	elapsed time.Duration
+	// ahead is how far the date was ahead of this machine's wall clock.
+	ahead time.Duration
 }
 
 func (a anchor) at(m moment) time.Time { return a.date.Add(m.elapsed - a.elapsed) }
@@ -78,17 +82,17 @@ func (c *clockCheck) hear(clock *storeClock, sent, answered moment) {
 }
 
 func (c *clockCheck) believes(sent, answered moment) bool {
-	heard, offset := anchor{c.date, answered.elapsed}, c.date.Sub(answered.wall).Abs()
+	heard := anchor{c.date, answered.elapsed, c.date.Sub(answered.wall)}
 	// An answer that took long, as across a pause, says too little of when it was dated.
 	prompt := answered.elapsed-sent.elapsed <= store.Patience
 	switch {
 	case c.believed.date.IsZero():
-		if offset > maxMachineOffset {
+		if heard.ahead.Abs() > maxMachineOffset {
 			return false
 		}
 	case c.believed.bearsOut(c.date, sent, answered):
 		prompt = prompt && answered.elapsed-c.believed.elapsed >= driftInterval
-	case offset > store.MaxDateAge:
+	case heard.ahead.Abs() > store.MaxDateAge && (heard.ahead-c.believed.ahead).Abs() > store.MaxDateAge:
 		c.jumped = anchor{}
 		return false
 	case !c.jumped.bearsOut(c.date, sent, answered):
@@ -113,7 +117,7 @@ func (c *clockCheck) time() time.Time {
 	return c.date
 }
 
-// latest is [Driver.Latest]. It leaves out a date that both of the machine's clocks deny, which could keep a pack for years.
+// latest is [Driver.Latest]. It leaves out only a date that no standstill explains, which would keep a pack for years.
 func (c *clockCheck) latest(now moment) time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -123,7 +127,7 @@ func (c *clockCheck) latest(now moment) time.Time {
 		return c.date
 	case c.believed.date.IsZero():
 		other = now.wall
-	case c.date.Sub(now.wall) > maxMachineOffset:
+	case min(c.date.Sub(now.wall), c.date.Sub(other)) > maxStandstill:
 		return other
 	}
 	if other.After(c.date) {

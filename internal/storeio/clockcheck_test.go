@@ -29,6 +29,7 @@ func TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut(t *testing.T) {
 		"both ahead for a while":    {{0, 0, 0, true}, {time.Minute, month, month, false}, {time.Hour, month, month, false}, {2 * time.Hour, 0, 0, true}},
 		"put right, and stays so":   {{0, time.Hour, 0, true}, {time.Minute, 0, 0, false}, {time.Hour, 0, 0, false}, {2 * time.Hour, 0, 0, true}},
 		"a machine that was asleep": {{0, 0, 0, true}, {time.Minute, day, day, false}, {2 * time.Hour, day, day, true}},
+		"asleep, and hours off":     {{0, 0, 5 * time.Hour, true}, {time.Minute, day, day + 5*time.Hour, false}, {2 * time.Hour, day, day + 5*time.Hour, true}},
 	} {
 		var c clockCheck
 		for i, a := range answers {
@@ -41,6 +42,19 @@ func TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut(t *testing.T) {
 			if stamp := c.latest(now); stamp.Before(truth) || stamp.Sub(truth) > month+day {
 				t.Errorf("%s: after answer %d, at %v, the stamp is %v", name, i, truth, stamp)
 			}
+		}
+	}
+}
+
+// Neither clock of a virtual machine need show that it was stopped.
+func TestAMachineThatHasStoodStillStampsNothingEarly(t *testing.T) {
+	var c clockCheck
+	now := moment{wall: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	for _, days := range []int{0, 3, 90} {
+		truth := now.wall.AddDate(0, 0, days)
+		c.hear(&storeClock{newest: truth}, now, now)
+		if stamp := c.latest(now); stamp.Before(truth) {
+			t.Errorf("after %d days the stamp is %v early", days, truth.Sub(stamp))
 		}
 	}
 }

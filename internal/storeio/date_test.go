@@ -30,7 +30,7 @@ func wantTime(t *testing.T, driver *storeio.Driver, known bool) {
 func TestTheTimeIsUnknownWhileTheStoresClockHasJumped(t *testing.T) {
 	local, endpoint := serve(t, localstore.Config{})
 	driver := storeio.NewDriver(open(t, localURL, endpoint), storeio.DriverOptions{Twins: store.TwinsNone})
-	for _, skew := range []time.Duration{0, -month, 0, month, 0} {
+	for _, skew := range []time.Duration{0, -month, 0, 100 * month, 0} {
 		local.SetClockSkew(skew)
 		wantTime(t, driver, skew == 0)
 	}
