@@ -16,3 +16,6 @@ which it has not asked for. If the store will not list the slots, it reads the n
 (`TestATakeoverThatCannotListTheSlotsReadsThem`). A hand-over is as it was. A node that stops makes one more put for each lane, after the hand-over.
 
 **What is left.** A new owner does not ask other nodes what they have served. If it has seen nothing itself, and no later object remains, the loss looks like a crash.
+Left to try: a new owner that was not the standby asks its peers how far their replicas have come, beside its seals, and gives that to `Follower.Witness`. It needs a new
+service between peers, and a bound on the wait for a frozen one. The store cannot carry that news: a reader's receipt could land in a live owner's slot, and be folded.
+If the owner crashed before any other node had the segment, no design can tell.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftlog/internal/archive"
+	"driftlog/internal/chain"
 	"driftlog/internal/chores"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
@@ -166,5 +167,53 @@ func TestALaneIsNotTakenOverShortOfWhatAnotherNodeHasServed(t *testing.T) {
 		known.Shows(t, "lost-last-segment", "the new owner's partition ends at %d", state.Partition(payments).End)
 	} else if err != nil && !errors.Is(err, format.ErrDamaged) {
 		t.Fatal(err)
+	}
+}
+
+func TestNoTakeoverFindsDamageInALaneThatOnlyMovesOnMeanwhile(t *testing.T) {
+	for name, moveOn := range map[string]func(*stage, *actor){
+		"its segments are collected": func(s *stage, owner *actor) {
+			for sequence := range int32(40) {
+				owner.commit(1 + sequence)
+			}
+			owner.checkpoint()
+			for slot := range owner.State().Next.Slot {
+				s.must(s.bucket.Delete(t.Context(), []string{format.SlotKey(0, format.Position{Slot: slot})}))
+			}
+		},
+		"its owner stops": func(_ *stage, owner *actor) {
+			owner.HandOver()
+			if owner.flush(); owner.end.Seal != nil {
+				owner.land(chain.Request{Request: owner.State().Receipt()})
+			}
+		},
+		"puts land past an empty slot": func(_ *stage, owner *actor) {
+			for sequence := range int32(DefaultLimits.Window) {
+				owner.event(1 + sequence)
+				if put := owner.tick(); sequence > 0 {
+					owner.land(put)
+				}
+			}
+		},
+	} {
+		for requests, reached := 0, true; reached; requests++ {
+			s := newStage(t)
+			owner, follower, left := s.found(), fold.NewFollower(s, 0), requests
+			owner.commit(0)
+			reached, s.before = false, func(store.Request) {
+				if left--; left < 0 {
+					reached, s.before = true, nil
+					moveOn(s, owner)
+					follower.Witness(owner.State().Next)
+				}
+			}
+			state, err := s.tryTakeOver(follower)
+			if errors.Is(err, chain.ErrOvertaken) {
+				state, err = s.tryTakeOver(follower)
+			}
+			if err != nil || state.Partition(payments).End < owner.State().Partition(payments).End {
+				t.Fatalf("%s after %d requests: %v", name, requests, err)
+			}
+		}
 	}
 }
