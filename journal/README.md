@@ -162,6 +162,10 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-l12-commit-under-a-deleted-topic](bug-l12-commit-under-a-deleted-topic.md) | L12: an acknowledged commit was filed under a deleted topic |
 | [bug-l13-revoked-while-asking](bug-l13-revoked-while-asking.md) | L13: librdkafka fetched a partition that it had given up |
 | [bug-l14-woken-owner](bug-l14-woken-owner.md) | L14: a former owner that woke said that there was nothing more |
+| [bug-l15-store-clock](bug-l15-store-clock.md) | L15: a wrong `Date` expired events and commits |
+| [bug-l16-lost-checkpoints](bug-l16-lost-checkpoints.md) | L16: a lane that had lost its checkpoints started again at offset 0 |
+| [bug-l17-lost-segments](bug-l17-lost-segments.md) | L17: the offsets of lost segments went to other events |
+| [bug-l18-emptied-bucket](bug-l18-emptied-bucket.md) | L18: a new cluster took over what the old one's node wrote last |
 | [bug-l19-new-epochs](bug-l19-new-epochs.md) | L19: a batch that is sent again in a new epoch is stored twice |
 | [bug-h1-large-batch](bug-h1-large-batch.md) | H1: a partition stopped for good at a large batch |
 | [bug-h2-missed-assignment](bug-h2-missed-assignment.md) | H2: an assignment that was sent once |
@@ -171,9 +175,15 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-h8-steered-for-ever](bug-h8-steered-for-ever.md) | H8: a consumer was steered for ever to a node that no client can reach |
 | [bug-h9-throttled-flushes](bug-h9-throttled-flushes.md) | H9: under a throttle appends collapsed, and returning groups fell further behind |
 | [bug-h10-many-seeks](bug-h10-many-seeks.md) | H10: a seek by time in thousands of partitions was never answered whole |
+| [bug-h10-slow-reader](bug-h10-slow-reader.md) | H10: a large event never reached a slow reader |
 | [bug-h11-unreadable-batches](bug-h11-unreadable-batches.md) | H11: batches that only Go could decompress were acknowledged |
 | [bug-h12-true-gaps](bug-h12-true-gaps.md) | H12: a true gap in sequences was retriable for ever |
 | [bug-h13-endless-searches](bug-h13-endless-searches.md) | H13, H25: a search of the log never ended, and its batches held up all appends |
+| [bug-h14-frequent-deletions](bug-h14-frequent-deletions.md) | H14: frequent DeleteRecords stopped a lane |
+| [bug-h15-no-packs](bug-h15-no-packs.md) | H15: appends got no answer while no pack could be put |
+| [bug-h16-unreadable-objects](bug-h16-unreadable-objects.md) | H16: one unreadable spill turned its producers away |
+| [bug-h21-proxy-clock](bug-h21-proxy-clock.md) | H21: behind a proxy with a fast clock, nodes never found each other |
+| [bug-h23-one-client-holds-all-memory](bug-h23-one-client-holds-all-memory.md) | H23: one client held all the memory for requests |
 | [bug-h24-lane-waits-for-group](bug-h24-lane-waits-for-group.md) | H24: a busy group stops its lane's appends |
 | [bug-h25-old-readers](bug-h25-old-readers.md) | H25: readers that never advanced stopped all other readers of old events |
 | [bug-h26-unseen-revocation](bug-h26-unseen-revocation.md) | H26: a revocation of a partition that the member never heard of |
@@ -187,12 +197,18 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-s6-guessing](bug-s6-guessing.md) | S6: guesses had no brake, and a deleted administrator came back |
 | [bug-m1-seeks-and-listings](bug-m1-seeks-and-listings.md) | M1: seeks by time, and listings of many topics, passed `--memory` |
 | [bug-m2-groups-memory](bug-m2-groups-memory.md) | M2: groups take a node past its memory, and its successor too |
+| [bug-m3-index-roots](bug-m3-index-roots.md) | M3: index roots are not bounded by `--memory` |
+| [bug-m4-fetch-sessions](bug-m4-fetch-sessions.md) | M4: fetch sessions that shrank kept their memory |
 | [bug-m5-waking-memory](bug-m5-waking-memory.md) | A node that wakes passed `--memory` |
 | [bug-c1-audit-starves-its-reader](bug-c1-audit-starves-its-reader.md) | C1: an audit starved its reader |
 | [bug-c2-unvisited-after-a-hang-up](bug-c2-unvisited-after-a-hang-up.md) | C2: a node took its own hang-up for a cut from clients |
 | [bug-c3-silent-seed](bug-c3-silent-seed.md) | librdkafka's session, and a silent seed |
 | [bug-c-failing-by-chance-counts](bug-c-failing-by-chance-counts.md) | Failing by chance: the counts |
 | [bug-c-hand-over-listed-as-lost](bug-c-hand-over-listed-as-lost.md) | A hand-over to a node that had just woken was listed as "owner lost" |
+| [bug-c-librdkafka-aborts](bug-c-librdkafka-aborts.md) | librdkafka's producer aborts |
+| [bug-p-promises-of-time](bug-p-promises-of-time.md) | P1 to P3, H22 and the rest of L14: promises of time that are still broken |
+| [bug-stray-keys](bug-stray-keys.md) | A stray key stopped every takeover |
+| [bug-verify-neighbour](bug-verify-neighbour.md) | `verify` failed a sound cluster beside another |
 | [bug-wide-produce](bug-wide-produce.md) | A Produce request of over 32,768 topics and partitions was never answered |
 
 ## Checks and reviews of those fixes
@@ -202,7 +218,9 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [check-of-promises](check-of-promises.md) | Checking the promises |
 | [review-of-answers](review-of-answers.md) | An independent review of the answers to appends |
 | [review-of-chance-failures](review-of-chance-failures.md) | An independent review of the fixes for failures by chance, and of five late fixes |
+| [review-of-damage](review-of-damage.md) | An independent review of the fixes for a damaged store |
 | [review-of-groups](review-of-groups.md) | An independent review of the fixes to groups |
 | [review-of-ordering](review-of-ordering.md) | An independent review of the fixes for L6 to L8 and L12 to L14 |
 | [review-of-plain](review-of-plain.md) | An independent review of the fixes for producers without idempotence |
 | [review-of-security](review-of-security.md) | An independent review of the fixes for S1 to S6, H1, H8, H9, H10 and H25 |
+| [review-of-shared-budgets](review-of-shared-budgets.md) | An independent review of the fixes to shared budgets |
