@@ -9,7 +9,9 @@ The member that was 1.03 s behind handed its readers to a mirror, and [mirrors a
 An owner's echo says how long its oldest put has been undecided, and the member forgives as much of that as its own round trip to the store (`Replica.hear`). It supposes that no node can have read the put sooner,
 but one with a quicker answer can. In the test the member denies an event 660 ms after it was served elsewhere, and 1.66 s after if its own store is a second further away. An acknowledged event is not affected, since the feed has that first.
 
-**Next:** forgive nothing, or only the least latency that the store has shown. On a store that is slow for all, every member would then be late and add its looks to the load, so measure that.
+**Tried:** forgiving nothing ends the symptom. But each ordinary put then makes every member's replica 150 ms older, half of what sends it to the store, and `TestAnEchoSaysNothingOfPutsThatMayHaveLandedLongAgo` fails. We did not keep that.
+
+**Next:** keep two ages, one for looks and one for answers, or forgive only the least latency that the store has shown. On a store that is slow for all, every member would then be late and add its looks to the load, so measure that.
 
 ## overload
 
