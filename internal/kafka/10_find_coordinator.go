@@ -6,6 +6,7 @@ import (
 	"context"
 	"hash/maphash"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -24,7 +25,9 @@ const (
 
 func (s *Server) findCoordinator(ctx context.Context, req *kmsg.FindCoordinatorRequest) kmsg.Response {
 	raise(&s.config.Visits.asked)
-	awaitOwners(ctx)
+	if req.CoordinatorType != groupCoordinator || !connOf(ctx).mayBeOnLastTry() {
+		awaitOwners(ctx)
+	}
 	if req.Version < manyKeysVersion {
 		c := s.coordinatorOf(ctx, req.CoordinatorType, req.CoordinatorKey)
 		return &kmsg.FindCoordinatorResponse{
@@ -36,6 +39,20 @@ func (s *Server) findCoordinator(ctx context.Context, req *kmsg.FindCoordinatorR
 		resp.Coordinators = append(resp.Coordinators, s.coordinatorOf(ctx, req.CoordinatorType, key))
 	}
 	return resp
+}
+
+// mayBeOnLastTry is true of a franz-go that may have just asked a dead node for its coordinator. It then asks one more, and its member
+// gives up its session if that fails in any way. So it is not kept waiting for an owner, where this node can hold its requests instead.
+func (c *conn) mayBeOnLastTry() bool {
+	return c.gets(workaround.AwaitNews) && c.server.backend.Forwards() && c.server.someNodeRefuses()
+}
+
+// someNodeRefuses reports whether a node has lately died or left. The roll alone would say so a little late.
+func (s *Server) someNodeRefuses() bool {
+	r, nodes := s.roll.Load(), s.backend.Nodes()
+	return len(r.recent) > len(nodes.Brokers) && slices.ContainsFunc(r.recent, func(b Broker) bool {
+		return !hasID(nodes.Brokers, b.ID) && !slices.Contains(nodes.Silent, b.ID)
+	})
 }
 
 func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.FindCoordinatorResponseCoordinator {

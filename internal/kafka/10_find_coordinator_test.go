@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -28,5 +29,37 @@ func TestJavaIsToldOfNoCoordinatorWhileItsGroupHasNoOwner(t *testing.T) {
 		expectCode(t, "franz-go", find("kgo", "v1.22.4"), nil)
 		s.silence(otherBroker)
 		expectCode(t, "beside a frozen node", find("apache-kafka-java", "4.4.0"), nil)
+	})
+}
+
+// A node that froze or was late meanwhile would cost the member its session: see TestAFranzGoMemberGivesUpIfOneBrokerRefusesItAndTheNextIsSilent.
+func TestFranzGoIsNotKeptWaitingForItsCoordinatorAfterADeath(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		franzGo, java := s.dialAs("kgo", "v1.22.4"), s.dialAs("apache-kafka-java", "4.4.0")
+		expectWait := func(what string, c *rawClient, want bool) {
+			t.Helper()
+			s.fake.change(func() { s.fake.settled = false })
+			found := ask[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: "readers"})
+			var waited bool
+			s.fake.change(func() { waited = s.fake.settled })
+			if waited != want || found.ErrorCode != 0 {
+				t.Errorf("%s: the code is %d, and it waited for owners: %t", what, found.ErrorCode, waited)
+			}
+		}
+		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		time.Sleep(time.Second)
+		expectWait("while all nodes live", franzGo, true)
+		s.fake.change(func() { s.fake.idle = nil })
+		expectWait("at the death", franzGo, false)
+		time.Sleep(time.Second)
+		expectWait("a second later", franzGo, false)
+		expectWait("Java", java, true)
+		s.fake.change(func() { s.fake.stopping = true })
+		expectWait("at a node that cannot be a deputy", franzGo, true)
+		s.fake.change(func() { s.fake.stopping = false })
+		time.Sleep(lingerTime)
+		expectWait("long after", franzGo, true)
+		s.silence(otherBroker)
+		expectWait("after a freeze", franzGo, true)
 	})
 }

@@ -184,8 +184,8 @@ var table = []workaround{
 	},
 	{
 		name: "await-news", member: AwaitNews, affects: []releases{franzGo.all()},
-		problem: "It asks for Metadata the moment that a node dies, before others know. If the answer names that node, it waits 5 s to ask again.",
-		remedy:  "Metadata is held for 150 ms, unless it is asked of a seed, or was asked on that connection in the last 5 s. A node that refuses it after a pause gives a hint, so that it does not wait for Metadata.",
+		problem: "It asks for Metadata the moment that a node dies, before others know. If the answer names that node, it waits 5 s to ask again. And if that node refuses its FindCoordinator, a classic member gives up its session unless the next one answers.",
+		remedy:  "Metadata is held for 150 ms, unless it is asked of a seed, or was asked on that connection in the last 5 s. A node that refuses it after a pause gives a hint, so that it does not wait for Metadata. For 13 s after a node has died or left, its FindCoordinator for a group does not wait for a new owner.",
 		code:    "kafka/03_metadata.go", journal: "leaving-a-frozen-node.md#kills-and-stops",
 	},
 	{

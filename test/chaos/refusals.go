@@ -14,9 +14,10 @@ const (
 	inARow, atOnce = time.Second, 20 * time.Millisecond
 )
 
-// refusals allow for one fault of franz-go's, which TestAFranzGoMemberGivesUpOnlyIfTwoBrokersRefuseIt pins. A classic member
+// refusals allow for one fault of franz-go's, which TestAFranzGoMemberGivesUpIfTwoBrokersRefuseIt pins. A classic member
 // that is refused twice in a row while it looks for its coordinator leaves its group, before any living node has heard from it.
 // It would retry a timeout, so the second refusal passes for one. One node's death is met as a stock client meets it.
+// That saves the member only if the refusal that is hidden is the first of its two tries, since any failure of the second ends it.
 type refusals struct {
 	mu   sync.Mutex
 	last map[string]time.Time // by address

@@ -5,12 +5,14 @@ package clients
 import (
 	"bufio"
 	"context"
+	"errors"
 	"net"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,7 +24,7 @@ import (
 
 // Allowed for by the fault run's dialer for classic members, in test/chaos/refusals.go. The member looks for its coordinator at
 // two brokers, picked by chance, and gives up if both refuse. It has then spoken to no living broker since the deaths.
-func TestAFranzGoMemberGivesUpOnlyIfTwoBrokersRefuseIt(t *testing.T) {
+func TestAFranzGoMemberGivesUpIfTwoBrokersRefuseIt(t *testing.T) {
 	t.Parallel()
 	const brokers, attempts = 8, 30
 	givesUp := func(deaths int) bool {
@@ -46,6 +48,34 @@ func TestAFranzGoMemberGivesUpOnlyIfTwoBrokersRefuseIt(t *testing.T) {
 		if attempt == attempts {
 			t.Fatal("it never gave up when all brokers but one died")
 		}
+	}
+}
+
+// The fault run's expected failure refused-then-silent, and why a node answers franz-go at once after a death. The member
+// would retry a timeout, but not one that follows a refusal: it then reports the refusal. Here it has only its seed left to ask.
+func TestAFranzGoMemberGivesUpIfOneBrokerRefusesItAndTheNextIsSilent(t *testing.T) {
+	t.Parallel()
+	group, ended := startScriptedGroup(t, 2, 1), &sessionEnds{}
+	group.listed.Store(1)
+	member, err := kgo.NewClient(kgo.SeedBrokers(group.seed), kgo.ConsumerGroup("ledger"), kgo.ConsumeTopics("payments"), kgo.WithHooks(ended),
+		kgo.HeartbeatInterval(50*time.Millisecond), kgo.RetryBackoffFn(func(int) time.Duration { return 10 * time.Millisecond }),
+		kgo.RequestTimeoutOverhead(750*time.Millisecond))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer member.Close()
+	group.awaitHeartbeats(t, 1)
+	group.seedHeld.Store(true)
+	defer group.seedHeld.Store(false)
+	group.kill(1)
+	group.await(t, "it to give up", ended.byRefusal.Load)
+}
+
+type sessionEnds struct{ byRefusal atomic.Bool }
+
+func (s *sessionEnds) OnGroupManageError(err error) {
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		s.byRefusal.Store(true)
 	}
 }
 
