@@ -34,10 +34,10 @@ Seed 3001 had Java and librdkafka. All ran on a machine whose other cores were a
 
 `make chaos-fresh` was not run. In the last run of seed 6, which was starved, the old build also had four probes late, by up to 0.5 s.
 
-**The failure of seed 3001 is the open bug `refused-then-silent`.** In "kill the successor" the store served no reads, one node had been frozen for 4 s, another was killed at 414.9 s, and a third froze at 415.7 s.
+**The failure of seed 3001 led to the open bug `refused-then-silent`.** In "kill the successor" the store served no reads, one node had been frozen for 4 s, another was killed at 414.9 s, and a third froze at 415.7 s.
 At 415.8 s a classic franz-go member gave up its session, with "connection refused" from the one node that had died. So its group rebalanced. The rig's dialer hides only a second node's refusal, or one that comes at once.
 By franz-go's source, a member that is refused as it looks for its coordinator tries one more broker, and gives up with the first error if that fails in any way. It gave up 0.83 s after the kill, and its timeout is 0.75 s.
-So we infer that it asked the dead node and then the frozen one. The history has no FindCoordinator.
+We first inferred that it had asked the dead node and then the frozen one. More likely [a running node held its second lookup](bug-c-franz-go-refused-twice.md), which is fixed.
 The checker expects that complaint only 0.75 to 3 s after a death, with a node frozen throughout the wait, and then one assignment for each member within 10 s.
 
 ## What else can fail a run by chance
@@ -50,6 +50,7 @@ The checker expects that complaint only 0.75 to 3 s after a death, with a node f
 | The other bounds of time. | 6 s for the rerouting; not measured for the rest | no |
 | librdkafka's session after [two faults in a row](release-check.md#what-failed), or with [only a frozen coordinator](failing-by-chance.md#librdkafka-and-a-frozen-coordinator) to talk to. Also a silent seed with fewer timeouts, since its last heartbeat came early. | not seen | yes |
 | `refused-then-silent` with a rejoin that takes over 10 s. | 2 s | yes |
+| A classic franz-go member that is [refused twice at once](bug-c-franz-go-refused-twice.md#what-franz-go-does), as when a frozen node's alias is at a dead one. | not seen | yes |
 | Java's rejoin over 10 s after it has started again from its seed, or 40 s if a node is frozen. | 6 s | yes |
 | A promise that is not put to the test. | The rarest are in the opening. Of those left to chance, the rarest came up 203 times. | those of safety |
 | `--memory`. | 40 MiB | yes |

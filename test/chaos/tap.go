@@ -65,6 +65,9 @@ func (t *tap) Close() error {
 	for correlation, q := range t.waiting {
 		if t.endWait(q); q.Key() == kmsg.Fetch.Int16() {
 			delete(t.waiting, correlation)
+		} else if q.entry.Kind == history.LookupLost {
+			t.session.Record(q.entry)
+			delete(t.waiting, correlation)
 		} else if q.entry.Kind == history.Answered {
 			t.recordCode(q, history.NoAnswer)
 			delete(t.waiting, correlation)
@@ -103,6 +106,10 @@ func (t *tap) asked(frame []byte) {
 		t.awaitCodes(key, version, correlation, *client)
 		return
 	}
+	if key == kmsg.FindCoordinator && strings.HasPrefix(*client, ownClientPrefix+"consumer-") {
+		t.awaitLookup(correlation, *client)
+		return
+	}
 	if !slices.Contains(tappedKeys, key) {
 		return
 	}
@@ -126,6 +133,14 @@ func (t *tap) asked(frame []byte) {
 	if fetch, isFetch := q.Request.(*kmsg.FetchRequest); isFetch {
 		t.followSession(fetch)
 	}
+}
+
+// awaitLookup has a lookup recorded if its connection closes first, as it does at a timeout.
+func (t *tap) awaitLookup(correlation int32, client string) {
+	lost := history.Entry{Kind: history.LookupLost, Client: client, Asked: t.session.Now(), Node: t.session.nodeAt(t.address)}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.waiting[correlation] = question{kmsg.FindCoordinator.Request(), lost}
 }
 
 // followSession needs t.mu. It leaves out the topic, since groups read only one.
@@ -191,7 +206,7 @@ func (t *tap) answered(frame []byte) {
 	delete(t.waiting, correlation)
 	t.endWait(q)
 	t.mu.Unlock()
-	if !found || q.Key() == kmsg.Fetch.Int16() {
+	if !found || q.Key() == kmsg.Fetch.Int16() || q.entry.Kind == history.LookupLost {
 		return
 	}
 	response, err := decodeResponse(frame, q.Request)

@@ -29,6 +29,7 @@ type checker struct {
 	lastDrop          map[string]history.Entry // by group
 	rejoined          map[string]time.Duration // by client: the drop that last explained its assignment
 	aborting          map[string][]string      // by producer: the reports of its abort that may still come
+	lostLookups       []history.Entry
 	mortals           mortals
 	seekers           seekers
 	deliveries        deliveries
@@ -141,6 +142,8 @@ func (c *checker) takeNews(e history.Entry) {
 		c.mortals.take(c, e)
 	case history.Member, history.Orphaned, history.Polled:
 		c.mortals.take(c, e)
+	case history.LookupLost:
+		c.lostLookups = append(c.lostLookups, e)
 	case history.Drained:
 		c.drained[e.Group] = true
 	case history.Fault:

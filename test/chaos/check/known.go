@@ -120,7 +120,7 @@ func (c *checker) rejoinedAfter(drop, assigned history.Entry) (bug string) {
 		return f.effect == history.Down && f.outer.from <= waited.from && f.outer.from >= drop.At-recovery
 	})
 	frozen := c.conditions.any(waited, func(f *fault) bool { return f.effect == history.Frozen && f.inner.covers(waited) })
-	if !refused || !justDied || !frozen || assigned.At-drop.At >= rejoinTime || c.rejoined[assigned.Client] == drop.At {
+	if !refused || !justDied || !frozen || c.keptWaiting(drop) || assigned.At-drop.At >= rejoinTime || c.rejoined[assigned.Client] == drop.At {
 		return ""
 	}
 	c.rejoined[assigned.Client] = drop.At
@@ -137,6 +137,17 @@ func (c *checker) abortedBy(failure history.Entry) (bug string) {
 	}
 	c.aborting[failure.Client] = due[i+1:]
 	return librdkafkaAborts
+}
+
+// keptWaiting says that a node that was not frozen had the lookup for which a member gave up, and no reason to hold it.
+// The one reason is that the group's owner may have just frozen.
+func (c *checker) keptWaiting(drop history.Entry) bool {
+	midway := drop.At - franzTimeout/2
+	return slices.ContainsFunc(c.lostLookups, func(e history.Entry) bool {
+		justFroze := func(f *fault) bool { return f.effect == history.Frozen && f.outer.from >= e.Asked-recovery }
+		return e.Client == drop.Client && e.Asked <= midway && midway <= e.At &&
+			!c.conditions.frozen(e.Node, e.Asked) && !c.conditions.any(span{e.Asked, e.Asked}, justFroze)
+	})
 }
 
 // frozen says that a node was certainly stopped at a moment.

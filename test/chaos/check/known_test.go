@@ -110,7 +110,12 @@ func TestOnlyAMemberThatMetADeadNodeAndAFrozenOneIsExpectedToJoinAnew(t *testing
 		"the node died long before": func(h story) { h["death"].Asked, h["death"].At = s(97), s(97) },
 		"it gave up without a wait": func(h story) { h["gave in"].At = s(100.2) },
 		"it had another complaint":  func(h story) { h["gave in"].Text = "unable to join group session: EOF" },
-		"it rejoined long after":    func(h story) { h["rejoin"].At = s(111) },
+		"a running node held it":    func(h story) { h["lookup"].Node = "n8" },
+		"its node froze meanwhile": func(h story) {
+			h["lookup"].Node = "n8"
+			h.add(history.Entry{Kind: history.Fault, Asked: s(100.7), At: s(100.7), ID: 32, Node: "n8", Effect: history.Frozen})
+		},
+		"it rejoined long after": func(h story) { h["rejoin"].At = s(111) },
 		"it rejoined twice": func(h story) {
 			h.add(history.Entry{Kind: history.Assigned, At: s(105), Client: "member", Group: "steady"})
 		},
@@ -118,6 +123,7 @@ func TestOnlyAMemberThatMetADeadNodeAndAFrozenOneIsExpectedToJoinAnew(t *testing
 		h := soundStory()
 		h["freeze"] = &history.Entry{Kind: history.Fault, Asked: s(96), At: s(96), ID: 30, Node: "n6", Effect: history.Frozen}
 		h["death"] = &history.Entry{Kind: history.Fault, Asked: s(100), At: s(100), ID: 31, Node: "n7", Effect: history.Down}
+		h["lookup"] = &history.Entry{Kind: history.LookupLost, Asked: s(100.05), At: s(100.8), Client: "member", Node: "n6"}
 		h["gave in"] = &history.Entry{Kind: history.Dropped, At: s(100.8), Client: "member", Group: "steady", Text: "unable to dial: connect: connection refused"}
 		h["rejoin"] = &history.Entry{Kind: history.Assigned, At: s(104), Client: "member", Group: "steady"}
 		doctor(h)

@@ -84,6 +84,8 @@ const (
 	// QueueEmptied is recorded only of librdkafka's producer: Client has logged the assertion that its queue to send is not empty.
 	QueueEmptied Kind = "queue-emptied"
 
+	LookupLost Kind = "lookup-lost" // Client, a member of the run's own, got no answer to the FindCoordinator that it sent Node
+
 	// These are recorded only of librdkafka's consumer.
 	Dialled    Kind = "dialled"     // Client dialled its seed, which led to Node, or to none
 	Requested  Kind = "requested"   // Client sent Node a request
