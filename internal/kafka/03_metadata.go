@@ -126,7 +126,7 @@ func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, 
 	if callOf(ctx).asksAnyBroker(len(req.Topics)) {
 		unannounced = append(unannounced, callOf(ctx).keptAliases()...)
 	}
-	for _, broker := range unannounced {
+	for _, broker := range slices.Concat(unannounced, connOf(ctx).sendOff()) {
 		routes.list(broker)
 	}
 	resp.AuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)

@@ -117,6 +117,8 @@ type Nodes struct {
 	Crews []Crew
 	// LeaderEpoch is -1 for a partition that is not known.
 	LeaderEpoch func(format.Partition) int32
+	// StoreSilent says that the store is not answering this node, and Storeless that the node has given up its work for that.
+	StoreSilent, Storeless bool
 }
 
 // A Crew is the nodes that serve one lane's clients at one moment, by their ids. It is small, and may be kept for minutes.

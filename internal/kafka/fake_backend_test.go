@@ -66,6 +66,7 @@ type fakeBackend struct {
 	holding                 bool                      // appends wait in held
 	held                    []*lane.Append
 	steered                 map[format.Partition]bool // to otherBroker
+	storeless               bool
 	silent, shunned, spared []int32
 	raises                  int32
 	idle                    []Broker // listed, and leading nothing
@@ -299,7 +300,7 @@ func (b *fakeBackend) Nodes() Nodes {
 	crew.For = func(Client) []int32 {
 		return slices.DeleteFunc(append([]int32{crew.Owner}, crew.Members...), func(id int32) bool { return slices.Contains(spared, id) })
 	}
-	return Nodes{append([]Broker{b.self}, b.idle...), b.silent, b.shunned, []Crew{crew}, func(format.Partition) int32 { return epoch }}
+	return Nodes{append([]Broker{b.self}, b.idle...), b.silent, b.shunned, []Crew{crew}, func(format.Partition) int32 { return epoch }, b.storeless, b.storeless}
 }
 
 func (b *fakeBackend) Server(topic *catalog.Topic, index int32) (Broker, int32, bool) {

@@ -43,6 +43,7 @@ func (n *Node) Nodes() kafka.Nodes {
 		_, leaderEpoch := view.Leader(p)
 		return leaderEpoch
 	}}
+	nodes.StoreSilent, nodes.Storeless = view.Fitness.Silent, view.Fitness.Storeless
 	for _, m := range view.Nodes {
 		if routing.IsShunned(m) {
 			nodes.Shunned = append(nodes.Shunned, m.Broker)

@@ -1,0 +1,48 @@
+package kafka
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func TestANodeThatHasLostTheStoreAndItsPeersListsThemAndHangsUp(t *testing.T) {
+	peers := []Broker{otherBroker, {ID: 3}, {ID: 4}}
+	for name, test := range map[string]struct {
+		left                []Broker
+		storeless, marooned bool
+	}{
+		"the store and all peers":  {storeless: true, marooned: true},
+		"the store and half":       {left: peers[:1], storeless: true, marooned: true},
+		"the store and one peer":   {left: peers[:2], storeless: true},
+		"the store, as all may":    {left: peers, storeless: true},
+		"all peers, who have died": {},
+	} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			expect := func(when string, brokers int, hangsUp bool) {
+				c := s.dialAs("apache-kafka-java", "4.4.0")
+				listed := ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 12}).Brokers
+				c.SetReadDeadline(time.Now().Add(time.Second))
+				if _, err := c.Read(make([]byte, 1)); len(listed) != brokers || errors.Is(err, os.ErrDeadlineExceeded) == hangsUp {
+					t.Errorf("it lost %s. %s it lists %d brokers, want %d, and a read gives %v", name, when, len(listed), brokers, err)
+				}
+			}
+			s.fake.change(func() { s.fake.idle = peers })
+			time.Sleep(time.Second)
+			s.fake.change(func() { s.fake.idle = test.left })
+			time.Sleep(2 * time.Second)
+			s.fake.change(func() { s.fake.storeless = test.storeless })
+			if time.Sleep(2 * absenceMemory); test.marooned {
+				expect("Much later", 1+len(peers), true)
+			} else {
+				expect("Much later", 1+len(test.left), false)
+			}
+			s.fake.change(func() { s.fake.storeless = false })
+			time.Sleep(time.Second)
+			expect("With the store back", 1+len(test.left), false)
+		})
+	}
+}
