@@ -31,8 +31,13 @@ func (p *produce) nudge(partition *producePartition, name format.Partition, b ba
 		return false
 	}
 	switch found := c.writing.check(w, c.server, name, now); {
+	case found == noFault && !w.refusable:
+		if w.takesAliases() && c.knowsNoOtherNode(now) {
+			partition.hint = p.brokers.introduce(c.server.backend)
+		}
+		return false
 	case found == noFault:
-		return w.refusable && w.midstream && (c.knowsNoOtherNode(now) || w.owesWideMap(now))
+		return w.midstream && (c.knowsNoOtherNode(now) || w.owesWideMap(now))
 	case found == leadsElsewhere && w.takesAliases() && c.asksSeldom() && c.writing.rest <= strayRest:
 		// After a hint that is out of date, franz-go asks for Metadata if it may, and sends the batch again without waiting for that.
 		partition.hint = p.brokers.hint(p.call.clientMap(), name)

@@ -85,6 +85,32 @@ func TestAProducerThatKnowsOnlyThisNodeIsNudgedOnceAnotherJoins(t *testing.T) {
 	})
 }
 
+func TestLibrdkafkaWithoutIdempotenceThatKnowsOnlyThisNodeHearsOfAnotherOnAnAck(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		c := s.dialAs("librdkafka", "2.16.1")
+		introductions := func() (count int) {
+			for range 20 {
+				time.Sleep(time.Second / 2)
+				resp := ask[*kmsg.ProduceResponse](c, produceRequest(10, "events", eventOf(10)))
+				got := resp.Topics[0].Partitions[0]
+				if got.ErrorCode != 0 || got.CurrentLeader.LeaderEpoch > 0 {
+					t.Fatalf("it was refused, or moved: %+v", got)
+				}
+				if got.CurrentLeader.LeaderID == s.fake.self.ID && len(resp.Brokers) == 2 {
+					count++
+				}
+			}
+			return count
+		}
+		ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 12})
+		before := introductions()
+		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		if after := introductions(); before != 0 || after != 1 {
+			t.Errorf("it was told of the nodes %d times before the second came, and %d after", before, after)
+		}
+	})
+}
+
 func TestAClientThatIsNotKnownToRetrySafelyIsNeverRefusedAGoodBatch(t *testing.T) {
 	for _, software := range []string{"", "sarama", "kafka-python"} {
 		inVirtualTime(t, Config{HealthyBootstrap: true}, func(t *testing.T, s *testServer) {

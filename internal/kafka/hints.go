@@ -26,6 +26,16 @@ func (h *hintedBrokers) hint(routes clientMap, p format.Partition) leaderHint {
 	return leaderHint{ok, leader.ID, leaderEpoch}
 }
 
+// introduce lists the living nodes, and returns a hint that moves no partition. librdkafka reads the list only beside some hint.
+func (h *hintedBrokers) introduce(routes Routes) leaderHint {
+	for _, b := range append(routes.Nodes().present(), routes.Self()) {
+		if !hasID(*h, b.ID) {
+			*h = append(*h, b)
+		}
+	}
+	return leaderHint{known: true, id: routes.Self().ID}
+}
+
 // hintTag ends a partition's part of a reply.
 func (e *encoder) hintTag(tag int, hint leaderHint) {
 	if !hint.known {

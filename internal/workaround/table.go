@@ -133,7 +133,7 @@ var table = []workaround{
 	{
 		name: "hints-on-acks", member: HintsOnAcks, affects: []releases{librdkafka.all()},
 		problem: "A refusal makes an idempotent producer back off, but it reads a hint on any reply.",
-		remedy:  "It is told of an alias on an ack, and nothing is refused. Without idempotence it gets one only for a silent node.",
+		remedy:  "It is told of an alias on an ack, and nothing is refused. Without idempotence it gets one only for a silent node, and an ack also lists the nodes that have joined the only one that it knew.",
 		code:    "kafka/00_produce_nudge.go", journal: "leaving-a-frozen-node.md",
 	},
 	{
