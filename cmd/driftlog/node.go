@@ -60,6 +60,8 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "what other nodes are told, if not --peer-listen")
 	flags.StringVar(&config.HTTP, "http", "", "where to serve the console, /healthz, /readyz and /metrics (default: nowhere)")
 	flags.Var((*cli.ByteSize)(&config.MemoryBytes), "memory", "resident memory stays under this")
+	flags.StringVar(&config.Bootstrap, "bootstrap", "",
+		"a name or load balancer that outlives the nodes, as HOST:PORT; clients that forget their seeds are told of it")
 	flags.BoolVar(&config.HealthyBootstrap, "healthy-bootstrap", false,
 		"clients bootstrap from a name that drops a silent node within a second, so Java producers may be sent back to it")
 	flags.StringVar(&config.Zone, "zone", "",

@@ -137,6 +137,7 @@ func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, 
 		rack := nullIfEmpty(connOf(ctx).routeRack(broker))
 		resp.Brokers = append(resp.Brokers, kmsg.MetadataResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: rack})
 	}
+	resp.Brokers = append(resp.Brokers, callOf(ctx).bootstrapBrokers(req)...)
 	return resp
 }
 

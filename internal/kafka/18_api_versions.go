@@ -60,7 +60,7 @@ func (s *Server) checkIdentity(req *kmsg.ApiVersionsRequest) int16 {
 	switch {
 	case (req.ClusterID == nil) != (req.NodeID == -1):
 		return kerr.InvalidRequest.Code
-	case req.ClusterID != nil && (*req.ClusterID != s.backend.ClusterID() || req.NodeID != s.backend.Self().ID && !s.hasCrews()):
+	case req.ClusterID != nil && (*req.ClusterID != s.backend.ClusterID() || req.NodeID != s.backend.Self().ID && req.NodeID != bootstrapID && !s.hasCrews()):
 		return kerr.RebootstrapRequired.Code
 	}
 	return 0

@@ -141,8 +141,8 @@ func (c *conn) Plan(frameBytes int, opening []byte) (plan transport.Plan, err er
 // gets reports whether the client is one of those that a workaround is for.
 func (c *conn) gets(w workaround.Set) bool { return workaround.Set(c.workarounds.Load()).Has(w) }
 
-// inNoRow is true of a client that is not known, or only for how its batches are kept in order.
-func (c *conn) inNoRow() bool { return !c.gets(^workaround.ForOrder) }
+// inNoRow is true of a client that is not known, or only for how its batches are kept in order and how it finds new nodes.
+func (c *conn) inNoRow() bool { return !c.gets(^(workaround.ForOrder | workaround.ListBootstrap)) }
 
 // storeContext bounds a wait for the store.
 func (c *conn) storeContext() (context.Context, context.CancelFunc) {

@@ -49,6 +49,9 @@ type Config struct {
 	TLS, SASL bool
 	// HealthyBootstrap says that clients' seeds lead only to nodes that answer.
 	HealthyBootstrap bool
+	// BootstrapHost and BootstrapPort, if set, lead to any node and outlive them all.
+	BootstrapHost string
+	BootstrapPort int32
 	// Hurry is told that a member of one of this node's groups will be waiting on its commits until then. It may be nil.
 	Hurry func(until time.Time)
 	// Wide is where the server notes who should have a wide map.

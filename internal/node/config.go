@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"driftlog/internal/lane"
@@ -21,6 +23,8 @@ type Config struct {
 	Listen, Advertise string
 	// PeerListen defaults to any free port on Listen's host.
 	PeerListen, PeerAdvertise string
+	// Bootstrap is a name or a load balancer that outlives the nodes, as HOST:PORT. It may be empty.
+	Bootstrap string
 	// HealthyBootstrap is [kafka.Config.HealthyBootstrap].
 	HealthyBootstrap bool
 	// HTTP is off if empty.
@@ -54,5 +58,18 @@ func (c Config) validate() error {
 	case c.Limits.Window < 1 || c.Limits.Window > lane.DefaultLimits.Window || c.Limits.SavedFlushes < 0:
 		return fmt.Errorf("--flush-window must be from 1 to %d, and --flush-savings 0 or more", lane.DefaultLimits.Window)
 	}
-	return nil
+	_, _, err := c.bootstrap()
+	return err
+}
+
+func (c Config) bootstrap() (host string, port int32, err error) {
+	if c.Bootstrap == "" {
+		return "", 0, nil
+	}
+	host, digits, _ := net.SplitHostPort(c.Bootstrap) // an error leaves both empty
+	number, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil || host == "" || number == 0 {
+		return "", 0, fmt.Errorf("--bootstrap must be one HOST:PORT, not %q", c.Bootstrap)
+	}
+	return host, int32(number), nil
 }

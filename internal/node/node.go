@@ -183,7 +183,9 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	})
 	started()
 
+	bootstrapHost, bootstrapPort, _ := n.config.bootstrap() // validate has passed it
 	server := kafka.NewServer(n, kafka.Config{
+		BootstrapHost: bootstrapHost, BootstrapPort: bootstrapPort,
 		Window: budget.NewWindow(transport.LeastWindowBytes, n.lanes.Budget.Target), MaxConnections: n.config.MaxConnections,
 		Pressed:     n.isPressed,
 		Outpaced:    func() bool { return n.View().Fitness.Outpaced },

@@ -35,6 +35,7 @@ const (
 	NoImpliedAcks
 	DoubtFirst
 	NoRefusals
+	ListBootstrap
 )
 
 // ForOrder are the rows for producers without idempotence.
@@ -175,6 +176,13 @@ var table = []workaround{
 		problem: "It keeps the connection that it bootstrapped on, and uses that for the next rebootstrap, even if the node has since frozen.",
 		remedy:  "With `--healthy-bootstrap`, that connection is closed once it has had its Metadata. The client logs \"Node -1 disconnected\".",
 		code:    "kafka/00_produce_nudge.go", journal: "one-nudge.md#java",
+	},
+	{
+		name: "list-bootstrap", member: ListBootstrap, affects: []releases{java.all(), kafkaPython.all()},
+		problem: "kafka-python, aiokafka, and Java before 4.0 or with `metadata.recovery.strategy=none`, never go back to their seeds, so they do not find nodes that replace all that they knew.",
+		remedy: "With `--bootstrap`, Metadata lists that address as a broker that leads nothing: for kafka-python only if it names a topic. " +
+			"aiokafka is known by asking for Metadata v5 or less and not naming its software.",
+		code: "kafka/bootstrap.go", journal: "bug-h20-replaced-nodes.md",
 	},
 	{
 		name: "stay-at-deputy", member: StayAtDeputy, affects: []releases{java.from("3.0.0")},
