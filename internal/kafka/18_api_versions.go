@@ -25,7 +25,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 	c.greeted(req.ClientSoftwareName)
 	resp.ApiKeys = s.apiKeys
 	if s.config.WriteVersion != nil {
-		tellVersions(resp, s.config.WriteVersion())
+		tellVersions(resp, s.config.WriteVersion(), s.isUnbegun())
 	}
 	c.reply(resp)
 }
@@ -41,7 +41,7 @@ func (t *apiTable) keys() (keys []kmsg.ApiVersionsResponseApiKey) {
 }
 
 // tellVersions uses the write version as the epoch too, since it only rises.
-func tellVersions(resp *kmsg.ApiVersionsResponse, write format.Version) {
+func tellVersions(resp *kmsg.ApiVersionsResponse, write format.Version, unbegun bool) {
 	resp.SupportedFeatures = []kmsg.ApiVersionsResponseSupportedFeature{{Name: format.KafkaFeature, MinVersion: int16(format.Oldest), MaxVersion: int16(format.Newest)}}
 	resp.FinalizedFeatures = []kmsg.ApiVersionsResponseFinalizedFeature{{Name: format.KafkaFeature, MinVersionLevel: int16(write), MaxVersionLevel: int16(write)}}
 	resp.FinalizedFeaturesEpoch = int64(write)
@@ -49,7 +49,7 @@ func tellVersions(resp *kmsg.ApiVersionsResponse, write format.Version) {
 	// Clients that see this give each transaction an epoch of its own (KIP-890).
 	const feature, level = "transaction.version", 2
 	resp.SupportedFeatures = append(resp.SupportedFeatures, kmsg.ApiVersionsResponseSupportedFeature{Name: feature, MinVersion: level, MaxVersion: level})
-	if write.Has(format.Transactions) {
+	if write.Has(format.Transactions) || unbegun {
 		resp.FinalizedFeatures = append(resp.FinalizedFeatures, kmsg.ApiVersionsResponseFinalizedFeature{Name: feature, MinVersionLevel: level, MaxVersionLevel: level})
 	}
 }

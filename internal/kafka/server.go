@@ -47,6 +47,8 @@ type Config struct {
 	// Listen is the address that clients' connections come in on, and TLS and SASL what they need there. DescribeConfigs tells.
 	Listen    string
 	TLS, SASL bool
+	// Unbegun, if set, reports whether the catalog is still empty, and so has no write version of its own.
+	Unbegun func() bool
 	// HealthyBootstrap says that clients' seeds lead only to nodes that answer.
 	HealthyBootstrap bool
 	// BootstrapHost and BootstrapPort, if set, lead to any node and outlive them all.

@@ -48,6 +48,9 @@ func (c *conn) renew(err error) error {
 	return kerr.NotCoordinator
 }
 
+// isUnbegun reports whether the catalog is empty. Its first slot will have the newest write version, and to name a coordinator writes that slot.
+func (s *Server) isUnbegun() bool { return s.config.Unbegun != nil && s.config.Unbegun() }
+
 // transactionsRefusal is nil once the cluster's write version has them.
 func (s *Server) transactionsRefusal() error {
 	if s.config.WriteVersion == nil {

@@ -186,7 +186,8 @@ func (n *Node) serve(stop context.Context, started func()) error {
 	bootstrapHost, bootstrapPort, _ := n.config.bootstrap() // validate has passed it
 	server := kafka.NewServer(n, kafka.Config{
 		BootstrapHost: bootstrapHost, BootstrapPort: bootstrapPort,
-		Window: budget.NewWindow(transport.LeastWindowBytes, n.lanes.Budget.Target), MaxConnections: n.config.MaxConnections,
+		Unbegun: func() bool { return n.catalog.Snapshot().Slots() == 0 },
+		Window:  budget.NewWindow(transport.LeastWindowBytes, n.lanes.Budget.Target), MaxConnections: n.config.MaxConnections,
 		Pressed:     n.isPressed,
 		Outpaced:    func() bool { return n.View().Fitness.Outpaced },
 		MemoryBytes: n.config.memory().inFlight, Groups: n.groups, Transactions: n.transactions, Guard: n.guard, Pauses: n.pauses, ConnectionBytes: n.config.memory().connections,

@@ -396,3 +396,16 @@ func TestAfterAnAbortOffsetsOnAnOldConnectionAreRefusedOnceOrLoseIt(t *testing.T
 	w.end(kgo.TryCommit)
 	wantStablePosition(ctx, t, owner, 101)
 }
+
+func TestATransactionalProducerMayComeBeforeTheFirstTopic(t *testing.T) {
+	ctx := begin(t)
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true})
+	client := connect(t, cluster.Brokers(), kgo.TransactionalID(ledgerID))
+	versions, err := kmsg.NewPtrApiVersionsRequest().RequestWith(ctx, client)
+	must(t, err)
+	if !slices.ContainsFunc(versions.FinalizedFeatures, func(f kmsg.ApiVersionsResponseFinalizedFeature) bool { return f.Name == "transaction.version" }) {
+		t.Errorf("the features are %v", versions.FinalizedFeatures)
+	}
+	_, _, err = client.ProducerID(ctx)
+	must(t, err)
+}
