@@ -10,6 +10,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/placement"
 	"driftlog/internal/routing"
+	"driftlog/test/known"
 )
 
 // wantUnvisited checks that maps leave out some nodes and no others, that all whose addresses answer are still brokers, and that every lane has somewhere to send its clients.
@@ -330,4 +331,19 @@ func TestSpellsOfBeingStuckDoNotLengthenOneOfBeingDeserted(t *testing.T) {
 	if n.run(7 * time.Second); victim.self.Unvisited {
 		t.Fatal("all clients have finished, and it is still deserted")
 	}
+}
+
+func TestANodeThatWasCutOffFromClientsWhileIdleLeavesTheMaps(t *testing.T) {
+	n := busyNetwork(t, 3)
+	victim := n.owner(0)
+	victim.cut = true
+	n.run(30 * time.Second)
+	n.busy = map[format.LaneID]bool{0: true, 1: true, 2: true}
+	for end := n.now + 90*time.Second; !victim.self.Unvisited; n.run(time.Second) {
+		if n.redirect(0, victim); n.now > end {
+			known.Shows(t, "cut-while-idle", "clients were sent there for 90 s")
+			return
+		}
+	}
+	n.wantUnvisited(victim)
 }

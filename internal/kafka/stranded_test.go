@@ -1,0 +1,93 @@
+package kafka
+
+import (
+	"context"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/lane"
+	"driftlog/test/known"
+)
+
+func TestAReaderIsSentAwayFromANodeThatAloneCannotGetOldEvents(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.idle, s.fake.faults[events(0)] = []Broker{otherBroker}, lane.ErrNotServed })
+		c := s.dialAs("kgo", "v1.22.4")
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Second) {
+			got := c.fetch(fetchRequestAt(17, 0))[0]
+			if got.PreferredReadReplica == otherBroker.ID || got.CurrentLeader.LeaderID == otherBroker.ID {
+				return
+			}
+			expectCode(t, "fetch", got.ErrorCode, kerr.KafkaStorageError)
+		}
+		known.Shows(t, "owner-without-packs", "a minute of fetches named no other node")
+	})
+}
+
+// A cutConn loses what is written once its path is cut.
+type cutConn struct {
+	net.Conn
+	cut *atomic.Bool
+}
+
+func (c cutConn) Write(p []byte) (int, error) {
+	if c.cut.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+// The one server stands for both nodes. The client has the recommended settings, and a full window when its path to the other is cut.
+func TestFranzGoLeavesANodeThatItCannotReachWithinTenSeconds(t *testing.T) {
+	const timeout, noticedAfter, promised = 1250 * time.Millisecond, 3500 * time.Millisecond, 10 * time.Second
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.idle, s.fake.crew = []Broker{otherBroker}, []Broker{otherBroker} })
+		var cut atomic.Bool
+		dial := func(_ context.Context, _, address string) (net.Conn, error) {
+			if host, _, _ := net.SplitHostPort(address); host != otherBroker.Host {
+				return s.connect()
+			} else if cut.Load() {
+				time.Sleep(timeout)
+				return nil, &net.OpError{Op: "dial", Err: os.ErrDeadlineExceeded}
+			}
+			conn, err := s.connect()
+			return cutConn{conn, &cut}, err
+		}
+		client := s.franz(kgo.Dialer(dial), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.DefaultProduceTopic("events"),
+			kgo.ProduceRequestTimeout(timeout/2), kgo.RequestTimeoutOverhead(timeout/2), kgo.MetadataMinAge(100*time.Millisecond), kgo.MetadataMaxAge(500*time.Millisecond))
+		var acks sync.WaitGroup
+		var longest atomic.Int64
+		send := func(lasting time.Duration) {
+			for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				sent := time.Now()
+				acks.Add(1)
+				client.Produce(t.Context(), &kgo.Record{Partition: 1}, func(_ *kgo.Record, err error) {
+					defer acks.Done()
+					if longest.Store(max(longest.Load(), int64(time.Since(sent)))); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+		}
+		send(time.Second)
+		cut.Store(true)
+		send(noticedAfter)
+		s.fake.change(func() {
+			s.fake.crew, s.fake.silent, s.fake.shunned = nil, []int32{otherBroker.ID}, []int32{otherBroker.ID}
+			s.fake.raises++
+		})
+		acks.Wait()
+		if took := time.Duration(longest.Load()); took > promised {
+			known.Shows(t, "queued-dials", "an ack took %v", took)
+		}
+		client.Close()
+		time.Sleep(time.Minute) // for its last dials
+	})
+}
