@@ -64,7 +64,7 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 		c.ErrorCode = codeGroupDenied
 	case kind == transactionCoordinator && !caller.Allows(auth.Describe, auth.TransactionalID(key)):
 		c.ErrorCode = codeTransactionDenied
-	case kind == transactionCoordinator && s.transactionsRefusal() != nil && !s.isUnbegun() && !connOf(ctx).gets(workaround.UnsupportedFeature): // else InitProducerId refuses it
+	case kind == transactionCoordinator && !s.isUnbegun() && s.transactionsRefusal() != nil && !connOf(ctx).gets(workaround.UnsupportedFeature): // else InitProducerId refuses it
 		c.ErrorCode, c.ErrorMessage = codeUnsupported, new("transactions are not supported yet: "+s.transactionsRefusal().Error())
 	default:
 		if named, ok := s.backend.Coordinator(ctx, key); ok && !(kind == groupCoordinator && s.awaitsOwner(connOf(ctx), named, key)) {

@@ -25,7 +25,8 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 	c.greeted(req.ClientSoftwareName)
 	resp.ApiKeys = s.apiKeys
 	if s.config.WriteVersion != nil {
-		tellVersions(resp, s.config.WriteVersion(), s.isUnbegun())
+		unbegun := s.isUnbegun()
+		tellVersions(resp, s.config.WriteVersion(), unbegun)
 	}
 	c.reply(resp)
 }

@@ -49,6 +49,7 @@ func (c *conn) renew(err error) error {
 }
 
 // isUnbegun reports whether the catalog is empty. Its first slot will have the newest write version, and to name a coordinator writes that slot.
+// Ask it before the write version, since that slot may land between the two.
 func (s *Server) isUnbegun() bool { return s.config.Unbegun != nil && s.config.Unbegun() }
 
 // transactionsRefusal is nil once the cluster's write version has them.
