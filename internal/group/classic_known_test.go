@@ -17,5 +17,7 @@ func TestADeadMembersPartitionsDoNotWaitForAMemberThatIgnoresRebalances(t *testi
 		wantEqual(r, len(group.Members), 1)
 		wantRefusal(r, r.heartbeat(survivor), kerr.RebalanceInProgress)
 		known.Shows(t, "growth-in-rebalance", "a whole session after the dead member was expelled, the group is %s", group.State)
+	} else {
+		wantEqual(r, group.State, "Stable")
 	}
 }

@@ -91,3 +91,56 @@ func TestFranzGoLeavesANodeThatItCannotReachWithinTenSeconds(t *testing.T) {
 		time.Sleep(time.Minute) // for its last dials
 	})
 }
+
+// The client has stock settings, and its seed leads to a new node from the moment that the old ones fall silent.
+func TestFranzGoResumesSoonAfterAllNodesAreReplacedInSilence(t *testing.T) {
+	const dialTimeout, promised = 10 * time.Second, 45 * time.Second
+	inVirtualTime(t, Config{}, func(t *testing.T, old *testServer) {
+		old.fake.change(func() {
+			for id := range int32(4) {
+				old.fake.idle = append(old.fake.idle, Broker{ID: 2 + id, Host: "old", Port: 9092 + id})
+			}
+		})
+		listener := &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}
+		fresh := startServer(t, Config{}, addressed{listener, &net.TCPAddr{IP: net.IPv4(10, 0, 0, 9), Port: 9092}}, listener.connect)
+		var replaced atomic.Bool
+		dial := func(_ context.Context, _, address string) (net.Conn, error) {
+			if !replaced.Load() {
+				conn, err := old.connect()
+				return cutConn{conn, &replaced}, err
+			} else if host, _, _ := net.SplitHostPort(address); host == old.address || address == fresh.address {
+				return fresh.connect()
+			}
+			time.Sleep(dialTimeout)
+			return nil, &net.OpError{Op: "dial", Err: os.ErrDeadlineExceeded}
+		}
+		client := old.franz(kgo.Dialer(dial), kgo.DefaultProduceTopic("events"))
+		produce := func() time.Duration {
+			sent, acked := time.Now(), make(chan error, 1)
+			client.Produce(t.Context(), &kgo.Record{}, func(_ *kgo.Record, err error) { acked <- err })
+			select {
+			case err := <-acked:
+				if err != nil {
+					t.Error(err)
+				}
+			case <-time.After(10 * time.Minute):
+				t.Error("it never resumed")
+			}
+			return time.Since(sent)
+		}
+		produce()
+		replaced.Store(true)
+		if took := produce(); took > promised {
+			known.Shows(t, "replaced-in-silence", "an ack took %v", took)
+		}
+		client.Close()
+		time.Sleep(time.Minute) // for its last dials
+	})
+}
+
+type addressed struct {
+	net.Listener
+	address net.Addr
+}
+
+func (l addressed) Addr() net.Addr { return l.address }
