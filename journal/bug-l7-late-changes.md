@@ -21,6 +21,7 @@ the last 8,192 subjects or more. To refuse every request that loses a race would
 To drop connections whose requests have waited for memory would add reconnections to an overload.
 
 **What is left** needs a client that has given up while its connection seems open: [guarantees.md](../docs/guarantees.md#after-a-pause) lists it.
+`TestADeletionDoesNotOutwaitItsTimeoutBehindManyBriefRequests` is the expected failure.
 
 **The cost.** A tool that sends a change and hangs up without waiting may find it not made. While the store is slow, of two changes to one subject the loser gets
 REQUEST_TIMED_OUT. So does a waiting change to any setting, user or ACL when its node catches up from a peer's checkpoint. The memory is under 1 MB.

@@ -11,4 +11,4 @@ Records that wait for the store were already bounded, but only once the chain ha
 
 **Cost.** A node takes fewer such groups: about 140,000 subscribed partitions in all with 256 MiB, and ten times that with 2 GiB.
 
-**What is left.** Each node bounds what it admits. One that takes over the shards of several full nodes loads them all.
+**What is left.** Each node bounds what it admits. One that takes over the shards of several full nodes loads them all. `TestASuccessorLoadsNoMoreGroupsThanItHasRoomFor` is the expected failure.

@@ -26,3 +26,5 @@ It now comes second (`TestFranzGoIsStillToldWhereToGoByANodeThatWakesInDoubt`).
 
 **The cost.** A refusal in doubt has no hint, so franz-go may wait up to 5 s for Metadata after it. After 17 s in which no node can read the catalog, every node refuses clients, also in a cluster without authentication, and even if the rest of the store works.
 They may go on refusing for a second and a round trip after the store is back. A node whose reads are late sends two more gets a second. There is a new service between peers, which older builds do not offer.
+
+**What is left.** A node in doubt still takes old passwords and answers Metadata, for the reason in the table. `TestANodeInDoubtNamesNoTopicToAPasswordThatMayBeOld` is the expected failure.

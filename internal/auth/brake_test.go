@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"driftlog/test/known"
 )
 
 func TestGuessesAreBrakedForOneUserAtOneAddress(t *testing.T) {
@@ -114,5 +116,20 @@ func TestLoginsThatGiveUpWaitingDoNotKeepTheBrakeOn(t *testing.T) {
 		if err != nil {
 			t.Errorf("long after the last wrong password: %v", err)
 		}
+	})
+}
+
+func TestAGuesserAtAUsersOwnAddressDoesNotKeepItOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.ann()
+		r.brake.flood("ann", host, 2*freeGuesses)
+		if _, err := r.ByPassword(t.Context(), "ann", password, host); errors.Is(err, errBraked) {
+			known.Shows(t, "guesser-next-door", "the right password got: %v", err)
+		} else if err != nil {
+			t.Error(err)
+		}
+		time.Sleep(maxBrakeDebt)
+		r.ann()
 	})
 }

@@ -135,3 +135,27 @@ func TestOneGroupsMembersLeaveRoomForANewGroup(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A successor with half of the room stands for one that inherits from two full nodes.
+func TestASuccessorLoadsNoMoreGroupsThanItHasRoomFor(t *testing.T) {
+	const nodeBytes = 256 << 10
+	r := newRig(t)
+	r.maxBytes = nodeBytes
+	r.takeOver()
+	r.pass(time.Second)
+	for job := range neighbours {
+		if answer(r, r.Commit(CommitRequest{job, outsider, []Commit{{Partition: payments(0)}}}))[0] != nil {
+			break
+		}
+	}
+	admitted := r.machine().state.Bytes()
+	r.maxBytes = nodeBytes / 2
+	r.takeOver()
+	r.pass(time.Second)
+	switch loaded := r.machine().state.Bytes(); {
+	case admitted > nodeBytes || loaded > admitted:
+		t.Errorf("with room for %d bytes it took %d, and its successor %d", nodeBytes, admitted, loaded)
+	case loaded > r.maxBytes:
+		known.Shows(t, "inherited-groups", "it holds %d bytes, with room for %d", loaded, r.maxBytes)
+	}
+}

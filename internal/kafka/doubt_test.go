@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
+	"driftlog/test/known"
 )
 
 func TestANodeInDoubtRefusesEventsAndChangesSoThatClientsTryAgain(t *testing.T) {
@@ -75,6 +76,16 @@ func TestFranzGoIsStillToldWhereToGoByANodeThatWakesInDoubt(t *testing.T) {
 		p := ask[*kmsg.ProduceResponse](c, produceRequest(produceHintsVersion, "events", eventOf(1))).Topics[0].Partitions[0]
 		if p.ErrorCode != codeRetry || p.CurrentLeader.LeaderID < 0 {
 			t.Errorf("got %d, with the hint %+v", p.ErrorCode, p.CurrentLeader)
+		}
+	})
+}
+
+// The user may have been deleted since, or given another password.
+func TestANodeInDoubtNamesNoTopicToAPasswordThatMayBeOld(t *testing.T) {
+	guarded(t, func(t *testing.T, s *testServer) {
+		s.fake.inDoubt.Store(true)
+		if topics := ask[*kmsg.MetadataResponse](s.loginAs("root"), &kmsg.MetadataRequest{Version: 8}).Topics; len(topics) > 0 {
+			known.Shows(t, "old-password-in-doubt", "it logged in, and was told of the topic %q", *topics[0].Topic)
 		}
 	})
 }

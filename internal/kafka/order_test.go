@@ -16,6 +16,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/pause"
+	"driftlog/test/known"
 )
 
 // takeTheirPlaceAtOnce is apart from the server's own list, so that an API has to be let off twice.
@@ -213,4 +214,27 @@ func TestNoDeletionOrSettingOutwaitsItsTimeoutBehindOtherRequests(t *testing.T) 
 			})
 		}
 	}
+}
+
+func TestADeletionDoesNotOutwaitItsTimeoutBehindManyBriefRequests(t *testing.T) {
+	const brief, timeout = 900 * time.Millisecond, 5 * time.Second
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		start := s.apis[kmsg.InitProducerID].handler.start
+		s.apis[kmsg.InitProducerID].handler.start = func(s *Server, c *call, body []byte) error {
+			time.AfterFunc(brief, func() { _ = start(s, c, body) }) // a failure shows as a missing reply
+			return nil
+		}
+		earlier := slices.Repeat([]kmsg.Request{&kmsg.InitProducerIDRequest{}}, 10)
+		deletion := &kmsg.DeleteTopicsRequest{Version: 5, TimeoutMillis: int32(timeout.Milliseconds()), TopicNames: []string{"events"}}
+		c, sent := s.dial(), time.Now()
+		c.pipeline(append(earlier, deletion)...)
+		for _, req := range earlier {
+			receive[kmsg.Response](c, req)
+		}
+		if code := receive[*kmsg.DeleteTopicsResponse](c, deletion).Topics[0].ErrorCode; code != 0 {
+			expectCode(t, "the deletion", code, kerr.RequestTimedOut)
+		} else if took := time.Since(sent); took > timeout {
+			known.Shows(t, "late-deletion", "with a timeout of %v, the topic was deleted after %v", timeout, took)
+		}
+	})
 }
