@@ -8,7 +8,7 @@ It covered H17, H18, H20 and N4, and the expected failures for H19, H29 and N3.
 |---|---|---|
 | [H18](bug-h18-marooned.md) | A node whose peers had died listed them, and hung up after Metadata, once the store had been silent for half a second, even to puts alone. That is when the last node must serve readers. The fault rig deals such episodes, and a client that then asks a frozen node waits for its own timeout. | It acts only when it is in doubt, and so refuses appends, fetches and commits anyway. |
 | H18 | A majority that is cut off together still keeps its clients. | The expected failure `marooned-majority`. |
-| [N4](bug-n4-transactions-first.md) | If the first slot landed between a request's two looks at the catalog, it still got UNSUPPORTED_VERSION, or no `transaction.version`. | The looks are in the other order. |
+| [N4](bug-n4-transactions-first.md) | If the first slot landed between a request's two looks at the catalog, FindCoordinator crashed the node on a nil error, and ApiVersions could lack `transaction.version`. A raise of the write version could crash it in the same way. | The looks are in the other order, and the version is read once. |
 | [H20](bug-h20-replaced-nodes.md) | The promise that everything resumes had been narrowed. | Its wording is back, and the rest is the expected failure `replaced-in-silence`. |
 
 Not proved: with `--bootstrap`, Java's admin client asks one node twice, and may then list its transactions twice.
