@@ -150,6 +150,8 @@ func (c *Chores) outlived(ctx context.Context, segments []chain.Listed) (keys []
 						keys = append(keys, s.Key)
 					}
 				})
+			} else if seal, err := format.DecodeSeal(got.Data); err == nil && seal.Lane == c.lane && seal.At == s.At {
+				keys = append(keys, s.Key) // the segment has gone already, and a node that was paused has sealed its slot since
 			}
 		}
 	}

@@ -166,7 +166,10 @@ func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
 		err = errors.Join(err, failure)
 		for _, p := range went[to] {
 			if root := theirs.Root(p); root != nil && root.NewerThan(history.Root(p)) {
-				upkeep.Copies = append(upkeep.Copies, root)
+				// One that no record can carry keeps its packs until it has shrunk, and holds up no other.
+				if (format.Upkeep{Copies: []*format.Root{root}}).HeadBytes() <= c.host.Bounds.HeadRoom() {
+					upkeep.Copies = append(upkeep.Copies, root)
+				}
 			} else if root != nil && root.KeptFrom > history.Root(p).KeptFrom {
 				logs = append(logs, archive.Log{Partition: p, Start: root.KeptFrom, Retention: archive.Retention{Millis: -1, Bytes: -1}})
 			}

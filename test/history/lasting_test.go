@@ -245,6 +245,26 @@ func TestASegmentThatIsSetAsideGoesWithTheLastOfItsEvents(t *testing.T) {
 	})
 }
 
+func TestALateSealInTheSlotOfASegmentThatWasSetAsideIsCollected(t *testing.T) {
+	run(t, func(r *rig) {
+		p := r.topic(1)[0]
+		key := r.leaveUnpacked(3, p)[1]
+		o := r.takeOver()
+		o.link.fail(store.Get, key, false)
+		time.Sleep(2 * time.Minute)
+		o.link.heal()
+		o.DeleteRecords(r.Context(), []*lane.Deletion{{Partition: p, Before: 2}})
+		time.Sleep(2 * time.Hour)
+		at, err := format.ParseSlotKey(0, key)
+		r.must(err)
+		r.must(r.bucket.PutIfAbsent(r.Context(), key, [][]byte{format.Seal{At: at}.Encode()}))
+		time.Sleep(2 * time.Hour)
+		if slices.Contains(r.keys("segments/"), key) {
+			r.Fatalf("the seal at %s stays", key)
+		}
+	})
+}
+
 func TestALaneThatCannotPackFreezesNothingForAMove(t *testing.T) {
 	run(t, func(r *rig) {
 		p, o := r.topic(1)[0], r.takeOver()
