@@ -1,0 +1,50 @@
+package kafka
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/lane"
+)
+
+// ping is as franz-go 1.18's. Here it has been delayed, and so has the request behind it.
+func (c *rawClient) ping() {
+	time.Sleep(time.Second)
+	c.introduce("kgo", "v1.18.1")
+}
+
+func TestAPingDoesNotLetALateEndTxnPassForANewOne(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		abandoned, live := s.dial(), s.dial()
+		p := live.addOffsets()
+		end := &kmsg.EndTxnRequest{Version: 3, TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch, Commit: true}
+		time.Sleep(time.Second)
+		expectCode(t, "the retry", ask[*kmsg.EndTxnResponse](live, end).ErrorCode, nil)
+
+		abandoned.ping()
+		abandoned.send(end)
+		abandoned.expectClosed()
+		expectCode(t, "a new connection", ask[*kmsg.EndTxnResponse](s.dialNamed("kgo"), end).ErrorCode, nil)
+	})
+}
+
+func TestAPingDoesNotLetALateBatchPassForANewOne(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.holding = true })
+		c, dialled := s.dial(), time.Now()
+		c.ping()
+		req := transactionalProduce(9, "ledger")
+		c.send(req)
+		synctest.Wait()
+		s.fake.commit(func(a *lane.Append) bool {
+			if late := a.Sender.Connected.Sub(dialled); late > 0 {
+				t.Errorf("its connection seems %v newer than it is", late)
+			}
+			return true
+		})
+		expectCode(t, "the batch", c.produced(req)[0].ErrorCode, nil)
+	})
+}
