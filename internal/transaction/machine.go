@@ -15,6 +15,7 @@ import (
 	"driftlog/internal/part"
 	"driftlog/internal/pause"
 	"driftlog/internal/shard"
+	"driftlog/internal/store"
 	"driftlog/internal/timing"
 )
 
@@ -50,6 +51,8 @@ type machine struct {
 	storeTime time.Time // zero if unknown
 	// dated is the store's time as it was known at datedAt, by [Config.Now].
 	dated, datedAt time.Time
+	// undated says that some part may be.
+	undated bool
 	// expiredAt is the store's time at the last expiry pass.
 	expiredAt  time.Time
 	nextExpiry time.Duration
@@ -133,6 +136,7 @@ func (m *machine) Tick(now shard.Time) {
 	m.now += min(now.Elapsed, pause.Long)
 	m.storeTime, m.version = now.Store, now.Version
 	m.noteDate()
+	m.dateParts()
 	for _, t := range sorted(m.busy, func(t *id) bool { return t.wake <= m.now }) {
 		t.tick()
 	}
@@ -157,6 +161,34 @@ func (m *machine) noteDate() {
 	if ahead := m.date().Sub(m.storeTime); ahead <= 0 || ahead > MaxTimeout {
 		m.dated, m.datedAt = m.storeTime, m.config.Now()
 	}
+}
+
+// dateParts ties deadlines to the store's clock once that is known. Otherwise each takeover would start their time again.
+func (m *machine) dateParts() {
+	if !m.undated || m.storeTime.IsZero() {
+		return
+	}
+	m.undated = false
+	for _, t := range sorted(m.busy, (*id).open) {
+		for _, e := range t.sortedParts() {
+			switch {
+			case !e.undated || e.outcome != undecided:
+			case e.since == 0:
+				e.since = max(m.date().Add(e.due-m.now-t.timeout).UnixMilli(), 0)
+				t.savePart(e)
+			default:
+				e.due = min(e.due, m.now+t.timeLeft(e))
+				t.wakeAt(e.due)
+			}
+			e.undated = false
+		}
+	}
+}
+
+// timeLeft goes by the store's clock, whose dates are rounded down.
+func (t *id) timeLeft(e *enlistment) time.Duration {
+	age := t.machine.storeTime.Sub(time.UnixMilli(e.since).Add(store.DateGrain))
+	return t.timeout - min(max(age, 0), t.timeout)
 }
 
 func sorted(ids map[string]*id, wanted func(*id) bool) (some []*id) {

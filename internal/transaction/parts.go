@@ -28,6 +28,8 @@ type enlistment struct {
 	due time.Duration
 	// checked says that it has timed out.
 	checked bool
+	// undated says that due was set without the store's time.
+	undated bool
 }
 
 func (t *id) producer(in Epoch) part.Producer {
@@ -85,6 +87,9 @@ func (m *machine) enlist(t *id, message part.Message) {
 	}
 	if t.parts == nil {
 		t.parts = map[part.Name]*enlistment{}
+	}
+	if e.since == 0 {
+		e.undated, m.undated = true, true
 	}
 	t.parts[e.name] = e
 	t.wakeAt(e.due)

@@ -8,7 +8,6 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/part"
 	"driftlog/internal/shard"
-	"driftlog/internal/store"
 )
 
 // A key begins with its kind. The numbers are stored, and never change.
@@ -115,7 +114,7 @@ func encodePart(p *enlistment) []byte {
 	return e.Buf
 }
 
-// loadPart gives an open part what is left of its time by the store's clock, whose dates are rounded down.
+// loadPart gives an open part what is left of its time by the store's clock.
 func (t *id) loadPart(name part.Name, d *format.Decoder) {
 	e := &enlistment{
 		name: name, epoch: decodeEpoch(d), serial: d.Uint62(), term: part.Term(d.Uint31()), since: d.Uint62(),
@@ -126,10 +125,9 @@ func (t *id) loadPart(name part.Name, d *format.Decoder) {
 	case e.serial < t.serial:
 		e.outcome = committed
 	case e.since == 0 || m.storeTime.IsZero():
-		e.due = t.timeout
+		e.due, e.undated, m.undated = t.timeout, true, true
 	default:
-		age := m.storeTime.Sub(time.UnixMilli(e.since).Add(store.DateGrain))
-		e.due = t.timeout - min(max(age, 0), t.timeout)
+		e.due = t.timeLeft(e)
 	}
 	if t.parts == nil {
 		t.parts = map[part.Name]*enlistment{}

@@ -158,6 +158,52 @@ func TestADeadlineOutlivesTakeoversAndIsNeverEarly(t *testing.T) {
 	r.wantSent(part.Check, a)
 }
 
+func TestADeadlineOutlivesTakeoversThoughTheStoresClockWasInDoubt(t *testing.T) {
+	churn := func(r *rig) {
+		r.pass(step)
+		r.takeOver()
+	}
+	// Each story enlists a part, and returns how much of its time is left.
+	for name, test := range map[string]struct {
+		story func(*rig, Epoch) time.Duration
+		step  func(*rig)
+	}{
+		"as it was enlisted": {func(r *rig, p Epoch) time.Duration {
+			r.doubt = true
+			r.pass(step)
+			r.enlist(p, a)
+			r.pass(timeout / 2)
+			return timeout / 2
+		}, churn},
+		"for all of its first owner's time": {func(r *rig, p Epoch) time.Duration {
+			r.doubt = true
+			r.pass(step)
+			r.enlist(p, a)
+			r.doubt = false
+			r.takeOver()
+			return timeout
+		}, churn},
+		"at a takeover": {func(r *rig, p Epoch) time.Duration {
+			r.enlist(p, a)
+			r.pass(timeout / 2)
+			r.doubt = true
+			r.takeOver()
+			return timeout / 2
+		}, func(r *rig) { r.pass(step) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			left := test.story(r, r.start())
+			for r.doubt = false; len(r.sent) == 0 && left > -3*time.Second; left -= step {
+				test.step(r)
+			}
+			if r.wantSent(part.Check, a); left > 0 {
+				t.Errorf("it timed out %v early", left)
+			}
+		})
+	}
+}
+
 func TestAPartThatIsEnlistedJustAfterAPauseHasAllItsTimeAtTheNextOwner(t *testing.T) {
 	r := newRig(t)
 	p := r.start()

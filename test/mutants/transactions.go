@@ -154,7 +154,7 @@ var transactionMutants = []mutant{
 	},
 	{
 		name: "transactions: time out at a takeover", file: "transaction/records.go",
-		text: "e.due = t.timeout - min(max(age, 0), t.timeout)",
-		with: "e.due = min(age, 0)",
+		text: "e.due = t.timeLeft(e)",
+		with: "e.due = 0",
 	},
 }
