@@ -9,6 +9,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/format"
 	"driftlog/internal/lane"
 )
 
@@ -85,6 +86,26 @@ func TestAReaderThatKeepsAskingIsNotToppedUp(t *testing.T) {
 			if c.fetch(longPoll(make([]int64, partitions)...)); time.Since(began) != want {
 				t.Errorf("it waited %v, want %v", time.Since(began), want)
 			}
+		}
+	})
+}
+
+// The abort's marker may have been cleaned away. A client would then drop the producer's committed events in what was added.
+func TestAReadThatListsAnAbortIsNotToppedUp(t *testing.T) {
+	const partitions = minScraps + 1
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		if err := s.fake.GrowTopic(t.Context(), events(0).Topic, partitions, false); err != nil {
+			t.Fatal(err)
+		}
+		for i := range int32(partitions) {
+			s.fake.Append([]lane.Append{{Partition: events(i), Batch: eventOf(10), Waiter: ignored{}}})
+			s.fake.change(func() { s.fake.loading[events(i)] = i > 0 })
+		}
+		s.fake.change(func() { s.fake.aborts = []format.Abort{{Producer: 7, First: 0, Marker: 1}} })
+		c, req, began := s.dial(), longPoll(make([]int64, partitions)...), time.Now()
+		req.IsolationLevel = 1
+		if c.fetch(req); time.Since(began) != 0 {
+			t.Errorf("it waited %v for more", time.Since(began))
 		}
 	})
 }

@@ -144,6 +144,55 @@ func TestADeletedTopicsPartNeedsNoMarker(t *testing.T) {
 	wantEqual(r, len(r.stored), 1)
 }
 
+func TestNeitherAnEndNorASweepWaitsForADeletedTopic(t *testing.T) {
+	r := newRig(t)
+	p := r.start()
+	r.enlist(p, a)
+	ended := r.end(p, abort)
+	r.chain.flush()
+	wantReady(r, ended, false)
+	r.deleted = a.Partition.Topic
+	r.pass(part.Retry)
+	answer(r, ended)
+
+	r.deleted = 0
+	added := r.add(p, b)
+	wantReady(r, added, false)
+	r.deleted = b.Partition.Topic
+	r.pass(part.Retry)
+	answer(r, added)
+}
+
+// Its request would be a repeat, and be answered with the current epoch, if it had no successor.
+func TestAProducerThatIsFencedAfterItsTransactionEndedIsGivenNoEpoch(t *testing.T) {
+	for name, end := range map[string]func(*rig, Epoch){
+		"commit": func(r *rig, p Epoch) {
+			r.endEpoch(p, commit)
+			r.finish(part.Commit, p, a)
+		},
+		"timeout": func(r *rig, p Epoch) {
+			r.pass(timeout)
+			r.wantSent(part.Check, a)
+			r.say(part.Open, p, a)
+			r.finish(part.Abort, p, a)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			old := r.start()
+			r.enlist(old, a)
+			end(r, old)
+			r.start()
+			for range 2 {
+				wantRefusal(r, r.endEpoch(old, commit), kerr.ProducerFenced)
+				wantRefusal(r, r.endEpoch(old, abort), kerr.ProducerFenced)
+				wantRefusal(r, r.init(old), kerr.ProducerFenced)
+				r.takeOver()
+			}
+		})
+	}
+}
+
 // neighbours are ids of the same shard.
 func neighbours(prefix string, count int) (names []string) {
 	for i := 0; len(names) < count; i++ {
