@@ -167,6 +167,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-l17-lost-segments](bug-l17-lost-segments.md) | L17: the offsets of lost segments went to other events |
 | [bug-l18-emptied-bucket](bug-l18-emptied-bucket.md) | L18: a new cluster took over what the old one's node wrote last |
 | [bug-l19-new-epochs](bug-l19-new-epochs.md) | L19: a batch that is sent again in a new epoch is stored twice |
+| [bug-t3-undated-deadline](bug-t3-undated-deadline.md) | T3: a deadline that was set without the store's time restarted at every takeover |
+| [bug-t6-ping-renews-a-connection](bug-t6-ping-renews-a-connection.md) | T6: an ApiVersions request made an abandoned connection look new |
 | [bug-h1-large-batch](bug-h1-large-batch.md) | H1: a partition stopped for good at a large batch |
 | [bug-h2-missed-assignment](bug-h2-missed-assignment.md) | H2: an assignment that was sent once |
 | [bug-h3-librdkafka-offset-fetch](bug-h3-librdkafka-offset-fetch.md) | H3: librdkafka holds partitions and never reads them |
@@ -182,6 +184,10 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-h14-frequent-deletions](bug-h14-frequent-deletions.md) | H14: frequent DeleteRecords stopped a lane |
 | [bug-h15-no-packs](bug-h15-no-packs.md) | H15: appends got no answer while no pack could be put |
 | [bug-h16-unreadable-objects](bug-h16-unreadable-objects.md) | H16: one unreadable spill turned its producers away |
+| [bug-h17-one-node](bug-h17-one-node.md) | H17: librdkafka that met a cluster of one node never learnt of the others |
+| [bug-h18-marooned](bug-h18-marooned.md) | H18: a node that had lost the store and its peers kept its clients |
+| [bug-h19-half-working](bug-h19-half-working.md) | H19: nodes that half work and say "ready" (two cases are open) |
+| [bug-h20-replaced-nodes](bug-h20-replaced-nodes.md) | H20: some clients never resumed after all nodes were replaced |
 | [bug-h21-proxy-clock](bug-h21-proxy-clock.md) | H21: behind a proxy with a fast clock, nodes never found each other |
 | [bug-h23-one-client-holds-all-memory](bug-h23-one-client-holds-all-memory.md) | H23: one client held all the memory for requests |
 | [bug-h24-lane-waits-for-group](bug-h24-lane-waits-for-group.md) | H24: a busy group stops its lane's appends |
@@ -189,6 +195,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-h26-unseen-revocation](bug-h26-unseen-revocation.md) | H26: a revocation of a partition that the member never heard of |
 | [bug-h27-java-outage](bug-h27-java-outage.md) | H27: an outage makes Java throw from poll |
 | [bug-h28-static-restart](bug-h28-static-restart.md) | H28: a static member that crashes between cooperative rounds |
+| [bug-h29-growth-in-rebalance](bug-h29-growth-in-rebalance.md) | H29: librdkafka never rebalances again after its topic grew during a slow commit (open) |
 | [bug-s1-replaced-password](bug-s1-replaced-password.md) | S1: a replaced password still opened the console |
 | [bug-s2-stale-policy](bug-s2-stale-policy.md) | S2: a node that was cut off served a deleted user |
 | [bug-s3-subjects-and-hosts](bug-s3-subjects-and-hosts.md) | S3: one subject passed for another, and denials were ignored |
@@ -200,14 +207,19 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-m3-index-roots](bug-m3-index-roots.md) | M3: index roots are not bounded by `--memory` |
 | [bug-m4-fetch-sessions](bug-m4-fetch-sessions.md) | M4: fetch sessions that shrank kept their memory |
 | [bug-m5-waking-memory](bug-m5-waking-memory.md) | A node that wakes passed `--memory` |
+| [bug-p3-two-seeds](bug-p3-two-seeds.md) | P3: two seeds of the simulator left garbage for good |
 | [bug-c1-audit-starves-its-reader](bug-c1-audit-starves-its-reader.md) | C1: an audit starved its reader |
 | [bug-c2-unvisited-after-a-hang-up](bug-c2-unvisited-after-a-hang-up.md) | C2: a node took its own hang-up for a cut from clients |
 | [bug-c3-silent-seed](bug-c3-silent-seed.md) | librdkafka's session, and a silent seed |
+| [bug-n3-queued-dials](bug-n3-queued-dials.md) | N3: franz-go with short timeouts waited out a whole cut from clients (open) |
+| [bug-n4-transactions-first](bug-n4-transactions-first.md) | N4: a new cluster refused transactions until its first topic was made |
 | [bug-c-failing-by-chance-counts](bug-c-failing-by-chance-counts.md) | Failing by chance: the counts |
+| [bug-c-franz-go-refused-twice](bug-c-franz-go-refused-twice.md) | A franz-go member gave up after one death |
 | [bug-c-hand-over-listed-as-lost](bug-c-hand-over-listed-as-lost.md) | A hand-over to a node that had just woken was listed as "owner lost" |
 | [bug-c-librdkafka-aborts](bug-c-librdkafka-aborts.md) | librdkafka's producer aborts |
 | [bug-p-promises-of-time](bug-p-promises-of-time.md) | P1 to P3, H22 and the rest of L14: promises of time that are still broken |
 | [bug-stray-keys](bug-stray-keys.md) | A stray key stopped every takeover |
+| [bug-t-transactions-and-compaction](bug-t-transactions-and-compaction.md) | T1 to T8: holes in the designs of transactions and compaction |
 | [bug-verify-neighbour](bug-verify-neighbour.md) | `verify` failed a sound cluster beside another |
 | [bug-wide-produce](bug-wide-produce.md) | A Produce request of over 32,768 topics and partitions was never answered |
 
@@ -224,3 +236,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-plain](review-of-plain.md) | An independent review of the fixes for producers without idempotence |
 | [review-of-security](review-of-security.md) | An independent review of the fixes for S1 to S6, H1, H8, H9, H10 and H25 |
 | [review-of-shared-budgets](review-of-shared-budgets.md) | An independent review of the fixes to shared budgets |
+| [review-of-stranded-clients](review-of-stranded-clients.md) | An independent review of the fixes for stranded clients |

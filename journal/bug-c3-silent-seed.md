@@ -32,7 +32,8 @@ Seed 3001 had Java and librdkafka. All ran on a machine whose other cores were a
 | before, and merged | 6 | 4 | broke no promise of safety, but put too few to the test | The altered rig with franz-go alone, twice on each: a node is frozen for 100 s, and wakes to a tenth of its CPU. With its tail empty no node passed 216 MiB. With it full, that node had 239 MiB before and 214 after. |
 | merged | 3001 | 8 | **failed** | franz-go's classic group rebalanced: see below. Readable in 1.11 s at worst, 214 MiB, 1.4% of live events late. |
 
-`make chaos-fresh` was not run. In the last run of seed 6, which was starved, the old build also had four probes late, by up to 0.5 s.
+A later run of all CI, with the cores to itself, kept every promise under seed 3001. Its `make chaos-fresh` failed, when [librdkafka aborted](bug-c-librdkafka-aborts.md).
+Before that, `make chaos-fresh` was not run. In the last run of seed 6, which was starved, the old build also had four probes late, by up to 0.5 s.
 
 **The failure of seed 3001 led to the open bug `refused-then-silent`.** In "kill the successor" the store served no reads, one node had been frozen for 4 s, another was killed at 414.9 s, and a third froze at 415.7 s.
 At 415.8 s a classic franz-go member gave up its session, with "connection refused" from the one node that had died. So its group rebalanced. The rig's dialer hides only a second node's refusal, or one that comes at once.
