@@ -14,7 +14,7 @@ import (
 const month = 30 * 24 * time.Hour
 
 // wantTime has two answers come, since one with an early date changes nothing.
-func wantTime(t *testing.T, driver *storeio.Driver, known bool) {
+func wantTime(t *testing.T, driver *storeio.Driver, known bool, stampAhead time.Duration) {
 	t.Helper()
 	for range 2 {
 		must(t, store.Do(t.Context(), driver, store.Request{Op: store.Get, Key: "key"}).Err)
@@ -22,7 +22,7 @@ func wantTime(t *testing.T, driver *storeio.Driver, known bool) {
 	if got := driver.Time(); got.IsZero() == known || known && time.Since(got).Abs() > time.Hour {
 		t.Errorf("the time is %v", got)
 	}
-	if stamp := driver.Latest(); time.Since(stamp).Abs() > time.Hour {
+	if stamp := driver.Latest(); (time.Until(stamp) - stampAhead).Abs() > time.Hour {
 		t.Errorf("the stamp is %v", stamp)
 	}
 }
@@ -30,9 +30,11 @@ func wantTime(t *testing.T, driver *storeio.Driver, known bool) {
 func TestTheTimeIsUnknownWhileTheStoresClockHasJumped(t *testing.T) {
 	local, endpoint := serve(t, localstore.Config{})
 	driver := storeio.NewDriver(open(t, localURL, endpoint), storeio.DriverOptions{Twins: store.TwinsNone})
-	for _, skew := range []time.Duration{0, -month, 0, 100 * month, 0} {
+	// A month ahead is just what a machine sees that has stood still for a month, so that date is the stamp.
+	stampAhead := map[time.Duration]time.Duration{month: month}
+	for _, skew := range []time.Duration{0, -month, 0, month, 0, 100 * month, 0} {
 		local.SetClockSkew(skew)
-		wantTime(t, driver, skew == 0)
+		wantTime(t, driver, skew == 0, stampAhead[skew])
 	}
 }
 
@@ -59,5 +61,5 @@ func TestAStoreWithNoDateHasStampsAndNoTime(t *testing.T) {
 		w.Header()["Date"] = nil
 		refuse(w, http.StatusNotFound, "NoSuchKey")
 	})))
-	wantTime(t, storeio.NewDriver(b, storeio.DriverOptions{}), false)
+	wantTime(t, storeio.NewDriver(b, storeio.DriverOptions{}), false, 0)
 }
