@@ -17,7 +17,7 @@ import (
 const (
 	crashingGroup, laggardGroup = "crashing", "laggard"
 	// serverSideGroup uses the consumer protocol of KIP-848.
-	serverSideGroup = history.SteadyPrefix + "-server-side"
+	serverSideGroup = history.ServerSideGroup
 	restlessGroup   = history.SteadyPrefix + "-restless"
 
 	membersPerGroup = 2

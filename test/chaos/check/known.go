@@ -120,7 +120,8 @@ func (c *checker) rejoinedAfter(drop, assigned history.Entry) (bug string) {
 		return f.effect == history.Down && f.outer.from <= waited.from && f.outer.from >= drop.At-recovery
 	})
 	frozen := c.conditions.any(waited, func(f *fault) bool { return f.effect == history.Frozen && f.inner.covers(waited) })
-	if !refused || !justDied || !frozen || c.keptWaiting(drop) || assigned.At-drop.At >= rejoinTime || c.rejoined[assigned.Client] == drop.At {
+	classic := drop.Group != history.ServerSideGroup
+	if !classic || !refused || !justDied || !frozen || c.keptWaiting(drop) || assigned.At-drop.At >= rejoinTime || c.rejoined[assigned.Client] == drop.At {
 		return ""
 	}
 	c.rejoined[assigned.Client] = drop.At

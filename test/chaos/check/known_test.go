@@ -111,6 +111,9 @@ func TestOnlyAMemberThatMetADeadNodeAndAFrozenOneIsExpectedToJoinAnew(t *testing
 		"it gave up without a wait": func(h story) { h["gave in"].At = s(100.2) },
 		"it had another complaint":  func(h story) { h["gave in"].Text = "unable to join group session: EOF" },
 		"a running node held it":    func(h story) { h["lookup"].Node = "n8" },
+		"it is no classic member": func(h story) {
+			h["gave in"].Group, h["rejoin"].Group = history.ServerSideGroup, history.ServerSideGroup
+		},
 		"its node froze meanwhile": func(h story) {
 			h["lookup"].Node = "n8"
 			h.add(history.Entry{Kind: history.Fault, Asked: s(100.7), At: s(100.7), ID: 32, Node: "n8", Effect: history.Frozen})

@@ -29,6 +29,9 @@ const OwnClientPrefix = "chaos-"
 // SteadyPrefix opens the names of groups whose members never come or go.
 const SteadyPrefix = "steady"
 
+// ServerSideGroup is the steady group whose franz-go member uses the consumer protocol of KIP-848.
+const ServerSideGroup = SteadyPrefix + "-server-side"
+
 // MortalPrefix opens the names of groups in which one member is made to die, and no other.
 const MortalPrefix = "mortal-"
 
