@@ -232,6 +232,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-chance-failures](review-of-chance-failures.md) | An independent review of the fixes for failures by chance, and of five late fixes |
 | [review-of-damage](review-of-damage.md) | An independent review of the fixes for a damaged store |
 | [review-of-groups](review-of-groups.md) | An independent review of the fixes to groups |
+| [review-of-late-changes](review-of-late-changes.md) | An independent review of late changes |
 | [review-of-ordering](review-of-ordering.md) | An independent review of the fixes for L6 to L8 and L12 to L14 |
 | [review-of-plain](review-of-plain.md) | An independent review of the fixes for producers without idempotence |
 | [review-of-security](review-of-security.md) | An independent review of the fixes for S1 to S6, H1, H8, H9, H10 and H25 |
