@@ -10,3 +10,6 @@ Packs that are only slow refuse nothing, unless a put is so slow that it is give
 **The test.** `TestAppendsAreRefusedWhilePacksFailButNotWhileTheyAreSlow`.
 
 **The cost.** Clients send their batches again meanwhile. Batches with `acks=0` are lost then, where a short spell might have delayed them.
+
+**A first version** also refused appends while a new owner could not read back a segment, which it gets past by setting that aside.
+`TestInheritedSegmentsThatAreNeverServedHoldUpNeitherPackingNorAppends` failed. Appends now wait for that, as they did before.

@@ -77,8 +77,16 @@ func (c *Chores) bodies(ctx context.Context, segments []format.Position) (bodies
 	if again && (lost || c.client.Time().Sub(r.troubledSince) >= troubleTime || c.host.HeldUp != nil && c.host.HeldUp()) {
 		return bodies, unreadable, nil
 	}
-	return nil, nil, failure
+	return nil, nil, readBackError{failure}
 }
+
+// A readBackError is a failure that packing gets past by itself, since it sets those segments aside in the end.
+type readBackError struct{ error }
+
+func (e readBackError) Unwrap() error { return e.error }
+
+// Passes reports whether a Pack has failed only for segments that it will set aside.
+func Passes(err error) bool { return errors.As(err, new(readBackError)) }
 
 // load returns one of its failures: one that is not damage, if there is any.
 func (c *Chores) load(ctx context.Context, segments []format.Position) (bodies [][]byte, unreadable []format.Position, failure error) {

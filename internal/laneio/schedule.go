@@ -159,6 +159,7 @@ func (l *Lane) packer() func() outcome {
 				size = size.after(round.bytes, packs, time.Since(round.began))
 			}
 		})
+		l.signs.packFailurePasses.Store(chores.Passes(failure))
 		l.signs.packFailing.Store(errors.Is(failure, store.ErrGivenUp))
 		if l.config.Metrics.packs.Add(float64(packs)); drip.Patience > 0 && errors.Is(failure, context.DeadlineExceeded) {
 			size, failure = leastPackBytes, nil
@@ -390,7 +391,7 @@ func (l *Lane) overflowing() bool {
 func (l *Lane) awaitRoom() {
 	for l.overflowing() && l.sleep(timing.Tick, nil) {
 		failing := l.signs.packFailing.Load() || l.signs.spillFailing.Load()
-		if failing && time.Duration(l.signs.blocked.Add(int64(timing.Tick))) > timing.Request {
+		if failing && time.Duration(l.signs.blocked.Add(int64(timing.Tick))) > timing.Request && !l.signs.packFailurePasses.Load() {
 			l.step((*lane.Owner).RefuseParked)
 		}
 	}
