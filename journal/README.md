@@ -207,7 +207,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-m3-index-roots](bug-m3-index-roots.md) | M3: index roots are not bounded by `--memory` |
 | [bug-m4-fetch-sessions](bug-m4-fetch-sessions.md) | M4: fetch sessions that shrank kept their memory |
 | [bug-m5-waking-memory](bug-m5-waking-memory.md) | A node that wakes passed `--memory` |
-| [bug-p3-two-seeds](bug-p3-two-seeds.md) | P3: two seeds of the simulator left garbage for good |
+| [bug-p3-three-seeds](bug-p3-three-seeds.md) | P3: three seeds of the simulator |
 | [bug-c1-audit-starves-its-reader](bug-c1-audit-starves-its-reader.md) | C1: an audit starved its reader |
 | [bug-c2-unvisited-after-a-hang-up](bug-c2-unvisited-after-a-hang-up.md) | C2: a node took its own hang-up for a cut from clients |
 | [bug-c3-silent-seed](bug-c3-silent-seed.md) | librdkafka's session, and a silent seed |

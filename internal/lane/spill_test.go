@@ -384,6 +384,20 @@ func TestARetryFindsItsOffsetHoweverManyBatchesAndOwnersHaveComeSince(t *testing
 	s.wantEnd(owner, batches)
 }
 
+func TestARetryFindsABatchInsideWhichTheLogNowStarts(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	work := owner.newChores(nil)
+	owner.finish(owner.send(7, 0, 0, 3))
+	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 2}}}))
+	// An entry with no digest leaves the proof to the log, up to the offset at which its batch begins.
+	retry := owner.send(7, 0, 0, 3)
+	r := &producers.Recall{Partition: payments, Batch: producers.NameOf(retry.Batch, retry.Digest), Before: 1}
+	if work.Search(s.Context(), r); r.Finding != producers.Original || r.Offset != 0 {
+		t.Errorf("the search ended with %+v", r)
+	}
+}
+
 func TestNewEventsWithOldSequencesAreNeverAcknowledged(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()

@@ -73,6 +73,9 @@ func (r *Recall) searchSince(ctx context.Context, current func() (Log, error), s
 		if s.log, r.Err = current(); r.Err != nil {
 			return
 		}
+		if start := s.log.Start; s.lo < s.hi && s.hi <= start && s.hi+int64(r.Batch.Count)-1 > start {
+			s.hi = start + 1 // the log may start inside the batch
+		}
 		s.lo = max(s.lo, s.log.Start, s.log.Root.CleanTo())
 		if r.Err = s.narrow(ctx); r.Err == nil || ctx.Err() != nil {
 			return

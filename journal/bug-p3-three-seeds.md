@@ -1,6 +1,6 @@
-# P3: two seeds of the simulator left garbage for good
+# P3: three seeds of the simulator
 
-The fixes to takeovers dealt the simulator's seeds anew, and two of the 10,000 failed. Neither lost anything. Both causes were older than those fixes.
+The fixes to takeovers dealt the simulator's seeds anew, and three failed. None lost anything. All three causes were older than those fixes.
 
 ## Seed 3465: a seal that was never collected
 
@@ -23,4 +23,14 @@ the slot as set aside, and deletes such a slot only once it has read a segment's
 
 **The test** is that seed of `make sim`, until the seeds are next dealt anew.
 
-**The cost** of both is nothing.
+## Seed 1294, with `SIM_TEST=Raise`: a retry of a batch that was partly deleted
+
+**How it showed.** A retry was told that its original may have been deleted, though the last of its three events was still in the log.
+
+**The cause.** The search went from the log's start up to the offset at which the producer's last batch begins. DeleteRecords had put the start inside that batch, so it read nothing.
+
+**The fix.** If the log may start inside the batch, the search looks there.
+
+**The test.** `TestARetryFindsABatchInsideWhichTheLogNowStarts`.
+
+**The cost** is one read for such a retry. The other two cost nothing.
