@@ -216,6 +216,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-c-failing-by-chance-counts](bug-c-failing-by-chance-counts.md) | Failing by chance: the counts |
 | [bug-c-franz-go-refused-twice](bug-c-franz-go-refused-twice.md) | A franz-go member gave up after one death |
 | [bug-c-hand-over-listed-as-lost](bug-c-hand-over-listed-as-lost.md) | A hand-over to a node that had just woken was listed as "owner lost" |
+| [bug-c-kafkajs-commit-at-a-former-owner](bug-c-kafkajs-commit-at-a-former-owner.md) | KafkaJS lost its commit to an owner that had just woken |
 | [bug-c-librdkafka-aborts](bug-c-librdkafka-aborts.md) | librdkafka's producer aborts |
 | [bug-p-promises-of-time](bug-p-promises-of-time.md) | P1 to P3, H22 and the rest of L14: promises of time that are still broken |
 | [bug-stray-keys](bug-stray-keys.md) | A stray key stopped every takeover |

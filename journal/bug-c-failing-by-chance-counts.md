@@ -44,3 +44,12 @@ Each outcome has a line in `test/known/bugs.txt`. The test then restarts the tas
 | `TestMemoryHoldsWhenCrowdsAskAboutManyTopics` | 256 MiB | 154 MiB in the run that we looked at | It passed three runs of three, and its one earlier failure is not explained. |
 
 [The two tests of C1](bug-c1-audit-starves-its-reader.md) passed in `test` and in `race`. The other tests of clients' own faults passed 18 runs each.
+
+## Full runs of CI
+
+| commit | what failed | cause |
+|---|---|---|
+| 9f3cf98, stopped after 23 minutes | `TestConsumersReadOnWhileNoLaneCanHaveAnOwner` with Java, and `chaos-fresh` | [A fix's own fault](bug-h27-java-outage.md), mended. [librdkafka aborted](bug-c-librdkafka-aborts.md), which is open. |
+| 369b19a, stopped after the fault runs | `TestAProducersTransactionOutlivesAnOwnerThatFreezesAndWakesAsAZombie` with KafkaJS | [The cluster's](bug-c-kafkajs-commit-at-a-former-owner.md), and fixed. |
+
+Both had cores to themselves while the client tests ran. KafkaJS's node-death test and librdkafka's rolling restart passed in both.

@@ -3,13 +3,16 @@
 package kafka
 
 import (
+	"errors"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/shard"
+	"driftlog/internal/timing"
 	"driftlog/internal/transaction"
 )
 
@@ -33,12 +36,39 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 		}
 		return c.transactions().End(end)
 	}
-	replyWhenStored(s, c, ifAllowedID(c.caller(), auth.Write, end.ID, ask, end), func(next transaction.Epoch, err error) kmsg.Response {
+	caller := c.caller()
+	attempt := func() shard.Pending[transaction.Epoch] { return ifAllowedID(caller, auth.Write, end.ID, ask, end) }
+	respond := func(next transaction.Epoch, err error) kmsg.Response {
 		if err != nil {
 			next = transaction.NoEpoch
 		}
 		return &kmsg.EndTxnResponse{
 			ErrorCode: c.conn.transactionCode(err, req.Version >= fencedVersion), ProducerID: next.ProducerID, ProducerEpoch: next.Number,
 		}
-	})
+	}
+	if end.SentOnce {
+		replyAfterRepeats(c, attempt, respond)
+	} else {
+		replyWhenStored(s, c, attempt(), respond)
+	}
+}
+
+// maxRepeats is enough for a lane that has been lost to close its shards. From then on the deputy holds a request for the next owner.
+const maxRepeats = 4
+
+// replyAfterRepeats is replyWhenStored for a request that its client sends only once. If the shard's owner changes under it,
+// the node asks again, as any other client would. The request must be a barrier, so that nothing overtakes it meanwhile.
+func replyAfterRepeats[Answer any](c *call, attempt func() shard.Pending[Answer], respond func(Answer, error) kmsg.Response) {
+	first := attempt()
+	c.RaiseCharge(c.Charged() + goroutineBytes)
+	go func() {
+		ctx, cancel := c.conn.storeContext()
+		defer cancel()
+		answer, err := first.Wait(ctx)
+		for i := 0; i < maxRepeats && errors.Is(err, kerr.NotCoordinator) && !c.permit.Refused() && ctx.Err() == nil; i++ {
+			time.Sleep(timing.Tick)
+			answer, err = attempt().Wait(ctx)
+		}
+		c.reply(respond(answer, err))
+	}()
 }

@@ -5,9 +5,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/lane"
+	"driftlog/internal/timing"
 )
 
 // ping is as franz-go 1.18's. Here it has been delayed, and so has the request behind it.
@@ -47,4 +49,21 @@ func TestAPingDoesNotLetALateBatchPassForANewOne(t *testing.T) {
 		})
 		expectCode(t, "the batch", c.produced(req)[0].ErrorCode, nil)
 	})
+}
+
+func TestANodeRepeatsKafkaJSsCommitIfTheCoordinatorChangesUnderIt(t *testing.T) {
+	for clientID, want := range map[string]*kerr.Error{"kafkajs": nil, "one-that-repeats": kerr.NotCoordinator} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			p, c := s.dial().addOffsets(), s.dial()
+			end := &kmsg.EndTxnRequest{Version: 1, TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch, Commit: true}
+			s.groups.closeAll()
+			time.AfterFunc(3*timing.Tick/2, s.groups.takeOver)
+			c.sent++
+			if _, err := c.Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, end, c.sent)); err != nil {
+				t.Fatal(err)
+			}
+			expectCode(t, clientID, receive[*kmsg.EndTxnResponse](c, end).ErrorCode, want)
+			time.Sleep(2 * timing.Tick)
+		})
+	}
 }
