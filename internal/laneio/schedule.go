@@ -159,7 +159,7 @@ func (l *Lane) packer() func() outcome {
 				size = size.after(round.bytes, packs, time.Since(round.began))
 			}
 		})
-		l.signs.packFailurePasses.Store(chores.Passes(failure))
+		l.signs.packStuck.Store(errors.Is(failure, store.ErrGivenUp) && !chores.Passes(failure))
 		l.signs.packFailing.Store(errors.Is(failure, store.ErrGivenUp))
 		if l.config.Metrics.packs.Add(float64(packs)); drip.Patience > 0 && errors.Is(failure, context.DeadlineExceeded) {
 			size, failure = leastPackBytes, nil
@@ -391,7 +391,8 @@ func (l *Lane) overflowing() bool {
 func (l *Lane) awaitRoom() {
 	for l.overflowing() && l.sleep(timing.Tick, nil) {
 		failing := l.signs.packFailing.Load() || l.signs.spillFailing.Load()
-		if failing && time.Duration(l.signs.blocked.Add(int64(timing.Tick))) > timing.Request && !l.signs.packFailurePasses.Load() {
+		stuck := l.signs.packStuck.Load() || l.signs.spillFailing.Load()
+		if failing && time.Duration(l.signs.blocked.Add(int64(timing.Tick))) > timing.Request && stuck {
 			l.step((*lane.Owner).RefuseParked)
 		}
 	}

@@ -15,9 +15,9 @@ type signs struct {
 	holdsBack           atomic.Bool
 	// packFailing and spillFailing are of those chores' last rounds. Appends have waited behind such a failure for blocked.
 	packFailing, spillFailing atomic.Bool
-	// packFailurePasses is [chores.Passes] of that round.
-	packFailurePasses atomic.Bool
-	blocked           atomic.Int64
+	// packStuck is packFailing, but for a failure that [chores.Passes].
+	packStuck atomic.Bool
+	blocked   atomic.Int64
 	// checkpoints is nil until that chore, which alone sets it, has begun.
 	checkpoints atomic.Pointer[lane.Checkpoints]
 }
