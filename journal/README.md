@@ -173,6 +173,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-h2-missed-assignment](bug-h2-missed-assignment.md) | H2: an assignment that was sent once |
 | [bug-h3-librdkafka-offset-fetch](bug-h3-librdkafka-offset-fetch.md) | H3: librdkafka holds partitions and never reads them |
 | [bug-h4-room-for-groups](bug-h4-room-for-groups.md) | H4: throw-away groups keep an existing one from resuming |
+| [bug-h6-joins-never-meet](bug-h6-joins-never-meet.md) | H6: a classic rebalance never ends while coordinators freeze in turn |
 | [bug-h7-older-joins](bug-h7-older-joins.md) | H7: a client with an old JoinGroup gets no generation |
 | [bug-h8-steered-for-ever](bug-h8-steered-for-ever.md) | H8: a consumer was steered for ever to a node that no client can reach |
 | [bug-h9-throttled-flushes](bug-h9-throttled-flushes.md) | H9: under a throttle appends collapsed, and returning groups fell further behind |

@@ -51,5 +51,6 @@ Each outcome has a line in `test/known/bugs.txt`. The test then restarts the tas
 |---|---|---|
 | 9f3cf98, stopped after 23 minutes | `TestConsumersReadOnWhileNoLaneCanHaveAnOwner` with Java, and `chaos-fresh` | [A fix's own fault](bug-h27-java-outage.md), mended. [librdkafka aborted](bug-c-librdkafka-aborts.md), which is open. |
 | 369b19a, stopped after the fault runs | `TestAProducersTransactionOutlivesAnOwnerThatFreezesAndWakesAsAZombie` with KafkaJS | [The cluster's](bug-c-kafkajs-commit-at-a-former-owner.md), and fixed. |
+| 5aa2673, stopped after the fault runs | `TestADeadMembersPartitionsAreReadAgainWhileItsCoordinatorKeepsChanging` with classic Java, under pauses | [The cluster's](bug-h6-joins-never-meet.md), and open. |
 
-Both had cores to themselves while the client tests ran. KafkaJS's node-death test and librdkafka's rolling restart passed in both.
+All had cores to themselves while the client tests ran. KafkaJS's node-death test and librdkafka's rolling restart passed in each.

@@ -29,6 +29,9 @@ var (
 // deadMemberBound is the stock session of 45 s and the 8.5 s that docs/guarantees.md allows beyond it.
 const deadMemberBound = 53500 * time.Millisecond
 
+// A rebalance that has not ended after endlessAfter is watched while the pauses go on. If it stands still, it must end within endsWithin of the last.
+const endlessAfter, watchedFor, endsWithin = 3 * time.Minute, 25 * time.Second, 15 * time.Second
+
 // The members have their stock session, so no coordinator lasts for one.
 func TestADeadMembersPartitionsAreReadAgainWhileItsCoordinatorKeepsChanging(t *testing.T) {
 	inEachShape(t, func(t *testing.T, s shape) { testChurn(t, s, cmp.Or(*churnFault, "kill"), speaksConsumerProtocol) })
@@ -54,8 +57,16 @@ func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
 				dead.Kill()
 				died, changes := time.Now(), churn.changes
 				var readAgain map[int32]time.Time
+				stuck := standstill{before: before, live: []*recorder{first, second}}
+				var healed time.Time // unless it is zero, the churn was ended for a rebalance that it kept from ending
 				r.waitFor("the others to read every partition", func() bool {
-					churn.turn()
+					if healed.IsZero() {
+						churn.turn()
+						if fault == "pause" && protocol == "classic" && time.Since(died) > endlessAfter && stuck.shown(churn) {
+							churn.heal()
+							healed = time.Now()
+						}
+					}
 					readAgain = firstReadSince(died.Add(time.Second), first, second)
 					return len(readAgain) == fewPartitions
 				})
@@ -64,6 +75,10 @@ func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
 				switch {
 				case took <= deadMemberBound:
 					t.Log(figure)
+				case !healed.IsZero() && time.Since(healed) > endsWithin:
+					t.Errorf("%s, and that was %v after the last pause", figure, time.Since(healed))
+				case !healed.IsZero():
+					known.Shows(t, "joins-never-meet", "%s", figure)
 				case fault == "pause": // a live member may have put a question to the frozen node, or read from that alone
 					known.Shows(t, "dead-member-under-pauses", "%s", figure)
 				default:
@@ -170,6 +185,54 @@ func (c *churn) heal() {
 		c.paused.Resume()
 		c.paused = nil
 	}
+}
+
+// A standstill watches for the symptom of joins-never-meet: the dead member is gone and the live ones are kept,
+// but one coordinator after another only waits for their joins, and neither has read anything for three turns.
+type standstill struct {
+	before       []string
+	live         []*recorder
+	since        time.Time
+	coordinators map[*localcluster.Node]bool
+	// disproved says that the group has once been seen otherwise.
+	disproved bool
+}
+
+// shown takes one more look. A description makes the coordinator expel members that are overdue, so it is for after every bound has passed.
+func (s *standstill) shown(c *churn) bool {
+	if s.disproved {
+		return false
+	}
+	coordinator := c.currentCoordinator()
+	group := c.describeAt(coordinator)
+	if group == nil {
+		return false
+	}
+	if s.since.IsZero() {
+		s.since, s.coordinators = time.Now(), map[*localcluster.Node]bool{}
+	}
+	s.coordinators[coordinator] = true
+	s.disproved = group.State != "PreparingRebalance" || len(group.Members) != len(s.live) ||
+		slices.ContainsFunc(group.Members, func(m kmsg.DescribeGroupsResponseGroupMember) bool { return !slices.Contains(s.before, m.MemberID) }) ||
+		len(firstReadSince(time.Now().Add(-3**churnEvery), s.live...)) > 0
+	return !s.disproved && len(s.coordinators) > 1 && time.Since(s.since) > watchedFor
+}
+
+// describeAt is nil if there is no such node, or it gives no description.
+func (c *churn) describeAt(node *localcluster.Node) *kmsg.DescribeGroupsResponseGroup {
+	if node == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	client, err := kgo.NewClient(kgo.SeedBrokers(node.KafkaAddr))
+	c.must(err)
+	defer client.Close()
+	described, err := (&kmsg.DescribeGroupsRequest{Groups: []string{c.name}}).RequestWith(ctx, client.SeedBrokers()[0])
+	if err != nil || described.Groups[0].ErrorCode != 0 {
+		return nil
+	}
+	return &described.Groups[0]
 }
 
 // currentCoordinator is the node that answers for the group and names itself for it, or nil. Any node would answer.
