@@ -21,3 +21,4 @@ It costs a record for each join and a write version, and the round of SyncGroup 
 Then the pauses end, every partition must be read within 15 s, and no live member may have been dropped.
 
 An independent review called a first version weaker, since one look could have excused other livelocks. These are the conditions that it asked for.
+In 20 runs side by side, 11 kept the bound, seven took 62 to 183 s, and two met these conditions. Both of those read again within about a second of the last pause.
