@@ -51,7 +51,7 @@ These are C5, and the last is half of C4. The other half is [M5](bug-m5-waking-m
 
 `make test` ran once in a fresh clone with empty caches, on two cores of a busy machine, and took 16 minutes. `TestAFloodOfNewProducersIsTakenWithinMemoryAndNoneIsForgotten` failed:
 54 of 10,000 retries in one request got REQUEST_TIMED_OUT at the new owner, which must first read each one's producer back from a spill. Every other test passed.
-Alone on the same cores, that test passed. So we infer that its neighbours kept the node from finishing within a request's 3.5 s. The test is unchanged, and that is not mended.
+Alone on the same cores, that test passed. The cause was [a race in the node](bug-c-rewritten-spill.md), which is fixed. The test is unchanged.
 
 ## Full runs of CI
 

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/producers"
@@ -132,15 +134,26 @@ func (l *Lane) recall(r *producers.Recall) {
 
 func (l *Lane) consult(name spillName) {
 	spill, err := l.config.Recaller.spill(name)
+	// The owner takes no answer from a damaged spill that has been replaced, and asks the new one. So no search could be of use.
+	replaced := errors.Is(err, format.ErrDamaged) && l.hasReplaced(name)
 	var answered []*producers.Recall
 	for _, r := range l.consultations.take(name) {
-		if r.Consult(func() (*format.Spill, error) { return spill, err }) {
+		if r.Consult(func() (*format.Spill, error) { return spill, err }) && !replaced {
 			go l.search(r)
 		} else {
 			answered = append(answered, r)
 		}
 	}
 	l.recalled("spill", answered...)
+}
+
+// hasReplaced is final, since no name is used twice. A rewrite is committed before the old spill is deleted.
+func (l *Lane) hasReplaced(name spillName) (replaced bool) {
+	l.Inspect(func(s *fold.State) {
+		p := s.Held(name.partition)
+		replaced = p != nil && !slices.Contains(p.Spills.Refs, name.ref)
+	})
+	return replaced
 }
 
 // recalled gives the owner its answers.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/lane"
 	"driftlog/internal/store"
 	"driftlog/internal/storeio"
 )
@@ -42,6 +44,47 @@ func TestASpillIsTakenForLostOnlyIfTheStoreRefusesItAlone(t *testing.T) {
 			if err == nil || errors.Is(err, format.ErrDamaged) != c.lost {
 				t.Errorf("%s: %v", name, err)
 			}
+		})
+	}
+}
+
+// A spill can have thousands of retries waiting for it, and searches take turns.
+func TestTheLogStandsInForASpillThatIsLostAndNotForOneThatIsRewritten(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			bucket := &slowBucket{Bucket: storeio.NewMemory()}
+			l := searchedLog{foundIn(t, bucket, 64<<20, new(endings)), t, bucket}
+			l.config.Recaller, l.owner.State().Version = NewRecaller(l.config.Store, 1<<20), format.Newest
+			l.config.Tail.Begin(l.ID, l.Epoch, l.owner.State().Next)
+			l.stepper.Start() // and start no chores
+			spillHalf := func() format.SpillRef {
+				_, err := l.chores.Spill(t.Context(), lane.DefaultLimits.Spills, 0)
+				must(t, err)
+				return l.owner.State().Held(payments).Spills.Refs[0]
+			}
+			for producer := range int64(8) {
+				must(t, l.send(batchOf(producer, 0, 0)).Err)
+			}
+			_, err := l.chores.Pack(t.Context(), 1<<20, 1<<20)
+			must(t, err)
+			first := spillHalf()
+
+			for range maxSpillsLoading {
+				l.config.Recaller.loading <- struct{}{}
+			}
+			retry, answered := l.start(batchOf(1, 0, 0))
+			if synctest.Wait(); lost {
+				must(t, bucket.Delete(t.Context(), []string{first.Key(payments)}))
+			} else if spillHalf() == first {
+				t.Fatal("the spill was not rewritten, so this shows nothing")
+			}
+			bucket.slow.Store(true)
+			<-l.config.Recaller.loading
+			if <-answered; retry.Err != nil || retry.Offset != 1 || (bucket.gets.Load() > 0) != lost {
+				t.Errorf("lost=%v: offset %d and %v, after %d reads of the log", lost, retry.Offset, retry.Err, bucket.gets.Load())
+			}
+			l.Abandon()
+			time.Sleep(time.Hour)
 		})
 	}
 }
