@@ -77,3 +77,8 @@ Each further committed seed would add its own chance of failing on timing, which
 
 At that rate a thousand fresh seeds would fail one run in ten on safety alone, and a hundred would add little, since most changes to the cores deal the committed 10,000 anew.
 The four were not looked into further. Once fresh ranges pass as a rule, `sim-fresh` belongs in CI.
+
+## The cluster's tests under the race detector
+
+`internal/cluster` took up to 409 of its 600 s. About half of its 300 core-seconds went on tests that ran in a row, on cores that the other packages kept full. None of those took over 16 s on three cores.
+The 16 longest now run side by side with the others that already did, and only four at once, so that they do not starve other packages' tests that have deadlines.

@@ -405,6 +405,7 @@ func TestLinksStayFewAsTheClusterGrows(t *testing.T) {
 }
 
 func TestLosingOneOfManyTroublesOnlyAFew(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 40)
 	n.run(presence.AlertPeriod.At(storeLatency))
 	lost := n.nodes[0]
@@ -421,6 +422,7 @@ func TestLosingOneOfManyTroublesOnlyAFew(t *testing.T) {
 }
 
 func TestOneOfManyThatIsIsolatedYieldsAndTakesNothing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 40)
 	n.run(presence.AlertPeriod.At(storeLatency))
 	for _, other := range n.nodes[1:] {

@@ -129,6 +129,7 @@ func TestANodeThatIsTooSmallServesWhenNoOtherIsLeft(t *testing.T) {
 }
 
 func TestSmallNodesComeBackWhenThoseThatTheyYieldedToCannotWork(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*testNode){
 		"no segment lands": func(node *testNode) { node.noSegments, node.noProbes = true, true },
 		"no store":         func(node *testNode) { node.local.Store.Silence, node.noProbes = time.Second, true },

@@ -224,6 +224,7 @@ func TestAnOwnerWithNoAppendsFindsOutThatItsStoreIsFar(t *testing.T) {
 }
 
 func TestANodeThatPassesItsProbeAndFallsBehindAgainIsTriedEverLessOftenAndBriefly(t *testing.T) {
+	t.Parallel()
 	n := newPaced(t, 5)
 	d := narrowLink
 	d.hidden = true
@@ -235,6 +236,7 @@ func TestANodeThatPassesItsProbeAndFallsBehindAgainIsTriedEverLessOftenAndBriefl
 }
 
 func TestATroubleThatAllShareOrThatPassesMovesNothing(t *testing.T) {
+	t.Parallel()
 	all := func(d drag) func(*paced) {
 		return func(n *paced) {
 			for _, node := range n.nodes {
@@ -304,6 +306,7 @@ func (n *paced) wantQuotaKept() {
 }
 
 func TestALoadThatMakesEachOwnerLateDoesNotEmptyTheCluster(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 8} {
 		n := newPaced(t, nodes)
 		for end := n.now + 10*time.Minute; n.now < end; n.play(TickInterval) {

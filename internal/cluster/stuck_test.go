@@ -107,6 +107,7 @@ func (n *network) wantIdleFor(node *testNode, d time.Duration) {
 }
 
 func TestANodeWhoseSegmentsNeverLandHasNoLaneUntilItsProbePasses(t *testing.T) {
+	t.Parallel()
 	for _, busy := range [][]format.LaneID{{0}, {0, 1, 2}} {
 		n := busyNetwork(t, 3, busy...)
 		sick := n.owner(0)
@@ -125,6 +126,7 @@ func TestANodeWhoseSegmentsNeverLandHasNoLaneUntilItsProbePasses(t *testing.T) {
 }
 
 func TestANodeThatPassesItsProbeAndSticksAgainIsTriedEverLessOften(t *testing.T) {
+	t.Parallel()
 	n := busyNetwork(t, 3, 0, 1, 2)
 	n.owner(0).noSegments = true
 	n.run(20 * time.Minute)
@@ -261,6 +263,7 @@ func TestAStandbyIsWarmOnlyInTheNewestEpochAndWithTheLanesCatalog(t *testing.T) 
 }
 
 func TestANodeThatAloneIsRefusedOldEventsHasNoLaneUntilThatEnds(t *testing.T) {
+	t.Parallel()
 	n := busyNetwork(t, 3, 0, 1, 2)
 	sick := n.owner(0)
 	sick.local.Refused = true
@@ -296,6 +299,7 @@ func TestNodesThatAreEachRefusedOldEventsStillOwnEveryLane(t *testing.T) {
 
 // Two sound witnesses are enough for each of them, and would be left with all the work.
 func TestNoMoreNodesLeaveForRefusedPacksThanTheClusterCanSpare(t *testing.T) {
+	t.Parallel()
 	const nodes, sound, spare = 12, 2, 3
 	for _, apart := range []time.Duration{0, 2 * time.Second} {
 		n := busyNetwork(t, nodes, 0, 1, 2)

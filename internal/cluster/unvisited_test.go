@@ -40,6 +40,7 @@ func (n *network) wantUnvisitedFor(node *testNode, d time.Duration) {
 }
 
 func TestANodeThatClientsCannotReachIsInNoMapUntilTheyCan(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		busy        []format.LaneID
 		shut        bool
@@ -130,6 +131,7 @@ func TestACutThatEndsJustAfterTheNodeHasLeftTheMapsEndsItsSpell(t *testing.T) {
 }
 
 func TestACutThatLastsIsTriedEverLessOftenAndNeverForLong(t *testing.T) {
+	t.Parallel()
 	n := busyNetwork(t, 3, 0, 1, 2)
 	victim := n.owner(0)
 	victim.cut = true
@@ -159,6 +161,7 @@ func TestANewNodeThatClientsCannotReachLeavesTheMaps(t *testing.T) {
 }
 
 func TestClientsThatComeAndGoMoveNothing(t *testing.T) {
+	t.Parallel()
 	all := func(n *network, busy bool) { n.busy = map[format.LaneID]bool{0: busy, 1: busy, 2: busy} }
 	for name, play := range map[string]func(*network){
 		"there are none":             func(*network) {},
@@ -305,6 +308,7 @@ func TestACutThatClosesConnectionsIsNotTakenForAJobsEnd(t *testing.T) {
 }
 
 func TestANodeWhoseOnlyClientStopsIsWronglyDesertedOnlyOnce(t *testing.T) {
+	t.Parallel()
 	n := busyNetwork(t, 3, 0, 1, 2)
 	n.busy[0] = false
 	n.run(missedAfter + blindSpell + time.Second)
@@ -312,6 +316,7 @@ func TestANodeWhoseOnlyClientStopsIsWronglyDesertedOnlyOnce(t *testing.T) {
 }
 
 func TestAJobThatComesInBurstsDoesNotMakeSpellsGrow(t *testing.T) {
+	t.Parallel()
 	for asks, longest := range map[bool]time.Duration{true: 10 * time.Second, false: blindSpell + time.Second} {
 		n := busyNetwork(t, 3, 0, 1, 2)
 		unfit := make([]placement.Lasting, len(n.nodes))
@@ -362,6 +367,7 @@ func TestANodeThatWasCutOffFromClientsWhileIdleLeavesTheMaps(t *testing.T) {
 }
 
 func TestANodeThatHasLongBeenIdleLeavesTheMapsOnlyIfClientsAreSentThereAgainAndAgainInVain(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		sentEvery time.Duration
 		asks      bool
