@@ -25,7 +25,7 @@ taken for lost. An answer from a later epoch shows the loss of an open record to
 Positions in statements lost: they change 43 times a second. So did a reader's receipt in the store, which could land in a live owner's slot, and be folded.
 
 **The tests.** `TestALaneIsNotTakenOverShortOfWhatAnotherNodeHasServed`, `TestAnEpochThatAnotherNodeHasSeenIsNotOpenedAgain`, `TestAPeerThatHasSeenALaterEpochOfASoundLaneStopsNoTakeover`
-and `TestATakeoverHearsItsPeersAndWaitsLittleForThoseThatDoNotAnswer`.
+and `TestATakeoverHearsItsPeersAndWaitsLittleForThoseThatDoNotAnswer`. `TestANodeAsksItsPeersBeforeItTakesALaneOver` and `TestANodeTellsAPeerHowFarItHasSeenALane` fail if a node does not wire the question, or its answer.
 
 **The cost.** A new service, `driftlog-seen`, which release 0.1 refuses, and one connection to each node for each takeover. While a peer is frozen and still counts as in reach, a standby opens its epoch
 no sooner than 50 ms after it began to seal, and any other node 200 ms. The old owner is asked, and not waited for.

@@ -154,6 +154,12 @@ var lossMutants = []mutant{
 		caughtBy: "TestALaneIsNotTakenOverShortOfWhatAnotherNodeHasServed",
 	},
 	{
+		name: "L17: ask no other node", file: "node/lanes.go",
+		text:     "successor.AskPeers = func",
+		with:     "_ = func",
+		caughtBy: "TestANodeAsksItsPeersBeforeItTakesALaneOver",
+	},
+	{
 		name: "L18: found a cluster on another's leftovers", file: "roster/identity.go",
 		text:     "if err := checkUnused(ctx, client); err != nil {",
 		with:     "if err := checkUnused(ctx, client); false {",
