@@ -74,6 +74,8 @@ The members behave as before. The checker ([lookups.go](../test/chaos/check/look
 | the same node, under another broker's id | after SIGKILL, and at most 14 s after another node was frozen or isolated, or nodes were cut from each other | `refused-at-an-alias` |
 | the same node, under the same id or by the seed | after SIGKILL | `refused-twice` |
 
+A member that gives up later, within 3 s of the refusal, is expected as `refused-then-silent` if 1 and 3 hold, the node was killed, and the member gives up just as a dial times out that it made since, to a node that stayed frozen.
+
 Each member of a steady group may then be assigned partitions once within 10 s, if the group has had no complaint that these bugs and `refused-then-silent` do not explain.
 In a group where a member is made to die, the same lost session counts against "churn drops no live member". That is where N5 showed. A member that comes back with another id still fails the run.
 `TestEveryOtherRefusedMemberFailsARun` has the near misses.
@@ -83,3 +85,15 @@ The history does not say which request a dial was for, so a fetch's can stand in
 **A trial.** An altered rig had 20 more steady groups and no hidden refusals. For 100 s on three cores it failed all nodes but one, or froze a coordinator and killed the next. 16 sessions were lost.
 Seven were `refused-twice`: three by two dials, three on an idle connection to a dead node, and one by the seed. Six were `refused-then-silent`. No member met an alias, so that row is tested only on written histories.
 The other three failed the run. Each had been refused and had then waited on a frozen node, but two took over 10 s to join anew, and one gave up over 3 s after the death. Those limits are as they were. [An independent review](review-of-refused-twice.md) says why those three were slow.
+
+## Can the stock rig do the same?
+
+Yes, both. It too fails all nodes but one, and its seed too leads to frozen nodes.
+
+**Giving up over 3 s after the death** is `refused-then-silent` and nothing else. A member dials a silent broker twice for one lookup, which takes 1.5 s. The checker counted its 3 s up to the giving up, so it missed any such refusal in their second half.
+Where the dials are recorded it now counts them up to the refusal, as it does for the other two bugs, and wants the evidence above. That holds in a group where a member is made to die too.
+The trial's two histories were judged again, and that one session is the only change. `TestAWaitOnAFrozenNodeIsExpectedOnlyAfterARefusalInTimeAndIfNoRunningNodeIsAsked` has the near misses.
+
+**Taking over 10 s to join anew** still fails a run. The member first sends, one at a time, a commit for each 0.5 s that it was behind when it gave up (`loopCommit` in `consumer_group.go`), and no node may answer one before the store has.
+The four such rebalances in stock runs whose reports we have came after 2.3 to 6.3 s. One over 10 s would likely take a second fault or a slow store just then.
+The limit stays, because the history does not show when a member asks to join. A longer one would also pass a coordinator that sits on the request.

@@ -19,7 +19,7 @@ That those were its dials is inferred: it gave up too soon for a timeout, and lo
 - Two took over 10 s to join anew. franz-go queues an automatic commit at each tick while its coordinator is away, and joins only when all are answered. One member sent 20 in a row, at about 0.2 s each on that starved machine, and was assigned 0.6 s after the last. The other's queue was held up again by a second fault.
 - One gave up 4 s after the death. It was refused after 2.5 s, and its seed then led two dials in a row to frozen nodes, at 0.75 s each.
 
-Either can still fail a run by chance. Neither limit was changed.
+Neither limit was changed. The first can still fail a run by chance, and the second is [now expected](bug-c-franz-go-refused-twice.md#can-the-stock-rig-do-the-same).
 
 **INVALID_TOPIC_EXCEPTION for a deleted topic.** By the code, we found no way for it to be untrue or to tear a transaction.
 
@@ -28,3 +28,9 @@ Either can still fail a run by chance. Neither limit was changed.
 - The application gets an error for each such event, as it did after its retries.
 
 Its test became a plain failure, which is stricter, and passed 75 times in 75 with the race detector.
+
+## An independent review of that mending
+
+**Stricter.** It only adds a condition to one case, and what fails the condition meets `!death.killed` next, so no other excuse takes it up. Its two near misses fail without it.
+`anotherJustWent` takes any other node's fault, and not only one of the node that had the second lookup. That is wider than it need be, and no wider than before.
+What this page says of the three slow sessions agrees with the trial's history. The member with 20 commits had also waited 7.7 s before the first could leave. The answer for a deleted topic was not reviewed again.
