@@ -15,8 +15,8 @@ We refuse that as out of order, and the client begins a new epoch on *all* its p
 
 **Cost.** franz-go 1.20.7 to 1.22.1 goes to another node one retry later, and keeps a refused batch past its deadline. So a nudge takes two refusals: `TestOldFranzGoIsNudgedOnceItsBatchIsInDoubt`.
 
-**Earlier releases** give a batch up after any error. An independent review found that they keep one that the reply does not mention: they log an error, ask for Metadata, and send it again. So from 1.18.1, which is the
-oldest whose source was read, an idempotent batch is left out of the reply in place of either code. The tests are `TestOldFranzGoHearsNothingOfABatchThatItMustSendAgain` and `TestAProducerThatGivesUpAndGoesOnGetsNoFalseAck`.
+**Earlier releases** give a batch up after any error. An independent review found that they keep one that the reply does not mention: they log an error, ask for Metadata, and send it again. So their idempotent batch is left out of the reply in place of either code.
+Eight more releases from 1.0.0 on have the same code, though none before 1.18.1 was run. The tests are `TestOldFranzGoHearsNothingOfABatchThatItMustSendAgain` and `TestAProducerThatGivesUpAndGoesOnGetsNoFalseAck`.
 These releases now keep a batch past its deadline too. They get no hints, so they may wait up to 5 s for Metadata after a move, and wait out their own timeouts at a frozen node.
 
 **Later connections.** The same review found that 1.18.1 and 1.20.7 send ApiVersions only on their first connection to a broker, so the connection that carried a retry often had no workaround at all. A node now remembers these
@@ -29,33 +29,48 @@ So a node also goes by a connection's first idempotent batch ([traits.go](../int
 
 | such a connection, if nothing else has told its release | gets | why |
 |---|---|---|
-| has not greeted, and its `client.id` is `kgo` | `no-refusals` | That is the default id, and 1.21.7 greets on every connection. Silence protects 1.20.7 too. |
-| has not greeted, with another id | `doubt-first` | It may be some other client. REQUEST_TIMED_OUT is true of any batch. |
-| has greeted with ApiVersions v4 or less | `doubt-first` | 1.21.7 greets with v4, and 1.22.4 with v5. |
+| its producer epoch is 16384 or more, or it has not greeted and the node remembers such a client | `no-refusals` | See below. |
+| its `client.id` or its software's name is `kgo`, and it has not greeted, or with ApiVersions v1 to v4 | `no-refusals` | It is franz-go, and may be an old one. Every release that we read keeps a batch that is left out. |
+| any other | `doubt-first` | It may be 1.22.0 or 1.22.1, which greet as 1.22.4 does, or some other client. REQUEST_TIMED_OUT is true of any batch. |
 
-The test is `TestOldFranzGoIsProtectedWhereItsNameAndVersionDoNotTellIt`.
+The tests are `TestOldFranzGoIsProtectedWhereItsNameAndVersionDoNotTellIt` and `TestTheOldestFranzGoIsProtectedOnALaterConnectionWhenItsProduceIsCapped`.
 
-**Cost.** A current franz-go pays that one retry only if it both hides its release and is capped below ApiVersions v5. So does any unknown client with those two traits.
+**The client carries what a restarted node has forgotten.** A node that knows a client for one of the oldest answers its InitProducerId with the epoch 16384, in place of 0. franz-go keeps that id, raises the epoch by itself,
+and puts it in every batch. Owners of any build take a first batch in any epoch, so no format changes. Another client would have to begin 16,384 epochs, and have franz-go's traits too, to be mistaken for it.
+The tests are `TestTheOldestFranzGoIsProtectedUnderAnyClientIDAtANodeThatHasRestarted` and `TestOtherProducersBeginInEpochZeroBesideTheOldestFranzGo`.
+
+We also ran the real 1.18.1 by hand, with an id of its own and a deadline of 5 s, with its version and without. Its node was restarted, and then puts took 6 s for 12 s. Before, it gave two events up in each run. Now it waited, and had its ack.
+
+**Cost.** A franz-go that gives its release pays nothing new, unless that is before 1.18.1. One that hides it does, and so does one in a binary with no record of its modules, as `go test` builds:
+
+- From 1.22.0 it goes to another node one retry later, and keeps a refused batch past its deadline. So does any unknown client with those two traits.
+- An earlier one, or one that is capped below ApiVersions v5, pays what 1.18.1 does: it gets no hints.
+- Either can meet [`abort-awaits-a-deleted-topic`](bug-n6-freed-sequence.md) after any refusal, as the named releases can.
 
 ## What is left
 
-Releases before 1.20.7 give a batch up after any code, so only silence protects them. They do not get it at a restarted node if they have a `client.id` of their own, or on a connection where they greet without their name and version.
-With an id of their own and Produce capped below v9, they get it only on their first connection to a node.
-Such a client can still store events twice. That is open as `unrecognised-franz-go`, and `TestTheOldestFranzGoIsProtectedUnderAnyClientIDAtANodeThatHasRestarted` shows the node's answer.
+Releases before 1.20.7 give a batch up after any code, so only silence protects them. One with a `client.id` of its own does not get it if:
 
-**One connection's bytes allow no complete fix.** Nothing in such a connection's bytes is peculiar to those releases: a capped current one, or a program that writes its own requests, can send the same. So all would get the same answer, and there are four:
+- it gives another software name, or is capped below Kafka 2.4 and so gives none; or
+- the node has restarted at the same address since the client greeted it, and the producer has no high epoch. It then had its id from an earlier build, or from a node that had already restarted so.
+
+Such a client can still store events twice. That is open as `unrecognised-franz-go`, and `TestTheOldestFranzGoIsProtectedWhereNothingTellsWhatItIs` shows the node's answer in each case.
+
+**The first case has no fix that spares other clients.** Nothing that it sends says franz-go, and any client may send the same. So all would get the same answer, and there are four:
 
 | for a batch that must be sent again | why not |
 |---|---|
 | an error | The old release gives the batch up. |
-| a reply that leaves it out | The protocol has no such reply. A client that looks only for errors reads it as a success, which is worse than a duplicate. A current franz-go loses its hints. |
+| a reply that leaves it out | The protocol has no such reply. A client that looks only for errors reads it as a success, which is worse than a duplicate. |
 | no reply, until the batch is stored | It may never be at this node. No other partition of that connection is answered meanwhile. |
-| a closed connection | That loses the acks of the request's other partitions, at each retry. One partition with no owner would stop them all. |
+| a closed connection | We wrote this, and it failed: one partition that is refused stops the client's others. |
 
-1.22.0 and 1.22.1 greet with v5. If they hide their release, they send what 1.22.4 then sends, and are not protected.
+In that trial the lanes refused one of two partitions for a minute. franz-go 1.22.4, capped and under another name, had none of the healthy partition's 60 events acknowledged, against all of them before.
+We then closed only if the reply had no ack. That spared franz-go, and left it unprotected in every mixed reply. But a client that sends one partition a request lost the ack behind the refusal in ten tries of ten.
 
-**Left to try.** An independent review found three ways to narrow it, which that argument does not cover:
+**Nor can a node make the client greet again.** It keeps a broker's versions until Metadata drops that broker or changes its address or rack, and it retries at the old address before it has any such Metadata.
 
-- A restarted node could learn of its predecessor's greeters, from its peers or from the store. The client has greeted them under the same host and `client.id`.
-- A client that greets as `kgo` with no version, below ApiVersions v5, is franz-go, and every release that we read keeps a batch that is left out. Silence would cost a capped current one its hints.
-- `doubt-first` could go to such a client at v5 too. That would protect 1.22.0 and 1.22.1, and cost a current one that hides its release a retry.
+**Left to try.** Two things could narrow what is left, and neither would end it:
+
+- Nodes could keep their greeters in the store. That would protect a client that first produces after its node has restarted. It needs a new kind of object, and does nothing for a client that greeted only an earlier build.
+- A node could close the connection if the reply has no ack and no other request is under way. That would protect only a producer whose every partition at that node is refused, one request at a time.

@@ -10,15 +10,22 @@ import (
 	"driftlog/test/known"
 )
 
-// Releases before 1.20.7 give a batch up after either code. This one greeted the process that had this node's id and address before.
-func TestTheOldestFranzGoIsProtectedUnderAnyClientIDAtANodeThatHasRestarted(t *testing.T) {
-	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		if got := s.refusalsOf(likeFranzGo{clientID: "checkout", produce: 11}); slices.Equal(got, []int16{codeInDoubt, codeRetry}) {
-			known.Shows(t, "unrecognised-franz-go", "it is told of a batch that it must send again")
-		} else if len(got) > 0 {
-			t.Errorf("it is told %v", got)
-		}
-	})
+// Releases before 1.20.7 give a batch up after either code. These have a client.id of their own, and never tell this node that they are franz-go.
+func TestTheOldestFranzGoIsProtectedWhereNothingTellsWhatItIs(t *testing.T) {
+	for name, client := range map[string]likeFranzGo{
+		"with a name of its own":        {greeting: 3, software: "checkout", version: "1", clientID: "checkout", produce: 11},
+		"capped too low to name itself": {greeting: 2, clientID: "checkout", produce: 7},
+		"it greeted an earlier process, and had no producer id from this build": {clientID: "checkout", produce: 11},
+	} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			client.producerEpoch = s.firstEpochOf(client)
+			if got := s.refusalsOf(client); slices.Equal(got, []int16{codeInDoubt, codeRetry}) {
+				known.Shows(t, "unrecognised-franz-go", "%s: it is told of a batch that it must send again", name)
+			} else if len(got) > 0 {
+				t.Errorf("%s: it is told %v", name, got)
+			}
+		})
+	}
 }
 
 // No answer of this node's would help: see journal/bug-l9-kafkajs-one-leader.md.

@@ -67,8 +67,8 @@ func (r *Recognizer) RecognizeBy(traits *Traits) Set {
 }
 
 // Suspect returns, and counts, those of [Traits.ForOldFranzGo].
-func (r *Recognizer) Suspect(traits *Traits, has Set, clientID string, leaderEpoch int32) Set {
-	matched := traits.ForOldFranzGo(has, clientID, leaderEpoch)
+func (r *Recognizer) Suspect(traits *Traits, has Set, clientID string, leaderEpoch int32, oldest bool) Set {
+	matched := traits.ForOldFranzGo(has, clientID, leaderEpoch, oldest)
 	r.count(matched)
 	return matched
 }

@@ -86,22 +86,38 @@ func MayGreetLikeKafkaJS(greeting int16) bool { return greeting == -1 || greetin
 
 const (
 	franzGoClientID = "kgo"
-	// franzGoSafeGreeting is the version of ApiVersions that came after 1.21.7.
-	franzGoSafeGreeting = 5
+	// lastOldFranzGoGreeting is the version of ApiVersions that 1.20.7 and 1.21.7 greet with.
+	lastOldFranzGoGreeting = 4
+	// toldByRelease has one row or the other for any release of franz-go that gives its version.
+	toldByRelease = NeverSteer | DoubtInTransactions
 )
 
+// hidesRelease is true of the rows of a client that names itself as franz-go, and gives no version.
+func (s Set) hidesRelease() bool { return s.Has(AwaitNews) && !s.Has(toldByRelease) }
+
+// MayBeOldestFranzGo is true of franz-go if its ApiVersions, of that version, does not rule out a release that needs [NoRefusals].
+func (s Set) MayBeOldestFranzGo(greeting int16) bool {
+	return s.Has(NoRefusals) || s.hidesRelease() && greeting <= lastOldFranzGoGreeting
+}
+
 // ForOldFranzGo is for an idempotent producer that may be a release which reuses sequences, though its name and version do not say so.
-// It goes by the rows that the connection has already, its client.id, and its first batch.
-func (t *Traits) ForOldFranzGo(has Set, clientID string, leaderEpoch int32) Set {
-	const forSomeReleases = NeverSteer | DoubtInTransactions // one or the other is for any release that gives its version
-	greeted := t.greeting > 0
+// It goes by the rows that the connection has already, its client.id, and its first batch. oldest says that the client
+// has greeted on another connection as [Set.MayBeOldestFranzGo] has it.
+//
+// Only what has called itself franz-go gets NoRefusals. Any other client might read a reply that leaves a batch out as a success.
+func (t *Traits) ForOldFranzGo(has Set, clientID string, leaderEpoch int32, oldest bool) Set {
+	greeting, unknown := t.greeting-1, has == 0 || has.hidesRelease()
 	switch {
-	case t.first != 0 || leaderEpoch != -1 || t.greeting > franzGoSafeGreeting || has.Has(DoubtFirst|NoRefusals):
+	case t.first != 0 || leaderEpoch != -1 || has.Has(NoRefusals) || greeting >= 0 && !unknown:
 		return 0
-	case !greeted && clientID == franzGoClientID: // 1.20.7 or earlier. Any other client might read a reply that leaves a batch out as a success.
+	case oldest:
 		return NoRefusals
-	case !greeted || has == 0 || has.Has(AwaitNews) && !has.Has(forSomeReleases):
+	case has.Has(DoubtFirst):
+		return 0
+	case greeting == 0: // any release falls back to this after two resets, so it tells nothing
 		return DoubtFirst
+	case greeting <= lastOldFranzGoGreeting && (clientID == franzGoClientID || has.hidesRelease()):
+		return NoRefusals
 	}
-	return 0
+	return DoubtFirst
 }

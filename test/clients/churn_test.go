@@ -109,7 +109,8 @@ func firstReadSince(since time.Time, consumers ...*recorder) map[int32]time.Time
 
 // writeEverywhere appends to each partition four times a second, until the test ends.
 func (r *rig) writeEverywhere() {
-	producer := r.connect(append(bench.RecommendedOptions(), kgo.RecordPartitioner(kgo.ManualPartitioner()))...)
+	release := kgo.SoftwareNameAndVersion("kgo", "v1.22.4") // in a test's binary it would say "unknown"
+	producer := r.connect(append(bench.RecommendedOptions(), release, kgo.RecordPartitioner(kgo.ManualPartitioner()))...)
 	go func() {
 		for ; r.ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
 			for partition := range int32(r.partitions) {

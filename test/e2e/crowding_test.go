@@ -61,7 +61,7 @@ func TestAStockProducerLeavesAMemberThatHasNoConnectionForIt(t *testing.T) {
 		}()
 	}
 
-	stock, err := kgo.NewClient(kgo.SeedBrokers(cluster.Brokers()...), secured, kgo.RecordPartitioner(kgo.ManualPartitioner()))
+	stock, err := kgo.NewClient(kgo.SeedBrokers(cluster.Brokers()...), secured, withRelease, kgo.RecordPartitioner(kgo.ManualPartitioner()))
 	must(t, err)
 	defer stock.Close()
 	var records []*kgo.Record

@@ -326,7 +326,7 @@ func TestAMemberThatIsStoppedSendsItsProducersAwayFirst(t *testing.T) {
 	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 8)
 	id, member := clientOfMember(ctx, t, cluster, payments.name)
 	var failures connectionFailures
-	client, err := kgo.NewClient(kgo.SeedBrokers(otherThan(member, cluster).KafkaAddr), kgo.ClientID(id), kgo.WithHooks(&failures),
+	client, err := kgo.NewClient(kgo.SeedBrokers(otherThan(member, cluster).KafkaAddr), withRelease, kgo.ClientID(id), kgo.WithHooks(&failures),
 		kgo.DefaultProduceTopic(payments.name), kgo.RecordPartitioner(kgo.ManualPartitioner()))
 	must(t, err)
 	t.Cleanup(client.Close)
