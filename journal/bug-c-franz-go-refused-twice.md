@@ -74,8 +74,6 @@ The members behave as before. The checker ([lookups.go](../test/chaos/check/look
 | the same node, under another broker's id | after SIGKILL, and at most 14 s after another node was frozen or isolated, or nodes were cut from each other | `refused-at-an-alias` |
 | the same node, under the same id or by the seed | after SIGKILL | `refused-twice` |
 
-A member that gives up later, within 3 s of the refusal, is expected as `refused-then-silent` if 1 and 3 hold, the node was killed, and the member gives up just as a dial times out that it made since, to a node that stayed frozen.
-
 Each member of a steady group may then be assigned partitions once within 10 s, if the group has had no complaint that these bugs and `refused-then-silent` do not explain.
 In a group where a member is made to die, the same lost session counts against "churn drops no live member". That is where N5 showed. A member that comes back with another id still fails the run.
 `TestEveryOtherRefusedMemberFailsARun` has the near misses.
@@ -90,9 +88,8 @@ The other three failed the run. Each had been refused and had then waited on a f
 
 Yes, both. It too fails all nodes but one, and its seed too leads to frozen nodes.
 
-**Giving up over 3 s after the death** is `refused-then-silent` and nothing else. A member dials a silent broker twice for one lookup, which takes 1.5 s. The checker counted its 3 s up to the giving up, so it missed any such refusal in their second half.
-Where the dials are recorded it now counts them up to the refusal, as it does for the other two bugs, and wants the evidence above. That holds in a group where a member is made to die too.
-The trial's two histories were judged again, and that one session is the only change. `TestAWaitOnAFrozenNodeIsExpectedOnlyAfterARefusalInTimeAndIfNoRunningNodeIsAsked` has the near misses.
+**Giving up over 3 s after the death** has the cause of `refused-then-silent`, and still fails a run. A member dials a silent broker twice for one lookup, which takes 1.5 s, and the checker counts its 3 s up to the giving up.
+Counting them only up to the refusal was tried and undone, because [an independent review](review-of-rewritten-spills.md) found that weaker.
 
 **Taking over 10 s to join anew** still fails a run. The member first sends, one at a time, a commit for each 0.5 s that it was behind when it gave up (`loopCommit` in `consumer_group.go`), and no node may answer one before the store has.
 The four such rebalances in stock runs whose reports we have came after 2.3 to 6.3 s. One over 10 s would likely take a second fault or a slow store just then.

@@ -19,7 +19,7 @@ That those were its dials is inferred: it gave up too soon for a timeout, and lo
 - Two took over 10 s to join anew. franz-go queues an automatic commit at each tick while its coordinator is away, and joins only when all are answered. One member sent 20 in a row, at about 0.2 s each on that starved machine, and was assigned 0.6 s after the last. The other's queue was held up again by a second fault.
 - One gave up 4 s after the death. It was refused after 2.5 s, and its seed then led two dials in a row to frozen nodes, at 0.75 s each.
 
-Neither limit was changed. The first can still fail a run by chance, and the second is [now expected](bug-c-franz-go-refused-twice.md#can-the-stock-rig-do-the-same).
+Either can still fail a run by chance. Neither limit was changed.
 
 **INVALID_TOPIC_EXCEPTION for a deleted topic.** By the code, we found no way for it to be untrue or to tear a transaction.
 

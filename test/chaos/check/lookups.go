@@ -13,9 +13,6 @@ import (
 // aliasTime is for how long after a node has fallen silent a member may have that node's id at another's address.
 const aliasTime = 14 * time.Second
 
-// giveUpTime is for a member to report that its last dial has failed.
-const giveUpTime = 100 * time.Millisecond
-
 type lookups struct {
 	// tries has each classic member's failed dials and its lookups, in order.
 	tries map[string][]history.Entry
@@ -28,7 +25,8 @@ type lookups struct {
 func (c *checker) droppedBy(drop history.Entry) (bug string) {
 	tries := c.lookups.tries[drop.Client]
 	i := slices.IndexFunc(tries, func(e history.Entry) bool { return e.Kind == history.DialFailed && e.ID == drop.ID })
-	if i < 0 || drop.ID == 0 || drop.Code != 0 || drop.At-tries[i].At >= recovery {
+	// Had it waited for a second lookup that got no answer, it would have given up later.
+	if i < 0 || drop.ID == 0 || drop.Code != 0 || drop.At-tries[i].At >= franzTimeout {
 		return ""
 	}
 	first := tries[i]
@@ -36,7 +34,7 @@ func (c *checker) droppedBy(drop history.Entry) (bug string) {
 	if death == nil {
 		return ""
 	}
-	var silent, timedOut, elsewhere, atAnAlias, again bool
+	var silent, elsewhere, atAnAlias, again bool
 	for _, e := range tries[i+1:] {
 		switch {
 		case e.At > drop.At:
@@ -45,7 +43,6 @@ func (c *checker) droppedBy(drop history.Entry) (bug string) {
 				return ""
 			}
 			silent = silent || e.Kind == history.LookupSent
-			timedOut = timedOut || e.Kind == history.DialFailed && e.Asked >= first.At && drop.At-e.At < giveUpTime
 		case e.Node != first.Node:
 			elsewhere = true
 		case e.Value != first.Value && min(e.Value, first.Value) >= 0:
@@ -54,10 +51,7 @@ func (c *checker) droppedBy(drop history.Entry) (bug string) {
 			again = true
 		}
 	}
-	switch waited := drop.At-first.At >= franzTimeout; {
-	case waited && timedOut && death.killed:
-		return refusedThenSilent
-	case waited: // for a second lookup that got no answer: see metSilence
+	switch {
 	case silent: // an older request's timeout, or a new address for that broker, has cut the wait short
 		return refusedThenSilent
 	case elsewhere && (death.killed || c.conditions.anotherJustWent(death, drop.At)):

@@ -88,37 +88,6 @@ func TestAMemberWhoseLookupsReachNoRunningNodeIsExpectedToGiveUp(t *testing.T) {
 	})
 }
 
-// waitsOnAFrozenNode has the member refused late in a node's 3 s, and then dial a frozen one twice.
-func waitsOnAFrozenNode(h story) {
-	h.drop("next lookup")
-	h["thaw"].Asked, h["thaw"].At = s(85), s(85)
-	h["heartbeat"].At, h["first"].At, h["gave in"].At, h["rejoin"].At = s(82.5), s(82.6), s(84.101), s(86)
-	h["second"] = &history.Entry{Kind: history.DialFailed, Asked: s(82.6), At: s(83.35), Client: h["first"].Client, Node: "n6", Value: -1}
-	h["third"] = &history.Entry{Kind: history.DialFailed, Asked: s(83.35), At: s(84.1), Client: h["first"].Client, Node: "n6", Value: -1}
-}
-
-func TestAWaitOnAFrozenNodeIsExpectedOnlyAfterARefusalInTimeAndIfNoRunningNodeIsAsked(t *testing.T) {
-	expectOf(t, refusedThenSilent, map[string]func(story){"its dials timed out": waitsOnAFrozenNode})
-	for name, doctor := range map[string]func(story){
-		"it was refused too long after the death": func(h story) { h["first"].At = s(83.02) },
-		"the node was stopped in order":           terminated,
-		"a running node failed the first dial":    func(h story) { h["second"].Node = "n9" },
-		"a running node failed the last dial":     func(h story) { h["third"].Node = "n9" },
-		"a running node had a lookup": func(h story) {
-			h.add(history.Entry{Kind: history.LookupSent, Asked: s(60), At: s(83.5), Client: h["first"].Client, Node: "n9", Value: 9})
-		},
-		"the frozen node woke in time":        func(h story) { h["thaw"].Asked, h["thaw"].At = s(84), s(84) },
-		"no dial's end made it give up":       func(h story) { h.drop("third") },
-		"the dial was from before the lookup": func(h story) { h.drop("second"); h["third"].Asked = s(82.5) },
-		"it waited for over 3 s": func(h story) {
-			h["third"].At, h["gave in"].At, h["thaw"].Asked, h["thaw"].At = s(85.61), s(85.611), s(85.9), s(85.9)
-		},
-		"its coordinator had forgotten it": func(h story) { h["gave in"].Code = kerr.UnknownMemberID.Code },
-	} {
-		expectOf(t, "", map[string]func(story){name: then(waitsOnAFrozenNode, doctor)})
-	}
-}
-
 func TestEveryOtherRefusedMemberFailsARun(t *testing.T) {
 	for _, base := range []func(story){then(), twoDeaths, sameID, askedAFrozenNode} {
 		expectOf(t, "", map[string]func(story){
