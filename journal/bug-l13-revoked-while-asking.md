@@ -30,15 +30,19 @@ An earlier build that takes the shard over just then may go on writing each seco
 An independent review found that the stored wait could outlast the start of a revocation under KIP-848, by a second, or come back when the store turned slow. An earlier build that took over then would never have
 expelled a member that did not let go. A revocation now ends the wait in the same write: `TestAnEarlierBuildDoesNotWaitForEverForARevocationThatFollowsAWait`.
 
+Two takeovers still ended the wait, and no longer do:
+
+- **A member that is being told again** of partitions that it had missed has a revocation's deadline in its record, which takeovers must not renew. The wait now takes the place of its session's deadline instead.
+  If it dies just then, an earlier build expels it by its rebalance timeout and not by its session. The tests are `TestAMemberThatIsToldAgainKeepsItsPartitionsThroughATakeover` and `TestTakeoversCannotKeepAMemberThatIsToldAgainFromBeingExpelled`.
+- **Write version 1** stores no deadlines, so there a new coordinator has every librdkafka member settle from its first heartbeat. Each takeover adds 3 s to a rebalance, with no bound on their sum, just as each starts sessions afresh at that version.
+  The tests are `TestASettlingMemberKeepsItsPartitionsThroughATakeoverBeforeTheRaise` and `TestAClassicMemberSettlesAfterATakeoverBeforeTheRaise`.
+
 ## What is left
 
 Answers that are slow at another node alone, or for over 30 s, still expose the client's defect. That is open as `revoked-while-asking`, and `TestAMemberKeepsItsPartitionsForAsLongAsItsAnswersTake` shows it.
-A takeover also still ends the wait at write version 1, which stores no deadlines, and for a member that is being told again of partitions that it had missed.
-That member's record holds the deadline of its revocation. If takeovers could renew that, one that never acknowledged could keep its partitions for good.
-`TestASettlingMemberKeepsItsPartitionsThroughATakeoverBeforeTheRaise` and `TestAMemberThatIsToldAgainKeepsItsPartitionsThroughATakeover` show those two.
 
 **No complete fix is possible.** The client's question may be in the network or at a frozen node, where no living node sees it, and any answer to it, or none, starts the partition again.
 Only a fetch shows that it has its answer, and a consumer that has paused the partition never sends one. So a coordinator cannot tell a member that is still asking from one that has paused.
 If it waits for the fetch, the second holds up its group for good. If it stops waiting at any time, the first can be slower than that.
 
-**Left to try,** to narrow it: a slow node could tell the coordinator that it still has a member's question, and the member's record could hold both the wait and a revocation's deadline.
+**Left to try,** to narrow it: a slow node could tell the coordinator that it still has a member's question.

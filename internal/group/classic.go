@@ -252,8 +252,9 @@ func (c *classic) tick() {
 
 // A HeartbeatRequest keeps a classic member's session alive. Its answer is a struct{}.
 type HeartbeatRequest struct {
-	Group string
-	From  Identity
+	Group        string
+	From         Identity
+	SlowToSettle bool // as in a [ConsumerHeartbeatRequest]
 }
 
 func (r HeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
@@ -263,6 +264,7 @@ func (r HeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 	if err != nil {
 		return err
 	}
+	member.hearHeartbeat(r.SlowToSettle, member.rebalanceTimeout)
 	if c.phase == joining && member.settlesIn(m) == 0 {
 		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Err: kerr.RebalanceInProgress})
 	} else {

@@ -50,7 +50,7 @@ func TestAZombieGivesNoAnswerThatCouldBeStale(t *testing.T) {
 
 	fetching := zombie.Fetch(FetchRequest{Group: testGroup, From: outsider, All: true})
 	repeating := zombie.Commit(CommitRequest{testGroup, outsider, []Commit{{Partition: payments(0), Offset: 5}}})
-	unknown := zombie.Heartbeat(HeartbeatRequest{testGroup, leader})
+	unknown := zombie.Heartbeat(HeartbeatRequest{Group: testGroup, From: leader})
 	sealed.finishAll()
 	wantRefusal(r, fetching, kerr.NotCoordinator)
 	wantRefusal(r, repeating, kerr.NotCoordinator)

@@ -65,7 +65,7 @@ type consumerMember struct {
 	// Any other is prompted at askAt, which is zero unless it is revoking. Neither is stored.
 	noticesRevocation bool
 	askAt             time.Duration
-	// While toldAgain, its answers include the partitions that it is to give up. It is not stored.
+	// While toldAgain, its answers include the partitions that it is to give up. A wait that is stored beside a revocation says so.
 	toldAgain bool
 }
 

@@ -158,6 +158,8 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 		return kerr.FencedMemberEpoch
 	}
 	member.restartSession()
+	member.slow = r.SlowToSettle
+	member.hearHeartbeat(r.SlowToSettle, member.rebalanceTimeout)
 	if r.Owned != nil {
 		member.informed = slices.Equal(*r.Owned, member.assigned)
 		if len(member.assigned.without(*r.Owned)) == 0 && len(member.revoking.without(*r.Owned)) == 0 {
@@ -304,7 +306,11 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 	if newEpoch || r.complete() || !member.informed || !slices.Equal(assigned, member.assigned) {
 		standing.Assignment = new(member.assigned)
 	}
-	member.toldAgain = member.toldAgain && len(member.revoking) > 0 && member.settlesIn(c.machine) > 0
+	if member.toldAgain && (len(member.revoking) == 0 || member.settlesIn(c.machine) == 0) {
+		if member.toldAgain = false; len(member.revoking) > 0 {
+			member.endWait() // or a new owner would tell it of them once more, while it lets go
+		}
+	}
 	if member.toldAgain { // no other member can have these yet
 		standing.Assignment = new(NewAssignment(slices.Concat(member.assigned, member.revoking)))
 	}

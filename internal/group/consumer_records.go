@@ -39,7 +39,8 @@ func (c *consumer) load(kind recordKind, id string, d *format.Decoder) {
 
 func (c *consumer) resume() {
 	for _, member := range c.members {
-		member.expectQuestions(len(member.assigned))
+		member.expectQuestions(len(member.assigned) + len(member.revoking))
+		member.toldAgain = member.keepsTask && len(member.revoking) > 0
 	}
 	c.machine.state.Hold(assignmentBytes(c.topics))
 	c.wakeAt(c.nextTopicCheck)

@@ -229,7 +229,7 @@ func (s *storm) actClassic(c *stormClient) {
 			c.needsSync = nil
 		})
 	default:
-		await(s, c, s.coordinator().Heartbeat(HeartbeatRequest{testGroup, c.Identity}), func(struct{}) {})
+		await(s, c, s.coordinator().Heartbeat(HeartbeatRequest{Group: testGroup, From: c.Identity}), func(struct{}) {})
 	}
 }
 

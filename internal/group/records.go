@@ -96,7 +96,7 @@ func (m *machine) load() error {
 	for _, g := range m.groups {
 		g.membership.resume()
 		for _, w := range g.watches {
-			w.unheard = true
+			w.unheard, w.mayHaveGained = true, !m.version.Has(format.StoredDeadlines)
 		}
 	}
 	return nil

@@ -21,8 +21,11 @@ const (
 // cannot put a rebalance off for good.
 type settling struct {
 	slow bool // its client is one of those
-	// outlastsOwner is false if the member had a task when it gained. The record has room for one of the two, and takeovers must not renew that.
-	outlastsOwner bool
+	// outlastsOwner says that the wait is stored. It takes the place of the member's task, unless that was running when it gained: then
+	// keepsTask is set, since takeovers must not renew the task, and the wait takes the place of the session.
+	outlastsOwner, keepsTask bool
+	// mayHaveGained says that the last owner could store no wait, and that the member has yet to call.
+	mayHaveGained bool
 	// trips is how many times it may wait for the store.
 	trips                         int
 	gainedAt, settledAt, giveUpAt time.Duration
@@ -33,9 +36,18 @@ func (w *watch) gain(partitions int, rebalanceTimeout time.Duration) {
 	if now := w.group.machine.now; w.slow {
 		w.expectQuestions(partitions)
 		w.gainedAt, w.settledAt, w.giveUpAt = now, now+settlingTime, now+min(maxSettlingTime, rebalanceTimeout/2)
-		w.outlastsOwner = !w.task.running()
+		w.outlastsOwner, w.keepsTask = true, w.task.running()
 		w.save()
 	}
+}
+
+// hearHeartbeat presumes the worst of a member whose last owner could store no wait.
+func (w *watch) hearHeartbeat(slow bool, rebalanceTimeout time.Duration) {
+	if now := w.group.machine.now; slow && w.mayHaveGained {
+		w.giveUpAt = now + min(maxSettlingTime, rebalanceTimeout/2)
+		w.settleAgain()
+	}
+	w.mayHaveGained = false
 }
 
 func (s *settling) expectQuestions(partitions int) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/format"
 )
 
 func TestAMemberSettlesForLongerWhileTheStoreIsSlow(t *testing.T) {
@@ -81,4 +83,72 @@ func TestTakeoversCannotKeepAClassicMemberSettling(t *testing.T) {
 	wantRefusal(r, r.heartbeat(slow), kerr.RebalanceInProgress)
 	r.join(leader)
 	wantEqual(r, answer(r, r.join(slow)).Generation, slow.Generation+1)
+}
+
+func TestASettlingMemberKeepsItsPartitionsThroughATakeoverBeforeTheRaise(t *testing.T) {
+	r := newRig(t)
+	r.version = format.Oldest
+	r.takeOver()
+	a, b := r.newReader("a"), r.newReader("b")
+	a.slow = true
+	wantEqual(r, []int{a.beat(), b.beat(), a.beat()}, []int{6, 0, 6})
+	r.takeOver()
+	wantEqual(r, a.beat(), 6)
+	r.pass(settlingTime)
+	wantEqual(r, a.beat(), 3)
+}
+
+func TestAClassicMemberSettlesAfterATakeoverBeforeTheRaise(t *testing.T) {
+	r := newRig(t)
+	r.version = format.Oldest
+	r.takeOver()
+	leader, slow := r.stablePair("", "")
+	r.join(leader)
+	r.pass(maxTickGap)
+	r.takeOver()
+	beat := HeartbeatRequest{Group: testGroup, From: slow, SlowToSettle: true}
+	answer(r, r.Heartbeat(beat))
+	wantRefusal(r, r.heartbeat(leader), kerr.RebalanceInProgress)
+	r.pass(settlingTime)
+	wantRefusal(r, r.Heartbeat(beat), kerr.RebalanceInProgress)
+}
+
+// tellAgain leaves a member that is slow to settle with 3 partitions, one of which it is to give up.
+func (r *rig) tellAgain() *reader {
+	_, b, _, given := r.revokeUnclaimed()
+	b.slow = true
+	r.pass(revocationPatience)
+	b.accept(answer(r, r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: b.Identity, SlowToSettle: true})))
+	wantEqual(r, b.owned, given)
+	return b
+}
+
+func TestAMemberThatIsToldAgainKeepsItsPartitionsThroughATakeover(t *testing.T) {
+	r := newRig(t)
+	b := r.tellAgain()
+	for range 2 {
+		r.takeOver()
+		wantEqual(r, b.beat(), 3)
+	}
+	r.pass(settlingTime)
+	wantEqual(r, b.beat(), 2)
+
+	r.takeOver()
+	wantEqual(r, len(*answer(r, b.sendBare()).Assignment), 2)
+}
+
+func TestTakeoversCannotKeepAMemberThatIsToldAgainFromBeingExpelled(t *testing.T) {
+	r := newRig(t)
+	b := r.tellAgain()
+	earlier := readAsEarlierBuild(t, r.stored[memberKey(watchRecord, testGroup, b.Member)])
+	if left := earlier.task.due - r.machine().now; left <= 0 || left > rebalanceTimeout-revocationPatience+joinStates {
+		t.Errorf("an earlier build would give it %v to let go", left)
+	}
+	for range (rebalanceTimeout - revocationPatience + quietTime) / time.Second {
+		r.takeOver()
+		b.sendBare()
+		r.pass(time.Second)
+	}
+	r.pass(maxTickGap)
+	wantRefusal(r, b.sendBare(), kerr.UnknownMemberID)
 }

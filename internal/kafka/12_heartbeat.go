@@ -28,7 +28,9 @@ func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 		c.reply(&kmsg.HeartbeatResponse{ErrorCode: c.conn.repeatingCode(workaround.RepeatHeartbeat, kerr.NotCoordinator)})
 		return
 	}
-	beat := group.HeartbeatRequest{Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation)}
+	beat := group.HeartbeatRequest{
+		Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation), SlowToSettle: c.conn.gets(workaround.SlowRevocation),
+	}
 	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Heartbeat, beat)
 	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {
 		if err == nil {
