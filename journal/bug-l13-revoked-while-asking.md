@@ -37,12 +37,28 @@ Two takeovers still ended the wait, and no longer do:
 - **Write version 1** stores no deadlines, so there a new coordinator has every librdkafka member settle from its first heartbeat. Each takeover adds 3 s to a rebalance, with no bound on their sum, just as each starts sessions afresh at that version.
   The tests are `TestASettlingMemberKeepsItsPartitionsThroughATakeoverBeforeTheRaise` and `TestAClassicMemberSettlesAfterATakeoverBeforeTheRaise`.
 
+## Slow at another node
+
+The coordinator's own latency says nothing of a node whose path to the store is slow, or which has no owner for the partition.
+
+Such a node now reports each second which librdkafka clients it has kept waiting for an offset for 0.5 s, or has just refused one. A question names no group, so the report goes to every shard, as a deputy's request,
+and names a client by its address and `client.id`. A member that is reported settles for 3 s more, but never past the end of its longest wait.
+
+A member's wait also goes on while it has yet to take its partitions, since it asks nothing until its application polls. See [H3](bug-h3-librdkafka-offset-fetch.md#no-change-while-it-settles).
+
+**The tests.** `TestLibrdkafkaKeepsItsPartitionsWhileSomeNodeKeepsItWaitingForAnOffset` and `TestAMemberSettlesWhileSomeNodeReportsItsClientButNotForEver`.
+
+**The cost.** While a node has such clients it sends 64 small requests a second, which touch no store. They are of a new kind, which earlier builds refuse and nobody repeats.
+A program that keeps asking for watermarks at a slow node can put off a rebalance for up to 30 s, for a member with its address and `client.id` that has just gained partitions.
+
 ## What is left
 
-Answers that are slow at another node alone, or for over 30 s, still expose the client's defect. That is open as `revoked-while-asking`, and `TestAMemberKeepsItsPartitionsForAsLongAsItsAnswersTake` shows it.
+Answers that take over 30 s still expose the client's defect, and so do questions that the coordinator does not hear of. Those wait in the network, or at a node that is frozen, is cut off, sees the client at another address,
+or has too many lots of them that are each under 0.5 s. Before `driftlog upgrade` nodes pass no requests on, so none reports to another. An earlier build neither reports nor heeds a report.
+That is open as `revoked-while-asking`. `TestAMemberKeepsItsPartitionsForAsLongAsItsAnswersTake` and `TestAMemberKeepsItsPartitionsWhileItsQuestionWaitsWhereNobodyReportsIt` show it.
 
 **No complete fix is possible.** The client's question may be in the network or at a frozen node, where no living node sees it, and any answer to it, or none, starts the partition again.
 Only a fetch shows that it has its answer, and a consumer that has paused the partition never sends one. So a coordinator cannot tell a member that is still asking from one that has paused.
 If it waits for the fetch, the second holds up its group for good. If it stops waiting at any time, the first can be slower than that.
 
-**Left to try,** to narrow it: a slow node could tell the coordinator that it still has a member's question.
+**No fix is left to try.** Both that were proposed have been made. Other limits than 0.5 s, 3 s and 30 s would only trade a narrower gap for slower rebalances.

@@ -119,5 +119,5 @@ It delays only a rebalance that begins within 3 s of the last, as the second rou
 `TestLibrdkafkaFetchesNoPartitionThatItHasGivenUp` holds the real client's ListOffsets in a proxy while a second member joins. With the 3 s set to 0, it failed
 30 runs of 30, ten for each kind of group, and with them it passed all 30. We first slowed the store in place of a proxy, but then nodes gave up their lanes.
 
-We looked for something better than a time. The coordinator cannot see the questions, which go to the partitions' leaders. And the node that has one cannot
-help, since any answer to it, or none, starts the partition again. So answers that outlast [the wait](bug-l13-revoked-while-asking.md) can still open the gap.
+We looked for something better than a time. The coordinator cannot see the questions, which go to the partitions' leaders. And the node that has one can
+only report it, since any answer to it, or none, starts the partition again. So answers that outlast [the wait](bug-l13-revoked-while-asking.md) can still open the gap.

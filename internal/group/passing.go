@@ -25,6 +25,7 @@ var kinds = map[byte]kind{
 	11: kindOf[ConsumerDescribeRequest, ConsumerDescription](),
 	12: kindOf[ListRequest, []Listing](),
 	13: kindOf[PendRequest, []error](),
+	14: kindOf[AskingRequest, struct{}](),
 }
 
 type kind struct {

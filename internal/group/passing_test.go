@@ -17,7 +17,7 @@ var passed = []any{
 	JoinRequest{}, Joined{}, SyncRequest{}, Synced{}, HeartbeatRequest{}, struct{}{}, LeaveRequest{}, struct{}{},
 	CommitRequest{}, struct{}{}, FetchRequest{}, []Commit{}, DeleteCommitsRequest{}, struct{}{}, DeleteRequest{}, struct{}{},
 	DescribeRequest{}, Description{}, ConsumerHeartbeatRequest{}, Standing{}, ConsumerDescribeRequest{}, ConsumerDescription{},
-	ListRequest{}, []Listing{}, PendRequest{}, struct{}{},
+	ListRequest{}, []Listing{}, PendRequest{}, struct{}{}, AskingRequest{}, struct{}{},
 }
 
 // fill gives every list so many elements, and notes the fields' names. With none, what may be nil is empty instead.
@@ -74,7 +74,7 @@ func TestEveryRequestAndAnswerIsTheSameAfterTheHop(t *testing.T) {
 	}
 	// Nodes of two builds go by these. Add to them, and change none.
 	maps.DeleteFunc(names, func(_ string, sent bool) bool { return !sent })
-	const known = `All Assigned Assignment Assignments Assignor ByName CanSkipAssignment Client Commits Epoch From Generation Group Host ID Index Instance Leader LeaderEpoch
+	const known = `All Askers Assigned Assignment Assignments Assignor ByName CanSkipAssignment Client Commits Epoch From Generation Group Host ID Index Instance Leader LeaderEpoch
 		Member Members Metadata Name Offer Offset Owned Partition Partitions Pattern Producer Protocol ProtocolType Protocols Rack RebalanceTimeout SessionTimeout
 		SkipAssignment SlowToSettle Stable State TakesOffer Target Topic Topics TransactionalID Type Unstable`
 	if got := slices.Sorted(maps.Keys(names)); !slices.Equal(got, strings.Fields(known)) {

@@ -60,6 +60,11 @@ func (w *watch) settleAgain() {
 	w.gainedAt, w.settledAt = now, min(now+settlingTime, w.giveUpAt)
 }
 
+// settleFor is for a sign that the member is still asking. It has no effect on one that is not slow, or whose longest wait is over.
+func (w *watch) settleFor(d time.Duration) {
+	w.settledAt = max(w.settledAt, min(w.group.machine.now+d, w.giveUpAt))
+}
+
 // endWait is for a revocation that has begun. An earlier build takes a stored wait for a task that never runs out, so it must not stand in for this one.
 func (w *watch) endWait() {
 	if w.outlastsOwner = false; w.stored.settlesBy != 0 {

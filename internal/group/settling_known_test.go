@@ -21,3 +21,17 @@ func TestAMemberKeepsItsPartitionsForAsLongAsItsAnswersTake(t *testing.T) {
 		wantEqual(r, kept, 6)
 	}
 }
+
+// The question is at a frozen node, say. To the coordinator, that is a member which has had its answers.
+func TestAMemberKeepsItsPartitionsWhileItsQuestionWaitsWhereNobodyReportsIt(t *testing.T) {
+	r := newRig(t)
+	a, b := r.newReader("a"), r.newReader("b")
+	a.slow = true
+	wantEqual(r, []int{a.beat(), b.beat(), a.beat()}, []int{6, 0, 6})
+	r.pass(settlingTime)
+	if kept := a.beat(); kept == 3 {
+		known.Shows(t, "revoked-while-asking", "it is left with 3 partitions of 6, 3 s after it gained them")
+	} else {
+		wantEqual(r, kept, 6)
+	}
+}

@@ -152,3 +152,21 @@ func TestTakeoversCannotKeepAMemberThatIsToldAgainFromBeingExpelled(t *testing.T
 	r.pass(maxTickGap)
 	wantRefusal(r, b.sendBare(), kerr.UnknownMemberID)
 }
+
+func TestAMemberSettlesWhileSomeNodeReportsItsClientButNotForEver(t *testing.T) {
+	for client, keptFor := range map[string]time.Duration{"client": rebalanceTimeout / 2, "another": settlingTime} {
+		r := newRig(t)
+		leader, slow := r.joinedPair("", "")
+		synced := r.Sync(SyncRequest{Group: testGroup, From: slow, SlowToSettle: true})
+		answer(r, r.sync(leader, leader, slow))
+		answer(r, synced)
+		r.join(leader)
+		for range keptFor / time.Second {
+			answer(r, r.heartbeat(slow))
+			r.pass(time.Second)
+			r.ReportAskers([]Asker{Client{ID: client}.Asker(), 0})()
+		}
+		wantRefusal(r, r.heartbeat(slow), kerr.RebalanceInProgress)
+		wantEqual(r, answer(r, r.join(slow)).Generation, slow.Generation+1)
+	}
+}

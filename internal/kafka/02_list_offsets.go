@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/lane"
 	"driftlog/internal/timing"
+	"driftlog/internal/workaround"
 )
 
 // Timestamps with a meaning of their own. We answer as a Kafka without tiered storage does: the
@@ -73,7 +74,11 @@ func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) 
 			})
 		}
 	}
-	questions.answerAll(ctx)
+	if connOf(ctx).gets(workaround.SlowRevocation) && seeksIn(req) == 0 {
+		s.answerAsker(ctx, &questions)
+	} else {
+		questions.answerAll(ctx)
+	}
 	return resp
 }
 
