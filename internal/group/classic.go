@@ -252,9 +252,10 @@ func (c *classic) tick() {
 
 // A HeartbeatRequest keeps a classic member's session alive. Its answer is a struct{}.
 type HeartbeatRequest struct {
-	Group        string
-	From         Identity
-	SlowToSettle bool // as in a [ConsumerHeartbeatRequest]
+	Group string
+	From  Identity
+	// These are as in a [ConsumerHeartbeatRequest].
+	SlowToSettle, AwaitsCommits bool
 }
 
 func (r HeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
@@ -265,6 +266,9 @@ func (r HeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 		return err
 	}
 	member.hearHeartbeat(r.SlowToSettle, member.rebalanceTimeout)
+	if r.AwaitsCommits && c.protocol == cooperativeProtocol { // an eager member drops its questions with its partitions
+		member.settleFor(settlingTime)
+	}
 	if c.phase == joining && member.settlesIn(m) == 0 {
 		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Err: kerr.RebalanceInProgress})
 	} else {

@@ -251,8 +251,10 @@ func (c *consumer) reconcile(member *consumerMember, owned *Assignment) {
 		}
 		return
 	}
+	had := member.assigned
+	settles := member.slow && len(member.revoking) == 0 && member.settlesIn(c.machine) > 0
 	c.hold(member, nil, nil)
-	c.hold(member, member.target.filter(func(p TopicPartition) bool { return !c.held[p] }), nil)
+	c.hold(member, member.target.filter(func(p TopicPartition) bool { return !c.held[p] && (!settles || had.has(p)) }), nil)
 	member.epoch = c.generation
 }
 

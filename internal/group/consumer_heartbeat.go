@@ -28,6 +28,8 @@ type ConsumerHeartbeatRequest struct {
 	MaySee func(topic string) bool `cbor:"-"`
 	// SlowToSettle asks that the member keep new partitions for a while: see settling.go.
 	SlowToSettle bool
+	// AwaitsCommits says that such a member may be asking for its commits, or be about to.
+	AwaitsCommits bool
 
 	// Each of these is nil, or zero, if it is as in the last request.
 	Rack             string
@@ -169,6 +171,11 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 			member.setOwesClaim(false)
 		}
 	}
+	if member.owesClaim && !member.task.running() {
+		member.settleFor(quietTime) // it will begin to ask when its application next polls
+	} else if r.AwaitsCommits {
+		member.settleFor(settlingTime)
+	}
 	if c.mayHaveMissedRevocation(member, r.Owned) {
 		// One that has heard, and whose application is busy, would not name a partition that it is about to take.
 		// So it is not asked, but told of the partition again, and of its revocation once it has settled.
@@ -286,11 +293,9 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 	} else {
 		c.reconcile(member, r.Owned)
 	}
-	gains := len(member.assigned.without(assigned)) > 0
+	gains := len(member.assigned.without(assigned)) > 0 || r.From.Generation == JoinEpoch && len(member.assigned) > 0
 	if member.slow = r.SlowToSettle; gains {
 		member.gain(len(member.assigned), member.rebalanceTimeout)
-	}
-	if gains || r.From.Generation == JoinEpoch && len(member.assigned) > 0 {
 		member.setOwesClaim(true)
 	}
 	newEpoch := member.epoch != r.From.Generation

@@ -17,6 +17,9 @@ const (
 // is revoked before they have the answer. So under either protocol, such a member's heartbeats bring it no news that would
 // make it give one up, until it has settled. See journal/librdkafka-deadlock.md.
 //
+// Under KIP-848 it gains none meanwhile either. If its assignment changes in any way while it is asking for its commits, and the
+// connection then breaks, it never asks again. See journal/bug-h3-librdkafka-offset-fetch.md.
+//
 // A new owner begins the wait again, since the member may have been waiting for its commits meanwhile. But giveUpAt is stored, so takeovers
 // cannot put a rebalance off for good.
 type settling struct {

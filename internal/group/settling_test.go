@@ -170,3 +170,63 @@ func TestAMemberSettlesWhileSomeNodeReportsItsClientButNotForEver(t *testing.T) 
 		wantEqual(r, answer(r, r.join(slow)).Generation, slow.Generation+1)
 	}
 }
+
+func TestAMemberGainsNoMoreUntilItHasSettled(t *testing.T) {
+	for slow, atOnce := range map[bool]int{true: 6, false: 7} {
+		r := newRig(t)
+		a := r.newReader("a")
+		a.slow = slow
+		wantEqual(r, []int{a.beat(), a.beat()}, []int{6, 6})
+		r.growPayments()
+		r.pass(settlingTime - maxTickGap)
+		wantEqual(r, a.beat(), atOnce)
+		r.pass(maxTickGap)
+		wantEqual(r, a.beat(), 7)
+	}
+}
+
+func TestAMemberSettlesWhileItMayBeAskingForItsCommitsButNotForEver(t *testing.T) {
+	for _, hasTaken := range []bool{true, false} {
+		r := newRig(t)
+		a, b := r.newReader("a"), r.newReader("b")
+		a.slow = true
+		if wantEqual(r, []int{a.beat(), b.beat()}, []int{6, 0}); hasTaken {
+			a.beat()
+		}
+		beat := func() int {
+			a.accept(answer(r, r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: a.Identity, SlowToSettle: true, AwaitsCommits: hasTaken})))
+			return len(a.owned)
+		}
+		for range rebalanceTimeout / 2 / time.Second {
+			wantEqual(r, beat(), 6)
+			r.pass(time.Second)
+		}
+		wantEqual(r, beat(), 3)
+	}
+}
+
+func TestOnlyACooperativeMemberHearsOfNoRebalanceWhileItAsksForItsCommits(t *testing.T) {
+	for protocol, want := range map[string]error{cooperativeProtocol: nil, "range": kerr.RebalanceInProgress} {
+		r := newRig(t)
+		joining := r.Join(joinRequest(Identity{}, protocol))
+		r.pass(gatherDelay)
+		joined := answer(r, joining)
+		slow := Identity{Member: joined.Member, Generation: joined.Generation}
+		answer(r, r.Sync(SyncRequest{Group: testGroup, From: slow, SlowToSettle: true}))
+		r.Join(joinRequest(Identity{}, protocol))
+		r.pass(settlingTime)
+		wantRefusal(r, r.Heartbeat(HeartbeatRequest{Group: testGroup, From: slow, SlowToSettle: true, AwaitsCommits: true}), want)
+		r.pass(settlingTime)
+		wantRefusal(r, r.heartbeat(slow), kerr.RebalanceInProgress)
+	}
+}
+
+func TestAMemberThatJoinsAgainSettlesAgain(t *testing.T) {
+	r := newRig(t)
+	r.newReader("a").beat()
+	a, b := r.newReader("a"), r.newReader("b")
+	a.slow = true
+	wantEqual(r, []int{a.beat(), b.beat(), a.beat()}, []int{6, 0, 6})
+	r.pass(settlingTime)
+	wantEqual(r, a.beat(), 3)
+}

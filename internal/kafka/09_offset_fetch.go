@@ -78,6 +78,9 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 	c.offsetFetches.begin(s.now())
 	commits, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable)
 	c.offsetFetches.end(s.now(), slices.ContainsFunc(errs, func(err error) bool { return kerr.IsRetriable(kerr.ErrorForCode(groupCode(err))) }))
+	if len(groups) == 1 && slices.ContainsFunc(commits[0], func(commit group.Commit) bool { return commit.Unstable }) {
+		c.offsetFetches.noteUnstable(s.now())
+	}
 	// Sarama and aiokafka ask about one partition after another as they start. A monitor may too, and is in no hurry.
 	if c.committing.end(); serial && c.member.Load() && len(groups) == 1 && errs[0] == nil {
 		s.hurry(groups[0].Group)

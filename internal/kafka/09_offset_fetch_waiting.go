@@ -19,6 +19,8 @@ type offsetFetches struct {
 	unanswered int
 	// One of them has been unanswered since before slowAt, or will be repeated by repeatedBy.
 	slowAt, repeatedBy instant
+	// unstableUntil is repeatedBy for one that met a transaction.
+	unstableUntil instant
 }
 
 func (f *offsetFetches) begin(now instant) {
@@ -42,4 +44,18 @@ func (f *offsetFetches) keptWaiting(now instant) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return now < f.repeatedBy || f.unanswered > 0 && now > f.slowAt
+}
+
+func (f *offsetFetches) noteUnstable(now instant) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.unstableUntil = now + instant(offsetFetchBackoff)
+}
+
+// mayBeRepeated is for the coordinator, whose wait has a limit. So unlike keptWaiting it counts a transaction, which could outlast a rebalance timeout.
+func (f *offsetFetches) mayBeRepeated(now instant) bool {
+	f.mu.Lock()
+	unstable := now < f.unstableUntil
+	f.mu.Unlock()
+	return unstable || f.keptWaiting(now)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/group"
 	"driftlog/test/known"
 )
 
@@ -83,4 +84,42 @@ func TestLibrdkafkaIsToldOfNoAssignmentBeforeItHasRepeatedItsOffsetFetchOnANewCo
 			known.Shows(t, "offset-fetch-lost", "its first heartbeat there brought one")
 		}
 	})
+}
+
+func TestLibrdkafkasAssignmentDoesNotChangeJustAsItMayRepeatItsOffsetFetchOnANewConnection(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		m := s.joinUnsettled(t, "librdkafka", "2.16.1")
+		isRevoked := m.wantsRevocation(t)
+		m.askForCommits(true)
+		time.Sleep(5 * time.Second)
+		if m.rawClient = s.dialAs("librdkafka", "2.16.1"); isRevoked() {
+			t.Error("its first heartbeat there changed it")
+		}
+		if time.Sleep(group.PatientHeartbeatInterval); !isRevoked() {
+			t.Error("its second heartbeat there did not change it")
+		}
+	})
+}
+
+// That is why a new connection's first heartbeat cannot just be left without the assignment.
+func TestLibrdkafkaIsToldOfAChangeThoughEachHeartbeatComesOnANewConnection(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		m := s.joinUnsettled(t, "librdkafka", "2.16.1")
+		isRevoked := m.wantsRevocation(t)
+		for range 10 {
+			time.Sleep(group.PatientHeartbeatInterval)
+			if m.rawClient = s.dialAs("librdkafka", "2.16.1"); isRevoked() {
+				return
+			}
+		}
+		t.Error("its group waits for it")
+	})
+}
+
+func TestATransactionMakesTheCoordinatorWaitButNotTheNode(t *testing.T) {
+	var f offsetFetches
+	f.noteUnstable(0)
+	if f.keptWaiting(1) || !f.mayBeRepeated(1) || f.mayBeRepeated(instant(offsetFetchBackoff)) {
+		t.Error("an unstable offset is not taken for a short wait at the coordinator alone")
+	}
 }

@@ -23,7 +23,7 @@ type acceptedHeartbeat struct {
 
 func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 	c.noteMember()
-	c.conn.member.Store(true)
+	reconnected := !c.conn.member.Swap(true)
 	if c.sendsHome(req.Group) {
 		c.reply(&kmsg.HeartbeatResponse{ErrorCode: c.conn.repeatingCode(workaround.RepeatHeartbeat, kerr.NotCoordinator)})
 		return
@@ -31,7 +31,9 @@ func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 	beat := group.HeartbeatRequest{
 		Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation), SlowToSettle: c.conn.gets(workaround.SlowRevocation),
 	}
-	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Heartbeat, beat)
+	once := beat // what is true only now is not for [asHeartbeat] to repeat
+	once.AwaitsCommits = reconnected || c.conn.offsetFetches.mayBeRepeated(s.now())
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Heartbeat, once)
 	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {
 		if err == nil {
 			c.conn.lastHeartbeat.Store(&acceptedHeartbeat{beat, s.now()})

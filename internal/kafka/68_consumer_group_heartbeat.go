@@ -23,7 +23,7 @@ func (s *Server) weighStanding(_ *call, req *kmsg.ConsumerGroupHeartbeatRequest)
 }
 
 func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbeatRequest) {
-	c.conn.member.Store(true)
+	reconnected := !c.conn.member.Swap(true)
 	if c.noteMember(); req.MemberEpoch < 0 {
 		raise(&s.config.Visits.quit)
 	}
@@ -42,6 +42,8 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 		Pattern:          req.SubscribedTopicRegex,
 		Assignor:         orEmpty(req.ServerAssignor),
 	}
+	acknowledges := len(req.Topics) > 0 && req.RebalanceTimeoutMillis <= 0 // as it does just when it begins to ask
+	beat.AwaitsCommits = reconnected || acknowledges || c.conn.offsetFetches.mayBeRepeated(s.now())
 	if req.Topics != nil {
 		var owned []group.TopicPartition
 		for _, topic := range req.Topics {
