@@ -15,6 +15,12 @@ and its topics have changed in size since the join before that. Such a member is
 
 **Cost.** One more round for a group whose topics change in the midst of a cooperative rebalance, whether or not the member was stuck.
 
-**What is left** is open, as `growth-in-rebalance`. A member that keeps no partition has none to give up. And the sizes are not stored, so a new coordinator does not know of the growth.
+**Through a takeover.** The sizes are not stored. But until the member joins again, its record shows that it owned more than it was assigned, and the highest partition in any member's record shows how large a topic was.
+A new coordinator goes by that, which covers a takeover during the slow commit: `TestANewOwnerMendsLibrdkafkaOnlyIfItsTopicGrewWhileItGaveUpPartitions`. If the records fall short, the cost is one needless round.
+
+**What is left** is open, as `growth-in-rebalance`. A member that keeps no partition has none to give up. And a coordinator that takes over between the member's join and its sync does not know of the growth.
 `TestLibrdkafkaIsMendedWhateverBecomesOfItsCoordinatorAndItsShare` shows both, and `TestADeadMembersPartitionsDoNotWaitForAMemberThatIgnoresRebalances` what follows.
 They play the client's part, so they will not notice a release of librdkafka that mends this.
+
+**Left to try,** for the second: store the size with the member. Earlier builds refuse a record with more fields, so that needs a new write version, and it has not been tried.
+We know of nothing to try for the first.

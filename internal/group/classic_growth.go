@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -14,7 +15,7 @@ const cooperativeProtocol = "cooperative-sticky"
 // to give up one partition more than its leader asked, and gets it back in the round that it then starts.
 // See journal/bug-h29-growth-in-rebalance.md.
 //
-// None of this is stored.
+// None of this is stored, but a new owner can work it out until the member joins again.
 type growth struct {
 	// atJoin is how many partitions the member's topics had when it last joined.
 	atJoin int
@@ -82,6 +83,39 @@ func (c *classic) assignmentToTell(member *classicMember) []byte {
 		}
 	}
 	return member.assignment
+}
+
+// recallRevocations is for a new owner. A member that owned more than it was assigned may be giving partitions up still, and
+// what all members owned or were assigned shows how large its topics were. If that falls short, the group has a needless round.
+func (c *classic) recallRevocations() {
+	if c.protocol != cooperativeProtocol || c.phase == syncing { // then the assignments are older than the subscriptions
+		return
+	}
+	sizes, revoking := map[string]int{}, map[*classicMember][]string{}
+	for _, member := range c.members {
+		var assignment kmsg.ConsumerMemberAssignment
+		if assignment.ReadFrom(member.assignment) != nil {
+			continue
+		}
+		subscription := cmp.Or(c.cooperativeSubscription(member), &kmsg.ConsumerMemberMetadata{})
+		owned := ownedIn(subscription)
+		for _, topic := range assignment.Topics {
+			for _, index := range topic.Partitions {
+				sizes[topic.Topic] = max(sizes[topic.Topic], int(index)+1)
+				delete(owned, namedPartition{topic.Topic, index})
+			}
+		}
+		for p := range owned {
+			sizes[p.topic] = max(sizes[p.topic], int(p.index)+1)
+			revoking[member] = subscription.Topics
+		}
+	}
+	for member, topics := range revoking {
+		for _, name := range topics {
+			member.atJoin += sizes[name]
+		}
+		member.beforeRevoking = member.atJoin
+	}
 }
 
 type namedPartition struct {

@@ -14,6 +14,8 @@ type cooperator struct {
 	Identity
 	librdkafka bool
 	owned      []int32
+	// beforeSync happens in each round, unless it is nil.
+	beforeSync func()
 }
 
 // round joins, assigns itself some partitions, and returns those that it is told.
@@ -27,6 +29,9 @@ func (c *cooperator) round(assigned ...int32) []int32 {
 	c.r.pass(gatherDelay)
 	joined := answer(c.r, joining)
 	c.Member, c.Generation = joined.Member, joined.Generation
+	if c.beforeSync != nil {
+		c.beforeSync()
+	}
 
 	assignment := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: "payments", Partitions: assigned}}}
 	synced := answer(c.r, c.r.Sync(SyncRequest{
@@ -72,5 +77,19 @@ func TestAnyOtherMemberIsToldJustWhatItsLeaderAssigned(t *testing.T) {
 			}
 			wantEqual(r, c.round(test.third...), test.third)
 		})
+	}
+}
+
+func TestANewOwnerMendsLibrdkafkaOnlyIfItsTopicGrewWhileItGaveUpPartitions(t *testing.T) {
+	for grows, want := range map[bool][]int32{true: {1}, false: {0, 1}} {
+		r := newRig(t)
+		c := &cooperator{r: r, librdkafka: true}
+		c.round(0, 1, 2, 3, 4, 5)
+		if c.round(0, 1); grows {
+			r.growPayments()
+		}
+		r.takeOver()
+		wantEqual(r, c.round(0, 1), want)
+		wantEqual(r, c.round(0, 1), []int32{0, 1})
 	}
 }

@@ -216,6 +216,7 @@ func (c *classic) load(kind recordKind, id string, d *format.Decoder) {
 // resume asks every member to join or sync, since any that had done so was waiting on the last
 // owner. One that had not keeps the deadline that it had. See also [classic.joinedElsewhere].
 func (c *classic) resume() {
+	c.recallRevocations()
 	for _, member := range c.members {
 		member.expectQuestions(member.partitions())
 	}
