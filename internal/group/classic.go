@@ -267,9 +267,10 @@ func (r HeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 	}
 	member.hearHeartbeat(r.SlowToSettle, member.rebalanceTimeout)
 	if r.AwaitsCommits && c.protocol == cooperativeProtocol { // an eager member drops its questions with its partitions
-		member.settleFor(settlingTime)
+		member.awaitCommits()
 	}
 	if c.phase == joining && member.settlesIn(m) == 0 {
+		member.losesAll = c.protocol == cooperativeProtocol && member.outaskedItsWait()
 		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Err: kerr.RebalanceInProgress})
 	} else {
 		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: struct{}{}})

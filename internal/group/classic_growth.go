@@ -21,6 +21,8 @@ type growth struct {
 	atJoin int
 	// beforeRevoking is atJoin as of an assignment that took partitions away, until the next one. Otherwise it is zero.
 	beforeRevoking int
+	// losesAll is [watch.outaskedItsWait] as of when it was told to join.
+	losesAll bool
 }
 
 // cooperativeSubscription is nil unless that is the member's only protocol.
@@ -56,6 +58,11 @@ func (c *classic) assignmentToTell(member *classicMember) []byte {
 		return member.assignment
 	}
 	owned := ownedIn(subscription)
+	if member.losesAll && len(owned) > 0 {
+		member.losesAll, member.beforeRevoking, assignment.Topics = false, member.atJoin, nil
+		return assignment.AppendTo(nil)
+	}
+	member.losesAll = false
 	isOwned := func(topic string) func(int32) bool {
 		return func(index int32) bool { return owned[namedPartition{topic, index}] }
 	}

@@ -38,7 +38,9 @@ func (c *cooperator) round(assigned ...int32) []int32 {
 		Group: testGroup, From: c.Identity, Assignments: map[string][]byte{c.Member: assignment.AppendTo(nil)}, SlowToSettle: c.librdkafka,
 	}))
 	wantEqual(c.r, assignment.ReadFrom(synced.Assignment), nil)
-	c.owned = assignment.Topics[0].Partitions
+	if c.owned = nil; len(assignment.Topics) > 0 {
+		c.owned = assignment.Topics[0].Partitions
+	}
 	return c.owned
 }
 

@@ -240,7 +240,12 @@ func (c *consumer) reconcile(member *consumerMember, owned *Assignment) {
 	if mayOwn(member.revoking) {
 		return
 	}
-	if surplus := member.assigned.without(member.target); mayOwn(surplus) {
+	surplus := member.assigned.without(member.target)
+	if member.outaskedItsWait() && !member.owesClaim && len(member.revoking) == 0 &&
+		(len(surplus) > 0 || slices.ContainsFunc(member.target, func(p TopicPartition) bool { return !c.held[p] })) {
+		surplus = member.assigned
+	}
+	if mayOwn(surplus) {
 		if member.settlesIn(c.machine) == 0 {
 			member.noticesRevocation = owned != nil || member.informed
 			task, givenBack := member.task, owned == nil && member.owesClaim && len(member.revoking) == 0 && member.task.running()

@@ -174,7 +174,7 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 	if member.owesClaim && !member.task.running() {
 		member.settleFor(quietTime) // it will begin to ask when its application next polls
 	} else if r.AwaitsCommits {
-		member.settleFor(settlingTime)
+		member.awaitCommits()
 	}
 	if c.mayHaveMissedRevocation(member, r.Owned) {
 		// One that has heard, and whose application is busy, would not name a partition that it is about to take.

@@ -32,6 +32,8 @@ type settling struct {
 	// trips is how many times it may wait for the store.
 	trips                         int
 	gainedAt, settledAt, giveUpAt time.Duration
+	// askedAt is the last of an unbroken run of signs, since it gained, that it is asking for its commits.
+	askedAt time.Duration
 }
 
 // gain leaves a member at least half of its rebalance timeout, however slow the store becomes. It comes before the member is answered.
@@ -39,7 +41,7 @@ func (w *watch) gain(partitions int, rebalanceTimeout time.Duration) {
 	if now := w.group.machine.now; w.slow {
 		w.expectQuestions(partitions)
 		w.gainedAt, w.settledAt, w.giveUpAt = now, now+settlingTime, now+min(maxSettlingTime, rebalanceTimeout/2)
-		w.outlastsOwner, w.keepsTask = true, w.task.running()
+		w.askedAt, w.outlastsOwner, w.keepsTask = now, true, w.task.running()
 		w.save()
 	}
 }
@@ -60,12 +62,26 @@ func (s *settling) expectQuestions(partitions int) {
 // settleAgain is for when a new owner loads the member, and for when it first hears it.
 func (w *watch) settleAgain() {
 	now := w.group.machine.now
-	w.gainedAt, w.settledAt = now, min(now+settlingTime, w.giveUpAt)
+	w.gainedAt, w.askedAt, w.settledAt = now, now, min(now+settlingTime, w.giveUpAt)
 }
 
 // settleFor is for a sign that the member is still asking. It has no effect on one that is not slow, or whose longest wait is over.
 func (w *watch) settleFor(d time.Duration) {
 	w.settledAt = max(w.settledAt, min(w.group.machine.now+d, w.giveUpAt))
+}
+
+func (w *watch) awaitCommits() {
+	if now := w.group.machine.now; now-w.askedAt < 2*quietTime {
+		w.askedAt = now
+	}
+	w.settleFor(settlingTime)
+}
+
+// outaskedItsWait is true of a member that has been asking for its commits all through its longest wait, and still is. The one change
+// that is safe then is to take all its partitions, since it drops its questions with them. It gets its share back once it has let go.
+func (w *watch) outaskedItsWait() bool {
+	now := w.group.machine.now
+	return w.giveUpAt != 0 && now >= w.giveUpAt && now-w.askedAt < settlingTime
 }
 
 // endWait is for a revocation that has begun. An earlier build takes a stored wait for a task that never runs out, so it must not stand in for this one.

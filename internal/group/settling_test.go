@@ -201,7 +201,7 @@ func TestAMemberSettlesWhileItMayBeAskingForItsCommitsButNotForEver(t *testing.T
 			wantEqual(r, beat(), 6)
 			r.pass(time.Second)
 		}
-		wantEqual(r, beat(), 3)
+		wantEqual(r, beat(), map[bool]int{true: 0, false: 3}[hasTaken])
 	}
 }
 
@@ -229,4 +229,46 @@ func TestAMemberThatJoinsAgainSettlesAgain(t *testing.T) {
 	wantEqual(r, []int{a.beat(), b.beat(), a.beat()}, []int{6, 0, 6})
 	r.pass(settlingTime)
 	wantEqual(r, a.beat(), 3)
+}
+
+func TestAMemberThatOutasksItsWaitGivesUpEverythingBeforeItGains(t *testing.T) {
+	for name, test := range map[string]struct {
+		asksAllAlong bool
+		want         int
+	}{"it asks all along": {true, 0}, "it has only reconnected": {false, 7}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			a := r.newReader("a")
+			a.slow = true
+			wantEqual(r, []int{a.beat(), a.beat()}, []int{6, 6})
+			beat := func(awaitsCommits bool) int {
+				a.accept(answer(r, r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: a.Identity, SlowToSettle: true, AwaitsCommits: awaitsCommits})))
+				return len(a.owned)
+			}
+			for range 2 * maxSettlingTime / settlingTime {
+				r.pass(settlingTime)
+				wantEqual(r, beat(test.asksAllAlong), 6)
+			}
+			r.growPayments()
+			r.pass(settlingTime)
+			wantEqual(r, beat(true), test.want)
+			wantEqual(r, a.beat(), 7)
+		})
+	}
+}
+
+func TestACooperativeMemberThatOutasksItsWaitGivesUpEverythingForARound(t *testing.T) {
+	r := newRig(t)
+	c := &cooperator{r: r, librdkafka: true}
+	c.round(0, 1, 2)
+	other := r.Join(joinRequest(Identity{}, cooperativeProtocol))
+	beat := HeartbeatRequest{Group: testGroup, From: c.Identity, SlowToSettle: true, AwaitsCommits: true}
+	for range rebalanceTimeout / 2 / time.Second {
+		answer(r, r.Heartbeat(beat))
+		r.pass(time.Second)
+	}
+	wantRefusal(r, r.Heartbeat(beat), kerr.RebalanceInProgress)
+	wantEqual(r, c.round(0, 1), nil)
+	answer(r, r.Leave(LeaveRequest{Group: testGroup, Members: []Identity{{Member: answer(r, other).Member}}}))
+	wantEqual(r, c.round(0, 1), []int32{0, 1})
 }
