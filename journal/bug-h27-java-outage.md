@@ -19,4 +19,4 @@ We infer that its `poll()` never got as far as validating its positions at their
 - Once it has a coordinator, nothing but the commits will do. In 4.4.0 every retriable error, timeout and broken connection ends in the same check of its deadline.
 - So it must be given none. But a classic member must be given one, as the first version showed. The two send the same ApiVersions and FindCoordinator, and a node that is without the store need not know the group's protocol.
 
-Nodes could tell each other of such groups. That would not help one that is cut off from its peers too, and has not been tried.
+**Left to try:** nodes could tell each other of such groups. That needs a new message between peers, since no shard has an owner then. It would not help a node that is cut off from its peers too, or beside a frozen one, and it has not been tried.

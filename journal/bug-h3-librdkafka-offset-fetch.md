@@ -25,9 +25,42 @@ This covers a node that dies during a slow spell. The test is `TestLibrdkafkaIsT
 
 **Cost.** Partitions move to or from such a member only once it has its commits.
 
-**What is left** is open, as `offset-fetch-lost`. The assignment can still change while an OffsetFetch is young, is held back by the client, is being repeated for a transaction's sake, or is about to be repeated on a new connection. Nor does the fix cover a classic cooperative member.
-A connection that breaks within that round trip stops the client, and the application gets "Failed to fetch committed offsets".
+## No change while it settles
 
-No wait closes that gap. An application that brings its own offsets never sends the request, and its heartbeats are those of one whose request is yet to come. To wait for a transaction could outlast the member's rebalance timeout.
+That left an OffsetFetch that is young, is being repeated for a transaction's sake, or is about to be repeated on a new connection, and every classic cooperative member.
+A trial with librdkafka 2.16.1 showed it. A proxy cut each connection that carried an OffsetFetch, while the topic grew or a second member joined. Afterwards the member held its partitions and read none.
 
-**Not tried:** a revocation of all its partitions would mend a client that has stopped. A node cannot tell which have, so it would have to do that to every member whose connection breaks in a rebalance.
+**Fix.** The coordinator makes no change, so none has to be hidden.
+
+- Under KIP-848 a member that is [settling](bug-l13-revoked-while-asking.md) gains no more partitions, just as it loses none.
+- Its wait goes on for 3 s after each sign that it may be asking: its OffsetFetch is slow, refused or unstable, it acknowledges an assignment, or its heartbeat is the first on a connection. A classic cooperative member's does too.
+  Under KIP-848 it also goes on until the member has taken its partitions. All that ends 30 s after the gain.
+- If the signs have lasted that long and a change is due, the member is told to give up all its partitions, and then gets its share. It drops its questions with them, so that change is safe. Its application may see one "Failed to fetch committed offsets".
+
+| the member read on | before | after |
+|---|---|---|
+| 15 s of cuts: a gain, a revocation, a classic cooperative revocation | in none | in all three |
+| 45 s of cuts: the same three | in none | in all three |
+
+The trial takes over a minute of real time, and was not kept. The tests are `TestAMemberGainsNoMoreUntilItHasSettled`, `TestAMemberSettlesWhileItMayBeAskingForItsCommitsButNotForEver`, `TestOnlyACooperativeMemberHearsOfNoRebalanceWhileItAsksForItsCommits`,
+`TestLibrdkafkasAssignmentDoesNotChangeJustAsItMayRepeatItsOffsetFetchOnANewConnection`, `TestAMemberThatOutasksItsWaitGivesUpEverythingBeforeItGains` and `TestACooperativeMemberThatOutasksItsWaitGivesUpEverythingForARound`.
+
+**Cost.** A gain that closely follows another comes a heartbeat later, which is 3.75 s, and later still while the store is slow. A member that reconnects, meets a transaction or does not poll can put a rebalance off for up to 30 s after it has gained partitions.
+One whose connections keep breaking for longer gives up all its partitions for a round, whether or not it was asking. Heartbeats that nodes pass on have two new fields, which earlier builds ignore.
+
+## What is left
+
+That is open as `offset-fetch-lost`. A change that was made while the member showed no sign can reach it when it has begun to ask, as when the answer was lost and is repeated on a new connection.
+`TestLibrdkafkaIsToldOfNoAssignmentBeforeItHasRepeatedItsOffsetFetchOnANewConnection` shows that. A member shows no sign while it holds its OffsetFetch back, or once its application has gone 30 s without polling.
+A classic member may also join of its own accord. If the connection then breaks before the answer, the client stops.
+
+No wait closes that gap. An application that brings its own offsets never sends the request, and its heartbeats are those of one whose request is yet to come.
+
+**Tried, and failed:**
+
+- Leaving the assignment out of the first heartbeat on every connection. The test above then passes, but a member that keeps reconnecting is never told, and its group waits for it:
+  `TestLibrdkafkaIsToldOfAChangeThoughEachHeartbeatComesOnANewConnection` failed.
+- Mending a client that has stopped, by revoking all its partitions afterwards. In the trial that worked if a gain had stopped it. If a revocation had, it still read nothing under either protocol: by its source it is waiting for that revocation to end.
+  A node cannot tell which clients have stopped either, so it revokes everything only in the case above, and before the client stops.
+
+**No fix is left to try.**

@@ -44,7 +44,7 @@ The coordinator's own latency says nothing of a node whose path to the store is 
 Such a node now reports each second which librdkafka clients it has kept waiting for an offset for 0.5 s, or has just refused one. A question names no group, so the report goes to every shard, as a deputy's request,
 and names a client by its address and `client.id`. A member that is reported settles for 3 s more, but never past the end of its longest wait.
 
-A member's wait also goes on while it has yet to take its partitions, since it asks nothing until its application polls. See [H3](bug-h3-librdkafka-offset-fetch.md#no-change-while-it-settles).
+A member's wait also goes on while it has yet to take its partitions, since it asks nothing until its application polls, and a member that joins again under KIP-848 settles again. See [H3](bug-h3-librdkafka-offset-fetch.md#no-change-while-it-settles).
 
 **The tests.** `TestLibrdkafkaKeepsItsPartitionsWhileSomeNodeKeepsItWaitingForAnOffset` and `TestAMemberSettlesWhileSomeNodeReportsItsClientButNotForEver`.
 
