@@ -133,6 +133,8 @@ func TestAMemberThatIsToldAgainKeepsItsPartitionsThroughATakeover(t *testing.T) 
 	r.pass(settlingTime)
 	wantEqual(r, b.beat(), 2)
 
+	r.latency = time.Hour // which must not bring the wait back, now that it is letting go
+	r.pass(noteInterval)
 	r.takeOver()
 	wantEqual(r, len(*answer(r, b.sendBare()).Assignment), 2)
 }
