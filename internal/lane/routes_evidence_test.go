@@ -135,6 +135,19 @@ func TestProducersThatAreKnownToShareAnIDAreRefusedOnlyABatchThatIsASecondLate(t
 	other.want(late, ErrOldRoute)
 }
 
+// The twin has been at a third node, which saw both. Now each is alone at its node, and the twin begins at a new one with a younger batch.
+func TestAProducerIsNotRefusedForItsTwinsNumbersOnceAnyNodeHasSeenBoth(t *testing.T) {
+	owner := newStage(t).found()
+	crowded, one, twin := owner.dial(1, 30), owner.dial(1, 10), owner.dial(1, 20)
+	crowded.Shared = true
+	crowded.want(owner.stamp(), nil)
+	one.want(owner.stamp(), nil)
+	one.want(owner.stamp(), nil)
+	lingering := owner.stamp()
+	twin.want(owner.stamp(), nil)
+	one.want(lingering, nil)
+}
+
 func TestABystanderWithTheSameIDWhoseBatchesLingerIsRefusedOnlyOneThatArrivedASecondAgo(t *testing.T) {
 	owner := newStage(t).found()
 	one, other := owner.dial(1, 10), owner.dial(1, 20)

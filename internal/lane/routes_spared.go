@@ -84,9 +84,10 @@ func (s *sparedOrder) takes(node format.NodeID) bool {
 	return len(s.ways) > 0 && s.ways[len(s.ways)-1].node == node
 }
 
+// overtaken goes by numbers. They say nothing once any node has seen two producers with this id, though the batch's own node may have only one.
 func (s *sparedOrder) overtaken(a *Append) bool {
 	i := s.find(a)
-	return a.Sender.Numbered && a.Sender.Number <= s.since && i >= 0 && i < len(s.ways)-1 && !s.ways[i].doubted
+	return !s.shared && a.Sender.Numbered && a.Sender.Number <= s.since && i >= 0 && i < len(s.ways)-1 && !s.ways[i].doubted
 }
 
 func (s *sparedOrder) late(o *Owner, c *cursor, h heldBatch) bool {
