@@ -3,10 +3,12 @@ package kafka
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
+	"driftlog/internal/workaround"
 )
 
 // Once a batch without idempotence is refused, its connection stores no more in that partition (lane/pipeline.go). No request shows
@@ -42,6 +44,9 @@ const (
 	fenceGrace = 2 * hushGap
 	// fenceThrottle lasts until the client has seen its connection end.
 	fenceThrottle = 3 * fenceGrace
+	// endGap is for kafka-python to read its last replies. It drops those that it reads together with the end of the stream,
+	// and sends their batches again, stored or not. It is paused meanwhile, and the pause ends with the connection.
+	endGap = 250 * time.Millisecond
 )
 
 // fence is for a reply with [lane.ErrOldRoute], and reports whether that is the connection's last. A client with the fence
@@ -74,6 +79,11 @@ func (p *produce) pipe(partition *producePartition, name format.Partition) *lane
 		l.refusals.Add(name)
 	}
 	return &l.refusals
+}
+
+// noteLastReplies comes before the request is promised, since only the reader may ask who the client is.
+func (p *produce) noteLastReplies() {
+	p.endsApart = p.piped && p.conn.origin.gets.Has(workaround.StayPaused)
 }
 
 // lookBehind is the reader's last word on a request. One that has been refused already is answered before the next is read.

@@ -2,10 +2,13 @@ package kafka
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/lane"
 	"driftlog/internal/transport"
@@ -199,5 +202,53 @@ func TestNoBatchIsStoredPastARefusedOneAfterWaitingForMemory(t *testing.T) {
 		s.refuseHeld(1)
 		expectCode(t, "the first", c.produced(req)[0].ErrorCode, kerr.NotLeaderForPartition)
 		c.expectClosed()
+	})
+}
+
+// The owner takes one batch and refuses the next as a straggler, which ends the connection. kafka-python would send both again if the end came with the ack.
+func TestKafkaPythonHasTimeToReadItsLastAcksBeforeItsConnectionEnds(t *testing.T) {
+	var parted atomic.Bool
+	config := Config{linger: func(close func()) {
+		parted.Store(true)
+		close()
+	}}
+	inVirtualTime(t, config, func(t *testing.T, s *testServer) {
+		c, req := s.dialNamed("kafka-python"), produceRequest(9, "events", eventOf(1), eventOf(1))
+		s.fake.change(func() { s.fake.holding = true })
+		c.send(req)
+		synctest.Wait()
+		var refused *lane.Append
+		s.fake.change(func() { refused, s.fake.held = s.fake.held[1], s.fake.held[:1] })
+		refused.Err = lane.ErrOldRoute
+		refused.Waiter.Done()
+		s.fake.stopHolding()
+		resp := receive[*kmsg.ProduceResponse](c, req)
+		expectCode(t, "the first batch", resp.Topics[0].Partitions[0].ErrorCode, nil)
+		expectCode(t, "the second", resp.Topics[0].Partitions[1].ErrorCode, kerr.NotLeaderForPartition)
+		if pause := time.Duration(resp.ThrottleMillis) * time.Millisecond; pause <= endGap {
+			t.Errorf("the client is to pause for %v, so it would send what nobody reads", pause)
+		}
+		time.Sleep(endGap - time.Millisecond)
+		if synctest.Wait(); parted.Load() {
+			t.Error("the stream ended with the ack")
+		}
+		c.expectClosed()
+	})
+}
+
+func TestKafkaPythonHasTimeToReadAnAckThatLeavesAsItsNodeExits(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		c, req := s.dialNamed("kafka-python"), produceRequest(9, "events", eventOf(1))
+		s.fake.change(func() { s.fake.holding = true })
+		c.send(req)
+		synctest.Wait()
+		go s.Shutdown(t.Context())
+		synctest.Wait()
+		s.fake.stopHolding()
+		expectCode(t, "its batch", c.produced(req)[0].ErrorCode, nil)
+		acked := time.Now()
+		if c.expectClosed(); time.Since(acked) != endGap {
+			t.Errorf("the connection ended %v after the ack", time.Since(acked))
+		}
 	})
 }

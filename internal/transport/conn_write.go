@@ -70,14 +70,22 @@ func (c *Conn) turnOver(sent int) (taken int, sharesMemory bool) {
 	}
 	c.shortened.Broadcast()
 	c.forgetIfOverLocked()
-	finished, parting := c.finishing && c.first == nil, c.parting
+	finished, parting, gap := c.finishing && c.first == nil, c.parting, c.endGap
 	c.mu.Unlock()
-	if finished && parting {
-		c.part()
+	if finished && gap > 0 {
+		time.AfterFunc(gap, func() { c.end(parting) })
 	} else if finished {
-		c.Close()
+		c.end(parting)
 	}
 	return taken, sharesMemory
+}
+
+func (c *Conn) end(parting bool) {
+	if parting {
+		c.part()
+	} else {
+		c.Close()
+	}
 }
 
 // sendNow sends what the socket takes without waiting, and returns how much that was.
