@@ -26,9 +26,9 @@ type Core struct {
 	Counts  Counts
 
 	routes Routes
-	// forwards and fit are as the routes say.
-	forwards, fit bool
-	returned      func(*Entry)
+	// forwards, fit and lingers are as the routes say.
+	forwards, fit, lingers bool
+	returned               func(*Entry)
 	// began is the time at which the shell's clock was zero.
 	began time.Time
 	// now leaves out pauses. observedAt is on the shell's clock. Entries that arrived by staleBy are from before a long pause.
@@ -172,7 +172,7 @@ func (c *Core) Observe(routes Routes, now time.Duration) {
 	if routes == c.routes {
 		return
 	}
-	c.routes, c.forwards, c.fit = routes, routes.Forwards(), routes.Fit()
+	c.routes, c.forwards, c.fit, c.lingers = routes, routes.Forwards(), routes.Fit(), routes.Lingers()
 	c.followPeers()
 	c.eachQueue(func(q *queue) { q.named = routes.Destination(q.partition) })
 }
@@ -310,7 +310,7 @@ func (c *Core) decided(e *Entry, o outcome) {
 	// A gap is no news behind a batch that was turned away.
 	behindRefusal := q.refused && e != q.first && (o.err == lane.ErrOvertaking || o.err == lane.ErrMidstream)
 	if o.err == lane.ErrNotOwner {
-		q.refused, q.probeAt = c.passes(e) || q.refused && c.fit, c.now+links.PingInterval
+		q.refused, q.probeAt = c.passes(e) || q.refused && (c.fit || c.lingers), c.now+links.PingInterval
 	} else if q.probing {
 		q.refused = false
 	}
@@ -333,7 +333,9 @@ func (c *Core) refuseWaiting(q *queue, arrivedBy time.Duration) {
 }
 
 // passes reports whether an entry may be held, and passed to another node.
-func (c *Core) passes(e *Entry) bool { return c.forwards || c.fit && e.client.Anywhere }
+func (c *Core) passes(e *Entry) bool {
+	return c.forwards || c.fit && e.client.Anywhere || c.lingers && e.client.Reversible
+}
 
 // refuseUnpassed refuses the entries that wait, and could be taken only here.
 func (c *Core) refuseUnpassed(q *queue) {

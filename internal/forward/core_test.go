@@ -499,3 +499,39 @@ func TestWithoutCrewsOnlyWhatMayGoAnywhereFollowsALaneThatLeaves(t *testing.T) {
 	r.answer(bob, nil)
 	r.wantTold(nil, lane.ErrNotOwner)
 }
+
+// appendReversible is append for Java without idempotence.
+func (r *rig) appendReversible() {
+	s := &sent{Append: numbered(len(r.sent), plain)}
+	s.Reversible, s.Waiter, r.sent = true, s, append(r.sent, s)
+	r.core.Append(&s.Append)
+	r.settle()
+}
+
+func TestANodeThatLingersPassesOnOnlyWhatItsClientWouldReverse(t *testing.T) {
+	r := newRig(t, routes{owner: self, unready: true, lingers: true})
+	r.appendReversible()
+	r.append(idempotent)
+	r.answer(self, lane.ErrNotOwner, lane.ErrNotOwner)
+	r.follow(routes{unready: true, lingers: true})
+	r.appendReversible()
+	r.append(plain)
+	r.wantTold(errUnanswered, lane.ErrNotOwner, errUnanswered, lane.ErrNotOwner)
+	r.follow(routes{owner: bob, leaderEpoch: 1, unready: true, lingers: true})
+	r.wantAt(bob, 0, 2)
+	r.answer(bob, nil, nil)
+	r.wantTold(nil, lane.ErrNotOwner, nil, lane.ErrNotOwner)
+}
+
+func TestANodeThatHasLingeredRefusesWhatWaitsAndAwaitsWhatItHasSent(t *testing.T) {
+	r := newRig(t, routes{owner: alice, unready: true, lingers: true})
+	r.appendReversible()
+	r.follow(routes{unready: true, lingers: true})
+	r.appendReversible()
+	r.follow(routes{unready: true})
+	r.wantTold(errUnanswered, lane.ErrNotOwner)
+	r.answer(alice, nil)
+	if r.wantTold(nil, lane.ErrNotOwner); r.sent[1].InDoubt {
+		t.Error("a batch that was never sent is in doubt")
+	}
+}

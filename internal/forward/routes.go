@@ -14,6 +14,8 @@ type Routes interface {
 	Forwards() bool
 	// Fit is Forwards for an append that may be taken [lane.Append.Anywhere].
 	Fit() bool
+	// Lingers is Forwards for an append that is [lane.Append.Reversible], at a node that is being stopped.
+	Lingers() bool
 	// Reaches reports whether some node is known to hear from this one.
 	Reaches(format.NodeID) bool
 	// Retired reports whether a node is being stopped, and has handed over all that it had.
@@ -39,11 +41,19 @@ func (d Destination) same(other Destination) bool {
 }
 
 // ViewRoutes are the Routes that follow from a view.
-type ViewRoutes struct{ *routing.View }
+type ViewRoutes struct {
+	*routing.View
+	// Lingering says that the node is being stopped, and has time to see an append through.
+	Lingering bool
+}
 
 func (v ViewRoutes) Forwards() bool { return v.Crews && v.Fit() }
 
 func (v ViewRoutes) Fit() bool { return v.Self.Condition == format.Ready && !v.Fitness.Refusing }
+
+func (v ViewRoutes) Lingers() bool {
+	return v.Lingering && v.Crews && v.Able > 0 && !v.Fitness.Refusing
+}
 
 func (v ViewRoutes) Reaches(id format.NodeID) bool { return v.node(id) != nil }
 

@@ -96,6 +96,8 @@ type Routes interface {
 	Forwards() bool
 	// Fit is Forwards for appends that may be taken [lane.Append.Anywhere].
 	Fit() bool
+	// Lingers is Forwards for a producer's first appends that are [lane.Append.Reversible], at a node that is being stopped.
+	Lingers() bool
 	// RoutesVersion rises whenever Server or ZoneServers may have a new answer.
 	RoutesVersion() uint64
 	// Coordinator is the owner of a group's lane or its deputy, or this node for as long as the lane has no owner.

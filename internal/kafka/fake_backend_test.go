@@ -74,10 +74,13 @@ type fakeBackend struct {
 	raises                  int32
 	idle                    []Broker // listed, and leading nothing
 
+	lingers     atomic.Bool
 	coordinator atomic.Pointer[Broker] // if it is another
 }
 
 func (f *fakeBackend) Forwards() bool { return f.Fit() && !f.noCrews.Load() }
+
+func (f *fakeBackend) Lingers() bool { return f.lingers.Load() }
 
 func (f *fakeBackend) Fit() bool {
 	f.mu.Lock()

@@ -15,6 +15,7 @@ import (
 // A node that is stopping refuses appends, to send their producers elsewhere. Java without idempotence puts each refused batch at the head
 // of its queue, which reverses them. So before the node refuses anything, its acks ask such a producer to pause (KIP-219).
 // Once the lanes are elsewhere it closes the idle connection, and the producer asks where to go.
+// One that is idle gets no ack, so the node goes on passing its batches to their owners for as long as it can: see [Backend.Lingers].
 // kafka-python is paused likewise. Its pause would end with its connection, so that is closed only when no new one can be made.
 // KafkaJS needs no pause: its new requests are refused whole, and those in flight are waited for (one_leader.go).
 // librdkafka ignores a pause, but keeps the order of what is refused, unless it has a new leader before it has all the refusals.
@@ -53,6 +54,12 @@ func (p *produce) noteForHush() {
 	}
 }
 
+// reverses is true of Java and kafka-python without idempotence. A client with [fenceMark] does not retry.
+func (p *produce) reverses() bool {
+	gets := p.conn.origin.gets
+	return p.piped && gets.Has(workaround.Hush) && gets.Has(workaround.NoFence)
+}
+
 // ignoresPause is true of librdkafka without idempotence.
 func (p *produce) ignoresPause() bool { return p.piped && p.conn.gets(workaround.EarlyRefusals) }
 
@@ -69,12 +76,12 @@ func (p *produce) refusesEarly(partition *producePartition, name format.Partitio
 	return true
 }
 
-// sendOff is for a producer that was idle as the hush began, and so has had no pause. Its first refusal carries one, and must be there
+// sendOff is for a producer that was idle for as long as the node lingered, and so has had no pause. Its first refusal carries one, and must be there
 // before it sends more. So a request of which a part would be refused is refused whole, and waits for neither the store nor an owner.
 // A client with [fenceMark] does not retry, and keeps what can be stored.
 func (p *produce) sendOff() {
 	s, l := p.conn.server, &p.conn.pipeline
-	if !s.hush.on.Load() || !p.pauses || !p.conn.origin.gets.Has(workaround.NoFence) || l.unanswered.Load() > 1 || !s.hasCrews() || s.backend.Forwards() {
+	if !s.hush.on.Load() || !p.reverses() || l.unanswered.Load() > 1 || !s.hasCrews() || s.backend.Forwards() || s.backend.Lingers() {
 		return
 	}
 	elsewhere := func(a lane.Append) bool { return !s.owns(a.Partition) }
@@ -119,6 +126,19 @@ func (h *hush) end(p *produce) time.Duration {
 func (s *Server) Hush(ctx context.Context) (dismiss func()) {
 	h := &s.hush
 	h.on.Store(true)
+	s.AwaitQuiet(ctx)
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		for c := range h.paused {
+			go c.Finish() // closing a TLS connection writes to it
+		}
+	}
+}
+
+// AwaitQuiet is the wait of [Server.Hush].
+func (s *Server) AwaitQuiet(ctx context.Context) {
+	h := &s.hush
 	for quiet := !h.seen.Load(); !quiet && ctx.Err() == nil; {
 		quiet = h.unanswered.Load() == 0
 		select {
@@ -126,12 +146,5 @@ func (s *Server) Hush(ctx context.Context) (dismiss func()) {
 		case <-ctx.Done():
 		}
 		quiet = quiet && h.unanswered.Load() == 0
-	}
-	return func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		for c := range h.paused {
-			go c.Finish() // closing a TLS connection writes to it
-		}
 	}
 }

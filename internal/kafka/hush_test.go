@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/lane"
 )
 
 func TestANodeThatIsToStopPausesJavaWithoutIdempotenceAndAnswersItFirst(t *testing.T) {
@@ -154,6 +156,44 @@ func TestAStoppingNodePausesAProducerThatWasIdleWithItsFirstRefusalAndAtOnce(t *
 			}
 			s.fake.stopHolding()
 			s.dialNamed(software).append(eventOf(1)) // which needs no refusal
+		}
+		t.Run(software, func(t *testing.T) { inVirtualTime(t, Config{}, check) })
+	}
+}
+
+// It sends two batches within a round trip, once the lanes have gone. No refusal could pause it in time.
+func TestAStoppingNodeThatLingersTakesTheBatchesOfAProducerThatWasIdle(t *testing.T) {
+	for _, software := range []string{"apache-kafka-java", "kafka-python"} {
+		check := func(t *testing.T, s *testServer) {
+			c, req := s.dialNamed(software), produceRequest(9, "events", eventOf(1), eventOf(1))
+			s.fake.lingers.Store(true)
+			s.Hush(t.Context())
+			s.fake.change(func() {
+				s.fake.stopping, s.fake.holding, s.fake.ownerless = true, true, map[format.Partition]bool{events(1): true}
+			})
+			defer s.fake.stopHolding()
+			c.send(req)
+			synctest.Wait()
+			s.fake.lingers.Store(false) // which ends no burst that has begun
+			c.send(req)
+			synctest.Wait()
+			var held []*lane.Append
+			s.fake.change(func() { held, s.fake.ownerless = s.fake.held, nil })
+			if len(held) != 4 || slices.ContainsFunc(held, func(a *lane.Append) bool { return !a.Reversible }) {
+				t.Fatalf("%d of 4 batches are taken, or not all are to be passed on", len(held))
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if s.AwaitQuiet(ctx); ctx.Err() == nil {
+				t.Error("the node would exit with them unanswered")
+			}
+			s.fake.stopHolding()
+			for range 2 {
+				resp := receive[*kmsg.ProduceResponse](c, req)
+				if resp.Topics[0].Partitions[1].ErrorCode != 0 || int64(resp.ThrottleMillis) != hushThrottle.Milliseconds() {
+					t.Errorf("got %+v, want an ack and a pause of %v", resp, hushThrottle)
+				}
+			}
 		}
 		t.Run(software, func(t *testing.T) { inVirtualTime(t, Config{}, check) })
 	}

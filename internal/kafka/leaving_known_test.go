@@ -140,7 +140,7 @@ func TestABatchThatComesAsAFencedConnectionEndsIsAnswered(t *testing.T) {
 	})
 }
 
-// Only a reply can ask for a pause. Java has nothing in flight as the node begins to stop, and sends two batches once the lanes have gone.
+// Only a reply can ask for a pause. Java has nothing in flight as the node begins to stop, and sends two batches once the node lingers no more.
 func TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		c, req := s.dialNamed("apache-kafka-java"), produceRequest(13, "events", eventOf(1))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,8 +25,10 @@ const deleteService mesh.Service = "driftlog-delete"
 func (n *Node) newForwarder() *forward.Forwarder {
 	crossZone := n.metrics.crossZone.WithLabelValues("append")
 	return forward.New(forward.Config{
-		Routes: func() forward.Routes { return forward.ViewRoutes{View: n.cluster.View()} },
-		Lanes:  n.appendToLane, HangUpOn: n.hangUpOn,
+		Routes: func() forward.Routes {
+			return forward.ViewRoutes{View: n.cluster.View(), Lingering: n.before(&n.lingering.passesUntil)}
+		},
+		Lanes: n.appendToLane, HangUpOn: n.hangUpOn,
 		Members: func() int {
 			view := n.cluster.View()
 			return len(view.Lane(view.Self.Seat.Lane).Crew)
@@ -95,6 +98,41 @@ func (n *Node) sendProducersAway(ctx context.Context, server *kafka.Server) {
 	for refused := int64(-1); refused != count() && ctx.Err() == nil; {
 		refused = count()
 		sleep(ctx, n.budget.PutTarget()) // a producer may wait for an ack before it sends more
+	}
+}
+
+// A lingering is a stopping node's time for the appends that are [lane.Append.Reversible]. Both instants are 0 until then.
+type lingering struct {
+	// A producer may begin until takesUntil, and is paused by its first ack. What it has sent by then is passed on until passesUntil.
+	takesUntil, passesUntil atomic.Int64
+}
+
+// begin leaves an append's target time between the two, and again before the node must exit: a batch that is stored
+// and not answered comes twice, which is worse than a refusal. So with a slow store the node does not linger at all.
+func (l *lingering) begin(now, target time.Duration) {
+	exit := now + cluster.LeaveWithin + drainTimeout
+	if passesUntil := exit - target - lingerMargin; passesUntil-target > now {
+		l.passesUntil.Store(int64(passesUntil))
+		l.takesUntil.Store(int64(passesUntil - target))
+	}
+}
+
+// before reads no clock while the node is not stopping.
+func (n *Node) before(instant *atomic.Int64) bool {
+	until := time.Duration(instant.Load())
+	return until != 0 && n.now() < until
+}
+
+// Lingers is for [kafka.Backend].
+func (n *Node) Lingers() bool {
+	return forward.ViewRoutes{View: n.cluster.View(), Lingering: n.before(&n.lingering.takesUntil)}.Lingers()
+}
+
+// stopLingering lets no more producers begin, and waits for those that have.
+func (n *Node) stopLingering(ctx context.Context, server *kafka.Server) {
+	if n.lingering.takesUntil.Swap(0) != 0 {
+		server.AwaitQuiet(ctx)
+		n.lingering.passesUntil.Store(0)
 	}
 }
 
