@@ -21,6 +21,12 @@ type Trail struct {
 	Rising, Shared bool
 }
 
+// CountNode marks a trail as a count. Its Last is the correlation id of the last batch that a client has had stored.
+const CountNode = ^NodeID(0)
+
+// CountName is the Client of a client's count. No client has that name, so a build that knows nothing of counts holds no batch to one.
+func CountName(client uint64) uint64 { return ^client }
+
 // HeadBytes is the most that a legacy adds to a segment's head.
 func (l Legacy) HeadBytes() int {
 	const legacyBytes, trailBytes = 64, 32

@@ -28,6 +28,9 @@ type evidence struct {
 	// rising says that its timestamps have been seen to rise along a trail, and untimed that they are not the time of sending.
 	rising, untimed bool
 	fragile, shared bool // as in [Sender], if any node has said so
+	// count is the correlation id of the last batch that was taken, if counted says that the client is numbered so.
+	count   int64
+	counted bool
 }
 
 // A horizon bounds some batches that were taken: all came before a fence, and none with a first timestamp after last.
@@ -70,8 +73,11 @@ func (e *evidence) learn(o *Owner, c *cursor, h heldBatch) {
 		e.unknown.absorb(c.unknown)
 	}
 	if e.fence != c.fence {
+		e.counted = false // other owners have taken its batches since
 		for _, t := range c.legacy {
-			if t.Client == h.Sender.Client {
+			if t.Client == format.CountName(h.Sender.Client) {
+				e.count, e.counted = t.Last, true
+			} else if t.Client == h.Sender.Client {
 				e.rising, e.shared, e.backlogUntil = e.rising || t.Rising, e.shared || t.Shared, c.fence+maxStragglerWait
 			}
 		}
@@ -96,17 +102,32 @@ func (e *evidence) excuses(b trail) bool {
 	return e.untimed || b.greatestAge < maxStragglerWait
 }
 
+// stampOf is the timestamp by which a batch is compared with its client's own. A burst has several batches in one millisecond,
+// and the map may change between them. A tie counts against a batch, unless its correlation id shows that it is the later.
+func (e *evidence) stampOf(a *Append) int64 {
+	if e.counted && !e.untimed && a.Sender.Number > e.count && a.counts() {
+		return a.Batch.FirstTimestamp() + 1
+	}
+	return a.Batch.FirstTimestamp()
+}
+
+// counts reports whether its number is a correlation id, and not a timestamp.
+func (a *Append) counts() bool {
+	n := a.Sender.Number
+	return n == int64(int32(n)) && n != a.Batch.FirstTimestamp()
+}
+
 // refuses reports whether a batch is behind one that was sent after it.
 //
 // A connection that is newer than a trail's last batch rules that out. A batch that reached its node well before that one did, and the owner after it, is.
 // Otherwise timestamps decide, if they can. Two producers that share an id may use two nodes at once, and their
 // batches then pass each other by a little. One producer has left a node when it begins at the next.
 func (e *evidence) refuses(o *Owner, c *cursor, h heldBatch) bool {
-	b, connected := o.trailOf(h), h.Sender.Connected.Sub(o.clients.began)
+	b, connected, stamp := o.trailOf(h), h.Sender.Connected.Sub(o.clients.began), e.stampOf(h.Append)
 	if h.Sender.Unacked || e.excuses(b) {
 		return false
 	}
-	if !e.fragile && (!passes(connected, e.unknown.fence) && (e.untimed || b.last <= e.unknown.last) || o.behindLegacy(c, h.Append)) {
+	if !e.fragile && (!passes(connected, e.unknown.fence) && (e.untimed || b.last <= e.unknown.last) || o.behindLegacy(c, h.Append, stamp)) {
 		return true
 	}
 	unproven := !e.rising && b.greatestAge.Abs() > lull // as timestamps that run backwards would be
@@ -121,7 +142,7 @@ func (e *evidence) refuses(o *Owner, c *cursor, h heldBatch) bool {
 		case connected > t.beganAt:
 			return false // that trail has gone on all the while, so it is another producer's
 		}
-		return b.last <= t.since || b.last < t.last-lull.Milliseconds() || !e.fragile && unproven && b.beganAt-b.greatestAge < t.fence
+		return stamp <= t.since || b.last < t.last-lull.Milliseconds() || !e.fragile && unproven && b.beganAt-b.greatestAge < t.fence
 	})
 }
 

@@ -30,6 +30,9 @@ func (a *actor) stamp() int64 {
 func (w *spur) send(timestamp int64) *sent {
 	from := w.Sender
 	from.Spared, from.Numbered, from.Number, from.Connection = true, !from.Fragile && !from.Shared, timestamp, from.Connected.Sub(dawn)
+	if w.Number != 0 { // as Java's
+		from.Number = w.Number
+	}
 	if from.Arrived.IsZero() {
 		from.Arrived = dawn.Add(w.owner.Owner.now)
 	}

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"testing"
+	"time"
 
 	"driftlog/test/known"
 )
@@ -68,4 +69,19 @@ func TestNoLateBatchOfAProducerThatSharesItsIDIsStoredBehindALaterOneAfterAPlann
 			known.Shows(owner.stage, "late-batch", "the first batch is at offset %d, and the second at %d", first.Offset, second.Offset)
 		}
 	})
+}
+
+// librdkafka or kafka-python makes two batches in one millisecond, and its map changes between them. A straggler would look the same.
+func TestNoTimelyBatchIsRefusedForTheTimestampOfTheOneBefore(t *testing.T) {
+	owner := newStage(t).found()
+	next, old := owner.dial(1, 20), owner.dial(1, 10).warm()
+	owner.elapse(time.Second)
+	burst := owner.stamp()
+	old.want(burst, nil)
+	second := next.send(burst)
+	if owner.settle(); second.Err == ErrOldRoute {
+		known.Shows(t, "late-batch", "it is refused, and its client sends it again behind later ones")
+	} else if second.Err != nil {
+		t.Error(second.Err)
+	}
 }

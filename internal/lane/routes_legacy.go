@@ -46,9 +46,9 @@ func (o *Owner) inherit(c *cursor) (horizon, []format.Trail) {
 func (o *Owner) nodeOf(sender format.NodeID) format.NodeID { return cmp.Or(sender, o.state.Owner) }
 
 // behindLegacy reports whether an earlier owner may have stored a later batch of this client, by way of another node.
-func (o *Owner) behindLegacy(c *cursor, a *Append) bool {
+func (o *Owner) behindLegacy(c *cursor, a *Append, stamp int64) bool {
 	return !passes(a.Sender.Connected.Sub(o.clients.began), c.fence) && slices.ContainsFunc(c.legacy, func(t format.Trail) bool {
-		return t.Client == a.Sender.Client && t.Node != o.nodeOf(a.Sender.Node) && a.Batch.FirstTimestamp() <= t.Last
+		return t.Client == a.Sender.Client && t.Node != o.nodeOf(a.Sender.Node) && stamp <= t.Last
 	})
 }
 
@@ -118,10 +118,20 @@ func (o *Owner) legacyOf(c *cursor, clients []knownClient) format.Legacy {
 	}
 	l := format.Legacy{Partition: c.committed.Partition, End: c.end, Rest: c.unknown.last}
 	var all []ranked
+	counts := map[uint64]int64{}
 	for _, t := range c.legacy {
-		all = append(all, ranked{t, t.Last})
+		if t.Node == format.CountNode {
+			counts[t.Client] = t.Last
+		} else {
+			all = append(all, ranked{t, t.Last})
+		}
 	}
 	for _, k := range clients {
+		if k.fence == c.fence {
+			if delete(counts, format.CountName(k.client)); k.counted {
+				counts[format.CountName(k.client)] = k.count
+			}
+		}
 		l.Rest = max(l.Rest, k.unknown.last)
 		for _, t := range k.trails {
 			trail := format.Trail{Client: k.client, Node: o.nodeOf(t.node), Last: t.last, Rising: k.rising && !k.untimed, Shared: k.shared}
@@ -140,6 +150,13 @@ func (o *Owner) legacyOf(c *cursor, clients []knownClient) format.Legacy {
 			break
 		}
 		l.Trails = append(l.Trails, t.Trail)
+	}
+	for _, t := range l.Trails {
+		key := format.CountName(t.Client)
+		if count, found := counts[key]; found {
+			l.Trails = append(l.Trails, format.Trail{Client: key, Node: format.CountNode, Last: count})
+			delete(counts, key)
+		}
 	}
 	return l
 }

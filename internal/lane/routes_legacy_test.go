@@ -2,6 +2,7 @@ package lane
 
 import (
 	"testing"
+	"time"
 
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
@@ -191,5 +192,34 @@ func TestANewLaneAdoptsNothingUntilItCanWriteTheLegacy(t *testing.T) {
 	err = destination.await(func(done func(error)) { destination.Adopt(adoption, catalogOf{slots: 1}, done) })
 	if err != errVersionBehind {
 		t.Errorf("it answers %v", err)
+	}
+}
+
+// Java makes two batches in one millisecond, and its map changes between them. Only its correlation ids say which is the later.
+func TestJavasNumbersBreakATieOfTimestamps(t *testing.T) {
+	send := func(w *spur, number, timestamp int64, want error) {
+		w.owner.stage.Helper()
+		w.Number = number
+		w.want(timestamp, want)
+	}
+	for name, c := range map[string]struct {
+		number int64
+		want   error
+	}{"the next batch": {11, nil}, "a straggler": {9, ErrOldRoute}} {
+		test := func(owner *actor, change func(...*spur) *actor) {
+			other, first := owner.dial(1, 20), owner.dial(1, 10)
+			send(first, 1, owner.stamp(), nil)
+			send(first, 2, owner.stamp(), nil)
+			owner.elapse(time.Second)
+			burst := owner.stamp()
+			send(first, 10, burst, nil)
+			change(first, other)
+			send(other, c.number, burst, c.want)
+		}
+		t.Run(name, func(t *testing.T) {
+			owner := newStage(t).found()
+			test(owner, func(...*spur) *actor { return owner })
+			afterPlannedChanges(t, test)
+		})
 	}
 }

@@ -101,6 +101,7 @@ func (s *sparedOrder) pass(o *Owner, c *cursor, h heldBatch) bool {
 	}
 	s.note(o.trailOf(h))
 	a := h.Append
+	s.count, s.counted = a.Sender.Number, a.counts()
 	number := a.Sender.Number
 	if !a.Sender.Numbered {
 		number = math.MinInt64
