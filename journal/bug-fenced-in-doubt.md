@@ -24,3 +24,4 @@ We did not trace that one. A client that stands still for 50 ms hears of the pau
 **What is left, and why it must be.** Only a new connection shows that a batch was sent after the refusal, so the old one has to end. Kafka's protocol has no way to announce that, but for the pause.
 A client that ignores it may have a request on its way at whichever moment the node chooses, and so may one whose round trip is longer than the node waits. That batch is not stored, and gets no answer.
 `TestABatchThatComesAsAFencedConnectionEndsIsAnswered` shows it.
+No fix is left to try.

@@ -44,7 +44,31 @@ Its first refusal did carry the pause, but waited for the acks in the same reque
 **Now a request of which a part would be refused is refused whole and at once,** and so is all that follows on its connection. In the same trial none of ten such producers had an event reordered, against three of four without the change.
 The cost is that batches which the node could still have stored use up an attempt, and fail with `retries=0` unless the client says `order=fenced`. The test is `TestAStoppingNodePausesAProducerThatWasIdleWithItsFirstRefusalAndAtOnce`.
 What is sent before that refusal has been read is still refused, and so is a batch whose lane goes just as it comes. One of 16 kafka-python producers that sent in bursts had an event reordered, against two of 12 without the change, which is too few to show a gain.
-That is open, and `TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle` shows it.
+
+**So a stopping node now lingers** (`node/forward.go`). It goes on holding and forwarding the batches of those two clients, and their acks carry the pause. When it has sent its other producers away it lets no more of them begin, and waits for those that have.
+A batch that is stored and not answered would come twice, so the node passes nothing on within an append's target time of its exit, and with a slow store it does not linger at all.
+Six Java producers sent bursts of four events, with `linger.ms=0`, through twelve stops. Before, all six were reordered, by 36 events of 7,532, and 56 batches were refused. Now none was reordered or refused.
+The cost is that such a producer's later events for that node wait until it has exited, where a refusal sent them elsewhere at once. A stop takes 25 ms more, or as long as the last acks take, within the same 2 s.
+The tests are `TestAStoppingNodeThatLingersTakesTheBatchesOfAProducerThatWasIdle`, `TestANodeThatLingersPassesOnOnlyWhatItsClientWouldReverse`, `TestANodeThatHasLingeredRefusesWhatWaitsAndAwaitsWhatItHasSent` and `TestAStoppingNodeLingersOnlyWhileItCouldStillAnswer`.
+A producer that begins in the node's last moments is refused as before, and `TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle` shows that.
+
+**kafka-python's duplicates, two seconds after a node had started,** came as a lane was handed to that node. We logged every refusal in 24 more restarts, under twelve producers in pairs with one id.
+There were three refusals as a straggler, and three bursts of 5 to 7 duplicates. Each had two causes.
+
+- **The refusal was needless.** A producer was held to the numbers of its twin, which had just begun at another node. The owner knew that the id was shared, but went by what the batch's own node had seen.
+  Now numbers count for nothing once any node has seen both: `TestAProducerIsNotRefusedForItsTwinsNumbersOnceAnyNodeHasSeenBoth`. So a true straggler of such producers is stored if it is under a second late, as the guarantees already said.
+- **The refusal ended the connection together with its last acks,** which kafka-python then drops. Now those replies pause it, and the end comes 250 ms later, at a node's exit too. That is what its retries wait for.
+  The tests are `TestKafkaPythonHasTimeToReadItsLastAcksBeforeItsConnectionEnds` and `TestKafkaPythonHasTimeToReadAnAckThatLeavesAsItsNodeExits`.
+  A client that stands still for longer still drops them, as does one that stands still for 25 ms while an idle connection is closed at an exit. Nothing shows a node that replies have been read: `TestKafkaPythonThatStandsStillReadsItsLastRepliesApartFromTheEnd`.
+
+With both changes, six such producers had no event repeated or reordered in twelve restarts. One producer of the first runs had 145 events reordered with no refusal, as its node came back. We did not trace that. It had kept them for 4 s,
+because kafka-python asks for no Metadata while its other connections are full. It fits a late batch of a shared id, on its way through the new node while the client got a new map.
+
+**Java was refused for a tie of timestamps.** The same logs showed that. A burst has several batches in one millisecond, and if the map changed between them, the next was taken for a straggler of the last.
+Six producers with ids of their own, `linger.ms=0` and bursts of 32 had 32 batches refused so in nine restarts, 31 of them for a tie, and 52 events reordered. Now a batch wins a tie if its correlation id is above that of the last one taken.
+The same trial then had one refusal, of a true straggler, and one event reordered. The test is `TestJavasNumbersBreakATieOfTimestamps`.
+A legacy carries each such id as one more trail, under a name that no client has, so its layout is the same and it can be twice as long. Earlier builds hold no batch to that trail, and do not bring it up to date, so while they run a straggler can win a tie too.
+librdkafka and kafka-python count on each connection, so their ties, and twins that no node has seen together, are [left](#what-no-server-can-do): `TestNoTimelyBatchIsRefusedForAStraggler`.
 
 **A client with `order=fenced` is known by its `client.id` and not its address,** so it has one map and one fence at whatever addresses nodes see it. The cost falls on producers on several machines that share such an id: they get the same nodes, and fence each other
 when their map changes. The test is `TestAClientThatAsksForTheFenceIsOneClientAtAnyAddress`.
@@ -117,10 +141,21 @@ Produce names no producer and echoes nothing that a node has said, and its times
   It also looks just like a timely batch of a second producer of that name, so dropping it loses such batches too.
 - **Two addresses, or a shared id.** One producer at two addresses sends what two producers with one `client.id` could send. One that changes nodes sends what two could at one address. To hold back the late batch of the one, a node must refuse timely batches of the two.
   That is the fence, which [reorders clients that retry](order-across-routes.md#refusing-on-doubt), with no fault.
+- **A tie, or an unseen twin.** The batch looks just like a straggler of one producer. To take it stores that straggler behind a later batch, though its client may not retry, and to refuse it reorders a client that does.
 - **A node that stops must do so in bounded time,** and two batches can be on their way for longer. Whether they are refused or meet a closed connection, Java sends them again in reverse.
 
 That leaves a client that wants acks and never retries. The fence keeps its order, but no request shows that retries are off, so it has to say `order=fenced`.
 
-**No fix that would close the bug is left to try.** Two changes that we have not built could make some cases rarer, and would close none. An owner could make all producers with one `client.id` wait for each other's stragglers, at 100 ms an ack for every fleet with a stock id.
-And a stopping node could go on forwarding for a producer that it has not yet paused, which would leave only the batches that are on their way as it exits.
-The proofs above do not rule that out. It needs a leaving node to keep its links to the owners, and to tell such batches from those that it refuses so as to send their producers away.
+## One wait for each `client.id`: built, and not kept
+
+This was for the producer at two addresses, whose stragglers get no wait. We had owners know a spared client by its id alone, and ran an owner in virtual time, with 600 timely batches from separate machines.
+Two machines at two nodes had 111 refused, and 278 with clocks 2 s apart, where today none is. The trial's clients did not connect again, so those are upper bounds, but one such refusal reorders a client that retries.
+Six machines at three nodes were known to share the id. None was refused, but nine batches in ten waited, where today none does. To take every id for shared would end the refusals, and also those of true stragglers that are under a second late.
+
+## What is left to try
+
+**No fix that would close the bug is left to try,** as the proofs show, and nor is one for a stopping node, for ties or for kafka-python's duplicates.
+
+One change that would make one case rarer has not been built: a second wait at the owner, for each id, that refuses nothing. A producer at two addresses would then be reordered only by a delay of over 100 ms, as others are, so its test would still fail.
+Nodes would have to tell owners the id, and every fleet with a stock id would wait 100 ms for each ack, whether or not any of it has two addresses. We emulated that cost, by making every spared batch wait:
+four clients kept their order through nine restarts, and KafkaJS sent a quarter less. So nothing shows that it cannot work. We left it out for that cost, and because it would change the ordinary path too late to be reviewed.

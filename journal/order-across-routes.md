@@ -74,7 +74,7 @@ These clients, and any with `acks=0`, therefore have no fence:
 - For a second after a batch has come through another node than the last, or the partition has come to this owner, each batch waits 100 ms in a queue that is sorted by timestamp. A straggler goes ahead, and
   those behind it wait for it, for up to 1 s. So a route that lags costs no error and no disorder. Timestamps that are equal, or have lately gone back on a connection, are ignored, and the old route goes first.
 - Each batch has a number: Java's correlation id, which counts across its connections, or else its first timestamp. It is refused only on a connection that the partition has left, and only if its number
-  is not above the one with which the new route began. Such a batch is overtaken already. Numbers count for nothing once a node has seen two connections with one address and id.
+  is not above the one with which the new route began. Such a batch is overtaken already. Numbers count for nothing at a node that has seen two connections with one address and id, or anywhere once those are known to be two producers.
 - A batch is also refused on the evidence that the rule before the fence went by. It reached its node 100 ms before one that was taken. Or its connection is the older, and its timestamp is behind those of another node's route,
   or behind the partition's greatest when that came to this owner. If its timestamps are not the time of sending, the age of its connection alone decides.
   A client that does not name its software, or shares its id, is refused only a batch that is a second late. One with `acks=0` is never refused.

@@ -23,3 +23,12 @@ Only a request without idempotence is paused, and two idempotent kafka-python pr
 
 They hold for what they claim: no server can close `late-batch`, since in each case two different histories look the same to every node, or the node has to exit.
 They do not show that each case is as rare as it can be. The last is about batches that outlast a stop, and an idle producer's batches were refused with no delay at all.
+
+## An independent review of the refusal that waits for nothing
+
+The change does what it says, and its test fails without it. We found no way in which it loses or repeats an event, or holds a client up: nothing of a refused request reaches a lane,
+nothing without idempotence is taken after it on that connection, and `acks=0`, idempotent batches and `order=fenced` are left alone. Its changes to tests only add one.
+
+It narrows the bug less than its first trial showed. Those producers waited 2 ms between events. Six with `linger.ms=0`, whose batches were 0.1 ms apart, were all reordered in twelve stops, each time by refusals of the stopping node.
+That is the remainder which it names. A stopping node now [goes on forwarding](bug-l11-late-batches.md#what-was-fixed) for them, and this refusal is for the time after that.
+The duplicates above are traced in the same file.

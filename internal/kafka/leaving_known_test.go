@@ -153,3 +153,20 @@ func TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle(t *testing.T
 		}
 	})
 }
+
+// Its connection ends for a straggler, and it stands still just then. It drops the replies that it reads with the end, acks too.
+func TestKafkaPythonThatStandsStillReadsItsLastRepliesApartFromTheEnd(t *testing.T) {
+	var ended atomic.Bool
+	config := Config{linger: func(close func()) {
+		ended.Store(true)
+		close()
+	}}
+	inVirtualTime(t, config, func(t *testing.T, s *testServer) {
+		c := s.dialNamed("kafka-python")
+		s.fenceNext()
+		c.produce(produceRequest(9, "events", eventOf(1))) // a pipe has no buffer, so this stands for its socket
+		if time.Sleep(2 * endGap); ended.Load() {
+			known.Shows(t, "late-batch", "the end is there too when it wakes")
+		}
+	})
+}

@@ -71,17 +71,22 @@ func TestNoLateBatchOfAProducerThatSharesItsIDIsStoredBehindALaterOneAfterAPlann
 	})
 }
 
-// librdkafka or kafka-python makes two batches in one millisecond, and its map changes between them. A straggler would look the same.
-func TestNoTimelyBatchIsRefusedForTheTimestampOfTheOneBefore(t *testing.T) {
-	owner := newStage(t).found()
-	next, old := owner.dial(1, 20), owner.dial(1, 10).warm()
-	owner.elapse(time.Second)
-	burst := owner.stamp()
-	old.want(burst, nil)
-	second := next.send(burst)
-	if owner.settle(); second.Err == ErrOldRoute {
-		known.Shows(t, "late-batch", "it is refused, and its client sends it again behind later ones")
-	} else if second.Err != nil {
-		t.Error(second.Err)
+// A batch is refused with no delay at all, since a straggler would look the same. Either librdkafka or kafka-python makes two batches in one
+// millisecond, and its map changes between them. Or two producers share an address and an id, and no node has seen both.
+func TestNoTimelyBatchIsRefusedForAStraggler(t *testing.T) {
+	for name, younger := range map[string]int64{"a tie": 0, "an unseen twin": 2} {
+		t.Run(name, func(t *testing.T) {
+			owner := newStage(t).found()
+			one, other := owner.dial(1, 20), owner.dial(1, 10).warm()
+			owner.elapse(time.Second)
+			made := owner.stamp()
+			other.want(made+younger, nil)
+			timely := one.send(made)
+			if owner.settle(); timely.Err == ErrOldRoute {
+				known.Shows(t, "late-batch", "it is refused, and its client sends it again behind later ones")
+			} else if timely.Err != nil {
+				t.Error(timely.Err)
+			}
+		})
 	}
 }
