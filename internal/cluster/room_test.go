@@ -103,6 +103,25 @@ func TestSmallNodesYieldOnceTheGroupsOutgrowThemAndComeBackWhenThoseFit(t *testi
 	}
 }
 
+func TestANodeYieldsWhileTheCatalogIsTooLargeForItAndNotForOthers(t *testing.T) {
+	n := newRoomyNetwork(t, largeRoom, smallRoom)
+	large, small := n.nodes[0], n.nodes[1]
+	runWith := func(room int64, owners ...*testNode) {
+		t.Helper()
+		large.local.RoomForCatalog, small.local.RoomForCatalog = room, room
+		n.run(20 * time.Second)
+		n.wantEvenlyOwned(owners...)
+	}
+	runWith(overfill*smallRoom, large, small)
+	runWith(overfill*smallRoom+1, large)
+	n.wantNoRole(small)()
+	runWith(smallRoom, large, small)
+	runWith(2*overfill*largeRoom, large, small)
+	runWith(largeRoom, large)
+	large.stopped = true
+	runWith(largeRoom, small)
+}
+
 func TestANodeKeepsItsWorkUnlessHalfOfTheNodesCanHoldTheGroups(t *testing.T) {
 	for name, rooms := range map[string][]int64{
 		"all are small":         {smallRoom, smallRoom, smallRoom},

@@ -107,7 +107,7 @@ func (n *Node) callSelf(ctx context.Context) (answered bool) {
 func trouble(v *routing.View) string {
 	switch {
 	case v.LacksRoom:
-		return "the cluster's groups do not fit this node's --memory, and other nodes can hold them; give it as much as they have, or delete unused groups"
+		return "the cluster's groups, or its topics, users and ACLs, do not fit this node's --memory, and other nodes can hold them; give it as much as they have, or delete unused ones"
 	case v.Self.Condition == format.Stuck:
 		return "the store leaves this node's segments undecided or its reads unanswered, and not other nodes'; check its path to the store"
 	case v.Self.Condition == format.Slow:

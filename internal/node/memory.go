@@ -71,6 +71,11 @@ func (c Config) memory() memory {
 	}
 }
 
+// roomFor is the room for groups of a node whose share a catalog of so many bytes would just fill.
+func (m memory) roomFor(catalogBytes int) int64 {
+	return int64(float64(catalogBytes) / float64(m.catalog) * float64(m.groups))
+}
+
 // sharedMemory is an [archive.Memory]. Whoever needs more than all of it has it alone.
 type sharedMemory struct {
 	bytes int64

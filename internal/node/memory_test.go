@@ -22,6 +22,14 @@ func TestTheTailGivesWayToStacksWithoutACollection(t *testing.T) {
 	}
 }
 
+// So a node can tell by another's stated room whether that has a share for the catalog.
+func TestACatalogThatFillsANodesShareAsksForThatNodesRoom(t *testing.T) {
+	small, large := Config{MemoryBytes: 128 << 20}.memory(), Config{MemoryBytes: 64 << 30}.memory()
+	if room := small.roomFor(int(large.catalog)); room < large.groups*99/100 || room > large.groups*101/100 {
+		t.Errorf("it asks for %d bytes, and that node has %d", room, large.groups)
+	}
+}
+
 func TestANodeIsPressedWhileItsRuntimeIsOverItsLimit(t *testing.T) {
 	n, last := assembleDeafNode(t, storeio.NewMemory()), collection{}
 	n.pauses = nil // a starved test is no pause

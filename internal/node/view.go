@@ -75,6 +75,7 @@ func (n *Node) local() cluster.Local {
 		ShortOfMemory: n.shortOfMemory.Load(),
 		Computed:      cpuTime() / time.Duration(runtime.GOMAXPROCS(0)),
 	}
+	local.RoomForCatalog = n.config.memory().roomFor(snapshot.Bytes())
 	if server := n.server.Load(); server != nil {
 		local.Crowding = uint8(server.Crowding() * format.MaxCrowding / transport.MaxCrowding)
 		local.Pressed = server.Pressed()

@@ -57,7 +57,7 @@ type View struct {
 	Sought []format.NodeID
 	// Fitness is what the node makes of its own work.
 	Fitness fitness.Verdict
-	// LacksRoom says that the node yields to others, because they can hold the cluster's groups and it cannot.
+	// LacksRoom says that the node yields to others, because they can hold the cluster's groups and catalog and it cannot.
 	LacksRoom bool
 	// Dial are the peers to keep a connection to.
 	Dial []*format.Statement
