@@ -51,7 +51,12 @@ The same node now peaks at 35 MiB, or 66 if it was there while the groups grew. 
 It is now a witness for larger nodes, and one that is unvisited holds nothing for it (`TestSmallNodesComeBackWhenThoseThatTheyYieldedToCannotWork`). The price: it also comes back, and loads the groups, if the last large node is only slow, or wrongly guesses that it is unvisited.
 A node also came back when another small one was seen at work, and then each kept the other there. It now stays out while any node can hold the groups (`TestASmallNodeDoesNotComeBackWhenTheGroupsOutgrowAnotherOneToo`).
 
-**What is left.** A node that has yielded begins to load lanes when it is cut off, until heartbeats show that the others live (`small-and-cut-off`). Waiting for those would delay its taking over from nodes that have frozen, and has not been tried.
+**When it is cut off.** A node that had yielded counted only larger ones in reach, so it came back and loaded lanes: for 0.2 s if it was alone, and for the whole cut if another small one was with it.
+It now stays out while a larger node, together with a neighbour, is beyond its reach and shows by heartbeats that it lives, or has not yet had the time (`TestANodeThatIsTooSmallLoadsNoLaneWhenItIsCutOff`).
+The cost: if the last larger node dies or freezes together with a neighbour, a small one takes over later by 0.4 s and four round trips to the store (`TestANodeThatIsTooSmallServesWhenAllOthersFreeze`).
+
+**What is left.** A larger node that is cut off alone does not count, so a small one loads lanes for as long as that lasts (`small-and-cut-off`). That node has no witness if it cannot work, and may be the one that clients have lost:
+if the small one stayed out, nobody might serve. It also comes back if heartbeats come too late.
 
 A node still loads all groups if fewer than half of the nodes at work can hold them: that one reached 307 MiB once both others were dead. The alternative is that nobody serves the lane, or can delete its groups.
 Only keeping groups' records in the store, instead of in the lane's state, would avoid both. That changes the checkpoint's format and every tenant's reads, and has not been tried.

@@ -18,3 +18,12 @@
 - The fault rig's nodes are equal, and neither it nor a test of real processes expects packs to be merged.
 
 **Not proved.** Small nodes that join one at a time all yield, so one large node can be left to work beside many small ones. A node that is refused packs asks only peers at work whether they are too, so the last large node does not leave for that.
+
+## The fixes above, reviewed in turn
+
+An independent review tried to break them, and they stand. They change no existing test.
+
+**Tried.** 250 random clusters of two to five cores in virtual time, with four sizes of memory, after [the fix for cuts](bug-m2-groups-memory.md#a-node-with-less-memory-than-the-others). All nodes but one at most were frozen, stuck, without the store, without clients or cut off from their peers, together or in turn.
+In each, 30 s later, a sound node was ready and every lane had an owner that could write. Once all was mended, every lane had an owner and none changed hands. Slow nodes and real processes were not tried.
+
+**Found.** `small-and-cut-off` said that the loading stops within a second. It lasted for the whole cut if two small nodes were cut off together, or one from the only other node. The first is fixed, and the line now describes the second.

@@ -1,6 +1,11 @@
 package cluster
 
-import "driftlog/internal/format"
+import (
+	"slices"
+
+	"driftlog/internal/format"
+	"driftlog/internal/presence"
+)
 
 // This file keeps groups from a node that has too little memory for them. Their records are part of a lane's state, so an owner or
 // a standby cannot leave any out, and any node may come to hold them all. So such a node yields, and is neither.
@@ -53,12 +58,24 @@ func (c *Core) othersHold(bytes int64) bool {
 		if m.ID == c.self.ID {
 			continue
 		}
-		if working++; m.RoomBytes > c.self.RoomBytes && m.RoomBytes >= bytes/overfill && !m.Unvisited {
+		if working++; c.holds(m, bytes) {
 			holders++
 		}
 	}
 	// One that came back for another small one's being at work would keep that one at work too.
-	return 2*holders >= working || c.room.lacking && holders > 0
+	return 2*holders >= working || c.room.lacking && (holders > 0 || c.heldBeyondReach(bytes))
+}
+
+func (c *Core) holds(m *presence.Node, bytes int64) bool {
+	return m.RoomBytes > c.self.RoomBytes && m.RoomBytes >= bytes/overfill && !m.Unvisited
+}
+
+// heldBeyondReach keeps a node out when it is the one that is cut off. A holder that is alone does not count: it has no
+// witness if it cannot work, and may be the one that clients have lost.
+func (c *Core) heldBeyondReach(bytes int64) bool {
+	return slices.ContainsFunc(c.nodes.All(), func(m *presence.Node) bool {
+		return m.Condition == format.Ready && c.holds(m, bytes) && c.nodes.MayBeInCompany(m)
+	})
 }
 
 // yieldsToUs reports whether a neighbour would come back if nodes like this one could not work. So it is still a witness of that.

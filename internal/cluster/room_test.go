@@ -190,22 +190,56 @@ func TestASmallNodeDoesNotComeBackWhenTheGroupsOutgrowAnotherOneToo(t *testing.T
 	n.wantEvenlyOwned(n.nodes[1])
 }
 
-func TestANodeThatIsTooSmallLoadsNoLaneWhenItIsCutOff(t *testing.T) {
-	n := newRoomyNetwork(t, largeRoom, largeRoom, smallRoom)
-	small := n.nodes[2]
+// loadingWhileCutOff cuts the small nodes from the large ones, and returns for how long they load lanes. The large ones keep those.
+func loadingWhileCutOff(t *testing.T, larger, smaller int) (loading time.Duration) {
+	n := newRoomyNetwork(t, slices.Concat(slices.Repeat([]int64{largeRoom}, larger), slices.Repeat([]int64{smallRoom}, smaller))...)
+	large, small := n.nodes[:larger], n.nodes[larger:]
 	n.runWithGroups(10*time.Second, largeRoom, nil)
-	n.cut(small, n.nodes[0])
-	n.cut(small, n.nodes[1])
-	var loading time.Duration
-	n.runWithGroups(10*time.Second, largeRoom, func() {
-		if slices.ContainsFunc(small.View().Lanes, func(r routing.Route) bool { return r.Role.Action != routing.Ignore || r.Prepare }) {
+	for _, a := range small {
+		for _, b := range large {
+			n.cut(a, b)
+		}
+	}
+	loads := func(node *testNode) bool {
+		return slices.ContainsFunc(node.View().Lanes, func(r routing.Route) bool { return r.Role.Action != routing.Ignore || r.Prepare })
+	}
+	n.runWithGroups(time.Minute, largeRoom, func() {
+		if slices.ContainsFunc(small, loads) {
 			loading += TickInterval
 		}
 	})
-	n.wantEvenlyOwned(n.nodes[:2]...)
-	if loading > time.Second {
-		t.Errorf("it loads lanes for %v", loading)
-	} else if loading > 0 {
+	n.wantEvenlyOwned(large...)
+	return loading
+}
+
+func TestANodeThatIsTooSmallLoadsNoLaneWhenItIsCutOff(t *testing.T) {
+	for _, small := range []int{1, 2} {
+		if loading := loadingWhileCutOff(t, 2, small); loading > 0 {
+			t.Errorf("%d small nodes load lanes for %v", small, loading)
+		}
+	}
+}
+
+func TestANodeThatIsTooSmallLoadsNoLaneWhenItIsCutOffFromTheOnlyOther(t *testing.T) {
+	if loading := loadingWhileCutOff(t, 1, 1); loading > 0 {
 		known.Shows(t, "small-and-cut-off", "it loads lanes for %v", loading)
+	}
+}
+
+func TestANodeThatIsTooSmallServesWhenAllOthersFreeze(t *testing.T) {
+	for name, cutOff := range map[string]bool{"in reach": false, "beyond reach": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newRoomyNetwork(t, largeRoom, largeRoom, smallRoom)
+			n.runWithGroups(10*time.Second, largeRoom, nil)
+			large, small := n.nodes[:2], n.nodes[2]
+			if cutOff {
+				n.cut(small, large[0])
+				n.cut(small, large[1])
+				n.runWithGroups(10*time.Second, largeRoom, nil)
+			}
+			large[0].stopped, large[1].stopped = true, true
+			n.runWithGroups(3*time.Second, largeRoom, nil)
+			n.wantEvenlyOwned(small)
+		})
 	}
 }

@@ -36,6 +36,8 @@ var (
 	knockWait = store.Wait{RoundTrips: 4, Plus: KnockInterval, AtLeast: KnockInterval + 300*time.Millisecond}
 	// beatLife is how long a heartbeat counts for.
 	beatLife = store.Wait{RoundTrips: 4, Plus: 1400 * time.Millisecond}
+	// proofWait is how long a living node takes to notice that it has lost us, and its next heartbeat to be read here.
+	proofWait = store.Wait{RoundTrips: 4, Plus: 400 * time.Millisecond}
 )
 
 type knock struct {
@@ -142,6 +144,16 @@ func (t *Table) lost(n *Node, reached map[format.NodeID]bool) {
 // beating reports whether a node is alive beyond our reach.
 func (t *Table) beating(n *Node) bool {
 	return !n.Reachable && n.beats >= beatsToProveLife && t.now-n.beatAt < beatLife.At(t.latency)
+}
+
+// MayBeInCompany reports whether a node is beyond our reach together with a neighbour of its, and has either
+// proved its life or not yet had the time.
+func (t *Table) MayBeInCompany(n *Node) bool {
+	accompanies := func(id format.NodeID) bool {
+		peer := t.nodes[id]
+		return peer != nil && !peer.Reachable && slices.Contains(peer.Hears, n.ID)
+	}
+	return !n.Reachable && slices.ContainsFunc(n.Hears, accompanies) && (t.beating(n) || t.now-n.Since < proofWait.At(t.latency))
 }
 
 // ExpectsUs reports whether a lane's owner, if it lives, knows that it may be watched.
