@@ -1,6 +1,6 @@
 # P1 to P3 and H22: promises of time that are still broken
 
-**These bugs are open, and no fix was tried for this page.** Each heading is a name in [the list](../test/known/bugs.txt), which has its test. The fixes are untested ideas.
+**These bugs are open, and no fix was tried unless it says so.** Each heading is a name in [the list](../test/known/bugs.txt), which has its test. The fixes are untested ideas.
 Where a make target outside CI is the only witness, it prints the name beside the miss, and passes or fails as it did. The name says what the miss resembles, and does not prove its cause.
 
 ## overload
@@ -50,6 +50,8 @@ An independent check saw 20.4 s and 50.2 s. It kept no record of the wire, so we
 
 A node with no peer to borrow from reads every slot since the lane's last checkpoint, a thousand in a round trip ([figures](stale-lanes.md#a-long-leap)). The test counts those round trips, and not the processor's time.
 
+Reading faster cannot keep the promise. Any slot may hold events, so all must be read, and ten minutes are 25,800 gets: nearly 5 s at the 5,500 a second that S3 gives a prefix. A fix must store a summary, which is a new format.
+
 **Next:** while checkpoints fail, have the owner put a readers' image of the lane into a segment every few seconds. Segments still land, and a leap could start from the newest image.
 
 ## librdkafka-stalls
@@ -76,10 +78,20 @@ Both symptoms are [franz-go's own](judging-transactions.md#what-it-found-in-drif
 
 ## stalled-seeds
 
-An independent review had three runs of 6,600 end for lack of progress, on an older commit. [An earlier range](ci.md) had three in 10,000, all of garbage that was not collected in a minute. None was traced, and any change to a core deals the seeds anew, so none can be kept as a test.
+An independent review had three runs of 6,600 end for lack of progress, on an older commit. [An earlier range](ci.md) had three in 10,000, all of garbage that was not collected in a minute. Any change to a core deals the seeds anew, so none can be kept as a test.
 `make sim-fresh` reports such a seed, and fails only on safety.
 
-**Next:** trace each that it reports, and turn its cause into a scripted test.
+The earlier three have been traced on 145381b, where they still stall. The review's have not.
+
+| seeds | cause | |
+|---|---|---|
+| 501683, 506843 | A segment was set aside and later deleted, and a late seal then took its slot. The sweep could not read that as a segment, and kept it for ever. | Already fixed. Both seeds pass there with just that fix (`TestALateSealInTheSlotOfASegmentThatWasSetAsideIsCollected`). |
+| 502824 | Retention passed all of a merge's sources while its pack was being put. That freed only the sources, so the new pack waited for a sweep, which took 69 s. | Open. A real lane's sweeps can be an hour apart. `TestAMergedPackGoesAtOnceIfItsEventsWereTrimmedMeanwhile` shows it, with the commits in either order. |
+
+**Tried:** whichever of the merge and the trim is committed later gives the new pack to `Bury`, if every root has passed it. That made the test pass, and 400 seeds.
+But those met the race 126 times, so the fix deals many of the committed seeds anew, and any of them may then stall for another reason. We did not keep it for the sake of one dead pack.
+
+**Next:** make that fix along with another change that deals the seeds anew. Trace each seed that `make sim-fresh` reports, and turn its cause into a scripted test.
 
 ## Known misses that have no line
 

@@ -5,12 +5,14 @@ import (
 	"flag"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
+	"driftlog/test/known"
 )
 
 func TestAQuietLaneIsPackedAndItsSegmentsCollected(t *testing.T) {
@@ -278,4 +280,44 @@ func zombieAt(r *rig, step int) (reached bool) {
 	successor.Abandon()
 	r.takeOver().wantAll(kept...)
 	return reached
+}
+
+// The trim frees the merge's sources, and not its pack. The next sweep is most of an hour away.
+func TestAMergedPackGoesAtOnceIfItsEventsWereTrimmedMeanwhile(t *testing.T) {
+	const sources, mergeTakes = 8, 8 * time.Second
+	for name, trimTakes := range map[string]time.Duration{"the trim is committed first": 0, "the merge is": mergeTakes} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(r *rig) {
+				p, o := r.topic(1)[0], r.takeOver()
+				time.Sleep(3 * time.Hour)
+				packs, merging := map[string]bool{}, make(chan struct{})
+				lands := sync.OnceValue(func() time.Time { close(merging); return time.Now().Add(mergeTakes) }) // with its twins
+				o.link.set(func() {
+					o.link.delay = func(op store.Op, key string) time.Duration {
+						if op == store.Put && strings.HasPrefix(key, "packs/") {
+							if packs[key] = true; len(packs) > sources {
+								return time.Until(lands())
+							}
+						} else if len(packs) > sources && strings.HasPrefix(key, "catalog/") {
+							return trimTakes
+						}
+						return 0
+					}
+				})
+				for range sources - 1 {
+					o.append(p, 100)
+					time.Sleep(30 * time.Second)
+				}
+				o.append(p, 100)
+				<-merging
+				o.DeleteRecords(r.Context(), []*lane.Deletion{{Partition: p, Before: sources}})
+				time.Sleep(settled)
+				if dead := r.verify().DeadPacks; dead == 1 {
+					known.Shows(t, "stalled-seeds", "the merged pack is still there after %v", settled)
+					time.Sleep(2 * time.Hour)
+				}
+				r.wantTidy()
+			})
+		})
+	}
 }
