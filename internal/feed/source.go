@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftlog/internal/chain"
@@ -13,6 +14,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/laneio"
+	"driftlog/internal/pause"
 	"driftlog/internal/routing"
 	"driftlog/internal/timing"
 )
@@ -20,11 +22,14 @@ import (
 const (
 	// bufferBytes is a few TLS records.
 	bufferBytes = 64 << 10
+	// unknownAge is what an echo says is undecided if it is to vouch for nothing.
+	unknownAge = time.Hour
 )
 
 // A Source feeds the lanes that a node owns. It is the shell around their [Supply]s.
 type Source struct {
 	view    func() *routing.View
+	pauses  *pause.Watch
 	metrics *Metrics
 	began   time.Time
 	// imaging is held while an image is made, which takes several times the memory of the image itself.
@@ -46,10 +51,12 @@ type outlets struct {
 type outlet struct {
 	Supply
 	wake chan struct{}
+	// doubting says that it has asked whether the lane has outlasted a pause.
+	doubting atomic.Bool
 }
 
-func NewSource(view func() *routing.View, metrics *Metrics) *Source {
-	return &Source{view: view, metrics: metrics, began: time.Now(), lanes: map[format.LaneID]*outlets{}}
+func NewSource(view func() *routing.View, pauses *pause.Watch, metrics *Metrics) *Source {
+	return &Source{view: view, pauses: pauses, metrics: metrics, began: time.Now(), lanes: map[format.LaneID]*outlets{}}
 }
 
 // Begin takes a lane that has not started yet.
@@ -144,8 +151,15 @@ func (s *Source) change(o *outlet, event func()) {
 }
 
 func (s *Source) take(l *laneio.Lane, o *outlet, ask Ask) {
+	undecided := l.Undecided()
+	// A successor may have written any amount during a pause, and a member would deny all that.
+	if !l.ConfirmedSince(s.pauses.WokeAt()) {
+		if undecided = unknownAge; o.doubting.CompareAndSwap(false, true) {
+			l.ConfirmLane(func(error) { o.doubting.Store(false) })
+		}
+	}
 	var confirm bool
-	if s.change(o, func() { confirm = o.Asked(ask, l.Undecided()) }); confirm {
+	if s.change(o, func() { confirm = o.Asked(ask, undecided) }); confirm {
 		l.ConfirmLane(func(err error) { s.change(o, func() { o.Confirmed(ask.Ticket, err) }) })
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 func (n *Node) assembleReads() {
 	metrics := feed.NewMetrics(n.registry, n.metrics.crossZone.WithLabelValues("feed"))
-	n.source = feed.NewSource(n.View, metrics)
+	n.source = feed.NewSource(n.View, n.pauses, metrics)
 	n.replicas = replica.New(replica.Config{
 		Cluster: n.cluster, Lanes: &n.lanes, MaxLeaps: n.config.memory().leaps(), Feeds: metrics, Registry: n.registry,
 		Owned: func(id format.LaneID) *laneio.Lane { return (*n.owned.Load())[id] },

@@ -1,13 +1,19 @@
 package node
 
 import (
+	"bufio"
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"driftlog/internal/catalog"
+	"driftlog/internal/feed"
 	"driftlog/internal/fold"
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
@@ -52,5 +58,54 @@ func TestAnOwnerThatWakesSaysThatThereIsNothingMoreOnlyIfItStillOwnsTheLane(t *t
 		}
 		stop()
 		tasks.Wait()
+	}
+}
+
+func TestAnOwnerThatWakesVouchesToItsMembersOnlyIfItStillOwnsTheLane(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithCancel(t.Context())
+			var tasks sync.WaitGroup
+			defer tasks.Wait()
+			defer stop()
+			bucket := storeio.NewMemory()
+			client := storeio.NewDriver(bucket, storeio.DriverOptions{})
+			elsewhere := catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {})
+			must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
+
+			n, now := assembleDeafNode(t, bucket), new(atomic.Pointer[time.Time])
+			now.Store(new(time.Now().Add(-2 * pause.Long)))
+			n.source = feed.NewSource(n.View, pause.NewWatch(func() time.Time { return *now.Load() }), feed.NewMetrics(prometheus.NewRegistry(), n.metrics.crossZone.WithLabelValues("feed")))
+			state, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
+			must(t, err)
+			tasks.Go(func() { n.own(ctx, state) })
+			time.Sleep(100 * time.Millisecond)
+			if synctest.Wait(); replaced {
+				_, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID+1, format.NewNonce())
+				must(t, err)
+			}
+			now.Store(new(time.Now()))
+			time.Sleep(time.Millisecond)
+
+			near, far := net.Pipe()
+			defer near.Close()
+			tasks.Go(func() { defer far.Close(); n.source.Serve(ctx, 1, far) })
+			tasks.Go(func() {
+				for err := error(nil); err == nil && sleep(ctx, 10*time.Millisecond); {
+					_, err = near.Write(feed.Ask{}.Encode())
+				}
+			})
+			vouched, messages := false, bufio.NewReader(near)
+			for range 20 {
+				m, err := feed.ReadMessage(messages)
+				if err != nil {
+					break
+				}
+				vouched = vouched || m.Kind == feed.Echo && m.Undecided() < pause.Long
+			}
+			if vouched == replaced {
+				t.Errorf("it was replaced: %t; it vouches for the lane: %t", replaced, vouched)
+			}
+		})
 	}
 }

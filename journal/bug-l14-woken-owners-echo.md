@@ -1,0 +1,12 @@
+# L14: a former owner that woke vouched for its members' replicas
+
+**How it showed.** Seed 501222 of the simulator, on 5a71fb2, as a stale replica. A node woke three epochs after it had lost its lane, and fed a node that had just started.
+That one took its replica for current, though it lacked events that had been acknowledged over a second before.
+
+**The cause.** After a pause an owner's own "nothing more" waits for a confirmation of the lane. Its echoes did not, and a member says the same on their word.
+
+**The fix.** Until the lane is confirmed, an echo says that a put has been undecided for an hour, so it vouches for nothing. The feed asks for that confirmation. Messages keep their format.
+
+**The test.** `TestAnOwnerThatWakesVouchesToItsMembersOnlyIfItStillOwnsTheLane`. The fix is in the node's shell. The simulator's own shell does not have it, since that would deal its seeds anew, so that seed still fails there.
+
+**The cost.** A node that has been paused makes one more trip to the store for each feed, after the pause and on each lane that it takes later. Its members serve events meanwhile, but must look at the store to say that there are no more.
