@@ -81,6 +81,7 @@ Both symptoms are [franz-go's own](judging-transactions.md#what-it-found-in-drif
 An independent review had three runs of 6,600 end for lack of progress, on an older commit. [An earlier range](ci.md) had three in 10,000, all of garbage that was not collected in a minute. Any change to a core deals the seeds anew, so none can be kept as a test.
 `make sim-fresh` reports such a seed, and fails only on safety.
 
+On 5a71fb2 with two fixes for small nodes, none of seeds 500,000 to 505,999 stalled in `TestPromisesHoldThroughFaults`. One found [another bug](bug-l14-woken-owners-echo.md).
 The earlier three have been traced on 145381b, where they still stall. The review's have not.
 
 | seeds | cause | |
