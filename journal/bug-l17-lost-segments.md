@@ -19,7 +19,7 @@ which it has not asked for. If the store will not list the slots, it reads the n
 
 A new owner that had seen nothing itself still went on, though a live node had served the lost segment.
 
-**The fix.** Beside its seals it asks every node in reach how far it has seen the lane (`internal/node/witnesses.go`), and opens no epoch short of the furthest answer.
+**The fix.** Once its seal has landed it asks every node in reach how far it has seen the lane (`internal/node/witnesses.go`), and opens no epoch short of the furthest answer.
 A node remembers that for as long as it runs, whether it was an owner, a standby or a replica, or was only told. The answers are judged after rule 3, so a slot that was collected is not
 taken for lost. An answer from a later epoch shows the loss of an open record too. A hand-over asks nobody, and no core sends anything new.
 Positions in statements lost: they change 43 times a second. So did a reader's receipt in the store, which could land in a live owner's slot, and be folded.
@@ -28,8 +28,16 @@ Positions in statements lost: they change 43 times a second. So did a reader's r
 and `TestATakeoverHearsItsPeersAndWaitsLittleForThoseThatDoNotAnswer`. `TestANodeAsksItsPeersBeforeItTakesALaneOver` and `TestANodeTellsAPeerHowFarItHasSeenALane` fail if a node does not wire the question, or its answer.
 
 **The cost.** A new service, `driftlog-seen`, which release 0.1 refuses, and one connection to each node for each takeover. While a peer is frozen and still counts as in reach, a standby opens its epoch
-no sooner than 50 ms after it began to seal, and any other node 200 ms. The old owner is asked, and not waited for.
+no sooner than 50 ms after its seal has landed, and any other node 200 ms. The old owner is asked, and not waited for.
 A question took about 1.7 ms of processor, both ends together, so among 300 nodes a new owner spends about a quarter of a core-second on each lane, and may not hear them all in time.
+
+### Asking too early
+
+At first the question left beside the seals. An independent review of the proof below found that this fell short of it. While a seal was slow to land, the owner could fill that slot,
+a node that had already answered could serve it, and the store could lose it. The new owner then went on, though that node was alive and in reach.
+
+The question now leaves when the seal has landed, beside the listings. `TestALaneIsNotTakenOverShortOfWhatANodeHasServedWhileTheSealWasOnItsWay` fails without that.
+It costs nothing while all peers answer within a round trip to the store. Beside a frozen peer a takeover is later by one such round trip at most.
 
 ## What is left, and why no fix is possible
 
@@ -60,3 +68,5 @@ Each of these gives up one of its premises, or only changes how much must be los
 | Act on an answer that comes late. | The offsets have been given out by then. |
 
 What would mend it is a second place that does not fail with the first, such as another store. But then the same holds of the two together.
+
+The review read the proof afresh, and it holds. Dense offsets are a promise, so neither premise can go. **No fix is left to try.**

@@ -29,16 +29,23 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 			return nil, err
 		}
 	}
-	var peers func() format.Position
-	if f.AskPeers != nil && !f.HandedOver() {
-		peers = f.AskPeers(f.offered.Epoch >= f.next().Epoch)
-	}
 	var packs store.Pending
 	if f.blank {
 		packs = f.client.Start(ctx, firstPackRequest(f.lane))
 	}
-	if f.next().Epoch != format.NoEpoch {
+	opened := f.next().Epoch != format.NoEpoch
+	if opened {
 		if err := f.seal(ctx); err != nil {
+			return nil, err
+		}
+	}
+	// Until the seal has landed, its slot can still be filled, served and lost. So an earlier answer would prove nothing.
+	var peers func() format.Position
+	if f.AskPeers != nil && !f.HandedOver() {
+		peers = f.AskPeers(f.offered.Epoch >= f.next().Epoch)
+	}
+	if opened && !f.HandedOver() {
+		if err := f.checkSeal(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -105,16 +112,12 @@ func (f *Follower) seal(ctx context.Context) error {
 			return err
 		}
 		if _, sealed := f.ahead[f.next()]; sealed {
-			break
+			return nil
 		}
 		if err := f.visit(ctx, lead, f.sealRequest, true); err != nil {
 			return err
 		}
 	}
-	if f.HandedOver() {
-		return nil
-	}
-	return f.checkSeal(ctx)
 }
 
 // checkSeal makes sure that the seal's slot has never held a committed segment.

@@ -206,6 +206,22 @@ func TestALaneIsNotTakenOverShortOfWhatAnotherNodeHasServed(t *testing.T) {
 	s.wantEnd(s.takeOver(follower), 1)
 }
 
+func TestALaneIsNotTakenOverShortOfWhatANodeHasServedWhileTheSealWasOnItsWay(t *testing.T) {
+	s := newStage(t)
+	owner, follower := s.found(), fold.NewFollower(s, 0)
+	follower.AskPeers = func(bool) func() format.Position {
+		seen := owner.State().Next
+		return func() format.Position { return seen }
+	}
+	s.before = func(r store.Request) {
+		if r.Op == store.Claim {
+			s.before = nil
+			owner.commitAndLose(1, 1)
+		}
+	}
+	s.wantNoTakeover(follower)
+}
+
 func TestALaneIsNotTakenOverShortOfWhatASilentNodeHasServed(t *testing.T) {
 	s := newStage(t)
 	other, _ := s.loseWhatIsServed()
