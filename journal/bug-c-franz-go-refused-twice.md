@@ -46,7 +46,20 @@ Let the coordinator die at the instant that a second node freezes or dies. The m
 All that nodes choose beforehand is the list. If that names two nodes, the shuffle can put them first. If it names one, the second lookup goes to the seed, which is the application's and may lead to the frozen node.
 Only the client can mend this, by retrying a lookup that was refused as it does one that timed out. The recommended dialer makes it do so.
 
-One part is **left to try**. When several nodes are *stopped* at once, only those with a member's heartbeats [wait for it to drop them](bug-n5-stopped-coordinator.md). Every node could, at 0.9 s a stop.
+## Several orderly stops at once
+
+Only a node with a member's heartbeats [waited for it to drop its address](bug-n5-stopped-coordinator.md). The others went at once, and the member's two lookups could go to two of them.
+
+**The fix.** A node that is stopping also waits if another has left or died in the last 0.9 s (`kafka/farewell.go`). It first takes 50 ms to hear of those that were told to stop with it.
+`TestANodeThatIsNoCoordinatorDelaysItsStopWhileMembersMayListAnotherThatHasGone` fails without the wait.
+
+**A trial.** Four nodes of six, the coordinator among them, were stopped at once under 30 members with a heartbeat every 0.3 s. In six rounds 16 of 180 sessions were lost before the fix, and none after.
+
+**The cost.** Each of those stops takes 0.93 s, where most took 0.04 to 0.3 s. An idle node that stops alone takes up to 50 ms longer. The bound of 2 s is as it was.
+
+**What is left of stops.** A member that is not fetching is not nudged. And the first node to stop cannot know of a second stop that has not begun, so it goes at once, and a member may pick it twice.
+Every stop could wait, but kafka-python stays paused until the node has gone, so each would stall its acks for longer than the promised 0.75 s. That is judged from the code, and was not built.
+The fault run's excuse for several stops is as it was. For deaths the proof above stands, so **no fix is left to try**.
 
 ## The rig
 

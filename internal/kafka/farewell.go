@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,11 +34,24 @@ func (f *farewell) leave(c *conn) {
 
 // SeeMembersOff is the last step before Shutdown, for a node that left the brokers at some time, and whose lanes now have other owners.
 func (s *Server) SeeMembersOff(ctx context.Context, left time.Time) {
-	if s.farewell.members.Load() == 0 {
+	if s.farewell.members.Load() == 0 && !s.anotherIsStillListed() {
 		return
 	}
 	select {
 	case <-time.After(max(silenceDelay-time.Since(left), 0) + refreshTime):
 	case <-ctx.Done():
 	}
+}
+
+// anotherIsStillListed reports whether some other node has gone so lately that members may not have dropped it yet. Their
+// coordinator need be neither of the two: a lookup goes to any node.
+func (s *Server) anotherIsStillListed() bool {
+	r, nodes := s.roll.Load(), s.backend.Nodes()
+	return slices.ContainsFunc(r.recent, func(b Broker) bool {
+		if b.ID == s.backend.Self().ID || hasID(nodes.Brokers, b.ID) || slices.Contains(nodes.Silent, b.ID) {
+			return false
+		}
+		a := r.absenceOf(b.ID)
+		return a == nil || r.at-a.since < silenceDelay+refreshTime // the roll may not have it yet
+	})
 }

@@ -193,3 +193,27 @@ func TestOnlyFranzGosClassicMembersDelayAStop(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatIsNoCoordinatorDelaysItsStopWhileMembersMayListAnotherThatHasGone(t *testing.T) {
+	const farewell = silenceDelay + refreshTime
+	for name, test := range map[string]struct {
+		silent     []int32
+		ago, stays time.Duration
+	}{
+		"both at once":            {nil, 0, farewell},
+		"the other just before":   {nil, silenceDelay, farewell},
+		"the other long before":   {nil, farewell + 3*rollInterval, 0},
+		"the other is only quiet": {[]int32{thirdBroker.ID}, 0, 0},
+	} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			s.fake.change(func() { s.fake.idle = []Broker{otherBroker, thirdBroker} })
+			time.Sleep(time.Second + rollInterval/2)
+			s.fake.change(func() { s.fake.idle, s.fake.silent = []Broker{otherBroker}, test.silent })
+			time.Sleep(test.ago + time.Millisecond)
+			left := time.Now()
+			if s.SeeMembersOff(t.Context(), left); time.Since(left) != test.stays {
+				t.Errorf("%s: it stays for %v", name, time.Since(left))
+			}
+		})
+	}
+}
