@@ -78,6 +78,27 @@ These would not even narrow it safely. They were judged from the client's source
 | New nodes name one leader beside old ones. | An old owner takes no appends from a peer. The client also asks any node for Metadata, so it would go from one kind of map to the other in the middle of its retries, which drops or repeats events. |
 | A new node takes every lane. | One node would have all the load, old nodes would take lanes back, and each change of owner is a chance of this loss. |
 | Each lane or partition has a broker id of its own, so that none moves to a broker that has answered. | KafkaJS uses one object for all ids at its seed's address, and keeps only the last id. It would drop the others' events with no fault. |
-| After a failure all brokers get new ids or racks, so that none has answered. | The stored parts come again under new sequences. And the seed's object is kept, so events that move there are still dropped. |
+
+### A fresh id for the one leader was tried, and failed
+
+KafkaJS makes a new object for a broker whose id or rack is new, and that has not answered. So with an old map it would repeat the stored parts of a send, and not drop the rest.
+Four ways to bring that about were built, and each ran on three nodes at write version 1 under 48 producers of KafkaJS 2.2.4. Half were busy, and half sent every 2 or 3 s.
+
+- **An old map.** Idempotent producers had the owners' map, all nodes then began to name one leader, and one was killed. About 30,000 events were acknowledged in a run.
+- **A change of build.** Producers without idempotence, which asked for Metadata each second, ran while the nodes were put back in turn to the build without the change. About 105,000 were.
+
+| the one leader's map has | old map: lost | twice | change of build: lost | twice |
+|---|--:|--:|--:|--:|
+| nothing new, as now (the worst of three runs) | 72 | 0 | 0 | 0 |
+| a second id for that node | 12 | 120 | 22,632 | 8 |
+| another rack for that node | 8 | 224 | 0 | 192 |
+| both (the worse of two runs with an old map) | 0 | 112 | 0 | 204 |
+| another rack for every node | 16 | 216 | 0 | 192 |
+
+None ends the loss, since the object at the seed's address is never made anew. And each harms a case that is exact now, so none was kept:
+
+- The seed's object keeps the second id when a node without the change names the first. By the client's source every later send is then empty, and succeeds.
+- A new rack makes KafkaJS close the seed's connection and open it again. The send that follows fails with a closed connection though it is stored, and is repeated. With every rack new, an upgrade did that as a rollback did.
+- With racks, idle idempotent producers stored whole sends twice, where now they store them once. By the source, a send that cannot connect leaves the old object among those still to be sent to, beside the new one.
 
 **No fix is left to try.**

@@ -33,6 +33,6 @@ The tests of the fix, and those above, fail when the line that each is about is 
 ## Whether a fix is left
 
 Both proofs hold. No new code is on the path between old nodes, and the two histories of an unkeyed event are alike to every node.
-For the minutes in which a client keeps its old map, a new id for the one leader might turn some losses into duplicates. It would not end either, and was not built.
+For the minutes in which a client keeps its old map, a new id for the one leader might turn some losses into duplicates. It would not end either. It has since been [tried, and failed](bug-l9-kafkajs-one-leader.md#a-fresh-id-for-the-one-leader-was-tried-and-failed).
 
 A second independent review read this one's changes to three tests, the fake backend and a mutant, and found each as strict. By their source, earlier builds skip the heartbeat's new hint.
