@@ -36,3 +36,17 @@ Both proofs hold. No new code is on the path between old nodes, and the two hist
 For the minutes in which a client keeps its old map, a new id for the one leader might turn some losses into duplicates. It would not end either. It has since been [tried, and failed](bug-l9-kafkajs-one-leader.md#a-fresh-id-for-the-one-leader-was-tried-and-failed).
 
 A second independent review read this one's changes to three tests, the fake backend and a mutant, and found each as strict. By their source, earlier builds skip the heartbeat's new hint.
+
+## A third review, with real nodes
+
+An independent review tried to break the five mends, and found no fault in them. It ran 48 producers of KafkaJS 2.2.4 against three nodes at write version 1, on a bucket that release 0.1 had made.
+No send failed, and no event was lost or stored twice:
+
+| each node in turn was | producers | acknowledged events |
+|---|---|--:|
+| killed and restarted | idempotent | 70,524 |
+| frozen for 4 s | idempotent | 77,376 |
+| stopped and restarted, in four runs, one with a zone for each node | without idempotence, and with up to four sends at once | about 107,000 a run |
+
+By reading: a batch that is too short for a header is not looked into, and at write version 2 no new condition holds. A node that has just started takes the others for new until it has read their heartbeats,
+so for about a round trip to the store it may name one leader beside an old node. That is within `kafkajs-before-upgrade`. The review ran no old node beside new ones, and no other client.
