@@ -41,7 +41,15 @@ The tests are `TestTheOldestFranzGoIsProtectedUnderAnyClientIDAtANodeThatHasRest
 
 We also ran the real 1.18.1 by hand, with an id of its own and a deadline of 5 s, with its version and without. Its node was restarted, and then puts took 6 s for 12 s. Before, it gave two events up in each run. Now it waited, and had its ack.
 
-**Cost.** A franz-go that gives its release pays nothing new, unless that is before 1.18.1. One that hides it does, and so does one in a binary with no record of its modules, as `go test` builds:
+**A node leaves word for the next process.** The epoch does nothing for a client that greets one process and first produces at the next, or whose id is from an earlier build. So a node also keeps the hashes of the oldest clients'
+hosts and ids in `greeters/ID` ([greeters.go](../internal/node/greeters.go)). It reads that as it starts, and puts it at most once a second, only if it has met another such client. Nothing waits for either. The object has
+16,384 hashes at most, and is never deleted. Earlier builds neither read nor list it, and `driftlog verify` does not. A hash may outlive its client, so a connection must have franz-go's traits too.
+The tests are `TestANodeKnowsTheOldestClientsThatGreetedEarlierProcesses` and `TestTheOldestFranzGoIsProtectedInAnyEpochIfAnEarlierProcessLeftWordOfIt`.
+
+We ran the real 1.18.1 again, as a consumer that began to produce after its node was killed and restarted, and puts then took 6 s for 14 s. Before, it gave up 816 of 1,329 events, four of them stored, and began a new epoch. Now all 1,332 had acks.
+
+**Cost.** Each start has one more get. A program that moves from such a release to 1.20.7, on the same host and with the same id, is still taken for the older on connections where it does not greet.
+A franz-go that gives its release pays nothing else, unless that is before 1.18.1. One that hides it does, and so does one in a binary with no record of its modules, as `go test` builds:
 
 - From 1.22.0 it goes to another node one retry later, and keeps a refused batch past its deadline. So does any unknown client with those two traits.
 - An earlier one, or one that is capped below ApiVersions v5, pays what 1.18.1 does: it gets no hints.
@@ -52,7 +60,8 @@ We also ran the real 1.18.1 by hand, with an id of its own and a deadline of 5 s
 Releases before 1.20.7 give a batch up after any code, so only silence protects them. One with a `client.id` of its own does not get it if:
 
 - it gives another software name, or is capped below Kafka 2.4 and so gives none; or
-- the node has restarted at the same address since the client greeted it, and the producer has no high epoch. It then had its id from an earlier build, or from a node that had already restarted so.
+- the node has restarted at the same address since the client greeted it, and has no word of it, and the producer has no high epoch. The process that it greeted was then of an earlier build, or ended before its put had landed,
+  about a second later. Or the connection's first batch came before the new process's get was answered.
 
 Such a client can still store events twice. That is open as `unrecognised-franz-go`, and `TestTheOldestFranzGoIsProtectedWhereNothingTellsWhatItIs` shows the node's answer in each case.
 
@@ -70,7 +79,14 @@ We then closed only if the reply had no ack. That spared franz-go, and left it u
 
 **Nor can a node make the client greet again.** It keeps a broker's versions until Metadata drops that broker or changes its address or rack, and it retries at the old address before it has any such Metadata.
 
-**Left to try.** Two things could narrow what is left, and neither would end it:
+**Closing only a lone request's connection failed too.** We reset the connection of a client with franz-go's traits and no known release, if the reply had no ack and no other request was under way. These are real clients under another name:
 
-- Nodes could keep their greeters in the store. That would protect a client that first produces after its node has restarted. It needs a new kind of object, and does nothing for a client that greeted only an earlier build.
-- A node could close the connection if the reply has no ack and no other request is under way. That would protect only a producer whose every partition at that node is refused, one request at a time.
+| | as it is | with the reset |
+|---|---|---|
+| 1.18.1, an event every 20 ms, puts of 6 s | gave up 815 events, four of them stored, and began a new epoch | gave up 899, four of them stored, and began a new epoch |
+| 1.18.1, one event at a time, the same | gave up two, one of them stored | gave up none |
+| 1.21.7 and 1.22.4, a partition that moves 2 s after they start | an ack in 0.3 s | an ack in 3.9 s, where 3 s is promised |
+
+No run stored an event twice. That takes other batches under way when one is given up, and the reset did nothing for the producer that had those. It starved no healthy partition.
+But it takes the hint away from sound releases, which then wait until they may ask for Metadata. To reset only for a batch in doubt, and still tell of a refusal, protected neither producer.
+To reset only those that greet with v3 or less would still catch a new release whose versions are capped. We kept none of it, and know of nothing else to try.

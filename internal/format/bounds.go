@@ -94,6 +94,8 @@ func decodes(head []byte, kind Kind) (err error) {
 		_, err = DecodePack(head)
 	case KindSpill:
 		_, err = DecodeSpill(head)
+	case KindGreeters:
+		_, err = DecodeGreeters(head)
 	default: // it has no counts
 		_, err = Unwrap(head, kind)
 	}

@@ -54,6 +54,7 @@ const (
 	KindSpill             Kind = 20
 	KindBuild             Kind = 21
 	KindSparse            Kind = 22
+	KindGreeters          Kind = 23
 )
 
 var (

@@ -14,6 +14,7 @@ import (
 //	catalog-checkpoints/~SLOTS               the catalog, folded                   only for a quick start
 //	ids/~BLOCK                               claims on producer ids                kept forever
 //	brokers/ID                               which address a broker id belongs to  kept forever
+//	greeters/ID                              the oldest clients that it has met    only hints
 //	members/NODE, knock                      who is alive                          only hints
 //	epochs/LANE/EPOCH                        open records                          kept forever
 //	segments/LANE/EPOCH/SLOT                 segments and seals                    closing seals are kept forever
@@ -37,6 +38,7 @@ const (
 	CatalogCheckpointsPrefix = "catalog-checkpoints/"
 	IDBlocksPrefix           = "ids/"
 	BrokersPrefix            = "brokers/"
+	GreetersPrefix           = "greeters/"
 	HeartbeatsPrefix         = "members/"
 	EpochsPrefix             = "epochs/"
 	SparsePrefix             = "sparse/"
@@ -52,6 +54,7 @@ func IDBlockKey(block int64) string {
 	return fmt.Sprintf("%s%019d", IDBlocksPrefix, math.MaxInt64-block)
 }
 func BrokerKey(id int32) string       { return fmt.Sprintf("%s%010d", BrokersPrefix, id) }
+func GreetersKey(id int32) string     { return fmt.Sprintf("%s%010d", GreetersPrefix, id) }
 func TrialKey(node NodeID) string     { return TrialsPrefix + node.String() }
 func HeartbeatKey(node NodeID) string { return HeartbeatsPrefix + node.String() }
 

@@ -39,6 +39,26 @@ func EncodeBroker(address string) []byte {
 	return e.Object()
 }
 
+// EncodeGreeters is what a node leaves for the next process with its broker id: hashes of some clients' hosts and ids.
+// It needs no write version, since earlier builds neither read nor list its key.
+func EncodeGreeters(clients []uint64) []byte {
+	e := Begin(KindGreeters, 0)
+	EncodeList(e, clients, (*Encoder).Uint)
+	return e.Object()
+}
+
+func DecodeGreeters(object []byte) ([]uint64, error) {
+	d, err := Unwrap(object, KindGreeters)
+	if err != nil {
+		return nil, err
+	}
+	clients := DecodeList(d, (*Decoder).Uint)
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	return clients, nil
+}
+
 // EncodeKnock is what a node writes to make the others look at the heartbeats. Only that it differs matters.
 func EncodeKnock(nonce Nonce) []byte {
 	e := Begin(KindKnock, 0)

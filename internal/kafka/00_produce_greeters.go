@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"driftlog/internal/batch"
@@ -9,7 +11,8 @@ import (
 
 // franz-go up to 1.20.7 names itself only on its first connection to a broker. But it is on a later one that it retries a
 // batch whose answer was lost. So a node remembers such clients, by their host and client.id.
-// A node that restarts forgets them, so the oldest are also given producer epochs by which any node knows their batches.
+// The oldest must be known after a restart too. So they are given producer epochs by which any node knows their batches,
+// and for those that have yet to ask for one, a node leaves its [OldestGreeters] in the store.
 
 const (
 	// forLaterConnections are the workarounds without which such a connection may store events twice.
@@ -27,6 +30,55 @@ type greeters struct {
 	byKey map[uint64]workaround.Set
 }
 
+// OldestGreeters are the [Client] keys that have greeted this broker id as the oldest franz-go, in this process or an earlier one.
+// Another program may have such a key by now, so it gets no workaround unless its batches look like franz-go's too.
+type OldestGreeters struct {
+	mu    sync.Mutex
+	keys  map[uint64]bool
+	added int
+}
+
+// Add forgets some other for each that is past maxGreeters.
+func (g *OldestGreeters) Add(keys ...uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.keys == nil {
+		g.keys = map[uint64]bool{}
+	}
+	for _, key := range keys {
+		if !g.keys[key] {
+			makeRoomForGreeter(g.keys)
+			g.keys[key] = true
+			g.added++
+		}
+	}
+}
+
+// Since returns all the keys and how many have ever been added, or no keys if that count is as it was.
+func (g *OldestGreeters) Since(was int) (keys []uint64, added int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.added != was {
+		keys = slices.Collect(maps.Keys(g.keys))
+	}
+	return keys, g.added
+}
+
+func (g *OldestGreeters) has(key uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.keys[key]
+}
+
+func makeRoomForGreeter[V any](byKey map[uint64]V) {
+	if len(byKey) == maxGreeters {
+		for other := range byKey {
+			delete(byKey, other)
+			break
+		}
+	}
+}
+
 // rememberGreeter follows ApiVersions.
 func (c *call) rememberGreeter() {
 	needs, g := workaround.Set(c.conn.workarounds.Load())&forLaterConnections, &c.conn.server.greeters
@@ -37,16 +89,16 @@ func (c *call) rememberGreeter() {
 		return
 	}
 	key := clientOf(c.conn.Host(), c.clientID).Key
+	if needs.Has(workaround.NoRefusals) {
+		c.conn.server.config.OldestGreeters.Add(key)
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.byKey == nil {
 		g.byKey = map[uint64]workaround.Set{}
 	}
-	if len(g.byKey) == maxGreeters && g.byKey[key] == 0 {
-		for other := range g.byKey {
-			delete(g.byKey, other)
-			break
-		}
+	if g.byKey[key] == 0 {
+		makeRoomForGreeter(g.byKey)
 	}
 	g.byKey[key] |= needs
 }
@@ -67,9 +119,14 @@ func (c *call) remembered() workaround.Set {
 	return g.byKey[key]
 }
 
+// rememberedAsOldest is likewise false of a connection that has greeted.
+func (c *call) rememberedAsOldest() bool {
+	return c.conn.greeting.Load() == 0 && c.conn.server.config.OldestGreeters.has(clientOf(c.conn.Host(), c.clientID).Key)
+}
+
 // firstEpoch is for a producer with no transactional id. To any client but the oldest franz-go, one epoch is as good as another.
 func (c *call) firstEpoch() int16 {
-	if c.conn.greetedAsOldestFranzGo() || c.remembered().Has(workaround.NoRefusals) {
+	if c.conn.greetedAsOldestFranzGo() || c.rememberedAsOldest() {
 		return oldestFranzGosEpoch
 	}
 	return 0
@@ -87,7 +144,7 @@ func (c *call) suspectFranzGo(p *produce) {
 	for i := range p.partitions {
 		if b := batch.First(p.partitions[i].records); b != nil && b.Idempotent() && !b.Transactional() {
 			has := workaround.Set(c.conn.workarounds.Load())
-			oldest := b.ProducerEpoch() >= oldestFranzGosEpoch || c.remembered().Has(workaround.NoRefusals)
+			oldest := b.ProducerEpoch() >= oldestFranzGosEpoch || c.rememberedAsOldest()
 			c.conn.workarounds.Or(uint64(c.conn.server.recognizer.Suspect(&c.conn.origin.traits, has, c.clientID, b.LeaderEpoch(), oldest)))
 			return
 		}

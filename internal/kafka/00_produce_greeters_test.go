@@ -126,6 +126,43 @@ func TestTheOldestFranzGoIsProtectedUnderAnyClientIDAtANodeThatHasRestarted(t *t
 	}
 }
 
+// Its producer began under an earlier build, or has yet to begin.
+func TestTheOldestFranzGoIsProtectedInAnyEpochIfAnEarlierProcessLeftWordOfIt(t *testing.T) {
+	config, later := Config{OldestGreeters: new(OldestGreeters)}, likeFranzGo{clientID: "checkout", produce: 11}
+	inVirtualTime(t, config, func(t *testing.T, s *testServer) {
+		s.dialLike(likeFranzGo{greeting: 3, software: "kgo", version: "v1.18.1", clientID: "checkout"})
+	})
+	inVirtualTime(t, config, func(t *testing.T, s *testServer) {
+		if epoch := s.firstEpochOf(later); epoch != oldestFranzGosEpoch {
+			t.Errorf("it begins in epoch %d", epoch)
+		}
+		if got := s.refusalsOf(later); len(got) > 0 {
+			t.Errorf("in epoch 0 it is told %v", got)
+		}
+	})
+	for _, namesake := range []likeFranzGo{
+		{clientID: "checkout", produce: 11, hasLeaderEpoch: true},
+		{clientID: "checkout", produce: 11, firstID: 1},
+		{greeting: 5, software: "kgo", version: "v1.22.4", clientID: "checkout", produce: 13},
+	} {
+		inVirtualTime(t, config, func(t *testing.T, s *testServer) {
+			if got := s.refusalsOf(namesake); !slices.Equal(got, []int16{codeRetry, codeRetry}) {
+				t.Errorf("%+v is told %v", namesake, got)
+			}
+		})
+	}
+}
+
+func TestTheOldestGreetersAreBounded(t *testing.T) {
+	var g OldestGreeters
+	for key := range uint64(maxGreeters + 10) {
+		g.Add(key)
+	}
+	if keys, _ := g.Since(0); len(keys) != maxGreeters || !g.has(maxGreeters+9) {
+		t.Errorf("%d are kept", len(keys))
+	}
+}
+
 func TestTheOldestFranzGoIsProtectedOnALaterConnectionWhenItsProduceIsCapped(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.dialLike(likeFranzGo{greeting: 3, software: "kgo", version: "v1.18.1", clientID: "checkout"})

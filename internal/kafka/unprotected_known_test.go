@@ -15,7 +15,7 @@ func TestTheOldestFranzGoIsProtectedWhereNothingTellsWhatItIs(t *testing.T) {
 	for name, client := range map[string]likeFranzGo{
 		"with a name of its own":        {greeting: 3, software: "checkout", version: "1", clientID: "checkout", produce: 11},
 		"capped too low to name itself": {greeting: 2, clientID: "checkout", produce: 7},
-		"it greeted an earlier process, and had no producer id from this build": {clientID: "checkout", produce: 11},
+		"it greeted an earlier process, which left no word and gave it no id": {clientID: "checkout", produce: 11},
 	} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			client.producerEpoch = s.firstEpochOf(client)

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/kafka"
+	"driftlog/internal/store"
+)
+
+// greetersInterval bounds the puts that clients can cause by greeting, which they do before they log in.
+const greetersInterval = time.Second
+
+// keepGreeters takes over the greeters of the last process with a broker id, and leaves them and its own for the next.
+// They are only hints, so neither the node's start nor any answer waits for it, and a damaged object is replaced.
+func keepGreeters(ctx context.Context, client store.Client, broker int32, greeters *kafka.OldestGreeters) {
+	key := format.GreetersKey(broker)
+	insist := func(r store.Request) store.Result {
+		r.Key, r.Class, r.Impatient = key, store.Flush, true
+		for rest := greetersInterval; ; rest = min(2*rest, time.Minute) {
+			if result := store.Do(ctx, client, r); result.Err == nil || !sleep(ctx, rest) {
+				return result
+			}
+		}
+	}
+	inherited, _ := format.DecodeGreeters(insist(store.Request{Op: store.Get}).Data)
+	greeters.Add(inherited...)
+	for stored := len(inherited); sleep(ctx, greetersInterval); {
+		var keys []uint64
+		if keys, stored = greeters.Since(stored); keys != nil {
+			insist(store.Request{Op: store.Put, Body: [][]byte{format.EncodeGreeters(keys)}})
+		}
+	}
+}
