@@ -20,8 +20,10 @@ A dead coordinator makes that likely. The failed dial does not clear the cache, 
 
 - To list the dead node for longer, as we had proposed, only prolongs the loop. It ends in the same race.
 - To list its id at a living node's address, as is [done for a frozen one](leaving-a-frozen-node.md), would end the loop, since any node serves a transaction. The id must still be dropped in the end, and a request can meet that, but far more seldom.
-  **This is left to try.** Nothing in a Metadata request shows that a client keeps to the old protocol, so it would change how every franz-go leaves a dead node.
-  Every death would then make an alias, and so open a classic member to [`refused-at-an-alias`](bug-n5-stopped-coordinator.md#what-is-left-refused-at-an-alias) at the next.
+  **We wrote this, and did not keep it.** For 13 s after a death, Metadata gave franz-go the dead id at a living node's address. In virtual time, a classic member of 1.22.4 then lost a second node, its coordinator, 8 s after the first.
+  It gave up its session in 33 runs of 100, against none without the alias: that is [`refused-at-an-alias`](bug-n5-stopped-coordinator.md#what-is-left-refused-at-an-alias), after any two deaths.
+  To give the alias only to capped clients would not do, since a capped member gave up in 34 runs of 100, and a client that transforms a topic is both a member and a producer.
+  We saw no gain either. The race did not show in that rig: a transactional producer outlived its coordinator in 100 runs of 100, with the alias and without.
 
 **A partition that stops.** `undoStagedBatches` in `sink.go` sets a partition to the batch that it had staged, even if an earlier one has been put back meanwhile. It runs when AddPartitionsToTxn fails for want of a connection.
 A link that breaks can bring about both, with no answer from any node, and the client then sends nothing that a node could answer otherwise. [A scripted broker showed that](judging-transactions.md#what-it-found-in-driftlog). 1.22.5 has the same code.

@@ -74,7 +74,9 @@ But that request is the one by which franz-go's tools list the brokers, so a mer
 
 Both symptoms are [franz-go's own](judging-transactions.md#what-it-found-in-driftlog), before KIP-890. Only "unknown broker" is named in a run: a client that stops sending shows as one that did not finish.
 
-**Next:** [give a killed node an alias](bug-old-clients-and-dead-coordinators.md#old-transactions-fail). Report the other to franz-go.
+**Tried:** [an alias for a killed node](bug-old-clients-and-dead-coordinators.md#old-transactions-fail), which cost group members their sessions.
+
+**Next:** report both to franz-go.
 
 ## stalled-seeds
 
