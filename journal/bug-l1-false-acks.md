@@ -55,6 +55,8 @@ A franz-go that gives its release pays nothing else, unless that is before 1.18.
 - An earlier one, or one that is capped below ApiVersions v5, pays what 1.18.1 does: it gets no hints.
 - Either can meet [`abort-awaits-a-deleted-topic`](bug-n6-freed-sequence.md) after any refusal, as the named releases can.
 
+A module that is replaced, and required only as `v0.0.0-...`, gives that as its version. It is taken for one of the oldest, and gets no hints. `kgo.SoftwareNameAndVersion` with the true release spares a current one all of this.
+
 ## What is left
 
 Releases before 1.20.7 give a batch up after any code, so only silence protects them. One with a `client.id` of its own does not get it if:
