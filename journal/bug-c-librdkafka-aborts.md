@@ -120,13 +120,16 @@ Where the client would have reported -1, it now reports that batch after the nex
 ## A late retry
 
 An overtaken batch is now sent again, behind as many later ones as were stored while its thread was held up. [A review](review-of-lone-acks.md) held threads for 0.4 s, and saw up to ten.
-Behind five or more, the owner searches its log, and each such retry got its offset. But if DeleteRecords, retention or cleaning has removed the batch in that instant, the owner takes it for a new start of the sequences.
-It answers OUT_OF_ORDER_SEQUENCE_NUMBER, which is fatal. The client used to report offset -1 there, or abort.
+Behind five or more, the owner searches its log, and each such retry got its offset. But if DeleteRecords, retention or cleaning has removed the batch in that instant, the owner has nothing to compare it with.
+The node answers OUT_OF_ORDER_SEQUENCE_NUMBER, which is fatal. The client used to report offset -1 there, or abort.
 That is `overtaken-and-deleted`, and `TestALateRetryOfLibrdkafkasIsNotOutOfOrder` shows it.
 
-The search also used to stop short with LogAppendTime, if the application gave a later batch older timestamps. It now goes on as it does for Java, outside transactions:
-`TestALateRetryOfLibrdkafkasIsLookedForWhateverItsTimestampsAndNotLeftInDoubt`. It still stops for sequence 0, since a producer that has really begun again would otherwise wait for the whole log to be read.
-That is part of the open bug, and `TestALateRetryOfLibrdkafkasIsFoundThoughLaterBatchesHaveOlderTimestamps` shows both cases. Left to try there: let that search go on for a bounded number of reads.
+The search also used to stop short with LogAppendTime, if the application gave a later batch older timestamps. **That is fixed:** it now goes on as it does for Java, for every sequence and in transactions too.
+Sequence 0 was left out at first, since a producer that has [really begun again](bug-h13-endless-searches.md) would wait for the whole log to be read. But librdkafka does not begin again within an epoch.
+By its source, it keeps a partition's count even while Metadata leaves that partition out. So the search needs no bound on its reads, which would only have narrowed the bug.
+A forwarded batch says so in a bit that only transactions used, which an owner of an earlier build ignores.
+The tests are `TestALateRetryOfLibrdkafkasIsLookedForWhateverItsTimestampsAndNotLeftInDoubt`, `TestLibrdkafkasFirstBatchIsLookedForWhateverItsTimestamps`, and for the owner's part `TestALateRetryOfLibrdkafkasIsFoundThoughLaterBatchesHaveOlderTimestamps`.
+The cost falls on a client that gives librdkafka's name and does begin again: it may wait for a long search before it is refused.
 
 **Tried, and worse:** Java's answer, REQUEST_TIMED_OUT. We ran librdkafka 2.16 through the proxy above for 30 or 60 s, with one failure in three holding its thread for 0.4 s and a delivery timeout of 8 s. A reader deleted each event as soon as it had it.
 
@@ -137,7 +140,7 @@ That is part of the open bug, and `TestALateRetryOfLibrdkafkasIsFoundThoughLater
 
 The batch stays at the head of its partition until its delivery timeout. The client then [begins a new epoch](bug-l19-new-epochs.md), and sends its other unanswered batches again as new. So we kept the fatal error.
 
-**For a deleted batch, no complete fix is possible.** A thread can be held for any time, and no node can know that it is. So whatever number of batches an owner remembers, and however long a deletion waits, a retry can come when nothing is left to compare it with. The client then has four reactions:
+**For a deleted batch, no complete fix is possible, and none is left to try.** A thread can be held for any time, and no node can know that it is. So whatever number of batches an owner remembers, and however long a deletion waits, a retry can come when nothing is left to compare it with. The client then has four reactions:
 
 | answer | what librdkafka does |
 |---|---|

@@ -37,3 +37,14 @@ func TestABatchThatMustBeItsPartsFirstSaysSoToTheOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchThatIsNoNewStartSaysSoToTheOwner(t *testing.T) {
+	for _, noNewStart := range []bool{false, true} {
+		sent, inlet := numbered(0, idempotent), &Inlet{intake: &Intake{}}
+		sent.NoNewStart = noNewStart
+		var got request
+		if _, whole := inlet.cutRequest(appendRequest(nil, 0, Destination{}, &sent, ownerClock{}, time.Time{}), &got); !whole || got.NoNewStart != noNewStart || got.RaisesEpochs {
+			t.Errorf("it arrives as %+v", got.Append)
+		}
+	}
+}

@@ -39,7 +39,7 @@ func (partition *producePartition) outcome() (offset, start int64, err error) {
 	case !partition.decided.Load():
 		return -1, -1, errUndecided
 	case a.TransactionalID != "" && (errors.Is(a.Err, lane.ErrPartClosed) || errors.Is(a.Err, lane.ErrOutOfOrder)):
-		return -1, -1, abortable(a) // if it is stored, that is in a transaction that will not commit
+		return -1, -1, partition.produce.conn.abortable(a) // if it is stored, that is in a transaction that will not commit
 	case a.InDoubt: // whatever the last owner's reason, it did not speak for those before
 		return -1, -1, refusal{codeInDoubt, a.Err.Error()}
 	case errors.Is(a.Err, lane.ErrDuplicate) && partition.produce.conn.mayHaveStalled(a.Batch):
@@ -55,10 +55,11 @@ func (partition *producePartition) outcome() (offset, start int64, err error) {
 	}
 }
 
-// mayHaveStalled is true of a batch that one of librdkafka's threads may have held while any number of later ones were stored. A new start is at 0.
+// mayHaveStalled is true of a batch that one of librdkafka's threads may have held while any number of later ones were stored.
 // It is looked for as Java's would be. But if it has been deleted the client must stop: left in doubt, it ends by storing other batches twice.
+// Sequence 0 has [lane.Append.NoNewStart] instead, so that an owner still refuses it as it would any new start.
 func (c *conn) mayHaveStalled(b batch.Batch) bool {
-	return c.gets(workaround.LoneAcks) && b.Idempotent() && !b.Transactional() && b.BaseSequence() > 0
+	return c.gets(workaround.LoneAcks) && b.Idempotent() && (b.BaseSequence() > 0 || b.Transactional())
 }
 
 // code is for the batch's outcome. A refusal speaks for one attempt, and no node knows of the earlier ones. A client

@@ -295,3 +295,30 @@ func TestALateRetryOfLibrdkafkasIsLookedForWhateverItsTimestampsAndNotLeftInDoub
 		}
 	})
 }
+
+func TestLibrdkafkasFirstBatchIsLookedForWhateverItsTimestamps(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.holding = true })
+		for _, try := range []struct {
+			software, version       string
+			req                     *kmsg.ProduceRequest
+			noNewStart, retriesLate bool
+			want                    *kerr.Error
+		}{
+			{"librdkafka", "2.16.2", produceRequest(10, "events", sequenced(0)), true, false, kerr.OutOfOrderSequenceNumber},
+			{"librdkafka", "2.16.2", sequencedInTransaction(0), false, true, kerr.UnknownProducerID},
+			{"kgo", "v1.22.4", produceRequest(10, "events", sequenced(0)), false, false, kerr.OutOfOrderSequenceNumber},
+		} {
+			c := s.dialAs(try.software, try.version)
+			c.send(try.req)
+			synctest.Wait()
+			s.fake.change(func() {
+				if a := s.fake.held[0]; a.NoNewStart != try.noNewStart || a.RetriesLate != try.retriesLate {
+					t.Errorf("%s, in transaction %q: it is no new start: %t, and may be a late retry: %t", try.software, a.TransactionalID, a.NoNewStart, a.RetriesLate)
+				}
+			})
+			s.decide(0, lane.ErrOutOfOrder, false)
+			expectCode(t, try.software, c.produced(try.req)[0].ErrorCode, try.want)
+		}
+	})
+}

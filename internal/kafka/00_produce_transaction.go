@@ -9,6 +9,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/lane"
 	"driftlog/internal/part"
+	"driftlog/internal/workaround"
 )
 
 // produceRaisesEpochsVersion is the first that a client uses only if each of its transactions has an epoch of its own (KIP-890).
@@ -40,9 +41,9 @@ func (p *produce) forbidden() error {
 // A client that aborts may give the sequence of a batch that was stored after all to its next transaction, and franz-go would take
 // OUT_OF_ORDER_SEQUENCE_NUMBER for fatal. Java takes UNKNOWN_PRODUCER_ID for a log that has been cut, and sends the batch again until it times out.
 // It gets what Kafka says after a timeout, and of a sequence. Kafka Streams recovers from those two, and shuts down at INVALID_TXN_STATE.
-func abortable(a *lane.Append) error {
+func (c *conn) abortable(a *lane.Append) error {
 	switch {
-	case !a.RetriesLate:
+	case !c.gets(workaround.LateRetries):
 		return refusal{kerr.UnknownProducerID.Code, a.Err.Error()}
 	case errors.Is(a.Err, lane.ErrPartClosed):
 		return refusal{kerr.InvalidProducerEpoch.Code, a.Err.Error()}

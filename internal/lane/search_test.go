@@ -72,14 +72,14 @@ func TestALateRetryOfLibrdkafkasIsNotOutOfOrder(t *testing.T) {
 	}
 	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
 	s.wantOffset(owner.finish(owner.send(7, 0, 1, 1)), 1)
-	if deleted := owner.finish(owner.send(7, 0, 0, 1)); deleted.Err == ErrOutOfOrder {
+	if deleted := owner.finish(owner.sendAs(Append{Batch: header(7, 0, 0, 1), NoNewStart: true})); deleted.Err == ErrOutOfOrder {
 		known.Shows(t, "overtaken-and-deleted", "the batch was at offset 0")
 	} else {
 		s.wantError(deleted, ErrDuplicate)
 	}
 }
 
-// With LogAppendTime, only the application's timestamps tell such a retry from a new start.
+// With LogAppendTime, the application's timestamps would make such a retry look like a new start.
 func TestALateRetryOfLibrdkafkasIsFoundThoughLaterBatchesHaveOlderTimestamps(t *testing.T) {
 	const batches = 200
 	s := newStage(t)
@@ -87,7 +87,7 @@ func TestALateRetryOfLibrdkafkasIsFoundThoughLaterBatchesHaveOlderTimestamps(t *
 	send := func(sequence int32, late bool) *sent {
 		b := timed(uint64(batches-sequence), header(7, 0, sequence, 1))
 		b.AskForAppendTime()
-		return owner.finish(owner.sendAs(Append{Batch: b, RetriesLate: late}))
+		return owner.finish(owner.sendAs(Append{Batch: b, RetriesLate: late, NoNewStart: sequence == 0}))
 	}
 	for sequence := range int32(batches) {
 		owner.finish(owner.send(8, 0, sequence, 1))
@@ -96,11 +96,7 @@ func TestALateRetryOfLibrdkafkasIsFoundThoughLaterBatchesHaveOlderTimestamps(t *
 		s.wantOffset(send(sequence, false), int64(batches+sequence))
 	}
 	s.wantOffset(send(1, true), batches+1)
-	if first := send(0, false); first.Err == ErrOutOfOrder {
-		known.Shows(t, "overtaken-and-deleted", "the batch is still in the log")
-	} else {
-		s.wantOffset(first, batches)
-	}
+	s.wantOffset(send(0, false), batches)
 }
 
 // The owner cannot tell this from a producer that heard its ack, and then had the same event again: see journal/bug-l19-new-epochs.md.
