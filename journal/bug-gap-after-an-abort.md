@@ -19,7 +19,7 @@ The history has no sequences, so the seven are told apart by their errors and ti
 
 Both refusals are right. The first batch must not pass for a retry, and the second looks just like one that has overtaken another.
 
-**It is not new:** the test below fails in the same way at 4444092. The [lone ack](bug-c-librdkafka-aborts.md#an-ack-that-covers-one-batch) plays no part. It leaves `acked_msgid` alone, which only the handler of plain acks and the statistics read, and no purge or change of epoch does.
+**It is not new:** the tests below fail in the same way at 4444092. The [lone ack](bug-c-librdkafka-aborts.md#an-ack-that-covers-one-batch) plays no part. It leaves `acked_msgid` alone, which only the handler of plain acks and the statistics read, and no purge or change of epoch does.
 The refusals that keep librdkafka's batches in order come before a batch is stored, so they cannot put one in doubt. The earlier run had two aborts that stranded a batch, where this one had nine.
 
 ## The fix
@@ -34,7 +34,7 @@ librdkafka then sends InitProducerId with the epoch that it has (KIP-360), and r
 | Only in place of a success | No rule of the shard or the lane changes. A client that does not ask for the epoch is where it was before, and one that has a successor is fenced. |
 | No sequence is taken on trust | A lane could let a transaction's first batch have any sequence. But it cannot tell that one from the second, if the first is late. |
 
-**The tests.** `TestLibrdkafkaCommitsAfterAbortingABatchThatWasInDoubt` has the real client and a real node, with one ack turned into an error. The second way needs a race in the client, and no test makes it happen.
+**The tests.** `TestLibrdkafkaCommitsAfterAbortingABatchThatWasInDoubt` has the real client and a real node, with one ack turned into an error. `TestLibrdkafkaCommitsAfterAbortingARequestThatItHadNotSent` has the second way: one request may be in flight, and its ack is held until the abort has dropped the next.
 `TestLibrdkafkaIsSentForANewEpochOnceItsAbortIsDone`, `TestANewEpochAfterAnAbortFencesNoSuccessor` and `TestNoOtherEndOfATransactionAsksForANewEpoch` have the answers.
 
 `make chaos-features`, which first showed it, was run again with its seed at 9f4ab88, and passed: no fault aborted any of 6,215 transactions.

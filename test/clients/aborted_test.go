@@ -3,10 +3,13 @@
 package clients
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"maps"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -51,6 +54,46 @@ func TestLibrdkafkaCommitsAfterAbortingABatchThatWasInDoubt(t *testing.T) {
 	call("begin")
 	h.Tell("send", r.name, 0, "next", 2, "next", "value")
 	call("commit")
+	if read := r.readToTheEnd(); !maps.Equal(read, map[string]int{"next": 1}) {
+		t.Errorf("these are committed: %v", read)
+	}
+}
+
+// One request may be in flight, and its ack is held. So the next is built and not sent. The abort drops that, and leaves its sequence unused.
+func TestLibrdkafkaCommitsAfterAbortingARequestThatItHadNotSent(t *testing.T) {
+	r := newRig(t, 1, func(r *rig) { r.firstNodes = 1 })
+	var stored atomic.Bool
+	holding, release := context.WithCancel(r.ctx)
+	defer release()
+	seed := startRelay(t, r.brokers[0], func(outcome *kmsg.ProduceResponseTopicPartition) {
+		if outcome.BaseOffset >= 0 {
+			stored.Store(true)
+			<-holding.Done()
+		}
+	})
+	var log sharedLog
+	script, err := Librdkafka.StartScript(r.ctx, &log)
+	r.must(err)
+	defer script.Kill()
+	h := script.Open(Settings{"bootstrap.servers": seed, "producer.transactional.id": r.name, "max.in.flight": "1", "producer.batch.num.messages": "1", "debug": "msg,topic"}, func(ScriptReport) {})
+	call := func(name string) error {
+		_, err := h.Call(r.ctx, name)
+		return err
+	}
+
+	r.must(errors.Join(call("init"), call("begin")))
+	h.Tell("send", r.name, 0, "sent", 1, "sent", "value")
+	h.Tell("send", r.name, 0, "unsent", 2, "unsent", "value")
+	r.waitFor("the second request to be built", func() bool { return stored.Load() && strings.Contains(log.String(), "BaseSeq 1,") })
+	aborted := make(chan error, 1)
+	go func() { aborted <- call("abort") }()
+	r.waitFor("the abort to drop it", func() bool { return strings.Contains(log.String(), "[0]: purging queues") })
+	release()
+	r.must(<-aborted)
+
+	r.must(call("begin"))
+	h.Tell("send", r.name, 0, "next", 3, "next", "value")
+	r.must(call("commit"))
 	if read := r.readToTheEnd(); !maps.Equal(read, map[string]int{"next": 1}) {
 		t.Errorf("these are committed: %v", read)
 	}
