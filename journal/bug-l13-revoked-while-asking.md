@@ -30,6 +30,10 @@ An earlier build that takes the shard over just then may go on writing each seco
 An independent review found that the stored wait could outlast the start of a revocation under KIP-848, by a second, or come back when the store turned slow. An earlier build that took over then would never have
 expelled a member that did not let go. A revocation now ends the wait in the same write: `TestAnEarlierBuildDoesNotWaitForEverForARevocationThatFollowsAWait`.
 
+Another independent review tried to break that change, before those below were made, and found no defect. In 1,500 seeded runs three members lost replies, sent bare heartbeats and left, while coordinators changed and the store turned slow.
+A member that was revoking always had a deadline, and never a stored wait. Without the change, 51 runs had both a revocation and a stored wait.
+A classic member's wait is still stored in place of its time to join. By its source, an earlier build ends that rebalance all the same, at the group's own deadline.
+
 Two takeovers still ended the wait, and no longer do:
 
 - **A member that is being told again** of partitions that it had missed has a revocation's deadline in its record, which takeovers must not renew. The wait now takes the place of its session's deadline instead.
