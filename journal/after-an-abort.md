@@ -45,4 +45,4 @@ A node [does not take that pause for a cut from clients](bug-c2-unvisited-after-
 ## What is left
 
 A batch is still refused on a connection that has carried none before, after a takeover or a move, and if it overtakes the hang-up. A TxnOffsetCommit still has its connection closed, which strands nothing.
-So faults can stall librdkafka's abort, which is the open bug `abort-strands-a-batch`. The rig makes one call, and watches the client's statistics meanwhile. Only if an event is left over with none in flight does it repeat the call, and its report lists each time.
+So faults can stall librdkafka's abort, which is the open bug [`abort-strands-a-batch`](bug-abort-strands-a-batch.md). The rig makes one call, and watches the client's statistics meanwhile. Only if an event is left over with none in flight does it repeat the call, and its report lists each time.

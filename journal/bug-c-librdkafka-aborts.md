@@ -60,6 +60,8 @@ In three trials each on three busy cores, the worst gap in acks went from 1.23 s
 
 ### In a transaction
 
+This now holds only for releases that get no lone acks. The others' transactions are [refused nothing for a move](bug-abort-strands-a-batch.md).
+
 librdkafka [cannot abort](../docs/transactions.md#old-and-new-clients) while a refusal is on its way to it, and nodes close its connections after each abort. To refuse every new run would often block the next abort.
 But a transaction ends only when the client has the outcome of all its batches, so its first batch in a partition has overtaken nothing. The node marks the batch that it would have refused, and the owner refuses it only if its part has begun.
 The mark takes a bit that a transaction's forwarded batch did not use, and an owner of an earlier build ignores it.
@@ -100,7 +102,7 @@ An overtaken batch is sent again like any other, and gets its own offset. This n
 |---|---|
 | Every ack, and not only those after a move | A node cannot know that an ack was ignored. And one ack with no error would speak for all the batches before it. |
 | Only releases before 2.17, in any wrapper that gives the library's version | The client's manual says that this code brings no offset. The source passes the offset on in every release that we read, from 1.0 to 2.15, and 2.16 does so in the runs below. A release that followed its manual would lose every offset. |
-| The refusal stays. | It keeps delivery reports in order nearly always, and it covers a release that is not known yet. |
+| The refusal stays, outside transactions. | It keeps delivery reports in order nearly always, and it covers a release that is not known yet. |
 
 We ran librdkafka 2.16 against a real node through the same proxy, with and without transactions, and read every topic back.
 

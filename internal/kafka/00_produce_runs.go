@@ -21,6 +21,7 @@ import (
 //
 // librdkafka cannot abort a transaction while such a refusal is on its way, and each abort ends its connections. But a transaction's first batch
 // in a partition has overtaken nothing. Only the owner knows which that is, so a transaction's batch is refused there: see [lane.Append.OnlyFirst].
+// With [codeLoneAck] a transaction begins its runs unrefused: a report out of order does less harm than an abort that blocks.
 
 var (
 	errBeginsRun     = refusal{codeRetry, "this batch follows none that its connection has stored: send it again"}

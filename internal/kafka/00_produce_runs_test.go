@@ -192,6 +192,36 @@ func TestOnlyTheOwnerRefusesATransactionsBatchThatMayHaveOvertakenAnother(t *tes
 	}
 }
 
+// If it were aborting, it would neither send a refused batch again nor drop it.
+func TestATransactionThatGetsLoneAcksIsRefusedNothingForAMove(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		c := s.dialAs("librdkafka", "2.16.2")
+		s.fake.change(func() { s.fake.holding = true })
+		for _, step := range []struct {
+			sequence  int32
+			onlyFirst bool
+			outcome   error
+			want      *kerr.Error
+		}{
+			{5, false, nil, kerr.DuplicateSequenceNumber},
+			{6, false, lane.ErrNotOwner, kerr.NotLeaderForPartition},
+			{7, true, lane.ErrNotFirst, kerr.NotLeaderForPartition}, // it is behind an error
+			{6, false, nil, kerr.DuplicateSequenceNumber},
+		} {
+			req := sequencedInTransaction(step.sequence)
+			c.send(req)
+			synctest.Wait()
+			s.fake.change(func() {
+				if s.fake.held[0].OnlyFirst != step.onlyFirst {
+					t.Errorf("batch %d must be its part's first: %t", step.sequence, !step.onlyFirst)
+				}
+			})
+			s.decide(step.sequence, step.outcome, false)
+			expectCode(t, step.sequence, c.produced(req)[0].ErrorCode, step.want)
+		}
+	})
+}
+
 // A node has acknowledged batch 4 in each story, and the client has missed that. An ack of batch 5 with no error would speak for both.
 func TestLibrdkafkaCanInferNoAck(t *testing.T) {
 	plain := func(sequence int32) *kmsg.ProduceRequest { return produceRequest(13, "events", sequenced(sequence)) }
