@@ -1,6 +1,6 @@
 # A librdkafka scan never ends
 
-**This bug is open,** as `stale-watermarks`. It loses nothing, and no node gives a wrong answer.
+**This bug is fixed for an outage of the store, and open for a node that is replaced or cut off,** as `stale-watermarks`. It loses nothing, and no node gives a wrong answer.
 
 **How it showed.** Once, in `make chaos-features`, librdkafka began a scan as the store went away, and never finished it. Only a run with `--features` has scans, so no fault run in CI can meet this.
 
@@ -17,12 +17,39 @@ We ran the fault run's own script, with librdkafka 2.16, on real nodes.
 | The same outage, and a client that only asks for offsets. | It got "Unknown partition" until it called `list_topics`, 45 s after the outage. |
 | No outage. Nodes are killed and replaced in turn, and such a client asks about three topics. | Nine partitions of twelve failed until it called `list_topics`, with that error or a timeout. |
 
-**Tried.** A node named itself as the leader of a partition that nobody serves, as it does [for aiokafka](bug-aiokafka-sequence-gap.md). Its refusal then makes the client drop the entry. All six scans finished as the store came back, and the client that only asks recovered too.
-That build still failed the last row, where the client asks no living node about those topics.
+## The fix for an outage
 
-We have not kept it. A node cannot tell that request from an assigned consumer's. So in an outage every librdkafka consumer would move its partitions to whichever node it had last asked, even one that is cut off,
-and such moves are what has [stopped it for good](librdkafka-deadlock.md#a-second-way-to-stop) before.
+A node names itself as the leader of a partition that nobody serves, as it does [for aiokafka](bug-aiokafka-sequence-gap.md). Its refusal makes the client drop the entry, and ask again.
 
-**Left to try:** that same change, with several full fault runs behind it. For a replaced node, Metadata could list its id at a living node's address for 15 minutes, but a node that joins later does not know of it.
+| choice | why |
+|---|---|
+| Only if the request would create no topic, and the connection has carried no append | A producer's batches are better left in its queue than put in doubt. |
+| From release 2.1 | Earlier ones have no leader epochs, by which to ignore a stand-in that is out of date. |
+| Not at a node that is [sending its clients away](bug-h18-marooned.md) | They would dial it again as their leader. |
 
-**The test** is `TestALibrdkafkaConsumerIsNotLeftWithMetadataThatItWillNotRenew`, which shows the reply that begins it. The fault run's script is unchanged, so `make chaos-features` can still fail on this.
+With that, all six scans finished as the store came back, and the client that only asks recovered within a second of it.
+
+A node cannot tell that request from an assigned consumer's, so in an outage those too move their partitions to the node that they last asked. Such moves have [stopped librdkafka for good](librdkafka-deadlock.md#a-second-way-to-stop) before,
+so we looked for harm. These are stock consumers with assigned partitions, on three nodes, and a first form of the fix without the limits above.
+
+| consumers that read on | before | with a stand-in |
+|---|--:|--:|
+| at once, after an outage of 16 s | 120 of 120 | 120 of 120 |
+| within 25 s, if a node also froze 2 s before the outage ended, and stayed frozen | 78 of 120 | 84 of 120 |
+| after one node of two lost the store and its peer | 14 of 14 | 14 of 14 |
+
+Two short fault runs with librdkafka and transactions passed on the fix itself, at 300 events a second. One had 15 outages and cuts from the store, and kept every promise. The other had faults of all kinds, and showed the listed `late-delivery` in a franz-go group.
+
+**The test** is `TestALibrdkafkaConsumerIsNotToldThatAPartitionHasNoLeader`.
+
+**The cost.** In an outage a consumer's fetches are refused, where it used to send none, and its `list_topics` shows a leader for a partition that nobody serves.
+
+## What is left
+
+The entry still goes stale if its leader leaves for good, and no living node is asked about that topic. So it does if the client is older than 2.1, or asks a node that has lost both the store and its peers.
+`TestALibrdkafkaConsumerIsNotLeftWithMetadataThatItWillNotRenew` shows the replies that begin it.
+
+**Tried, and failed:** each node listed the ids of those that had gone, at its own address. Three nodes were replaced in turn by others at new addresses, under eight clients that only ask for offsets.
+All twelve partitions still failed for each client, as without it. A node knows only of those that left while it was there, and a client that asks nobody hears of nothing.
+
+**No complete fix is possible, and none is left to try.** The client fails that call from its cache, or at the old address, so no living node need hear from it. And a broker can only answer.

@@ -3,6 +3,7 @@ package kafka
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -38,13 +39,42 @@ func TestAiokafkaKeepsTheLeadersOfATopicThatANodeHasNotHeardOf(t *testing.T) {
 	})
 }
 
-// For a topic that it is not assigned, it keeps that reply for 15 minutes, and fails each question about the partition's offsets unasked.
-func TestALibrdkafkaConsumerIsNotLeftWithMetadataThatItWillNotRenew(t *testing.T) {
+// For a topic that it is not assigned, it would keep that reply for 15 minutes, and fail each question about the partition's offsets unasked.
+func TestALibrdkafkaConsumerIsNotToldThatAPartitionHasNoLeader(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.ownerless = map[format.Partition]bool{events(0): true} })
+		for isProducer, leader := range map[bool]int32{false: s.fake.self.ID, true: -1} {
+			req := metadataAt(12, "events")
+			req.AllowAutoTopicCreation = isProducer
+			if p := ask[*kmsg.MetadataResponse](s.dialAs("librdkafka", "2.16.1"), req).Topics[0].Partitions[0]; p.Leader != leader || (p.ErrorCode == 0) == isProducer {
+				t.Errorf("a client that creates topics (%t) is told %+v", isProducer, p)
+			}
+		}
+	})
+}
+
+// It does the same once a later reply, about any topic or none, has left out the leader that it has.
+func TestALibrdkafkaConsumerIsNotLeftWithMetadataThatItWillNotRenew(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		time.Sleep(time.Second)
+		s.fake.change(func() { s.fake.idle = nil })
+		time.Sleep(time.Minute)
+		listed := ask[*kmsg.MetadataResponse](s.dialAs("librdkafka", "2.16.1"), &kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{}}).Brokers
+		if !slices.ContainsFunc(listed, func(b kmsg.MetadataResponseBroker) bool { return b.NodeID == otherBroker.ID }) {
+			known.Shows(t, "stale-watermarks", "a broker that went a minute ago is left out")
+		}
+	})
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		time.Sleep(time.Second)
+		s.fake.change(func() {
+			s.fake.idle, s.fake.storeless, s.fake.ownerless = nil, true, map[format.Partition]bool{events(0): true}
+		})
+		time.Sleep(time.Second)
 		if p := ask[*kmsg.MetadataResponse](s.dialAs("librdkafka", "2.16.1"), metadataAt(12, "events")).Topics[0].Partitions[0]; p.Leader < 0 {
 			expectCode(t, "the partition", p.ErrorCode, kerr.LeaderNotAvailable)
-			known.Shows(t, "stale-watermarks", "while nobody serves it")
+			known.Shows(t, "stale-watermarks", "a node that has lost the store and its peer names no leader")
 		}
 	})
 }
