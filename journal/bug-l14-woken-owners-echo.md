@@ -7,6 +7,7 @@ That one took its replica for current, though it lacked events that had been ack
 
 **The fix.** Until the lane is confirmed, an echo says that a put has been undecided for an hour, so it vouches for nothing. The feed asks for that confirmation. Messages keep their format.
 
-**The test.** `TestAnOwnerThatWakesVouchesToItsMembersOnlyIfItStillOwnsTheLane`. The fix is in the node's shell. The simulator's own shell does not have it, since that would deal its seeds anew, so that seed still fails there.
+**The test.** `TestAnOwnerThatWakesVouchesToItsMembersOnlyIfItStillOwnsTheLane`. In the simulator an owner that woke after it was replaced now vouches for nothing, and that seed passes.
+It leaves out the confirmation of an owner that has kept its lane, which would deal a third of its seeds anew ([the review](review-of-woken-feeds-and-small-nodes.md)).
 
 **The cost.** A node that has been paused makes one more trip to the store for each feed, after the pause and on each lane that it takes later. Its members serve events meanwhile, but must look at the store to say that there are no more.

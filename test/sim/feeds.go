@@ -18,8 +18,9 @@ import (
 // This file stands in for the shells of package feed.
 
 const (
-	// feedSilence is the real shells'.
+	// feedSilence and unknownAge are the real shells'.
 	feedSilence = 5 * time.Second
+	unknownAge  = time.Hour
 	zones       = 3
 )
 
@@ -97,7 +98,13 @@ func (s *stream) asked(ask feed.Ask) {
 		return
 	}
 	since, _ := s.owner.owner.Undecided()
-	if s.Asked(ask, max(0, s.owner.clock()-since)) {
+	undecided := max(0, s.owner.clock()-since)
+	// A node that wakes vouches for nothing until its lane is confirmed, which this one never can be.
+	// An owner that has kept its lane is spared that trip to the store, so it vouches whenever a node might.
+	if s.owner.wokeSuperseded() {
+		undecided = unknownAge
+	}
+	if s.Asked(ask, undecided) {
 		s.owner.step(func(o *lane.Owner) {
 			o.Confirm(func(err error) {
 				s.Confirmed(ask.Ticket, err)

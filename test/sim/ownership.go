@@ -98,6 +98,11 @@ func (t *ownership) state() *fold.State { return t.owner.State() }
 // superseded reports whether this is a zombie's ownership. Only the simulator can know.
 func (t *ownership) superseded() bool { return t.truth.chain(t.lane).next.Epoch > t.epoch }
 
+// wokeSuperseded reports whether it was one already when its node last woke from a long pause.
+func (t *ownership) wokeSuperseded() bool {
+	return t.superseded() && t.truth.chain(t.lane).openedAt[t.epoch+1] < t.wokeAt
+}
+
 func (t *ownership) place() {
 	t.step(func(o *lane.Owner) { o.Place(o.Untaken(t.catalog.Snapshot())) })
 }

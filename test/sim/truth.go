@@ -39,6 +39,7 @@ type trueChain struct {
 	next format.Position
 	// closingSeals has the key of each.
 	closingSeals map[string]bool
+	openedAt     map[format.Epoch]time.Duration
 }
 
 // A log is one partition.
@@ -98,7 +99,7 @@ func newTruth(w *world) *truth {
 
 func (t *truth) chain(id format.LaneID) *trueChain {
 	if t.chains[id] == nil {
-		t.chains[id] = &trueChain{next: format.Position{Epoch: format.NoEpoch}, closingSeals: map[string]bool{}}
+		t.chains[id] = &trueChain{next: format.Position{Epoch: format.NoEpoch}, closingSeals: map[string]bool{}, openedAt: map[format.Epoch]time.Duration{}}
 	}
 	return t.chains[id]
 }
@@ -200,7 +201,7 @@ func (t *truth) opened(open format.Open) {
 	if open.Epoch > 0 {
 		c.closingSeals[format.SlotKey(open.Lane, c.next)] = true
 	}
-	c.next = format.Position{Epoch: open.Epoch}
+	c.next, c.openedAt[open.Epoch] = format.Position{Epoch: open.Epoch}, t.now
 	t.advance(open.Lane)
 }
 
