@@ -18,7 +18,7 @@ func (n *Node) assembleReads() {
 	metrics := feed.NewMetrics(n.registry, n.metrics.crossZone.WithLabelValues("feed"))
 	n.source = feed.NewSource(n.View, n.pauses, metrics)
 	n.replicas = replica.New(replica.Config{
-		Cluster: n.cluster, Lanes: &n.lanes, MaxLeaps: n.config.memory().leaps(), Feeds: metrics, Registry: n.registry,
+		Cluster: n.cluster, Lanes: &n.lanes, Pauses: n.pauses, MaxLeaps: n.config.memory().leaps(), Feeds: metrics, Registry: n.registry,
 		Owned: func(id format.LaneID) *laneio.Lane { return (*n.owned.Load())[id] },
 	})
 	n.reads = &reading.Router{

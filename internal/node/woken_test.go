@@ -109,3 +109,45 @@ func TestAnOwnerThatWakesVouchesToItsMembersOnlyIfItStillOwnsTheLane(t *testing.
 		})
 	}
 }
+
+// The watch's clock moves and the node's does not, as when a machine is suspended.
+func TestAMemberThatWasSuspendedLooksAgainBeforeItSaysThatThereIsNothingMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		defer stop()
+		bucket := storeio.NewMemory()
+		client := storeio.NewDriver(bucket, storeio.DriverOptions{})
+		elsewhere := catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {})
+		must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
+		p := format.Partition{Topic: elsewhere.Snapshot().TopicByName("payments").ID}
+
+		owner, member, suspended := assembleDeafNode(t, bucket), assembleDeafNode(t, bucket), new(atomic.Int64)
+		member.pauses = pause.NewWatch(func() time.Time { return time.Now().Add(time.Duration(suspended.Load())) })
+		member.registry = prometheus.NewRegistry()
+		member.assembleReads()
+		state, err := fold.NewFollower(client, 0).TakeOver(ctx, owner.self.ID, format.NewNonce())
+		must(t, err)
+		tasks.Go(func() { owner.own(ctx, state) })
+		time.Sleep(100 * time.Millisecond)
+
+		saysNothingMore := func() bool {
+			synctest.Wait()
+			r := lane.Read{Partition: p, LeaderEpoch: lane.AnyLeaderEpoch, MaxBytes: 1}
+			member.replicas.ReadTraced(&r, 0, 1, true)
+			time.Sleep(100 * time.Millisecond)
+			return r.Err == nil && r.End == 0
+		}
+		if saysNothingMore(); !saysNothingMore() {
+			t.Fatal("it has not read the lane from the store")
+		}
+		suspended.Store(int64(time.Minute))
+		if saysNothingMore() {
+			t.Error("it says that there is nothing more, as of a minute ago")
+		}
+		if !saysNothingMore() {
+			t.Error("it has not looked again")
+		}
+	})
+}

@@ -35,7 +35,10 @@ type Watch struct {
 	last atomic.Pointer[look]
 }
 
-type look struct{ at, wokeAt time.Time }
+type look struct {
+	at, wokeAt time.Time
+	pauses     int
+}
 
 // NewWatch takes the clock, which is time.Now in a node.
 func NewWatch(now func() time.Time) *Watch {
@@ -45,24 +48,29 @@ func NewWatch(now func() time.Time) *Watch {
 }
 
 // WokeAt is when the last pause was seen to be over, or the zero time. Whoever asks first after a pause finds it.
-func (w *Watch) WokeAt() time.Time {
+func (w *Watch) WokeAt() time.Time { return w.look().wokeAt }
+
+// Count is how many pauses there have been.
+func (w *Watch) Count() int { return w.look().pauses }
+
+func (w *Watch) look() look {
 	for w != nil {
 		last := w.last.Load()
 		now := w.now()
 		// The monotonic clock stands still while a machine is suspended. A step of the wall clock only costs clients a retry.
 		gap := max(now.Sub(last.at), now.Round(0).Sub(last.at.Round(0)))
 		if gap < timing.Tick/2 {
-			return last.wokeAt
+			return *last
 		}
-		next := &look{now, last.wokeAt}
+		next := &look{now, last.wokeAt, last.pauses}
 		if gap > Long {
-			next.wokeAt = now
+			next.wokeAt, next.pauses = now, last.pauses+1
 		}
 		if w.last.CompareAndSwap(last, next) {
-			return next.wokeAt
+			return *next
 		}
 	}
-	return time.Time{}
+	return look{}
 }
 
 // PausedSince reports whether the process has woken after a moment.

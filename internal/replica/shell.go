@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/lane"
 	"driftlog/internal/laneio"
+	"driftlog/internal/pause"
 	"driftlog/internal/routing"
 	"driftlog/internal/store"
 	"driftlog/internal/timing"
@@ -26,6 +27,7 @@ const LeapBytes = 4 << 20
 type Config struct {
 	Cluster *cluster.Cluster
 	Lanes   *laneio.Config
+	Pauses  *pause.Watch
 	// Owned returns nil unless this node owns the lane.
 	Owned func(format.LaneID) *laneio.Lane
 	// MaxLeaps may run at once. Half of them stay free for readers.
@@ -120,7 +122,11 @@ func (b *backed) Sight(p format.Partition, leaderEpoch int32) (fold.Sighting, er
 // A shell is Replicas as a [Shell].
 type shell struct{ rs *Replicas }
 
-func (s shell) Now() time.Duration  { return time.Since(s.rs.began) }
+// Now leaps at each pause, by more than any reader forgives. The monotonic clock stands still while a machine is suspended.
+func (s shell) Now() time.Duration {
+	return time.Since(s.rs.began) + time.Duration(s.rs.config.Pauses.Count())*(MaxAge+patience)
+}
+
 func (s shell) View() *routing.View { return s.rs.config.Cluster.View() }
 
 // StoreLatency leaves out puts. Slow ones must not pass for usual, since they may land long before their owner hears of it.
