@@ -53,7 +53,10 @@ A node also came back when another small one was seen at work, and then each kep
 
 **When it is cut off.** A node that had yielded counted only larger ones in reach, so it came back and loaded lanes: for 0.2 s if it was alone, and for the whole cut if another small one was with it.
 It now stays out while a larger node, together with a neighbour, is beyond its reach and shows by heartbeats that it lives, or has not yet had the time (`TestANodeThatIsTooSmallLoadsNoLaneWhenItIsCutOff`).
-The cost: if the last larger node dies or freezes together with a neighbour, a small one takes over later by 0.4 s and four round trips to the store (`TestANodeThatIsTooSmallServesWhenAllOthersFreeze`).
+The cost: if the last larger node dies or freezes together with a neighbour, a small one takes over later by 0.4 s and four round trips to the store (`TestANodeThatIsTooSmallServesWhenAllOthersFreeze`). Nor does it read lanes for clients that can reach only its side of the cut.
+
+An independent review found that two small nodes then stayed out for good if the larger ones' heartbeats landed and their segments did not, so that nobody took appends.
+A node that commits nothing now states no room while smaller ones yield beyond its reach, and those come back (`TestSmallNodesComeBackWhenThoseBeyondTheirReachCommitNothing`). They also do if the fault is the store's, and may then load lanes until the cut ends.
 
 **What is left.** A larger node that is cut off alone does not count, so a small one loads lanes for as long as that lasts (`small-and-cut-off`). That node has no witness if it cannot work, and may be the one that clients have lost:
 if the small one stayed out, nobody might serve. It also comes back if heartbeats come too late.

@@ -35,6 +35,10 @@ func (c *Core) judgeRoom() {
 		limit = c.self.RoomBytes
 	}
 	c.room.lacking = taken > limit && c.othersHold(taken)
+	// Nodes that stay out for its sake, beyond its reach, cannot be witnesses that it commits nothing. So it offers them no room.
+	if c.fitness.Verdict().Stuck && slices.ContainsFunc(c.nodes.All(), func(m *presence.Node) bool { return c.yieldsToUs(m.Statement) && c.nodes.MayBeInCompany(m) }) {
+		c.self.RoomBytes = 0
+	}
 }
 
 func (c *Core) groupBytes() (bytes int64) {
@@ -80,5 +84,5 @@ func (c *Core) heldBeyondReach(bytes int64) bool {
 
 // yieldsToUs reports whether a neighbour would come back if nodes like this one could not work. So it is still a witness of that.
 func (c *Core) yieldsToUs(m *format.Statement) bool {
-	return m.Condition == format.Yielding && m.RoomBytes > 0 && m.RoomBytes < c.self.RoomBytes
+	return m.Condition == format.Yielding && m.RoomBytes > 0 && m.RoomBytes < c.local.RoomBytes
 }

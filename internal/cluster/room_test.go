@@ -243,3 +243,30 @@ func TestANodeThatIsTooSmallServesWhenAllOthersFreeze(t *testing.T) {
 		})
 	}
 }
+
+// The large ones' heartbeats land, and neither can show the other that it is stuck.
+func TestSmallNodesComeBackWhenThoseBeyondTheirReachCommitNothing(t *testing.T) {
+	n := newRoomyNetwork(t, largeRoom, largeRoom, smallRoom, smallRoom)
+	large, small := n.nodes[:2], n.nodes[2:]
+	n.busy = map[format.LaneID]bool{0: true, 1: true, 2: true, 3: true}
+	n.runWithGroups(10*time.Second, largeRoom, nil)
+	for _, a := range large {
+		a.noSegments, a.noProbes = true, true
+		for _, b := range small {
+			n.cut(a, b)
+		}
+	}
+	n.runWithGroups(10*time.Second, largeRoom, nil)
+	n.runWithGroups(20*time.Second, largeRoom, func() {
+		for lane := range n.epochs {
+			if !slices.ContainsFunc(small, func(node *testNode) bool { return node.View().Lanes[lane].Role.Patience.At(storeLatency) > 0 }) {
+				t.Fatalf("no small node would take lane %d", lane)
+			}
+		}
+	})
+	clear(n.cuts)
+	large[0].ailments, large[1].ailments = ailments{}, ailments{}
+	n.runWithGroups(time.Minute, largeRoom, nil)
+	n.wantEvenlyOwned(large...)
+	n.wantNoRole(small...)()
+}
