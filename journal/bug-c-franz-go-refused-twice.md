@@ -56,6 +56,7 @@ Only a node with a member's heartbeats [waited for it to drop its address](bug-n
 **A trial.** Four nodes of six, the coordinator among them, were stopped at once under 30 members with a heartbeat every 0.3 s. In six rounds 16 of 180 sessions were lost before the fix, and none after.
 
 **The cost.** Each of those stops takes 0.93 s, where most took 0.04 to 0.3 s. An idle node that stops alone takes up to 50 ms longer. The bound of 2 s is as it was.
+kafka-python without idempotence stays paused until such a node has gone, so [its acks are later too](review-of-late-questions-and-stops.md).
 
 **What is left of stops.** A member that is not fetching is not nudged. And the first node to stop cannot know of a second stop that has not begun, so it goes at once, and a member may pick it twice.
 Every stop could wait, but kafka-python stays paused until the node has gone, so each would stall its acks for longer than the promised 0.75 s. That is judged from the code, and was not built.

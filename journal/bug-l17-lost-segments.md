@@ -37,7 +37,8 @@ At first the question left beside the seals. An independent review of the proof 
 a node that had already answered could serve it, and the store could lose it. The new owner then went on, though that node was alive and in reach.
 
 The question now leaves when the seal has landed, beside the listings. `TestALaneIsNotTakenOverShortOfWhatANodeHasServedWhileTheSealWasOnItsWay` fails without that.
-It costs nothing while all peers answer within a round trip to the store. Beside a frozen peer a takeover is later by one such round trip at most.
+It costs nothing while all peers answer within a round trip to the store. Beside a frozen peer a takeover is later by as long as its seals took, and by no more than the 50 or 200 ms.
+An answer that is not waited for, such as the old owner's, now has one round trip to the store in which to come, where it had two. See [the review](review-of-late-questions-and-stops.md).
 
 ## What is left, and why no fix is possible
 

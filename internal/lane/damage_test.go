@@ -313,3 +313,40 @@ func TestNoTakeoverFindsDamageInALaneThatOnlyMovesOnMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestARivalThatOvertakesAtAnyStepIsNotTakenForDamage(t *testing.T) {
+	for _, collects := range []bool{false, true} {
+		for steps, reached := 0, true; reached; steps++ {
+			s := newStage(t)
+			last, follower, left := s.found(), fold.NewFollower(s, 0), steps
+			last.commit(0)
+			_, err := follower.CatchUp(t.Context())
+			s.must(err)
+			step := func(store.Request) {
+				if left--; left >= 0 || reached {
+					return
+				}
+				reached, s.before = true, nil
+				last = s.successor()
+				if last.commit(1); collects {
+					last.checkpoint()
+					for slot := range format.Slot(32) {
+						s.must(s.bucket.Delete(t.Context(), []string{format.SlotKey(0, format.Position{Slot: slot})}))
+					}
+				}
+			}
+			follower.AskPeers = func(bool) func() format.Position {
+				step(store.Request{})
+				return func() format.Position { step(store.Request{}); return last.State().Next }
+			}
+			reached, s.before = false, step
+			state, err := s.tryTakeOver(follower)
+			if errors.Is(err, chain.ErrOvertaken) && !errors.Is(err, format.ErrDamaged) {
+				state, err = s.tryTakeOver(follower)
+			}
+			if err != nil || state.Partition(payments).End != last.State().Partition(payments).End {
+				t.Fatalf("collects=%v, after %d steps: %v", collects, steps, err)
+			}
+		}
+	}
+}
