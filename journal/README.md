@@ -163,6 +163,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-l13-revoked-while-asking](bug-l13-revoked-while-asking.md) | L13: librdkafka fetched a partition that it had given up |
 | [bug-l14-member-behind](bug-l14-member-behind.md) | L14: a member denied an event over 600 ms after another node had served it |
 | [bug-l14-woken-owner](bug-l14-woken-owner.md) | L14: a former owner that woke said that there was nothing more |
+| [bug-l14-woken-owners-echo](bug-l14-woken-owners-echo.md) | L14: a former owner that woke vouched for its members' replicas |
 | [bug-l15-store-clock](bug-l15-store-clock.md) | L15: a wrong `Date` expired events and commits |
 | [bug-l16-lost-checkpoints](bug-l16-lost-checkpoints.md) | L16: a lane that had lost its checkpoints started again at offset 0 |
 | [bug-l17-lost-segments](bug-l17-lost-segments.md) | L17: the offsets of lost segments went to other events |
@@ -222,6 +223,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-n4-transactions-first](bug-n4-transactions-first.md) | N4: a new cluster refused transactions until its first topic was made |
 | [bug-n5-stopped-coordinator](bug-n5-stopped-coordinator.md) | N5: a franz-go member gave up its session after one orderly stop |
 | [bug-n6-freed-sequence](bug-n6-freed-sequence.md) | N6: franz-go freed a stored batch's sequence, and lost its next transaction |
+| [bug-abort-strands-a-batch](bug-abort-strands-a-batch.md) | librdkafka's abort blocks |
 | [bug-aiokafka-sequence-gap](bug-aiokafka-sequence-gap.md) | An aiokafka producer never recovered from an outage |
 | [bug-c-aiokafka-never-stops](bug-c-aiokafka-never-stops.md) | aiokafka never stops if its coordinator has just died |
 | [bug-c-failing-by-chance-counts](bug-c-failing-by-chance-counts.md) | Failing by chance: the counts |
@@ -231,6 +233,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-c-kafkajs-commit-at-a-former-owner](bug-c-kafkajs-commit-at-a-former-owner.md) | KafkaJS lost its commit to an owner that had just woken |
 | [bug-c-librdkafka-aborts](bug-c-librdkafka-aborts.md) | librdkafka's producer aborts |
 | [bug-c-race-detector-crashes](bug-c-race-detector-crashes.md) | The race detector crashed in a test that runs in virtual time |
+| [bug-c-rewritten-spill](bug-c-rewritten-spill.md) | Retries timed out because their spill had just been rewritten |
 | [bug-c-sarama-out-of-retries](bug-c-sarama-out-of-retries.md) | One death used up old Sarama's retries |
 | [bug-catalog-on-a-smaller-node](bug-catalog-on-a-smaller-node.md) | A smaller node holds a catalog that it has no room for |
 | [bug-fenced-in-doubt](bug-fenced-in-doubt.md) | The fence left batches unanswered |
@@ -263,9 +266,11 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-damage](review-of-damage.md) | An independent review of the fixes for a damaged store |
 | [review-of-dates-and-members](review-of-dates-and-members.md) | An independent review of the fixes for late requests, late members and logins in doubt |
 | [review-of-expected-failures](review-of-expected-failures.md) | An independent review of new expected failures, mutants and two late fixes |
+| [review-of-franz-gos-epoch](review-of-franz-gos-epoch.md) | Review of the epoch by which old franz-go is known |
 | [review-of-groups](review-of-groups.md) | An independent review of the fixes to groups |
 | [review-of-kafka-pythons-pause](review-of-kafka-pythons-pause.md) | An independent review of kafka-python's pause, and of the proofs about late batches |
 | [review-of-late-changes](review-of-late-changes.md) | An independent review of late changes |
+| [review-of-late-questions-and-stops](review-of-late-questions-and-stops.md) | An independent review of two small fixes |
 | [review-of-leaving-nodes](review-of-leaving-nodes.md) | An independent review: refused packs, a marooned majority, idle nodes and slow spells |
 | [review-of-lone-acks](review-of-lone-acks.md) | An independent review of librdkafka's lone acks |
 | [review-of-long-outages](review-of-long-outages.md) | An independent review: resuming after an outage, and the quota for refused packs |
@@ -279,6 +284,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-race-flags](review-of-race-flags.md) | An independent review of `scripts/race-flags`, and of two suspicions |
 | [review-of-refused-twice](review-of-refused-twice.md) | An independent review of `refused-twice`, and of the answer for a deleted topic |
 | [review-of-reviewers-mends](review-of-reviewers-mends.md) | An independent review of changes that nobody had tried to break |
+| [review-of-rewritten-spills](review-of-rewritten-spills.md) | An independent review of rewritten spills, and of three changes to tests |
 | [review-of-roots-and-room](review-of-roots-and-room.md) | An independent review of the fixes for memory |
 | [review-of-runs-and-wide-requests](review-of-runs-and-wide-requests.md) | An independent review of three fixes for producers |
 | [review-of-security](review-of-security.md) | An independent review of the fixes for S1 to S6, H1, H8, H9, H10 and H25 |
@@ -286,6 +292,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-small-nodes](review-of-small-nodes.md) | An independent review of nodes that yield for lack of room, and of merges that are left out |
 | [review-of-stored-joins](review-of-stored-joins.md) | An independent review of stored joins and claims (H6, H26, H29, H3) |
 | [review-of-stranded-clients](review-of-stranded-clients.md) | An independent review of the fixes for stranded clients |
+| [review-of-woken-feeds-and-small-nodes](review-of-woken-feeds-and-small-nodes.md) | Review of a woken owner's feed, and of nodes that are too small |
 | [review-plain](review-plain.md) | An independent review of the fixes for producers without idempotence |
 | [review-second-round](review-second-round.md) | An independent review of what the other reviews changed |
 | [review-slow-clients](review-slow-clients.md) | An independent review of hanging up on slow clients |
