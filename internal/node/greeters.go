@@ -9,7 +9,7 @@ import (
 	"driftlog/internal/store"
 )
 
-// greetersInterval bounds the puts that clients can cause by greeting, which they do before they log in.
+// greetersInterval bounds the puts that clients can cause by greeting.
 const greetersInterval = time.Second
 
 // keepGreeters takes over the greeters of the last process with a broker id, and leaves them and its own for the next.
@@ -17,7 +17,7 @@ const greetersInterval = time.Second
 func keepGreeters(ctx context.Context, client store.Client, broker int32, greeters *kafka.OldestGreeters) {
 	key := format.GreetersKey(broker)
 	insist := func(r store.Request) store.Result {
-		r.Key, r.Class, r.Impatient = key, store.Flush, true
+		r.Key, r.Class, r.Impatient = key, store.Pack, true // trouble with a Flush would count against the node
 		for rest := greetersInterval; ; rest = min(2*rest, time.Minute) {
 			if result := store.Do(ctx, client, r); result.Err == nil || !sleep(ctx, rest) {
 				return result

@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/kafka"
 	"driftlog/internal/store"
+	"driftlog/internal/storeio"
 )
 
 // greetersStore holds one object, and gives up every request while it is away.
@@ -76,5 +77,33 @@ func TestANodeKnowsTheOldestClientsThatGreetedEarlierProcesses(t *testing.T) {
 		if err := format.DefaultBounds.Check([][]byte{s.object}); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+// greetersRefused is a bucket that fails every put of greeters, as one may that limits the writes to a key.
+type greetersRefused struct{ store.Bucket }
+
+func (greetersRefused) Put(context.Context, string, [][]byte) error { return store.ErrThrottled }
+
+// A node whose store is silent fails /readyz, and gives up its lanes.
+func TestGreetersThatCannotBeStoredDoNotMakeTheStoreSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		driver := storeio.NewDriver(greetersRefused{storeio.NewMemory()}, storeio.DriverOptions{})
+		var greeters kafka.OldestGreeters
+		var keeper sync.WaitGroup
+		greeters.Add(1)
+		keeper.Go(func() { keepGreeters(ctx, driver, 7, &greeters) })
+		var longest time.Duration
+		for range 100 {
+			time.Sleep(301 * time.Millisecond)
+			longest = max(longest, driver.Health().Silence)
+		}
+		if longest > 0 {
+			t.Errorf("the store was silent for %v", longest)
+		}
+		cancel()
+		keeper.Wait()
+		time.Sleep(time.Minute)
 	})
 }
