@@ -46,6 +46,8 @@ hosts and ids in `greeters/ID` ([greeters.go](../internal/node/greeters.go)). It
 16,384 hashes at most, and is never deleted. Earlier builds neither read nor list it, and `driftlog verify` does not. A hash may outlive its client, so a connection must have franz-go's traits too.
 The tests are `TestANodeKnowsTheOldestClientsThatGreetedEarlierProcesses` and `TestTheOldestFranzGoIsProtectedInAnyEpochIfAnEarlierProcessLeftWordOfIt`.
 
+[An independent review](review-of-greeters.md) mended two things. Only a client that has logged in is kept so, and the requests are not in the class by which a node judges its store.
+
 We ran the real 1.18.1 again, as a consumer that began to produce after its node was killed and restarted, and puts then took 6 s for 14 s. Before, it gave up 816 of 1,329 events, four of them stored, and began a new epoch. Now all 1,332 had acks.
 
 **Cost.** Each start has one more get. A program that moves from such a release to 1.20.7, on the same host and with the same id, is still taken for the older on connections where it does not greet.

@@ -89,9 +89,7 @@ func (c *call) rememberGreeter() {
 		return
 	}
 	key := clientOf(c.conn.Host(), c.clientID).Key
-	if needs.Has(workaround.NoRefusals) {
-		c.conn.server.config.OldestGreeters.Add(key)
-	}
+	c.leaveWordOfGreeter()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.byKey == nil {
@@ -101,6 +99,13 @@ func (c *call) rememberGreeter() {
 		makeRoomForGreeter(g.byKey)
 	}
 	g.byKey[key] |= needs
+}
+
+// leaveWordOfGreeter follows ApiVersions and SaslAuthenticate. A stranger must not make the node write.
+func (c *call) leaveWordOfGreeter() {
+	if c.conn.caller.Load() != nil && (c.conn.greetedAsOldestFranzGo() || c.remembered().Has(workaround.NoRefusals)) {
+		c.conn.server.config.OldestGreeters.Add(clientOf(c.conn.Host(), c.clientID).Key)
+	}
 }
 
 func (c *conn) greetedAsOldestFranzGo() bool {

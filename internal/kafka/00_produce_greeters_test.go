@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/lane"
 )
@@ -195,6 +196,33 @@ func TestOldFranzGoIsNudgedOnceItsBatchIsInDoubt(t *testing.T) {
 		s.silence(otherBroker)
 		for try, code := range []*kerr.Error{kerr.RequestTimedOut, kerr.NotLeaderForPartition, nil} {
 			expectCode(t, try, c.produce(produceRequest(13, "events", sequenced(0)))[0].ErrorCode, code)
+		}
+	})
+}
+
+func TestAStrangerLeavesNoWordForTheNextProcess(t *testing.T) {
+	guarded(t, func(t *testing.T, s *testServer) {
+		for _, login := range []struct {
+			likeFranzGo
+			password string
+			kept     int
+		}{
+			{likeFranzGo{greeting: 3, software: "kgo", version: "v1.18.1", clientID: "checkout"}, "a guess", 0},
+			{likeFranzGo{clientID: "checkout"}, testPassword, 1}, // it does not greet again
+			{likeFranzGo{clientID: "refunds"}, testPassword, 1},
+			{likeFranzGo{greeting: 3, software: "kgo", version: "v1.18.1", clientID: "refunds"}, testPassword, 2},
+		} {
+			c, send := s.dialLike(login.likeFranzGo)
+			for _, req := range []kmsg.Request{
+				&kmsg.SASLHandshakeRequest{Version: 1, Mechanism: auth.Plain},
+				&kmsg.SASLAuthenticateRequest{Version: 2, SASLAuthBytes: plainMessage("clerk", login.password)},
+			} {
+				send(req)
+				receive[kmsg.Response](c, req)
+			}
+			if keys, _ := s.config.OldestGreeters.Since(0); len(keys) != login.kept {
+				t.Errorf("after %+v, %d are kept", login, len(keys))
+			}
 		}
 	})
 }

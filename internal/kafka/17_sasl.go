@@ -92,6 +92,8 @@ func (s *Server) saslAuthenticate(c *call, req *kmsg.SASLAuthenticateRequest) {
 	case err != nil:
 		// Clients give up on any error code here, but try again after a closed connection.
 		conn.Drop("too many logins")
+	default:
+		c.leaveWordOfGreeter()
 	}
 	c.reply(resp)
 	if err != nil && conn.caller.Load() == nil {
