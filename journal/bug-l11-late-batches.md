@@ -67,7 +67,8 @@ because kafka-python asks for no Metadata while its other connections are full. 
 **Java was refused for a tie of timestamps.** The same logs showed that. A burst has several batches in one millisecond, and if the map changed between them, the next was taken for a straggler of the last.
 Six producers with ids of their own, `linger.ms=0` and bursts of 32 had 32 batches refused so in nine restarts, 31 of them for a tie, and 52 events reordered. Now a batch wins a tie if its correlation id is above that of the last one taken.
 The same trial then had one refusal, of a true straggler, and one event reordered. The test is `TestJavasNumbersBreakATieOfTimestamps`.
-A legacy carries each such id as one more trail, under a name that no client has, so its layout is the same and it can be twice as long. Earlier builds hold no batch to that trail, and do not bring it up to date, so while they run a straggler can win a tie too.
+A legacy carries each such id as one more trail, under a name that no client has, so its layout is the same and it can be twice as long. Earlier builds hold no batch to that trail, and pass it on without bringing it up to date.
+So its name depends on the partition's end, and a stale one names nobody: `TestACountThatAnEarlierBuildHasPassedOnBreaksNoTie`.
 librdkafka and kafka-python count on each connection, so their ties, and twins that no node has seen together, are [left](#what-no-server-can-do): `TestNoTimelyBatchIsRefusedForAStraggler`.
 
 **A client with `order=fenced` is known by its `client.id` and not its address,** so it has one map and one fence at whatever addresses nodes see it. The cost falls on producers on several machines that share such an id: they get the same nodes, and fence each other

@@ -27,6 +27,10 @@ const CountNode = ^NodeID(0)
 // CountName is the Client of a client's count. No client has that name, so a build that knows nothing of counts holds no batch to one.
 func CountName(client uint64) uint64 { return ^client }
 
+// Bind turns a [CountName] into the name that the count has in this legacy, and back.
+// A build that knows nothing of counts passes them on as they were. Once it has stored more, they then name nobody.
+func (l Legacy) Bind(name uint64) uint64 { return name ^ uint64(l.End)<<1 }
+
 // HeadBytes is the most that a legacy adds to a segment's head.
 func (l Legacy) HeadBytes() int {
 	const legacyBytes, trailBytes = 64, 32

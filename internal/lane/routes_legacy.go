@@ -37,7 +37,9 @@ func (o *Owner) inherit(c *cursor) (horizon, []format.Trail) {
 	}
 	trails := slices.Clone(legacy.Trails)
 	for i := range trails {
-		trails[i].Last = min(trails[i].Last, greatest)
+		if trails[i].Last = min(trails[i].Last, greatest); trails[i].Node == format.CountNode {
+			trails[i].Client = legacy.Bind(trails[i].Client)
+		}
 	}
 	return horizon{c.fence, min(legacy.Rest, greatest)}, trails
 }
@@ -154,7 +156,7 @@ func (o *Owner) legacyOf(c *cursor, clients []knownClient) format.Legacy {
 	for _, t := range l.Trails {
 		key := format.CountName(t.Client)
 		if count, found := counts[key]; found {
-			l.Trails = append(l.Trails, format.Trail{Client: key, Node: format.CountNode, Last: count})
+			l.Trails = append(l.Trails, format.Trail{Client: l.Bind(key), Node: format.CountNode, Last: count})
 			delete(counts, key)
 		}
 	}

@@ -223,3 +223,21 @@ func TestJavasNumbersBreakATieOfTimestamps(t *testing.T) {
 		})
 	}
 }
+
+// An earlier build passes a count on as it does any trail, though it has stored later batches.
+func TestACountThatAnEarlierBuildHasPassedOnBreaksNoTie(t *testing.T) {
+	afterPlannedChanges(t, func(owner *actor, change func(...*spur) *actor) {
+		other, first := owner.dial(1, 20), owner.dial(1, 10)
+		first.Number = 2
+		first.warm()
+		trails := owner.legacies([]format.Partition{payments})[0].Trails
+		stale := trails[len(trails)-1]
+		owner.elapse(time.Second)
+		burst := owner.stamp()
+		first.Number, other.Number = 10, 9
+		first.want(burst, nil)
+		trails = change(other).State().Held(payments).Legacy.Trails
+		trails[len(trails)-1] = stale
+		other.want(burst, ErrOldRoute)
+	})
+}
