@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"time"
 
 	"driftlog/internal/chain"
 	"driftlog/internal/cluster"
@@ -64,9 +65,18 @@ func (n *Node) own(ctx context.Context, state *fold.State) {
 func (n *Node) leaveReceipt(l *laneio.Lane) {
 	var receipt store.Request
 	l.Inspect(func(state *fold.State) { receipt = state.Receipt() })
-	ctx, cancel := context.WithTimeout(context.Background(), store.Silent.At(n.store.Health().Latency))
+	ctx, cancel := context.WithTimeout(context.Background(), n.receiptPatience())
 	defer cancel()
 	store.Do(ctx, n.store, receipt) // nothing that was acknowledged depends on it
+}
+
+// receiptPatience ends in time for the exit, however late a slow store has let the hand-over be.
+func (n *Node) receiptPatience() time.Duration {
+	patience := store.Silent.At(n.store.Health().Latency)
+	if exitBy := time.Duration(n.exitBy.Load()); exitBy != 0 {
+		return min(patience, exitBy-n.now())
+	}
+	return patience
 }
 
 // catchUpWith reads as much of the catalog as a lane has. That is not worth leaving a lane idle for long,

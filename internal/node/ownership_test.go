@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"time"
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/fold"
@@ -57,6 +58,19 @@ func TestANewOwnerThatCannotReadTheCatalogKnowsThatItIsBehind(t *testing.T) {
 	must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
 	if must(t, n.catalog.Refresh(ctx)); n.behindItsLanes() {
 		t.Error("it has caught up, and would still refuse commits")
+	}
+}
+
+// A slow store has held the hand-over up until the stop's last moments.
+func TestAStoppingNodeWaitsForNoReceiptPastItsTimeToExit(t *testing.T) {
+	const left = 100 * time.Millisecond
+	n := assembleDeafNode(t, storeio.NewMemory())
+	if got := n.receiptPatience(); got < store.Silent.AtLeast {
+		t.Errorf("with time to spare it waits for only %v", got)
+	}
+	n.exitBy.Store(int64(n.now() + left))
+	if got := n.receiptPatience(); got > left {
+		t.Errorf("it waits for %v, and has %v left", got, left)
 	}
 }
 
