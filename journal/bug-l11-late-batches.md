@@ -49,6 +49,7 @@ What is sent before that refusal has been read is still refused, and so is a bat
 A batch that is stored and not answered would come twice, so the node passes nothing on within an append's target time of its exit, and with a slow store it does not linger at all.
 Six Java producers sent bursts of four events, with `linger.ms=0`, through twelve stops. Before, all six were reordered, by 36 events of 7,532, and 56 batches were refused. Now none was reordered or refused.
 The cost is that such a producer's later events for that node wait until it has exited, where a refusal sent them elsewhere at once. A stop takes 25 ms more, or as long as the last acks take, within the same 2 s.
+And if the store turns slow only as the node stops, a batch that would have been refused can be stored with no ack, and [come twice](review-of-lingering.md).
 The tests are `TestAStoppingNodeThatLingersTakesTheBatchesOfAProducerThatWasIdle`, `TestANodeThatLingersPassesOnOnlyWhatItsClientWouldReverse`, `TestANodeThatHasLingeredRefusesWhatWaitsAndAwaitsWhatItHasSent` and `TestAStoppingNodeLingersOnlyWhileItCouldStillAnswer`.
 A producer that begins in the node's last moments is refused as before, and `TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle` shows that.
 

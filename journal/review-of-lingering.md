@@ -1,0 +1,24 @@
+# An independent review of lingering, ties and the end that comes apart
+
+These are the last four changes in [the file on late batches](bug-l11-late-batches.md).
+
+## Found
+
+- **Beside an earlier build, a straggler could win a tie.** That build passes a count on unchanged, though it has stored later batches. A count's name now depends on the partition's end: `TestACountThatAnEarlierBuildHasPassedOnBreaksNoTie`.
+- **A stop could take over 2 s with a slow store,** with or without lingering. That is [fixed](bug-late-exit.md).
+- **Lingering has a cost if the store turns slow just as the node stops.** The node has already chosen to linger, and exits before the acks. At 0.7 to 1.2 s a request, six producers had 24 events stored twice in nine stops, and none without lingering.
+  A build without it repeats events too if the store is slow enough: 21 in one of two such runs at a steady 0.2 to 0.5 s. We kept the change, since it ends a disorder that needs no fault at all.
+
+## Tried, and not found
+
+- With the store at a steady 0.2 to 0.5 s a node does not linger. At 0.12 to 0.35 s it sometimes does, and no event was stored twice in 18 stops.
+- Three nodes were stopped at once, six times. Nothing was lost or repeated, two events were reordered against ten before, and no stop took 0.9 s.
+- No trial lost an event that had an ack. `make order` and `make test-upgrade` passed, and so did a fault run with 26 orderly stops.
+- By reading only: no idempotent batch is passed on while a node lingers, release 0.1 never sees a legacy, and the simulator's clients have neither counts nor shared ids, so its seeds are dealt as before.
+
+Not tried: kafka-python may move later batches to another node in the 250 ms for which an unread request waits on its old connection. And an id that was once shared, as when a producer's successor starts beside it, stays so for as long as owners remember it.
+
+## Changes to tests
+
+All are as strict. Two fakes have a new method that is false unless a test sets it, a helper takes a number if one is set, and one comment changed.
+The two new expected failures each excuse one outcome: a refusal as a straggler, and the end of a connection.
