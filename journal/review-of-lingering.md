@@ -6,8 +6,10 @@ These are the last four changes in [the file on late batches](bug-l11-late-batch
 
 - **Beside an earlier build, a straggler could win a tie.** That build passes a count on unchanged, though it has stored later batches. A count's name now depends on the partition's end: `TestACountThatAnEarlierBuildHasPassedOnBreaksNoTie`.
 - **A stop could take over 2 s with a slow store,** with or without lingering. That is [fixed](bug-late-exit.md).
-- **Lingering has a cost if the store turns slow just as the node stops.** The node has already chosen to linger, and exits before the acks. At 0.7 to 1.2 s a request, six producers had 24 events stored twice in nine stops, and none without lingering.
-  A build without it repeats events too if the store is slow enough: 21 in one of two such runs at a steady 0.2 to 0.5 s. We kept the change, since it ends a disorder that needs no fault at all.
+- **Lingering repeated events if the store turned slow just as the node stopped.** The node held batches through a late hand-over, passed them on, and had to exit before the acks.
+  At 0.7 to 1.2 s a request, six producers had 54 events stored twice in 27 stops, against none without lingering. Now it ends once the hand-over is late: `TestAStoppingNodeLingersNoMoreOnceItsHandOverIsLate`.
+  That left 8 stored twice. Some 200 were reordered either way, against 101 without lingering. With the usual store, 24 stops reordered 2 events of 14,700, which we did not trace.
+  What is left is a cost of the change. We kept it, since it all but ends a disorder that needs no fault. A build without it repeats events too when the store is slow: 21 in one of three runs at a steady 0.2 to 0.5 s.
 
 ## Tried, and not found
 

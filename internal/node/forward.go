@@ -117,6 +117,16 @@ func (l *lingering) begin(now, target time.Duration) {
 	}
 }
 
+// watch ends the lingering if the hand-over is late. The store has then turned slow, and what is held for the next owner would get no ack in time.
+func (l *lingering) watch(target time.Duration, handOver func()) {
+	late := time.AfterFunc(target+target/2, func() {
+		l.takesUntil.Store(0)
+		l.passesUntil.Store(0)
+	})
+	defer late.Stop()
+	handOver()
+}
+
 // before reads no clock while the node is not stopping.
 func (n *Node) before(instant *atomic.Int64) bool {
 	until := time.Duration(instant.Load())

@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"driftlog/internal/cluster"
@@ -17,5 +18,20 @@ func TestAStoppingNodeLingersOnlyWhileItCouldStillAnswer(t *testing.T) {
 	takes, passes, exit := time.Duration(l.takesUntil.Load())-now, time.Duration(l.passesUntil.Load())-now, cluster.LeaveWithin+drainTimeout
 	if takes <= 0 || takes+quick > passes || passes+quick > exit {
 		t.Errorf("it takes producers for %v, and passes their batches on for %v of its %v", takes, passes, exit)
+	}
+}
+
+func TestAStoppingNodeLingersNoMoreOnceItsHandOverIsLate(t *testing.T) {
+	const target = 300 * time.Millisecond
+	for took, lingers := range map[time.Duration]bool{target: true, 2 * target: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var l lingering
+			l.begin(time.Hour, target)
+			l.watch(target, func() { time.Sleep(took) })
+			time.Sleep(cluster.LeaveWithin)
+			if takes, passes := l.takesUntil.Load() != 0, l.passesUntil.Load() != 0; takes != lingers || passes != lingers {
+				t.Errorf("after a hand-over of %v it takes producers: %v, and passes batches on: %v", took, takes, passes)
+			}
+		})
 	}
 }
