@@ -1,10 +1,16 @@
 package history
 
 import (
+	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"driftlog/internal/batch"
+	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/lane"
 	"driftlog/internal/store"
 )
 
@@ -94,6 +100,48 @@ func TestWhatCrashesLeaveIsSweptAlthoughNoOwnerLastsThreeSeconds(t *testing.T) {
 		}
 		if dead := r.verify().DeadPacks; dead > 25 {
 			r.Fatalf("100 crashes have left %d dead packs", dead)
+		}
+	})
+}
+
+// Retention runs from the append, and not from its ack. So a producer that waits at a frozen node for longer than that
+// is acknowledged for an event that readers have had, and that has gone.
+func TestARetryAfterItsEventHasExpiredGetsItsOffsetAndStoresNothing(t *testing.T) {
+	run(t, func(r *rig) {
+		const retention = 15 * time.Second
+		p, first := r.topic(1, "retention.ms", fmt.Sprint(retention.Milliseconds()))[0], r.takeOver()
+		draft := batchtest.Draft(batchtest.Events([]byte("a click"))...)
+		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 0
+		b, digest, err := batch.Validate(batchtest.Seal(draft), math.MaxInt32)
+		r.must(err)
+		offsetAt := func(o *owner) int64 {
+			done := make(chan struct{})
+			a := &lane.Append{Partition: p, Batch: b, Digest: digest, Waiter: waiter(func() { close(done) })}
+			o.Append([]*lane.Append{a})
+			<-done
+			r.must(a.Err)
+			return a.Offset
+		}
+
+		first.append(p, 10)
+		sent, offset := time.Now(), offsetAt(first) // an ack that never reaches the producer
+		first.Abandon()
+		o := r.takeOver()
+		for time.Since(sent) < retention {
+			_, err := o.fetch(p, offset, 1)
+			r.must(err)
+			time.Sleep(time.Second)
+		}
+
+		time.Sleep(time.Minute)
+		if again := offsetAt(o); again != offset {
+			r.Errorf("the retry got offset %d, and its original %d", again, offset)
+		}
+		if _, err := o.fetch(p, offset, 1); !errors.Is(err, lane.ErrOutOfRange) {
+			r.Errorf("reading the expired event gave %v", err)
+		}
+		if end := o.lookup(p, lane.Latest, 0).Offset; end != offset+1 {
+			r.Errorf("the partition ends at %d, not %d", end, offset+1)
 		}
 	})
 }
