@@ -1,6 +1,6 @@
 # librdkafka's producer aborts
 
-**This bug is fixed,** by [an ack that covers one batch](#an-ack-that-covers-one-batch). A refusal came first, and only narrowed it.
+**This bug is fixed** by [an ack that covers one batch](#an-ack-that-covers-one-batch), except for [a release that nodes do not know](#a-release-that-nodes-do-not-know). A refusal came first, and only narrowed it.
 
 ## How it showed
 
@@ -118,6 +118,12 @@ The tests are `TestLibrdkafkaCanInferNoAck` and `TestOnlyIdempotentLibrdkafkaOfA
 Where the client would have reported -1, it now reports that batch after the next one: 8 times in those runs. The order in the log is not affected.
 
 **No fix is left to try** for the inference. As with every workaround, the client must keep its name and version, which releases before 1.4 do not send, and the nodes must have been upgraded. When 2.17 comes out, try it and raise the bound in `internal/workaround/table.go`.
+
+### A release that nodes do not know
+
+A client that gets no such acks still has the race, so the promises that an ack has an offset and that no fault is fatal are not kept for it. That is `unrecognised-librdkafka`.
+`TestLibrdkafkaCanInferNoAckUnderAnyNameOrVersion` shows the ack that it would infer from. No real client was run that way.
+The code cannot go to every client that a node does not know, since Java reports offset -1 for it.
 
 ## A late retry
 

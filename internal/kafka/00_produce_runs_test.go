@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/lane"
+	"driftlog/test/known"
 )
 
 // offer reports whether a batch reaches its lane, where it gets the outcome. One that does not must be told to come again.
@@ -253,6 +254,24 @@ func TestLibrdkafkaCanInferNoAck(t *testing.T) {
 			c := s.dialAs("librdkafka", "2.16.1")
 			if got := try(s, c, story(s, c), 5, nil); got.ErrorCode != kerr.DuplicateSequenceNumber.Code || got.BaseOffset != 5 || got.ErrorMessage != nil {
 				t.Errorf("%s: batch 5 gets %+v", name, got)
+			}
+		})
+	}
+}
+
+// The client has timed out on batch 4 and ignored its ack, so it takes an ack of batch 5 with no error for both.
+func TestLibrdkafkaCanInferNoAckUnderAnyNameOrVersion(t *testing.T) {
+	for _, software := range [][2]string{{"librdkafka", "99.0.0"}, {"checkout", "1.0.0"}} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			c := s.dialAs(software[0], software[1])
+			for sequence := range int32(5) {
+				c.append(sequenced(sequence))
+			}
+			got := ask[*kmsg.ProduceResponse](c, produceRequest(13, "events", sequenced(5))).Topics[0].Partitions[0]
+			if got.BaseOffset != 5 || got.ErrorCode != 0 && got.ErrorCode != kerr.DuplicateSequenceNumber.Code {
+				t.Errorf("as %v, batch 5 gets %+v", software, got)
+			} else if got.ErrorCode == 0 {
+				known.Shows(t, "unrecognised-librdkafka", "as %v, its ack speaks for batch 4 too", software)
 			}
 		})
 	}
