@@ -58,6 +58,12 @@ func (n *Network) change(edit func(map[Path]Cut)) {
 	n.cuts, n.changed = next, nil
 }
 
+func (n *Network) inForce() map[Path]Cut {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.cuts
+}
+
 // await returns true once the cuts are as wanted, or false when ctx ends.
 func (n *Network) await(ctx context.Context, wanted func(map[Path]Cut) bool) bool {
 	for {
@@ -114,10 +120,18 @@ func (n *Network) serve(ctx context.Context, caller net.Conn, proxy Proxy) {
 	defer cancel()
 	party := proxy.Caller(caller)
 	forth, back := Path{party, proxy.Party}, Path{proxy.Party, party}
+	isReset := func(cuts map[Path]Cut) bool { return cuts[forth] == Reset || cuts[back] == Reset }
+	reset := func() {
+		_ = caller.(*net.TCPConn).SetLinger(0) // fails only if it is closed already
+		cancel()
+	}
+	if isReset(n.inForce()) { // at once, since no cut holds the TLS handshake of a Wrap
+		reset()
+		return
+	}
 	go func() {
-		if n.await(ctx, func(cuts map[Path]Cut) bool { return cuts[forth] == Reset || cuts[back] == Reset }) {
-			_ = caller.(*net.TCPConn).SetLinger(0) // fails only if it is closed already
-			cancel()
+		if n.await(ctx, isReset) {
+			reset()
 		}
 	}()
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", proxy.Target())

@@ -90,3 +90,16 @@ func TestTheDiallerIsFoundAmongProcesses(t *testing.T) {
 		t.Errorf("got process %d (%v), want this one", pid, err)
 	}
 }
+
+// A proxy that decrypts would show its certificate, which a node that calls its own address takes for an answer.
+func TestAResetEndsANewConnectionBeforeTheProxyDoesAnythingForIt(t *testing.T) {
+	var n Network
+	n.Cut(Reset, Path{Clients, "node"})
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	defer must(net.Dial("tcp", listener.Addr().String())).Close()
+	n.serve(t.Context(), must(listener.Accept()), Proxy{Party: "node", Caller: func(net.Conn) string { return Clients }, Target: func() string {
+		t.Error("the proxy goes on")
+		return ""
+	}})
+}
