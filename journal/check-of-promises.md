@@ -290,7 +290,7 @@ FAIL single-faults broken=[11] safe=true events=754160 ack_p99_ms=3584 probes_la
 
 - **N9, new (11).** In `freeze` one probe never got its event. That had been sent at 9.9 s, just before a node froze at 10 s, and was acked at 50.2 s, in a topic that keeps events for 15 s.
   Its offset, 42, fits a batch that was stored at 10 s. So retention had probably removed it, as it should, before stock franz-go left the frozen node and got the ack for its retry (`stays-at-frozen`).
-  The probes make no allowance for that. It was not proved, and the run stands as failed. Promises 2 and 14 held in it.
+  The probes make no allowance for that. The run stands as failed. Promises 2 and 14 held in it, and [a later check](#n9-an-ack-after-the-event-had-expired) showed that nothing was lost.
 - `single-faults` broke 11 around the cut in which only clients could not reach a node (`named-while-cut`). Stock franz-go waited up to 21.4 s for an ack there, and 9.2 s with the recommended settings (`queued-dials`).
 - Stock franz-go waited 20.3 s at a frozen node in `single-faults`, and 50.3 s in `freeze` (`stays-at-frozen`).
 - Of a live franz-go group's events, 4.0% came over 2 s after their acks in `churn`, and 17.8% in `outage` (`late-delivery`). No node logged an error or a panic.
@@ -301,3 +301,94 @@ FAIL single-faults broken=[11] safe=true events=754160 ack_p99_ms=3584 probes_la
 Twelve that bear on the latest fixes ran once, and **all passed:** four of nodes that are added or restarted in turn, two of transfers through kills and freezes, three of marks and emptied buckets,
 and one each of a slow store's acks, a used sequence, and a partition that is revoked from librdkafka. The tests of open bugs under `internal/` ran too, and each bug showed.
 The other trials and the fault runs were not repeated, so their verdicts are [those of 80b608f](#at-80b608f).
+
+## At 5a71fb2
+
+The list gained promises 170 to 175. Of those 175, 43 were broken, 131 kept and 1 not checked. No workload or fault run lost, repeated or reordered an event that a promise covers.
+Most of the promises that had never been checked were now tried, but only by the project's own tests. 49 is now broken, and 55 could not be judged.
+
+### Workloads
+
+Each ran once, with a new seed, 20270105, and not with its own. They ran two at a time on 32 cores, beside the trials and other work at low priority, at load averages of up to 46. None was void, and **one failed.**
+
+```
+PASS bad-store broken=[] safe=true events=351177 ack_p99_ms=inf probes_late=0/10726 live_over_2s=0% live_max_ms=479.2 rss_mib=212
+PASS catch-up broken=[] safe=true events=1565823 ack_p99_ms=236.8 probes_late=0/27147 live_over_2s=0% live_max_ms=52 rss_mib=448
+PASS churn broken=[] safe=true events=498573 ack_p99_ms=15155.2 probes_late=0/29305 live_over_2s=1.03% live_max_ms=19526.8 rss_mib=239
+PASS freeze broken=[] safe=true events=590133 ack_p99_ms=19578.9 probes_late=0/29057 live_over_2s=0% live_max_ms=228.5 rss_mib=219
+PASS no-retries broken=[] safe=true events=375128 ack_p99_ms=1710.1 probes_late=0/28733 live_over_2s=0% live_max_ms=1848.5 rss_mib=220
+PASS outage broken=[] safe=true events=1013859 ack_p99_ms=47513.6 probes_late=0/13005 live_over_2s=0% live_max_ms=1900 rss_mib=219
+PASS owners-in-a-row broken=[] safe=true events=59713 ack_p99_ms=4935.7 probes_late=0/16341 live_over_2s=0% live_max_ms=1973.7 rss_mib=129
+FAIL single-faults broken=[11] safe=true events=753920 ack_p99_ms=16957.4 probes_late=96/30316 live_over_2s=0.032% live_max_ms=3889.7 rss_mib=456
+```
+
+- `single-faults` broke 11 as only clients lost their way to a node (`named-while-cut`). franz-go waited up to 21.5 s for an ack there (`queued-dials`).
+- Stock franz-go waited 20.1 s at a frozen node in `single-faults`, and 50.3 s in `freeze` (`stays-at-frozen`).
+- In `churn` 3.1% of a franz-go group's events came over 2 s after their acks, and one after 19.5 s (`late-delivery`). One node logged 65 errors as it woke, for reads that had timed out while it was frozen.
+- `bad-store` counted 6,436 duplicates under new epochs (`new-epoch-duplicates`).
+
+### Trials
+
+All 159 ran once: **152 passed and 7 failed.** Five failed as at 80b608f (`late-batch`). Two had passed there:
+
+- With Java under KIP-848 and a freeze every 20 s, one of twelve partitions was still unread 75 s after a member died. The group had removed that member and dealt all twelve (`dead-member-under-pauses`).
+- A new consumer [waited 5 s](#a-new-consumer-that-waited-5-s) beside a slow producer.
+
+A new trial offered each port plain text and each version of TLS, and passed (72). The project's tests under `internal/`, `cmd/` and `test/history` ran and passed, as did those in `test/e2e`, `test/clients` and `test/sim` that the list names.
+So did `make test-apps`. `make chaos`, `make sim`, `make scale`, `make failover` and `make test-upgrade` did not run.
+
+### Fault runs
+
+Each ran once at its full length, on eight cores. **Both failed.** Neither lost an event or tore a transaction. N7 and N8 did not come back.
+
+| run | seed | events | broken | expected failures |
+|---|---|--:|---|---|
+| `make chaos-secure` | 890612005 | 760,425 | "served within 10 s of a cut from clients" seven times in one cut ([N10](#n10-a-node-came-back-during-its-cut)). "a producer that gave up gets no false ack" was not put to the test. | `late-delivery` (0.06%) |
+| `make chaos-features` | 1601 | 740,057 | "no fault aborts a transaction" twice, with "unknown broker". "everything resumes by itself" once: two producers sent nothing more soon after a failed AddPartitionsToTxn. All were franz-go before KIP-890 (`old-transactions-fail`). | `late-delivery` (0.08%) |
+
+In `make chaos-secure` none of the producers that may give up did so. They do that only after a refusal with no earlier doubt, and their long runs of refusals each began with REQUEST_TIMED_OUT. The same seed did that again, so its few faults seem never to bring the case about. `make chaos-features` had 90 such events.
+
+### N9: an ack after the event had expired
+
+**Nothing was lost.** The run [at 93034e9](#at-93034e9) kept only its report, but its seed fixes the load. Made again, that has the same 588,460 events, and the same id and time for this one.
+
+- **It was stored at about 10 s.** It was the 43rd event to be sent to its partition, and has offset 42. Another 140 were sent there before its ack, the first of them 8 ms after it.
+- **It was read.** The live group's count of first reads is 588,460, which is every event.
+- **It was past its retention** by 25 s when it was acked. So that ack answered a retry. The report does not have what the probe was told, so that the event had gone by then is inferred.
+
+Retention runs from the append, which is what 14 and 50 promise. A retry gets its original offset, which is what 27 promises, and a refusal would be untrue.
+So once an ack is later than retention, no answer keeps 11 as well. The run broke 11, which gains no condition, and the bug is the late ack: `stays-at-frozen`.
+`TestARetryAfterItsEventHasExpiredGetsItsOffsetAndStoresNothing` has the story in virtual time.
+
+### N10: a node came back during its cut
+
+A node's clients were cut off by resets. It left the maps within a second, came back 6.6 s into the cut, and left again 2.1 s later. That is what one answered call to its own address would do.
+
+**The rig let such calls through.** With TLS its proxy does the handshake itself, which no cut holds, and the reset came from another goroutine. The node takes any certificate for an answer.
+In a test of the proxy alone, 317 of 80,000 dials got a certificate through a reset. The run does not record the node's calls, so that this was one of them is inferred. A run in plain text has no such leak.
+
+The proxy now resets a new connection before it does anything for it, and none of 80,000 got through: `TestAResetEndsANewConnectionBeforeTheProxyDoesAnythingForIt`. No limit or check has changed.
+The same seed then ran once more, with 773,071 events. It broke no promise, apart from `late-delivery` (0.24%), but **failed again** for the promise that it does not put to the test.
+A cut by silence still lets every handshake through. A node then has only its clients' absence to go by, which takes longer.
+
+### A new consumer that waited 5 s
+
+The trial gives a new franz-go consumer 5 s to read a topic of 512 partitions, of which one has events. It failed in 1 of 24 further runs, and in 4 of 60 that logged the client's requests.
+Each time the client had sent its first Fetch before all of its partitions were ready. That Fetch waited its 5 s, and the next, which added the rest, got the events at once.
+The same happened in 12 of those 60 set-ups, before the slow producer had begun. So the slow producer plays no part, and nodes do what the client asks.
+
+### The edits to the guarantees since 4444092
+
+No promise in the list has been reworded or dropped, and no row of the guarantees' tables has gained a condition.
+
+| edit | verdict |
+|---|---|
+| librdkafka's abort left the known misses, and what is left of it stood under "A condition for librdkafka" | **Weaker.** A bug had become a condition. It is now the open bug [`unrecognised-librdkafka`](bug-c-librdkafka-aborts.md#a-release-that-nodes-do-not-know). |
+| A stopping node's refusals can reorder, among "the known holes" | Not weaker, since only clients that retry are affected, and the list of open bugs had it. The page now names `late-batch`. |
+| `refused-at-an-alias`, `refused-twice` and `overtaken-and-deleted` are known misses | Not weaker: the promises stand, and each is listed. |
+| A slow or cut-off owner, and a cut that begins while a node is idle | Stronger: a condition and a "not promised" became open bugs. |
+| `order=fenced` at two addresses, a request's timeout, the fence's batches in doubt, classic joins, and franz-go's guess | Not weaker: each says that more is kept. |
+| The misses of 600 ms and of needless takeovers are gone | Not weaker: both promises stand, and their tests pass. |
+| Figures for late deliveries, and links | No promise is touched. |
+
+Two workarounds answer success with an error's code: librdkafka's acks, and its aborts. By the letter that is against 80 and 92. Applications are told the truth, so the list counts both as kept, and marks that as a reading.
