@@ -25,7 +25,7 @@ const (
 type settling struct {
 	slow bool // its client is one of those
 	// outlastsOwner says that the wait is stored. It takes the place of the member's task, unless that was running when it gained: then
-	// keepsTask is set, since takeovers must not renew the task, and the wait takes the place of the session.
+	// keepsTask is set, since takeovers must not renew the task, and the wait takes the place of the session until the member is silent.
 	outlastsOwner, keepsTask bool
 	// mayHaveGained says that the last owner could store no wait, and that the member has yet to call.
 	mayHaveGained bool

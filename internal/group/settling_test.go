@@ -274,3 +274,16 @@ func TestACooperativeMemberThatOutasksItsWaitGivesUpEverythingForARound(t *testi
 	answer(r, r.Leave(LeaveRequest{Group: testGroup, Members: []Identity{{Member: answer(r, other).Member}}}))
 	wantEqual(r, c.round(0, 1), []int32{0, 1})
 }
+
+// Its record has room for the wait or for its session, and a takeover must not start that afresh.
+func TestTakeoversCannotKeepADeadMemberThatWasToldAgain(t *testing.T) {
+	r := newRig(t)
+	b := r.tellAgain()
+	r.takeOver()
+	due := r.machine().groups[testGroup].watches[b.Member].session.due
+	for range 3 {
+		r.pass(quietTime)
+		r.takeOver()
+	}
+	wantEqual(r, r.machine().groups[testGroup].watches[b.Member].session.due, due)
+}

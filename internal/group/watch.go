@@ -210,10 +210,10 @@ func (w *watch) toStore() timers {
 		t.lastJoin = joinAnswered
 	}
 	if t.lastJoin == joinAnswered && w.leavesAWait() {
-		if t.settlesBy = w.giveUpAt; w.keepsTask && t.task.running() {
-			t.session = timer{}
-		} else {
-			t.task = timer{}
+		if !w.keepsTask || !t.task.running() {
+			t.task, t.settlesBy = timer{}, w.giveUpAt
+		} else if !t.session.running() { // a silent member may be dead, and then its session matters more
+			t.settlesBy = w.giveUpAt
 		}
 	}
 	t.owesClaim = t.owesClaim && w.group.machine.version.Has(format.StoredClaims)

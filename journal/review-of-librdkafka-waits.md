@@ -1,0 +1,24 @@
+# Review: the longer waits for librdkafka members
+
+An independent review of the last changes for [L13](bug-l13-revoked-while-asking.md), [H3](bug-h3-librdkafka-offset-fetch.md) and [H29](bug-h29-growth-in-rebalance.md).
+
+**Found and fixed.** A member that was being told again had its wait stored in place of its session. If it died then, each takeover in the next 30 s began its session afresh, so it outlived its session and 8.5 s.
+Its session is now stored as any other's is, and the wait only while it is in touch: `TestTakeoversCannotKeepADeadMemberThatWasToldAgain`. The case that this gives back is listed under `revoked-while-asking`.
+
+**Read, and nothing found.**
+
+- Every new wait ends 30 s after the member's last gain, and none puts off the expulsion of a dead member. Its partitions can wait that long for a survivor that shows signs of asking, which docs/guarantees.md now says.
+- At write version 1 a rebalance stands still only if no owner lasts from one heartbeat of a member to its next.
+- A member loses all its partitions only if a change is due, and once for each gain.
+- A report has at most 1,024 clients, is sent once a second however many questions there are, and is dropped after that second. It only lengthens waits that a gain began.
+  An earlier build refuses it, and that fails no other request, since no client's connection is its origin. It takes the peer port's usual path.
+
+**Costs that were not measured.** A report that is out at a frozen owner can hold the reporting node's next request for that shard for up to 1 s, as any passed request can.
+With a `max.poll.interval.ms` under 22 s, one late sign can count as asking all through the wait, and cost a needless round.
+
+**Changed tests.** All are as strict.
+
+- Two expected failures became plain tests that also check when the wait ends.
+- `TestLibrdkafkaIsMendedWhateverBecomesOfItsCoordinatorAndItsShare` has its takeover after the join. That is what is left of the bug, and the earlier order is now a plain test, with and without growth.
+- `cooperator.round` takes an empty assignment, but its callers compare what it returns. The list of passed fields only grew.
+- `TestAMemberKeepsItsPartitionsWhileItsQuestionWaitsWhereNobodyReportsIt` excuses one result, 3 partitions of 6.
