@@ -242,6 +242,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-greedy-group](bug-greedy-group.md) | One group's members keep new groups out |
 | [bug-hung-mount](bug-hung-mount.md) | A mount that hangs could use up a node's threads |
 | [bug-kafkajs-unkeyed-duplicates](bug-kafkajs-unkeyed-duplicates.md) | KafkaJS stores events with no key twice |
+| [bug-late-exit](bug-late-exit.md) | A node took over 2 s to exit while the store was slow |
 | [bug-old-clients-and-dead-coordinators](bug-old-clients-and-dead-coordinators.md) | Old clients that give up when their coordinator dies |
 | [bug-p-promises-of-time](bug-p-promises-of-time.md) | P1 to P3 and H22: promises of time that are still broken |
 | [bug-parts-after-the-raise](bug-parts-after-the-raise.md) | A node of 0.1 that woke after the raise deleted parts of checkpoints |
@@ -267,11 +268,14 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-dates-and-members](review-of-dates-and-members.md) | An independent review of the fixes for late requests, late members and logins in doubt |
 | [review-of-expected-failures](review-of-expected-failures.md) | An independent review of new expected failures, mutants and two late fixes |
 | [review-of-franz-gos-epoch](review-of-franz-gos-epoch.md) | Review of the epoch by which old franz-go is known |
+| [review-of-greeters](review-of-greeters.md) | An independent review of the greeters in the store |
 | [review-of-groups](review-of-groups.md) | An independent review of the fixes to groups |
 | [review-of-kafka-pythons-pause](review-of-kafka-pythons-pause.md) | An independent review of kafka-python's pause, and of the proofs about late batches |
 | [review-of-late-changes](review-of-late-changes.md) | An independent review of late changes |
 | [review-of-late-questions-and-stops](review-of-late-questions-and-stops.md) | An independent review of two small fixes |
 | [review-of-leaving-nodes](review-of-leaving-nodes.md) | An independent review: refused packs, a marooned majority, idle nodes and slow spells |
+| [review-of-librdkafka-waits](review-of-librdkafka-waits.md) | Review: the longer waits for librdkafka members |
+| [review-of-lingering](review-of-lingering.md) | An independent review of lingering, ties and the end that comes apart |
 | [review-of-lone-acks](review-of-lone-acks.md) | An independent review of librdkafka's lone acks |
 | [review-of-long-outages](review-of-long-outages.md) | An independent review: resuming after an outage, and the quota for refused packs |
 | [review-of-marked-slots](review-of-marked-slots.md) | An independent review of the keys that earlier builds pass over, and of aiokafka's stop |
