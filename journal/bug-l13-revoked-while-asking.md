@@ -36,9 +36,11 @@ A classic member's wait is still stored in place of its time to join. By its sou
 
 Two takeovers still ended the wait, and no longer do:
 
-- **A member that is being told again** of partitions that it had missed has a revocation's deadline in its record, which takeovers must not renew. The wait now takes the place of its session's deadline instead.
-  Once it is silent, or until a new owner hears it, its session is stored and not the wait: [a review](review-of-librdkafka-waits.md) found that takeovers renewed a dead member's session.
-  If it dies just then, an earlier build expels it by its rebalance timeout and not by its session. The tests are `TestAMemberThatIsToldAgainKeepsItsPartitionsThroughATakeover` and `TestTakeoversCannotKeepAMemberThatIsToldAgainFromBeingExpelled`.
+- **A member that is being told again** of partitions that it had missed has a revocation's deadline in its record, which takeovers must not renew, and a session's too. So its wait is in its other record, with its epochs.
+  Earlier builds refuse more fields, but read only the low 32 bits of an epoch. The end of the wait is in the bits above, rounded up to seconds. An earlier build ignores it, and drops it when it hears the member.
+  That costs up to five bytes, and no new write version. The wait was first stored in place of the session, and [two reviews](review-of-librdkafka-waits.md) found that this kept a dead member.
+  The tests are `TestAMemberThatIsToldAgainKeepsItsPartitionsThroughATakeover`, `TestAMemberThatIsToldAgainKeepsItsPartitionsThroughTakeoversThatItMisses`, `TestTakeoversCannotKeepAMemberThatIsToldAgainSettling`,
+  `TestTakeoversCannotKeepAMemberThatIsToldAgainFromBeingExpelled` and `TestADeadMemberThatWasToldAgainIsGoneInItsSession`.
 - **Write version 1** stores no deadlines, so there a new coordinator has every librdkafka member settle from its first heartbeat. Each takeover adds 3 s to a rebalance, with no bound on their sum, just as each starts sessions afresh at that version.
   The tests are `TestASettlingMemberKeepsItsPartitionsThroughATakeoverBeforeTheRaise` and `TestAClassicMemberSettlesAfterATakeoverBeforeTheRaise`.
 
@@ -61,11 +63,9 @@ A program that keeps asking for watermarks at a slow node can put off a rebalanc
 Answers that take over 30 s still expose the client's defect, and so do questions that the coordinator does not hear of. Those wait in the network, or at a node that is frozen, is cut off, sees the client at another address,
 or has too many lots of them that are each under 0.5 s. Before `driftlog upgrade` nodes pass no requests on, so none reports to another. An earlier build neither reports nor heeds a report.
 That is open as `revoked-while-asking`. `TestAMemberKeepsItsPartitionsForAsLongAsItsAnswersTake` and `TestAMemberKeepsItsPartitionsWhileItsQuestionWaitsWhereNobodyReportsIt` show it.
-A takeover also ends the wait of a member that is being told again, if the last owner had not heard it or found it silent: `TestAMemberThatIsToldAgainKeepsItsPartitionsThroughTakeoversThatItMisses`.
-Its record would need three deadlines, and earlier builds refuse one with more than two.
 
 **No complete fix is possible.** The client's question may be in the network or at a frozen node, where no living node sees it, and any answer to it, or none, starts the partition again.
 Only a fetch shows that it has its answer, and a consumer that has paused the partition never sends one. So a coordinator cannot tell a member that is still asking from one that has paused.
 If it waits for the fetch, the second holds up its group for good. If it stops waiting at any time, the first can be slower than that.
 
-**Left to try** is only a third deadline in that record, under a new write version. Both fixes that were proposed have been made. Other limits than 0.5 s, 3 s and 30 s would only trade a narrower gap for slower rebalances.
+**No fix is left to try.** All that were proposed have been made. Other limits than 0.5 s, 3 s and 30 s would only trade a narrower gap for slower rebalances.

@@ -3,7 +3,7 @@
 An independent review of the last changes for [L13](bug-l13-revoked-while-asking.md), [H3](bug-h3-librdkafka-offset-fetch.md) and [H29](bug-h29-growth-in-rebalance.md).
 
 **Found and fixed.** A member that was being told again had its wait stored in place of its session. If it died then, each takeover in the next 30 s began its session afresh, so it outlived its session and 8.5 s.
-Its session is now stored as any other's is, and the wait only while it is in touch: `TestTakeoversCannotKeepADeadMemberThatWasToldAgain`. The case that this gives back is listed under `revoked-while-asking`.
+Its session is now stored as any other's is, and the wait only while it is in touch: `TestTakeoversCannotKeepADeadMemberThatWasToldAgain`. That gave back a case of `revoked-while-asking`, which has since been [fixed](bug-l13-revoked-while-asking.md#through-a-takeover).
 
 **Read, and nothing found.**
 
@@ -22,3 +22,12 @@ With a `max.poll.interval.ms` under 22 s, one late sign can count as asking all 
 - `TestLibrdkafkaIsMendedWhateverBecomesOfItsCoordinatorAndItsShare` has its takeover after the join. That is what is left of the bug, and the earlier order is now a plain test, with and without growth.
 - `cooperator.round` takes an empty assignment, but its callers compare what it returns. The list of passed fields only grew.
 - `TestAMemberKeepsItsPartitionsWhileItsQuestionWaitsWhereNobodyReportsIt` excuses one result, 3 partitions of 6.
+
+## A second review
+
+An independent review then tried to break the mend above.
+
+**It held between nodes of this build.** With takeovers every 1 to 20 s, a dead member that had been told again was gone within its session and 8.5 s: `TestADeadMemberThatWasToldAgainIsGoneInItsSession`.
+
+**It did not hold beside an earlier build.** For the first 4 s of a silence the wait still stood in the session's place, and an earlier build that took over then read it as a session of 73 years.
+A dead member stayed until its rebalance timeout. The wait is now in another record, and the session is stored as any other's: `TestAnEarlierBuildEndsTheSessionOfAMemberThatIsToldAgain`.

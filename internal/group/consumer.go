@@ -67,6 +67,8 @@ type consumerMember struct {
 	askAt             time.Duration
 	// While toldAgain, its answers include the partitions that it is to give up. A wait that is stored beside a revocation says so.
 	toldAgain bool
+	// storedWait is the end of such a wait as its record has it, or zero. Its watch's record is full with its session and its task.
+	storedWait time.Duration
 }
 
 func newConsumer(g *group) *consumer {
@@ -179,6 +181,9 @@ func (c *consumer) hold(member *consumerMember, assigned, revoking Assignment) {
 }
 
 func (c *consumer) saveMember(member *consumerMember) {
+	if member.storedWait = 0; member.waitsBesideTask() && c.machine.version.Has(format.StoredDeadlines) {
+		member.storedWait = member.giveUpAt
+	}
 	c.machine.state.Put(memberKey(consumerMemberRecord, c.name, member.id), encodeConsumerMember(member))
 }
 

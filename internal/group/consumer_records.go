@@ -1,6 +1,10 @@
 package group
 
-import "driftlog/internal/format"
+import (
+	"time"
+
+	"driftlog/internal/format"
+)
 
 // maxStoredPartitions stops a damaged record from making an assignor loop for minutes.
 const maxStoredPartitions = 1 << 20
@@ -40,7 +44,11 @@ func (c *consumer) load(kind recordKind, id string, d *format.Decoder) {
 func (c *consumer) resume() {
 	for _, member := range c.members {
 		member.expectQuestions(len(member.assigned) + len(member.revoking))
-		member.toldAgain = member.keepsTask && len(member.revoking) > 0
+		if c.machine.now < member.storedWait {
+			member.outlastsOwner, member.keepsTask, member.giveUpAt = true, true, member.storedWait
+			member.toldAgain = len(member.revoking) > 0
+			member.settleAgain()
+		}
 	}
 	c.machine.state.Hold(assignmentBytes(c.topics))
 	c.wakeAt(c.nextTopicCheck)
@@ -56,7 +64,7 @@ func encodeConsumerMember(member *consumerMember) []byte {
 	e.Text(member.pattern)
 	e.Text(member.assignor)
 	e.Int(int64(member.epoch))
-	e.Int(int64(member.previousEpoch))
+	encodeEpochAndWait(e, member.previousEpoch, member.storedWait)
 	encodeAssignment(e, member.target)
 	encodeAssignment(e, member.assigned)
 	encodeAssignment(e, member.revoking)
@@ -72,13 +80,26 @@ func decodeConsumerMember(d *format.Decoder, id string) *consumerMember {
 		subscription: subscription{
 			names: format.DecodeList(d, (*format.Decoder).Text), pattern: d.Text(), assignor: d.Text(),
 		},
-		epoch: int32(d.Int()), previousEpoch: int32(d.Int()),
-		target: decodeAssignment(d), assigned: decodeAssignment(d), revoking: decodeAssignment(d),
+		epoch: int32(d.Int()),
 	}
+	member.previousEpoch, member.storedWait = decodeEpochAndWait(d)
+	member.target, member.assigned, member.revoking = decodeAssignment(d), decodeAssignment(d), decodeAssignment(d)
 	if member.screened = d.More(); member.screened {
 		member.visible = format.DecodeList(d, (*format.Decoder).Text)
 	}
 	return member
+}
+
+// Earlier builds refuse a record with more fields, but they read only the low 32 bits of an epoch. So the rest has the end
+// of a wait, rounded up to seconds. They rewrite the record without it when they hear the member.
+func encodeEpochAndWait(e *format.Encoder, epoch int32, wait time.Duration) {
+	e.Int(int64((wait+time.Second-1)/time.Second)<<32 + int64(epoch))
+}
+
+func decodeEpochAndWait(d *format.Decoder) (epoch int32, wait time.Duration) {
+	both := d.Int()
+	epoch = int32(both)
+	return epoch, time.Duration((both-int64(epoch))>>32) * time.Second
 }
 
 func encodeAssignment(e *format.Encoder, a Assignment) {

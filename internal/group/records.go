@@ -17,7 +17,7 @@ import (
 //	2 group, topic id, index     offset, leader epoch, metadata
 //	3 group, member              session timeout
 //	4 group, member              instance, client, timeouts, protocols, assignment
-//	5 group, member              instance, rack, client, timeout, subscription, epochs, assignments
+//	5 group, member              instance, rack, client, timeout, subscription, epochs, assignments; while it is settling beside a task, the end of that
 //	6 group, member              the deadlines of its session and its task, while they run, marked if a join or a claim is open; while it is settling, the end of that
 //	7                            the shard's clock, while anything depends on it
 //	8 group, part                the producer whose transaction it is

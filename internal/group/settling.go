@@ -25,7 +25,7 @@ const (
 type settling struct {
 	slow bool // its client is one of those
 	// outlastsOwner says that the wait is stored. It takes the place of the member's task, unless that was running when it gained: then
-	// keepsTask is set, since takeovers must not renew the task, and the wait takes the place of the session until the member is silent.
+	// keepsTask is set, since takeovers must not renew the task, and the wait is in the member's own record. That happens only under KIP-848.
 	outlastsOwner, keepsTask bool
 	// mayHaveGained says that the last owner could store no wait, and that the member has yet to call.
 	mayHaveGained bool
@@ -96,6 +96,8 @@ func (w *watch) leavesAWait() bool {
 	m := w.group.machine
 	return w.outlastsOwner && m.now < w.giveUpAt && (w.unheard || m.now < w.settledBy(m))
 }
+
+func (w *watch) waitsBesideTask() bool { return w.keepsTask && w.task.running() && w.leavesAWait() }
 
 func (s *settling) settledBy(m *machine) time.Duration {
 	if m.now < s.giveUpAt {

@@ -35,17 +35,3 @@ func TestAMemberKeepsItsPartitionsWhileItsQuestionWaitsWhereNobodyReportsIt(t *t
 		wantEqual(r, kept, 6)
 	}
 }
-
-// An owner that has not heard it stores its session, which leaves no room for its wait.
-func TestAMemberThatIsToldAgainKeepsItsPartitionsThroughTakeoversThatItMisses(t *testing.T) {
-	r := newRig(t)
-	b := r.tellAgain()
-	r.takeOver()
-	r.pass(noteInterval)
-	r.takeOver()
-	if kept := b.beat(); kept == 2 {
-		known.Shows(t, "revoked-while-asking", "it is left with 2 partitions of 3, a second after it was told of them")
-	} else {
-		wantEqual(r, kept, 3)
-	}
-}

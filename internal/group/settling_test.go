@@ -275,7 +275,6 @@ func TestACooperativeMemberThatOutasksItsWaitGivesUpEverythingForARound(t *testi
 	wantEqual(r, c.round(0, 1), []int32{0, 1})
 }
 
-// Its record has room for the wait or for its session, and a takeover must not start that afresh.
 func TestTakeoversCannotKeepADeadMemberThatWasToldAgain(t *testing.T) {
 	r := newRig(t)
 	b := r.tellAgain()
@@ -286,4 +285,43 @@ func TestTakeoversCannotKeepADeadMemberThatWasToldAgain(t *testing.T) {
 		r.takeOver()
 	}
 	wantEqual(r, r.machine().groups[testGroup].watches[b.Member].session.due, due)
+}
+
+func TestAMemberThatIsToldAgainKeepsItsPartitionsThroughTakeoversThatItMisses(t *testing.T) {
+	for _, silence := range []time.Duration{0, quietTime + noteInterval} {
+		r := newRig(t)
+		b := r.tellAgain()
+		r.pass(silence)
+		r.takeOver()
+		r.pass(noteInterval)
+		r.takeOver()
+		wantEqual(r, b.beat(), 3)
+		r.pass(settlingTime)
+		wantEqual(r, b.beat(), 2)
+	}
+}
+
+func TestTakeoversCannotKeepAMemberThatIsToldAgainSettling(t *testing.T) {
+	r := newRig(t)
+	b := r.tellAgain()
+	for range min(maxSettlingTime, rebalanceTimeout/2) / time.Second {
+		r.takeOver()
+		wantEqual(r, b.beat(), 3)
+		r.pass(time.Second)
+	}
+	r.pass(time.Second) // by which the stored end may be late
+	r.takeOver()
+	wantEqual(r, b.beat(), 2)
+}
+
+func TestADeadMemberThatWasToldAgainIsGoneInItsSession(t *testing.T) {
+	forEachChurn(t, churnTurns, func(c *churn) {
+		b := c.tellAgain()
+		member := c.machine().groups[testGroup].membership.(*consumer).members[b.Member]
+		member.startTask(time.Hour) // so that only its session can end it
+		c.chain.finishAll()
+		c.run(stockSession + overrun)
+		c.listings()
+		wantEqual(c.rig, c.isStored(b.Member), false)
+	})
 }

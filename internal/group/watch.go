@@ -53,7 +53,7 @@ type timers struct {
 	lastJoin joinState
 	// owesClaim says that a member under KIP-848 has been given partitions which it has yet to name.
 	owesClaim bool
-	// settlesBy is when a member that is [settling] will be waited for no longer. It is stored in place of a task, or else of the session.
+	// settlesBy is when a member that is [settling] will be waited for no longer. It is stored in place of a task.
 	settlesBy time.Duration
 }
 
@@ -209,12 +209,8 @@ func (w *watch) toStore() timers {
 	if !w.group.machine.version.Has(format.StoredJoins) {
 		t.lastJoin = joinAnswered
 	}
-	if t.lastJoin == joinAnswered && w.leavesAWait() {
-		if !w.keepsTask || !t.task.running() {
-			t.task, t.settlesBy = timer{}, w.giveUpAt
-		} else if !t.session.running() { // a silent member may be dead, and then its session matters more
-			t.settlesBy = w.giveUpAt
-		}
+	if t.lastJoin == joinAnswered && w.leavesAWait() && !w.waitsBesideTask() {
+		t.task, t.settlesBy = timer{}, w.giveUpAt
 	}
 	t.owesClaim = t.owesClaim && w.group.machine.version.Has(format.StoredClaims)
 	return t
@@ -261,7 +257,7 @@ func (w *watch) load(d *format.Decoder, marked bool) {
 	w.stored = decodeTimers(d, marked)
 	w.timers = timers{session: cmp.Or(w.stored.session, w.session), task: cmp.Or(w.stored.task, w.task), lastJoin: w.stored.lastJoin, owesClaim: w.stored.owesClaim}
 	if w.stored.settlesBy != 0 {
-		w.outlastsOwner, w.keepsTask, w.giveUpAt = true, w.stored.task.running(), w.stored.settlesBy
+		w.outlastsOwner, w.giveUpAt = true, w.stored.settlesBy
 		w.settleAgain()
 	}
 }
@@ -274,15 +270,12 @@ const (
 	joinStates    = 3 * time.Millisecond
 	// noTask is the deadline of a join's record that has none. An earlier build rewrites a record as soon as it ends a task
 	// that is stored, so it cannot leave the mark there for a later rebalance. What a deadline has beyond noTask is settlesBy.
-	// If that is the session's, an earlier build still has the task by which to expel the member.
 	noTask = chain.Never / 4 / joinStates * joinStates
 )
 
 func encodeTimers(t timers) []byte {
 	e := beginValue()
-	if t.settlesBy != 0 && t.task.running() {
-		t.session.due = noTask + t.settlesBy
-	} else if t.settlesBy != 0 {
+	if t.settlesBy != 0 {
 		t.task.due = noTask + t.settlesBy
 	}
 	if t.lastJoin != joinAnswered || t.owesClaim {
@@ -306,9 +299,6 @@ func decodeTimers(d *format.Decoder, marked bool) timers {
 		t.lastJoin = joinState(t.task.due % joinStates / time.Millisecond)
 		t.owesClaim = t.lastJoin == joinAnswered
 		t.task.due = t.task.due.Truncate(joinStates)
-	}
-	if t.session.due >= noTask {
-		t.session, t.settlesBy = timer{}, t.session.due-noTask
 	}
 	if t.task.due >= noTask { // an earlier build may have copied it without the mark
 		t.task, t.settlesBy = timer{}, (t.task.due - noTask).Truncate(joinStates)

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -77,6 +78,32 @@ func TestAnEarlierBuildDoesNotWaitForEverForARevocationThatFollowsAWait(t *testi
 			}
 			r.latency = time.Hour
 			r.pass(noteInterval)
+		}
+	}
+}
+
+func TestAnEarlierBuildEndsTheSessionOfAMemberThatIsToldAgain(t *testing.T) {
+	r := newRig(t)
+	b := r.tellAgain()
+	for range 2 * quietTime / time.Second {
+		if left := readAsEarlierBuild(t, r.stored[memberKey(watchRecord, testGroup, b.Member)]).session.due - r.machine().now; left > ConsumerSessionTimeout {
+			t.Fatalf("an earlier build would give it a session of %v", left)
+		}
+		r.pass(time.Second)
+	}
+}
+
+func TestAnEarlierBuildReadsAnEpochThatIsStoredWithAWait(t *testing.T) {
+	for _, epoch := range []int32{AwayEpoch, JoinEpoch, 1, math.MaxInt32} {
+		for _, wait := range []time.Duration{0, time.Second, 50 * 365 * 24 * time.Hour} {
+			e := &format.Encoder{}
+			encodeEpochAndWait(e, epoch, wait)
+			if earlier := format.NewDecoder(e.Buf).Int(); int32(earlier) != epoch || wait == 0 && earlier != int64(epoch) {
+				t.Errorf("of %d and %v an earlier build reads %#x", epoch, wait, earlier)
+			}
+			if gotEpoch, gotWait := decodeEpochAndWait(format.NewDecoder(e.Buf)); gotEpoch != epoch || gotWait != wait {
+				t.Errorf("got %d and %v, want %d and %v", gotEpoch, gotWait, epoch, wait)
+			}
 		}
 	}
 }
