@@ -52,7 +52,7 @@ One whose connections keep breaking for longer gives up all its partitions for a
 
 That is open as `offset-fetch-lost`. A change that was made while the member showed no sign can reach it when it has begun to ask, as when the answer was lost and is repeated on a new connection.
 `TestLibrdkafkaIsToldOfNoAssignmentBeforeItHasRepeatedItsOffsetFetchOnANewConnection` shows that. A member shows no sign while it holds its OffsetFetch back, or once its application has gone 30 s without polling.
-A classic member may also join of its own accord. If the connection then breaks before the answer, the client stops.
+A classic member may also join of its own accord, and another member's expulsion [cuts the wait short](bug-dead-member-and-waits.md). If the connection then breaks before the answer, the client stops.
 
 No wait closes that gap. An application that brings its own offsets never sends the request, and its heartbeats are those of one whose request is yet to come.
 

@@ -62,6 +62,7 @@ A program that keeps asking for watermarks at a slow node can put off a rebalanc
 
 Answers that take over 30 s still expose the client's defect, and so do questions that the coordinator does not hear of. Those wait in the network, or at a node that is frozen, is cut off, sees the client at another address,
 or has too many lots of them that are each under 0.5 s. Before `driftlog upgrade` nodes pass no requests on, so none reports to another. An earlier build neither reports nor heeds a report.
+Another member's expulsion [cuts the wait short](bug-dead-member-and-waits.md).
 That is open as `revoked-while-asking`. `TestAMemberKeepsItsPartitionsForAsLongAsItsAnswersTake` and `TestAMemberKeepsItsPartitionsWhileItsQuestionWaitsWhereNobodyReportsIt` show it.
 
 **No complete fix is possible.** The client's question may be in the network or at a frozen node, where no living node sees it, and any answer to it, or none, starts the partition again.

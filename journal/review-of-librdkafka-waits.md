@@ -7,7 +7,7 @@ Its session is now stored as any other's is, and the wait only while it is in to
 
 **Read, and nothing found.**
 
-- Every new wait ends 30 s after the member's last gain, and none puts off the expulsion of a dead member. Its partitions can wait that long for a survivor that shows signs of asking, which docs/guarantees.md now says.
+- Every new wait ends 30 s after the member's last gain, and none puts off the expulsion of a dead member. Its partitions can wait that long for a survivor that shows signs of asking: see the second review.
 - At write version 1 a rebalance stands still only if no owner lasts from one heartbeat of a member to its next.
 - A member loses all its partitions only if a change is due, and once for each gain.
 - A report has at most 1,024 clients, is sent once a second however many questions there are, and is dropped after that second. It only lengthens waits that a gain began.
@@ -31,3 +31,5 @@ An independent review then tried to break the mend above.
 
 **It did not hold beside an earlier build.** For the first 4 s of a silence the wait still stood in the session's place, and an earlier build that took over then read it as a session of 73 years.
 A dead member stayed until its rebalance timeout. The wait is now in another record, and the session is stored as any other's: `TestAnEarlierBuildEndsTheSessionOfAMemberThatIsToldAgain`.
+
+**The new sentence in docs/guarantees.md weakened a promise.** It let librdkafka's survivors hear of a death up to 30 s after their last assignment. That was [a new bug](bug-dead-member-and-waits.md), which is fixed, and the sentence is as it was.

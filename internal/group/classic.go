@@ -244,6 +244,10 @@ func (c *classic) tick() {
 		return member.sessionOver() || member.taskOver() && (c.phase != joining || member.instance == "")
 	})
 	if gone {
+		for _, member := range sortedValues(c.members) {
+			member.cutWaitShort()
+			member.losesAll = false
+		}
 		c.rebalance()
 	}
 	c.settle()

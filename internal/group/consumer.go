@@ -195,6 +195,13 @@ func (c *consumer) tick() {
 		}
 	}
 	changed := len(c.members) < before
+	if changed {
+		for _, member := range sortedValues(c.members) {
+			if member.cutWaitShort(); member.storedWait != 0 {
+				c.saveMember(member)
+			}
+		}
+	}
 	if !c.empty() && c.passed(c.nextTopicCheck) {
 		changed = c.checkTopics() || changed
 	}

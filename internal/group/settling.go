@@ -29,6 +29,8 @@ type settling struct {
 	outlastsOwner, keepsTask bool
 	// mayHaveGained says that the last owner could store no wait, and that the member has yet to call.
 	mayHaveGained bool
+	// cutShort says that another member has been expelled since it gained.
+	cutShort bool
 	// trips is how many times it may wait for the store.
 	trips                         int
 	gainedAt, settledAt, giveUpAt time.Duration
@@ -41,7 +43,7 @@ func (w *watch) gain(partitions int, rebalanceTimeout time.Duration) {
 	if now := w.group.machine.now; w.slow {
 		w.expectQuestions(partitions)
 		w.gainedAt, w.settledAt, w.giveUpAt = now, now+settlingTime, now+min(maxSettlingTime, rebalanceTimeout/2)
-		w.askedAt, w.outlastsOwner, w.keepsTask = now, true, w.task.running()
+		w.askedAt, w.outlastsOwner, w.keepsTask, w.cutShort = now, true, w.task.running(), false
 		w.save()
 	}
 }
@@ -81,7 +83,20 @@ func (w *watch) awaitCommits() {
 // that is safe then is to take all its partitions, since it drops its questions with them. It gets its share back once it has let go.
 func (w *watch) outaskedItsWait() bool {
 	now := w.group.machine.now
-	return w.giveUpAt != 0 && now >= w.giveUpAt && now-w.askedAt < settlingTime
+	return w.giveUpAt != 0 && !w.cutShort && now >= w.giveUpAt && now-w.askedAt < settlingTime
+}
+
+// cutWaitShort is for the survivors of an expulsion. A dead member's partitions are to be read again in time, so a survivor
+// keeps only the wait that the store calls for: no sign lengthens it, no takeover, and no round in which it gives up everything.
+func (w *watch) cutWaitShort() {
+	if w.giveUpAt == 0 {
+		return
+	}
+	end := w.gainedAt + max(settlingTime, time.Duration(w.trips)*w.group.machine.storeLatency())
+	w.settledAt, w.giveUpAt, w.cutShort = min(w.settledAt, end), min(w.giveUpAt, end), true
+	if w.stored.settlesBy != 0 {
+		w.save()
+	}
 }
 
 // endWait is for a revocation that has begun. An earlier build takes a stored wait for a task that never runs out, so it must not stand in for this one.

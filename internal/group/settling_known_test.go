@@ -1,8 +1,11 @@
 package group
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/test/known"
 )
@@ -34,4 +37,50 @@ func TestAMemberKeepsItsPartitionsWhileItsQuestionWaitsWhereNobodyReportsIt(t *t
 	} else {
 		wantEqual(r, kept, 6)
 	}
+}
+
+// The other choice is to leave the dead member's partitions unread for longer than is promised.
+func TestAMemberThatIsAskingHearsOfNoChangeThoughAnotherIsExpelled(t *testing.T) {
+	r := newRig(t)
+	if told := r.askBesideADeadMember()(); told == 8 {
+		known.Shows(t, "offset-fetch-lost", "it is told of 8 partitions while it asks about 4")
+	} else {
+		wantEqual(r, told, 4)
+	}
+}
+
+func TestAClassicMemberThatIsAskingHearsOfNoRebalanceThoughAnotherIsExpelled(t *testing.T) {
+	r := newRig(t)
+	survivor := r.settlingCooperators()[0]
+	for range sessionTimeout / time.Second {
+		answer(r, r.heartbeat(survivor))
+		r.ReportAskers([]Asker{Client{ID: "client"}.Asker()})()
+		r.pass(time.Second)
+	}
+	if _, err := outcome(r, r.heartbeat(survivor)); errors.Is(err, kerr.RebalanceInProgress) {
+		known.Shows(t, "revoked-while-asking", "it is told to join, a second after a node reported its question")
+	} else {
+		wantEqual(r, err, nil)
+	}
+}
+
+// A member sends nothing while its join waits, so nothing shows that it has died.
+func TestAMemberThatDiesWhileItsJoinWaitsIsGoneInItsSession(t *testing.T) {
+	r := newRig(t)
+	members := r.settlingCooperators()
+	survivor, dead := members[0], members[1]
+	r.Join(joinRequest(dead, cooperativeProtocol, "range"))
+	joined := false
+	for range (sessionTimeout + overrun) / time.Second {
+		_, err := outcome(r, r.Heartbeat(HeartbeatRequest{Group: testGroup, From: survivor, SlowToSettle: true, AwaitsCommits: true}))
+		if err != nil && !joined {
+			survivor.Generation, joined = answer(r, r.Join(joinRequest(survivor, cooperativeProtocol))).Generation, true
+		}
+		r.pass(time.Second)
+	}
+	if r.pass(overrun % time.Second); r.isStored(dead.Member) {
+		known.Shows(t, "dead-while-joining", "it is a member %v after its death, with a session of %v", sessionTimeout+overrun, sessionTimeout)
+		r.passWithHeartbeats(sessionTimeout, survivor)
+	}
+	wantEqual(r, []bool{r.isStored(survivor.Member), r.isStored(dead.Member)}, []bool{true, false})
 }

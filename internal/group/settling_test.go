@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
+	"driftlog/internal/shard"
 )
 
 func TestAMemberSettlesForLongerWhileTheStoreIsSlow(t *testing.T) {
@@ -324,4 +325,80 @@ func TestADeadMemberThatWasToldAgainIsGoneInItsSession(t *testing.T) {
 		c.listings()
 		wantEqual(c.rig, c.isStored(b.Member), false)
 	})
+}
+
+// askBesideADeadMember leaves a survivor under KIP-848 that gained 5 s ago and has been asking since, just as another is expelled.
+// Its heartbeat returns how many partitions it then has.
+func (r *rig) askBesideADeadMember() (beat func() int) {
+	a, _ := r.reconciledPair("")
+	a.slow = true
+	beat = func() int {
+		a.accept(answer(r, r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: a.Identity, Owned: new(a.owned), SlowToSettle: true, AwaitsCommits: true})))
+		return len(a.owned)
+	}
+	for left := ConsumerSessionTimeout; left > 0; left -= time.Second {
+		if left == 7*time.Second {
+			r.growPayments()
+			r.growPayments()
+		}
+		beat()
+		r.pass(time.Second)
+	}
+	wantEqual(r, []bool{len(a.owned) == 4, r.isStored("b")}, []bool{true, false})
+	return beat
+}
+
+func TestADeadMembersPartitionsDoNotWaitForASurvivorThatIsAsking(t *testing.T) {
+	for _, takesOver := range []bool{false, true} {
+		r := newRig(t)
+		beat := r.askBesideADeadMember()
+		if takesOver {
+			r.takeOver()
+		}
+		wantEqual(r, beat(), 8)
+	}
+}
+
+// settlingCooperators are two members of librdkafka's that have just been told their assignments.
+func (r *rig) settlingCooperators() (members [2]Identity) {
+	request := joinRequest(Identity{}, cooperativeProtocol)
+	joins := []shard.Pending[Joined]{r.Join(request), r.Join(request)}
+	r.pass(gatherDelay)
+	var syncs []shard.Pending[Synced]
+	for i, join := range joins {
+		joined := answer(r, join)
+		members[i] = Identity{Member: joined.Member, Generation: joined.Generation}
+		syncs = append(syncs, r.Sync(SyncRequest{Group: testGroup, From: members[i], SlowToSettle: true}))
+	}
+	for _, sync := range syncs {
+		answer(r, sync)
+	}
+	return members
+}
+
+func TestAClassicSurvivorThatIsAskingHearsOfADeathAtItsNextHeartbeat(t *testing.T) {
+	for _, takesOver := range []bool{false, true} {
+		r := newRig(t)
+		survivor := r.settlingCooperators()[0]
+		beat := HeartbeatRequest{Group: testGroup, From: survivor, SlowToSettle: true, AwaitsCommits: true}
+		for range sessionTimeout / time.Second {
+			answer(r, r.Heartbeat(beat))
+			r.ReportAskers([]Asker{Client{ID: "client"}.Asker()})()
+			r.pass(time.Second)
+		}
+		if takesOver {
+			r.takeOver()
+		}
+		wantRefusal(r, r.Heartbeat(beat), kerr.RebalanceInProgress)
+		wantEqual(r, r.machine().classicGroup(testGroup).members[survivor.Member].losesAll, false)
+	}
+}
+
+func TestADeathDoesNotEndAWaitForASlowStore(t *testing.T) {
+	r := newRig(t)
+	survivor := r.settlingCooperators()[0]
+	r.latency = time.Hour
+	r.passWithHeartbeats(sessionTimeout+time.Second, survivor)
+	wantEqual(r, len(r.describe().Members), 1)
+	answer(r, r.heartbeat(survivor))
 }
