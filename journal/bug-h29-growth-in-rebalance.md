@@ -18,9 +18,13 @@ and its topics have changed in size since the join before that. Such a member is
 **Through a takeover.** The sizes are not stored. But until the member joins again, its record shows that it owned more than it was assigned, and the highest partition in any member's record shows how large a topic was.
 A new coordinator goes by that, which covers a takeover during the slow commit: `TestANewOwnerMendsLibrdkafkaOnlyIfItsTopicGrewWhileItGaveUpPartitions`. If the records fall short, the cost is one needless round.
 
-**What is left** is open, as `growth-in-rebalance`. A member that keeps no partition has none to give up. And a coordinator that takes over between the member's join and its sync does not know of the growth.
+Once it has joined again, one bit is enough: its topics had grown by then, and it has given up nothing since. Its record then begins with version 0 in place of 1, which every earlier build accepts, and drops when it rewrites the record.
+That covers a takeover between its join and its sync, and a lost answer to that sync: `TestLibrdkafkaIsMendedThoughATakeoverComesBetweenEachJoinAndItsSync` and `TestLibrdkafkaIsMendedThoughTheAnswerToItsSyncIsLost`.
+It costs no bytes. The real client was not tried with it.
+
+**What is left** is open, as `growth-in-rebalance`. A member that keeps no partition has none to give up. And a coordinator that takes over between the member's join and its sync does not know of growth that the last one had yet to hear of at that join.
 `TestLibrdkafkaIsMendedWhateverBecomesOfItsCoordinatorAndItsShare` shows both, and `TestADeadMembersPartitionsDoNotWaitForAMemberThatIgnoresRebalances` what follows.
 They play the client's part, so they will not notice a release of librdkafka that mends this.
 
-**Left to try,** for the second: store the size with the member. Earlier builds refuse a record with more fields, so that needs a new write version, and it has not been tried.
+**Left to try,** for the second: store the size itself with the member. Earlier builds refuse a record with more fields, and check the range of every number in a classic member's, so that needs a new write version, and it has not been tried.
 We know of nothing to try for the first.

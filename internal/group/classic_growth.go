@@ -15,8 +15,10 @@ const cooperativeProtocol = "cooperative-sticky"
 // to give up one partition more than its leader asked, and gets it back in the round that it then starts.
 // See journal/bug-h29-growth-in-rebalance.md.
 //
-// None of this is stored, but a new owner can work it out until the member joins again.
+// Only halfDone is stored. A new owner can work out the rest until the member joins again.
 type growth struct {
+	// halfDone says that it has joined after such growth, and has given up nothing since. Its record then begins with markedVersion.
+	halfDone bool
 	// atJoin is how many partitions the member's topics had when it last joined.
 	atJoin int
 	// beforeRevoking is atJoin as of an assignment that took partitions away, until the next one. Otherwise it is zero.
@@ -47,6 +49,25 @@ func (c *classic) countPartitions(subscription *kmsg.ConsumerMemberMetadata) (co
 	return count
 }
 
+// carryGrowth is for a member that joins again.
+func (c *classic) carryGrowth(old, member *classicMember) {
+	member.growth = old.growth
+	former, subscription := c.cooperativeSubscription(old), c.cooperativeSubscription(member)
+	if former == nil || subscription == nil {
+		member.halfDone = false
+		return
+	}
+	if member.halfDone {
+		owned := ownedIn(subscription)
+		for p := range ownedIn(former) {
+			member.halfDone = member.halfDone && owned[p]
+		}
+	}
+	if member.beforeRevoking != 0 && member.beforeRevoking != c.countPartitions(subscription) {
+		member.halfDone = true
+	}
+}
+
 // assignmentToTell is for the answer to a sync.
 func (c *classic) assignmentToTell(member *classicMember) []byte {
 	if !member.slow {
@@ -58,6 +79,7 @@ func (c *classic) assignmentToTell(member *classicMember) []byte {
 		return member.assignment
 	}
 	owned := ownedIn(subscription)
+	member.atJoin = cmp.Or(member.atJoin, c.countPartitions(subscription)) // it may have joined at another owner
 	if member.losesAll && len(owned) > 0 {
 		member.losesAll, member.beforeRevoking, assignment.Topics = false, member.atJoin, nil
 		return assignment.AppendTo(nil)
@@ -79,7 +101,7 @@ func (c *classic) assignmentToTell(member *classicMember) []byte {
 		member.beforeRevoking = member.atJoin
 		return member.assignment
 	}
-	if before == 0 || before == c.countPartitions(subscription) {
+	if !member.halfDone && (before == 0 || before == c.countPartitions(subscription)) {
 		return member.assignment
 	}
 	for i, topic := range assignment.Topics {

@@ -95,3 +95,37 @@ func TestANewOwnerMendsLibrdkafkaOnlyIfItsTopicGrewWhileItGaveUpPartitions(t *te
 		wantEqual(r, c.round(0, 1), []int32{0, 1})
 	}
 }
+
+func TestLibrdkafkaIsMendedThoughATakeoverComesBetweenEachJoinAndItsSync(t *testing.T) {
+	for _, version := range []format.Version{format.Oldest, format.Newest} {
+		for grows, want := range map[bool][]int32{true: {1}, false: {0, 1}} {
+			r := newRig(t)
+			r.version = version
+			c := &cooperator{r: r, librdkafka: true, beforeSync: func() { r.takeOver() }}
+			c.round(0, 1, 2)
+			if c.round(0, 1); grows {
+				r.growPayments()
+			}
+			wantEqual(r, c.round(0, 1), want)
+			for range 2 {
+				wantEqual(r, c.round(0, 1), []int32{0, 1})
+			}
+		}
+	}
+}
+
+func TestLibrdkafkaIsMendedThoughTheAnswerToItsSyncIsLost(t *testing.T) {
+	for _, takesOver := range []bool{false, true} {
+		r := newRig(t)
+		c := &cooperator{r: r, librdkafka: true}
+		c.round(0, 1, 2)
+		owned := c.round(0, 1)
+		r.growPayments()
+		c.round(0, 1)
+		if c.owned = owned; takesOver {
+			r.takeOver()
+		}
+		wantEqual(r, c.round(0, 1), []int32{1})
+		wantEqual(r, c.round(0, 1), []int32{0, 1})
+	}
+}

@@ -233,7 +233,7 @@ func (c *classic) replace(old, member *classicMember, err error) error {
 		return c.noRoom(kerr.GroupMaxSizeReached)
 	}
 	if member.id == old.id {
-		member.growth = old.growth
+		c.carryGrowth(old, member)
 		c.detach(old, err) // saveMember overwrites its record, if that changes at all
 	} else {
 		c.remove(old, err)

@@ -24,13 +24,18 @@ func TestADeadMembersPartitionsDoNotWaitForAMemberThatIgnoresRebalances(t *testi
 
 // The member has joined again with a revocation half done. Only an assignment that takes a partition away would mend it.
 func TestLibrdkafkaIsMendedWhateverBecomesOfItsCoordinatorAndItsShare(t *testing.T) {
-	for name, kept := range map[string][]int32{"after a takeover that follows its join": {0}, "with nothing left": nil} {
+	for name, kept := range map[string][]int32{"after a takeover from an owner that heard of the growth late": {0}, "with nothing left": nil} {
 		r := newRig(t)
 		c := &cooperator{r: r, librdkafka: true}
 		c.round(0, 1)
 		c.round(kept...)
-		if r.growPayments(); kept != nil {
-			c.beforeSync = func() { r.takeOver() }
+		if kept == nil {
+			r.growPayments()
+		} else {
+			c.beforeSync = func() {
+				r.growPayments()
+				r.takeOver()
+			}
 		}
 		if told := c.round(kept...); len(told) == len(kept) {
 			known.Shows(t, "growth-in-rebalance", "%s, it is told to give up nothing", name)

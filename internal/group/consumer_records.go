@@ -30,7 +30,7 @@ func decodeConsumer(d *format.Decoder, g *group) *consumer {
 	return c
 }
 
-func (c *consumer) load(kind recordKind, id string, d *format.Decoder) {
+func (c *consumer) load(kind recordKind, id string, d *format.Decoder, _ bool) {
 	if kind != consumerMemberRecord {
 		d.Fail("kind %d in a consumer group", kind)
 	}

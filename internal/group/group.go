@@ -122,7 +122,7 @@ type membership interface {
 	// encode writes its share of the group's record.
 	encode(e *format.Encoder)
 	// load reads one of its own records.
-	load(kind recordKind, member string, d *format.Decoder)
+	load(kind recordKind, member string, d *format.Decoder, marked bool)
 	// resume follows the last load.
 	resume()
 }

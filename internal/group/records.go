@@ -16,7 +16,7 @@ import (
 //	1 group                      generation, idle since, protocol, that protocol's fields
 //	2 group, topic id, index     offset, leader epoch, metadata
 //	3 group, member              session timeout
-//	4 group, member              instance, client, timeouts, protocols, assignment
+//	4 group, member              instance, client, timeouts, protocols, assignment; marked if it may have a revocation half done
 //	5 group, member              instance, rack, client, timeout, subscription, epochs, assignments; while it is settling beside a task, the end of that
 //	6 group, member              the deadlines of its session and its task, while they run, marked if a join or a claim is open; while it is settling, the end of that
 //	7                            the shard's clock, while anything depends on it
@@ -82,6 +82,12 @@ func beginValue() *format.Encoder {
 	return e
 }
 
+func beginMarkedValue() *format.Encoder {
+	e := &format.Encoder{}
+	e.Uint(markedVersion)
+	return e
+}
+
 // load builds the groups from the records. A deadline that is not among them starts afresh.
 func (m *machine) load() error {
 	keys := m.state.Keys()
@@ -140,7 +146,7 @@ func (m *machine) loadRecord(rawKey string, rawValue []byte) error {
 			key.Fail("no such member")
 		}
 	default:
-		g.membership.load(kind, key.Text(), value)
+		g.membership.load(kind, key.Text(), value, version == markedVersion)
 	}
 	if err := key.Finish(); err != nil {
 		return err
@@ -198,7 +204,7 @@ func decodeClassic(d *format.Decoder, g *group) *classic {
 	return c
 }
 
-func (c *classic) load(kind recordKind, id string, d *format.Decoder) {
+func (c *classic) load(kind recordKind, id string, d *format.Decoder, marked bool) {
 	switch kind {
 	case offerRecord:
 		c.offers[id] = offer{watch: c.watch(id, decodeTimeout(d))}
@@ -207,6 +213,7 @@ func (c *classic) load(kind recordKind, id string, d *format.Decoder) {
 		if c.members[id] != nil || c.static(member.instance) != nil {
 			d.Fail("a second member with one name")
 		}
+		member.halfDone = marked
 		c.add(member)
 	default:
 		d.Fail("kind %d in a classic group", kind)
@@ -239,6 +246,9 @@ func encodeOffer(sessionTimeout time.Duration) []byte {
 
 func encodeClassicMember(member *classicMember) []byte {
 	e := beginValue()
+	if member.halfDone {
+		e = beginMarkedValue()
+	}
 	e.Text(member.instance)
 	encodeClient(e, member.client)
 	encodeTimeout(e, member.sessionTimeout)

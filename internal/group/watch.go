@@ -279,8 +279,7 @@ func encodeTimers(t timers) []byte {
 		t.task.due = noTask + t.settlesBy
 	}
 	if t.lastJoin != joinAnswered || t.owesClaim {
-		e = &format.Encoder{}
-		e.Uint(markedVersion)
+		e = beginMarkedValue()
 		if t.lastJoin != joinAnswered {
 			t.task.due = cmp.Or(t.task.due, noTask)
 		}
