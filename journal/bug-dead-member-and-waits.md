@@ -4,7 +4,7 @@
 If another member was expelled meanwhile, that one's partitions waited too, though the store was well. The promise is that the others hear at their next heartbeat.
 
 **The fix.** An expulsion cuts each survivor's wait to 3 s after its gain, or to what the store's latency calls for just then. That end is stored, so neither a sign nor a takeover puts it off.
-Nor is the survivor made to give up everything first, which would take another round.
+Nor is the survivor made to give up everything first, which would take another round. Only the end is stored, though: if the coordinator changes before it, the next may still ask for that round, which is safe for the client.
 
 **The tests.** `TestADeadMembersPartitionsDoNotWaitForASurvivorThatIsAsking`, `TestAClassicSurvivorThatIsAskingHearsOfADeathAtItsNextHeartbeat` and `TestADeathDoesNotEndAWaitForASlowStore`.
 

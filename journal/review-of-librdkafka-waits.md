@@ -33,3 +33,15 @@ An independent review then tried to break the mend above.
 A dead member stayed until its rebalance timeout. The wait is now in another record, and the session is stored as any other's: `TestAnEarlierBuildEndsTheSessionOfAMemberThatIsToldAgain`.
 
 **The new sentence in docs/guarantees.md weakened a promise.** It let librdkafka's survivors hear of a death up to 30 s after their last assignment. That was [a new bug](bug-dead-member-and-waits.md), which is fixed, and the sentence is as it was.
+
+## A third review
+
+An independent review tried to break the stored wait, the cut at an expulsion, and the stored bit for growth. It changed no code.
+
+- **The wait in the epoch's high bits.** Release 0.1 and both later builds read any 64-bit number there and keep the low 32 bits, so no epoch changes. They accept version 0 for any record. This was read in their sources.
+- **The bit.** In 3,000 random histories of growth, takeovers and lost answers to a sync, a member that was then left alone had at most one more round.
+- **The cut** is not stored, only its end. A survivor that gained just before an expulsion, and then met a new coordinator, gave up everything for one heartbeat before it got its new share. That is safe, and is now among the fix's notes.
+- **`dead-while-joining`** stays open. A shard is not told when a waiting join's connection closes. Ending the wait when a joiner's session has passed does nothing for a stock session, which is longer than the wait.
+- The upgrade tests, the dead member's test with real clients, and librdkafka's group tests passed.
+
+**Changed tests.** Both are as strict. One expected failure became a plain test with a second case. In the other the growth now follows the join, and its former order is a plain test at both write versions.
