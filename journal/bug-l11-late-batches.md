@@ -154,10 +154,43 @@ This was for the producer at two addresses, whose stragglers get no wait. We had
 Two machines at two nodes had 111 refused, and 278 with clocks 2 s apart, where today none is. The trial's clients did not connect again, so those are upper bounds, but one such refusal reorders a client that retries.
 Six machines at three nodes were known to share the id. None was refused, but nine batches in ten waited, where today none does. To take every id for shared would end the refusals, and also those of true stragglers that are under a second late.
 
+## A second wait for each `client.id`: built in three forms, and not kept
+
+This is for the same producer, and refuses nothing. A node tells the owner a 20-bit hash of a spared client's id, in the low bits of the request's age and under a new flag, so the layout stays the same.
+The owner keeps the last address and node of each id and partition. The three forms took about 170 lines together.
+
+- **All wait.** For a second after a batch has come from another address through another node, each batch of that id waits 100 ms in a queue that is sorted by timestamp, and up to 1 s behind stragglers. Then it goes on to the present rules.
+- **Capped.** The same, for 200 ms at most.
+- **Only the first.** A batch waits 100 ms only if its address has sent that partition nothing for a second, and the id's last stored batch came from another address and node. Nothing is sorted.
+
+The first four rows are of an owner in virtual time. The rest are of real clients and a store of 30 to 150 ms, in one run each unless they say otherwise, with several clusters on six cores.
+
+| | no second wait | all wait | capped | only the first |
+|---|---|---|---|---|
+| two addresses, and a batch that is 20 or 90 ms late | reordered | in order | in order | in order, unless the map is back within a second |
+| the same, 120 ms late | reordered | reordered | reordered | reordered |
+| no delay, and a timestamp that falls as the map changes back | in order | **reordered** | **reordered** | in order |
+| no delay, and another machine with that id has last written through the new node | in order | in order | in order | **reordered** |
+| Java and librdkafka, which each node sees at another address, 60 ms from every other node, while two are added: events reordered, of about 30,000 | 63 | 0 | 0 | 17 |
+| franz-go on seven machines with the stock id: the median ack and the longest, with no fault | 127, 175 ms | **218, 608 ms** | **226, 632 ms** | 125, 174 ms |
+| an eighth, whose clock is 2 s ahead: its longest ack with no fault, and through five stops | 175, 392 ms | **914, 973 ms** | 398, 508 ms | 163, 511 ms |
+| two idempotent ones beside them: the median ack | 126 ms | 114 ms | 107 ms | 126 ms |
+| Java and librdkafka at **one** address, whose ids four other machines have too: runs of eight stops in which events were reordered | 0 of 6 | 0 of 3 | **4 of 6** | 0 of 3 |
+
+So it does cure short delays. But each form also reorders a producer that is kept in order today, and every case of the lane's tests of `late-batch` still shows the bug.
+
+- **A sorted queue believes timestamps.** We had the capped form stop sorting once an address's timestamps had gone back. That mended a producer whose timestamps always fall, but not one whose first fall comes with the change of nodes.
+- **A wait for some batches lets the others pass them.** That is the third form's fault. It also spares only a busy fleet: when six machines each sent every 3 s, 599 of 600 batches waited.
+- **One wrong clock holds up its machine's acks** for longer than the 0.75 s that are promised even for a stop, unless the wait is capped.
+- **The capped form harmed producers that have one address,** by 2 to 71 events a run. Three of those four runs had the mended sorting. All four began with the default number of lanes, as did four of the six without the wait. We did not trace the events, and the other two forms had only one such run each.
+
+A batch can also wait twice, so `TestABatchThatItsOwnClientHasOvertakenIsRefusedAfterAPlannedChange` failed under the first two forms when all its clients had one id.
+With three of five nodes of an earlier build (4444092), the first form lost, repeated and failed no event, but did not cure the producers at two addresses: 118 events were reordered. We did not run the simulator.
+
+A producer at two addresses has two remedies that harm nobody else: idempotence, and `order=fenced`.
+
 ## What is left to try
 
 **No fix that would close the bug is left to try,** as the proofs show, and nor is one for a stopping node, for ties or for kafka-python's duplicates.
 
-One change that would make one case rarer has not been built: a second wait at the owner, for each id, that refuses nothing. A producer at two addresses would then be reordered only by a delay of over 100 ms, as others are, so its test would still fail.
-Nodes would have to tell owners the id, and every fleet with a stock id would wait 100 ms for each ack, whether or not any of it has two addresses. We emulated that cost, by making every spared batch wait:
-four clients kept their order through nine restarts, and KafkaJS sent a quarter less. So nothing shows that it cannot work. We left it out for that cost, and because it would change the ordinary path too late to be reviewed.
+The last change that could have made one case rarer was [the second wait](#a-second-wait-for-each-clientid-built-in-three-forms-and-not-kept). It trades one disorder for another.
