@@ -49,7 +49,7 @@ What is sent before that refusal has been read is still refused, and so is a bat
 A batch that is stored and not answered would come twice, so the node passes nothing on within an append's target time of its exit, and with a slow store it does not linger at all. A late hand-over ends it too.
 Six Java producers sent bursts of four events, with `linger.ms=0`, through twelve stops. Before, all six were reordered, by 36 events of 7,532, and 56 batches were refused. Now none was reordered or refused.
 The cost is that such a producer's later events for that node wait until it has exited, where a refusal sent them elsewhere at once. A stop takes 25 ms more, or as long as the last acks take, within the same 2 s.
-And if the store turns slow only as the node stops, a batch that would have been refused can be stored with no ack, and [come twice](review-of-lingering.md).
+It passes nothing on until its hand-over has ended in time. If the store turns slow only as the node stops, lingering does [more harm than a prompt refusal](bug-lingering-in-a-stall.md), and that is part of this bug.
 The tests are `TestAStoppingNodeThatLingersTakesTheBatchesOfAProducerThatWasIdle`, `TestANodeThatLingersPassesOnOnlyWhatItsClientWouldReverse`, `TestANodeThatHasLingeredRefusesWhatWaitsAndAwaitsWhatItHasSent` and `TestAStoppingNodeLingersOnlyWhileItCouldStillAnswer`.
 A producer that begins in the node's last moments is refused as before, and `TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle` shows that.
 
@@ -191,6 +191,6 @@ A producer at two addresses has two remedies that harm nobody else: idempotence,
 
 ## What is left to try
 
-**No fix that would close the bug is left to try,** as the proofs show, and nor is one for a stopping node, for ties or for kafka-python's duplicates.
+**No fix that would close the bug is left to try,** as the proofs show, and nor is one that would close it for a stopping node, for ties or for kafka-python's duplicates. One that might narrow it at a stop is [described elsewhere](bug-lingering-in-a-stall.md#what-is-left).
 
 The last change that could have made one case rarer was [the second wait](#a-second-wait-for-each-clientid-built-in-three-forms-and-not-kept). It trades one disorder for another.

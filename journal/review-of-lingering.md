@@ -9,7 +9,7 @@ These are the last four changes in [the file on late batches](bug-l11-late-batch
 - **Lingering repeated events if the store turned slow just as the node stopped.** The node held batches through a late hand-over, passed them on, and had to exit before the acks.
   At 0.7 to 1.2 s a request, six producers had 54 events stored twice in 27 stops, against none without lingering. Now it ends once the hand-over is late: `TestAStoppingNodeLingersNoMoreOnceItsHandOverIsLate`.
   That left 8 stored twice. Some 200 were reordered either way, against 101 without lingering. With the usual store, 24 stops reordered 2 events of 14,700, which we did not trace.
-  What is left is a cost of the change. We kept it, since it all but ends a disorder that needs no fault. A build without it repeats events too when the store is slow: 21 in one of three runs at a steady 0.2 to 0.5 s.
+  That has since been [narrowed, and what is left is an open bug](bug-lingering-in-a-stall.md). A build without it repeats events too when the store is slow: 21 in one of three runs at a steady 0.2 to 0.5 s.
 
 ## Tried, and not found
 
@@ -18,7 +18,7 @@ These are the last four changes in [the file on late batches](bug-l11-late-batch
 - No trial lost an event that had an ack. `make order` and `make test-upgrade` passed, and so did a fault run with 26 orderly stops.
 - By reading only: no idempotent batch is passed on while a node lingers, release 0.1 never sees a legacy, and the simulator's clients have neither counts nor shared ids, so its seeds are dealt as before.
 
-Not tried: kafka-python may move later batches to another node in the 250 ms for which an unread request waits on its old connection. And an id that was once shared, as when a producer's successor starts beside it, stays so for as long as owners remember it.
+Not tried here, but [since](bug-lingering-in-a-stall.md#the-first-reviews-mends-and-doubts): kafka-python may move later batches to another node in the 250 ms for which an unread request waits on its old connection. And an id that was once shared, as when a producer's successor starts beside it, stays so for as long as owners remember it.
 
 ## Changes to tests
 

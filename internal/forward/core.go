@@ -26,9 +26,9 @@ type Core struct {
 	Counts  Counts
 
 	routes Routes
-	// forwards, fit and lingers are as the routes say.
-	forwards, fit, lingers bool
-	returned               func(*Entry)
+	// forwards, fit, lingers and holds are as the routes say.
+	forwards, fit, lingers, holds bool
+	returned                      func(*Entry)
 	// began is the time at which the shell's clock was zero.
 	began time.Time
 	// now leaves out pauses. observedAt is on the shell's clock. Entries that arrived by staleBy are from before a long pause.
@@ -172,7 +172,7 @@ func (c *Core) Observe(routes Routes, now time.Duration) {
 	if routes == c.routes {
 		return
 	}
-	c.routes, c.forwards, c.fit, c.lingers = routes, routes.Forwards(), routes.Fit(), routes.Lingers()
+	c.routes, c.forwards, c.fit, c.lingers, c.holds = routes, routes.Forwards(), routes.Fit(), routes.Lingers(), routes.Holds()
 	c.followPeers()
 	c.eachQueue(func(q *queue) { q.named = routes.Destination(q.partition) })
 }
@@ -218,7 +218,7 @@ func (c *Core) advance(q *queue) {
 	case q.waiting == 0:
 		return
 	case q.named.Here:
-	case q.named.Owner == nil:
+	case q.named.Owner == nil || c.holds:
 		return
 	case q.link == nil && !c.attach(q):
 		return

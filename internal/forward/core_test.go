@@ -12,7 +12,9 @@ import (
 	"driftlog/internal/lane"
 	"driftlog/internal/links"
 	"driftlog/internal/pause"
+	"driftlog/internal/routing"
 	"driftlog/internal/timing"
+	"driftlog/test/known"
 )
 
 func TestAnOwnersAnswersReachTheClients(t *testing.T) {
@@ -533,5 +535,51 @@ func TestANodeThatHasLingeredRefusesWhatWaitsAndAwaitsWhatItHasSent(t *testing.T
 	r.answer(alice, nil)
 	if r.wantTold(nil, lane.ErrNotOwner); r.sent[1].InDoubt {
 		t.Error("a batch that was never sent is in doubt")
+	}
+}
+
+// leaving are the routes of a node that is being stopped, and has some lanes still to hand over. The partition is alice's.
+func leaving(lanes int, lingering bool) Routes {
+	stopping := &format.Statement{ID: self.ID, Condition: format.Leaving, Claims: make([]format.Claim, lanes)}
+	return ViewRoutes{Lingering: lingering, View: &routing.View{
+		Self: stopping, Nodes: []*format.Statement{stopping, alice}, Crews: true, Able: 1,
+		Lanes: []routing.Route{{Owner: alice, Holdings: routing.UnknownHoldings}}, Places: map[format.Partition]routing.Place{payments: {}},
+	}}
+}
+
+// If the store has just turned slow, the node would exit before the ack, and the client's retry would store the batch twice.
+func TestANodeThatLingersPassesNothingOnUntilItHasHandedOverInTime(t *testing.T) {
+	for _, inTime := range []bool{true, false} {
+		r := newRig(t, routes{owner: alice})
+		r.follow(leaving(1, true))
+		r.appendReversible()
+		r.wait(timing.Tick)
+		r.wantAt(alice)
+		r.wantTold(errUnanswered)
+		if r.follow(leaving(0, inTime)); inTime {
+			r.wantAt(alice, 0)
+			r.answer(alice, nil)
+			r.wantTold(nil)
+			continue
+		}
+		r.wantAt(alice)
+		if r.wantTold(lane.ErrNotOwner); r.sent[0].InDoubt {
+			t.Error("a batch that was never sent is in doubt")
+		}
+	}
+}
+
+// The hand-over is late. Had the first batch been refused at once, that might have paused its producer before the second.
+func TestANodeThatLingersRefusesNoTwoBatchesThatItHasHeld(t *testing.T) {
+	r := newRig(t, routes{owner: alice})
+	r.follow(leaving(1, true))
+	r.appendReversible()
+	r.wait(timing.Tick)
+	r.appendReversible()
+	r.follow(leaving(1, false))
+	if first, second := r.sent[0].Err, r.sent[1].Err; first == lane.ErrNotOwner && second == lane.ErrNotOwner {
+		known.Shows(t, "late-batch", "both are refused, and their client puts each at the head of its queue")
+	} else {
+		r.wantTold(nil, nil)
 	}
 }

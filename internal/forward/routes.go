@@ -16,6 +16,9 @@ type Routes interface {
 	Fit() bool
 	// Lingers is Forwards for an append that is [lane.Append.Reversible], at a node that is being stopped.
 	Lingers() bool
+	// Holds reports whether a node that lingers is to pass nothing on yet. Only its hand-over shows that the store is still quick
+	// enough for an ack to come before the exit. If that is late, what has waited can be refused, but what has been sent would be stored twice.
+	Holds() bool
 	// Reaches reports whether some node is known to hear from this one.
 	Reaches(format.NodeID) bool
 	// Retired reports whether a node is being stopped, and has handed over all that it had.
@@ -54,6 +57,8 @@ func (v ViewRoutes) Fit() bool { return v.Self.Condition == format.Ready && !v.F
 func (v ViewRoutes) Lingers() bool {
 	return v.Lingering && v.Crews && v.Able > 0 && !v.Fitness.Refusing
 }
+
+func (v ViewRoutes) Holds() bool { return v.Lingers() && !v.Fit() && !v.HandedOver() }
 
 func (v ViewRoutes) Reaches(id format.NodeID) bool { return v.node(id) != nil }
 

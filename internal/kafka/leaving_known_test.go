@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -167,6 +168,46 @@ func TestKafkaPythonThatStandsStillReadsItsLastRepliesApartFromTheEnd(t *testing
 		c.produce(produceRequest(9, "events", eventOf(1))) // a pipe has no buffer, so this stands for its socket
 		if time.Sleep(2 * endGap); ended.Load() {
 			known.Shows(t, "late-batch", "the end is there too when it wakes")
+		}
+	})
+}
+
+// The node has handed over in time, and passes a batch on. Only then does the store turn slow.
+func TestANodeThatLingersAnswersAllThatItHasPassedOn(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		c := s.dialNamed("apache-kafka-java")
+		s.fake.lingers.Store(true)
+		s.Hush(t.Context())
+		s.fake.change(func() { s.fake.stopping, s.fake.holding = true, true })
+		defer s.fake.stopHolding()
+		c.send(produceRequest(9, "events", eventOf(1)))
+		synctest.Wait()
+		exit, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		go s.Shutdown(exit)
+		if _, err := readFrame(c.Conn); err == io.EOF {
+			known.Shows(t, "late-batch", "the connection ends with the batch at its owner, so the retry stores it twice")
+		} else if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// Its connection is to end for a straggler, and a request crosses that refusal. Once it has backed off, it sends later batches wherever Metadata says.
+func TestKafkaPythonLearnsTheFateOfItsLastRequestBeforeItGoesElsewhere(t *testing.T) {
+	const retryBackoff = 100 * time.Millisecond
+	inVirtualTime(t, Config{linger: func(close func()) { close() }}, func(t *testing.T, s *testServer) {
+		c, req := s.dialNamed("kafka-python"), produceRequest(9, "events", eventOf(1))
+		s.fenceNext()
+		c.produce(req)
+		sent := time.Now()
+		go func() { _, _ = c.Conn.Write(frameOf(req, 0)) }() // a pipe has no buffer, so this waits for the node
+		if _, err := readFrame(c.Conn); err != nil && err != io.EOF {
+			t.Error(err)
+		} else if waited := time.Since(sent); waited > endGap {
+			t.Errorf("it waits for %v", waited)
+		} else if waited > retryBackoff {
+			known.Shows(t, "late-batch", "the request is unanswered for %v", waited)
 		}
 	})
 }

@@ -90,3 +90,23 @@ func TestNoTimelyBatchIsRefusedForAStraggler(t *testing.T) {
 		})
 	}
 }
+
+// A producer began beside its predecessor, and has long been alone. A twin that has been quiet in this partition would look the same.
+func TestNoLateBatchOfAProducerThatOnceSharedItsIDIsStoredBehindALaterOne(t *testing.T) {
+	owner := newStage(t).found()
+	old, next := owner.dial(1, 10), owner.dial(1, 20)
+	old.Shared = true
+	old.want(owner.stamp(), nil)
+	old.Shared = false
+	owner.elapse(time.Minute)
+	old.warm()
+	made := owner.stamp()
+	second := next.send(owner.stamp())
+	owner.settle()
+	first := old.send(made)
+	if owner.settle(); first.Err == nil && second.Err == nil && first.Offset > second.Offset {
+		known.Shows(t, "late-batch", "the first batch is at offset %d, and the second at %d", first.Offset, second.Offset)
+	} else if second.Err != nil || first.Err != nil && first.Err != ErrOldRoute {
+		t.Errorf("the first batch got %v, and the second %v", first.Err, second.Err)
+	}
+}
