@@ -133,11 +133,11 @@ The node answers OUT_OF_ORDER_SEQUENCE_NUMBER, which is fatal. The client used t
 That is `overtaken-and-deleted`, and `TestALateRetryOfLibrdkafkasIsNotOutOfOrder` shows it.
 
 The search also used to stop short with LogAppendTime, if the application gave a later batch older timestamps. **That is fixed:** it now goes on as it does for Java, for every sequence and in transactions too.
-Sequence 0 was left out at first, since a producer that has [really begun again](bug-h13-endless-searches.md) would wait for the whole log to be read. But librdkafka does not begin again within an epoch.
+Sequence 0 was left out at first, since a producer that has [really begun again](bug-h13-endless-searches.md) would wait for the whole log to be read. But from 1.9 librdkafka does not begin again within an epoch.
 By its source, it keeps a partition's count even while Metadata leaves that partition out. So the search needs no bound on its reads, which would only have narrowed the bug.
 A forwarded batch says so in a bit that only transactions used, which an owner of an earlier build ignores.
 The tests are `TestALateRetryOfLibrdkafkasIsLookedForWhateverItsTimestampsAndNotLeftInDoubt`, `TestLibrdkafkasFirstBatchIsLookedForWhateverItsTimestamps`, and for the owner's part `TestALateRetryOfLibrdkafkasIsFoundThoughLaterBatchesHaveOlderTimestamps`.
-The cost falls on a client that gives librdkafka's name and does begin again: it may wait for a long search before it is refused.
+The cost falls on a client that does begin again, as an earlier release does if it is told that its topic has gone: it may wait for a long search before it is refused.
 
 **Tried, and worse:** Java's answer, REQUEST_TIMED_OUT. We ran librdkafka 2.16 through the proxy above for 30 or 60 s, with one failure in three holding its thread for 0.4 s and a delivery timeout of 8 s. A reader deleted each event as soon as it had it.
 

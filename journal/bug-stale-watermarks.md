@@ -19,7 +19,7 @@ We ran the fault run's own script, with librdkafka 2.16, on real nodes.
 
 ## The fix for an outage
 
-A node names itself as the leader of a partition that nobody serves, as it does [for aiokafka](bug-aiokafka-sequence-gap.md). Its refusal makes the client drop the entry, and ask again.
+A node names a stand-in as the leader of a partition that nobody serves, as it does [for aiokafka](bug-aiokafka-sequence-gap.md). Its refusal makes the client drop the entry, and ask again.
 
 | choice | why |
 |---|---|
@@ -29,7 +29,7 @@ A node names itself as the leader of a partition that nobody serves, as it does 
 
 With that, all six scans finished as the store came back, and the client that only asks recovered within a second of it.
 
-A node cannot tell that request from an assigned consumer's, so in an outage those too move their partitions to the node that they last asked. Such moves have [stopped librdkafka for good](librdkafka-deadlock.md#a-second-way-to-stop) before,
+A node cannot tell that request from an assigned consumer's, so in an outage those too move their partitions. At first each node named itself, and now [all name the same three](bug-reader-at-frozen.md). Such moves have [stopped librdkafka for good](librdkafka-deadlock.md#a-second-way-to-stop) before,
 so we looked for harm. These are stock consumers with assigned partitions, on three nodes, and a first form of the fix without the limits above.
 
 | consumers that read on | before | with a stand-in |

@@ -53,6 +53,55 @@ func TestALibrdkafkaConsumerIsNotToldThatAPartitionHasNoLeader(t *testing.T) {
 	})
 }
 
+// standIns are the leaders that a consumer is told of, partition by partition, while nobody serves any.
+func (s *testServer) standIns(librdkafka string) (leaders []int32) {
+	s.fake.change(func() {
+		s.fake.ownerless = map[format.Partition]bool{events(0): true, events(1): true, events(2): true, events(3): true}
+	})
+	time.Sleep(time.Second)
+	resp := ask[*kmsg.MetadataResponse](s.dialAs("librdkafka", librdkafka), metadataAt(12, "events"))
+	for _, p := range resp.Topics[0].Partitions {
+		if p.Leader >= 0 && !slices.ContainsFunc(resp.Brokers, func(b kmsg.MetadataResponseBroker) bool { return b.NodeID == p.Leader }) {
+			s.t.Errorf("node %d leads partition %d, and is not listed", p.Leader, p.Partition)
+		}
+		leaders = append(leaders, p.Leader)
+	}
+	return leaders
+}
+
+// With all its partitions at one node, or at none, it would hear from no other if that froze.
+func TestALibrdkafkaConsumerFetchesFromSeveralLivingNodesInAnOutage(t *testing.T) {
+	var told [][]int32
+	for _, others := range [][]Broker{{{ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}, {{ID: 5}, {ID: 4}, {ID: 3}, {ID: 2}}} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			s.fake.change(func() { s.fake.idle = others })
+			leaders := s.standIns("2.16.1")
+			if different := slices.Compact(slices.Sorted(slices.Values(leaders))); len(different) != 3 || different[0] < 0 {
+				t.Fatalf("the leaders are %v", leaders)
+			}
+			told = append(told, leaders)
+
+			frozen := leaders[slices.IndexFunc(leaders, func(id int32) bool { return id != s.fake.self.ID })]
+			s.fake.change(func() { s.fake.silent = []int32{frozen} })
+			if leaders = s.standIns("2.16.1"); slices.Contains(leaders, frozen) || slices.Contains(leaders, -1) {
+				t.Errorf("node %d is silent, and the leaders are %v", frozen, leaders)
+			}
+		})
+	}
+	if len(told) == 2 && !slices.Equal(told[0], told[1]) {
+		t.Errorf("one node names %v, and another %v", told[0], told[1])
+	}
+}
+
+func TestAnOldLibrdkafkaConsumerFetchesFromSomeNodeInAnOutage(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		if slices.Max(s.standIns("2.0.2")) < 0 {
+			known.Shows(t, "reader-at-frozen", "no partition has a leader")
+		}
+	})
+}
+
 // It does the same once a later reply, about any topic or none, has left out the leader that it has.
 func TestALibrdkafkaConsumerIsNotLeftWithMetadataThatItWillNotRenew(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
