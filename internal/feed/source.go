@@ -24,6 +24,8 @@ const (
 	bufferBytes = 64 << 10
 	// unknownAge is what an echo says is undecided if it is to vouch for nothing.
 	unknownAge = time.Hour
+	// stallDoubt is how long a stall that was no pause counts for. By then a lane's own put or probe has been decided, or is too old to vouch for anything.
+	stallDoubt = 2 * time.Second
 )
 
 // A Source feeds the lanes that a node owns. It is the shell around their [Supply]s.
@@ -151,9 +153,12 @@ func (s *Source) change(o *outlet, event func()) {
 }
 
 func (s *Source) take(l *laneio.Lane, o *outlet, ask Ask) {
-	undecided := l.Undecided()
-	// A successor may have written any amount during a pause, and a member would deny all that.
-	if !l.ConfirmedSince(s.pauses.WokeAt()) {
+	undecided, since := l.Undecided(), s.pauses.WokeAt()
+	if stalled := s.pauses.StalledAt(); time.Since(stalled) < stallDoubt {
+		since = stalled
+	}
+	// A successor may have written any amount during a pause or a stall, and a member would deny all that.
+	if !l.ConfirmedSince(since) {
 		if undecided = unknownAge; o.doubting.CompareAndSwap(false, true) {
 			l.ConfirmLane(func(error) { o.doubting.Store(false) })
 		}

@@ -111,7 +111,7 @@ func TestAnOwnerThatWakesVouchesToItsMembersOnlyIfItStillOwnsTheLane(t *testing.
 }
 
 // The watch's clock moves and the node's does not, as when a machine is suspended.
-func TestAMemberThatWasSuspendedLooksAgainBeforeItSaysThatThereIsNothingMore(t *testing.T) {
+func afterSuspension(t *testing.T, d time.Duration, check func(t *testing.T, saysNothingMore func() bool)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		var tasks sync.WaitGroup
@@ -142,7 +142,13 @@ func TestAMemberThatWasSuspendedLooksAgainBeforeItSaysThatThereIsNothingMore(t *
 		if saysNothingMore(); !saysNothingMore() {
 			t.Fatal("it has not read the lane from the store")
 		}
-		suspended.Store(int64(time.Minute))
+		suspended.Store(int64(d))
+		check(t, saysNothingMore)
+	})
+}
+
+func TestAMemberThatWasSuspendedLooksAgainBeforeItSaysThatThereIsNothingMore(t *testing.T) {
+	afterSuspension(t, time.Minute, func(t *testing.T, saysNothingMore func() bool) {
 		if saysNothingMore() {
 			t.Error("it says that there is nothing more, as of a minute ago")
 		}

@@ -36,8 +36,8 @@ type Watch struct {
 }
 
 type look struct {
-	at, wokeAt time.Time
-	pauses     int
+	at, wokeAt, stalledAt time.Time
+	pauses                int
 }
 
 // NewWatch takes the clock, which is time.Now in a node.
@@ -49,6 +49,9 @@ func NewWatch(now func() time.Time) *Watch {
 
 // WokeAt is when the last pause was seen to be over, or the zero time. Whoever asks first after a pause finds it.
 func (w *Watch) WokeAt() time.Time { return w.look().wokeAt }
+
+// StalledAt is WokeAt for any stop of over [timing.Hiccup]. No client gives up so soon, but peers may take a lane over.
+func (w *Watch) StalledAt() time.Time { return w.look().stalledAt }
 
 // Count is how many pauses there have been.
 func (w *Watch) Count() int { return w.look().pauses }
@@ -62,7 +65,10 @@ func (w *Watch) look() look {
 		if gap < timing.Tick/2 {
 			return *last
 		}
-		next := &look{now, last.wokeAt, last.pauses}
+		next := &look{now, last.wokeAt, last.stalledAt, last.pauses}
+		if gap > timing.Hiccup {
+			next.stalledAt = now
+		}
 		if gap > Long {
 			next.wokeAt, next.pauses = now, last.pauses+1
 		}
