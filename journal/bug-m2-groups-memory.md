@@ -57,6 +57,7 @@ The cost: if the last larger node dies or freezes together with a neighbour, a s
 
 An independent review found that two small nodes then stayed out for good if the larger ones' heartbeats landed and their segments did not, so that nobody took appends.
 A node that commits nothing now states no room while smaller ones yield beyond its reach, and those come back (`TestSmallNodesComeBackWhenThoseBeyondTheirReachCommitNothing`). They also do if the fault is the store's, and may then load lanes until the cut ends.
+A second review found that one larger node with no lane still kept them out, since it puts nothing and so is never stuck. It no longer counts beside such an owner (`TestSmallNodesDoNotStayOutForOneThatOwnsNoLaneWhileTheOwnersCommitNothing`).
 
 **What is left.** A larger node that is cut off alone does not count, so a small one loads lanes for as long as that lasts (`small-and-cut-off`). That node has no witness if it cannot work, and may be the one that clients have lost:
 if the small one stayed out, nobody might serve. It also comes back if heartbeats come too late.

@@ -75,10 +75,13 @@ func (c *Core) holds(m *presence.Node, bytes int64) bool {
 }
 
 // heldBeyondReach keeps a node out when it is the one that is cut off. A holder that is alone does not count: it has no
-// witness if it cannot work, and may be the one that clients have lost.
+// witness if it cannot work, and may be the one that clients have lost. Nor does one that owns no lane, while an owner
+// beside it offers no room: it puts nothing, so it would not know that it can commit nothing either.
 func (c *Core) heldBeyondReach(bytes int64) bool {
+	beyond := func(m *presence.Node) bool { return m.Condition == format.Ready && c.nodes.MayBeInCompany(m) }
+	stuck := slices.ContainsFunc(c.nodes.All(), func(m *presence.Node) bool { return len(m.Claims) > 0 && m.RoomBytes == 0 && beyond(m) })
 	return slices.ContainsFunc(c.nodes.All(), func(m *presence.Node) bool {
-		return m.Condition == format.Ready && c.holds(m, bytes) && c.nodes.MayBeInCompany(m)
+		return c.holds(m, bytes) && beyond(m) && (len(m.Claims) > 0 || !stuck)
 	})
 }
 

@@ -270,3 +270,28 @@ func TestSmallNodesComeBackWhenThoseBeyondTheirReachCommitNothing(t *testing.T) 
 	n.wantEvenlyOwned(large...)
 	n.wantNoRole(small...)()
 }
+
+func TestSmallNodesDoNotStayOutForOneThatOwnsNoLaneWhileTheOwnersCommitNothing(t *testing.T) {
+	n := newRoomyNetwork(t, largeRoom, largeRoom)
+	for _, room := range []int64{largeRoom, smallRoom, smallRoom} {
+		n.add().local.RoomBytes = room
+	}
+	large, small := n.nodes[:3], n.nodes[3:]
+	n.busy = map[format.LaneID]bool{0: true, 1: true}
+	n.runWithGroups(10*time.Second, largeRoom, nil)
+	for _, a := range large {
+		for _, b := range small {
+			n.cut(a, b)
+		}
+	}
+	n.runWithGroups(10*time.Second, largeRoom, n.wantNoRole(small...))
+	for _, node := range large {
+		node.noSegments, node.noProbes = true, true
+	}
+	n.runWithGroups(10*time.Second, largeRoom, nil)
+	for lane := range n.epochs {
+		if !slices.ContainsFunc(small, func(node *testNode) bool { return node.View().Lanes[lane].Role.Patience.At(storeLatency) > 0 }) {
+			t.Errorf("no small node would take lane %d", lane)
+		}
+	}
+}
