@@ -369,7 +369,7 @@ In a test of the proxy alone, 317 of 80,000 dials got a certificate through a re
 
 The proxy now resets a new connection before it does anything for it, and none of 80,000 got through: `TestAResetEndsANewConnectionBeforeTheProxyDoesAnythingForIt`. No limit or check has changed.
 The same seed then ran once more, with 773,071 events. It broke no promise, apart from `late-delivery` (0.24%), but **failed again** for the promise that it does not put to the test.
-A cut by silence still lets every handshake through. A node then has only its clients' absence to go by, which takes longer.
+A cut by silence still lets every handshake through. A node then has only its clients' absence to go by, which takes longer. That and the untested promise are open as `secure-run-falls-short`.
 
 ### A new consumer that waited 5 s
 

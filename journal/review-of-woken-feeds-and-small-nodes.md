@@ -9,7 +9,7 @@ An exact copy of the node's code changed 17 seeds of 50, and was not kept. It pa
 
 **Read, and no fault found.** A node yields only to one with more room, so neither the largest nor one of equals ever does. A feed has one confirmation under way at most, and none once one has come.
 
-**Not proved.** An owner whose pause was a second or less, or that is cut off, vouches until it learns that it was replaced.
+**Not proved.** An owner whose pause was a second or less, or that is cut off, vouches until it learns that it was replaced. [A later review](review-of-last-mends.md) showed that.
 
 **Tests changed.** `TestANodeThatIsTooSmallLoadsNoLaneWhenItIsCutOff` is stricter: it allows no loading in a minute, where it allowed a second in ten.
 The new expected failure `...FromTheOnlyOther` is of a case that had no test, and still requires that the large node keep the lanes. The one for `stalled-seeds` excuses one dead pack, which must then go.
