@@ -240,12 +240,15 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-forgotten-member](bug-forgotten-member.md) | A consumer waits for its own old session |
 | [bug-gap-after-an-abort](bug-gap-after-an-abort.md) | librdkafka's sequences after an abort |
 | [bug-greedy-group](bug-greedy-group.md) | One group's members keep new groups out |
+| [bug-dead-member-and-waits](bug-dead-member-and-waits.md) | A dead member's partitions waited for a survivor that was settling |
 | [bug-hung-mount](bug-hung-mount.md) | A mount that hangs could use up a node's threads |
 | [bug-kafkajs-unkeyed-duplicates](bug-kafkajs-unkeyed-duplicates.md) | KafkaJS stores events with no key twice |
 | [bug-late-exit](bug-late-exit.md) | A node took over 2 s to exit while the store was slow |
+| [bug-lingering-in-a-stall](bug-lingering-in-a-stall.md) | Lingering repeats and reorders events if the store turns slow just as a node stops |
 | [bug-old-clients-and-dead-coordinators](bug-old-clients-and-dead-coordinators.md) | Old clients that give up when their coordinator dies |
 | [bug-p-promises-of-time](bug-p-promises-of-time.md) | P1 to P3 and H22: promises of time that are still broken |
 | [bug-parts-after-the-raise](bug-parts-after-the-raise.md) | A node of 0.1 that woke after the raise deleted parts of checkpoints |
+| [bug-reader-at-frozen](bug-reader-at-frozen.md) | A librdkafka consumer waits for a node that froze in an outage |
 | [bug-slow-to-resume](bug-slow-to-resume.md) | Clients that took over 45 s to resume after an outage |
 | [bug-stale-watermarks](bug-stale-watermarks.md) | A librdkafka scan never ends |
 | [bug-stray-keys](bug-stray-keys.md) | A stray key stopped every takeover |
@@ -274,6 +277,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-last-mends](review-of-last-mends.md) | An independent review of the last mends, and of the documents |
 | [review-of-late-changes](review-of-late-changes.md) | An independent review of late changes |
 | [review-of-late-questions-and-stops](review-of-late-questions-and-stops.md) | An independent review of two small fixes |
+| [review-of-late-retries-and-stand-ins](review-of-late-retries-and-stand-ins.md) | A review of librdkafka's late retries, aborts and stand-ins |
 | [review-of-leaving-nodes](review-of-leaving-nodes.md) | An independent review: refused packs, a marooned majority, idle nodes and slow spells |
 | [review-of-librdkafka-waits](review-of-librdkafka-waits.md) | Review: the longer waits for librdkafka members |
 | [review-of-lingering](review-of-lingering.md) | An independent review of lingering, ties and the end that comes apart |
