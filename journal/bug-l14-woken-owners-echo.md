@@ -18,13 +18,27 @@ The replicas' clock now leaps 1.6 s at each pause that either clock shows (`Test
 **A stall of under a second.** Peers give an owner up after 0.4 s of silence, so a stop that is too short to count as a pause can cost it its lane. It then vouched until its next put or probe was decided, and its members could pass the 600 ms.
 For 2 s after any stall of over 200 ms, echoes now wait for a confirmation too (`TestAnOwnerThatStallsForUnderASecondVouchesOnlyIfItStillOwnsTheLane`). That costs such a node one trip to the store for each feed.
 
+**A suspension of under a second** made no leap, and was missing from the replicas' ages. Their clock now goes, from each look of the pause watch to the next, by whichever of the two clocks has moved more (`TestAMemberThatWasSuspendedForUnderASecondLooksAgain`).
+So it never goes back, and a wall clock that is slowed or set back does not hold it up. The cost: a step ahead ages the replicas by as much, until the next echo or look. No test moves the two clocks apart, which Go gives no way to do.
+
 ## What is left
 
 That is open as `stale-for-a-moment`. No fault run has shown it, and the simulator cannot, since it holds a replica only to what its own owner acknowledged.
 
-- An idle owner looks for a seal once a second, and vouches in between. One that loses a peer pulses, and one that hears of a successor stops. So it must be replaced before it notices either, while a member that has not heard of the successor still reaches it.
-  `TestAnOwnerThatIsReplacedUnawaresVouchesForNoReplica` shows its echo.
-- A member's clock does not leap for a suspension of a second or less, which is then missing from its replicas' ages: `TestAMemberThatWasSuspendedForUnderASecondLooksAgain`.
+An idle owner looks for a seal once a second, and vouches in between. One that loses a peer pulses, and one that hears of a successor stops. So it must be replaced before it notices either, while a member that has not heard of the successor still reaches it.
+`TestAnOwnerThatIsReplacedUnawaresVouchesForNoReplica` shows its echo.
 
-**Left to try.** An echo could count from the last put or probe that was decided. An idle lane with members would then need about six probes a second in place of one, which changes every quiet cluster's bill.
-And the replicas' clock could take in all that the wall clock gains on the monotonic one. Neither has been built.
+**Built, and not kept.** In `feed.Source.take`, an echo gave as undecided at least the age of the lane's last confirmation, and the feed asked for another once that was 100 ms old. That is 12 lines, outside what the simulator runs.
+The test above no longer showed the bug, and the 13 tests of `copies_test.go` and `readable_test.go` in `test/e2e` passed, once. One idle lane with one feed, for 30 s of virtual time and 300 echoes, without it and with it:
+
+| a get takes | gets | echoes 300 ms old or more | 500 ms or more |
+|---|---|---|---|
+| 20 ms | 31, 300 | 0, 0 | 0, 0 |
+| 150 ms | 31, 150 | 0, 151 | 0, 0 |
+| 300 ms | 31, 83 | 21, 299 | 0, 188 |
+
+The gets would add about $9 a month to an idle lane with members. The last column is why it was not kept: an echo ages by up to two trips to the store in place of one, and from about 500 ms a member cannot tell a partition's end.
+So a store that is merely slow would hold up fetches at all members at once. By the code, the same goes for busy lanes and slow puts; that was not measured, and no fault run was made.
+
+**Left to try.** That fix does close the bug. It could be kept with probes that overlap, and with every decided put counted as a confirmation, after fault runs on a slow store.
+Or a successor could wait out its predecessor's probe interval before its first ack. That was not built: it would add up to a second to a takeover, which may take only 1.5 s after a kill.

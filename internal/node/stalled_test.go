@@ -92,7 +92,10 @@ func TestAnOwnerThatIsReplacedUnawaresVouchesForNoReplica(t *testing.T) {
 func TestAMemberThatWasSuspendedForUnderASecondLooksAgain(t *testing.T) {
 	afterSuspension(t, 800*time.Millisecond, func(t *testing.T, saysNothingMore func() bool) {
 		if saysNothingMore() {
-			known.Shows(t, "stale-for-a-moment", "it says that there is nothing more, as of over 800 ms ago")
+			t.Error("it says that there is nothing more, as of over 800 ms ago")
+		}
+		if !saysNothingMore() {
+			t.Error("it has not looked again")
 		}
 	})
 }

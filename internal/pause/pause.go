@@ -38,6 +38,7 @@ type Watch struct {
 type look struct {
 	at, wokeAt, stalledAt time.Time
 	pauses                int
+	elapsed               time.Duration
 }
 
 // NewWatch takes the clock, which is time.Now in a node.
@@ -56,6 +57,10 @@ func (w *Watch) StalledAt() time.Time { return w.look().stalledAt }
 // Count is how many pauses there have been.
 func (w *Watch) Count() int { return w.look().pauses }
 
+// Elapsed is a clock that also runs while the machine is suspended. From each look to the next it goes by whichever clock has moved more,
+// so it never goes back, and a wall clock that is set back or slowed does not hold it up. The Watch must not be nil.
+func (w *Watch) Elapsed() time.Duration { return w.look().elapsed }
+
 func (w *Watch) look() look {
 	for w != nil {
 		last := w.last.Load()
@@ -63,9 +68,11 @@ func (w *Watch) look() look {
 		// The monotonic clock stands still while a machine is suspended. A step of the wall clock only costs clients a retry.
 		gap := max(now.Sub(last.at), now.Round(0).Sub(last.at.Round(0)))
 		if gap < timing.Tick/2 {
-			return *last
+			same := *last
+			same.elapsed += max(0, now.Sub(last.at))
+			return same
 		}
-		next := &look{now, last.wokeAt, last.stalledAt, last.pauses}
+		next := &look{now, last.wokeAt, last.stalledAt, last.pauses, last.elapsed + gap}
 		if gap > timing.Hiccup {
 			next.stalledAt = now
 		}

@@ -39,3 +39,14 @@ func TestWorkWithoutAPermitIsNeverRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestElapsedCountsStopsOfAnyLength(t *testing.T) {
+	now := time.Unix(1000, 0)
+	w := watchAt(&now)
+	var want time.Duration
+	for _, step := range []time.Duration{0, 800 * time.Millisecond, time.Minute, time.Microsecond} {
+		if now, want = now.Add(step), want+step; w.Elapsed() != want {
+			t.Errorf("after a step of %v it is %v, not %v", step, w.Elapsed(), want)
+		}
+	}
+}

@@ -40,7 +40,6 @@ type Config struct {
 type Replicas struct {
 	*Set
 	config Config
-	began  time.Time
 	wake   chan struct{}
 	leaps  chan struct{} // a semaphore
 	looks  prometheus.Counter
@@ -51,7 +50,7 @@ type Replicas struct {
 }
 
 func New(config Config) *Replicas {
-	rs := &Replicas{config: config, began: time.Now(), wake: make(chan struct{}, 1), leaps: make(chan struct{}, config.MaxLeaps)}
+	rs := &Replicas{config: config, wake: make(chan struct{}, 1), leaps: make(chan struct{}, config.MaxLeaps)}
 	rs.Set = NewSet(shell{rs}, config.Lanes.Tail, max(1, config.MaxLeaps/2))
 	rs.ctx, rs.stop = context.WithCancel(context.Background())
 	with := promauto.With(config.Registry)
@@ -122,9 +121,9 @@ func (b *backed) Sight(p format.Partition, leaderEpoch int32) (fold.Sighting, er
 // A shell is Replicas as a [Shell].
 type shell struct{ rs *Replicas }
 
-// Now leaps at each pause, by more than any reader forgives. The monotonic clock stands still while a machine is suspended.
+// Now leaps at each pause, by more than any reader forgives. It counts a shorter suspension too, which the monotonic clock would not.
 func (s shell) Now() time.Duration {
-	return time.Since(s.rs.began) + time.Duration(s.rs.config.Pauses.Count())*(MaxAge+patience)
+	return s.rs.config.Pauses.Elapsed() + time.Duration(s.rs.config.Pauses.Count())*(MaxAge+patience)
 }
 
 func (s shell) View() *routing.View { return s.rs.config.Cluster.View() }
