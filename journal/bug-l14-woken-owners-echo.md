@@ -19,7 +19,7 @@ The replicas' clock now leaps 1.6 s at each pause that either clock shows (`Test
 For 2 s after any stall of over 200 ms, echoes now wait for a confirmation too (`TestAnOwnerThatStallsForUnderASecondVouchesOnlyIfItStillOwnsTheLane`). That costs such a node one trip to the store for each feed.
 
 **A suspension of under a second** made no leap, and was missing from the replicas' ages. Their clock now goes, from each look of the pause watch to the next, by whichever of the two clocks has moved more (`TestAMemberThatWasSuspendedForUnderASecondLooksAgain`).
-So it never goes back, and a wall clock that is slowed or set back does not hold it up. The cost: a step ahead ages the replicas by as much, until the next echo or look. No test moves the two clocks apart, which Go gives no way to do.
+So it never goes back, and a wall clock that is slowed or set back does not hold it up. The cost: a step ahead ages the replicas by as much, until the next echo or look. `TestElapsedGoesByWhicheverClockHasMovedMore` moves the two clocks apart.
 
 ## What is left
 
