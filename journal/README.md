@@ -236,11 +236,11 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-c-rewritten-spill](bug-c-rewritten-spill.md) | Retries timed out because their spill had just been rewritten |
 | [bug-c-sarama-out-of-retries](bug-c-sarama-out-of-retries.md) | One death used up old Sarama's retries |
 | [bug-catalog-on-a-smaller-node](bug-catalog-on-a-smaller-node.md) | A smaller node holds a catalog that it has no room for |
+| [bug-dead-member-and-waits](bug-dead-member-and-waits.md) | A dead member's partitions waited for a survivor that was settling |
 | [bug-fenced-in-doubt](bug-fenced-in-doubt.md) | The fence left batches unanswered |
 | [bug-forgotten-member](bug-forgotten-member.md) | A consumer waits for its own old session |
 | [bug-gap-after-an-abort](bug-gap-after-an-abort.md) | librdkafka's sequences after an abort |
 | [bug-greedy-group](bug-greedy-group.md) | One group's members keep new groups out |
-| [bug-dead-member-and-waits](bug-dead-member-and-waits.md) | A dead member's partitions waited for a survivor that was settling |
 | [bug-hung-mount](bug-hung-mount.md) | A mount that hangs could use up a node's threads |
 | [bug-kafkajs-unkeyed-duplicates](bug-kafkajs-unkeyed-duplicates.md) | KafkaJS stores events with no key twice |
 | [bug-late-exit](bug-late-exit.md) | A node took over 2 s to exit while the store was slow |
@@ -299,8 +299,10 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-security](review-of-security.md) | An independent review of the fixes for S1 to S6, H1, H8, H9, H10 and H25 |
 | [review-of-shared-budgets](review-of-shared-budgets.md) | An independent review of the fixes to shared budgets |
 | [review-of-small-nodes](review-of-small-nodes.md) | An independent review of nodes that yield for lack of room, and of merges that are left out |
+| [review-of-stalls-and-laneless-nodes](review-of-stalls-and-laneless-nodes.md) | A review of an owner's doubt after a stall, and of larger nodes with no lane |
 | [review-of-stored-joins](review-of-stored-joins.md) | An independent review of stored joins and claims (H6, H26, H29, H3) |
 | [review-of-stranded-clients](review-of-stranded-clients.md) | An independent review of the fixes for stranded clients |
+| [review-of-the-replicas-clock](review-of-the-replicas-clock.md) | A review of the replicas' clock |
 | [review-of-woken-feeds-and-small-nodes](review-of-woken-feeds-and-small-nodes.md) | Review of a woken owner's feed, and of nodes that are too small |
 | [review-plain](review-plain.md) | An independent review of the fixes for producers without idempotence |
 | [review-second-round](review-second-round.md) | An independent review of what the other reviews changed |
