@@ -19,6 +19,8 @@ These are librdkafka 2.16 with six assigned partitions, on three real nodes. The
 
 **The test** is `TestALibrdkafkaConsumerFetchesFromSeveralLivingNodesInAnOutage`. **The cost** is a sort of the nodes for each of such a consumer's Metadata requests.
 
+An [independent review](review-of-stand-ins.md) found that a node which had been out of the maps for six minutes could stand in, and that none did if all were out. Now such a node is passed over, and the one that was asked is the last resort.
+
 ## What is left
 
 A consumer whose partitions are all at the frozen node talks to no other, outage or not, and a broker can only answer. [The promise](../docs/guarantees.md) allows for that wait.

@@ -93,6 +93,23 @@ func TestALibrdkafkaConsumerFetchesFromSeveralLivingNodesInAnOutage(t *testing.T
 	}
 }
 
+func TestAStandInIsNoNodeThatClientsShouldAvoidUnlessItHasBeenAskedAndAllAre(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		self := s.fake.self.ID
+		s.fake.change(func() { s.fake.idle = []Broker{{ID: 2}, {ID: 3}} })
+		time.Sleep(time.Second)
+		s.fake.change(func() { s.fake.silent = []int32{2} })
+		time.Sleep(absenceMemory + time.Minute)
+		if leaders := s.standIns("2.16.1"); slices.Contains(leaders, 2) || slices.Contains(leaders, -1) {
+			t.Errorf("node 2 has long been silent, and the leaders are %v", leaders)
+		}
+		s.fake.change(func() { s.fake.silent = []int32{self, 2, 3} })
+		if leaders := s.standIns("2.16.1"); !slices.Equal(leaders, []int32{self, self, self, self}) {
+			t.Errorf("all nodes are silent, and the leaders are %v", leaders)
+		}
+	})
+}
+
 func TestAnOldLibrdkafkaConsumerFetchesFromSomeNodeInAnOutage(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
