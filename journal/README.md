@@ -300,6 +300,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-shared-budgets](review-of-shared-budgets.md) | An independent review of the fixes to shared budgets |
 | [review-of-small-nodes](review-of-small-nodes.md) | An independent review of nodes that yield for lack of room, and of merges that are left out |
 | [review-of-stalls-and-laneless-nodes](review-of-stalls-and-laneless-nodes.md) | A review of an owner's doubt after a stall, and of larger nodes with no lane |
+| [review-of-stand-ins](review-of-stand-ins.md) | A review of the three stand-ins |
 | [review-of-stored-joins](review-of-stored-joins.md) | An independent review of stored joins and claims (H6, H26, H29, H3) |
 | [review-of-stranded-clients](review-of-stranded-clients.md) | An independent review of the fixes for stranded clients |
 | [review-of-the-replicas-clock](review-of-the-replicas-clock.md) | A review of the replicas' clock |
