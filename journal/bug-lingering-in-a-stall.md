@@ -27,9 +27,10 @@ Those two were kafka-python's, in one run, and we did not trace them. Some of th
 
 - Batches that were held through a late hand-over are reversed: `TestANodeThatLingersRefusesNoTwoBatchesThatItHasHeld`.
 - If the store turns slow only after the hand-over, a batch can still be stored with no ack: `TestANodeThatLingersAnswersAllThatItHasPassedOn`. No trial has measured that.
+- Any lane that is changing hands, as after a crash, makes the node hold batches too, even after its own hand-over. If that outlasts the lingering they are reversed, with a quick store: `TestANodeThatLingersRefusesNoTwoBatchesWhileAnotherLaneChangesHands`. [A review](review-of-holding.md) found that, and no trial has measured it.
 
 A node must refuse a batch, hold it or pass it on before it can know how the store will be. The third row shows that to refuse gives up most of what lingering gains.
-**We keep lingering, since the old bug was worse.** That reordered three events in a stop with no fault. This reorders seven more than that, but only if the store turns slow within a second or so of the stop.
+**We keep lingering, since the old bug was worse.** That reordered three events in a stop with no fault. This reorders seven more than that, but only if the store turns slow within a second or so of the stop. It can also reorder more if another node fails then.
 
 One change has not been built. A node could close an idle producer's connection as it begins to stop, and pause the next one in its reply to ApiVersions.
 A request that crossed the close would be left in doubt with no fault, where today it is stored, so that would not close the bug either.

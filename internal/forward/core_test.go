@@ -583,3 +583,21 @@ func TestANodeThatLingersRefusesNoTwoBatchesThatItHasHeld(t *testing.T) {
 		r.wantTold(nil, nil)
 	}
 }
+
+// The node has handed over in time, and the store is quick. But another lane is changing hands for the rest of the lingering.
+func TestANodeThatLingersRefusesNoTwoBatchesWhileAnotherLaneChangesHands(t *testing.T) {
+	r := newRig(t, routes{owner: alice})
+	r.follow(leaving(0, true))
+	changing := leaving(0, true).(ViewRoutes)
+	changing.Changing = true
+	r.follow(changing)
+	r.appendReversible()
+	r.appendReversible()
+	changing.Lingering = false
+	r.follow(changing)
+	if first, second := r.sent[0].Err, r.sent[1].Err; first == lane.ErrNotOwner && second == lane.ErrNotOwner {
+		known.Shows(t, "late-batch", "both are refused, although their owner is there")
+	} else {
+		r.wantAt(alice, 0, 1)
+	}
+}
