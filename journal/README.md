@@ -273,6 +273,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-franz-gos-epoch](review-of-franz-gos-epoch.md) | Review of the epoch by which old franz-go is known |
 | [review-of-greeters](review-of-greeters.md) | An independent review of the greeters in the store |
 | [review-of-groups](review-of-groups.md) | An independent review of the fixes to groups |
+| [review-of-holding](review-of-holding.md) | An independent review of holding batches until the hand-over |
 | [review-of-kafka-pythons-pause](review-of-kafka-pythons-pause.md) | An independent review of kafka-python's pause, and of the proofs about late batches |
 | [review-of-last-mends](review-of-last-mends.md) | An independent review of the last mends, and of the documents |
 | [review-of-late-changes](review-of-late-changes.md) | An independent review of late changes |
