@@ -392,3 +392,27 @@ No promise in the list has been reworded or dropped, and no row of the guarantee
 | Figures for late deliveries, and links | No promise is touched. |
 
 Two workarounds answer success with an error's code: librdkafka's acks, and its aborts. By the letter that is against 80 and 92. Applications are told the truth, so the list counts both as kept, and marks that as a reading.
+
+## At f23ec14
+
+This was an early look at the fixes that followed 5a71fb2. **It found nothing new.** No workload lost, repeated or reordered an event that a promise covers.
+
+Each workload ran once, with its own seed, two at a time on 32 cores. The trials and other work ran beside them, at load averages of up to 97. None was void, and **one failed.**
+
+```
+PASS bad-store broken=[] safe=true events=349191 ack_p99_ms=inf probes_late=0/10714 live_over_2s=0% live_max_ms=526.5 rss_mib=218
+PASS catch-up broken=[] safe=true events=1565156 ack_p99_ms=249.6 probes_late=0/27144 live_over_2s=0% live_max_ms=136.4 rss_mib=449
+PASS churn broken=[] safe=true events=497794 ack_p99_ms=15810.6 probes_late=0/29202 live_over_2s=1.048% live_max_ms=10472.4 rss_mib=270
+PASS freeze broken=[] safe=true events=590964 ack_p99_ms=19087.4 probes_late=0/29044 live_over_2s=0% live_max_ms=239.9 rss_mib=218
+PASS no-retries broken=[] safe=true events=376050 ack_p99_ms=1689.6 probes_late=0/28901 live_over_2s=0% live_max_ms=1865.1 rss_mib=247
+PASS outage broken=[] safe=true events=1015243 ack_p99_ms=47513.6 probes_late=0/12977 live_over_2s=10.864% live_max_ms=8294.4 rss_mib=220
+PASS owners-in-a-row broken=[] safe=true events=59699 ack_p99_ms=5283.8 probes_late=0/15415 live_over_2s=0.347% live_max_ms=2955.7 rss_mib=145
+FAIL single-faults broken=[11] safe=true events=751847 ack_p99_ms=9297.9 probes_late=73/30316 live_over_2s=0.085% live_max_ms=9072.9 rss_mib=560
+```
+
+- `single-faults` broke 11 while only clients could not reach a node (`named-while-cut`). franz-go with the recommended settings waited up to 21.6 s for an ack there (`queued-dials`).
+- Stock franz-go waited 20.5 s at a frozen node in `single-faults`, and 50.3 s in `freeze` (`stays-at-frozen`).
+- Of a live franz-go group's events, 2.8% came over 2 s after their acks in `churn`, and 21.7% in `outage` (`late-delivery`). No node logged an error or a panic.
+- `bad-store` counted 6,864 duplicates under new epochs (`new-epoch-duplicates`).
+
+All 159 trials ran once: **154 passed and 5 failed.** Those are the five of `late-batch`, each with as many late events as at 5a71fb2. The project's tests that the list then named passed.
