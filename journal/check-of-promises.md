@@ -416,3 +416,54 @@ FAIL single-faults broken=[11] safe=true events=751847 ack_p99_ms=9297.9 probes_
 - `bad-store` counted 6,864 duplicates under new epochs (`new-epoch-duplicates`).
 
 All 159 trials ran once: **154 passed and 5 failed.** Those are the five of `late-batch`, each with as many late events as at 5a71fb2. The project's tests that the list then named passed.
+
+## At f211145
+
+The list gained promises 176 to 188. Of those 188, 49 were broken, 138 kept and 1 not checked. No workload or fault run lost, repeated or reordered an event that a promise covers, and every symptom was that of a listed bug.
+
+160 and 165 are now kept, and 165 has lost its condition. 41 and 172 are now broken, by the tests of `stale-for-a-moment` and `stalled-seeds`. So are six of the new promises, each by what is left of an open bug.
+The new ones were tried only by the project's own tests.
+
+### Workloads
+
+Each ran once, with its own seed, two at a time on 32 cores. The trials and both fault runs ran beside them, at load averages of up to 45. None was void, and **one failed.** This check did not run the seed 20270102.
+
+```
+PASS bad-store broken=[] safe=true events=349191 ack_p99_ms=inf probes_late=0/10722 live_over_2s=0% live_max_ms=538.9 rss_mib=215
+PASS catch-up broken=[] safe=true events=1565156 ack_p99_ms=239.4 probes_late=0/27145 live_over_2s=0% live_max_ms=105.9 rss_mib=449
+PASS churn broken=[] safe=true events=497794 ack_p99_ms=14499.8 probes_late=0/29230 live_over_2s=2.162% live_max_ms=20182.5 rss_mib=299
+PASS freeze broken=[] safe=true events=590964 ack_p99_ms=19251.2 probes_late=0/29067 live_over_2s=0% live_max_ms=115.6 rss_mib=219
+PASS no-retries broken=[] safe=true events=376050 ack_p99_ms=1710.1 probes_late=0/28815 live_over_2s=0% live_max_ms=1786.9 rss_mib=262
+PASS outage broken=[] safe=true events=1015243 ack_p99_ms=48169 probes_late=0/12951 live_over_2s=10.835% live_max_ms=8116.6 rss_mib=220
+PASS owners-in-a-row broken=[] safe=true events=59699 ack_p99_ms=5140.5 probes_late=0/15461 live_over_2s=1.508% live_max_ms=4373.8 rss_mib=132
+FAIL single-faults broken=[11] safe=true events=751847 ack_p99_ms=7249.9 probes_late=72/30343 live_over_2s=0.056% live_max_ms=4714.1 rss_mib=548
+```
+
+- `single-faults` broke 11 while only clients could not reach a node (`named-while-cut`). franz-go with the recommended settings waited up to 20.6 s for an ack there (`queued-dials`), and librdkafka 6.6 s.
+- Stock franz-go waited 20.3 s at a frozen node in `single-faults`, and 50.2 s in `freeze` (`stays-at-frozen`).
+- In `churn` 3.5% of a franz-go group's events and 3.0% of a Java group's came over 2 s after their acks, by up to 20.2 s. In `outage` 21.7% of franz-go's did (`late-delivery`). No node logged an error or a panic.
+- `bad-store` counted 6,319 duplicates under new epochs (`new-epoch-duplicates`).
+
+### Trials
+
+All 159 ran once: **153 passed and 6 failed.** Five are those of `late-batch`, each with as many late events as before. The sixth left one partition unread 75 s after a member died, as at 5a71fb2 (`dead-member-under-pauses`). It had passed at f23ec14.
+
+The trial of each port's TLS passed again. So did the project's tests that the list names, and the tests of open bugs outside `test/clients` and `test/apps` each showed their bug.
+`make chaos`, `make sim`, `make scale`, `make failover`, `make test-apps` and `make test-upgrade` did not run.
+
+### Fault runs
+
+Each ran once at its full length, on eight cores that a workload shared. **Both failed.** Neither lost an event or tore a transaction. N10 did not come back.
+
+| run | seed | events | broken | expected failures |
+|---|---|--:|---|---|
+| `make chaos-secure` | 579309539 | 542,478 | "readable within 2 s" twice, at 2.3 and 2.4 s (`late-under-load`). "a producer that gave up gets no false ack" was not put to the test (`secure-run-falls-short`). | `late-delivery` (0.24%) |
+| `make chaos-features` | 1601 | 744,979 | "everything resumes by itself" once: two franz-go producers without KIP-890 sent nothing more within seconds of a failed AddPartitionsToTxn (`old-transactions-fail`). | `late-delivery` (0.52%), `refused-then-silent` (twice) |
+
+The two late reads came just after two owners had frozen 0.9 s apart, the second as it took over the first one's lane. They were not traced further.
+No producer gave up in `make chaos-secure` with this seed either, so that gap is not peculiar to one seed. `make chaos-features` judged that promise 109 times.
+
+### The guarantees since 5a71fb2
+
+At f23ec14 a dead member's row had gained a condition: librdkafka could hear of the death up to 30 s late. [That was mended](bug-dead-member-and-waits.md), and the condition is gone.
+The new known misses each name an open bug, and 41 and 49 count as broken by them.
