@@ -426,7 +426,7 @@ The new ones were tried only by the project's own tests.
 
 ### Workloads
 
-Each ran once, with its own seed, two at a time on 32 cores. The trials and both fault runs ran beside them, at load averages of up to 45. None was void, and **one failed.** This check did not run the seed 20270102.
+Each ran once, with its own seed, two at a time on 32 cores. The trials and both fault runs ran beside them, at load averages of up to 45. None was void, and **one failed.** The seed 20270102 ran after this page was written, and [is below](#the-seed-20270102-at-f211145).
 
 ```
 PASS bad-store broken=[] safe=true events=349191 ack_p99_ms=inf probes_late=0/10722 live_over_2s=0% live_max_ms=538.9 rss_mib=215
@@ -467,3 +467,81 @@ No producer gave up in `make chaos-secure` with this seed either, so that gap is
 
 At f23ec14 a dead member's row had gained a condition: librdkafka could hear of the death up to 30 s late. [That was mended](bug-dead-member-and-waits.md), and the condition is gone.
 The new known misses each name an open bug, and 41 and 49 count as broken by them.
+
+### The seed 20270102 at f211145
+
+Each workload ran once, two at a time on 32 cores, with no trials beside it. None was void, and **one failed.** No verdict changed.
+
+```
+PASS bad-store broken=[] safe=true events=350957 ack_p99_ms=inf probes_late=0/10719 live_over_2s=0% live_max_ms=502 rss_mib=217
+PASS catch-up broken=[] safe=true events=1566131 ack_p99_ms=226.6 probes_late=0/27145 live_over_2s=0% live_max_ms=29.7 rss_mib=448
+PASS churn broken=[] safe=true events=497468 ack_p99_ms=15319 probes_late=0/29382 live_over_2s=0% live_max_ms=1626.5 rss_mib=290
+PASS freeze broken=[] safe=true events=589612 ack_p99_ms=16957.4 probes_late=0/29070 live_over_2s=0% live_max_ms=243.5 rss_mib=218
+PASS no-retries broken=[] safe=true events=374576 ack_p99_ms=1689.6 probes_late=0/28811 live_over_2s=0% live_max_ms=1909.7 rss_mib=229
+PASS outage broken=[] safe=true events=1013178 ack_p99_ms=46202.9 probes_late=0/13015 live_over_2s=3.98% live_max_ms=2874.7 rss_mib=220
+PASS owners-in-a-row broken=[] safe=true events=59872 ack_p99_ms=5222.4 probes_late=0/15744 live_over_2s=0.321% live_max_ms=2275.3 rss_mib=128
+FAIL single-faults broken=[11] safe=true events=754160 ack_p99_ms=10035.2 probes_late=75/30313 live_over_2s=0.054% live_max_ms=4829.2 rss_mib=528
+```
+
+- `single-faults` broke 11 while only clients could not reach a node (`named-while-cut`). franz-go with the recommended settings waited 21.7 s for an ack there, where `queued-dials` said 20.
+- A commit of librdkafka's took 25 s in that workload, and groups whose members were killed read up to 61 s late in `outage` and 56 s in `churn`. The next check traced both.
+- Stock franz-go waited 20.2 s at a frozen node in `single-faults`, and 50.2 s in `freeze` (`stays-at-frozen`). `bad-store` counted 6,289 duplicates under new epochs (`new-epoch-duplicates`).
+
+## At c439419
+
+This is the code of f211145, checked again. Of the 188 promises, the same 49 were broken, 138 kept and 1 not checked. No workload lost, repeated or reordered an event that a promise covers.
+**Two bugs were not on the list:** `cut-coordinator`, which is there now, and [a node that passed its memory](#a-node-of-128-mib-took-129). Three listed ones were worse than the README said.
+
+**The next seed is 20270103.** It was fixed before any run with it. All eight workloads are to run with it once, after the last fixes, and the result is to be added here whatever it is.
+
+### Workloads
+
+Each ran once, with its own seed, two at a time on 32 cores. The trials ran beside them, and other work at low priority, at load averages of up to 33. None was void, and **one failed.**
+
+```
+PASS bad-store broken=[] safe=true events=349191 ack_p99_ms=inf probes_late=0/10706 live_over_2s=0% live_max_ms=549.7 rss_mib=216
+PASS catch-up broken=[] safe=true events=1565156 ack_p99_ms=234.2 probes_late=0/27142 live_over_2s=0% live_max_ms=49.2 rss_mib=449
+PASS churn broken=[] safe=true events=497794 ack_p99_ms=14499.8 probes_late=0/29196 live_over_2s=1.795% live_max_ms=19477.5 rss_mib=311
+PASS freeze broken=[] safe=true events=590964 ack_p99_ms=17612.8 probes_late=0/29062 live_over_2s=0% live_max_ms=155.6 rss_mib=218
+PASS no-retries broken=[] safe=true events=376050 ack_p99_ms=1689.6 probes_late=0/28746 live_over_2s=0% live_max_ms=1892.1 rss_mib=246
+PASS outage broken=[] safe=true events=1015243 ack_p99_ms=48169 probes_late=0/13068 live_over_2s=11.451% live_max_ms=8313.3 rss_mib=220
+PASS owners-in-a-row broken=[] safe=true events=59699 ack_p99_ms=5140.5 probes_late=0/16182 live_over_2s=3.74% live_max_ms=4614 rss_mib=113
+FAIL single-faults broken=[11] safe=true events=751847 ack_p99_ms=12042.2 probes_late=258/30318 live_over_2s=0.556% live_max_ms=7366.4 rss_mib=509
+```
+
+- `single-faults` broke 11 while only clients could not reach a node (`named-while-cut`), with 258 late probes where other runs have had 72 to 100. Groups read 7.4 s late, where the README said 3.5 to 5 s, and acks had a gap of 8.2 s.
+  Two lanes had been merged into that node's in the three seconds before the cut. Whether that is the cause was not traced. franz-go waited 21 s for acks there, with stock settings and with the recommended ones (`queued-dials`).
+- Stock franz-go waited 20.3 s at a frozen node in `single-faults`, and 50.2 s in `freeze` (`stays-at-frozen`).
+- Of a live group's events, 22.9% came over 2 s after their acks in `outage`, 3.9% in `churn` and 3.7% in `owners-in-a-row` (`late-delivery`). One node in `churn` logged three errors as it woke, for reads that had timed out while it was frozen.
+- `bad-store` counted 6,537 duplicates under new epochs (`new-epoch-duplicates`).
+
+### Trials
+
+All 159 ran once: **154 passed and 5 failed.** Those are the five of `late-batch`. The one of `dead-member-under-pauses` passed, which does not cancel its failure on the same code.
+The project's tests that the list names passed, and the tests of open bugs outside `test/clients` and `test/apps` ran again. The fault runs and the trial of each port's TLS were not repeated, so their verdicts are [those above](#at-f211145).
+
+### Five runs with more logging
+
+These used a copy of the rig that logs what group members do. Other work took 11 to 20 cores beside them, so their times are less sure. **Three failed,** all on 11.
+
+| run | verdict | what it showed |
+|---|---|---|
+| The load of `single-faults`, with clients cut off from librdkafka's coordinator for 20 s | broke 11: 10 probes | librdkafka's commits took 27.6 s. That is a new bug, [`cut-coordinator`](bug-cut-coordinator.md). |
+| The same for 70 s | broke 11: 134 probes | That group committed nothing for 47 s, and rebalanced (18, 34). An ack of stock franz-go took 71 s (18, 48), and 29 s with the recommended settings, which we take for `queued-dials`. All but nine of the late probes came when the node returned to the maps after a minute, though it was still cut off (`named-while-cut`). |
+| The same with a freeze of 70 s | passed | No commit took over 1.5 s. |
+| `outage`, seed 20270102 | passed | See below. |
+| `churn`, seed 20270102 | broke 11: 6 probes | They were of events acked within 0.3 s, while one node was frozen and another cut off. That is probably `late-under-load`, and was not traced. A live Java group got 5.5% of its events late, by up to 22.5 s (`late-delivery`). |
+
+**Groups whose members are killed** read up to 66 s late in the last two, and have read up to 70 s late in earlier checks. They commit after each poll and have sessions of 10 s. The rig does not count them as live, and judges only that they read everything.
+
+- In `outage`, two franz-go members were killed just as the store went away for 40 s. Their group resumed 14 s after the store was back, with events that were 55 s old.
+  The librdkafka group lost its sessions in both outages, and resumed 15 s after each. That fits `forgotten-id`. It also lost 10 s to its killed members, and was still working off the backlog all that while.
+- In `churn`, a franz-go member was killed at 50 s. The others' joins were waiting for its session to end when their coordinator froze for 20 s, and they read again at 83 s. That breaks 49 (`dead-member-under-pauses`).
+  Earlier, two members lost their sessions while a node was frozen for longer than those, as [failover.md](../docs/failover.md#sessions-through-takeovers) warns.
+
+`late-delivery` now has those figures.
+
+### A node of 128 MiB took 129
+
+CI ran `TestAFloodOfNewProducersIsTakenWithinMemoryAndNoneIsForgotten` on this commit, and it failed once, under `make race`: with 64 partitions, a node with `--memory=128MiB` had a peak of 129 MiB.
+That breaks 36, which has no condition, and no listed bug covered it. This check did not trace it, and no workload has such a flood.
