@@ -25,6 +25,8 @@ const (
 	producerBytes = 99
 	// producersWorkBytes is for the copies that a checkpoint's part and a round of spills make, however small the heap.
 	producersWorkBytes = 32 << 20
+	// producersCopies is how many copies of the tables there can be at once: a checkpoint's, a round of spills', and one that grows.
+	producersCopies = 3
 	// maxPassBytes has a map of fifteen million keys.
 	maxPassBytes = 512 << 20
 	// yieldInterval is short because a collection's figure is stale as soon as the tail changes.
@@ -116,9 +118,9 @@ func (n *Node) rootBytes() int64 {
 	return n.config.memory().roots / max(partitions, 1)
 }
 
-// limitProducers lets a lane have what the others leave, and no less than an equal share.
-func (n *Node) limitProducers(room int) {
-	entries, total := map[*laneio.Lane]int{}, 0
+// limitProducers lets a lane have what the others leave, and no less than an equal share. It returns how many entries they all have.
+func (n *Node) limitProducers(room int) (total int) {
+	entries := map[*laneio.Lane]int{}
 	for _, l := range *n.owned.Load() {
 		l.Inspect(func(s *fold.State) { entries[l] = s.ProducerEntries() })
 		total += entries[l]
@@ -126,6 +128,7 @@ func (n *Node) limitProducers(room int) {
 	for l, own := range entries {
 		l.LimitProducers(own, max(room/len(entries), room-(total-own)))
 	}
+	return total
 }
 
 // usage is what the runtime says of the memory that its limit is about.
@@ -133,6 +136,8 @@ type usage struct {
 	collections uint64
 	// live is as of the last collection. total has all that the runtime has not given back.
 	live, stacks, total int64
+	// producers is the entries in the tables of the lanes that the node owns. The node adds that itself.
+	producers int
 }
 
 func readUsage() usage {
@@ -148,8 +153,10 @@ func readUsage() usage {
 // yieldMemory shares out the room for producers, and holds the tail and new requests to what the process takes.
 func (n *Node) yieldMemory(ctx context.Context) {
 	for last := (collection{}); sleep(ctx, yieldInterval); {
-		n.limitProducers(int((n.config.memory().heap - producersWorkBytes) / producersDivisor / producerBytes))
-		n.yieldTo(readUsage(), &last)
+		producers := n.limitProducers(int((n.config.memory().heap - producersWorkBytes) / producersDivisor / producerBytes))
+		now := readUsage()
+		now.producers = producers
+		n.yieldTo(now, &last)
 	}
 }
 
@@ -160,14 +167,16 @@ type collection struct {
 }
 
 // yieldTo counts stacks, as the runtime's limit does. They grow between collections, and no collection frees them.
+// It leaves room beforehand for the copies of producer tables, which come and go sooner than a collection can tell of them.
 func (n *Node) yieldTo(now usage, last *collection) {
 	memory, tail := n.config.memory(), n.lanes.Tail
 	if now.collections != last.number {
 		*last = collection{now.collections, now.live - tail.TakenBytes()}
 	}
-	room := memory.tailWithin(last.otherBytes + now.stacks)
-	tail.Resize(room)
-	n.shortOfMemory.Store(room <= memory.tail/leastTailDivisor)
+	other := last.otherBytes + now.stacks
+	copies := min(producersWorkBytes, int64(now.producers)*producerBytes*producersCopies)
+	tail.Resize(memory.tailWithin(other + copies))
+	n.shortOfMemory.Store(memory.tailWithin(other) <= memory.tail/leastTailDivisor)
 	n.overHeap.Store(now.total > memory.heap)
 }
 

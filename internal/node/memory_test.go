@@ -22,6 +22,24 @@ func TestTheTailGivesWayToStacksWithoutACollection(t *testing.T) {
 	}
 }
 
+// The figures are those of a node of 128 MiB under a flood of new producers, between two checkpoints.
+func TestTheTailLeavesRoomForCopiesOfProducerTablesBeforeTheyAreMade(t *testing.T) {
+	const producers, others, checkpointAndSpills = 100_000, 24 << 20, 25 << 20
+	n, last := assembleDeafNode(t, storeio.NewMemory()), collection{}
+	n.config.MemoryBytes = 128 << 20
+	memory := n.config.memory()
+	n.yieldTo(usage{collections: 1, live: others, producers: producers}, &last)
+	if tail := n.lanes.Tail.MaxBytes(); others+checkpointAndSpills+tail > memory.heap*fullPercent/100 {
+		t.Errorf("the tail may have %d bytes of a heap of %d", tail, memory.heap)
+	}
+	if n.yieldTo(usage{collections: 2, live: others + 10<<20, producers: producers}, &last); n.shortOfMemory.Load() {
+		t.Error("room that is only kept free makes it short of memory")
+	}
+	if n.yieldTo(usage{collections: 3, live: others}, &last); n.lanes.Tail.MaxBytes() != memory.tail {
+		t.Errorf("with no producers the tail may have %d bytes of %d", n.lanes.Tail.MaxBytes(), memory.tail)
+	}
+}
+
 // So a node can tell by another's stated room whether that has a share for the catalog.
 func TestACatalogThatFillsANodesShareAsksForThatNodesRoom(t *testing.T) {
 	small, large := Config{MemoryBytes: 128 << 20}.memory(), Config{MemoryBytes: 64 << 30}.memory()
