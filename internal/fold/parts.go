@@ -66,7 +66,11 @@ func writeProducers(ctx context.Context, client store.Client, bounds format.Boun
 			changed, ends[p.Partition] = current.Producers.SinceInto(buffer, p.Partition, last.ends[p.Partition]), p.End
 		}
 		lock.Unlock()
-		buffer, changed.Producers = changed.Producers, append([]format.Producer(nil), changed.Producers...)
+		if buffer = changed.Producers; 2*len(buffer) > entries { // a second copy would double what the checkpoint takes
+			buffer = nil
+		} else {
+			changed.Producers = append([]format.Producer(nil), buffer...)
+		}
 		w.add(changed)
 	}
 	if inRoot && w.own.Parts == 0 {

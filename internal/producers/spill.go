@@ -52,25 +52,32 @@ type Rewrite struct {
 func (table *Table) Idle(p *format.PartitionState, nowSeconds, idleSeconds uint32, pressed bool) *Idle {
 	t := &Idle{PartitionState: *p, pressed: pressed}
 	t.overdueSeconds = uint32(max(0, int64(nowSeconds)-overdueAfter*int64(idleSeconds)))
-	entries := table.entries
+	entries := &table.entries
 	t.below = p.Spills.Below() // or a spill that grows could take the place of entries that it lacks
-	for i := range entries {
-		if nowSeconds-min(nowSeconds, entries[i].SeenSeconds) > idleSeconds {
-			t.below = max(t.below, entries[i].Offset+1)
+	for _, entry := range entries.from(0) {
+		if nowSeconds-min(nowSeconds, entry.SeenSeconds) > idleSeconds {
+			t.below = max(t.below, entry.Offset+1)
 		}
 	}
-	if pressed && len(entries) > 0 {
+	if pressed && entries.len > 0 {
 		const samples = 256
 		var offsets []int64
-		for i := 0; i < len(entries); i += 1 + len(entries)/samples {
-			offsets = append(offsets, entries[i].Offset)
+		for i := 0; i < entries.len; i += 1 + entries.len/samples {
+			offsets = append(offsets, entries.at(i).Offset)
 		}
 		slices.Sort(offsets)
 		t.below = max(t.below, offsets[len(offsets)/2]+1)
 	}
-	for i := range entries {
-		if entries[i].Offset < t.below {
-			t.Entries = append(t.Entries, entries[i])
+	count := 0
+	for _, entry := range entries.from(0) {
+		if entry.Offset < t.below {
+			count++
+		}
+	}
+	t.Entries = slices.Grow(t.Entries, count)
+	for _, entry := range entries.from(0) {
+		if entry.Offset < t.below {
+			t.Entries = append(t.Entries, *entry)
 		}
 	}
 	return t

@@ -10,10 +10,10 @@ import (
 
 // A Table is one partition's idempotent producers. Those that fall idle are spilled (spill.go).
 //
-// It is a dense slice with an open-addressing index, under 100 bytes an entry. A Go map of the
-// same entries takes up to 200, and cannot be copied for a checkpoint with one memmove.
+// It is dense rows with an open-addressing index, under 100 bytes an entry. A Go map of the
+// same entries takes up to 200, and is slower to copy for a checkpoint.
 type Table struct {
-	entries []format.Producer
+	entries rows
 	index   []uint32 // one more than a position in entries, or 0; its length is a power of two
 	// forgottenBelow is only handed on, to release 0.1.
 	forgottenBelow uint64
@@ -29,10 +29,10 @@ func (t *Table) Since(of format.Partition, since int64) format.ProducerTable {
 
 // SinceInto copies them into a buffer, which it replaces if that might be too small.
 func (t *Table) SinceInto(buffer []format.Producer, of format.Partition, since int64) format.ProducerTable {
-	changed := slices.Grow(buffer[:0], len(t.entries))
-	for i := range t.entries {
-		if t.entries[i].Offset >= since {
-			changed = append(changed, t.entries[i])
+	changed := slices.Grow(buffer[:0], t.entries.len)
+	for _, entry := range t.entries.from(0) {
+		if entry.Offset >= since {
+			changed = append(changed, *entry)
 		}
 	}
 	return format.ProducerTable{Partition: of, ForgottenBelow: t.forgottenBelow, Producers: changed}
@@ -44,7 +44,7 @@ func (t *Table) Find(id int64) *format.Producer {
 		return nil
 	}
 	if position := *t.cell(id); position != 0 {
-		return &t.entries[position-1]
+		return t.entries.at(int(position - 1))
 	}
 	return nil
 }
@@ -53,7 +53,7 @@ func (t *Table) Find(id int64) *format.Producer {
 func (t *Table) cell(id int64) *uint32 {
 	mask := uint64(len(t.index) - 1)
 	for i := maphash.Comparable(indexSeed, id) & mask; ; i = (i + 1) & mask {
-		if position := t.index[i]; position == 0 || t.entries[position-1].ID == id {
+		if position := t.index[i]; position == 0 || t.entries.at(int(position-1)).ID == id {
 			return &t.index[i]
 		}
 	}
@@ -61,9 +61,9 @@ func (t *Table) cell(id int64) *uint32 {
 
 // reindex leaves the index between three eighths and three quarters full.
 func (t *Table) reindex() {
-	t.index = make([]uint32, 1<<bits.Len(uint(len(t.entries)*4/3+1)))
-	for i := range t.entries {
-		*t.cell(t.entries[i].ID) = uint32(i + 1)
+	t.index = make([]uint32, 1<<bits.Len(uint(t.entries.len*4/3+1)))
+	for i, entry := range t.entries.from(0) {
+		*t.cell(entry.ID) = uint32(i + 1)
 	}
 }
 
@@ -85,31 +85,31 @@ func (t *Table) replace(known *format.Producer, entry format.Producer) {
 		}
 		return
 	}
-	if len(t.entries) == cap(t.entries) { // append would leave a quarter spare
-		t.entries = append(make([]format.Producer, 0, len(t.entries)+len(t.entries)/10+4), t.entries...)
-	}
-	if t.entries = append(t.entries, entry); len(t.entries)*4 >= len(t.index)*3 {
+	if t.entries.add(entry); t.entries.len*4 >= len(t.index)*3 {
 		t.reindex()
 	} else {
-		*t.cell(entry.ID) = uint32(len(t.entries))
+		*t.cell(entry.ID) = uint32(t.entries.len)
 	}
 }
 
 // DropSpilled frees the memory of the entries that the spills have taken over.
 func (t *Table) DropSpilled(spills format.Spills) {
-	before := len(t.entries)
-	t.entries = slices.DeleteFunc(t.entries, func(e format.Producer) bool { return spills.Replaces(&e) })
-	if len(t.entries) < before {
-		t.entries = slices.Clone(t.entries)
+	if t.entries.drop(spills.Replaces) {
 		t.reindex()
 	}
 }
 
-// Last returns up to so many of the entries that were added last. The caller must not keep or change them.
-func (t *Table) Last(most int) []format.Producer { return t.entries[max(0, len(t.entries)-most):] }
+// Last returns up to so many of the entries that were added last.
+func (t *Table) Last(most int) []format.Producer {
+	last := make([]format.Producer, 0, min(most, t.entries.len))
+	for _, entry := range t.entries.from(t.entries.len - cap(last)) {
+		last = append(last, *entry)
+	}
+	return last
+}
 
 // Len is the number of entries.
-func (t *Table) Len() int { return len(t.entries) }
+func (t *Table) Len() int { return t.entries.len }
 
 // RestoreAll takes a table from a checkpoint. It passes over what has been spilled since that was written.
 func (t *Table) RestoreAll(stored format.ProducerTable, spills format.Spills) {
@@ -123,9 +123,10 @@ func (t *Table) RestoreAll(stored format.ProducerTable, spills format.Spills) {
 
 // Adopt makes a table of one that a release carried. Idle times start afresh, since each lane has its own clock.
 func Adopt(table format.ProducerTable, nowSeconds uint32) (t Table) {
-	t.entries, t.forgottenBelow = slices.Clone(table.Producers), table.ForgottenBelow
-	for i := range t.entries {
-		t.entries[i].SeenSeconds = nowSeconds
+	t.forgottenBelow = table.ForgottenBelow
+	for _, entry := range table.Producers {
+		entry.SeenSeconds = nowSeconds
+		t.entries.add(entry)
 	}
 	t.reindex()
 	return t

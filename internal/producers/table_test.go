@@ -2,6 +2,7 @@ package producers
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"unsafe"
 
@@ -12,14 +13,53 @@ func TestAProducerCostsUnderAHundredBytes(t *testing.T) {
 	var table Table
 	for id := range int64(100_000) {
 		table.Record(format.Sequence{Producer: id * 7919, Count: 1, Offset: id}, 0)
-		bytes := cap(table.entries)*int(unsafe.Sizeof(format.Producer{})) + 4*cap(table.index)
-		if id > 5000 && bytes > 100*len(table.entries) {
-			t.Fatalf("%d producers take %d bytes", len(table.entries), bytes)
+		bytes := 4*cap(table.index) + cap(table.entries.blocks)*int(unsafe.Sizeof([]format.Producer{}))
+		for _, block := range table.entries.blocks {
+			bytes += cap(block) * int(unsafe.Sizeof(format.Producer{}))
+		}
+		if id > 5000 && bytes > 100*table.Len() {
+			t.Fatalf("%d producers take %d bytes", table.Len(), bytes)
 		}
 	}
 	for id := range int64(100_000) {
 		if p := table.Find(id * 7919); p == nil || p.Offset != id {
 			t.Fatalf("producer %d is %+v", id, p)
+		}
+	}
+}
+
+func TestALargeTableGrowsWithoutBeingCopied(t *testing.T) {
+	var table Table
+	var first *format.Producer
+	for id := range int64(100_000) {
+		if table.Record(format.Sequence{Producer: id, Count: 1, Offset: id}, 0); id == 10_000 {
+			first = table.Find(0)
+		}
+	}
+	if table.Find(0) != first {
+		t.Error("its first entry has moved")
+	}
+}
+
+func TestRowsKeepTheirOrderAcrossBlocks(t *testing.T) {
+	var r rows
+	var want []int64
+	next := int64(0)
+	for _, keep := range []int{3*blockRows + 1, 2 * blockRows, blockRows + 1, blockRows, blockRows - 1, 1, 0, blockRows} {
+		for ; len(want) < 4*blockRows; next++ {
+			r.add(format.Producer{ID: next})
+			want = append(want, next)
+		}
+		first := keep / 3
+		from, to := want[first], want[first+len(want)-keep-1]
+		r.drop(func(p *format.Producer) bool { return from <= p.ID && p.ID <= to })
+		want = slices.DeleteFunc(want, func(id int64) bool { return from <= id && id <= to })
+		var got []int64
+		for _, p := range r.from(0) {
+			got = append(got, p.ID)
+		}
+		if len(want) != keep || !slices.Equal(got, want) || len(r.blocks) != (keep+blockRows-1)/blockRows {
+			t.Fatalf("%d rows in %d blocks are not the %d that were kept", len(got), len(r.blocks), keep)
 		}
 	}
 }
