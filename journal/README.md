@@ -226,6 +226,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-abort-strands-a-batch](bug-abort-strands-a-batch.md) | librdkafka's abort blocks |
 | [bug-aiokafka-sequence-gap](bug-aiokafka-sequence-gap.md) | An aiokafka producer never recovered from an outage |
 | [bug-c-aiokafka-never-stops](bug-c-aiokafka-never-stops.md) | aiokafka never stops if its coordinator has just died |
+| [bug-c-copies-of-producer-tables](bug-c-copies-of-producer-tables.md) | Copies of producer tables took a small node past `--memory` |
 | [bug-c-failing-by-chance-counts](bug-c-failing-by-chance-counts.md) | Failing by chance: the counts |
 | [bug-c-franz-go-refused-twice](bug-c-franz-go-refused-twice.md) | A franz-go member gave up after one death |
 | [bug-c-hand-over-listed-as-lost](bug-c-hand-over-listed-as-lost.md) | A hand-over to a node that had just woken was listed as "owner lost" |
@@ -236,7 +237,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-c-rewritten-spill](bug-c-rewritten-spill.md) | Retries timed out because their spill had just been rewritten |
 | [bug-c-sarama-out-of-retries](bug-c-sarama-out-of-retries.md) | One death used up old Sarama's retries |
 | [bug-catalog-on-a-smaller-node](bug-catalog-on-a-smaller-node.md) | A smaller node holds a catalog that it has no room for |
-| [bug-cut-coordinator](bug-cut-coordinator.md) | librdkafka stays with a coordinator that only clients cannot reach (open) |
+| [bug-cut-coordinator](bug-cut-coordinator.md) | librdkafka stays with a coordinator that only clients cannot reach |
 | [bug-dead-member-and-waits](bug-dead-member-and-waits.md) | A dead member's partitions waited for a survivor that was settling |
 | [bug-fenced-in-doubt](bug-fenced-in-doubt.md) | The fence left batches unanswered |
 | [bug-forgotten-member](bug-forgotten-member.md) | A consumer waits for its own old session |
