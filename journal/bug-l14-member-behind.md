@@ -16,6 +16,9 @@ and `TestOnAStoreThatIsSlowForAllAMemberHasItsReadersWaitAndDoesNotLook`.
 Java, librdkafka and franz-go now get their events at once, and for such a partition no error and a high watermark of -1, which states no end (`TestAQuietPartitionWhoseEndIsUndecidedDelaysNoEvent`).
 A fetch with neither a session nor an event still gets the error, and so does one at a member that is late for any other reason.
 franz-go before 1.22.4 hands such a partition to the application, to which -1 looks like an end that it has passed. So it is left out of those releases' replies (`TestOldFranzGoHearsNothingOfAPartitionWhoseEndIsUndecided`).
+KafkaJS drops a whole reply for one partition's error, and joins its group anew. On a store that was 2 s slower, with an event every 6.3 s, it read them up to 19 s late in one run and 44 s in another.
+The partition is now left out of its replies too, and the longest wait was 2.1 s (`TestKafkaJSGetsItsEventsBesideAPartitionWhoseEndIsUndecided`).
+Sarama that is set up for Kafka 2.0 to 2.3 can look the same. By its source it retries that partition as before, but now reports an incomplete response.
 
 **The cost.** There is none while puts take under half a second. Beyond that, another client's fetch that has a partition with no news waits for the excess, up to 750 ms, and from 1.25 s that partition can get an error.
 The store gets no more requests. These are the longest times from an ack to its read, in one run each of 35 s, with three nodes, twelve partitions, ten events a second and a store that is 2 s slower:

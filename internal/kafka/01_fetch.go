@@ -229,7 +229,13 @@ func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
 
 // leavesEndOpen reports whether a partition can be answered with no end and no error. These clients would back off from it after an error, and read its next events late.
 func (f *fetch) leavesEndOpen(read *lane.Read) bool {
-	return read.Undecided && f.call.conn.gets(workaround.OpenEnds)
+	return read.Undecided && (f.call.conn.gets(workaround.OpenEnds) || f.mayBeKafkaJS())
+}
+
+// mayBeKafkaJS is for a client that takes no event from a reply in which any partition has an error, and joins its group anew.
+// Java before 2.4 looks the same but for its sessions, and would take none from a reply that leaves a partition out.
+func (f *fetch) mayBeKafkaJS() bool {
+	return f.call.looksLikeKafkaJS() && f.call.conn.inNoRow() && f.sessionEpoch == noSessionEpoch
 }
 
 func misdirected(err error) bool {

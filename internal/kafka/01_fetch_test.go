@@ -198,6 +198,23 @@ func TestOldFranzGoHearsNothingOfAPartitionWhoseEndIsUndecided(t *testing.T) {
 	})
 }
 
+// An error for one partition would cost it the events of all, at each attempt. Java before 2.4 differs from it only in asking for a session.
+func TestKafkaJSGetsItsEventsBesideAPartitionWhoseEndIsUndecided(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.dial().append(eventOf(10), eventOf(10))
+		s.fake.change(func() { s.fake.undecided = map[format.Partition]bool{events(0): true} })
+		kafkaJS, began := s.dial(), time.Now()
+		if got := kafkaJS.fetch(fetchRequestAt(11, 1, 0)); len(got) != 1 || len(got[1].RecordBatches) == 0 || time.Since(began) != 0 {
+			t.Errorf("after %v it is told %+v", time.Since(began), got)
+		}
+		expectCode(t, "alone", kafkaJS.fetch(fetchRequestAt(11, 1))[0].ErrorCode, kerr.NotLeaderForPartition)
+
+		inSession := fetchRequestAt(11, 1, 0)
+		inSession.SessionEpoch = 0
+		expectCode(t, "old Java", s.dial().fetch(inSession)[0].ErrorCode, kerr.NotLeaderForPartition)
+	})
+}
+
 // incremental is a session's next request, which moves some partitions.
 func incremental(session, epoch int32, offsets map[int32]int64) *kmsg.FetchRequest {
 	req := fetchRequestAt(18, make([]int64, len(offsets))...)

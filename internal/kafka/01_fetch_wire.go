@@ -116,7 +116,7 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 	} else if session != nil {
 		told = session.tell(incremental)
 	}
-	if f.call.conn.gets(workaround.UntoldEnds) && slices.ContainsFunc(told, (*fetchPartition).hasOpenEnd) {
+	if (f.call.conn.gets(workaround.UntoldEnds) || f.mayBeKafkaJS()) && slices.ContainsFunc(told, (*fetchPartition).hasOpenEnd) {
 		told = slices.DeleteFunc(slices.Clone(told), (*fetchPartition).hasOpenEnd)
 	}
 	e := fetchEncoder{f.call.beginReply(), f.call.version, f.call.conn.gets(workaround.NoPositionEpochs), f.splices}
