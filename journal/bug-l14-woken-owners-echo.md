@@ -40,5 +40,32 @@ The test above no longer showed the bug, and the 13 tests of `copies_test.go` an
 The gets would add about $9 a month to an idle lane with members. The last column is why it was not kept: an echo ages by up to two trips to the store in place of one, and from about 500 ms a member cannot tell a partition's end.
 So a store that is merely slow would hold up fetches at all members at once. By the code, the same goes for busy lanes and slow puts; that was not measured, and no fault run was made.
 
-**Left to try.** That fix does close the bug. It could be kept with probes that overlap, and with every decided put counted as a confirmation, after fault runs on a slow store.
-Or a successor could wait out its predecessor's probe interval before its first ack. That was not built: it would add up to a second to a takeover, which may take only 1.5 s after a kill.
+**Built again, with checks that overlap.** At each ping of a feed, unless it had just sent a put, the owner got the next epoch's open record. If that is absent no successor has acknowledged anything, whatever puts are in flight.
+A commit counted as such a check, as of when it was put, so a busy lane made none. An echo gave as undecided at least the age of the last one. That is 70 lines, outside what the simulator runs.
+It closed the bug too, and the same 13 tests passed, once. An echo now aged by one trip to the store and up to 100 ms:
+
+| a get takes | gets | echoes 300 ms old or more | 500 ms or more |
+|---|---|---|---|
+| 20 ms | 30, 330 | 0, 0 | 0, 0 |
+| 150 ms | 29, 328 | 0, 0 | 0, 0 |
+| 300 ms | 29, 328 | 0, 300 | 0, 0 |
+| 450 ms | 29, 328 | 34, 300 | 0, 299 |
+| 600 ms | 29, 328 | 93, 300 | 31, 300 |
+
+The gets would add about $10 a month to an idle lane with members. Then four real nodes served twelve partitions, with ten events 6.3 s apart. These are the median and the longest time from an ack to its read, in ms, without it and with it, in one run each on a busy machine:
+
+| the store is slower by | Java, librdkafka, franz-go | Sarama | kafka-python | KafkaJS |
+|---|---|---|---|---|
+| 200 to 600 ms | under 20 in both | 1 and 3; 1 and 48 | 4 and 9; 6 and 14 | 2 and 10; 5 and 135 |
+| 1 s | under 20 in both | 63 and 522; 226 and 573 | 38 and 115; 274 and 681 | 307 and 1,260; 507 and 1,137 |
+| 2 s | under 450 in both | 1,288 and 3,255; 541 and 2,856 | 185 and 673; 339 and 734 | 9,744 and 18,722; 34,754 and 63,232 |
+
+KafkaJS read nothing until the store was well. That has been [mended since](bug-l14-member-behind.md), and with both changes its longest wait at 2 s was 2.1 s. Sarama and kafka-python cannot be told that a partition has no known end, so their events wait beside the quiet partitions.
+Holding their fetches for 3.5 s in place of 750 ms did not help them at 1 s, and made kafka-python twice as late at 2 s.
+A fault run on a store of 200 to 600 ms (seed 11, `--duration 30s --rate 200 --only "cut between nodes"`) kept the 600 ms with the checks and without. Both broke bounds of time that are not promised on such a store, and it did no worse with them.
+
+**Why it was not kept.** It makes those two clients later on a slow store, for a fault that no run has shown. No fix can do without such a wait.
+A member knows that there is no successor only by a request to the store, since one may be cut off from both it and the owner. If requests take L, the newest answer that it can have is to one that was sent L ago.
+A successor that is nearer to the store may have acknowledged events all that while, less its own takeover. So a right "nothing more" must wait for as long as L exceeds 600 ms and that takeover. The checks wait about 200 ms more than the excess over 600 ms.
+A successor that waited before its first ack would only move that threshold by its wait, and a takeover may take only 1.5 s after a kill.
+So no other fix is left to try. What is left is a choice between this bug and that cost.
