@@ -21,12 +21,12 @@ For 2 s after any stall of over 200 ms, echoes now wait for a confirmation too (
 **A suspension of under a second** made no leap, and was missing from the replicas' ages. Their clock now goes, from each look of the pause watch to the next, by whichever of the two clocks has moved more (`TestAMemberThatWasSuspendedForUnderASecondLooksAgain`).
 So it never goes back, and a wall clock that is slowed or set back does not hold it up. The cost: a step ahead ages the replicas by as much, until the next echo or look. `TestElapsedGoesByWhicheverClockHasMovedMore` moves the two clocks apart.
 
-## What is left
+## An idle owner
 
-That is open as `stale-for-a-moment`. No fault run has shown it, and the simulator cannot, since it holds a replica only to what its own owner acknowledged.
+That was listed as `stale-for-a-moment`, and is fixed. No fault run has shown it, and the simulator cannot, since it holds a replica only to what its own owner acknowledged.
 
-An idle owner looks for a seal once a second, and vouches in between. One that loses a peer pulses, and one that hears of a successor stops. So it must be replaced before it notices either, while a member that has not heard of the successor still reaches it.
-`TestAnOwnerThatIsReplacedUnawaresVouchesForNoReplica` shows its echo.
+An idle owner looks for a seal once a second, and vouched in between. One that loses a peer pulses, and one that hears of a successor stops. So it had to be replaced before it noticed either, while a member that had not heard of the successor still reached it.
+`TestAnOwnerThatIsReplacedUnawaresVouchesForNoReplica` fails without the fix.
 
 **Built, and not kept.** In `feed.Source.take`, an echo gave as undecided at least the age of the lane's last confirmation, and the feed asked for another once that was 100 ms old. That is 12 lines, outside what the simulator runs.
 The test above no longer showed the bug, and the 13 tests of `copies_test.go` and `readable_test.go` in `test/e2e` passed, once. One idle lane with one feed, for 30 s of virtual time and 300 echoes, without it and with it:
@@ -40,7 +40,7 @@ The test above no longer showed the bug, and the 13 tests of `copies_test.go` an
 The gets would add about $9 a month to an idle lane with members. The last column is why it was not kept: an echo ages by up to two trips to the store in place of one, and from about 500 ms a member cannot tell a partition's end.
 So a store that is merely slow would hold up fetches at all members at once. By the code, the same goes for busy lanes and slow puts; that was not measured, and no fault run was made.
 
-**Built again, with checks that overlap.** At each ping of a feed, unless it had just sent a put, the owner got the next epoch's open record. If that is absent no successor has acknowledged anything, whatever puts are in flight.
+**The fix: checks that overlap** (`laneio/vouch.go`). At each ping of a feed, unless it had just sent a put, the owner got the next epoch's open record. If that is absent no successor has acknowledged anything, whatever puts are in flight.
 A commit counted as such a check, as of when it was put, so a busy lane made none. An echo gave as undecided at least the age of the last one. That is 70 lines, outside what the simulator runs.
 It closed the bug too, and the same 13 tests passed, once. An echo now aged by one trip to the store and up to 100 ms:
 
@@ -52,7 +52,7 @@ It closed the bug too, and the same 13 tests passed, once. An echo now aged by o
 | 450 ms | 29, 328 | 34, 300 | 0, 299 |
 | 600 ms | 29, 328 | 93, 300 | 31, 300 |
 
-The gets would add about $10 a month to an idle lane with members. Then four real nodes served twelve partitions, with ten events 6.3 s apart. These are the median and the longest time from an ack to its read, in ms, without it and with it, in one run each on a busy machine:
+The gets add about $10 a month to an idle lane with members. Then four real nodes served twelve partitions, with ten events 6.3 s apart. These are the median and the longest time from an ack to its read, in ms, without it and with it, in one run each on a busy machine:
 
 | the store is slower by | Java, librdkafka, franz-go | Sarama | kafka-python | KafkaJS |
 |---|---|---|---|---|
@@ -64,8 +64,7 @@ KafkaJS read nothing until the store was well. That has been [mended since](bug-
 Holding their fetches for 3.5 s in place of 750 ms did not help them at 1 s, and made kafka-python twice as late at 2 s.
 A fault run on a store of 200 to 600 ms (seed 11, `--duration 30s --rate 200 --only "cut between nodes"`) kept the 600 ms with the checks and without. Both broke bounds of time that are not promised on such a store, and it did no worse with them.
 
-**Why it was not kept.** It makes those two clients later on a slow store, for a fault that no run has shown. No fix can do without such a wait.
+**The cost.** Those gets, and those two clients are later on a slow store. No fix can do without such a wait.
 A member knows that there is no successor only by a request to the store, since one may be cut off from both it and the owner. If requests take L, the newest answer that it can have is to one that was sent L ago.
 A successor that is nearer to the store may have acknowledged events all that while, less its own takeover. So a right "nothing more" must wait for as long as L exceeds 600 ms and that takeover. The checks wait about 200 ms more than the excess over 600 ms.
 A successor that waited before its first ack would only move that threshold by its wait, and a takeover may take only 1.5 s after a kill.
-So no other fix is left to try. What is left is a choice between this bug and that cost.

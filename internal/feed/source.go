@@ -153,7 +153,7 @@ func (s *Source) change(o *outlet, event func()) {
 }
 
 func (s *Source) take(l *laneio.Lane, o *outlet, ask Ask) {
-	undecided, since := l.Undecided(), s.pauses.WokeAt()
+	undecided, since := l.Unvouched(), s.pauses.WokeAt()
 	if stalled := s.pauses.StalledAt(); time.Since(stalled) < stallDoubt {
 		since = stalled
 	}

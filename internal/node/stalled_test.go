@@ -18,7 +18,6 @@ import (
 	"driftlog/internal/pause"
 	"driftlog/internal/storeio"
 	"driftlog/internal/timing"
-	"driftlog/test/known"
 )
 
 // An idleOwner is asked by a member 800 ms after it took its lane, which is before it next probes that. Its watch takes that time for a stall if it is not asked meanwhile.
@@ -85,7 +84,7 @@ func TestAnOwnerThatIsReplacedUnawaresVouchesForNoReplica(t *testing.T) {
 		t.Error("one that has kept its lane does not vouch for it")
 	}
 	if (idleOwner{replaced: true}).vouches(t) {
-		known.Shows(t, "stale-for-a-moment", "it vouches for the lane 700 ms after it was replaced")
+		t.Error("it vouches for the lane 700 ms after it was replaced")
 	}
 }
 
