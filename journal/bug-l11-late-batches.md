@@ -51,7 +51,8 @@ Six Java producers sent bursts of four events, with `linger.ms=0`, through twelv
 The cost is that such a producer's later events for that node wait until it has exited, where a refusal sent them elsewhere at once. A stop takes 25 ms more, or as long as the last acks take, within the same 2 s.
 It passes nothing on until its hand-over has ended in time. If the store turns slow only as the node stops, lingering does [more harm than a prompt refusal](bug-lingering-in-a-stall.md), and that is part of this bug.
 The tests are `TestAStoppingNodeThatLingersTakesTheBatchesOfAProducerThatWasIdle`, `TestANodeThatLingersPassesOnOnlyWhatItsClientWouldReverse`, `TestANodeThatHasLingeredRefusesWhatWaitsAndAwaitsWhatItHasSent` and `TestAStoppingNodeLingersOnlyWhileItCouldStillAnswer`.
-A producer that begins in the node's last moments is refused as before, and `TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle` shows that.
+Since then, a node [closes an idle producer's connection and pauses its next one](bug-idle-at-a-stop.md), so few producers need the lingering.
+One that first appends in the node's last moments is refused as before, and `TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle` shows that.
 
 **kafka-python's duplicates, two seconds after a node had started,** came as a lane was handed to that node. We logged every refusal in 24 more restarts, under twelve producers in pairs with one id.
 There were three refusals as a straggler, and three bursts of 5 to 7 duplicates. Each had two causes.
@@ -191,6 +192,6 @@ A producer at two addresses has two remedies that harm nobody else: idempotence,
 
 ## What is left to try
 
-**No fix that would close the bug is left to try,** as the proofs show, and nor is one that would close it for a stopping node, for ties or for kafka-python's duplicates. One that might narrow it at a stop is [described elsewhere](bug-lingering-in-a-stall.md#what-is-left).
+**No fix that would close the bug is left to try,** as the proofs show, and nor is one that would close it for a stopping node, for ties or for kafka-python's duplicates. The last one that could narrow it at a stop [has been built](bug-idle-at-a-stop.md).
 
 The last change that could have made one case rarer was [the second wait](#a-second-wait-for-each-clientid-built-in-three-forms-and-not-kept). It trades one disorder for another.

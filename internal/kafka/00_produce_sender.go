@@ -38,10 +38,13 @@ func (request *call) greeted(software string) {
 	}
 }
 
+// senderKey is never 0.
+func senderKey(host, clientID string) uint64 { return clientOf(host, clientID).Key | 1 }
+
 func (request *call) sender(b batch.Batch, acks int16) lane.Sender {
 	c, o := request.conn, &request.conn.origin
 	if o.client == 0 {
-		o.client, o.gets = clientOf(c.Host(), request.clientID).Key|1, workaround.Set(c.workarounds.Load())
+		o.client, o.gets = senderKey(c.Host(), request.clientID), workaround.Set(c.workarounds.Load())
 		if o.traits.Produced(request.version, request.correlationID, b.LeaderEpoch(), b.ProducerEpoch(), b.BaseSequence()); !o.traits.Named {
 			o.gets = c.server.recognizer.RecognizeBy(&o.traits)
 		}

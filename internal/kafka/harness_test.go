@@ -179,6 +179,8 @@ type rawClient struct {
 	net.Conn
 	t              testing.TB
 	sent, received int32
+	// clientID, if set, takes the place of [frameOf]'s.
+	clientID string
 }
 
 func (s *testServer) dial() *rawClient {
@@ -195,7 +197,9 @@ func frameOf(req kmsg.Request, correlationID int32) []byte {
 }
 
 func (c *rawClient) frame(req kmsg.Request) []byte {
-	c.sent++
+	if c.sent++; c.clientID != "" {
+		return kmsg.NewRequestFormatter(kmsg.FormatterClientID(c.clientID)).AppendRequest(nil, req, c.sent)
+	}
 	return frameOf(req, c.sent)
 }
 

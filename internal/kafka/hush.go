@@ -15,8 +15,9 @@ import (
 // A node that is stopping refuses appends, to send their producers elsewhere. Java without idempotence puts each refused batch at the head
 // of its queue, which reverses them. So before the node refuses anything, its acks ask such a producer to pause (KIP-219).
 // Once the lanes are elsewhere it closes the idle connection, and the producer asks where to go.
-// One that is idle gets no ack, so the node goes on passing its batches to their owners for as long as it can: see [Backend.Lingers].
-// kafka-python is paused likewise. Its pause would end with its connection, so that is closed only when no new one can be made.
+// One that is idle gets no ack. So its connection is closed, and the next is paused by the reply to ApiVersions, before it has sent a batch.
+// If one begins in spite of that, the node goes on passing its batches to their owners for as long as it can: see [Backend.Lingers].
+// kafka-python is paused likewise. Its pause would end with its connection, so a paused one is closed only when no new one can be made.
 // KafkaJS needs no pause: its new requests are refused whole, and those in flight are waited for (one_leader.go).
 // librdkafka ignores a pause, but keeps the order of what is refused, unless it has a new leader before it has all the refusals.
 // So its new batches are refused from the start, and at once. Those in flight are waited for, so that no refusal is later behind an ack.
@@ -39,6 +40,8 @@ type hush struct {
 
 	mu     sync.Mutex
 	paused map[*conn]bool
+	// reversers has each [conn.reverser] from when the hush began.
+	reversers map[uint64]bool
 }
 
 func (h *hush) begin() {
@@ -51,6 +54,9 @@ func (p *produce) noteForHush() {
 	if (p.pauses || p.ignoresPause() && len(p.appends) > 0) && !p.awaited {
 		p.awaited = true
 		p.conn.server.hush.begin()
+	}
+	if p.reverses() && p.conn.gets(workaround.Hush) { // or its greeting would not be known
+		p.conn.reverser.Store(p.conn.origin.client)
 	}
 }
 
@@ -109,7 +115,25 @@ func (h *hush) end(p *produce) time.Duration {
 	if !h.on.Load() || !p.pauses {
 		return 0
 	}
-	if p.conn.gets(workaround.StayPaused) {
+	return h.pause(p.conn)
+}
+
+// greet is the same for ApiVersions, which does not show what a client is. So it goes by the address and client.id.
+func (h *hush) greet(c *call) time.Duration {
+	if !h.on.Load() || !c.conn.gets(workaround.Hush) {
+		return 0
+	}
+	h.mu.Lock()
+	known := h.reversers[senderKey(c.conn.Host(), c.clientID)]
+	h.mu.Unlock()
+	if !known {
+		return 0
+	}
+	return h.pause(c.conn)
+}
+
+func (h *hush) pause(c *conn) time.Duration {
+	if c.hushed.Store(true); c.gets(workaround.StayPaused) {
 		return hushThrottle
 	}
 	h.mu.Lock()
@@ -117,7 +141,7 @@ func (h *hush) end(p *produce) time.Duration {
 	if h.paused == nil {
 		h.paused = map[*conn]bool{}
 	}
-	h.paused[p.conn] = true
+	h.paused[c] = true
 	return hushThrottle
 }
 
@@ -126,6 +150,7 @@ func (h *hush) end(p *produce) time.Duration {
 func (s *Server) Hush(ctx context.Context) (dismiss func()) {
 	h := &s.hush
 	h.on.Store(true)
+	s.closeIdleReversers()
 	s.AwaitQuiet(ctx)
 	return func() {
 		h.mu.Lock()
@@ -134,6 +159,37 @@ func (s *Server) Hush(ctx context.Context) (dismiss func()) {
 			go c.Finish() // closing a TLS connection writes to it
 		}
 	}
+}
+
+// closeIdleReversers closes each such connection once its client has had time to read its last replies, unless one of those has paused it.
+// A request may cross the close, and is then neither stored nor answered: see journal/bug-idle-at-a-stop.md.
+func (s *Server) closeIdleReversers() {
+	var open []*conn
+	keys := map[uint64]bool{}
+	for _, protocol := range s.transport.Protocols() {
+		if c := protocol.(*conn); c.reverser.Load() != 0 {
+			open, keys[c.reverser.Load()] = append(open, c), true
+		}
+	}
+	s.hush.mu.Lock()
+	s.hush.reversers = keys
+	s.hush.mu.Unlock()
+	settled := func(c *conn) bool {
+		gap := hushGap
+		if c.gets(workaround.StayPaused) {
+			gap = endGap
+		}
+		return c.hushed.Load() || c.Gone() || c.CloseIfQuiet(gap)
+	}
+	go func() { // closing a TLS connection writes to it
+		for open = slices.DeleteFunc(open, settled); len(open) > 0; open = slices.DeleteFunc(open, settled) {
+			select {
+			case <-time.After(hushGap):
+			case <-s.ctx.Done():
+				return
+			}
+		}
+	}()
 }
 
 // AwaitQuiet is the wait of [Server.Hush].

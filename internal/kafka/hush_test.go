@@ -198,3 +198,63 @@ func TestAStoppingNodeThatLingersTakesTheBatchesOfAProducerThatWasIdle(t *testin
 		t.Run(software, func(t *testing.T) { inVirtualTime(t, Config{}, check) })
 	}
 }
+
+// pauseOnGreeting connects, and returns the pause that the reply to ApiVersions asks for.
+func (s *testServer) pauseOnGreeting(software, clientID string) (*rawClient, time.Duration) {
+	c, req := s.dial(), &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: software, ClientSoftwareVersion: "1"}
+	c.clientID = clientID
+	return c, time.Duration(ask[*kmsg.ApiVersionsResponse](c, req).ThrottleMillis) * time.Millisecond
+}
+
+// Only a reply can ask for a pause, and by its first ack such a producer would have sent a whole burst.
+func TestANodeThatIsToStopClosesAnIdleProducersConnectionAndPausesItsNextOne(t *testing.T) {
+	for software, gap := range map[string]time.Duration{"apache-kafka-java": hushGap, "kafka-python": endGap} {
+		check := func(t *testing.T, s *testServer) {
+			c, pause := s.pauseOnGreeting(software, "till")
+			if pause != 0 {
+				t.Errorf("it is paused for %v by a node that is not stopping", pause)
+			}
+			c.append(eventOf(1))
+			acked := time.Now()
+			go s.Hush(t.Context())
+			c.expectClosed()
+			if after := time.Since(acked); after < gap || after > gap+hushGap {
+				t.Errorf("it is closed %v after its last ack, want %v to read that", after, gap)
+			}
+			if _, pause := s.pauseOnGreeting(software, "till"); pause != hushThrottle {
+				t.Errorf("its next connection is paused for %v, want %v", pause, hushThrottle)
+			}
+			for _, other := range [][2]string{{software, "reader"}, {"librdkafka", "till"}} {
+				if _, pause := s.pauseOnGreeting(other[0], other[1]); pause != 0 {
+					t.Errorf("%v is paused for %v", other, pause)
+				}
+			}
+			time.Sleep(time.Second) // for the hush
+		}
+		t.Run(software, func(t *testing.T) { inVirtualTime(t, Config{}, check) })
+	}
+}
+
+// A request that crossed the close would be lost with acks=0, and would fail without retries.
+func TestANodeThatIsToStopClosesNoIdleConnectionOfAClientThatReversesNothing(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		java := func(clientID string) *rawClient {
+			c, _ := s.pauseOnGreeting("apache-kafka-java", clientID)
+			return c
+		}
+		idempotent, fenced, unacked, librdkafka := java("idempotent"), java(fenceMark), java("unacked"), s.dialNamed("librdkafka")
+		idempotent.append(idempotentEvent())
+		fenced.append(eventOf(1))
+		librdkafka.append(eventOf(1))
+		req := produceRequest(13, "events", eventOf(1))
+		req.Acks = 0
+		unacked.send(req)
+		unacked.received++
+		time.Sleep(time.Second)
+		s.Hush(t.Context())()
+		time.Sleep(time.Second)
+		for _, c := range []*rawClient{idempotent, fenced, unacked, librdkafka} {
+			ask[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{})
+		}
+	})
+}

@@ -141,16 +141,32 @@ func TestABatchThatComesAsAFencedConnectionEndsIsAnswered(t *testing.T) {
 	})
 }
 
-// Only a reply can ask for a pause. Java has nothing in flight as the node begins to stop, and sends two batches once the node lingers no more.
+// Only a reply can ask for a pause. Java has appended nothing here as the node begins to stop, and sends two batches once the node lingers no more.
 func TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		c, req := s.dialNamed("apache-kafka-java"), produceRequest(13, "events", eventOf(1))
-		c.append(eventOf(1))
 		s.Hush(t.Context())
 		s.fake.change(func() { s.fake.stopping, s.fake.appendWith = true, refuseAtOnce })
 		c.write(slices.Concat(c.frame(req), c.frame(req)))
 		if first, second := c.produced(req)[0].ErrorCode, c.produced(req)[0].ErrorCode; first != 0 && second != 0 {
 			known.Shows(t, "late-batch", "they get the codes %d and %d, and Java puts each at the head of its queue", first, second)
+		}
+	})
+}
+
+// Java is idle as the node begins to stop, and two of its batches are on their way when the connection is closed.
+func TestAStoppingNodeAnswersTheBatchesThatCrossItsClose(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		c, req := s.dialNamed("apache-kafka-java"), produceRequest(13, "events", eventOf(1))
+		c.append(eventOf(1))
+		time.Sleep(time.Second)
+		s.Hush(t.Context())
+		if _, err := c.Write(slices.Concat(c.frame(req), c.frame(req))); err == io.ErrClosedPipe {
+			known.Shows(t, "late-batch", "they get no answer, and Java puts each at the head of its queue")
+			return
+		}
+		for range 2 {
+			expectCode(t, "its batch", c.produced(req)[0].ErrorCode, nil)
 		}
 	})
 }

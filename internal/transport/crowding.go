@@ -85,19 +85,36 @@ func (s *Server) displaceQuietest(now Instant) bool {
 // isQuietLocked is true too of a client that has stopped in mid-request, unless it has been given memory for that.
 func (c *Conn) isQuietLocked() bool { return c.first == nil && !c.finishing && !c.admitting.Load() }
 
-// giveWay starts no request that comes meanwhile.
 func (q quietConn) giveWay() bool {
+	still := q.finish()
+	if still {
+		q.Reset("quietest at the limit of connections")
+	}
+	return still
+}
+
+// CloseIfQuiet closes a connection that has had no request or reply for some time, and reports whether it did.
+func (c *Conn) CloseIfQuiet(gap time.Duration) bool {
+	c.mu.Lock()
+	q := quietConn{c, c.lastCall}
+	c.mu.Unlock()
+	still := c.server.Now()-q.since >= gap && q.finish()
+	if still {
+		c.Close()
+	}
+	return still
+}
+
+// finish reports whether the connection is still quiet. If so, it starts no request that comes meanwhile.
+func (q quietConn) finish() bool {
 	if seen, _ := q.socket.traffic(); seen.unread {
 		return false
 	}
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	still := q.isQuietLocked() && q.lastCall == q.since
 	if still {
 		q.finishLocked()
-	}
-	q.mu.Unlock()
-	if still {
-		q.Reset("quietest at the limit of connections")
 	}
 	return still
 }
