@@ -17,4 +17,10 @@ Any busy member can do that, for up to its rebalance timeout. One that is settli
 
 No fix can cover it all, since a coordinator cannot tell that member from a live one until it has answered the join. It would have to leave out any member that takes 8.5 s to join, or expel any that is slow to sync after a long wait.
 Ending only librdkafka's waits that soon was considered and not built: nearly every rebalance has a join waiting, so it would undo them for classic groups.
-**Left to try,** for librdkafka's share only: count the time for which a join was held back against its member's first session. A live member would then have less time to sync, and could be expelled for a freeze that it survives today.
+
+**Tried,** for librdkafka's share only: to count the time for which a join was held back, beyond 8 s, against its member's first session. The dead member then went in time. But a live one that paused for less than its session,
+just as its join was answered, was expelled. We did not keep it, and `TestAMemberWhoseJoinWasHeldHasAWholeSessionToSync` has that case.
+No other amount would do. With a stock session and a join that is held for 30 s, a member that died as it joined must go at 53.5 s. One that is paused from 29 s to 60 s has sent exactly the same by then.
+
+**Left to try:** start the session when a waiting join's connection ends. That would cover a process that is killed, but no freeze, cut or lost machine.
+A deputy would have to tell the owner, and say which join it means, since the member may have joined again elsewhere meanwhile. That is a new request between nodes, and was not built.

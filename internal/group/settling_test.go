@@ -402,3 +402,22 @@ func TestADeathDoesNotEndAWaitForASlowStore(t *testing.T) {
 	wantEqual(r, len(r.describe().Members), 1)
 	answer(r, r.heartbeat(survivor))
 }
+
+// Until it syncs, the coordinator cannot tell it from one that died as it joined.
+func TestAMemberWhoseJoinWasHeldHasAWholeSessionToSync(t *testing.T) {
+	r := newRig(t)
+	members := r.settlingCooperators()
+	asking, paused := members[0], members[1]
+	held := r.Join(joinRequest(paused, cooperativeProtocol, "range"))
+	for range rebalanceTimeout / 2 / time.Second {
+		answer(r, r.Heartbeat(HeartbeatRequest{Group: testGroup, From: asking, SlowToSettle: true, AwaitsCommits: true}))
+		r.pass(time.Second)
+	}
+	wantRefusal(r, r.heartbeat(asking), kerr.RebalanceInProgress)
+	asking.Generation = answer(r, r.Join(joinRequest(asking, cooperativeProtocol))).Generation
+	paused.Generation = answer(r, held).Generation
+	r.passWithHeartbeats(sessionTimeout-time.Second, asking)
+	for _, sync := range []shard.Pending[Synced]{r.sync(paused), r.sync(asking)} {
+		answer(r, sync)
+	}
+}
