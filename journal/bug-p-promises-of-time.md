@@ -90,12 +90,9 @@ The earlier three have been traced on 145381b, where they still stall. The revie
 | seeds | cause | |
 |---|---|---|
 | 501683, 506843 | A segment was set aside and later deleted, and a late seal then took its slot. The sweep could not read that as a segment, and kept it for ever. | Already fixed. Both seeds pass there with just that fix (`TestALateSealInTheSlotOfASegmentThatWasSetAsideIsCollected`). |
-| 502824 | Retention passed all of a merge's sources while its pack was being put. That freed only the sources, so the new pack waited for a sweep, which took 69 s. | Open. A real lane's sweeps can be an hour apart. `TestAMergedPackGoesAtOnceIfItsEventsWereTrimmedMeanwhile` shows it, with the commits in either order. |
+| 502824 | Retention passed all of a merge's sources while its pack was being put. That freed only the sources, so the new pack waited for a sweep, which took 69 s. | [Fixed](bug-merged-pack-after-trim.md). |
 
-**Tried:** whichever of the merge and the trim is committed later gives the new pack to `Bury`, if every root has passed it. That made the test pass, and 400 seeds.
-But those met the race 126 times, so the fix deals many of the committed seeds anew, and any of them may then stall for another reason. We did not keep it for the sake of one dead pack.
-
-**Next:** make that fix along with another change that deals the seeds anew. Trace each seed that `make sim-fresh` reports, and turn its cause into a scripted test.
+**Next:** trace each seed that `make sim-fresh` reports, and turn its cause into a scripted test.
 
 ## Known misses that have no line
 

@@ -98,6 +98,8 @@ type Chores struct {
 	superseded  []string
 	// freed are the packs that Expire has left for Bury.
 	freed []format.PackID
+	// merged are the merges since Expire last began, and overtaken those that it has left for Bury.
+	merged, overtaken []format.PackNotice
 	// sparse are the heads of the packs that Sweep has left for Rewrite.
 	sparse []*format.Pack
 }
@@ -340,20 +342,39 @@ func (c *Chores) Merge(ctx context.Context, inTurnToPack func(func())) (deleted 
 			return deleted, unread
 		}
 		var sources []format.PackID
+		var notice format.PackNotice
 		inTurnToPack(func() {
 			s := c.snapshot()
-			var notice format.PackNotice
 			notice, sources, err = c.packer.Merge(ctx, s.ownHistory(), s.retention, merger)
 			err = c.announceOne(ctx, notice, err)
 		})
 		if err != nil || len(sources) == 0 {
 			return deleted, errors.Join(unread, err)
 		}
-		buried, err := c.bury(ctx, sources)
+		c.locked(func() { c.merged = appendUpTo(maxMergesKept, c.merged, []format.PackNotice{notice}) })
+		buried, err := c.bury(ctx, sources, notice)
 		if deleted += buried; err != nil {
 			return deleted, err
 		}
 	}
+}
+
+// maxMergesKept is more than follow each other in one round of Expire, as a rule. A sweep finds the rest.
+const maxMergesKept = 4
+
+// spent returns those of the merged packs that trims have passed. A trim that was worked out before a merge
+// was committed frees only its sources, so whichever of the two is committed later asks.
+func (s snapshot) spent(merges []format.PackNotice) (packs []format.PackID) {
+	kept := func(e format.PackEntry) bool {
+		root := s.history.Root(e.Partition)
+		return root == nil || root.KeptFrom < e.Ref.End // whoever drops a root sees to its packs
+	}
+	for _, notice := range merges {
+		if !slices.ContainsFunc(notice.Entries, kept) {
+			packs = append(packs, notice.Pack)
+		}
+	}
+	return packs
 }
 
 func (c *Chores) announceOne(ctx context.Context, notice format.PackNotice, failure error) error {
@@ -410,6 +431,7 @@ func (c *Chores) Expire(ctx context.Context) (freed int, err error) {
 	var trims []format.Trim
 	var packs []format.PackID
 	now := c.client.Time()
+	c.locked(func() { c.merged = nil })
 	damage := c.afresh(ctx, func(fresh snapshot) (err error) {
 		s = fresh
 		keeper := c.keeper(s)
@@ -435,7 +457,9 @@ func (c *Chores) Expire(ctx context.Context) (freed int, err error) {
 	if err := c.host.Commit(ctx, format.Upkeep{Trims: trims}); err != nil {
 		return 0, err
 	}
-	c.locked(func() { c.freed = appendUpTo(maxLeftFor, c.freed, packs) })
+	c.locked(func() {
+		c.freed, c.overtaken = appendUpTo(maxLeftFor, c.freed, packs), appendUpTo(maxMergesKept, c.overtaken, c.merged)
+	})
 	return len(packs), damage
 }
 
@@ -450,16 +474,18 @@ func (s snapshot) logs() []archive.Log {
 // Bury deletes the packs that Expire has freed, unless another partition needs them.
 func (c *Chores) Bury(ctx context.Context) (deleted int, err error) {
 	var suspects []format.PackID
-	if c.locked(func() { suspects, c.freed = c.freed, nil }); len(suspects) == 0 {
+	var merges []format.PackNotice
+	if c.locked(func() { suspects, merges, c.freed, c.overtaken = c.freed, c.overtaken, nil, nil }); len(suspects) == 0 {
 		return 0, nil
 	}
 	slices.SortFunc(suspects, format.PackID.Compare)
-	return c.bury(ctx, slices.Compact(suspects))
+	return c.bury(ctx, slices.Compact(suspects), merges...)
 }
 
-func (c *Chores) bury(ctx context.Context, suspects []format.PackID) (deleted int, err error) {
+func (c *Chores) bury(ctx context.Context, suspects []format.PackID, merges ...format.PackNotice) (deleted int, err error) {
 	err = c.afresh(ctx, func(s snapshot) error {
-		buried, err := c.keeper(s).Bury(ctx, s.history, suspects)
+		spent := slices.DeleteFunc(s.spent(merges), func(id format.PackID) bool { return slices.Contains(suspects, id) })
+		buried, err := c.keeper(s).Bury(ctx, s.history, slices.Concat(suspects, spent))
 		deleted += buried
 		return err
 	})

@@ -12,7 +12,6 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/lane"
 	"driftlog/internal/store"
-	"driftlog/test/known"
 )
 
 func TestAQuietLaneIsPackedAndItsSegmentsCollected(t *testing.T) {
@@ -312,10 +311,6 @@ func TestAMergedPackGoesAtOnceIfItsEventsWereTrimmedMeanwhile(t *testing.T) {
 				<-merging
 				o.DeleteRecords(r.Context(), []*lane.Deletion{{Partition: p, Before: sources}})
 				time.Sleep(settled)
-				if dead := r.verify().DeadPacks; dead == 1 {
-					known.Shows(t, "stalled-seeds", "the merged pack is still there after %v", settled)
-					time.Sleep(2 * time.Hour)
-				}
 				r.wantTidy()
 			})
 		})
