@@ -244,9 +244,11 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-gap-after-an-abort](bug-gap-after-an-abort.md) | librdkafka's sequences after an abort |
 | [bug-greedy-group](bug-greedy-group.md) | One group's members keep new groups out |
 | [bug-hung-mount](bug-hung-mount.md) | A mount that hangs could use up a node's threads |
+| [bug-idle-at-a-stop](bug-idle-at-a-stop.md) | An idle producer sends into a node that is stopping |
 | [bug-kafkajs-unkeyed-duplicates](bug-kafkajs-unkeyed-duplicates.md) | KafkaJS stores events with no key twice |
 | [bug-late-exit](bug-late-exit.md) | A node took over 2 s to exit while the store was slow |
 | [bug-lingering-in-a-stall](bug-lingering-in-a-stall.md) | Lingering repeats and reorders events if the store turns slow just as a node stops |
+| [bug-merged-pack-after-trim](bug-merged-pack-after-trim.md) | A merged pack outlived its events |
 | [bug-old-clients-and-dead-coordinators](bug-old-clients-and-dead-coordinators.md) | Old clients that give up when their coordinator dies |
 | [bug-p-promises-of-time](bug-p-promises-of-time.md) | P1 to P3 and H22: promises of time that are still broken |
 | [bug-parts-after-the-raise](bug-parts-after-the-raise.md) | A node of 0.1 that woke after the raise deleted parts of checkpoints |
@@ -293,6 +295,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-one-leader-before-the-raise](review-of-one-leader-before-the-raise.md) | A review of KafkaJS's one leader before the raise |
 | [review-of-ordering](review-of-ordering.md) | An independent review of the fixes for L6 to L8 and L12 to L14 |
 | [review-of-plain](review-of-plain.md) | An independent review of the fixes for producers without idempotence |
+| [review-of-producer-table-copies](review-of-producer-table-copies.md) | An independent review of the fix for copies of producer tables |
 | [review-of-race-flags](review-of-race-flags.md) | An independent review of `scripts/race-flags`, and of two suspicions |
 | [review-of-refused-twice](review-of-refused-twice.md) | An independent review of `refused-twice`, and of the answer for a deleted topic |
 | [review-of-reviewers-mends](review-of-reviewers-mends.md) | An independent review of changes that nobody had tried to break |
