@@ -68,3 +68,7 @@ A fault run on a store of 200 to 600 ms (seed 11, `--duration 30s --rate 200 --o
 A member knows that there is no successor only by a request to the store, since one may be cut off from both it and the owner. If requests take L, the newest answer that it can have is to one that was sent L ago.
 A successor that is nearer to the store may have acknowledged events all that while, less its own takeover. So a right "nothing more" must wait for as long as L exceeds 600 ms and that takeover. The checks wait about 200 ms more than the excess over 600 ms.
 A successor that waited before its first ack would only move that threshold by its wait, and a takeover may take only 1.5 s after a kill.
+
+**Mended after [an independent review](review-of-idle-checks.md).** The checks were ordinary urgent requests. So they crowded a quiet node's slow puts out of its measure of the store's latency, and each one that the store refused was retried, 190 times a second in all.
+A check is now one attempt, which counts for nothing in the store's health, and is given up after 2.4 s and four round trips (`TestQuickChecksDoNotHideThatPutsAreSlow`, `TestChecksThatTheStoreRefusesDoNotPileUp`).
+They still use ten requests a second of a store's limit, and where many requests fail, members look at the store more often.

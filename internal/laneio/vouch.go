@@ -1,6 +1,7 @@
 package laneio
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,7 @@ const (
 	// checkInterval is a little less than the time between a feed's pings, so that each of them finds a check due.
 	checkInterval = 75 * time.Millisecond
 	// maxChecks bounds the checks that wait for a store which does not answer.
-	maxChecks = 32
+	maxChecks = 64
 )
 
 // A tenure is how lately the store has shown that a lane had no successor. Times are since the lane began.
@@ -40,12 +41,17 @@ func (l *Lane) Unvouched() time.Duration {
 	t, now := &l.tenure, time.Since(l.began)
 	if asked := t.askedAt.Load(); now-time.Duration(asked) >= checkInterval && t.checks.Load() < maxChecks && t.askedAt.CompareAndSwap(asked, int64(now)) {
 		t.checks.Add(1)
-		open := store.Request{Op: store.Get, Class: store.Flush, Key: format.OpenKey(l.ID, l.Epoch+1), Range: store.Range{Length: format.EnvelopeBytes}}
-		l.config.Store.Go(l.ctx, open, func(result store.Result) {
-			if t.checks.Add(-1); result.Err == nil && !result.Found {
-				t.shown(now)
-			}
-		})
+		go l.check(now)
 	}
 	return max(l.Undecided(), now-time.Duration(t.shownAt.Load()))
+}
+
+// check needs no retry and no twin, since the next is about to be sent.
+func (l *Lane) check(askedAt time.Duration) {
+	defer l.tenure.checks.Add(-1)
+	ctx, cancel := context.WithTimeout(l.ctx, store.GiveUp.At(l.config.Store.Health().Latency))
+	defer cancel()
+	if l.config.Store.Absent(ctx, format.OpenKey(l.ID, l.Epoch+1)) {
+		l.tenure.shown(askedAt)
+	}
 }

@@ -152,6 +152,15 @@ func (p *pending) Wait() store.Result {
 	return p.result
 }
 
+// Absent makes one attempt, and reports whether that has shown a key to have no object. It is for a caller that asks many times a second.
+// The Driver learns nothing from it, or such gets would crowd the few puts of a quiet node out of its [store.Health].
+func (d *Driver) Absent(ctx context.Context, key string) bool {
+	r, asked := store.Request{Op: store.Get, Class: store.Flush, Key: key, Range: store.Range{Length: 1}}, time.Now()
+	answer := ask(ctx, d.objects(), r)
+	d.metrics.count(r, answer, time.Since(asked))
+	return errors.Is(answer.Err, store.ErrNotFound)
+}
+
 // Billed counts the attempts so far at puts and lists, which cost twelve times what a get does.
 func (d *Driver) Billed() int64 { return d.billed.Load() }
 
