@@ -58,6 +58,7 @@ type fakeBackend struct {
 
 	unseen                  map[string]bool // topics that only RefreshTopics reveals
 	storeDown, stopping     bool
+	storeDelay              time.Duration // of each round trip
 	faults                  map[format.Partition]error
 	loading, undecided      map[format.Partition]bool
 	moved                   map[format.Partition]bool // to otherBroker, by the time that AwaitOwners returns
@@ -157,6 +158,15 @@ func fakeUUID(name string) (uuid [16]byte) {
 
 // roundTrip waits as a request to the store would.
 func (b *fakeBackend) roundTrip(ctx context.Context) error {
+	b.mu.Lock()
+	delay := b.storeDelay
+	b.mu.Unlock()
+	if delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
 	for {
 		b.mu.Lock()
 		down, changed := b.storeDown, b.changed
