@@ -231,8 +231,29 @@ func TestANodeThatIsToStopClosesAnIdleProducersConnectionAndPausesItsNextOne(t *
 			}
 			time.Sleep(time.Second) // for the hush
 		}
-		t.Run(software, func(t *testing.T) { inVirtualTime(t, Config{}, check) })
+		t.Run(software, func(t *testing.T) { inVirtualTime(t, endsAtOnce, check) })
 	}
+}
+
+// endsAtOnce is for a pipe, which cannot be closed in one direction.
+var endsAtOnce = Config{linger: func(close func()) { close() }}
+
+// Java that has stood still looks idle. It wakes to read one ack and send one request at a time.
+// If a write fails it drops the acks that it has yet to read, and their batches are stored twice.
+func TestAStoppingNodeFailsNoWriteOfAProducerThatSeemedIdleAndStoresNone(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		c := s.dialNamed("apache-kafka-java")
+		c.append(eventOf(1))
+		time.Sleep(time.Second)
+		s.fake.change(func() { s.fake.holding = true })
+		s.Hush(t.Context())
+		if _, err := c.Write(c.frame(produceRequest(13, "events", eventOf(1)))); err != nil {
+			t.Errorf("its write fails: %v", err)
+		}
+		if c.expectClosed(); s.fake.heldAppends() != 0 {
+			t.Error("a batch that can have no answer went to the lanes")
+		}
+	})
 }
 
 // A request that crossed the close would be lost with acks=0, and would fail without retries.

@@ -156,7 +156,7 @@ func TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle(t *testing.T
 
 // Java is idle as the node begins to stop, and two of its batches are on their way when the connection is closed.
 func TestAStoppingNodeAnswersTheBatchesThatCrossItsClose(t *testing.T) {
-	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+	inVirtualTime(t, endsAtOnce, func(t *testing.T, s *testServer) {
 		c, req := s.dialNamed("apache-kafka-java"), produceRequest(13, "events", eventOf(1))
 		c.append(eventOf(1))
 		time.Sleep(time.Second)

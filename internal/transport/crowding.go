@@ -93,14 +93,15 @@ func (q quietConn) giveWay() bool {
 	return still
 }
 
-// CloseIfQuiet closes a connection that has had no request or reply for some time, and reports whether it did.
+// CloseIfQuiet ends a connection that has had no request or reply for some time, and reports whether it did.
+// It parts, since a client that has stood still may send more before it has read all its replies.
 func (c *Conn) CloseIfQuiet(gap time.Duration) bool {
 	c.mu.Lock()
 	q := quietConn{c, c.lastCall}
 	c.mu.Unlock()
 	still := c.server.Now()-q.since >= gap && q.finish()
 	if still {
-		c.Close()
+		c.part()
 	}
 	return still
 }
