@@ -255,6 +255,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-reader-at-frozen](bug-reader-at-frozen.md) | A librdkafka consumer waits for a node that froze in an outage |
 | [bug-slow-to-resume](bug-slow-to-resume.md) | Clients that took over 45 s to resume after an outage |
 | [bug-stale-watermarks](bug-stale-watermarks.md) | A librdkafka scan never ends |
+| [bug-start-on-a-slow-store](bug-start-on-a-slow-store.md) | On a very slow store, a consumer cannot learn where to start |
 | [bug-stray-keys](bug-stray-keys.md) | A stray key stopped every takeover |
 | [bug-suspected](bug-suspected.md) | What was suspected, and not shown |
 | [bug-t-transactions-and-compaction](bug-t-transactions-and-compaction.md) | T1 to T8: holes in the designs of transactions and compaction |
@@ -278,6 +279,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-greeters](review-of-greeters.md) | An independent review of the greeters in the store |
 | [review-of-groups](review-of-groups.md) | An independent review of the fixes to groups |
 | [review-of-holding](review-of-holding.md) | An independent review of holding batches until the hand-over |
+| [review-of-idle-checks](review-of-idle-checks.md) | An independent review of an idle lane's checks, and of KafkaJS's replies |
 | [review-of-kafka-pythons-pause](review-of-kafka-pythons-pause.md) | An independent review of kafka-python's pause, and of the proofs about late batches |
 | [review-of-last-mends](review-of-last-mends.md) | An independent review of the last mends, and of the documents |
 | [review-of-late-changes](review-of-late-changes.md) | An independent review of late changes |
@@ -290,6 +292,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-long-outages](review-of-long-outages.md) | An independent review: resuming after an outage, and the quota for refused packs |
 | [review-of-marked-slots](review-of-marked-slots.md) | An independent review of the keys that earlier builds pass over, and of aiokafka's stop |
 | [review-of-marks](review-of-marks.md) | An independent review of marked keys |
+| [review-of-merged-packs](review-of-merged-packs.md) | Review: a merged pack that is deleted at once |
 | [review-of-new-epochs](review-of-new-epochs.md) | An independent review of the new epoch after librdkafka's abort |
 | [review-of-old-franz-go-and-settling](review-of-old-franz-go-and-settling.md) | An independent review of old franz-go's traits, librdkafka's late retry, and the stored wait |
 | [review-of-one-leader-before-the-raise](review-of-one-leader-before-the-raise.md) | A review of KafkaJS's one leader before the raise |
