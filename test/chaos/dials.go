@@ -19,7 +19,7 @@ func (s *session) newMember(life context.Context, id string, serverSide bool, op
 		return s.newClient(life, id, dial, options...)
 	}
 	watch := dialWatch{s, id}
-	return s.newClient(life, id, watch.numbering(dial), append(options[:len(options):len(options)], kgo.WithHooks(watch))...)
+	return s.newClient(life, id, watch.numbering(dial), append(options[:len(options):len(options)], kgo.WithHooks(watch), kgo.WithLogger(watch))...)
 }
 
 // A refusedDial has a number, by which the history shows which dial's error ended a session. To the client it is the error itself.
@@ -49,6 +49,20 @@ func (w dialWatch) numbering(dial dialer) dialer {
 			err = refusedDial{err, w.session.ids.Add(1)}
 		}
 		return conn, err
+	}
+}
+
+// Level and Log make it a logger, since nothing else tells which request a refusal has ended.
+func (w dialWatch) Level() kgo.LogLevel { return kgo.LogLevelError }
+
+func (w dialWatch) Log(_ kgo.LogLevel, message string, keysAndValues ...any) {
+	if message != "fetch offsets failed with non-retryable error" {
+		return
+	}
+	for _, value := range keysAndValues {
+		if err, ok := value.(error); ok && dialOf(err) != 0 {
+			w.session.Record(history.Entry{Kind: history.CommitsRefused, Client: w.client, ID: dialOf(err)})
+		}
 	}
 }
 

@@ -17,15 +17,16 @@ const (
 	namedWhileSlow    = "named-while-slow"
 	silentSeed        = "silent-seed"
 	refusedThenSilent = "refused-then-silent"
-	refusedAtAnAlias  = "refused-at-an-alias" // for this and the next, see lookups.go
+	refusedAtAnAlias  = "refused-at-an-alias" // for this and the next two, see lookups.go
 	refusedTwice      = "refused-twice"
+	killedWhileAsked = "killed-while-asked"
 )
 
 // expectedOf has the promise that each of those bugs breaks. In a group where a member is made to die, a
 // session that is lost as in lookups.go breaks LiveMembersStay instead.
 var expectedOf = map[string]Promise{
 	lateDelivery: DeliveredInTime, silentSeed: NoRebalance, refusedThenSilent: NoRebalance,
-	refusedAtAnAlias: NoRebalance, refusedTwice: NoRebalance,
+	refusedAtAnAlias: NoRebalance, refusedTwice: NoRebalance, killedWhileAsked: NoRebalance,
 	namedWhileCut: ReadableInTime, namedWhileSlow: ReadableInTime,
 }
 

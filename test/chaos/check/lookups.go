@@ -18,6 +18,8 @@ type lookups struct {
 	tries map[string][]history.Entry
 	// complaints has each group's, since a member of it was last assigned partitions.
 	complaints map[string][]history.Entry
+	// commitsRefused has the OffsetFetches that a refusal has ended.
+	commitsRefused []history.Entry
 }
 
 // droppedBy names the bug that explains a lost session, if it ended with the refusal of a node that had just
@@ -33,6 +35,9 @@ func (c *checker) droppedBy(drop history.Entry) (bug string) {
 	death := c.conditions.deathThatFailed(first)
 	if death == nil {
 		return ""
+	}
+	if c.diedWhileAsked(drop, first, death) {
+		return killedWhileAsked
 	}
 	var silent, elsewhere, atAnAlias, again bool
 	for _, e := range tries[i+1:] {
@@ -63,6 +68,17 @@ func (c *checker) droppedBy(drop history.Entry) (bug string) {
 		return refusedTwice
 	}
 	return ""
+}
+
+// diedWhileAsked says that a refusal ended a member's OffsetFetch, which franz-go does not retry after one. Its node must have
+// been killed just before, and the member must have asked no node for its coordinator since, so that none could have saved it.
+func (c *checker) diedWhileAsked(drop, refusal history.Entry, death *fault) bool {
+	ended := func(e history.Entry) bool { return e.Client == drop.Client && e.ID == drop.ID }
+	lookedSince := func(e history.Entry) bool {
+		return e.Kind == history.LookupSent && death.outer.from <= e.At && e.At <= refusal.At
+	}
+	return death.killed && refusal.At-death.inner.from < franzTimeout &&
+		slices.ContainsFunc(c.lookups.commitsRefused, ended) && !slices.ContainsFunc(c.lookups.tries[drop.Client], lookedSince)
 }
 
 // deathThatFailed returns the end of a node's process that left a try with nobody to answer it, or nil. Only a node that has

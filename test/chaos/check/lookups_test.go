@@ -126,6 +126,27 @@ func TestEveryOtherRefusedMemberFailsARun(t *testing.T) {
 	})
 }
 
+// askedForCommits has one node killed, and the member's one refusal end its OffsetFetch.
+func askedForCommits(h story) {
+	h.drop("freeze", "thaw", "heartbeat", "second")
+	h["first"].Value = 7
+	h["question"] = &history.Entry{Kind: history.CommitsRefused, At: s(80.105), ID: 33, Client: h["first"].Client}
+}
+
+func TestOnlyAMemberWhoseCoordinatorIsKilledWhileItAsksForItsCommitsMayGiveUpAtOnce(t *testing.T) {
+	expectOf(t, killedWhileAsked, map[string]func(story){"it was asking": askedForCommits})
+	expectOf(t, "", map[string]func(story){
+		"the refusal ended another request": then(askedForCommits, func(h story) { h.drop("question") }),
+		"another refusal ended that one":    then(askedForCommits, func(h story) { h["question"].ID = 32 }),
+		"another client was asking":         then(askedForCommits, func(h story) { h["question"].Client = "other" }),
+		"the node was stopped in order":     then(askedForCommits, terminated),
+		"another node was killed":           then(askedForCommits, func(h story) { h["death"].Node = "n5" }),
+		"it was killed a second before":     then(askedForCommits, func(h story) { h["death"].Asked, h["death"].At = s(79.1), s(79.1) }),
+		"a running node named the dead one": then(askedForCommits, func(h story) { h["next lookup"].At = s(80.05) }),
+		"its coordinator had forgotten it":  then(askedForCommits, func(h story) { h["gave in"].Code = kerr.UnknownMemberID.Code }),
+	})
+}
+
 func TestRefusalsExplainOneRebalanceAndNoOtherComplaint(t *testing.T) {
 	complaint := func(at float64) func(story) {
 		return func(h story) {
