@@ -17,7 +17,7 @@ import (
 // Once the lanes are elsewhere it closes the idle connection, and the producer asks where to go.
 // One that is idle gets no ack. So its connection is closed, and the next is paused by the reply to ApiVersions, before it has sent a batch.
 // If one begins in spite of that, the node goes on passing its batches to their owners for as long as it can: see [Backend.Lingers].
-// kafka-python is paused likewise. Its pause would end with its connection, so a paused one is closed only when no new one can be made.
+// kafka-python is paused by its acks too. Its pause would end with its connection, so that is closed only when no new one can be made.
 // KafkaJS needs no pause: its new requests are refused whole, and those in flight are waited for (one_leader.go).
 // librdkafka ignores a pause, but keeps the order of what is refused, unless it has a new leader before it has all the refusals.
 // So its new batches are refused from the start, and at once. Those in flight are waited for, so that no refusal is later behind an ack.
@@ -55,7 +55,7 @@ func (p *produce) noteForHush() {
 		p.awaited = true
 		p.conn.server.hush.begin()
 	}
-	if p.reverses() && p.conn.gets(workaround.Hush) { // or its greeting would not be known
+	if p.reverses() && p.conn.pausesOnGreeting() {
 		p.conn.reverser.Store(p.conn.origin.client)
 	}
 }
@@ -64,6 +64,11 @@ func (p *produce) noteForHush() {
 func (p *produce) reverses() bool {
 	gets := p.conn.origin.gets
 	return p.piped && gets.Has(workaround.Hush) && gets.Has(workaround.NoFence)
+}
+
+// pausesOnGreeting is true of Java, if its greeting names it. kafka-python is left alone: if it had stood still, it would drop its last acks with the close.
+func (c *conn) pausesOnGreeting() bool {
+	return c.gets(workaround.Hush) && !c.gets(workaround.StayPaused)
 }
 
 // ignoresPause is true of librdkafka without idempotence.
@@ -120,7 +125,7 @@ func (h *hush) end(p *produce) time.Duration {
 
 // greet is the same for ApiVersions, which does not show what a client is. So it goes by the address and client.id.
 func (h *hush) greet(c *call) time.Duration {
-	if !h.on.Load() || !c.conn.gets(workaround.Hush) {
+	if !h.on.Load() || !c.conn.pausesOnGreeting() {
 		return 0
 	}
 	h.mu.Lock()
@@ -174,13 +179,7 @@ func (s *Server) closeIdleReversers() {
 	s.hush.mu.Lock()
 	s.hush.reversers = keys
 	s.hush.mu.Unlock()
-	settled := func(c *conn) bool {
-		gap := hushGap
-		if c.gets(workaround.StayPaused) {
-			gap = endGap
-		}
-		return c.hushed.Load() || c.Gone() || c.CloseIfQuiet(gap)
-	}
+	settled := func(c *conn) bool { return c.hushed.Load() || c.Gone() || c.CloseIfQuiet(hushGap) }
 	go func() { // closing a TLS connection writes to it
 		for open = slices.DeleteFunc(open, settled); len(open) > 0; open = slices.DeleteFunc(open, settled) {
 			select {

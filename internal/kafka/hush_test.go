@@ -208,31 +208,41 @@ func (s *testServer) pauseOnGreeting(software, clientID string) (*rawClient, tim
 
 // Only a reply can ask for a pause, and by its first ack such a producer would have sent a whole burst.
 func TestANodeThatIsToStopClosesAnIdleProducersConnectionAndPausesItsNextOne(t *testing.T) {
-	for software, gap := range map[string]time.Duration{"apache-kafka-java": hushGap, "kafka-python": endGap} {
-		check := func(t *testing.T, s *testServer) {
-			c, pause := s.pauseOnGreeting(software, "till")
-			if pause != 0 {
-				t.Errorf("it is paused for %v by a node that is not stopping", pause)
-			}
-			c.append(eventOf(1))
-			acked := time.Now()
-			go s.Hush(t.Context())
-			c.expectClosed()
-			if after := time.Since(acked); after < gap || after > gap+hushGap {
-				t.Errorf("it is closed %v after its last ack, want %v to read that", after, gap)
-			}
-			if _, pause := s.pauseOnGreeting(software, "till"); pause != hushThrottle {
-				t.Errorf("its next connection is paused for %v, want %v", pause, hushThrottle)
-			}
-			for _, other := range [][2]string{{software, "reader"}, {"librdkafka", "till"}} {
-				if _, pause := s.pauseOnGreeting(other[0], other[1]); pause != 0 {
-					t.Errorf("%v is paused for %v", other, pause)
-				}
-			}
-			time.Sleep(time.Second) // for the hush
+	const java = "apache-kafka-java"
+	inVirtualTime(t, endsAtOnce, func(t *testing.T, s *testServer) {
+		c, pause := s.pauseOnGreeting(java, "till")
+		if pause != 0 {
+			t.Errorf("it is paused for %v by a node that is not stopping", pause)
 		}
-		t.Run(software, func(t *testing.T) { inVirtualTime(t, endsAtOnce, check) })
-	}
+		c.append(eventOf(1))
+		acked := time.Now()
+		go s.Hush(t.Context())
+		c.expectClosed()
+		if after := time.Since(acked); after < hushGap || after > 2*hushGap {
+			t.Errorf("it is closed %v after its last ack, want %v to read that", after, hushGap)
+		}
+		if _, pause := s.pauseOnGreeting(java, "till"); pause != hushThrottle {
+			t.Errorf("its next connection is paused for %v, want %v", pause, hushThrottle)
+		}
+		for _, other := range [][2]string{{java, "reader"}, {"librdkafka", "till"}, {"kafka-python", "till"}} {
+			if _, pause := s.pauseOnGreeting(other[0], other[1]); pause != 0 {
+				t.Errorf("%v is paused for %v", other, pause)
+			}
+		}
+		time.Sleep(time.Second) // for the hush
+	})
+}
+
+// It may only have stood still. It would then read its last acks together with the end, drop them, and send their batches again.
+func TestANodeThatIsToStopLeavesOpenTheConnectionOfKafkaPythonThatSeemsIdle(t *testing.T) {
+	inVirtualTime(t, endsAtOnce, func(t *testing.T, s *testServer) {
+		c := s.dialNamed("kafka-python")
+		c.append(eventOf(1))
+		time.Sleep(time.Second)
+		s.Hush(t.Context())()
+		time.Sleep(time.Second)
+		c.append(eventOf(1))
+	})
 }
 
 // endsAtOnce is for a pipe, which cannot be closed in one direction.
