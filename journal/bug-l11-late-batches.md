@@ -51,7 +51,7 @@ Six Java producers sent bursts of four events, with `linger.ms=0`, through twelv
 The cost is that such a producer's later events for that node wait until it has exited, where a refusal sent them elsewhere at once. A stop takes 25 ms more, or as long as the last acks take, within the same 2 s.
 It passes nothing on until its hand-over has ended in time. If the store turns slow only as the node stops, lingering does [more harm than a prompt refusal](bug-lingering-in-a-stall.md), and that is part of this bug.
 The tests are `TestAStoppingNodeThatLingersTakesTheBatchesOfAProducerThatWasIdle`, `TestANodeThatLingersPassesOnOnlyWhatItsClientWouldReverse`, `TestANodeThatHasLingeredRefusesWhatWaitsAndAwaitsWhatItHasSent` and `TestAStoppingNodeLingersOnlyWhileItCouldStillAnswer`.
-Since then, a node [closes an idle producer's connection and pauses its next one](bug-idle-at-a-stop.md), so few producers need the lingering.
+Since then, a node [closes an idle Java producer's connection and pauses its next one](bug-idle-at-a-stop.md), so it is mostly kafka-python that needs the lingering.
 One that first appends in the node's last moments is refused as before, and `TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle` shows that.
 
 **kafka-python's duplicates, two seconds after a node had started,** came as a lane was handed to that node. We logged every refusal in 24 more restarts, under twelve producers in pairs with one id.

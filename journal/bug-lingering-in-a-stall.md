@@ -1,7 +1,7 @@
 # Lingering repeats and reorders events if the store turns slow just as a node stops
 
 **This is narrowed, and still open** as part of [`late-batch`](bug-l11-late-batches.md). It affects Java and kafka-python without idempotence.
-An idle producer is now [paused before it sends](bug-idle-at-a-stop.md), so what follows is true only of those that this misses.
+An idle Java producer is now [paused before it sends](bug-idle-at-a-stop.md), so what follows is true only of kafka-python, and of Java where that misses.
 
 **How it showed.** [An independent review](review-of-lingering.md) slowed the store to 0.7 to 1.2 s a request, and sent SIGTERM. A second one wrote this file.
 
@@ -33,7 +33,7 @@ Those two were kafka-python's, in one run, and we did not trace them. Some of th
 A node must refuse a batch, hold it or pass it on before it can know how the store will be. The third row shows that to refuse gives up most of what lingering gains.
 **We keep lingering, since the old bug was worse.** That reordered three events in a stop with no fault. This reorders seven more than that, but only if the store turns slow within a second or so of the stop. It can also reorder more if another node fails then.
 
-A node now [closes an idle producer's connection](bug-idle-at-a-stop.md) as it begins to stop, and pauses the next one. In trials like those above, that left one event reordered in 45 stops, and none stored twice.
+A node now [closes an idle Java producer's connection](bug-idle-at-a-stop.md) as it begins to stop, and pauses the next one. In trials like those above, that left none of Java's events reordered or stored twice in 45 stops.
 
 ## The first review's mends and doubts
 

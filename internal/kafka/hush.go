@@ -15,7 +15,7 @@ import (
 // A node that is stopping refuses appends, to send their producers elsewhere. Java without idempotence puts each refused batch at the head
 // of its queue, which reverses them. So before the node refuses anything, its acks ask such a producer to pause (KIP-219).
 // Once the lanes are elsewhere it closes the idle connection, and the producer asks where to go.
-// One that is idle gets no ack. So its connection is closed, and the next is paused by the reply to ApiVersions, before it has sent a batch.
+// One that is idle gets no ack. So Java's connection is closed, and the next is paused by the reply to ApiVersions, before it has sent a batch.
 // If one begins in spite of that, the node goes on passing its batches to their owners for as long as it can: see [Backend.Lingers].
 // kafka-python is paused by its acks too. Its pause would end with its connection, so that is closed only when no new one can be made.
 // KafkaJS needs no pause: its new requests are refused whole, and those in flight are waited for (one_leader.go).
