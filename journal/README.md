@@ -225,6 +225,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-n6-freed-sequence](bug-n6-freed-sequence.md) | N6: franz-go freed a stored batch's sequence, and lost its next transaction |
 | [bug-abort-strands-a-batch](bug-abort-strands-a-batch.md) | librdkafka's abort blocks |
 | [bug-aiokafka-sequence-gap](bug-aiokafka-sequence-gap.md) | An aiokafka producer never recovered from an outage |
+| [bug-c-a-race-in-a-test-of-deputies](bug-c-a-race-in-a-test-of-deputies.md) | A test of held requests raced with the router |
 | [bug-c-aiokafka-never-stops](bug-c-aiokafka-never-stops.md) | aiokafka never stops if its coordinator has just died |
 | [bug-c-copies-of-producer-tables](bug-c-copies-of-producer-tables.md) | Copies of producer tables took a small node past `--memory` |
 | [bug-c-failing-by-chance-counts](bug-c-failing-by-chance-counts.md) | Failing by chance: the counts |
@@ -232,6 +233,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-c-hand-over-listed-as-lost](bug-c-hand-over-listed-as-lost.md) | A hand-over to a node that had just woken was listed as "owner lost" |
 | [bug-c-kafka-go-without-a-leader](bug-c-kafka-go-without-a-leader.md) | kafka-go failed events when a takeover took over 0.7 s |
 | [bug-c-kafkajs-commit-at-a-former-owner](bug-c-kafkajs-commit-at-a-former-owner.md) | KafkaJS lost its commit to an owner that had just woken |
+| [bug-c-killed-while-asked](bug-c-killed-while-asked.md) | A franz-go member gave up when its coordinator was killed during its OffsetFetch |
 | [bug-c-librdkafka-aborts](bug-c-librdkafka-aborts.md) | librdkafka's producer aborts |
 | [bug-c-race-detector-crashes](bug-c-race-detector-crashes.md) | The race detector crashed in a test that runs in virtual time |
 | [bug-c-rewritten-spill](bug-c-rewritten-spill.md) | Retries timed out because their spill had just been rewritten |
@@ -272,6 +274,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-answers](review-of-answers.md) | An independent review of the answers to appends |
 | [review-of-chance-failures](review-of-chance-failures.md) | An independent review of the fixes for failures by chance, and of five late fixes |
 | [review-of-clocks-and-lost-segments](review-of-clocks-and-lost-segments.md) | An independent review of the fixes for lost segments, clocks, emptied buckets, hung mounts and the raise |
+| [review-of-closing-idle-connections](review-of-closing-idle-connections.md) | An independent review of closing idle connections at a stop |
 | [review-of-damage](review-of-damage.md) | An independent review of the fixes for a damaged store |
 | [review-of-dates-and-members](review-of-dates-and-members.md) | An independent review of the fixes for late requests, late members and logins in doubt |
 | [review-of-expected-failures](review-of-expected-failures.md) | An independent review of new expected failures, mutants and two late fixes |

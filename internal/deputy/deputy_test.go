@@ -235,6 +235,7 @@ func TestRequestsAreHeldInOrderUntilTheShardHasAnOwner(t *testing.T) {
 				a, left, b := r.change(c, "a"), r.change(leaver, "left"), r.change(c, "b")
 				close(leaver)
 				r.want(tooEarly, kerr.NotCoordinator)
+				synctest.Wait() // or the round that refused it may find the shard open, and rightly pass on all the others
 				if arrive(r); r.open.Load() && !r.Takes(0) {
 					r.Error("a new request would pass those that are held")
 				}

@@ -19,7 +19,7 @@ const (
 	refusedThenSilent = "refused-then-silent"
 	refusedAtAnAlias  = "refused-at-an-alias" // for this and the next two, see lookups.go
 	refusedTwice      = "refused-twice"
-	killedWhileAsked = "killed-while-asked"
+	killedWhileAsked  = "killed-while-asked"
 )
 
 // expectedOf has the promise that each of those bugs breaks. In a group where a member is made to die, a
