@@ -90,7 +90,20 @@ func (b *twoBrokers) dial(_ context.Context, _, address string) (net.Conn, error
 			_, _ = far.Write(kbin.AppendBytes(nil, response.AppendTo(kbin.AppendInt32(nil, correlation)))) // the next read fails too
 		}
 	}()
-	return near, nil
+	return resetAtItsEnd{near}, nil
+}
+
+// resetAtItsEnd ends as a killed node's connection does. franz-go would not retry after an early EOF, or a write to a closed pipe.
+type resetAtItsEnd struct{ net.Conn }
+
+func (c resetAtItsEnd) Read(bytes []byte) (int, error)  { return asReset(c.Conn.Read(bytes)) }
+func (c resetAtItsEnd) Write(bytes []byte) (int, error) { return asReset(c.Conn.Write(bytes)) }
+
+func asReset(n int, err error) (int, error) {
+	if err != nil {
+		err = os.NewSyscallError("pipe", syscall.ECONNRESET)
+	}
+	return n, err
 }
 
 // answer offers only versions with plain headers.
