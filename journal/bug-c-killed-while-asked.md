@@ -20,6 +20,7 @@ Any node that is named as coordinator can be killed. The moment could be shorter
 **The test.** `TestAFranzGoMemberOutlivesACoordinatorThatDiesWhileItAsksForItsCommits` shows it against two scripted brokers that make no mistake.
 
 **What a fault run expects.** The rig now records when a refusal has ended a member's OffsetFetch. The checker expects that lost session only if the node was killed, and not stopped, under 0.75 s before, and the member has made no lookup since.
+That node must be the one that had the member's last SyncGroup or OffsetFetch, and must have had the question for under 0.75 s. [An independent review](review-of-killed-while-asked.md) added that, and showed the bug on real nodes.
 `TestOnlyAMemberWhoseCoordinatorIsKilledWhileItAsksForItsCommitsMayGiveUpAtOnce` has the near misses, which still fail a run. No limit, load or seed has changed.
 
 **The cost.** None, since nodes are as they were.

@@ -32,7 +32,7 @@ type tap struct {
 	id      int64
 	address string
 	watches func(client string) bool
-	// lookup, if set, is recorded for each FindCoordinator: see dials.go.
+	// lookup, if set, is recorded for each request in followedKeys: see dials.go.
 	lookup atomic.Pointer[history.Entry]
 
 	requests, responses framer
@@ -99,6 +99,10 @@ func (f *framer) feed(bytes []byte, whole func(frame []byte)) {
 
 var tappedKeys = []kmsg.Key{kmsg.Produce, kmsg.Fetch, kmsg.OffsetCommit, kmsg.OffsetFetch}
 
+var followedKeys = map[kmsg.Key]history.Kind{
+	kmsg.FindCoordinator: history.LookupSent, kmsg.SyncGroup: history.SyncSent, kmsg.OffsetFetch: history.CommitsAsked,
+}
+
 func (t *tap) asked(frame []byte) {
 	reader := kbin.Reader{Src: frame}
 	key, version, correlation, client := kmsg.Key(reader.Int16()), reader.Int16(), reader.Int32(), reader.NullableString()
@@ -118,8 +122,10 @@ func (t *tap) asked(frame []byte) {
 		t.awaitCodes(key, version, correlation, *client)
 		return
 	}
-	if sent := t.lookup.Load(); sent != nil && key == kmsg.FindCoordinator {
-		t.session.Record(*sent)
+	if sent := t.lookup.Load(); sent != nil && followedKeys[key] != "" {
+		e := *sent
+		e.Kind = followedKeys[key]
+		t.session.Record(e)
 	}
 	if key == kmsg.FindCoordinator && strings.HasPrefix(*client, ownClientPrefix+"consumer-") {
 		t.awaitLookup(correlation, *client)

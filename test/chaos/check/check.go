@@ -54,7 +54,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 		commits: map[commitKey]*proof{}, deliveries: deliveries{groupOf: map[string]string{}, lives: map[string]span{}},
 	}
 	c.rejoined = map[string]time.Duration{}
-	c.lookups = lookups{tries: map[string][]history.Entry{}, complaints: map[string][]history.Entry{}}
+	c.lookups = lookups{tries: map[string][]history.Entry{}, complaints: map[string][]history.Entry{}, asking: map[string]history.Entry{}}
 	c.features, c.seekers.rejoining = newFeatures(c), map[string]bool{}
 	for e, err := range entries {
 		if err != nil {
@@ -143,8 +143,8 @@ func (c *checker) takeNews(e history.Entry) {
 		c.lostLookups = append(c.lostLookups, e)
 	case history.DialFailed, history.LookupSent:
 		c.lookups.tries[e.Client] = append(c.lookups.tries[e.Client], e)
-	case history.CommitsRefused:
-		c.lookups.commitsRefused = append(c.lookups.commitsRefused, e)
+	case history.SyncSent, history.CommitsAsked, history.CommitsRefused:
+		c.lookups.followQuestion(e)
 	case history.Drained:
 		c.drained[e.Group] = true
 	case history.Fault:

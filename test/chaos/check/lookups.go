@@ -18,8 +18,22 @@ type lookups struct {
 	tries map[string][]history.Entry
 	// complaints has each group's, since a member of it was last assigned partitions.
 	complaints map[string][]history.Entry
-	// commitsRefused has the OffsetFetches that a refusal has ended.
+	// asking has each member's last SyncGroup, or the first of the OffsetFetches that it has since sent one node in a row.
+	asking map[string]history.Entry
+	// commitsRefused has the OffsetFetches that a refusal has ended. Node is the member's coordinator, and Asked when that first had the question.
 	commitsRefused []history.Entry
+}
+
+func (l *lookups) followQuestion(e history.Entry) {
+	switch last := l.asking[e.Client]; {
+	case e.Kind == history.CommitsRefused:
+		if e.Node, e.Asked = last.Node, e.At; last.Kind == history.CommitsAsked {
+			e.Asked = last.At
+		}
+		l.commitsRefused = append(l.commitsRefused, e)
+	case e.Kind == history.SyncSent, last.Kind == history.SyncSent, e.Node != last.Node:
+		l.asking[e.Client] = e
+	}
 }
 
 // droppedBy names the bug that explains a lost session, if it ended with the refusal of a node that had just
@@ -72,8 +86,11 @@ func (c *checker) droppedBy(drop history.Entry) (bug string) {
 
 // diedWhileAsked says that a refusal ended a member's OffsetFetch, which franz-go does not retry after one. Its node must have
 // been killed just before, and the member must have asked no node for its coordinator since, so that none could have saved it.
+// That node must be the coordinator, and must not have kept the member waiting for as long as its timeout.
 func (c *checker) diedWhileAsked(drop, refusal history.Entry, death *fault) bool {
-	ended := func(e history.Entry) bool { return e.Client == drop.Client && e.ID == drop.ID }
+	ended := func(e history.Entry) bool {
+		return e.Client == drop.Client && e.ID == drop.ID && e.Node == death.node && death.outer.from-e.Asked < franzTimeout
+	}
 	lookedSince := func(e history.Entry) bool {
 		return e.Kind == history.LookupSent && death.outer.from <= e.At && e.At <= refusal.At
 	}

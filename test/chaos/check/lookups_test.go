@@ -130,12 +130,26 @@ func TestEveryOtherRefusedMemberFailsARun(t *testing.T) {
 func askedForCommits(h story) {
 	h.drop("freeze", "thaw", "heartbeat", "second")
 	h["first"].Value = 7
+	h["sync"] = &history.Entry{Kind: history.SyncSent, At: s(78), Client: h["first"].Client, Node: "n7"}
+	h["asked"] = &history.Entry{Kind: history.CommitsAsked, At: s(79.9), Client: h["first"].Client, Node: "n7"}
 	h["question"] = &history.Entry{Kind: history.CommitsRefused, At: s(80.105), ID: 33, Client: h["first"].Client}
 }
 
 func TestOnlyAMemberWhoseCoordinatorIsKilledWhileItAsksForItsCommitsMayGiveUpAtOnce(t *testing.T) {
-	expectOf(t, killedWhileAsked, map[string]func(story){"it was asking": askedForCommits})
+	askedBefore := func(at float64) func(story) {
+		return func(h story) {
+			h.add(history.Entry{Kind: history.CommitsAsked, At: s(at), Client: h["first"].Client, Node: "n7"})
+		}
+	}
+	expectOf(t, killedWhileAsked, map[string]func(story){
+		"it was asking":             askedForCommits,
+		"it was about to ask":       then(askedForCommits, func(h story) { h.drop("asked") }),
+		"it had asked in a session": then(askedForCommits, askedBefore(77)),
+	})
 	expectOf(t, "", map[string]func(story){
+		"the node had kept it waiting":      then(askedForCommits, askedBefore(79.2)),
+		"a running node had sent it away":   then(askedForCommits, func(h story) { h["asked"].Node = "n9" }),
+		"its coordinator was running":       then(askedForCommits, func(h story) { h.drop("asked"); h["sync"].Node = "n9" }),
 		"the refusal ended another request": then(askedForCommits, func(h story) { h.drop("question") }),
 		"another refusal ended that one":    then(askedForCommits, func(h story) { h["question"].ID = 32 }),
 		"another client was asking":         then(askedForCommits, func(h story) { h["question"].Client = "other" }),
