@@ -284,6 +284,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-holding](review-of-holding.md) | An independent review of holding batches until the hand-over |
 | [review-of-idle-checks](review-of-idle-checks.md) | An independent review of an idle lane's checks, and of KafkaJS's replies |
 | [review-of-kafka-pythons-pause](review-of-kafka-pythons-pause.md) | An independent review of kafka-python's pause, and of the proofs about late batches |
+| [review-of-killed-while-asked](review-of-killed-while-asked.md) | An independent review of killed-while-asked |
 | [review-of-last-mends](review-of-last-mends.md) | An independent review of the last mends, and of the documents |
 | [review-of-late-changes](review-of-late-changes.md) | An independent review of late changes |
 | [review-of-late-questions-and-stops](review-of-late-questions-and-stops.md) | An independent review of two small fixes |
