@@ -10,7 +10,7 @@
 ## Mends that other reviews had made
 
 - **The replicas' clock that leaps** stands, by reading. It never goes back, and a ping or a look from before a pause vouches for nothing after it. It misses a suspension of a second or less, which is now listed.
-- **An owner that stalls for under a second** did vouch after it was replaced. That is [fixed, and the rest is listed](bug-l14-woken-owners-echo.md#an-idle-owner) as `stale-for-a-moment`. With the fix, a fault run of twelve short pauses (`--only stutter`, seed 4711) kept every promise.
+- **An owner that stalls for under a second** did vouch after it was replaced. That is fixed. The rest was listed as `stale-for-a-moment`, and has been [fixed since](bug-l14-woken-owners-echo.md#an-idle-owner). With the fix, a fault run of twelve short pauses (`--only stutter`, seed 4711) kept every promise.
 - **Small nodes** still stayed out if one of the larger ones owned no lane, so that nobody took appends. That is [fixed](bug-m2-groups-memory.md#a-node-with-less-memory-than-the-others).
 - **The greeters' class and login rule** stand, by reading. No judgement of a node's fitness goes by the class of packs. A certificate is checked before ApiVersions is handled, and with no authentication every client counts as logged in.
 
