@@ -239,6 +239,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-c-rewritten-spill](bug-c-rewritten-spill.md) | Retries timed out because their spill had just been rewritten |
 | [bug-c-sarama-out-of-retries](bug-c-sarama-out-of-retries.md) | One death used up old Sarama's retries |
 | [bug-catalog-on-a-smaller-node](bug-catalog-on-a-smaller-node.md) | A smaller node holds a catalog that it has no room for |
+| [bug-steered-again](bug-steered-again.md) | A consumer is steered again to a node that it cannot reach |
 | [bug-cut-coordinator](bug-cut-coordinator.md) | librdkafka stays with a coordinator that only clients cannot reach |
 | [bug-dead-member-and-waits](bug-dead-member-and-waits.md) | A dead member's partitions waited for a survivor that was settling |
 | [bug-fenced-in-doubt](bug-fenced-in-doubt.md) | The fence left batches unanswered |

@@ -11,3 +11,5 @@ with [one replica](one-replica.md).
 **The test.** `TestAReaderThatGotNothingWhereItWasSteeredIsServedHere`.
 
 **The cost.** Such a reader crosses zones meanwhile, and loses a ninth of its time to trying its zone again.
+
+A reader that comes back on a new connection is [still steered again](bug-steered-again.md).

@@ -545,3 +545,72 @@ These used a copy of the rig that logs what group members do. Other work took 11
 
 CI ran `TestAFloodOfNewProducersIsTakenWithinMemoryAndNoneIsForgotten` on this commit, and it failed once, under `make race`: with 64 partitions, a node with `--memory=128MiB` had a peak of 129 MiB.
 That breaks 36, which has no condition, and no listed bug covered it. This check did not trace it, and no workload has such a flood.
+
+## At 8396291
+
+The list gained promises 189 to 191, which only the project's own tests tried. Of those 191, 49 were broken, 141 kept and 1 not checked. No workload or fault run lost, repeated or reordered an event that a promise covers.
+
+- **41 and 172 are now kept,** since the bugs that broke them are fixed. So is the flood that broke 36, which three listed bugs still break.
+- **176 is now broken, by a fix.** A stopping node [closes an idle Java producer's connection](bug-idle-at-a-stop.md), and batches that cross the close are not passed on. That is also one more way to break 85 and 119.
+- **123 is now broken,** by [`steered-again`](bug-steered-again.md), which this check found. c439419 has it too.
+
+No promise was dropped or gained a condition. `start-on-a-slow-store` (11) and `killed-while-asked` (34) have also been listed since the last check.
+
+### Workloads with their own seeds
+
+Each ran once, two at a time on 32 cores. The trials, the fault runs and a soak of the unit tests ran beside them, at **load averages of up to 131.** Two were void, and **three failed.** None was repeated for this page.
+
+```
+PASS bad-store broken=[] safe=true events=349191 ack_p99_ms=inf probes_late=0/10729 live_over_2s=0% live_max_ms=379.6 rss_mib=217
+VOID catch-up broken=[16] safe=true events=1565156 ack_p99_ms=535 probes_late=0/27138 live_over_2s=0% live_max_ms=547.3 rss_mib=449 (void: the harness's sends were 86.4 ms late at p99)
+FAIL churn broken=[11] safe=true events=497794 ack_p99_ms=15974.4 probes_late=1/29212 live_over_2s=0.436% live_max_ms=7116.2 rss_mib=315
+FAIL freeze broken=[11] safe=true events=590964 ack_p99_ms=19742.7 probes_late=1/29007 live_over_2s=0% live_max_ms=191 rss_mib=219
+PASS no-retries broken=[] safe=true events=376050 ack_p99_ms=1689.6 probes_late=0/28741 live_over_2s=0% live_max_ms=1767.5 rss_mib=241
+VOID outage broken=[] safe=true events=1015243 ack_p99_ms=47513.6 probes_late=0/13029 live_over_2s=19.155% live_max_ms=12647.7 rss_mib=237 (void: the harness's sends were 371.2 ms late at p99)
+PASS owners-in-a-row broken=[] safe=true events=59699 ack_p99_ms=5283.8 probes_late=0/15709 live_over_2s=0.567% live_max_ms=2838.4 rss_mib=136
+FAIL single-faults broken=[11] safe=true events=751847 ack_p99_ms=12697.6 probes_late=138/30301 live_over_2s=0.125% live_max_ms=4078 rss_mib=509
+```
+
+- `single-faults` broke 11 while only clients could not reach a node (`named-while-cut`). franz-go waited 21.6 s for an ack there (`queued-dials`).
+- `freeze` broke 11 with one event, which was acked after 40 s on a topic that keeps them for 15. That fits [N9](#n9-an-ack-after-the-event-had-expired). Stock franz-go waited 55.5 s (`stays-at-frozen`).
+- `churn` broke 11 with one event, which was acked just as one node woke and another was killed, while a third had no store. That is probably `late-under-load`, and was not traced. One ack took 44.9 s.
+- The two void runs sent their events late. In `catch-up`, ack p99 went from 335 to 794 ms, which would break 16. In `outage`, 38% of a Java group's events were late (`late-delivery`).
+- `bad-store` counted 6,632 duplicates under new epochs (`new-epoch-duplicates`).
+
+### The seed 20270103
+
+Each workload ran once. The soak stopped as the first two began, and trials ran beside most. None was void, and **one failed.**
+
+```
+PASS bad-store broken=[] safe=true events=351106 ack_p99_ms=inf probes_late=0/10687 live_over_2s=0% live_max_ms=493 rss_mib=213
+PASS catch-up broken=[] safe=true events=1565322 ack_p99_ms=239.4 probes_late=0/27152 live_over_2s=0% live_max_ms=38.3 rss_mib=449
+PASS churn broken=[] safe=true events=498993 ack_p99_ms=13680.6 probes_late=0/29085 live_over_2s=0.588% live_max_ms=7014.4 rss_mib=339
+PASS freeze broken=[] safe=true events=590239 ack_p99_ms=18104.3 probes_late=0/29049 live_over_2s=0% live_max_ms=786.7 rss_mib=218
+PASS no-retries broken=[] safe=true events=374544 ack_p99_ms=1689.6 probes_late=0/28772 live_over_2s=0% live_max_ms=1901.7 rss_mib=287
+PASS outage broken=[] safe=true events=1012239 ack_p99_ms=48169 probes_late=0/13024 live_over_2s=0.103% live_max_ms=2260.1 rss_mib=223
+PASS owners-in-a-row broken=[] safe=true events=59938 ack_p99_ms=5222.4 probes_late=0/15696 live_over_2s=2.162% live_max_ms=4569.1 rss_mib=146
+FAIL single-faults broken=[11] safe=true events=753286 ack_p99_ms=9216 probes_late=76/30320 live_over_2s=0.061% live_max_ms=4684.8 rss_mib=504
+```
+
+- `single-faults` broke 11 while only clients could not reach a node (`named-while-cut`). franz-go waited 21.7 s for an ack there (`queued-dials`), and a commit of librdkafka's took 26.6 s (`cut-coordinator`).
+- Stock franz-go waited 50.2 s in `freeze` (`stays-at-frozen`). `bad-store` counted 6,611 duplicates under new epochs. In `churn`, a group whose members were killed read up to 68 s late, and a node logged one read that timed out.
+
+### Trials
+
+All 159 ran once: **152 passed and 7 failed.** Five are those of `late-batch`.
+
+- A new consumer waited 5 s beside a slow producer, [as one has before](#a-new-consumer-that-waited-5-s). It was not traced again. It failed in one of six more runs, and in none of six on c439419.
+- A consumer that was steered to a node which it could not reach had read nothing after 120 s. That failed in one of six more runs, and in none of six on c439419.
+  In [sixteen more on each](bug-steered-again.md) it failed once here, and twice on c439419.
+
+The project's tests that the list names passed. The tests of open bugs outside `test/clients` and `test/apps` showed their bugs, except that of `slow-crowd`, which then did in 99 runs of 100. It passes either way.
+The trial of each port's TLS, `make chaos`, `make sim`, `make scale`, `make failover`, `make test-apps` and `make test-upgrade` were not part of this check.
+
+### Fault runs
+
+Each ran once at its full length, on eight of those crowded cores. **One failed.** Neither lost an event or tore a transaction.
+
+| run | seed | events | verdict | expected failures |
+|---|---|--:|---|---|
+| `make chaos-secure` | 47624356 | 518,199 | Failed: "a producer that gave up gets no false ack" was not put to the test (`secure-run-falls-short`). | `late-delivery` (2.1%, by up to 29 s), `named-while-slow` (six probes) |
+| `make chaos-features` | 1601 | 792,502 | Passed, for the first time. Seven aborts were repeated because librdkafka had stranded a batch. | `late-delivery` (0.25%) |
