@@ -239,7 +239,6 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-c-rewritten-spill](bug-c-rewritten-spill.md) | Retries timed out because their spill had just been rewritten |
 | [bug-c-sarama-out-of-retries](bug-c-sarama-out-of-retries.md) | One death used up old Sarama's retries |
 | [bug-catalog-on-a-smaller-node](bug-catalog-on-a-smaller-node.md) | A smaller node holds a catalog that it has no room for |
-| [bug-steered-again](bug-steered-again.md) | A consumer is steered again to a node that it cannot reach |
 | [bug-cut-coordinator](bug-cut-coordinator.md) | librdkafka stays with a coordinator that only clients cannot reach |
 | [bug-dead-member-and-waits](bug-dead-member-and-waits.md) | A dead member's partitions waited for a survivor that was settling |
 | [bug-fenced-in-doubt](bug-fenced-in-doubt.md) | The fence left batches unanswered |
@@ -259,6 +258,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-slow-to-resume](bug-slow-to-resume.md) | Clients that took over 45 s to resume after an outage |
 | [bug-stale-watermarks](bug-stale-watermarks.md) | A librdkafka scan never ends |
 | [bug-start-on-a-slow-store](bug-start-on-a-slow-store.md) | On a very slow store, a consumer cannot learn where to start |
+| [bug-steered-again](bug-steered-again.md) | A consumer is steered again to a node that it cannot reach |
 | [bug-stray-keys](bug-stray-keys.md) | A stray key stopped every takeover |
 | [bug-suspected](bug-suspected.md) | What was suspected, and not shown |
 | [bug-t-transactions-and-compaction](bug-t-transactions-and-compaction.md) | T1 to T8: holes in the designs of transactions and compaction |
@@ -318,6 +318,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [review-of-stored-joins](review-of-stored-joins.md) | An independent review of stored joins and claims (H6, H26, H29, H3) |
 | [review-of-stranded-clients](review-of-stranded-clients.md) | An independent review of the fixes for stranded clients |
 | [review-of-the-replicas-clock](review-of-the-replicas-clock.md) | A review of the replicas' clock |
+| [review-of-the-round-s-last-changes](review-of-the-round-s-last-changes.md) | An independent review of the round's last changes |
 | [review-of-woken-feeds-and-small-nodes](review-of-woken-feeds-and-small-nodes.md) | Review of a woken owner's feed, and of nodes that are too small |
 | [review-plain](review-plain.md) | An independent review of the fixes for producers without idempotence |
 | [review-second-round](review-second-round.md) | An independent review of what the other reviews changed |
