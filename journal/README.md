@@ -235,6 +235,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [bug-c-kafkajs-commit-at-a-former-owner](bug-c-kafkajs-commit-at-a-former-owner.md) | KafkaJS lost its commit to an owner that had just woken |
 | [bug-c-killed-while-asked](bug-c-killed-while-asked.md) | A franz-go member gave up when its coordinator was killed during its OffsetFetch |
 | [bug-c-librdkafka-aborts](bug-c-librdkafka-aborts.md) | librdkafka's producer aborts |
+| [bug-c-long-join](bug-c-long-join.md) | franz-go gave up a join that had waited for over a session |
 | [bug-c-race-detector-crashes](bug-c-race-detector-crashes.md) | The race detector crashed in a test that runs in virtual time |
 | [bug-c-rewritten-spill](bug-c-rewritten-spill.md) | Retries timed out because their spill had just been rewritten |
 | [bug-c-sarama-out-of-retries](bug-c-sarama-out-of-retries.md) | One death used up old Sarama's retries |

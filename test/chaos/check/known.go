@@ -20,6 +20,7 @@ const (
 	refusedAtAnAlias  = "refused-at-an-alias" // for this and the next two, see lookups.go
 	refusedTwice      = "refused-twice"
 	killedWhileAsked  = "killed-while-asked"
+	longJoin          = "long-join" // see mortals.go
 )
 
 // expectedOf has the promise that each of those bugs breaks. In a group where a member is made to die, a
@@ -27,6 +28,7 @@ const (
 var expectedOf = map[string]Promise{
 	lateDelivery: DeliveredInTime, silentSeed: NoRebalance, refusedThenSilent: NoRebalance,
 	refusedAtAnAlias: NoRebalance, refusedTwice: NoRebalance, killedWhileAsked: NoRebalance,
+	longJoin:      LiveMembersStay,
 	namedWhileCut: ReadableInTime, namedWhileSlow: ReadableInTime,
 }
 

@@ -22,9 +22,14 @@ type lookups struct {
 	asking map[string]history.Entry
 	// commitsRefused has the OffsetFetches that a refusal has ended. Node is the member's coordinator, and Asked when that first had the question.
 	commitsRefused []history.Entry
+	// syncs has every SyncGroup.
+	syncs []history.Entry
 }
 
 func (l *lookups) followQuestion(e history.Entry) {
+	if e.Kind == history.SyncSent {
+		l.syncs = append(l.syncs, e)
+	}
 	switch last := l.asking[e.Client]; {
 	case e.Kind == history.CommitsRefused:
 		if e.Node, e.Asked = last.Node, e.At; last.Kind == history.CommitsAsked {

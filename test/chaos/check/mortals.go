@@ -1,9 +1,12 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/test/chaos/history"
 )
@@ -64,7 +67,32 @@ func (m *mortals) check(c *checker) {
 		c.report.SlowestInherited = max(c.report.SlowestInherited, unread.to-unread.from-session)
 		c.within(DeadMembersGo, unread, session+inheritBound, o.death, what)
 	}
-	for _, drop := range slices.DeleteFunc(m.drops, c.gaveUpByItself) {
-		c.brokenBy(c.droppedBy(drop), LiveMembersStay, drop.At, "%s lost its place in group %s: %s", drop.Client, drop.Group, drop.Text)
+	m.drops = slices.DeleteFunc(m.drops, c.gaveUpByItself)
+	for _, drop := range m.drops {
+		c.brokenBy(cmp.Or(c.droppedBy(drop), m.joinedTooLong(c, drop)), LiveMembersStay, drop.At, "%s lost its place in group %s: %s", drop.Client, drop.Group, drop.Text)
 	}
+}
+
+// expelBound is how long after its session a coordinator may still wait for a dead member.
+const expelBound = 8500 * time.Millisecond
+
+// joinedTooLong names the bug by which franz-go no longer retries a JoinGroup that it first sent over a session ago. An open bug
+// must have begun that rebalance, a dead member must rightly hold it up, and a frozen node's waking must have ended the join.
+func (m *mortals) joinedTooLong(c *checker, drop history.Entry) (bug string) {
+	justWoke := slices.ContainsFunc(c.conditions.faults, func(f *fault) bool {
+		return f.effect == history.Frozen && f.inner.to <= drop.At && drop.At-f.inner.to < franzTimeout
+	})
+	i := slices.IndexFunc(m.orphans, func(o *orphan) bool { return o.death.Group == drop.Group && o.readAt > drop.At })
+	if drop.Code != kerr.NotCoordinator.Code || !justWoke || i < 0 {
+		return ""
+	}
+	died, session := m.orphans[i].death.At, time.Duration(m.orphans[i].death.Value)
+	began := func(first history.Entry) bool {
+		synced := func(e history.Entry) bool { return e.Client == drop.Client && first.At <= e.At && e.At <= drop.At }
+		return first.Group == drop.Group && drop.At-first.At >= session && c.droppedBy(first) != "" && !slices.ContainsFunc(c.lookups.syncs, synced)
+	}
+	if drop.At-died > session+expelBound || !slices.ContainsFunc(m.drops, began) {
+		return ""
+	}
+	return longJoin
 }

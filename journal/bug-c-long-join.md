@@ -1,0 +1,23 @@
+# franz-go gave up a join that had waited for over a session
+
+**How it showed.** A run of `make chaos-fresh` with seed 406335322 broke "churn drops no live member" for both survivors of a group whose session is 15 s.
+
+| at | |
+|--:|---|
+| 77.0 s | One of three members dies. |
+| 78.7 s | Another gives up its session (`refused-at-an-alias`) and joins again. That rebalance waits for the dead one. |
+| 91.8 s | The coordinator freezes. Two before it have been stopped, and both members have followed each time. |
+| 94.1 s | It wakes and answers NOT_COORDINATOR. Both give up, with no lookup. |
+| 94.5 s | Both have joined again with the same ids, and the dead member has gone. |
+
+**The cause.** franz-go retries a JoinGroup only until one session has passed since it first sent it. After that any error is final. The history has no joins, so their times are inferred from the lookups and the absence of a SyncGroup.
+
+**Why no server can fix all of it.** A rebalance must wait out a dead member's session, and somewhat longer if coordinators change, so a join that came just after the death is that old. If the coordinator is killed then, the client gives up without asking any node.
+A node that wakes might pass such a join on instead of refusing it. That was not tried, since requests from before a pause must change nothing. This is open as `long-join`.
+
+**What a fault run expects.** Only the case above: the error is NOT_COORDINATOR within 0.75 s of a node's waking, an open bug began the rebalance at least a session before, the member has sent no SyncGroup since,
+and the dead member is still within its session and 8.5 s. The same with a kill or a stop in place of the freeze has not been seen, and would still fail a run. No limit, load or seed has changed.
+
+**The tests.** `TestOnlyAJoinThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp` has that run's history and its near misses. Only the fault runs can show the bug itself, and they seldom do.
+
+**The cost.** None, since nodes are as they were.

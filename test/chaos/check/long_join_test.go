@@ -1,0 +1,54 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/test/chaos/history"
+)
+
+func TestOnlyAJoinThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp(t *testing.T) {
+	type run struct {
+		c           *checker
+		m           *mortals
+		first, drop *history.Entry
+		freeze      *fault
+	}
+	for name, doctor := range map[string]func(run){
+		"":                                 func(run) {},
+		"it was forgotten":                 func(r run) { r.drop.Code = kerr.UnknownMemberID.Code },
+		"no node had just woken":           func(r run) { r.freeze.inner.to = s(93) },
+		"that node was still frozen":       func(r run) { r.freeze.inner.to = s(95) },
+		"that node was only slow":          func(r run) { r.freeze.effect = history.Slow },
+		"its session had not passed":       func(r run) { r.drop.At, r.freeze.inner.to = s(93.6), s(93.5) },
+		"no open bug began the rebalance":  func(r run) { r.first.ID = 0 },
+		"that was in another group":        func(r run) { r.first.Group = "mortal-2" },
+		"no member had died":               func(r run) { r.m.orphans = nil },
+		"the dead member had gone":         func(r run) { r.m.orphans[0].readAt = s(93) },
+		"the dead member should have gone": func(r run) { r.m.orphans[0].death.At = s(70) },
+		"its join had been answered": func(r run) {
+			r.c.lookups.syncs = []history.Entry{{Kind: history.SyncSent, At: s(85), Client: "other"}}
+		},
+	} {
+		freeze := &fault{effect: history.Frozen, node: "n2", inner: span{s(91.8), s(94.1)}, outer: span{s(91.8), s(94.1)}}
+		death := &fault{effect: history.Down, node: "n3", killed: true, inner: span{s(78.27), s(81)}, outer: span{s(78.23), s(82)}}
+		c := &checker{}
+		c.conditions.faults = []*fault{death, freeze}
+		c.lookups.tries = map[string][]history.Entry{"one": {
+			{Kind: history.DialFailed, At: s(78.671), ID: 1, Node: "n3", Value: 3}, {Kind: history.DialFailed, At: s(78.672), ID: 2, Node: "n3", Value: 3},
+		}}
+		m := &mortals{
+			orphans: []*orphan{{history.Entry{At: s(77), Group: "mortal-1", Value: int64(15 * time.Second)}, s(95)}},
+			drops: []history.Entry{
+				{Kind: history.Dropped, At: s(78.673), ID: 1, Client: "one", Group: "mortal-1"},
+				{Kind: history.Dropped, At: s(94.211), Code: kerr.NotCoordinator.Code, Client: "other", Group: "mortal-1"},
+			},
+		}
+		doctor(run{c, m, &m.drops[0], &m.drops[1], freeze})
+		if bug := m.joinedTooLong(c, m.drops[1]); (bug == longJoin) != (name == "") {
+			t.Errorf("%q, and the bug is %q", name, bug)
+		}
+	}
+}
