@@ -21,3 +21,7 @@ and the dead member is still within its session and 8.5 s. The same with a kill 
 **The tests.** `TestOnlyAJoinThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp` has that run's history and its near misses. Only the fault runs can show the bug itself, and they seldom do.
 
 **The cost.** None, since nodes are as they were.
+
+An independent review found that the diagnosis holds, in franz-go's source and in the run's history, but that the first check was weaker than its one symptom: it also excused a member that was still retrying, one that was slow to come back, and a rebalance that began before the death.
+Now the open bug must follow the death, the member must have made no lookup since the freeze began, and it must promptly send a SyncGroup to another node; so narrowed, the check is as strict as this history allows.
+The history has no joins, so a join's age, and that the woken node was the one that refused it, are still inferred.

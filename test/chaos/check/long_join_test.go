@@ -29,8 +29,14 @@ func TestOnlyAJoinThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp(t *tes
 		"the dead member had gone":         func(r run) { r.m.orphans[0].readAt = s(93) },
 		"the dead member should have gone": func(r run) { r.m.orphans[0].death.At = s(70) },
 		"its join had been answered": func(r run) {
-			r.c.lookups.syncs = []history.Entry{{Kind: history.SyncSent, At: s(85), Client: "other"}}
+			r.c.lookups.syncs = append(r.c.lookups.syncs, history.Entry{Kind: history.SyncSent, At: s(85), Client: "other"})
 		},
+		"it was still retrying": func(r run) {
+			r.c.lookups.tries["other"] = []history.Entry{{Kind: history.LookupSent, At: s(94.15), Node: "n1"}}
+		},
+		"the open bug came before the death": func(r run) { r.m.orphans[0].death.At = s(85) },
+		"the group stayed on that node":      func(r run) { r.c.lookups.syncs[0].Node = "n2" },
+		"it did not join again at once":      func(r run) { r.c.lookups.syncs[0].At = r.drop.At + rejoinTime },
 	} {
 		freeze := &fault{effect: history.Frozen, node: "n2", inner: span{s(91.8), s(94.1)}, outer: span{s(91.8), s(94.1)}}
 		death := &fault{effect: history.Down, node: "n3", killed: true, inner: span{s(78.27), s(81)}, outer: span{s(78.23), s(82)}}
@@ -39,6 +45,7 @@ func TestOnlyAJoinThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp(t *tes
 		c.lookups.tries = map[string][]history.Entry{"one": {
 			{Kind: history.DialFailed, At: s(78.671), ID: 1, Node: "n3", Value: 3}, {Kind: history.DialFailed, At: s(78.672), ID: 2, Node: "n3", Value: 3},
 		}}
+		c.lookups.syncs = []history.Entry{{Kind: history.SyncSent, At: s(94.479), Client: "other", Node: "n4"}}
 		m := &mortals{
 			orphans: []*orphan{{history.Entry{At: s(77), Group: "mortal-1", Value: int64(15 * time.Second)}, s(95)}},
 			drops: []history.Entry{

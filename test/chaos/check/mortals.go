@@ -80,7 +80,16 @@ const expelBound = 8500 * time.Millisecond
 // must have begun that rebalance, a dead member must rightly hold it up, and a frozen node's waking must have ended the join.
 func (m *mortals) joinedTooLong(c *checker, drop history.Entry) (bug string) {
 	justWoke := slices.ContainsFunc(c.conditions.faults, func(f *fault) bool {
-		return f.effect == history.Frozen && f.inner.to <= drop.At && drop.At-f.inner.to < franzTimeout
+		// A member that looked for its coordinator during the freeze or after it was still retrying.
+		retried := func(e history.Entry) bool {
+			return e.Kind == history.LookupSent && f.inner.from <= e.At && e.At <= drop.At
+		}
+		// The group must have left that node, and the member must be back at once.
+		rejoined := func(e history.Entry) bool {
+			return e.Client == drop.Client && e.Node != f.node && drop.At < e.At && e.At-drop.At < rejoinTime
+		}
+		return f.effect == history.Frozen && f.inner.to <= drop.At && drop.At-f.inner.to < franzTimeout &&
+			!slices.ContainsFunc(c.lookups.tries[drop.Client], retried) && slices.ContainsFunc(c.lookups.syncs, rejoined)
 	})
 	i := slices.IndexFunc(m.orphans, func(o *orphan) bool { return o.death.Group == drop.Group && o.readAt > drop.At })
 	if drop.Code != kerr.NotCoordinator.Code || !justWoke || i < 0 {
@@ -89,7 +98,8 @@ func (m *mortals) joinedTooLong(c *checker, drop history.Entry) (bug string) {
 	died, session := m.orphans[i].death.At, time.Duration(m.orphans[i].death.Value)
 	began := func(first history.Entry) bool {
 		synced := func(e history.Entry) bool { return e.Client == drop.Client && first.At <= e.At && e.At <= drop.At }
-		return first.Group == drop.Group && drop.At-first.At >= session && c.droppedBy(first) != "" && !slices.ContainsFunc(c.lookups.syncs, synced)
+		return first.Group == drop.Group && died <= first.At && drop.At-first.At >= session &&
+			c.droppedBy(first) != "" && !slices.ContainsFunc(c.lookups.syncs, synced)
 	}
 	if drop.At-died > session+expelBound || !slices.ContainsFunc(m.drops, began) {
 		return ""
