@@ -173,7 +173,7 @@ $(VERSITYGW):
 
 .PHONY: test-versitygw
 test-versitygw: $(VERSITYGW) ## Run the tests named for versitygw, an S3 server that we did not write
-	VERSITYGW=$(VERSITYGW) go test -tags versitygw -count=1 -run Versitygw ./internal/storeio/ ./test/...
+	VERSITYGW=$(VERSITYGW) go test -tags versitygw -count=1 -run Versitygw ./internal/store/driver/ ./test/...
 
 .PHONY: download-tools
 download-tools: ## Download the sources of helm, versitygw and staticcheck, and build nothing
@@ -181,9 +181,9 @@ download-tools: ## Download the sources of helm, versitygw and staticcheck, and 
 
 .PHONY: bench-store
 bench-store: ## Measure the store client: CPU, outages, twins and priorities (about 15 minutes)
-	go test ./internal/storeio/ -run '^$$' -bench 'S3'
-	go test ./internal/storeio/ -run '^$$' -bench 'Recovery' -benchtime 10x
-	go test ./internal/storeio/ -run '^$$' -bench 'Twins|Storm' -benchtime 1500x -timeout 30m
+	go test ./internal/store/driver/ -run '^$$' -bench 'S3'
+	go test ./internal/store/driver/ -run '^$$' -bench 'Recovery' -benchtime 10x
+	go test ./internal/store/driver/ -run '^$$' -bench 'Twins|Storm' -benchtime 1500x -timeout 30m
 
 CHAOS_FLAGS ?= --clients java,librdkafka
 
@@ -215,8 +215,8 @@ chaos-features: build-chaos ## The same for about six minutes, with transactions
 
 .PHONY: bench-archive
 bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes and 10 GB)
-	go test ./internal/archive/ -run '^$$' -bench Fortnight
-	go test ./internal/archive/ -run '^$$' -bench Replay -benchtime 1x -cpu 2
+	go test ./internal/log/archive/ -run '^$$' -bench Fortnight
+	go test ./internal/log/archive/ -run '^$$' -bench Replay -benchtime 1x -cpu 2
 
 FAILOVER_FLAGS ?= --clients java,librdkafka --stock
 

@@ -48,7 +48,7 @@ needs to be under half busy. Two causes were found later: [reconnect-storms.md](
 In that ten-minute run the nodes sent readers 958 MB/s where 600 were wanted, and 233 GB came from packs, of which the late group
 needed a twentieth. Our reading: readers that are behind each get 16 MiB replies, a dozen of those on a busy machine take longer than
 the client's 1.25 s, and each is thrown away and asked for again. So a connection's replies now halve when one takes over 150 ms to
-leave, and while any is slow a new connection starts at 1 MiB (`internal/transport/portion.go`). Starting every connection small was
+leave, and while any is slow a new connection starts at 1 MiB (`internal/kafka/transport/portion.go`). Starting every connection small was
 tried first, and dropped: a lone large fetch on an idle node should get what it asked for.
 
 The same run again, with the same faults: the nodes sent 669 MB/s for 573 read, so most of the waste was gone. **The storms were not**:

@@ -39,10 +39,10 @@ These are ten aborts on three nodes and four partitions, on a very busy machine 
 | librdkafka 2.0 | 36 | 0 | 4.6 s | 4.6 s |
 
 So the errors are gone, but not the time. librdkafka doubles its pause before each new connection, up to `reconnect.backoff.max.ms`, which is 10 s unless it is set. A producer that aborts every transaction meets that, as it did before.
-From release 2.0 it is now spared that, since [each abort gives it a new epoch](bug-gap-after-an-abort.md).
-A node [does not take that pause for a cut from clients](bug-c2-unvisited-after-a-hang-up.md).
+From release 2.0 it is now spared that, since [each abort gives it a new epoch](bugs/gap-after-an-abort.md).
+A node [does not take that pause for a cut from clients](bugs/c2-unvisited-after-a-hang-up.md).
 
 ## What is left
 
 A batch is still refused on a connection that has carried none before, after a takeover or a move, and if it overtakes the hang-up. A TxnOffsetCommit still has its connection closed, which strands nothing.
-So faults can stall librdkafka's abort, which is the open bug [`abort-strands-a-batch`](bug-abort-strands-a-batch.md). The rig makes one call, and watches the client's statistics meanwhile. Only if an event is left over with none in flight does it repeat the call, and its report lists each time.
+So faults can stall librdkafka's abort, which is the open bug [`abort-strands-a-batch`](bugs/abort-strands-a-batch.md). The rig makes one call, and watches the client's statistics meanwhile. Only if an event is left over with none in flight does it repeat the call, and its report lists each time.

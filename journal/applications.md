@@ -51,4 +51,4 @@ These failed against three Apache Kafka 4.4.0 brokers too (`-kafka`), which is h
 Connect was not run against Kafka. **An exactly-once source task fails for good** if it starts while the worker's read of its config topic waits at the frozen node. That happened in four of seven runs on one lane.
 For a while the test restarted such a task. An independent review found that weaker, so the test fails on it again. A run against Kafka should show whose fault it is.
 
-The same review took away an excuse for an application that ends a second time after a long freeze. So `make test-apps` failed in some runs, until Connect's failures were [listed as expected](bug-c-failing-by-chance-counts.md#connect-in-the-long-freeze). We cut CI down to its test of Kafka Streams, which a review also found weaker, so CI runs all of it.
+The same review took away an excuse for an application that ends a second time after a long freeze. So `make test-apps` failed in some runs, until Connect's failures were [listed as expected](bugs/c-failing-by-chance-counts.md#connect-in-the-long-freeze). We cut CI down to its test of Kafka Streams, which a review also found weaker, so CI runs all of it.

@@ -75,7 +75,7 @@ The catalog had fixed bounds only: 100,000 partitions, 64 MiB of settings, and 2
 |---|---|
 | Charge it, and let other things give way. | The tail already gives way to whatever is live. But nothing can be dropped from a catalog, so it needs a bound as well. |
 | A bound in the cluster's settings. | All nodes would agree on it. But it is one more setting, and its default would have to suit the smallest node. |
-| **The node that makes a change refuses it past a quarter of its own heap.** | Chosen. It changes no format. A node with less memory than the others is [protected only in part](bug-catalog-on-a-smaller-node.md). |
+| **The node that makes a change refuses it past a quarter of its own heap.** | Chosen. It changes no format. A node with less memory than the others is [protected only in part](bugs/catalog-on-a-smaller-node.md). |
 
 The weights come from filling a node of 256 MiB, whose share is 51 MB, until it refused.
 

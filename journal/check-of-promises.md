@@ -187,7 +187,7 @@ Each ran once at its full length, on eight cores that other work shared. **Both 
 Two of those had no line in the list of open bugs. Their causes are read from the histories, and were not proved.
 
 - **N5 (34).** A classic franz-go member gave up its session with "connection refused" 0.16 s after a node had stopped in good order. No node was frozen, though one had woken 1.3 s before. The history has no lookup of its that went unanswered,
-  so both were probably refused at the stopped node's address, which [was known to be possible](bug-c-franz-go-refused-twice.md#what-franz-go-does). It kept its id, and read again 1.9 s later. `make chaos` has the same episode, and no excuse for it.
+  so both were probably refused at the stopped node's address, which [was known to be possible](bugs/c-franz-go-refused-twice.md#what-franz-go-does). It kept its id, and read again 1.9 s later. `make chaos` has the same episode, and no excuse for it.
 - **N6 (32, 94).** franz-go before KIP-890 aborted with appends in flight. One lost its answer in a kill, and its retry got NOT_LEADER_OR_FOLLOWER. The next transaction, in the same epoch, got UNKNOWN_PRODUCER_ID and had to abort.
   The client had probably freed the sequence of a batch that was stored, as [parts.md](parts.md) describes.
 
@@ -259,7 +259,7 @@ Each ran once at its full length, on eight cores that other work shared. **Both 
 Two of those had no line in the list of open bugs.
 
 - **N7 (32, 94).** librdkafka lost seven transactions to UNKNOWN_PRODUCER_ID. In the one that was traced, an owner was killed, batches got retriable errors, and the application aborted without `flush`.
-  The next transaction, in the same epoch, was refused and had to abort. The client had probably dropped batches that already had sequences, which leaves a gap. That was not proved. The run at 4444092 had no such case. It has [since been explained, and fixed](bug-gap-after-an-abort.md).
+  The next transaction, in the same epoch, was refused and had to abort. The client had probably dropped batches that already had sequences, which leaves a gap. That was not proved. The run at 4444092 had no such case. It has [since been explained, and fixed](bugs/gap-after-an-abort.md).
 - **N8 (45).** A node whose segments did not land had its partitions served elsewhere after 11.1 s. The cores were shared, and many probes were late in that run. The node lost its lane after about 5 s, and the rest of the time is not explained.
 
 ## At 93034e9
@@ -270,7 +270,7 @@ The list gained promises 158 to 169. Of those 169, 42 were broken, 109 kept and 
 An open bug's own test counts against a promise, as before. So 1, 9, 75, 78, 87 and 109 are now broken, by bugs that are older than this commit and have only since been listed:
 `kafkajs-before-upgrade`, `kafkajs-unkeyed-duplicates`, `unrecognised-franz-go` and `inherited-catalog`. 135 is now kept. Most of the new promises were tried only by the project's own tests.
 
-**Some fixes came after this commit, and no workload has run on them:** [librdkafka's new epoch at each abort](bug-gap-after-an-abort.md), [the mends of KafkaJS's one leader before the raise](review-of-one-leader-before-the-raise.md),
+**Some fixes came after this commit, and no workload has run on them:** [librdkafka's new epoch at each abort](bugs/gap-after-an-abort.md), [the mends of KafkaJS's one leader before the raise](reviews/one-leader-before-the-raise.md),
 and a change in how a group stores a member's wait. Promises 160, 162 and 165 count as broken by what reviews of this commit's fixes found.
 
 ### Workloads
@@ -383,7 +383,7 @@ No promise in the list has been reworded or dropped, and no row of the guarantee
 
 | edit | verdict |
 |---|---|
-| librdkafka's abort left the known misses, and what is left of it stood under "A condition for librdkafka" | **Weaker.** A bug had become a condition. It is now the open bug [`unrecognised-librdkafka`](bug-c-librdkafka-aborts.md#a-release-that-nodes-do-not-know). |
+| librdkafka's abort left the known misses, and what is left of it stood under "A condition for librdkafka" | **Weaker.** A bug had become a condition. It is now the open bug [`unrecognised-librdkafka`](bugs/c-librdkafka-aborts.md#a-release-that-nodes-do-not-know). |
 | A stopping node's refusals can reorder, among "the known holes" | Not weaker, since only clients that retry are affected, and the list of open bugs had it. The page now names `late-batch`. |
 | `refused-at-an-alias`, `refused-twice` and `overtaken-and-deleted` are known misses | Not weaker: the promises stand, and each is listed. |
 | A slow or cut-off owner, and a cut that begins while a node is idle | Stronger: a condition and a "not promised" became open bugs. |
@@ -465,7 +465,7 @@ No producer gave up in `make chaos-secure` with this seed either, so that gap is
 
 ### The guarantees since 5a71fb2
 
-At f23ec14 a dead member's row had gained a condition: librdkafka could hear of the death up to 30 s late. [That was mended](bug-dead-member-and-waits.md), and the condition is gone.
+At f23ec14 a dead member's row had gained a condition: librdkafka could hear of the death up to 30 s late. [That was mended](bugs/dead-member-and-waits.md), and the condition is gone.
 The new known misses each name an open bug, and 41 and 49 count as broken by them.
 
 ### The seed 20270102 at f211145
@@ -526,7 +526,7 @@ These used a copy of the rig that logs what group members do. Other work took 11
 
 | run | verdict | what it showed |
 |---|---|---|
-| The load of `single-faults`, with clients cut off from librdkafka's coordinator for 20 s | broke 11: 10 probes | librdkafka's commits took 27.6 s. That is a new bug, [`cut-coordinator`](bug-cut-coordinator.md). |
+| The load of `single-faults`, with clients cut off from librdkafka's coordinator for 20 s | broke 11: 10 probes | librdkafka's commits took 27.6 s. That is a new bug, [`cut-coordinator`](bugs/cut-coordinator.md). |
 | The same for 70 s | broke 11: 134 probes | That group committed nothing for 47 s, and rebalanced (18, 34). An ack of stock franz-go took 71 s (18, 48), and 29 s with the recommended settings, which we take for `queued-dials`. All but nine of the late probes came when the node returned to the maps after a minute, though it was still cut off (`named-while-cut`). |
 | The same with a freeze of 70 s | passed | No commit took over 1.5 s. |
 | `outage`, seed 20270102 | passed | See below. |
@@ -551,8 +551,8 @@ That breaks 36, which has no condition, and no listed bug covered it. This check
 The list gained promises 189 to 191, which only the project's own tests tried. Of those 191, 49 were broken, 141 kept and 1 not checked. No workload or fault run lost, repeated or reordered an event that a promise covers.
 
 - **41 and 172 are now kept,** since the bugs that broke them are fixed. So is the flood that broke 36, which three listed bugs still break.
-- **176 is now broken, by a fix.** A stopping node [closes an idle Java producer's connection](bug-idle-at-a-stop.md), and batches that cross the close are not passed on. That is also one more way to break 85 and 119.
-- **123 is now broken,** by [`steered-again`](bug-steered-again.md), which this check found. c439419 has it too.
+- **176 is now broken, by a fix.** A stopping node [closes an idle Java producer's connection](bugs/idle-at-a-stop.md), and batches that cross the close are not passed on. That is also one more way to break 85 and 119.
+- **123 is now broken,** by [`steered-again`](bugs/steered-again.md), which this check found. c439419 has it too.
 
 No promise was dropped or gained a condition. `start-on-a-slow-store` (11) and `killed-while-asked` (34) have also been listed since the last check.
 
@@ -601,7 +601,7 @@ All 159 ran once: **152 passed and 7 failed.** Five are those of `late-batch`.
 
 - A new consumer waited 5 s beside a slow producer, [as one has before](#a-new-consumer-that-waited-5-s). It was not traced again. It failed in one of six more runs, and in none of six on c439419.
 - A consumer that was steered to a node which it could not reach had read nothing after 120 s. That failed in one of six more runs, and in none of six on c439419.
-  In [sixteen more on each](bug-steered-again.md) it failed once here, and twice on c439419.
+  In [sixteen more on each](bugs/steered-again.md) it failed once here, and twice on c439419.
 
 The project's tests that the list names passed. The tests of open bugs outside `test/clients` and `test/apps` showed their bugs, except that of `slow-crowd`, which then did in 99 runs of 100. It passes either way.
 The trial of each port's TLS, `make chaos`, `make sim`, `make scale`, `make failover`, `make test-apps` and `make test-upgrade` were not part of this check.

@@ -46,7 +46,7 @@ The last two columns are from a run of `.ci/run` on 32 cores, which took 22:42. 
 | all | | | 32 | | about 28:00 |
 
 `test-console` failed in that run, and its length is that of its patience: a lane that had come back to a woken node was listed as "owner lost", where
-`TestALaneIsSeenToBeHandedBackInABrowser` wants "handed over". That has [since been fixed](bug-c-hand-over-listed-as-lost.md). `test-deploy` includes downloading and building helm. CI now downloads such tools while the first targets run.
+`TestALaneIsSeenToBeHandedBackInABrowser` wants "handed over". That has [since been fixed](bugs/c-hand-over-listed-as-lost.md). `test-deploy` includes downloading and building helm. CI now downloads such tools while the first targets run.
 
 Two cores would need about three hours, by these sums. The limit on a whole package's tests grows as cores get fewer than twelve, since fewer tests then run at once. No test's own limit does.
 

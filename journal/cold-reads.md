@@ -8,7 +8,7 @@ so partitions cross packs at different speeds, and neighbours that start togethe
 
 ## What was built
 
-The reader (`internal/archive/plan.go`) keeps a cursor for each partition that a connection is reading, and reads ahead
+The reader (`internal/log/archive/plan.go`) keeps a cursor for each partition that a connection is reading, and reads ahead
 **pack by pack, oldest first**. Each get takes along the neighbours whose cursors have reached that pack, whoever they belong
 to, up to 8 MiB. So read-ahead stays in step however the client consumes. A partition with nothing to read for 2 s goes first.
 
@@ -25,7 +25,7 @@ Each of these showed in gets per GB, never in correctness.
 | Four members with interleaved partitions: a get only grew forwards, and left the sections before it a get each | about 325, but 1,358 and 1,384 in 2 of 24 runs | 272 in 24 of 24 | a get first reaches back |
 | The same four as real clients, 512 partitions on one node | **2,041, at 254 MB/s** | **173, at 486 MB/s** | wait for fellows |
 
-The first two are from `go test ./internal/archive -run ReplaysShare -v`. The third was a wrong guess: that members of a group
+The first two are from `go test ./internal/log/archive -run ReplaysShare -v`. The third was a wrong guess: that members of a group
 start together and only have to be kept so. Real ones start some 100 ms apart, because each first asks for its offsets, and then
 run at the same speed a pack apart for ever. The test's members had started in the same instant. Now a replay whose get would be
 small waits, for a second a pack or more, for a neighbour that is up to eight packs behind and does not read its partitions.
@@ -38,7 +38,7 @@ through 133 MiB of memory on two cores, on a machine with a load of 30 to 50. It
 
 ## Figures
 
-`go test ./internal/archive -run '^$' -bench Replay -benchtime 1x -cpu 2`: 24 packs of 170 Zipf partitions in one-event batches,
+`go test ./internal/log/archive -run '^$' -bench Replay -benchtime 1x -cpu 2`: 24 packs of 170 Zipf partitions in one-event batches,
 320 MiB of memory, 30 to 150 ms a get, and no network or Kafka. Consumers take 1 s over a GB, unless the row says otherwise.
 
 | who reads | gets per GB | read per delivered | MB/s |

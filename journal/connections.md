@@ -4,7 +4,7 @@
 28 µs each. Plain Go with a goroutine per connection has a floor of 17-22 µs, but that was not measured at the load
 that matters: well under saturation, where a thread goes to sleep and is woken again for nearly every request.
 
-**Measurement.** `GOMAXPROCS=2 go test -run '^$' -bench Server/swarm -benchtime 1x ./internal/kafka`. Another process sends
+**Measurement.** `GOMAXPROCS=2 go test -run '^$' -bench Server/swarm -benchtime 1x ./internal/kafka/api`. Another process sends
 15,000 requests of 1 KB a second, at random times, over 4,000 loopback connections. The backend only acknowledges, in a row,
 every 23 ms. The figure is the server process's user and system time. Three runs each, in turn, on a 32-core VM that other
 work kept at a load of about 26. Variants other than the first and the one chosen were small patches, not kept.

@@ -32,7 +32,7 @@ fails if that correction is switched off.
 ## A checksum with each put
 
 Objects carry checksums of their own, so damage was never served. But it was found only by a reader, long after the ack.
-`go test ./internal/storeio -run '^$' -bench Checksum`, three runs over 256 MiB:
+`go test ./internal/store/driver -run '^$' -bench Checksum`, three runs over 256 MiB:
 
 | | seconds per GB |
 |---|---|

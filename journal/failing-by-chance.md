@@ -27,7 +27,7 @@ dealt those two in that order seven times, among many frozen nodes, and the grou
 ## Nudges
 
 The usual consumer has fetches open to living nodes. So 1.5 s after a node falls silent, each of the others answers one partition of one
-fetch on each connection with NOT_LEADER_OR_FOLLOWER (`internal/kafka/nudge.go`). The client asks for Metadata and finds the new owners.
+fetch on each connection with NOT_LEADER_OR_FOLLOWER (`internal/kafka/api/nudge.go`). The client asks for Metadata and finds the new owners.
 From 2.10, librdkafka also drops a node that Metadata leaves out, and looks for a new coordinator if that was the one.
 
 A throw-away test ran three nodes on the 30-150 ms store and one stock consumer of 12 partitions, and froze its coordinator for good.
@@ -98,7 +98,7 @@ have heard of it until its next poll, up to 5 s on. Nodes now read the catalog w
 ## Two failures that are not mended
 
 One run of CI at 3ba970e failed both fault runs. Both had passed at 1bcb7e2, half an hour before. Other tests were running on the machine at idle priority when each broke, which may have played a part. Neither was run again.
-Since then [the first](bug-m5-waking-memory.md) has been fixed, and [the second](bug-c3-silent-seed.md) explained.
+Since then [the first](bugs/m5-waking-memory.md) has been fixed, and [the second](bugs/c3-silent-seed.md) explained.
 
 - **A node that woke passed `--memory`** (`chaos-fresh`, seed 86652930). Three seconds after a long freeze it had 267 MiB of its 256, during the episode of a slow node. We have not found what held the memory.
 - **A librdkafka group rebalanced** (`chaos`, seed 3001). All nodes were replaced while an earlier one was still frozen. The consumer went back to its seed, got no answer to ApiVersions five times in a row, and lost its session

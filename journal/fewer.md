@@ -53,7 +53,7 @@ So we ran without those whose rows said "not measured", where a short run could 
 | `rescuers` | the same: runs that ended with a lane that had no owner | 0 | 6 |
 | `yielding` | the tests of `cluster` | | five fail; the isolated node's lane has no owner that clients are told of |
 | `quota` | the same | | two fail; 2 nodes of 3 are out, and 3 of 8 |
-| `gathering` | `go test ./internal/forward -bench Append`, at 40,000 a second: CPU for an append, with 4 to 9 µs for making it | 9.0, 10.8, 11.7 µs | 13.3, 15.3 µs |
+| `gathering` | `go test ./internal/serve/forward -bench Append`, at 40,000 a second: CPU for an append, with 4 to 9 µs for making it | 9.0, 10.8, 11.7 µs | 13.3, 15.3 µs |
 | | three nodes, `swarm` at 9,000 a second: events for a core-second | 9,000 to 9,900 | 9,500 to 10,700 |
 | `ahead`, a move's early pack | 8 MB/s that doubles, on three nodes: how long partitions are frozen, in 11 and 10 moves | 326 ms, 240 to 433 | 397 ms, 310 to 469 |
 | | those runs' ack p99 | 524, 568, 569 ms | 559, 582, 697 ms |
@@ -67,7 +67,7 @@ Not tried: the heartbeat that sends a group member home, the newest-first order 
 
 There was little. A search for repeated lines found only imports and tables, and one for unreachable code found one function.
 
-A fetch's way was in `node`, which is meant to decide nothing, and the console had a second one for its pages. Both now go through [package reading](../internal/reading/router.go),
+A fetch's way was in `node`, which is meant to decide nothing, and the console had a second one for its pages. Both now go through [package reading](../internal/serve/reading/router.go),
 so a fetch goes `kafka`, `reading`, then `lane` or `replica`, as an append goes `kafka`, `forward`, `lane`.
 
 The packages of the cluster have 230 to 1,530 lines each, without tests. `cluster` and `fitness` are the two over 1,000, and we have not timed a newcomer on either.

@@ -15,7 +15,7 @@ The simulator could show none of this, since its nodes had no limits. They now h
 
 ## What replaced it
 
-[Package fitness](../internal/fitness/doc.go) asks one question of a late node: could a neighbour do this work? Lateness is measured as before. The answer is yes if
+[Package fitness](../internal/cluster/fitness/doc.go) asks one question of a late node: could a neighbour do this work? Lateness is measured as before. The answer is yes if
 half of its neighbours move bytes to the store at twice the late node's rate. A node like the late one, on a link like its
 own, cannot. So a full node keeps its work for as long as it is full, and the grace periods and the memory of what a lane had carried are gone.
 The node comes back by passing the same probe, so probation is gone too.

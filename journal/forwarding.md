@@ -30,7 +30,7 @@ When the way fails, the node takes back what is out and sends it on in order. Th
 
 ## Figures
 
-`go test ./internal/forward -run - -bench Append -benchtime 120000x -cpu 4` sends 40,000 appends of 1 KB a second to a lane that does nothing, over TLS on loopback.
+`go test ./internal/serve/forward -run - -bench Append -benchtime 120000x -cpu 4` sends 40,000 appends of 1 KB a second to a lane that does nothing, over TLS on loopback.
 It counts the CPU of both ends, less that of the load alone. The machine was shared.
 
 | | CPU an append | allocations |

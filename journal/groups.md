@@ -24,7 +24,7 @@ The price is one round trip. On a cluster, 40 requests of 512 partitions each, m
 the same commit again 96 / 156 ms (it writes nothing and only confirms); OffsetFetch 126 / 189 ms. OffsetFetch also reads
 the catalog, or a node that is behind would give a re-created topic its predecessor's commits. It does both at once.
 
-Proof that the test can fail (`go test ./internal/group -run Durability`, 40 seeds for each protocol):
+Proof that the test can fail (`go test ./internal/coordinator/group -run Durability`, 40 seeds for each protocol):
 
 | broken on purpose | seeds that fail |
 |---|---|
@@ -39,7 +39,7 @@ every time.
 ## A record for each member and each commit
 
 One record for a group, as in Kafka, would be rewritten whole for each join. With small records every change is stored as it
-happens, so a takeover in mid-rebalance simply carries on. `go test ./internal/group -bench .`: loading 1,000 members
+happens, so a takeover in mid-rebalance simply carries on. `go test ./internal/coordinator/group -bench .`: loading 1,000 members
 takes 3.1 ms, a commit of 512 partitions 0.2 ms, a heartbeat 0.4 µs. Under the consumer protocol each join sets new targets
 for all: 2.5 ms a join on average, up to 1,000 members on 5,120 partitions.
 

@@ -43,7 +43,7 @@ A late commit ended the next transaction, and the report had aborted reads, a to
   The bug is confirmed with no node taking part. A scripted broker held one batch, refused it with NOT_ENOUGH_REPLICAS once AddPartitionsToTxn had come for another partition, and then dropped that request's connections
   until the client (with `AlwaysRetryEOF`, as in the rig) gave it up. The client sent the second batch, never the first again, and `Flush` had not returned after 20 s. With the request answered, it finished at once.
   So it did with a copy of franz-go in which `undoStagedBatches` never moves the index forwards. We did not run the rig with that copy, so it may not be the only cause.
-- **A librdkafka consumer never finished a scan** that it began as the store went away. It had [kept a reply that named no leader](bug-stale-watermarks.md).
+- **A librdkafka consumer never finished a scan** that it began as the store went away. It had [kept a reply that named no leader](bugs/stale-watermarks.md).
 
 ## Why it is not in CI yet
 

@@ -113,11 +113,11 @@ Instead a librdkafka member of the consumer protocol is asked to give up nothing
 | a commit went back | 2 | 0 |
 
 **Classic groups** have the same gap, under eager and cooperative assignors alike. There the news comes as REBALANCE_IN_PROGRESS, so for 3 s after its
-SyncGroup is answered such a member's heartbeats succeed, and the rebalance gives everyone that much longer to join. Both protocols use `internal/group/settling.go`.
+SyncGroup is answered such a member's heartbeats succeed, and the rebalance gives everyone that much longer to join. Both protocols use `internal/coordinator/group/settling.go`.
 It delays only a rebalance that begins within 3 s of the last, as the second round of a cooperative one does, and by one stock heartbeat at most.
 
 `TestLibrdkafkaFetchesNoPartitionThatItHasGivenUp` holds the real client's ListOffsets in a proxy while a second member joins. With the 3 s set to 0, it failed
 30 runs of 30, ten for each kind of group, and with them it passed all 30. We first slowed the store in place of a proxy, but then nodes gave up their lanes.
 
 We looked for something better than a time. The coordinator cannot see the questions, which go to the partitions' leaders. And the node that has one can
-only report it, since any answer to it, or none, starts the partition again. So answers that outlast [the wait](bug-l13-revoked-while-asking.md) can still open the gap.
+only report it, since any answer to it, or none, starts the partition again. So answers that outlast [the wait](bugs/l13-revoked-while-asking.md) can still open the gap.

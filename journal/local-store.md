@@ -5,7 +5,7 @@ machine under other load, with the HTTP client in the same process and on the sa
 
 ## Bytes in memory
 
-`go test ./internal/localstore -run xxx -bench Segments -cpu 4 -benchtime 2000x`: 2 MiB puts, 32 in flight, two runs each.
+`go test ./internal/tools/localstore -run xxx -bench Segments -cpu 4 -benchtime 2000x`: 2 MiB puts, 32 in flight, two runs each.
 "Growing" keeps every object; "steady" overwrites 1 GiB of them. The variants are one- or two-line edits of `payload.go` or `body.go`.
 
 | variant | growing, MB/s | steady, MB/s | peak resident for 1 GiB held (4000x) |
@@ -32,7 +32,7 @@ Three layouts were weighed; only the last was built.
   so there is nothing to tear: write, sync, rename, sync the directory, and only then update the index. After a crash the higher
   serial number wins.
 
-`go test ./internal/localstore -run xxx -bench Million -cpu 4`, with a warm page cache:
+`go test ./internal/tools/localstore -run xxx -bench Million -cpu 4`, with a warm page cache:
 
 | restart | heap | gets | listings of 1 key | of 1,000 keys | of 16 common prefixes | synced puts |
 |---|---|---|---|---|---|---|

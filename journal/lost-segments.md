@@ -25,7 +25,7 @@ for its readers. A zombie's stand-ins are in a pack that it cannot announce. Mer
 chunk, and did not change. Each run has its own checksum, so one flipped bit costs one partition's run and not the segment.
 
 Two bounds keep wrong guesses rare: a segment must fail twice, and a pack sets aside 16 at most. The tests are in
-`test/history/damage_test.go` and `internal/lane/inherited_test.go`.
+`test/history/damage_test.go` and `internal/log/lane/inherited_test.go`.
 
 ## When the header is lost too
 

@@ -13,7 +13,7 @@ two ends of the queue in turn, so a newcomer does not sit out the crowd.
 
 That passed a test of how long *one* request waits, and the test was too kind. With 2,000 clients that each send 16 KB of a
 large frame, every large honest request waited for a staller to be dropped: twenty requests, ten of them large, took 4.7 s of
-virtual time (`go test -run Thousands ./internal/kafka`, which now asks for all twenty within 2 s). That is starvation in all
+virtual time (`go test -run Thousands ./internal/kafka/api`, which now asks for all twenty within 2 s). That is starvation in all
 but name.
 
 **Now.** A connection that has delivered a frame reads later ones, up to eight times as large, *on trust*, from a share

@@ -10,7 +10,7 @@ and history, through a crash at any step, and with no node in charge.
 ## The move
 
 Release in the source's chain, adopt in the destination's, finish in the source's
-(`internal/fold/move.go`). Three things differ from the first design.
+(`internal/log/fold/move.go`). Three things differ from the first design.
 
 **Exactly once, by position.** The first design gave each move a number, and had every lane remember
 each partition's highest for ever. A lane now has at most one unfinished release, so the

@@ -20,7 +20,7 @@ It has one instant as of which it had everything, which an echo raises and so do
 | When may it say that there is nothing more? | If it was current 600 ms before the reader *asked*. A fetch that has waited may use up to a second of that wait. Events themselves are served at any age. | Three limits. A limit at the moment of the answer alone gives errors whenever a look takes over 300 ms. |
 | What does a fetch do meanwhile? | It waits for up to 750 ms, even if other partitions have events. | Answering at once, with an error for the late partition. Clients then ask for Metadata and back off. |
 | An owner whose replica has more than it has? | The replica serves, until the owner has caught up. | Answering ListOffsets from the owner alone, which may be behind what another node has served. |
-| An owner that echoes at once, and whose puts are slow? | The echo says how long its oldest put has taken. That put may have landed and been read, so [answers count all of that time](bug-l14-member-behind.md). Looks count only what exceeds the member's own round trip to the store. | Holding the echo until the puts are decided. On a store that is slow for all, every member would then be late, and would add its looks to the store's load. |
+| An owner that echoes at once, and whose puts are slow? | The echo says how long its oldest put has taken. That put may have landed and been read, so [answers count all of that time](bugs/l14-member-behind.md). Looks count only what exceeds the member's own round trip to the store. | Holding the echo until the puts are decided. On a store that is slow for all, every member would then be late, and would add its looks to the store's load. |
 | A feed that is late but flows? | The member stays in the maps. | Leaving them, which sends all of a crew's clients to the owner that is behind already. |
 | How long does a question wait for the owner? | 600 ms, or not at all if the owner is 300 ms behind already. | Always 500 ms. With the recommended settings franz-go gives OffsetForLeaderEpoch 750 ms, and reads nothing of a partition until that is answered. |
 

@@ -27,7 +27,7 @@ on any delay, and no clock but the owner's. Two producers with one address and `
 
 - A batch through a new node is held for 100 ms, while the old route's stragglers are taken. Then the old route ends, and the batch is held to the rule. The old route ends even if the batch fails, or a producer with the same id
   and an old map could keep it out for good.
-- A refused batch gets NOT_LEADER_OR_FOLLOWER. The node sends all its remaining answers together, [refuses what comes in the next 50 ms](bug-fenced-in-doubt.md), and ends the stream. It closes the socket only a second later, since a reset could destroy acks that the client has yet to read.
+- A refused batch gets NOT_LEADER_OR_FOLLOWER. The node sends all its remaining answers together, [refuses what comes in the next 50 ms](bugs/fenced-in-doubt.md), and ends the stream. It closes the socket only a second later, since a reset could destroy acks that the client has yet to read.
 - A new owner knows no routes, so it takes nothing on a connection that is older than the partition's arrival. Keeping routes in the chain would spare that refusal, for a new table in segments, checkpoints and moves.
 - An owner keeps one time for each client and node, and a bit for each partition. So 40,000 producers on 512 partitions take about 15 MB, where a time for each pair would take 300 MB.
   A client that it has had to forget is fenced as of its last batch. With more active clients than fit in 1% of the heap (about 50,000 with 2 GiB), that would be often.

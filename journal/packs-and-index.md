@@ -30,7 +30,7 @@ levels of pages at 14 days, so five round trips, and a lookup needs one more to 
 
 ## Figures
 
-`go test ./internal/archive -run '^$' -bench Fortnight` builds one of eight lanes after 14 days of Kestrel with the real
+`go test ./internal/log/archive -run '^$' -bench Fortnight` builds one of eight lanes after 14 days of Kestrel with the real
 code. Heads are made again on demand, and chunks are stand-ins.
 
 | packs | greatest offset | cold seek, by time or offset | roots in a checkpoint | roots in memory | pages in the store |

@@ -1,6 +1,6 @@
 # Parting the lane, and running its decisions in the simulator
 
-**The problem.** A review found six things in `internal/lane`, which by then had 6,946 lines without its tests, and an `Owner` with
+**The problem.** A review found six things in `internal/log/lane`, which by then had 6,946 lines without its tests, and an `Owner` with
 23 fields. The protocol was small, but nobody could find its edges. The simulator had its own copy of the lane's step, without the
 budget, and its own confirm-then-answer. It never ran a lookup, a seek, DeleteRecords or a relay.
 
@@ -34,7 +34,7 @@ package, and are not checked.
 The traces of seeds 1 to 300 had the same hashes before and after the move, without their first line. With it all 300 differed, which
 looked bad for a minute: it prints the limits, and those had gained a pair of braces.
 
-`go test ./internal/laneio -run '^$' -bench Append -benchtime 2000000x -cpu 1`, seven times each in turn, on a busy machine:
+`go test ./internal/log/laneio -run '^$' -bench Append -benchtime 2000000x -cpu 1`, seven times each in turn, on a busy machine:
 
 | | ns an append, median | range | bytes | allocations |
 |---|--:|--:|--:|--:|

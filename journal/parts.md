@@ -9,7 +9,7 @@ Here a write takes a tenth of a second, so that order would cost a third write. 
 
 ## Two writes at once
 
-The owner drafts a part's first batch and sends Enlist in the same step (`internal/lane/parts.go`). The ack waits for both.
+The owner drafts a part's first batch and sends Enlist in the same step (`internal/log/lane/parts.go`). The ack waits for both.
 A run's header lists the parts that it opens and the markers that it has. So standbys, replicas and `driftlog verify` know the last stable offset
 without the bodies, and checkpoints and releases carry it with the rest of a partition's state.
 
@@ -51,7 +51,7 @@ held up the lane's appends. The part has all that its marker needs, and the next
 **Java is told INVALID_PRODUCER_EPOCH of a closed part,** [from which Kafka Streams recovers](applications.md#an-error-that-shut-kafka-streams-down), and others UNKNOWN_PRODUCER_ID. Java takes the second for a log that has lost its beginning, and sends the batch again until it times out.
 
 **A sequence that an aborted batch has taken gets the same answer,** except from Java, which can abort on OUT_OF_ORDER_SEQUENCE_NUMBER. The fault rig found that franz-go, before KIP-890, frees the sequence of a batch whose answer was lost, and took OUT_OF_ORDER_SEQUENCE_NUMBER for fatal.
-It then loses one more transaction, and begins an epoch. Newer releases are now [kept from that](bug-n6-freed-sequence.md). Accepting the sequence again would save that, but a partition would have to know of any old batch whether it was aborted, or else store a late copy of a committed one twice.
+It then loses one more transaction, and begins an epoch. Newer releases are now [kept from that](bugs/n6-freed-sequence.md). Accepting the sequence again would save that, but a partition would have to know of any old batch whether it was aborted, or else store a late copy of a committed one twice.
 
 **A batch that waits 3.5 s for its shard gets REQUEST_TIMED_OUT,** like any that may be stored. Its memory is freed then, so a shard with no owner does not crowd out other producers.
 

@@ -26,4 +26,4 @@ named. In one without, the partition had no leader, and kafka-go failed its appe
 
 A longer wait would pass clients' timeouts, and a reply is also cut short when another is ready behind it. So a partition now has an *interim* leader throughout a planned change: the owner of the lane that it
 is leaving, or the node to which its lane is being handed over. Either holds its appends and passes them on, which needs write version 2.
-After a failure there is none, as before. The next in line may have failed too, and a client that is sent to it may not ask again for 5 s. kafka-go has since become [an exception](bug-c-kafka-go-without-a-leader.md).
+After a failure there is none, as before. The next in line may have failed too, and a client that is sent to it may not ask again for 5 s. kafka-go has since become [an exception](bugs/c-kafka-go-without-a-leader.md).

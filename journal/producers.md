@@ -48,7 +48,7 @@ Twenty million entries must fit in 100 bytes each, with the last five batches of
 | counts, 32-bit distances back from the newest offset: 64 bytes, in a Go map | 83 to 167, with the map's load (counted) |
 | **the same in a slice, with an open-addressing index of 32-bit positions** | **70 to 91**; [digests](answers-to-appends.md) have since made that 85 to 99 |
 
-The slice has no pointers for the collector to follow. It has since been [cut into blocks](bug-c-copies-of-producer-tables.md), so that a large table grows without being copied.
+The slice has no pointers for the collector to follow. It has since been [cut into blocks](bugs/c-copies-of-producer-tables.md), so that a large table grows without being copied.
 
 **Five is too few across a takeover.** Java allows five batches in flight to each node, so it can store five at a new owner before it retries one
 that the old owner stored and never answered. [An hour of faults](release-check.md#the-second-hour) met that once, and Java reported success with offset -1.

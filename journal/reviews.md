@@ -447,5 +447,5 @@ Each had about 12.5 million acks, and neither found a lost, changed or falsely a
 | transactions that were torn, lost or read after an abort, of 14,056 | | 0 |
 | compacted keys with a wrong last value, of 8,225 | | 0 |
 
-The late events that were left followed an outage of the store, four owners failing at once, and a cut from clients. The fence's sends in doubt were [mended later](bug-fenced-in-doubt.md).
+The late events that were left followed an outage of the store, four owners failing at once, and a cut from clients. The fence's sends in doubt were [mended later](bugs/fenced-in-doubt.md).
 One small change to a node came after the second check: a pass takes less of a long log.

@@ -27,7 +27,7 @@ A member's deadline is stored once it has been silent for 4 s, and cleared befor
 A member whose heartbeats are more than 4 s apart pays that too, and one round trip for each heartbeat. We chose that over learning each member's
 interval, which would have added the interval to its session.
 
-`go test ./internal/group -bench TimeUntilGone -benchtime 200x` runs the real coordinator in virtual time. Heartbeats are 3 s apart, each change leaves
+`go test ./internal/coordinator/group -bench TimeUntilGone -benchtime 200x` runs the real coordinator in virtual time. Heartbeats are 3 s apart, each change leaves
 no owner for up to 2.5 s, and an owner's last writes are lost. Seconds from the last heartbeat of a 45 s session until the member is gone, least / median / most:
 
 | a new owner every | 1 s | 3 s | 7 s | 20 s |
@@ -46,7 +46,7 @@ We first cleared short silences lazily, to save puts after a takeover. A live me
 ## Waiting when nobody could notice
 
 Members that were stuck on a frozen coordinator are usually all stuck, and come back within a heartbeat of each other. Two rules in
-`internal/group/watch.go` use that. They apply only to a member that the present owner has never heard, so without a takeover sessions end as in Kafka.
+`internal/coordinator/group/watch.go` use that. They apply only to a member that the present owner has never heard, so without a takeover sessions end as in Kafka.
 
 - Past its deadline, such a member stays until someone reaches this owner and asks about the group: another member, a newcomer or an operator.
   To all of them it is gone on time. An owner that clients cannot reach therefore drops nobody whom it inherited. After two minutes it goes anyway.

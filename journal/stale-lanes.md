@@ -39,7 +39,7 @@ episode alone for 150 s, missed none of 1,416 reads and took 1.93 s at most, but
 ## A long leap
 
 A leap used to read one page of the listing, and leave the rest to looks of 256 slots. It now lists the next page while it reads one.
-`go test ./internal/replica -run '^$' -bench ColdReplica -benchtime 1x`, which now has only the leaps, had 43 empty segments a second, and a store of 30 to 150 ms in the same process. It ran once, on four
+`go test ./internal/serve/replica -run '^$' -bench ColdReplica -benchtime 1x`, which now has only the leaps, had 43 empty segments a second, and a store of 30 to 150 ms in the same process. It ran once, on four
 threads at a load average of 80 to 190, so the processor set the seconds, and the round trips are what to compare.
 
 | without a checkpoint | slots | looks alone: round trips | s | leaps: round trips | s |

@@ -2,7 +2,7 @@
 
 A node may spend 4 core-seconds per GB appended, and puts each byte twice: in a segment and in a pack.
 
-`go test ./internal/storeio -run '^$' -bench S3 -cpu 2`: one request at a time through the Driver and the SDK, over plain
+`go test ./internal/store/driver -run '^$' -bench S3 -cpu 2`: one request at a time through the Driver and the SDK, over plain
 HTTP to the local store in another process. User and kernel time, on a busy machine; medians of five for puts in parts.
 
 | request | by `writev` | through net/http's 32 KiB buffer |

@@ -9,7 +9,7 @@ was refused, and rose by 17% at one in 100.
 
 ## Policies
 
-`go test ./internal/storeio -run '^$' -bench Storm -benchtime 1500x`. Each node flushes 43 times and reads live 10 times
+`go test ./internal/store/driver -run '^$' -bench Storm -benchtime 1500x`. Each node flushes 43 times and reads live 10 times
 a second, and has 128 catch-up readers. The local store has one token bucket, a tenth of a second deep. The 35 s of
 storm are counted from its first instant. A cell is **ack p99 over its quiet value, puts refused, and the share of the
 requests left over that catch-up used**, in the worse run by p99 of two (of three for the last row, of one for the first).

@@ -17,7 +17,7 @@ The store's requests were not at fault: their bodies are neither hashed nor sign
 | **crypto/tls over a connection that never waits** | Chosen. |
 
 crypto/tls can go on after a read that has timed out, even in the middle of a record. So once the handshake is over, the connection below it says "timed out" whenever the socket
-is empty, and the poller parks it like any other ([socket_tls_linux.go](../internal/transport/socket_tls_linux.go)). A handshake cannot be taken up again, so that still has a goroutine.
+is empty, and the poller parks it like any other ([socket_tls_linux.go](../internal/kafka/transport/socket_tls_linux.go)). A handshake cannot be taken up again, so that still has a goroutine.
 
 A write cannot be taken up again either, so the connection below takes every record, and sends them together. What the kernel has no room for is kept, on the connection's [tab](paying-for-connections.md),
 and the bytes are reported as sent only when their records have gone. So a slow reader is treated exactly as one without TLS is.

@@ -71,7 +71,7 @@ The last is one run of each, with other changes between them, so it is the weake
 
 ## Lanes
 
-These are all of `internal/placement`. [lanes-by-load](lanes-by-load.md) has the runs.
+These are all of `internal/cluster/placement`. [lanes-by-load](lanes-by-load.md) has the runs.
 
 | mechanism | with | without |
 |---|---|---|

@@ -7,7 +7,7 @@ With 1% of requests in a 0.5-2 s tail, ack p99 was 1.1 s, and only a 1 s timeout
 
 ## Three policies
 
-`go test ./internal/storeio -run '^$' -bench Twins -benchtime 1500x`: four Drivers over HTTP to the 30-150 ms local
+`go test ./internal/store/driver -run '^$' -bench Twins -benchtime 1500x`: four Drivers over HTTP to the 30-150 ms local
 store, 6,000 flushes, timed from an event's arrival to its in-order commit. R is 149 ms. Other work kept all
 32 cores of the machine busy during every run on this page.
 

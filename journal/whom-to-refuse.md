@@ -26,7 +26,7 @@ fault at all, and found events stored twice and sends that failed.
 | Spare KafkaJS alone. | It gives no name either, only a `client.id` that most programs set. And the next client with such a fault would be found by its users. |
 | Refuse only a request that has one batch. | That spares KafkaJS, which would then seldom be nudged anyway. It does nothing for Sarama. |
 | Close the connection. | Every request in flight is then in doubt, which is worse. |
-| **A list of those that may be refused**: `nudge-producer` in `internal/workaround` | Chosen. `produce.nudge` is the one place that refuses by choice, and asks the list once. |
+| **A list of those that may be refused**: `nudge-producer` in `internal/kafka/compat` | Chosen. `produce.nudge` is the one place that refuses by choice, and asks the list once. |
 
 **The price.** Any other producer stays where it is until its own timer asks for Metadata, which is 5 minutes for most and 10 for Sarama. Any node takes any append, so that costs it
 some latency. One that was started against a single node learns of the others only then, so give it a name that outlives the nodes.

@@ -1,6 +1,6 @@
 /*
  * Moves: one partition travels between lanes while owners change and its topic is deleted.
- * The steps are those of internal/fold/move.go: release, adopt, finish.
+ * The steps are those of internal/log/fold/move.go: release, adopt, finish.
  *
  * A release may also be for a second lane, which adopts other partitions from it.
  *

@@ -9,7 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/cli"
+	"driftlog/internal/tools/cli"
 )
 
 func aclCommand() *cobra.Command {

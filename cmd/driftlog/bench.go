@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/cli"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/cli"
 )
 
 const benchHelp = `Put a load on any cluster that speaks Kafka's protocol, time it, and check every event.

@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/roster"
+	"driftlog/internal/cluster/roster"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 // bucketFlags are the flags of every command that may go to the store itself.
 type bucketFlags struct {
 	url     string
-	options storeio.OpenOptions
+	options driver.OpenOptions
 }
 
 func (f *bucketFlags) add(flags *pflag.FlagSet, usage string) {
@@ -34,19 +34,19 @@ func (f *bucketFlags) open(ctx context.Context) (store.Bucket, error) {
 	if !f.given() {
 		return nil, errors.New("no store: pass --store s3://BUCKET/PREFIX or --store file:///DIR")
 	}
-	return storeio.Open(ctx, f.url, f.options)
+	return driver.Open(ctx, f.url, f.options)
 }
 
 // openClient is for a command that writes to the bucket. Only one that may begin a cluster gives an unused bucket a mark.
 func (f *bucketFlags) openClient(ctx context.Context, mayBegin bool) (store.Client, error) {
 	bucket, err := f.open(ctx)
 	if err == nil {
-		err = storeio.Prove(ctx, bucket)
+		err = driver.Prove(ctx, bucket)
 	}
 	if err != nil {
 		return nil, err
 	}
-	client := storeio.NewDriver(bucket, storeio.DriverOptions{})
+	client := driver.NewDriver(bucket, driver.DriverOptions{})
 	mark, used, err := roster.ReadMark(ctx, client)
 	if err == nil && !used && mayBegin {
 		mark, err = roster.ClaimMark(ctx, client)

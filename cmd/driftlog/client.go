@@ -14,8 +14,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/cli"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/cli"
 )
 
 // clientPatience is how long a command retries before it gives up on the cluster.

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"driftlog/internal/bench"
+	"driftlog/internal/tools/bench"
 )
 
 // commandTimeout only keeps a broken command from hanging the tests.

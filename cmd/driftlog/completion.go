@@ -10,7 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/cli"
+	"driftlog/internal/tools/cli"
 )
 
 // completionTimeout is how long someone who has pressed Tab will wait.

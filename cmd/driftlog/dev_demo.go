@@ -15,8 +15,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"driftlog/internal/demo"
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/demo"
+	"driftlog/internal/tools/localcluster"
 )
 
 const demoReportInterval = 2 * time.Second

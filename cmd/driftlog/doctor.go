@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"driftlog/internal/cli"
-	"driftlog/internal/doctor"
+	"driftlog/internal/tools/cli"
+	"driftlog/internal/tools/doctor"
 )
 
 func doctorCommand() *cobra.Command {

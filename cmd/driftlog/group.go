@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"driftlog/internal/cli"
+	"driftlog/internal/tools/cli"
 )
 
 func groupCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"driftlog/internal/cli"
+	"driftlog/internal/tools/cli"
 )
 
 func main() { cli.Run(rootCommand()) }

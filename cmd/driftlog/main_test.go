@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 )
 
 // asProgram in the environment makes the test binary act as driftlog, so that no test has to build it.

@@ -10,11 +10,11 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/batch"
-	"driftlog/internal/cli"
+	"driftlog/internal/cluster/placement"
 	"driftlog/internal/console"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/node"
-	"driftlog/internal/placement"
+	"driftlog/internal/tools/cli"
 )
 
 func nodeCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/cli"
+	"driftlog/internal/tools/cli"
 )
 
 const positionHelp = `A position is one of:

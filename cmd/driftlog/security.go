@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/cli"
 	"driftlog/internal/format"
+	"driftlog/internal/tools/cli"
 )
 
 type clusterSecurityFlags struct {

@@ -11,8 +11,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"golang.org/x/sync/errgroup"
 
-	"driftlog/internal/cli"
 	"driftlog/internal/format"
+	"driftlog/internal/tools/cli"
 )
 
 const (

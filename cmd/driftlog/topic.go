@@ -15,7 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/cli"
+	"driftlog/internal/tools/cli"
 )
 
 func topicCommand() *cobra.Command {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"driftlog/internal/cli"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/roster"
 	"driftlog/internal/format"
-	"driftlog/internal/roster"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/tools/cli"
 )
 
 // An upgrade is what the command found, and what it did.

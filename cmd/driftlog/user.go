@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/cli"
+	"driftlog/internal/tools/cli"
 )
 
 const maxPasswordBytes = 1024

@@ -13,18 +13,18 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"driftlog/internal/cli"
+	"driftlog/internal/cluster/roster"
 	"driftlog/internal/format"
-	"driftlog/internal/roster"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
-	"driftlog/internal/verify"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/cli"
+	"driftlog/internal/tools/verify"
 )
 
 const maxStraysNamed = 100
 
 func verifyCommand() *cobra.Command {
-	where := bucketFlags{options: storeio.OpenOptions{MustExist: true}}
+	where := bucketFlags{options: driver.OpenOptions{MustExist: true}}
 	cmd := &cobra.Command{
 		Use:   "verify",
 		Short: "Audit a bucket",
@@ -55,8 +55,8 @@ exit status is then 1. Nothing is written. Progress goes to standard error.`,
 }
 
 // audit adds to [verify.Run] what only shows where keys have their marks.
-func audit(ctx context.Context, driver *storeio.Driver, notify func(verify.Progress)) (*verify.Report, error) {
-	client := store.Impatient(driver)
+func audit(ctx context.Context, bucket *driver.Driver, notify func(verify.Progress)) (*verify.Report, error) {
+	client := store.Impatient(bucket)
 	mark, _, err := roster.ReadMark(ctx, client)
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func audit(ctx context.Context, driver *storeio.Driver, notify func(verify.Progr
 	}
 	var mu sync.Mutex
 	strays := map[string]bool{}
-	driver.UseMark(mark, func(key string) {
+	bucket.UseMark(mark, func(key string) {
 		mu.Lock()
 		defer mu.Unlock()
 		strays[key] = true
@@ -77,10 +77,10 @@ func audit(ctx context.Context, driver *storeio.Driver, notify func(verify.Progr
 		return nil, err
 	}
 	for i, p := range report.Problems {
-		report.Problems[i].Key, report.Problems[i].Reason = mark.Stored(p.Key), storeio.StoredKeysIn(p.Reason, mark)
+		report.Problems[i].Key, report.Problems[i].Reason = mark.Stored(p.Key), driver.StoredKeysIn(p.Reason, mark)
 	}
 	for i, doubt := range report.Doubts {
-		report.Doubts[i] = storeio.StoredKeysIn(doubt, mark)
+		report.Doubts[i] = driver.StoredKeysIn(doubt, mark)
 	}
 	if format.MarkIn(marker.Data) != mark {
 		report.Problems = append(report.Problems, verify.Problem{Key: format.MarkKey, Reason: "missing, damaged or not served: it holds the mark, and keeps earlier versions out"})
@@ -99,7 +99,7 @@ func audit(ctx context.Context, driver *storeio.Driver, notify func(verify.Progr
 }
 
 // reachStore fails early, because a store.Client would wait for ever.
-func reachStore(ctx context.Context, where bucketFlags) (*storeio.Driver, error) {
+func reachStore(ctx context.Context, where bucketFlags) (*driver.Driver, error) {
 	const attempts, attemptTimeout = 3, 5 * time.Second
 	bucket, err := where.open(ctx)
 	if err != nil {
@@ -109,7 +109,7 @@ func reachStore(ctx context.Context, where bucketFlags) (*storeio.Driver, error)
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		_, err = bucket.List(attempt, "", "", 1)
 		if cancel(); err == nil {
-			return storeio.NewDriver(bucket, storeio.DriverOptions{}), nil
+			return driver.NewDriver(bucket, driver.DriverOptions{}), nil
 		}
 	}
 	return nil, fmt.Errorf("%w; check --store, --s3-endpoint and the credentials", err)

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"driftlog/internal/format"
-	"driftlog/internal/storeio"
-	"driftlog/internal/verify"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/verify"
 )
 
 func TestVerifyRefusesAFolderWithNoClusterAndCreatesNothing(t *testing.T) {
@@ -29,16 +29,16 @@ func TestVerifyRefusesAFolderWithNoClusterAndCreatesNothing(t *testing.T) {
 
 func TestVerifyNamesALostMarkAndKeysThatAreNotTheClusters(t *testing.T) {
 	const mark = format.Mark("0123456789abcdef")
-	bucket, stray := storeio.NewMemory(), format.SlotKey(0, format.Position{})
+	bucket, stray := driver.NewMemory(), format.SlotKey(0, format.Position{})
 	bucket.Put(t.Context(), format.ClusterKey, [][]byte{format.Cluster{ID: mark.NewID()}.Encode()})
 	bucket.Put(t.Context(), mark.Stored(format.OpenKey(0, 0)), nil)
 	bucket.Put(t.Context(), stray, nil)
-	report, err := audit(t.Context(), storeio.NewDriver(bucket, storeio.DriverOptions{}), func(verify.Progress) {})
+	report, err := audit(t.Context(), driver.NewDriver(bucket, driver.DriverOptions{}), func(verify.Progress) {})
 	if err != nil {
 		t.Fatal(err)
 	}
 	bucket.Put(t.Context(), format.MarkKey, [][]byte{format.EncodeMark(mark.NewID())})
-	if mended, err := audit(t.Context(), storeio.NewDriver(bucket, storeio.DriverOptions{}), func(verify.Progress) {}); err != nil || strings.Contains(fmt.Sprint(mended), format.MarkKey) {
+	if mended, err := audit(t.Context(), driver.NewDriver(bucket, driver.DriverOptions{}), func(verify.Progress) {}); err != nil || strings.Contains(fmt.Sprint(mended), format.MarkKey) {
 		t.Errorf("with the mark back: %v, %v", mended, err)
 	}
 	var said strings.Builder

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"driftlog/internal/cli"
 	"driftlog/internal/format"
+	"driftlog/internal/tools/cli"
 )
 
 func versionCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 func pad(id format.TopicID, bytes int) Plan {
@@ -18,7 +18,7 @@ func pad(id format.TopicID, bytes int) Plan {
 
 func TestChangesTakeAsManySlotsAsTheyNeed(t *testing.T) {
 	bounds := format.Bounds{CatalogSlotBytes: 300}
-	client := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{Check: func(r store.Request) error { return bounds.Check(r.Body) }})
+	client := driver.NewDriver(driver.NewMemory(), driver.DriverOptions{Check: func(r store.Request) error { return bounds.Check(r.Body) }})
 	c := open(client, 1)
 	c.SlotBytes = bounds.CatalogSlotBytes
 	var plans []Plan
@@ -38,7 +38,7 @@ func TestChangesTakeAsManySlotsAsTheyNeed(t *testing.T) {
 }
 
 func TestASlotThatTheLastCheckRefusesIsNotTriedAgain(t *testing.T) {
-	client := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{Check: func(store.Request) error { return format.ErrTooLarge }})
+	client := driver.NewDriver(driver.NewMemory(), driver.DriverOptions{Check: func(store.Request) error { return format.ErrTooLarge }})
 	if err := open(client, 1).Change(t.Context(), create("payments", 1, 0)); !errors.Is(err, format.ErrTooLarge) {
 		t.Fatal(err)
 	}

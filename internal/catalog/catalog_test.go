@@ -12,10 +12,10 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/pause"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
-func newClient() store.Client { return storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{}) }
+func newClient() store.Client { return driver.NewDriver(driver.NewMemory(), driver.DriverOptions{}) }
 
 func open(client store.Client, nodes int) *Catalog {
 	layout := Layout{Lanes: nodes}

@@ -14,7 +14,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 const allPlaced = 1 << 62
@@ -173,7 +173,7 @@ func FuzzRestore(f *testing.F) {
 func unreported(attempt func() error) error { return attempt() }
 
 // withheld fails every get of a checkpoint.
-type withheld struct{ *storeio.Memory }
+type withheld struct{ *driver.Memory }
 
 func (b withheld) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
 	if strings.HasPrefix(key, format.CatalogCheckpointsPrefix) {
@@ -184,7 +184,7 @@ func (b withheld) Get(ctx context.Context, key string, r store.Range) ([]byte, e
 
 func TestANodeStartsFromTheChainIfNoCheckpointIsServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first := open(storeio.NewDriver(withheld{storeio.NewMemory()}, storeio.DriverOptions{}), 3)
+		first := open(driver.NewDriver(withheld{driver.NewMemory()}, driver.DriverOptions{}), 3)
 		go first.KeepCheckpoints(t.Context(), unreported)
 		churn(t, first, 50)
 		startBeside(t, first)

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"driftlog/internal/archive"
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
+	"driftlog/internal/log/archive"
 )
 
 // Settings are the topic settings that change what Driftlog does.

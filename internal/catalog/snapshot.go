@@ -11,9 +11,9 @@ import (
 	"slices"
 	"strings"
 
-	"driftlog/internal/archive"
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
+	"driftlog/internal/log/archive"
 )
 
 // A Snapshot is the fold of the catalog's first slots. It never changes, and its size depends on

@@ -6,7 +6,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 func TestANewCatalogBeginsAtTheNewestVersion(t *testing.T) {
@@ -19,7 +19,7 @@ func TestANewCatalogBeginsAtTheNewestVersion(t *testing.T) {
 
 func TestAnOldCatalogTakesNothingNewUntilItIsRaisedAndNeverFalls(t *testing.T) {
 	var c *Catalog
-	client := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{Check: func(r store.Request) error { return c.Snapshot().WriteVersion().Check(r.Body[0]) }})
+	client := driver.NewDriver(driver.NewMemory(), driver.DriverOptions{Check: func(r store.Request) error { return c.Snapshot().WriteVersion().Check(r.Body[0]) }})
 	c = open(client, 1)
 	c.FirstVersion = format.Oldest
 	mustChange(t, c, create("payments", 1, 0))

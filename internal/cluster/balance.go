@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/cluster/placement"
+	"driftlog/internal/cluster/presence"
 	"driftlog/internal/format"
-	"driftlog/internal/placement"
-	"driftlog/internal/presence"
 )
 
 // This file shows the cluster to package placement, and takes its orders.

@@ -3,9 +3,9 @@ package cluster
 import (
 	"time"
 
+	"driftlog/internal/cluster/placement"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/placement"
-	"driftlog/internal/routing"
 )
 
 // This file is what the core knows of each lane, and what its own node tells it about them.

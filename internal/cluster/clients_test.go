@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"driftlog/internal/fitness"
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/links"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/links"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/lane"
 )
 
 // busyCrew has one lane with all the shards, whose members have had clients for a while, as has its owner if maps name it.

@@ -11,15 +11,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"driftlog/internal/cluster/links"
+	"driftlog/internal/cluster/mesh"
+	"driftlog/internal/cluster/roster"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/links"
-	"driftlog/internal/mesh"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/pause"
-	"driftlog/internal/roster"
-	"driftlog/internal/routing"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 // Config is what a Cluster needs from its node.
@@ -29,7 +29,7 @@ type Config struct {
 	Build      format.Build
 	PeerSecret [32]byte
 	Listener   net.Listener
-	Store      *storeio.Driver
+	Store      *driver.Driver
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
 	// Pauses gives each service's context its permit.

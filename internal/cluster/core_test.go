@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/cluster/links"
+	"driftlog/internal/cluster/mesh"
+	"driftlog/internal/cluster/presence"
+	"driftlog/internal/cluster/roster"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/links"
-	"driftlog/internal/mesh"
-	"driftlog/internal/presence"
-	"driftlog/internal/roster"
-	"driftlog/internal/routing"
 	"driftlog/internal/store"
 )
 

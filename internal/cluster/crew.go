@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/cluster/placement"
+	"driftlog/internal/cluster/presence"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/placement"
-	"driftlog/internal/presence"
-	"driftlog/internal/routing"
 )
 
 // This file is who helps an owner with its clients. A node that owns no partitions takes a seat in the

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/cluster/placement"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/placement"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/lane"
 )
 
 const crewPartitions = 64

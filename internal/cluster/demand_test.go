@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/placement"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/placement"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
 )
 
 // A loaded network has partitions with traffic, which its lanes meter and move as an [Ownership] does.

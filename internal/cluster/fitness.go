@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"driftlog/internal/fitness"
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/lane"
 )
 
 // This file is what the core tells its [fitness.Judge], at each tick.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/cluster/placement"
 	"driftlog/internal/format"
-	"driftlog/internal/placement"
 )
 
 // An overloaded network has owners of limited capacity, whose health is judged while lanes follow the load.

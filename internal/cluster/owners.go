@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"driftlog/internal/fitness"
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/presence"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/presence"
-	"driftlog/internal/routing"
 	"driftlog/internal/store"
 )
 

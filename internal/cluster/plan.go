@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/cluster/presence"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/presence"
-	"driftlog/internal/routing"
 )
 
 // changeOfHands is how long after losing its owner a lane is expected to get a new one.

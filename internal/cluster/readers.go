@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/cluster/links"
+	"driftlog/internal/cluster/placement"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/links"
-	"driftlog/internal/placement"
-	"driftlog/internal/routing"
 	"driftlog/internal/store"
 	"driftlog/internal/timing"
 )

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/cluster/links"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/links"
-	"driftlog/internal/routing"
 	"driftlog/internal/timing"
 )
 

@@ -3,9 +3,9 @@ package cluster
 import (
 	"slices"
 
+	"driftlog/internal/cluster/presence"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/presence"
-	"driftlog/internal/routing"
 )
 
 // This file is who takes a lane over in a large cluster. A member has about as much work as an owner, so one that became the owner would

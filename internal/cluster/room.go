@@ -3,8 +3,8 @@ package cluster
 import (
 	"slices"
 
+	"driftlog/internal/cluster/presence"
 	"driftlog/internal/format"
-	"driftlog/internal/presence"
 )
 
 // This file keeps groups from a node that has too little memory for them. Their records are part of a lane's state, so an owner or

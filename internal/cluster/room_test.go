@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/routing"
 	"driftlog/test/known"
 )
 

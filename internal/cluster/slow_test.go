@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"driftlog/internal/fitness"
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 )
 

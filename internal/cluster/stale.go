@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/lane"
 )
 
 // This file is who keeps up with a stale lane: one whose checkpoints are not being written. A cold

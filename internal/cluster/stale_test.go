@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/cluster/links"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/links"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/lane"
 )
 
 func (n *network) failCheckpoints(node *testNode) {

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"driftlog/internal/fitness"
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/links"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/links"
+	"driftlog/internal/log/lane"
 	"driftlog/test/known"
 )
 

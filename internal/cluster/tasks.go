@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 
-	"driftlog/internal/fitness"
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/roster"
 	"driftlog/internal/format"
-	"driftlog/internal/roster"
 	"driftlog/internal/store"
 )
 

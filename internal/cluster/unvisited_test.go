@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"driftlog/internal/fitness"
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/placement"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/placement"
-	"driftlog/internal/routing"
 	"driftlog/test/known"
 )
 

@@ -3,7 +3,7 @@ package cluster
 import (
 	"time"
 
-	"driftlog/internal/chain"
+	"driftlog/internal/log/chain"
 	"driftlog/internal/store"
 )
 

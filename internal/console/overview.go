@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/node"
-	"driftlog/internal/routing"
 )
 
 const hottestShown, takeoversShown = 5, 6

@@ -8,7 +8,7 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/node"
 )
 

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/node"
-	"driftlog/internal/routing"
 )
 
 func reportOf(id format.NodeID, end int64, puts, quickAcks, allAcks float64) node.Report {

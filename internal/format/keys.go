@@ -26,7 +26,7 @@ import (
 //	packs/LANE/SPREAD/EPOCH-NUMBER           packs, with the index pages in them
 //	sparse/packs/...                         mostly dead packs that moves left     only hints
 //
-// The catalog's slots and checkpoints, and all keys from epochs/ on but trials, end in the cluster's [Mark], which storeio adds and removes.
+// The catalog's slots and checkpoints, and all keys from epochs/ on but trials, end in the cluster's [Mark], which the driver adds and removes.
 // With it come an s before each SLOT of a lane, and marked- before catalog-checkpoints/.
 //
 // A ~ marks a number that is counted down from its maximum, so that a listing of one key finds

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"driftlog/internal/cluster"
+	"driftlog/internal/cluster/mesh"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/mesh"
-	"driftlog/internal/routing"
 	"driftlog/internal/timing"
 )
 

@@ -7,11 +7,11 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 func TestANodeWritesNothingThatCouldNotBeReadBack(t *testing.T) {
-	bucket := storeio.NewMemory()
+	bucket := driver.NewMemory()
 	n := assembleDeafNode(t, bucket)
 	open := format.Open{Epoch: math.MaxInt32}
 	key := format.OpenKey(open.Lane, open.Epoch)

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"driftlog/internal/batch"
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/mesh"
+	"driftlog/internal/log/lane"
 )
 
 const (

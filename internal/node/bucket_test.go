@@ -9,13 +9,13 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/pause"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 func TestANodeThatWakesInAnotherClustersBucketChangesNothingThere(t *testing.T) {
 	for _, replaced := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			bucket := storeio.NewMemory()
+			bucket := driver.NewMemory()
 			n := assembleDeafNode(t, bucket)
 			must(t, bucket.Put(t.Context(), "theirs", [][]byte{{1}}))
 			if replaced {

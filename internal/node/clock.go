@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"driftlog/internal/mesh"
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/timing"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"driftlog/internal/lane"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 )
 
@@ -25,7 +25,7 @@ type Config struct {
 	PeerListen, PeerAdvertise string
 	// Bootstrap is a name or a load balancer that outlives the nodes, as HOST:PORT. It may be empty.
 	Bootstrap string
-	// HealthyBootstrap is [kafka.Config.HealthyBootstrap].
+	// HealthyBootstrap is [api.Config.HealthyBootstrap].
 	HealthyBootstrap bool
 	// HTTP is off if empty.
 	HTTP string

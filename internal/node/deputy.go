@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/deputy"
+	"driftlog/internal/cluster/mesh"
+	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/coordinator/group"
+	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
-	"driftlog/internal/forward"
-	"driftlog/internal/group"
-	"driftlog/internal/kafka"
-	"driftlog/internal/mesh"
-	"driftlog/internal/transaction"
+	"driftlog/internal/kafka/api"
+	"driftlog/internal/serve/forward"
 )
 
 // deputyService is requests for shards, from a node that does not own them.
@@ -89,15 +89,15 @@ func (n *Node) listsShard(shard format.Shard) bool {
 	return n.shards.IsOpen(shard)
 }
 
-// Coordinator implements [kafka.Routes].
+// Coordinator implements [api.Routes].
 //
 // A stock consumer that is sent to a frozen coordinator waits 30 s there, which is most of its session, and the view names a
 // node for about a second after it has frozen. So a node has to answer before it is named. If it is silent the
 // client waits for the next, since one that had to ask again might ask the frozen node. See journal/sessions.md.
-func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, bool) {
+func (n *Node) Coordinator(ctx context.Context, group string) (api.Broker, bool) {
 	// A group may come before any topic, and so before any lane.
 	if n.catalog.Snapshot().Slots() == 0 && n.change(ctx, nil, false) != nil {
-		return kafka.Broker{}, false
+		return api.Broker{}, false
 	}
 	shard := format.ShardOf(group)
 	named := func() *format.Statement { return n.View().Coordinator(shard) }
@@ -111,14 +111,14 @@ func (n *Node) Coordinator(ctx context.Context, group string) (kafka.Broker, boo
 	return n.Self(), true
 }
 
-// Home implements [kafka.Routes].
-func (n *Node) Home(group string) (_ kafka.Broker, direct bool) {
+// Home implements [api.Routes].
+func (n *Node) Home(group string) (_ api.Broker, direct bool) {
 	view, shard := n.View(), format.ShardOf(group)
 	switch owner := view.ShardOwner(shard); {
 	case n.shards.IsOpen(shard):
 		return n.Self(), false
 	case owner == nil:
-		return kafka.Broker{ID: -1}, false
+		return api.Broker{ID: -1}, false
 	default:
 		return broker(owner), owner.ID != n.self.ID && view.Coordinator(shard) == owner
 	}

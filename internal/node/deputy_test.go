@@ -4,10 +4,10 @@ import (
 	"log/slog"
 	"testing"
 
-	"driftlog/internal/deputy"
-	"driftlog/internal/fitness"
-	"driftlog/internal/group"
-	"driftlog/internal/shard"
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/coordinator/group"
+	"driftlog/internal/coordinator/shard"
 )
 
 func TestACommitThroughADeputyShowsAGroupAtWorkAndNoVisit(t *testing.T) {

@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
-	"driftlog/internal/mesh"
 	"driftlog/internal/store"
 )
 
 // A node goes by its copy of the users and ACLs, or by its belief that the cluster has none, only for so long after
-// it last found the catalog's end. Then it is in doubt, and refuses until it finds the end again: see journal/bug-s2-stale-policy.md.
+// it last found the catalog's end. Then it is in doubt, and refuses until it finds the end again: see journal/bugs/s2-stale-policy.md.
 
 const (
 	// confirmAfter is the age that shows the usual reads to be late, or to take over a second.
@@ -28,7 +28,7 @@ const (
 
 var errInDoubt = errors.New("this node has not been able to read the catalog lately, so its users and ACLs may be out of date")
 
-// InDoubt implements [kafka.Topics].
+// InDoubt implements [api.Topics].
 func (n *Node) InDoubt() bool { return n.catalogAge() > policyLife || !n.admitted.Load() }
 
 func (n *Node) catalogAge() time.Duration { return n.now() - time.Duration(n.confirmedAt.Load()) }

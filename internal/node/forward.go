@@ -11,12 +11,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"driftlog/internal/cluster"
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
-	"driftlog/internal/forward"
-	"driftlog/internal/kafka"
-	"driftlog/internal/lane"
-	"driftlog/internal/laneio"
-	"driftlog/internal/mesh"
+	"driftlog/internal/kafka/api"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/laneio"
+	"driftlog/internal/serve/forward"
 )
 
 // deleteService is DeleteRecords, from a node that does not own the partitions.
@@ -90,7 +90,7 @@ func (n *Node) appendToLane(id format.LaneID, appends []*lane.Append) (owned boo
 
 // sendProducersAway is for a node that is leaving. It goes on refusing appends for as long as they come, because a
 // refusal makes a client ask where to go. One that finds its connection closed dials again, and backs off.
-func (n *Node) sendProducersAway(ctx context.Context, server *kafka.Server) {
+func (n *Node) sendProducersAway(ctx context.Context, server *api.Server) {
 	if v := n.cluster.View(); !v.Crews || v.Able == 0 || n.now()-time.Duration(n.askedAt.Load()) >= servingWindow {
 		return
 	}
@@ -133,13 +133,13 @@ func (n *Node) before(instant *atomic.Int64) bool {
 	return until != 0 && n.now() < until
 }
 
-// Lingers is for [kafka.Backend].
+// Lingers is for [api.Backend].
 func (n *Node) Lingers() bool {
 	return forward.ViewRoutes{View: n.cluster.View(), Lingering: n.before(&n.lingering.takesUntil)}.Lingers()
 }
 
 // stopLingering lets no more producers begin, and waits for those that have.
-func (n *Node) stopLingering(ctx context.Context, server *kafka.Server) {
+func (n *Node) stopLingering(ctx context.Context, server *api.Server) {
 	if n.lingering.takesUntil.Swap(0) != 0 {
 		server.AwaitQuiet(ctx)
 		n.lingering.passesUntil.Store(0)

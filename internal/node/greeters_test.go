@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"driftlog/internal/format"
-	"driftlog/internal/kafka"
+	"driftlog/internal/kafka/api"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 // greetersStore holds one object, and gives up every request while it is away.
@@ -41,7 +41,7 @@ func (s *greetersStore) Start(_ context.Context, r store.Request) store.Pending 
 // live runs a process that some clients greet, and whose store is away at first. It returns those that the process came to know.
 func (s *greetersStore) live(clients ...uint64) []uint64 {
 	ctx, cancel := context.WithCancel(context.Background())
-	var greeters kafka.OldestGreeters
+	var greeters api.OldestGreeters
 	var keeper sync.WaitGroup
 	s.away = true
 	keeper.Go(func() { keepGreeters(ctx, s, 7, &greeters) })
@@ -89,8 +89,8 @@ func (greetersRefused) Put(context.Context, string, [][]byte) error { return sto
 func TestGreetersThatCannotBeStoredDoNotMakeTheStoreSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		driver := storeio.NewDriver(greetersRefused{storeio.NewMemory()}, storeio.DriverOptions{})
-		var greeters kafka.OldestGreeters
+		driver := driver.NewDriver(greetersRefused{driver.NewMemory()}, driver.DriverOptions{})
+		var greeters api.OldestGreeters
 		var keeper sync.WaitGroup
 		greeters.Add(1)
 		keeper.Go(func() { keepGreeters(ctx, driver, 7, &greeters) })

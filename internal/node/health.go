@@ -13,10 +13,10 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/fitness"
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka"
-	"driftlog/internal/routing"
+	"driftlog/internal/kafka/api"
 	"driftlog/internal/store"
 )
 
@@ -56,7 +56,7 @@ func compute() (keptPace bool) {
 
 // shedClients hangs up on them once in each spell of being slow, when its lanes are gone. Its refusals, and the news
 // that it has given up, may be queued behind seconds of replies. A client that is reset asks another node for Metadata at once.
-func (n *Node) shedClients(ctx context.Context, server *kafka.Server) {
+func (n *Node) shedClients(ctx context.Context, server *api.Server) {
 	for n.await(ctx, func(v *routing.View) bool { return v.Self.Condition == format.Slow && len(v.Self.Claims) == 0 }) {
 		if server.HangUp(); !n.await(ctx, func(v *routing.View) bool { return v.Self.Condition == format.Ready }) {
 			return

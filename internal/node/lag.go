@@ -10,10 +10,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
+	"driftlog/internal/cluster/mesh"
+	"driftlog/internal/coordinator/group"
 	"driftlog/internal/format"
-	"driftlog/internal/group"
-	"driftlog/internal/lane"
-	"driftlog/internal/mesh"
+	"driftlog/internal/log/lane"
 )
 
 // maxLagSeries bounds a node's series, since clients choose groups' names. The largest are kept.

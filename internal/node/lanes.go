@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"driftlog/internal/cluster"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/roles"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/roles"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/fold"
 	"driftlog/internal/store"
 )
 

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"log/slog"
 
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 // withStoredKeys has an error name objects as the bucket does. The result is only for printing.
 func (n *Node) withStoredKeys(err error) error {
 	if mark := n.mark.Load(); mark != nil && err != nil {
-		if text := storeio.StoredKeysIn(err.Error(), *mark); text != err.Error() {
+		if text := driver.StoredKeysIn(err.Error(), *mark); text != err.Error() {
 			return errors.New(text)
 		}
 	}
@@ -33,7 +33,7 @@ func (h storedKeys) Handle(ctx context.Context, r slog.Record) error {
 	for attr := range r.Attrs {
 		switch value := attr.Value.Any().(type) {
 		case string:
-			attr = slog.String(attr.Key, storeio.StoredKeysIn(value, *mark))
+			attr = slog.String(attr.Key, driver.StoredKeysIn(value, *mark))
 		case error:
 			attr = slog.Any(attr.Key, h.node.withStoredKeys(value))
 		}

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/log/fold"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 func listAll(t *testing.T, client store.Client, prefix string) (keys []string) {
@@ -31,14 +31,14 @@ func openLane(t *testing.T, n *Node) store.Request {
 
 func TestANewClusterIsNotHarmedByWhatAnOldOneStillPutsAndDeletes(t *testing.T) {
 	for _, foundedEarlier := range []bool{false, true} {
-		ctx, bucket := t.Context(), storeio.NewMemory()
+		ctx, bucket := t.Context(), driver.NewMemory()
 		if foundedEarlier {
 			must(t, bucket.Put(ctx, format.ClusterKey, [][]byte{format.Cluster{}.Encode()}))
 		}
 		old := assembleDeafNode(t, bucket)
 		must(t, old.catalog.Change(ctx, nil))
 		late := openLane(t, old)
-		must(t, bucket.Delete(ctx, listAll(t, storeio.NewDriver(bucket, storeio.DriverOptions{}), "")))
+		must(t, bucket.Delete(ctx, listAll(t, driver.NewDriver(bucket, driver.DriverOptions{}), "")))
 
 		n := assembleDeafNode(t, bucket)
 		must(t, n.catalog.Change(ctx, nil))
@@ -81,7 +81,7 @@ func beginsWithPosition(key string) bool {
 }
 
 func TestAnEarlierBuildsSweepLeavesANewClustersObjectsAlone(t *testing.T) {
-	bucket := storeio.NewMemory()
+	bucket := driver.NewMemory()
 	n := assembleDeafNode(t, bucket)
 	must(t, store.Do(t.Context(), n.store, openLane(t, n)).Err)
 	at, pack := format.Position{Slot: 1}, format.PackID{}
@@ -92,7 +92,7 @@ func TestAnEarlierBuildsSweepLeavesANewClustersObjectsAlone(t *testing.T) {
 	for _, key := range others {
 		must(t, bucket.Put(t.Context(), n.mark.Load().Stored(key), nil))
 	}
-	earlier := storeio.NewDriver(bucket, storeio.DriverOptions{}) // which has no mark, and so sees keys as they are stored
+	earlier := driver.NewDriver(bucket, driver.DriverOptions{}) // which has no mark, and so sees keys as they are stored
 	for prefix, takes := range earlierSweeps {
 		if own := listAll(t, n.store, prefix); len(own) != 1 || !takes(own[0]) {
 			t.Errorf("the cluster's own %s has %q, and not one key that would be swept but for the mark", prefix, own)

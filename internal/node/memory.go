@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"driftlog/internal/archive"
-	"driftlog/internal/fold"
-	"driftlog/internal/laneio"
-	"driftlog/internal/replica"
+	"driftlog/internal/log/archive"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/laneio"
+	"driftlog/internal/serve/replica"
 )
 
 const (

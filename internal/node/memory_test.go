@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"driftlog/internal/pause"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 func TestTheTailGivesWayToStacksWithoutACollection(t *testing.T) {
-	n, last := assembleDeafNode(t, storeio.NewMemory()), collection{}
+	n, last := assembleDeafNode(t, driver.NewMemory()), collection{}
 	memory := n.config.memory()
 	now := usage{collections: 1, live: memory.heap * 30 / 100}
 	if n.yieldTo(now, &last); n.lanes.Tail.MaxBytes() != memory.tail {
@@ -25,7 +25,7 @@ func TestTheTailGivesWayToStacksWithoutACollection(t *testing.T) {
 // The figures are those of a node of 128 MiB under a flood of new producers, between two checkpoints.
 func TestTheTailLeavesRoomForCopiesOfProducerTablesBeforeTheyAreMade(t *testing.T) {
 	const producers, others, checkpointAndSpills = 100_000, 24 << 20, 25 << 20
-	n, last := assembleDeafNode(t, storeio.NewMemory()), collection{}
+	n, last := assembleDeafNode(t, driver.NewMemory()), collection{}
 	n.config.MemoryBytes = 128 << 20
 	memory := n.config.memory()
 	n.yieldTo(usage{collections: 1, live: others, producers: producers}, &last)
@@ -49,7 +49,7 @@ func TestACatalogThatFillsANodesShareAsksForThatNodesRoom(t *testing.T) {
 }
 
 func TestANodeIsPressedWhileItsRuntimeIsOverItsLimit(t *testing.T) {
-	n, last := assembleDeafNode(t, storeio.NewMemory()), collection{}
+	n, last := assembleDeafNode(t, driver.NewMemory()), collection{}
 	n.pauses = nil // a starved test is no pause
 	for _, over := range []int64{0, 1, 0} {
 		if n.yieldTo(usage{total: n.config.HeapBytes() + over}, &last); n.isPressed() != (over > 0) {

@@ -7,10 +7,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"driftlog/internal/fitness"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/fold"
 )
 
 type metrics struct {

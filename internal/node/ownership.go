@@ -7,15 +7,15 @@ import (
 	"sync"
 	"time"
 
-	"driftlog/internal/chain"
 	"driftlog/internal/cluster"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/placement"
+	"driftlog/internal/cluster/roles"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/laneio"
-	"driftlog/internal/placement"
-	"driftlog/internal/roles"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/laneio"
 	"driftlog/internal/store"
 )
 

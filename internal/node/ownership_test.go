@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 )
 
 // A commit names its topic, and is filed under the id that the coordinator's node has for that name.
@@ -22,8 +22,8 @@ func TestANewOwnerFilesNoCommitUnderADeletedTopic(t *testing.T) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stop()
-	bucket := storeio.NewMemory()
-	client := storeio.NewDriver(bucket, storeio.DriverOptions{})
+	bucket := driver.NewMemory()
+	client := driver.NewDriver(bucket, driver.DriverOptions{})
 	elsewhere := catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {})
 	allPlaced := func(int) int64 { return elsewhere.Snapshot().Slots() }
 	create := func() format.TopicID {
@@ -47,8 +47,8 @@ func TestANewOwnerFilesNoCommitUnderADeletedTopic(t *testing.T) {
 }
 
 func TestANewOwnerThatCannotReadTheCatalogKnowsThatItIsBehind(t *testing.T) {
-	ctx, bucket := t.Context(), storeio.NewMemory()
-	elsewhere := catalog.New(storeio.NewDriver(bucket, storeio.DriverOptions{}), func() catalog.Layout { return catalog.Layout{} }, func() {})
+	ctx, bucket := t.Context(), driver.NewMemory()
+	elsewhere := catalog.New(driver.NewDriver(bucket, driver.DriverOptions{}), func() catalog.Layout { return catalog.Layout{} }, func() {})
 	must(t, elsewhere.Change(ctx, nil))
 	n := assembleDeafNode(t, bucket)
 	n.catchUpWith(ctx, &fold.State{CatalogSlots: n.catalog.Snapshot().Slots() + 1}) // which the store does not give it
@@ -64,7 +64,7 @@ func TestANewOwnerThatCannotReadTheCatalogKnowsThatItIsBehind(t *testing.T) {
 // A slow store has held the hand-over up until the stop's last moments.
 func TestAStoppingNodeWaitsForNoReceiptPastItsTimeToExit(t *testing.T) {
 	const left = 100 * time.Millisecond
-	n := assembleDeafNode(t, storeio.NewMemory())
+	n := assembleDeafNode(t, driver.NewMemory())
 	if got := n.receiptPatience(); got < store.Silent.AtLeast {
 		t.Errorf("with time to spare it waits for only %v", got)
 	}

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
-	"driftlog/internal/mesh"
 	"driftlog/internal/store"
 	"driftlog/internal/timing"
 )

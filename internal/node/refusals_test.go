@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 	"driftlog/internal/timing"
 )
 
@@ -73,7 +73,7 @@ func TestANodeIsRefusedAloneOnlyWhileOthersGetThePackThatItCannot(t *testing.T) 
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
 			reader := func(fate getFate) *refusals {
-				driver := storeio.NewDriver(fatedBucket{storeio.NewMemory(), began, fate}, storeio.DriverOptions{})
+				driver := driver.NewDriver(fatedBucket{driver.NewMemory(), began, fate}, driver.DriverOptions{})
 				return &refusals{Client: driver, latency: func() time.Duration { return usual }}
 			}
 			own, peer := reader(test.own), reader(test.others)

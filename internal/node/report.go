@@ -9,12 +9,12 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/mesh"
+	"driftlog/internal/cluster/routing"
+	"driftlog/internal/coordinator/group"
 	"driftlog/internal/format"
-	"driftlog/internal/group"
-	"driftlog/internal/lane"
-	"driftlog/internal/mesh"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/timing"
 )
 

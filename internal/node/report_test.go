@@ -3,8 +3,8 @@ package node
 import (
 	"testing"
 
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/routing"
 )
 
 func TestAWatchThatEndsAtAHandOverHasLostNoOwner(t *testing.T) {

@@ -3,11 +3,11 @@ package node
 import (
 	"context"
 
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
-	"driftlog/internal/forward"
-	"driftlog/internal/lane"
-	"driftlog/internal/laneio"
-	"driftlog/internal/mesh"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/laneio"
+	"driftlog/internal/serve/forward"
 )
 
 // rollService is DescribeProducers, from a node that does not own the partitions.

@@ -5,41 +5,41 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/forward"
-	"driftlog/internal/kafka"
-	"driftlog/internal/routing"
+	"driftlog/internal/kafka/api"
+	"driftlog/internal/serve/forward"
 )
 
 // ownerWait is short of the one-second request timeout that clients are advised to use.
 const ownerWait = 700 * time.Millisecond
 
-func broker(m *format.Statement) kafka.Broker {
-	return kafka.Broker{ID: m.Broker, Host: m.Host, Port: m.Port, Zone: m.Zone}
+func broker(m *format.Statement) api.Broker {
+	return api.Broker{ID: m.Broker, Host: m.Host, Port: m.Port, Zone: m.Zone}
 }
 
-func (n *Node) ClusterID() string  { return n.clusterID }
-func (n *Node) Self() kafka.Broker { return broker(&n.self) }
+func (n *Node) ClusterID() string { return n.clusterID }
+func (n *Node) Self() api.Broker  { return broker(&n.self) }
 
-func brokers(nodes []*format.Statement) (all []kafka.Broker) {
+func brokers(nodes []*format.Statement) (all []api.Broker) {
 	for _, m := range nodes {
 		all = append(all, broker(m))
 	}
 	return all
 }
 
-func (n *Node) Brokers() []kafka.Broker { return brokers(n.cluster.View().Brokers) }
+func (n *Node) Brokers() []api.Broker { return brokers(n.cluster.View().Brokers) }
 
-func (n *Node) Deputies(lane format.LaneID) []kafka.Broker {
+func (n *Node) Deputies(lane format.LaneID) []api.Broker {
 	return brokers(n.cluster.View().Deputies(lane))
 }
 
-func (n *Node) Nodes() kafka.Nodes {
+func (n *Node) Nodes() api.Nodes {
 	view := n.cluster.View()
 	if known := n.nodes.Load(); known != nil && known.serial == view.Serial {
 		return known.Nodes
 	}
-	nodes := kafka.Nodes{Brokers: brokers(view.Brokers), Silent: view.Silent, LeaderEpoch: func(p format.Partition) int32 {
+	nodes := api.Nodes{Brokers: brokers(view.Brokers), Silent: view.Silent, LeaderEpoch: func(p format.Partition) int32 {
 		_, leaderEpoch := view.Leader(p)
 		return leaderEpoch
 	}}
@@ -61,11 +61,11 @@ func (n *Node) Nodes() kafka.Nodes {
 
 // knownNodes are those of one view.
 type knownNodes struct {
-	kafka.Nodes
+	api.Nodes
 	serial uint64
 }
 
-func crew(view *routing.View, lane format.LaneID) kafka.Crew {
+func crew(view *routing.View, lane format.LaneID) api.Crew {
 	ids := func(members []*format.Statement) (all []int32) {
 		for _, m := range members {
 			all = append(all, m.Broker)
@@ -73,37 +73,37 @@ func crew(view *routing.View, lane format.LaneID) kafka.Crew {
 		return all
 	}
 	route := view.Lane(lane)
-	k := kafka.Crew{Lane: lane, Owner: -1, Members: ids(route.Crew)}
+	k := api.Crew{Lane: lane, Owner: -1, Members: ids(route.Crew)}
 	for _, m := range route.Crew {
 		k.Crowding = append(k.Crowding, m.Crowding)
 	}
 	if route.Owner != nil {
 		k.Owner, k.Crowding = route.Owner.Broker, append(k.Crowding, route.Owner.Crowding)
 	}
-	k.For = func(client kafka.Client) []int32 { return ids(view.Map(routing.Client(client)).Nodes(lane)) }
+	k.For = func(client api.Client) []int32 { return ids(view.Map(routing.Client(client)).Nodes(lane)) }
 	return k
 }
 
-func (n *Node) Leader(p format.Partition) (kafka.Broker, int32, bool) {
+func (n *Node) Leader(p format.Partition) (api.Broker, int32, bool) {
 	owner, leaderEpoch := n.cluster.View().Leader(p)
 	if owner == nil {
-		return kafka.Broker{}, leaderEpoch, false
+		return api.Broker{}, leaderEpoch, false
 	}
 	return broker(owner), leaderEpoch, true
 }
 
-func (n *Node) Server(topic *catalog.Topic, index int32) (kafka.Broker, int32, bool) {
+func (n *Node) Server(topic *catalog.Topic, index int32) (api.Broker, int32, bool) {
 	server, leaderEpoch := n.cluster.View().Server(format.Partition{Topic: topic.ID, Index: index}, topic.Lanes[index])
 	if server == nil {
-		return kafka.Broker{}, leaderEpoch, false
+		return api.Broker{}, leaderEpoch, false
 	}
 	return broker(server), leaderEpoch, true
 }
 
-func (n *Node) Interim(p format.Partition) (kafka.Broker, int32, bool) {
+func (n *Node) Interim(p format.Partition) (api.Broker, int32, bool) {
 	interim, leaderEpoch := n.cluster.View().Interim(p)
 	if interim == nil {
-		return kafka.Broker{}, leaderEpoch, false
+		return api.Broker{}, leaderEpoch, false
 	}
 	return broker(interim), leaderEpoch, true
 }
@@ -120,7 +120,7 @@ func (n *Node) CrewOf(p format.Partition) (format.LaneID, bool) {
 
 func (n *Node) InCrew(lane format.LaneID) bool { return n.cluster.View().InCrew(lane) }
 
-func (n *Node) Map(client kafka.Client) kafka.Map {
+func (n *Node) Map(client api.Client) api.Map {
 	n.noteClient()
 	if view := n.cluster.View(); !view.SameForAll() {
 		return clientMap{view.Map(routing.Client(client))}
@@ -128,11 +128,11 @@ func (n *Node) Map(client kafka.Client) kafka.Map {
 	return nil
 }
 
-func (n *Node) WideNodes(client kafka.Client) []int32 {
+func (n *Node) WideNodes(client api.Client) []int32 {
 	return n.cluster.View().WideNodes(routing.Client(client))
 }
 
-// A clientMap is a [kafka.Map].
+// A clientMap is a [api.Map].
 type clientMap struct{ m *routing.Map }
 
 func (c clientMap) Pick(lane format.LaneID, p format.Partition) (int32, bool) {
@@ -142,7 +142,7 @@ func (c clientMap) Pick(lane format.LaneID, p format.Partition) (int32, bool) {
 	return 0, false
 }
 
-func (c clientMap) Picked() (brokers []kafka.Broker) {
+func (c clientMap) Picked() (brokers []api.Broker) {
 	for m := range c.m.Chosen {
 		brokers = append(brokers, broker(m))
 	}

@@ -14,7 +14,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
-	"driftlog/internal/transport"
+	"driftlog/internal/kafka/transport"
 )
 
 // Security is a node's flags for TLS and authentication. The zero value has neither.

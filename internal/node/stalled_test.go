@@ -12,11 +12,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/feed"
-	"driftlog/internal/fold"
 	"driftlog/internal/format"
+	"driftlog/internal/log/fold"
 	"driftlog/internal/pause"
-	"driftlog/internal/storeio"
+	"driftlog/internal/serve/feed"
+	"driftlog/internal/store/driver"
 	"driftlog/internal/timing"
 )
 
@@ -30,8 +30,8 @@ func (c idleOwner) vouches(t *testing.T) (vouched bool) {
 		var tasks sync.WaitGroup
 		defer tasks.Wait()
 		defer stop()
-		bucket := storeio.NewMemory()
-		client := storeio.NewDriver(bucket, storeio.DriverOptions{})
+		bucket := driver.NewMemory()
+		client := driver.NewDriver(bucket, driver.DriverOptions{})
 		elsewhere := catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {})
 		must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
 

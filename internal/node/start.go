@@ -14,22 +14,22 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"driftlog/internal/archive"
-	"driftlog/internal/budget"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
+	"driftlog/internal/cluster/mesh"
+	"driftlog/internal/cluster/roles"
+	"driftlog/internal/cluster/roster"
+	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
-	"driftlog/internal/forward"
-	"driftlog/internal/lane"
-	"driftlog/internal/laneio"
-	"driftlog/internal/mesh"
+	"driftlog/internal/log/archive"
+	"driftlog/internal/log/budget"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/laneio"
+	"driftlog/internal/log/tail"
 	"driftlog/internal/pause"
-	"driftlog/internal/roles"
-	"driftlog/internal/roster"
-	"driftlog/internal/shard"
+	"driftlog/internal/serve/forward"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
-	"driftlog/internal/tail"
+	"driftlog/internal/store/driver"
 )
 
 func newNode(config Config) *Node {
@@ -49,7 +49,7 @@ func (n *Node) attach(bucket store.Bucket) (err error) {
 		return err
 	}
 	n.self.ID = format.NodeID(max(1, rand.Uint64()))
-	n.store = storeio.NewDriver(bucket, storeio.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Hold: n.holdWrite, Metrics: n.registry, Logger: n.logger})
+	n.store = driver.NewDriver(bucket, driver.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Hold: n.holdWrite, Metrics: n.registry, Logger: n.logger})
 	n.budget = budget.New(n.config.Limits.FlushInterval, n.config.Twins, n.store)
 	n.catalog = catalog.New(hurriedGets{n.store, n.budget}, n.layout, func() {
 		n.checkAdmission()
@@ -104,17 +104,17 @@ func (n *Node) start(ctx context.Context, bucket store.Bucket) error {
 // prove waits for a store that is away, and refuses one that is not safe.
 func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 	for attempt := 0; ; attempt++ {
-		err := storeio.Prove(ctx, bucket)
-		if checker, has := bucket.(storeio.Checker); err == nil && has && !checker.ChecksBodies() {
+		err := driver.Prove(ctx, bucket)
+		if checker, has := bucket.(driver.Checker); err == nil && has && !checker.ChecksBodies() {
 			n.logger.Warn("the store does not check a put's CRC32C, so a segment that is damaged on its way there may be acknowledged")
 		}
-		if err == nil || errors.Is(err, storeio.ErrMisconfigured) || ctx.Err() != nil {
+		if err == nil || errors.Is(err, driver.ErrMisconfigured) || ctx.Err() != nil {
 			return err
 		}
 		if n.stepFailed(err); attempt == 0 {
 			n.logger.Warn("waiting for the store; if this lasts, check --store and --s3-endpoint", "err", err)
 		}
-		sleep(ctx, storeio.MaxBackoff)
+		sleep(ctx, driver.MaxBackoff)
 	}
 }
 

@@ -3,16 +3,16 @@ package node
 import (
 	"context"
 
-	"driftlog/internal/feed"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka"
-	"driftlog/internal/lane"
-	"driftlog/internal/laneio"
-	"driftlog/internal/reading"
-	"driftlog/internal/replica"
+	"driftlog/internal/kafka/api"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/laneio"
+	"driftlog/internal/serve/feed"
+	"driftlog/internal/serve/reading"
+	"driftlog/internal/serve/replica"
 )
 
-// This file is the node's part in reads: its feeds, its replicas, and its [kafka.Steering].
+// This file is the node's part in reads: its feeds, its replicas, and its [api.Steering].
 
 func (n *Node) assembleReads() {
 	metrics := feed.NewMetrics(n.registry, n.metrics.crossZone.WithLabelValues("feed"))
@@ -34,7 +34,7 @@ func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan
 
 func (n *Node) Lookup(ctx context.Context, lookups []lane.Lookup) { n.reads.Lookup(ctx, lookups) }
 
-func (n *Node) ZoneServers(p format.Partition) (brokers []kafka.Broker) {
+func (n *Node) ZoneServers(p format.Partition) (brokers []api.Broker) {
 	zones := n.replicas.Zones()
 	if place, known := zones.View.Partition(p); known {
 		for _, m := range zones.Servers(place.Lane) {

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"driftlog/internal/archive"
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/archive"
 	"driftlog/internal/store"
 	"driftlog/internal/timing"
 )

@@ -7,13 +7,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"driftlog/internal/courier"
+	"driftlog/internal/cluster/mesh"
+	"driftlog/internal/coordinator/courier"
+	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
-	"driftlog/internal/forward"
-	"driftlog/internal/laneio"
-	"driftlog/internal/mesh"
-	"driftlog/internal/part"
-	"driftlog/internal/transaction"
+	"driftlog/internal/log/laneio"
+	"driftlog/internal/log/part"
+	"driftlog/internal/serve/forward"
 )
 
 // partsService is what transactions' shards and their parts' owners say to each other.

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"driftlog/internal/cluster/roster"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/roster"
-	"driftlog/internal/routing"
 	"driftlog/internal/timing"
 )
 

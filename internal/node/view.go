@@ -7,9 +7,9 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/routing"
-	"driftlog/internal/transport"
+	"driftlog/internal/kafka/transport"
 )
 
 // This file is the node's side of the cluster: what it waits for there, and what it says of itself.

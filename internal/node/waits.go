@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
 	"driftlog/internal/timing"
 )
 
@@ -60,7 +60,7 @@ func (n *Node) storeTrouble(withError bool) string {
 	}
 	oldest, _ := n.store.Oldest(store.Flush)
 	if mark := n.mark.Load(); mark != nil {
-		oldest.Key = storeio.StoredKeysIn(oldest.Key, *mark)
+		oldest.Key = driver.StoredKeysIn(oldest.Key, *mark)
 	}
 	switch {
 	case oldest.Age < time.Second:

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"driftlog/internal/chain"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
-	"driftlog/internal/mesh"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/fold"
 	"driftlog/internal/timing"
 )
 

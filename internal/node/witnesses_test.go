@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/chain"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/laneio"
-	"driftlog/internal/routing"
-	"driftlog/internal/storeio"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/laneio"
+	"driftlog/internal/store/driver"
 )
 
 func TestATakeoverHearsItsPeersAndWaitsLittleForThoseThatDoNotAnswer(t *testing.T) {
@@ -68,8 +68,8 @@ func TestANodeAsksItsPeersBeforeItTakesALaneOver(t *testing.T) {
 	for _, lost := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-			bucket := storeio.NewMemory()
-			client := storeio.NewDriver(bucket, storeio.DriverOptions{})
+			bucket := driver.NewMemory()
+			client := driver.NewDriver(bucket, driver.DriverOptions{})
 			must(t, catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {}).Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
 			n := assembleDeafNode(t, bucket)
 			n.listeners.close() // a socket that is waited on would stop virtual time
@@ -94,7 +94,7 @@ func TestANodeAsksItsPeersBeforeItTakesALaneOver(t *testing.T) {
 }
 
 func TestANodeTellsAPeerHowFarItHasSeenALane(t *testing.T) {
-	bucket, seen := storeio.NewMemory(), format.Position{Epoch: 3, Slot: 7}
+	bucket, seen := driver.NewMemory(), format.Position{Epoch: 3, Slot: 7}
 	n, peer := assembleDeafNode(t, bucket), assembleDeafNode(t, bucket)
 	peer.witnesses.note(0, seen)
 	go peer.cluster.Mesh.Accept(t.Context(), peer.listeners.peer)

@@ -13,20 +13,20 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/feed"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/pause"
-	"driftlog/internal/routing"
-	"driftlog/internal/storeio"
+	"driftlog/internal/serve/feed"
+	"driftlog/internal/store/driver"
 )
 
 func TestAnOwnerThatWakesSaysThatThereIsNothingMoreOnlyIfItStillOwnsTheLane(t *testing.T) {
 	for _, replaced := range []bool{false, true} {
 		ctx, stop := context.WithCancel(t.Context())
-		bucket := storeio.NewMemory()
-		client := storeio.NewDriver(bucket, storeio.DriverOptions{})
+		bucket := driver.NewMemory()
+		client := driver.NewDriver(bucket, driver.DriverOptions{})
 		elsewhere := catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {})
 		must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
 		p := format.Partition{Topic: elsewhere.Snapshot().TopicByName("payments").ID}
@@ -68,8 +68,8 @@ func TestAnOwnerThatWakesVouchesToItsMembersOnlyIfItStillOwnsTheLane(t *testing.
 			var tasks sync.WaitGroup
 			defer tasks.Wait()
 			defer stop()
-			bucket := storeio.NewMemory()
-			client := storeio.NewDriver(bucket, storeio.DriverOptions{})
+			bucket := driver.NewMemory()
+			client := driver.NewDriver(bucket, driver.DriverOptions{})
 			elsewhere := catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {})
 			must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
 
@@ -117,8 +117,8 @@ func afterSuspension(t *testing.T, d time.Duration, check func(t *testing.T, say
 		var tasks sync.WaitGroup
 		defer tasks.Wait()
 		defer stop()
-		bucket := storeio.NewMemory()
-		client := storeio.NewDriver(bucket, storeio.DriverOptions{})
+		bucket := driver.NewMemory()
+		client := driver.NewDriver(bucket, driver.DriverOptions{})
 		elsewhere := catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {})
 		must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
 		p := format.Partition{Topic: elsewhere.Snapshot().TopicByName("payments").ID}

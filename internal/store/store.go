@@ -1,5 +1,5 @@
 // Package store says what can be asked of the object store, and what its answers mean. It is pure:
-// the requests are sent by package storeio, or by the simulator.
+// the requests are sent by package driver, or by the simulator.
 //
 // A [Bucket] makes single attempts, any of which may fail without saying whether it took effect.
 // A [Client] repeats attempts until a [Request] is decided, and is the only layer that retries.
@@ -107,7 +107,7 @@ type Request struct {
 type Result struct {
 	// Err is set if the request was given up undecided, because its context ended or it was Impatient.
 	// It wraps the last error from the store. A write may yet land.
-	// It is also set if storeio.DriverOptions.Check refused a write, or an object is too large to get.
+	// It is also set if driver.DriverOptions.Check refused a write, or an object is too large to get.
 	Err     error
 	Won     bool // the key holds this Claim's body
 	Found   bool

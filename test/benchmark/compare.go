@@ -10,7 +10,7 @@ import (
 	"runtime/debug"
 	"text/tabwriter"
 
-	"driftlog/internal/bench"
+	"driftlog/internal/tools/bench"
 )
 
 const kafkaName = "Kafka 4.4"

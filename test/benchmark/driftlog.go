@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 )
 
 func (r *rig) runDriftlog(ctx context.Context, w bench.Workload) (*bench.Report, error) {
@@ -77,5 +77,5 @@ func openStore(ctx context.Context, cluster *localcluster.Cluster) (store.Bucket
 			os.Setenv(name, value) // the S3 client takes credentials from nowhere else
 		}
 	}
-	return storeio.Open(ctx, cluster.StoreURL, storeio.OpenOptions{S3Endpoint: cluster.StoreEndpoint})
+	return driver.Open(ctx, cluster.StoreURL, driver.OpenOptions{S3Endpoint: cluster.StoreEndpoint})
 }

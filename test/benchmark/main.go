@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"driftlog/internal/bench"
+	"driftlog/internal/tools/bench"
 )
 
 // A rig is the machine and the programs that clusters are made of.

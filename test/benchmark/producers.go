@@ -16,7 +16,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/bench"
+	"driftlog/internal/tools/bench"
 	"driftlog/test/clients"
 )
 

@@ -14,7 +14,7 @@ import (
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
 
-	"driftlog/internal/bench"
+	"driftlog/internal/tools/bench"
 )
 
 // The shares of a run cannot tell each other that they are ready, so they are given this long to

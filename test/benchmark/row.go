@@ -8,7 +8,7 @@ import (
 	"os"
 	"strings"
 
-	"driftlog/internal/bench"
+	"driftlog/internal/tools/bench"
 )
 
 // printRow writes a report as the columns of docs/performance/runs.tsv from the fourth on. Its first line names them.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos/history"
 	"driftlog/test/chaos/network"
 )

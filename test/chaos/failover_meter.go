@@ -11,7 +11,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/bench"
+	"driftlog/internal/tools/bench"
 	"driftlog/test/chaos/history"
 	"driftlog/test/clients"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos/history"
 )
 

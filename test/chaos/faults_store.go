@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos/history"
 )
 

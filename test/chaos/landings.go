@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"driftlog/internal/format"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos/history"
 )
 
-// commitRecordKind opens the key of a group's commit: see internal/group/records.go.
+// commitRecordKind opens the key of a group's commit: see internal/coordinator/group/records.go.
 const commitRecordKind = 2
 
 // landings records what reaches the store, from the copy that the store itself makes of each segment. No node has a say in it.

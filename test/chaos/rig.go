@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos/history"
 	"driftlog/test/chaos/network"
 )

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos/history"
 	"driftlog/test/chaos/network"
 )

@@ -18,7 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/bench"
+	"driftlog/internal/tools/bench"
 	"driftlog/test/chaos/history"
 )
 

@@ -6,7 +6,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 )
 
 func TestBoto3UsesTheLocalStoreUnchanged(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/localcluster"
 	"driftlog/test/known"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/known"
 )
 

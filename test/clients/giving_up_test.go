@@ -11,7 +11,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localstore"
 )
 
 // impatient are the settings with which a producer gives up on an event after about 5 s, if it can be made to.

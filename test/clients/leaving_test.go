@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 )
 
 const (

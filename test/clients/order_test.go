@@ -20,7 +20,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/console"
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 )
 
 var timed = flag.Bool("timed", false, "let no stall of a node excuse an event that is out of order; needs an idle machine")

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localstore"
 )
 
 // The consumer is stopped while the events are written, so it can have them only from the last node's replicas.

@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 
 	"driftlog/internal/console"
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 )
 
 // A shape is how a rig's nodes share the work. Unless it says otherwise there is one lane, with every node in its crew.

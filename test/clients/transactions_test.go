@@ -14,7 +14,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 	"driftlog/test/known"
 )
 

@@ -8,9 +8,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
 	"driftlog/internal/pause"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 )
 
 func setOnPayments(name, value string) *kmsg.IncrementalAlterConfigsRequest {

@@ -22,8 +22,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kversion"
 
 	"driftlog/internal/batch/batchtest"
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 )
 
 // onlyBroker is for raw requests, which name topics by name.

@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 )
 
 func (s *secured) inBucket(line string) string {

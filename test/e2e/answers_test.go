@@ -16,8 +16,8 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 )
 
 // A route is one connection, which sends each batch once to the first partition of payments.

@@ -19,7 +19,7 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 )
 
 func setForCluster(ctx context.Context, t *testing.T, brokers []string, name, value string) {

@@ -13,7 +13,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localstore"
 )
 
 // A tab is a page in headless Chromium.

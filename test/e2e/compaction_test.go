@@ -7,8 +7,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/localcluster"
 	"driftlog/internal/node"
+	"driftlog/internal/tools/localcluster"
 )
 
 func TestACompactedTopicIsCleanedAndShownByEveryNodeAndAfterAllAreLost(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/console"
-	"driftlog/internal/localcluster"
 	"driftlog/internal/node"
+	"driftlog/internal/tools/localcluster"
 )
 
 // get returns an error that holds the status, unless that is 200.

@@ -12,9 +12,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/localcluster"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/localcluster"
 )
 
 // twoZones has a reader in zone b whose partitions are all owned in zone a, to begin with.
@@ -88,7 +88,7 @@ func TestAReaderStaysInItsZoneWhilePartitionsMove(t *testing.T) {
 func TestACopyReadsOldDataFromTheStore(t *testing.T) {
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL})
-	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
+	bucket, err := driver.Open(ctx, storeURL, driver.OpenOptions{})
 	must(t, err)
 	history := createTopic(ctx, t, cluster.Brokers(), "history", 1)
 	history.produce(ctx, cluster.Brokers(), 200)

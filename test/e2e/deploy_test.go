@@ -20,7 +20,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"driftlog/internal/auth/localca"
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 )
 
 func inDeployDir(ctx context.Context, t *testing.T, program string, args ...string) []byte {

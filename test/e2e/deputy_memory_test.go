@@ -11,7 +11,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localstore"
 )
 
 // As in memory_test.go, but the crowds come to a node that does not own their groups. That one cannot know how large an answer

@@ -18,7 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kversion"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 	"driftlog/test/chaos/network"
 )
 

@@ -21,9 +21,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/batch/batchtest"
-	"driftlog/internal/forward"
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
+	"driftlog/internal/serve/forward"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos/network"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 )
 
 // The classic members in chaos runs have a second refusal in a row hidden from them. This one has franz-go's own dialer.

@@ -15,8 +15,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos/network"
 )
 

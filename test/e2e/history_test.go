@@ -15,17 +15,17 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
-	"driftlog/internal/verify"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
+	"driftlog/internal/tools/verify"
 )
 
 func TestPacksAreServedTrimmedAndAudited(t *testing.T) {
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL})
-	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
+	bucket, err := driver.Open(ctx, storeURL, driver.OpenOptions{})
 	must(t, err)
 	tp := createTopic(ctx, t, cluster.Brokers(), "history", 2)
 	tp.produce(ctx, cluster.Brokers(), 200)

@@ -6,8 +6,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/localcluster"
 )
 
 func TestLightProducersRetryInOrderThroughAPause(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 )
 
 func TestPartitionsMoveToNewNodesUnderLoad(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/console"
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 )
 
 // A partition's leader differs from client to client. Its lane's owner is its first in-sync replica.

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftlog/internal/batch/batchtest"
-	"driftlog/internal/localcluster"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/localcluster"
 )
 
 const ledgerTopic = "ledger"
@@ -105,7 +105,7 @@ func TestEveryNodeHidesAbortedEventsInMemoryAndInOldPacks(t *testing.T) {
 	const short = 60 // so that there are more aborts than a partition's state keeps
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, StoreURL: storeURL})
-	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
+	bucket, err := driver.Open(ctx, storeURL, driver.OpenOptions{})
 	must(t, err)
 	createTopic(ctx, t, cluster.Brokers(), ledgerTopic, 1)
 	transactor := func(n int) *kgo.Client {
@@ -209,7 +209,7 @@ func TestForReadCommittedASeekByTimeFindsNothingFromTheFirstOpenTransactionOn(t 
 	const uncommitted, committed, newest = 0, 1, -3
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, StoreURL: storeURL})
-	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
+	bucket, err := driver.Open(ctx, storeURL, driver.OpenOptions{})
 	must(t, err)
 	createTopic(ctx, t, cluster.Brokers(), ledgerTopic, 1)
 	plain, open := connect(t, cluster.Brokers()), connect(t, cluster.Brokers(), kgo.TransactionalID("ledger"), kgo.TransactionTimeout(10*time.Minute))

@@ -25,8 +25,8 @@ import (
 	"driftlog/internal/auth/localca"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 )
 
 const rootPassword = "correct-horse-battery-staple"

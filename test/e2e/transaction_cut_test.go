@@ -11,7 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kversion"
 
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 	"driftlog/test/chaos/network"
 )
 

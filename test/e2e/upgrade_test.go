@@ -20,8 +20,8 @@ import (
 
 	"driftlog/internal/console"
 	"driftlog/internal/format"
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 )
 
 // These tests run two builds together: this one, and the release that "make test-upgrade" builds from history.

@@ -11,16 +11,16 @@ import (
 	"testing"
 
 	"driftlog/internal/format"
-	"driftlog/internal/localcluster"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/localcluster"
 )
 
 // Each new owner packs and collects within seconds, so replacing nodes has the bucket change in every way.
 func TestVerifyPassesARunningClusterUntilAPackIsLost(t *testing.T) {
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL, Node: aLaneEach.Options})
-	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
+	bucket, err := driver.Open(ctx, storeURL, driver.OpenOptions{})
 	must(t, err)
 	createTopic(ctx, t, cluster.Brokers(), "ledger", 1).produce(ctx, cluster.Brokers(), 100)
 	leaveOnlyPacks(ctx, t, cluster, bucket)
@@ -87,7 +87,7 @@ func TestUnusedNamesAreFreeWhileALaneIsDamagedForGood(t *testing.T) {
 	const deletions, unused = 1000, 100
 	ctx, storeURL := begin(t), "file://"+t.TempDir()
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, StoreURL: storeURL, Node: aLaneEach.Options})
-	bucket, err := storeio.Open(ctx, storeURL, storeio.OpenOptions{})
+	bucket, err := driver.Open(ctx, storeURL, driver.OpenOptions{})
 	must(t, err)
 	names := func(prefix string, count int) (names []string) {
 		for i := range count {

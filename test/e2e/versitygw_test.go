@@ -6,7 +6,7 @@ import (
 	"context"
 	"testing"
 
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/localcluster"
 	"driftlog/test/versitygw"
 )
 

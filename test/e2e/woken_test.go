@@ -18,8 +18,8 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 
 	"driftlog/internal/batch/batchtest"
-	"driftlog/internal/localcluster"
 	"driftlog/internal/pause"
+	"driftlog/internal/tools/localcluster"
 )
 
 // A tool has one connection to one node, and retries nothing.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 )
 

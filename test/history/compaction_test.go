@@ -11,12 +11,12 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/archive"
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/part"
+	"driftlog/internal/log/archive"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/part"
 	"driftlog/internal/store"
 )
 

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/verify"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/tools/verify"
 )
 
 // leaveUnpacked has an owner write so many segments, each with one event of every partition, and

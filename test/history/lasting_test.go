@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"driftlog/internal/chores"
-	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/chores"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 )
 

@@ -18,19 +18,19 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"driftlog/internal/archive"
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/catalog"
-	"driftlog/internal/chain"
-	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/laneio"
+	"driftlog/internal/log/archive"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/laneio"
+	"driftlog/internal/log/tail"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
-	"driftlog/internal/tail"
-	"driftlog/internal/verify"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/verify"
 )
 
 const (
@@ -45,7 +45,7 @@ const (
 // A rig is one bucket with one lane, and what has been acknowledged on it.
 type rig struct {
 	*testing.T
-	bucket  *storeio.Memory
+	bucket  *driver.Memory
 	catalog *catalog.Catalog
 	owners  []*owner
 	// rootBytes is as in [laneio.Config].
@@ -57,7 +57,7 @@ type rig struct {
 
 func run(t *testing.T, story func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{T: t, bucket: storeio.NewMemory(), acked: map[format.Partition]map[int64]batch.Batch{}}
+		r := &rig{T: t, bucket: driver.NewMemory(), acked: map[format.Partition]map[int64]batch.Batch{}}
 		r.catalog = catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{} }, func() {})
 		r.must(r.bucket.Put(t.Context(), format.ClusterKey, [][]byte{format.Cluster{}.Encode()}))
 		defer func() {
@@ -71,7 +71,7 @@ func run(t *testing.T, story func(*rig)) {
 	})
 }
 
-func (r *rig) client() *storeio.Driver { return storeio.NewDriver(r.bucket, storeio.DriverOptions{}) }
+func (r *rig) client() *driver.Driver { return driver.NewDriver(r.bucket, driver.DriverOptions{}) }
 
 func (r *rig) must(err error) {
 	if r.Helper(); err != nil {
@@ -127,7 +127,7 @@ func (r *rig) wantTidy() {
 // A link is one node's way to the bucket. Once it is frozen, as by a pause, whatever is on it
 // stays there until it is thawed, and then goes on however late that is.
 type link struct {
-	*storeio.Memory
+	*driver.Memory
 	mu sync.Mutex
 	// freezes is asked about each request on its way to the store and on its way back.
 	freezes func(op store.Op, key string) bool
@@ -261,7 +261,7 @@ func (r *rig) takeOverDespite(f *fault) *owner { return r.takeOverLane(0, f) }
 
 func (r *rig) takeOverLane(id format.LaneID, f *fault) *owner {
 	o := &owner{rig: r, metrics: prometheus.NewRegistry(), link: &link{Memory: r.bucket, fault: f}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{} }, func() {})}
-	driver, logger := storeio.NewDriver(o.link, storeio.DriverOptions{}), slog.New(slog.NewTextHandler(r.Output(), nil))
+	driver, logger := driver.NewDriver(o.link, driver.DriverOptions{}), slog.New(slog.NewTextHandler(r.Output(), nil))
 	follower := fold.NewFollower(driver, id)
 	state, err := follower.TakeOver(r.Context(), 1, format.NewNonce())
 	r.must(err)

@@ -13,10 +13,10 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
-	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/part"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/part"
 )
 
 // soon are the settings of a compacted topic that is cleaned within seconds.

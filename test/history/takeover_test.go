@@ -10,7 +10,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
-	"driftlog/internal/verify"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/verify"
 )
 
 // keepBusy appends until the story ends, and so has the lane pack, merge, expire and collect. Its owner changes now and then.
@@ -35,7 +35,7 @@ func (r *rig) keepBusy(partitions ...format.Partition) (stop func()) {
 // verifyFrom audits over a link on which each request takes so much longer.
 func (r *rig) verifyFrom(l *link, delay time.Duration) *verify.Report {
 	l.delay = func(store.Op, string) time.Duration { return delay }
-	report, err := verify.Run(r.Context(), store.Impatient(storeio.NewDriver(l, storeio.DriverOptions{})), func(verify.Progress) {})
+	report, err := verify.Run(r.Context(), store.Impatient(driver.NewDriver(l, driver.DriverOptions{})), func(verify.Progress) {})
 	r.must(err)
 	return report
 }

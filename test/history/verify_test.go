@@ -9,8 +9,8 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
-	"driftlog/internal/verify"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/verify"
 )
 
 // layBucket leaves a bucket with a bit of everything: three epochs, packs and index pages, and
@@ -41,7 +41,7 @@ func TestVerifyPassesASoundBucketAndRefusesAnEmptyOne(t *testing.T) {
 		if report := r.verify(); len(report.Problems)+len(report.Doubts) > 0 || report.Events != 130+4*7 || report.Objects != len(r.keys("")) {
 			r.Fatalf("%+v", report)
 		}
-		empty := storeio.NewDriver(storeio.NewMemory(), storeio.DriverOptions{})
+		empty := driver.NewDriver(driver.NewMemory(), driver.DriverOptions{})
 		if _, err := verify.Run(r.Context(), empty, nil); !errors.Is(err, verify.ErrEmpty) {
 			r.Fatal(err)
 		}
@@ -63,7 +63,7 @@ func TestVerifyReadsThePagesOfManyShortRootsTogether(t *testing.T) {
 		time.Sleep(time.Second)
 
 		way := &link{Memory: r.bucket}
-		report, err := verify.Run(r.Context(), storeio.NewDriver(way, storeio.DriverOptions{}), func(verify.Progress) {})
+		report, err := verify.Run(r.Context(), driver.NewDriver(way, driver.DriverOptions{}), func(verify.Progress) {})
 		if r.must(err); len(report.Problems)+len(report.Doubts) > 0 || report.Events != count*packs {
 			r.Fatalf("%+v", report)
 		}

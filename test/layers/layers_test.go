@@ -17,56 +17,56 @@ const (
 	internalPrefix = "driftlog/internal/"
 )
 
-// layers lists the folders of internal/. Each may import only those after it. Tests may import anything.
+// layers lists the packages of internal/. Each may import only those after it. Tests may import anything.
 var layers = []string{
 	// Tools, which look at a cluster or a bucket from outside.
-	"cli",
-	"demo",
-	"doctor",
-	"verify",
-	"bench",
-	"localcluster",
-	"localstore",
+	"tools/cli",
+	"tools/demo",
+	"tools/doctor",
+	"tools/verify",
+	"tools/bench",
+	"tools/localcluster",
+	"tools/localstore",
 
 	// A node.
 	"console",
 	"node",
-	"kafka",
-	"workaround",
-	"transport",
-	"forward",
-	"reading",
-	"replica",
-	"feed",
-	"roles",
+	"kafka/api",
+	"kafka/compat",
+	"kafka/transport",
+	"serve/forward",
+	"serve/reading",
+	"serve/replica",
+	"serve/feed",
+	"cluster/roles",
 	"cluster",
-	"roster",
-	"routing",
-	"mesh",
-	"presence",
-	"links",
-	"placement",
-	"fitness",
-	"courier",
-	"transaction",
-	"group",
-	"deputy",
-	"shard",
+	"cluster/roster",
+	"cluster/routing",
+	"cluster/mesh",
+	"cluster/presence",
+	"cluster/links",
+	"cluster/placement",
+	"cluster/fitness",
+	"coordinator/courier",
+	"coordinator/transaction",
+	"coordinator/group",
+	"coordinator/deputy",
+	"coordinator/shard",
 	"catalog",
 	"auth",
-	"laneio",
-	"tail",
-	"lane",
-	"budget",
-	"chores",
-	"fold",
-	"producers",
-	"chain",
-	"archive",
-	"storeio",
+	"log/laneio",
+	"log/tail",
+	"log/lane",
+	"log/budget",
+	"log/chores",
+	"log/fold",
+	"log/producers",
+	"log/chain",
+	"log/archive",
+	"store/driver",
 	"tlsio",
 	"store",
-	"part",
+	"log/part",
 	"pause",
 	"timing",
 	"format",
@@ -75,16 +75,16 @@ var layers = []string{
 
 // strangers lists imports that point down and would still blur the design.
 var strangers = map[string][]string{
-	"kafka":   {"store", "storeio"},
-	"cluster": {"group", "shard"},
-	"roles":   {"group"},
-	"forward": {"cluster"},
-	"mesh":    {"presence"},
-	"bench":   {"node", "kafka", "cluster", "group", "shard", "catalog", "laneio", "tail", "lane", "chores", "fold", "producers", "chain", "archive"},
+	"kafka/api":     {"store", "store/driver"},
+	"cluster":       {"coordinator/group", "coordinator/shard"},
+	"cluster/roles": {"coordinator/group"},
+	"serve/forward": {"cluster"},
+	"cluster/mesh":  {"cluster/presence"},
+	"tools/bench":   {"node", "kafka/api", "cluster", "coordinator/group", "coordinator/shard", "catalog", "log/laneio", "log/tail", "log/lane", "log/chores", "log/fold", "log/producers", "log/chain", "log/archive"},
 }
 
 // loners import nothing of ours: they know nothing of topics, lanes or groups.
-var loners = []string{"cli", "transport", "workaround"}
+var loners = []string{"tools/cli", "kafka/transport", "kafka/compat"}
 
 func TestImportsPointDown(t *testing.T) {
 	for pkg, imports := range internalImports(t) {
@@ -116,9 +116,14 @@ func TestNoRigIsInTheBinary(t *testing.T) {
 	}
 }
 
+// helpers share the layer of the package that they are in.
+var helpers = []string{"auth/localca", "batch/batchtest"}
+
 func layerOf(pkg string) string {
-	layer, _, _ := strings.Cut(pkg, "/")
-	return layer
+	if slices.Contains(helpers, pkg) {
+		return path.Dir(pkg)
+	}
+	return pkg
 }
 
 // internalImports maps each package to those that it imports, all named by their paths within internal/.

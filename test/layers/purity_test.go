@@ -14,14 +14,14 @@ import (
 
 // pure are the packages that have no clock, socket, file, goroutine or randomness of their own, so that
 // the simulator can run them from a seed. Whatever they import from internal/ is held to the same.
-var pure = []string{"chain", "producers", "fold", "chores", "budget", "fitness", "lane", "links", "pause", "placement", "presence"}
+var pure = []string{"log/chain", "log/producers", "log/fold", "log/chores", "log/budget", "cluster/fitness", "log/lane", "cluster/links", "pause", "cluster/placement", "cluster/presence"}
 
 // pureFiles are the cores of packages that have their shells in them too.
 var pureFiles = []string{
-	"forward/core.go", "forward/link.go", "forward/routes.go", "forward/intake.go", "forward/wire.go",
-	"routing/view.go", "routing/map.go", "routing/readers.go", "routing/deputy.go", "routing/role.go",
-	"feed/supply.go", "feed/wire.go",
-	"replica/replica.go", "replica/feed.go", "replica/store.go", "replica/read.go", "replica/set.go", "replica/zones.go",
+	"serve/forward/core.go", "serve/forward/link.go", "serve/forward/routes.go", "serve/forward/intake.go", "serve/forward/wire.go",
+	"cluster/routing/view.go", "cluster/routing/map.go", "cluster/routing/readers.go", "cluster/routing/deputy.go", "cluster/routing/role.go",
+	"serve/feed/supply.go", "serve/feed/wire.go",
+	"serve/replica/replica.go", "serve/replica/feed.go", "serve/replica/store.go", "serve/replica/read.go", "serve/replica/set.go", "serve/replica/zones.go",
 }
 
 // harmless is all that they may import from outside internal/.
@@ -42,15 +42,15 @@ var impure = map[string][]string{
 
 // excused are the other imports that a file may have, by their beginnings.
 var excused = map[string][]string{
-	"format/names.go":    {"crypto/rand"},  // for NewNonce
-	"producers/table.go": {"hash/maphash"}, // nothing that can be seen depends on its seed
-	"archive/keys.go":    {"crypto/sha256"},
-	"batch/inflate.go":   {"runtime", "github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
-	"batch/deflate.go":   {"github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
+	"format/names.go":        {"crypto/rand"},  // for NewNonce
+	"log/producers/table.go": {"hash/maphash"}, // nothing that can be seen depends on its seed
+	"log/archive/keys.go":    {"crypto/sha256"},
+	"batch/inflate.go":       {"runtime", "github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
+	"batch/deflate.go":       {"github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
 }
 
 // coldReader is the one file with a clock that a pure package can reach. Package chain cannot.
-const coldReader = "archive/reader.go"
+const coldReader = "log/archive/reader.go"
 
 func TestPurePackagesHaveNoClockSocketOrGoroutine(t *testing.T) {
 	names := slices.Clone(pureFiles)
@@ -73,7 +73,7 @@ func TestPurePackagesHaveNoClockSocketOrGoroutine(t *testing.T) {
 }
 
 func TestTheProtocolImportsOnlyRequestsAndFormats(t *testing.T) {
-	if got, want := reachable(internalImports(t), "chain"), []string{"chain", "format", "store"}; !slices.Equal(got, want) {
+	if got, want := reachable(internalImports(t), "log/chain"), []string{"format", "log/chain", "store"}; !slices.Equal(got, want) {
 		t.Errorf("package chain reaches %v, want %v", got, want)
 	}
 }

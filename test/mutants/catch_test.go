@@ -23,8 +23,8 @@ const noOverlay = ""
 
 // unitTests are those of the packages that are mutated, the quickest first.
 var unitTests = []string{
-	"./internal/chain", "./internal/feed", "./internal/replica", "./internal/catalog", "./internal/forward", "./internal/lane", "./internal/archive", "./test/history",
-	"./internal/transaction", "./internal/group",
+	"./internal/log/chain", "./internal/serve/feed", "./internal/serve/replica", "./internal/catalog", "./internal/serve/forward", "./internal/log/lane", "./internal/log/archive", "./test/history",
+	"./internal/coordinator/transaction", "./internal/coordinator/group",
 }
 
 var (

@@ -11,7 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localstore"
 )
 
 // sampleTime is how long a rate is measured over.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/localcluster"
 )
 
 // quietBill is a cluster with far more nodes than its load needs, once the lanes that it began with have merged.

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos/network"
 )
 

@@ -16,9 +16,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/localcluster"
-	"driftlog/internal/placement"
+	"driftlog/internal/cluster/placement"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/localcluster"
 )
 
 // Kestrel at a hundredth has all of its nodes, lanes and partitions, and the faults of test/scale/machine. Its events, and each

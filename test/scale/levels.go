@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"driftlog/internal/format"
-	"driftlog/internal/localcluster"
 	"driftlog/internal/store"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/localcluster"
 )
 
 const (
@@ -51,7 +51,7 @@ func (r *rig) sampleLevels(ctx context.Context) (samples []sample, err error) {
 		name, value, _ := strings.Cut(setting, "=")
 		os.Setenv(name, value)
 	}
-	bucket, err := storeio.Open(ctx, r.StoreURL, storeio.OpenOptions{S3Endpoint: r.StoreEndpoint})
+	bucket, err := driver.Open(ctx, r.StoreURL, driver.OpenOptions{S3Endpoint: r.StoreEndpoint})
 	if err != nil {
 		return nil, err
 	}

@@ -15,8 +15,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/localcluster"
 	"driftlog/test/chaos/network"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/localcluster"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/localcluster"
 )
 
 const (

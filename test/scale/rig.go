@@ -17,10 +17,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
-	"driftlog/internal/storeio"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 )
 
 const (
@@ -206,7 +206,7 @@ func (r *rig) openStore(ctx context.Context) (bench.Store, error) {
 			os.Setenv(name, value) // the S3 client takes credentials from nowhere else
 		}
 	}
-	return storeio.Open(ctx, r.StoreURL, storeio.OpenOptions{S3Endpoint: r.StoreEndpoint})
+	return driver.Open(ctx, r.StoreURL, driver.OpenOptions{S3Endpoint: r.StoreEndpoint})
 }
 
 func (r *rig) printf(format string, args ...any) { fmt.Printf(r.scenario+": "+format+"\n", args...) }

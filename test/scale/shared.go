@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/localstore"
 )
 
 // A storeTrouble is one that all nodes share, so no node is better placed than another.

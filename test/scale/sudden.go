@@ -12,9 +12,9 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/bench"
-	"driftlog/internal/localcluster"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/bench"
+	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 )
 
 // These scenarios have what a user has: default settings, stock timeouts, no ramp and no warm-up.

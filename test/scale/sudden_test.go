@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"driftlog/internal/bench"
+	"driftlog/internal/tools/bench"
 )
 
 func secondsOf(figures ...int64) (seconds []bench.Second) {

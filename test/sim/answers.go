@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"driftlog/internal/archive"
 	"driftlog/internal/batch/batchtest"
-	"driftlog/internal/chain"
-	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/archive"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/pause"
 	"driftlog/internal/store"
 )

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"driftlog/internal/archive"
-	"driftlog/internal/fold"
+	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
-	"driftlog/internal/shard"
-	"driftlog/internal/verify"
+	"driftlog/internal/log/archive"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/tools/verify"
 )
 
 // audit checks that the bucket alone, as it is at this instant, gives a new node the whole truth.

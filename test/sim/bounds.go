@@ -7,9 +7,9 @@ import (
 
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/catalog"
+	"driftlog/internal/coordinator/group"
 	"driftlog/internal/format"
-	"driftlog/internal/group"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/lane"
 )
 
 // drawBounds gives one seed in four bounds that a few batches reach. It has a source of its own, so

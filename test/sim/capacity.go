@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"driftlog/internal/chain"
 	"driftlog/internal/cluster"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 )
 

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"driftlog/internal/chores"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/producers"
+	"driftlog/internal/log/chores"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/producers"
 	"driftlog/internal/store"
 )
 

@@ -10,12 +10,12 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/archive"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/catalog"
-	"driftlog/internal/chores"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/archive"
+	"driftlog/internal/log/chores"
+	"driftlog/internal/log/lane"
 )
 
 // This file is a run with compacted topics. Its judge is in compaction_truth.go.

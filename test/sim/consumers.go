@@ -4,10 +4,10 @@ import (
 	"errors"
 	"time"
 
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/replica"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/serve/replica"
 )
 
 // replicaLag is the promise: a replica that is current, or that says that there is nothing more, has all that its owner had acknowledged so long ago.

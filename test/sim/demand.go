@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"driftlog/internal/cluster"
+	"driftlog/internal/cluster/placement"
 	"driftlog/internal/format"
-	"driftlog/internal/placement"
 )
 
 // retireBound is for lanes to follow a load that has stopped.

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"driftlog/internal/chain"
-	"driftlog/internal/feed"
+	"driftlog/internal/cluster/links"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/links"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/serve/feed"
 )
 
 // This file stands in for the shells of package feed.

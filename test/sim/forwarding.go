@@ -7,10 +7,10 @@ import (
 
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/cluster"
+	"driftlog/internal/cluster/links"
 	"driftlog/internal/format"
-	"driftlog/internal/forward"
-	"driftlog/internal/lane"
-	"driftlog/internal/links"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/serve/forward"
 	"driftlog/internal/timing"
 )
 

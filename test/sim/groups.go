@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/coordinator/group"
+	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
-	"driftlog/internal/group"
-	"driftlog/internal/lane"
-	"driftlog/internal/shard"
+	"driftlog/internal/log/lane"
 )
 
 // A committer is a group that commits its position in one partition, and reads it back.

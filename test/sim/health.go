@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 )
 

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"driftlog/internal/cluster"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/roles"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/roles"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
 )
 
 const (

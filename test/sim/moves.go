@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
 )
 
 // failureDelay is the real node's pause after a step of a move that has failed.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"driftlog/internal/cluster"
+	"driftlog/internal/cluster/links"
 	"driftlog/internal/format"
-	"driftlog/internal/links"
 )
 
 // These are the real mesh's.

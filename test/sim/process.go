@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"driftlog/internal/lane"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/pause"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/forward"
-	"driftlog/internal/lane"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/serve/forward"
 )
 
 const (

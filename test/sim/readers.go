@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"driftlog/internal/archive"
-	"driftlog/internal/fold"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/archive"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 )
 

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"driftlog/internal/cluster"
-	"driftlog/internal/fold"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
-	"driftlog/internal/replica"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/serve/replica"
 	"driftlog/internal/timing"
 )
 

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"driftlog/internal/chain"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/lane"
 )
 
 // A fault is one way in which things go wrong. A seed has a random subset: with all of them at

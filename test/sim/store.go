@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 )
 

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
-	"driftlog/internal/forward"
-	"driftlog/internal/lane"
-	"driftlog/internal/part"
-	"driftlog/internal/transaction"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/part"
+	"driftlog/internal/serve/forward"
 )
 
 // This file is a run with transactions, and stands in for package courier. Its clients are in

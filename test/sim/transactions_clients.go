@@ -10,14 +10,14 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/batch/batchtest"
-	"driftlog/internal/deputy"
+	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/coordinator/group"
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
-	"driftlog/internal/forward"
-	"driftlog/internal/group"
-	"driftlog/internal/lane"
-	"driftlog/internal/part"
-	"driftlog/internal/shard"
-	"driftlog/internal/transaction"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/part"
+	"driftlog/internal/serve/forward"
 )
 
 // A job is an application that writes in transactions. It has one worker, but while faults last another may start

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"driftlog/internal/part"
+	"driftlog/internal/log/part"
 )
 
 // A transactionPath is a [rarePath] of the runs with transactions.

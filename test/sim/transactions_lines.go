@@ -7,10 +7,10 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"driftlog/internal/deputy"
+	"driftlog/internal/cluster/routing"
+	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/format"
-	"driftlog/internal/part"
-	"driftlog/internal/routing"
+	"driftlog/internal/log/part"
 )
 
 // This file is a transactional client's connections, and stands in for package deputy.

@@ -9,15 +9,15 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/archive"
 	"driftlog/internal/batch"
-	"driftlog/internal/fold"
+	"driftlog/internal/coordinator/group"
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
-	"driftlog/internal/group"
-	"driftlog/internal/lane"
-	"driftlog/internal/shard"
+	"driftlog/internal/log/archive"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
-	"driftlog/internal/transaction"
 )
 
 // A ledger is the [truth] of transactions. It knows nothing of shards or messages: only what clients asked, what they were

@@ -11,7 +11,7 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
-	"driftlog/internal/lane"
+	"driftlog/internal/log/lane"
 )
 
 // truth is what the log holds, as one who sees every put land and forgets nothing would say.

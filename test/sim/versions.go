@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/cluster/roster"
 	"driftlog/internal/format"
-	"driftlog/internal/roster"
 )
 
 // All simulated nodes are of one build. What is tested is that they write nothing too new, and

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"driftlog/internal/cli"
-	"driftlog/internal/localstore"
+	"driftlog/internal/tools/cli"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos"
 	"driftlog/test/chaos/check"
 	"driftlog/test/chaos/history"

@@ -1,0 +1,76 @@
+package links
+
+import (
+	"time"
+
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/format"
+)
+
+// A Message goes from one node to another. With nothing but a Digest and Signs, it is a ping.
+type Message struct {
+	// Digest sums up the statements that the sender has, so that a lost one is noticed.
+	Digest uint64
+	Signs  fitness.Signs
+	// Probe is a ping's time by its sender's clock, if that wants it back at once as an Echo. Arrived is not sent: the receiver's shell sets it.
+	Probe, Echo, Arrived time.Duration
+	Statements           []*format.Statement
+	// Offer is for [chain.Follower.Offer], from Lane's owner to its standby. No Table sees it.
+	Lane  format.LaneID
+	Offer []byte
+	// Release is for [roles.Ownerships.TakeRelease], and for no Table either.
+	Release []byte
+	// Errand is passed from link to link along Path, which begins with this link's receiver. Only the mesh sees these.
+	Path   []format.NodeID
+	Errand []byte
+}
+
+// IsPing is for a message that has neither an Offer nor a Release.
+func (m Message) IsPing() bool { return m.Echo == 0 && len(m.Statements) == 0 }
+
+// IsStale reports whether a connection is better made anew. Behind a long queue it would
+// go on showing that its peer lives, and bring word that the peer has given up only much later.
+func (m Message) IsStale() bool { return m.Echo != 0 && m.Arrived-m.Echo > WireSilence }
+
+// Everyone addresses every peer to which there is a connection, heard lately or not.
+const Everyone format.NodeID = 0
+
+// An Envelope is a message to be sent. It may be lost.
+type Envelope struct {
+	To      format.NodeID
+	Message Message
+}
+
+// Encode writes the message for a peer that speaks a version.
+func (m Message) Encode(e *format.Encoder, spoken format.Version) {
+	e.Uint(m.Digest)
+	if spoken.Has(format.HealthSigns) {
+		m.Signs.Encode(e)
+		fitness.EncodeDuration(e, m.Probe)
+		fitness.EncodeDuration(e, m.Echo)
+	}
+	format.EncodeList(e, m.Statements, func(e *format.Encoder, s *format.Statement) { e.Statement(s, spoken) })
+	e.Lane(m.Lane)
+	e.Bytes(m.Offer)
+	e.Bytes(m.Release)
+	if spoken.Has(format.Transactions) {
+		if format.EncodeList(e, m.Path, (*format.Encoder).Node); len(m.Path) > 0 {
+			e.Bytes(m.Errand)
+		}
+	}
+}
+
+func DecodeMessage(d *format.Decoder, spoken format.Version) Message {
+	m := Message{Digest: d.Uint()}
+	if spoken.Has(format.HealthSigns) {
+		m.Signs, m.Probe, m.Echo = fitness.DecodeSigns(d), fitness.DecodeDuration(d), fitness.DecodeDuration(d)
+	}
+	m.Statements = format.DecodeList(d, func(d *format.Decoder) *format.Statement { return d.Statement(spoken) })
+	m.Lane, m.Offer, m.Release = d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())
+	if spoken.Has(format.Transactions) {
+		if m.Path = format.DecodeList(d, (*format.Decoder).Node); len(m.Path) > 0 {
+			m.Errand = d.Raw(d.Len())
+		}
+	}
+	return m
+}

@@ -1,0 +1,184 @@
+// Package roles carries out what a node's view asks of it on each lane.
+//
+// A [Successor] does so on a lane that the node does not own: it follows the chain, watches it, or takes it over. An
+// [Ownership] does so on one that it owns: it pulses, hands over, and moves partitions. Both tell the [cluster.Core]
+// what came of that. They are sequential code with no timer or goroutine, which a node and the simulator each give a shell.
+package roles
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"driftlog/internal/cluster"
+	"driftlog/internal/cluster/routing"
+	"driftlog/internal/format"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/store"
+	"driftlog/internal/timing"
+)
+
+const (
+	// A standby that is far behind looks up to maxSkips times for the checkpoint that the owner
+	// writes for it, before it reads the slots instead. After each look it waits a round trip
+	// longer, and will put up with gapPerSkip more slots.
+	maxSkips   = 12
+	gapPerSkip = 8
+	// sealWait is for the seal that an owner offers just before it says that it is gone. That news
+	// comes by way of other nodes too, and may be first. Without the seal a takeover needs four round trips, not one.
+	sealWait = 30 * time.Millisecond
+)
+
+var (
+	// slowStep is how long a standby's step may take before its shell may have dropped the newest offers.
+	slowStep = store.Wait{RoundTrips: 2, Plus: 2 * time.Second}
+)
+
+// A Successor carries out a node's role on a lane that it does not own. It is a sequential procedure:
+// its shell gives it the owner's offers, passes on its news, waits for as long as Rest says, and calls Step.
+type Successor struct {
+	*fold.Follower
+	id    format.LaneID
+	self  format.NodeID
+	now   func() time.Duration
+	nonce func() format.Nonce
+
+	// role is the last step's, which asked for another by again.
+	role  routing.Role
+	again time.Duration
+
+	// looked is the epoch whose end has been seen in the store, and reported the last that Report called warm.
+	looked, reported format.Epoch
+	stepped          bool // since then
+
+	skips    int
+	watching bool
+	// quietSince is about when the end of the chain was first seen where it is now. If it is
+	// still there at stalledAt, the owner is taken for dead.
+	quietSince, stalledAt time.Duration
+}
+
+func NewSuccessor(client store.Client, id format.LaneID, self format.NodeID, now func() time.Duration, nonce func() format.Nonce) *Successor {
+	return &Successor{Follower: fold.NewFollower(client, id), id: id, self: self, now: now, nonce: nonce, looked: format.NoEpoch, reported: format.NoEpoch}
+}
+
+// Rest is how long there is nothing to do, unless the role changes or there is an offer.
+func (h *Successor) Rest(role routing.Role) time.Duration {
+	if role != h.role || h.HandedOver() || h.again == lane.Never && h.Behind() {
+		return 0
+	}
+	return max(0, h.again-h.now())
+}
+
+// Step does what a role asks for now, given the store's usual latency. If that wins the lane, it
+// returns the state, and the successor is spent.
+func (h *Successor) Step(ctx context.Context, role routing.Role, latency time.Duration) (won *fold.State, err error) {
+	was, began := h.role.Action, h.now()
+	h.watching = h.watching && (role.Fading || !h.role.Fading) // an owner that is given longer is given all of it
+	if h.role, h.stepped = role, true; was == routing.Follow && role.Action == routing.Take && !h.HandedOver() {
+		h.again = began + sealWait
+		return nil, nil
+	}
+	if won, h.again, err = h.step(ctx, role, latency); err != nil || h.now()-began > slowStep.At(latency) {
+		h.looked = format.NoEpoch
+	}
+	return won, err
+}
+
+// warm is the epoch at whose end the successor is, or NoEpoch. A checkpoint alone says nothing of the
+// end, and the offers that came during a step may show that it has moved on.
+func (h *Successor) warm() format.Epoch {
+	if h.Behind() || h.State().Next.Epoch != h.looked {
+		return format.NoEpoch
+	}
+	return h.looked
+}
+
+// HasNews reports whether Report is due.
+func (h *Successor) HasNews() bool { return h.stepped || h.warm() != h.reported }
+
+// Report tells the core what the successor has learnt. Its shell gives it all waiting offers first.
+func (h *Successor) Report(c *cluster.Core) {
+	h.stepped, h.reported = false, h.warm()
+	c.SetWarm(h.id, h.reported)
+	if state := h.State(); state != nil {
+		c.Observed(h.id, state.Next.Epoch, state.Owner)
+	}
+}
+
+func (h *Successor) step(ctx context.Context, role routing.Role, latency time.Duration) (won *fold.State, again time.Duration, err error) {
+	h.watching = h.watching && counts(role, latency)
+	switch state := h.State(); {
+	case h.HandedOver():
+		return h.takeOver(ctx)
+	case role.Action == routing.Take && state != nil && state.Next.Epoch == role.Epoch:
+		return h.takeOver(ctx)
+	case role.Action == routing.Follow && !role.Fading && h.warm() != format.NoEpoch && state.Next.Epoch >= role.Epoch:
+		h.skips = 0
+		return nil, lane.Never, nil
+	case role.Action == routing.Follow && h.FarBehind((h.skips+1)*gapPerSkip) && h.skips < maxSkips:
+		h.skips++
+		began := h.now()
+		return nil, began + time.Duration(h.skips)*max(latency, timing.Tick), h.SkipAhead(ctx)
+	case h.watching && role.Action == routing.Watch && state != nil && state.Next.Epoch == role.Epoch && h.now() >= h.stalledAt:
+		// The last look is the seal itself, which loses to an owner that has moved on.
+		h.watching = false
+		if sealed, err := h.SealNext(ctx); !sealed {
+			return nil, h.now(), err
+		}
+		return h.takeOver(ctx)
+	}
+	return h.look(ctx, role, latency)
+}
+
+// counts reports whether a chain's stall counts against its owner.
+func counts(role routing.Role, latency time.Duration) bool {
+	return role.Fading || role.Action == routing.Watch && role.Patience.At(latency) > 0
+}
+
+// look reads the chain to its end, no more often than an owner pulses, and works out when a watched one will count as stalled.
+func (h *Successor) look(ctx context.Context, role routing.Role, latency time.Duration) (won *fold.State, again time.Duration, err error) {
+	began := h.now()
+	progress, err := h.CatchUp(ctx)
+	ended := h.now()
+	if err != nil {
+		h.watching = false
+		return nil, ended, err
+	}
+	switch h.looked = h.State().Next.Epoch; {
+	case role.Action != routing.Watch && !role.Fading:
+		return nil, began + chain.PulseInterval, nil
+	case progress.Ownerless && role.Action == routing.Watch:
+		return h.takeOver(ctx)
+	case !progress.Advanced && !h.watching && role.Patience.At(latency) > cluster.ShortPatience.At(latency):
+		// A standby that missed offers may be watching a collected slot. Rule 3 would say so
+		// too, but only after a wait that would then have to be repeated.
+		if behind, err := h.Recheck(ctx); behind || err != nil {
+			return nil, h.now(), err
+		}
+		fallthrough
+	case progress.Advanced || !h.watching || h.State().Next.Epoch != role.Epoch:
+		h.watching, h.quietSince = counts(role, latency), max(began, ended-latency)
+	}
+	// A store that is slow for us may be as slow for the owner. A look that finds more takes several rounds.
+	slowness := 2 * (ended - began)
+	if progress.Advanced {
+		slowness /= 2
+	}
+	h.stalledAt = h.quietSince + max(role.Patience.At(latency), cluster.ShortPatience.At(latency), 2*latency, slowness)
+	if h.watching && role.Action == routing.Watch && h.stalledAt < ended+latency {
+		return nil, h.stalledAt, nil // rather than be in the middle of a look by then
+	}
+	return nil, began + chain.PulseInterval, nil
+}
+
+func (h *Successor) takeOver(ctx context.Context) (*fold.State, time.Duration, error) {
+	h.watching = false
+	state, err := h.TakeOver(ctx, h.self, h.nonce())
+	if errors.Is(err, chain.ErrOvertaken) {
+		err = nil
+	}
+	return state, h.now(), err
+}

@@ -1,0 +1,109 @@
+package roles
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"driftlog/internal/cluster"
+	"driftlog/internal/cluster/routing"
+	"driftlog/internal/format"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/store"
+	"driftlog/internal/store/driver"
+)
+
+// To a standby that has missed its offers, a collected slot looks like the end of a stalled chain.
+func TestAStandbyWhoseNextSlotIsCollectedWaitsOutOnlyOneStall(t *testing.T) {
+	ctx, bucket := t.Context(), driver.NewMemory()
+	client, nonce := driver.NewDriver(bucket, driver.DriverOptions{}), format.NewNonce()
+	owned, err := fold.NewFollower(client, 0).TakeOver(ctx, 1, nonce)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var now time.Duration
+	successor := NewSuccessor(client, 0, 2, func() time.Duration { return now }, format.NewNonce)
+	_, err = successor.CatchUp(ctx)
+
+	for range 100 { // segments that have come and gone
+		err = errors.Join(err, owned.Apply(&format.Segment{At: owned.Next, Nonce: nonce}))
+	}
+	if _, failure := fold.WriteCheckpoint(ctx, client, format.DefaultBounds, new(sync.Mutex), owned); err != nil || failure != nil {
+		t.Fatal(err, failure)
+	}
+
+	var won *fold.State
+	for role := (routing.Role{Action: routing.Watch, Patience: cluster.LongPatience}); won == nil && err == nil; {
+		now += successor.Rest(role)
+		won, err = successor.Step(ctx, role, 0)
+	}
+	if err != nil || now >= 2*cluster.LongPatience.At(0) {
+		t.Fatalf("the takeover ended after %v with %v", now, err)
+	}
+}
+
+func TestAStandbyThatHasOnlyLoadedACheckpointIsNotWarm(t *testing.T) {
+	ctx := t.Context()
+	client, nonce := driver.NewDriver(driver.NewMemory(), driver.DriverOptions{}), format.NewNonce()
+	owned, err := fold.NewFollower(client, 0).TakeOver(ctx, 1, nonce)
+	if err != nil {
+		t.Fatal(err)
+	}
+	commit := func() []byte {
+		segment := &format.Segment{At: owned.Next, Nonce: nonce}
+		put := store.Do(ctx, client, store.Request{Op: store.Put, Key: format.SlotKey(0, segment.At), Body: [][]byte{segment.Head()}})
+		if err := errors.Join(put.Err, owned.Apply(segment)); err != nil {
+			t.Fatal(err)
+		}
+		return segment.Head()
+	}
+	commit()
+	if _, err := fold.WriteCheckpoint(ctx, client, format.DefaultBounds, new(sync.Mutex), owned); err != nil {
+		t.Fatal(err)
+	}
+	for range 100 {
+		commit()
+	}
+
+	core, successor := cluster.NewCore(format.Statement{ID: 2}, 0), NewSuccessor(client, 0, 2, func() time.Duration { return 0 }, format.NewNonce)
+	warm := func() bool {
+		if successor.HasNews() {
+			successor.Report(core)
+		}
+		core.Settle()
+		return len(core.View().Self.Warm) > 0
+	}
+	for !warm() {
+		if _, err := successor.Step(ctx, routing.Role{Action: routing.Follow}, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if at := successor.State().Next; at != owned.Next {
+		t.Fatalf("it is warm at %v, and the lane ends at %v", at, owned.Next)
+	}
+	commit() // whose offer is lost
+	if err := successor.Offer(commit()); err != nil || warm() {
+		t.Fatalf("it is warm after a gap in the offers (%v)", err)
+	}
+}
+
+func TestAStandbyWaitsAMomentForASealThatNewsOfTheReleaseHasOvertaken(t *testing.T) {
+	ctx, client := t.Context(), driver.NewDriver(driver.NewMemory(), driver.DriverOptions{})
+	owned, err := fold.NewFollower(client, 0).TakeOver(ctx, 1, format.NewNonce())
+	if err != nil {
+		t.Fatal(err)
+	}
+	successor, take := NewSuccessor(client, 0, 2, func() time.Duration { return 0 }, format.NewNonce), routing.Role{Action: routing.Take}
+	for _, role := range []routing.Role{{Action: routing.Follow}, {Action: routing.Follow}, take} {
+		if won, err := successor.Step(ctx, role, 0); won != nil || err != nil {
+			t.Fatalf("as %v it won %v: %v", role.Action, won, err)
+		}
+	}
+	if rest := successor.Rest(take); rest != sealWait {
+		t.Fatalf("it rests for %v", rest)
+	}
+	if err := successor.Offer(format.Seal{At: owned.Next}.Encode()); err != nil || successor.Rest(take) > 0 {
+		t.Fatalf("it rests with the seal in hand (%v)", err)
+	}
+}

@@ -1,0 +1,204 @@
+// Package roster is what nodes keep about themselves in the store: the cluster's record, their broker ids and their heartbeats.
+//
+// It is how they find each other, and how they show that they live when the network fails them. All of it is
+// sequential code, with no timer or goroutine. Package presence draws the conclusions.
+package roster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"driftlog/internal/cluster/presence"
+	"driftlog/internal/cluster/routing"
+	"driftlog/internal/format"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/store"
+)
+
+// These intervals set what an idle node costs:
+// a put and a list every ten seconds and a get every second come to $3.70 a month.
+const (
+	quietInterval = 10 * time.Second
+	// An isolated owner yields after beatsToProveLife of these, and its last events must be readable within 2 s.
+	AlertBeatInterval = 200 * time.Millisecond
+	alertListInterval = 2 * time.Second
+	// A heartbeat that is older than staleAfter by the store's clock is not read, and one older
+	// than deleteAfter is deleted. A node that was only paused writes its own again.
+	staleAfter, deleteAfter = 25 * time.Second, 2 * time.Minute
+	// maxHeartbeatsRead bounds one round of reads.
+	maxHeartbeatsRead = 64
+	// maxNodesListed is ten times the largest cluster that has been tried.
+	maxNodesListed = 3000
+)
+
+// An Observer is told what the roster finds, as a [presence.Table] is.
+type Observer interface {
+	Listed()
+	ReadHeartbeat(format.Heartbeat)
+	Knocked()
+	KnockLanded()
+}
+
+// A Roster is a node's dealings with the heartbeats, as sequential procedures.
+type Roster struct {
+	Client store.Client
+	Build  format.Build
+	View   func() *routing.View
+	// Update gives the node's core an event.
+	Update func(event func(Observer))
+	// Serving reports whether some client has reached the node lately.
+	Serving func() bool
+	Logger  *slog.Logger
+	// Report returns what runs the rounds of a chore, and reports their failures. It may be nil.
+	Report func(chore string) func(round func() error) error
+
+	// Each of these belongs to one task.
+	beats     uint64
+	lastKnock []byte
+	// dead are the keys that list has found for clearDead.
+	dead atomic.Pointer[[]string]
+}
+
+// A Task is a procedure to repeat, at one of two intervals from start to start.
+type Task struct {
+	Run          func(context.Context)
+	Quiet, Alert time.Duration
+}
+
+// Due reports whether to run a task that last started so long ago.
+func (t Task) Due(since time.Duration, v *routing.View) bool {
+	return since >= t.Quiet || since >= t.Alert && v.Alert
+}
+
+// Listener is the task to run from the node's start, beside Join.
+func (r *Roster) Listener() Task {
+	return Task{r.listen, presence.KnockInterval, presence.KnockInterval}
+}
+
+// Join makes the node known, and returns the other tasks, which run side by side from then on.
+// Of two nodes that write and then list, at least one finds the other.
+func (r *Roster) Join(ctx context.Context) []Task {
+	r.beat(ctx)
+	list := r.reported("list-heartbeats", r.list)
+	list(ctx)
+	return []Task{
+		{r.beat, quietInterval, AlertBeatInterval},
+		{list, quietInterval, alertListInterval},
+		{r.reported("clear-heartbeats", r.clearDead), quietInterval, quietInterval},
+		{r.reported("read-heartbeats", r.readUnreachable), lane.Never, AlertBeatInterval},
+		{r.knock, lane.Never, 0},
+	}
+}
+
+func (r *Roster) reported(chore string, round func(context.Context) error) func(context.Context) {
+	report := func(round func() error) error { return round() }
+	if r.Report != nil {
+		report = r.Report(chore)
+	}
+	return func(ctx context.Context) { _ = report(func() error { return round(ctx) }) }
+}
+
+// beat writes this node's heartbeat. While the store is away the put stays outstanding, which
+// is how the node notices it come back.
+func (r *Roster) beat(ctx context.Context) {
+	r.beats++
+	heartbeat := format.Heartbeat{Statement: r.View().Self, Beat: r.beats, Serving: r.Serving(), Build: r.Build}
+	r.put(ctx, format.HeartbeatKey(heartbeat.Statement.ID), heartbeat.Encode())
+}
+
+func (r *Roster) put(ctx context.Context, key string, object []byte) bool {
+	return store.Do(ctx, r.Client, store.Request{Op: store.Put, Class: store.Flush, Key: key, Body: [][]byte{object}}).Err == nil
+}
+
+// list finds the nodes that this node has not heard of, and the long dead.
+func (r *Roster) list(ctx context.Context) error {
+	listing := store.Do(ctx, r.Client, store.Request{Op: store.List, Class: store.Flush, Key: format.HeartbeatsPrefix, Limit: maxNodesListed})
+	if listing.Err != nil {
+		return listing.Err
+	}
+	var strangers []format.NodeID
+	var dead []string
+	view := r.View()
+	now := listedAt(listing.Objects, view.Self.ID, r.Client.Time())
+	for _, object := range listing.Objects {
+		id, err := format.ParseHeartbeatKey(object.Key)
+		switch age := now.Sub(object.Modified); {
+		case err != nil || slices.ContainsFunc(view.Nodes, func(m *format.Statement) bool { return m.ID == id }):
+		case age > deleteAfter:
+			dead = append(dead, object.Key, format.TrialKey(id))
+		case age < staleAfter:
+			strangers = append(strangers, id)
+		}
+	}
+	err := r.readHeartbeats(ctx, strangers)
+	r.Update(Observer.Listed)
+	r.dead.Store(&dead)
+	return err
+}
+
+// listedAt is the time by the clock that has dated the heartbeats. An answer's date may be a proxy's, or in doubt,
+// so it counts only as far as this node's own heartbeat bears it out.
+func listedAt(heartbeats []store.Object, self format.NodeID, date time.Time) time.Time {
+	i := slices.IndexFunc(heartbeats, func(o store.Object) bool { return o.Key == format.HeartbeatKey(self) })
+	if i < 0 {
+		return time.Time{} // so that none is taken for dead
+	}
+	own := heartbeats[i].Modified
+	return own.Add(min(max(date.Sub(own), 0), quietInterval+2*store.DateGrain))
+}
+
+// clearDead is a task of its own because its class may wait for long when the store throttles.
+func (r *Roster) clearDead(ctx context.Context) (err error) {
+	if dead := r.dead.Swap(nil); dead != nil && len(*dead) > 0 {
+		_, err = store.DeleteAll(ctx, r.Client, *dead)
+	}
+	return err
+}
+
+func (r *Roster) readUnreachable(ctx context.Context) error {
+	return r.readHeartbeats(ctx, r.View().Sought)
+}
+
+// readHeartbeats goes on without those that the store will not serve.
+func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID) (failure error) {
+	var pending []store.Pending
+	for _, id := range ids[:min(len(ids), maxHeartbeatsRead)] {
+		pending = append(pending, r.Client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.HeartbeatKey(id), Impatient: true}))
+	}
+	for i, p := range pending {
+		result := p.Wait()
+		if failure = cmp.Or(failure, result.Err); !result.Found {
+			continue
+		}
+		heartbeat, err := format.DecodeHeartbeat(result.Data)
+		if err != nil {
+			r.Logger.Warn("cannot read a heartbeat", "err", format.InObject(format.HeartbeatKey(ids[i]), err))
+			continue
+		}
+		r.Update(func(o Observer) { o.ReadHeartbeat(heartbeat) })
+	}
+	return failure
+}
+
+// listen looks for a knock. It is also what tells a node with no lanes that the store has gone.
+func (r *Roster) listen(ctx context.Context) {
+	result := store.Do(ctx, r.Client, store.Request{Op: store.Get, Class: store.Flush, Key: format.KnockKey})
+	if result.Err != nil {
+		return
+	}
+	if r.lastKnock != nil && !bytes.Equal(result.Data, r.lastKnock) {
+		r.Update(Observer.Knocked)
+	}
+	r.lastKnock = append([]byte{}, result.Data...)
+}
+
+func (r *Roster) knock(ctx context.Context) {
+	if r.View().Knock && r.put(ctx, format.KnockKey, format.EncodeKnock(format.NewNonce())) {
+		r.Update(Observer.KnockLanded)
+	}
+}

@@ -1,0 +1,66 @@
+package deputy
+
+import (
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/log/part"
+	"driftlog/internal/pause"
+)
+
+// Memory charges some bytes to the node's memory for requests. It does not wait, and returns nil if there is far too little.
+type Memory func(bytes int) (release func())
+
+// An Origin is the client's request that some requests to shards are for.
+type Origin struct {
+	// Permit is nil if the request changes nothing.
+	Permit *pause.Permit
+	Caller *auth.Session
+	// Gone is closed when the client's connection ends. It also tells one connection from another.
+	Gone <-chan struct{}
+	// Connection is set only for the requests that a tenant judges by it. At an owner it is on that node's clock.
+	Connection part.Connection
+
+	mu      sync.Mutex
+	closed  bool
+	charges []func()
+}
+
+// Close says that the client has had its answer. What is still held is dropped, and the owners' answers are charged no more.
+func (o *Origin) Close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, release := range o.charges {
+		release()
+	}
+	o.closed, o.charges = true, nil
+}
+
+// keep leaves a charge standing until Close.
+func (o *Origin) keep(release func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed {
+		release()
+	} else {
+		o.charges = append(o.charges, release)
+	}
+}
+
+// abandoned reports whether the client may have gone on without an answer.
+func (o *Origin) abandoned() bool {
+	select {
+	case <-o.Gone:
+		return true
+	default:
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.closed || o.Permit.Check() != nil
+}
+
+// ErrOldConnection refuses a request for the connection that it came on. It has had no
+// effect. The node that has that connection closes it, and a client that is alive tries again on a new one.
+var ErrOldConnection = kerr.NetworkException

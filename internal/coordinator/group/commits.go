@@ -1,0 +1,216 @@
+package group
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/format"
+)
+
+const (
+	expiryInterval = time.Minute
+	// minExpiryGap is between two expiry passes that count as two. Each new owner makes one at once.
+	minExpiryGap = expiryInterval / 2
+	// CommitRetention is how long an empty group keeps its commits. Kafka's 7 days would lose
+	// the place of a group whose events, kept for 14, are all still there.
+	CommitRetention = 30 * 24 * time.Hour
+	// bareGroupRetention is how long a group with no members and no commits is still listed.
+	bareGroupRetention = 10 * time.Minute
+)
+
+// A Commit is a group's position in a partition. Topic ids are never used again, so a topic
+// does not inherit the commits of an earlier one with its name.
+type Commit struct {
+	Partition   format.Partition
+	Offset      int64
+	LeaderEpoch int32
+	Metadata    string
+	// Unstable takes the place of the offset, in the answer to a fetch that asks for stable ones.
+	Unstable bool `cbor:",omitempty"`
+	// ByName says, in a request, that the client gave the topic's name and a node looked up its id. It is not kept.
+	ByName bool `cbor:",omitempty"`
+}
+
+// A CommitRequest stores commits. Its answer is an []error, one for each.
+type CommitRequest struct {
+	Group   string
+	From    Identity
+	Commits []Commit
+}
+
+func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
+	if anyTooLong(r.Group) { // Kafka lets old clients commit under the empty name
+		return kerr.InvalidGroupID
+	}
+	if m.groups[r.Group] == nil && r.From.Generation >= 0 {
+		return kerr.GroupIDNotFound
+	}
+	if m.hear(r.Group, r.From.Member); m.state.Swamped() || m.behind() {
+		return kerr.CoordinatorLoadInProgress
+	}
+	g := m.group(r.Group)
+	if r.From.Generation >= 0 || !g.membership.empty() {
+		if err := g.membership.admitCommit(r.From, r.Commits); err != nil {
+			return err
+		}
+	}
+	errs := make([]error, len(r.Commits))
+	for i, commit := range r.Commits {
+		errs[i] = g.commit(commit)
+	}
+	if slices.Contains(errs, nil) && g.membership.empty() {
+		g.noteUse()
+		g.save()
+	}
+	if m.state.PutOff() {
+		return kerr.CoordinatorLoadInProgress // those that fitted are kept, as if the answer had been lost
+	}
+	m.answer(ticket, errs)
+	return nil
+}
+
+// admit makes a request's commit fit to keep, or refuses it. The node that looked up its topic may have been
+// behind this one, and the name be another topic's by now.
+func (m *machine) admit(commit *Commit) error {
+	byName := commit.ByName
+	switch commit.ByName = false; {
+	case len(commit.Metadata) > maxMetadataBytes:
+		return kerr.OffsetMetadataTooLarge
+	case byName && m.topics.TopicDeleted(commit.Partition.Topic):
+		return kerr.UnknownTopicOrPartition
+	}
+	return nil
+}
+
+func (g *group) commit(commit Commit) error {
+	if err := g.machine.admit(&commit); err != nil {
+		return err
+	}
+	key, value := commitKey(g.name, commit.Partition), encodeCommit(commit)
+	// An offset's encoding grows as it rises, which must not stop a group in a full shard.
+	old, replaces := g.commits[commit.Partition]
+	grows := !replaces || len(commit.Metadata) > len(old.Metadata)
+	if grows && !g.hasRoomToKeep(g.machine.state.Growth(key, value)) {
+		return kerr.InvalidCommitOffsetSize
+	}
+	g.commits[commit.Partition] = commit
+	g.machine.state.Put(key, value)
+	g.supersede(commit.Partition, len(g.pending[commit.Partition]))
+	return nil
+}
+
+// A FetchRequest reads commits. Its answer is a []Commit of those that exist: in the order of
+// Partitions, or with All in the order of topic ids and indexes.
+type FetchRequest struct {
+	Group      string
+	From       Identity
+	All        bool
+	Partitions []format.Partition
+	// Stable asks to be told of the partitions in which a transaction has an offset pending.
+	Stable bool
+}
+
+func (r FetchRequest) apply(m *machine, ticket shard.Ticket) error {
+	g := m.group(r.Group)
+	if err := g.membership.admitFetch(r.From); err != nil {
+		return err
+	}
+	partitions := r.Partitions
+	if r.All {
+		partitions = slices.AppendSeq(slices.Collect(maps.Keys(g.commits)), maps.Keys(g.pending))
+		slices.SortFunc(partitions, format.Partition.Compare)
+		partitions = slices.Compact(partitions)
+	}
+	commits := slices.Grow([]Commit(nil), min(len(partitions), len(g.commits)))
+	for _, p := range partitions {
+		if r.Stable && len(g.pending[p]) > 0 {
+			commits = append(commits, Commit{Partition: p, Offset: -1, LeaderEpoch: -1, Unstable: true})
+		} else if commit, ok := g.commits[p]; ok {
+			commits = append(commits, commit)
+		}
+	}
+	m.answer(ticket, commits)
+	return nil
+}
+
+// A DeleteCommitsRequest deletes commits in topics that no member subscribes to. Its answer is
+// an []error, one for each partition.
+type DeleteCommitsRequest struct {
+	Group      string
+	Partitions []format.Partition
+}
+
+func (r DeleteCommitsRequest) apply(m *machine, ticket shard.Ticket) error {
+	g, err := m.existingGroup(r.Group)
+	if err != nil {
+		return err
+	}
+	subscribed, err := g.membership.subscribedTopics()
+	if err != nil {
+		return err
+	}
+	errs := make([]error, len(r.Partitions))
+	for i, p := range r.Partitions {
+		if topic := m.topics.TopicByID(p.Topic); topic != nil && subscribed[topic.Name] {
+			errs[i] = kerr.GroupSubscribedToTopic
+		} else {
+			g.dropCommit(p)
+			g.supersede(p, len(g.pending[p]))
+		}
+	}
+	m.answer(ticket, errs)
+	return nil
+}
+
+func (g *group) dropCommit(p format.Partition) {
+	delete(g.commits, p)
+	g.machine.state.Put(commitKey(g.name, p), nil)
+}
+
+func (g *group) dropCommits(unwanted func(format.Partition) bool) {
+	var partitions []format.Partition
+	for p := range g.commits {
+		if unwanted(p) {
+			partitions = append(partitions, p)
+		}
+	}
+	slices.SortFunc(partitions, format.Partition.Compare)
+	for _, p := range partitions {
+		g.dropCommit(p)
+	}
+}
+
+// expireOld drops the commits of deleted topics, and groups that have long been unused. That takes the
+// word of two expiry passes some time apart, so that one answer with a wrong date drops no commits.
+func (m *machine) expireOld() {
+	inDeletedTopic := func(p format.Partition) bool { return m.topics.TopicDeleted(p.Topic) }
+	since := m.storeTime.Sub(m.expiredAt)
+	m.awaitsExpiry = false
+	for _, g := range sortedValues(m.groups) {
+		g.dropCommits(inDeletedTopic)
+		g.save() // starts the idle time of a group that emptied while the store's time was unknown
+		if since >= minExpiryGap && g.abandonedBy(m.expiredAt) {
+			g.drop()
+		} else if g.abandonedBy(m.storeTime) {
+			m.awaitsExpiry = true
+		}
+	}
+	if since >= minExpiryGap || since < 0 {
+		m.expiredAt = m.storeTime
+	}
+	if m.awaitsExpiry {
+		m.saveClock()
+	}
+}
+
+func (g *group) abandonedBy(storeTime time.Time) bool {
+	retention := CommitRetention
+	if len(g.commits) == 0 {
+		retention = bareGroupRetention
+	}
+	return g.idleSince != 0 && len(g.parts) == 0 && g.machine.skew.Earliest(storeTime).After(time.Unix(g.idleSince, 0).Add(retention))
+}

@@ -1,0 +1,201 @@
+package group
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/format"
+	"driftlog/internal/log/part"
+)
+
+// Topics is the catalog, with a way to catch up with it.
+type Topics interface {
+	Catalog
+	// RefreshTopics returns once this node knows all that was in the catalog when it was called.
+	RefreshTopics(ctx context.Context) error
+}
+
+// Config is what a Coordinator needs from its node.
+type Config struct {
+	Topics Topics
+	// Behind reports whether a lane that this node has taken has more of the catalog than Topics has. It must not wait. The default is never.
+	Behind func() bool
+	// StoreLatency is how long a trip to the store takes at present. It must not wait. The default is no time.
+	StoreLatency func() time.Duration
+	// Seed makes member ids repeatable, for a simulator. It is called whenever a shard opens. Leave it nil.
+	Seed func() [32]byte
+	// Deputy takes requests to other nodes' shards. Without one, they get NOT_COORDINATOR.
+	Deputy *deputy.Router
+	// Lists says which shards are in [Coordinator.List]. The default is those that are open.
+	Lists func(format.Shard) bool
+	// Send takes a message for a transaction's shard. It is called in a shard's turn, and must only queue it.
+	Send func(part.Message)
+	// Now is the clock of [part.Connection]. The default is the node's.
+	Now func() time.Time
+}
+
+// A Coordinator serves every group: from its shard if that is open on this node, and otherwise as its owner's
+// deputy. No method waits, unless it takes a context, and a group's requests take effect in the order of the calls.
+type Coordinator struct {
+	config   Config
+	machines shard.Machines[*machine]
+	origin   *deputy.Origin
+}
+
+// NewCoordinator makes groups a tenant of the host's shards.
+func NewCoordinator(host *shard.Host, config Config) *Coordinator {
+	if config.Seed == nil {
+		config.Seed = randomSeed
+	}
+	if config.Behind == nil {
+		config.Behind = func() bool { return false }
+	}
+	if config.StoreLatency == nil {
+		config.StoreLatency = func() time.Duration { return 0 }
+	}
+	if config.Lists == nil {
+		config.Lists = host.IsOpen
+	}
+	if config.Send == nil {
+		config.Send = func(part.Message) {}
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	return &Coordinator{config: config, origin: &deputy.Origin{Caller: auth.Unrestricted}, machines: shard.Admit(host, shard.Tenant[*machine]{
+		FirstKind: firstKind, LastKind: lastKind, Charge: recordBytes,
+		Load: func(state *shard.State, now shard.Time) (*machine, error) {
+			return newMachine(state, now, config)
+		},
+	})}
+}
+
+func randomSeed() (seed [32]byte) {
+	rand.Read(seed[:])
+	return seed
+}
+
+// For returns the same coordinator for one client's request, which gets NOT_COORDINATOR if its permit has run out.
+// That is checked in its turn at the shard, so nothing that is acknowledged after a pause comes before it.
+func (c *Coordinator) For(origin *deputy.Origin) *Coordinator {
+	return &Coordinator{c.config, c.machines, origin}
+}
+
+// Topics is the catalog by which commits are named.
+func (c *Coordinator) Topics() Topics { return c.config.Topics }
+
+// Each of these hands a request to its group's shard. The request's type says what it does.
+
+func (c *Coordinator) Join(r JoinRequest) shard.Pending[Joined] {
+	return ask[Joined](c, r.Group, r)
+}
+
+func (c *Coordinator) Sync(r SyncRequest) shard.Pending[Synced] {
+	return ask[Synced](c, r.Group, r)
+}
+
+func (c *Coordinator) Leave(r LeaveRequest) shard.Pending[[]error] {
+	return ask[[]error](c, r.Group, r)
+}
+
+func (c *Coordinator) Commit(r CommitRequest) shard.Pending[[]error] {
+	return ask[[]error](c, r.Group, r)
+}
+
+func (c *Coordinator) Pend(r PendRequest) shard.Pending[[]error] {
+	return ask[[]error](c, r.Group, r)
+}
+
+func (c *Coordinator) Fetch(r FetchRequest) shard.Pending[[]Commit] {
+	return ask[[]Commit](c, r.Group, r)
+}
+
+func (c *Coordinator) Delete(r DeleteRequest) shard.Pending[struct{}] {
+	return ask[struct{}](c, r.Group, r)
+}
+
+func (c *Coordinator) Heartbeat(r HeartbeatRequest) shard.Pending[struct{}] {
+	return ask[struct{}](c, r.Group, r)
+}
+
+func (c *Coordinator) DeleteCommits(r DeleteCommitsRequest) shard.Pending[[]error] {
+	return ask[[]error](c, r.Group, r)
+}
+
+func (c *Coordinator) Describe(r DescribeRequest) shard.Pending[Description] {
+	return ask[Description](c, r.Group, r)
+}
+
+func (c *Coordinator) ConsumerHeartbeat(r ConsumerHeartbeatRequest) shard.Pending[Standing] {
+	return ask[Standing](c, r.Group, r)
+}
+
+func (c *Coordinator) ConsumerDescribe(r ConsumerDescribeRequest) shard.Pending[ConsumerDescription] {
+	return ask[ConsumerDescription](c, r.Group, r)
+}
+
+// Hear takes messages from transactions' shards, for groups of one shard. They are dropped unless that is open here.
+func (c *Coordinator) Hear(id format.Shard, messages ...part.Message) {
+	c.machines.Tell(id, func(m *machine) {
+		for _, message := range messages {
+			m.hearOfPart(message)
+		}
+	})
+}
+
+// List returns the groups of the shards that this node lists, by name.
+func (c *Coordinator) List(ctx context.Context) ([]Listing, error) {
+	var asked []shard.Pending[[]Listing]
+	for id := range format.Shard(format.Shards) {
+		if c.config.Lists(id) {
+			asked = append(asked, askShard[[]Listing](c, id, ListRequest{}))
+		}
+	}
+	var all []Listing
+	for _, pending := range asked {
+		listings, err := pending.Wait(ctx)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, listings...)
+	}
+	slices.SortFunc(all, func(a, b Listing) int { return cmp.Compare(a.Group, b.Group) })
+	return all, nil
+}
+
+func ask[Answer any](c *Coordinator, group string, request Request) shard.Pending[Answer] {
+	return askShard[Answer](c, format.ShardOf(group), request)
+}
+
+func askShard[Answer any](c *Coordinator, id format.Shard, request Request) shard.Pending[Answer] {
+	if c.config.Deputy.Takes(id) {
+		return deputy.Ask[Answer](c.config.Deputy, id, c.origin, encodeRequest(request))
+	}
+	return askHere[Answer](c, id, request)
+}
+
+func askHere[Answer any](c *Coordinator, id format.Shard, request Request) shard.Pending[Answer] {
+	origin := c.origin
+	if beat, is := request.(ConsumerHeartbeatRequest); is && origin.Caller != auth.Unrestricted {
+		beat.MaySee = func(topic string) bool { return origin.Caller.Allows(auth.Describe, auth.Topic(topic)) }
+		request = beat
+	}
+	if pend, is := request.(PendRequest); is {
+		pend.connection = origin.Connection
+		request = pend
+	}
+	return shard.Ask[Answer](c.machines, id, func(m *machine, ticket shard.Ticket) error {
+		if origin.Permit.Check() != nil {
+			return kerr.NotCoordinator
+		}
+		return request.apply(m, ticket)
+	})
+}

@@ -1,0 +1,231 @@
+package transaction
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/format"
+	"driftlog/internal/log/part"
+)
+
+// A Request is one of this package's request types.
+type Request interface {
+	// apply is as for [shard.Ask].
+	apply(m *machine, ticket shard.Ticket, on part.Connection) error
+}
+
+// ValidID reports whether a transactional id can be stored.
+func ValidID(name string) bool { return name != "" && len(name) <= part.MaxIDBytes }
+
+// An InitRequest gives a producer an epoch, fences any other, and aborts what is open.
+// Its answer is an Epoch, and comes once the markers of all earlier transactions are committed.
+type InitRequest struct {
+	ID      string
+	Timeout time.Duration
+	// From is the epoch that the producer has had, or NoEpoch. With one, the request may be repeated.
+	From Epoch
+	// Spare is a producer id that nobody has.
+	Spare int64
+}
+
+func (r InitRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) error {
+	t := m.ids[r.ID]
+	switch {
+	case !ValidID(r.ID):
+		return kerr.InvalidRequest
+	case r.Timeout <= 0 || r.Timeout > MaxTimeout:
+		return kerr.InvalidTransactionTimeout
+	case !m.version.Has(format.Transactions), m.overworked(t):
+		return kerr.CoordinatorLoadInProgress
+	case t == nil:
+		// Ids leave free as much as they take, in the shard and on its node.
+		if !m.state.HasShare(m.idBytes + idOverheadBytes + len(r.ID)) {
+			m.state.NoteNoRoom(slog.String("transactional_id", r.ID))
+			return kerr.CoordinatorLoadInProgress
+		}
+		t = m.add(r.ID)
+		t.current, t.timeout = Epoch{r.Spare, 0}, r.Timeout
+	case r.From == NoEpoch, r.From == t.current:
+		t.fence()
+		t.previous, t.timeout = r.From, r.Timeout
+	case r.From != t.previous:
+		return kerr.ProducerFenced
+	}
+	t.rollOver(r.Spare)
+	t.save()
+	t.answerOnce(ticket, t.current, func(e *enlistment) bool { return e.outcome == undecided })
+	return nil
+}
+
+// overworked reports whether a request that would wait has to be put off. The id may be nil.
+func (m *machine) overworked(t *id) bool {
+	return m.state.Swamped() || m.state.Congested() || t != nil && len(t.waiters) >= maxWaiters
+}
+
+// An AddRequest comes before a transaction's first write to some places, unless it has an epoch of its own.
+// Its answer is a struct{}. It records nothing, and is answered from memory, unless a place has to be swept.
+type AddRequest struct {
+	ID     string
+	From   Epoch
+	Places []part.Place
+}
+
+func (r AddRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) error {
+	t := m.ids[r.ID]
+	if err := t.admit(r.From); err != nil {
+		return err
+	}
+	t.quiet = false
+	rest := r.Places // so that each answer to a sweep does not go through them all
+	ready := func() bool {
+		for len(rest) > 0 && (t.swept[rest[0]] || m.gone(rest[0])) {
+			rest = rest[1:]
+		}
+		return !t.tainted || len(rest) == 0
+	}
+	switch {
+	case ready():
+		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: struct{}{}})
+	case m.overworked(t):
+		return kerr.CoordinatorLoadInProgress
+	default:
+		t.wait(&waiter{ticket: ticket, answer: struct{}{}, ready: ready, places: r.Places})
+	}
+	return nil
+}
+
+// admit refuses all but the current epoch. The id may be nil.
+func (t *id) admit(from Epoch) error {
+	switch {
+	case t == nil, from.ProducerID != t.current.ProducerID && (from.ProducerID != t.previous.ProducerID || t.previous == NoEpoch):
+		return kerr.InvalidProducerIDMapping
+	case from != t.current, from.Number == spentEpoch:
+		return kerr.ProducerFenced
+	}
+	return nil
+}
+
+// An EndRequest commits or aborts. Its answer is the Epoch in which to go on.
+type EndRequest struct {
+	ID     string
+	From   Epoch
+	Commit bool
+	// OwnEpoch says that each of the producer's transactions has an epoch of its own (KIP-890).
+	OwnEpoch bool
+	// SentOnce says that the producer goes no further in its epoch unless this very request is answered. So it cannot be late, on any connection.
+	SentOnce bool
+	// Spare is a producer id that nobody has, if NeedsSpare.
+	Spare int64
+}
+
+// NeedsSpare reports whether the producer id may be out of epochs.
+func (r EndRequest) NeedsSpare() bool { return r.OwnEpoch && r.From.Number == spentEpoch-1 }
+
+func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) error {
+	t, wish := m.ids[r.ID], aborted
+	if r.Commit {
+		wish = committed
+	}
+	if t != nil && r.From != NoEpoch && r.From == t.previous && r.From == t.lastEpoch {
+		return r.repeat(t, ticket, wish)
+	}
+	switch err := t.admit(r.From); {
+	case err != nil:
+		return err
+	case m.overworked(t):
+		return kerr.CoordinatorLoadInProgress
+	case r.OwnEpoch:
+		t.end(wish)
+		t.raiseEpoch()
+		t.rollOver(r.Spare)
+		t.save()
+		m.state.Reply(shard.Reply{Ticket: ticket, Answer: t.current})
+		return nil
+	case !r.SentOnce && !t.gate.Pass(on, m.config.Now()):
+		return deputy.ErrOldConnection
+	case t.reverses(wish):
+		return kerr.InvalidTxnState
+	}
+	if t.end(wish); wish == aborted {
+		t.forgetSweeps()
+		t.tainted = true
+	}
+	t.save()
+	// The next transaction's first batch would join a part that is still open.
+	t.answerOnce(ticket, t.current, func(e *enlistment) bool { return e.outcome == undecided || e.heard })
+	return nil
+}
+
+// repeat answers for a transaction whose epoch has ended since.
+func (r EndRequest) repeat(t *id, ticket shard.Ticket, wish outcome) error {
+	switch {
+	case t.last == fenced && wish == committed:
+		return kerr.ProducerFenced
+	case t.last != fenced && t.last != wish:
+		return kerr.InvalidTxnState
+	case r.NeedsSpare():
+		t.rollOver(r.Spare)
+		t.save()
+	}
+	t.machine.state.Reply(shard.Reply{Ticket: ticket, Answer: t.current})
+	return nil
+}
+
+// reverses reports whether a wish contradicts the last outcome, and cannot be for a new transaction that has written nothing.
+// Such a transaction has had an AddRequest, which after an abort leaves a record.
+func (t *id) reverses(wish outcome) bool {
+	return t.lastEpoch == t.current && t.last != wish && !t.open() && (t.quiet || t.last == aborted && len(t.swept) == 0)
+}
+
+func (t *id) open() bool {
+	return !t.allParts(func(e *enlistment) bool { return e.outcome != undecided })
+}
+
+// end decides the transaction. The caller saves the id, and that record is the commit.
+func (t *id) end(o outcome) {
+	t.last, t.lastEpoch, t.quiet = o, t.current, true
+	ended := slices.DeleteFunc(t.sortedParts(), func(e *enlistment) bool { return e.outcome != undecided })
+	if len(ended) == 0 {
+		return
+	}
+	t.serial++
+	for _, e := range ended {
+		if e.outcome, e.due = o, never; o != committed {
+			t.savePart(e)
+		}
+	}
+	t.machine.state.Afterwards(func() {
+		t.machine.config.Ended(o == committed, o == fenced)
+		for _, e := range ended {
+			t.pursue(e)
+		}
+	})
+}
+
+// fence aborts what is open against its producer's will. In the same epoch, that producer would go on to commit the rest.
+func (t *id) fence() {
+	if t.open() {
+		t.end(fenced)
+	}
+	t.raiseEpoch()
+}
+
+func (t *id) raiseEpoch() {
+	if t.previous = t.current; t.current.Number < spentEpoch {
+		t.current.Number++
+	}
+	t.forgetSweeps()
+	t.tainted, t.gate = false, part.Gate{}
+}
+
+// rollOver comes before the current epoch is given to a producer.
+func (t *id) rollOver(spare int64) {
+	if t.current.Number == spentEpoch {
+		t.current = Epoch{spare, 0}
+	}
+}

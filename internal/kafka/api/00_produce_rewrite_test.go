@@ -1,0 +1,61 @@
+package api
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/batch/batchtest"
+)
+
+func (s *testServer) setForEvents(name, value string) {
+	if err := s.fake.ConfigureTopic(s.t.Context(), events(0).Topic, func(overrides map[string]string) { overrides[name] = value }, false); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func zstdOf(bytes int) []byte {
+	return batchtest.Seal(batchtest.Compress(batchtest.Draft(batchtest.Events(make([]byte, bytes))...), batch.Zstd))
+}
+
+func TestABatchIsHeldToTheTopicsLimitAsItIsStored(t *testing.T) {
+	s := startTCP(t)
+	s.setForEvents("compression.type", "uncompressed")
+	outcomes := s.dial().produce(produceRequest(13, "events", zstdOf(1000), zstdOf(2<<20)))
+	expectCode(t, "small", outcomes[0].ErrorCode, nil)
+	expectCode(t, "large", outcomes[1].ErrorCode, kerr.MessageTooLarge)
+	s.fake.change(func() {
+		if stored := s.fake.logs[events(0)][0]; !slices.Equal(stored[16:], eventOf(1000)[16:]) {
+			t.Errorf("stored %x", stored)
+		}
+	})
+}
+
+func TestARequestThatInflatesBeyondTheNodesMemoryIsStoredInPart(t *testing.T) {
+	const memoryBytes, batches = 8 << 20, 64
+	s := startOn(t, Config{MemoryBytes: memoryBytes}, listenTCP(t))
+	s.setForEvents("compression.type", "uncompressed")
+	s.fake.GrowTopic(t.Context(), events(0).Topic, batches, false)
+	stored := 0
+	for _, outcome := range s.dial().produce(produceRequest(13, "events", slices.Repeat([][]byte{zstdOf(1_000_000)}, batches)...)) {
+		if outcome.ErrorCode == 0 {
+			stored++
+		} else {
+			expectCode(t, "the rest", outcome.ErrorCode, kerr.NotLeaderForPartition)
+		}
+	}
+	if stored == 0 || stored*1_000_000 > memoryBytes*5/4 {
+		t.Errorf("%d were in memory at once", stored)
+	}
+}
+
+func TestAConsumerThatCannotReadZstdIsToldSo(t *testing.T) {
+	s := startTCP(t)
+	s.setForEvents("compression.type", "zstd")
+	c := s.dial()
+	c.append(eventOf(10))
+	expectCode(t, "v9", c.fetch(fetchRequestAt(9, 0))[0].ErrorCode, kerr.UnsupportedCompressionType)
+	expectCode(t, "v10", c.fetch(fetchRequestAt(10, 0))[0].ErrorCode, nil)
+}

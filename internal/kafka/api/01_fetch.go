@@ -1,0 +1,365 @@
+// Fetch, v4 to v18. Earlier versions cannot carry the record format that is stored.
+//
+// A fetch reads only when every earlier reply on its connection has been sent, so a connection
+// keeps at most one reply's worth of the lanes' memory alive.
+
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/transport"
+	"driftlog/internal/log/lane"
+)
+
+const (
+	fetchStorageErrorVersion = 6
+	fetchHintsVersion        = 16
+
+	// loadWait is how long a fetch that has nothing yet waits for data that is on its way from
+	// the store, even if the client asked for less. It is under the shortest usual request timeout.
+	loadWait = 750 * time.Millisecond
+
+	// fetchPartitionBytes is what a partition takes in a request or a session, and in the reply.
+	fetchPartitionBytes = 384
+)
+
+// fetchCost assumes a request full of wanted partitions, which cost the most for their bytes.
+func fetchCost(frameBytes int) int {
+	return goroutineBytes + frameBytes*fetchPartitionBytes/minFetchPartitionBytes
+}
+
+// A fetch is a Fetch request on its way to a reply.
+type fetch struct {
+	fetchRequest
+	server *Server
+	call   *call
+
+	partitions []*fetchPartition // to read, in order: the request's, or its session's
+	reads      []lane.Read       // one for each partition that exists
+	brokers    hintedBrokers
+	splices    []transport.Splice
+	routes     clientMap // once [reader.strays] has needed it
+}
+
+// fetchPool keeps the arrays, since a consumer asks about the same partitions many times a second.
+var fetchPool = sync.Pool{New: func() any { return new(fetch) }}
+
+// A fetchPartition is what a client wants of one partition, and what it has been told.
+type fetchPartition struct {
+	fetchKey
+	fetchPosition
+	// told is what the session's client last heard.
+	told offsets
+
+	// The outcome of the fetch at hand.
+	read   *lane.Read
+	code   int16
+	hint   leaderHint
+	detour detour
+}
+
+// offsets are a partition's first, its last stable one, and the one after its last.
+type offsets struct{ start, stable, end int64 }
+
+var noOffsets = offsets{-1, -1, -1}
+
+func offsetsOf(r *lane.Read) offsets { return offsets{r.Start, r.Stable(), r.End} }
+
+type fetchKey struct {
+	topic topicRef
+	index int32
+}
+
+type fetchPosition struct {
+	leaderEpoch int32
+	offset      int64
+	maxBytes    int32
+}
+
+func (s *Server) startFetch(c *call, body []byte) error {
+	f := fetchPool.Get().(*fetch)
+	f.server, f.call = s, c
+	if err := f.decode(body, c.version, c.flexible()); err != nil {
+		return err
+	}
+	held := goroutineBytes + f.footprint() + max(cap(f.reads)-len(f.wanted), 0)*fetchPartitionBytes // pooled arrays too
+	c.LowerCharge(held)
+	c.RaiseCharge(held)
+	c.FreeFrame()
+	f.maxBytes = min(f.maxBytes, s.transport.MaxReplyBytes())
+	f.minBytes = min(f.minBytes, f.maxBytes)
+	go f.run()
+	return nil
+}
+
+func (f *fetch) run() {
+	c := f.call
+	c.AwaitTurn()
+	c.conn.fetchedAt.Store(0)
+	f.maxBytes = min(f.maxBytes, max(c.conn.NextPortion(), f.minBytes))
+	session, incremental, code := c.conn.joinSession(f)
+	if code == 0 {
+		f.findPartitions()
+		f.steer()
+		f.nudge()
+		f.allowForBacklogs()
+		f.poll()
+		f.noteBacklogs()
+		f.topUp()
+		f.judge(session != nil)
+		f.withholdRevoked()
+		f.server.backend.Sent(f.reads)
+		code = f.refuseWhole()
+	}
+	f.encodeReply(code, session, incremental)
+	for _, p := range f.partitions {
+		p.read, p.code, p.hint, p.detour = nil, 0, leaderHint{}, detour{}
+	}
+	c.conn.fetchedAt.Store(int64(f.server.now()))
+	f.recycle()
+	c.Answer()
+}
+
+func (f *fetch) recycle() {
+	if !worthPooling(f.reads) || cap(f.wanted) > 2*cap(f.reads) {
+		return
+	}
+	f.dropBatches()
+	clear(f.wanted)
+	clear(f.splices)
+	*f = fetch{fetchRequest: fetchRequest{wanted: f.wanted[:0]}, reads: f.reads[:0], splices: f.splices[:0]}
+	fetchPool.Put(f)
+}
+
+func (f *fetch) findPartitions() {
+	ctx, cancel := f.call.conn.storeContext()
+	defer cancel()
+	finder := f.server.newTopicFinder(ctx, auth.Read)
+	f.reads = slices.Grow(f.reads, len(f.partitions))
+	anywhere := f.call.anywhere()
+	for _, p := range f.partitions {
+		var partition format.Partition
+		partition, p.code = finder.partition(p.topic, p.index)
+		if p.code == 0 && f.call.version < fetchZstdVersion && storesZstd(finder.last) {
+			p.code = kerr.UnsupportedCompressionType.Code
+		}
+		if p.code == 0 {
+			f.reads = f.reads[:len(f.reads)+1]
+			p.read = &f.reads[len(f.reads)-1]
+			*p.read = lane.Read{
+				Partition: partition, LeaderEpoch: p.leaderEpoch, Offset: p.offset,
+				MaxBytes: int(max(p.maxBytes, 0)), Consumer: f.call.conn.id, Committed: f.committed, Anywhere: anywhere, Batches: p.read.Batches,
+			}
+		}
+	}
+}
+
+// poll reads until there is something worth an answer, or the time is up.
+func (f *fetch) poll() {
+	f.server.config.Visits.polls.Add(1)
+	defer f.server.config.Visits.polls.Add(-1)
+	awaitedOwners, lastChance, charged := false, false, f.call.Charged()
+	for {
+		changed, found := f.readAll()
+		switch patience := f.patience(found); {
+		case !f.chargeForPieces(charged, found.bytes):
+		case found.misdirected && !found.served && !awaitedOwners:
+			// If a lane is changing hands, the answer is either this node or a useful hint.
+			awaitedOwners = true
+			f.awaitOwners()
+		case lastChance || patience <= 0:
+			f.call.conn.UsedPortion(found.bytes)
+			return
+		default:
+			f.dropBatches()
+			if found.loading {
+				lastChance = !f.await(context.Background(), changed, patience)
+			} else {
+				// Java and librdkafka ask where to go, and where to resume, on the connections that they fetch on.
+				f.call.conn.Hold(context.Background(), func(held context.Context) { lastChance = !f.await(held, changed, patience) })
+			}
+			if f.server.roll.Load().isNews() {
+				f.nudge()
+			}
+		}
+	}
+}
+
+// findings sum up one reading of all the partitions.
+type findings struct {
+	bytes                        int
+	failed, misdirected, loading bool
+	// served says that some partition is this node's, and should not wait for the others.
+	served bool
+	// endless says that some partition has no end to tell of yet. An answer would have to give it an error.
+	endless bool
+}
+
+func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
+	ctx, cancel := f.call.conn.storeContext()
+	defer cancel()
+	f.dropBatches()
+	waited := f.server.now() - f.call.Arrived()
+	for i := range f.reads {
+		f.reads[i].Waited = waited
+	}
+	changed = f.server.backend.Read(ctx, f.reads, f.maxBytes)
+	found.failed = len(f.reads) < len(f.partitions)
+	for i := range f.reads {
+		read := &f.reads[i]
+		found.bytes += read.Bytes
+		found.loading = found.loading || read.Loading
+		found.endless = found.endless || read.Loading && read.End < 0 && !f.leavesEndOpen(read)
+		found.failed, found.served = found.failed || read.Err != nil, found.served || read.Err == nil
+		found.misdirected = found.misdirected || misdirected(read.Err)
+	}
+	return changed, found
+}
+
+// leavesEndOpen reports whether a partition can be answered with no end and no error. These clients would back off from it after an error, and read its next events late.
+func (f *fetch) leavesEndOpen(read *lane.Read) bool {
+	return read.Undecided && (f.call.conn.gets(compat.OpenEnds) || f.mayBeKafkaJS())
+}
+
+// mayBeKafkaJS is for a client that takes no event from a reply in which any partition has an error, and joins its group anew.
+// Java before 2.4 looks the same but for its sessions, and would take none from a reply that leaves a partition out.
+func (f *fetch) mayBeKafkaJS() bool {
+	return f.call.looksLikeKafkaJS() && f.call.conn.inNoRow() && f.sessionEpoch == noSessionEpoch
+}
+
+func misdirected(err error) bool {
+	return err != nil && (errors.Is(err, lane.ErrNotOwner) || errors.Is(err, lane.ErrOldLeaderEpoch))
+}
+
+func (f *fetch) dropBatches() {
+	for i := range f.reads {
+		read := &f.reads[i]
+		clear(read.Batches)
+		read.Batches, read.Bytes, read.Aborts, read.Loading, read.Undecided, read.Err = read.Batches[:0], 0, nil, false, false, nil
+	}
+}
+
+// patience is how much longer the fetch should wait for more than it has found.
+func (f *fetch) patience(found findings) time.Duration {
+	waited := f.server.now() - f.call.Arrived()
+	switch {
+	case found.failed:
+		return 0
+	case found.bytes == 0 && found.loading:
+		return max(f.maxWait, loadWait) - waited
+	case found.endless && waited < loadWait:
+		return loadWait - waited
+	case found.bytes >= f.minBytes || f.isBehind():
+		return 0
+	}
+	return f.maxWait - waited
+}
+
+// isBehind reports whether a read stopped short of its partition's end. Waiting cannot add to it.
+func (f *fetch) isBehind() bool {
+	for i := range f.reads {
+		if read := &f.reads[i]; read.Bytes > 0 && len(read.Batches) > 0 {
+			last := read.Batches[len(read.Batches)-1]
+			if len(batch.From(last, read.Limit()-1)) == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// await reports false if the fetch must be answered now, though it has time left.
+// A nudge does not wait for its next fetch: the node that is absent may have the only partitions with anything to read.
+func (f *fetch) await(ctx context.Context, changed <-chan struct{}, patience time.Duration) bool {
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case <-changed:
+		return true
+	case <-f.server.roll.Load().news:
+		return true
+	case <-timer.C:
+	case <-ctx.Done():
+	case <-f.call.conn.Ending():
+	case <-f.call.conn.Hurry():
+	}
+	return false
+}
+
+func (f *fetch) awaitOwners() {
+	ctx, cancel := f.call.conn.storeContext()
+	defer cancel()
+	f.dropBatches()
+	awaitServers(ctx)
+}
+
+// judge turns the reads' errors into codes and hints.
+func (f *fetch) judge(inSession bool) {
+	var routes clientMap
+	// Without a session or any event, a reply with no error could be taken to say that there is nothing more.
+	carriesOn := inSession || slices.ContainsFunc(f.reads, func(r lane.Read) bool { return r.Bytes > 0 })
+	for _, p := range f.partitions {
+		if p.read != nil && p.read.Err == nil && p.read.End < 0 && !(carriesOn && f.leavesEndOpen(p.read)) {
+			p.code = codeRetry // there is no end to tell of yet
+		}
+		if p.read == nil || p.read.Err == nil {
+			continue
+		}
+		err := p.read.Err
+		p.code = partitionCode(err)
+		if misdirected(err) {
+			if routes.routes == nil {
+				routes = f.call.clientMap()
+			}
+			if f.sendBack(p, routes); f.call.version >= fetchHintsVersion {
+				p.hint = f.brokers.hint(routes, p.read.Partition)
+			}
+		}
+		if errors.Is(err, format.ErrDamaged) || errors.Is(err, lane.ErrNotServed) {
+			f.server.transport.Warn("cannot serve a fetch", "partition", p.read.Partition, "offset", p.offset, "err", err)
+			if f.call.version >= fetchStorageErrorVersion {
+				p.code = kerr.KafkaStorageError.Code
+			}
+		}
+	}
+}
+
+// withholdRevoked asks again, since a long poll can outlast the client's right to read, and a pause.
+func (f *fetch) withholdRevoked() {
+	if f.server.config.Guard == nil && !f.server.backend.InDoubt() {
+		return
+	}
+	caughtUp := f.call.conn.caughtUp() && !f.server.backend.InDoubt()
+	finder := f.call.conn.cachedTopicFinder(auth.Read)
+	for _, p := range f.partitions {
+		if _, code := finder.partition(p.topic, p.index); !caughtUp {
+			p.code, p.hint, p.detour = codeRetry, leaderHint{}, detour{}
+		} else if code == codeTopicDenied {
+			p.code, p.hint, p.detour = code, leaderHint{}, detour{}
+		}
+	}
+}
+
+// hasOpenEnd reports whether a partition has been left with no end and no error.
+func (p *fetchPartition) hasOpenEnd() bool { return p.code == 0 && !p.detour.taken && p.read.End < 0 }
+
+// outcome is what to tell the client. After an error it is no offsets and no batches.
+func (p *fetchPartition) outcome() (_ offsets, batches [][]byte) {
+	if p.code != 0 {
+		return noOffsets, nil
+	} else if p.detour.taken {
+		return p.detour.offsets, nil
+	}
+	return offsetsOf(p.read), p.read.Batches
+}

@@ -1,0 +1,152 @@
+package api
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+)
+
+// A fetchSession remembers a consumer's partitions, so that its requests and our replies need
+// name only those that changed (KIP-227).
+//
+// Kafka keeps sessions in a shared cache. Ours belong to a connection, one at most, so they need
+// no lock and no eviction, and nobody can use another's. Clients start a new session after they
+// reconnect anyway, and must always be ready to hear that theirs is gone.
+type fetchSession struct {
+	id, nextEpoch int32
+	partitions    []*fetchPartition // in the order of their turn to be read
+	byKey         map[fetchKey]*fetchPartition
+	charged       int // to its connection
+	// byID is how it knows its topics. A reply in a version that wants the other way cannot name them.
+	byID bool
+}
+
+const (
+	noSessionID     = 0
+	newSessionEpoch = 0
+	noSessionEpoch  = -1
+)
+
+// joinSession sets the partitions that a fetch reads. The session is nil if the client wants
+// none or there is no memory for one; a code other than 0 refuses the whole fetch.
+func (c *conn) joinSession(f *fetch) (session *fetchSession, incremental bool, code int16) {
+	if f.sessionEpoch == newSessionEpoch || f.sessionEpoch == noSessionEpoch {
+		return c.beginSession(f), false, 0
+	}
+	switch {
+	case c.session == nil || c.session.id != f.sessionID:
+		return nil, false, kerr.FetchSessionIDNotFound.Code
+	case c.session.nextEpoch != f.sessionEpoch:
+		return nil, false, kerr.InvalidFetchSessionEpoch.Code
+	case c.session.byID != f.namesTopicsByID():
+		return nil, false, kerr.FetchSessionTopicIDError.Code
+	case !c.updateSession(f):
+		return nil, false, kerr.FetchSessionIDNotFound.Code
+	}
+	return c.session, true, 0
+}
+
+func (f *fetch) namesTopicsByID() bool { return f.call.version >= fetchTopicIDVersion }
+
+func (c *conn) beginSession(f *fetch) *fetchSession {
+	if f.sessionEpoch == newSessionEpoch || f.sessionID == c.session.idOrNone() {
+		c.endSession()
+	}
+	if f.sessionEpoch == newSessionEpoch && len(f.wanted) > 0 {
+		c.session = &fetchSession{id: 1 + rand.Int32N(math.MaxInt32), byKey: make(map[fetchKey]*fetchPartition), byID: f.namesTopicsByID()}
+		if c.updateSession(f) {
+			return c.session
+		}
+	}
+	f.partitions = make([]*fetchPartition, len(f.wanted))
+	for i := range f.wanted {
+		f.partitions[i] = &f.wanted[i]
+	}
+	return nil
+}
+
+// updateSession applies a request. It ends the session, and reports false, if that outgrows the memory.
+func (c *conn) updateSession(f *fetch) bool {
+	s := c.session
+	for i := range f.wanted {
+		wanted := &f.wanted[i]
+		if known := s.byKey[wanted.fetchKey]; known != nil {
+			known.fetchPosition = wanted.fetchPosition
+			continue
+		}
+		if !c.TryKeep(wanted.sessionBytes()) {
+			c.endSession()
+			return false
+		}
+		added := &fetchPartition{fetchKey: wanted.fetchKey, fetchPosition: wanted.fetchPosition, told: noOffsets}
+		s.byKey[added.fetchKey], s.partitions = added, append(s.partitions, added)
+		s.charged += added.sessionBytes()
+	}
+	for _, key := range f.forgotten {
+		if s.byKey[key] != nil {
+			delete(s.byKey, key)
+			c.Forget(key.sessionBytes())
+			s.charged -= key.sessionBytes()
+		}
+	}
+	if len(s.byKey) < len(s.partitions) {
+		s.partitions = slices.DeleteFunc(s.partitions, func(p *fetchPartition) bool { return s.byKey[p.fetchKey] == nil })
+		s.shrink()
+	}
+	s.nextEpoch = s.nextEpoch%math.MaxInt32 + 1
+	f.partitions = s.partitions
+	return true
+}
+
+// shrink frees the room of partitions that are no longer charged for. A map never gives any back.
+func (s *fetchSession) shrink() {
+	if worthPooling(s.partitions) {
+		return
+	}
+	s.partitions, s.byKey = append([]*fetchPartition(nil), s.partitions...), make(map[fetchKey]*fetchPartition, len(s.partitions))
+	for _, p := range s.partitions {
+		s.byKey[p.fetchKey] = p
+	}
+}
+
+func (k fetchKey) sessionBytes() int { return fetchPartitionBytes + len(k.topic.name) }
+
+func (c *conn) endSession() {
+	if c.session != nil {
+		c.Forget(c.session.charged)
+		c.session = nil
+	}
+}
+
+func (s *fetchSession) idOrNone() int32 {
+	if s == nil {
+		return noSessionID
+	}
+	return s.id
+}
+
+// tell returns the partitions that the reply must name, and notes that the client has heard.
+// Those that had batches go to the back. So one that got none is in the end the first with anything
+// to give, and only that one's first batch is sure to pass the reply's limits (KIP-74).
+func (s *fetchSession) tell(incremental bool) []*fetchPartition {
+	told := make([]*fetchPartition, 0, len(s.partitions))
+	waiting := s.partitions[:0]
+	for _, p := range s.partitions {
+		now, batches := p.outcome()
+		if !incremental || p.code != 0 || p.detour.taken || len(batches) > 0 || now != p.told {
+			told = append(told, p)
+		}
+		if p.told = now; len(batches) == 0 {
+			waiting = append(waiting, p)
+		}
+	}
+	s.partitions = waiting
+	for _, p := range told {
+		if _, batches := p.outcome(); len(batches) > 0 {
+			s.partitions = append(s.partitions, p)
+		}
+	}
+	return told
+}

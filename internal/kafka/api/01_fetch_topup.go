@@ -1,0 +1,95 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/log/lane"
+)
+
+// A read stops where its data stops being at hand: at a pack that is still loading, or where the packs end. So a reader that
+// is a little behind on many partitions gets each in two or three scraps. KafkaJS commits after every one, and waits a put for
+// that. Its fetch is therefore topped up: the reads go on from where they stopped. See journal/suites-under-crews.md.
+
+const (
+	// Only a reader that is new, or has been away for maxTopUpWait, is topped up. So the wait is small beside its own pace.
+	maxTopUpWait = 3 * time.Second
+	// maxTopUpBytes bounds what a fetch holds while it waits.
+	maxTopUpBytes = 4 << 20
+	// minScraps is how many unfinished reads make it worth waiting.
+	minScraps = 16
+)
+
+// topUp is for clients that match no workaround, since KafkaJS does not say what it is. It keeps to the fetch's own limits.
+func (f *fetch) topUp() {
+	c, course := f.call, &f.call.conn.course
+	away := course.answeredAt == 0 || c.Arrived()-course.answeredAt >= maxTopUpWait
+	defer func() { course.answeredAt = f.server.now() }()
+	if !away || !c.conn.inNoRow() || len(f.reads) < len(f.partitions) {
+		return
+	}
+	charged, deadline := c.Charged(), c.Arrived()+min(f.maxWait, maxTopUpWait)
+	defer c.LowerCharge(charged)
+	for least := minScraps; f.server.now() < deadline; least = 1 {
+		scraps, held := f.scraps()
+		room := min(f.maxBytes, maxTopUpBytes) - held
+		if len(scraps) < least || room <= 0 || !c.RaiseCharge(charged+held+len(scraps)*fetchPartitionBytes) {
+			return
+		}
+		changed, gained, ok := f.readOn(scraps, room)
+		if !ok || !gained && !f.await(context.Background(), changed, deadline-f.server.now()) {
+			return
+		}
+	}
+}
+
+// scraps are the reads that stopped short of their partitions' ends. There are none if any has failed, or is
+// so large that its reader is better served at once. held is the bytes of all reads.
+func (f *fetch) scraps() (scraps []*lane.Read, held int) {
+	for i := range f.reads {
+		r := &f.reads[i]
+		if r.Err != nil || r.Bytes > r.MaxBytes/2 {
+			return nil, 0
+		}
+		if held += r.Bytes; nextOffset(r) < r.Limit() && len(r.Aborts) == 0 { // lists of two moments need not agree
+			scraps = append(scraps, r)
+		}
+	}
+	return scraps, held
+}
+
+// readOn adds what follows each read. It reports whether it did add, and whether trying again may add more.
+func (f *fetch) readOn(scraps []*lane.Read, room int) (changed <-chan struct{}, gained, ok bool) {
+	sequels := make([]lane.Read, len(scraps))
+	for i, r := range scraps {
+		sequels[i] = lane.Read{Partition: r.Partition, LeaderEpoch: r.LeaderEpoch, Offset: nextOffset(r), MaxBytes: r.MaxBytes - r.Bytes, Consumer: r.Consumer, Committed: r.Committed, Anywhere: r.Anywhere}
+	}
+	ctx, cancel := f.call.conn.storeContext()
+	defer cancel()
+	changed = f.server.backend.Read(ctx, sequels, room)
+	for i, r := range scraps {
+		sequel := &sequels[i]
+		if room -= sequel.Bytes; sequel.Err != nil || sequel.Bytes > sequel.MaxBytes || room < 0 {
+			return nil, gained, false // the next fetch will meet that
+		}
+		if r.Bytes > 0 && sequel.Bytes > 0 && batch.First(sequel.Batches[0]).BaseOffset() < sequel.Offset {
+			continue // a pass has stopped inside that batch, and no reply has an offset twice
+		}
+		if sequel.Bytes > 0 {
+			stable := max(r.Stable(), sequel.Stable())
+			r.Batches, r.Bytes, r.End = append(r.Batches, sequel.Batches...), r.Bytes+sequel.Bytes, max(r.End, sequel.End)
+			r.Unstable, r.Aborts, gained = r.End-stable, sequel.Aborts, true
+		}
+		ok = ok || sequel.Bytes > 0 || sequel.Loading
+	}
+	return changed, gained, ok
+}
+
+// nextOffset is the first that a read does not have.
+func nextOffset(r *lane.Read) int64 {
+	if r.Bytes == 0 {
+		return r.Offset
+	}
+	return batch.Next(r.Batches, r.Offset)
+}

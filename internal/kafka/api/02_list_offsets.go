@@ -1,0 +1,100 @@
+// ListOffsets, v1 to v11. v0 lists the boundaries of Kafka's files, which we do not have.
+
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/kafka/compat"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/timing"
+)
+
+// Timestamps with a meaning of their own. We answer as a Kafka without tiered storage does: the
+// whole log is local, and none of it is tiered or waiting to be.
+const (
+	latestTimestamp        = -1
+	earliestTimestamp      = -2
+	maxTimestamp           = -3
+	earliestLocalTimestamp = -4
+	latestTieredTimestamp  = -5
+	pendingUploadTimestamp = -6
+)
+
+var specialQuestions = map[int64]lane.Question{
+	latestTimestamp:        lane.Latest,
+	earliestTimestamp:      lane.Earliest,
+	maxTimestamp:           lane.NewestTime,
+	earliestLocalTimestamp: lane.Earliest,
+}
+
+// seekBytes stands for a seek's share of the memory for chunks, which [archive.Index.Search] bounds by itself.
+// It keeps a crowd of seeks waiting where their timeouts have not begun.
+const seekBytes = 32 << 10
+
+func (s *Server) weighSeeks(_ *call, req *kmsg.ListOffsetsRequest) int {
+	return s.upToRoom(seeksIn(req) * seekBytes)
+}
+
+// seekTimeout allows for the rounds in which seeks read their packs. librdkafka fails a whole call if one partition
+// gets an error, and then asks for all of them again. The most is under the 10 s after which franz-go would drop a partial answer.
+func seekTimeout(req kmsg.Request) time.Duration {
+	const perSeek, atMost = 3 * time.Millisecond, 9 * time.Second
+	return min(timing.Request+time.Duration(seeksIn(req.(*kmsg.ListOffsetsRequest)))*perSeek, atMost)
+}
+
+func seeksIn(req *kmsg.ListOffsetsRequest) (seeks int) {
+	for _, topic := range req.Topics {
+		for _, asked := range topic.Partitions {
+			if asked.Timestamp >= 0 || asked.Timestamp == maxTimestamp {
+				seeks++
+			}
+		}
+	}
+	return seeks
+}
+
+func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) kmsg.Response {
+	resp := &kmsg.ListOffsetsResponse{Topics: make([]kmsg.ListOffsetsResponseTopic, len(req.Topics))}
+	questions := lookups{finder: s.newTopicFinder(ctx, auth.Describe), anywhere: callOf(ctx).anywhere()}
+	for i, topic := range req.Topics {
+		partitions := make([]kmsg.ListOffsetsResponseTopicPartition, len(topic.Partitions))
+		resp.Topics[i] = kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: partitions}
+		for j, asked := range topic.Partitions {
+			questions.askOffset(topic.Topic, asked, req.IsolationLevel == readCommitted, func(answer lane.Lookup, code int16) {
+				partitions[j] = kmsg.ListOffsetsResponseTopicPartition{
+					Partition: asked.Partition, ErrorCode: code,
+					Offset: answer.Offset, Timestamp: answer.Timestamp, LeaderEpoch: positionEpoch(ctx, answer.Epoch),
+				}
+			})
+		}
+	}
+	if connOf(ctx).gets(compat.SlowRevocation) && seeksIn(req) == 0 {
+		s.answerAsker(ctx, &questions)
+	} else {
+		questions.answerAll(ctx)
+	}
+	return resp
+}
+
+func (l *lookups) askOffset(topic string, asked kmsg.ListOffsetsRequestTopicPartition, committed bool, answer func(lane.Lookup, int16)) {
+	lookup := lane.Lookup{LeaderEpoch: asked.CurrentLeaderEpoch, Committed: committed, Anywhere: l.anywhere}
+	switch question, special := specialQuestions[asked.Timestamp]; {
+	case special:
+		lookup.Question = question
+		l.ask(topic, asked.Partition, lookup, answer)
+	case asked.Timestamp >= 0:
+		lookup.Question, lookup.Argument = lane.AtTime, asked.Timestamp
+		l.ask(topic, asked.Partition, lookup, answer)
+	case asked.Timestamp == latestTieredTimestamp || asked.Timestamp == pendingUploadTimestamp:
+		_, code := l.finder.partition(topicRef{name: topic}, asked.Partition)
+		answer(noAnswer, code)
+	default:
+		answer(noAnswer, kerr.UnsupportedVersion.Code)
+	}
+}

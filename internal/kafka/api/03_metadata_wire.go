@@ -1,0 +1,323 @@
+package api
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+	"driftlog/internal/kafka/transport"
+)
+
+// When a node fails, all its clients ask the others for Metadata, again and again, just as those
+// need their cores for the takeover. So a topic's partitions are looked up and encoded once for each version of
+// the routes. Replies share those bytes, or copy them with their own client's leaders. See journal/readable.md.
+
+// minSharedBytes is the least that is worth a piece of its own in a reply.
+const minSharedBytes = 4 << 10
+
+// These are what a reply takes while it is made. A partition is encoded for the client's map, and then copied.
+const metadataTopicBytes, metadataPartitionBytes = 160, 96
+
+// A partitionList is a topic's partitions as one version of Metadata has them, and the nodes that they name.
+type partitionList struct {
+	partitionListKey
+	flexible bool
+	encoded  []byte
+	brokers  []Broker
+	routes   []listedRoute
+}
+
+// A listedRoute is one partition of a list, before any client's map is applied.
+type listedRoute struct {
+	lane format.LaneID
+	// placed says that the lane is known, and served that replicas begins with a Leader or a Server.
+	placed, served bool
+	leaderEpoch    int32
+	replicas       []int32
+}
+
+// A picture is how partitions are shown to one client, by whichever API it asks.
+type picture struct {
+	picks Map         // nil if it is sent to the owners
+	away  *deflection // may be nil
+	// brokers are some that the reply lists, in the order of their ids.
+	brokers []Broker
+	wide    wideMap
+	// only leads every partition, unless it is nil.
+	only *Broker
+	// standIns take turns to lead the partitions that no node does.
+	standIns []Broker
+}
+
+func (c *call) picture() picture {
+	return picture{picks: c.clientMap().picks, brokers: c.conn.server.backend.Brokers()}
+}
+
+func (v picture) sameForAll() bool {
+	return v.picks == nil && v.away == nil && v.wide.nodes == nil && v.only == nil && len(v.standIns) == 0
+}
+
+// show fills in a partition of a list, and uses its slices again.
+func (v picture) show(p *kmsg.MetadataResponseTopicPartition, l *partitionList, index int32) {
+	route, picked := &l.routes[index], false
+	p.Partition, p.LeaderEpoch, p.ErrorCode = index, route.leaderEpoch, 0
+	if v.only != nil {
+		p.Leader, picked = v.only.ID, true
+	} else if route.placed && v.picks != nil {
+		p.Leader, picked = v.picks.Pick(route.lane, format.Partition{Topic: l.topic.ID, Index: index})
+	}
+	if !picked && !route.served && v.away != nil { // kafka-go does not retry an append that has no leader
+		p.Leader, picked = v.away.self, true
+	}
+	switch p.ISR = append(p.ISR[:0], route.replicas...); {
+	case !picked && route.served:
+		p.Leader = p.ISR[0]
+	case !picked && len(v.standIns) > 0:
+		p.Leader = v.standIns[(uint64(l.topic.ID)+uint64(index))%uint64(len(v.standIns))].ID
+		p.ISR = append(p.ISR[:0], p.Leader)
+	case !picked:
+		p.Leader, p.ErrorCode, p.Replicas = -1, kerr.LeaderNotAvailable.Code, append(p.Replicas[:0], p.ISR...)
+		return
+	case !route.served:
+		p.ISR = append(p.ISR[:0], p.Leader)
+	}
+	if route.placed && v.only == nil {
+		p.Leader = v.away.leader(p.Leader, route.lane, index)
+	}
+	if !slices.Contains(p.ISR, p.Leader) {
+		p.ISR = append(p.ISR, p.Leader)
+	} else if len(p.ISR) == 1 && (v.picks != nil || v.only != nil) {
+		p.ISR = v.withSecond(p.ISR)
+	}
+	p.Replicas = append(p.Replicas[:0], p.Leader)
+	for _, id := range p.ISR {
+		if id != p.Leader {
+			p.Replicas = append(p.Replicas, id)
+		}
+	}
+}
+
+// withSecond gives a partition that its owner leads as many replicas as one that a member leads. Any node would serve it.
+func (v picture) withSecond(only []int32) []int32 {
+	for _, broker := range v.brokers {
+		if broker.ID != only[0] {
+			return append(only, broker.ID)
+		}
+	}
+	return only
+}
+
+// encodedFor returns the shared bytes if it can.
+func (l partitionList) encodedFor(v picture) []byte {
+	if v.sameForAll() {
+		return l.encoded
+	}
+	const memberBytes = 8 // as a replica, and in sync
+	e := encoder{buf: make([]byte, 0, len(l.encoded)+memberBytes*len(l.routes)), flexible: l.flexible}
+	e.length(len(l.routes))
+	var p kmsg.MetadataResponseTopicPartition
+	ids := v.wide.dealer(l.topic.ID)
+	for index := range int32(len(l.routes)) {
+		v.show(&p, &l, index)
+		ids.deal(&p)
+		e.metadataPartition(&p, l.version)
+	}
+	return e.buf
+}
+
+// partitionLists are those of the newest routes.
+type partitionLists struct {
+	mu     sync.Mutex // held while one is made, so that it is made once
+	routes uint64
+	lists  map[partitionListKey]partitionList
+	bytes  int
+}
+
+type partitionListKey struct {
+	topic      *catalog.Topic // which never changes
+	version    int16          // from partitionLayout
+	onlyOwners bool
+}
+
+// shown is for the APIs that describe a few partitions at a time.
+func (s *Server) shown(v picture, topic *catalog.Topic, index int32) (p kmsg.MetadataResponseTopicPartition) {
+	list := s.partitionList(partitionListKey{topic: topic, version: partitionLayout(math.MaxInt16)}, true)
+	v.show(&p, &list, index)
+	return p
+}
+
+// partitionLayout is the first version that encodes a partition as this one does.
+func partitionLayout(version int16) int16 {
+	for _, first := range [...]int16{9, 7, 5} {
+		if version >= first {
+			return first
+		}
+	}
+	return 0
+}
+
+func (l partitionList) bytes() int {
+	const entryBytes, routeBytes, brokerBytes = 256, 40, 56
+	return entryBytes + cap(l.encoded) + len(l.routes)*routeBytes + cap(l.brokers)*brokerBytes
+}
+
+// keep makes room by forgetting lists at random, since clients can ask for every topic in several versions.
+func (l *partitionLists) keep(list partitionList, maxBytes int) {
+	l.bytes += list.bytes()
+	for key, old := range l.lists {
+		if l.bytes <= maxBytes {
+			break
+		}
+		delete(l.lists, key)
+		l.bytes -= old.bytes()
+	}
+	l.lists[list.partitionListKey] = list
+}
+
+func (s *Server) partitionList(key partitionListKey, flexible bool) partitionList {
+	l, topic := &s.partitionLists, key.topic
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if routes := s.backend.RoutesVersion(); routes != l.routes || l.lists == nil {
+		l.routes, l.lists, l.bytes = routes, map[partitionListKey]partitionList{}, 0
+	}
+	list, known := l.lists[key]
+	if !known {
+		const usualPartitionBytes = 34
+		routes := &routeView{routes: s.backend, replicas: map[int32][]int32{}, onlyOwners: key.onlyOwners}
+		e := encoder{buf: make([]byte, 0, usualPartitionBytes*(1+topic.Partitions())), flexible: flexible}
+		e.length(int(topic.Partitions()))
+		listed := make([]listedRoute, topic.Partitions())
+		for index := range topic.Partitions() {
+			p := routes.partition(topic, index)
+			e.metadataPartition(&p, key.version)
+			lane, placed := s.backend.CrewOf(format.Partition{Topic: topic.ID, Index: index})
+			listed[index] = listedRoute{lane, placed, p.ErrorCode == 0, p.LeaderEpoch, p.Replicas}
+		}
+		list = partitionList{key, flexible, e.buf, routes.brokers, listed}
+		l.keep(list, s.transport.MaxCost()/2)
+	}
+	return list
+}
+
+func (e *encoder) metadataPartition(p *kmsg.MetadataResponseTopicPartition, version int16) {
+	e.int16(p.ErrorCode)
+	e.int32(p.Partition)
+	e.int32(p.Leader)
+	if version >= 7 {
+		e.int32(p.LeaderEpoch)
+	}
+	for _, ids := range [...][]int32{p.Replicas, p.ISR} {
+		e.length(len(ids))
+		for _, id := range ids {
+			e.int32(id)
+		}
+	}
+	if version >= 5 {
+		e.length(0) // offline replicas
+	}
+	e.noTags()
+}
+
+// A metadataReply is a response that has its topics apart. It encodes itself.
+type metadataReply struct {
+	*kmsg.MetadataResponse
+	topics []listedTopic
+	// shared says that other replies have the same partitions, so they take none of this one's memory.
+	shared bool
+}
+
+type listedTopic struct {
+	*foundTopic
+	operations int32
+	partitions []byte // empty if there is an error
+}
+
+func (r metadataReply) splices(t listedTopic) bool {
+	return r.shared && len(t.partitions) >= minSharedBytes
+}
+
+// size is a little more than the topics take in the reply's own buffer.
+func (r metadataReply) size() (bytes int) {
+	const fixedBytes = 32
+	for _, t := range r.topics {
+		if bytes += fixedBytes + len(t.name()); !r.splices(t) {
+			bytes += len(t.partitions)
+		}
+	}
+	return bytes + fixedBytes
+}
+
+func (r metadataReply) encodeReply(c *call) {
+	e := c.beginReply()
+	if r.Version >= 3 {
+		e.int32(0) // throttle time
+	}
+	e.length(len(r.Brokers))
+	for _, broker := range r.Brokers {
+		e.int32(broker.NodeID)
+		e.text(broker.Host)
+		e.int32(broker.Port)
+		if r.Version >= 1 {
+			e.nullableText(orEmpty(broker.Rack))
+		}
+		e.noTags()
+	}
+	if r.Version >= 2 {
+		e.text(*r.ClusterID)
+	}
+	if r.Version >= 1 {
+		e.int32(r.ControllerID)
+	}
+	e.buf = slices.Grow(e.buf, r.size())
+	e.length(len(r.topics))
+	var splices []transport.Splice
+	for _, t := range r.topics {
+		splices = r.encodeTopic(&e, t, splices)
+	}
+	if r.Version >= 8 && r.Version <= 10 {
+		e.int32(r.AuthorizedOperations)
+	}
+	if r.Version >= 13 {
+		e.int16(r.ErrorCode)
+	}
+	e.noTags()
+	c.EndReply(e.buf, splices)
+}
+
+func (r metadataReply) encodeTopic(e *encoder, t listedTopic, splices []transport.Splice) []transport.Splice {
+	code, id := t.code, t.ref.id
+	if t.topic != nil {
+		code, id = 0, t.topic.UUID
+	}
+	e.int16(code)
+	if t.topic == nil && t.ref.byID && r.Version >= 12 {
+		e.textLength(-1)
+	} else {
+		e.text(t.name())
+	}
+	if r.Version >= 10 {
+		e.buf = append(e.buf, id[:]...)
+	}
+	if r.Version >= 1 {
+		e.buf = append(e.buf, 0) // not internal
+	}
+	switch {
+	case len(t.partitions) == 0:
+		e.length(0)
+	case r.splices(t):
+		splices = append(splices, transport.Splice{At: len(e.buf), Pieces: [][]byte{t.partitions}})
+	default:
+		e.buf = append(e.buf, t.partitions...)
+	}
+	if r.Version >= 8 {
+		e.int32(t.operations)
+	}
+	e.noTags()
+	return splices
+}

@@ -1,0 +1,275 @@
+// OffsetFetch, v0 to v10.
+
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/group"
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
+)
+
+const (
+	groupErrorVersion = 2 // before it, each partition carries the group's error
+	// aiokafka speaks up to this one, and yet reads only the partitions' errors. It takes a partition
+	// that is left out to have no commit, and so repeats or skips events.
+	lastPartitionErrorVersion = 3
+	unstableVersion           = 7
+	manyGroupsVersion         = 8
+
+	// storedOffset is librdkafka's word for "ask the coordinator".
+	storedOffset = -1000
+)
+
+type (
+	askedGroup       = kmsg.OffsetFetchRequestGroup
+	fetchedTopic     = kmsg.OffsetFetchResponseGroupTopic
+	fetchedPartition = kmsg.OffsetFetchResponseGroupTopicPartition
+)
+
+var noCommit = group.Commit{Offset: -1, LeaderEpoch: noLeaderEpoch}
+
+// askedGroups has each group once.
+func askedGroups(req *kmsg.OffsetFetchRequest) []askedGroup {
+	if req.Version < manyGroupsVersion {
+		return []askedGroup{singleGroup(req)}
+	}
+	req.Groups = withoutRepeats(req.Groups, func(g askedGroup) string { return g.Group })
+	return req.Groups
+}
+
+func (s *Server) weighCommits(_ *call, req *kmsg.OffsetFetchRequest) (bytes int) {
+	for _, asked := range askedGroups(req) {
+		commits := s.config.Groups.CommitsExtent(asked.Group)
+		if asked.Topics != nil {
+			commits.Items = 0 // the request has them
+		}
+		bytes += weightOf(commits.Items, commits.Bytes)
+	}
+	return bytes
+}
+
+// weighWaitingCommits is for the coordinator's answers, which share their metadata with its state.
+func (s *Server) weighWaitingCommits(req *kmsg.OffsetFetchRequest) (bytes int) {
+	const commitBytes = 64 // with the name of its partition, in an array that has grown
+	for _, asked := range askedGroups(req) {
+		if bytes += itemBytes; asked.Topics == nil {
+			bytes += commitBytes * s.config.Groups.CommitsExtent(asked.Group).Items
+		}
+		for _, topic := range asked.Topics {
+			bytes += commitBytes * len(topic.Partitions)
+		}
+	}
+	return bytes
+}
+
+func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) (respond func() kmsg.Response) {
+	groups, byID := askedGroups(req), req.Version >= commitsByIDVersion
+	c := connOf(ctx)
+	serial := c.committing.begin(s.now())
+	c.offsetFetches.begin(s.now())
+	commits, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable)
+	c.offsetFetches.end(s.now(), slices.ContainsFunc(errs, func(err error) bool { return kerr.IsRetriable(kerr.ErrorForCode(groupCode(err))) }))
+	if len(groups) == 1 && slices.ContainsFunc(commits[0], func(commit group.Commit) bool { return commit.Unstable }) {
+		c.offsetFetches.noteUnstable(s.now())
+	}
+	// Sarama and aiokafka ask about one partition after another as they start. A monitor may too, and is in no hurry.
+	if c.committing.end(); serial && c.member.Load() && len(groups) == 1 && errs[0] == nil {
+		s.hurry(groups[0].Group)
+	}
+	return func() kmsg.Response {
+		outcomes := make([]kmsg.OffsetFetchResponseGroup, len(groups))
+		for i, asked := range groups {
+			outcomes[i] = kmsg.OffsetFetchResponseGroup{Group: asked.Group, ErrorCode: connOf(ctx).repeatingCode(compat.RepeatOffsetFetch, errs[i])}
+			if errs[i] == nil && asked.Topics == nil {
+				outcomes[i].Topics = s.allCommits(callerOf(ctx), commits[i])
+			} else if errs[i] == nil {
+				outcomes[i].Topics = s.askedCommits(callerOf(ctx), asked, byID, commits[i])
+			}
+			if asked.MemberID != nil && asked.MemberEpoch >= 0 && kerr.IsRetriable(kerr.ErrorForCode(outcomes[i].ErrorCode)) {
+				s.refusedGroups.add(asked.Group)
+			}
+			if req.Version >= unstableVersion && c.gets(compat.RepeatOffsetFetch) {
+				askAgain(&outcomes[i], asked)
+			}
+			if asked.Topics != nil && connOf(ctx).hidesCommittedEpochs(req.RequireStable) {
+				hideEpochs(outcomes[i].Topics)
+			}
+		}
+		if req.Version < manyGroupsVersion {
+			return singleGroupResponse(req, outcomes[0])
+		}
+		return &kmsg.OffsetFetchResponse{Groups: outcomes}
+	}
+}
+
+// fetchCommits must read the catalog, or a name could bring the commits of a topic that has been
+// deleted and made again. It asks the coordinator meanwhile, and again only if a name has moved.
+func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID, stable bool) (commits [][]group.Commit, errs []error) {
+	caller := callerOf(ctx)
+	requests := make([]group.FetchRequest, len(groups))
+	pending := make([]shard.Pending[[]group.Commit], len(groups))
+	for i, asked := range groups {
+		requests[i] = s.commitsRequest(asked, byID, stable)
+		pending[i] = ifAllowed(caller, auth.Describe, asked.Group, callOf(ctx).groups().Fetch, requests[i])
+	}
+	refreshErr := s.backend.RefreshTopics(ctx)
+
+	commits, errs = make([][]group.Commit, len(groups)), make([]error, len(groups))
+	for i, asked := range groups {
+		if again := s.commitsRequest(asked, byID, stable); !slices.Equal(again.Partitions, requests[i].Partitions) {
+			pending[i] = ifAllowed(caller, auth.Describe, asked.Group, callOf(ctx).groups().Fetch, again)
+		}
+		commits[i], errs[i] = pending[i].Wait(ctx)
+		errs[i] = cmp.Or(errs[i], refreshErr)
+	}
+	return commits, errs
+}
+
+// askAgain is for librdkafka, which repeats no request if its assignment has changed meanwhile. It then takes up only the partitions
+// that are called unstable, and starts them at the offset beside that error, where -1 would mean auto.offset.reset.
+// Any other partition of a failed request stays in its list of open questions, which holds up all later ones.
+func askAgain(outcome *kmsg.OffsetFetchResponseGroup, asked askedGroup) {
+	if code := outcome.ErrorCode; code == kerr.KafkaStorageError.Code || code == kerr.CoordinatorLoadInProgress.Code {
+		for _, topic := range asked.Topics {
+			unanswered := fetchedTopic{Topic: topic.Topic, TopicID: topic.TopicID}
+			for _, index := range topic.Partitions {
+				unanswered.Partitions = append(unanswered.Partitions, fetchedCommit(index, group.Commit{LeaderEpoch: noLeaderEpoch, Unstable: true}))
+			}
+			outcome.Topics = append(outcome.Topics, unanswered)
+		}
+	}
+	for _, topic := range outcome.Topics {
+		for i, p := range topic.Partitions {
+			if p.ErrorCode == kerr.UnstableOffsetCommit.Code {
+				topic.Partitions[i].Offset = storedOffset
+			}
+		}
+	}
+}
+
+func hideEpochs(topics []fetchedTopic) {
+	for _, topic := range topics {
+		for i := range topic.Partitions {
+			topic.Partitions[i].LeaderEpoch = noLeaderEpoch
+		}
+	}
+}
+
+func (s *Server) commitsRequest(asked askedGroup, byID, stable bool) group.FetchRequest {
+	fetch := group.FetchRequest{
+		Group: asked.Group, From: identity(orEmpty(asked.MemberID), nil, asked.MemberEpoch), All: asked.Topics == nil, Stable: stable,
+	}
+	for _, t := range asked.Topics {
+		if topic := s.cachedTopic(topicRef{t.Topic, t.TopicID, byID}); topic != nil {
+			for _, index := range t.Partitions {
+				fetch.Partitions = append(fetch.Partitions, format.Partition{Topic: topic.ID, Index: index})
+			}
+		}
+	}
+	slices.SortFunc(fetch.Partitions, format.Partition.Compare)
+	fetch.Partitions = slices.Compact(fetch.Partitions) // or an owner would send its deputy a copy of the commit for each repeat
+	return fetch
+}
+
+// allCommits leaves out those in topics that are deleted, or hidden from the client.
+func (s *Server) allCommits(caller *auth.Session, commits []group.Commit) (topics []fetchedTopic) {
+	for _, commit := range commits {
+		topic := s.config.Groups.Topics().TopicByID(commit.Partition.Topic)
+		if topic == nil || !caller.Allows(auth.Describe, auth.Topic(topic.Name)) {
+			continue
+		}
+		if len(topics) == 0 || topics[len(topics)-1].TopicID != topic.UUID {
+			topics = append(topics, fetchedTopic{Topic: topic.Name, TopicID: topic.UUID})
+		}
+		last := &topics[len(topics)-1]
+		last.Partitions = append(last.Partitions, fetchedCommit(commit.Partition.Index, commit))
+	}
+	return topics
+}
+
+// askedCommits gives an unknown name no commits and no error, as Kafka does.
+func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool, commits []group.Commit) (topics []fetchedTopic) {
+	found := make(map[format.Partition]group.Commit, len(commits))
+	for _, commit := range commits {
+		found[commit.Partition] = commit
+	}
+	told := map[format.Partition]bool{} // see withoutRepeats
+	for _, t := range asked.Topics {
+		ref := topicRef{t.Topic, t.TopicID, byID}
+		topic := s.cachedTopic(ref)
+		denied := denies(caller, auth.Describe, ref, topic)
+		outcome := fetchedTopic{Topic: t.Topic, TopicID: t.TopicID}
+		for _, index := range t.Partitions {
+			fetched := fetchedCommit(index, noCommit)
+			if denied {
+				fetched.ErrorCode = codeTopicDenied
+			} else if topic != nil {
+				p := format.Partition{Topic: topic.ID, Index: index}
+				if told[p] {
+					continue
+				}
+				if commit, ok := found[p]; ok {
+					fetched, told[p] = fetchedCommit(index, commit), true
+				}
+			} else if byID {
+				fetched.ErrorCode = kerr.UnknownTopicID.Code
+			}
+			outcome.Partitions = append(outcome.Partitions, fetched)
+		}
+		topics = append(topics, outcome)
+	}
+	return topics
+}
+
+func fetchedCommit(index int32, commit group.Commit) fetchedPartition {
+	fetched := fetchedPartition{Partition: index, Offset: commit.Offset, LeaderEpoch: commit.LeaderEpoch, Metadata: &commit.Metadata}
+	if commit.Unstable {
+		fetched.ErrorCode = kerr.UnstableOffsetCommit.Code
+	}
+	return fetched
+}
+
+func singleGroup(req *kmsg.OffsetFetchRequest) askedGroup {
+	asked := askedGroup{Group: req.Group, MemberEpoch: group.NoGeneration}
+	if req.Topics != nil { // nil asks for all
+		asked.Topics = make([]kmsg.OffsetFetchRequestGroupTopic, len(req.Topics))
+	}
+	for i, topic := range req.Topics {
+		asked.Topics[i] = kmsg.OffsetFetchRequestGroupTopic{Topic: topic.Topic, Partitions: topic.Partitions}
+	}
+	return asked
+}
+
+func singleGroupResponse(req *kmsg.OffsetFetchRequest, fetched kmsg.OffsetFetchResponseGroup) kmsg.Response {
+	if fetched.ErrorCode != 0 && req.Version <= lastPartitionErrorVersion {
+		for _, topic := range req.Topics {
+			refused := fetchedTopic{Topic: topic.Topic}
+			for _, index := range topic.Partitions {
+				refused.Partitions = append(refused.Partitions, fetchedCommit(index, noCommit))
+			}
+			fetched.Topics = append(fetched.Topics, refused)
+		}
+	}
+	resp, partitionCode := &kmsg.OffsetFetchResponse{ErrorCode: fetched.ErrorCode}, fetched.ErrorCode
+	if req.Version >= groupErrorVersion && partitionCode == kerr.CoordinatorNotAvailable.Code {
+		partitionCode = kerr.NotCoordinator.Code // aiokafka gives up on the other
+	}
+	for _, topic := range fetched.Topics {
+		outcome := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
+		for _, p := range topic.Partitions {
+			p.ErrorCode = cmp.Or(p.ErrorCode, partitionCode)
+			outcome.Partitions = append(outcome.Partitions, kmsg.OffsetFetchResponseTopicPartition(p))
+		}
+		resp.Topics = append(resp.Topics, outcome)
+	}
+	return resp
+}

@@ -1,0 +1,48 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/timing"
+)
+
+func TestLibrdkafkaIsToldToAskAgainAboutEachPartitionOfAFailedOffsetFetch(t *testing.T) {
+	s := startWithGroups(t)
+	s.groups.closeAll()
+	c := s.dial()
+	c.introduce("librdkafka", "2.16.1")
+	old := ask[*kmsg.OffsetFetchResponse](c, &kmsg.OffsetFetchRequest{
+		Version: 7, Group: "readers", Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "events", Partitions: []int32{0}}},
+	})
+	recent := ask[*kmsg.OffsetFetchResponse](c, &kmsg.OffsetFetchRequest{Version: 9, Groups: []askedGroup{{
+		Group: "readers", MemberEpoch: -1, Topics: []kmsg.OffsetFetchRequestGroupTopic{{Topic: "events", Partitions: []int32{0}}},
+	}}}).Groups[0]
+	if len(old.Topics) != 1 || len(recent.Topics) != 1 {
+		t.Fatalf("no partition is named: %+v, %+v", old, recent)
+	}
+	expectCode(t, 7, old.ErrorCode, kerr.KafkaStorageError)
+	expectCode(t, 9, recent.ErrorCode, kerr.KafkaStorageError)
+	for _, p := range []fetchedPartition{fetchedPartition(old.Topics[0].Partitions[0]), recent.Topics[0].Partitions[0]} {
+		if p.ErrorCode != kerr.UnstableOffsetCommit.Code || p.Offset != storedOffset {
+			t.Errorf("it would not ask again after %+v", p)
+		}
+	}
+}
+
+func TestLibrdkafkaWaitsLongerForAHeartbeatThanThatWaitsForTheStore(t *testing.T) {
+	s := startWithGroups(t)
+	for software, want := range map[string]bool{"librdkafka": true, "apache-kafka-java": false} {
+		c := s.dial()
+		c.introduce(software, "2.16.1")
+		resp := ask[*kmsg.ConsumerGroupHeartbeatResponse](c, &kmsg.ConsumerGroupHeartbeatRequest{
+			Version: 1, Group: "readers", MemberID: software, RebalanceTimeoutMillis: 60_000,
+			SubscribedTopicNames: []string{"events"}, Topics: []kmsg.ConsumerGroupHeartbeatRequestTopic{},
+		})
+		if interval := fromMillis(resp.HeartbeatIntervalMillis); resp.ErrorCode != 0 || (interval > timing.Request) != want {
+			t.Errorf("%s got code %d and an interval of %v", software, resp.ErrorCode, interval)
+		}
+	}
+}

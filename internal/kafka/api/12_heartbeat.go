@@ -1,0 +1,58 @@
+// Heartbeat, v0 to v4.
+
+package api
+
+import (
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/compat"
+)
+
+// maxHeartbeatDelay is how long other requests may count as a group member's heartbeats.
+const maxHeartbeatDelay = 5 * time.Minute
+
+type acceptedHeartbeat struct {
+	request group.HeartbeatRequest
+	at      instant
+}
+
+func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
+	c.noteMember()
+	reconnected := !c.conn.member.Swap(true)
+	if c.sendsHome(req.Group) {
+		c.reply(&kmsg.HeartbeatResponse{ErrorCode: c.conn.repeatingCode(compat.RepeatHeartbeat, kerr.NotCoordinator)})
+		return
+	}
+	beat := group.HeartbeatRequest{
+		Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation), SlowToSettle: c.conn.gets(compat.SlowRevocation),
+	}
+	once := beat // what is true only now is not for [asHeartbeat] to repeat
+	once.AwaitsCommits = reconnected || c.conn.offsetFetches.mayBeRepeated(s.now())
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Heartbeat, once)
+	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {
+		if err == nil {
+			c.conn.lastHeartbeat.Store(&acceptedHeartbeat{beat, s.now()})
+		}
+		return &kmsg.HeartbeatResponse{ErrorCode: c.conn.repeatingCode(compat.RepeatHeartbeat, c.conn.staying(err))}
+	})
+}
+
+// asHeartbeat makes a request also keep alive the member that last sent a heartbeat on its connection.
+//
+// It is for questions that Kafka answers from memory, and we only after a round trip to the store.
+// Sarama asks them for one partition at a time, and its heartbeats wait in line behind them. With a
+// hundred partitions its session would end before it had begun to read, again and again.
+func asHeartbeat(h handler) handler {
+	return handler{cost: h.cost, start: func(s *Server, c *call, body []byte) error {
+		if last := c.conn.lastHeartbeat.Load(); last != nil && s.now()-last.at < maxHeartbeatDelay {
+			// The member gets any news from its next real one.
+			ifAllowed(c.caller(), auth.Read, last.request.Group, c.groups().Heartbeat, last.request)
+		}
+		return h.start(s, c, body)
+	}}
+}

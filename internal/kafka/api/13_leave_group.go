@@ -1,0 +1,37 @@
+// LeaveGroup, v0 to v5.
+
+package api
+
+import (
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/group"
+)
+
+const manyLeaversVersion = 3
+
+// leaveGroup is no barrier, so that it ends its member's JoinGroup and does not wait behind it.
+func (s *Server) leaveGroup(c *call, req *kmsg.LeaveGroupRequest) {
+	if req.Version < manyLeaversVersion {
+		req.Members = []kmsg.LeaveGroupRequestMember{{MemberID: req.MemberID}}
+	}
+	leave := group.LeaveRequest{Group: req.Group}
+	for _, member := range req.Members {
+		leave.Members = append(leave.Members, identity(member.MemberID, member.InstanceID, group.NoGeneration))
+	}
+	c.RaiseCharge(c.Charged() + footprintOf(req).weight())
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Leave, leave)
+	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
+		if err == nil && req.Version < manyLeaversVersion {
+			err = errs[0]
+		}
+		resp := &kmsg.LeaveGroupResponse{ErrorCode: groupCode(err)}
+		for i, err := range errs {
+			resp.Members = append(resp.Members, kmsg.LeaveGroupResponseMember{
+				MemberID: req.Members[i].MemberID, InstanceID: req.Members[i].InstanceID, ErrorCode: groupCode(err),
+			})
+		}
+		return resp
+	})
+}

@@ -1,0 +1,43 @@
+// ListGroups, v0 to v5. A node lists the groups for which FindCoordinator names it; clients ask every node.
+
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+)
+
+func (s *Server) weighGroups(*call, *kmsg.ListGroupsRequest) int {
+	groups := s.config.Groups.ListExtent()
+	return weightOf(groups.Items, groups.Bytes)
+}
+
+func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) kmsg.Response {
+	s.backend.AwaitOwners(ctx)
+	listings, err := callOf(ctx).groups().List(ctx)
+	if err != nil {
+		// Clients retry a listing on this code, and not on NOT_COORDINATOR.
+		return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}
+	}
+	resp := kmsg.NewPtrListGroupsResponse()
+	caller := callerOf(ctx)
+	for _, listing := range listings {
+		visible := caller.Allows(auth.Describe, auth.Cluster) || caller.Allows(auth.Describe, auth.Group(listing.Group))
+		if visible && passesFilter(req.StatesFilter, listing.State) && passesFilter(req.TypesFilter, listing.Type) {
+			resp.Groups = append(resp.Groups, kmsg.ListGroupsResponseGroup{
+				Group: listing.Group, ProtocolType: listing.ProtocolType, GroupState: listing.State, GroupType: listing.Type,
+			})
+		}
+	}
+	return resp
+}
+
+func passesFilter(filter []string, value string) bool {
+	return len(filter) == 0 || slices.ContainsFunc(filter, func(wanted string) bool { return strings.EqualFold(wanted, value) })
+}

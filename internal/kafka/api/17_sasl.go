@@ -1,0 +1,162 @@
+// SaslHandshake, v0 and v1, and SaslAuthenticate, v0 to v2. After a v0 handshake the exchange is
+// in bare frames, with no header and no way to tell of an error.
+//
+// A session has no lifetime to renew (KIP-368): the check of deadlines ends it when its password is gone.
+
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/kafka/transport"
+)
+
+const (
+	// A stranger is a client that has not yet proved who it is. Its frames fit the inbox.
+	maxStrangerFrameBytes = transport.InboxBytes / 2
+)
+
+var errOutOfTurn = errors.New("a SASL request out of turn")
+
+// A login is how far a connection has come with SASL. It is the reader's own.
+type login struct {
+	begun bool
+	bare  bool
+	step  auth.Login // nil unless the exchange is under way
+}
+
+// screenStranger decides whether to read a frame from a connection that has no session.
+func (c *conn) screenStranger(key kmsg.Key, frameBytes int) error {
+	if secured := c.TLS(); secured != nil && !c.login.begun {
+		if session := c.server.config.Guard.ByCertificate(secured, c.Host()); session != nil {
+			c.caller.Store(session)
+			return nil
+		}
+	}
+	switch {
+	case key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate:
+		return fmt.Errorf("%s before authentication; is the client set up for SASL?", key.Name())
+	case frameBytes > maxStrangerFrameBytes:
+		return fmt.Errorf("a frame of %d bytes before authentication", frameBytes)
+	}
+	return nil
+}
+
+// settleCaller rules SASL out once a certificate has let a request in. So a request has one caller from its start to its answer.
+func (c *conn) settleCaller(key kmsg.Key) {
+	if c.server.config.Guard != nil && c.caller.Load() != nil && key != kmsg.ApiVersions && key != kmsg.SASLHandshake {
+		c.login.begun = true
+	}
+}
+
+// loggingIn is inOrder for a stranger, who must not hold the server's memory while it waits.
+func loggingIn[Request kmsg.Request](handle func(*Server, *call, Request)) handler {
+	return decoding(func(s *Server, c *call, req Request) {
+		c.LowerCharge(transport.CallBytes)
+		handle(s, c, req)
+	})
+}
+
+func (s *Server) saslHandshake(c *call, req *kmsg.SASLHandshakeRequest) {
+	conn, resp := c.conn, &kmsg.SASLHandshakeResponse{SupportedMechanisms: s.config.Guard.Mechanisms()}
+	switch step := s.config.Guard.BeginLogin(req.Mechanism, conn.Host()); {
+	case conn.login.begun:
+		resp.ErrorCode = kerr.IllegalSaslState.Code
+	case step == nil:
+		resp.ErrorCode = kerr.UnsupportedSaslMechanism.Code
+	default:
+		conn.login = login{begun: true, bare: req.Version == 0, step: step}
+		conn.caller.Store(nil) // as in Kafka, SASL counts and a certificate then does not
+	}
+	c.reply(resp)
+}
+
+func (s *Server) saslAuthenticate(c *call, req *kmsg.SASLAuthenticateRequest) {
+	conn, resp := c.conn, kmsg.NewPtrSASLAuthenticateResponse()
+	var err error
+	switch resp.SASLAuthBytes, err = conn.stepLogin(req.SASLAuthBytes); {
+	case errors.Is(err, errOutOfTurn):
+		resp.ErrorCode, resp.ErrorMessage = kerr.IllegalSaslState.Code, new(err.Error())
+	case errors.Is(err, auth.ErrLoginFailed):
+		resp.ErrorCode, resp.ErrorMessage = kerr.SaslAuthenticationFailed.Code, new(err.Error())
+	case errors.Is(err, errInDoubt):
+		conn.Drop(reasonInDoubt)
+	case err != nil:
+		// Clients give up on any error code here, but try again after a closed connection.
+		conn.Drop("too many logins")
+	default:
+		c.leaveWordOfGreeter()
+	}
+	c.reply(resp)
+	if err != nil && conn.caller.Load() == nil {
+		conn.Finish()
+	}
+}
+
+// stepLogin holds the connection back, so that no request is read before the outcome is known.
+func (c *conn) stepLogin(message []byte) ([]byte, error) {
+	s := c.server
+	if c.login.step == nil {
+		return nil, errOutOfTurn
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, c.accepted+auth.LoginTimeout-s.now())
+	defer cancel()
+	reply, session, err := c.login.step(ctx, message)
+	if session != nil || err != nil {
+		c.login = login{begun: true}
+		c.caller.Store(session)
+	}
+	if errors.Is(err, auth.ErrLoginFailed) {
+		if s.backend.InDoubt() { // the password may be a new one, and clients give up when they are told that it is wrong
+			err = errInDoubt
+		}
+		// The name is left out, since people type passwords into it.
+		s.transport.CountDropped("authentication failed")
+		s.transport.Warn("a client failed to authenticate", "client", c.Host())
+	}
+	return reply, err
+}
+
+func planBareLogin(frameBytes int) (transport.Plan, error) {
+	if frameBytes > maxStrangerFrameBytes {
+		return transport.Plan{}, errors.New("a SASL message is too large")
+	}
+	return transport.Plan{Cost: transport.CallBytes + transport.FrameCost(frameBytes)}, nil
+}
+
+// stepBareLogin answers one bare frame.
+func (c *call) stepBareLogin() {
+	message := bytes.Clone(c.Frame())
+	c.FreeFrame()
+	c.LowerCharge(transport.CallBytes)
+	if reply, err := c.conn.stepLogin(message); err != nil {
+		c.conn.Close()
+	} else {
+		c.EndReply(append(c.BeginReply(), reply...), nil)
+	}
+	c.Answer()
+}
+
+// CheckDeadlines ends the connection of a client that is too slow to log in, whose session is over, or that has gone elsewhere.
+// It also charges for the things that a connection remembers more of as it goes.
+func (c *conn) CheckDeadlines(now instant) {
+	c.SetStateBytes(c.gaps.bytes() + c.runs.bytes() + c.caller.Load().Bytes())
+	switch session := c.caller.Load(); {
+	case session == nil && now-c.accepted > auth.LoginTimeout:
+		c.Drop("not authenticated in time")
+	case session != nil && session.Ended(time.Now()):
+		c.Drop("credential revoked or expired")
+	case c.isForsaken():
+		c.Reset("this node is cut off")
+	case c.isStale():
+		c.Reset("silent since this node was cut off")
+	}
+}

@@ -1,0 +1,63 @@
+// InitProducerId, v0 to v5. A producer with no transactional id that asks again gets a new id, as it does from Kafka.
+
+package api
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/kafka/compat"
+)
+
+// codeUnsupportedFeature is librdkafka's own: "Required feature not supported by broker". Of Kafka's
+// codes, it gives up only on those that speak of ACLs, fencing or the transaction's timeout.
+const codeUnsupportedFeature = -165
+
+func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDRequest) kmsg.Response {
+	resp := &kmsg.InitProducerIDResponse{ProducerID: -1, ProducerEpoch: -1}
+	// Some clients send an empty id for none.
+	if req.TransactionalID != nil && *req.TransactionalID != "" {
+		epoch, code := s.initTransactions(ctx, req)
+		if resp.ErrorCode = code; code == 0 {
+			resp.ProducerID, resp.ProducerEpoch = epoch.ProducerID, epoch.Number
+		}
+		return resp
+	}
+	if caller := callerOf(ctx); !caller.Allows(auth.IdempotentWrite, auth.Cluster) && !caller.AllowsSome(auth.Write, kmsg.ACLResourceTypeTopic) {
+		resp.ErrorCode = errClusterDenied.code
+		return resp
+	}
+	id, err := s.backend.NewProducerID(ctx)
+	if err != nil {
+		resp.ErrorCode = kerr.CoordinatorLoadInProgress.Code
+		return resp
+	}
+	resp.ProducerID, resp.ProducerEpoch = id, callOf(ctx).firstEpoch()
+	return resp
+}
+
+func (s *Server) initTransactions(ctx context.Context, req *kmsg.InitProducerIDRequest) (epoch transaction.Epoch, code int16) {
+	const resumingVersion, knowsFencedVersion = 3, 4
+	c, init := callOf(ctx), transaction.InitRequest{ID: *req.TransactionalID, Timeout: fromMillis(req.TransactionTimeoutMillis), From: transaction.NoEpoch}
+	switch {
+	case !c.caller().Allows(auth.Write, auth.TransactionalID(init.ID)):
+		return epoch, codeTransactionDenied
+	case s.transactionsRefusal() != nil && c.conn.gets(compat.UnsupportedFeature):
+		return epoch, codeUnsupportedFeature
+	case s.transactionsRefusal() != nil:
+		return epoch, codeUnsupported
+	}
+	if req.Version >= resumingVersion && req.ProducerID >= 0 {
+		init.From = transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch}
+	}
+	var err error
+	if init.Spare, err = s.backend.NewProducerID(ctx); err != nil {
+		return epoch, kerr.CoordinatorLoadInProgress.Code
+	}
+	epoch, err = c.transactions().Init(init).Wait(ctx)
+	return epoch, c.conn.transactionCode(err, req.Version >= knowsFencedVersion)
+}

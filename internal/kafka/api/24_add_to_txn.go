@@ -1,0 +1,76 @@
+// AddPartitionsToTxn, v0 to v3, and AddOffsetsToTxn, v0 to v4. Later versions of the first are for brokers.
+// Neither adds anything: a part's owner enlists it. They tell a producer that it is fenced, and after an abort they sweep.
+
+package api
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/group"
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/log/part"
+)
+
+func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest) {
+	ctx, cancel := c.conn.storeContext()
+	defer cancel()
+	finder := s.newTopicFinder(ctx, auth.Write)
+	allowed := c.caller().Allows(auth.Write, auth.TransactionalID(req.TransactionalID))
+
+	add := transaction.AddRequest{ID: req.TransactionalID, From: transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch}}
+	resp, refused := kmsg.NewPtrAddPartitionsToTxnResponse(), !allowed
+	for _, topic := range req.Topics {
+		outcomes := make([]kmsg.AddPartitionsToTxnResponseTopicPartition, len(topic.Partitions))
+		for i, index := range topic.Partitions {
+			if outcomes[i].Partition, outcomes[i].ErrorCode = index, codeTransactionDenied; allowed {
+				p, code := finder.partition(topicRef{name: topic.Topic}, index)
+				outcomes[i].ErrorCode, refused = groupTopicCode(code), refused || code != 0
+				add.Places = append(add.Places, part.Place{Partition: p})
+			}
+		}
+		resp.Topics = append(resp.Topics, kmsg.AddPartitionsToTxnResponseTopic{Topic: topic.Topic, Partitions: outcomes})
+	}
+
+	pending, knowsFenced := shard.Refused[struct{}](kerr.OperationNotAttempted), req.Version >= fencedVersion
+	if !refused {
+		const placeBytes = 32
+		c.RaiseCharge(c.Charged() + footprintOf(resp).bytes() + placeBytes*len(add.Places))
+		slices.SortFunc(add.Places, part.Place.Compare)
+		add.Places = slices.Compact(add.Places)
+		pending = c.transactions().Add(add)
+	}
+	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {
+		code := c.conn.transactionCode(err, knowsFenced)
+		for _, topic := range resp.Topics {
+			for i := range topic.Partitions {
+				topic.Partitions[i].ErrorCode = cmp.Or(topic.Partitions[i].ErrorCode, code)
+			}
+		}
+		return resp
+	})
+}
+
+func (s *Server) addOffsetsToTxn(c *call, req *kmsg.AddOffsetsToTxnRequest) {
+	add := transaction.AddRequest{
+		ID: req.TransactionalID, From: transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch}, Places: []part.Place{{Group: req.Group}},
+	}
+	ask := func(add transaction.AddRequest) shard.Pending[struct{}] {
+		if !group.ValidName(req.Group) {
+			return shard.Refused[struct{}](kerr.InvalidGroupID)
+		}
+		return ifAllowed(c.caller(), auth.Read, req.Group, c.transactions().Add, add)
+	}
+	c.RaiseCharge(c.Charged() + footprintOf(req).bytes())
+	replyWhenStored(s, c, ifAllowedID(c.caller(), auth.Write, add.ID, ask, add), func(_ struct{}, err error) kmsg.Response {
+		if err == nil {
+			c.conn.awaitOffsets(add.ID)
+		}
+		return &kmsg.AddOffsetsToTxnResponse{ErrorCode: c.conn.transactionCode(err, req.Version >= fencedVersion)}
+	})
+}

@@ -1,0 +1,85 @@
+// TxnOffsetCommit, v0 to v6.
+
+package api
+
+import (
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/group"
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/log/part"
+)
+
+const pendingMemberVersion, pendingByIDVersion = 3, 6
+
+// txnOffsetCommit keeps its connection's order, as offsetCommit does.
+func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
+	ctx, cancel := c.conn.storeContext()
+	defer cancel()
+	finder := s.newTopicFinder(ctx, auth.Read)
+	pend := group.PendRequest{
+		Group: req.Group, From: group.Identity{Generation: group.NoGeneration},
+		Producer: part.Producer{TransactionalID: req.TransactionalID, ID: req.ProducerID, Epoch: req.ProducerEpoch},
+	}
+	if req.Version >= pendingMemberVersion {
+		pend.From = identity(req.MemberID, req.InstanceID, req.Generation)
+	}
+	refusal := s.pendRefusal(c.caller(), pend)
+
+	resp := kmsg.NewPtrTxnOffsetCommitResponse()
+	var codes []*int16 // of each of pend.Commits
+	for _, topic := range req.Topics {
+		ref := topicRef{name: topic.Topic, id: topic.TopicID, byID: req.Version >= pendingByIDVersion}
+		outcomes := make([]kmsg.TxnOffsetCommitResponseTopicPartition, len(topic.Partitions))
+		for i, asked := range topic.Partitions {
+			if outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, refusal; refusal != 0 {
+				continue
+			}
+			p, code := finder.partition(ref, asked.Partition)
+			if outcomes[i].ErrorCode = groupTopicCode(code); code == 0 {
+				codes = append(codes, &outcomes[i].ErrorCode)
+				pend.Commits = append(pend.Commits, group.Commit{
+					Partition: p, Offset: asked.Offset, LeaderEpoch: asked.LeaderEpoch, Metadata: orEmpty(asked.Metadata), ByName: !ref.byID,
+				})
+			}
+		}
+		resp.Topics = append(resp.Topics, kmsg.TxnOffsetCommitResponseTopic{Topic: topic.Topic, TopicID: topic.TopicID, Partitions: outcomes})
+	}
+
+	c.RaiseCharge(c.Charged() + footprintOf(req).bytes() + len(pend.Commits)*(commitBytes+len(req.Group)))
+	pending := shard.Refused[[]error](kerr.OperationNotAttempted) // which no partition then shows
+	if len(pend.Commits) > 0 {
+		c.showConnection()
+		pending = c.groups().Pend(pend)
+	}
+	staysOpen := c.mayBeKafkaJS()
+	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
+		if staysOpen {
+			err = c.conn.renew(err)
+		}
+		shared := c.conn.transactionCode(err, false)
+		for i, code := range codes {
+			if *code = shared; err == nil {
+				*code = groupCode(errs[i])
+			}
+		}
+		return resp
+	})
+}
+
+func (s *Server) pendRefusal(caller *auth.Session, pend group.PendRequest) int16 {
+	switch id := pend.Producer.TransactionalID; {
+	case !caller.Allows(auth.Write, auth.TransactionalID(id)):
+		return codeTransactionDenied
+	case !caller.Allows(auth.Read, auth.Group(pend.Group)):
+		return codeGroupDenied
+	case s.transactionsRefusal() != nil:
+		return codeUnsupported
+	case !transaction.ValidID(id):
+		return kerr.InvalidRequest.Code
+	}
+	return 0
+}

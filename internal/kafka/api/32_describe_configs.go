@@ -1,0 +1,238 @@
+// DescribeConfigs, v0 to v4. A node's own settings are its flags. To tools that ask for a broker's or
+// a group's, it shows the cluster's settings, and those of Kafka's that tell them how it behaves.
+
+package api
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/catalog"
+	"driftlog/internal/coordinator/group"
+)
+
+type describedSetting = kmsg.DescribeConfigsResponseResourceConfig
+
+// A fixedSetting is one that no request can change.
+type fixedSetting = catalog.Setting[struct{}]
+
+func millis(d time.Duration) string { return strconv.FormatInt(d.Milliseconds(), 10) }
+
+var groupSettings = []fixedSetting{
+	{Name: "consumer.heartbeat.interval.ms", Default: millis(group.ConsumerHeartbeatInterval), Doc: "For members of the consumer protocol (KIP-848)."},
+	{Name: "consumer.session.timeout.ms", Default: millis(group.ConsumerSessionTimeout), Doc: "For members of the consumer protocol (KIP-848)."},
+}
+
+var brokerSettings = slices.Concat([]fixedSetting{
+	{Name: "default.replication.factor", Default: "1", Doc: "The store does the replicating."},
+	{Name: "delete.topic.enable", Default: "true", Doc: "Topics may be deleted."},
+	{Name: "offsets.retention.minutes", Default: strconv.Itoa(int(group.CommitRetention.Minutes())), Doc: "How long an empty group keeps its commits."},
+}, asBrokers(groupSettings), asBrokers(catalog.KnownSettings))
+
+// brokerNames has what Kafka calls the default for a topic's setting, or a group's.
+var brokerNames = map[string]string{
+	"cleanup.policy": "log.cleanup.policy", "max.message.bytes": "message.max.bytes", "message.timestamp.type": "log.message.timestamp.type",
+	"delete.retention.ms": "log.cleaner.delete.retention.ms", "min.cleanable.dirty.ratio": "log.cleaner.min.cleanable.ratio",
+	"max.compaction.lag.ms": "log.cleaner.max.compaction.lag.ms", "min.compaction.lag.ms": "log.cleaner.min.compaction.lag.ms",
+	"retention.bytes": "log.retention.bytes", "retention.ms": "log.retention.ms",
+	"consumer.heartbeat.interval.ms": "group.consumer.heartbeat.interval.ms", "consumer.session.timeout.ms": "group.consumer.session.timeout.ms",
+}
+
+func asBrokers[Of any](settings []catalog.Setting[Of]) (defaults []fixedSetting) {
+	for _, s := range settings {
+		defaults = append(defaults, fixedSetting{Name: cmp.Or(brokerNames[s.Name], s.Name), Default: s.Default, Doc: s.Doc})
+	}
+	return defaults
+}
+
+type resourceKey struct {
+	kind kmsg.ConfigResourceType
+	name string
+}
+
+// check refuses a kind that has no settings here, and a caller without the right. A topicFinder sees to topics.
+func (k resourceKey) check(caller *auth.Session, op auth.Operation) error {
+	switch k.kind {
+	case kmsg.ConfigResourceTypeTopic:
+	case kmsg.ConfigResourceTypeBroker:
+		if !caller.Allows(op, auth.Cluster) {
+			return errClusterDenied
+		}
+	case kmsg.ConfigResourceTypeGroupConfig:
+		if !caller.Allows(op, auth.Group(k.name)) {
+			return refusal{codeGroupDenied, "no ACL allows this on the group"}
+		}
+		if k.name == "" {
+			return refusal{kerr.InvalidRequest.Code, "a group needs a name"}
+		}
+	default:
+		return refusal{kerr.InvalidRequest.Code, "only the settings of topics, brokers and groups are supported"}
+	}
+	return nil
+}
+
+func (s *Server) weighDescribedConfigs(_ *call, req *kmsg.DescribeConfigsRequest) (bytes int) {
+	req.Resources = withoutRepeats(req.Resources, func(r kmsg.DescribeConfigsRequestResource) resourceKey {
+		return resourceKey{r.ResourceType, r.ResourceName}
+	})
+	for _, asked := range req.Resources {
+		bytes += s.weighSettings(resourceKey{asked.ResourceType, asked.ResourceName})
+	}
+	return bytes
+}
+
+// weighSettings counts each twice, for its synonym and its documentation.
+func (s *Server) weighSettings(key resourceKey) (bytes int) {
+	known, overrides := len(groupSettings), map[string]string(nil)
+	if key.kind == kmsg.ConfigResourceTypeBroker {
+		known, overrides = len(brokerSettings), s.backend.ClusterSettings().Overrides
+	} else if topic := s.backend.TopicByName(key.name); topic != nil && key.kind == kmsg.ConfigResourceTypeTopic {
+		known, overrides = len(catalog.KnownSettings), topic.Overrides
+	}
+	for name, value := range overrides {
+		bytes += weightOf(1, len(name)+len(value))
+	}
+	return 2 * (bytes + weightOf(known, 0))
+}
+
+func (s *Server) describeConfigs(ctx context.Context, req *kmsg.DescribeConfigsRequest) kmsg.Response {
+	resp := kmsg.NewPtrDescribeConfigsResponse()
+	finder := s.newTopicFinder(ctx, auth.DescribeConfigs)
+	for _, asked := range req.Resources { // which have no repeats since they were weighed
+		key := resourceKey{asked.ResourceType, asked.ResourceName}
+		outcome := kmsg.DescribeConfigsResponseResource{ResourceType: key.kind, ResourceName: key.name}
+		settings, err := s.settingsOf(key, finder)
+		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
+		for _, setting := range settings {
+			if len(asked.ConfigNames) == 0 || slices.Contains(asked.ConfigNames, setting.Name) {
+				outcome.Configs = append(outcome.Configs, asRequested(setting, req))
+			}
+		}
+		resp.Resources = append(resp.Resources, outcome)
+	}
+	return resp
+}
+
+func (s *Server) settingsOf(key resourceKey, finder *topicFinder) ([]describedSetting, error) {
+	if err := key.check(finder.caller, auth.DescribeConfigs); err != nil {
+		return nil, err
+	}
+	switch key.kind {
+	case kmsg.ConfigResourceTypeGroupConfig:
+		return describeFixed(groupSettings, nil), nil
+	case kmsg.ConfigResourceTypeBroker:
+		if err := finder.refresh(); err != nil {
+			return nil, err
+		}
+		return s.describeBroker(key.name)
+	}
+	topic, err := finder.newest(topicRef{name: key.name})
+	if err != nil {
+		return nil, err
+	}
+	return describeTopic(topic.Overrides), nil
+}
+
+func describeTopic(overrides map[string]string) []describedSetting {
+	return describeSettings(catalog.KnownSettings, overrides, kmsg.ConfigSourceDynamicTopicConfig)
+}
+
+// describeBroker takes an id. With none it gives only what has been set for the cluster, as Kafka does.
+func (s *Server) describeBroker(id string) ([]describedSetting, error) {
+	cluster := s.backend.ClusterSettings()
+	settings := describeSettings(cluster.Known(), cluster.Overrides, kmsg.ConfigSourceDynamicDefaultBrokerConfig)
+	if id == "" {
+		return slices.DeleteFunc(settings, func(s describedSetting) bool { return s.IsDefault }), nil
+	}
+	brokers := s.newRouteView().brokers
+	i := slices.IndexFunc(brokers, func(b Broker) bool { return strconv.Itoa(int(b.ID)) == id })
+	if i < 0 {
+		return nil, refusal{kerr.InvalidRequest.Code, "no such broker"}
+	}
+	broker := brokers[i]
+	flags := map[string]string{
+		"node.id": id, "broker.id": id,
+		"advertised.listeners": s.config.listener(net.JoinHostPort(broker.Host, strconv.Itoa(int(broker.Port)))),
+	}
+	if broker.Zone != "" {
+		flags["broker.rack"] = broker.Zone
+	}
+	if broker.ID == s.backend.Self().ID { // clients ask each about itself
+		flags["listeners"] = s.config.listener(s.config.Listen)
+	}
+	settings = append(settings, describeFixed(brokerSettings, flags)...)
+	slices.SortFunc(settings, func(a, b describedSetting) int { return cmp.Compare(a.Name, b.Name) })
+	return settings, nil
+}
+
+// listener puts the name of the security protocol before an address.
+func (c *Config) listener(address string) string {
+	protocol := "PLAINTEXT"
+	if c.TLS {
+		protocol = "SSL"
+	}
+	if c.SASL {
+		protocol = "SASL_" + protocol
+	}
+	return protocol + "://" + address
+}
+
+func describeFixed(known []fixedSetting, flags map[string]string) []describedSetting {
+	settings := describeSettings(known, flags, kmsg.ConfigSourceStaticBrokerConfig)
+	for i := range settings {
+		settings[i].ReadOnly = true
+	}
+	return settings
+}
+
+// describeSettings lists the known settings, and any other overrides, by name.
+func describeSettings[Of any](known []catalog.Setting[Of], overrides map[string]string, source kmsg.ConfigSource) []describedSetting {
+	byName := make(map[string]describedSetting)
+	for _, setting := range known {
+		byName[setting.Name] = withValue(describedSetting{Documentation: &setting.Doc}, setting.Name, setting.Default, kmsg.ConfigSourceDefaultConfig)
+	}
+	for name, value := range overrides {
+		byName[name] = withValue(byName[name], name, value, source)
+	}
+	var settings []describedSetting
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		settings = append(settings, byName[name])
+	}
+	return settings
+}
+
+// withValue puts a value over those that the setting had. Its "synonyms" are all of them.
+func withValue(setting describedSetting, name, value string, source kmsg.ConfigSource) describedSetting {
+	setting.Name, setting.Value, setting.Source = name, &value, source
+	setting.IsDefault, setting.ConfigType = source == kmsg.ConfigSourceDefaultConfig, kmsg.ConfigTypeString
+	if _, err := strconv.ParseInt(value, 10, 64); err == nil {
+		setting.ConfigType = kmsg.ConfigTypeLong
+	} else if strings.HasSuffix(name, ".ratio") {
+		setting.ConfigType = kmsg.ConfigTypeDouble
+	} else if value == "true" || value == "false" {
+		setting.ConfigType = kmsg.ConfigTypeBoolean
+	}
+	setting.ConfigSynonyms = slices.Insert(setting.ConfigSynonyms, 0,
+		kmsg.DescribeConfigsResponseResourceConfigConfigSynonym{Name: name, Value: &value, Source: source})
+	return setting
+}
+
+func asRequested(setting describedSetting, req *kmsg.DescribeConfigsRequest) describedSetting {
+	if !req.IncludeSynonyms {
+		setting.ConfigSynonyms = nil
+	}
+	if !req.IncludeDocumentation {
+		setting.Documentation = nil
+	}
+	return setting
+}

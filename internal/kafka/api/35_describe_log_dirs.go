@@ -1,0 +1,81 @@
+// DescribeLogDirs, v0 to v4. It is how tools learn a topic's size. A node has no disk, so it shows
+// one folder of unknown capacity, with the partitions that it owns.
+
+package api
+
+import (
+	"context"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/format"
+	"driftlog/internal/log/lane"
+)
+
+const logDirName = "/store"
+
+func (s *Server) weighLogDirs(_ *call, req *kmsg.DescribeLogDirsRequest) (bytes int) {
+	if req.Topics == nil {
+		for _, topic := range s.backend.AllTopics() {
+			bytes += weightOf(int(topic.Partitions()), len(topic.Name))
+		}
+	}
+	return bytes
+}
+
+func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsRequest) kmsg.Response {
+	finder, denied := s.newClusterFinder(ctx, auth.Describe)
+	if denied != nil {
+		return &kmsg.DescribeLogDirsResponse{ErrorCode: errClusterDenied.code}
+	}
+	dir := kmsg.NewDescribeLogDirsResponseDir()
+	dir.Dir = logDirName
+	questions := lookups{finder: finder}
+	size := lane.Lookup{Question: lane.Size, LeaderEpoch: lane.AnyLeaderEpoch}
+	wanted := askedPartitions(req)
+	for _, topic := range s.backend.AllTopics() {
+		for index := range topic.Partitions() {
+			_, asked := slices.BinarySearch(wanted[topic.Name], index)
+			if (req.Topics != nil && !asked) || !s.owns(format.Partition{Topic: topic.ID, Index: index}) {
+				continue
+			}
+			questions.ask(topic.Name, index, size, func(answer lane.Lookup, code int16) {
+				if code != 0 {
+					dir.ErrorCode = kerr.KafkaStorageError.Code // or the sum of the others would pass for the total
+					return
+				}
+				addSize(&dir, topic.Name, index, answer.Bytes)
+			})
+		}
+	}
+	questions.answerAll(ctx)
+	return &kmsg.DescribeLogDirsResponse{Dirs: []kmsg.DescribeLogDirsResponseDir{dir}}
+}
+
+// askedPartitions are sorted. A request with null for its topics asks for all.
+func askedPartitions(req *kmsg.DescribeLogDirsRequest) map[string][]int32 {
+	asked := make(map[string][]int32)
+	for _, topic := range req.Topics {
+		asked[topic.Topic] = append(asked[topic.Topic], topic.Partitions...)
+	}
+	for _, indexes := range asked {
+		slices.Sort(indexes)
+	}
+	return asked
+}
+
+func (s *Server) owns(p format.Partition) bool {
+	owner, _, ok := s.backend.Leader(p)
+	return ok && owner.ID == s.backend.Self().ID
+}
+
+func addSize(dir *kmsg.DescribeLogDirsResponseDir, topic string, index int32, bytes int64) {
+	if len(dir.Topics) == 0 || dir.Topics[len(dir.Topics)-1].Topic != topic {
+		dir.Topics = append(dir.Topics, kmsg.DescribeLogDirsResponseDirTopic{Topic: topic})
+	}
+	last := &dir.Topics[len(dir.Topics)-1]
+	last.Partitions = append(last.Partitions, kmsg.DescribeLogDirsResponseDirTopicPartition{Partition: index, Size: bytes})
+}

@@ -1,0 +1,41 @@
+// OffsetDelete, v0.
+
+package api
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/group"
+)
+
+func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest) kmsg.Response {
+	finder := s.newTopicFinder(ctx, auth.Read)
+	if err := finder.refresh(); err != nil {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}
+	}
+	deletion := group.DeleteCommitsRequest{Group: req.Group}
+	resp := kmsg.NewPtrOffsetDeleteResponse()
+	var codes []*int16 // of each of deletion.Partitions
+	for _, topic := range req.Topics {
+		outcomes := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
+		for i, asked := range topic.Partitions {
+			p, code := finder.partition(topicRef{name: topic.Topic}, asked.Partition)
+			outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, code
+			if code == 0 {
+				codes, deletion.Partitions = append(codes, &outcomes[i].ErrorCode), append(deletion.Partitions, p)
+			}
+		}
+		resp.Topics = append(resp.Topics, kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic, Partitions: outcomes})
+	}
+	errs, err := ifAllowed(callerOf(ctx), auth.Delete, req.Group, callOf(ctx).groups().DeleteCommits, deletion).Wait(ctx)
+	if err != nil {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}
+	}
+	for i, err := range errs {
+		*codes[i] = groupCode(err)
+	}
+	return resp
+}

@@ -1,0 +1,29 @@
+// DescribeCluster, v0 to v2.
+
+package api
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+)
+
+const brokerEndpoints = 1
+
+func (s *Server) describeCluster(ctx context.Context, req *kmsg.DescribeClusterRequest) kmsg.Response {
+	resp := kmsg.NewPtrDescribeClusterResponse()
+	if req.Version >= 1 && req.EndpointType != brokerEndpoints {
+		resp.ErrorCode, resp.ErrorMessage = kerr.MismatchedEndpointType.Code, new("Driftlog has no controllers")
+		return resp
+	}
+	resp.ClusterID, resp.ControllerID = s.backend.ClusterID(), s.backend.Self().ID
+	resp.ClusterAuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
+	for _, broker := range s.newRouteView().brokers {
+		resp.Brokers = append(resp.Brokers,
+			kmsg.DescribeClusterResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: nullIfEmpty(broker.Zone)})
+	}
+	return resp
+}

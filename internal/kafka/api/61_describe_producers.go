@@ -1,0 +1,70 @@
+// DescribeProducers, v0. It lists every producer that has an open transaction in a partition, which is how Flink and
+// operators find those. Of the others, which may be millions, it lists the last to have come.
+
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/log/lane"
+)
+
+const (
+	// Producers with no open transaction are listed up to maxListedProducers for a partition, and maxAllListedProducers for a request.
+	maxListedProducers, maxAllListedProducers = 1 << 10, 1 << 14
+	// listedProducerBytes is what one takes on its way from the owner into the reply.
+	listedProducerBytes = 256
+)
+
+func partitionsToRoll(req *kmsg.DescribeProducersRequest) (count int) {
+	for _, topic := range req.Topics {
+		count += len(topic.Partitions)
+	}
+	return count
+}
+
+func (s *Server) weighProducers(_ *call, req *kmsg.DescribeProducersRequest) int {
+	return s.upToRoom(listedProducerBytes * min(partitionsToRoll(req)*maxListedProducers, maxAllListedProducers))
+}
+
+func (s *Server) describeProducers(ctx context.Context, req *kmsg.DescribeProducersRequest) kmsg.Response {
+	resp := &kmsg.DescribeProducersResponse{Topics: make([]kmsg.DescribeProducersResponseTopic, len(req.Topics))}
+	finder, others := s.newTopicFinder(ctx, auth.Read), min(maxListedProducers, maxAllListedProducers/max(1, partitionsToRoll(req)))
+	var rolls []lane.Roll
+	var answers []*kmsg.DescribeProducersResponseTopicPartition
+	asked := map[fetchKey]bool{}
+	for i, topic := range req.Topics {
+		partitions := make([]kmsg.DescribeProducersResponseTopicPartition, 0, len(topic.Partitions))
+		for _, index := range topic.Partitions {
+			key := fetchKey{topicRef{name: topic.Topic}, index}
+			if asked[key] { // or a small request could have the same open transactions listed without end
+				continue
+			}
+			partition, code := finder.partition(key.topic, index)
+			asked[key], partitions = true, append(partitions, kmsg.DescribeProducersResponseTopicPartition{Partition: index, ErrorCode: code})
+			if code == 0 {
+				rolls, answers = append(rolls, lane.Roll{Partition: partition, MaxOthers: others}), append(answers, &partitions[len(partitions)-1])
+			}
+		}
+		resp.Topics[i] = kmsg.DescribeProducersResponseTopic{Topic: topic.Topic, Partitions: partitions}
+	}
+	s.backend.CallRolls(ctx, rolls)
+	now := time.Now()
+	for i, roll := range rolls {
+		answers[i].ErrorCode = partitionCode(roll.Err)
+		for _, p := range roll.Producers {
+			active := kmsg.DescribeProducersResponseTopicPartitionActiveProducer{
+				ProducerID: p.ID, ProducerEpoch: int32(p.Epoch), LastSequence: p.LastSequence, LastTimestamp: -1, CurrentTxnStartOffset: p.OpenFrom,
+			}
+			if p.IdleSeconds >= 0 {
+				active.LastTimestamp = now.Add(-time.Duration(p.IdleSeconds) * time.Second).UnixMilli()
+			}
+			answers[i].ActiveProducers = append(answers[i].ActiveProducers, active)
+		}
+	}
+	return resp
+}

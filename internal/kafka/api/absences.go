@@ -1,0 +1,309 @@
+package api
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
+)
+
+// A node cannot see a client's map, but it can work out every map that the client may have been given lately, since all
+// nodes make the same ones. This file keeps what that takes: which nodes are absent, and the crews that they were in.
+
+const (
+	// rollInterval is how often the nodes are looked at.
+	rollInterval = 50 * time.Millisecond
+	// mapMemory is how long a client may go on using a node that has left its map. It is nudged off that well before.
+	mapMemory = 2 * time.Minute
+	// absenceMemory outlasts an alias, which a client keeps until it asks for Metadata: every 5 minutes, if nothing fails.
+	absenceMemory = 6 * time.Minute
+	// lingerTime is how long an absence is news.
+	lingerTime = 13 * time.Second
+	// relapseTime is about how long a node that is cut off takes to yield.
+	relapseTime = time.Second
+	// After longSilence on a path, TCP waits about as long again before it next tries.
+	longSilence = time.Second
+)
+
+// A roll is what the server last saw of the nodes. It never changes.
+type roll struct {
+	at    instant
+	crews []Crew
+	// uneasyUntil is stayPatience after some node was last frozen, unless it is rather this one that is cut off.
+	uneasyUntil instant
+	// cutOff says that it is, and that no client has been heard since it lost the others either.
+	cutOff bool
+	// awaySince is when this node came to seem cut off, from its peers or its clients, or 0. backAt is when a long such time last ended.
+	awaySince, backAt instant
+	// aliasedUntil is when all nodes' Metadata will have dropped the alias for the last node that was silent for more than a stall.
+	aliasedUntil instant
+	// absences are those that have not ended, oldest first.
+	absences []absence
+	// recent are the brokers that have been listed within lingerTime.
+	recent []Broker
+	// These are for marooned.go. elsewhere are the lost brokers that clients should try, and silentSince is the store's.
+	company, elsewhere []Broker
+	silentSince        instant
+	// othersCameAt is when the first of the other brokers came, or 0 if every client has been told of one, or there is none.
+	othersCameAt instant
+	// news is closed by the next roll that [roll.isNews]. That wakes the fetches which are waiting.
+	news chan struct{}
+}
+
+// isNews reports whether some absence is so recent that a reader's nudge may just have fallen due.
+func (r *roll) isNews() bool {
+	return len(r.absences) > 0 && r.at-r.absences[len(r.absences)-1].since <= raisePatience
+}
+
+// An absence is a time in which clients should keep away from a node.
+type absence struct {
+	Broker
+	since instant
+	// silent says that the node has closed no connection, and listed that Metadata still has it.
+	silent, listed bool
+	// relapsed says that its last absence ended within relapseTime.
+	relapsed bool
+	// declared says that the node itself asked to be kept from clients, so it has not merely stalled.
+	declared bool
+	// crews are all that it was in during the mapMemory before, the last first.
+	crews []Crew
+	// epochs are the leader epochs from just before. It is nil once they are long out of date.
+	epochs func(format.Partition) int32
+}
+
+// absenceOf is nil if the node is present, or is not known.
+func (r *roll) absenceOf(id int32) *absence {
+	if i := slices.IndexFunc(r.absences, func(a absence) bool { return a.ID == id }); i >= 0 {
+		return &r.absences[i]
+	}
+	return nil
+}
+
+// doesWithout reports whether every lane has an owner, and a node is in no crew.
+func (r *roll) doesWithout(id int32) bool {
+	return !slices.ContainsFunc(r.crews, func(k Crew) bool { return k.Owner == -1 || k.Owner == id || slices.Contains(k.Members, id) })
+}
+
+// isStale is true of a reader's connection that has been silent since before a cut ended. A fetch or its reply may be waiting there for
+// TCP's next try, as long again as the cut has lasted, and Java sends the node no other meanwhile. A reset during the cut would have been lost.
+func (c *conn) isStale() bool {
+	fetchedAt := instant(c.fetchedAt.Load())
+	return fetchedAt != 0 && fetchedAt+longSilence < c.server.roll.Load().backAt
+}
+
+// frozen counts the nodes that have lately dropped out in silence.
+func (r *roll) frozen() (count int) {
+	for _, a := range r.absences {
+		if a.silent && !a.listed && r.at-a.since < mapMemory {
+			count++
+		}
+	}
+	return count
+}
+
+// strikes reports whether a client's map may lead to the node.
+func (a *absence) strikes(client Client) bool {
+	return slices.ContainsFunc(a.crews, func(k Crew) bool { return slices.Contains(k.For(client), a.ID) })
+}
+
+// owned reports whether the node may have been some group's coordinator.
+func (a *absence) owned() bool {
+	return slices.ContainsFunc(a.crews, func(k Crew) bool { return k.Owner == a.ID })
+}
+
+// A rollKeeper makes each roll from the last.
+type rollKeeper struct {
+	routes Routes
+	last   roll
+	epochs func(format.Partition) int32
+	// present are the brokers that were listed and not silent.
+	present []Broker
+	listed  map[int32]listing
+	back    map[int32]instant // when their last absences ended
+	former  []formerCrew      // oldest first
+	// received is how many bytes clients had sent by heardAt, and have sent still.
+	received int64
+	heardAt  instant
+}
+
+type listing struct {
+	Broker
+	since, until instant
+}
+
+type formerCrew struct {
+	Crew
+	until instant
+}
+
+func (s *Server) keepRoll() {
+	k := rollKeeper{routes: s.backend, listed: map[int32]listing{}, back: map[int32]instant{}}
+	ticker := time.NewTicker(rollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+			if received := s.transport.Received(); received != k.received {
+				k.received, k.heardAt = received, s.now()
+			}
+			last, next := s.roll.Load(), k.call(s.now(), s.firstListed.Load())
+			if next.news = last.news; next.isNews() {
+				next.news = make(chan struct{})
+			}
+			if s.roll.Store(next); next.isNews() {
+				close(last.news)
+			}
+		}
+	}
+}
+
+// call takes the brokers that were in the first reply to Metadata, if there has been one.
+func (k *rollKeeper) call(now instant, firstListed *[]Broker) *roll {
+	nodes := k.routes.Nodes()
+	next := roll{at: now, crews: nodes.Crews, aliasedUntil: k.last.aliasedUntil}
+	k.retire(nodes.Crews, now)
+	present := nodes.present()
+	absences := slices.Clone(k.last.absences)
+	for _, b := range k.present {
+		if !hasID(present, b.ID) {
+			absences = append(absences, k.begin(b, now, slices.Contains(nodes.Shunned, b.ID)))
+		}
+	}
+	for _, a := range absences {
+		if hasID(present, a.ID) {
+			k.back[a.ID] = now
+			continue
+		} else if now-a.since > absenceMemory {
+			continue
+		}
+		// A node that is silent for long is forgotten, and is no less frozen for that.
+		a.silent, a.listed = a.silent || slices.Contains(nodes.Silent, a.ID), hasID(nodes.Brokers, a.ID)
+		if now-a.since > raisePatience {
+			a.epochs = nil
+		}
+		if a.silent && (a.declared || now-a.since >= a.doubt()) {
+			next.aliasedUntil = max(next.aliasedUntil, a.since+lingerTime+silenceDelay)
+		}
+		next.absences = append(next.absences, a)
+	}
+	next.uneasyUntil = k.last.uneasyUntil
+	if frozen := next.frozen(); frozen > len(present) {
+		lostAt := next.absences[len(next.absences)-1].since
+		next.uneasyUntil, next.cutOff = 0, k.heardAt < lostAt && now-lostAt >= silenceDelay
+	} else if frozen > 0 {
+		next.uneasyUntil = now + stayPatience
+	}
+	next.backAt = k.last.backAt
+	if next.frozen() >= max(len(present), 1) || slices.Contains(nodes.Shunned, k.routes.Self().ID) {
+		next.awaySince = cmp.Or(k.last.awaySince, now)
+	} else if k.last.awaySince != 0 && now-k.last.awaySince >= longSilence {
+		next.backAt = now
+	}
+	next.recent = k.list(nodes.Brokers, now)
+	next.keepCompany(&k.last, nodes)
+	next.othersCameAt = k.othersSince(nodes.Brokers, firstListed)
+	k.last, k.present, k.epochs = next, present, nodes.LeaderEpoch
+	return &next
+}
+
+// begin does not give a node that has only just come back the benefit of the doubt again. One that is cut off
+// does that, between showing by its heartbeats that it lives and saying that it yields.
+func (k *rollKeeper) begin(b Broker, now instant, declared bool) absence {
+	maps.DeleteFunc(k.back, func(_ int32, at instant) bool { return now-at > relapseTime })
+	_, relapsed := k.back[b.ID]
+	return absence{Broker: b, since: now, relapsed: relapsed, declared: declared, crews: k.crewsOf(b.ID), epochs: k.epochs}
+}
+
+// doubt is how long a node may yet turn out to have only stalled.
+func (a *absence) doubt() time.Duration {
+	if a.silent && !a.relapsed {
+		return silenceDelay
+	}
+	return 0
+}
+
+// present are the brokers to which clients may go.
+func (n Nodes) present() []Broker {
+	return slices.DeleteFunc(slices.Clone(n.Brokers), func(b Broker) bool { return slices.Contains(n.Silent, b.ID) })
+}
+
+// retire remembers the crews that have changed. How many nodes a client has in each depends on how many crews there are.
+func (k *rollKeeper) retire(crews []Crew, now instant) {
+	k.former = slices.DeleteFunc(k.former, func(f formerCrew) bool { return now-f.until > mapMemory })
+	for i, was := range k.last.crews {
+		if len(crews) != len(k.last.crews) || !crews[i].equal(was) {
+			k.former = append(k.former, formerCrew{was, now})
+		}
+	}
+}
+
+func (k Crew) equal(other Crew) bool {
+	return k.Lane == other.Lane && k.Owner == other.Owner && slices.Equal(k.Members, other.Members) && slices.Equal(k.Crowding, other.Crowding)
+}
+
+func (k *rollKeeper) crewsOf(id int32) (crews []Crew) {
+	for _, f := range k.former {
+		crews = append(crews, f.Crew)
+	}
+	crews = slices.DeleteFunc(append(crews, k.last.crews...), func(c Crew) bool { return c.Owner != id && !slices.Contains(c.Members, id) })
+	slices.Reverse(crews)
+	return slices.Clone(crews)
+}
+
+func (k *rollKeeper) list(brokers []Broker, now instant) (recent []Broker) {
+	for _, b := range brokers {
+		k.listed[b.ID] = listing{b, cmp.Or(k.listed[b.ID].since, now), now}
+	}
+	maps.DeleteFunc(k.listed, func(_ int32, l listing) bool { return now-l.until > lingerTime })
+	for _, id := range slices.Sorted(maps.Keys(k.listed)) {
+		recent = append(recent, k.listed[id].Broker)
+	}
+	return recent
+}
+
+func (k *rollKeeper) othersSince(brokers []Broker, firstListed *[]Broker) (since instant) {
+	for _, b := range brokers {
+		switch came := k.listed[b.ID].since; {
+		case b.ID == k.routes.Self().ID:
+		case firstListed == nil || slices.Contains(*firstListed, b):
+			return 0
+		case since == 0 || came < since:
+			since = came
+		}
+	}
+	return since
+}
+
+// lingering are the nodes that Metadata lists, with no partitions, after they have gone.
+//
+// kafka-go fails an append for good if one reply takes away both the partition's leader and that node. It names neither
+// its software nor itself, and asks every 6 s at most, so it has moved its partitions by the time that the node is left out.
+//
+// librdkafka asks for no topics on each new connection, and drops the requests that it has at any node which that reply
+// leaves out. If one was for the topics of a group that it is joining, it does not ask again for five minutes.
+// If one was an append, it sends that again as if it had never left, whatever its retries. So a producer keeps each broker until
+// its partitions have moved and its requests are answered: a node that stops at its own address, and a silent one at its alias.
+func (c *call) lingering(req *kmsg.MetadataRequest, noTopics bool) []Broker {
+	r := c.conn.server.roll.Load()
+	switch {
+	case c.isNameless():
+		return r.recent
+	case c.conn.gets(compat.SpareJoins) && (c.conn.produced.Load() || len(req.Topics) > 0 && req.AllowAutoTopicCreation):
+		silent := c.conn.server.backend.Nodes().Silent
+		kept := slices.DeleteFunc(slices.Clone(r.recent), func(b Broker) bool {
+			a := r.absenceOf(b.ID)
+			return slices.Contains(silent, b.ID) || a != nil && a.silent
+		})
+		return append(kept, c.keptAliases()...)
+	case noTopics && c.conn.gets(compat.SpareJoins):
+		return append(c.keptAliases(), r.recent...) // the first address counts, and the connection may be a producer's to an alias
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+// Who may do what. Each handler asks for the operations that Kafka's does, before it looks
+// whether a topic or a group exists.
+
+package api
+
+import (
+	"context"
+	"math"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/shard"
+)
+
+var (
+	codeTopicDenied = kerr.TopicAuthorizationFailed.Code
+	codeGroupDenied = kerr.GroupAuthorizationFailed.Code
+
+	errTopicDenied   = refusal{codeTopicDenied, "no ACL allows this on the topic"}
+	errClusterDenied = refusal{kerr.ClusterAuthorizationFailed.Code, "no ACL allows this on the cluster"}
+)
+
+const operationsOmitted = math.MinInt32
+
+type connKey struct{}
+
+func connOf(ctx context.Context) *conn { return ctx.Value(connKey{}).(*conn) }
+
+// callerOf is the session of the client whose request a context serves.
+func callerOf(ctx context.Context) *auth.Session {
+	return connOf(ctx).caller.Load()
+}
+
+func (c *call) caller() *auth.Session { return c.conn.caller.Load() }
+
+// ifAllowed asks the coordinator about a group only if the client may do this to it.
+func ifAllowed[Request, Answer any](caller *auth.Session, op auth.Operation, name string,
+	ask func(Request) shard.Pending[Answer], req Request) shard.Pending[Answer] {
+	if !caller.Allows(op, auth.Group(name)) {
+		return shard.Refused[Answer](kerr.GroupAuthorizationFailed)
+	}
+	return ask(req)
+}
+
+// authorizedOperations is what the client may do to a resource, if it asked and may know.
+func authorizedOperations(ctx context.Context, asked bool, resource auth.Resource) int32 {
+	if !asked {
+		return operationsOmitted
+	}
+	if operations := callerOf(ctx).Operations(resource); operations.Has(auth.Describe) {
+		return int32(operations)
+	}
+	return 0
+}

@@ -1,0 +1,160 @@
+package api
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/kafka/transport"
+	"driftlog/internal/pause"
+)
+
+// A call is one request, from when it is read until its reply is written. It is a
+// [transport.Request]. Calls are pooled: whoever answers one must not touch it afterwards.
+type call struct {
+	transport.Call
+	conn          *conn
+	api           *servedAPI
+	version       int16
+	correlationID int32
+	clientID      string
+	// permit is nil unless the request changes something, and is no Produce.
+	permit *pause.Permit
+	// doubted says that the node was in doubt when the call started.
+	doubted bool
+	// origin is nil until the call has asked a shard.
+	origin *deputy.Origin
+	// decoded passes from Ready to Start.
+	decoded *produce
+	// weigh is from [weighed], or nil.
+	weigh func(*Server, *call, kmsg.Request) int
+	// leftOut is from Abridge.
+	leftOut []leftOutBatch
+}
+
+var callPool = sync.Pool{New: func() any { return new(call) }}
+
+func (c *conn) NewRequest() transport.Request {
+	next := callPool.Get().(*call)
+	next.conn = c
+	return next
+}
+
+func (c *call) Recycle() {
+	if c.decoded != nil {
+		c.decoded.recycle()
+	}
+	if c.origin != nil {
+		c.origin.Close()
+	}
+	*c = call{Call: c.Call}
+	callPool.Put(c)
+}
+
+// worthPooling reports whether a request made fair use of an array. Otherwise every pooled array
+// would grow to the largest that any request ever needed.
+func worthPooling[T any](array []T) bool { return cap(array) <= 2*len(array)+8 }
+
+func (c *call) Start() error {
+	s := c.conn.server
+	if p := c.decoded; p != nil {
+		c.decoded, c.doubted = nil, s.backend.InDoubt()
+		c.count()
+		p.submitAtOnce(c)
+		return nil
+	}
+	if !c.conn.caughtUp() {
+		c.hangUp(reasonBehind)
+		return nil
+	}
+	c.doubted = s.backend.InDoubt()
+	if c.conn.login.bare {
+		c.stepBareLogin()
+		return nil
+	}
+	body, err := c.readHeader()
+	if c.count(); err == nil && c.passDoubt() && c.grantPermit() {
+		err = c.api.handler.start(s, c, body)
+	}
+	if err != nil {
+		return fmt.Errorf("%s v%d: %w", c.api.key.Name(), c.version, err)
+	}
+	return nil
+}
+
+func (c *call) count() {
+	c.noteRequest()
+	c.api.requests.Inc()
+}
+
+func (c *call) flexible() bool { return c.version >= c.api.firstFlexible }
+
+// readHeader reads the request's header, and returns its body.
+func (c *call) readHeader() (body []byte, err error) {
+	d := decoder{rest: c.Frame()}
+	c.api, c.version = c.conn.server.apis[d.int16()], d.int16() // which Plan has checked
+	c.correlationID = d.int32()
+	c.conn.origin.traits.Asked(c.correlationID)
+	if clientID := d.nullableText(); string(clientID) != c.conn.clientID {
+		c.clientID = string(clientID)
+		if len(clientID) <= maxKeptClientIDBytes {
+			c.conn.clientID = c.clientID
+		}
+	} else {
+		c.clientID = c.conn.clientID
+	}
+	d.flexible = c.flexible()
+	d.skipTags()
+	return d.rest, d.err()
+}
+
+// maxKeptClientIDBytes bounds what an idle connection remembers.
+const maxKeptClientIDBytes = 256
+
+// beginReply returns an encoder that holds the reply's header.
+func (c *call) beginReply() encoder {
+	e := encoder{buf: c.BeginReply(), flexible: c.flexible()}
+	e.int32(c.correlationID)
+	// ApiVersions must be readable by a client that has not yet learnt which version it gets.
+	if c.api.key != kmsg.ApiVersions {
+		e.noTags()
+	}
+	return e
+}
+
+// reply answers the call. It does not block.
+//
+// A large response that was not weighed, such as the members for a group's leader, is mostly pointers to what the node has
+// anyway. It is encoding that copies it, so that waits for room.
+func (c *call) reply(resp kmsg.Response) {
+	if _, weighed := resp.(metadataReply); !weighed && !c.HasRoom() {
+		if f := footprintOf(resp); c.conn.server.transport.Heavy(workingRatio * f.bytes()) {
+			c.RaiseCharge(goroutineBytes + f.structure)
+			go func() {
+				if c.AwaitRoom(transport.Weight{Bytes: workingRatio * f.bytes(), Brief: true}) {
+					c.encodeAndAnswer(resp)
+				}
+			}()
+			return
+		}
+	}
+	c.encodeAndAnswer(resp)
+}
+
+func (c *call) encodeAndAnswer(resp kmsg.Response) {
+	resp.SetVersion(c.version)
+	if metadata, encodesItself := resp.(metadataReply); encodesItself {
+		metadata.encodeReply(c)
+	} else if encoded := resp.AppendTo(c.beginReply().buf); encoded != nil {
+		c.EndReply(encoded, nil)
+	} else {
+		c.conn.Drop("a reply does not fit its version")
+	}
+	if c.origin != nil { // now, since the client may be slow to take the reply
+		c.origin.Close()
+	}
+	c.ChargeForReply()
+	c.Answer()
+}

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/format"
+)
+
+// A deflection keeps a client's partitions off the node that it asks for Metadata. It is for one reply.
+//
+// kafka-go asks on one connection, by a timer of up to 6 s, and a request that fails waits for the next turn. Its writer
+// gives up on a leader after 7.4 s. That is enough for one turn and not for two, so no one death may cost it both.
+// It fails an append for good if the partition has no leader. So one that has no owner is led by a node that will hold its appends.
+type deflection struct {
+	routes   Routes
+	self     int32
+	deputies map[format.LaneID][]Broker // of the lanes so far
+	named    []Broker
+}
+
+// isNameless is true of kafka-go's Transport, unless that has been given a client.id.
+func (c *call) isNameless() bool { return c.clientID == "" && c.conn.inNoRow() }
+
+// deflection is nil unless the request is like kafka-go's, which is for all topics.
+func (c *call) deflection(req *kmsg.MetadataRequest) *deflection {
+	if !c.isNameless() || req.Topics != nil {
+		return nil
+	}
+	routes := c.conn.server.backend
+	return &deflection{routes: routes, self: routes.Self().ID, deputies: map[format.LaneID][]Broker{}}
+}
+
+// leader replaces this node, if another can serve the lane.
+func (d *deflection) leader(picked int32, lane format.LaneID, partition int32) int32 {
+	if d == nil || picked != d.self {
+		return picked
+	}
+	deputies, known := d.deputies[lane]
+	if !known {
+		deputies = d.routes.Deputies(lane)
+		d.deputies[lane], d.named = deputies, append(d.named, deputies...)
+	}
+	if len(deputies) == 0 {
+		return picked
+	}
+	return deputies[int(partition)%len(deputies)].ID
+}
+
+// brokers are all that leader may have returned so far.
+func (d *deflection) brokers() []Broker {
+	if d == nil {
+		return nil
+	}
+	return d.named
+}

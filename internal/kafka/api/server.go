@@ -1,0 +1,182 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/semaphore"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/group"
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/transport"
+	"driftlog/internal/pause"
+	"driftlog/internal/timing"
+)
+
+// Config tunes a Server. Its zero value works.
+type Config struct {
+	// These eight are as in [transport.Config]. Fetch sessions count as memory.
+	Window          transport.Window
+	Outpaced        func() bool
+	Pressed         func() bool
+	MemoryBytes     int64
+	ConnectionBytes int64
+	MaxConnections  int
+	IdleTimeout     time.Duration
+	linger          func(close func())
+	// Groups serves consumer groups, and Transactions transactional ids. The defaults coordinate none.
+	Groups       *group.Coordinator
+	Transactions *transaction.Coordinator
+	// Guard authenticates clients. Without one, anyone may do anything.
+	Guard *auth.Guard
+	// Pauses are the process's. It may be nil.
+	Pauses *pause.Watch
+	// WriteVersion is the cluster's, for ApiVersions to tell. It may be nil.
+	WriteVersion func() format.Version
+	// AllUpgraded reports whether the nodes could form crews, if the write version had them. LatelyMixed reports whether
+	// that is too recent to change KafkaJS's maps. Either may be nil.
+	AllUpgraded, LatelyMixed func() bool
+	// Listen is the address that clients' connections come in on, and TLS and SASL what they need there. DescribeConfigs tells.
+	Listen    string
+	TLS, SASL bool
+	// Unbegun, if set, reports whether the catalog is still empty, and so has no write version of its own.
+	Unbegun func() bool
+	// HealthyBootstrap says that clients' seeds lead only to nodes that answer.
+	HealthyBootstrap bool
+	// BootstrapHost and BootstrapPort, if set, lead to any node and outlive them all.
+	BootstrapHost string
+	BootstrapPort int32
+	// Hurry is told that a member of one of this node's groups will be waiting on its commits until then. It may be nil.
+	Hurry func(until time.Time)
+	// Wide is where the server notes who should have a wide map.
+	Wide *WideClients
+	// OldestGreeters is where it notes the clients that the next process must know too.
+	OldestGreeters *OldestGreeters
+	// Visits is where the server notes that clients reach it.
+	Visits  *Visits
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Server answers Kafka clients.
+type Server struct {
+	senders        senders
+	transactors    transactors
+	backend        Backend
+	config         Config
+	transport      *transport.Server
+	apis           apiTable
+	apiKeys        []kmsg.ApiVersionsResponseApiKey
+	metrics        *metrics
+	recognizer     *compat.Recognizer
+	greeters       greeters
+	beginnings     beginnings
+	partitionLists partitionLists
+	firstUses      firstUses
+	named          namedProducers
+	sleepers       sleepers
+	hush           hush
+	farewell       farewell
+	refusedGroups  refusedGroups
+	askers         askers
+	largeCharges   *semaphore.Weighted
+	// roll is never nil. firstListed are the brokers in the first reply to Metadata.
+	roll        atomic.Pointer[roll]
+	firstListed atomic.Pointer[[]Broker]
+
+	ctx        context.Context // ends with Shutdown
+	background sync.WaitGroup
+}
+
+// NewServer returns a Server that runs until Shutdown.
+func NewServer(backend Backend, config Config) *Server {
+	config.Visits = cmp.Or(config.Visits, new(Visits))
+	config.OldestGreeters = cmp.Or(config.OldestGreeters, new(OldestGreeters))
+	config.Wide = cmp.Or(config.Wide, new(WideClients))
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Groups = cmp.Or(config.Groups, group.NewCoordinator(shard.NewHost(shard.Config{}), group.Config{}))
+	config.Transactions = cmp.Or(config.Transactions, transaction.NewCoordinator(shard.NewHost(shard.Config{}), transaction.Config{}))
+
+	s := &Server{
+		backend:    backend,
+		config:     config,
+		metrics:    newMetrics(config.Metrics),
+		recognizer: compat.NewRecognizer(config.Logger, config.Metrics),
+	}
+	s.senders.byKey = map[uint64]*namesakes{}
+	s.transactors.byID = map[int64]map[*conn]bool{}
+	s.apis = newAPITable(servedAPIs(), s.metrics)
+	s.apiKeys = s.apis.keys()
+	s.transport = transport.NewServer(transport.Config{
+		Open: s.open, PromiseTimeout: timing.Request, Window: config.Window, Outpaced: config.Outpaced, WokeAt: config.Pauses.WokeAt,
+		MemoryBytes: int(config.MemoryBytes), ConnectionBytes: int(config.ConnectionBytes), Pressed: config.Pressed,
+		MaxConnections: config.MaxConnections, IdleTimeout: config.IdleTimeout, Linger: config.linger,
+		Logger: config.Logger, Metrics: config.Metrics,
+	})
+	s.ctx, s.largeCharges = s.transport.Context(), semaphore.NewWeighted(int64(s.largeChargesBytes()))
+	s.roll.Store(&roll{news: make(chan struct{})})
+	s.background.Go(s.keepRoll)
+	return s
+}
+
+// Serve accepts clients until Shutdown, and then returns nil. The listener may be of any kind,
+// such as TLS; plain TCP is the cheapest.
+func (s *Server) Serve(listener net.Listener) error { return s.transport.Serve(listener) }
+
+// Shutdown stops accepting and reading, ends long polls, and closes each connection once what
+// it has in flight is answered. If ctx ends first, it closes the rest and returns ctx's error.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.background.Wait()
+	defer s.firstUses.wait()
+	return s.transport.Shutdown(ctx)
+}
+
+// HangUp resets every client's connection. New ones are still taken.
+func (s *Server) HangUp() { s.transport.HangUp() }
+
+// Charge is a [deputy.Memory], from that of requests in flight. Large charges cannot wait for room as heavy calls do,
+// so they share a quarter of it, and a crowd of them keeps out neither heartbeats nor appends.
+func (s *Server) Charge(bytes int) (release func()) {
+	if !s.transport.Heavy(bytes) {
+		return s.transport.Charge(bytes)
+	}
+	share := min(bytes, s.largeChargesBytes())
+	if !s.largeCharges.TryAcquire(int64(share)) {
+		return nil
+	}
+	charged := s.transport.Charge(share)
+	if charged == nil {
+		s.largeCharges.Release(int64(share))
+		return nil
+	}
+	return func() {
+		charged()
+		s.largeCharges.Release(int64(share))
+	}
+}
+
+func (s *Server) largeChargesBytes() int { return s.transport.MaxCost() / 4 }
+
+// Bytes counts those of all requests and replies so far.
+func (s *Server) Bytes() int64 { return s.transport.Bytes() }
+
+type instant = transport.Instant
+
+func (s *Server) now() instant { return s.transport.Now() }
+
+// Crowding is [transport.Server.Crowding].
+func (s *Server) Crowding() int { return s.transport.Crowding() }
+
+// Pressed is [transport.Server.Pressed].
+func (s *Server) Pressed() bool { return s.transport.Pressed() }

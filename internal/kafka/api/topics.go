@@ -1,0 +1,136 @@
+package api
+
+import (
+	"context"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+)
+
+// A topicRef is a topic as a request names it.
+type topicRef struct {
+	name string
+	id   [16]byte
+	byID bool
+}
+
+// cachedTopic does not wait, and so its nil proves nothing.
+func (s *Server) cachedTopic(ref topicRef) *catalog.Topic {
+	if ref.byID {
+		return s.backend.TopicByUUID(ref.id)
+	}
+	return s.backend.TopicByName(ref.name)
+}
+
+func hasPartition(topic *catalog.Topic, index int32) bool {
+	return topic != nil && index >= 0 && index < topic.Partitions()
+}
+
+// A topicFinder finds one request's topics. It says that one does not exist only after it has
+// read the catalog, which it does at most once. A client that may not do what it
+// needs to a name is told so, whether or not there is such a topic.
+type topicFinder struct {
+	server     *Server
+	ctx        context.Context
+	caller     *auth.Session
+	needs      auth.Operation
+	refreshed  bool
+	refreshErr error
+	mu         sync.Mutex // for catchUp and newest
+	// The last that was found, since a topic's partitions come in a row.
+	lastRef topicRef
+	last    *catalog.Topic
+}
+
+func (s *Server) newTopicFinder(ctx context.Context, needs auth.Operation) *topicFinder {
+	return &topicFinder{server: s, ctx: ctx, caller: callerOf(ctx), needs: needs}
+}
+
+// newClusterFinder is for a request that needs a right on the cluster, which then covers every topic.
+func (s *Server) newClusterFinder(ctx context.Context, needs auth.Operation) (finder *topicFinder, denied error) {
+	if !callerOf(ctx).Allows(needs, auth.Cluster) {
+		return nil, errClusterDenied
+	}
+	return &topicFinder{server: s, ctx: ctx, caller: auth.Unrestricted}, nil
+}
+
+// cachedTopicFinder never waits.
+func (c *conn) cachedTopicFinder(needs auth.Operation) topicFinder {
+	return topicFinder{server: c.server, caller: c.caller.Load(), needs: needs, refreshed: true}
+}
+
+// denies cannot speak for an id that no topic has.
+func denies(caller *auth.Session, op auth.Operation, ref topicRef, topic *catalog.Topic) bool {
+	if topic != nil {
+		return !caller.Allows(op, auth.Topic(topic.Name))
+	}
+	return !ref.byID && !caller.Allows(op, auth.Topic(ref.name))
+}
+
+func (f *topicFinder) refresh() error {
+	if !f.refreshed {
+		f.refreshed, f.refreshErr, f.last = true, f.server.backend.RefreshTopics(f.ctx), nil
+	}
+	return f.refreshErr
+}
+
+// topic returns a topic or else an error code, which is codeRetry if the store did not answer.
+func (f *topicFinder) topic(ref topicRef) (*catalog.Topic, int16) { return f.topicWith(ref, 0) }
+
+// partition is like topic.
+func (f *topicFinder) partition(ref topicRef, index int32) (format.Partition, int16) {
+	topic, code := f.topicWith(ref, index)
+	if topic == nil {
+		return format.Partition{}, code
+	}
+	return format.Partition{Topic: topic.ID, Index: index}, 0
+}
+
+func (f *topicFinder) topicWith(ref topicRef, index int32) (*catalog.Topic, int16) {
+	if ref == f.lastRef && hasPartition(f.last, index) {
+		return f.last, 0
+	}
+	topic := f.server.cachedTopic(ref)
+	if !hasPartition(topic, index) && !f.refreshed && !denies(f.caller, f.needs, ref, topic) {
+		f.refresh()
+		topic = f.server.cachedTopic(ref)
+	}
+	switch {
+	case denies(f.caller, f.needs, ref, topic):
+		return nil, codeTopicDenied
+	case hasPartition(topic, index):
+		f.lastRef, f.last = ref, topic
+		return topic, 0
+	case f.refreshErr != nil:
+		return nil, codeRetry
+	case topic == nil && ref.byID:
+		return nil, kerr.UnknownTopicID.Code
+	}
+	return nil, kerr.UnknownTopicOrPartition.Code
+}
+
+// catchUp is refresh for several goroutines.
+func (f *topicFinder) catchUp() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.refresh()
+}
+
+// newest is for an administrator, who must see what was just done through another node.
+// It too may be called from several goroutines.
+func (f *topicFinder) newest(ref topicRef) (*catalog.Topic, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.refresh(); err != nil {
+		return nil, err
+	}
+	topic, code := f.topic(ref)
+	if topic == nil {
+		return nil, topicError(code)
+	}
+	return topic, nil
+}

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/format"
+	"driftlog/internal/log/part"
+)
+
+var codeTransactionDenied = kerr.TransactionalIDAuthorizationFailed.Code
+
+// ownEpochVersion is that of EndTxn from which it raises the epoch (KIP-890), and fencedVersion that
+// from which it, AddPartitionsToTxn and AddOffsetsToTxn have PRODUCER_FENCED.
+const ownEpochVersion, fencedVersion = 5, 2
+
+// transactions is the coordinator, for as long as the call and its permit last.
+func (c *call) transactions() *transaction.Coordinator {
+	return c.conn.server.config.Transactions.For(c.shardOrigin())
+}
+
+// showConnection lets a shard judge the call by its connection. Only a handler that runs in order may call it.
+func (c *call) showConnection() {
+	shown := part.Connection{ID: c.conn.id | 1, Since: c.conn.transactingSince}
+	if renewed := c.conn.renewed.Load(); renewed != nil {
+		shown = *renewed
+	}
+	c.shardOrigin().Connection = shown
+}
+
+// dateByGreeting is for ApiVersions. If nothing has come behind it, no later request has waited in the listen backlog. It makes the
+// connection no newer than its opening: franz-go 1.18 pings with one at any time, and sends EndTxn behind it without waiting.
+func (c *conn) dateByGreeting() {
+	if opened := c.server.transport.TimeOf(c.accepted); c.transactingSince.Before(opened) && !c.Followed() && !c.Unread() {
+		c.transactingSince = opened
+	}
+}
+
+// mayBeKafkaJS is for EndTxn and TxnOffsetCommit, neither of which KafkaJS repeats if its connection closes. Only a handler that runs in order may call it.
+func (c *call) mayBeKafkaJS() bool { return c.version == 1 && !c.conn.origin.traits.Named }
+
+// renew takes the place of closing a connection. What comes on it after this refusal is the client's answer to that,
+// since a client that had given up on the request would have left the connection.
+func (c *conn) renew(err error) error {
+	if !errors.Is(err, deputy.ErrOldConnection) {
+		return err
+	}
+	c.renewed.Store(&part.Connection{ID: rand.Uint64() | 1, Since: time.Now()})
+	return kerr.NotCoordinator
+}
+
+// isUnbegun reports whether the catalog is empty. Its first slot will have the newest write version, and to name a coordinator writes that slot.
+// Ask it before the write version, since that slot may land between the two.
+func (s *Server) isUnbegun() bool { return s.config.Unbegun != nil && s.config.Unbegun() }
+
+// transactionsRefusal is nil once the cluster's write version has them.
+func (s *Server) transactionsRefusal() error {
+	if s.config.WriteVersion == nil {
+		return nil
+	}
+	return s.config.WriteVersion().Require(format.Transactions)
+}
+
+// ifAllowedID asks the coordinator about a transactional id only if the client may do this to it.
+func ifAllowedID[Request, Answer any](caller *auth.Session, op auth.Operation, id string,
+	ask func(Request) shard.Pending[Answer], req Request) shard.Pending[Answer] {
+	if !caller.Allows(op, auth.TransactionalID(id)) {
+		return shard.Refused[Answer](kerr.TransactionalIDAuthorizationFailed)
+	}
+	return ask(req)
+}
+
+// transactionCode is for the outcome of a producer's request to a shard. It closes a connection that the shard distrusts.
+func (c *conn) transactionCode(err error, knowsFenced bool) int16 {
+	switch {
+	case errors.Is(err, deputy.ErrOldConnection):
+		c.Reset("its transactional producer may have left it")
+		return kerr.NotCoordinator.Code
+	case errors.Is(err, kerr.ProducerFenced) && !knowsFenced:
+		return kerr.InvalidProducerEpoch.Code
+	}
+	return groupCode(c.staying(err))
+}

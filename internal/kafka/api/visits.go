@@ -1,0 +1,135 @@
+package api
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/log/lane"
+)
+
+// rememberedClients is how many of those that have been served are known again when they ask for Metadata.
+const rememberedClients = 1 << 10
+
+// Visits is what shows that clients reach this node, and have a use for it. ApiVersions, and
+// Metadata that names no topic, are left out: health checks send those.
+type Visits struct {
+	served, asked, reached, left, dismissed, grouped, quit atomic.Bool
+	named, sent, sought                                    atomic.Uint64
+	// polls are waiting now, and visitors are the open connections that have been served.
+	polls, visitors atomic.Int64
+	// known has the keys of served clients, each at a place that follows from it.
+	known [rememberedClients]atomic.Uint64
+
+	// The first append after each Take is timed, while timeNext is set. timed counts those that are waiting.
+	timeNext    atomic.Bool
+	timed, took atomic.Int64
+}
+
+// Take covers the time since it was last called.
+func (v *Visits) Take() fitness.Clients {
+	raise(&v.timeNext)
+	return fitness.Clients{
+		Served: v.served.Swap(false) || v.polls.Load() > 0, Asked: v.asked.Swap(false), Reached: v.reached.Swap(false),
+		Left: v.left.Swap(false), Connected: v.visitors.Load() > 0, Dismissed: v.dismissed.Swap(false),
+		Grouped: v.grouped.Swap(false), Quit: v.quit.Swap(false),
+		Referrals: fitness.Referrals{Named: v.named.Swap(0), Sent: v.sent.Swap(0), Sought: v.sought.Swap(0)},
+		Appending: v.timed.Load() > 0, AppendTook: time.Duration(v.took.Swap(0)),
+	}
+}
+
+// NotePassedCommit is for one that came through a deputy. It shows that a group of this node's is at work, and not that clients reach it.
+func (v *Visits) NotePassedCommit() { raise(&v.grouped) }
+
+// These are the stages of [conn.visit].
+const (
+	notServed = iota
+	visiting
+	gone
+)
+
+func (c *call) noteRequest() {
+	if key := c.api.key; key == kmsg.JoinGroup || key == kmsg.SyncGroup || key == kmsg.Heartbeat {
+		c.conn.noteClassicMember()
+	}
+	switch v := c.conn.server.config.Visits; c.api.key {
+	case kmsg.Produce, kmsg.Fetch:
+		raise(&v.served)
+		c.noteServed()
+	case kmsg.LeaveGroup:
+		raise(&v.quit)
+		raise(&v.reached)
+	case kmsg.ListOffsets, kmsg.OffsetForLeaderEpoch, kmsg.DeleteRecords, kmsg.OffsetFetch, kmsg.JoinGroup, kmsg.SyncGroup,
+		kmsg.DescribeGroups, kmsg.ConsumerGroupDescribe, kmsg.DeleteGroups, kmsg.OffsetDelete:
+		raise(&v.reached)
+	}
+}
+
+func (c *call) noteMember() {
+	v := c.conn.server.config.Visits
+	raise(&v.served)
+	raise(&v.grouped)
+	c.noteServed()
+}
+
+func (c *call) noteServed() {
+	if v := c.conn.server.config.Visits; c.conn.visit.Load() == notServed && c.conn.visit.CompareAndSwap(notServed, visiting) {
+		v.visitors.Add(1)
+		key := clientOf(c.conn.Host(), c.clientID).Key
+		v.known[key%rememberedClients].Store(key)
+	}
+}
+
+// noteNamed is for the nodes that Metadata gives for partitions.
+func (c *call) noteNamed(brokers []Broker) {
+	var bits uint64
+	for _, broker := range brokers {
+		bits |= 1 << (broker.ID % 64)
+	}
+	v, key := c.conn.server.config.Visits, clientOf(c.conn.Host(), c.clientID).Key
+	if v.named.Or(bits); v.known[key%rememberedClients].Load() == key {
+		v.sent.Or(bits)
+	}
+}
+
+// beginAppend returns the time, if this append is to be timed, and otherwise zero.
+func (s *Server) beginAppend() instant {
+	v := s.config.Visits
+	if !v.timeNext.Load() || !v.timeNext.Swap(false) {
+		return 0
+	}
+	v.timed.Add(1)
+	return s.now()
+}
+
+// endAppend takes no time from a refusal to serve, which would make a node that serves nobody look quick.
+func (s *Server) endAppend(began instant, appends []lane.Append) {
+	if began == 0 {
+		return
+	}
+	v := s.config.Visits
+	if v.timed.Add(-1); len(appends) > 0 && appends[0].Err != lane.ErrNotOwner {
+		v.took.Store(int64(max(1, s.now()-began)))
+	}
+}
+
+func (c *conn) Closed() {
+	c.server.senders.leave(c)
+	c.server.farewell.leave(c)
+	hungUpOn := c.server.transactors.leave(c)
+	if v := c.server.config.Visits; c.visit.Swap(gone) == visiting {
+		if v.visitors.Add(-1) == 0 && hungUpOn {
+			raise(&v.dismissed)
+		}
+		raise(&v.left)
+	}
+}
+
+// raise is on the hot path, so it rarely writes.
+func raise(flag *atomic.Bool) {
+	if !flag.Load() {
+		flag.Store(true)
+	}
+}

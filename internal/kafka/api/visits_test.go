@@ -1,0 +1,61 @@
+package api
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/cluster/fitness"
+)
+
+func TestOnlyAConnectionThatWasServedIsMissed(t *testing.T) {
+	visits := new(Visits)
+	inVirtualTime(t, Config{Visits: visits}, func(t *testing.T, s *testServer) {
+		expect := func(after string, want fitness.Clients) {
+			t.Helper()
+			synctest.Wait()
+			got := visits.Take()
+			if got.AppendTook = 0; got != want {
+				t.Fatalf("after %s: %+v", after, got)
+			}
+		}
+		monitor, first, second := s.dial(), s.dial(), s.dial()
+		monitor.listOffset(1, latestTimestamp)
+		monitor.Close()
+		expect("a question", fitness.Clients{Reached: true})
+		for _, member := range []*rawClient{first, first, second} {
+			ask[*kmsg.HeartbeatResponse](member, &kmsg.HeartbeatRequest{Group: ledger})
+		}
+		expect("heartbeats", fitness.Clients{Served: true, Grouped: true, Connected: true})
+		ask[*kmsg.LeaveGroupResponse](first, &kmsg.LeaveGroupRequest{Group: ledger})
+		expect("a farewell", fitness.Clients{Reached: true, Quit: true, Connected: true})
+		ask[*kmsg.FindCoordinatorResponse](first, &kmsg.FindCoordinatorRequest{CoordinatorKey: ledger})
+		expect("a search", fitness.Clients{Asked: true, Referrals: fitness.Referrals{Sought: 1 << 1}, Connected: true})
+		first.Close()
+		expect("one has left", fitness.Clients{Left: true, Connected: true})
+		second.Close()
+		expect("both have left", fitness.Clients{Left: true})
+		expect("that", fitness.Clients{})
+	})
+}
+
+func TestANodeKnowsWhenItHasHungUpOnItsLastClient(t *testing.T) {
+	visits := new(Visits)
+	inVirtualTime(t, Config{Visits: visits}, func(t *testing.T, s *testServer) {
+		dismisses := func() bool {
+			producer := s.dialNamed("librdkafka")
+			producer.produce(transactionalProduce(9, "ledger"))
+			s.HangUpOn(7)
+			producer.expectClosed()
+			synctest.Wait()
+			return visits.Take().Dismissed
+		}
+		if !dismisses() {
+			t.Error("it takes its own hang-up for the client's")
+		}
+		if s.dial().append(eventOf(1)); dismisses() {
+			t.Error("it expects nobody, although another client is connected")
+		}
+	})
+}

@@ -1,0 +1,170 @@
+package compat
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// A crowd's connections all ask at once.
+func TestRecognisingAClientTakesLittleMemory(t *testing.T) {
+	if allocations := testing.AllocsPerRun(10, func() { match("kgo", "v1.22.4") }); allocations > 8 {
+		t.Errorf("it makes %v allocations", allocations)
+	}
+}
+
+func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
+	const (
+		anyJava       = NoRacks | Nudge | NudgeProducer | OwnersForWriters | LateRetries | NoFence | NumberedByRequest | Hush | LargerFetches | OpenEnds | EarlyHangUp | ListBootstrap
+		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | NudgeProducer | OwnersForWriters | UnsupportedFeature | Aliases | HintsOnAcks | NoFence | NumberedByTime | EarlyRefusals | LargerFetches | OpenEnds | EarlyHangUp | NoImpliedAcks
+		anyFranzGo    = Nudge | NudgeOnDeparture | NudgeProducer | Aliases | AwaitNews | NoFence | NumberedByTime | LargerFetches | OpenEnds | SteadyRetries
+	)
+	for client, want := range map[introduction]Set{
+		{"apache-kafka-java", "4.4.0"}:                      anyJava | Rebootstrap | CloseSeed | StayAtDeputy,
+		{"apache-kafka-java", "3.4.0"}:                      anyJava | StayAtDeputy,
+		{"apache-kafka-java", "3.3.2"}:                      anyJava | StayAtDeputy | NeverSteer,
+		{"apache-kafka-java", "unknown"}:                    anyJava,
+		{"librdkafka", "2.16.1"}:                            anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
+		{"librdkafka", "2.17.0"}:                            anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | EpochAfterAbort | StandInForReaders,
+		{"librdkafka", "2.4.0"}:                             anyLibrdkafka | LoneAcks | EpochAfterAbort | StandInForReaders,
+		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
+		{"some-wrapper", "v9.0.0-librdkafka-v1.9.0"}:        anyLibrdkafka | LoneAcks,
+		{"confluent-kafka-js", "1.9.0-librdkafka-2.17.0"}:   anyLibrdkafka | EpochAfterAbort | StandInForReaders,
+		{"kgo", "v1.18.1"}:                                  anyFranzGo | NeverSteer | UntoldEnds | NoRefusals,
+		{"kgo", "v1.21.7"}:                                  anyFranzGo | NeverSteer | UntoldEnds | DoubtFirst | DoubtInTransactions,
+		{"kgo", "v1.22.3"}:                                  anyFranzGo | NeverSteer | UntoldEnds | DoubtInTransactions,
+		{"kgo", "v1.100.0"}:                                 anyFranzGo | DoubtInTransactions,
+		{"kafka-python", "3.0.12"}:                          NoFence | NumberedByTime | Hush | StayPaused | ListBootstrap,
+		{"sarama", "v1.46.0"}:                               NoFence | NumberedByTime,
+		{"", ""}:                                            0,
+	} {
+		if got := match(client.software, client.version); got != want {
+			t.Errorf("%v gets %v, want %v", client, got.names(), want.names())
+		}
+	}
+}
+
+func TestEveryRowIsWhole(t *testing.T) {
+	var members Set
+	names := map[string]bool{}
+	for _, w := range table {
+		if names[w.name] || members.Has(w.member) || len(w.affects) == 0 || w.problem == "" || w.remedy == "" {
+			t.Errorf("%s repeats another row, or lacks a column", w.name)
+		}
+		names[w.name], members = true, members|w.member
+		for _, r := range w.affects {
+			if w.member != 0 && r.client.is == nil && (r.client.looks == nil || !ForOrder.Has(w.member)) {
+				t.Errorf("%s: %s cannot be recognised", w.name, r.client.name)
+			}
+			for _, end := range []string{r.from, r.before} {
+				if _, ok := numbersOf(end); end != "" && !ok {
+					t.Errorf("%s: %q is no version", w.name, end)
+				}
+			}
+		}
+		if _, err := os.Stat("../../" + w.code); err != nil {
+			t.Errorf("%s: %v", w.name, err)
+		}
+	}
+}
+
+func TestAClientIsLoggedOnceAndCountedEachTime(t *testing.T) {
+	var log bytes.Buffer
+	registry := prometheus.NewRegistry()
+	r := NewRecognizer(slog.New(slog.NewTextHandler(&log, nil)), registry)
+	for range 3 {
+		r.Recognize("kgo", "v1.22.3")
+		r.Recognize("kgo", "v1.22.4")
+		r.Recognize("mine", "v1.46.0")
+	}
+	if got := log.String(); strings.Count(got, "\n") != 2 || !strings.Contains(got, "software=kgo version=v1.22.3 workarounds=nudge,nudge-on-departure,nudge-producer,aliases,larger-fetches,open-ends,untold-ends,steady-retries,await-news,doubt-in-transactions,never-steer,no-fence,numbered-by-time\n") {
+		t.Errorf("the log has\n%s", got)
+	}
+	families, _ := registry.Gather()
+	counts := map[string]float64{}
+	for _, metric := range families[0].Metric {
+		counts[metric.Label[0].GetValue()] = metric.Counter.GetValue()
+	}
+	if got := fmt.Sprint(counts); got != "map[aliases:6 await-news:6 doubt-in-transactions:6 larger-fetches:6 never-steer:3 no-fence:6 nudge:6 nudge-on-departure:6 nudge-producer:6 numbered-by-time:6 open-ends:6 steady-retries:6 untold-ends:3]" {
+		t.Errorf("the counts are %s", got)
+	}
+}
+
+func TestClientsCannotFloodTheLogWithNames(t *testing.T) {
+	var log bytes.Buffer
+	r := NewRecognizer(slog.New(slog.NewTextHandler(&log, nil)), nil)
+	for i := range 10 * maxLoggedClients {
+		if !r.Recognize("librdkafka"+strings.Repeat("x", 10_000), fmt.Sprint(i)).Has(NoRacks) {
+			t.Fatalf("client %d was not recognised", i)
+		}
+	}
+	if lines := strings.Count(log.String(), "\n"); lines != maxLoggedClients+1 || log.Len() > 512*lines || len(r.logged) > maxLoggedClients {
+		t.Errorf("%d lines of %d bytes in all, and %d clients in memory", lines, log.Len(), len(r.logged))
+	}
+}
+
+const compatibilityPage = "../../../docs/compatibility.md"
+
+var (
+	rewritePage   = flag.Bool("rewrite-page", false, "rewrite the workarounds in "+compatibilityPage)
+	generatedPart = regexp.MustCompile(`(?s)<!-- workarounds -->\n.*<!-- end of workarounds -->\n`)
+)
+
+func TestCompatibilityPageListsTheWorkarounds(t *testing.T) {
+	page, err := os.ReadFile(compatibilityPage)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := "<!-- workarounds -->\n" + describe(true) +
+		"\nThese were made for one client, and apply to all. They are not logged or counted.\n\n" +
+		describe(false) + "<!-- end of workarounds -->\n"
+	if *rewritePage {
+		page = generatedPart.ReplaceAllLiteral(page, []byte(want))
+		if err := os.WriteFile(compatibilityPage, page, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if string(generatedPart.Find(page)) != want {
+		t.Error("docs/compatibility.md is out of date: run `go test ./internal/kafka/compat -run Compatibility -rewrite-page`")
+	}
+}
+
+func describe(matchedByName bool) string {
+	text := "| name | client and versions | what the client does | upstream | what Driftlog does |\n|---|---|---|---|---|\n"
+	for _, w := range table {
+		if (w.member != 0) != matchedByName {
+			continue
+		}
+		var clients, upstream []string
+		for _, r := range w.affects {
+			clients = append(clients, r.describe())
+		}
+		for _, l := range w.upstream {
+			upstream = append(upstream, fmt.Sprintf("[%s](%s)", l.text, l.url))
+		}
+		if w.journal != "" {
+			w.problem += fmt.Sprintf(" ([More](../journal/%s))", w.journal)
+		}
+		text += fmt.Sprintf("| [%s](../internal/%s) | %s | %s | %s | %s |\n",
+			w.name, w.code, strings.Join(clients, ", "), w.problem, strings.Join(upstream, ", "), w.remedy)
+	}
+	return text
+}
+
+func (r releases) describe() string {
+	text := r.client.name
+	if r.from != "" {
+		text += " from " + r.from
+	}
+	if r.before != "" {
+		text += " before " + r.before
+	}
+	return text
+}

@@ -1,0 +1,42 @@
+package chores
+
+import (
+	"context"
+
+	"driftlog/internal/format"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/producers"
+	"driftlog/internal/store"
+)
+
+// Search is [producers.Recall.Search].
+func (c *Chores) Search(ctx context.Context, r *producers.Recall) {
+	r.Search(ctx, func() (log producers.Log, err error) {
+		err = chain.ErrNotOwner
+		c.inspect(func(s *fold.State) {
+			if p := s.Partition(r.Partition); p != nil {
+				log, err = producers.Log{Start: p.Start, Root: s.History().Root(r.Partition), Index: c.host.Index, Runs: p.Runs, Read: c.readRuns}, nil
+			}
+		})
+		return log, err
+	})
+}
+
+func (c *Chores) readRuns(ctx context.Context, runs []format.StoredRun, show func([]byte)) (err error) {
+	bodies, gets := make([][]byte, len(runs)), make([]store.Pending, len(runs))
+	for i, run := range runs {
+		if bodies[i] = c.host.Body(run.Segment); bodies[i] == nil {
+			gets[i] = c.client.Start(ctx, fold.SegmentRequest(format.LaneSlot{Lane: c.lane, At: run.Segment}, store.Live))
+		}
+	}
+	for i, run := range runs {
+		if gets[i] != nil {
+			if bodies[i], err = fold.SegmentBody(format.LaneSlot{Lane: c.lane, At: run.Segment}, gets[i].Wait()); err != nil {
+				return err
+			}
+		}
+		show(format.BatchesIn(bodies[i], &run))
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package fold
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"driftlog/internal/format"
+	"driftlog/internal/log/archive"
+	"driftlog/internal/store"
+)
+
+// A StoredCheckpoint is the position that a checkpoint is for, the keys of any fragments, and the parts that it needs.
+type StoredCheckpoint struct {
+	Next      format.Position
+	Fragments []string
+	Series    PartSeries
+}
+
+// KeysBeside are the checkpoint's keys, less those of the parts that the next needs too.
+func (c StoredCheckpoint) KeysBeside(lane format.LaneID, next StoredCheckpoint) []string {
+	parts := c.Series.parts
+	if len(parts) > 0 && slices.Contains(next.Series.parts, parts[0]) {
+		parts = nil
+	}
+	return slices.Concat([]string{format.CheckpointKey(lane, c.Next)}, c.Fragments, keysOf(lane, parts))
+}
+
+// WriteCheckpoint stores a lane's committed state.
+// The state is read only under the lock, and for no longer than one producer table takes to copy.
+// It must not be called twice at one position.
+func WriteCheckpoint(ctx context.Context, client store.Client, bounds format.Bounds, lock sync.Locker, state *State) (StoredCheckpoint, error) {
+	return ContinueCheckpoints(ctx, client, bounds, lock, state, PartSeries{})
+}
+
+// ContinueCheckpoints is WriteCheckpoint for an owner whose last checkpoint has parts that this one may build on.
+func ContinueCheckpoints(ctx context.Context, client store.Client, bounds format.Bounds, lock sync.Locker, state *State, last PartSeries) (written StoredCheckpoint, err error) {
+	lock.Lock()
+	root, entries := state.checkpoint(), state.ProducerEntries()
+	lock.Unlock()
+	written.Next = root.Next
+	if written.Series, err = writeProducers(ctx, client, bounds, lock, state, root, entries, last); err == nil {
+		written.Fragments, err = putRoot(ctx, client, bounds, root)
+	}
+	return written, err
+}
+
+// checkpoint is all but the producers. It shares the partitions' slices, whose elements never change.
+func (s *State) checkpoint() *format.Checkpoint {
+	c := &format.Checkpoint{
+		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.Nonce, ClockMillis: s.ClockMillis, CatalogSlots: s.CatalogSlots, Version: s.Version,
+		History: s.history.Save(), SetAside: s.setAside, SweptTo: s.sweptTo, Moves: s.moves, Departures: s.Departures(),
+	}
+	for _, p := range s.order {
+		c.Partitions = append(c.Partitions, s.partitions[p].PartitionState)
+	}
+	for _, shard := range s.Shards() {
+		c.Shards = append(c.Shards, format.ShardState{Shard: shard, Records: s.Records(shard)})
+	}
+	return c
+}
+
+// SameAs compares all but the producers, which a checkpoint copies at later moments.
+func (s *State) SameAs(other *State) bool {
+	return bytes.Equal(s.checkpoint().Encode(), other.checkpoint().Encode())
+}
+
+// LoadCheckpoint returns the state in one checkpoint.
+func LoadCheckpoint(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (*State, error) {
+	root, err := GetRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next))
+	if err != nil {
+		return nil, err
+	}
+	state := restore(root)
+	if err := state.loadParts(ctx, client, root); err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+func restore(c *format.Checkpoint) *State {
+	s := NewState(c.Lane)
+	s.Next, s.Owner, s.Nonce, s.ClockMillis, s.CatalogSlots, s.Version = c.Next, c.Owner, c.Nonce, c.ClockMillis, c.CatalogSlots, c.Version
+	for _, p := range c.Partitions {
+		s.partitions[p.Partition] = &Partition{PartitionState: p}
+		s.unpackedBytes += format.BytesOf(p.Runs)
+	}
+	s.history, s.setAside, s.sweptTo, s.moves = archive.Restore(c.History), c.SetAside, c.SweptTo, c.Moves
+	for _, d := range c.Departures {
+		s.departed[d.Partition] = d.To
+	}
+	s.sortPartitions()
+	for _, shard := range c.Shards {
+		s.shards[shard.Shard] = shard.Records
+	}
+	s.restoreProducers(c.Producers)
+	return s
+}

@@ -1,0 +1,218 @@
+package fold
+
+import (
+	"maps"
+	"slices"
+
+	"driftlog/internal/format"
+	"driftlog/internal/log/archive"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/producers"
+)
+
+// maxEpochStarts bounds a partition's history of leader epochs.
+const maxEpochStarts = 32
+
+// A State is the fold of a lane's committed segments. Owners, standbys, the simulator and
+// verify all build it with Open and Apply.
+type State struct {
+	chain.Tip
+	CatalogSlots int64
+	// Version is the write version as of those slots. The lane holds nothing newer.
+	Version format.Version
+
+	partitions map[format.Partition]*Partition
+	order      []format.Partition // the keys of partitions, sorted
+	shards     map[format.Shard]map[string][]byte
+
+	history       archive.History
+	unpackedBytes int64
+	setAside      []format.Position
+	sweptTo       string
+
+	moves    format.Moves
+	departed map[format.Partition]format.LaneID
+}
+
+// A Partition is all that a lane knows of one.
+type Partition struct {
+	format.PartitionState
+	Producers producers.Table
+	// Legacy is nil unless one has been folded since the last run. No checkpoint has it.
+	Legacy *format.Legacy
+}
+
+// NewState is the state of a lane that has never been opened.
+func NewState(lane format.LaneID) *State {
+	return &State{
+		Tip:        chain.Tip{Lane: lane, Next: chain.Nowhere},
+		partitions: map[format.Partition]*Partition{},
+		shards:     map[format.Shard]map[string][]byte{},
+		departed:   map[format.Partition]format.LaneID{},
+	}
+}
+
+// Partitions returns the lane's partitions in order. The caller must not change the slice.
+func (s *State) Partitions() []format.Partition { return s.order }
+
+// Partition returns a partition's state, or nil if it is not on this lane. The caller must not change it.
+func (s *State) Partition(p format.Partition) *format.PartitionState {
+	if part := s.partitions[p]; part != nil {
+		return &part.PartitionState
+	}
+	return nil
+}
+
+// Held is Partition, with its producers.
+func (s *State) Held(p format.Partition) *Partition { return s.partitions[p] }
+
+// HasShard reports whether a shard is on the lane.
+func (s *State) HasShard(shard format.Shard) bool { return s.shards[shard] != nil }
+
+// Moves is the lane's unfinished release, and the last that it adopted from each other lane.
+func (s *State) Moves() format.Moves { return s.moves }
+
+// UnpackedBytes is the size of the runs that are only in segments.
+func (s *State) UnpackedBytes() int64 { return s.unpackedBytes }
+
+// SetAside is the segments that could not be read when they were to be packed. The caller must not change it.
+func (s *State) SetAside() []format.Position { return s.setAside }
+
+// SweptTo is how far the sweep of the lane's packs has come.
+func (s *State) SweptTo() string { return s.sweptTo }
+
+// ProducerEntries counts the (producer, partition) pairs that the lane has in memory.
+func (s *State) ProducerEntries() (entries int) {
+	for _, p := range s.partitions {
+		entries += p.Producers.Len()
+	}
+	return entries
+}
+
+// Shards returns the lane's shards in order.
+func (s *State) Shards() []format.Shard { return slices.Sorted(maps.Keys(s.shards)) }
+
+// Records returns a copy of a shard's records.
+func (s *State) Records(shard format.Shard) map[string][]byte { return maps.Clone(s.shards[shard]) }
+
+// LeaderEpoch is what Kafka's protocol calls the count of a partition's owners. It rises
+// with every takeover and every move, and when the owner raises it. The partition must be on the lane.
+func (s *State) LeaderEpoch(p format.Partition) int32 { return s.LeaderEpochOf(s.partitions[p]) }
+
+// LeaderEpochOf is LeaderEpoch, for a partition that has been looked up.
+func (s *State) LeaderEpochOf(p *Partition) int32 { return int32(s.Next.Epoch) + p.EpochShift }
+
+// Apply folds the segment in the next slot. After an error the state must not be used.
+func (s *State) Apply(segment *format.Segment) error { return s.Advance(segment, s.apply) }
+
+func (s *State) apply(segment *format.Segment) error {
+	for _, recalled := range segment.Recalled {
+		if p := s.partitions[recalled.Partition]; p != nil {
+			p.Producers.Restore(recalled.Producer)
+		}
+	}
+	var from int32
+	for i := range segment.Runs {
+		if err := s.applyRun(&segment.Runs[i], from); err != nil {
+			return err
+		}
+		from += segment.Runs[i].Bytes
+	}
+	for _, record := range segment.ShardRecords {
+		if err := s.applyShardRecord(record); err != nil {
+			return err
+		}
+	}
+	if err := s.applyUpkeep(segment.Upkeep); err != nil {
+		return err
+	}
+	if err := s.applyMoves(segment.Upkeep); err != nil {
+		return err
+	}
+	return s.place(segment.Placement)
+}
+
+func (s *State) applyRun(run *format.Run, from int32) error {
+	p := s.partitions[run.Partition]
+	if p == nil {
+		return format.Damaged("appends to partition %v, which is not on the lane", run.Partition)
+	}
+	if run.Base != p.End || run.Count == 0 {
+		return format.Damaged("has %d events at offset %d of partition %v, which ends at %d", run.Count, run.Base, run.Partition, p.End)
+	}
+	if epoch, n := s.LeaderEpoch(run.Partition), len(p.Epochs); n == 0 || p.Epochs[n-1].LeaderEpoch != epoch {
+		p.Epochs = append(p.Epochs[max(0, n+1-maxEpochStarts):], format.EpochStart{LeaderEpoch: epoch, Offset: run.Base})
+	}
+	if run.ChangesParts() {
+		var err error
+		if p.Parts, err = p.Parts.After(run); err != nil {
+			return err
+		}
+	}
+	p.End += run.Count
+	p.Runs = append(p.Runs, format.StoredRun{
+		Base: run.Base, End: p.End, MaxTimestamp: run.MaxTimestamp, Segment: s.Next, From: from, Bytes: run.Bytes,
+	})
+	s.unpackedBytes, p.Legacy = s.unpackedBytes+int64(run.Bytes), nil
+	for _, sequence := range run.Sequences {
+		p.Producers.Record(sequence, Seconds(s.ClockMillis))
+	}
+	return nil
+}
+
+func (s *State) applyShardRecord(r format.ShardRecord) error {
+	records := s.shards[r.Shard]
+	switch {
+	case records == nil:
+		return format.Damaged("writes to shard %d, which is not on the lane", r.Shard)
+	case len(r.Value) == 0:
+		delete(records, r.Key)
+	default:
+		records[r.Key] = r.Value
+	}
+	return nil
+}
+
+func (s *State) place(placement format.Placement) error {
+	if placement.CatalogSlots == 0 {
+		return nil
+	}
+	if placement.CatalogSlots <= s.CatalogSlots {
+		return format.Damaged("repeats the catalog up to slot %d", placement.CatalogSlots)
+	}
+	s.CatalogSlots, s.Version = placement.CatalogSlots, max(s.Version, placement.Version)
+	for _, p := range placement.Partitions {
+		if s.partitions[p] != nil {
+			return format.Damaged("places partition %v a second time", p)
+		}
+		s.partitions[p] = &Partition{PartitionState: format.PartitionState{Partition: p, PlacedIn: s.Next.Epoch}}
+	}
+	for _, shard := range placement.Shards {
+		if s.shards[shard] != nil {
+			return format.Damaged("places shard %d a second time", shard)
+		}
+		s.shards[shard] = map[string][]byte{}
+	}
+	for name, p := range s.partitions {
+		if slices.Contains(placement.Dropped, name.Topic) {
+			s.dropRuns(p, p.End)
+			s.history.Drop(name)
+			delete(s.partitions, name)
+		}
+	}
+	for name := range s.departed {
+		if slices.Contains(placement.Dropped, name.Topic) {
+			s.history.Drop(name)
+			delete(s.departed, name)
+		}
+	}
+	s.sortPartitions()
+	return nil
+}
+
+func (s *State) sortPartitions() {
+	s.order = slices.SortedFunc(maps.Keys(s.partitions), format.Partition.Compare)
+}
+
+// Seconds is a reading of a lane's clock, as producers' entries have it.
+func Seconds(millis int64) uint32 { return uint32(millis / 1000) }

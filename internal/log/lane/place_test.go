@@ -1,0 +1,56 @@
+package lane
+
+import (
+	"testing"
+
+	"driftlog/internal/format"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/fold"
+)
+
+func TestADeletedTopicIsDroppedHoweverFarItHasComeOrGone(t *testing.T) {
+	placed := func(s *stage) *actor {
+		a := s.takeOver(fold.NewFollower(s, 0))
+		a.Place(format.Placement{CatalogSlots: 1, Partitions: []format.Partition{payments}})
+		return a
+	}
+	adopting := func(s *stage) *actor {
+		adoption, err := fold.ReadRelease(s.Context(), s, s.found().release(1, func() {}), 1, nil)
+		s.must(err)
+		a := s.takeOver(fold.NewFollower(s, 1))
+		a.Adopt(adoption, catalogOf{slots: 1}, func(error) {})
+		return a
+	}
+	departed := func(s *stage) *actor {
+		a := s.found()
+		a.release(1, func() {})
+		return a
+	}
+	for name, test := range map[string]struct {
+		begin    func(*stage) *actor
+		inFlight bool
+	}{
+		"held":                 {begin: (*stage).found},
+		"departed":             {begin: departed},
+		"placed in the draft":  {begin: placed},
+		"placed in flight":     {begin: placed, inFlight: true},
+		"adopted in the draft": {begin: adopting},
+		"adopted in flight":    {begin: adopting, inFlight: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := test.begin(newStage(t))
+			var pending []chain.Request
+			if test.inFlight {
+				pending = append(pending, a.tick())
+			}
+			a.Place(a.Untaken(catalogOf{slots: 2, deleted: true}))
+			for _, put := range append(pending, a.tick()) {
+				a.decide(put)
+			}
+			a.stage.wantError(a.event(0), ErrNotOwner)
+			if state := a.State(); state.CatalogSlots != 2 || len(state.Partitions())+len(state.Departures())+len(a.dropped) > 0 {
+				t.Fatalf("at catalog slot %d the lane has %v, %v and %v", state.CatalogSlots, state.Partitions(), state.Departures(), a.dropped)
+			}
+		})
+	}
+}

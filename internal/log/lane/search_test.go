@@ -1,0 +1,126 @@
+package lane
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+	"driftlog/internal/log/producers"
+	"driftlog/internal/store"
+	"driftlog/test/known"
+)
+
+func timed(millis uint64, b batch.Batch) batch.Batch {
+	binary.BigEndian.PutUint64(b[27:], millis)
+	binary.BigEndian.PutUint64(b[35:], millis)
+	return b
+}
+
+func TestAProducerThatBeginsAgainDoesNotWaitForTheLogToBeRead(t *testing.T) {
+	for _, logAppendTime := range []bool{false, true} {
+		s := newStage(t)
+		owner := s.found()
+		for sequence := range int32(1000) {
+			owner.finish(owner.send(8, 0, sequence, 1))
+			if sequence == 20 {
+				owner.commit(0)
+			}
+		}
+		for sequence := range int32(format.RetryWindow + 1) {
+			owner.commit(1 + sequence)
+		}
+		gets, afresh := 0, timed(1, header(7, 0, 0, 1))
+		if logAppendTime {
+			afresh.AskForAppendTime()
+		}
+		s.before = func(store.Request) { gets++ }
+		if s.wantError(owner.finish(owner.sendAs(Append{Batch: afresh})), ErrOutOfOrder); gets > 16*producers.SearchReadAhead {
+			t.Errorf("with LogAppendTime %t, it took %d gets", logAppendTime, gets)
+		}
+	}
+}
+
+// Any writer can append under another's producer id, so even Java's batch may meet a sequence that is used.
+func TestANewBatchIsRefusedIfAnOlderOneHasItsSequence(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	for sequence := range int32(2 * format.RetryWindow) {
+		owner.commit(sequence)
+	}
+	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
+	s.wantError(owner.finish(owner.sendAs(Append{Batch: timed(1, header(7, 0, 1, 1)), Digest: otherEvents, RetriesLate: true})), ErrOutOfOrder)
+}
+
+func TestABatchWithNothingToCompareItWithIsNotAcknowledged(t *testing.T) {
+	s := newStage(t)
+	owner := s.foundAt(format.Oldest) // whose entries have no digests
+	owner.commit(0)
+	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
+	owner.checkpoint()
+	owner = s.successor()
+	s.wantError(owner.finish(owner.sendAs(Append{Batch: header(7, 0, 0, 1), Digest: otherEvents, RetriesLate: true})), ErrDuplicate)
+}
+
+// librdkafka retries that late if one of its threads is held up. This is its first batch, which goes without [Append.RetriesLate].
+// For a later one, package kafka gives the same answer.
+func TestALateRetryOfLibrdkafkasIsNotOutOfOrder(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	for sequence := range int32(2 * format.RetryWindow) {
+		owner.commit(sequence)
+	}
+	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
+	s.wantOffset(owner.finish(owner.send(7, 0, 1, 1)), 1)
+	if deleted := owner.finish(owner.sendAs(Append{Batch: header(7, 0, 0, 1), NoNewStart: true})); deleted.Err == ErrOutOfOrder {
+		known.Shows(t, "overtaken-and-deleted", "the batch was at offset 0")
+	} else {
+		s.wantError(deleted, ErrDuplicate)
+	}
+}
+
+// With LogAppendTime, the application's timestamps would make such a retry look like a new start.
+func TestALateRetryOfLibrdkafkasIsFoundThoughLaterBatchesHaveOlderTimestamps(t *testing.T) {
+	const batches = 200
+	s := newStage(t)
+	owner := s.found()
+	send := func(sequence int32, late bool) *sent {
+		b := timed(uint64(batches-sequence), header(7, 0, sequence, 1))
+		b.AskForAppendTime()
+		return owner.finish(owner.sendAs(Append{Batch: b, RetriesLate: late, NoNewStart: sequence == 0}))
+	}
+	for sequence := range int32(batches) {
+		owner.finish(owner.send(8, 0, sequence, 1))
+	}
+	for sequence := range int32(batches) {
+		s.wantOffset(send(sequence, false), int64(batches+sequence))
+	}
+	s.wantOffset(send(1, true), batches+1)
+	s.wantOffset(send(0, false), batches)
+}
+
+// The owner cannot tell this from a producer that heard its ack, and then had the same event again: see journal/bugs/l19-new-epochs.md.
+func TestABatchThatIsSentAgainInANewEpochIsStoredOnce(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	if again := owner.finish(owner.send(7, 1, 0, 1)); again.Err == nil && again.Offset == 1 {
+		known.Shows(t, "new-epoch-duplicates", "the batch is at offsets 0 and 1")
+	} else {
+		s.wantOffset(again, 0)
+	}
+}
+
+// KafkaJS gives an event with no key to the next partition at each attempt. The owner cannot tell this from a
+// producer that heard its ack, and then had the same event again: see journal/bugs/kafkajs-unkeyed-duplicates.md.
+func TestAnEventThatIsSentAgainToAnotherPartitionIsStoredOnce(t *testing.T) {
+	s, next := newStage(t), format.Partition{Topic: payments.Topic, Index: 1}
+	owner := s.found()
+	owner.Place(format.Placement{CatalogSlots: 2, Partitions: []format.Partition{next}, Version: format.Newest})
+	owner.flush()
+	s.wantOffset(owner.commit(0), 0)
+	again := owner.finish(owner.sendTo(next, 7, 0, 0, 1))
+	if s.wantOffset(again, 0); owner.state.Partition(next).End == 1 {
+		known.Shows(t, "kafkajs-unkeyed-duplicates", "both partitions have the event")
+	}
+}

@@ -1,0 +1,173 @@
+package producers
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+	"driftlog/internal/log/archive"
+)
+
+const (
+	// SearchReadAhead is how many chunks or segments a search reads at once.
+	SearchReadAhead = 8
+	// A search that goes back from the producer's last batch begins with firstStride offsets.
+	firstStride, strideGrowth = 64, 4
+	// maxSearchAttempts allows for objects that are packed, merged or expired under a search. It is for failures with no progress between.
+	maxSearchAttempts = 3
+	// maxFollowers is how many of the batches after the wanted one a search notes. Their retries come next.
+	maxFollowers = 16
+)
+
+// A search is for one batch of one producer, which is from lo up to hi if it is in the log at all.
+type search struct {
+	*Recall
+	lo, hi int64
+	// since is the earliest time that the batch is taken to have.
+	since int64
+	log   Log
+	// The batch is not from start up to next. The next start is a stride back from hi.
+	start, next, stride int64
+	failures            int
+	// newStarts says that a later sequence which was made earlier ends the search: see [Recall.Search].
+	newStarts bool
+}
+
+// A Log is a partition's committed batches, as of one moment.
+type Log struct {
+	Start int64
+	Root  *format.Root
+	Index archive.Index
+	Runs  []format.StoredRun
+	// Read shows the batches of some of those runs, in order.
+	Read func(ctx context.Context, runs []format.StoredRun, show func([]byte)) error
+}
+
+// Search looks for the batch in the log.
+//
+// A retry has its original's timestamps, so the index that serves seeks by time usually leads straight
+// there. But timestamps are the producers', and may all be the same, or else the topic has LogAppendTime. Sequences do rise with offsets,
+// so the search then strides back from the producer's last batch, and halves what is left.
+//
+// An original that was given LogAppendTime may be older than its retry, if the topic has gone back to CreateTime. So a batch
+// that its producer's entry vouches for is looked for at any time too, before it is called missing.
+//
+// At any time, a search may have to read all that others have written between the producer's batches. A producer that has begun
+// its sequences again need not wait for that. Its batch was made after later sequences, and its client has no retries that old.
+func (r *Recall) Search(ctx context.Context, current func() (Log, error)) {
+	r.searchSince(ctx, current, r.Batch.maxTimestamp)
+	if missed := r.Finding == NoBatch || r.Finding == LaterBatch; missed && r.Err == nil && !r.Lost && r.Batch.maxTimestamp != anyTime {
+		again := *r
+		if again.searchSince(ctx, current, anyTime); again.Finding == Original || again.Finding == OtherBatch || again.Err != nil {
+			*r = again
+		}
+	}
+}
+
+func (r *Recall) searchSince(ctx context.Context, current func() (Log, error), since int64) {
+	s := search{Recall: r, hi: r.Before, since: since, stride: firstStride, newStarts: since == anyTime && r.Old && !r.RetriesLate}
+	r.Finding, r.Followers = NoBatch, nil
+	for ; s.failures < maxSearchAttempts; s.failures++ {
+		if s.log, r.Err = current(); r.Err != nil {
+			return
+		}
+		if start := s.log.Start; s.lo < s.hi && s.hi <= start && s.hi+int64(r.Batch.Count)-1 > start {
+			s.hi = start + 1 // the log may start inside the batch
+		}
+		s.lo = max(s.lo, s.log.Start, s.log.Root.CleanTo())
+		if r.Err = s.narrow(ctx); r.Err == nil || ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// narrow goes on from where it last failed.
+func (s *search) narrow(ctx context.Context) error {
+	for s.next = max(s.next, s.lo); s.lo < s.hi; {
+		if s.Pace != nil {
+			if err := s.Pace(); err != nil {
+				return err
+			}
+		}
+		next, err := s.lookFrom(ctx, s.next)
+		if err != nil {
+			return err
+		}
+		switch s.next, s.failures = next, 0; {
+		case s.start <= s.lo:
+			s.lo = max(s.lo, next)
+		case next >= s.hi:
+			s.hi = min(s.hi, s.start)
+		default:
+			continue // nothing of the producer's so far
+		}
+		s.start = max(s.hi-s.stride, s.lo+(s.hi-s.lo)/2)
+		s.next, s.stride = s.start, min(s.stride, math.MaxInt32)*strideGrowth
+	}
+	return nil
+}
+
+// lookFrom reads the next few chunks or runs that are not older than the batch, and returns the offset after them.
+func (s *search) lookFrom(ctx context.Context, offset int64) (next int64, err error) {
+	if offset < s.log.Root.End() {
+		chunks, next, err := s.log.Index.Since(ctx, s.log.Root, offset, s.since, SearchReadAhead)
+		if err != nil {
+			return 0, err
+		}
+		for _, chunk := range chunks {
+			s.look(chunk)
+		}
+		if len(chunks) == SearchReadAhead {
+			return next, nil
+		}
+		offset = s.log.Root.End()
+	}
+	var runs []format.StoredRun
+	next = math.MaxInt64
+	for _, run := range format.RunsFrom(s.log.Runs, offset) {
+		if len(runs) == SearchReadAhead || run.Base >= s.hi {
+			next = run.Base
+			break
+		}
+		if run.MaxTimestamp >= s.since {
+			runs = append(runs, run)
+		}
+	}
+	return next, s.log.Read(ctx, runs, s.look)
+}
+
+// look narrows the search by each of the producer's batches that it is shown.
+func (s *search) look(data []byte) {
+	wanted := s.Batch
+	for b := batch.First(data); b != nil; b = batch.First(data) {
+		data = data[len(b):]
+		switch stored := NameOf(b, 0); { // a digest may take decompression, so it is worked out only where it counts
+		case stored.Producer != wanted.Producer || stored.Epoch != wanted.Epoch || b.Control():
+		case stored.First == wanted.First && NameOf(b, b.Digest()).Is(wanted):
+			s.Finding, s.Offset, s.hi = Original, b.BaseOffset(), 0
+		case wrap(wanted.First-stored.First) < stored.Count:
+			s.Finding, s.hi = OtherBatch, 0
+		case wrap(stored.First-wanted.First) > math.MaxInt32/2:
+			s.lo = max(s.lo, b.NextOffset())
+		case s.newStarts && stored.madeBefore(wanted):
+			s.hi = 0
+		default:
+			if s.hi = min(s.hi, b.BaseOffset()); s.Finding == NoBatch && !stored.madeBefore(wanted) {
+				s.Finding = LaterBatch
+			}
+			if before := s.followersBefore(b.BaseOffset()); before < maxFollowers {
+				s.Followers = slices.Insert(s.Followers, before, PlacedBatch{NameOf(b, b.Digest()), b.BaseOffset()})
+				s.Followers = s.Followers[:min(len(s.Followers), maxFollowers)]
+			}
+		}
+	}
+}
+
+func (s *search) followersBefore(offset int64) (n int) {
+	for n < len(s.Followers) && s.Followers[n].Offset < offset {
+		n++
+	}
+	return n
+}

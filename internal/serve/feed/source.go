@@ -1,0 +1,221 @@
+package feed
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftlog/internal/cluster/routing"
+	"driftlog/internal/format"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/log/laneio"
+	"driftlog/internal/pause"
+	"driftlog/internal/timing"
+)
+
+const (
+	// bufferBytes is a few TLS records.
+	bufferBytes = 64 << 10
+	// unknownAge is what an echo says is undecided if it is to vouch for nothing.
+	unknownAge = time.Hour
+	// stallDoubt is how long a stall that was no pause counts for. By then a lane's own put or probe has been decided, or is too old to vouch for anything.
+	stallDoubt = 2 * time.Second
+)
+
+// A Source feeds the lanes that a node owns. It is the shell around their [Supply]s.
+type Source struct {
+	view    func() *routing.View
+	pauses  *pause.Watch
+	metrics *Metrics
+	began   time.Time
+	// imaging is held while an image is made, which takes several times the memory of the image itself.
+	imaging sync.Mutex
+
+	mu     sync.Mutex
+	budget Budget
+	lanes  map[format.LaneID]*outlets
+}
+
+// outlets are the feeds of one epoch, the oldest first, which is the order in which they get the budget.
+type outlets struct {
+	lane *laneio.Lane
+	open []*outlet
+	// nextImage is shared by the feeds that open before it is begun. After a takeover a whole crew's come at once.
+	nextImage func() []byte
+}
+
+type outlet struct {
+	Supply
+	wake chan struct{}
+	// doubting says that it has asked whether the lane has outlasted a pause.
+	doubting atomic.Bool
+}
+
+func NewSource(view func() *routing.View, pauses *pause.Watch, metrics *Metrics) *Source {
+	return &Source{view: view, pauses: pauses, metrics: metrics, began: time.Now(), lanes: map[format.LaneID]*outlets{}}
+}
+
+// Begin takes a lane that has not started yet.
+func (s *Source) Begin(l *laneio.Lane) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lanes[l.ID] = &outlets{lane: l}
+}
+
+// Committed and Ended make it a [laneio.Observer].
+func (s *Source) Committed(l *laneio.Lane, c lane.Commit) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.lanes[l.ID].open {
+		if o.Committed(time.Since(s.began), c, &s.budget) {
+			s.metrics.withheld.Inc()
+		}
+		ring(o.wake)
+	}
+}
+
+func (s *Source) Ended(l *laneio.Lane, end chain.End) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.lanes[l.ID].open {
+		o.End(end)
+		ring(o.wake)
+	}
+	delete(s.lanes, l.ID)
+}
+
+// Serve is the handler of [mesh.Feed].
+func (s *Source) Serve(ctx context.Context, caller format.NodeID, conn net.Conn) {
+	asks := bufio.NewReader(conn)
+	conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
+	ask, err := ReadAsk(asks)
+	if err != nil {
+		return
+	}
+	o := &outlet{wake: make(chan struct{}, 1)}
+	from, image := s.open(ask.Lane, o)
+	if from == nil {
+		return
+	}
+	defer s.change(o, func() { from.open = slices.DeleteFunc(from.open, func(other *outlet) bool { return other == o }) })
+	s.take(from.lane, o, ask)
+
+	ctx, hangUp := context.WithCancel(ctx)
+	go func() {
+		defer hangUp()
+		for {
+			conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
+			ask, err := ReadAsk(asks)
+			if err != nil {
+				return
+			}
+			s.take(from.lane, o, ask)
+		}
+	}()
+	s.send(ctx, caller, conn, o, Message{Kind: Image, Head: image()})
+}
+
+// open returns nil unless this node owns the lane.
+func (s *Source) open(id format.LaneID, o *outlet) (from *outlets, image func() []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if from = s.lanes[id]; from == nil {
+		return nil, nil
+	}
+	if from.open = append(from.open, o); from.nextImage == nil {
+		from.nextImage = sync.OnceValue(func() []byte { return s.makeImage(from) })
+	}
+	return from, from.nextImage
+}
+
+func (s *Source) makeImage(from *outlets) []byte {
+	s.imaging.Lock()
+	defer s.imaging.Unlock()
+	s.mu.Lock()
+	from.nextImage = nil // a feed that opens from now on may miss a commit that this one lacks
+	s.mu.Unlock()
+	var bare *fold.State
+	from.lane.Inspect(func(state *fold.State) { bare = state.Bare() })
+	return bare.Lend()
+}
+
+func (s *Source) change(o *outlet, event func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	event()
+	ring(o.wake)
+}
+
+func (s *Source) take(l *laneio.Lane, o *outlet, ask Ask) {
+	undecided, since := l.Unvouched(), s.pauses.WokeAt()
+	if stalled := s.pauses.StalledAt(); time.Since(stalled) < stallDoubt {
+		since = stalled
+	}
+	// A successor may have written any amount during a pause or a stall, and a member would deny all that.
+	if !l.ConfirmedSince(since) {
+		if undecided = unknownAge; o.doubting.CompareAndSwap(false, true) {
+			l.ConfirmLane(func(error) { o.doubting.Store(false) })
+		}
+	}
+	var confirm bool
+	if s.change(o, func() { confirm = o.Asked(ask, undecided) }); confirm {
+		l.ConfirmLane(func(err error) { s.change(o, func() { o.Confirmed(ask.Ticket, err) }) })
+	}
+}
+
+// send writes a first message, and then all that the outlet is given.
+func (s *Source) send(ctx context.Context, to format.NodeID, conn net.Conn, o *outlet, m Message) {
+	w := bufio.NewWriterSize(conn, bufferBytes)
+	for ready, over := true, false; ; m, ready, over = s.next(o) {
+		conn.SetWriteDeadline(time.Now().Add(timing.PeerGone))
+		if ready {
+			written, err := m.WriteTo(w)
+			if s.count(to, written); err != nil {
+				return
+			}
+			continue
+		}
+		if w.Flush() != nil || over {
+			return
+		}
+		select {
+		case <-o.wake:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Source) next(o *outlet) (m Message, ready, over bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m, ready = o.Next()
+	return m, ready, o.Over()
+}
+
+func (s *Source) count(to format.NodeID, bytes int64) {
+	s.metrics.fed.Add(float64(bytes))
+	view := s.view()
+	if i, found := slices.BinarySearchFunc(view.Nodes, to, format.CompareID); found && CrossesZones(view.Self, view.Nodes[i]) {
+		s.metrics.crossZone.Add(float64(bytes))
+	}
+}
+
+// CrossesZones reports whether bytes between two nodes are paid for, as far as they know.
+func CrossesZones(a, b *format.Statement) bool {
+	return a.Zone != b.Zone && a.Zone != "" && b.Zone != ""
+}
+
+// ring wakes whoever waits on a channel that has room for one.
+func ring(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,127 @@
+package forward
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"driftlog/internal/cluster/links"
+	"driftlog/internal/format"
+	"driftlog/internal/timing"
+)
+
+// A Server is the shell around an [Intake]. It reads no more from its links while their appends fill its memory.
+type Server struct {
+	intake      *Intake
+	memory      *semaphore.Weighted
+	memoryBytes int
+}
+
+func NewServer(lanes Lanes, memoryBytes int64) *Server {
+	return &Server{intake: NewIntake(lanes, time.Now), memory: semaphore.NewWeighted(memoryBytes), memoryBytes: int(memoryBytes)}
+}
+
+// HangUpOn is [Intake.HangUpOn].
+func (s *Server) HangUpOn(producerID int64) { s.intake.HangUpOn(producerID) }
+
+// Drain is for a node that has handed over its lanes. It waits until its callers have all their answers, and hang up.
+func (s *Server) Drain(ctx context.Context) {
+	for !s.intake.Drained() {
+		select {
+		case <-time.After(timing.Tick):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// A reader knows whether its link is getting on.
+type reader struct {
+	conn net.Conn
+	// starved says that it is waiting for the caller, and fed that it has had something since the last beat.
+	starved, fed atomic.Bool
+}
+
+func (r *reader) Read(b []byte) (int, error) {
+	r.starved.Store(true)
+	n, err := r.conn.Read(b)
+	r.fed.Store(true)
+	r.starved.Store(false)
+	return n, err
+}
+
+// Serve is a [cluster.Handler].
+func (s *Server) Serve(ctx context.Context, caller format.NodeID, conn net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
+	hello, err := readFrame(conn, nil)
+	if err != nil {
+		return
+	}
+	conn.SetReadDeadline(time.Time{})
+	due, r := make(chan struct{}, 1), &reader{conn: conn}
+	inlet, err := s.intake.Open(caller, hello, func() { ring(due) })
+	if err != nil {
+		return
+	}
+	defer inlet.Close()
+	go func() {
+		defer conn.Close()
+		defer cancel()
+		answer(ctx, inlet, r, due)
+	}()
+	header, freed := make([]byte, HeaderBytes), func(cost int) { s.memory.Release(s.weight(cost)) }
+	for err == nil {
+		var h Header
+		if h, err = readHeader(r, header); err == nil && h != (Header{}) {
+			err = s.take(ctx, inlet, r, h, freed)
+		}
+	}
+}
+
+// weight lets a frame through that is larger than all the memory, by itself.
+func (s *Server) weight(cost int) int64 { return int64(min(cost, s.memoryBytes)) }
+
+func (s *Server) take(ctx context.Context, inlet *Inlet, r io.Reader, h Header, freed func(int)) error {
+	if err := s.memory.Acquire(ctx, s.weight(h.Cost())); err != nil {
+		return err
+	}
+	frame := NewFrame(h, freed)
+	if _, err := io.ReadFull(r, frame.Body); err != nil {
+		frame.Release()
+		return err
+	}
+	return inlet.Take(frame)
+}
+
+// answer writes outcomes as they come. Between them it says that the link is being read, or that the
+// owner is what holds it up. So silence means that the caller's frames do not get here.
+func answer(ctx context.Context, inlet *Inlet, r *reader, due <-chan struct{}) {
+	beats := time.NewTicker(links.PingInterval)
+	defer beats.Stop()
+	var frames []byte
+	for write, silentBeats := true, 0; silentBeats < int(timing.PeerGone/links.PingInterval); {
+		if write {
+			frames = inlet.Gather(frames)
+			r.conn.SetWriteDeadline(time.Now().Add(timing.PeerGone))
+			if _, err := r.conn.Write(frames); err != nil {
+				return
+			}
+		}
+		select {
+		case <-due:
+			write = true
+		case <-beats.C:
+			if write, silentBeats = r.fed.Swap(false) || !r.starved.Load(), silentBeats+1; write {
+				silentBeats = 0
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

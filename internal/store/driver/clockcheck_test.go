@@ -1,0 +1,110 @@
+package driver
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut(t *testing.T) {
+	const day, month = 24 * time.Hour, 30 * 24 * time.Hour
+	start := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	// An answer comes so long after the start. The store's clock and the machine's are each wrong by so much.
+	type answer struct {
+		at, store, machine time.Duration
+		believed           bool
+	}
+	for name, answers := range map[string][]answer{
+		"a long silence":            {{0, 0, 0, true}, {month, 0, 0, true}},
+		"a machine hours off":       {{0, 0, -5 * time.Hour, true}, {time.Minute, 0, -5 * time.Hour, true}},
+		"a machine's jumps":         {{0, 0, 0, true}, {time.Minute, 0, month, true}, {time.Hour, 0, -month, true}},
+		"drift":                     {{0, 0, 0, true}, {day, 40 * time.Second, 0, true}, {2 * day, 80 * time.Second, 0, true}},
+		"behind for a while":        {{0, 0, 0, true}, {time.Minute, -month, 0, false}, {day, -month, 0, false}, {2 * day, 0, 0, true}},
+		"hours ahead for a while":   {{0, 0, 0, true}, {time.Minute, 3 * time.Hour, 0, false}, {day, 3 * time.Hour, 0, false}, {2 * day, 0, 0, true}},
+		"years ahead for a while":   {{0, 0, 0, true}, {time.Minute, 100 * month, 0, false}, {time.Hour, 0, 0, true}},
+		"a date that stands still":  {{0, 0, 0, true}, {2 * time.Minute, -2 * time.Minute, 0, false}, {day, -day, 0, false}},
+		"behind from the start":     {{0, -month, 0, false}, {day, -month, 0, false}, {2 * day, 0, 0, true}},
+		"ahead from the start":      {{0, month, 0, false}, {time.Minute, 0, 0, true}},
+		"both ahead for a while":    {{0, 0, 0, true}, {time.Minute, month, month, false}, {time.Hour, month, month, false}, {2 * time.Hour, 0, 0, true}},
+		"put right, and stays so":   {{0, time.Hour, 0, true}, {time.Minute, 0, 0, false}, {time.Hour, 0, 0, false}, {2 * time.Hour, 0, 0, true}},
+		"a machine that was asleep": {{0, 0, 0, true}, {time.Minute, day, day, false}, {2 * time.Hour, day, day, true}},
+		"asleep, and hours off":     {{0, 0, 5 * time.Hour, true}, {time.Minute, day, day + 5*time.Hour, false}, {2 * time.Hour, day, day + 5*time.Hour, true}},
+	} {
+		var c clockCheck
+		for i, a := range answers {
+			truth := start.Add(a.at)
+			now, date := moment{truth.Add(a.machine), a.at}, truth.Add(a.store)
+			c.hear(&storeClock{newest: date}, now, now)
+			if got := c.time(); a.believed && !got.Equal(date) || !a.believed && !got.IsZero() {
+				t.Errorf("%s: after answer %d the time is %v", name, i, got)
+			}
+			if stamp := c.latest(now); stamp.Before(truth) || stamp.Sub(truth) > month+day {
+				t.Errorf("%s: after answer %d, at %v, the stamp is %v", name, i, truth, stamp)
+			}
+		}
+	}
+}
+
+// Neither clock of a virtual machine need show that it was stopped.
+func TestAMachineThatHasStoodStillStampsNothingEarly(t *testing.T) {
+	var c clockCheck
+	now := moment{wall: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	for _, days := range []int{0, 3, 90} {
+		truth := now.wall.AddDate(0, 0, days)
+		c.hear(&storeClock{newest: truth}, now, now)
+		if stamp := c.latest(now); stamp.Before(truth) {
+			t.Errorf("after %d days the stamp is %v early", days, truth.Sub(stamp))
+		}
+	}
+}
+
+func TestANodeThatStartsWhileTheStoreIsHoursBehindStampsNothingEarly(t *testing.T) {
+	var c clockCheck
+	now := moment{wall: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	c.hear(&storeClock{newest: now.wall.Add(-5 * time.Hour)}, now, now)
+	if early := now.wall.Sub(c.latest(now)); early > 0 {
+		t.Errorf("the stamp is %v early", early)
+	}
+}
+
+func TestANodeThatStartsWithTwoTimesGoesByBothUntilOneIsBorneOut(t *testing.T) {
+	start := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	for _, off := range []time.Duration{-5 * time.Hour, 5 * time.Hour} {
+		var c clockCheck
+		var now moment
+		var truth time.Time
+		hear := func(at, store, machine time.Duration) {
+			truth = start.Add(at)
+			now = moment{truth.Add(machine), at}
+			c.hear(&storeClock{newest: truth.Add(store)}, now, now)
+		}
+		want := func(when string, apart time.Duration) {
+			t.Helper()
+			earliest, latest := c.currentSkew().Earliest(c.time()), c.latest(now)
+			if earliest.After(truth) || latest.Before(truth) || !earliest.IsZero() && latest.Sub(earliest) != apart {
+				t.Errorf("%v off, %s: at %v it is from %v to %v", off, when, truth, earliest, latest)
+			}
+		}
+		hear(0, off, 0)
+		want("the store is wrong", off.Abs())
+		hear(48*time.Hour, off, 0)
+		c.bearOut(time.Time{})
+		c.bearOut(truth)
+		want("no peer believes it", off.Abs())
+		hear(49*time.Hour, 0, 0)
+		want("it is put right", off.Abs())
+		hear(51*time.Hour, 0, 0)
+		want("it has stayed right", 0)
+
+		c = clockCheck{}
+		hear(0, 0, off)
+		want("the machine is wrong", off.Abs())
+		hear(time.Minute, 0, 0)
+		want("that is put right", 0)
+
+		c = clockCheck{}
+		hear(0, 0, off)
+		c.bearOut(truth.Add(-time.Second))
+		hear(2*time.Hour, 0, off)
+		want("a peer bears the store out", 0)
+	}
+}

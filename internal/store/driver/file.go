@@ -1,0 +1,304 @@
+package driver
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"driftlog/internal/store"
+)
+
+const (
+	// draftsDir holds objects while they are written. No key has a tilde.
+	draftsDir = "~drafts"
+	// A draft this old was left by a process that died.
+	staleDraftAge        = time.Hour
+	fileWriteBufferBytes = 256 << 10
+	// A Delete may remove an empty directory just as a put has made it, so the put makes it again.
+	maxMkdirRaces = 16
+	// A call to a mount that hangs cannot be cancelled, and keeps its thread. The Go runtime ends a process that has 10,000.
+	maxFileCalls = 512
+)
+
+// A fileBucket keeps each object in a file named by its key. Any number of processes may share it.
+//
+// An object is written and synced as a draft, then given its name by a hard link, which fails if
+// the name is taken. The name is visible before its directory is synced, so the draft stays
+// until then: whoever meets a file with a second link syncs the directories itself before it
+// answers. Nobody ever learns of an object that a power cut could take back.
+type fileBucket struct {
+	root  string
+	calls chan struct{} // a semaphore of maxFileCalls
+}
+
+func newFileBucket(dir string) *fileBucket {
+	return &fileBucket{root: filepath.Clean(dir), calls: make(chan struct{}, maxFileCalls)}
+}
+
+// enter waits until another call may be under way. If it returns nil, leave must follow.
+func (b *fileBucket) enter(ctx context.Context) error {
+	select {
+	case b.calls <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (b *fileBucket) leave() { <-b.calls }
+
+func openFile(dir string) (store.Bucket, error) {
+	b := newFileBucket(dir)
+	err := os.MkdirAll(b.path(draftsDir), 0o755)
+	if err == nil {
+		err = syncDir(filepath.Dir(b.root))
+	}
+	if err != nil {
+		return nil, misconfigured("%v: give --store a directory that this user can write", err)
+	}
+	b.removeStaleDrafts()
+	return b, nil
+}
+
+func openExistingFile(dir string) (store.Bucket, error) {
+	if _, err := os.ReadDir(dir); err != nil {
+		return nil, misconfigured("%v: check the path in --store", err)
+	}
+	return newFileBucket(dir), nil
+}
+
+// removeStaleDrafts only frees space, so it ignores errors.
+func (b *fileBucket) removeStaleDrafts() {
+	drafts, _ := os.ReadDir(b.path(draftsDir))
+	for _, draft := range drafts {
+		if info, err := draft.Info(); err == nil && time.Since(info.ModTime()) > staleDraftAge {
+			_ = os.Remove(b.path(draftsDir + "/" + draft.Name()))
+		}
+	}
+}
+
+func (b *fileBucket) path(key string) string { return filepath.Join(b.root, key) }
+
+func (b *fileBucket) Put(ctx context.Context, key string, body [][]byte) error {
+	return b.put(ctx, key, body, func(draft, name string) error {
+		// A rename uses up its source, and the draft has to stay.
+		spare := draft + ".spare"
+		if err := os.Link(draft, spare); err != nil {
+			return err
+		}
+		defer os.Remove(spare)
+		return os.Rename(spare, name)
+	})
+}
+
+func (b *fileBucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	return b.put(ctx, key, body, os.Link)
+}
+
+func (b *fileBucket) put(ctx context.Context, key string, body [][]byte, publish func(draft, name string) error) error {
+	if err := b.enter(ctx); err != nil {
+		return err
+	}
+	defer b.leave()
+	draft := b.path(draftsDir + "/" + rand.Text())
+	if err := writeSynced(draft, body); err != nil {
+		_ = os.Remove(draft)
+		return err
+	}
+	err := publish(draft, b.path(key))
+	for races := 0; errors.Is(err, fs.ErrNotExist) && races < maxMkdirRaces; races++ {
+		_ = os.MkdirAll(filepath.Dir(b.path(key)), 0o755) // publishing reports what matters
+		err = publish(draft, b.path(key))
+	}
+	if syncErr := b.syncName(key); syncErr != nil {
+		return syncErr // the draft stays, to warn readers
+	}
+	_ = os.Remove(draft)
+	if errors.Is(err, fs.ErrExist) {
+		return store.ErrExists
+	}
+	return err
+}
+
+func writeSynced(name string, body [][]byte) error {
+	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriterSize(f, int(min(store.BodyBytes(body), fileWriteBufferBytes)))
+	for _, part := range body {
+		_, _ = w.Write(part) // Flush reports the first error
+	}
+	return errors.Join(w.Flush(), f.Sync(), f.Close())
+}
+
+// syncName makes durable every directory entry on the way to key.
+func (b *fileBucket) syncName(key string) error {
+	for dir := key; dir != "."; {
+		dir = path.Dir(dir)
+		if err := syncDir(b.path(dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func syncDir(name string) error {
+	dir, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// settle makes sure that a file which is about to be reported is durable.
+func (b *fileBucket) settle(key string, info fs.FileInfo) error {
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok && stat.Nlink == 1 {
+		return nil
+	}
+	return b.syncName(key)
+}
+
+// checkRoot keeps a directory that was removed or unmounted from looking like an empty bucket.
+func (b *fileBucket) checkRoot() error {
+	if _, err := os.Stat(b.path(draftsDir)); err != nil {
+		return fmt.Errorf("the store's directory is gone: %w", err)
+	}
+	return nil
+}
+
+func (b *fileBucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
+	if err := b.enter(ctx); err != nil {
+		return nil, err
+	}
+	defer b.leave()
+	f, err := os.Open(b.path(key))
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = b.checkRoot(); err == nil {
+			err = store.ErrNotFound
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	start, end := within(r, info.Size())
+	data := make([]byte, end-start)
+	if _, err := f.ReadAt(data, start); err != nil {
+		return nil, err
+	}
+	return data, b.settle(key, info)
+}
+
+func (b *fileBucket) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
+	if err := b.enter(ctx); err != nil {
+		return nil, err
+	}
+	defer b.leave()
+	l := fileListing{bucket: b, prefix: prefix, after: after, limit: limit}
+	dir, _ := path.Split(prefix)
+	if err := l.walk(dir); err != nil {
+		return nil, err
+	}
+	return l.objects, b.checkRoot()
+}
+
+// A fileListing walks only the directories that can hold its keys, and stops once it has enough.
+type fileListing struct {
+	bucket        *fileBucket
+	prefix, after string
+	limit         int
+	objects       []store.Object
+}
+
+func (l *fileListing) walk(dir string) error {
+	keys, err := l.candidates(dir)
+	for _, key := range keys {
+		if err != nil || len(l.objects) >= l.limit {
+			break
+		}
+		if strings.HasSuffix(key, "/") {
+			err = l.walk(key)
+		} else {
+			err = l.add(key)
+		}
+	}
+	return err
+}
+
+// candidates names directories with their final slash, which sorts them where their keys sort.
+func (l *fileListing) candidates(dir string) ([]string, error) {
+	entries, err := os.ReadDir(l.bucket.path(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var keys []string
+	for _, entry := range entries {
+		key := dir + entry.Name()
+		holdsAfter := false
+		if entry.IsDir() {
+			key += "/"
+			holdsAfter = strings.HasPrefix(l.after, key)
+		}
+		if key != draftsDir+"/" && strings.HasPrefix(key, l.prefix) && (key > l.after || holdsAfter) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys, err
+}
+
+func (l *fileListing) add(key string) error {
+	info, err := os.Stat(l.bucket.path(key))
+	if errors.Is(err, fs.ErrNotExist) {
+		// Skipping it would not do: a checkpoint is deleted after a newer one is written, and
+		// a listing that missed both would show a lane without any.
+		return fmt.Errorf("%s was deleted while it was being listed", key)
+	}
+	if err != nil {
+		return err
+	}
+	l.objects = append(l.objects, store.Object{Key: key, Size: info.Size(), Modified: info.ModTime()})
+	return l.bucket.settle(key, info)
+}
+
+func (b *fileBucket) Delete(ctx context.Context, keys []string) error {
+	if err := b.enter(ctx); err != nil {
+		return err
+	}
+	defer b.leave()
+	oneKeyByDir := map[string]string{}
+	for _, key := range keys {
+		if err := os.Remove(b.path(key)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		oneKeyByDir[path.Dir(key)] = key
+	}
+	for dir, key := range oneKeyByDir {
+		// Empty directories would slow listings for ever. Rmdir refuses any other.
+		for dir != "." && syscall.Rmdir(b.path(dir)) == nil {
+			dir = path.Dir(dir)
+		}
+		if err := b.syncName(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Time is this machine's clock, which is also the store's.
+func (b *fileBucket) Time() time.Time { return time.Now() }

@@ -1,0 +1,47 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"syscall"
+	"testing"
+
+	"driftlog/internal/store"
+)
+
+// Opening a pipe that has no writer hangs as a call to a dead mount does.
+func TestCallsToAMountThatHangsAreBounded(t *testing.T) {
+	b := newFileBucket(t.TempDir())
+	b.calls = make(chan struct{}, 1)
+	if err := errors.Join(os.Mkdir(b.path(draftsDir), 0o755), syscall.Mkfifo(b.path("hangs"), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	hung := make(chan struct{})
+	go func() {
+		defer close(hung)
+		_, _ = b.Get(t.Context(), "hangs", store.Range{})
+	}()
+	for len(b.calls) == 0 {
+		runtime.Gosched()
+	}
+
+	givenUp, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, op := range []store.Op{store.Get, store.Put, store.Claim, store.List, store.Delete} {
+		if err := ask(givenUp, b, store.Request{Op: op, Key: "other", Keys: []string{"other"}, Limit: 1}).Err; !errors.Is(err, context.Canceled) {
+			t.Errorf("%v went to the mount, and gave %v", op, err)
+		}
+	}
+
+	writer, err := os.OpenFile(b.path("hangs"), os.O_WRONLY, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	<-hung
+	if err := b.Put(t.Context(), "other", nil); err != nil {
+		t.Errorf("once the mount is back: %v", err)
+	}
+}

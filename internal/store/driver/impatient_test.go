@@ -1,0 +1,55 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"driftlog/internal/store"
+)
+
+// blighted never serves the keys that begin with "bad".
+type blighted struct {
+	*Memory
+	silent bool
+}
+
+func (b blighted) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
+	if !strings.HasPrefix(key, "bad") {
+		return b.Memory.Get(ctx, key, r)
+	}
+	if b.silent {
+		<-ctx.Done()
+	}
+	return nil, errors.New("403")
+}
+
+func TestImpatientRequestsAreGivenUpAndMakeRoomForOthersBeforeThat(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			d := NewDriver(blighted{NewMemory(), silent}, DriverOptions{})
+			get := func(class store.Class, key string) store.Pending {
+				return store.Impatient(d).Start(t.Context(), store.Request{Op: store.Get, Class: class, Key: key})
+			}
+			began := time.Now()
+			var doomed []store.Pending
+			for i := range maxRequests[store.Collect] {
+				doomed = append(doomed, get(store.Collect, fmt.Sprint("bad", i)))
+			}
+			time.Sleep(time.Millisecond)
+			get(store.Flush, "good").Wait() // which shows that the store works
+			if err := get(store.Collect, "good").Wait().Err; err != nil || time.Since(began) > store.Patience/2 {
+				t.Errorf("another request took %v, and gave %v", time.Since(began), err)
+			}
+			for _, p := range doomed {
+				if result := p.Wait(); !errors.Is(result.Err, store.ErrGivenUp) || result.Found || time.Since(began) > store.Patience+time.Second {
+					t.Errorf("got %+v after %v", result, time.Since(began))
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,83 @@
+package driver
+
+import (
+	"context"
+	"regexp"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// UseMark confines the driver to one cluster's objects. Until then it sees every key as it is stored.
+// If passedOver is not nil, it is given each key that a listing leaves out, from any goroutine and perhaps more than once.
+func (d *Driver) UseMark(mark format.Mark, passedOver func(key string)) {
+	d.marked.Store(&markedBucket{d.bucket, mark, passedOver})
+}
+
+func (d *Driver) objects() store.Bucket {
+	if marked := d.marked.Load(); marked != nil {
+		return marked
+	}
+	return d.bucket
+}
+
+var keyInText = regexp.MustCompile(`\b[a-z][a-z/-]*/[0-9][0-9a-f/-]*(\.[0-9a-f]{16})?`)
+
+// StoredKeysIn gives each key in a message its stored form, by which an operator can find the object.
+func StoredKeysIn(text string, mark format.Mark) string {
+	return keyInText.ReplaceAllStringFunc(text, func(key string) string {
+		if _, has := format.CutMark(key); has != "" {
+			return key
+		}
+		return mark.Stored(key)
+	})
+}
+
+// A markedBucket adds a cluster's mark to keys, and lists no key that has another.
+type markedBucket struct {
+	store.Bucket
+	mark       format.Mark
+	passedOver func(key string)
+}
+
+func (b *markedBucket) Put(ctx context.Context, key string, body [][]byte) error {
+	return b.Bucket.Put(ctx, b.mark.Stored(key), body)
+}
+
+func (b *markedBucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	return b.Bucket.PutIfAbsent(ctx, b.mark.Stored(key), body)
+}
+
+func (b *markedBucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
+	return b.Bucket.Get(ctx, b.mark.Stored(key), r)
+}
+
+func (b *markedBucket) Delete(ctx context.Context, keys []string) error {
+	stored := make([]string, len(keys))
+	for i, key := range keys {
+		stored[i] = b.mark.Stored(key)
+	}
+	return b.Bucket.Delete(ctx, stored)
+}
+
+func (b *markedBucket) List(ctx context.Context, prefix, after string, limit int) (own []store.Object, err error) {
+	prefix, after = b.mark.StoredPrefix(prefix), b.mark.Stored(after)
+	for page := limit; ; page = store.MaxListKeys {
+		listed, err := b.Bucket.List(ctx, prefix, after, page)
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range listed {
+			after = object.Key
+			if key, ours := b.mark.Own(object.Key); ours && len(own) < limit {
+				object.Key = key
+				own = append(own, object)
+			} else if !ours && b.passedOver != nil {
+				b.passedOver(object.Key)
+			}
+		}
+		if len(own) == limit || len(listed) < page {
+			return own, nil
+		}
+	}
+}

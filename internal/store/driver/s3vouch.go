@@ -1,0 +1,93 @@
+package driver
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+)
+
+// maxDeleteAnswerBytes has room for an error about each key.
+const maxDeleteAnswerBytes = 4 << 20
+
+var errNotTheStore = errors.New("something answers in place of the store, such as a proxy's maintenance page")
+
+// A vouchingClient lets a success through only if it looks as the store's answer to that call does. The SDK takes any 200
+// for one, and a proxy that has lost the store may give that status to a page of its own. The outcome is then unknown.
+type vouchingClient struct{ aws.HTTPClient }
+
+func (c vouchingClient) Do(req *http.Request) (*http.Response, error) {
+	resp, err := c.HTTPClient.Do(req)
+	if err != nil || resp.StatusCode >= http.StatusMultipleChoices {
+		return resp, err
+	}
+	if err := vouch(req, resp); err != nil {
+		resp.Body.Close()
+		return nil, err
+	}
+	return resp, nil
+}
+
+// vouch leaves listings to [s3Bucket.List], which takes none that does not say where it ends.
+func vouch(req *http.Request, resp *http.Response) error {
+	query := req.URL.Query()
+	query.Del("x-id") // the SDK's name for the call
+	switch {
+	case req.Method == http.MethodPut:
+		return vouchPut(resp)
+	case req.Method == http.MethodGet && len(query) == 0:
+		return vouchGet(resp)
+	case query.Has("delete"):
+		return vouchDelete(resp)
+	}
+	return nil
+}
+
+// vouchPut needs more than an ETag, since a web server gives one to a page that it serves from a file.
+func vouchPut(resp *http.Response) error {
+	page, err := io.ReadAll(io.LimitReader(resp.Body, 1))
+	switch {
+	case err != nil:
+		return err
+	case len(page) > 0:
+		return fmt.Errorf("%w: the answer to a put has a body", errNotTheStore)
+	case resp.Header.Get("ETag") == "":
+		return fmt.Errorf("%w: the answer to a put has no ETag", errNotTheStore)
+	}
+	return nil
+}
+
+// vouchGet keeps a page from being taken for a damaged object, or for another node's. An object that was
+// restored into a gateway's folder may have no ETag.
+func vouchGet(resp *http.Response) error {
+	if resp.Header.Get("ETag") == "" && resp.Header.Get("Last-Modified") == "" {
+		return fmt.Errorf("%w: the answer to a get has neither ETag nor Last-Modified", errNotTheStore)
+	}
+	kind := strings.ToLower(resp.Header.Get("Content-Type"))
+	for _, page := range [...]string{"html", "xml", "json"} {
+		if strings.Contains(kind, page) {
+			return fmt.Errorf("%w: the answer to a get is %s, as no object of Driftlog's is", errNotTheStore, kind)
+		}
+	}
+	return nil
+}
+
+func vouchDelete(resp *http.Response) error {
+	text, err := io.ReadAll(io.LimitReader(resp.Body, maxDeleteAnswerBytes))
+	if err != nil {
+		return err
+	}
+	var root struct{ XMLName xml.Name }
+	// Amazon calls it DeleteResult, and some of its imitators DeleteObjectsResult.
+	if xml.Unmarshal(text, &root) != nil || !strings.HasPrefix(root.XMLName.Local, "Delete") {
+		return fmt.Errorf("%w: the answer to a deletion is no DeleteResult", errNotTheStore)
+	}
+	resp.Body.Close()
+	resp.Body = io.NopCloser(bytes.NewReader(text))
+	return nil
+}

@@ -1,0 +1,253 @@
+// Package doctor examines a store before a cluster is trusted to it, at more length than a node
+// does at its start. It writes only below probe/, and removes that again, so it is safe beside
+// running nodes.
+package doctor
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"driftlog/internal/store"
+	"driftlog/internal/store/driver"
+)
+
+const (
+	races, racers = 50, 8
+	// Latency is measured on objects about the size of a busy lane's segments.
+	samples, sampleBytes = 100, 256 << 10
+	// atOnce is how many keys are worked on side by side.
+	atOnce = 10
+	// With slower puts, a takeover's few round trips no longer fit in two seconds.
+	slowPut      = 400 * time.Millisecond
+	checkTimeout = 30 * time.Second
+)
+
+// A Verdict is Failed only if no cluster should run on the store as it is.
+type Verdict string
+
+const (
+	OK      Verdict = "ok"
+	Warning Verdict = "warning"
+	Failed  Verdict = "failed"
+)
+
+// A Finding is the outcome of one check.
+type Finding struct {
+	Check   string  `json:"check"`
+	Verdict Verdict `json:"verdict"`
+	Detail  string  `json:"detail"`
+}
+
+type exam struct {
+	bucket store.Bucket
+	// client retries, for the checks that are not about single attempts.
+	client store.Client
+	dir    string
+	keys   []string
+}
+
+// Run makes every check, unless the first shows that the store cannot be used at all.
+func Run(ctx context.Context, bucket store.Bucket) (findings []Finding) {
+	e := &exam{bucket: bucket, client: driver.NewDriver(bucket, driver.DriverOptions{Twins: store.TwinsNone}), dir: "probe/" + strings.ToLower(rand.Text()) + "/"}
+	defer e.tidy(context.WithoutCancel(ctx))
+	for i, check := range []struct {
+		name string
+		run  func(context.Context) (Verdict, string)
+	}{
+		{"access", e.access}, {"put-if-absent", e.race}, {"consistency", e.consistency},
+		{"checksums", e.checksums}, {"latency", e.latency}, {"lifecycle rules", e.lifecycle}, {"versioning", e.versioning},
+	} {
+		checkCtx, cancel := context.WithTimeout(ctx, checkTimeout)
+		verdict, detail := check.run(checkCtx)
+		cancel()
+		if findings = append(findings, Finding{check.name, verdict, detail}); i == 0 && verdict == Failed || ctx.Err() != nil {
+			break
+		}
+	}
+	return findings
+}
+
+func (e *exam) tidy(ctx context.Context) {
+	if len(e.keys) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+		defer cancel()
+		store.Do(ctx, e.client, store.Request{Op: store.Delete, Keys: e.keys})
+	}
+}
+
+// onNewKeys calls do for each of so many unused keys, and returns the first error.
+func (e *exam) onNewKeys(count int, do func(i int, key string) error) error {
+	var work errgroup.Group
+	work.SetLimit(atOnce)
+	for i := range count {
+		key := fmt.Sprintf("%s%04d", e.dir, len(e.keys))
+		e.keys = append(e.keys, key)
+		work.Go(func() error { return do(i, key) })
+	}
+	return work.Wait()
+}
+
+func (e *exam) access(ctx context.Context) (Verdict, string) {
+	if err := driver.Prove(ctx, e.bucket); err != nil {
+		return Failed, err.Error()
+	}
+	return OK, "may put, get, list and delete"
+}
+
+func (e *exam) checksums(context.Context) (Verdict, string) {
+	switch checker, has := e.bucket.(driver.Checker); {
+	case !has:
+		return OK, "this kind of store needs none"
+	case !checker.ChecksBodies():
+		return Warning, "the store does not check a put's CRC32C, so a body that is damaged on the way is found out only when it is read"
+	}
+	return OK, "a put that does not match its CRC32C is refused"
+}
+
+func (e *exam) race(ctx context.Context) (Verdict, string) {
+	var decided atomic.Int32
+	err := e.onNewKeys(races, func(_ int, key string) error {
+		winners := make(chan string, racers)
+		var racing sync.WaitGroup
+		for range racers {
+			racing.Go(func() {
+				if body := rand.Text(); e.bucket.PutIfAbsent(ctx, key, [][]byte{[]byte(body)}) == nil {
+					winners <- body
+				}
+			})
+		}
+		switch racing.Wait(); len(winners) {
+		case 0:
+			return nil // errors may hide a winner
+		case 1:
+			decided.Add(1)
+			return e.wantObject(ctx, key, store.Range{}, <-winners, "the winner of a race")
+		}
+		return fmt.Errorf("%d of %d racers were told that they had won one key: this store would lose events", len(winners), racers)
+	})
+	if err != nil {
+		return Failed, err.Error()
+	} else if decided.Load() < races/2 {
+		return Failed, fmt.Sprintf("only %d of %d races had a winner", decided.Load(), races)
+	}
+	return OK, fmt.Sprintf("%d races of %d writers, each with one winner", decided.Load(), racers)
+}
+
+// wantObject takes an empty want to mean that there is none.
+func (e *exam) wantObject(ctx context.Context, key string, part store.Range, want, what string) error {
+	got := store.Do(ctx, e.client, store.Request{Op: store.Get, Key: key, Range: part})
+	if got.Err == nil && (got.Found != (want != "") || string(got.Data) != want) {
+		return fmt.Errorf("a read did not show %s: use a strongly consistent store", what)
+	}
+	return got.Err
+}
+
+func (e *exam) consistency(ctx context.Context) (Verdict, string) {
+	err := e.onNewKeys(atOnce, func(_ int, key string) error {
+		for _, step := range []struct {
+			change     store.Op
+			body, what string
+		}{{store.Get, "", "a missing object as missing"}, {store.Put, "first", "a new object"}, {store.Put, "second", "an overwrite"}, {store.Delete, "", "a deletion"}} {
+			request := store.Request{Op: step.change, Key: key, Keys: []string{key}, Body: [][]byte{[]byte(step.body)}}
+			if err := cmp.Or(store.Do(ctx, e.client, request).Err, e.wantVisible(ctx, key, step.body, step.what)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return Failed, err.Error()
+	}
+	return OK, "reads, ranges and listings show writes and deletions at once"
+}
+
+func (e *exam) wantVisible(ctx context.Context, key, body, what string) error {
+	listing := e.client.Start(ctx, store.Request{Op: store.List, Key: key, Limit: 1})
+	err := e.wantObject(ctx, key, store.Range{}, body, what)
+	if err == nil && body != "" {
+		err = e.wantObject(ctx, key, store.Range{Offset: 1, Length: 2}, body[1:3], "the range that was asked for")
+	}
+	listed := listing.Wait()
+	if listed.Err == nil && (len(listed.Objects) > 0) != (body != "") {
+		return fmt.Errorf("a listing did not show %s: use a strongly consistent store", what)
+	}
+	return cmp.Or(err, listed.Err)
+}
+
+func (e *exam) latency(ctx context.Context) (Verdict, string) {
+	body := [][]byte{bytes.Repeat([]byte{'x'}, sampleBytes)}
+	puts, gets := make([]time.Duration, samples), make([]time.Duration, samples)
+	err := e.onNewKeys(samples, func(i int, key string) error {
+		began := time.Now()
+		put := store.Do(ctx, e.client, store.Request{Op: store.Claim, Key: key, Body: body})
+		puts[i] = time.Since(began)
+		get := store.Do(ctx, e.client, store.Request{Op: store.Get, Key: key})
+		gets[i] = time.Since(began) - puts[i]
+		return cmp.Or(put.Err, get.Err)
+	})
+	if err != nil {
+		return Failed, err.Error()
+	}
+	detail := fmt.Sprintf("put %s; get %s; of %s", spread(puts), spread(gets), humanize.IBytes(sampleBytes))
+	if p99(puts) > slowPut {
+		return Warning, detail + ". Acks and takeovers will be slow: run the nodes in the store's region"
+	}
+	return OK, detail
+}
+
+func p99(times []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(times))[(len(times)-1)*99/100]
+}
+
+func spread(times []time.Duration) string {
+	median := slices.Sorted(slices.Values(times))[len(times)/2]
+	return fmt.Sprintf("median %d ms, p99 %d ms", median.Milliseconds(), p99(times).Milliseconds())
+}
+
+func (e *exam) lifecycle(ctx context.Context) (Verdict, string) {
+	settings, has := e.bucket.(driver.Settings)
+	if !has {
+		return OK, "this kind of store has none"
+	}
+	rules, err := settings.LifecycleRules(ctx)
+	if err != nil {
+		return Warning, fmt.Sprintf("cannot be read (%v): make sure that none expires objects below the prefix", err)
+	}
+	var harms []string
+	for _, rule := range rules {
+		if rule.Expires {
+			harms = append(harms, fmt.Sprintf("%q expires objects: it would delete the seals that stop a paused node from acknowledging", rule.Name))
+		} else if rule.Moves {
+			harms = append(harms, fmt.Sprintf("%q changes objects' storage class: they must stay readable at once", rule.Name))
+		}
+	}
+	if len(harms) > 0 {
+		return Warning, strings.Join(harms, "; ")
+	}
+	return OK, "none expires or moves objects below the prefix"
+}
+
+func (e *exam) versioning(ctx context.Context) (Verdict, string) {
+	settings, has := e.bucket.(driver.Settings)
+	if !has {
+		return OK, "this kind of store has none"
+	}
+	switch versioned, err := settings.Versioned(ctx); {
+	case err != nil:
+		return Warning, fmt.Sprintf("cannot be read (%v): make sure that it is off", err)
+	case versioned:
+		return Warning, "is on, so deleting frees no space: suspend it, or have a rule expire noncurrent versions"
+	}
+	return OK, "off"
+}

@@ -1,0 +1,67 @@
+# M2: groups take a node past its memory, and its successor too
+
+**How it showed.** Thousands of KIP-848 groups on one topic took a node of 256 MiB far past that. So did making a topic that they were waiting for. The successor loaded the same state, with no client.
+
+**Cause.** An assignment was charged for its record, two bytes a partition, and takes about 80 in memory. New partitions were checked against the shard's bound only, and not the node's.
+
+**Fix.** A group holds 80 bytes of its shard's room for each partition that it subscribes to, from when it takes the topic up, and again when it is loaded. A group's first member is refused if its topics do not fit. Partitions that come later wait for room on the node, as the log and a metric say.
+Records that wait for the store were already bounded, but only once the chain had them. Fifty connections could fill a shard's outbox faster than it drained, and once the lane no longer waited for the shard, that took a node to 856 MiB. They now count from when they are made.
+
+**Tests.** `TestAssignmentsAreChargedForTheirMemoryAtEveryOwner`, `TestRecordsThatAreNotYetWithTheChainCountAsBacklog`.
+
+**Cost.** A node takes fewer such groups: about 140,000 subscribed partitions in all with 256 MiB, and ten times that with 2 GiB.
+
+## Groups that one node inherits from several
+
+**Cause.** Each node filled its own room. A successor cannot refuse a shard, and nor can the lane into which quiet lanes merge. The records are part of the lane's state, so leaving a shard closed would not free them.
+
+**Fix.** The room is the cluster's (`internal/coordinator/shard/cluster.go`). Nodes state their shards' sizes twice a second, and count each other's as taken, also while a shard has no owner.
+So that they do not all take the same spare room at once, a node grows only a little beyond what it has stated. It puts off a larger request with a retriable error, and states what that wants first.
+Merging lanes therefore needs no regard for their groups. A fixed 64th of the room for each shard lost: it would refuse one large group in an empty cluster.
+
+**Tests.** `TestOneNodeHasRoomForTheGroupsOfSeveralFullOnes`, `TestNodesDoNotAllGiveTheSameRoomToLargeGroups`, `TestAShardBetweenOwnersKeepsItsRoomAndADeletedGroupDoesNot`, `TestGrowthThatIsPutOffGetsThroughWhenAskedAgain`.
+
+**Cost.** A cluster takes as many groups and transactional ids as one node, where it took that many for each owner. A burst of growth waits up to a second. Statements have one more tagged field, once the write version is 2.
+
+**Found in review.** A classic group's large assignments were put off in every round if its leader took over 10 s, so it never settled. The node now goes on stating what they want until that leader is back (`TestARebalanceWithLargeAssignmentsAndASlowLeaderEnds`).
+To put them off only once lost: all nodes gave the same room to leaders that asked again (`TestNodesDoNotAllGiveTheSameRoomToLeadersThatAskAgain`).
+When nodes that had filled their rooms separately first heard of each other, as at `driftlog upgrade`, groups with commits got GROUP_MAX_SIZE_REACHED. That now counts as a takeover, after which what exists
+keeps its eighths (`TestAGroupResumesOnceNodesThatFilledTheirRoomsSeparatelyHearOfEachOther`). Such a cluster still refuses new groups and transactional ids until it has deleted some, or has more `--memory`.
+
+## A node with less memory than the others
+
+**How it showed.** Two nodes of 2 GiB took 1,600 groups of 512 commits. A third, of 128 MiB, joined them, and reached 285 MiB when one of the two died.
+
+**Cause.** Each node admits groups by its own room, and any node may be a standby or a successor.
+
+**Fix.** Nodes state their room. One whose room the groups fill twice over yields, if half of the nodes at work have more, and enough (`internal/cluster/room.go`). It then owns no lane, stands by for none, and fails `/readyz`.
+Nor does it read for a lane without an owner, since a replica begins with the whole checkpoint. It comes back when the groups fit its room, or when no such node is at work. Nodes with the same `--memory` never yield for this, and no client is refused.
+The same node now peaks at 35 MiB, or 66 if it was there while the groups grew. With 200 groups, about twice its room, it kept working, and took all three lanes in 94 MiB.
+
+| option that lost | |
+|---|---|
+| The cluster's room is its smallest node's. | One small node that is started by mistake would have every node refuse new groups. |
+| A node that is too small exits. | It would not be there when the others die. |
+
+**Tests.** `internal/cluster/room_test.go`, and `TestANodeWithMuchRoomStatesWhatWouldFillASmallOne`.
+
+**Cost.** Up to half of the nodes at work can leave it at once. A rolling change to too little `--memory` stops at the first new node, which does not become ready. Statements have one more tagged field, and shards' sizes are rounded by 32 KiB at most.
+
+**Found in review.** A node that yielded was nobody's witness. So if all the large nodes were stuck, without the store or cut off from clients, they stayed at work and the small ones stayed out: nobody served.
+It is now a witness for larger nodes, and one that is unvisited holds nothing for it (`TestSmallNodesComeBackWhenThoseThatTheyYieldedToCannotWork`). The price: it also comes back, and loads the groups, if the last large node is only slow, or wrongly guesses that it is unvisited.
+A node also came back when another small one was seen at work, and then each kept the other there. It now stays out while any node can hold the groups (`TestASmallNodeDoesNotComeBackWhenTheGroupsOutgrowAnotherOneToo`).
+
+**When it is cut off.** A node that had yielded counted only larger ones in reach, so it came back and loaded lanes: for 0.2 s if it was alone, and for the whole cut if another small one was with it.
+It now stays out while a larger node, together with a neighbour, is beyond its reach and shows by heartbeats that it lives, or has not yet had the time (`TestANodeThatIsTooSmallLoadsNoLaneWhenItIsCutOff`).
+The cost: if the last larger node dies or freezes together with a neighbour, a small one takes over later by 0.4 s and four round trips to the store (`TestANodeThatIsTooSmallServesWhenAllOthersFreeze`). Nor does it read lanes for clients that can reach only its side of the cut.
+
+An independent review found that two small nodes then stayed out for good if the larger ones' heartbeats landed and their segments did not, so that nobody took appends.
+A node that commits nothing now states no room while smaller ones yield beyond its reach, and those come back (`TestSmallNodesComeBackWhenThoseBeyondTheirReachCommitNothing`). They also do if the fault is the store's, and may then load lanes until the cut ends.
+A second review found that one larger node with no lane still kept them out, since it puts nothing and so is never stuck. It no longer counts beside such an owner (`TestSmallNodesDoNotStayOutForOneThatOwnsNoLaneWhileTheOwnersCommitNothing`).
+
+**What is left.** A larger node that is cut off alone does not count, so a small one loads lanes for as long as that lasts (`small-and-cut-off`). That node has no witness if it cannot work, and may be the one that clients have lost:
+if the small one stayed out, nobody might serve. It also comes back if heartbeats come too late.
+
+A node still loads all groups if fewer than half of the nodes at work can hold them: that one reached 307 MiB once both others were dead. The alternative is that nobody serves the lane, or can delete its groups.
+Only keeping groups' records in the store, instead of in the lane's state, would avoid both. That changes the checkpoint's format and every tenant's reads, and has not been tried.
+`TestASuccessorLoadsNoMoreGroupsThanItHasRoomFor` is the expected failure, `inherited-groups`.

@@ -1,0 +1,47 @@
+# S2: a node that was cut off served a deleted user
+
+**How it showed.** A node lost the store and its peers, and a user was deleted. As the network came back, that user read new events, appended, deleted events and created a topic there.
+With 40,000 users, a node without the store never heard of the deletion. An open node that could not read the catalog went on serving a cluster that had been secured.
+
+**The cause.** Only a pause made a node distrust its copy of the catalog, so the frozen node of the same report was already fixed (`TestANodeThatWakesJudgesNobodyByTheUsersAndACLsThatItHad`).
+A peer's help was its whole checkpoint, in one message of 16 MB and one second. And a request was judged only when it started.
+
+**The fix.**
+
+- A node keeps the moment at which it last knew that it had the whole catalog. After 17 s it is [in doubt](../../docs/security.md#a-node-in-doubt).
+- From an age of 4 s it begins a new read each second, at the store and through a peer. The peer reads one slot from the store for it, so the catalog's size does not matter, and no node vouches from memory.
+- A permit runs out when its client loses a right. The catalog checks it against the slot that it extends, so that needs no clock.
+
+| option | why not |
+|---|---|
+| A life of three polls | A slow store then stops every node's appends. |
+| A life in measured round trips | An outage stretches the measure just when it matters. |
+| Refuse logins and Metadata too | In an outage clients could not find the nodes that come back first, and some report a failed login to the application. |
+
+**The tests.** `TestOnlyACatalogThatCannotBeReadLeavesANodeInDoubt`, `TestANodeInDoubtRefusesEventsAndChangesSoThatClientsTryAgain`,
+`TestANodeInDoubtStillLeadsClientsElsewhereAndTellsThemNothingMore`, `TestAChangeThatWaitsForTheStoreIsNotMadeByARightThatHasGoneMeanwhile` and `TestANodeWithoutTheStoreFindsTheEndThroughAnother`.
+
+An independent review found that this refusal came before a woken node's, and so took away the hint that spares franz-go a wait for Metadata.
+It now comes second (`TestFranzGoIsStillToldWhereToGoByANodeThatWakesInDoubt`).
+
+**The cost.** A refusal in doubt has no hint, so franz-go may wait up to 5 s for Metadata after it. After 17 s in which no node can read the catalog, every node refuses clients, also in a cluster without authentication, and even if the rest of the store works.
+They may go on refusing for a second and a round trip after the store is back. A node whose reads are late sends two more gets a second. There is a new service between peers, which older builds do not offer.
+
+**What is left.** A node in doubt still takes old passwords and answers Metadata, for the reason in the table. `TestANodeInDoubtNamesNoTopicToAPasswordThatMayBeOld` is the expected failure, `old-password-in-doubt`.
+
+**Tried, and undone.** A node in doubt reset each new connection at its first request, as if it were down. Java, librdkafka and franz-go waited that out. An [independent review](../reviews/dates-and-members.md) ran the other clients through an outage of 45 s, which puts all nodes in doubt.
+Of ten producers and consumers that started in it, the eight of Sarama, kafka-python, aiokafka and KafkaJS exited with an error, and a KafkaJS consumer that had been running read nothing in the 25 s after it. On the earlier build all eleven went on.
+A client whose only bootstrap address was a node in doubt also learned of no other. That is worse than the bug.
+
+**Tried, and not kept.** A login that was made in doubt was told of the nodes, and of no topic that it had not named. Each one that it named got the same answer, whether or not it existed, until the doubt ended.
+A producer and a consumer of each of seven clients started 20 s into an outage of 45 s. There was one run of each answer. With Metadata as it is, in two runs, none exited, and every consumer read within 7 s of the store's return.
+
+| the answer for a named topic | what became worse |
+|---|---|
+| LEADER_NOT_AVAILABLE | The KafkaJS consumer exited. librdkafka's gave its application UNKNOWN_TOPIC_OR_PART. |
+| no error, and no partitions | The producers of kafka-python and aiokafka exited. The consumers of those two and of Java had read nothing 20 s after the outage. |
+
+With either, kafka-go's producer reported that its topic does not exist, since it asks only for all topics. Before Metadata v13 no error can stand for that list, so a node can tell it, deny it or hang up.
+An answer for each client would not mend that, and whoever has an old password could pose as the client that is told most. To invent partitions would send keyed events to the wrong ones.
+
+To a node that is cut off, a user who has been deleted since and one who has not are the same bytes, so it treats both alike. To name no topics would tell a consumer of a pattern that its topics are gone.
