@@ -25,7 +25,7 @@ The second runs of `test-clients` and `test-apps`, and the runs of `test`, `orde
 ## Connect in the long freeze
 
 Each of the worker's clients may put a question to the frozen node, and waits 30 s or more for it. No living node hears from that client meanwhile. We did not run this against Apache Kafka.
-Each outcome has a line in `test/known/bugs.txt`. The test then restarts the task or the worker once, and still wants exact counts.
+Each outcome has a line in `test/known/bugs`. The test then restarts the task or the worker once, and still wants exact counts.
 
 | name | runs of 10 | what happens |
 |---|--:|---|

@@ -1,6 +1,6 @@
 # P1 to P3 and H22: promises of time that are still broken
 
-**These bugs are open, and no fix was tried unless it says so.** Each heading is a name in [the list](../../test/known/bugs.txt), which has its test. The fixes are untested ideas.
+**These bugs are open, and no fix was tried unless it says so.** Each heading is a name in [the list](../../test/known/bugs), which has its test. The fixes are untested ideas.
 Where a make target outside CI is the only witness, it prints the name beside the miss, and passes or fails as it did. The name says what the miss resembles, and does not prove its cause.
 
 ## overload

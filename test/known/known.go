@@ -1,8 +1,12 @@
 // Package known is the one list of Driftlog's open bugs, and of the tests that are expected to fail because of them.
 //
-// The list is bugs.txt, worst first, with a line for each bug:
+// Each bug has a file, bugs/RANK-NAME.txt, and the worst has the lowest rank:
 //
-//	name | tests | the one symptom | what the README tells a user: what happens, when, and what to do about it
+//	Harm: data, access or service
+//	Tests: the tests that may show it, parted by commas
+//	Symptom: the one symptom
+//
+//	What docs/known-issues.md tells a user: what happens, when, and what to do about it.
 //
 // A listed test asserts the right behaviour, as any other does. Where it meets exactly the listed symptom, it calls Shows
 // in place of t.Error. So it may pass or show that symptom, and whatever else goes wrong still fails it.
@@ -11,43 +15,67 @@
 package known
 
 import (
-	_ "embed"
+	"embed"
 	"fmt"
+	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 )
 
-//go:embed bugs.txt
-var list string
+//go:embed bugs
+var files embed.FS
 
-// A Bug is one line of the list.
+var bugs = mustRead(files)
+
+// Harm is the worst that a bug can do.
+type Harm string
+
+const (
+	// Data is lost, repeated or reordered.
+	Data Harm = "data"
+	// Access is given to someone who should not have it.
+	Access Harm = "access"
+	// Service is late or refused, or a node passes a limit.
+	Service Harm = "service"
+)
+
+// A Bug is one file of the list.
 type Bug struct {
 	Name string
-	// Tests are the top-level tests that may show the symptom, or "make TARGET". The list parts them with commas.
+	Harm Harm
+	// Tests are the top-level tests that may show the symptom, or "make TARGET".
 	Tests   []string
 	Symptom string
-	Issue   string
+	// Issue is Markdown, with links from docs/.
+	Issue string
 }
 
-// All returns the open bugs, worst first.
-func All() (bugs []Bug) {
-	for line := range strings.Lines(list) {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
-			continue
+var (
+	bugPath = regexp.MustCompile(`^bugs/\d{3}-(.+)\.txt$`)
+	bugText = regexp.MustCompile(`^Harm: (data|access|service)\nTests: (.+)\nSymptom: (.+)\n\n((?s).+)\n$`)
+)
+
+func mustRead(files fs.FS) (bugs []Bug) {
+	paths, _ := fs.Glob(files, "bugs/*") // the pattern is sound
+	for _, path := range paths {
+		text, err := fs.ReadFile(files, path)
+		name, fields := bugPath.FindStringSubmatch(path), bugText.FindStringSubmatch(string(text))
+		if err != nil || name == nil || fields == nil {
+			panic("test/known/" + path + " is not named or laid out as known.go says")
 		}
-		fields := strings.Split(line, " | ")
-		if len(fields) != 4 {
-			panic("bugs.txt: this line does not have four fields: " + line)
-		}
-		bugs = append(bugs, Bug{fields[0], strings.Split(fields[1], ", "), fields[2], fields[3]})
+		bugs = append(bugs, Bug{name[1], Harm(fields[1]), strings.Split(fields[2], ", "), fields[3], fields[4]})
 	}
 	return bugs
 }
 
+// All returns the open bugs, worst first.
+func All() []Bug { return slices.Clone(bugs) }
+
 // Find returns the open bug of that name. A bug that has left the list excuses nothing.
 func Find(name string) (_ Bug, open bool) {
-	for _, bug := range All() {
+	for _, bug := range bugs {
 		if bug.Name == name {
 			return bug, true
 		}
@@ -75,7 +103,7 @@ func Shows(t testing.TB, name, format string, args ...any) {
 	test, _, _ := strings.Cut(t.Name(), "/")
 	bug, open := Find(name)
 	if !open || !slices.Contains(bug.Tests, test) {
-		t.Errorf("%s (and test/known/bugs.txt does not list %s for %s)", seen, test, name)
+		t.Errorf("%s (and test/known/bugs does not list %s for %s)", seen, test, name)
 		return
 	}
 	fmt.Println(bug.Shown(t.Name() + ": " + seen)) // t.Log would be hidden, since the test passes

@@ -6,37 +6,57 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 )
 
 const (
-	root   = "../.."
-	readme = root + "/README.md"
+	root = "../.."
+	page = root + "/docs/known-issues.md"
 )
 
-var rewrite = flag.Bool("rewrite-readme", false, "write the README's known issues from bugs.txt")
+const pageOpening = `# Known issues
 
-// knownIssues matches the README's list, from after its heading and one paragraph up to the next heading.
-var knownIssues = regexp.MustCompile(`(?s)\n## Known issues\n\n.*?\n\n(.*?)\n## `)
+<!-- Generated from test/known/bugs by "go test ./test/known -rewrite-page". -->
 
-func TestTheReadmeHasTheSameKnownIssues(t *testing.T) {
-	var want strings.Builder
-	for _, bug := range All() {
-		fmt.Fprintf(&want, "- %s (`%s`)\n", bug.Issue, bug.Name)
+These bugs are open, worst first. Each has a test that is expected to fail, or a longer run outside CI that shows it.
+Its file in [test/known/bugs](../test/known/bugs) names those.
+`
+
+var rewrite = flag.Bool("rewrite-page", false, "write "+page+" from bugs/")
+
+func TestThePageHasTheSameKnownIssues(t *testing.T) {
+	want := pageOpening
+	for _, section := range []struct {
+		harm  Harm
+		title string
+	}{{Data, "Lost, repeated or reordered data"}, {Access, "Access"}, {Service, "Stalls, errors and limits"}} {
+		want += "\n## " + section.title + "\n"
+		for _, bug := range All() {
+			if bug.Harm == section.harm {
+				want += fmt.Sprintf("\n### %s\n\n%s\n", bug.Name, bug.Issue)
+			}
+		}
 	}
-	page, err := os.ReadFile(readme)
-	at := knownIssues.FindSubmatchIndex(page)
-	switch {
-	case at == nil:
-		t.Fatal("the README has no known issues:", err)
-	case *rewrite:
-		if err := os.WriteFile(readme, fmt.Appendf(nil, "%s%s%s", page[:at[2]], &want, page[at[3]:]), 0o644); err != nil {
+	if *rewrite {
+		if err := os.WriteFile(page, []byte(want), 0o644); err != nil {
 			t.Fatal(err)
 		}
-	case string(page[at[2]:at[3]]) != want.String():
-		t.Error("the README's known issues are not those of bugs.txt: run go test ./test/known -rewrite-readme")
+	}
+	if got, err := os.ReadFile(page); string(got) != want {
+		t.Error("docs/known-issues.md is out of date: run go test ./test/known -rewrite-page", err)
+	}
+}
+
+func TestTheReadmeNamesEachBugThatHarmsData(t *testing.T) {
+	readme, err := os.ReadFile(root + "/README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, bug := range All() {
+		if bug.Harm == Data && !strings.Contains(string(readme), "(docs/known-issues.md#"+bug.Name+")") {
+			t.Errorf("the README has no link to %s", bug.Name)
+		}
 	}
 }
 
@@ -87,8 +107,8 @@ func (f *failures) Name() string          { return f.name }
 func (f *failures) Errorf(string, ...any) { f.count++ }
 
 func TestOnlyAListedTestIsExcusedAndOnlyForItsBug(t *testing.T) {
-	defer func(was string) { list = was }(list)
-	list = "an-example | TestListed | its symptom | its issue\n"
+	defer func(was []Bug) { bugs = was }(bugs)
+	bugs = []Bug{{Name: "an-example", Tests: []string{"TestListed"}}}
 	for _, c := range []struct {
 		test, bug string
 		failures  int

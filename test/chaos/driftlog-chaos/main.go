@@ -159,7 +159,7 @@ func checkCommand(out *cli.Printer) *cobra.Command {
 func addGateFlags(cmd *cobra.Command) *check.Gate {
 	gate := &check.Gate{}
 	cmd.Flags().BoolVar(&gate.SafetyOnly, "safety-only", false, "report every promise, but fail only on those of safety, or if clients do not finish")
-	cmd.Flags().BoolVar(&gate.Strict, "strict", false, "fail on the expected failures too, which test/known/bugs.txt lists")
+	cmd.Flags().BoolVar(&gate.Strict, "strict", false, "fail on the expected failures too, which test/known/bugs lists")
 	cmd.MarkFlagsMutuallyExclusive("safety-only", "strict")
 	return gate
 }
