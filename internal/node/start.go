@@ -30,6 +30,7 @@ import (
 	"driftlog/internal/serve/forward"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
+	"driftlog/internal/store/s3"
 )
 
 func newNode(config Config) *Node {
@@ -105,10 +106,10 @@ func (n *Node) start(ctx context.Context, bucket store.Bucket) error {
 func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 	for attempt := 0; ; attempt++ {
 		err := driver.Prove(ctx, bucket)
-		if checker, has := bucket.(driver.Checker); err == nil && has && !checker.ChecksBodies() {
+		if checker, has := bucket.(s3.Checker); err == nil && has && !checker.ChecksBodies() {
 			n.logger.Warn("the store does not check a put's CRC32C, so a segment that is damaged on its way there may be acknowledged")
 		}
-		if err == nil || errors.Is(err, driver.ErrMisconfigured) || ctx.Err() != nil {
+		if err == nil || errors.Is(err, store.ErrMisconfigured) || ctx.Err() != nil {
 			return err
 		}
 		if n.stepFailed(err); attempt == 0 {

@@ -50,6 +50,16 @@ var (
 // A Range is part of an object. The zero Range is all of it.
 type Range struct{ Offset, Length int64 }
 
+// Within returns the offsets that r covers in an object of the given size.
+// A Range without a Length runs to the object's end.
+func (r Range) Within(size int64) (start, end int64) {
+	start = min(r.Offset, size)
+	if r.Length == 0 {
+		return start, size
+	}
+	return start, start + min(r.Length, size-start)
+}
+
 // An Object is one line of a listing.
 type Object struct {
 	Key      string

@@ -5,7 +5,7 @@
 **Cause.** The SDK takes any 2xx for success, and a put's answer has no body that it would fail to parse. The same page, as the answer to a get, looked like a damaged object or another node's.
 As the answer to a deletion it looked like a deletion.
 
-**Fix.** [`vouchingClient`](../../internal/store/driver/s3vouch.go) sits under the SDK, and lets a success through only if it has that call's shape. Anything else leaves the outcome unknown, so the request is sent again.
+**Fix.** [`vouchingClient`](../../internal/store/s3/vouch.go) sits under the SDK, and lets a success through only if it has that call's shape. Anything else leaves the outcome unknown, so the request is sent again.
 
 | call | what counts as the store's answer |
 |---|---|

@@ -46,7 +46,7 @@ var lossMutants = []mutant{
 		caughtBy: "TestABatchThatTheSettingsForbidGetsTheOffsetOfItsOriginalOrNone",
 	},
 	{
-		name: "L5: take any 200 for a stored object", file: "store/driver/s3vouch.go",
+		name: "L5: take any 200 for a stored object", file: "store/s3/vouch.go", likeliest: "./internal/store/driver",
 		text:     "return vouchPut(resp)",
 		with:     "return nil",
 		caughtBy: "TestAProxysOwnAnswerDecidesNothing",
@@ -124,7 +124,7 @@ var lossMutants = []mutant{
 		caughtBy: "TestAMemberDoesNotDenyAnEventThatAnotherNodeServed600MillisecondsAgo",
 	},
 	{
-		name: "L15: believe a date that has jumped", file: "store/driver/clockcheck.go",
+		name: "L15: believe a date that has jumped", file: "store/remote/clockcheck.go",
 		text:     "c.doubted = !c.believes(sent, answered)",
 		with:     "c.believes(sent, answered)",
 		caughtBy: "TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut",

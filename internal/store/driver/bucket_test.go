@@ -99,10 +99,10 @@ func TestOnlyClearAnswersAreDecisiveAndNoneIsRetried(t *testing.T) {
 		{404, refusal("NoSuchKey")}:                  store.ErrNotFound,
 		{503, refusal("SlowDown")}:                   store.ErrThrottled,
 		{429, ""}:                                    store.ErrThrottled,
-		{404, refusal("NoSuchBucket")}:               driver.ErrMisconfigured,
-		{403, refusal("InvalidAccessKeyId")}:         driver.ErrMisconfigured,
-		{301, refusal("PermanentRedirect")}:          driver.ErrMisconfigured,
-		{501, refusal("NotImplemented")}:             driver.ErrMisconfigured,
+		{404, refusal("NoSuchBucket")}:               store.ErrMisconfigured,
+		{403, refusal("InvalidAccessKeyId")}:         store.ErrMisconfigured,
+		{301, refusal("PermanentRedirect")}:          store.ErrMisconfigured,
+		{501, refusal("NotImplemented")}:             store.ErrMisconfigured,
 		{409, refusal("ConditionalRequestConflict")}: nil,
 		{404, "a proxy's page"}:                      nil,
 		{500, refusal("InternalError")}:              nil,
@@ -113,7 +113,7 @@ func TestOnlyClearAnswersAreDecisiveAndNoneIsRetried(t *testing.T) {
 		_, getErr := b.Get(t.Context(), "key", store.Range{})
 		putErr := b.PutIfAbsent(t.Context(), "key", body("x"))
 		for _, err := range []error{getErr, putErr} {
-			for _, known := range []error{nil, store.ErrExists, store.ErrNotFound, store.ErrThrottled, driver.ErrMisconfigured} {
+			for _, known := range []error{nil, store.ErrExists, store.ErrNotFound, store.ErrThrottled, store.ErrMisconfigured} {
 				if errors.Is(err, known) != (known == want && want != nil) {
 					t.Errorf("%v gives %v; want %v", answer, err, want)
 				}

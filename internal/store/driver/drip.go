@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"driftlog/internal/store"
+	"driftlog/internal/store/remote"
 )
 
 const (
-	// dropBytes is how much of a body leaves at once: a fraction of a busy lane's segment.
-	dropBytes = 256 << 10
 	// dripSlack is how much lost time a drip makes up, so that late timers do not lower its rate.
 	dripSlack = 5 * time.Millisecond
 )
@@ -64,36 +63,27 @@ type tap struct {
 	waited atomic.Int64
 }
 
-type tapKey struct{}
-
 // tapFor takes the context of a request.
 func tapFor(ctx context.Context, r store.Request) *tap {
-	if drip, _ := ctx.Value(dripKey{}).(*Drip); drip != nil && r.Op == store.Put && r.Size() > dropBytes {
+	if drip, _ := ctx.Value(dripKey{}).(*Drip); drip != nil && r.Op == store.Put && r.Size() > remote.DropBytes {
 		return &tap{drip: drip}
 	}
 	return nil
 }
 
-// withTap and tapIn take the context of an attempt.
+// withTap takes the context of an attempt.
 func withTap(ctx context.Context, t *tap) context.Context {
 	if t == nil {
 		return ctx
 	}
-	return context.WithValue(ctx, tapKey{}, t)
-}
-
-func tapIn(ctx context.Context) *tap {
-	t, _ := ctx.Value(tapKey{}).(*tap)
-	return t
+	return remote.WithPace(ctx, t.await)
 }
 
 // await returns when so many bytes may leave.
 func (t *tap) await(bytes int64) {
-	if t != nil {
-		wait := t.drip.delay(time.Now(), bytes)
-		t.waited.Add(int64(wait))
-		time.Sleep(wait)
-	}
+	wait := t.drip.delay(time.Now(), bytes)
+	t.waited.Add(int64(wait))
+	time.Sleep(wait)
 }
 
 // held is the part of an attempt's time that was not the store's.

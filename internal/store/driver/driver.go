@@ -285,7 +285,7 @@ func ask(ctx context.Context, b store.Bucket, r store.Request) (a store.Answer) 
 // distrustConnections is for when nothing is answered. A broken path can leave connections that
 // look open and lead nowhere, and each idle one would swallow a scout.
 func (d *Driver) distrustConnections() {
-	if pool, ok := d.bucket.(interface{ closeIdleConnections() }); ok {
-		pool.closeIdleConnections()
+	if pool, ok := d.bucket.(interface{ CloseIdleConnections() }); ok {
+		pool.CloseIdleConnections()
 	}
 }

@@ -52,7 +52,7 @@ func must(t testing.TB, err error) {
 
 func wantRefusal(t *testing.T, err error, advice string) {
 	t.Helper()
-	if !errors.Is(err, driver.ErrMisconfigured) || !strings.Contains(err.Error(), advice) || strings.Contains(err.Error(), "\n") {
+	if !errors.Is(err, store.ErrMisconfigured) || !strings.Contains(err.Error(), advice) || strings.Contains(err.Error(), "\n") {
 		t.Errorf("got %v; want a refusal in one line that says %q", err, advice)
 	}
 }

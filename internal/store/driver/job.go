@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftlog/internal/store"
+	"driftlog/internal/store/remote"
 	"driftlog/internal/timing"
 )
 
@@ -76,7 +77,7 @@ type attempt struct {
 	answer   store.Answer
 	outrunAt instant // guarded by the Driver's lock
 	// movedAt is when its motion was last seen.
-	motion  motion
+	motion  remote.Motion
 	movedAt instant
 }
 
@@ -209,7 +210,7 @@ func (f *job) resend() time.Duration {
 	var why reason
 	var due bool
 	d.locked(func(t instant) {
-		if a := f.awaited; a.motion.seen() {
+		if a := f.awaited; a.motion.Seen() {
 			// A store that is still taking a body is not silent. One that fails each attempt takes its body at once.
 			if a.movedAt = t; f.call.Class == store.Flush && t-a.sent >= minSilence {
 				d.silences[directionOf(a.op)].answered(d.clock)
@@ -275,7 +276,7 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 	a.tap, f.tap = f.tap, nil
 	f.attempts = append(f.attempts, a)
 	go func() {
-		a.answer = f.driver.exchange(withMotion(withTap(ctx, a.tap), &a.motion), r, a)
+		a.answer = f.driver.exchange(remote.WithMotion(withTap(ctx, a.tap), &a.motion), r, a)
 		cancel()
 		select {
 		case f.answers <- a:

@@ -59,7 +59,7 @@ func (m *Memory) Get(_ context.Context, key string, r store.Range) ([]byte, erro
 	if !found {
 		return nil, store.ErrNotFound
 	}
-	start, end := within(r, int64(len(object.data)))
+	start, end := r.Within(int64(len(object.data)))
 	return bytes.Clone(object.data[start:end]), nil
 }
 

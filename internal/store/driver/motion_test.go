@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftlog/internal/store"
+	"driftlog/internal/store/remote"
 )
 
 // A narrowBucket takes five seconds over each get, and moves so many bytes in each 10 ms of them.
@@ -21,7 +22,7 @@ func (b *narrowBucket) Get(ctx context.Context, _ string, _ store.Range) ([]byte
 	b.gets.Add(1)
 	for i := 0; i < 500 && ctx.Err() == nil; i++ {
 		time.Sleep(10 * time.Millisecond)
-		motionIn(ctx).note(b.stride)
+		remote.MotionIn(ctx).Note(b.stride)
 	}
 	return nil, ctx.Err()
 }

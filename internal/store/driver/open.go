@@ -2,8 +2,6 @@ package driver
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net/url"
 	"strings"
@@ -11,16 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/store"
+	"driftlog/internal/store/file"
+	"driftlog/internal/store/s3"
 )
-
-// ErrMisconfigured marks a failure that waiting will not mend: a wrong URL, bucket, region or
-// credential, or a store that Driftlog cannot safely run on. Such an error is one line that says
-// what to do. It ends a start-up; once a node runs, it is retried like any other.
-var ErrMisconfigured = errors.New("cannot use the store")
-
-func misconfigured(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", ErrMisconfigured, fmt.Sprintf(format, args...))
-}
 
 // OpenOptions say how to reach a store, beyond its URL.
 type OpenOptions struct {
@@ -39,14 +30,14 @@ func Open(ctx context.Context, storeURL string, opts OpenOptions) (store.Bucket,
 	u, err := url.Parse(storeURL)
 	switch {
 	case err == nil && u.Scheme == "s3" && u.Host != "":
-		return openS3(ctx, u.Host, keyPrefix(u.Path), opts)
+		return s3.Open(ctx, u.Host, keyPrefix(u.Path), s3.Options{Endpoint: opts.S3Endpoint, Logger: opts.Logger, Metrics: opts.Metrics})
 	case err == nil && u.Scheme == "file" && u.Host == "" && u.Path != "":
 		if opts.MustExist {
-			return openExistingFile(u.Path)
+			return file.OpenExisting(u.Path)
 		}
-		return openFile(u.Path)
+		return file.Open(u.Path)
 	}
-	return nil, misconfigured("%q is no store URL: pass --store s3://BUCKET/PREFIX or --store file:///DIR", storeURL)
+	return nil, store.Misconfigured("%q is no store URL: pass --store s3://BUCKET/PREFIX or --store file:///DIR", storeURL)
 }
 
 // keyPrefix ends in a slash, so that the clusters at /a and /ab never see each other's keys.
@@ -55,14 +46,4 @@ func keyPrefix(urlPath string) string {
 		return trimmed + "/"
 	}
 	return ""
-}
-
-// within returns the offsets that r covers in an object of the given size.
-// A Range without a Length runs to the object's end.
-func within(r store.Range, size int64) (start, end int64) {
-	start = min(r.Offset, size)
-	if r.Length == 0 {
-		return start, size
-	}
-	return start, start + min(r.Length, size-start)
 }

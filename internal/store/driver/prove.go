@@ -14,6 +14,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/store/s3"
 )
 
 const (
@@ -54,7 +55,7 @@ func Prove(ctx context.Context, bucket store.Bucket) error {
 	ctx, cancel := context.WithTimeout(ctx, lingerTime)
 	defer cancel()
 	_, tidyErr := p.round(ctx, []store.Request{{Op: store.Delete, Keys: append(p.keys, p.damaged)}})
-	if err == nil && errors.Is(tidyErr, ErrMisconfigured) {
+	if err == nil && errors.Is(tidyErr, store.ErrMisconfigured) {
 		err = tidyErr
 	}
 	return err
@@ -79,7 +80,7 @@ func (p *proof) round(ctx context.Context, requests []store.Request) ([]store.Re
 	var results []store.Result
 	for _, pending := range started {
 		result := pending.Wait()
-		if cause := context.Cause(ctx); errors.Is(cause, ErrMisconfigured) {
+		if cause := context.Cause(ctx); errors.Is(cause, store.ErrMisconfigured) {
 			return nil, cause
 		}
 		if result.Err != nil {
@@ -124,17 +125,17 @@ func (p *proof) inspect(ctx context.Context) error {
 	read, all, second, missing := results[0], results[1], results[2], results[3]
 	switch {
 	case p.witness.mostWinners() > 1:
-		return misconfigured("it let two puts with If-None-Match: * win one key, which would lose events: " +
+		return store.Misconfigured("it let two puts with If-None-Match: * win one key, which would lose events: " +
 			"use a store with atomic conditional writes")
 	case !read.Found || !p.witness.mayHold(taken, read.Data):
-		return misconfigured("it did not return an object just written: use a strongly consistent store")
+		return store.Misconfigured("it did not return an object just written: use a strongly consistent store")
 	case p.witness.deniedMissing.Load():
-		return misconfigured("it answers 403 for a missing object, and a node finds the end of a lane by 404s: " +
+		return store.Misconfigured("it answers 403 for a missing object, and a node finds the end of a lane by 404s: " +
 			"allow s3:ListBucket on the bucket, with no condition on the prefix (see deploy/iam-policy.json)")
 	case missing.Found:
-		return misconfigured("it returned an object that was never written: check that --s3-endpoint is an S3 service")
+		return store.Misconfigured("it returned an object that was never written: check that --s3-endpoint is an S3 service")
 	case !listsExactly(all.Objects, p.keys) || !listsExactly(second.Objects, p.keys[1:2]):
-		return misconfigured("it did not list the objects just written in key order: " +
+		return store.Misconfigured("it did not list the objects just written in key order: " +
 			"use a strongly consistent store with sorted listings (not an S3 directory bucket)")
 	}
 	return nil
@@ -162,8 +163,8 @@ type witness struct {
 // PutIfAbsent passes a 412 off as success, which saves the round trip of a read-back.
 func (w *witness) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
 	put := w.Bucket.PutIfAbsent
-	if b, isS3 := w.Bucket.(*s3Bucket); isS3 {
-		put = b.putIfAbsentOnTrial
+	if b, isS3 := w.Bucket.(*s3.Bucket); isS3 {
+		put = b.PutIfAbsentOnTrial
 	}
 	err := put(ctx, key, body)
 	if err == nil {
@@ -179,8 +180,8 @@ func (w *witness) PutIfAbsent(ctx context.Context, key string, body [][]byte) er
 
 // Put damages the body, where there is a way for that to happen.
 func (w *witness) Put(ctx context.Context, key string, body [][]byte) error {
-	if b, isS3 := w.Bucket.(*s3Bucket); isS3 {
-		return w.watch(b.putDamaged(ctx, key, body))
+	if b, isS3 := w.Bucket.(*s3.Bucket); isS3 {
+		return w.watch(b.PutDamaged(ctx, key, body))
 	}
 	return nil
 }
@@ -188,7 +189,7 @@ func (w *witness) Put(ctx context.Context, key string, body [][]byte) error {
 // Get leaves it to the rest of the round to show whether all reads are denied, or only the missing key's.
 func (w *witness) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
 	data, err := w.Bucket.Get(ctx, key, r)
-	if key == w.missing && errors.Is(err, ErrMisconfigured) {
+	if key == w.missing && errors.Is(err, store.ErrMisconfigured) {
 		w.deniedMissing.Store(true)
 		err = store.ErrNotFound
 	}
@@ -210,7 +211,7 @@ func (w *witness) watch(err error) error {
 	if w.failures++; store.Decisive(err) {
 		w.failures = 0
 	}
-	if errors.Is(err, ErrMisconfigured) || w.failures >= maxProofFailures {
+	if errors.Is(err, store.ErrMisconfigured) || w.failures >= maxProofFailures {
 		w.stop(err)
 	}
 	return err

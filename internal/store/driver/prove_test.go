@@ -79,7 +79,7 @@ func TestAnUnreachableStoreIsNotRefused(t *testing.T) {
 			b, start := newSlowBucket(roundTrip), time.Now()
 			b.script(func(store.Op, int) fate { return f })
 			err := driver.Prove(t.Context(), b)
-			if took := time.Since(start); err == nil || errors.Is(err, driver.ErrMisconfigured) || took > limit {
+			if took := time.Since(start); err == nil || errors.Is(err, store.ErrMisconfigured) || took > limit {
 				t.Errorf("got %v after %v", err, took)
 			}
 		}

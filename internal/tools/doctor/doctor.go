@@ -20,6 +20,7 @@ import (
 
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
+	"driftlog/internal/store/s3"
 )
 
 const (
@@ -106,7 +107,7 @@ func (e *exam) access(ctx context.Context) (Verdict, string) {
 }
 
 func (e *exam) checksums(context.Context) (Verdict, string) {
-	switch checker, has := e.bucket.(driver.Checker); {
+	switch checker, has := e.bucket.(s3.Checker); {
 	case !has:
 		return OK, "this kind of store needs none"
 	case !checker.ChecksBodies():
@@ -216,7 +217,7 @@ func spread(times []time.Duration) string {
 }
 
 func (e *exam) lifecycle(ctx context.Context) (Verdict, string) {
-	settings, has := e.bucket.(driver.Settings)
+	settings, has := e.bucket.(s3.Settings)
 	if !has {
 		return OK, "this kind of store has none"
 	}
@@ -239,7 +240,7 @@ func (e *exam) lifecycle(ctx context.Context) (Verdict, string) {
 }
 
 func (e *exam) versioning(ctx context.Context) (Verdict, string) {
-	settings, has := e.bucket.(driver.Settings)
+	settings, has := e.bucket.(s3.Settings)
 	if !has {
 		return OK, "this kind of store has none"
 	}

@@ -1,4 +1,4 @@
-package driver
+package s3
 
 import (
 	"context"
@@ -58,7 +58,7 @@ func TestNoRequestWaitsForCredentialsOrGetsExpiredOnes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const lives = 10
-				r := newRenewer(s.issue(), s.fetch, s.now, OpenOptions{})
+				r := newRenewer(s.issue(), s.fetch, s.now, Options{})
 				for end := time.Now().Add(lives * s.lifetime); time.Now().Before(end); time.Sleep(time.Second) {
 					asked := time.Now()
 					got, err := r.Retrieve(t.Context())

@@ -1,4 +1,4 @@
-package driver
+package s3
 
 import (
 	"errors"

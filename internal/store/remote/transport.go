@@ -1,22 +1,21 @@
-package driver
+// Package remote has what every store behind HTTP shares: the connections to it, the pace and the
+// progress of bodies, and its clock as the dates of its answers show it. It retries nothing.
+package remote
 
 import (
 	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
+	"log/slog"
 	"math"
 	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-
 	"driftlog/internal/store"
 	"driftlog/internal/tlsio"
-
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 )
 
 const (
@@ -30,24 +29,21 @@ const (
 	socketBytes = 4 << 20
 )
 
-// An s3Transport carries the SDK's requests, one to a connection, so that no request ever waits
+// A Transport carries a store's requests, one to a connection, so that no request ever waits
 // behind another. It also notes the store's clock, and sends bodies without copying them.
-type s3Transport struct {
+type Transport struct {
 	http       *http.Transport
 	clock      storeClock
-	clockCheck clockCheck
+	clockCheck ClockCheck
 	// ahead is how far the store's clock was ahead of this machine's at its last answer.
 	ahead atomic.Int64
 }
 
-// newS3Transport keeps the TLS settings of the SDK's own client, which has read AWS_CA_BUNDLE.
-func newS3Transport(configured aws.HTTPClient) *s3Transport {
-	tlsConfig := new(tls.Config)
-	if client, ok := configured.(*awshttp.BuildableClient); ok {
-		tlsConfig = cmp.Or(client.GetTransport().TLSClientConfig.Clone(), tlsConfig)
-	}
+// NewTransport takes nil for the default TLS settings, and for no log.
+func NewTransport(tlsConfig *tls.Config, logger *slog.Logger) *Transport {
+	tlsConfig = cmp.Or(tlsConfig.Clone(), new(tls.Config))
 	tlsConfig.NextProtos = nil // no HTTP/2
-	return &s3Transport{http: &http.Transport{
+	return &Transport{clockCheck: ClockCheck{logger: logger}, http: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         dialWritev,
 		DialTLSContext:      tlsDialer{tlsConfig}.dial,
@@ -61,18 +57,18 @@ func newS3Transport(configured aws.HTTPClient) *s3Transport {
 
 type bodyKey struct{}
 
-// withBody has the request that is made with the returned context send body.
-func withBody(ctx context.Context, body [][]byte) context.Context {
+// WithBody has the request that is made with the returned context send body.
+func WithBody(ctx context.Context, body [][]byte) context.Context {
 	return context.WithValue(ctx, bodyKey{}, body)
 }
 
-// Do implements [aws.HTTPClient].
-func (t *s3Transport) Do(req *http.Request) (*http.Response, error) {
+// Do sends a request once, and follows no redirect.
+func (t *Transport) Do(req *http.Request) (*http.Response, error) {
 	body, _ := req.Context().Value(bodyKey{}).([][]byte)
 	if size := store.BodyBytes(body); size > 0 {
-		parts := &partsReader{rest: body, tap: tapIn(req.Context())}
+		parts := &partsReader{rest: body, pace: paceIn(req.Context())}
 		if size > socketBytes {
-			parts.motion = motionIn(req.Context())
+			parts.motion = MotionIn(req.Context())
 		}
 		req.Body, req.ContentLength = parts, size
 	}
@@ -81,14 +77,14 @@ func (t *s3Transport) Do(req *http.Request) (*http.Response, error) {
 	if err == nil {
 		t.noteAnswer(resp, sent)
 	}
-	if err == nil && resp.ContentLength > dropBytes {
-		resp.Body = movingBody{resp.Body, motionIn(req.Context())}
+	if err == nil && resp.ContentLength > DropBytes {
+		resp.Body = movingBody{resp.Body, MotionIn(req.Context())}
 	}
 	return resp, err
 }
 
 // noteAnswer lets only an answer that says what the store holds set its clock. A refusal may be of a front end whose own is wrong.
-func (t *s3Transport) noteAnswer(resp *http.Response, sent moment) {
+func (t *Transport) noteAnswer(resp *http.Response, sent moment) {
 	switch status := resp.StatusCode; {
 	case status < http.StatusMultipleChoices, status == http.StatusNotFound, status == http.StatusPreconditionFailed:
 		t.noteDate(resp.Header.Get("Date"))
@@ -100,31 +96,40 @@ func (t *s3Transport) noteAnswer(resp *http.Response, sent moment) {
 	}
 }
 
-func (t *s3Transport) noteDate(header string) {
+func (t *Transport) noteDate(header string) {
 	if date, err := http.ParseTime(header); err == nil {
 		t.clock.note(date)
 		t.ahead.Store(int64(time.Until(t.clock.now())))
 	}
 }
 
-func (t *s3Transport) storeTime() time.Time { return t.clock.now() }
+// Clock holds the store's dates against this machine's clock.
+func (t *Transport) Clock() *ClockCheck { return &t.clockCheck }
 
-// storeNow goes on between answers, unlike storeTime, so nothing may be deleted by it.
-func (t *s3Transport) storeNow() time.Time { return time.Now().Add(time.Duration(t.ahead.Load())) }
+// CloseIdleConnections makes the next requests dial.
+func (t *Transport) CloseIdleConnections() { t.http.CloseIdleConnections() }
+
+// Time is [store.Bucket.Time].
+func (t *Transport) Time() time.Time { return t.clock.now() }
+
+// Now goes on between answers, unlike Time, so nothing may be deleted by it.
+func (t *Transport) Now() time.Time { return time.Now().Add(time.Duration(t.ahead.Load())) }
 
 // A partsReader reads a body. Unlike net.Buffers, it leaves the list of parts as it was, for the
 // other attempts that share it.
 type partsReader struct {
 	current []byte
 	rest    [][]byte
-	tap     *tap
-	motion  *motion
+	pace    func(bytes int64)
+	motion  *Motion
 }
 
 // let returns when so many bytes may leave.
 func (r *partsReader) let(bytes int64) {
-	r.tap.await(bytes)
-	r.motion.note(bytes)
+	if r.pace != nil {
+		r.pace(bytes)
+	}
+	r.motion.Note(bytes)
 }
 
 func (r *partsReader) Read(p []byte) (n int, err error) {
@@ -148,8 +153,8 @@ func (r *partsReader) Close() error { return nil }
 // writev sends all that is left.
 func (r *partsReader) writev(conn net.Conn) (written int64, err error) {
 	limit := math.MaxInt
-	if r.tap != nil || r.motion != nil {
-		limit = dropBytes
+	if r.pace != nil || r.motion != nil {
+		limit = DropBytes
 	}
 	scratch := make([][]byte, 0, min(1+len(r.rest), maxWritevParts))
 	for len(r.current)+len(r.rest) > 0 && err == nil {

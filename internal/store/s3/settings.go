@@ -1,4 +1,4 @@
-package driver
+package s3
 
 import (
 	"context"
@@ -25,7 +25,7 @@ type LifecycleRule struct {
 	Expires, Moves bool
 }
 
-func (b *s3Bucket) Versioned(ctx context.Context) (bool, error) {
+func (b *Bucket) Versioned(ctx context.Context) (bool, error) {
 	out, err := b.api.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &b.name})
 	if err != nil {
 		return false, refusalIn(err)
@@ -33,7 +33,7 @@ func (b *s3Bucket) Versioned(ctx context.Context) (bool, error) {
 	return out.Status == types.BucketVersioningStatusEnabled, nil
 }
 
-func (b *s3Bucket) LifecycleRules(ctx context.Context) (rules []LifecycleRule, err error) {
+func (b *Bucket) LifecycleRules(ctx context.Context) (rules []LifecycleRule, err error) {
 	out, err := b.api.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: &b.name})
 	if refusal, ok := errors.AsType[smithy.APIError](err); ok && refusal.ErrorCode() == "NoSuchLifecycleConfiguration" {
 		return nil, nil

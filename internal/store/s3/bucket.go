@@ -1,10 +1,13 @@
-package driver
+// Package s3 is a [store.Bucket] on Amazon S3, or on a service that speaks its API.
+// Each call makes one attempt, and turns the answer into one of package store's errors.
+package s3
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,9 +21,11 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/store/remote"
 )
 
 // maxGetBytes bounds what a Content-Length can make us allocate.
@@ -28,40 +33,47 @@ const maxGetBytes = format.MaxObjectBytes
 
 var ifAbsent = aws.String("*")
 
-// An s3Bucket is a prefix of a bucket on S3, or on a service that speaks its API.
-type s3Bucket struct {
+// A Bucket is a prefix of a bucket on S3, or on a service that speaks its API.
+type Bucket struct {
 	api       *s3.Client
-	transport *s3Transport
+	transport *remote.Transport
 	renewer   *renewer // nil if requests are not signed
 	name      string
 	prefix    string
-	// These are what [Prove] has found out.
+	// These are what the proof has found out.
 	refusesChecksums, checksBodies atomic.Bool
 }
 
-// openS3 sends unsigned requests to an endpoint for which there are no credentials. It may say for
+// Options say how to reach a bucket. Each may be left out.
+type Options struct {
+	// Endpoint replaces Amazon's, and implies path-style requests.
+	Endpoint string
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Open sends unsigned requests to an endpoint for which there are no credentials. It may say for
 // itself that it wants some.
-func openS3(ctx context.Context, name, prefix string, opts OpenOptions) (store.Bucket, error) {
-	endpoint := opts.S3Endpoint
+func Open(ctx context.Context, name, prefix string, opts Options) (store.Bucket, error) {
+	endpoint := opts.Endpoint
 	chain, err := newAWSChain(endpoint)
 	if err != nil {
 		return nil, err
 	}
 	cfg, err := chain.load(ctx)
 	if err != nil {
-		return nil, misconfigured("%v: check the AWS_ variables and ~/.aws/config", err)
+		return nil, store.Misconfigured("%v: check the AWS_ variables and ~/.aws/config", err)
 	}
-	b := &s3Bucket{transport: newS3Transport(cfg.HTTPClient), name: name, prefix: prefix}
-	b.transport.clockCheck.logger = opts.Logger
+	b := &Bucket{transport: remote.NewTransport(tlsSettings(cfg), opts.Logger), name: name, prefix: prefix}
 
 	ctx, cancel := context.WithTimeout(ctx, chain.firstTimeout)
 	defer cancel()
 	switch first, err := cfg.Credentials.Retrieve(ctx); {
 	case err == nil:
-		b.renewer = newRenewer(first, chain.fetch, b.transport.storeNow, opts)
+		b.renewer = newRenewer(first, chain.fetch, b.transport.Now, opts)
 		cfg.Credentials = b.renewer
 	case endpoint == "":
-		return nil, misconfigured("no credentials (%v): set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", err)
+		return nil, store.Misconfigured("no credentials (%v): set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", err)
 	default:
 		cfg.Credentials = aws.AnonymousCredentials{}
 	}
@@ -81,19 +93,19 @@ func openS3(ctx context.Context, name, prefix string, opts OpenOptions) (store.B
 	return b, nil
 }
 
-func (b *s3Bucket) key(key string) *string { return aws.String(b.prefix + key) }
+func (b *Bucket) key(key string) *string { return aws.String(b.prefix + key) }
 
-func (b *s3Bucket) Put(ctx context.Context, key string, body [][]byte) error {
+func (b *Bucket) Put(ctx context.Context, key string, body [][]byte) error {
 	return b.explain(b.put(ctx, key, body, nil, b.checksumOf(body)))
 }
 
-func (b *s3Bucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+func (b *Bucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
 	return b.explain(b.put(ctx, key, body, ifAbsent, b.checksumOf(body)))
 }
 
 // put hands the body to the transport, past the SDK, which would hash it and hide its parts.
-func (b *s3Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMatch, checksum *string) error {
-	_, err := b.api.PutObject(withBody(ctx, body), &s3.PutObjectInput{
+func (b *Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMatch, checksum *string) error {
+	_, err := b.api.PutObject(remote.WithBody(ctx, body), &s3.PutObjectInput{
 		Bucket:         &b.name,
 		Key:            b.key(key),
 		ContentLength:  aws.Int64(store.BodyBytes(body)),
@@ -103,7 +115,7 @@ func (b *s3Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMat
 	return err
 }
 
-func (b *s3Bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
+func (b *Bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
 	out, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(key), Range: rangeHeader(r)})
 	if httpStatus(err) == http.StatusRequestedRangeNotSatisfiable && errorCode(err) == "InvalidRange" {
 		return nil, nil
@@ -117,7 +129,7 @@ func (b *s3Bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, 
 		return nil, fmt.Errorf("reading %s: %w", key, err)
 	}
 	if out.ContentRange == nil { // HTTP lets a server ignore the range
-		start, end := within(r, int64(len(data)))
+		start, end := r.Within(int64(len(data)))
 		data = data[start:end]
 	}
 	return data, nil
@@ -146,7 +158,7 @@ func readBody(body io.Reader, length *int64) ([]byte, error) {
 }
 
 // List follows continuation tokens, because S3 may cut a page short.
-func (b *s3Bucket) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
+func (b *Bucket) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
 	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.key(prefix)}
 	if after != "" {
 		in.StartAfter = b.key(after)
@@ -173,7 +185,7 @@ func (b *s3Bucket) List(ctx context.Context, prefix, after string, limit int) ([
 	return objects[:min(len(objects), max(limit, 0))], nil
 }
 
-func (b *s3Bucket) Delete(ctx context.Context, keys []string) error {
+func (b *Bucket) Delete(ctx context.Context, keys []string) error {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -195,9 +207,13 @@ func (b *s3Bucket) Delete(ctx context.Context, keys []string) error {
 	return nil
 }
 
-func (b *s3Bucket) Time() time.Time { return b.transport.storeTime() }
+func (b *Bucket) Time() time.Time { return b.transport.Time() }
 
-func (b *s3Bucket) closeIdleConnections() { b.transport.http.CloseIdleConnections() }
+// Clock holds the store's dates against this machine's clock.
+func (b *Bucket) Clock() *remote.ClockCheck { return b.transport.Clock() }
+
+// CloseIdleConnections makes the next requests dial.
+func (b *Bucket) CloseIdleConnections() { b.transport.CloseIdleConnections() }
 
 // credentialCodes blame the credentials without a 403. The last is versitygw's.
 var credentialCodes = []string{"AccessDenied", "InvalidToken", "XAdminUserNotFound"}
@@ -209,7 +225,7 @@ var errSkewed = errors.New("this machine's clock is too far from the store's, wh
 
 // explain turns the SDK's error into one of ours. Whatever it does not know, a 409 or a 404
 // that does not say NoSuchKey included, leaves the outcome unknown.
-func (b *s3Bucket) explain(err error) error {
+func (b *Bucket) explain(err error) error {
 	var refusal smithy.APIError
 	if !errors.As(err, &refusal) {
 		return err
@@ -222,24 +238,24 @@ func (b *s3Bucket) explain(err error) error {
 	case code == "SlowDown" || status == http.StatusTooManyRequests:
 		return store.ErrThrottled
 	case code == "NoSuchBucket" || code == "InvalidBucketName":
-		return misconfigured("there is no bucket %q: create it, or correct --store", b.name)
+		return store.Misconfigured("there is no bucket %q: create it, or correct --store", b.name)
 	case code == "AuthorizationHeaderMalformed" || status == http.StatusMovedPermanently:
-		return misconfigured("bucket %q is not in region %s: set AWS_REGION to its region", b.name, b.api.Options().Region)
+		return store.Misconfigured("bucket %q is not in region %s: set AWS_REGION to its region", b.name, b.api.Options().Region)
 	case code == "RequestTimeTooSkewed":
 		return errSkewed
 	case slices.Contains(expiredCodes, code):
 		if b.renewer != nil && b.renewer.refused(store.RetrySoon) {
 			return fmt.Errorf("the store answers %s, and new credentials have been asked for", code)
 		}
-		return misconfigured("it answers %s: get a new AWS_SESSION_TOKEN, or use credentials that can be renewed", code)
+		return store.Misconfigured("it answers %s: get a new AWS_SESSION_TOKEN, or use credentials that can be renewed", code)
 	case status == http.StatusForbidden || status == http.StatusUnauthorized || slices.Contains(credentialCodes, code):
 		if b.renewer != nil {
 			b.renewer.refused(store.RetryLater) // the key may have been rotated, or the session revoked
 		}
-		return misconfigured("it answers %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
+		return store.Misconfigured("it answers %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
 			"and that they may put, get, list and delete in bucket %q", code, b.name)
 	case status == http.StatusNotImplemented:
-		return misconfigured("it lacks a call that Driftlog needs (%s): use a store with conditional writes", refusal.ErrorMessage())
+		return store.Misconfigured("it lacks a call that Driftlog needs (%s): use a store with conditional writes", refusal.ErrorMessage())
 	}
 	return err
 }

@@ -1,7 +1,8 @@
-package driver
+package s3
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/url"
 	"time"
@@ -35,7 +36,7 @@ func newAWSChain(endpoint string) (awsChain, error) {
 	}
 	u, err := url.Parse(endpoint)
 	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-		return awsChain{}, misconfigured("%q is no endpoint: pass --s3-endpoint http://HOST:PORT", endpoint)
+		return awsChain{}, store.Misconfigured("%q is no endpoint: pass --s3-endpoint http://HOST:PORT", endpoint)
 	}
 	if u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback() {
 		return awsChain{metadataService: imds.ClientDisabled, firstTimeout: store.Patience}, nil
@@ -52,6 +53,14 @@ func (c awsChain) load(ctx context.Context) (aws.Config, error) {
 		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = client }),
 		config.WithCredentialsCacheOptions(func(o *aws.CredentialsCacheOptions) { o.ExpiryWindow = 0 }))
 	return cfg, err
+}
+
+// tlsSettings are those of the SDK's own client, which has read AWS_CA_BUNDLE.
+func tlsSettings(cfg aws.Config) *tls.Config {
+	if client, ok := cfg.HTTPClient.(*awshttp.BuildableClient); ok {
+		return client.GetTransport().TLSClientConfig
+	}
+	return nil
 }
 
 // fetch builds the whole chain anew. Each link of an old one has a cache, which would give the old

@@ -1,4 +1,4 @@
-package driver
+package s3
 
 import (
 	"bytes"
@@ -33,7 +33,7 @@ func (c vouchingClient) Do(req *http.Request) (*http.Response, error) {
 	return resp, nil
 }
 
-// vouch leaves listings to [s3Bucket.List], which takes none that does not say where it ends.
+// vouch leaves listings to [Bucket.List], which takes none that does not say where it ends.
 func vouch(req *http.Request, resp *http.Response) error {
 	query := req.URL.Query()
 	query.Del("x-id") // the SDK's name for the call

@@ -1,4 +1,4 @@
-package driver
+package remote
 
 import (
 	"net/http"
@@ -17,10 +17,10 @@ func TestOneWrongDateNeverSetsTheClockBack(t *testing.T) {
 		"one date in the future":    {{0, 0}, {fortnight, fortnight}, {1, 1}, {-fortnight, 1}},
 		"a clock that was set back": {{0, 0}, {-fortnight, 0}, {1 - fortnight, 1 - fortnight}},
 	} {
-		var transport s3Transport
+		var transport Transport
 		for i, step := range steps {
 			transport.noteDate(start.Add(time.Duration(step[0]) * time.Second).Format(http.TimeFormat))
-			if got := int(transport.storeTime().Sub(start).Seconds()); got != step[1] {
+			if got := int(transport.Time().Sub(start).Seconds()); got != step[1] {
 				t.Errorf("%s: after answer %d the time is %d, want %d", name, i, got, step[1])
 			}
 		}

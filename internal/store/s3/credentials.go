@@ -1,6 +1,7 @@
-package driver
+package s3
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -33,8 +34,8 @@ type renewer struct {
 	warnedAt time.Time
 }
 
-func newRenewer(first aws.Credentials, fetch func(context.Context) (aws.Credentials, error), storeNow func() time.Time, opts OpenOptions) *renewer {
-	r := &renewer{fetch: fetch, storeNow: storeNow, logger: orDiscard(opts.Logger), current: first, fetchedAt: time.Now()}
+func newRenewer(first aws.Credentials, fetch func(context.Context) (aws.Credentials, error), storeNow func() time.Time, opts Options) *renewer {
+	r := &renewer{fetch: fetch, storeNow: storeNow, logger: cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)), current: first, fetchedAt: time.Now()}
 	factory := promauto.With(opts.Metrics)
 	r.renewals = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "driftlog_store_credential_renewals_total", Help: "Attempts to get new credentials for the store.",

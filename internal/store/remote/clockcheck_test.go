@@ -1,4 +1,4 @@
-package driver
+package remote
 
 import (
 	"testing"
@@ -29,12 +29,12 @@ func TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut(t *testing.T) {
 		"a machine that was asleep": {{0, 0, 0, true}, {time.Minute, day, day, false}, {2 * time.Hour, day, day, true}},
 		"asleep, and hours off":     {{0, 0, 5 * time.Hour, true}, {time.Minute, day, day + 5*time.Hour, false}, {2 * time.Hour, day, day + 5*time.Hour, true}},
 	} {
-		var c clockCheck
+		var c ClockCheck
 		for i, a := range answers {
 			truth := start.Add(a.at)
 			now, date := moment{truth.Add(a.machine), a.at}, truth.Add(a.store)
 			c.hear(&storeClock{newest: date}, now, now)
-			if got := c.time(); a.believed && !got.Equal(date) || !a.believed && !got.IsZero() {
+			if got := c.Time(); a.believed && !got.Equal(date) || !a.believed && !got.IsZero() {
 				t.Errorf("%s: after answer %d the time is %v", name, i, got)
 			}
 			if stamp := c.latest(now); stamp.Before(truth) || stamp.Sub(truth) > month+day {
@@ -46,7 +46,7 @@ func TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut(t *testing.T) {
 
 // Neither clock of a virtual machine need show that it was stopped.
 func TestAMachineThatHasStoodStillStampsNothingEarly(t *testing.T) {
-	var c clockCheck
+	var c ClockCheck
 	now := moment{wall: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
 	for _, days := range []int{0, 3, 90} {
 		truth := now.wall.AddDate(0, 0, days)
@@ -58,7 +58,7 @@ func TestAMachineThatHasStoodStillStampsNothingEarly(t *testing.T) {
 }
 
 func TestANodeThatStartsWhileTheStoreIsHoursBehindStampsNothingEarly(t *testing.T) {
-	var c clockCheck
+	var c ClockCheck
 	now := moment{wall: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
 	c.hear(&storeClock{newest: now.wall.Add(-5 * time.Hour)}, now, now)
 	if early := now.wall.Sub(c.latest(now)); early > 0 {
@@ -69,7 +69,7 @@ func TestANodeThatStartsWhileTheStoreIsHoursBehindStampsNothingEarly(t *testing.
 func TestANodeThatStartsWithTwoTimesGoesByBothUntilOneIsBorneOut(t *testing.T) {
 	start := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 	for _, off := range []time.Duration{-5 * time.Hour, 5 * time.Hour} {
-		var c clockCheck
+		var c ClockCheck
 		var now moment
 		var truth time.Time
 		hear := func(at, store, machine time.Duration) {
@@ -79,7 +79,7 @@ func TestANodeThatStartsWithTwoTimesGoesByBothUntilOneIsBorneOut(t *testing.T) {
 		}
 		want := func(when string, apart time.Duration) {
 			t.Helper()
-			earliest, latest := c.currentSkew().Earliest(c.time()), c.latest(now)
+			earliest, latest := c.Skew().Earliest(c.Time()), c.latest(now)
 			if earliest.After(truth) || latest.Before(truth) || !earliest.IsZero() && latest.Sub(earliest) != apart {
 				t.Errorf("%v off, %s: at %v it is from %v to %v", off, when, truth, earliest, latest)
 			}
@@ -87,23 +87,23 @@ func TestANodeThatStartsWithTwoTimesGoesByBothUntilOneIsBorneOut(t *testing.T) {
 		hear(0, off, 0)
 		want("the store is wrong", off.Abs())
 		hear(48*time.Hour, off, 0)
-		c.bearOut(time.Time{})
-		c.bearOut(truth)
+		c.BearOut(time.Time{})
+		c.BearOut(truth)
 		want("no peer believes it", off.Abs())
 		hear(49*time.Hour, 0, 0)
 		want("it is put right", off.Abs())
 		hear(51*time.Hour, 0, 0)
 		want("it has stayed right", 0)
 
-		c = clockCheck{}
+		c = ClockCheck{}
 		hear(0, 0, off)
 		want("the machine is wrong", off.Abs())
 		hear(time.Minute, 0, 0)
 		want("that is put right", 0)
 
-		c = clockCheck{}
+		c = ClockCheck{}
 		hear(0, 0, off)
-		c.bearOut(truth.Add(-time.Second))
+		c.BearOut(truth.Add(-time.Second))
 		hear(2*time.Hour, 0, off)
 		want("a peer bears the store out", 0)
 	}

@@ -1,6 +1,7 @@
-package driver
+package remote
 
 import (
+	"cmp"
 	"log/slog"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ type moment struct {
 	elapsed time.Duration
 }
 
+var unheard = slog.New(slog.DiscardHandler)
+
 var processBegan = time.Now()
 
 func thisMoment() moment {
@@ -48,10 +51,10 @@ func (a anchor) bearsOut(date time.Time, sent, answered moment) bool {
 	return !a.date.IsZero() && a.at(sent).Sub(date) <= store.MaxDateAge && date.Sub(a.at(answered)) <= store.MaxDateAge
 }
 
-// A clockCheck holds the store's clock against this machine's. While they cannot both be right, the time is
+// A ClockCheck holds the store's clock against this machine's. While they cannot both be right, the time is
 // unknown, so nothing expires, and whatever is stamped gets the latest time that it may be.
 // The machine's clocks can thus only keep things for longer.
-type clockCheck struct {
+type ClockCheck struct {
 	logger *slog.Logger
 
 	mu sync.Mutex
@@ -66,7 +69,7 @@ type clockCheck struct {
 }
 
 // hear takes an answer that says what the store holds.
-func (c *clockCheck) hear(clock *storeClock, sent, answered moment) {
+func (c *ClockCheck) hear(clock *storeClock, sent, answered moment) {
 	c.mu.Lock()
 	c.date = clock.now()
 	date := c.date
@@ -87,16 +90,16 @@ func (c *clockCheck) hear(clock *storeClock, sent, answered moment) {
 	c.mu.Unlock()
 
 	if warn {
-		orDiscard(c.logger).Warn("the store's clock and this machine's differ, so things expire that much late unless another node bears the store's out; set the wrong clock right",
+		cmp.Or(c.logger, unheard).Warn("the store's clock and this machine's differ, so things expire that much late unless another node bears the store's out; set the wrong clock right",
 			"store_time", date, "machine_time", answered.wall)
 	}
 	if complain {
-		orDiscard(c.logger).Error("the store's Date is missing, has jumped or is far from this machine's clock, so nothing expires; set the wrong clock right",
+		cmp.Or(c.logger, unheard).Error("the store's Date is missing, has jumped or is far from this machine's clock, so nothing expires; set the wrong clock right",
 			"store_time", date, "machine_time", answered.wall)
 	}
 }
 
-func (c *clockCheck) believes(sent, answered moment) bool {
+func (c *ClockCheck) believes(sent, answered moment) bool {
 	heard := anchor{c.date, answered.elapsed, c.date.Sub(answered.wall)}
 	// An answer that took long, as across a pause, says too little of when it was dated.
 	prompt := answered.elapsed-sent.elapsed <= store.Patience
@@ -122,8 +125,8 @@ func (c *clockCheck) believes(sent, answered moment) bool {
 	return true
 }
 
-// time is [store.Client.Time].
-func (c *clockCheck) time() time.Time {
+// Time is [store.Client.Time].
+func (c *ClockCheck) Time() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.doubted {
@@ -132,8 +135,11 @@ func (c *clockCheck) time() time.Time {
 	return c.date
 }
 
-// latest is [Driver.Latest]. It leaves out only a date that no standstill explains, which would keep a pack for years.
-func (c *clockCheck) latest(now moment) time.Time {
+// Latest is the latest that the store's time may be, also while that is in doubt.
+func (c *ClockCheck) Latest() time.Time { return c.latest(thisMoment()) }
+
+// latest leaves out only a date that no standstill explains, which would keep a pack for years.
+func (c *ClockCheck) latest(now moment) time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	other := c.skew.Latest(c.believed.at(now)).Add(store.MaxDateAge)
@@ -151,13 +157,15 @@ func (c *clockCheck) latest(now moment) time.Time {
 	return other
 }
 
-func (c *clockCheck) currentSkew() store.Skew {
+// Skew is zero once this machine or a peer has borne the store's clock out.
+func (c *ClockCheck) Skew() store.Skew {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.skew
 }
 
-func (c *clockCheck) bearOut(theirs time.Time) {
+// BearOut takes the time of a peer that has no skew.
+func (c *ClockCheck) BearOut(theirs time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.doubted && theirs.Sub(c.date).Abs() <= store.MaxDateAge {
@@ -165,55 +173,9 @@ func (c *clockCheck) bearOut(theirs time.Time) {
 	}
 }
 
-func (c *clockCheck) doubts() bool {
+// Doubts reports whether the store's time is unknown.
+func (c *ClockCheck) Doubts() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.doubted
-}
-
-// A remote bucket has a clock other than this machine's.
-type remote interface{ clockCheck() *clockCheck }
-
-func (b *s3Bucket) clockCheck() *clockCheck { return &b.transport.clockCheck }
-
-// Time implements [store.Client].
-func (d *Driver) Time() time.Time {
-	if b, has := d.bucket.(remote); has {
-		return b.clockCheck().time()
-	}
-	return d.bucket.Time()
-}
-
-// Latest is the latest that Time may be, also while that is in doubt. It is for stamps, and nothing may be deleted by it.
-func (d *Driver) Latest() time.Time {
-	if b, has := d.bucket.(remote); has {
-		return b.clockCheck().latest(thisMoment())
-	}
-	return d.bucket.Time()
-}
-
-// Earliest is the earliest that Time may be, or zero while that is in doubt. Things expire by it.
-func (d *Driver) Earliest() time.Time {
-	now := d.Time()
-	return d.Skew().Earliest(now)
-}
-
-// Skew is zero unless the store's clock was not this machine's at the start, and nothing has borne it out since.
-func (d *Driver) Skew() store.Skew {
-	if b, has := d.bucket.(remote); has {
-		return b.clockCheck().currentSkew()
-	}
-	return 0
-}
-
-// BearOut takes the Time of a node that has no skew. If that is the same as this one's, it is this machine's clock that is wrong.
-func (d *Driver) BearOut(theirs time.Time) {
-	if b, has := d.bucket.(remote); has {
-		b.clockCheck().bearOut(theirs)
-	}
-}
-
-func (d *Driver) doubtsTime() bool {
-	b, has := d.bucket.(remote)
-	return has && b.clockCheck().doubts()
 }

@@ -1,4 +1,5 @@
-package driver
+// Package file keeps a bucket in a folder, which any number of processes may share.
+package file
 
 import (
 	"bufio"
@@ -30,23 +31,23 @@ const (
 	maxFileCalls = 512
 )
 
-// A fileBucket keeps each object in a file named by its key. Any number of processes may share it.
+// A bucket keeps each object in a file named by its key. Any number of processes may share it.
 //
 // An object is written and synced as a draft, then given its name by a hard link, which fails if
 // the name is taken. The name is visible before its directory is synced, so the draft stays
 // until then: whoever meets a file with a second link syncs the directories itself before it
 // answers. Nobody ever learns of an object that a power cut could take back.
-type fileBucket struct {
+type bucket struct {
 	root  string
 	calls chan struct{} // a semaphore of maxFileCalls
 }
 
-func newFileBucket(dir string) *fileBucket {
-	return &fileBucket{root: filepath.Clean(dir), calls: make(chan struct{}, maxFileCalls)}
+func newBucket(dir string) *bucket {
+	return &bucket{root: filepath.Clean(dir), calls: make(chan struct{}, maxFileCalls)}
 }
 
 // enter waits until another call may be under way. If it returns nil, leave must follow.
-func (b *fileBucket) enter(ctx context.Context) error {
+func (b *bucket) enter(ctx context.Context) error {
 	select {
 	case b.calls <- struct{}{}:
 		return nil
@@ -55,30 +56,32 @@ func (b *fileBucket) enter(ctx context.Context) error {
 	}
 }
 
-func (b *fileBucket) leave() { <-b.calls }
+func (b *bucket) leave() { <-b.calls }
 
-func openFile(dir string) (store.Bucket, error) {
-	b := newFileBucket(dir)
+// Open makes the folder if need be.
+func Open(dir string) (store.Bucket, error) {
+	b := newBucket(dir)
 	err := os.MkdirAll(b.path(draftsDir), 0o755)
 	if err == nil {
 		err = syncDir(filepath.Dir(b.root))
 	}
 	if err != nil {
-		return nil, misconfigured("%v: give --store a directory that this user can write", err)
+		return nil, store.Misconfigured("%v: give --store a directory that this user can write", err)
 	}
 	b.removeStaleDrafts()
 	return b, nil
 }
 
-func openExistingFile(dir string) (store.Bucket, error) {
+// OpenExisting refuses a folder that is not there, and leaves one that is as it was found.
+func OpenExisting(dir string) (store.Bucket, error) {
 	if _, err := os.ReadDir(dir); err != nil {
-		return nil, misconfigured("%v: check the path in --store", err)
+		return nil, store.Misconfigured("%v: check the path in --store", err)
 	}
-	return newFileBucket(dir), nil
+	return newBucket(dir), nil
 }
 
 // removeStaleDrafts only frees space, so it ignores errors.
-func (b *fileBucket) removeStaleDrafts() {
+func (b *bucket) removeStaleDrafts() {
 	drafts, _ := os.ReadDir(b.path(draftsDir))
 	for _, draft := range drafts {
 		if info, err := draft.Info(); err == nil && time.Since(info.ModTime()) > staleDraftAge {
@@ -87,9 +90,9 @@ func (b *fileBucket) removeStaleDrafts() {
 	}
 }
 
-func (b *fileBucket) path(key string) string { return filepath.Join(b.root, key) }
+func (b *bucket) path(key string) string { return filepath.Join(b.root, key) }
 
-func (b *fileBucket) Put(ctx context.Context, key string, body [][]byte) error {
+func (b *bucket) Put(ctx context.Context, key string, body [][]byte) error {
 	return b.put(ctx, key, body, func(draft, name string) error {
 		// A rename uses up its source, and the draft has to stay.
 		spare := draft + ".spare"
@@ -101,11 +104,11 @@ func (b *fileBucket) Put(ctx context.Context, key string, body [][]byte) error {
 	})
 }
 
-func (b *fileBucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+func (b *bucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
 	return b.put(ctx, key, body, os.Link)
 }
 
-func (b *fileBucket) put(ctx context.Context, key string, body [][]byte, publish func(draft, name string) error) error {
+func (b *bucket) put(ctx context.Context, key string, body [][]byte, publish func(draft, name string) error) error {
 	if err := b.enter(ctx); err != nil {
 		return err
 	}
@@ -143,7 +146,7 @@ func writeSynced(name string, body [][]byte) error {
 }
 
 // syncName makes durable every directory entry on the way to key.
-func (b *fileBucket) syncName(key string) error {
+func (b *bucket) syncName(key string) error {
 	for dir := key; dir != "."; {
 		dir = path.Dir(dir)
 		if err := syncDir(b.path(dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -162,7 +165,7 @@ func syncDir(name string) error {
 }
 
 // settle makes sure that a file which is about to be reported is durable.
-func (b *fileBucket) settle(key string, info fs.FileInfo) error {
+func (b *bucket) settle(key string, info fs.FileInfo) error {
 	if stat, ok := info.Sys().(*syscall.Stat_t); ok && stat.Nlink == 1 {
 		return nil
 	}
@@ -170,14 +173,14 @@ func (b *fileBucket) settle(key string, info fs.FileInfo) error {
 }
 
 // checkRoot keeps a directory that was removed or unmounted from looking like an empty bucket.
-func (b *fileBucket) checkRoot() error {
+func (b *bucket) checkRoot() error {
 	if _, err := os.Stat(b.path(draftsDir)); err != nil {
 		return fmt.Errorf("the store's directory is gone: %w", err)
 	}
 	return nil
 }
 
-func (b *fileBucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
+func (b *bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
 	if err := b.enter(ctx); err != nil {
 		return nil, err
 	}
@@ -196,7 +199,7 @@ func (b *fileBucket) Get(ctx context.Context, key string, r store.Range) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	start, end := within(r, info.Size())
+	start, end := r.Within(info.Size())
 	data := make([]byte, end-start)
 	if _, err := f.ReadAt(data, start); err != nil {
 		return nil, err
@@ -204,7 +207,7 @@ func (b *fileBucket) Get(ctx context.Context, key string, r store.Range) ([]byte
 	return data, b.settle(key, info)
 }
 
-func (b *fileBucket) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
+func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
 	if err := b.enter(ctx); err != nil {
 		return nil, err
 	}
@@ -219,7 +222,7 @@ func (b *fileBucket) List(ctx context.Context, prefix, after string, limit int) 
 
 // A fileListing walks only the directories that can hold its keys, and stops once it has enough.
 type fileListing struct {
-	bucket        *fileBucket
+	bucket        *bucket
 	prefix, after string
 	limit         int
 	objects       []store.Object
@@ -276,7 +279,7 @@ func (l *fileListing) add(key string) error {
 	return l.bucket.settle(key, info)
 }
 
-func (b *fileBucket) Delete(ctx context.Context, keys []string) error {
+func (b *bucket) Delete(ctx context.Context, keys []string) error {
 	if err := b.enter(ctx); err != nil {
 		return err
 	}
@@ -301,4 +304,4 @@ func (b *fileBucket) Delete(ctx context.Context, keys []string) error {
 }
 
 // Time is this machine's clock, which is also the store's.
-func (b *fileBucket) Time() time.Time { return time.Now() }
+func (b *bucket) Time() time.Time { return time.Now() }

@@ -1,4 +1,4 @@
-package driver
+package remote
 
 import (
 	"bytes"
@@ -13,8 +13,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 )
 
 func TestHTTPSChecksTheStoresNameAndKeepsItsConnection(t *testing.T) {
@@ -34,8 +32,8 @@ func TestHTTPSChecksTheStoresNameAndKeepsItsConnection(t *testing.T) {
 	}
 	web.StartTLS()
 	defer web.Close()
-	put := func(transport *s3Transport, url string) error {
-		ctx := withBody(t.Context(), slices.Collect(slices.Chunk(body, 1000)))
+	put := func(transport *Transport, url string) error {
+		ctx := WithBody(t.Context(), slices.Collect(slices.Chunk(body, 1000)))
 		req, _ := http.NewRequestWithContext(ctx, http.MethodPut, url, nil)
 		resp, err := transport.Do(req)
 		if err == nil {
@@ -44,9 +42,7 @@ func TestHTTPSChecksTheStoresNameAndKeepsItsConnection(t *testing.T) {
 		return err
 	}
 
-	trusting := newS3Transport(awshttp.NewBuildableClient().WithTransportOptions(func(tr *http.Transport) {
-		tr.TLSClientConfig = web.Client().Transport.(*http.Transport).TLSClientConfig
-	}))
+	trusting := NewTransport(web.Client().Transport.(*http.Transport).TLSClientConfig, nil)
 	const puts = 20
 	for range puts {
 		if err := put(trusting, web.URL); err != nil {
@@ -59,7 +55,7 @@ func TestHTTPSChecksTheStoresNameAndKeepsItsConnection(t *testing.T) {
 	_, port, _ := net.SplitHostPort(web.Listener.Addr().String())
 	for name, err := range map[string]error{
 		"another name": put(trusting, "https://localhost:"+port),
-		"another CA":   put(newS3Transport(nil), web.URL),
+		"another CA":   put(NewTransport(nil, nil), web.URL),
 	} {
 		if _, refused := errors.AsType[*tls.CertificateVerificationError](err); !refused {
 			t.Errorf("%s gives %v", name, err)

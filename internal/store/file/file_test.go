@@ -1,4 +1,4 @@
-package driver
+package file
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 
 // Opening a pipe that has no writer hangs as a call to a dead mount does.
 func TestCallsToAMountThatHangsAreBounded(t *testing.T) {
-	b := newFileBucket(t.TempDir())
+	b := newBucket(t.TempDir())
 	b.calls = make(chan struct{}, 1)
 	if err := errors.Join(os.Mkdir(b.path(draftsDir), 0o755), syscall.Mkfifo(b.path("hangs"), 0o644)); err != nil {
 		t.Fatal(err)
@@ -29,8 +29,13 @@ func TestCallsToAMountThatHangsAreBounded(t *testing.T) {
 
 	givenUp, cancel := context.WithCancel(t.Context())
 	cancel()
-	for _, op := range []store.Op{store.Get, store.Put, store.Claim, store.List, store.Delete} {
-		if err := ask(givenUp, b, store.Request{Op: op, Key: "other", Keys: []string{"other"}, Limit: 1}).Err; !errors.Is(err, context.Canceled) {
+	_, getErr := b.Get(givenUp, "other", store.Range{})
+	_, listErr := b.List(givenUp, "other", "", 1)
+	for op, err := range map[store.Op]error{
+		store.Get: getErr, store.List: listErr, store.Delete: b.Delete(givenUp, []string{"other"}),
+		store.Put: b.Put(givenUp, "other", nil), store.Claim: b.PutIfAbsent(givenUp, "other", nil),
+	} {
+		if !errors.Is(err, context.Canceled) {
 			t.Errorf("%v went to the mount, and gave %v", op, err)
 		}
 	}

@@ -1,4 +1,4 @@
-package driver
+package s3
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 
 // A Checker is a Bucket that a network lies in front of, so that a body may be damaged on its way.
 type Checker interface {
-	// ChecksBodies reports whether the store refuses a put that does not match its CRC32C. [Prove] finds that out.
+	// ChecksBodies reports whether the store refuses a put that does not match its CRC32C. The proof finds that out.
 	ChecksBodies() bool
 }
 
@@ -33,18 +33,18 @@ func checksumHeader(sum uint32) *string {
 	return new(base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum)))
 }
 
-func (b *s3Bucket) ChecksBodies() bool { return b.checksBodies.Load() }
+func (b *Bucket) ChecksBodies() bool { return b.checksBodies.Load() }
 
-func (b *s3Bucket) checksumOf(body [][]byte) *string {
+func (b *Bucket) checksumOf(body [][]byte) *string {
 	if b.refusesChecksums.Load() {
 		return nil
 	}
 	return checksumHeader(crc32c(body))
 }
 
-// putIfAbsentOnTrial is PutIfAbsent for a store that may not know the header. Puts go without it
+// PutIfAbsentOnTrial is PutIfAbsent for a store that may not know the header. Puts go without it
 // from then on only if the store objects to this one, and then decides the same without it.
-func (b *s3Bucket) putIfAbsentOnTrial(ctx context.Context, key string, body [][]byte) error {
+func (b *Bucket) PutIfAbsentOnTrial(ctx context.Context, key string, body [][]byte) error {
 	err := b.put(ctx, key, body, ifAbsent, checksumHeader(crc32c(body)))
 	if !objects(err) || mismatched(err) {
 		return b.explain(err)
@@ -55,8 +55,8 @@ func (b *s3Bucket) putIfAbsentOnTrial(ctx context.Context, key string, body [][]
 	return err
 }
 
-// putDamaged sends a body that does not match its checksum. It returns nil once it is known what the store does then.
-func (b *s3Bucket) putDamaged(ctx context.Context, key string, body [][]byte) error {
+// PutDamaged sends a body that does not match its checksum. It returns nil once it is known what the store does then.
+func (b *Bucket) PutDamaged(ctx context.Context, key string, body [][]byte) error {
 	if b.refusesChecksums.Load() {
 		return nil
 	}
