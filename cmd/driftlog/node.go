@@ -38,7 +38,7 @@ need nothing else: no id, no seed list, no disk. Credentials come from the usual
 				debug.SetMemoryLimit(config.HeapBytes())
 			}
 			batch.LimitInflation(config.InflationBytes())
-			return node.Run(cmd.Context(), config)
+			return node.Run(cmd.Context(), config, node.ThisMachine())
 		},
 	}
 	flags := cmd.Flags()

@@ -29,6 +29,7 @@ type Config struct {
 	Build      format.Build
 	PeerSecret [32]byte
 	Listener   net.Listener
+	Dial       mesh.Dialer
 	Store      *driver.Driver
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
@@ -71,7 +72,7 @@ func New(config Config) (c *Cluster, err error) {
 	c = &Cluster{config: config, began: time.Now(), core: NewCore(config.Self, 0)}
 	c.view.Store(c.core.View())
 	c.Mesh, err = mesh.New(mesh.Config{
-		Self: config.Self.ID, Secret: config.PeerSecret, Pauses: config.Pauses, WriteVersion: config.WriteVersion, Services: config.Services,
+		Self: config.Self.ID, Secret: config.PeerSecret, Dial: config.Dial, Pauses: config.Pauses, WriteVersion: config.WriteVersion, Services: config.Services,
 		Connected:    func(peer format.NodeID) { c.Update(func(core *Core) { core.Connected(peer) }) },
 		Disconnected: func(peer format.NodeID) { c.Update(func(core *Core) { core.Disconnected(peer) }) },
 		Received:     c.received,

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/transport"
 	"driftlog/internal/store"
 	"driftlog/internal/timing"
 )
@@ -22,9 +23,8 @@ func (n *Node) hangUpWhileStarting() (stop func()) {
 	var task sync.WaitGroup
 	task.Go(func() {
 		for wait := timing.Request; sleep(ctx, wait); wait = timing.Tick {
-			for conn, err := listener.AcceptTCP(); err == nil; conn, err = listener.AcceptTCP() {
-				_ = conn.SetLinger(0) // fails only if the client has gone
-				conn.Close()
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				transport.Reset(conn)
 			}
 		}
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -85,7 +84,7 @@ func (n *Node) readingFor() (age time.Duration) {
 func (n *Node) callSelf(ctx context.Context) (answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, fitness.CallTimeout)
 	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.self.Address())
+	conn, err := n.machine.Dial(ctx, "tcp", n.self.Address())
 	if err != nil {
 		return false
 	}

@@ -13,21 +13,22 @@ import (
 type listeners struct {
 	kafka, peer, http net.Listener
 	// bareKafka is kafka without any TLS.
-	bareKafka *net.TCPListener
+	bareKafka Listener
 }
 
 // open binds the node's ports, and returns the addresses that others are to use.
-func (l *listeners) open(c Config) (self format.Statement, err error) {
-	listen := func(flag, address string) (listener net.Listener) {
+func (l *listeners) open(c Config, machine Machine) (self format.Statement, err error) {
+	listen := func(flag, address string) (listener Listener) {
 		if err == nil {
-			if listener, err = net.Listen("tcp", address); err != nil {
+			if listener, err = machine.Listen(address); err != nil {
 				err = fmt.Errorf("%w; give --%s a free HOST:PORT", err, flag)
 			}
 		}
 		return listener
 	}
 	listenHost, _, _ := net.SplitHostPort(c.Listen)
-	l.kafka = listen("listen", c.Listen)
+	l.bareKafka = listen("listen", c.Listen)
+	l.kafka = l.bareKafka
 	l.peer = listen("peer-listen", cmp.Or(c.PeerListen, net.JoinHostPort(listenHost, "0")))
 	if c.HTTP != "" {
 		l.http = listen("http", c.HTTP)
@@ -39,7 +40,7 @@ func (l *listeners) open(c Config) (self format.Statement, err error) {
 	if l.http != nil {
 		l.http = &weighingListener{Listener: l.http}
 	}
-	l.bareKafka, self.Zone = l.kafka.(*net.TCPListener), c.Zone
+	self.Zone = c.Zone
 	if self.Host, self.Port, err = advertised(c.Advertise, l.kafka); err != nil {
 		return self, fmt.Errorf("--advertise: %w", err)
 	}

@@ -131,30 +131,30 @@ func (n *Node) limitProducers(room int) (total int) {
 	return total
 }
 
-// usage is what the runtime says of the memory that its limit is about.
-type usage struct {
-	collections uint64
-	// live is as of the last collection. total has all that the runtime has not given back.
-	live, stacks, total int64
+// MemoryUse is what Go's runtime says of the memory that its limit is about.
+type MemoryUse struct {
+	Collections uint64
+	// LiveBytes is as of the last collection. TotalBytes has all that the runtime has not given back.
+	LiveBytes, StackBytes, TotalBytes int64
 	// producers is the entries in the tables of the lanes that the node owns. The node adds that itself.
 	producers int
 }
 
-func readUsage() usage {
+func readMemoryUse() MemoryUse {
 	samples := []runtimemetrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	runtimemetrics.Read(samples)
 	bytes := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
-	return usage{collections: samples[0].Value.Uint64(), live: bytes(1), stacks: bytes(2), total: bytes(3) - bytes(4)}
+	return MemoryUse{Collections: samples[0].Value.Uint64(), LiveBytes: bytes(1), StackBytes: bytes(2), TotalBytes: bytes(3) - bytes(4)}
 }
 
 // yieldMemory shares out the room for producers, and holds the tail and new requests to what the process takes.
 func (n *Node) yieldMemory(ctx context.Context) {
 	for last := (collection{}); sleep(ctx, yieldInterval); {
 		producers := n.limitProducers(int((n.config.memory().heap - producersWorkBytes) / producersDivisor / producerBytes))
-		now := readUsage()
+		now := n.machine.MemoryUse()
 		now.producers = producers
 		n.yieldTo(now, &last)
 	}
@@ -168,16 +168,16 @@ type collection struct {
 
 // yieldTo counts stacks, as the runtime's limit does. They grow between collections, and no collection frees them.
 // It leaves room beforehand for the copies of producer tables, which come and go sooner than a collection can tell of them.
-func (n *Node) yieldTo(now usage, last *collection) {
+func (n *Node) yieldTo(now MemoryUse, last *collection) {
 	memory, tail := n.config.memory(), n.lanes.Tail
-	if now.collections != last.number {
-		*last = collection{now.collections, now.live - tail.TakenBytes()}
+	if now.Collections != last.number {
+		*last = collection{now.Collections, now.LiveBytes - tail.TakenBytes()}
 	}
-	other := last.otherBytes + now.stacks
+	other := last.otherBytes + now.StackBytes
 	copies := min(producersWorkBytes, int64(now.producers)*producerBytes*producersCopies)
 	tail.Resize(memory.tailWithin(other + copies))
 	n.shortOfMemory.Store(memory.tailWithin(other) <= memory.tail/leastTailDivisor)
-	n.overHeap.Store(now.total > memory.heap)
+	n.overHeap.Store(now.TotalBytes > memory.heap)
 }
 
 // isPressed says that fewer requests should be read at once: the runtime cannot keep to its limit, or the

@@ -12,12 +12,12 @@ import (
 func TestTheTailGivesWayToStacksWithoutACollection(t *testing.T) {
 	n, last := assembleDeafNode(t, driver.NewMemory()), collection{}
 	memory := n.config.memory()
-	now := usage{collections: 1, live: memory.heap * 30 / 100}
+	now := MemoryUse{Collections: 1, LiveBytes: memory.heap * 30 / 100}
 	if n.yieldTo(now, &last); n.lanes.Tail.MaxBytes() != memory.tail {
 		t.Fatalf("with no stacks the tail may have %d bytes of %d", n.lanes.Tail.MaxBytes(), memory.tail)
 	}
-	now.stacks = memory.heap * 30 / 100
-	if n.yieldTo(now, &last); now.live+now.stacks+n.lanes.Tail.MaxBytes() > memory.heap*fullPercent/100 {
+	now.StackBytes = memory.heap * 30 / 100
+	if n.yieldTo(now, &last); now.LiveBytes+now.StackBytes+n.lanes.Tail.MaxBytes() > memory.heap*fullPercent/100 {
 		t.Errorf("the tail may have %d bytes, beside %+v in a heap of %d", n.lanes.Tail.MaxBytes(), now, memory.heap)
 	}
 }
@@ -28,14 +28,14 @@ func TestTheTailLeavesRoomForCopiesOfProducerTablesBeforeTheyAreMade(t *testing.
 	n, last := assembleDeafNode(t, driver.NewMemory()), collection{}
 	n.config.MemoryBytes = 128 << 20
 	memory := n.config.memory()
-	n.yieldTo(usage{collections: 1, live: others, producers: producers}, &last)
+	n.yieldTo(MemoryUse{Collections: 1, LiveBytes: others, producers: producers}, &last)
 	if tail := n.lanes.Tail.MaxBytes(); others+checkpointAndSpills+tail > memory.heap*fullPercent/100 {
 		t.Errorf("the tail may have %d bytes of a heap of %d", tail, memory.heap)
 	}
-	if n.yieldTo(usage{collections: 2, live: others + 10<<20, producers: producers}, &last); n.shortOfMemory.Load() {
+	if n.yieldTo(MemoryUse{Collections: 2, LiveBytes: others + 10<<20, producers: producers}, &last); n.shortOfMemory.Load() {
 		t.Error("room that is only kept free makes it short of memory")
 	}
-	if n.yieldTo(usage{collections: 3, live: others}, &last); n.lanes.Tail.MaxBytes() != memory.tail {
+	if n.yieldTo(MemoryUse{Collections: 3, LiveBytes: others}, &last); n.lanes.Tail.MaxBytes() != memory.tail {
 		t.Errorf("with no producers the tail may have %d bytes of %d", n.lanes.Tail.MaxBytes(), memory.tail)
 	}
 }
@@ -52,7 +52,7 @@ func TestANodeIsPressedWhileItsRuntimeIsOverItsLimit(t *testing.T) {
 	n, last := assembleDeafNode(t, driver.NewMemory()), collection{}
 	n.pauses = nil // a starved test is no pause
 	for _, over := range []int64{0, 1, 0} {
-		if n.yieldTo(usage{total: n.config.HeapBytes() + over}, &last); n.isPressed() != (over > 0) {
+		if n.yieldTo(MemoryUse{TotalBytes: n.config.HeapBytes() + over}, &last); n.isPressed() != (over > 0) {
 			t.Errorf("%d bytes over, it is pressed: %v", over, n.isPressed())
 		}
 	}

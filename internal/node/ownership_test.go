@@ -77,7 +77,7 @@ func TestAStoppingNodeWaitsForNoReceiptPastItsTimeToExit(t *testing.T) {
 // assembleDeafNode returns a node that has read the catalog once, and neither polls it nor has peers.
 func assembleDeafNode(t *testing.T, bucket store.Bucket) *Node {
 	t.Helper()
-	n := newNode(Config{Listen: "127.0.0.1:0", MemoryBytes: MinMemoryBytes, Limits: lane.DefaultLimits, Logger: slog.New(slog.DiscardHandler)})
+	n := newNode(Config{Listen: "127.0.0.1:0", MemoryBytes: MinMemoryBytes, Limits: lane.DefaultLimits, Logger: slog.New(slog.DiscardHandler)}, ThisMachine())
 	t.Cleanup(n.listeners.close)
 	must(t, n.attach(bucket))
 	must(t, n.assemble(t.Context()))

@@ -33,11 +33,11 @@ import (
 	"driftlog/internal/store/s3"
 )
 
-func newNode(config Config) *Node {
-	n := &Node{config: config, began: time.Now(), offers: map[format.LaneID]chan []byte{}, shutOut: make(chan error, 1)}
+func newNode(config Config, machine Machine) *Node {
+	n := &Node{config: config, machine: machine, began: time.Now(), offers: map[format.LaneID]chan []byte{}, shutOut: make(chan error, 1)}
 	n.logger = slog.New(storedKeys{cmp.Or(config.Logger, slog.Default()).Handler(), n})
 	n.bucket.replaced = make(chan struct{})
-	n.pauses = pause.NewWatch(time.Now)
+	n.pauses = pause.NewWatch(machine.Now)
 	n.owned.Store(&map[format.LaneID]*laneio.Lane{})
 	n.askedAt.Store(int64(-servingWindow))
 	n.registry, n.metrics = newMetrics(n)
@@ -46,7 +46,7 @@ func newNode(config Config) *Node {
 
 // attach gives the node its ports and its bucket. It sends no request.
 func (n *Node) attach(bucket store.Bucket) (err error) {
-	if n.self, err = n.listeners.open(n.config); err != nil {
+	if n.self, err = n.listeners.open(n.config, n.machine); err != nil {
 		return err
 	}
 	n.self.ID = format.NodeID(max(1, rand.Uint64()))
@@ -164,9 +164,9 @@ func (n *Node) assemble(ctx context.Context) error {
 func (n *Node) assembleCluster() (err error) {
 	n.forwarded = forward.NewServer(n.appendToLane, n.config.memory().forwarded)
 	n.cluster, err = cluster.New(cluster.Config{
-		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer, Pauses: n.pauses,
+		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer, Dial: n.machine.Dial, Pauses: n.pauses,
 		Build: roster.ThisBuild(n.config.Security.offered()), WriteVersion: n.WriteVersion,
-		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered, CallSelf: n.callSelf, Compute: compute,
+		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered, CallSelf: n.callSelf, Compute: n.machine.Compute,
 		Report:   func(chore string) func(func() error) error { return n.lanes.Metrics.Watch(chore, n.logger).Round },
 		Released: func(head []byte) { n.ownerships.TakeRelease(head) },
 		Services: map[mesh.Service]mesh.Handler{

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"driftlog/internal/catalog"
@@ -73,7 +72,7 @@ func (n *Node) local() cluster.Local {
 		Reading:       n.readingFor(),
 		Refused:       n.packs.alone.Load(),
 		ShortOfMemory: n.shortOfMemory.Load(),
-		Computed:      cpuTime() / time.Duration(runtime.GOMAXPROCS(0)),
+		Computed:      n.machine.Computed(),
 	}
 	local.RoomForCatalog = n.config.memory().roomFor(snapshot.Bytes())
 	if server := n.server.Load(); server != nil {

@@ -41,10 +41,14 @@ const (
 	maxQueuedFrames = 256
 )
 
+// A Dialer is like [net.Dialer.DialContext].
+type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
 // Config is what a Mesh needs from its node.
 type Config struct {
 	Self   format.NodeID
 	Secret [32]byte
+	Dial   Dialer
 	// Pauses gives each service's context its permit.
 	Pauses *pause.Watch
 	// WriteVersion must not block.

@@ -75,9 +75,9 @@ func (c countedConn) count(n int, err error) (int, error) {
 }
 
 func (m *Mesh) connect(ctx context.Context, peer *format.Statement, config *tls.Config) (*tlsio.Conn, error) {
-	dialer := net.Dialer{Timeout: timing.PeerAnswer}
-	conn, err := dialer.DialContext(ctx, "tcp", peer.PeerAddress)
-	if err != nil {
+	dialling, cancel := context.WithTimeout(ctx, timing.PeerAnswer)
+	conn, err := m.config.Dial(dialling, "tcp", peer.PeerAddress)
+	if cancel(); err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })() // a frozen peer accepts, and then says nothing

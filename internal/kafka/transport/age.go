@@ -53,21 +53,26 @@ func (c *Conn) resumeAt(now Instant) (behind bool) {
 type backlog struct {
 	listener net.Listener
 	tcp      *net.TCPListener // nil for a listener that has no such queue
+	memory   MemoryListener   // nil unless the listener keeps a queue of its own
 	emptyAt  time.Time
 }
 
 func backlogOf(listener net.Listener) *backlog {
+	b := &backlog{listener: listener}
 	if secured, ok := listener.(*tlsListener); ok {
-		return &backlog{listener: listener, tcp: secured.TCPListener}
+		listener = secured.Listener
 	}
-	tcp, _ := listener.(*net.TCPListener)
-	return &backlog{listener: listener, tcp: tcp}
+	b.tcp, _ = listener.(*net.TCPListener)
+	b.memory, _ = listener.(MemoryListener)
+	return b
 }
 
 // accept also returns the earliest that the connection can have been made.
 func (b *backlog) accept() (conn net.Conn, notBefore time.Time, err error) {
 	if b.tcp == nil {
-		conn, err = b.listener.Accept()
+		if conn, err = b.listener.Accept(); b.memory != nil {
+			return conn, b.memory.EmptyAt(), err
+		}
 		return conn, time.Now(), err
 	}
 	for {

@@ -20,7 +20,7 @@ var errHungUp = errors.New("the client has hung up")
 
 // A tlsListener is like [tls.NewListener]'s, which does not give away what is below it.
 type tlsListener struct {
-	*net.TCPListener
+	net.Listener
 	config *tls.Config
 	turns  *turns
 }
@@ -47,7 +47,7 @@ func (t *turns) share(giveWay func()) {
 }
 
 // WithTLS returns a listener for [Server.Serve].
-func WithTLS(tcp *net.TCPListener, config *tls.Config) net.Listener {
+func WithTLS(tcp net.Listener, config *tls.Config) net.Listener {
 	l := &tlsListener{tcp, config.Clone(), newTurns(runtime.GOMAXPROCS(0))}
 	l.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := hello.Conn.(*greeter).awaitTurn(hello.Context()); err != nil || config.GetConfigForClient == nil {
@@ -59,7 +59,7 @@ func WithTLS(tcp *net.TCPListener, config *tls.Config) net.Listener {
 }
 
 func (l *tlsListener) Accept() (net.Conn, error) {
-	tcp, err := l.AcceptTCP()
+	tcp, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}

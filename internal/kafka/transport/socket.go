@@ -58,11 +58,57 @@ type traffic struct {
 // all are when the process dies. franz-go retries after a reset. It takes an orderly end during a
 // connection's first request for a missing password, and fails its appends.
 func resetOnClose(conn net.Conn, reset bool) {
-	if tcp, isTCP := bare(conn).(*net.TCPConn); isTCP && reset {
+	if tcp, isTCP := bare(conn).(tcpConn); isTCP && reset {
 		_ = tcp.SetLinger(0) // fails only if it is closed already
 	} else if isTCP {
 		_ = tcp.SetLinger(-1)
 	}
+}
+
+// Reset ends a connection as the death of the process would.
+func Reset(conn net.Conn) {
+	resetOnClose(conn, true)
+	conn.Close()
+}
+
+// A tcpConn can end in the ways that a [net.TCPConn] can.
+type tcpConn interface {
+	SetLinger(seconds int) error
+	CloseWrite() error
+}
+
+// A MemoryConn is a connection that is not the kernel's, as in tests in virtual time. It answers what the kernel would be asked.
+type MemoryConn interface {
+	// HasHungUp reports whether the other end has closed, even if what it sent before is unread.
+	HasHungUp() bool
+	// Queues returns the bytes that wait to be read and the room for them, and the bytes written that have and have not reached the other end.
+	Queues() (unread, room int, delivered, undelivered uint64)
+}
+
+// A MemoryListener is a listener that is not the kernel's.
+type MemoryListener interface {
+	// EmptyAt is the last moment at which no connection waited, as of the last one to be accepted.
+	EmptyAt() time.Time
+}
+
+// hasHungUp reports whether the client has closed its end, even if what it sent before is unread.
+func hasHungUp(conn net.Conn) bool {
+	if memory, inMemory := bare(conn).(MemoryConn); inMemory {
+		return memory.HasHungUp()
+	}
+	return kernelSawHangUp(conn)
+}
+
+func trafficOf(conn net.Conn) (seen traffic, known bool) {
+	if memory, inMemory := bare(conn).(MemoryConn); inMemory {
+		return trafficIn(memory.Queues()), true
+	}
+	return kernelTraffic(conn)
+}
+
+func trafficIn(unread, room int, delivered, undelivered uint64) traffic {
+	// The kernel's own overhead can take most of the room.
+	return traffic{delivered, unread > 0, undelivered > 0, unread, unread > room/4}
 }
 
 func bare(conn net.Conn) net.Conn {
@@ -241,7 +287,7 @@ func (s *streamSocket) write(staged *buffer) {
 func (s *streamSocket) closeWrite() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if tcp, isTCP := bare(s.conn).(*net.TCPConn); isTCP && !s.writing {
+	if tcp, isTCP := bare(s.conn).(tcpConn); isTCP && !s.writing {
 		_ = tcp.CloseWrite() // fails only if it is closed already
 	}
 	s.endsAfter = true

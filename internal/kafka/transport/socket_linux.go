@@ -173,8 +173,7 @@ func (s *polledSocket) end(linger unix.Linger) {
 	signal(s.writable)
 }
 
-// hasHungUp reports whether the client has closed its end, even if what it sent before is unread.
-func hasHungUp(conn net.Conn) (hungUp bool) {
+func kernelSawHangUp(conn net.Conn) (hungUp bool) {
 	if w, polled := conn.(*wire); polled {
 		return w.socket.hasHungUp()
 	}
@@ -191,7 +190,7 @@ func hasHungUp(conn net.Conn) (hungUp bool) {
 	return hungUp
 }
 
-func trafficOf(conn net.Conn) (seen traffic, known bool) {
+func kernelTraffic(conn net.Conn) (seen traffic, known bool) {
 	if tcp, isTCP := bare(conn).(*net.TCPConn); isTCP {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) { seen, known = trafficOfFD(int(fd)) }) // fails only if it is closed already
@@ -208,6 +207,5 @@ func trafficOfFD(fd int) (seen traffic, known bool) {
 	if infoErr != nil || inErr != nil || outErr != nil || roomErr != nil {
 		return seen, false
 	}
-	// The kernel's own overhead can take most of the room.
-	return traffic{info.Bytes_acked, unread > 0, undelivered > 0, int(unread), int(unread) > room/4}, true
+	return trafficIn(int(unread), room, info.Bytes_acked, uint64(undelivered)), true
 }

@@ -6,8 +6,8 @@ import "net"
 
 func (s *Server) socketsFor(net.Listener) (socketMaker, error) { return newStreamSocket, nil }
 
-func hasHungUp(net.Conn) bool { return false }
+func kernelSawHangUp(net.Conn) bool { return false }
 
-func trafficOf(net.Conn) (seen traffic, known bool) { return seen, false }
+func kernelTraffic(net.Conn) (seen traffic, known bool) { return seen, false }
 
 func idleBytesOf(net.Listener) int { return streamBytes }

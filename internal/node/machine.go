@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"driftlog/internal/store"
+	"driftlog/internal/store/driver"
+)
+
+// A Machine is all that a node uses outside its own memory, apart from timers and the files of its certificates.
+// A real node gets [ThisMachine]. Package test/virtual has another, on which many nodes share a process.
+type Machine struct {
+	// Listen and Dial take a HOST:PORT. Addresses are [net.TCPAddr], and connections have the SetLinger and CloseWrite of [net.TCPConn].
+	Listen func(address string) (Listener, error)
+	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	// OpenBucket opens the store that the Config names.
+	OpenBucket func(context.Context, Config, *slog.Logger, prometheus.Registerer) (store.Bucket, error)
+
+	// Compute keeps the processors busy for a moment, and reports whether it got the use of them.
+	Compute func() (keptPace bool)
+	// Computed is the processor time that the node has used, divided by the processors that it may use.
+	Computed func() time.Duration
+	// MemoryUse is what the node takes.
+	MemoryUse func() MemoryUse
+	// Now is the clock in which the node looks for gaps, to learn that it has been paused.
+	Now func() time.Time
+}
+
+// A Listener can be woken from Accept without being closed, as a [net.TCPListener] can.
+type Listener interface {
+	net.Listener
+	SetDeadline(time.Time) error
+}
+
+// ThisMachine gives a node the operating system's network, and the whole of this process.
+func ThisMachine() Machine {
+	return Machine{
+		Listen: listenTCP, Dial: new(net.Dialer).DialContext, OpenBucket: openBucket,
+		Compute: compute, Computed: func() time.Duration { return cpuTime() / time.Duration(runtime.GOMAXPROCS(0)) },
+		MemoryUse: readMemoryUse, Now: time.Now,
+	}
+}
+
+func listenTCP(address string) (Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener.(*net.TCPListener), nil
+}
+
+func openBucket(ctx context.Context, config Config, logger *slog.Logger, metrics prometheus.Registerer) (store.Bucket, error) {
+	return driver.Open(ctx, config.Store, driver.OpenOptions{S3Endpoint: config.S3Endpoint, Logger: logger, Metrics: metrics})
+}
