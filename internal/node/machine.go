@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"driftlog/internal/dns"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 )
@@ -41,7 +42,7 @@ type Listener interface {
 // ThisMachine gives a node the operating system's network, and the whole of this process.
 func ThisMachine() Machine {
 	return Machine{
-		Listen: listenTCP, Dial: new(net.Dialer).DialContext, OpenBucket: openBucket,
+		Listen: listenTCP, Dial: new(dns.Dialer).DialContext, OpenBucket: openBucket,
 		Compute: compute, Computed: func() time.Duration { return cpuTime() / time.Duration(runtime.GOMAXPROCS(0)) },
 		MemoryUse: readMemoryUse, Now: time.Now,
 	}

@@ -67,6 +67,7 @@ var layers = []string{
 	"store/s3",
 	"store/file",
 	"store/remote",
+	"dns",
 	"tlsio",
 	"store",
 	"log/part",

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/dns"
 	"driftlog/internal/store"
 	"driftlog/internal/tlsio"
 )
@@ -43,10 +44,11 @@ type Transport struct {
 func NewTransport(tlsConfig *tls.Config, logger *slog.Logger) *Transport {
 	tlsConfig = cmp.Or(tlsConfig.Clone(), new(tls.Config))
 	tlsConfig.NextProtos = nil // no HTTP/2
+	d := &dialer{config: tlsConfig}
 	return &Transport{clockCheck: ClockCheck{logger: logger}, http: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         dialWritev,
-		DialTLSContext:      tlsDialer{tlsConfig}.dial,
+		DialContext:         d.plain,
+		DialTLSContext:      d.secured,
 		TLSClientConfig:     tlsConfig, // for a tunnel through a proxy
 		TLSHandshakeTimeout: store.Patience,
 		MaxIdleConnsPerHost: maxIdleConns,
@@ -184,9 +186,16 @@ func (r *partsReader) take(parts [][]byte, limit int) [][]byte {
 // change, the body is read and copied as usual.
 type writevConn struct{ net.Conn }
 
-func dialWritev(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: store.Patience}
-	conn, err := dialer.DialContext(ctx, network, address)
+// A dialer makes connections that send a body in few system calls, by their ReadFrom.
+type dialer struct {
+	dns.Dialer
+	config *tls.Config
+}
+
+func (d *dialer) plain(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, store.Patience)
+	defer cancel()
+	conn, err := d.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -204,11 +213,8 @@ func (c writevConn) ReadFrom(r io.Reader) (int64, error) {
 	return io.Copy(c.Conn, r)
 }
 
-// A tlsDialer makes connections that send a body in few system calls, by their ReadFrom.
-type tlsDialer struct{ config *tls.Config }
-
-func (d tlsDialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := dialWritev(ctx, network, address)
+func (d *dialer) secured(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := d.plain(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
