@@ -37,7 +37,14 @@ type Call struct {
 	Request
 	next     Attempt
 	failures int
+	// steps counts the answers that did part of the work, and listed is what they found.
+	steps  int
+	listed []Object
 }
+
+// Step rises whenever an answer has narrowed the Request to what is left of it.
+// An attempt that was sent at an earlier step must not be observed.
+func (c *Call) Step() int { return c.steps }
 
 // Next is the attempt to make now.
 func (c *Call) Next() Attempt { return c.next }
@@ -53,6 +60,11 @@ func (c *Call) ReadBackRange() Range {
 
 // Observe takes the answer to an attempt and reports whether it decides the request.
 func (c *Call) Observe(attempt Attempt, a Answer) (result Result, decided bool) {
+	if page, short := errors.AsType[*ShortPage](a.Err); short {
+		c.After, c.Limit, c.listed = page.Cursor, c.Limit-len(a.Objects), append(c.listed, a.Objects...)
+		c.steps, c.failures = c.steps+1, 0
+		return Result{}, false
+	}
 	if !decisive(a.Err) && !errors.Is(a.Err, ErrThrottled) && !errors.Is(a.Err, context.Canceled) {
 		c.failures++
 	}
@@ -64,9 +76,27 @@ func (c *Call) Observe(attempt Attempt, a Answer) (result Result, decided bool) 
 	case errors.Is(a.Err, format.ErrTooLarge): // as it always will be
 		return Result{Err: a.Err}, true
 	case a.Err != nil:
+		c.narrow(a.Err)
 		return Result{}, false
+	case c.listed != nil:
+		a.Objects = append(c.listed, a.Objects...)
 	}
 	return Result{Found: c.Op == Get, Data: a.Data, Objects: a.Objects}, true
+}
+
+// narrow keeps the next attempt from repeating what a failed one has done, or what made it fail.
+func (c *Call) narrow(err error) {
+	if left, partly := errors.AsType[*Undeleted](err); partly && len(left.At) < len(c.Keys) {
+		keys := make([]string, len(left.At))
+		for i, at := range left.At {
+			keys[i] = c.Keys[at]
+		}
+		c.Key, c.Keys, c.steps, c.failures = keys[0], keys, c.steps+1, 0
+	}
+	// A token can expire, or be known to only one gateway. The last key is as good, if slower.
+	if after, token, _ := ParseCursor(c.After); token != "" && c.failures >= maxFailures {
+		c.After, c.steps = Cursor(after, ""), c.steps+1
+	}
 }
 
 func (c *Call) observeClaim(attempt Attempt, a Answer) (Result, bool) {

@@ -13,6 +13,8 @@ import (
 const (
 	// maxFailures errors take about two seconds. A 503 is not one of them.
 	maxFailures = 10
+	// maxSteps pages of a listing pass over 100 million delete markers. More are a store that goes in circles.
+	maxSteps = 100_000
 	// Patience is how long a request may go undecided after it was first sent. A large one gets
 	// the time to travel at patientBytesPerSecond on top.
 	Patience              = 15 * time.Second
@@ -36,13 +38,13 @@ func (c impatient) Start(ctx context.Context, r Request) Pending {
 	return c.Client.Start(ctx, r)
 }
 
-// Spent reports whether to give up a request that was first sent so long ago.
+// Spent reports whether to give up a request whose present step was first sent so long ago.
 func (c *Call) Spent(age time.Duration) bool {
-	return c.Impatient && (c.failures >= maxFailures || age >= Patience+TransferTime(c.Size(), patientBytesPerSecond))
+	return c.Impatient && (c.failures >= maxFailures || c.steps >= maxSteps || age >= Patience+TransferTime(c.Size(), patientBytesPerSecond))
 }
 
-// DeleteAll deletes any number of dead objects. A request fails as a whole for one key that the
-// store will not delete, so one that is given up is tried again in parts.
+// DeleteAll deletes any number of dead objects. Some stores fail a whole request for one key that they
+// will not delete, so one that is given up is tried again in parts.
 func DeleteAll(ctx context.Context, c Client, keys []string) (deleted int, err error) {
 	for some := range slices.Chunk(keys, MaxDeleteKeys) {
 		failure := Do(ctx, c, deleteRequest(some)).Err
@@ -63,6 +65,9 @@ func deleteRequest(keys []string) Request {
 
 // deleteInParts stops where every part fails, since the trouble is then not with a few keys.
 func deleteInParts(ctx context.Context, c Client, keys []string, failure error) (deleted int, err error) {
+	if left, named := errors.AsType[*Undeleted](failure); named {
+		return len(keys) - len(left.At), failure
+	}
 	if len(keys) == 1 || !errors.Is(failure, ErrGivenUp) {
 		return 0, failure
 	}

@@ -23,9 +23,9 @@ type Bucket interface {
 	// Get reads part of an object, or returns ErrNotFound. A range is cut at the object's end.
 	Get(ctx context.Context, key string, r Range) ([]byte, error)
 	// List returns, in key order, the first limit objects that have the prefix and sort after a key.
-	// It returns fewer only when there are no more.
+	// It returns fewer only when there are no more, or along with a [ShortPage], whose cursor it takes for a key.
 	List(ctx context.Context, prefix, after string, limit int) ([]Object, error)
-	// Delete removes up to MaxDeleteKeys objects. A missing object is not an error.
+	// Delete removes up to MaxDeleteKeys objects. A missing object is not an error. The error may be an [Undeleted].
 	Delete(ctx context.Context, keys []string) error
 	// Time is the store's own clock as of its most recent answer, or zero before the first.
 	// It is never extrapolated with this machine's clock, and may be up to a second behind.
@@ -43,7 +43,7 @@ var (
 	ErrExists = errors.New("object exists")
 	// ErrNotFound is a 404 for a key. A missing bucket is a different error.
 	ErrNotFound = errors.New("object not found")
-	// ErrThrottled is a 503 SlowDown.
+	// ErrThrottled is any 503 or 429.
 	ErrThrottled = errors.New("store asks to slow down")
 )
 
@@ -177,7 +177,8 @@ func FirstWanted(ctx context.Context, c Client, r Request, listed Result, wanted
 
 // decisive reports whether the store has said what it holds.
 func decisive(err error) bool {
-	return err == nil || errors.Is(err, ErrExists) || errors.Is(err, ErrNotFound)
+	_, short := errors.AsType[*ShortPage](err)
+	return err == nil || short || errors.Is(err, ErrExists) || errors.Is(err, ErrNotFound)
 }
 
 // Size is about how many bytes an attempt at r moves, or UnknownSize.

@@ -106,7 +106,7 @@ func TestOnlyClearAnswersAreDecisiveAndNoneIsRetried(t *testing.T) {
 		{409, refusal("ConditionalRequestConflict")}: nil,
 		{404, "a proxy's page"}:                      nil,
 		{500, refusal("InternalError")}:              nil,
-		{503, refusal("ServiceUnavailable")}:         nil,
+		{503, refusal("ServiceUnavailable")}:         store.ErrThrottled,
 	} {
 		s.answer.Store(&answer)
 		s.requests.Store(0)

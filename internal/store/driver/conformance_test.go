@@ -207,7 +207,8 @@ func wantMissing(t *testing.T, b store.Bucket, key string) {
 // wantListing expects each object to hold its own key.
 func wantListing(t *testing.T, b store.Bucket, prefix, after string, limit int, want ...string) {
 	t.Helper()
-	got, err := b.List(t.Context(), prefix, after, limit)
+	listed := store.Do(t.Context(), driver.NewDriver(b, driver.DriverOptions{}), store.Request{Op: store.List, Key: prefix, After: after, Limit: limit})
+	got, err := listed.Objects, listed.Err
 	same := func(o store.Object, key string) bool { return o.Key == key && o.Size == int64(len(key)) }
 	if err != nil || !slices.EqualFunc(got, want, same) {
 		t.Errorf("%d of %q after %q are %v, %v; want %q", limit, prefix, after, got, err, want)

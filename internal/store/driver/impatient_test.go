@@ -53,3 +53,26 @@ func TestImpatientRequestsAreGivenUpAndMakeRoomForOthersBeforeThat(t *testing.T)
 		})
 	}
 }
+
+// longWay has one object, behind 600 pages of delete markers.
+type longWay struct{ *Memory }
+
+func (b longWay) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
+	time.Sleep(100 * time.Millisecond)
+	after, token, _ := store.ParseCursor(after)
+	if len(token) < 600 {
+		return nil, &store.ShortPage{Cursor: store.Cursor(after, token+"x")}
+	}
+	return b.Memory.List(ctx, prefix, after, limit)
+}
+
+func TestAListingThatIsGettingOnIsNotGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := NewDriver(longWay{NewMemory()}, DriverOptions{})
+		store.Do(t.Context(), d, store.Request{Op: store.Put, Key: "key"})
+		listed := store.Do(t.Context(), store.Impatient(d), store.Request{Op: store.List, Class: store.Collect, Limit: 2})
+		if listed.Err != nil || len(listed.Objects) != 1 || d.Billed() != 602 {
+			t.Errorf("after %d requests it has %v, and gave %v", d.Billed(), listed.Objects, listed.Err)
+		}
+	})
+}

@@ -67,6 +67,7 @@ type job struct {
 
 type attempt struct {
 	kind     store.Attempt
+	step     int
 	op       store.Op
 	size     int64
 	sent     instant
@@ -272,7 +273,7 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 	}
 	// Not the caller's context, which usually ends with the decision: see letLinger.
 	ctx, cancel := context.WithCancel(context.Background())
-	a := &attempt{kind: kind, op: r.Op, size: r.Size(), sent: now, ended: ctx, cancel: cancel}
+	a := &attempt{kind: kind, step: f.call.Step(), op: r.Op, size: r.Size(), sent: now, ended: ctx, cancel: cancel}
 	a.tap, f.tap = f.tap, nil
 	f.attempts = append(f.attempts, a)
 	go func() {
@@ -304,6 +305,9 @@ func (f *job) forget(a *attempt) {
 
 func (f *job) observe(a *attempt) (store.Result, bool) {
 	f.forget(a)
+	if a.step != f.call.Step() {
+		return store.Result{}, false
+	}
 	wanted := f.call.Next()
 	if result, decided := f.call.Observe(a.kind, a.answer); decided {
 		return result, true
@@ -312,6 +316,8 @@ func (f *job) observe(a *attempt) (store.Result, bool) {
 		f.driver.locked(func(instant) { f.lastErr = err })
 	}
 	switch next := f.call.Next(); {
+	case a.step != f.call.Step():
+		f.takeNextStep()
 	case next == store.ReadBack && wanted == store.Send:
 		f.awaited, f.retryAt = nil, 0
 	case a == f.awaited || next != wanted:
@@ -319,6 +325,13 @@ func (f *job) observe(a *attempt) (store.Result, bool) {
 		f.failures++
 	}
 	return store.Result{}, false
+}
+
+// takeNextStep treats what is left of the request as a new one, with its own patience and twins.
+func (f *job) takeNextStep() {
+	f.letLinger()
+	f.attempts, f.awaited, f.retryAt, f.failures, f.resent = nil, nil, 0, 0, [reasons]int{}
+	f.driver.locked(func(now instant) { f.began, f.overdueAt = now, now+overdueAfter })
 }
 
 // backoff is the wait after a failure that had so many before it.

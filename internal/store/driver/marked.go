@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"regexp"
 
 	"driftlog/internal/format"
@@ -60,24 +61,33 @@ func (b *markedBucket) Delete(ctx context.Context, keys []string) error {
 	return b.Bucket.Delete(ctx, stored)
 }
 
+// List takes whole pages once it has met another's key, of which there may be millions.
 func (b *markedBucket) List(ctx context.Context, prefix, after string, limit int) (own []store.Object, err error) {
-	prefix, after = b.mark.StoredPrefix(prefix), b.mark.Stored(after)
-	for page := limit; ; page = store.MaxListKeys {
-		listed, err := b.Bucket.List(ctx, prefix, after, page)
-		if err != nil {
-			return nil, err
-		}
-		for _, object := range listed {
-			after = object.Key
-			if key, ours := b.mark.Own(object.Key); ours && len(own) < limit {
-				object.Key = key
-				own = append(own, object)
-			} else if !ours && b.passedOver != nil {
-				b.passedOver(object.Key)
-			}
-		}
-		if len(own) == limit || len(listed) < page {
-			return own, nil
+	page := max(limit, store.MaxListKeys)
+	switch stored, token, isCursor := store.ParseCursor(after); {
+	case !isCursor:
+		after, page = b.mark.Stored(after), limit
+	case token == "":
+		after = stored
+	}
+	listed, err := b.Bucket.List(ctx, b.mark.StoredPrefix(prefix), after, page)
+	if _, short := errors.AsType[*store.ShortPage](err); err != nil && !short {
+		return nil, err
+	}
+	for _, object := range listed {
+		after = object.Key
+		if key, ours := b.mark.Own(object.Key); ours && len(own) < limit {
+			object.Key = key
+			own = append(own, object)
+		} else if !ours && b.passedOver != nil {
+			b.passedOver(object.Key)
 		}
 	}
+	switch {
+	case len(own) == limit:
+		return own, nil
+	case err == nil && len(listed) == page:
+		return own, &store.ShortPage{Cursor: store.Cursor(after, "")}
+	}
+	return own, err
 }

@@ -24,7 +24,7 @@ func TestEachClusterListsItsOwnKeysInOrderAndInFullPages(t *testing.T) {
 		for _, limit := range []int{1, 17, store.MaxListKeys} {
 			var got []string
 			for after, full := format.EpochSlotsPrefix(0, 0), true; full && len(got) < 40*limit; {
-				page, err := (&markedBucket{bucket, mark, nil}).List(t.Context(), format.SlotsPrefix(0), after, limit)
+				page, err := listMarked(t, bucket, mark, format.SlotsPrefix(0), after, limit)
 				if full = len(page) == limit; err != nil {
 					t.Fatal(err)
 				}
@@ -37,6 +37,13 @@ func TestEachClusterListsItsOwnKeysInOrderAndInFullPages(t *testing.T) {
 			}
 		}
 	}
+}
+
+func listMarked(t *testing.T, bucket store.Bucket, mark format.Mark, prefix, after string, limit int) ([]store.Object, error) {
+	d := NewDriver(bucket, DriverOptions{})
+	d.UseMark(mark, nil)
+	listed := store.Do(t.Context(), d, store.Request{Op: store.List, Key: prefix, After: after, Limit: limit})
+	return listed.Objects, listed.Err
 }
 
 func TestAMessageNamesObjectsAsTheyAreStored(t *testing.T) {
@@ -80,7 +87,7 @@ func TestAListingShowsNoKeyThatAGetWouldMiss(t *testing.T) {
 			}
 		}
 		for i, after := range []string{"", keys[0], keys[1]} {
-			listed, err := (&markedBucket{bucket, mark, nil}).List(t.Context(), prefix, after, store.MaxListKeys)
+			listed, err := listMarked(t, bucket, mark, prefix, after, store.MaxListKeys)
 			if err != nil || !slices.EqualFunc(listed, keys[i:], func(o store.Object, key string) bool { return o.Key == key }) {
 				t.Errorf("%s after %q has %v, %v", prefix, after, listed, err)
 			}

@@ -86,12 +86,12 @@ func (m metrics) count(r store.Request, a store.Answer, took time.Duration) {
 
 func outcomeOf(err error) string {
 	switch {
-	case err == nil:
-		return "ok"
 	case errors.Is(err, store.ErrExists):
 		return "exists"
 	case errors.Is(err, store.ErrNotFound):
 		return "not_found"
+	case store.Decisive(err):
+		return "ok"
 	case errors.Is(err, store.ErrThrottled):
 		return "throttled"
 	case errors.Is(err, context.Canceled):

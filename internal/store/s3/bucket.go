@@ -4,7 +4,6 @@ package s3
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -41,7 +40,7 @@ type Bucket struct {
 	name      string
 	prefix    string
 	// These are what the proof has found out.
-	refusesChecksums, checksBodies atomic.Bool
+	refusedChecksum, tookChecksum, checksBodies atomic.Bool
 }
 
 // Options say how to reach a bucket. Each may be left out.
@@ -52,8 +51,8 @@ type Options struct {
 	Metrics  prometheus.Registerer
 }
 
-// Open sends unsigned requests to an endpoint for which there are no credentials. It may say for
-// itself that it wants some.
+// Open sends unsigned requests only to an endpoint for which no source of credentials is set up.
+// The endpoint may say for itself that it wants some.
 func Open(ctx context.Context, name, prefix string, opts Options) (store.Bucket, error) {
 	endpoint := opts.Endpoint
 	chain, err := newAWSChain(endpoint)
@@ -66,12 +65,14 @@ func Open(ctx context.Context, name, prefix string, opts Options) (store.Bucket,
 	}
 	b := &Bucket{transport: remote.NewTransport(tlsSettings(cfg), opts.Logger), name: name, prefix: prefix}
 
-	ctx, cancel := context.WithTimeout(ctx, chain.firstTimeout)
+	ctx, cancel := context.WithTimeout(ctx, chain.firstTimeout(cfg))
 	defer cancel()
 	switch first, err := cfg.Credentials.Retrieve(ctx); {
 	case err == nil:
 		b.renewer = newRenewer(first, chain.fetch, b.transport.Now, opts)
 		cfg.Credentials = b.renewer
+	case namesASource(cfg):
+		return nil, store.Misconfigured("cannot get credentials (%v): check the AWS_ variables and ~/.aws/config", err)
 	case endpoint == "":
 		return nil, store.Misconfigured("no credentials (%v): set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", err)
 	default:
@@ -157,32 +158,34 @@ func readBody(body io.Reader, length *int64) ([]byte, error) {
 	return data, err
 }
 
-// List follows continuation tokens, because S3 may cut a page short.
-func (b *Bucket) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
-	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.key(prefix)}
+// List asks for one page.
+func (b *Bucket) List(ctx context.Context, prefix, after string, limit int) (objects []store.Object, err error) {
+	if limit <= 0 {
+		return nil, nil
+	}
+	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.key(prefix), MaxKeys: new(int32(min(limit, store.MaxListKeys)))}
+	after, token, _ := store.ParseCursor(after)
 	if after != "" {
 		in.StartAfter = b.key(after)
 	}
-	var objects []store.Object
-	for len(objects) < limit {
-		in.MaxKeys = aws.Int32(int32(min(limit-len(objects), store.MaxListKeys)))
-		page, err := b.api.ListObjectsV2(ctx, &in)
-		if err != nil {
-			return nil, b.explain(err)
-		}
-		for _, o := range page.Contents {
-			key := strings.TrimPrefix(aws.ToString(o.Key), b.prefix)
-			objects = append(objects, store.Object{Key: key, Size: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified)})
-		}
-		if len(objects) >= limit || page.IsTruncated != nil && !*page.IsTruncated {
-			break
-		}
-		if token := aws.ToString(page.NextContinuationToken); token == "" || token == aws.ToString(in.ContinuationToken) {
-			return nil, fmt.Errorf("the listing of %s is incomplete", prefix)
-		}
-		in.ContinuationToken = page.NextContinuationToken
+	if token != "" {
+		in.ContinuationToken = &token
 	}
-	return objects[:min(len(objects), max(limit, 0))], nil
+	page, err := b.api.ListObjectsV2(ctx, &in)
+	if err != nil {
+		return nil, b.explain(err)
+	}
+	for _, o := range page.Contents[:min(len(page.Contents), limit)] {
+		after = strings.TrimPrefix(aws.ToString(o.Key), b.prefix)
+		objects = append(objects, store.Object{Key: after, Size: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified)})
+	}
+	if len(objects) == limit || page.IsTruncated != nil && !*page.IsTruncated {
+		return objects, nil
+	}
+	if next := aws.ToString(page.NextContinuationToken); next != "" && next != token {
+		return objects, &store.ShortPage{Cursor: store.Cursor(after, next)}
+	}
+	return nil, fmt.Errorf("the listing of %s is incomplete", prefix)
 }
 
 func (b *Bucket) Delete(ctx context.Context, keys []string) error {
@@ -199,10 +202,25 @@ func (b *Bucket) Delete(ctx context.Context, keys []string) error {
 	if err != nil {
 		return b.explain(err)
 	}
+	var left store.Undeleted
 	for _, e := range out.Errors {
-		if code := aws.ToString(e.Code); code != "NoSuchKey" {
-			return b.explain(&smithy.GenericAPIError{Code: code, Message: "deleting " + aws.ToString(e.Key)})
+		if aws.ToString(e.Code) == "NoSuchKey" {
+			continue
 		}
+		key := aws.ToString(e.Key)
+		if left.Err == nil {
+			left.Err = b.explain(&smithy.GenericAPIError{Code: aws.ToString(e.Code), Message: "deleting " + key + ": " + aws.ToString(e.Message)})
+		}
+		at := slices.Index(keys, strings.TrimPrefix(key, b.prefix))
+		if at < 0 {
+			return left.Err // so any key may be the one that is left
+		}
+		if !slices.Contains(left.At, at) {
+			left.At = append(left.At, at)
+		}
+	}
+	if left.Err != nil {
+		return &left
 	}
 	return nil
 }
@@ -214,57 +232,3 @@ func (b *Bucket) Clock() *remote.ClockCheck { return b.transport.Clock() }
 
 // CloseIdleConnections makes the next requests dial.
 func (b *Bucket) CloseIdleConnections() { b.transport.CloseIdleConnections() }
-
-// credentialCodes blame the credentials without a 403. The last is versitygw's.
-var credentialCodes = []string{"AccessDenied", "InvalidToken", "XAdminUserNotFound"}
-
-var expiredCodes = []string{"ExpiredToken", "TokenRefreshRequired"}
-
-// errSkewed passes: the SDK signs the next request by the date of this answer.
-var errSkewed = errors.New("this machine's clock is too far from the store's, which requests now go by")
-
-// explain turns the SDK's error into one of ours. Whatever it does not know, a 409 or a 404
-// that does not say NoSuchKey included, leaves the outcome unknown.
-func (b *Bucket) explain(err error) error {
-	var refusal smithy.APIError
-	if !errors.As(err, &refusal) {
-		return err
-	}
-	switch code, status := refusal.ErrorCode(), httpStatus(err); {
-	case status == http.StatusPreconditionFailed:
-		return store.ErrExists
-	case code == "NoSuchKey":
-		return store.ErrNotFound
-	case code == "SlowDown" || status == http.StatusTooManyRequests:
-		return store.ErrThrottled
-	case code == "NoSuchBucket" || code == "InvalidBucketName":
-		return store.Misconfigured("there is no bucket %q: create it, or correct --store", b.name)
-	case code == "AuthorizationHeaderMalformed" || status == http.StatusMovedPermanently:
-		return store.Misconfigured("bucket %q is not in region %s: set AWS_REGION to its region", b.name, b.api.Options().Region)
-	case code == "RequestTimeTooSkewed":
-		return errSkewed
-	case slices.Contains(expiredCodes, code):
-		if b.renewer != nil && b.renewer.refused(store.RetrySoon) {
-			return fmt.Errorf("the store answers %s, and new credentials have been asked for", code)
-		}
-		return store.Misconfigured("it answers %s: get a new AWS_SESSION_TOKEN, or use credentials that can be renewed", code)
-	case status == http.StatusForbidden || status == http.StatusUnauthorized || slices.Contains(credentialCodes, code):
-		if b.renewer != nil {
-			b.renewer.refused(store.RetryLater) // the key may have been rotated, or the session revoked
-		}
-		return store.Misconfigured("it answers %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
-			"and that they may put, get, list and delete in bucket %q", code, b.name)
-	case status == http.StatusNotImplemented:
-		return store.Misconfigured("it lacks a call that Driftlog needs (%s): use a store with conditional writes", refusal.ErrorMessage())
-	}
-	return err
-}
-
-// httpStatus is that of the answer which caused err, or zero.
-func httpStatus(err error) int {
-	var answered *smithyhttp.ResponseError
-	if errors.As(err, &answered) && answered.Response != nil && answered.Response.Response != nil {
-		return answered.HTTPStatusCode()
-	}
-	return 0
-}

@@ -4,12 +4,9 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 	"net/http"
 	"slices"
-
-	"github.com/aws/smithy-go"
 
 	"driftlog/internal/store"
 )
@@ -35,30 +32,47 @@ func checksumHeader(sum uint32) *string {
 
 func (b *Bucket) ChecksBodies() bool { return b.checksBodies.Load() }
 
+// refusesChecksums is false for good once the store has taken one, so a stray refusal turns nothing off.
+func (b *Bucket) refusesChecksums() bool { return b.refusedChecksum.Load() && !b.tookChecksum.Load() }
+
 func (b *Bucket) checksumOf(body [][]byte) *string {
-	if b.refusesChecksums.Load() {
+	if b.refusesChecksums() {
 		return nil
 	}
 	return checksumHeader(crc32c(body))
 }
 
-// PutIfAbsentOnTrial is PutIfAbsent for a store that may not know the header. Puts go without it
-// from then on only if the store objects to this one, and then decides the same without it.
+// offerChecksum puts with a checksum, whatever the store has said so far.
+func (b *Bucket) offerChecksum(ctx context.Context, key string, body [][]byte, ifNoneMatch *string) error {
+	err := b.put(ctx, key, body, ifNoneMatch, checksumHeader(crc32c(body)))
+	if err == nil {
+		b.tookChecksum.Store(true)
+	}
+	return err
+}
+
+// PutIfAbsentOnTrial is PutIfAbsent for a store that may not know the header. That counts as refused
+// if the store objects to this put, and then decides the same one without it.
 func (b *Bucket) PutIfAbsentOnTrial(ctx context.Context, key string, body [][]byte) error {
-	err := b.put(ctx, key, body, ifAbsent, checksumHeader(crc32c(body)))
+	err := b.offerChecksum(ctx, key, body, ifAbsent)
 	if !objects(err) || mismatched(err) {
 		return b.explain(err)
 	}
 	if err = b.explain(b.put(ctx, key, body, ifAbsent, nil)); store.Decisive(err) {
-		b.refusesChecksums.Store(true)
+		b.refusedChecksum.Store(true)
 	}
 	return err
 }
 
 // PutDamaged sends a body that does not match its checksum. It returns nil once it is known what the store does then.
+// A store that has only refused checksums is first offered one more, since it may have refused everything for a moment.
 func (b *Bucket) PutDamaged(ctx context.Context, key string, body [][]byte) error {
-	if b.refusesChecksums.Load() {
-		return nil
+	if b.refusesChecksums() {
+		if err := b.offerChecksum(ctx, key, body, nil); objects(err) && !mismatched(err) {
+			return nil
+		} else if err != nil {
+			return b.explain(err)
+		}
 	}
 	err := b.put(ctx, key, body, nil, checksumHeader(^crc32c(body)))
 	if err != nil && !objects(err) {
@@ -69,7 +83,7 @@ func (b *Bucket) PutDamaged(ctx context.Context, key string, body [][]byte) erro
 }
 
 // passingCodes come with a 400, and say nothing of the request's headers.
-var passingCodes = slices.Concat([]string{"RequestTimeout", "IncompleteBody", "AuthorizationHeaderMalformed"}, expiredCodes, credentialCodes)
+var passingCodes = slices.Concat([]string{"RequestTimeout", "IncompleteBody"}, regionCodes, expiredCodes, credentialCodes)
 
 // objects reports whether the store refuses a request for what it is.
 func objects(err error) bool {
@@ -80,11 +94,4 @@ func objects(err error) bool {
 // mismatched knows Amazon's word for a wrong checksum, and MinIO's.
 func mismatched(err error) bool {
 	return errorCode(err) == "BadDigest" || errorCode(err) == "XAmzContentChecksumMismatch"
-}
-
-func errorCode(err error) string {
-	if refusal, ok := errors.AsType[smithy.APIError](err); ok {
-		return refusal.ErrorCode()
-	}
-	return ""
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
 	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/smithy-go/logging"
@@ -27,21 +28,21 @@ const (
 // An awsChain finds the region and credentials in the usual places.
 type awsChain struct {
 	metadataService imds.ClientEnableState
-	firstTimeout    time.Duration
+	metadataTimeout time.Duration
 }
 
 func newAWSChain(endpoint string) (awsChain, error) {
 	if endpoint == "" {
-		return awsChain{firstTimeout: store.Patience}, nil
+		return awsChain{metadataTimeout: store.Patience}, nil
 	}
 	u, err := url.Parse(endpoint)
 	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return awsChain{}, store.Misconfigured("%q is no endpoint: pass --s3-endpoint http://HOST:PORT", endpoint)
 	}
 	if u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback() {
-		return awsChain{metadataService: imds.ClientDisabled, firstTimeout: store.Patience}, nil
+		return awsChain{metadataService: imds.ClientDisabled, metadataTimeout: store.Patience}, nil
 	}
-	return awsChain{firstTimeout: endpointCredentialsTimeout}, nil
+	return awsChain{metadataTimeout: endpointCredentialsTimeout}, nil
 }
 
 func (c awsChain) load(ctx context.Context) (aws.Config, error) {
@@ -53,6 +54,18 @@ func (c awsChain) load(ctx context.Context) (aws.Config, error) {
 		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = client }),
 		config.WithCredentialsCacheOptions(func(o *aws.CredentialsCacheOptions) { o.ExpiryWindow = 0 }))
 	return cfg, err
+}
+
+// namesASource reports whether the operator has set one up. If not, the chain ends at the metadata service.
+func namesASource(cfg aws.Config) bool {
+	return !aws.IsCredentialsProvider(cfg.Credentials, (*ec2rolecreds.Provider)(nil))
+}
+
+func (c awsChain) firstTimeout(cfg aws.Config) time.Duration {
+	if namesASource(cfg) {
+		return store.Patience
+	}
+	return c.metadataTimeout
 }
 
 // tlsSettings are those of the SDK's own client, which has read AWS_CA_BUNDLE.

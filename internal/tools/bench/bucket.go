@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -33,7 +34,8 @@ func (r *run) measureBucket(ctx context.Context, admin *kadm.Client) (*Bucket, e
 	dirs.Each(func(dir kadm.DescribedLogDir) { b.RetainedGB += float64(dir.Size()) / gigabyte })
 	for after := ""; ; {
 		page, err := r.Store.List(ctx, "", after, store.MaxListKeys)
-		if err != nil {
+		short, isShort := errors.AsType[*store.ShortPage](err)
+		if err != nil && !isShort {
 			return nil, fmt.Errorf("listing the bucket: %w", err)
 		}
 		for _, object := range page {
@@ -43,7 +45,9 @@ func (r *run) measureBucket(ctx context.Context, admin *kadm.Client) (*Bucket, e
 			}
 			kind.Count, kind.GB = kind.Count+1, kind.GB+float64(object.Size)/gigabyte
 		}
-		if len(page) < store.MaxListKeys {
+		if isShort {
+			after = short.Cursor
+		} else if len(page) < store.MaxListKeys {
 			return &b, nil
 		}
 	}
