@@ -75,6 +75,7 @@ typedef Txn { unsigned epoch : 3; unsigned phase : 3; unsigned wish : 2 }
 Txn txns[2];
 byte acked;  /* the set of writes */
 bool fenced; /* by a timeout or a new instance */
+bool starting; /* a new instance waits for the answer to InitProducerId */
 
 /* A TV1 producer that gave up on a batch uses its sequence again, as librdkafka does. */
 #define sequence_of(w) (w == SECOND -> 1 : (w == NEXT && txns[1].epoch == txns[0].epoch -> has(acked, FIRST) + has(acked, SECOND) : 0))
@@ -301,8 +302,15 @@ inline take_over_shard() {
 #define may_take_over (takeovers < TAKEOVERS)
 #define shard_has_zombie (takeovers > here(SHARED).term)
 
-/* Rule 7. An owner that has been replaced may say that it has heard, whatever its successor goes on to do. */
-#ifdef WITHOUT_RULE_7_LAST_TO_ENLIST
+/*
+ * Rule 7. EndTxn and InitProducerId are answered once the shard keeps no outcome, which is when every marker is committed.
+ * An earlier build answers EndTxn sooner: at once under TV2, and under TV1 when the parts' owners have heard the outcome.
+ * WITHOUT_RULE_7 does the same. So does EARLIER_BUILD, which checks that all promises but those of order hold beside such a node.
+ */
+bool keeps_outcome;
+
+/* An owner that has been replaced may say that it has heard, whatever its successor goes on to do. */
+#ifdef WITHOUT_LAST_TO_ENLIST
 #define zombie_may_answer(x) (here(x).term > 0)
 #else
 #define zombie_may_answer(x) (here(x).term > the_open(x).term)
@@ -310,10 +318,16 @@ inline take_over_shard() {
 
 #define has_heard(x) (open_part(x) == NONE || the_open(x).status == 0 || the_open(x).status == LISTED || zombie_may_answer(x))
 
-#if defined(TV2) || defined(WITHOUT_RULE_7)
-#define may_answer true
+#if defined(WITHOUT_RULE_7) || defined(EARLIER_BUILD)
+#define may_answer (is_tv2 || has_heard(SHARED) && has_heard(OTHER))
 #else
-#define may_answer (has_heard(SHARED) && has_heard(OTHER))
+#define may_answer (!keeps_outcome)
+#endif
+
+#if defined(WITHOUT_RULE_7_FOR_INIT) || defined(EARLIER_BUILD)
+#define may_answer_init true
+#else
+#define may_answer_init (!keeps_outcome)
 #endif
 
 /* ---- The group (KIP-447) ---- */
@@ -412,6 +426,22 @@ byte taken, pending, dropped; /* the sets of writes that are in a committed part
 /* Somebody will see to an open part: the shard has it on record, or its owner is still asking. */
 #define is_cared_for(x) (open_part(x) == NONE || the_open(x).status != 0 || !here(x).enlisted && has(the_open(x).asked, here(x).term))
 
+/*
+ * Order. Whoever asks a place is answered from what it has committed, which is all that a takeover keeps. The first transaction
+ * must be there whole once its commit is answered, and so must any of it that commits, once the second has begun.
+ */
+#define is_over (txns[0].phase == ANSWERED || txns[1].phase != UNBORN)
+
+inline check_order() {
+	k = 0; /* the set of writes that have a commit marker in the store */
+	for (j : SHARED .. OTHER) {
+		for (i : 0 .. here(j).stored - 1) {
+			k = k | (parts[entry(j, i).part].fate == COMMIT && entry(j, i).part != open_in_store(j) -> bit(entry(j, i).write) : 0)
+		}
+	}
+	assert(!(is_over && is_committed(0)) || (writes_of(0) & ~k) == 0)
+}
+
 inline check_promises() {
 	for (j : SHARED .. OTHER) {
 		for (i : 0 .. here(j).length - 1) {
@@ -433,6 +463,9 @@ inline check_promises() {
 	}
 	assert((dropped & ~(taken | pending)) == 0 || fenced || txns[0].wish == ABORT); /* a takeover aborts nothing */
 	assert(resumed == NONE || resumed == committed_offset);                         /* no input is processed twice */
+#ifndef EARLIER_BUILD
+	check_order();
+#endif
 #ifdef WITNESS_BOTH_COMMIT
 	assert(!(taken == (writes_of(0) | writes_of(1)) && here(SHARED).term == TAKEOVERS));
 #endif
@@ -479,6 +512,7 @@ inline forget_finished() {
 	for (i : here(SHARED).stored .. here(SHARED).length - 1) { j = j | bit(entry(SHARED, i).part) }
 #endif
 	j = j | (open_part(SHARED) == NONE -> 0 : bit(open_part(SHARED))) | (open_part(OTHER) == NONE -> 0 : bit(0));
+	keeps_outcome = false;
 	for_each_part(k) {
 		if
 		:: !has(j, k) ->
@@ -489,14 +523,23 @@ inline forget_finished() {
 #endif
 			parts[k].term = 0
 		:: else
-		fi
+		fi;
+		keeps_outcome = keeps_outcome || parts[k].status == COMMIT || parts[k].status == ABORT
 	}
+}
+
+inline answer_init() {
+	if
+	:: starting && may_answer_init -> starting = false; txns[1].phase = SENDING; txns[1].epoch = epoch
+	:: else
+	fi
 }
 
 inline finish_step() {
 	d_step {
 		hurry();
 		forget_finished();
+		answer_init();
 		renumber(to_shard);
 		renumber(to_group);
 		check_promises();
@@ -724,11 +767,6 @@ inline sweep(x) {
 	shut_out(x)
 }
 
-inline begin_second() {
-	txns[1].phase = SENDING;
-	txns[1].epoch = epoch
-}
-
 #define is_ready(t) (txns[t].phase == SENDING && (acked & writes_of(t)) == writes_of(t))
 
 active proctype Rest() {
@@ -746,8 +784,8 @@ active proctype Rest() {
 		:: d_step { txns[1].phase == RECORDED && may_answer -> txns[1].phase = ANSWERED }
 		:: d_step { txns[0].phase == ENDING && !to_shard.was_abandoned -> abandon(to_shard) }
 		:: d_step { has_late(to_shard) && hears_late_end -> to_shard.abandoned = 0; serve_end(0) }
-		:: d_step { is_idle -> txns[1].phase = SENDING; txns[1].epoch = txns[0].epoch + is_tv2 }
-		:: d_step { txns[1].phase == UNBORN -> fenced = true; end_txn(ABORT, true); begin_second() } /* InitProducerId */
+		:: d_step { is_idle && !starting -> txns[1].phase = SENDING; txns[1].epoch = txns[0].epoch + is_tv2 }
+		:: d_step { txns[1].phase == UNBORN && !starting -> fenced = true; starting = true; end_txn(ABORT, true) } /* InitProducerId */
 #ifdef WITHOUT_RULE_2_CONFIRMING_ENDS
 		/* To a zombie that has seen none of its parts, the second EndTxn looks like the first one again. */
 		:: d_step { txns[1].phase == ENDING && txns[0].wish == COMMIT && shard_has_zombie -> txns[1].phase = ANSWERED }

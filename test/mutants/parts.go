@@ -59,8 +59,8 @@ var partMutants = []mutant{
 	},
 	{
 		name: "parts: call one closed before its marker is committed", file: "log/lane/parts_messages.go",
-		text: "o.say(m.Answer(part.Heard, term))\n\t\to.sayConfirmed(",
-		with: "o.say(m.Answer(part.Heard, term))\n\t\to.say(",
+		text: "}\n\t\to.sayConfirmed(",
+		with: "}\n\t\to.say(",
 	},
 	{
 		name: "parts: take a swept producer's old connections", file: "log/lane/parts.go",

@@ -29,8 +29,8 @@ var transactionMutants = []mutant{
 	},
 	{
 		name: "transactions, rule 2: answer EndTxn from memory", file: "coordinator/transaction/machine.go",
-		text: "return stored && t.allParts(done)",
-		with: "return (stored || t.last == committed) && t.allParts(done)",
+		text: "return stored && t.marked()",
+		with: "return (stored || t.last == committed) && t.marked()",
 	},
 	{
 		name: "transactions, rule 2: answer any request before its records are committed", file: "coordinator/transaction/machine.go",
@@ -63,9 +63,9 @@ var transactionMutants = []mutant{
 		with: "false",
 	},
 	{
-		name: "transactions, rule 6: forget an outcome once it is heard", file: "coordinator/transaction/parts.go",
-		text: "e.heard = true",
-		with: "t.forget(e)",
+		name: "transactions, rule 6: forget an outcome once it is sent", file: "coordinator/transaction/parts.go",
+		text: "e.due = m.now + part.Retry",
+		with: "if e.due = m.now + part.Retry; e.outcome != undecided {\n\t\t\tdelete(t.parts, e.name)\n\t\t}",
 	},
 	{
 		name: "transactions, rule 6: give a group's parts the names of an earlier owner's", file: "coordinator/group/parts.go",
@@ -79,8 +79,8 @@ var transactionMutants = []mutant{
 	},
 	{
 		name: "transactions, rule 6: say that a group's part is closed before that is committed", file: "coordinator/group/parts.go",
-		text: "ps.send(message.Answer(part.Heard, ps.term))",
-		with: "ps.send(message.Answer(part.Closed, ps.term))",
+		text: "}\n\t\tconfirmed(part.Closed)",
+		with: "}\n\t\tps.send(message.Answer(part.Closed, ps.term))",
 	},
 	{
 		name: "transactions, rule 6: let a new owner take a committed part for an open one", file: "coordinator/transaction/records.go",
@@ -88,14 +88,19 @@ var transactionMutants = []mutant{
 		with: "case false:",
 	},
 	{
-		name: "transactions, rule 7: answer EndTxn before the parts' owners have heard", file: "coordinator/transaction/requests.go",
-		text: "e.outcome == undecided || e.heard",
-		with: "true",
+		name: "transactions, rule 7: answer before the markers are committed", file: "coordinator/transaction/machine.go",
+		text: "return stored && t.marked()",
+		with: "return stored",
 	},
 	{
-		name: "transactions, rule 7: count a zombie's having heard", file: "coordinator/transaction/parts.go",
-		text: " && message.Term >= e.term",
-		with: "",
+		name: "transactions, rule 7: under KIP-890, answer EndTxn on its record alone", file: "coordinator/transaction/requests.go",
+		text: "\t\tt.answerOnceMarked(ticket)",
+		with: "\t\tm.state.Reply(shard.Reply{Ticket: ticket, Answer: t.current})",
+	},
+	{
+		name: "transactions, rule 7: answer a repeated EndTxn on its record alone", file: "coordinator/transaction/requests.go",
+		text: "}\n\tt.answerOnceMarked(ticket)",
+		with: "}\n\tt.machine.state.Reply(shard.Reply{Ticket: ticket, Answer: t.current})",
 	},
 	{
 		name: "transactions, rule 8: take EndTxn from an old connection", file: "coordinator/transaction/requests.go",

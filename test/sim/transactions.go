@@ -279,7 +279,7 @@ func (n *node) hangUpOn(producerID int64) {
 	}
 }
 
-var kindNames = []string{"", "Enlist", "Enlisted", "Commit", "Abort", "Heard", "Closed", "Check", "Open", "Sweep", "Swept"}
+var kindNames = []string{"", "Enlist", "Enlisted", "Commit", "Abort", "", "Closed", "Check", "Open", "Sweep", "Swept"}
 
 func (n *node) hear(m part.Message) {
 	n.tracef("%v hears %s of %+v, for %+v, in term %d; fenced: %v", n, kindNames[m.Kind], m.Part, m.Producer, m.Term, m.Fenced)

@@ -130,10 +130,10 @@ func (j *job) watchOffset() {
 		if n.listening() && n.shards.IsOpen(format.ShardOf(j.name)) {
 			j.ask(n, func() {
 				atLeast := in.end
-				commits, err := answerOf(n, n.groups.Fetch(j.fetchRequest(in, stable)))
 				if !stable {
-					atLeast = 0
+					atLeast = in.answered
 				}
+				commits, err := answerOf(n, n.groups.Fetch(j.fetchRequest(in, stable)))
 				if err == nil && (len(commits) == 0 || !commits[0].Unstable) {
 					j.judgeOffset(n.name, in, commits, atLeast)
 				}
@@ -200,6 +200,11 @@ func (k *worker) init() bool {
 			k.failf("forbidden error: %s cannot go on from epoch %v: %v", k.id.name, from, err)
 		}
 		return false
+	}
+	for _, x := range k.transactions.txns {
+		if x.epoch.ProducerID == answer.ProducerID && x.epoch.Number < answer.Number {
+			k.judgeOver(x, "InitProducerId has given a later epoch")
+		}
 	}
 	k.note(epochResumed, from != transaction.NoEpoch)
 	k.inits = answer.inits
@@ -593,7 +598,9 @@ func (k *worker) serveEnd(n *node, origin *deputy.Origin, x *txn) func() (transa
 			n.note(lateEndAnswered, late)
 			n.note(endRepeated, x.ends > 0)
 			x.ends++
-			n.settle(x, x.wish, fmt.Sprintf("%v answers its EndTxn", n))
+			evidence := fmt.Sprintf("%v answers its EndTxn", n)
+			n.settle(x, x.wish, evidence)
+			n.judgeOver(x, evidence)
 		}
 		return next, err
 	}

@@ -101,6 +101,8 @@ type input struct {
 	// consumed are the transactions that have committed offsets of it, and end the greatest of those.
 	consumed []*txn
 	end      int64
+	// answered is the greatest whose EndTxn has succeeded. Not even an OffsetFetch that asks for no stable offset may give less.
+	answered int64
 }
 
 func (l *ledger) openPart(p format.Partition, producer int64) *truePart {
@@ -144,6 +146,18 @@ func (w *world) settle(x *txn, f fate, evidence string) {
 		}
 	}
 	x.input.consumed, x.input.end = append(x.input.consumed, x), max(x.input.end, x.to)
+}
+
+// judgeOver is for a transaction whose successor has been let begin. No takeover may be able to forget a marker of it.
+func (w *world) judgeOver(x *txn, evidence string) {
+	for _, b := range x.writes {
+		if b.acked && !w.truth.catalog.Deleted(b.partition.Topic) && (b.part == nil || b.part.fate == undecided) {
+			w.failf("early answer: %s, but the store has no marker for %v", evidence, b)
+		}
+	}
+	if x.input != nil && x.fate == committed {
+		x.input.answered = max(x.input.answered, x.to)
+	}
 }
 
 // appendTransactional is [truth.append] for a transaction's batch or marker.
@@ -326,7 +340,7 @@ func (w *world) judgeOffset(source string, in *input, commits []group.Commit, at
 		}
 	}
 	if offset < atLeast && !w.truth.catalog.Deleted(in.partition.Topic) {
-		w.failf("lost commit: %s gives the stable offset %d of %v, after %d was committed", source, offset, in.partition, atLeast)
+		w.failf("lost commit: %s gives the offset %d of %v, after %d was committed", source, offset, in.partition, atLeast)
 	}
 	return offset
 }

@@ -145,7 +145,6 @@ func (m *machine) hearOfPart(message part.Message) {
 		} else if p != nil {
 			p.close(message.Kind == part.Commit, kerr.UnknownProducerID)
 		}
-		ps.send(message.Answer(part.Heard, ps.term))
 		confirmed(part.Closed)
 	case part.Check:
 		if p != nil {

@@ -57,7 +57,7 @@ func (r *rig) say(kind part.Kind, about part.Message) {
 func (r *rig) end(outcome part.Kind, about part.Message) {
 	r.t.Helper()
 	r.say(outcome, about)
-	r.wantSent(part.Heard)
+	r.wantSent()
 	r.chain.finishAll()
 	r.wantSent(part.Closed)
 }
@@ -152,7 +152,7 @@ func TestANewOwnerEnlistsAnInheritedPartAndAddsNothingUntilAnswered(t *testing.T
 	w := r.newWriter(1)
 	old := w.pended(5)
 	r.say(part.Commit, old) // whose marker is lost
-	r.wantSent(part.Heard)
+	r.wantSent()
 	zombie, sealed := r.takeOver()
 	zombie.Hear(testShard, old.Answer(part.Check, 0))
 	sealed.finishAll()

@@ -7,11 +7,12 @@
 //     A part that has been refused while it was open is never enlisted. So a zombie can be late, but not wrong.
 //   - An abort that the producer did not ask for raises the epoch, in the same record.
 //   - An outcome names its part, and is kept and repeated until that part's marker is committed.
+//   - A transaction is over only when all its markers are committed. Until then EndTxn and InitProducerId
+//     are not answered, and nothing is added to the id's next transaction.
 //
 // Under KIP-890 each transaction has an epoch of its own, and that is enough. Before it, consecutive
-// transactions look alike, and three more rules keep a late request of one out of the next:
+// transactions look alike, and two more rules keep a late request of one out of the next:
 //
-//   - EndTxn is answered once each part's owner has heard the outcome.
 //   - EndTxn must come on the connection that carried the last one, or on one that was made since.
 //   - After an abort, nothing is enlisted from a place until that has been swept.
 //

@@ -287,10 +287,11 @@ func (t *id) wait(w *waiter) {
 	t.wakeAt(w.sweepAt)
 }
 
-// answerOnce answers when all that has been recorded so far is committed, and every part meets a condition.
-func (t *id) answerOnce(ticket shard.Ticket, answer any, done func(*enlistment) bool) {
+// answerOnceMarked gives a producer the current epoch, and with it leave to begin a transaction. That waits until all that has been
+// recorded so far is committed, and so is every marker. A takeover can forget a marker until then, and readers would miss its transaction.
+func (t *id) answerOnceMarked(ticket shard.Ticket) {
 	var stored bool
-	t.wait(&waiter{ticket: ticket, answer: answer, ready: func() bool { return stored && t.allParts(done) }})
+	t.wait(&waiter{ticket: ticket, answer: t.current, ready: func() bool { return stored && t.marked() }})
 	t.machine.state.Afterwards(func() {
 		stored = true
 		t.settle()

@@ -23,8 +23,9 @@ func TestAnEndMayBeRepeatedAtAnyVersionAndNotReversed(t *testing.T) {
 	r := newRig(t)
 	p := r.start()
 	r.enlist(p, a)
-	next := answer(r, r.endEpoch(p, commit))
+	ended := r.endEpoch(p, commit)
 	r.finish(part.Commit, p, a)
+	next := answer(r, ended)
 	r.enlist(next, b)
 	r.takeOver()
 	wantEqual(r, answer(r, r.endEpoch(p, commit)), next)
@@ -375,10 +376,10 @@ func TestEveryRequestGetsThroughADeputy(t *testing.T) {
 	var listings []Listing
 	through(16, InitRequest{ID: ledger, Timeout: timeout, From: NoEpoch, Spare: 7}, &p)
 	through(17, AddRequest{ID: ledger, From: p, Places: []part.Place{a.Place, {Group: "\xff"}}}, &struct{}{})
-	r.enlist(p, a)
 	through(18, EndRequest{ID: ledger, From: p, Commit: true, OwnEpoch: true}, &next)
+	r.enlist(next, a)
 	through(19, DescribeRequest{ledger}, &description)
-	through(20, ListRequest{States: []string{"PrepareCommit"}, ProducerIDs: []int64{7}}, &listings)
+	through(20, ListRequest{States: []string{"Ongoing"}, ProducerIDs: []int64{7}}, &listings)
 	if next != (Epoch{7, 1}) || description.Timeout != timeout || len(description.Partitions) != 1 || len(listings) != 1 || listings[0] != description.Listing {
 		t.Errorf("%+v, %+v and %+v", next, description, listings)
 	}

@@ -24,8 +24,8 @@ type enlistment struct {
 	// ran is how much of its timeout has surely passed, as counted by owners that lacked the store's time.
 	ran time.Duration
 
-	// The rest is this owner's. stored says that term is committed, and heard that an owner of that term or later knows the outcome.
-	stored, heard bool
+	// The rest is this owner's. stored says that term is committed.
+	stored bool
 	// due is when it times out, and then when to say something again. It is never while its outcome is not committed.
 	due time.Duration
 	// checked says that it has timed out.
@@ -52,9 +52,6 @@ func (m *machine) hear(message part.Message) {
 	case kind == part.Swept && t != nil:
 		t.noteSwept(message)
 	case e == nil:
-	case kind == part.Heard && e.outcome != undecided && message.Term >= e.term:
-		e.heard = true
-		t.settle()
 	case kind == part.Closed:
 		t.forget(e)
 	case kind == part.Open && e.outcome == undecided && e.checked:
@@ -77,6 +74,9 @@ func (m *machine) enlist(t *id, message part.Message) {
 		t.nonce = m.random.Uint64() // a sweep that is under way may have passed before this part opened
 		m.refuse(message, false)
 		return
+	}
+	if !t.marked() {
+		return // its producer has not waited for the last transaction to end, and its owner will ask again
 	}
 	e := &enlistment{name: message.Part, epoch: from, serial: t.serial, term: message.Term, due: m.now + t.timeout}
 	if e.since = max(m.date().UnixMilli(), 0); !m.hasRoom(t.name, m.state.Growth(t.partKey(e.name), encodePart(e))) {

@@ -58,7 +58,7 @@ func (r InitRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) e
 	}
 	t.rollOver(r.Spare)
 	t.save()
-	t.answerOnce(ticket, t.current, func(e *enlistment) bool { return e.outcome == undecided })
+	t.answerOnceMarked(ticket)
 	return nil
 }
 
@@ -79,6 +79,9 @@ func (r AddRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) er
 	t := m.ids[r.ID]
 	if err := t.admit(r.From); err != nil {
 		return err
+	}
+	if !t.marked() {
+		return kerr.ConcurrentTransactions
 	}
 	t.quiet = false
 	rest := r.Places // so that each answer to a sweep does not go through them all
@@ -110,7 +113,7 @@ func (t *id) admit(from Epoch) error {
 	return nil
 }
 
-// An EndRequest commits or aborts. Its answer is the Epoch in which to go on.
+// An EndRequest commits or aborts. Its answer is the Epoch in which to go on, and comes once the markers are committed.
 type EndRequest struct {
 	ID     string
 	From   Epoch
@@ -144,7 +147,7 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		t.raiseEpoch()
 		t.rollOver(r.Spare)
 		t.save()
-		m.state.Reply(shard.Reply{Ticket: ticket, Answer: t.current})
+		t.answerOnceMarked(ticket)
 		return nil
 	case !r.SentOnce && !t.gate.Pass(on, m.config.Now()):
 		return deputy.ErrOldConnection
@@ -156,8 +159,7 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		t.tainted = true
 	}
 	t.save()
-	// The next transaction's first batch would join a part that is still open.
-	t.answerOnce(ticket, t.current, func(e *enlistment) bool { return e.outcome == undecided || e.heard })
+	t.answerOnceMarked(ticket)
 	return nil
 }
 
@@ -168,11 +170,13 @@ func (r EndRequest) repeat(t *id, ticket shard.Ticket, wish outcome) error {
 		return kerr.ProducerFenced
 	case t.last != fenced && t.last != wish:
 		return kerr.InvalidTxnState
+	case t.machine.overworked(t):
+		return kerr.CoordinatorLoadInProgress
 	case r.NeedsSpare():
 		t.rollOver(r.Spare)
 		t.save()
 	}
-	t.machine.state.Reply(shard.Reply{Ticket: ticket, Answer: t.current})
+	t.answerOnceMarked(ticket)
 	return nil
 }
 
@@ -184,6 +188,11 @@ func (t *id) reverses(wish outcome) bool {
 
 func (t *id) open() bool {
 	return !t.allParts(func(e *enlistment) bool { return e.outcome != undecided })
+}
+
+// marked reports whether every transaction that has ended has all its markers committed.
+func (t *id) marked() bool {
+	return t.allParts(func(e *enlistment) bool { return e.outcome == undecided })
 }
 
 // end decides the transaction. The caller saves the id, and that record is the commit.

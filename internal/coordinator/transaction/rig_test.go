@@ -211,7 +211,6 @@ func (r *rig) finish(kind part.Kind, from Epoch, parts ...part.Name) {
 	r.t.Helper()
 	r.chain.flush()
 	r.wantSent(kind, parts...)
-	r.say(part.Heard, from, parts...)
 	r.say(part.Closed, from, parts...)
 	r.chain.flush()
 }

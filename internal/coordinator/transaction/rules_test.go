@@ -1,12 +1,15 @@
 package transaction
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
 	"driftlog/internal/log/part"
 	"driftlog/internal/store"
@@ -44,15 +47,17 @@ func TestAnOutcomeIsToldOnlyOnceItIsCommitted(t *testing.T) {
 	wantEqual(r, r.state(), "Ongoing")
 }
 
-func TestACommitIsOneRecordAndUnderKIP890WaitsForNobody(t *testing.T) {
+func TestACommitIsOneRecord(t *testing.T) {
 	r := newRig(t)
 	p := r.start()
 	r.enlist(p, a, b)
 	before := string(r.stored[(&id{name: ledger}).partKey(a)])
-	wantEqual(r, answer(r, r.endEpoch(p, commit)), Epoch{p.ProducerID, 1})
+	ended := r.endEpoch(p, commit)
+	r.chain.flush()
 	wantEqual(r, string(r.stored[(&id{name: ledger}).partKey(a)]), before)
 	wantEqual(r, r.state(), "PrepareCommit")
 	r.finish(part.Commit, p, a, b)
+	wantEqual(r, answer(r, ended), Epoch{p.ProducerID, 1})
 	wantEqual(r, r.state(), "CompleteCommit")
 	wantEqual(r, len(r.stored), 1)
 }
@@ -85,18 +90,16 @@ func TestAnOutcomeIsRepeatedByEveryOwnerUntilItsMarkerIsCommitted(t *testing.T) 
 		r := newRig(t)
 		p := r.start()
 		r.enlist(p, a, b)
-		next := answer(r, r.endEpoch(p, wish))
+		r.endEpoch(p, wish)
+		r.chain.flush()
 		r.wantSent(kind, a, b)
-		r.say(part.Heard, p, a, b)
 		r.say(part.Closed, p, a)
 		r.pass(part.Retry)
 		r.wantSent(kind, b)
 
 		// The next transaction's outcome is the other, and is not this part's.
-		later := partAt(0, 5)
-		r.enlist(next, later)
-		answer(r, r.endEpoch(next, !wish))
-		r.finish(part.Commit+part.Abort-kind, next, later)
+		r.endEpoch(Epoch{p.ProducerID, 1}, !wish)
+		r.chain.flush()
 		r.takeOver()
 		r.wantSent(kind, b)
 		r.Hear(home, message(part.Enlist, p, b, 2))
@@ -252,8 +255,6 @@ func TestANewProducerFencesAndWaitsForTheMarkers(t *testing.T) {
 	started := r.init(NoEpoch)
 	r.chain.flush()
 	wantEqual(r, r.wantSent(part.Abort, a)[0].Fenced, true)
-	r.say(part.Heard, old, a)
-	r.chain.flush()
 	wantReady(r, started, false)
 	r.say(part.Closed, old, a)
 	wantEqual(r, answer(r, started), Epoch{old.ProducerID, 1})
@@ -263,33 +264,58 @@ func TestANewProducerFencesAndWaitsForTheMarkers(t *testing.T) {
 	wantRefusal(r, r.init(old), kerr.ProducerFenced)
 }
 
-func TestBeforeKIP890AnEndWaitsUntilTheLastOwnersHaveHeard(t *testing.T) {
-	r := newRig(t)
-	p := r.start()
-	r.enlist(p, a, b)
-	r.Hear(home, message(part.Enlist, p, b, 2), message(part.Enlist, p, b, 1))
-	r.chain.flush()
-	r.takeOver()
-	r.connect()
-	r.sent = nil
+// eachEnd runs a test for a commit and an abort under both protocols. The transaction has parts a and b, whose owners have been told.
+func eachEnd(t *testing.T, test func(r *rig, p Epoch, ended shard.Pending[Epoch], repeat func() shard.Pending[Epoch])) {
+	for protocol, end := range map[string]func(*rig, Epoch, bool) shard.Pending[Epoch]{"TV1": (*rig).end, "TV2": (*rig).endEpoch} {
+		for kind, wish := range map[part.Kind]bool{part.Commit: commit, part.Abort: abort} {
+			t.Run(fmt.Sprintf("%s, commit %v", protocol, wish), func(t *testing.T) {
+				r := newRig(t)
+				p := r.start()
+				r.enlist(p, a, b)
+				ended := end(r, p, wish)
+				r.chain.flush()
+				r.wantSent(kind, a, b)
+				test(r, p, ended, func() shard.Pending[Epoch] { return end(r, p, wish) })
+			})
+		}
+	}
+}
 
-	ended := r.end(p, commit)
-	r.chain.flush()
-	r.wantSent(part.Commit, a, b)
-	r.say(part.Heard, p, a, b) // b's is a zombie's
-	r.chain.flush()
-	wantReady(r, ended, false)
-	r.Hear(home, message(part.Heard, p, b, 2))
-	wantReady(r, ended, true) // with no further word from the store
+func TestAnEndAndItsRepeatsWaitUntilEveryMarkerIsCommitted(t *testing.T) {
+	const drafted part.Kind = 5 // as earlier builds say
+	eachEnd(t, func(r *rig, p Epoch, ended shard.Pending[Epoch], repeat func() shard.Pending[Epoch]) {
+		r.say(drafted, p, a, b)
+		r.say(part.Closed, p, a)
+		r.chain.flush()
+		wantReady(r, ended, false)
+		r.pass(maxWait)
+		wantRefusal(r, ended, kerr.ConcurrentTransactions)
 
-	// A new owner does not know who has heard.
-	r.takeOver()
-	r.connect()
-	again := r.end(p, commit)
-	r.chain.flush()
-	wantReady(r, again, false)
-	r.pass(maxWait)
-	wantRefusal(r, again, kerr.ConcurrentTransactions)
+		r.takeOver()
+		r.connect()
+		again := repeat()
+		r.chain.flush()
+		wantReady(r, again, false)
+		r.say(part.Closed, p, b)
+		wantReady(r, again, true) // with no further word from the store
+		answer(r, again)
+	})
+}
+
+// Its producer may have given up on EndTxn, or have had an answer from an earlier build.
+func TestNoTransactionBeginsUntilTheLastOnesMarkersAreCommitted(t *testing.T) {
+	eachEnd(t, func(r *rig, p Epoch, _ shard.Pending[Epoch], _ func() shard.Pending[Epoch]) {
+		r.takeOver()
+		r.sent = nil
+		next, later := answer(r, r.Describe(DescribeRequest{ledger})).Epoch, partAt(0, 5)
+		r.say(part.Closed, p, a)
+		r.say(part.Enlist, next, later)
+		wantRefusal(r, r.add(next, later), kerr.ConcurrentTransactions)
+		wantEqual(r, slices.ContainsFunc(r.sent, func(m part.Message) bool { return m.Kind == part.Enlisted }), false)
+
+		r.say(part.Closed, p, b)
+		answer(r, r.add(next))
+	})
 }
 
 func TestAZombieAnswersNoEnd(t *testing.T) {

@@ -3,6 +3,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"time"
@@ -67,15 +68,15 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 const maxRepeats = 4
 
 // replyAfterRepeats is replyWhenStored for a request that its client sends only once. If the shard's owner changes under it,
-// the node asks again, as any other client would. The request must be a barrier, so that nothing overtakes it meanwhile.
+// or its markers are late, the node asks again, as any other client would. The request must be a barrier, so that nothing overtakes it meanwhile.
 func replyAfterRepeats[Answer any](c *call, attempt func() shard.Pending[Answer], respond func(Answer, error) kmsg.Response) {
 	first := attempt()
 	c.RaiseCharge(c.Charged() + goroutineBytes)
 	go func() {
-		ctx, cancel := c.conn.storeContext()
+		ctx, cancel := context.WithTimeout(c.conn.ctx, (1+maxRepeats)*timing.Request)
 		defer cancel()
 		answer, err := first.Wait(ctx)
-		for i := 0; i < maxRepeats && errors.Is(err, kerr.NotCoordinator) && !c.permit.Refused() && ctx.Err() == nil; i++ {
+		for i := 0; i < maxRepeats && (errors.Is(err, kerr.NotCoordinator) || errors.Is(err, kerr.ConcurrentTransactions)) && !c.permit.Refused() && ctx.Err() == nil; i++ {
 			time.Sleep(timing.Tick)
 			answer, err = attempt().Wait(ctx)
 		}

@@ -96,6 +96,29 @@ func TestANodeRepeatsKafkaJSsCommitIfTheCoordinatorChangesUnderIt(t *testing.T) 
 	}
 }
 
+func TestKafkaJSsCommitOutlastsALateMarker(t *testing.T) {
+	for clientID, want := range map[string]*kerr.Error{"kafkajs": nil, "one-that-repeats": kerr.ConcurrentTransactions} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			p, c := s.dial().addOffsets(), s.dial()
+			say := func(kind part.Kind) {
+				m := part.Message{Kind: kind, Producer: p, Part: part.Name{Place: part.Place{Group: "readers"}, Opened: 1}, Term: 1}
+				shard, _ := m.Shard()
+				s.groups.transactions.Hear(shard, m)
+			}
+			say(part.Enlist)
+			end := &kmsg.EndTxnRequest{Version: 1, TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch, Commit: true}
+			c.sent++
+			c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, end, c.sent))
+			for range 2 * timing.Request / timing.Tick {
+				time.Sleep(timing.Tick)
+				s.groups.Tick(timing.Tick)
+			}
+			say(part.Closed)
+			expectCode(t, clientID, receive[*kmsg.EndTxnResponse](c, end).ErrorCode, want)
+		})
+	}
+}
+
 func (c *rawClient) end(p part.Producer, version int16, commit bool) *kmsg.EndTxnResponse {
 	return ask[*kmsg.EndTxnResponse](c, &kmsg.EndTxnRequest{Version: version, TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch, Commit: commit})
 }

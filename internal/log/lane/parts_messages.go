@@ -30,7 +30,6 @@ func (o *Owner) Hear(m part.Message) {
 			}
 			o.closePart(c, p, m.Kind == part.Commit, refusal)
 		}
-		o.say(m.Answer(part.Heard, term))
 		o.sayConfirmed(m.Answer(part.Closed, term))
 	case part.Check:
 		if named {

@@ -222,14 +222,13 @@ func TestAnOutcomeClosesOnlyThePartThatItNames(t *testing.T) {
 	s.wantStable(owner, 2)
 }
 
-func TestAnOutcomeIsHeardAtOnceAndClosedOnlyWhenItsMarkerIsCommitted(t *testing.T) {
+func TestAPartIsClosedOnlyWhenItsMarkerIsCommitted(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
 	enlist := owner.begun()
 	for range 3 {
 		owner.tell(part.Commit, enlist)
 	}
-	owner.wantSaid(part.Heard)
 	put := owner.tick()
 	owner.wantUnsaid(part.Closed)
 	s.wantStable(owner, 0)
@@ -330,7 +329,7 @@ func TestAFrozenPartitionTakesNoMarker(t *testing.T) {
 	owner := s.found()
 	enlist := owner.begun()
 	owner.release(1, func() { owner.tell(part.Commit, enlist) })
-	owner.wantUnsaid(part.Heard)
+	owner.wantUnsaid(part.Closed)
 }
 
 func TestAnEnlistmentIsAskedForUntilItIsAnsweredButNoBatchWaitsForEver(t *testing.T) {

@@ -10,8 +10,7 @@
 //	  |------- Enlist --------->|   as the part's first batch is drafted, and again from each new owner
 //	  |<------ Enlisted --------|   once that is committed
 //	  |<--- Commit or Abort ----|   once the outcome is committed, or the refusal is confirmed
-//	  |------- Heard ---------->|   as the marker is drafted
-//	  |------- Closed --------->|   once it is committed
+//	  |------- Closed --------->|   once the marker is committed
 package part
 
 import (
@@ -72,11 +71,11 @@ const (
 	Enlist Kind = iota + 1
 	// Enlisted has the Term of the Enlist that it answers, and means nothing to any other owner.
 	Enlisted
-	// Commit and Abort are a part's outcome. Each is answered with Heard and then Closed, even if the part is not open.
+	// Commit and Abort are a part's outcome. Each is answered with Closed, even if the part is not open.
 	Commit
 	Abort
-	// Heard says that the owner of that Term adds nothing more to the part. It waits for nothing.
-	Heard
+	// Earlier builds send this number as they draft a marker. It is ignored, and they take Closed in its place.
+	_
 	// Closed says that the part is not open and never will be: its marker is committed, or it never landed.
 	// It waits until all that the owner has drafted is committed, and its lane is confirmed.
 	Closed
@@ -97,7 +96,7 @@ const (
 
 // ToShard reports whether a message is for the shard of its transactional id. The others are for the owner of Part.Place.
 func (k Kind) ToShard() bool {
-	return k == Enlist || k == Heard || k == Closed || k == Open || k == Swept
+	return k == Enlist || k == Closed || k == Open || k == Swept
 }
 
 // A Message is comparable, and shares no memory.
@@ -106,7 +105,7 @@ type Message struct {
 	// Producer is the one that opened the part, with the epoch that it had then.
 	Producer Producer
 	Part     Name
-	// Term is the sender's in Enlist and Heard.
+	// Term is the sender's in Enlist.
 	Term Term
 	// Fenced, in Abort, says that the producer's epoch is over.
 	Fenced bool
