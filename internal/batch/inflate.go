@@ -100,7 +100,7 @@ type inflater struct {
 	gzip       gzip.Reader
 	snappy     snappyReader
 	lz4        *lz4.Reader
-	zstd       *zstd.Decoder
+	zstd       *zstdReader
 	records    recordReader
 	buffer     [inflateBufferBytes]byte
 }
@@ -126,13 +126,11 @@ func (in *inflater) open(codec Codec, data []byte) (_ io.Reader, err error) {
 		return in.lz4, nil
 	case Zstd:
 		if in.zstd == nil {
-			in.zstd, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true),
-				zstd.WithDecoderMaxWindow(uint64(in.maxBytes)))
-			if err != nil {
+			if in.zstd, err = newZstdReader(in.maxBytes); err != nil {
 				return nil, err
 			}
 		}
-		return in.zstd, in.zstd.Reset(&in.compressed)
+		return in.zstd, in.zstd.reset(data)
 	}
 	return nil, fmt.Errorf("codec %d is not known", codec)
 }
@@ -147,6 +145,9 @@ func isPortableLZ4(data []byte) bool {
 func (in *inflater) forget() {
 	in.compressed.Reset(nil)
 	in.snappy.reset(nil, 0)
+	if in.zstd != nil {
+		in.zstd.frames.rest = nil
+	}
 }
 
 // Java's snappy library puts this and two version numbers before blocks that each start with
