@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"syscall"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/textio"
 )
 
 // securityFlags say how a client reaches a cluster that has TLS or authentication.
@@ -65,7 +65,7 @@ func (f *securityFlags) tlsConfig() (config *tls.Config, err error) {
 		}
 	}
 	if f.cert != "" {
-		pair, err := tls.LoadX509KeyPair(f.cert, cmp.Or(f.key, f.cert))
+		pair, err := textio.LoadKeyPair(f.cert, cmp.Or(f.key, f.cert))
 		if err != nil {
 			return nil, fmt.Errorf("--client-cert: %w", err)
 		}
@@ -81,7 +81,7 @@ func (f *securityFlags) saslMechanism() (sasl.Mechanism, error) {
 	}
 	password := f.password
 	if f.passwordFile != "" {
-		text, err := os.ReadFile(f.passwordFile)
+		text, err := textio.ReadFile(f.passwordFile)
 		if err != nil {
 			return nil, err
 		}

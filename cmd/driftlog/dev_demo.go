@@ -13,8 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
+	"driftlog/internal/textio"
 	"driftlog/internal/tools/demo"
 	"driftlog/internal/tools/localcluster"
 )
@@ -62,7 +61,7 @@ Payments are flowing into the topic %s, and two groups read them.
 func obeyKeys(in io.Reader, out io.Writer, d *demo.Demo) {
 	// Without this, reading the terminal would stop a demo that runs in the background.
 	signal.Ignore(syscall.SIGTTIN)
-	for lines := bufio.NewScanner(in); lines.Scan(); {
+	for lines := bufio.NewScanner(textio.NewReader(in)); lines.Scan(); {
 		awake := d.Awake()
 		if len(awake) == 0 {
 			fmt.Fprintln(out, "No node is awake.")

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
+	"driftlog/internal/textio"
 	"driftlog/internal/tools/localstore"
 )
 
@@ -98,7 +99,7 @@ func (s storeTLS) serve(ctx context.Context, server *localstore.Server) error {
 	if s.listen == "" {
 		return nil
 	}
-	pair, err := tls.LoadX509KeyPair(s.file, s.file)
+	pair, err := textio.LoadKeyPair(s.file, s.file)
 	if err != nil {
 		return fmt.Errorf("--tls-cert: %w", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/textio"
 	"driftlog/internal/tools/cli"
 )
 
@@ -38,7 +39,7 @@ func userSetCommand(f *accessFlags) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		user, password := args[0], rand.Text()
 		if *fromInput {
-			text, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), maxPasswordBytes))
+			text, err := io.ReadAll(io.LimitReader(textio.NewReader(cmd.InOrStdin()), maxPasswordBytes))
 			if password = firstLine(text); err != nil || password == "" || len(password) == maxPasswordBytes {
 				return cmp.Or(err, fmt.Errorf("standard input must have a password of under %d bytes", maxPasswordBytes))
 			}

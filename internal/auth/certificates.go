@@ -6,9 +6,10 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync/atomic"
 	"time"
+
+	"driftlog/internal/textio"
 )
 
 // reloadInterval is how often the files are read. Unlike watching them, that sees through the
@@ -32,7 +33,7 @@ func LoadCertificates(files CertificateFiles) (*Certificates, error) {
 }
 
 func (f CertificateFiles) load() (*tls.Config, error) {
-	pair, err := tls.LoadX509KeyPair(f.Cert, f.Key)
+	pair, err := textio.LoadKeyPair(f.Cert, f.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +47,7 @@ func (f CertificateFiles) load() (*tls.Config, error) {
 
 // LoadCAs reads a file of certificates to trust.
 func LoadCAs(file string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(file)
+	text, err := textio.ReadFile(file)
 	pool := x509.NewCertPool()
 	if err == nil && !pool.AppendCertsFromPEM(text) {
 		err = fmt.Errorf("%s has no certificate in PEM", file)

@@ -72,6 +72,7 @@ var layers = []string{
 	"store",
 	"log/part",
 	"pause",
+	"textio",
 	"timing",
 	"format",
 	"batch",

@@ -15,13 +15,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"driftlog/internal/textio"
 )
 
 // A Workload is a load and the cluster that it is meant for. docs/benchmarks.md lists the fields.
@@ -135,7 +136,7 @@ func workloadName(file string) string {
 func LoadWorkload(nameOrFile string, overrides ...string) (Workload, error) {
 	text, err := builtIn.ReadFile("workloads/" + nameOrFile + ".yaml")
 	if err != nil {
-		text, err = os.ReadFile(nameOrFile)
+		text, err = textio.ReadFile(nameOrFile)
 	}
 	if err != nil {
 		return Workload{}, fmt.Errorf("workload %q is neither a readable file nor one of: %s",
