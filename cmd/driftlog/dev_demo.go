@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"driftlog/internal/textio"
 	"driftlog/internal/tools/demo"
 	"driftlog/internal/tools/localcluster"

@@ -23,12 +23,12 @@ const (
 // Recompress returns a copy of a valid batch whose records are in another codec. All else in its header
 // stays, so a retry is still known for one. The records pass through a buffer at a time, in one of the
 // turns that decompression takes, and the work stops as soon as the copy outgrows maxBytes.
-func Recompress(b Batch, to Codec, maxBytes int) (rewritten Batch, err error) {
+func Recompress(b Batch, to Codec, levels Levels, maxBytes int) (rewritten Batch, err error) {
 	err = readCompressed(b, func(r *recordReader) error {
 		d := deflaters.Get().(*deflater)
 		defer d.recycle()
 		d.output.bytes, d.output.maxBytes = append(d.output.bytes[:0], b[:HeaderBytes]...), maxBytes
-		sink := d.open(to)
+		sink := d.openAt(to, levels[to])
 		for r.refill(); len(r.window) > 0 && !d.output.full; r.refill() {
 			if r.position += int64(len(r.window)); r.position > max(r.maxBytes, int64(len(b))) {
 				return ErrInflatesTooFar
@@ -64,6 +64,8 @@ type deflater struct {
 	snappy snappyWriter
 	lz4    *lz4.Writer
 	zstd   *zstd.Encoder
+
+	leveled leveledWriter
 }
 
 var deflaters = sync.Pool{New: func() any { return new(deflater) }}

@@ -27,7 +27,7 @@ func TestABatchGoesFromAnyCodecToAnyOtherAndKeepsItsRecords(t *testing.T) {
 			sent := batchtest.Seal(batchtest.Compress(draft, from))
 			for _, to := range everyCodec {
 				what := fmt.Sprintf("%s, from %d to %d", size, from, to)
-				got, err := batch.Recompress(sent, to, 16<<20)
+				got, err := batch.Recompress(sent, to, batch.Levels{}, 16<<20)
 				if err == nil {
 					_, _, err = batch.Validate(got, 16<<20)
 				}
@@ -48,10 +48,10 @@ func TestABatchThatOutgrowsItsBoundIsRefusedAndSpoilsNoOther(t *testing.T) {
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	large := batchtest.Seal(batchtest.Compress(batchtest.Draft(batchtest.Events(noise, noise)...), batch.Zstd))
 	for _, to := range everyCodec {
-		if _, err := batch.Recompress(large, to, 100<<10); !errors.Is(err, batch.ErrTooLarge) {
+		if _, err := batch.Recompress(large, to, batch.Levels{}, 100<<10); !errors.Is(err, batch.ErrTooLarge) {
 			t.Errorf("to %d: %v", to, err)
 		}
-		small, err := batch.Recompress(batchtest.Of([]byte("paid")), to, 100<<10)
+		small, err := batch.Recompress(batchtest.Of([]byte("paid")), to, batch.Levels{}, 100<<10)
 		if _, _, invalid := batch.Validate(small, 100<<10); err != nil || invalid != nil {
 			t.Errorf("the next, to %d: %v, %v", to, err, invalid)
 		}

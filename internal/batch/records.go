@@ -30,8 +30,8 @@ type recordReader struct {
 
 // An outline is what a walk learns of one record.
 type outline struct {
-	offsetDelta, timestamp int64
-	keyless                bool
+	length, offsetDelta, timestamp int64
+	keyless                        bool
 }
 
 // A visitor is shown each record, and says whether to go on.
@@ -61,8 +61,8 @@ func (r *recordReader) walk(b Batch, visit visitor) error {
 
 // record leaves the timestamp as a delta.
 func (r *recordReader) record() (o outline) {
-	length := r.varint()
-	end := r.position + length
+	o.length = r.varint()
+	end := r.position + o.length
 	if end > r.maxBytes {
 		r.fail(ErrInflatesTooFar)
 	}

@@ -15,7 +15,7 @@ var (
 	// ErrInvalid means that the client made something that breaks the format's rules.
 	ErrInvalid        = errors.New("invalid batch")
 	ErrOldFormat      = errors.New("only the record format of Kafka 0.11 and later (magic 2) is supported")
-	ErrTooLarge       = errors.New("batch is larger than the topic's max.message.bytes")
+	ErrTooLarge       = errors.New("batch is larger than the topic's max.message.bytes, or than 16 MiB")
 	ErrInflatesTooFar = fmt.Errorf("batch decompresses to more than the node has memory for, or than %d bytes", MaxInflatedBytes)
 )
 
@@ -57,39 +57,41 @@ func Validate(data []byte, maxBytes int) (valid Batch, digest uint32, err error)
 	return valid, digest, err
 }
 
-// Examine is [Validate], and also says whether some event has no key.
-func Examine(data []byte, maxBytes int) (valid Batch, digest uint32, keyless bool, err error) {
+// Examine is [Validate], and also returns the batch's [Contents].
+func Examine(data []byte, maxBytes int) (valid Batch, digest uint32, contents Contents, err error) {
 	if len(data) > magicAt && data[magicAt] != 2 {
-		return nil, 0, false, ErrOldFormat
+		return nil, 0, contents, ErrOldFormat
 	}
 	b := First(data)
 	switch {
 	case len(data) == 0 || b != nil && len(b) < len(data):
-		return nil, 0, false, fmt.Errorf("%w: a request must hold exactly one for each partition", ErrInvalid)
+		return nil, 0, contents, fmt.Errorf("%w: a request must hold exactly one for each partition", ErrInvalid)
 	case b == nil:
-		return nil, 0, false, fmt.Errorf("%w: its length disagrees with its bytes", ErrCorrupt)
+		return nil, 0, contents, fmt.Errorf("%w: its length disagrees with its bytes", ErrCorrupt)
 	case len(b) > maxBytes:
-		return nil, 0, false, TooLarge(len(b), maxBytes)
+		return nil, 0, contents, TooLarge(len(b), maxBytes)
 	case b.checksum() != binary.BigEndian.Uint32(b[checksumAt:]):
-		return nil, 0, false, fmt.Errorf("%w: wrong checksum", ErrCorrupt)
+		return nil, 0, contents, fmt.Errorf("%w: wrong checksum", ErrCorrupt)
 	case b.LogAppendTime():
-		return nil, 0, false, fmt.Errorf("%w: a producer may not set LogAppendTime", ErrInvalid)
+		return nil, 0, contents, fmt.Errorf("%w: a producer may not set LogAppendTime", ErrInvalid)
 	}
 	if err := b.validateHeader(); err != nil {
-		return nil, 0, false, err
+		return nil, 0, contents, err
 	}
-	newest := int64(math.MinInt64)
+	contents = noContents()
+	newest, compressed := int64(math.MinInt64), b.Codec() != Uncompressed
 	digest, err = eachPortableRecord(b, func(r outline) bool {
-		newest, keyless = max(newest, r.timestamp), keyless || r.keyless
+		newest = max(newest, r.timestamp)
+		contents.add(r, compressed)
 		return true
 	})
 	if err != nil {
-		return nil, 0, false, err
+		return nil, 0, contents, err
 	}
 	if newest != b.MaxTimestamp() {
 		b.SetMaxTimestamp(newest)
 	}
-	return b, digest, keyless, nil
+	return b, digest, contents, nil
 }
 
 // TooLarge is an [ErrTooLarge] with the figures.

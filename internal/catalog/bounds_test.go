@@ -13,7 +13,9 @@ import (
 )
 
 func pad(id format.TopicID, bytes int) Plan {
-	return Configure(id, func(overrides map[string]string) { overrides["flush.ms"] = strings.Repeat("9", bytes) })
+	return Configure(id, func(overrides map[string]string) {
+		overrides["leader.replication.throttled.replicas"] = "0:" + strings.Repeat("9", max(bytes-31, 1)) // the name is part of the padding
+	})
 }
 
 func TestChangesTakeAsManySlotsAsTheyNeed(t *testing.T) {

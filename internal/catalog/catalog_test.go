@@ -196,7 +196,9 @@ func TestATopicIsCompactedOnlyAfterTheRaiseAndTheCatalogRemembersThatItWas(t *te
 	set := func(name, value string) Plan {
 		return Configure(1, func(overrides map[string]string) { overrides[name] = value })
 	}
-	mustChange(t, c, set("min.cleanable.dirty.ratio", "half")) // as release 0.1 allowed
+	mustChange(t, c, func(*Snapshot, []format.LaneID) (format.CatalogChange, error) { // as earlier releases allowed
+		return format.CatalogChange{Action: format.ConfigureTopic, Topic: 1, Overrides: map[string]string{"min.cleanable.dirty.ratio": "half"}}, nil
+	})
 	mustChange(t, c, set("retention.ms", "10000"))
 	wantRefusal(t, c, set("cleanup.policy", "compact"), ErrBadSetting)
 	mustChange(t, c, set("min.cleanable.dirty.ratio", "0.1"))

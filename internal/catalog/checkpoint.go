@@ -102,7 +102,7 @@ func (s *Snapshot) Checkpoint() *format.CatalogCheckpoint {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.byID)) {
 		t := s.byID[id]
-		c.Topics = append(c.Topics, format.CatalogTopic{ID: id, UUID: t.UUID, Name: t.Name, Lanes: t.Lanes, MadeIn: t.madeIn, Overrides: t.Overrides})
+		c.Topics = append(c.Topics, format.CatalogTopic{ID: id, UUID: t.UUID, Name: t.Name, Lanes: t.Lanes, MadeIn: t.madeIn, Overrides: t.stored})
 		if t.EverCompacted {
 			c.EverCompacted = append(c.EverCompacted, id)
 		}

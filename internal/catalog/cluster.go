@@ -50,7 +50,7 @@ func (s ClusterSettings) Known() []Setting[ClusterSettings] {
 
 // ParseClusterSettings applies overrides to the defaults. Its error wraps ErrBadSetting.
 func ParseClusterSettings(overrides map[string]string) (ClusterSettings, error) {
-	settings, err := parse(knownClusterSettings, nil, overrides)
+	settings, err := parse(knownClusterSettings, clusterSyntax, overrides)
 	settings.Overrides = overrides
 	return settings, err
 }
@@ -78,7 +78,8 @@ func ConfigureCluster(edit func(overrides map[string]string)) Plan {
 	return func(s *Snapshot, _ []format.LaneID) (format.CatalogChange, error) {
 		change := format.CatalogChange{Action: format.ConfigureCluster, Overrides: cloneMap(s.overrides)}
 		edit(change.Overrides)
-		if _, err := ParseClusterSettings(change.Overrides); err != nil {
+		var err error
+		if change.Overrides, err = normalize(clusterSyntax, s.overrides, change.Overrides); err != nil {
 			return change, err
 		}
 		return change, s.WriteVersion().Require(format.ClusterSettings)

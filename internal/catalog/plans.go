@@ -56,7 +56,8 @@ func Create(name string, uuid [16]byte, partitions int32, overrides map[string]s
 		case s.lastID == math.MaxInt32:
 			return change, fmt.Errorf("%w: the cluster has used every topic id", format.ErrTooLarge)
 		}
-		if err := s.admitOverrides(nil, overrides); err != nil {
+		var err error
+		if change.Overrides, err = s.admitOverrides(&Topic{}, overrides); err != nil {
 			return change, err
 		}
 		total := partitions
@@ -84,31 +85,34 @@ func Grow(id format.TopicID, partitions int32) Plan {
 // Configure plans new settings for a topic, by editing a copy of its overrides.
 func Configure(id format.TopicID, edit func(overrides map[string]string)) Plan {
 	return changeOf(id, format.ConfigureTopic, func(s *Snapshot, t *Topic, change *format.CatalogChange, _ []format.LaneID) error {
-		change.Overrides = cloneMap(t.Overrides)
-		edit(change.Overrides)
-		return s.admitOverrides(t.Overrides, change.Overrides)
+		given := cloneMap(t.Overrides)
+		edit(given)
+		stored, err := s.admitOverrides(t, given)
+		change.Overrides = stored
+		return err
 	})
 }
 
-// admitOverrides says why a topic may not have these in place of its old ones.
-func (s *Snapshot) admitOverrides(old, overrides map[string]string) error {
-	if growth := bytesOf(overrides) - bytesOf(old); growth > 0 && s.overridesBytes+growth > maxOverridesBytes {
-		return fmt.Errorf("%w: the settings of all topics together may have %d bytes", ErrBadSetting, maxOverridesBytes)
+// admitOverrides returns what to store if a topic is given these in place of its own, or says why it may not have them.
+func (s *Snapshot) admitOverrides(t *Topic, given map[string]string) (stored map[string]string, err error) {
+	overrides, settings, err := ReadSettings(t.Overrides, given)
+	if err != nil {
+		return nil, err
 	}
-	settings, err := ParseSettings(overrides)
+	stored = toStored(overrides)
+	if growth := bytesOf(stored) - bytesOf(t.stored); growth > 0 && s.overridesBytes+growth > maxOverridesBytes {
+		return nil, fmt.Errorf("%w: the settings of all topics together may have %d bytes", ErrBadSetting, maxOverridesBytes)
+	}
 	// An older node could not fold the name, whatever its value.
-	if _, named := overrides[requireIdempotence]; named && err == nil {
+	switch _, named := overrides[requireIdempotence]; {
+	case named:
 		err = s.WriteVersion().Require(format.RequiredIdempotence)
-	}
-	switch {
-	case err != nil:
-		return err
 	case settings.Cleaning.On:
-		return s.WriteVersion().Require(format.Compaction)
+		err = s.WriteVersion().Require(format.Compaction)
 	case settings.RewritesBatches():
-		return s.WriteVersion().Require(format.RewrittenBatches)
+		err = s.WriteVersion().Require(format.RewrittenBatches)
 	}
-	return nil
+	return stored, err
 }
 
 func bytesOf(overrides map[string]string) (bytes int) {

@@ -28,7 +28,7 @@ func weigh(name string, partitions int, overrides map[string]string) int {
 	return topicBytes + partitions*partitionBytes + len(overrides)*settingBytes + textCopies*(len(name)+bytesOf(overrides))
 }
 
-func (t *Topic) bytes() int { return weigh(t.Name, len(t.Lanes), t.Overrides) }
+func (t *Topic) bytes() int { return weigh(t.Name, len(t.Lanes), t.stored) }
 
 // admit lets in any change that takes no more room, so a catalog that is too large can always be mended.
 func (s *Snapshot) admit(c format.CatalogChange) error {
@@ -37,7 +37,7 @@ func (s *Snapshot) admit(c format.CatalogChange) error {
 	case format.CreateTopic:
 		growth = weigh(c.Name, len(c.Lanes), c.Overrides)
 	case format.ConfigureTopic:
-		growth = weigh("", 0, c.Overrides) - weigh("", 0, s.byID[c.Topic].Overrides)
+		growth = weigh("", 0, c.Overrides) - weigh("", 0, s.byID[c.Topic].stored)
 	case format.ChangeAccess:
 		if next, err := s.Policy().With(c.Access); err == nil {
 			growth = textCopies * (next.Bytes() - s.Policy().Bytes())

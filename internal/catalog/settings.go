@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +25,8 @@ type Settings struct {
 	// Recompress stores every batch in Codec, whatever its producer used.
 	Recompress bool
 	Codec      batch.Codec
+	Levels     batch.Levels
+	Records    batch.RecordLimits
 	// Deletes says that cleanup.policy has delete. Without it the retention settings count for nothing.
 	Deletes  bool
 	Cleaning archive.Cleaning
@@ -43,6 +46,18 @@ func (s Settings) Retention() archive.Retention {
 // RewritesBatches reports whether a batch may be stored otherwise than it was sent.
 func (s Settings) RewritesBatches() bool { return s.LogAppendTime || s.Recompress }
 
+// CheckRecords says which of the topic's limits on records a batch breaks, if any. It reads the clock only if there are some.
+func (s *Settings) CheckRecords(contents batch.Contents, now func() time.Time) error {
+	limits := s.Records
+	if limits == (batch.RecordLimits{}) {
+		return nil
+	}
+	if s.LogAppendTime {
+		limits.BeforeMillis, limits.AfterMillis = batch.Limit{}, batch.Limit{}
+	}
+	return limits.Check(contents, now().UnixMilli())
+}
+
 // codecs has the values of compression.type, but for "producer".
 var codecs = map[string]batch.Codec{
 	"uncompressed": batch.Uncompressed, "gzip": batch.Gzip, "snappy": batch.Snappy, "lz4": batch.LZ4, "zstd": batch.Zstd,
@@ -53,7 +68,7 @@ const requireIdempotence = "require.idempotence"
 // Unlimited switches a retention setting off.
 const Unlimited = -1
 
-// MaxBatchBytes is the most that max.message.bytes may be.
+// MaxBatchBytes is the largest batch, however high max.message.bytes is.
 const MaxBatchBytes = format.MaxBodyBytes
 
 // A Setting describes one of a topic's [Settings] or of the [ClusterSettings], under Kafka's name for it.
@@ -64,7 +79,10 @@ type Setting[Of any] struct {
 
 // KnownSettings are the settings that a topic reports, in the order of their names.
 var KnownSettings = []Setting[Settings]{
-	{"cleanup.policy", "delete", "What goes: old events (delete), all but each key's last (compact), or both.", func(s *Settings, value string) error {
+	{"cleanup.policy", "delete", "What goes: old events (delete), all but each key's last (compact), both, or nothing if it is empty.", func(s *Settings, value string) error {
+		if value == "" {
+			return nil
+		}
 		for policy := range strings.SplitSeq(value, ",") {
 			switch strings.TrimSpace(policy) {
 			case "delete":
@@ -77,12 +95,15 @@ var KnownSettings = []Setting[Settings]{
 		}
 		return nil
 	}},
+	levelSetting("gzip", batch.Gzip),
+	levelSetting("lz4", batch.LZ4),
 	{"compression.type", "producer", "The codec that batches are stored in; producer keeps each one's own.", func(s *Settings, value string) error {
 		if s.Codec, s.Recompress = codecs[value]; !s.Recompress && value != "producer" {
 			return errors.New("want producer, uncompressed, gzip, snappy, lz4 or zstd")
 		}
 		return nil
 	}},
+	levelSetting("zstd", batch.Zstd),
 	cleaningSetting("delete.retention.ms", "86400000", "How long a tombstone stays once the values that it deletes are gone.",
 		func(c *archive.Cleaning, value string) (err error) {
 			c.TombstoneMillis, err = parseInRange(value, 0, 1<<63-1)
@@ -93,11 +114,17 @@ var KnownSettings = []Setting[Settings]{
 			c.MaxLagMillis, err = parseInRange(value, 1, 1<<63-1)
 			return err
 		}),
-	{"max.message.bytes", "1048588", "The largest batch, both as sent and as stored.", func(s *Settings, value string) error {
-		n, err := parseInRange(value, 0, MaxBatchBytes)
-		s.MaxBatchBytes = int(n)
+	limitSetting("max.decompressed.message.bytes", maxJavaArrayBytes, "The largest record that a producer may send in a compressed batch.",
+		func(l *batch.RecordLimits) *batch.Limit { return &l.InflatedBytes }),
+	{"max.message.bytes", "1048588", "The largest batch, both as sent and as stored; none over 16 MiB is taken.", func(s *Settings, value string) error {
+		n, err := parseInRange(value, 0, math.MaxInt32)
+		s.MaxBatchBytes = int(min(n, MaxBatchBytes))
 		return err
 	}},
+	limitSetting("message.timestamp.after.max.ms", math.MaxInt64, "How far a producer's timestamp may be ahead of the node's clock.",
+		func(l *batch.RecordLimits) *batch.Limit { return &l.AfterMillis }),
+	limitSetting("message.timestamp.before.max.ms", math.MaxInt64, "How far a producer's timestamp may be behind the node's clock.",
+		func(l *batch.RecordLimits) *batch.Limit { return &l.BeforeMillis }),
 	{"message.timestamp.type", "CreateTime", "Whose clock an event's timestamp is from: the producer's, or with LogAppendTime the owner's.",
 		func(s *Settings, value string) error {
 			if s.LogAppendTime = value == "LogAppendTime"; !s.LogAppendTime && value != "CreateTime" {
@@ -126,8 +153,9 @@ var KnownSettings = []Setting[Settings]{
 			}
 			return nil
 		}},
-	{"retention.bytes", "-1", "How much of each partition to keep at least; -1 for no limit.", func(s *Settings, value string) (err error) {
-		s.RetentionBytes, err = parseInRange(value, Unlimited, 1<<63-1)
+	{"retention.bytes", "-1", "How much of each partition to keep at least; -1 for no limit.", func(s *Settings, value string) error {
+		n, err := parseInRange(value, math.MinInt64, math.MaxInt64)
+		s.RetentionBytes = max(n, Unlimited)
 		return err
 	}},
 	{"retention.ms", strconv.FormatInt((14 * 24 * time.Hour).Milliseconds(), 10),
@@ -147,26 +175,35 @@ func cleaningSetting(name, byDefault, doc string, apply func(*archive.Cleaning, 
 	}}
 }
 
-// ignoredSettings tune Kafka's disks and replicas. Scripts written for Kafka set them,
-// so they are accepted and remembered.
-var ignoredSettings = []string{
-	"file.delete.delay.ms", "flush.messages", "flush.ms",
-	"follower.replication.throttled.replicas", "index.interval.bytes",
-	"leader.replication.throttled.replicas", "local.retention.bytes", "local.retention.ms",
-	"message.downconversion.enable", "message.format.version", "preallocate",
-	"remote.storage.enable", "segment.bytes", "segment.index.bytes", "segment.jitter.ms",
-	"segment.ms", "unclean.leader.election.enable",
+func levelSetting(name string, codec batch.Codec) Setting[Settings] {
+	return Setting[Settings]{"compression." + name + ".level", strconv.Itoa(int(batch.DefaultLevels[codec])),
+		"How hard a node compresses, if compression.type is " + name + " and the producer's codec is another.", func(s *Settings, value string) error {
+			level, err := strconv.ParseInt(value, 10, 32)
+			s.Levels[codec] = int32(level)
+			return err
+		}}
 }
 
-// ParseSettings applies overrides to the defaults. Its error wraps ErrBadSetting.
+// limitSetting has no limit by default.
+func limitSetting(name string, unlimited int64, doc string, limit func(*batch.RecordLimits) *batch.Limit) Setting[Settings] {
+	return Setting[Settings]{name, strconv.FormatInt(unlimited, 10), doc, func(s *Settings, value string) error {
+		most, err := parseInRange(value, 0, unlimited)
+		if most < unlimited {
+			*limit(&s.Records) = batch.Limit{Set: true, Most: most}
+		}
+		return err
+	}}
+}
+
+// ParseSettings applies overrides to the defaults. A client's go through [ReadSettings] first. Its error wraps ErrBadSetting.
 func ParseSettings(overrides map[string]string) (Settings, error) {
-	return parse(KnownSettings, ignoredSettings, overrides)
+	return parse(KnownSettings, topicSyntax, overrides)
 }
 
-func parse[Of any](known []Setting[Of], ignored []string, overrides map[string]string) (Of, error) {
+func parse[Of any](known []Setting[Of], all map[string]syntax, overrides map[string]string) (Of, error) {
 	var settings, none Of
 	for _, name := range slices.Sorted(maps.Keys(overrides)) {
-		if !slices.ContainsFunc(known, func(s Setting[Of]) bool { return s.Name == name }) && !slices.Contains(ignored, name) {
+		if all[name] == nil {
 			return none, fmt.Errorf("%w: %q is not supported", ErrBadSetting, name)
 		}
 	}

@@ -169,12 +169,13 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 
 	switch c.Action {
 	case format.CreateTopic, format.ConfigureTopic:
-		settings, err := ParseSettings(c.Overrides)
+		overrides := fromStored(c.Overrides)
+		settings, err := ParseSettings(overrides)
 		if err != nil {
 			return format.Damaged("%v", err)
 		}
-		s.overridesBytes += bytesOf(c.Overrides) - bytesOf(t.Overrides)
-		t.Overrides, t.Settings, t.EverCompacted = c.Overrides, settings, t.EverCompacted || settings.Cleaning.On
+		s.overridesBytes += bytesOf(c.Overrides) - bytesOf(t.stored)
+		t.stored, t.Overrides, t.Settings, t.EverCompacted = c.Overrides, overrides, settings, t.EverCompacted || settings.Cleaning.On
 	case format.DeleteTopic:
 		if c.Name != "" && (c.Name != t.Name || c.EarlierDeletedBy != s.deletedBy[format.NameClass(t.Name)]) {
 			return format.Damaged("is wrong about the name of topic %d, or the deletion before it", c.Topic)
@@ -184,7 +185,7 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 		delete(s.byUUID, t.UUID)
 		s.deletedBy[format.NameClass(t.Name)] = s.slots + 1
 		s.partitions -= len(t.Lanes)
-		s.overridesBytes -= bytesOf(t.Overrides)
+		s.overridesBytes -= bytesOf(t.stored)
 		return nil
 	}
 	s.byID[t.ID], s.byName[t.Name], s.byUUID[t.UUID] = &t, &t, &t

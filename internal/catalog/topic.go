@@ -20,6 +20,8 @@ type Topic struct {
 	// EverCompacted says that its offsets may have gaps, whatever its cleanup.policy is now.
 	EverCompacted bool
 
+	// stored are the overrides as the catalog's objects have them.
+	stored map[string]string
 	// madeIn is the catalog slot that made each partition.
 	madeIn []int64
 }

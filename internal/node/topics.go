@@ -97,7 +97,7 @@ func (n *Node) created(name string, uuid [16]byte, partitions int32, overrides m
 	if partitions == catalog.DefaultPartitions {
 		partitions = n.ClusterSettings().Partitions
 	}
-	settings, err := catalog.ParseSettings(overrides)
+	overrides, settings, err := catalog.ReadSettings(nil, overrides)
 	return &catalog.Topic{Name: name, Lanes: make([]format.LaneID, partitions), Overrides: overrides, Settings: settings}, err
 }
 

@@ -286,7 +286,7 @@ func TestMemoryHoldsWhenClientsFillTheCatalog(t *testing.T) {
 	}
 	for name, more := range map[string]func(round int) kmsg.Request{
 		"topics":   topics(500, 1),
-		"settings": topics(5, 1, kmsg.CreateTopicsRequestTopicConfig{Name: "flush.ms", Value: new(strings.Repeat("9", 30_000))}),
+		"settings": topics(5, 1, kmsg.CreateTopicsRequestTopicConfig{Name: "leader.replication.throttled.replicas", Value: new("0:" + strings.Repeat("9", 30_000))}),
 		"ACLs": func(round int) kmsg.Request {
 			req := &kmsg.CreateACLsRequest{Version: 3}
 			for i := range 60 {

@@ -45,6 +45,8 @@ var excused = map[string][]string{
 	"format/names.go":        {"crypto/rand"},  // for NewNonce
 	"log/producers/table.go": {"hash/maphash"}, // nothing that can be seen depends on its seed
 	"log/archive/keys.go":    {"crypto/sha256"},
+	"batch/level.go":         {"github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
+	"batch/zstd.go":          {"github.com/klauspost/compress/"},
 	"batch/inflate.go":       {"runtime", "github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
 	"batch/deflate.go":       {"github.com/klauspost/compress/", "github.com/pierrec/lz4/"},
 }

@@ -97,7 +97,9 @@ func (n *node) configureTooMuch() {
 		return
 	}
 	pad := func(bytes int) catalog.Plan {
-		return catalog.Configure(topic.ID, func(overrides map[string]string) { overrides["flush.ms"] = strings.Repeat("9", bytes) })
+		return catalog.Configure(topic.ID, func(overrides map[string]string) {
+			overrides["leader.replication.throttled.replicas"] = "0:" + strings.Repeat("9", max(bytes-31, 1)) // the name is part of the padding
+		})
 	}
 	slotBytes, before := n.scenario.limits.Bounds.CatalogSlotBytes, n.catalog.Snapshot().Slots()
 	errs := n.catalog.Commit(background, []catalog.Plan{pad(slotBytes / 4), pad(slotBytes), pad(1)})

@@ -353,7 +353,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		}
 		return errOutstayed
 	}
-	valid, digest, keyless, err := batch.Examine(partition.records, len(partition.records))
+	valid, digest, contents, err := batch.Examine(partition.records, len(partition.records))
 	if err != nil {
 		return err
 	}
@@ -402,9 +402,9 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	a := lane.Append{Partition: name, Batch: valid, Digest: digest, Waiter: partition, RetriesLate: p.conn.gets(compat.LateRetries) || p.conn.mayHaveStalled(valid), Anywhere: p.anywhere}
 	if len(valid) > topic.Settings.MaxBatchBytes {
 		err = batch.TooLarge(len(valid), topic.Settings.MaxBatchBytes)
-	} else if keyless && topic.Settings.Cleaning.On {
+	} else if contents.Keyless && topic.Settings.Cleaning.On {
 		err = errNoKey
-	} else if topic.Settings.RewritesBatches() {
+	} else if err = topic.Settings.CheckRecords(contents, time.Now); err == nil && topic.Settings.RewritesBatches() {
 		a.Batch, err = p.rewrite(valid, topic)
 	}
 	switch {

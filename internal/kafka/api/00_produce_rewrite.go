@@ -35,7 +35,7 @@ func (p *produce) rewrite(b batch.Batch, topic *catalog.Topic) (_ batch.Batch, e
 	if recompresses(topic, b) {
 		// A small request can inflate to any size. What there is no memory for now is sent again, as in 00_produce_abridge.go.
 		if !p.outOfMemory {
-			if b, err = batch.Recompress(b, topic.Settings.Codec, min(topic.Settings.MaxBatchBytes, p.conn.server.transport.MaxCost()/4)); err != nil {
+			if b, err = batch.Recompress(b, topic.Settings.Codec, topic.Settings.Levels, min(topic.Settings.MaxBatchBytes, p.conn.server.transport.MaxCost()/4)); err != nil {
 				return nil, err
 			}
 			p.outOfMemory = !p.call.ChargeBesideFrame(cap(b))

@@ -44,6 +44,7 @@ var brokerNames = map[string]string{
 	"cleanup.policy": "log.cleanup.policy", "max.message.bytes": "message.max.bytes", "message.timestamp.type": "log.message.timestamp.type",
 	"delete.retention.ms": "log.cleaner.delete.retention.ms", "min.cleanable.dirty.ratio": "log.cleaner.min.cleanable.ratio",
 	"max.compaction.lag.ms": "log.cleaner.max.compaction.lag.ms", "min.compaction.lag.ms": "log.cleaner.min.compaction.lag.ms",
+	"message.timestamp.after.max.ms": "log.message.timestamp.after.max.ms", "message.timestamp.before.max.ms": "log.message.timestamp.before.max.ms",
 	"retention.bytes": "log.retention.bytes", "retention.ms": "log.retention.ms",
 	"consumer.heartbeat.interval.ms": "group.consumer.heartbeat.interval.ms", "consumer.session.timeout.ms": "group.consumer.session.timeout.ms",
 }

@@ -40,6 +40,7 @@ var partitionCodes = []errorCode{
 
 	{batch.ErrCorrupt, kerr.CorruptMessage},
 	{batch.ErrInvalid, kerr.InvalidRecord},
+	{batch.ErrTimestamp, kerr.InvalidTimestamp},
 	{batch.ErrOldFormat, kerr.UnsupportedForMessageFormat},
 	{batch.ErrTooLarge, kerr.MessageTooLarge},
 	{batch.ErrInflatesTooFar, kerr.MessageTooLarge},

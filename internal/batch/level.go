@@ -1,0 +1,52 @@
+package batch
+
+import (
+	"io"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
+)
+
+// Levels has a compression level for each codec, on the scale of Kafka's compression.*.level. Zero is the codec's default.
+type Levels [Zstd + 1]int32
+
+// DefaultLevels are Kafka's.
+var DefaultLevels = Levels{Gzip: -1, LZ4: 9, Zstd: 3}
+
+// A leveledWriter is the last compressor that a deflater made for a level other than the default.
+type leveledWriter struct {
+	codec  Codec
+	level  int32
+	writer interface {
+		io.WriteCloser
+		Reset(io.Writer)
+	}
+}
+
+// openAt is open with the encoder's nearest level. The level is in Kafka's range, so no option fails.
+func (d *deflater) openAt(codec Codec, level int32) io.WriteCloser {
+	if level == 0 || level == DefaultLevels[codec] {
+		return d.open(codec)
+	}
+	l := &d.leveled
+	if l.codec != codec || l.level != level {
+		l.codec, l.level = codec, level
+		switch codec {
+		case Gzip:
+			l.writer, _ = gzip.NewWriterLevel(nil, int(level))
+		case LZ4:
+			// As in Kafka, every level but the default selects the high compressor. Go's has 9 levels for Kafka's 17.
+			w := lz4.NewWriter(nil)
+			_ = w.Apply(lz4.BlockSizeOption(lz4.Block64Kb), lz4.ChecksumOption(false), lz4.CompressionLevelOption(lz4.Level1<<(level/2)))
+			l.writer = w
+		case Zstd:
+			// The encoder's best level needs more memory than a turn to decompress is given.
+			nearest := min(zstd.EncoderLevelFromZstd(int(level)), zstd.SpeedBetterCompression)
+			l.writer, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true),
+				zstd.WithWindowSize(zstdWindowBytes), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(nearest))
+		}
+	}
+	l.writer.Reset(&d.output)
+	return l.writer
+}
