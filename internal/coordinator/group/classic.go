@@ -282,18 +282,21 @@ func (r HeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 	return nil
 }
 
-// A LeaveRequest removes classic members. A static one may be named by its instance alone.
-// Its answer is an []error, one for each.
+// A LeaveRequest removes members. An operator sends it whichever protocol their group has. A static
+// member may be named by its instance alone. Its answer is an []error, one for each.
 type LeaveRequest struct {
 	Group   string
 	Members []Identity
 }
 
 func (r LeaveRequest) apply(m *machine, ticket shard.Ticket) error {
-	c := m.classicGroup(r.Group)
-	before := len(c.members)
-	errs := make([]error, len(r.Members))
-	for i, who := range r.Members {
+	m.answer(ticket, m.group(r.Group).membership.removeMembers(r.Members))
+	return nil
+}
+
+func (c *classic) removeMembers(members []Identity) []error {
+	before, errs := len(c.members), make([]error, len(members))
+	for i, who := range members {
 		errs[i] = c.leave(who)
 	}
 	if len(c.members) < before {
@@ -302,8 +305,7 @@ func (r LeaveRequest) apply(m *machine, ticket shard.Ticket) error {
 	if slices.Contains(errs, nil) {
 		c.settle()
 	}
-	m.answer(ticket, errs)
-	return nil
+	return errs
 }
 
 func (c *classic) leave(who Identity) error {
@@ -311,10 +313,7 @@ func (c *classic) leave(who Identity) error {
 		c.withdrawOffer(who.Member)
 		return nil
 	}
-	if static := c.static(who.Instance); static != nil && who.Member == "" {
-		who.Member = static.id
-	}
-	member, err := c.member(who)
+	member, err := c.leaver(who)
 	if err != nil {
 		return err
 	}

@@ -164,6 +164,20 @@ func (c *consumer) remove(member *consumerMember) {
 	c.machine.state.Put(memberKey(consumerMemberRecord, c.name, member.id), nil)
 }
 
+func (c *consumer) removeMembers(members []Identity) []error {
+	errs := make([]error, len(members))
+	for i, who := range members {
+		member, err := c.leaver(who)
+		if errs[i] = err; err == nil {
+			c.remove(member)
+		}
+	}
+	if slices.Contains(errs, nil) {
+		c.retarget()
+	}
+	return errs
+}
+
 // hold changes what a member holds, and starts its time to revoke.
 func (c *consumer) hold(member *consumerMember, assigned, revoking Assignment) {
 	for _, p := range slices.Concat(member.assigned, member.revoking) {

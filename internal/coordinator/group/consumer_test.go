@@ -124,6 +124,27 @@ func TestTheOthersInheritFromOneThatLeavesOrFallsSilent(t *testing.T) {
 	wantEqual(r, c.beat(), 6)
 }
 
+func TestAnOperatorRemovesAMemberOfTheConsumerProtocol(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		for _, who := range []Identity{{Member: "b"}, {Instance: "till-7"}, {Member: "b", Instance: "till-7"}} {
+			r := newRig(t)
+			a, b := r.reconciledPair("till-7")
+			if away {
+				answer(r, r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: Identity{Member: "b", Generation: AwayEpoch}}))
+			}
+			errs := answer(r, r.Leave(LeaveRequest{testGroup, []Identity{{}, {Instance: "till-8"}, {Member: "a", Instance: "till-7"}, who, who}}))
+			wantEqual(r, errs, []error{kerr.UnknownMemberID, kerr.UnknownMemberID, kerr.FencedInstanceID, nil, kerr.UnknownMemberID})
+			r.takeOver()
+			wantEqual(r, a.beat(), 6)
+			wantRefusal(r, b.send(), kerr.UnknownMemberID)
+			wantRefusal(r, r.commit(b.Identity, payments(0), 1), kerr.UnknownMemberID)
+
+			answer(r, r.Leave(LeaveRequest{testGroup, []Identity{{Member: "a"}}}))
+			wantEqual(r, answer(r, r.commit(outsider, payments(0), 1)), []error{nil})
+		}
+	}
+}
+
 func TestARoutineConsumerHeartbeatTouchesNoStore(t *testing.T) {
 	r := newRig(t)
 	a, _ := r.reconciledPair("")

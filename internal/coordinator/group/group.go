@@ -46,6 +46,14 @@ func (r roster[Member]) member(from Identity) (*Member, error) {
 	return r.members[from.Member], nil
 }
 
+// leaver is member for LeaveGroup, which may name a static one by its instance alone.
+func (r roster[Member]) leaver(who Identity) (*Member, error) {
+	if who.Member == "" {
+		who.Member = r.instances[who.Instance]
+	}
+	return r.member(who)
+}
+
 // static returns the member that is this instance, or nil.
 func (r roster[Member]) static(instance string) *Member {
 	if id, ok := r.instances[instance]; ok {
@@ -111,6 +119,8 @@ type membership interface {
 	waiting() bool
 	admitCommit(from Identity, commits []Commit) error
 	admitFetch(from Identity) error
+	// removeMembers returns an error, or nil, for each.
+	removeMembers([]Identity) []error
 	// subscribedTopics is the set of names, or an error if it cannot be told.
 	subscribedTopics() (map[string]bool, error)
 	listing() Listing
