@@ -38,8 +38,8 @@ func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
 		other += "!"
 	}
 	var commits []Commit
-	for i := range int32(shard.MaxBytes / maxMetadataBytes) {
-		commits = append(commits, Commit{Partition: payments(i), Metadata: strings.Repeat("x", maxMetadataBytes)})
+	for i := range int32(shard.MaxBytes / maxMetadataChars) {
+		commits = append(commits, Commit{Partition: payments(i), Metadata: strings.Repeat("x", maxMetadataChars)})
 	}
 	for range 2 { // a group that exists has more room
 		answer(r, r.Commit(CommitRequest{other, outsider, commits}))
@@ -79,8 +79,8 @@ func TestCommitsThatTheStoreDoesNotTakeAreBounded(t *testing.T) {
 	r.takeOver()
 	r.pass(time.Second)
 	var last shard.Pending[[]error]
-	for offset := range int64(4 * r.maxBytes / maxMetadataBytes) {
-		last = r.Commit(CommitRequest{testGroup, outsider, []Commit{{Partition: payments(0), Offset: offset, Metadata: strings.Repeat("x", maxMetadataBytes)}}})
+	for offset := range int64(4 * r.maxBytes / maxMetadataChars) {
+		last = r.Commit(CommitRequest{testGroup, outsider, []Commit{{Partition: payments(0), Offset: offset, Metadata: strings.Repeat("x", maxMetadataChars)}}})
 	}
 	waiting := 0
 	for _, call := range r.chain.calls {
@@ -88,7 +88,7 @@ func TestCommitsThatTheStoreDoesNotTakeAreBounded(t *testing.T) {
 			waiting += len(record.Value)
 		}
 	}
-	if waiting > r.maxBytes+maxMetadataBytes {
+	if waiting > r.maxBytes+maxMetadataChars {
 		t.Errorf("%d bytes wait for the store", waiting)
 	}
 	wantRefusal(r, last, kerr.CoordinatorLoadInProgress)

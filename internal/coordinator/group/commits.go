@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"time"
+	"unicode/utf16"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -78,12 +79,20 @@ func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
 func (m *machine) admit(commit *Commit) error {
 	byName := commit.ByName
 	switch commit.ByName = false; {
-	case len(commit.Metadata) > maxMetadataBytes:
+	case javaLength(commit.Metadata) > maxMetadataChars:
 		return kerr.OffsetMetadataTooLarge
 	case byName && m.topics.TopicDeleted(commit.Partition.Topic):
 		return kerr.UnknownTopicOrPartition
 	}
 	return nil
+}
+
+// javaLength counts characters as Kafka does, in units of UTF-16. None takes more than three bytes.
+func javaLength(text string) (length int) {
+	for _, r := range text {
+		length += utf16.RuneLen(r)
+	}
+	return length
 }
 
 func (g *group) commit(commit Commit) error {

@@ -114,11 +114,22 @@ func TestAShardWithADamagedRecordIsNotServed(t *testing.T) {
 	wantRefusal(r, r.fetch(), kerr.NotCoordinator)
 }
 
+func TestACommitsMetadataIsLimitedInCharactersAsKafkaCountsThem(t *testing.T) {
+	for character, most := range map[string]int{"x": 4096, "é": 4096, "語": 4096, "🦅": 2048, "\xff": 4096} {
+		r := newRig(t)
+		longest := Commit{Partition: payments(0), Metadata: strings.Repeat(character, most)}
+		tooLong := Commit{Partition: payments(1), Metadata: longest.Metadata + "x"}
+		wantEqual(r, answer(r, r.Commit(CommitRequest{testGroup, outsider, []Commit{longest, tooLong}})), []error{nil, kerr.OffsetMetadataTooLarge})
+		r.takeOver()
+		wantEqual(r, answer(r, r.Fetch(FetchRequest{Group: testGroup, From: outsider, All: true})), []Commit{longest})
+	}
+}
+
 func TestAFullShardTakesOnlyCommitsThatDoNotGrowIt(t *testing.T) {
 	r := newRig(t)
-	largest := strings.Repeat("x", maxMetadataBytes)
+	largest := strings.Repeat("x", maxMetadataChars)
 	commits := []Commit{{Partition: payments(0), Metadata: largest + "x"}}
-	for i := range int32(shard.MaxBytes / maxMetadataBytes) {
+	for i := range int32(shard.MaxBytes / maxMetadataChars) {
 		commits = append(commits, Commit{Partition: payments(i), Metadata: largest})
 	}
 	errs := answer(r, r.Commit(CommitRequest{testGroup, outsider, commits}))
@@ -144,13 +155,13 @@ func TestShardsTogetherKeepToTheNodesMemory(t *testing.T) {
 	r.Open(format.ShardOf(other), nil, r.chain)
 	commit := func(group string, partition int32) error {
 		r.Tick(0)
-		commits := []Commit{{Partition: payments(partition), Metadata: strings.Repeat("x", maxMetadataBytes)}}
+		commits := []Commit{{Partition: payments(partition), Metadata: strings.Repeat("x", maxMetadataChars)}}
 		return answer(r, r.Commit(CommitRequest{group, outsider, commits}))[0]
 	}
 	for commit(testGroup, int32(full)) == nil {
 		full++
 	}
-	if full*maxMetadataBytes > maxBytes {
+	if full*maxMetadataChars > maxBytes {
 		t.Fatalf("one shard took %d large commits", full)
 	}
 	wantEqual(r, []error{commit(other, 0), commit(other, 1)}, []error{nil, kerr.InvalidCommitOffsetSize})

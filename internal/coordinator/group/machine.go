@@ -21,7 +21,7 @@ const (
 	maxMembers       = 10_000  // in a group, with those that were only offered an id
 	maxMemberBytes   = 1 << 20 // of one member's subscriptions, and of its assignment
 	maxNameBytes     = 1024    // of a group, member, instance, rack or protocol
-	maxMetadataBytes = 4096    // of a commit, as in Kafka
+	maxMetadataChars = 4096    // of a commit, as in Kafka
 )
 
 // Catalog is this node's view of the topics, which may be behind but never goes back.
