@@ -112,7 +112,7 @@ We ran librdkafka 2.16 against a real node through the same proxy, with and with
 | `socket.max.fails=0`, and one answer in four comes after the client's timeout | 21 of 761 | 0 of 621 |
 
 Every offset that was reported was right, and no event failed or was stored twice.
-The tests are `TestLibrdkafkaCanInferNoAck` and `TestOnlyIdempotentLibrdkafkaOfAKnownReleaseGetsALoneAck`. Every test of the real client checks its offsets.
+The tests are `TestLibrdkafkaCanInferNoAck` and `TestOnlyIdempotentLibrdkafkaGetsALoneAck`. Every test of the real client checks its offsets.
 
 **The cost.** A packet trace, a proxy that counts errors, and the client's debug log show DUPLICATE_SEQUENCE_NUMBER for each ack. Its statistic `acked_msgid` stays at 0.
 Where the client would have reported -1, it now reports that batch after the next one: 8 times in those runs. The order in the log is not affected.

@@ -129,8 +129,8 @@ func replaceNodes(ctx context.Context, t *testing.T, cluster *localcluster.Clust
 }
 
 // A test's binary has no record of its modules, so franz-go would give its version as "unknown", and be treated as 1.22.0 must be.
-// withRelease says what it does in any other program. Transactions before KIP-890 go withoutRelease, so that they meet plain refusals.
-var withRelease, withoutRelease = kgo.SoftwareNameAndVersion("kgo", "v1.22.4"), kgo.SoftwareNameAndVersion("kgo", "unknown")
+// withRelease says what it does in any other program. Transactions before KIP-890 go withOldRelease, so that they meet plain refusals.
+var withRelease, withOldRelease = kgo.SoftwareNameAndVersion("kgo", "v1.22.4"), kgo.SoftwareNameAndVersion("kgo", "v1.20.6")
 
 // connect differs from franz-go's defaults only in being quicker to look again after an error.
 func connect(t *testing.T, brokers []string, options ...kgo.Opt) *kgo.Client {

@@ -111,7 +111,7 @@ func TestEveryNodeHidesAbortedEventsInMemoryAndInOldPacks(t *testing.T) {
 	transactor := func(n int) *kgo.Client {
 		options := []kgo.Opt{kgo.TransactionalID(fmt.Sprint("ledger-", n)), kgo.ClientID(fmt.Sprint(n)), kgo.TransactionTimeout(10 * time.Minute)}
 		if n%3 == 0 {
-			options = append(options, kgo.MaxVersions(kversion.V3_7_0()), withoutRelease) // from before KIP-890
+			options = append(options, kgo.MaxVersions(kversion.V3_7_0()), withOldRelease) // from before KIP-890
 		}
 		return connect(t, cluster.Brokers(), options...)
 	}
@@ -242,7 +242,7 @@ func TestAProducerGoesOnAfterItHasGivenAnAbortedBatchsSequenceToAnother(t *testi
 	ctx := begin(t)
 	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, InMemory: true})
 	createTopic(ctx, t, cluster.Brokers(), ledgerTopic, 1)
-	client := connect(t, cluster.Brokers(), kgo.TransactionalID("ledger"), kgo.MaxVersions(kversion.V3_7_0()), withoutRelease)
+	client := connect(t, cluster.Brokers(), kgo.TransactionalID("ledger"), kgo.MaxVersions(kversion.V3_7_0()), withOldRelease)
 	must(t, beginWith(ctx, client, "aborted"))
 	id, epoch, err := client.ProducerID(ctx)
 	must(t, err)

@@ -42,7 +42,7 @@ type writer struct {
 
 func (p protocol) writer(ctx context.Context, t *testing.T, brokers []string, options ...kgo.Opt) writer {
 	return writer{connect(t, brokers, append([]kgo.Opt{
-		p.Opt, withoutRelease, kgo.TransactionalID(ledgerID), kgo.TransactionTimeout(time.Hour), kgo.RecordPartitioner(kgo.ManualPartitioner()),
+		p.Opt, withOldRelease, kgo.TransactionalID(ledgerID), kgo.TransactionTimeout(time.Hour), kgo.RecordPartitioner(kgo.ManualPartitioner()),
 	}, options...)...), ctx, t}
 }
 

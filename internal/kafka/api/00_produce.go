@@ -427,7 +427,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	}
 	if p.transactionalID != "" {
 		a.TransactionalID, a.RaisesEpochs, a.Sender.Connected = p.transactionalID, p.version >= produceRaisesEpochsVersion, p.conn.transactingSince
-		a.OnlyFirst = outOfRun != nil && (outOfRun != errBeginsRun || !partition.lone)
+		a.OnlyFirst = outOfRun == errBehindRefusal
 		if !a.RaisesEpochs && p.conn.gets(compat.EarlyHangUp) {
 			p.conn.server.transactors.join(p.conn, valid.ProducerID())
 		}

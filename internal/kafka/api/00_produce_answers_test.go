@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -175,11 +176,11 @@ func TestLibrdkafkaGetsNoAckBehindAnError(t *testing.T) {
 			}
 			story.decide(s)
 			for i, req := range requests {
-				expectCode(t, name, c.produced(req)[0].ErrorCode, story.want[i])
+				expectCode(t, name, c.produced(req)[0].ErrorCode, cmp.Or(story.want[i], ackOf[story.software]))
 			}
 			s.fake.stopHolding()
 			for _, again := range requests {
-				expectCode(t, name+", sent again", c.produce(again)[0].ErrorCode, nil)
+				expectCode(t, name+", sent again", c.produce(again)[0].ErrorCode, ackOf[story.software])
 			}
 		})
 	}
@@ -322,3 +323,6 @@ func TestLibrdkafkasFirstBatchIsLookedForWhateverItsTimestamps(t *testing.T) {
 		}
 	})
 }
+
+// ackOf has the code of an idempotent batch that is stored, for the clients that get one.
+var ackOf = map[string]*kerr.Error{"librdkafka": kerr.DuplicateSequenceNumber}

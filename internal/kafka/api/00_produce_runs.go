@@ -14,14 +14,14 @@ import (
 // When a partition changes leaders, librdkafka may send a batch to the new one an instant before it has put the batch before back
 // in its queue. It would take the ack for that one's too, report it with no offset, and perhaps abort. So a connection begins a run
 // of sequences only with a batch that has been refused once: by its retry the client has its queue in order.
-// That makes it rare, and keeps the client's reports in order. Only [codeLoneAck] rules it out, for the releases that get that.
+// That makes it rare, and keeps the client's reports in order. Only [codeLoneAck] rules it out.
 //
 // The refusal comes before the batch is stored, since one that is stored and unanswered comes again in the client's next epoch.
 // Its code uses none of the client's retries: an orderly restart can move a partition several times under one batch.
 //
-// librdkafka cannot abort a transaction while such a refusal is on its way, and each abort ends its connections. But a transaction's first batch
-// in a partition has overtaken nothing. Only the owner knows which that is, so a transaction's batch is refused there: see [lane.Append.OnlyFirst].
-// With [codeLoneAck] a transaction begins its runs unrefused: a report out of order does less harm than an abort that blocks.
+// librdkafka cannot abort a transaction while such a refusal is on its way, and each abort ends its connections. So a transaction begins
+// its runs unrefused: a report out of order does less harm than an abort that blocks. Its batch behind an error is left to the owner,
+// which takes it only if it is the transaction's first in that partition: see [lane.Append.OnlyFirst].
 
 var (
 	errBeginsRun     = refusal{codeRetry, "this batch follows none that its connection has stored: send it again"}

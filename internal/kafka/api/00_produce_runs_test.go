@@ -26,7 +26,7 @@ func (s *testServer) offer(c *rawClient, sequence int32, outcome error) (reached
 	if code := c.produced(req)[0].ErrorCode; !reached && code != codeRetry {
 		s.t.Errorf("batch %d is refused with %d", sequence, code)
 	} else if reached && outcome == nil {
-		expectCode(s.t, sequence, code, nil)
+		expectCode(s.t, sequence, code, kerr.DuplicateSequenceNumber) // a lone ack
 	}
 	return reached
 }
@@ -53,9 +53,8 @@ func TestLibrdkafkaGetsNoAckForABatchThatMayHaveOvertakenAnother(t *testing.T) {
 					t.Errorf("%s: at step %d, batch %d reaches its lane: %t", name, i, step.sequence, !step.reaches)
 				}
 			}
-			if !s.offer(s.dialNamed("apache-kafka-java"), 100, nil) {
-				t.Error("another client is refused")
-			}
+			s.fake.stopHolding()
+			s.dialNamed("apache-kafka-java").append(sequenced(100)) // another client is not refused
 		})
 	}
 }
@@ -167,10 +166,10 @@ func TestOnlyTheOwnerRefusesATransactionsBatchThatMayHaveOvertakenAnother(t *tes
 	}
 	for name, steps := range map[string][]step{
 		"a producer's first":       {{0, false, nil}, {1, false, nil}},
-		"a transaction's first":    {{5, true, nil}, {6, false, nil}},
-		"a move":                   {{5, true, lane.ErrNotFirst}, {6, true, lane.ErrNotFirst}, {5, false, nil}, {6, false, nil}},
-		"one has overtaken":        {{5, true, lane.ErrNotFirst}, {4, false, nil}, {5, false, nil}},
-		"the first went elsewhere": {{5, true, lane.ErrNotFirst}, {6, true, lane.ErrNotFirst}, {6, true, lane.ErrNotFirst}, {6, false, nil}},
+		"a transaction's first":    {{5, false, nil}, {6, false, nil}},
+		"a move":                   {{5, false, lane.ErrExpired}, {6, true, lane.ErrNotFirst}, {5, false, nil}, {6, false, nil}},
+		"one has overtaken":        {{5, false, lane.ErrExpired}, {4, false, nil}, {5, false, nil}},
+		"the first went elsewhere": {{5, false, lane.ErrExpired}, {6, true, lane.ErrNotFirst}, {6, false, nil}},
 	} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			c := s.dialNamed("librdkafka")
@@ -185,7 +184,7 @@ func TestOnlyTheOwnerRefusesATransactionsBatchThatMayHaveOvertakenAnother(t *tes
 					}
 				})
 				s.decide(step.sequence, step.outcome, false)
-				if code := c.produced(req)[0].ErrorCode; step.outcome == nil && code != 0 || step.outcome != nil && code != codeRetry {
+				if code := c.produced(req)[0].ErrorCode; step.outcome == nil && code != codeLoneAck || step.outcome != nil && code != codeRetry {
 					t.Errorf("%s: at step %d, batch %d gets %d", name, i, step.sequence, code)
 				}
 			}
@@ -261,15 +260,17 @@ func TestLibrdkafkaCanInferNoAck(t *testing.T) {
 
 // The client has timed out on batch 4 and ignored its ack, so it takes an ack of batch 5 with no error for both.
 func TestLibrdkafkaCanInferNoAckUnderAnyNameOrVersion(t *testing.T) {
-	for _, software := range [][2]string{{"librdkafka", "99.0.0"}, {"checkout", "1.0.0"}} {
+	for _, software := range [][2]string{{"librdkafka", "2.17.0"}, {"librdkafka", "99.0.0"}, {"librdkafka", "nightly"}, {"checkout", "1.0.0"}} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			c := s.dialAs(software[0], software[1])
 			for sequence := range int32(5) {
-				c.append(sequenced(sequence))
+				c.produce(produceRequest(13, "events", sequenced(sequence)))
 			}
 			got := ask[*kmsg.ProduceResponse](c, produceRequest(13, "events", sequenced(5))).Topics[0].Partitions[0]
 			if got.BaseOffset != 5 || got.ErrorCode != 0 && got.ErrorCode != kerr.DuplicateSequenceNumber.Code {
 				t.Errorf("as %v, batch 5 gets %+v", software, got)
+			} else if got.ErrorCode == 0 && software[0] == "librdkafka" {
+				t.Errorf("as %v, its ack speaks for batch 4 too", software)
 			} else if got.ErrorCode == 0 {
 				known.Shows(t, "unrecognised-librdkafka", "as %v, its ack speaks for batch 4 too", software)
 			}
@@ -278,10 +279,9 @@ func TestLibrdkafkaCanInferNoAckUnderAnyNameOrVersion(t *testing.T) {
 }
 
 // Without idempotence it would give that code to the application.
-func TestOnlyIdempotentLibrdkafkaOfAKnownReleaseGetsALoneAck(t *testing.T) {
+func TestOnlyIdempotentLibrdkafkaGetsALoneAck(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.dialAs("librdkafka", "2.16.1").append(eventOf(1))
-		s.dialAs("librdkafka", "99.0.0").append(sequenced(0))
 		s.dialAs("apache-kafka-java", "4.4.0").append(sequenced(0))
 		s.dialAs("kgo", "v1.22.4").append(sequenced(0))
 	})

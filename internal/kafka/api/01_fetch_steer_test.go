@@ -32,7 +32,7 @@ func TestNoClientIsSteeredThatMightNotComeBack(t *testing.T) {
 		{"apache-kafka-java", "2.8.2", "b", false},
 		{"kgo", "v1.22.3", "b", false},
 		{"kgo", "v1.100.0", "b", true},
-		{"kgo", "unknown", "b", true},
+		{"kgo", "unknown", "b", false},
 		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0", "b", true},
 		{"sarama", "v1.46.0", "", false},
 		{"sarama", "v1.46.0", "b", true},

@@ -88,7 +88,8 @@ func TestANodeThatIsToStopAnswersLibrdkafkaFirstAndRefusesItsNextBatchesAtOnce(t
 		if took := time.Since(began); took > 0 || s.RefusedEarly() != 2 {
 			t.Errorf("that took %v, and %d refusals are counted", took, s.RefusedEarly())
 		}
-		s.dialNamed("librdkafka").append(idempotentEvent())
+		stored := s.dialNamed("librdkafka").produce(produceRequest(13, "events", idempotentEvent()))[0]
+		expectCode(t, "an idempotent batch's lone ack", stored.ErrorCode, kerr.DuplicateSequenceNumber)
 	})
 }
 

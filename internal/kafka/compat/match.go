@@ -16,6 +16,9 @@ func match(software, version string) (matched Set) {
 			matched |= w.member
 		}
 	}
+	if _, told := franzGo.release(software, version); !told && franzGo.is(software, version) {
+		matched |= unknownFranzGo
+	}
 	return matched
 }
 
@@ -47,40 +50,51 @@ func named(name string) func(software, version string) bool {
 
 // isLibrdkafka knows wrappers too. They give their own name, and most add the library's to their version.
 func isLibrdkafka(software, version string) bool {
-	return strings.HasPrefix(software, "confluent-kafka") || strings.Contains(software+" "+version, "rdkafka")
+	return strings.HasPrefix(software, "confluent-kafka") || strings.Contains(software, "rdkafka") || strings.Contains(version, "rdkafka")
 }
 
 // releases are those of a client from one version and before another. Either may be empty.
 type releases struct {
 	client       client
 	from, before string
-	// wrapped goes by the library's version where a wrapper adds that to its own.
-	wrapped bool
+	// unknown takes in a client that does not tell its release. Every range has it, unless the remedy harms the releases outside.
+	unknown bool
 }
 
 func (c client) all() releases                  { return releases{client: c} }
 func (c client) from(version string) releases   { return releases{client: c, from: version} }
 func (c client) before(version string) releases { return releases{client: c, before: version} }
 
-func (r releases) inAnyWrapper() releases {
-	r.wrapped = true
+func (r releases) orUnknown() releases {
+	r.unknown = true
 	return r
 }
 
-// include leaves a client whose version cannot be told out of any range that has an end.
 func (r releases) include(software, version string) bool {
-	if r.from == "" && r.before == "" {
-		return r.client.is != nil && r.client.is(software, version)
-	}
-	if _, inner, found := strings.Cut(version, "rdkafka-"); found && r.wrapped {
-		version = inner
-	} else if !slices.ContainsFunc(r.client.versionedAs, func(name string) bool { return strings.HasPrefix(software, name) }) {
+	if r.client.is == nil || !r.client.is(software, version) {
 		return false
 	}
-	given, told := numbersOf(version)
+	if r.from == "" && r.before == "" {
+		return true
+	}
+	given, told := r.client.release(software, version)
+	if !told {
+		return r.unknown
+	}
 	from, _ := numbersOf(r.from)
 	before, ends := numbersOf(r.before)
-	return told && slices.Compare(given[:], from[:]) >= 0 && (!ends || slices.Compare(given[:], before[:]) < 0)
+	return slices.Compare(given[:], from[:]) >= 0 && (!ends || slices.Compare(given[:], before[:]) < 0)
+}
+
+// release is the library's own version, which a wrapper may add to its own or leave out.
+func (c client) release(software, version string) (numbers [3]int, told bool) {
+	if _, inner, found := strings.Cut(version, "rdkafka-"); found {
+		return numbersOf(inner)
+	}
+	if !slices.ContainsFunc(c.versionedAs, func(name string) bool { return strings.HasPrefix(software, name) }) {
+		return numbers, false
+	}
+	return numbersOf(version)
 }
 
 // numbersOf reports false unless the version starts with three numbers.

@@ -44,6 +44,9 @@ const (
 	LoneAcks
 	EpochAfterAbort
 	StandInForReaders
+
+	// unknownFranzGo has no row. It marks a franz-go that gives no version, for [Traits.ForOldFranzGo].
+	unknownFranzGo
 )
 
 // ForOrder are the rows for producers without idempotence.
@@ -170,7 +173,7 @@ var table = []workaround{
 		code:    "kafka/api/01_fetch.go", journal: "bugs/l14-member-behind.md",
 	},
 	{
-		name: "untold-ends", member: UntoldEnds, affects: []releases{franzGo.before("1.22.4")},
+		name: "untold-ends", member: UntoldEnds, affects: []releases{franzGo.before("1.22.4").orUnknown()},
 		problem: "It hands a partition that has no events to the application too, which could take a high watermark of -1 to mean that it has read everything.",
 		remedy:  "Such a partition is left out of the reply, so the application sees nothing of it.",
 		code:    "kafka/api/01_fetch_wire.go", journal: "bugs/l14-member-behind.md",
@@ -190,14 +193,14 @@ var table = []workaround{
 	},
 	{
 		// Older releases would fail the abort.
-		name: "epoch-after-abort", member: EpochAfterAbort, affects: []releases{librdkafka.from("2.0.0").inAnyWrapper()},
+		name: "epoch-after-abort", member: EpochAfterAbort, affects: []releases{librdkafka.from("2.0.0")},
 		problem: "An abort without `flush` can leave a producer's sequences behind or ahead of those that are stored. A later transaction in the same epoch is then refused, and has to abort too.",
 		remedy:  "Once an abort is done, EndTxn gets UNKNOWN_PRODUCER_ID. The client asks for its next epoch, and then reports success. The code shows only in its debug log and on the wire.",
 		code:    "kafka/api/26_end_txn.go", journal: "bugs/gap-after-an-abort.md",
 	},
 	{
 		// Older releases have no leader epochs, by which to ignore a stand-in that is out of date.
-		name: "stand-in-for-readers", member: StandInForReaders, affects: []releases{librdkafka.from("2.1.0").inAnyWrapper()},
+		name: "stand-in-for-readers", member: StandInForReaders, affects: []releases{librdkafka.from("2.1.0")},
 		problem: "Told that a partition has no leader, `query_watermark_offsets` fails for 15 minutes without asking again, unless the client reads or writes that topic.",
 		remedy:  "If a request for Metadata would create no topic, as a consumer's does not, up to three living nodes share such partitions as their leaders. A refusal there makes the client ask again.",
 		code:    "kafka/api/03_metadata.go", journal: "bugs/stale-watermarks.md",
@@ -249,12 +252,12 @@ var table = []workaround{
 		name: "no-implied-acks", member: NoImpliedAcks, affects: []releases{librdkafka.all()},
 		problem: "If a batch gets an error and the next one an ack, an idempotent producer reports success for both, the first with offset -1. When a partition moves, those two can go to different brokers, and the process can abort.",
 		remedy: "The next one gets REQUEST_TIMED_OUT. The client sends both again, and is told their offsets. " +
-			"A partition's first batches after a move or a reconnection get NOT_LEADER_OR_FOLLOWER once, which uses none of `retries`. A transaction is spared that, or from release 2.17 its first batch in a partition.",
+			"A partition's first batches after a move or a reconnection get NOT_LEADER_OR_FOLLOWER once, which uses none of `retries`. A transaction is spared that.",
 		code: "kafka/api/00_produce_answers.go", journal: "bugs/l3-acks-without-offsets.md",
 	},
 	{
-		// The remedy rests on what the client does, and its manual promises less. Raise the bound only for a release that has been tried.
-		name: "lone-acks", member: LoneAcks, affects: []releases{librdkafka.before("2.17.0").inAnyWrapper()},
+		// The remedy rests on what the client does, and its manual promises less. End the range only at a release that is known to infer no ack.
+		name: "lone-acks", member: LoneAcks, affects: []releases{librdkafka.all()},
 		problem: "An idempotent producer takes an ack to cover any earlier batch whose answer it has missed. It reports that one with offset -1, and can abort. No node can know that it has missed one.",
 		remedy: "A stored batch gets its offset with the code DUPLICATE_SEQUENCE_NUMBER. The client reports success at that offset, and infers nothing. " +
 			"The code shows only in its debug log and on the wire, and does not mean that anything was sent twice.",
@@ -269,7 +272,7 @@ var table = []workaround{
 		code: "kafka/api/00_produce_answers.go", journal: "bugs/l1-false-acks.md",
 	},
 	{
-		name: "doubt-in-transactions", member: DoubtInTransactions, affects: []releases{franzGo.from("1.20.7")},
+		name: "doubt-in-transactions", member: DoubtInTransactions, affects: []releases{franzGo.from("1.20.7").orUnknown()},
 		problem: "Without KIP-890, a producer that is aborting gives a batch up when its retry is refused, though the first try may be stored. It uses that sequence again, and its next transaction fails.",
 		remedy:  "Such a transaction's batch gets NOT_LEADER_OR_FOLLOWER only after REQUEST_TIMED_OUT, so the abort waits until it is stored. The client goes to another node one or two retries later.",
 		code:    "kafka/api/00_produce_answers.go", journal: "bugs/n6-freed-sequence.md",
@@ -283,7 +286,7 @@ var table = []workaround{
 		code: "kafka/api/00_produce_answers.go", journal: "bugs/l1-false-acks.md",
 	},
 	{
-		name: "never-steer", member: NeverSteer, affects: []releases{java.before("3.4.0"), franzGo.before("1.22.4")},
+		name: "never-steer", member: NeverSteer, affects: []releases{java.before("3.4.0").orUnknown(), franzGo.before("1.22.4").orUnknown()},
 		problem:  "A consumer stays with a preferred replica that refuses it or has died: Java for 5 minutes, franz-go for 30.",
 		upstream: []link{{"KAFKA-14379", "https://github.com/apache/kafka/pull/12956"}},
 		remedy:   "It is never given a preferred replica, so it may read from outside its zone.",
@@ -296,7 +299,7 @@ var table = []workaround{
 		code:    "kafka/api/22_init_producer_id.go", journal: "what-clients-assume.md#refusing-transactions",
 	},
 	{
-		name: "wake-offsets", member: WakeOffsets, affects: []releases{librdkafka.from("2.10.0")},
+		name: "wake-offsets", member: WakeOffsets, affects: []releases{librdkafka.from("2.10.0").orUnknown()},
 		problem:  "Once its group's coordinator has left Metadata, `send_offsets_to_transaction` hangs until one of the producer's connections opens or closes, whatever its timeout.",
 		upstream: []link{{"librdkafka 5511", "https://github.com/confluentinc/librdkafka/issues/5511"}},
 		remedy:   "If its transaction has no offsets 2 s after AddOffsetsToTxn, that connection is closed. For 13 s after that, or after a node has gone while transactions are open, so are new connections that stay silent for 4 s. The client connects again, and its transaction goes on.",

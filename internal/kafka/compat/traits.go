@@ -88,12 +88,10 @@ const (
 	franzGoClientID = "kgo"
 	// lastOldFranzGoGreeting is the version of ApiVersions that 1.20.7 and 1.21.7 greet with.
 	lastOldFranzGoGreeting = 4
-	// toldByRelease has one row or the other for any release of franz-go that gives its version.
-	toldByRelease = NeverSteer | DoubtInTransactions
 )
 
 // hidesRelease is true of the rows of a client that names itself as franz-go, and gives no version.
-func (s Set) hidesRelease() bool { return s.Has(AwaitNews) && !s.Has(toldByRelease) }
+func (s Set) hidesRelease() bool { return s.Has(unknownFranzGo) }
 
 // MayBeOldestFranzGo is true of franz-go if its ApiVersions, of that version, does not rule out a release that needs [NoRefusals].
 func (s Set) MayBeOldestFranzGo(greeting int16) bool {

@@ -30,13 +30,13 @@ func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 		{"apache-kafka-java", "4.4.0"}:                      anyJava | Rebootstrap | CloseSeed | StayAtDeputy,
 		{"apache-kafka-java", "3.4.0"}:                      anyJava | StayAtDeputy,
 		{"apache-kafka-java", "3.3.2"}:                      anyJava | StayAtDeputy | NeverSteer,
-		{"apache-kafka-java", "unknown"}:                    anyJava,
+		{"apache-kafka-java", "unknown"}:                    anyJava | NeverSteer,
 		{"librdkafka", "2.16.1"}:                            anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
-		{"librdkafka", "2.17.0"}:                            anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | EpochAfterAbort | StandInForReaders,
+		{"librdkafka", "2.17.0"}:                            anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
 		{"librdkafka", "2.4.0"}:                             anyLibrdkafka | LoneAcks | EpochAfterAbort | StandInForReaders,
 		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
 		{"some-wrapper", "v9.0.0-librdkafka-v1.9.0"}:        anyLibrdkafka | LoneAcks,
-		{"confluent-kafka-js", "1.9.0-librdkafka-2.17.0"}:   anyLibrdkafka | EpochAfterAbort | StandInForReaders,
+		{"confluent-kafka-js", "1.9.0-librdkafka-2.17.0"}:   anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
 		{"kgo", "v1.18.1"}:                                  anyFranzGo | NeverSteer | UntoldEnds | NoRefusals,
 		{"kgo", "v1.21.7"}:                                  anyFranzGo | NeverSteer | UntoldEnds | DoubtFirst | DoubtInTransactions,
 		{"kgo", "v1.22.3"}:                                  anyFranzGo | NeverSteer | UntoldEnds | DoubtInTransactions,
@@ -166,5 +166,25 @@ func (r releases) describe() string {
 	if r.before != "" {
 		text += " before " + r.before
 	}
+	if r.unknown {
+		text += " or of an unknown release"
+	}
 	return text
+}
+
+// A range may end only at a release whose source has the fix. A client that gives no version may be any release.
+func TestAProtectionLastsUntilAReleaseIsKnownNotToNeedIt(t *testing.T) {
+	for client, want := range map[introduction]Set{
+		{"librdkafka", "2.17.0"}:                          LoneAcks | WakeOffsets,
+		{"librdkafka", "99.0.0"}:                          LoneAcks | WakeOffsets,
+		{"librdkafka", "nightly"}:                         LoneAcks | WakeOffsets,
+		{"rust-rdkafka", "0.38.0"}:                        LoneAcks | WakeOffsets,
+		{"confluent-kafka-js", "1.9.0-librdkafka-2.17.0"}: LoneAcks | WakeOffsets | SpareJoins | RepeatHeartbeat,
+		{"apache-kafka-java", "unknown"}:                  NeverSteer,
+		{"kgo", "unknown"}:                                NeverSteer | UntoldEnds | DoubtInTransactions,
+	} {
+		if lacks := want &^ match(client.software, client.version); lacks != 0 {
+			t.Errorf("%v lacks %v", client, lacks.names())
+		}
+	}
 }
