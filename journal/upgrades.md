@@ -53,4 +53,4 @@ The simulator runs one seed in five again from version 1, with a raise among the
 | a series of parts | 3 |
 | named deletions | 14 |
 | stuck and deserted nodes | 13 |
-| stored deadlines | none of 600; `TestDeadlinesAreStoredOnlyWhileTheWriteVersionHasThem` is for that |
+| stored deadlines | none of 600; "deadlines are stored only while the write version has them" (a test since deleted) is for that |

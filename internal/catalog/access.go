@@ -24,7 +24,7 @@ func (c *Catalog) ChangePolicy(ctx context.Context, plan func(*auth.Policy) form
 		case change.Access.Empty():
 			return change, errNoChange
 		case change.Access.Security != nil:
-			return change, s.WriteVersion().Require(format.SecurityRecord)
+			return change, s.WriteVersion().Served()
 		}
 		return change, nil
 	})
@@ -38,11 +38,11 @@ func (c *Catalog) ChangePolicy(ctx context.Context, plan func(*auth.Policy) form
 func (c *Catalog) ChangeSecurity(ctx context.Context, edit func(*format.Security) error) error {
 	return c.Change(ctx, func(s *Snapshot, _ []format.LaneID) (format.CatalogChange, error) {
 		security := s.Policy().Security()
-		return format.CatalogChange{Action: format.ChangeAccess, Access: format.AccessChange{Security: &security}}, cmp.Or(s.WriteVersion().Require(format.SecurityRecord), edit(&security))
+		return format.CatalogChange{Action: format.ChangeAccess, Access: format.AccessChange{Security: &security}}, cmp.Or(s.WriteVersion().Served(), edit(&security))
 	})
 }
 
-// ForNode has every change refused while the policy does not admit the node. Call it before any other method.
+// ForNode has every change refused while the catalog does not admit the node. Call it before any other method.
 //
 // That needs no clock: a change wins only the slot after the snapshot that it was checked against,
 // so nothing from an open node follows the slot that secured the cluster, however long the node was paused.
@@ -53,9 +53,9 @@ func (c *Catalog) ForNode(offered format.Security) *Catalog {
 
 func (c *Catalog) propose(base *Snapshot, plans []Plan, nonce format.Nonce) (*format.CatalogSlot, []error) {
 	if c.node != nil {
-		if err := base.Policy().Admits(*c.node); err != nil {
+		if err := base.Admits(*c.node); err != nil {
 			return &format.CatalogSlot{}, slices.Repeat([]error{err}, len(plans))
 		}
 	}
-	return base.propose(plans, c.layout(), nonce, c.SlotBytes, c.MemoryBytes, c.FirstVersion)
+	return base.propose(plans, c.layout(), nonce, c.SlotBytes, c.MemoryBytes)
 }

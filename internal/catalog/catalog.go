@@ -25,8 +25,6 @@ type Catalog struct {
 	SlotBytes int
 	// MemoryBytes bounds [Snapshot.Bytes] for this node's changes, unless it is 0. Set it before the first.
 	MemoryBytes int
-	// FirstVersion is the write version of a catalog that this one begins. A test may lower that too.
-	FirstVersion format.Version
 
 	client  store.Client
 	layout  func() Layout
@@ -50,8 +48,8 @@ type Catalog struct {
 // calls changed whenever it has a newer snapshot.
 func New(client store.Client, layout func() Layout, changed func()) *Catalog {
 	c := &Catalog{
-		SlotBytes: format.DefaultBounds.CatalogSlotBytes, FirstVersion: format.Newest,
-		client: client, layout: layout, changed: changed, checkpointDue: make(chan struct{}, 1),
+		SlotBytes: format.DefaultBounds.CatalogSlotBytes,
+		client:    client, layout: layout, changed: changed, checkpointDue: make(chan struct{}, 1),
 	}
 	c.snapshot.Store(&Snapshot{})
 	c.checks.run, c.checks.limit = c.checkEach, 1

@@ -188,10 +188,9 @@ func TestNoProducerIDIsGivenTwice(t *testing.T) {
 	askers.Wait()
 }
 
-func TestATopicIsCompactedOnlyAfterTheRaiseAndTheCatalogRemembersThatItWas(t *testing.T) {
+func TestTheCatalogRemembersThatATopicWasCompacted(t *testing.T) {
 	client := newClient()
 	c := open(client, 1)
-	c.FirstVersion = format.Oldest
 	mustChange(t, c, create("payments", 1, 0))
 	set := func(name, value string) Plan {
 		return Configure(1, func(overrides map[string]string) { overrides[name] = value })
@@ -202,8 +201,6 @@ func TestATopicIsCompactedOnlyAfterTheRaiseAndTheCatalogRemembersThatItWas(t *te
 	mustChange(t, c, set("retention.ms", "10000"))
 	wantRefusal(t, c, set("cleanup.policy", "compact"), ErrBadSetting)
 	mustChange(t, c, set("min.cleanable.dirty.ratio", "0.1"))
-	wantRefusal(t, c, set("cleanup.policy", "compact"), format.ErrNotRaised)
-	mustChange(t, c, Raising(format.Newest, format.Security{}))
 
 	for _, step := range []struct {
 		policy string

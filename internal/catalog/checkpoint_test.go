@@ -163,7 +163,7 @@ func FuzzRestore(f *testing.F) {
 			return
 		}
 		s.Placement(0, 1)
-		s.propose([]Plan{Grow(1, 5), Delete(1), create("payments", 3, allPlaced)}, Layout{}, format.Nonce{}, format.MaxHeadBytes, 0, format.Newest)
+		s.propose([]Plan{Grow(1, 5), Delete(1), create("payments", 3, allPlaced)}, Layout{}, format.Nonce{}, format.MaxHeadBytes, 0)
 		if _, err := restore(s.Checkpoint().Encode()); err != nil {
 			t.Fatal(err)
 		}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"driftlog/internal/format"
@@ -39,13 +38,9 @@ var knownClusterSettings = []Setting[ClusterSettings]{
 	}},
 }
 
-// Known describes each setting. Its default is the one in force, which the write version may have changed.
+// Known describes each setting.
 func (s ClusterSettings) Known() []Setting[ClusterSettings] {
-	known := slices.Clone(knownClusterSettings)
-	if _, given := s.Overrides[createOnFirstUseName]; !given {
-		known[0].Default = strconv.FormatBool(s.CreateOnFirstUse)
-	}
-	return known
+	return slices.Clone(knownClusterSettings)
 }
 
 // ParseClusterSettings applies overrides to the defaults. Its error wraps ErrBadSetting.
@@ -55,11 +50,8 @@ func ParseClusterSettings(overrides map[string]string) (ClusterSettings, error) 
 	return settings, err
 }
 
-// ClusterSettings creates nothing on first use while the write version has no way to turn that off.
-// The empty catalog has no version yet, and its first slot will have the newest.
 func (s *Snapshot) ClusterSettings() ClusterSettings {
 	settings, _ := ParseClusterSettings(s.overrides) // as the fold has checked
-	settings.CreateOnFirstUse = settings.CreateOnFirstUse && (s.slots == 0 || s.WriteVersion().Has(format.ClusterSettings))
 	return settings
 }
 
@@ -82,7 +74,7 @@ func ConfigureCluster(edit func(overrides map[string]string)) Plan {
 		if change.Overrides, err = normalize(clusterSyntax, s.overrides, change.Overrides); err != nil {
 			return change, err
 		}
-		return change, s.WriteVersion().Require(format.ClusterSettings)
+		return change, nil
 	}
 }
 

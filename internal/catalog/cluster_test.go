@@ -51,25 +51,3 @@ func TestFirstUseWaitsForADeletedNameAndLeavesRoomForAdministrators(t *testing.T
 	wantRefusal(t, c, firstUse("refunds", 2), ErrBadPartitions)
 	mustChange(t, c, create("refunds", DefaultPartitions, 2))
 }
-
-func TestWhatTheFirstReleaseCouldNotFoldWaitsForTheRaise(t *testing.T) {
-	c := open(newClient(), 1)
-	c.FirstVersion = format.Oldest
-	mustChange(t, c, create("payments", 1, 0))
-	set := func(name, value string) Plan {
-		return Configure(1, func(overrides map[string]string) { overrides[name] = value })
-	}
-	plans := []Plan{setForCluster("num.partitions", "2"), set("compression.type", "lz4"), set("message.timestamp.type", "LogAppendTime"),
-		set("require.idempotence", "true"), set("require.idempotence", "false")}
-	for _, plan := range plans {
-		wantRefusal(t, c, plan, format.ErrNotRaised)
-	}
-	wantRefusal(t, c, firstUse("refunds", 0), ErrUnknownTopic)
-	if shown := c.Snapshot().ClusterSettings().Known()[0]; shown.Default != "false" {
-		t.Errorf("%s is shown as %s", shown.Name, shown.Default)
-	}
-	mustChange(t, c, Raising(format.Newest, format.Security{}))
-	for _, plan := range append(plans, firstUse("refunds", 0)) {
-		mustChange(t, c, plan)
-	}
-}

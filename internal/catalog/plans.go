@@ -95,7 +95,7 @@ func Configure(id format.TopicID, edit func(overrides map[string]string)) Plan {
 
 // admitOverrides returns what to store if a topic is given these in place of its own, or says why it may not have them.
 func (s *Snapshot) admitOverrides(t *Topic, given map[string]string) (stored map[string]string, err error) {
-	overrides, settings, err := ReadSettings(t.Overrides, given)
+	overrides, _, err := ReadSettings(t.Overrides, given)
 	if err != nil {
 		return nil, err
 	}
@@ -103,16 +103,7 @@ func (s *Snapshot) admitOverrides(t *Topic, given map[string]string) (stored map
 	if growth := bytesOf(stored) - bytesOf(t.stored); growth > 0 && s.overridesBytes+growth > maxOverridesBytes {
 		return nil, fmt.Errorf("%w: the settings of all topics together may have %d bytes", ErrBadSetting, maxOverridesBytes)
 	}
-	// An older node could not fold the name, whatever its value.
-	switch _, named := overrides[requireIdempotence]; {
-	case named:
-		err = s.WriteVersion().Require(format.RequiredIdempotence)
-	case settings.Cleaning.On:
-		err = s.WriteVersion().Require(format.Compaction)
-	case settings.RewritesBatches():
-		err = s.WriteVersion().Require(format.RewrittenBatches)
-	}
-	return stored, err
+	return stored, nil
 }
 
 func bytesOf(overrides map[string]string) (bytes int) {
@@ -125,9 +116,7 @@ func bytesOf(overrides map[string]string) (bytes int) {
 // Delete plans the end of a topic.
 func Delete(id format.TopicID) Plan {
 	return changeOf(id, format.DeleteTopic, func(s *Snapshot, t *Topic, change *format.CatalogChange, _ []format.LaneID) error {
-		if s.WriteVersion().Has(format.NamedDeletions) {
-			change.Name, change.EarlierDeletedBy = t.Name, s.deletedBy[format.NameClass(t.Name)]
-		}
+		change.Name, change.EarlierDeletedBy = t.Name, s.deletedBy[format.NameClass(t.Name)]
 		return nil
 	})
 }
@@ -166,7 +155,7 @@ func deal(count, first int, lanes []format.LaneID) []format.LaneID {
 
 // propose makes the next slot from the plans that are accepted, and says why each other is not.
 // It stops before the first that must wait for another slot. It opens lanes until there are as many as the layout asks for.
-func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slotBytes, memoryBytes int, first format.Version) (*format.CatalogSlot, []error) {
+func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slotBytes, memoryBytes int) (*format.CatalogSlot, []error) {
 	slot := &format.CatalogSlot{Slot: s.Slots(), Nonce: nonce, Lanes: int32(min(max(s.Lanes(), layout.Lanes, 1), format.MaxLanes))}
 	lanes := slices.DeleteFunc(slices.Clone(layout.Takers), func(lane format.LaneID) bool { return int32(lane) >= slot.Lanes })
 	if len(lanes) == 0 {
@@ -176,8 +165,8 @@ func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slot
 		slot.Shards = deal(format.Shards, 0, lanes)
 	}
 	scratch, refusals := s.clone(), make([]error, len(plans))
-	if scratch.room = memoryBytes; s.Slots() == 0 && first > format.Oldest {
-		slot.Changes, scratch.version = []format.CatalogChange{{Action: format.RaiseVersion, Version: first}}, first
+	if scratch.room = memoryBytes; s.Slots() == 0 {
+		slot.Changes, scratch.version = []format.CatalogChange{{Action: format.RaiseVersion, Version: format.Newest}}, format.Newest
 	}
 	emptyRoom := slotBytes - len(slot.Encode())
 	room := emptyRoom

@@ -131,8 +131,8 @@ func (s *Snapshot) applySlot(slot *format.CatalogSlot) error {
 func (s *Snapshot) applyChange(c format.CatalogChange) (err error) {
 	switch c.Action {
 	case format.RaiseVersion:
-		if c.Version <= s.WriteVersion() {
-			return format.Damaged("raises the write version from %d to %d", s.WriteVersion(), c.Version)
+		if was := max(s.version, format.Oldest); c.Version <= was {
+			return format.Damaged("raises the write version from %d to %d", was, c.Version)
 		}
 		s.version = c.Version
 	case format.ConfigureCluster:

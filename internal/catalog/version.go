@@ -9,8 +9,18 @@ import (
 )
 
 // WriteVersion is the newest that anything in the cluster may be written in. A node that is behind
-// the catalog goes by an earlier one, which is always safe.
-func (s *Snapshot) WriteVersion() format.Version { return cmp.Or(s.version, format.Oldest) }
+// the catalog goes by an earlier one, which is always safe. The first slot says where a cluster begins.
+func (s *Snapshot) WriteVersion() format.Version {
+	if s.slots == 0 && s.version == 0 {
+		return format.OldestServed
+	}
+	return cmp.Or(s.version, format.Oldest)
+}
+
+// Admits says why a node of this build, with these security flags, may not serve the cluster.
+func (s *Snapshot) Admits(offered format.Security) error {
+	return cmp.Or(s.WriteVersion().Served(), s.Policy().Admits(offered))
+}
 
 // Raise raises the write version, unless it is that high already. The caller has seen to it that every
 // live node reads the new one. Offered is the security of those nodes, which becomes the cluster's in

@@ -21,9 +21,12 @@ func TestAnOldCatalogTakesNothingNewUntilItIsRaisedAndNeverFalls(t *testing.T) {
 	var c *Catalog
 	client := driver.NewDriver(driver.NewMemory(), driver.DriverOptions{Check: func(r store.Request) error { return c.Snapshot().WriteVersion().Check(r.Body[0]) }})
 	c = open(client, 1)
-	c.FirstVersion = format.Oldest
-	mustChange(t, c, create("payments", 1, 0))
-	mustChange(t, c, Delete(1))
+	node := open(client, 1).ForNode(format.Security{}) // which finds the catalog empty
+	first := &format.CatalogSlot{Lanes: 1, Shards: make([]format.LaneID, format.Shards)}
+	if !store.Do(t.Context(), client, store.Request{Op: store.Claim, Key: format.CatalogKey(0), Body: [][]byte{first.Encode()}}).Won {
+		t.Fatal("the first slot is not written")
+	}
+	wantRefusal(t, node, create("payments", 1, 0), format.ErrNotRaised)
 	if err := c.ChangeSecurity(t.Context(), func(*format.Security) error { return nil }); !errors.Is(err, format.ErrNotRaised) {
 		t.Errorf("security before the raise: %v", err)
 	}
@@ -37,7 +40,7 @@ func TestAnOldCatalogTakesNothingNewUntilItIsRaisedAndNeverFalls(t *testing.T) {
 	if err := errors.Join(err, fresh.Refresh(t.Context())); err != nil {
 		t.Fatal(err)
 	}
-	if s := fresh.Snapshot(); s.WriteVersion() != format.Newest || s.Slots() != 3 || !s.Policy().Security().Passwords || s.Placement(0, 2).Version != format.Newest {
+	if s := fresh.Snapshot(); s.WriteVersion() != format.Newest || s.Slots() != 2 || !s.Policy().Security().Passwords || s.Placement(0, 1).Version != format.Newest {
 		t.Errorf("version %d after %d slots, with %+v", s.WriteVersion(), s.Slots(), s.Policy().Security())
 	}
 }

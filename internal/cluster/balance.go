@@ -22,11 +22,7 @@ type balance struct {
 	receivers []*presence.Node
 }
 
-// settings follow the load before the catalog's first slot too, which will have a version with crews.
 func (c *Core) settings() placement.Settings {
-	if !c.hasCrews() && c.local.CatalogSlots > 0 {
-		return placement.Settings{}
-	}
 	return placement.Settings{LaneLoad: c.local.LaneLoad, FirstLanes: c.local.FirstLanes, RetireAfter: c.local.RetireAfter}
 }
 

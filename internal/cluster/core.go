@@ -29,7 +29,6 @@ type Local struct {
 	Store        store.Health
 	CatalogSlots int64
 	Lanes        int
-	WriteVersion format.Version
 	// LaneLoad, FirstLanes and RetireAfter are those of [placement.Settings].
 	LaneLoad    int64
 	FirstLanes  int
@@ -174,9 +173,7 @@ func (c *Core) restate() {
 	next := c.self
 	next.WideClients, next.ShardSizes = c.local.WideClients, c.local.ShardSizes
 	next.CatalogSlots = c.local.CatalogSlots
-	if c.hasCrews() {
-		next.HangUps = c.nodes.HangUps()
-	}
+	next.HangUps = c.nodes.HangUps()
 	next.Warm = slices.DeleteFunc(sortedKeys(c.warm), func(id format.LaneID) bool { return !c.isWarm(id) })
 	for _, lane := range sortedKeys(c.claims) {
 		next.Claims = append(next.Claims, *c.claims[lane])

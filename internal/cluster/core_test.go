@@ -86,7 +86,7 @@ const storeLatency = 150 * time.Millisecond
 func (n *network) run(d time.Duration) {
 	for end := n.now + d; n.now < end; n.now += TickInterval {
 		for _, node := range n.running() {
-			node.local.Lanes, node.local.WriteVersion = len(n.epochs), format.Newest
+			node.local.Lanes = len(n.epochs)
 			node.local.Store.Latency = storeLatency
 			n.work(node)
 			n.deliver(node, node.Tick(n.now, node.local))

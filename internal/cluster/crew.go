@@ -58,8 +58,6 @@ func (c *Core) SetStranded(stranded bool) {
 	c.dirty, c.seating.stranded = c.dirty || stranded != c.seating.stranded, stranded
 }
 
-func (c *Core) hasCrews() bool { return c.local.WriteVersion.Has(format.Crews) }
-
 // takeSeat sets the seat that this node will state.
 func (c *Core) takeSeat() {
 	s, seat := &c.seating, &c.self.Seat
@@ -143,7 +141,7 @@ func (c *Core) crews() (crews []*crew, unseat format.NodeID) {
 		}
 	}
 	able := c.able()
-	if !c.hasCrews() || len(crews) == 0 {
+	if len(crews) == 0 {
 		return nil, 0
 	}
 	var unseated []format.NodeID
@@ -217,7 +215,6 @@ func serves(m *presence.Node, lane format.LaneID) bool {
 
 // planCrews needs the view's members and its lanes' owners.
 func (c *Core) planCrews(v *routing.View) {
-	v.Crews = c.hasCrews()
 	for _, m := range v.Nodes {
 		if lane := m.Seat.Lane; int(lane) < len(v.Lanes) && serves(c.nodes.Node(m.ID), lane) && m != v.Lanes[lane].Owner {
 			v.Lanes[lane].Crew = append(v.Lanes[lane].Crew, m)

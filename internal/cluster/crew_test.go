@@ -43,7 +43,7 @@ func newCrewed(t *testing.T, nodes int, loads ...int64) *crewed {
 func (n *crewed) pass(d time.Duration) {
 	for end := n.now + d; n.now < end; n.now += TickInterval {
 		for _, node := range n.running() {
-			node.local.WriteVersion, node.local.Store.Latency = format.Newest, storeLatency
+			node.local.Store.Latency = storeLatency
 			for lane := range format.LaneID(len(n.loads)) {
 				node.SetFed(lane, node.View().InCrew(lane) && !n.unfed[node] && !n.nodes[lane].stopped)
 			}

@@ -84,7 +84,7 @@ func newLoaded(t *testing.T, nodes int, shares []float64) *loaded {
 func (n *loaded) join() {
 	node := n.add()
 	node.self.Zone = fmt.Sprint("zone-", len(n.nodes)%3)
-	node.local = Local{LaneLoad: placement.DefaultLaneLoad, WriteVersion: format.Newest}
+	node.local = Local{LaneLoad: placement.DefaultLaneLoad}
 }
 
 func (n *loaded) pass(d time.Duration) {
@@ -475,16 +475,6 @@ func TestANodeThatJoinsGetsWorkOnlyIfLanesAreShort(t *testing.T) {
 		n.join()
 		n.pass(time.Minute)
 	})
-}
-
-func TestAtTheOldestWriteVersionEachNodeHasALane(t *testing.T) {
-	n := newLoaded(t, 3, zipf(512))
-	for _, node := range n.nodes {
-		node.local.WriteVersion, node.local.CatalogSlots = format.Oldest, 1
-	}
-	n.total = 0.1
-	n.pass(time.Minute)
-	n.wantBusy(3, 3)
 }
 
 func TestAMildImbalanceMustLastAndASevereOneNeedNot(t *testing.T) {

@@ -57,7 +57,7 @@ func (c *Core) company() fitness.Company {
 		}
 	}
 	for _, m := range c.nodes.Neighbours() {
-		if (m.Condition == format.Ready || c.yieldsToUs(m.Statement)) && c.local.WriteVersion.Has(format.HealthSigns) {
+		if m.Condition == format.Ready || c.yieldsToUs(m.Statement) {
 			company.Neighbours = append(company.Neighbours, fitness.Neighbour{
 				Signs: c.links.Signs(m.ID), Owns: len(m.Claims) > 0,
 				Leads: seat.Taken && c.lane(seat.Lane).owner == m.ID, Follows: m.Seat.Taken && c.claims[m.Seat.Lane] != nil,

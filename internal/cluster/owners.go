@@ -30,9 +30,7 @@ func (c *Core) decide() {
 	c.judgeRoom()
 	verdict := c.fitness.Verdict()
 	c.self.Condition, c.self.Unvisited, c.self.Shut = c.condition(verdict), verdict.Unvisited, verdict.Shut
-	if c.local.WriteVersion.Has(format.HealthSigns) {
-		c.self.Crowding = c.local.Crowding
-	}
+	c.self.Crowding = c.local.Crowding
 	warmUp, unwilling := map[format.Condition]time.Duration{
 		format.Leaving: LeaveWithin / 2, format.Yielding: 0, format.Stuck: 0, format.Slow: 0,
 	}[c.self.Condition]

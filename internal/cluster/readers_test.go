@@ -146,9 +146,6 @@ func TestOnlyAPlannedChangeGivesAPartitionAnInterimLeader(t *testing.T) {
 		},
 	} {
 		n := newNetwork(t, 3)
-		for _, node := range n.nodes {
-			node.local.WriteVersion = format.Newest
-		}
 		owner, standby, third := n.withPayments()
 		want := change(owner, standby)
 		for end := n.now + changeOfHands; n.now < end; {

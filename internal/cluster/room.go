@@ -26,7 +26,7 @@ type room struct {
 }
 
 func (c *Core) judgeRoom() {
-	if !c.local.WriteVersion.Has(format.SharedRoom) || c.local.RoomBytes == 0 {
+	if c.local.RoomBytes == 0 {
 		return
 	}
 	c.self.RoomBytes = c.local.RoomBytes

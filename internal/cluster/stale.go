@@ -42,7 +42,7 @@ func (c *Core) observeCheckpoints() {
 
 func (c *Core) countMissed(signs lane.Signs) {
 	claim := c.claims[signs.Lane]
-	if claim == nil || !c.local.WriteVersion.Has(format.MissedCheckpoints) {
+	if claim == nil {
 		return
 	}
 	missed := int64(signs.CheckpointLate / KeepUpInterval)

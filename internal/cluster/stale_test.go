@@ -81,12 +81,3 @@ func TestInALargeClusterAFewKeepUpAndTheReaderIsOne(t *testing.T) {
 		t.Fatal("the first lender does not keep up")
 	}
 }
-
-func TestMissedCheckpointsAreNotStatedBeforeTheWriteVersionHasThem(t *testing.T) {
-	n := newNetwork(t, 2)
-	owner, _, _ := n.withPayments()
-	owner.Tick(n.now, Local{WriteVersion: format.Oldest, Owned: []lane.Signs{{CheckpointLate: time.Hour}}})
-	if err := format.Oldest.Check(format.Heartbeat{Statement: owner.View().Self}.Encode()); err != nil {
-		t.Fatal(err)
-	}
-}

@@ -206,12 +206,11 @@ type Build struct {
 	Newest Version
 	// Offered is what its flags offer.
 	Offered Security
-	// Anywhere says that it serves a client with one leader even before the raise.
-	Anywhere bool
 }
 
+// tagged has one field, which is always set. Only builds that also run at write version 1 look at it.
 func (b *Build) tagged() []tagged {
-	return []tagged{taggedValue(1, Crews, &b.Anywhere, (*Encoder).Bool, (*Decoder).Bool)}
+	return []tagged{taggedValue(1, Crews, new(true), (*Encoder).Bool, (*Decoder).Bool)}
 }
 
 func (b Build) encode() []byte {
@@ -299,18 +298,15 @@ func (m *Statement) decodeAlsoTo(d *Decoder) {
 	}
 }
 
-// Statement writes a statement for a peer that speaks a version.
-func (e *Encoder) Statement(m *Statement, spoken Version) {
-	if e.plainStatement(m); spoken > Oldest {
-		e.nestedTagged(m.tagged())
-	}
+// Statement writes a statement for a peer.
+func (e *Encoder) Statement(m *Statement) {
+	e.plainStatement(m)
+	e.nestedTagged(m.tagged())
 }
 
-func (d *Decoder) Statement(spoken Version) *Statement {
+func (d *Decoder) Statement() *Statement {
 	m := d.plainStatement()
-	if spoken > Oldest {
-		d.nestedTagged(m.tagged())
-	}
+	d.nestedTagged(m.tagged())
 	return m
 }
 

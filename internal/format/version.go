@@ -13,8 +13,10 @@ import (
 type Version uint8
 
 const (
-	// Oldest is that of release 0.1.
+	// Oldest is that of release 0.1. Its objects are still read.
 	Oldest Version = 1
+	// OldestServed is the lowest write version at which this build's nodes run.
+	OldestServed Version = 2
 	// Newest is what this build reads, and where its new clusters begin.
 	Newest Version = 2
 )
@@ -97,6 +99,14 @@ func (v Version) Drawbacks() (drawbacks []string) {
 
 // ErrNotRaised refuses what the cluster's write version does not have.
 var ErrNotRaised = errors.New(`the cluster's write version is too low: see "driftlog upgrade --help"`)
+
+// Served returns an ErrNotRaised, which says what to do, unless this build's nodes run at the write version.
+func (v Version) Served() error {
+	if v >= OldestServed {
+		return nil
+	}
+	return fmt.Errorf(`the bucket is in format %d: stop all its nodes, and run "driftlog upgrade" with their security flags or --no-security: %w`, v, ErrNotRaised)
+}
 
 // Require returns an ErrNotRaised unless the version has the feature.
 func (v Version) Require(f Feature) error { return v.require(f.Since()) }

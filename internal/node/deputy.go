@@ -101,7 +101,7 @@ func (n *Node) Coordinator(ctx context.Context, group string) (api.Broker, bool)
 	}
 	shard := format.ShardOf(group)
 	named := func() *format.Statement { return n.View().Coordinator(shard) }
-	if n.View().Crews && named() != nil {
+	if named() != nil {
 		n.deputy.AwaitAwake(ctx, named)
 	}
 	if named := named(); named != nil {

@@ -91,7 +91,7 @@ func (n *Node) appendToLane(id format.LaneID, appends []*lane.Append) (owned boo
 // sendProducersAway is for a node that is leaving. It goes on refusing appends for as long as they come, because a
 // refusal makes a client ask where to go. One that finds its connection closed dials again, and backs off.
 func (n *Node) sendProducersAway(ctx context.Context, server *api.Server) {
-	if v := n.cluster.View(); !v.Crews || v.Able == 0 || n.now()-time.Duration(n.askedAt.Load()) >= servingWindow {
+	if v := n.cluster.View(); v.Able == 0 || n.now()-time.Duration(n.askedAt.Load()) >= servingWindow {
 		return
 	}
 	count := func() int64 { return n.forwarder.Counts().Refused + server.RefusedEarly() }
@@ -155,8 +155,7 @@ type deletion struct {
 
 // DeleteRecords asks each owner for its share, side by side.
 func (n *Node) DeleteRecords(ctx context.Context, deletions []lane.Deletion) {
-	anywhere := len(deletions) > 0 && deletions[0].Anywhere
-	atOwners(ctx, n, anywhere, pointers(deletions), func(d *lane.Deletion) format.Partition { return d.Partition }, n.deleteAt, n.deleteHere)
+	atOwners(ctx, n, pointers(deletions), func(d *lane.Deletion) format.Partition { return d.Partition }, n.deleteAt, n.deleteHere)
 }
 
 func (n *Node) deleteHere(ctx context.Context, deletions []*lane.Deletion) {
@@ -164,13 +163,13 @@ func (n *Node) deleteHere(ctx context.Context, deletions []*lane.Deletion) {
 }
 
 // atOwners gives each other owner its share of some requests, side by side. The rest are for this node.
-func atOwners[R any](ctx context.Context, n *Node, anywhere bool, requests []*R, partitionOf func(*R) format.Partition,
+func atOwners[R any](ctx context.Context, n *Node, requests []*R, partitionOf func(*R) format.Partition,
 	there func(context.Context, *format.Statement, []*R), here func(context.Context, []*R)) {
 	routes := forward.ViewRoutes{View: n.cluster.View()}
 	var own []*R
 	shares := map[*format.Statement][]*R{}
 	for _, r := range requests {
-		if to := routes.Destination(partitionOf(r)); to.Owner != nil && !to.Here && (routes.Forwards() || anywhere && routes.Fit()) {
+		if to := routes.Destination(partitionOf(r)); to.Owner != nil && !to.Here && routes.Forwards() {
 			shares[to.Owner] = append(shares[to.Owner], r)
 		} else {
 			own = append(own, r)
@@ -223,7 +222,7 @@ func (n *Node) deleteAt(ctx context.Context, owner *format.Statement, deletions 
 func (n *Node) pin(ctx context.Context, deletions []*lane.Deletion) (pinned []*lane.Deletion) {
 	ends := make([]lane.Lookup, len(deletions))
 	for i, d := range deletions {
-		ends[i] = lane.Lookup{Partition: d.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Question: lane.Latest, Anywhere: d.Anywhere}
+		ends[i] = lane.Lookup{Partition: d.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Question: lane.Latest}
 	}
 	n.Lookup(ctx, ends)
 	for i, d := range deletions {

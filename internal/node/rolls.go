@@ -23,7 +23,7 @@ type roll struct {
 
 // CallRolls asks each owner for its share, side by side.
 func (n *Node) CallRolls(ctx context.Context, rolls []lane.Roll) {
-	atOwners(ctx, n, false, pointers(rolls), func(r *lane.Roll) format.Partition { return r.Partition }, n.callRollsAt, n.callRollsHere)
+	atOwners(ctx, n, pointers(rolls), func(r *lane.Roll) format.Partition { return r.Partition }, n.callRollsAt, n.callRollsHere)
 }
 
 func (n *Node) callRollsHere(ctx context.Context, rolls []*lane.Roll) {

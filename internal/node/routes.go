@@ -151,8 +151,6 @@ func (c clientMap) Picked() (brokers []api.Broker) {
 
 func (n *Node) Forwards() bool { return forward.ViewRoutes{View: n.cluster.View()}.Forwards() }
 
-func (n *Node) Fit() bool { return forward.ViewRoutes{View: n.cluster.View()}.Fit() }
-
 func (n *Node) RoutesVersion() uint64 { return n.cluster.View().Serial }
 
 func (n *Node) AwaitOwners(ctx context.Context) { n.awaitBriefly(ctx, (*routing.View).Settled) }

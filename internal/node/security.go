@@ -97,11 +97,11 @@ func (n *Node) warnIfExposed(flag string, listener net.Listener, encrypted, take
 // admit secures the cluster if this is its first node to authenticate, and refuses to go on if the
 // node is too open for it. Nothing has been served so far, and the node has not joined.
 func (n *Node) admit(ctx context.Context) error {
-	if err := n.recordSecurity(ctx, true); err != nil {
+	if err := n.recordSecurity(ctx); err != nil {
 		return err
 	}
 	offered, policy := n.config.Security.offered(), n.catalog.Snapshot().Policy()
-	if err := policy.Admits(offered); err != nil {
+	if err := n.catalog.Snapshot().Admits(offered); err != nil {
 		return err
 	}
 	cluster := policy.Security()
@@ -119,14 +119,13 @@ func (n *Node) admit(ctx context.Context) error {
 	return nil
 }
 
-// recordSecurity makes the node's flags the cluster's, if that has none and has a place for them.
-// Subjects are matched exactly only if no earlier build has let clients in, whose names for them may be in use.
-func (n *Node) recordSecurity(ctx context.Context, exactSubjects bool) error {
+// recordSecurity makes the node's flags the cluster's, if that has none.
+func (n *Node) recordSecurity(ctx context.Context) error {
 	offered := n.config.Security.offered()
-	offered.ExactSubjects = exactSubjects
-	for offered.Authenticates() && n.hasSecurityRecord() && !n.catalog.Snapshot().Policy().Security().Authenticates() {
+	offered.ExactSubjects = true
+	for offered.Authenticates() && !n.catalog.Snapshot().Policy().Security().Authenticates() {
 		err := n.catalog.ChangePolicy(ctx, func(p *auth.Policy) format.AccessChange { return p.SecuredBy(offered) })
-		if ctx.Err() != nil || err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, format.ErrNotRaised) {
+		if ctx.Err() != nil || err != nil && !errors.Is(err, context.DeadlineExceeded) {
 			return cmp.Or(err, ctx.Err())
 		}
 		if err == nil {
@@ -134,12 +133,6 @@ func (n *Node) recordSecurity(ctx context.Context, exactSubjects bool) error {
 		}
 	}
 	return nil
-}
-
-// hasSecurityRecord holds for an empty catalog too, which begins at the newest version.
-func (n *Node) hasSecurityRecord() bool {
-	s := n.catalog.Snapshot()
-	return s.Slots() == 0 || s.WriteVersion().Has(format.SecurityRecord)
 }
 
 func (n *Node) warnOfEarlierUsers() {
@@ -153,9 +146,9 @@ func (n *Node) warnOfEarlierUsers() {
 	}
 }
 
-// checkAdmission shuts a running node out, for good, once the cluster has become too strict for it.
+// checkAdmission shuts a running node out, for good, once the catalog no longer admits it.
 func (n *Node) checkAdmission() {
-	if err := n.catalog.Snapshot().Policy().Admits(n.config.Security.offered()); err != nil && n.admitted.Swap(false) {
+	if err := n.catalog.Snapshot().Admits(n.config.Security.offered()); err != nil && n.admitted.Swap(false) {
 		n.shutOut <- err
 	}
 }

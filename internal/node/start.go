@@ -124,7 +124,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.producerIDs = catalog.NewProducerIDs(store.Dated(n.store, n.store.Latest))
 	n.lanes = n.laneConfig(ctx)
 	n.shards = shard.NewHost(shard.Config{
-		StoreTime: n.store.Time, Skew: n.store.Skew, WriteVersion: n.WriteVersion, MaxBytes: int(n.config.memory().groups), Logger: n.logger,
+		StoreTime: n.store.Time, Skew: n.store.Skew, MaxBytes: int(n.config.memory().groups), Logger: n.logger,
 		Elsewhere: n.shardsElsewhere,
 	})
 	n.assembleTenants()
@@ -165,7 +165,7 @@ func (n *Node) assembleCluster() (err error) {
 	n.forwarded = forward.NewServer(n.appendToLane, n.config.memory().forwarded)
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer, Dial: n.machine.Dial, Pauses: n.pauses,
-		Build: roster.ThisBuild(n.config.Security.offered()), WriteVersion: n.WriteVersion,
+		Build: format.Build{Newest: format.Newest, Offered: n.config.Security.offered()}, WriteVersion: n.WriteVersion,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered, CallSelf: n.callSelf, Compute: n.machine.Compute,
 		Report:   func(chore string) func(func() error) error { return n.lanes.Metrics.Watch(chore, n.logger).Round },
 		Released: func(head []byte) { n.ownerships.TakeRelease(head) },

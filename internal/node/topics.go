@@ -150,7 +150,7 @@ func (n *Node) awaitPlacement(ctx context.Context) {
 	if behind := n.awaitLanes(ctx, wait, stuck, serves); time.Since(began) >= placementWait {
 		n.stuckLanes.Store(behind)
 	}
-	n.await(nodes, func(v *routing.View) bool { return !v.Crews || v.AllHaveRead(slots) })
+	n.await(nodes, func(v *routing.View) bool { return v.AllHaveRead(slots) })
 }
 
 // A laneFilter says which of the lanes that are behind a snapshot matter.

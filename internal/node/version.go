@@ -7,10 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"driftlog/internal/cluster/roster"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/timing"
 )
 
 // reminderInterval is how often a node says that the write version could be higher.
@@ -43,28 +41,8 @@ func (n *Node) awaitRaise(ctx context.Context) {
 		if !raised {
 			continue
 		}
-		// The raise records the flags of the nodes that it knew of, and this one may have been starting.
-		if !was.Has(format.SecurityRecord) {
-			if err := n.recordSecurity(ctx, false); err != nil && ctx.Err() == nil {
-				n.logger.Error("cannot record the cluster's security", "err", err)
-			}
-		}
 		was = n.catalog.Snapshot().WriteVersion()
 		n.logger.Info("the write version has been raised", "write_version", was)
-	}
-}
-
-func (n *Node) allUpgraded() bool { return !n.besideOld.Load() }
-
-// watchBuilds keeps up with whether any node is of an earlier build, until the raise.
-func (n *Node) watchBuilds(ctx context.Context) {
-	builds := roster.Builds{Client: n.store}
-	for ; ctx.Err() == nil && !n.WriteVersion().Has(format.Crews); sleep(ctx, timing.Tick) {
-		if n.catalog.Snapshot().Slots() > 0 { // its first slot says where it begins
-			nodes := n.View().Nodes
-			n.mixed.Store(builds.Mixed(ctx, nodes, n.now()))
-			n.besideOld.Store(builds.AnyOld(nodes))
-		}
 	}
 }
 

@@ -63,7 +63,6 @@ func (n *Node) local() cluster.Local {
 		LaneLoad:      n.config.LaneLoadBytes,
 		FirstLanes:    n.config.FirstLanes,
 		RetireAfter:   n.config.RetireAfter,
-		WriteVersion:  n.WriteVersion(),
 		Serving:       n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
 		Clients:       n.visits.Take(),
 		WideClients:   n.wide.Keys(),

@@ -79,7 +79,7 @@ when their map changes. The test is `TestAClientThatAsksForTheFenceIsOneClientAt
 This changes what nodes tell each other. Builds since 0.1 that lack it name such a client differently, so stop those producers, or turn idempotence on, while such builds are being replaced. Release 0.1 forwards nothing.
 
 **A topic can refuse such producers,** with `require.idempotence=true`. That is the only promise of "once and in order" that has no condition. The setting needs write version 2, since release 0.1 could not read its name.
-The tests are `TestATopicThatRequiresIdempotenceRefusesOtherProducersForGood` and `TestWhatTheFirstReleaseCouldNotFoldWaitsForTheRaise`.
+The tests are `TestATopicThatRequiresIdempotenceRefusesOtherProducersForGood` and "what the first release could not fold waits for the raise" (a test since deleted).
 
 ## Why the owner cannot close the rest
 

@@ -42,7 +42,7 @@ Two takeovers still ended the wait, and no longer do:
   The tests are `TestAMemberThatIsToldAgainKeepsItsPartitionsThroughATakeover`, `TestAMemberThatIsToldAgainKeepsItsPartitionsThroughTakeoversThatItMisses`, `TestTakeoversCannotKeepAMemberThatIsToldAgainSettling`,
   `TestTakeoversCannotKeepAMemberThatIsToldAgainFromBeingExpelled` and `TestADeadMemberThatWasToldAgainIsGoneInItsSession`.
 - **Write version 1** stores no deadlines, so there a new coordinator has every librdkafka member settle from its first heartbeat. Each takeover adds 3 s to a rebalance, with no bound on their sum, just as each starts sessions afresh at that version.
-  The tests are `TestASettlingMemberKeepsItsPartitionsThroughATakeoverBeforeTheRaise` and `TestAClassicMemberSettlesAfterATakeoverBeforeTheRaise`.
+  The tests are "a settling member keeps its partitions through a takeover before the raise" (a test since deleted) and "a classic member settles after a takeover before the raise" (a test since deleted).
 
 ## Slow at another node
 

@@ -48,9 +48,9 @@ It serves as the one leader at once, since a node that has just started has met 
 
 All that were stored twice were without idempotence. Before the fix, SIGKILL also left two idempotent producers with OUT_OF_ORDER_SEQUENCE_NUMBER for good.
 
-**Tests.** `TestKafkaJSIsToldOfOneLeaderBeforeTheWriteVersionIsRaised`, `TestBeforeTheRaiseOnlyAClientThatMayHaveOneLeaderIsServedAnywhere`, `TestAfterARollbackTheOneLeaderTakesAllOfARequestOrNone`,
-`TestAClusterIsMixedWhileItHasAnOldNodeAndForAWhileAfter`, `TestWithoutCrewsOnlyWhatMayGoAnywhereIsHeldAndPassedOn`, `TestWithoutCrewsOnlyWhatMayGoAnywhereFollowsALaneThatLeaves`
-and `TestWithoutCrewsOnlyAReadThatMayBeServedAnywhereWaitsAtAnotherNode`.
+**Tests.** "KafkaJS is told of one leader before the write version is raised" (a test since deleted), "before the raise only a client that may have one leader is served anywhere" (a test since deleted), "after a rollback the one leader takes all of a request or none" (a test since deleted),
+"a cluster is mixed while it has an old node and for a while after" (a test since deleted), "without crews only what may go anywhere is held and passed on" (a test since deleted), "without crews only what may go anywhere follows a lane that leaves" (a test since deleted)
+and "without crews only a read that may be served anywhere waits at another node" (a test since deleted).
 
 **The cost,** until the raise. A KafkaJS consumer's median delay went from 0.2 s to 0.6 s. Its node gets the segments of each other lane that it reads from the store.
 Each change of its one leader costs it 5 s, which KafkaJS sleeps at a broker that has no partitions, as after the raise. It may also be refused a fetch while a lane changes hands.
@@ -62,7 +62,7 @@ They can then be late as `late-batch` says, and a partition that moves leaves no
 ## What is left
 
 While a node of release 0.1 runs, KafkaJS has several leaders. It keeps such a map until a request fails or its `metadataMaxAge` of five minutes has passed, so one more send can be harmed up to six minutes after the last has gone, whatever the write version.
-That is open as `kafkajs-before-upgrade`, which `TestKafkaJSIsToldOfOneLeaderBesideANodeOfTheFirstRelease` shows. In a rollback under the trial's load, 48 events of 11,436 were lost.
+That is open as `kafkajs-before-upgrade`, which "KafkaJS is told of one leader beside a node of the first release" (a test since deleted) shows. In a rollback under the trial's load, 48 events of 11,436 were lost.
 
 **No node of this build can prevent it.** Take old nodes A and B, each with a lane, and a new node N that is starting, or is paused for a few seconds. The client has its map from A, and sends to A and B.
 A stores its part and answers. B dies, and A takes its lane. The client asks A for Metadata, finds that A leads everything and has answered, and reports success.

@@ -6,11 +6,11 @@ An independent review of [that fix](../bugs/l9-kafkajs-one-leader.md#before-the-
 
 | what went wrong | now | test |
 |---|---|---|
-| Once a pipelined batch without idempotence was refused, its partition stayed barred on that connection. The node left it open, for the client to go to the owner. A client with one leader never does, so it was refused for good. | The connection ends, as after the raise. | `TestBeforeTheRaiseTheOneLeaderEndsAConnectionOnWhichAPartitionIsBarred` |
-| An earlier build that reads version 2 counted as upgraded. As a one leader it stores its own part of a request and refuses the rest, so KafkaJS repeated that part with no fault. | A heartbeat says whether its build can be one. | `TestABuildThatReadsTheNewestVersionIsOldIfItServesOnlyItsOwnPartitionsBeforeTheRaise` |
-| The node that replaced the last old one named one leader at once. For 30 s the others refused to be that. | They serve as one at once, and name one after 30 s. | `TestJustAfterTheLastOldNodeHasGoneANodeServesAsTheOneLeaderAndNamesTheOwners` |
-| Java 2.1 to 2.3, Sarama and kafka-python are told of the owners, but their batches without idempotence were passed on, and so could be late. | From Produce v7 they are refused, as before the fix. | `TestBeforeTheRaiseNoBatchThatCouldBeLateIsPassedOnForAClientThatKnowsTheOwners` |
-| Beside an old node, kafka-python 2.0 was refused a whole request for one partition that had left. | Only that partition is refused. | `TestBeforeTheRaiseAClientThatKnowsTheOwnersIsRefusedOnlyThePartitionThatHasLeft` |
+| Once a pipelined batch without idempotence was refused, its partition stayed barred on that connection. The node left it open, for the client to go to the owner. A client with one leader never does, so it was refused for good. | The connection ends, as after the raise. | "before the raise the one leader ends a connection on which a partition is barred" (a test since deleted) |
+| An earlier build that reads version 2 counted as upgraded. As a one leader it stores its own part of a request and refuses the rest, so KafkaJS repeated that part with no fault. | A heartbeat says whether its build can be one. | "a build that reads the newest version is old if it serves only its own partitions before the raise" (a test since deleted) |
+| The node that replaced the last old one named one leader at once. For 30 s the others refused to be that. | They serve as one at once, and name one after 30 s. | "just after the last old node has gone a node serves as the one leader and names the owners" (a test since deleted) |
+| Java 2.1 to 2.3, Sarama and kafka-python are told of the owners, but their batches without idempotence were passed on, and so could be late. | From Produce v7 they are refused, as before the fix. | "before the raise no batch that could be late is passed on for a client that knows the owners" (a test since deleted) |
+| Beside an old node, kafka-python 2.0 was refused a whole request for one partition that had left. | Only that partition is refused. | "before the raise a client that knows the owners is refused only the partition that has left" (a test since deleted) |
 
 With one new node beside two of such an earlier build, and no fault, an idempotent KafkaJS 2.2.4 producer got OUT_OF_ORDER_SEQUENCE_NUMBER. Once that was mended no send failed, and 3,600 events were each stored once.
 The fix's own trial then lost none of 14,172 events under SIGTERM, and none of 12,864 under SIGKILL. The latter stored 20 twice, all without idempotence. Each was one run.

@@ -3,7 +3,6 @@
 package clients
 
 import (
-	"archive/zip"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,8 +11,6 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kadm"
-
-	"driftlog/internal/format"
 )
 
 // kafka-go's writer is left out because its driver, like its default, asks for no topic.
@@ -106,35 +103,4 @@ func (r *rig) refusedTool(class string, args ...string) string {
 	r.must(err)
 	said, _ := cmd.CombinedOutput() // some exit with 0 even so
 	return string(said)
-}
-
-// beforeTheUpgrade starts the nodes on a bucket that release 0.1 wrote. They form no crews there.
-func beforeTheUpgrade(r *rig) {
-	bucket, err := zip.OpenReader(fmt.Sprintf("../e2e/testdata/format-%d.zip", format.Oldest))
-	r.must(err)
-	defer bucket.Close()
-	dir := r.TempDir()
-	r.must(os.CopyFS(dir, bucket))
-	r.storeURL, r.nodeFlags = "file://"+dir, append(r.nodeFlags, laneANode)
-}
-
-func TestATransactionalProducerIsToldThatItIsNotSupportedBeforeTheUpgrade(t *testing.T) {
-	unsupported := regexp.MustCompile(`(?i)not supported|unsupported`)
-	forEachClient(t, func(c Client) bool { return c.Idempotent }, func(t *testing.T, client Client) {
-		r := newRig(t, 1, beforeTheUpgrade)
-		producer := r.startProducer(client, Settings{"transactional.id": "ledger"})
-		producer.stopped = true
-		if producer.Stop() == nil {
-			t.Fatal("it set up transactions")
-		}
-		lines := strings.Split(strings.TrimSpace(producer.log.String()), "\n")
-		said := strings.Join(lines[max(0, len(lines)-30):], "\n")
-		if !unsupported.MatchString(said) || strings.Contains(strings.ToLower(said), "authoriz") {
-			t.Errorf("it said:\n%s", said)
-		}
-		if client.is(Librdkafka.Name) {
-			r.wantMatch(said, `code=_UNSUPPORTED_FEATURE,val=-165`)
-		}
-		t.Log(regexp.MustCompile(`(?i).*(not supported|unsupported).*`).FindAllString(said, -1))
-	})
 }

@@ -83,8 +83,8 @@ var lossMutants = []mutant{
 	},
 	{
 		name: "L9: tell KafkaJS of several leaders", file: "kafka/api/one_leader.go",
-		text:     "return c.conn.server.namesOneLeader() && ",
-		with:     "return false && ",
+		text:     "{ return c.looksLikeKafkaJS() }",
+		with:     "{ return false }",
 		caughtBy: "TestKafkaJSIsToldOfOneLeaderForEverything",
 	},
 	{

@@ -104,8 +104,8 @@ func Flood(limit Limit, times float64, everyNode bool, seed uint64, trace io.Wri
 	w.scenario = scenario{
 		nodes: 3 + w.IntN(3), producers: 4, consumers: 3, appendGap: time.Second, clientDelay: 2 * ms, requestTimeout: stockTimeout,
 		latency: span{30 * ms, 150 * ms}, packBytes: 1 << 20, choreGap: 1500 * ms, merging: true, loadWeight: 1, producerRoom: 1000,
-		limits:       lane.Limits{Limits: chain.Limits{FlushInterval: 23 * ms, Window: 64, SegmentBytes: 8 << 20}, Spills: lane.DefaultLimits.Spills, RouteBytes: lane.DefaultLimits.RouteBytes},
-		firstVersion: format.Newest, demand: demand{laneLoad: ampleLaneLoad, firstLanes: 1},
+		limits:   lane.Limits{Limits: chain.Limits{FlushInterval: 23 * ms, Window: 64, SegmentBytes: 8 << 20}, Spills: lane.DefaultLimits.Spills, RouteBytes: lane.DefaultLimits.RouteBytes},
+		demand:   demand{laneLoad: ampleLaneLoad, firstLanes: 1},
 		capacity: map[Limit]capacity{Link: {bytesPerSecond: 30e6, padding: 2000}, Processor: {perAppend: 4 * ms}}[limit],
 	}
 	w.scenario.limits.Bounds = lane.DefaultLimits.Bounds

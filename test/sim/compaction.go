@@ -73,7 +73,7 @@ func RunCompaction(seed uint64, trace io.Writer) (CompactionCoverage, error) {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, stream)), tracer: trace, faulty: true, loaded: true}
 	w.scenario = w.drawScenario()
 	s, play := &w.scenario, w.play
-	s.limits.Bounds, s.firstVersion, s.sendsReleases = format.DefaultBounds, format.Newest, seed%4 == 0
+	s.limits.Bounds, s.sendsReleases = format.DefaultBounds, seed%4 == 0
 	s.demand, s.traffic = drawDemand(seed), drawTraffic(seed)
 	if s.faults[whims] = w.chance(0.8); seed%31 == 0 {
 		s.aimAtIndexes()
@@ -108,7 +108,7 @@ func runUnheardPolicy(seed uint64, trace io.Writer, reached CompactionCoverage) 
 	w := &world{Rand: rand.New(rand.NewPCG(seed, stream)), tracer: trace, loaded: true}
 	w.scenario = w.drawScenario()
 	s := &w.scenario
-	s.limits, s.firstVersion, s.faults = lane.DefaultLimits, format.Newest, [faultKinds]bool{}
+	s.limits, s.faults = lane.DefaultLimits, [faultKinds]bool{}
 	s.nodes, s.producers, s.appendGap, s.latency = 3, 3, 60*ms, span{ms, 10 * ms}
 	s.demand = demand{laneLoad: ampleLaneLoad, firstLanes: 1}
 	w.compaction = &compaction{keys: 3, room: archive.RoomOf(1 << 20), reached: reached}

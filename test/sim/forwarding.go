@@ -123,9 +123,6 @@ func (n *node) appendToLane(id format.LaneID, appends []*lane.Append) (owned boo
 		done := n.compute(n.scenario.capacity.perAppend)
 		n.count(retryOfStoredBatch, n.truth.sent[idOf(a.Batch)].stored() && !t.superseded())
 		n.count(lateForwardRefused, a.Forwarded && t.state().Held(a.Partition) != nil && a.LeaderEpoch < t.state().LeaderEpoch(a.Partition))
-		if sent := n.truth.sent[idOf(a.Batch)]; !t.state().Version.Has(format.Digests) {
-			sent.undigested = true
-		}
 		waiter := a.Waiter
 		a.Waiter = waiterFunc(func() {
 			if a.Err == nil {

@@ -52,7 +52,7 @@ func (c *committer) passOn(n *node, commits bool) {
 	if commits {
 		serve = c.commit
 	}
-	if owner := c.reach(n.view().ShardOwner(id)); owner != nil && owner != n && n.view().Crews && !n.shards.IsOpen(id) {
+	if owner := c.reach(n.view().ShardOwner(id)); owner != nil && owner != n && !n.shards.IsOpen(id) {
 		c.schedule(time.Millisecond, owner.process, func() {
 			owner.clients.Grouped = owner.clients.Grouped || commits
 			owner.spawn(func() { serve(owner) })

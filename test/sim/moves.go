@@ -140,9 +140,7 @@ func (w *world) moveAtRandom(n *node) {
 			t.whim.cargo.Shards = append(t.whim.cargo.Shards, shard)
 		}
 	}
-	if t.state().Version.Has(format.SplitReleases) {
-		t.whim.cargo.Itinerary = fold.Itinerary{PartitionsTo: scatter(t, t.whim.cargo.Partitions), ShardsTo: scatter(t, t.whim.cargo.Shards)}
-	}
+	t.whim.cargo.Itinerary = fold.Itinerary{PartitionsTo: scatter(t, t.whim.cargo.Partitions), ShardsTo: scatter(t, t.whim.cargo.Shards)}
 }
 
 // scatter sends some things to lanes of their own.

@@ -105,8 +105,8 @@ func (w *world) startNode(at address) {
 		n.budget = budget.New(w.scenario.limits.FlushInterval, store.TwinsAuto, n.store)
 	}
 	n.catalog = catalog.New(n.store, n.layout, n.placeOnLanes)
-	n.catalog.SlotBytes, n.catalog.FirstVersion = n.scenario.limits.Bounds.CatalogSlotBytes, n.scenario.firstVersion
-	n.shards = shard.NewHost(shard.Config{StoreTime: n.store.Time, WriteVersion: n.writeVersion, Logger: silent})
+	n.catalog.SlotBytes = n.scenario.limits.Bounds.CatalogSlotBytes
+	n.shards = shard.NewHost(shard.Config{StoreTime: n.store.Time, Logger: silent})
 	n.groups = group.NewCoordinator(n.shards, group.Config{Topics: n, Send: n.tell, Now: n.date, Seed: w.seed})
 	n.coordinate()
 	n.shared = &roles.Ownerships{
@@ -172,8 +172,7 @@ func (n *node) view() *routing.View { return n.core.View() }
 func (n *node) tick() {
 	snapshot := n.catalog.Snapshot()
 	local := cluster.Local{
-		WriteVersion: n.writeVersion(),
-		Store:        n.store.health(cluster.TickInterval), CatalogSlots: snapshot.Slots(), Lanes: snapshot.Lanes(), Serving: n.serving(),
+		Store: n.store.health(cluster.TickInterval), CatalogSlots: snapshot.Slots(), Lanes: snapshot.Lanes(), Serving: n.serving(),
 		Computed: n.computed(), Moved: n.uploaded(),
 	}
 	if local.Serving {

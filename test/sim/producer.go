@@ -78,9 +78,9 @@ type sentBatch struct {
 	madeAt, arrivedAt time.Duration
 	// offset is where the truth has it, or -1.
 	offset int64
-	// storedAs counts its producer's stored batches, up to this one. undigested says that the write version had no digests then.
-	storedAs            int
-	undigested, tangled bool
+	// storedAs counts its producer's stored batches, up to this one.
+	storedAs int
+	tangled  bool
 
 	// denials are the tries that were told that they had not stored it.
 	tries, denials int
@@ -88,9 +88,9 @@ type sentBatch struct {
 	retryAt        time.Duration
 }
 
-// unprovable says that its producer's entry has no digest of it: there never was one, or five later batches have been stored.
+// unprovable says that its producer's entry has no digest of it: five later batches have been stored.
 func (b *sentBatch) unprovable() bool {
-	return b.undigested || b.producer.storedBatches-b.storedAs >= format.RetryWindow
+	return b.producer.storedBatches-b.storedAs >= format.RetryWindow
 }
 
 // overtaken is true of a routed batch once a later one is stored. The exception is Kafka's too: its client has
@@ -267,7 +267,7 @@ func (p *producer) refresh() {
 	p.refreshedAt = p.now
 	view := n.view()
 	leader, epoch := view.Map(routing.Client{Key: uint64(p.id)}).Leader(p.partition)
-	if view.Crews && p.faulty && p.chance(p.scenario.traffic.roaming) {
+	if p.faulty && p.chance(p.scenario.traffic.roaming) {
 		leader = oneOf(p.world, view.Brokers...)
 	}
 	if leader != nil && epoch >= p.leaderEpoch {
@@ -374,7 +374,7 @@ func (r *request) Done() {
 	n.count(midstreamAccepted, r.Err == nil && r.Repeated && b.previous == nil)
 	n.count(plainAcknowledged, r.Err == nil && b.producer.plain)
 	n.count(plainStoredUnknown, r.Err != nil && b.producer.plain && b.stored())
-	spared := n.now < n.sparedUntil && slices.Contains(n.spared, n) && n.view().Crews && !b.producer.plain && !b.producer.deleted()
+	spared := n.now < n.sparedUntil && slices.Contains(n.spared, n) && !b.producer.plain && !b.producer.deleted()
 	n.count(sparedAnError, spared && r.Err == nil && n.now-r.arrivedAt > 3*n.scenario.latency.most+n.scenario.limits.FlushInterval)
 	n.count(oldRouteRefused, r.Err == lane.ErrOldRoute)
 	n.count(reuseRefused, r.Err == lane.ErrOutOfOrder)

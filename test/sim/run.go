@@ -28,7 +28,7 @@ const (
 
 // Run simulates one seed. It writes what happens to trace, unless that is nil.
 func Run(seed uint64, trace io.Writer) (Coverage, error) {
-	reached, err := RunFrom(format.Newest, seed, trace)
+	reached, err := runDrawn(seed, trace)
 	if err == nil {
 		err = runAimed(seed, trace)
 	}
@@ -41,7 +41,7 @@ func runAimed(seed uint64, trace io.Writer) error {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), tracer: trace, faulty: true, loaded: true}
 	w.scenario = w.drawScenario()
 	s := &w.scenario
-	s.limits.Bounds, s.firstVersion, s.nodes = lane.DefaultLimits.Bounds, format.Newest, 3
+	s.limits.Bounds, s.nodes = lane.DefaultLimits.Bounds, 3
 	switch seed % aimShare {
 	case 1: // a batch is stuck on its way to an owner while its partition goes away and comes back
 		s.faults, s.faultGap, s.intensity = [faultKinds]bool{cuts: true, whims: true}, 3*time.Second, 1
@@ -66,11 +66,11 @@ func runAimed(seed uint64, trace io.Writer) error {
 	return err
 }
 
-// RunFrom is Run for a cluster that begins at a write version, which is raised at some time if it is an old one.
-func RunFrom(first format.Version, seed uint64, trace io.Writer) (reached Coverage, err error) {
+// runDrawn simulates the scenario that a seed draws.
+func runDrawn(seed uint64, trace io.Writer) (reached Coverage, err error) {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), tracer: trace, faulty: true, loaded: true}
 	w.scenario = w.drawScenario()
-	w.scenario.limits.Bounds, w.scenario.firstVersion = drawBounds(seed), first
+	w.scenario.limits.Bounds = drawBounds(seed)
 	w.scenario.sendsReleases, w.scenario.staleUnderLoad = seed%4 == 0, seed%9 == 0
 	w.scenario.demand, w.scenario.traffic = drawDemand(seed), drawTraffic(seed)
 	w.scenario.slows = seed%7 == 0
@@ -86,7 +86,7 @@ func RunPlanned(seed uint64, trace io.Writer) error {
 	w.scenario = w.drawScenario()
 	s := &w.scenario
 	s.planned, s.faults, s.faultGap = true, [faultKinds]bool{whims: true, resizing: true}, 3*time.Second
-	s.limits, s.producerRoom, s.firstVersion = lane.DefaultLimits, 1000, format.Newest
+	s.limits, s.producerRoom = lane.DefaultLimits, 1000
 	s.demand, s.traffic = drawDemand(seed), traffic{plainProducers: 3, roaming: 0.3, routed: 1}
 	_, err := w.run(seed, func() {
 		w.startNodes()
@@ -125,7 +125,6 @@ func (w *world) play() {
 	w.startNodes()
 	w.after(oneOf(w, 0, time.Second), w.startClients)
 	w.after(oneOf(w, 0, 3*time.Second), w.startFaults)
-	w.planRaise()
 	w.startLulls()
 	w.runFor(w.scenario.faultyFor)
 
@@ -133,7 +132,6 @@ func (w *world) play() {
 	w.faulty = false
 	w.runFor(max(0, w.faultsOverAt-w.now))
 	w.awaitRecovery()
-	w.awaitRaise()
 	w.awaitCalm()
 	if w.spoilOnce(); w.scenario.slows {
 		w.slowOnce()

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/lane"
 )
@@ -80,8 +79,6 @@ type scenario struct {
 	// consumers read on and on, and if nodes are zoned are steered to those in their racks.
 	consumers int
 	zoned     bool
-	// firstVersion is the write version at which the cluster begins.
-	firstVersion format.Version
 	// loadWeight is how many batches each counts for with the balancer.
 	loadWeight int
 	demand     demand

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"driftlog/internal/format"
 	"driftlog/test/known"
 )
 
@@ -32,8 +31,6 @@ const (
 	// One seed in replayShare is run twice.
 	replayShare = 100
 	minReplays  = 3
-	// One in raiseShare is run again from the oldest write version.
-	raiseShare = 5
 	// No more than plannedSeeds are run without failures.
 	plannedSeeds = 300
 	// Worlds share the pools of the code under test, and through what they once took from those keep one another
@@ -105,19 +102,6 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	}
 }
 
-func TestARaiseOfTheWriteVersionIsSafeThroughFaults(t *testing.T) {
-	if *traceTo != "" {
-		writeTrace(t, runFrom(format.Oldest))
-		return
-	}
-	eachSeed(t, max(1, *seeds/raiseShare), func(seed uint64) error {
-		if _, err := RunFrom(format.Oldest, seed, nil); err != nil {
-			return fmt.Errorf("%w\n\twith SIM_TEST=Raise", err)
-		}
-		return nil
-	})
-}
-
 func TestAPlannedChangeLeavesNoBatchInDoubt(t *testing.T) {
 	if *traceTo != "" {
 		writeTrace(t, func(trace io.Writer) error { return RunPlanned(*firstSeed, trace) })
@@ -129,13 +113,6 @@ func TestAPlannedChangeLeavesNoBatchInDoubt(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-func runFrom(first format.Version) func(io.Writer) error {
-	return func(trace io.Writer) error {
-		_, err := RunFrom(first, *firstSeed, trace)
-		return err
-	}
 }
 
 func writeTrace(t *testing.T, run func(io.Writer) error) {

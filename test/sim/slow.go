@@ -25,7 +25,7 @@ func (w *world) slowOnce() {
 	running := w.runningNodes()
 	i := slices.IndexFunc(running, (*node).busy)
 	isSlow := func(n *node) bool { return n.view().Self.Condition == format.Slow }
-	if len(running) < 3 || i < 0 || w.scenario.has(badClocks) || !w.writesNewest() || slices.ContainsFunc(running, isSlow) {
+	if len(running) < 3 || i < 0 || w.scenario.has(badClocks) || slices.ContainsFunc(running, isSlow) {
 		return
 	}
 	victims, d := running[i:i+1], oneOf(w, drag{store: time.Second}, drag{peers: 60 * ms})
@@ -63,8 +63,4 @@ func (w *world) slowOnce() {
 	})
 	w.awaitRecovery()
 	w.awaitCalm()
-}
-
-func (w *world) writesNewest() bool {
-	return !slices.ContainsFunc(w.runningNodes(), func(n *node) bool { return n.writeVersion() != format.Newest })
 }

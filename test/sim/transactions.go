@@ -67,14 +67,11 @@ func RunTransactions(seed uint64, trace io.Writer) (TransactionCoverage, error) 
 	w := &world{Rand: rand.New(rand.NewPCG(seed, stream)), tracer: trace, faulty: true, loaded: true}
 	w.scenario = w.drawScenario()
 	s := &w.scenario
-	s.limits.Bounds, s.firstVersion, s.sendsReleases = drawBounds(seed), format.Newest, seed%4 == 0
+	s.limits.Bounds, s.sendsReleases = drawBounds(seed), seed%4 == 0
 	// A transaction's end is one write, for which a real head always has room.
 	s.limits.Bounds.HeadBytes, s.limits.Bounds.Offset = max(s.limits.Bounds.HeadBytes, 3000), format.DefaultBounds.Offset
 	s.demand, s.traffic = drawDemand(seed), traffic{roaming: drawTraffic(seed).roaming, linkFaults: drawTraffic(seed).linkFaults}
 	s.producers, s.consumers, s.appendGap = w.IntN(2), oneOf(w, 1, 3), max(s.appendGap, 200*ms)
-	if seed%10 == 0 {
-		s.firstVersion = format.Oldest
-	}
 	m := mix{
 		jobs: 1 + w.IntN(4), aborts: oneOf(w, 0.1, 0.3, 0.6), gap: oneOf(w, 0, 0, 300*ms, 1500*ms), patience: oneOf(w, 700*ms, 1500*ms, 4*time.Second),
 		stragglers: oneOf(w, 0, 0.02, 0.1), strays: oneOf(w, 0, 0.05, 0.3), zombies: w.chance(0.4),
@@ -87,7 +84,7 @@ func RunTransactions(seed uint64, trace io.Writer) (TransactionCoverage, error) 
 	if m.restless = seed%4 == 2; m.restless {
 		m.jobs, m.aborts, m.gap, m.stragglers, m.strays, m.patience, m.zombies = 4, oneOf(w, 0.1, 0.5), 0, oneOf(w, 0.02, 0.15), oneOf(w, 0.05, 0.3), 500*ms, true
 		s.nodes, s.latency, s.clientDelay, s.limits.FlushInterval, s.limits.Window = 4, span{5 * ms, 30 * ms}, 2*ms, 23*ms, 4
-		s.faults, s.demand, s.firstVersion = [faultKinds]bool{whims: true, usurpers: true}, demand{}, format.Newest
+		s.faults, s.demand = [faultKinds]bool{whims: true, usurpers: true}, demand{}
 	}
 	if m.ages = seed%21 == 3; m.ages {
 		m.jobs, s.limits.Bounds = min(m.jobs, 2), format.DefaultBounds
@@ -110,7 +107,6 @@ func (w *world) playTransactions() {
 	if ts.mix.zombies {
 		w.every(w.scenario.faultGap, &w.faulty, func() { w.makeZombie(oneOf(w, w.nodes...), w.faultLength()) })
 	}
-	w.planRaise()
 	w.startLulls()
 	w.runFor(w.scenario.faultyFor)
 
@@ -119,9 +115,7 @@ func (w *world) playTransactions() {
 	w.runFor(max(0, w.faultsOverAt-w.now))
 	w.awaitRecovery()
 	for range maxAddresses { // most of which may have no node
-		w.raise()
 	}
-	w.awaitRaise()
 	recovered := w.now
 	w.runUntil(commitBound, lookInterval, func() string {
 		if i := slices.IndexFunc(ts.jobs, func(j *job) bool { return j.committedAt < recovered }); i >= 0 {

@@ -75,7 +75,7 @@ func (d *dialer) find(known *node, has func(*ownership) bool, name func(*routing
 		return known
 	}
 	n := w.anyNode()
-	if n == nil || w.faulty && n.view().Crews && w.chance(w.scenario.traffic.roaming/2) {
+	if n == nil || w.faulty && w.chance(w.scenario.traffic.roaming/2) {
 		return n
 	}
 	named := name(n.view())
@@ -225,7 +225,7 @@ func askShard[Answer any](d *dialer, id format.Shard, use purpose, wanted func()
 // passOn has a node that lacks a shard send a request, once, to the owner that its view names.
 func (l *line) passOn(id format.Shard, serve func(*node)) {
 	n := l.node
-	if owner := n.reach(n.view().ShardOwner(id)); owner == nil || owner == n || !n.view().Crews || n.shards.IsOpen(id) {
+	if owner := n.reach(n.view().ShardOwner(id)); owner == nil || owner == n || n.shards.IsOpen(id) {
 		serve(n)
 	} else if !n.isCut(n, owner) {
 		n.schedule(n.peerDelay(), owner.process, func() { serve(owner) })

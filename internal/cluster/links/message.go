@@ -41,36 +41,28 @@ type Envelope struct {
 	Message Message
 }
 
-// Encode writes the message for a peer that speaks a version.
-func (m Message) Encode(e *format.Encoder, spoken format.Version) {
+// Encode writes the message for a peer that speaks a version. All that are served have the same bytes so far.
+func (m Message) Encode(e *format.Encoder, _ format.Version) {
 	e.Uint(m.Digest)
-	if spoken.Has(format.HealthSigns) {
-		m.Signs.Encode(e)
-		fitness.EncodeDuration(e, m.Probe)
-		fitness.EncodeDuration(e, m.Echo)
-	}
-	format.EncodeList(e, m.Statements, func(e *format.Encoder, s *format.Statement) { e.Statement(s, spoken) })
+	m.Signs.Encode(e)
+	fitness.EncodeDuration(e, m.Probe)
+	fitness.EncodeDuration(e, m.Echo)
+	format.EncodeList(e, m.Statements, (*format.Encoder).Statement)
 	e.Lane(m.Lane)
 	e.Bytes(m.Offer)
 	e.Bytes(m.Release)
-	if spoken.Has(format.Transactions) {
-		if format.EncodeList(e, m.Path, (*format.Encoder).Node); len(m.Path) > 0 {
-			e.Bytes(m.Errand)
-		}
+	if format.EncodeList(e, m.Path, (*format.Encoder).Node); len(m.Path) > 0 {
+		e.Bytes(m.Errand)
 	}
 }
 
-func DecodeMessage(d *format.Decoder, spoken format.Version) Message {
+func DecodeMessage(d *format.Decoder, _ format.Version) Message {
 	m := Message{Digest: d.Uint()}
-	if spoken.Has(format.HealthSigns) {
-		m.Signs, m.Probe, m.Echo = fitness.DecodeSigns(d), fitness.DecodeDuration(d), fitness.DecodeDuration(d)
-	}
-	m.Statements = format.DecodeList(d, func(d *format.Decoder) *format.Statement { return d.Statement(spoken) })
+	m.Signs, m.Probe, m.Echo = fitness.DecodeSigns(d), fitness.DecodeDuration(d), fitness.DecodeDuration(d)
+	m.Statements = format.DecodeList(d, (*format.Decoder).Statement)
 	m.Lane, m.Offer, m.Release = d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())
-	if spoken.Has(format.Transactions) {
-		if m.Path = format.DecodeList(d, (*format.Decoder).Node); len(m.Path) > 0 {
-			m.Errand = d.Raw(d.Len())
-		}
+	if m.Path = format.DecodeList(d, (*format.Decoder).Node); len(m.Path) > 0 {
+		m.Errand = d.Raw(d.Len())
 	}
 	return m
 }

@@ -17,7 +17,7 @@ import (
 // A failure sets off only the first, which is cheap and is undone when the node is replaced.
 // The others wait until what they cure has lasted.
 //
-// How many lanes are busy is in demand.go. Where that is off, as at write version 1, each node has one:
+// How many lanes are busy is in demand.go. Where that is off, each node has one:
 // empty lanes are spread as busy ones are, a node with none opens one, and it is shed to like any other.
 
 const (

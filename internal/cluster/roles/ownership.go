@@ -138,7 +138,7 @@ func sendsClientsOn(v, earlier *routing.View, id format.LaneID) bool {
 		listed := slices.ContainsFunc(v.Brokers, func(m *format.Statement) bool { return m.Broker == broker.Broker })
 		return (slices.Contains(v.Silent, broker.Broker) || !listed && !leaves(broker)) && !slices.Contains(earlier.Silent, broker.Broker)
 	}
-	return v.Crews && (slices.ContainsFunc(earlier.Brokers, falls) || slices.ContainsFunc(earlier.Lane(id).Crew, leaves))
+	return slices.ContainsFunc(earlier.Brokers, falls) || slices.ContainsFunc(earlier.Lane(id).Crew, leaves)
 }
 
 func (t *Ownership) raiseIfDue() {

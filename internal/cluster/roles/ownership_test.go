@@ -133,7 +133,7 @@ func TestLeaderEpochsAreRaisedWhenClientsMustLeaveANode(t *testing.T) {
 		t.Helper()
 		v := viewWith(routing.Role{Action: routing.Keep})
 		v.Brokers = []*format.Statement{{Broker: 7}, {Broker: 8}, {Broker: 9}}
-		if v.Crews, v.Silent, v.Nodes = true, silent, []*format.Statement{{ID: member.ID, Condition: condition}}; condition == format.Ready {
+		if v.Silent, v.Nodes = silent, []*format.Statement{{ID: member.ID, Condition: condition}}; condition == format.Ready {
 			v.Lanes[0].Crew = v.Nodes
 		}
 		if ownership.Obey(v); len(l.raises) != want {

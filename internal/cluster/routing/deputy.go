@@ -20,7 +20,7 @@ func (v *View) ShardOwner(shard format.Shard) *format.Statement {
 // that, or the shard is between two lanes. Then it is a deputy, which passes their requests on. Every node picks the same one.
 func (v *View) Coordinator(shard format.Shard) *format.Statement {
 	owner := v.ShardOwner(shard)
-	if needsDeputy := owner != nil && owner.Unvisited || owner == nil && v.inTransit(shard); !needsDeputy || !v.Crews {
+	if needsDeputy := owner != nil && owner.Unvisited || owner == nil && v.inTransit(shard); !needsDeputy {
 		return owner
 	}
 	rank := func(m *format.Statement) uint64 { return format.Mix(m.ID, uint64(shard)) }

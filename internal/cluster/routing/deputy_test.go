@@ -16,7 +16,7 @@ func TestShardsOfAnOwnerThatClientsCannotReachAreSpreadOverNodesThatTheyCan(t *t
 	owner := node(1, format.Ready, false)
 	members := []*format.Statement{owner, node(2, format.Ready, false), node(3, format.Ready, false), node(4, format.Ready, true), node(5, format.Leaving, false)}
 	named := func(members ...*format.Statement) (ids []format.NodeID) {
-		v := &View{Crews: true, Nodes: members, Lanes: []Route{{Owner: owner, Holdings: &format.Holdings{Shards: 1<<64 - 1}}}}
+		v := &View{Nodes: members, Lanes: []Route{{Owner: owner, Holdings: &format.Holdings{Shards: 1<<64 - 1}}}}
 		for shard := range format.Shard(format.Shards) {
 			ids = append(ids, v.Coordinator(shard).ID)
 		}
@@ -45,7 +45,7 @@ func TestWhatIsBetweenTwoLanesHasANodeThatClientsCanReach(t *testing.T) {
 	cut, other := &format.Statement{ID: 1, Condition: format.Ready, Unvisited: true}, &format.Statement{ID: 2, Condition: format.Ready}
 	source := Route{Owner: cut, Crew: []*format.Statement{other}, Holdings: &format.Holdings{Moves: format.Moves{Outgoing: &format.LaneSlot{Lane: 1}}}}
 	v := &View{
-		Crews: true, Nodes: []*format.Statement{cut, other}, Lanes: []Route{source, {Owner: other, Holdings: &format.Holdings{}}},
+		Nodes: []*format.Statement{cut, other}, Lanes: []Route{source, {Owner: other, Holdings: &format.Holdings{}}},
 		Places: map[format.Partition]Place{{}: {LeaderEpoch: 7, Released: true}},
 	}
 	if leader, leaderEpoch := v.Map(Client{}).Leader(format.Partition{}); leader != other || leaderEpoch != 7 {

@@ -69,9 +69,6 @@ func (v *View) WideNodes(client Client) (ids []int32) {
 // Deputies are other nodes that will take a lane's appends in place of this one: its members, or else
 // its owner, or else the owners of other lanes.
 func (v *View) Deputies(lane format.LaneID) []*format.Statement {
-	if !v.Crews {
-		return nil
-	}
 	var owners []*format.Statement
 	for _, route := range v.Lanes {
 		owners = append(owners, route.Owner)

@@ -27,7 +27,7 @@ func (v *View) Server(p format.Partition, first format.LaneID) (server *format.S
 // That node holds their appends. Some clients fail them if they are told that there is no leader.
 func (v *View) Interim(p format.Partition) (interim *format.Statement, leaderEpoch int32) {
 	place, known := v.Places[p]
-	if !known || !v.Crews {
+	if !known {
 		return nil, -1
 	}
 	return cmp.Or(v.Lane(place.Lane).Owner, v.Lane(place.Lane).Heir), place.LeaderEpoch

@@ -35,8 +35,6 @@ type View struct {
 	// with its former neighbours first, because not all their heartbeats may be read.
 	Nodes, Unreachable []*format.Statement
 	Lanes              []Route
-	// Crews says that the write version has them, so nodes serve partitions that they do not own.
-	Crews bool
 	// Able counts the nodes that can take a lane.
 	Able int
 	// CatalogSlots is the longest catalog that any node has seen.

@@ -269,7 +269,6 @@ func (r HeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 	if err != nil {
 		return err
 	}
-	member.hearHeartbeat(r.SlowToSettle, member.rebalanceTimeout)
 	if r.AwaitsCommits && c.protocol == cooperativeProtocol { // an eager member drops its questions with its partitions
 		member.awaitCommits()
 	}

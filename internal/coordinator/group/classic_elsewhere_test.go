@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-
-	"driftlog/internal/format"
 )
 
 // joinAtFrozenOwner leaves the leader's join, which starts a rebalance, with an owner that never answers.
@@ -122,14 +120,6 @@ func TestAJoinCountsForOneGenerationOnly(t *testing.T) {
 	joining = r.join(here, "range", "sticky")
 	r.pass(quietTime + time.Second)
 	wantWaiting(r, joining)
-}
-
-func TestJoinsAreStoredOnlyWhileTheWriteVersionHasThem(t *testing.T) {
-	r := newRig(t)
-	r.version = format.Oldest
-	r.takeOver()
-	away, _ := r.joinAtFrozenOwner("", "")
-	wantEqual(r, r.stored[memberKey(watchRecord, testGroup, away.Member)], nil)
 }
 
 func TestAJoinAtAnEarlierOwnerDoesNotCountForAMemberThatHasLeft(t *testing.T) {

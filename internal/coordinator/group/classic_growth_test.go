@@ -97,19 +97,16 @@ func TestANewOwnerMendsLibrdkafkaOnlyIfItsTopicGrewWhileItGaveUpPartitions(t *te
 }
 
 func TestLibrdkafkaIsMendedThoughATakeoverComesBetweenEachJoinAndItsSync(t *testing.T) {
-	for _, version := range []format.Version{format.Oldest, format.Newest} {
-		for grows, want := range map[bool][]int32{true: {1}, false: {0, 1}} {
-			r := newRig(t)
-			r.version = version
-			c := &cooperator{r: r, librdkafka: true, beforeSync: func() { r.takeOver() }}
-			c.round(0, 1, 2)
-			if c.round(0, 1); grows {
-				r.growPayments()
-			}
-			wantEqual(r, c.round(0, 1), want)
-			for range 2 {
-				wantEqual(r, c.round(0, 1), []int32{0, 1})
-			}
+	for grows, want := range map[bool][]int32{true: {1}, false: {0, 1}} {
+		r := newRig(t)
+		c := &cooperator{r: r, librdkafka: true, beforeSync: func() { r.takeOver() }}
+		c.round(0, 1, 2)
+		if c.round(0, 1); grows {
+			r.growPayments()
+		}
+		wantEqual(r, c.round(0, 1), want)
+		for range 2 {
+			wantEqual(r, c.round(0, 1), []int32{0, 1})
 		}
 	}
 }

@@ -54,9 +54,7 @@ func (c *clock) advance(by time.Duration, storeTime time.Time) {
 }
 
 func (m *machine) saveClock() {
-	if m.version.Has(format.StoredDeadlines) {
-		m.state.Put(clockKey, encodeClock(m.clock))
-	}
+	m.state.Put(clockKey, encodeClock(m.clock))
 }
 
 func encodeClock(c clock) []byte {

@@ -195,7 +195,7 @@ func (c *consumer) hold(member *consumerMember, assigned, revoking Assignment) {
 }
 
 func (c *consumer) saveMember(member *consumerMember) {
-	if member.storedWait = 0; member.waitsBesideTask() && c.machine.version.Has(format.StoredDeadlines) {
+	if member.storedWait = 0; member.waitsBesideTask() {
 		member.storedWait = member.giveUpAt
 	}
 	c.machine.state.Put(memberKey(consumerMemberRecord, c.name, member.id), encodeConsumerMember(member))

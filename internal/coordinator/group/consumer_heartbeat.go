@@ -161,7 +161,6 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 	}
 	member.restartSession()
 	member.slow = r.SlowToSettle
-	member.hearHeartbeat(r.SlowToSettle, member.rebalanceTimeout)
 	if r.Owned != nil {
 		member.informed = slices.Equal(*r.Owned, member.assigned)
 		if len(member.assigned.without(*r.Owned)) == 0 && len(member.revoking.without(*r.Owned)) == 0 {

@@ -1,12 +1,12 @@
 package group
 
 import (
+	"maps"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-
-	"driftlog/internal/format"
 )
 
 func TestAnAssignmentIsRepeatedUntilItsMemberSaysThatItHasIt(t *testing.T) {
@@ -51,9 +51,8 @@ func (r *rig) revokeUnclaimed() (a, b, c *reader, given Assignment) {
 
 func TestAMemberThatMissedAPartitionAndItsRevocationIsAskedWhatItOwns(t *testing.T) {
 	r := newRig(t)
-	r.version = format.Oldest // or the next owner would know what it has yet to claim
-	r.takeOver()
 	a, b, c, _ := r.revokeUnclaimed()
+	r.forgetWatches() // or the next owner would know what it has yet to claim
 	r.takeOver()
 	answer(r, b.sendBare())
 
@@ -199,4 +198,11 @@ func TestPatientHeartbeatsTouchNoStore(t *testing.T) {
 		r.pass(PatientHeartbeatInterval)
 		wantEqual(r, a.sendBare().Ready(), true)
 	}
+}
+
+// forgetWatches leaves the records as format 1 has them.
+func (r *rig) forgetWatches() {
+	maps.DeleteFunc(r.stored, func(key string, _ []byte) bool {
+		return strings.HasPrefix(key, memberKey(watchRecord, testGroup, "")[:1])
+	})
 }

@@ -55,9 +55,6 @@ type machine struct {
 	// storeLatency is for settling.go.
 	storeLatency func() time.Duration
 
-	// version is the write version, as of the last tick.
-	version format.Version
-
 	parts  parts
 	greedy greedy
 
@@ -76,7 +73,7 @@ type machine struct {
 func newMachine(state *shard.State, now shard.Time, config Config) (*machine, error) {
 	m := &machine{
 		state: state, topics: config.Topics, behind: config.Behind, random: rand.NewChaCha8(config.Seed()), parts: newParts(config),
-		groups: map[string]*group{}, storeTime: now.Store, skew: now.Skew, version: now.Version, noteDue: true, storeLatency: config.StoreLatency,
+		groups: map[string]*group{}, storeTime: now.Store, skew: now.Skew, noteDue: true, storeLatency: config.StoreLatency,
 	}
 	return m, m.load()
 }
@@ -85,7 +82,7 @@ func newMachine(state *shard.State, now shard.Time, config Config) (*machine, er
 // its turn would come.
 func (m *machine) Tick(now shard.Time) {
 	m.clock.tick(now.Elapsed, now.Store)
-	m.storeTime, m.skew, m.version = now.Store, now.Skew, now.Version
+	m.storeTime, m.skew = now.Store, now.Skew
 	if m.now >= m.wake {
 		m.wakeGroups()
 	}

@@ -39,7 +39,7 @@ func (r PendRequest) apply(m *machine, ticket shard.Ticket) error {
 	switch {
 	case !ValidName(r.Group):
 		return kerr.InvalidGroupID
-	case !m.version.Has(format.Transactions), m.state.Swamped(), m.state.Congested(), m.behind():
+	case m.state.Swamped(), m.state.Congested(), m.behind():
 		return kerr.CoordinatorLoadInProgress
 	case !m.parts.admit(gateOf(r.Producer), r.connection): // under KIP-890 too, or an abandoned request could set its own transaction back
 		return deputy.ErrOldConnection

@@ -262,14 +262,6 @@ func TestASweepEndsEveryConnectionAndWaitsForTheOpenPart(t *testing.T) {
 	w.pended(6)
 }
 
-func TestNoOffsetIsPendingBeforeTheUpgrade(t *testing.T) {
-	r := newRig(t)
-	r.version = format.Oldest
-	r.pass(maxTickGap)
-	wantRefusal(r, r.newWriter(1).pend(5), kerr.CoordinatorLoadInProgress)
-	wantEqual(r, len(r.stored), 0)
-}
-
 // Producer ids are easy to guess, and no ACL covers them.
 func TestAStrangerWhoUsesAProducersIDDoesNotShutItsConnectionOut(t *testing.T) {
 	r := newRig(t)

@@ -102,7 +102,7 @@ func (m *machine) load() error {
 	for _, g := range m.groups {
 		g.membership.resume()
 		for _, w := range g.watches {
-			w.unheard, w.mayHaveGained = true, !m.version.Has(format.StoredDeadlines)
+			w.unheard = true
 		}
 	}
 	return nil

@@ -41,7 +41,6 @@ type rig struct {
 	storeTime time.Time
 	skew      store.Skew
 	opens     uint32
-	version   format.Version
 	sent      []part.Message
 	behind    bool
 	latency   time.Duration
@@ -54,7 +53,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{t: t, topics: &fakeTopics{}, stored: map[string][]byte{}, storeTime: time.Unix(1_800_000_000, 0), version: format.Newest, shard: testShard}
+	r := &rig{t: t, topics: &fakeTopics{}, stored: map[string][]byte{}, storeTime: time.Unix(1_800_000_000, 0), shard: testShard}
 	r.logger = slog.New(slog.DiscardHandler)
 	r.topics.create("payments", 6)
 	r.takeOver()
@@ -75,10 +74,9 @@ func (r *rig) takeOver() (zombie owner, sealed *fakeChain) {
 
 func (r *rig) open(chain shard.Chain) owner {
 	host := shard.NewHost(shard.Config{
-		Skew:         func() store.Skew { return r.skew },
-		WriteVersion: func() format.Version { return r.version },
-		StoreTime:    func() time.Time { return r.storeTime.Truncate(time.Second) }, // as HTTP dates are
-		MaxBytes:     r.maxBytes, Logger: r.logger, Elsewhere: r.elsewhere,
+		Skew:      func() store.Skew { return r.skew },
+		StoreTime: func() time.Time { return r.storeTime.Truncate(time.Second) }, // as HTTP dates are
+		MaxBytes:  r.maxBytes, Logger: r.logger, Elsewhere: r.elsewhere,
 	})
 	seed := func() [32]byte { return [32]byte{byte(r.opens), byte(r.opens >> 8)} }
 	o := owner{host, NewCoordinator(host, Config{

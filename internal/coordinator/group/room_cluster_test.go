@@ -199,27 +199,21 @@ func TestARebalanceWithLargeAssignmentsAndASlowLeaderEnds(t *testing.T) {
 
 func TestAGroupResumesOnceNodesThatFilledTheirRoomsSeparatelyHearOfEachOther(t *testing.T) {
 	const nodeBytes = 256 << 10
-	for name, version := range map[string]format.Version{"at the upgrade": format.Oldest, "after a partition": format.Newest} {
-		t.Run(name, func(t *testing.T) {
-			all := newRigs(t, 2, nodeBytes)
-			r, both := all[0], slices.Clone(all)
-			clear(all) // so that they hear nothing
-			for _, r := range both {
-				r.version = version
-				r.takeOver()
-				r.pass(time.Second)
-			}
-			answer(r, r.commit(outsider, payments(0), 7))
-			both.fill(t, (*rig).startGroup)
-
-			copy(all, both)
-			all[0].version, all[1].version = format.Newest, format.Newest
-			all.pass(2 * time.Second)
-			leader, _ := r.stablePair("", "")
-			wantEqual(r, answer(r, r.commit(leader, payments(0), 8)), []error{nil})
-			wantEqual(r, errors.Is(r.startGroup(), kerr.InvalidCommitOffsetSize), true)
-		})
+	all := newRigs(t, 2, nodeBytes)
+	r, both := all[0], slices.Clone(all)
+	clear(all) // so that they hear nothing
+	for _, r := range both {
+		r.takeOver()
+		r.pass(time.Second)
 	}
+	answer(r, r.commit(outsider, payments(0), 7))
+	both.fill(t, (*rig).startGroup)
+
+	copy(all, both)
+	all.pass(2 * time.Second)
+	leader, _ := r.stablePair("", "")
+	wantEqual(r, answer(r, r.commit(leader, payments(0), 8)), []error{nil})
+	wantEqual(r, errors.Is(r.startGroup(), kerr.InvalidCommitOffsetSize), true)
 }
 
 func TestNodesDoNotAllGiveTheSameRoomToLeadersThatAskAgain(t *testing.T) {

@@ -27,8 +27,6 @@ type settling struct {
 	// outlastsOwner says that the wait is stored. It takes the place of the member's task, unless that was running when it gained: then
 	// keepsTask is set, since takeovers must not renew the task, and the wait is in the member's own record. That happens only under KIP-848.
 	outlastsOwner, keepsTask bool
-	// mayHaveGained says that the last owner could store no wait, and that the member has yet to call.
-	mayHaveGained bool
 	// cutShort says that another member has been expelled since it gained.
 	cutShort bool
 	// trips is how many times it may wait for the store.
@@ -46,15 +44,6 @@ func (w *watch) gain(partitions int, rebalanceTimeout time.Duration) {
 		w.askedAt, w.outlastsOwner, w.keepsTask, w.cutShort = now, true, w.task.running(), false
 		w.save()
 	}
-}
-
-// hearHeartbeat presumes the worst of a member whose last owner could store no wait.
-func (w *watch) hearHeartbeat(slow bool, rebalanceTimeout time.Duration) {
-	if now := w.group.machine.now; slow && w.mayHaveGained {
-		w.giveUpAt = now + min(maxSettlingTime, rebalanceTimeout/2)
-		w.settleAgain()
-	}
-	w.mayHaveGained = false
 }
 
 func (s *settling) expectQuestions(partitions int) {

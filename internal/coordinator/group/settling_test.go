@@ -7,7 +7,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/coordinator/shard"
-	"driftlog/internal/format"
 )
 
 func TestAMemberSettlesForLongerWhileTheStoreIsSlow(t *testing.T) {
@@ -84,34 +83,6 @@ func TestTakeoversCannotKeepAClassicMemberSettling(t *testing.T) {
 	wantRefusal(r, r.heartbeat(slow), kerr.RebalanceInProgress)
 	r.join(leader)
 	wantEqual(r, answer(r, r.join(slow)).Generation, slow.Generation+1)
-}
-
-func TestASettlingMemberKeepsItsPartitionsThroughATakeoverBeforeTheRaise(t *testing.T) {
-	r := newRig(t)
-	r.version = format.Oldest
-	r.takeOver()
-	a, b := r.newReader("a"), r.newReader("b")
-	a.slow = true
-	wantEqual(r, []int{a.beat(), b.beat(), a.beat()}, []int{6, 0, 6})
-	r.takeOver()
-	wantEqual(r, a.beat(), 6)
-	r.pass(settlingTime)
-	wantEqual(r, a.beat(), 3)
-}
-
-func TestAClassicMemberSettlesAfterATakeoverBeforeTheRaise(t *testing.T) {
-	r := newRig(t)
-	r.version = format.Oldest
-	r.takeOver()
-	leader, slow := r.stablePair("", "")
-	r.join(leader)
-	r.pass(maxTickGap)
-	r.takeOver()
-	beat := HeartbeatRequest{Group: testGroup, From: slow, SlowToSettle: true}
-	answer(r, r.Heartbeat(beat))
-	wantRefusal(r, r.heartbeat(leader), kerr.RebalanceInProgress)
-	r.pass(settlingTime)
-	wantRefusal(r, r.Heartbeat(beat), kerr.RebalanceInProgress)
 }
 
 // tellAgain leaves a member that is slow to settle with 3 partitions, one of which it is to give up.

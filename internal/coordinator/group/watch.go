@@ -199,20 +199,13 @@ func (w *watch) turnUp() {
 // toStore is what a successor should know, under rule 1. Whoever this owner has not heard counts as
 // silent, or epochs shorter than quietTime would each start its session again.
 func (w *watch) toStore() timers {
-	if !w.group.machine.version.Has(format.StoredDeadlines) {
-		return timers{}
-	}
 	t := w.timers
 	if !w.unheard && w.silence() < quietTime {
 		t.session = timer{}
 	}
-	if !w.group.machine.version.Has(format.StoredJoins) {
-		t.lastJoin = joinAnswered
-	}
 	if t.lastJoin == joinAnswered && w.leavesAWait() && !w.waitsBesideTask() {
 		t.task, t.settlesBy = timer{}, w.giveUpAt
 	}
-	t.owesClaim = t.owesClaim && w.group.machine.version.Has(format.StoredClaims)
 	return t
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/coordinator/shard"
-	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 )
 
@@ -395,23 +394,4 @@ func TestAWrongDateCostsASessionOnlyAFailover(t *testing.T) {
 		r.passWithHeartbeats(sessionTimeout-quietTime, follower)
 		wantEqual(r, r.isStored(leader.Member), false)
 	}
-}
-
-func TestDeadlinesAreStoredOnlyWhileTheWriteVersionHasThem(t *testing.T) {
-	forEachPair(t, []time.Duration{time.Hour}, func(c *churn, ids [2]string, members [2]*churnMember) {
-		stored := func() []bool {
-			return []bool{c.stored[memberKey(watchRecord, testGroup, ids[1])] != nil, c.stored[clockKey] != nil}
-		}
-		c.version, c.endsAt, members[1].at = format.Oldest, chain.Never, chain.Never
-		c.run(3 * quietTime)
-		wantEqual(c.rig, stored(), []bool{false, false})
-		c.version = format.Newest
-		c.run(2 * noteInterval)
-		wantEqual(c.rig, stored(), []bool{true, true})
-
-		c.version = format.Oldest // as for a new owner that is behind the catalog
-		c.takeOver()
-		c.run(2 * noteInterval)
-		wantEqual(c.rig, stored(), []bool{false, false})
-	})
 }

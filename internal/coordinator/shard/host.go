@@ -27,8 +27,6 @@ type Config struct {
 	StoreTime func() time.Time
 	// Skew goes with it. Nil means none.
 	Skew func() store.Skew
-	// WriteVersion is the cluster's. Nil means the newest.
-	WriteVersion func() format.Version
 	// MaxBytes bounds the records of all shards together. With 0 only each shard has a bound.
 	MaxBytes int
 	// Elsewhere is the other hosts' [Host.Sizes], as last heard. With nil only the open shards count.
@@ -55,9 +53,6 @@ type Host struct {
 func NewHost(config Config) *Host {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.MaxBytes = cmp.Or(config.MaxBytes, int(format.Shards)*MaxBytes)
-	if config.WriteVersion == nil {
-		config.WriteVersion = func() format.Version { return format.Newest }
-	}
 	return &Host{config: config, room: room{maxBytes: config.MaxBytes}}
 }
 
@@ -86,7 +81,7 @@ func (h *Host) Tick(elapsed time.Duration) {
 	for s := range h.opened {
 		s.inspect(func(c *contents) { spareBytes, shards = spareBytes-c.bytes, shards+1 })
 	}
-	if h.config.Elsewhere != nil && now.Version.Has(format.SharedRoom) {
+	if h.config.Elsewhere != nil {
 		h.room.hear(h.config.Elsewhere())
 		if spareBytes, shards = h.config.MaxBytes-h.room.taken(), format.Shards; now.Every(statingInterval) {
 			h.state()
@@ -123,7 +118,7 @@ func (h *Host) backlog() float64 {
 }
 
 func (h *Host) now() Time {
-	now := Time{Store: h.config.StoreTime(), Version: h.config.WriteVersion()}
+	now := Time{Store: h.config.StoreTime()}
 	if h.config.Skew != nil {
 		now.Skew = h.config.Skew()
 	}

@@ -34,8 +34,6 @@ type Time struct {
 	Store time.Time
 	// Skew is how wrong that may be.
 	Skew store.Skew
-	// Version is the cluster's write version.
-	Version format.Version
 }
 
 // Every is true once in each interval, for all of a host's shards at once. What they write then shares a put.

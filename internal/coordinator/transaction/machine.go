@@ -12,7 +12,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/coordinator/shard"
-	"driftlog/internal/format"
 	"driftlog/internal/log/part"
 	"driftlog/internal/pause"
 	"driftlog/internal/store"
@@ -49,7 +48,6 @@ type machine struct {
 	// idBytes is what the ids' own records are charged.
 	idBytes int
 
-	version format.Version
 	// now is this owner's ticks, without its pauses. The next owner carries a deadline over by the store's clock.
 	now time.Duration
 	// storeTime is zero if it is unknown or has a skew. Ids are stamped with latest and expire by earliest, which are zero only if it is unknown.
@@ -132,7 +130,7 @@ type waiter struct {
 func newMachine(state *shard.State, now shard.Time, config *Config) (*machine, error) {
 	m := &machine{
 		state: state, config: config, random: rand.NewChaCha8(config.Seed()),
-		ids: map[string]*id{}, busy: map[string]*id{}, version: now.Version,
+		ids: map[string]*id{}, busy: map[string]*id{},
 	}
 	m.noteDate(now)
 	return m, m.load()
@@ -141,7 +139,6 @@ func newMachine(state *shard.State, now shard.Time, config *Config) (*machine, e
 // Tick lets time pass.
 func (m *machine) Tick(now shard.Time) {
 	m.now += min(now.Elapsed, pause.Long)
-	m.version = now.Version
 	m.noteDate(now)
 	m.dateParts()
 	m.countParts()

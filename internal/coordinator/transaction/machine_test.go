@@ -117,9 +117,6 @@ func TestAnInitIsChecked(t *testing.T) {
 	}
 	long := neighbours(strings.Repeat("x", part.MaxIDBytes), 1)[0]
 	wantRefusal(r, r.Init(InitRequest{ID: long, Timeout: timeout, From: NoEpoch}), kerr.InvalidRequest)
-	r.version = format.Oldest
-	r.pass(step)
-	wantRefusal(r, r.init(NoEpoch), kerr.CoordinatorLoadInProgress)
 	wantEqual(r, len(r.stored), 0)
 }
 

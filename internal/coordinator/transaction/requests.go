@@ -9,7 +9,6 @@ import (
 
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/coordinator/shard"
-	"driftlog/internal/format"
 	"driftlog/internal/log/part"
 )
 
@@ -40,7 +39,7 @@ func (r InitRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) e
 		return kerr.InvalidRequest
 	case r.Timeout <= 0 || r.Timeout > MaxTimeout:
 		return kerr.InvalidTransactionTimeout
-	case !m.version.Has(format.Transactions), m.overworked(t):
+	case m.overworked(t):
 		return kerr.CoordinatorLoadInProgress
 	case t == nil:
 		// Ids leave free as much as they take, in the shard and on its node.

@@ -72,7 +72,6 @@ type rig struct {
 	now     time.Time
 	sent    []part.Message
 	deleted format.TopicID
-	version format.Version
 	// doubt says that the store's time is not known.
 	doubt bool
 	skew  store.Skew
@@ -84,7 +83,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{t: t, stored: map[string][]byte{}, now: time.Unix(1_800_000_000, 0), version: format.Newest}
+	r := &rig{t: t, stored: map[string][]byte{}, now: time.Unix(1_800_000_000, 0)}
 	r.takeOver()
 	r.connect()
 	return r
@@ -109,8 +108,8 @@ func (r *rig) takeOver() (zombie owner) {
 	}
 	host := shard.NewHost(shard.Config{
 		Skew:      func() store.Skew { return r.skew },
-		StoreTime: r.storeTime, WriteVersion: func() format.Version { return r.version },
-		MaxBytes: r.maxBytes, Logger: slog.New(slog.DiscardHandler),
+		StoreTime: r.storeTime,
+		MaxBytes:  r.maxBytes, Logger: slog.New(slog.DiscardHandler),
 	})
 	r.owner = owner{NewCoordinator(host, Config{
 		Send: func(m part.Message) { r.sent = append(r.sent, m) }, Now: func() time.Time { return r.now },

@@ -85,8 +85,6 @@ type produce struct {
 	stamps, outOfMemory bool
 	// piped says that it counts in its connection's [pipeline], and awaited in the server's [hush].
 	piped, awaited bool
-	// anywhere is as in its appends.
-	anywhere bool
 	// pauses says that its client is to be asked to pause by a [hush].
 	pauses bool
 	// endsApart says that its connection may end only [endGap] after its reply.
@@ -297,7 +295,7 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 		}
 	}
 	p.conn, p.call, p.version, p.clientID = c.conn, c, c.version, c.clientID
-	p.appends, p.anywhere = slices.Grow(p.appends, len(p.partitions)), c.anywhere() && !p.isSentToOwners()
+	p.appends = slices.Grow(p.appends, len(p.partitions))
 	forbidden := p.forbidden()
 	for ref, partitions := range p.eachTopic {
 		for i := range partitions {
@@ -399,7 +397,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	if outOfRun != nil && !valid.Transactional() { // after the refusals that send a client elsewhere
 		return outOfRun
 	}
-	a := lane.Append{Partition: name, Batch: valid, Digest: digest, Waiter: partition, RetriesLate: p.conn.gets(compat.LateRetries) || p.conn.mayHaveStalled(valid), Anywhere: p.anywhere}
+	a := lane.Append{Partition: name, Batch: valid, Digest: digest, Waiter: partition, RetriesLate: p.conn.gets(compat.LateRetries) || p.conn.mayHaveStalled(valid)}
 	if len(valid) > topic.Settings.MaxBatchBytes {
 		err = batch.TooLarge(len(valid), topic.Settings.MaxBatchBytes)
 	} else if contents.Keyless && topic.Settings.Cleaning.On {

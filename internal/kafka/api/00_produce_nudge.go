@@ -78,7 +78,7 @@ func (w *writer) takesAliases() bool {
 // rebootstraps is true of a client that can be made to leave a silent node only by starting again from its seeds (KIP-1102).
 // If one of those could be the silent node, all its partitions might stall and not just some.
 func (c *conn) rebootstraps() bool {
-	return c.server.config.HealthyBootstrap && c.gets(compat.Rebootstrap) && c.server.hasCrews()
+	return c.server.config.HealthyBootstrap && c.gets(compat.Rebootstrap)
 }
 
 // minds is at once for a node that is gone. Once franz-go has failed to dial that, only Metadata frees its partitions.

@@ -114,7 +114,7 @@ func (p *produce) pipeUnnamed(partition *producePartition) {
 // endsSoonest reports whether a reply is not to wait for the next owner, after the last was lost with its batches. It could carry no hint,
 // and this node will hold the retry. Its connection is to end, so whatever the client moved there meanwhile would lose an attempt too.
 func (p *produce) endsSoonest() bool {
-	return p.piped && p.version < produceHintsVersion && p.conn.pipeline.overlapped.Load() && p.passesOn() &&
+	return p.piped && p.version < produceHintsVersion && p.conn.pipeline.overlapped.Load() && p.conn.server.backend.Forwards() &&
 		slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.InDoubt })
 }
 
@@ -135,7 +135,7 @@ func (p *produce) unpipe() (last bool) {
 			continue
 		}
 		if l.overlapped.Load() {
-			last = last || p.passesOn() || s.owns(partition.name)
+			last = last || p.conn.server.backend.Forwards() || s.owns(partition.name)
 		} else {
 			l.refusals.Remove(partition.name)
 		}

@@ -147,7 +147,6 @@ func (f *fetch) findPartitions() {
 	defer cancel()
 	finder := f.server.newTopicFinder(ctx, auth.Read)
 	f.reads = slices.Grow(f.reads, len(f.partitions))
-	anywhere := f.call.anywhere()
 	for _, p := range f.partitions {
 		var partition format.Partition
 		partition, p.code = finder.partition(p.topic, p.index)
@@ -159,7 +158,7 @@ func (f *fetch) findPartitions() {
 			p.read = &f.reads[len(f.reads)-1]
 			*p.read = lane.Read{
 				Partition: partition, LeaderEpoch: p.leaderEpoch, Offset: p.offset,
-				MaxBytes: int(max(p.maxBytes, 0)), Consumer: f.call.conn.id, Committed: f.committed, Anywhere: anywhere, Batches: p.read.Batches,
+				MaxBytes: int(max(p.maxBytes, 0)), Consumer: f.call.conn.id, Committed: f.committed, Batches: p.read.Batches,
 			}
 		}
 	}
@@ -239,7 +238,7 @@ func (f *fetch) mayBeKafkaJS() bool {
 }
 
 func misdirected(err error) bool {
-	return err != nil && (errors.Is(err, lane.ErrNotOwner) || errors.Is(err, lane.ErrOldLeaderEpoch))
+	return err != nil && errors.Is(err, lane.ErrNotOwner)
 }
 
 func (f *fetch) dropBatches() {

@@ -73,7 +73,6 @@ func TestNoFaultMakesAConsumerResetItsPosition(t *testing.T) {
 	c := s.dial()
 	for fault, want := range map[error]*kerr.Error{
 		lane.ErrNotOwner:         kerr.NotLeaderForPartition,
-		lane.ErrOldLeaderEpoch:   kerr.FencedLeaderEpoch,
 		lane.ErrNewLeaderEpoch:   kerr.UnknownLeaderEpoch,
 		context.DeadlineExceeded: kerr.NotLeaderForPartition,
 		format.Damaged("a pack"): kerr.KafkaStorageError,

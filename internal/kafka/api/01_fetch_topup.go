@@ -63,7 +63,7 @@ func (f *fetch) scraps() (scraps []*lane.Read, held int) {
 func (f *fetch) readOn(scraps []*lane.Read, room int) (changed <-chan struct{}, gained, ok bool) {
 	sequels := make([]lane.Read, len(scraps))
 	for i, r := range scraps {
-		sequels[i] = lane.Read{Partition: r.Partition, LeaderEpoch: r.LeaderEpoch, Offset: nextOffset(r), MaxBytes: r.MaxBytes - r.Bytes, Consumer: r.Consumer, Committed: r.Committed, Anywhere: r.Anywhere}
+		sequels[i] = lane.Read{Partition: r.Partition, LeaderEpoch: r.LeaderEpoch, Offset: nextOffset(r), MaxBytes: r.MaxBytes - r.Bytes, Consumer: r.Consumer, Committed: r.Committed}
 	}
 	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()

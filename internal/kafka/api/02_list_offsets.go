@@ -61,7 +61,7 @@ func seeksIn(req *kmsg.ListOffsetsRequest) (seeks int) {
 
 func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) kmsg.Response {
 	resp := &kmsg.ListOffsetsResponse{Topics: make([]kmsg.ListOffsetsResponseTopic, len(req.Topics))}
-	questions := lookups{finder: s.newTopicFinder(ctx, auth.Describe), anywhere: callOf(ctx).anywhere()}
+	questions := lookups{finder: s.newTopicFinder(ctx, auth.Describe)}
 	for i, topic := range req.Topics {
 		partitions := make([]kmsg.ListOffsetsResponseTopicPartition, len(topic.Partitions))
 		resp.Topics[i] = kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: partitions}
@@ -83,7 +83,7 @@ func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) 
 }
 
 func (l *lookups) askOffset(topic string, asked kmsg.ListOffsetsRequestTopicPartition, committed bool, answer func(lane.Lookup, int16)) {
-	lookup := lane.Lookup{LeaderEpoch: asked.CurrentLeaderEpoch, Committed: committed, Anywhere: l.anywhere}
+	lookup := lane.Lookup{LeaderEpoch: asked.CurrentLeaderEpoch, Committed: committed}
 	switch question, special := specialQuestions[asked.Timestamp]; {
 	case special:
 		lookup.Question = question

@@ -103,7 +103,6 @@ func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, 
 	}
 	if callOf(ctx).needsOneLeader() {
 		view.only = new(callOf(ctx).oneLeader())
-		connOf(ctx).hasOneLeader.Store(true)
 	}
 	resp.shared = view.sameForAll()
 	var named []Broker
@@ -161,7 +160,7 @@ const (
 // awaitNews holds an answer that the client will have to live with. It asks the moment that a connection breaks, which is
 // before this node knows why. One that is starting, or that asks often, is not kept waiting.
 func (c *conn) awaitNews(ctx context.Context) {
-	if !c.gets(compat.AwaitNews) || !c.discovered.Load() || !c.server.hasCrews() {
+	if !c.gets(compat.AwaitNews) || !c.discovered.Load() {
 		return
 	}
 	now := c.server.now()

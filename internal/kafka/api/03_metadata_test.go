@@ -176,19 +176,13 @@ func TestOffsetForLeaderEpochGivesTheEndOrARetriableError(t *testing.T) {
 	expectCode(t, "moved", got[1].ErrorCode, kerr.NotLeaderForPartition)
 }
 
-func TestGroupsHaveACoordinatorAndTransactionsAreRefusedBeforeTheUpgrade(t *testing.T) {
-	s := startOn(t, Config{WriteVersion: func() format.Version { return format.Oldest }}, listenTCP(t))
+func TestGroupsHaveACoordinator(t *testing.T) {
+	s := startOn(t, Config{}, listenTCP(t))
 	c := s.dial()
 	one := ask[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{CoordinatorKey: "g"})
 	many := ask[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{Version: 6, CoordinatorKeys: []string{"g", "h"}})
 	if one.NodeID != 1 || len(many.Coordinators) != 2 || many.Coordinators[1].Key != "h" || many.Coordinators[1].NodeID != 1 {
 		t.Errorf("%+v and %+v", one, many)
-	}
-	for _, code := range []int16{
-		ask[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorType: transactionCoordinator}).ErrorCode,
-		ask[*kmsg.InitProducerIDResponse](c, &kmsg.InitProducerIDRequest{TransactionalID: new("t")}).ErrorCode,
-	} {
-		expectCode(t, "transaction", code, kerr.UnsupportedVersion)
 	}
 }
 

@@ -57,16 +57,13 @@ func (s *Server) someNodeRefuses() bool {
 
 func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.FindCoordinatorResponseCoordinator {
 	c := kmsg.FindCoordinatorResponseCoordinator{Key: key, NodeID: -1, Port: -1}
-	unbegun := s.isUnbegun()
-	switch caller, refusal := callerOf(ctx), s.transactionsRefusal(); {
+	switch caller := callerOf(ctx); {
 	case kind != groupCoordinator && kind != transactionCoordinator:
 		c.ErrorCode, c.ErrorMessage = kerr.InvalidRequest.Code, new("only consumer groups and transactions are supported")
 	case kind == groupCoordinator && !caller.Allows(auth.Describe, auth.Group(key)):
 		c.ErrorCode = codeGroupDenied
 	case kind == transactionCoordinator && !caller.Allows(auth.Describe, auth.TransactionalID(key)):
 		c.ErrorCode = codeTransactionDenied
-	case kind == transactionCoordinator && refusal != nil && !unbegun && !connOf(ctx).gets(compat.UnsupportedFeature): // else InitProducerId refuses it
-		c.ErrorCode, c.ErrorMessage = codeUnsupported, new("transactions are not supported yet: "+refusal.Error())
 	default:
 		if named, ok := s.backend.Coordinator(ctx, key); ok && !(kind == groupCoordinator && s.awaitsOwner(connOf(ctx), named, key)) {
 			c.NodeID, c.Host, c.Port, c.ErrorMessage = named.ID, named.Host, named.Port, s.deputyNote(named, key)

@@ -27,8 +27,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 	c.conn.dateByGreeting()
 	resp.ApiKeys = s.apiKeys
 	if s.config.WriteVersion != nil {
-		unbegun := s.isUnbegun()
-		tellVersions(resp, s.config.WriteVersion(), unbegun)
+		tellVersions(resp, s.config.WriteVersion())
 	}
 	c.reply(resp)
 }
@@ -44,17 +43,15 @@ func (t *apiTable) keys() (keys []kmsg.ApiVersionsResponseApiKey) {
 }
 
 // tellVersions uses the write version as the epoch too, since it only rises.
-func tellVersions(resp *kmsg.ApiVersionsResponse, write format.Version, unbegun bool) {
-	resp.SupportedFeatures = []kmsg.ApiVersionsResponseSupportedFeature{{Name: format.KafkaFeature, MinVersion: int16(format.Oldest), MaxVersion: int16(format.Newest)}}
+func tellVersions(resp *kmsg.ApiVersionsResponse, write format.Version) {
+	resp.SupportedFeatures = []kmsg.ApiVersionsResponseSupportedFeature{{Name: format.KafkaFeature, MinVersion: int16(format.OldestServed), MaxVersion: int16(format.Newest)}}
 	resp.FinalizedFeatures = []kmsg.ApiVersionsResponseFinalizedFeature{{Name: format.KafkaFeature, MinVersionLevel: int16(write), MaxVersionLevel: int16(write)}}
 	resp.FinalizedFeaturesEpoch = int64(write)
 
 	// Clients that see this give each transaction an epoch of its own (KIP-890).
 	const feature, level = "transaction.version", 2
 	resp.SupportedFeatures = append(resp.SupportedFeatures, kmsg.ApiVersionsResponseSupportedFeature{Name: feature, MinVersion: level, MaxVersion: level})
-	if write.Has(format.Transactions) || unbegun {
-		resp.FinalizedFeatures = append(resp.FinalizedFeatures, kmsg.ApiVersionsResponseFinalizedFeature{Name: feature, MinVersionLevel: level, MaxVersionLevel: level})
-	}
+	resp.FinalizedFeatures = append(resp.FinalizedFeatures, kmsg.ApiVersionsResponseFinalizedFeature{Name: feature, MinVersionLevel: level, MaxVersionLevel: level})
 }
 
 // checkIdentity tells a client whose metadata has led it to the wrong cluster to start afresh (KIP-1242). Any node may be
@@ -63,7 +60,7 @@ func (s *Server) checkIdentity(req *kmsg.ApiVersionsRequest) int16 {
 	switch {
 	case (req.ClusterID == nil) != (req.NodeID == -1):
 		return kerr.InvalidRequest.Code
-	case req.ClusterID != nil && (*req.ClusterID != s.backend.ClusterID() || req.NodeID != s.backend.Self().ID && req.NodeID != bootstrapID && !s.hasCrews()):
+	case req.ClusterID != nil && *req.ClusterID != s.backend.ClusterID():
 		return kerr.RebootstrapRequired.Code
 	}
 	return 0

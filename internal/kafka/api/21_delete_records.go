@@ -14,7 +14,7 @@ import (
 
 func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsRequest) kmsg.Response {
 	resp := &kmsg.DeleteRecordsResponse{Topics: make([]kmsg.DeleteRecordsResponseTopic, len(req.Topics))}
-	finder, anywhere := s.newTopicFinder(ctx, auth.Delete), callOf(ctx).anywhere()
+	finder := s.newTopicFinder(ctx, auth.Delete)
 	var deletions []lane.Deletion
 	var answers []*kmsg.DeleteRecordsResponseTopicPartition
 	for i, topic := range req.Topics {
@@ -27,7 +27,7 @@ func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsReque
 			}
 			partitions[j] = kmsg.DeleteRecordsResponseTopicPartition{Partition: asked.Partition, LowWatermark: -1, ErrorCode: code}
 			if code == 0 {
-				deletions = append(deletions, lane.Deletion{Partition: partition, Before: asked.Offset, Anywhere: anywhere})
+				deletions = append(deletions, lane.Deletion{Partition: partition, Before: asked.Offset})
 				answers = append(answers, &partitions[j])
 			}
 		}

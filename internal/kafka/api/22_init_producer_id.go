@@ -10,12 +10,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/transaction"
-	"driftlog/internal/kafka/compat"
 )
-
-// codeUnsupportedFeature is librdkafka's own: "Required feature not supported by broker". Of Kafka's
-// codes, it gives up only on those that speak of ACLs, fencing or the transaction's timeout.
-const codeUnsupportedFeature = -165
 
 func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDRequest) kmsg.Response {
 	resp := &kmsg.InitProducerIDResponse{ProducerID: -1, ProducerEpoch: -1}
@@ -46,10 +41,6 @@ func (s *Server) initTransactions(ctx context.Context, req *kmsg.InitProducerIDR
 	switch {
 	case !c.caller().Allows(auth.Write, auth.TransactionalID(init.ID)):
 		return epoch, codeTransactionDenied
-	case s.transactionsRefusal() != nil && c.conn.gets(compat.UnsupportedFeature):
-		return epoch, codeUnsupportedFeature
-	case s.transactionsRefusal() != nil:
-		return epoch, codeUnsupported
 	}
 	if req.Version >= resumingVersion && req.ProducerID >= 0 {
 		init.From = transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch}

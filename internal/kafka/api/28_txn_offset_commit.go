@@ -76,8 +76,6 @@ func (s *Server) pendRefusal(caller *auth.Session, pend group.PendRequest) int16
 		return codeTransactionDenied
 	case !caller.Allows(auth.Read, auth.Group(pend.Group)):
 		return codeGroupDenied
-	case s.transactionsRefusal() != nil:
-		return codeUnsupported
 	case !transaction.ValidID(id):
 		return kerr.InvalidRequest.Code
 	}

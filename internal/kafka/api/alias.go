@@ -12,16 +12,12 @@ import (
 // drop their connections to the silent one, and send all that was waiting there to its alias, which serves it as any
 // node would. Their next Metadata has the true addresses again.
 
-func (c *conn) takesAliases() bool { return c.gets(compat.Aliases) && c.server.hasCrews() }
+func (c *conn) takesAliases() bool { return c.gets(compat.Aliases) }
 
 // isForsaken is true of a producer's connection to a node that is cut off. Its client is being sent to an alias, and will send
 // everything again there. But TCP would deliver the first copies once the cut heals, and the owners would search their logs for each.
 func (c *conn) isForsaken() bool {
 	return c.server.roll.Load().cutOff && c.produced.Load() && c.takesAliases()
-}
-
-func (s *Server) hasCrews() bool {
-	return s.config.WriteVersion == nil || s.config.WriteVersion().Has(format.Crews)
 }
 
 func hasID(brokers []Broker, id int32) bool { return indexOfID(brokers, id) >= 0 }

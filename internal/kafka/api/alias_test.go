@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/batch/batchtest"
-	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 )
 
@@ -112,15 +111,6 @@ func TestAnyNodeOfTheClusterAnswersForAnyBroker(t *testing.T) {
 		req := &kmsg.ApiVersionsRequest{Version: 5, ClientSoftwareName: "kgo", ClientSoftwareVersion: "v1.22.4", ClusterID: new(s.fake.ClusterID()), NodeID: 99}
 		if code := ask[*kmsg.ApiVersionsResponse](s.dial(), req).ErrorCode; code != 0 {
 			t.Errorf("code %d", code)
-		}
-	})
-}
-
-func TestANodeAnswersOnlyForItselfUntilTheWriteVersionHasCrews(t *testing.T) {
-	inVirtualTime(t, Config{WriteVersion: func() format.Version { return format.Oldest }}, func(t *testing.T, s *testServer) {
-		for id, want := range map[int32]*kerr.Error{s.fake.self.ID: nil, otherBroker.ID: kerr.RebootstrapRequired} {
-			req := &kmsg.ApiVersionsRequest{Version: 5, ClientSoftwareName: "kgo", ClientSoftwareVersion: "v1.22.4", ClusterID: new(s.fake.ClusterID()), NodeID: id}
-			expectCode(t, req, ask[*kmsg.ApiVersionsResponse](s.dial(), req).ErrorCode, want)
 		}
 	})
 }

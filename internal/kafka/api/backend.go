@@ -94,8 +94,6 @@ type Routes interface {
 	Deputies(lane format.LaneID) []Broker
 	// Forwards reports whether this node takes appends for lanes that it does not own.
 	Forwards() bool
-	// Fit is Forwards for appends that may be taken [lane.Append.Anywhere].
-	Fit() bool
 	// Lingers is Forwards for a producer's first appends that are [lane.Append.Reversible], at a node that is being stopped.
 	Lingers() bool
 	// RoutesVersion rises whenever Server or ZoneServers may have a new answer.

@@ -30,7 +30,6 @@ type errorCode struct {
 // partitionCodes leaves to codeRetry all that a fault can cause in an append: a lost lane, a
 // batch that overtakes another, a store that is slow or failing.
 var partitionCodes = []errorCode{
-	{lane.ErrOldLeaderEpoch, kerr.FencedLeaderEpoch},
 	{lane.ErrNewLeaderEpoch, kerr.UnknownLeaderEpoch},
 	{lane.ErrOutOfRange, kerr.OffsetOutOfRange},
 	{lane.ErrOutOfOrder, kerr.OutOfOrderSequenceNumber},

@@ -31,8 +31,6 @@ type conn struct {
 	unnamed atomic.Bool
 	// greeting is one more than the version of its ApiVersions, or 0.
 	greeting atomic.Int32
-	// hasOneLeader says that Metadata has named only one here (one_leader.go).
-	hasOneLeader atomic.Bool
 
 	// The reader's own.
 	login    login

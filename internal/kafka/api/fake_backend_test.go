@@ -49,9 +49,6 @@ type fakeBackend struct {
 
 	appendWith func([]lane.Append) // if set, it takes the place of Append
 
-	anywhere map[string]bool // as the last request of each kind had it
-	noCrews  atomic.Bool
-
 	overrides map[string]string // the cluster's
 	firstUses atomic.Int32
 	creating  chan struct{} // if set, CreateOnFirstUse waits until it is closed
@@ -79,11 +76,9 @@ type fakeBackend struct {
 	coordinator atomic.Pointer[Broker] // if it is another
 }
 
-func (f *fakeBackend) Forwards() bool { return f.Fit() && !f.noCrews.Load() }
-
 func (f *fakeBackend) Lingers() bool { return f.lingers.Load() }
 
-func (f *fakeBackend) Fit() bool {
+func (f *fakeBackend) Forwards() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return !f.stopping
@@ -104,7 +99,7 @@ func (f *fakeBackend) Interim(p format.Partition) (Broker, int32, bool) {
 func newFakeBackend() *fakeBackend {
 	return &fakeBackend{
 		self: Broker{ID: 1, Host: "self", Port: 9092}, topics: map[string]*catalog.Topic{},
-		logs: map[format.Partition][][]byte{}, changed: make(chan struct{}), unseen: map[string]bool{}, anywhere: map[string]bool{},
+		logs: map[format.Partition][][]byte{}, changed: make(chan struct{}), unseen: map[string]bool{},
 		faults: map[format.Partition]error{}, loading: map[format.Partition]bool{}, moved: map[format.Partition]bool{},
 	}
 }
@@ -396,7 +391,7 @@ func (b *fakeBackend) Append(appends []lane.Append) {
 		return
 	}
 	for i := range appends {
-		b.held, b.anywhere["append"] = append(b.held, &appends[i]), appends[i].Anywhere
+		b.held = append(b.held, &appends[i])
 	}
 	holding := b.holding
 	b.mu.Unlock()
@@ -459,7 +454,6 @@ func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) <
 	total := 0
 	for i := range reads {
 		read := &reads[i]
-		b.anywhere["read"] = read.Anywhere
 		read.End, read.Err, read.Loading = b.end(read.Partition), b.faultOf(read.Partition), b.loading[read.Partition]
 		if read.Err == nil && (read.Offset < 0 || read.Offset > read.End) {
 			read.Err = lane.ErrOutOfRange
@@ -497,7 +491,6 @@ func (b *fakeBackend) DeleteRecords(ctx context.Context, deletions []lane.Deleti
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range deletions {
-		b.anywhere["deletion"] = deletions[i].Anywhere
 		deletions[i].Start, deletions[i].Err = deletions[i].Before, err
 	}
 }
@@ -510,7 +503,6 @@ func (b *fakeBackend) Lookup(ctx context.Context, lookups []lane.Lookup) {
 	defer b.mu.Unlock()
 	for i := range lookups {
 		l := &lookups[i]
-		b.anywhere["lookup"] = l.Anywhere
 		if l.Err = err; err == nil {
 			l.Err = b.faultOf(l.Partition)
 		}

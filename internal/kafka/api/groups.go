@@ -48,7 +48,7 @@ const stayPatience = 5 * time.Second
 func (s *Server) mayHaveFrozenNode() bool {
 	r := s.roll.Load()
 	woke := time.Since(s.config.Pauses.WokeAt()) < stayPatience
-	return s.hasCrews() && r.absenceOf(s.backend.Self().ID) == nil && (woke || r.at < r.uneasyUntil)
+	return r.absenceOf(s.backend.Self().ID) == nil && (woke || r.at < r.uneasyUntil)
 }
 
 // staying takes the outcome of a heartbeat or a commit. If that would have Java look for its coordinator at a bad time,

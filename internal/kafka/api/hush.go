@@ -77,7 +77,7 @@ func (p *produce) ignoresPause() bool { return p.piped && p.conn.gets(compat.Ear
 // refusesEarly reports whether to refuse such a producer's batch. Nothing of its connection is taken after that, since a hush never ends.
 func (p *produce) refusesEarly(partition *producePartition, name format.Partition) bool {
 	s := p.conn.server
-	if !s.hush.on.Load() || !p.ignoresPause() && !p.conn.pipeline.sentOff || !s.hasCrews() {
+	if !s.hush.on.Load() || !p.ignoresPause() && !p.conn.pipeline.sentOff {
 		return false
 	}
 	s.hush.refused.Add(1)
@@ -92,7 +92,7 @@ func (p *produce) refusesEarly(partition *producePartition, name format.Partitio
 // A client with [fenceMark] does not retry, and keeps what can be stored.
 func (p *produce) sendOff() {
 	s, l := p.conn.server, &p.conn.pipeline
-	if !s.hush.on.Load() || !p.reverses() || l.unanswered.Load() > 1 || !s.hasCrews() || s.backend.Forwards() || s.backend.Lingers() {
+	if !s.hush.on.Load() || !p.reverses() || l.unanswered.Load() > 1 || s.backend.Forwards() || s.backend.Lingers() {
 		return
 	}
 	elsewhere := func(a lane.Append) bool { return !s.owns(a.Partition) }

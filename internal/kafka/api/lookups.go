@@ -11,8 +11,6 @@ type lookups struct {
 	finder  *topicFinder
 	asked   []lane.Lookup
 	answers []func(answer lane.Lookup, code int16)
-	// anywhere is as in a [lane.Lookup].
-	anywhere bool
 }
 
 // noAnswer goes with an error code.

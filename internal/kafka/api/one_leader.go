@@ -3,7 +3,6 @@ package api
 import (
 	"slices"
 
-	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
@@ -16,14 +15,7 @@ import (
 var errNotWhole = refusal{codeRetry, "this node cannot take all of the request's partitions"}
 
 // needsOneLeader is true of KafkaJS's consumers too, since nothing tells them from its producers before they have Metadata.
-func (c *call) needsOneLeader() bool {
-	return c.conn.server.namesOneLeader() && c.looksLikeKafkaJS()
-}
-
-// namesOneLeader comes later than serving as one: a node that has just started, and has met no old one, may name this one already.
-func (s *Server) namesOneLeader() bool {
-	return s.hasCrews() || s.awaitsOnlyTheRaise() && (s.config.LatelyMixed == nil || !s.config.LatelyMixed())
-}
+func (c *call) needsOneLeader() bool { return c.looksLikeKafkaJS() }
 
 func (c *call) looksLikeKafkaJS() bool {
 	return compat.MayBeKafkaJS(c.api.key, c.version, c.conn.greetingVersion())
@@ -31,33 +23,6 @@ func (c *call) looksLikeKafkaJS() bool {
 
 // greetingVersion is that of its ApiVersions, or -1.
 func (c *conn) greetingVersion() int16 { return int16(c.greeting.Load()) - 1 }
-
-// awaitsOnlyTheRaise reports whether there are no crews, and yet any node could serve any partition.
-func (s *Server) awaitsOnlyTheRaise() bool {
-	return !s.hasCrews() && s.config.AllUpgraded != nil && s.config.AllUpgraded()
-}
-
-// anywhere reports whether this node is to serve a request for other nodes' partitions, though there are no crews. That is for any client
-// that may have been told of one leader, whatever the versions of its other requests. The rest go on being sent to the owners.
-func (c *call) anywhere() bool {
-	return !c.flexible() && compat.MayGreetLikeKafkaJS(c.conn.greetingVersion()) && c.conn.server.awaitsOnlyTheRaise()
-}
-
-// isSentToOwners is true of a producer without idempotence that has the versions of Kafka 2.1 or later, and not KafkaJS's blanks. Such a
-// client asks for another version of Metadata than KafkaJS does. A batch of its that was passed on might be stored behind a later one.
-func (p *produce) isSentToOwners() bool {
-	if p.version < produceZstdVersion || len(p.partitions) == 0 || p.conn.hasOneLeader.Load() {
-		return false
-	}
-	b := batch.First(p.partitions[0].records)
-	return b != nil && !b.Idempotent() && b.ProducerEpoch() == -1
-}
-
-// passesOn reports whether this node takes the request's batches for lanes that it does not own.
-func (p *produce) passesOn() bool {
-	routes := p.conn.server.backend
-	return routes.Forwards() || p.anywhere && routes.Fit()
-}
 
 // oneLeader is a node of the client's usual map, so it suits the client's zone and has room. It is a member if the map has one,
 // since an owner has other work. It changes only when the map or an owner does.
@@ -96,15 +61,11 @@ func (p *produce) repeatsWhole() bool {
 	if p.acks == 0 || !p.call.looksLikeKafkaJS() || p.conn.origin.gets.Has(compat.NumberedByTime) {
 		return false
 	}
-	if !p.conn.server.hasCrews() && p.isSentToOwners() {
-		return false
-	}
 	return !slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.Batch.LeaderEpoch() == -1 })
 }
 
 // keepWhole takes back all of a request's appends if this node might store some, and refuse those that it has to pass on.
-// Otherwise a node that is to stop waits for the request's answer (hush.go). That holds beside release 0.1 too: the client may
-// have its one leader from before a rollback.
+// Otherwise a node that is to stop waits for the request's answer (hush.go).
 func (p *produce) keepWhole() {
 	if len(p.appends) < 2 || !p.repeatsWhole() {
 		return
@@ -113,7 +74,7 @@ func (p *produce) keepWhole() {
 	p.awaited = true
 	s.hush.begin()
 	elsewhere := func(a lane.Append) bool { return !s.owns(a.Partition) }
-	if !s.hush.on.Load() && (p.passesOn() || !slices.ContainsFunc(p.appends, elsewhere)) {
+	if !s.hush.on.Load() && (s.backend.Forwards() || !slices.ContainsFunc(p.appends, elsewhere)) {
 		return
 	}
 	for i := range p.partitions {

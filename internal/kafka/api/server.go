@@ -44,14 +44,9 @@ type Config struct {
 	Pauses *pause.Watch
 	// WriteVersion is the cluster's, for ApiVersions to tell. It may be nil.
 	WriteVersion func() format.Version
-	// AllUpgraded reports whether the nodes could form crews, if the write version had them. LatelyMixed reports whether
-	// that is too recent to change KafkaJS's maps. Either may be nil.
-	AllUpgraded, LatelyMixed func() bool
 	// Listen is the address that clients' connections come in on, and TLS and SASL what they need there. DescribeConfigs tells.
 	Listen    string
 	TLS, SASL bool
-	// Unbegun, if set, reports whether the catalog is still empty, and so has no write version of its own.
-	Unbegun func() bool
 	// HealthyBootstrap says that clients' seeds lead only to nodes that answer.
 	HealthyBootstrap bool
 	// BootstrapHost and BootstrapPort, if set, lead to any node and outlive them all.

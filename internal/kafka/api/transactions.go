@@ -11,7 +11,6 @@ import (
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
-	"driftlog/internal/format"
 	"driftlog/internal/log/part"
 )
 
@@ -54,18 +53,6 @@ func (c *conn) renew(err error) error {
 	}
 	c.renewed.Store(&part.Connection{ID: rand.Uint64() | 1, Since: time.Now()})
 	return kerr.NotCoordinator
-}
-
-// isUnbegun reports whether the catalog is empty. Its first slot will have the newest write version, and to name a coordinator writes that slot.
-// Ask it before the write version, since that slot may land between the two.
-func (s *Server) isUnbegun() bool { return s.config.Unbegun != nil && s.config.Unbegun() }
-
-// transactionsRefusal is nil once the cluster's write version has them.
-func (s *Server) transactionsRefusal() error {
-	if s.config.WriteVersion == nil {
-		return nil
-	}
-	return s.config.WriteVersion().Require(format.Transactions)
 }
 
 // ifAllowedID asks the coordinator about a transactional id only if the client may do this to it.

@@ -4,9 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"driftlog/internal/format"
 	"driftlog/test/known"
 )
 
@@ -26,20 +23,4 @@ func TestTheOldestFranzGoIsProtectedWhereNothingTellsWhatItIs(t *testing.T) {
 			}
 		})
 	}
-}
-
-// No answer of this node's would help: see journal/bugs/l9-kafkajs-one-leader.md.
-func TestKafkaJSIsToldOfOneLeaderBesideANodeOfTheFirstRelease(t *testing.T) {
-	inVirtualTime(t, beforeTheRaise(false), func(t *testing.T, s *testServer) {
-		s.fake.change(func() { s.fake.moved, s.fake.settled = map[format.Partition]bool{events(2): true}, true })
-		leaders := map[int32]bool{}
-		for _, p := range ask[*kmsg.MetadataResponse](s.dial(), metadataRequest(6, "events")).Topics[0].Partitions {
-			leaders[p.Leader] = true
-		}
-		if len(leaders) == 2 {
-			known.Shows(t, "kafkajs-before-upgrade", "its partitions have two leaders")
-		} else if len(leaders) != 1 {
-			t.Errorf("the leaders are %v", leaders)
-		}
-	})
 }

@@ -77,7 +77,7 @@ type widening struct {
 	refused atomic.Bool
 }
 
-func (c *conn) widens() bool { return c.gets(compat.WideMaps) && c.server.hasCrews() }
+func (c *conn) widens() bool { return c.gets(compat.WideMaps) }
 
 // noteWidth is for a connection's first append, and the end of each span.
 func (c *conn) noteWidth(client Client) (wide bool) {

@@ -22,7 +22,6 @@ const (
 	OwnersForWriters
 	LateRetries
 	NeverSteer
-	UnsupportedFeature
 	WideMaps
 	NoFence
 	NumberedByRequest
@@ -293,12 +292,6 @@ var table = []workaround{
 		code:     "kafka/api/01_fetch_steer.go", journal: "relays.md#getting-clients-to-come-back",
 	},
 	{
-		name: "unsupported-feature", member: UnsupportedFeature, affects: []releases{librdkafka.all()},
-		problem: "Before `driftlog upgrade`, a transactional producer retries UNSUPPORTED_VERSION until its call times out, or for ever.",
-		remedy:  "InitProducerId gets librdkafka's own code for \"Required feature not supported by broker\", which is fatal.",
-		code:    "kafka/api/22_init_producer_id.go", journal: "what-clients-assume.md#refusing-transactions",
-	},
-	{
 		name: "wake-offsets", member: WakeOffsets, affects: []releases{librdkafka.from("2.10.0").orUnknown()},
 		problem:  "Once its group's coordinator has left Metadata, `send_offsets_to_transaction` hangs until one of the producer's connections opens or closes, whatever its timeout.",
 		upstream: []link{{"librdkafka 5511", "https://github.com/confluentinc/librdkafka/issues/5511"}},
@@ -431,7 +424,7 @@ var table = []workaround{
 	{
 		name: "one-leader", affects: []releases{kafkaJS.all()},
 		problem: "If one of a `send`'s several leaders fails, a producer may drop those events and report success. If one batch of a request is refused, it sends all of them again.",
-		remedy: "For a client that asks for Metadata v6 and does not name its software, one node leads every partition, unless some node is of release 0.1. " +
+		remedy: "For a client that asks for Metadata v6 and does not name its software, one node leads every partition. " +
 			"A node that is stopping refuses all of its request or none.",
 		code: "kafka/api/one_leader.go", journal: "bugs/l9-kafkajs-one-leader.md",
 	},

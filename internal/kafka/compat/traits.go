@@ -77,12 +77,9 @@ func looksLikeKafkaJS(t *Traits) bool {
 // that only to its seed. It misses no connection of KafkaJS's, and is true of some other clients of Kafka 2.0 to 2.3 too.
 // Fetch v8 is for those of 2.0, which have been answered as KafkaJS is when they asked for Metadata.
 func MayBeKafkaJS(key kmsg.Key, version, greeting int16) bool {
-	return MayGreetLikeKafkaJS(greeting) &&
+	return (greeting == -1 || greeting == 2) &&
 		(key == kmsg.Metadata && version == 6 || key == kmsg.Produce && version == 7 || key == kmsg.Fetch && (version == 8 || version == 11))
 }
-
-// MayGreetLikeKafkaJS is the part of [MayBeKafkaJS] that holds for all of a connection's requests.
-func MayGreetLikeKafkaJS(greeting int16) bool { return greeting == -1 || greeting == 2 }
 
 const (
 	franzGoClientID = "kgo"

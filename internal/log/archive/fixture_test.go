@@ -248,7 +248,7 @@ func (l *testLane) sweep() (err error) {
 // rewrite does so to the packs that the last sweep found sparse.
 func (l *testLane) rewrite() error {
 	for _, old := range l.sparse {
-		runs, _, err := l.keeper.Salvage(l.Context(), &l.history, old, func(format.Partition) bool { return true }, false)
+		runs, _, err := l.keeper.Salvage(l.Context(), &l.history, old, func(format.Partition) bool { return true })
 		if err != nil {
 			return err
 		}

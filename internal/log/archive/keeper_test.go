@@ -71,7 +71,7 @@ func TestAPackThatADepartedPartitionNeedsIsNotRewritten(t *testing.T) {
 	l.must(l.pack(PackBytes))
 	l.history.Free(part(0), 1)
 	l.must(l.sweep())
-	if runs, _, err := l.keeper.Salvage(t.Context(), &l.history, l.sparse[0], func(format.Partition) bool { return false }, false); err != nil || runs != nil {
+	if runs, _, err := l.keeper.Salvage(t.Context(), &l.history, l.sparse[0], func(format.Partition) bool { return false }); err != nil || runs != nil {
 		t.Fatalf("got %d runs, and %v", len(runs), err)
 	}
 }

@@ -31,8 +31,8 @@ func (h *History) isSparse(pack *format.Pack) bool {
 }
 
 // Salvage reads, up to about maxRewriteBytes, the sections of a pack that h still points at.
-// Pinned says that one of them may not be replaced. It then reads the others only if another lane can see to that one.
-func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, replaceable func(format.Partition) bool, shared bool) (runs []Run, pinned bool, err error) {
+// Pinned says that one of them may not be replaced. That one is left to the lane which has its partition.
+func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, replaceable func(format.Partition) bool) (runs []Run, pinned bool, err error) {
 	found := map[format.Partition]bool{}
 	err = k.runEach(ctx, len(pack.Sections), func(w *walk, i int) {
 		found[pack.Sections[i].Partition] = w.pointsAt(h, pack.ID, pack.Sections[i])
@@ -40,7 +40,7 @@ func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, repl
 	needed := slices.DeleteFunc(slices.Clone(pack.Sections), func(s format.Section) bool { return !found[s.Partition] })
 	all := len(needed)
 	needed = slices.DeleteFunc(needed, func(s format.Section) bool { return !replaceable(s.Partition) })
-	if pinned = len(needed) < all; err != nil || pinned && !shared {
+	if pinned = len(needed) < all; err != nil {
 		return nil, pinned, err
 	}
 	var chunks []format.Ref

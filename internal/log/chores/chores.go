@@ -146,7 +146,6 @@ type snapshot struct {
 	history    *archive.History
 	departed   []format.Departure
 	retentions map[format.TopicID]archive.Retention
-	version    format.Version
 }
 
 func (c *Chores) inspect(f func(*fold.State)) {
@@ -157,7 +156,7 @@ func (c *Chores) inspect(f func(*fold.State)) {
 
 func (c *Chores) snapshot() (s snapshot) {
 	c.inspect(func(state *fold.State) {
-		s.history, s.departed, s.version = state.History().Snapshot(), state.Departures(), state.Version
+		s.history, s.departed = state.History().Snapshot(), state.Departures()
 		for _, p := range state.Partitions() {
 			s.partitions = append(s.partitions, state.Held(p).PartitionState)
 		}
@@ -235,26 +234,6 @@ func (s snapshot) ownHistory() *archive.History {
 	own := s.history.Snapshot()
 	for _, p := range s.departed {
 		own.Drop(p.Partition)
-	}
-	return own
-}
-
-// rewritable is the roots in which a pack's sections may be replaced. That replaces the pages above
-// them too, and the lanes that a partition has left still read those that it had when it came here.
-// They copy the new root, if the write version lets them. If not, a section must end later than that, and so be below none of them.
-func (s snapshot) rewritable(pack *format.Pack) *archive.History {
-	if s.version.Has(format.Compaction) {
-		return s.ownHistory()
-	}
-	ends := map[format.Partition]int64{}
-	for _, section := range pack.Sections {
-		ends[section.Partition] = section.Refs[len(section.Refs)-1].End
-	}
-	own := s.ownHistory()
-	for _, p := range s.partitions {
-		if ends[p.Partition] <= p.AdoptedAt {
-			own.Drop(p.Partition)
-		}
 	}
 	return own
 }
@@ -399,15 +378,14 @@ func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (delete
 	}
 	var notice format.PackNotice
 	err = c.afresh(ctx, func(s snapshot) error {
-		rewritable := s.rewritable(old)
-		shared := s.version.Has(format.Compaction)
-		runs, pinned, err := c.keeper(s).Salvage(ctx, s.history, old, func(p format.Partition) bool { return rewritable.Root(p) != nil }, shared)
-		if err == nil && pinned && shared && old.ID.Lane == c.lane {
+		own := s.ownHistory()
+		runs, pinned, err := c.keeper(s).Salvage(ctx, s.history, old, func(p format.Partition) bool { return own.Root(p) != nil })
+		if err == nil && pinned && old.ID.Lane == c.lane {
 			err = c.keeper(s).Hint(ctx, old.ID)
 		}
 		if err == nil && len(runs) > 0 {
 			inTurnToPack(func() {
-				notice, err = c.packer.Rewrite(ctx, c.snapshot().rewritable(old), old, runs)
+				notice, err = c.packer.Rewrite(ctx, c.snapshot().ownHistory(), old, runs)
 				err = c.announceOne(ctx, notice, err)
 			})
 		}

@@ -53,11 +53,7 @@ func (c *Chores) Urgency(otherwise time.Duration, unpacked bool) time.Duration {
 
 func (c *Chores) compacted() (partitions []format.Partition, retentions map[format.TopicID]archive.Retention) {
 	var all []format.Partition
-	c.inspect(func(s *fold.State) {
-		if s.Version.Has(format.Compaction) {
-			all = s.Partitions()
-		}
-	})
+	c.inspect(func(s *fold.State) { all = s.Partitions() })
 	retentions = map[format.TopicID]archive.Retention{}
 	var retention archive.Retention
 	for i, p := range all {

@@ -80,10 +80,9 @@ func (c *Chores) snapshotOf(cargo fold.Cargo) snapshot {
 func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo fold.Cargo) (rest fold.Cargo, err error) {
 	var unfinished, unpacked bool
 	var bytes int
-	var version format.Version
 	room := c.host.Bounds.ParcelRoom()
 	c.inspect(func(s *fold.State) {
-		unfinished, unpacked, version = s.Moves().Outgoing != nil, s.UnpackedBytes() > 0, s.Version
+		unfinished, unpacked = s.Moves().Outgoing != nil, s.UnpackedBytes() > 0
 		cargo, rest, bytes = c.firstParcel(s, cargo)
 	})
 	switch {
@@ -91,8 +90,6 @@ func (c *Chores) Release(ctx context.Context, to format.LaneID, cargo fold.Cargo
 		return rest, ErrMoveUnfinished
 	case cargo.Empty() || to == c.lane || slices.Contains(cargo.Detours(), c.lane):
 		return fold.Cargo{}, nil
-	case len(cargo.Detours()) > 0 && !version.Has(format.SplitReleases):
-		return rest, fmt.Errorf("%w: %w", ErrNotFrozen, version.Require(format.SplitReleases))
 	case bytes > room: // and so its clients are not stopped for nothing
 		return rest, fmt.Errorf("%w: %w", ErrNotFrozen, format.Within("a parcel", bytes, room))
 	case c.packFailed && unpacked && len(cargo.Partitions) > 0:
@@ -199,7 +196,7 @@ func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
 func (c *Chores) Reclaim(ctx context.Context) (deleted int, found bool, err error) {
 	var wanted bool
 	c.inspect(func(s *fold.State) {
-		wanted = s.Version.Has(format.Compaction) && (!c.noHints || len(s.Moves().Adopted)+len(s.Departures()) > 0)
+		wanted = !c.noHints || len(s.Moves().Adopted)+len(s.Departures()) > 0
 	})
 	if !wanted {
 		return 0, false, nil

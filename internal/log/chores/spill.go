@@ -35,9 +35,6 @@ type spiller struct {
 // Spill moves idle producers to the store, and the least recent of the others while the lane has
 // more than there is room for. It reports whether there may be more to do at once.
 func (c *Chores) Spill(ctx context.Context, limits producers.SpillLimits, room int) (more bool, err error) {
-	if !c.CanSpill() {
-		return false, nil
-	}
 	tables, more := c.idleTables(limits, room)
 	var rewrites []producers.Rewrite
 	for _, table := range tables {
@@ -82,12 +79,6 @@ func (c *Chores) Spill(ctx context.Context, limits producers.SpillLimits, room i
 	}
 	_, failure := store.DeleteAll(ctx, c.client, dead)
 	return true, errors.Join(err, failure)
-}
-
-// CanSpill reports whether the lane's write version has spills.
-func (c *Chores) CanSpill() (can bool) {
-	c.inspect(func(s *fold.State) { can = s.Version.Has(format.ProducerSpills) })
-	return can
 }
 
 // idleTables copies what is to be spilled from the tables that are due, the largest first. It

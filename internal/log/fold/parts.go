@@ -12,8 +12,7 @@ import (
 
 // A checkpoint's parts hold the entries that have changed since its owner's last one, so they cost
 // in proportion to the appends, however many producers there are. An owner's first has them all:
-// a zombie could delete the parts of any before. Before [format.PartSeries] each has them all, and
-// a table is never divided.
+// a zombie could delete the parts of any before.
 
 const (
 	// ProducersPerPart keeps a part to a few megabytes.
@@ -52,10 +51,10 @@ func keysOf(lane format.LaneID, all []format.CheckpointParts) (keys []string) {
 func writeProducers(ctx context.Context, client store.Client, bounds format.Bounds, lock sync.Locker,
 	state *State, root *format.Checkpoint, entries int, last PartSeries) (PartSeries, error) {
 	inRoot := entries <= bounds.RootProducers
-	if inRoot || !root.Version.Has(format.PartSeries) || last.entries() >= maxPartsGrowth*entries || len(last.parts) >= maxEarlier {
+	if inRoot || last.entries() >= maxPartsGrowth*entries || len(last.parts) >= maxEarlier {
 		last = PartSeries{}
 	}
-	w := partWriter{ctx: ctx, client: client, own: format.CheckpointParts{Next: root.Next}, lane: root.Lane, divides: root.Version.Has(format.PartSeries)}
+	w := partWriter{ctx: ctx, client: client, own: format.CheckpointParts{Next: root.Next}, lane: root.Lane}
 	ends := map[format.Partition]int64{}
 	// Appends wait for the lock, and fresh memory is slow. So tables are copied into one buffer, and from there once the lock is free.
 	var buffer []format.Producer
@@ -90,7 +89,6 @@ type partWriter struct {
 	ctx     context.Context
 	client  store.Client
 	lane    format.LaneID
-	divides bool
 	own     format.CheckpointParts
 	tables  []format.ProducerTable
 	entries int // in those
@@ -98,12 +96,6 @@ type partWriter struct {
 }
 
 func (w *partWriter) add(table format.ProducerTable) {
-	if !w.divides {
-		if len(table.Producers) > 0 || table.ForgottenBelow > 0 {
-			w.take(table)
-		}
-		return
-	}
 	for entries := table.Producers; len(entries) > 0; {
 		n := min(len(entries), ProducersPerPart-w.entries)
 		w.take(format.ProducerTable{Partition: table.Partition, Producers: entries[:n]})

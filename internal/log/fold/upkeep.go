@@ -79,6 +79,7 @@ func (s *State) applyPack(notice format.PackNotice) error {
 			return format.Damaged("packs offsets %d to %d of partition %v, which is packed up to %d of %d",
 				ref.Base, ref.End-1, entry.Partition, packed, p.End)
 		}
+		// Segments of format 1 must fold to what their checkpoints say, and those count no rewrites.
 		if ref.Base < p.AdoptedAt && ref.End <= packed && ref.End > root.LogFrom() && s.Version.Has(format.Compaction) {
 			s.history.Rewritten(entry.Partition)
 		}

@@ -26,7 +26,7 @@ func (d *draft) changesLane() bool {
 }
 
 // cut empties the draft into a segment. It copies the clients' batches into a body, the only time that their bytes are copied.
-func (d *draft) cut(segment *format.Segment, raisesAhead int32, version format.Version) []byte {
+func (d *draft) cut(segment *format.Segment, raisesAhead int32) []byte {
 	segment.Runs, segment.Recalled, segment.ShardRecords, segment.Placement = make([]format.Run, 0, len(d.cursors)), d.recalled, d.groups, d.placement
 	if d.upkeep != nil {
 		segment.Upkeep = *d.upkeep
@@ -47,11 +47,7 @@ func (d *draft) cut(segment *format.Segment, raisesAhead int32, version format.V
 			if !a.Batch.Idempotent() || stored.Control() {
 				continue
 			}
-			if version.Has(format.Digests) {
-				sequences = append(sequences, producers.SequenceOf(a.Batch, a.Digest, a.Offset))
-			} else {
-				sequences = append(sequences, producers.SequenceOf(a.Batch, 0, a.Offset))
-			}
+			sequences = append(sequences, producers.SequenceOf(a.Batch, a.Digest, a.Offset))
 		}
 		run.Count, run.Sequences = c.end-run.Base, sequences[firstSequence:]
 		run.Bytes, run.Checksum = int32(len(body)-from), format.Checksum(body[from:])

@@ -40,7 +40,7 @@ func (o *Owner) Adopt(a format.Adoption, catalog Catalog, done func(error)) {
 		return catalog.Deleted(p.State.Partition.Topic)
 	})
 	upkeep := format.Upkeep{Adoptions: []format.Adoption{a}}
-	if o.state.Version.Check((&format.Segment{Upkeep: upkeep}).Head()) != nil || len(a.Legacies) > 0 && !o.state.Version.Has(format.Crews) {
+	if o.state.Version.Check((&format.Segment{Upkeep: upkeep}).Head()) != nil {
 		o.Answer(chain.Tell(done, errVersionBehind))
 		return
 	}

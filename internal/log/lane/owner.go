@@ -205,7 +205,7 @@ func (c content) Drafted() (changes bool, bytes int) { return c.o.draft.changesL
 func (c content) Empty() bool                        { return c.o.state.Empty() }
 
 func (c content) Cut(segment *format.Segment) []byte {
-	body := c.o.draft.cut(segment, c.o.raises.uncommitted, c.o.state.Version)
+	body := c.o.draft.cut(segment, c.o.raises.uncommitted)
 	c.o.cutBytes += int64(len(body))
 	if segment.Upkeep.Raise {
 		c.o.raises.uncommitted++

@@ -88,8 +88,6 @@ func (o *Owner) mayJoin(c *cursor, a *Append) bool {
 		fence = max(fence, c.arrived) // an earlier owner may have swept it
 	}
 	switch p := o.parts.open[a.producer()]; {
-	case !o.state.Version.Has(format.Transactions):
-		o.Answer(a.outcome(o.state.Version.Require(format.Transactions)))
 	case !passes(a.Sender.Connected.Sub(o.clients.began), fence):
 		o.Answer(a.outcome(ErrOldRoute))
 	case p == nil && (o.parts.counts[a.Partition] >= maxOpenParts || o.parts.bytes >= maxOpenPartBytes):

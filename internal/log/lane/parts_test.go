@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -463,13 +462,6 @@ func TestOpenPartsAreBoundedAndFitTheirSegments(t *testing.T) {
 	owner.Cut()
 	for segment := range owner.Uncommitted {
 		s.must(owner.limits.Bounds.Check([][]byte{segment.Head()}))
-	}
-}
-
-func TestAClusterAtTheFirstVersionTakesNoTransaction(t *testing.T) {
-	s := newStage(t)
-	if refused := s.foundAt(format.Oldest).transact(0, 0); !errors.Is(refused.Err, format.ErrNotRaised) {
-		t.Fatal(refused.Err)
 	}
 }
 

@@ -20,12 +20,12 @@ type raises struct {
 	since map[format.Partition]int32
 }
 
-// RaiseLeaderEpochs does nothing at a write version without crews, and fails while partitions are being released.
+// RaiseLeaderEpochs fails while partitions are being released.
 func (o *Owner) RaiseLeaderEpochs(done func(error)) {
 	switch {
 	case len(o.frozen) > 0:
 		o.Answer(chain.Tell(done, errMoving))
-	case !o.state.Version.Has(format.Crews) || len(o.state.Partitions()) == 0:
+	case len(o.state.Partitions()) == 0:
 		o.Answer(chain.Tell(done, nil))
 	default:
 		o.Keep(format.Upkeep{Raise: true}, done)

@@ -65,15 +65,14 @@ func TestOnlyALeaderEpochWhoseEndIsCommittedIsAnsweredWithoutAConfirmation(t *te
 	}
 }
 
-func TestNoLeaderEpochIsRaisedUnderAReleaseOrWithoutCrews(t *testing.T) {
+func TestNoLeaderEpochIsRaisedUnderARelease(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
 	s.must(owner.await(func(done func(error)) { owner.Freeze(fold.Cargo{Partitions: []format.Partition{payments}}, done) }))
 	if err := owner.await(owner.RaiseLeaderEpochs); err != errMoving {
 		t.Errorf("under a release: %v", err)
 	}
-	old := newStage(t).foundAt(format.Oldest)
-	if s.must(old.await(old.RaiseLeaderEpochs)); old.State().LeaderEpoch(payments)+owner.State().LeaderEpoch(payments) != 0 {
+	if owner.State().LeaderEpoch(payments) != 0 {
 		t.Error("one was raised")
 	}
 }

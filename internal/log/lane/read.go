@@ -213,13 +213,8 @@ func (l *Log) serve(partition format.Partition, leaderEpoch int32) (*format.Part
 	if p == nil || l.closed {
 		return nil, ErrNotOwner
 	}
-	switch ours := l.state.LeaderEpochOf(p); {
-	case leaderEpoch == AnyLeaderEpoch || leaderEpoch == ours:
-		return &p.PartitionState, nil
-	case leaderEpoch < ours && l.state.Version.Has(format.Crews):
-		return &p.PartitionState, nil
-	case leaderEpoch < ours:
-		return nil, ErrOldLeaderEpoch
+	if leaderEpoch != AnyLeaderEpoch && leaderEpoch > l.state.LeaderEpochOf(p) {
+		return nil, ErrNewLeaderEpoch
 	}
-	return nil, ErrNewLeaderEpoch
+	return &p.PartitionState, nil
 }

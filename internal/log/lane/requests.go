@@ -39,8 +39,7 @@ var (
 	ErrNoMoreOffsets = errors.New("the partition has used all its offsets")
 	// ErrNotServed means that the store keeps failing the request for what was to be read.
 	ErrNotServed = store.ErrGivenUp
-	// ErrOldLeaderEpoch and ErrNewLeaderEpoch say that the client's leader epoch is not ours.
-	ErrOldLeaderEpoch = errors.New("the client's leader epoch is out of date")
+	// ErrNewLeaderEpoch says that the client's leader epoch is ahead of ours.
 	ErrNewLeaderEpoch = errors.New("the client's leader epoch is ahead of this node's")
 )
 
@@ -94,8 +93,6 @@ type Append struct {
 	RetriesLate bool
 	// NoNewStart has the batch looked for just as far, since its client never begins again within an epoch. It changes no refusal, and is not for a transaction.
 	NoNewStart bool
-	// Anywhere says that it is to be taken to its owner even while there are no crews: its client may know of no other leader than this node.
-	Anywhere bool
 	// Reversible says that its client would reverse it with others that were refused, so a node that is leaving takes it to its owner for a while longer.
 	Reversible bool
 	// Forwarded says that another node has sent the batch, to the owner in LeaderEpoch. In a later one it is
@@ -160,8 +157,6 @@ type Read struct {
 	Waited time.Duration
 	// Committed is the isolation level read_committed: the batches stop at [Read.Stable], and come with their Aborts.
 	Committed bool
-	// Anywhere is as in an [Append]. Another node's lane is then read from the store.
-	Anywhere bool
 
 	// Batches is appended to, so that its array can be used again. Each element is one or
 	// more whole batches in shared memory that never changes.
@@ -215,8 +210,6 @@ func (r *Read) Cold() bool { return r.root != nil }
 type Deletion struct {
 	Partition format.Partition
 	Before    int64 // or AllEvents
-	// Anywhere is as in an [Append].
-	Anywhere bool
 
 	Start int64 // of the partition, afterwards
 	Err   error
@@ -256,8 +249,6 @@ type Lookup struct {
 	Argument    int64
 	// Committed is the isolation level read_committed, for which the log ends at its last stable offset.
 	Committed bool
-	// Anywhere is as in a [Read].
-	Anywhere bool
 
 	Offset    int64 // -1 if there is no such event
 	Timestamp int64 // -1 unless the question was about time

@@ -78,9 +78,6 @@ func (o *Owner) bequeathMoved(u format.Upkeep) {
 
 // bequeath adds to the draft as many as it has room for.
 func (o *Owner) bequeath(legacies []format.Legacy) {
-	if !o.state.Version.Has(format.Crews) {
-		return
-	}
 	most := min(o.limits.Bounds.HeadRoom(), o.draft.headBytes+legacyBytes)
 	for _, l := range legacies {
 		if headBytes := o.draft.headBytes + l.HeadBytes(); headBytes <= most {

@@ -125,16 +125,6 @@ func TestALegacySaysNothingOfWhatWasStoredAfterIt(t *testing.T) {
 	old.want(late, ErrOldRoute)
 }
 
-func TestAClusterAtTheOldestVersionLeavesNoLegacy(t *testing.T) {
-	s := newStage(t)
-	owner := s.foundAt(format.Oldest)
-	s.writeOnly(format.Oldest)
-	owner.dial(1, 10).warm()
-	if plannedChanges["a hand-over"](owner).State().Held(payments).Legacy != nil {
-		t.Error("there is one")
-	}
-}
-
 func TestAMoveDoesNotCutShortTheWaitForStragglers(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()
@@ -182,7 +172,7 @@ func TestProducersThatShareAnIDAreNotLateForHavingWaitedThroughAPlannedChange(t 
 	})
 }
 
-func TestANewLaneAdoptsNothingUntilItCanWriteTheLegacy(t *testing.T) {
+func TestANewLaneKeepsTheLegacyOfWhatItAdoptsFirst(t *testing.T) {
 	s := newStage(t)
 	source, destination := s.found(), s.takeOver(fold.NewFollower(s, 1))
 	source.dial(1, 10).warm()
@@ -190,8 +180,8 @@ func TestANewLaneAdoptsNothingUntilItCanWriteTheLegacy(t *testing.T) {
 	s.must(err)
 	destination.Place(format.Placement{CatalogSlots: 1, Version: s.version})
 	err = destination.await(func(done func(error)) { destination.Adopt(adoption, catalogOf{slots: 1}, done) })
-	if err != errVersionBehind {
-		t.Errorf("it answers %v", err)
+	if s.must(err); destination.State().Held(payments).Legacy == nil {
+		t.Error("it has none")
 	}
 }
 

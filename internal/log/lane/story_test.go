@@ -192,6 +192,9 @@ func (a *actor) event(sequence int32) *sent { return a.send(7, 0, sequence, 1) }
 // commit sends an event and flushes it.
 func (a *actor) commit(sequence int32) *sent {
 	s := a.event(sequence)
+	if a.stage.version == format.Oldest {
+		s.Digest = 0 // that format stores none
+	}
 	a.flush()
 	return s
 }

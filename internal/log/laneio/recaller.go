@@ -189,10 +189,10 @@ func (l *Lane) reportRecall(r *producers.Recall) {
 }
 
 // LimitProducers says how many entries the lane's tables have, and may have. Above that it spills,
-// and at twice as many its appends wait for it to. While the write version has no spills, the tables grow.
+// and at twice as many its appends wait for it to.
 func (l *Lane) LimitProducers(entries, room int) {
 	l.producerRoom.Store(int64(room))
-	if l.producersOverflow.Store(entries > 2*room && l.chores.CanSpill()); entries > room {
+	if l.producersOverflow.Store(entries > 2*room); entries > room {
 		ring(l.due.spill)
 	}
 }

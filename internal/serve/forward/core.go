@@ -26,9 +26,9 @@ type Core struct {
 	Counts  Counts
 
 	routes Routes
-	// forwards, fit, lingers and holds are as the routes say.
-	forwards, fit, lingers, holds bool
-	returned                      func(*Entry)
+	// forwards, lingers and holds are as the routes say.
+	forwards, lingers, holds bool
+	returned                 func(*Entry)
 	// began is the time at which the shell's clock was zero.
 	began time.Time
 	// now leaves out pauses. observedAt is on the shell's clock. Entries that arrived by staleBy are from before a long pause.
@@ -172,7 +172,7 @@ func (c *Core) Observe(routes Routes, now time.Duration) {
 	if routes == c.routes {
 		return
 	}
-	c.routes, c.forwards, c.fit, c.lingers, c.holds = routes, routes.Forwards(), routes.Fit(), routes.Lingers(), routes.Holds()
+	c.routes, c.forwards, c.lingers, c.holds = routes, routes.Forwards(), routes.Lingers(), routes.Holds()
 	c.followPeers()
 	c.eachQueue(func(q *queue) { q.named = routes.Destination(q.partition) })
 }
@@ -310,7 +310,7 @@ func (c *Core) decided(e *Entry, o outcome) {
 	// A gap is no news behind a batch that was turned away.
 	behindRefusal := q.refused && e != q.first && (o.err == lane.ErrOvertaking || o.err == lane.ErrMidstream)
 	if o.err == lane.ErrNotOwner {
-		q.refused, q.probeAt = c.passes(e) || q.refused && (c.fit || c.lingers), c.now+links.PingInterval
+		q.refused, q.probeAt = c.passes(e) || q.refused && (c.forwards || c.lingers), c.now+links.PingInterval
 	} else if q.probing {
 		q.refused = false
 	}
@@ -334,7 +334,7 @@ func (c *Core) refuseWaiting(q *queue, arrivedBy time.Duration) {
 
 // passes reports whether an entry may be held, and passed to another node.
 func (c *Core) passes(e *Entry) bool {
-	return c.forwards || c.fit && e.client.Anywhere || c.lingers && e.client.Reversible
+	return c.forwards || c.lingers && e.client.Reversible
 }
 
 // refuseUnpassed refuses the entries that wait, and could be taken only here.

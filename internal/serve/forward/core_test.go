@@ -466,42 +466,6 @@ func FuzzFrames(f *testing.F) {
 	})
 }
 
-// appendAnywhere is append for a client that has one leader.
-func (r *rig) appendAnywhere(kind bool) {
-	s := &sent{Append: numbered(len(r.sent), kind)}
-	s.Anywhere, s.Waiter, r.sent = true, s, append(r.sent, s)
-	r.core.Append(&s.Append)
-	r.settle()
-}
-
-func TestWithoutCrewsOnlyWhatMayGoAnywhereIsHeldAndPassedOn(t *testing.T) {
-	r := newRig(t, routes{noCrews: true})
-	r.appendAnywhere(idempotent)
-	r.append(idempotent)
-	r.appendAnywhere(plain)
-	r.wantTold(errUnanswered, lane.ErrNotOwner, errUnanswered)
-	r.follow(routes{owner: alice, noCrews: true})
-	r.append(plain)
-	r.wantAt(alice, 0, 2)
-	r.answer(alice, nil, nil)
-	r.wantTold(nil, lane.ErrNotOwner, nil, lane.ErrNotOwner)
-
-	r.follow(routes{owner: alice, noCrews: true, unready: true})
-	r.appendAnywhere(idempotent)
-	r.wantTold(nil, lane.ErrNotOwner, nil, lane.ErrNotOwner, lane.ErrNotOwner)
-}
-
-func TestWithoutCrewsOnlyWhatMayGoAnywhereFollowsALaneThatLeaves(t *testing.T) {
-	r := newRig(t, routes{owner: self, noCrews: true})
-	r.appendAnywhere(idempotent)
-	r.append(idempotent)
-	r.answer(self, lane.ErrNotOwner, lane.ErrNotOwner)
-	r.wantTold(errUnanswered, lane.ErrNotOwner)
-	r.follow(routes{owner: bob, leaderEpoch: 1, noCrews: true})
-	r.answer(bob, nil)
-	r.wantTold(nil, lane.ErrNotOwner)
-}
-
 // appendReversible is append for Java without idempotence.
 func (r *rig) appendReversible() {
 	s := &sent{Append: numbered(len(r.sent), plain)}
@@ -542,7 +506,7 @@ func TestANodeThatHasLingeredRefusesWhatWaitsAndAwaitsWhatItHasSent(t *testing.T
 func leaving(lanes int, lingering bool) Routes {
 	stopping := &format.Statement{ID: self.ID, Condition: format.Leaving, Claims: make([]format.Claim, lanes)}
 	return ViewRoutes{Lingering: lingering, View: &routing.View{
-		Self: stopping, Nodes: []*format.Statement{stopping, alice}, Crews: true, Able: 1,
+		Self: stopping, Nodes: []*format.Statement{stopping, alice}, Able: 1,
 		Lanes: []routing.Route{{Owner: alice, Holdings: routing.UnknownHoldings}}, Places: map[format.Partition]routing.Place{payments: {}},
 	}}
 }

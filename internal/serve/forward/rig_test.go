@@ -23,13 +23,12 @@ type routes struct {
 	owner            *format.Statement
 	leaderEpoch      int32
 	unready, unheard bool
-	noCrews, lingers bool
+	lingers          bool
 	standby, retired *format.Statement
 }
 
 func (r routes) Seat() *format.Statement    { return r.owner }
-func (r routes) Forwards() bool             { return !r.unready && !r.noCrews }
-func (r routes) Fit() bool                  { return !r.unready }
+func (r routes) Forwards() bool             { return !r.unready }
 func (r routes) Lingers() bool              { return r.lingers }
 func (r routes) Holds() bool                { return false }
 func (r routes) Reaches(format.NodeID) bool { return !r.unheard }

@@ -12,8 +12,6 @@ type Routes interface {
 	Destination(format.Partition) Destination
 	// Forwards reports whether this node may hold appends, and pass them to others.
 	Forwards() bool
-	// Fit is Forwards for an append that may be taken [lane.Append.Anywhere].
-	Fit() bool
 	// Lingers is Forwards for an append that is [lane.Append.Reversible], at a node that is being stopped.
 	Lingers() bool
 	// Holds reports whether a node that lingers is to pass nothing on yet. Only its hand-over shows that the store is still quick
@@ -50,15 +48,13 @@ type ViewRoutes struct {
 	Lingering bool
 }
 
-func (v ViewRoutes) Forwards() bool { return v.Crews && v.Fit() }
-
-func (v ViewRoutes) Fit() bool { return v.Self.Condition == format.Ready && !v.Fitness.Refusing }
+func (v ViewRoutes) Forwards() bool { return v.Self.Condition == format.Ready && !v.Fitness.Refusing }
 
 func (v ViewRoutes) Lingers() bool {
-	return v.Lingering && v.Crews && v.Able > 0 && !v.Fitness.Refusing
+	return v.Lingering && v.Able > 0 && !v.Fitness.Refusing
 }
 
-func (v ViewRoutes) Holds() bool { return v.Lingers() && !v.Fit() && !v.HandedOver() }
+func (v ViewRoutes) Holds() bool { return v.Lingers() && !v.Forwards() && !v.HandedOver() }
 
 func (v ViewRoutes) Reaches(id format.NodeID) bool { return v.node(id) != nil }
 

@@ -4,7 +4,7 @@
 //
 //	its lane       if this node owns it
 //	its replica    if this node follows the lane, or has read further in the store than its own puts have told it
-//	a trace        if it has no owner, or the read may be served [lane.Read.Anywhere]: the replicas of the lanes that it has been on, from the one that it began on
+//	a trace        if it has no owner: the replicas of the lanes that it has been on, from the one that it began on
 //
 // Each of those gives recent events from memory. For older ones it names the packs, and package archive reads them.
 // An offset that seems out of range, and any answer about the latest, waits for the same source to be confirmed.
@@ -165,7 +165,7 @@ func (rt *Router) Lookup(ctx context.Context, lookups []lane.Lookup) {
 		}
 		from := source{lane: place.Lane, owned: owned[place.Lane]}
 		if first, exists := rt.firstLane(q.Partition); exists {
-			if id, unowned := view.Unowned(q.Partition, first); unowned || q.Anywhere && from.owned == nil {
+			if id, unowned := view.Unowned(q.Partition, first); unowned {
 				from = source{lane: id, traced: true}
 			}
 		}

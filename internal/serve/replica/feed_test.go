@@ -50,7 +50,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB) *rig {
-	g := &rig{TB: t, view: &routing.View{Crews: true, Self: &format.Statement{ID: 2, Zone: "a", Condition: format.Ready}, Lanes: make([]routing.Route, 1)}}
+	g := &rig{TB: t, view: &routing.View{Self: &format.Statement{ID: 2, Zone: "a", Condition: format.Ready}, Lanes: make([]routing.Route, 1)}}
 	g.memory.bodies, g.meanwhile = map[format.LaneSlot][]byte{}, func() {}
 	g.Set = NewSet(rigged{g}, &g.memory, 1)
 	return g
@@ -437,15 +437,4 @@ func FuzzAFeedCannotCrashAReplica(f *testing.F) {
 		_ = s.replica.Take(&feed.Message{Kind: feed.Kind(kind), Number: number, Head: head, Body: body})
 		s.read(0, 0)
 	})
-}
-
-func TestWithoutCrewsOnlyAReadThatMayBeServedAnywhereWaitsAtAnotherNode(t *testing.T) {
-	s := newScene(t)
-	s.view.Crews, s.view.Places = false, map[format.Partition]routing.Place{events: {}}
-	for anywhere, want := range map[bool]error{true: nil, false: lane.ErrNotOwner} {
-		read := lane.Read{Partition: events, LeaderEpoch: lane.AnyLeaderEpoch, MaxBytes: 1 << 20, Anywhere: anywhere, Err: lane.ErrNotOwner}
-		if s.ReadUnowned(&read, 0, 1<<20, true); read.Err != want {
-			t.Errorf("anywhere is %v, and it got %+v", anywhere, read)
-		}
-	}
 }

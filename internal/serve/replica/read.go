@@ -92,7 +92,7 @@ func settle(read *lane.Read, age, forgivingAge time.Duration, stuck bool) {
 func (s *Set) ReadUnowned(read *lane.Read, first format.LaneID, maxBytes int, atLeastOne bool) (from format.LaneID) {
 	now, view := s.shell.Now(), s.shell.View()
 	from, unowned := view.Unowned(read.Partition, first)
-	if unowned = unowned || read.Anywhere; !unowned && !s.insistence.insists(read, now) {
+	if !unowned && !s.insistence.insists(read, now) {
 		return from
 	}
 	s.ReadTraced(read, from, maxBytes, atLeastOne)

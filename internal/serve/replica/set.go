@@ -85,7 +85,7 @@ func (s *Set) Zones() *Zones {
 }
 
 // Follows reports whether a node takes any feeds.
-func Follows(view *routing.View) bool { return view.Crews && view.Self.Condition == format.Ready }
+func Follows(view *routing.View) bool { return view.Self.Condition == format.Ready }
 
 func mayFollow(view *routing.View, id format.LaneID) bool {
 	owner := view.Lane(id).Owner

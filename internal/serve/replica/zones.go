@@ -21,7 +21,7 @@ type Zones struct {
 func NewZones(view *routing.View) *Zones {
 	z, ready := &Zones{view, make([][]*format.Statement, len(view.Lanes))}, map[string][]*format.Statement{}
 	for _, m := range view.Nodes {
-		if view.Crews && m.Zone != "" && m.Condition == format.Ready && !m.Unvisited {
+		if m.Zone != "" && m.Condition == format.Ready && !m.Unvisited {
 			ready[m.Zone] = append(ready[m.Zone], m)
 		}
 	}

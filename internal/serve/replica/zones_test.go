@@ -15,7 +15,7 @@ func TestEachZoneHasAServerOnWhichAllNodesAgree(t *testing.T) {
 	}
 	guests := map[int32]bool{}
 	for lanes := 1; lanes <= 32; lanes++ {
-		view := routing.View{Crews: true, Nodes: nodes, Lanes: slices.Repeat([]routing.Route{{Owner: nodes[0], Crew: nodes[2:4]}}, lanes)}
+		view := routing.View{Nodes: nodes, Lanes: slices.Repeat([]routing.Route{{Owner: nodes[0], Crew: nodes[2:4]}}, lanes)}
 		server := func(at *format.Statement, zone string, consumer uint64) *format.Statement {
 			view.Self = at
 			return NewZones(&view).Server(format.LaneID(lanes-1), zone, consumer)
