@@ -8,6 +8,8 @@
 //	mesh.go      the connections that carry links
 //	strangers.go callers who have yet to prove themselves
 //	service.go   calling a service, and agreeing on a version
+//	stream.go    the life of a lasting connection, and when it may be dialled again
+//	frame.go     the frames on such a connection
 //	inquiry.go   services of one question and one answer
 //	errand.go    a few bytes for a node that cannot be called
 package mesh
@@ -144,12 +146,8 @@ func (m *Mesh) Keep(ctx context.Context, wanted []*format.Statement) {
 }
 
 func (m *Mesh) dial(ctx context.Context, peer *format.Statement) {
-	began := time.Now()
-	if conn, err := m.connect(ctx, peer, m.offering(linkService)); err == nil {
-		m.serve(ctx, conn, peer.ID, m.config.Self)
-		conn.Close()
-	}
-	time.Sleep(timing.KeepAlive - time.Since(began))
+	serve := func(ctx context.Context, conn net.Conn) { m.serve(ctx, conn.(*tlsio.Conn), peer.ID, m.config.Self) }
+	m.Caller(linkService).Connect(ctx, peer, Stream{Halves: []Half{serve}, RedialAfter: timing.KeepAlive})
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.dialling, peer.ID)
@@ -172,16 +170,20 @@ func (m *Mesh) greet(conn net.Conn) (format.NodeID, error) {
 	return peer, conn.SetDeadline(time.Time{})
 }
 
-// serve reads a connection until it breaks, falls silent or falls behind.
+// serve is either end of a link.
 func (m *Mesh) serve(ctx context.Context, conn *tlsio.Conn, peer, dialler format.NodeID) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { conn.Close() })
 	_, spoken := agreed(conn)
 	w := &wire{conn: conn, spoken: spoken, dialler: dialler, wantedAt: time.Now(), queue: make(chan []byte, maxQueuedFrames)}
-	go w.write(ctx)
 	m.add(peer, w)
 	m.config.Connected(peer)
+	Converse(ctx, conn, w.write, func(context.Context, net.Conn) { m.read(conn, spoken, peer) })
+	if m.remove(peer, w) {
+		m.config.Disconnected(peer)
+	}
+}
+
+// read goes on until the connection breaks, falls silent or falls behind.
+func (m *Mesh) read(conn net.Conn, spoken format.Version, peer format.NodeID) {
 	for r := bufio.NewReader(conn); ; {
 		conn.SetReadDeadline(time.Now().Add(links.WireSilence))
 		message, err := ReadFrame(r, func(d *format.Decoder) links.Message { return links.DecodeMessage(d, spoken) })
@@ -197,18 +199,15 @@ func (m *Mesh) serve(ctx context.Context, conn *tlsio.Conn, peer, dialler format
 			break
 		}
 	}
-	if m.remove(peer, w) {
-		m.config.Disconnected(peer)
-	}
 }
 
-func (w *wire) write(ctx context.Context) {
+func (w *wire) write(ctx context.Context, conn net.Conn) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case frame := <-w.queue:
-			if _, err := w.conn.Write(frame); err != nil {
+			if _, err := conn.Write(frame); err != nil {
 				return
 			}
 		}

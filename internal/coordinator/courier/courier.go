@@ -10,13 +10,13 @@ package courier
 
 import (
 	"context"
-	"encoding/binary"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
 	"driftlog/internal/log/part"
 	"driftlog/internal/timing"
@@ -28,7 +28,6 @@ const (
 	maxBytes      = 8 * maxQueueBytes
 	// maxFrameBytes leaves room for the message that fills a queue.
 	maxFrameBytes = 2 * maxQueueBytes
-	lengthBytes   = 4
 	// maxDelivery bounds the messages that are decoded at once.
 	maxDelivery = 512
 	// maxErrandBytes is the most for one node in a [timing.Tick], since pings share the links. The rest of a frame is dropped.
@@ -40,7 +39,7 @@ type Config struct {
 	Self format.NodeID
 	// Owner is the node that a message is for, or nil. It takes no lock.
 	Owner func(part.Message) *format.Statement
-	Dial  func(context.Context, *format.Statement) (net.Conn, error)
+	Dial  mesh.Caller
 	// Errand takes messages to a node's [Courier.TakeErrand] without a connection. It does not wait, or keep them.
 	Errand func(to format.NodeID, messages []byte)
 	// Deliver gives messages to this node's lanes and shards, and never to another node. It must not keep the slice.
@@ -103,7 +102,7 @@ func (c *Courier) enqueue(to *format.Statement, m part.Message) bool {
 		return false
 	}
 	if before == 0 {
-		q.frame.Raw(make([]byte, lengthBytes))
+		q.frame.Raw(make([]byte, mesh.LengthBytes))
 		q.due <- struct{}{}
 	}
 	m.Encode(&q.frame)
@@ -134,68 +133,73 @@ func (c *Courier) next(to format.NodeID, q *queue, idle *time.Timer) (frame []by
 }
 
 func (c *Courier) carry(to *format.Statement, q *queue) {
-	l := &line{Courier: c, to: to}
-	defer l.close()
+	ctx, hangUp := context.WithCancel(c.ctx)
+	defer hangUp()
+	l := &line{frames: make(chan []byte), taken: make(chan bool, 1), wanted: mesh.NewBell()}
+	go l.run(ctx, c.config.Dial, to)
 	idle := time.NewTimer(timing.KeepIdle)
 	for frame := c.next(to.ID, q, idle); frame != nil; frame = c.next(to.ID, q, idle) {
-		if messages := frame[lengthBytes:]; to.ID == c.config.Self {
+		if messages := frame[mesh.LengthBytes:]; to.ID == c.config.Self {
 			decode(messages, c.config.Deliver)
-		} else if !l.pass(frame) {
+		} else if !l.pass(ctx, frame) {
 			c.config.Errand(to.ID, messages[:min(len(messages), maxErrandBytes)])
 			time.Sleep(timing.Tick)
 		}
 	}
 }
 
-// A line is the connection to one peer.
+// A line is the connections to one peer, one after another.
 type line struct {
-	*Courier
-	to   *format.Statement
-	conn net.Conn
-	// dialled is set from a failure until there is a connection again. It is sent one, or nil.
-	dialled chan net.Conn
+	frames chan []byte
+	// taken says whether the peer has taken a frame.
+	taken chan bool
+	// down is set from a failure until there is a connection again, and wanted rings for each frame.
+	down   atomic.Bool
+	wanted mesh.Bell
 }
 
 // pass reports whether the peer has taken a frame. Once it has failed, it does not wait for a dial.
-func (l *line) pass(frame []byte) bool {
-	if l.dialled != nil {
-		select {
-		case l.conn = <-l.dialled:
-		default:
-			return false
-		}
-	} else if l.conn == nil {
-		l.conn = l.dial()
+func (l *line) pass(ctx context.Context, frame []byte) (taken bool) {
+	down := l.down.Load() // before the ring, so that this call hears how the first dial went
+	if l.wanted.Ring(); down {
+		return false
 	}
-	if l.dialled = nil; l.conn != nil && exchange(l.conn, frame) == nil {
-		return true
+	select {
+	case l.frames <- frame:
+		return <-l.taken
+	case <-l.taken: // the first dial has failed
+	case <-ctx.Done():
 	}
-	l.close()
-	dialled := make(chan net.Conn, 1)
-	time.AfterFunc(timing.KeepAlive, func() { dialled <- l.dial() })
-	l.conn, l.dialled = nil, dialled
 	return false
 }
 
-func (l *line) dial() net.Conn {
-	conn, err := l.config.Dial(l.ctx, l.to)
-	if err != nil {
-		return nil
+func (l *line) run(ctx context.Context, call mesh.Caller, to *format.Statement) {
+	for l.wanted.Await(ctx) && ctx.Err() == nil {
+		call.Connect(ctx, to, mesh.Stream{Halves: []mesh.Half{l.serve}, Ended: l.failed, RedialAfter: timing.KeepAlive})
 	}
-	return conn
 }
 
-func (l *line) close() {
-	if l.dialled != nil {
-		l.conn = <-l.dialled
+func (l *line) serve(ctx context.Context, conn net.Conn) {
+	for l.down.Store(false); ; l.taken <- true {
+		select {
+		case frame := <-l.frames:
+			if exchange(conn, frame) != nil {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
 	}
-	if l.conn != nil {
-		l.conn.Close()
+}
+
+func (l *line) failed() {
+	if !l.down.Swap(true) {
+		l.taken <- false
 	}
 }
 
 func exchange(conn net.Conn, frame []byte) error {
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
+	mesh.SetLength(frame)
 	conn.SetDeadline(time.Now().Add(timing.PeerAnswer))
 	_, err := conn.Write(frame)
 	if err == nil {
@@ -216,16 +220,13 @@ func (c *Courier) TakeErrand(encoded []byte) {
 
 // Serve is for one peer's connection, until that fails or is closed.
 func (c *Courier) Serve(_ context.Context, _ format.NodeID, conn net.Conn) {
-	for length := make([]byte, lengthBytes); ; {
+	for frames := mesh.Sized(maxFrameBytes).Of(conn); ; {
 		conn.SetDeadline(time.Now().Add(timing.KeepIdle + timing.PeerGone))
-		if _, err := io.ReadFull(conn, length); err != nil || binary.BigEndian.Uint32(length) > maxFrameBytes {
+		messages, err := frames.Next(nil)
+		if err != nil {
 			return
 		}
-		messages := make([]byte, binary.BigEndian.Uint32(length))
-		if _, err := io.ReadFull(conn, messages); err != nil {
-			return
-		}
-		_, err := conn.Write(length[:1])
+		_, err = conn.Write([]byte{0})
 		if decode(messages, c.config.Deliver); err != nil {
 			return
 		}

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
 	"driftlog/internal/timing"
 )
@@ -87,20 +89,18 @@ func (r *Router) tendLinks() {
 	}
 }
 
-// connect is a link's life. What it leaves unanswered may still be on its way, and is given up only when its life is over.
+// connect is a link's life. Only a request brings another: see linkTo.
 func (r *Router) connect(ctx context.Context, l *link, owner *format.Statement) {
-	if conn, err := r.config.Dial(ctx, owner); err == nil {
-		context.AfterFunc(ctx, func() { conn.Close() })
-		go func() {
-			defer l.outbox.close()
-			defer l.hangUp()
-			l.outbox.drain(ctx, conn)
-		}()
-		for in := bufio.NewReader(listener{conn, l}); r.receive(l, in) == nil; {
+	read := func(_ context.Context, conn net.Conn) {
+		for in := framing.Of(bufio.NewReader(listener{conn, l})); r.receive(l, in) == nil; {
 		}
-	} else {
-		l.outbox.close()
 	}
+	r.config.Dial.Connect(ctx, owner, mesh.Stream{Halves: []mesh.Half{l.outbox.drain, read}, Ended: func() { r.ended(l) }})
+}
+
+// ended gives up what a link has left unanswered, but only when its life is over: it may still be on its way.
+func (r *Router) ended(l *link) {
+	l.outbox.close()
 	l.hangUp()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -130,8 +130,8 @@ func (l listener) Read(p []byte) (int, error) {
 }
 
 // receive takes one frame from the owner.
-func (r *Router) receive(l *link, in *bufio.Reader) error {
-	h, err := readHeader(in)
+func (r *Router) receive(l *link, in *mesh.Frames[header]) error {
+	h, err := in.Header()
 	if err != nil {
 		return err
 	}

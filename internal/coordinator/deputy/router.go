@@ -2,12 +2,12 @@ package deputy
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/pause"
@@ -33,7 +33,7 @@ type Config struct {
 	// CatalogSlots is how much of the catalog this node has. A request waits for its owner to have as much,
 	// so that the owner knows the topics and ACLs by which it was checked.
 	CatalogSlots func() int64
-	Dial         func(context.Context, *format.Statement) (net.Conn, error)
+	Dial         mesh.Caller
 	// Tenant takes the requests that were held for a shard which then came to this node.
 	Tenant Tenant
 	Memory Memory

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
 	"driftlog/internal/log/part"
 	"driftlog/internal/pause"
@@ -43,19 +44,9 @@ type Server struct {
 
 // Serve is for one deputy's connection, until that fails or the context ends.
 func (s *Server) Serve(ctx context.Context, _ format.NodeID, conn net.Conn) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { conn.Close() })
 	in := &inlet{Server: s, began: time.Now(), outbox: newOutbox()}
-	go func() {
-		defer in.outbox.close()
-		defer cancel()
-		in.outbox.drain(ctx, conn)
-	}()
-	for r, err := bufio.NewReader(conn), error(nil); err == nil; {
-		conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
-		err = in.receive(ctx, r)
-	}
+	defer in.outbox.close()
+	mesh.Converse(ctx, conn, in.outbox.drain, in.read)
 }
 
 // An inlet is one link. The owner's clock on it counts from began.
@@ -65,8 +56,15 @@ type inlet struct {
 	outbox *outbox
 }
 
-func (in *inlet) receive(ctx context.Context, r *bufio.Reader) error {
-	h, err := readHeader(r)
+func (in *inlet) read(ctx context.Context, conn net.Conn) {
+	for frames, err := framing.Of(bufio.NewReader(conn)), error(nil); err == nil; {
+		conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
+		err = in.receive(ctx, frames)
+	}
+}
+
+func (in *inlet) receive(ctx context.Context, frames *mesh.Frames[header]) error {
+	h, err := frames.Header()
 	if err != nil {
 		return err
 	}
@@ -74,7 +72,7 @@ func (in *inlet) receive(ctx context.Context, r *bufio.Reader) error {
 		in.answer(0, nil, nil)
 		return nil
 	}
-	rest, release, err := readRest(r, h, in.Memory, goroutineBytes)
+	rest, release, err := readRest(frames, h, in.Memory, goroutineBytes)
 	if release == nil {
 		in.answer(h.Ticket, nil, errUnserved)
 		return err

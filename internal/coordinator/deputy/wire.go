@@ -5,12 +5,13 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"io"
+	"net"
 	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
 )
 
@@ -59,21 +60,21 @@ func (f frame) write(w *bufio.Writer) {
 	w.Write(f.body)
 }
 
-func readHeader(r io.Reader) (h header, err error) {
-	if err = binary.Read(r, binary.BigEndian, &h); err == nil && (h.bytes() > maxFrameBytes || h.Shard >= format.Shards) {
+var framing = mesh.Framing[header]{HeaderBytes: binary.Size(header{}), MaxBodyBytes: maxFrameBytes, Parse: parseHeader}
+
+func parseHeader(b []byte) (h header, restBytes int, err error) {
+	if _, err = binary.Decode(b, binary.BigEndian, &h); err == nil && h.Shard >= format.Shards {
 		err = errDamaged
 	}
-	return h, err
+	return h, h.bytes(), err
 }
 
 // readRest skips what follows a header, and returns no release, if there is no memory for it.
-func readRest(r *bufio.Reader, h header, memory Memory, overheadBytes int) (rest []byte, release func(), err error) {
+func readRest(frames *mesh.Frames[header], h header, memory Memory, overheadBytes int) (rest []byte, release func(), err error) {
 	if release = memory(overheadBytes + decodedRatio*h.bytes()); release == nil {
-		_, err = r.Discard(h.bytes())
-		return nil, nil, err
+		return nil, nil, frames.Skip()
 	}
-	rest = make([]byte, h.bytes())
-	if _, err = io.ReadFull(r, rest); err != nil {
+	if rest, err = frames.Body(nil); err != nil {
 		release()
 		return nil, nil, err
 	}
@@ -98,10 +99,10 @@ type outbox struct {
 	mu     sync.Mutex
 	frames []frame
 	closed bool
-	due    chan struct{}
+	due    mesh.Bell
 }
 
-func newOutbox() *outbox { return &outbox{due: make(chan struct{}, 1)} }
+func newOutbox() *outbox { return &outbox{due: mesh.NewBell()} }
 
 func (o *outbox) post(f frame) {
 	o.mu.Lock()
@@ -111,10 +112,7 @@ func (o *outbox) post(f frame) {
 		return
 	}
 	o.frames = append(o.frames, f)
-	select {
-	case o.due <- struct{}{}:
-	default:
-	}
+	o.due.Ring()
 }
 
 func (f frame) free() {
@@ -130,14 +128,9 @@ func (o *outbox) take(last bool) (frames []frame) {
 	return frames
 }
 
-// drain writes until that fails or the context ends, which must also close the connection. close must follow.
-func (o *outbox) drain(ctx context.Context, conn io.Writer) {
-	for w := bufio.NewWriter(conn); w.Flush() == nil; {
-		select {
-		case <-o.due:
-		case <-ctx.Done():
-			return
-		}
+// drain is the [mesh.Half] that writes. close must follow.
+func (o *outbox) drain(ctx context.Context, conn net.Conn) {
+	for w := bufio.NewWriter(conn); w.Flush() == nil && o.due.Await(ctx); {
 		for _, f := range o.take(false) {
 			f.write(w)
 			f.free()

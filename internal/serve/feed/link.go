@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"driftlog/internal/cluster"
@@ -74,19 +75,18 @@ func (l *Link) follow(ctx context.Context, route routing.Route) {
 			}
 		}
 	}()
-	if conn, err := l.Cluster.Mesh.Call(ctx, route.Owner, mesh.Feed); err == nil {
-		context.AfterFunc(ctx, func() { conn.Close() })
-		l.Receiver.Opened()
-		go l.ask(ctx, route.Owner, conn)
+	opened := sync.OnceFunc(l.Receiver.Opened) // before either half begins
+	ask := func(ctx context.Context, conn net.Conn) {
+		opened()
+		l.ask(ctx, route.Owner, conn)
+	}
+	receive := func(ctx context.Context, conn net.Conn) {
+		opened()
 		if err := l.receive(ctx, conn); errors.Is(err, format.ErrDamaged) {
 			l.Logger.Error("cannot fold what a lane's owner fed", "lane", l.Lane, "err", err)
 		}
-		conn.Close()
 	}
-	select {
-	case <-time.After(links.PingInterval):
-	case <-ctx.Done():
-	}
+	l.Cluster.Mesh.Caller(mesh.Feed).Connect(ctx, route.Owner, mesh.Stream{Halves: []mesh.Half{ask, receive}, RedialAfter: links.PingInterval})
 }
 
 func (l *Link) ask(ctx context.Context, owner *format.Statement, conn net.Conn) {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
@@ -52,7 +53,7 @@ type outlets struct {
 
 type outlet struct {
 	Supply
-	wake chan struct{}
+	wake mesh.Bell
 	// doubting says that it has asked whether the lane has outlasted a pause.
 	doubting atomic.Bool
 }
@@ -76,7 +77,7 @@ func (s *Source) Committed(l *laneio.Lane, c lane.Commit) {
 		if o.Committed(time.Since(s.began), c, &s.budget) {
 			s.metrics.withheld.Inc()
 		}
-		ring(o.wake)
+		o.wake.Ring()
 	}
 }
 
@@ -85,7 +86,7 @@ func (s *Source) Ended(l *laneio.Lane, end chain.End) {
 	defer s.mu.Unlock()
 	for _, o := range s.lanes[l.ID].open {
 		o.End(end)
-		ring(o.wake)
+		o.wake.Ring()
 	}
 	delete(s.lanes, l.ID)
 }
@@ -98,7 +99,7 @@ func (s *Source) Serve(ctx context.Context, caller format.NodeID, conn net.Conn)
 	if err != nil {
 		return
 	}
-	o := &outlet{wake: make(chan struct{}, 1)}
+	o := &outlet{wake: mesh.NewBell()}
 	from, image := s.open(ask.Lane, o)
 	if from == nil {
 		return
@@ -106,9 +107,7 @@ func (s *Source) Serve(ctx context.Context, caller format.NodeID, conn net.Conn)
 	defer s.change(o, func() { from.open = slices.DeleteFunc(from.open, func(other *outlet) bool { return other == o }) })
 	s.take(from.lane, o, ask)
 
-	ctx, hangUp := context.WithCancel(ctx)
-	go func() {
-		defer hangUp()
+	receive := func(context.Context, net.Conn) {
 		for {
 			conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
 			ask, err := ReadAsk(asks)
@@ -117,8 +116,10 @@ func (s *Source) Serve(ctx context.Context, caller format.NodeID, conn net.Conn)
 			}
 			s.take(from.lane, o, ask)
 		}
-	}()
-	s.send(ctx, caller, conn, o, Message{Kind: Image, Head: image()})
+	}
+	mesh.Converse(ctx, conn, receive, func(ctx context.Context, conn net.Conn) {
+		s.send(ctx, caller, conn, o, Message{Kind: Image, Head: image()})
+	})
 }
 
 // open returns nil unless this node owns the lane.
@@ -149,7 +150,7 @@ func (s *Source) change(o *outlet, event func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	event()
-	ring(o.wake)
+	o.wake.Ring()
 }
 
 func (s *Source) take(l *laneio.Lane, o *outlet, ask Ask) {
@@ -181,12 +182,7 @@ func (s *Source) send(ctx context.Context, to format.NodeID, conn net.Conn, o *o
 			}
 			continue
 		}
-		if w.Flush() != nil || over {
-			return
-		}
-		select {
-		case <-o.wake:
-		case <-ctx.Done():
+		if w.Flush() != nil || over || !o.wake.Await(ctx) {
 			return
 		}
 	}
@@ -210,12 +206,4 @@ func (s *Source) count(to format.NodeID, bytes int64) {
 // CrossesZones reports whether bytes between two nodes are paid for, as far as they know.
 func CrossesZones(a, b *format.Statement) bool {
 	return a.Zone != b.Zone && a.Zone != "" && b.Zone != ""
-}
-
-// ring wakes whoever waits on a channel that has room for one.
-func ring(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

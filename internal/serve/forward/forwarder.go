@@ -2,9 +2,7 @@ package forward
 
 import (
 	"context"
-	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,7 +23,7 @@ type Config struct {
 	Lanes  Lanes
 	// Members is how many this node's crew has.
 	Members func() int
-	Dial    func(context.Context, *format.Statement) (net.Conn, error)
+	Dial    mesh.Caller
 	// Sent is told of each frame.
 	Sent func(to *format.Statement, bytes int)
 	// HangUpOn is told of each of [Effects.Swept], and must not block.
@@ -63,7 +61,7 @@ func (l *line) advance() { l.going, l.waiting = l.waiting, l.going }
 
 // A connection is the shell of a [Link].
 type connection struct {
-	due    chan struct{}
+	due    mesh.Bell
 	hangUp context.CancelFunc
 }
 
@@ -169,12 +167,12 @@ func (f *Forwarder) serve(l *line) {
 func (f *Forwarder) tendLinks(effects *Effects) {
 	for _, l := range effects.Dial {
 		ctx, cancel := context.WithCancel(f.ctx)
-		c := &connection{due: make(chan struct{}, 1), hangUp: cancel}
+		c := &connection{due: mesh.NewBell(), hangUp: cancel}
 		l.Shell = c
 		go f.connect(ctx, l, c)
 	}
 	for _, l := range effects.Write {
-		ring(l.Shell.(*connection).due)
+		l.Shell.(*connection).due.Ring()
 	}
 	for _, l := range effects.HangUp {
 		l.Shell.(*connection).hangUp()
@@ -182,24 +180,21 @@ func (f *Forwarder) tendLinks(effects *Effects) {
 	effects.Dial, effects.Write, effects.HangUp = emptied(effects.Dial), emptied(effects.Write), emptied(effects.HangUp)
 }
 
-func ring(bell chan<- struct{}) {
-	select {
-	case bell <- struct{}{}:
-	default:
-	}
+// connect is a link's life. The Core says when to dial again, so that the simulator runs that rule too.
+func (f *Forwarder) connect(ctx context.Context, l *Link, c *connection) {
+	f.config.Dial.Connect(ctx, l.Owner, mesh.Stream{
+		Halves: []mesh.Half{
+			func(ctx context.Context, conn net.Conn) { f.write(ctx, l, c, conn) },
+			func(_ context.Context, conn net.Conn) { f.read(l, conn) },
+		},
+		Ended: func() { f.step(func(c *Core) { c.Broken(l) }) },
+	})
 }
 
-// connect is a link's life.
-func (f *Forwarder) connect(ctx context.Context, l *Link, c *connection) {
-	defer f.step(func(c *Core) { c.Broken(l) })
-	conn, err := f.config.Dial(ctx, l.Owner)
-	if err != nil {
-		return
-	}
-	context.AfterFunc(ctx, func() { conn.Close() })
-	go f.write(ctx, l, c, conn)
-	for body := []byte(nil); err == nil; {
-		if body, err = readFrame(conn, body); err == nil {
+func (f *Forwarder) read(l *Link, conn net.Conn) {
+	var body []byte
+	for frames, err := framing.Of(conn), error(nil); err == nil; {
+		if body, err = frames.Next(body); err == nil {
 			f.step(func(c *Core) { err = c.Received(l, body) })
 		}
 	}
@@ -212,10 +207,7 @@ func (f *Forwarder) write(ctx context.Context, l *Link, c *connection, conn net.
 		frame = f.core.Gather(l, frame)
 		f.mu.Unlock()
 		if len(frame) == 0 {
-			select {
-			case <-c.due:
-			case <-ctx.Done():
-			}
+			c.due.Await(ctx)
 			continue
 		}
 		gatheredAt := time.Now()
@@ -235,21 +227,7 @@ func (f *Forwarder) frameGap() time.Duration {
 	return max(gatherFor, time.Duration(f.config.Members())*gatherPerMember)
 }
 
-func readHeader(r io.Reader, buffer []byte) (Header, error) {
-	if _, err := io.ReadFull(r, buffer[:HeaderBytes]); err != nil {
-		return Header{}, err
-	}
-	return ParseHeader(buffer)
-}
-
-// readFrame returns a frame's body, in the buffer if that is large enough.
-func readFrame(r io.Reader, buffer []byte) (body []byte, err error) {
-	buffer = slices.Grow(buffer[:0], HeaderBytes)[:HeaderBytes]
-	h, err := readHeader(r, buffer)
-	if err != nil {
-		return nil, err
-	}
-	body = slices.Grow(buffer[:0], h.BodyBytes)[:h.BodyBytes]
-	_, err = io.ReadFull(r, body)
-	return body, err
-}
+var framing = mesh.Framing[Header]{HeaderBytes: HeaderBytes, MaxBodyBytes: maxBodyBytes, Parse: func(b []byte) (Header, int, error) {
+	h, err := ParseHeader(b)
+	return h, h.BodyBytes, err
+}}

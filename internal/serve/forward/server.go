@@ -2,7 +2,6 @@ package forward
 
 import (
 	"context"
-	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"driftlog/internal/cluster/links"
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
 	"driftlog/internal/timing"
 )
@@ -54,32 +54,30 @@ func (r *reader) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// Serve is a [cluster.Handler].
+// Serve is a [mesh.Handler].
 func (s *Server) Serve(ctx context.Context, caller format.NodeID, conn net.Conn) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
-	hello, err := readFrame(conn, nil)
+	hello, err := framing.Of(conn).Next(nil)
 	if err != nil {
 		return
 	}
 	conn.SetReadDeadline(time.Time{})
-	due, r := make(chan struct{}, 1), &reader{conn: conn}
-	inlet, err := s.intake.Open(caller, hello, func() { ring(due) })
+	due, r := mesh.NewBell(), &reader{conn: conn}
+	inlet, err := s.intake.Open(caller, hello, due.Ring)
 	if err != nil {
 		return
 	}
 	defer inlet.Close()
-	go func() {
-		defer conn.Close()
-		defer cancel()
-		answer(ctx, inlet, r, due)
-	}()
-	header, freed := make([]byte, HeaderBytes), func(cost int) { s.memory.Release(s.weight(cost)) }
-	for err == nil {
-		var h Header
-		if h, err = readHeader(r, header); err == nil && h != (Header{}) {
-			err = s.take(ctx, inlet, r, h, freed)
+	mesh.Converse(ctx, conn,
+		func(ctx context.Context, _ net.Conn) { answer(ctx, inlet, r, due) },
+		func(ctx context.Context, _ net.Conn) { s.read(ctx, inlet, framing.Of(r)) })
+}
+
+func (s *Server) read(ctx context.Context, inlet *Inlet, frames *mesh.Frames[Header]) {
+	freed := func(cost int) { s.memory.Release(s.weight(cost)) }
+	for {
+		if h, err := frames.Header(); err != nil || h != (Header{}) && s.take(ctx, inlet, frames, h, freed) != nil {
+			return
 		}
 	}
 }
@@ -87,12 +85,12 @@ func (s *Server) Serve(ctx context.Context, caller format.NodeID, conn net.Conn)
 // weight lets a frame through that is larger than all the memory, by itself.
 func (s *Server) weight(cost int) int64 { return int64(min(cost, s.memoryBytes)) }
 
-func (s *Server) take(ctx context.Context, inlet *Inlet, r io.Reader, h Header, freed func(int)) error {
+func (s *Server) take(ctx context.Context, inlet *Inlet, frames *mesh.Frames[Header], h Header, freed func(int)) error {
 	if err := s.memory.Acquire(ctx, s.weight(h.Cost())); err != nil {
 		return err
 	}
 	frame := NewFrame(h, freed)
-	if _, err := io.ReadFull(r, frame.Body); err != nil {
+	if _, err := frames.Body(frame.Body); err != nil {
 		frame.Release()
 		return err
 	}
