@@ -45,8 +45,10 @@ exit status is then 1. Nothing is written. Progress goes to standard error.`,
 			return err
 		}
 		err = out.Print(report, report.Write)
-		if err == nil && len(report.Problems) > 0 {
+		if err == nil && len(report.Problems) > report.Unserved() {
 			err = errors.New("the bucket is damaged; restore the objects that are named")
+		} else if err == nil && len(report.Problems) > 0 {
+			err = errors.New("the store does not serve the objects that are named, which may well be sound; mend that, and verify again")
 		}
 		return err
 	}
@@ -82,8 +84,10 @@ func audit(ctx context.Context, bucket *driver.Driver, notify func(verify.Progre
 	for i, doubt := range report.Doubts {
 		report.Doubts[i] = driver.StoredKeysIn(doubt, mark)
 	}
-	if format.MarkIn(marker.Data) != mark {
-		report.Problems = append(report.Problems, verify.Problem{Key: format.MarkKey, Reason: "missing, damaged or not served: it holds the mark, and keeps earlier versions out"})
+	if object, err := marker.Bytes(); err != nil && !marker.Absent() {
+		report.Problems = append(report.Problems, verify.Problem{Key: format.MarkKey, Reason: "cannot be read: " + err.Error(), Unserved: true})
+	} else if format.MarkIn(object) != mark {
+		report.Problems = append(report.Problems, verify.Problem{Key: format.MarkKey, Reason: "missing or damaged: it holds the mark, and keeps earlier versions out"})
 	}
 	mu.Lock()
 	defer mu.Unlock()

@@ -175,10 +175,10 @@ func readSlots(ctx context.Context, client store.Client, class store.Class, from
 	var slots []*format.CatalogSlot
 	for i, p := range pending {
 		result := p.Wait()
-		if result.Err != nil || !result.Found {
+		if result.Err != nil || result.Absent() {
 			return slots, result.Err
 		}
-		slot, err := format.DecodeCatalogSlot(result.Data)
+		slot, err := store.Decode(result, format.DecodeCatalogSlot)
 		if err != nil {
 			return slots, format.InObject(format.CatalogKey(from+int64(i)), err)
 		}

@@ -30,11 +30,12 @@ func (c *Catalog) readAfresh(ctx context.Context) error {
 }
 
 // readCheckpoint returns the newest that the store serves and that is sound, or else the empty catalog.
+// Its failures only cost time, since the slots have all that a checkpoint has.
 func readCheckpoint(ctx context.Context, client store.Client) *Snapshot {
-	listing := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.CatalogCheckpointsPrefix, Limit: keptCheckpoints})
-	for _, object := range listing.Objects {
+	listing, _ := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.CatalogCheckpointsPrefix, Limit: keptCheckpoints}).Listing()
+	for _, object := range listing {
 		got := store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: object.Key})
-		if s, err := restore(got.Data); err == nil && object.Key == format.CatalogCheckpointKey(s.Slots()) {
+		if s, err := store.Decode(got, restore); err == nil && object.Key == format.CatalogCheckpointKey(s.Slots()) {
 			return s
 		}
 	}
@@ -82,15 +83,15 @@ func (c *Catalog) WriteCheckpoint(ctx context.Context) error {
 	if err := store.Do(ctx, client, put).Err; err != nil {
 		return err
 	}
-	listing := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Collect, Key: format.CatalogCheckpointsPrefix, Limit: store.MaxDeleteKeys})
-	if len(listing.Objects) <= keptCheckpoints {
-		return listing.Err
+	listing, err := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Collect, Key: format.CatalogCheckpointsPrefix, Limit: store.MaxDeleteKeys}).Listing()
+	if len(listing) <= keptCheckpoints {
+		return err
 	}
 	var old []string
-	for _, object := range listing.Objects[keptCheckpoints:] {
+	for _, object := range listing[keptCheckpoints:] {
 		old = append(old, object.Key)
 	}
-	_, err := store.DeleteAll(ctx, client, old)
+	_, err = store.DeleteAll(ctx, client, old)
 	return err
 }
 

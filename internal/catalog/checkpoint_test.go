@@ -62,7 +62,8 @@ func churn(t *testing.T, c *Catalog, topics int) {
 }
 
 func checkpointKeys(t *testing.T, client store.Client) (keys []string) {
-	for _, object := range store.Do(t.Context(), client, store.Request{Op: store.List, Key: format.CatalogCheckpointsPrefix, Limit: store.MaxListKeys}).Objects {
+	objects, _ := store.Do(t.Context(), client, store.Request{Op: store.List, Key: format.CatalogCheckpointsPrefix, Limit: store.MaxListKeys}).Listing()
+	for _, object := range objects {
 		keys = append(keys, object.Key)
 	}
 	return keys

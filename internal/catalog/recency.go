@@ -14,10 +14,14 @@ type Source func(ctx context.Context, slot int64) ([]byte, error)
 // ReadSlot is the Source that asks the store.
 func (c *Catalog) ReadSlot(ctx context.Context, slot int64) ([]byte, error) {
 	result := store.Do(ctx, c.client, store.Request{Op: store.Get, Class: store.Flush, Key: format.CatalogKey(slot)})
-	if result.Err == nil && result.Found && len(result.Data) == 0 {
+	if result.Absent() {
+		return nil, nil
+	}
+	object, err := result.Bytes()
+	if err == nil && len(object) == 0 {
 		return nil, format.InObject(format.CatalogKey(slot), format.Damaged("has no bytes"))
 	}
-	return result.Data, result.Err
+	return object, err
 }
 
 // Confirm reads on from a source until it finds the end, and returns a moment at which the store had no slot that the snapshot lacks.

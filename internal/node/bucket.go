@@ -58,8 +58,8 @@ func (n *Node) watchBucket(ctx context.Context) {
 
 func (n *Node) checkBucket(ctx context.Context) {
 	result := store.Do(ctx, n.store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
-	record, damage := format.DecodeCluster(result.Data)
-	if result.Err == nil && (!result.Found || damage == nil && record.PeerSecret != n.secret) {
+	record, err := store.Decode(result, format.DecodeCluster)
+	if result.Absent() || err == nil && record.PeerSecret != n.secret {
 		n.bucket.closing.Do(func() {
 			n.logger.Error("the bucket no longer holds this cluster, so the node serves nothing more; restore the bucket, and restart the node",
 				"store", n.config.Store, "cluster", n.clusterID)

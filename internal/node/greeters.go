@@ -24,7 +24,7 @@ func keepGreeters(ctx context.Context, client store.Client, broker int32, greete
 			}
 		}
 	}
-	inherited, _ := format.DecodeGreeters(insist(store.Request{Op: store.Get}).Data)
+	inherited, _ := store.Decode(insist(store.Request{Op: store.Get}), format.DecodeGreeters)
 	greeters.Add(inherited...)
 	for stored := len(inherited); sleep(ctx, greetersInterval); {
 		var keys []uint64

@@ -35,7 +35,7 @@ func (s *greetersStore) Start(_ context.Context, r store.Request) store.Pending 
 	} else if r.Op == store.Put {
 		s.object, s.puts = r.Body[0], s.puts+1
 	}
-	return greetersResult{Found: s.object != nil, Data: s.object}
+	return greetersResult(store.Got(s.object))
 }
 
 // live runs a process that some clients greet, and whose store is away at first. It returns those that the process came to know.

@@ -15,7 +15,8 @@ import (
 func listAll(t *testing.T, client store.Client, prefix string) (keys []string) {
 	listed := store.Do(t.Context(), client, store.Request{Op: store.List, Key: prefix, Limit: store.MaxListKeys})
 	must(t, listed.Err)
-	for _, object := range listed.Objects {
+	objects, _ := listed.Listing()
+	for _, object := range objects {
 		keys = append(keys, object.Key)
 	}
 	return keys
@@ -56,7 +57,7 @@ func TestANewClusterIsNotHarmedByWhatAnOldOneStillPutsAndDeletes(t *testing.T) {
 			t.Error("the new cluster has the old one's topic")
 		}
 		state, err := fold.NewFollower(next.store, 0).TakeOver(ctx, next.self.ID, format.NewNonce())
-		if must(t, err); state.Next.Epoch != 1 || !store.Do(ctx, next.store, store.Request{Op: store.Get, Key: first.Key}).Found {
+		if must(t, err); state.Next.Epoch != 1 || store.Do(ctx, next.store, store.Request{Op: store.Get, Key: first.Key}).Absent() {
 			t.Errorf("the new cluster has lost an object, and its lane is at %v", state.Next)
 		}
 	}

@@ -81,7 +81,7 @@ func (c *Call) Observe(attempt Attempt, a Answer) (result Result, decided bool) 
 	case c.listed != nil:
 		a.Objects = append(c.listed, a.Objects...)
 	}
-	return Result{Found: c.Op == Get, Data: a.Data, Objects: a.Objects}, true
+	return Result{found: c.Op == Get, data: a.Data, objects: a.Objects}, true
 }
 
 // narrow keeps the next attempt from repeating what a failed one has done, or what made it fail.
@@ -108,7 +108,7 @@ func (c *Call) observeClaim(attempt Attempt, a Answer) (Result, bool) {
 	case attempt == ReadBack && a.Err == nil && bytes.HasPrefix(a.Data, c.Body[0]):
 		return Result{Won: true}, true
 	case attempt == ReadBack && a.Err == nil:
-		return Result{Found: true, Data: a.Data}, true
+		return Got(a.Data), true
 	case attempt == ReadBack && errors.Is(a.Err, ErrNotFound):
 		c.next = Send
 	}

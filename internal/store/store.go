@@ -71,13 +71,13 @@ type Object struct {
 type Op uint8
 
 const (
-	// Get reads Range of Key into Result.Data, and sets Result.Found.
+	// Get reads Range of Key into [Result.Bytes].
 	Get Op = iota
 	// Put writes Body to Key.
 	Put
 	// Claim puts Body at Key if absent, and decides Result.Won. See [Call].
 	Claim
-	// List lists up to Limit objects with the prefix Key, after After, into Result.Objects.
+	// List lists up to Limit objects with the prefix Key, after After, into [Result.Listing].
 	List
 	// Delete removes Keys.
 	Delete
@@ -111,18 +111,6 @@ type Request struct {
 	After string
 	Limit int
 	Keys  []string
-}
-
-// A Result is the decision on a Request.
-type Result struct {
-	// Err is set if the request was given up undecided, because its context ended or it was Impatient.
-	// It wraps the last error from the store. A write may yet land.
-	// It is also set if driver.DriverOptions.Check refused a write, or an object is too large to get.
-	Err     error
-	Won     bool // the key holds this Claim's body
-	Found   bool
-	Data    []byte
-	Objects []Object
 }
 
 // A Client has the store decide requests, retrying for as long as the context lasts.
@@ -162,12 +150,12 @@ func Do(ctx context.Context, c Client, r Request) Result {
 // It lists on past those that are not, such as a folder's marker or somebody's copy.
 func FirstWanted(ctx context.Context, c Client, r Request, listed Result, wanted func(key string) bool) (*Object, error) {
 	for ; listed.Err == nil; listed = Do(ctx, c, r) {
-		for i, object := range listed.Objects {
+		for i, object := range listed.objects {
 			if r.After = object.Key; wanted(object.Key) {
-				return &listed.Objects[i], nil
+				return &listed.objects[i], nil
 			}
 		}
-		if len(listed.Objects) < r.Limit {
+		if len(listed.objects) < r.Limit {
 			break
 		}
 		r.Limit = MaxListKeys

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -94,6 +95,21 @@ func TestVerifyNamesAnObjectThatIsNeverServedAndWaitsOutAnOutage(t *testing.T) {
 		time.AfterFunc(40*time.Second, away.heal)
 		if problems := r.verifyFrom(away, 0).Problems; len(problems) > 0 {
 			r.Fatalf("%+v", problems)
+		}
+	})
+}
+
+func TestVerifyCallsNothingMissingOrDamagedBecauseAnObjectIsNotServed(t *testing.T) {
+	eitherWay(t, func(r *rig, silent bool) {
+		p, o := r.topic(1)[0], r.takeOver()
+		o.append(p, 100)
+		time.Sleep(settled)
+		for _, key := range slices.DeleteFunc(r.keys(""), func(key string) bool { return key == format.ClusterKey }) {
+			report := r.verifyFrom(&link{Memory: r.bucket, fault: &fault{store.Get, key, silent}}, 0)
+			var text strings.Builder
+			if report.Write(&text); report.Unserved() != 1 || strings.Contains(text.String(), "lost") || !strings.Contains(text.String(), " 0 missing or damaged") {
+				r.Errorf("with %s not served:\n%s", key, &text)
+			}
 		}
 	})
 }

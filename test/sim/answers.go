@@ -226,7 +226,7 @@ func (s stored) Body(ctx context.Context, load fold.Load) ([]byte, error) {
 		return s.ownership.Body(id), nil
 	}
 	got := store.Do(ctx, s.store, fold.SegmentRequest(id, class))
-	if kind, _, _ := format.Peek(got.Data); kind == format.KindSeal {
+	if kind, _ := got.Peek(); kind == format.KindSeal {
 		return nil, chain.ErrCollected // and then sealed by a node that was behind
 	}
 	return fold.SegmentBody(id, got)

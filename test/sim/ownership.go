@@ -170,7 +170,7 @@ func (s shell) AwaitRoom() {
 
 func (s shell) Send(r store.Request, decided func(store.Result)) {
 	s.store.begin(s.ctx, r, func(result store.Result) {
-		s.count(zombieFenced, r.Op == store.Claim && result.Found && s.superseded())
+		s.count(zombieFenced, r.Op == store.Claim && result.Err == nil && !result.Won && s.superseded())
 		decided(result)
 	})
 }

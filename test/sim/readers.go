@@ -89,10 +89,10 @@ func (r partitionReader) read(base, end int64, show func(data []byte, inPack boo
 
 func (r partitionReader) get(key string) ([]byte, error) {
 	got := store.Do(background, r.index.Client, store.Request{Op: store.Get, Class: store.CatchUp, Key: key})
-	if !got.Found {
+	if got.Absent() {
 		return nil, format.InObject(key, archive.ErrMissing)
 	}
-	return got.Data, nil
+	return got.Bytes()
 }
 
 func (r partitionReader) readSection(ref format.Ref, base, end int64, show func([]byte, bool)) error {

@@ -22,7 +22,7 @@ func (d decided) Wait() store.Result { return store.Result(d) }
 func (s *oneObject) Start(_ context.Context, r store.Request) store.Pending {
 	switch {
 	case r.Op == store.Get:
-		return decided{Found: true, Data: s.object}
+		return decided(store.Got(s.object))
 	case r.Op == store.Claim && s.object != nil:
 		result, _ := (&store.Call{Request: r}).Observe(store.ReadBack, store.Answer{Data: s.object})
 		return decided(result)

@@ -39,33 +39,33 @@ func PreviewCensus(ctx context.Context, client store.Client, clock func() time.T
 type redating func(date, newest time.Time) (time.Time, error)
 
 func takeCensus(ctx context.Context, client store.Client, redate redating) (census Census, err error) {
-	listing := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.HeartbeatsPrefix, Limit: maxNodesListed})
-	if listing.Err != nil {
-		return nil, listing.Err
-	}
-	if len(listing.Objects) == maxNodesListed {
-		return nil, fmt.Errorf("there are more than %d heartbeats", maxNodesListed)
-	}
-	listing.Objects = slices.DeleteFunc(listing.Objects, func(o store.Object) bool {
-		_, stray := format.ParseHeartbeatKey(o.Key)
-		return stray != nil
-	})
-	now, err := censusTime(client.Time(), listing.Objects, redate)
+	listing, err := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.HeartbeatsPrefix, Limit: maxNodesListed}).Listing()
 	if err != nil {
 		return nil, err
 	}
-	recent := slices.DeleteFunc(listing.Objects, func(o store.Object) bool { return now.Sub(o.Modified) >= staleAfter })
+	if len(listing) == maxNodesListed {
+		return nil, fmt.Errorf("there are more than %d heartbeats", maxNodesListed)
+	}
+	listing = slices.DeleteFunc(listing, func(o store.Object) bool {
+		_, stray := format.ParseHeartbeatKey(o.Key)
+		return stray != nil
+	})
+	now, err := censusTime(client.Time(), listing, redate)
+	if err != nil {
+		return nil, err
+	}
+	recent := slices.DeleteFunc(listing, func(o store.Object) bool { return now.Sub(o.Modified) >= staleAfter })
 	gets := make([]store.Pending, len(recent))
 	for i, object := range recent {
 		gets[i] = client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: object.Key})
 	}
 	for i, get := range gets {
 		result := get.Wait()
-		if result.Err == nil && !result.Found {
+		if result.Absent() {
 			continue // the node has left
 		}
-		heartbeat, damage := format.DecodeHeartbeat(result.Data)
-		if err := cmp.Or(result.Err, damage); err != nil {
+		heartbeat, err := store.Decode(result, format.DecodeHeartbeat)
+		if err != nil {
 			return nil, format.InObject(recent[i].Key, err)
 		}
 		heartbeat.Build.Newest = max(heartbeat.Build.Newest, format.Oldest)
@@ -95,11 +95,12 @@ func timeByKnock(ctx context.Context, client store.Client, date time.Time) (time
 	if result.Err == nil {
 		result = store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.KnockKey, Limit: 1})
 	}
-	if result.Err != nil || len(result.Objects) == 0 {
-		return time.Time{}, fmt.Errorf("cannot tell whether any node is running: %w", cmp.Or(result.Err, errors.New("the store does not list what it has just taken")))
+	knocks, err := result.Listing()
+	if len(knocks) == 0 {
+		return time.Time{}, fmt.Errorf("cannot tell whether any node is running: %w", cmp.Or(err, errors.New("the store does not list what it has just taken")))
 	}
 	// The time since the listing is no part of any heartbeat's age.
-	return result.Objects[0].Modified.Add(-max(client.Time().Sub(date), 0)), nil
+	return knocks[0].Modified.Add(-max(client.Time().Sub(date), 0)), nil
 }
 
 // Allows says why the write version may not be raised from one version to another. If it may, and the

@@ -72,8 +72,8 @@ func TestAPreviewOfTheCensusWritesNothingAndMissesNoLivingNode(t *testing.T) {
 				}
 				time.Sleep(staleAfter + time.Second)
 			}
-			if all := store.Do(t.Context(), r.Client, store.Request{Op: store.List, Class: store.Flush, Limit: 10}); len(all.Objects) != 1 {
-				t.Errorf("with a skew of %v the bucket has %v: %v", skew, all.Objects, all.Err)
+			if all, err := store.Do(t.Context(), r.Client, store.Request{Op: store.List, Class: store.Flush, Limit: 10}).Listing(); len(all) != 1 {
+				t.Errorf("with a skew of %v the bucket has %v: %v", skew, all, err)
 			}
 		})
 	}

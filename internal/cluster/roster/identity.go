@@ -14,7 +14,7 @@ import (
 // Found returns the cluster's record, writing it if this is the first node. The mark is the client's.
 func Found(ctx context.Context, client store.Client, mark format.Mark) (format.Cluster, error) {
 	record := store.Do(ctx, client, getRequest(format.ClusterKey))
-	if record.Err == nil && !record.Found {
+	if record.Absent() {
 		if err := checkUnused(ctx, client); err != nil {
 			return format.Cluster{}, err
 		}
@@ -28,7 +28,7 @@ func Found(ctx context.Context, client store.Client, mark format.Mark) (format.C
 	if record.Err != nil {
 		return format.Cluster{}, record.Err
 	}
-	theirs, err := format.DecodeCluster(record.Data)
+	theirs, err := store.Decode(record, format.DecodeCluster)
 	if err == nil && theirs.Mark() != "" && theirs.Mark() != mark {
 		return format.Cluster{}, errors.New("another cluster has begun in the bucket while this node started: start it again")
 	}
@@ -43,27 +43,29 @@ func ReadMark(ctx context.Context, client store.Client) (mark format.Mark, used 
 	listing := client.Start(ctx, store.Request{Op: store.List, Class: store.Flush, Key: format.CatalogPrefix + "0", Limit: 2})
 	first := client.Start(ctx, getRequest(format.MarkKey))
 	record := store.Do(ctx, client, getRequest(format.ClusterKey))
-	if cluster, damage := format.DecodeCluster(record.Data); damage == nil && cluster.Mark() != "" {
+	if cluster, err := store.Decode(record, format.DecodeCluster); err == nil && cluster.Mark() != "" {
 		return cluster.Mark(), true, nil
 	}
-	slots := listing.Wait()
+	slots, unlisted := listing.Wait().Listing()
 	// The second slot may be an earlier cluster's late put, so a first that is as long as a mark must be read.
-	if len(slots.Objects) == 2 && slots.Objects[0].Key == format.CatalogKey(0) && slots.Objects[1].Key == format.CatalogKey(1) &&
-		slots.Objects[0].Size != int64(len(format.EncodeMark(format.Nonce{}))) {
+	if len(slots) == 2 && slots[0].Key == format.CatalogKey(0) && slots[1].Key == format.CatalogKey(1) &&
+		slots[0].Size != int64(len(format.EncodeMark(format.Nonce{}))) {
 		return "", true, nil
 	}
-	if got := first.Wait(); got.Found || got.Err != nil {
-		return format.MarkIn(got.Data), true, got.Err
+	if got := first.Wait(); !got.Absent() {
+		object, err := got.Bytes()
+		return format.MarkIn(object), true, err
 	}
 	leftover, err := findLeftover(ctx, client)
-	if err = cmp.Or(err, record.Err, slots.Err); err != nil || leftover == "" && !record.Found {
+	if err = cmp.Or(err, record.Err, unlisted); err != nil || leftover == "" && record.Absent() {
 		return "", false, err
 	}
 	// A founder writes the mark first, and may have written all this meanwhile.
-	if got := store.Do(ctx, client, getRequest(format.MarkKey)); got.Found || got.Err != nil {
-		return format.MarkIn(got.Data), true, got.Err
+	if got := store.Do(ctx, client, getRequest(format.MarkKey)); !got.Absent() {
+		object, err := got.Bytes()
+		return format.MarkIn(object), true, err
 	}
-	for _, object := range append(slots.Objects, store.Object{Key: leftover}) {
+	for _, object := range append(slots, store.Object{Key: leftover}) {
 		if _, theirs := format.CutMark(object.Key); theirs != "" {
 			return "", true, errLeftover(object.Key, format.MarkKey)
 		}
@@ -81,7 +83,8 @@ func ClaimMark(ctx context.Context, client store.Client) (format.Mark, error) {
 	if result.Won {
 		return format.MarkIn(ours), nil
 	}
-	return format.MarkIn(result.Data), result.Err
+	theirs, err := result.Bytes()
+	return format.MarkIn(theirs), err
 }
 
 func getRequest(key string) store.Request {
@@ -97,7 +100,7 @@ func checkUnused(ctx context.Context, client store.Client) error {
 	}
 	// The record is looked for again, since another first node may have written all this meanwhile.
 	for _, key := range []string{format.ClusterKey, format.OpenKey(0, 0)} {
-		if got := store.Do(ctx, client, getRequest(key)); got.Found || got.Err != nil {
+		if got := store.Do(ctx, client, getRequest(key)); !got.Absent() {
 			return got.Err
 		}
 	}
@@ -116,13 +119,13 @@ func findLeftover(ctx context.Context, client store.Client) (string, error) {
 	}
 	var leftover string
 	for _, pending := range listings {
-		listing := pending.Wait()
-		if listing.Err != nil {
-			return "", listing.Err
+		listing, err := pending.Wait().Listing()
+		if err != nil {
+			return "", err
 		}
 		// Commands may begin the catalog before any node runs.
-		if len(listing.Objects) > 0 && listing.Objects[0].Key != format.CatalogKey(0) {
-			leftover = listing.Objects[0].Key
+		if len(listing) > 0 && listing[0].Key != format.CatalogKey(0) {
+			leftover = listing[0].Key
 		}
 	}
 	return leftover, nil

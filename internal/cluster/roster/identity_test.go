@@ -33,7 +33,7 @@ func TestNoClusterIsFoundedOnWhatAnotherWroteIntoItsEmptiedBucket(t *testing.T) 
 			store.Do(t.Context(), client, store.Request{Op: store.Put, Key: key})
 		}
 		_, err := Found(t.Context(), client, "")
-		if written := store.Do(t.Context(), client, getRequest(format.ClusterKey)).Found; written != c.founded || (err == nil) != c.founded {
+		if written := !store.Do(t.Context(), client, getRequest(format.ClusterKey)).Absent(); written != c.founded || (err == nil) != c.founded {
 			t.Errorf("with %s: %v; the record is there: %v", name, err, written)
 		}
 	}

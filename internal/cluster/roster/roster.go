@@ -117,15 +117,15 @@ func (r *Roster) put(ctx context.Context, key string, object []byte) bool {
 
 // list finds the nodes that this node has not heard of, and the long dead.
 func (r *Roster) list(ctx context.Context) error {
-	listing := store.Do(ctx, r.Client, store.Request{Op: store.List, Class: store.Flush, Key: format.HeartbeatsPrefix, Limit: maxNodesListed})
-	if listing.Err != nil {
-		return listing.Err
+	listing, err := store.Do(ctx, r.Client, store.Request{Op: store.List, Class: store.Flush, Key: format.HeartbeatsPrefix, Limit: maxNodesListed}).Listing()
+	if err != nil {
+		return err
 	}
 	var strangers []format.NodeID
 	var dead []string
 	view := r.View()
-	now := listedAt(listing.Objects, view.Self.ID, r.Client.Time())
-	for _, object := range listing.Objects {
+	now := listedAt(listing, view.Self.ID, r.Client.Time())
+	for _, object := range listing {
 		id, err := format.ParseHeartbeatKey(object.Key)
 		switch age := now.Sub(object.Modified); {
 		case err != nil || slices.ContainsFunc(view.Nodes, func(m *format.Statement) bool { return m.ID == id }):
@@ -135,7 +135,7 @@ func (r *Roster) list(ctx context.Context) error {
 			strangers = append(strangers, id)
 		}
 	}
-	err := r.readHeartbeats(ctx, strangers)
+	err = r.readHeartbeats(ctx, strangers)
 	r.Update(Observer.Listed)
 	r.dead.Store(&dead)
 	return err
@@ -172,10 +172,10 @@ func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID) (failu
 	}
 	for i, p := range pending {
 		result := p.Wait()
-		if failure = cmp.Or(failure, result.Err); !result.Found {
+		if failure = cmp.Or(failure, result.Err); result.Err != nil || result.Absent() {
 			continue
 		}
-		heartbeat, err := format.DecodeHeartbeat(result.Data)
+		heartbeat, err := store.Decode(result, format.DecodeHeartbeat)
 		if err != nil {
 			r.Logger.Warn("cannot read a heartbeat", "err", format.InObject(format.HeartbeatKey(ids[i]), err))
 			continue
@@ -188,13 +188,14 @@ func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID) (failu
 // listen looks for a knock. It is also what tells a node with no lanes that the store has gone.
 func (r *Roster) listen(ctx context.Context) {
 	result := store.Do(ctx, r.Client, store.Request{Op: store.Get, Class: store.Flush, Key: format.KnockKey})
-	if result.Err != nil {
+	knock, err := result.Bytes()
+	if err != nil && !result.Absent() {
 		return
 	}
-	if r.lastKnock != nil && !bytes.Equal(result.Data, r.lastKnock) {
+	if r.lastKnock != nil && !bytes.Equal(knock, r.lastKnock) {
 		r.Update(Observer.Knocked)
 	}
-	r.lastKnock = append([]byte{}, result.Data...)
+	r.lastKnock = append([]byte{}, knock...)
 }
 
 func (r *Roster) knock(ctx context.Context) {

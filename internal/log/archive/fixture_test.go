@@ -55,15 +55,17 @@ func (s *testStore) Start(ctx context.Context, r store.Request) store.Pending {
 	if s.latency != nil {
 		p.ready = time.Now().Add(s.latency(r))
 	}
-	var err error
 	switch r.Op {
 	case store.Get:
-		p.result.Data, err = s.Get(ctx, r.Key, r.Range)
-		p.result.Found = err == nil
+		if data, err := s.Get(ctx, r.Key, r.Range); err == nil {
+			p.result = store.Got(data)
+		}
 	case store.Put:
 		p.result.Err = s.Put(ctx, r.Key, r.Body)
 	case store.List:
-		p.result.Objects, p.result.Err = s.List(ctx, r.Key, r.After, r.Limit)
+		objects, err := s.List(ctx, r.Key, r.After, r.Limit)
+		p.result = store.Listed(objects)
+		p.result.Err = err
 	case store.Delete:
 		p.result.Err = s.Delete(ctx, r.Keys)
 	}

@@ -211,20 +211,20 @@ type Swept struct {
 
 // Sweep lists up to limit packs and buries the dead ones. It starts after a key.
 func (k Keeper) Sweep(ctx context.Context, committed *History, afterKey string, limit int) (swept Swept, err error) {
-	listed := store.Do(ctx, k.Client, store.Request{
+	listed, err := store.Do(ctx, k.Client, store.Request{
 		Op: store.List, Class: store.Collect, Key: format.PacksPrefix(k.Lane), After: afterKey, Limit: limit,
-	})
-	if listed.Err != nil {
-		return Swept{To: afterKey}, listed.Err
+	}).Listing()
+	if err != nil {
+		return Swept{To: afterKey}, err
 	}
 	var packs []format.PackID
-	for _, object := range listed.Objects {
+	for _, object := range listed {
 		if id, ok := format.ParsePackKey(object.Key); ok {
 			packs = append(packs, id)
 		}
 	}
-	if len(listed.Objects) == limit {
-		swept.To = listed.Objects[limit-1].Key
+	if len(listed) == limit {
+		swept.To = listed[limit-1].Key
 	}
 	swept.Buried, err = k.bury(ctx, committed, packs, func(pack *format.Pack) {
 		if committed.isSparse(pack) {
@@ -337,19 +337,16 @@ func (k Keeper) readHeads(ctx context.Context, ids []format.PackID, visitor func
 		gets[i] = get(id, headGuessBytes)
 	}
 	for i, id := range ids {
-		if _, headBytes, err := format.Peek(gets[i].Wait().Data); err == nil && headBytes > headGuessBytes {
+		if headBytes, lacks := gets[i].Wait().LacksHead(); lacks {
 			gets[i] = get(id, headBytes)
 		}
 	}
 	for i, id := range ids {
 		got := gets[i].Wait()
-		if !got.Found {
-			if got.Err != nil {
-				failures = append(failures, got.Err)
-			}
+		if got.Absent() {
 			continue
 		}
-		pack, err := format.DecodePack(got.Data)
+		pack, err := store.Decode(got, format.DecodePack)
 		if err == nil && pack.ID != id {
 			err = format.Damaged("calls itself %s", pack.ID.Key())
 		}

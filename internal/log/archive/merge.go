@@ -153,20 +153,21 @@ func (p *Packer) readSources(ctx context.Context, sources []source) (runs []Run,
 	}
 	for i, s := range sources {
 		got := gets[i].Wait()
-		head, err := openPiece(s.Ref, cut(got, 0, s.Length))
+		head, err := openPiece(s.Ref, got.Cut(0, s.Length))
 		if err != nil {
 			return nil, err
 		}
 		for _, partition := range s.partitions {
 			for _, chunk := range head.of(partition) {
-				data := cut(got, chunk.At, chunk.Length)
-				if int64(len(data.Data)) < chunk.Length {
-					data = store.Do(ctx, p.index.Client, getRequest(chunk, store.Pack))
+				own := got.Cut(chunk.At, chunk.Length)
+				if data, _ := own.Bytes(); int64(len(data)) < chunk.Length {
+					own = store.Do(ctx, p.index.Client, getRequest(chunk, store.Pack))
 				}
-				if err := check(chunk, data); err != nil {
+				data, err := checked(chunk, own)
+				if err != nil {
 					return nil, err
 				}
-				runs = append(runs, Run{partition, data.Data, format.AbortsIn(head.aborts[partition], chunk.Base, chunk.End)})
+				runs = append(runs, Run{partition, data, format.AbortsIn(head.aborts[partition], chunk.Base, chunk.End)})
 			}
 		}
 	}

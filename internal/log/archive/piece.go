@@ -26,22 +26,12 @@ func getRequest(ref format.Ref, class store.Class) store.Request {
 	return store.Request{Op: store.Get, Class: class, Key: ref.Pack.Key(), Range: store.Range{Offset: ref.At, Length: ref.Length}}
 }
 
-// cut narrows the result of a get to part of its data.
-func cut(got store.Result, at, length int64) store.Result {
-	size := int64(len(got.Data))
-	got.Data = got.Data[min(at, size):min(at+length, size)]
-	return got
-}
-
-// check returns an error unless a get brought what ref points at.
-func check(ref format.Ref, got store.Result) error {
-	switch {
-	case got.Err != nil:
-		return got.Err
-	case !got.Found:
-		return format.InObject(ref.Pack.Key(), ErrMissing)
+// checked returns what a get brought, or an error unless that is what ref points at.
+func checked(ref format.Ref, got store.Result) ([]byte, error) {
+	if got.Absent() {
+		return nil, format.InObject(ref.Pack.Key(), ErrMissing)
 	}
-	return ref.Check(got.Data)
+	return store.Decode(got, func(data []byte) ([]byte, error) { return data, ref.Check(data) })
 }
 
 // A piece is what a ref points at, checked and decoded: a page, a pack's head, or a chunk.
@@ -54,17 +44,18 @@ type piece struct {
 
 // openPiece is for a page or a head.
 func openPiece(ref format.Ref, got store.Result) (*piece, error) {
-	if err := check(ref, got); err != nil {
+	data, err := checked(ref, got)
+	if err != nil {
 		return nil, err
 	}
 	if ref.Level == format.SectionLevel {
-		pack, err := format.DecodePack(got.Data)
+		pack, err := format.DecodePack(data)
 		if err != nil {
 			return nil, format.InObject(ref.Pack.Key(), err)
 		}
 		return &piece{sections: pack.Sections, aborts: pack.Aborts}, nil
 	}
-	page, err := format.DecodePage(got.Data)
+	page, err := format.DecodePage(data)
 	if err != nil {
 		return nil, format.InObject(ref.Pack.Key(), err)
 	}

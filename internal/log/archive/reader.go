@@ -357,7 +357,7 @@ func (r *Reader) loadChunks(chunks []format.Ref, class store.Class) {
 		got, loaded := get.Wait(), make([]block, len(chunks))
 		resolver := NewResolver(store.Impatient(r.index.Client), class)
 		for i, chunk := range chunks {
-			batches, err := resolver.open(r.ctx, chunk, cut(got, chunk.At-span.At, chunk.Length))
+			batches, err := resolver.open(r.ctx, chunk, got.Cut(chunk.At-span.At, chunk.Length))
 			// A copy, or the slowest partition's block would keep the whole span alive.
 			loaded[i].batches, loaded[i].err = bytes.Clone(batches), err
 		}

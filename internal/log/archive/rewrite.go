@@ -52,10 +52,9 @@ func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, repl
 		}
 	}
 	for i, got := range k.getChunks(ctx, chunks) {
-		if err := check(chunks[i], got); err != nil {
+		if runs[i].Batches, err = checked(chunks[i], got); err != nil {
 			return nil, pinned, err
 		}
-		runs[i].Batches = got.Data
 	}
 	return runs, pinned, nil
 }
@@ -77,7 +76,7 @@ func (k Keeper) getChunks(ctx context.Context, chunks []format.Ref) (results []s
 	for i, span := range spans {
 		got := gets[i].Wait()
 		for ; len(chunks) > 0 && chunks[0].At < span.At+span.Length; chunks = chunks[1:] {
-			results = append(results, cut(got, chunks[0].At-span.At, chunks[0].Length))
+			results = append(results, got.Cut(chunks[0].At-span.At, chunks[0].Length))
 		}
 	}
 	return results

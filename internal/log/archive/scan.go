@@ -159,7 +159,7 @@ func (s *scan) showNext(ctx context.Context, show func(shown) (bool, error)) (mo
 	s.Work.ReadBytes += get.span.Length
 	for _, chunk := range get.chunks {
 		s.GiveWay()
-		data, err := resolver.open(ctx, chunk, cut(got, chunk.At-get.span.At, chunk.Length))
+		data, err := resolver.open(ctx, chunk, got.Cut(chunk.At-get.span.At, chunk.Length))
 		if err != nil {
 			return false, err
 		}

@@ -21,16 +21,16 @@ func (k Keeper) Hint(ctx context.Context, pack format.PackID) error {
 // Hinted returns the heads of some packs that have hints, from those after a key, and the key to go on from. It deletes the hints of packs that have gone.
 func (k Keeper) Hinted(ctx context.Context, afterKey string) (packs []*format.Pack, next string, err error) {
 	const limit = 8 * maxHeadsLoading
-	listed := store.Do(ctx, k.Client, store.Request{Op: store.List, Class: store.Collect, Key: format.SparsePrefix, After: afterKey, Limit: limit})
-	if listed.Err != nil {
-		return nil, afterKey, listed.Err
+	listed, err := store.Do(ctx, k.Client, store.Request{Op: store.List, Class: store.Collect, Key: format.SparsePrefix, After: afterKey, Limit: limit}).Listing()
+	if err != nil {
+		return nil, afterKey, err
 	}
 	var spent []string
 	var failures []error
-	if len(listed.Objects) == limit {
-		next = listed.Objects[limit-1].Key
+	if len(listed) == limit {
+		next = listed[limit-1].Key
 	}
-	for some := range slices.Chunk(listed.Objects, maxHeadsLoading) {
+	for some := range slices.Chunk(listed, maxHeadsLoading) {
 		var ids []format.PackID
 		for _, object := range some {
 			if id, ok := format.ParseSparseKey(object.Key); ok {

@@ -21,13 +21,14 @@ func NewResolver(client store.Client, class store.Class) *Resolver {
 
 // open checks a chunk and returns its batches, which are nearly always the chunk itself.
 func (r *Resolver) open(ctx context.Context, chunk format.Ref, got store.Result) ([]byte, error) {
-	if err := check(chunk, got); err != nil {
+	data, err := checked(chunk, got)
+	if err != nil {
 		return nil, err
 	}
-	if !format.IsStandIn(got.Data) {
-		return got.Data, nil
+	if !format.IsStandIn(data) {
+		return data, nil
 	}
-	standIn, err := format.DecodeStandIn(got.Data)
+	standIn, err := format.DecodeStandIn(data)
 	if err != nil {
 		return nil, format.InObject(chunk.Pack.Key(), err)
 	}
@@ -42,13 +43,13 @@ func (r *Resolver) Follow(ctx context.Context, standIn format.StandIn) ([]byte, 
 		got = store.Do(ctx, r.client, store.Request{Op: store.Get, Class: r.class, Key: key})
 		r.segments[key] = got
 	}
-	switch {
-	case got.Err != nil:
-		return nil, got.Err
-	case !got.Found:
+	data, err := got.Bytes()
+	if got.Absent() {
 		return nil, format.InObject(key, ErrMissing)
+	} else if err != nil {
+		return nil, err
 	}
-	batches, err := standIn.BatchesIn(got.Data)
+	batches, err := standIn.BatchesIn(data)
 	return batches, format.InObject(key, err)
 }
 

@@ -208,7 +208,7 @@ func (x Index) load(ctx context.Context, class store.Class, resolver *Resolver, 
 		for _, ref := range refs {
 			own := got
 			if len(refs) > 1 {
-				own = cut(got, ref.At-refs[0].At, ref.Length)
+				own = got.Cut(ref.At-refs[0].At, ref.Length)
 			}
 			w.loaded[placeOf(ref)] = x.open(ctx, resolver, ref, own)
 		}

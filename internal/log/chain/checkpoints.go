@@ -21,13 +21,10 @@ var ErrCollected = format.Damaged("missing")
 
 // Decode decodes what a get returned. Its error is ErrCollected if that was nothing.
 func Decode[T any](result store.Result, decode func([]byte) (T, error)) (decoded T, err error) {
-	switch {
-	case result.Err != nil:
-		return decoded, result.Err
-	case !result.Found:
+	if result.Absent() {
 		return decoded, ErrCollected
 	}
-	return decode(result.Data)
+	return store.Decode(result, decode)
 }
 
 // NewestCheckpoint finds a lane's newest checkpoint with a listing of one key. If there is none

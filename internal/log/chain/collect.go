@@ -57,12 +57,12 @@ type page struct {
 
 func (l Lister) pages(ctx context.Context, prefix, after string, parse KeyParser, before *format.Position, visit func(page)) error {
 	for first := true; ; first = false {
-		result := store.Do(ctx, l.Client, store.Request{Op: store.List, Class: store.Collect, Key: prefix, After: after, Limit: store.MaxListKeys})
-		if result.Err != nil {
-			return result.Err
+		objects, err := store.Do(ctx, l.Client, store.Request{Op: store.List, Class: store.Collect, Key: prefix, After: after, Limit: store.MaxListKeys}).Listing()
+		if err != nil {
+			return err
 		}
-		p := page{first: first, last: len(result.Objects) < store.MaxListKeys}
-		for _, object := range result.Objects {
+		p := page{first: first, last: len(objects) < store.MaxListKeys}
+		for _, object := range objects {
 			after = object.Key
 			at, stray := parse(l.Lane, object.Key)
 			if stray != nil {

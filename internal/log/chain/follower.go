@@ -232,7 +232,7 @@ func (f *Follower) visit(ctx context.Context, slots int, request func(format.Pos
 }
 
 func (f *Follower) note(ctx context.Context, at format.Position, result store.Result) error {
-	if _, headBytes, err := format.Peek(result.Data); err == nil && headBytes > len(result.Data) {
+	if headBytes, lacks := result.LacksHead(); lacks {
 		whole := f.probeRequest(at)
 		whole.Range.Length = int64(headBytes)
 		result = store.Do(ctx, f.client, whole)
@@ -240,8 +240,12 @@ func (f *Follower) note(ctx context.Context, at format.Position, result store.Re
 	switch {
 	case result.Won:
 		f.ahead[at] = slot{}
-	case result.Found:
-		found, s, err := f.decodeSlot(result.Data)
+	case !result.Absent():
+		object, err := result.Bytes()
+		if err != nil {
+			return err
+		}
+		found, s, err := f.decodeSlot(object)
 		if err != nil {
 			return err
 		} else if found != at {
@@ -249,7 +253,7 @@ func (f *Follower) note(ctx context.Context, at format.Position, result store.Re
 		}
 		f.ahead[at] = s
 	}
-	return result.Err
+	return nil
 }
 
 func (f *Follower) decodeSlot(object []byte) (format.Position, slot, error) {

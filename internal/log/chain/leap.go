@@ -48,9 +48,13 @@ func (f *Follower) Leap(ctx context.Context) (more bool, err error) {
 		}
 	}
 	for page := 1; ; page++ {
-		listed, before := listing.Wait(), f.next()
-		if more = len(listed.Objects) == request.Limit; more && page < leapPages {
-			request.After = listed.Objects[request.Limit-1].Key
+		listed, err := listing.Wait().Listing()
+		if err != nil {
+			return false, err
+		}
+		before := f.next()
+		if more = len(listed) == request.Limit; more && page < leapPages {
+			request.After = listed[request.Limit-1].Key
 			listing = f.client.Start(ctx, request)
 		}
 		if err := f.foldListed(ctx, listed); err != nil || f.next() == before {
@@ -83,13 +87,10 @@ func slotsFromRequest(lane format.LaneID, from format.Position) store.Request {
 
 // foldListed reads the listed slots and their epochs' open records, all at once. Only those say
 // which of the slots count.
-func (f *Follower) foldListed(ctx context.Context, listing store.Result) error {
-	if listing.Err != nil {
-		return listing.Err
-	}
+func (f *Follower) foldListed(ctx context.Context, listed []store.Object) error {
 	var positions []format.Position
 	last := f.next().Epoch
-	for _, object := range listing.Objects {
+	for _, object := range listed {
 		if at, stray := format.ParseSlotKey(f.lane, object.Key); stray == nil && !at.Before(f.next()) {
 			positions, last = append(positions, at), at.Epoch
 		}
@@ -128,8 +129,7 @@ func (f *Follower) readHeads(ctx context.Context, positions []format.Position) e
 		heads[i] = get(at, leapHeadBytes)
 	}
 	for i, at := range positions {
-		data := heads[i].Wait().Data
-		if _, headBytes, err := format.Peek(data); err == nil && headBytes > len(data) {
+		if headBytes, lacks := heads[i].Wait().LacksHead(); lacks {
 			heads[i] = get(at, headBytes)
 		}
 	}

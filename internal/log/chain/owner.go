@@ -171,7 +171,7 @@ func (o *Owner) Decided(r Request, result store.Result) {
 		o.Abandon()
 		return
 	case r.Op == store.Get:
-		o.probed(r, result.Found)
+		o.probed(r, !result.Absent())
 		return
 	}
 	o.pending[r.slot-o.state.Next.Slot].decision = &result

@@ -67,7 +67,7 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 		return nil, result.Err
 	}
 	if !result.Won {
-		winner, err := format.DecodeOpen(result.Data)
+		winner, err := store.Decode(result, format.DecodeOpen)
 		if err != nil {
 			return nil, format.InObject(key, err)
 		}
@@ -96,7 +96,7 @@ func (f *Follower) checkBlank(ctx context.Context, packs store.Result) error {
 		return err
 	}
 	open := store.Do(ctx, f.client, store.Request{Op: store.Get, Class: store.Flush, Key: format.OpenKey(f.lane, f.next().Epoch+1)})
-	if open.Found || open.Err != nil {
+	if !open.Absent() {
 		return open.Err
 	}
 	f.state = nil // so that a checkpoint is seen if it is put back
@@ -155,7 +155,7 @@ func (f *Follower) checkWitnessed(ctx context.Context) error {
 	at := f.next()
 	if f.witnessed.Epoch > at.Epoch {
 		key := format.OpenKey(f.lane, at.Epoch+1)
-		if open := store.Do(ctx, f.client, store.Request{Op: store.Get, Class: store.Flush, Key: key}); open.Found || open.Err != nil {
+		if open := store.Do(ctx, f.client, store.Request{Op: store.Get, Class: store.Flush, Key: key}); !open.Absent() {
 			return open.Err
 		}
 		return f.lost(key)
@@ -176,10 +176,11 @@ func (f *Follower) lost(key string) error {
 // readLast reads the last of the epoch's listed segments, from some slot on. However many are lost before it, it vouches for the most.
 // As a rule there is none, and so no round trip.
 func (f *Follower) readLast(ctx context.Context, listing store.Result, from format.Position) error {
-	if errors.Is(listing.Err, store.ErrGivenUp) {
+	objects, err := listing.Listing()
+	if errors.Is(err, store.ErrGivenUp) {
 		return f.visit(ctx, unlistedSlots, f.probeRequest, false)
 	}
-	for _, object := range slices.Backward(listing.Objects) {
+	for _, object := range slices.Backward(objects) {
 		at, stray := format.ParseSlotKey(f.lane, object.Key)
 		if stray != nil || at.Epoch != from.Epoch || at.Before(from) || object.Size <= int64(len(format.Seal{Lane: f.lane, At: at}.Encode())) {
 			continue
@@ -189,7 +190,7 @@ func (f *Follower) readLast(ctx context.Context, listing store.Result, from form
 		}
 		return f.readHeads(ctx, []format.Position{at})
 	}
-	return listing.Err
+	return err
 }
 
 // knowsCommitted reports whether an offer, this node or a later segment shows that a slot was committed.

@@ -148,17 +148,17 @@ func (c *Chores) outlived(ctx context.Context, segments []chain.Listed) (keys []
 		}
 		for i, s := range some {
 			got := gets[i].Wait()
-			if _, headBytes, err := format.Peek(got.Data); err == nil && headBytes > chain.HeadGuessBytes {
+			if headBytes, lacks := got.LacksHead(); lacks {
 				got = get(s.Key, headBytes).Wait()
 			}
 			failure = cmp.Or(failure, got.Err)
-			if segment, err := format.DecodeSegment(got.Data); err == nil && segment.Lane == c.lane && segment.At == s.At {
+			if segment, err := store.Decode(got, format.DecodeSegment); err == nil && segment.Lane == c.lane && segment.At == s.At {
 				c.inspect(func(state *fold.State) {
 					if !slices.ContainsFunc(segment.Runs, state.Retains) {
 						keys = append(keys, s.Key)
 					}
 				})
-			} else if seal, err := format.DecodeSeal(got.Data); err == nil && seal.Lane == c.lane && seal.At == s.At {
+			} else if seal, err := store.Decode(got, format.DecodeSeal); err == nil && seal.Lane == c.lane && seal.At == s.At {
 				keys = append(keys, s.Key) // the segment has gone already, and a node that was paused has sealed its slot since
 			}
 		}

@@ -224,11 +224,11 @@ func (c *Chores) Reclaim(ctx context.Context) (deleted int, found bool, err erro
 
 // newestHistory is empty if the lane has no checkpoint, or has just replaced it.
 func newestHistory(ctx context.Context, client store.Client, lane format.LaneID) (history archive.History, err error) {
-	listing := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Collect, Key: format.CheckpointsPrefix(lane), Limit: 1})
-	if len(listing.Objects) == 0 {
-		return history, listing.Err
+	listing, err := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Collect, Key: format.CheckpointsPrefix(lane), Limit: 1}).Listing()
+	if len(listing) == 0 {
+		return history, err
 	}
-	checkpoint, err := fold.GetRoot(ctx, client, store.Collect, listing.Objects[0].Key)
+	checkpoint, err := fold.GetRoot(ctx, client, store.Collect, listing[0].Key)
 	switch {
 	case errors.Is(err, chain.ErrCollected):
 		return history, nil

@@ -153,16 +153,16 @@ func (c *Chores) isDeadSpill(partition format.Partition, ref format.SpillRef) (d
 // SweepSpills deletes those that crashes, zombies and deleted topics have left. It belongs with Spill.
 func (c *Chores) SweepSpills(ctx context.Context) (deleted int, err error) {
 	for after := ""; ; {
-		page := store.Do(ctx, c.client, store.Request{Op: store.List, Class: store.Collect, Key: format.SpillsPrefix, After: after, Limit: store.MaxListKeys})
+		page, unlisted := store.Do(ctx, c.client, store.Request{Op: store.List, Class: store.Collect, Key: format.SpillsPrefix, After: after, Limit: store.MaxListKeys}).Listing()
 		var dead []string
-		for _, object := range page.Objects {
+		for _, object := range page {
 			p, ref, ours := format.ParseSpillKey(object.Key)
 			if after = object.Key; ours && (c.host.Topics.TopicDeleted(p.Topic) || c.isDeadSpill(p, ref)) {
 				dead = append(dead, object.Key)
 			}
 		}
 		n, failure := store.DeleteAll(ctx, c.client, dead)
-		if deleted, err = deleted+n, errors.Join(err, page.Err, failure); len(page.Objects) < store.MaxListKeys {
+		if deleted, err = deleted+n, errors.Join(err, unlisted, failure); len(page) < store.MaxListKeys {
 			return deleted, err
 		}
 		if p, _, ours := format.ParseSpillKey(after); ours && !c.host.Topics.TopicDeleted(p.Topic) {

@@ -32,14 +32,16 @@ func putRoot(ctx context.Context, client store.Client, bounds format.Bounds, roo
 // GetRoot reads what putRoot stored. Its error is ErrCollected if any of that has gone.
 func GetRoot(ctx context.Context, client store.Client, class store.Class, key string) (*format.Checkpoint, error) {
 	got := store.Do(ctx, client, store.Request{Op: store.Get, Class: class, Key: key})
-	if kind, _, _ := format.Peek(got.Data); kind == format.KindFragments {
-		fragments, err := format.DecodeFragments(got.Data)
+	if kind, _ := got.Peek(); kind == format.KindFragments {
+		fragments, err := store.Decode(got, format.DecodeFragments)
 		if err != nil {
 			return nil, format.InObject(key, err)
 		}
-		if got.Data, err = joinFragments(ctx, client, class, fragments.Keys()); err != nil {
+		joined, err := joinFragments(ctx, client, class, fragments.Keys())
+		if err != nil {
 			return nil, err
 		}
+		got = store.Got(joined)
 	}
 	root, err := chain.Decode(got, format.DecodeCheckpoint)
 	if err == nil && format.CheckpointKey(root.Lane, root.Next) != key {

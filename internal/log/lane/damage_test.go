@@ -23,7 +23,7 @@ func TestAPackThatIsWrittenWhileTheTimeIsInDoubtHasTheLatestStamp(t *testing.T) 
 	host.Index.Client, host.Latest = store.Dated(s, func() time.Time { return time.Time{} }), func() time.Time { return latest }
 	_, err := chores.New(host).Pack(t.Context(), archive.PackBytes, archive.PackBytes)
 	s.must(err)
-	pack, err := format.DecodePack(store.Do(t.Context(), s, store.Request{Op: store.Get, Key: format.PackID{}.Key()}).Data)
+	pack, err := store.Decode(store.Do(t.Context(), s, store.Request{Op: store.Get, Key: format.PackID{}.Key()}), format.DecodePack)
 	if s.must(err); pack.Stamp < latest.UnixMilli() {
 		t.Errorf("its stamp is %v", time.UnixMilli(pack.Stamp))
 	}
@@ -131,7 +131,8 @@ func TestALaneThatHasOnlyItsPacksLeftDoesNotStartAfresh(t *testing.T) {
 		owner := s.found().tenant()
 		owner.pack(0)
 		for _, prefix := range prefixes {
-			for _, object := range store.Do(t.Context(), s, store.Request{Op: store.List, Key: prefix, Limit: store.MaxListKeys}).Objects {
+			objects, _ := store.Do(t.Context(), s, store.Request{Op: store.List, Key: prefix, Limit: store.MaxListKeys}).Listing()
+			for _, object := range objects {
 				s.must(s.bucket.Delete(t.Context(), []string{object.Key}))
 			}
 		}
@@ -191,7 +192,7 @@ func (s *stage) loseWhatIsServed() (other *fold.Follower, restore func()) {
 	owner, other := s.found(), fold.NewFollower(s, 0)
 	last := format.SlotKey(0, owner.State().Next)
 	owner.commit(0)
-	segment := store.Do(s.Context(), s, store.Request{Op: store.Get, Key: last}).Data
+	segment, _ := store.Do(s.Context(), s, store.Request{Op: store.Get, Key: last}).Bytes()
 	_, err := other.CatchUp(s.Context())
 	s.must(errors.Join(err, s.bucket.Delete(s.Context(), []string{last})))
 	return other, func() { s.must(s.bucket.Put(s.Context(), last, [][]byte{segment})) }

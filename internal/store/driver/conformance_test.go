@@ -208,7 +208,7 @@ func wantMissing(t *testing.T, b store.Bucket, key string) {
 func wantListing(t *testing.T, b store.Bucket, prefix, after string, limit int, want ...string) {
 	t.Helper()
 	listed := store.Do(t.Context(), driver.NewDriver(b, driver.DriverOptions{}), store.Request{Op: store.List, Key: prefix, After: after, Limit: limit})
-	got, err := listed.Objects, listed.Err
+	got, err := listed.Listing()
 	same := func(o store.Object, key string) bool { return o.Key == key && o.Size == int64(len(key)) }
 	if err != nil || !slices.EqualFunc(got, want, same) {
 		t.Errorf("%d of %q after %q are %v, %v; want %q", limit, prefix, after, got, err, want)

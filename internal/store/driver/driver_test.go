@@ -93,7 +93,7 @@ func TestAClaimWhoseAnswerWasLostIsReadBackAsWon(t *testing.T) {
 func TestALostClaimReturnsTheWinner(t *testing.T) {
 	inRig(t, driver.DriverOptions{}, func(r rig) {
 		must(r, r.bucket.Put(r.Context(), "slot", body("seal")))
-		if got := store.Do(r.Context(), r.driver, claim("slot")); got.Won || string(got.Data) != "seal" {
+		if got := store.Do(r.Context(), r.driver, claim("slot")); got.Won || string(bytesOf(got)) != "seal" {
 			r.Errorf("got %+v", got)
 		}
 	})
@@ -378,9 +378,14 @@ func TestExactlyOneClaimWinsThroughEveryFault(t *testing.T) {
 			t.Fatalf("nobody won slot %d", slot)
 		}
 		for node, p := range claims {
-			if got := p.Wait(); node != winner && (got.Won || !slices.Equal(got.Data, requests[slot][winner].Body[0])) {
+			if got := p.Wait(); node != winner && (got.Won || !slices.Equal(bytesOf(got), requests[slot][winner].Body[0])) {
 				t.Errorf("node %d won slot %d, and node %d was told %+v", winner, slot, node, got)
 			}
 		}
 	}
+}
+
+func bytesOf(r store.Result) []byte {
+	data, _ := r.Bytes()
+	return data
 }

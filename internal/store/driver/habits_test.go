@@ -43,8 +43,8 @@ func TestAListingGoesOnFromThePageThatFailed(t *testing.T) {
 	must(t, b.Put(t.Context(), "key", body("x")))
 	d := driver.NewDriver(b, driver.DriverOptions{})
 	d.UseMark("0123456789abcdef", nil)
-	if got := store.Do(t.Context(), store.Impatient(d), store.Request{Op: store.List, Class: store.Collect, Limit: 5}); got.Err != nil || len(got.Objects) != 1 {
-		t.Errorf("the listing has %v, and gave %v", got.Objects, got.Err)
+	if got, err := store.Do(t.Context(), store.Impatient(d), store.Request{Op: store.List, Class: store.Collect, Limit: 5}).Listing(); err != nil || len(got) != 1 {
+		t.Errorf("the listing has %v, and gave %v", got, err)
 	}
 }
 

@@ -46,7 +46,7 @@ func TestImpatientRequestsAreGivenUpAndMakeRoomForOthersBeforeThat(t *testing.T)
 				t.Errorf("another request took %v, and gave %v", time.Since(began), err)
 			}
 			for _, p := range doomed {
-				if result := p.Wait(); !errors.Is(result.Err, store.ErrGivenUp) || result.Found || time.Since(began) > store.Patience+time.Second {
+				if result := p.Wait(); !errors.Is(result.Err, store.ErrGivenUp) || result.Absent() || time.Since(began) > store.Patience+time.Second {
 					t.Errorf("got %+v after %v", result, time.Since(began))
 				}
 			}
@@ -71,8 +71,8 @@ func TestAListingThatIsGettingOnIsNotGivenUp(t *testing.T) {
 		d := NewDriver(longWay{NewMemory()}, DriverOptions{})
 		store.Do(t.Context(), d, store.Request{Op: store.Put, Key: "key"})
 		listed := store.Do(t.Context(), store.Impatient(d), store.Request{Op: store.List, Class: store.Collect, Limit: 2})
-		if listed.Err != nil || len(listed.Objects) != 1 || d.Billed() != 602 {
-			t.Errorf("after %d requests it has %v, and gave %v", d.Billed(), listed.Objects, listed.Err)
+		if objects, err := listed.Listing(); err != nil || len(objects) != 1 || d.Billed() != 602 {
+			t.Errorf("after %d requests it has %v, and gave %v", d.Billed(), objects, err)
 		}
 	})
 }

@@ -43,7 +43,7 @@ func listMarked(t *testing.T, bucket store.Bucket, mark format.Mark, prefix, aft
 	d := NewDriver(bucket, DriverOptions{})
 	d.UseMark(mark, nil)
 	listed := store.Do(t.Context(), d, store.Request{Op: store.List, Key: prefix, After: after, Limit: limit})
-	return listed.Objects, listed.Err
+	return listed.Listing()
 }
 
 func TestAMessageNamesObjectsAsTheyAreStored(t *testing.T) {

@@ -122,27 +122,29 @@ func (p *proof) inspect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	read, all, second, missing := results[0], results[1], results[2], results[3]
+	read, unread := results[0].Bytes()
+	all, second, missing := results[1], results[2], results[3]
 	switch {
 	case p.witness.mostWinners() > 1:
 		return store.Misconfigured("it let two puts with If-None-Match: * win one key, which would lose events: " +
 			"use a store with atomic conditional writes")
-	case !read.Found || !p.witness.mayHold(taken, read.Data):
+	case unread != nil || !p.witness.mayHold(taken, read):
 		return store.Misconfigured("it did not return an object just written: use a strongly consistent store")
 	case p.witness.deniedMissing.Load():
 		return store.Misconfigured("it answers 403 for a missing object, and a node finds the end of a lane by 404s: " +
 			"allow s3:ListBucket on the bucket, with no condition on the prefix (see deploy/iam-policy.json)")
-	case missing.Found:
+	case !missing.Absent():
 		return store.Misconfigured("it returned an object that was never written: check that --s3-endpoint is an S3 service")
-	case !listsExactly(all.Objects, p.keys) || !listsExactly(second.Objects, p.keys[1:2]):
+	case !listsExactly(all, p.keys) || !listsExactly(second, p.keys[1:2]):
 		return store.Misconfigured("it did not list the objects just written in key order: " +
 			"use a strongly consistent store with sorted listings (not an S3 directory bucket)")
 	}
 	return nil
 }
 
-func listsExactly(objects []store.Object, keys []string) bool {
-	return slices.EqualFunc(objects, keys, func(o store.Object, key string) bool { return o.Key == key })
+func listsExactly(listed store.Result, keys []string) bool {
+	objects, err := listed.Listing()
+	return err == nil && slices.EqualFunc(objects, keys, func(o store.Object, key string) bool { return o.Key == key })
 }
 
 // A witness sees the proof's attempts one by one. Faults can hide the winner of a key, but only

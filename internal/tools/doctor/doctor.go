@@ -148,7 +148,7 @@ func (e *exam) race(ctx context.Context) (Verdict, string) {
 // wantObject takes an empty want to mean that there is none.
 func (e *exam) wantObject(ctx context.Context, key string, part store.Range, want, what string) error {
 	got := store.Do(ctx, e.client, store.Request{Op: store.Get, Key: key, Range: part})
-	if got.Err == nil && (got.Found != (want != "") || string(got.Data) != want) {
+	if data, _ := got.Bytes(); got.Err == nil && (got.Absent() != (want == "") || string(data) != want) {
 		return fmt.Errorf("a read did not show %s: use a strongly consistent store", what)
 	}
 	return got.Err
@@ -180,7 +180,7 @@ func (e *exam) wantVisible(ctx context.Context, key, body, what string) error {
 		err = e.wantObject(ctx, key, store.Range{Offset: 1, Length: 2}, body[1:3], "the range that was asked for")
 	}
 	listed := listing.Wait()
-	if listed.Err == nil && (len(listed.Objects) > 0) != (body != "") {
+	if objects, err := listed.Listing(); err == nil && (len(objects) > 0) != (body != "") {
 		return fmt.Errorf("a listing did not show %s: use a strongly consistent store", what)
 	}
 	return cmp.Or(err, listed.Err)

@@ -44,7 +44,7 @@ func (a *audit) checkCatalog(slots, checkpoints []store.Object) {
 		a.problem(key, err)
 		next++
 	}
-	if a.catalogSlots = next; a.catalog.Slots() == next { // or else the fold stopped at a slot that has been named
+	if a.catalogSlots = next; a.catalog.Slots() == next && !a.isUnserved(format.CatalogKey(next)) { // or else the fold stopped at a slot that has been named
 		for _, key := range slices.Sorted(maps.Keys(unmatched)) {
 			a.problem(key, format.Damaged("is past the end of the catalog, whose slot %d may be lost", next))
 		}

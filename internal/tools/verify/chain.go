@@ -231,7 +231,7 @@ func (c *laneAudit) olderAndNewest(states []*fold.State) (older, newest *fold.St
 	if _, there := c.slots[first]; there || states[0] == nil || states[0].Next == first {
 		return fold.NewState(c.id), states[0]
 	}
-	if !c.isCollectable(first) {
+	if !c.isUnserved(format.SlotKey(c.id, first)) && !c.isCollectable(first) {
 		c.problem(format.CheckpointsPrefix(c.id), errors.New("one of the two checkpoints is missing, or else the lane's first segment"))
 	}
 	return nil, states[0]
@@ -292,7 +292,7 @@ func (c *laneAudit) fold(state *fold.State, to format.Position) bool {
 			key, err = format.OpenKey(c.id, open.Epoch), state.Open(open)
 		case s.segment != nil:
 			key, err = format.SlotKey(c.id, at), state.Apply(s.segment)
-		case s.err != nil || !closed && at.Epoch < c.lastEpoch && (s.sealed() || at.Epoch == format.NoEpoch):
+		case s.err != nil || c.isUnserved(format.SlotKey(c.id, at)) || !closed && at.Epoch < c.lastEpoch && (s.sealed() || at.Epoch == format.NoEpoch):
 			return false // at something that has been reported
 		case !at.Before(c.committed):
 			return true
@@ -313,7 +313,7 @@ func (c *laneAudit) fold(state *fold.State, to format.Position) bool {
 
 // checkEnd notes an empty slot that has others after it, when nothing proves that it was committed.
 func (c *laneAudit) checkEnd(next format.Position) {
-	if _, there := c.slots[next]; there {
+	if _, there := c.slots[next]; there || c.isUnserved(format.SlotKey(c.id, next)) {
 		return
 	}
 	for at := range c.slots {

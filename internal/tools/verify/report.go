@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 // maxMissingNamed bounds the objects that are named for one gap in a chain.
@@ -30,10 +32,12 @@ type Report struct {
 	Doubts []string `json:"doubts"`
 }
 
-// A Problem is one missing or damaged object.
+// A Problem is one object that is missing, damaged or not served.
 type Problem struct {
 	Key    string `json:"key"`
 	Reason string `json:"reason"`
+	// Unserved says that the store failed the requests for the object. It may be whole, and its events too.
+	Unserved bool `json:"unserved,omitempty"`
 	// Lost are the retained events that cannot be read because of it.
 	Lost []Offsets `json:"lost,omitempty"`
 }
@@ -50,8 +54,25 @@ type Offsets struct {
 func (a *audit) problem(key string, err error) {
 	if _, known := a.places[key]; err != nil && !known {
 		a.places[key] = len(a.report.Problems)
-		a.report.Problems = append(a.report.Problems, Problem{Key: key, Reason: strings.TrimPrefix(err.Error(), "object "+key+": ")})
+		reason := strings.TrimPrefix(err.Error(), "object "+key+": ")
+		a.report.Problems = append(a.report.Problems, Problem{Key: key, Reason: reason, Unserved: errors.Is(err, store.ErrGivenUp)})
 	}
+}
+
+// isUnserved reports whether the audit lacks an object only because the store would not serve it. Nothing follows from that lack.
+func (a *audit) isUnserved(key string) bool {
+	place, known := a.places[key]
+	return known && a.report.Problems[place].Unserved
+}
+
+// Unserved counts the problems that are no proof of damage.
+func (r *Report) Unserved() (count int) {
+	for _, problem := range r.Problems {
+		if problem.Unserved {
+			count++
+		}
+	}
+	return count
 }
 
 // lose records a problem that costs a partition the offsets from base up to end, if there are any.
@@ -82,16 +103,23 @@ func (a *audit) doubt(text string, args ...any) {
 func (r *Report) Write(w io.Writer) {
 	for _, problem := range r.Problems {
 		fmt.Fprintf(w, "%s: %s\n", problem.Key, problem.Reason)
+		fate := "lost"
+		if problem.Unserved {
+			fate = "unreadable for now"
+		}
 		for _, lost := range problem.Lost {
-			fmt.Fprintf(w, "    lost: topic %s, partition %d, offsets %d to %d\n", lost.Topic, lost.Partition, lost.First, lost.Last)
+			fmt.Fprintf(w, "    %s: topic %s, partition %d, offsets %d to %d\n", fate, lost.Topic, lost.Partition, lost.First, lost.Last)
 		}
 	}
 	for _, doubt := range r.Doubts {
 		fmt.Fprintf(w, "note: %s\n", doubt)
 	}
+	if unserved := r.Unserved(); unserved > 0 {
+		fmt.Fprintf(w, "note: %d objects were not served, and so not checked\n", unserved)
+	}
 	if r.OpenParts > 0 {
 		fmt.Fprintf(w, "note: %d parts of transactions are open, and read_committed stops at each partition's first\n", r.OpenParts)
 	}
 	fmt.Fprintf(w, "%s events in %d partitions on %d lanes; read %s objects (%s), of which %d are dead packs; %d missing or damaged\n",
-		humanize.Comma(r.Events), r.Partitions, r.Lanes, humanize.Comma(int64(r.Objects)), humanize.Bytes(uint64(r.Bytes)), r.DeadPacks, len(r.Problems))
+		humanize.Comma(r.Events), r.Partitions, r.Lanes, humanize.Comma(int64(r.Objects)), humanize.Bytes(uint64(r.Bytes)), r.DeadPacks, len(r.Problems)-r.Unserved())
 }

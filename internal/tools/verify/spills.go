@@ -18,7 +18,7 @@ func (a *audit) checkSpills(p *format.PartitionState, earlier []suspicion) (susp
 			continue
 		}
 		_, err := producers.ReadSpill(a.ctx, a.client, store.CatchUp, p.Partition, ref)
-		if errors.Is(err, format.ErrDamaged) {
+		if errors.Is(err, format.ErrDamaged) || errors.Is(err, store.ErrGivenUp) {
 			suspicions = append(suspicions, suspicion{key: ref.Key(p.Partition), err: errors.Unwrap(err)})
 		} else {
 			a.err = cmp.Or(a.err, err)

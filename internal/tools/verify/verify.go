@@ -127,8 +127,8 @@ func (a *audit) list(prefix string) []store.Object { return a.listAfter(prefix, 
 
 func (a *audit) listAfter(prefix, after string) (objects []store.Object) {
 	for ; a.err == nil; after = objects[len(objects)-1].Key {
-		page := store.Do(a.ctx, a.client, store.Request{Op: store.List, Class: store.CatchUp, Key: prefix, After: after, Limit: store.MaxListKeys})
-		if objects, a.err = append(objects, page.Objects...), page.Err; len(page.Objects) < store.MaxListKeys {
+		page, err := store.Do(a.ctx, a.client, store.Request{Op: store.List, Class: store.CatchUp, Key: prefix, After: after, Limit: store.MaxListKeys}).Listing()
+		if objects, a.err = append(objects, page...), err; len(page) < store.MaxListKeys {
 			break
 		}
 	}
@@ -153,15 +153,16 @@ func (a *audit) read(objects []store.Object) iter.Seq2[string, []byte] {
 			} else {
 				a.err = got.Err
 			}
-			if !got.Found {
+			data, err := got.Bytes()
+			if err != nil {
 				continue
 			}
 			a.report.Objects++
-			a.report.Bytes += int64(len(got.Data))
-			a.progress.LaneBytes += int64(len(got.Data))
+			a.report.Bytes += int64(len(data))
+			a.progress.LaneBytes += int64(len(data))
 			a.progress.Problems = len(a.report.Problems)
 			a.notify(a.progress)
-			if !yield(objects[i].Key, got.Data) {
+			if !yield(objects[i].Key, data) {
 				return
 			}
 		}
