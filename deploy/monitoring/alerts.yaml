@@ -129,3 +129,9 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} is {{ $value | humanize }} events behind in {{ $labels.topic }}, and losing ground."}
+
+      - alert: DriftlogGroupLagNotShown
+        expr: driftlog_group_lag_omitted_max_events > 1e6
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has too many groups to export each one's lag, and leaves out one that is {{ $value | humanize }} events behind. Run driftlog status."}

@@ -187,7 +187,8 @@ func (s *survey) groups(view *routing.View, topics *catalog.Snapshot) (rows []Gr
 		}
 	}
 	slices.SortFunc(rows, func(a, b Group) int {
-		return cmp.Or(cmp.Compare(magnitude(b.Lag), magnitude(a.Lag)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Topic, b.Topic))
+		// Groups with members come first, or abandoned ones would fill the page.
+		return cmp.Or(cmp.Compare(min(b.Members, 1), min(a.Members, 1)), cmp.Compare(magnitude(b.Lag), magnitude(a.Lag)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Topic, b.Topic))
 	})
 	return rows
 }

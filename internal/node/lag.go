@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -15,9 +14,6 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
 )
-
-// maxLagSeries bounds a node's series, since clients choose groups' names. The largest are kept.
-const maxLagSeries = 200
 
 // Spans are the newest known for each partition.
 type Spans map[format.Partition]lane.Span
@@ -54,10 +50,20 @@ type lagCollector struct {
 	gathering singleflight.Group
 }
 
-var lagDescription = prometheus.NewDesc("driftlog_group_lag_events",
-	"Retained events that a group has yet to commit. Only its coordinator has the series.", []string{"group", "topic"}, nil)
+var (
+	lagDescription = prometheus.NewDesc("driftlog_group_lag_events",
+		"Retained events that a group has yet to commit. Only its coordinator has the series.", []string{"group", "topic"}, nil)
+	omittedSeriesDescription = prometheus.NewDesc("driftlog_group_lag_omitted_series",
+		"Pairs of a group and a topic whose lag this scrape leaves out: for the limit on series, or because the end of a partition is unknown.", []string{"reason"}, nil)
+	omittedLagDescription = prometheus.NewDesc("driftlog_group_lag_omitted_max_events",
+		"The largest lag that the limit on series leaves out, among groups that have members or were active in the last day.", nil, nil)
+)
 
-func (c *lagCollector) Describe(descriptions chan<- *prometheus.Desc) { descriptions <- lagDescription }
+func (c *lagCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- lagDescription
+	descriptions <- omittedSeriesDescription
+	descriptions <- omittedLagDescription
+}
 
 func (c *lagCollector) Collect(metrics chan<- prometheus.Metric) {
 	if !c.node.serving.Load() {
@@ -74,21 +80,44 @@ func (n *Node) lags() (metrics []prometheus.Metric) {
 	for _, answer := range askEach(context.Background(), n, n.ownersFor(groups), mesh.Spans, n.spans) {
 		spans.Add(answer)
 	}
-	lags := map[[2]string]int64{} // by labels, which two names that are not UTF-8 may share
+	series := map[[2]string]lagSeries{} // by labels, which two names that are not UTF-8 may share
+	unknown := 0
 	for _, g := range groups {
-		for id, lag := range spans.Lag(g) {
+		lags := spans.Lag(g)
+		unknown += topicsOf(g) - len(lags)
+		for id, lag := range lags {
 			if topic := n.TopicByID(id); topic != nil {
-				lags[[2]string{strings.ToValidUTF8(g.Group, "?"), topic.Name}] += lag
+				labels := [2]string{strings.ToValidUTF8(g.Group, "?"), topic.Name}
+				series[labels] = lagSeries{labels[0], labels[1], series[labels].lag + lag, series[labels].hasMembers || g.Members > 0, g.LastActive}
 			}
 		}
 	}
-	largest := slices.SortedFunc(maps.Keys(lags), func(a, b [2]string) int {
-		return cmp.Or(cmp.Compare(lags[b], lags[a]), slices.Compare(a[:], b[:]))
-	})
-	for _, labels := range largest[:min(len(largest), maxLagSeries)] {
-		metrics = append(metrics, prometheus.MustNewConstMetric(lagDescription, prometheus.GaugeValue, float64(lags[labels]), labels[:]...))
+	gauge := func(description *prometheus.Desc, value int64, labels ...string) {
+		metrics = append(metrics, prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...))
 	}
+	now, largestOmitted := n.store.Time(), int64(0)
+	chosen, omitted := chooseLagSeries(slices.Collect(maps.Values(series)), now)
+	for _, s := range chosen {
+		gauge(lagDescription, s.lag, s.group, s.topic)
+	}
+	for _, s := range omitted {
+		if s.live(now) {
+			largestOmitted = max(largestOmitted, s.lag)
+		}
+	}
+	gauge(omittedSeriesDescription, int64(len(omitted)), "limit")
+	gauge(omittedSeriesDescription, int64(unknown), "unknown")
+	gauge(omittedLagDescription, largestOmitted)
 	return metrics
+}
+
+// topicsOf counts those in which a group has commits.
+func topicsOf(g group.Summary) int {
+	topics := map[format.TopicID]bool{}
+	for _, commit := range g.Commits {
+		topics[commit.Partition.Topic] = true
+	}
+	return len(topics)
 }
 
 // ownersFor returns the owners of the partitions in which some groups have commits.

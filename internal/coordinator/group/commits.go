@@ -64,6 +64,7 @@ func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
 		errs[i] = g.commit(commit)
 	}
 	if slices.Contains(errs, nil) && g.membership.empty() {
+		g.committedAt = m.storeTime
 		g.noteUse()
 		g.save()
 	}

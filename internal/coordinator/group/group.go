@@ -103,6 +103,9 @@ type group struct {
 	idleSince int64
 	wake      time.Duration // no deadline comes before this
 
+	// committedAt is the store's time of the last commit by a non-member. It is finer than idleSince, and is not stored.
+	committedAt time.Time
+
 	watches map[string]*watch // by member id
 	// overdue says that a member is kept only until someone asks, and asked that someone is asking.
 	overdue, asked bool
