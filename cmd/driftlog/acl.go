@@ -46,6 +46,7 @@ func addACLFlags(cmd *cobra.Command) *aclFlags {
 	flags.BoolVar(&f.prefixed, "prefixed", false, "the names are prefixes")
 	flags.StringSliceVar(&f.operations, "operation", nil, "read, write, create, delete, alter, describe, describe-configs, alter-configs or all")
 	flags.StringVar(&f.host, "host", "", "the client's IP address (default: any)")
+	cli.NeverEmpty(flags, "topic", "group", "transactional-id", "operation", "host")
 	return f
 }
 
@@ -79,6 +80,9 @@ func (f *aclFlags) filters(args []string) (filters []aclFilter, err error) {
 	resources, operations := f.resources(), f.operations
 	if resources == nil {
 		resources = []aclFilter{{ResourceType: kmsg.ACLResourceTypeAny, ResourcePatternType: kmsg.ACLResourcePatternTypeAny}}
+		if f.prefixed {
+			resources[0].ResourcePatternType = kmsg.ACLResourcePatternTypePrefixed
+		}
 	}
 	if operations == nil {
 		operations = []string{"any"}
@@ -118,13 +122,18 @@ func aclAddCommand(f *accessFlags, name, short string, permission kmsg.ACLPermis
 			rows = append(rows, aclRow{c.Principal, c.Host, permission, c.Operation, c.ResourceType, c.ResourcePatternType, c.ResourceName})
 		}
 		resp, err := administer[*kmsg.CreateACLsResponse](cmd.Context(), f, req)
-		for i := 0; err == nil && i < len(resp.Results); i++ {
-			err = errorOf(resp.Results[i].ErrorCode, resp.Results[i].ErrorMessage)
-		}
 		if err != nil {
 			return err
 		}
-		return printACLs(f.Printer, rows)
+		var made []aclRow
+		for i, result := range resp.Results {
+			if refusal := errorOf(result.ErrorCode, result.ErrorMessage); refusal != nil {
+				err = cmp.Or(err, refusal)
+			} else {
+				made = append(made, rows[i])
+			}
+		}
+		return printChangedACLs(f.Printer, made, err)
 	}
 	return cmd
 }
@@ -184,17 +193,15 @@ func aclRemoveCommand(f *accessFlags) *cobra.Command {
 		}
 		var rows []aclRow
 		for _, result := range resp.Results {
-			if err := errorOf(result.ErrorCode, result.ErrorMessage); err != nil {
-				return err
-			}
+			err = cmp.Or(err, errorOf(result.ErrorCode, result.ErrorMessage))
 			for _, a := range result.MatchingACLs {
 				rows = append(rows, aclRow{a.Principal, a.Host, a.PermissionType, a.Operation, a.ResourceType, a.ResourcePatternType, a.ResourceName})
 			}
 		}
 		if rows == nil {
-			return errors.New(`no ACL matches; see "driftlog acl list"`)
+			return cmp.Or(err, errors.New(`no ACL matches; see "driftlog acl list"`))
 		}
-		return printACLs(f.Printer, rows)
+		return printChangedACLs(f.Printer, rows, err)
 	}
 	return cmd
 }
@@ -207,6 +214,17 @@ type aclRow struct {
 	Resource   kmsg.ACLResourceType        `json:"resource"`
 	Pattern    kmsg.ACLResourcePatternType `json:"pattern"`
 	Name       string                      `json:"name"`
+}
+
+// printChangedACLs shows what has changed, even if the rest was refused.
+func printChangedACLs(p *cli.Printer, changed []aclRow, refusal error) error {
+	if len(changed) == 0 {
+		return refusal
+	}
+	if err := printACLs(p, changed); refusal == nil {
+		return err
+	}
+	return fmt.Errorf("only the ACLs that are listed were changed: %w", refusal)
 }
 
 func printACLs(p *cli.Printer, rows []aclRow) error {

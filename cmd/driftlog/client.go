@@ -35,8 +35,7 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	return f
 }
 
-// connect returns a client that has reached the cluster, so that a wrong address fails at once.
-func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Client, error) {
+func (f *clientFlags) newClient(options ...kgo.Opt) (*kgo.Client, error) {
 	security, err := f.security.options()
 	if err != nil {
 		return nil, err
@@ -47,7 +46,12 @@ func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Cli
 		// One command may need several round trips to a slow store, and is in no hurry.
 		kgo.RequestTimeoutOverhead(10*time.Second),
 		kgo.RetryTimeout(clientPatience))
-	client, err := kgo.NewClient(slices.Concat(all, security, options)...)
+	return kgo.NewClient(slices.Concat(all, security, options)...)
+}
+
+// connect returns a client that has reached the cluster, so that a wrong address fails at once.
+func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Client, error) {
+	client, err := f.newClient(options...)
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +73,7 @@ func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Cli
 type adminCall struct {
 	*kadm.Client
 	*cli.Printer
+	kafka *kgo.Client
 }
 
 type runFunc = func(*cobra.Command, []string) error
@@ -81,30 +86,41 @@ func (f *clientFlags) admin(run func(ctx context.Context, a adminCall, args []st
 			return err
 		}
 		defer client.Close()
-		return run(cmd.Context(), adminCall{kadm.NewClient(client), f.Printer}, args)
+		return run(cmd.Context(), adminCall{kadm.NewClient(client), f.Printer, client}, args)
 	}
 }
 
 // deleteEach makes the RunE of a command that deletes things of one kind by name.
 func (f *clientFlags) deleteEach(kind string, remove func(context.Context, *kadm.Client, string) error) runFunc {
 	return f.admin(func(ctx context.Context, a adminCall, names []string) error {
-		for _, name := range names {
+		return untilFailure(names, func(name string) error {
 			if err := remove(ctx, a.Client, name); err != nil {
 				return err
 			}
-			if err := a.Deleted(kind, name); err != nil {
-				return err
-			}
-		}
-		return nil
+			return a.Deleted(kind, name)
+		})
 	})
 }
+
+// untilFailure acts on each name in turn. Its error says which names it did not get to.
+func untilFailure(names []string, act func(name string) error) error {
+	for i, name := range names {
+		if err := act(name); err != nil && i+1 < len(names) {
+			return fmt.Errorf("%w\nNot attempted: %s", err, strings.Join(names[i+1:], " "))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errNoTopic = errors.New("there is no topic")
 
 // topicError says what to try next. The message is the cluster's own, if it sent one.
 func topicError(topic string, err error, message string) error {
 	switch {
 	case errors.Is(err, kerr.UnknownTopicOrPartition), errors.Is(err, kerr.UnknownTopicID):
-		return fmt.Errorf(`there is no topic %q; see "driftlog topic list", or make it with "driftlog topic create %s"`, topic, topic)
+		return fmt.Errorf(`%w %q; see "driftlog topic list", or make it with "driftlog topic create %s"`, errNoTopic, topic, topic)
 	case errors.Is(err, kerr.TopicAlreadyExists):
 		return fmt.Errorf(`topic %q exists already; see "driftlog topic describe %s"`, topic, topic)
 	case message != "":

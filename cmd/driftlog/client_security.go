@@ -40,6 +40,9 @@ func (f *securityFlags) add(flags *pflag.FlagSet) {
 }
 
 func (f *securityFlags) options() (options []kgo.Opt, err error) {
+	if f.key != "" && f.cert == "" {
+		return nil, errors.New("--client-key needs --client-cert")
+	}
 	if f.tls || f.ca != "" || f.cert != "" {
 		config, err := f.tlsConfig()
 		if err != nil {

@@ -27,6 +27,10 @@ type shell struct {
 }
 
 func (s shell) try(input, line string) (string, error) {
+	return s.tryWith(io.Discard, input, line)
+}
+
+func (s shell) tryWith(warnings io.Writer, input, line string) (string, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), commandTimeout)
 	defer cancel()
 	var out bytes.Buffer
@@ -34,7 +38,7 @@ func (s shell) try(input, line string) (string, error) {
 	root.SetArgs(append(strings.Fields(line), "--brokers", s.brokers))
 	root.SetIn(strings.NewReader(input))
 	root.SetOut(&out)
-	root.SetErr(io.Discard)
+	root.SetErr(warnings)
 	err := root.ExecuteContext(ctx)
 	return out.String(), cmp.Or(err, ctx.Err())
 }

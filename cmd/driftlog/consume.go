@@ -9,12 +9,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/tools/cli"
 )
 
 // quietPoll is how long --exit waits for events before it asks whether they are still to come.
@@ -60,6 +64,7 @@ func consumeCommand() *cobra.Command {
 	flags.BoolVarP(&f.exitAtEnd, "exit", "e", false, "exit after the events that are there now")
 	flags.BoolVar(&f.committed, "committed", false, "leave out transactions that have aborted, and wait for those that are open")
 	flags.StringVarP(&f.format, "format", "f", `%v\n`, "how to print an event")
+	cli.NeverEmpty(flags, "group")
 	cmd.RunE = func(cmd *cobra.Command, topics []string) error {
 		err := f.run(cmd.Context(), topics, cmd.OutOrStdout())
 		if errors.Is(err, context.Canceled) {
@@ -85,13 +90,28 @@ type consumer struct {
 	printed int
 	// ends are where --exit stops, for the partitions that have not got there.
 	ends map[topicPartition]int64
+	// advanced says that events have come since the last check, and assigned counts the partitions that the group has given.
+	advanced atomic.Bool
+	assigned atomic.Int64
+
+	mu sync.Mutex
+	// starts are where reading begins without a commit. That is the end of a partition that is short of the position,
+	// so nothing is printed from a partition until it has begun: at the position, or at a commit.
+	starts map[topicPartition]int64
+	begun  map[topicPartition]bool
 }
 
 func (f *consumeFlags) run(ctx context.Context, topics []string, out io.Writer) (err error) {
 	if f.group != "" && len(f.partitions) > 0 {
 		return errors.New("a group chooses its members' partitions: use either --group or --partitions")
 	}
-	c := &consumer{consumeFlags: f, topics: topics, out: bufio.NewWriter(out), encode: eventJSON}
+	if f.count < 0 {
+		return errors.New("--num must not be negative; --offset -10 begins ten events before the end")
+	}
+	c := &consumer{
+		consumeFlags: f, topics: topics, out: bufio.NewWriter(out), encode: eventJSON,
+		starts: map[topicPartition]int64{}, ends: map[topicPartition]int64{}, begun: map[topicPartition]bool{},
+	}
 	if !f.JSON {
 		formatter, err := kgo.NewRecordFormatter(f.format)
 		if err != nil {
@@ -105,7 +125,7 @@ func (f *consumeFlags) run(ctx context.Context, topics []string, out io.Writer) 
 	}
 	defer adminClient.Close()
 	c.admin = kadm.NewClient(adminClient)
-	if err := c.findEnds(ctx); err != nil || c.finished() {
+	if err := c.plan(ctx); err != nil || c.finished() {
 		return err
 	}
 	client, err := f.connect(ctx, c.options()...)
@@ -113,66 +133,133 @@ func (f *consumeFlags) run(ctx context.Context, topics []string, out io.Writer) 
 		return err
 	}
 	defer client.Close()
+	reading, stop := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() { stop(c.watch(reading, client)) })
 	for err == nil && !c.finished() {
-		err = c.poll(ctx, client)
+		err = c.poll(reading, client)
 	}
+	if ctx.Err() != nil {
+		err = ctx.Err()
+	} else if err != nil {
+		err = cmp.Or(context.Cause(reading), err)
+	}
+	stop(nil)
+	watching.Wait()
 	return cmp.Or(c.commit(ctx, client), err)
 }
 
 func (c *consumer) options() []kgo.Opt {
 	// A partition may end in a transaction's marker, which --exit has to see.
-	options := []kgo.Opt{kgo.KeepControlRecords(), kgo.ConsumeStartOffset(c.from.forConsumer())}
+	options := []kgo.Opt{kgo.KeepControlRecords()}
 	if c.committed {
 		options = append(options, kgo.FetchIsolationLevel(kgo.ReadCommitted()))
 	}
 	if c.group != "" {
-		options = append(options, kgo.ConsumerGroup(c.group), kgo.AutoCommitMarks())
+		return append(options, kgo.ConsumerGroup(c.group), kgo.ConsumeTopics(c.topics...), kgo.AutoCommitMarks(), kgo.AdjustFetchOffsetsFn(c.startUncommitted),
+			kgo.OnPartitionsAssigned(c.countAssigned(1)), kgo.OnPartitionsLost(c.countAssigned(-1)), kgo.OnPartitionsRevoked(c.revoke))
 	}
-	if len(c.partitions) == 0 {
-		return append(options, kgo.ConsumeTopics(c.topics...))
+	var offsets kadm.Offsets
+	for at, start := range c.starts {
+		offsets.AddOffset(at.topic, at.partition, start, -1)
 	}
-	offsets := map[string]map[int32]kgo.Offset{}
-	for _, topic := range c.topics {
-		offsets[topic] = map[int32]kgo.Offset{}
-		for _, partition := range c.partitions {
-			offsets[topic][partition] = c.from.forConsumer()
-		}
-	}
-	return append(options, kgo.ConsumePartitions(offsets))
+	return append(options, kgo.ConsumePartitions(offsets.KOffsets()))
 }
 
-// findEnds checks the topics and notes their ends. Called again, it only drops the partitions whose
-// events will never come, because they have expired or gone to another member of the group.
-func (c *consumer) findEnds(ctx context.Context) (err error) {
-	var commits kadm.OffsetResponses
-	if c.group != "" && c.exitAtEnd {
-		if commits, err = fetchCommits(ctx, c.admin, c.group); err != nil {
-			return err
+// revoke commits before partitions go to another member.
+func (c *consumer) revoke(ctx context.Context, client *kgo.Client, topics map[string][]int32) {
+	c.countAssigned(-1)(ctx, client, topics)
+	if err := client.CommitMarkedOffsets(ctx); err != nil {
+		c.Warn("group %q may get some events again, because a commit failed: %v", c.group, err)
+	}
+}
+
+// startUncommitted is given the group's commits for each new assignment.
+func (c *consumer) startUncommitted(_ context.Context, offsets map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for topic, partitions := range offsets {
+		for partition, commit := range partitions {
+			at := topicPartition{topic, partition}
+			c.begun[at] = commit.EpochOffset().Offset >= 0
+			if start, known := c.starts[at]; known && !c.begun[at] {
+				partitions[partition] = kgo.NewOffset().At(start)
+			}
 		}
 	}
-	first := c.ends == nil
-	if first {
-		c.ends = map[topicPartition]int64{}
+	return offsets, nil
+}
+
+// hasBegun reports whether an event, or an earlier one of its partition, is at the position.
+func (c *consumer) hasBegun(at topicPartition, r *kgo.Record) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.begun[at] && !c.from.follows(r) {
+		c.begun[at] = true
 	}
+	return c.begun[at]
+}
+
+// survey finds a position in every partition that is to be read, and the group's commits there.
+func (c *consumer) survey(ctx context.Context, from *position) (places []place, commits map[topicPartition]int64, err error) {
 	for _, topic := range c.topics {
-		places, err := c.from.resolve(ctx, c.admin, topic, c.partitions)
+		more, err := from.resolve(ctx, c.admin, topic, c.partitions)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
-		for _, p := range places {
-			at, next := topicPartition{topic, p.Partition}, p.start
-			if first {
-				c.ends[at], next = p.end, p.Offset
-			}
-			if commit, ok := commits.Lookup(topic, p.Partition); ok && commit.At >= 0 {
-				next = max(commit.At, p.start)
-			}
-			if next >= c.ends[at] {
-				delete(c.ends, at)
-			}
+		places = append(places, more...)
+	}
+	if c.group == "" {
+		return places, nil, nil
+	}
+	fetched, err := fetchCommits(ctx, c.admin, c.group)
+	commits = map[topicPartition]int64{}
+	fetched.Each(func(commit kadm.OffsetResponse) {
+		if commit.At >= 0 {
+			commits[topicPartition{commit.Topic, commit.Partition}] = commit.At
 		}
+	})
+	return places, commits, err
+}
+
+// plan notes where each partition's reading starts and ends, and warns if that is not where it was asked to.
+func (c *consumer) plan(ctx context.Context) error {
+	places, commits, err := c.survey(ctx, &c.from)
+	if err != nil {
+		return err
+	}
+	var uncommitted []place
+	for _, p := range places {
+		next, committed := commits[p.in()]
+		if !committed {
+			next, uncommitted = p.Offset, append(uncommitted, p)
+		} else if next < p.start {
+			c.Warn("offsets %d to %d in partition %d of topic %q were deleted before group %q read them", next, p.start-1, p.Partition, p.Topic, c.group)
+		} else if next > p.end {
+			c.Warn("group %q has committed offset %d in partition %d of topic %q, which ends at %d", c.group, next, p.Partition, p.Topic, p.end)
+		}
+		if c.starts[p.in()] = p.Offset; max(next, p.start) < p.end {
+			c.ends[p.in()] = p.end
+		}
+	}
+	if err := c.from.checkReached(uncommitted); err != nil && uncommitted != nil {
+		c.Warn("%v; no earlier event is printed", err)
+	}
+	if err := c.from.checkRetained(uncommitted); err != nil {
+		c.Warn("%v; the events between have been deleted", err)
 	}
 	return nil
+}
+
+// dropEnds stops waiting for the events that will never come, because they have expired or gone to another member of the group.
+func (c *consumer) dropEnds(ctx context.Context) error {
+	places, commits, err := c.survey(ctx, new(position))
+	for _, p := range places {
+		if max(p.start, commits[p.in()]) >= c.ends[p.in()] {
+			delete(c.ends, p.in())
+		}
+	}
+	return err
 }
 
 func (c *consumer) finished() bool {
@@ -186,15 +273,19 @@ func (c *consumer) poll(ctx context.Context, client *kgo.Client) error {
 	var printed []*kgo.Record
 	for r := range fetches.RecordsAll() {
 		at := topicPartition{r.Topic, r.Partition}
-		if c.finished() || c.exitAtEnd && c.ends[at] == 0 {
+		end := c.ends[at]
+		if c.advanced.Store(true); c.finished() {
+			break
+		}
+		if r.Offset+1 >= end {
+			delete(c.ends, at)
+		}
+		if c.exitAtEnd && r.Offset >= end || !c.hasBegun(at, r) {
 			continue
 		}
 		if !r.Attrs.IsControl() {
 			c.out.Write(c.encode(r)) // Flush has the error
 			c.printed++
-		}
-		if r.Offset+1 >= c.ends[at] {
-			delete(c.ends, at)
 		}
 		printed = append(printed, r)
 	}
@@ -203,20 +294,15 @@ func (c *consumer) poll(ctx context.Context, client *kgo.Client) error {
 	}
 	client.MarkCommitRecords(printed...)
 
-	switch err := fetches.Err(); {
-	case !errors.Is(err, context.DeadlineExceeded):
-		return readError(err)
-	case c.exitAtEnd:
-		return c.findEnds(ctx)
+	for _, failure := range fetches.Errors() {
+		if err := c.judge(failure); err != nil {
+			return err
+		}
 	}
-	return nil
-}
-
-func readError(err error) error {
-	if session := new(kgo.ErrGroupSession); err == nil || errors.As(err, &session) {
-		return nil // the client joins its group again by itself
+	if c.exitAtEnd && quiet.Err() != nil && !c.finished() {
+		return c.dropEnds(ctx)
 	}
-	return fmt.Errorf("reading: %w", err)
+	return ctx.Err()
 }
 
 func (c *consumer) commit(ctx context.Context, client *kgo.Client) error {

@@ -101,6 +101,9 @@ func groupDescribeCommand(f *clientFlags) *cobra.Command {
 			if err != nil {
 				return groupError(args[0], err)
 			}
+			if d.Lag < 0 {
+				a.Warn("the lag of group %q is not known, because some of its partitions do not answer", d.Group)
+			}
 			return a.Print(d, d.print)
 		}),
 	}
@@ -119,6 +122,9 @@ func describeGroup(ctx context.Context, admin *kadm.Client, group string) (group
 	d := groupDescription{group, g.State, g.Coordinator.NodeID, g.Protocol, len(g.Members), g.Lag.Total(), []partitionLag{}}
 	for _, l := range g.Lag.Sorted() {
 		p := partitionLag{Topic: l.Topic, Partition: l.Partition, Committed: l.Commit.At, End: l.End.Offset, Lag: l.Lag}
+		if l.Lag < 0 {
+			d.Lag = -1 // a sum of the others would look better than it is
+		}
 		if l.Member != nil {
 			p.Member, p.Host = l.Member.MemberID, l.Member.ClientHost
 		}
@@ -127,15 +133,17 @@ func describeGroup(ctx context.Context, admin *kadm.Client, group string) (group
 	return d, nil
 }
 
-func (d groupDescription) print(w io.Writer) {
-	known := func(n int64) string {
-		if n < 0 {
-			return "-"
-		}
-		return strconv.FormatInt(n, 10)
+// known prints a dash for a number that is not known.
+func known(n int64) string {
+	if n < 0 {
+		return "-"
 	}
-	fmt.Fprintf(w, "GROUP\t%s\nSTATE\t%s\nCOORDINATOR\t%d\nBALANCER\t%s\nMEMBERS\t%d\nLAG\t%d\n",
-		d.Group, d.State, d.Coordinator, cmp.Or(d.Balancer, "-"), d.Members, d.Lag)
+	return strconv.FormatInt(n, 10)
+}
+
+func (d groupDescription) print(w io.Writer) {
+	fmt.Fprintf(w, "GROUP\t%s\nSTATE\t%s\nCOORDINATOR\t%d\nBALANCER\t%s\nMEMBERS\t%d\nLAG\t%s\n",
+		d.Group, d.State, d.Coordinator, cmp.Or(d.Balancer, "-"), d.Members, known(d.Lag))
 	cli.WriteTable(w, "\nTOPIC\tPARTITION\tCOMMITTED\tEND\tLAG\tMEMBER\tHOST", d.Partitions, func(p partitionLag) []any {
 		return []any{p.Topic, p.Partition, known(p.Committed), known(p.End), known(p.Lag), cmp.Or(p.Member, "-"), cmp.Or(p.Host, "-")}
 	})
@@ -155,20 +163,29 @@ func groupSeekCommand(f *clientFlags) *cobra.Command {
 	topics := cmd.Flags().StringSliceP("topics", "t", nil, "these topics, rather than all in which the group has commits")
 	partitions := cmd.Flags().Int32SliceP("partitions", "p", nil, "only these partitions")
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the new commits and change nothing")
+	cli.NeverEmpty(cmd.Flags(), "topics")
 	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, args []string) error {
 		group := args[0]
 		places, err := planSeek(ctx, a.Client, group, to, *topics, *partitions)
 		if err != nil {
 			return err
 		}
+		if err := to.checkReached(places); err != nil { // a slip must not skip every event
+			return fmt.Errorf("%w; nothing was changed. Choose partitions with --partitions, or skip everything with --to end", err)
+		}
+		if err := to.checkRetained(places); err != nil {
+			a.Warn("%v; using its start", err)
+		}
 		if *dryRun {
 			return a.printPlaces("WOULD RESUME AT", places)
 		}
 		responses, err := a.CommitOffsets(ctx, group, offsetsOf(places))
-		if err := cmp.Or(err, responses.Error()); err != nil {
-			return groupError(group, err)
-		}
-		return a.printPlaces("RESUMES AT", places)
+		return a.printChanged("RESUMES AT", places, func(p place) error {
+			if response, found := responses.Lookup(p.Topic, p.Partition); !found || response.Err != nil {
+				return groupError(group, cmp.Or[error](response.Err, err, kerr.RequestTimedOut))
+			}
+			return nil
+		})
 	})
 	return cmd
 }

@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/tools/cli"
@@ -26,6 +29,7 @@ type position struct {
 	text    string
 	offset  int64 // from the end if fromEnd, and then never above zero
 	fromEnd bool
+	exact   bool      // the offset was given as a number
 	time    time.Time // counts instead if it is set
 }
 
@@ -40,9 +44,11 @@ func (p *position) Set(text string) (err error) {
 		p.fromEnd = true
 	case strings.HasPrefix(text, "@"):
 		p.time, err = parseMoment(text[1:])
+		return err
 	default:
 		p.offset, err = strconv.ParseInt(text, 10, 64)
-		p.fromEnd = p.offset < 0
+		p.fromEnd = strings.HasPrefix(text, "-")
+		p.exact = !p.fromEnd
 	}
 	if err != nil {
 		return errors.New("want start, end, an offset, -N or @TIME")
@@ -52,28 +58,59 @@ func (p *position) Set(text string) (err error) {
 
 func parseMoment(text string) (time.Time, error) {
 	if millis, err := strconv.ParseUint(text, 10, 63); err == nil {
-		return time.UnixMilli(int64(millis)), nil
+		// Seconds and dates without dashes fall in the 1970s, and microseconds in the far future. Small numbers, such as 0, are meant as they are.
+		const small = 10_000_000
+		moment := time.UnixMilli(int64(millis)).UTC()
+		if millis >= small && (moment.Year() < 1980 || moment.Year() > 2200) {
+			return moment, fmt.Errorf("a number after @ counts milliseconds since 1970, and this one is in the year %d; check its unit, or give a date such as @2027-01-31", moment.Year())
+		}
+		return moment, nil
 	}
-	if ago, err := time.ParseDuration(text); err == nil {
-		return time.Now().Add(-ago.Abs()), nil
+	moment, err := time.Parse(time.RFC3339, text)
+	if ago, notDuration := time.ParseDuration(text); notDuration == nil && !strings.HasPrefix(text, "+") {
+		moment, err = time.Now().Add(-ago.Abs()), nil
+	} else if err != nil {
+		moment, err = time.Parse(time.DateOnly, text)
 	}
-	if day, err := time.Parse(time.DateOnly, text); err == nil {
-		return day, nil
+	if err != nil {
+		return moment, errors.New("want a time such as @2027-01-31T09:00:00Z, @2027-01-31, @-1h30m or @UNIX_MILLIS")
 	}
-	return time.Parse(time.RFC3339, text)
+	return time.UnixMilli(max(moment.UnixMilli(), 0)).UTC(), nil // to ListOffsets a negative time is a code, such as for the end
 }
 
-// forConsumer is the position for a client to resolve as it gets each partition.
-func (p *position) forConsumer() kgo.Offset {
-	switch {
-	case !p.time.IsZero():
-		return kgo.NewOffset().AfterMilli(p.time.UnixMilli())
-	case p.fromEnd:
-		return kgo.NewOffset().AtEnd().Relative(p.offset)
-	case p.offset == 0:
-		return kgo.NewOffset().AtStart()
+// follows reports whether an event comes before the position.
+func (p *position) follows(r *kgo.Record) bool {
+	return p.exact && r.Offset < p.offset || r.Timestamp.Before(p.time)
+}
+
+// checkReached says if the position is beyond the end of one of the places, which then stands in for it.
+func (p *position) checkReached(places []place) error {
+	if p.time.After(time.Now()) {
+		return fmt.Errorf("%s is in the future", p.time.Format(time.RFC3339))
 	}
-	return kgo.NewOffset().At(p.offset)
+	if first, others := findPlaces(places, func(at place) bool { return p.exact && p.offset > at.end }); first != nil {
+		return fmt.Errorf("partition %d of topic %q ends at offset %d, before %d%s", first.Partition, first.Topic, first.end, p.offset, others)
+	}
+	return nil
+}
+
+// checkRetained says if the position is before the start of one of the places, which then stands in for it.
+func (p *position) checkRetained(places []place) error {
+	if first, others := findPlaces(places, func(at place) bool { return p.exact && p.offset < at.start }); first != nil {
+		return fmt.Errorf("partition %d of topic %q starts at offset %d, after %d%s", first.Partition, first.Topic, first.start, p.offset, others)
+	}
+	return nil
+}
+
+// findPlaces returns the first that matches, and a remark on how many more do.
+func findPlaces(places []place, matches func(place) bool) (first *place, others string) {
+	found := slices.DeleteFunc(slices.Clone(places), func(p place) bool { return !matches(p) })
+	if len(found) == 0 {
+		return nil, ""
+	} else if len(found) > 1 {
+		others = fmt.Sprintf(" (one of %d such partitions)", len(found))
+	}
+	return &found[0], others
 }
 
 // A place is a position in one partition, with the offsets between which it lies.
@@ -84,6 +121,8 @@ type place struct {
 
 	start, end int64
 }
+
+func (p place) in() topicPartition { return topicPartition{p.Topic, p.Partition} }
 
 // resolve finds the position in the given partitions of a topic, or in all. One that lies
 // outside a partition becomes its start or end.
@@ -98,10 +137,9 @@ func (p *position) resolve(ctx context.Context, admin *kadm.Client, topic string
 	if !p.time.IsZero() {
 		timed, err = admin.ListOffsetsAfterMilli(ctx, p.time.UnixMilli(), topic)
 	}
-	for _, err := range []error{startErr, endErr, err, starts.Error(), ends.Error(), timed.Error()} {
-		if err != nil {
-			return nil, topicError(topic, err, "")
-		}
+	lists, unlisted := []kadm.ListedOffsets{starts, ends}, cmp.Or[error](startErr, endErr, err, kerr.LeaderNotAvailable)
+	if !p.time.IsZero() {
+		lists = append(lists, timed)
 	}
 	var places []place
 	for _, partition := range detail.Partitions.Sorted() {
@@ -109,11 +147,18 @@ func (p *position) resolve(ctx context.Context, admin *kadm.Client, topic string
 		if len(partitions) > 0 && !slices.Contains(partitions, index) {
 			continue
 		}
+		for _, list := range lists {
+			if listed, found := list.Lookup(topic, index); !found || listed.Err != nil {
+				return nil, topicError(topic, fmt.Errorf("partition %d: %w", index, cmp.Or(listed.Err, unlisted)), "")
+			}
+		}
 		start, end, offset := starts[topic][index].Offset, ends[topic][index].Offset, p.offset
 		if p.fromEnd {
 			offset += end
 		} else if !p.time.IsZero() {
-			offset = timed[topic][index].Offset
+			if offset = timed[topic][index].Offset; offset < 0 { // no event is so late
+				offset = end
+			}
 		}
 		places = append(places, place{topic, index, min(max(offset, start), end), start, end})
 	}
@@ -130,4 +175,21 @@ func offsetsOf(places []place) kadm.Offsets {
 
 func (a adminCall) printPlaces(heading string, places []place) error {
 	return cli.PrintTable(a.Printer, "TOPIC\tPARTITION\t"+heading, places, func(p place) []any { return []any{p.Topic, p.Partition, p.Offset} })
+}
+
+// printChanged lists the places for which a request succeeded, and returns an error if it failed for any.
+func (a adminCall) printChanged(heading string, places []place, outcome func(place) error) error {
+	var failure error
+	changed := slices.DeleteFunc(slices.Clone(places), func(p place) bool {
+		err := outcome(p)
+		failure = cmp.Or(failure, err)
+		return err != nil
+	})
+	if len(changed) == 0 {
+		return failure
+	}
+	if err := a.printPlaces(heading, changed); failure == nil {
+		return err
+	}
+	return fmt.Errorf("only the partitions that are listed, %d of %d, are known to have changed: %w", len(changed), len(places), failure)
 }

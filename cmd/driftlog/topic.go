@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -42,21 +43,16 @@ func topicCreateCommand(f *clientFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		for _, topic := range topics {
+		return untilFailure(topics, func(topic string) error {
 			response, err := a.CreateTopic(ctx, *partitions, *replicas, config, topic)
 			switch {
 			case *ifNotExists && errors.Is(err, kerr.TopicAlreadyExists):
-				err = a.Done(map[string]any{"topic": topic, "created": false}, "Topic %s exists already.", topic)
+				return a.Done(map[string]any{"topic": topic, "created": false}, "Topic %s exists already.", topic)
 			case err != nil:
-				err = topicError(topic, err, response.ErrMessage)
-			default:
-				err = a.Done(map[string]any{"topic": topic, "created": true}, "Created topic %s.", topic)
+				return topicError(topic, err, response.ErrMessage)
 			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+			return a.Done(map[string]any{"topic": topic, "created": true}, "Created topic %s.", topic)
+		})
 	})
 	return cmd
 }
@@ -68,7 +64,7 @@ func parseTopicSettings(settings []string) (map[string]*string, error) {
 		if !ok {
 			return nil, fmt.Errorf("setting %q: want NAME=VALUE, such as retention.ms=86400000", setting)
 		}
-		config[name] = &value
+		config[strings.TrimSpace(name)] = &value
 	}
 	return config, nil
 }
@@ -195,7 +191,7 @@ func topicAddPartitionsCommand(f *clientFlags) *cobra.Command {
 		Example: "  driftlog topic add-partitions payments --num 64",
 		Args:    cobra.ExactArgs(1),
 	}
-	count := cmd.Flags().IntP("num", "n", 0, "how many to add")
+	count := cmd.Flags().Int32P("num", "n", 0, "how many to add")
 	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, args []string) error {
 		topic := args[0]
 		if *count < 1 {
@@ -205,7 +201,7 @@ func topicAddPartitionsCommand(f *clientFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		total := len(detail.Partitions) + *count
+		total := min(len(detail.Partitions)+int(*count), math.MaxInt32)
 		responses, err := a.UpdatePartitions(ctx, total, topic)
 		if err := cmp.Or(err, responses[topic].Err); err != nil {
 			return topicError(topic, err, responses[topic].ErrMessage)
@@ -273,21 +269,19 @@ func topicTrimCommand(f *clientFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		for _, p := range places {
-			// A mistyped offset must not empty the partition.
-			if before.offset > p.end {
-				return fmt.Errorf("partition %d ends at offset %d; choose others with --partitions, or delete everything with --offset end",
-					p.Partition, p.end)
-			}
+		if err := before.checkReached(places); err != nil { // a slip must not empty a partition
+			return fmt.Errorf("%w; nothing was deleted. Choose partitions with --partitions, or delete everything with --offset end", err)
 		}
 		if *dryRun {
 			return a.printPlaces("WOULD START AT", places)
 		}
 		responses, err := a.DeleteRecords(ctx, offsetsOf(places))
-		if err := cmp.Or(err, responses.Error()); err != nil {
-			return topicError(topic, err, "")
-		}
-		return a.printPlaces("START", places)
+		return a.printChanged("START", places, func(p place) error {
+			if response, found := responses.Lookup(topic, p.Partition); !found || response.Err != nil {
+				return topicError(topic, cmp.Or[error](response.Err, err, kerr.RequestTimedOut), "")
+			}
+			return nil
+		})
 	})
 	return cmd
 }

@@ -4,11 +4,14 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
 )
 
 const brokerEndpoints = 1
@@ -25,5 +28,19 @@ func (s *Server) describeCluster(ctx context.Context, req *kmsg.DescribeClusterR
 		resp.Brokers = append(resp.Brokers,
 			kmsg.DescribeClusterResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: nullIfEmpty(broker.Zone)})
 	}
+	req.UnknownTags.Each(func(tag uint32, _ []byte) {
+		if tag == format.StatusTag && s.config.Status != nil {
+			resp.UnknownTags.Set(tag, s.clusterStatus(ctx))
+		}
+	})
 	return resp
+}
+
+func (s *Server) clusterStatus(ctx context.Context) []byte {
+	var topics []*catalog.Topic
+	for _, visible := range s.visibleTopics(ctx) {
+		topics = append(topics, visible.topic)
+	}
+	status, _ := json.Marshal(s.config.Status(topics)) // strings and numbers always encode
+	return status
 }

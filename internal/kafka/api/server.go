@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/catalog"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
@@ -44,6 +45,8 @@ type Config struct {
 	Pauses *pause.Watch
 	// WriteVersion is the cluster's, for ApiVersions to tell. It may be nil.
 	WriteVersion func() format.Version
+	// Status describes the cluster, and the partitions of some topics, for "driftlog status". It may be nil.
+	Status func([]*catalog.Topic) format.ClusterStatus
 	// Listen is the address that clients' connections come in on, and TLS and SASL what they need there. DescribeConfigs tells.
 	Listen    string
 	TLS, SASL bool

@@ -3,11 +3,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -33,7 +35,9 @@ func Run(root *cobra.Command) {
 // Root finishes a program's top command, once it has all its subcommands.
 func Root(root *cobra.Command) *cobra.Command {
 	root.SilenceUsage, root.SilenceErrors = true, true
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return FlagsFromEnvironment(cmd.Flags()) }
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		return cmp.Or(refuseEmpty(cmd.Flags()), FlagsFromEnvironment(cmd.Flags()))
+	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see \"%s --help\"", err, cmd.CommandPath())
 	})
@@ -54,6 +58,31 @@ func showUsageForWrongArgs(cmd *cobra.Command) {
 	for _, child := range cmd.Commands() {
 		showUsageForWrongArgs(child)
 	}
+}
+
+const neverEmpty = "never-empty"
+
+// NeverEmpty marks flags that narrow what a command acts on. An empty value, as from an unset shell variable,
+// is then an error, where it would otherwise mean everything.
+func NeverEmpty(flags *pflag.FlagSet, names ...string) {
+	for _, name := range names {
+		if err := flags.SetAnnotation(name, neverEmpty, nil); err != nil {
+			panic(err)
+		}
+	}
+}
+
+func refuseEmpty(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(f *pflag.Flag) {
+		values := []string{f.Value.String()}
+		if list, ok := f.Value.(pflag.SliceValue); ok {
+			values = list.GetSlice()
+		}
+		if _, marked := f.Annotations[neverEmpty]; marked && (len(values) == 0 || slices.Contains(values, "")) {
+			err = fmt.Errorf("--%s is empty; give it a value, or leave it out", f.Name)
+		}
+	})
+	return err
 }
 
 // FlagsFromEnvironment fills in the flags that the command line left out.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -12,8 +13,9 @@ import (
 
 // A Printer writes a command's result, for a person or with --json for a program.
 type Printer struct {
-	cmd  *cobra.Command
-	JSON bool
+	cmd     *cobra.Command
+	JSON    bool
+	warning sync.Mutex
 }
 
 // AddPrinter gives --json to a command and those below it.
@@ -36,6 +38,13 @@ func (p *Printer) Print(value any, text func(w io.Writer)) error {
 // Done reports what has happened in one sentence, or as the value.
 func (p *Printer) Done(value any, format string, args ...any) error {
 	return p.Print(value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
+}
+
+// Warn says on standard error where a command departs from what was asked. Any goroutine may call it.
+func (p *Printer) Warn(format string, args ...any) {
+	p.warning.Lock()
+	defer p.warning.Unlock()
+	fmt.Fprintf(p.cmd.ErrOrStderr(), "%s: %s\n", p.cmd.Root().Name(), fmt.Sprintf(format, args...))
 }
 
 func (p *Printer) Deleted(kind, name string) error {
