@@ -34,6 +34,7 @@ var layers = []string{
 	"kafka/api",
 	"kafka/compat",
 	"kafka/transport",
+	"admission",
 	"serve/forward",
 	"serve/reading",
 	"serve/replica",
@@ -89,7 +90,13 @@ var strangers = map[string][]string{
 }
 
 // loners import nothing of ours: they know nothing of topics, lanes or groups.
-var loners = []string{"tools/cli", "kafka/transport", "kafka/compat"}
+var loners = []string{"tools/cli", "admission", "kafka/compat"}
+
+func TestSocketsKnowOnlyOfAdmission(t *testing.T) {
+	if got := internalImports(t)["kafka/transport"]; !slices.Equal(got, []string{"admission"}) {
+		t.Errorf("internal/kafka/transport imports %v", got)
+	}
+}
 
 func TestImportsPointDown(t *testing.T) {
 	for pkg, imports := range internalImports(t) {

@@ -542,7 +542,7 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 		failed, last = true, last || p.surplus.plain
 	}
 	// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
-	sendAt, throttle := now, s.transport.Respite(p.patience)
+	sendAt, throttle := now, s.transport.ThrottleTime(p.patience)
 	if p.conn.pipeline.fenced.Load() {
 		throttle = max(throttle, fenceThrottle)
 	}

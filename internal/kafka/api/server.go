@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/semaphore"
 
+	"driftlog/internal/admission"
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/coordinator/group"
@@ -28,7 +29,7 @@ import (
 // Config tunes a Server. Its zero value works.
 type Config struct {
 	// These eight are as in [transport.Config]. Fetch sessions count as memory.
-	Window          transport.Window
+	Window          admission.Window
 	Outpaced        func() bool
 	Pressed         func() bool
 	MemoryBytes     int64

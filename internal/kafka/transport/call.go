@@ -3,6 +3,8 @@ package transport
 import (
 	"encoding/binary"
 	"time"
+
+	"driftlog/internal/admission"
 )
 
 // A Call is one request, from when it is read until its reply is written. Calls are used again:
@@ -22,9 +24,9 @@ type Call struct {
 	// besideFrame is the part of that which a promise takes over with the frame.
 	besideFrame int
 	// pass is a bulk call's, until it is answered.
-	pass pass
+	pass admission.Pass
 	// room is nil unless the call is heavy. It is set under conn.mu.
-	room      *allowance
+	room      *admission.Allowance
 	roomBytes int
 	// sequel says that it came right behind another heavy call. jammedAt is when its reply was first seen to keep others waiting.
 	sequel   bool
@@ -77,7 +79,7 @@ func (c *Call) Charged() int { return c.charged }
 // LowerCharge gives back what is charged beyond bytes.
 func (c *Call) LowerCharge(bytes int) {
 	if bytes < c.charged {
-		c.conn.server.memory.give(c.charged - bytes)
+		c.conn.server.memory.Give(c.charged - bytes)
 		c.charged = bytes
 	}
 }
@@ -88,7 +90,7 @@ func (c *Call) RaiseCharge(bytes int) (tolerable bool) {
 	if bytes <= c.charged {
 		return true
 	}
-	tolerable = c.conn.server.memory.overdraw(bytes - c.charged)
+	tolerable = c.conn.server.memory.Overdraw(bytes - c.charged)
 	c.charged = bytes
 	return tolerable
 }
@@ -96,11 +98,11 @@ func (c *Call) RaiseCharge(bytes int) (tolerable bool) {
 // Charge accounts for memory that no call of this server's has, such as a request from another node.
 // It does not wait. If there is far too little it charges nothing, and returns nil.
 func (s *Server) Charge(bytes int) (release func()) {
-	if !s.memory.overdraw(bytes) {
-		s.memory.give(bytes)
+	if !s.memory.Overdraw(bytes) {
+		s.memory.Give(bytes)
 		return nil
 	}
-	return func() { s.memory.give(bytes) }
+	return func() { s.memory.Give(bytes) }
 }
 
 // LowerChargeAfter is LowerCharge for work that needs the memory until it returns, and may answer the call before that.
@@ -108,7 +110,7 @@ func (c *Call) LowerChargeAfter(bytes int, work func()) {
 	memory, surplus := c.conn.server.memory, c.charged-bytes
 	c.charged = bytes
 	work()
-	memory.give(surplus)
+	memory.Give(surplus)
 }
 
 // BeginReply returns what to append the reply to.
@@ -170,8 +172,8 @@ func (c *Call) Answer() {
 // free gives back the call and all that it holds.
 func (c *Call) free() {
 	c.FreeFrame()
-	c.conn.server.memory.give(c.charged)
-	c.conn.server.gate.leave(pass{bytes: c.pass.bytes})
+	c.conn.server.memory.Give(c.charged)
+	c.conn.server.gate.Leave(admission.Pass{Bytes: c.pass.Bytes})
 	if c.room != nil {
 		c.keepRoom(0)
 	}

@@ -116,7 +116,7 @@ func (c *Conn) Hurry() <-chan struct{} { return c.hurry }
 // TryKeep charges for memory that lasts until Forget, or else as long as the connection. Only a
 // call whose turn has come may call either.
 func (c *Conn) TryKeep(bytes int) bool {
-	if !c.server.kept.tryTake(bytes) {
+	if !c.server.kept.TryTake(bytes) {
 		return false
 	}
 	c.keptBytes += bytes
@@ -126,7 +126,7 @@ func (c *Conn) TryKeep(bytes int) bool {
 // Forget gives back some of what TryKeep has charged.
 func (c *Conn) Forget(bytes int) {
 	c.keptBytes -= bytes
-	c.server.kept.give(bytes)
+	c.server.kept.Give(bytes)
 }
 
 // Finish starts no more requests, and closes the connection once those in flight are answered.

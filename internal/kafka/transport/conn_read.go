@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"driftlog/internal/admission"
 )
 
 const preambleBytes = SizeBytes + OpeningBytes
@@ -169,15 +171,15 @@ func (c *Conn) startAtOnce(unseen time.Duration) (started bool, err error) {
 		return false, nil
 	}
 	p, err := c.readPreamble()
-	if err != nil || !p.Bulk || !c.server.gate.tryEnter(p.gateBytes(), c.server.Now(), unseen) {
+	if err != nil || !p.Bulk || !c.server.gate.TryEnter(p.gateBytes(), c.server.Now(), unseen) {
 		return false, nil
 	}
-	if !c.server.memory.tryTake(p.Cost) {
-		c.server.gate.leave(pass{bytes: p.gateBytes()})
+	if !c.server.memory.TryTake(p.Cost) {
+		c.server.gate.Leave(admission.Pass{Bytes: p.gateBytes()})
 		return false, nil
 	}
 	next := c.newCall(p, p.Cost)
-	next.began, next.pass = next.arrived, pass{bytes: p.gateBytes(), since: max(next.arrived-unseen, 1)}
+	next.began, next.pass = next.arrived, admission.Pass{Bytes: p.gateBytes(), Since: max(next.arrived-unseen, 1)}
 	next.frame = newBuffer(p.frameBytes)
 	copy(next.frame.bytes, unread[SizeBytes:])
 	if !next.request.Ready() || !c.enqueue(next) {
@@ -259,12 +261,12 @@ func (c *Conn) awaitInbox(want int) (err error) {
 
 // readBulk waits at the gate, and then reads the frame. It ends the connection of a client that has given up meanwhile.
 func (c *Conn) readBulk(p preamble) (next *Call, err error) {
-	g, bytes := &c.server.gate, p.gateBytes()
-	if !g.tryEnter(bytes, c.server.Now(), 0) && !c.awaitGate(bytes) {
+	g, bytes := c.server.gate, p.gateBytes()
+	if !g.TryEnter(bytes, c.server.Now(), 0) && !c.awaitGate(bytes) {
 		return nil, errFinishing
 	}
 	if len(c.inbox.unread) < SizeBytes+p.frameBytes {
-		c.entrance = g.entering(bytes)
+		c.entrance = entering(g, bytes)
 	}
 	if p.Abridge {
 		next, err = c.readAbridged(p)
@@ -273,10 +275,10 @@ func (c *Conn) readBulk(p preamble) (next *Call, err error) {
 	}
 	c.entrance.end()
 	if c.entrance = nil; err != nil {
-		g.leave(pass{bytes: bytes})
+		g.Leave(admission.Pass{Bytes: bytes})
 		return nil, err
 	}
-	next.pass = pass{bytes: bytes, since: next.arrived}
+	next.pass = admission.Pass{Bytes: bytes, Since: next.arrived}
 	growStack(0)
 	return next, nil
 }
@@ -291,11 +293,11 @@ func growStack(at int) byte {
 }
 
 func (c *Conn) awaitGate(bytes int64) (admitted bool) {
-	g, patience := &c.server.gate, c.protocol.Patience(c.inbox.unread[SizeBytes:])
-	if admitted = g.enter(bytes, patience, c.ending); admitted && (patience == Endless || !c.socket.hasHungUp()) {
+	g, patience := c.server.gate, c.protocol.Patience(c.inbox.unread[SizeBytes:])
+	if admitted = c.server.enterGate(bytes, patience, c.ending); admitted && (patience == Endless || !c.socket.hasHungUp()) {
 		return true
 	} else if admitted {
-		g.leave(pass{bytes: bytes})
+		g.Leave(admission.Pass{Bytes: bytes})
 	}
 	select {
 	case <-c.ending:
@@ -321,8 +323,8 @@ func (c *Conn) readCall(p preamble) (*Call, error) {
 		defer upload.endUpload()
 	}
 	// Bulk requests that wait must not keep the others out, such as reads and heartbeats.
-	admitted := arrived && !p.Bulk && s.memory.tryTakeReserve(reserved)
-	if !admitted && !s.memory.take(reserved, c.ending) {
+	admitted := arrived && !p.Bulk && s.memory.TryTakeReserve(reserved)
+	if !admitted && !s.memory.Take(reserved, c.ending) {
 		return nil, errFinishing
 	}
 	c.markArrivals() // before the socket is relieved of this frame, and before any answer to it
@@ -350,7 +352,7 @@ func (c *Conn) readAbridged(p preamble) (*Call, error) {
 		return nil, errFinishing
 	}
 	defer upload.endUpload()
-	if !s.memory.take(reserved, c.ending) {
+	if !s.memory.Take(reserved, c.ending) {
 		return nil, errFinishing
 	}
 	c.markArrivals()
@@ -432,7 +434,7 @@ func (c *Conn) awaitPlaces(p Plan) {
 
 // mustAwaitTurnLocked keeps requests that could only sit behind others, on however many connections, to half of the memory.
 func (c *Conn) mustAwaitTurnLocked(p Plan) bool {
-	if memory := c.server.memory; p.InTurn || p.Bulk || memory.inUse() <= memory.capacity/2 {
+	if memory := c.server.memory; p.InTurn || p.Bulk || memory.InUse() <= memory.Capacity()/2 {
 		return p.InTurn
 	}
 	for call := c.first; call != nil; call = call.next {

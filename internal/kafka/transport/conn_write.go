@@ -162,7 +162,7 @@ func (c *Conn) sendCopy() {
 	granted := make(chan bool)
 	go func() {
 		taken := share.take(copied, size, waiting.Done())
-		if taken && !s.memory.take(size, waiting.Done()) {
+		if taken && !s.memory.Take(size, waiting.Done()) {
 			share.give(c.host, size)
 			taken = false
 		}
@@ -178,7 +178,7 @@ func (c *Conn) sendCopy() {
 		return
 	}
 	defer share.give(c.host, size)
-	defer s.memory.give(size)
+	defer s.memory.Give(size)
 	copied.total = totalBytes(c.outbox)
 	copied.begin()
 	c.writing.transfer.Store(copied)

@@ -3,6 +3,8 @@ package transport
 import (
 	"sync/atomic"
 	"time"
+
+	"driftlog/internal/admission"
 )
 
 // The check enforces every connection's deadlines, which spares each request a timer.
@@ -29,7 +31,7 @@ func (s *Server) checkUntilShutdown() {
 		if s.paused() > 0 || s.awaitingRoom() > 0 || s.tabs.areWanted() || now-checked >= CheckInterval {
 			checked = now
 			conns := s.allConns()
-			shortOfMemory, logjams := s.memory.waiting() > 0, s.logjams(conns)
+			shortOfMemory, logjams := s.memory.Waiting() > 0, s.logjams(conns)
 			for _, c := range conns {
 				c.check(now, shortOfMemory, logjams)
 				c.protocol.CheckDeadlines(now)
@@ -42,7 +44,7 @@ func (s *Server) checkUntilShutdown() {
 	}
 }
 
-func (c *Conn) check(now Instant, shortOfMemory bool, logjams map[*allowance]logjam) {
+func (c *Conn) check(now Instant, shortOfMemory bool, logjams map[*admission.Allowance]admission.Logjam) {
 	notSending, notTaking := c.stalledFor(now)
 	c.mu.Lock()
 	idle := c.first == nil && now-c.lastCall > c.server.config.IdleTimeout

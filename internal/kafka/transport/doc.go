@@ -5,6 +5,8 @@
 // in order. Whatever a client sends, or fails to send or to read, costs bounded memory for a
 // bounded time, and ends in a reply or a closed connection. An idle connection has no goroutine.
 //
+// Package admission decides who gets memory and a turn. This package does the waiting.
+//
 // # Where to start
 //
 // protocol.go is what the package asks of its user, and limits.go has the bounds that a client can meet.
@@ -15,7 +17,7 @@
 // The other files:
 //
 //	connections   server.go, crowding.go, lobby.go, handshakes.go, conn.go, socket_*.go
-//	bounds        allowance.go, share.go, transfer.go, hogs.go, buffer.go, room.go and tab.go for memory, deadlines.go for time, gate.go for work
+//	bounds        share.go, transfer.go, hogs.go, buffer.go, room.go and tab.go for memory, deadlines.go for time, gate.go for work
 //	pauses        age.go for how long a request may have waited unread
-//	pacing        portion.go for the size of replies, hold.go for replies that wait, respite.go for clients that should
+//	pacing        portion.go for the size of replies, hold.go for replies that wait
 package transport

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"driftlog/internal/admission"
 	"driftlog/internal/log/budget"
 )
 
@@ -25,17 +26,17 @@ func newJam(t *testing.T) *jam {
 	j := &jam{echo: echo{make(chan *echoRequest, 1000)}}
 	j.Server = NewServer(Config{
 		Open: func(*Conn) Protocol { return j.echo }, PromiseTimeout: time.Hour,
-		Window: budget.NewWindow(LeastWindowBytes, func() time.Duration { return gateTarget }),
+		Window: budget.NewWindow(admission.LeastWindowBytes, func() time.Duration { return gateTarget }),
 	})
 	t.Cleanup(func() { j.HangUp(); j.Shutdown(t.Context()) })
-	for j.gate.size() == 0 {
+	for j.gate.Size() == 0 {
 		j.send("late")
 		r := <-j.echo.started
 		time.Sleep(2 * gateTarget)
 		r.promise.Keep(false)
 	}
-	for range leastAdmitted {
-		j.send(strings.Repeat("x", LeastWindowBytes))
+	for range admission.LeastAdmitted {
+		j.send(strings.Repeat("x", admission.LeastWindowBytes))
 		j.held = append(j.held, <-j.echo.started)
 	}
 	return j
@@ -79,7 +80,12 @@ func (j *jam) finish() {
 	}
 }
 
-func large(name string) string { return name + strings.Repeat(" ", LeastWindowBytes) }
+func (j *jam) isEmpty() bool {
+	requests, bytes, overdueBytes := j.gate.UnderWay()
+	return requests == 0 && bytes == 0 && overdueBytes == 0
+}
+
+func large(name string) string { return name + strings.Repeat(" ", admission.LeastWindowBytes) }
 
 func TestRequestsWaitInTheirSocketsInOrderUntilTheirClientsAreAboutToGiveUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -98,8 +104,8 @@ func TestRequestsWaitInTheirSocketsInOrderUntilTheirClientsAreAboutToGiveUp(t *t
 		if order += j.next() + j.next() + j.next() + j.next(); order != "adecb" {
 			t.Errorf("they were started as %s", order)
 		}
-		if j.finish(); j.gate.bytes != 0 || j.gate.admitted != 0 {
-			t.Errorf("%d requests still have %d bytes of the window", j.gate.admitted, j.gate.bytes)
+		if j.finish(); !j.isEmpty() {
+			t.Error("requests still have some of the window")
 		}
 	})
 }
@@ -122,7 +128,7 @@ func TestClientsThatStallInMidFrameDoNotHoldTheWindow(t *testing.T) {
 		const stalled = 4
 		j := newJam(t)
 		for range stalled {
-			j.dial(append(binary.BigEndian.AppendUint32(nil, 2*LeastWindowBytes), make([]byte, LeastWindowBytes)...))
+			j.dial(append(binary.BigEndian.AppendUint32(nil, 2*admission.LeastWindowBytes), make([]byte, admission.LeastWindowBytes)...))
 		}
 		j.send("honest")
 		began := time.Now()
@@ -133,8 +139,8 @@ func TestClientsThatStallInMidFrameDoNotHoldTheWindow(t *testing.T) {
 		}
 		r.promise.Keep(true)
 		j.HangUp()
-		if synctest.Wait(); j.gate.bytes != 0 || j.gate.admitted != 0 {
-			t.Errorf("%d requests still have %d bytes of the window", j.gate.admitted, j.gate.bytes)
+		if synctest.Wait(); !j.isEmpty() {
+			t.Error("requests still have some of the window")
 		}
 	})
 }
@@ -142,23 +148,22 @@ func TestClientsThatStallInMidFrameDoNotHoldTheWindow(t *testing.T) {
 func TestAQueueSoLongThatAllWorkIsOverdueShrinksTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		j := &jam{echo: echo{make(chan *echoRequest, 1)}}
-		j.Server = NewServer(Config{
-			Open: func(*Conn) Protocol { return j.echo }, PromiseTimeout: time.Second,
-			Window: budget.NewWindow(LeastWindowBytes, func() time.Duration { return gateTarget }),
-		})
+		window := budget.NewWindow(admission.LeastWindowBytes, func() time.Duration { return gateTarget })
+		j.Server = NewServer(Config{Open: func(*Conn) Protocol { return j.echo }, PromiseTimeout: time.Second, Window: window})
 		defer j.Shutdown(t.Context())
 		defer j.HangUp()
 		for range 10 {
 			j.send("overdue")
 			r := <-j.echo.started
 			time.Sleep(time.Second + 2*CheckInterval)
-			if synctest.Wait(); j.gate.admitted != 0 {
+			synctest.Wait()
+			if admitted, _, _ := j.gate.UnderWay(); admitted != 0 {
 				t.Error("an overdue request keeps its part of the window")
 			}
 			r.promise.Keep(false)
 		}
-		if j.gate.window.Bytes() > LeastWindowBytes || j.gate.bytes != 0 || j.gate.overdueBytes != 0 {
-			t.Errorf("the window is %d, with %d bytes in it and %d overdue", j.gate.window.Bytes(), j.gate.bytes, j.gate.overdueBytes)
+		if window.Bytes() > admission.LeastWindowBytes || !j.isEmpty() {
+			t.Errorf("the window is %d, and empty: %v", window.Bytes(), j.isEmpty())
 		}
 	})
 }
@@ -170,7 +175,7 @@ func TestAServerWhoseClientsHaveGoneIsNotPressed(t *testing.T) {
 			t.Error("it is not pressed in a jam")
 		}
 		j.finish()
-		if time.Sleep(maxRespite); j.Pressed() {
+		if time.Sleep(admission.MaxThrottle); j.Pressed() {
 			t.Error("it is still pressed")
 		}
 	})

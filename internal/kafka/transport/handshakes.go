@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"driftlog/internal/admission"
 )
 
 // A TLS handshake costs as much as hundreds of appends. Thousands at once would stand in Go's run queue ahead of the node's
@@ -27,14 +29,14 @@ type tlsListener struct {
 
 // turns has one for each two processors.
 type turns struct {
-	allowance
+	*admission.Allowance
 	// halved says that there is only one processor. Then the holder gives way to all other work, unless it is before runUntil.
 	halved   bool
 	runUntil time.Time
 }
 
 func newTurns(processors int) *turns {
-	return &turns{allowance: allowance{capacity: max(1, processors/2)}, halved: processors == 1}
+	return &turns{Allowance: admission.NewAllowance(max(1, processors/2)), halved: processors == 1}
 }
 
 // share lets handshakes go on for as long as they have last waited.
@@ -127,7 +129,7 @@ func (g *greeter) endStall() {
 // awaitTurn takes a context that ends with the handshake.
 func (g *greeter) awaitTurn(handshake context.Context) error {
 	g.endStall()
-	g.turns.take(1, nil)           // no turn waits for a client
+	g.turns.Take(1, nil)           // no turn waits for a client
 	g.turns.share(runtime.Gosched) // a woken goroutine goes to the front of the queue
 	g.hasTurn.Store(true)
 	context.AfterFunc(handshake, g.endTurn)
@@ -139,7 +141,7 @@ func (g *greeter) awaitTurn(handshake context.Context) error {
 
 func (g *greeter) endTurn() {
 	if g.hasTurn.Load() && g.hasTurn.Swap(false) {
-		g.turns.give(1)
+		g.turns.Give(1)
 	}
 }
 

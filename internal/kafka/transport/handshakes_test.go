@@ -43,7 +43,7 @@ func TestHandshakesTakeTurnsAndNoClientKeepsOne(t *testing.T) {
 	open := make(chan struct{})
 	listener = WithTLS(tcp, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		begun.Add(1)
-		if n := working.Add(1); int(n) > listener.turns.capacity {
+		if n := working.Add(1); int(n) > listener.turns.Capacity() {
 			t.Errorf("%d handshakes are at work", n)
 		}
 		defer working.Add(-1)
@@ -64,7 +64,7 @@ func TestHandshakesTakeTurnsAndNoClientKeepsOne(t *testing.T) {
 		defer conn.Close()
 		go tls.Client(&muteConn{Conn: conn, mute: sync.OnceFunc(answered.Done)}, &tls.Config{InsecureSkipVerify: true}).Handshake()
 	}
-	for int(begun.Load())+listener.turns.waiting() < clients {
+	for int(begun.Load())+listener.turns.Waiting() < clients {
 		runtime.Gosched()
 	}
 	close(open)

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"driftlog/internal/admission"
 )
 
 // A slow transfer keeps its room in a share for long. So when a frame has waited for a while, the check hangs up on as many slow
@@ -84,7 +86,7 @@ func (h *hogs) check(s *Server, conns []*Conn, now Instant) {
 	for kind := range h.bets {
 		h.bets[kind].settle(now)
 	}
-	if s.onTrial.waiting()+s.onTrust.waiting() == 0 || s.memory.waiting() > 0 {
+	if s.onTrial.waiting()+s.onTrust.waiting() == 0 || s.memory.Waiting() > 0 {
 		return
 	}
 	waiting, slow := h.survey(conns, now)
@@ -98,12 +100,12 @@ func (h *hogs) check(s *Server, conns []*Conn, now Instant) {
 	})
 	type queue struct {
 		kind int
-		of   *allowance
+		of   *admission.Allowance
 	}
 	tried := map[queue]bool{}
 	for _, t := range waiting {
 		kind := h.kindOf(t)
-		b, q := &h.bets[kind], queue{kind, t.waiter.Load().of}
+		b, q := &h.bets[kind], queue{kind, t.waiter.Load().Of()}
 		if b.on == t || b.on == nil && now >= b.nextAt && !tried[q] {
 			tried[q] = true
 			h.makeWay(t, kind, slow, now)
@@ -171,13 +173,13 @@ func (t *transfer) isSlow(now Instant) bool {
 // makeWay lets a frame go first, if it fits once enough of the slow ones have been hung up on. That may be none.
 func (h *hogs) makeWay(t *transfer, kind int, slow []*transfer, now Instant) {
 	waiter := t.waiter.Load()
-	lacking, mayGoFirst := waiter.lacking()
+	lacking, mayGoFirst := waiter.Lacking()
 	if !mayGoFirst {
 		return
 	}
 	var slower, chosen []*transfer
 	for _, hog := range slow {
-		if bytes := hog.holds(waiter.of); hog.cut.Load() {
+		if bytes := hog.holds(waiter.Of()); hog.cut.Load() {
 			lacking -= bytes
 		} else if bytes > 0 && hog.mayBeSlowerThan(t, kind) {
 			slower = append(slower, hog)
@@ -185,7 +187,7 @@ func (h *hogs) makeWay(t *transfer, kind int, slow []*transfer, now Instant) {
 	}
 	for _, hog := range slower {
 		if lacking > 0 && hog.isRepeatable() && !h.hasTurn(hog, now) {
-			chosen, lacking = append(chosen, hog), lacking-hog.holds(waiter.of)
+			chosen, lacking = append(chosen, hog), lacking-hog.holds(waiter.Of())
 		}
 	}
 	if lacking > 0 || len(slower) == 0 {
@@ -196,7 +198,7 @@ func (h *hogs) makeWay(t *transfer, kind int, slow []*transfer, now Instant) {
 		b.on, b.toBeat, b.placedAt = t, slower[0].seen.rate, now
 	}
 	t.seen.favoured = true
-	waiter.goFirst()
+	waiter.GoFirst()
 	for _, hog := range chosen {
 		b.toBeat = max(b.toBeat, hog.seen.rate)
 		if host, known := h.hosts[hog.conn.host]; known {

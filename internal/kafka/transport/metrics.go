@@ -2,7 +2,6 @@ package transport
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -22,7 +21,7 @@ type Usage struct {
 
 // Usage takes its figures one after another, not at one instant.
 func (s *Server) Usage() Usage {
-	return Usage{s.connections(), s.memory.waiting(), s.memory.inUse(), s.onTrust.inUse() + s.onTrial.inUse(), s.kept.inUse(),
+	return Usage{s.connections(), s.memory.Waiting(), s.memory.InUse(), s.onTrust.InUse() + s.onTrial.InUse(), s.kept.InUse(),
 		s.awaitingRoom(), s.roomInUse(), s.tabs.inUse()}
 }
 
@@ -51,18 +50,18 @@ func newMetrics(registerer prometheus.Registerer, s *Server) *metrics {
 	gauge("driftlog_kafka_connections", "Open client connections.", s.connections)
 	gauge("driftlog_kafka_connection_bytes", "Memory charged for the connections themselves.", s.tabs.inUse)
 	gauge("driftlog_kafka_crowding", "How many of every 64 clients the node asks to have sent elsewhere, for want of connections or processors.", s.Crowding)
-	gauge("driftlog_kafka_memory_bytes", "Memory charged for requests and replies in flight.", s.memory.inUse)
+	gauge("driftlog_kafka_memory_bytes", "Memory charged for requests and replies in flight.", s.memory.InUse)
 	gauge("driftlog_kafka_paused_connections", "Connections that wait for memory before they are read.", s.paused)
 	gauge("driftlog_kafka_heavy_bytes", "Memory charged for heavy requests, such as lists of all topics.", s.roomInUse)
 	gauge("driftlog_kafka_heavy_waiting", "Heavy requests that wait for memory.", s.awaitingRoom)
-	gauge("driftlog_kafka_window_bytes", "How many bytes of appends may be unanswered, because they have been late. It is 0 while there is no such limit.", s.gate.size)
-	gauge("driftlog_kafka_held_connections", "Connections whose next append waits for room in that window.", s.gate.waiting)
+	gauge("driftlog_kafka_window_bytes", "How many bytes of appends may be unanswered, because they have been late. It is 0 while there is no such limit.", s.gate.Size)
+	gauge("driftlog_kafka_held_connections", "Connections whose next append waits for room in that window.", s.gate.Waiting)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "driftlog_kafka_append_target_seconds", Help: "How long an append may take before it is late. It follows the store's latency.",
-	}, func() float64 { return s.gate.target().Seconds() })
+	}, func() float64 { return s.gate.Target().Seconds() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "driftlog_kafka_throttle_seconds", Help: "How long producers are asked to wait, because their appends are queueing.",
-	}, func() float64 { return time.Duration(s.gate.respite.mean.Load()).Seconds() })
+	}, func() float64 { return s.gate.MeanThrottleTime().Seconds() })
 	total := func(name, help string, count *atomic.Int64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(count.Load()) })
 	}

@@ -1,5 +1,7 @@
 package transport
 
+import "driftlog/internal/admission"
+
 // A Promise is a reply that waits for work which reads the request's frame, and which cannot be
 // called off. If that takes too long, the check answers the call, and the frame stays until the
 // work is done. That spares each request a timer and a goroutine.
@@ -9,7 +11,7 @@ type Promise struct {
 	work    Work
 	frame   *buffer
 	charged int
-	pass    pass // guarded by conn.mu
+	pass    admission.Pass // guarded by conn.mu
 }
 
 // Work is what a Promise waits for.
@@ -44,7 +46,7 @@ func (c *Call) ChargeBesideFrame(bytes int) (charged bool) {
 // Promise hands the call, its frame and the frame's charge to p, which is usually a field of work.
 func (c *Call) Promise(p *Promise, work Work) {
 	*p = Promise{conn: c.conn, call: c, work: work, pass: c.pass, frame: c.frame, charged: cap(c.frame.bytes) + c.besideFrame}
-	c.frame, c.pass, c.charged = nil, pass{}, c.charged-p.charged
+	c.frame, c.pass, c.charged = nil, admission.Pass{}, c.charged-p.charged
 	p.conn.mu.Lock()
 	c.promise, c.promised = p, true
 	p.conn.mu.Unlock()
@@ -55,15 +57,15 @@ func (c *Call) Promise(p *Promise, work Work) {
 func (p *Promise) Keep(failed bool) {
 	p.conn.mu.Lock()
 	if failed {
-		p.pass.since = 0
+		p.pass.Since = 0
 	}
 	if p.call != nil {
 		p.answerLocked(false)
 	}
-	p.conn.server.gate.leave(p.pass)
+	p.conn.server.gate.Leave(p.pass)
 	p.conn.unlockAndWrite()
 	p.frame.free()
-	p.conn.server.memory.give(p.charged)
+	p.conn.server.memory.Give(p.charged)
 }
 
 func (p *Promise) answerLocked(overdue bool) {
@@ -75,7 +77,7 @@ func (p *Promise) answerLocked(overdue bool) {
 		p.conn.parting = p.conn.parting || len(c.encoded) > 0
 	}
 	if overdue {
-		s.gate.setAside(&p.pass)
+		s.gate.SetAside(&p.pass)
 	}
 	c.promise, p.call = nil, nil
 	c.answered = sendAt == now || !s.delayed.add(c, now, sendAt)

@@ -3,6 +3,8 @@ package transport
 import (
 	"cmp"
 	"time"
+
+	"driftlog/internal/admission"
 )
 
 // A request is charged for its own bytes before it is read. But a few bytes can ask for a great deal, such as a list of
@@ -27,14 +29,14 @@ const (
 )
 
 // rooms keep small calls from queueing behind large ones. One that is larger than its room has that to itself.
-type rooms struct{ small, large allowance }
+type rooms struct{ small, large *admission.Allowance }
 
 func newRooms(memoryBytes int) *rooms {
-	return &rooms{allowance{capacity: memoryBytes / smallRoomDivisor}, allowance{capacity: memoryBytes / largeRoomDivisor}}
+	return &rooms{admission.NewAllowance(memoryBytes / smallRoomDivisor), admission.NewAllowance(memoryBytes / largeRoomDivisor)}
 }
 
-func (r *rooms) inUse() int   { return r.small.inUse() + r.large.inUse() }
-func (r *rooms) waiting() int { return r.small.waiting() + r.large.waiting() }
+func (r *rooms) inUse() int   { return r.small.InUse() + r.large.InUse() }
+func (r *rooms) waiting() int { return r.small.Waiting() + r.large.Waiting() }
 
 // Heavy reports whether a call that takes so many bytes must wait for room.
 func (s *Server) Heavy(bytes int) bool { return bytes > s.config.MemoryBytes/lightDivisor }
@@ -43,17 +45,17 @@ func (s *Server) Heavy(bytes int) bool { return bytes > s.config.MemoryBytes/lig
 func (s *Server) Large(bytes int) bool { return bytes > s.config.MemoryBytes/smallDivisor }
 
 // LargeRoomBytes is the most that a call can be given room for.
-func (s *Server) LargeRoomBytes() int { return s.lasting.large.capacity }
+func (s *Server) LargeRoomBytes() int { return s.lasting.large.Capacity() }
 
-func (s *Server) roomFor(w Weight) *allowance {
+func (s *Server) roomFor(w Weight) *admission.Allowance {
 	rooms := s.lasting
 	if w.Brief {
 		rooms = s.brief
 	}
 	if s.Large(w.Bytes) {
-		return &rooms.large
+		return rooms.large
 	}
-	return &rooms.small
+	return rooms.small
 }
 
 // BeginHeavy is for [Request.Start], and returns once the connection has no other heavy call. So a client
@@ -74,14 +76,14 @@ func (c *Call) BeginHeavy() {
 // work, and then exchanges one room for the other.
 func (c *Call) AwaitRoom(w Weight) bool {
 	conn, room := c.conn, c.conn.server.roomFor(w)
-	bytes := min(w.Bytes, room.capacity)
+	bytes := min(w.Bytes, room.Capacity())
 	conn.tab.borrow(stackBytes)
 	defer conn.tab.borrow(-stackBytes)
 	c.AwaitTurn()
 	conn.mu.Lock()
 	closed := conn.closed
 	conn.mu.Unlock()
-	if closed || !room.takeAs(c.sequel, bytes, conn.ending) {
+	if closed || !room.TakeAs(c.sequel, bytes, conn.ending) {
 		conn.Close()
 		c.Answer()
 		return false
@@ -101,19 +103,19 @@ func (c *Call) HasRoom() bool { return c.room != nil }
 // keepRoom leaves the call just so much of its room.
 func (c *Call) keepRoom(bytes int) {
 	if bytes > c.roomBytes {
-		c.room.overdraw(bytes - c.roomBytes)
+		c.room.Overdraw(bytes - c.roomBytes)
 	} else {
-		c.room.give(c.roomBytes - bytes)
+		c.room.Give(c.roomBytes - bytes)
 	}
 	c.roomBytes = bytes
 }
 
 // logjams finds the rooms in which nobody can be served until clients have taken their replies.
-func (s *Server) logjams(conns []*Conn) map[*allowance]logjam {
+func (s *Server) logjams(conns []*Conn) map[*admission.Allowance]admission.Logjam {
 	if s.awaitingRoom() == 0 {
 		return nil
 	}
-	untaken, logjams := map[*allowance]int{}, map[*allowance]logjam{}
+	untaken, logjams := map[*admission.Allowance]int{}, map[*admission.Allowance]admission.Logjam{}
 	for _, c := range conns {
 		c.mu.Lock()
 		if reply := c.heavyReplyLocked(); reply != nil {
@@ -122,7 +124,7 @@ func (s *Server) logjams(conns []*Conn) map[*allowance]logjam {
 		c.mu.Unlock()
 	}
 	for room, bytes := range untaken {
-		logjams[room] = room.jammedBy(bytes)
+		logjams[room] = room.JammedBy(bytes)
 	}
 	return logjams
 }
@@ -137,11 +139,11 @@ func (c *Conn) heavyReplyLocked() *Call {
 
 // hogsRoomLocked is true of a client whose reply is part of a logjam for too long. One that pauses cannot be told from one that will
 // never read again, so only a newcomer cuts a pause short. Clients that ask again and again wait for each other.
-func (c *Conn) hogsRoomLocked(now Instant, paused time.Duration, logjams map[*allowance]logjam) bool {
+func (c *Conn) hogsRoomLocked(now Instant, paused time.Duration, logjams map[*admission.Allowance]admission.Logjam) bool {
 	reply := c.heavyReplyLocked()
-	if reply == nil || !logjams[reply.room].anyone {
+	if reply == nil || !logjams[reply.room].Anyone {
 		return false
 	}
 	reply.jammedAt = cmp.Or(reply.jammedAt, now)
-	return logjams[reply.room].newcomer && paused > MaxPinTime || now-reply.jammedAt > pressedPileTimeout
+	return logjams[reply.room].Newcomer && paused > MaxPinTime || now-reply.jammedAt > pressedPileTimeout
 }

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"driftlog/internal/admission"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 )
@@ -25,7 +27,7 @@ type Config struct {
 	// PromiseTimeout is how long after its arrival a request's [Promise] is overdue.
 	PromiseTimeout time.Duration
 	// Window bounds the bulk requests in flight by what is answered in time. Without one, only memory does.
-	Window Window
+	Window admission.Window
 	// Outpaced, if set, reports whether other servers would serve some of its clients sooner. It must not wait.
 	Outpaced func() bool
 	// MemoryBytes bounds requests and replies in flight, and what connections keep. Heavy calls have three quarters as much again.
@@ -64,7 +66,7 @@ type Server struct {
 	metrics  *metrics
 	warnings rate.Sometimes
 	delayed  delayedReplies
-	gate     gate
+	gate     *admission.Gate
 	started  time.Time
 	// crowded is the level of crowding.
 	crowding crowding
@@ -74,13 +76,13 @@ type Server struct {
 	bytesIn, bytesOut atomic.Int64
 
 	// memory is charged for everything in flight.
-	memory *allowance
+	memory *admission.Allowance
 	// What moves at a client's pace, half read or half written, also needs room in one of these,
 	// so stalled clients always leave an eighth of memory. A frame is onTrust if its
 	// connection has delivered one like it before, and then does not queue with strangers.
 	onTrust, onTrial *share
 	// kept is apart because it lasts as long as a connection.
-	kept *allowance
+	kept *admission.Allowance
 	// tabs is for the connections themselves.
 	tabs *tabs
 	// These are for heavy calls. See room.go.
@@ -116,16 +118,16 @@ func NewServer(config Config) *Server {
 		config:   config,
 		warnings: rate.Sometimes{First: 10, Interval: warningInterval},
 		started:  time.Now(),
-		memory:   &allowance{capacity: inFlightBytes},
+		memory:   admission.NewAllowance(inFlightBytes),
 		onTrust:  newShare(inFlightBytes / 4),
 		onTrial:  newShare(inFlightBytes / 4),
-		kept:     &allowance{capacity: keptBytes},
+		kept:     admission.NewAllowance(keptBytes),
 		brief:    newRooms(config.MemoryBytes),
 		lasting:  newRooms(config.MemoryBytes),
 		conns:    make(map[*Conn]struct{}),
 		emptied:  make(chan struct{}),
 	}
-	s.gate.now, s.gate.window = s.Now, cmp.Or[Window](config.Window, noWindow{})
+	s.gate = admission.NewGate(s.Now, config.Window)
 	s.tabs = newTabs(cmp.Or(config.ConnectionBytes, defaultConnectionBytes), s.Now, config.Pressed)
 	s.metrics = newMetrics(config.Metrics, s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -207,7 +209,7 @@ func (s *Server) admit(accepted net.Conn, notBefore time.Time, sockets socketMak
 	stopping := s.stopping
 	if !stopping {
 		s.conns[c] = struct{}{}
-		s.gate.respite.connections.Store(int64(len(s.conns)))
+		s.gate.SetConnections(len(s.conns))
 	}
 	s.mu.Unlock()
 	if stopping {
@@ -222,7 +224,7 @@ func (s *Server) forget(c *Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.conns, c)
-	s.gate.respite.connections.Store(int64(len(s.conns)))
+	s.gate.SetConnections(len(s.conns))
 	if s.stopping && len(s.conns) == 0 {
 		close(s.emptied)
 	}
@@ -294,7 +296,7 @@ func (s *Server) Protocols() (all []Protocol) {
 }
 
 // paused is how many connections wait for memory.
-func (s *Server) paused() int { return s.memory.waiting() + s.onTrust.waiting() + s.onTrial.waiting() }
+func (s *Server) paused() int { return s.memory.Waiting() + s.onTrust.waiting() + s.onTrial.waiting() }
 
 // awaitingRoom is how many heavy calls wait for memory.
 func (s *Server) awaitingRoom() int { return s.brief.waiting() + s.lasting.waiting() }

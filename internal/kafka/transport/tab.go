@@ -55,7 +55,7 @@ type tabs struct {
 	unread [producersRank + 1]unreadQueue
 }
 
-// An unreadQueue has its ends served in turn, as an [allowance]'s are.
+// An unreadQueue has its ends served in turn, as an [admission.Allowance]'s are.
 type unreadQueue struct {
 	list.List
 	backsTurn bool

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"driftlog/internal/admission"
 )
 
 // A transfer is a frame or a copied reply that moves at its client's pace, from when it asks for room in a [share].
@@ -19,7 +21,7 @@ type transfer struct {
 	isReply, bulk, fragile bool
 
 	// waiter is its latest place in a queue, or nil if it has never had to wait.
-	waiter atomic.Pointer[allowanceWaiter]
+	waiter atomic.Pointer[admission.Waiter]
 	// held is what it has taken, of which allowance. It and backlog are fixed once movingAt is set.
 	held []holding
 	// backlog is how much of a frame had gathered in the socket while it waited, which shows nothing of its link.
@@ -34,7 +36,7 @@ type transfer struct {
 }
 
 type holding struct {
-	of    *allowance
+	of    *admission.Allowance
 	bytes int
 }
 
@@ -64,27 +66,27 @@ func (c *Conn) askForUpload(whole *share, bytes int, p preamble) *transfer {
 }
 
 // await takes from one of the allowances of a share. A connection that is known to be slow is no newcomer there.
-func (t *transfer) await(of *allowance, bytes int, giveUp <-chan struct{}) bool {
+func (t *transfer) await(of *admission.Allowance, bytes int, giveUp <-chan struct{}) bool {
 	if t.takeAtOnce(of, bytes) {
 		return true
 	}
-	waiter := of.enqueue(t.lastRate != 0 && t.lastRate < briskRate, bytes)
-	if t.waiter.Store(waiter); !waiter.await(giveUp) {
+	waiter := of.Enqueue(t.lastRate != 0 && t.lastRate < briskRate, bytes)
+	if t.waiter.Store(waiter); !waiter.Await(giveUp) {
 		return false
 	}
 	t.held = append(t.held, holding{of, bytes})
 	return true
 }
 
-func (t *transfer) takeAtOnce(of *allowance, bytes int) bool {
-	if !of.tryTake(bytes) {
+func (t *transfer) takeAtOnce(of *admission.Allowance, bytes int) bool {
+	if !of.TryTake(bytes) {
 		return false
 	}
 	t.held = append(t.held, holding{of, bytes})
 	return true
 }
 
-func (t *transfer) holds(of *allowance) int {
+func (t *transfer) holds(of *admission.Allowance) int {
 	for _, h := range t.held {
 		if h.of == of {
 			return h.bytes

@@ -1,17 +1,18 @@
-package transport
+package admission
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
 
-func TestRespiteFollowsALastingQueueAmongManyClients(t *testing.T) {
-	of := func(connections int64) *respite {
-		r := new(respite)
+func TestThrottleFollowsALastingQueueAmongManyClients(t *testing.T) {
+	of := func(connections int64) *throttle {
+		r := new(throttle)
 		r.connections.Store(connections)
 		return r
 	}
-	after := func(r *respite, d time.Duration, queue bool) time.Duration {
+	after := func(r *throttle, d time.Duration, queue bool) time.Duration {
 		for range d / time.Millisecond {
 			r.observe(r.observedAt+time.Millisecond, queue, 0)
 		}
@@ -21,16 +22,16 @@ func TestRespiteFollowsALastingQueueAmongManyClients(t *testing.T) {
 		t.Errorf("a few clients are asked to wait %v", got)
 	}
 	if got := after(of(10_000), 100*time.Millisecond, true); got != 0 {
-		t.Errorf("a moment's queue brings a respite of %v", got)
+		t.Errorf("a moment's queue brings a throttle of %v", got)
 	}
 	r := of(10_000)
 	if r.observe(time.Minute, true, time.Minute); r.mean.Load() != 0 {
-		t.Error("a pause brings a respite")
+		t.Error("a pause brings a throttle")
 	}
 	if got := after(r, time.Second, true); got < time.Second {
-		t.Errorf("after a second, the respite of %v is shorter than the queue", got)
+		t.Errorf("after a second, the throttle of %v is shorter than the queue", got)
 	}
-	if got := after(r, time.Minute, true); got != maxRespite {
+	if got := after(r, time.Minute, true); got != MaxThrottle {
 		t.Errorf("after a minute it is %v", got)
 	}
 	if got := after(r, 2*time.Second, false); got != 0 {
@@ -45,15 +46,15 @@ func TestRespiteFollowsALastingQueueAmongManyClients(t *testing.T) {
 	}
 }
 
-func TestAPatientClientGetsARespiteInAFloodButNotAfterATakeover(t *testing.T) {
-	var s Server
-	r := &s.gate.respite
+func TestAPatientClientGetsAThrottleInAFloodButNotAfterATakeover(t *testing.T) {
+	var g Gate
+	r := &g.throttle
 	r.connections.Store(10_000)
-	r.queued.Store(int64(maxRespite))
+	r.queued.Store(int64(MaxThrottle))
 	pass := func(d time.Duration, queue bool) (hasty, patient bool) {
 		for range d / time.Millisecond {
 			r.observe(r.observedAt+time.Millisecond, queue, 0)
-			hasty, patient = hasty || s.Respite(time.Second) > 0, patient || s.Respite(10*time.Second) > 0
+			hasty, patient = hasty || g.ThrottleTime(time.Second, rand.N) > 0, patient || g.ThrottleTime(10*time.Second, rand.N) > 0
 		}
 		return hasty, patient
 	}
@@ -74,21 +75,20 @@ func TestAPatientClientGetsARespiteInAFloodButNotAfterATakeover(t *testing.T) {
 
 func TestAPatientClientIsAskedToWaitNoLongerThanTheQueueTakes(t *testing.T) {
 	const hasty, patient = time.Second, 10 * time.Second
-	var s Server
-	g := &s.gate
+	var g Gate
 	g.window = shutWindow{}
-	g.admitted = leastAdmitted
-	g.respite.connections.Store(10_000)
-	for queued, want := range map[time.Duration]time.Duration{0: 0, 100 * time.Millisecond: 100 * time.Millisecond, 5 * time.Second: briefRespite} {
-		waiter := new(gateWaiter)
+	g.admitted = LeastAdmitted
+	g.throttle.connections.Store(10_000)
+	for queued, want := range map[time.Duration]time.Duration{0: 0, 100 * time.Millisecond: 100 * time.Millisecond, 5 * time.Second: briefThrottle} {
+		waiter := new(Place)
 		waiter.moveTo(&g.fresh)
 		for range time.Minute / time.Millisecond {
-			now := g.respite.observedAt + time.Millisecond
+			now := g.throttle.observedAt + time.Millisecond
 			waiter.since = now - queued
-			g.tryEnter(1, now, 0)
+			g.TryEnter(1, now, 0)
 		}
-		if got := s.Respite(patient); got < want/2 || got > want*3/2 || s.Respite(hasty) < maxRespite/2 {
-			t.Errorf("a queue of %v: a patient client waits for %v, and a hasty one for %v", queued, got, s.Respite(hasty))
+		if got := g.ThrottleTime(patient, rand.N); got < want/2 || got > want*3/2 || g.ThrottleTime(hasty, rand.N) < MaxThrottle/2 {
+			t.Errorf("a queue of %v: a patient client waits for %v, and a hasty one for %v", queued, got, g.ThrottleTime(hasty, rand.N))
 		}
 		waiter.moveTo(nil)
 	}
