@@ -1,0 +1,7 @@
+package sim
+
+import "testing"
+
+func TestAdmissionHoldsClientsBackOnlyInAFlood(t *testing.T) {
+	eachSeed(t, max(minReplays, *seeds/replayShare), Rush)
+}
