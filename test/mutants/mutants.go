@@ -19,6 +19,7 @@ type suite struct {
 }
 
 var suites = []suite{
+	{"Unserved", unservedMutants},
 	{"Promises", mutants}, {"Atomic", partMutants}, {"Atomic", transactionMutants}, {"LastValue", compactionMutants}, {"", unsimulatedMutants}, {"", lossMutants},
 }
 

@@ -3,18 +3,20 @@ package sim
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
 
 // A blight fails every request of one kind for one key or one prefix, while the rest of the store works.
-// It strikes only those that may be given up. To any other it would be an outage.
+// Unless it is total it strikes only those that may be given up. To any other it is an outage.
 type blight struct {
 	op     store.Op
 	prefix string
 	// silent ones give no answer at all. A leaky one lets writes land all the same, at any time.
 	silent, leaky bool
+	total         bool
 }
 
 type blightList []*blight
@@ -37,10 +39,12 @@ func (w *world) blightPage(pack format.PackID) {
 	}
 }
 
-func (w *world) beginBlight(b *blight) {
+func (w *world) beginBlight(b *blight) { w.blightFor(w.faultLength(), b) }
+
+func (w *world) blightFor(length time.Duration, b *blight) {
 	w.tracef("FAULT the store fails %+v", *b)
 	w.blights = append(w.blights, b)
-	w.after(w.faultLength(), func() {
+	w.after(length, func() {
 		w.tracef("the store no longer fails %+v", *b)
 		w.blights = slices.DeleteFunc(w.blights, func(other *blight) bool { return other == b })
 	})

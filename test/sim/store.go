@@ -172,7 +172,7 @@ func (f *pendingSlot) send() {
 	if r.Impatient && r.Op == store.Get && (b != nil || f.isBlindTo(r)) {
 		f.truth.unserved[r.Key] = true
 	}
-	if b != nil && r.Impatient {
+	if b != nil && (r.Impatient || b.total) {
 		f.suffer(b, attempt, r)
 		return
 	}

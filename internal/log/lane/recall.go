@@ -43,7 +43,7 @@ func (p producerOf) compare(q producerOf) int {
 func (o *Owner) recall(c *cursor, a *Append, spill format.SpillRef, before int64) *producers.Recall {
 	r := &producers.Recall{Partition: a.Partition, Batch: producers.NameOf(a.Batch, a.Digest), Spill: spill, Before: before, LeaderEpoch: o.leaderEpochOf(a.Partition)}
 	r.Finding, r.Offset = c.findingOf(r.Batch)
-	r.RetriesLate = a.RetriesLate || a.NoNewStart
+	r.RetriesLate, r.Transactional = a.RetriesLate || a.NoNewStart, a.TransactionalID != ""
 	o.recalling[a.producer()] = &recalling{Recall: r, waiting: []*Append{a}, askedAt: o.now}
 	o.recalls = append(o.recalls, r)
 	return r
@@ -57,7 +57,7 @@ func (o *Owner) recallingFor(r *producers.Recall) *recalling {
 	return nil
 }
 
-// Searching says that a recall needs the log. It is not for a [producers.Recall.Lost] one, whose answer only those that wait can use.
+// Searching says that a recall needs the log. It is not for one that lacks its spill, whose answer only those that wait can use.
 func (o *Owner) Searching(r *producers.Recall) {
 	if w := o.recallingFor(r); w != nil {
 		w.searching = true

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -30,6 +31,8 @@ type stage struct {
 	nodes  format.NodeID
 	// before, if set, runs before each request: the place to pause its sender.
 	before func(store.Request)
+	// unserved, if set, is a prefix whose gets are all given up.
+	unserved string
 }
 
 type decided store.Result
@@ -43,6 +46,9 @@ func (s *stage) Time() time.Time { return s.bucket.Time() }
 func (s *stage) Start(ctx context.Context, r store.Request) store.Pending {
 	if s.before != nil {
 		s.before(r)
+	}
+	if s.unserved != "" && r.Op == store.Get && strings.HasPrefix(r.Key, s.unserved) {
+		return decided{Err: store.ErrGivenUp}
 	}
 	return decided(store.Do(ctx, driver.NewDriver(s.bucket, driver.DriverOptions{}), r))
 }

@@ -289,8 +289,7 @@ func (l *Lane) deliver(effects lane.Effects) {
 	for _, c := range effects.Commits {
 		l.observer.Committed(l, c)
 		for _, at := range c.Segment.Upkeep.SetAside {
-			l.config.Metrics.failures.WithLabelValues("pack", causeDamage).Inc()
-			l.config.Logger.Error("a segment cannot be read, and is set aside: run driftlog verify, and restore it", "key", format.SlotKey(l.ID, at))
+			l.config.Logger.Error("a segment cannot be read, and is set aside: run driftlog verify, and restore it if it is lost", "key", format.SlotKey(l.ID, at))
 		}
 		readable = readable || len(c.Segment.Runs) > 0 || c.Holdings != nil
 	}

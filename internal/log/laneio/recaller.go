@@ -63,7 +63,7 @@ func (r *Recaller) load(name spillName) (*format.Spill, error) {
 	defer func() { <-r.loading }()
 	ctx, cancel := context.WithTimeout(context.Background(), store.Patience)
 	defer cancel()
-	spill, err := r.read(ctx, name)
+	spill, err := producers.ReadSpill(ctx, store.Impatient(r.client), store.Live, name.partition, name.ref)
 	if err != nil {
 		return nil, err
 	}
@@ -77,25 +77,6 @@ func (r *Recaller) load(name spillName) (*format.Spill, error) {
 		r.spills.RemoveOldest()
 	}
 	return spill, nil
-}
-
-// read takes a spill for lost, so that the log stands in for it, if its gets keep failing before and after the store has served
-// another. The log may no longer have a producer's batches, so a store that is only slow or away must not bring that about.
-func (r *Recaller) read(ctx context.Context, name spillName) (*format.Spill, error) {
-	get := func() (*format.Spill, error) {
-		return producers.ReadSpill(ctx, store.Impatient(r.client), store.Live, name.partition, name.ref)
-	}
-	spill, err := get()
-	if !errors.Is(err, store.ErrGivenUp) {
-		return spill, err
-	}
-	if other := store.Do(ctx, r.client, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey}); other.Err != nil {
-		return nil, err
-	}
-	if spill, err = get(); errors.Is(err, store.ErrGivenUp) && ctx.Err() == nil {
-		err = format.Damaged("the store serves other objects, but not this spill: %v", err)
-	}
-	return spill, err
 }
 
 // consultations are the recalls that wait for each spill. The callers of the appends bound them.
@@ -176,11 +157,7 @@ func (l *Lane) recalled(source string, recalls ...*producers.Recall) {
 }
 
 func (l *Lane) reportRecall(r *producers.Recall) {
-	err := r.Damage
-	if err == nil {
-		err = r.Err
-	}
-	if err != nil {
+	if err := errors.Join(r.Damage, r.Unserved, r.Err); err != nil {
 		l.config.Metrics.recallFailures.Inc()
 		l.recallComplaints.Do(func() {
 			l.config.Logger.Error("cannot look up a producer's earlier batches", "partition", r.Partition, "err", err)

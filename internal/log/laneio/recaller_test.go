@@ -23,13 +23,14 @@ func (b failingGets) Get(_ context.Context, key string, _ store.Range) ([]byte, 
 	return nil, b.answer(key)
 }
 
-func TestASpillIsTakenForLostOnlyIfTheStoreRefusesItAlone(t *testing.T) {
+func TestASpillIsTakenForLostOnlyIfTheStoreSaysThatItIsNotThere(t *testing.T) {
 	refused := errors.New("403")
 	for name, c := range map[string]struct {
 		spill, others error
 		lost          bool
 	}{
-		"refused":    {refused, store.ErrNotFound, true},
+		"missing":    {store.ErrNotFound, store.ErrNotFound, true},
+		"refused":    {refused, store.ErrNotFound, false},
 		"throttled":  {store.ErrThrottled, store.ErrNotFound, false},
 		"store away": {refused, refused, false},
 	} {

@@ -77,7 +77,9 @@ func (l *Lane) search(r *producers.Recall) {
 	defer recaller.leave(r.Partition, q)
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
-	if r.Lost { // its appends have to wait
+	if r.Unserved != nil { // the batch's next try asks for the spill again, which may be far quicker
+		defer time.AfterFunc(store.Patience, cancel).Stop()
+	} else if r.Lost { // its appends have to wait
 		defer time.AfterFunc(store.LongPatience, cancel).Stop()
 	} else {
 		l.step(func(o *lane.Owner) { o.Searching(r) })

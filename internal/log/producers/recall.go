@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 // A partition's table has only the producers that are busy, and their last five batches. What it
@@ -26,6 +27,8 @@ type Recall struct {
 	Overtaken bool
 	// Old says that the batch is an [OldRetry], and RetriesLate that its client may wait for the answer to such a one.
 	Old, RetriesLate bool
+	// Transactional says that the batch is part of a transaction.
+	Transactional bool
 	// Pace, unless it is nil, is called before each read of a search. It may wait, or end the search with an error.
 	Pace func() error
 
@@ -33,6 +36,8 @@ type Recall struct {
 	Entry  *format.Producer
 	Lost   bool
 	Damage error
+	// Unserved is why the store has not served the spill, which may well be whole. The entry is then made anew from the log, if it can be.
+	Unserved error
 	// Finding is what the log has, and Offset where. The owner may know that from an earlier search.
 	Finding   Finding
 	Offset    int64
@@ -110,15 +115,30 @@ func (r *Recall) Consult(read func() (*format.Spill, error)) (search bool) {
 	case errors.Is(err, format.ErrDamaged):
 		r.Lost, r.Damage = true, err
 		return r.Finding == NotSearched
+	case errors.Is(err, store.ErrGivenUp):
+		r.Unserved = err
+		return true
 	case err != nil:
 		r.Err = err
 		return false
 	}
 	r.Entry = spill.Find(r.Batch.Producer)
 	r.Lost = r.Entry == nil && r.Spill.Partial
+	return (r.needsLog() || r.Lost) && r.Finding == NotSearched
+}
+
+// needsLog reports whether the entry leaves it to the log to say that the batch is a retry, and readies the search for that.
+func (r *Recall) needsLog() bool {
 	verdict, _ := Judge(r.Entry, r.Batch.Sequence)
 	if r.Old = verdict == OldRetry; verdict.NeedsLog() {
 		r.Before = min(r.Before, r.Entry.Offset+1) // or the search would read all that others have written since
 	}
-	return r.Finding == NotSearched && (r.Lost || verdict.NeedsLog())
+	return verdict.NeedsLog()
+}
+
+func (r *Recall) pace() error {
+	if r.Pace == nil {
+		return nil
+	}
+	return r.Pace()
 }

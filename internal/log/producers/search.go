@@ -31,7 +31,7 @@ type search struct {
 	// The batch is not from start up to next. The next start is a stride back from hi.
 	start, next, stride int64
 	failures            int
-	// newStarts says that a later sequence which was made earlier ends the search: see [Recall.Search].
+	// newStarts says that a later sequence which was made earlier ends the search: see [Recall.findBatch].
 	newStarts bool
 }
 
@@ -45,7 +45,25 @@ type Log struct {
 	Read func(ctx context.Context, runs []format.StoredRun, show func([]byte)) error
 }
 
-// Search looks for the batch in the log.
+// Search asks the log what [Recall.Consult] has left open.
+//
+// If the spill is lost, a batch that the log lacks is taken for new, as on Kafka. At worst its original has expired. But cleaning drops
+// producers' ids from events that stay, and a second copy would undo their keys' later values. So a cleaned log must show the producer's
+// last batch. A transaction's batch needs no such proof: it is cleaned only after its transaction has ended, and its producer has stopped sending it.
+func (r *Recall) Search(ctx context.Context, current func() (Log, error)) {
+	if r.Unserved != nil {
+		r.rebuild(ctx, current)
+		return
+	}
+	if r.findBatch(ctx, current); r.Lost && r.Err == nil && r.Finding != Original && !r.Transactional {
+		var log Log
+		if log, r.Err = current(); log.Root.CleanTo() > 0 {
+			r.rebuild(ctx, current)
+		}
+	}
+}
+
+// findBatch looks for the batch in the log.
 //
 // A retry has its original's timestamps, so the index that serves seeks by time usually leads straight
 // there. But timestamps are the producers', and may all be the same, or else the topic has LogAppendTime. Sequences do rise with offsets,
@@ -56,7 +74,7 @@ type Log struct {
 //
 // At any time, a search may have to read all that others have written between the producer's batches. A producer that has begun
 // its sequences again need not wait for that. Its batch was made after later sequences, and its client has no retries that old.
-func (r *Recall) Search(ctx context.Context, current func() (Log, error)) {
+func (r *Recall) findBatch(ctx context.Context, current func() (Log, error)) {
 	r.searchSince(ctx, current, r.Batch.maxTimestamp)
 	if missed := r.Finding == NoBatch || r.Finding == LaterBatch; missed && r.Err == nil && !r.Lost && r.Batch.maxTimestamp != anyTime {
 		again := *r
@@ -86,12 +104,10 @@ func (r *Recall) searchSince(ctx context.Context, current func() (Log, error), s
 // narrow goes on from where it last failed.
 func (s *search) narrow(ctx context.Context) error {
 	for s.next = max(s.next, s.lo); s.lo < s.hi; {
-		if s.Pace != nil {
-			if err := s.Pace(); err != nil {
-				return err
-			}
+		if err := s.pace(); err != nil {
+			return err
 		}
-		next, err := s.lookFrom(ctx, s.next)
+		next, err := s.log.show(ctx, s.next, &s.hi, s.since, s.look)
 		if err != nil {
 			return err
 		}
@@ -109,33 +125,34 @@ func (s *search) narrow(ctx context.Context) error {
 	return nil
 }
 
-// lookFrom reads the next few chunks or runs that are not older than the batch, and returns the offset after them.
-func (s *search) lookFrom(ctx context.Context, offset int64) (next int64, err error) {
-	if offset < s.log.Root.End() {
-		chunks, next, err := s.log.Index.Since(ctx, s.log.Root, offset, s.since, SearchReadAhead)
+// show reads the next few chunks or runs that are not older than a time, and returns the offset after them.
+// It needs none from end on, which look may lower.
+func (l Log) show(ctx context.Context, offset int64, end *int64, since int64, look func([]byte)) (next int64, err error) {
+	if offset < l.Root.End() {
+		chunks, next, err := l.Index.Since(ctx, l.Root, offset, since, SearchReadAhead)
 		if err != nil {
 			return 0, err
 		}
 		for _, chunk := range chunks {
-			s.look(chunk)
+			look(chunk)
 		}
 		if len(chunks) == SearchReadAhead {
 			return next, nil
 		}
-		offset = s.log.Root.End()
+		offset = l.Root.End()
 	}
 	var runs []format.StoredRun
 	next = math.MaxInt64
-	for _, run := range format.RunsFrom(s.log.Runs, offset) {
-		if len(runs) == SearchReadAhead || run.Base >= s.hi {
+	for _, run := range format.RunsFrom(l.Runs, offset) {
+		if len(runs) == SearchReadAhead || run.Base >= *end {
 			next = run.Base
 			break
 		}
-		if run.MaxTimestamp >= s.since {
+		if run.MaxTimestamp >= since {
 			runs = append(runs, run)
 		}
 	}
-	return next, s.log.Read(ctx, runs, s.look)
+	return next, l.Read(ctx, runs, look)
 }
 
 // look narrows the search by each of the producer's batches that it is shown.
