@@ -19,7 +19,7 @@ type suite struct {
 }
 
 var suites = []suite{
-	{"Unserved", unservedMutants},
+	{"Unserved", unservedMutants}, {"", outdatedMutants},
 	{"Promises", mutants}, {"Atomic", partMutants}, {"Atomic", transactionMutants}, {"LastValue", compactionMutants}, {"", unsimulatedMutants}, {"", lossMutants},
 }
 
@@ -111,12 +111,12 @@ var mutants = []mutant{
 	},
 	{
 		name: "fresh answers: look up without a confirmation", file: "log/lane/lookup.go",
-		text: "confirmed(ctx, host).LookUp(",
+		text: "Confirmed(ctx, host).LookUp(",
 		with: "Finder(host.Sight).LookUp(",
 	},
 	{
 		name: "fresh answers: call an offset out of range without a confirmation", file: "log/lane/lookup.go",
-		text: "confirmed(ctx, host).JudgeRanges(",
+		text: "Confirmed(ctx, host).JudgeRanges(",
 		with: "Finder(host.Sight).JudgeRanges(",
 	},
 	{

@@ -21,3 +21,25 @@ var unservedMutants = []mutant{
 		caughtBy: "TestNoBatchIsJudgedByALogThatLacksWhatAnUnservedSpillHas",
 	},
 }
+
+// The simulator loses no spill, and has no router of reads. See journal/bugs/woken-reads.md for all but the first.
+var outdatedMutants = []mutant{
+	{
+		name: "unserved: let a cleaned log stand in for a lost spill", file: "log/producers/search.go", likeliest: "./internal/log/lane",
+		text:     "log.Root.CleanTo() > 0",
+		with:     "log.Root.CleanTo() < 0",
+		caughtBy: "TestACleanedLogStandsInForALostSpillOnlyIfItHasTheProducersLastBatch",
+	},
+	{
+		name: "outdated: serve an owner's events at any age", file: "serve/reading/outdated.go", likeliest: "./internal/node",
+		text:     "return r.HasMaxAge() &&",
+		with:     "return false &&",
+		caughtBy: "TestAnOwnerServesNoEventThatASuccessorMayHaveDeleted",
+	},
+	{
+		name: "outdated: serve a replica's events at any age", file: "serve/replica/read.go",
+		text:     "!read.HasMaxAge()",
+		with:     "true",
+		caughtBy: "TestAReplicaGivesNoEventsWhileItIsOlderThanTheReadAllows",
+	},
+}

@@ -33,6 +33,11 @@ func (c Cleaning) Overdue() time.Duration {
 	return time.Duration(min(c.MaxLagMillis, maxUncleaned.Milliseconds())) * time.Millisecond
 }
 
+// Safe is an age before which no event is cleaned.
+func (c Cleaning) Safe() time.Duration {
+	return time.Duration(min(c.safeMillis(), maxUncleaned.Milliseconds())) * time.Millisecond
+}
+
 // safeMillis is the age before which none is.
 func (c Cleaning) safeMillis() int64 {
 	return max(c.MinLagMillis, min(liveFor.Milliseconds(), c.MaxLagMillis))

@@ -23,8 +23,8 @@ type Host interface {
 // A Finder gives a partition's state to a client that knows some leader epoch.
 type Finder func(partition format.Partition, leaderEpoch int32) (fold.Sighting, error)
 
-// confirmed finds partitions as they are after a confirmation, which it waits for.
-func confirmed(ctx context.Context, host Host) Finder {
+// Confirmed finds partitions as they are after a confirmation, which it waits for.
+func Confirmed(ctx context.Context, host Host) Finder {
 	if err := host.Await(ctx, (*Owner).Confirm); err != nil {
 		return func(format.Partition, int32) (fold.Sighting, error) { return fold.Sighting{}, err }
 	}
@@ -35,7 +35,7 @@ func confirmed(ctx context.Context, host Host) Finder {
 // A zombie's end is behind the truth, and a reader told so would reset its position.
 func ConfirmOutOfRange(ctx context.Context, host Host, reads []*Read) {
 	if len(reads) > 0 {
-		confirmed(ctx, host).JudgeRanges(reads)
+		Confirmed(ctx, host).JudgeRanges(reads)
 	}
 }
 
@@ -54,7 +54,7 @@ func (find Finder) JudgeRanges(reads []*Read) {
 
 // LookUp answers questions about an owner's partitions, after one confirmation for all.
 func LookUp(ctx context.Context, host Host, stored Stored, lookups []*Lookup) {
-	confirmed(ctx, host).LookUp(ctx, stored, lookups)
+	Confirmed(ctx, host).LookUp(ctx, stored, lookups)
 }
 
 // LookUp answers questions about the partitions that it finds.

@@ -155,6 +155,8 @@ type Read struct {
 	Consumer uint64
 	// Waited is how long ago its reader asked.
 	Waited time.Duration
+	// MaxAge, unless it is zero or Never, is how recently the log must have been current for its events to be served.
+	MaxAge time.Duration
 	// Committed is the isolation level read_committed: the batches stop at [Read.Stable], and come with their Aborts.
 	Committed bool
 
@@ -183,6 +185,16 @@ type Read struct {
 func (r *Read) Reset() {
 	r.Bytes, r.Unstable, r.Aborts, r.Loading, r.Undecided, r.Err, r.root, r.parts = 0, 0, nil, false, false, nil, nil, nil
 }
+
+// Withhold takes back the outcome, batches and all, and leaves an error or none.
+func (r *Read) Withhold(err error) {
+	r.Reset()
+	clear(r.Batches)
+	r.Batches, r.Err = r.Batches[:0], err
+}
+
+// HasMaxAge reports whether a log can be too old for the read.
+func (r *Read) HasMaxAge() bool { return r.MaxAge != 0 && r.MaxAge != Never }
 
 // SetRange tells the read of its partition's offsets.
 func (r *Read) SetRange(p *format.PartitionState) {

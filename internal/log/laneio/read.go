@@ -70,6 +70,12 @@ func (l *Lane) ConfirmedSince(t time.Time) bool {
 	return t.IsZero() || at > 0 && l.began.Add(at).After(t)
 }
 
+// OwnedSince is ConfirmedSince, or else that the store has shown no successor since that moment, as each commit does.
+// The lane may then have events that its owner has yet to hear of, but no other node has deleted any.
+func (l *Lane) OwnedSince(t time.Time) bool {
+	return l.ConfirmedSince(t) || time.Duration(l.tenure.shownAt.Load()) > t.Sub(l.began)
+}
+
 // Lookup is [lane.LookUp].
 func (l *Lane) Lookup(ctx context.Context, lookups []*lane.Lookup) {
 	lane.LookUp(ctx, (*host)(l), stored{&l.config}, lookups)

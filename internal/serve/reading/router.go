@@ -8,12 +8,13 @@
 //
 // Each of those gives recent events from memory. For older ones it names the packs, and package archive reads them.
 // An offset that seems out of range, and any answer about the latest, waits for the same source to be confirmed.
-// So does an owner's first "nothing more" after a pause, in which it may have been replaced.
+// So does an owner's first answer of any kind after a pause, in which it may have been replaced: see outdated.go.
 package reading
 
 import (
 	"context"
 	"sync"
+	"time"
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster/routing"
@@ -88,13 +89,16 @@ const noLane = -1
 
 func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int) {
 	total, doubted, wokeAt := 0, map[source][]*lane.Read{}, rt.Pauses.WokeAt()
+	now := time.Now()
+	rt.limitAges(reads, now, wokeAt)
 	for view, owned := rt.View(), rt.Owned(); len(reads) > 0; {
 		id, count := servedFrom(view, owned, &reads[0]), 1
 		for count < len(reads) && servedFrom(view, owned, &reads[count]) == id {
 			count++
 		}
 		l := owned[id]
-		if l != nil && !rt.Replicas.Ahead(id) {
+		byOwner := l != nil && !rt.Replicas.Ahead(id)
+		if byOwner {
 			total += l.ReadUnconfirmed(reads[:count], maxBytes-total, total == 0)
 		} else if id != noLane {
 			total += rt.Replicas.Read(id, reads[:count], maxBytes-total, total == 0)
@@ -109,7 +113,7 @@ func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int)
 					total += r.Bytes
 				}
 			}
-			if r.Err == lane.ErrOutOfRange || from.owned != nil && nothingMore(r) && !from.owned.ConfirmedSince(wokeAt) {
+			if r.Err == lane.ErrOutOfRange || from.owned != nil && (byOwner || nothingMore(r)) && needsConfirming(l, r, now, wokeAt) {
 				doubted[from] = append(doubted[from], r)
 			}
 		}
@@ -118,7 +122,7 @@ func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int)
 	sideBySide(ctx, rt.Stacks, doubted, func(from source, reads []*lane.Read) {
 		switch {
 		case from.owned != nil:
-			lane.ConfirmOutOfRange(ctx, rt.Replicas.Backed(from.owned), reads)
+			rt.confirmOwned(ctx, from.owned, reads)
 		case from.traced:
 			rt.Replicas.Traced(ctx, from.lane).JudgeRanges(reads)
 		default:
@@ -213,9 +217,9 @@ func sideBySide[K comparable, R any](ctx context.Context, stacks archive.Memory,
 	all.Wait()
 }
 
-// Finder finds a lane's partitions without waiting. It may be late.
+// Finder finds a lane's partitions without waiting. It may be late, but is not from before a pause.
 func (rt *Router) Finder(id format.LaneID) lane.Finder {
-	if l := rt.Owned()[id]; l != nil {
+	if l := rt.Owned()[id]; l != nil && l.OwnedSince(rt.Pauses.WokeAt()) {
 		return l.Sight
 	}
 	return func(p format.Partition, leaderEpoch int32) (fold.Sighting, error) {

@@ -6,7 +6,7 @@
 //
 // A replica has only what is committed, so it can be late but not wrong. It tells a reader that there is nothing more
 // only if it was current 600 ms before the reader asked. An answer about the latest waits until either source has
-// confirmed the log, at some moment after the question.
+// confirmed the log, at some moment after the question. Events may have been deleted since it was current, so a read can limit its age for those too.
 //
 // # Where to start
 //

@@ -111,6 +111,7 @@ func (r *Replica) hear(now time.Duration, m *feed.Message, storeLatency time.Dur
 	case feed.Confirmed:
 		r.confirmed = max(r.confirmed, m.Number)
 	case feed.Lost:
+		r.recentAt = max(r.recentAt, r.asOf)
 		r.provedAt, r.asOf, r.feed.asOf, r.feed.echoed = timing.LongAgo, timing.LongAgo, timing.LongAgo, timing.LongAgo
 	}
 }

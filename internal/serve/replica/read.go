@@ -31,10 +31,10 @@ func (s *Set) Read(id format.LaneID, reads []lane.Read, maxBytes int, atLeastOne
 		r = s.use(id)
 	}
 	var stands standing
-	var age, proved time.Duration
+	var age, proved, outdated time.Duration
 	if r != nil {
 		stands, age = r.stand(now, s.shell.View())
-		proved = r.provedAge(now)
+		proved, outdated = r.provedAge(now), r.outdatedBy(now)
 	}
 	if !stands.serves && !owned {
 		for i := range reads {
@@ -54,6 +54,7 @@ func (s *Set) Read(id format.LaneID, reads []lane.Read, maxBytes int, atLeastOne
 		}
 		settle(read, proved, age, stands.stuck)
 		live = live || !read.Cold()
+		bytes -= withholdOutdated(read, outdated, stands.stuck)
 	}
 	if live && !r.hasReaders(now) {
 		defer r.driver.Ask() // for bodies
@@ -67,7 +68,19 @@ func (s *Set) Read(id format.LaneID, reads []lane.Read, maxBytes int, atLeastOne
 	return bytes
 }
 
-// settle holds what a log has given to how old it is. Events can be served at any age. That there are no more is
+// withholdOutdated takes back the events of a log that is older than the read allows, and returns their size. The read is then Loading.
+func withholdOutdated(read *lane.Read, age time.Duration, stuck bool) (bytes int) {
+	if age <= max(MaxAge, read.MaxAge) || !read.HasMaxAge() || read.Err != nil || read.Offset >= read.Limit() {
+		return 0
+	}
+	bytes = read.Bytes
+	if read.Withhold(lane.ErrNotOwner); !stuck {
+		read.Start, read.End, read.Loading, read.Err = -1, -1, true, nil
+	}
+	return bytes
+}
+
+// settle holds what a log has given to how old it is. Events are left to [withholdOutdated]. That there are no more is
 // said only of a moment within MaxAge of when the reader asked. Until then the read is Loading, and its End is -1.
 // However long a reader has waited, the forgiving age, which is that of [Replica.asOf], may be only a little older.
 func settle(read *lane.Read, age, forgivingAge time.Duration, stuck bool) {
@@ -105,12 +118,13 @@ func (s *Set) ReadUnowned(read *lane.Read, first format.LaneID, maxBytes int, at
 // ReadTraced serves a partition that has been on some lane. It is as old as the oldest replica on the way.
 func (s *Set) ReadTraced(read *lane.Read, from format.LaneID, maxBytes int, atLeastOne bool) {
 	now, view := s.shell.Now(), s.shell.View()
-	var oldest, oldestProved time.Duration
+	var oldest, oldestProved, outdated time.Duration
 	var stuck bool
 	p, found := fold.Trace(from, read.Offset, func(id format.LaneID) (fold.Trail, bool) {
 		r := s.use(id)
 		stands, age := r.stand(now, view)
 		oldest, oldestProved, stuck = max(oldest, age), max(oldestProved, r.provedAge(now)), stuck || stands.stuck && !stands.current
+		outdated = max(outdated, r.outdatedBy(now))
 		r.want()
 		r.consider()
 		return r.log.Trail(read.Partition)
@@ -125,6 +139,7 @@ func (s *Set) ReadTraced(read *lane.Read, from format.LaneID, maxBytes int, atLe
 		}
 	}
 	settle(read, oldestProved, oldest, stuck)
+	withholdOutdated(read, outdated, stuck)
 }
 
 // Overtake settles the reads that were out of range only for being just ahead of the log, as one is that has come from another

@@ -44,6 +44,8 @@ type Replica struct {
 	// provedAt is when it last had all that any node can have served. It is raised only once the log has that.
 	// asOf leaves out the owner's puts that a look could not have found yet. Readers are answered by the first, and looks go by the second.
 	provedAt, asOf time.Duration
+	// recentAt is what asOf was when the owner last said that it had lost the lane. That hides new events, and deletes no old ones.
+	recentAt time.Duration
 	// A question that was given a ticket may be answered once that, or a later one, is confirmed.
 	ticket, confirmed int64
 	feed              feeding
@@ -79,7 +81,7 @@ func newReplica(s *Set, id format.LaneID) *Replica {
 
 // forget is for a log that is empty. The lock is held.
 func (r *Replica) forget() {
-	r.provedAt, r.asOf, r.confirmed = timing.LongAgo, timing.LongAgo, 0
+	r.provedAt, r.asOf, r.recentAt, r.confirmed = timing.LongAgo, timing.LongAgo, timing.LongAgo, 0
 	r.feed = feeding{since: timing.LongAgo, epoch: format.NoEpoch, echoed: timing.LongAgo, heard: timing.LongAgo, asOf: timing.LongAgo, unanswered: lane.Never}
 }
 
@@ -98,6 +100,13 @@ func (r *Replica) provedAge(now time.Duration) time.Duration {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return now - r.provedAt
+}
+
+// outdatedBy is for how long events may have been deleted that the log still has. It must be taken before the log is read.
+func (r *Replica) outdatedBy(now time.Duration) time.Duration {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return now - max(r.asOf, r.recentAt)
 }
 
 // A standing is what a replica can do for readers at some moment.

@@ -363,3 +363,32 @@ func BenchmarkColdReplica(b *testing.B) {
 		})
 	}
 }
+
+func TestAReplicaGivesNoEventsWhileItIsOlderThanTheReadAllows(t *testing.T) {
+	s := newScene(t)
+	s.view.Self.Seat = format.Seat{Taken: true, Serving: true}
+	s.read(0, 0)
+	s.ping()
+	s.appendEvent()
+	s.deliver()
+	want := func(maxAge time.Duration, served bool) {
+		t.Helper()
+		read := lane.Read{Partition: events, MaxBytes: 1 << 20, MaxAge: maxAge}
+		reads := []lane.Read{read, read}
+		bytes := s.Read(0, reads[:1], 1<<20, true)
+		s.ReadTraced(&reads[1], 0, 1<<20, true)
+		for _, r := range reads {
+			if r.Err != nil || r.Bytes != bytes || (len(r.Batches) > 0) != served || r.Loading == served || (r.End >= 0) != served {
+				t.Errorf("at %v a read gets %+v", s.now, r)
+			}
+		}
+	}
+	s.now = 5 * time.Second
+	want(lane.Never, true)
+	want(time.Minute, true)
+	want(time.Second, false)
+	s.ping()
+	want(time.Nanosecond, true)
+	s.must(s.take(feed.Message{Kind: feed.Lost}))
+	want(time.Second, true)
+}
