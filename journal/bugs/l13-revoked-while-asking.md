@@ -70,3 +70,26 @@ Only a fetch shows that it has its answer, and a consumer that has paused the pa
 If it waits for the fetch, the second holds up its group for good. If it stops waiting at any time, the first can be slower than that.
 
 **No fix is left to try.** All that were proposed have been made. Other limits than 0.5 s, 3 s and 30 s would only trade a narrower gap for slower rebalances.
+
+## On Apache Kafka
+
+A bug that repeats data may stay open only if the same client does it on Kafka too. It does, under all three protocols.
+
+The run had one broker of Apache Kafka 4.4.0, and librdkafka 2.16.0 through confluent-kafka, with stock heartbeats and `auto.offset.reset=earliest`. The broker advertised a proxy
+that could hold one client's ListOffsets, as in `TestLibrdkafkaFetchesNoPartitionThatItHasGivenUp`. Each partition had seven events. Each trial went like this:
+
+1. Member A joins a new group, and asks where its partitions start. The proxy holds that question.
+2. Member B joins. Once each has half of the partitions, the proxy lets the question go. Both read for 4 s.
+3. B closes. Its commits are all at 7.
+4. A polls for up to 10 s, until it is given an event of a partition that B had. Then it closes.
+
+In the controls nothing was held, and B joined 2 s after the question.
+
+| | eager | cooperative | KIP-848 | controls |
+|---|--:|--:|--:|--:|
+| 64 partitions, `debug=topic`: after step 2, A's log has all 32 that it gave up in fetch state `active` | 5 of 5 | 5 of 5 | 5 of 5 | 0 of 3 |
+| the same runs: a commit went back | 0 of 5 | 0 of 5 | 0 of 5 | 0 of 3 |
+| 256 partitions, no log, all clients on one core: A was given offset 0 again, and **the commit went from 7 to 1** | 4 of 5 | 3 of 5 | 1 of 5 | 0 of 3 |
+
+The first set-up showed the stray fetcher but not its harm. That needs the application's thread to run between two steps of the client's own, which a shared core makes likely.
+Kafka revokes without any wait, so the only difference is that its answers are seldom slow.
