@@ -5,7 +5,7 @@ This is the shard's half: packages `transaction`, `part` and `courier`, and a gr
 
 The problem is the number of writes that a commit waits for, one after another. Kafka's coordinator writes when partitions are added, again to prepare, and
 then markers and a last record before the next transaction may begin. At 130 ms a write that is over half a second. Here it is two: the appends, beside
-which their owners enlist the parts, and one record.
+which their owners enlist the parts, and one record. (It has since become three: [the answer now waits for the markers](bugs/early-end-txn.md).)
 
 ## Choices
 

@@ -10,10 +10,10 @@ The model is [spec/transactions.pml](../spec/transactions.pml). `make spec` and 
 4. An abort that the producer did not ask for raises the epoch. A timeout first looks for a part that landed.
 5. A new owner enlists inherited parts again, and adds nothing to them until it is answered.
 6. An outcome names its part, and is kept until the marker is committed.
+7. EndTxn and InitProducerId are answered once every marker is committed. This was at first a weaker rule, for TV1 only, and that was [a bug](bugs/early-end-txn.md).
 
-Under TV1, where consecutive transactions look alike, there are three more.
+Under TV1, where consecutive transactions look alike, there are two more.
 
-7. EndTxn is answered once each part's owner has heard the outcome. Only the owner that last enlisted it, or a later one, counts.
 8. EndTxn and TxnOffsetCommit must come on the connection that carried the id's last one, or on one accepted since.
 9. After an abort, nothing is enlisted from a place until it has been swept: old connections are shut out, and no part is open.
 

@@ -16,7 +16,7 @@ type enlistment struct {
 	name   part.Name
 	epoch  Epoch
 	serial int64
-	// term is that of the newest owner that has enlisted it.
+	// term is that of the newest owner that has enlisted it. An earlier build that takes the shard over needs it, to tell that owner's word from a zombie's.
 	term part.Term
 	// since is the store's time at which it was first enlisted, in Unix milliseconds, or zero.
 	since   int64
