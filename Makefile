@@ -79,7 +79,7 @@ $(KAFKA_LIBS): test/benchmark/kafka/pom.xml
 
 .PHONY: scale
 scale: build ## Measure growing, shrinking, many producers, connections and nodes, or only SCENARIO (docs/scenarios.md)
-	@go run ./test/scale --old-binary $(OLD_DRIFTLOG) $(SCENARIO)
+	@go run ./test/scale --old-binary $(FIRST_DRIFTLOG) $(SCENARIO)
 
 .PHONY: soak
 soak: build ## See that memory, goroutines, descriptors and the bucket level off in an hour of churn
@@ -142,23 +142,23 @@ test-deploy: $(HELM) ## Check deploy/ as far as can be without a container engin
 fixture: ## Write test/e2e/testdata/format-N.zip anew; only for a format that was never released
 	go test -tags fixture -count 1 -run WriteFixture ./test/e2e
 
-# The oldest release that this build runs beside: 0.1.
-OLD_COMMIT := e8c7b86ea78796fe534c4d537766fc15de413a96
-OLD_DRIFTLOG := $(CURDIR)/.cache/driftlog-$(OLD_COMMIT)/driftlog
+# Release 0.1, which wrote format 1, and the oldest build that this one runs beside.
+FIRST_DRIFTLOG := $(CURDIR)/.cache/driftlog-e8c7b86ea78796fe534c4d537766fc15de413a96/driftlog
+OLD_DRIFTLOG := $(CURDIR)/.cache/driftlog-7108f58a962957fefc748871d53ceab82d951abc/driftlog
 
-$(OLD_DRIFTLOG):
-	@git cat-file -e '$(OLD_COMMIT)^{commit}' 2>/dev/null || \
-		{ echo "commit $(OLD_COMMIT) is not in this clone, and the old build is made from it: try git fetch --unshallow"; exit 1; }
+$(FIRST_DRIFTLOG) $(OLD_DRIFTLOG): $(CURDIR)/.cache/driftlog-%/driftlog:
+	@git cat-file -e '$*^{commit}' 2>/dev/null || \
+		{ echo "commit $* is not in this clone, and the old build is made from it: try git fetch --unshallow"; exit 1; }
 	rm -rf $(@D) && mkdir -p $(@D)/source
-	git archive $(OLD_COMMIT) | tar -x -C $(@D)/source
+	git archive $* | tar -x -C $(@D)/source
 	go build -C $(@D)/source -buildvcs=false -o $@ ./cmd/driftlog
 	rm -rf $(@D)/source
 
-scale: $(OLD_DRIFTLOG)
+scale: $(FIRST_DRIFTLOG)
 
 .PHONY: test-upgrade
-test-upgrade: $(OLD_DRIFTLOG) ## Upgrade, roll back and raise a cluster of release 0.1 under load (needs git history)
-	OLD_DRIFTLOG=$(OLD_DRIFTLOG) go test -tags upgrade -count 1 -v -run TestUpgrade ./test/e2e
+test-upgrade: $(FIRST_DRIFTLOG) $(OLD_DRIFTLOG) ## Upgrade and roll back a cluster under load, and raise buckets of format 1 (needs git history)
+	FIRST_DRIFTLOG=$(FIRST_DRIFTLOG) OLD_DRIFTLOG=$(OLD_DRIFTLOG) go test -tags upgrade -count 1 -v -run TestUpgrade ./test/e2e
 
 .PHONY: test-zombies
 test-zombies: ## Pause an owner at every step of packing, cleaning, retention and collection

@@ -1,5 +1,7 @@
 # Upgrades
 
+Nodes no longer run at write version 1: see [leaving-format-1.md](leaving-format-1.md). The mechanism below is still how a new format is added.
+
 ## The problem
 
 Release 0.1 had one format and one peer protocol. The first fixes after it added ten things that it cannot read or would act on wrongly, and

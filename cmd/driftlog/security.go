@@ -99,6 +99,9 @@ func (f *clusterSecurityFlags) edit(ctx context.Context, change func(*format.Sec
 	if err == nil {
 		err = catalog.Refresh(ctx)
 	}
+	if err == nil {
+		err = catalog.Snapshot().WriteVersion().Served() // format 1 has no record of it, whatever its nodes ask of clients
+	}
 	if err == nil && change != nil {
 		err = catalog.ChangeSecurity(ctx, change)
 	}

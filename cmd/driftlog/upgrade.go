@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/cluster/roster"
 	"driftlog/internal/format"
 	"driftlog/internal/log/fold"
+	"driftlog/internal/node"
 	"driftlog/internal/tools/cli"
 )
 
@@ -20,12 +21,26 @@ type upgrade struct {
 	WriteVersion format.Version `json:"write_version"`
 	Newest       format.Version `json:"newest_version"`
 	Raised       bool           `json:"raised"`
-	// RecordsSecurity says that the raise makes the nodes' security flags the cluster's.
+	// RecordsSecurity says that the raise makes the security flags the cluster's.
 	RecordsSecurity bool        `json:"records_security"`
 	Nodes           []nodeBuild `json:"nodes"`
 	UntilRaised     []string    `json:"until_raised"`
 	Refusal         string      `json:"refusal,omitempty"`
+
+	flagsUnused bool
 }
+
+type upgradeFlags struct {
+	bucket             bucketFlags
+	security           node.Security
+	noSecurity, dryRun bool
+}
+
+var (
+	errSecurityUnknown = errors.New("format 1 does not record whether clients must log in: " +
+		"pass the nodes' security flags (--sasl or --tls-client-ca, with any --super-users, --tls-cert and --tls-key), or --no-security if anyone may connect")
+	errRaisedOpen = errors.New(`the bucket is past format 1, and its cluster does not require authentication: secure it with "driftlog security set"`)
+)
 
 type nodeBuild struct {
 	Broker  int32          `json:"broker"`
@@ -41,19 +56,26 @@ func upgradeCommand() *cobra.Command {
 
 Until then, upgraded nodes write only what the old build reads, and you can put that back. Afterwards
 you cannot: the write version never falls, and an old build does not start. The command refuses while
-a live node is too old. From version 1 it also needs a running node, whose security flags become the
-cluster's. It works on the bucket itself, and needs no login.`,
-		Example: "  driftlog upgrade --store s3://my-bucket/driftlog --dry-run\n  driftlog upgrade --store s3://my-bucket/driftlog",
-		Args:    cobra.NoArgs,
+a live node is too old. It works on the bucket itself, and needs no login.
+
+This build's nodes do not run on a bucket of format 1, such as release 0.1 made. Stop all its nodes first.
+That format does not record how clients log in, so give this command the nodes' security flags, which
+become the cluster's, or else --no-security. If it is interrupted, run it again.`,
+		Example: `  driftlog upgrade --store s3://my-bucket/driftlog --dry-run
+  driftlog upgrade --store s3://my-bucket/driftlog --sasl scram-sha-512 --super-users admin
+  driftlog upgrade --store s3://my-bucket/driftlog --no-security`,
+		Args: cobra.NoArgs,
 	}
-	var bucket bucketFlags
-	bucket.add(cmd.Flags(), storeUsage)
-	dryRun := cmd.Flags().Bool("dry-run", false, "show the versions and whether the raise would be refused, and change nothing")
+	var f upgradeFlags
+	f.bucket.add(cmd.Flags(), storeUsage)
+	addSecurityFlags(cmd.Flags(), &f.security)
+	cmd.Flags().BoolVar(&f.noSecurity, "no-security", false, "raise a bucket of format 1 whose nodes do not authenticate clients")
+	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "show the versions and whether the raise would be refused, and change nothing")
 	out := cli.AddPrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), clientPatience)
 		defer cancel()
-		u, err := raise(ctx, bucket, *dryRun)
+		u, err := f.raise(ctx)
 		if err == nil {
 			err = out.Print(u, u.print)
 		}
@@ -65,8 +87,15 @@ cluster's. It works on the bucket itself, and needs no login.`,
 	return cmd
 }
 
-func raise(ctx context.Context, bucket bucketFlags, dryRun bool) (u upgrade, err error) {
-	client, err := bucket.openClient(ctx, false)
+func (f upgradeFlags) raise(ctx context.Context) (u upgrade, err error) {
+	security, err := f.security.ForCluster()
+	if err != nil {
+		return u, err
+	}
+	if f.noSecurity && security.Authenticates() {
+		return u, errors.New("--no-security does not go with --sasl or --tls-client-ca")
+	}
+	client, err := f.bucket.openClient(ctx, false)
 	if err != nil {
 		return u, err
 	}
@@ -75,10 +104,10 @@ func raise(ctx context.Context, bucket bucketFlags, dryRun bool) (u upgrade, err
 		return u, err
 	}
 	if catalog.Snapshot().Slots() == 0 {
-		return u, fmt.Errorf("there is no cluster in %s; a new one begins at the newest version", bucket.url)
+		return u, fmt.Errorf("there is no cluster in %s; a new one begins at the newest version", f.bucket.url)
 	}
 	var census roster.Census
-	if dryRun {
+	if f.dryRun {
 		census, err = roster.PreviewCensus(ctx, client, time.Now)
 	} else {
 		census, err = roster.TakeCensus(ctx, client)
@@ -90,24 +119,33 @@ func raise(ctx context.Context, bucket bucketFlags, dryRun bool) (u upgrade, err
 	for _, h := range census {
 		u.Nodes = append(u.Nodes, nodeBuild{h.Statement.Broker, h.Statement.Address(), h.Build.Newest})
 	}
-	security, refusal := census.Allows(u.WriteVersion, u.Newest)
-	if len(census) == 0 && !u.WriteVersion.Has(format.SecurityRecord) {
-		refusal = errors.New("no node is running, and the raise takes the cluster's security from the nodes' flags: start one first")
+	refusal := census.Allows(u.WriteVersion, u.Newest)
+	if !u.WriteVersion.Has(format.SecurityRecord) {
+		if u.RecordsSecurity = security.Authenticates(); !u.RecordsSecurity && !f.noSecurity {
+			refusal = errors.Join(refusal, errSecurityUnknown)
+		}
 	}
-	switch u.RecordsSecurity = security.Authenticates(); {
-	case refusal != nil:
-		u.Refusal = refusal.Error()
-	case !dryRun && u.WriteVersion < u.Newest:
+	if refusal == nil && !f.dryRun && u.WriteVersion < u.Newest {
 		if !u.WriteVersion.Has(format.PartSeries) {
 			if err := fold.GuardParts(ctx, client, catalog.Snapshot().Lanes()); err != nil {
 				return u, err
 			}
 		}
-		err = catalog.Raise(ctx, u.Newest, security)
+		if err := catalog.Raise(ctx, u.Newest, security); err != nil {
+			return u, err
+		}
 		u.WriteVersion, u.Raised = u.Newest, true
 	}
+	// Another run may have raised the version with other flags, long ago or just now.
+	if u.WriteVersion.Has(format.SecurityRecord) && security.Authenticates() && !catalog.Snapshot().Policy().Security().Authenticates() {
+		u.Raised, u.RecordsSecurity, refusal = false, false, errors.Join(refusal, errRaisedOpen)
+	}
+	if refusal != nil {
+		u.Refusal = refusal.Error()
+	}
 	u.UntilRaised = append([]string{}, u.WriteVersion.Drawbacks()...)
-	return u, err
+	u.flagsUnused = !u.Raised && u.WriteVersion.Has(format.SecurityRecord) && (f.noSecurity || security.Authenticates())
+	return u, nil
 }
 
 func (u upgrade) print(w io.Writer) {
@@ -125,7 +163,10 @@ func (u upgrade) print(w io.Writer) {
 		fmt.Fprintln(w, "  -", drawback)
 	}
 	if u.RecordsSecurity {
-		fmt.Fprintln(w, `The raise makes the nodes' security flags the cluster's: see "driftlog security --help".`)
+		fmt.Fprintln(w, `The raise makes the security flags the cluster's: see "driftlog security --help".`)
+	}
+	if u.flagsUnused {
+		fmt.Fprintln(w, `The cluster's security is unchanged, since these flags apply only to format 1: see "driftlog security show".`)
 	}
 	cli.WriteTable(w, "\nNODE\tADDRESS\tREADS UP TO", u.Nodes, func(n nodeBuild) []any { return []any{n.Broker, n.Address, n.Newest} })
 }

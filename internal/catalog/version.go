@@ -23,7 +23,7 @@ func (s *Snapshot) Admits(offered format.Security) error {
 }
 
 // Raise raises the write version, unless it is that high already. The caller has seen to it that every
-// live node reads the new one. Offered is the security of those nodes, which becomes the cluster's in
+// live node reads the new one. The security that is offered becomes the cluster's in
 // the same slot if the old version had no place for it.
 func (c *Catalog) Raise(ctx context.Context, to format.Version, offered format.Security) error {
 	err := c.Change(ctx, Raising(to, offered))

@@ -39,47 +39,37 @@ const (
 	MissedCheckpoints
 	Crews
 	ClusterSettings
-	RewrittenBatches
 	Compaction
 	Digests
 	SplitReleases
 	Transactions
-	RequiredIdempotence
-	StoredJoins
-	StoredClaims
 	SharedRoom
 	MarkedKeys
 )
 
 // features says since when each may be used, and what an operator has to live with until then.
-// To add one, give it a line here, and ask [Version.Has] before writing it.
+// To add one, give it a line here, and ask [Version.Has] before writing it. Nodes need not ask about those of OldestServed.
 var features = [...]struct {
 	since   Version
 	without string
 }{
-	WriteVersions:   {2, ""},
-	ProducerSpills:  {2, "idle producers stay in memory, however many there are"},
-	PartSeries:      {2, "each checkpoint writes all of its lane's producers again"},
-	RootFragments:   {2, ""},
-	SecurityRecord:  {2, "a node that is started without security flags serves everyone"},
-	NamedDeletions:  {2, ""},
-	StoredDeadlines: {2, "a dead member's session starts afresh whenever its group's coordinator changes"},
-	HealthSigns:     {2, "a node keeps its lanes when only its own writes fail, or only its own clients cannot reach it"},
-
-	MissedCheckpoints: {2, "while checkpoints cannot be written, reads after a failure take ever longer"},
-	Crews:             {2, "each node has a lane of its own, whatever the load, and serves only that lane's partitions and groups; a consumer may be sent to a coordinator that has just frozen; KafkaJS's consumers get events later"},
-	ClusterSettings:   {2, "topics are not created on first use"},
-	RewrittenBatches:  {2, "a topic cannot have LogAppendTime, or a compression.type of its own"},
-	Compaction:        {2, "a topic cannot be compacted, and a pack that is mostly dead stays for as long as a partition that has moved has events in it"},
-	Digests:           {2, "each retry waits for its original to be read and compared, and may be stored again if that has been deleted"},
-	SplitReleases:     {2, ""},
-	Transactions:      {2, "there are no transactions"},
-
-	RequiredIdempotence: {2, "a topic cannot refuse producers without idempotence"},
-	StoredJoins:         {2, "a classic group's rebalance may not end while its coordinators freeze one after another"},
-	StoredClaims:        {2, "under KIP-848, a partition may have two readers for a heartbeat after a change of coordinator"},
-	SharedRoom:          {2, "each node fills its own room for groups, so one that takes over from several full nodes can pass --memory"},
-	MarkedKeys:          {2, ""},
+	WriteVersions:     {since: 2},
+	ProducerSpills:    {since: 2},
+	PartSeries:        {since: 2},
+	RootFragments:     {since: 2},
+	SecurityRecord:    {since: 2},
+	NamedDeletions:    {since: 2},
+	StoredDeadlines:   {since: 2},
+	HealthSigns:       {since: 2},
+	MissedCheckpoints: {since: 2},
+	Crews:             {since: 2},
+	ClusterSettings:   {since: 2},
+	Compaction:        {since: 2},
+	Digests:           {since: 2},
+	SplitReleases:     {since: 2},
+	Transactions:      {since: 2},
+	SharedRoom:        {since: 2},
+	MarkedKeys:        {since: 2},
 }
 
 // Since is the first version that has the feature.
@@ -98,22 +88,19 @@ func (v Version) Drawbacks() (drawbacks []string) {
 }
 
 // ErrNotRaised refuses what the cluster's write version does not have.
-var ErrNotRaised = errors.New(`the cluster's write version is too low: see "driftlog upgrade --help"`)
+var ErrNotRaised = errors.New("the cluster's write version is too low")
 
 // Served returns an ErrNotRaised, which says what to do, unless this build's nodes run at the write version.
 func (v Version) Served() error {
 	if v >= OldestServed {
 		return nil
 	}
-	return fmt.Errorf(`the bucket is in format %d: stop all its nodes, and run "driftlog upgrade" with their security flags or --no-security: %w`, v, ErrNotRaised)
+	return fmt.Errorf(`%w: the bucket is in format %d, so stop all its nodes and run "driftlog upgrade" with their security flags or --no-security`, ErrNotRaised, v)
 }
-
-// Require returns an ErrNotRaised unless the version has the feature.
-func (v Version) Require(f Feature) error { return v.require(f.Since()) }
 
 func (v Version) require(needed Version) error {
 	if v = max(v, Oldest); v < needed {
-		return fmt.Errorf("%w (it is %d, and this needs %d)", ErrNotRaised, v, needed)
+		return fmt.Errorf(`%w (it is %d, and this needs %d): see "driftlog upgrade --help"`, ErrNotRaised, v, needed)
 	}
 	return nil
 }

@@ -33,6 +33,9 @@ func (s Security) offered() format.Security {
 	}
 }
 
+// ForCluster checks the flags, and returns what a cluster would record of them.
+func (s Security) ForCluster() (format.Security, error) { return s.offered(), s.validate() }
+
 func (s Security) authenticates() bool { return s.offered().Authenticates() }
 
 func (s Security) validate() error {

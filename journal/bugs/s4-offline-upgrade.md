@@ -6,6 +6,6 @@
 
 **The fix.** The raise from version 1 is refused while no node runs. The bucket cannot say instead: a cluster of certificates may have no user and no ACL.
 
-**The test.** `TestTheFirstRaiseIsRefusedWhileNoNodeRuns`.
+**The test.** "the first raise is refused while no node runs" (a test since deleted).
 
 **The cost.** That one raise needs a running node, in an open cluster too.

@@ -31,9 +31,6 @@ const (
 )
 
 func (s *session) startMapped(p *phases) {
-	if s.mayLackCrews {
-		return // and an earlier release does not keep these promises
-	}
 	for _, produce := range slices.Concat(slices.Repeat([]func(*phases){s.pipeline}, pipeliners), slices.Repeat([]func(*phases){s.quitAndGoOn}, quitters)) {
 		p.writers.Go(func() {
 			for sleep(p.writing, retryPause) {

@@ -26,7 +26,7 @@ type Cluster struct {
 	OlderBinary string
 	Nodes       int
 	MemoryBytes int64
-	// LaneLoadBytes is the nodes' --lane-load. An OlderBinary has no such flag, and no crews.
+	// LaneLoadBytes is the nodes' --lane-load.
 	LaneLoadBytes int64
 	NodeFlags     []string
 	// Zones, if set, is how many the nodes are dealt into. Every reader is in the first.
@@ -41,7 +41,8 @@ type Cluster struct {
 // lacks is what a run on this cluster must do without.
 func (c Cluster) lacks() []history.Means {
 	if c.OlderBinary != "" {
-		return []history.Means{history.Crews, history.SmallLanes, history.OneRelease}
+		c.OlderBinary = ""
+		return append(c.lacks(), history.OneRelease)
 	} else if c.LaneLoadBytes == 0 {
 		return []history.Means{history.Crews, history.SmallLanes}
 	} else if c.LaneLoadBytes > LaneLoad {
@@ -85,14 +86,12 @@ type member struct {
 func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *rig, err error) {
 	r = &rig{session: s, config: config, spoiled: storeFaults{inForce: map[string][]*localstore.Faults{}}}
 	r.life, r.fail = context.WithCancelCause(context.WithoutCancel(ctx))
-	s.targets, s.mayLackCrews = r.listTargets, config.OlderBinary != ""
+	s.targets = r.listTargets
 	if config.Zones > 0 {
 		s.rack = zoneName(0)
 	}
 	flags := append([]string{"--memory", strconv.FormatInt(config.MemoryBytes, 10)}, config.NodeFlags...)
-	if config.OlderBinary == "" {
-		flags = append([]string{"--lane-load", strconv.FormatInt(config.LaneLoadBytes, 10), "--first-lanes", "1", "--retire-after", retireAfter.String()}, flags...)
-	}
+	flags = append([]string{"--lane-load", strconv.FormatInt(config.LaneLoadBytes, 10), "--first-lanes", "1", "--retire-after", retireAfter.String()}, flags...)
 	if config.Secure {
 		var more []string
 		if s.security, more, err = newSecurity(dir); err != nil {

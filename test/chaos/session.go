@@ -59,8 +59,6 @@ type session struct {
 	// featureLog takes the logs of the features' transactional franz-go clients.
 	featureLog io.Writer
 	security   *security
-	// mayLackCrews says that the cluster writes an earlier release's version.
-	mayLackCrews bool
 
 	ids       atomic.Int64 // of faults, connections and requests
 	producers atomic.Uint32

@@ -101,9 +101,6 @@ func (s *session) startStrays(p *phases) {
 			}
 		})
 	}
-	if s.mayLackCrews {
-		return // and there a batch that was sent to the wrong node leaves a true gap
-	}
 	for range wanderers {
 		p.writers.Go(func() {
 			for sleep(p.writing, retryPause) {

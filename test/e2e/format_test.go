@@ -64,6 +64,13 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 			if users, err := exec.CommandContext(ctx, binary, "user", "list", "--store", storeURL).Output(); !strings.Contains(string(users), fixtureUser) {
 				t.Errorf("the users are %q, %v", users, err)
 			}
+			said, err := exec.CommandContext(ctx, binary, "upgrade", "--no-security", "--json", "--store", storeURL).CombinedOutput()
+			if want := fmt.Sprintf(`"raised":%t`, version < int(format.Newest)); err != nil || !strings.Contains(string(said), want) {
+				t.Errorf("upgrade says %s, %v", said, err)
+			}
+			if _, err := os.Stat(filepath.Join(strings.TrimPrefix(storeURL, "file://"), format.PartsGuardKey(0))); version == int(format.Oldest) && err != nil {
+				t.Errorf("the raise has not guarded the checkpoints' parts: %v", err)
+			}
 			cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: storeURL})
 			payments := &topic{t: t, name: fixtureTopic, partitions: fixturePartitions}
 			for i := range int64(fixturePartitions * fixtureOffsets) {
@@ -77,29 +84,12 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 			}
 			payments.produce(ctx, cluster.Brokers(), fixturePartitions)
 			payments.audit(ctx, cluster.Brokers())
-			said, err := exec.CommandContext(ctx, binary, "upgrade", "--json", "--store", storeURL).CombinedOutput()
-			if want := fmt.Sprintf(`"raised":%t`, version < int(format.Newest)); err != nil || !strings.Contains(string(said), want) {
-				t.Errorf("upgrade says %s, %v", said, err)
-			}
-			if _, err := os.Stat(filepath.Join(strings.TrimPrefix(storeURL, "file://"), format.PartsGuardKey(0))); version == int(format.Oldest) && err != nil {
-				t.Errorf("the raise has not guarded the checkpoints' parts: %v", err)
-			}
 			replaceNodes(ctx, t, cluster, 1)
 			payments.produce(ctx, cluster.Brokers(), fixturePartitions)
 			payments.audit(ctx, cluster.Brokers())
 			cluster.KillNodes()
 			wantSoundBucket(ctx, t, storeURL, fixtureEvents(format.Version(version))+2*fixturePartitions)
 		})
-	}
-}
-
-// Only the nodes' flags say whether a cluster of version 1 is secured.
-func TestTheFirstRaiseIsRefusedWhileNoNodeRuns(t *testing.T) {
-	ctx, dir := begin(t), unpack(t, "testdata/format-1.zip")
-	must(t, os.RemoveAll(filepath.Join(dir, format.HeartbeatsPrefix)))
-	said, err := exec.CommandContext(ctx, binary, "upgrade", "--json", "--store", "file://"+dir).CombinedOutput()
-	if err == nil || !strings.Contains(string(said), `"raised":false`) || !strings.Contains(string(said), "no node is running") {
-		t.Errorf("upgrade says %s, %v", said, err)
 	}
 }
 

@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,9 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"driftlog/internal/console"
 	"driftlog/internal/format"
@@ -24,9 +21,7 @@ import (
 	"driftlog/internal/tools/localstore"
 )
 
-// These tests run two builds together: this one, and the release that "make test-upgrade" builds from history.
-
-const tooNew = "written in a newer format: upgrade this node"
+// These tests run two builds together: this one, and the earlier one that "make test-upgrade" builds from history.
 
 // A mixed cluster begins on the old build.
 type mixed struct {
@@ -37,13 +32,21 @@ type mixed struct {
 }
 
 func startMixed(t *testing.T, flags ...string) *mixed {
+	return startOn(t, earlierBuild(t, "OLD_DRIFTLOG"), flags...)
+}
+
+func earlierBuild(t *testing.T, variable string) string {
+	if os.Getenv(variable) == "" {
+		t.Fatalf(`%s is not set: run "make test-upgrade"`, variable)
+	}
+	return os.Getenv(variable)
+}
+
+func startOn(t *testing.T, old string, flags ...string) *mixed {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	t.Cleanup(cancel)
-	m := &mixed{t: t, ctx: ctx, old: os.Getenv("OLD_DRIFTLOG")}
-	if m.old == "" {
-		t.Fatal(`OLD_DRIFTLOG is not set: run "make test-upgrade"`)
-	}
+	m := &mixed{t: t, ctx: ctx, old: old}
 	m.Cluster = startCluster(ctx, t, localcluster.Config{InMemory: true, Node: localcluster.Options{Binary: m.old, Flags: flags}})
 	return m
 }
@@ -79,14 +82,6 @@ func (m *mixed) isRefused(line, want string) {
 	}
 }
 
-// raise waits out the heartbeats of old nodes that were killed or paused.
-func (m *mixed) raise() {
-	eventually(m.ctx, m.t, func() error {
-		_, err := m.onBucket(binary, "upgrade")
-		return err
-	})
-}
-
 // swap gives a node another build.
 func (m *mixed) swap(node *localcluster.Node, program string) {
 	m.t.Helper()
@@ -95,14 +90,6 @@ func (m *mixed) swap(node *localcluster.Node, program string) {
 	}
 	node.Binary = program
 	must(m.t, node.Restart(m.ctx))
-}
-
-func (m *mixed) whilePaused(f func()) {
-	for _, node := range m.Running() {
-		node.Pause()
-		defer node.Resume()
-	}
-	f()
 }
 
 // awaitMetric waits until each of the nodes has a line that begins so.
@@ -130,31 +117,6 @@ func (m *mixed) wantNoComplaints() {
 					m.t.Fatalf("%s logged %s", node.Name, line)
 				}
 			}
-		}
-	}
-}
-
-func (m *mixed) wantStatus(write format.Version, upgraded int) {
-	m.t.Helper()
-	eventually(m.ctx, m.t, func() error {
-		said, err := exec.CommandContext(m.ctx, binary, "status", "--json", "--brokers", strings.Join(m.Brokers(), ",")).Output()
-		var status struct {
-			WriteVersion format.Version `json:"write_version"`
-		}
-		newest := fmt.Sprintf(`"newest_version":%d`, format.Newest)
-		if err != nil || json.Unmarshal(said, &status) != nil || status.WriteVersion != write || strings.Count(string(said), newest) != upgraded {
-			return fmt.Errorf("the status is %s, %v", said, err)
-		}
-		return nil
-	})
-}
-
-// wantNothingForwarded is for nodes of the new build, which must not count on one another before the raise.
-func (m *mixed) wantNothingForwarded() {
-	m.t.Helper()
-	for _, node := range m.Running() {
-		if page, err := get(m.ctx, "http://"+node.HTTPAddr+"/metrics"); !strings.Contains(page, "\ndriftlog_forwarded_bytes_total 0\n") {
-			m.t.Fatalf("%s has forwarded appends: %v", node.Name, err)
 		}
 	}
 }
@@ -196,20 +158,22 @@ func (f *follower) awaitAcknowledged(ctx context.Context) {
 	})
 }
 
-func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
-	m := startMixed(t, "--producer-expiry=2s") // so that the old build forgets, and the new one would spill
+func TestUpgradeRollBackAndUpgradeAgainUnderLoad(t *testing.T) {
+	t.Parallel()
+	t.Run("in one crew", func(t *testing.T) { rollUnderLoad(t, "--lane-load=1GiB") })
+	t.Run("with a lane a node", func(t *testing.T) { rollUnderLoad(t, "--lane-load=0") })
+}
+
+func rollUnderLoad(t *testing.T, laneLoad string) {
+	m := startMixed(t, laneLoad, "--first-lanes=1", "--producer-expiry=2s") // so that each build reads the other's spills
 	nodes := m.addNodes(3)
 	payments := createTopic(m.ctx, t, m.Brokers(), "payments", 24)
 	traffic, reader := startLoad(m.ctx, payments, m.Brokers()), payments.follow(m.ctx, m.Brokers())
 	assignments, read := m.joinGroup(payments)
 	began := time.Now()
-	raised := false
 	carryOn := func() {
 		t.Helper()
 		m.awaitMetric("driftlog_members 3\n", nodes...)
-		if !raised {
-			m.awaitMetric("driftlog_lanes_owned 1\n", nodes...)
-		}
 		payments.produce(m.ctx, m.Brokers(), int(payments.partitions)) // by a producer that then falls idle
 		for _, node := range nodes {
 			client := admin(t, []string{node.KafkaAddr})
@@ -223,43 +187,23 @@ func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
 	}
 	carryOn()
 
-	for i, node := range nodes {
-		m.isRefused("upgrade", node.KafkaAddr+" reads only version 1")
+	for _, node := range nodes {
 		m.swap(node, binary)
 		carryOn()
-		m.wantStatus(format.Oldest, i+1)
 	}
-	m.succeeds(binary, "upgrade --dry-run", "can be raised")
-	m.whilePaused(func() { m.succeeds(m.old, "verify", "") }) // which takes what running nodes delete for damage
-	for _, node := range nodes {                              // back, and by a crash
+	m.succeeds(binary, "upgrade --json", `"raised":false`)
+	m.succeeds(m.old, "verify", "")
+	for _, node := range nodes { // back, and by a crash
 		node.Kill()
 		m.swap(node, m.old)
 		carryOn()
 	}
-	m.wantStatus(format.Oldest, 0)
 	for _, node := range nodes {
 		node.Kill()
 		m.swap(node, binary)
 		carryOn()
 	}
-
-	m.wantNothingForwarded()
-
-	m.raise()
-	raised = true
-	m.awaitMetric(fmt.Sprintf("driftlog_write_version %d\n", format.Newest), nodes...)
-	m.wantStatus(format.Newest, len(nodes))
-	m.succeeds(binary, "upgrade --json", `"raised":false`)
-	carryOn()
 	m.wantNoComplaints()
-
-	must(t, nodes[0].Terminate())
-	nodes[0].Binary = m.old
-	if err := nodes[0].Restart(m.ctx); err == nil || !strings.Contains(err.Error(), tooNew) {
-		t.Fatalf("an old node after the raise: %v", err)
-	}
-	m.swap(nodes[0], binary)
-	carryOn()
 
 	traffic.stop()
 	traffic.audit(m.ctx, m.Brokers())
@@ -270,74 +214,6 @@ func TestUpgradeRollBackUpgradeAgainAndRaiseUnderLoad(t *testing.T) {
 		t.Errorf("a group's member was given its partitions %d times, and read %d events", assignments.Load(), read.Load())
 	}
 	t.Logf("%d events were acknowledged and read", len(payments.acknowledged()))
-}
-
-func TestUpgradeMergesALightLoadsLanesOnlyAfterTheRaise(t *testing.T) {
-	m := startMixed(t)
-	nodes := m.addNodes(3)
-	m.awaitMetric("driftlog_members 3\n", nodes...)
-	payments := createTopic(m.ctx, t, m.Brokers(), "payments", 24)
-	payments.trickle(m.ctx, m.Brokers())
-	reader := payments.follow(m.ctx, m.Brokers())
-	assignments, read := m.joinGroup(payments)
-	for _, node := range nodes {
-		m.swap(node, binary)
-		m.awaitMetric("driftlog_lanes_owned 1\n", nodes...)
-	}
-	m.wantNothingForwarded()
-	m.raise()
-	m.awaitOneCrew()
-	payments.produce(m.ctx, m.Brokers(), 100)
-	reader.audit(m.ctx)
-	payments.audit(m.ctx, m.Brokers())
-	m.succeeds(binary, "verify", "")
-	m.wantNoComplaints()
-	if assignments.Load() != 1 || read.Load() == 0 {
-		t.Errorf("a group's member was given its partitions %d times, and read %d events", assignments.Load(), read.Load())
-	}
-}
-
-func TestUpgradeLeavesAnOldNodeThatSleptThroughItNothingToServe(t *testing.T) {
-	m := startMixed(t)
-	nodes := m.addNodes(3)
-	sleeper, others := nodes[0], nodes[1:]
-	payments := createTopic(m.ctx, t, m.Brokers(), "payments", 12)
-	for _, node := range others {
-		m.swap(node, binary)
-	}
-	payments.trickle(m.ctx, m.Brokers())
-	m.awaitMetric("driftlog_lanes_owned 1\n", nodes...)
-	sleeper.Pause()
-	m.isRefused("upgrade", sleeper.KafkaAddr+" reads only version 1")
-	m.raise()
-	m.awaitMetric(fmt.Sprintf("driftlog_write_version %d\n", format.Newest), others...)
-	payments.produce(m.ctx, []string{others[0].KafkaAddr}, 100)
-	sleeper.Resume()
-
-	eventually(m.ctx, t, func() error {
-		if !strings.Contains(sleeper.LogTail(), tooNew) {
-			return fmt.Errorf("the old node does not say why it is left out")
-		}
-		return nil
-	})
-	m.awaitMetric("driftlog_members 1\n", sleeper)
-	m.awaitMetric("driftlog_lanes_owned 0\n", sleeper)
-
-	// It takes no lane even when it is the last node, though it would be the only one to.
-	for _, node := range others {
-		node.Kill()
-	}
-	eventually(m.ctx, t, func() error {
-		if !strings.Contains(sleeper.LogTail(), "object segments/") && !strings.Contains(sleeper.LogTail(), "object checkpoints/") {
-			return fmt.Errorf("the old node has yet to try a lane")
-		}
-		return nil
-	})
-	m.awaitMetric("driftlog_lanes_owned 0\n", sleeper)
-	must(t, sleeper.Terminate())
-	must(t, localcluster.StartNodes(m.ctx, others...))
-	payments.produce(m.ctx, m.Brokers(), 100)
-	payments.audit(m.ctx, m.Brokers())
 }
 
 func TestUpgradeRollsBackToProducersInTheNewBuildsCheckpointParts(t *testing.T) {
@@ -375,7 +251,7 @@ func TestUpgradeRollsBackToProducersInTheNewBuildsCheckpointParts(t *testing.T) 
 	m.wantNoComplaints()
 }
 
-// The new build neither feeds a relay nor is one, so the reader is served in its zone only before and after.
+// Each build feeds the other's replica.
 func TestUpgradeKeepsAReaderInAnotherZoneFed(t *testing.T) {
 	const partitions = 600
 	for name, ownerFirst := range map[string]bool{"the owner first": true, "the relay first": false} {
@@ -396,53 +272,11 @@ func TestUpgradeKeepsAReaderInAnotherZoneFed(t *testing.T) {
 			}
 			for _, node := range order {
 				m.swap(node, binary)
-				m.awaitMetric("driftlog_lanes_owned 1\n", owner, relay)
-				reader.waitToBeServedBy(m.ctx, owner, relay)
+				m.awaitOneCrew()
+				reader.waitToBeServedBy(m.ctx, relay)
 				reader.audit(m.ctx)
 			}
-			m.raise()
-			m.awaitOneCrew()
-			reader.waitToBeServedBy(m.ctx, relay)
-			reader.audit(m.ctx)
 			m.wantNoComplaints()
 		})
-	}
-}
-
-func TestUpgradeRecordsTheSecurityThatTheNodesShare(t *testing.T) {
-	m := startMixed(t, "--sasl=SCRAM-SHA-512", "--super-users=root")
-	m.succeeds(m.old, "user set root --password-stdin", "")
-	nodes := m.addNodes(2)
-	asRoot := func(topic string) {
-		t.Helper()
-		root := connect(t, m.Brokers(), kgo.SASL(scram.Auth{User: "root", Pass: rootPassword}.AsSha512Mechanism()))
-		_, err := kadm.NewClient(root).CreateTopic(m.ctx, 1, 1, nil, topic)
-		must(t, err)
-	}
-	flags := nodes[1].Flags
-	nodes[1].Flags = []string{"--sasl=SCRAM-SHA-512", "--super-users=root;other"}
-	for _, node := range nodes {
-		m.swap(node, binary)
-	}
-	asRoot("before")
-	m.succeeds(m.old, "user list", "root")
-	m.isRefused("security set --logins password", "write version is too low")
-	m.isRefused("upgrade", "different security flags")
-
-	nodes[1].Flags = flags
-	m.swap(nodes[1], binary)
-	eventually(m.ctx, t, func() error {
-		_, err := m.onBucket(binary, "upgrade --dry-run")
-		return err
-	})
-	m.whilePaused(func() { // so that only the raise can record it
-		m.raise()
-		m.succeeds(binary, "security show --json", `"super_users":["User:root"]`)
-	})
-	asRoot("after")
-	must(t, nodes[1].Terminate())
-	nodes[1].Flags = nil
-	if err := nodes[1].Restart(m.ctx); err == nil || !strings.Contains(err.Error(), "requires authentication") {
-		t.Errorf("an open node after the raise: %v", err)
 	}
 }

@@ -103,25 +103,15 @@ func timeByKnock(ctx context.Context, client store.Client, date time.Time) (time
 	return knocks[0].Modified.Add(-max(client.Time().Sub(date), 0)), nil
 }
 
-// Allows says why the write version may not be raised from one version to another. If it may, and the
-// raise is what first lets the cluster's security be recorded, it returns the security that the nodes share.
-func (c Census) Allows(from, to format.Version) (shared format.Security, err error) {
+// Allows says why the write version may not be raised from one version to another.
+// This build cannot run beside a node whose write version it does not serve, so none of those may be left.
+func (c Census) Allows(from, to format.Version) (err error) {
 	for _, h := range c {
-		if h.Build.Newest < to {
+		if from < format.OldestServed {
+			err = errors.Join(err, fmt.Errorf("the node at %s is still running at write version %d: stop it, or if it has crashed wait %v", h.Statement.Address(), from, staleAfter))
+		} else if h.Build.Newest < to {
 			err = errors.Join(err, fmt.Errorf("the node at %s reads only version %d: upgrade it, or if it has crashed wait %v", h.Statement.Address(), h.Build.Newest, staleAfter))
 		}
 	}
-	if err != nil || len(c) == 0 || from.Has(format.SecurityRecord) || !slices.ContainsFunc(c, authenticates) {
-		return shared, err
-	}
-	shared = c[0].Build.Offered
-	for _, h := range c[1:] {
-		if o := h.Build.Offered; o.Passwords != shared.Passwords || o.Certificates != shared.Certificates || o.TLS != shared.TLS || !slices.Equal(o.SuperUsers, shared.SuperUsers) {
-			return format.Security{}, fmt.Errorf("the nodes at %s and %s have different security flags, and the raise makes those the cluster's: restart one",
-				c[0].Statement.Address(), h.Statement.Address())
-		}
-	}
-	return shared, nil
+	return err
 }
-
-func authenticates(h format.Heartbeat) bool { return h.Build.Offered.Authenticates() }

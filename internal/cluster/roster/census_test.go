@@ -10,24 +10,23 @@ import (
 	"driftlog/internal/store/driver"
 )
 
-func TestTheWriteVersionIsRaisedOnlyForNodesThatReadItAndShareTheirSecurity(t *testing.T) {
-	node := func(newest format.Version, offered format.Security) format.Heartbeat {
-		return format.Heartbeat{Statement: &format.Statement{}, Build: format.Build{Newest: newest, Offered: offered}}
+func TestTheWriteVersionIsRaisedOnlyBesideNodesThatCanCarryOn(t *testing.T) {
+	node := func(newest format.Version) format.Heartbeat {
+		return format.Heartbeat{Statement: &format.Statement{}, Build: format.Build{Newest: newest}}
 	}
-	open, secured := node(2, format.Security{}), node(2, format.Security{Passwords: true, SuperUsers: []string{"User:root"}})
 	for name, c := range map[string]struct {
-		census           Census
-		allowed, secured bool
+		census  Census
+		from    format.Version
+		allowed bool
 	}{
-		"no nodes":          {nil, true, false},
-		"a later build":     {Census{open, node(3, format.Security{TLS: true})}, true, false},
-		"an old node":       {Census{open, node(1, format.Security{})}, false, false},
-		"secured nodes":     {Census{secured, secured}, true, true},
-		"one open node":     {Census{open, secured}, false, false},
-		"other super users": {Census{secured, node(2, format.Security{Passwords: true})}, false, false},
+		"format 1 with no nodes":       {nil, 1, true},
+		"format 1 with release 0.1":    {Census{node(1)}, 1, false},
+		"format 1 with a later build":  {Census{node(2)}, 1, false},
+		"nodes that read the next one": {Census{node(3), node(4)}, 2, true},
+		"one that does not":            {Census{node(3), node(2)}, 2, false},
 	} {
-		if shared, err := c.census.Allows(1, 2); (err == nil) != c.allowed || shared.Authenticates() != c.secured {
-			t.Errorf("%s: %+v, %v", name, shared, err)
+		if err := c.census.Allows(c.from, c.from+1); (err == nil) != c.allowed {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

@@ -373,7 +373,10 @@ func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (delete
 			old = c.sparse[0]
 		}
 	})
-	if old == nil {
+	// The fold counts no rewrite until a lane of format 1 has committed the raise, which is in its first segment.
+	var counted bool
+	c.inspect(func(s *fold.State) { counted = s.Version.Has(format.Compaction) })
+	if old == nil || !counted {
 		return 0, false, nil
 	}
 	var notice format.PackNotice

@@ -18,7 +18,7 @@ const maxEpochStarts = 32
 type State struct {
 	chain.Tip
 	CatalogSlots int64
-	// Version is the write version as of those slots. The lane holds nothing newer.
+	// Version is the write version as of those slots. Only what every node of this build reads may be written ahead of it.
 	Version format.Version
 
 	partitions map[format.Partition]*Partition

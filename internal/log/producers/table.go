@@ -15,8 +15,6 @@ import (
 type Table struct {
 	entries rows
 	index   []uint32 // one more than a position in entries, or 0; its length is a power of two
-	// forgottenBelow is only handed on, to release 0.1.
-	forgottenBelow uint64
 }
 
 // indexSeed keeps a client from choosing ids that all collide. Nothing that can be seen depends on it.
@@ -35,7 +33,7 @@ func (t *Table) SinceInto(buffer []format.Producer, of format.Partition, since i
 			changed = append(changed, *entry)
 		}
 	}
-	return format.ProducerTable{Partition: of, ForgottenBelow: t.forgottenBelow, Producers: changed}
+	return format.ProducerTable{Partition: of, Producers: changed}
 }
 
 // Find returns nil for an unknown id. The entry moves when the table changes.
@@ -113,7 +111,6 @@ func (t *Table) Len() int { return t.entries.len }
 
 // RestoreAll takes a table from a checkpoint. It passes over what has been spilled since that was written.
 func (t *Table) RestoreAll(stored format.ProducerTable, spills format.Spills) {
-	t.forgottenBelow = stored.ForgottenBelow
 	for i := range stored.Producers {
 		if entry := &stored.Producers[i]; !spills.Replaces(entry) {
 			t.Restore(*entry)
@@ -123,7 +120,6 @@ func (t *Table) RestoreAll(stored format.ProducerTable, spills format.Spills) {
 
 // Adopt makes a table of one that a release carried. Idle times start afresh, since each lane has its own clock.
 func Adopt(table format.ProducerTable, nowSeconds uint32) (t Table) {
-	t.forgottenBelow = table.ForgottenBelow
 	for _, entry := range table.Producers {
 		entry.SeenSeconds = nowSeconds
 		t.entries.add(entry)
