@@ -27,11 +27,7 @@ import (
 )
 
 const (
-	produceHintsVersion   = 10
-	produceTopicIDVersion = 13
-	produceZstdVersion    = 7
 
-	minProduceTopicBytes, minProducePartitionBytes = 2, 6
 	// produceEntryBytes is what each topic and each partition of a request takes, with its reply.
 	produceEntryBytes = 256
 	// foreseenEntries are covered by a request's cost. Any more are charged once they are seen.
@@ -46,12 +42,11 @@ const (
 )
 
 var (
-	errBadAcks        = refusal{kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all"}
-	errZstdTooEarly   = refusal{kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later"}
-	errNoKey          = refusal{kerr.InvalidRecord.Code, "every event of a compacted topic needs a key"}
-	errNotIdempotent  = refusal{kerr.InvalidRecord.Code, "this topic has require.idempotence=true: turn idempotence on in the producer"}
-	errOutstayed      = errors.New("the request's batches take too long to decompress: send this one again")
-	errTooManyEntries = errors.New("too many topics and partitions")
+	errBadAcks       = refusal{kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all"}
+	errZstdTooEarly  = refusal{kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later"}
+	errNoKey         = refusal{kerr.InvalidRecord.Code, "every event of a compacted topic needs a key"}
+	errNotIdempotent = refusal{kerr.InvalidRecord.Code, "this topic has require.idempotence=true: turn idempotence on in the producer"}
+	errOutstayed     = errors.New("the request's batches take too long to decompress: send this one again")
 )
 
 func produceCost(frameBytes int) int {
@@ -68,11 +63,9 @@ type produce struct {
 	version  int16
 	clientID string
 
-	acks       int16
+	ProduceRequest
 	patience   time.Duration
-	topics     []produceTopic
 	partitions []producePartition
-	surplus    *surplus // nil unless there are more entries than room
 	appends    []lane.Append
 	undecided  atomic.Int32 // how many of them
 	room       int32        // for entries, if that has been awaited
@@ -93,15 +86,8 @@ type produce struct {
 	abandoned, followed bool
 	// brokers, and the partitions' hints, are set by nudge and redirect. An overdue reply may not read them.
 	brokers hintedBrokers
-	// lastTopicName outlives the request, since the next one probably has the same.
-	lastTopicName string
 	// transactionalID is empty if there is none.
 	transactionalID string
-}
-
-type produceTopic struct {
-	ref        topicRef
-	partitions int // how many of the produce's are this topic's
 }
 
 type producePartition struct {
@@ -109,12 +95,12 @@ type producePartition struct {
 	index   int32
 	records []byte
 	// leftOut is nil unless the batch was not kept: see 00_produce_abridge.go.
-	leftOut *leftOutBatch
+	leftOut *LeftOutBatch
 
 	refused error        // before it reached a lane, or unless the lane knows it for a retry
 	append  *lane.Append // its outcome may be read once decided is set
 	decided atomic.Bool
-	hint    leaderHint
+	hint    LeaderHint
 	// piped says that it is in its connection's [pipeline], and inRun that its [runs] have let it in. Then it has a name.
 	piped, inRun bool
 	name         format.Partition
@@ -161,10 +147,10 @@ func (s *Server) startProduce(c *call, body []byte) error {
 		return err
 	}
 	for _, b := range c.leftOut {
-		if b.place < len(p.partitions) {
-			p.partitions[b.place].leftOut = &b
+		if b.Place < len(p.partitions) {
+			p.partitions[b.Place].leftOut = &b
 		} else {
-			p.surplus.plain = p.surplus.plain || !b.idempotent
+			p.Surplus.Plain = p.Surplus.Plain || !b.Idempotent
 		}
 	}
 	finder := c.conn.cachedTopicFinder(auth.Write)
@@ -178,76 +164,48 @@ func (s *Server) startProduce(c *call, body []byte) error {
 }
 
 func (p *produce) decode(c *call, body []byte) error {
-	d := decoder{rest: body, flexible: c.flexible()}
-	if c.version >= 3 {
-		id := d.nullableText()
-		p.transactionalID = string(id[:min(len(id), part.MaxIDBytes+1)]) // which is enough to refuse it
+	err := p.Decode(body, c.version, max(maxProduceEntries, int(p.room)),
+		func(partitions int) { p.partitions = slices.Grow(p.partitions, partitions) },
+		func(index int32, records []byte) {
+			p.partitions = append(p.partitions, producePartition{produce: p, index: index, records: records})
+		})
+	p.transactionalID = string(p.TransactionalID[:min(len(p.TransactionalID), part.MaxIDBytes+1)]) // which is enough to refuse it
+	p.patience = patienceOf(p.Acks, p.TimeoutMillis)
+	if p.Surplus != nil {
+		return p.checkSurplus()
 	}
-	p.acks = d.int16()
-	p.patience = patienceOf(p.acks, d.int32())
-	for topics := d.count(minProduceTopicBytes); topics > 0; topics-- {
-		topic := produceTopic{ref: d.topic(c.version >= produceTopicIDVersion, p.lastTopicName)}
-		partitions, room := d.count(minProducePartitionBytes), max(maxProduceEntries, int(p.room))-p.entries()-1
-		topic.partitions = min(partitions, room)
-		p.topics, p.lastTopicName = append(p.topics, topic), topic.ref.name
-		p.partitions = slices.Grow(p.partitions, topic.partitions)
-		for range topic.partitions {
-			p.partitions = append(p.partitions, producePartition{produce: p, index: d.int32(), records: d.bytes()})
-			d.skipTags()
-		}
-		if partitions > room || partitions == room && topics > 1 {
-			if p.room == 0 {
-				return errTooManyEntries
-			}
-			p.surplus = &surplus{rest: d, byID: c.version >= produceTopicIDVersion, first: topic.ref, partitions: partitions - topic.partitions, topics: topics - 1}
-			return p.checkSurplus()
-		}
-		d.skipTags()
-	}
-	d.skipTags()
-	return d.err()
+	return err
 }
 
 // Patience is for the beginning of a Produce request.
 func (c *conn) Patience(beginning []byte) time.Duration {
-	d, _ := c.termsOf(beginning)
-	return patienceOf(d.int16(), d.int32()) // which are 0 if they are cut off
+	r, _, _ := c.termsOf(beginning)
+	return patienceOf(r.Acks, r.TimeoutMillis)
 }
 
 // Fragile is too. It spares the producers that are spared a nudge: they may run out of retries, or send again in another order.
 // A client that gives no name, though its version allows that, is none of the stock ones, and is taken to retry.
 func (c *conn) Fragile(beginning []byte) bool {
-	d, version := c.termsOf(beginning)
-	if acks := d.int16(); acks == 0 {
+	r, d, version := c.termsOf(beginning)
+	if r.Acks == 0 {
 		return true
 	} else if !c.origin.traits.Named {
-		return !d.flexible
+		return !d.Flexible
 	}
-	d.int32()  // the timeout
-	d.length() // of the topics
-	if version >= produceTopicIDVersion {
-		d.uuid()
-	} else {
-		d.text()
-	}
-	d.length() // of the partitions
-	d.int32()
-	d.length() // of the first batch
-	header := d.take(batch.HeaderBytes)
-	return d.failed || !batch.Batch(header).Idempotent() || !c.gets(compat.NudgeProducer)
+	header := d.FirstBatchHeader(version)
+	return header == nil || !header.Idempotent() || !c.gets(compat.NudgeProducer)
 }
 
-// termsOf decodes as far as acks.
-func (c *conn) termsOf(beginning []byte) (_ decoder, version int16) {
-	d := decoder{rest: beginning}
-	api, version := c.server.apis[d.int16()], d.int16() // which Plan has checked
-	d.int32()
-	d.nullableText()
-	d.flexible = version >= api.firstFlexible
-	if d.skipTags(); version >= 3 {
-		d.nullableText()
-	}
-	return d, version
+// termsOf decodes as far as the topics.
+func (c *conn) termsOf(beginning []byte) (r ProduceRequest, _ Decoder, version int16) {
+	d := Decoder{Rest: beginning}
+	api, version := c.server.apis[d.Int16()], d.Int16() // which Plan has checked
+	d.Int32()
+	d.NullableText()
+	d.Flexible = version >= api.firstFlexible
+	d.SkipTags()
+	r.DecodeOpening(&d, version)
+	return r, d, version
 }
 
 // patienceOf takes the timeout that a request states. A client that wants no ack would not know to send again.
@@ -258,16 +216,16 @@ func patienceOf(acks int16, timeoutMillis int32) time.Duration {
 	return max(leastPatience, time.Duration(timeoutMillis)*time.Millisecond)
 }
 
-func (p *produce) entries() int { return len(p.topics) + len(p.partitions) }
+func (p *produce) entries() int { return len(p.Topics) + len(p.partitions) }
 
 // eachTopic yields the request's topics, each with its partitions.
-func (p *produce) eachTopic(yield func(topicRef, []producePartition) bool) {
+func (p *produce) eachTopic(yield func(TopicRef, []producePartition) bool) {
 	rest := p.partitions
-	for _, topic := range p.topics {
-		if !yield(topic.ref, rest[:topic.partitions]) {
+	for _, topic := range p.Topics {
+		if !yield(topic.Ref, rest[:topic.Partitions]) {
 			return
 		}
-		rest = rest[topic.partitions:]
+		rest = rest[topic.Partitions:]
 	}
 }
 
@@ -336,11 +294,11 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 func (p *produce) accept(partition *producePartition, topic *catalog.Topic) error {
 	name := format.Partition{Topic: topic.ID, Index: partition.index}
 	switch {
-	case p.acks < -1 || p.acks > 1:
+	case p.Acks < -1 || p.Acks > 1:
 		return errBadAcks
 	case partition.leftOut != nil:
-		err := p.conn.refuseLeftOut(topic, partition.leftOut.bytes)
-		if err == errNoRoom && !partition.leftOut.idempotent {
+		err := p.conn.refuseLeftOut(topic, partition.leftOut.Bytes)
+		if err == errNoRoom && !partition.leftOut.Idempotent {
 			p.pipe(partition, name).Add(name)
 		}
 		return err
@@ -361,7 +319,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	if topic.Settings.RequiresIdempotence && !valid.Idempotent() {
 		return errNotIdempotent
 	}
-	if valid.Codec() == batch.Zstd && p.version < produceZstdVersion {
+	if valid.Codec() == batch.Zstd && p.version < ProduceZstdVersion {
 		return errZstdTooEarly
 	}
 	var refusals *lane.Refusals
@@ -381,7 +339,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	}
 	if p.call.oldAppend() {
 		refusals.Add(name)
-		if p.version >= produceHintsVersion && p.conn.asksSeldom() {
+		if p.version >= ProduceHintsVersion && p.conn.asksSeldom() {
 			partition.hint = p.brokers.hint(p.call.clientMap(), name)
 		}
 		return errOldAppend
@@ -420,11 +378,11 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		partition.gapSince, a.Repeated = p.conn.gaps.repeats(name, valid)
 		a.Insisted = a.Repeated && p.call.Arrived()-partition.gapSince >= gapPatience
 	} else {
-		a.Sender, a.Refusals = p.call.sender(valid, p.acks), refusals
+		a.Sender, a.Refusals = p.call.sender(valid, p.Acks), refusals
 		a.Reversible = p.reverses()
 	}
 	if p.transactionalID != "" {
-		a.TransactionalID, a.RaisesEpochs, a.Sender.Connected = p.transactionalID, p.version >= produceRaisesEpochsVersion, p.conn.transactingSince
+		a.TransactionalID, a.RaisesEpochs, a.Sender.Connected = p.transactionalID, p.version >= ProduceRaisesEpochsVersion, p.conn.transactingSince
 		a.OnlyFirst = outOfRun == errBehindRefusal
 		if !a.RaisesEpochs && p.conn.gets(compat.EarlyHangUp) {
 			p.conn.server.transactors.join(p.conn, valid.ProducerID())
@@ -443,7 +401,7 @@ func (p *produce) mayInflate() bool {
 		p.inflatingSince = now
 	}
 	spent := now - p.inflatingSince
-	return spent < leastPatience || spent < maxInflating && (p.acks == 0 || !p.conn.Gone())
+	return spent < leastPatience || spent < maxInflating && (p.Acks == 0 || !p.conn.Gone())
 }
 
 // asksSeldom is true of franz-go. After a refusal with no hint it waits for Metadata, for up to 5 s. After any hint it tries again soon.
@@ -496,9 +454,9 @@ func (p *produce) redirect() {
 
 	routes := p.conn.mapFor(p.clientID)
 	for i := range p.partitions {
-		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) && p.version >= produceHintsVersion {
+		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) && p.version >= ProduceHintsVersion {
 			// A partition that is about to move is still said to be here. One that has just come is news.
-			if hint := p.brokers.hint(routes, a.Partition); hint.id != s.backend.Self().ID || ownerless[a.Partition] || p.conn.asksSeldom() {
+			if hint := p.brokers.hint(routes, a.Partition); hint.ID != s.backend.Self().ID || ownerless[a.Partition] || p.conn.asksSeldom() {
 				p.partitions[i].hint = hint
 			}
 		}
@@ -538,8 +496,8 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 		}
 	}
 	last = p.unpipe() || last
-	if p.surplus != nil {
-		failed, last = true, last || p.surplus.plain
+	if p.Surplus != nil {
+		failed, last = true, last || p.Surplus.Plain
 	}
 	// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
 	sendAt, throttle := now, s.transport.ThrottleTime(p.patience)
@@ -554,7 +512,7 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 	if p.awaited {
 		throttle = max(throttle, s.hush.end(p))
 	}
-	if !failed && p.acks != 0 && throttle == 0 {
+	if !failed && p.Acks != 0 && throttle == 0 {
 		a := p.ack(on)
 		sendAt = p.conn.spacing.sendTime(a)
 		p.conn.watchWindow(p.clientID, a, sendAt)
@@ -562,11 +520,11 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 	if !failed {
 		s.metrics.ackSeconds.Observe((sendAt - p.call.Arrived()).Seconds())
 	}
-	if p.acks != 0 {
+	if p.Acks != 0 {
 		p.encodeOutcomes(!on.Overdue, throttle)
 	}
 	// A closed connection is all that can tell a producer that wants no acks to look for the owner again.
-	return sendAt, last || failed && p.acks == 0
+	return sendAt, last || failed && p.Acks == 0
 }
 
 func (partition *producePartition) noteFailure(err error, now instant) {
@@ -593,14 +551,14 @@ func (p *produce) ack(on transport.Occasion) ack {
 // encodeOutcomes reads what is found out after the outcomes only if that work is finished.
 func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
 	e := p.call.beginReply()
-	rest, topics := p.mentionedSurplus(), len(p.topics)
-	e.length(topics + rest.topics)
+	rest, topics := p.mentionedSurplus(), len(p.Topics)
+	e.Length(topics + rest.Topics)
 	for ref, partitions := range p.eachTopic {
-		e.topic(ref)
+		e.Topic(ref)
 		if topics--; topics > 0 {
-			e.length(mentioned(partitions))
+			e.Length(mentioned(partitions))
 		} else {
-			e.length(mentioned(partitions) + rest.partitions)
+			e.Length(mentioned(partitions) + rest.Partitions)
 		}
 		for i := range partitions {
 			if partitions[i].withheld {
@@ -608,60 +566,42 @@ func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
 			}
 			partitions[i].encodeOutcome(&e, p.version, finished)
 			if finished {
-				e.hintTag(0, partitions[i].hint)
+				e.CurrentLeader(0, partitions[i].hint)
 			} else {
-				e.noTags()
+				e.NoTags()
 			}
 		}
 		if topics == 0 {
-			rest.encode(&e, p.version)
+			rest.Encode(&e, p.version, codeInDoubt) // which makes no client give a batch up, or look for another node
 		}
-		e.noTags()
+		e.NoTags()
 	}
 	if p.version >= 1 {
-		e.int32(int32(throttle.Milliseconds())) // which clients wait out before their next request (KIP-219)
+		e.Int32(int32(throttle.Milliseconds())) // which clients wait out before their next request (KIP-219)
 	}
 	if finished {
-		e.brokersTag(p.hintedWidely(), p.conn)
+		e.NodeEndpoints(p.hintedWidely(), !p.conn.gets(compat.NoRacks))
 	} else {
-		e.noTags()
+		e.NoTags()
 	}
-	p.call.EndReply(e.buf, nil)
+	p.call.EndReply(e.Buf, nil)
 }
 
-func (partition *producePartition) encodeOutcome(e *encoder, version int16, finished bool) {
+func (partition *producePartition) encodeOutcome(e *Encoder, version int16, finished bool) {
 	offset, start, err := partition.outcome()
 	code := partition.code(err)
 	if err == nil && partition.lone {
 		code = codeLoneAck
 	}
-	e.produced(version, partition.index, code, offset, partition.appendTime(err, finished), start, messageOf(err))
-}
-
-func (e *encoder) produced(version int16, index int32, code int16, offset, appendTime, start int64, message string) {
-	e.int32(index)
-	e.int16(code)
-	e.int64(offset)
-	if version >= 2 {
-		e.int64(appendTime)
-	}
-	if version >= 5 {
-		e.int64(start)
-	}
-	if version >= 8 {
-		e.length(0) // errors of single records
-		e.nullableText(message)
-	}
+	e.ProducePartition(version, partition.index, code, offset, partition.appendTime(err, finished), start, messageOf(err))
 }
 
 func (p *produce) recycle() {
-	const maxPooledNameBytes = 256
-	if !worthPooling(p.topics) || !worthPooling(p.partitions) || len(p.lastTopicName) > maxPooledNameBytes {
+	if !worthPooling(p.Topics) || !worthPooling(p.partitions) {
 		return
 	}
-	clear(p.topics)
 	clear(p.partitions)
 	clear(p.appends)
-	*p = produce{topics: p.topics[:0], partitions: p.partitions[:0], appends: p.appends[:0], lastTopicName: p.lastTopicName}
+	*p = produce{ProduceRequest: p.Emptied(), partitions: p.partitions[:0], appends: p.appends[:0]}
 	producePool.Put(p)
 }

@@ -1,15 +1,12 @@
 package api
 
 import (
-	"bytes"
-	"io"
 	"runtime"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/kafka/transport"
 )
@@ -76,51 +73,6 @@ func TestAClientThatStallsInABatchThatIsSkippedIsDropped(t *testing.T) {
 		time.Sleep(transport.StallTimeout + 2*transport.CheckInterval)
 		if usage := s.transport.Usage(); usage != (transport.Usage{}) {
 			t.Errorf("it still has %+v", usage)
-		}
-	})
-}
-
-// FuzzProduceAbridging checks that the decoder finds in what is kept all that it finds in the whole, but the skipped batches.
-func FuzzProduceAbridging(f *testing.F) {
-	for version := range int16(14) {
-		f.Add(frameOf(produceRequest(version, "events", []byte("kept"), eventOf(200), nil, []byte("too")), 1)[transport.SizeBytes:])
-	}
-	server := &Server{apis: newAPITable(servedAPIs(), newMetrics(nil))}
-	decode := func(frame []byte) (*produce, error) {
-		c, d := &call{api: server.apis[kmsg.Produce]}, decoder{rest: frame}
-		_, c.version, _, _ = d.int16(), d.int16(), d.int32(), d.nullableText()
-		d.flexible = c.flexible()
-		d.skipTags()
-		p := new(produce)
-		return p, p.decode(c, d.rest)
-	}
-	f.Fuzz(func(t *testing.T, frame []byte) {
-		a := newAbridger(&io.LimitedReader{R: bytes.NewReader(frame), N: int64(len(frame))}, 10)
-		a.request(server.apis[kmsg.Produce].firstFlexible)
-		whole, wholeErr := decode(frame)
-		if a.err != nil {
-			if wholeErr == nil && len(frame) < usualOutlineBytes {
-				t.Fatalf("refused: %v", a.err)
-			}
-			return
-		}
-		kept, err := decode(a.kept)
-		if err == nil && len(kept.partitions) != a.partitions {
-			t.Fatalf("%d partitions were counted as %d", len(kept.partitions), a.partitions)
-		}
-		if err != nil || wholeErr != nil {
-			return
-		}
-		for _, b := range a.leftOut {
-			if len(whole.partitions[b.place].records) != b.bytes {
-				t.Fatalf("%+v was left out", b)
-			}
-			whole.partitions[b.place].records = nil
-		}
-		for i := range whole.partitions {
-			if want, got := &whole.partitions[i], &kept.partitions[i]; got.index != want.index || !bytes.Equal(got.records, want.records) {
-				t.Fatalf("partition %d differs", i)
-			}
 		}
 	})
 }

@@ -49,7 +49,7 @@ func (p *produce) nudge(partition *producePartition, name format.Partition, b ba
 	case found == leadsElsewhere && w.takesAliases() && c.asksSeldom() && c.writing.rest <= strayRest:
 		// After a hint that is out of date, franz-go asks for Metadata if it may, and sends the batch again without waiting for that.
 		partition.hint = p.brokers.hint(p.call.clientMap(), name)
-		partition.hint.leaderEpoch = 0
+		partition.hint.LeaderEpoch = 0
 		return true
 	case found == leadsElsewhere || !w.takesAliases():
 		return true // with no hint, which would spare it asking for Metadata
@@ -72,7 +72,7 @@ func (c *conn) knowsNoOtherNode(now instant) bool {
 }
 
 func (w *writer) takesAliases() bool {
-	return w.version >= produceHintsVersion && w.conn.takesAliases()
+	return w.version >= ProduceHintsVersion && w.conn.takesAliases()
 }
 
 // rebootstraps is true of a client that can be made to leave a silent node only by starting again from its seeds (KIP-1102).

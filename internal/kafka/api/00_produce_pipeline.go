@@ -64,7 +64,7 @@ func (p *produce) fence(a *lane.Append) (last bool) {
 
 // pipe is for each batch without idempotence. With acks=0 any refusal closes the connection, and nothing is sent again.
 func (p *produce) pipe(partition *producePartition, name format.Partition) *lane.Refusals {
-	if p.acks == 0 {
+	if p.Acks == 0 {
 		return nil
 	}
 	l := &p.conn.pipeline
@@ -105,7 +105,7 @@ func (c *conn) overlaps() bool {
 // pipeUnnamed is for a batch that is refused because the store did not say whether its topic exists.
 func (p *produce) pipeUnnamed(partition *producePartition) {
 	b := batch.First(partition.records)
-	plain := b != nil && !b.Idempotent() || partition.leftOut != nil && !partition.leftOut.idempotent
+	plain := b != nil && !b.Idempotent() || partition.leftOut != nil && !partition.leftOut.Idempotent
 	if plain && p.pipe(partition, format.Partition{}) != nil {
 		p.conn.pipeline.adrift = p.conn.overlaps()
 	}
@@ -114,7 +114,7 @@ func (p *produce) pipeUnnamed(partition *producePartition) {
 // endsSoonest reports whether a reply is not to wait for the next owner, after the last was lost with its batches. It could carry no hint,
 // and this node will hold the retry. Its connection is to end, so whatever the client moved there meanwhile would lose an attempt too.
 func (p *produce) endsSoonest() bool {
-	return p.piped && p.version < produceHintsVersion && p.conn.pipeline.overlapped.Load() && p.conn.server.backend.Forwards() &&
+	return p.piped && p.version < ProduceHintsVersion && p.conn.pipeline.overlapped.Load() && p.conn.server.backend.Forwards() &&
 		slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.InDoubt })
 }
 

@@ -18,8 +18,6 @@ const (
 	// originalWait bounds how long a retry's ack waits for its original to be read.
 	originalWait = time.Second
 	noAppendTime = -1
-	// fetchZstdVersion is the first whose clients can read zstd.
-	fetchZstdVersion = 10
 )
 
 func recompresses(topic *catalog.Topic, b batch.Batch) bool {

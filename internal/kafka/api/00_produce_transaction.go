@@ -12,9 +12,6 @@ import (
 	"driftlog/internal/log/part"
 )
 
-// produceRaisesEpochsVersion is the first that a client uses only if each of its transactions has an epoch of its own (KIP-890).
-const produceRaisesEpochsVersion = 12
-
 var (
 	errHalfTransactional = refusal{kerr.InvalidRecord.Code, "a batch must be transactional if its request has a transactional id, and only then"}
 	errLongID            = refusal{kerr.InvalidRecord.Code, fmt.Sprintf("a transactional id may have %d bytes", part.MaxIDBytes)}
@@ -30,7 +27,7 @@ func (p *produce) forbidden() error {
 		return errLongID
 	case !p.call.caller().Allows(auth.Write, auth.TransactionalID(id)):
 		return errPartDenied
-	case p.acks == 0:
+	case p.Acks == 0:
 		return errUnackedPart
 	}
 	return nil

@@ -116,7 +116,7 @@ func TestASessionTellsOfANewStableOffsetAndALongPollWaitsForOne(t *testing.T) {
 		}
 
 		poll, asked := longPoll(1), time.Now()
-		poll.IsolationLevel = readCommitted
+		poll.IsolationLevel = ReadCommitted
 		c.send(poll)
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.unstable = 0 })

@@ -23,9 +23,6 @@ import (
 )
 
 const (
-	fetchStorageErrorVersion = 6
-	fetchHintsVersion        = 16
-
 	// loadWait is how long a fetch that has nothing yet waits for data that is on its way from
 	// the store, even if the client asked for less. It is under the shortest usual request timeout.
 	loadWait = 750 * time.Millisecond
@@ -36,15 +33,16 @@ const (
 
 // fetchCost assumes a request full of wanted partitions, which cost the most for their bytes.
 func fetchCost(frameBytes int) int {
-	return goroutineBytes + frameBytes*fetchPartitionBytes/minFetchPartitionBytes
+	return goroutineBytes + frameBytes*fetchPartitionBytes/MinFetchPartitionBytes
 }
 
 // A fetch is a Fetch request on its way to a reply.
 type fetch struct {
-	fetchRequest
+	FetchRequest
 	server *Server
 	call   *call
 
+	wanted     []fetchPartition  // that the request names
 	partitions []*fetchPartition // to read, in order: the request's, or its session's
 	reads      []lane.Read       // one for each partition that exists
 	brokers    hintedBrokers
@@ -57,15 +55,15 @@ var fetchPool = sync.Pool{New: func() any { return new(fetch) }}
 
 // A fetchPartition is what a client wants of one partition, and what it has been told.
 type fetchPartition struct {
-	fetchKey
-	fetchPosition
+	TopicPartition
+	FetchPosition
 	// told is what the session's client last heard.
 	told offsets
 
 	// The outcome of the fetch at hand.
 	read   *lane.Read
 	code   int16
-	hint   leaderHint
+	hint   LeaderHint
 	detour detour
 }
 
@@ -76,29 +74,19 @@ var noOffsets = offsets{-1, -1, -1}
 
 func offsetsOf(r *lane.Read) offsets { return offsets{r.Start, r.Stable(), r.End} }
 
-type fetchKey struct {
-	topic topicRef
-	index int32
-}
-
-type fetchPosition struct {
-	leaderEpoch int32
-	offset      int64
-	maxBytes    int32
-}
-
 func (s *Server) startFetch(c *call, body []byte) error {
 	f := fetchPool.Get().(*fetch)
 	f.server, f.call = s, c
-	if err := f.decode(body, c.version, c.flexible()); err != nil {
+	if err := f.Decode(body, c.version, f.expect, f.want); err != nil {
 		return err
 	}
+	f.MaxWait = min(f.MaxWait, maxClientWait)
 	held := goroutineBytes + f.footprint() + max(cap(f.reads)-len(f.wanted), 0)*fetchPartitionBytes // pooled arrays too
 	c.LowerCharge(held)
 	c.RaiseCharge(held)
 	c.FreeFrame()
-	f.maxBytes = min(f.maxBytes, s.transport.MaxReplyBytes())
-	f.minBytes = min(f.minBytes, f.maxBytes)
+	f.MaxBytes = min(f.MaxBytes, s.transport.MaxReplyBytes())
+	f.MinBytes = min(f.MinBytes, f.MaxBytes)
 	go f.run()
 	return nil
 }
@@ -107,7 +95,7 @@ func (f *fetch) run() {
 	c := f.call
 	c.AwaitTurn()
 	c.conn.fetchedAt.Store(0)
-	f.maxBytes = min(f.maxBytes, max(c.conn.NextPortion(), f.minBytes))
+	f.MaxBytes = min(f.MaxBytes, max(c.conn.NextPortion(), f.MinBytes))
 	session, incremental, code := c.conn.joinSession(f)
 	if code == 0 {
 		f.findPartitions()
@@ -124,7 +112,7 @@ func (f *fetch) run() {
 	}
 	f.encodeReply(code, session, incremental)
 	for _, p := range f.partitions {
-		p.read, p.code, p.hint, p.detour = nil, 0, leaderHint{}, detour{}
+		p.read, p.code, p.hint, p.detour = nil, 0, LeaderHint{}, detour{}
 	}
 	c.conn.fetchedAt.Store(int64(f.server.now()))
 	f.recycle()
@@ -138,7 +126,7 @@ func (f *fetch) recycle() {
 	f.dropBatches()
 	clear(f.wanted)
 	clear(f.splices)
-	*f = fetch{fetchRequest: fetchRequest{wanted: f.wanted[:0]}, reads: f.reads[:0], splices: f.splices[:0]}
+	*f = fetch{wanted: f.wanted[:0], reads: f.reads[:0], splices: f.splices[:0]}
 	fetchPool.Put(f)
 }
 
@@ -149,16 +137,16 @@ func (f *fetch) findPartitions() {
 	f.reads = slices.Grow(f.reads, len(f.partitions))
 	for _, p := range f.partitions {
 		var partition format.Partition
-		partition, p.code = finder.partition(p.topic, p.index)
-		if p.code == 0 && f.call.version < fetchZstdVersion && storesZstd(finder.last) {
+		partition, p.code = finder.partition(p.Topic, p.Index)
+		if p.code == 0 && f.call.version < FetchZstdVersion && storesZstd(finder.last) {
 			p.code = kerr.UnsupportedCompressionType.Code
 		}
 		if p.code == 0 {
 			f.reads = f.reads[:len(f.reads)+1]
 			p.read = &f.reads[len(f.reads)-1]
 			*p.read = lane.Read{
-				Partition: partition, LeaderEpoch: p.leaderEpoch, Offset: p.offset,
-				MaxBytes: int(max(p.maxBytes, 0)), Consumer: f.call.conn.id, Committed: f.committed, Batches: p.read.Batches,
+				Partition: partition, LeaderEpoch: p.LeaderEpoch, Offset: p.Offset,
+				MaxBytes: int(max(p.MaxBytes, 0)), Consumer: f.call.conn.id, Committed: f.Committed, Batches: p.read.Batches,
 			}
 		}
 	}
@@ -213,7 +201,7 @@ func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
 	for i := range f.reads {
 		f.reads[i].Waited = waited
 	}
-	changed = f.server.backend.Read(ctx, f.reads, f.maxBytes)
+	changed = f.server.backend.Read(ctx, f.reads, f.MaxBytes)
 	found.failed = len(f.reads) < len(f.partitions)
 	for i := range f.reads {
 		read := &f.reads[i]
@@ -234,7 +222,7 @@ func (f *fetch) leavesEndOpen(read *lane.Read) bool {
 // mayBeKafkaJS is for a client that takes no event from a reply in which any partition has an error, and joins its group anew.
 // Java before 2.4 looks the same but for its sessions, and would take none from a reply that leaves a partition out.
 func (f *fetch) mayBeKafkaJS() bool {
-	return f.call.looksLikeKafkaJS() && f.call.conn.inNoRow() && f.sessionEpoch == noSessionEpoch
+	return f.call.looksLikeKafkaJS() && f.call.conn.inNoRow() && f.SessionEpoch == NoSessionEpoch
 }
 
 func misdirected(err error) bool {
@@ -256,13 +244,13 @@ func (f *fetch) patience(found findings) time.Duration {
 	case found.failed:
 		return 0
 	case found.bytes == 0 && found.loading:
-		return max(f.maxWait, loadWait) - waited
+		return max(f.MaxWait, loadWait) - waited
 	case found.endless && waited < loadWait:
 		return loadWait - waited
-	case found.bytes >= f.minBytes || f.isBehind():
+	case found.bytes >= f.MinBytes || f.isBehind():
 		return 0
 	}
-	return f.maxWait - waited
+	return f.MaxWait - waited
 }
 
 // isBehind reports whether a read stopped short of its partition's end. Waiting cannot add to it.
@@ -321,13 +309,13 @@ func (f *fetch) judge(inSession bool) {
 			if routes.routes == nil {
 				routes = f.call.clientMap()
 			}
-			if f.sendBack(p, routes); f.call.version >= fetchHintsVersion {
+			if f.sendBack(p, routes); f.call.version >= FetchHintsVersion {
 				p.hint = f.brokers.hint(routes, p.read.Partition)
 			}
 		}
 		if errors.Is(err, format.ErrDamaged) || errors.Is(err, lane.ErrNotServed) {
-			f.server.transport.Warn("cannot serve a fetch", "partition", p.read.Partition, "offset", p.offset, "err", err)
-			if f.call.version >= fetchStorageErrorVersion {
+			f.server.transport.Warn("cannot serve a fetch", "partition", p.read.Partition, "offset", p.Offset, "err", err)
+			if f.call.version >= FetchStorageErrorVersion {
 				p.code = kerr.KafkaStorageError.Code
 			}
 		}
@@ -342,10 +330,10 @@ func (f *fetch) withholdRevoked() {
 	caughtUp := f.call.conn.caughtUp() && !f.server.backend.InDoubt()
 	finder := f.call.conn.cachedTopicFinder(auth.Read)
 	for _, p := range f.partitions {
-		if _, code := finder.partition(p.topic, p.index); !caughtUp {
-			p.code, p.hint, p.detour = codeRetry, leaderHint{}, detour{}
+		if _, code := finder.partition(p.Topic, p.Index); !caughtUp {
+			p.code, p.hint, p.detour = codeRetry, LeaderHint{}, detour{}
 		} else if code == codeTopicDenied {
-			p.code, p.hint, p.detour = code, leaderHint{}, detour{}
+			p.code, p.hint, p.detour = code, LeaderHint{}, detour{}
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (f *fetch) refuseWhole() int16 {
 // isInVain reports whether the reply would refuse some partitions, and have no events and nowhere to send the client.
 func (f *fetch) isInVain() (refused bool) {
 	for _, p := range f.partitions {
-		leads := p.detour.taken || p.hint.known && p.hint.leaderEpoch > p.leaderEpoch
+		leads := p.detour.taken || p.hint.Known && p.hint.LeaderEpoch > p.LeaderEpoch
 		if p.read == nil || p.read.Bytes > 0 || leads || p.code != 0 && p.code != codeRetry {
 			return false
 		}

@@ -21,10 +21,10 @@ func TestFranzGoIsRefusedItsWholeSessionOnceItsFetchesAreInVain(t *testing.T) {
 			c := s.dialAs(software, "v1.22.4")
 			refusedWhole := func() bool {
 				req, began := fetchRequestAt(16, 0), time.Now()
-				req.SessionEpoch, req.Topics[0].Partitions[0].CurrentLeaderEpoch = newSessionEpoch, fakeLeaderEpoch
+				req.SessionEpoch, req.Topics[0].Partitions[0].CurrentLeaderEpoch = NewSessionEpoch, fakeLeaderEpoch
 				resp := ask[*kmsg.FetchResponse](c, req)
 				whole := resp.ErrorCode == kerr.FetchSessionTopicIDError.Code
-				if whole && (len(resp.Topics) > 0 || resp.SessionID != noSessionID || time.Since(began) < timing.Brief) {
+				if whole && (len(resp.Topics) > 0 || resp.SessionID != NoSessionID || time.Since(began) < timing.Brief) {
 					t.Errorf("after %v: %+v", time.Since(began), resp)
 				}
 				return whole

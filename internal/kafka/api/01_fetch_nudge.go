@@ -65,7 +65,7 @@ func (r *reader) outlivedAliases(b *bearing) bool {
 }
 
 func (r *reader) takesAliases() bool {
-	return r.call.version >= fetchHintsVersion && r.call.conn.takesAliases()
+	return r.call.version >= FetchHintsVersion && r.call.conn.takesAliases()
 }
 
 func (r *reader) minds(a *absence) (time.Duration, bool) {
@@ -83,7 +83,7 @@ func (r *reader) minds(a *absence) (time.Duration, bool) {
 // also puts its questions to any node that it knows of.
 func (r *reader) needs(a *absence) bool {
 	c := r.call
-	return a.owned() || r.zone != "" || c.conn.gets(compat.NudgeOnDeparture) || a.strikes(clientOf(c.conn.Host(), c.clientID))
+	return a.owned() || r.Rack != "" || c.conn.gets(compat.NudgeOnDeparture) || a.strikes(clientOf(c.conn.Host(), c.clientID))
 }
 
 // heeds waits for the takeover, so that any node's Metadata has the news, and for the leader epoch that franz-go needs.
@@ -107,5 +107,5 @@ func (r *reader) strays(p format.Partition, _ format.LaneID) (time.Duration, boo
 	}
 	leader, _, known := r.routes.Leader(p)
 	backend := r.server.backend
-	return strayGraceOfReader, known && leader.ID != backend.Self().ID && !((*fetch)(r).isSteerable() && backend.ServesZone(r.zone, p))
+	return strayGraceOfReader, known && leader.ID != backend.Self().ID && !((*fetch)(r).isSteerable() && backend.ServesZone(r.Rack, p))
 }

@@ -32,8 +32,8 @@ func (f *fetch) chargeForPieces(base, foundBytes int) bool {
 		f.reads[i].Batches, f.reads[i].Aborts = nil, nil
 	}
 	if foundBytes > 0 {
-		f.maxBytes = foundBytes / 4
-		f.minBytes = min(f.minBytes, f.maxBytes)
+		f.MaxBytes = foundBytes / 4
+		f.MinBytes = min(f.MinBytes, f.MaxBytes)
 	}
 	return false
 }

@@ -17,28 +17,22 @@ import (
 type fetchSession struct {
 	id, nextEpoch int32
 	partitions    []*fetchPartition // in the order of their turn to be read
-	byKey         map[fetchKey]*fetchPartition
+	byKey         map[TopicPartition]*fetchPartition
 	charged       int // to its connection
 	// byID is how it knows its topics. A reply in a version that wants the other way cannot name them.
 	byID bool
 }
 
-const (
-	noSessionID     = 0
-	newSessionEpoch = 0
-	noSessionEpoch  = -1
-)
-
 // joinSession sets the partitions that a fetch reads. The session is nil if the client wants
 // none or there is no memory for one; a code other than 0 refuses the whole fetch.
 func (c *conn) joinSession(f *fetch) (session *fetchSession, incremental bool, code int16) {
-	if f.sessionEpoch == newSessionEpoch || f.sessionEpoch == noSessionEpoch {
+	if f.SessionEpoch == NewSessionEpoch || f.SessionEpoch == NoSessionEpoch {
 		return c.beginSession(f), false, 0
 	}
 	switch {
-	case c.session == nil || c.session.id != f.sessionID:
+	case c.session == nil || c.session.id != f.SessionID:
 		return nil, false, kerr.FetchSessionIDNotFound.Code
-	case c.session.nextEpoch != f.sessionEpoch:
+	case c.session.nextEpoch != f.SessionEpoch:
 		return nil, false, kerr.InvalidFetchSessionEpoch.Code
 	case c.session.byID != f.namesTopicsByID():
 		return nil, false, kerr.FetchSessionTopicIDError.Code
@@ -48,14 +42,14 @@ func (c *conn) joinSession(f *fetch) (session *fetchSession, incremental bool, c
 	return c.session, true, 0
 }
 
-func (f *fetch) namesTopicsByID() bool { return f.call.version >= fetchTopicIDVersion }
+func (f *fetch) namesTopicsByID() bool { return f.call.version >= FetchTopicIDVersion }
 
 func (c *conn) beginSession(f *fetch) *fetchSession {
-	if f.sessionEpoch == newSessionEpoch || f.sessionID == c.session.idOrNone() {
+	if f.SessionEpoch == NewSessionEpoch || f.SessionID == c.session.idOrNone() {
 		c.endSession()
 	}
-	if f.sessionEpoch == newSessionEpoch && len(f.wanted) > 0 {
-		c.session = &fetchSession{id: 1 + rand.Int32N(math.MaxInt32), byKey: make(map[fetchKey]*fetchPartition), byID: f.namesTopicsByID()}
+	if f.SessionEpoch == NewSessionEpoch && len(f.wanted) > 0 {
+		c.session = &fetchSession{id: 1 + rand.Int32N(math.MaxInt32), byKey: make(map[TopicPartition]*fetchPartition), byID: f.namesTopicsByID()}
 		if c.updateSession(f) {
 			return c.session
 		}
@@ -72,27 +66,27 @@ func (c *conn) updateSession(f *fetch) bool {
 	s := c.session
 	for i := range f.wanted {
 		wanted := &f.wanted[i]
-		if known := s.byKey[wanted.fetchKey]; known != nil {
-			known.fetchPosition = wanted.fetchPosition
+		if known := s.byKey[wanted.TopicPartition]; known != nil {
+			known.FetchPosition = wanted.FetchPosition
 			continue
 		}
-		if !c.TryKeep(wanted.sessionBytes()) {
+		if !c.TryKeep(sessionBytes(wanted.TopicPartition)) {
 			c.endSession()
 			return false
 		}
-		added := &fetchPartition{fetchKey: wanted.fetchKey, fetchPosition: wanted.fetchPosition, told: noOffsets}
-		s.byKey[added.fetchKey], s.partitions = added, append(s.partitions, added)
-		s.charged += added.sessionBytes()
+		added := &fetchPartition{TopicPartition: wanted.TopicPartition, FetchPosition: wanted.FetchPosition, told: noOffsets}
+		s.byKey[added.TopicPartition], s.partitions = added, append(s.partitions, added)
+		s.charged += sessionBytes(added.TopicPartition)
 	}
-	for _, key := range f.forgotten {
+	for _, key := range f.Forgotten {
 		if s.byKey[key] != nil {
 			delete(s.byKey, key)
-			c.Forget(key.sessionBytes())
-			s.charged -= key.sessionBytes()
+			c.Forget(sessionBytes(key))
+			s.charged -= sessionBytes(key)
 		}
 	}
 	if len(s.byKey) < len(s.partitions) {
-		s.partitions = slices.DeleteFunc(s.partitions, func(p *fetchPartition) bool { return s.byKey[p.fetchKey] == nil })
+		s.partitions = slices.DeleteFunc(s.partitions, func(p *fetchPartition) bool { return s.byKey[p.TopicPartition] == nil })
 		s.shrink()
 	}
 	s.nextEpoch = s.nextEpoch%math.MaxInt32 + 1
@@ -105,13 +99,13 @@ func (s *fetchSession) shrink() {
 	if worthPooling(s.partitions) {
 		return
 	}
-	s.partitions, s.byKey = append([]*fetchPartition(nil), s.partitions...), make(map[fetchKey]*fetchPartition, len(s.partitions))
+	s.partitions, s.byKey = append([]*fetchPartition(nil), s.partitions...), make(map[TopicPartition]*fetchPartition, len(s.partitions))
 	for _, p := range s.partitions {
-		s.byKey[p.fetchKey] = p
+		s.byKey[p.TopicPartition] = p
 	}
 }
 
-func (k fetchKey) sessionBytes() int { return fetchPartitionBytes + len(k.topic.name) }
+func sessionBytes(k TopicPartition) int { return fetchPartitionBytes + len(k.Topic.Name) }
 
 func (c *conn) endSession() {
 	if c.session != nil {
@@ -122,7 +116,7 @@ func (c *conn) endSession() {
 
 func (s *fetchSession) idOrNone() int32 {
 	if s == nil {
-		return noSessionID
+		return NoSessionID
 	}
 	return s.id
 }

@@ -22,7 +22,7 @@ const restPerAbsence = 8
 
 // An errand is a read that was sent to another node.
 type errand struct {
-	fetchKey
+	TopicPartition
 	offset int64
 	at     instant
 }
@@ -55,11 +55,11 @@ func (d detour) preferredReplica() int32 {
 }
 
 func (f *fetch) takesDetours() bool {
-	return f.call.version >= fetchSteeringVersion && !f.call.conn.gets(compat.NeverSteer)
+	return f.call.version >= FetchRackVersion && !f.call.conn.gets(compat.NeverSteer)
 }
 
 // isSteerable takes a rack as the client's consent.
-func (f *fetch) isSteerable() bool { return f.zone != "" && f.takesDetours() }
+func (f *fetch) isSteerable() bool { return f.Rack != "" && f.takesDetours() }
 
 // steer takes back the reads that another node is to serve. The fetch then has fewer reads than partitions, and so does not wait.
 func (f *fetch) steer() {
@@ -71,10 +71,10 @@ func (f *fetch) steer() {
 		return
 	}
 	f.takeBack(func(p *fetchPartition) bool {
-		broker, steered := f.server.backend.Steer(f.zone, p.read)
+		broker, steered := f.server.backend.Steer(f.Rack, p.read)
 		if steered {
 			p.detour, course.steerFrom = detour{true, broker, offsetsOf(p.read)}, now+steerAgainAfter
-			course.errand = &errand{p.fetchKey, p.offset, now}
+			course.errand = &errand{p.TopicPartition, p.Offset, now}
 			f.server.metrics.steered.Inc()
 		}
 		return steered
@@ -88,13 +88,13 @@ func (f *fetch) noteReturn(now instant) {
 	if sent == nil {
 		return
 	}
-	i := slices.IndexFunc(f.partitions, func(p *fetchPartition) bool { return p.fetchKey == sent.fetchKey && p.read != nil })
+	i := slices.IndexFunc(f.partitions, func(p *fetchPartition) bool { return p.TopicPartition == sent.TopicPartition && p.read != nil })
 	if i < 0 {
 		return
 	}
 	course.errand = nil
 	read := *f.partitions[i].read
-	if _, steered := f.server.backend.Steer(f.zone, &read); steered && read.Offset == sent.offset && read.Offset < read.Limit() {
+	if _, steered := f.server.backend.Steer(f.Rack, &read); steered && read.Offset == sent.offset && read.Offset < read.Limit() {
 		course.steerFrom = max(course.steerFrom, now+min(restPerAbsence*(now-sent.at), timing.MetadataAge))
 	}
 }
@@ -120,7 +120,7 @@ func (f *fetch) takeBack(taken func(*fetchPartition) bool) {
 // it there. Each client heeds one of the two: Java's returns on the error, but franz-go stays until it is told to go.
 func (f *fetch) sendBack(p *fetchPartition, routes clientMap) {
 	leader, leaderEpoch, known := routes.Leader(p.read.Partition)
-	current := p.leaderEpoch == leaderEpoch || p.leaderEpoch == lane.AnyLeaderEpoch && f.isSteerable()
+	current := p.LeaderEpoch == leaderEpoch || p.LeaderEpoch == lane.AnyLeaderEpoch && f.isSteerable()
 	if known && current && leader.ID != f.server.backend.Self().ID && f.takesDetours() {
 		p.detour = detour{taken: true, broker: leader.ID}
 	}

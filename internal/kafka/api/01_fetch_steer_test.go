@@ -53,7 +53,7 @@ func TestASteeredReaderIsToldAtOnceAndFindsTheNodeInMetadata(t *testing.T) {
 	s.fake.Append([]lane.Append{{Partition: events(0), Batch: eventOf(100), Waiter: ignored{}}})
 
 	c.introduce("kgo", "v1.22.4")
-	poll, old := longPoll(0, 0), fetchRequestAt(fetchSteeringVersion-1, 0)
+	poll, old := longPoll(0, 0), fetchRequestAt(FetchRackVersion-1, 0)
 	poll.Rack, old.Rack = "b", "b"
 	got := c.fetch(poll)
 	if p := got[0]; p.ErrorCode != 0 || p.PreferredReadReplica != otherBroker.ID || len(p.RecordBatches) > 0 || got[1].PreferredReadReplica != -1 {

@@ -29,11 +29,11 @@ func (f *fetch) topUp() {
 	if !away || !c.conn.inNoRow() || len(f.reads) < len(f.partitions) {
 		return
 	}
-	charged, deadline := c.Charged(), c.Arrived()+min(f.maxWait, maxTopUpWait)
+	charged, deadline := c.Charged(), c.Arrived()+min(f.MaxWait, maxTopUpWait)
 	defer c.LowerCharge(charged)
 	for least := minScraps; f.server.now() < deadline; least = 1 {
 		scraps, held := f.scraps()
-		room := min(f.maxBytes, maxTopUpBytes) - held
+		room := min(f.MaxBytes, maxTopUpBytes) - held
 		if len(scraps) < least || room <= 0 || !c.RaiseCharge(charged+held+len(scraps)*fetchPartitionBytes) {
 			return
 		}

@@ -40,7 +40,7 @@ func (s *Server) weighMetadata(_ *call, req *kmsg.MetadataRequest) (bytes int) {
 			weigh(topic.Name, topic.Partitions())
 		}
 	}
-	req.Topics = withoutRepeats(req.Topics, func(t kmsg.MetadataRequestTopic) topicRef { return nameOrID(t.Topic, t.TopicID) })
+	req.Topics = withoutRepeats(req.Topics, func(t kmsg.MetadataRequestTopic) TopicRef { return nameOrID(t.Topic, t.TopicID) })
 	for _, asked := range req.Topics {
 		if topic := s.cachedTopic(nameOrID(asked.Topic, asked.TopicID)); topic != nil {
 			weigh(topic.Name, topic.Partitions())
@@ -56,7 +56,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) (respo
 	if asksForAll(req) {
 		s.refreshIfPossible(ctx)
 	} else {
-		refs := make([]topicRef, len(req.Topics))
+		refs := make([]TopicRef, len(req.Topics))
 		for i, topic := range req.Topics {
 			refs[i] = nameOrID(topic.Topic, topic.TopicID)
 		}
@@ -113,7 +113,7 @@ func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, 
 		if found.topic == nil {
 			continue
 		}
-		list := s.partitionList(partitionListKey{found.topic, partitionLayout(req.Version), onlyWrites}, req.IsFlexible())
+		list := s.partitionList(partitionListKey{found.topic, MetadataLayout(req.Version), onlyWrites}, req.IsFlexible())
 		resp.topics[i].partitions = list.encodedFor(view)
 		for _, broker := range list.brokers {
 			if !seen[broker.ID] {
@@ -201,16 +201,16 @@ func (s *Server) standInsFor(client Client, listed []Broker) []Broker {
 	return present[:min(len(present), most)]
 }
 
-func nameOrID(name *string, id [16]byte) topicRef {
+func nameOrID(name *string, id [16]byte) TopicRef {
 	if name == nil || id != [16]byte{} {
-		return topicRef{id: id, byID: true}
+		return TopicRef{ID: id, ByID: true}
 	}
-	return topicRef{name: *name}
+	return TopicRef{Name: *name}
 }
 
 // A foundTopic has a topic, or else a code.
 type foundTopic struct {
-	ref   topicRef
+	ref   TopicRef
 	topic *catalog.Topic
 	code  int16
 }
@@ -220,7 +220,7 @@ func (f foundTopic) name() string {
 	if f.topic != nil {
 		return f.topic.Name
 	}
-	return f.ref.name
+	return f.ref.Name
 }
 
 func (f foundTopic) operations(ctx context.Context, asked bool) int32 {
@@ -242,16 +242,16 @@ func (s *Server) visibleTopics(ctx context.Context) []foundTopic {
 	found := make([]foundTopic, 0, len(all))
 	for _, topic := range all {
 		if caller.Allows(auth.Describe, auth.Topic(topic.Name)) {
-			found = append(found, foundTopic{ref: topicRef{name: topic.Name}, topic: topic})
+			found = append(found, foundTopic{ref: TopicRef{Name: topic.Name}, topic: topic})
 		}
 	}
 	return found
 }
 
 // findTopics skips repeats, with which a small request could ask for a huge reply.
-func (s *Server) findTopics(ctx context.Context, refs []topicRef) (found []foundTopic) {
+func (s *Server) findTopics(ctx context.Context, refs []TopicRef) (found []foundTopic) {
 	finder := s.newTopicFinder(ctx, auth.Describe)
-	seen := make(map[topicRef]bool)
+	seen := make(map[TopicRef]bool)
 	for _, ref := range refs {
 		if seen[ref] {
 			continue
@@ -259,7 +259,7 @@ func (s *Server) findTopics(ctx context.Context, refs []topicRef) (found []found
 		seen[ref] = true
 		topic, code := finder.topic(ref)
 		switch {
-		case topic == nil && !ref.byID && !catalog.IsLegalName(ref.name):
+		case topic == nil && !ref.ByID && !catalog.IsLegalName(ref.Name):
 			code = kerr.InvalidTopicException.Code
 		case code == codeRetry:
 			code = kerr.LeaderNotAvailable.Code

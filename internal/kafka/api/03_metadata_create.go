@@ -49,7 +49,7 @@ type creation struct {
 // createMissing creates those of a request's topics that a fresh catalog lacks, and corrects what was found of them.
 func (s *Server) createMissing(ctx context.Context, topics []foundTopic) {
 	missing := func(f foundTopic) bool {
-		return f.code == kerr.UnknownTopicOrPartition.Code && !slices.Contains(internalTopics, f.ref.name)
+		return f.code == kerr.UnknownTopicOrPartition.Code && !slices.Contains(internalTopics, f.ref.Name)
 	}
 	if !slices.ContainsFunc(topics, missing) || !s.backend.ClusterSettings().CreateOnFirstUse {
 		return
@@ -58,11 +58,11 @@ func (s *Server) createMissing(ctx context.Context, topics []foundTopic) {
 	for i := range topics {
 		switch found := &topics[i]; {
 		case !missing(*found):
-		case !mayCreate(callerOf(ctx), found.ref.name):
+		case !mayCreate(callerOf(ctx), found.ref.Name):
 			found.code = codeTopicDenied
 		default:
 			found.code = kerr.LeaderNotAvailable.Code
-			if c := s.beginCreating(found.ref.name, pause.PermitOf(ctx)); c != nil {
+			if c := s.beginCreating(found.ref.Name, pause.PermitOf(ctx)); c != nil {
 				begun[found] = c
 			}
 		}

@@ -118,16 +118,16 @@ func (l partitionList) encodedFor(v picture) []byte {
 		return l.encoded
 	}
 	const memberBytes = 8 // as a replica, and in sync
-	e := encoder{buf: make([]byte, 0, len(l.encoded)+memberBytes*len(l.routes)), flexible: l.flexible}
-	e.length(len(l.routes))
+	e := Encoder{Buf: make([]byte, 0, len(l.encoded)+memberBytes*len(l.routes)), Flexible: l.flexible}
+	e.Length(len(l.routes))
 	var p kmsg.MetadataResponseTopicPartition
 	ids := v.wide.dealer(l.topic.ID)
 	for index := range int32(len(l.routes)) {
 		v.show(&p, &l, index)
 		ids.deal(&p)
-		e.metadataPartition(&p, l.version)
+		e.MetadataPartition(&p, l.version)
 	}
-	return e.buf
+	return e.Buf
 }
 
 // partitionLists are those of the newest routes.
@@ -140,25 +140,15 @@ type partitionLists struct {
 
 type partitionListKey struct {
 	topic      *catalog.Topic // which never changes
-	version    int16          // from partitionLayout
+	version    int16          // from MetadataLayout
 	onlyOwners bool
 }
 
 // shown is for the APIs that describe a few partitions at a time.
 func (s *Server) shown(v picture, topic *catalog.Topic, index int32) (p kmsg.MetadataResponseTopicPartition) {
-	list := s.partitionList(partitionListKey{topic: topic, version: partitionLayout(math.MaxInt16)}, true)
+	list := s.partitionList(partitionListKey{topic: topic, version: MetadataLayout(math.MaxInt16)}, true)
 	v.show(&p, &list, index)
 	return p
-}
-
-// partitionLayout is the first version that encodes a partition as this one does.
-func partitionLayout(version int16) int16 {
-	for _, first := range [...]int16{9, 7, 5} {
-		if version >= first {
-			return first
-		}
-	}
-	return 0
 }
 
 func (l partitionList) bytes() int {
@@ -190,38 +180,19 @@ func (s *Server) partitionList(key partitionListKey, flexible bool) partitionLis
 	if !known {
 		const usualPartitionBytes = 34
 		routes := &routeView{routes: s.backend, replicas: map[int32][]int32{}, onlyOwners: key.onlyOwners}
-		e := encoder{buf: make([]byte, 0, usualPartitionBytes*(1+topic.Partitions())), flexible: flexible}
-		e.length(int(topic.Partitions()))
+		e := Encoder{Buf: make([]byte, 0, usualPartitionBytes*(1+topic.Partitions())), Flexible: flexible}
+		e.Length(int(topic.Partitions()))
 		listed := make([]listedRoute, topic.Partitions())
 		for index := range topic.Partitions() {
 			p := routes.partition(topic, index)
-			e.metadataPartition(&p, key.version)
+			e.MetadataPartition(&p, key.version)
 			lane, placed := s.backend.CrewOf(format.Partition{Topic: topic.ID, Index: index})
 			listed[index] = listedRoute{lane, placed, p.ErrorCode == 0, p.LeaderEpoch, p.Replicas}
 		}
-		list = partitionList{key, flexible, e.buf, routes.brokers, listed}
+		list = partitionList{key, flexible, e.Buf, routes.brokers, listed}
 		l.keep(list, s.transport.MaxCost()/2)
 	}
 	return list
-}
-
-func (e *encoder) metadataPartition(p *kmsg.MetadataResponseTopicPartition, version int16) {
-	e.int16(p.ErrorCode)
-	e.int32(p.Partition)
-	e.int32(p.Leader)
-	if version >= 7 {
-		e.int32(p.LeaderEpoch)
-	}
-	for _, ids := range [...][]int32{p.Replicas, p.ISR} {
-		e.length(len(ids))
-		for _, id := range ids {
-			e.int32(id)
-		}
-	}
-	if version >= 5 {
-		e.length(0) // offline replicas
-	}
-	e.noTags()
 }
 
 // A metadataReply is a response that has its topics apart. It encodes itself.
@@ -256,68 +227,68 @@ func (r metadataReply) size() (bytes int) {
 func (r metadataReply) encodeReply(c *call) {
 	e := c.beginReply()
 	if r.Version >= 3 {
-		e.int32(0) // throttle time
+		e.Int32(0) // throttle time
 	}
-	e.length(len(r.Brokers))
+	e.Length(len(r.Brokers))
 	for _, broker := range r.Brokers {
-		e.int32(broker.NodeID)
-		e.text(broker.Host)
-		e.int32(broker.Port)
+		e.Int32(broker.NodeID)
+		e.Text(broker.Host)
+		e.Int32(broker.Port)
 		if r.Version >= 1 {
-			e.nullableText(orEmpty(broker.Rack))
+			e.NullableText(orEmpty(broker.Rack))
 		}
-		e.noTags()
+		e.NoTags()
 	}
 	if r.Version >= 2 {
-		e.text(*r.ClusterID)
+		e.Text(*r.ClusterID)
 	}
 	if r.Version >= 1 {
-		e.int32(r.ControllerID)
+		e.Int32(r.ControllerID)
 	}
-	e.buf = slices.Grow(e.buf, r.size())
-	e.length(len(r.topics))
+	e.Buf = slices.Grow(e.Buf, r.size())
+	e.Length(len(r.topics))
 	var splices []transport.Splice
 	for _, t := range r.topics {
 		splices = r.encodeTopic(&e, t, splices)
 	}
 	if r.Version >= 8 && r.Version <= 10 {
-		e.int32(r.AuthorizedOperations)
+		e.Int32(r.AuthorizedOperations)
 	}
 	if r.Version >= 13 {
-		e.int16(r.ErrorCode)
+		e.Int16(r.ErrorCode)
 	}
-	e.noTags()
-	c.EndReply(e.buf, splices)
+	e.NoTags()
+	c.EndReply(e.Buf, splices)
 }
 
-func (r metadataReply) encodeTopic(e *encoder, t listedTopic, splices []transport.Splice) []transport.Splice {
-	code, id := t.code, t.ref.id
+func (r metadataReply) encodeTopic(e *Encoder, t listedTopic, splices []transport.Splice) []transport.Splice {
+	code, id := t.code, t.ref.ID
 	if t.topic != nil {
 		code, id = 0, t.topic.UUID
 	}
-	e.int16(code)
-	if t.topic == nil && t.ref.byID && r.Version >= 12 {
-		e.textLength(-1)
+	e.Int16(code)
+	if t.topic == nil && t.ref.ByID && r.Version >= 12 {
+		e.TextLength(-1)
 	} else {
-		e.text(t.name())
+		e.Text(t.name())
 	}
 	if r.Version >= 10 {
-		e.buf = append(e.buf, id[:]...)
+		e.Buf = append(e.Buf, id[:]...)
 	}
 	if r.Version >= 1 {
-		e.buf = append(e.buf, 0) // not internal
+		e.Buf = append(e.Buf, 0) // not internal
 	}
 	switch {
 	case len(t.partitions) == 0:
-		e.length(0)
+		e.Length(0)
 	case r.splices(t):
-		splices = append(splices, transport.Splice{At: len(e.buf), Pieces: [][]byte{t.partitions}})
+		splices = append(splices, transport.Splice{At: len(e.Buf), Pieces: [][]byte{t.partitions}})
 	default:
-		e.buf = append(e.buf, t.partitions...)
+		e.Buf = append(e.Buf, t.partitions...)
 	}
 	if r.Version >= 8 {
-		e.int32(t.operations)
+		e.Int32(t.operations)
 	}
-	e.noTags()
+	e.NoTags()
 	return splices
 }

@@ -36,7 +36,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 	resp := kmsg.NewPtrOffsetCommitResponse()
 	var codes []*int16 // of each of commit.Commits
 	for _, topic := range req.Topics {
-		ref := topicRef{name: topic.Topic, id: topic.TopicID, byID: req.Version >= commitsByIDVersion}
+		ref := TopicRef{Name: topic.Topic, ID: topic.TopicID, ByID: req.Version >= commitsByIDVersion}
 		outcomes := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
 		for i, asked := range topic.Partitions {
 			p, code := finder.partition(ref, asked.Partition)
@@ -47,7 +47,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 			if code == 0 {
 				codes = append(codes, &outcomes[i].ErrorCode)
 				commit.Commits = append(commit.Commits, group.Commit{
-					Partition: p, Offset: asked.Offset, LeaderEpoch: asked.LeaderEpoch, Metadata: orEmpty(asked.Metadata), ByName: !ref.byID,
+					Partition: p, Offset: asked.Offset, LeaderEpoch: asked.LeaderEpoch, Metadata: orEmpty(asked.Metadata), ByName: !ref.ByID,
 				})
 			}
 		}

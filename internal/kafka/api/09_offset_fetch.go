@@ -169,7 +169,7 @@ func (s *Server) commitsRequest(asked askedGroup, byID, stable bool) group.Fetch
 		Group: asked.Group, From: identity(orEmpty(asked.MemberID), nil, asked.MemberEpoch), All: asked.Topics == nil, Stable: stable,
 	}
 	for _, t := range asked.Topics {
-		if topic := s.cachedTopic(topicRef{t.Topic, t.TopicID, byID}); topic != nil {
+		if topic := s.cachedTopic(TopicRef{Name: t.Topic, ID: t.TopicID, ByID: byID}); topic != nil {
 			for _, index := range t.Partitions {
 				fetch.Partitions = append(fetch.Partitions, format.Partition{Topic: topic.ID, Index: index})
 			}
@@ -204,7 +204,7 @@ func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool,
 	}
 	told := map[format.Partition]bool{} // see withoutRepeats
 	for _, t := range asked.Topics {
-		ref := topicRef{t.Topic, t.TopicID, byID}
+		ref := TopicRef{Name: t.Topic, ID: t.TopicID, ByID: byID}
 		topic := s.cachedTopic(ref)
 		denied := denies(caller, auth.Describe, ref, topic)
 		outcome := fetchedTopic{Topic: t.Topic, TopicID: t.TopicID}

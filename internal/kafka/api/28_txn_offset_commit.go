@@ -32,7 +32,7 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 	resp := kmsg.NewPtrTxnOffsetCommitResponse()
 	var codes []*int16 // of each of pend.Commits
 	for _, topic := range req.Topics {
-		ref := topicRef{name: topic.Topic, id: topic.TopicID, byID: req.Version >= pendingByIDVersion}
+		ref := TopicRef{Name: topic.Topic, ID: topic.TopicID, ByID: req.Version >= pendingByIDVersion}
 		outcomes := make([]kmsg.TxnOffsetCommitResponseTopicPartition, len(topic.Partitions))
 		for i, asked := range topic.Partitions {
 			if outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, refusal; refusal != 0 {
@@ -42,7 +42,7 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 			if outcomes[i].ErrorCode = groupTopicCode(code); code == 0 {
 				codes = append(codes, &outcomes[i].ErrorCode)
 				pend.Commits = append(pend.Commits, group.Commit{
-					Partition: p, Offset: asked.Offset, LeaderEpoch: asked.LeaderEpoch, Metadata: orEmpty(asked.Metadata), ByName: !ref.byID,
+					Partition: p, Offset: asked.Offset, LeaderEpoch: asked.LeaderEpoch, Metadata: orEmpty(asked.Metadata), ByName: !ref.ByID,
 				})
 			}
 		}

@@ -137,7 +137,7 @@ func (s *Server) settingsOf(key resourceKey, finder *topicFinder) ([]describedSe
 		}
 		return s.describeBroker(key.name)
 	}
-	topic, err := finder.newest(topicRef{name: key.name})
+	topic, err := finder.newest(TopicRef{Name: key.name})
 	if err != nil {
 		return nil, err
 	}

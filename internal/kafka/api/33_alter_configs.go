@@ -52,7 +52,7 @@ func (s *Server) configure(finder *topicFinder, key resourceKey, dryRun bool, ed
 		}
 		return s.backend.ConfigureCluster(finder.ctx, edit, dryRun)
 	}
-	topic, err := finder.newest(topicRef{name: key.name})
+	topic, err := finder.newest(TopicRef{Name: key.name})
 	if err != nil {
 		return err
 	}

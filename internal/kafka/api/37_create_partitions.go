@@ -15,7 +15,7 @@ func (s *Server) createPartitions(ctx context.Context, req *kmsg.CreatePartition
 	finder := s.newTopicFinder(ctx, auth.Alter)
 	repeated := repeats(req.Topics, func(t kmsg.CreatePartitionsRequestTopic) string { return t.Topic })
 	resp.Topics = sideBySide(req.Topics, func(asked kmsg.CreatePartitionsRequestTopic) kmsg.CreatePartitionsResponseTopic {
-		topic, err := finder.newest(topicRef{name: asked.Topic})
+		topic, err := finder.newest(TopicRef{Name: asked.Topic})
 		if repeated[asked.Topic] {
 			err = errRepeated
 		} else if err == nil {

@@ -38,7 +38,7 @@ func (s *Server) electLeaders(ctx context.Context, req *kmsg.ElectLeadersRequest
 
 func (s *Server) elect(finder *topicFinder, topic string, index int32, kind int8) error {
 	const ownerless = "the partition is between two owners, and gets its next without an election"
-	partition, code := finder.partition(topicRef{name: topic}, index)
+	partition, code := finder.partition(TopicRef{Name: topic}, index)
 	if code != 0 {
 		return topicError(code)
 	}

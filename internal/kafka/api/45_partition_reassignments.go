@@ -48,7 +48,7 @@ func (s *Server) alterPartitionReassignments(ctx context.Context, req *kmsg.Alte
 
 // reassign accepts the replicas that DescribeTopicPartitions gives this client, since those need no change.
 func (s *Server) reassign(finder *topicFinder, view picture, name string, asked kmsg.AlterPartitionAssignmentsRequestTopicPartition) error {
-	switch topic, code := finder.topicWith(topicRef{name: name}, asked.Partition); {
+	switch topic, code := finder.topicWith(TopicRef{Name: name}, asked.Partition); {
 	case topic == nil:
 		return topicError(code)
 	case asked.Replicas == nil:

@@ -36,15 +36,15 @@ func (s *Server) describeProducers(ctx context.Context, req *kmsg.DescribeProduc
 	finder, others := s.newTopicFinder(ctx, auth.Read), min(maxListedProducers, maxAllListedProducers/max(1, partitionsToRoll(req)))
 	var rolls []lane.Roll
 	var answers []*kmsg.DescribeProducersResponseTopicPartition
-	asked := map[fetchKey]bool{}
+	asked := map[TopicPartition]bool{}
 	for i, topic := range req.Topics {
 		partitions := make([]kmsg.DescribeProducersResponseTopicPartition, 0, len(topic.Partitions))
 		for _, index := range topic.Partitions {
-			key := fetchKey{topicRef{name: topic.Topic}, index}
+			key := TopicPartition{Topic: TopicRef{Name: topic.Topic}, Index: index}
 			if asked[key] { // or a small request could have the same open transactions listed without end
 				continue
 			}
-			partition, code := finder.partition(key.topic, index)
+			partition, code := finder.partition(key.Topic, index)
 			asked[key], partitions = true, append(partitions, kmsg.DescribeProducersResponseTopicPartition{Partition: index, ErrorCode: code})
 			if code == 0 {
 				rolls, answers = append(rolls, lane.Roll{Partition: partition, MaxOthers: others}), append(answers, &partitions[len(partitions)-1])

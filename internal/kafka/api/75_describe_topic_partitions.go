@@ -34,7 +34,7 @@ func (s *Server) describeTopicPartitions(ctx context.Context, req *kmsg.Describe
 	room := min(max(req.ResponsePartitionLimit, 1), maxPagePartitions)
 	view := callOf(ctx).picture()
 	for _, found := range topics {
-		name, first := found.ref.name, int32(0)
+		name, first := found.ref.Name, int32(0)
 		if name < cursor.Topic {
 			continue
 		} else if name == cursor.Topic {
@@ -60,17 +60,17 @@ func (s *Server) topicsToDescribe(ctx context.Context, req *kmsg.DescribeTopicPa
 	if len(req.Topics) == 0 {
 		return s.visibleTopics(ctx)
 	}
-	refs := make([]topicRef, len(req.Topics))
+	refs := make([]TopicRef, len(req.Topics))
 	for i, topic := range req.Topics {
-		refs[i].name = topic.Topic
+		refs[i].Name = topic.Topic
 	}
-	slices.SortFunc(refs, func(a, b topicRef) int { return cmp.Compare(a.name, b.name) })
+	slices.SortFunc(refs, func(a, b TopicRef) int { return cmp.Compare(a.Name, b.Name) })
 	return s.findTopics(ctx, refs)
 }
 
 func (s *Server) describePartitions(view picture, found foundTopic, first, most int32) kmsg.DescribeTopicPartitionsResponseTopic {
 	t := kmsg.NewDescribeTopicPartitionsResponseTopic()
-	t.Topic, t.ErrorCode = &found.ref.name, found.code
+	t.Topic, t.ErrorCode = &found.ref.Name, found.code
 	if found.topic != nil {
 		t.TopicID = found.topic.UUID
 	}

@@ -57,14 +57,6 @@ type Topics interface {
 	DeleteTopic(ctx context.Context, id format.TopicID) error
 }
 
-// A Broker is a node as clients know it.
-type Broker struct {
-	ID   int32
-	Host string
-	Port int32
-	Zone string
-}
-
 // Routes says where clients should go. Its answers are hints: a wrong one costs a retry.
 type Routes interface {
 	ClusterID() string

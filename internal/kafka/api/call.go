@@ -31,7 +31,7 @@ type call struct {
 	// weigh is from [weighed], or nil.
 	weigh func(*Server, *call, kmsg.Request) int
 	// leftOut is from Abridge.
-	leftOut []leftOutBatch
+	leftOut []LeftOutBatch
 }
 
 var callPool = sync.Pool{New: func() any { return new(call) }}
@@ -93,11 +93,11 @@ func (c *call) flexible() bool { return c.version >= c.api.firstFlexible }
 
 // readHeader reads the request's header, and returns its body.
 func (c *call) readHeader() (body []byte, err error) {
-	d := decoder{rest: c.Frame()}
-	c.api, c.version = c.conn.server.apis[d.int16()], d.int16() // which Plan has checked
-	c.correlationID = d.int32()
+	d := Decoder{Rest: c.Frame()}
+	c.api, c.version = c.conn.server.apis[d.Int16()], d.Int16() // which Plan has checked
+	c.correlationID = d.Int32()
 	c.conn.origin.traits.Asked(c.correlationID)
-	if clientID := d.nullableText(); string(clientID) != c.conn.clientID {
+	if clientID := d.NullableText(); string(clientID) != c.conn.clientID {
 		c.clientID = string(clientID)
 		if len(clientID) <= maxKeptClientIDBytes {
 			c.conn.clientID = c.clientID
@@ -105,21 +105,21 @@ func (c *call) readHeader() (body []byte, err error) {
 	} else {
 		c.clientID = c.conn.clientID
 	}
-	d.flexible = c.flexible()
-	d.skipTags()
-	return d.rest, d.err()
+	d.Flexible = c.flexible()
+	d.SkipTags()
+	return d.Rest, d.Err()
 }
 
 // maxKeptClientIDBytes bounds what an idle connection remembers.
 const maxKeptClientIDBytes = 256
 
 // beginReply returns an encoder that holds the reply's header.
-func (c *call) beginReply() encoder {
-	e := encoder{buf: c.BeginReply(), flexible: c.flexible()}
-	e.int32(c.correlationID)
+func (c *call) beginReply() Encoder {
+	e := Encoder{Buf: c.BeginReply(), Flexible: c.flexible()}
+	e.Int32(c.correlationID)
 	// ApiVersions must be readable by a client that has not yet learnt which version it gets.
 	if c.api.key != kmsg.ApiVersions {
-		e.noTags()
+		e.NoTags()
 	}
 	return e
 }
@@ -147,7 +147,7 @@ func (c *call) encodeAndAnswer(resp kmsg.Response) {
 	resp.SetVersion(c.version)
 	if metadata, encodesItself := resp.(metadataReply); encodesItself {
 		metadata.encodeReply(c)
-	} else if encoded := resp.AppendTo(c.beginReply().buf); encoded != nil {
+	} else if encoded := resp.AppendTo(c.beginReply().Buf); encoded != nil {
 		c.EndReply(encoded, nil)
 	} else {
 		c.conn.Drop("a reply does not fit its version")

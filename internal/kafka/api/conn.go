@@ -124,8 +124,8 @@ func (c *conn) Plan(frameBytes int, opening []byte) (plan transport.Plan, err er
 	if frameBytes < minFrameBytes {
 		return plan, fmt.Errorf("a frame of %d bytes is too short for a request", frameBytes)
 	}
-	d := decoder{rest: opening}
-	api, err := c.server.apis.find(d.int16(), d.int16())
+	d := Decoder{Rest: opening}
+	api, err := c.server.apis.find(d.Int16(), d.Int16())
 	if err != nil {
 		return plan, err
 	}

@@ -231,7 +231,7 @@ func TestAFetchSessionThatShrinksFreesWhatItIsNoLongerChargedFor(t *testing.T) {
 	const sessions, partitions, mostBytes = 100, 3000, 64 << 10 // a session that keeps its room has over 200 KB
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		req := fetchRequestAt(12, make([]int64, partitions)...)
-		req.SessionEpoch, req.ForgottenTopics = newSessionEpoch, []kmsg.FetchRequestForgottenTopic{{Topic: "events"}}
+		req.SessionEpoch, req.ForgottenTopics = NewSessionEpoch, []kmsg.FetchRequestForgottenTopic{{Topic: "events"}}
 		for p := int32(1); p < partitions; p++ {
 			req.ForgottenTopics[0].Partitions = append(req.ForgottenTopics[0].Partitions, p)
 		}

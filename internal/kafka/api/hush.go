@@ -81,7 +81,7 @@ func (p *produce) refusesEarly(partition *producePartition, name format.Partitio
 		return false
 	}
 	s.hush.refused.Add(1)
-	if leader, _, known := p.call.clientMap().Leader(name); known && leader.ID != s.backend.Self().ID && p.version >= produceHintsVersion {
+	if leader, _, known := p.call.clientMap().Leader(name); known && leader.ID != s.backend.Self().ID && p.version >= ProduceHintsVersion {
 		partition.hint = p.brokers.hint(p.call.clientMap(), name)
 	}
 	return true

@@ -58,7 +58,7 @@ func (c *call) oneLeader() Broker {
 // repeatsWhole reports whether the client may be KafkaJS, and will send again what is refused. Its batches show more than its
 // versions do: Java and franz-go leave the leader epoch at -1, and Sarama without idempotence is known by its traits.
 func (p *produce) repeatsWhole() bool {
-	if p.acks == 0 || !p.call.looksLikeKafkaJS() || p.conn.origin.gets.Has(compat.NumberedByTime) {
+	if p.Acks == 0 || !p.call.looksLikeKafkaJS() || p.conn.origin.gets.Has(compat.NumberedByTime) {
 		return false
 	}
 	return !slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.Batch.LeaderEpoch() == -1 })

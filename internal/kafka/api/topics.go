@@ -11,19 +11,12 @@ import (
 	"driftlog/internal/format"
 )
 
-// A topicRef is a topic as a request names it.
-type topicRef struct {
-	name string
-	id   [16]byte
-	byID bool
-}
-
 // cachedTopic does not wait, and so its nil proves nothing.
-func (s *Server) cachedTopic(ref topicRef) *catalog.Topic {
-	if ref.byID {
-		return s.backend.TopicByUUID(ref.id)
+func (s *Server) cachedTopic(ref TopicRef) *catalog.Topic {
+	if ref.ByID {
+		return s.backend.TopicByUUID(ref.ID)
 	}
-	return s.backend.TopicByName(ref.name)
+	return s.backend.TopicByName(ref.Name)
 }
 
 func hasPartition(topic *catalog.Topic, index int32) bool {
@@ -42,7 +35,7 @@ type topicFinder struct {
 	refreshErr error
 	mu         sync.Mutex // for catchUp and newest
 	// The last that was found, since a topic's partitions come in a row.
-	lastRef topicRef
+	lastRef TopicRef
 	last    *catalog.Topic
 }
 
@@ -64,11 +57,11 @@ func (c *conn) cachedTopicFinder(needs auth.Operation) topicFinder {
 }
 
 // denies cannot speak for an id that no topic has.
-func denies(caller *auth.Session, op auth.Operation, ref topicRef, topic *catalog.Topic) bool {
+func denies(caller *auth.Session, op auth.Operation, ref TopicRef, topic *catalog.Topic) bool {
 	if topic != nil {
 		return !caller.Allows(op, auth.Topic(topic.Name))
 	}
-	return !ref.byID && !caller.Allows(op, auth.Topic(ref.name))
+	return !ref.ByID && !caller.Allows(op, auth.Topic(ref.Name))
 }
 
 func (f *topicFinder) refresh() error {
@@ -79,10 +72,10 @@ func (f *topicFinder) refresh() error {
 }
 
 // topic returns a topic or else an error code, which is codeRetry if the store did not answer.
-func (f *topicFinder) topic(ref topicRef) (*catalog.Topic, int16) { return f.topicWith(ref, 0) }
+func (f *topicFinder) topic(ref TopicRef) (*catalog.Topic, int16) { return f.topicWith(ref, 0) }
 
 // partition is like topic.
-func (f *topicFinder) partition(ref topicRef, index int32) (format.Partition, int16) {
+func (f *topicFinder) partition(ref TopicRef, index int32) (format.Partition, int16) {
 	topic, code := f.topicWith(ref, index)
 	if topic == nil {
 		return format.Partition{}, code
@@ -90,7 +83,7 @@ func (f *topicFinder) partition(ref topicRef, index int32) (format.Partition, in
 	return format.Partition{Topic: topic.ID, Index: index}, 0
 }
 
-func (f *topicFinder) topicWith(ref topicRef, index int32) (*catalog.Topic, int16) {
+func (f *topicFinder) topicWith(ref TopicRef, index int32) (*catalog.Topic, int16) {
 	if ref == f.lastRef && hasPartition(f.last, index) {
 		return f.last, 0
 	}
@@ -107,7 +100,7 @@ func (f *topicFinder) topicWith(ref topicRef, index int32) (*catalog.Topic, int1
 		return topic, 0
 	case f.refreshErr != nil:
 		return nil, codeRetry
-	case topic == nil && ref.byID:
+	case topic == nil && ref.ByID:
 		return nil, kerr.UnknownTopicID.Code
 	}
 	return nil, kerr.UnknownTopicOrPartition.Code
@@ -122,7 +115,7 @@ func (f *topicFinder) catchUp() error {
 
 // newest is for an administrator, who must see what was just done through another node.
 // It too may be called from several goroutines.
-func (f *topicFinder) newest(ref topicRef) (*catalog.Topic, error) {
+func (f *topicFinder) newest(ref TopicRef) (*catalog.Topic, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err := f.refresh(); err != nil {

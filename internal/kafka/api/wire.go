@@ -6,193 +6,190 @@ import (
 	"math"
 )
 
-// Produce and Fetch are read and written by hand, with these two types, because kmsg allocates
-// for every partition and copies every batch. Fuzz tests hold them to kmsg's behaviour.
-// "Flexible" versions of a message (KIP-482) have varint lengths and tagged fields.
+// ErrMalformed is for a request that breaks the protocol.
+var ErrMalformed = errors.New("malformed request")
 
-var errMalformed = errors.New("malformed request")
-
-// A decoder reads a request in place. After a failure it returns zeros.
-type decoder struct {
-	rest     []byte
-	flexible bool
-	failed   bool
+// A Decoder reads a request in place. After a failure it returns zeros.
+type Decoder struct {
+	Rest     []byte
+	Flexible bool
+	Failed   bool
 }
 
 var zeros [16]byte
 
-func (d *decoder) fail() { d.rest, d.failed = nil, true }
+func (d *Decoder) fail() { d.Rest, d.Failed = nil, true }
 
-func (d *decoder) take(n int) []byte {
-	if n < 0 || n > len(d.rest) {
+func (d *Decoder) Take(n int) []byte {
+	if n < 0 || n > len(d.Rest) {
 		d.fail()
 		return nil
 	}
-	taken := d.rest[:n:n]
-	d.rest = d.rest[n:]
+	taken := d.Rest[:n:n]
+	d.Rest = d.Rest[n:]
 	return taken
 }
 
-func (d *decoder) fixed(n int) []byte {
-	if taken := d.take(n); taken != nil {
+func (d *Decoder) fixed(n int) []byte {
+	if taken := d.Take(n); taken != nil {
 		return taken
 	}
 	return zeros[:n]
 }
 
-func (d *decoder) int16() int16   { return int16(binary.BigEndian.Uint16(d.fixed(2))) }
-func (d *decoder) int32() int32   { return int32(binary.BigEndian.Uint32(d.fixed(4))) }
-func (d *decoder) int64() int64   { return int64(binary.BigEndian.Uint64(d.fixed(8))) }
-func (d *decoder) uuid() [16]byte { return [16]byte(d.fixed(16)) }
+func (d *Decoder) Int16() int16   { return int16(binary.BigEndian.Uint16(d.fixed(2))) }
+func (d *Decoder) Int32() int32   { return int32(binary.BigEndian.Uint32(d.fixed(4))) }
+func (d *Decoder) Int64() int64   { return int64(binary.BigEndian.Uint64(d.fixed(8))) }
+func (d *Decoder) UUID() [16]byte { return [16]byte(d.fixed(16)) }
 
-func (d *decoder) uvarint() int {
-	value, size := binary.Uvarint(d.rest)
+func (d *Decoder) uvarint() int {
+	value, size := binary.Uvarint(d.Rest)
 	if size <= 0 || size > binary.MaxVarintLen32 || value > math.MaxInt32 {
 		d.fail()
 		return 0
 	}
-	d.rest = d.rest[size:]
+	d.Rest = d.Rest[size:]
 	return int(value)
 }
 
-func (d *decoder) length() int {
-	if d.flexible {
+func (d *Decoder) Length() int {
+	if d.Flexible {
 		return d.uvarint() - 1
 	}
-	return int(d.int32())
+	return int(d.Int32())
 }
 
-// bytes and nullableText return nil for null.
-func (d *decoder) bytes() []byte { return d.nullable(d.length()) }
+// Bytes and NullableText return nil for null.
+func (d *Decoder) Bytes() []byte { return d.nullable(d.Length()) }
 
-func (d *decoder) nullableText() []byte {
-	if d.flexible {
-		return d.bytes()
+func (d *Decoder) NullableText() []byte {
+	if d.Flexible {
+		return d.Bytes()
 	}
-	return d.nullable(int(d.int16()))
+	return d.nullable(int(d.Int16()))
 }
 
-func (d *decoder) text() []byte {
-	text := d.nullableText()
+func (d *Decoder) Text() []byte {
+	text := d.NullableText()
 	if text == nil || len(text) > math.MaxInt16 {
 		d.fail()
 	}
 	return text
 }
 
-func (d *decoder) nullable(length int) []byte {
+func (d *Decoder) nullable(length int) []byte {
 	if length == -1 {
 		return nil
 	}
-	return d.take(length)
+	return d.Take(length)
 }
 
-// count reads an array's length, and fails unless there are bytes for that many elements.
-func (d *decoder) count(minElementBytes int) int {
-	n := d.length()
-	if n < -1 || n > len(d.rest)/minElementBytes {
+// Count reads an array's length, and fails unless there are bytes for that many elements.
+func (d *Decoder) Count(minElementBytes int) int {
+	n := d.Length()
+	if n < -1 || n > len(d.Rest)/minElementBytes {
 		d.fail()
 		return 0
 	}
 	return max(n, 0)
 }
 
-func (d *decoder) skipTags() {
-	if !d.flexible {
+func (d *Decoder) SkipTags() {
+	if !d.Flexible {
 		return
 	}
-	for n := d.uvarint(); n > 0 && !d.failed; n-- {
+	for n := d.uvarint(); n > 0 && !d.Failed; n-- {
 		d.uvarint()
-		d.take(d.uvarint())
+		d.Take(d.uvarint())
 	}
 }
 
-// topic reads a topic's id or its name. A name that equals likely is not allocated again.
-func (d *decoder) topic(byID bool, likely string) topicRef {
+// Topic reads a topic's id or its name. A name that equals likely is not allocated again.
+func (d *Decoder) Topic(byID bool, likely string) TopicRef {
 	if byID {
-		return topicRef{id: d.uuid(), byID: true}
+		return TopicRef{ID: d.UUID(), ByID: true}
 	}
-	name := d.text()
+	name := d.Text()
 	if string(name) == likely {
-		return topicRef{name: likely}
+		return TopicRef{Name: likely}
 	}
-	return topicRef{name: string(name)}
+	return TopicRef{Name: string(name)}
 }
 
-func (d *decoder) err() error {
-	if d.failed {
-		return errMalformed
+func (d *Decoder) Err() error {
+	if d.Failed {
+		return ErrMalformed
 	}
 	return nil
 }
 
-// An encoder appends a reply to buf.
-type encoder struct {
-	buf      []byte
-	flexible bool
+// An Encoder appends a reply to Buf.
+type Encoder struct {
+	Buf      []byte
+	Flexible bool
 }
 
-func (e *encoder) int16(v int16) { e.buf = binary.BigEndian.AppendUint16(e.buf, uint16(v)) }
-func (e *encoder) int32(v int32) { e.buf = binary.BigEndian.AppendUint32(e.buf, uint32(v)) }
-func (e *encoder) int64(v int64) { e.buf = binary.BigEndian.AppendUint64(e.buf, uint64(v)) }
-func (e *encoder) uvarint(v int) { e.buf = binary.AppendUvarint(e.buf, uint64(v)) }
+func (e *Encoder) Int16(v int16) { e.Buf = binary.BigEndian.AppendUint16(e.Buf, uint16(v)) }
+func (e *Encoder) Int32(v int32) { e.Buf = binary.BigEndian.AppendUint32(e.Buf, uint32(v)) }
+func (e *Encoder) Int64(v int64) { e.Buf = binary.BigEndian.AppendUint64(e.Buf, uint64(v)) }
+func (e *Encoder) uvarint(v int) { e.Buf = binary.AppendUvarint(e.Buf, uint64(v)) }
 
-// length starts an array or bytes; -1 is null.
-func (e *encoder) length(n int) {
-	if e.flexible {
+// Length starts an array or bytes; -1 is null.
+func (e *Encoder) Length(n int) {
+	if e.Flexible {
 		e.uvarint(n + 1)
 	} else {
-		e.int32(int32(n))
+		e.Int32(int32(n))
 	}
 }
 
-func (e *encoder) textLength(n int) {
-	if e.flexible {
+func (e *Encoder) TextLength(n int) {
+	if e.Flexible {
 		e.uvarint(n + 1)
 	} else {
-		e.int16(int16(n))
+		e.Int16(int16(n))
 	}
 }
 
-func (e *encoder) text(text string) {
-	e.textLength(len(text))
-	e.buf = append(e.buf, text...)
+func (e *Encoder) Text(text string) {
+	e.TextLength(len(text))
+	e.Buf = append(e.Buf, text...)
 }
 
-// nullableText writes null for "".
-func (e *encoder) nullableText(text string) {
+// NullableText writes null for "".
+func (e *Encoder) NullableText(text string) {
 	if text == "" {
-		e.textLength(-1)
+		e.TextLength(-1)
 	} else {
-		e.text(text)
+		e.Text(text)
 	}
 }
 
-func (e *encoder) topic(topic topicRef) {
-	if topic.byID {
-		e.buf = append(e.buf, topic.id[:]...)
+func (e *Encoder) Topic(topic TopicRef) {
+	if topic.ByID {
+		e.Buf = append(e.Buf, topic.ID[:]...)
 	} else {
-		e.text(topic.name)
+		e.Text(topic.Name)
 	}
 }
 
-func (e *encoder) noTags() {
-	if e.flexible {
+func (e *Encoder) NoTags() {
+	if e.Flexible {
 		e.uvarint(0)
 	}
 }
 
 // onlyTag ends a structure with one tagged field.
-func (e *encoder) onlyTag(tag int, value []byte) {
+func (e *Encoder) onlyTag(tag int, value []byte) {
 	e.uvarint(1)
 	e.uvarint(tag)
 	e.uvarint(len(value))
-	e.buf = append(e.buf, value...)
+	e.Buf = append(e.Buf, value...)
 }
 
-func totalBytes(pieces [][]byte) (total int) {
-	for _, piece := range pieces {
-		total += len(piece)
-	}
-	return total
+// A TopicRef is a topic as a request names it.
+type TopicRef struct {
+	Name string
+	ID   [16]byte
+	ByID bool
 }
