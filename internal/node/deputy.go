@@ -11,7 +11,7 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/api"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/serve/forward"
 )
 
@@ -94,10 +94,10 @@ func (n *Node) listsShard(shard format.Shard) bool {
 // A stock consumer that is sent to a frozen coordinator waits 30 s there, which is most of its session, and the view names a
 // node for about a second after it has frozen. So a node has to answer before it is named. If it is silent the
 // client waits for the next, since one that had to ask again might ask the frozen node. See journal/sessions.md.
-func (n *Node) Coordinator(ctx context.Context, group string) (api.Broker, bool) {
+func (n *Node) Coordinator(ctx context.Context, group string) (wire.Broker, bool) {
 	// A group may come before any topic, and so before any lane.
 	if n.catalog.Snapshot().Slots() == 0 && n.change(ctx, nil, false) != nil {
-		return api.Broker{}, false
+		return wire.Broker{}, false
 	}
 	shard := format.ShardOf(group)
 	named := func() *format.Statement { return n.View().Coordinator(shard) }
@@ -112,13 +112,13 @@ func (n *Node) Coordinator(ctx context.Context, group string) (api.Broker, bool)
 }
 
 // Home implements [api.Routes].
-func (n *Node) Home(group string) (_ api.Broker, direct bool) {
+func (n *Node) Home(group string) (_ wire.Broker, direct bool) {
 	view, shard := n.View(), format.ShardOf(group)
 	switch owner := view.ShardOwner(shard); {
 	case n.shards.IsOpen(shard):
 		return n.Self(), false
 	case owner == nil:
-		return api.Broker{ID: -1}, false
+		return wire.Broker{ID: -1}, false
 	default:
 		return broker(owner), owner.ID != n.self.ID && view.Coordinator(shard) == owner
 	}

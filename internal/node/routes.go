@@ -8,29 +8,30 @@ import (
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/api"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/serve/forward"
 )
 
 // ownerWait is short of the one-second request timeout that clients are advised to use.
 const ownerWait = 700 * time.Millisecond
 
-func broker(m *format.Statement) api.Broker {
-	return api.Broker{ID: m.Broker, Host: m.Host, Port: m.Port, Zone: m.Zone}
+func broker(m *format.Statement) wire.Broker {
+	return wire.Broker{ID: m.Broker, Host: m.Host, Port: m.Port, Zone: m.Zone}
 }
 
 func (n *Node) ClusterID() string { return n.clusterID }
-func (n *Node) Self() api.Broker  { return broker(&n.self) }
+func (n *Node) Self() wire.Broker { return broker(&n.self) }
 
-func brokers(nodes []*format.Statement) (all []api.Broker) {
+func brokers(nodes []*format.Statement) (all []wire.Broker) {
 	for _, m := range nodes {
 		all = append(all, broker(m))
 	}
 	return all
 }
 
-func (n *Node) Brokers() []api.Broker { return brokers(n.cluster.View().Brokers) }
+func (n *Node) Brokers() []wire.Broker { return brokers(n.cluster.View().Brokers) }
 
-func (n *Node) Deputies(lane format.LaneID) []api.Broker {
+func (n *Node) Deputies(lane format.LaneID) []wire.Broker {
 	return brokers(n.cluster.View().Deputies(lane))
 }
 
@@ -84,26 +85,26 @@ func crew(view *routing.View, lane format.LaneID) api.Crew {
 	return k
 }
 
-func (n *Node) Leader(p format.Partition) (api.Broker, int32, bool) {
+func (n *Node) Leader(p format.Partition) (wire.Broker, int32, bool) {
 	owner, leaderEpoch := n.cluster.View().Leader(p)
 	if owner == nil {
-		return api.Broker{}, leaderEpoch, false
+		return wire.Broker{}, leaderEpoch, false
 	}
 	return broker(owner), leaderEpoch, true
 }
 
-func (n *Node) Server(topic *catalog.Topic, index int32) (api.Broker, int32, bool) {
+func (n *Node) Server(topic *catalog.Topic, index int32) (wire.Broker, int32, bool) {
 	server, leaderEpoch := n.cluster.View().Server(format.Partition{Topic: topic.ID, Index: index}, topic.Lanes[index])
 	if server == nil {
-		return api.Broker{}, leaderEpoch, false
+		return wire.Broker{}, leaderEpoch, false
 	}
 	return broker(server), leaderEpoch, true
 }
 
-func (n *Node) Interim(p format.Partition) (api.Broker, int32, bool) {
+func (n *Node) Interim(p format.Partition) (wire.Broker, int32, bool) {
 	interim, leaderEpoch := n.cluster.View().Interim(p)
 	if interim == nil {
-		return api.Broker{}, leaderEpoch, false
+		return wire.Broker{}, leaderEpoch, false
 	}
 	return broker(interim), leaderEpoch, true
 }
@@ -142,7 +143,7 @@ func (c clientMap) Pick(lane format.LaneID, p format.Partition) (int32, bool) {
 	return 0, false
 }
 
-func (c clientMap) Picked() (brokers []api.Broker) {
+func (c clientMap) Picked() (brokers []wire.Broker) {
 	for m := range c.m.Chosen {
 		brokers = append(brokers, broker(m))
 	}

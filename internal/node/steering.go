@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/api"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/laneio"
 	"driftlog/internal/serve/feed"
@@ -34,7 +34,7 @@ func (n *Node) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan
 
 func (n *Node) Lookup(ctx context.Context, lookups []lane.Lookup) { n.reads.Lookup(ctx, lookups) }
 
-func (n *Node) ZoneServers(p format.Partition) (brokers []api.Broker) {
+func (n *Node) ZoneServers(p format.Partition) (brokers []wire.Broker) {
 	zones := n.replicas.Zones()
 	if place, known := zones.View.Partition(p); known {
 		for _, m := range zones.Servers(place.Lane) {

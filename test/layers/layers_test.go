@@ -33,6 +33,7 @@ var layers = []string{
 	"node",
 	"kafka/api",
 	"kafka/compat",
+	"kafka/wire",
 	"kafka/transport",
 	"admission",
 	"serve/forward",

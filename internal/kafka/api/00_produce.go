@@ -22,6 +22,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/part"
 )
@@ -63,7 +64,7 @@ type produce struct {
 	version  int16
 	clientID string
 
-	ProduceRequest
+	wire.ProduceRequest
 	patience   time.Duration
 	partitions []producePartition
 	appends    []lane.Append
@@ -95,12 +96,12 @@ type producePartition struct {
 	index   int32
 	records []byte
 	// leftOut is nil unless the batch was not kept: see 00_produce_abridge.go.
-	leftOut *LeftOutBatch
+	leftOut *wire.LeftOutBatch
 
 	refused error        // before it reached a lane, or unless the lane knows it for a retry
 	append  *lane.Append // its outcome may be read once decided is set
 	decided atomic.Bool
-	hint    LeaderHint
+	hint    wire.LeaderHint
 	// piped says that it is in its connection's [pipeline], and inRun that its [runs] have let it in. Then it has a name.
 	piped, inRun bool
 	name         format.Partition
@@ -197,8 +198,8 @@ func (c *conn) Fragile(beginning []byte) bool {
 }
 
 // termsOf decodes as far as the topics.
-func (c *conn) termsOf(beginning []byte) (r ProduceRequest, _ Decoder, version int16) {
-	d := Decoder{Rest: beginning}
+func (c *conn) termsOf(beginning []byte) (r wire.ProduceRequest, _ wire.Decoder, version int16) {
+	d := wire.Decoder{Rest: beginning}
 	api, version := c.server.apis[d.Int16()], d.Int16() // which Plan has checked
 	d.Int32()
 	d.NullableText()
@@ -219,7 +220,7 @@ func patienceOf(acks int16, timeoutMillis int32) time.Duration {
 func (p *produce) entries() int { return len(p.Topics) + len(p.partitions) }
 
 // eachTopic yields the request's topics, each with its partitions.
-func (p *produce) eachTopic(yield func(TopicRef, []producePartition) bool) {
+func (p *produce) eachTopic(yield func(wire.TopicRef, []producePartition) bool) {
 	rest := p.partitions
 	for _, topic := range p.Topics {
 		if !yield(topic.Ref, rest[:topic.Partitions]) {
@@ -319,7 +320,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	if topic.Settings.RequiresIdempotence && !valid.Idempotent() {
 		return errNotIdempotent
 	}
-	if valid.Codec() == batch.Zstd && p.version < ProduceZstdVersion {
+	if valid.Codec() == batch.Zstd && p.version < wire.ProduceZstdVersion {
 		return errZstdTooEarly
 	}
 	var refusals *lane.Refusals
@@ -339,7 +340,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	}
 	if p.call.oldAppend() {
 		refusals.Add(name)
-		if p.version >= ProduceHintsVersion && p.conn.asksSeldom() {
+		if p.version >= wire.ProduceHintsVersion && p.conn.asksSeldom() {
 			partition.hint = p.brokers.hint(p.call.clientMap(), name)
 		}
 		return errOldAppend
@@ -382,7 +383,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		a.Reversible = p.reverses()
 	}
 	if p.transactionalID != "" {
-		a.TransactionalID, a.RaisesEpochs, a.Sender.Connected = p.transactionalID, p.version >= ProduceRaisesEpochsVersion, p.conn.transactingSince
+		a.TransactionalID, a.RaisesEpochs, a.Sender.Connected = p.transactionalID, p.version >= wire.ProduceRaisesEpochsVersion, p.conn.transactingSince
 		a.OnlyFirst = outOfRun == errBehindRefusal
 		if !a.RaisesEpochs && p.conn.gets(compat.EarlyHangUp) {
 			p.conn.server.transactors.join(p.conn, valid.ProducerID())
@@ -454,7 +455,7 @@ func (p *produce) redirect() {
 
 	routes := p.conn.mapFor(p.clientID)
 	for i := range p.partitions {
-		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) && p.version >= ProduceHintsVersion {
+		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) && p.version >= wire.ProduceHintsVersion {
 			// A partition that is about to move is still said to be here. One that has just come is news.
 			if hint := p.brokers.hint(routes, a.Partition); hint.ID != s.backend.Self().ID || ownerless[a.Partition] || p.conn.asksSeldom() {
 				p.partitions[i].hint = hint
@@ -587,7 +588,7 @@ func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
 	p.call.EndReply(e.Buf, nil)
 }
 
-func (partition *producePartition) encodeOutcome(e *Encoder, version int16, finished bool) {
+func (partition *producePartition) encodeOutcome(e *wire.Encoder, version int16, finished bool) {
 	offset, start, err := partition.outcome()
 	code := partition.code(err)
 	if err == nil && partition.lone {

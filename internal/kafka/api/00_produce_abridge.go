@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
+	"driftlog/internal/kafka/wire"
 )
 
 // A Produce request may be larger than all the node's memory for requests. If its connection were
@@ -19,7 +20,7 @@ var errNoRoom = errors.New("the request is too large for this node's memory: sen
 
 // Abridge returns a Produce request in which the batches that were skipped are empty.
 func (c *call) Abridge(frame *io.LimitedReader) (request []byte, err error) {
-	if request, c.leftOut, err = AbridgeProduce(frame, c.conn.server.transport.MaxCost(), mostEntries); err != nil {
+	if request, c.leftOut, err = wire.AbridgeProduce(frame, c.conn.server.transport.MaxCost(), mostEntries); err != nil {
 		return nil, fmt.Errorf("a Produce request that is too large for this node's memory: %w", err)
 	}
 	return request, nil

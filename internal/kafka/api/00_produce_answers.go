@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -79,7 +80,7 @@ func (p *produce) doubtsFirst() bool {
 
 // abortFreesSequences is true of a transaction of franz-go's whose successor will have the same epoch.
 func (p *produce) abortFreesSequences() bool {
-	return p.transactionalID != "" && p.version < ProduceRaisesEpochsVersion && p.conn.gets(compat.DoubtInTransactions)
+	return p.transactionalID != "" && p.version < wire.ProduceRaisesEpochsVersion && p.conn.gets(compat.DoubtInTransactions)
 }
 
 // noteDeletedTopics keeps such a transaction's abort from waiting for a batch that was refused because its topic has just gone.
@@ -175,9 +176,9 @@ func (all *answers) expect(p *produce) {
 	}
 }
 
-func streamOf(topic TopicRef, index int32, b batch.Batch) uint64 {
+func streamOf(topic wire.TopicRef, index int32, b batch.Batch) uint64 {
 	type name struct {
-		topic    TopicRef
+		topic    wire.TopicRef
 		index    int32
 		producer int64
 		epoch    int16
@@ -186,7 +187,7 @@ func streamOf(topic TopicRef, index int32, b batch.Batch) uint64 {
 }
 
 // doubts reports whether the client is known to doubt a batch that has yet to be expected.
-func (all *answers) doubts(topic TopicRef, partition *producePartition) bool {
+func (all *answers) doubts(topic wire.TopicRef, partition *producePartition) bool {
 	b := batch.First(partition.records)
 	if b == nil {
 		return false
@@ -197,7 +198,7 @@ func (all *answers) doubts(topic TopicRef, partition *producePartition) bool {
 	return before != nil && before.sequence == b.BaseSequence() && before.doubted
 }
 
-func (all *answers) add(p *produce, topic TopicRef, index int32, b batch.Batch) *answer {
+func (all *answers) add(p *produce, topic wire.TopicRef, index int32, b batch.Batch) *answer {
 	a := &answer{
 		stream:  streamOf(topic, index, b),
 		request: all.requests, sequence: b.BaseSequence(), nextSequence: (b.BaseSequence() + b.Count()) & math.MaxInt32,

@@ -6,6 +6,7 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 )
 
 // This file is how a producer is nudged (nudge.go). One that strays would keep its map for five minutes. After a split each
@@ -72,7 +73,7 @@ func (c *conn) knowsNoOtherNode(now instant) bool {
 }
 
 func (w *writer) takesAliases() bool {
-	return w.version >= ProduceHintsVersion && w.conn.takesAliases()
+	return w.version >= wire.ProduceHintsVersion && w.conn.takesAliases()
 }
 
 // rebootstraps is true of a client that can be made to leave a silent node only by starting again from its seeds (KIP-1102).
@@ -140,7 +141,7 @@ func (c *conn) closeSeed() {
 
 // owesRebootstrap is true once for each silent node, on a producer's connection. A consumer would rebalance its group.
 // A rebootstrap closes only the connections that the client has Metadata for, so until then that goes on listing the node.
-func (c *call) owesRebootstrap() (owes bool, unannounced []Broker) {
+func (c *call) owesRebootstrap() (owes bool, unannounced []wire.Broker) {
 	if c.version < rebootstrapVersion || !c.conn.rebootstraps() || !c.conn.produced.Load() {
 		return false, nil
 	}

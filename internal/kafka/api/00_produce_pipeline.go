@@ -8,6 +8,7 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -114,7 +115,7 @@ func (p *produce) pipeUnnamed(partition *producePartition) {
 // endsSoonest reports whether a reply is not to wait for the next owner, after the last was lost with its batches. It could carry no hint,
 // and this node will hold the retry. Its connection is to end, so whatever the client moved there meanwhile would lose an attempt too.
 func (p *produce) endsSoonest() bool {
-	return p.piped && p.version < ProduceHintsVersion && p.conn.pipeline.overlapped.Load() && p.conn.server.backend.Forwards() &&
+	return p.piped && p.version < wire.ProduceHintsVersion && p.conn.pipeline.overlapped.Load() && p.conn.server.backend.Forwards() &&
 		slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.InDoubt })
 }
 

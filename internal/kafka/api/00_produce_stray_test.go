@@ -7,11 +7,12 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/kafka/wire"
 )
 
 func TestAnIdempotentProducerThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		s.fake.change(func() { s.fake.crew = []Broker{otherBroker} }) // for all but partition 0
+		s.fake.change(func() { s.fake.crew = []wire.Broker{otherBroker} }) // for all but partition 0
 		nudges := func(partition int32, batch []byte) (at []time.Duration) {
 			c, req := s.dialAs("kgo", "v1.22.4"), produceRequest(11, "events", batch)
 			req.Topics[0].Partitions[0].Partition = partition
@@ -43,7 +44,7 @@ func isOnlyTheFirstHinted(earlier int, hint kmsg.ProduceResponseTopicPartitionCu
 
 func TestAStrayIsFoundBehindBatchesThatAreInTheirPlace(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		s.fake.change(func() { s.fake.crew = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.crew = []wire.Broker{otherBroker} })
 		draft := batchtest.Draft(batchtest.Events(nil)...)
 		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 1
 		c, req := s.dialAs("kgo", "v1.22.4"), produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))
@@ -71,14 +72,14 @@ func TestAProducerThatKnowsOnlyThisNodeIsNudgedOnceAnotherJoins(t *testing.T) {
 		ask[*kmsg.MetadataResponse](s.dial(), &kmsg.MetadataRequest{Version: 1, Topics: []kmsg.MetadataRequestTopic{}})
 		early := s.dialAs("kgo", "v1.22.4")
 		before := nudges(early)
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 		if after, late := nudges(early), nudges(s.dialAs("kgo", "v1.22.4")); before != 0 || after != 1 || late != 0 {
 			t.Errorf("it was nudged %d times before and %d after, and a later producer %d", before, after, late)
 		}
-		third := Broker{ID: 77}
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker, third} })
+		third := wire.Broker{ID: 77}
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker, third} })
 		joined := nudges(early)
-		s.fake.change(func() { s.fake.idle = []Broker{third} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{third} })
 		if replaced := nudges(early); joined != 0 || replaced != 1 {
 			t.Errorf("it was nudged %d times when a third node joined, and %d when the second had gone", joined, replaced)
 		}
@@ -104,7 +105,7 @@ func TestLibrdkafkaWithoutIdempotenceThatKnowsOnlyThisNodeHearsOfAnotherOnAnAck(
 		}
 		ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 12})
 		before := introductions()
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 		if after := introductions(); before != 0 || after != 1 {
 			t.Errorf("it was told of the nodes %d times before the second came, and %d after", before, after)
 		}
@@ -118,8 +119,8 @@ func TestAClientThatIsNotKnownToRetrySafelyIsNeverRefusedAGoodBatch(t *testing.T
 			draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 1
 			c, req := s.dialAs(software, "1.0.0"), produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))
 			for _, cause := range []func(){
-				func() { s.fake.idle = []Broker{otherBroker} },
-				func() { s.fake.idle, s.fake.crew = nil, []Broker{otherBroker} },
+				func() { s.fake.idle = []wire.Broker{otherBroker} },
+				func() { s.fake.idle, s.fake.crew = nil, []wire.Broker{otherBroker} },
 				func() { s.fake.crew, s.fake.silent = nil, []int32{otherBroker.ID} },
 			} {
 				s.fake.change(cause)

@@ -13,6 +13,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/part"
 )
@@ -116,7 +117,7 @@ func TestASessionTellsOfANewStableOffsetAndALongPollWaitsForOne(t *testing.T) {
 		}
 
 		poll, asked := longPoll(1), time.Now()
-		poll.IsolationLevel = ReadCommitted
+		poll.IsolationLevel = wire.ReadCommitted
 		c.send(poll)
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.unstable = 0 })

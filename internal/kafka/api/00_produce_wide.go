@@ -5,6 +5,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 )
 
 // A request's entries are charged for once they are decoded, since its size says little of their number. That will not
@@ -22,21 +23,21 @@ func (s *Server) roomForEntries() int {
 // awaitRoomForEntries reports false if the call is over.
 func (c *call) awaitRoomForEntries(body []byte) bool {
 	s := c.conn.server.transport
-	if !s.Large(len(body) / MinProduceTopicBytes * produceEntryBytes) {
+	if !s.Large(len(body) / wire.MinProduceTopicBytes * produceEntryBytes) {
 		return true
 	}
-	bytes := min(CountProduceEntries(body, c.version), c.conn.server.roomForEntries()) * produceEntryBytes
+	bytes := min(wire.CountProduceEntries(body, c.version), c.conn.server.roomForEntries()) * produceEntryBytes
 	return !s.Large(bytes) || c.AwaitRoom(transport.Weight{Bytes: bytes})
 }
 
 // checkSurplus ends the decoding.
 func (p *produce) checkSurplus() error {
 	if p.room == 0 {
-		return ErrTooManyEntries
+		return wire.ErrTooManyEntries
 	}
 	entries, err := p.Surplus.Check()
 	if p.entries()+entries > mostEntries {
-		return ErrTooManyEntries
+		return wire.ErrTooManyEntries
 	}
 	return err
 }
@@ -48,7 +49,7 @@ func (p *produce) refuseSurplus() {
 	}
 	c := p.conn
 	c.pipeline.adrift = c.pipeline.adrift || p.Surplus.Plain
-	_ = p.Surplus.Walk(func(TopicRef, int) {}, func(ref TopicRef, index int32, _ []byte) { // it has been checked
+	_ = p.Surplus.Walk(func(wire.TopicRef, int) {}, func(ref wire.TopicRef, index int32, _ []byte) { // it has been checked
 		if topic := c.server.cachedTopic(ref); topic != nil {
 			c.gaps.forget(format.Partition{Topic: topic.ID, Index: index})
 		}
@@ -56,9 +57,9 @@ func (p *produce) refuseSurplus() {
 }
 
 // mentionedSurplus is empty for a client that keeps a batch only for as long as it hears nothing of it.
-func (p *produce) mentionedSurplus() Surplus {
+func (p *produce) mentionedSurplus() wire.Surplus {
 	if p.Surplus == nil || p.conn.gets(compat.NoRefusals) {
-		return Surplus{}
+		return wire.Surplus{}
 	}
 	return *p.Surplus
 }

@@ -19,6 +19,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -33,12 +34,12 @@ const (
 
 // fetchCost assumes a request full of wanted partitions, which cost the most for their bytes.
 func fetchCost(frameBytes int) int {
-	return goroutineBytes + frameBytes*fetchPartitionBytes/MinFetchPartitionBytes
+	return goroutineBytes + frameBytes*fetchPartitionBytes/wire.MinFetchPartitionBytes
 }
 
 // A fetch is a Fetch request on its way to a reply.
 type fetch struct {
-	FetchRequest
+	wire.FetchRequest
 	server *Server
 	call   *call
 
@@ -55,15 +56,15 @@ var fetchPool = sync.Pool{New: func() any { return new(fetch) }}
 
 // A fetchPartition is what a client wants of one partition, and what it has been told.
 type fetchPartition struct {
-	TopicPartition
-	FetchPosition
+	wire.TopicPartition
+	wire.FetchPosition
 	// told is what the session's client last heard.
 	told offsets
 
 	// The outcome of the fetch at hand.
 	read   *lane.Read
 	code   int16
-	hint   LeaderHint
+	hint   wire.LeaderHint
 	detour detour
 }
 
@@ -112,7 +113,7 @@ func (f *fetch) run() {
 	}
 	f.encodeReply(code, session, incremental)
 	for _, p := range f.partitions {
-		p.read, p.code, p.hint, p.detour = nil, 0, LeaderHint{}, detour{}
+		p.read, p.code, p.hint, p.detour = nil, 0, wire.LeaderHint{}, detour{}
 	}
 	c.conn.fetchedAt.Store(int64(f.server.now()))
 	f.recycle()
@@ -138,7 +139,7 @@ func (f *fetch) findPartitions() {
 	for _, p := range f.partitions {
 		var partition format.Partition
 		partition, p.code = finder.partition(p.Topic, p.Index)
-		if p.code == 0 && f.call.version < FetchZstdVersion && storesZstd(finder.last) {
+		if p.code == 0 && f.call.version < wire.FetchZstdVersion && storesZstd(finder.last) {
 			p.code = kerr.UnsupportedCompressionType.Code
 		}
 		if p.code == 0 {
@@ -222,7 +223,7 @@ func (f *fetch) leavesEndOpen(read *lane.Read) bool {
 // mayBeKafkaJS is for a client that takes no event from a reply in which any partition has an error, and joins its group anew.
 // Java before 2.4 looks the same but for its sessions, and would take none from a reply that leaves a partition out.
 func (f *fetch) mayBeKafkaJS() bool {
-	return f.call.looksLikeKafkaJS() && f.call.conn.inNoRow() && f.SessionEpoch == NoSessionEpoch
+	return f.call.looksLikeKafkaJS() && f.call.conn.inNoRow() && f.SessionEpoch == wire.NoSessionEpoch
 }
 
 func misdirected(err error) bool {
@@ -309,13 +310,13 @@ func (f *fetch) judge(inSession bool) {
 			if routes.routes == nil {
 				routes = f.call.clientMap()
 			}
-			if f.sendBack(p, routes); f.call.version >= FetchHintsVersion {
+			if f.sendBack(p, routes); f.call.version >= wire.FetchHintsVersion {
 				p.hint = f.brokers.hint(routes, p.read.Partition)
 			}
 		}
 		if errors.Is(err, format.ErrDamaged) || errors.Is(err, lane.ErrNotServed) {
 			f.server.transport.Warn("cannot serve a fetch", "partition", p.read.Partition, "offset", p.Offset, "err", err)
-			if f.call.version >= FetchStorageErrorVersion {
+			if f.call.version >= wire.FetchStorageErrorVersion {
 				p.code = kerr.KafkaStorageError.Code
 			}
 		}
@@ -331,9 +332,9 @@ func (f *fetch) withholdRevoked() {
 	finder := f.call.conn.cachedTopicFinder(auth.Read)
 	for _, p := range f.partitions {
 		if _, code := finder.partition(p.Topic, p.Index); !caughtUp {
-			p.code, p.hint, p.detour = codeRetry, LeaderHint{}, detour{}
+			p.code, p.hint, p.detour = codeRetry, wire.LeaderHint{}, detour{}
 		} else if code == codeTopicDenied {
-			p.code, p.hint, p.detour = code, LeaderHint{}, detour{}
+			p.code, p.hint, p.detour = code, wire.LeaderHint{}, detour{}
 		}
 	}
 }

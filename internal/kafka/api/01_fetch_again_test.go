@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/timing"
 )
@@ -21,10 +22,10 @@ func TestFranzGoIsRefusedItsWholeSessionOnceItsFetchesAreInVain(t *testing.T) {
 			c := s.dialAs(software, "v1.22.4")
 			refusedWhole := func() bool {
 				req, began := fetchRequestAt(16, 0), time.Now()
-				req.SessionEpoch, req.Topics[0].Partitions[0].CurrentLeaderEpoch = NewSessionEpoch, fakeLeaderEpoch
+				req.SessionEpoch, req.Topics[0].Partitions[0].CurrentLeaderEpoch = wire.NewSessionEpoch, fakeLeaderEpoch
 				resp := ask[*kmsg.FetchResponse](c, req)
 				whole := resp.ErrorCode == kerr.FetchSessionTopicIDError.Code
-				if whole && (len(resp.Topics) > 0 || resp.SessionID != NoSessionID || time.Since(began) < timing.Brief) {
+				if whole && (len(resp.Topics) > 0 || resp.SessionID != wire.NoSessionID || time.Since(began) < timing.Brief) {
 					t.Errorf("after %v: %+v", time.Since(began), resp)
 				}
 				return whole
@@ -44,7 +45,7 @@ func TestFranzGoIsRefusedItsWholeSessionOnceItsFetchesAreInVain(t *testing.T) {
 }
 
 func TestWhenACutEndsTheReadersThatHaveBeenSilentAreReset(t *testing.T) {
-	others := []Broker{otherBroker, {ID: 3}}
+	others := []wire.Broker{otherBroker, {ID: 3}}
 	for name, test := range map[string]struct {
 		cut   func(*fakeBackend)
 		reset bool

@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 )
 
 // A reader is a consumer, as a [traveller] (nudge.go).
@@ -65,7 +66,7 @@ func (r *reader) outlivedAliases(b *bearing) bool {
 }
 
 func (r *reader) takesAliases() bool {
-	return r.call.version >= FetchHintsVersion && r.call.conn.takesAliases()
+	return r.call.version >= wire.FetchHintsVersion && r.call.conn.takesAliases()
 }
 
 func (r *reader) minds(a *absence) (time.Duration, bool) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/kafka/wire"
 )
 
 // A fetchSession remembers a consumer's partitions, so that its requests and our replies need
@@ -17,7 +19,7 @@ import (
 type fetchSession struct {
 	id, nextEpoch int32
 	partitions    []*fetchPartition // in the order of their turn to be read
-	byKey         map[TopicPartition]*fetchPartition
+	byKey         map[wire.TopicPartition]*fetchPartition
 	charged       int // to its connection
 	// byID is how it knows its topics. A reply in a version that wants the other way cannot name them.
 	byID bool
@@ -26,7 +28,7 @@ type fetchSession struct {
 // joinSession sets the partitions that a fetch reads. The session is nil if the client wants
 // none or there is no memory for one; a code other than 0 refuses the whole fetch.
 func (c *conn) joinSession(f *fetch) (session *fetchSession, incremental bool, code int16) {
-	if f.SessionEpoch == NewSessionEpoch || f.SessionEpoch == NoSessionEpoch {
+	if f.SessionEpoch == wire.NewSessionEpoch || f.SessionEpoch == wire.NoSessionEpoch {
 		return c.beginSession(f), false, 0
 	}
 	switch {
@@ -42,14 +44,14 @@ func (c *conn) joinSession(f *fetch) (session *fetchSession, incremental bool, c
 	return c.session, true, 0
 }
 
-func (f *fetch) namesTopicsByID() bool { return f.call.version >= FetchTopicIDVersion }
+func (f *fetch) namesTopicsByID() bool { return f.call.version >= wire.FetchTopicIDVersion }
 
 func (c *conn) beginSession(f *fetch) *fetchSession {
-	if f.SessionEpoch == NewSessionEpoch || f.SessionID == c.session.idOrNone() {
+	if f.SessionEpoch == wire.NewSessionEpoch || f.SessionID == c.session.idOrNone() {
 		c.endSession()
 	}
-	if f.SessionEpoch == NewSessionEpoch && len(f.wanted) > 0 {
-		c.session = &fetchSession{id: 1 + rand.Int32N(math.MaxInt32), byKey: make(map[TopicPartition]*fetchPartition), byID: f.namesTopicsByID()}
+	if f.SessionEpoch == wire.NewSessionEpoch && len(f.wanted) > 0 {
+		c.session = &fetchSession{id: 1 + rand.Int32N(math.MaxInt32), byKey: make(map[wire.TopicPartition]*fetchPartition), byID: f.namesTopicsByID()}
 		if c.updateSession(f) {
 			return c.session
 		}
@@ -99,13 +101,13 @@ func (s *fetchSession) shrink() {
 	if worthPooling(s.partitions) {
 		return
 	}
-	s.partitions, s.byKey = append([]*fetchPartition(nil), s.partitions...), make(map[TopicPartition]*fetchPartition, len(s.partitions))
+	s.partitions, s.byKey = append([]*fetchPartition(nil), s.partitions...), make(map[wire.TopicPartition]*fetchPartition, len(s.partitions))
 	for _, p := range s.partitions {
 		s.byKey[p.TopicPartition] = p
 	}
 }
 
-func sessionBytes(k TopicPartition) int { return fetchPartitionBytes + len(k.Topic.Name) }
+func sessionBytes(k wire.TopicPartition) int { return fetchPartitionBytes + len(k.Topic.Name) }
 
 func (c *conn) endSession() {
 	if c.session != nil {
@@ -116,7 +118,7 @@ func (c *conn) endSession() {
 
 func (s *fetchSession) idOrNone() int32 {
 	if s == nil {
-		return NoSessionID
+		return wire.NoSessionID
 	}
 	return s.id
 }

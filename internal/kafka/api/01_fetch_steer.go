@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/timing"
 )
@@ -22,7 +23,7 @@ const restPerAbsence = 8
 
 // An errand is a read that was sent to another node.
 type errand struct {
-	TopicPartition
+	wire.TopicPartition
 	offset int64
 	at     instant
 }
@@ -55,7 +56,7 @@ func (d detour) preferredReplica() int32 {
 }
 
 func (f *fetch) takesDetours() bool {
-	return f.call.version >= FetchRackVersion && !f.call.conn.gets(compat.NeverSteer)
+	return f.call.version >= wire.FetchRackVersion && !f.call.conn.gets(compat.NeverSteer)
 }
 
 // isSteerable takes a rack as the client's consent.

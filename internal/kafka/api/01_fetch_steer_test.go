@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -53,7 +54,7 @@ func TestASteeredReaderIsToldAtOnceAndFindsTheNodeInMetadata(t *testing.T) {
 	s.fake.Append([]lane.Append{{Partition: events(0), Batch: eventOf(100), Waiter: ignored{}}})
 
 	c.introduce("kgo", "v1.22.4")
-	poll, old := longPoll(0, 0), fetchRequestAt(FetchRackVersion-1, 0)
+	poll, old := longPoll(0, 0), fetchRequestAt(wire.FetchRackVersion-1, 0)
 	poll.Rack, old.Rack = "b", "b"
 	got := c.fetch(poll)
 	if p := got[0]; p.ErrorCode != 0 || p.PreferredReadReplica != otherBroker.ID || len(p.RecordBatches) > 0 || got[1].PreferredReadReplica != -1 {
@@ -107,7 +108,7 @@ func TestAReaderThatGotNothingWhereItWasSteeredIsServedHere(t *testing.T) {
 func TestARefusedReaderIsSentBackBothWays(t *testing.T) {
 	s := startTCP(t)
 	s.fake.change(func() {
-		s.fake.crew = []Broker{otherBroker}
+		s.fake.crew = []wire.Broker{otherBroker}
 		s.fake.faults[events(0)], s.fake.faults[events(1)] = lane.ErrNotOwner, lane.ErrNotOwner
 	})
 	req := longPoll(0, 0)
@@ -121,7 +122,7 @@ func TestARefusedReaderIsSentBackBothWays(t *testing.T) {
 
 func TestAReaderThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		s.fake.change(func() { s.fake.crew = []Broker{otherBroker} }) // for all but partition 0
+		s.fake.change(func() { s.fake.crew = []wire.Broker{otherBroker} }) // for all but partition 0
 		_, leaderEpoch, _ := s.fake.Leader(events(0))
 		for rack, want := range map[string][]int{"": {1, 2, 2}, "here": nil} {
 			c, req := s.dial(), fetchRequestAt(12, 0, 0, 0)

@@ -14,6 +14,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -252,7 +253,7 @@ func TestASessionNamesOnlyWhatChanged(t *testing.T) {
 
 // Java fetches by name while it knows no topic id, as after it starts again from its seeds, and keeps its session.
 func TestASessionDoesNotSwitchBetweenTopicNamesAndIDs(t *testing.T) {
-	const byName, byID = FetchTopicIDVersion - 1, 18
+	const byName, byID = wire.FetchTopicIDVersion - 1, 18
 	for first, second := range map[int16]int16{byName: byID, byID: byName} {
 		c := startTCP(t).dial()
 		fetch := func(version int16, session, epoch int32) *kmsg.FetchResponse {

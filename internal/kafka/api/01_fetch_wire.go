@@ -7,11 +7,12 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 )
 
 func (f *fetch) expect(partitions int) { f.wanted = slices.Grow(f.wanted, partitions) }
 
-func (f *fetch) want(p TopicPartition, at FetchPosition) {
+func (f *fetch) want(p wire.TopicPartition, at wire.FetchPosition) {
 	f.wanted = append(f.wanted, fetchPartition{TopicPartition: p, FetchPosition: at})
 }
 
@@ -22,7 +23,7 @@ func (f *fetch) footprint() int {
 
 // A fetchEncoder writes a reply whose batches stay where they are, in the lanes' memory.
 type fetchEncoder struct {
-	Encoder
+	wire.Encoder
 	version       int16
 	barePositions bool
 	splices       []transport.Splice
@@ -42,7 +43,7 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 	e := fetchEncoder{f.call.beginReply(), f.call.version, f.call.conn.gets(compat.NoPositionEpochs), f.splices}
 	e.Buf = slices.Grow(e.Buf, (len(told)+1)*usualPartitionReplyBytes)
 	e.Int32(0) // throttle time
-	if e.version >= FetchSessionVersion {
+	if e.version >= wire.FetchSessionVersion {
 		e.Int16(code)
 		e.Int32(session.idOrNone())
 	}
@@ -93,7 +94,7 @@ func (e *fetchEncoder) partition(p *fetchPartition) {
 		e.Int64(abort.First)
 		e.NoTags()
 	}
-	if e.version >= FetchRackVersion {
+	if e.version >= wire.FetchRackVersion {
 		e.Int32(p.detour.preferredReplica())
 	}
 	e.Length(totalBytes(batches))

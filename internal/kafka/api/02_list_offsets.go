@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/timing"
 )
@@ -66,7 +67,7 @@ func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) 
 		partitions := make([]kmsg.ListOffsetsResponseTopicPartition, len(topic.Partitions))
 		resp.Topics[i] = kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: partitions}
 		for j, asked := range topic.Partitions {
-			questions.askOffset(topic.Topic, asked, req.IsolationLevel == ReadCommitted, func(answer lane.Lookup, code int16) {
+			questions.askOffset(topic.Topic, asked, req.IsolationLevel == wire.ReadCommitted, func(answer lane.Lookup, code int16) {
 				partitions[j] = kmsg.ListOffsetsResponseTopicPartition{
 					Partition: asked.Partition, ErrorCode: code,
 					Offset: answer.Offset, Timestamp: answer.Timestamp, LeaderEpoch: positionEpoch(ctx, answer.Epoch),
@@ -92,7 +93,7 @@ func (l *lookups) askOffset(topic string, asked kmsg.ListOffsetsRequestTopicPart
 		lookup.Question, lookup.Argument = lane.AtTime, asked.Timestamp
 		l.ask(topic, asked.Partition, lookup, answer)
 	case asked.Timestamp == latestTieredTimestamp || asked.Timestamp == pendingUploadTimestamp:
-		_, code := l.finder.partition(TopicRef{Name: topic}, asked.Partition)
+		_, code := l.finder.partition(wire.TopicRef{Name: topic}, asked.Partition)
 		answer(noAnswer, code)
 	default:
 		answer(noAnswer, kerr.UnsupportedVersion.Code)

@@ -18,6 +18,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/timing"
 )
 
@@ -40,7 +41,7 @@ func (s *Server) weighMetadata(_ *call, req *kmsg.MetadataRequest) (bytes int) {
 			weigh(topic.Name, topic.Partitions())
 		}
 	}
-	req.Topics = withoutRepeats(req.Topics, func(t kmsg.MetadataRequestTopic) TopicRef { return nameOrID(t.Topic, t.TopicID) })
+	req.Topics = withoutRepeats(req.Topics, func(t kmsg.MetadataRequestTopic) wire.TopicRef { return nameOrID(t.Topic, t.TopicID) })
 	for _, asked := range req.Topics {
 		if topic := s.cachedTopic(nameOrID(asked.Topic, asked.TopicID)); topic != nil {
 			weigh(topic.Name, topic.Partitions())
@@ -56,7 +57,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) (respo
 	if asksForAll(req) {
 		s.refreshIfPossible(ctx)
 	} else {
-		refs := make([]TopicRef, len(req.Topics))
+		refs := make([]wire.TopicRef, len(req.Topics))
 		for i, topic := range req.Topics {
 			refs[i] = nameOrID(topic.Topic, topic.TopicID)
 		}
@@ -97,7 +98,7 @@ func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, 
 	view := picture{own.picks, away, routes.brokers, callOf(ctx).wideMapFor(req, own.client), nil, nil}
 	// Told of no leader, aiokafka drops a batch that has waited too long, and never fills the gap in its sequences. A refusal it retries for ever.
 	if callOf(ctx).mayBeAiokafka(req) {
-		view.standIns = []Broker{s.backend.Self()}
+		view.standIns = []wire.Broker{s.backend.Self()}
 	} else if !onlyWrites && connOf(ctx).keepsNoLeader(req) {
 		view.standIns = s.standInsFor(own.client, routes.brokers)
 	}
@@ -105,7 +106,7 @@ func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, 
 		view.only = new(callOf(ctx).oneLeader())
 	}
 	resp.shared = view.sameForAll()
-	var named []Broker
+	var named []wire.Broker
 	seen := map[int32]bool{}
 	for i := range topics {
 		found := &topics[i]
@@ -113,7 +114,7 @@ func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, 
 		if found.topic == nil {
 			continue
 		}
-		list := s.partitionList(partitionListKey{found.topic, MetadataLayout(req.Version), onlyWrites}, req.IsFlexible())
+		list := s.partitionList(partitionListKey{found.topic, wire.MetadataLayout(req.Version), onlyWrites}, req.IsFlexible())
 		resp.topics[i].partitions = list.encodedFor(view)
 		for _, broker := range list.brokers {
 			if !seen[broker.ID] {
@@ -190,27 +191,29 @@ func (c *conn) keepsNoLeader(req *kmsg.MetadataRequest) bool {
 
 // standInsFor chooses alike at every node, or each reply would move all of a consumer's partitions. There are several,
 // so that it goes on fetching from a living node if one freezes.
-func (s *Server) standInsFor(client Client, listed []Broker) []Broker {
+func (s *Server) standInsFor(client Client, listed []wire.Broker) []wire.Broker {
 	const most = 3
 	r, silent := s.roll.Load(), s.backend.Nodes().Silent // the roll lags, and forgets
-	present := slices.DeleteFunc(slices.Clone(listed), func(b Broker) bool { return r.absenceOf(b.ID) != nil || slices.Contains(silent, b.ID) })
+	present := slices.DeleteFunc(slices.Clone(listed), func(b wire.Broker) bool { return r.absenceOf(b.ID) != nil || slices.Contains(silent, b.ID) })
 	if len(present) == 0 {
-		return []Broker{s.backend.Self()} // which this client has reached
+		return []wire.Broker{s.backend.Self()} // which this client has reached
 	}
-	slices.SortFunc(present, func(a, b Broker) int { return cmp.Compare(format.Mix(client.Key, a.ID), format.Mix(client.Key, b.ID)) })
+	slices.SortFunc(present, func(a, b wire.Broker) int {
+		return cmp.Compare(format.Mix(client.Key, a.ID), format.Mix(client.Key, b.ID))
+	})
 	return present[:min(len(present), most)]
 }
 
-func nameOrID(name *string, id [16]byte) TopicRef {
+func nameOrID(name *string, id [16]byte) wire.TopicRef {
 	if name == nil || id != [16]byte{} {
-		return TopicRef{ID: id, ByID: true}
+		return wire.TopicRef{ID: id, ByID: true}
 	}
-	return TopicRef{Name: *name}
+	return wire.TopicRef{Name: *name}
 }
 
 // A foundTopic has a topic, or else a code.
 type foundTopic struct {
-	ref   TopicRef
+	ref   wire.TopicRef
 	topic *catalog.Topic
 	code  int16
 }
@@ -242,16 +245,16 @@ func (s *Server) visibleTopics(ctx context.Context) []foundTopic {
 	found := make([]foundTopic, 0, len(all))
 	for _, topic := range all {
 		if caller.Allows(auth.Describe, auth.Topic(topic.Name)) {
-			found = append(found, foundTopic{ref: TopicRef{Name: topic.Name}, topic: topic})
+			found = append(found, foundTopic{ref: wire.TopicRef{Name: topic.Name}, topic: topic})
 		}
 	}
 	return found
 }
 
 // findTopics skips repeats, with which a small request could ask for a huge reply.
-func (s *Server) findTopics(ctx context.Context, refs []TopicRef) (found []foundTopic) {
+func (s *Server) findTopics(ctx context.Context, refs []wire.TopicRef) (found []foundTopic) {
 	finder := s.newTopicFinder(ctx, auth.Describe)
-	seen := make(map[TopicRef]bool)
+	seen := make(map[wire.TopicRef]bool)
 	for _, ref := range refs {
 		if seen[ref] {
 			continue
@@ -273,7 +276,7 @@ func (s *Server) findTopics(ctx context.Context, refs []TopicRef) (found []found
 // a reply was being made. Clients reject a reply that does not.
 type routeView struct {
 	routes  Backend
-	brokers []Broker
+	brokers []wire.Broker
 	// replicas holds each listed node's id as a replica list, which its partitions share.
 	replicas map[int32][]int32
 	// onlyOwners leaves a partition without a leader rather than name a node that only serves readers.
@@ -288,7 +291,7 @@ func (s *Server) newRouteView() *routeView {
 	return v
 }
 
-func (v *routeView) list(broker Broker) (replicas []int32) {
+func (v *routeView) list(broker wire.Broker) (replicas []int32) {
 	if replicas = v.replicas[broker.ID]; replicas == nil {
 		replicas = []int32{broker.ID}
 		v.replicas[broker.ID], v.brokers = replicas, append(v.brokers, broker)

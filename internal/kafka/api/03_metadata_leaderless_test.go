@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
 
@@ -72,7 +73,7 @@ func (s *testServer) standIns(librdkafka string) (leaders []int32) {
 // With all its partitions at one node, or at none, it would hear from no other if that froze.
 func TestALibrdkafkaConsumerFetchesFromSeveralLivingNodesInAnOutage(t *testing.T) {
 	var told [][]int32
-	for _, others := range [][]Broker{{{ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}, {{ID: 5}, {ID: 4}, {ID: 3}, {ID: 2}}} {
+	for _, others := range [][]wire.Broker{{{ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}, {{ID: 5}, {ID: 4}, {ID: 3}, {ID: 2}}} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			s.fake.change(func() { s.fake.idle = others })
 			leaders := s.standIns("2.16.1")
@@ -96,7 +97,7 @@ func TestALibrdkafkaConsumerFetchesFromSeveralLivingNodesInAnOutage(t *testing.T
 func TestAStandInIsNoNodeThatClientsShouldAvoidUnlessItHasBeenAskedAndAllAre(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		self := s.fake.self.ID
-		s.fake.change(func() { s.fake.idle = []Broker{{ID: 2}, {ID: 3}} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{{ID: 2}, {ID: 3}} })
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.silent = []int32{2} })
 		time.Sleep(absenceMemory + time.Minute)
@@ -112,7 +113,7 @@ func TestAStandInIsNoNodeThatClientsShouldAvoidUnlessItHasBeenAskedAndAllAre(t *
 
 func TestAnOldLibrdkafkaConsumerFetchesFromSomeNodeInAnOutage(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 		if slices.Max(s.standIns("2.0.2")) < 0 {
 			known.Shows(t, "reader-at-frozen", "no partition has a leader")
 		}
@@ -122,7 +123,7 @@ func TestAnOldLibrdkafkaConsumerFetchesFromSomeNodeInAnOutage(t *testing.T) {
 // It does the same once a later reply, about any topic or none, has left out the leader that it has.
 func TestALibrdkafkaConsumerIsNotLeftWithMetadataThatItWillNotRenew(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.idle = nil })
 		time.Sleep(time.Minute)
@@ -132,7 +133,7 @@ func TestALibrdkafkaConsumerIsNotLeftWithMetadataThatItWillNotRenew(t *testing.T
 		}
 	})
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 		time.Sleep(time.Second)
 		s.fake.change(func() {
 			s.fake.idle, s.fake.storeless, s.fake.ownerless = nil, true, map[format.Partition]bool{events(0): true}

@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 )
 
 // When a node fails, all its clients ask the others for Metadata, again and again, just as those
@@ -28,7 +29,7 @@ type partitionList struct {
 	partitionListKey
 	flexible bool
 	encoded  []byte
-	brokers  []Broker
+	brokers  []wire.Broker
 	routes   []listedRoute
 }
 
@@ -46,12 +47,12 @@ type picture struct {
 	picks Map         // nil if it is sent to the owners
 	away  *deflection // may be nil
 	// brokers are some that the reply lists, in the order of their ids.
-	brokers []Broker
+	brokers []wire.Broker
 	wide    wideMap
 	// only leads every partition, unless it is nil.
-	only *Broker
+	only *wire.Broker
 	// standIns take turns to lead the partitions that no node does.
-	standIns []Broker
+	standIns []wire.Broker
 }
 
 func (c *call) picture() picture {
@@ -118,7 +119,7 @@ func (l partitionList) encodedFor(v picture) []byte {
 		return l.encoded
 	}
 	const memberBytes = 8 // as a replica, and in sync
-	e := Encoder{Buf: make([]byte, 0, len(l.encoded)+memberBytes*len(l.routes)), Flexible: l.flexible}
+	e := wire.Encoder{Buf: make([]byte, 0, len(l.encoded)+memberBytes*len(l.routes)), Flexible: l.flexible}
 	e.Length(len(l.routes))
 	var p kmsg.MetadataResponseTopicPartition
 	ids := v.wide.dealer(l.topic.ID)
@@ -140,13 +141,13 @@ type partitionLists struct {
 
 type partitionListKey struct {
 	topic      *catalog.Topic // which never changes
-	version    int16          // from MetadataLayout
+	version    int16          // from wire.MetadataLayout
 	onlyOwners bool
 }
 
 // shown is for the APIs that describe a few partitions at a time.
 func (s *Server) shown(v picture, topic *catalog.Topic, index int32) (p kmsg.MetadataResponseTopicPartition) {
-	list := s.partitionList(partitionListKey{topic: topic, version: MetadataLayout(math.MaxInt16)}, true)
+	list := s.partitionList(partitionListKey{topic: topic, version: wire.MetadataLayout(math.MaxInt16)}, true)
 	v.show(&p, &list, index)
 	return p
 }
@@ -180,7 +181,7 @@ func (s *Server) partitionList(key partitionListKey, flexible bool) partitionLis
 	if !known {
 		const usualPartitionBytes = 34
 		routes := &routeView{routes: s.backend, replicas: map[int32][]int32{}, onlyOwners: key.onlyOwners}
-		e := Encoder{Buf: make([]byte, 0, usualPartitionBytes*(1+topic.Partitions())), Flexible: flexible}
+		e := wire.Encoder{Buf: make([]byte, 0, usualPartitionBytes*(1+topic.Partitions())), Flexible: flexible}
 		e.Length(int(topic.Partitions()))
 		listed := make([]listedRoute, topic.Partitions())
 		for index := range topic.Partitions() {
@@ -261,7 +262,7 @@ func (r metadataReply) encodeReply(c *call) {
 	c.EndReply(e.Buf, splices)
 }
 
-func (r metadataReply) encodeTopic(e *Encoder, t listedTopic, splices []transport.Splice) []transport.Splice {
+func (r metadataReply) encodeTopic(e *wire.Encoder, t listedTopic, splices []transport.Splice) []transport.Splice {
 	code, id := t.code, t.ref.ID
 	if t.topic != nil {
 		code, id = 0, t.topic.UUID

@@ -12,6 +12,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/wire"
 )
 
 const (
@@ -36,7 +37,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 	resp := kmsg.NewPtrOffsetCommitResponse()
 	var codes []*int16 // of each of commit.Commits
 	for _, topic := range req.Topics {
-		ref := TopicRef{Name: topic.Topic, ID: topic.TopicID, ByID: req.Version >= commitsByIDVersion}
+		ref := wire.TopicRef{Name: topic.Topic, ID: topic.TopicID, ByID: req.Version >= commitsByIDVersion}
 		outcomes := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
 		for i, asked := range topic.Partitions {
 			p, code := finder.partition(ref, asked.Partition)

@@ -15,6 +15,7 @@ import (
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 )
 
 const (
@@ -169,7 +170,7 @@ func (s *Server) commitsRequest(asked askedGroup, byID, stable bool) group.Fetch
 		Group: asked.Group, From: identity(orEmpty(asked.MemberID), nil, asked.MemberEpoch), All: asked.Topics == nil, Stable: stable,
 	}
 	for _, t := range asked.Topics {
-		if topic := s.cachedTopic(TopicRef{Name: t.Topic, ID: t.TopicID, ByID: byID}); topic != nil {
+		if topic := s.cachedTopic(wire.TopicRef{Name: t.Topic, ID: t.TopicID, ByID: byID}); topic != nil {
 			for _, index := range t.Partitions {
 				fetch.Partitions = append(fetch.Partitions, format.Partition{Topic: topic.ID, Index: index})
 			}
@@ -204,7 +205,7 @@ func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool,
 	}
 	told := map[format.Partition]bool{} // see withoutRepeats
 	for _, t := range asked.Topics {
-		ref := TopicRef{Name: t.Topic, ID: t.TopicID, ByID: byID}
+		ref := wire.TopicRef{Name: t.Topic, ID: t.TopicID, ByID: byID}
 		topic := s.cachedTopic(ref)
 		denied := denies(caller, auth.Describe, ref, topic)
 		outcome := fetchedTopic{Topic: t.Topic, TopicID: t.TopicID}

@@ -15,6 +15,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 )
 
 const (
@@ -50,7 +51,7 @@ func (c *conn) mayBeOnLastTry() bool {
 // someNodeRefuses reports whether a node has lately died or left. The roll alone would say so a little late.
 func (s *Server) someNodeRefuses() bool {
 	r, nodes := s.roll.Load(), s.backend.Nodes()
-	return len(r.recent) > len(nodes.Brokers) && slices.ContainsFunc(r.recent, func(b Broker) bool {
+	return len(r.recent) > len(nodes.Brokers) && slices.ContainsFunc(r.recent, func(b wire.Broker) bool {
 		return !hasID(nodes.Brokers, b.ID) && !slices.Contains(nodes.Silent, b.ID)
 	})
 }
@@ -79,7 +80,7 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 // Java waits for a coordinator for as long as it takes, but poll throws once one has refused its OffsetFetch for 60 s.
 // That is under KIP-848. A classic member must be given one, since without it Java reads no partition whose leader has changed.
 // While a node may be frozen any member is better off here, since it might ask that one next.
-func (s *Server) awaitsOwner(c *conn, named Broker, group string) bool {
+func (s *Server) awaitsOwner(c *conn, named wire.Broker, group string) bool {
 	if owner, _ := s.backend.Home(group); owner.ID != -1 {
 		s.refusedGroups.remove(group)
 		return false
@@ -120,7 +121,7 @@ func (r *refusedGroups) has(group string) bool {
 }
 
 // deputyNote tells whoever looks into a group that the node which is named is not its owner. Clients ignore a message that comes with no error.
-func (s *Server) deputyNote(named Broker, group string) *string {
+func (s *Server) deputyNote(named wire.Broker, group string) *string {
 	switch owner, _ := s.backend.Home(group); owner.ID {
 	case named.ID:
 		return nil

@@ -6,6 +6,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/kafka/wire"
 )
 
 func TestJavaIsToldOfNoCoordinatorWhileItsGroupHasNoOwner(t *testing.T) {
@@ -46,7 +48,7 @@ func TestFranzGoIsNotKeptWaitingForItsCoordinatorAfterADeath(t *testing.T) {
 				t.Errorf("%s: the code is %d, and it waited for owners: %t", what, found.ErrorCode, waited)
 			}
 		}
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 		time.Sleep(time.Second)
 		expectWait("while all nodes live", franzGo, true)
 		s.fake.change(func() { s.fake.idle = nil })

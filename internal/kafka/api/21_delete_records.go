@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -21,7 +22,7 @@ func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsReque
 		partitions := make([]kmsg.DeleteRecordsResponseTopicPartition, len(topic.Partitions))
 		resp.Topics[i] = kmsg.DeleteRecordsResponseTopic{Topic: topic.Topic, Partitions: partitions}
 		for j, asked := range topic.Partitions {
-			partition, code := finder.partition(TopicRef{Name: topic.Topic}, asked.Partition)
+			partition, code := finder.partition(wire.TopicRef{Name: topic.Topic}, asked.Partition)
 			if known := s.backend.TopicByName(topic.Topic); code == 0 && known != nil && !known.Settings.Deletes {
 				code = kerr.PolicyViolation.Code // it would take keys' last values
 			}

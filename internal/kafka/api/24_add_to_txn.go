@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/part"
 )
 
@@ -29,7 +30,7 @@ func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest
 		outcomes := make([]kmsg.AddPartitionsToTxnResponseTopicPartition, len(topic.Partitions))
 		for i, index := range topic.Partitions {
 			if outcomes[i].Partition, outcomes[i].ErrorCode = index, codeTransactionDenied; allowed {
-				p, code := finder.partition(TopicRef{Name: topic.Topic}, index)
+				p, code := finder.partition(wire.TopicRef{Name: topic.Topic}, index)
 				outcomes[i].ErrorCode, refused = groupTopicCode(code), refused || code != 0
 				add.Places = append(add.Places, part.Place{Partition: p})
 			}

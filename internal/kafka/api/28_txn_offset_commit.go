@@ -10,6 +10,7 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/part"
 )
 
@@ -32,7 +33,7 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 	resp := kmsg.NewPtrTxnOffsetCommitResponse()
 	var codes []*int16 // of each of pend.Commits
 	for _, topic := range req.Topics {
-		ref := TopicRef{Name: topic.Topic, ID: topic.TopicID, ByID: req.Version >= pendingByIDVersion}
+		ref := wire.TopicRef{Name: topic.Topic, ID: topic.TopicID, ByID: req.Version >= pendingByIDVersion}
 		outcomes := make([]kmsg.TxnOffsetCommitResponseTopicPartition, len(topic.Partitions))
 		for i, asked := range topic.Partitions {
 			if outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, refusal; refusal != 0 {

@@ -19,6 +19,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/wire"
 )
 
 type describedSetting = kmsg.DescribeConfigsResponseResourceConfig
@@ -137,7 +138,7 @@ func (s *Server) settingsOf(key resourceKey, finder *topicFinder) ([]describedSe
 		}
 		return s.describeBroker(key.name)
 	}
-	topic, err := finder.newest(TopicRef{Name: key.name})
+	topic, err := finder.newest(wire.TopicRef{Name: key.name})
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +157,7 @@ func (s *Server) describeBroker(id string) ([]describedSetting, error) {
 		return slices.DeleteFunc(settings, func(s describedSetting) bool { return s.IsDefault }), nil
 	}
 	brokers := s.newRouteView().brokers
-	i := slices.IndexFunc(brokers, func(b Broker) bool { return strconv.Itoa(int(b.ID)) == id })
+	i := slices.IndexFunc(brokers, func(b wire.Broker) bool { return strconv.Itoa(int(b.ID)) == id })
 	if i < 0 {
 		return nil, refusal{kerr.InvalidRequest.Code, "no such broker"}
 	}

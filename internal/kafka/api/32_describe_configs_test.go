@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 )
 
 var (
@@ -35,7 +36,7 @@ func (c *rawClient) alter(of resourceKey, op kmsg.IncrementalAlterConfigOp, name
 
 func TestBrokersAndGroupsShowTheirSettings(t *testing.T) {
 	s := startOn(t, Config{Listen: "0.0.0.0:9092", TLS: true, SASL: true}, listenTCP(t))
-	s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+	s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 	c := s.dial()
 	const set, unset = kmsg.IncrementalAlterConfigOpSet, kmsg.IncrementalAlterConfigOpDelete
 	expectCode(t, "the cluster's", c.alter(wholeCluster, set, "num.partitions", "6"), nil)

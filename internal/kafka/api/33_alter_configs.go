@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/wire"
 )
 
 func (s *Server) alterConfigs(ctx context.Context, req *kmsg.AlterConfigsRequest) kmsg.Response {
@@ -52,7 +53,7 @@ func (s *Server) configure(finder *topicFinder, key resourceKey, dryRun bool, ed
 		}
 		return s.backend.ConfigureCluster(finder.ctx, edit, dryRun)
 	}
-	topic, err := finder.newest(TopicRef{Name: key.name})
+	topic, err := finder.newest(wire.TopicRef{Name: key.name})
 	if err != nil {
 		return err
 	}

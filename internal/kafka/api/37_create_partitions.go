@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/wire"
 )
 
 func (s *Server) createPartitions(ctx context.Context, req *kmsg.CreatePartitionsRequest) kmsg.Response {
@@ -15,7 +16,7 @@ func (s *Server) createPartitions(ctx context.Context, req *kmsg.CreatePartition
 	finder := s.newTopicFinder(ctx, auth.Alter)
 	repeated := repeats(req.Topics, func(t kmsg.CreatePartitionsRequestTopic) string { return t.Topic })
 	resp.Topics = sideBySide(req.Topics, func(asked kmsg.CreatePartitionsRequestTopic) kmsg.CreatePartitionsResponseTopic {
-		topic, err := finder.newest(TopicRef{Name: asked.Topic})
+		topic, err := finder.newest(wire.TopicRef{Name: asked.Topic})
 		if repeated[asked.Topic] {
 			err = errRepeated
 		} else if err == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/wire"
 )
 
 const preferredElection = 0
@@ -38,7 +39,7 @@ func (s *Server) electLeaders(ctx context.Context, req *kmsg.ElectLeadersRequest
 
 func (s *Server) elect(finder *topicFinder, topic string, index int32, kind int8) error {
 	const ownerless = "the partition is between two owners, and gets its next without an election"
-	partition, code := finder.partition(TopicRef{Name: topic}, index)
+	partition, code := finder.partition(wire.TopicRef{Name: topic}, index)
 	if code != 0 {
 		return topicError(code)
 	}

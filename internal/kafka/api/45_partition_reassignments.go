@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/wire"
 )
 
 var (
@@ -48,7 +49,7 @@ func (s *Server) alterPartitionReassignments(ctx context.Context, req *kmsg.Alte
 
 // reassign accepts the replicas that DescribeTopicPartitions gives this client, since those need no change.
 func (s *Server) reassign(finder *topicFinder, view picture, name string, asked kmsg.AlterPartitionAssignmentsRequestTopicPartition) error {
-	switch topic, code := finder.topicWith(TopicRef{Name: name}, asked.Partition); {
+	switch topic, code := finder.topicWith(wire.TopicRef{Name: name}, asked.Partition); {
 	case topic == nil:
 		return topicError(code)
 	case asked.Replicas == nil:

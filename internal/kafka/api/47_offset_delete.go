@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/wire"
 )
 
 func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest) kmsg.Response {
@@ -22,7 +23,7 @@ func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest
 	for _, topic := range req.Topics {
 		outcomes := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
 		for i, asked := range topic.Partitions {
-			p, code := finder.partition(TopicRef{Name: topic.Topic}, asked.Partition)
+			p, code := finder.partition(wire.TopicRef{Name: topic.Topic}, asked.Partition)
 			outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, code
 			if code == 0 {
 				codes, deletion.Partitions = append(codes, &outcomes[i].ErrorCode), append(deletion.Partitions, p)

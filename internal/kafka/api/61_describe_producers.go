@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -36,11 +37,11 @@ func (s *Server) describeProducers(ctx context.Context, req *kmsg.DescribeProduc
 	finder, others := s.newTopicFinder(ctx, auth.Read), min(maxListedProducers, maxAllListedProducers/max(1, partitionsToRoll(req)))
 	var rolls []lane.Roll
 	var answers []*kmsg.DescribeProducersResponseTopicPartition
-	asked := map[TopicPartition]bool{}
+	asked := map[wire.TopicPartition]bool{}
 	for i, topic := range req.Topics {
 		partitions := make([]kmsg.DescribeProducersResponseTopicPartition, 0, len(topic.Partitions))
 		for _, index := range topic.Partitions {
-			key := TopicPartition{Topic: TopicRef{Name: topic.Topic}, Index: index}
+			key := wire.TopicPartition{Topic: wire.TopicRef{Name: topic.Topic}, Index: index}
 			if asked[key] { // or a small request could have the same open transactions listed without end
 				continue
 			}

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/kafka/wire"
 )
 
 const maxPagePartitions = 2000 // Kafka's default
@@ -60,11 +62,11 @@ func (s *Server) topicsToDescribe(ctx context.Context, req *kmsg.DescribeTopicPa
 	if len(req.Topics) == 0 {
 		return s.visibleTopics(ctx)
 	}
-	refs := make([]TopicRef, len(req.Topics))
+	refs := make([]wire.TopicRef, len(req.Topics))
 	for i, topic := range req.Topics {
 		refs[i].Name = topic.Topic
 	}
-	slices.SortFunc(refs, func(a, b TopicRef) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(refs, func(a, b wire.TopicRef) int { return cmp.Compare(a.Name, b.Name) })
 	return s.findTopics(ctx, refs)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 )
 
 // A node cannot see a client's map, but it can work out every map that the client may have been given lately, since all
@@ -45,9 +46,9 @@ type roll struct {
 	// absences are those that have not ended, oldest first.
 	absences []absence
 	// recent are the brokers that have been listed within lingerTime.
-	recent []Broker
+	recent []wire.Broker
 	// These are for marooned.go. elsewhere are the lost brokers that clients should try, and silentSince is the store's.
-	company, elsewhere []Broker
+	company, elsewhere []wire.Broker
 	silentSince        instant
 	// othersCameAt is when the first of the other brokers came, or 0 if every client has been told of one, or there is none.
 	othersCameAt instant
@@ -62,7 +63,7 @@ func (r *roll) isNews() bool {
 
 // An absence is a time in which clients should keep away from a node.
 type absence struct {
-	Broker
+	wire.Broker
 	since instant
 	// silent says that the node has closed no connection, and listed that Metadata still has it.
 	silent, listed bool
@@ -122,7 +123,7 @@ type rollKeeper struct {
 	last   roll
 	epochs func(format.Partition) int32
 	// present are the brokers that were listed and not silent.
-	present []Broker
+	present []wire.Broker
 	listed  map[int32]listing
 	back    map[int32]instant // when their last absences ended
 	former  []formerCrew      // oldest first
@@ -132,7 +133,7 @@ type rollKeeper struct {
 }
 
 type listing struct {
-	Broker
+	wire.Broker
 	since, until instant
 }
 
@@ -165,7 +166,7 @@ func (s *Server) keepRoll() {
 }
 
 // call takes the brokers that were in the first reply to Metadata, if there has been one.
-func (k *rollKeeper) call(now instant, firstListed *[]Broker) *roll {
+func (k *rollKeeper) call(now instant, firstListed *[]wire.Broker) *roll {
 	nodes := k.routes.Nodes()
 	next := roll{at: now, crews: nodes.Crews, aliasedUntil: k.last.aliasedUntil}
 	k.retire(nodes.Crews, now)
@@ -215,7 +216,7 @@ func (k *rollKeeper) call(now instant, firstListed *[]Broker) *roll {
 
 // begin does not give a node that has only just come back the benefit of the doubt again. One that is cut off
 // does that, between showing by its heartbeats that it lives and saying that it yields.
-func (k *rollKeeper) begin(b Broker, now instant, declared bool) absence {
+func (k *rollKeeper) begin(b wire.Broker, now instant, declared bool) absence {
 	maps.DeleteFunc(k.back, func(_ int32, at instant) bool { return now-at > relapseTime })
 	_, relapsed := k.back[b.ID]
 	return absence{Broker: b, since: now, relapsed: relapsed, declared: declared, crews: k.crewsOf(b.ID), epochs: k.epochs}
@@ -230,8 +231,8 @@ func (a *absence) doubt() time.Duration {
 }
 
 // present are the brokers to which clients may go.
-func (n Nodes) present() []Broker {
-	return slices.DeleteFunc(slices.Clone(n.Brokers), func(b Broker) bool { return slices.Contains(n.Silent, b.ID) })
+func (n Nodes) present() []wire.Broker {
+	return slices.DeleteFunc(slices.Clone(n.Brokers), func(b wire.Broker) bool { return slices.Contains(n.Silent, b.ID) })
 }
 
 // retire remembers the crews that have changed. How many nodes a client has in each depends on how many crews there are.
@@ -257,7 +258,7 @@ func (k *rollKeeper) crewsOf(id int32) (crews []Crew) {
 	return slices.Clone(crews)
 }
 
-func (k *rollKeeper) list(brokers []Broker, now instant) (recent []Broker) {
+func (k *rollKeeper) list(brokers []wire.Broker, now instant) (recent []wire.Broker) {
 	for _, b := range brokers {
 		k.listed[b.ID] = listing{b, cmp.Or(k.listed[b.ID].since, now), now}
 	}
@@ -268,7 +269,7 @@ func (k *rollKeeper) list(brokers []Broker, now instant) (recent []Broker) {
 	return recent
 }
 
-func (k *rollKeeper) othersSince(brokers []Broker, firstListed *[]Broker) (since instant) {
+func (k *rollKeeper) othersSince(brokers []wire.Broker, firstListed *[]wire.Broker) (since instant) {
 	for _, b := range brokers {
 		switch came := k.listed[b.ID].since; {
 		case b.ID == k.routes.Self().ID:
@@ -290,14 +291,14 @@ func (k *rollKeeper) othersSince(brokers []Broker, firstListed *[]Broker) (since
 // leaves out. If one was for the topics of a group that it is joining, it does not ask again for five minutes.
 // If one was an append, it sends that again as if it had never left, whatever its retries. So a producer keeps each broker until
 // its partitions have moved and its requests are answered: a node that stops at its own address, and a silent one at its alias.
-func (c *call) lingering(req *kmsg.MetadataRequest, noTopics bool) []Broker {
+func (c *call) lingering(req *kmsg.MetadataRequest, noTopics bool) []wire.Broker {
 	r := c.conn.server.roll.Load()
 	switch {
 	case c.isNameless():
 		return r.recent
 	case c.conn.gets(compat.SpareJoins) && (c.conn.produced.Load() || len(req.Topics) > 0 && req.AllowAutoTopicCreation):
 		silent := c.conn.server.backend.Nodes().Silent
-		kept := slices.DeleteFunc(slices.Clone(r.recent), func(b Broker) bool {
+		kept := slices.DeleteFunc(slices.Clone(r.recent), func(b wire.Broker) bool {
 			a := r.absenceOf(b.ID)
 			return slices.Contains(silent, b.ID) || a != nil && a.silent
 		})

@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 )
 
 // A hint lists brokers' addresses (KIP-951). If it gives a silent broker a living node's address, franz-go and librdkafka
@@ -20,10 +21,10 @@ func (c *conn) isForsaken() bool {
 	return c.server.roll.Load().cutOff && c.produced.Load() && c.takesAliases()
 }
 
-func hasID(brokers []Broker, id int32) bool { return indexOfID(brokers, id) >= 0 }
+func hasID(brokers []wire.Broker, id int32) bool { return indexOfID(brokers, id) >= 0 }
 
 // indexOfID copies no Broker, as [slices.IndexFunc] would.
-func indexOfID(brokers []Broker, id int32) int {
+func indexOfID(brokers []wire.Broker, id int32) int {
 	for i := range brokers {
 		if brokers[i].ID == id {
 			return i
@@ -41,7 +42,7 @@ func (h *hintedBrokers) aliasAbsent(routes clientMap, r *roll, bears func(*absen
 
 // keptAliases are for Metadata, which must not drop an alias while an append is on its way there. franz-go would ask again 5 s later,
 // of any node. Each such question may go to one that has just frozen, and no hint works until it times out. For librdkafka see [call.lingering].
-func (c *call) keptAliases() []Broker {
+func (c *call) keptAliases() []wire.Broker {
 	if !c.conn.takesAliases() {
 		return nil
 	}
@@ -60,12 +61,12 @@ func (c *call) asksAnyBroker(topics int) bool {
 
 // withoutShut leaves out an owner that has said that clients cannot reach it, and is now only a replica. For as long as
 // franz-go has its address, it sends its heartbeats there, and some of its requests for Metadata.
-func (c *call) withoutShut(named []Broker, topics int) []Broker {
+func (c *call) withoutShut(named []wire.Broker, topics int) []wire.Broker {
 	if !c.asksAnyBroker(topics) {
 		return named
 	}
 	r := c.conn.server.roll.Load()
-	return slices.DeleteFunc(named, func(b Broker) bool {
+	return slices.DeleteFunc(named, func(b wire.Broker) bool {
 		a := r.absenceOf(b.ID)
 		return a != nil && a.declared && !a.listed
 	})
@@ -102,13 +103,13 @@ func (h *hintedBrokers) alias(routes clientMap, r *roll, absent []absence) {
 
 // aliasFor is the same at every node, or each hint would break the client's connection again. It is in the client's
 // map, so that the client is told if the alias fails in turn, and for the same lane if that has a node.
-func (a *absence) aliasFor(client Client, crews []Crew, living []Broker) Broker {
+func (a *absence) aliasFor(client Client, crews []Crew, living []wire.Broker) wire.Broker {
 	first := 0
 	if len(a.crews) > 0 {
 		first = max(0, slices.IndexFunc(crews, func(k Crew) bool { return k.Lane == a.crews[0].Lane }))
 	}
 	for i := range crews {
-		var near []Broker
+		var near []wire.Broker
 		for _, id := range crews[(first+i)%len(crews)].For(client) {
 			if at := indexOfID(living, id); at >= 0 {
 				near = append(near, living[at])
@@ -119,6 +120,6 @@ func (a *absence) aliasFor(client Client, crews []Crew, living []Broker) Broker 
 			break
 		}
 	}
-	rank := func(b Broker) uint64 { return format.Mix(client.Key+uint64(a.ID), b.ID) }
-	return slices.MaxFunc(living, func(x, y Broker) int { return cmp.Compare(rank(x), rank(y)) })
+	rank := func(b wire.Broker) uint64 { return format.Mix(client.Key+uint64(a.ID), b.ID) }
+	return slices.MaxFunc(living, func(x, y wire.Broker) int { return cmp.Compare(rank(x), rank(y)) })
 }

@@ -12,10 +12,11 @@ import (
 
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 )
 
 // silence lists some nodes for a while, has them fall silent, and waits for the nudge.
-func (s *testServer) silence(brokers ...Broker) {
+func (s *testServer) silence(brokers ...wire.Broker) {
 	s.fake.change(func() { s.fake.idle = brokers })
 	time.Sleep(time.Second)
 	s.fake.change(func() {
@@ -56,7 +57,7 @@ func TestEachProducerHearsOfASilentNodeInItsOwnWayAndOnce(t *testing.T) {
 					event = eventOf(10)
 				}
 				if test.cutOff {
-					s.silence(otherBroker, Broker{ID: 3})
+					s.silence(otherBroker, wire.Broker{ID: 3})
 				} else {
 					s.silence(otherBroker)
 				}
@@ -76,12 +77,12 @@ func TestEachProducerHearsOfASilentNodeInItsOwnWayAndOnce(t *testing.T) {
 
 func TestOnlyANodeThatIsCutOffFromAllResetsItsProducers(t *testing.T) {
 	for name, test := range map[string]struct {
-		lost         []Broker
+		lost         []wire.Broker
 		heard, reset bool
 	}{
-		"cut off":               {lost: []Broker{otherBroker, {ID: 3}}, reset: true},
-		"clients still call":    {lost: []Broker{otherBroker, {ID: 3}}, heard: true},
-		"one other node frozen": {lost: []Broker{otherBroker}},
+		"cut off":               {lost: []wire.Broker{otherBroker, {ID: 3}}, reset: true},
+		"clients still call":    {lost: []wire.Broker{otherBroker, {ID: 3}}, heard: true},
+		"one other node frozen": {lost: []wire.Broker{otherBroker}},
 	} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			producer, consumer := s.dialAs("kgo", "v1.22.4"), s.dialAs("kgo", "v1.22.4")
@@ -145,12 +146,12 @@ func TestAClientWhoseMapHasNotLedToASilentNodeSeesNothing(t *testing.T) {
 func TestAClientIsToldOfANodeThatLeftItsMapShortlyBeforeItFellSilent(t *testing.T) {
 	for before, want := range map[time.Duration]bool{mapMemory / 2: true, 2 * mapMemory: false} {
 		inVirtualTime(t, Config{IdleTimeout: time.Hour}, func(t *testing.T, s *testServer) {
-			c, third := s.dialAs("kgo", "v1.22.4"), Broker{ID: 3}
-			s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+			c, third := s.dialAs("kgo", "v1.22.4"), wire.Broker{ID: 3}
+			s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 			time.Sleep(time.Second)
-			s.fake.change(func() { s.fake.idle, s.fake.spared = []Broker{otherBroker, third}, []int32{otherBroker.ID} })
+			s.fake.change(func() { s.fake.idle, s.fake.spared = []wire.Broker{otherBroker, third}, []int32{otherBroker.ID} })
 			time.Sleep(before)
-			s.fake.change(func() { s.fake.idle, s.fake.silent = []Broker{third}, []int32{otherBroker.ID} })
+			s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{third}, []int32{otherBroker.ID} })
 			time.Sleep(silenceDelay)
 			s.fake.change(func() { s.fake.raises++ })
 			time.Sleep(silenceDelay)
@@ -163,7 +164,7 @@ func TestAClientIsToldOfANodeThatLeftItsMapShortlyBeforeItFellSilent(t *testing.
 
 func TestEachFailureIsToldOnceItsLeaderEpochHasComeHoweverSoonAfterTheLast(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		living := []Broker{{ID: 2, Host: "b"}, {ID: 3, Host: "c"}, {ID: 4, Host: "d"}, {ID: 5, Host: "e"}, {ID: 6, Host: "f"}, {ID: 7, Host: "g"}}
+		living := []wire.Broker{{ID: 2, Host: "b"}, {ID: 3, Host: "c"}, {ID: 4, Host: "d"}, {ID: 5, Host: "e"}, {ID: 6, Host: "f"}, {ID: 7, Host: "g"}}
 		s.fake.change(func() { s.fake.idle = living })
 		c := s.dialAs("kgo", "v1.22.4")
 		for i, frozen := range []bool{true, false, true} {
@@ -196,7 +197,7 @@ func TestANodeThatOnlyStallsLosesNoClient(t *testing.T) {
 		c := s.dialAs("kgo", "v1.22.4")
 		for _, stalled := range []bool{false, true, false, false, false} {
 			s.fake.change(func() {
-				if s.fake.idle, s.fake.silent = []Broker{otherBroker}, nil; stalled {
+				if s.fake.idle, s.fake.silent = []wire.Broker{otherBroker}, nil; stalled {
 					s.fake.idle, s.fake.silent = nil, []int32{otherBroker.ID}
 				}
 			})
@@ -214,7 +215,7 @@ func TestJavaIsToldOfASilentNodeUntilItIsToldToRebootstrap(t *testing.T) {
 		c := s.dial()
 		c.introduce("apache-kafka-java", "4.4.0")
 		c.append(eventOf(10))
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.idle, s.fake.silent = nil, []int32{otherBroker.ID} })
 		for began := time.Now(); ; {
@@ -246,7 +247,7 @@ func TestFranzGoIsNotGivenTheAddressOfAnOwnerThatClientsCannotReach(t *testing.T
 		}
 		s.fake.change(func() {
 			s.fake.moved[events(1)], s.fake.settled = true, true
-			s.fake.crew, s.fake.shunned = []Broker{s.fake.self}, []int32{otherBroker.ID}
+			s.fake.crew, s.fake.shunned = []wire.Broker{s.fake.self}, []int32{otherBroker.ID}
 		})
 		s.silence(otherBroker)
 		topic := kmsg.MetadataRequestTopic{Topic: new("events")}
@@ -256,7 +257,7 @@ func TestFranzGoIsNotGivenTheAddressOfAnOwnerThatClientsCannotReach(t *testing.T
 			}
 			time.Sleep(lingerTime)
 		}
-		s.fake.change(func() { s.fake.idle, s.fake.silent, s.fake.shunned = []Broker{otherBroker}, nil, nil })
+		s.fake.change(func() { s.fake.idle, s.fake.silent, s.fake.shunned = []wire.Broker{otherBroker}, nil, nil })
 		if time.Sleep(2 * rollInterval); !listed("kgo", topic) {
 			t.Error("it is not listed once it is back")
 		}
@@ -313,8 +314,8 @@ func TestJavaStaysForAWhileAtANodeThatAnswersIfAnotherIsFrozen(t *testing.T) {
 
 func TestLibrdkafkaWithoutIdempotenceGetsAnAliasOnlyForASilentNode(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		frozen := Broker{ID: 3, Host: "frozen"}
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker, frozen, {ID: 4, Host: "living"}} })
+		frozen := wire.Broker{ID: 3, Host: "frozen"}
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker, frozen, {ID: 4, Host: "living"}} })
 		c := s.dialAs("librdkafka", "2.16.1")
 		aliased := func() (ids []int32) {
 			time.Sleep(time.Second)
@@ -352,7 +353,7 @@ func TestALibrdkafkaProducersMetadataKeepsTheBrokersAtWhichItMayHaveRequests(t *
 			consumer := kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new("events")}}}
 			producer, newConnection := consumer, kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{}}
 			producer.AllowAutoTopicCreation = true
-			s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+			s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 			time.Sleep(time.Second)
 			s.fake.change(func() {
 				if s.fake.idle = nil; frozen {

@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/pause"
 	"driftlog/internal/timing"
 )
@@ -32,7 +33,7 @@ func servedAPIs() []api {
 		{kmsg.ListTransactions, 0, 2, reads, weighed(concurrent((*Server).listTransactions), (*Server).weighTransactions)},
 
 		{kmsg.ApiVersions, 0, 5, reads, inOrder((*Server).apiVersions)},
-		{kmsg.Metadata, 0, 13, changesOrRefuses, counted(weighed(staged((*Server).metadata), (*Server).weighMetadata), (*ItemCounter).Metadata)}, // it can create topics
+		{kmsg.Metadata, 0, 13, changesOrRefuses, counted(weighed(staged((*Server).metadata), (*Server).weighMetadata), (*wire.ItemCounter).Metadata)}, // it can create topics
 		{kmsg.DescribeCluster, 0, 2, reads, concurrent((*Server).describeCluster)},
 		{kmsg.DescribeTopicPartitions, 0, 0, reads, weighed(concurrent((*Server).describeTopicPartitions), (*Server).weighPage)},
 		{kmsg.DescribeProducers, 0, 0, reads, weighed(concurrent((*Server).describeProducers), (*Server).weighProducers)},
@@ -42,7 +43,7 @@ func servedAPIs() []api {
 		{kmsg.DeleteTopics, 0, 6, changes, admin((*Server).deleteTopics)},
 		{kmsg.DeleteRecords, 0, 2, changesOrRefuses, admin((*Server).deleteRecords)},
 		{kmsg.CreatePartitions, 0, 3, changes, admin((*Server).createPartitions)},
-		{kmsg.DescribeConfigs, 0, 4, reads, counted(weighed(concurrent((*Server).describeConfigs), (*Server).weighDescribedConfigs), (*ItemCounter).DescribeConfigs)},
+		{kmsg.DescribeConfigs, 0, 4, reads, counted(weighed(concurrent((*Server).describeConfigs), (*Server).weighDescribedConfigs), (*wire.ItemCounter).DescribeConfigs)},
 		{kmsg.AlterConfigs, 0, 2, changes, admin((*Server).alterConfigs)},
 		{kmsg.IncrementalAlterConfigs, 0, 1, changes, weighed(admin((*Server).incrementalAlterConfigs), (*Server).weighAlteredConfigs)},
 		{kmsg.ListConfigResources, 0, 1, reads, weighed(concurrent((*Server).listConfigResources), (*Server).weighConfigResources)},
@@ -60,8 +61,8 @@ func servedAPIs() []api {
 		{kmsg.DeleteACLs, 1, 3, changes, weighed(aboutACLs(auth.Alter), (*Server).weighPolicy)},
 
 		{kmsg.FindCoordinator, 0, 6, reads, concurrent((*Server).findCoordinator)},
-		{kmsg.JoinGroup, 0, 9, changesOrRefuses, counted(weighed(inOrder((*Server).joinGroup), (*Server).weighJoin), (*ItemCounter).JoinGroup)},
-		{kmsg.SyncGroup, 0, 5, changesOrRefuses, counted(weighed(inOrder((*Server).syncGroup), (*Server).weighSync), (*ItemCounter).SyncGroup)},
+		{kmsg.JoinGroup, 0, 9, changesOrRefuses, counted(weighed(inOrder((*Server).joinGroup), (*Server).weighJoin), (*wire.ItemCounter).JoinGroup)},
+		{kmsg.SyncGroup, 0, 5, changesOrRefuses, counted(weighed(inOrder((*Server).syncGroup), (*Server).weighSync), (*wire.ItemCounter).SyncGroup)},
 		{kmsg.Heartbeat, 0, 4, reads, inOrder((*Server).heartbeat)}, // it only shows that a member was alive
 		{kmsg.LeaveGroup, 0, 5, changesOrRefuses, inOrder((*Server).leaveGroup)},
 		{kmsg.OffsetCommit, 0, 10, changesOrRefuses, inOrder((*Server).offsetCommit)},
@@ -205,7 +206,7 @@ func decoding[Request kmsg.Request](start func(*Server, *call, Request)) handler
 		req.SetVersion(c.version)
 		// kmsg points into what it decodes, and the frame goes back to its pool.
 		if c.version <= c.api.maxVersion && req.ReadFrom(bytes.Clone(body)) != nil {
-			return ErrMalformed
+			return wire.ErrMalformed
 		}
 		c.FreeFrame()
 		start(s, c, req.(Request))

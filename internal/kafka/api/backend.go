@@ -7,6 +7,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -61,17 +62,17 @@ type Topics interface {
 type Routes interface {
 	ClusterID() string
 	// Self is this node. Any node can do a controller's work.
-	Self() Broker
+	Self() wire.Broker
 	// Brokers are the live nodes, in the order of their ids.
-	Brokers() []Broker
+	Brokers() []wire.Broker
 	// Nodes has them too, with more that is of the same moment.
 	Nodes() Nodes
 	// Leader is the owner of a partition's lane. If no live one is known, only the epoch is set.
-	Leader(p format.Partition) (owner Broker, leaderEpoch int32, ok bool)
+	Leader(p format.Partition) (owner wire.Broker, leaderEpoch int32, ok bool)
 	// Server is Leader for Metadata. If a partition has had no owner for too long, it is a node that serves its readers.
-	Server(topic *catalog.Topic, index int32) (server Broker, leaderEpoch int32, ok bool)
+	Server(topic *catalog.Topic, index int32) (server wire.Broker, leaderEpoch int32, ok bool)
 	// Interim is for Metadata too. It is a node that holds a partition's appends while a move or a hand-over leaves it no owner.
-	Interim(p format.Partition) (interim Broker, leaderEpoch int32, ok bool)
+	Interim(p format.Partition) (interim wire.Broker, leaderEpoch int32, ok bool)
 	// LaneOf is the lane that has a partition, unless that is not known or it is between two.
 	LaneOf(p format.Partition) (lane format.LaneID, ok bool)
 	// CrewOf is the lane whose crew serves a partition: the one that has it, or has just released it.
@@ -83,7 +84,7 @@ type Routes interface {
 	// WideNodes are the ids of all that a client's map leads to, in order, if any node wants that map to be wide. Otherwise there are none.
 	WideNodes(client Client) []int32
 	// Deputies are other nodes that will take a lane's appends in place of this one. There may be none.
-	Deputies(lane format.LaneID) []Broker
+	Deputies(lane format.LaneID) []wire.Broker
 	// Forwards reports whether this node takes appends for lanes that it does not own.
 	Forwards() bool
 	// Lingers is Forwards for a producer's first appends that are [lane.Append.Reversible], at a node that is being stopped.
@@ -91,9 +92,9 @@ type Routes interface {
 	// RoutesVersion rises whenever Server or ZoneServers may have a new answer.
 	RoutesVersion() uint64
 	// Coordinator is the owner of a group's lane or its deputy, or this node for as long as the lane has no owner.
-	Coordinator(ctx context.Context, group string) (named Broker, ok bool)
+	Coordinator(ctx context.Context, group string) (named wire.Broker, ok bool)
 	// Home is that owner, or has the id -1. direct says that it is another node, and is the one that Coordinator names.
-	Home(group string) (owner Broker, direct bool)
+	Home(group string) (owner wire.Broker, direct bool)
 	// AwaitOwners returns at once unless a lane is changing hands. Then it waits for the new
 	// owner, for under a second, which spares the client a wrong answer and a back-off.
 	AwaitOwners(ctx context.Context)
@@ -103,7 +104,7 @@ type Routes interface {
 
 // Nodes is the cluster at one moment. It never changes.
 type Nodes struct {
-	Brokers []Broker
+	Brokers []wire.Broker
 	// Silent are the ids of nodes that dropped out of Brokers without closing their connections, or that clients cannot reach.
 	// Shunned are those of them that have said so themselves.
 	Silent, Shunned []int32
@@ -138,13 +139,13 @@ type Map interface {
 	// Pick is false if the lane's owner has no members.
 	Pick(lane format.LaneID, p format.Partition) (broker int32, ok bool)
 	// Picked are all that Pick may have returned so far.
-	Picked() []Broker
+	Picked() []wire.Broker
 }
 
 // Steering keeps a consumer that names a rack in that zone (KIP-392).
 type Steering interface {
 	// ZoneServers are the nodes to which a partition's readers may be steered.
-	ZoneServers(p format.Partition) []Broker
+	ZoneServers(p format.Partition) []wire.Broker
 	// Steer is asked before a read. If it names another node, it has set the read's Start and End.
 	Steer(zone string, read *lane.Read) (server int32, steered bool)
 	// ServesZone reports whether a partition's readers in a zone belong at this node.

@@ -8,6 +8,7 @@ import (
 
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/pause"
 )
 
@@ -31,7 +32,7 @@ type call struct {
 	// weigh is from [weighed], or nil.
 	weigh func(*Server, *call, kmsg.Request) int
 	// leftOut is from Abridge.
-	leftOut []LeftOutBatch
+	leftOut []wire.LeftOutBatch
 }
 
 var callPool = sync.Pool{New: func() any { return new(call) }}
@@ -93,7 +94,7 @@ func (c *call) flexible() bool { return c.version >= c.api.firstFlexible }
 
 // readHeader reads the request's header, and returns its body.
 func (c *call) readHeader() (body []byte, err error) {
-	d := Decoder{Rest: c.Frame()}
+	d := wire.Decoder{Rest: c.Frame()}
 	c.api, c.version = c.conn.server.apis[d.Int16()], d.Int16() // which Plan has checked
 	c.correlationID = d.Int32()
 	c.conn.origin.traits.Asked(c.correlationID)
@@ -114,8 +115,8 @@ func (c *call) readHeader() (body []byte, err error) {
 const maxKeptClientIDBytes = 256
 
 // beginReply returns an encoder that holds the reply's header.
-func (c *call) beginReply() Encoder {
-	e := Encoder{Buf: c.BeginReply(), Flexible: c.flexible()}
+func (c *call) beginReply() wire.Encoder {
+	e := wire.Encoder{Buf: c.BeginReply(), Flexible: c.flexible()}
 	e.Int32(c.correlationID)
 	// ApiVersions must be readable by a client that has not yet learnt which version it gets.
 	if c.api.key != kmsg.ApiVersions {

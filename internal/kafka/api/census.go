@@ -1,6 +1,10 @@
 package api
 
-import "fmt"
+import (
+	"fmt"
+
+	"driftlog/internal/kafka/wire"
+)
 
 // [decodedCost] must assume that a request is nothing but tagged fields. The requests that grow with a cluster are mostly names
 // and opaque bytes, and would be refused long before they were too large. So their items are counted before they are decoded.
@@ -9,14 +13,14 @@ import "fmt"
 const countedDivisor = 8
 
 // counted lets an API's requests be as large as their contents allow.
-func counted(h handler, count func(*ItemCounter)) handler {
+func counted(h handler, count func(*wire.ItemCounter)) handler {
 	start := h.start
 	h.counted = true
 	h.start = func(s *Server, c *call, body []byte) error {
-		n := ItemCounter{Decoder: Decoder{Rest: body, Flexible: c.flexible()}, Version: c.version}
+		n := wire.ItemCounter{Decoder: wire.Decoder{Rest: body, Flexible: c.flexible()}, Version: c.version}
 		if decodedCost(len(body)) > c.Charged() {
 			if count(&n); n.Failed {
-				return ErrMalformed
+				return wire.ErrMalformed
 			} else if countedCost(&n, len(body)) > c.Charged() {
 				return tooLarge(c.api, len(body))
 			}
@@ -30,7 +34,7 @@ func tooLarge(api *servedAPI, bytes int) error {
 	return fmt.Errorf("a %s request of %d bytes is too large for this node's memory", api.key.Name(), bytes)
 }
 
-func countedCost(n *ItemCounter, bodyBytes int) int {
+func countedCost(n *wire.ItemCounter, bodyBytes int) int {
 	const decodedItemBytes, tagBytes = 256, 384
 	return goroutineBytes + workingRatio*bodyBytes + decodedItemBytes*n.Items + tagBytes*n.Tags
 }

@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/part"
 	"driftlog/internal/timing"
 )
@@ -124,7 +125,7 @@ func (c *conn) Plan(frameBytes int, opening []byte) (plan transport.Plan, err er
 	if frameBytes < minFrameBytes {
 		return plan, fmt.Errorf("a frame of %d bytes is too short for a request", frameBytes)
 	}
-	d := Decoder{Rest: opening}
+	d := wire.Decoder{Rest: opening}
 	api, err := c.server.apis.find(d.Int16(), d.Int16())
 	if err != nil {
 		return plan, err

@@ -16,6 +16,7 @@ import (
 
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 )
 
 func TestConnectionsThatStopInMidRequestMakeWayForTheOthers(t *testing.T) {
@@ -132,7 +133,7 @@ func TestANodeIsCrowdedWhileAllItsConnectionsAreInUse(t *testing.T) {
 			c.Close()
 		}
 		synctest.Wait()
-		s.fake.change(func() { s.fake.crew = []Broker{otherBroker} }) // for all but partition 0
+		s.fake.change(func() { s.fake.crew = []wire.Broker{otherBroker} }) // for all but partition 0
 		draft := batchtest.Draft(batchtest.Events(nil)...)
 		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 1
 		if got := s.dialAs("kgo", "v1.22.4").produce(produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))); got[0].ErrorCode != 0 || got[1].ErrorCode != codeRetry {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
 
@@ -15,7 +16,7 @@ import (
 func TestLibrdkafkaIsTakenOffACoordinatorThatOnlyClientsCannotReach(t *testing.T) {
 	const promised = 10 * time.Second
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 		s.fake.coordinator.Store(&otherBroker)
 		consumer := s.dialAs("librdkafka", "2.16.1")
 		listed := func() bool {

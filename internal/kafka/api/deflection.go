@@ -4,6 +4,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 )
 
 // A deflection keeps a client's partitions off the node that it asks for Metadata. It is for one reply.
@@ -14,8 +15,8 @@ import (
 type deflection struct {
 	routes   Routes
 	self     int32
-	deputies map[format.LaneID][]Broker // of the lanes so far
-	named    []Broker
+	deputies map[format.LaneID][]wire.Broker // of the lanes so far
+	named    []wire.Broker
 }
 
 // isNameless is true of kafka-go's Transport, unless that has been given a client.id.
@@ -27,7 +28,7 @@ func (c *call) deflection(req *kmsg.MetadataRequest) *deflection {
 		return nil
 	}
 	routes := c.conn.server.backend
-	return &deflection{routes: routes, self: routes.Self().ID, deputies: map[format.LaneID][]Broker{}}
+	return &deflection{routes: routes, self: routes.Self().ID, deputies: map[format.LaneID][]wire.Broker{}}
 }
 
 // leader replaces this node, if another can serve the lane.
@@ -47,7 +48,7 @@ func (d *deflection) leader(picked int32, lane format.LaneID, partition int32) i
 }
 
 // brokers are all that leader may have returned so far.
-func (d *deflection) brokers() []Broker {
+func (d *deflection) brokers() []wire.Broker {
 	if d == nil {
 		return nil
 	}

@@ -7,11 +7,12 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 )
 
 // A takeover may outlast the time for which Metadata is held.
 func TestKafkaGoIsToldOfALeaderForAPartitionWithNoOwner(t *testing.T) {
-	for _, deputies := range [][]Broker{nil, {otherBroker}} {
+	for _, deputies := range [][]wire.Broker{nil, {otherBroker}} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			s.fake.change(func() { s.fake.ownerless, s.fake.idle = map[format.Partition]bool{events(1): true}, deputies })
 			c, req := s.dial(), &kmsg.MetadataRequest{Version: 8}

@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
 
@@ -73,7 +74,7 @@ func TestFranzGoIsStillToldWhereToGoByANodeThatWakesInDoubt(t *testing.T) {
 		c.append(eventOf(1))
 		s.pause()
 		s.fake.inDoubt.Store(true)
-		p := ask[*kmsg.ProduceResponse](c, produceRequest(ProduceHintsVersion, "events", eventOf(1))).Topics[0].Partitions[0]
+		p := ask[*kmsg.ProduceResponse](c, produceRequest(wire.ProduceHintsVersion, "events", eventOf(1))).Topics[0].Partitions[0]
 		if p.ErrorCode != codeRetry || p.CurrentLeader.LeaderID < 0 {
 			t.Errorf("got %d, with the hint %+v", p.ErrorCode, p.CurrentLeader)
 		}

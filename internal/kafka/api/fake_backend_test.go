@@ -16,13 +16,14 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/pause"
 )
 
 const fakeLeaderEpoch = 3
 
-var otherBroker = Broker{ID: 2, Host: "other", Port: 9092, Zone: "b"}
+var otherBroker = wire.Broker{ID: 2, Host: "other", Port: 9092, Zone: "b"}
 
 // A fakeBackend is one node that keeps its topics in memory. Tests steer it through change.
 type fakeBackend struct {
@@ -34,9 +35,9 @@ type fakeBackend struct {
 	// noGroupOwner is set while no group has an owner.
 	noGroupOwner atomic.Bool
 
-	crew   []Broker
+	crew   []wire.Broker
 	mu     sync.Mutex
-	self   Broker
+	self   wire.Broker
 	topics map[string]*catalog.Topic
 	lastID format.TopicID
 	logs   map[format.Partition][][]byte
@@ -70,10 +71,10 @@ type fakeBackend struct {
 	storeless               bool
 	silent, shunned, spared []int32
 	raises                  int32
-	idle                    []Broker // listed, and leading nothing
+	idle                    []wire.Broker // listed, and leading nothing
 
 	lingers     atomic.Bool
-	coordinator atomic.Pointer[Broker] // if it is another
+	coordinator atomic.Pointer[wire.Broker] // if it is another
 }
 
 func (f *fakeBackend) Lingers() bool { return f.lingers.Load() }
@@ -84,13 +85,13 @@ func (f *fakeBackend) Forwards() bool {
 	return !f.stopping
 }
 
-func (f *fakeBackend) Deputies(format.LaneID) []Broker {
+func (f *fakeBackend) Deputies(format.LaneID) []wire.Broker {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.idle
 }
 
-func (f *fakeBackend) Interim(p format.Partition) (Broker, int32, bool) {
+func (f *fakeBackend) Interim(p format.Partition) (wire.Broker, int32, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return otherBroker, fakeLeaderEpoch, f.inTransit[p]
@@ -98,7 +99,7 @@ func (f *fakeBackend) Interim(p format.Partition) (Broker, int32, bool) {
 
 func newFakeBackend() *fakeBackend {
 	return &fakeBackend{
-		self: Broker{ID: 1, Host: "self", Port: 9092}, topics: map[string]*catalog.Topic{},
+		self: wire.Broker{ID: 1, Host: "self", Port: 9092}, topics: map[string]*catalog.Topic{},
 		logs: map[format.Partition][][]byte{}, changed: make(chan struct{}), unseen: map[string]bool{},
 		faults: map[format.Partition]error{}, loading: map[format.Partition]bool{}, moved: map[format.Partition]bool{},
 	}
@@ -287,23 +288,23 @@ func (b *fakeBackend) DeleteTopic(_ context.Context, id format.TopicID) error {
 }
 
 func (b *fakeBackend) ClusterID() string { return "fake" }
-func (b *fakeBackend) Self() Broker      { return b.self }
+func (b *fakeBackend) Self() wire.Broker { return b.self }
 
-func (b *fakeBackend) Coordinator(context.Context, string) (Broker, bool) {
+func (b *fakeBackend) Coordinator(context.Context, string) (wire.Broker, bool) {
 	return *cmp.Or(b.coordinator.Load(), &b.self), true
 }
 
-func (b *fakeBackend) Home(string) (Broker, bool) {
+func (b *fakeBackend) Home(string) (wire.Broker, bool) {
 	if b.noGroupOwner.Load() {
-		return Broker{ID: -1}, false
+		return wire.Broker{ID: -1}, false
 	}
 	return b.self, false
 }
 
-func (b *fakeBackend) Brokers() []Broker {
+func (b *fakeBackend) Brokers() []wire.Broker {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return append([]Broker{b.self}, b.idle...)
+	return append([]wire.Broker{b.self}, b.idle...)
 }
 
 // Nodes has one crew, of all that are listed. Each client's map has them all, but for the spared.
@@ -317,10 +318,10 @@ func (b *fakeBackend) Nodes() Nodes {
 	crew.For = func(Client) []int32 {
 		return slices.DeleteFunc(append([]int32{crew.Owner}, crew.Members...), func(id int32) bool { return slices.Contains(spared, id) })
 	}
-	return Nodes{append([]Broker{b.self}, b.idle...), b.silent, b.shunned, []Crew{crew}, func(format.Partition) int32 { return epoch }, b.storeless, b.storeless}
+	return Nodes{append([]wire.Broker{b.self}, b.idle...), b.silent, b.shunned, []Crew{crew}, func(format.Partition) int32 { return epoch }, b.storeless, b.storeless}
 }
 
-func (b *fakeBackend) Server(topic *catalog.Topic, index int32) (Broker, int32, bool) {
+func (b *fakeBackend) Server(topic *catalog.Topic, index int32) (wire.Broker, int32, bool) {
 	p := format.Partition{Topic: topic.ID, Index: index}
 	b.mu.Lock()
 	mirrored := b.mirrored[p]
@@ -346,12 +347,12 @@ func (b *fakeBackend) Map(client Client) Map {
 }
 
 // A fakeMap sends all but partition 0 to one member.
-type fakeMap struct{ member Broker }
+type fakeMap struct{ member wire.Broker }
 
 func (m fakeMap) Pick(_ format.LaneID, p format.Partition) (int32, bool) {
 	return m.member.ID, p.Index > 0
 }
-func (m fakeMap) Picked() []Broker { return []Broker{m.member} }
+func (m fakeMap) Picked() []wire.Broker { return []wire.Broker{m.member} }
 
 // RoutesVersion is new each time, unless a test has fixed it.
 func (b *fakeBackend) RoutesVersion() uint64 { return cmp.Or(b.fixedRoutes.Load(), rand.Uint64()) }
@@ -369,11 +370,11 @@ func (b *fakeBackend) AwaitOwners(ctx context.Context) {
 	}
 }
 
-func (b *fakeBackend) Leader(p format.Partition) (Broker, int32, bool) {
+func (b *fakeBackend) Leader(p format.Partition) (wire.Broker, int32, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.ownerless[p] {
-		return Broker{}, fakeLeaderEpoch, false
+		return wire.Broker{}, fakeLeaderEpoch, false
 	}
 	if b.moved[p] {
 		return otherBroker, fakeLeaderEpoch + 1, b.settled
@@ -515,9 +516,9 @@ func (b *fakeBackend) Lookup(ctx context.Context, lookups []lane.Lookup) {
 	}
 }
 
-func (b *fakeBackend) ZoneServers(p format.Partition) []Broker {
+func (b *fakeBackend) ZoneServers(p format.Partition) []wire.Broker {
 	if _, steered := b.Steer("", &lane.Read{Partition: p}); steered {
-		return []Broker{otherBroker}
+		return []wire.Broker{otherBroker}
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 )
 
 // A classic franz-go member gives up its session if two dials in a row are refused, and older releases at the first. Its list of brokers
@@ -47,7 +48,7 @@ func (s *Server) SeeMembersOff(ctx context.Context, left time.Time) {
 // coordinator need be neither of the two: a lookup goes to any node.
 func (s *Server) anotherIsStillListed() bool {
 	r, nodes := s.roll.Load(), s.backend.Nodes()
-	return slices.ContainsFunc(r.recent, func(b Broker) bool {
+	return slices.ContainsFunc(r.recent, func(b wire.Broker) bool {
 		if b.ID == s.backend.Self().ID || hasID(nodes.Brokers, b.ID) || slices.Contains(nodes.Silent, b.ID) {
 			return false
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
 
@@ -66,12 +67,12 @@ type lateAlias struct {
 	ended sessionEnds
 }
 
-var thirdBroker = Broker{ID: 3, Host: "third", Port: 9092}
+var thirdBroker = wire.Broker{ID: 3, Host: "third", Port: 9092}
 
 func (s *testServer) memberWithALateAlias(try int) *lateAlias {
 	time.Sleep(time.Duration(try)) // franz-go seeds its shuffles with the time
 	go s.groups.Run(s.t.Context())
-	s.fake.change(func() { s.fake.idle, s.fake.spared = []Broker{otherBroker, thirdBroker}, []int32{s.fake.self.ID} })
+	s.fake.change(func() { s.fake.idle, s.fake.spared = []wire.Broker{otherBroker, thirdBroker}, []int32{s.fake.self.ID} })
 	s.fake.coordinator.Store(&otherBroker)
 	m := &lateAlias{}
 	m.franzMember = s.franzMember(m.port.dialer(s), kgo.WithHooks(&m.ended), kgo.RetryBackoffFn(func(int) time.Duration { return 25 * time.Millisecond }))
@@ -81,18 +82,18 @@ func (s *testServer) memberWithALateAlias(try int) *lateAlias {
 		}
 	}()
 	time.Sleep(time.Second)
-	s.fake.change(func() { s.fake.idle, s.fake.silent = []Broker{otherBroker}, []int32{thirdBroker.ID} })
+	s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{otherBroker}, []int32{thirdBroker.ID} })
 	time.Sleep(silenceDelay / 2)
 	s.fake.change(func() { s.fake.raises++ })
 	time.Sleep(raisePatience)
-	s.fake.change(func() { s.fake.idle, s.fake.silent = []Broker{otherBroker, thirdBroker}, nil })
+	s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{otherBroker, thirdBroker}, nil })
 	time.Sleep(time.Second)
 	return m
 }
 
 // loseCoordinator takes otherBroker out of the brokers. The member's own lane keeps its leader epoch.
 func (s *testServer) loseCoordinator() {
-	s.fake.change(func() { s.fake.idle = []Broker{thirdBroker} })
+	s.fake.change(func() { s.fake.idle = []wire.Broker{thirdBroker} })
 	s.fake.coordinator.Store(nil)
 }
 
@@ -206,9 +207,9 @@ func TestANodeThatIsNoCoordinatorDelaysItsStopWhileMembersMayListAnotherThatHasG
 		"the other is only quiet": {[]int32{thirdBroker.ID}, 0, 0},
 	} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-			s.fake.change(func() { s.fake.idle = []Broker{otherBroker, thirdBroker} })
+			s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker, thirdBroker} })
 			time.Sleep(time.Second + rollInterval/2)
-			s.fake.change(func() { s.fake.idle, s.fake.silent = []Broker{otherBroker}, test.silent })
+			s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{otherBroker}, test.silent })
 			time.Sleep(test.ago + time.Millisecond)
 			left := time.Now()
 			if s.SeeMembersOff(t.Context(), left); time.Since(left) != test.stays {

@@ -4,27 +4,28 @@ import (
 	"context"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 )
 
 // hintedBrokers are those that a reply's hints name.
-type hintedBrokers []Broker
+type hintedBrokers []wire.Broker
 
-func (h *hintedBrokers) hint(routes clientMap, p format.Partition) LeaderHint {
+func (h *hintedBrokers) hint(routes clientMap, p format.Partition) wire.LeaderHint {
 	leader, leaderEpoch, ok := routes.Leader(p)
 	if ok && !hasID(*h, leader.ID) {
 		*h = append(*h, leader)
 	}
-	return LeaderHint{ok, leader.ID, leaderEpoch}
+	return wire.LeaderHint{Known: ok, ID: leader.ID, LeaderEpoch: leaderEpoch}
 }
 
 // introduce lists the living nodes, and returns a hint that moves no partition. librdkafka reads the list only beside some hint.
-func (h *hintedBrokers) introduce(routes Routes) LeaderHint {
+func (h *hintedBrokers) introduce(routes Routes) wire.LeaderHint {
 	for _, b := range append(routes.Nodes().present(), routes.Self()) {
 		if !hasID(*h, b.ID) {
 			*h = append(*h, b)
 		}
 	}
-	return LeaderHint{Known: true, ID: routes.Self().ID}
+	return wire.LeaderHint{Known: true, ID: routes.Self().ID}
 }
 
 // awaitOwners holds a reply while a lane or partition changes hands, so that it can say where to

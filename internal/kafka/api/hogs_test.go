@@ -13,6 +13,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/kafka/wire"
 )
 
 // What one client sends, or how slowly, must not stop the others. These servers have the memory for requests of a node with 256 MiB.
@@ -231,7 +232,7 @@ func TestAFetchSessionThatShrinksFreesWhatItIsNoLongerChargedFor(t *testing.T) {
 	const sessions, partitions, mostBytes = 100, 3000, 64 << 10 // a session that keeps its room has over 200 KB
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		req := fetchRequestAt(12, make([]int64, partitions)...)
-		req.SessionEpoch, req.ForgottenTopics = NewSessionEpoch, []kmsg.FetchRequestForgottenTopic{{Topic: "events"}}
+		req.SessionEpoch, req.ForgottenTopics = wire.NewSessionEpoch, []kmsg.FetchRequestForgottenTopic{{Topic: "events"}}
 		for p := int32(1); p < partitions; p++ {
 			req.ForgottenTopics[0].Partitions = append(req.ForgottenTopics[0].Partitions, p)
 		}

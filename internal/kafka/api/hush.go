@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -81,7 +82,7 @@ func (p *produce) refusesEarly(partition *producePartition, name format.Partitio
 		return false
 	}
 	s.hush.refused.Add(1)
-	if leader, _, known := p.call.clientMap().Leader(name); known && leader.ID != s.backend.Self().ID && p.version >= ProduceHintsVersion {
+	if leader, _, known := p.call.clientMap().Leader(name); known && leader.ID != s.backend.Self().ID && p.version >= wire.ProduceHintsVersion {
 		partition.hint = p.brokers.hint(p.call.clientMap(), name)
 	}
 	return true

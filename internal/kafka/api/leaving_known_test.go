@@ -13,6 +13,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
 
@@ -54,7 +55,7 @@ func TestStockFranzGoLeavesAFrozenNodeWithinThreeSeconds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-				s.fake.change(func() { s.fake.idle, s.fake.crew = []Broker{otherBroker}, []Broker{otherBroker} })
+				s.fake.change(func() { s.fake.idle, s.fake.crew = []wire.Broker{otherBroker}, []wire.Broker{otherBroker} })
 				var path failingPath
 				client := s.franz(path.dialer(s), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.DefaultProduceTopic("events"))
 				send := func(partitions ...int32) {
@@ -97,7 +98,7 @@ func TestFranzGoLeavesACoordinatorWhoseConnectionsAreResetWithinTenSeconds(t *te
 	const promised = 10 * time.Second
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		go s.groups.Run(t.Context())
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 		s.fake.coordinator.Store(&otherBroker)
 		path := failingPath{err: &net.OpError{Op: "write", Err: syscall.ECONNRESET}}
 		member := s.franzMember(path.dialer(s))

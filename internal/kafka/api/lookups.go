@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -19,7 +20,7 @@ var noAnswer = lane.Lookup{Offset: -1, Timestamp: -1, Epoch: -1}
 // ask has answer called, now or by answerAll.
 func (l *lookups) ask(topic string, index int32, question lane.Lookup, answer func(lane.Lookup, int16)) {
 	var code int16
-	if question.Partition, code = l.finder.partition(TopicRef{Name: topic}, index); code != 0 {
+	if question.Partition, code = l.finder.partition(wire.TopicRef{Name: topic}, index); code != 0 {
 		answer(noAnswer, code)
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 )
 
 // Each client is told of its own node in each lane's crew, as the leader of that lane's partitions. Every
@@ -47,18 +48,18 @@ func (c *conn) mapFor(clientID string) clientMap {
 }
 
 // Leader is [Routes.Leader] for this client.
-func (m clientMap) Leader(p format.Partition) (leader Broker, leaderEpoch int32, ok bool) {
+func (m clientMap) Leader(p format.Partition) (leader wire.Broker, leaderEpoch int32, ok bool) {
 	leader, leaderEpoch, ok = m.routes.Leader(p)
 	if lane, placed := m.routes.LaneOf(p); placed && m.picks != nil {
 		if id, picked := m.picks.Pick(lane, p); picked {
 			brokers := m.picked()
-			return brokers[slices.IndexFunc(brokers, func(b Broker) bool { return b.ID == id })], leaderEpoch, true
+			return brokers[slices.IndexFunc(brokers, func(b wire.Broker) bool { return b.ID == id })], leaderEpoch, true
 		}
 	}
 	return leader, leaderEpoch, ok
 }
 
-func (m clientMap) picked() []Broker {
+func (m clientMap) picked() []wire.Broker {
 	if m.picks == nil {
 		return nil
 	}

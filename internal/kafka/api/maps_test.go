@@ -8,14 +8,15 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 )
 
 func TestTheClientsLeaderIsTheFirstReplicaAndTheOwnerIsFirstInSync(t *testing.T) {
 	s := startTCP(t)
 	owner, member := s.fake.Self().ID, otherBroker.ID
 	s.fake.change(func() {
-		s.fake.crew, s.fake.ownerless = []Broker{otherBroker}, map[format.Partition]bool{events(2): true}
-		s.fake.idle = []Broker{otherBroker}
+		s.fake.crew, s.fake.ownerless = []wire.Broker{otherBroker}, map[format.Partition]bool{events(2): true}
+		s.fake.idle = []wire.Broker{otherBroker}
 	})
 	want := []struct{ replicas, inSync []int32 }{
 		{[]int32{owner, member}, []int32{owner, member}},

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"driftlog/internal/kafka/wire"
 )
 
 // A node that has lost the store and some of its peers is marooned. Those peers may all be well, and it cannot find out.
@@ -28,17 +30,17 @@ func (r *roll) keepCompany(last *roll, nodes Nodes) {
 		return
 	}
 	r.silentSince = cmp.Or(last.silentSince, r.at)
-	lost := slices.DeleteFunc(slices.Clone(last.company), func(b Broker) bool { return hasID(nodes.Brokers, b.ID) })
+	lost := slices.DeleteFunc(slices.Clone(last.company), func(b wire.Broker) bool { return hasID(nodes.Brokers, b.ID) })
 	if r.company = slices.Concat(nodes.Brokers, lost); !nodes.Storeless {
 		return
 	}
 	if len(lost) < len(nodes.Brokers) {
-		lost = slices.DeleteFunc(lost, func(b Broker) bool { return r.at-r.silentSince < r.patienceWith(b) })
+		lost = slices.DeleteFunc(lost, func(b wire.Broker) bool { return r.at-r.silentSince < r.patienceWith(b) })
 	}
 	r.elsewhere = lost
 }
 
-func (r *roll) patienceWith(lost Broker) time.Duration {
+func (r *roll) patienceWith(lost wire.Broker) time.Duration {
 	if a := r.absenceOf(lost.ID); a != nil && a.since >= r.silentSince-idleLag-oneCutSpread && a.since <= r.silentSince+oneCutSpread {
 		return oneCutPatience
 	}
@@ -46,7 +48,7 @@ func (r *roll) patienceWith(lost Broker) time.Duration {
 }
 
 // sendOff returns the brokers that a reply to Metadata is to list if the node is marooned, and then ends the connection behind it.
-func (c *conn) sendOff() []Broker {
+func (c *conn) sendOff() []wire.Broker {
 	r := c.server.roll.Load()
 	if len(r.elsewhere) == 0 || !c.server.backend.InDoubt() {
 		return nil

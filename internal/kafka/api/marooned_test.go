@@ -8,13 +8,14 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
 
 func TestANodeThatHasLostTheStoreAndItsPeersListsThemAndHangsUp(t *testing.T) {
-	peers := []Broker{otherBroker, {ID: 3}, {ID: 4}}
+	peers := []wire.Broker{otherBroker, {ID: 3}, {ID: 4}}
 	for name, test := range map[string]struct {
-		left                []Broker
+		left                []wire.Broker
 		storeless, marooned bool
 		// late says that it is marooned only after fewLostPatience.
 		late bool
@@ -65,7 +66,7 @@ func TestANodeThatHasLostTheStoreAndItsPeersListsThemAndHangsUp(t *testing.T) {
 // The two that it has lost may be the only ones that have the store.
 func TestNodesThatAreCutOffTogetherListTheFewThatTheyHaveLost(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		peers := []Broker{otherBroker, {ID: 3}, {ID: 4}, {ID: 5}}
+		peers := []wire.Broker{otherBroker, {ID: 3}, {ID: 4}, {ID: 5}}
 		s.fake.change(func() { s.fake.idle = peers })
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.idle, s.fake.storeless = peers[:2], true })
@@ -79,9 +80,9 @@ func TestNodesThatAreCutOffTogetherListTheFewThatTheyHaveLost(t *testing.T) {
 
 // loseOneOfThree has a node go some time after the store, or before it, and returns how many brokers a client is then told of.
 func (s *testServer) loseOneOfThree(after time.Duration) (listed func() int) {
-	s.fake.change(func() { s.fake.idle = []Broker{otherBroker, {ID: 3}} })
+	s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker, {ID: 3}} })
 	time.Sleep(time.Second)
-	first, second := func() { s.fake.storeless = true }, func() { s.fake.idle = []Broker{otherBroker} }
+	first, second := func() { s.fake.storeless = true }, func() { s.fake.idle = []wire.Broker{otherBroker} }
 	if after < 0 {
 		first, second = second, first
 	}

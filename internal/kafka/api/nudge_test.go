@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -40,7 +41,7 @@ func TestAFetchThatIsWaitingIsNudgedAsSoonAsThatIsDue(t *testing.T) {
 		want    time.Duration
 	}{"a node that may have stalled": {nil, silenceDelay}, "a node that has said so": {[]int32{otherBroker.ID}, raiseTime}} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-			s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+			s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 			c, req := s.dialAs("kgo", "v1.22.4"), longPoll(0, 0)
 			time.Sleep(time.Second + rollInterval/2)
 			c.send(req)
@@ -58,7 +59,7 @@ func TestAFetchThatIsWaitingIsNudgedAsSoonAsThatIsDue(t *testing.T) {
 
 // franz-go would take a hint for the whole answer, and go on waiting at the silent nodes.
 func TestAReaderGetsNoHintFromANodeThatCanNameNoAlias(t *testing.T) {
-	for want, silent := range map[bool][]Broker{true: {otherBroker}, false: {otherBroker, {ID: 3}}} {
+	for want, silent := range map[bool][]wire.Broker{true: {otherBroker}, false: {otherBroker, {ID: 3}}} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			c := s.dialAs("kgo", "v1.22.4")
 			s.silence(silent...)
@@ -105,7 +106,7 @@ func TestEachAbsenceCallsForOneNudge(t *testing.T) {
 						if slices.ContainsFunc(test.silences, holds) {
 							s.fake.silent = append(s.fake.silent, id)
 						} else if !slices.ContainsFunc(test.departures, holds) {
-							s.fake.idle = append(s.fake.idle, Broker{ID: id})
+							s.fake.idle = append(s.fake.idle, wire.Broker{ID: id})
 						}
 					}
 					if slices.ContainsFunc(slices.Concat(test.silences, test.departures), func(p spell) bool { return p.from == now }) {
@@ -134,7 +135,7 @@ func TestANodeThatHasGoneLingersInMetadataOnlyForClientsThatNeedIt(t *testing.T)
 			c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, req, 1))
 			return len(receive[*kmsg.MetadataResponse](c, req).Brokers)
 		}
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.idle = nil })
 		const kafkaGoAsksWithin = 6 * time.Second
@@ -169,7 +170,7 @@ func TestANamelessClientIsNotSentToTheNodeThatItAsks(t *testing.T) {
 		if alone := leader(""); alone != s.fake.self.ID {
 			t.Errorf("a node with no deputy names %d", alone)
 		}
-		s.fake.change(func() { s.fake.idle = []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 		if nameless, named := leader(""), leader("till"); nameless != otherBroker.ID || named != s.fake.self.ID {
 			t.Errorf("a nameless client is sent to %d, and another to %d", nameless, named)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -26,7 +27,7 @@ func (c *conn) greetingVersion() int16 { return int16(c.greeting.Load()) - 1 }
 
 // oneLeader is a node of the client's usual map, so it suits the client's zone and has room. It is a member if the map has one,
 // since an owner has other work. It changes only when the map or an owner does.
-func (c *call) oneLeader() Broker {
+func (c *call) oneLeader() wire.Broker {
 	routes, client := c.conn.server.backend, clientOf(c.conn.Host(), c.clientID)
 	nodes := routes.Nodes()
 	var mapped, owners []int32

@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 )
 
 // dialUnlikeKafkaJS is for a client that gets its usual map in every version of Metadata.
@@ -23,7 +24,7 @@ func (s *testServer) dialUnlikeKafkaJS() *rawClient {
 func TestKafkaJSIsToldOfOneLeaderForEverything(t *testing.T) {
 	s := startTCP(t)
 	s.fake.change(func() {
-		s.fake.crew, s.fake.idle = []Broker{otherBroker}, []Broker{otherBroker}
+		s.fake.crew, s.fake.idle = []wire.Broker{otherBroker}, []wire.Broker{otherBroker}
 		s.fake.ownerless = map[format.Partition]bool{events(2): true}
 	})
 	const none = -1

@@ -1,6 +1,9 @@
 package api
 
-import "driftlog/internal/kafka/compat"
+import (
+	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
+)
 
 // A node's zone is its rack. A Java or librdkafka consumer that names a rack of its own makes its
 // group rebalance whenever the racks of a partition's replicas change, and here they do with each
@@ -11,7 +14,7 @@ import "driftlog/internal/kafka/compat"
 // has no owner just now lists the node that was asked. See journal/relays.md.
 
 // routeRack is what the client is told of a node's zone, in Metadata and in hints alike.
-func (c *conn) routeRack(broker Broker) string {
+func (c *conn) routeRack(broker wire.Broker) string {
 	if c.gets(compat.NoRacks) {
 		return ""
 	}

@@ -22,6 +22,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/pause"
 	"driftlog/internal/timing"
 )
@@ -92,7 +93,7 @@ type Server struct {
 	largeCharges   *semaphore.Weighted
 	// roll is never nil. firstListed are the brokers in the first reply to Metadata.
 	roll        atomic.Pointer[roll]
-	firstListed atomic.Pointer[[]Broker]
+	firstListed atomic.Pointer[[]wire.Broker]
 
 	ctx        context.Context // ends with Shutdown
 	background sync.WaitGroup

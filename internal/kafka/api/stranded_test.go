@@ -11,6 +11,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
 
@@ -31,7 +32,7 @@ func (c cutConn) Write(p []byte) (int, error) {
 func TestFranzGoLeavesANodeThatItCannotReachWithinTenSeconds(t *testing.T) {
 	const timeout, noticedAfter, promised = 1250 * time.Millisecond, 3500 * time.Millisecond, 10 * time.Second
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		s.fake.change(func() { s.fake.idle, s.fake.crew = []Broker{otherBroker}, []Broker{otherBroker} })
+		s.fake.change(func() { s.fake.idle, s.fake.crew = []wire.Broker{otherBroker}, []wire.Broker{otherBroker} })
 		var cut atomic.Bool
 		dial := func(_ context.Context, _, address string) (net.Conn, error) {
 			if host, _, _ := net.SplitHostPort(address); host != otherBroker.Host {
@@ -81,7 +82,7 @@ func TestFranzGoResumesSoonAfterAllNodesAreReplacedInSilence(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, old *testServer) {
 		old.fake.change(func() {
 			for id := range int32(4) {
-				old.fake.idle = append(old.fake.idle, Broker{ID: 2 + id, Host: "old", Port: 9092 + id})
+				old.fake.idle = append(old.fake.idle, wire.Broker{ID: 2 + id, Host: "old", Port: 9092 + id})
 			}
 		})
 		listener := &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}

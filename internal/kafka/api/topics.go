@@ -9,10 +9,11 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
 )
 
 // cachedTopic does not wait, and so its nil proves nothing.
-func (s *Server) cachedTopic(ref TopicRef) *catalog.Topic {
+func (s *Server) cachedTopic(ref wire.TopicRef) *catalog.Topic {
 	if ref.ByID {
 		return s.backend.TopicByUUID(ref.ID)
 	}
@@ -35,7 +36,7 @@ type topicFinder struct {
 	refreshErr error
 	mu         sync.Mutex // for catchUp and newest
 	// The last that was found, since a topic's partitions come in a row.
-	lastRef TopicRef
+	lastRef wire.TopicRef
 	last    *catalog.Topic
 }
 
@@ -57,7 +58,7 @@ func (c *conn) cachedTopicFinder(needs auth.Operation) topicFinder {
 }
 
 // denies cannot speak for an id that no topic has.
-func denies(caller *auth.Session, op auth.Operation, ref TopicRef, topic *catalog.Topic) bool {
+func denies(caller *auth.Session, op auth.Operation, ref wire.TopicRef, topic *catalog.Topic) bool {
 	if topic != nil {
 		return !caller.Allows(op, auth.Topic(topic.Name))
 	}
@@ -72,10 +73,10 @@ func (f *topicFinder) refresh() error {
 }
 
 // topic returns a topic or else an error code, which is codeRetry if the store did not answer.
-func (f *topicFinder) topic(ref TopicRef) (*catalog.Topic, int16) { return f.topicWith(ref, 0) }
+func (f *topicFinder) topic(ref wire.TopicRef) (*catalog.Topic, int16) { return f.topicWith(ref, 0) }
 
 // partition is like topic.
-func (f *topicFinder) partition(ref TopicRef, index int32) (format.Partition, int16) {
+func (f *topicFinder) partition(ref wire.TopicRef, index int32) (format.Partition, int16) {
 	topic, code := f.topicWith(ref, index)
 	if topic == nil {
 		return format.Partition{}, code
@@ -83,7 +84,7 @@ func (f *topicFinder) partition(ref TopicRef, index int32) (format.Partition, in
 	return format.Partition{Topic: topic.ID, Index: index}, 0
 }
 
-func (f *topicFinder) topicWith(ref TopicRef, index int32) (*catalog.Topic, int16) {
+func (f *topicFinder) topicWith(ref wire.TopicRef, index int32) (*catalog.Topic, int16) {
 	if ref == f.lastRef && hasPartition(f.last, index) {
 		return f.last, 0
 	}
@@ -115,7 +116,7 @@ func (f *topicFinder) catchUp() error {
 
 // newest is for an administrator, who must see what was just done through another node.
 // It too may be called from several goroutines.
-func (f *topicFinder) newest(ref TopicRef) (*catalog.Topic, error) {
+func (f *topicFinder) newest(ref wire.TopicRef) (*catalog.Topic, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err := f.refresh(); err != nil {

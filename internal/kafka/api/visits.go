@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
 
@@ -83,7 +84,7 @@ func (c *call) noteServed() {
 }
 
 // noteNamed is for the nodes that Metadata gives for partitions.
-func (c *call) noteNamed(brokers []Broker) {
+func (c *call) noteNamed(brokers []wire.Broker) {
 	var bits uint64
 	for _, broker := range brokers {
 		bits |= 1 << (broker.ID % 64)

@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 )
 
 // librdkafka sends one partition a request, and five requests at a time to a broker. With a hundred partitions at a node, each
@@ -150,7 +151,7 @@ func (m wideMap) id(node, nth int32) int32 {
 }
 
 // extraIDs lists a broker again under each further id.
-func (m wideMap) extraIDs(b Broker) (extra []Broker) {
+func (m wideMap) extraIDs(b wire.Broker) (extra []wire.Broker) {
 	for nth, node := int32(1), b.ID; nth < m.width && node < maxWidenedID; nth++ {
 		b.ID = m.id(node, nth)
 		extra = append(extra, b)
@@ -159,7 +160,7 @@ func (m wideMap) extraIDs(b Broker) (extra []Broker) {
 }
 
 // listed is the brokers of a reply, with the further ids.
-func (m wideMap) listed(brokers []Broker) []Broker {
+func (m wideMap) listed(brokers []wire.Broker) []wire.Broker {
 	all := slices.Clip(brokers)
 	for _, b := range brokers {
 		if slices.Contains(m.nodes, b.ID) {

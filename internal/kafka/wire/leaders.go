@@ -1,4 +1,4 @@
-package api
+package wire
 
 import "github.com/twmb/franz-go/pkg/kmsg"
 

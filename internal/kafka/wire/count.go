@@ -1,4 +1,4 @@
-package api
+package wire
 
 // An ItemCounter goes through a request as kmsg will, and allocates nothing.
 type ItemCounter struct {
