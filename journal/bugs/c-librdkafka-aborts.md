@@ -117,7 +117,7 @@ The tests are `TestLibrdkafkaCanInferNoAck` and `TestOnlyIdempotentLibrdkafkaGet
 **The cost.** A packet trace, a proxy that counts errors, and the client's debug log show DUPLICATE_SEQUENCE_NUMBER for each ack. Its statistic `acked_msgid` stays at 0.
 Where the client would have reported -1, it now reports that batch after the next one: 8 times in those runs. The order in the log is not affected.
 
-**No fix is left to try** for the inference. As with every workaround, the client must keep its name and version, which releases before 1.4 do not send, and the nodes must have been upgraded. When 2.17 comes out, try it and raise the bound in `internal/kafka/compat/table.go`.
+**No fix is left to try** for the inference. As with every workaround, the client must keep its name and version, which releases before 1.4 do not send, and the nodes must have been upgraded. The bound at 2.17 was [later removed](unknown-releases.md).
 
 ### A release that nodes do not know
 
