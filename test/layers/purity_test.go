@@ -26,7 +26,7 @@ var pureFiles = []string{
 
 // harmless is all that they may import from outside internal/.
 var harmless = []string{
-	"bytes", "cmp", "container/list", "context", "encoding/binary", "errors", "fmt", "hash/crc32", "hash/fnv", "io",
+	"bufio", "bytes", "cmp", "container/list", "context", "encoding/binary", "errors", "fmt", "hash/crc32", "hash/fnv", "io",
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "sync", "sync/atomic", "time", "unsafe",
 	"github.com/cespare/xxhash/v2", "github.com/twmb/franz-go/pkg/kmsg",
 }
