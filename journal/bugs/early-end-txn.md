@@ -65,3 +65,5 @@ Two rules are kept for such nodes: an inherited part takes no write until it is 
 - The model asserts that the store has a committed transaction's markers once it is answered or the next has begun. It fails with `WITHOUT_RULE_7`, which is the old design, under both protocols and with a group, and with `WITHOUT_RULE_7_FOR_INIT`.
 - The simulator asserts the same of each EndTxn and InitProducerId, and that no later OffsetFetch gives less. Its first four seeds catch the three mutants that answer early.
 - `TestAnEndAndItsRepeatsWaitUntilEveryMarkerIsCommitted`, `TestNoTransactionBeginsUntilTheLastOnesMarkersAreCommitted` and `TestKafkaJSsCommitOutlastsALateMarker`.
+
+The simulator no longer catches the two mutants that add to an inherited part, in 150 runs, since its producers all wait for their answers. Unit tests still do, and so does the model with `EARLIER_BUILD`.

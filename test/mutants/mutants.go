@@ -21,6 +21,7 @@ type suite struct {
 var suites = []suite{
 	{"Unserved", unservedMutants}, {"", outdatedMutants},
 	{"Promises", mutants}, {"Atomic", partMutants}, {"Atomic", transactionMutants}, {"LastValue", compactionMutants}, {"", unsimulatedMutants}, {"", lossMutants},
+	{"", earlyProducerMutants},
 }
 
 var mutants = []mutant{

@@ -33,11 +33,6 @@ var partMutants = []mutant{
 		with: "",
 	},
 	{
-		name: "parts: add to an inherited part before it is enlisted again", file: "log/lane/parts.go",
-		text: " || p.inherited && !p.enlisted",
-		with: "",
-	},
-	{
 		name: "parts: take an inherited part for enlisted", file: "log/lane/parts.go",
 		text: "o.openPart(partition, opened).inherited = true",
 		with: "o.openPart(partition, opened).enlisted = true\n\t\t\to.parts.messages = nil",

@@ -58,11 +58,6 @@ var transactionMutants = []mutant{
 		with: "g.addPart(name, producer).enlisted = true",
 	},
 	{
-		name: "transactions, rule 5: add offsets to an inherited part", file: "coordinator/group/pending.go",
-		text: "p != nil && p.inherited && !p.enlisted",
-		with: "false",
-	},
-	{
 		name: "transactions, rule 6: forget an outcome once it is sent", file: "coordinator/transaction/parts.go",
 		text: "e.due = m.now + part.Retry",
 		with: "if e.due = m.now + part.Retry; e.outcome != undecided {\n\t\t\tdelete(t.parts, e.name)\n\t\t}",
@@ -161,5 +156,30 @@ var transactionMutants = []mutant{
 		name: "transactions: time out at a takeover", file: "coordinator/transaction/records.go",
 		text: "e.due = t.timeLeft(e)",
 		with: "e.due = 0",
+	},
+}
+
+// These do harm only if a producer goes on before its last transaction's markers are committed: because it gave up on
+// EndTxn, or an earlier build answered that. The simulator has no such producer.
+var earlyProducerMutants = []mutant{
+	{
+		name: "parts: add to an inherited part before it is enlisted again", file: "log/lane/parts.go",
+		text: " || p.inherited && !p.enlisted",
+		with: "",
+	},
+	{
+		name: "transactions, rule 5: add offsets to an inherited part", file: "coordinator/group/pending.go",
+		text: "p != nil && p.inherited && !p.enlisted",
+		with: "false",
+	},
+	{
+		name: "transactions, rule 7: add to the next transaction before the markers are committed", file: "coordinator/transaction/requests.go",
+		text: "if !t.marked() {",
+		with: "if false {",
+	},
+	{
+		name: "transactions, rule 7: enlist the next transaction's part before the markers are committed", file: "coordinator/transaction/parts.go",
+		text: "if !t.marked() {",
+		with: "if false {",
 	},
 }
