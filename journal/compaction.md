@@ -12,7 +12,7 @@ several lanes may hold packs of one partition. Nothing could be taken out of the
 | **A base before the log** | Chosen. It is a flat list of packs of one partition, which has each key's last event before some offset. The log goes on from there, and is released behind it as by retention. |
 
 The base hangs from the partition's root, so checkpoints, releases and replicas carry it with no code of their own. Appends cost nothing more, but for a look at whether each key is null.
-Its batches are new ones of 256 KiB. Each covers the gap before it, so batches, chunks and refs still meet end to end.
+Its batches are new ones, [no larger than those that they replace](bugs/cleaned-batch-size.md). Each covers the gap before it, so batches, chunks and refs still meet end to end.
 
 A *pass* maps each key in a range of the log to its last offset, at 24 bytes a slot. Then it filters the base and that range, and commits one pack of up to 32 MiB at a time.
 A large pack that loses nothing is kept. A pass may stop at any offset, even inside a batch: the ref that follows then counts only from there.
@@ -36,7 +36,7 @@ Each has a [mutant](../test/mutants/compaction.go).
 **Gaps at the end of a batch, and empty batches.** The design had a pack's last batch cover the gap after it, and an empty batch where nothing survives. Kafka makes both.
 KafkaJS 2.2.4, kafka-go 0.4.51 and Sarama 1.38.1 never got past them, and fetched in a loop. They move only as far as they see records, and on Kafka the active segment
 usually saves them. Hence rule 9. The record at a range's last offset stays, even if it is a marker or a tombstone that has had its time, and a range never ends with an aborted event.
-Empty batches are left only for a gap of over 2³¹ offsets, and the reader sends those to nobody.
+Empty batches are left only for a gap of over 2³¹ offsets, or one that a batch has no room for, and the reader sends those to nobody.
 
 **A note cannot know its own time.** If a pass wrote the time into its notice, an owner that was paused for a day before the commit would have a tombstone go at once. So a note is
 committed with no time, and a later notice gives it one.

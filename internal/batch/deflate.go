@@ -100,6 +100,15 @@ func (d *deflater) open(codec Codec) io.WriteCloser {
 	return &d.output
 }
 
+// openFor is openAt for a known number of bytes. kafka-python inflates only 1 MiB of a zstd frame that does not state its size.
+func (d *deflater) openFor(size int, codec Codec, level int32) io.WriteCloser {
+	sink := d.openAt(codec, level)
+	if encoder, is := sink.(*zstd.Encoder); is {
+		encoder.ResetContentSize(&d.output, int64(size))
+	}
+	return sink
+}
+
 func (d *deflater) recycle() {
 	if d.output.full = false; cap(d.output.bytes) > keptOutputBytes {
 		d.output.bytes = nil

@@ -2,13 +2,20 @@ package batch
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
 )
 
-// gatheredBytes is about how many bytes of records a [Gatherer] puts in a batch, before it compresses them.
-const gatheredBytes = 256 << 10
+const (
+	// gatheredBytes is about how many bytes of records a [Gatherer] puts in a batch at most, before it compresses them.
+	gatheredBytes = 256 << 10
+	// joinedBytes is as large as it makes a batch from several small ones. No consumer can be set to take less.
+	joinedBytes = 1000
+	// grownBytes is how much it lets a batch grow within the topic's limit, as one does whose offset deltas span a gap.
+	grownBytes = 32
+)
 
 // A Record is one event of a stored batch. Its memory is good only until the next is read.
 type Record struct {
@@ -101,7 +108,12 @@ func (r *Record) parse(b Batch, data []byte) (ok bool) {
 // A Gatherer makes the batches of a base from the events that survive. They keep their offsets, timestamps, content and codec,
 // and have no producer. Each batch covers the gap before it, so they meet end to end. None has a gap after its
 // last record, which some clients never get past.
+//
+// Consumers have limits on a batch's size, before and after decompression. So, as on Kafka, events stay in a batch that is no larger
+// than the one that they came in, unless that was tiny.
 type Gatherer struct {
+	// MaxBytes is the topic's max.message.bytes, or 0 for no limit.
+	MaxBytes int
 	// Next is the offset after its last event, or where it is to begin.
 	Next int64
 	// Events is how many it has, and Bytes about their size.
@@ -111,13 +123,62 @@ type Gatherer struct {
 	// open is the batch that is being filled. It is not compressed yet, and is empty if there is none.
 	open  Batch
 	count uint32
+	// maxOpenBytes is the size that the open batch may have once it is compressed.
+	maxOpenBytes int
+	source       source
+}
+
+// A source is the batch whose records are being added.
+type source struct {
+	end   int64
+	taken int32
+	// alone says that its events share no batch with another's. The Gatherer had so many batches and bytes before them, up to next.
+	alone       bool
+	done        int
+	bytes, next int64
 }
 
 // Add takes a record of a batch. It must not be before Next. A marker stays a batch of its own, and its producer's.
 func (g *Gatherer) Add(from Batch, r *Record) {
+	s, maxBytes := &g.source, max(len(from), min(cmp.Or(g.MaxBytes, math.MaxInt), max(joinedBytes, len(from)+grownBytes)))
+	if s.end != from.NextOffset() {
+		alone := len(from) > joinedBytes/2 || maxBytes < joinedBytes
+		if alone || s.alone || len(g.open)+len(r.content) > joinedBytes-grownBytes {
+			g.close()
+		}
+		*s = source{end: from.NextOffset(), alone: alone, done: len(g.done), bytes: g.Bytes, next: g.Next}
+	}
 	if len(g.open) > 0 && !g.fits(from, r) {
 		g.close()
 	}
+	g.maxOpenBytes = maxBytes
+	g.put(from, r)
+	g.Events++
+	if s.taken++; s.alone && s.taken == from.Count() && s.next <= from.BaseOffset() && !from.Control() {
+		g.preferCopy(from)
+	}
+}
+
+// preferCopy is for a batch that has lost no event. Its records are kept as their producer compressed them,
+// unless they have a gap to cover, and room for it.
+func (g *Gatherer) preferCopy(from Batch) {
+	s := &g.source
+	if s.next < from.BaseOffset() {
+		g.close()
+		if !slices.ContainsFunc(g.done[s.done:], func(b Batch) bool { return b.Count() == 0 || len(b) > g.maxOpenBytes }) {
+			return
+		}
+	}
+	g.done, g.Bytes, g.Next, g.open = g.done[:s.done], s.bytes, s.next, g.open[:0]
+	g.skipTo(from.BaseOffset(), from.LeaderEpoch())
+	b := slices.Clone(from)
+	copy(b[43:], noProducer)
+	b.setAttributes(from.attributes() & (codecMask | logAppendTimeFlag))
+	g.done, g.Bytes, g.Next = append(g.done, b), g.Bytes+int64(len(b)), b.NextOffset()
+}
+
+// put adds a record to the open batch, which it begins if need be.
+func (g *Gatherer) put(from Batch, r *Record) {
 	if len(g.open) == 0 {
 		g.skipTo(r.Offset-math.MaxInt32+1, from.LeaderEpoch())
 		g.begin(from.attributes()&(codecMask|logAppendTimeFlag), r.created, math.MinInt64)
@@ -135,7 +196,7 @@ func (g *Gatherer) Add(from Batch, r *Record) {
 	timestamp := from.timestampOf(r.created - from.FirstTimestamp())
 	binary.BigEndian.PutUint64(g.open[maxTimestampAt:], uint64(max(g.open.MaxTimestamp(), timestamp)))
 	g.open.Place(g.open.BaseOffset(), from.LeaderEpoch())
-	g.Next, g.count, g.Events, g.Bytes = r.Offset+1, g.count+1, g.Events+1, g.Bytes+int64(len(g.open)-had)
+	g.Next, g.count, g.Bytes = r.Offset+1, g.count+1, g.Bytes+int64(len(g.open)-had)
 }
 
 // fits keeps both deltas within 32 bits, which is all that some clients read.
@@ -148,15 +209,13 @@ func (g *Gatherer) fits(from Batch, r *Record) bool {
 
 // Finish returns its batches, which reach Next. The Gatherer goes on from there.
 func (g *Gatherer) Finish() []Batch {
-	if len(g.open) > 0 {
-		g.close()
-	}
+	g.close()
 	done := g.done
-	g.done, g.Events, g.Bytes = nil, 0, 0
+	g.done, g.Events, g.Bytes, g.source = nil, 0, 0, source{}
 	return done
 }
 
-// skipTo covers with empty batches a gap that is too long for a delta. No client is sent those: see [NotEmpty].
+// skipTo covers with empty batches a gap that the next batch has no room for. No client is sent those: see [NotEmpty].
 func (g *Gatherer) skipTo(end int64, leaderEpoch int32) {
 	const noTimestamp = -1
 	for g.Next < end {
@@ -167,8 +226,9 @@ func (g *Gatherer) skipTo(end int64, leaderEpoch int32) {
 	}
 }
 
+const noProducer = "\xff\xff\xff\xff\xff\xff\xff\xff" + "\xff\xff" + "\xff\xff\xff\xff" // id, epoch and sequence
+
 func (g *Gatherer) begin(attributes uint16, firstTimestamp, maxTimestamp int64) {
-	const noProducer = "\xff\xff\xff\xff\xff\xff\xff\xff" + "\xff\xff" + "\xff\xff\xff\xff" // id, epoch and sequence
 	b := append(g.open[:0], make([]byte, HeaderBytes)...)
 	b.Place(g.Next, 0)
 	b[magicAt] = 2
@@ -179,10 +239,22 @@ func (g *Gatherer) begin(attributes uint16, firstTimestamp, maxTimestamp int64) 
 	g.open, g.count, g.Bytes = b, 0, g.Bytes+HeaderBytes
 }
 
+// close ends the open batch, if there is one.
 func (g *Gatherer) close() {
+	if len(g.open) == 0 {
+		return
+	}
 	binary.BigEndian.PutUint32(g.open[lastDeltaAt:], uint32(g.Next-1-g.open.BaseOffset()))
 	binary.BigEndian.PutUint32(g.open[57:], g.count)
-	b := deflated(g.open)
+	b := deflated(g.open, Levels{})
+	if len(b) > g.maxOpenBytes && g.count > 0 {
+		if g.Next-g.open.BaseOffset() > 1 {
+			g.split()
+			return
+		} else if harder := deflated(g.open, hardest); len(harder) < len(b) {
+			b = harder
+		}
+	}
 	binary.BigEndian.PutUint32(b[8:], uint32(len(b)-lengthEnd))
 	b.seal()
 	g.done, g.Bytes = append(g.done, b), g.Bytes+int64(len(b)-len(g.open))
@@ -191,15 +263,36 @@ func (g *Gatherer) close() {
 	}
 }
 
+// split closes the open batch as two, each with half of its events. If it has only one, the first has only the gap.
+func (g *Gatherer) split() {
+	header, plain, before := slices.Clone(g.open[:HeaderBytes]), g.open, int(g.count/2)
+	g.open, g.Next, g.Bytes = nil, plain.BaseOffset(), g.Bytes-int64(len(plain))
+	binary.BigEndian.PutUint16(plain[attributesAt:], 0)
+	_ = plain.Each(g.Next, func(r *Record) bool { // it has just been made, so it is sound
+		if plain.Count() == 1 {
+			g.skipTo(r.Offset, header.LeaderEpoch())
+		} else if before == 0 {
+			g.close()
+		}
+		g.put(header, r)
+		before--
+		return true
+	})
+	g.close()
+}
+
+// hardest is for an event that is too large by itself at the usual level.
+var hardest = Levels{Gzip: 9, LZ4: 17, Zstd: 22}
+
 // deflated returns a copy of a batch whose records have yet to be put in its codec.
-func deflated(b Batch) Batch {
+func deflated(b Batch, levels Levels) Batch {
 	if b.Codec() == Uncompressed {
 		return bytes.Clone(b)
 	}
 	d := deflaters.Get().(*deflater)
 	defer d.recycle()
 	d.output.bytes, d.output.maxBytes = append(d.output.bytes[:0], b[:HeaderBytes]...), math.MaxInt
-	sink := d.open(b.Codec())
+	sink := d.openFor(len(b)-HeaderBytes, b.Codec(), levels[b.Codec()])
 	for some := range slices.Chunk(b[HeaderBytes:], inflateBufferBytes) {
 		_, _ = sink.Write(some) // only its output could fail it
 	}
@@ -209,8 +302,8 @@ func deflated(b Batch) Batch {
 	return bytes.Clone(d.output.bytes)
 }
 
-// NotEmpty returns the first stretch of batches that have records.
-func NotEmpty(data []byte) []byte {
+// NotEmpty returns the first stretch of batches that have records, and all that follows it.
+func NotEmpty(data []byte) (stretch, rest []byte) {
 	for b := First(data); b != nil && b.Count() == 0; b = First(data) {
 		data = data[len(b):]
 	}
@@ -218,5 +311,5 @@ func NotEmpty(data []byte) []byte {
 	for b := First(data); b != nil && b.Count() > 0; b = First(data[size:]) {
 		size += len(b)
 	}
-	return data[:size]
+	return data[:size], data[size:]
 }

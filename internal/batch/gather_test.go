@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -114,5 +116,81 @@ func TestSearchesAndPreviewsGoByOffsetsAndNotByCounts(t *testing.T) {
 	got := []any{tombstones, event, len(previews), previews[0].Offset, batch.MaxTimestampFrom(b, 14)}
 	if want := []any{[]int64{12}, batch.Event{Offset: 13, Timestamp: batchtest.FirstTimestamp + 3, LeaderEpoch: 10}, 1, int64(13), int64(math.MinInt64)}; !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+// wantNoneLarger gathers the events that are kept, in a topic whose limit the largest source just meets.
+func wantNoneLarger(t *testing.T, sources []batch.Batch, kept func(offset int64) bool) []batch.Batch {
+	t.Helper()
+	var g batch.Gatherer
+	for _, b := range sources {
+		g.MaxBytes = max(g.MaxBytes, len(b))
+	}
+	var want []string
+	for _, b := range sources {
+		all, _ := consumed(t, b)
+		_ = b.Each(0, func(r *batch.Record) bool {
+			if kept(r.Offset) {
+				g.Add(b, r)
+				want = append(want, all[r.Offset-b.BaseOffset()])
+			}
+			return true
+		})
+	}
+	gathered, next := g.Finish(), int64(0)
+	for _, b := range gathered {
+		if len(b) > g.MaxBytes || b.BaseOffset() != next || b.Idempotent() {
+			t.Fatalf("in codec %d, a batch from %d after one up to %d has %d bytes, and the limit is %d", b.Codec(), b.BaseOffset(), next, len(b), g.MaxBytes)
+		}
+		next = b.NextOffset()
+	}
+	if got, _ := consumed(t, gathered...); !slices.Equal(got, want) {
+		t.Fatalf("%d events of %d are given", len(got), len(want))
+	}
+	return gathered
+}
+
+func TestNoGatheredBatchOutgrowsTheTopicsLimit(t *testing.T) {
+	for codec := range batch.Zstd + 1 {
+		for _, sizes := range [][]int{{10}, {3000}, {100, 100, 100}, slices.Repeat([]int{20}, 200)} {
+			for _, apart := range []int64{int64(len(sizes)), 100_000} {
+				var sources []batch.Batch
+				for i := range int64(20) {
+					sources = append(sources, placed(i*apart, codec, sizes...))
+				}
+				wantNoneLarger(t, sources, func(int64) bool { return true })
+				wantNoneLarger(t, sources, func(offset int64) bool { return offset%apart != 1 })
+			}
+		}
+	}
+}
+
+func TestGatheringJoinsOnlyTinyBatches(t *testing.T) {
+	g := batch.Gatherer{MaxBytes: 1 << 20}
+	for offset := range int64(1000) {
+		b := placed(offset, batch.Uncompressed, 50)
+		_ = b.Each(0, func(r *batch.Record) bool { g.Add(b, r); return true })
+	}
+	if gathered := g.Finish(); len(gathered) > 100 || slices.ContainsFunc(gathered, func(b batch.Batch) bool { return len(b) > 1000 }) {
+		t.Errorf("there are %d batches, of which the first has %d bytes", len(gathered), len(gathered[0]))
+	}
+}
+
+func TestAnEventThatWasCompressedHarderThanNodesDoStaysAsSmall(t *testing.T) {
+	value := make([]byte, 2<<20)
+	rand.NewChaCha8([32]byte{}).Read(value[:100_000])
+	draft := batchtest.Draft(batchtest.Events(slices.Concat(value, value[:100_000]))...)
+	encoder, _ := zstd.NewWriter(nil, zstd.WithWindowSize(4<<20), zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderConcurrency(1))
+	draft.Attributes, draft.Records = int16(batch.Zstd), encoder.EncodeAll(draft.Records, nil)
+	b := batchtest.Seal(draft)
+	b.Place(1000, 0)
+	wantNoneLarger(t, []batch.Batch{b}, func(int64) bool { return true })
+}
+
+func TestAGatheredZstdFrameStatesItsSize(t *testing.T) {
+	var frame zstd.Header
+	gathered := wantNoneLarger(t, []batch.Batch{placed(0, batch.Zstd, 2<<20, 1, 2, 3, 4, 5)}, func(offset int64) bool { return offset == 0 })
+	if err := frame.Decode(gathered[0][batch.HeaderBytes:]); err != nil || !frame.HasFCS {
+		t.Errorf("its header is %+v: %v", frame, err)
 	}
 }

@@ -37,6 +37,9 @@ type Settings struct {
 // Retention is what the settings ask of a topic's packs.
 func (s Settings) Retention() archive.Retention {
 	r := archive.Retention{Millis: Unlimited, Bytes: Unlimited, Cleaning: s.Cleaning}
+	if s.Cleaning.On {
+		r.Cleaning.MaxBatchBytes = s.MaxBatchBytes
+	}
 	if s.Deletes {
 		r.Millis, r.Bytes = s.RetentionMillis, s.RetentionBytes
 	}

@@ -26,6 +26,8 @@ type Cleaning struct {
 	On                                          bool
 	MinLagMillis, MaxLagMillis, TombstoneMillis int64
 	DirtyRatio                                  float64
+	// MaxBatchBytes is the topic's max.message.bytes.
+	MaxBatchBytes int
 }
 
 // Overdue is the age at which an event is cleaned however few there are.

@@ -15,7 +15,10 @@ import (
 
 // rebase gives partition 0 a pack of its base, with events at some offsets, as a pass would.
 func (l *testLane) rebase(from int64, offsets ...int64) {
-	g := batch.Gatherer{Next: from}
+	l.rebaseBy(batch.Gatherer{Next: from}, offsets...)
+}
+
+func (l *testLane) rebaseBy(g batch.Gatherer, offsets ...int64) {
 	for _, offset := range offsets {
 		b := batch.Batch(appendBatch(nil, offset, 10, 0))
 		l.must(b.Each(0, func(r *batch.Record) bool { g.Add(b, r); return true }))
@@ -131,5 +134,12 @@ func TestADepartedRootGivesWayOnlyToAHigherVersionAndKeepsNothingNew(t *testing.
 		if departed.Copy(l.history.Root(part(0))); !slices.Equal(departed.Root(part(0)).Base.Refs, earlier.Base.Refs) || !slices.Equal(departed.Root(part(0)).Refs, earlier.Refs) {
 			l.Errorf("it keeps %+v", departed.Root(part(0)))
 		}
+	})
+}
+
+func TestAReadPassesOverEveryEmptyBatchOfABase(t *testing.T) {
+	withLog(t, func(l *testLane, r *Reader) {
+		l.rebaseBy(batch.Gatherer{MaxBytes: 1}, 100, 200, 300) // so no batch has room for its gap
+		l.wantOffsets(l.firstOffsets(r, 1, l.history.Root(part(0)), 0), 100, 200, 300)
 	})
 }

@@ -52,6 +52,7 @@ type kind struct {
 
 func kindOf(p format.Partition, retention func(format.Partition) Retention) kind {
 	k := kind{Retention: retention(p)}
+	k.Cleaning.MaxBatchBytes = 0 // which has no bearing on when events go
 	if k.Millis < 0 && !k.Cleaning.On {
 		k.topic = p.Topic
 	}

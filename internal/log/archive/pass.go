@@ -93,7 +93,7 @@ func (p *Pass) Run(ctx context.Context, s Subject, plan Plan) error {
 	}
 	refs := after(s.Root.Base.Refs, s.Start)
 	from := s.Start
-	p.out.Next = from
+	p.out.Next, p.out.MaxBytes = from, s.Retention.Cleaning.MaxBatchBytes
 	for i, ref := range refs {
 		if keep, err := p.mayKeep(ctx, refs, i); err != nil {
 			return err

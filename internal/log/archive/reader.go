@@ -283,25 +283,32 @@ func (c *cursor) give(read *Read, maxBytes int, atLeastOne bool) {
 		if read.Stable > 0 && b.ref.End > read.Stable {
 			rest = batch.Before(rest, read.Stable)
 		}
-		whole := len(rest)
-		if offset < c.root.CleanTo() { // several clients stall at an empty batch
-			if rest = batch.NotEmpty(rest); len(rest) == 0 && whole > 0 {
-				offset = b.ref.End
-				continue
-			}
-		}
-		some := batch.Within(rest, max(0, maxBytes-read.Bytes))
-		if len(some) == 0 && read.Bytes == 0 && atLeastOne {
-			some = batch.First(rest)
-		}
-		if len(some) > 0 {
-			read.Batches, read.Bytes = append(read.Batches, some), read.Bytes+len(some)
-		}
-		if len(some) == 0 || len(some) < whole {
+		if len(rest) == 0 {
 			return
+		}
+		for len(rest) > 0 {
+			stretch, later := rest, []byte(nil)
+			if offset < c.root.CleanTo() { // several clients stall at an empty batch
+				stretch, later = batch.NotEmpty(rest)
+			}
+			if rest = later; !read.take(stretch, maxBytes, atLeastOne) {
+				return
+			}
 		}
 		offset = b.ref.End // the next block overlaps this one if there was a merge in between
 	}
+}
+
+// take adds as many as fit of some batches, and reports whether all did.
+func (read *Read) take(batches []byte, maxBytes int, atLeastOne bool) bool {
+	some := batch.Within(batches, max(0, maxBytes-read.Bytes))
+	if len(some) == 0 && read.Bytes == 0 && atLeastOne {
+		some = batch.First(batches)
+	}
+	if len(some) > 0 {
+		read.Batches, read.Bytes = append(read.Batches, some), read.Bytes+len(some)
+	}
+	return len(some) == len(batches)
 }
 
 // loadPiece gets a page or a head, once for all who want it, and returns its failure if it has one.
