@@ -222,8 +222,8 @@ var mutants = []mutant{
 		with: "",
 	},
 	{
-		name: "maps: forget the routes of an earlier owner", file: "log/lane/append.go",
-		text: "if committed.End > 0 {",
+		name: "maps: forget the routes of an earlier owner", file: "log/lane/routes_legacy.go",
+		text: "if p.End > 0 {",
 		with: "if false {",
 	},
 	{

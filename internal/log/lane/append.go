@@ -25,11 +25,7 @@ type cursor struct {
 	spilling int64
 	// found is what searches have lately shown.
 	found []found
-	// fence covers what earlier owners have stored, by routes that this one cannot know.
-	fence time.Duration
-	// unknown is for spared clients, and also covers those that the owner has forgotten.
-	unknown horizon
-	legacy  []format.Trail
+	past  Past
 
 	// opened and markers are the draft's. arrived is a fence from when the partition came to this owner, or later.
 	opened  []format.OpenPart
@@ -175,11 +171,8 @@ func (o *Owner) cursor(p format.Partition) *cursor {
 		if committed == nil {
 			return nil
 		}
-		c = &cursor{committed: committed, end: committed.End, producers: map[int64]uncommitted{}, arrived: fenceAfter(o.arrivedAt)}
-		if committed.End > 0 {
-			c.fence = fenceAfter(o.arrivedAt)
-		}
-		c.unknown, c.legacy = o.inherit(c)
+		c = &cursor{committed: committed, end: committed.End, producers: map[int64]uncommitted{}, arrived: FenceAfter(o.arrivedAt)}
+		c.past = o.inherit(c)
 		o.cursors[p] = c
 	}
 	return c

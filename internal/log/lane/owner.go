@@ -67,7 +67,7 @@ type Owner struct {
 	draft   draft
 	cursors map[format.Partition]*cursor
 	raises  raises
-	clients clients
+	clients Clients
 	broken  broken
 	reuses  reuses
 	parts   parts
@@ -130,6 +130,7 @@ func NewOwner(state *fold.State, limits Limits, now time.Duration) *Owner {
 		gates:   gates{catalogSlots: state.CatalogSlots, dropped: map[format.TopicID]bool{}},
 		backlog: backlog{recalling: map[producerOf]*recalling{}},
 	}
+	o.clients = NewClients(orderedLane{o})
 	o.Owner = chain.NewOwner(&state.Tip, content{o}, &o.limits.Limits, now)
 	for _, p := range state.Partitions() {
 		o.inheritParts(p)
@@ -246,6 +247,6 @@ func (c content) End() {
 	clear(o.recalling)
 	o.searchedBytes = 0
 	o.dropParts(func(format.Partition) bool { return true })
-	o.releaseDue(Never)
+	o.clients.ReleaseDue(Never)
 	o.Throttle(false) // which refuses what is parked
 }

@@ -88,7 +88,7 @@ func (o *Owner) mayJoin(c *cursor, a *Append) bool {
 		fence = max(fence, c.arrived) // an earlier owner may have swept it
 	}
 	switch p := o.parts.open[a.producer()]; {
-	case !passes(a.Sender.Connected.Sub(o.clients.began), fence):
+	case !Passes(a.Sender.Connected.Sub(o.clients.Began), fence):
 		o.Answer(a.outcome(ErrOldRoute))
 	case p == nil && (o.parts.counts[a.Partition] >= maxOpenParts || o.parts.bytes >= maxOpenPartBytes):
 		o.Answer(a.outcome(ErrTooManyParts))
@@ -184,7 +184,7 @@ func (o *Owner) enlisted(p *openPart) {
 
 // closePart drafts a marker. Nothing holds one back, since it is what lets readers and the next transaction go on.
 func (o *Owner) closePart(c *cursor, p *openPart, commit bool, refusal error) {
-	c.appendTime = max(c.appendTime, o.clients.began.Add(o.now).UnixMilli())
+	c.appendTime = max(c.appendTime, o.clients.Began.Add(o.now).UnixMilli())
 	marker := &Append{Batch: batch.Marker(p.Producer, p.Epoch, commit, c.appendTime)}
 	_ = o.makeRoom(format.BatchHeadBytes+format.MarkerHeadBytes, len(marker.Batch)) // the part's first batch took more
 	o.draftBatch(c, marker)

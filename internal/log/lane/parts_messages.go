@@ -54,12 +54,12 @@ func (o *Owner) sweep(m part.Message) {
 		return
 	}
 	if len(ps.sweeps) == maxSweeps {
-		ps.sweeps, ps.swept = nil, fenceAfter(o.now)
+		ps.sweeps, ps.swept = nil, FenceAfter(o.now)
 	}
 	if ps.sweeps == nil {
 		ps.sweeps = map[int64]sweep{}
 	}
-	ps.sweeps[m.Producer.ID] = sweep{m.Nonce, fenceAfter(o.now)}
+	ps.sweeps[m.Producer.ID] = sweep{m.Nonce, FenceAfter(o.now)}
 	o.say(m.Answer(part.HangUp, 0))
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/log/chain"
 )
 
 // A producer without idempotence has no sequences, and any node takes its appends. When its map changes, a batch that is
@@ -14,9 +15,9 @@ import (
 // a moment for stragglers. Then the old route ends, and a fence keeps out what is left: routes_fence.go. A client
 // that a refusal would harm has routes_spared.go instead. See journal/order-across-routes.md.
 
-// stragglerWait is far more than two routes differ by, unless something is wrong with one. A batch may also wait behind
-// stragglers that keep coming, until it has waited for maxStragglerWait.
-const stragglerWait, maxStragglerWait = 100 * time.Millisecond, time.Second
+// StragglerWait is far more than two routes differ by, unless something is wrong with one. A batch may also wait behind
+// stragglers that keep coming, until it has waited for MaxStragglerWait.
+const StragglerWait, MaxStragglerWait = 100 * time.Millisecond, time.Second
 
 // A Sender is where a batch came from.
 type Sender struct {
@@ -38,15 +39,41 @@ type Sender struct {
 	Fragile, Shared, Unacked bool
 }
 
+// A Batch is what decides the turn of an append without idempotence.
+type Batch struct {
+	Partition      format.Partition
+	Sender         *Sender
+	FirstTimestamp int64
+	// Append is the lane's own name for it.
+	Append any
+}
+
+// A Lane is the owner whose batches are kept in order.
+type Lane interface {
+	Node() format.NodeID
+	Now() time.Duration
+	// RouteBytes is the memory for the clients that have lately appended.
+	RouteBytes() int
+	// Past returns nil for a partition that has had no append here.
+	Past(format.Partition) *Past
+	// PastFor answers the batch, and returns nil, unless its partition takes it here.
+	PastFor(Batch) *Past
+	// Admits answers the batch, and reports false, if it follows one of its connection that was refused.
+	Admits(Batch) bool
+	// Take stores the batch, and Refuse tells its client that a later one may have overtaken it.
+	Take(Batch)
+	Refuse(Batch)
+}
+
 // An order is what an owner knows of a client's batches, and the rule by which it takes the next.
 type order interface {
 	// place says where among the held ones a batch belongs, and whether it is to wait there on its own account.
-	place(o *Owner, c *cursor, a *Append, held []heldBatch) (index int, waits bool)
+	place(cs *Clients, c *Past, a Batch, held []heldBatch) (index int, waits bool)
 	// pass ends any other route of the batch's partition, and reports whether the batch may be taken.
-	pass(o *Owner, c *cursor, h heldBatch) bool
+	pass(cs *Clients, c *Past, h heldBatch) bool
 	// bytes is the memory that it takes, and forget returns the fence that must be kept in its place.
 	bytes() int
-	forget(c *cursor) (fence time.Duration)
+	forget(c *Past) (fence time.Duration)
 }
 
 type client struct {
@@ -56,7 +83,7 @@ type client struct {
 }
 
 type heldBatch struct {
-	*Append
+	Batch
 	since, until time.Duration
 }
 
@@ -74,13 +101,22 @@ type clientTable struct {
 	fence time.Duration
 }
 
-type clients struct {
+// Clients keeps the batches of one owner's clients in order.
+type Clients struct {
+	lane Lane
 	// There are two tables so that the many entries of the spared never push out the others.
 	fenced, spared clientTable
 	// holds has the end of each batch's wait, in order.
 	holds []hold
-	// began is the time at which the owner's clock was zero.
-	began time.Time
+	// Began is the time at which the owner's clock was zero.
+	Began time.Time
+}
+
+func NewClients(lane Lane) Clients { return Clients{lane: lane} }
+
+// Remembered counts the clients that it knows, and a spared one once for each partition.
+func (cs *Clients) Remembered() int {
+	return len(cs.fenced.recent) + len(cs.fenced.older) + len(cs.spared.recent) + len(cs.spared.older)
 }
 
 type hold struct {
@@ -88,44 +124,44 @@ type hold struct {
 	until time.Duration
 }
 
-// route takes a batch without idempotence, holds it or refuses it.
-func (o *Owner) route(c *cursor, a *Append) {
-	k, h := o.client(a), heldBatch{a, o.now, o.now}
-	index, waits := k.place(o, c, a, k.held)
+// Route takes a batch without idempotence, holds it or refuses it.
+func (cs *Clients) Route(c *Past, a Batch) {
+	k, h := cs.client(a), heldBatch{a, cs.lane.Now(), cs.lane.Now()}
+	index, waits := k.place(cs, c, a, k.held)
 	if index == 0 && !waits {
-		o.pass(k, c, h)
+		cs.pass(k, c, h)
 		return
 	}
 	if waits {
-		h.until += stragglerWait
-		o.clients.holds = append(o.clients.holds, hold{k, h.until})
+		h.until += StragglerWait
+		cs.holds = append(cs.holds, hold{k, h.until})
 	}
 	k.held = slices.Insert(k.held, index, h)
 }
 
-func (o *Owner) pass(k *client, c *cursor, h heldBatch) {
-	a, before := h.Append, k.bytes()
-	if err := o.broken.behindRefusal(a); err != nil {
-		o.turnAway(a, err)
-	} else if k.pass(o, c, h) {
-		o.take(c, a)
-	} else {
-		o.turnAway(a, ErrOldRoute)
+func (cs *Clients) pass(k *client, c *Past, h heldBatch) {
+	a, before := h.Batch, k.bytes()
+	switch {
+	case !cs.lane.Admits(a):
+	case k.pass(cs, c, h):
+		cs.lane.Take(a)
+	default:
+		cs.lane.Refuse(a)
 	}
-	o.clients.tableOf(a).recentBytes += k.bytes() - before
+	cs.tableOf(a).recentBytes += k.bytes() - before
 }
 
 // release passes the first of a client's held batches, as far as they are due.
-func (o *Owner) release(k *client, now time.Duration) {
+func (cs *Clients) release(k *client, now time.Duration) {
 	due := 0
 	for i, h := range k.held {
-		if i == due && h.until <= now || h.since+maxStragglerWait <= now {
+		if i == due && h.until <= now || h.since+MaxStragglerWait <= now {
 			due = i + 1
 		}
 	}
 	for _, h := range k.held[:due] {
-		if c := o.cursorFor(h.Append); c != nil {
-			o.pass(k, c, h)
+		if c := cs.lane.PastFor(h.Batch); c != nil {
+			cs.pass(k, c, h)
 		}
 	}
 	if k.held = slices.Delete(k.held, 0, due); len(k.held) == 0 {
@@ -133,34 +169,34 @@ func (o *Owner) release(k *client, now time.Duration) {
 	}
 }
 
-// releaseDue passes what has waited for long enough, and returns when the next will have.
-func (o *Owner) releaseDue(now time.Duration) (next time.Duration) {
-	for holds := &o.clients.holds; len(*holds) > 0; *holds = (*holds)[1:] {
+// ReleaseDue passes what has waited for long enough, and returns when the next will have.
+func (cs *Clients) ReleaseDue(now time.Duration) (next time.Duration) {
+	for holds := &cs.holds; len(*holds) > 0; *holds = (*holds)[1:] {
 		h := (*holds)[0]
 		if h.until > now {
 			return h.until
 		}
-		o.release(h.client, now)
+		cs.release(h.client, now)
 	}
-	return Never
+	return chain.Never
 }
 
-func (cs *clients) tableOf(a *Append) *clientTable {
+func (cs *Clients) tableOf(a Batch) *clientTable {
 	if a.Sender.Spared {
 		return &cs.spared
 	}
 	return &cs.fenced
 }
 
-func (o *Owner) client(a *Append) *client {
-	t, key := o.clients.tableOf(a), clientKey{client: a.Sender.Client}
+func (cs *Clients) client(a Batch) *client {
+	t, key := cs.tableOf(a), clientKey{client: a.Sender.Client}
 	if a.Sender.Spared {
 		key.partition = a.Partition
 	}
-	if t.recent == nil || t.recentBytes > o.limits.RouteBytes {
-		o.releaseDue(Never)
+	if t.recent == nil || t.recentBytes > cs.lane.RouteBytes() {
+		cs.ReleaseDue(chain.Never)
 		for key, k := range t.older { // in any order
-			t.fence = max(t.fence, k.forget(o.cursors[key.partition]))
+			t.fence = max(t.fence, k.forget(cs.lane.Past(key.partition)))
 		}
 		t.older, t.recent, t.recentBytes = t.recent, map[clientKey]*client{}, 0
 	}

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A trail that has had no batch for a lull begins again with its next. No client asks for its map twice in that time.
-	lull = stragglerWait / 2
+	lull = StragglerWait / 2
 	// Timestamps are taken for the time of sending while they are within ClockSlack of the owner's clock, and none goes back by a lull.
 	ClockSlack = 30 * time.Second
 )
@@ -53,10 +53,10 @@ type trail struct {
 }
 
 // trailOf is that of one batch.
-func (o *Owner) trailOf(b heldBatch) trail {
-	timestamp, began := b.Batch.FirstTimestamp(), o.clients.began
+func (cs *Clients) trailOf(b heldBatch) trail {
+	timestamp, began := b.FirstTimestamp, cs.Began
 	return trail{
-		horizon: horizon{fenceAfter(b.since), timestamp}, node: b.Sender.Node, since: timestamp,
+		horizon: horizon{FenceAfter(b.since), timestamp}, node: b.Sender.Node, since: timestamp,
 		beganAt: b.since, arrivedAt: min(b.Sender.Arrived.Sub(began), b.since), greatestAge: began.Add(b.since).Sub(time.UnixMilli(timestamp)),
 	}
 }
@@ -66,26 +66,26 @@ func (e *evidence) through(node format.NodeID) int {
 }
 
 // learn is for a batch that has come, and again when its turn has.
-func (e *evidence) learn(o *Owner, c *cursor, h heldBatch) {
+func (e *evidence) learn(cs *Clients, c *Past, h heldBatch) {
 	if len(e.trails) == 0 {
 		e.unknown = c.unknown
-	} else if e.fence != c.fence {
+	} else if e.fence != c.Fence {
 		e.unknown.absorb(c.unknown)
 	}
-	if e.fence != c.fence {
+	if e.fence != c.Fence {
 		e.counted = false // other owners have taken its batches since
 		for _, t := range c.legacy {
 			if t.Client == format.CountName(h.Sender.Client) {
 				e.count, e.counted = t.Last, true
 			} else if t.Client == h.Sender.Client {
-				e.rising, e.shared, e.backlogUntil = e.rising || t.Rising, e.shared || t.Shared, c.fence+maxStragglerWait
+				e.rising, e.shared, e.backlogUntil = e.rising || t.Rising, e.shared || t.Shared, c.Fence+MaxStragglerWait
 			}
 		}
 	}
-	b, own := o.trailOf(h), e.through(h.Sender.Node)
+	b, own := cs.trailOf(h), e.through(h.Sender.Node)
 	e.untimed = e.untimed || b.greatestAge.Abs() > ClockSlack || own >= 0 && b.last < e.trails[own].last-lull.Milliseconds()
 	e.rising = e.rising || own >= 0 && b.last > e.trails[own].last
-	e.fence, e.shared = c.fence, e.shared || h.Sender.Shared
+	e.fence, e.shared = c.Fence, e.shared || h.Sender.Shared
 	e.fragile = e.fragile || e.shared || h.Sender.Fragile
 }
 
@@ -94,27 +94,27 @@ func (e *evidence) excuses(b trail) bool {
 	switch own := e.through(b.node); {
 	case e.shared && b.beganAt < e.backlogUntil:
 		return true
-	case !e.fragile || b.beganAt-b.arrivedAt >= maxStragglerWait:
+	case !e.fragile || b.beganAt-b.arrivedAt >= MaxStragglerWait:
 		return false
 	case e.shared:
-		return e.untimed || own < 0 || b.greatestAge < e.trails[own].greatestAge+maxStragglerWait
+		return e.untimed || own < 0 || b.greatestAge < e.trails[own].greatestAge+MaxStragglerWait
 	}
-	return e.untimed || b.greatestAge < maxStragglerWait
+	return e.untimed || b.greatestAge < MaxStragglerWait
 }
 
 // stampOf is the timestamp by which a batch is compared with its client's own. A burst has several batches in one millisecond,
 // and the map may change between them. A tie counts against a batch, unless its correlation id shows that it is the later.
-func (e *evidence) stampOf(a *Append) int64 {
+func (e *evidence) stampOf(a Batch) int64 {
 	if e.counted && !e.untimed && a.Sender.Number > e.count && a.counts() {
-		return a.Batch.FirstTimestamp() + 1
+		return a.FirstTimestamp + 1
 	}
-	return a.Batch.FirstTimestamp()
+	return a.FirstTimestamp
 }
 
 // counts reports whether its number is a correlation id, and not a timestamp.
-func (a *Append) counts() bool {
+func (a Batch) counts() bool {
 	n := a.Sender.Number
-	return n == int64(int32(n)) && n != a.Batch.FirstTimestamp()
+	return n == int64(int32(n)) && n != a.FirstTimestamp
 }
 
 // refuses reports whether a batch is behind one that was sent after it.
@@ -122,20 +122,20 @@ func (a *Append) counts() bool {
 // A connection that is newer than a trail's last batch rules that out. A batch that reached its node well before that one did, and the owner after it, is.
 // Otherwise timestamps decide, if they can. Two producers that share an id may use two nodes at once, and their
 // batches then pass each other by a little. One producer has left a node when it begins at the next.
-func (e *evidence) refuses(o *Owner, c *cursor, h heldBatch) bool {
-	b, connected, stamp := o.trailOf(h), h.Sender.Connected.Sub(o.clients.began), e.stampOf(h.Append)
+func (e *evidence) refuses(cs *Clients, c *Past, h heldBatch) bool {
+	b, connected, stamp := cs.trailOf(h), h.Sender.Connected.Sub(cs.Began), e.stampOf(h.Batch)
 	if h.Sender.Unacked || e.excuses(b) {
 		return false
 	}
-	if !e.fragile && (!passes(connected, e.unknown.fence) && (e.untimed || b.last <= e.unknown.last) || o.behindLegacy(c, h.Append, stamp)) {
+	if !e.fragile && (!Passes(connected, e.unknown.fence) && (e.untimed || b.last <= e.unknown.last) || cs.behindLegacy(c, h.Batch, stamp)) {
 		return true
 	}
 	unproven := !e.rising && b.greatestAge.Abs() > lull // as timestamps that run backwards would be
 	return slices.ContainsFunc(e.trails, func(t trail) bool {
 		switch {
-		case t.node == b.node || passes(connected, t.fence):
+		case t.node == b.node || Passes(connected, t.fence):
 			return false
-		case b.arrivedAt < t.arrivedAt-stragglerWait && b.fence >= t.fence:
+		case b.arrivedAt < t.arrivedAt-StragglerWait && b.fence >= t.fence:
 			return true
 		case e.untimed:
 			return !e.fragile
@@ -164,7 +164,7 @@ func (e *evidence) note(b trail) {
 }
 
 // forget leaves what it knows to the partition, if that is still here. It needs no fence for other partitions.
-func (e *evidence) forget(c *cursor) (fence time.Duration) {
+func (e *evidence) forget(c *Past) (fence time.Duration) {
 	if c != nil && len(e.trails) > 0 {
 		c.unknown.absorb(e.unknown)
 		for _, t := range e.trails {

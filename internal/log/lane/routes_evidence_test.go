@@ -83,7 +83,7 @@ func TestABatchIsHeldAheadOfALaterOneWhateverIsHeldBehindThat(t *testing.T) {
 	owner := newStage(t).found()
 	old, next := owner.dial(1, 10), owner.dial(1, 20)
 	old.want(owner.stamp(), nil)
-	owner.elapse(2 * lull)
+	owner.elapse(StragglerWait)
 	abandoned, first, second := owner.stamp(), owner.stamp(), owner.stamp()
 	later := next.send(second)
 	next.send(abandoned) // on a connection that its client has closed
@@ -224,7 +224,7 @@ func TestASparedRouteThatIsForgottenStillKeepsOlderBatchesOut(t *testing.T) {
 	for client := range uint64(3 * maxClients) {
 		(&spur{owner, Sender{Client: 2 + client, Connected: dawn.Add(time.Hour)}}).send(late)
 	}
-	if remembered := len(owner.clients.spared.recent) + len(owner.clients.spared.older); remembered > 2*maxClients {
+	if remembered := owner.clients.Remembered(); remembered > 2*maxClients {
 		t.Errorf("it remembers %d clients", remembered)
 	}
 	old.want(late, ErrOldRoute)

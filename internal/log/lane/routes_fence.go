@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/log/chain"
 )
 
 // The fence has one rule: a batch is taken only if its connection was made after the last batch of that client and
@@ -31,46 +32,46 @@ type route struct {
 	oldest, oldestConnected time.Duration
 }
 
-// fenceAfter keeps out the connections that there were at a time.
-func fenceAfter(now time.Duration) time.Duration { return now + 1 }
+// FenceAfter keeps out the connections that there were at a time.
+func FenceAfter(now time.Duration) time.Duration { return now + 1 }
 
-func (f *fencedOrder) place(o *Owner, c *cursor, a *Append, held []heldBatch) (index int, waits bool) {
-	if _, clear := f.clears(o, c, a); clear && f.rivalOf(a) >= 0 {
+func (f *fencedOrder) place(cs *Clients, c *Past, a Batch, held []heldBatch) (index int, waits bool) {
+	if _, clear := f.clears(cs, c, a); clear && f.rivalOf(a) >= 0 {
 		return len(held), len(held) == 0
 	}
 	return 0, false
 }
 
 // pass ends the other route even if that fences this batch too. Otherwise a producer with the same id and an old map could keep it out for good.
-func (f *fencedOrder) pass(o *Owner, c *cursor, h heldBatch) bool {
-	a := h.Append
-	connected, clear := f.clears(o, c, a)
+func (f *fencedOrder) pass(cs *Clients, c *Past, h heldBatch) bool {
+	a := h.Batch
+	connected, clear := f.clears(cs, c, a)
 	if i := f.rivalOf(a); clear && i >= 0 {
 		f.ended = max(f.ended, f.routes[i].leaves)
 		f.routes = slices.Delete(f.routes, i, i+1)
-		connected, clear = f.clears(o, c, a)
+		connected, clear = f.clears(cs, c, a)
 	}
 	if !clear {
 		return false
 	}
 	r := f.routeOf(a)
 	if r == nil {
-		r = &route{node: a.Sender.Node, oldest: Never}
+		r = &route{node: a.Sender.Node, oldest: chain.Never}
 		f.routes = append(f.routes, r)
 	}
 	if r.partitions.add(a.Partition) {
 		r.fence = max(r.fence, f.ended)
 	}
-	if a.Sender.Connection < r.oldest || !passes(r.oldestConnected, max(r.fence, c.fence)) {
+	if a.Sender.Connection < r.oldest || !Passes(r.oldestConnected, max(r.fence, c.Fence)) {
 		r.oldest, r.oldestConnected = a.Sender.Connection, connected
 	}
-	r.leaves = fenceAfter(o.now)
+	r.leaves = FenceAfter(cs.lane.Now())
 	return true
 }
 
 // clears reports whether the batch's connection is newer than every fence for its partition.
-func (f *fencedOrder) clears(o *Owner, c *cursor, a *Append) (connected time.Duration, clear bool) {
-	connected, fence := a.Sender.Connected.Sub(o.clients.began), f.ended
+func (f *fencedOrder) clears(cs *Clients, c *Past, a Batch) (connected time.Duration, clear bool) {
+	connected, fence := a.Sender.Connected.Sub(cs.Began), f.ended
 	if r := f.routeOf(a); r != nil {
 		if a.Sender.Connection >= r.oldest {
 			connected = max(connected, r.oldestConnected)
@@ -79,12 +80,13 @@ func (f *fencedOrder) clears(o *Owner, c *cursor, a *Append) (connected time.Dur
 			fence = r.fence
 		}
 	}
-	return connected, passes(connected, max(fence, c.fence))
+	return connected, Passes(connected, max(fence, c.Fence))
 }
 
-func passes(connected, fence time.Duration) bool { return fence == 0 || connected >= fence }
+// Passes reports whether a connection was made late enough for a fence.
+func Passes(connected, fence time.Duration) bool { return fence == 0 || connected >= fence }
 
-func (f *fencedOrder) routeOf(a *Append) *route {
+func (f *fencedOrder) routeOf(a Batch) *route {
 	for _, r := range f.routes {
 		if r.node == a.Sender.Node {
 			return r
@@ -94,11 +96,11 @@ func (f *fencedOrder) routeOf(a *Append) *route {
 }
 
 // rivalOf is the index of another node's route that has the batch's partition, or -1.
-func (f *fencedOrder) rivalOf(a *Append) int {
+func (f *fencedOrder) rivalOf(a Batch) int {
 	return slices.IndexFunc(f.routes, func(r *route) bool { return r.node != a.Sender.Node && r.partitions.has(a.Partition) })
 }
 
-func (f *fencedOrder) forget(*cursor) time.Duration {
+func (f *fencedOrder) forget(*Past) time.Duration {
 	fence := f.ended
 	for _, r := range f.routes {
 		fence = max(fence, r.leaves)

@@ -59,7 +59,7 @@ func TestNoLateBatchOfAProducerThatSharesItsIDIsStoredBehindALaterOneAfterAPlann
 		old.Shared = true
 		old.warm()
 		made := owner.stamp()
-		owner.elapse(2 * maxStragglerWait)
+		owner.elapse(2 * MaxStragglerWait)
 		owner = change(old, next)
 		second := next.send(owner.stamp())
 		owner.settle()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"driftlog/internal/format"
 )
@@ -12,28 +13,32 @@ import (
 // batch that is no newer than they are. That is needless for a batch that only raced another producer's, and the refusal then reorders it.
 // So an owner that releases a partition, or hands its lane over, leaves its trails in the chain.
 
-const (
-	// legacyTrails is how many a partition keeps apart. Those with older timestamps count as any client's.
-	legacyTrails = 64
-	// legacyBytes is the most that the legacies in one segment take. Partitions that find no room have none.
-	legacyBytes = 1 << 20
-)
+// LegacyTrails is how many a partition keeps apart. Those with older timestamps count as any client's.
+const LegacyTrails = 64
+
+// A Past is what an owner knows of the routes by which a partition's earlier batches came.
+type Past struct {
+	// Fence covers what earlier owners have stored, by routes that this one cannot know.
+	Fence time.Duration
+	// unknown is for spared clients, and also covers those that the owner has forgotten.
+	unknown horizon
+	legacy  []format.Trail
+}
+
+// Inherit is for a partition that came to this owner at some time, with no event later than the greatest timestamp.
+func (cs *Clients) Inherit(end int64, legacy *format.Legacy, arrivedAt time.Duration, greatest int64) (c Past) {
+	if end > 0 {
+		c.Fence = FenceAfter(arrivedAt)
+	}
+	c.unknown, c.legacy = cs.inherit(&c, legacy, arrivedAt, greatest)
+	return c
+}
 
 // inherit covers whatever earlier owners have stored: a horizon for all clients, and trails that each count for one.
-func (o *Owner) inherit(c *cursor) (horizon, []format.Trail) {
-	greatest := int64(math.MinInt64)
-	for _, run := range c.committed.Runs {
-		greatest = max(greatest, run.MaxTimestamp)
-	}
-	if root := o.state.History().Root(c.committed.Partition); root != nil {
-		for _, ref := range slices.Concat(root.Base.Refs, root.Refs) {
-			greatest = max(greatest, ref.MaxTimestamp)
-		}
-	}
-	greatest = min(greatest, o.clients.began.Add(o.arrivedAt+ClockSlack).UnixMilli())
-	legacy := c.committed.Legacy
+func (cs *Clients) inherit(c *Past, legacy *format.Legacy, arrivedAt time.Duration, greatest int64) (horizon, []format.Trail) {
+	greatest = min(greatest, cs.Began.Add(arrivedAt+ClockSlack).UnixMilli())
 	if legacy == nil {
-		return horizon{c.fence, greatest}, nil
+		return horizon{c.Fence, greatest}, nil
 	}
 	trails := slices.Clone(legacy.Trails)
 	for i := range trails {
@@ -41,68 +46,33 @@ func (o *Owner) inherit(c *cursor) (horizon, []format.Trail) {
 			trails[i].Client = legacy.Bind(trails[i].Client)
 		}
 	}
-	return horizon{c.fence, min(legacy.Rest, greatest)}, trails
+	return horizon{c.Fence, min(legacy.Rest, greatest)}, trails
 }
 
 // nodeOf is the lasting name of a [Sender.Node].
-func (o *Owner) nodeOf(sender format.NodeID) format.NodeID { return cmp.Or(sender, o.state.Owner) }
+func (cs *Clients) nodeOf(sender format.NodeID) format.NodeID { return cmp.Or(sender, cs.lane.Node()) }
 
 // behindLegacy reports whether an earlier owner may have stored a later batch of this client, by way of another node.
-func (o *Owner) behindLegacy(c *cursor, a *Append, stamp int64) bool {
-	return !passes(a.Sender.Connected.Sub(o.clients.began), c.fence) && slices.ContainsFunc(c.legacy, func(t format.Trail) bool {
-		return t.Client == a.Sender.Client && t.Node != o.nodeOf(a.Sender.Node) && stamp <= t.Last
+func (cs *Clients) behindLegacy(c *Past, a Batch, stamp int64) bool {
+	return !Passes(a.Sender.Connected.Sub(cs.Began), c.Fence) && slices.ContainsFunc(c.legacy, func(t format.Trail) bool {
+		return t.Client == a.Sender.Client && t.Node != cs.nodeOf(a.Sender.Node) && stamp <= t.Last
 	})
 }
 
-// HandOver is [chain.Owner.HandOver], with legacies in the last segment.
-func (o *Owner) HandOver() {
-	if o.Accepting() {
-		o.bequeath(o.legacies(o.state.Partitions()))
-	}
-	o.Owner.HandOver()
-}
-
-// bequeathMoved is for upkeep that has just been drafted.
-func (o *Owner) bequeathMoved(u format.Upkeep) {
-	if u.Release != nil {
-		var partitions []format.Partition
-		for _, moved := range u.Release.Parcel.Partitions {
-			partitions = append(partitions, moved.State.Partition)
-		}
-		o.bequeath(o.legacies(partitions))
-	}
-	for _, adoption := range u.Adoptions {
-		o.bequeath(adoption.Legacies)
-	}
-}
-
-// bequeath adds to the draft as many as it has room for.
-func (o *Owner) bequeath(legacies []format.Legacy) {
-	most := min(o.limits.Bounds.HeadRoom(), o.draft.headBytes+legacyBytes)
-	for _, l := range legacies {
-		if headBytes := o.draft.headBytes + l.HeadBytes(); headBytes <= most {
-			o.draft.headBytes, o.draft.upkeep = headBytes, cmp.Or(o.draft.upkeep, &format.Upkeep{})
-			o.draft.upkeep.Legacies = append(o.draft.upkeep.Legacies, l)
-		}
-	}
-}
-
-// legacies are for those of some partitions that have had a spared client. They must take no more batches here.
-func (o *Owner) legacies(partitions []format.Partition) (legacies []format.Legacy) {
+// Legacies returns what gives the legacy of a partition that ends at an offset, if that has had a spared client.
+func (cs *Clients) Legacies() func(c *Past, p format.Partition, end int64) (_ format.Legacy, has bool) {
 	known := map[format.Partition][]knownClient{}
-	for _, table := range []map[clientKey]*client{o.clients.spared.older, o.clients.spared.recent} {
+	for _, table := range []map[clientKey]*client{cs.spared.older, cs.spared.recent} {
 		for key, k := range table { // in any order
 			known[key.partition] = append(known[key.partition], knownClient{key.client, &k.order.(*sparedOrder).evidence})
 		}
 	}
-	for _, p := range partitions {
-		if c := o.cursors[p]; c != nil && len(c.legacy)+len(known[p]) > 0 {
-			legacies = append(legacies, o.legacyOf(c, known[p]))
-		} else if held := o.state.Held(p); c == nil && held != nil && held.Legacy != nil {
-			legacies = append(legacies, *held.Legacy)
+	return func(c *Past, p format.Partition, end int64) (format.Legacy, bool) {
+		if len(c.legacy)+len(known[p]) == 0 {
+			return format.Legacy{}, false
 		}
+		return cs.legacyOf(c, p, end, known[p]), true
 	}
-	return legacies
 }
 
 type knownClient struct {
@@ -110,12 +80,12 @@ type knownClient struct {
 	*evidence
 }
 
-func (o *Owner) legacyOf(c *cursor, clients []knownClient) format.Legacy {
+func (cs *Clients) legacyOf(c *Past, p format.Partition, end int64, clients []knownClient) format.Legacy {
 	type ranked struct {
 		format.Trail
 		last int64
 	}
-	l := format.Legacy{Partition: c.committed.Partition, End: c.end, Rest: c.unknown.last}
+	l := format.Legacy{Partition: p, End: end, Rest: c.unknown.last}
 	var all []ranked
 	counts := map[uint64]int64{}
 	for _, t := range c.legacy {
@@ -126,14 +96,14 @@ func (o *Owner) legacyOf(c *cursor, clients []knownClient) format.Legacy {
 		}
 	}
 	for _, k := range clients {
-		if k.fence == c.fence {
+		if k.fence == c.Fence {
 			if delete(counts, format.CountName(k.client)); k.counted {
 				counts[format.CountName(k.client)] = k.count
 			}
 		}
 		l.Rest = max(l.Rest, k.unknown.last)
 		for _, t := range k.trails {
-			trail := format.Trail{Client: k.client, Node: o.nodeOf(t.node), Last: t.last, Rising: k.rising && !k.untimed, Shared: k.shared}
+			trail := format.Trail{Client: k.client, Node: cs.nodeOf(t.node), Last: t.last, Rising: k.rising && !k.untimed, Shared: k.shared}
 			if !trail.Rising {
 				trail.Last = math.MaxInt64 // an earlier batch may have any timestamp
 			}
@@ -144,7 +114,7 @@ func (o *Owner) legacyOf(c *cursor, clients []knownClient) format.Legacy {
 		return cmp.Or(cmp.Compare(b.last, a.last), cmp.Compare(a.Client, b.Client), cmp.Compare(a.Node, b.Node))
 	})
 	for _, t := range all {
-		if len(l.Trails) == legacyTrails {
+		if len(l.Trails) == LegacyTrails {
 			l.Rest = max(l.Rest, t.last)
 			break
 		}

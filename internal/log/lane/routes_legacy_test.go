@@ -102,10 +102,10 @@ func TestClientsThatALegacyHasNoRoomForStillKeepOlderBatchesOut(t *testing.T) {
 	afterPlannedChanges(t, func(owner *actor, change func(...*spur) *actor) {
 		old, late := owner.dial(1, 10).warm(), owner.stamp()
 		owner.dial(1, 20).warm()
-		for client := range uint64(legacyTrails) {
+		for client := range uint64(LegacyTrails) {
 			owner.dial(2+client, 10).want(owner.stamp(), nil)
 		}
-		if got := len(change(old).State().Held(payments).Legacy.Trails); got != legacyTrails {
+		if got := len(change(old).State().Held(payments).Legacy.Trails); got != LegacyTrails {
 			owner.stage.Errorf("it has %d trails", got)
 		}
 		old.want(late, ErrOldRoute)
@@ -132,7 +132,7 @@ func TestAMoveDoesNotCutShortTheWaitForStragglers(t *testing.T) {
 	first, second := owner.stamp(), owner.stamp()
 	held := next.send(second)
 	old.owner = plannedChanges["a move"](owner)
-	owner.elapse(stragglerWait)
+	owner.elapse(StragglerWait)
 	owner.collect()
 	s.wantError(held, ErrNotOwner)
 	old.want(first, nil)
@@ -152,7 +152,7 @@ func TestAnOwnerWaitsForStragglersWhenAPartitionComesBack(t *testing.T) {
 }
 
 func (a *actor) adoptBack(from *actor) {
-	a.elapse(2 * maxStragglerWait)
+	a.elapse(2 * MaxStragglerWait)
 	a.adopt(from.release(a.State().Lane, func() {}), catalogOf{slots: 1})
 }
 
@@ -163,11 +163,11 @@ func TestProducersThatShareAnIDAreNotLateForHavingWaitedThroughAPlannedChange(t 
 		one.warm()
 		waiting := owner.stamp()
 		other.Arrived = dawn.Add(owner.Owner.now)
-		owner.elapse(2 * maxStragglerWait)
+		owner.elapse(2 * MaxStragglerWait)
 		owner = change(one, other)
 		one.want(owner.stamp(), nil)
 		other.want(waiting, nil)
-		owner.elapse(maxStragglerWait)
+		owner.elapse(MaxStragglerWait)
 		other.want(waiting, ErrOldRoute)
 	})
 }

@@ -41,34 +41,34 @@ type way struct {
 	doubted bool
 }
 
-func (s *sparedOrder) find(a *Append) int {
+func (s *sparedOrder) find(a Batch) int {
 	return slices.IndexFunc(s.ways, func(w way) bool { return w.node == a.Sender.Node && w.connection == a.Sender.Connection })
 }
 
 // place holds every batch for a while after one has come through another node than the last, or the partition has come here.
 // Producers with one id and two maps keep that up, and any of them may be changing its route.
-func (s *sparedOrder) place(o *Owner, c *cursor, a *Append, held []heldBatch) (index int, waits bool) {
-	came, timestamp := way{node: a.Sender.Node, connection: a.Sender.Connection}, a.Batch.FirstTimestamp()
-	if c.fence > 0 {
-		s.settledAt = max(s.settledAt, c.fence+maxStragglerWait)
+func (s *sparedOrder) place(cs *Clients, c *Past, a Batch, held []heldBatch) (index int, waits bool) {
+	came, timestamp := way{node: a.Sender.Node, connection: a.Sender.Connection}, a.FirstTimestamp
+	if c.Fence > 0 {
+		s.settledAt = max(s.settledAt, c.Fence+MaxStragglerWait)
 	}
 	switch {
 	case len(s.ways)+len(held) > 0 && came.node != s.last.node:
-		s.settledAt = o.now + maxStragglerWait
+		s.settledAt = cs.lane.Now() + MaxStragglerWait
 	case came == s.last && timestamp < s.lastTimestamp:
 		s.untimed = untimedBatches
 	}
 	s.last, s.lastTimestamp, s.untimed = came, timestamp, max(s.untimed-1, 0)
-	if s.late(o, c, heldBatch{Append: a, since: o.now}) {
+	if s.late(cs, c, heldBatch{Batch: a, since: cs.lane.Now()}) {
 		return 0, false
 	}
-	waits = o.now < s.settledAt
+	waits = cs.lane.Now() < s.settledAt
 	for index = len(held); index > 0; index-- {
 		switch h := held[index-1]; {
 		case h.Sender.Node == came.node && h.Sender.Connection == came.connection:
 			return index, waits
-		case s.untimed == 0 && timestamp != h.Batch.FirstTimestamp():
-			if timestamp > h.Batch.FirstTimestamp() {
+		case s.untimed == 0 && timestamp != h.FirstTimestamp:
+			if timestamp > h.FirstTimestamp {
 				return index, waits
 			}
 		case s.takes(came.node) && h.Sender.Node != came.node: // with nothing else to go by, the old route is first
@@ -85,22 +85,22 @@ func (s *sparedOrder) takes(node format.NodeID) bool {
 }
 
 // overtaken goes by numbers. They say nothing once any node has seen two producers with this id, though the batch's own node may have only one.
-func (s *sparedOrder) overtaken(a *Append) bool {
+func (s *sparedOrder) overtaken(a Batch) bool {
 	i := s.find(a)
 	return !s.shared && a.Sender.Numbered && a.Sender.Number <= s.since && i >= 0 && i < len(s.ways)-1 && !s.ways[i].doubted
 }
 
-func (s *sparedOrder) late(o *Owner, c *cursor, h heldBatch) bool {
-	s.learn(o, c, h)
-	return s.overtaken(h.Append) || s.refuses(o, c, h)
+func (s *sparedOrder) late(cs *Clients, c *Past, h heldBatch) bool {
+	s.learn(cs, c, h)
+	return s.overtaken(h.Batch) || s.refuses(cs, c, h)
 }
 
-func (s *sparedOrder) pass(o *Owner, c *cursor, h heldBatch) bool {
-	if s.late(o, c, h) {
+func (s *sparedOrder) pass(cs *Clients, c *Past, h heldBatch) bool {
+	if s.late(cs, c, h) {
 		return false
 	}
-	s.note(o.trailOf(h))
-	a := h.Append
+	s.note(cs.trailOf(h))
+	a := h.Batch
 	s.count, s.counted = a.Sender.Number, a.counts()
 	number := a.Sender.Number
 	if !a.Sender.Numbered {

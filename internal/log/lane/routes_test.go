@@ -19,8 +19,8 @@ type line struct {
 }
 
 func (a *actor) elapse(d time.Duration) {
-	a.Owner.now, a.clients.began = a.Owner.now+d, dawn
-	a.releaseDue(a.Owner.now)
+	a.Owner.now, a.clients.Began = a.Owner.now+d, dawn
+	a.clients.ReleaseDue(a.Owner.now)
 }
 
 // connect lets a moment pass on each side.
@@ -57,7 +57,7 @@ func (l *line) sendTo(p format.Partition) *sent {
 }
 
 func (a *actor) settle() {
-	a.elapse(stragglerWait)
+	a.elapse(StragglerWait)
 	a.flush()
 }
 
@@ -161,7 +161,7 @@ func TestARouteThatIsForgottenStillKeepsOlderBatchesOut(t *testing.T) {
 		owner.connect(3+client, 10).send()
 		steady.want(nil)
 	}
-	if remembered := len(owner.clients.fenced.recent) + len(owner.clients.fenced.older); remembered > 100 {
+	if remembered := owner.clients.Remembered(); remembered > 100 {
 		t.Errorf("it remembers %d clients", remembered)
 	}
 	old.want(ErrOldRoute)
@@ -174,7 +174,7 @@ func TestASparedClientWaitsForAsLongAsStragglersCome(t *testing.T) {
 	old.want(nil)
 	got := []*sent{10: next.number(100).send()}
 	for i := range 10 {
-		owner.elapse(stragglerWait - 1)
+		owner.elapse(StragglerWait - 1)
 		got[i] = old.number(int64(i)).send()
 	}
 	owner.settle()
@@ -190,9 +190,9 @@ func TestStragglersHoldANewRouteUpForOnlySoLong(t *testing.T) {
 	old := owner.connect(1, 10).spared()
 	old.want(nil)
 	held := owner.connect(1, 20).spared().number(100).send()
-	for range 2*maxStragglerWait/stragglerWait + 2 {
+	for range 2*MaxStragglerWait/StragglerWait + 2 {
 		old.send()
-		owner.elapse(stragglerWait / 2)
+		owner.elapse(StragglerWait / 2)
 	}
 	owner.flush()
 	owner.stage.wantError(held, nil)

@@ -69,7 +69,7 @@ type Stepper struct {
 
 // NewStepper returns one that takes events at once, but delivers nothing until Start.
 func NewStepper(owner *Owner, shell Shell, b *budget.Budget, began time.Time) *Stepper {
-	owner.clients.began, owner.cutAt = began, firstCut
+	owner.clients.Began, owner.cutAt = began, firstCut
 	return &Stepper{owner: owner, shell: shell, budget: b, began: began, window: budget.NewWindow(owner.limits.leastWindow(), b.PutTarget), deadline: Never, delivering: true}
 }
 
@@ -200,7 +200,7 @@ func (s *Stepper) Step(event func(*Owner)) {
 
 // settle does what is due, pays for it, and sets the timer for what is not due yet.
 func (s *Stepper) settle(now time.Duration) Effects {
-	heldUntil := min(s.owner.releaseDue(now), s.owner.tendParts(now))
+	heldUntil := min(s.owner.clients.ReleaseDue(now), s.owner.tendParts(now))
 	if s.owner.groupsAwait == s.owner.Drafting() {
 		s.owner.Defer(s.commitFlushAt)
 	}
