@@ -59,6 +59,7 @@ var layers = []string{
 	"log/laneio",
 	"log/tail",
 	"log/lane",
+	"log/order",
 	"log/budget",
 	"log/chores",
 	"log/fold",

@@ -14,7 +14,7 @@ import (
 
 // pure are the packages that have no clock, socket, file, goroutine or randomness of their own, so that
 // the simulator can run them from a seed. Whatever they import from internal/ is held to the same.
-var pure = []string{"kafka/wire", "admission", "log/chain", "log/producers", "log/fold", "log/chores", "log/budget", "cluster/fitness", "log/lane", "cluster/links", "pause", "cluster/placement", "cluster/presence"}
+var pure = []string{"kafka/wire", "admission", "log/chain", "log/order", "log/producers", "log/fold", "log/chores", "log/budget", "cluster/fitness", "log/lane", "cluster/links", "pause", "cluster/placement", "cluster/presence"}
 
 // pureFiles are the cores of packages that have their shells in them too.
 var pureFiles = []string{

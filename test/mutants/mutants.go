@@ -217,17 +217,17 @@ var mutants = []mutant{
 		with: "if true {",
 	},
 	{
-		name: "maps: take a batch from the route that its client has left", file: "log/lane/routes_fence.go",
+		name: "maps: take a batch from the route that its client has left", file: "log/order/fence.go",
 		text: "f.ended = max(f.ended, f.routes[i].leaves)",
 		with: "",
 	},
 	{
-		name: "maps: forget the routes of an earlier owner", file: "log/lane/routes_legacy.go",
-		text: "if p.End > 0 {",
+		name: "maps: forget the routes of an earlier owner", file: "log/order/legacy.go",
+		text: "if end > 0 {",
 		with: "if false {",
 	},
 	{
-		name: "maps: take a spared client's batch whatever shows it to be late", file: "log/lane/routes_evidence.go",
+		name: "maps: take a spared client's batch whatever shows it to be late", file: "log/order/evidence.go",
 		text: "if h.Sender.Unacked || e.excuses(b) {",
 		with: "if true {",
 	},

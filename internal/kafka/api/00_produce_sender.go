@@ -11,9 +11,10 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
+	"driftlog/internal/log/order"
 )
 
-// An owner keeps the batches of a producer without idempotence in order, and needs to know how each came (lane/routes.go).
+// An owner keeps the batches of a producer without idempotence in order, and needs to know how each came (order/order.go).
 
 // fenceMark, in a client.id such as "checkout,order=fenced", says that the client does not retry. So the fence cannot harm its order.
 const fenceMark = "order=fenced"
@@ -92,7 +93,7 @@ func (n *namesakes) shares(c *conn, made int64) bool {
 	return n.shared.Load()
 }
 
-func seemsNow(millis int64) bool { return time.Since(time.UnixMilli(millis)).Abs() <= lane.ClockSlack }
+func seemsNow(millis int64) bool { return time.Since(time.UnixMilli(millis)).Abs() <= order.ClockSlack }
 
 type senders struct {
 	mu    sync.Mutex

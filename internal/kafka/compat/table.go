@@ -302,7 +302,7 @@ var table = []workaround{
 		name: "no-fence", member: NoFence, affects: []releases{java.all(), librdkafka.all(), kafkaPython.all(), kafkaJS.all(), franzGo.all(), sarama.all(), kafkaGo.all()},
 		problem: "Without idempotence, the first four may send a refused batch again behind later ones, and KafkaJS stored ones too. The others never use two nodes for a partition at once, so a refusal would only cost them time or attempts.",
 		remedy:  "When its map changes, its batches wait for up to 1 s for those on the old route. It is refused only a batch that seems overtaken already, by its arrival or its timestamp.",
-		code:    "log/lane/routes_spared.go", journal: "order-across-routes.md#clients-that-a-refusal-harms",
+		code:    "log/order/spared.go", journal: "order-across-routes.md#clients-that-a-refusal-harms",
 	},
 	{
 		name: "numbered-by-request", member: NumberedByRequest, affects: []releases{java.all()},

@@ -8,6 +8,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/fold"
+	"driftlog/internal/log/order"
 	"driftlog/internal/log/producers"
 )
 
@@ -25,7 +26,7 @@ type cursor struct {
 	spilling int64
 	// found is what searches have lately shown.
 	found []found
-	past  Past
+	past  order.Past
 
 	// opened and markers are the draft's. arrived is a fence from when the partition came to this owner, or later.
 	opened  []format.OpenPart
@@ -171,7 +172,7 @@ func (o *Owner) cursor(p format.Partition) *cursor {
 		if committed == nil {
 			return nil
 		}
-		c = &cursor{committed: committed, end: committed.End, producers: map[int64]uncommitted{}, arrived: FenceAfter(o.arrivedAt)}
+		c = &cursor{committed: committed, end: committed.End, producers: map[int64]uncommitted{}, arrived: order.FenceAfter(o.arrivedAt)}
 		c.past = o.inherit(c)
 		o.cursors[p] = c
 	}

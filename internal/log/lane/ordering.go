@@ -7,23 +7,27 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/log/order"
 )
 
 // legacyBytes is the most that the legacies in one segment take. Partitions that find no room have none.
 const legacyBytes = 1 << 20
 
-// An orderedLane is an Owner as the order of batches without idempotence needs it.
+// A Sender is where a batch came from.
+type Sender = order.Sender
+
+// An orderedLane is an Owner as an [order.Lane].
 type orderedLane struct{ o *Owner }
 
-func (l orderedLane) Node() format.NodeID           { return l.o.state.Owner }
-func (l orderedLane) Now() time.Duration            { return l.o.now }
-func (l orderedLane) RouteBytes() int               { return l.o.limits.RouteBytes }
-func (l orderedLane) Past(p format.Partition) *Past { return pastOf(l.o.cursors[p]) }
-func (l orderedLane) PastFor(b Batch) *Past         { return pastOf(l.o.cursorFor(appendOf(b))) }
-func (l orderedLane) Take(b Batch)                  { l.o.take(l.o.cursors[b.Partition], appendOf(b)) }
-func (l orderedLane) Refuse(b Batch)                { l.o.turnAway(appendOf(b), ErrOldRoute) }
+func (l orderedLane) Node() format.NodeID                 { return l.o.state.Owner }
+func (l orderedLane) Now() time.Duration                  { return l.o.now }
+func (l orderedLane) RouteBytes() int                     { return l.o.limits.RouteBytes }
+func (l orderedLane) Past(p format.Partition) *order.Past { return pastOf(l.o.cursors[p]) }
+func (l orderedLane) PastFor(b order.Batch) *order.Past   { return pastOf(l.o.cursorFor(appendOf(b))) }
+func (l orderedLane) Take(b order.Batch)                  { l.o.take(l.o.cursors[b.Partition], appendOf(b)) }
+func (l orderedLane) Refuse(b order.Batch)                { l.o.turnAway(appendOf(b), ErrOldRoute) }
 
-func (l orderedLane) Admits(b Batch) bool {
+func (l orderedLane) Admits(b order.Batch) bool {
 	err := l.o.broken.behindRefusal(appendOf(b))
 	if err != nil {
 		l.o.turnAway(appendOf(b), err)
@@ -31,9 +35,9 @@ func (l orderedLane) Admits(b Batch) bool {
 	return err == nil
 }
 
-func appendOf(b Batch) *Append { return b.Append.(*Append) }
+func appendOf(b order.Batch) *Append { return b.Append.(*Append) }
 
-func pastOf(c *cursor) *Past {
+func pastOf(c *cursor) *order.Past {
 	if c == nil {
 		return nil
 	}
@@ -42,11 +46,11 @@ func pastOf(c *cursor) *Past {
 
 // route takes a batch without idempotence, holds it or refuses it.
 func (o *Owner) route(c *cursor, a *Append) {
-	o.clients.Route(&c.past, Batch{Partition: a.Partition, Sender: &a.Sender, FirstTimestamp: a.Batch.FirstTimestamp(), Append: a})
+	o.clients.Route(&c.past, order.Batch{Partition: a.Partition, Sender: &a.Sender, FirstTimestamp: a.Batch.FirstTimestamp(), Append: a})
 }
 
 // inherit covers whatever earlier owners have stored.
-func (o *Owner) inherit(c *cursor) Past {
+func (o *Owner) inherit(c *cursor) order.Past {
 	greatest := int64(math.MinInt64)
 	for _, run := range c.committed.Runs {
 		greatest = max(greatest, run.MaxTimestamp)

@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/fold"
+	"driftlog/internal/log/order"
 	"driftlog/internal/log/part"
 	"driftlog/internal/log/producers"
 )
@@ -67,7 +68,7 @@ type Owner struct {
 	draft   draft
 	cursors map[format.Partition]*cursor
 	raises  raises
-	clients Clients
+	clients order.Clients
 	broken  broken
 	reuses  reuses
 	parts   parts
@@ -130,7 +131,7 @@ func NewOwner(state *fold.State, limits Limits, now time.Duration) *Owner {
 		gates:   gates{catalogSlots: state.CatalogSlots, dropped: map[format.TopicID]bool{}},
 		backlog: backlog{recalling: map[producerOf]*recalling{}},
 	}
-	o.clients = NewClients(orderedLane{o})
+	o.clients = order.NewClients(orderedLane{o})
 	o.Owner = chain.NewOwner(&state.Tip, content{o}, &o.limits.Limits, now)
 	for _, p := range state.Partitions() {
 		o.inheritParts(p)

@@ -7,6 +7,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
+	"driftlog/internal/log/order"
 	"driftlog/internal/log/part"
 	"driftlog/internal/timing"
 )
@@ -88,7 +89,7 @@ func (o *Owner) mayJoin(c *cursor, a *Append) bool {
 		fence = max(fence, c.arrived) // an earlier owner may have swept it
 	}
 	switch p := o.parts.open[a.producer()]; {
-	case !Passes(a.Sender.Connected.Sub(o.clients.Began), fence):
+	case !order.Passes(a.Sender.Connected.Sub(o.clients.Began), fence):
 		o.Answer(a.outcome(ErrOldRoute))
 	case p == nil && (o.parts.counts[a.Partition] >= maxOpenParts || o.parts.bytes >= maxOpenPartBytes):
 		o.Answer(a.outcome(ErrTooManyParts))

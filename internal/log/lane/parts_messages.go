@@ -5,6 +5,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
+	"driftlog/internal/log/order"
 	"driftlog/internal/log/part"
 )
 
@@ -54,12 +55,12 @@ func (o *Owner) sweep(m part.Message) {
 		return
 	}
 	if len(ps.sweeps) == maxSweeps {
-		ps.sweeps, ps.swept = nil, FenceAfter(o.now)
+		ps.sweeps, ps.swept = nil, order.FenceAfter(o.now)
 	}
 	if ps.sweeps == nil {
 		ps.sweeps = map[int64]sweep{}
 	}
-	ps.sweeps[m.Producer.ID] = sweep{m.Nonce, FenceAfter(o.now)}
+	ps.sweeps[m.Producer.ID] = sweep{m.Nonce, order.FenceAfter(o.now)}
 	o.say(m.Answer(part.HangUp, 0))
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/log/order"
 )
 
 // A spur is one connection of a spared client, whose numbers are its timestamps.
@@ -83,7 +84,7 @@ func TestABatchIsHeldAheadOfALaterOneWhateverIsHeldBehindThat(t *testing.T) {
 	owner := newStage(t).found()
 	old, next := owner.dial(1, 10), owner.dial(1, 20)
 	old.want(owner.stamp(), nil)
-	owner.elapse(StragglerWait)
+	owner.elapse(order.StragglerWait)
 	abandoned, first, second := owner.stamp(), owner.stamp(), owner.stamp()
 	later := next.send(second)
 	next.send(abandoned) // on a connection that its client has closed

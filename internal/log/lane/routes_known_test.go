@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/log/order"
 	"driftlog/test/known"
 )
 
@@ -59,7 +60,7 @@ func TestNoLateBatchOfAProducerThatSharesItsIDIsStoredBehindALaterOneAfterAPlann
 		old.Shared = true
 		old.warm()
 		made := owner.stamp()
-		owner.elapse(2 * MaxStragglerWait)
+		owner.elapse(2 * order.MaxStragglerWait)
 		owner = change(old, next)
 		second := next.send(owner.stamp())
 		owner.settle()

@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/fold"
+	"driftlog/internal/log/order"
 )
 
 // plannedChanges are the ways in which an owner gives a partition up on purpose. Each returns the next owner, whose clock goes on from the last one's.
@@ -102,10 +103,10 @@ func TestClientsThatALegacyHasNoRoomForStillKeepOlderBatchesOut(t *testing.T) {
 	afterPlannedChanges(t, func(owner *actor, change func(...*spur) *actor) {
 		old, late := owner.dial(1, 10).warm(), owner.stamp()
 		owner.dial(1, 20).warm()
-		for client := range uint64(LegacyTrails) {
+		for client := range uint64(order.LegacyTrails) {
 			owner.dial(2+client, 10).want(owner.stamp(), nil)
 		}
-		if got := len(change(old).State().Held(payments).Legacy.Trails); got != LegacyTrails {
+		if got := len(change(old).State().Held(payments).Legacy.Trails); got != order.LegacyTrails {
 			owner.stage.Errorf("it has %d trails", got)
 		}
 		old.want(late, ErrOldRoute)
@@ -132,7 +133,7 @@ func TestAMoveDoesNotCutShortTheWaitForStragglers(t *testing.T) {
 	first, second := owner.stamp(), owner.stamp()
 	held := next.send(second)
 	old.owner = plannedChanges["a move"](owner)
-	owner.elapse(StragglerWait)
+	owner.elapse(order.StragglerWait)
 	owner.collect()
 	s.wantError(held, ErrNotOwner)
 	old.want(first, nil)
@@ -152,7 +153,7 @@ func TestAnOwnerWaitsForStragglersWhenAPartitionComesBack(t *testing.T) {
 }
 
 func (a *actor) adoptBack(from *actor) {
-	a.elapse(2 * MaxStragglerWait)
+	a.elapse(2 * order.MaxStragglerWait)
 	a.adopt(from.release(a.State().Lane, func() {}), catalogOf{slots: 1})
 }
 
@@ -163,11 +164,11 @@ func TestProducersThatShareAnIDAreNotLateForHavingWaitedThroughAPlannedChange(t 
 		one.warm()
 		waiting := owner.stamp()
 		other.Arrived = dawn.Add(owner.Owner.now)
-		owner.elapse(2 * MaxStragglerWait)
+		owner.elapse(2 * order.MaxStragglerWait)
 		owner = change(one, other)
 		one.want(owner.stamp(), nil)
 		other.want(waiting, nil)
-		owner.elapse(MaxStragglerWait)
+		owner.elapse(order.MaxStragglerWait)
 		other.want(waiting, ErrOldRoute)
 	})
 }

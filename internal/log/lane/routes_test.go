@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/log/order"
 )
 
 var dawn = time.Unix(1e6, 0)
@@ -57,7 +58,7 @@ func (l *line) sendTo(p format.Partition) *sent {
 }
 
 func (a *actor) settle() {
-	a.elapse(StragglerWait)
+	a.elapse(order.StragglerWait)
 	a.flush()
 }
 
@@ -174,7 +175,7 @@ func TestASparedClientWaitsForAsLongAsStragglersCome(t *testing.T) {
 	old.want(nil)
 	got := []*sent{10: next.number(100).send()}
 	for i := range 10 {
-		owner.elapse(StragglerWait - 1)
+		owner.elapse(order.StragglerWait - 1)
 		got[i] = old.number(int64(i)).send()
 	}
 	owner.settle()
@@ -190,9 +191,9 @@ func TestStragglersHoldANewRouteUpForOnlySoLong(t *testing.T) {
 	old := owner.connect(1, 10).spared()
 	old.want(nil)
 	held := owner.connect(1, 20).spared().number(100).send()
-	for range 2*MaxStragglerWait/StragglerWait + 2 {
+	for range 2*order.MaxStragglerWait/order.StragglerWait + 2 {
 		old.send()
-		owner.elapse(StragglerWait / 2)
+		owner.elapse(order.StragglerWait / 2)
 	}
 	owner.flush()
 	owner.stage.wantError(held, nil)

@@ -1,4 +1,6 @@
-package lane
+// Package order keeps the batches of a producer without idempotence in order when they come through different nodes. It is pure.
+// Its tests are stories of whole lanes, and so are in package lane.
+package order
 
 import (
 	"slices"
@@ -12,8 +14,8 @@ import (
 // still on its way through the old node must not be stored after one that came through the new.
 //
 // So a client's batches for a partition are taken through one node at a time. The first through another node waits
-// a moment for stragglers. Then the old route ends, and a fence keeps out what is left: routes_fence.go. A client
-// that a refusal would harm has routes_spared.go instead. See journal/order-across-routes.md.
+// a moment for stragglers. Then the old route ends, and a fence keeps out what is left: fence.go. A client
+// that a refusal would harm has spared.go instead. See journal/order-across-routes.md.
 
 // StragglerWait is far more than two routes differ by, unless something is wrong with one. A batch may also wait behind
 // stragglers that keep coming, until it has waited for MaxStragglerWait.

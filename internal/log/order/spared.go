@@ -1,4 +1,4 @@
-package lane
+package order
 
 import (
 	"math"
@@ -10,7 +10,7 @@ import (
 
 // A client that has several batches in flight, and retries, puts a refused one behind later ones. So a refusal cannot mend
 // its order, and the fence would break it now and then with no fault. Only waiting helps, in the order of its timestamps.
-// It is refused only a batch that is overtaken already, as its number shows, or other evidence: routes_evidence.go.
+// It is refused only a batch that is overtaken already, as its number shows, or other evidence: evidence.go.
 
 const (
 	// maxWays is how many of a client's connections are remembered for a partition.
