@@ -38,6 +38,9 @@ func RunUnserved(seed uint64, trace io.Writer) error {
 		w.startClients()
 		w.runFor(calmFor)
 		w.startFaults()
+		for _, p := range w.truth.partitions() {
+			w.startDeafProducer(p)
+		}
 		w.blightFor(unservedFor, &blight{op: store.Get, prefix: unservedKinds[seed%uint64(len(unservedKinds))], silent: w.chance(0.2), total: true})
 		w.runFor(unservedFor)
 		w.faulty, w.loaded = false, false
@@ -46,4 +49,19 @@ func RunUnserved(seed uint64, trace io.Writer) error {
 		w.audit()
 	})
 	return err
+}
+
+// startDeafProducer starts one that hears no answer, and so retries its first batch long after that has been spilled and cleaned.
+func (w *world) startDeafProducer(partition format.Partition) {
+	w.startProducer(partition, producerKind{})
+	p := w.producers[len(w.producers)-1]
+	p.gone = true
+	w.every(4*time.Second, &w.faulty, func() {
+		if p.refresh(); p.deleted() || len(p.unacked) == 0 {
+			return
+		}
+		if c := p.connect(); c != nil {
+			p.send(c, p.unacked[0])
+		}
+	})
 }
