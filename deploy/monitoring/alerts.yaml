@@ -52,6 +52,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} runs and does not serve ({{ $labels.reason }}). Its /readyz says why."}
 
+      - alert: DriftlogLogWillExpire
+        expr: increase(driftlog_store_expiring_puts_total[15m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A lifecycle rule of the bucket will delete what {{ $labels.instance }} writes. Remove the rule."}
+
       - alert: DriftlogDamagedObject
         expr: increase(driftlog_chore_failures_total{cause="damage"}[15m]) > 0
         labels: {severity: critical}

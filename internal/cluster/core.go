@@ -68,11 +68,11 @@ type Core struct {
 	// warm has the epoch to whose end each lane has been followed.
 	warm map[format.LaneID]format.Epoch
 
-	leaving bool
-	balance balance
-	fitness fitness.Judge
-	seating seating
-	room    room
+	leaving, heldBack bool
+	balance           balance
+	fitness           fitness.Judge
+	seating           seating
+	room              room
 	// unwilling is since when this node has wanted to be rid of its lanes, and cold since when it has been behind one that it follows.
 	unwilling, cold placement.Lasting
 

@@ -51,11 +51,14 @@ func (c *Core) decide() {
 	c.takeSeat()
 }
 
+// HoldBack keeps a node that is starting from getting ready, and so from taking any work, or lets it go on.
+func (c *Core) HoldBack(held bool) { c.heldBack, c.dirty = held, true }
+
 func (c *Core) condition(verdict fitness.Verdict) format.Condition {
 	switch {
 	case c.leaving:
 		return format.Leaving
-	case c.self.Condition == format.Starting && !c.nodes.Joined():
+	case c.self.Condition == format.Starting && (c.heldBack || !c.nodes.Joined()):
 		return format.Starting
 	case verdict.Storeless:
 		return format.Storeless

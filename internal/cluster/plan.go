@@ -24,6 +24,7 @@ func (c *Core) plan() *routing.View {
 	successors := snapshot.Successors(c.nodes.Lonely())
 	c.planLanes(v, successors)
 	v.Nodes, v.Unreachable = c.nodes.ByReach()
+	v.Beating, v.Joined = c.nodes.Beating(v.Unreachable), c.nodes.Joined()
 	for _, m := range v.Unreachable {
 		if c.nodes.Sought(m) {
 			v.Sought = append(v.Sought, m.ID)

@@ -25,8 +25,10 @@ import (
 //	producers/TOPIC/PARTITION/EPOCH-NUMBER   spills of idle producers
 //	packs/LANE/SPREAD/EPOCH-NUMBER           packs, with the index pages in them
 //	sparse/packs/...                         mostly dead packs that moves left     only hints
+//	probe/...                                tests of the store                    deleted at once
+//	unsafe/store, unsafe/endpoint-HASH       proof that the store is unsafe        until driftlog doctor --mended
 //
-// The catalog's slots and checkpoints, and all keys from epochs/ on but trials, end in the cluster's [Mark], which the driver adds and removes.
+// The catalog's slots and checkpoints, and all keys from epochs/ to sparse/ but trials, end in the cluster's [Mark], which the driver adds and removes.
 // With it come an s before each SLOT of a lane, and marked- before catalog-checkpoints/.
 //
 // A ~ marks a number that is counted down from its maximum, so that a listing of one key finds
@@ -42,12 +44,21 @@ const (
 	HeartbeatsPrefix         = "members/"
 	EpochsPrefix             = "epochs/"
 	SparsePrefix             = "sparse/"
+	ProbePrefix              = "probe/"
+	UnsafePrefix             = "unsafe/"
+	// UnsafeStoreKey stops every node.
+	UnsafeStoreKey = UnsafePrefix + "store"
 	// TrialsPrefix is among the segments, so that what a store or a proxy does to those it does to a trial.
 	TrialsPrefix = "segments/trials/"
 )
 
 // NumberedPrefixes begin the keys of the catalog's slots and of all that lanes start from, and no folder's marker or trial.
 var NumberedPrefixes = [...]string{CatalogPrefix + "0", EpochsPrefix + "0", "segments/0", "checkpoints/0", "packs/0"}
+
+// LastingPrefixes begin the keys of all objects that are more than a hint, and that only Driftlog may delete.
+var LastingPrefixes = [...]string{
+	ClusterKey, CatalogPrefix, IDBlocksPrefix, BrokersPrefix, EpochsPrefix, "segments/", "checkpoints/", "checkpoint-parts/", SpillsPrefix, "packs/", UnsafePrefix,
+}
 
 func CatalogKey(slot int64) string { return fmt.Sprintf("%s%012d", CatalogPrefix, slot) }
 func IDBlockKey(block int64) string {
@@ -57,6 +68,14 @@ func BrokerKey(id int32) string       { return fmt.Sprintf("%s%010d", BrokersPre
 func GreetersKey(id int32) string     { return fmt.Sprintf("%s%010d", GreetersPrefix, id) }
 func TrialKey(node NodeID) string     { return TrialsPrefix + node.String() }
 func HeartbeatKey(node NodeID) string { return HeartbeatsPrefix + node.String() }
+
+// InvitationKey is where a node is asked to a race by one that cannot reach its peer port.
+func InvitationKey(node NodeID) string { return ProbePrefix + "invitations/" + node.String() }
+
+// UnsafeEndpointKey keeps nodes from starting through one endpoint. The store behind it may be sound for the others.
+func UnsafeEndpointKey(endpoint string) string {
+	return fmt.Sprintf("%sendpoint-%08x", UnsafePrefix, Checksum([]byte(endpoint)))
+}
 
 // CatalogCheckpointKey is for the fold of the catalog's first so many slots.
 func CatalogCheckpointKey(slots int64) string {

@@ -51,7 +51,7 @@ var errReplaced = errors.New("the bucket no longer holds this cluster")
 // watchBucket is needed because every slot of an emptied bucket is free, so an owner would go on
 // acknowledging events that no other node could find.
 func (n *Node) watchBucket(ctx context.Context) {
-	for sleep(ctx, pollInterval) {
+	for more := true; more; more = sleep(ctx, pollInterval) {
 		n.checkBucket(ctx)
 	}
 }

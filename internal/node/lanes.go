@@ -97,6 +97,9 @@ func (n *Node) takeOffer(successor *roles.Successor, object []byte) {
 
 // step is [roles.Successor.Step], with a pause after a failure.
 func (n *Node) step(ctx context.Context, id format.LaneID, successor *roles.Successor, role routing.Role) (won *fold.State) {
+	if role.Action != routing.Follow {
+		n.racer.AwaitFirstRace(ctx)
+	}
 	stepCtx, cancel := context.WithTimeout(ctx, store.LongPatience) // so that a role that has changed is noticed
 	defer cancel()
 	var owner format.NodeID

@@ -42,6 +42,7 @@ func (n *Node) own(ctx context.Context, state *fold.State) {
 	l.Place(n.catalog.Snapshot())
 	l.Start()
 
+	running := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.watch(ctx, t.decisions.Obey) })
@@ -55,6 +56,9 @@ func (n *Node) own(ctx context.Context, state *fold.State) {
 	context.AfterFunc(ctx, l.Abandon)
 	<-t.over
 	cancel()
+	if !t.handedOver && running.Err() == nil {
+		l.Inspect(func(state *fold.State) { go n.checkLostLane(running, *state.Reached()) })
+	}
 	if t.handedOver && !n.serving.Load() {
 		n.leaveReceipt(l)
 	}

@@ -17,6 +17,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/mesh"
+	"driftlog/internal/cluster/racing"
 	"driftlog/internal/cluster/roles"
 	"driftlog/internal/cluster/roster"
 	"driftlog/internal/coordinator/shard"
@@ -30,6 +31,7 @@ import (
 	"driftlog/internal/serve/forward"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
+	"driftlog/internal/store/race"
 	"driftlog/internal/store/s3"
 )
 
@@ -37,6 +39,7 @@ func newNode(config Config, machine Machine) *Node {
 	n := &Node{config: config, machine: machine, began: time.Now(), offers: map[format.LaneID]chan []byte{}, shutOut: make(chan error, 1)}
 	n.logger = slog.New(storedKeys{cmp.Or(config.Logger, slog.Default()).Handler(), n})
 	n.bucket.replaced = make(chan struct{})
+	n.verdict.reached, n.verdict.reach = context.WithCancel(context.Background())
 	n.pauses = pause.NewWatch(machine.Now)
 	n.owned.Store(&map[format.LaneID]*laneio.Lane{})
 	n.askedAt.Store(int64(-servingWindow))
@@ -50,7 +53,7 @@ func (n *Node) attach(bucket store.Bucket) (err error) {
 		return err
 	}
 	n.self.ID = format.NodeID(max(1, rand.Uint64()))
-	n.store = driver.NewDriver(bucket, driver.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Hold: n.holdWrite, Metrics: n.registry, Logger: n.logger})
+	n.store = driver.NewDriver(bucket, driver.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Hold: n.holdWrite, WonTwice: n.wonTwice, Metrics: n.registry, Logger: n.logger})
 	n.budget = budget.New(n.config.Limits.FlushInterval, n.config.Twins, n.store)
 	n.catalog = catalog.New(hurriedGets{n.store, n.budget}, n.layout, func() {
 		n.checkAdmission()
@@ -97,6 +100,7 @@ func (n *Node) start(ctx context.Context, bucket store.Bucket) error {
 		err = n.waitFor("the catalog, the cluster's record and a broker id", func() error { return n.assemble(ctx) })
 	}
 	if err == nil {
+		n.racer = n.newRacer(bucket)
 		err = n.waitFor("the catalog to take the cluster's security", func() error { return n.admit(ctx) })
 	}
 	return err
@@ -104,12 +108,23 @@ func (n *Node) start(ctx context.Context, bucket store.Bucket) error {
 
 // prove waits for a store that is away, and refuses one that is not safe.
 func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ownKey := format.UnsafeEndpointKey(n.config.S3Endpoint)
+	var records errgroup.Group
+	records.Go(func() error { return race.Recorded(ctx, n.store, store.Flush, format.UnsafeStoreKey, ownKey) })
 	for attempt := 0; ; attempt++ {
 		err := driver.Prove(ctx, bucket)
+		if unsafe, failed := errors.AsType[*race.Unsafe](err); failed {
+			return n.refuseStore(ctx, ownKey, unsafe)
+		}
 		if checker, has := bucket.(s3.Checker); err == nil && has && !checker.ChecksBodies() {
 			n.logger.Warn("the store does not check a put's CRC32C, so a segment that is damaged on its way there may be acknowledged")
 		}
-		if err == nil || errors.Is(err, store.ErrMisconfigured) || ctx.Err() != nil {
+		if err == nil {
+			return records.Wait()
+		}
+		if errors.Is(err, store.ErrMisconfigured) || ctx.Err() != nil {
 			return err
 		}
 		if n.stepFailed(err); attempt == 0 {
@@ -175,6 +190,7 @@ func (n *Node) assembleCluster() (err error) {
 			mesh.Spans:  mesh.Answer(n.spans),
 			mesh.Browse: mesh.Answer(n.browse),
 
+			racing.Service:  func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.racer.Serve(ctx, caller, conn) },
 			forward.Service: n.forwarded.Serve,
 			deputyService:   n.deputyServer().Serve,
 			partsService:    n.courier.Serve,

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/cluster/racing"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
@@ -72,6 +73,7 @@ func TestANodeAsksItsPeersBeforeItTakesALaneOver(t *testing.T) {
 			client := driver.NewDriver(bucket, driver.DriverOptions{})
 			must(t, catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {}).Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
 			n := assembleDeafNode(t, bucket)
+			n.racer = racing.New(racing.Config{})
 			n.listeners.close() // a socket that is waited on would stop virtual time
 
 			state, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID+1, format.NewNonce())

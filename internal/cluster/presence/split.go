@@ -146,6 +146,16 @@ func (t *Table) beating(n *Node) bool {
 	return !n.Reachable && n.beats >= beatsToProveLife && t.now-n.beatAt < beatLife.At(t.latency)
 }
 
+// Beating picks those that are alive from the unreachable nodes.
+func (t *Table) Beating(unreachable []*format.Statement) (alive []*format.Statement) {
+	for _, s := range unreachable {
+		if t.beating(t.nodes[s.ID]) {
+			alive = append(alive, s)
+		}
+	}
+	return alive
+}
+
 // MayBeInCompany reports whether a node is beyond our reach together with a neighbour of its, and has either
 // proved its life or not yet had the time.
 func (t *Table) MayBeInCompany(n *Node) bool {

@@ -34,7 +34,11 @@ type View struct {
 	// Nodes are all that this node knows of and can reach, by id. Unreachable are the rest,
 	// with its former neighbours first, because not all their heartbeats may be read.
 	Nodes, Unreachable []*format.Statement
-	Lanes              []Route
+	// Beating are those of Unreachable whose heartbeats show them to be alive.
+	Beating []*format.Statement
+	// Joined says that the node has looked for the others, and has reached some or given them their time.
+	Joined bool
+	Lanes  []Route
 	// Able counts the nodes that can take a lane.
 	Able int
 	// CatalogSlots is the longest catalog that any node has seen.

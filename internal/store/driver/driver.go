@@ -23,6 +23,8 @@ type DriverOptions struct {
 	Check func(store.Request) error
 	// Hold is called before a request that writes or deletes. It may wait, and may refuse it as Check does.
 	Hold func(context.Context) error
+	// WonTwice hears, on a goroutine of its own, of a key that two puts-if-absent have created. That is sound only if it was deleted in between.
+	WonTwice func(key string)
 	// Logger hears of requests that are overdue.
 	Logger *slog.Logger
 }
@@ -31,15 +33,16 @@ type DriverOptions struct {
 // made by pure types: a resender says when to send a twin, and a scheduler whose turn it is.
 // A Driver runs nothing while it has no requests, and needs no closing.
 type Driver struct {
-	bucket  store.Bucket
-	marked  atomic.Pointer[markedBucket]
-	metrics metrics
-	check   func(store.Request) error
-	hold    func(context.Context) error
-	logger  *slog.Logger
-	places  [classes]chan struct{} // semaphores of maxRequests
-	billed  atomic.Int64
-	moved   atomic.Int64
+	bucket   store.Bucket
+	marked   atomic.Pointer[markedBucket]
+	metrics  metrics
+	check    func(store.Request) error
+	hold     func(context.Context) error
+	wonTwice func(key string)
+	logger   *slog.Logger
+	places   [classes]chan struct{} // semaphores of maxRequests
+	billed   atomic.Int64
+	moved    atomic.Int64
 	// attempts and lost are those of [store.Health].
 	attempts, lost atomic.Int64
 
@@ -65,6 +68,7 @@ func NewDriver(bucket store.Bucket, opts DriverOptions) *Driver {
 		bucket:    bucket,
 		check:     opts.Check,
 		hold:      opts.Hold,
+		wonTwice:  opts.WonTwice,
 		logger:    orDiscard(opts.Logger),
 		clock:     awakeClock{wall: time.Now()},
 		resender:  resender{policy: opts.Twins},

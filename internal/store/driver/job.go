@@ -49,7 +49,8 @@ type job struct {
 	// vacate gives up its place among its class's requests, if it has one.
 	vacate func()
 	// tap is for its first attempt. It may be nil.
-	tap *tap
+	tap     *tap
+	winners winners
 	// firstSent is set once resent[needed] is.
 	firstSent instant
 
@@ -279,6 +280,9 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 	go func() {
 		a.answer = f.driver.exchange(remote.WithMotion(withTap(ctx, a.tap), &a.motion), r, a)
 		cancel()
+		if f.winners.note(f.call.Request, kind, a.answer) && f.driver.wonTwice != nil {
+			go f.driver.wonTwice(r.Key)
+		}
 		select {
 		case f.answers <- a:
 		case <-f.over:

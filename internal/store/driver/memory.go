@@ -34,7 +34,10 @@ func (m *Memory) Put(_ context.Context, key string, body [][]byte) error {
 	return nil
 }
 
-func (m *Memory) PutIfAbsent(_ context.Context, key string, body [][]byte) error {
+func (m *Memory) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	if err := store.AwaitRelease(ctx); err != nil {
+		return err
+	}
 	data := bytes.Join(body, nil)
 	m.mu.Lock()
 	defer m.mu.Unlock()

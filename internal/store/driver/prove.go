@@ -12,13 +12,15 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/internal/store/race"
 	"driftlog/internal/store/s3"
 )
 
 const (
-	probePrefix = "probe/"
 	// A store that lists in any other order shows five keys sorted once in 120 times.
 	probeKeys   = 5
 	probeRacers = 3
@@ -29,13 +31,14 @@ const (
 // Prove checks, in three round trips, that the store honours put-if-absent, reads what was
 // written, says so of what was not, and lists in key order. It also finds out whether the store
 // takes a checksum with a put: see [Checker]. It removes what it writes, if deletes work.
+// Beside its own plain puts, [race.Alone] makes some overlap for certain.
 //
 // If the error is an ErrMisconfigured, the node must not run. Any other means that the store
 // cannot be reached for now.
 func Prove(ctx context.Context, bucket store.Bucket) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	name := probePrefix + strings.ToLower(rand.Text())
+	name := format.ProbePrefix + strings.ToLower(rand.Text())
 	p := proof{
 		witness: &witness{Bucket: bucket, stop: stop, missing: name + "-missing", winners: map[string][][]byte{}},
 		dir:     name + "/",
@@ -47,14 +50,28 @@ func Prove(ctx context.Context, bucket store.Bucket) error {
 		p.keys = append(p.keys, p.dir+strconv.Itoa(i))
 	}
 
+	racing, stopRacing := context.WithTimeout(ctx, 2*store.Patience)
+	defer stopRacing()
+	var raced []string
+	var held errgroup.Group
+	held.Go(func() (err error) {
+		raced, err = race.Alone(racing, bucket)
+		return err
+	})
 	err := p.race(ctx)
 	if err == nil {
 		err = p.inspect(ctx)
 	}
+	if err != nil {
+		stopRacing()
+	}
+	if verdict := held.Wait(); err == nil || errors.Is(verdict, store.ErrMisconfigured) {
+		err = verdict
+	}
 	// Deletes that fail must not keep the verdict waiting. A node's chores will report them.
 	ctx, cancel := context.WithTimeout(ctx, lingerTime)
 	defer cancel()
-	_, tidyErr := p.round(ctx, []store.Request{{Op: store.Delete, Keys: append(p.keys, p.damaged)}})
+	_, tidyErr := p.round(ctx, []store.Request{{Op: store.Delete, Keys: slices.Concat(p.keys, raced, []string{p.damaged})}})
 	if err == nil && errors.Is(tidyErr, store.ErrMisconfigured) {
 		err = tidyErr
 	}
@@ -126,8 +143,7 @@ func (p *proof) inspect(ctx context.Context) error {
 	all, second, missing := results[1], results[2], results[3]
 	switch {
 	case p.witness.mostWinners() > 1:
-		return store.Misconfigured("it let two puts with If-None-Match: * win one key, which would lose events: " +
-			"use a store with atomic conditional writes")
+		return race.TwoWinners()
 	case unread != nil || !p.witness.mayHold(taken, read):
 		return store.Misconfigured("it did not return an object just written: use a strongly consistent store")
 	case p.witness.deniedMissing.Load():

@@ -128,6 +128,9 @@ func sleep(ctx context.Context, d time.Duration) bool {
 }
 
 func (b *slowBucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	if err := store.AwaitRelease(ctx); err != nil { // a put is held on this side of the latency
+		return err
+	}
 	return b.attempt(ctx, store.Claim, key, func() error { return b.Memory.PutIfAbsent(ctx, key, body) })
 }
 

@@ -105,7 +105,12 @@ func (b *bucket) Put(ctx context.Context, key string, body [][]byte) error {
 }
 
 func (b *bucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
-	return b.put(ctx, key, body, os.Link)
+	return b.put(ctx, key, body, func(draft, name string) error {
+		if err := store.AwaitRelease(ctx); err != nil {
+			return err
+		}
+		return os.Link(draft, name)
+	})
 }
 
 func (b *bucket) put(ctx context.Context, key string, body [][]byte, publish func(draft, name string) error) error {

@@ -3,6 +3,7 @@
 package remote
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -73,6 +74,9 @@ func (t *Transport) Do(req *http.Request) (*http.Response, error) {
 			parts.motion = MotionIn(req.Context())
 		}
 		req.Body, req.ContentLength = parts, size
+		if hold := store.HoldIn(req.Context()); hold != nil {
+			req.Body = &heldBody{rest: bytes.Join(body, nil), hold: hold}
+		}
 	}
 	sent := thisMoment()
 	resp, err := t.http.RoundTrip(req)

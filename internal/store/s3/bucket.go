@@ -39,6 +39,7 @@ type Bucket struct {
 	renewer   *renewer // nil if requests are not signed
 	name      string
 	prefix    string
+	expiry    *expiryWatch
 	// These are what the proof has found out.
 	refusedChecksum, tookChecksum, checksBodies atomic.Bool
 }
@@ -63,7 +64,7 @@ func Open(ctx context.Context, name, prefix string, opts Options) (store.Bucket,
 	if err != nil {
 		return nil, store.Misconfigured("%v: check the AWS_ variables and ~/.aws/config", err)
 	}
-	b := &Bucket{transport: remote.NewTransport(tlsSettings(cfg), opts.Logger), name: name, prefix: prefix}
+	b := &Bucket{transport: remote.NewTransport(tlsSettings(cfg), opts.Logger), name: name, prefix: prefix, expiry: newExpiryWatch(opts)}
 
 	ctx, cancel := context.WithTimeout(ctx, chain.firstTimeout(cfg))
 	defer cancel()
@@ -106,13 +107,16 @@ func (b *Bucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) err
 
 // put hands the body to the transport, past the SDK, which would hash it and hide its parts.
 func (b *Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMatch, checksum *string) error {
-	_, err := b.api.PutObject(remote.WithBody(ctx, body), &s3.PutObjectInput{
+	out, err := b.api.PutObject(remote.WithBody(ctx, body), &s3.PutObjectInput{
 		Bucket:         &b.name,
 		Key:            b.key(key),
 		ContentLength:  aws.Int64(store.BodyBytes(body)),
 		IfNoneMatch:    ifNoneMatch,
 		ChecksumCRC32C: checksum,
 	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	if err == nil {
+		b.expiry.note(key, out.Expiration)
+	}
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,8 +19,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
+	"driftlog/internal/format"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
+	"driftlog/internal/store/race"
 	"driftlog/internal/store/s3"
 )
 
@@ -56,11 +59,16 @@ type exam struct {
 	client store.Client
 	dir    string
 	keys   []string
+	// unsafe is set if the store has failed the races that a node makes at its start.
+	unsafe   *race.Unsafe
+	mended   bool
+	findings []Finding
 }
 
 // Run makes every check, unless the first shows that the store cannot be used at all.
-func Run(ctx context.Context, bucket store.Bucket) (findings []Finding) {
-	e := &exam{bucket: bucket, client: driver.NewDriver(bucket, driver.DriverOptions{Twins: store.TwinsNone}), dir: "probe/" + strings.ToLower(rand.Text()) + "/"}
+// If the operator says that the store is mended, and it passes, Run removes what nodes have recorded against it.
+func Run(ctx context.Context, bucket store.Bucket, mended bool) []Finding {
+	e := &exam{mended: mended, bucket: bucket, client: driver.NewDriver(bucket, driver.DriverOptions{Twins: store.TwinsNone}), dir: format.ProbePrefix + strings.ToLower(rand.Text()) + "/"}
 	defer e.tidy(context.WithoutCancel(ctx))
 	for i, check := range []struct {
 		name string
@@ -68,15 +76,16 @@ func Run(ctx context.Context, bucket store.Bucket) (findings []Finding) {
 	}{
 		{"access", e.access}, {"put-if-absent", e.race}, {"consistency", e.consistency},
 		{"checksums", e.checksums}, {"latency", e.latency}, {"lifecycle rules", e.lifecycle}, {"versioning", e.versioning},
+		{"nodes' findings", e.records},
 	} {
 		checkCtx, cancel := context.WithTimeout(ctx, checkTimeout)
 		verdict, detail := check.run(checkCtx)
 		cancel()
-		if findings = append(findings, Finding{check.name, verdict, detail}); i == 0 && verdict == Failed || ctx.Err() != nil {
+		if e.findings = append(e.findings, Finding{check.name, verdict, detail}); i == 0 && verdict == Failed || ctx.Err() != nil {
 			break
 		}
 	}
-	return findings
+	return e.findings
 }
 
 func (e *exam) tidy(ctx context.Context) {
@@ -100,7 +109,10 @@ func (e *exam) onNewKeys(count int, do func(i int, key string) error) error {
 }
 
 func (e *exam) access(ctx context.Context) (Verdict, string) {
-	if err := driver.Prove(ctx, e.bucket); err != nil {
+	err := driver.Prove(ctx, e.bucket)
+	if errors.As(err, &e.unsafe) {
+		return OK, "may put"
+	} else if err != nil {
 		return Failed, err.Error()
 	}
 	return OK, "may put, get, list and delete"
@@ -117,8 +129,16 @@ func (e *exam) checksums(context.Context) (Verdict, string) {
 }
 
 func (e *exam) race(ctx context.Context) (Verdict, string) {
-	var decided atomic.Int32
+	if e.unsafe != nil {
+		return Failed, e.unsafe.Error()
+	}
+	var run, decided atomic.Int32
+	began := time.Now()
 	err := e.onNewKeys(races, func(_ int, key string) error {
+		if time.Since(began) > checkTimeout/3 {
+			return nil // a sound store may have each loser wait a second for the key's lock
+		}
+		run.Add(1)
 		winners := make(chan string, racers)
 		var racing sync.WaitGroup
 		for range racers {
@@ -139,10 +159,11 @@ func (e *exam) race(ctx context.Context) (Verdict, string) {
 	})
 	if err != nil {
 		return Failed, err.Error()
-	} else if decided.Load() < races/2 {
-		return Failed, fmt.Sprintf("only %d of %d races had a winner", decided.Load(), races)
+	} else if decided.Load() < run.Load()/2 {
+		return Failed, fmt.Sprintf("only %d of %d races had a winner", decided.Load(), run.Load())
 	}
-	return OK, fmt.Sprintf("%d races of %d writers, each with one winner", decided.Load(), racers)
+	return OK, fmt.Sprintf("atomic through this address: one winner in each of %d races of %d writers, and among puts whose last byte was held back. "+
+		"One address cannot prove that other gateways to the store share its locks, so nodes also race each other when they join", decided.Load(), racers)
 }
 
 // wantObject takes an empty want to mean that there is none.
@@ -214,41 +235,4 @@ func p99(times []time.Duration) time.Duration {
 func spread(times []time.Duration) string {
 	median := slices.Sorted(slices.Values(times))[len(times)/2]
 	return fmt.Sprintf("median %d ms, p99 %d ms", median.Milliseconds(), p99(times).Milliseconds())
-}
-
-func (e *exam) lifecycle(ctx context.Context) (Verdict, string) {
-	settings, has := e.bucket.(s3.Settings)
-	if !has {
-		return OK, "this kind of store has none"
-	}
-	rules, err := settings.LifecycleRules(ctx)
-	if err != nil {
-		return Warning, fmt.Sprintf("cannot be read (%v): make sure that none expires objects below the prefix", err)
-	}
-	var harms []string
-	for _, rule := range rules {
-		if rule.Expires {
-			harms = append(harms, fmt.Sprintf("%q expires objects: it would delete the seals that stop a paused node from acknowledging", rule.Name))
-		} else if rule.Moves {
-			harms = append(harms, fmt.Sprintf("%q changes objects' storage class: they must stay readable at once", rule.Name))
-		}
-	}
-	if len(harms) > 0 {
-		return Warning, strings.Join(harms, "; ")
-	}
-	return OK, "none expires or moves objects below the prefix"
-}
-
-func (e *exam) versioning(ctx context.Context) (Verdict, string) {
-	settings, has := e.bucket.(s3.Settings)
-	if !has {
-		return OK, "this kind of store has none"
-	}
-	switch versioned, err := settings.Versioned(ctx); {
-	case err != nil:
-		return Warning, fmt.Sprintf("cannot be read (%v): make sure that it is off", err)
-	case versioned:
-		return Warning, "is on, so deleting frees no space: suspend it, or have a rule expire noncurrent versions"
-	}
-	return OK, "off"
 }

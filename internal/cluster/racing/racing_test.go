@@ -1,0 +1,242 @@
+package racing
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"driftlog/internal/cluster/mesh"
+	"driftlog/internal/cluster/routing"
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/store/race"
+)
+
+const latency = 40 * time.Millisecond
+
+// A gateway looks for a key and then puts it, under a lock that only its own clients share.
+type gateway struct {
+	store.Bucket
+	locks *sync.Map
+	// far is how much longer a last byte takes to get there.
+	far     time.Duration
+	failing *atomic.Bool
+}
+
+func (g gateway) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	if err := store.AwaitRelease(ctx); err != nil || !sleep(ctx, g.far) || g.failing.Load() {
+		return store.ErrThrottled
+	}
+	lock, _ := g.locks.LoadOrStore(key, make(chan struct{}, 1))
+	lock.(chan struct{}) <- struct{}{}
+	defer func() { <-lock.(chan struct{}) }()
+	if _, err := g.Get(ctx, key, store.Range{}); err == nil {
+		return store.ErrExists
+	}
+	sleep(ctx, latency)
+	return g.Put(ctx, key, body[:1])
+}
+
+type testNode struct {
+	gateway
+	statement   format.Statement
+	racer       *Racer
+	side        int // of a partition
+	old, frozen bool
+	condemned   bool
+}
+
+type testCluster struct {
+	t        *testing.T
+	bucket   *driver.Memory
+	locks    [2]sync.Map
+	founding bool
+	calls    atomic.Int64
+	mu       sync.Mutex
+	nodes    []*testNode
+}
+
+func inCluster(t *testing.T, test func(*testing.T, *testCluster)) {
+	synctest.Test(t, func(t *testing.T) { test(t, &testCluster{t: t, bucket: driver.NewMemory()}) })
+}
+
+func (c *testCluster) start(gatewayNumber int, n *testNode) *testNode {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n.Bucket, n.locks = c.bucket, &c.locks[gatewayNumber]
+	if n.failing == nil {
+		n.failing = new(atomic.Bool)
+	}
+	c.nodes = append(c.nodes, n)
+	if n.statement.ID = format.NodeID(len(c.nodes)); n.old || n.frozen {
+		n.statement.Condition = format.Ready
+		return n
+	}
+	n.racer = New(Config{
+		Bucket: n.gateway, Client: driver.NewDriver(c.bucket, driver.DriverOptions{}), Founding: c.founding, Logger: slog.New(slog.DiscardHandler),
+		Latency:  func() time.Duration { return latency },
+		MayWrite: func(context.Context) error { return nil },
+		View:     func() *routing.View { return c.viewOf(n) },
+		Call: func(_ context.Context, peer *format.Statement, _ mesh.Service) (net.Conn, error) {
+			return c.call(n, peer.ID)
+		},
+		Admit:   func() { c.locked(func() { n.statement.Condition = format.Ready }) },
+		Condemn: func(*race.Unsafe) { c.locked(func() { n.condemned = true }) },
+	})
+	go n.racer.Run(c.t.Context())
+	return n
+}
+
+func (c *testCluster) locked(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+}
+
+func (c *testCluster) viewOf(n *testNode) *routing.View {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	v := &routing.View{Self: new(n.statement), Joined: true}
+	for _, peer := range c.nodes {
+		if peer.side == n.side {
+			v.Nodes = append(v.Nodes, new(peer.statement))
+		} else {
+			v.Unreachable = append(v.Unreachable, new(peer.statement))
+		}
+	}
+	v.Beating = v.Unreachable
+	return v
+}
+
+func (c *testCluster) call(n *testNode, id format.NodeID) (net.Conn, error) {
+	var peer *testNode
+	c.locked(func() { peer = c.nodes[id-1] })
+	switch c.calls.Add(1); {
+	case peer.side != n.side:
+		return nil, errors.New("connection refused")
+	case peer.old:
+		return nil, errors.New("remote error: tls: no application protocol")
+	}
+	// The copying in between lets both ends write at once.
+	near, nearInside := net.Pipe()
+	far, farInside := net.Pipe()
+	for from, to := range map[net.Conn]net.Conn{nearInside: farInside, farInside: nearInside} {
+		context.AfterFunc(c.t.Context(), func() { from.Close() })
+		go func() {
+			io.Copy(to, from)
+			to.Close()
+		}()
+	}
+	if !peer.frozen {
+		go peer.racer.Serve(c.t.Context(), n.statement.ID, far)
+	}
+	return near, nil
+}
+
+func (c *testCluster) after(wait time.Duration) (ready, condemned int) {
+	time.Sleep(wait)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.nodes {
+		if n.condemned {
+			condemned++
+		}
+		if n.statement.Condition == format.Ready {
+			ready++
+		}
+	}
+	return ready, condemned
+}
+
+func (c *testCluster) want(wait time.Duration, ready, condemned int) {
+	c.t.Helper()
+	if r, x := c.after(wait); r != ready || x != condemned {
+		c.t.Fatalf("%d nodes have been admitted and %d have condemned the store; want %d and %d", r, x, ready, condemned)
+	}
+}
+
+func TestANodeOnAnotherGatewayIsNeverAdmitted(t *testing.T) {
+	for _, far := range []time.Duration{0, 3 * latency} {
+		inCluster(t, func(t *testing.T, c *testCluster) {
+			c.start(0, &testNode{})
+			c.want(time.Second, 1, 0)
+			c.start(1, &testNode{gateway: gateway{far: far}})
+			c.want(time.Minute, 1, 2)
+		})
+	}
+}
+
+func TestOfNodesThatStartTogetherOnlyThoseOfOneGatewayAreAdmitted(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *testCluster) {
+		for i := range 24 {
+			c.start(min(i, 1), &testNode{})
+		}
+		if ready, condemned := c.after(time.Second); ready > 1 || condemned == 0 {
+			t.Errorf("%d nodes have been admitted, and %d have condemned the store", ready, condemned)
+		}
+	})
+}
+
+func TestRacesGrowAsTheNodesDoAndLeaveNothing(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *testCluster) {
+		const nodes = 100
+		for range nodes {
+			c.start(0, &testNode{})
+		}
+		c.want(5*time.Second, nodes, 0)
+		// Each node races its parent in the tree and its neighbour on the ring, which can change while the others get ready.
+		if left, _ := c.bucket.List(t.Context(), "", "", 1); c.calls.Load() > 3*nodes || len(left) > 0 {
+			t.Errorf("%d races have left %v", c.calls.Load(), left)
+		}
+	})
+}
+
+func TestNodesThatCannotReachEachOtherRaceThroughTheStore(t *testing.T) {
+	for other, condemned := range []int{0, 2} {
+		for _, founding := range []bool{false, true} {
+			inCluster(t, func(t *testing.T, c *testCluster) {
+				c.founding = founding
+				c.start(0, &testNode{})
+				c.want(time.Second, 1, 0)
+				c.start(other, &testNode{side: 1})
+				if founding {
+					c.want(10*time.Second, 2-other, condemned)
+				} else {
+					c.want(10*time.Second, 2, condemned)
+				}
+			})
+		}
+	}
+}
+
+func TestPeersThatCannotRaceNeitherKeepANodeOutNorVouchForIt(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *testCluster) {
+		c.start(0, &testNode{old: true})
+		c.start(0, &testNode{frozen: true})
+		c.start(0, &testNode{})
+		c.want(10*time.Second, 3, 0)
+		c.start(1, &testNode{})
+		c.want(10*time.Second, 3, 2)
+	})
+}
+
+func TestANodeWhoseOwnPutsFailIsNotAdmittedUntilTheyWork(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *testCluster) {
+		c.start(0, &testNode{})
+		c.want(time.Second, 1, 0)
+		failing := new(atomic.Bool)
+		failing.Store(true)
+		c.start(0, &testNode{gateway: gateway{failing: failing}})
+		c.want(time.Minute, 1, 0)
+		failing.Store(false)
+		c.want(5*time.Second, 2, 0)
+	})
+}

@@ -1,0 +1,122 @@
+package race
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftlog/internal/store"
+)
+
+const (
+	// In a round, the puts to overtakenKeys are held while another completes, and each of tiedKeys gets tiedPuts that end together.
+	overtakenKeys, tiedKeys, tiedPuts = 2, 3, 8
+	// minRefusals is how many puts must have lost to a known winner, for a pass.
+	minRefusals = 4
+	// Puts are held for minHold at least, and for maxHold at most, which no store takes for an idle connection.
+	minHold, maxHold = 50 * time.Millisecond, 2 * time.Second
+)
+
+// overtaking is how long a put gets to pass one that is held. A store that locks the key makes it wait, which is sound.
+var overtaking = store.Wait{RoundTrips: 1, Plus: minHold}
+
+// Alone races puts through one bucket. It returns nil, an [*Unsafe], or an [ErrInconclusive] once the context
+// has ended. In any case the caller is to delete the keys.
+//
+// A store that checks a key before it has the whole body fails for certain. Each put has a connection of its own, so
+// several gateways behind one name race each other too.
+func Alone(ctx context.Context, bucket store.Bucket) (keys []string, err error) {
+	began, refusals := time.Now(), 0
+	for rounds := 1; ; rounds++ {
+		r := runRound(ctx, bucket, refusals < minRefusals)
+		keys, refusals = append(keys, r.keys...), refusals+r.refusals
+		switch {
+		case r.twoWinners:
+			return keys, TwoWinners()
+		case refusals < minRefusals:
+			if !sleep(ctx, time.Duration(rounds)*minHold) {
+				return keys, fmt.Errorf("%w (%v)", ErrInconclusive, r.failure)
+			}
+		case rounds >= maxRounds || time.Since(began)+r.took >= roundsTime:
+			return keys, nil
+		}
+	}
+}
+
+// TwoWinners is the verdict on a store that has failed a race through one address.
+func TwoWinners() *Unsafe {
+	return &Unsafe{Evidence: "it let two puts with If-None-Match: * win one key"}
+}
+
+type round struct {
+	keys       []string
+	twoWinners bool
+	refusals   int           // of puts to keys that have a winner
+	failure    error         // why some put is undecided
+	took       time.Duration // from the last bytes to the answers
+}
+
+func runRound(ctx context.Context, bucket store.Bucket, withOvertaking bool) round {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tied, overtaken := newKeys(tiedKeys), []string(nil)
+	if withOvertaking {
+		overtaken = newKeys(overtakenKeys)
+	}
+	puts := hold(ctx, bucket, slices.Concat(overtaken, slices.Repeat(tied, tiedPuts)))
+	held := time.Now()
+	if withOvertaking {
+		puts = append(puts, overtake(ctx, bucket, overtaken)...)
+	}
+	released := time.Now()
+	for _, p := range puts {
+		p.release()
+	}
+	r := round{keys: slices.Concat(tied, overtaken), failure: context.DeadlineExceeded}
+	wins, losses := map[string]int{}, map[string]int{}
+	outcomes(ctx, held, puts)
+	cancel()
+	for _, p := range puts {
+		<-p.ended
+		switch p.outcome() {
+		case won:
+			wins[p.key]++
+		case refused:
+			losses[p.key]++
+		default:
+			r.failure = p.err
+		}
+	}
+	for key, winners := range wins {
+		r.twoWinners, r.refusals = r.twoWinners || winners > 1, r.refusals+losses[key]
+	}
+	r.took = time.Since(released)
+	return r
+}
+
+// overtake sends whole puts, and returns once they are answered or have had their time. A get shows how long that is.
+// By then the store has also had the time to look at every put that was held before.
+func overtake(ctx context.Context, bucket store.Bucket, keys []string) []*put {
+	began := time.Now()
+	waiting, stop := context.WithTimeout(ctx, maxHold)
+	defer stop()
+	go func() {
+		if _, err := bucket.Get(ctx, newDir()+"missing", store.Range{}); store.Decisive(err) {
+			sleep(waiting, overtaking.At(time.Since(began)))
+			stop()
+		}
+	}()
+	puts := hold(ctx, bucket, keys)
+	for _, p := range puts {
+		p.release()
+	}
+	for _, p := range puts {
+		select {
+		case <-p.ended:
+		case <-waiting.Done():
+		}
+	}
+	sleep(ctx, minHold-time.Since(began))
+	return puts
+}

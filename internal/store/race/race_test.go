@@ -1,0 +1,125 @@
+package race_test
+
+import (
+	"context"
+	"encoding/pem"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"driftlog/internal/store"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/store/race"
+	"driftlog/internal/tools/localstore"
+	"driftlog/test/gateway"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newStore(t *testing.T, latency time.Duration) http.Handler {
+	server, err := localstore.New(localstore.Config{Latency: localstore.Span{Min: latency, Max: latency}})
+	must(t, err)
+	t.Cleanup(func() { server.Close() })
+	return server
+}
+
+// overBoth runs a test over HTTP and over HTTPS.
+func overBoth(t *testing.T, name string, handler http.Handler, test func(*testing.T, store.Bucket)) {
+	for scheme, start := range map[string]func(http.Handler) *httptest.Server{"http": httptest.NewServer, "https": httptest.NewTLSServer} {
+		t.Run(name+"/"+scheme, func(t *testing.T) {
+			web := start(handler)
+			defer web.Close()
+			t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+			t.Setenv("AWS_ACCESS_KEY_ID", "test")
+			t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+			if web.TLS != nil {
+				bundle := filepath.Join(t.TempDir(), "ca.pem")
+				must(t, os.WriteFile(bundle, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: web.Certificate().Raw}), 0o600))
+				t.Setenv("AWS_CA_BUNDLE", bundle)
+			}
+			bucket, err := driver.Open(t.Context(), "s3://bucket/log", driver.OpenOptions{S3Endpoint: web.URL})
+			must(t, err)
+			test(t, bucket)
+		})
+	}
+}
+
+// spaced lets requests in one at a time, a little apart, as dials and handshakes do. Puts that are not held then hardly ever overlap.
+func spaced(next http.Handler) http.Handler {
+	var turn sync.Mutex
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		turn.Lock()
+		time.Sleep(3 * time.Millisecond)
+		turn.Unlock()
+		next.ServeHTTP(w, r)
+	})
+}
+
+func balanced(gateways ...http.Handler) http.Handler {
+	var requests atomic.Int64
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		gateways[int(requests.Add(1))%len(gateways)].ServeHTTP(w, r)
+	})
+}
+
+func TestAStoreThatIsNotAtomicIsRefusedEveryTime(t *testing.T) {
+	quick, slow := newStore(t, 0), newStore(t, 100*time.Millisecond)
+	for name, handler := range map[string]http.Handler{
+		"looks before the body": spaced(gateway.Gateway{Store: quick}),
+		"looks after the body":  gateway.Gateway{Store: slow, Buffers: true},
+		"two gateways behind one name": balanced(
+			gateway.Gateway{Store: slow, Buffers: true, Locks: new(sync.Map)}, gateway.Gateway{Store: slow, Buffers: true, Locks: new(sync.Map)}),
+	} {
+		overBoth(t, name, handler, func(t *testing.T, bucket store.Bucket) {
+			for range 3 {
+				if err := driver.Prove(t.Context(), bucket); !errors.As(err, new(*race.Unsafe)) {
+					t.Fatalf("got %v", err)
+				}
+			}
+		})
+	}
+}
+
+func TestEveryWayOfBeingAtomicPasses(t *testing.T) {
+	local := newStore(t, time.Millisecond)
+	for name, handler := range map[string]http.Handler{
+		"decides at the end": local,
+		"locks the key":      gateway.Gateway{Store: local, Locks: new(sync.Map)},
+		"answers 409":        gateway.Gateway{Store: local, Locks: new(sync.Map), Conflicts: true},
+		"buffers the body":   gateway.Gateway{Store: local, Locks: new(sync.Map), Buffers: true},
+	} {
+		overBoth(t, name, handler, func(t *testing.T, bucket store.Bucket) { must(t, driver.Prove(t.Context(), bucket)) })
+	}
+}
+
+// hidesLosers answers only the first put to each key.
+type hidesLosers struct{ store.Bucket }
+
+func (b hidesLosers) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	if b.Bucket.PutIfAbsent(ctx, key, body) != nil {
+		return store.ErrThrottled
+	}
+	return nil
+}
+
+func TestARaceWithoutAKnownLoserIsNoVerdict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := race.Alone(ctx, hidesLosers{driver.NewMemory()}); !errors.Is(err, race.ErrInconclusive) || errors.Is(err, store.ErrMisconfigured) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
