@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/catalog"
 	"driftlog/internal/tools/cli"
 )
 
@@ -104,6 +107,20 @@ func (f *aclFlags) filters(args []string) (filters []aclFilter, err error) {
 	return filters, nil
 }
 
+// checkCanMatch finds an ACL that the cluster may store, and that would never allow or deny anything.
+func (f *aclFlags) checkCanMatch() error {
+	address, _, _ := strings.Cut(f.host, "/")
+	if _, err := netip.ParseAddr(address); err != nil && f.host != "" && f.host != auth.Wildcard {
+		return fmt.Errorf("--host %s would match no client: give an IP address, or a range such as 10.0.0.0/8", f.host)
+	}
+	for _, topic := range f.topics {
+		if all := topic == auth.Wildcard && !f.prefixed; !all && !catalog.IsLegalName(strings.ReplaceAll(topic, ".", "_")) { // dots alone may be a prefix
+			return fmt.Errorf("--topic %q would match no topic: give a name, * alone, or the start of a name with --prefixed", topic)
+		}
+	}
+	return nil
+}
+
 func aclAddCommand(f *accessFlags, name, short string, permission kmsg.ACLPermissionType) *cobra.Command {
 	cmd := &cobra.Command{Use: name + " USER", Short: short, Args: cobra.ExactArgs(1)}
 	named := addACLFlags(cmd)
@@ -111,6 +128,9 @@ func aclAddCommand(f *accessFlags, name, short string, permission kmsg.ACLPermis
 		filters, err := named.filters(args)
 		if err != nil || named.resources() == nil || named.operations == nil {
 			return cmp.Or(err, errors.New("give --operation, and --topic, --group, --transactional-id or --cluster"))
+		}
+		if err := named.checkCanMatch(); err != nil {
+			f.Warn("%v", err)
 		}
 		req, rows := kmsg.NewPtrCreateACLsRequest(), []aclRow{}
 		for _, filter := range filters {

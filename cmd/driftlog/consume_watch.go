@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -46,17 +47,18 @@ func (c *consumer) watch(ctx context.Context, client *kgo.Client) error {
 		case <-time.After(watchInterval):
 		}
 		obstacle, err := c.findObstacle(ctx, client)
+		kind, _, _ := strings.Cut(obstacle, ":") // what follows differs from node to node
 		switch {
 		case ctx.Err() != nil:
 			return nil
 		case err != nil:
 			return err
-		case obstacle != last && obstacle != "":
+		case kind != last && obstacle != "":
 			c.Warn("%s; still trying", obstacle)
-		case obstacle != last:
+		case kind != last:
 			c.Warn("reading again")
 		}
-		last = obstacle
+		last = kind
 	}
 }
 

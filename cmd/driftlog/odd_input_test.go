@@ -105,6 +105,13 @@ func slipsChangeNothing(s shell) {
 	s.prints("consume kept -e -g careful", "b")
 	s.fails("topic add-partitions kept -n 4294967297", "invalid argument")
 	s.fails("produce kept -p -2", "has partitions 0 to 0")
+	s.fails("topic alter kept -d retention.sm", "no setting")
+	for flags, warns := range map[string]bool{"--topic kept*": true, "--topic kept --host till.shop": true, "--topic * --host 10.0.0.0/8": false} {
+		var said strings.Builder
+		if s.tryWith(&said, "", "acl allow till --operation read "+flags); strings.Contains(said.String(), "would match no") != warns {
+			s.t.Errorf("acl allow %s warns %q", flags, &said)
+		}
+	}
 	s.fails("topic delete missing kept", "Not attempted: kept")
 }
 

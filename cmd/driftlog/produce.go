@@ -121,7 +121,7 @@ func (l *line) explain() error {
 	case errors.Is(err, kerr.MessageTooLarge):
 		return fmt.Errorf("%w; see the topic's max.message.bytes, and --max-message-bytes", err)
 	case errors.Is(err, kerr.InvalidRecord) && l.record.Key == nil:
-		return fmt.Errorf("%w; the line has no key, which a compacted topic needs: see --key-delimiter", err)
+		return fmt.Errorf("%w\nThe line has no key, which a compacted topic needs: see --key-delimiter", err)
 	}
 	return err
 }

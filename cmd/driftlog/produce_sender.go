@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	maxRoundLines = 50_000
+	maxRoundLines = 100_000
 	maxRoundBytes = 16 << 20
 	// interruptGrace is how long events that are on their way get for their acks, after Ctrl-C.
 	interruptGrace = 2 * time.Second

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/catalog"
 	"driftlog/internal/tools/cli"
 )
 
@@ -39,7 +41,7 @@ func topicCreateCommand(f *clientFlags) *cobra.Command {
 	settings := cmd.Flags().StringArrayP("config", "c", nil, "a setting as NAME=VALUE (repeatable)")
 	ifNotExists := cmd.Flags().Bool("if-not-exists", false, "do not fail if a topic exists already")
 	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, topics []string) error {
-		config, err := parseTopicSettings(*settings)
+		config, err := a.parseTopicSettings(*settings)
 		if err != nil {
 			return err
 		}
@@ -57,7 +59,7 @@ func topicCreateCommand(f *clientFlags) *cobra.Command {
 	return cmd
 }
 
-func parseTopicSettings(settings []string) (map[string]*string, error) {
+func (a adminCall) parseTopicSettings(settings []string) (map[string]*string, error) {
 	config := map[string]*string{}
 	for _, setting := range settings {
 		name, value, ok := strings.Cut(setting, "=")
@@ -65,6 +67,11 @@ func parseTopicSettings(settings []string) (map[string]*string, error) {
 			return nil, fmt.Errorf("setting %q: want NAME=VALUE, such as retention.ms=86400000", setting)
 		}
 		config[strings.TrimSpace(name)] = &value
+	}
+	if value := config["max.message.bytes"]; value != nil {
+		if size, _ := strconv.Atoi(strings.TrimSpace(*value)); size > catalog.MaxBatchBytes {
+			a.Warn("no batch over %d bytes is taken, however high max.message.bytes is", catalog.MaxBatchBytes)
+		}
 	}
 	return config, nil
 }
@@ -223,7 +230,7 @@ func topicAlterCommand(f *clientFlags) *cobra.Command {
 	deletes := cmd.Flags().StringArrayP("delete", "d", nil, "a setting to return to its default (repeatable)")
 	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, args []string) error {
 		topic := args[0]
-		config, err := parseTopicSettings(*settings)
+		config, err := a.parseTopicSettings(*settings)
 		if err != nil {
 			return err
 		}
@@ -232,6 +239,9 @@ func topicAlterCommand(f *clientFlags) *cobra.Command {
 			changes = append(changes, kadm.AlterConfig{Op: kadm.SetConfig, Name: name, Value: config[name]})
 		}
 		for _, name := range *deletes {
+			if !catalog.IsTopicSetting(name) { // the cluster, like Kafka, would report success
+				return fmt.Errorf(`there is no setting %q; "driftlog topic describe %s" lists them`, name, topic)
+			}
 			changes = append(changes, kadm.AlterConfig{Op: kadm.DeleteConfig, Name: name})
 		}
 		if len(changes) == 0 {
@@ -277,7 +287,9 @@ func topicTrimCommand(f *clientFlags) *cobra.Command {
 		}
 		responses, err := a.DeleteRecords(ctx, offsetsOf(places))
 		return a.printChanged("START", places, func(p place) error {
-			if response, found := responses.Lookup(topic, p.Partition); !found || response.Err != nil {
+			if response, found := responses.Lookup(topic, p.Partition); errors.Is(response.Err, kerr.PolicyViolation) {
+				return fmt.Errorf("topic %q can be trimmed only if its cleanup.policy includes delete", topic)
+			} else if !found || response.Err != nil {
 				return topicError(topic, cmp.Or[error](response.Err, err, kerr.RequestTimedOut), "")
 			}
 			return nil

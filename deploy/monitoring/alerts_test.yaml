@@ -48,3 +48,15 @@ tests:
             exp_annotations: {summary: "The chore pack does not succeed. The nodes' logs name the request that the store fails."}
           - exp_labels: {severity: warning, chore: sweep}
             exp_annotations: {summary: "The chore sweep does not succeed. The nodes' logs name the request that the store fails."}
+
+  - name: a live group that lags is noticed though its series is left out
+    interval: 1m
+    input_series:
+      - {series: 'driftlog_group_lag_omitted_max_events{instance="a"}', values: 2000000x20}
+      - {series: 'driftlog_group_lag_omitted_max_events{instance="b"}', values: 5x20}
+    alert_rule_test:
+      - alertname: DriftlogGroupLagNotShown
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a has too many groups to export each one's lag, and leaves out one that is 2M events behind. Run driftlog status."}

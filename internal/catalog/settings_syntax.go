@@ -70,6 +70,9 @@ var topicSyntax = map[string]syntax{
 	"segment.bytes":                 between(14, math.MaxInt32),
 }
 
+// IsTopicSetting reports whether a topic may be given a setting of this name.
+func IsTopicSetting(name string) bool { return topicSyntax[name] != nil }
+
 var clusterSyntax = map[string]syntax{createOnFirstUseName: boolean, "num.partitions": between(1, MaxPartitions)}
 
 // ReadSettings checks the overrides that a client wants in place of a topic's old ones, and returns them in their normal spelling,
